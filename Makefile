@@ -1,0 +1,43 @@
+# Everything runs inside a conda environment that the first command creates.
+ENV_DIR ?= $(CURDIR)/.env
+BUILD_DIR ?= build
+SANITIZE ?=
+CONDA ?= $(firstword $(shell command -v micromamba mamba conda))
+
+export PATH := $(ENV_DIR)/bin:$(PATH)
+export AWS_EC2_METADATA_DISABLED := true
+
+.PHONY: all configure test lint format
+
+all: configure
+	cmake --build $(BUILD_DIR) --target nearjoin
+
+$(ENV_DIR)/.ready: environment.yml
+	$(if $(CONDA),,$(error nearjoin needs micromamba, mamba or conda on the PATH))
+	rm -rf $(ENV_DIR)
+	$(CONDA) env create --yes --quiet --prefix $(ENV_DIR) --file environment.yml
+	touch $@
+
+configure: $(BUILD_DIR)/build.ninja
+
+$(BUILD_DIR)/build.ninja: $(ENV_DIR)/.ready
+	cmake -S . -B $(BUILD_DIR) -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_PREFIX_PATH=$(ENV_DIR) \
+	  -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
+	  -DNEARJOIN_SANITIZE=$(SANITIZE)
+
+test: configure
+	cmake --build $(BUILD_DIR)
+	ctest --test-dir $(BUILD_DIR) --output-on-failure --parallel
+
+CXX_FILES = $(shell find src tests bench -name '*.cc' -o -name '*.h')
+
+lint: configure
+	cmake --build $(BUILD_DIR)
+	clang-format --dry-run --Werror $(CXX_FILES)
+	run-clang-tidy -quiet -p $(BUILD_DIR) $(abspath $(filter %.cc,$(CXX_FILES)))
+	ruff check .
+	ruff format --check .
+
+format: $(ENV_DIR)/.ready
+	clang-format -i $(CXX_FILES)
+	ruff format .

@@ -1,0 +1,35 @@
+# nearjoin_layer(NAME DEPENDENCY...) builds src/NAME as the library nearjoin_NAME, and tests/NAME as NAME_test.
+function(nearjoin_layer name)
+  set(target nearjoin_${name})
+  set(generated ${PROJECT_BINARY_DIR}/generated)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h *.proto)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(${target} STATIC ${sources})
+  set_target_properties(${target} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(${target} SYSTEM PUBLIC ${generated})
+  target_link_libraries(${target} PUBLIC ${ARGN})
+
+  list(FILTER sources INCLUDE REGEX "\\.proto$")
+  if(sources)
+    file(MAKE_DIRECTORY ${generated})
+    foreach(schema ${sources})
+      cmake_path(GET schema STEM stem)
+      set(outputs ${generated}/${name}/${stem}.pb.cc ${generated}/${name}/${stem}.pb.h)
+      add_custom_command(
+        OUTPUT ${outputs}
+        COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated} ${schema}
+        DEPENDS ${schema})
+      target_sources(${target} PRIVATE ${outputs})
+    endforeach()
+    target_link_libraries(${target} PUBLIC protobuf::libprotobuf)
+  endif()
+
+  file(GLOB tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cc)
+  if(NEARJOIN_TESTS AND tests)
+    add_executable(${name}_test ${tests})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(${name}_test PRIVATE ${target} GTest::gmock_main)
+    add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
+endfunction()

@@ -1,0 +1,51 @@
+name: nearjoin
+channels:
+  - conda-forge
+  - nodefaults
+dependencies:
+  # Toolchain. clang keeps the kernel's accumulators in registers; gxx supplies libstdc++.
+  - clangxx=22
+  - clang-tools=22
+  - compiler-rt=22
+  - lld=22
+  - gxx=15.3
+  - sysroot_linux-64=2.28
+  - cmake=4.4
+  - ninja=1.13
+  - ccache=4
+  - patchelf
+  # Libraries
+  - libarrow=25.0
+  - libparquet=25.0
+  - aws-sdk-cpp=1.11
+  - libprotobuf=7.35
+  - asio=1.36
+  - openssl=3
+  - libhwy=1.4
+  - eigen
+  - cli11=2.7
+  - spdlog=1.17
+  - nlohmann_json=3.12
+  - prometheus-cpp=1.3
+  - cpp-httplib=0.43
+  - croaring=4.7
+  - xxhash=0.8
+  # Tests and tools
+  - gtest=1.17
+  - gmock=1.17
+  - minio-server
+  - python=3.12
+  - pip
+  - scikit-build-core
+  - numpy
+  - pyarrow=25.0
+  - pandas=3.0
+  - polars=1.44
+  - deltalake=1.5
+  - python-duckdb=1.5
+  - boto3
+  - psutil
+  - pytest=9
+  - pytest-xdist
+  - ruff=0.16
+  - mypy=1.20

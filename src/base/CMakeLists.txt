@@ -1,0 +1,1 @@
+nearjoin_layer(base spdlog::spdlog Arrow::arrow_shared)

@@ -1,0 +1,89 @@
+#include "base/pool.h"
+
+#include <algorithm>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
+#include <atomic>
+#include <exception>
+#include <latch>
+#include <mutex>
+
+#include "base/arithmetic.h"
+
+namespace nearjoin {
+namespace {
+
+// Shared with helpers that may start after the loop is over; those find no index left.
+class Loop {
+ public:
+  Loop(size_t count, const std::function<void(size_t)>& body)
+      : count_(count), body_(body), unfinished_(static_cast<ptrdiff_t>(count)), failed_index_(count) {}
+
+  void Help() {
+    for (size_t index = next_++; index < count_; index = next_++) {
+      try {
+        if (index < failed_index_) body_(index);
+      } catch (...) {
+        const std::lock_guard lock(mutex_);
+        if (index < failed_index_) {
+          failed_index_ = index;
+          failure_ = std::current_exception();
+        }
+      }
+      unfinished_.count_down();
+    }
+  }
+
+  void Finish() {
+    unfinished_.wait();
+    if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
+  }
+
+ private:
+  const size_t count_;
+  const std::function<void(size_t)>& body_;
+  std::latch unfinished_;
+  std::atomic<size_t> next_ = 0;
+  std::atomic<size_t> failed_index_;
+  std::mutex mutex_;
+  std::exception_ptr failure_;
+};
+
+}  // namespace
+
+struct Pool::Threads : asio::thread_pool {
+  using asio::thread_pool::thread_pool;
+};
+
+Pool::Pool(size_t threads)
+    : width_(std::max<size_t>(threads, 1)),
+      threads_(threads > 0 ? std::make_unique<Threads>(threads) : nullptr) {}
+
+Pool::~Pool() {
+  if (!threads_) return;
+  // Running tasks may still post, so the threads end before the pointer to them does.
+  threads_->stop();
+  threads_->join();
+}
+
+void Pool::Post(std::function<void()> task) {
+  if (threads_) {
+    asio::post(threads_->get_executor(), std::move(task));
+  } else {
+    task();
+  }
+}
+
+void Pool::ParallelFor(size_t count, const std::function<void(size_t)>& body) {
+  const auto loop = std::make_shared<Loop>(count, body);
+  for (size_t helper = 1; helper < std::min(count, width_); ++helper) Post([loop] { loop->Help(); });
+  loop->Help();
+  loop->Finish();
+}
+
+void Pool::ParallelRanges(size_t count, size_t grain, const std::function<void(size_t, size_t)>& body) {
+  ParallelFor(DivideUp(count, grain),
+              [&](size_t piece) { body(piece * grain, std::min(count, (piece + 1) * grain)); });
+}
+
+}  // namespace nearjoin

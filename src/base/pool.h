@@ -1,0 +1,35 @@
+// A fixed set of threads. Any thread may call any method, also from inside a task.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+
+namespace nearjoin {
+
+class Pool {
+ public:
+  // With no threads, all work runs at once on the caller's.
+  explicit Pool(size_t threads = 0);
+  // Waits for running tasks, and drops those not yet started.
+  ~Pool();
+
+  // How many calls of a ParallelFor body can run at once; at least 1.
+  size_t width() const { return width_; }
+
+  void Post(std::function<void()> task);
+
+  // Runs body(0) .. body(count - 1), started in that order, with the caller taking part.
+  // If some throw, the rest are skipped and the exception of the lowest index is rethrown.
+  void ParallelFor(size_t count, const std::function<void(size_t)>& body);
+
+  // The same over [0, count) in pieces of `grain`: body(begin, end).
+  void ParallelRanges(size_t count, size_t grain, const std::function<void(size_t, size_t)>& body);
+
+ private:
+  struct Threads;
+  size_t width_;
+  std::unique_ptr<Threads> threads_;
+};
+
+}  // namespace nearjoin

@@ -1,0 +1,1 @@
+nearjoin_layer(cluster nearjoin_job)

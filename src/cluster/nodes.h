@@ -1,0 +1,30 @@
+// The two kinds of node. Both are state machines that touch the world only through a Runtime.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/runtime.h"
+
+namespace nearjoin {
+
+struct CoordinatorOptions {
+  std::string state_url;
+  // For a job without a cluster. The coordinator leads at once, and runs only what it is asked to.
+  // It keeps records beside the job's output, so `state_url` is unused. A Submit with no job id
+  // takes up an interrupted job with the same options and inputs, or else starts a new one.
+  bool alone = false;
+};
+
+struct WorkerOptions {
+  std::vector<Address> coordinators;
+  uint32_t threads = 1;
+  uint64_t memory_bytes = 0;
+};
+
+std::unique_ptr<Node> MakeCoordinator(Runtime& runtime, CoordinatorOptions options);
+std::unique_ptr<Node> MakeWorker(Runtime& runtime, WorkerOptions options);
+
+}  // namespace nearjoin

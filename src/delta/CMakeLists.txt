@@ -1,0 +1,1 @@
+nearjoin_layer(delta nearjoin_store nlohmann_json::nlohmann_json Parquet::parquet_shared)

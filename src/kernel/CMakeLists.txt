@@ -1,0 +1,1 @@
+nearjoin_layer(kernel nearjoin_kmeans hwy::hwy)

@@ -1,0 +1,14 @@
+#pragma once
+
+namespace nearjoin {
+
+enum class Metric { kCosine, kDot, kL2 };
+
+// A merit is a score on a scale where higher is better: the similarity, or minus the distance.
+// Both conversions are exact, and neither gives a negative zero.
+constexpr double MeritOf(Metric metric, double score) {
+  return metric == Metric::kL2 ? 0.0 - score : score + 0.0;
+}
+constexpr double ScoreOf(Metric metric, double merit) { return MeritOf(metric, merit); }
+
+}  // namespace nearjoin

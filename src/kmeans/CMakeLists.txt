@@ -1,0 +1,1 @@
+nearjoin_layer(kmeans nearjoin_base hwy::hwy)

@@ -1,0 +1,1 @@
+nearjoin_layer(store nearjoin_base)

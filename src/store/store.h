@@ -1,0 +1,68 @@
+// The shared store: everything that must last goes through this interface.
+//
+// Objects are named by URL: an absolute path, or s3://bucket/key. Folders exist only as prefixes.
+// A write is atomic, and durable once it returns. Calls block, and any thread may make them.
+// A passing fault throws ErrorKind::kUnavailable; a write that threw may or may not have happened.
+// A lasting one (no permission, no such bucket) throws ErrorKind::kInput.
+// Never hold a lock across a call: the simulator switches to other work inside them.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace nearjoin {
+
+struct ObjectInfo {
+  std::string url;
+  uint64_t size = 0;
+  std::string version;  // Changes whenever the content does.
+  int64_t modified_ms = 0;
+};
+
+// One large object, written in pieces. It replaces the old one in Finish, and is dropped without it.
+class Upload {
+ public:
+  virtual ~Upload() = default;
+  virtual void Append(std::string_view bytes) = 0;
+  virtual void Finish() = 0;
+};
+
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // Every object below `folder`, at any depth, in byte order of URL. A missing folder is empty.
+  virtual std::vector<ObjectInfo> List(const std::string& folder) = 0;
+  // Empty for a folder, as for a missing object.
+  virtual std::optional<ObjectInfo> Stat(const std::string& url) = 0;
+  virtual std::optional<std::string> Get(const std::string& url) = 0;
+  // Fills `out` from that very version of the object, or throws kInput if it is gone or changed.
+  virtual void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) = 0;
+
+  virtual void Put(const std::string& url, std::string_view bytes) = 0;
+  // False if the object exists, in which case it is durable too. After a retry inside the call it may be
+  // the caller's own write, so a caller that needs the winner reads it back.
+  virtual bool PutIfAbsent(const std::string& url, std::string_view bytes) = 0;
+  virtual std::unique_ptr<Upload> StartUpload(const std::string& url) = 0;
+  // A missing object is no error.
+  virtual void Delete(const std::string& url) = 0;
+  // Deletes everything below `folder`, and the folder.
+  virtual void DeleteFolder(const std::string& folder) = 0;
+};
+
+// File systems and S3, by each URL's scheme. With `served` roots, any URL outside them, also by way of a
+// symbolic link, throws kUsage.
+std::unique_ptr<Store> OpenStore(std::vector<std::string> served = {});
+
+// The form of a user's path that a Store takes: absolute, with no dot segments or trailing slash.
+std::string NormalizeUrl(const std::string& path);
+
+// Throws kUsage if the store under `folder` ignores put-if-absent, as some do silently.
+void RequirePutIfAbsent(Store& store, const std::string& folder);
+
+}  // namespace nearjoin

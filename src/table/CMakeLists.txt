@@ -1,0 +1,1 @@
+nearjoin_layer(table nearjoin_delta)

@@ -1,0 +1,23 @@
+// Writes Parquet files.
+#pragma once
+
+#include <arrow/type_fwd.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/pool.h"
+#include "store/store.h"
+
+namespace nearjoin {
+
+// The bytes of one file with `schema`. The batch's columns match its fields by place, and are cast to them.
+std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& schema);
+
+// Replaces `url` atomically with the rows of `parts`, in order, in bounded memory.
+// The parts come from EncodeParquet with this schema; there may be none.
+void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
+                        const std::shared_ptr<arrow::Schema>& schema, const std::string& url, Pool& pool);
+
+}  // namespace nearjoin

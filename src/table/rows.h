@@ -1,0 +1,29 @@
+// Valid rows of a table, in memory. Immutable, and cheap to copy.
+#pragma once
+
+#include <arrow/record_batch.h>
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "base/matrix.h"
+
+namespace nearjoin {
+
+struct Rows {
+  enum Column {
+    kVector,    // fixed_size_list of float32 or float64
+    kPosition,  // uint64
+    kId,        // int64, uint64 (only if stored so) or large_utf8
+    kOthers,    // TableSpec::columns, typed as in AttributeSchema, start here
+  };
+
+  std::shared_ptr<arrow::RecordBatch> batch;
+
+  size_t size() const { return batch->num_rows(); }
+  Matrix vectors() const;
+  std::span<const uint64_t> positions() const;
+};
+
+}  // namespace nearjoin

@@ -1,0 +1,32 @@
+// Pins an input table and reads its rows.
+#pragma once
+
+#include <arrow/type_fwd.h>
+
+#include <memory>
+#include <vector>
+
+#include "base/pool.h"
+#include "store/store.h"
+#include "table/rows.h"
+#include "table/snapshot.pb.h"
+
+namespace nearjoin {
+
+// Lists the files, reads their footers and settles the columns. Throws kInput or kUsage with a hint.
+Snapshot OpenSnapshot(Store& store, const TableSpec& spec, Pool& pool);
+
+// The id column, then TableSpec::columns, with the names and types that they have in the table.
+std::shared_ptr<arrow::Schema> AttributeSchema(const Snapshot& snapshot);
+
+// Covers the snapshot in order with ranges of at most `max_rows`, cut where reading is cheapest.
+std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows);
+
+const DataFile& FileAt(const Snapshot& snapshot, uint64_t position);
+
+// Reads and validates any range, on the calling thread. An invalid row throws kInput, naming file, row
+// and cause; under TableSpec::skip_invalid it is left out and appended to `skipped`.
+Rows ReadRows(Store& store, const Snapshot& snapshot, const RowRange& range,
+              std::vector<InvalidRow>& skipped);
+
+}  // namespace nearjoin
