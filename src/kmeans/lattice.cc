@@ -1,0 +1,292 @@
+#include "kmeans/lattice.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <cstring>
+#include <limits>
+#include <numeric>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kmeans/lattice.cc"
+#include <hwy/foreach_target.h>
+// Must follow foreach_target.h.
+#include <hwy/cache_control.h>
+#include <hwy/highway.h>
+
+// Vectors wider than the target's pass only between inlined functions.
+#pragma clang diagnostic ignored "-Wpsabi"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearjoin::kmeans::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
+
+// Floating-point sums run in eight lanes on every target, so that they round alike.
+template <typename T>
+using Eight [[gnu::vector_size(8 * sizeof(T))]] = T;
+
+template <typename T>
+HWY_INLINE Eight<T> Load(const T* from) {
+  Eight<T> v;
+  std::memcpy(&v, from, sizeof v);
+  return v;
+}
+
+template <typename T>
+HWY_INLINE void Store(const Eight<T>& v, T* to) {
+  std::memcpy(to, &v, sizeof v);
+}
+
+HWY_INLINE double SumOfLanes(const Eight<double>& v) {
+  return ((v[0] + v[4]) + (v[2] + v[6])) + ((v[1] + v[5]) + (v[3] + v[7]));
+}
+
+// Copies a row into `out`, whose padding is zero, and returns the factor that makes it count as it should.
+HWY_INLINE double LoadRow(const Selection& rows, size_t index, std::span<double> out) {
+  constexpr size_t kRowsAhead = 6;
+  const size_t dims = rows.matrix.dims;
+  if (index + kRowsAhead < rows.size()) {
+    const auto* later = static_cast<const char*>(rows.matrix.Slice(rows.rows[index + kRowsAhead], 1).data);
+    for (size_t byte = 0; byte < rows.matrix.row_bytes(); byte += 64) hwy::Prefetch(later + byte);
+  }
+  const void* row = rows.matrix.Slice(rows.rows[index], 1).data;
+  if (rows.matrix.is_double) {
+    std::memcpy(out.data(), row, dims * sizeof(double));
+  } else {
+    const auto* values = static_cast<const float*>(row);
+    size_t dim = 0;
+    for (; dim + 8 <= dims; dim += 8) {
+      Store(__builtin_convertvector(Load(values + dim), Eight<double>), &out[dim]);
+    }
+    for (; dim < dims; ++dim) out[dim] = values[dim];
+  }
+  if (!rows.normalize) return 1;
+  Eight<double> sums = {};
+  for (size_t dim = 0; dim < out.size(); dim += 8) {
+    const Eight<double> v = Load(&out[dim]);
+    sums += v * v;
+  }
+  const double square = SumOfLanes(sums);
+  return square > 0 ? 1 / std::sqrt(square) : 0;
+}
+
+void WidenRows(const Selection& rows, std::span<double> out) {
+  const size_t dims = rows.matrix.dims;
+  std::vector<double> row(RoundUp(dims, 8));
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const double factor = LoadRow(rows, index, row);
+    for (size_t dim = 0; dim < dims; ++dim) out[index * dims + dim] = row[dim] * factor;
+  }
+}
+
+void PlaceRows(const Selection& rows, const Frame& frame, Points& points, size_t first) {
+  // Each stage runs over several rows, so that their long chains of dependent steps overlap.
+  constexpr size_t kTogether = 4;
+  const size_t stride = points.stride;
+  std::vector<double> scratch((kTogether + 1) * stride);
+  double* origin = &scratch[kTogether * stride];
+  std::ranges::copy(frame.origin, origin);
+  for (size_t start = 0; start < rows.size(); start += kTogether) {
+    const size_t count = std::min(kTogether, rows.size() - start);
+    std::array<double, kTogether> factors;
+    for (size_t i = 0; i < count; ++i) factors[i] = LoadRow(rows, start + i, {&scratch[i * stride], stride});
+    for (size_t i = 0; i < count; ++i) {
+      Eight<double> sums = {};
+      for (size_t dim = 0; dim < stride; dim += 8) {
+        const Eight<double> v = Load(&scratch[i * stride + dim]) * factors[i] - Load(origin + dim);
+        Store(v, &scratch[i * stride + dim]);
+        sums += v * v;
+      }
+      const double square = SumOfLanes(sums);
+      int halvings = 0;
+      factors[i] = frame.scale;
+      if (square * frame.scale * frame.scale > kLatticeRadius * kLatticeRadius) [[unlikely]] {
+        const double fitting = kLatticeRadius / std::sqrt(square);
+        halvings = std::ilogb(frame.scale) - std::ilogb(fitting);
+        if (std::ldexp(frame.scale, -halvings) > fitting) ++halvings;
+        factors[i] = std::ldexp(frame.scale, -halvings);
+      }
+      points.halvings[first + start + i] = halvings;
+      points.squares[first + start + i] = square * factors[i] * factors[i];
+    }
+    for (size_t i = 0; i < count; ++i) {
+      // Adding this leaves the nearest integer in the low bits.
+      constexpr double kRounder = 0x1.8p52;
+      int16_t* point = points[first + start + i];
+      for (size_t dim = 0; dim < stride; dim += 8) {
+        const Eight<double> v = Load(&scratch[i * stride + dim]) * factors[i] + kRounder;
+        Store(__builtin_convertvector(__builtin_bit_cast(Eight<int64_t>, v), Eight<int16_t>), point + dim);
+      }
+    }
+  }
+}
+
+using Sums = hn::CappedTag<int32_t, Panel::kGroup / 2>;
+using Pairs = hn::Repartition<int16_t, Sums>;
+
+// The costs of kPoints points against two vectors of centres.
+template <size_t kPoints>
+HWY_INLINE void CostTile(const int16_t* centres, const int32_t* half_squares, const Points& points,
+                         size_t first, int32_t* costs, size_t width) {
+  const Sums d;
+  const Pairs pairs;
+  const size_t lanes = hn::Lanes(d);
+  hn::Vec<Sums> sums[kPoints][2];
+  hn::Vec<Sums> odd_sums[kPoints][2];  // Some targets keep half the products apart.
+  for (size_t i = 0; i < kPoints; ++i)
+    sums[i][0] = sums[i][1] = odd_sums[i][0] = odd_sums[i][1] = hn::Zero(d);
+  const int16_t* values = points[first];
+  const size_t stride = points.stride;
+  for (size_t dim = 0; dim < points.dims; dim += 2, centres += 2 * Panel::kGroup) {
+    const auto left = hn::LoadU(pairs, centres);
+    const auto right = hn::LoadU(pairs, centres + 2 * lanes);
+#pragma unroll
+    for (size_t i = 0; i < kPoints; ++i) {
+      int32_t bits = 0;
+      std::memcpy(&bits, values + i * stride + dim, sizeof bits);
+      const auto pair = hn::BitCast(pairs, hn::Set(d, bits));
+      sums[i][0] = hn::ReorderWidenMulAccumulate(d, pair, left, sums[i][0], odd_sums[i][0]);
+      sums[i][1] = hn::ReorderWidenMulAccumulate(d, pair, right, sums[i][1], odd_sums[i][1]);
+    }
+  }
+#pragma unroll
+  for (size_t i = 0; i < kPoints; ++i) {
+    const int halvings = std::min(points.halvings[first + i], 31);
+    for (size_t half = 0; half < 2; ++half) {
+      const auto bias = hn::ShiftRightSame(hn::LoadU(d, half_squares + half * lanes), halvings);
+      const auto products = hn::RearrangeToOddPlusEven(sums[i][half], odd_sums[i][half]);
+      hn::StoreU(hn::Sub(bias, products), d, costs + i * width + half * lanes);
+    }
+  }
+}
+
+void PanelCosts(const int16_t* centres, std::span<const int32_t> half_squares, const Points& points,
+                size_t first, size_t count, int32_t* costs) {
+  constexpr size_t kTall = HWY_MAX_BYTES >= 64 ? 8 : 4;
+  const size_t width = half_squares.size();
+  for (size_t centre = 0; centre < width; centre += 2 * hn::Lanes(Sums())) {
+    const size_t within = centre % Panel::kGroup;
+    const int16_t* packed = centres + (centre - within) * points.stride + 2 * within;
+    const int32_t* biases = &half_squares[centre];
+    size_t i = 0;
+    for (; i + kTall <= count; i += kTall) {
+      CostTile<kTall>(packed, biases, points, first + i, costs + i * width + centre, width);
+    }
+    for (; i + 2 <= count; i += 2) {
+      CostTile<2>(packed, biases, points, first + i, costs + i * width + centre, width);
+    }
+    if (i < count) CostTile<1>(packed, biases, points, first + i, costs + i * width + centre, width);
+  }
+}
+
+void FirstCheapest(const int32_t* costs, size_t width, std::span<uint32_t> cheapest) {
+  const Sums d;
+  for (uint32_t& result : cheapest) {
+    auto least = hn::LoadU(d, costs);
+    auto starts = hn::Zero(d);
+    for (size_t start = hn::Lanes(d); start < width; start += hn::Lanes(d)) {
+      const auto next = hn::LoadU(d, costs + start);
+      starts = hn::IfThenElse(hn::Lt(next, least), hn::Set(d, static_cast<int32_t>(start)), starts);
+      least = hn::Min(least, next);
+    }
+    const auto places = hn::Add(starts, hn::Iota(d, 0));
+    const auto nowhere = hn::Set(d, static_cast<int32_t>(width));
+    result = hn::ReduceMin(d, hn::IfThenElse(hn::Eq(least, hn::MinOfLanes(d, least)), places, nowhere));
+    costs += width;
+  }
+}
+
+}  // namespace nearjoin::kmeans::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace nearjoin::kmeans {
+
+HWY_EXPORT(WidenRows);
+HWY_EXPORT(PlaceRows);
+HWY_EXPORT(PanelCosts);
+HWY_EXPORT(FirstCheapest);
+
+void Widen(const Selection& rows, std::span<double> out) { HWY_DYNAMIC_DISPATCH(WidenRows)(rows, out); }
+
+void Place(const Selection& rows, const Frame& frame, Points& points, size_t first) {
+  HWY_DYNAMIC_DISPATCH(PlaceRows)(rows, frame, points, first);
+}
+
+std::vector<uint32_t> AllRows(size_t count) {
+  std::vector<uint32_t> rows(count);
+  std::iota(rows.begin(), rows.end(), 0);
+  return rows;
+}
+
+Frame Frame::Around(const Selection& rows) {
+  constexpr size_t kMeasured = 128;
+  constexpr size_t kVoters = 7;
+  constexpr double kWidestOutlier = 32;  // In median distances.
+  constexpr double kFinestRadius = 1e-155;
+  const size_t dims = rows.matrix.dims;
+  std::vector<uint32_t> picks(std::min(rows.size(), kMeasured));
+  for (size_t i = 0; i < picks.size(); ++i) picks[i] = rows.rows[i * rows.size() / picks.size()];
+  std::vector<double> values(picks.size() * dims);
+  Widen({rows.matrix, picks, rows.normalize}, values);
+
+  Frame frame{std::vector<double>(dims)};
+  if (picks.empty()) return frame;
+  std::vector<double> votes(std::min(picks.size(), kVoters));
+  for (size_t dim = 0; dim < dims; ++dim) {
+    for (size_t i = 0; i < votes.size(); ++i) votes[i] = values[i * picks.size() / votes.size() * dims + dim];
+    std::ranges::sort(votes);
+    frame.origin[dim] = votes[votes.size() / 2];
+  }
+  std::vector<double> distances;
+  for (size_t i = 0; i < picks.size(); ++i) {
+    double square = 0;
+    for (size_t dim = 0; dim < dims; ++dim) {
+      const double offset = values[i * dims + dim] - frame.origin[dim];
+      square += offset * offset;
+    }
+    if (square > 0) distances.push_back(std::sqrt(square));
+  }
+  if (distances.empty()) return frame;
+  std::ranges::sort(distances);
+  const double radius = std::min(distances.back(), kWidestOutlier * distances[(distances.size() - 1) / 2]);
+  frame.scale = kLatticeRadius / 2 / std::max(radius, kFinestRadius);
+  return frame;
+}
+
+Panel::Panel(const Points& centres)
+    : size_(centres.size()),
+      values_(RoundUp(size_, kGroup) * centres.stride),
+      half_squares_(RoundUp(size_, kGroup)) {
+  for (size_t centre = 0; centre < size_; ++centre) {
+    const size_t within = centre % kGroup;
+    int16_t* packed = &values_[(centre - within) * centres.stride + 2 * within];
+    const int16_t* values = centres[centre];
+    int32_t square = 0;
+    for (size_t dim = 0; dim < centres.stride; dim += 2) {
+      std::copy_n(values + dim, 2, packed + dim * kGroup);
+      square += values[dim] * values[dim] + values[dim + 1] * values[dim + 1];
+    }
+    half_squares_[centre] = square / 2;
+  }
+}
+
+void Panel::Costs(const Points& points, size_t first, size_t count, int32_t* costs) const {
+  HWY_DYNAMIC_DISPATCH(PanelCosts)(values_.data(), half_squares_, points, first, count, costs);
+  for (size_t i = 0; i < count; ++i, costs += padded_size()) {
+    std::fill(costs + size_, costs + padded_size(), std::numeric_limits<int32_t>::max());
+  }
+}
+
+void Panel::Nearest(const Points& points, size_t first, std::span<uint32_t> nearest) const {
+  constexpr size_t kBatch = 16;
+  std::vector<int32_t> costs(kBatch * padded_size());
+  for (size_t start = 0; start < nearest.size(); start += kBatch) {
+    const size_t count = std::min(kBatch, nearest.size() - start);
+    Costs(points, first + start, count, costs.data());
+    HWY_DYNAMIC_DISPATCH(FirstCheapest)(costs.data(), padded_size(), nearest.subspan(start, count));
+  }
+}
+
+}  // namespace nearjoin::kmeans
+#endif

@@ -1,0 +1,85 @@
+// Vectors rounded to 16-bit integers. Sums of their products are exact, so every CPU gets the same ones.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/arithmetic.h"
+#include "base/matrix.h"
+
+namespace nearjoin::kmeans {
+
+// No point is longer, which keeps half a squared length minus a product inside 32 bits.
+inline constexpr double kLatticeRadius = 32000;
+
+// Some rows of a matrix.
+struct Selection {
+  Matrix matrix;
+  std::span<const uint32_t> rows;
+  bool normalize = false;  // Scale each to length 1; zero stays zero.
+
+  size_t size() const { return rows.size(); }
+  Selection Slice(size_t first, size_t count) const {
+    return {matrix, rows.subspan(first, count), normalize};
+  }
+};
+
+// 0, 1, .. count - 1.
+std::vector<uint32_t> AllRows(size_t count);
+
+// A vector v lies at (v - origin) * scale.
+struct Frame {
+  std::vector<double> origin;
+  double scale = 1;
+
+  // Resolves the bulk of the rows finely, whatever their offset and however far their outliers lie.
+  static Frame Around(const Selection& rows);
+};
+
+struct Points {
+  Points(size_t count, uint32_t dims)
+      : dims(dims), stride(RoundUp(dims, 8)), values(count * stride), halvings(count), squares(count) {}
+
+  size_t size() const { return halvings.size(); }
+  int16_t* operator[](size_t point) { return values.data() + point * stride; }
+  const int16_t* operator[](size_t point) const { return values.data() + point * stride; }
+
+  uint32_t dims;
+  size_t stride;  // Padded with zeros.
+  std::vector<int16_t> values;
+  std::vector<int> halvings;    // How often the point was halved to fit.
+  std::vector<double> squares;  // Its squared length after that, before rounding.
+};
+
+// Rounds the rows into `points`, from point `first` on.
+void Place(const Selection& rows, const Frame& frame, Points& points, size_t first = 0);
+
+// Writes the rows as they count, normalised or not, one after another.
+void Widen(const Selection& rows, std::span<double> out);
+
+// Centres packed to be multiplied with many points.
+class Panel {
+ public:
+  static constexpr size_t kGroup = 32;
+
+  Panel() = default;
+  explicit Panel(const Points& centres);
+
+  size_t size() const { return size_; }
+  size_t padded_size() const { return half_squares_.size(); }
+
+  // For points [first, first + count), a row of padded_size() costs each. A cost grows with the distance:
+  // it is |centre|^2 / 2, halved as often as the point was, minus point . centre. Padding costs the most.
+  void Costs(const Points& points, size_t first, size_t count, int32_t* costs) const;
+
+  // The first of the cheapest centres, for as many points from `first` on as `nearest` holds.
+  void Nearest(const Points& points, size_t first, std::span<uint32_t> nearest) const;
+
+ private:
+  size_t size_ = 0;
+  std::vector<int16_t> values_;  // By group, pair of dimensions, centre.
+  std::vector<int32_t> half_squares_;
+};
+
+}  // namespace nearjoin::kmeans

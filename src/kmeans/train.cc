@@ -1,0 +1,139 @@
+// Grows a CentroidTree from the top. Each node shares out its leaves by the rows that its children get.
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "base/hash.h"
+#include "kmeans/lloyd.h"
+#include "kmeans/tree.h"
+
+namespace nearjoin {
+namespace {
+
+using kmeans::Selection;
+
+constexpr uint32_t kUsualChildren = 64;
+constexpr uint32_t kMostChildren = 128;
+constexpr size_t kGrain = 4096;
+
+struct Branch {
+  std::vector<double> centre;
+  std::vector<Branch> children;
+
+  uint32_t Leaves() const {
+    uint32_t leaves = 0;
+    for (const Branch& child : children) leaves += child.Leaves();
+    return std::max(leaves, 1U);
+  }
+};
+
+// Copies of a row cannot be parted, so they must not earn leaves.
+std::vector<uint32_t> ShuffledDistinctRows(const Matrix& sample, uint64_t seed, Pool& pool) {
+  std::vector<uint64_t> hashes(sample.rows);
+  pool.ParallelRanges(sample.rows, kGrain, [&](size_t begin, size_t end) {
+    for (size_t row = begin; row < end; ++row) {
+      hashes[row] = Hash({static_cast<const char*>(sample.Slice(row, 1).data), sample.row_bytes()}) | 1;
+    }
+  });
+  std::vector<uint64_t> seen(std::bit_ceil(2 * sample.rows));
+  std::vector<uint32_t> rows;
+  for (size_t row = 0; row < sample.rows; ++row) {
+    size_t slot = hashes[row] >> 1 & (seen.size() - 1);
+    while (seen[slot] != 0 && seen[slot] != hashes[row]) slot = (slot + 1) & (seen.size() - 1);
+    if (std::exchange(seen[slot], hashes[row]) != 0) continue;
+    rows.push_back(row);
+    std::swap(rows.back(), rows[Hash(rows.size(), seed) % rows.size()]);
+  }
+  return rows;
+}
+
+// As many at each level, in the fewest levels.
+uint32_t ChildrenFor(uint32_t leaves) {
+  if (leaves <= kMostChildren) return leaves;
+  int levels = 0;
+  for (uint64_t reach = 1; reach < leaves; reach *= kUsualChildren) ++levels;
+  for (uint32_t children = 2;; ++children) {
+    uint64_t reach = 1;
+    for (int level = 0; level < levels; ++level) reach *= children;
+    if (reach >= leaves) return std::min<uint32_t>(RoundUp(children, 16), kUsualChildren);
+  }
+}
+
+// One for each group with a row, and the rest one by one to the group whose leaves are then fullest.
+std::vector<uint32_t> ShareOut(uint32_t leaves, const kmeans::Groups& groups) {
+  std::vector<uint32_t> shares(groups.size());
+  std::vector<uint32_t> heap;
+  for (uint32_t group = 0; group < groups.size(); ++group) {
+    if (groups[group].empty()) continue;
+    shares[group] = 1;
+    heap.push_back(group);
+  }
+  const auto emptier = [&](uint32_t a, uint32_t b) {
+    return std::pair(groups[a].size() * (2 * shares[b] + 1), a) <
+           std::pair(groups[b].size() * (2 * shares[a] + 1), b);
+  };
+  std::ranges::make_heap(heap, emptier);
+  for (size_t given = heap.size(); given < leaves; ++given) {
+    std::ranges::pop_heap(heap, emptier);
+    ++shares[heap.back()];
+    std::ranges::push_heap(heap, emptier);
+  }
+  return shares;
+}
+
+std::vector<Branch> Grow(const Selection& rows, uint32_t leaves, Pool& pool) {
+  leaves = std::min<size_t>(leaves, rows.size());
+  if (leaves < 2) return {};
+  const uint32_t dims = rows.matrix.dims;
+  const std::vector<double> centres = kmeans::FindCentres(rows, ChildrenFor(leaves), pool);
+  const std::vector<uint32_t> clusters = kmeans::AllRows(centres.size() / dims);
+  const kmeans::Codebook codebook({{centres.data(), clusters.size(), dims, true}, clusters});
+  std::vector<uint32_t> nearest(rows.size());
+  pool.ParallelRanges(rows.size(), kGrain, [&](size_t begin, size_t end) {
+    codebook.Nearest(rows.Slice(begin, end - begin), std::span(nearest).subspan(begin, end - begin));
+  });
+  const kmeans::Groups groups(rows.rows, nearest, clusters.size());
+  if (groups[nearest[0]].size() == rows.size()) return {};
+
+  const std::vector<uint32_t> shares = ShareOut(leaves, groups);
+  std::vector<Branch> children(clusters.size());
+  pool.ParallelFor(children.size(), [&](size_t child) {
+    if (shares[child] == 0) return;
+    children[child].centre.assign(&centres[child * dims], &centres[child * dims] + dims);
+    children[child].children = Grow({rows.matrix, groups[child], rows.normalize}, shares[child], pool);
+  });
+  std::erase_if(children, [](const Branch& child) { return child.centre.empty(); });
+  return children;
+}
+
+// Returns the number of the branch's centre.
+uint32_t Flatten(const Branch& branch, uint32_t& next_leaf, StoredTree& tree) {
+  StoredTree::Node node;
+  for (const Branch& child : branch.children) node.add_children(Flatten(child, next_leaf, tree));
+  if (branch.children.empty()) {
+    std::ranges::copy(branch.centre, tree.mutable_centres()->begin() + size_t{next_leaf} * tree.dims());
+    return next_leaf++;
+  }
+  tree.mutable_centres()->Add(branch.centre.begin(), branch.centre.end());
+  *tree.add_nodes() = std::move(node);
+  return tree.leaves() + tree.nodes_size() - 1;
+}
+
+}  // namespace
+
+CentroidTree CentroidTree::Train(const Matrix& sample, uint32_t leaves, bool normalize, uint64_t seed,
+                                 Pool& pool) {
+  const std::vector<uint32_t> distinct = ShuffledDistinctRows(sample, seed, pool);
+  const Selection rows{sample, distinct, normalize};
+  const Branch root{kmeans::Frame::Around(rows).origin, Grow(rows, leaves, pool)};
+  StoredTree tree;
+  tree.set_dims(sample.dims);
+  tree.set_normalize(normalize);
+  tree.set_leaves(root.Leaves());
+  tree.mutable_centres()->resize(tree.leaves() * sample.dims);
+  uint32_t next_leaf = 0;
+  Flatten(root, next_leaf, tree);
+  return {std::move(tree), pool};
+}
+
+}  // namespace nearjoin

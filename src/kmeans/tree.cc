@@ -1,0 +1,46 @@
+#include "kmeans/tree.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace nearjoin {
+
+CentroidTree::CentroidTree(StoredTree stored, Pool& pool)
+    : stored_(std::move(stored)), codebooks_(stored_.nodes_size()) {
+  const Matrix centres{stored_.centres().data(), leaves() + codebooks_.size(), stored_.dims(), true};
+  pool.ParallelFor(codebooks_.size(), [&](size_t node) {
+    codebooks_[node] = kmeans::Codebook({centres, stored_.nodes(node).children()});
+  });
+}
+
+void CentroidTree::Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row, Pool& pool) const {
+  // Enough rows for each node to meet many at once, and few enough to stay in the cache between levels.
+  const size_t grain = std::clamp<size_t>(64 * codebooks_.size(), 2048, 65536);
+  pool.ParallelRanges(rows.rows, grain, [&](size_t begin, size_t end) {
+    const std::vector<uint32_t> all = kmeans::AllRows(end - begin);
+    Descend(leaves() + codebooks_.size() - 1, {rows.Slice(begin, all.size()), all, stored_.normalize()},
+            leaf_of_row.subspan(begin, all.size()));
+  });
+}
+
+void CentroidTree::Descend(uint32_t centre, const kmeans::Selection& rows,
+                           std::span<uint32_t> leaf_of_row) const {
+  if (centre < leaves()) {
+    for (const uint32_t row : rows.rows) leaf_of_row[row] = centre;
+    return;
+  }
+  const auto& children = stored_.nodes(centre - leaves()).children();
+  std::vector<uint32_t> nearest(rows.size());
+  codebooks_[centre - leaves()].Nearest(rows, nearest);
+  if (std::ranges::max(children) < leaves()) {
+    for (size_t i = 0; i < rows.size(); ++i) leaf_of_row[rows.rows[i]] = children[nearest[i]];
+    return;
+  }
+  const kmeans::Groups groups(rows.rows, nearest, children.size());
+  for (size_t child = 0; child < groups.size(); ++child) {
+    if (groups[child].empty()) continue;
+    Descend(children[child], {rows.matrix, groups[child], rows.normalize}, leaf_of_row);
+  }
+}
+
+}  // namespace nearjoin

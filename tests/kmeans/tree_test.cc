@@ -1,0 +1,128 @@
+#include "kmeans/tree.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <algorithm>
+#include <random>
+#include <set>
+
+namespace nearjoin {
+namespace {
+
+struct Data {
+  uint32_t dims;
+  std::vector<double> values;
+
+  Matrix matrix() const { return {values.data(), values.size() / dims, dims, true}; }
+};
+
+// Row r belongs to cluster r % clusters.
+Data Clustered(size_t rows, uint32_t dims, size_t clusters, double spread) {
+  std::mt19937_64 random(rows);
+  std::normal_distribution<double> normal;
+  std::vector<double> centres(clusters * dims);
+  for (double& value : centres) value = normal(random);
+  Data data{dims, std::vector<double>(rows * dims)};
+  for (size_t i = 0; i < data.values.size(); ++i) {
+    data.values[i] = centres[i % centres.size()] + spread * normal(random);
+  }
+  return data;
+}
+
+std::vector<uint32_t> LeavesOf(const CentroidTree& tree, const Matrix& rows, Pool& pool) {
+  std::vector<uint32_t> leaves(rows.rows);
+  tree.Assign(rows, leaves, pool);
+  return leaves;
+}
+
+std::vector<uint32_t> Partition(const Data& data, uint32_t leaves, bool normalize, size_t threads = 0) {
+  Pool pool(threads);
+  const auto tree = CentroidTree::Train(data.matrix(), leaves, normalize, 1, pool);
+  EXPECT_LE(tree.leaves(), leaves);
+  return LeavesOf(tree, data.matrix(), pool);
+}
+
+size_t LargestLeaf(const std::vector<uint32_t>& leaves) {
+  std::vector<size_t> sizes(std::ranges::max(leaves) + 1);
+  for (const uint32_t leaf : leaves) ++sizes[leaf];
+  return std::ranges::max(sizes);
+}
+
+TEST(CentroidTree, IsTheSameOnEveryTargetAndThreadCount) {
+  for (const uint32_t dims : {1, 7, 64, 99}) {
+    const Data data = Clustered(6000, dims, 30, 0.5);
+    const auto expected = Partition(data, 300, dims > 7);
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      EXPECT_EQ(Partition(data, 300, dims > 7, 3), expected) << hwy::TargetName(target);
+    }
+    hwy::SetSupportedTargetsForTest(0);
+  }
+}
+
+TEST(CentroidTree, AssignsToTheNearestOfFewLeaves) {
+  const Data data = Clustered(2000, 19, 1, 1);
+  Pool pool;
+  const auto tree = CentroidTree::Train(data.matrix(), 50, false, 1, pool);
+  for (const double stretch : {1.0, 1e3, 1e100}) {
+    Data rows = data;
+    for (double& value : rows.values) value *= stretch;
+    const auto leaves = LeavesOf(tree, rows.matrix(), pool);
+    const auto* centres = static_cast<const double*>(tree.centroids().data);
+    for (size_t row = 0; row < leaves.size(); ++row) {
+      std::vector<double> costs(tree.leaves());
+      for (size_t i = 0; i < costs.size() * 19; ++i) {
+        costs[i / 19] += centres[i] * (centres[i] / 2 - rows.values[row * 19 + i % 19]);
+      }
+      ASSERT_NEAR(costs[leaves[row]], std::ranges::min(costs), 0.01 * stretch);
+    }
+  }
+}
+
+TEST(CentroidTree, BalancesAtAnyScaleOffsetAndTightness) {
+  for (const double scale : {1e-149, 1.0, 1e140}) {
+    for (const double spread : {1.0, 1e-2, 1e-7}) {
+      Data data = Clustered(20000, 16, 5, spread);
+      for (double& value : data.values) value = (value + 1e5) * scale;
+      EXPECT_LE(LargestLeaf(Partition(data, 400, false)), 4 * 50) << scale << " " << spread;
+    }
+  }
+}
+
+TEST(CentroidTree, IgnoresOutliersAndZeros) {
+  Data data = Clustered(8000, 12, 20, 0.5);
+  for (size_t i = 0; i < 12; ++i) {
+    data.values[i] *= 1e149;
+    data.values[12 + i] *= 1e-149;
+    data.values[24 + i] = 0;
+  }
+  for (const bool normalize : {false, true}) EXPECT_LE(LargestLeaf(Partition(data, 200, normalize)), 4 * 40);
+}
+
+TEST(CentroidTree, KeepsCopiesTogetherAndStillPartsTheRest) {
+  Data data = Clustered(8000, 12, 20, 0.5);
+  for (size_t i = 4000 * 12; i < data.values.size(); ++i) data.values[i] = data.values[i % 12];
+  const auto leaves = Partition(data, 100, false);
+  EXPECT_EQ(std::set(leaves.begin() + 4000, leaves.end()), std::set{leaves[0]});
+  EXPECT_LE(LargestLeaf({leaves.begin(), leaves.begin() + 4000}), 4 * 40);
+}
+
+TEST(CentroidTree, NormalizesLengthsAway) {
+  const Data data = Clustered(3000, 8, 10, 0.5);
+  Data stretched = data;
+  for (size_t i = 0; i < data.values.size(); ++i) stretched.values[i] *= 1 << (i / 8 % 20);
+  EXPECT_EQ(Partition(stretched, 150, true), Partition(data, 150, true));
+}
+
+TEST(CentroidTree, CopesWithTinySamples) {
+  for (const size_t rows : {0, 1, 2, 5}) {
+    Pool pool;
+    const auto tree = CentroidTree::Train(Clustered(rows, 3, 1, 1).matrix(), 10, false, 1, pool);
+    EXPECT_EQ(tree.leaves(), std::max<size_t>(rows, 1));
+    EXPECT_LT(std::ranges::max(LeavesOf(tree, Clustered(99, 3, 1, 1).matrix(), pool)), tree.leaves());
+  }
+}
+
+}  // namespace
+}  // namespace nearjoin
