@@ -1,0 +1,16 @@
+// The instruction set that the kernel runs on. It changes the speed, never the answer.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace nearjoin {
+
+// Those of avx512-vnni, avx2 and portable that this CPU runs, best first. The best is the default.
+std::vector<std::string> SupportedTargets();
+
+// Holds the whole process to one of SupportedTargets(). Call it while no Shard exists.
+void ForceTarget(std::string_view name);
+
+}  // namespace nearjoin
