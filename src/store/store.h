@@ -15,6 +15,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
+
 namespace nearjoin {
 
 struct ObjectInfo {
@@ -38,6 +40,8 @@ class Store {
 
   // Every object below `folder`, at any depth, in byte order of URL. A missing folder is empty.
   virtual std::vector<ObjectInfo> List(const std::string& folder) = 0;
+  // The sorted names of the objects and folders directly in `folder`.
+  virtual std::vector<std::string> ListNames(const std::string& folder);
   // Empty for a folder, as for a missing object.
   virtual std::optional<ObjectInfo> Stat(const std::string& url) = 0;
   virtual std::optional<std::string> Get(const std::string& url) = 0;
@@ -55,14 +59,19 @@ class Store {
   virtual void DeleteFolder(const std::string& folder) = 0;
 };
 
+// What Store::Read throws when the pinned version is gone.
+Error ChangedError(const ObjectInfo& object);
+
 // File systems and S3, by each URL's scheme. With `served` roots, any URL outside them, also by way of a
 // symbolic link, throws kUsage.
-std::unique_ptr<Store> OpenStore(std::vector<std::string> served = {});
+std::unique_ptr<Store> OpenStore(const std::vector<std::string>& served = {});
 
 // The form of a user's path that a Store takes: absolute, with no dot segments or trailing slash.
 std::string NormalizeUrl(const std::string& path);
 
 // Throws kUsage if the store under `folder` ignores put-if-absent, as some do silently.
+// It leaves one small object there, and is safe to race.
 void RequirePutIfAbsent(Store& store, const std::string& folder);
+inline constexpr std::string_view kProbeName = "_put_if_absent.probe";
 
 }  // namespace nearjoin

@@ -1,0 +1,64 @@
+#include "store/arrow_file.h"
+
+#include <arrow/buffer.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace nearjoin {
+
+void ArrowFile::ThrowCause(const std::exception& symptom) {
+  if (const std::lock_guard lock(mutex_); store_failure_) std::rethrow_exception(store_failure_);
+  const Error error = Error::From(symptom);
+  if (error.kind() != ErrorKind::kInternal) throw Error(error);
+  throw Error(ErrorKind::kInput, std::format("cannot read {}: {}", object_.url, error.what()),
+              "check that the file is complete and undamaged");
+}
+
+arrow::Result<int64_t> ArrowFile::Available(int64_t position, int64_t bytes, bool allow_short) const {
+  const auto size = static_cast<int64_t>(object_.size);
+  if (position < 0 || bytes < 0 || position > size || (!allow_short && bytes > size - position)) {
+    return arrow::Status::IOError("the file is shorter than it says");
+  }
+  return std::min(bytes, size - position);
+}
+
+arrow::Result<int64_t> ArrowFile::ReadAt(int64_t position, int64_t bytes, bool allow_short, void* out) {
+  ARROW_ASSIGN_OR_RAISE(bytes, Available(position, bytes, allow_short));
+  try {
+    store_.Read(object_, position, {static_cast<char*>(out), static_cast<size_t>(bytes)});
+  } catch (...) {
+    const std::lock_guard lock(mutex_);
+    store_failure_ = std::current_exception();
+    return arrow::Status::IOError("the store failed to read ", object_.url);
+  }
+  return bytes;
+}
+
+arrow::Result<std::shared_ptr<arrow::Buffer>> ArrowFile::ReadAt(int64_t position, int64_t bytes,
+                                                                bool allow_short) {
+  ARROW_ASSIGN_OR_RAISE(bytes, Available(position, bytes, allow_short));
+  ARROW_ASSIGN_OR_RAISE(std::shared_ptr<arrow::Buffer> buffer, arrow::AllocateBuffer(bytes));
+  ARROW_RETURN_NOT_OK(ReadAt(position, bytes, buffer->mutable_data()));
+  return buffer;
+}
+
+arrow::Result<int64_t> ArrowFile::Read(int64_t bytes, void* out) {
+  ARROW_ASSIGN_OR_RAISE(bytes, ReadAt(position_, bytes, out));
+  position_ += bytes;
+  return bytes;
+}
+
+arrow::Result<std::shared_ptr<arrow::Buffer>> ArrowFile::Read(int64_t bytes) {
+  ARROW_ASSIGN_OR_RAISE(auto buffer, ReadAt(position_, bytes));
+  position_ += buffer->size();
+  return buffer;
+}
+
+arrow::Status ArrowFile::Seek(int64_t position) {
+  position_ = position;
+  return arrow::Status::OK();
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,60 @@
+// Lets Arrow and Parquet read one pinned version of an object.
+#pragma once
+
+#include <arrow/io/interfaces.h>
+#include <arrow/result.h>
+
+#include <exception>
+#include <mutex>
+#include <utility>
+
+#include "store/store.h"
+
+namespace nearjoin {
+
+// Arrow turns every failure into a status, so make the calls that read this file inside Guard:
+//   auto file = std::make_shared<ArrowFile>(store, object);
+//   auto reader = file->Guard([&] { return parquet::ParquetFileReader::Open(file); });
+// Turn Parquet's pre-buffering off: it would call the store from Arrow's own threads.
+class ArrowFile final : public arrow::io::RandomAccessFile {
+ public:
+  ArrowFile(Store& store, ObjectInfo object) : store_(store), object_(std::move(object)) {}
+
+  // If `function` throws, this throws what the store did, if anything. Otherwise an Error other than
+  // kInternal passes through, and the rest (from Parquet, Check or Unwrap) become kInput, naming the file.
+  template <typename Function>
+  decltype(auto) Guard(Function&& function) {
+    try {
+      return std::forward<Function>(function)();
+    } catch (const std::exception& exception) {
+      ThrowCause(exception);
+    }
+  }
+
+  const ObjectInfo& object() const { return object_; }
+
+  using RandomAccessFile::ReadAt;
+  arrow::Result<int64_t> ReadAt(int64_t position, int64_t bytes, bool allow_short, void* out) override;
+  arrow::Result<std::shared_ptr<arrow::Buffer>> ReadAt(int64_t position, int64_t bytes,
+                                                       bool allow_short) override;
+  arrow::Result<int64_t> Read(int64_t bytes, void* out) override;
+  arrow::Result<std::shared_ptr<arrow::Buffer>> Read(int64_t bytes) override;
+  arrow::Result<int64_t> GetSize() override { return static_cast<int64_t>(object_.size); }
+  arrow::Result<int64_t> Tell() const override { return position_; }
+  arrow::Status Seek(int64_t position) override;
+  arrow::Status Close() override { return arrow::Status::OK(); }
+  bool closed() const override { return false; }
+
+ private:
+  [[noreturn]] void ThrowCause(const std::exception& symptom);
+  // How many of those bytes lie before the end.
+  arrow::Result<int64_t> Available(int64_t position, int64_t bytes, bool allow_short) const;
+
+  Store& store_;
+  ObjectInfo object_;
+  int64_t position_ = 0;
+  std::mutex mutex_;
+  std::exception_ptr store_failure_;
+};
+
+}  // namespace nearjoin

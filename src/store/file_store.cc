@@ -1,0 +1,328 @@
+#include "store/file_store.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <mutex>
+#include <random>
+#include <set>
+
+namespace nearjoin {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A leading dot hides a file from globs and from Parquet and Delta readers.
+constexpr std::string_view kTemporaryPrefix = ".nearjoin-tmp-";
+
+bool IsMissing(int code) { return code == ENOENT || code == ENOTDIR; }
+
+[[noreturn]] void Fail(std::string_view action, const std::string& path, int code = errno) {
+  const std::string message =
+      std::format("cannot {} {}: {}", action, path, std::generic_category().message(code));
+  switch (code) {
+    case EACCES:
+    case EPERM:
+    case EROFS:
+      throw Error(ErrorKind::kInput, message, "check the permissions of the path and of its folders");
+    case EEXIST:
+    case EFBIG:
+    case EINVAL:
+    case EISDIR:
+    case ELOOP:
+    case ENAMETOOLONG:
+    case ENOSYS:
+    case ENOTDIR:
+    case ENOTSUP:
+      throw Error(ErrorKind::kInput, message, "check the path, and that its file system is a POSIX one");
+    case EDQUOT:
+    case ENOSPC:
+      throw Error(ErrorKind::kUnavailable, message, "free some space there");
+    default:
+      throw Error(ErrorKind::kUnavailable, message, "try again once the file system is healthy");
+  }
+}
+
+// Inode and device numbers differ between the machines that mount a shared file system, and the change
+// time moves with a mere chmod, so neither is part of the version.
+ObjectInfo Describe(const std::string& path, const struct stat& status) {
+  return {
+      .url = path,
+      .size = static_cast<uint64_t>(status.st_size),
+      .version = std::format("{}-{}.{:09}", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec),
+      .modified_ms = status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000};
+}
+
+std::optional<struct stat> StatusOf(const std::string& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) == 0) return status;
+  if (!IsMissing(errno)) Fail("read", path);
+  return std::nullopt;
+}
+
+class Descriptor {
+ public:
+  // Without O_NONBLOCK, opening a named pipe would hang.
+  Descriptor(const std::string& path, int flags)
+      : fd_(open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0666)) {}
+  Descriptor(const Descriptor&) = delete;
+  ~Descriptor() {
+    if (is_open()) close(fd_);
+  }
+
+  bool is_open() const { return fd_ >= 0; }
+  int fd() const { return fd_; }
+
+ private:
+  int fd_;
+};
+
+class InputFile {
+ public:
+  explicit InputFile(const std::string& path) : path_(path), file_(path, O_RDONLY) {
+    if (!file_.is_open() && !IsMissing(errno)) Fail("read", path);
+  }
+
+  // Empty unless it is a regular file.
+  std::optional<ObjectInfo> Info() const {
+    if (!file_.is_open()) return std::nullopt;
+    struct stat status{};
+    if (fstat(file_.fd(), &status) != 0) Fail("read", path_);
+    return S_ISREG(status.st_mode) ? std::optional(Describe(path_, status)) : std::nullopt;
+  }
+
+  bool HasVersion(const std::string& version) const {
+    const auto info = Info();
+    return info && info->version == version;
+  }
+
+  // False if the file ends first.
+  bool Fill(uint64_t offset, std::span<char> out) const {
+    while (!out.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(pread(file_.fd(), out.data(), out.size(), offset));
+      if (count < 0) Fail("read", path_);
+      if (count == 0) return false;
+      offset += count;
+      out = out.subspan(count);
+    }
+    return true;
+  }
+
+ private:
+  const std::string& path_;
+  Descriptor file_;
+};
+
+// The visible entries of a folder, which may vanish at any time.
+std::vector<fs::directory_entry> Entries(const std::string& folder) {
+  std::vector<fs::directory_entry> entries;
+  std::error_code error;
+  for (fs::directory_iterator it(folder, error), end; !error && it != end; it.increment(error)) {
+    if (!it->path().filename().native().starts_with(kTemporaryPrefix)) entries.push_back(*it);
+  }
+  if (error && !IsMissing(error.value())) Fail("list", folder, error.value());
+  return entries;
+}
+
+// A recursive listing that follows links.
+class Walk {
+ public:
+  explicit Walk(const ServedRoots& served) : served_(served) {}
+
+  // Readers ignore names that start with a dot or an underscore, and all below them: they are `hidden`.
+  void Visit(const std::string& path, bool is_link, bool hidden) {
+    if (is_link) served_.CheckRead(path);
+    const auto status = StatusOf(path);
+    if (!status) {
+      if (!is_link || hidden) return;
+      // To skip it would silently drop rows.
+      throw Error(ErrorKind::kInput, std::format("{} is a link to nothing", path),
+                  "repair or remove the link");
+    }
+    if (S_ISREG(status->st_mode) && !ancestors_.empty()) objects.push_back(Describe(path, *status));
+    const std::pair identity(status->st_dev, status->st_ino);
+    if (!S_ISDIR(status->st_mode) || !ancestors_.insert(identity).second) return;
+    for (const fs::directory_entry& entry : Entries(path)) {
+      const char first = entry.path().filename().native().front();
+      std::error_code vanished;
+      Visit(entry.path(), entry.is_symlink(vanished), hidden || first == '.' || first == '_');
+    }
+    ancestors_.erase(identity);
+  }
+
+  std::vector<ObjectInfo> objects;
+
+ private:
+  const ServedRoots& served_;
+  std::set<std::pair<dev_t, ino_t>> ancestors_;
+};
+
+void SyncFolder(const std::string& folder) {
+  const Descriptor file(folder, O_RDONLY | O_DIRECTORY);
+  if (file.is_open() && fsync(file.fd()) == 0) return;
+  // A path may lead through folders that we cannot open, or on a file system with nothing to sync.
+  if (errno != EACCES && errno != EINVAL && errno != EROFS) Fail("sync", folder);
+}
+
+// Makes folders, and remembers which ones have a durable entry in their parent. One that exists already
+// may have been made a moment ago by a process that has not synced it, so it is synced once too.
+class Folders {
+ public:
+  void Make(const fs::path& folder) {
+    const bool exists = StatusOf(folder).has_value();
+    if (!folder.has_relative_path() || (exists && IsDurable(folder))) return;
+    Make(folder.parent_path());
+    if (!exists && mkdir(folder.c_str(), 0777) != 0 && (errno != EEXIST || !StatusOf(folder)))
+      Fail("create", folder);
+    SyncFolder(folder.parent_path());
+    const std::lock_guard lock(mutex_);
+    if (durable_.size() >= kMaxRemembered) durable_.clear();
+    durable_.insert(folder);
+  }
+
+ private:
+  static constexpr size_t kMaxRemembered = 4096;
+
+  bool IsDurable(const std::string& folder) {
+    const std::lock_guard lock(mutex_);
+    return durable_.contains(folder);
+  }
+
+  std::mutex mutex_;
+  std::set<std::string> durable_;
+};
+
+std::string TemporaryBeside(const fs::path& path) {
+  std::random_device random;
+  return path.parent_path() / std::format("{}{:08x}{:08x}", kTemporaryPrefix, random(), random());
+}
+
+class FileUpload final : public Upload {
+ public:
+  explicit FileUpload(const std::string& path)
+      : path_(path), temporary_(TemporaryBeside(path)), file_(temporary_, O_WRONLY | O_CREAT | O_EXCL) {
+    if (!file_.is_open()) Fail("write", path_);
+  }
+  ~FileUpload() override { unlink(temporary_.c_str()); }
+
+  void Append(std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(write(file_.fd(), bytes.data(), bytes.size()));
+      if (count < 0) Fail("write", path_);
+      bytes.remove_prefix(count);
+    }
+  }
+
+  void Finish() override {
+    Sync();
+    if (rename(temporary_.c_str(), path_.c_str()) != 0) Fail("write", path_);
+    SyncFolder(path_.parent_path());
+  }
+
+  bool FinishIfAbsent() {
+    Sync();
+    const bool won = link(temporary_.c_str(), path_.c_str()) == 0;
+    if (!won && errno != EEXIST) Fail("link", path_);
+    unlink(temporary_.c_str());
+    // The loser syncs too: the winner may have died before it did.
+    SyncFolder(path_.parent_path());
+    return won;
+  }
+
+ private:
+  void Sync() {
+    // The kernel's own stamps are milliseconds apart, so two quick writes could share a version.
+    timespec times[2] = {{.tv_nsec = UTIME_OMIT}, {}};
+    clock_gettime(CLOCK_REALTIME, &times[1]);
+    futimens(file_.fd(), times);
+    if (fsync(file_.fd()) != 0) Fail("write", path_);
+  }
+
+  fs::path path_;
+  std::string temporary_;
+  Descriptor file_;
+};
+
+class FileStore final : public Store {
+ public:
+  explicit FileStore(const ServedRoots& served) : served_(served) {}
+
+  std::vector<ObjectInfo> List(const std::string& folder) override {
+    Walk walk(served_);
+    walk.Visit(folder, /*is_link=*/false, /*hidden=*/false);
+    std::ranges::sort(walk.objects, {}, &ObjectInfo::url);
+    return std::move(walk.objects);
+  }
+
+  std::vector<std::string> ListNames(const std::string& folder) override {
+    std::vector<std::string> names;
+    for (const fs::directory_entry& entry : Entries(folder)) names.push_back(entry.path().filename());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  std::optional<ObjectInfo> Stat(const std::string& url) override {
+    const auto status = StatusOf(url);
+    return status && S_ISREG(status->st_mode) ? std::optional(Describe(url, *status)) : std::nullopt;
+  }
+
+  std::optional<std::string> Get(const std::string& url) override {
+    const InputFile file(url);
+    const auto info = file.Info();
+    if (!info) return std::nullopt;
+    std::string bytes(info->size, '\0');
+    if (!file.Fill(0, bytes) || !file.HasVersion(info->version)) Fail("read", url, EBUSY);
+    return bytes;
+  }
+
+  void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {
+    const InputFile file(object.url);
+    // A write moves the time stamp before the data, so one check after the read covers all of it.
+    if (!file.Info() || !file.Fill(offset, out) || !file.HasVersion(object.version))
+      throw ChangedError(object);
+  }
+
+  void Put(const std::string& url, std::string_view bytes) override { Stage(url, bytes)->Finish(); }
+
+  bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
+    return Stage(url, bytes)->FinishIfAbsent();
+  }
+
+  std::unique_ptr<Upload> StartUpload(const std::string& url) override { return Stage(url, {}); }
+
+  void Delete(const std::string& url) override {
+    if (unlink(url.c_str()) != 0 && !IsMissing(errno)) Fail("delete", url);
+  }
+
+  void DeleteFolder(const std::string& folder) override {
+    if (Stat(folder)) return;
+    std::error_code error;
+    do {
+      fs::remove_all(folder, error);
+    } while (error.value() == ENOENT);  // Someone else is deleting it too.
+    if (error && !IsMissing(error.value())) Fail("delete", folder, error.value());
+  }
+
+ private:
+  std::unique_ptr<FileUpload> Stage(const std::string& path, std::string_view bytes) {
+    folders_.Make(fs::path(path).parent_path());
+    auto upload = std::make_unique<FileUpload>(path);
+    upload->Append(bytes);
+    return upload;
+  }
+
+  const ServedRoots& served_;
+  Folders folders_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> OpenFileStore(const ServedRoots& served) {
+  return std::make_unique<FileStore>(served);
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,62 @@
+// OpenStore: checks each URL, and passes the call to the store for its scheme.
+#include "store/file_store.h"
+#include "store/served_roots.h"
+#include "store/store.h"
+#include "store/url.h"
+
+namespace nearjoin {
+namespace {
+
+class Router final : public Store {
+ public:
+  explicit Router(const std::vector<std::string>& served) : served_(served) {}
+
+  std::vector<ObjectInfo> List(const std::string& folder) override { return Reader(folder).List(folder); }
+  std::vector<std::string> ListNames(const std::string& folder) override {
+    return Reader(folder).ListNames(folder);
+  }
+  std::optional<ObjectInfo> Stat(const std::string& url) override { return Reader(url).Stat(url); }
+  std::optional<std::string> Get(const std::string& url) override { return Reader(url).Get(url); }
+  void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {
+    Reader(object.url).Read(object, offset, out);
+  }
+
+  void Put(const std::string& url, std::string_view bytes) override { Writer(url).Put(url, bytes); }
+  bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
+    return Writer(url).PutIfAbsent(url, bytes);
+  }
+  std::unique_ptr<Upload> StartUpload(const std::string& url) override {
+    return Writer(url).StartUpload(url);
+  }
+  void Delete(const std::string& url) override { Writer(url).Delete(url); }
+  void DeleteFolder(const std::string& folder) override { Writer(folder).DeleteFolder(folder); }
+
+ private:
+  Store& Reader(const std::string& url) {
+    served_.CheckRead(url);
+    return StoreFor(url);
+  }
+
+  Store& Writer(const std::string& url) {
+    served_.CheckWrite(url);
+    return StoreFor(url);
+  }
+
+  Store& StoreFor(const std::string& url) {
+    if (!url.starts_with('/') || url.find('\0') != std::string::npos) {
+      throw Error(ErrorKind::kUsage, std::format("'{}' is not an absolute path", url.c_str()));
+    }
+    return *files_;
+  }
+
+  ServedRoots served_;
+  std::unique_ptr<Store> files_ = OpenFileStore(served_);
+};
+
+}  // namespace
+
+std::unique_ptr<Store> OpenStore(const std::vector<std::string>& served) {
+  return std::make_unique<Router>(served);
+}
+
+}  // namespace nearjoin

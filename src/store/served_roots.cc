@@ -1,0 +1,58 @@
+#include "store/served_roots.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "store/store.h"
+#include "store/url.h"
+
+namespace nearjoin {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Empty if the path cannot be followed.
+std::string Resolve(const std::string& url) {
+  std::error_code unreadable;
+  return IsS3(url) ? url : fs::weakly_canonical(url, unreadable).string();
+}
+
+// Dot segments and zero bytes make a URL name something other than what its prefix says.
+bool IsPlain(const std::string& url) {
+  const std::string closed = url + "/";
+  return (IsS3(url) || url.starts_with('/')) && url.find('\0') == std::string::npos &&
+         closed.find("/../") == std::string::npos && closed.find("/./") == std::string::npos;
+}
+
+}  // namespace
+
+ServedRoots::ServedRoots(const std::vector<std::string>& roots) {
+  for (const std::string& root : roots) {
+    roots_.push_back(Resolve(NormalizeUrl(root)));
+    if (roots_.back().empty()) {
+      throw Error(ErrorKind::kUsage, std::format("cannot serve {}", root), "check the folder's permissions");
+    }
+  }
+}
+
+void ServedRoots::CheckResolved(const std::string& url, const std::string& resolved) const {
+  const auto holds_it = [&](const std::string& root) { return IsWithin(resolved, root); };
+  if (!IsPlain(url) || std::ranges::none_of(roots_, holds_it)) {
+    throw Error(ErrorKind::kUsage,
+                std::format("{} is outside the folders that this cluster serves", url.c_str()),
+                "move the data there, or have the cluster serve its folder too");
+  }
+}
+
+void ServedRoots::CheckRead(const std::string& url) const {
+  if (!roots_.empty()) CheckResolved(url, Resolve(url));
+}
+
+void ServedRoots::CheckWrite(const std::string& url) const {
+  if (roots_.empty()) return;
+  CheckRead(url);
+  const fs::path path(url);
+  if (!IsS3(url)) CheckResolved(url, fs::path(Resolve(path.parent_path())) / path.filename());
+}
+
+}  // namespace nearjoin

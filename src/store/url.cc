@@ -1,0 +1,82 @@
+#include "store/url.h"
+
+#include <arrow/util/string.h>
+#include <arrow/util/uri.h>
+
+#include <algorithm>
+#include <cctype>
+#include <filesystem>
+
+#include "store/store.h"
+
+namespace nearjoin {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string WithoutTrailingSlash(std::string url) {
+  while (url.size() > 1 && url.back() == '/') url.pop_back();
+  return url;
+}
+
+std::string NormalizePath(const std::string& path) {
+  fs::path normal;
+  for (const fs::path& segment : fs::absolute(path)) {
+    std::error_code unreadable;
+    // After a symbolic link, ".." is the parent of its target.
+    if (segment == ".." && fs::is_symlink(normal, unreadable))
+      normal = fs::weakly_canonical(normal, unreadable);
+    normal = WithoutTrailingSlash((normal / segment).lexically_normal());
+  }
+  return normal;
+}
+
+std::string NormalizeS3(const std::string& location) {
+  const std::string bucket = location.substr(0, location.find('/'));
+  const auto is_allowed = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '.' || c == '_'; };
+  if (bucket.find_first_not_of('.') == std::string::npos || !std::ranges::all_of(bucket, is_allowed)) {
+    // The URL is not repeated, as it may hold a password.
+    throw Error(
+        ErrorKind::kUsage, "an S3 URL has no valid bucket name",
+        "write s3://bucket/key, with the endpoint and credentials in the AWS_* environment variables");
+  }
+  const std::string key = fs::path("/" + location.substr(bucket.size())).lexically_normal();
+  return WithoutTrailingSlash(std::format("{}{}/{}", kS3Scheme, bucket,
+                                          key.substr(std::min(key.find_first_not_of('/'), key.size()))));
+}
+
+}  // namespace
+
+bool IsWithin(std::string_view url, std::string_view folder) {
+  return url.starts_with(folder) &&
+         (url.size() == folder.size() || folder.ends_with('/') || url[folder.size()] == '/');
+}
+
+bool HasScheme(std::string_view text) {
+  const size_t colon = text.find(':');
+  return colon != std::string_view::npos && arrow::util::IsValidUriScheme(text.substr(0, colon)) &&
+         (text.substr(colon).starts_with("://") || text.starts_with("file:/"));
+}
+
+std::string NormalizeUrl(const std::string& path) {
+  if (path.empty())
+    throw Error(ErrorKind::kUsage, "a path is empty", "name a file, a folder or s3://bucket/key");
+  if (!HasScheme(path)) return NormalizePath(path);
+
+  const size_t colon = path.find(':');
+  const std::string scheme = arrow::internal::AsciiToLower(path.substr(0, colon));
+  std::string rest = path.substr(colon + 1);
+  if (scheme == "s3" || scheme == "s3a" || scheme == "s3n") return NormalizeS3(rest.substr(2));
+  if (scheme != "file") {
+    throw Error(ErrorKind::kUsage, std::format("{}:// URLs are not supported", scheme),
+                "use a path on a file system, or s3://bucket/key");
+  }
+  if (rest.starts_with("//localhost/")) rest.erase(0, rest.find('/', 2));
+  if (rest.starts_with("//") && !rest.starts_with("///")) {
+    throw Error(ErrorKind::kUsage, std::format("{} names another host", path),
+                "write an absolute path, as in file:///data/table");
+  }
+  return NormalizePath(arrow::util::UriUnescape(rest.substr(rest.starts_with("///") ? 2 : 0)));
+}
+
+}  // namespace nearjoin

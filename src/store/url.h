@@ -1,0 +1,19 @@
+// Takes store URLs apart.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace nearjoin {
+
+inline constexpr std::string_view kS3Scheme = "s3://";
+
+inline bool IsS3(std::string_view url) { return url.starts_with(kS3Scheme); }
+
+// Whether `url` is `folder` or lies below it.
+bool IsWithin(std::string_view url, std::string_view folder);
+
+// Whether `text` starts with a scheme, as in s3://bucket or file:/path.
+bool HasScheme(std::string_view text);
+
+}  // namespace nearjoin
