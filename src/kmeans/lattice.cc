@@ -83,7 +83,7 @@ void PlaceRows(const Selection& rows, const Frame& frame, Points& points, size_t
   // Each stage runs over several rows, so that their long chains of dependent steps overlap.
   constexpr size_t kTogether = 4;
   const size_t stride = points.stride;
-  std::vector<double> scratch((kTogether + 1) * stride);
+  hwy::AlignedVector<double> scratch((kTogether + 1) * stride);
   double* origin = &scratch[kTogether * stride];
   std::ranges::copy(frame.origin, origin);
   for (size_t start = 0; start < rows.size(); start += kTogether) {
@@ -280,7 +280,7 @@ void Panel::Costs(const Points& points, size_t first, size_t count, int32_t* cos
 
 void Panel::Nearest(const Points& points, size_t first, std::span<uint32_t> nearest) const {
   constexpr size_t kBatch = 16;
-  std::vector<int32_t> costs(kBatch * padded_size());
+  hwy::AlignedVector<int32_t> costs(kBatch * padded_size());
   for (size_t start = 0; start < nearest.size(); start += kBatch) {
     const size_t count = std::min(kBatch, nearest.size() - start);
     Costs(points, first + start, count, costs.data());

@@ -1,6 +1,8 @@
 // Vectors rounded to 16-bit integers. Sums of their products are exact, so every CPU gets the same ones.
 #pragma once
 
+#include <hwy/aligned_allocator.h>
+
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -78,8 +80,8 @@ class Panel {
 
  private:
   size_t size_ = 0;
-  std::vector<int16_t> values_;  // By group, pair of dimensions, centre.
-  std::vector<int32_t> half_squares_;
+  hwy::AlignedVector<int16_t> values_;  // By group, pair of dimensions, centre.
+  hwy::AlignedVector<int32_t> half_squares_;
 };
 
 }  // namespace nearjoin::kmeans
