@@ -21,6 +21,8 @@ dependencies:
   - libprotobuf=7.35
   - asio=1.36
   - openssl=3
+  - libuv=1.52
+  - libutf8proc
   - libhwy=1.4
   - eigen
   - cli11=2.7

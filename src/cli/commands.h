@@ -1,0 +1,15 @@
+// Each of these adds commands to the program. A command runs as the callback of its CLI::App.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "cli/console.h"
+
+namespace nearjoin {
+
+void AddJobCommands(CLI::App& app, Console& console);      // join, index, wait, cancel
+void AddStatusCommand(CLI::App& app, Console& console);    // status
+void AddClusterCommands(CLI::App& app, Console& console);  // cluster up, cluster down, credentials
+void AddNodeCommands(CLI::App& app);                       // coordinator, worker
+
+}  // namespace nearjoin

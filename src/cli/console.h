@@ -1,0 +1,66 @@
+// What a command says. Standard output has its result, and standard error has everything else.
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <format>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "base/error.h"
+#include "cli/text.h"
+
+namespace nearjoin {
+
+using Json = nlohmann::ordered_json;
+
+// The first four match ErrorKind.
+enum class ExitCode {
+  kSuccess = 0,
+  kInternal = 1,
+  kUsage = 2,
+  kInput = 3,
+  kUnavailable = 4,
+  kCancelled = 5,
+  kSuperseded = 6,
+  kInterrupted = 130,
+};
+
+class Console {
+ public:
+  bool json = false;
+  bool quiet = false;
+
+  // A line of the result for people. Left out under --json.
+  template <typename... Args>
+  void Say(std::format_string<Args...> format, Args&&... args) {
+    SayLine(std::format(format, std::forward<Args>(args)...));
+  }
+  // Adds fields to the one object that --json prints at the end.
+  void Record(const Json& fields) { result_.update(fields); }
+
+  void Fail(ExitCode code, const std::string& message, const std::string& hint = {});
+  void Fail(const Error& error);
+
+  // Ends the process at once: freeing a job's memory piece by piece would only take time.
+  [[noreturn]] void Exit();
+
+ private:
+  void SayLine(const std::string& line) const;
+
+  Json result_ = Json::object();
+  ExitCode exit_code_ = ExitCode::kSuccess;
+};
+
+// Unlike protobuf's own JSON, this keeps 64-bit integers as numbers. An absent field is null.
+Json ToJson(const google::protobuf::Message& message);
+
+enum class LogStyle {
+  kTerminal,  // `warning: ...`
+  kNode,      // With the time.
+};
+
+// Sends the log to standard error, with every entry made printable.
+void SetUpLogging(LogStyle style, bool verbose);
+
+}  // namespace nearjoin

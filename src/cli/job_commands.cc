@@ -1,0 +1,138 @@
+#include <spdlog/spdlog.h>
+
+#include <chrono>
+
+#include "cli/commands.h"
+#include "cli/job_display.h"
+#include "cli/options.h"
+#include "cli/session.h"
+#include "cli/spec_options.h"
+
+namespace nearjoin {
+namespace {
+
+struct JobSettings {
+  JobSpec spec;
+  std::string job_id;
+  bool detach = false;
+  ClusterSettings cluster;
+  MachineSettings machine;
+};
+
+std::string NewJobId() {
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  return std::format("{:%Y%m%d-%H%M%S}-{}", now, RandomHex(6));
+}
+
+void Follow(Client& client, const JobStatus& status, Console& console) {
+  console.Record({{"job_id", status.job_id()}});
+  const JobStatus outcome = [&] {
+    ProgressLine progress;
+    return client.Await(status, [&](const JobStatus& latest) {
+      if (!console.quiet) progress.Show(latest);
+    });
+  }();
+  ReportOutcome(outcome, console);
+}
+
+void RunInProcess(const JobSettings& settings, Console& console) {
+  Client client = StartInProcess(settings.machine, settings.cluster.patience_seconds);
+  try {
+    Follow(client, client.Submit(settings.job_id, settings.spec), console);
+  } catch (const Interrupted&) {
+    console.Fail(ExitCode::kInterrupted, "interrupted", "run the same command again to go on from here");
+  }
+}
+
+void RunOnCluster(const JobSettings& settings, Console& console) {
+  if (settings.machine.threads != 0 || settings.machine.memory_bytes != 0) {
+    spdlog::warn("--threads and --memory have no effect with --cluster: its workers have their own");
+  }
+  Client client = ConnectToCluster(settings.cluster);
+  const std::string job_id = settings.job_id.empty() ? NewJobId() : settings.job_id;
+  console.Record({{"job_id", job_id}});
+  std::optional<JobStatus> accepted;
+  try {
+    accepted = client.Submit(job_id, settings.spec);
+    if (!settings.detach || HasEnded(*accepted)) return Follow(client, *accepted, console);
+    console.Record(JobToJson(*accepted));
+    console.Say("{}", job_id);
+  } catch (const Interrupted&) {
+    spdlog::warn("cancelling job {}; press Ctrl-C again to leave without waiting", job_id);
+    // A cancel that overtook the submit would find nothing, and the job would run.
+    if (!accepted) client.Submit(job_id, settings.spec);
+    const JobStatus outcome = client.Await(client.Cancel(job_id), [](const JobStatus&) {});
+    if (outcome.state() != JobStatus::CANCELLED) return ReportOutcome(outcome, console);
+    console.Record(JobToJson(outcome));
+    console.Fail(ExitCode::kInterrupted, std::format("interrupted; job {} was cancelled", job_id));
+  } catch (const Error& error) {
+    if (!accepted || error.kind() != ErrorKind::kUnavailable) throw;
+    throw Error(
+        error.kind(), error.what(),
+        std::format("the job goes on when the cluster is back; follow it with `nearjoin wait {}`", job_id));
+  }
+}
+
+void RunJob(JobSettings& settings, Console& console) {
+  JobSpec& spec = settings.spec;
+  const bool on_cluster = !settings.cluster.cluster.empty();
+  spec.set_single_file(!on_cluster && spec.kind() == JobSpec::JOIN && spec.out().ends_with(".parquet"));
+  on_cluster ? RunOnCluster(settings, console) : RunInProcess(settings, console);
+}
+
+void Wait(JobSettings& settings, Console& console) {
+  Client client = ConnectToCluster(settings.cluster);
+  Follow(client, client.Watch(settings.job_id, {}), console);
+}
+
+void Cancel(JobSettings& settings, Console& console) {
+  Client client = ConnectToCluster(settings.cluster);
+  const JobStatus status = client.Await(client.Cancel(settings.job_id), [](const JobStatus&) {});
+  console.Record(JobToJson(status));
+  if (status.state() != JobStatus::CANCELLED) {
+    throw Error(ErrorKind::kUsage,
+                std::format("it is too late to cancel job {}: {}", status.job_id(), DescribeJob(status)));
+  }
+  console.Say("Job {} is cancelled.", status.job_id());
+}
+
+void AddRunningOptions(CLI::App& command, JobSettings& settings) {
+  command.get_option("--base")->required();
+  command.get_option("--out")->required();
+  AddMachineOptions(command, settings.machine, "without --cluster");
+  CLI::Option* cluster = AddClusterOptions(command, settings.cluster);
+  command
+      .add_option("--job-id", settings.job_id,
+                  "Name the job, so that running the command again starts no second one")
+      ->type_name("ID")
+      ->group("Running");
+  command.add_flag("--detach", settings.detach, "Print the job's id once it is accepted, and do not wait")
+      ->needs(cluster)
+      ->group("Running");
+}
+
+void AddJobChoice(const Subcommand<JobSettings>& command) {
+  command.app.add_option("job,--job-id", command.settings.job_id, "The job's id")
+      ->type_name("ID")
+      ->required();
+  AddClusterOptions(command.app, command.settings.cluster)->required();
+}
+
+}  // namespace
+
+void AddJobCommands(CLI::App& app, Console& console) {
+  const auto join =
+      AddCommand(app, "join", "Find the k nearest base rows of every query row", console, RunJob);
+  AddJoinOptions(join.app, join.settings.spec);
+  join.app.get_option("--queries")->required();
+  AddRunningOptions(join.app, join.settings);
+
+  const auto index = AddCommand(app, "index", "Build or refresh an index of a base table", console, RunJob);
+  AddIndexOptions(index.app, index.settings.spec);
+  AddRunningOptions(index.app, index.settings);
+
+  AddJobChoice(AddCommand(app, "wait", "Follow a job on a cluster until it ends", console, Wait));
+  AddJobChoice(AddCommand(app, "cancel", "Cancel a job on a cluster", console, Cancel));
+}
+
+}  // namespace nearjoin

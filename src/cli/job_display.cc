@@ -1,0 +1,107 @@
+#include "cli/job_display.h"
+
+#include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <iostream>
+
+#include "node/client.h"
+
+namespace nearjoin {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kLongestInterval{60};
+constexpr const char* kEraseLine = "\r\x1b[K";
+
+void WarnOfSkippedRows(const Report& report) {
+  if (report.skipped_rows() == 0) return;
+  spdlog::warn("skipped {} invalid rows, all listed in {}", FormatCount(report.skipped_rows()),
+               report.skipped_list());
+  for (const InvalidRow& row : report.skipped())
+    spdlog::warn("{} row {}: {}", row.file(), row.row(), row.cause());
+}
+
+void Summarize(const JobStatus& status, Console& console) {
+  const Report& report = status.report();
+  const std::string version = report.has_version() ? std::format(" (version {})", report.version()) : "";
+  if (report.method() == "index") {
+    console.Say("Indexed {} rows in {}.", FormatCount(report.base_rows()), FormatSeconds(report.seconds()));
+  } else {
+    console.Say("Joined {} queries with {} base rows in {} ({}).", FormatCount(report.queries()),
+                FormatCount(report.base_rows()), FormatSeconds(report.seconds()), report.method());
+  }
+  if (const Recall& recall = report.recall(); recall.sample_queries() > 0) {
+    console.Say("Recall is {:.3f} on {} held-out queries, and {:.3f} for their worst tenth.", recall.mean(),
+                FormatCount(recall.sample_queries()), recall.worst_tenth());
+  }
+  if (const Counters& counters = report.counters();
+      counters.workers_lost() > 0 || report.resumed_tasks() > 0) {
+    console.Say("Workers lost: {}. Tasks redone: {}. Tasks found already done: {}.", counters.workers_lost(),
+                counters.tasks_redone(), report.resumed_tasks());
+  }
+  console.Say("Wrote {} rows to {}{}.", FormatCount(report.result_rows()), status.out(), version);
+}
+
+}  // namespace
+
+ProgressLine::ProgressLine() : on_terminal_(isatty(STDERR_FILENO) == 1), next_(Clock::now() + interval_) {}
+
+ProgressLine::~ProgressLine() {
+  if (drawn_) std::cerr << kEraseLine;
+}
+
+void ProgressLine::Show(const JobStatus& status) {
+  if (Clock::now() < next_) return;
+  drawn_ = on_terminal_;
+  std::cerr << (on_terminal_ ? kEraseLine + Printable(DescribeJob(status))
+                             : Printable(DescribeJob(status)) + '\n');
+  if (on_terminal_) return;
+  interval_ = std::min(interval_ * 3 / 2, kLongestInterval);
+  next_ = Clock::now() + interval_;
+}
+
+std::string DescribeJob(const JobStatus& status) {
+  const std::string state = absl::AsciiStrToLower(JobStatus::State_Name(status.state()));
+  if (status.state() == JobStatus::COMMITTED)
+    return std::format("{} in {}", state, FormatSeconds(status.report().seconds()));
+  if (status.has_failure()) return std::format("{}: {}", state, status.failure().message());
+  std::string text = status.activity().empty() || HasEnded(status) ? state : status.activity();
+  if (status.state() != JobStatus::RUNNING) return text;
+  text += std::format(": {}%", static_cast<int>(status.progress() * 100));
+  if (status.queries_per_second() > 0)
+    text += std::format(", {} queries/s", FormatRate(status.queries_per_second()));
+  if (status.has_seconds_left()) text += std::format(", {} left", FormatSeconds(status.seconds_left()));
+  return text;
+}
+
+Json JobToJson(const JobStatus& status) {
+  Json json = ToJson(status);
+  json.update(ToJson(status.report()));
+  json.update(ToJson(status.report().counters()));
+  json.erase("report");
+  json.erase("counters");
+  return json;
+}
+
+void ReportOutcome(const JobStatus& status, Console& console) {
+  console.Record(JobToJson(status));
+  switch (status.state()) {
+    case JobStatus::COMMITTED:
+      WarnOfSkippedRows(status.report());
+      return Summarize(status, console);
+    case JobStatus::CANCELLED:
+      return console.Fail(ExitCode::kCancelled, std::format("job {} was cancelled", status.job_id()));
+    case JobStatus::SUPERSEDED:
+      return console.Fail(ExitCode::kSuperseded,
+                          std::format("job {} wrote nothing, as a later job had already replaced {}",
+                                      status.job_id(), status.out()));
+    default:
+      return console.Fail(ErrorOf(status.failure()));
+  }
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,71 @@
+#include <arrow/util/utf8.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <span>
+
+#include "cli/commands.h"
+#include "node/host.h"
+
+namespace nearjoin {
+namespace {
+
+// The command that was being parsed, as the user would type it.
+std::string CommandPath(const CLI::App& app) {
+  const auto chosen = app.get_subcommands();
+  return chosen.empty() ? app.get_name() : app.get_name() + " " + CommandPath(*chosen.front());
+}
+
+void Run(std::span<char*> arguments, Console& console) {
+  for (const std::string_view argument : arguments.subspan(1)) {
+    // Known early, so that a mistake in the other options is reported as JSON too.
+    if (argument == "--json") console.json = true;
+  }
+  arrow::util::InitializeUTF8();
+  for (const std::string_view argument : arguments.subspan(1)) {
+    if (!arrow::util::ValidateUTF8(argument)) {
+      throw Error(ErrorKind::kUsage, std::format("the argument '{}' is not valid UTF-8", argument));
+    }
+  }
+
+  CLI::App app("The k most similar base rows for every query row, as one batch job.", "nearjoin");
+  app.set_version_flag("--version", "nearjoin " NEARJOIN_VERSION);
+  app.require_subcommand(0, 1);
+  app.get_formatter()->column_width(34);
+  AddJobCommands(app, console);
+  AddStatusCommand(app, console);
+  AddClusterCommands(app, console);
+  AddNodeCommands(app);
+  try {
+    app.parse(static_cast<int>(arguments.size()), arguments.data());
+    if (app.get_subcommands().empty()) throw CLI::RequiredError("a command");
+  } catch (const CLI::Success& request) {
+    console.json = false;
+    app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    throw Error(ErrorKind::kUsage, error.what(), std::format("see `{} --help`", CommandPath(app)));
+  }
+}
+
+}  // namespace
+}  // namespace nearjoin
+
+int main(int argc, char** argv) {
+  using namespace nearjoin;
+  // A reader that has gone, or a file at its size limit, must show as a failed write.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  SetUpLogging(LogStyle::kTerminal, /*verbose=*/false);
+  Console console;
+  try {
+    Run({argv, static_cast<size_t>(argc)}, console);
+  } catch (const Interrupted&) {
+    console.Fail(ExitCode::kInterrupted, "interrupted");
+  } catch (const std::filesystem::filesystem_error& error) {
+    console.Fail(ExitCode::kInput, std::format("{}: {}", error.path1().string(), error.code().message()));
+  } catch (const std::exception& exception) {
+    console.Fail(Error::From(exception));
+  }
+  console.Exit();
+}

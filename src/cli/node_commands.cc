@@ -1,0 +1,153 @@
+#include <spdlog/spdlog.h>
+
+#include <cstdio>
+#include <filesystem>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/session.h"
+#include "cluster/nodes.h"
+#include "node/local_cluster.h"
+#include "node/machine.h"
+
+namespace nearjoin {
+namespace {
+
+// The coordinator computes little, but plans and recovers with many calls to the store at once.
+constexpr uint32_t kCoordinatorThreads = 16;
+constexpr uint64_t kMinQueueBytes = 64 * kMiB;
+
+struct NodeSettings {
+  std::string listen;
+  std::string advertise;
+  std::string credentials;
+  std::vector<std::string> served;
+  std::filesystem::path folder;
+  bool verbose = false;
+};
+
+struct CoordinatorSettings {
+  NodeSettings node{.listen = "127.0.0.1:7700"};
+  std::string state_url;
+  std::string page;
+};
+
+struct WorkerSettings {
+  NodeSettings node{.listen = "127.0.0.1:0"};
+  std::string cluster;
+  MachineSettings machine;
+};
+
+Host& StartNodeHost(const NodeSettings& settings, const Keys& keys, const MachineSettings& machine) {
+  if (keys.node.empty()) {
+    throw Error(ErrorKind::kUsage, "a node cannot start with a client's credentials",
+                std::format("give --credentials the file {}", kNodeCredentialsName));
+  }
+  TransportOptions network{.keys = keys,
+                           .listen = HostPort::Parse(settings.listen),
+                           .queue_bytes = std::max(kMinQueueBytes, machine.memory_bytes / 4)};
+  if (!settings.advertise.empty()) {
+    const bool has_port =
+        settings.advertise.find(':') != std::string::npos && !settings.advertise.ends_with(']');
+    network.advertise = HostPort::Parse(has_port ? settings.advertise : settings.advertise + ":0");
+  }
+  if (!network.listen->IsLoopback() && settings.served.empty()) {
+    throw Error(
+        ErrorKind::kUsage, std::format("a node that listens on {} needs --serve", settings.listen),
+        "name each folder or bucket that clients' jobs may read and write, as in --serve s3://vectors");
+  }
+  Host& host = StartHost({.threads = machine.threads, .served = settings.served, .network = network});
+  host.OnConnectionLoss([](const Address& peer, const Error& cause) {
+    const bool is_passing = cause.kind() == ErrorKind::kUnavailable;
+    spdlog::log(is_passing ? spdlog::level::debug : spdlog::level::warn, "no connection to {}: {}", peer,
+                cause.what());
+  });
+  return host;
+}
+
+void StartLog(const NodeSettings& settings) {
+  SetUpLogging(LogStyle::kNode, settings.verbose);
+  if (settings.folder.empty()) return;
+  std::filesystem::create_directories(settings.folder);
+  const std::filesystem::path log = settings.folder / kNodeLogName;
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(log.c_str(), "a"), std::fclose);
+  if (!file || dup2(fileno(file.get()), STDERR_FILENO) < 0) {
+    throw Error(ErrorKind::kInput, std::format("cannot write {}", log.string()));
+  }
+}
+
+void RunCoordinator(const CoordinatorSettings& settings) {
+  const Credentials credentials = ReadCredentials(settings.node.credentials);
+  NodeSettings node = settings.node;
+  if (!node.served.empty()) node.served.push_back(settings.state_url);
+  Host& host = StartNodeHost(node, credentials.keys,
+                             ClaimMachine({.threads = std::min(AvailableCores(), kCoordinatorThreads)}));
+  StartLog(node);
+  spdlog::info("coordinator at {}, with its records in {}", host.address(), settings.state_url);
+  host.Add(host.address(),
+           [&](Runtime& runtime) { return MakeCoordinator(runtime, {.state_url = settings.state_url}); });
+  host.RunUntil([] { return false; });
+}
+
+void RunWorker(const WorkerSettings& settings) {
+  const ClusterAccess access = FindCluster(settings.cluster, settings.node.credentials);
+  const MachineSettings machine = ClaimMachine(settings.machine);
+  Host& host = StartNodeHost(settings.node, access.credentials.keys, machine);
+  StartLog(settings.node);
+  spdlog::info("worker at {}, with {} threads and {}", host.address(), machine.threads,
+               FormatBytes(machine.memory_bytes));
+  host.Add(host.address(), [&](Runtime& runtime) {
+    return MakeWorker(runtime, {.coordinators = access.coordinators,
+                                .threads = machine.threads,
+                                .memory_bytes = machine.memory_bytes});
+  });
+  host.RunUntil([] { return false; });
+}
+
+template <typename Settings>
+Subcommand<Settings> AddNodeCommand(CLI::App& app, const std::string& name, const std::string& description,
+                                    void (*run)(const Settings&)) {
+  const auto settings = std::make_shared<Settings>();
+  NodeSettings& node = settings->node;
+  CLI::App& command = *app.add_subcommand(name, description);
+  command.add_option("--listen", node.listen, "Where to listen; port 0 takes any free one")
+      ->type_name("HOST:PORT")
+      ->capture_default_str();
+  command
+      .add_option("--advertise", node.advertise,
+                  "Where other nodes reach this one (default: --listen, with the host name for 0.0.0.0)")
+      ->type_name("HOST[:PORT]");
+  AddServeOption(command, node.served);
+  command.add_option("--dir", node.folder, "Log to DIR/node.log, not to standard error")->type_name("DIR");
+  command.add_flag("-v,--verbose", node.verbose, "Log each step");
+  AddCredentialsOption(command, node.credentials);
+  command.callback([settings, run] { run(*settings); });
+  return {command, *settings};
+}
+
+}  // namespace
+
+void AddNodeCommands(CLI::App& app) {
+  const auto coordinator =
+      AddNodeCommand(app, "coordinator", "Run a coordinator, as leader or standby", RunCoordinator);
+  coordinator.app.get_option("--credentials")->required();
+  coordinator.app
+      .add_option("--state", coordinator.settings.state_url,
+                  "Where job records are kept, in the shared store")
+      ->transform(Url())
+      ->type_name("URL")
+      ->required();
+  coordinator.app
+      .add_option("--page", coordinator.settings.page, "Where to serve the status page and the metrics")
+      ->type_name("HOST:PORT");
+
+  const auto worker = AddNodeCommand(app, "worker", "Run a worker", RunWorker);
+  worker.app
+      .add_option("--cluster", worker.settings.cluster,
+                  "Every coordinator as HOST:PORT,..., or a credentials file with an address")
+      ->type_name("ADDRESS")
+      ->required();
+  AddMachineOptions(worker.app, worker.settings.machine, "of this worker");
+}
+
+}  // namespace nearjoin

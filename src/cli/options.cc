@@ -1,0 +1,111 @@
+#include "cli/options.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
+#include <charconv>
+#include <cmath>
+
+namespace nearjoin {
+namespace {
+
+constexpr uint32_t kMaxThreads = 4096;
+
+}  // namespace
+
+void AddOutputOptions(CLI::App& command, Console& console) {
+  command.add_flag("--json", console.json, "Print the result, or the error, as one JSON object")
+      ->group("Output");
+  command.add_flag("-q,--quiet", console.quiet, "Print no progress and no summary")->group("Output");
+  command
+      .add_flag_callback(
+          "-v,--verbose", [] { SetUpLogging(LogStyle::kTerminal, true); }, "Log each step on standard error")
+      ->group("Output");
+}
+
+CLI::Validator Url() {
+  return {[](std::string& path) -> std::string {
+            if (path.empty()) return "the path is empty";
+            path = NormalizeUrl(path);
+            return {};
+          },
+          ""};
+}
+
+CLI::Validator ByteSize() {
+  return {[](std::string& text) -> std::string {
+            double bytes = 0;
+            const char* const end = text.data() + text.size();
+            const auto [unit_start, error] = std::from_chars(text.data(), end, bytes);
+            const std::string suffix = absl::AsciiStrToUpper(absl::StripAsciiWhitespace({unit_start, end}));
+            const std::string_view unit = absl::StripSuffix(absl::StripSuffix(suffix, "IB"), "B");
+            const size_t power = unit.empty() ? 0 : std::string_view(" KMGT").find(unit);
+            const bool is_size = error == std::errc() && unit.size() <= 1 && power != std::string_view::npos;
+            bytes = is_size ? std::ldexp(bytes, 10 * static_cast<int>(power)) : 0;
+            if (!(bytes >= 1 && bytes < 0x1p63))
+              return std::format("'{}' is not a size, such as 512M or 4G", text);
+            text = std::to_string(static_cast<uint64_t>(bytes));
+            return {};
+          },
+          ""};
+}
+
+CLI::Validator AtLeastOne() {
+  return {[](const std::string& text) -> std::string {
+            const bool is_whole = std::ranges::all_of(text, absl::ascii_isdigit);
+            if (is_whole && text.find_first_not_of('0') != std::string::npos) return {};
+            return std::format("'{}' is not a whole number of at least 1", text);
+          },
+          ""};
+}
+
+void AddMachineOptions(CLI::App& command, MachineSettings& settings, const std::string& whose) {
+  command
+      .add_option("--threads", settings.threads,
+                  std::format("Scoring threads {} (default: by the cores)", whose))
+      ->check(CLI::Range(1U, kMaxThreads).description(""))
+      ->type_name("N")
+      ->group("Running");
+  command
+      .add_option("--memory", settings.memory_bytes,
+                  std::format("Bound on the memory {}, such as 4G (default: by 80% of the machine's)", whose))
+      ->transform(ByteSize())
+      ->type_name("SIZE")
+      ->group("Running");
+}
+
+CLI::Option* AddClusterOptions(CLI::App& command, ClusterSettings& settings) {
+  CLI::Option* cluster =
+      command
+          .add_option(
+              "--cluster", settings.cluster,
+              "The coordinators as HOST:PORT,..., a cluster.json, or a credentials file with an address")
+          ->check([](const std::string& text) { return text.empty() ? "the address is empty" : ""; })
+          ->type_name("ADDRESS")
+          ->group("Running");
+  AddCredentialsOption(command, settings.credentials);
+  command
+      .add_option("--patience", settings.patience_seconds,
+                  "Give up after this long without a leading coordinator, or with the store down")
+      ->check(CLI::PositiveNumber.description(""))
+      ->type_name("SECONDS")
+      ->capture_default_str()
+      ->group("Running");
+  return cluster;
+}
+
+CLI::Option* AddCredentialsOption(CLI::App& command, std::string& file) {
+  return command.add_option("--credentials", file, "A file from `nearjoin credentials`")
+      ->envname("NEARJOIN_CREDENTIALS")
+      ->type_name("FILE")
+      ->group("Running");
+}
+
+void AddServeOption(CLI::App& command, std::vector<std::string>& served) {
+  command
+      .add_option("--serve", served, "Let jobs reach only what is below these roots; required off loopback")
+      ->transform(Url())
+      ->type_name("ROOT");
+}
+
+}  // namespace nearjoin

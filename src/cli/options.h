@@ -1,0 +1,58 @@
+// Options that several commands share, each declared once.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cli/console.h"
+#include "node/client.h"
+#include "node/cluster_access.h"
+#include "node/host.h"
+
+namespace nearjoin {
+
+// A command whose options fill a `Settings`, with --json, --quiet and --verbose.
+template <typename Settings>
+struct Subcommand {
+  CLI::App& app;
+  Settings& settings;
+};
+
+void AddOutputOptions(CLI::App& command, Console& console);
+
+template <typename Settings>
+Subcommand<Settings> AddCommand(CLI::App& parent, const std::string& name, const std::string& description,
+                                Console& console, void (*run)(Settings&, Console&)) {
+  const auto settings = std::make_shared<Settings>();
+  CLI::App& command = *parent.add_subcommand(name, description);
+  AddOutputOptions(command, console);
+  command.callback([settings, run, &console] { run(*settings, console); });
+  return {command, *settings};
+}
+
+// A path or an s3:// URL, which arrives in the form that the store takes.
+CLI::Validator Url();
+// Bytes, with an optional K, M, G or T: powers of 1024.
+CLI::Validator ByteSize();
+// A whole number of at least 1.
+CLI::Validator AtLeastOne();
+
+struct MachineSettings {
+  uint32_t threads = 0;       // 0: not given.
+  uint64_t memory_bytes = 0;  // Likewise.
+};
+void AddMachineOptions(CLI::App& command, MachineSettings& settings, const std::string& whose);
+
+struct ClusterSettings {
+  std::string cluster;
+  std::string credentials;
+  double patience_seconds = ClientOptions().patience_seconds;
+};
+CLI::Option* AddClusterOptions(CLI::App& command, ClusterSettings& settings);
+CLI::Option* AddCredentialsOption(CLI::App& command, std::string& file);
+void AddServeOption(CLI::App& command, std::vector<std::string>& served);
+
+}  // namespace nearjoin

@@ -1,0 +1,42 @@
+#include "cli/session.h"
+
+#include "cluster/nodes.h"
+#include "node/machine.h"
+
+namespace nearjoin {
+
+Host& StartHost(const HostOptions& options) {
+  static Host host(options);
+  return host;
+}
+
+MachineSettings ClaimMachine(MachineSettings settings) {
+  if (settings.threads == 0) settings.threads = AvailableCores();
+  if (settings.memory_bytes == 0) settings.memory_bytes = DefaultMemoryBytes();
+  TuneAllocators(settings.memory_bytes, settings.threads);
+  RaiseOpenFileLimit();
+  return settings;
+}
+
+Client ConnectToCluster(const ClusterSettings& settings) {
+  const ClusterAccess access = FindCluster(settings.cluster, settings.credentials);
+  Host& host = StartHost({.network = TransportOptions{.keys = access.credentials.keys}});
+  host.InterruptOnCtrlC();
+  return {host, {.coordinators = access.coordinators, .patience_seconds = settings.patience_seconds}};
+}
+
+Client StartInProcess(const MachineSettings& settings, double patience_seconds) {
+  const MachineSettings machine = ClaimMachine(settings);
+  const Address coordinator = "coordinator";
+  Host& host = StartHost({.threads = machine.threads});
+  host.InterruptOnCtrlC();
+  host.Add(coordinator, [](Runtime& runtime) { return MakeCoordinator(runtime, {.alone = true}); });
+  host.Add("worker", [&](Runtime& runtime) {
+    return MakeWorker(
+        runtime,
+        {.coordinators = {coordinator}, .threads = machine.threads, .memory_bytes = machine.memory_bytes});
+  });
+  return {host, {.coordinators = {coordinator}, .in_process = true, .patience_seconds = patience_seconds}};
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,22 @@
+// The one host of this process, and the client that a command talks through.
+#pragma once
+
+#include "cli/options.h"
+#include "node/client.h"
+#include "node/cluster_access.h"
+#include "node/host.h"
+
+namespace nearjoin {
+
+// It is never destroyed, so that neither Ctrl-C nor an error has to wait for running work.
+Host& StartHost(const HostOptions& options);
+
+// Fills in what was not given, and prepares the process to keep within it.
+MachineSettings ClaimMachine(MachineSettings settings);
+
+// With both, Ctrl-C throws Interrupted from the client's calls.
+Client ConnectToCluster(const ClusterSettings& settings);
+// Runs a coordinator and a worker in this process.
+Client StartInProcess(const MachineSettings& settings, double patience_seconds);
+
+}  // namespace nearjoin

@@ -1,0 +1,187 @@
+#include "cli/spec_options.h"
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cli/options.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr uint32_t kDefaultK = 20;
+constexpr double kDefaultRecall = 0.95;
+
+using Names = std::vector<std::string>;
+
+// Adds options under one heading of the help. They take effect in the order in which they were added.
+class Group {
+ public:
+  Group(CLI::App& command, std::string heading) : command_(command), heading_(std::move(heading)) {}
+
+  template <typename Value>
+  CLI::Option* Option(const std::string& name, const std::string& placeholder, const std::string& help,
+                      const std::function<void(const Value&)>& apply) {
+    return command_.add_option_function<Value>(name, apply, help)->type_name(placeholder)->group(heading_);
+  }
+
+  template <typename Message, typename Value>
+  CLI::Option* Number(const std::string& name, const std::string& help, Message& message,
+                      void (Message::*set)(Value)) {
+    return Option<Value>(name, std::is_integral_v<Value> ? "N" : "X", help, std::bind_front(set, &message));
+  }
+
+  CLI::Option* Text(const std::string& name, const std::string& placeholder, const std::string& help,
+                    std::string& field) {
+    return command_.add_option(name, field, help)->type_name(placeholder)->group(heading_);
+  }
+
+  void Columns(const std::string& name, const std::string& help,
+               google::protobuf::RepeatedPtrField<std::string>& field) {
+    Option<Names>(name, "COLUMN,...", help,
+                  [&field](const Names& names) { field.Assign(names.begin(), names.end()); })
+        ->delimiter(',')
+        ->allow_extra_args(false);
+  }
+
+  CLI::Option* Flag(const std::string& name, const std::string& help, std::function<void()> apply) {
+    return command_.add_flag_callback(name, std::move(apply), help)->group(heading_);
+  }
+
+ private:
+  CLI::App& command_;
+  const std::string heading_;
+};
+
+void AddBaseOutputAndMetric(Group& job, JobSpec& spec, const std::string& output_help) {
+  static const std::map<std::string, JobSpec::Metric> kMetrics = {
+      {"cosine", JobSpec::COSINE}, {"dot", JobSpec::DOT}, {"l2", JobSpec::L2}};
+  job.Text("--base", "TABLE", "The rows to search: a file, a folder, a glob or a Delta table",
+           *spec.mutable_base()->mutable_url())
+      ->transform(Url());
+  job.Text("--out", "PATH", output_help, *spec.mutable_out())->transform(Url());
+  job.Option<std::string>("--metric", "cosine|l2|dot", "How vectors are compared (default: cosine)",
+                          [&spec](const std::string& name) { spec.set_metric(kMetrics.at(name)); })
+      ->transform(CLI::IsMember(kMetrics, CLI::ignore_case).description(""));
+}
+
+// The options for one table come after those for all, and so override them.
+void AddInputOptions(CLI::App& command, const std::vector<std::pair<std::string, TableSpec*>>& tables) {
+  Group inputs(command, "Inputs");
+  const auto each = [tables](auto apply) {
+    return [tables, apply](const auto&... value) {
+      for (const auto& [side, table] : tables) apply(*table, value...);
+    };
+  };
+  inputs.Option<std::string>("--id-column", "COLUMN", "The column of ids (default: id)",
+                             each([](TableSpec& table, const auto& name) { table.set_id_column(name); }));
+  inputs.Option<std::string>("--vector-column", "COLUMN",
+                             "The column of vectors (default: vector, or the only one)",
+                             each([](TableSpec& table, const auto& name) { table.set_vector_column(name); }));
+  inputs.Flag("--row-ids", "Use each row's position as its id",
+              each([](TableSpec& table) { table.set_row_ids(true); }));
+  inputs
+      .Option<std::string>(
+          "--invalid", "fail|skip", "What to do about a null, NaN or misshapen row (default: fail)",
+          each([](TableSpec& table, const auto& rule) { table.set_skip_invalid(rule == "skip"); }))
+      ->check(CLI::IsMember({"fail", "skip"}).description(""));
+  for (const auto& [side, table] : tables) {
+    const auto only = [&side](const char* option) {
+      return std::format("{} for the {} table only", option, side);
+    };
+    inputs.Text("--" + side + "-id-column", "COLUMN", only("--id-column"), *table->mutable_id_column());
+    inputs.Text("--" + side + "-vector-column", "COLUMN", only("--vector-column"),
+                *table->mutable_vector_column());
+    inputs.Flag("--" + side + "-row-ids", only("--row-ids"), [table] { table->set_row_ids(true); });
+    inputs.Number("--" + side + "-version", "Read this version of a Delta table (default: the latest)",
+                  *table, &TableSpec::set_version);
+    inputs.Columns("--" + side + "-columns", "Carry these columns into the output",
+                   *table->mutable_columns());
+  }
+}
+
+void AddListOptions(Group& group, JobSpec& spec) {
+  group
+      .Number("--lists", "How many lists the base is clustered in (default: sized to the job)", spec,
+              &JobSpec::set_lists)
+      ->check(AtLeastOne());
+  group.Number("--seed", "Seeds the clustering and its samples (default: 0)", spec, &JobSpec::set_seed);
+}
+
+void AddTuningOptions(CLI::App& command, Tuning& tuning) {
+  Group group(command, "Advanced (these change the speed, never the result)");
+  group.Number("--stripes", "Cut the base in this many stripes", tuning, &Tuning::set_stripes)
+      ->check(AtLeastOne());
+  group.Number("--copies", "Hold each stripe on this many workers", tuning, &Tuning::set_copies)
+      ->check(AtLeastOne());
+  group.Number("--block-rows", "Queries in a block", tuning, &Tuning::set_block_rows)->check(AtLeastOne());
+  group
+      .Number("--round-growth", "How many times more stripes each round visits", tuning,
+              &Tuning::set_round_growth)
+      ->check(AtLeastOne());
+  group.Flag("--no-prune", "Score every pair in full", [&tuning] { tuning.set_no_prune(true); });
+  group.Flag("--no-peer-loading", "Read stripes from the store only",
+             [&tuning] { tuning.set_no_peer_loading(true); });
+}
+
+}  // namespace
+
+void AddJoinOptions(CLI::App& command, JobSpec& spec) {
+  spec.set_k(kDefaultK);
+  Group job(command, "Job");
+  job.Text("--queries", "TABLE", "The rows to find neighbours for, in any form that --base takes",
+           *spec.mutable_queries()->mutable_url())
+      ->transform(Url());
+  AddBaseOutputAndMetric(job, spec, "A Delta table or, without --cluster, one file ending in .parquet");
+  job.Number("-k", std::format("Neighbours for each query (default: {})", kDefaultK), spec, &JobSpec::set_k)
+      ->check(AtLeastOne());
+  AddInputOptions(command, {{"query", spec.mutable_queries()}, {"base", spec.mutable_base()}});
+
+  Group matching(command, "Matching");
+  matching.Columns("--match-on", "Look only among rows with equal values in these columns",
+                   *spec.mutable_match_on());
+  matching.Flag("--exclude-self", "Skip base rows whose id equals the query's",
+                [&spec] { spec.set_exclude_self(true); });
+  matching.Number("--min-score", "Drop neighbours that score below this (cosine, dot)", spec,
+                  &JobSpec::set_min_score);
+  matching.Number("--max-distance", "Drop neighbours further away than this (l2)", spec,
+                  &JobSpec::set_max_distance);
+  matching.Flag("--keep-unmatched", "Write one null row for a query with no neighbour",
+                [&spec] { spec.set_keep_unmatched(true); });
+
+  Group approximate(command, "Approximate joins");
+  CLI::Option* approx = approximate.Flag("--approx", "Search only the lists nearest to each query", [&spec] {
+    spec.set_approx(true);
+    spec.set_recall(kDefaultRecall);
+  });
+  CLI::Option* recall =
+      approximate
+          .Number("--recall",
+                  std::format("The share of true neighbours to find (default: {})", kDefaultRecall), spec,
+                  &JobSpec::set_recall)
+          ->needs(approx);
+  approximate
+      .Option<uint32_t>("--nprobe", "N", "Search this many lists, whatever the recall",
+                        [&spec](uint32_t lists) {
+                          spec.set_nprobe(lists);
+                          spec.clear_recall();
+                        })
+      ->check(AtLeastOne())
+      ->needs(approx)
+      ->excludes(recall);
+  approximate.Text("--index", "INDEX", "An index of the base, from `nearjoin index`", *spec.mutable_index())
+      ->transform(Url());
+  AddListOptions(approximate, spec);
+  AddTuningOptions(command, *spec.mutable_tuning());
+}
+
+void AddIndexOptions(CLI::App& command, JobSpec& spec) {
+  spec.set_kind(JobSpec::INDEX);
+  Group job(command, "Job");
+  AddBaseOutputAndMetric(job, spec, "The index, a Delta table; an existing one is refreshed");
+  AddListOptions(job, spec);
+  AddInputOptions(command, {{"base", spec.mutable_base()}});
+  AddTuningOptions(command, *spec.mutable_tuning());
+}
+
+}  // namespace nearjoin

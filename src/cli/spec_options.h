@@ -1,0 +1,14 @@
+// The options that say what a job is. They fill a JobSpec as they are parsed.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "job/job.pb.h"
+
+namespace nearjoin {
+
+// Neither makes the tables or the output required, since not every command needs them.
+void AddJoinOptions(CLI::App& command, JobSpec& spec);
+void AddIndexOptions(CLI::App& command, JobSpec& spec);
+
+}  // namespace nearjoin

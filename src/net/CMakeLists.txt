@@ -1,0 +1,2 @@
+find_package(OpenSSL REQUIRED)
+nearjoin_layer(net nearjoin_cluster OpenSSL::SSL)

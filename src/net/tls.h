@@ -1,0 +1,71 @@
+// TLS 1.3 with pre-shared keys. The key that a caller proves it has decides what it may do.
+//
+// The caller's role and address travel as the key's identity, which the handshake authenticates,
+// so a connection needs no greeting of its own.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+struct ssl_ctx_st;
+struct ssl_st;
+
+namespace nearjoin {
+
+struct Keys {
+  std::string client;
+  std::string node;  // Empty in a client's credentials.
+};
+
+class TlsContext {
+ public:
+  // Calls others as the node at `own_address`, or as a client if that is empty.
+  TlsContext(Keys keys, const std::string& own_address);
+  TlsContext(const TlsContext&) = delete;
+  TlsContext& operator=(const TlsContext&) = delete;
+
+ private:
+  friend class TlsSession;
+  const Keys keys_;
+  const std::string identity_;
+  std::shared_ptr<ssl_ctx_st> context_;
+};
+
+// One side of a connection. It reads from a non-blocking socket, and leaves writing to its owner.
+// Its methods throw kUnavailable when the connection ends, and kUsage when the keys differ.
+class TlsSession {
+ public:
+  enum class Side { kCaller, kCallee };
+
+  TlsSession(const TlsContext& context, Side side, int socket);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  // False if it needs more input.
+  bool Handshake();
+  // For the callee, after the handshake: the calling node's address, or nothing for a client.
+  const std::optional<std::string>& caller() const { return caller_; }
+
+  // The number of bytes read, which is 0 if it needs more input.
+  size_t Read(std::span<char> plaintext);
+  void Write(std::string_view plaintext);
+  // What the calls above have produced. The owner takes it away and sends it.
+  std::string& ciphertext() { return ciphertext_; }
+
+ private:
+  static unsigned OfferKey(ssl_st* ssl, const char* hint, char* identity, unsigned identity_capacity,
+                           unsigned char* key, unsigned key_capacity);
+  static unsigned FindKey(ssl_st* ssl, const char* identity, unsigned char* key, unsigned key_capacity);
+  void ThrowUnlessWaiting(int result);
+
+  const TlsContext& context_;
+  std::string ciphertext_;
+  std::optional<std::string> caller_;
+  std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
+};
+
+}  // namespace nearjoin

@@ -1,0 +1,2 @@
+find_library(UV_LIBRARY uv REQUIRED)
+nearjoin_layer(node nearjoin_net ${UV_LIBRARY})

@@ -1,0 +1,197 @@
+#include "node/client.h"
+
+#include <algorithm>
+#include <format>
+#include <optional>
+#include <set>
+#include <utility>
+#include <variant>
+
+namespace nearjoin {
+namespace {
+
+constexpr double kSilenceSeconds = 2;
+constexpr double kFirstRetrySeconds = 0.01;
+constexpr double kLongestRetrySeconds = 0.5;
+// The number of the surveys that tell a leader busy with a long request from a dead one.
+constexpr uint64_t kPingNumber = 0;
+
+}  // namespace
+
+// The client's side of one request at a time, as a node on the loop.
+class Client::Caller : public Node {
+ public:
+  Caller(Runtime& runtime, ClientOptions options) : runtime_(runtime), options_(std::move(options)) {}
+
+  void Start() override {}
+
+  void Begin(Request request) {
+    request.set_number(request_.number() + 1);
+    request_ = std::move(request);
+    outcome_.reset();
+    retrying_.clear();
+    obstacle_ = Unreachable("no coordinator answers");
+    store_is_down_ = false;
+    waiting_since_ = runtime_.Now();
+    retry_seconds_ = kFirstRetrySeconds;
+    for (const Address& coordinator : options_.coordinators) Send(coordinator, request_);
+    if (!options_.in_process) RepeatAfterSilence();
+  }
+
+  const std::optional<std::variant<Response, Error>>& outcome() const { return outcome_; }
+
+  void Receive(const Address& from, Message message) override {
+    const Response& response = message.response();
+    contacted_ = true;
+    refusing_.erase(from);
+    if (response.number() == kPingNumber && response.cluster().leading() && !store_is_down_) {
+      waiting_since_ = runtime_.Now();
+    }
+    if (outcome_ || response.number() != request_.number()) return;
+    const bool is_standby =
+        response.has_not_leader() || (response.has_cluster() && !response.cluster().leading());
+    if (is_standby) {
+      if (!store_is_down_) obstacle_ = Unreachable("no coordinator is leading");
+      Retry(from);
+    } else if (response.has_try_again()) {
+      obstacle_ = ErrorOf(response.try_again());
+      store_is_down_ = true;
+      Retry(from);
+    } else if (response.has_failure()) {
+      outcome_ = ErrorOf(response.failure());
+    } else {
+      outcome_ = response;
+    }
+  }
+
+  void OnConnectionLoss(const Address& coordinator, const Error& cause) {
+    if (outcome_) return;
+    if (cause.kind() == ErrorKind::kUsage) refusing_.insert(coordinator);
+    if (refusing_.size() == options_.coordinators.size()) {
+      outcome_ = Error(cause.kind(), std::format("{}: {}", coordinator, cause.what()), cause.hint());
+      return;
+    }
+    if (!store_is_down_) obstacle_ = Unreachable(std::format("{}: {}", coordinator, cause.what()));
+    Retry(coordinator);
+  }
+
+ private:
+  static Error Unreachable(std::string_view cause) {
+    return {ErrorKind::kUnavailable, std::format("cannot reach the cluster: {}", cause),
+            "check that a coordinator is running at the address given to --cluster"};
+  }
+
+  void Send(const Address& coordinator, const Request& request) {
+    Message message;
+    *message.mutable_request() = request;
+    runtime_.Send(coordinator, std::move(message));
+  }
+
+  // Runs `step` later, if this request is still open and there is patience left.
+  void Later(double seconds, std::function<void()> step) {
+    runtime_.After(seconds, [this, number = request_.number(), step = std::move(step)] {
+      if (outcome_ || number != request_.number()) return;
+      const double limit = contacted_ ? options_.patience_seconds
+                                      : std::min(options_.patience_seconds, options_.first_contact_seconds);
+      if (runtime_.Now() - waiting_since_ < limit) return step();
+      outcome_ = obstacle_;
+    });
+  }
+
+  void Retry(const Address& coordinator) {
+    if (!retrying_.insert(coordinator).second) return;
+    Later(retry_seconds_, [this, coordinator] {
+      retrying_.erase(coordinator);
+      Send(coordinator, request_);
+    });
+    retry_seconds_ = std::min(retry_seconds_ * 1.5, kLongestRetrySeconds);
+  }
+
+  void RepeatAfterSilence() {
+    Later(kSilenceSeconds, [this] {
+      Request ping;
+      ping.mutable_survey();
+      for (const Address& coordinator : options_.coordinators) {
+        Send(coordinator, request_);
+        Send(coordinator, ping);
+      }
+      RepeatAfterSilence();
+    });
+  }
+
+  Runtime& runtime_;
+  const ClientOptions options_;
+  bool contacted_ = false;
+  std::set<Address> refusing_;  // Coordinators that turned our credentials down.
+
+  Request request_;
+  std::optional<std::variant<Response, Error>> outcome_;
+  std::set<Address> retrying_;
+  Error obstacle_ = Unreachable("");  // What to report if patience runs out.
+  bool store_is_down_ = false;
+  double waiting_since_ = 0;
+  double retry_seconds_ = 0;
+};
+
+Client::Client(Host& host, ClientOptions options) : host_(host) {
+  host.Add(options.in_process ? "client" : host.address(), [&](Runtime& runtime) {
+    auto caller = std::make_unique<Caller>(runtime, std::move(options));
+    caller_ = caller.get();
+    return caller;
+  });
+  host.OnConnectionLoss(std::bind_front(&Caller::OnConnectionLoss, caller_));
+}
+
+Response Client::Call(Request request) {
+  caller_->Begin(std::move(request));
+  host_.RunUntil([&] { return caller_->outcome().has_value(); });
+  if (const auto* error = std::get_if<Error>(&*caller_->outcome())) throw *error;
+  return std::get<Response>(*caller_->outcome());
+}
+
+JobStatus Client::Submit(const std::string& job_id, const JobSpec& spec) {
+  Request request;
+  request.mutable_submit()->set_job_id(job_id);
+  *request.mutable_submit()->mutable_spec() = spec;
+  if (request.ByteSizeLong() > kMaxClientFrameBytes / 2) {
+    throw Error(ErrorKind::kUsage, "the job's options are longer than 512 KiB");
+  }
+  return Call(std::move(request)).job();
+}
+
+JobStatus Client::Watch(const std::string& job_id, std::chrono::milliseconds wait) {
+  Request request;
+  request.mutable_watch()->set_job_id(job_id);
+  request.mutable_watch()->set_wait_ms(wait.count());
+  return Call(std::move(request)).job();
+}
+
+JobStatus Client::Cancel(const std::string& job_id) {
+  Request request;
+  request.mutable_cancel()->set_job_id(job_id);
+  return Call(std::move(request)).job();
+}
+
+ClusterStatus Client::Survey() {
+  Request request;
+  request.mutable_survey();
+  return Call(std::move(request)).cluster();
+}
+
+JobStatus Client::Await(JobStatus status, const std::function<void(const JobStatus&)>& on_progress) {
+  while (!HasEnded(status)) {
+    on_progress(status);
+    status = Watch(status.job_id(), std::chrono::seconds(1));
+  }
+  return status;
+}
+
+bool HasEnded(const JobStatus& status) {
+  return status.state() != JobStatus::QUEUED && status.state() != JobStatus::RUNNING;
+}
+
+Error ErrorOf(const Failure& failure) {
+  return {static_cast<ErrorKind>(failure.kind()), failure.message(), failure.hint()};
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,51 @@
+// Asks a cluster's leader, or the coordinator in this process. Calls block, running the host's loop.
+//
+// Requests are safe to repeat, so each goes to every coordinator, again and again, until a leader answers.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "cluster/runtime.h"
+#include "node/host.h"
+
+namespace nearjoin {
+
+struct ClientOptions {
+  std::vector<Address> coordinators;
+  // The coordinator is on the same host, so nothing is lost and nothing is sent twice.
+  bool in_process = false;
+  // How long to go on without a working leader, and how long without any coordinator having ever answered.
+  double patience_seconds = 120;
+  double first_contact_seconds = 10;
+};
+
+// A refusal is thrown as its Error, and running out of patience as kUnavailable.
+class Client {
+ public:
+  Client(Host& host, ClientOptions options);
+
+  JobStatus Submit(const std::string& job_id, const JobSpec& spec);
+  // Returns when the job has ended, or after `wait`.
+  JobStatus Watch(const std::string& job_id, std::chrono::milliseconds wait);
+  JobStatus Cancel(const std::string& job_id);
+  ClusterStatus Survey();
+
+  // Watches until the job has ended, telling `on_progress` about once a second.
+  JobStatus Await(JobStatus status, const std::function<void(const JobStatus&)>& on_progress);
+
+ private:
+  class Caller;
+
+  Response Call(Request request);
+
+  Host& host_;
+  Caller* caller_ = nullptr;  // Owned by the host.
+};
+
+bool HasEnded(const JobStatus& status);
+Error ErrorOf(const Failure& failure);
+
+}  // namespace nearjoin

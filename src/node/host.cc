@@ -1,0 +1,138 @@
+#include "node/host.h"
+
+#include <algorithm>
+#include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
+#include <asio/signal_set.hpp>
+#include <chrono>
+#include <csignal>
+#include <new>
+#include <random>
+#include <utility>
+
+namespace nearjoin {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr uint32_t kMinStoreThreads = 16;
+
+std::optional<Error> Attempt(const std::function<void()>& work) {
+  try {
+    work();
+    return std::nullopt;
+  } catch (const std::bad_alloc&) {
+    return Error(ErrorKind::kUnavailable, "the machine ran out of memory",
+                 "set --memory to what the machine really has free");
+  } catch (const std::exception& exception) {
+    return Error::From(exception);
+  }
+}
+
+}  // namespace
+
+// One node's view of the host.
+class Host::Seat : public Runtime {
+ public:
+  Seat(Host& host, Address address) : host_(host), address_(std::move(address)) {
+    std::random_device device;
+    std::seed_seq seed{device(), device(), device(), device()};
+    random_.seed(seed);
+  }
+
+  const Address& address() const override { return address_; }
+  double Now() override { return Seconds(std::chrono::steady_clock::now().time_since_epoch()).count(); }
+  int64_t WallMicros() override {
+    return std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  }
+  uint64_t Random() override { return random_(); }
+
+  void Send(const Address& to, Message message) override {
+    if (host_.seats_.contains(to)) {
+      asio::post(host_.loop_, [this, to, message = std::move(message)]() mutable {
+        host_.Deliver(address_, to, std::move(message));
+      });
+    } else if (host_.transport_) {
+      host_.transport_->Send(to, message);
+    }
+  }
+
+  void After(double seconds, std::function<void()> callback) override {
+    const auto delay = std::chrono::ceil<std::chrono::nanoseconds>(Seconds(seconds));
+    auto timer = std::make_unique<asio::steady_timer>(host_.loop_, delay);
+    asio::steady_timer& alarm = *timer;
+    alarm.async_wait(
+        [timer = std::move(timer), callback = std::move(callback)](const asio::error_code&) { callback(); });
+  }
+
+  void Spawn(Lane lane, double /*cost*/, std::function<void()> work,
+             std::function<void(const std::optional<Error>&)> done) override {
+    Pool& threads = lane == Lane::kCompute ? pool() : store_pool();
+    threads.Post([this, work = std::move(work), done = std::move(done)]() mutable {
+      // What `work` holds is freed here, off the loop, and before `done` can count it as freed.
+      std::optional<Error> error = Attempt(std::exchange(work, nullptr));
+      asio::post(host_.loop_, [done = std::move(done), error = std::move(error)] { done(error); });
+    });
+  }
+
+  Store& store() override { return *host_.store_; }
+  Pool& pool() override { return host_.compute_pool_; }
+  Pool& store_pool() override { return host_.store_pool_; }
+
+  std::unique_ptr<Node> node;
+
+ private:
+  Host& host_;
+  const Address address_;
+  std::mt19937_64 random_;
+};
+
+struct Host::CtrlC {
+  explicit CtrlC(asio::io_context& loop) : signals(loop, SIGINT) { Await(); }
+
+  asio::signal_set signals;
+
+  void Await() {
+    signals.async_wait([this](const asio::error_code&, int) {
+      Await();
+      throw Interrupted();
+    });
+  }
+};
+
+Host::Host(const HostOptions& options)
+    : store_(OpenStore(options.served)),
+      compute_pool_(options.threads),
+      store_pool_(options.threads == 0 ? 0 : std::max(kMinStoreThreads, 2 * options.threads)) {
+  if (!options.network) return;
+  transport_ = std::make_unique<Transport>(
+      loop_, *options.network,
+      [this](const Address& from, Message message) { Deliver(from, address(), std::move(message)); },
+      [this](const Address& peer, const Error& cause) {
+        if (on_loss_) on_loss_(peer, cause);
+      });
+}
+
+Host::~Host() = default;
+
+void Host::Add(const Address& address, const NodeFactory& make) {
+  const auto [entry, is_new] = seats_.emplace(address, std::make_unique<Seat>(*this, address));
+  Require(is_new, "one node to an address");
+  Seat& seat = *entry->second;
+  seat.node = make(seat);
+  seat.node->Start();
+}
+
+void Host::InterruptOnCtrlC() { ctrl_c_ = std::make_unique<CtrlC>(loop_); }
+
+void Host::RunUntil(const std::function<bool()>& done) {
+  const auto keep_waiting = asio::make_work_guard(loop_);
+  loop_.restart();
+  while (!done()) loop_.run_one();
+}
+
+void Host::Deliver(const Address& from, const Address& to, Message message) {
+  seats_.at(to)->node->Receive(from, std::move(message));
+}
+
+}  // namespace nearjoin

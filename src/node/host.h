@@ -1,0 +1,64 @@
+// The real world for the nodes of one process: a loop, threads, the store and perhaps a network.
+// Messages between its own nodes are moved in memory.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "cluster/runtime.h"
+#include "net/transport.h"
+
+namespace nearjoin {
+
+struct HostOptions {
+  uint32_t threads = 0;  // 0 for a host that only sends and receives.
+  std::vector<std::string> served;
+  std::optional<TransportOptions> network;
+};
+
+// Thrown out of the loop by Ctrl-C.
+struct Interrupted {};
+
+// Only the thread that runs the loop may use a host.
+class Host {
+ public:
+  using NodeFactory = std::function<std::unique_ptr<Node>(Runtime&)>;
+
+  explicit Host(const HostOptions& options);
+  // Waits for running work.
+  ~Host();
+
+  // Where other processes reach this one. Their messages go to the node that has this address.
+  const Address& address() const { return transport_->address(); }
+
+  // Makes a node and starts it.
+  void Add(const Address& address, const NodeFactory& make);
+  void OnConnectionLoss(Transport::LossHandler handler) { on_loss_ = std::move(handler); }
+  void InterruptOnCtrlC();
+
+  // Runs the loop until `done`. An exception from a node comes out here.
+  void RunUntil(const std::function<bool()>& done);
+
+ private:
+  class Seat;
+  struct CtrlC;
+
+  void Deliver(const Address& from, const Address& to, Message message);
+
+  // In this order, so that the threads end before the nodes that their work points into.
+  asio::io_context loop_{1};
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Transport> transport_;
+  Transport::LossHandler on_loss_;
+  std::unique_ptr<CtrlC> ctrl_c_;
+  std::unordered_map<Address, std::unique_ptr<Seat>> seats_;
+  Pool compute_pool_;
+  Pool store_pool_;
+};
+
+}  // namespace nearjoin

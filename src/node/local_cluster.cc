@@ -1,0 +1,219 @@
+#include "node/local_cluster.h"
+
+#include <spdlog/fmt/ranges.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <chrono>
+#include <format>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <random>
+#include <thread>
+
+#include "node/client.h"
+#include "node/cluster_access.h"
+#include "node/machine.h"
+#include "node/processes.h"
+
+namespace nearjoin {
+namespace {
+
+namespace fs = std::filesystem;
+using asio::ip::tcp;
+using namespace std::chrono_literals;
+
+constexpr auto kStartTimeout = 180s;
+
+struct LocalNode {
+  std::string role;
+  pid_t pid = 0;
+  Command command;
+};
+
+// The contents of cluster.json.
+struct LocalCluster {
+  std::string address;
+  std::vector<LocalNode> nodes;
+
+  std::vector<pid_t> RunningProcesses() const {
+    std::vector<Command> commands;
+    commands.reserve(nodes.size());
+    for (const LocalNode& node : nodes) commands.push_back(node.command);
+    return FindProcesses(commands);
+  }
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, role, pid, command)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalCluster, address, nodes)
+
+std::optional<LocalCluster> ReadCluster(const fs::path& folder) {
+  const fs::path file = folder / kClusterFileName;
+  if (!fs::exists(file)) return std::nullopt;
+  try {
+    return nlohmann::json::parse(std::ifstream(file)).get<LocalCluster>();
+  } catch (const nlohmann::json::exception&) {
+    throw Error(ErrorKind::kUsage, std::format("{} is not from `nearjoin cluster up`", file.string()),
+                "choose another --dir");
+  }
+}
+
+// Free ports, kept from other programs until the nodes listen on them. They lie below the range that
+// Linux gives to outgoing connections, so that a node that restarts finds its port still free.
+class PortReservations {
+ public:
+  explicit PortReservations(const std::string& host) : host_(host) {
+    asio::error_code error;
+    const auto endpoints = tcp::resolver(loop_).resolve(host, "0", error);
+    if (error)
+      throw Error(ErrorKind::kUsage, std::format("cannot find the host '{}': {}", host, error.message()));
+    address_ = endpoints.begin()->endpoint().address();
+  }
+
+  Address Take() {
+    asio::error_code error;
+    for (int attempt = 0; attempt < 1000; ++attempt) {
+      const tcp::endpoint endpoint(address_, ports_(random_));
+      tcp::acceptor socket(loop_, endpoint.protocol());
+      if (socket.bind(endpoint, error)) continue;
+      // Set only now, this lets in the node, which sets it too, but no other search like this one.
+      socket.set_option(tcp::acceptor::reuse_address(true));
+      fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+      held_.push_back(std::move(socket));
+      return HostPort{host_, endpoint.port()}.ToString();
+    }
+    throw Error(ErrorKind::kUnavailable, std::format("cannot listen on {}: {}", host_, error.message()));
+  }
+
+ private:
+  asio::io_context loop_;
+  const std::string host_;
+  asio::ip::address address_;
+  std::random_device random_;
+  std::uniform_int_distribution<uint16_t> ports_{20000, 32000};
+  std::vector<tcp::acceptor> held_;
+};
+
+fs::path NodeFolder(const LocalNode& node) { return *std::next(std::ranges::find(node.command, "--dir")); }
+
+LocalCluster Plan(const LocalClusterOptions& options, PortReservations& ports) {
+  LocalCluster cluster;
+  const auto add = [&](const std::string& role, uint32_t number, const Address& address, Command rest) {
+    Command command = {fs::read_symlink("/proc/self/exe"),
+                       role,
+                       "--dir",
+                       options.folder / std::format("{}-{}", role, number),
+                       "--listen",
+                       address,
+                       "--credentials",
+                       options.folder / kCredentialsFolderName / kNodeCredentialsName};
+    for (const std::string& root : options.served) rest.insert(rest.end(), {"--serve", root});
+    command.insert(command.end(), rest.begin(), rest.end());
+    cluster.nodes.push_back({.role = role, .command = std::move(command)});
+  };
+  std::vector<Address> coordinators;
+  for (uint32_t number = 0; number <= options.standbys; ++number) {
+    coordinators.push_back(ports.Take());
+    add("coordinator", number, coordinators.back(), {"--state", options.state_url, "--page", ports.Take()});
+  }
+  cluster.address = fmt::to_string(fmt::join(coordinators, ","));
+  for (uint32_t number = 0; number < options.workers; ++number) {
+    add("worker", number, ports.Take(),
+        {"--cluster", cluster.address, "--threads", std::to_string(options.threads), "--memory",
+         std::to_string(options.memory_bytes)});
+  }
+  return cluster;
+}
+
+// Passes on the last error in the node's log.
+void ThrowIfExited(const LocalNode& node) {
+  int status = 0;
+  if (waitpid(node.pid, &status, WNOHANG) != node.pid) return;
+  const fs::path log = NodeFolder(node) / kNodeLogName;
+  std::string cause = "it ended";
+  std::ifstream lines(log);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("error: ")) cause = line.substr(line.find(' ') + 1);
+  }
+  const int code = WIFEXITED(status) ? WEXITSTATUS(status) : 0;
+  throw Error(static_cast<ErrorKind>(std::clamp(code, 1, static_cast<int>(ErrorKind::kUnavailable))),
+              std::format("a {} did not start: {}", node.role, cause), std::format("see {}", log.string()));
+}
+
+ClusterStatus AwaitWorkers(const LocalCluster& cluster, const LocalClusterOptions& options) {
+  const ClusterAccess access = FindCluster(options.folder, {});
+  Host host({.network = TransportOptions{.keys = access.credentials.keys}});
+  host.InterruptOnCtrlC();
+  Client client(host, {.coordinators = access.coordinators, .patience_seconds = 0.2});
+  std::string obstacle;
+  for (const auto deadline = std::chrono::steady_clock::now() + kStartTimeout;
+       std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(20ms)) {
+    std::ranges::for_each(cluster.nodes, ThrowIfExited);
+    try {
+      ClusterStatus status = client.Survey();
+      const uint32_t alive = std::ranges::count_if(status.workers(), &WorkerStatus::alive);
+      if (alive >= options.workers) return status;
+      obstacle = std::format("{} of {} workers have registered", alive, options.workers);
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kUnavailable) throw;
+      obstacle = error.what();
+    }
+  }
+  throw Error(ErrorKind::kUnavailable, std::format("the cluster did not start: {}", obstacle),
+              std::format("see {}", (NodeFolder(cluster.nodes.front()) / kNodeLogName).string()));
+}
+
+}  // namespace
+
+ClusterStatus StartLocalCluster(LocalClusterOptions options) {
+  options.folder = fs::weakly_canonical(fs::absolute(options.folder));
+  if (options.threads == 0) options.threads = std::max(1U, AvailableCores() / options.workers);
+  if (options.memory_bytes == 0) options.memory_bytes = DefaultMemoryBytes() / options.workers;
+  if (options.state_url.empty()) options.state_url = options.folder / "state";
+  if (const auto earlier = ReadCluster(options.folder); earlier && !earlier->RunningProcesses().empty()) {
+    throw Error(ErrorKind::kUsage, std::format("a cluster is already running in {}", options.folder.string()),
+                "stop it with `nearjoin cluster down`, or choose another --dir");
+  }
+
+  RaiseOpenFileLimit();
+  PortReservations ports(options.host);
+  LocalCluster cluster = Plan(options, ports);
+  const fs::path credentials = options.folder / kCredentialsFolderName;
+  fs::create_directories(options.folder);
+  if (!fs::exists(credentials)) CreateCredentials(credentials, {});
+  const auto save = [&] {
+    OpenStore()->Put(options.folder / kClusterFileName, nlohmann::json(cluster).dump(2) + "\n");
+  };
+  // Saved first as well, so that `cluster down` can find the nodes however this process ends.
+  save();
+  try {
+    for (LocalNode& node : cluster.nodes) {
+      fs::create_directories(NodeFolder(node));
+      node.pid = StartDetached(node.command, NodeFolder(node) / kNodeLogName);
+    }
+    save();
+    for (const Address& coordinator : ParseAddresses(cluster.address))
+      RememberCredentials(coordinator, credentials);
+    return AwaitWorkers(cluster, options);
+  } catch (...) {
+    StopLocalCluster(options.folder);
+    throw;
+  }
+}
+
+size_t StopLocalCluster(const fs::path& folder) {
+  const std::optional<LocalCluster> cluster = ReadCluster(folder);
+  if (!cluster) {
+    throw Error(ErrorKind::kUsage, std::format("{} has no {}", folder.string(), kClusterFileName),
+                "give --dir the same folder as for `nearjoin cluster up`");
+  }
+  const std::vector<pid_t> processes = cluster->RunningProcesses();
+  KillProcesses(processes);
+  for (const Address& coordinator : ParseAddresses(cluster->address)) {
+    ForgetCredentials(coordinator, fs::canonical(folder) / kCredentialsFolderName);
+  }
+  return processes.size();
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,100 @@
+"""Runs the nearjoin program, and local clusters of it, as a user would."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import psutil
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("NEARJOIN_BIN", REPOSITORY / "build/bin/nearjoin")).resolve()
+TIMEOUT_SECONDS = 300
+
+USAGE, INPUT, UNAVAILABLE, CANCELLED, SUPERSEDED, INTERRUPTED = 2, 3, 4, 5, 6, 130
+
+
+def wait_until(condition, seconds=60):
+    """Returns the first true value of `condition()`."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"still false after {seconds} s"
+        time.sleep(0.02)
+    return value
+
+
+def is_running(pid):
+    try:
+        process = psutil.Process(pid)
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+    except psutil.NoSuchProcess:
+        return False
+
+
+@dataclass
+class Nearjoin:
+    """Arguments may be paths or numbers. `env` adds to the environment, for one call or for all."""
+
+    env: dict = field(default_factory=dict)
+    started: list = field(default_factory=list)
+
+    def start(self, *arguments, env=None, **options):
+        """Starts the program without waiting. It is killed by `close` at the latest."""
+        process = subprocess.Popen(
+            [BINARY, *map(str, arguments)],
+            env=os.environ | self.env | (env or {}),
+            **{"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True} | options,
+        )
+        self.started.append(process)
+        return process
+
+    def run(self, *arguments, code=0, **options):
+        """Runs to the end, and checks the exit code unless `code` is None."""
+        process = self.start(*arguments, **options)
+        stdout, stderr = process.communicate(timeout=TIMEOUT_SECONDS)
+        assert code in (None, process.returncode), f"exit code {process.returncode}\n{stderr}"
+        return subprocess.CompletedProcess(process.args, process.returncode, stdout, stderr)
+
+    def json(self, *arguments, **options):
+        return json.loads(self.run(*arguments, "--json", **options).stdout)
+
+    def close(self):
+        for process in self.started:
+            with process:
+                process.kill()
+
+
+class Cluster:
+    """A running `cluster up`. A node is an entry of cluster.json: role, pid and command."""
+
+    def __init__(self, nearjoin, folder, workers, *options, env=None):
+        self.nearjoin, self.folder, self.env = nearjoin, folder, env
+        self.file = folder / "cluster.json"
+        self.started = nearjoin.json(
+            "cluster", "up", "--workers", workers, "--dir", folder, *options, env=env
+        )
+        description = json.loads(self.file.read_text())
+        self.address, self.nodes = description["address"], description["nodes"]
+        self.coordinators = [node for node in self.nodes if node["role"] == "coordinator"]
+        self.workers = [node for node in self.nodes if node["role"] == "worker"]
+
+    def status(self):
+        return self.nearjoin.json("status", "--cluster", self.file)
+
+    def kill(self, node):
+        os.kill(node["pid"], signal.SIGKILL)
+        wait_until(lambda: not is_running(node["pid"]))
+
+    def restart(self, node):
+        """Starts a killed node again, by its recorded command."""
+        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        node["pid"] = self.nearjoin.start(*node["command"][1:], env=self.env, **quiet).pid
+
+    def logs(self):
+        return "".join(f"== {log}\n{log.read_text()}" for log in sorted(self.folder.glob("*/node.log")))
+
+    def down(self):
+        self.nearjoin.run("cluster", "down", "--dir", self.folder)

@@ -1,0 +1,188 @@
+#include "net/transport.h"
+
+#include <gmock/gmock.h>
+
+#include <asio/read.hpp>
+#include <asio/write.hpp>
+#include <chrono>
+#include <random>
+#include <vector>
+
+namespace nearjoin {
+namespace {
+
+using asio::ip::tcp;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+const Keys kKeys{.client = std::string(64, 'c'), .node = std::string(64, 'n')};
+const HostPort kAnyPort{"127.0.0.1", 0};
+
+Message RequestWith(const std::string& text) {
+  Message message;
+  message.mutable_request()->mutable_cancel()->set_job_id(text);
+  return message;
+}
+
+Message Reply() {
+  Message message;
+  message.mutable_response()->set_number(7);
+  return message;
+}
+
+struct Endpoint {
+  Endpoint(asio::io_context& loop, const TransportOptions& options)
+      : transport(
+            loop, options,
+            [this](const Address& from, const Message& message) {
+              senders.push_back(from);
+              texts.push_back(message.request().cancel().job_id());
+            },
+            [this](const Address&, const Error& cause) { losses.push_back(cause); }) {}
+
+  std::vector<Address> senders;
+  std::vector<std::string> texts;
+  std::vector<Error> losses;
+  Transport transport;
+};
+
+class TransportTest : public testing::Test {
+ protected:
+  void RunUntil(const std::function<bool()>& done) {
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
+    while (!done()) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+      loop.restart();
+      loop.run_one_for(std::chrono::milliseconds(10));
+    }
+  }
+
+  asio::io_context loop;
+  Endpoint server{loop, {.keys = kKeys, .listen = kAnyPort}};
+  const Address address = server.transport.address();
+};
+
+TEST_F(TransportTest, DeliversMessagesOfEverySizeInOrderBothWays) {
+  Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort});
+  std::mt19937 random(1);
+  std::vector<std::string> texts;
+  for (const size_t edge : {40, 16 << 10, 112 << 10, 1 << 20}) {
+    for (size_t size = edge - 24; size < edge + 4; ++size) texts.emplace_back(size, 'a' + random() % 26);
+  }
+  texts.emplace_back(20 * kMiB, 'z');
+  std::ranges::shuffle(texts, random);
+  for (const std::string& text : texts) {
+    node.transport.Send(address, RequestWith(text));
+    server.transport.Send(node.transport.address(), RequestWith(text));
+  }
+  RunUntil([&] { return server.texts.size() == texts.size() && node.texts.size() == texts.size(); });
+  EXPECT_TRUE(server.texts == texts && node.texts == texts);
+  EXPECT_THAT(server.senders, testing::Each(node.transport.address()));
+}
+
+TEST_F(TransportTest, DeliversAnEmptyMessage) {
+  Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort});
+  node.transport.Send(address, Message());
+  RunUntil([&] { return !server.texts.empty(); });
+  EXPECT_THAT(server.texts, testing::ElementsAre(""));
+}
+
+TEST_F(TransportTest, AnswersOverTheCallersConnection) {
+  // Nothing listens at the advertised address, so only the first connection can carry the answer.
+  const tcp::acceptor deaf(loop, tcp::endpoint(asio::ip::address_v4::loopback(), 0));
+  const HostPort advertised{"localhost", deaf.local_endpoint().port()};
+  Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort, .advertise = advertised});
+  node.transport.Send(std::format("localhost:{}", HostPort::Parse(address).port), RequestWith("ping"));
+  RunUntil([&] { return !server.senders.empty(); });
+  ASSERT_EQ(server.senders[0], advertised.ToString());
+  server.transport.Send(server.senders[0], RequestWith("pong"));
+  RunUntil([&] { return !node.texts.empty(); });
+  EXPECT_EQ(node.texts[0], "pong");
+}
+
+TEST_F(TransportTest, AClientMaySendOnlyRequests) {
+  Endpoint client(loop, {.keys = {.client = kKeys.client}});
+  client.transport.Send(address, RequestWith("question"));
+  RunUntil([&] { return !server.senders.empty(); });
+  EXPECT_THAT(server.senders[0], StartsWith("client/"));
+  server.transport.Send(server.senders[0], Reply());
+  RunUntil([&] { return !client.senders.empty(); });
+
+  client.transport.Send(address, Reply());
+  client.transport.Send(address, RequestWith("too late"));
+  RunUntil([&] { return !client.losses.empty(); });
+  EXPECT_THAT(server.texts, testing::ElementsAre("question"));
+  server.transport.Send(server.senders[0], Reply());
+}
+
+TEST_F(TransportTest, RefusesAClientsLargeMessage) {
+  Endpoint client(loop, {.keys = kKeys});
+  client.transport.Send(address, RequestWith(std::string(kMaxClientFrameBytes, 'x')));
+  RunUntil([&] { return !client.losses.empty(); });
+  EXPECT_TRUE(server.texts.empty());
+}
+
+TEST_F(TransportTest, RefusesOtherKeys) {
+  Endpoint stranger(loop, {.keys = {.client = std::string(64, 'x')}});
+  Endpoint client_as_node(loop, {.keys = {.node = kKeys.client}, .listen = kAnyPort});
+  for (Endpoint* caller : {&stranger, &client_as_node}) {
+    caller->transport.Send(address, RequestWith("let me in"));
+    RunUntil([&] { return !caller->losses.empty(); });
+    EXPECT_EQ(caller->losses[0].kind(), ErrorKind::kUsage);
+    EXPECT_THAT(caller->losses[0].what(), HasSubstr("credentials"));
+  }
+  EXPECT_TRUE(server.texts.empty());
+}
+
+TEST_F(TransportTest, HangsUpOnPlainText) {
+  tcp::socket socket(loop);
+  socket.connect({asio::ip::address_v4::loopback(), HostPort::Parse(address).port});
+  asio::write(socket, asio::buffer("GET / HTTP/1.1\r\n\r\n"));
+  std::string answer;
+  bool closed = false;
+  asio::async_read(socket, asio::dynamic_buffer(answer), [&](asio::error_code, size_t) { closed = true; });
+  RunUntil([&] { return closed; });
+  EXPECT_TRUE(server.texts.empty());
+}
+
+TEST_F(TransportTest, ReconnectsToARestartedPeer) {
+  HostPort place = kAnyPort;
+  for (int life = 0; life < 3; ++life) {
+    asio::io_context own_loop;
+    Endpoint node(own_loop, {.keys = kKeys, .listen = place});
+    place = HostPort::Parse(node.transport.address());
+    RunUntil([&] {
+      server.transport.Send(place.ToString(), RequestWith("again"));
+      own_loop.poll();
+      return !node.texts.empty();
+    });
+  }
+  EXPECT_GE(server.losses.size(), 2);
+}
+
+TEST_F(TransportTest, DropsMessagesBeyondTheQueuesBound) {
+  Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort, .queue_bytes = 2500});
+  for (int sent = 0; sent < 100; ++sent) node.transport.Send(address, RequestWith(std::string(1000, 'x')));
+  RunUntil([&] { return server.texts.size() == 3; });
+  node.transport.Send(address, RequestWith("after"));
+  RunUntil([&] { return server.texts.size() == 4; });
+  EXPECT_EQ(server.texts.back(), "after");
+}
+
+TEST(HostPort, ParsesNamesAndBothIpVersions) {
+  for (const char* text : {"node7:80", "10.0.0.1:7700", "[::1]:65535"}) {
+    EXPECT_EQ(HostPort::Parse(text).ToString(), text);
+  }
+  for (const char* text :
+       {"", "host", ":80", "host:", "host:65536", "host:-1", "host:8o", "http://host:80"}) {
+    EXPECT_THROW(HostPort::Parse(text), Error) << text;
+  }
+  for (const char* text : {"127.0.0.9:1", "[::1]:1", "localhost:1"})
+    EXPECT_TRUE(HostPort::Parse(text).IsLoopback());
+  for (const char* text : {"0.0.0.0:1", "[::]:1", "node7:1"})
+    EXPECT_FALSE(HostPort::Parse(text).IsLoopback());
+  EXPECT_THAT(ParseAddresses("a:1,b:2,a:1"), testing::ElementsAre("a:1", "b:2"));
+}
+
+}  // namespace
+}  // namespace nearjoin
