@@ -13,13 +13,19 @@
 
 namespace nearjoin {
 
+namespace kernel {
+class Prepared;
+}
+
+using RowOrder = std::function<bool(uint32_t, uint32_t)>;
+
 struct ShardInput {
   // Rows are numbered through the pieces in order. The values are valid (finite, and zero or with their
   // largest in 1e-150..1e150), of one type, and outlive the shard, which does not copy them.
   std::vector<Matrix> pieces;
   Metric metric = Metric::kCosine;
   // Which of two rows with equal merits comes first: a strict total order, safe on any thread.
-  std::function<bool(uint32_t, uint32_t)> row_before;
+  RowOrder row_before;
   // Optional: the list of each row, below `lists`. A list may have no row, one, or most of them.
   std::span<const uint32_t> list_of_row;
   uint32_t lists = 0;
@@ -61,13 +67,13 @@ class Shard {
   Hits Find(const Search& search, Pool& pool) const;
 
   // Upper bounds for the planner, besides the caller's vectors: the peak while building and holding a
-  // shard, and the peak of one Find, its Hits included.
-  static uint64_t BytesToHold(uint64_t rows, uint32_t dims, size_t threads);
-  static uint64_t BytesToFind(uint64_t queries, uint32_t dims, uint32_t k, size_t threads);
+  // shard, and the peak of one Find, its Hits included. `probes` counts those of all queries.
+  static uint64_t BytesToHold(uint64_t rows, uint32_t dims, size_t threads, uint64_t lists = 0);
+  static uint64_t BytesToFind(uint64_t queries, uint32_t dims, uint32_t k, size_t threads,
+                              uint64_t probes = 0);
 
  private:
-  struct State;
-  std::unique_ptr<const State> state_;
+  std::unique_ptr<const kernel::Prepared> prepared_;
 };
 
 }  // namespace nearjoin

@@ -1,0 +1,54 @@
+// A fixed array of plain values that start uninitialised, so that the threads that fill it also fault it in.
+#pragma once
+
+#include <sys/mman.h>
+
+#include <cstddef>
+#include <memory>
+#include <new>
+#include <span>
+
+#include "base/arithmetic.h"
+
+namespace nearjoin::kernel {
+
+// Floats in the widest vector. Rows of floats are padded to it, and any array may be read this far too long.
+inline constexpr size_t kWidestVector = 16;
+
+template <typename T>
+class Array {
+ public:
+  Array() = default;
+  explicit Array(size_t size) : size_(size) {
+    constexpr size_t kHugePage = 2 * kMiB;
+    const size_t bytes = size * sizeof(T) + kWidestVector * sizeof(float);
+    const std::align_val_t alignment{bytes >= kHugePage ? kHugePage : 64};
+    values_ = {static_cast<T*>(::operator new(bytes, alignment)), Free{alignment}};
+    if (bytes >= kHugePage) madvise(values_.get(), bytes / kHugePage * kHugePage, MADV_HUGEPAGE);
+  }
+
+  size_t size() const { return size_; }
+  T* data() const { return values_.get(); }
+  T& operator[](size_t index) const { return values_.get()[index]; }
+  std::span<T> Span(size_t first, size_t count) const { return {data() + first, count}; }
+
+ private:
+  struct Free {
+    std::align_val_t alignment;
+    void operator()(T* values) const { ::operator delete(values, alignment); }
+  };
+
+  size_t size_ = 0;
+  std::unique_ptr<T, Free> values_;
+};
+
+// Asks for the first cache lines of some bytes; the hardware follows on from there.
+inline void Prefetch(const void* start, size_t bytes) {
+  constexpr size_t kLine = 64;
+  constexpr size_t kMostBytes = 1024;
+  for (size_t offset = 0; offset < bytes && offset < kMostBytes; offset += kLine) {
+    __builtin_prefetch(static_cast<const char*>(start) + offset);
+  }
+}
+
+}  // namespace nearjoin::kernel

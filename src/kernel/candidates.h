@@ -1,0 +1,53 @@
+// Rows that passed the filter, with bounds on their values, and selection among them.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+
+#include "kernel/array.h"
+
+namespace nearjoin::kernel {
+
+// A view of three arrays, each with room for a whole vector after its last entry.
+struct Candidates {
+  float* lowers = nullptr;
+  float* uppers = nullptr;
+  uint32_t* rows = nullptr;
+  size_t size = 0;
+
+  void Append(const Candidates& more) {
+    std::copy_n(more.lowers, more.size, lowers + size);
+    std::copy_n(more.uppers, more.size, uppers + size);
+    std::copy_n(more.rows, more.size, rows + size);
+    size += more.size;
+  }
+};
+
+// Room for several lists of candidates.
+class CandidateLists {
+ public:
+  CandidateLists(size_t lists, size_t capacity)
+      : capacity_(RoundUp(capacity, kWidestVector)), values_(3 * lists * capacity_) {}
+
+  static uint64_t BytesFor(uint64_t lists, uint64_t capacity) {
+    return 3 * sizeof(float) * lists * RoundUp(capacity, kWidestVector);
+  }
+
+  Candidates View(size_t list, size_t size = 0) const {
+    float* first = &values_[3 * list * capacity_];
+    return {first, first + capacity_, reinterpret_cast<uint32_t*>(first + 2 * capacity_), size};
+  }
+
+ private:
+  size_t capacity_;
+  Array<float> values_;
+};
+
+// A number that at least k of the lower bounds reach, and seldom many more. There must be k candidates.
+float ReachedByBest(const Candidates& candidates, size_t k);
+
+// Drops the candidates whose upper bound is below the floor.
+void DropBelow(float floor, Candidates& candidates);
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,21 @@
+// How much preparing a shard repays, judged from the sizes alone.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "kernel/shard.h"
+
+namespace nearjoin::kernel {
+
+struct Effort {
+  static Effort For(const ShardInput& input, uint32_t rows, uint32_t dims, size_t threads);
+  // Whether any number of queries could repay a rotation.
+  static bool CanRotate(double rows_per_query, uint32_t dims);
+
+  bool cluster = false;  // Cut long lists into cells by k-means, not by position.
+  bool rotate = false;   // Look for a better basis.
+  bool screen = false;   // Rule out panels by a prefix of the dimensions.
+};
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,218 @@
+#include "kernel/finder.h"
+
+#include <algorithm>
+#include <atomic>
+#include <numeric>
+#include <vector>
+
+#include "base/error.h"
+#include "kernel/collector.h"
+#include "kernel/grouping.h"
+#include "kernel/queries.h"
+#include "kernel/scanner.h"
+#include "kernel/workers.h"
+
+namespace nearjoin::kernel {
+namespace {
+
+constexpr uint32_t kNoHome = UINT32_MAX;
+constexpr size_t kTasksPerThread = 16;
+constexpr size_t kFewestTaskQueries = 24;
+
+// Every one of the queries meets every one of the cells.
+struct Meeting {
+  std::span<const uint32_t> queries;
+  CellRange cells;
+};
+
+// Exact floors cost a few cache misses for each candidate, which only a long screened scan repays.
+bool WantsExactFloors(const Prepared& shard, const Search& search) {
+  return shard.space.prefixes().size() > 1 && search.probes.offsets.empty() &&
+         shard.base.rows() / search.k >= 10000;
+}
+
+class Finder {
+ public:
+  Finder(const Prepared& shard, const Search& search, Pool& pool)
+      : shard_(shard),
+        layout_(shard.layout),
+        search_(search),
+        pool_(pool),
+        probed_(!search.probes.offsets.empty()),
+        queries_(search.queries, shard.space, pool),
+        standings_(shard, search, queries_, WantsExactFloors(shard, search), pool) {}
+
+  Hits Run() {
+    ChooseHomes();
+    VisitHomes();
+    if (probed_) {
+      VisitProbedLists();
+    } else {
+      VisitAllCells();
+    }
+    const uint64_t pairs = Finish();
+    Hits hits = standings_.ToHits(pool_);
+    hits.pairs = pairs;
+    return hits;
+  }
+
+ private:
+  std::span<const uint32_t> ProbesOf(size_t query) const {
+    const Probes& probes = search_.probes;
+    return probes.lists.subspan(probes.offsets[query], probes.offsets[query + 1] - probes.offsets[query]);
+  }
+
+  // A query with no floor first meets its most promising cell alone, its home, to get one.
+  void ChooseHomes() {
+    homes_.assign(queries_.size(), kNoHome);
+    if (!probed_ && (!layout_.tree() || layout_.lists() > 1)) return;
+    const size_t grain = std::clamp<size_t>(queries_.size() / pool_.width(), 64, 4096);
+    pool_.ParallelRanges(queries_.size(), grain, [&](size_t begin, size_t end) {
+      std::vector<uint32_t> leaves;
+      for (size_t query = begin; query < end; ++query) {
+        const CellRange cells = probed_ ? FirstProbedCells(query) : layout_.CellsOf(0);
+        if (cells.size() == 0 || standings_.Floor(query) > kNoFloor) continue;
+        homes_[query] = cells.begin;
+        if (cells.size() == 1 || !layout_.tree()) continue;
+        if (leaves.empty()) {
+          leaves.resize(end - begin);
+          layout_.tree()->Assign(search_.queries.Slice(begin, end - begin), leaves, pool_);
+        }
+        homes_[query] = layout_.CellOfLeaf(cells, leaves[query - begin]);
+      }
+    });
+  }
+
+  CellRange FirstProbedCells(size_t query) const {
+    CellRange first;
+    for (const uint32_t list : ProbesOf(query)) {
+      Require(list < layout_.lists(), "probes below the number of lists");
+      if (first.size() == 0) first = layout_.CellsOf(list);
+    }
+    return first;
+  }
+
+  void VisitHomes() {
+    const Grouping by_home =
+        GroupByKey(homes_.size(), layout_.cells().size(), pool_, [&](size_t query, const auto& emit) {
+          if (homes_[query] != kNoHome) emit(homes_[query], query);
+        });
+    std::vector<Meeting> meetings;
+    for (uint32_t cell = 0; cell < by_home.keys(); ++cell) {
+      if (!by_home[cell].empty()) meetings.push_back({by_home[cell], {cell, cell + 1}});
+    }
+    Hold(meetings, {});
+  }
+
+  // Each list meets all its queries at once. A list goes by the number of its first cell.
+  void VisitProbedLists() {
+    const Grouping by_list =
+        GroupByKey(homes_.size(), layout_.cells().size(), pool_, [&](size_t query, const auto& emit) {
+          for (const uint32_t list : ProbesOf(query)) {
+            const CellRange cells = layout_.CellsOf(list);
+            if (cells.size() > (homes_[query] == cells.begin ? 1 : 0)) emit(cells.begin, query);
+          }
+        });
+    std::vector<Meeting> meetings;
+    for (uint32_t cell = 0; cell < by_list.keys(); ++cell) {
+      if (!by_list[cell].empty())
+        meetings.push_back({by_list[cell], layout_.CellsOf(layout_.cells()[cell].list)});
+    }
+    Hold(meetings, homes_);
+  }
+
+  void VisitAllCells() {
+    if (layout_.cells().empty()) return;
+    std::vector<uint32_t> all(queries_.size());
+    std::iota(all.begin(), all.end(), 0);
+    Hold({{all, {0, static_cast<uint32_t>(layout_.cells().size())}}}, homes_);
+  }
+
+  uint64_t PairsIn(const Meeting& meeting) const {
+    const Cell& last = layout_.cells()[meeting.cells.end - 1];
+    return meeting.queries.size() * (last.first + last.rows - layout_.cells()[meeting.cells.begin].first);
+  }
+
+  // Cuts by cells rather than by queries, since a cell is read from memory once for each task. Tasks on the
+  // same cells are adjacent, so that threads share them in the cache.
+  void Cut(const Meeting& meeting, uint64_t task_pairs, std::vector<Meeting>& tasks) const {
+    const uint64_t queries = meeting.queries.size();
+    const uint64_t cells = meeting.cells.size();
+    const uint64_t wanted = DivideUp(PairsIn(meeting), task_pairs);
+    uint64_t groups = DivideUp(queries, Scanner::MostQueries(shard_.base.dims()));
+    const uint64_t ranges = std::min(cells, DivideUp(wanted, groups));
+    groups = std::max(groups, std::min(wanted / ranges, queries / kFewestTaskQueries));
+    for (uint64_t range = 0; range < ranges; ++range) {
+      const CellRange part{static_cast<uint32_t>(meeting.cells.begin + cells * range / ranges),
+                           static_cast<uint32_t>(meeting.cells.begin + cells * (range + 1) / ranges)};
+      for (uint64_t group = 0; group < groups; ++group) {
+        const uint64_t first = queries * group / groups;
+        tasks.push_back({meeting.queries.subspan(first, queries * (group + 1) / groups - first), part});
+      }
+    }
+  }
+
+  void Hold(const std::vector<Meeting>& meetings, std::span<const uint32_t> homes_to_skip) {
+    uint64_t pairs = 0;
+    for (const Meeting& meeting : meetings) pairs += PairsIn(meeting);
+    const uint64_t task_pairs = pool_.width() == 1 ? pairs : DivideUp(pairs, pool_.width() * kTasksPerThread);
+    std::vector<Meeting> tasks;
+    for (const Meeting& meeting : meetings) Cut(meeting, task_pairs, tasks);
+    ShareOut(
+        tasks.size(), pool_, [&] { return Scanner::Make(shard_, queries_, standings_); },
+        [&](const auto& scanner, size_t task) {
+          scanner->Scan(tasks[task].queries, tasks[task].cells, homes_to_skip);
+        });
+  }
+
+  // Scores the lists that are too short for cells, and the candidates that wait. Returns the pairs covered.
+  uint64_t Finish() {
+    std::vector<uint32_t> short_lists;
+    for (uint32_t list = 0; !probed_ && list < layout_.lists(); ++list) {
+      if (layout_.CellsOf(list).size() == 0 && !layout_.RowsOf(list).empty()) short_lists.push_back(list);
+    }
+    std::atomic<uint64_t> probed_pairs = 0;
+    const size_t grain = std::clamp<size_t>(queries_.size() / (pool_.width() * 4), 1, 256);
+    ShareOut(
+        DivideUp(queries_.size(), grain), pool_, [&] { return Collector(standings_); },
+        [&](Collector& collector, size_t task) {
+          uint64_t pairs = 0;
+          for (size_t query = task * grain; query < std::min(queries_.size(), (task + 1) * grain); ++query) {
+            collector.Settle(query);
+            for (const uint32_t list : probed_ ? ProbesOf(query) : short_lists) {
+              pairs += layout_.RowsOf(list).size();
+              if (layout_.CellsOf(list).size() == 0) collector.OfferUnfiltered(query, layout_.RowsOf(list));
+            }
+          }
+          probed_pairs += pairs;
+        });
+    return probed_ ? probed_pairs.load() : queries_.size() * shard_.base.rows();
+  }
+
+  const Prepared& shard_;
+  const Layout& layout_;
+  const Search& search_;
+  Pool& pool_;
+  const bool probed_;
+  const Queries queries_;
+  Standings standings_;
+  std::vector<uint32_t> homes_;  // By query.
+};
+
+}  // namespace
+
+Hits FindBest(const Prepared& shard, const Search& search, Pool& pool) {
+  return Finder(shard, search, pool).Run();
+}
+
+uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t threads, uint64_t probes) {
+  // A vector that grows holds up to three times its size.
+  constexpr uint64_t kTaskBytes = 3 * sizeof(Meeting);
+  const uint64_t tasks = 4 * threads * kTasksPerThread + (queries + probes) / kFewestTaskQueries;
+  const uint64_t tree_batch = 160 * (2 * dims + 1024);
+  return Queries::BytesFor(queries, dims, threads) + Standings::BytesFor(queries, k) +
+         threads * std::max(Scanner::BytesFor(dims, k), tree_batch) +
+         (8 * queries + probes) * sizeof(uint32_t) + tasks * kTaskBytes + 16384;
+}
+
+}  // namespace nearjoin::kernel

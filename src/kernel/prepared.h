@@ -1,0 +1,34 @@
+// All that a shard holds.
+#pragma once
+
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "kernel/layout.h"
+#include "kernel/packing.h"
+#include "kernel/shard.h"
+#include "kernel/space.h"
+#include "kernel/vectors.h"
+
+namespace nearjoin::kernel {
+
+class Prepared {
+ public:
+  Prepared(ShardInput input, Pool& pool);
+
+  // Sorted on first use, since only zero queries need them so.
+  std::span<const uint32_t> RowsInOrder(uint32_t cell) const;
+
+  Vectors base;
+  RowOrder row_before;
+  bool prune;
+  Space space;
+  Layout layout;
+  PackedBase packed;
+
+ private:
+  mutable std::vector<std::once_flag> sorted_;  // By cell.
+};
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,62 @@
+// The queries of one search, as the filter needs them.
+#pragma once
+
+#include <cstdint>
+
+#include "base/matrix.h"
+#include "base/pool.h"
+#include "kernel/array.h"
+#include "kernel/space.h"
+
+namespace nearjoin::kernel {
+
+// A point, rounded to scale * values.
+struct QueryCode {
+  const int8_t* values;
+  float scale;
+  float inverse_scale;
+  float reach;     // The point's length plus the residual.
+  float residual;  // The length of the rounding error.
+  int32_t offset;  // What the rows' zero point adds to a product.
+};
+
+struct alignas(64) Query {
+  enum class Kind : uint8_t {
+    kFiltered,
+    kTooLong,  // For float32, so every row is scored.
+    kZero,     // Under cosine or dot, so all rows tie.
+  };
+
+  QueryCode code;
+  double norm;  // From Space::Place.
+  float length;
+  float drift;
+  float score_error;
+  Kind kind;
+};
+
+// A query at each of Space::prefixes().
+struct alignas(64) QueryPrefixes {
+  float heads[kMostPrefixes];
+  float tails[kMostPrefixes];
+  float residuals[kMostPrefixes];
+  int32_t offsets[kMostPrefixes];
+};
+
+struct Queries {
+  Queries(const Matrix& stored, const Space& space, Pool& pool);
+
+  static uint64_t BytesFor(uint64_t queries, uint32_t dims, size_t threads);
+
+  size_t size() const { return stored.rows; }
+  float* point(size_t query) const { return &points[query * stride]; }
+
+  Matrix stored;
+  size_t stride;
+  Array<Query> facts;
+  Array<float> points;
+  Array<int8_t> codes;
+  Array<QueryPrefixes> prefixes;  // Empty if nothing is screened.
+};
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,38 @@
+// Brings queries to cells on one thread, and offers what passes the filter to the standings.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "kernel/collector.h"
+#include "kernel/prepared.h"
+#include "kernel/queries.h"
+
+namespace nearjoin::kernel {
+
+// The most queries that meet a cell at once.
+inline constexpr size_t kMostVisits = 1024;
+inline constexpr size_t kMostBlockPanels = kMostCellRows / kPanelRows;
+// A query's candidates go to the collector once there are this many.
+inline constexpr size_t kFoundToOffer = 512;
+
+inline size_t FoundCapacity(uint32_t k) {
+  return kFoundToOffer + kPanelRows + Standings::MostWaiting(k) + kWidestVector;
+}
+
+class Scanner {
+ public:
+  static std::unique_ptr<Scanner> Make(const Prepared& shard, const Queries& queries, Standings& standings);
+  virtual ~Scanner() = default;
+
+  static uint64_t BytesFor(uint32_t dims, uint32_t k);
+  // The most queries for one Scan: their codes should stay in the cache.
+  static size_t MostQueries(uint32_t dims);
+
+  // Every query meets every cell, except the one that `home_of_query` names for it.
+  virtual void Scan(std::span<const uint32_t> queries, CellRange cells,
+                    std::span<const uint32_t> home_of_query) = 0;
+};
+
+}  // namespace nearjoin::kernel

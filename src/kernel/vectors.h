@@ -1,0 +1,69 @@
+// The caller's stored vectors, found by row number across their pieces.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/matrix.h"
+#include "kernel/array.h"
+
+namespace nearjoin::kernel {
+
+// A copy of some rows.
+struct Sample {
+  Array<char> bytes;
+  Matrix matrix;
+};
+
+class Vectors {
+ public:
+  explicit Vectors(std::span<const Matrix> pieces);
+
+  uint32_t rows() const { return starts_.back(); }
+  uint32_t dims() const { return shape_.dims; }
+  bool is_double() const { return shape_.is_double; }
+  size_t row_bytes() const { return shape_.row_bytes(); }
+  const std::vector<Matrix>& pieces() const { return pieces_; }
+  uint32_t first_row(size_t piece) const { return starts_[piece]; }
+
+  const void* operator[](uint32_t row) const {
+    uint32_t piece = piece_of_page_[row / kPageRows];
+    while (row >= starts_[piece + 1]) ++piece;
+    return static_cast<const char*>(pieces_[piece].data) + (row - starts_[piece]) * row_bytes();
+  }
+
+  // Calls take(index, values) for each of `rows`, fetching ahead. `values` is a const float* or double*.
+  template <typename Take>
+  [[gnu::always_inline]] void ForEach(std::span<const uint32_t> rows, const Take& take) const {
+    constexpr size_t kAhead = 8;
+    const void* ahead[kAhead];
+    for (size_t next = 0; next < rows.size() + kAhead; ++next) {
+      const void*& values = ahead[next % kAhead];
+      if (next >= kAhead) {
+        if (is_double()) {
+          take(next - kAhead, static_cast<const double*>(values));
+        } else {
+          take(next - kAhead, static_cast<const float*>(values));
+        }
+      }
+      if (next < rows.size()) {
+        values = (*this)[rows[next]];
+        Prefetch(values, row_bytes() + 63);
+      }
+    }
+  }
+
+  // One random row from each of `count` equal stretches, or all rows if there are fewer.
+  Sample Draw(size_t count) const;
+
+ private:
+  static constexpr uint32_t kPageRows = 256;
+
+  Matrix shape_;
+  std::vector<Matrix> pieces_;  // None is empty.
+  std::vector<uint32_t> starts_{0};
+  std::vector<uint32_t> piece_of_page_;
+};
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,127 @@
+// Seeded searches of every shape and option equal brute force, bit for bit.
+#include <algorithm>
+#include <format>
+#include <limits>
+#include <numeric>
+#include <random>
+
+#include "base/hash.h"
+#include "kernel/brute_force.h"
+#include "kernel/cases.h"
+
+namespace nearjoin::cases {
+namespace {
+
+struct Sizes {
+  size_t rows;
+  size_t queries;
+  uint32_t dims;
+  uint32_t k;
+};
+
+class RandomSearch {
+ public:
+  RandomSearch(Shape shape, Metric metric, const Sizes& sizes, uint64_t seed)
+      : random_(seed),
+        base_(shape, sizes.rows, sizes.dims, OneIn(2), seed, seed + 1),
+        queries_(OneIn(6) ? static_cast<Shape>(seed % static_cast<int>(Shape::kCount)) : shape, sizes.queries,
+                 sizes.dims, base_.matrix().is_double != OneIn(6), seed, seed + 2),
+        input_(InputFor(base_, metric, OneIn(5) ? 1 : kManyQueries)),
+        search_{queries_.matrix(), sizes.k} {
+    input_.prune = !OneIn(6);
+    if (OneIn(3)) AddLists(sizes);
+    if (OneIn(4)) {
+      search_.excluded = [every = 2 + random_() % 20](uint32_t query, uint32_t row) {
+        return Hash(row, query) % every == 0;
+      };
+    }
+    if (OneIn(3)) AddFloors();
+  }
+
+  void Check() const { ExpectBruteForce(input_, search_); }
+
+ private:
+  bool OneIn(uint64_t count) { return random_() % count == 0; }
+
+  // List sizes run from most of the rows down to none.
+  void AddLists(const Sizes& sizes) {
+    input_.lists = 1 + random_() % (OneIn(2) ? 6 : sizes.rows / 4 + 1);
+    for (size_t row = 0; row < sizes.rows; ++row) {
+      list_of_row_.push_back(OneIn(2) ? 0 : random_() % (1 + random_() % input_.lists));
+    }
+    input_.list_of_row = list_of_row_;
+    if (OneIn(5)) return;
+    std::vector<uint32_t> lists(input_.lists);
+    std::iota(lists.begin(), lists.end(), 0);
+    for (size_t query = 0; query < sizes.queries; ++query) {
+      const auto end = lists.begin() + std::min<size_t>(lists.size(), 40);
+      std::shuffle(lists.begin(), OneIn(8) ? lists.end() : end, random_);
+      probed_.insert(probed_.end(), lists.begin(), lists.begin() + random_() % (end - lists.begin() + 1));
+      offsets_.push_back(probed_.size());
+    }
+    search_.probes = {offsets_, probed_};
+  }
+
+  // Floors sit exactly on a hit's merit, or one step above it.
+  void AddFloors() {
+    constexpr double kInfinity = std::numeric_limits<double>::infinity();
+    const Hits hits = brute_force::Find(input_, search_);
+    for (size_t query = 0; query < search_.queries.rows; ++query) {
+      const uint32_t count = hits.offsets[query + 1] - hits.offsets[query];
+      if (count == 0 || OneIn(5)) {
+        floors_.push_back(OneIn(4) ? kInfinity : -kInfinity);
+        continue;
+      }
+      const double merit = hits.merits[hits.offsets[query] + random_() % count];
+      floors_.push_back(OneIn(4) ? std::nextafter(merit, kInfinity) : merit);
+    }
+    search_.floors = floors_;
+  }
+
+  std::mt19937_64 random_;
+  Table base_;
+  Table queries_;
+  ShardInput input_;
+  Search search_;
+  std::vector<uint32_t> list_of_row_;
+  std::vector<uint32_t> offsets_{0};
+  std::vector<uint32_t> probed_;
+  std::vector<double> floors_;
+};
+
+class EveryShape : public testing::TestWithParam<int> {
+ protected:
+  // `choose` draws the sizes. With --gtest_shuffle, --gtest_random_seed picks other cases.
+  template <typename Choose>
+  void CheckRandomSearches(int rounds, const Choose& choose) {
+    const int run = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+    std::mt19937_64 random(Hash(GetParam() * 1000 + rounds, run));
+    for (int round = 0; round < rounds && !HasFailure(); ++round) {
+      const Sizes sizes = choose(random);
+      const uint64_t seed = random();
+      SCOPED_TRACE(std::format("round {}: {} rows, {} queries, {} dims, k {}, seed {}", round, sizes.rows,
+                               sizes.queries, sizes.dims, sizes.k, seed));
+      RandomSearch(static_cast<Shape>(GetParam()), kMetrics[round % 3], sizes, seed).Check();
+    }
+  }
+};
+
+TEST_P(EveryShape, SmallSearchesEqualBruteForce) {
+  CheckRandomSearches(90, [](std::mt19937_64& random) {
+    return Sizes{1 + random() % 1500, 1 + random() % 30, static_cast<uint32_t>(1 + random() % 70),
+                 static_cast<uint32_t>(1 + random() % (random() % 4 == 0 ? 2000 : 30))};
+  });
+}
+
+// These are long enough for the tree, the rotation and the screen.
+TEST_P(EveryShape, LongScansEqualBruteForce) {
+  CheckRandomSearches(9, [](std::mt19937_64& random) {
+    return Sizes{17000 + random() % 8000, 10 + random() % 30, static_cast<uint32_t>(14 + random() % 40),
+                 static_cast<uint32_t>(1 + random() % (random() % 2 == 0 ? 2 : 100))};
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Kernel, EveryShape, testing::Range(0, static_cast<int>(Shape::kCount)));
+
+}  // namespace
+}  // namespace nearjoin::cases
