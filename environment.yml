@@ -32,6 +32,7 @@ dependencies:
   - cpp-httplib=0.43
   - croaring=4.7
   - xxhash=0.8
+  - zlib=1.3
   # Tests and tools
   - gtest=1.17
   - gmock=1.17

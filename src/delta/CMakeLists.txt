@@ -1,1 +1,3 @@
-nearjoin_layer(delta nearjoin_store nlohmann_json::nlohmann_json Parquet::parquet_shared)
+find_package(roaring REQUIRED)
+find_package(ZLIB REQUIRED)
+nearjoin_layer(delta nearjoin_store nlohmann_json::nlohmann_json Parquet::parquet_shared roaring::roaring ZLIB::ZLIB)

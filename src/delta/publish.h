@@ -10,14 +10,10 @@
 #include <string>
 #include <vector>
 
+#include "delta/layout.h"
 #include "store/store.h"
 
 namespace nearjoin::delta {
-
-// Where a job's data files go, relative to the table.
-inline std::string DataFolder(const std::string& job_id) { return "_data/" + job_id; }
-// Where a job without a cluster keeps its records, relative to the table.
-inline constexpr const char* kStateFolder = "_nearjoin";
 
 // The latest version of the output table, or -1 if there is none yet. Writes nothing.
 // Throws kUsage if `url` holds anything but a table that nearjoin began, or an unfinished job's files.
@@ -35,8 +31,8 @@ struct Publication {
   int64_t submitted_us = 0;  // Orders the jobs that write one table.
   int64_t pinned_version = -1;
   int64_t now_ms = 0;
-  std::shared_ptr<arrow::Schema> schema;  // A StorableSchema.
-  std::map<std::string, std::string> properties;
+  std::shared_ptr<arrow::Schema> schema;          // A StorableSchema.
+  std::map<std::string, std::string> properties;  // They replace all but the table's delta.* ones.
   std::vector<NewFile> files;
   std::string report;  // A JSON object, kept in the commit.
 };
@@ -44,6 +40,7 @@ struct Publication {
 // Makes `files` the table's whole content, as its first free version, and returns that version.
 // Safe to repeat and to race: a job that is already in the log gets its version back.
 // Empty if a job submitted later has published since the pinned version.
+// Throws kInput if a file to keep has been replaced and cleaned up since then.
 std::optional<int64_t> Publish(Store& store, const std::string& url, const Publication& publication);
 
 }  // namespace nearjoin::delta

@@ -4,11 +4,21 @@
 #include <arrow/type_fwd.h>
 
 #include <memory>
+#include <string>
 
 namespace nearjoin::delta {
 
 // The nearest schema that Delta can hold with no value lost: it has no unsigned, fixed-size or
 // dictionary types. Throws kUsage, naming the column, where there is none.
+// One cast can still fail: Delta's timestamps are microseconds, and nanoseconds may not be whole ones.
 std::shared_ptr<arrow::Schema> StorableSchema(const arrow::Schema& schema);
+
+// Delta's JSON for a StorableSchema.
+std::string FormatSchema(const arrow::Schema& schema);
+// Call it inside Parsing. Throws kInput for a type that cannot be read, by name.
+std::shared_ptr<arrow::Schema> ParseSchema(const std::string& text);
+
+// Whether a StorableSchema has a timestamp with no zone, which is a table feature of its own.
+bool HasZonelessTimestamp(const arrow::FieldVector& fields);
 
 }  // namespace nearjoin::delta

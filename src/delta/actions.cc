@@ -1,0 +1,129 @@
+#include "delta/actions.h"
+
+#include <arrow/util/uri.h>
+
+#include <ranges>
+
+#include "delta/layout.h"
+#include "store/store.h"
+#include "store/url.h"
+
+namespace nearjoin::delta {
+namespace {
+
+State::Files::key_type FileKey(const Json& file) {
+  std::string vector_id;
+  if (const auto vector = file.find("deletionVector"); vector != file.end()) {
+    vector_id =
+        vector->at("storageType").get<std::string>() + vector->at("pathOrInlineDv").get<std::string>();
+    if (const Json offset = vector->value("offset", Json()); !offset.is_null())
+      vector_id += "@" + offset.dump();
+  }
+  return {DecodePath(file.at("path").get<std::string>()), vector_id};
+}
+
+// Brackets inside strings do not count.
+bool IsTooDeep(std::string_view text) {
+  constexpr int kMaxDepth = 200;
+  int depth = 0;
+  bool in_string = false;
+  for (size_t i = 0; i < text.size() && depth <= kMaxDepth; ++i) {
+    if (text[i] == '"') {
+      in_string = !in_string;
+    } else if (in_string) {
+      i += text[i] == '\\';
+    } else {
+      depth += (text[i] == '[' || text[i] == '{') - (text[i] == ']' || text[i] == '}');
+    }
+  }
+  return depth > kMaxDepth;
+}
+
+void DropNulls(Json& object) {
+  for (auto it = object.begin(); it != object.end();) it = it->is_null() ? object.erase(it) : std::next(it);
+}
+
+}  // namespace
+
+void State::Apply(const std::string& kind, Json fields) {
+  if (kind == "protocol") {
+    protocol = std::move(fields);
+  } else if (kind == "metaData") {
+    metadata = std::move(fields);
+  } else if (kind == "txn") {
+    const auto application = fields.at("appId").get<std::string>();
+    transactions[application] = std::move(fields);
+  } else if (kind == "add" && detail != Detail::kMetadata) {
+    const auto key = FileKey(fields);
+    if (detail == Detail::kFiles) fields.erase("stats");
+    tombstones.erase(key);
+    files[key] = std::move(fields);
+  } else if (kind == "remove" && detail != Detail::kMetadata) {
+    const auto key = FileKey(fields);
+    files.erase(key);
+    if (detail == Detail::kEverything && !IsWithin(key.first, kDataRoot)) tombstones[key] = std::move(fields);
+  }
+}
+
+std::map<std::string, std::string> State::Properties() const {
+  std::map<std::string, std::string> properties;
+  const Json configuration = metadata.value("configuration", Json::object());
+  for (const auto& [name, value] : configuration.items()) {
+    if (!value.is_null()) properties[name] = value.get<std::string>();
+  }
+  return properties;
+}
+
+void ParseActions(std::string_view text, const ActionSink& sink) {
+  for (const auto range : std::views::split(text, '\n')) {
+    const std::string_view line(range.begin(), range.end());
+    if (line.find_first_not_of(" \t\r") == std::string_view::npos) continue;
+    Json action = ParseJson(line);
+    for (auto& [kind, fields] : action.get_ref<Json::object_t&>()) {
+      if (fields.is_null()) continue;
+      if (fields.is_object()) DropNulls(fields);
+      sink(kind, std::move(fields));
+    }
+  }
+}
+
+std::string FormatAction(const std::string& kind, const Json& fields) {
+  return std::format("{{\"{}\":{}}}\n", kind, fields.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+Json ParseJson(std::string_view text) {
+  if (IsTooDeep(text)) throw std::domain_error("its JSON is nested too deeply");
+  return Json::parse(text);
+}
+
+uint64_t Count(const Json& number) {
+  if (!number.is_number_integer() || number.get<int64_t>() < 0) {
+    throw std::domain_error("a size or count is not a whole number from 0 up");
+  }
+  return number.get<uint64_t>();
+}
+
+std::string EncodePath(std::string_view path) {
+  std::string encoded;
+  for (const auto segment : std::views::split(path, '/')) {
+    encoded += arrow::util::UriEscape({segment.begin(), segment.end()}) + '/';
+  }
+  return encoded.substr(0, encoded.size() - 1);
+}
+
+std::string DecodePath(std::string_view encoded) { return arrow::util::UriUnescape(encoded); }
+
+std::string ResolvePath(const std::string& folder, const std::string& encoded) {
+  // NormalizeUrl decodes a file: URL itself.
+  if (HasScheme(encoded)) return NormalizeUrl(encoded.starts_with("file:") ? encoded : DecodePath(encoded));
+  if (!encoded.starts_with('/')) return NormalizeUrl(folder + "/" + DecodePath(encoded));
+  const std::string bucket = IsS3(folder) ? folder.substr(0, folder.find('/', kS3Scheme.size())) : "";
+  return NormalizeUrl(bucket + DecodePath(encoded));
+}
+
+Error DamagedError(const std::string& table_url, std::string_view cause) {
+  return {ErrorKind::kInput, std::format("the Delta table {} is damaged: {}", table_url, cause),
+          "restore it from a backup, or write the table again"};
+}
+
+}  // namespace nearjoin::delta

@@ -1,0 +1,113 @@
+// ReadDeletedRows: finds a deletion vector's bytes, checks them and decodes the bitmap.
+#include <arrow/util/endian.h>
+#include <arrow/util/string.h>
+#include <arrow/util/ubsan.h>
+#include <roaring/roaring64.h>
+#include <zlib.h>
+
+#include "delta/actions.h"
+#include "delta/log.h"
+
+namespace nearjoin::delta {
+namespace {
+
+constexpr uint32_t kPortableMagic = 1681511377;
+constexpr size_t kWord = sizeof(uint32_t);
+// A few bytes of runs can name billions of rows. This many take 8 GiB as a list.
+constexpr uint64_t kMaxDeletedRows = uint64_t{1} << 30;
+
+uint32_t WordAt(std::string_view bytes, size_t offset) {
+  return arrow::util::SafeLoadAs<uint32_t>(reinterpret_cast<const uint8_t*>(bytes.data() + offset));
+}
+
+// ZeroMQ's base 85, which has no quote or backslash to escape in JSON.
+std::string DecodeZ85(std::string_view text) {
+  constexpr std::string_view kDigits =
+      "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#";
+  if (text.size() % 5 != 0 || text.find_first_not_of(kDigits) != std::string_view::npos) {
+    throw std::domain_error("a deletion vector is not valid base 85");
+  }
+  std::string bytes;
+  for (; !text.empty(); text.remove_prefix(5)) {
+    uint32_t word = 0;
+    for (const char digit : text.substr(0, 5)) word = word * kDigits.size() + kDigits.find(digit);
+    for (int shift = 24; shift >= 0; shift -= 8) bytes += static_cast<char>(word >> shift);
+  }
+  return bytes;
+}
+
+// `location` is an optional folder name, then a UUID in base 85.
+std::string RelativeFileUrl(const std::string& table_url, const std::string& location) {
+  constexpr size_t kUuidDigits = 20;
+  if (location.size() < kUuidDigits) throw std::domain_error("a deletion vector's file has no valid name");
+  const size_t folder_length = location.size() - kUuidDigits;
+  std::string uuid =
+      arrow::internal::AsciiToLower(arrow::HexEncode(DecodeZ85(location.substr(folder_length))));
+  for (const size_t dash : {8, 13, 18, 23}) uuid.insert(dash, 1, '-');
+  return NormalizeUrl(
+      std::format("{}/{}/deletion_vector_{}.bin", table_url, location.substr(0, folder_length), uuid));
+}
+
+// In a file, a vector stands between its size and its CRC-32, both big-endian.
+std::string ReadStored(Store& store, const std::string& url, uint64_t offset, uint64_t size) {
+  const auto object = store.Stat(url);
+  if (!object) throw std::domain_error(std::format("its deletion vector {} is missing", url));
+  const auto damaged = [&] {
+    return std::domain_error(std::format("its deletion vector {} is corrupt", url));
+  };
+  if (offset > object->size || size + 2 * kWord > object->size - offset) throw damaged();
+  std::string framed(size + 2 * kWord, '\0');
+  store.Read(*object, offset, framed);
+  std::string bytes = framed.substr(kWord, size);
+  const auto checksum = crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
+  if (arrow::bit_util::FromBigEndian(WordAt(framed, 0)) != size ||
+      arrow::bit_util::FromBigEndian(WordAt(framed, kWord + size)) != checksum) {
+    throw damaged();
+  }
+  return bytes;
+}
+
+std::string ReadBytes(Store& store, const std::string& table_url, const Json& descriptor) {
+  const std::string storage = descriptor.at("storageType");
+  const std::string location = descriptor.at("pathOrInlineDv");
+  const uint64_t size = Count(descriptor.at("sizeInBytes"));
+  if (storage == "i") return DecodeZ85(location).substr(0, size);
+  if (storage != "u" && storage != "p") {
+    throw std::domain_error(std::format("a deletion vector has the unknown storage type '{}'", storage));
+  }
+  const Json offset = descriptor.value("offset", Json());
+  // The file's first byte is its format version.
+  return ReadStored(store,
+                    storage == "u" ? RelativeFileUrl(table_url, location) : ResolvePath(table_url, location),
+                    offset.is_null() ? 1 : Count(offset), size);
+}
+
+std::vector<uint64_t> DecodeBitmap(std::string_view bytes, uint64_t cardinality) {
+  if (bytes.size() < kWord || arrow::bit_util::FromLittleEndian(WordAt(bytes, 0)) != kPortableMagic) {
+    throw std::domain_error("a deletion vector is not a portable Roaring bitmap");
+  }
+  bytes.remove_prefix(kWord);
+  const std::unique_ptr<roaring64_bitmap_t, decltype(&roaring64_bitmap_free)> bitmap(
+      roaring64_bitmap_portable_deserialize_safe(bytes.data(), bytes.size()), roaring64_bitmap_free);
+  if (!bitmap || !roaring64_bitmap_internal_validate(bitmap.get(), nullptr) ||
+      roaring64_bitmap_get_cardinality(bitmap.get()) != cardinality || cardinality > kMaxDeletedRows) {
+    throw std::domain_error(
+        std::format("a deletion vector does not hold the {} rows that the log says", cardinality));
+  }
+  std::vector<uint64_t> rows(cardinality);
+  roaring64_bitmap_to_uint64_array(bitmap.get(), rows.data());
+  return rows;
+}
+
+}  // namespace
+
+std::vector<uint64_t> ReadDeletedRows(Store& store, const std::string& table_url,
+                                      const std::string& descriptor) {
+  if (descriptor.empty()) return {};
+  return Parsing(table_url, [&] {
+    const Json fields = ParseJson(descriptor);
+    return DecodeBitmap(ReadBytes(store, table_url, fields), Count(fields.at("cardinality")));
+  });
+}
+
+}  // namespace nearjoin::delta

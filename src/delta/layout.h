@@ -1,0 +1,26 @@
+// The names in a table that nearjoin writes, relative to it. docs/formats.md gives the layout.
+#pragma once
+
+#include <cstdint>
+#include <format>
+#include <string>
+
+namespace nearjoin::delta {
+
+inline constexpr const char* kLogFolder = "_delta_log";
+inline constexpr const char* kDataRoot = "_data";
+// Where a job without a cluster keeps its records.
+inline constexpr const char* kStateFolder = "_nearjoin";
+// Lists of the files that a clean-up is about to delete.
+inline constexpr const char* kDoomedFolder = "_data/.doomed";
+// Makes plain Parquet readers fail on the folder, where they would silently find no rows.
+inline constexpr const char* kNoticeName = "READ_AS_DELTA_TABLE.txt";
+
+// Where a job's data files go.
+inline std::string DataFolder(const std::string& job_id) { return std::format("{}/{}", kDataRoot, job_id); }
+
+inline std::string LogFileUrl(const std::string& table_url, int64_t version, const char* suffix = "json") {
+  return std::format("{}/{}/{:020}.{}", table_url, kLogFolder, version, suffix);
+}
+
+}  // namespace nearjoin::delta

@@ -1,0 +1,52 @@
+#include "delta/ownership.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "delta/protocol.h"
+
+namespace nearjoin::delta {
+namespace {
+
+constexpr std::string_view kTagPrefix = "nearjoin:";
+
+}  // namespace
+
+void RequireOurs(const State& state, const std::string& url) {
+  const auto properties = state.Properties();
+  const auto layout = properties.find(kLayoutProperty);
+  if (layout == properties.end()) {
+    throw Error(ErrorKind::kUsage, std::format("{} is a Delta table that nearjoin did not create", url),
+                "a job replaces its output's rows, so name a new or empty folder");
+  }
+  if (layout->second != kLayoutVersion) {
+    throw Error(ErrorKind::kUsage,
+                std::format("{} has layout {}, which this nearjoin does not know", url, layout->second),
+                "upgrade nearjoin, or choose another output");
+  }
+  RequireWritable(state, url);
+}
+
+Json FormatTag(const JobTag& tag, int64_t now_ms) {
+  return {{"appId", std::format("{}{}:{}", kTagPrefix, tag.submitted_us, tag.job_id)},
+          {"version", tag.version},
+          {"lastUpdated", now_ms}};
+}
+
+std::vector<JobTag> JobTags(const State& state) {
+  std::vector<JobTag> tags;
+  for (const auto& [application, transaction] : state.transactions) {
+    if (!application.starts_with(kTagPrefix)) continue;
+    JobTag tag{.version = static_cast<int64_t>(Count(transaction.at("version")))};
+    const char* end = application.data() + application.size();
+    const auto [colon, error] =
+        std::from_chars(application.data() + kTagPrefix.size(), end, tag.submitted_us);
+    if (error != std::errc() || *colon != ':') continue;
+    tag.job_id.assign(colon + 1, end);
+    tags.push_back(std::move(tag));
+  }
+  std::ranges::stable_sort(tags, {}, &JobTag::version);
+  return tags;
+}
+
+}  // namespace nearjoin::delta

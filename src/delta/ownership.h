@@ -1,0 +1,31 @@
+// The marks that nearjoin leaves in a table's state. Unlike commit information, they survive any tool's
+// checkpoints and its removal of old log entries.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "delta/actions.h"
+
+namespace nearjoin::delta {
+
+// The table property that says that nearjoin began the table, and with which layout.
+inline constexpr const char* kLayoutProperty = "nearjoin.layout";
+inline constexpr const char* kLayoutVersion = "1";
+
+// Throws kUsage unless nearjoin began the table and may still write it.
+void RequireOurs(const State& state, const std::string& url);
+
+// A job in the log.
+struct JobTag {
+  std::string job_id;
+  int64_t submitted_us = 0;
+  int64_t version = 0;
+};
+
+// The fields of the transaction action that records it.
+Json FormatTag(const JobTag& tag, int64_t now_ms);
+// In order of version.
+std::vector<JobTag> JobTags(const State& state);
+
+}  // namespace nearjoin::delta

@@ -1,0 +1,22 @@
+// Which of Delta's table features nearjoin can read, and write under.
+#pragma once
+
+#include <string>
+
+#include "delta/actions.h"
+
+namespace nearjoin::delta {
+
+// Throws kInput, naming a feature that a reader must implement and this one does not.
+void RequireReadable(const State& state, const std::string& url);
+// Throws kUsage, naming a feature or property that forbids replacing the table's content as Publish does.
+void RequireWritable(const State& state, const std::string& url);
+// False under features whose checkpoints hold more than a classic one.
+bool AllowsClassicCheckpoint(const State& state);
+
+// The protocol of a new table.
+Json PlainProtocol();
+// `protocol`, raised if need be to include a feature that binds readers and writers.
+Json WithFeature(const Json& protocol, const std::string& feature);
+
+}  // namespace nearjoin::delta

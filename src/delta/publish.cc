@@ -1,0 +1,231 @@
+#include "delta/publish.h"
+
+#include <arrow/type.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/arithmetic.h"
+#include "base/hash.h"
+#include "delta/checkpoint.h"
+#include "delta/ownership.h"
+#include "delta/protocol.h"
+#include "delta/replay.h"
+#include "delta/schema.h"
+#include "store/url.h"
+
+namespace nearjoin::delta {
+namespace {
+
+// A checkpoint is due after this many versions, or this much log.
+constexpr int64_t kCheckpointVersions = 10;
+constexpr uint64_t kCheckpointBytes = 4 * kMiB;
+
+constexpr std::string_view kNotice =
+    "This folder is a Delta table that nearjoin writes. Its files hold several versions of the result,\n"
+    "so read it with a Delta reader, such as polars.read_delta(path) or deltalake.DeltaTable(path).\n";
+
+// The name of something in `url` that no unfinished first job would have left there.
+std::optional<std::string> FindStranger(Store& store, const std::string& url) {
+  for (const std::string& name : store.ListNames(url)) {
+    const std::string path = std::format("{}/{}", url, name);
+    if (name == kNoticeName || name == kProbeName) continue;
+    if ((name != kDataRoot && name != kStateFolder && name != kLogFolder) || store.Stat(path)) return name;
+    if (name == kStateFolder) continue;
+    for (const std::string& inner : store.ListNames(path)) {
+      if (name == kLogFolder || store.Stat(std::format("{}/{}", path, inner)))
+        return std::format("{}/{}", name, inner);
+    }
+  }
+  return std::nullopt;
+}
+
+// A version 4 UUID in form, but drawn from the first job so that publishing stays deterministic.
+std::string TableId(const std::string& url, const Publication& publication) {
+  const uint64_t high = Hash(publication.job_id, Hash(url, publication.submitted_us));
+  const uint64_t low = Hash(high);
+  return std::format("{:08x}-{:04x}-4{:03x}-8{:03x}-{:012x}", high >> 32, (high >> 16) & 0xffff, high & 0xfff,
+                     low >> 52, low & 0xffff'ffff'ffff);
+}
+
+Json NextMetadata(const std::string& url, const State& state, const Publication& publication) {
+  Json metadata = state.metadata;
+  std::map<std::string, std::string> properties = publication.properties;
+  properties[kLayoutProperty] = kLayoutVersion;
+  if (state.version < 0) {
+    metadata = {{"id", TableId(url, publication)},
+                {"format", {{"provider", "parquet"}, {"options", Json::object()}}},
+                {"createdTime", publication.now_ms}};
+  } else {
+    for (const auto& property : state.Properties()) {
+      if (property.first.starts_with("delta.")) properties.insert(property);
+    }
+  }
+  metadata["schemaString"] = FormatSchema(*publication.schema);
+  metadata["partitionColumns"] = Json::array();
+  metadata["configuration"] = properties;
+  return metadata;
+}
+
+Json CommitInfo(const State& state, const Publication& publication) {
+  Json info = {{"timestamp", publication.now_ms},
+               {"operation", "WRITE"},
+               {"operationParameters", {{"mode", "Overwrite"}}},
+               {"isBlindAppend", false},
+               {"engineInfo", "nearjoin"},
+               {"nearjoinJobId", publication.job_id}};
+  if (state.version >= 0) info["readVersion"] = state.version;
+  if (!publication.report.empty()) info["nearjoinReport"] = Json::parse(publication.report);
+  return info;
+}
+
+Json AddAction(const NewFile& file, int64_t now_ms) {
+  Json stats = file.stats.empty() ? Json::object() : Json::parse(file.stats);
+  stats["numRecords"] = file.rows;
+  return {{"path", EncodePath(file.path)},
+          {"partitionValues", Json::object()},
+          {"size", file.size},
+          {"modificationTime", now_ms},
+          {"dataChange", true},
+          {"stats", stats.dump()}};
+}
+
+Json RemoveAction(const Json& add, int64_t now_ms) {
+  Json remove = {{"deletionTimestamp", now_ms}, {"dataChange", true}, {"extendedFileMetadata", true}};
+  for (const char* name : {"path", "partitionValues", "size", "deletionVector"}) {
+    if (add.contains(name)) remove[name] = add[name];
+  }
+  return remove;
+}
+
+bool IsLive(const State& state, const NewFile& file) { return state.files.contains({file.path, ""}); }
+
+// The log entry that turns `state` into the publication.
+std::string NextEntry(const std::string& url, const State& state, const Publication& publication) {
+  std::string entry = FormatAction("commitInfo", CommitInfo(state, publication));
+
+  Json protocol = state.version < 0 ? PlainProtocol() : state.protocol;
+  if (HasZonelessTimestamp(publication.schema->fields())) protocol = WithFeature(protocol, "timestampNtz");
+  if (protocol != state.protocol) entry += FormatAction("protocol", protocol);
+  const Json metadata = NextMetadata(url, state, publication);
+  if (metadata != state.metadata) entry += FormatAction("metaData", metadata);
+  entry += FormatAction("txn", FormatTag({publication.job_id, publication.submitted_us, state.version + 1},
+                                         publication.now_ms));
+
+  std::set<State::Files::key_type> wanted;
+  for (const NewFile& file : publication.files) {
+    Require(wanted.insert({file.path, ""}).second, "each file to be published once");
+  }
+  for (const auto& [key, add] : state.files) {
+    if (!wanted.contains(key)) entry += FormatAction("remove", RemoveAction(add, publication.now_ms));
+  }
+  for (const NewFile& file : publication.files) {
+    if (!IsLive(state, file)) entry += FormatAction("add", AddAction(file, publication.now_ms));
+  }
+  return entry;
+}
+
+// A job may keep files of its pinned version that a version in between has dropped, and a clean-up may be
+// about to delete those. Each side announces itself and then looks for the other, so one of them yields.
+void SecureRevivedFiles(Store& store, const std::string& url, const State& state,
+                        const Publication& publication) {
+  if (state.version <= publication.pinned_version || publication.pinned_version < 0) return;
+  const std::string own_folder = DataFolder(publication.job_id);
+  std::vector<std::string> revived;
+  for (const NewFile& file : publication.files) {
+    if (!IsWithin(file.path, own_folder) && !IsLive(state, file)) revived.push_back(file.path);
+  }
+  if (revived.empty()) return;
+
+  store.Put(std::format("{}/{}/_revives_files", url, own_folder), "");
+  std::set<std::string> doomed;
+  for (const ObjectInfo& list : store.List(std::format("{}/{}", url, kDoomedFolder))) {
+    doomed.merge(ParseJson(store.Get(list.url).value_or("[]")).get<std::set<std::string>>());
+  }
+  for (const std::string& path : revived) {
+    if (!doomed.contains(EncodePath(path)) && store.Stat(std::format("{}/{}", url, path))) continue;
+    throw Error(ErrorKind::kInput,
+                std::format("{}/{}, which the job meant to keep, was replaced and cleaned up while it ran",
+                            url, path),
+                "run the job again");
+  }
+}
+
+// The commit stands whatever happens here, and the next one tries again.
+void CheckpointIfDue(Store& store, const std::string& url, State& state, const std::string& entry) {
+  const bool is_due =
+      state.version + 1 - std::max<int64_t>(state.checkpoint_version, 0) >= kCheckpointVersions ||
+      state.bytes_since_checkpoint + entry.size() >= kCheckpointBytes;
+  if (!is_due) return;
+  try {
+    Parsing(url, [&] {
+      Advance(state, entry);
+      if (AllowsClassicCheckpoint(state)) WriteCheckpoint(store, url, state);
+    });
+  } catch (const Error& error) {
+    spdlog::warn("no checkpoint was written for {}: {}", url, error.what());
+  }
+}
+
+}  // namespace
+
+int64_t PinOutput(Store& store, const std::string& url) {
+  return Parsing(url, [&]() -> int64_t {
+    if (store.Stat(url)) {
+      throw Error(ErrorKind::kUsage, std::format("{} is a file, but the output is a Delta table", url),
+                  "name a new or empty folder");
+    }
+    // In this order, a first commit in between cannot be taken for a stranger.
+    const auto stranger = FindStranger(store, url);
+    if (const auto state = Replay(store, url, Detail::kMetadata)) {
+      RequireOurs(*state, url);
+      return state->version;
+    }
+    if (!stranger) return -1;
+    throw Error(ErrorKind::kUsage, std::format("{} holds '{}', which nearjoin did not write", url, *stranger),
+                "name a new or empty folder, or the output of an earlier job");
+  });
+}
+
+std::optional<int64_t> Publish(Store& store, const std::string& url, const Publication& publication) {
+  return Parsing(url, [&]() -> std::optional<int64_t> {
+    for (int64_t taken = -1;;) {
+      State state = Replay(store, url, Detail::kEverything).value_or(State());
+      if (state.version < taken) {
+        throw Error(ErrorKind::kUnavailable,
+                    std::format("the log of {} does not show version {} yet", url, taken), "try again");
+      }
+      bool is_superseded = false;
+      for (const JobTag& tag : JobTags(state)) {
+        const bool is_since_pin = tag.version > publication.pinned_version;
+        if (tag.job_id == publication.job_id &&
+            (is_since_pin || tag.submitted_us == publication.submitted_us)) {
+          // Its writer may have died before the entry was durable, which a refused put-if-absent ensures.
+          const std::string entry_url = LogFileUrl(url, tag.version);
+          if (tag.version > state.checkpoint_version) {
+            if (const auto entry = store.Get(entry_url)) store.PutIfAbsent(entry_url, *entry);
+          }
+          return tag.version;
+        }
+        is_superseded |= is_since_pin && tag.submitted_us > publication.submitted_us;
+      }
+      if (is_superseded) return std::nullopt;
+
+      if (state.version < 0) {
+        store.Put(std::format("{}/{}", url, kNoticeName), kNotice);
+      } else {
+        RequireOurs(state, url);
+      }
+      SecureRevivedFiles(store, url, state, publication);
+      const std::string entry = NextEntry(url, state, publication);
+      taken = state.version + 1;
+      if (store.PutIfAbsent(LogFileUrl(url, taken), entry)) {
+        CheckpointIfDue(store, url, state, entry);
+        return taken;
+      }
+    }
+  });
+}
+
+}  // namespace nearjoin::delta

@@ -1,0 +1,148 @@
+#include "delta/replay.h"
+
+#include <charconv>
+#include <set>
+
+#include "delta/checkpoint.h"
+#include "delta/layout.h"
+
+namespace nearjoin::delta {
+namespace {
+
+// Takes exactly `digits` digits from the front of `text`, and the dot after them.
+std::optional<int64_t> TakeNumber(std::string_view& text, size_t digits) {
+  int64_t number = 0;
+  if (text.size() <= digits || text[digits] != '.' || text[0] == '-') return std::nullopt;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + digits, number);
+  if (error != std::errc() || end != text.data() + digits) return std::nullopt;
+  text.remove_prefix(digits + 1);
+  return number;
+}
+
+// What the names in a log folder tell. _last_checkpoint is only a hint, which a full listing makes needless.
+class Listing {
+ public:
+  explicit Listing(const std::vector<std::string>& names) {
+    for (const std::string& name : names) Add(name);
+  }
+
+  int64_t latest() const {
+    return std::max(entries.empty() ? -1 : *entries.rbegin(),
+                    checkpoints.empty() ? -1 : checkpoints.rbegin()->first);
+  }
+
+  std::set<int64_t> entries;
+  std::map<int64_t, std::vector<std::string>> checkpoints;  // The files of one whole checkpoint a version.
+
+ private:
+  void Add(const std::string& name) {
+    constexpr std::string_view kCheckpoint = "checkpoint.";
+    constexpr size_t kUuidLength = 36;
+    std::string_view rest = name;
+    const auto version = TakeNumber(rest, 20);
+    if (!version) return;
+    if (rest == "json") entries.insert(*version);
+    if (!rest.starts_with(kCheckpoint)) return;
+    rest.remove_prefix(kCheckpoint.size());
+
+    const std::string_view after_uuid = rest.substr(std::min(rest.size(), kUuidLength));
+    if (rest == "parquet" || after_uuid == ".json" || after_uuid == ".parquet")
+      checkpoints[*version] = {name};
+
+    const auto part = TakeNumber(rest, 10);
+    const auto parts = TakeNumber(rest, 10);
+    if (!part || !parts || rest != "parquet" || *part < 1 || *part > *parts) return;
+    std::vector<std::string>& found = partial_[{*version, *parts}];
+    found.push_back(name);
+    if (std::ssize(found) == *parts) checkpoints[*version] = found;
+  }
+
+  // A writer may die between parts, and another may then write a different number of them.
+  std::map<std::pair<int64_t, int64_t>, std::vector<std::string>> partial_;
+};
+
+Error CleanedMeanwhileError(const std::string& file) {
+  return {ErrorKind::kUnavailable, std::format("{} was removed while the log was being read", file),
+          "try again"};
+}
+
+void LoadCheckpoint(Store& store, const std::string& log, const std::vector<std::string>& names,
+                    State& state) {
+  const auto read = [&](const std::string& url, const ActionSink& sink) {
+    const auto object = store.Stat(url);
+    if (object) ReadCheckpoint(store, *object, state.detail, sink);
+    return object.has_value();
+  };
+  std::vector<std::string> sidecars;
+  const ActionSink apply = [&](const std::string& kind, Json fields) {
+    state.Apply(kind, std::move(fields));
+  };
+  const ActionSink apply_or_follow = [&](const std::string& kind, Json fields) {
+    if (kind == "sidecar") sidecars.push_back(ResolvePath(log + "/_sidecars", fields.at("path")));
+    apply(kind, std::move(fields));
+  };
+  for (const std::string& name : names) {
+    const std::string url = std::format("{}/{}", log, name);
+    if (!read(url, apply_or_follow)) throw CleanedMeanwhileError(url);
+  }
+  if (state.detail == Detail::kMetadata) return;
+  for (const std::string& url : sidecars) {
+    if (!read(url, apply)) throw std::domain_error(std::format("{} is missing", url));
+  }
+}
+
+Error MissingVersionError(const std::string& url, int64_t version, const Listing& listing) {
+  const bool from_start = listing.entries.contains(0) || listing.checkpoints.empty();
+  return {ErrorKind::kInput, std::format("the Delta table {} has no version {}", url, version),
+          std::format("its log holds versions {} to {}", from_start ? 0 : listing.checkpoints.begin()->first,
+                      listing.latest())};
+}
+
+}  // namespace
+
+void Advance(State& state, std::string_view entry) {
+  ++state.version;
+  state.bytes_since_checkpoint += entry.size();
+  bool is_empty = true;
+  ParseActions(entry, [&](const std::string& kind, Json fields) {
+    is_empty = false;
+    state.Apply(kind, std::move(fields));
+  });
+  // This is what a power cut leaves of an entry that its writer did not sync.
+  if (is_empty) throw std::domain_error(std::format("the log entry of version {} is empty", state.version));
+}
+
+std::optional<State> Replay(Store& store, const std::string& url, Detail detail,
+                            std::optional<int64_t> version) {
+  const std::string log = std::format("{}/{}", url, kLogFolder);
+  const Listing listing(store.ListNames(log));
+  if (listing.latest() < 0) return std::nullopt;
+  const int64_t target = version.value_or(listing.latest());
+  if (target < 0 || target > listing.latest()) throw MissingVersionError(url, target, listing);
+
+  State state{.detail = detail};
+  if (auto checkpoint = listing.checkpoints.upper_bound(target); checkpoint != listing.checkpoints.begin()) {
+    --checkpoint;
+    LoadCheckpoint(store, log, checkpoint->second, state);
+    state.version = state.checkpoint_version = checkpoint->first;
+  }
+  // Entries are fetched by name, as a listing made during two commits can show the second alone.
+  while (state.version < target) {
+    const std::string entry_url = LogFileUrl(url, state.version + 1);
+    if (const auto entry = store.Get(entry_url)) {
+      Advance(state, *entry);
+    } else if (listing.entries.contains(state.version + 1) && !listing.checkpoints.empty()) {
+      throw CleanedMeanwhileError(entry_url);
+    } else if (target < listing.latest()) {
+      throw MissingVersionError(url, target, listing);
+    } else {
+      throw DamagedError(url, std::format("{} is missing", entry_url));
+    }
+  }
+  if (!state.protocol.is_object() || !state.metadata.is_object()) {
+    throw DamagedError(url, "its log has no protocol or no metadata");
+  }
+  return state;
+}
+
+}  // namespace nearjoin::delta

@@ -1,0 +1,19 @@
+// Finds the checkpoint and the log entries that make up a version of a table, and replays them.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "delta/actions.h"
+#include "store/store.h"
+
+namespace nearjoin::delta {
+
+// The latest version or the named one; empty if `url` has no Delta log. Call it inside Parsing.
+std::optional<State> Replay(Store& store, const std::string& url, Detail detail,
+                            std::optional<int64_t> version = {});
+
+// Moves `state` on by one version, given the text of its log entry.
+void Advance(State& state, std::string_view entry);
+
+}  // namespace nearjoin::delta

@@ -1,0 +1,41 @@
+// What the Delta tests share.
+#pragma once
+
+#include <arrow/type.h>
+
+#include <string>
+#include <vector>
+
+#include "delta/log.h"
+#include "delta/publish.h"
+
+namespace nearjoin::delta {
+
+inline const std::string kTable = "/out";
+
+// A job with `parts` files, which are written too.
+inline Publication Job(Store& store, const std::string& id, int64_t submitted_us, int parts = 2) {
+  Publication job{.job_id = id,
+                  .submitted_us = submitted_us,
+                  .pinned_version = PinOutput(store, kTable),
+                  .now_ms = submitted_us / 1000,
+                  .schema = arrow::schema({arrow::field("id", arrow::int64())})};
+  for (int part = 0; part < parts; ++part) {
+    job.files.push_back({.path = std::format("{}/{}.pq", DataFolder(id), part), .size = 4, .rows = 1});
+    store.Put(kTable + "/" + job.files.back().path, "rows");
+  }
+  return job;
+}
+
+// The files of a version, relative to the table.
+inline std::vector<std::string> Paths(Store& store, std::optional<int64_t> version = {}) {
+  const Table table = ReadTable(store, kTable, version).value();
+  std::vector<std::string> paths;
+  paths.reserve(table.files.size());
+  for (const File& file : table.files) {
+    paths.push_back(file.url.starts_with(kTable + "/") ? file.url.substr(kTable.size() + 1) : file.url);
+  }
+  return paths;
+}
+
+}  // namespace nearjoin::delta
