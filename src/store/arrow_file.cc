@@ -16,16 +16,16 @@ void ArrowFile::ThrowCause(const std::exception& symptom) {
               "check that the file is complete and undamaged");
 }
 
-arrow::Result<int64_t> ArrowFile::Available(int64_t position, int64_t bytes, bool allow_short) const {
+arrow::Result<int64_t> ArrowFile::Available(int64_t position, int64_t bytes) const {
   const auto size = static_cast<int64_t>(object_.size);
-  if (position < 0 || bytes < 0 || position > size || (!allow_short && bytes > size - position)) {
+  if (position < 0 || bytes < 0 || position > size) {
     return arrow::Status::IOError("the file is shorter than it says");
   }
   return std::min(bytes, size - position);
 }
 
-arrow::Result<int64_t> ArrowFile::ReadAt(int64_t position, int64_t bytes, bool allow_short, void* out) {
-  ARROW_ASSIGN_OR_RAISE(bytes, Available(position, bytes, allow_short));
+arrow::Result<int64_t> ArrowFile::ReadAt(int64_t position, int64_t bytes, void* out) {
+  ARROW_ASSIGN_OR_RAISE(bytes, Available(position, bytes));
   try {
     store_.Read(object_, position, {static_cast<char*>(out), static_cast<size_t>(bytes)});
   } catch (...) {
@@ -36,9 +36,8 @@ arrow::Result<int64_t> ArrowFile::ReadAt(int64_t position, int64_t bytes, bool a
   return bytes;
 }
 
-arrow::Result<std::shared_ptr<arrow::Buffer>> ArrowFile::ReadAt(int64_t position, int64_t bytes,
-                                                                bool allow_short) {
-  ARROW_ASSIGN_OR_RAISE(bytes, Available(position, bytes, allow_short));
+arrow::Result<std::shared_ptr<arrow::Buffer>> ArrowFile::ReadAt(int64_t position, int64_t bytes) {
+  ARROW_ASSIGN_OR_RAISE(bytes, Available(position, bytes));
   ARROW_ASSIGN_OR_RAISE(std::shared_ptr<arrow::Buffer> buffer, arrow::AllocateBuffer(bytes));
   ARROW_RETURN_NOT_OK(ReadAt(position, bytes, buffer->mutable_data()));
   return buffer;

@@ -34,9 +34,8 @@ class ArrowFile final : public arrow::io::RandomAccessFile {
   const ObjectInfo& object() const { return object_; }
 
   using RandomAccessFile::ReadAt;
-  arrow::Result<int64_t> ReadAt(int64_t position, int64_t bytes, bool allow_short, void* out) override;
-  arrow::Result<std::shared_ptr<arrow::Buffer>> ReadAt(int64_t position, int64_t bytes,
-                                                       bool allow_short) override;
+  arrow::Result<int64_t> ReadAt(int64_t position, int64_t bytes, void* out) override;
+  arrow::Result<std::shared_ptr<arrow::Buffer>> ReadAt(int64_t position, int64_t bytes) override;
   arrow::Result<int64_t> Read(int64_t bytes, void* out) override;
   arrow::Result<std::shared_ptr<arrow::Buffer>> Read(int64_t bytes) override;
   arrow::Result<int64_t> GetSize() override { return static_cast<int64_t>(object_.size); }
@@ -48,7 +47,7 @@ class ArrowFile final : public arrow::io::RandomAccessFile {
  private:
   [[noreturn]] void ThrowCause(const std::exception& symptom);
   // How many of those bytes lie before the end.
-  arrow::Result<int64_t> Available(int64_t position, int64_t bytes, bool allow_short) const;
+  arrow::Result<int64_t> Available(int64_t position, int64_t bytes) const;
 
   Store& store_;
   ObjectInfo object_;
