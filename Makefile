@@ -7,7 +7,7 @@ CONDA ?= $(firstword $(shell command -v micromamba mamba conda))
 export PATH := $(ENV_DIR)/bin:$(PATH)
 export AWS_EC2_METADATA_DISABLED := true
 
-.PHONY: all configure test lint format
+.PHONY: all configure demo dist test lint format
 
 all: configure
 	cmake --build $(BUILD_DIR) --target nearjoin
@@ -25,9 +25,19 @@ $(BUILD_DIR)/build.ninja: $(ENV_DIR)/.ready
 	  -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
 	  -DNEARJOIN_SANITIZE=$(SANITIZE)
 
+demo: all
+	scripts/demo.sh $(BUILD_DIR)/bin/nearjoin $(BUILD_DIR)/demo
+
+dist: all
+	name=nearjoin-$$($(BUILD_DIR)/bin/nearjoin --version | cut -d' ' -f2)-linux-$$(uname -m) && \
+	rm -rf dist/$$name && cmake --install $(BUILD_DIR) --prefix dist/$$name > /dev/null && \
+	strip dist/$$name/bin/* dist/$$name/lib/* && \
+	tar -czf dist/$$name.tar.gz --owner=0 --group=0 -C dist $$name && echo dist/$$name.tar.gz
+
 test: configure
 	cmake --build $(BUILD_DIR)
 	ctest --test-dir $(BUILD_DIR) --output-on-failure --parallel
+	NEARJOIN_BIN=$(abspath $(BUILD_DIR))/bin/nearjoin pytest -q --numprocesses auto --maxprocesses 8
 
 CXX_FILES = $(shell find src tests bench -name '*.cc' -o -name '*.h')
 
@@ -37,6 +47,7 @@ lint: configure
 	run-clang-tidy -quiet -p $(BUILD_DIR) $(abspath $(filter %.cc,$(CXX_FILES)))
 	ruff check .
 	ruff format --check .
+	mypy
 
 format: $(ENV_DIR)/.ready
 	clang-format -i $(CXX_FILES)

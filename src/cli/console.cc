@@ -1,6 +1,5 @@
 #include "cli/console.h"
 
-#include <absl/strings/ascii.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -10,8 +9,6 @@
 
 namespace nearjoin {
 namespace {
-
-using google::protobuf::FieldDescriptor;
 
 const char* NameOf(ExitCode code) {
   switch (code) {
@@ -30,38 +27,6 @@ const char* NameOf(ExitCode code) {
     default:
       return "internal";
   }
-}
-
-// Of a repeated field, the element at `index`.
-Json ValueOf(const google::protobuf::Message& message, const FieldDescriptor* field, int index) {
-  const google::protobuf::Reflection& reflection = *message.GetReflection();
-#define NEARJOIN_GET(Type)                                                    \
-  (field->is_repeated() ? reflection.GetRepeated##Type(message, field, index) \
-                        : reflection.Get##Type(message, field))
-  switch (field->cpp_type()) {
-    case FieldDescriptor::CPPTYPE_INT32:
-      return NEARJOIN_GET(Int32);
-    case FieldDescriptor::CPPTYPE_INT64:
-      return NEARJOIN_GET(Int64);
-    case FieldDescriptor::CPPTYPE_UINT32:
-      return NEARJOIN_GET(UInt32);
-    case FieldDescriptor::CPPTYPE_UINT64:
-      return NEARJOIN_GET(UInt64);
-    case FieldDescriptor::CPPTYPE_DOUBLE:
-      return NEARJOIN_GET(Double);
-    case FieldDescriptor::CPPTYPE_FLOAT:
-      return NEARJOIN_GET(Float);
-    case FieldDescriptor::CPPTYPE_BOOL:
-      return NEARJOIN_GET(Bool);
-    case FieldDescriptor::CPPTYPE_ENUM:
-      return absl::AsciiStrToLower(NEARJOIN_GET(Enum)->name());
-    case FieldDescriptor::CPPTYPE_STRING:
-      return NEARJOIN_GET(String);
-    case FieldDescriptor::CPPTYPE_MESSAGE:
-      return ToJson(NEARJOIN_GET(Message));
-  }
-#undef NEARJOIN_GET
-  return nullptr;
 }
 
 class PrintableEntry : public spdlog::custom_flag_formatter {
@@ -91,28 +56,9 @@ void Console::Fail(const Error& error) {
 }
 
 void Console::Exit() {
-  if (json) std::cout << result_.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) << '\n';
+  if (json) std::cout << JsonText(result_) << '\n';
   std::cout.flush();
   std::_Exit(static_cast<int>(exit_code_));
-}
-
-Json ToJson(const google::protobuf::Message& message) {
-  const google::protobuf::Descriptor& type = *message.GetDescriptor();
-  const google::protobuf::Reflection& reflection = *message.GetReflection();
-  Json object = Json::object();
-  for (int number = 0; number < type.field_count(); ++number) {
-    const FieldDescriptor* field = type.field(number);
-    Json& value = object[std::string(field->name())];
-    if (field->is_repeated()) {
-      value = Json::array();
-      for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
-        value.push_back(ValueOf(message, field, index));
-      }
-    } else if (!field->has_presence() || reflection.HasField(message, field)) {
-      value = ValueOf(message, field, 0);
-    }
-  }
-  return object;
 }
 
 void SetUpLogging(LogStyle style, bool verbose) {

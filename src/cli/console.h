@@ -1,18 +1,14 @@
 // What a command says. Standard output has its result, and standard error has everything else.
 #pragma once
 
-#include <google/protobuf/message.h>
-
 #include <format>
-#include <nlohmann/json.hpp>
 #include <string>
 
 #include "base/error.h"
 #include "cli/text.h"
+#include "node/json.h"
 
 namespace nearjoin {
-
-using Json = nlohmann::ordered_json;
 
 // The first four match ErrorKind.
 enum class ExitCode {
@@ -51,9 +47,6 @@ class Console {
   Json result_ = Json::object();
   ExitCode exit_code_ = ExitCode::kSuccess;
 };
-
-// Unlike protobuf's own JSON, this keeps 64-bit integers as numbers. An absent field is null.
-Json ToJson(const google::protobuf::Message& message);
 
 enum class LogStyle {
   kTerminal,  // `warning: ...`

@@ -79,9 +79,9 @@ std::string DescribeJob(const JobStatus& status) {
 }
 
 Json JobToJson(const JobStatus& status) {
-  Json json = ToJson(status);
-  json.update(ToJson(status.report()));
-  json.update(ToJson(status.report().counters()));
+  Json json = JsonOf(status);
+  json.update(JsonOf(status.report()));
+  json.update(JsonOf(status.report().counters()));
   json.erase("report");
   json.erase("counters");
   return json;

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 #include <filesystem>
 #include <span>
 
 #include "cli/commands.h"
+#include "kernel/target.h"
 #include "node/host.h"
 
 namespace nearjoin {
@@ -28,6 +30,9 @@ void Run(std::span<char*> arguments, Console& console) {
       throw Error(ErrorKind::kUsage, std::format("the argument '{}' is not valid UTF-8", argument));
     }
   }
+
+  if (const char* target = std::getenv("NEARJOIN_SIMD"); target != nullptr && *target != '\0')
+    ForceTarget(target);
 
   CLI::App app("The k most similar base rows for every query row, as one batch job.", "nearjoin");
   app.set_version_flag("--version", "nearjoin " NEARJOIN_VERSION);

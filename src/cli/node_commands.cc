@@ -2,11 +2,13 @@
 
 #include <cstdio>
 #include <filesystem>
+#include <fstream>
 
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/session.h"
 #include "cluster/nodes.h"
+#include "monitor/page_server.h"
 #include "node/local_cluster.h"
 #include "node/machine.h"
 
@@ -30,6 +32,8 @@ struct CoordinatorSettings {
   NodeSettings node{.listen = "127.0.0.1:7700"};
   std::string state_url;
   std::string page;
+  std::string page_certificate;
+  std::string page_key;
 };
 
 struct WorkerSettings {
@@ -76,16 +80,37 @@ void StartLog(const NodeSettings& settings) {
   }
 }
 
+std::string ReadText(const std::string& file) {
+  std::ifstream stream(file);
+  return {std::istreambuf_iterator<char>(stream), {}};
+}
+
+// Returns its URL. It is served for as long as the process lives.
+std::string StartPage(const CoordinatorSettings& settings, const Credentials& credentials, const Host& host,
+                      const Board& board) {
+  PageOptions options{HostPort::Parse(settings.page.empty() ? settings.node.listen : settings.page),
+                      credentials.page_token, credentials.page_certificate};
+  if (settings.page.empty() && options.listen.port != 0) ++options.listen.port;
+  if (!settings.page_certificate.empty())
+    options.certificate = {ReadText(settings.page_certificate), ReadText(settings.page_key)};
+  static PageServer server(options, board);
+  return server.Url(HostPort::Parse(host.address()).host);
+}
+
 void RunCoordinator(const CoordinatorSettings& settings) {
   const Credentials credentials = ReadCredentials(settings.node.credentials);
   NodeSettings node = settings.node;
   if (!node.served.empty()) node.served.push_back(settings.state_url);
   Host& host = StartNodeHost(node, credentials.keys,
                              ClaimMachine({.threads = std::min(AvailableCores(), kCoordinatorThreads)}));
+  static Board board;
+  const std::string page_url = StartPage(settings, credentials, host, board);
   StartLog(node);
-  spdlog::info("coordinator at {}, with its records in {}", host.address(), settings.state_url);
+  spdlog::info("coordinator at {}, with its records in {} and its page at {}", host.address(),
+               settings.state_url, page_url);
   host.Add(host.address(),
            [&](Runtime& runtime) { return MakeCoordinator(runtime, {.state_url = settings.state_url}); });
+  host.Add("surveyor", [&](Runtime& runtime) { return MakeSurveyor(runtime, host.address(), board); });
   host.RunUntil([] { return false; });
 }
 
@@ -138,8 +163,19 @@ void AddNodeCommands(CLI::App& app) {
       ->type_name("URL")
       ->required();
   coordinator.app
-      .add_option("--page", coordinator.settings.page, "Where to serve the status page and the metrics")
+      .add_option("--page", coordinator.settings.page,
+                  "Where to serve the status page and the metrics (default: the port after --listen)")
       ->type_name("HOST:PORT");
+  const auto add_pem = [&](const char* name, std::string& file, const char* help) {
+    return coordinator.app.add_option(name, file, help)
+        ->check(CLI::ExistingFile.description(""))
+        ->type_name("FILE");
+  };
+  CLI::Option* certificate = add_pem("--page-cert", coordinator.settings.page_certificate,
+                                     "A PEM certificate chain for the page (default: the self-signed one)");
+  CLI::Option* key = add_pem("--page-key", coordinator.settings.page_key, "The PEM key of --page-cert");
+  certificate->needs(key);
+  key->needs(certificate);
 
   const auto worker = AddNodeCommand(app, "worker", "Run a worker", RunWorker);
   worker.app

@@ -53,7 +53,7 @@ void ShowStatus(StatusSettings& settings, Console& console) {
     return SayJob(job, console);
   }
   const ClusterStatus status = client.Survey();
-  Json json = ToJson(status);
+  Json json = JsonOf(status);
   std::ranges::transform(status.jobs(), json["jobs"].begin(), JobToJson);
   console.Record(json);
   SayCluster(status, console);

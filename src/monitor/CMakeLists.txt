@@ -1,0 +1,6 @@
+find_package(httplib REQUIRED)
+find_package(prometheus-cpp REQUIRED)
+find_package(zstd REQUIRED)
+nearjoin_layer(monitor nearjoin_node prometheus-cpp::core)
+target_link_libraries(nearjoin_monitor PRIVATE httplib::httplib anl)
+set_source_files_properties(page_server.cc PROPERTIES COMPILE_OPTIONS -Wno-c23-extensions)

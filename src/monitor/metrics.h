@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "cluster/client.pb.h"
+
+namespace nearjoin {
+
+// In Prometheus' text format. docs/monitoring.md lists them.
+std::string FormatMetrics(const ClusterStatus& status);
+
+}  // namespace nearjoin
