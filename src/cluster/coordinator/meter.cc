@@ -1,0 +1,111 @@
+#include "cluster/coordinator/meter.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "job/spec.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr double kBucketsPerDoubling = 32;
+constexpr double kRateWindowSeconds = 30;
+constexpr size_t kMinRateSamples = 16;
+
+template <typename Key, typename ToValue>
+Spread SpreadOf(const std::map<Key, uint64_t>& histogram, ToValue value_of) {
+  Spread spread;
+  if (histogram.empty()) return spread;
+  double total = 0;
+  for (const auto& [key, count] : histogram) total += static_cast<double>(count);
+  double below = 0;
+  for (const auto& [key, count] : histogram) {
+    if (below <= 0.5 * total) spread.set_median(value_of(key));
+    if (below <= 0.99 * total) spread.set_p99(value_of(key));
+    below += static_cast<double>(count);
+  }
+  spread.set_min(value_of(histogram.begin()->first));
+  spread.set_max(value_of(histogram.rbegin()->first));
+  return spread;
+}
+
+}  // namespace
+
+Meter::Meter(const Plan& plan, double queued_seconds, double now)
+    : plan_(plan), queued_seconds_(queued_seconds), started_at_(now) {
+  for (const Step& step : plan.steps()) total_weight_ += step.task_seconds() * step.tasks();
+}
+
+double Meter::WeightOf(const Task& task) const {
+  return plan_.steps(static_cast<int>(task.step())).task_seconds();
+}
+
+void Meter::CountResumed(const Receipt& receipt) {
+  ++resumed_;
+  finished_weight_ += WeightOf(receipt.task());
+  Add(counters_, receipt.counters());
+}
+
+void Meter::CountFinished(const FinishedTask& finished, double now) {
+  Add(counters_, finished.receipt().counters());
+  finished_weight_ += WeightOf(finished.receipt().task());
+  if (scoring_at_) recent_.emplace_back(now, finished_weight_);
+  while (recent_.size() > kMinRateSamples && now - recent_.front().first > kRateWindowSeconds)
+    recent_.pop_front();
+  for (const float seconds : finished.tile_seconds()) {
+    ++tile_histogram_[static_cast<int>(
+        std::lround(std::log2(std::max(seconds, 1e-6F)) * kBucketsPerDoubling))];
+  }
+}
+
+void Meter::CountHeartbeat(const Heartbeat& heartbeat, double now) {
+  WorkerFigures& figures = workers_[heartbeat.incarnation()];
+  figures = {heartbeat.counters(), heartbeat.busy_seconds(), now - heartbeat.idle_for_seconds(), now};
+  // Receipts count each pair once, however often it was scored.
+  figures.counters.clear_pairs();
+}
+
+void Meter::CountRedone(uint32_t tasks, uint32_t stripes) {
+  counters_.set_tasks_redone(counters_.tasks_redone() + tasks);
+  counters_.set_stripes_reloaded(counters_.stripes_reloaded() + stripes);
+}
+
+void Meter::StartScoring(double now) {
+  if (scoring_at_) return;
+  scoring_at_ = now;
+  recent_.emplace_back(now, finished_weight_);
+}
+
+void Meter::Describe(JobStatus& status, double now) const {
+  status.set_progress(total_weight_ > 0 ? std::min(1.0, finished_weight_ / total_weight_) : 0);
+  if (recent_.size() > 1 && now > recent_.front().first && finished_weight_ > recent_.front().second) {
+    const double rate = (finished_weight_ - recent_.front().second) / (now - recent_.front().first);
+    status.set_queries_per_second(rate / total_weight_ * static_cast<double>(plan_.queries().rows()));
+    status.set_seconds_left(std::max(0.0, total_weight_ - finished_weight_) / rate);
+  }
+
+  Report& report = *status.mutable_report();
+  const double scoring_at = scoring_at_.value_or(now);
+  report.set_queued_seconds(queued_seconds_);
+  report.set_loading_seconds(scoring_at - started_at_);
+  report.set_scoring_seconds(now - scoring_at);
+  report.set_seconds(queued_seconds_ + now - started_at_);
+  report.set_resumed_tasks(resumed_);
+  *report.mutable_counters() = counters_;
+  *report.mutable_tile_seconds() =
+      SpreadOf(tile_histogram_, [](int bucket) { return std::exp2(bucket / kBucketsPerDoubling); });
+
+  double busy = 0;
+  double present = 0;
+  std::map<double, uint64_t> finish_times;
+  for (const auto& [incarnation, figures] : workers_) {
+    Add(*report.mutable_counters(), figures.counters);
+    busy += figures.busy_seconds;
+    present += std::max(0.0, figures.heard_at - scoring_at);
+    ++finish_times[queued_seconds_ + figures.finished_at - started_at_];
+  }
+  if (present > 0) report.set_waiting_share(std::max(0.0, 1 - busy / present));
+  *report.mutable_worker_finish_seconds() = SpreadOf(finish_times, std::identity());
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,50 @@
+// The figures of a running job: its progress, and its report.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "cluster/runtime.h"
+
+namespace nearjoin {
+
+class Meter {
+ public:
+  Meter(const Plan& plan, double queued_seconds, double now);
+
+  void CountResumed(const Receipt& receipt);
+  void CountFinished(const FinishedTask& finished, double now);
+  void CountHeartbeat(const Heartbeat& heartbeat, double now);
+  void CountLoss() { counters_.set_workers_lost(counters_.workers_lost() + 1); }
+  void CountRedone(uint32_t tasks, uint32_t stripes);
+  // The first stripes are ready, and so are the queries. Later calls do nothing.
+  void StartScoring(double now);
+  bool scoring() const { return scoring_at_.has_value(); }
+
+  void Describe(JobStatus& status, double now) const;
+
+ private:
+  struct WorkerFigures {
+    Counters counters;
+    double busy_seconds = 0;
+    double finished_at = 0;
+    double heard_at = 0;
+  };
+
+  double WeightOf(const Task& task) const;
+
+  const Plan& plan_;
+  double queued_seconds_;
+  double started_at_;
+  std::optional<double> scoring_at_;
+  double total_weight_ = 0;
+  double finished_weight_ = 0;
+  std::deque<std::pair<double, double>> recent_;  // Times, and the finished weight just before each.
+  uint32_t resumed_ = 0;
+  Counters counters_;
+  std::map<int, uint64_t> tile_histogram_;     // By logarithm of the time.
+  std::map<uint64_t, WorkerFigures> workers_;  // By incarnation, so that a restart loses no figures.
+};
+
+}  // namespace nearjoin

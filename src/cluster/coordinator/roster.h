@@ -1,0 +1,38 @@
+// The workers that a coordinator hears. Standbys keep one too, so that they can take over at once.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/runtime.h"
+
+namespace nearjoin {
+
+class Roster {
+ public:
+  struct Member {
+    Heartbeat latest;
+    double heard_at = 0;
+    bool alive = false;
+  };
+
+  enum class News { kStale, kSame, kJoined, kRestarted };
+
+  News Hear(const Address& worker, Heartbeat heartbeat, double now);
+  // Returns the workers that have just been silent for too long.
+  std::vector<Address> Expire(double now);
+
+  const std::map<Address, Member>& members() const { return members_; }
+  uint32_t alive() const { return alive_; }
+  Fleet Summarize() const;
+
+  // Slower in a large cluster, to bound the coordinator's load.
+  double HeartbeatSeconds() const;
+
+ private:
+  std::map<Address, Member> members_;
+  uint32_t alive_ = 0;
+  double checked_at_ = 0;
+};
+
+}  // namespace nearjoin

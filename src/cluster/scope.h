@@ -1,0 +1,67 @@
+// Timers and background work whose callbacks stop when their owner is destroyed.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <utility>
+
+#include "cluster/runtime.h"
+
+namespace nearjoin {
+
+class Scope {
+ public:
+  using Lane = Runtime::Lane;
+  using OnError = std::function<void(const Error&)>;
+
+  explicit Scope(Runtime& runtime) : runtime_(runtime) {}
+  ~Scope() { *open_ = false; }
+  Scope(const Scope&) = delete;
+  Scope& operator=(const Scope&) = delete;
+
+  void After(double seconds, std::function<void()> callback) {
+    runtime_.After(seconds, [open = open_, callback = std::move(callback)] {
+      if (*open) callback();
+    });
+  }
+
+  // Calls `done` with what `work` returns, or `failed` with what it throws. The work may outlive the
+  // scope, so it must own what it uses.
+  template <typename Work, typename Done>
+  void Try(Lane lane, double cost, Work work, Done done, OnError failed) {
+    const auto result = std::make_shared<std::optional<decltype(work())>>();
+    runtime_.Spawn(
+        lane, cost,
+        [open = open_, result, work = std::move(work)]() mutable {
+          if (*open) result->emplace(work());
+        },
+        [open = open_, result, done = std::move(done),
+         failed = std::move(failed)](const std::optional<Error>& error) mutable {
+          if (!*open) return;
+          if (error) return failed(*error);
+          done(std::move(**result));
+        });
+  }
+
+  // The same on the store's lane, but after reporting a kUnavailable it tries again, without end.
+  template <typename Work, typename Done>
+  void Persist(double cost, Work work, Done done, const OnError& failed, double pause = kFirstPause) {
+    Try(Lane::kStore, cost, work, done, [=, this](const Error& error) {
+      if (error.kind() == ErrorKind::kUnavailable) {
+        After(pause, [=, this] { Persist(cost, work, done, failed, std::min(2 * pause, kLongestPause)); });
+      }
+      failed(error);
+    });
+  }
+
+ private:
+  static constexpr double kFirstPause = 0.05;
+  static constexpr double kLongestPause = 2;
+
+  Runtime& runtime_;
+  std::shared_ptr<std::atomic<bool>> open_ = std::make_shared<std::atomic<bool>>(true);
+};
+
+}  // namespace nearjoin

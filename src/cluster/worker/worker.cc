@@ -1,0 +1,93 @@
+// A worker reports to every coordinator, and follows the one with the highest epoch that it hears.
+#include <spdlog/spdlog.h>
+
+#include <tuple>
+
+#include "cluster/nodes.h"
+#include "cluster/worker/shift.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr double kFirstHeartbeatSeconds = 0.25;
+constexpr double kLeaderSilenceSeconds = 3;
+
+class Worker : public Node {
+ public:
+  Worker(Runtime& runtime, WorkerOptions options)
+      : runtime_(runtime), options_(std::move(options)), scope_(runtime) {}
+
+  void Start() override {
+    incarnation_ = runtime_.Random();
+    Beat();
+  }
+
+  void Receive(const Address& from, Message message) override {
+    if (message.has_orders()) {
+      Follow(from, std::move(*message.mutable_orders()));
+    } else if (message.has_peer() && shift_ && shift_->run_id() == message.peer().run_id()) {
+      shift_->Receive(from, std::move(*message.mutable_peer()));
+    }
+  }
+
+ private:
+  void Follow(const Address& leader, Orders orders) {
+    const auto rank = std::tuple(orders.epoch(), leader, orders.sequence());
+    if (rank <= followed_ && runtime_.Now() - followed_at_ < kLeaderSilenceSeconds) return;
+    followed_ = rank;
+    followed_at_ = runtime_.Now();
+    heartbeat_seconds_ = orders.heartbeat_seconds();
+
+    if (shift_ && shift_->run_id() != orders.run_id()) shift_.reset();
+    if (orders.run_id().empty()) return;
+    if (!shift_) {
+      spdlog::info("working on job {}", orders.job_id());
+      shift_.emplace(runtime_, orders, [this] { ReportSoon(); });
+    }
+    shift_->Follow(std::move(orders));
+  }
+
+  Message Describe() {
+    Message message;
+    Heartbeat& heartbeat = *message.mutable_heartbeat();
+    heartbeat.set_incarnation(incarnation_);
+    heartbeat.set_sequence(++sequence_);
+    heartbeat.set_threads(options_.threads);
+    heartbeat.set_memory_bytes(options_.memory_bytes);
+    if (shift_) shift_->Describe(heartbeat);
+    return message;
+  }
+
+  void Beat() {
+    const Message message = Describe();
+    for (const Address& coordinator : options_.coordinators) runtime_.Send(coordinator, message);
+    scope_.After(heartbeat_seconds_, [this] { Beat(); });
+  }
+
+  void ReportSoon() {
+    if (std::exchange(report_due_, true)) return;
+    scope_.After(0, [this] {
+      report_due_ = false;
+      runtime_.Send(std::get<Address>(followed_), Describe());
+    });
+  }
+
+  Runtime& runtime_;
+  WorkerOptions options_;
+  uint64_t incarnation_ = 0;
+  uint64_t sequence_ = 0;
+  double heartbeat_seconds_ = kFirstHeartbeatSeconds;
+  std::tuple<uint64_t, Address, uint64_t> followed_;  // Epoch, leader and sequence of the latest orders.
+  double followed_at_ = 0;
+  bool report_due_ = false;
+  std::optional<Shift> shift_;
+  Scope scope_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> MakeWorker(Runtime& runtime, WorkerOptions options) {
+  return std::make_unique<Worker>(runtime, std::move(options));
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,81 @@
+#include "job/admission.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <format>
+
+#include "base/error.h"
+#include "delta/publish.h"
+#include "job/ledger.h"
+#include "job/planner.h"
+#include "job/spec.h"
+
+namespace nearjoin {
+namespace {
+
+using google::protobuf::util::MessageDifferencer;
+
+Plan RequireSameJob(Plan earlier, const JobSpec& spec) {
+  if (MessageDifferencer::Equivalent(earlier.spec(), spec)) return earlier;
+  throw Error(ErrorKind::kUsage,
+              std::format("job id '{}' was used before, with other options", earlier.job_id()),
+              "give this job its own --job-id");
+}
+
+// Its layout must still fit in memory, and no other job may have written the output since.
+std::optional<Plan> FindInterrupted(const Ledger& ledger, const Plan& wanted) {
+  for (const std::string& job_id : ledger.QueuedJobs()) {
+    auto plan = ledger.ReadPlan(job_id);
+    if (plan && MessageDifferencer::Equivalent(plan->spec(), wanted.spec()) &&
+        MessageDifferencer::Equivalent(plan->queries(), wanted.queries()) &&
+        MessageDifferencer::Equivalent(plan->base(), wanted.base()) &&
+        plan->state_url() == wanted.state_url() && plan->pinned_version() == wanted.pinned_version() &&
+        plan->fleet().memory_bytes() <= wanted.fleet().memory_bytes() && !ledger.ReadOutcome(job_id)) {
+      return plan;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Plan Admit(Store& store, const Submission& submission, Pool& store_pool) {
+  const JobSpec& spec = submission.spec;
+  const Ledger ledger(store, submission.state_url);
+  const bool named = !submission.job_id.empty();
+  if (named) {
+    if (auto earlier = ledger.ReadPlan(submission.job_id)) {
+      // The first submit may have stopped between storing the plan and queueing it.
+      return ledger.Accept(RequireSameJob(std::move(*earlier), spec));
+    }
+  }
+  if (submission.fleet.workers() == 0) {
+    throw Error(ErrorKind::kUnavailable, "the job needs a worker, and the cluster has none",
+                "start workers, and check that they can reach the coordinator");
+  }
+
+  Plan plan;
+  const std::string nonce = std::format("{:016x}", submission.nonce);
+  plan.set_job_id(named ? submission.job_id : nonce);
+  plan.set_run_id(named ? submission.job_id + "-" + nonce : nonce);
+  plan.set_submitted_us(submission.submitted_us);
+  plan.set_state_url(submission.state_url);
+  *plan.mutable_spec() = spec;
+  *plan.mutable_fleet() = submission.fleet;
+  if (!spec.single_file()) {
+    plan.set_pinned_version(delta::PinOutput(store, spec.out()));
+  } else if (!store.List(spec.out()).empty()) {
+    throw Error(ErrorKind::kUsage, std::format("{} is a folder that holds other files", spec.out()),
+                "an --out that ends in .parquet is written as one file");
+  }
+  PinInputs(plan, store, store_pool);
+  if (!named) {
+    if (auto interrupted = FindInterrupted(ledger, plan)) return *interrupted;
+  }
+  LayOut(plan);
+
+  RequirePutIfAbsent(store, PartRoot(plan) + "/" + PartFolder(plan));
+  return RequireSameJob(ledger.Accept(plan), spec);
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,69 @@
+// The records of jobs in the shared store. docs/formats.md gives the layout.
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/pool.h"
+#include "job/plan.pb.h"
+#include "store/store.h"
+
+namespace nearjoin {
+
+inline constexpr uint32_t kRecordVersion = 1;
+inline constexpr int kSkippedRowsShown = 10;
+
+// One line, with the schema's field names and plain numbers.
+std::string ToJson(const google::protobuf::Message& message);
+// False if there is no such object. Throws kInput if it is damaged, or of a later format.
+bool ReadRecord(Store& store, const std::string& url, google::protobuf::Message& record);
+
+// Where a job without a cluster keeps its records: inside or beside its output.
+std::string LocalStateUrl(const JobSpec& spec);
+
+std::string ScratchFolder(const Plan& plan);
+std::string SkippedFolder(const Plan& plan);
+// Part paths are relative to the root; this job's own are in the folder, which is relative too.
+std::string PartRoot(const Plan& plan);
+std::string PartFolder(const Plan& plan);
+
+// Every method may be repeated, and may race with any other on any node.
+class Ledger {
+ public:
+  Ledger(Store& store, std::string state_url) : store_(store), state_url_(std::move(state_url)) {}
+
+  // Stores and queues the plan, unless its job id has one already. Returns the one that counts.
+  Plan Accept(const Plan& plan) const;
+  void Enqueue(const std::string& job_id) const;
+  std::vector<std::string> QueuedJobs() const;
+  std::optional<Plan> ReadPlan(const std::string& job_id) const;
+
+  // `name` is unique to the call.
+  void SaveProgress(const std::string& job_id, uint64_t name, Progress progress) const;
+  std::vector<Receipt> ReadProgress(const std::string& job_id, Pool& store_pool) const;
+
+  // The first proposal of each wins, and is returned.
+  Outcome Decide(Outcome proposal) const;
+  JobStatus End(const JobStatus& proposal) const;
+  std::optional<Outcome> ReadOutcome(const std::string& job_id) const;
+  std::optional<JobStatus> ReadEnding(const std::string& job_id) const;
+
+  // Deletes the working files of a job that has ended, and takes it off the queue.
+  void Retire(const std::string& job_id) const;
+  // Deletes the records too, but for the list of skipped rows.
+  void Forget(const std::string& job_id) const;
+
+ private:
+  template <typename Record>
+  std::optional<Record> Read(const std::string& job_id, const char* name) const;
+  template <typename Record>
+  Record WriteOnce(const std::string& job_id, const char* name, Record record) const;
+
+  Store& store_;
+  std::string state_url_;
+};
+
+}  // namespace nearjoin

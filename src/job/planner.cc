@@ -1,0 +1,120 @@
+#include "job/planner.h"
+
+#include <arrow/type.h>
+
+#include <format>
+
+#include "base/arithmetic.h"
+#include "base/error.h"
+#include "job/keys.h"
+#include "job/result.h"
+#include "job/staging.h"
+#include "table/snapshot.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr double kReadSeconds = 0.05;
+
+Snapshot OpenWithKeys(Store& store, TableSpec table, const JobSpec& spec, Pool& pool) {
+  table.mutable_columns()->MergeFrom(spec.match_on());
+  return OpenSnapshot(store, table, pool);
+}
+
+void RequireJoinable(const Plan& plan) {
+  ResultSchema(plan);
+  if (plan.queries().rows() == 0 || plan.base().rows() == 0) return;
+  if (plan.queries().dims() != plan.base().dims() && plan.queries().dims() > 0 && plan.base().dims() > 0) {
+    throw Error(ErrorKind::kInput,
+                std::format("the queries in {} have {} dimensions, and the base in {} has {}",
+                            plan.queries().spec().url(), plan.queries().dims(), plan.base().spec().url(),
+                            plan.base().dims()),
+                "both tables need vectors from the same model");
+  }
+  const auto queries = AttributeSchema(plan.queries());
+  const auto base = AttributeSchema(plan.base());
+  for (int from_end = plan.spec().match_on_size(); from_end > 0; --from_end) {
+    RequireComparableKeys(*queries->field(queries->num_fields() - from_end),
+                          *base->field(base->num_fields() - from_end));
+  }
+  const auto& query_id = *queries->field(0)->type();
+  const auto& base_id = *base->field(0)->type();
+  if (plan.spec().exclude_self() && arrow::is_integer(query_id.id()) != arrow::is_integer(base_id.id())) {
+    throw Error(ErrorKind::kUsage,
+                std::format("--exclude-self compares ids, but the queries' are {} and the base's {}",
+                            query_id.ToString(), base_id.ToString()));
+  }
+}
+
+Step& AddStep(Plan& plan, Step::Kind kind, uint32_t tasks, const char* activity) {
+  Step& step = *plan.add_steps();
+  step.set_kind(kind);
+  step.set_tasks(tasks);
+  step.set_tasks_per_worker(plan.layout().reads_per_worker());
+  step.set_task_seconds(kReadSeconds);
+  step.set_activity(activity);
+  return step;
+}
+
+void CutTables(Plan& plan) {
+  Layout& layout = *plan.mutable_layout();
+  const auto chunks = CutRanges(plan.base(), layout.chunk_rows());
+  plan.mutable_chunks()->Assign(chunks.begin(), chunks.end());
+  const uint64_t share =
+      DivideUp(plan.queries().rows(), uint64_t{plan.fleet().workers()} * plan.fleet().threads());
+  const uint64_t worthwhile = std::max<uint64_t>(layout.block_rows(), layout.staging_rows() / 2);
+  const auto ranges = CutRanges(plan.queries(), std::min(layout.staging_rows(), std::max(share, worthwhile)));
+  plan.mutable_query_ranges()->Assign(ranges.begin(), ranges.end());
+  if (!plan.queries().has_ids()) layout.set_id_partitions(0);
+  // Every stripe needs a chunk.
+  if (chunks.size() < uint64_t{layout.stripes()} * layout.passes()) {
+    layout.set_passes(std::clamp<uint64_t>(chunks.size(), 1, layout.passes()));
+    layout.set_stripes(chunks.size() / layout.passes());
+  }
+}
+
+}  // namespace
+
+void PinInputs(Plan& plan, Store& store, Pool& store_pool) {
+  *plan.mutable_queries() = OpenWithKeys(store, plan.spec().queries(), plan.spec(), store_pool);
+  *plan.mutable_base() = OpenWithKeys(store, plan.spec().base(), plan.spec(), store_pool);
+  RequireJoinable(plan);
+}
+
+JobShape ShapeOf(const Plan& plan) {
+  const auto attribute_bytes = [](const Snapshot& table) {
+    return std::max(8.0, static_cast<double>(table.attribute_bytes()) / std::max<double>(table.rows(), 1));
+  };
+  return {.queries = plan.queries().rows(),
+          .base_rows = plan.base().rows(),
+          .dims = std::max({plan.queries().dims(), plan.base().dims(), 1U}),
+          .k = plan.spec().k(),
+          .value_bytes = plan.base().is_double() || plan.queries().is_double() ? 8U : 4U,
+          .query_attribute_bytes = attribute_bytes(plan.queries()),
+          .base_attribute_bytes = attribute_bytes(plan.base()),
+          .has_keys = !plan.spec().match_on().empty()};
+}
+
+void LayOut(Plan& plan) {
+  *plan.mutable_layout() = Predict(ShapeOf(plan), plan.fleet(), plan.spec().tuning()).layout;
+  CutTables(plan);
+  const Layout& layout = plan.layout();
+  const uint32_t blocks = FirstBlocks(plan).back();
+
+  // Loading validates the base, unless its bad rows must be listed, or would be found late or never.
+  if (plan.base().spec().skip_invalid() || layout.passes() > 1 || blocks == 0) {
+    AddStep(plan, Step::CHECK_BASE, plan.chunks_size(), "checking the base");
+  }
+  if (blocks == 0) return;
+  AddStep(plan, Step::STAGE_QUERIES, plan.query_ranges_size(), "reading the queries").set_pass(0);
+  AddStep(plan, Step::CHECK_IDS, layout.id_partitions(), "checking the query ids").set_pass(0);
+  for (uint32_t pass = 0; pass < layout.passes(); ++pass) {
+    Step& step = AddStep(plan, Step::SCORE, blocks, "scoring");
+    step.set_pass(pass);
+    step.set_scores_blocks(true);
+    step.set_tasks_per_worker(layout.blocks_per_worker());
+    step.set_task_seconds(layout.tile_seconds() * layout.stripes());
+  }
+}
+
+}  // namespace nearjoin

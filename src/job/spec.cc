@@ -1,0 +1,91 @@
+#include "job/spec.h"
+
+#include <algorithm>
+#include <cctype>
+#include <cmath>
+#include <format>
+#include <limits>
+#include <nlohmann/json.hpp>
+
+namespace nearjoin {
+namespace {
+
+void Refuse(bool wrong, const std::string& message, std::string hint = {}) {
+  if (wrong) throw Error(ErrorKind::kUsage, message, std::move(hint));
+}
+
+// Errors may quote any bytes from a file, and protobuf refuses a string that is not UTF-8.
+std::string ValidUtf8(const std::string& text) {
+  using nlohmann::json;
+  return json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace));
+}
+
+void ValidateJoin(const JobSpec& spec) {
+  Refuse(spec.queries().url().empty(), "a join needs --queries");
+  Refuse(spec.k() < 1 || spec.k() > kMaxK, std::format("k must be from 1 to {}, not {}", kMaxK, spec.k()));
+  Refuse(spec.out() == spec.queries().url(), "--out is the query table", "write the result somewhere else");
+  Refuse(spec.out() == spec.index(), "--out is the index", "write the result somewhere else");
+
+  const bool by_distance = spec.metric() == JobSpec::L2;
+  Refuse(by_distance && spec.has_min_score(), "--min-score does not apply to l2", "use --max-distance");
+  Refuse(!by_distance && spec.has_max_distance(), "--max-distance applies only to l2", "use --min-score");
+  Refuse(std::isnan(spec.min_score()), "--min-score is not a number");
+  Refuse(!(spec.max_distance() >= 0), "--max-distance must be 0 or more");
+
+  Refuse(!spec.approx() && spec.nprobe() > 0, "--nprobe needs --approx");
+  Refuse(spec.approx() && spec.nprobe() == 0 && !(spec.recall() > 0 && spec.recall() <= 1),
+         std::format("--recall must be above 0 and at most 1, not {}", spec.recall()));
+}
+
+}  // namespace
+
+void ValidateSpec(const JobSpec& spec) {
+  Refuse(!JobSpec::Kind_IsValid(spec.kind()) || !JobSpec::Metric_IsValid(spec.metric()),
+         "the job's kind or metric is unknown", "use a client of the cluster's version");
+  Refuse(spec.base().url().empty() || spec.out().empty(), "a job needs --base and --out");
+  Refuse(spec.out() == spec.base().url(), "--out is the base table", "write the result somewhere else");
+  if (spec.kind() == JobSpec::JOIN) ValidateJoin(spec);
+}
+
+void ValidateJobId(const std::string& job_id) {
+  constexpr size_t kMaxLength = 128;
+  const auto allowed = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.';
+  };
+  Refuse(job_id.empty() || job_id.size() > kMaxLength || job_id[0] == '.' ||
+             !std::ranges::all_of(job_id, allowed),
+         std::format("a job id has 1 to {} letters, digits, '-', '_' or '.', and no '.' first", kMaxLength));
+}
+
+Metric MetricOf(const JobSpec& spec) {
+  if (spec.metric() == JobSpec::L2) return Metric::kL2;
+  return spec.metric() == JobSpec::DOT ? Metric::kDot : Metric::kCosine;
+}
+
+double ThresholdOf(const JobSpec& spec) {
+  if (spec.has_max_distance()) return MeritOf(Metric::kL2, spec.max_distance());
+  return spec.has_min_score() ? spec.min_score() : -std::numeric_limits<double>::infinity();
+}
+
+Failure ToFailure(const Error& error) {
+  Failure failure;
+  failure.set_kind(static_cast<uint32_t>(error.kind()));
+  failure.set_message(ValidUtf8(error.what()));
+  failure.set_hint(ValidUtf8(error.hint()));
+  return failure;
+}
+
+Error ToError(const Failure& failure) {
+  return {static_cast<ErrorKind>(failure.kind()), failure.message(), failure.hint()};
+}
+
+void Add(Counters& sum, const Counters& more) {
+  const auto* reflection = Counters::GetReflection();
+  for (int number = 0; number < Counters::descriptor()->field_count(); ++number) {
+    const auto* field = Counters::descriptor()->field(number);
+    reflection->SetUInt64(&sum, field,
+                          reflection->GetUInt64(sum, field) + reflection->GetUInt64(more, field));
+  }
+}
+
+}  // namespace nearjoin
