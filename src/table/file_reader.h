@@ -1,0 +1,58 @@
+// One input file, whatever its format. Columns are numbered as in schema(), and rows as stored.
+// Any exception but Error means that the file is damaged: see NamingFile.
+#pragma once
+
+#include <arrow/type.h>
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "table/file_bytes.h"
+#include "table/snapshot.pb.h"
+#include "table/vector_sink.h"
+
+namespace nearjoin::table {
+
+// How many rows have each vector length. It may be scaled up from a sample.
+using LengthCounts = std::map<uint64_t, uint64_t>;
+
+struct SurveyRequest {
+  int vector_column = -1;  // -1: the file has none.
+  std::vector<int> attribute_columns;
+  uint64_t spacing_bytes = 0;  // The least distance between cuts or seek points, which keeps a plan small.
+};
+
+struct Survey {
+  LengthCounts lengths;
+  std::vector<uint64_t> cuts;
+  std::vector<SeekPoints> seek_points;
+  uint64_t attribute_bytes = 0;  // In memory, estimated from above.
+};
+
+class FileReader {
+ public:
+  virtual ~FileReader() = default;
+
+  virtual const std::shared_ptr<arrow::Schema>& schema() const = 0;
+  virtual uint64_t rows() const = 0;
+
+  // What a snapshot must know of the file. Later readers get the seek points back in their DataFile.
+  virtual Survey TakeSurvey(const SurveyRequest& request) = 0;
+
+  // Writes or rejects each of the sink's rows.
+  virtual void ReadVectors(int column, VectorSink& sink) = 0;
+  virtual arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) = 0;
+};
+
+// Opens a file for the first time, and notes its format in `file`.
+// With `skip_invalid` a reader cannot count on vectors having one length.
+std::unique_ptr<FileReader> IdentifyFile(Store& store, DataFile& file, bool skip_invalid);
+
+// Opens a file of a snapshot. `file` outlives the reader.
+std::unique_ptr<FileReader> OpenFile(Store& store, const DataFile& file, bool skip_invalid);
+
+// The ascending stored rows that a Delta table has deleted from the file.
+std::vector<uint64_t> DeletedRows(Store& store, const TableSpec& spec, const DataFile& file);
+
+}  // namespace nearjoin::table

@@ -1,0 +1,33 @@
+// Finds the files of a table: one file, a folder, a glob or a Delta table.
+#pragma once
+
+#include <arrow/type.h>
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/pool.h"
+#include "store/store.h"
+#include "table/snapshot.pb.h"
+
+namespace nearjoin::table {
+
+struct ListedFile {
+  ObjectInfo object;
+  std::map<std::string, std::optional<std::string>> partition_values;
+  std::string deletion_vector;
+};
+
+struct Listing {
+  std::vector<ListedFile> files;  // In byte order of URL.
+  arrow::FieldVector partition_columns;
+  // Of a Delta table. Its schema includes the partition columns.
+  std::optional<int64_t> delta_version;
+  std::shared_ptr<arrow::Schema> delta_schema;
+};
+
+Listing ListTable(Store& store, const TableSpec& spec, Pool& pool);
+
+}  // namespace nearjoin::table

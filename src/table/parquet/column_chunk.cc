@@ -1,0 +1,195 @@
+#include "table/parquet/column_chunk.h"
+
+#include <arrow/util/crc32.h>
+#include <parquet/page_index.h>
+
+#include <algorithm>
+
+#include "table/file_errors.h"
+
+namespace nearjoin::table {
+namespace {
+
+constexpr uint64_t kUsualHeaderBytes = 1024;
+// Reading through a smaller page is quicker than making a request for the header after it.
+constexpr uint64_t kLeastJumpBytes = 128 << 10;
+
+}  // namespace
+
+uint64_t ChunkStart(const parquet::ColumnChunkMetaData& chunk) {
+  const int64_t dictionary = chunk.has_dictionary_page() ? chunk.dictionary_page_offset() : 0;
+  return dictionary > 0 ? std::min(dictionary, chunk.data_page_offset()) : chunk.data_page_offset();
+}
+
+ColumnChunk::ColumnChunk(const FileBytes& file, const parquet::RowGroupMetaData& group, int leaf,
+                         bool assume_even)
+    : file_(file), column_(group.schema()->Column(leaf)), rows_(group.num_rows()) {
+  const auto chunk = group.ColumnChunk(leaf);
+  page_index_ = chunk->GetOffsetIndexLocation();
+  codec_ = parquet::GetCodec(chunk->compression());
+  start_ = ChunkStart(*chunk);
+  end_ = start_ + chunk->total_compressed_size();
+  Expect(start_ <= end_ && end_ <= file.size(), "a column lies outside the file");
+  if (assume_even && rows_ > 0 && chunk->num_values() % rows_ == 0)
+    even_length_ = chunk->num_values() / rows_;
+}
+
+BufferPtr ColumnChunk::Fetch(uint64_t offset, uint64_t count) {
+  Expect(offset <= end_ && count <= end_ - offset, "a page runs past the end of its column");
+  const uint64_t window_end = window_ ? window_offset_ + window_->size() : 0;
+  if (!window_ || offset < window_offset_ || offset + count > window_end) {
+    const uint64_t ahead = std::min(read_ahead_end_, offset + file_.best_read_bytes());
+    const uint64_t stop = std::min(end_, std::max(offset + count + kUsualHeaderBytes, ahead));
+    const uint64_t held = offset >= window_offset_ && offset < window_end ? window_end - offset : 0;
+    BufferPtr window;
+    if (held == 0) {
+      window = file_.Read(offset, stop - offset);
+    } else {
+      window = Expect(arrow::AllocateBuffer(stop - offset));
+      std::memcpy(window->mutable_data(), window_->data() + (offset - window_offset_), held);
+      file_.ReadInto(window_end, window->mutable_span_as<char>().subspan(held));
+    }
+    window_ = std::move(window);
+    window_offset_ = offset;
+  }
+  return arrow::SliceBuffer(window_, offset - window_offset_, count);
+}
+
+ColumnChunk::Page ColumnChunk::PageAt(uint64_t offset) {
+  for (uint64_t count = kUsualHeaderBytes;; count *= 8) {
+    const auto header = ParsePageHeader(Fetch(offset, std::min(count, end_ - offset))->span_as<uint8_t>());
+    if (header) return {*header, offset};
+    Expect(count < end_ - offset, "a page header is cut short");
+  }
+}
+
+BufferPtr ColumnChunk::Load(const Page& page) {
+  const PageHeader& header = page.header;
+  BufferPtr stored = Fetch(page.body_offset(), header.stored_bytes);
+  Expect(!header.crc || *header.crc == arrow::internal::crc32(0, stored->data(), stored->size()),
+         "a page does not match its checksum");
+  if (!codec_ || !header.is_compressed) return stored;
+
+  BufferPtr plain = Expect(arrow::AllocateBuffer(header.plain_bytes));
+  const int64_t levels = header.repetition_bytes + header.definition_bytes;
+  std::memcpy(plain->mutable_data(), stored->data(), levels);
+  if (const int64_t expected = plain->size() - levels; expected > 0) {
+    const int64_t found = Expect(codec_->Decompress(stored->size() - levels, stored->data() + levels,
+                                                    expected, plain->mutable_data() + levels));
+    Expect(found == expected, "a page decompresses to the wrong size");
+  }
+  return plain;
+}
+
+const BufferPtr& ColumnChunk::Body() {
+  if (!body_) body_ = Load(page_);
+  return body_;
+}
+
+ColumnChunk::Dictionary ColumnChunk::ReadDictionary() {
+  // The cursor's place in the file is kept, unless the dictionary is there too.
+  const bool elsewhere = window_offset_ > start_;
+  const auto place = std::tuple(window_, window_offset_, read_ahead_end_);
+  if (elsewhere) read_ahead_end_ = 0;
+  const Page page = PageAt(start_);
+  Expect(page.header.type == parquet::PageType::DICTIONARY_PAGE, "a column's dictionary is missing");
+  Dictionary dictionary{page.header.values, Load(page)};
+  if (elsewhere) std::tie(window_, window_offset_, read_ahead_end_) = place;
+  return dictionary;
+}
+
+uint64_t ColumnChunk::MeanEntryBytes() {
+  const PageHeader header = PageAt(start_).header;
+  return header.plain_bytes / std::max<uint32_t>(header.values, 1);
+}
+
+bool ColumnChunk::MoveTo(uint64_t offset) {
+  body_ = nullptr;
+  for (; offset < end_; offset = page_.end()) {
+    page_ = PageAt(offset);
+    if (page_.header.has_data() && page_.header.values > 0) return true;
+  }
+  return false;
+}
+
+std::vector<LevelRun> ColumnChunk::RowStarts() {
+  std::vector<LevelRun> runs;
+  FindLowLevels(SplitPage(header(), Body()->span_as<uint8_t>(), *column_).repetition,
+                column_->max_repetition_level(), header().values, runs);
+  std::erase_if(runs, [](const LevelRun& run) { return run.level != 0; });
+  return runs;
+}
+
+bool ColumnChunk::BeginsWithRow() {
+  if (column_->max_repetition_level() == 0) return true;
+  const std::vector<LevelRun> starts = RowStarts();
+  return !starts.empty() && starts[0].first == 0;
+}
+
+uint64_t ColumnChunk::Extent() {
+  if (even_length_ > 0 || column_->max_repetition_level() == 0) return header().values;
+  uint64_t rows = 0;
+  for (const LevelRun& run : RowStarts()) rows += run.count;
+  return rows;
+}
+
+bool ColumnChunk::Next() {
+  before_ += Extent();
+  return MoveTo(page_.end());
+}
+
+void ColumnChunk::Seek(uint64_t first, uint64_t count, const SeekPoints* points) {
+  const uint64_t scale = std::max<uint64_t>(even_length_, 1);
+  const uint64_t target = first * scale;
+  uint64_t offset = start_;
+  uint64_t stop =
+      start_ + static_cast<uint64_t>(static_cast<double>(first + count) / rows_ * (end_ - start_));
+  before_ = 0;
+  if (points != nullptr) {
+    const auto& before = points->before();
+    if (const int after = std::ranges::upper_bound(before, target) - before.begin(); after > 0) {
+      offset = points->offsets(after - 1);
+      before_ = before[after - 1];
+    }
+    const int last = std::ranges::lower_bound(before, target + count * scale) - before.begin();
+    if (last < before.size() && before[last] == target + count * scale) stop = points->offsets(last);
+  }
+  read_ahead_end_ = before_ == target ? stop : 0;
+  bool found = MoveTo(offset);
+  while (found && before_ + Extent() <= target) {
+    read_ahead_end_ = header().stored_bytes < kLeastJumpBytes ? stop : 0;
+    found = Next();
+  }
+  Expect(found, "a column has fewer rows than the footer says");
+  read_ahead_end_ = stop;
+}
+
+SeekPoints ColumnChunk::FindSeekPoints(uint64_t spacing_bytes) {
+  SeekPoints points;
+  uint64_t previous = start_;
+  const auto add = [&](uint64_t offset, uint64_t before) {
+    if (before == 0 || offset < previous + spacing_bytes) return;
+    Expect(offset < end_ && (points.before().empty() || before >= *points.before().rbegin()),
+           "a page index is damaged");
+    points.add_offsets(offset);
+    points.add_before(before);
+    previous = offset;
+  };
+  if (page_index_) {
+    const BufferPtr bytes = file_.Read(page_index_->offset, page_index_->length);
+    const auto index =
+        parquet::OffsetIndex::Make(bytes->data(), bytes->size(), parquet::default_reader_properties());
+    for (const parquet::PageLocation& page : index->page_locations()) {
+      add(page.offset, page.first_row_index * std::max<uint64_t>(even_length_, 1));
+    }
+    return points;
+  }
+  before_ = 0;
+  for (bool found = MoveTo(start_); found; found = Next()) {
+    add(page_.offset, before_);
+    read_ahead_end_ = header().stored_bytes < kLeastJumpBytes ? end_ : 0;
+  }
+  return points;
+}
+
+}  // namespace nearjoin::table

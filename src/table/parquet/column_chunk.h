@@ -1,0 +1,88 @@
+// A cursor over the data pages of one column chunk, which can seek to a row without loading what lies before.
+#pragma once
+
+#include <arrow/util/compression.h>
+#include <parquet/metadata.h>
+
+#include <memory>
+#include <optional>
+
+#include "table/file_bytes.h"
+#include "table/parquet/levels.h"
+#include "table/snapshot.pb.h"
+
+namespace nearjoin::table {
+
+// Where a chunk's pages begin in its file.
+uint64_t ChunkStart(const parquet::ColumnChunkMetaData& chunk);
+
+class ColumnChunk {
+ public:
+  // The header of a list's page gives its values, not its rows. With `assume_even`, a chunk whose values
+  // divide evenly among its rows is measured in values, so that headers are enough to find a row. The caller
+  // must then check the assumption on what it reads. Every other chunk is measured in rows.
+  ColumnChunk(const FileBytes& file, const parquet::RowGroupMetaData& group, int leaf, bool assume_even);
+
+  const parquet::ColumnDescriptor& column() const { return *column_; }
+  uint64_t rows() const { return rows_; }
+  // The values in each row if the chunk is measured in values, or else 0.
+  uint64_t even_length() const { return even_length_; }
+
+  // Moves to the page on which row `first` begins, expecting to read on for `count` rows.
+  void Seek(uint64_t first, uint64_t count, const SeekPoints* points);
+  // Moves to the next page. False at the end of the chunk.
+  bool Next();
+
+  const PageHeader& header() const { return page_.header; }
+  // How many rows, or values, come before this page.
+  uint64_t before() const { return before_; }
+  bool BeginsWithRow();
+  // Checked and decompressed.
+  const BufferPtr& Body();
+
+  struct Dictionary {
+    uint32_t values;
+    BufferPtr body;
+  };
+  Dictionary ReadDictionary();
+  // The mean size of the dictionary's entries, from its header alone.
+  uint64_t MeanEntryBytes();
+
+  // The chunk's pages, at least `spacing_bytes` apart: from its page index, or else by visiting them.
+  SeekPoints FindSeekPoints(uint64_t spacing_bytes);
+
+ private:
+  struct Page {
+    PageHeader header;
+    uint64_t offset = 0;
+
+    uint64_t body_offset() const { return offset + header.header_bytes; }
+    uint64_t end() const { return body_offset() + header.stored_bytes; }
+  };
+
+  BufferPtr Fetch(uint64_t offset, uint64_t count);
+  Page PageAt(uint64_t offset);
+  BufferPtr Load(const Page& page);
+  bool MoveTo(uint64_t offset);
+  uint64_t Extent();
+  std::vector<LevelRun> RowStarts();
+
+  const FileBytes& file_;
+  const parquet::ColumnDescriptor* column_;
+  std::optional<parquet::IndexLocation> page_index_;
+  std::unique_ptr<arrow::util::Codec> codec_;
+  uint64_t rows_;
+  uint64_t even_length_ = 0;
+  uint64_t start_;
+  uint64_t end_;
+
+  Page page_;
+  uint64_t before_ = 0;
+  BufferPtr body_;
+
+  BufferPtr window_;  // The bytes last read.
+  uint64_t window_offset_ = 0;
+  uint64_t read_ahead_end_ = 0;
+};
+
+}  // namespace nearjoin::table

@@ -1,0 +1,92 @@
+#include "table/parquet/page_header.h"
+
+#include "table/file_errors.h"
+#include "table/parquet/byte_cursor.h"
+
+namespace nearjoin::table {
+namespace {
+
+constexpr const char* kDamaged = "a page header is damaged";
+
+// The types of Thrift's compact protocol that page headers use.
+enum ThriftType { kStop = 0, kTrue = 1, kFalse = 2, kI16 = 4, kI32 = 5, kI64 = 6, kBinary = 8, kStruct = 12 };
+
+int64_t Signed(uint64_t zigzag) { return static_cast<int64_t>((zigzag >> 1) ^ (0 - (zigzag & 1))); }
+
+uint32_t Count(int64_t value) {
+  Expect(value >= 0 && value <= INT32_MAX, kDamaged);
+  return value;
+}
+
+parquet::Encoding::type EncodingOf(int64_t value) {
+  Expect(value >= 0 && value < parquet::Encoding::UNDEFINED, "a page has an unknown encoding");
+  return static_cast<parquet::Encoding::type>(value);
+}
+
+// `path` holds the field numbers of parquet.thrift from the outermost in, as hexadecimal digits.
+void SetField(PageHeader& header, uint32_t path, int64_t value) {
+  switch (path) {
+      // clang-format off
+    case 0x1:
+      header.type = static_cast<parquet::PageType::type>(std::min<uint32_t>(Count(value), parquet::PageType::UNDEFINED));
+      break;
+    case 0x2: header.plain_bytes = Count(value); break;
+    case 0x3: header.stored_bytes = Count(value); break;
+    case 0x4: header.crc = value; break;
+    case 0x51: case 0x71: case 0x81: header.values = Count(value); break;
+    case 0x52: case 0x72: case 0x84: header.encoding = EncodingOf(value); break;
+    case 0x53: header.definition_encoding = EncodingOf(value); break;
+    case 0x54: header.repetition_encoding = EncodingOf(value); break;
+    case 0x82: header.nulls = Count(value); break;
+    case 0x83: header.rows = Count(value); break;
+    case 0x85: header.definition_bytes = Count(value); break;
+    case 0x86: header.repetition_bytes = Count(value); break;
+    case 0x87: header.is_compressed = value != 0; break;
+    default: break;
+      // clang-format on
+  }
+}
+
+void ParseStruct(ByteCursor& in, uint32_t parent, PageHeader& header) {
+  Expect(parent <= 0xFFFF, kDamaged);
+  uint64_t field = 0;
+  for (uint8_t tag = in.Byte(); tag != kStop; tag = in.Byte()) {
+    field = tag >> 4 != 0 ? field + (tag >> 4) : Signed(in.Varint());
+    const uint32_t path = parent << 4 | (field >= 1 && field < 0xF ? field : 0xF);
+    switch (tag & 0xF) {
+      case kTrue:
+      case kFalse:
+        SetField(header, path, static_cast<int64_t>((tag & 0xF) == kTrue));
+        break;
+      case kI16:
+      case kI32:
+      case kI64:
+        if (const int64_t value = Signed(in.Varint()); !in.overran()) SetField(header, path, value);
+        break;
+      case kBinary:
+        in.Take(in.Varint());
+        break;
+      case kStruct:
+        ParseStruct(in, path, header);
+        break;
+      default:
+        Expect(false, kDamaged);
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<PageHeader> ParsePageHeader(std::span<const uint8_t> bytes) {
+  ByteCursor in(bytes);
+  PageHeader header;
+  ParseStruct(in, 0, header);
+  if (in.overran()) return std::nullopt;
+  header.header_bytes = bytes.size() - in.rest().size();
+  Expect(
+      header.definition_bytes + header.repetition_bytes <= std::min(header.stored_bytes, header.plain_bytes),
+      kDamaged);
+  return header;
+}
+
+}  // namespace nearjoin::table

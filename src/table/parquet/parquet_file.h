@@ -1,0 +1,16 @@
+#pragma once
+
+#include <parquet/metadata.h>
+
+#include "table/file_reader.h"
+
+namespace nearjoin::table {
+
+// The size of a Parquet file's footer, with the length and magic after it.
+uint64_t FooterBytes(const FileBytes& bytes);
+
+std::shared_ptr<parquet::FileMetaData> ReadFooter(const FileBytes& bytes);
+
+std::unique_ptr<FileReader> OpenParquetFile(FileBytes bytes, const DataFile& file, bool skip_invalid);
+
+}  // namespace nearjoin::table

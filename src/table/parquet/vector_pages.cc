@@ -1,0 +1,275 @@
+#include "table/parquet/vector_pages.h"
+
+#include <parquet/encoding.h>
+#include <parquet/level_conversion.h>
+
+#include <algorithm>
+
+#include "base/arithmetic.h"
+#include "table/file_errors.h"
+
+namespace nearjoin::table {
+namespace {
+
+constexpr uint64_t kSampledRows = 256;
+
+// Gives the values of a page as an array, whatever their encoding.
+class ValueDecoder {
+ public:
+  explicit ValueDecoder(ColumnChunk& chunk) : chunk_(chunk), column_(chunk.column()) {
+    switch (column_.physical_type()) {
+        // clang-format off
+      case parquet::Type::FLOAT: Choose<parquet::FloatType>(arrow::Type::FLOAT); break;
+      case parquet::Type::DOUBLE: Choose<parquet::DoubleType>(arrow::Type::DOUBLE); break;
+      case parquet::Type::INT32: Choose<parquet::Int32Type>(arrow::Type::INT32); break;
+      case parquet::Type::INT64: Choose<parquet::Int64Type>(arrow::Type::INT64); break;
+      default: Choose<parquet::FLBAType>(arrow::Type::HALF_FLOAT);
+        // clang-format on
+    }
+  }
+
+  arrow::Type::type element() const { return element_; }
+  uint64_t width() const { return width_; }
+
+  // The first `count` values of the chunk's current page. They last until the next call.
+  const uint8_t* Decode(std::span<const uint8_t> encoded, uint32_t count) {
+    if (count == 0) return encoded.data();
+    if (chunk_.header().encoding != parquet::Encoding::PLAIN) return (this->*decode_)(encoded, count);
+    Expect(count * width_ <= encoded.size(), "a page has too few values");
+    return encoded.data();
+  }
+
+ private:
+  template <typename Physical>
+  void Choose(arrow::Type::type element) {
+    element_ = element;
+    width_ = arrow::bit_width(element) / 8;
+    decode_ = &ValueDecoder::DecodeAs<Physical>;
+  }
+
+  template <typename Physical>
+  parquet::TypedDecoder<Physical>& DictionaryDecoder() {
+    if (!dictionary_) {
+      const ColumnChunk::Dictionary page = chunk_.ReadDictionary();
+      Expect(page.values * width_ <= static_cast<uint64_t>(page.body->size()), "a dictionary is cut short");
+      const auto plain = parquet::MakeTypedDecoder<Physical>(parquet::Encoding::PLAIN, &column_);
+      plain->SetData(page.values, page.body->data(), page.body->size());
+      auto decoder = parquet::MakeDictDecoder<Physical>(&column_);
+      decoder->SetDict(plain.get());
+      dictionary_ = std::move(decoder);
+    }
+    return dynamic_cast<parquet::TypedDecoder<Physical>&>(*dictionary_);
+  }
+
+  template <typename Physical>
+  const uint8_t* DecodeAs(std::span<const uint8_t> encoded, uint32_t count) {
+    using Value = Physical::c_type;
+    const PageHeader& header = chunk_.header();
+    const auto own =
+        header.uses_dictionary() ? nullptr : parquet::MakeTypedDecoder<Physical>(header.encoding, &column_);
+    parquet::TypedDecoder<Physical>& decoder = own ? *own : DictionaryDecoder<Physical>();
+    decoder.SetData(header.values, encoded.data(), encoded.size());
+    decoded_ = nullptr;
+    decoded_ = Expect(arrow::AllocateBuffer(count * sizeof(Value)));
+    auto* values = decoded_->mutable_data_as<Value>();
+    Expect(decoder.Decode(values, count) == static_cast<int>(count), "a page has too few values");
+    if constexpr (std::is_same_v<Physical, parquet::FLBAType>) {
+      // Arrow gives a pointer to each half-precision value. The values take their place.
+      for (uint64_t i = 0; i < count; ++i) std::memcpy(decoded_->mutable_data() + 2 * i, values[i].ptr, 2);
+    }
+    return decoded_->data();
+  }
+
+  ColumnChunk& chunk_;
+  const parquet::ColumnDescriptor& column_;
+  arrow::Type::type element_{};
+  uint64_t width_ = 0;
+  const uint8_t* (ValueDecoder::*decode_)(std::span<const uint8_t>, uint32_t) = nullptr;
+  std::unique_ptr<parquet::Decoder> dictionary_;
+  BufferPtr decoded_;
+};
+
+struct RowShape {
+  uint64_t length = 0;          // In values that are present.
+  const char* fault = nullptr;  // Set if the list, or a value in it, is null.
+};
+
+// Cuts pages into rows. A row may go on over any number of pages.
+class RowSplitter {
+ public:
+  // `next_row` is the first to begin on the chunk's current page.
+  RowSplitter(ColumnChunk& chunk, uint64_t next_row)
+      : chunk_(chunk),
+        element_level_(
+            parquet::internal::LevelInfo::ComputeLevelInfo(&chunk.column()).repeated_ancestor_def_level),
+        next_row_(next_row) {}
+
+  uint64_t next_row() const { return next_row_; }
+  const RowShape& open_row() const { return shape_; }
+  // The levels on the current page before the first row that begins there.
+  uint64_t leading_levels() const { return starts_.empty() ? chunk_.header().values : starts_[0].first; }
+
+  // Finds the rows of the chunk's current page, and returns its encoded values.
+  std::span<const uint8_t> StartPage() {
+    const parquet::ColumnDescriptor& column = chunk_.column();
+    const PageSections page = SplitPage(chunk_.header(), chunk_.Body()->span_as<uint8_t>(), column);
+    FindLowLevels(page.repetition, column.max_repetition_level(), chunk_.header().values, starts_);
+    FindLowLevels(page.definition, column.max_definition_level(), chunk_.header().values, gaps_);
+    return page.values;
+  }
+
+  // Goes through the page until row `end_row` would begin, and returns whether it would. It calls
+  // piece(row, first dim, index among the page's values, count), and finished(row, shape) once a row is
+  // whole.
+  template <typename Piece, typename Finished>
+  bool Split(uint64_t end_row, const Piece& piece, const Finished& finished) {
+    uint32_t level = 0;
+    uint32_t value = 0;
+    auto gap = gaps_.begin();
+    const auto advance = [&](uint32_t to) {
+      uint32_t present = to - level;
+      for (; gap != gaps_.end() && gap->first < to; ++gap) {
+        present -= std::min(to, gap->first + gap->count) - std::max(level, gap->first);
+        // One level below a value's own means an empty list.
+        if (gap->level + 1 != element_level_)
+          shape_.fault = gap->level < element_level_ ? kNullVector : kNullValue;
+        if (gap->first + gap->count > to) break;
+      }
+      if (is_open_) piece(next_row_ - 1, shape_.length, value, present);
+      shape_.length += present;
+      value += present;
+      level = to;
+    };
+    for (const LevelRun& run : starts_) {
+      for (uint32_t start = run.first; start < run.first + run.count; ++start) {
+        if (start > level) advance(start);
+        Close(finished);
+        if (next_row_ == end_row) return true;
+        ++next_row_;
+        is_open_ = true;
+      }
+    }
+    advance(chunk_.header().values);
+    return false;
+  }
+
+  template <typename Finished>
+  void Close(const Finished& finished) {
+    if (is_open_) finished(next_row_ - 1, shape_);
+    is_open_ = false;
+    shape_ = {};
+  }
+
+ private:
+  ColumnChunk& chunk_;
+  uint32_t element_level_;  // The definition level from which the list has an element.
+  uint64_t next_row_;
+  bool is_open_ = false;
+  RowShape shape_;
+  std::vector<LevelRun> starts_;
+  std::vector<LevelRun> gaps_;
+};
+
+bool IsValid(const RowShape& shape, uint32_t dims) {
+  return shape.fault == nullptr && shape.length == dims && dims > 0;
+}
+
+void Reject(uint64_t row, const RowShape& shape, VectorSink& sink) {
+  if (shape.fault != nullptr) return sink.Reject(row, shape.fault);
+  sink.RejectLength(row, shape.length);
+}
+
+// Calls finished(row, shape) from the chunk's start, page by page, until `enough`.
+template <typename Finished, typename Enough>
+void ScanShapes(ColumnChunk& chunk, const Finished& finished, const Enough& enough) {
+  chunk.Seek(0, 0, nullptr);
+  RowSplitter splitter(chunk, 0);
+  do {
+    splitter.StartPage();
+    if (splitter.Split(chunk.rows(), [](auto...) {}, finished) || enough()) return;
+  } while (chunk.Next());
+  splitter.Close(finished);
+}
+
+}  // namespace
+
+bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_first, VectorSink& sink) {
+  const uint64_t first = std::max(sink.first(), chunk_first) - chunk_first;
+  const uint64_t end = std::min(sink.end() - chunk_first, chunk.rows());
+  const uint64_t dims = sink.dims();
+  const uint64_t even = chunk.even_length();
+  chunk.Seek(first, end - first, points);
+  RowSplitter splitter(chunk, DivideUp(chunk.before(), std::max<uint64_t>(even, 1)));
+  ValueDecoder decoder(chunk);
+
+  struct Copy {
+    uint64_t from;
+    uint64_t to;
+    uint64_t count;
+  };
+  std::vector<Copy> copies;  // One for the whole page, unless it has invalid rows.
+  const auto piece = [&](uint64_t row, uint64_t dim, uint64_t from, uint64_t count) {
+    if (row < first || dim + count > dims) return;
+    const uint64_t to = (chunk_first + row) * dims + dim;
+    if (Copy* last = copies.empty() ? nullptr : &copies.back();
+        last != nullptr && last->from + last->count == from && last->to + last->count == to) {
+      last->count += count;
+    } else {
+      copies.push_back({from, to, count});
+    }
+  };
+  bool uneven = false;
+  const auto finished = [&](uint64_t row, const RowShape& shape) {
+    if (IsValid(shape, dims)) return;
+    uneven = even > 0;
+    if (!uneven && row >= first) Reject(chunk_first + row, shape, sink);
+  };
+
+  bool done = false;
+  do {
+    const std::span<const uint8_t> encoded = splitter.StartPage();
+    if (even > 0) {
+      const uint64_t leading = RoundUp(chunk.before(), even) - chunk.before();
+      if (splitter.leading_levels() != std::min<uint64_t>(leading, chunk.header().values)) return false;
+    }
+    copies.clear();
+    done = splitter.Split(end, piece, finished);
+    if (uneven) return false;
+    const uint8_t* values =
+        decoder.Decode(encoded, copies.empty() ? 0 : copies.back().from + copies.back().count);
+    for (const Copy& copy : copies) {
+      sink.Write(copy.to, decoder.element(), values + copy.from * decoder.width(), copy.count);
+    }
+    // Were the last row to go on, whoever reads the next page would find it uneven.
+    done |= even > 0 && splitter.next_row() == end && splitter.open_row().length == even;
+  } while (!done && chunk.Next());
+  splitter.Close(finished);
+  if (even > 0) return !uneven && splitter.next_row() == end;
+  Expect(splitter.next_row() == end, "a column has fewer rows than the footer says");
+  return true;
+}
+
+void RejectFirstUneven(ColumnChunk& chunk, uint64_t chunk_first, VectorSink& sink) {
+  bool found = false;
+  const auto finished = [&](uint64_t row, const RowShape& shape) {
+    if (found || IsValid(shape, sink.dims())) return;
+    Reject(chunk_first + row, shape, sink);
+    found = true;
+  };
+  ScanShapes(chunk, finished, [&] { return found; });
+  Expect(found, "a column's pages disagree with the footer");
+}
+
+LengthCounts SampleLengths(ColumnChunk& chunk) {
+  LengthCounts lengths;
+  uint64_t sampled = 0;
+  const auto finished = [&](uint64_t /*row*/, const RowShape& shape) {
+    if (shape.fault != nullptr || shape.length == 0) return;
+    ++lengths[shape.length];
+    ++sampled;
+  };
+  ScanShapes(chunk, finished, [&] { return sampled >= kSampledRows; });
+  return lengths;
+}
+
+}  // namespace nearjoin::table

@@ -1,0 +1,19 @@
+// Decodes the pages of a list column straight into vectors.
+#pragma once
+
+#include "table/file_reader.h"
+#include "table/parquet/column_chunk.h"
+
+namespace nearjoin::table {
+
+// Writes or rejects the sink's rows that lie in this chunk, whose first row is `chunk_first` in the file.
+// False, with nothing rejected, if the chunk assumed even lengths and they are not.
+bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_first, VectorSink& sink);
+
+// Rejects the first row of the chunk, among the sink's or not, that is null or of the wrong length.
+void RejectFirstUneven(ColumnChunk& chunk, uint64_t chunk_first, VectorSink& sink);
+
+// The lengths of the chunk's first few vectors that are neither null nor empty.
+LengthCounts SampleLengths(ColumnChunk& chunk);
+
+}  // namespace nearjoin::table

@@ -1,0 +1,69 @@
+#include "table/range_index.h"
+
+#include <arrow/array.h>
+#include <arrow/util/key_value_metadata.h>
+
+#include <nlohmann/json.hpp>
+
+#include "table/file_errors.h"
+
+namespace nearjoin::table {
+namespace {
+
+class IndexedFile : public FileReader {
+ public:
+  IndexedFile(std::unique_ptr<FileReader> file, const std::string& name, int64_t start, int64_t step)
+      : file_(std::move(file)),
+        index_column_(file_->schema()->num_fields()),
+        schema_(Expect(file_->schema()->AddField(index_column_, arrow::field(name, arrow::int64())))),
+        start_(start),
+        step_(step) {}
+
+  const std::shared_ptr<arrow::Schema>& schema() const override { return schema_; }
+  uint64_t rows() const override { return file_->rows(); }
+
+  Survey TakeSurvey(const SurveyRequest& request) override {
+    SurveyRequest stored = request;
+    const uint64_t uses = std::erase(stored.attribute_columns, index_column_);
+    Survey survey = file_->TakeSurvey(stored);
+    survey.attribute_bytes += uses * rows() * sizeof(int64_t);
+    return survey;
+  }
+
+  void ReadVectors(int column, VectorSink& sink) override { file_->ReadVectors(column, sink); }
+
+  arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) override {
+    if (column != index_column_) return file_->ReadColumn(column, first, count);
+    std::vector<int64_t> values(count);
+    for (uint64_t i = 0; i < count; ++i) values[i] = start_ + (first + i) * step_;
+    return {std::make_shared<arrow::Int64Array>(count, arrow::Buffer::FromVector(std::move(values)))};
+  }
+
+ private:
+  std::unique_ptr<FileReader> file_;
+  int index_column_;
+  std::shared_ptr<arrow::Schema> schema_;
+  int64_t start_;
+  int64_t step_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileReader> WithRangeIndex(std::unique_ptr<FileReader> file) {
+  const auto& metadata = file->schema()->metadata();
+  if (!metadata || !metadata->Contains("pandas")) return file;
+  const auto note = nlohmann::json::parse(*metadata->Get("pandas"), nullptr, /*allow_exceptions=*/false);
+  const nlohmann::json::json_pointer name("/index_columns/0/name");
+  if (!note.contains(name) || !note[name].is_string()) return file;
+  const nlohmann::json& index = note[name.parent_pointer()];
+  const int64_t start = index.at("start");
+  const int64_t stop = index.at("stop");
+  const int64_t step = index.at("step");
+  // Other tools copy the note along when they filter or split a table, and then it no longer holds.
+  const __int128 last = start + __int128{step} * (file->rows() - 1);
+  const bool fits = step > 0 ? last < stop && last + step >= stop : last > stop && last + step <= stop;
+  if (!fits || file->schema()->GetFieldIndex(note[name].get<std::string>()) >= 0) return file;
+  return std::make_unique<IndexedFile>(std::move(file), note[name], start, step);
+}
+
+}  // namespace nearjoin::table

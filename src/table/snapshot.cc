@@ -1,0 +1,47 @@
+#include "table/snapshot.h"
+
+#include <arrow/buffer.h>
+#include <arrow/io/memory.h>
+#include <arrow/ipc/dictionary.h>
+#include <arrow/ipc/reader.h>
+
+#include <algorithm>
+
+#include "base/arithmetic.h"
+#include "base/arrow_status.h"
+
+namespace nearjoin {
+
+std::shared_ptr<arrow::Schema> AttributeSchema(const Snapshot& snapshot) {
+  arrow::io::BufferReader bytes(arrow::Buffer::FromString(snapshot.attribute_schema()));
+  arrow::ipc::DictionaryMemo no_dictionaries;
+  return Unwrap(arrow::ipc::ReadSchema(&bytes, &no_dictionaries));
+}
+
+std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows) {
+  Require(max_rows > 0, "ranges that can hold a row");
+  std::vector<uint64_t> cuts;
+  for (const DataFile& file : snapshot.files()) {
+    for (const uint64_t cut : file.cuts()) cuts.push_back(file.first_position() + cut);
+    cuts.push_back(file.first_position() + file.rows());
+  }
+  std::vector<RowRange> ranges;
+  for (uint64_t first = 0; first < snapshot.rows(); first += ranges.back().count()) {
+    const auto beyond = std::ranges::upper_bound(cuts, first + std::min(max_rows, snapshot.rows() - first));
+    uint64_t count = beyond == cuts.begin() ? 0 : std::max(first, *(beyond - 1)) - first;
+    if (count == 0) {
+      const uint64_t uncut = *beyond - first;
+      count = DivideUp(uncut, DivideUp(uncut, max_rows));
+    }
+    ranges.emplace_back().set_first(first);
+    ranges.back().set_count(count);
+  }
+  return ranges;
+}
+
+const DataFile& FileAt(const Snapshot& snapshot, uint64_t position) {
+  Require(position < snapshot.rows(), "a position within the snapshot");
+  return *(std::ranges::upper_bound(snapshot.files(), position, {}, &DataFile::first_position) - 1);
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,181 @@
+#include "table/vector_sink.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <format>
+#include <optional>
+
+#include "base/arithmetic.h"
+#include "base/arrow_status.h"
+
+namespace nearjoin::table {
+namespace {
+
+using arrow::Type;
+
+constexpr double kSmallestScale = 1e-150;
+constexpr double kLargestScale = 1e150;
+constexpr uint64_t kHugePage = 2 * kMiB;
+constexpr uint64_t kBlockValues = 2048;  // Screened while they are still in the first-level cache.
+
+struct Half {
+  uint16_t bits;
+
+  // Without branches, so that loops over it vectorise. The product is exact, for denormals too.
+  operator float() const {
+    const uint32_t magnitude = uint32_t{bits & 0x7FFFU} << 13;
+    const auto finite = std::bit_cast<uint32_t>(std::bit_cast<float>(magnitude) * 0x1p112F);
+    const uint32_t special = magnitude >= (0x7C00U << 13) ? 0x7F800000U : 0;
+    return std::bit_cast<float>(finite | special | (uint32_t{bits & 0x8000U} << 16));
+  }
+};
+
+// Calls `visit` with a value of the element's C++ type; false if vectors cannot be made of it.
+template <typename Visit>
+bool VisitElement(Type::type element, const Visit& visit) {
+  switch (element) {
+      // clang-format off
+    case Type::HALF_FLOAT: visit(Half{}); return true;
+    case Type::FLOAT: visit(float{}); return true;
+    case Type::DOUBLE: visit(double{}); return true;
+    case Type::INT8: visit(int8_t{}); return true;
+    case Type::UINT8: visit(uint8_t{}); return true;
+    case Type::INT16: visit(int16_t{}); return true;
+    case Type::UINT16: visit(uint16_t{}); return true;
+    case Type::INT32: visit(int32_t{}); return true;
+    case Type::INT64: visit(int64_t{}); return true;
+    default: return false;
+      // clang-format on
+  }
+}
+
+template <typename From, typename To>
+void Widen(const uint8_t* __restrict from, uint64_t count, To* __restrict to) {
+  for (uint64_t i = 0; i < count; ++i) to[i] = static_cast<To>(LoadUnaligned<From>(from + i * sizeof(From)));
+}
+
+bool AnyExtreme(const float* values, uint64_t count) {
+  uint32_t carries = 0;  // An exponent of all ones carries into the sign bit.
+  for (uint64_t i = 0; i < count; ++i)
+    carries |= (std::bit_cast<uint32_t>(values[i]) & 0x7F800000) + 0x800000;
+  return (carries >> 31) != 0;
+}
+
+bool AnyExtreme(const double* values, uint64_t count) {
+  uint64_t signs = 0;  // Magnitudes order as their bits do, with NaN last.
+  for (uint64_t i = 0; i < count; ++i) {
+    const auto magnitude = std::bit_cast<uint64_t>(std::abs(values[i]));
+    signs |= std::bit_cast<uint64_t>(kLargestScale) - magnitude;
+    signs |= (magnitude - std::bit_cast<uint64_t>(kSmallestScale)) & (0 - magnitude);
+  }
+  return (signs >> 63) != 0;
+}
+
+template <typename T>
+std::optional<std::string> FindFault(const T* vector, uint32_t dims) {
+  double largest = 0;
+  for (uint32_t dim = 0; dim < dims; ++dim) {
+    if (std::isnan(vector[dim])) return std::format("value {} of the vector is NaN", dim);
+    if (std::isinf(vector[dim])) return std::format("value {} of the vector is infinite", dim);
+    largest = std::max<double>(largest, std::abs(vector[dim]));
+  }
+  if (largest == 0 || (largest >= kSmallestScale && largest <= kLargestScale)) return std::nullopt;
+  return std::format("the vector's largest value, {}, is outside {}..{}", largest, kSmallestScale,
+                     kLargestScale);
+}
+
+// Straight from the kernel, so that freeing it gives the memory back at once.
+class HugePageBuffer : public arrow::MutableBuffer {
+ public:
+  explicit HugePageBuffer(uint64_t bytes)
+      : MutableBuffer(nullptr, bytes),
+        mapping_(
+            mmap(nullptr, bytes + kHugePage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {
+    if (mapping_ == MAP_FAILED) throw std::bad_alloc();
+    const auto address = reinterpret_cast<uintptr_t>(mapping_);
+    uint8_t* start = static_cast<uint8_t*>(mapping_) + (RoundUp(address, kHugePage) - address);
+    madvise(start, bytes, MADV_HUGEPAGE);
+    data_ = start;
+  }
+  ~HugePageBuffer() override { munmap(mapping_, size_ + kHugePage); }
+
+ private:
+  void* mapping_;
+};
+
+}  // namespace
+
+bool IsVectorElement(Type::type element) {
+  return VisitElement(element, [](auto) {});
+}
+
+bool NeedsDouble(Type::type element) {
+  return element == Type::DOUBLE || element == Type::INT32 || element == Type::INT64;
+}
+
+BufferPtr AllocateVectors(uint64_t bytes) {
+  if (bytes >= kHugePage) return std::make_shared<HugePageBuffer>(bytes);
+  return Unwrap(arrow::AllocateBuffer(bytes));
+}
+
+char* VectorSink::Place(uint64_t value, uint64_t count) const {
+  Require(value >= first_ * dims_ && value + count <= end() * dims_, "values within the range being read");
+  return out_ + (value - first_ * dims_) * (is_double_ ? sizeof(double) : sizeof(float));
+}
+
+void VectorSink::Screen(const char* values, uint64_t count) {
+  suspect_ |= is_double_ ? AnyExtreme(reinterpret_cast<const double*>(values), count)
+                         : AnyExtreme(reinterpret_cast<const float*>(values), count);
+}
+
+void VectorSink::Write(uint64_t value, Type::type element, const uint8_t* values, uint64_t count) {
+  VisitElement(element, [&]<typename From>(From) {
+    for (uint64_t done = 0; done < count; done += kBlockValues) {
+      const uint64_t block = std::min(kBlockValues, count - done);
+      char* place = Place(value + done, block);
+      if (is_double_) {
+        Widen<From>(values + done * sizeof(From), block, reinterpret_cast<double*>(place));
+      } else {
+        Widen<From>(values + done * sizeof(From), block, reinterpret_cast<float*>(place));
+      }
+      Screen(place, block);
+    }
+  });
+}
+
+void VectorSink::WriteFromFile(uint64_t value, Type::type element, const FileBytes& file, uint64_t offset,
+                               uint64_t count) {
+  const uint64_t width = arrow::bit_width(element) / 8;
+  const uint64_t step = file.best_read_bytes() / width;
+  for (uint64_t done = 0; done < count; done += step) {
+    const uint64_t block = std::min(step, count - done);
+    if (element == (is_double_ ? Type::DOUBLE : Type::FLOAT)) {
+      char* place = Place(value + done, block);
+      file.ReadInto(offset + done * width, {place, block * width});
+      Screen(place, block);
+    } else {
+      Write(value + done, element, file.Read(offset + done * width, block * width)->data(), block);
+    }
+  }
+}
+
+void VectorSink::RejectLength(uint64_t row, uint64_t length) {
+  Reject(row, length == 0 ? "the vector is empty"
+                          : std::format("the vector has {} values, where others have {}", length, dims_));
+}
+
+std::map<uint64_t, std::string> VectorSink::Finish() {
+  for (uint64_t row = first_; suspect_ && row < end(); ++row) {
+    if (rejected_.contains(row)) continue;
+    const char* vector = Place(row * dims_, dims_);
+    const auto fault = is_double_ ? FindFault(reinterpret_cast<const double*>(vector), dims_)
+                                  : FindFault(reinterpret_cast<const float*>(vector), dims_);
+    if (fault) Reject(row, *fault);
+  }
+  return std::move(rejected_);
+}
+
+}  // namespace nearjoin::table

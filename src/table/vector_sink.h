@@ -1,0 +1,64 @@
+// Where every file format puts its vectors: widens them into their final place, and finds the invalid rows.
+#pragma once
+
+#include <arrow/type.h>
+#include <arrow/type_traits.h>
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "table/file_bytes.h"
+
+namespace nearjoin::table {
+
+inline constexpr const char* kNullVector = "the vector is null";
+inline constexpr const char* kNullValue = "the vector has a null value";
+
+// Whether vectors may be made of this type, and whether float32 cannot hold it.
+bool IsVectorElement(arrow::Type::type element);
+bool NeedsDouble(arrow::Type::type element);
+
+// Memory for vectors, on huge pages if it is large.
+BufferPtr AllocateVectors(uint64_t bytes);
+
+// Rows are numbered as in their file.
+class VectorSink {
+ public:
+  // `out` has room for rows [first, first + count).
+  VectorSink(char* out, uint64_t first, uint64_t count, uint32_t dims, bool is_double)
+      : out_(out), first_(first), count_(count), dims_(dims), is_double_(is_double) {}
+
+  uint64_t first() const { return first_; }
+  uint64_t end() const { return first_ + count_; }
+  uint32_t dims() const { return dims_; }
+
+  // Stores `count` values from index `value` = row * dims + dim on. They need not be aligned.
+  void Write(uint64_t value, arrow::Type::type element, const uint8_t* values, uint64_t count);
+  // The same for values that lie at `offset` in a file, with no copy between if their type is the final one.
+  void WriteFromFile(uint64_t value, arrow::Type::type element, const FileBytes& file, uint64_t offset,
+                     uint64_t count);
+
+  // A row that is not rejected must be written whole. The first cause given for a row stays.
+  void Reject(uint64_t row, const std::string& cause) { rejected_.try_emplace(row, cause); }
+  void RejectLength(uint64_t row, uint64_t length);
+  // For a reader that stops at a rejected row, as it will fail the job, and leaves others unwritten.
+  void Abandon() { suspect_ = false; }
+
+  // The cause for each invalid row.
+  std::map<uint64_t, std::string> Finish();
+
+ private:
+  char* Place(uint64_t value, uint64_t count) const;
+  void Screen(const char* values, uint64_t count);
+
+  char* out_;
+  uint64_t first_;
+  uint64_t count_;
+  uint32_t dims_;
+  bool is_double_;
+  bool suspect_ = false;  // Some value is extreme enough that rows must be checked one by one.
+  std::map<uint64_t, std::string> rejected_;
+};
+
+}  // namespace nearjoin::table

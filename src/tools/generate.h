@@ -1,0 +1,36 @@
+// Generates the reference workload: merchant embeddings, and one night's transactions to join with them.
+//
+// 4,096 overlapping clusters with Zipf sizes lie around 64 topics, with a decaying, rotated spectrum as
+// learned embeddings have. Five tight clusters hold 8% of the base and draw 20% of the queries. One base row
+// in a hundred repeats another exactly, and ids are in no useful order.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/pool.h"
+#include "store/store.h"
+
+namespace nearjoin {
+
+struct GenerateOptions {
+  std::string folder;  // A normalised URL. It gets base/ and queries/, with the columns `id` and `vector`.
+  uint64_t base_rows = 4'000'000;
+  uint64_t query_rows = 320'000;
+  uint32_t dims = 64;
+  uint64_t seed = 1;
+
+  // Writes only the files whose number is `part` modulo `parts`, so that machines can share the work.
+  uint32_t part = 0;
+  uint32_t parts = 1;
+
+  bool skew = true;     // False: all clusters are equally likely, and none is tight.
+  bool sorted = false;  // Each table is in order of cluster.
+  uint64_t rows_per_file = 250'000;
+};
+
+// The same options give the same rows. Throws kUsage if a table's folder holds files that these options
+// would not write.
+void Generate(Store& store, const GenerateOptions& options, Pool& pool);
+
+}  // namespace nearjoin

@@ -1,0 +1,74 @@
+#include "table/parquet_writer.h"
+
+#include <parquet/arrow/reader.h>
+#include <parquet/statistics.h>
+
+#include "table/tables.h"
+
+namespace nearjoin {
+namespace {
+
+class ParquetWriter : public TableTest {
+ protected:
+  static std::unique_ptr<parquet::arrow::FileReader> ReaderOf(std::string bytes) {
+    return Unwrap(parquet::arrow::OpenFile(
+        std::make_shared<arrow::io::BufferReader>(arrow::Buffer::FromString(std::move(bytes))),
+        arrow::default_memory_pool()));
+  }
+
+  // As Arrow's own reader sees it.
+  static std::shared_ptr<arrow::RecordBatch> Decode(std::string bytes) {
+    return Unwrap(Unwrap(ReaderOf(std::move(bytes))->ReadTable())->CombineChunksToBatch());
+  }
+
+  const std::shared_ptr<arrow::RecordBatch> batch =
+      BatchOf({{"a", Ids("[-5, 7, 7, null]")},
+               {"b", Json(arrow::large_utf8(), R"(["é", "", "z", "a"])")},
+               {"c", Json(arrow::fixed_size_list(arrow::float32(), 2), "[[1, 2], [3, 4], [5, 6], [7, 8]]")},
+               {"d", Json(arrow::float64(), "[0.5, null, -1e300, 0]")}});
+  const std::shared_ptr<arrow::Schema> schema = arrow::schema(
+      {arrow::field("id", arrow::int32()), arrow::field("name", arrow::utf8()),
+       arrow::field("vector", arrow::list(arrow::float32())), arrow::field("score", arrow::float64())});
+
+  void ExpectRows(const arrow::RecordBatch& found, const arrow::RecordBatch& written) const {
+    ASSERT_TRUE(found.schema()->Equals(*schema)) << found.schema()->ToString();
+    for (int i = 0; i < schema->num_fields(); ++i) {
+      EXPECT_THAT(found.column(i),
+                  Holds(Unwrap(arrow::compute::Cast(*written.column(i), schema->field(i)->type()))));
+    }
+  }
+};
+
+TEST_F(ParquetWriter, CastsColumnsByPlace) {
+  ExpectRows(*Decode(EncodeParquet(*batch, schema)), *batch);
+  ExpectRows(*Decode(EncodeParquet(*batch->Slice(1, 2), schema)), *batch->Slice(1, 2));
+  ExpectRows(*Decode(EncodeParquet(*batch->Slice(0, 0), schema)), *batch->Slice(0, 0));
+}
+
+TEST_F(ParquetWriter, ConcatenatesPartsInOrderWithTheirStatistics) {
+  store.Put("/2", EncodeParquet(*batch->Slice(0, 3), schema));
+  store.Put("/1", EncodeParquet(*batch->Slice(3, 0), schema));
+  store.Put("/0", EncodeParquet(*batch->Slice(3, 1), schema));
+  ConcatenateParquet(store, {"/2", "/1", "/0"}, schema, "/out", pool);
+  ExpectRows(*Decode(*store.Get("/out")), *batch);
+
+  const auto metadata = ReaderOf(*store.Get("/out"))->parquet_reader()->metadata();
+  const auto ids =
+      std::static_pointer_cast<parquet::Int32Statistics>(metadata->RowGroup(0)->ColumnChunk(0)->statistics());
+  EXPECT_EQ(std::pair(ids->min(), ids->max()), std::pair(-5, 7));
+}
+
+TEST_F(ParquetWriter, NoPartsMakeAnEmptyFile) {
+  ConcatenateParquet(store, {}, schema, "/out", pool);
+  ExpectRows(*Decode(*store.Get("/out")), *batch->Slice(0, 0));
+}
+
+TEST_F(ParquetWriter, AMissingPartLeavesTheOldFile) {
+  store.Put("/out", "old");
+  EXPECT_THAT(Refusal([&] { ConcatenateParquet(store, {"/gone"}, schema, "/out", pool); }),
+              testing::HasSubstr("/gone"));
+  EXPECT_EQ(store.Get("/out"), "old");
+}
+
+}  // namespace
+}  // namespace nearjoin
