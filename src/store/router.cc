@@ -1,5 +1,8 @@
 // OpenStore: checks each URL, and passes the call to the store for its scheme.
+#include <mutex>
+
 #include "store/file_store.h"
+#include "store/s3_store.h"
 #include "store/served_roots.h"
 #include "store/store.h"
 #include "store/url.h"
@@ -43,14 +46,19 @@ class Router final : public Store {
   }
 
   Store& StoreFor(const std::string& url) {
-    if (!url.starts_with('/') || url.find('\0') != std::string::npos) {
+    if (!(url.starts_with('/') || IsS3(url)) || url.find('\0') != std::string::npos) {
       throw Error(ErrorKind::kUsage, std::format("'{}' is not an absolute path", url.c_str()));
     }
-    return *files_;
+    if (!IsS3(url)) return *files_;
+    // Starting the SDK takes time that a job on local files should not pay.
+    std::call_once(s3_opened_, [&] { s3_ = OpenS3Store(); });
+    return *s3_;
   }
 
   ServedRoots served_;
   std::unique_ptr<Store> files_ = OpenFileStore(served_);
+  std::once_flag s3_opened_;
+  std::unique_ptr<Store> s3_;
 };
 
 }  // namespace

@@ -1,0 +1,136 @@
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+#include "store/store.h"
+#include "store/temporary_folder.h"
+#include "support/errors.h"
+
+namespace nearjoin {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::Field;
+
+class Files : public testing::Test {
+ protected:
+  auto At(const std::string& path) { return Field(&ObjectInfo::url, root + path); }
+
+  TemporaryFolder folder;
+  std::string root = folder.path();
+  std::unique_ptr<Store> store = OpenStore();
+};
+
+TEST_F(Files, ListFollowsLinksButNotInCircles) {
+  store->Put(root + "/elsewhere/part", "rows");
+  store->Put(root + "/table/own", "rows");
+  fs::create_symlink(root + "/elsewhere", root + "/table/day=1");
+  fs::create_symlink("../elsewhere/part", root + "/table/linked");
+  fs::create_symlink(".", root + "/table/circle");
+  fs::create_symlink("nowhere", root + "/table/.#editor-lock");
+  ASSERT_EQ(mkfifo((root + "/table/pipe").c_str(), 0600), 0);
+  EXPECT_THAT(store->List(root + "/table"),
+              ElementsAre(At("/table/day=1/part"), At("/table/linked"), At("/table/own")));
+  EXPECT_FALSE(store->Get(root + "/table/pipe"));
+
+  fs::create_symlink("nowhere", root + "/table/lost");
+  EXPECT_THAT([&] { store->List(root + "/table"); }, Fails(ErrorKind::kInput, "lost is a link to nothing"));
+  store->DeleteFolder(root + "/table");
+  EXPECT_THAT(store->List(root), ElementsAre(At("/elsewhere/part")));
+}
+
+TEST_F(Files, ListToleratesFilesThatVanish) {
+  store->Put(root + "/stays", "");
+  const std::jthread churn([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      fs::create_directories(root + "/a/b");
+      std::ofstream(root + "/a/b/c") << "x";
+      fs::remove_all(root + "/a");
+    }
+  });
+  for (int i = 0; i < 2000; ++i) ASSERT_THAT(store->List(root), testing::Contains(At("/stays")));
+}
+
+TEST_F(Files, AWriteInPlaceChangesTheVersionAndAChmodDoesNot) {
+  const std::string path = root + "/input";
+  std::ofstream(path) << "old";
+  fs::last_write_time(path, fs::last_write_time(path) - std::chrono::seconds(1));
+  const ObjectInfo pinned = *store->Stat(path);
+  char bytes[3];
+  fs::permissions(path, fs::perms::owner_all);
+  store->Read(pinned, 0, bytes);
+  std::fstream(path, std::ios::in | std::ios::out) << "new";
+  EXPECT_THAT([&] { store->Read(pinned, 0, bytes); }, Fails(ErrorKind::kInput, "changed"));
+}
+
+TEST_F(Files, LeavesNoTemporaryFiles) {
+  store->Put(root + "/a", "");
+  store->PutIfAbsent(root + "/a", "");
+  store->StartUpload(root + "/b")->Append("dropped");
+  EXPECT_EQ(std::distance(fs::directory_iterator(root), {}), 1);
+}
+
+TEST_F(Files, AWrongPathIsALastingFault) {
+  store->Put(root + "/folder/file", "");
+  EXPECT_THAT([&] { store->Put(root + "/folder/file/x/y", ""); },
+              Fails(ErrorKind::kInput, "Not a directory"));
+  EXPECT_THAT([&] { store->Put(root + "/folder", ""); }, Fails(ErrorKind::kInput, "Is a directory"));
+  EXPECT_THAT([&] { store->Get("relative"); }, Fails(ErrorKind::kUsage, "not an absolute path"));
+}
+
+TEST_F(Files, AFolderThatWasRemovedIsMadeAgain) {
+  store->Put(root + "/a/b/c", "1");
+  fs::remove_all(root + "/a");
+  store->Put(root + "/a/b/c", "2");
+  EXPECT_EQ(store->Get(root + "/a/b/c"), "2");
+}
+
+TEST_F(Files, ServedRootsHoldAgainstLinksAndDots) {
+  store->Put(root + "/served/data", "data");
+  store->Put(root + "/served-not/secret", "secret");
+  fs::create_symlink(root + "/served", root + "/alias");
+  const auto guarded = OpenStore({root + "/alias/"});
+  EXPECT_EQ(guarded->Get(root + "/alias/data"), "data");
+  guarded->Put(root + "/served/new/file", "");
+  EXPECT_EQ(guarded->List(root + "/alias").size(), 2);
+
+  const auto outside = Fails(ErrorKind::kUsage, "outside the folders");
+  fs::create_symlink("../served-not", root + "/served/escape");
+  for (const std::string path :
+       {"/served-not/secret", "/served/../served-not/secret", "/served/escape/secret",
+        "/served/escape/new/file", "/served/none/../escape/secret"}) {
+    EXPECT_THAT([&] { guarded->Get(root + path); }, outside) << path;
+    EXPECT_THAT([&] { guarded->Put(root + path, ""); }, outside) << path;
+  }
+  EXPECT_THAT([&] { guarded->List(root + "/served"); }, outside);
+  EXPECT_THAT([&] { guarded->Delete(root + "/alias"); }, outside);
+  EXPECT_EQ(store->Get(root + "/served-not/secret"), "secret");
+}
+
+TEST_F(Files, NormalizeUrlGivesOneFormForEachSpelling) {
+  fs::create_directories(root + "/real/deep");
+  fs::create_symlink("real/deep", root + "/link");
+  const std::pair<std::string, std::string> kCases[] = {
+      {"/a/./b//c/../d/", "/a/b/d"},
+      {"/", "/"},
+      {"out", fs::current_path() / "out"},
+      {"12:30", fs::current_path() / "12:30"},
+      {root + "/link/../x", root + "/real/x"},
+      {"file:///a/b%20c+d", "/a/b c+d"},
+      {"file:/a", "/a"},
+      {"file://localhost/a", "/a"},
+      {"s3://bucket/", "s3://bucket"},
+      {"S3A://bucket//a/../b%20/", "s3://bucket/b%20"},
+      {"s3://bucket/../other", "s3://bucket/other"},
+  };
+  for (const auto& [path, url] : kCases) EXPECT_EQ(NormalizeUrl(path), url);
+  for (const char* path : {"", "gs://bucket/a", "s3://", "s3://key:secret@bucket/a", "file://host/a"}) {
+    EXPECT_THAT([&] { NormalizeUrl(path); }, Fails(ErrorKind::kUsage)) << path;
+  }
+}
+
+}  // namespace
+}  // namespace nearjoin
