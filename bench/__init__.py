@@ -1,0 +1,1 @@
+"""Benchmarks of whole processes, Parquet to Parquet. See bench/README.md."""

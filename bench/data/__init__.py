@@ -1,0 +1,1 @@
+"""The data sets: generated ones and real embeddings."""

@@ -1,0 +1,1 @@
+"""The other systems, each as a program that does the whole job."""

@@ -1,0 +1,73 @@
+"""Times whole processes in turn."""
+
+import json
+import os
+import shutil
+import statistics
+import subprocess
+import sys
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Report = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Command:
+    """A program that writes `out` and prints one JSON object."""
+
+    argv: Sequence[object]
+    out: Path
+    environment: Mapping[str, str] = field(default_factory=dict)
+    charge: Callable[[float, Report], float] = lambda wall_seconds, _: wall_seconds
+    """The seconds that a run counts for."""
+
+
+@dataclass
+class Timing:
+    seconds: list[float] = field(default_factory=list)
+    peak_bytes: int = 0
+    report: Report = field(default_factory=dict)
+
+    @property
+    def median(self) -> float:
+        return statistics.median(self.seconds)
+
+    @property
+    def gigabytes(self) -> str:
+        return f"{self.peak_bytes / 1e9:.1f}"
+
+    def __str__(self) -> str:
+        spread = f" ({min(self.seconds):.3g}-{max(self.seconds):.3g})" if len(self.seconds) > 1 else ""
+        return f"{self.median:.3g}{spread}"
+
+
+def alternate(commands: Sequence[Command], cores: Sequence[int], repeats: int) -> list[Timing]:
+    """Runs the commands in turn, `repeats` times over. Each one's last output stays."""
+    timings = [Timing() for _ in commands]
+    for _ in range(repeats):
+        for command, timing in zip(commands, timings, strict=True):
+            _run(command, cores, timing)
+    return timings
+
+
+def _run(command: Command, cores: Sequence[int], timing: Timing) -> None:
+    if command.out.is_dir():
+        shutil.rmtree(command.out)
+    command.out.unlink(missing_ok=True)
+    argv = [str(word) for word in command.argv]
+    process = subprocess.run(
+        [sys.executable, "-m", "bench.stopwatch", json.dumps(list(cores)), *argv],
+        env=os.environ | dict(command.environment),
+        capture_output=True,
+        text=True,
+    )
+    if process.returncode != 0:
+        raise SystemExit(f"failed: {' '.join(argv)}\n{process.stdout}{process.stderr}")
+    output, _, last_line = process.stdout.rstrip().rpartition("\n")
+    measured = json.loads(last_line)
+    timing.report = json.loads(output)
+    timing.seconds.append(command.charge(measured["seconds"], timing.report))
+    timing.peak_bytes = max(timing.peak_bytes, measured["peak_bytes"])
