@@ -7,7 +7,7 @@ CONDA ?= $(firstword $(shell command -v micromamba mamba conda))
 export PATH := $(ENV_DIR)/bin:$(PATH)
 export AWS_EC2_METADATA_DISABLED := true
 
-.PHONY: all configure demo dist test lint format
+.PHONY: all configure demo dist wheel bench test lint format
 
 all: configure
 	cmake --build $(BUILD_DIR) --target nearjoin
@@ -33,6 +33,21 @@ dist: all
 	rm -rf dist/$$name && cmake --install $(BUILD_DIR) --prefix dist/$$name > /dev/null && \
 	strip dist/$$name/bin/* dist/$$name/lib/* && \
 	tar -czf dist/$$name.tar.gz --owner=0 --group=0 -C dist $$name && echo dist/$$name.tar.gz
+
+wheel: $(ENV_DIR)/.ready
+	pip wheel --no-deps --no-build-isolation --wheel-dir dist .
+
+# The peers bring their own NumPy, Arrow and BLAS, so they get an environment of their own.
+PEERS_DIR ?= $(BUILD_DIR)/peers
+BENCH ?= exact --faiss-every 16
+
+$(PEERS_DIR)/.ready: bench/requirements.txt | $(ENV_DIR)/.ready
+	python -m venv --clear $(PEERS_DIR)
+	$(PEERS_DIR)/bin/pip install --quiet --requirement $<
+	touch $@
+
+bench: all $(PEERS_DIR)/.ready
+	CONDA=$(CONDA) $(PEERS_DIR)/bin/python -m bench $(BENCH) --binary $(BUILD_DIR)/bin/nearjoin
 
 test: configure
 	cmake --build $(BUILD_DIR)

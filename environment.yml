@@ -39,7 +39,7 @@ dependencies:
   - minio-server
   - python=3.12
   - pip
-  - scikit-build-core
+  - hatchling
   - numpy
   - pyarrow=25.0
   - pandas=3.0

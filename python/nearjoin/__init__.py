@@ -1,0 +1,28 @@
+"""For every query row, the k most similar base rows, on this machine or on a cluster."""
+
+from nearjoin._cluster import cancel, local_cluster, submit, wait
+from nearjoin._errors import CancelledError, Error, InputError, UnavailableError, UsageError
+from nearjoin._inputs import TableLike
+from nearjoin._jobs import Index, index, join
+from nearjoin._options import IndexOptions, JoinOptions
+from nearjoin._result import Neighbours, Result
+
+__all__ = [
+    "CancelledError",
+    "Error",
+    "Index",
+    "IndexOptions",
+    "InputError",
+    "JoinOptions",
+    "Neighbours",
+    "Result",
+    "TableLike",
+    "UnavailableError",
+    "UsageError",
+    "cancel",
+    "index",
+    "join",
+    "local_cluster",
+    "submit",
+    "wait",
+]

@@ -1,0 +1,93 @@
+"""The keyword arguments. Each is the command's option of the same name; None leaves it at its default."""
+
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Literal, TypedDict
+
+import numpy as np
+
+from nearjoin._errors import UsageError
+
+Location = str | os.PathLike[str]
+"""A path, or an s3:// URL."""
+
+Columns = str | Sequence[str]
+
+
+class ClientOptions(TypedDict, total=False):
+    credentials: Location | None
+    patience: float | None
+
+
+class IndexOptions(ClientOptions, total=False):
+    metric: Literal["cosine", "dot", "l2"] | None
+    lists: int | None
+    seed: int | None
+
+    id_column: str | None
+    vector_column: str | None
+    row_ids: bool | None
+    invalid: Literal["fail", "skip"] | None
+    base_id_column: str | None
+    base_vector_column: str | None
+    base_row_ids: bool | None
+    base_version: int | None
+    base_columns: Columns | None
+
+    job_id: str | None
+    threads: int | None
+    memory: int | str | None
+
+    stripes: int | None
+    copies: int | None
+    block_rows: int | None
+    round_growth: int | None
+    no_prune: bool | None
+    no_peer_loading: bool | None
+
+
+class JoinOptions(IndexOptions, total=False):
+    query_id_column: str | None
+    query_vector_column: str | None
+    query_row_ids: bool | None
+    query_version: int | None
+    query_columns: Columns | None
+
+    match_on: Columns | None
+    exclude_self: bool | None
+    min_score: float | None
+    max_distance: float | None
+    keep_unmatched: bool | None
+
+    approx: bool | None
+    recall: float | None
+    nprobe: int | None
+    index: Location | None
+
+
+def refuse_unknown(options: Mapping[str, object], known: type) -> None:
+    """Does at run time what a type checker would, before any table is copied."""
+    if unknown := sorted(options.keys() - known.__optional_keys__):  # type: ignore[attr-defined]
+        raise TypeError(f"unexpected keyword argument {unknown[0]!r}")
+
+
+def as_arguments(options: Mapping[str, object]) -> list[str]:
+    """Joins each value to its option, so that a value which starts with a dash stays a value."""
+    arguments = []
+    for name, value in options.items():
+        option = "--" + name.replace("_", "-")
+        if isinstance(value, bool | np.bool_):
+            arguments += [option] if value else []
+        elif value is not None:
+            arguments += (f"{option}={word}" for word in _words(name, value))
+    return arguments
+
+
+def _words(name: str, value: object) -> list[str]:
+    if isinstance(value, os.PathLike):
+        value = os.fspath(value)
+    is_list = isinstance(value, Iterable) and not isinstance(value, str)
+    words = [str(item) for item in value] if is_list else [str(value)]  # type: ignore[attr-defined]
+    if "" in words:
+        raise UsageError(f"{name} is an empty string", "pass None to leave an option at its default")
+    return words

@@ -1,0 +1,78 @@
+"""Runs the `nearjoin` program, relays its progress, and turns its failures into exceptions."""
+
+import json
+import logging
+import signal
+import subprocess
+import sys
+import tempfile
+from collections import deque
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import nearjoin_engine
+from nearjoin._errors import ERROR_OF_KIND, Error
+from nearjoin._options import as_arguments
+
+Report = dict[str, Any]
+"""What the command prints with --json."""
+
+LOGGER = logging.getLogger("nearjoin")
+SIGNAL_GRACE_SECONDS = 1
+KEPT_LINES = 10
+
+
+def run(command: list[str], options: Mapping[str, object], progress: bool = False) -> Report:
+    argv = [str(nearjoin_engine.program()), *command, *as_arguments(options), "--json"]
+    with tempfile.TemporaryFile() as output:
+        process = subprocess.Popen(
+            argv, stdin=subprocess.DEVNULL, stdout=output, stderr=subprocess.PIPE, errors="replace"
+        )
+        with process:
+            try:
+                last_lines = _relay(process.stderr or (), progress)
+            except BaseException:
+                _stop(process)
+                raise
+        output.seek(0)
+        text = output.read()
+    if process.returncode < 0 or not text:
+        raise _crash(process.returncode, last_lines)
+    report: Report = json.loads(text)
+    if error := report.get("error"):
+        raise ERROR_OF_KIND.get(error["kind"], Error)(error["message"], error["hint"], report.get("job_id"))
+    return report
+
+
+def _relay(lines: Iterable[str], progress: bool) -> str:
+    """Goes through `sys.stderr` and `logging`, which a notebook shows. Returns the last few lines."""
+    last_lines: deque[str] = deque(maxlen=KEPT_LINES)
+    for line in lines:
+        last_lines.append(line)
+        label, _, text = line.rstrip().partition(": ")
+        if label == "warning":
+            LOGGER.warning("%s", text)
+        elif progress and label not in ("error", "hint"):
+            print(f"nearjoin: {line}", end="", file=sys.stderr, flush=True)
+    return "".join(last_lines).rstrip()
+
+
+def _stop(process: subprocess.Popen[str]) -> None:
+    """Has the program cancel its job, and waits until it has. A second Ctrl-C ends the wait."""
+    try:
+        try:
+            # A terminal signals the program too, and a second signal would stop it before it has cancelled.
+            process.wait(SIGNAL_GRACE_SECONDS)
+        except subprocess.TimeoutExpired:
+            process.send_signal(signal.SIGINT)
+            process.wait()
+    finally:
+        process.kill()
+        process.wait()
+
+
+def _crash(status: int, last_lines: str) -> Error:
+    ending = f"signal {-status}" if status < 0 else f"exit code {status}"
+    killed = status == -signal.SIGKILL
+    hint = "if the system killed it for want of memory, pass a lower `memory`" if killed else ""
+    return Error(f"the nearjoin program ended with {ending}\n{last_lines}".rstrip(), hint)

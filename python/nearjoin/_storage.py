@@ -1,0 +1,53 @@
+"""Reaches the job's storage from this process: its output, and a temporary folder that both can use."""
+
+import os
+import tempfile
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+
+import pyarrow as pa
+from pyarrow import fs
+
+from nearjoin._options import Location
+
+S3_SCHEME = "s3://"
+
+
+def open_url(url: str) -> tuple[fs.FileSystem, str]:
+    """The file system and the path in it. S3 is found through the same variables as in the program."""
+    if not url.startswith(S3_SCHEME):
+        return fs.LocalFileSystem(), url
+    endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
+    return fs.S3FileSystem(endpoint_override=endpoint), url.removeprefix(S3_SCHEME)
+
+
+@dataclass(frozen=True)
+class Scratch:
+    filesystem: fs.FileSystem
+    folder: str
+    scheme: str = ""
+
+    def url(self, name: str) -> str:
+        return f"{self.scheme}{self.folder}/{name}"
+
+    def create(self, name: str) -> pa.NativeFile:
+        return self.filesystem.open_output_stream(f"{self.folder}/{name}")
+
+
+@contextmanager
+def temporary_folder(parent: Location | None) -> Iterator[Scratch]:
+    """Below `parent`, or else in the system's place for temporary files."""
+    if not (isinstance(parent, str) and parent.startswith(S3_SCHEME)):
+        with tempfile.TemporaryDirectory(prefix="nearjoin-", dir=parent) as folder:
+            if parent is not None:  # A cluster may run as another user: let in whoever `parent` lets in.
+                os.chmod(folder, os.stat(parent).st_mode)
+            yield Scratch(fs.LocalFileSystem(), os.path.abspath(folder))
+        return
+    bucket, folder = open_url(f"{parent.rstrip('/')}/nearjoin-{uuid.uuid4().hex}")
+    try:
+        yield Scratch(bucket, folder, S3_SCHEME)
+    finally:
+        with suppress(FileNotFoundError):
+            bucket.delete_dir(folder)

@@ -1,0 +1,19 @@
+"""Holds the `nearjoin` program and its libraries.
+
+A package of its own, so that the command starts without importing Arrow.
+"""
+
+import os
+import sys
+from pathlib import Path
+from typing import NoReturn
+
+
+def program() -> Path:
+    """The wheel's own program, unless NEARJOIN_BIN names another."""
+    return Path(os.environ.get("NEARJOIN_BIN") or Path(__file__).parent / "bin" / "nearjoin")
+
+
+def main() -> NoReturn:
+    """The `nearjoin` command."""
+    os.execv(program(), [str(program()), *sys.argv[1:]])

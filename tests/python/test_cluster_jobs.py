@@ -1,0 +1,37 @@
+import json
+import os
+import signal
+
+import pyarrow.parquet as pq
+import pytest
+from brute_force import BASE, QUERIES, assert_nearest, table_of
+
+import nearjoin
+
+
+def test_tables_in_memory(cluster, tmp_path):
+    result = nearjoin.join(QUERIES, table_of(BASE), cluster=cluster, scratch=tmp_path)
+    assert_nearest(result)
+    assert result.report["workers"] == 2
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_no_queries(cluster):
+    assert nearjoin.join(QUERIES[:0], BASE, cluster=cluster).to_arrow().shape == (0, 4)
+
+
+def test_submit_then_wait(cluster, tmp_path):
+    pq.write_table(table_of(QUERIES), queries := tmp_path / "queries.parquet")
+    pq.write_table(table_of(BASE), base := tmp_path / "base.parquet")
+    job_id = nearjoin.submit(queries, base, k=4, out=tmp_path / "out", cluster=cluster)
+    assert_nearest(nearjoin.wait(job_id, cluster), k=4)
+    with pytest.raises(nearjoin.UsageError, match="too late"):
+        nearjoin.cancel(job_id, cluster)
+
+
+def test_a_lost_cluster_is_unavailable():
+    with nearjoin.local_cluster(1, threads=1) as cluster:
+        nodes = json.loads(cluster.read_text())["nodes"]
+        os.kill(next(node["pid"] for node in nodes if node["role"] == "coordinator"), signal.SIGKILL)
+        with pytest.raises(nearjoin.UnavailableError):
+            nearjoin.join(QUERIES, BASE, cluster=cluster, patience=0.5)

@@ -1,0 +1,106 @@
+import duckdb
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from brute_force import BASE, QUERIES, assert_nearest, table_of
+
+import nearjoin
+
+
+def pandas_frame(vectors):
+    return pd.DataFrame({"id": range(len(vectors)), "vector": list(vectors)})
+
+
+def in_chunks(vectors):
+    """With a dictionary column whose chunks disagree, which an IPC file cannot hold as it is."""
+    table = table_of(vectors)
+    pieces = [table.slice(0, 7), table.slice(7)]
+    return pa.concat_tables(
+        piece.append_column("tag", pa.array([str(i)] * len(piece)).dictionary_encode())
+        for i, piece in enumerate(pieces)
+    )
+
+
+FORMS = {
+    "numpy": lambda vectors: vectors,
+    "numpy-float64": lambda vectors: vectors.astype(np.float64),
+    "numpy-fortran": np.asfortranarray,
+    "numpy-strided": lambda vectors: np.repeat(vectors, 2, axis=1)[:, ::2],
+    "numpy-big-endian": lambda vectors: vectors.astype(">f4"),
+    "arrow": table_of,
+    "arrow-chunks": in_chunks,
+    "arrow-batch": lambda vectors: table_of(vectors).to_batches()[0],
+    "arrow-stream": lambda vectors: table_of(vectors).to_reader(max_chunksize=16),
+    "pandas": pandas_frame,
+    "pandas-lists": lambda vectors: pd.DataFrame({"id": range(len(vectors)), "vector": vectors.tolist()}),
+    "pandas-shuffled": lambda vectors: pandas_frame(vectors).sample(frac=1, random_state=0),
+    "pandas-id-index": lambda vectors: pandas_frame(vectors).iloc[::-1].set_index("id"),
+    "pandas-series": lambda vectors: pandas_frame(vectors)["vector"],
+    "pandas-matrix": pd.DataFrame,
+    "polars": lambda vectors: pl.DataFrame(table_of(vectors)),
+    "polars-series": pl.Series,
+    "polars-lists": lambda vectors: pl.DataFrame({"id": range(len(vectors)), "embedding": vectors.tolist()}),
+    "duckdb": lambda vectors: duckdb.connect().from_arrow(table_of(vectors)),
+    "nested-lists": lambda vectors: vectors.tolist(),
+}
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_tables_in_memory(form):
+    assert_nearest(nearjoin.join(FORMS[form](QUERIES), FORMS[form](BASE)))
+
+
+@pytest.mark.parametrize("dtype", [np.float16, np.int8])
+def test_narrow_matrices(dtype):
+    queries, base = (QUERIES * 20).astype(dtype), (BASE * 20).astype(dtype)
+    assert_nearest(nearjoin.join(queries, base), queries, base)
+
+
+def test_a_path_is_only_text(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    name = "--k 3; $(x) é%20.parquet"
+    pq.write_table(table_of(BASE), tmp_path / name)
+    assert_nearest(nearjoin.join(QUERIES, name))
+
+
+def test_a_stream_can_be_joined_with_itself():
+    stream = table_of(QUERIES).to_reader()
+    result = nearjoin.join(stream, stream, k=3, exclude_self=True)
+    assert_nearest(result, QUERIES, QUERIES, k=3, allowed=~np.eye(len(QUERIES), dtype=bool))
+
+
+def test_string_ids_from_polars():
+    base = pl.DataFrame(table_of(BASE, id=[f"mérchant-{row}" for row in range(len(BASE))]))
+    assert nearjoin.join(BASE[[5, 700]], base, k=1).to_numpy().base_ids.tolist() == [
+        ["mérchant-5"],
+        ["mérchant-700"],
+    ]
+
+
+@pytest.mark.parametrize(("queries", "base"), [(QUERIES[:0], BASE), (QUERIES, BASE[:0])])
+def test_an_empty_table_gives_no_rows(queries, base):
+    result = nearjoin.join(queries, base)
+    assert len(result) == 0
+    assert result.to_arrow().column_names == ["query_id", "rank", "base_id", "score"]
+    assert result.to_numpy().scores.shape == (0, 0)
+
+
+@pytest.mark.parametrize(
+    ("queries", "cause"),
+    [
+        (QUERIES[0], r"queries has shape \(24,\)"),
+        ([[1.0, 2.0], [3.0]], "queries cannot be read"),
+        (pandas_frame(QUERIES[:2]).assign(note=[1, "a"]), "column note"),
+    ],
+)
+def test_a_misshapen_table_is_explained(queries, cause):
+    with pytest.raises(nearjoin.InputError, match=cause):
+        nearjoin.join(queries, BASE)
+
+
+def test_other_objects_are_refused():
+    with pytest.raises(TypeError, match=r"base must be .* not LazyFrame"):
+        nearjoin.join(QUERIES, pl.DataFrame(table_of(BASE)).lazy())
