@@ -107,7 +107,6 @@ void PlaceRows(const Selection& rows, const Frame& frame, Points& points, size_t
         factors[i] = std::ldexp(frame.scale, -halvings);
       }
       points.halvings[first + start + i] = halvings;
-      points.squares[first + start + i] = square * factors[i] * factors[i];
     }
     for (size_t i = 0; i < count; ++i) {
       // Adding this leaves the nearest integer in the low bits.
@@ -126,8 +125,8 @@ using Pairs = hn::Repartition<int16_t, Sums>;
 
 // The costs of kPoints points against two vectors of centres.
 template <size_t kPoints>
-HWY_INLINE void CostTile(const int16_t* centres, const int32_t* half_squares, const Points& points,
-                         size_t first, int32_t* costs, size_t width) {
+HWY_INLINE void CostTile(const int16_t* centres, const int32_t* biases, const Points& points, size_t first,
+                         int32_t* costs, size_t width) {
   const Sums d;
   const Pairs pairs;
   const size_t lanes = hn::Lanes(d);
@@ -153,29 +152,29 @@ HWY_INLINE void CostTile(const int16_t* centres, const int32_t* half_squares, co
   for (size_t i = 0; i < kPoints; ++i) {
     const int halvings = std::min(points.halvings[first + i], 31);
     for (size_t half = 0; half < 2; ++half) {
-      const auto bias = hn::ShiftRightSame(hn::LoadU(d, half_squares + half * lanes), halvings);
+      const auto bias = hn::ShiftRightSame(hn::LoadU(d, biases + half * lanes), halvings);
       const auto products = hn::RearrangeToOddPlusEven(sums[i][half], odd_sums[i][half]);
       hn::StoreU(hn::Sub(bias, products), d, costs + i * width + half * lanes);
     }
   }
 }
 
-void PanelCosts(const int16_t* centres, std::span<const int32_t> half_squares, const Points& points,
-                size_t first, size_t count, int32_t* costs) {
+void PanelCosts(const int16_t* centres, std::span<const int32_t> biases, const Points& points, size_t first,
+                size_t count, int32_t* costs) {
   constexpr size_t kTall = HWY_MAX_BYTES >= 64 ? 8 : 4;
-  const size_t width = half_squares.size();
+  const size_t width = biases.size();
   for (size_t centre = 0; centre < width; centre += 2 * hn::Lanes(Sums())) {
     const size_t within = centre % Panel::kGroup;
     const int16_t* packed = centres + (centre - within) * points.stride + 2 * within;
-    const int32_t* biases = &half_squares[centre];
+    const int32_t* bias = &biases[centre];
     size_t i = 0;
     for (; i + kTall <= count; i += kTall) {
-      CostTile<kTall>(packed, biases, points, first + i, costs + i * width + centre, width);
+      CostTile<kTall>(packed, bias, points, first + i, costs + i * width + centre, width);
     }
     for (; i + 2 <= count; i += 2) {
-      CostTile<2>(packed, biases, points, first + i, costs + i * width + centre, width);
+      CostTile<2>(packed, bias, points, first + i, costs + i * width + centre, width);
     }
-    if (i < count) CostTile<1>(packed, biases, points, first + i, costs + i * width + centre, width);
+    if (i < count) CostTile<1>(packed, bias, points, first + i, costs + i * width + centre, width);
   }
 }
 
@@ -254,25 +253,28 @@ Frame Frame::Around(const Selection& rows) {
   return frame;
 }
 
+int32_t Points::SquaredLength(size_t point) const {
+  const int16_t* begin = (*this)[point];
+  return std::inner_product(begin, begin + stride, begin, 0);
+}
+
 Panel::Panel(const Points& centres)
     : size_(centres.size()),
       values_(RoundUp(size_, kGroup) * centres.stride),
-      half_squares_(RoundUp(size_, kGroup)) {
+      biases_(RoundUp(size_, kGroup)) {
   for (size_t centre = 0; centre < size_; ++centre) {
     const size_t within = centre % kGroup;
     int16_t* packed = &values_[(centre - within) * centres.stride + 2 * within];
     const int16_t* values = centres[centre];
-    int32_t square = 0;
     for (size_t dim = 0; dim < centres.stride; dim += 2) {
       std::copy_n(values + dim, 2, packed + dim * kGroup);
-      square += values[dim] * values[dim] + values[dim + 1] * values[dim + 1];
     }
-    half_squares_[centre] = square / 2;
+    biases_[centre] = centres.SquaredLength(centre) / 2;
   }
 }
 
 void Panel::Costs(const Points& points, size_t first, size_t count, int32_t* costs) const {
-  HWY_DYNAMIC_DISPATCH(PanelCosts)(values_.data(), half_squares_, points, first, count, costs);
+  HWY_DYNAMIC_DISPATCH(PanelCosts)(values_.data(), biases_, points, first, count, costs);
   for (size_t i = 0; i < count; ++i, costs += padded_size()) {
     std::fill(costs + size_, costs + padded_size(), std::numeric_limits<int32_t>::max());
   }

@@ -41,17 +41,18 @@ struct Frame {
 
 struct Points {
   Points(size_t count, uint32_t dims)
-      : dims(dims), stride(RoundUp(dims, 8)), values(count * stride), halvings(count), squares(count) {}
+      : dims(dims), stride(RoundUp(dims, 8)), values(count * stride), halvings(count) {}
 
   size_t size() const { return halvings.size(); }
   int16_t* operator[](size_t point) { return values.data() + point * stride; }
   const int16_t* operator[](size_t point) const { return values.data() + point * stride; }
 
+  int32_t SquaredLength(size_t point) const;
+
   uint32_t dims;
   size_t stride;  // Padded with zeros.
   std::vector<int16_t> values;
-  std::vector<int> halvings;    // How often the point was halved to fit.
-  std::vector<double> squares;  // Its squared length after that, before rounding.
+  std::vector<int> halvings;  // How often the point was halved to fit.
 };
 
 // Rounds the rows into `points`, from point `first` on.
@@ -69,10 +70,13 @@ class Panel {
   explicit Panel(const Points& centres);
 
   size_t size() const { return size_; }
-  size_t padded_size() const { return half_squares_.size(); }
+  size_t padded_size() const { return biases_.size(); }
 
-  // For points [first, first + count), a row of padded_size() costs each. A cost grows with the distance:
-  // it is |centre|^2 / 2, halved as often as the point was, minus point . centre. Padding costs the most.
+  // By centre. They start as half its squared length, so that costs grow with the distance.
+  std::span<int32_t> biases() { return {biases_.data(), size_}; }
+
+  // For points [first, first + count), a row of padded_size() costs each. A cost is the centre's bias,
+  // halved as often as the point was, minus their product. Padding costs the most.
   void Costs(const Points& points, size_t first, size_t count, int32_t* costs) const;
 
   // The first of the cheapest centres, for as many points from `first` on as `nearest` holds.
@@ -81,7 +85,7 @@ class Panel {
  private:
   size_t size_ = 0;
   hwy::AlignedVector<int16_t> values_;  // By group, pair of dimensions, centre.
-  hwy::AlignedVector<int32_t> half_squares_;
+  hwy::AlignedVector<int32_t> biases_;
 };
 
 }  // namespace nearjoin::kmeans

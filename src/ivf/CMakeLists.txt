@@ -1,0 +1,1 @@
+nearjoin_layer(ivf nearjoin_kmeans nearjoin_kernel)

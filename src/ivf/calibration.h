@@ -1,0 +1,31 @@
+// Turns a recall into a rule for probing. Knowing the lists of a query's true neighbours tells its recall
+// under any rule, without scoring anything.
+#pragma once
+
+#include "base/matrix.h"
+#include "base/pool.h"
+#include "ivf/router.h"
+
+namespace nearjoin::ivf {
+
+// Queries that were answered exactly. Each has at least one neighbour.
+struct Truth {
+  Matrix queries;
+  ListsByQuery neighbours;  // The list of each.
+};
+
+struct Quality {
+  double mean_recall = 1;
+  double worst_tenth_recall = 1;
+  double mean_probes = 0;
+  double share = 0;  // Of the base that a query meets.
+};
+
+// `rule` with limits, and the spread weight, that reach `recall` most cheaply on queries like these.
+// Kinds of query whose recall differs, such as those of hot clusters, each reach it on their own.
+ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
+                    Pool& pool);
+
+Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const ProbeRule& rule, Pool& pool);
+
+}  // namespace nearjoin::ivf

@@ -1,0 +1,80 @@
+#include "ivf/lists.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "kmeans/tree.h"
+
+namespace nearjoin::ivf {
+namespace {
+
+constexpr size_t kRowsPerUnseenRow = 16;
+// Lists have drifted once the fit is this much worse.
+constexpr double kFarther = 1.08;
+constexpr double kLessBalanced = 1.5;
+
+// Each row's squared distance to its centroid.
+std::vector<double> SquaredDistances(const CentroidTree& tree, const Matrix& sample,
+                                     std::span<const uint32_t> list_of_row, Pool& pool) {
+  const std::vector<uint32_t> all = kmeans::AllRows(sample.rows);
+  std::vector<double> squares(sample.rows);
+  pool.ParallelRanges(sample.rows, 64, [&](size_t begin, size_t end) {
+    std::vector<double> rows((end - begin) * sample.dims);
+    kmeans::Widen({sample, std::span(all).subspan(begin, end - begin), tree.stored().normalize()}, rows);
+    const double* value = rows.data();
+    for (size_t row = begin; row < end; ++row) {
+      const auto* centroid = static_cast<const double*>(tree.centroids().Slice(list_of_row[row], 1).data);
+      double square = 0;
+      for (size_t dim = 0; dim < sample.dims; ++dim, ++value) {
+        square += (*value - centroid[dim]) * (*value - centroid[dim]);
+      }
+      squares[row] = square;
+    }
+  });
+  return squares;
+}
+
+// Fills in what the sample tells about each list. The distance is that of the rows from `first_unseen` on.
+Fit Describe(const CentroidTree& tree, const Matrix& sample, size_t first_unseen, Lists& lists, Pool& pool) {
+  std::vector<uint32_t> list_of_row(sample.rows);
+  tree.Assign(sample, list_of_row, pool);
+  const std::vector<double> squares = SquaredDistances(tree, sample, list_of_row, pool);
+  std::vector<uint32_t> sizes(tree.leaves());
+  for (const uint32_t list : list_of_row) ++sizes[list];
+  std::vector<double> spreads(tree.leaves());
+  double distance = 0;
+  for (size_t row = 0; row < sample.rows; ++row) {
+    spreads[list_of_row[row]] += squares[row] / sizes[list_of_row[row]];
+    if (row >= first_unseen) distance += std::sqrt(squares[row]) / (sample.rows - first_unseen);
+  }
+  lists.mutable_sampled_rows()->Assign(sizes.begin(), sizes.end());
+  lists.mutable_spreads()->Assign(spreads.begin(), spreads.end());
+
+  double imbalance = 0;
+  for (const double size : sizes) imbalance += size * size * sizes.size();
+  const double rows = std::max<double>(sample.rows, 1);
+  Fit fit;
+  fit.set_distance(distance);
+  fit.set_imbalance(imbalance / (rows * rows));
+  return fit;
+}
+
+}  // namespace
+
+Lists TrainLists(const Matrix& sample, uint32_t count, Metric metric, uint64_t seed, Pool& pool) {
+  // Rows lie nearer to centroids that were trained on them than later rows will.
+  const size_t seen = sample.rows - sample.rows / kRowsPerUnseenRow;
+  const auto tree = CentroidTree::Train(sample.Slice(0, seen), count, metric == Metric::kCosine, seed, pool);
+  Lists lists;
+  *lists.mutable_tree() = tree.stored();
+  *lists.mutable_trained_fit() = Describe(tree, sample, seen, lists, pool);
+  return lists;
+}
+
+bool Resample(Lists& lists, const Matrix& sample, Pool& pool) {
+  const Fit fit = Describe(CentroidTree(lists.tree(), pool), sample, 0, lists, pool);
+  return fit.distance() <= kFarther * lists.trained_fit().distance() &&
+         fit.imbalance() <= kLessBalanced * lists.trained_fit().imbalance();
+}
+
+}  // namespace nearjoin::ivf

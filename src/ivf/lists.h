@@ -1,0 +1,19 @@
+// Learns a base's lists from a sample of it.
+#pragma once
+
+#include <cstdint>
+
+#include "base/matrix.h"
+#include "base/pool.h"
+#include "ivf/ivf.pb.h"
+#include "kernel/metric.h"
+
+namespace nearjoin::ivf {
+
+// At most `count` lists. The sample's last rows, which only measure the fit, must be as fair as the rest.
+Lists TrainLists(const Matrix& sample, uint32_t count, Metric metric, uint64_t seed, Pool& pool);
+
+// Describes `lists` anew by a sample of a changed base. False if they no longer suit it.
+bool Resample(Lists& lists, const Matrix& sample, Pool& pool);
+
+}  // namespace nearjoin::ivf

@@ -1,0 +1,43 @@
+#include "ivf/sizing.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/arithmetic.h"
+
+namespace nearjoin::ivf {
+
+bool WorthApproximating(uint64_t queries, uint64_t base_rows, uint32_t k) {
+  return queries >= 3 * SampledQueries(queries, k) && base_rows >= std::max<uint64_t>(16'384, 100 * k);
+}
+
+uint32_t ListsForJoin(uint64_t queries, uint64_t base_rows) {
+  // Costs, in pairs scored. More lists mean fewer pairs, but more training and routing.
+  constexpr double kTrainList = 200'000;
+  constexpr double kRouteToList = 3;
+  constexpr double kUsualProbes = 15;
+  constexpr double kFewestRows = 256;
+  const auto rows = static_cast<double>(base_rows);
+  const double cheapest = std::sqrt(kUsualProbes * rows * queries / (kTrainList + kRouteToList * queries));
+  // A large base has many stripes, and each one's share of a list should still fill a matrix.
+  const double fillable = 4096 * std::sqrt(std::sqrt(rows / 4e6));
+  return static_cast<uint32_t>(std::max(1.0, std::min({cheapest, fillable, rows / kFewestRows})));
+}
+
+uint32_t ListsForIndex(uint64_t base_rows) { return ListsForJoin(base_rows / 4, base_rows); }
+
+uint64_t TrainingRows(uint32_t lists, uint64_t base_rows, uint64_t row_bytes) {
+  constexpr uint64_t kRowsPerList = 34;
+  constexpr uint64_t kFewestRows = 4096;
+  const uint64_t bytes = std::clamp(base_rows * row_bytes / 12, 16 * kMiB, 1024 * kMiB);
+  return std::min({base_rows, std::max(kFewestRows, kRowsPerList * lists), bytes / row_bytes});
+}
+
+uint64_t SampledQueries(uint64_t queries, uint32_t k) {
+  constexpr uint64_t kFewest = 768;
+  constexpr uint64_t kMost = 8192;
+  constexpr uint64_t kMostNeighbours = 1 << 20;
+  return std::min(queries, std::max(kFewest, std::min({queries / 512, kMost, kMostNeighbours / k})));
+}
+
+}  // namespace nearjoin::ivf

@@ -1,0 +1,20 @@
+// The sizes of lists and samples. They follow from the data alone, so that results do too.
+#pragma once
+
+#include <cstdint>
+
+namespace nearjoin::ivf {
+
+// False where an exact join takes no longer than learning how to approximate it.
+bool WorthApproximating(uint64_t queries, uint64_t base_rows, uint32_t k);
+
+uint32_t ListsForJoin(uint64_t queries, uint64_t base_rows);
+uint32_t ListsForIndex(uint64_t base_rows);
+
+// How many base rows to train on.
+uint64_t TrainingRows(uint32_t lists, uint64_t base_rows, uint64_t row_bytes);
+
+// How many queries to answer exactly, both to calibrate on and to hold out.
+uint64_t SampledQueries(uint64_t queries, uint32_t k);
+
+}  // namespace nearjoin::ivf
