@@ -9,6 +9,7 @@
 #include "base/arithmetic.h"
 #include "base/hash.h"
 #include "delta/checkpoint.h"
+#include "delta/doomed.h"
 #include "delta/ownership.h"
 #include "delta/protocol.h"
 #include "delta/replay.h"
@@ -126,30 +127,15 @@ std::string NextEntry(const std::string& url, const State& state, const Publicat
   return entry;
 }
 
-// A job may keep files of its pinned version that a version in between has dropped, and a clean-up may be
-// about to delete those. Each side announces itself and then looks for the other, so one of them yields.
-void SecureRevivedFiles(Store& store, const std::string& url, const State& state,
-                        const Publication& publication) {
-  if (state.version <= publication.pinned_version || publication.pinned_version < 0) return;
-  const std::string own_folder = DataFolder(publication.job_id);
+// Files of the pinned version that the job keeps, and that a version since then has dropped.
+std::vector<std::string> RevivedFiles(const State& state, const Publication& publication) {
   std::vector<std::string> revived;
+  if (publication.pinned_version < 0 || state.version <= publication.pinned_version) return revived;
+  const std::string own_folder = DataFolder(publication.job_id);
   for (const NewFile& file : publication.files) {
     if (!IsWithin(file.path, own_folder) && !IsLive(state, file)) revived.push_back(file.path);
   }
-  if (revived.empty()) return;
-
-  store.Put(std::format("{}/{}/_revives_files", url, own_folder), "");
-  std::set<std::string> doomed;
-  for (const ObjectInfo& list : store.List(std::format("{}/{}", url, kDoomedFolder))) {
-    doomed.merge(ParseJson(store.Get(list.url).value_or("[]")).get<std::set<std::string>>());
-  }
-  for (const std::string& path : revived) {
-    if (!doomed.contains(EncodePath(path)) && store.Stat(std::format("{}/{}", url, path))) continue;
-    throw Error(ErrorKind::kInput,
-                std::format("{}/{}, which the job meant to keep, was replaced and cleaned up while it ran",
-                            url, path),
-                "run the job again");
-  }
+  return revived;
 }
 
 // The commit stands whatever happens here, and the next one tries again.
@@ -217,7 +203,7 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
       } else {
         RequireOurs(state, url);
       }
-      SecureRevivedFiles(store, url, state, publication);
+      SecureRevival(store, url, publication.job_id, RevivedFiles(state, publication));
       const std::string entry = NextEntry(url, state, publication);
       taken = state.version + 1;
       if (store.PutIfAbsent(LogFileUrl(url, taken), entry)) {

@@ -9,6 +9,9 @@
 namespace nearjoin::delta {
 namespace {
 
+constexpr size_t kVersionDigits = 20;
+constexpr size_t kPartDigits = 10;
+
 // Takes exactly `digits` digits from the front of `text`, and the dot after them.
 std::optional<int64_t> TakeNumber(std::string_view& text, size_t digits) {
   int64_t number = 0;
@@ -39,7 +42,7 @@ class Listing {
     constexpr std::string_view kCheckpoint = "checkpoint.";
     constexpr size_t kUuidLength = 36;
     std::string_view rest = name;
-    const auto version = TakeNumber(rest, 20);
+    const auto version = TakeNumber(rest, kVersionDigits);
     if (!version) return;
     if (rest == "json") entries.insert(*version);
     if (!rest.starts_with(kCheckpoint)) return;
@@ -49,8 +52,8 @@ class Listing {
     if (rest == "parquet" || after_uuid == ".json" || after_uuid == ".parquet")
       checkpoints[*version] = {name};
 
-    const auto part = TakeNumber(rest, 10);
-    const auto parts = TakeNumber(rest, 10);
+    const auto part = TakeNumber(rest, kPartDigits);
+    const auto parts = TakeNumber(rest, kPartDigits);
     if (!part || !parts || rest != "parquet" || *part < 1 || *part > *parts) return;
     std::vector<std::string>& found = partial_[{*version, *parts}];
     found.push_back(name);
@@ -99,6 +102,17 @@ Error MissingVersionError(const std::string& url, int64_t version, const Listing
 }
 
 }  // namespace
+
+std::map<int64_t, ObjectInfo> ListEntries(Store& store, const std::string& url) {
+  const std::string log = std::format("{}/{}", url, kLogFolder);
+  std::map<int64_t, ObjectInfo> entries;
+  for (const ObjectInfo& file : store.List(log)) {
+    std::string_view name = std::string_view(file.url).substr(log.size() + 1);
+    if (const auto version = TakeNumber(name, kVersionDigits); version && name == "json")
+      entries[*version] = file;
+  }
+  return entries;
+}
 
 void Advance(State& state, std::string_view entry) {
   ++state.version;

@@ -13,6 +13,9 @@ namespace nearjoin::delta {
 std::optional<State> Replay(Store& store, const std::string& url, Detail detail,
                             std::optional<int64_t> version = {});
 
+// The log entries that have not been removed, by version.
+std::map<int64_t, ObjectInfo> ListEntries(Store& store, const std::string& url);
+
 // Moves `state` on by one version, given the text of its log entry.
 void Advance(State& state, std::string_view entry);
 

@@ -1,0 +1,137 @@
+#include "delta/clean.h"
+
+#include "delta/tables.h"
+#include "support/errors.h"
+#include "support/memory_store.h"
+
+namespace nearjoin::delta {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Runs `interruption` before its nth call from now, as another process might.
+class InterruptedStore : public MemoryStore {
+ public:
+  void Interrupt(int calls, std::function<void()> interruption) {
+    calls_left_ = calls;
+    interruption_ = std::move(interruption);
+  }
+  bool was_interrupted() const { return calls_left_ < 0; }
+
+  std::vector<ObjectInfo> List(const std::string& folder) override {
+    return Step().MemoryStore::List(folder);
+  }
+  std::optional<ObjectInfo> Stat(const std::string& url) override { return Step().MemoryStore::Stat(url); }
+  std::optional<std::string> Get(const std::string& url) override { return Step().MemoryStore::Get(url); }
+  void Put(const std::string& url, std::string_view bytes) override { Step().MemoryStore::Put(url, bytes); }
+  bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
+    return Step().MemoryStore::PutIfAbsent(url, bytes);
+  }
+  void DeleteFolder(const std::string& folder) override { Step().MemoryStore::DeleteFolder(folder); }
+
+ private:
+  MemoryStore& Step() {
+    ++now_ms;
+    if (calls_left_-- == 0) interruption_();
+    return *this;
+  }
+
+  int calls_left_ = -1;
+  std::function<void()> interruption_;
+};
+
+std::vector<std::string> CleanAt(Store& store, CleanOptions options) {
+  std::vector<std::string> paths;
+  for (const ObjectInfo& file : Clean(store, kTable, options).deleted) {
+    EXPECT_EQ(store.Stat(file.url).has_value(), options.dry_run);
+    paths.push_back(file.url.substr(kTable.size() + 1));
+  }
+  return paths;
+}
+
+void PublishAt(MemoryStore& store, int64_t now_ms, const std::string& id,
+               const std::vector<std::string>& kept = {}) {
+  store.now_ms = now_ms;
+  Publication job = Job(store, id, now_ms * 1000, 1);
+  for (const std::string& path : kept) job.files.push_back({.path = path});
+  Publish(store, kTable, job);
+}
+
+TEST(Clean, KeepsEachVersionForTheRetentionAfterItWasReplaced) {
+  MemoryStore store;
+  PublishAt(store, 100, "a");
+  store.Put(kTable + "/_data/a/beside", "");
+  PublishAt(store, 200, "b");
+  PublishAt(store, 300, "c", {"_data/b/0.pq"});
+  PublishAt(store, 400, "d", {"_data/b/0.pq"});
+  store.Put(kTable + "/_data/d/beside", "");
+  store.Put(kTable + "/part-of-another-tool.parquet", "");
+
+  EXPECT_THAT(CleanAt(store, {.retention_ms = 801, .now_ms = 1000}), IsEmpty());
+  for (const bool dry_run : {true, false}) {
+    EXPECT_THAT(CleanAt(store, {.retention_ms = 700, .now_ms = 1000, .dry_run = dry_run}),
+                ElementsAre("_data/a/0.pq", "_data/a/beside"));
+  }
+  EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), ElementsAre("_data/c/0.pq"));
+  EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), IsEmpty());
+  EXPECT_THAT(store.ListNames(kTable + "/_data"), ElementsAre("b", "d"));
+}
+
+TEST(Clean, KeepsWhatAnUnfinishedJobWroteOrMayKeep) {
+  MemoryStore store;
+  PublishAt(store, 100, "pinned");
+  store.now_ms = 150;
+  Job(store, "unfinished", 1, 1);
+  PublishAt(store, 200, "b");
+  PublishAt(store, 300, "c");
+  store.Put(kTable + "/_data/c/lost-attempt.pq", "");
+
+  EXPECT_THAT(Clean(store, kTable, {.dry_run = true}).unfinished_jobs, ElementsAre("unfinished"));
+  EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), ElementsAre("_data/b/0.pq", "_data/c/lost-attempt.pq"));
+  EXPECT_THAT(CleanAt(store, {.now_ms = 1000, .has_ended = [](const std::string&) { return true; }}),
+              ElementsAre("_data/pinned/0.pq", "_data/unfinished/0.pq"));
+}
+
+TEST(Clean, RefusesSomeoneElsesFolder) {
+  MemoryStore store;
+  store.Put(kTable + "/photo.jpg", "");
+  EXPECT_THAT([&] { Clean(store, kTable, {}); }, Fails(ErrorKind::kUsage, "photo.jpg"));
+}
+
+// A refresh that pinned version 0 keeps its file, which version 1 dropped. The clean-up has seen no file of
+// the refresh, and each runs in the middle of the other, at every point.
+TEST(Clean, NeverDeletesAFileThatARacingJobRevives) {
+  int commits = 0;
+  int refusals = 0;
+  for (const bool clean_is_outer : {true, false}) {
+    for (int calls = 0;; ++calls) {
+      InterruptedStore store;
+      PublishAt(store, 100, "a");
+      Publication refresh = Job(store, "refresh", 900'000, 0);
+      refresh.files.push_back({.path = "_data/a/0.pq"});
+      PublishAt(store, 200, "b");
+
+      const std::function<void()> clean = [&] { Clean(store, kTable, {.now_ms = 9000}); };
+      const std::function<void()> publish = [&] {
+        try {
+          commits += Publish(store, kTable, refresh) == 2;
+        } catch (const Error& error) {
+          EXPECT_EQ(error.kind(), ErrorKind::kInput);
+          ++refusals;
+        }
+      };
+      store.Interrupt(calls, clean_is_outer ? publish : clean);
+      (clean_is_outer ? clean : publish)();
+      if (!store.was_interrupted()) break;
+      for (const std::string& path : Paths(store)) {
+        ASSERT_TRUE(store.Stat(std::format("{}/{}", kTable, path))) << clean_is_outer << " " << calls;
+      }
+    }
+  }
+  EXPECT_GT(commits, 2);
+  EXPECT_GT(refusals, 2);
+}
+
+}  // namespace
+}  // namespace nearjoin::delta
