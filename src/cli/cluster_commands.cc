@@ -31,11 +31,16 @@ void Up(UpSettings& settings, Console& console) {
   const std::string file = settings.cluster.folder / kClusterFileName;
   const ClusterAccess access = FindCluster(file, {});
   const std::string address = fmt::to_string(fmt::join(access.coordinators, ","));
-  console.Record({{"address", address}, {"cluster_file", file}, {"workers", settings.cluster.workers}});
+  console.Record({{"address", address},
+                  {"cluster_file", file},
+                  {"workers", settings.cluster.workers},
+                  {"page_url", status.page_url()}});
   console.Say("The cluster is up at {}. Workers: {}. Threads each: {}. Memory each: {}.", address,
               settings.cluster.workers, status.workers(0).threads(),
               FormatBytes(status.workers(0).memory_bytes()));
   console.Say("Run jobs on it with --cluster {}", file);
+  console.Say("Status page: {} (it asks for the token in {})", status.page_url(),
+              (settings.cluster.folder / kCredentialsFolderName / kPageTokenName).string());
 }
 
 void Down(FolderSettings& settings, Console& console) {

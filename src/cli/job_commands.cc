@@ -7,6 +7,7 @@
 #include "cli/options.h"
 #include "cli/session.h"
 #include "cli/spec_options.h"
+#include "job/spec.h"
 
 namespace nearjoin {
 namespace {
@@ -77,6 +78,7 @@ void RunJob(JobSettings& settings, Console& console) {
   JobSpec& spec = settings.spec;
   const bool on_cluster = !settings.cluster.cluster.empty();
   spec.set_single_file(!on_cluster && spec.kind() == JobSpec::JOIN && spec.out().ends_with(".parquet"));
+  ValidateSpec(spec);
   on_cluster ? RunOnCluster(settings, console) : RunInProcess(settings, console);
 }
 
@@ -104,6 +106,7 @@ void AddRunningOptions(CLI::App& command, JobSettings& settings) {
   command
       .add_option("--job-id", settings.job_id,
                   "Name the job, so that running the command again starts no second one")
+      ->each(ValidateJobId)
       ->type_name("ID")
       ->group("Running");
   command.add_flag("--detach", settings.detach, "Print the job's id once it is accepted, and do not wait")

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <iostream>
 
-#include "node/client.h"
+#include "job/spec.h"
 
 namespace nearjoin {
 namespace {
@@ -100,7 +100,7 @@ void ReportOutcome(const JobStatus& status, Console& console) {
                           std::format("job {} wrote nothing, as a later job had already replaced {}",
                                       status.job_id(), status.out()));
     default:
-      return console.Fail(ErrorOf(status.failure()));
+      return console.Fail(ToError(status.failure()));
   }
 }
 

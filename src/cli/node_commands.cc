@@ -108,8 +108,9 @@ void RunCoordinator(const CoordinatorSettings& settings) {
   StartLog(node);
   spdlog::info("coordinator at {}, with its records in {} and its page at {}", host.address(),
                settings.state_url, page_url);
-  host.Add(host.address(),
-           [&](Runtime& runtime) { return MakeCoordinator(runtime, {.state_url = settings.state_url}); });
+  host.Add(host.address(), [&](Runtime& runtime) {
+    return MakeCoordinator(runtime, {.state_url = settings.state_url, .page_url = page_url});
+  });
   host.Add("surveyor", [&](Runtime& runtime) { return MakeSurveyor(runtime, host.address(), board); });
   host.RunUntil([] { return false; });
 }

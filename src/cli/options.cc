@@ -86,10 +86,10 @@ CLI::Option* AddClusterOptions(CLI::App& command, ClusterSettings& settings) {
   AddCredentialsOption(command, settings.credentials);
   command
       .add_option("--patience", settings.patience_seconds,
-                  "Give up after this long without a leading coordinator, or with the store down")
+                  "Give up after this long without a leader (default: 10 to connect, 30 to submit, 300 to "
+                  "follow a job)")
       ->check(CLI::PositiveNumber.description(""))
       ->type_name("SECONDS")
-      ->capture_default_str()
       ->group("Running");
   return cluster;
 }

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -49,7 +50,7 @@ void AddMachineOptions(CLI::App& command, MachineSettings& settings, const std::
 struct ClusterSettings {
   std::string cluster;
   std::string credentials;
-  double patience_seconds = ClientOptions().patience_seconds;
+  std::optional<double> patience_seconds;
 };
 CLI::Option* AddClusterOptions(CLI::App& command, ClusterSettings& settings);
 CLI::Option* AddCredentialsOption(CLI::App& command, std::string& file);

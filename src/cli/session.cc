@@ -25,7 +25,7 @@ Client ConnectToCluster(const ClusterSettings& settings) {
   return {host, {.coordinators = access.coordinators, .patience_seconds = settings.patience_seconds}};
 }
 
-Client StartInProcess(const MachineSettings& settings, double patience_seconds) {
+Client StartInProcess(const MachineSettings& settings, std::optional<double> patience_seconds) {
   const MachineSettings machine = ClaimMachine(settings);
   const Address coordinator = "coordinator";
   Host& host = StartHost({.threads = machine.threads});

@@ -57,6 +57,7 @@ void ShowStatus(StatusSettings& settings, Console& console) {
   std::ranges::transform(status.jobs(), json["jobs"].begin(), JobToJson);
   console.Record(json);
   SayCluster(status, console);
+  console.Say("Status page: {} (it asks for the token in {})", status.page_url(), kPageTokenName);
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ struct CoordinatorOptions {
   // It keeps records beside the job's output, so `state_url` is unused. A Submit with no job id
   // takes up an interrupted job with the same options and inputs, or else starts a new one.
   bool alone = false;
+  std::string page_url;  // Passed on to clients.
 };
 
 struct WorkerOptions {

@@ -1,5 +1,7 @@
 #include "node/client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <format>
 #include <optional>
@@ -7,9 +9,17 @@
 #include <utility>
 #include <variant>
 
+#include "job/spec.h"
+
 namespace nearjoin {
 namespace {
 
+// Default patience: before any coordinator has answered, for most requests, and with a job under way.
+constexpr double kFirstContactSeconds = 10;
+constexpr double kRequestSeconds = 30;
+constexpr double kWatchSeconds = 300;
+
+constexpr double kWarningSeconds = 5;
 constexpr double kSilenceSeconds = 2;
 constexpr double kFirstRetrySeconds = 0.01;
 constexpr double kLongestRetrySeconds = 0.5;
@@ -31,7 +41,8 @@ class Client::Caller : public Node {
     outcome_.reset();
     retrying_.clear();
     obstacle_ = Unreachable("no coordinator answers");
-    store_is_down_ = false;
+    deferred_ = false;
+    warned_ = false;
     waiting_since_ = runtime_.Now();
     retry_seconds_ = kFirstRetrySeconds;
     for (const Address& coordinator : options_.coordinators) Send(coordinator, request_);
@@ -44,21 +55,21 @@ class Client::Caller : public Node {
     const Response& response = message.response();
     contacted_ = true;
     refusing_.erase(from);
-    if (response.number() == kPingNumber && response.cluster().leading() && !store_is_down_) {
+    if (response.number() == kPingNumber && response.cluster().leading() && !deferred_) {
       waiting_since_ = runtime_.Now();
     }
     if (outcome_ || response.number() != request_.number()) return;
     const bool is_standby =
         response.has_not_leader() || (response.has_cluster() && !response.cluster().leading());
     if (is_standby) {
-      if (!store_is_down_) obstacle_ = Unreachable("no coordinator is leading");
+      if (!deferred_) obstacle_ = Unreachable("no coordinator is leading");
       Retry(from);
     } else if (response.has_try_again()) {
-      obstacle_ = ErrorOf(response.try_again());
-      store_is_down_ = true;
+      obstacle_ = ToError(response.try_again());
+      deferred_ = true;
       Retry(from);
     } else if (response.has_failure()) {
-      outcome_ = ErrorOf(response.failure());
+      outcome_ = ToError(response.failure());
     } else {
       outcome_ = response;
     }
@@ -71,7 +82,7 @@ class Client::Caller : public Node {
       outcome_ = Error(cause.kind(), std::format("{}: {}", coordinator, cause.what()), cause.hint());
       return;
     }
-    if (!store_is_down_) obstacle_ = Unreachable(std::format("{}: {}", coordinator, cause.what()));
+    if (!deferred_) obstacle_ = Unreachable(std::format("{}: {}", coordinator, cause.what()));
     Retry(coordinator);
   }
 
@@ -87,14 +98,24 @@ class Client::Caller : public Node {
     runtime_.Send(coordinator, std::move(message));
   }
 
+  double Patience() const {
+    const double usual = request_.has_watch() ? kWatchSeconds : kRequestSeconds;
+    return options_.patience_seconds.value_or(contacted_ ? usual : kFirstContactSeconds);
+  }
+
   // Runs `step` later, if this request is still open and there is patience left.
   void Later(double seconds, std::function<void()> step) {
     runtime_.After(seconds, [this, number = request_.number(), step = std::move(step)] {
       if (outcome_ || number != request_.number()) return;
-      const double limit = contacted_ ? options_.patience_seconds
-                                      : std::min(options_.patience_seconds, options_.first_contact_seconds);
-      if (runtime_.Now() - waiting_since_ < limit) return step();
-      outcome_ = obstacle_;
+      const double waited = runtime_.Now() - waiting_since_;
+      if (waited >= Patience()) {
+        outcome_ = obstacle_;
+        return;
+      }
+      if (waited >= kWarningSeconds && !std::exchange(warned_, true)) {
+        spdlog::warn("{}; trying for up to {} s", obstacle_.what(), Patience());
+      }
+      step();
     });
   }
 
@@ -128,7 +149,8 @@ class Client::Caller : public Node {
   std::optional<std::variant<Response, Error>> outcome_;
   std::set<Address> retrying_;
   Error obstacle_ = Unreachable("");  // What to report if patience runs out.
-  bool store_is_down_ = false;
+  bool deferred_ = false;             // The leader answers, but says to try again.
+  bool warned_ = false;
   double waiting_since_ = 0;
   double retry_seconds_ = 0;
 };
@@ -184,14 +206,6 @@ JobStatus Client::Await(JobStatus status, const std::function<void(const JobStat
     status = Watch(status.job_id(), std::chrono::seconds(1));
   }
   return status;
-}
-
-bool HasEnded(const JobStatus& status) {
-  return status.state() != JobStatus::QUEUED && status.state() != JobStatus::RUNNING;
-}
-
-Error ErrorOf(const Failure& failure) {
-  return {static_cast<ErrorKind>(failure.kind()), failure.message(), failure.hint()};
 }
 
 }  // namespace nearjoin

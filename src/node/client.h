@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,9 +18,8 @@ struct ClientOptions {
   std::vector<Address> coordinators;
   // The coordinator is on the same host, so nothing is lost and nothing is sent twice.
   bool in_process = false;
-  // How long to go on without a working leader, and how long without any coordinator having ever answered.
-  double patience_seconds = 120;
-  double first_contact_seconds = 10;
+  // How long to go on without a leader that can serve the request. By default it depends on the request.
+  std::optional<double> patience_seconds;
 };
 
 // A refusal is thrown as its Error, and running out of patience as kUnavailable.
@@ -44,8 +44,5 @@ class Client {
   Host& host_;
   Caller* caller_ = nullptr;  // Owned by the host.
 };
-
-bool HasEnded(const JobStatus& status);
-Error ErrorOf(const Failure& failure);
 
 }  // namespace nearjoin

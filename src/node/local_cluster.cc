@@ -97,7 +97,7 @@ class PortReservations {
 
 fs::path NodeFolder(const LocalNode& node) { return *std::next(std::ranges::find(node.command, "--dir")); }
 
-LocalCluster Plan(const LocalClusterOptions& options, PortReservations& ports) {
+LocalCluster LayOutNodes(const LocalClusterOptions& options, PortReservations& ports) {
   LocalCluster cluster;
   const auto add = [&](const std::string& role, uint32_t number, const Address& address, Command rest) {
     Command command = {fs::read_symlink("/proc/self/exe"),
@@ -178,7 +178,7 @@ ClusterStatus StartLocalCluster(LocalClusterOptions options) {
 
   RaiseOpenFileLimit();
   PortReservations ports(options.host);
-  LocalCluster cluster = Plan(options, ports);
+  LocalCluster cluster = LayOutNodes(options, ports);
   const fs::path credentials = options.folder / kCredentialsFolderName;
   fs::create_directories(options.folder);
   if (!fs::exists(credentials)) CreateCredentials(credentials, {});

@@ -91,6 +91,7 @@ class Coordinator : public Node {
   ClusterStatus Survey() const {
     ClusterStatus status;
     status.set_leading(leader_.has_value());
+    status.set_page_url(options_.page_url);
     *status.mutable_fleet() = roster_.Summarize();
     status.mutable_events()->Assign(events_.begin(), events_.end());
     if (leader_) leader_->DescribeJobs(status);
