@@ -26,7 +26,8 @@ template <typename A, typename B, typename Step>
     Lanes<B> from_b;
     std::memcpy(&from_a, a + first, sizeof from_a);
     std::memcpy(&from_b, b + first, sizeof from_b);
-    step(__builtin_convertvector(from_a, Lanes<double>), __builtin_convertvector(from_b, Lanes<double>));
+    [[clang::always_inline]] step(__builtin_convertvector(from_a, Lanes<double>),
+                                  __builtin_convertvector(from_b, Lanes<double>));
   }
   if (first == dims) return;
   Lanes<double> last_a = {};
@@ -38,7 +39,7 @@ template <typename A, typename B, typename Step>
       last_b[lane] = b[first + lane];
     }
   }
-  step(last_a, last_b);
+  [[clang::always_inline]] step(last_a, last_b);
 }
 
 [[gnu::always_inline]] inline double Total(const Lanes<double>& s) {

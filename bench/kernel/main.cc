@@ -1,0 +1,199 @@
+// Times the kernel alone on vectors in memory, beside the int8 peak of the same threads.
+#include <arrow/api.h>
+#include <arrow/io/file.h>
+#include <parquet/arrow/reader.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <chrono>
+#include <filesystem>
+#include <iostream>
+#include <map>
+#include <set>
+
+#include "base/arrow_status.h"
+#include "base/hash.h"
+#include "kernel/peak.h"
+#include "kernel/shard.h"
+#include "kernel/target.h"
+#include "kmeans/tree.h"
+
+namespace nearjoin {
+namespace {
+
+struct Options {
+  std::filesystem::path folder;
+  Metric metric = Metric::kCosine;
+  uint32_t k = 20;
+  size_t threads = 1;
+  size_t rows = SIZE_MAX;
+  size_t queries = SIZE_MAX;
+  size_t timed = SIZE_MAX;
+  size_t block = 2048;
+  int repeats = 3;
+  bool no_prune = false;
+  bool floors = false;
+  uint32_t lists = 0;
+  uint32_t probes = 10;
+  std::string target = SupportedTargets().front();
+};
+
+template <typename Work>
+double Seconds(const Work& work) {
+  const auto start = std::chrono::steady_clock::now();
+  work();
+  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+}
+
+// The `vector` column, as fixed-size lists of float32, of a folder of Parquet files.
+class Table {
+ public:
+  Table(const std::filesystem::path& folder, size_t most_rows) {
+    arrow::ArrayVector chunks;
+    size_t rows = 0;
+    for (const auto& file : std::set(std::filesystem::directory_iterator(folder), {})) {
+      if (rows >= most_rows) break;
+      const auto reader = Unwrap(parquet::arrow::OpenFile(Unwrap(arrow::io::ReadableFile::Open(file.path())),
+                                                          arrow::default_memory_pool()));
+      const auto column = Unwrap(reader->ReadTable())->GetColumnByName("vector");
+      chunks.insert(chunks.end(), column->chunks().begin(), column->chunks().end());
+      rows += column->length();
+    }
+    lists_ = std::dynamic_pointer_cast<arrow::FixedSizeListArray>(Unwrap(arrow::Concatenate(chunks)));
+    Require(lists_ && lists_->value_type()->id() == arrow::Type::FLOAT, "fixed-size lists of float32");
+    matrix = {lists_->values()->data()->GetValues<float>(1), std::min(rows, most_rows),
+              static_cast<uint32_t>(lists_->value_length())};
+  }
+
+  Matrix matrix;
+
+ private:
+  std::shared_ptr<arrow::FixedSizeListArray> lists_;
+};
+
+// An inverted file: k-means lists, and each query's nearest ones.
+struct Lists {
+  std::vector<uint32_t> list_of_row;
+  uint32_t count = 0;
+  Hits nearest;
+};
+
+Lists MakeLists(const Options& options, const Matrix& base, const Matrix& queries, Pool& pool) {
+  const Matrix sample = base.Slice(0, std::min<size_t>(base.rows, 32 * options.lists));
+  const CentroidTree tree =
+      CentroidTree::Train(sample, options.lists, options.metric != Metric::kL2, 0, pool);
+  Lists lists{std::vector<uint32_t>(base.rows), tree.leaves()};
+  tree.Assign(base, lists.list_of_row, pool);
+  const Shard centroids({{tree.centroids()}, options.metric, std::less<>()}, pool);
+  const double seconds = Seconds([&] { lists.nearest = centroids.Find({queries, options.probes}, pool); });
+  std::cout << std::format("probing {:.3f} s, ", seconds);
+  return lists;
+}
+
+double PeakOperationsPerSecond(Pool& pool) {
+  std::atomic<uint64_t> operations = 0;
+  const double seconds = Seconds([&] {
+    pool.ParallelFor(64 * pool.width(), [&](size_t) { operations += MultiplyInRegisters(400'000); });
+  });
+  return static_cast<double>(operations) / seconds;
+}
+
+// Runs the blocks two at a time, as a job does.
+std::vector<Hits> FindBlocks(const Shard& shard, const std::vector<Search>& blocks, Pool& pool) {
+  std::vector<Hits> hits(blocks.size());
+  std::atomic<size_t> next = 0;
+  pool.ParallelFor(2, [&](size_t) {
+    for (size_t block = next++; block < blocks.size(); block = next++)
+      hits[block] = shard.Find(blocks[block], pool);
+  });
+  return hits;
+}
+
+void Run(const Options& options) {
+  ForceTarget(options.target);
+  Pool pool(options.threads > 1 ? options.threads : 0);
+  const Table base(options.folder / "base", options.rows);
+  const Table table(options.folder / "queries", options.queries);
+  const Matrix queries = table.matrix.Slice(0, std::min(options.timed, table.matrix.rows));
+  const Lists lists = options.lists > 0 ? MakeLists(options, base.matrix, queries, pool) : Lists();
+
+  std::optional<Shard> shard;
+  const double build_seconds = Seconds([&] {
+    shard.emplace(ShardInput{{base.matrix},
+                             options.metric,
+                             std::less<>(),
+                             lists.list_of_row,
+                             lists.count,
+                             options.k,
+                             table.matrix.rows,
+                             lists.count > 0 ? 1.0 * options.probes / lists.count : 1.0,
+                             !options.no_prune},
+                  pool);
+  });
+
+  std::vector<Search> blocks;
+  for (size_t first = 0; first < queries.rows; first += options.block) {
+    Search& search =
+        blocks.emplace_back(queries.Slice(first, std::min(options.block, queries.rows - first)), options.k);
+    if (lists.count == 0) continue;
+    search.probes = {std::span(lists.nearest.offsets).subspan(first, search.queries.rows + 1),
+                     lists.nearest.rows};
+  }
+  std::vector<std::vector<double>> floors(blocks.size());
+  for (size_t block = 0; options.floors && block < blocks.size(); ++block) {
+    const Hits hits = shard->Find(blocks[block], pool);
+    for (size_t query = 0; query + 1 < hits.offsets.size(); ++query)
+      floors[block].push_back(hits.merits[hits.offsets[query]]);
+    blocks[block].floors = floors[block];
+  }
+
+  std::vector<Hits> found;
+  const double peak_before = PeakOperationsPerSecond(pool);
+  std::vector<double> times(options.repeats);
+  for (double& time : times) time = Seconds([&] { found = FindBlocks(*shard, blocks, pool); });
+  std::ranges::sort(times);
+  const double seconds = times[times.size() / 2];
+  const double peak = (peak_before + PeakOperationsPerSecond(pool)) / 2;
+  double pairs = 0;
+  uint64_t digest = 0;
+  for (const Hits& hits : found) {
+    pairs += static_cast<double>(hits.pairs);
+    for (const uint32_t row : hits.rows) digest = Hash(row, digest);
+  }
+  const double per_thread = 1e-9 / static_cast<double>(options.threads);
+  const double operations = 2 * pairs * queries.dims / seconds;
+  std::cout << std::format(
+      "build {:.3f} s, find {:.3f} s; per thread {:.3f} Gpair/s, {:.0f} Gop/s, {:.0f}% of the peak of "
+      "{:.0f}; "
+      "digest {:04x}\n",
+      build_seconds, seconds, pairs / seconds * per_thread, operations * per_thread, 100 * operations / peak,
+      peak * per_thread, digest & 0xFFFF);
+}
+
+}  // namespace
+}  // namespace nearjoin
+
+int main(int argc, char** argv) {
+  using nearjoin::Metric;
+  nearjoin::Options options;
+  CLI::App app("Times the kernel alone. Gop/s counts 2 x dims for every pair, pruned or not.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("folder", options.folder, "Holds base/ and queries/, in Parquet")->required();
+  const std::map<std::string, Metric> metrics{
+      {"cosine", Metric::kCosine}, {"dot", Metric::kDot}, {"l2", Metric::kL2}};
+  app.add_option("--metric", options.metric)->transform(CLI::CheckedTransformer(metrics));
+  app.add_option("-k", options.k)->check(CLI::PositiveNumber);
+  app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
+  app.add_option("--rows", options.rows, "Use only so many base rows");
+  app.add_option("--queries", options.queries, "Use only so many queries");
+  app.add_option("--timed", options.timed, "Prepare for all queries, but search only so many");
+  app.add_option("--block", options.block, "Queries in one search")->check(CLI::PositiveNumber);
+  app.add_option("--repeats", options.repeats, "The median is reported")->check(CLI::PositiveNumber);
+  app.add_flag("--no-prune", options.no_prune, "Multiply every dimension of every pair");
+  CLI::Option* lists = app.add_option("--lists", options.lists, "Cut the base into k-means lists");
+  app.add_option("--probes", options.probes, "Lists that each query meets")->needs(lists);
+  app.add_flag("--floors", options.floors, "Give each query its best merit as a floor")->excludes(lists);
+  app.add_option("--target", options.target)->check(CLI::IsMember(nearjoin::SupportedTargets()));
+  CLI11_PARSE(app, argc, argv);
+  nearjoin::Run(options);
+}
