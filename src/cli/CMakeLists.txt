@@ -3,7 +3,7 @@ find_package(OpenSSL REQUIRED)
 find_package(utf8proc REQUIRED)
 nearjoin_layer(cli nearjoin_monitor CLI11::CLI11 utf8proc::utf8proc)
 
-add_executable(nearjoin EXCLUDE_FROM_ALL main.cc)
+add_executable(nearjoin main.cc)
 target_link_libraries(nearjoin PRIVATE nearjoin_cli)
 target_compile_definitions(nearjoin PRIVATE NEARJOIN_VERSION="${PROJECT_VERSION}")
 
