@@ -24,9 +24,9 @@ struct GenerateOptions {
   uint32_t part = 0;
   uint32_t parts = 1;
 
-  bool skew = true;     // False: all clusters are equally likely, and none is tight.
-  bool sorted = false;  // Each table is in order of cluster.
-  uint64_t rows_per_file = 250'000;
+  bool skew = true;                  // False: all clusters are equally likely, and none is tight.
+  bool sorted = false;               // Each table is in order of cluster.
+  uint64_t rows_per_file = 250'000;  // Fewer where they would pass 64 MiB.
 };
 
 // The same options give the same rows. Throws kUsage if a table's folder holds files that these options

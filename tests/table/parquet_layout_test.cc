@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/arithmetic.h"
-#include "table/tables.h"
+#include "support/tables.h"
 
 namespace nearjoin {
 namespace {

@@ -3,7 +3,7 @@
 #include <parquet/arrow/reader.h>
 #include <parquet/statistics.h>
 
-#include "table/tables.h"
+#include "support/tables.h"
 
 namespace nearjoin {
 namespace {

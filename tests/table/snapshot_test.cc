@@ -1,5 +1,5 @@
 // Which files and columns make a table, and what is refused.
-#include "table/tables.h"
+#include "support/tables.h"
 
 namespace nearjoin {
 namespace {

@@ -1,0 +1,1 @@
+nearjoin_layer(tools nearjoin_job)

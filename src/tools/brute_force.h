@@ -1,0 +1,77 @@
+// The true neighbours of a sample of queries, from one pass over the base.
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <set>
+
+#include "tools/labels.h"
+#include "tools/plain_scores.h"
+
+namespace nearjoin::tools {
+
+struct Match {
+  double score = 0;
+  Id id;
+  uint64_t position = 0;
+  std::string carried;  // As ValuesAt gives them.
+};
+
+// The contract's order: best score, then lowest id, then position.
+struct Before {
+  bool by_distance;
+
+  bool IsBetter(double a, double b) const { return by_distance ? a < b : a > b; }
+  bool operator()(const Match& a, const Match& b) const {
+    if (a.score != b.score) return IsBetter(a.score, b.score);
+    return std::tie(a.id, a.position) < std::tie(b.id, b.position);
+  }
+};
+
+// The worst score that the job admits.
+double WorstScore(const JobSpec& job);
+
+struct SampledQuery {
+  Id id;
+  uint64_t key = kNullKey;  // Stays so if the query's row is invalid.
+  std::vector<double> vector;
+};
+
+struct BaseRows {
+  Rows rows;
+  std::vector<uint64_t> keys;
+  arrow::ArrayVector carried;
+};
+
+class BruteForce {
+ public:
+  // `job` and `queries` outlive this.
+  BruteForce(const JobSpec& job, const std::vector<SampledQuery>& queries, size_t dims);
+
+  // Any thread may call these two.
+  void Add(const BaseRows& base);
+  // Empty if the job's options keep this row from the query.
+  std::optional<double> Score(size_t query, const BaseRows& base, size_t row) const;
+
+  const std::multiset<Match, Before>& Neighbours(size_t query) const { return best_[query].matches; }
+
+ private:
+  struct Best {
+    explicit Best(Before before) : matches(before) {}
+
+    std::mutex mutex;
+    std::multiset<Match, Before> matches;
+  };
+
+  bool MayMatch(size_t query, const BaseRows& base, size_t row) const;
+  // Returns the query's k-th match afterwards, if it has as many.
+  std::optional<Match> Offer(size_t query, Match match);
+
+  const JobSpec& job_;
+  const std::vector<SampledQuery>& queries_;
+  Before before_;
+  std::vector<QueryTile> tiles_;
+  std::deque<Best> best_;
+};
+
+}  // namespace nearjoin::tools

@@ -1,0 +1,245 @@
+#include "tools/generate.h"
+
+#include <arrow/array.h>
+#include <arrow/record_batch.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <format>
+#include <numbers>
+#include <numeric>
+#include <set>
+
+#include "base/arithmetic.h"
+#include "base/arrow_status.h"
+#include "base/hash.h"
+#include "base/matrix.h"
+#include "table/parquet_writer.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr uint32_t kTopics = 64;
+constexpr uint32_t kClusters = 4096;
+constexpr uint32_t kHotClusters = 5;
+constexpr uint64_t kMostFileBytes = 64 * kMiB;
+constexpr size_t kGroupRows = 16;  // Made side by side, so that the rotation vectorises.
+
+struct TableRecipe {
+  std::string name;
+  uint64_t rows;
+  double hot_share;
+  bool has_repeats;
+};
+
+// SplitMix64, since the standard library's distributions differ between implementations.
+class Random {
+ public:
+  explicit Random(uint64_t seed) : state_(seed) {}
+
+  uint64_t Bits() {
+    uint64_t bits = state_ += 0x9E3779B97F4A7C15;
+    bits = (bits ^ (bits >> 30)) * 0xBF58476D1CE4E5B9;
+    bits = (bits ^ (bits >> 27)) * 0x94D049BB133111EB;
+    return bits ^ (bits >> 31);
+  }
+  double Uniform() { return static_cast<double>(Bits() >> 11) * 0x1p-53; }
+  float Normal() {
+    const double radius = std::sqrt(-2 * std::log(1 - Uniform()));
+    return static_cast<float>(radius * std::cos(2 * std::numbers::pi * Uniform()));
+  }
+
+ private:
+  uint64_t state_;
+};
+
+// What both tables share. Each row is a function of its table and position alone.
+class World {
+ public:
+  explicit World(const GenerateOptions& options) : options_(options), dims_(options.dims) {
+    Random random(Hash("world", options.seed));
+    std::vector<float> topics(kTopics * dims_);
+    std::ranges::generate(topics, [&] { return random.Normal(); });
+    for (uint32_t cluster = 0; cluster < kClusters; ++cluster) {
+      const float* topic = &topics[random.Bits() % kTopics * dims_];
+      for (uint32_t dim = 0; dim < dims_; ++dim) centres_.push_back(topic[dim] + 0.7F * random.Normal());
+      spreads_.push_back(options.skew && cluster < kHotClusters ? 0.1 : 0.7 + 0.6 * random.Uniform());
+    }
+    for (uint32_t dim = 0; dim < dims_; ++dim) spectrum_.push_back(1 / std::sqrt(1 + dim / 4.0));
+    while (noise_.size() <= UINT16_MAX) {
+      noise_.push_back(random.Normal());
+      noise_.push_back(-noise_.back());
+    }
+    ChooseRotation(random);
+  }
+
+  // The share of a table's rows that lie in each cluster or one before it.
+  std::vector<double> CumulativeShares(const TableRecipe& table) const {
+    std::vector<double> shares(kClusters, 1.0 / kClusters);
+    if (options_.skew) {
+      const auto ordinary = std::span(shares).subspan(kHotClusters);
+      for (size_t i = 0; i < ordinary.size(); ++i) ordinary[i] = std::pow(i + 1, -0.6);
+      const double scale = (1 - table.hot_share) / std::accumulate(ordinary.begin(), ordinary.end(), 0.0);
+      for (double& share : ordinary) share *= scale;
+      std::fill_n(shares.begin(), kHotClusters, table.hot_share / kHotClusters);
+    }
+    std::partial_sum(shares.begin(), shares.end(), shares.begin());
+    shares.back() = std::numeric_limits<double>::infinity();
+    return shares;
+  }
+
+  void MakeRows(const TableRecipe& table, const std::vector<double>& shares, uint64_t first, uint64_t count,
+                float* out) const {
+    const uint64_t seed = Hash(table.name, options_.seed);
+    std::vector<Group> columns(dims_);
+    for (uint64_t done = 0; done < count; done += kGroupRows) {
+      const size_t rows = std::min<uint64_t>(kGroupRows, count - done);
+      for (size_t row = 0; row < rows; ++row) {
+        const uint64_t position = Original(table, first + done + row, seed);
+        Random random(Hash(position, seed));
+        const double place = options_.sorted ? static_cast<double>(position) / table.rows : random.Uniform();
+        const size_t cluster = std::ranges::upper_bound(shares, place) - shares.begin();
+        uint64_t bits = 0;
+        for (uint32_t dim = 0; dim < dims_; ++dim) {
+          bits = dim % 4 == 0 ? random.Bits() : bits >> 16;
+          const float offset = spreads_[cluster] * noise_[bits & UINT16_MAX];
+          columns[dim][row] = (centres_[cluster * dims_ + dim] + offset) * spectrum_[dim];
+        }
+      }
+      RotateAndNormalize(columns);
+      for (size_t row = 0; row < rows; ++row) {
+        for (uint32_t dim = 0; dim < dims_; ++dim) *out++ = columns[dim][row];
+      }
+    }
+  }
+
+ private:
+  using Group = std::array<float, kGroupRows>;
+
+  struct PlaneRotation {
+    uint32_t a;
+    uint32_t b;
+    float cosine;
+    float sine;
+  };
+
+  // Rounds of turning random pairs of dims mix as a dense rotation does, in dims * log(dims) steps.
+  void ChooseRotation(Random& random) {
+    std::vector<uint32_t> order(dims_);
+    std::iota(order.begin(), order.end(), 0);
+    for (int round = 0; round < 3 * std::bit_width(dims_); ++round) {
+      for (uint32_t i = dims_ - 1; i > 0; --i) std::swap(order[i], order[random.Bits() % (i + 1)]);
+      for (uint32_t i = 0; i + 1 < dims_; i += 2) {
+        const double angle = 2 * std::numbers::pi * random.Uniform();
+        rotation_.emplace_back(order[i], order[i + 1], std::cos(angle), std::sin(angle));
+      }
+    }
+  }
+
+  void RotateAndNormalize(std::vector<Group>& columns) const {
+    for (const PlaneRotation turn : rotation_) {
+      const Group a = columns[turn.a];
+      const Group b = columns[turn.b];
+      for (size_t row = 0; row < kGroupRows; ++row)
+        columns[turn.a][row] = turn.cosine * a[row] - turn.sine * b[row];
+      for (size_t row = 0; row < kGroupRows; ++row)
+        columns[turn.b][row] = turn.sine * a[row] + turn.cosine * b[row];
+    }
+    Group scales{};
+    for (const Group& column : columns) {
+      for (size_t row = 0; row < kGroupRows; ++row) scales[row] += column[row] * column[row];
+    }
+    for (float& scale : scales) scale = scale > 0 ? 1 / std::sqrt(scale) : 0;
+    for (Group& column : columns) {
+      for (size_t row = 0; row < kGroupRows; ++row) column[row] *= scales[row];
+    }
+  }
+
+  // The position of the row that this one repeats, which is mostly its own.
+  uint64_t Original(const TableRecipe& table, uint64_t position, uint64_t seed) const {
+    const uint64_t bits = Hash(position, ~seed);
+    if (!table.has_repeats || bits % 100 != 0 || position == 0) return position;
+    return options_.sorted ? position - 1 : bits / 100 % table.rows;
+  }
+
+  const GenerateOptions& options_;
+  uint32_t dims_;
+  std::vector<float> centres_;
+  std::vector<float> spreads_;
+  std::vector<float> spectrum_;
+  std::vector<float> noise_;  // Normal values to draw from, which is far quicker than computing each.
+  std::vector<PlaneRotation> rotation_;
+};
+
+std::string EncodeFile(const World& world, const TableRecipe& table, uint32_t dims, uint64_t first,
+                       uint64_t rows, Pool& pool) {
+  std::vector<int64_t> ids(rows);
+  // Multiplying by an odd number permutes the 48-bit integers.
+  for (uint64_t row = 0; row < rows; ++row) ids[row] = (first + row) * 0x9E3779B97F4B % (uint64_t{1} << 48);
+  const std::shared_ptr<arrow::Buffer> values = Unwrap(arrow::AllocateBuffer(rows * dims * sizeof(float)));
+  const std::vector<double> shares = world.CumulativeShares(table);
+  pool.ParallelRanges(rows, 4096, [&](size_t begin, size_t end) {
+    world.MakeRows(table, shares, first + begin, end - begin,
+                   values->mutable_data_as<float>() + begin * dims);
+  });
+  const auto vectors = Unwrap(
+      arrow::FixedSizeListArray::FromArrays(std::make_shared<arrow::FloatArray>(rows * dims, values), dims));
+  const auto schema = arrow::schema({{"id", arrow::int64()}, {"vector", vectors->type()}});
+  const auto id_column = std::make_shared<arrow::Int64Array>(rows, arrow::Buffer::FromVector(std::move(ids)));
+  return EncodeParquet(*arrow::RecordBatch::Make(schema, rows, {id_column, vectors}), schema);
+}
+
+struct FileRecipe {
+  const TableRecipe* table;
+  std::string url;
+  uint64_t first;
+  uint64_t rows;
+};
+
+// This part's files of a table. An empty table has one, for its columns.
+std::vector<FileRecipe> PlanFiles(Store& store, const GenerateOptions& options, const TableRecipe& table) {
+  const uint64_t file_rows = std::min(options.rows_per_file, kMostFileBytes / (options.dims * sizeof(float)));
+  const std::string folder = options.folder + "/" + table.name;
+  std::set<std::string> strangers;
+  for (const ObjectInfo& object : store.List(folder)) {
+    if (object.url[folder.size() + 1] != '.') strangers.insert(object.url);  // Hidden: being written.
+  }
+  std::vector<FileRecipe> files;
+  for (uint64_t number = 0; number == 0 || number * file_rows < table.rows; ++number) {
+    const uint64_t first = number * file_rows;
+    FileRecipe file{&table, std::format("{}/part-{:05}.parquet", folder, number), first,
+                    std::min(file_rows, table.rows - first)};
+    strangers.erase(file.url);
+    if (number % options.parts == options.part) files.push_back(std::move(file));
+  }
+  if (strangers.empty()) return files;
+  throw Error(ErrorKind::kUsage, std::format("{} would end up in the generated table", *strangers.begin()),
+              "generate into an empty folder");
+}
+
+}  // namespace
+
+void Generate(Store& store, const GenerateOptions& options, Pool& pool) {
+  if (options.dims < 1 || options.dims > kMaxDims) {
+    throw Error(ErrorKind::kUsage, std::format("dims must be from 1 to {}, not {}", kMaxDims, options.dims));
+  }
+  if (options.part >= options.parts) {
+    throw Error(ErrorKind::kUsage, std::format("there is no part {} of {}", options.part, options.parts),
+                "parts count from 0");
+  }
+  if (options.rows_per_file == 0) throw Error(ErrorKind::kUsage, "a file must hold at least one row");
+
+  const TableRecipe base{"base", options.base_rows, 0.08, true};
+  const TableRecipe queries{"queries", options.query_rows, 0.20, false};
+  std::vector<FileRecipe> files = PlanFiles(store, options, base);
+  std::ranges::move(PlanFiles(store, options, queries), std::back_inserter(files));
+  const World world(options);
+  pool.ParallelFor(files.size(), [&](size_t i) {
+    const FileRecipe& file = files[i];
+    store.Put(file.url, EncodeFile(world, *file.table, options.dims, file.first, file.rows, pool));
+  });
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,38 @@
+// Ids, keys and carried values in the plain form in which a result is compared with its inputs.
+#pragma once
+
+#include <arrow/array.h>
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "table/rows.h"
+
+namespace nearjoin::tools {
+
+// An integer or a string.
+struct Id {
+  __int128 number = 0;
+  std::optional<std::string> text;
+
+  // `ids` has a type of Rows::kId.
+  static Id At(const arrow::Array& ids, int64_t row);
+  // Stands in for an id where there are too many to keep. Integers of one column never share a tag.
+  static uint64_t TagAt(const arrow::Array& ids, int64_t row);
+
+  std::string ToString() const;
+  auto operator<=>(const Id&) const = default;
+};
+
+inline constexpr uint64_t kNullKey = 0;
+
+// A hash of each row's last `columns` values, or kNullKey if one of them is null.
+std::vector<uint64_t> KeysOf(const Rows& rows, int columns);
+
+// A row's values in these columns, as text.
+std::string ValuesAt(const arrow::ArrayVector& columns, int64_t row);
+
+}  // namespace nearjoin::tools

@@ -1,0 +1,78 @@
+#include "tools/generate.h"
+
+#include <numeric>
+#include <set>
+
+#include "support/tables.h"
+
+namespace nearjoin {
+namespace {
+
+class Generator : public TableTest {
+ protected:
+  Rows Table(const std::string& url) {
+    spec.set_url(url);
+    return ReadAll();
+  }
+
+  static double Dot(const std::vector<double>& a, const std::vector<double>& b) {
+    return std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
+  }
+
+  // The share of the first rows that lie in a tight cluster, by how many near twins they have.
+  static double TightShare(const Vectors& vectors) {
+    const auto is_tight = [&](const auto& a) {
+      return std::ranges::count_if(vectors, [&](const auto& b) { return Dot(a, b) > 0.97; }) > 10;
+    };
+    return std::count_if(vectors.begin(), vectors.begin() + 500, is_tight) / 500.0;
+  }
+
+  GenerateOptions options{
+      .folder = "/a", .base_rows = 5000, .query_rows = 3000, .dims = 33, .rows_per_file = 700};
+};
+
+TEST_F(Generator, HasTheReferenceShape) {
+  Generate(store, options, pool);
+  const Rows rows = Table("/a/base");
+  const Vectors base = VectorsOf(rows);
+  ASSERT_EQ(base.size(), 5000);
+  for (const auto& vector : base) ASSERT_NEAR(Dot(vector, vector), 1, 1e-5);
+  EXPECT_NEAR(std::set(base.begin(), base.end()).size(), 4950, 25);
+  const auto* ids = rows.batch->column_data(Rows::kId)->GetValues<int64_t>(1);
+  EXPECT_EQ(std::set(ids, ids + 5000).size(), 5000);
+  EXPECT_FALSE(std::is_sorted(ids, ids + 5000));
+  EXPECT_NEAR(TightShare(base), 0.08, 0.04);
+  EXPECT_NEAR(TightShare(VectorsOf(Table("/a/queries"))), 0.20, 0.06);
+}
+
+TEST_F(Generator, OtherShapes) {
+  options.sorted = true;
+  Generate(store, options, pool);
+  EXPECT_EQ(TightShare(VectorsOf(Table("/a/queries"))), 1);
+  options.skew = false;
+  Generate(store, options, pool);
+  EXPECT_EQ(TightShare(VectorsOf(Table("/a/queries"))), 0);
+}
+
+TEST_F(Generator, PartsAndFileSizesLeaveTheRowsAsTheyAre) {
+  Generate(store, options, pool);
+  options.folder = "/b";
+  options.rows_per_file = 999;
+  options.parts = 3;
+  Pool threads(2);
+  for (options.part = 0; options.part < 3; ++options.part) Generate(store, options, threads);
+  EXPECT_TRUE(Table("/a/base").batch->Equals(*Table("/b/base").batch));
+}
+
+TEST_F(Generator, RefusesToMixWithOtherFiles) {
+  Generate(store, options, pool);
+  options.base_rows = 0;
+  EXPECT_THAT(Refusal([&] { Generate(store, options, pool); }, ErrorKind::kUsage),
+              testing::HasSubstr("/a/base/part-00001.parquet"));
+  options.folder = "/b";
+  Generate(store, options, pool);
+  EXPECT_EQ(Table("/b/base").size(), 0);
+}
+
+}  // namespace
+}  // namespace nearjoin

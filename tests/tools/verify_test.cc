@@ -1,0 +1,113 @@
+#include "tools/verify.h"
+
+#include "support/tables.h"
+
+namespace nearjoin {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Under dot, query 1 scores the base 3, 2, 2, 0, and query 2 scores it 0, 1, 1, 5.
+class Verifier : public TableTest {
+ protected:
+  Verifier() {
+    store.Put("/q", ParquetOf({{"id", Ids("[1, 2]")},
+                               {"vector", Floats("[[1, 0], [0, 1]]")},
+                               {"key", Ids("[7, null]")}}));
+    store.Put("/b", ParquetOf({{"id", Ids("[1, 30, 20, 40]")},
+                               {"vector", Floats("[[3, 0], [2, 1], [2, 1], [0, 5]]")},
+                               {"key", Json(arrow::int8(), "[7, 7, null, 8]")}}));
+    job.mutable_queries()->set_url("/q");
+    job.mutable_base()->set_url("/b");
+    job.set_out("/out.parquet");
+    job.set_metric(JobSpec::DOT);
+    job.set_k(2);
+  }
+
+  Verdict Judge(const std::string& rows, uint64_t sample_size = 10) {
+    const auto result = Json(arrow::struct_(fields), "[" + rows + "]");
+    Columns columns;
+    for (size_t i = 0; i < fields.size(); ++i) {
+      columns.emplace_back(fields[i]->name(), static_cast<const arrow::StructArray&>(*result).field(i));
+    }
+    store.Put(job.out(), ParquetOf(columns));
+    return Verify(store, job, sample_size, pool);
+  }
+
+  JobSpec job;
+  arrow::FieldVector fields{arrow::field("query_id", arrow::int64()), arrow::field("rank", arrow::int32()),
+                            arrow::field("base_id", arrow::int64()), arrow::field("score", arrow::float64())};
+  const std::string second = "[2, 1, 40, 5], [2, 2, 20, 1]";
+};
+
+TEST_F(Verifier, AcceptsTheRightRowsInAnyOrder) {
+  const Verdict verdict = Judge("[1, 2, 20, 2], " + second + ", [1, 1, 1, 3]");
+  EXPECT_THAT(verdict.faults, IsEmpty());
+  EXPECT_EQ(std::tuple(verdict.queries, verdict.result_rows, verdict.sampled_queries), std::tuple(2, 4, 2));
+}
+
+TEST_F(Verifier, FindsFaultsOfShapeWithoutASample) {
+  for (const auto& [rows, fault] : {
+           std::pair{"", "query 1 has 0 matches, not 2"},
+           {"[1, 1, 1, 3], [1, 2, 20, 2], [1, 2, 20, 2],", "has 3 matches"},
+           {"[1, 1, 1, 3], [1, 1, 20, 2],", "ranks other than 1 to 2"},
+           {"[1, 1, 30, 2], [1, 2, 20, 2],", "out of order"},
+           {"[1, 1, 1, 3], [1, 2, 1, 3],", "one base row twice"},
+           {"[1, 1, 1, 3], [1, 2, 20, NaN],", "does not admit"},
+           {"[1, 1, 1, 3], [1, 2, 20, 2], [1, null, null, null],", "1 null rows, not 0"},
+           {"[1, 1, 1, 3], [1, 2, 20, 2], [9, 1, 1, 3],", "query 9 is in the result"},
+       }) {
+    EXPECT_THAT(Judge(rows + second, 0).faults, Contains(HasSubstr(fault)));
+  }
+}
+
+TEST_F(Verifier, FindsAWrongTieAndAWrongLastBit) {
+  EXPECT_THAT(Judge("[1, 1, 1, 3], [1, 2, 30, 2]," + second).faults,
+              Contains(HasSubstr("brute force has base id 20")));
+  EXPECT_FALSE(Judge("[1, 1, 1, 3.0000000000000004], [1, 2, 20, 2]," + second).ok());
+}
+
+TEST_F(Verifier, MeasuresRecallAndChecksScores) {
+  job.set_approx(true);
+  const Verdict verdict = Judge("[1, 1, 30, 2], [1, 2, 40, 0]," + second);
+  EXPECT_THAT(verdict.faults, IsEmpty());
+  EXPECT_EQ(verdict.recall, 0.75);
+  EXPECT_THAT(Judge("[1, 1, 1, 3], [1, 2, 40, 2]," + second).faults, Contains(HasSubstr("no match of it")));
+}
+
+TEST_F(Verifier, UnderstandsTheJoinOptions) {
+  job.add_match_on("key");
+  job.set_exclude_self(true);
+  EXPECT_THAT(Judge("[1, 1, 30, 2]").faults, IsEmpty());
+  EXPECT_FALSE(Judge("[1, 1, 20, 2]").ok());
+  job.set_keep_unmatched(true);
+  job.set_min_score(2);
+  EXPECT_FALSE(Judge("[1, 1, 30, 2]").ok());
+  EXPECT_FALSE(Judge("[1, null, null, null], [2, null, null, null]").ok());
+  EXPECT_THAT(Judge("[1, 1, 30, 2], [2, null, null, null]").faults, IsEmpty());
+
+  job.mutable_queries()->add_columns("key");
+  job.mutable_base()->add_columns("key");
+  EXPECT_THAT(Refusal([&] { Judge(""); }), HasSubstr("does not have the columns"));
+  fields.push_back(arrow::field("query_key", arrow::int64()));
+  fields.push_back(arrow::field("base_key", arrow::int8()));
+  const std::string unmatched = ", [2, null, null, null, null, null]";
+  EXPECT_THAT(Judge("[1, 1, 30, 2, 7, 7]" + unmatched).faults, IsEmpty());
+  EXPECT_FALSE(Judge("[1, 1, 30, 2, 8, 7]" + unmatched).ok());
+  EXPECT_FALSE(Judge("[1, 1, 30, 2, 7, 8]" + unmatched).ok());
+}
+
+TEST_F(Verifier, ScoresDistanceAndCosine) {
+  job.set_k(1);
+  job.set_metric(JobSpec::L2);
+  job.set_max_distance(1.5);
+  EXPECT_THAT(Judge("[1, 1, 20, 1.4142135623730951]").faults, IsEmpty());
+  job.clear_max_distance();
+  job.set_metric(JobSpec::COSINE);
+  EXPECT_THAT(Judge("[1, 1, 1, 1], [2, 1, 40, 1]").faults, IsEmpty());
+}
+
+}  // namespace
+}  // namespace nearjoin
