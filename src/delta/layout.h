@@ -16,6 +16,9 @@ inline constexpr const char* kDoomedFolder = "_data/.doomed";
 // Makes plain Parquet readers fail on the folder, where they would silently find no rows.
 inline constexpr const char* kNoticeName = "READ_AS_DELTA_TABLE.txt";
 
+// A table property: the DataFolder whose files with a leading underscore belong to this version.
+inline constexpr const char* kCompanionsProperty = "nearjoin.companions";
+
 // Where a job's data files go.
 inline std::string DataFolder(const std::string& job_id) { return std::format("{}/{}", kDataRoot, job_id); }
 

@@ -8,7 +8,6 @@
 namespace nearjoin::ivf {
 namespace {
 
-constexpr size_t kRowsPerUnseenRow = 16;
 // Lists have drifted once the fit is this much worse.
 constexpr double kFarther = 1.08;
 constexpr double kLessBalanced = 1.5;

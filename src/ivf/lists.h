@@ -10,7 +10,9 @@
 
 namespace nearjoin::ivf {
 
-// At most `count` lists. The sample's last rows, which only measure the fit, must be as fair as the rest.
+inline constexpr size_t kRowsPerUnseenRow = 16;
+
+// At most `count` lists. That share of the sample, at its end, only measures the fit.
 Lists TrainLists(const Matrix& sample, uint32_t count, Metric metric, uint64_t seed, Pool& pool);
 
 // Describes `lists` anew by a sample of a changed base. False if they no longer suit it.

@@ -11,7 +11,8 @@ bool WorthApproximating(uint64_t queries, uint64_t base_rows, uint32_t k) {
   return queries >= 3 * SampledQueries(queries, k) && base_rows >= std::max<uint64_t>(16'384, 100 * k);
 }
 
-uint32_t ListsForJoin(uint64_t queries, uint64_t base_rows) {
+uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows) {
+  if (asked > 0) return std::clamp<uint64_t>(base_rows, 1, asked);
   // Costs, in pairs scored. More lists mean fewer pairs, but more training and routing.
   constexpr double kTrainList = 200'000;
   constexpr double kRouteToList = 3;
@@ -23,8 +24,6 @@ uint32_t ListsForJoin(uint64_t queries, uint64_t base_rows) {
   const double fillable = 4096 * std::sqrt(std::sqrt(rows / 4e6));
   return static_cast<uint32_t>(std::max(1.0, std::min({cheapest, fillable, rows / kFewestRows})));
 }
-
-uint32_t ListsForIndex(uint64_t base_rows) { return ListsForJoin(base_rows / 4, base_rows); }
 
 uint64_t TrainingRows(uint32_t lists, uint64_t base_rows, uint64_t row_bytes) {
   constexpr uint64_t kRowsPerList = 34;

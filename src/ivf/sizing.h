@@ -8,8 +8,8 @@ namespace nearjoin::ivf {
 // False where an exact join takes no longer than learning how to approximate it.
 bool WorthApproximating(uint64_t queries, uint64_t base_rows, uint32_t k);
 
-uint32_t ListsForJoin(uint64_t queries, uint64_t base_rows);
-uint32_t ListsForIndex(uint64_t base_rows);
+// As many as the user asked for, within what can be trained; for 0, the quickest for that many queries.
+uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows);
 
 // How many base rows to train on.
 uint64_t TrainingRows(uint32_t lists, uint64_t base_rows, uint64_t row_bytes);

@@ -27,6 +27,14 @@ void WriteStream(const arrow::RecordBatch& batch, arrow::io::OutputStream& out) 
 
 }  // namespace
 
+Batch ToBatch(arrow::ArrayVector columns) {
+  arrow::FieldVector fields;
+  for (const auto& column : columns)
+    fields.push_back(arrow::field(std::to_string(fields.size()), column->type()));
+  const int64_t rows = columns.front()->length();
+  return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), rows, std::move(columns));
+}
+
 Batch Take(const Batch& batch, const std::shared_ptr<arrow::Array>& indices) {
   return Unwrap(arrow::compute::Take(arrow::Datum(batch), arrow::Datum(indices))).record_batch();
 }

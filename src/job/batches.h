@@ -26,6 +26,8 @@ std::span<const T> ValuesOf(const arrow::RecordBatch& batch, int column) {
   return {batch.column_data(column)->GetValues<T>(1), static_cast<size_t>(batch.num_rows())};
 }
 
+// Equally long columns, named by their places.
+Batch ToBatch(arrow::ArrayVector columns);
 // A null index gives a row of nulls.
 Batch Take(const Batch& batch, const std::shared_ptr<arrow::Array>& indices);
 // There is at least one batch.

@@ -3,6 +3,8 @@
 #include <set>
 
 #include "delta/publish.h"
+#include "job/approx/index_format.h"
+#include "job/approx/method.h"
 #include "job/ledger.h"
 #include "job/result.h"
 #include "job/spec.h"
@@ -23,10 +25,14 @@ std::optional<int64_t> PublishVersion(Store& store, const Plan& plan, const Outc
                                  .submitted_us = plan.submitted_us(),
                                  .pinned_version = plan.pinned_version(),
                                  .now_ms = now_us / 1000,
-                                 .schema = ResultSchema(plan),
+                                 .schema = plan.has_index() ? IndexSchema(plan.base()) : ResultSchema(plan),
                                  .report = ToJson(outcome.status().report())};
   for (const Part& part : outcome.parts()) {
-    publication.files.push_back({part.path(), part.size(), part.rows(), part.stats()});
+    if (part.is_companion()) {
+      publication.properties[delta::kCompanionsProperty] = PartFolder(plan);
+    } else {
+      publication.files.push_back({part.path(), part.size(), part.rows(), part.stats()});
+    }
   }
   return delta::Publish(store, plan.spec().out(), publication);
 }
@@ -39,7 +45,8 @@ JobStatus StatusOf(const Plan& plan) {
   status.set_out(plan.spec().out());
   status.set_submitted_us(plan.submitted_us());
   Report& report = *status.mutable_report();
-  report.set_method("exact");
+  report.set_method(plan.has_index() ? "index" : plan.has_approx() ? "approx" : "exact");
+  if (plan.spec().approx() && !plan.has_approx()) *report.mutable_recall() = FullRecall();
   report.set_queries(plan.queries().rows());
   report.set_base_rows(plan.base().rows());
   report.set_workers(plan.fleet().workers());
@@ -67,6 +74,10 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
     answered += receipt.queries();
     if (plan.steps(static_cast<int>(receipt.task().step())).kind() == Step::STAGE_QUERIES) {
       skipped_queries += receipt.skipped_rows();
+    }
+    if (receipt.has_recall()) {
+      *report.mutable_recall() = receipt.recall();
+      if (receipt.recall().lists() == 0) report.set_method("exact");
     }
     report.set_skipped_rows(report.skipped_rows() + receipt.skipped_rows());
     for (const InvalidRow& row : receipt.skipped()) {

@@ -232,6 +232,14 @@ class Model {
   uint64_t holding_bytes_;  // For stripes.
 };
 
+[[noreturn]] void RefuseToFit(uint64_t needed_bytes, const Fleet& fleet) {
+  throw Error(
+      ErrorKind::kUsage,
+      std::format("the job does not fit: it needs {} MiB on each of {} worker(s), and they have {} MiB",
+                  needed_bytes / kMiB, fleet.workers(), fleet.memory_bytes() / kMiB),
+      "raise --memory, or add workers");
+}
+
 }  // namespace
 
 Prediction Predict(const JobShape& shape, const Fleet& fleet, const Tuning& tuning, const Speeds& speeds) {
@@ -241,11 +249,13 @@ Prediction Predict(const JobShape& shape, const Fleet& fleet, const Tuning& tuni
   do {
     larger.set_memory_bytes(RoundUp(larger.memory_bytes() * 9 / 8 + 1, 8 * kMiB));
   } while (larger.memory_bytes() < uint64_t{1} << 50 && !Model(shape, larger, tuning, speeds).Best());
-  throw Error(
-      ErrorKind::kUsage,
-      std::format("the job does not fit: it needs {} MiB on each of {} worker(s), and they have {} MiB",
-                  larger.memory_bytes() / kMiB, fleet.workers(), fleet.memory_bytes() / kMiB),
-      "raise --memory, or add workers");
+  RefuseToFit(larger.memory_bytes(), fleet);
+}
+
+uint64_t TasksThatFit(uint64_t task_bytes, const Fleet& fleet) {
+  const uint64_t needed = RoundUp(kProcessBytes + task_bytes, kMiB);
+  if (fleet.memory_bytes() < needed) RefuseToFit(needed, fleet);
+  return (fleet.memory_bytes() - kProcessBytes) / std::max<uint64_t>(task_bytes, 1);
 }
 
 }  // namespace nearjoin

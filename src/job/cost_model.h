@@ -47,4 +47,7 @@ struct Prediction {
 Prediction Predict(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
                    const Speeds& speeds = {});
 
+// How many such tasks a worker that holds no stripe can run at once. Throws as Predict does if none.
+uint64_t TasksThatFit(uint64_t task_bytes, const Fleet& fleet);
+
 }  // namespace nearjoin

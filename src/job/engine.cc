@@ -4,6 +4,8 @@
 #include <queue>
 
 #include "base/hash.h"
+#include "job/approx/approx_engine.h"
+#include "job/approx/index_engine.h"
 #include "job/ledger.h"
 #include "job/result.h"
 #include "table/parquet_writer.h"
@@ -142,6 +144,8 @@ Part Engine::WritePart(const std::string& name, const arrow::RecordBatch& rows,
 }
 
 std::shared_ptr<const Engine> MakeEngine(Plan plan, const Resources& resources) {
+  if (plan.has_approx()) return std::make_shared<ApproxEngine>(std::move(plan), resources);
+  if (plan.has_index()) return std::make_shared<IndexEngine>(std::move(plan), resources);
   return std::make_shared<Engine>(std::move(plan), resources);
 }
 

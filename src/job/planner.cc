@@ -6,6 +6,11 @@
 
 #include "base/arithmetic.h"
 #include "base/error.h"
+#include "base/hash.h"
+#include "job/approx/index_planner.h"
+#include "job/approx/method.h"
+#include "job/approx/query_sample.h"
+#include "job/approx/training.h"
 #include "job/keys.h"
 #include "job/result.h"
 #include "job/staging.h"
@@ -15,6 +20,9 @@ namespace nearjoin {
 namespace {
 
 constexpr double kReadSeconds = 0.05;
+// Core-seconds for each byte of memory that the task needs.
+constexpr double kTrainSecondsPerByte = 10e-9;
+constexpr double kSegmentSecondsPerByte = 3e-9;
 
 Snapshot OpenWithKeys(Store& store, TableSpec table, const JobSpec& spec, Pool& pool) {
   table.mutable_columns()->MergeFrom(spec.match_on());
@@ -58,7 +66,11 @@ Step& AddStep(Plan& plan, Step::Kind kind, uint32_t tasks, const char* activity)
 
 void CutTables(Plan& plan) {
   Layout& layout = *plan.mutable_layout();
-  const auto chunks = CutRanges(plan.base(), layout.chunk_rows());
+  const IndexInput& index = plan.approx().index();
+  auto chunks = CutRanges(index.has_table() ? index.table() : plan.base(), layout.chunk_rows());
+  // An index's chunks each hold a few lists, and repeat them at a period that dealing could fall in with.
+  if (index.has_table())
+    std::ranges::sort(chunks, {}, [](const RowRange& chunk) { return Hash(chunk.first()); });
   plan.mutable_chunks()->Assign(chunks.begin(), chunks.end());
   const uint64_t share =
       DivideUp(plan.queries().rows(), uint64_t{plan.fleet().workers()} * plan.fleet().threads());
@@ -73,18 +85,69 @@ void CutTables(Plan& plan) {
   }
 }
 
+// Loading validates the base, unless its bad rows must be listed, or would be found late or never.
+void AddBaseCheck(Plan& plan, uint32_t blocks) {
+  uint32_t tasks = plan.chunks_size();
+  if (plan.approx().has_index()) {
+    IndexInput& index = *plan.mutable_approx()->mutable_index();
+    if (index.table().rows() == plan.base().rows()) return;
+    const auto ranges = CutRanges(plan.base(), plan.layout().chunk_rows());
+    index.mutable_base_ranges()->Assign(ranges.begin(), ranges.end());
+    tasks = ranges.size();
+  } else if (!plan.base().spec().skip_invalid() && plan.layout().passes() == 1 && blocks > 0) {
+    return;
+  }
+  AddStep(plan, Step::CHECK_BASE, tasks, "checking the base");
+}
+
+void AddSweep(Plan& plan, Step::Kind kind, uint32_t blocks, const char* activity) {
+  const Layout& layout = plan.layout();
+  for (uint32_t pass = 0; pass < layout.passes(); ++pass) {
+    Step& step = AddStep(plan, kind, blocks, activity);
+    step.set_pass(pass);
+    step.set_scores_blocks(true);
+    step.set_tasks_per_worker(layout.blocks_per_worker());
+    step.set_task_seconds(layout.tile_seconds() * layout.stripes());
+  }
+}
+
+// It comes before any stripe is loaded, and so has a worker's memory to itself.
+void AddTraining(Plan& plan, uint32_t lists) {
+  const uint64_t bytes = BaseSample::BytesToTrain(plan.base(), lists);
+  TasksThatFit(bytes, plan.fleet());
+  AddStep(plan, Step::TRAIN, 1, "clustering a sample of the base")
+      .set_task_seconds(kReadSeconds + bytes * kTrainSecondsPerByte / plan.fleet().threads());
+}
+
+void LayOutIndex(Plan& plan) {
+  const uint64_t bytes = BytesToWriteSegment(plan);
+  plan.mutable_layout()->set_reads_per_worker(
+      std::min<uint64_t>(TasksThatFit(bytes, plan.fleet()), plan.fleet().threads() + 2));
+  AddTraining(plan, plan.index().manifest().lists());
+  AddStep(plan, Step::WRITE_SEGMENT, plan.index().segments_size(), "writing the index")
+      .set_task_seconds(kReadSeconds + bytes * kSegmentSecondsPerByte / plan.fleet().threads());
+}
+
 }  // namespace
 
 void PinInputs(Plan& plan, Store& store, Pool& store_pool) {
+  if (plan.spec().kind() == JobSpec::INDEX) {
+    *plan.mutable_base() = OpenSnapshot(store, plan.spec().base(), store_pool);
+    *plan.mutable_index() = PlanIndex(store, plan, store_pool);
+    return;
+  }
   *plan.mutable_queries() = OpenWithKeys(store, plan.spec().queries(), plan.spec(), store_pool);
   *plan.mutable_base() = OpenWithKeys(store, plan.spec().base(), plan.spec(), store_pool);
   RequireJoinable(plan);
+  if (auto approx = PlanApprox(store, plan, store_pool)) *plan.mutable_approx() = std::move(*approx);
 }
 
 JobShape ShapeOf(const Plan& plan) {
   const auto attribute_bytes = [](const Snapshot& table) {
     return std::max(8.0, static_cast<double>(table.attribute_bytes()) / std::max<double>(table.rows(), 1));
   };
+  const uint32_t lists = plan.has_approx() ? plan.approx().lists() : ListsToTrain(plan);
+  const double probes = ExpectedProbes(plan.spec(), lists);
   return {.queries = plan.queries().rows(),
           .base_rows = plan.base().rows(),
           .dims = std::max({plan.queries().dims(), plan.base().dims(), 1U}),
@@ -92,29 +155,28 @@ JobShape ShapeOf(const Plan& plan) {
           .value_bytes = plan.base().is_double() || plan.queries().is_double() ? 8U : 4U,
           .query_attribute_bytes = attribute_bytes(plan.queries()),
           .base_attribute_bytes = attribute_bytes(plan.base()),
-          .has_keys = !plan.spec().match_on().empty()};
+          .has_keys = !plan.spec().match_on().empty(),
+          .share = lists > 0 ? probes / lists : 1,
+          .probes = probes};
 }
 
 void LayOut(Plan& plan) {
+  if (plan.has_index()) return LayOutIndex(plan);
   *plan.mutable_layout() = Predict(ShapeOf(plan), plan.fleet(), plan.spec().tuning()).layout;
   CutTables(plan);
   const Layout& layout = plan.layout();
   const uint32_t blocks = FirstBlocks(plan).back();
 
-  // Loading validates the base, unless its bad rows must be listed, or would be found late or never.
-  if (plan.base().spec().skip_invalid() || layout.passes() > 1 || blocks == 0) {
-    AddStep(plan, Step::CHECK_BASE, plan.chunks_size(), "checking the base");
-  }
+  AddBaseCheck(plan, blocks);
   if (blocks == 0) return;
+  if (plan.has_approx() && !plan.approx().has_index()) AddTraining(plan, plan.approx().lists());
   AddStep(plan, Step::STAGE_QUERIES, plan.query_ranges_size(), "reading the queries").set_pass(0);
   AddStep(plan, Step::CHECK_IDS, layout.id_partitions(), "checking the query ids").set_pass(0);
-  for (uint32_t pass = 0; pass < layout.passes(); ++pass) {
-    Step& step = AddStep(plan, Step::SCORE, blocks, "scoring");
-    step.set_pass(pass);
-    step.set_scores_blocks(true);
-    step.set_tasks_per_worker(layout.blocks_per_worker());
-    step.set_task_seconds(layout.tile_seconds() * layout.stripes());
+  if (plan.has_approx()) {
+    AddSweep(plan, Step::SAMPLE, QuerySample::Blocks(plan), "answering a sample exactly");
+    AddStep(plan, Step::CALIBRATE, 1, "choosing how far to probe").set_pass(0);
   }
+  AddSweep(plan, Step::SCORE, blocks, "scoring");
 }
 
 }  // namespace nearjoin

@@ -44,6 +44,8 @@ void ValidateSpec(const JobSpec& spec) {
          "the job's kind or metric is unknown", "use a client of the cluster's version");
   Refuse(spec.base().url().empty() || spec.out().empty(), "a job needs --base and --out");
   Refuse(spec.out() == spec.base().url(), "--out is the base table", "write the result somewhere else");
+  Refuse(spec.kind() == JobSpec::INDEX && spec.single_file(), "an index is a Delta table, not one file",
+         "name a folder as --out");
   if (spec.kind() == JobSpec::JOIN) ValidateJoin(spec);
 }
 
