@@ -1,0 +1,90 @@
+"""An independent brute force, with the score of docs/kernel.md, and small tables to run it on."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from deltalake import DeltaTable
+
+
+def lane_sum(terms):
+    lanes = np.zeros((*terms.shape[:-1], 8))
+    for dim in range(terms.shape[-1]):
+        lanes[..., dim % 8] += terms[..., dim]
+    s = np.moveaxis(lanes, -1, 0)
+    return ((s[0] + s[4]) + (s[2] + s[6])) + ((s[1] + s[5]) + (s[3] + s[7]))
+
+
+def scores(query, base, metric):
+    if metric == "l2":
+        return np.sqrt(lane_sum((query - base) * (query - base)))
+    dots = lane_sum(query * base)
+    if metric == "dot":
+        return dots + 0.0
+    norms = np.sqrt(lane_sum(query * query)) * np.sqrt(lane_sum(base * base))
+    return np.clip(np.divide(dots, norms, out=np.zeros_like(dots), where=norms > 0), -1, 1) + 0.0
+
+
+def vectors_of(table):
+    return np.array(table["vector"].to_pylist(), dtype=np.float64)
+
+
+def brute_force(
+    queries,
+    base,
+    k,
+    metric="cosine",
+    match_on=(),
+    exclude_self=False,
+    threshold=None,
+    keep_unmatched=False,
+    query_columns=(),
+    base_columns=(),
+):
+    """The result's rows as tuples, sorted."""
+    base_vectors = vectors_of(base)
+    base_rows = base.drop_columns("vector").to_pylist()
+    ids = [row["id"].encode() if isinstance(row["id"], str) else row["id"] for row in base_rows]
+    by_id = np.array(sorted(range(len(ids)), key=ids.__getitem__), dtype=np.int64)
+    sign = 1 if metric == "l2" else -1
+    rows = []
+    for query, vector in zip(queries.drop_columns("vector").to_pylist(), vectors_of(queries), strict=True):
+        score = scores(vector, base_vectors, metric) if base_rows else np.zeros(0)
+        carried = tuple(query[name] for name in query_columns)
+        found = []
+        for position in by_id[np.argsort(sign * score[by_id], kind="stable")]:
+            row = base_rows[position]
+            if len(found) == k or (threshold is not None and sign * score[position] > sign * threshold):
+                break
+            if any(query[key] is None or query[key] != row[key] for key in match_on):
+                continue
+            if not (exclude_self and row["id"] == query["id"]):
+                match = (query["id"], len(found) + 1, row["id"], float(score[position]))
+                found.append(match + carried + tuple(row[name] for name in base_columns))
+        if keep_unmatched and not found:
+            found = [(query["id"], None, None, None, *carried, *[None] * len(base_columns))]
+        rows += found
+    return sorted(rows, key=lambda row: (row[0], row[1] or 0))
+
+
+def read_table(out):
+    return pq.read_table(out) if out.is_file() else DeltaTable(out).to_pyarrow_table()
+
+
+def read_rows(out):
+    """A result's rows as tuples, sorted."""
+    columns = [column.to_pylist() for column in read_table(out).columns]
+    return sorted(zip(*columns, strict=True), key=lambda row: (row[0], row[1] or 0))
+
+
+def make_table(vectors, ids=None, **columns):
+    vectors = np.asarray(vectors)
+    vector = pa.FixedSizeListArray.from_arrays(vectors.ravel(), vectors.shape[1])
+    return pa.table({"id": np.arange(len(vectors)) if ids is None else ids, "vector": vector, **columns})
+
+
+def write_inputs(folder, queries, base, out="out", row_group_size=200):
+    """Writes both tables, and returns the start of a join's arguments."""
+    pq.write_table(queries, folder / "queries.parquet", row_group_size=row_group_size)
+    pq.write_table(base, folder / "base.parquet", row_group_size=row_group_size)
+    inputs = ["--queries", folder / "queries.parquet", "--base", folder / "base.parquet"]
+    return ["join", *inputs, "--out", folder / out]

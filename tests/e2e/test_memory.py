@@ -1,0 +1,59 @@
+"""--memory bounds the process, whatever the tables' sizes."""
+
+import json
+import time
+
+import numpy as np
+import pyarrow.compute as pc
+import pytest
+from harness import USAGE
+from oracle import brute_force, make_table, read_table, write_inputs
+
+LIMIT_MIB = 160
+
+
+def run_measured(nearjoin, *arguments):
+    """Returns the report, and the peak resident memory in MiB."""
+    process = nearjoin.start(*arguments, "--json", "--quiet")
+    peak_kib = 0
+    # A child's own rusage would count the pages of this process, from before its exec.
+    while process.poll() is None:
+        with open(f"/proc/{process.pid}/status") as status:
+            peak_kib = max([peak_kib] + [int(line.split()[1]) for line in status if line.startswith("VmHWM")])
+        time.sleep(0.005)
+    stdout, stderr = process.communicate()
+    assert process.returncode == 0, stderr
+    return json.loads(stdout), peak_kib / 1024
+
+
+@pytest.mark.parametrize("large", ["base", "queries"])
+def test_a_table_four_times_the_memory_finishes_within_it(nearjoin, tmp_path, large):
+    rng = np.random.default_rng(1)
+    rows = 4 * LIMIT_MIB * 2**20 // (64 * 4)
+    tables = {"base": 300, "queries": 300} | {large: rows}
+    vectors = {name: rng.random((count, 64), np.float32) - 0.5 for name, count in tables.items()}
+    queries, base = make_table(vectors["queries"]), make_table(vectors["base"])
+    join = write_inputs(tmp_path, queries, base, row_group_size=100_000)
+
+    report, peak = run_measured(nearjoin, *join, "-k", 3, "--memory", f"{LIMIT_MIB}M", "--threads", 4)
+
+    assert peak <= LIMIT_MIB
+    assert (report["passes"] > 1) == (large == "base")
+    result = read_table(tmp_path / "out")
+    assert result.num_rows == 3 * queries.num_rows
+    # A float32 pass narrows the base to where the best three must be.
+    unit = vectors["base"] / np.linalg.norm(vectors["base"], axis=1, keepdims=True)
+    for query in (0, queries.num_rows - 1):
+        near = np.sort(np.argsort(unit @ vectors["queries"][query])[-100:])
+        found = result.filter(pc.field("query_id") == query).sort_by("rank").to_pylist()
+        assert [tuple(row.values()) for row in found] == brute_force(
+            queries.slice(query, 1), base.take(near), 3
+        )
+
+
+def test_a_job_that_cannot_fit_is_refused_with_both_figures(nearjoin, tmp_path):
+    table = make_table(np.ones((10, 4)))
+    error = nearjoin.run(*write_inputs(tmp_path, table, table), "--memory", "64M", code=USAGE).stderr
+    assert "it needs" in error
+    assert "have 64 MiB" in error
+    assert not (tmp_path / "out").exists()
