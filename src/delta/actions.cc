@@ -93,6 +93,8 @@ std::string FormatAction(const std::string& kind, const Json& fields) {
 
 Json ParseJson(std::string_view text) {
   if (IsTooDeep(text)) throw std::domain_error("its JSON is nested too deeply");
+  // The parser would stop there, and a file with a hole of zeros would lose what follows.
+  if (text.find('\0') != std::string_view::npos) throw std::domain_error("its JSON holds a zero byte");
   return Json::parse(text);
 }
 

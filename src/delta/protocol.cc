@@ -77,10 +77,7 @@ void RequireWritable(const State& state, const std::string& url) {
   }
 }
 
-bool AllowsClassicCheckpoint(const State& state) {
-  const Features features = WriterFeatures(state.protocol);
-  return !features.contains("v2Checkpoint") && !features.contains("domainMetadata");
-}
+bool CanCheckpoint(const State& state) { return !WriterFeatures(state.protocol).contains("domainMetadata"); }
 
 Json PlainProtocol() { return {{"minReaderVersion", 1}, {"minWriterVersion", 2}}; }
 

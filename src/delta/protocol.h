@@ -11,8 +11,8 @@ namespace nearjoin::delta {
 void RequireReadable(const State& state, const std::string& url);
 // Throws kUsage, naming a feature or property that forbids replacing the table's content as Publish does.
 void RequireWritable(const State& state, const std::string& url);
-// False under features whose checkpoints hold more than a classic one.
-bool AllowsClassicCheckpoint(const State& state);
+// False if the table may hold domain metadata, which a checkpoint must keep and a State does not.
+bool CanCheckpoint(const State& state);
 
 // The protocol of a new table.
 Json PlainProtocol();

@@ -94,7 +94,7 @@ Json AddAction(const NewFile& file, int64_t now_ms) {
 
 Json RemoveAction(const Json& add, int64_t now_ms) {
   Json remove = {{"deletionTimestamp", now_ms}, {"dataChange", true}, {"extendedFileMetadata", true}};
-  for (const char* name : {"path", "partitionValues", "size", "deletionVector"}) {
+  for (const char* name : {"path", "partitionValues", "size", "tags", "deletionVector"}) {
     if (add.contains(name)) remove[name] = add[name];
   }
   return remove;
@@ -147,7 +147,7 @@ void CheckpointIfDue(Store& store, const std::string& url, State& state, const s
   try {
     Parsing(url, [&] {
       Advance(state, entry);
-      if (AllowsClassicCheckpoint(state)) WriteCheckpoint(store, url, state);
+      if (CanCheckpoint(state)) WriteCheckpoint(store, url, state);
     });
   } catch (const Error& error) {
     spdlog::warn("no checkpoint was written for {}: {}", url, error.what());

@@ -8,6 +8,7 @@
 
 #include <mutex>
 #include <random>
+#include <set>
 
 namespace nearjoin {
 namespace {
@@ -29,10 +30,13 @@ bool IsCertificateFault(const CoreError& error) {
 bool IsPassing(const CoreError& error) {
   const int status = static_cast<int>(error.GetResponseCode());
   if (IsCertificateFault(error) || status == 501) return false;
-  // 409 is a race between conditional writes. NoSuchUpload follows a completion whose reply was lost.
-  // A status of 200 comes with an error in the body, or with half a body.
+  // The first three are bodies that were damaged on the way. NoSuchUpload follows a completion whose reply
+  // was lost. A long job can outlast its token, and should wait for a new one.
+  static const std::set<std::string> kPassingCodes = {
+      "BadDigest", "IncompleteBody", "XAmzContentSHA256Mismatch", "NoSuchUpload", "ExpiredToken"};
+  // 409 is a race between conditional writes. A 200 comes with an error in its body, or with half a body.
   return error.ShouldRetry() || status < 300 || status == 408 || status == 409 || status == 429 ||
-         status >= 500 || error.GetExceptionName() == "NoSuchUpload";
+         status >= 500 || kPassingCodes.contains(error.GetExceptionName());
 }
 
 // The SDK's standard strategy stops retrying during an outage, and does not know 409.
@@ -74,6 +78,7 @@ std::string CaBundle(const std::string& profile) {
 
 std::string HintFor(const CoreError& error) {
   if (IsCertificateFault(error)) return "set AWS_CA_BUNDLE to the certificate of the server's authority";
+  if (error.GetExceptionName() == "ExpiredToken") return "renew the AWS credentials";
   if (IsPassing(error))
     return "check that the store is up and that AWS_ENDPOINT_URL is right, then try again";
   if (error.GetExceptionName() == "NoSuchBucket") return "create the bucket, or check its name";

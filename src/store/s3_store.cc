@@ -287,6 +287,11 @@ class S3Store final : public Store {
     // Only IsTruncated tells the end: a page before it may be short, or empty.
     for (bool more = true; more;) {
       const auto result = ResultOf(client_->ListObjectsV2(request), "list", folder);
+      // The SDK takes any XML for a listing, such as a proxy's page, and finds no keys in it.
+      if (result.GetName().empty()) {
+        throw Error(ErrorKind::kUnavailable, std::format("the reply for {} is not an S3 listing", folder),
+                    "check AWS_ENDPOINT_URL");
+      }
       const auto relative = [&](const std::string& key) {
         const bool is_encoded = result.GetEncodingType() == model::EncodingType::url;
         return (is_encoded ? Aws::Utils::StringUtils::URLDecode(key.c_str()) : key)
