@@ -3,6 +3,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 #include <new>
@@ -15,16 +16,24 @@ namespace nearjoin::kernel {
 // Floats in the widest vector. Rows of floats are padded to it, and any array may be read this far too long.
 inline constexpr size_t kWidestVector = 16;
 
+inline constexpr size_t kHugePage = 2 * kMiB;
+
+// Covers the whole huge pages inside some bytes, so that no memory is wasted.
+inline void AdviseHugePages(void* start, size_t bytes) {
+  if (std::align(kHugePage, kHugePage, start, bytes) != nullptr) {
+    madvise(start, bytes / kHugePage * kHugePage, MADV_HUGEPAGE);
+  }
+}
+
 template <typename T>
 class Array {
  public:
   Array() = default;
   explicit Array(size_t size) : size_(size) {
-    constexpr size_t kHugePage = 2 * kMiB;
     const size_t bytes = size * sizeof(T) + kWidestVector * sizeof(float);
     const std::align_val_t alignment{bytes >= kHugePage ? kHugePage : 64};
     values_ = {static_cast<T*>(::operator new(bytes, alignment)), Free{alignment}};
-    if (bytes >= kHugePage) madvise(values_.get(), bytes / kHugePage * kHugePage, MADV_HUGEPAGE);
+    AdviseHugePages(values_.get(), bytes);
   }
 
   size_t size() const { return size_; }
@@ -46,9 +55,10 @@ class Array {
 inline void Prefetch(const void* start, size_t bytes) {
   constexpr size_t kLine = 64;
   constexpr size_t kMostBytes = 1024;
-  for (size_t offset = 0; offset < bytes && offset < kMostBytes; offset += kLine) {
-    __builtin_prefetch(static_cast<const char*>(start) + offset);
-  }
+  const char* first = static_cast<const char*>(start);
+  bytes = std::min(bytes, kMostBytes);
+  for (size_t offset = 0; offset < bytes; offset += kLine) __builtin_prefetch(first + offset);
+  if (bytes > 0) __builtin_prefetch(first + bytes - 1);
 }
 
 }  // namespace nearjoin::kernel

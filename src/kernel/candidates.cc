@@ -48,13 +48,13 @@ float ReachedByBest(const Candidates& candidates, size_t k) {
   constexpr size_t kMostSubsets = 512;
   const size_t subsets = RoundUp(4 * k, kLanes);
   if (subsets > kMostSubsets || candidates.size < 3 * subsets)
-    return Bisect(candidates.lowers, candidates.size, k);
+    return Bisect(candidates.lows, candidates.size, k);
   const Floats d;
   HWY_ALIGN float maxima[kMostSubsets];
   for (size_t subset = 0; subset < subsets; subset += kLanes) {
-    auto best = hn::LoadU(d, candidates.lowers + subset);
+    auto best = hn::LoadU(d, candidates.lows + subset);
     for (size_t i = subset + subsets; i + kLanes <= candidates.size; i += subsets) {
-      best = hn::Max(best, hn::LoadU(d, candidates.lowers + i));
+      best = hn::Max(best, hn::LoadU(d, candidates.lows + i));
     }
     hn::Store(best, d, maxima + subset);
   }
@@ -71,7 +71,7 @@ void DropBelow(float floor, Candidates& candidates) {
     const auto keep =
         hn::And(hn::Ge(uppers, hn::Set(d, floor)), hn::FirstN(d, std::min(kLanes, all.size - i)));
     hn::StoreU(hn::Compress(uppers, keep), d, all.uppers + kept);
-    hn::StoreU(hn::Compress(hn::LoadU(d, all.lowers + i), keep), d, all.lowers + kept);
+    hn::StoreU(hn::Compress(hn::LoadU(d, all.lows + i), keep), d, all.lows + kept);
     hn::StoreU(hn::Compress(hn::LoadU(du, all.rows + i), hn::RebindMask(du, keep)), du, all.rows + kept);
     kept += hn::CountTrue(d, keep);
   }

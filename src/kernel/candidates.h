@@ -1,4 +1,4 @@
-// Rows that passed the filter, with bounds on their values, and selection among them.
+// Rows that passed the filter, and selection among them.
 #pragma once
 
 #include <algorithm>
@@ -11,13 +11,19 @@ namespace nearjoin::kernel {
 
 // A view of three arrays, each with room for a whole vector after its last entry.
 struct Candidates {
-  float* lowers = nullptr;
-  float* uppers = nullptr;
+  float* lows = nullptr;    // Estimates of their values, on the low side.
+  float* uppers = nullptr;  // Upper bounds of their values.
   uint32_t* rows = nullptr;
   size_t size = 0;
 
+  void Prefetch() const {
+    kernel::Prefetch(lows, size * sizeof(float));
+    kernel::Prefetch(uppers, size * sizeof(float));
+    kernel::Prefetch(rows, size * sizeof(uint32_t));
+  }
+
   void Append(const Candidates& more) {
-    std::copy_n(more.lowers, more.size, lowers + size);
+    std::copy_n(more.lows, more.size, lows + size);
     std::copy_n(more.uppers, more.size, uppers + size);
     std::copy_n(more.rows, more.size, rows + size);
     size += more.size;
@@ -39,12 +45,15 @@ class CandidateLists {
     return {first, first + capacity_, reinterpret_cast<uint32_t*>(first + 2 * capacity_), size};
   }
 
+  // Room for a merit for each candidate, over the estimates and bounds, which are then lost.
+  double* MeritsOver(size_t list) const { return reinterpret_cast<double*>(View(list).lows); }
+
  private:
   size_t capacity_;
   Array<float> values_;
 };
 
-// A number that at least k of the lower bounds reach, and seldom many more. There must be k candidates.
+// A number that at least k of the low estimates reach, and seldom many more. There must be k candidates.
 float ReachedByBest(const Candidates& candidates, size_t k);
 
 // Drops the candidates whose upper bound is below the floor.

@@ -61,18 +61,6 @@ void Rotate(const float* rotation, size_t stride, float* points, size_t count) {
   }
 }
 
-template <typename Query>
-HWY_FLATTEN void ScoreRowsAs(Metric metric, const Query* query, double query_norm, const Vectors& base,
-                             std::span<const uint32_t> rows, double* merits) {
-  base.ForEach(rows, [&](size_t i, const auto* row)
-                         HWY_ATTR { merits[i] = Merit(metric, query, query_norm, row, base.dims()); });
-}
-
-void ScoreRows(Metric metric, const Matrix& query, double query_norm, const Vectors& base,
-               std::span<const uint32_t> rows, double* merits) {
-  query.Visit([&](const auto* values) { ScoreRowsAs(metric, values, query_norm, base, rows, merits); });
-}
-
 }  // namespace nearjoin::kernel::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -81,7 +69,6 @@ namespace nearjoin::kernel {
 
 HWY_EXPORT(Narrow);
 HWY_EXPORT(Rotate);
-HWY_EXPORT(ScoreRows);
 
 void Narrow(const Vectors& vectors, std::span<const uint32_t> rows, const Narrowing& narrowing, float* points,
             size_t stride, double* norms) {
@@ -90,11 +77,6 @@ void Narrow(const Vectors& vectors, std::span<const uint32_t> rows, const Narrow
 
 void Rotate(const float* rotation, size_t stride, float* points, size_t count) {
   HWY_DYNAMIC_DISPATCH(Rotate)(rotation, stride, points, count);
-}
-
-void ScoreRows(Metric metric, const Matrix& query, double query_norm, const Vectors& base,
-               std::span<const uint32_t> rows, double* merits) {
-  HWY_DYNAMIC_DISPATCH(ScoreRows)(metric, query, query_norm, base, rows, merits);
 }
 
 }  // namespace nearjoin::kernel

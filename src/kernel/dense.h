@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <span>
 
-#include "kernel/metric.h"
 #include "kernel/vectors.h"
 
 namespace nearjoin::kernel {
@@ -23,9 +22,5 @@ void Narrow(const Vectors& vectors, std::span<const uint32_t> rows, const Narrow
 
 // Multiplies points in place by a matrix laid out as Basis::rotation.
 void Rotate(const float* rotation, size_t stride, float* points, size_t count);
-
-// Writes the float64 merit of each row. `query_norm` is as Merit() takes it.
-void ScoreRows(Metric metric, const Matrix& query, double query_norm, const Vectors& base,
-               std::span<const uint32_t> rows, double* merits);
 
 }  // namespace nearjoin::kernel

@@ -25,10 +25,9 @@ struct Meeting {
   CellRange cells;
 };
 
-// Exact floors cost a few cache misses for each candidate, which only a long screened scan repays.
-bool WantsExactFloors(const Prepared& shard, const Search& search) {
-  return shard.space.prefixes().size() > 1 && search.probes.offsets.empty() &&
-         shard.base.rows() / search.k >= 10000;
+std::span<const uint32_t> PartOf(std::span<const uint32_t> queries, size_t part, size_t parts) {
+  const size_t first = queries.size() * part / parts;
+  return queries.subspan(first, queries.size() * (part + 1) / parts - first);
 }
 
 class Finder {
@@ -40,23 +39,33 @@ class Finder {
         pool_(pool),
         probed_(!search.probes.offsets.empty()),
         queries_(search.queries, shard.space, pool),
-        standings_(shard, search, queries_, WantsExactFloors(shard, search), pool) {}
+        standings_(shard, search, queries_, pool),
+        homes_(queries_.size(), kNoHome) {}
 
   Hits Run() {
+    std::vector<uint32_t> all(queries_.size());
+    std::iota(all.begin(), all.end(), 0);
     ChooseHomes();
     VisitHomes();
-    if (probed_) {
-      VisitProbedLists();
-    } else {
-      VisitAllCells();
-    }
-    const uint64_t pairs = Finish();
-    Hits hits = standings_.ToHits(pool_);
+    const uint64_t pairs = VisitRestAndSettle(all);
+    const std::vector<uint32_t> misled = standings_.RestartMisled();
+    for (const uint32_t query : misled) homes_[query] = kNoHome;
+    if (!misled.empty()) VisitRestAndSettle(misled);
+    Hits hits = standings_.TakeHits();
     hits.pairs = pairs;
     return hits;
   }
 
  private:
+  // Returns the pairs covered.
+  uint64_t VisitRestAndSettle(std::span<const uint32_t> queries) {
+    if (probed_) {
+      VisitProbedLists(queries);
+    } else if (!layout_.cells().empty()) {
+      Hold({{queries, {0, static_cast<uint32_t>(layout_.cells().size())}}}, homes_);
+    }
+    return Settle(queries);
+  }
   std::span<const uint32_t> ProbesOf(size_t query) const {
     const Probes& probes = search_.probes;
     return probes.lists.subspan(probes.offsets[query], probes.offsets[query + 1] - probes.offsets[query]);
@@ -64,14 +73,13 @@ class Finder {
 
   // A query with no floor first meets its most promising cell alone, its home, to get one.
   void ChooseHomes() {
-    homes_.assign(queries_.size(), kNoHome);
     if (!probed_ && (!layout_.tree() || layout_.lists() > 1)) return;
     const size_t grain = std::clamp<size_t>(queries_.size() / pool_.width(), 64, 4096);
     pool_.ParallelRanges(queries_.size(), grain, [&](size_t begin, size_t end) {
       std::vector<uint32_t> leaves;
       for (size_t query = begin; query < end; ++query) {
         const CellRange cells = probed_ ? FirstProbedCells(query) : layout_.CellsOf(0);
-        if (cells.size() == 0 || standings_.Floor(query) > kNoFloor) continue;
+        if (cells.size() == 0 || standings_[query].Floor() > kNoFloor) continue;
         homes_[query] = cells.begin;
         if (cells.size() == 1 || !layout_.tree()) continue;
         if (leaves.empty()) {
@@ -105,9 +113,10 @@ class Finder {
   }
 
   // Each list meets all its queries at once. A list goes by the number of its first cell.
-  void VisitProbedLists() {
+  void VisitProbedLists(std::span<const uint32_t> queries) {
     const Grouping by_list =
-        GroupByKey(homes_.size(), layout_.cells().size(), pool_, [&](size_t query, const auto& emit) {
+        GroupByKey(queries.size(), layout_.cells().size(), pool_, [&](size_t i, const auto& emit) {
+          const uint32_t query = queries[i];
           for (const uint32_t list : ProbesOf(query)) {
             const CellRange cells = layout_.CellsOf(list);
             if (cells.size() > (homes_[query] == cells.begin ? 1 : 0)) emit(cells.begin, query);
@@ -119,13 +128,6 @@ class Finder {
         meetings.push_back({by_list[cell], layout_.CellsOf(layout_.cells()[cell].list)});
     }
     Hold(meetings, homes_);
-  }
-
-  void VisitAllCells() {
-    if (layout_.cells().empty()) return;
-    std::vector<uint32_t> all(queries_.size());
-    std::iota(all.begin(), all.end(), 0);
-    Hold({{all, {0, static_cast<uint32_t>(layout_.cells().size())}}}, homes_);
   }
 
   uint64_t PairsIn(const Meeting& meeting) const {
@@ -146,8 +148,7 @@ class Finder {
       const CellRange part{static_cast<uint32_t>(meeting.cells.begin + cells * range / ranges),
                            static_cast<uint32_t>(meeting.cells.begin + cells * (range + 1) / ranges)};
       for (uint64_t group = 0; group < groups; ++group) {
-        const uint64_t first = queries * group / groups;
-        tasks.push_back({meeting.queries.subspan(first, queries * (group + 1) / groups - first), part});
+        tasks.push_back({PartOf(meeting.queries, group, groups), part});
       }
     }
   }
@@ -166,27 +167,30 @@ class Finder {
   }
 
   // Scores the lists that are too short for cells, and the candidates that wait. Returns the pairs covered.
-  uint64_t Finish() {
+  uint64_t Settle(std::span<const uint32_t> queries) {
     std::vector<uint32_t> short_lists;
     for (uint32_t list = 0; !probed_ && list < layout_.lists(); ++list) {
       if (layout_.CellsOf(list).size() == 0 && !layout_.RowsOf(list).empty()) short_lists.push_back(list);
     }
     std::atomic<uint64_t> probed_pairs = 0;
-    const size_t grain = std::clamp<size_t>(queries_.size() / (pool_.width() * 4), 1, 256);
+
+    const size_t tasks =
+        std::min(queries.size(), RoundUp(DivideUp(queries.size(), kMostSettled), pool_.width()));
     ShareOut(
-        DivideUp(queries_.size(), grain), pool_, [&] { return Collector(standings_); },
+        tasks, pool_, [&] { return Collector(standings_); },
         [&](Collector& collector, size_t task) {
+          const std::span<const uint32_t> some = PartOf(queries, task, tasks);
           uint64_t pairs = 0;
-          for (size_t query = task * grain; query < std::min(queries_.size(), (task + 1) * grain); ++query) {
-            collector.Settle(query);
+          for (const uint32_t query : some) {
             for (const uint32_t list : probed_ ? ProbesOf(query) : short_lists) {
               pairs += layout_.RowsOf(list).size();
               if (layout_.CellsOf(list).size() == 0) collector.OfferUnfiltered(query, layout_.RowsOf(list));
             }
           }
+          collector.Settle(some);
           probed_pairs += pairs;
         });
-    return probed_ ? probed_pairs.load() : queries_.size() * shard_.base.rows();
+    return probed_ ? probed_pairs.load() : queries.size() * shard_.base.rows();
   }
 
   const Prepared& shard_;
@@ -210,7 +214,7 @@ uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t thr
   constexpr uint64_t kTaskBytes = 3 * sizeof(Meeting);
   const uint64_t tasks = 4 * threads * kTasksPerThread + (queries + probes) / kFewestTaskQueries;
   const uint64_t tree_batch = 160 * (2 * dims + 1024);
-  return Queries::BytesFor(queries, dims, threads) + Standings::BytesFor(queries, k) +
+  return Queries::BytesFor(queries, dims, threads) + Standings::BytesFor(queries, dims, k) +
          threads * std::max(Scanner::BytesFor(dims, k), tree_batch) +
          (8 * queries + probes) * sizeof(uint32_t) + tasks * kTaskBytes + 16384;
 }

@@ -43,7 +43,7 @@ class PanelScanner {
         queries_(queries),
         standings_(standings),
         collector_(collector),
-        found_lists_(kTileQueries, FoundCapacity(standings.k())),
+        found_lists_(kTileQueries, FoundCapacity(standings.most_waiting())),
         suspects_(prefixes_.empty() ? 0 : kMostBlockPanels * kSuspectStride) {}
 
   // Multiplies every dimension, and offers the rows whose upper bound reaches the floor.
@@ -93,7 +93,7 @@ class PanelScanner {
     const Floats d;
     const Ints di;
     const size_t first = block.cell->first_panel + block.first;
-    const auto needed = hn::Set(d, standings_.Floor(visit.query) - visit.centre_value - visit.slack);
+    const auto needed = hn::Set(d, standings_[visit.query].Floor() - visit.centre_value - visit.slack);
     const auto limit = hn::Set(d, kBeyondSums);
     for (size_t panel = 0; panel < block.panels; panel += kLanes) {
       const size_t at = first + panel;
@@ -221,12 +221,11 @@ class PanelScanner {
     const QueryCode& code = *visit.code;
     const size_t number = cell.first_panel + panel;
     const size_t first_slot = cell.first_slot + panel * kPanelRows + slot;
-    const float error =
-        code.reach * packed_.residuals[number] + code.residual * packed_.radii[number] + visit.slack;
+    const float error = code.reach * packed_.residuals[number] + code.residual * packed_.radii[number];
     const auto unit = hn::Set(d, code.scale * packed_.scales[number]);
-    const auto shift = hn::Set(d, visit.centre_value + error);
-    const auto gap = hn::Set(d, 2 * error);
-    const auto floor = hn::Set(d, standings_.Floor(visit.query));
+    const auto shift = hn::Set(d, visit.centre_value + visit.slack + error);
+    const auto gap = hn::Set(d, (1 + standings_.doubt()) * error + 2 * visit.slack);
+    const auto floor = hn::Set(d, standings_[visit.query].Floor());
     const auto offset = hn::Set(Ints(), code.offset);
     const float* biases = &packed_.biases[visit.anchor][first_slot];
     const uint32_t* rows = &packed_.row_of_slot[first_slot];
@@ -239,7 +238,7 @@ class PanelScanner {
       const auto keep = hn::MaskedGe(hn::RebindMask(d, present), uppers, floor);
       const auto kept_uppers = hn::Compress(uppers, keep);
       hn::StoreU(kept_uppers, d, list.uppers + list.size);
-      hn::StoreU(hn::Sub(kept_uppers, gap), d, list.lowers + list.size);
+      hn::StoreU(hn::Sub(kept_uppers, gap), d, list.lows + list.size);
       hn::StoreU(hn::Compress(hn::LoadU(du, rows + v * kLanes), hn::RebindMask(du, keep)), du,
                  list.rows + list.size);
       list.size += hn::CountTrue(d, keep);

@@ -1,6 +1,7 @@
 // All that a shard holds.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <span>
 #include <vector>
@@ -26,6 +27,8 @@ class Prepared {
   Space space;
   Layout layout;
   PackedBase packed;
+  // Cleared once guessed floors have misled many queries; see Standings.
+  mutable std::atomic<bool> guesses_hold = true;
 
  private:
   mutable std::vector<std::once_flag> sorted_;  // By cell.

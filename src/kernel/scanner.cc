@@ -49,7 +49,7 @@ class CellScanner final : public Scanner {
 
   void PrefetchQuery(uint32_t query) const {
     __builtin_prefetch(&queries_.facts[query]);
-    standings_.PrefetchFloor(query);
+    __builtin_prefetch(&standings_[query]);
     Prefetch(queries_.point(query), stride_ * sizeof(float));
     Prefetch(&queries_.codes[query * stride_], stride_);
   }
@@ -102,7 +102,7 @@ class CellScanner final : public Scanner {
     }
     const float origin_slack = rounding * (query.length + cell.centre_length) * cell.radius;
 
-    const float needed = standings_.Floor(index) - visit.centre_value - visit.slack - origin_slack;
+    const float needed = standings_[index].Floor() - visit.centre_value - visit.slack - origin_slack;
     if (shard_.prune && cell.best_bias + query.length * cell.radius < needed) return;
     // Rounding errors shrink with the query's length, so close to the centre it pays to round it anew.
     const bool centred = squared_distance < kCloseEnough * query.length * query.length;
@@ -203,7 +203,8 @@ uint64_t Scanner::BytesFor(uint32_t dims, uint32_t k) {
   const uint64_t suspects = 2 * kMostBlockPanels * kMostVisits * sizeof(uint16_t);
   return sizeof(HWY_NAMESPACE::CellScanner) + suspects +
          (MostQueries(dims) + 8) * RoundUp(dims, kWidestVector) +
-         CandidateLists::BytesFor(kTileQueries, FoundCapacity(k)) + Collector::BytesFor(k);
+         CandidateLists::BytesFor(kTileQueries, FoundCapacity(Standings::MostWaiting(dims, k))) +
+         Collector::BytesFor(k);
 }
 
 }  // namespace nearjoin::kernel

@@ -17,8 +17,8 @@ inline constexpr size_t kMostBlockPanels = kMostCellRows / kPanelRows;
 // A query's candidates go to the collector once there are this many.
 inline constexpr size_t kFoundToOffer = 512;
 
-inline size_t FoundCapacity(uint32_t k) {
-  return kFoundToOffer + kPanelRows + Standings::MostWaiting(k) + kWidestVector;
+inline size_t FoundCapacity(size_t most_waiting) {
+  return kFoundToOffer + kPanelRows + most_waiting + kWidestVector;
 }
 
 class Scanner {

@@ -3,9 +3,11 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstdint>
 #include <cstring>
+#include <type_traits>
 
 #include "kernel/metric.h"
 
@@ -17,75 +19,94 @@ inline constexpr uint32_t kLanes = 8;
 template <typename T>
 using Lanes [[gnu::vector_size(kLanes * sizeof(T))]] = T;
 
-// Calls step(a, b) on eight widened values at a time. The zeros that pad the last step change no sum.
-template <typename A, typename B, typename Step>
-[[gnu::always_inline]] inline void ForEachStep(const A* a, const B* b, uint32_t dims, Step step) {
-  uint32_t first = 0;
-  for (; first + kLanes <= dims; first += kLanes) {
-    Lanes<A> from_a;
-    Lanes<B> from_b;
-    std::memcpy(&from_a, a + first, sizeof from_a);
-    std::memcpy(&from_b, b + first, sizeof from_b);
-    [[clang::always_inline]] step(__builtin_convertvector(from_a, Lanes<double>),
-                                  __builtin_convertvector(from_b, Lanes<double>));
-  }
-  if (first == dims) return;
-  Lanes<double> last_a = {};
-  Lanes<double> last_b = {};
+// Up to eight values in float64. The zeros that pad them change no sum.
+struct Widened {
+  template <typename T>
+  [[gnu::always_inline]] Widened(const T* values, uint32_t count) {
+    Lanes<T> stored = {};
+    if (count == kLanes) {
+      std::memcpy(&stored, values, sizeof stored);
+    } else {
 #pragma unroll
-  for (uint32_t lane = 0; lane < kLanes - 1; ++lane) {
-    if (first + lane < dims) {
-      last_a[lane] = a[first + lane];
-      last_b[lane] = b[first + lane];
+      for (uint32_t lane = 0; lane < kLanes - 1; ++lane) stored[lane] = lane < count ? values[lane] : 0;
+    }
+    lanes = __builtin_convertvector(stored, Lanes<double>);
+  }
+
+  Lanes<double> lanes;
+};
+
+struct Sum {
+  template <bool kFused>
+  [[gnu::always_inline]] void AddProduct(const Lanes<double>& a, const Lanes<double>& b) {
+    if constexpr (kFused) {
+      s = __builtin_elementwise_fma(a, b, s);
+    } else {
+      s += a * b;
     }
   }
-  [[clang::always_inline]] step(last_a, last_b);
-}
 
-[[gnu::always_inline]] inline double Total(const Lanes<double>& s) {
-  return ((s[0] + s[4]) + (s[2] + s[6])) + ((s[1] + s[5]) + (s[3] + s[7]));
-}
+  [[gnu::always_inline]] double Total() const {
+    return ((s[0] + s[4]) + (s[2] + s[6])) + ((s[1] + s[5]) + (s[3] + s[7]));
+  }
+
+  Lanes<double> s = {};
+};
+
+// The sums of one pair.
+template <Metric kMetric, bool kFused>
+struct Pair {
+  [[gnu::always_inline]] void Add(const Widened& query, const Widened& row) {
+    if constexpr (kMetric == Metric::kL2) {
+      const Lanes<double> difference = query.lanes - row.lanes;
+      terms.AddProduct<false>(difference, difference);
+    } else {
+      terms.AddProduct<kFused>(query.lanes, row.lanes);
+      if constexpr (kMetric == Metric::kCosine) row_squares.AddProduct<kFused>(row.lanes, row.lanes);
+    }
+  }
+
+  [[gnu::always_inline]] double Score(double query_norm) const {
+    if constexpr (kMetric == Metric::kL2) return std::sqrt(terms.Total());
+    if constexpr (kMetric == Metric::kDot) return terms.Total();
+    const double norms = query_norm * std::sqrt(row_squares.Total());
+    return norms == 0 ? 0 : std::clamp(terms.Total() / norms, -1.0, 1.0);
+  }
+
+  Sum terms;
+  Sum row_squares;
+};
 
 }  // namespace score_detail
 
-template <typename A, typename B>
-[[gnu::always_inline]] inline double Dot(const A* a, const B* b, uint32_t dims) {
-  score_detail::Lanes<double> sums = {};
-  score_detail::ForEachStep(a, b, dims, [&](const auto& x, const auto& y) { sums += x * y; });
-  return score_detail::Total(sums);
+// The merits of several rows at once, which hides the latency of their sums. `query_norm` is Norm(query),
+// which only cosine reads.
+template <Metric kMetric, bool kCpuFuses = false, size_t kRows, typename Query, typename Row>
+[[gnu::always_inline]] inline std::array<double, kRows> Merits(const Query* query, double query_norm,
+                                                               const std::array<const Row*, kRows>& rows,
+                                                               uint32_t dims) {
+  using score_detail::kLanes;
+  // A product of two float32 values is exact in float64, so fusing it with the sum changes no bit.
+  constexpr bool kFused = kCpuFuses && std::is_same_v<Query, float> && std::is_same_v<Row, float>;
+  score_detail::Pair<kMetric, kFused> pairs[kRows];
+  const auto add = [&](uint32_t first, uint32_t count) __attribute__((always_inline)) {
+    const score_detail::Widened from_query(query + first, count);
+#pragma unroll
+    for (size_t i = 0; i < kRows; ++i) pairs[i].Add(from_query, {rows[i] + first, count});
+  };
+  const uint32_t whole = dims / kLanes * kLanes;
+  for (size_t first = 0; first < whole; first += kLanes) add(first, kLanes);
+  if (whole < dims) add(whole, dims % kLanes);
+
+  std::array<double, kRows> merits;
+#pragma unroll
+  for (size_t i = 0; i < kRows; ++i) merits[i] = MeritOf(kMetric, pairs[i].Score(query_norm));
+  return merits;
 }
 
 template <typename T>
 [[gnu::always_inline]] inline double Norm(const T* values, uint32_t dims) {
-  return std::sqrt(Dot(values, values, dims));
-}
-
-template <typename A, typename B>
-[[gnu::always_inline]] inline double Distance(const A* a, const B* b, uint32_t dims) {
-  score_detail::Lanes<double> sums = {};
-  score_detail::ForEachStep(a, b, dims, [&](const auto& x, const auto& y) { sums += (x - y) * (x - y); });
-  return std::sqrt(score_detail::Total(sums));
-}
-
-template <typename Query, typename Row>
-[[gnu::always_inline]] inline double Cosine(const Query* query, double query_norm, const Row* row,
-                                            uint32_t dims) {
-  score_detail::Lanes<double> products = {};
-  score_detail::Lanes<double> squares = {};
-  score_detail::ForEachStep(query, row, dims, [&](const auto& x, const auto& y) {
-    products += x * y;
-    squares += y * y;
-  });
-  const double norms = query_norm * std::sqrt(score_detail::Total(squares));
-  return norms == 0 ? 0 : std::clamp(score_detail::Total(products) / norms, -1.0, 1.0);
-}
-
-// `query_norm` is Norm(query), which only cosine reads.
-template <typename Query, typename Row>
-[[gnu::always_inline]] inline double Merit(Metric metric, const Query* query, double query_norm,
-                                           const Row* row, uint32_t dims) {
-  if (metric == Metric::kCosine) return MeritOf(metric, Cosine(query, query_norm, row, dims));
-  return MeritOf(metric, metric == Metric::kDot ? Dot(query, row, dims) : Distance(query, row, dims));
+  return std::sqrt(Merits<Metric::kDot>(values, 0, std::array{values}, dims)[0]);
 }
 
 }  // namespace nearjoin

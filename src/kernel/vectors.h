@@ -49,7 +49,7 @@ class Vectors {
       }
       if (next < rows.size()) {
         values = (*this)[rows[next]];
-        Prefetch(values, row_bytes() + 63);
+        Prefetch(values, row_bytes());
       }
     }
   }
