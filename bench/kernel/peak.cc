@@ -31,7 +31,7 @@ uint64_t MultiplyInRegisters(uint64_t rounds) {
       Hide(sum);
     }
   }
-  return rounds * kSums * kLanes * kGroupDims * 2;
+  return rounds * kSums * kLanes * kGroupBytes * 2;
 }
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE

@@ -10,9 +10,12 @@ namespace nearjoin::kernel {
 
 struct Effort {
   static Effort For(const ShardInput& input, uint32_t rows, uint32_t dims, size_t threads);
+  // The most rows for which any k could call for wide codes.
+  static uint64_t MostWideRows(uint32_t dims);
   // Whether any number of queries could repay a rotation.
   static bool CanRotate(double rows_per_query, uint32_t dims);
 
+  bool wide = false;     // Codes of 16 bits: half the speed, but hardly a needless float64 score.
   bool cluster = false;  // Cut long lists into cells by k-means, not by position.
   bool rotate = false;   // Look for a better basis.
   bool screen = false;   // Rule out panels by a prefix of the dimensions.

@@ -34,7 +34,7 @@ class Packer {
         measures_(most_rows),
         order_(most_rows),
         errors_(stride_),
-        bytes_(stride_) {}
+        bytes_(space.code_stride()) {}
 
   void Pack(size_t number) {
     rows_ = layout_.RowsOf(layout_.cells()[number]);
@@ -166,20 +166,20 @@ class Packer {
                std::max(most.biases[kCentre], row.biases[kCentre])}};
     }
     const size_t number = cell_->first_panel + panel;
-    const float scale = ScaleFor(most.largest, kLargestRowCode);
+    const float scale = ScaleFor(space_, most.radius, most.largest, kLargestRowCode);
     const size_t groups = out_.groups;
-    uint8_t* HWY_RESTRICT codes = &out_.codes[cell_->first_code + panel * kPanelRows * groups * kGroupDims];
+    uint8_t* HWY_RESTRICT codes = &out_.codes[cell_->first_code + panel * kPanelRows * groups * kGroupBytes];
     const uint8_t* HWY_RESTRICT bytes = bytes_.data();
     const size_t prefixes = space_.prefixes().size();
     float residual = 0;
     float prefix_residuals[kMostPrefixes] = {};
     for (size_t slot = 0; slot < indices.size(); ++slot) {
       const Rounded rounded =
-          Round(Point(indices[slot]), stride_, scale, kZeroPoint, bytes_.data(), errors_.data());
+          Round(space_, Point(indices[slot]), scale, kZeroPoint, bytes_.data(), errors_.data());
       residual = std::max(residual, rounded.residual);
       for (size_t group = 0; group < groups; ++group) {
-        std::memcpy(codes + (group * indices.size() + slot) * kGroupDims, bytes + group * kGroupDims,
-                    kGroupDims);
+        std::memcpy(codes + (group * indices.size() + slot) * kGroupBytes, bytes + group * kGroupBytes,
+                    kGroupBytes);
       }
       if (prefixes <= 1) continue;
       float heads[kMostPrefixes];
@@ -257,7 +257,7 @@ namespace {
 
 constexpr size_t kCacheLine = 64;
 // The register tile reads a narrow panel as if it were whole.
-constexpr size_t kOverrun = kPanelRows * kGroupDims;
+constexpr size_t kOverrun = kPanelRows * kGroupBytes;
 
 // Vector loads run past a cell's panels, into values that should at least be ordinary numbers.
 Array<float> Zeros(size_t count) {
@@ -272,7 +272,7 @@ HWY_EXPORT(PackCells);
 
 PackedBase::PackedBase(const Vectors& base, const Layout& layout, const Space& space,
                        const RowOrder& row_before, Pool& pool)
-    : groups(DivideUp(base.dims(), kGroupDims)),
+    : groups(DivideUp(base.dims() * (space.wide() ? 2 : 1), kGroupBytes)),
       centres(layout.cells().size() * space.stride()),
       cell_prefixes(space.prefixes().empty() ? 0 : layout.cells().size()),
       next_copy(base.rows()) {
@@ -280,7 +280,7 @@ PackedBase::PackedBase(const Vectors& base, const Layout& layout, const Space& s
   cells.reserve(layout.cells().size());
   for (const Cell& cell : layout.cells()) {
     cells.push_back(next);
-    next.first_code += RoundUp(uint64_t{cell.rows} * groups * kGroupDims, kCacheLine);
+    next.first_code += RoundUp(uint64_t{cell.rows} * groups * kGroupBytes, kCacheLine);
     next.first_slot += cell.rows;
     next.first_panel += DivideUp(cell.rows, kPanelRows);
   }
@@ -305,12 +305,13 @@ PackedBase::PackedBase(const Vectors& base, const Layout& layout, const Space& s
 
 uint64_t PackedBase::BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, size_t threads) {
   const uint64_t stride = RoundUp(dims, kWidestVector);
-  const uint64_t per_row = RoundUp(dims, kGroupDims) + 16;
+  const uint64_t per_row = RoundUp(dims, kGroupBytes) + 16;
   const uint64_t per_cell = sizeof(PackedCell) + sizeof(CellPrefixes) + kCacheLine + stride * sizeof(float);
   const uint64_t per_panel = (6 + 2 * kMostPrefixes) * sizeof(float);
   const uint64_t per_thread =
       (std::min<uint64_t>(rows, MostCellRows(dims)) + 16) * (stride * sizeof(float) + 48);
-  return rows * per_row + cells * per_cell + (rows / kPanelRows + cells) * per_panel +
+  const uint64_t if_wide = std::min(rows, Effort::MostWideRows(dims)) * RoundUp(dims, kGroupBytes);
+  return rows * per_row + if_wide + cells * per_cell + (rows / kPanelRows + cells) * per_panel +
          std::min<uint64_t>(threads, cells) * per_thread;
 }
 

@@ -1,7 +1,7 @@
-// The base as the filter reads it: each cell's distinct rows, less the cell's centre, rounded to 8 bits.
+// The base as the filter reads it: each cell's distinct rows, less the cell's centre, rounded to codes.
 //
 // A distinct row has a slot. Each 64 slots of a cell form a panel with one scale, whose codes are laid out
-// by group of 4 dimensions, then slot, then dimension. A cell's last panel may be narrower.
+// by group (4 bytes of a code), then slot. A cell's last panel may be narrower.
 #pragma once
 
 #include <array>
@@ -17,7 +17,7 @@
 namespace nearjoin::kernel {
 
 inline constexpr uint32_t kPanelRows = 64;
-inline constexpr uint32_t kGroupDims = 4;
+inline constexpr uint32_t kGroupBytes = 4;
 inline constexpr uint32_t kNoCopy = UINT32_MAX;
 
 // What is subtracted from a query before it is rounded. A row has a bias for each.
@@ -57,7 +57,7 @@ struct PackedBase {
   static uint64_t BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, size_t threads);
 
   int64_t target = 0;   // Highway's, for which the codes were made.
-  uint32_t groups = 0;  // Of dimensions in a code.
+  uint32_t groups = 0;  // In a code.
   Array<uint8_t> codes;
 
   std::vector<PackedCell> cells;  // As in the layout.

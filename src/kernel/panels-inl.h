@@ -35,6 +35,7 @@ struct Block {
   uint32_t panels;
 };
 
+template <bool kWide>
 class PanelScanner {
  public:
   PanelScanner(const Prepared& shard, const Queries& queries, Standings& standings, Collector& collector)
@@ -117,7 +118,7 @@ class PanelScanner {
   }
 
   HWY_INLINE const uint8_t* CodesOf(const PackedCell& cell, size_t panel) const {
-    return &packed_.codes[cell.first_code + panel * kPanelRows * packed_.groups * kGroupDims];
+    return &packed_.codes[cell.first_code + panel * kPanelRows * packed_.groups * kGroupBytes];
   }
 
   static HWY_INLINE size_t WidthOf(const PackedCell& cell, size_t panel) {
@@ -139,7 +140,7 @@ class PanelScanner {
       if (q >= count) std::fill_n(thresholds_[q], block.panels, INT32_MAX);
     }
 
-    const size_t groups = prefixes_[prefix].dims / kGroupDims;
+    const size_t groups = prefixes_[prefix].dims / kGroupBytes;
     for (size_t panel = 0; panel < block.panels; ++panel) {
       bool suspect[kTileQueries] = {};
       if (groups == 0) {
@@ -148,7 +149,7 @@ class PanelScanner {
         const size_t width = WidthOf(*block.cell, block.first + panel);
         const uint8_t* rows = CodesOf(*block.cell, block.first + panel);
         for (size_t slot = 0; slot == 0 || (kTileRows < kPanelRows && slot < width); slot += kTileRows) {
-          const Tile<kTileQueries, kTileVectors> tile(codes, rows + slot * kGroupDims, width, groups);
+          const Tile<kTileQueries, kTileVectors> tile(codes, rows + slot * kGroupBytes, width, groups);
 #pragma unroll
           for (size_t q = 0; q < kTileQueries; ++q) suspect[q] |= tile.AnyAbove(q, thresholds_[q][panel]);
         }
@@ -200,8 +201,8 @@ class PanelScanner {
   template <size_t kQueries, size_t kVectors>
   HWY_INLINE bool Multiply(const Block& block, size_t panel, size_t slot, size_t width,
                            const int8_t* const* codes) {
-    const Tile<kQueries, kVectors> tile(codes, CodesOf(*block.cell, block.first + panel) + slot * kGroupDims,
-                                        width, packed_.groups);
+    const Tile<kQueries, kVectors, kWide> tile(
+        codes, CodesOf(*block.cell, block.first + panel) + slot * kGroupBytes, width, packed_.groups);
     bool any = false;
 #pragma unroll
     for (size_t q = 0; q < kQueries; ++q) {

@@ -36,7 +36,7 @@ void Describe(const Space& space, std::span<const uint32_t> indices, const doubl
     } else if (!(query.length < kLongestPoint)) {
       query.kind = Query::Kind::kTooLong;
     } else {
-      query.code = RoundQuery(point, query.length, stride, &queries.codes[index * stride], errors.data());
+      query.code = RoundQuery(space, point, query.length, queries.code(index), errors.data());
       query.drift = space.Drift(query.length);
       query.score_error = space.ScoreError(query.norm);
       if (space.prefixes().empty()) continue;
@@ -56,9 +56,10 @@ HWY_EXPORT(Describe);
 Queries::Queries(const Matrix& stored, const Space& space, Pool& pool)
     : stored(stored),
       stride(space.stride()),
+      code_stride(space.code_stride()),
       facts(size()),
       points(size() * stride),
-      codes(size() * stride),
+      codes(size() * code_stride),
       prefixes(space.prefixes().empty() ? 0 : size()) {
   constexpr size_t kBatch = 96;
   const Vectors vectors({&stored, 1});
@@ -74,7 +75,7 @@ Queries::Queries(const Matrix& stored, const Space& space, Pool& pool)
 
 uint64_t Queries::BytesFor(uint64_t queries, uint32_t dims, size_t threads) {
   const uint64_t stride = RoundUp(dims, kWidestVector);
-  return queries * (sizeof(Query) + sizeof(QueryPrefixes) + 5 * stride + 1) + threads * 64 * stride;
+  return queries * (sizeof(Query) + sizeof(QueryPrefixes) + 6 * stride + 1) + threads * 64 * stride;
 }
 
 }  // namespace nearjoin::kernel

@@ -50,9 +50,11 @@ struct Queries {
 
   size_t size() const { return stored.rows; }
   float* point(size_t query) const { return &points[query * stride]; }
+  int8_t* code(size_t query) const { return &codes[query * code_stride]; }
 
   Matrix stored;
   size_t stride;
+  size_t code_stride;
   Array<Query> facts;
   Array<float> points;
   Array<int8_t> codes;

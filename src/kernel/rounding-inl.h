@@ -1,4 +1,4 @@
-// Measures points and rounds them to 8-bit codes. Compiled once for each target.
+// Measures points and rounds them to 8-bit or 16-bit codes. Compiled once for each target.
 #if defined(NEARJOIN_KERNEL_ROUNDING_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef NEARJOIN_KERNEL_ROUNDING_INL_H
 #undef NEARJOIN_KERNEL_ROUNDING_INL_H
@@ -29,6 +29,9 @@ inline constexpr int kZeroPoint = HWY_TARGET == HWY_AVX2 ? 64 : 128;
 inline constexpr int kLargestRowCode = kZeroPoint - 1;
 inline constexpr int kLargestQueryCode = 127;
 
+// Wide codes are signed, and about this long, so that a product stays below 2^30.
+inline constexpr float kWideCodeLength = 32000;
+
 // The root of a float32 sum of squares, with room for the squares that underflowed.
 HWY_INLINE float Length(float squares) { return std::sqrt(squares) + 0x1p-60F; }
 
@@ -57,8 +60,10 @@ HWY_INLINE float LargestMagnitude(const float* point, size_t stride) {
 }
 
 // Never so small that the product of two scales, or of their inverses, leaves float32.
-HWY_INLINE float ScaleFor(float largest_magnitude, int largest_code) {
-  return std::max(largest_magnitude / static_cast<float>(largest_code), 0x1p-50F);
+HWY_INLINE float ScaleFor(const Space& space, float length, float largest_magnitude, int largest_code) {
+  const float scale =
+      space.wide() ? length / kWideCodeLength : largest_magnitude / static_cast<float>(largest_code);
+  return std::max(scale, 0x1p-50F);
 }
 
 struct Rounded {
@@ -66,12 +71,16 @@ struct Rounded {
   int32_t code_sum;
 };
 
-// Writes each code + zero_point as a byte, and point - scale * code to `errors`, which may be `point`.
-HWY_INLINE Rounded Round(const float* point, size_t stride, float scale, int zero_point, uint8_t* bytes,
+// Writes each code, plus zero_point unless it is wide, to `bytes`. Writes point - scale * code to `errors`,
+// which may be `point`.
+HWY_INLINE Rounded Round(const Space& space, const float* point, float scale, int zero_point, uint8_t* bytes,
                          float* errors) {
   const Floats d;
   const Ints di;
   const hn::Rebind<uint8_t, Ints> d8;
+  const hn::Rebind<int16_t, Ints> d16;
+  const size_t stride = space.stride();
+  const bool wide = space.wide();
   const auto inverse = hn::Set(d, 1 / scale);
   auto squares = hn::Zero(d);
   auto sums = hn::Zero(di);
@@ -82,6 +91,10 @@ HWY_INLINE Rounded Round(const float* point, size_t stride, float scale, int zer
     squares = hn::MulAdd(error, error, squares);
     sums = hn::Add(sums, codes);
     hn::Store(error, d, errors + dim);
+    if (wide) {
+      hn::StoreU(hn::DemoteTo(d16, codes), d16, reinterpret_cast<int16_t*>(bytes) + dim);
+      continue;
+    }
     const auto shifted = hn::BitCast(hn::RebindToUnsigned<Ints>(), hn::Add(codes, hn::Set(di, zero_point)));
     hn::StoreU(hn::TruncateTo(d8, shifted), d8, bytes + dim);
   }
@@ -89,12 +102,12 @@ HWY_INLINE Rounded Round(const float* point, size_t stride, float scale, int zer
 }
 
 // `errors` is as in Round.
-HWY_INLINE QueryCode RoundQuery(const float* point, float length, size_t stride, int8_t* codes,
+HWY_INLINE QueryCode RoundQuery(const Space& space, const float* point, float length, int8_t* codes,
                                 float* errors) {
-  const float scale = ScaleFor(LargestMagnitude(point, stride), kLargestQueryCode);
-  const Rounded rounded = Round(point, stride, scale, 0, reinterpret_cast<uint8_t*>(codes), errors);
-  return {
-      codes, scale, 1 / scale, length + rounded.residual, rounded.residual, kZeroPoint * rounded.code_sum};
+  const float scale = ScaleFor(space, length, LargestMagnitude(point, space.stride()), kLargestQueryCode);
+  const Rounded rounded = Round(space, point, scale, 0, reinterpret_cast<uint8_t*>(codes), errors);
+  const int32_t offset = space.wide() ? 0 : kZeroPoint * rounded.code_sum;
+  return {codes, scale, 1 / scale, length + rounded.residual, rounded.residual, offset};
 }
 
 // Writes the lengths of a point inside and beyond each prefix.

@@ -14,6 +14,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
+template <bool kWide>
 class CellScanner final : public Scanner {
  public:
   CellScanner(const Prepared& shard, const Queries& queries, Standings& standings)
@@ -22,10 +23,11 @@ class CellScanner final : public Scanner {
         standings_(standings),
         stride_(shard.space.stride()),
         prefixes_(shard.space.prefixes().size()),
-        block_panels_(std::clamp<size_t>(kBlockBytes / (kPanelRows * stride_), 1, kMostBlockPanels)),
+        block_panels_(
+            std::clamp<size_t>(kBlockBytes / (kPanelRows * queries.code_stride), 1, kMostBlockPanels)),
         collector_(standings),
         panels_(shard, queries, standings, collector_),
-        centred_values_(MostQueries(stride_) * stride_),
+        centred_values_(MostQueries(stride_) * queries.code_stride),
         centred_point_(stride_) {
     Require(shard.packed.target == HWY_TARGET, "the SIMD target that the shard was built for");
   }
@@ -51,7 +53,7 @@ class CellScanner final : public Scanner {
     __builtin_prefetch(&queries_.facts[query]);
     __builtin_prefetch(&standings_[query]);
     Prefetch(queries_.point(query), stride_ * sizeof(float));
-    Prefetch(&queries_.codes[query * stride_], stride_);
+    Prefetch(queries_.code(query), queries_.code_stride);
   }
 
   HWY_INLINE void Meet(uint32_t query, uint32_t number) {
@@ -121,8 +123,8 @@ class CellScanner final : public Scanner {
   void AnchorAtCentre(const float* point, const float* centre, Visit& visit) {
     float* offset = centred_point_.data();
     Subtract(point, centre, stride_, offset);
-    centred_codes_[visit_count_] = RoundQuery(offset, Length(Product(offset, offset, stride_)), stride_,
-                                              &centred_values_[visit_count_ * stride_], offset);
+    centred_codes_[visit_count_] = RoundQuery(shard_.space, offset, Length(Product(offset, offset, stride_)),
+                                              &centred_values_[visit_count_ * queries_.code_stride], offset);
     visit.code = &centred_codes_[visit_count_];
     visit.anchor = kCentre;
   }
@@ -167,7 +169,7 @@ class CellScanner final : public Scanner {
   const size_t prefixes_;
   const size_t block_panels_;
   Collector collector_;
-  PanelScanner panels_;
+  PanelScanner<kWide> panels_;
 
   // Those of the current cell.
   size_t visit_count_ = 0;
@@ -179,7 +181,8 @@ class CellScanner final : public Scanner {
 };
 
 std::unique_ptr<Scanner> MakeScanner(const Prepared& shard, const Queries& queries, Standings& standings) {
-  return std::make_unique<CellScanner>(shard, queries, standings);
+  if (shard.space.wide()) return std::make_unique<CellScanner<true>>(shard, queries, standings);
+  return std::make_unique<CellScanner<false>>(shard, queries, standings);
 }
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE
@@ -201,8 +204,8 @@ size_t Scanner::MostQueries(uint32_t dims) {
 uint64_t Scanner::BytesFor(uint32_t dims, uint32_t k) {
   using HWY_NAMESPACE::kTileQueries;
   const uint64_t suspects = 2 * kMostBlockPanels * kMostVisits * sizeof(uint16_t);
-  return sizeof(HWY_NAMESPACE::CellScanner) + suspects +
-         (MostQueries(dims) + 8) * RoundUp(dims, kWidestVector) +
+  return sizeof(HWY_NAMESPACE::CellScanner<false>) + suspects +
+         (2 * MostQueries(dims) + 8) * RoundUp(dims, kWidestVector) +
          CandidateLists::BytesFor(kTileQueries, FoundCapacity(Standings::MostWaiting(dims, k))) +
          Collector::BytesFor(k);
 }

@@ -17,7 +17,10 @@ size_t BasisSampleRows(uint32_t dims) { return 2048 + 4 * dims; }
 }  // namespace
 
 Space::Space(const Vectors& base, Metric metric, const Effort& effort)
-    : metric_(metric), stride_(RoundUp(base.dims(), kWidestVector)), origin_(base.dims()) {
+    : metric_(metric),
+      stride_(RoundUp(base.dims(), kWidestVector)),
+      wide_(effort.wide),
+      origin_(base.dims()) {
   FitScaleAndOrigin(base.Draw(kOriginSampleRows).matrix);
   if (effort.rotate) {
     const Sample sample = base.Draw(BasisSampleRows(base.dims()));

@@ -30,6 +30,9 @@ class Space {
   Metric metric() const { return metric_; }
   // Floats from one point to the next. The padding is zero.
   size_t stride() const { return stride_; }
+  // Whether points are rounded to 16 bits instead of 8. Nothing is screened then.
+  bool wide() const { return wide_; }
+  size_t code_stride() const { return wide_ ? 2 * stride_ : stride_; }
   // Empty if nothing is screened. Otherwise the first has no dimensions, and bounds by lengths alone.
   const std::vector<Prefix>& prefixes() const { return basis_.prefixes; }
 
@@ -53,6 +56,7 @@ class Space {
 
   Metric metric_ = Metric::kCosine;
   size_t stride_ = 0;
+  bool wide_ = false;
   double scale_ = 1;           // A power of two.
   double typical_length_ = 1;  // Of a scaled row. Queries get it under dot, so that they fall among the rows.
   std::vector<double> origin_;

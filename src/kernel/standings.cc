@@ -25,7 +25,7 @@ Standings::Standings(const Prepared& shard, const Search& search, const Queries&
       search_(search),
       queries_(queries),
       k_(std::min(search.k, shard.base.rows())),
-      most_waiting_(MostWaiting(shard.base.dims(), k_)),
+      most_waiting_(MostWaiting(shard.space.wide() ? 0 : shard.base.dims(), k_)),
       standings_(queries.size()),
       waiting_(queries.size(), most_waiting_) {
   Require(queries.size() * k_ <= std::numeric_limits<uint32_t>::max(), "fewer than 2^32 hits in one search");
@@ -50,7 +50,7 @@ Standings::Standings(const Prepared& shard, const Search& search, const Queries&
 size_t Standings::MostWaiting(uint32_t dims, uint32_t k) {
   const double length = std::min(dims, 2048U);
   const double crowd = k * (2.2 + length / 200) + (std::min(k, 100U) + 4) * length / 100;
-  return RoundUp(static_cast<size_t>(crowd), kWidestVector);
+  return RoundUp(static_cast<size_t>(crowd) + 4, kWidestVector);
 }
 
 uint64_t Standings::BytesFor(uint64_t queries, uint32_t dims, uint32_t k) {

@@ -34,6 +34,7 @@ class Standings {
   Standings(const Prepared& shard, const Search& search, const Queries& queries, Pool& pool);
 
   static uint64_t BytesFor(uint64_t queries, uint32_t dims, uint32_t k);
+  // Wide codes count as no dimensions.
   static size_t MostWaiting(uint32_t dims, uint32_t k);
 
   const Prepared& shard() const { return shard_; }

@@ -1,4 +1,4 @@
-// The register tile: a few queries times a few vectors of rows, in 8 bits. Compiled once for each target.
+// The register tile: a few queries times a few vectors of rows. Compiled once for each target.
 #if defined(NEARJOIN_KERNEL_TILE_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef NEARJOIN_KERNEL_TILE_INL_H
 #undef NEARJOIN_KERNEL_TILE_INL_H
@@ -21,6 +21,15 @@ inline constexpr size_t kTileRows = kTileVectors * kLanes;
 
 using IntVector = hn::Vec<Ints>;
 
+HWY_INLINE IntVector AddWideProducts(IntVector sums, IntVector rows, IntVector query) {
+  const hn::Repartition<int16_t, Ints> d16;
+#if HWY_TARGET == HWY_AVX3_DL
+  return hn::SatWidenMulPairwiseAccumulate(Ints(), hn::BitCast(d16, rows), hn::BitCast(d16, query), sums);
+#else
+  return hn::Add(sums, hn::WidenMulPairwiseAdd(Ints(), hn::BitCast(d16, rows), hn::BitCast(d16, query)));
+#endif
+}
+
 HWY_INLINE IntVector AddProducts(IntVector sums, IntVector rows, IntVector query) {
   const auto row_bytes = hn::BitCast(hn::Repartition<uint8_t, Ints>(), rows);
   const auto query_bytes = hn::BitCast(hn::Repartition<int8_t, Ints>(), query);
@@ -33,29 +42,32 @@ HWY_INLINE IntVector AddProducts(IntVector sums, IntVector rows, IntVector query
 #endif
 }
 
-template <size_t kQueries, size_t kVectors>
+template <size_t kQueries, size_t kVectors, bool kWide = false>
 struct Tile {
-  // Multiplies the first `groups` groups of dimensions. `rows` points into a panel of `width` slots.
+  // Multiplies the first `groups` groups. `rows` points into a panel of `width` slots.
   HWY_INLINE Tile(const int8_t* const* queries, const uint8_t* rows, size_t width, size_t groups) {
     const Ints d;
 #pragma unroll
     for (size_t i = 0; i < kQueries * kVectors; ++i) sums[i / kVectors][i % kVectors] = hn::Zero(d);
     HWY_ASSUME(groups > 0);
 #pragma nounroll
-    for (size_t group = 0; group < groups; ++group, rows += width * kGroupDims) {
+    for (size_t group = 0; group < groups; ++group, rows += width * kGroupBytes) {
       IntVector row_codes[kVectors];
 #pragma unroll
       for (size_t v = 0; v < kVectors; ++v) {
         row_codes[v] =
-            hn::BitCast(d, hn::LoadU(hn::Repartition<uint8_t, Ints>(), rows + v * kLanes * kGroupDims));
+            hn::BitCast(d, hn::LoadU(hn::Repartition<uint8_t, Ints>(), rows + v * kLanes * kGroupBytes));
       }
 #pragma unroll
       for (size_t q = 0; q < kQueries; ++q) {
-        int32_t four_codes = 0;
-        std::memcpy(&four_codes, queries[q] + group * kGroupDims, kGroupDims);
+        int32_t group_codes = 0;
+        std::memcpy(&group_codes, queries[q] + group * kGroupBytes, kGroupBytes);
 #pragma unroll
-        for (size_t v = 0; v < kVectors; ++v)
-          sums[q][v] = AddProducts(sums[q][v], row_codes[v], hn::Set(d, four_codes));
+        for (size_t v = 0; v < kVectors; ++v) {
+          const IntVector query = hn::Set(d, group_codes);
+          sums[q][v] = kWide ? AddWideProducts(sums[q][v], row_codes[v], query)
+                             : AddProducts(sums[q][v], row_codes[v], query);
+        }
       }
     }
   }

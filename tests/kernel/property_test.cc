@@ -29,6 +29,7 @@ class RandomSearch {
         input_(InputFor(base_, metric, OneIn(5) ? 1 : kManyQueries)),
         search_{queries_.matrix(), sizes.k} {
     input_.prune = !OneIn(6);
+    if (OneIn(4)) input_.expected_k = 10000;  // For wide codes.
     if (OneIn(3)) AddLists(sizes);
     if (OneIn(4)) {
       search_.excluded = [every = 2 + random_() % 20](uint32_t query, uint32_t row) {
