@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(utf8proc REQUIRED)
-nearjoin_layer(cli nearjoin_monitor CLI11::CLI11 utf8proc::utf8proc)
+nearjoin_layer(cli nearjoin_monitor nearjoin_tools CLI11::CLI11 utf8proc::utf8proc)
 
 add_executable(nearjoin main.cc)
 target_link_libraries(nearjoin PRIVATE nearjoin_cli)

@@ -91,6 +91,7 @@ void AddClusterCommands(CLI::App& app, Console& console) {
       ->capture_default_str();
   AddServeOption(up.app, options.served);
   AddMachineOptions(up.app, up.settings.machine, "of each worker");
+  up.app.footer("By default, the workers share this machine's cores and memory equally.");
 
   const auto down =
       AddCommand(cluster, "down", "Stop every node, also those started again by hand", console, Down);

@@ -9,6 +9,9 @@ namespace nearjoin {
 
 void AddJobCommands(CLI::App& app, Console& console);      // join, index, wait, cancel
 void AddStatusCommand(CLI::App& app, Console& console);    // status
+void AddExplainCommand(CLI::App& app, Console& console);   // explain
+void AddCleanCommand(CLI::App& app, Console& console);     // clean
+void AddDataCommands(CLI::App& app, Console& console);     // generate, verify
 void AddClusterCommands(CLI::App& app, Console& console);  // cluster up, cluster down, credentials
 void AddNodeCommands(CLI::App& app);                       // coordinator, worker
 

@@ -22,6 +22,8 @@ const char* NameOf(ExitCode code) {
       return "cancelled";
     case ExitCode::kSuperseded:
       return "superseded";
+    case ExitCode::kWrongResult:
+      return "wrong_result";
     case ExitCode::kInterrupted:
       return "interrupted";
     default:

@@ -19,6 +19,7 @@ enum class ExitCode {
   kUnavailable = 4,
   kCancelled = 5,
   kSuperseded = 6,
+  kWrongResult = 7,
   kInterrupted = 130,
 };
 

@@ -40,6 +40,9 @@ void Run(std::span<char*> arguments, Console& console) {
   app.get_formatter()->column_width(34);
   AddJobCommands(app, console);
   AddStatusCommand(app, console);
+  AddExplainCommand(app, console);
+  AddCleanCommand(app, console);
+  AddDataCommands(app, console);
   AddClusterCommands(app, console);
   AddNodeCommands(app);
   try {

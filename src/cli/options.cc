@@ -1,15 +1,25 @@
 #include "cli/options.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/strip.h>
 
-#include <charconv>
-#include <cmath>
+#include <algorithm>
 
 namespace nearjoin {
 namespace {
 
 constexpr uint32_t kMaxThreads = 4096;
+
+CLI::Validator Quantity(uint64_t (*parse)(std::string_view)) {
+  return {[parse](std::string& text) -> std::string {
+            try {
+              text = std::to_string(parse(text));
+              return {};
+            } catch (const Error& error) {
+              return error.what();
+            }
+          },
+          ""};
+}
 
 }  // namespace
 
@@ -32,23 +42,9 @@ CLI::Validator Url() {
           ""};
 }
 
-CLI::Validator ByteSize() {
-  return {[](std::string& text) -> std::string {
-            double bytes = 0;
-            const char* const end = text.data() + text.size();
-            const auto [unit_start, error] = std::from_chars(text.data(), end, bytes);
-            const std::string suffix = absl::AsciiStrToUpper(absl::StripAsciiWhitespace({unit_start, end}));
-            const std::string_view unit = absl::StripSuffix(absl::StripSuffix(suffix, "IB"), "B");
-            const size_t power = unit.empty() ? 0 : std::string_view(" KMGT").find(unit);
-            const bool is_size = error == std::errc() && unit.size() <= 1 && power != std::string_view::npos;
-            bytes = is_size ? std::ldexp(bytes, 10 * static_cast<int>(power)) : 0;
-            if (!(bytes >= 1 && bytes < 0x1p63))
-              return std::format("'{}' is not a size, such as 512M or 4G", text);
-            text = std::to_string(static_cast<uint64_t>(bytes));
-            return {};
-          },
-          ""};
-}
+CLI::Validator ByteSize() { return Quantity(ParseBytes); }
+CLI::Validator Count() { return Quantity(ParseCount); }
+CLI::Validator Duration() { return Quantity(ParseSeconds); }
 
 CLI::Validator AtLeastOne() {
   return {[](const std::string& text) -> std::string {
@@ -59,16 +55,20 @@ CLI::Validator AtLeastOne() {
           ""};
 }
 
-void AddMachineOptions(CLI::App& command, MachineSettings& settings, const std::string& whose) {
+void AddThreadsOption(CLI::App& command, MachineSettings& settings, const std::string& whose) {
   command
       .add_option("--threads", settings.threads,
-                  std::format("Scoring threads {} (default: by the cores)", whose))
+                  std::format("Threads {} (default: one for each core)", whose))
       ->check(CLI::Range(1U, kMaxThreads).description(""))
       ->type_name("N")
       ->group("Running");
+}
+
+void AddMachineOptions(CLI::App& command, MachineSettings& settings, const std::string& whose) {
+  AddThreadsOption(command, settings, whose);
   command
       .add_option("--memory", settings.memory_bytes,
-                  std::format("Bound on the memory {}, such as 4G (default: by 80% of the machine's)", whose))
+                  std::format("Bound on the memory {}, such as 4G (default: 80% of the machine's)", whose))
       ->transform(ByteSize())
       ->type_name("SIZE")
       ->group("Running");

@@ -36,8 +36,10 @@ Subcommand<Settings> AddCommand(CLI::App& parent, const std::string& name, const
 
 // A path or an s3:// URL, which arrives in the form that the store takes.
 CLI::Validator Url();
-// Bytes, with an optional K, M, G or T: powers of 1024.
+// Numbers with a unit, as cli/text.h reads them.
 CLI::Validator ByteSize();
+CLI::Validator Count();
+CLI::Validator Duration();
 // A whole number of at least 1.
 CLI::Validator AtLeastOne();
 
@@ -45,6 +47,8 @@ struct MachineSettings {
   uint32_t threads = 0;       // 0: not given.
   uint64_t memory_bytes = 0;  // Likewise.
 };
+void AddThreadsOption(CLI::App& command, MachineSettings& settings, const std::string& whose);
+// Also --memory.
 void AddMachineOptions(CLI::App& command, MachineSettings& settings, const std::string& whose);
 
 struct ClusterSettings {

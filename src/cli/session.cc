@@ -10,9 +10,14 @@ Host& StartHost(const HostOptions& options) {
   return host;
 }
 
-MachineSettings ClaimMachine(MachineSettings settings) {
+MachineSettings WithDefaults(MachineSettings settings) {
   if (settings.threads == 0) settings.threads = AvailableCores();
   if (settings.memory_bytes == 0) settings.memory_bytes = DefaultMemoryBytes();
+  return settings;
+}
+
+MachineSettings ClaimMachine(MachineSettings settings) {
+  settings = WithDefaults(settings);
   TuneAllocators(settings.memory_bytes, settings.threads);
   RaiseOpenFileLimit();
   return settings;

@@ -11,7 +11,8 @@ namespace nearjoin {
 // It is never destroyed, so that neither Ctrl-C nor an error has to wait for running work.
 Host& StartHost(const HostOptions& options);
 
-// Fills in what was not given, and prepares the process to keep within it.
+MachineSettings WithDefaults(MachineSettings settings);
+// Also prepares the process to keep within them.
 MachineSettings ClaimMachine(MachineSettings settings);
 
 // With both, Ctrl-C throws Interrupted from the client's calls.

@@ -1,9 +1,12 @@
 #include "monitor/board.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace nearjoin {
 namespace {
+
+constexpr size_t kRateReadings = 6;
 
 class Surveyor : public Node {
  public:
@@ -42,13 +45,23 @@ void Series::Add(const Point& sample) {
   mean.workers += (sample.workers - mean.workers) / samples_in_last_;
 }
 
+// Pairs are counted as whole blocks finish, so the rate is taken over several readings.
+double Board::UpdateRate(const ClusterStatus& status, int64_t time_ms) {
+  const auto job = std::ranges::find(status.jobs(), JobStatus::RUNNING, &JobStatus::state);
+  const uint64_t pairs = job == status.jobs().end() ? 0 : job->report().counters().pairs();
+  // A job that is taken up again jumps from 0 to what was done before, and a new job starts over.
+  if (!readings_.empty() && (readings_.back().pairs == 0 || pairs < readings_.back().pairs))
+    readings_.clear();
+  readings_.push_back({time_ms, pairs});
+  if (readings_.size() > kRateReadings) readings_.pop_front();
+  const Reading& first = readings_.front();
+  return time_ms > first.time_ms ? 1e3 * static_cast<double>(pairs - first.pairs) / (time_ms - first.time_ms)
+                                 : 0;
+}
+
 void Board::Post(ClusterStatus status, int64_t time_ms) {
-  Series::Point sample{.time_ms = time_ms};
-  for (const WorkerStatus& worker : status.workers()) {
-    if (!worker.alive()) continue;
-    sample.pairs_per_second += worker.pairs_per_second() * worker.busy_share();
-    ++sample.workers;
-  }
+  const auto alive = std::ranges::count_if(status.workers(), &WorkerStatus::alive);
+  const Series::Point sample{time_ms, UpdateRate(status, time_ms), static_cast<double>(alive)};
   const std::lock_guard lock(mutex_);
   view_.status = std::move(status);
   view_.minutes.Add(sample);

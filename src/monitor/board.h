@@ -45,6 +45,14 @@ class Board {
   View Read() const;
 
  private:
+  struct Reading {
+    int64_t time_ms;
+    uint64_t pairs;
+  };
+
+  double UpdateRate(const ClusterStatus& status, int64_t time_ms);
+
+  std::deque<Reading> readings_;
   mutable std::mutex mutex_;
   View view_;
 };

@@ -45,7 +45,8 @@ void AddWorkers(const ClusterStatus& status, Metrics& metrics) {
     if (!worker.alive()) continue;
     const prometheus::Labels labels = {{"worker", worker.address()}};
     metrics.Gauge("worker_pairs_per_second", "Scoring speed while busy.", worker.pairs_per_second(), labels);
-    metrics.Gauge("worker_busy_ratio", "Share of recent time spent scoring.", worker.busy_share(), labels);
+    metrics.Gauge("worker_busy_ratio", "Share of the running job's time spent scoring.", worker.busy_share(),
+                  labels);
   }
 }
 

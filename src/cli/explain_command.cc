@@ -1,0 +1,136 @@
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/session.h"
+#include "cli/spec_options.h"
+#include "job/explain.h"
+#include "job/spec.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr uint32_t kStoreThreads = 32;
+constexpr uint32_t kMaxWorkers = 100'000;
+
+struct ExplainSettings {
+  JobSpec spec;
+  uint64_t query_rows = 0;
+  uint64_t base_rows = 0;
+  uint32_t dims = 0;
+  uint32_t workers = 1;
+  MachineSettings machine;
+  ClusterSettings cluster;
+  Speeds speeds;
+};
+
+JobShape FindShape(const ExplainSettings& settings) {
+  // The checks of a real join, with stand-ins for the places that were not named.
+  JobSpec checked;
+  checked.set_out("OUT");
+  checked.mutable_queries()->set_url("QUERIES");
+  checked.mutable_base()->set_url("BASE");
+  checked.MergeFrom(settings.spec);
+  ValidateSpec(checked);
+  if (settings.dims > 0)
+    return StatedShape(settings.spec, settings.query_rows, settings.base_rows, settings.dims);
+  if (settings.spec.base().url().empty()) {
+    throw Error(ErrorKind::kUsage, "there is no job to explain",
+                "give --queries and --base, or --query-rows, --base-rows and --dims");
+  }
+  Pool pool(kStoreThreads);
+  return MeasureShape(*OpenStore(), settings.spec, pool);
+}
+
+Fleet FindFleet(const ExplainSettings& settings) {
+  if (!settings.cluster.cluster.empty()) {
+    Fleet fleet = ConnectToCluster(settings.cluster).Survey().fleet();
+    if (fleet.workers() == 0) throw Error(ErrorKind::kUnavailable, "the cluster has no workers to plan for");
+    return fleet;
+  }
+  const MachineSettings machine = WithDefaults(settings.machine);
+  Fleet fleet;
+  fleet.set_workers(settings.workers);
+  fleet.set_threads(machine.threads);
+  fleet.set_memory_bytes(machine.memory_bytes);
+  return fleet;
+}
+
+void Explain(ExplainSettings& settings, Console& console) {
+  const JobShape shape = FindShape(settings);
+  const Fleet fleet = FindFleet(settings);
+  const Prediction prediction = Predict(shape, fleet, settings.spec.tuning(), settings.speeds);
+  const Layout& layout = prediction.layout;
+  console.Record({{"queries", shape.queries},
+                  {"base_rows", shape.base_rows},
+                  {"dims", shape.dims},
+                  {"k", shape.k},
+                  {"seconds", prediction.seconds()},
+                  {"seconds_with_loss", prediction.seconds_with_loss()},
+                  {"loading_seconds", prediction.loading_seconds},
+                  {"scoring_seconds", prediction.scoring_seconds},
+                  {"committing_seconds", prediction.committing_seconds},
+                  {"worker_memory_bytes", prediction.memory_bytes},
+                  {"worker_store_bytes", prediction.store_bytes},
+                  {"worker_network_bytes", prediction.network_bytes},
+                  {"fleet", JsonOf(fleet)},
+                  {"layout", JsonOf(layout)}});
+  console.Say("Job:         {} queries x {} base rows x {} dims, k = {}", FormatCount(shape.queries),
+              FormatCount(shape.base_rows), shape.dims, shape.k);
+  console.Say("Workers:     {}, each with {} threads and {}", FormatCount(fleet.workers()), fleet.threads(),
+              FormatBytes(fleet.memory_bytes()));
+  console.Say("Plan:        passes: {}, stripes: {}, copies of each: {}, queries in a block: {}",
+              layout.passes(), layout.stripes(), layout.copies(), FormatCount(layout.block_rows()));
+  console.Say("Each worker: needs {} of memory, reads {} from the store and {} from peers",
+              FormatBytes(prediction.memory_bytes), FormatBytes(prediction.store_bytes),
+              FormatBytes(prediction.network_bytes));
+  console.Say("Predicted:   {} (loading {}, scoring {}, committing {})", FormatSeconds(prediction.seconds()),
+              FormatSeconds(prediction.loading_seconds), FormatSeconds(prediction.scoring_seconds),
+              FormatSeconds(prediction.committing_seconds));
+  if (fleet.workers() < 4) return;
+  console.Say("             {} if a quarter of the workers die at the start",
+              FormatSeconds(prediction.seconds_with_loss()));
+}
+
+void AddSizeOptions(CLI::App& command, ExplainSettings& settings) {
+  const auto add = [&](const char* name, auto& field, const char* help) {
+    return command.add_option(name, field, help)->type_name("N")->group("Stated sizes, in place of tables");
+  };
+  CLI::Option* queries = add("--query-rows", settings.query_rows, "Such as 120M")->transform(Count());
+  CLI::Option* base = add("--base-rows", settings.base_rows, "Such as 1.5B")->transform(Count());
+  CLI::Option* dims = add("--dims", settings.dims, "Of float32 vectors")->check(AtLeastOne());
+  queries->needs(dims);
+  base->needs(dims);
+  dims->needs(queries, base)->excludes("--queries", "--base");
+  command.get_option("--queries")->needs("--base");
+  command.get_option("--base")->needs("--queries");
+}
+
+void AddFleetOptions(CLI::App& command, ExplainSettings& settings) {
+  command.add_option("--workers", settings.workers, "How many workers (default: 1)")
+      ->check(CLI::Range(1U, kMaxWorkers).description(""))
+      ->type_name("N")
+      ->group("Running");
+  AddMachineOptions(command, settings.machine, "of each worker");
+  AddClusterOptions(command, settings.cluster)->excludes("--workers", "--threads", "--memory");
+  const auto add_speed = [&](const char* name, double& field, const char* help) {
+    command.add_option(name, field, std::format("{} (default: {})", help, FormatRate(field)))
+        ->transform(Count())
+        ->check(AtLeastOne())
+        ->type_name("N")
+        ->group("Speeds");
+  };
+  add_speed("--core-speed", settings.speeds.core_ops, "Operations a second on one core, at 2 x dims a pair");
+  add_speed("--network-speed", settings.speeds.network_bytes, "Bytes a second into one worker");
+  add_speed("--store-speed", settings.speeds.store_bytes, "Bytes a second out of the whole store");
+}
+
+}  // namespace
+
+void AddExplainCommand(CLI::App& app, Console& console) {
+  const auto explain = AddCommand(app, "explain", "Show a join's plan and predicted time, without running it",
+                                  console, Explain);
+  AddJoinOptions(explain.app, explain.settings.spec);
+  AddSizeOptions(explain.app, explain.settings);
+  AddFleetOptions(explain.app, explain.settings);
+}
+
+}  // namespace nearjoin
