@@ -38,4 +38,8 @@ foreach(layer base store delta table kmeans kernel ivf job cluster net node moni
 endforeach()
 if(NEARJOIN_TESTS)
   add_subdirectory(bench/kernel)
+  # The simulator runs each cluster on one thread, and on stacks that ThreadSanitizer cannot follow.
+  if(NOT NEARJOIN_SANITIZE MATCHES thread)
+    add_subdirectory(tests/sim)
+  endif()
 endif()

@@ -103,7 +103,7 @@ class Model {
     const uint64_t held = std::min(stripes, DivideUp(stripes * copies, workers));
     const uint64_t survivors = workers - workers / 4;
     const uint64_t needed = std::min(stripes, std::max(held + 1, DivideUp(stripes, survivors)));
-    for (uint32_t passes = 1; passes <= kMaxPasses; ++passes) {
+    for (uint32_t passes = std::clamp(tuning_.passes(), 1U, kMaxPasses); passes <= kMaxPasses; ++passes) {
       const uint64_t rows = StripeRows(stripes * passes);
       const uint64_t fit = holding_bytes_ / std::max<uint64_t>(StripeBytes(rows), 1);
       if (fit < needed || rows > kMaxStripeRows) continue;
@@ -181,6 +181,9 @@ class Model {
     const double task_bytes = working_bytes_ / (2.0 * Reads());
     layout.set_staging_rows(
         std::max(1.0, std::min<double>(kMaxReadBytes, task_bytes / kCopiesWhileStaging) / query_bytes_));
+    if (tuning_.staging_rows() > 0) {
+      layout.set_staging_rows(std::min<uint64_t>(layout.staging_rows(), tuning_.staging_rows()));
+    }
     const double quick = std::min({shape_.queries / 1e5, cores_, 16.0});
     layout.set_id_partitions(std::ceil(std::max(quick, shape_.queries * kBytesPerCheckedId / task_bytes)));
   }

@@ -1,0 +1,182 @@
+#include "sim/auditor.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+namespace nearjoin::sim {
+namespace {
+
+// A task that is on this many workers as they die is taken to be the cause.
+constexpr int kCrashesThatFailAJob = 10;
+
+std::string FirstDifference(const std::vector<Match>& found, const std::vector<Match>& wanted) {
+  const auto [got, want] = std::ranges::mismatch(found, wanted);
+  return std::format("{} rows for {}, and {} in place of {}", found.size(), wanted.size(),
+                     got == found.end() ? "nothing" : got->ToString(),
+                     want == wanted.end() ? "nothing" : want->ToString());
+}
+
+}  // namespace
+
+Auditor::Auditor(World& world, std::string state_url) : world_(world), state_url_(std::move(state_url)) {
+  world.store.on_change = [this](const std::string& url, WatchedStore::Change change) {
+    try {
+      OnChange(url, change);
+    } catch (const std::exception& exception) {
+      world_.Fail(std::format("a reader fails after a change to {}: {}", url, exception.what()));
+    }
+  };
+}
+
+void Auditor::Expect(const Job& job, Answer answer) {
+  jobs_[job.id].out = job.spec.out();
+  jobs_[job.id].answers.push_back(std::move(answer));
+  outputs_.try_emplace(job.spec.out());
+}
+
+void Auditor::NoteSubmit(const std::string& job_id) {
+  Record& job = jobs_.at(job_id);
+  if (std::exchange(job.submitted, true)) return;
+  for (const auto& [other_id, other] : jobs_) {
+    if (other.accepted) job.earlier.insert(other_id);
+  }
+}
+
+void Auditor::OnChange(const std::string& url, WatchedStore::Change change) {
+  const bool created = change == WatchedStore::Change::kCreated;
+  for (const auto& [out, output] : outputs_) {
+    const bool is_entry = url.starts_with(out + "/_delta_log/") && url.ends_with(".json");
+    if (is_entry && created) CheckVersion(out, url);
+    const auto& needed = replaced_files_stay_ ? output.published_files : output.live_files;
+    if (!created && (is_entry || needed.contains(url))) {
+      world_.Fail(std::format("{} is part of a version, and was overwritten or deleted", url));
+    }
+  }
+  if (!url.starts_with(state_url_) || !url.ends_with("/ending.json")) return;
+  for (auto& [job_id, job] : jobs_) job.has_ending |= url.ends_with("/" + job_id + "/ending.json");
+}
+
+void Auditor::CheckVersion(const std::string& out, const std::string& entry_url) {
+  Output& output = outputs_.at(out);
+  const int64_t version = std::ssize(output.publishers);
+  if (entry_url != std::format("{}/_delta_log/{:020}.json", out, version)) {
+    return world_.Fail(std::format("{} leaves a gap in the log", entry_url));
+  }
+  std::string job_id;
+  std::istringstream lines(world_.store.Get(entry_url).value());
+  for (std::string line; std::getline(lines, line);) {
+    const auto action = nlohmann::json::parse(line);
+    const auto file = [&](const char* kind) { return out + "/" + action[kind]["path"].get<std::string>(); };
+    if (action.contains("add")) output.live_files.insert(file("add"));
+    if (action.contains("remove")) output.live_files.erase(file("remove"));
+    if (action.contains("commitInfo")) job_id = action["commitInfo"]["nearjoinJobId"];
+  }
+  job_id.resize(job_id.rfind('-'));
+  output.published_files.insert(output.live_files.begin(), output.live_files.end());
+
+  Record& job = jobs_.at(job_id);
+  if (job.version) world_.Fail(std::format("{} has a second version", job_id));
+  if (job.ending) world_.Fail(std::format("{} is published after its end was reported", job_id));
+  for (const std::string& replaced : output.publishers) {
+    if (jobs_.at(replaced).earlier.contains(job_id)) {
+      world_.Fail(std::format("{} replaces the result of {}, which was submitted after it", job_id, replaced));
+    }
+  }
+  job.version = version;
+  output.publishers.push_back(job_id);
+  CheckRows(job_id, output.live_files);
+}
+
+void Auditor::CheckRows(const std::string& job_id, const std::set<std::string>& files) {
+  std::vector<Match> found;
+  for (const std::string& url : files) {
+    auto bytes = world_.store.Get(url);
+    if (!bytes) return world_.Fail(std::format("{} is published without {}", job_id, url));
+    std::ranges::move(ReadMatches(std::move(*bytes)), std::back_inserter(found));
+  }
+  std::ranges::sort(found);
+  const std::vector<Answer>& answers = jobs_.at(job_id).answers;
+  if (std::ranges::count(answers, Answer(found)) > 0) return;
+  world_.Fail(answers.front()
+                  ? std::format("{} has a wrong result: {}", job_id, FirstDifference(found, *answers.front()))
+                  : std::format("{} is published although its input is bad", job_id));
+}
+
+bool Auditor::Excuses(const Record& job, const Failure& failure) const {
+  switch (static_cast<ErrorKind>(failure.kind())) {
+    case ErrorKind::kInput:
+      return failure.message().find("/in/") != std::string::npos &&
+             (job.answers.size() > 1 || !job.answers.front());
+    case ErrorKind::kUnavailable:
+      return worker_crashes_ >= kCrashesThatFailAJob;
+    default:
+      return false;
+  }
+}
+
+void Auditor::Hear(const std::string& job_id, const Response& response, bool was_accepted) {
+  Record& job = jobs_.at(job_id);
+  if (response.has_failure()) {
+    job.refused = true;
+    if (was_accepted || !Excuses(job, response.failure())) {
+      world_.Fail(std::format("{} job {} is refused: {}", was_accepted ? "the accepted" : "the sound", job_id,
+                              response.failure().message()));
+    }
+  } else if (response.has_job()) {
+    job.accepted = true;
+    if (response.job().state() > JobStatus::RUNNING) CheckEnding(job, response.job());
+  }
+}
+
+void Auditor::CheckEnding(Record& job, const JobStatus& status) {
+  const auto require = [&](bool holds, const std::string& otherwise) {
+    if (holds) return;
+    world_.Fail(std::format("{} is reported as {}, but {}", status.job_id(),
+                            JobStatus::State_Name(status.state()), otherwise));
+  };
+  if (!job.ending) job.ending = status;
+  require(job.ending->state() == status.state(),
+          "before as " + std::string(JobStatus::State_Name(job.ending->state())));
+  if (status.state() == JobStatus::COMMITTED) {
+    const Report& report = status.report();
+    require(report.has_version() && job.version == report.version(), "that is not its version");
+    const auto counted = [&](const Answer& answer) { return answer && answer->size() == report.result_rows(); };
+    return require(std::ranges::any_of(job.answers, counted), "with a wrong count of rows");
+  }
+  require(!job.version, "it has a version");
+  if (status.state() == JobStatus::CANCELLED) require(job.cancel_sent, "nobody asked for that");
+  if (status.state() == JobStatus::FAILED) {
+    require(Excuses(job, status.failure()), "for no good cause: " + status.failure().message());
+  }
+  if (status.state() == JobStatus::SUPERSEDED) {
+    require(std::ranges::any_of(outputs_.at(job.out).publishers,
+                                [&](const std::string& other) { return !job.earlier.contains(other); }),
+            "no later job has published");
+  }
+}
+
+std::vector<std::string> Auditor::Unfinished() const {
+  std::vector<std::string> unfinished;
+  for (const auto& [job_id, job] : jobs_) {
+    if (!job.has_ending && (job.accepted || !job.refused)) unfinished.push_back(job_id);
+  }
+  return unfinished;
+}
+
+std::vector<std::string> Auditor::Endings() const {
+  std::vector<std::string> endings;
+  endings.reserve(jobs_.size());
+  for (const auto& [job_id, job] : jobs_) {
+    endings.emplace_back(job.ending ? JobStatus::State_Name(job.ending->state()) : "REFUSED");
+  }
+  return endings;
+}
+
+void Auditor::CheckNothingIsLeft() {
+  for (const ObjectInfo& marker : world_.store.List(state_url_ + "/queue")) {
+    world_.Fail(std::format("{} is still there", marker.url));
+  }
+}
+
+}  // namespace nearjoin::sim

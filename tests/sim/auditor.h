@@ -1,0 +1,72 @@
+// Holds what clients hear, and what readers of the output could see at any moment, against the promises.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "sim/workload.h"
+#include "sim/world.h"
+
+namespace nearjoin::sim {
+
+class Auditor {
+ public:
+  using Answer = std::optional<std::vector<Match>>;  // Nothing: the job must fail on its input.
+
+  Auditor(World& world, std::string state_url);
+
+  // Called again if an input is overwritten: the job may then give either answer, or fail.
+  void Expect(const Job& job, Answer answer);
+  void NoteSubmit(const std::string& job_id);
+  void NoteCancel(const std::string& job_id) { jobs_.at(job_id).cancel_sent = true; }
+  void AllowReplacedFilesToGo() { replaced_files_stay_ = false; }
+  void NoteWorkerCrash() { ++worker_crashes_; }
+  // `was_accepted` says whether the job had been acknowledged when the request was sent.
+  void Hear(const std::string& job_id, const Response& response, bool was_accepted);
+
+  bool Accepted(const std::string& job_id) const { return jobs_.at(job_id).accepted; }
+  // The jobs that have neither been refused nor left an ending in the store.
+  std::vector<std::string> Unfinished() const;
+  // How the jobs ended, as their clients heard it.
+  std::vector<std::string> Endings() const;
+  // Once the cluster is quiet.
+  void CheckNothingIsLeft();
+
+ private:
+  struct Record {
+    std::string out;
+    std::vector<Answer> answers;
+    bool submitted = false;
+    std::set<std::string> earlier;  // Jobs that were acknowledged before this one was first sent.
+    bool accepted = false;
+    bool refused = false;
+    bool cancel_sent = false;
+    bool has_ending = false;
+    std::optional<JobStatus> ending;
+    std::optional<int64_t> version;
+  };
+
+  struct Output {
+    std::vector<std::string> publishers;  // By version.
+    std::set<std::string> live_files;
+    std::set<std::string> published_files;
+  };
+
+  void OnChange(const std::string& url, WatchedStore::Change change);
+  void CheckVersion(const std::string& out, const std::string& entry_url);
+  void CheckRows(const std::string& job_id, const std::set<std::string>& files);
+  void CheckEnding(Record& job, const JobStatus& status);
+  bool Excuses(const Record& job, const Failure& failure) const;
+
+  World& world_;
+  std::string state_url_;
+  std::map<std::string, Record> jobs_;
+  std::map<std::string, Output> outputs_;
+  int worker_crashes_ = 0;
+  bool replaced_files_stay_ = true;
+};
+
+}  // namespace nearjoin::sim

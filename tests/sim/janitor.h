@@ -1,0 +1,45 @@
+// Runs `nearjoin clean` again and again, whatever the jobs are doing.
+#pragma once
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cluster/runtime.h"
+#include "delta/clean.h"
+#include "job/clean.h"
+
+namespace nearjoin::sim {
+
+class Janitor : public Node {
+ public:
+  struct Chores {
+    std::string state_url;
+    std::vector<std::string> outputs;
+    int64_t retention_ms = 0;
+    double pause_seconds = 0;
+  };
+
+  Janitor(Runtime& runtime, Chores chores) : runtime_(runtime), chores_(std::move(chores)) {}
+
+  void Start() override {
+    const auto clean = [&store = runtime_.store(), chores = chores_, now_ms = runtime_.WallMicros() / 1000,
+                        out = chores_.outputs[runtime_.Random() % chores_.outputs.size()]] {
+      CleanState(store, {.state_url = chores.state_url, .dry_run = false});
+      const auto has_ended = [&](const std::string& run) { return RunHasEnded(store, chores.state_url, run); };
+      delta::Clean(store, out, {.retention_ms = chores.retention_ms, .now_ms = now_ms, .has_ended = has_ended});
+    };
+    runtime_.Spawn(Runtime::Lane::kStore, 0, clean, [this](const std::optional<Error>& error) {
+      if (error && error->kind() != ErrorKind::kUnavailable) throw Error(*error);
+      runtime_.After(chores_.pause_seconds, [this] { Start(); });
+    });
+  }
+
+  void Receive(const Address& /*from*/, Message /*message*/) override {}
+
+ private:
+  Runtime& runtime_;
+  Chores chores_;
+};
+
+}  // namespace nearjoin::sim

@@ -1,0 +1,71 @@
+#include "sim/oracle.h"
+
+#include <algorithm>
+#include <bit>
+#include <set>
+#include <tuple>
+
+#include "kernel/brute_force.h"
+
+namespace nearjoin::sim {
+namespace {
+
+std::optional<std::vector<Row>> ValidRows(const Table& table, const TableSpec& spec) {
+  std::vector<Row> rows = table.Rows();
+  for (int64_t position = 0; spec.row_ids() && position < std::ssize(rows); ++position) {
+    rows[position].id = position;
+  }
+  const size_t invalid = std::erase_if(rows, [](const Row& row) { return !row.valid(); });
+  if (invalid > 0 && !spec.skip_invalid()) return std::nullopt;
+  return rows;
+}
+
+std::optional<int64_t> Carried(const TableSpec& spec, const Row& row) {
+  return spec.columns().empty() ? std::nullopt : std::optional(row.tag);
+}
+
+void AddMatches(const JobSpec& spec, const Row& query, const std::vector<Row>& base,
+                std::vector<Match>& matches) {
+  const Metric metric = spec.metric() == JobSpec::L2    ? Metric::kL2
+                        : spec.metric() == JobSpec::DOT ? Metric::kDot
+                                                        : Metric::kCosine;
+  std::vector<std::pair<double, const Row*>> scored;
+  for (const Row& row : base) {
+    if (!spec.match_on().empty() && (!query.key || query.key != row.key)) continue;
+    if (spec.exclude_self() && query.id == row.id) continue;
+    const double score = brute_force::Score(metric, query.vector, row.vector) + 0.0;
+    if (spec.has_min_score() && score < spec.min_score()) continue;
+    if (spec.has_max_distance() && score > spec.max_distance()) continue;
+    scored.emplace_back(score, &row);
+  }
+  const int64_t kept = std::min<size_t>(spec.k(), scored.size());
+  std::ranges::partial_sort(scored, scored.begin() + kept, {}, [&](const auto& pair) {
+    return std::tuple<double, const Id&, const Row*>(metric == Metric::kL2 ? pair.first : -pair.first, pair.second->id, pair.second);
+  });
+
+  const auto query_tag = Carried(spec.queries(), query);
+  if (kept == 0 && spec.keep_unmatched()) matches.push_back({.query_id = query.id, .query_tag = query_tag});
+  for (int64_t rank = 1; rank <= kept; ++rank) {
+    const auto [score, row] = scored[rank - 1];
+    matches.push_back(
+        {query.id, rank, row->id, std::bit_cast<uint64_t>(score), query_tag, Carried(spec.base(), *row)});
+  }
+}
+
+}  // namespace
+
+std::optional<std::vector<Match>> Solve(const JobSpec& spec, const Table& queries, const Table& base) {
+  const auto query_rows = ValidRows(queries, spec.queries());
+  const auto base_rows = ValidRows(base, spec.base());
+  if (!query_rows || !base_rows) return std::nullopt;
+  std::set<Id> seen;
+  std::vector<Match> matches;
+  for (const Row& query : *query_rows) {
+    if (!seen.insert(query.id).second) return std::nullopt;
+    AddMatches(spec, query, *base_rows, matches);
+  }
+  std::ranges::sort(matches);
+  return matches;
+}
+
+}  // namespace nearjoin::sim

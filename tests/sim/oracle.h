@@ -1,0 +1,15 @@
+// What the manual says that an exact join returns, by brute force and with none of the product's code.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "job/job.pb.h"
+#include "sim/tables.h"
+
+namespace nearjoin::sim {
+
+// The result rows, sorted. Nothing if the job must fail on its input.
+std::optional<std::vector<Match>> Solve(const JobSpec& spec, const Table& queries, const Table& base);
+
+}  // namespace nearjoin::sim

@@ -1,0 +1,123 @@
+#include "sim/process.h"
+
+#include <utility>
+
+namespace nearjoin::sim {
+namespace {
+
+constexpr double kHandOverSeconds = 50e-6;  // From one thread to another.
+
+}  // namespace
+
+Process::Process(World& world, Machine& machine)
+    : world_(world),
+      machine_(machine),
+      boot_clock_(world.dice.LogReal(1, 1e6)),
+      store_(world, machine, *this) {
+  Post(0, [this] {
+    node_ = machine_.make_node(*this);
+    node_->Start();
+  });
+}
+
+int64_t Process::WallMicros() {
+  return static_cast<int64_t>((kEpochSeconds + machine_.clock_skew + world_.timeline.now()) * 1e6);
+}
+
+void Process::Post(double seconds, std::function<void()> action) {
+  world_.timeline.After(seconds, [this, action = std::move(action)]() mutable { Perform(std::move(action)); });
+}
+
+void Process::Perform(std::function<void()> action) {
+  if (dead_) return;
+  if (pauses_ > 0) return backlog_.push_back(std::move(action));
+  try {
+    action();
+  } catch (const std::exception& exception) {
+    world_.Fail(std::format("{} threw on its loop: {}", address(), exception.what()));
+  }
+}
+
+void Process::Deliver(const Address& from, Message message) {
+  Perform([this, &from, message = std::move(message)]() mutable {
+    if (node_) node_->Receive(from, std::move(message));
+  });
+}
+
+void Process::After(double seconds, std::function<void()> callback) {
+  Post(seconds / machine_.clock_rate, std::move(callback));
+}
+
+void Process::Resume() {
+  if (--pauses_ > 0) return;
+  // Timers, sockets and threads all wake at once, in no set order.
+  if (world_.dice.Chance(0.5)) world_.dice.Shuffle(backlog_);
+  for (auto& action : std::exchange(backlog_, {})) Post(0, std::move(action));
+}
+
+void Process::Crash() {
+  dead_ = true;
+  // Every store call now throws, which unwinds each stack.
+  while (!fibers_.empty()) SwitchTo(fibers_.front());
+  backlog_.clear();
+  compute_queue_.clear();
+  node_.reset();
+}
+
+void Process::Spawn(Lane lane, double cost, std::function<void()> work,
+                    std::function<void(const std::optional<Error>&)> done) {
+  Work spawned{lane, cost, std::move(work), std::move(done)};
+  if (lane == Lane::kCompute && std::exchange(computing_, true)) {
+    compute_queue_.push_back(std::move(spawned));
+  } else {
+    Launch(std::move(spawned));
+  }
+}
+
+void Process::Launch(Work work) {
+  Post(kHandOverSeconds * world_.dice.Real(0, 1), [this, work = std::move(work)]() mutable {
+    SwitchTo(fibers_.emplace_back([this, work = std::move(work)]() mutable { Execute(work); }));
+  });
+}
+
+void Process::Execute(Work& work) {
+  std::optional<Error> error;
+  try {
+    std::exchange(work.run, nullptr)();
+  } catch (const std::exception& exception) {
+    error = Error::From(exception);
+    if (!dead_) world_.timeline.Trace("{} work failed: {}", address(), exception.what());
+  }
+  double seconds = work.cost / machine_.speed;
+  if (work.lane == Lane::kCompute) {
+    seconds /= machine_.threads;
+    seconds += world_.weather.compute_seconds * world_.dice.Real(0.5, 1.5) / machine_.speed;
+    Post(seconds, [this, seconds] {
+      machine_.busy_seconds += seconds;
+      computing_ = !compute_queue_.empty();
+      if (!computing_) return;
+      Launch(std::move(compute_queue_.front()));
+      compute_queue_.pop_front();
+    });
+  }
+  Post(seconds + kHandOverSeconds * world_.dice.Real(0, 1),
+       [done = std::move(work.done), error] { done(error); });
+}
+
+void Process::SwitchTo(Fiber& fiber) {
+  running_ = &fiber;
+  fiber.Resume();
+  running_ = nullptr;
+  if (fiber.finished()) fibers_.remove_if([](const Fiber& each) { return each.finished(); });
+}
+
+void Process::Sleep(double seconds) {
+  Require(running_ != nullptr, "only spawned work to call the store");
+  if (!dead_) {
+    Post(seconds, [this, fiber = running_] { SwitchTo(*fiber); });
+    running_->Yield();
+  }
+  if (dead_) throw Error(ErrorKind::kUnavailable, "the process is dead");
+}
+
+}  // namespace nearjoin::sim

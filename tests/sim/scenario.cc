@@ -1,0 +1,189 @@
+#include "sim/scenario.h"
+
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "cluster/nodes.h"
+#include "sim/janitor.h"
+#include "sim/nemesis.h"
+#include "sim/oracle.h"
+#include "sim/user.h"
+
+namespace nearjoin::sim {
+namespace {
+
+constexpr const char* kStateUrl = "/state";
+constexpr uint64_t kMemoryBytes = uint64_t{1} << 30;
+constexpr double kRecoverySeconds = 300;
+constexpr double kAnswerSeconds = 30;
+constexpr double kQuietSeconds = 15;  // Longer than anything is delayed.
+
+class Scenario {
+ public:
+  Scenario(uint64_t seed, std::ostream* trace)
+      : world_(seed, trace), storm_seconds_(dice_.LogReal(2, 40)), auditor_(world_, kStateUrl) {
+    world_.weather = {.message_seconds = dice_.LogReal(1e-4, 0.02),
+                      .store_seconds = dice_.LogReal(1e-3, 0.04),
+                      .compute_seconds = dice_.LogReal(0.003, 0.2)};
+    AddCluster();
+    for (int job = dice_.Pick({1, 1, 2, 2, 3}); job > 0; --job) AddJob();
+    if (dice_.Chance(0.3)) AddJanitor();
+    nemesis_.emplace(world_, auditor_, cast_);
+  }
+
+  // The nodes go first, since they point to the rest.
+  ~Scenario() { world_.CrashAll(); }
+
+  Verdict Run() {
+    Verdict verdict;
+    Await(storm_seconds_, [] { return false; });
+    nemesis_->HealCore();
+    if (!Await(kRecoverySeconds, [&] { return auditor_.Unfinished().empty(); })) {
+      world_.Fail("a healthy core does not finish " + absl::StrJoin(auditor_.Unfinished(), ", "));
+    }
+    verdict.recovery_seconds = world_.timeline.now() - storm_seconds_;
+
+    for (User* user : users_) user->AskAgain();
+    if (!Await(kAnswerSeconds, [&] { return std::ranges::all_of(users_, &User::satisfied); })) {
+      world_.Fail("a client never hears how its job ended");
+    }
+    Await(kQuietSeconds, [] { return false; });
+    Await(kRecoverySeconds, [&] { return world_.store.List(std::string(kStateUrl) + "/queue").empty(); });
+    auditor_.CheckNothingIsLeft();
+    verdict.failure = world_.failure();
+    verdict.digest = world_.timeline.digest();
+    verdict.endings = auditor_.Endings();
+    return verdict;
+  }
+
+ private:
+  // Returns false if the time runs out.
+  bool Await(double seconds, const std::function<bool()>& done) {
+    constexpr double kStep = 0.25;
+    const double deadline = world_.timeline.now() + seconds;
+    while (world_.failure().empty() && !done()) {
+      if (world_.timeline.now() >= deadline) return false;
+      world_.timeline.RunUntil(std::min(deadline, world_.timeline.now() + kStep),
+                               [&] { return !world_.failure().empty(); });
+    }
+    return true;
+  }
+
+  void AddMachine(Machine machine, double start_seconds) {
+    machine.clock_rate = dice_.Real(0.95, 1.05);
+    machine.clock_skew = dice_.Chance(0.5) ? dice_.Real(-3600, 3600) : 0;
+    world_.timeline.After(start_seconds,
+                          [this, address = world_.Add(std::move(machine)).address] { world_.Start(address); });
+  }
+
+  void AddCluster() {
+    for (int left = dice_.Pick({1, 2, 2, 3}); left > 0; --left) {
+      AddMachine({.address = cast_.coordinators.emplace_back(std::format("c{}", left)),
+                  .make_node = [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }},
+                 dice_.Pick({0.0, dice_.Real(0, 1)}));
+    }
+    for (int left = dice_.Pick({1, 2, 3, 4, 4, 5, 6, 8, 12}); left > 0; --left) {
+      const WorkerOptions options{cast_.coordinators, dice_.Pick({1U, 1U, 4U}), kMemoryBytes};
+      const bool joins_late = dice_.Chance(0.15);
+      AddMachine({.address = cast_.workers.emplace_back(std::format("w{}", left)),
+                  .make_node = [options](Runtime& runtime) { return MakeWorker(runtime, options); },
+                  .threads = options.threads,
+                  .speed = dice_.LogReal(0.5, 2)},
+                 dice_.Real(0, joins_late ? storm_seconds_ : 0.3));
+    }
+  }
+
+  void AddJob() {
+    Job& job = jobs_.emplace_back(
+        DrawJob(dice_, std::format("job{}", jobs_.size()), dice_.Chance(0.8) ? "/out/main" : "/out/other"));
+    job.queries.Write(world_.store);
+    job.base.Write(world_.store);
+    auditor_.Expect(job, Solve(job.spec, job.queries, job.base));
+
+    // Some jobs are under way when the core heals, and some have long ended.
+    const double submit_at = storm_seconds_ * dice_.Real(0, 1);
+    AddUser(job, submit_at);
+    if (dice_.Chance(0.3)) AddUser(job, dice_.Pick({submit_at, dice_.Real(submit_at, storm_seconds_)}));
+    if (dice_.Chance(0.07)) world_.timeline.After(submit_at + dice_.LogReal(0.02, 5), [&] { Overwrite(job); });
+  }
+
+  void AddUser(const Job& job, double start_seconds) {
+    const User::Habits habits{.detaches = dice_.Chance(0.4),
+                              .resubmits = dice_.Chance(0.2),
+                              .cancel_after = dice_.Chance(0.15) ? dice_.LogReal(0.1, 15) : User::kNever};
+    const auto make_user = [this, &job, habits](Runtime& runtime) {
+      auto user = std::make_unique<User>(runtime, auditor_, job, cast_.coordinators, habits);
+      users_.push_back(user.get());
+      return user;
+    };
+    AddMachine({cast_.clients.emplace_back(std::format("u{}", cast_.clients.size())), make_user},
+               start_seconds);
+  }
+
+  void AddJanitor() {
+    Janitor::Chores chores{kStateUrl, {}, dice_.Pick({0, 0, 86'400'000}), dice_.LogReal(0.3, 3)};
+    for (const Job& job : jobs_) chores.outputs.push_back(job.spec.out());
+    if (chores.retention_ms == 0) auditor_.AllowReplacedFilesToGo();
+    AddMachine({"janitor", [chores](Runtime& runtime) { return std::make_unique<Janitor>(runtime, chores); }}, 0);
+  }
+
+  void Overwrite(Job& job) {
+    Table& table = dice_.Chance(0.7) ? job.base : job.queries;
+    world_.timeline.Trace("{} is overwritten", table.url);
+    table.WriteFile(world_.store, Revise(dice_, table));
+    auditor_.Expect(job, Solve(job.spec, job.queries, job.base));
+  }
+
+  World world_;
+  Dice& dice_ = world_.dice;
+  double storm_seconds_;
+  Auditor auditor_;
+  Cast cast_;
+  std::deque<Job> jobs_;
+  std::vector<User*> users_;
+  std::optional<Nemesis> nemesis_;
+};
+
+thread_local std::string last_words;
+
+void SayLastWords(int signal) {
+  std::ignore = write(STDERR_FILENO, last_words.data(), last_words.size());
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+}  // namespace
+
+Verdict RunSeed(uint64_t seed, std::ostream* trace) {
+  last_words = std::format("seed {} crashed\n", seed);
+  return Scenario(seed, trace).Run();
+}
+
+Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures) {
+  spdlog::set_level(spdlog::level::off);
+  for (const int signal : {SIGSEGV, SIGABRT, SIGFPE}) std::signal(signal, SayLastWords);
+  Tally tally;
+  std::mutex mutex;
+  Pool(std::thread::hardware_concurrency()).ParallelFor(count, [&](size_t index) {
+    if (const std::lock_guard lock(mutex); tally.failures.size() >= enough_failures) return;
+    const Verdict verdict = RunSeed(first + index);
+    const std::lock_guard lock(mutex);
+    if (!verdict.failure.empty()) {
+      tally.failures[first + index] = verdict.failure;
+      return;
+    }
+    for (const std::string& ending : verdict.endings) ++tally.endings[ending];
+    if (verdict.recovery_seconds <= tally.longest_recovery_seconds) return;
+    tally.longest_recovery_seconds = verdict.recovery_seconds;
+    tally.slowest_seed = first + index;
+  });
+  return tally;
+}
+
+}  // namespace nearjoin::sim

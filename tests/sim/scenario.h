@@ -1,0 +1,31 @@
+// One run of the simulator: a seed picks a cluster, its jobs and its faults.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <ostream>
+#include <string>
+#include <vector>
+
+namespace nearjoin::sim {
+
+struct Verdict {
+  std::string failure;  // Empty if every promise held.
+  uint64_t digest = 0;
+  std::vector<std::string> endings;
+  double recovery_seconds = 0;  // From healing the core to the end of the last job.
+};
+
+Verdict RunSeed(uint64_t seed, std::ostream* trace = nullptr);
+
+struct Tally {
+  std::map<uint64_t, std::string> failures;  // By seed.
+  std::map<std::string, uint64_t> endings;
+  double longest_recovery_seconds = 0;
+  uint64_t slowest_seed = 0;
+};
+
+// On all cores. It starts no more seeds once `enough_failures` have failed.
+Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures);
+
+}  // namespace nearjoin::sim

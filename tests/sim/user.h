@@ -1,0 +1,44 @@
+// A client of one job. It repeats each request to every coordinator until one answers.
+#pragma once
+
+#include <limits>
+
+#include "sim/auditor.h"
+
+namespace nearjoin::sim {
+
+class User : public Node {
+ public:
+  static constexpr double kNever = std::numeric_limits<double>::infinity();
+
+  struct Habits {
+    bool detaches = false;         // After the acknowledgement, it asks nothing until told to.
+    bool resubmits = false;        // It learns the job's state by submitting it again.
+    double cancel_after = kNever;  // Seconds from the acknowledgement.
+  };
+
+  User(Runtime& runtime, Auditor& auditor, const Job& job, std::vector<Address> coordinators, Habits habits);
+
+  void Start() override;
+  void Receive(const Address& from, Message message) override;
+
+  // Asks until it hears the job's end, even if it has heard it before.
+  void AskAgain();
+  bool satisfied() const { return !asking_; }
+
+ private:
+  void Ask();
+
+  Runtime& runtime_;
+  Auditor& auditor_;
+  const Job& job_;
+  std::vector<Address> coordinators_;
+  Habits habits_;
+  bool asking_ = true;
+  bool acknowledged_ = false;
+  bool cancelling_ = false;
+  std::vector<bool> was_accepted_;  // When each request was sent, by its number.
+  uint64_t first_fresh_ = 0;        // Answers to earlier requests no longer satisfy it.
+};
+
+}  // namespace nearjoin::sim

@@ -1,0 +1,121 @@
+#include "sim/workload.h"
+
+#include <algorithm>
+#include <cmath>
+#include <format>
+#include <numeric>
+
+namespace nearjoin::sim {
+namespace {
+
+struct Style {
+  int dims;
+  int levels;  // Of each value. Few make ties; 0 means any float.
+  bool string_ids;
+  std::string id_prefix;  // A long one leaves the floors' id keys equal.
+  int keys;
+};
+
+Id MakeId(const Style& style, int number) {
+  if (style.string_ids) return std::format("{}{}", style.id_prefix, number);
+  return int64_t{number} - 10;
+}
+
+Row DrawRow(Dice& dice, const Style& style, int id_number, int tag) {
+  Row row{.id = MakeId(style, id_number), .tag = tag};
+  for (int dim = 0; dim < style.dims; ++dim) {
+    row.vector.push_back(
+        static_cast<float>(style.levels > 0 ? dice.Int(-style.levels, style.levels) : dice.Real(-1, 1)));
+  }
+  if (!dice.Chance(0.1)) row.key = dice.Int(1, style.keys);
+  return row;
+}
+
+Table DrawTable(Dice& dice, const Style& style, const std::string& url, const std::vector<int>& id_numbers,
+                double invalid_share) {
+  Table table{.url = url,
+              .string_ids = style.string_ids,
+              .is_double = dice.Chance(0.2),
+              .row_group_rows = dice.Pick({16, 64, 1000})};
+  table.files.resize(dice.Int(1, 3));
+  for (int tag = 0; tag < std::ssize(id_numbers); ++tag) {
+    Row row = DrawRow(dice, style, id_numbers[tag], tag);
+    if (dice.Chance(invalid_share)) row.vector.back() = std::nan("");
+    table.files[dice.Next() % table.files.size()].push_back(std::move(row));
+  }
+  return table;
+}
+
+int DrawSize(Dice& dice, int most) {
+  if (dice.Chance(0.06)) return dice.Int(0, 2);
+  return dice.Int(3, most);
+}
+
+void DrawOptions(Dice& dice, JobSpec& spec) {
+  spec.set_k(dice.Pick({1, 2, 3, 5, 10, 200}));
+  spec.set_metric(dice.Pick({JobSpec::COSINE, JobSpec::DOT, JobSpec::L2}));
+  if (dice.Chance(0.15)) spec.add_match_on("key");
+  if (dice.Chance(0.15) && spec.metric() == JobSpec::L2) spec.set_max_distance(dice.Int(0, 2));
+  if (dice.Chance(0.15) && spec.metric() != JobSpec::L2) spec.set_min_score(dice.Pick({0.0, 0.5, 1.0}));
+  spec.set_keep_unmatched(dice.Chance(0.3));
+  if (dice.Chance(0.2)) spec.mutable_queries()->add_columns("tag");
+  if (dice.Chance(0.5)) spec.mutable_base()->add_columns("tag");
+  spec.set_exclude_self(dice.Chance(0.15));
+  if (!spec.exclude_self()) {
+    spec.mutable_queries()->set_row_ids(dice.Chance(0.1));
+    spec.mutable_base()->set_row_ids(dice.Chance(0.1));
+  }
+}
+
+void DrawTuning(Dice& dice, Tuning& tuning) {
+  if (dice.Chance(0.05)) return;
+  tuning.set_stripes(dice.Int(0, 8));
+  tuning.set_copies(dice.Int(0, 3));
+  tuning.set_passes(dice.Pick({0, 0, 0, 2, 3}));
+  tuning.set_block_rows(dice.Int(2, 12));
+  tuning.set_staging_rows(dice.Pick({0, 8, 20}));
+  tuning.set_round_growth(dice.Pick({0, 0, 2, 8}));
+  tuning.set_no_peer_loading(dice.Chance(0.1));
+}
+
+}  // namespace
+
+Job DrawJob(Dice& dice, const std::string& id, const std::string& out) {
+  Job job{.id = id};
+  JobSpec& spec = job.spec;
+  spec.set_out(out);
+  spec.mutable_queries()->set_url("/in/" + id + "/queries");
+  spec.mutable_base()->set_url("/in/" + id + "/base");
+  DrawOptions(dice, spec);
+  DrawTuning(dice, *spec.mutable_tuning());
+
+  const Style style{.dims = dice.Pick({1, 2, 3, 9}),
+                    .levels = dice.Pick({0, 1, 1, 2}),
+                    .string_ids = dice.Chance(0.4),
+                    .id_prefix = dice.Pick({"", "a-long-prefix-"}),
+                    .keys = dice.Int(1, 6)};
+  const bool skip = dice.Chance(0.2);
+  spec.mutable_queries()->set_skip_invalid(skip);
+  spec.mutable_base()->set_skip_invalid(skip);
+  const auto invalid_share = [&] { return skip ? dice.Pick({0.0, 0.1, 0.8}) : dice.Chance(0.02) ? 0.03 : 0; };
+
+  std::vector<int> query_ids(DrawSize(dice, 40));
+  std::iota(query_ids.begin(), query_ids.end(), 0);
+  dice.Shuffle(query_ids);
+  if (!query_ids.empty() && dice.Chance(0.02)) query_ids.push_back(query_ids.front());
+  job.queries = DrawTable(dice, style, spec.queries().url(), query_ids, invalid_share());
+
+  std::vector<int> base_ids(DrawSize(dice, 120));
+  const int highest_id = dice.Pick({3, 40, 100'000});
+  for (int& number : base_ids) number = dice.Int(0, highest_id);
+  job.base = DrawTable(dice, style, spec.base().url(), base_ids, invalid_share());
+  return job;
+}
+
+size_t Revise(Dice& dice, Table& table) {
+  const size_t file = dice.Next() % table.files.size();
+  for (Row& row : table.files[file]) row.vector.front() = static_cast<float>(row.vector.front() + 1);
+  return file;
+}
+
+}  // namespace nearjoin::sim
