@@ -35,6 +35,7 @@ class Coordinator : public Node {
 
   void Receive(const Address& from, Message message) override {
     if (message.has_heartbeat()) Hear(from, std::move(*message.mutable_heartbeat()));
+    if (message.has_pong()) roster_.HearPong(from, runtime_.Now());
     if (message.has_request()) Serve(from, message.request());
   }
 
@@ -51,6 +52,11 @@ class Coordinator : public Node {
     const auto known = roster_.members().find(worker);
     const uint64_t previous = known == roster_.members().end() ? 0 : known->second.latest.incarnation();
     const auto news = roster_.Hear(worker, std::move(heartbeat), runtime_.Now());
+    if (roster_.NeedsPing(worker, runtime_.Now())) {
+      Message ping;
+      ping.mutable_ping();
+      runtime_.Send(worker, std::move(ping));
+    }
     if (news == Roster::News::kStale) return;
     if (news == Roster::News::kRestarted) Lose(worker, previous);
     if (news != Roster::News::kSame) {

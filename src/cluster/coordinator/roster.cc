@@ -16,6 +16,8 @@ Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat, double now
   Member& member = members_[worker];
   const bool same_process = member.latest.incarnation() == heartbeat.incarnation();
   if (same_process && heartbeat.sequence() <= member.latest.sequence()) return News::kStale;
+  if (!same_process) member.answered_at = now;
+  if (now - member.answered_at > 2 * SilenceLimit()) return News::kStale;
   const bool was_alive = std::exchange(member.alive, true);
   member.latest = std::move(heartbeat);
   member.heard_at = now;
@@ -24,13 +26,26 @@ Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat, double now
   return News::kJoined;
 }
 
+bool Roster::NeedsPing(const Address& worker, double now) const {
+  return now - members_.at(worker).answered_at > SilenceLimit();
+}
+
+void Roster::HearPong(const Address& worker, double now) {
+  if (const auto member = members_.find(worker); member != members_.end()) member->second.answered_at = now;
+}
+
+double Roster::SilenceLimit() const { return kSilenceSeconds + 3 * HeartbeatSeconds(); }
+
 std::vector<Address> Roster::Expire(double now) {
   // A coordinator that was paused itself has not been listening.
   const double gap = now - std::exchange(checked_at_, now);
-  const double limit = kSilenceSeconds + 3 * HeartbeatSeconds();
+  const double limit = SilenceLimit();
   std::vector<Address> lost;
   for (auto& [address, member] : members_) {
-    if (gap > kOwnPauseSeconds) member.heard_at = std::min(now, member.heard_at + gap);
+    if (gap > kOwnPauseSeconds) {
+      member.heard_at = std::min(now, member.heard_at + gap);
+      member.answered_at = std::min(now, member.answered_at + gap);
+    }
     if (!member.alive || now - member.heard_at <= limit) continue;
     member.alive = false;
     --alive_;

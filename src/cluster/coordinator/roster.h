@@ -1,4 +1,4 @@
-// The workers that a coordinator hears. Standbys keep one too, so that they can take over at once.
+// The workers that a coordinator can talk to. Standbys keep one too, so that they can take over at once.
 #pragma once
 
 #include <map>
@@ -13,12 +13,17 @@ class Roster {
   struct Member {
     Heartbeat latest;
     double heard_at = 0;
+    double answered_at = 0;  // A ping.
     bool alive = false;
   };
 
   enum class News { kStale, kSame, kJoined, kRestarted };
 
   News Hear(const Address& worker, Heartbeat heartbeat, double now);
+  // A worker that answers no pings counts as silent. Otherwise a leader whose orders are all lost would
+  // stay in office.
+  bool NeedsPing(const Address& worker, double now) const;
+  void HearPong(const Address& worker, double now);
   // Returns the workers that have just been silent for too long.
   std::vector<Address> Expire(double now);
 
@@ -30,6 +35,8 @@ class Roster {
   double HeartbeatSeconds() const;
 
  private:
+  double SilenceLimit() const;
+
   std::map<Address, Member> members_;
   uint32_t alive_ = 0;
   double checked_at_ = 0;

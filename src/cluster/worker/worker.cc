@@ -25,6 +25,9 @@ class Worker : public Node {
   void Receive(const Address& from, Message message) override {
     if (message.has_orders()) {
       Follow(from, std::move(*message.mutable_orders()));
+    } else if (message.has_ping()) {
+      message.mutable_pong();
+      runtime_.Send(from, std::move(message));
     } else if (message.has_peer() && shift_ && shift_->run_id() == message.peer().run_id()) {
       shift_->Receive(from, std::move(*message.mutable_peer()));
     }
