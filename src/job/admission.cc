@@ -2,6 +2,7 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include <algorithm>
 #include <format>
 
 #include "base/error.h"
@@ -20,6 +21,22 @@ Plan RequireSameJob(Plan earlier, const JobSpec& spec) {
   throw Error(ErrorKind::kUsage,
               std::format("job id '{}' was used before, with other options", earlier.job_id()),
               "give this job its own --job-id");
+}
+
+// Of two jobs, the one with the later time owns the output, and clocks may disagree. An earlier job is
+// either still in the queue, or in the version of the output that is pinned after this.
+int64_t TimeAfterQueue(const Ledger& ledger, int64_t now_us, Pool& store_pool) {
+  const std::vector<std::string> queued = ledger.QueuedJobs();
+  std::vector<int64_t> times(queued.size() + 1, now_us);
+  store_pool.ParallelFor(queued.size(), [&](size_t job) {
+    try {
+      if (const auto plan = ledger.ReadPlan(queued[job])) times[job] = plan->submitted_us() + 1;
+    } catch (const Error& error) {
+      // A job whose plan is damaged will never run.
+      if (error.kind() == ErrorKind::kUnavailable) throw;
+    }
+  });
+  return std::ranges::max(times);
 }
 
 // Its layout must still fit in memory, and no other job may have written the output since.
@@ -58,7 +75,7 @@ Plan Admit(Store& store, const Submission& submission, Pool& store_pool) {
   const std::string nonce = std::format("{:016x}", submission.nonce);
   plan.set_job_id(named ? submission.job_id : nonce);
   plan.set_run_id(named ? submission.job_id + "-" + nonce : nonce);
-  plan.set_submitted_us(submission.submitted_us);
+  plan.set_submitted_us(TimeAfterQueue(ledger, submission.submitted_us, store_pool));
   plan.set_state_url(submission.state_url);
   *plan.mutable_spec() = spec;
   *plan.mutable_fleet() = submission.fleet;

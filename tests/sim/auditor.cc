@@ -80,7 +80,8 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
   if (job.ending) world_.Fail(std::format("{} is published after its end was reported", job_id));
   for (const std::string& replaced : output.publishers) {
     if (jobs_.at(replaced).earlier.contains(job_id)) {
-      world_.Fail(std::format("{} replaces the result of {}, which was submitted after it", job_id, replaced));
+      world_.Fail(
+          std::format("{} replaces the result of {}, which was submitted after it", job_id, replaced));
     }
   }
   job.version = version;
@@ -141,7 +142,9 @@ void Auditor::CheckEnding(Record& job, const JobStatus& status) {
   if (status.state() == JobStatus::COMMITTED) {
     const Report& report = status.report();
     require(report.has_version() && job.version == report.version(), "that is not its version");
-    const auto counted = [&](const Answer& answer) { return answer && answer->size() == report.result_rows(); };
+    const auto counted = [&](const Answer& answer) {
+      return answer && answer->size() == report.result_rows();
+    };
     return require(std::ranges::any_of(job.answers, counted), "with a wrong count of rows");
   }
   require(!job.version, "it has a version");

@@ -26,8 +26,11 @@ class Janitor : public Node {
     const auto clean = [&store = runtime_.store(), chores = chores_, now_ms = runtime_.WallMicros() / 1000,
                         out = chores_.outputs[runtime_.Random() % chores_.outputs.size()]] {
       CleanState(store, {.state_url = chores.state_url, .dry_run = false});
-      const auto has_ended = [&](const std::string& run) { return RunHasEnded(store, chores.state_url, run); };
-      delta::Clean(store, out, {.retention_ms = chores.retention_ms, .now_ms = now_ms, .has_ended = has_ended});
+      const auto has_ended = [&](const std::string& run) {
+        return RunHasEnded(store, chores.state_url, run);
+      };
+      delta::Clean(store, out,
+                   {.retention_ms = chores.retention_ms, .now_ms = now_ms, .has_ended = has_ended});
     };
     runtime_.Spawn(Runtime::Lane::kStore, 0, clean, [this](const std::optional<Error>& error) {
       if (error && error->kind() != ErrorKind::kUnavailable) throw Error(*error);

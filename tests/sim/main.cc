@@ -19,10 +19,11 @@ int Replay(uint64_t seed) {
 
 int Search(uint64_t first, uint64_t count, size_t enough_failures) {
   const Tally tally = RunSeeds(first, count, enough_failures);
-  for (const auto& [seed, failure] : tally.failures) std::cout << std::format("seed {} fails {}\n", seed, failure);
+  for (const auto& [seed, failure] : tally.failures)
+    std::cout << std::format("seed {} fails {}\n", seed, failure);
   for (const auto& [ending, jobs] : tally.endings) std::cout << std::format("{:>9} {}\n", jobs, ending);
-  std::cout << std::format("The longest recovery took {:.1f} s, with seed {}.\n", tally.longest_recovery_seconds,
-                           tally.slowest_seed);
+  std::cout << std::format("The longest recovery took {:.1f} s, with seed {}.\n",
+                           tally.longest_recovery_seconds, tally.slowest_seed);
   return tally.failures.empty() ? 0 : 1;
 }
 

@@ -34,7 +34,9 @@ Nemesis::Nemesis(World& world, Auditor& auditor, Cast cast)
 }
 
 void Nemesis::DrawWeather() {
-  const auto rate = [&](double highest) { return dice_.Chance(0.5) ? dice_.LogReal(highest / 50, highest) : 0; };
+  const auto rate = [&](double highest) {
+    return dice_.Chance(0.5) ? dice_.LogReal(highest / 50, highest) : 0;
+  };
   Weather& weather = world_.weather;
   weather.loss = rate(0.3);
   weather.repeat = rate(0.5);
@@ -42,7 +44,8 @@ void Nemesis::DrawWeather() {
   weather.store_error = rate(0.15);
   weather.store_stall = rate(0.05);
   world_.timeline.Trace("chances: loss {:.3f}, repeat {:.3f}, delay {:.3f}, store error {:.3f}, stall {:.3f}",
-                        weather.loss, weather.repeat, weather.delay, weather.store_error, weather.store_stall);
+                        weather.loss, weather.repeat, weather.delay, weather.store_error,
+                        weather.store_stall);
 }
 
 void Nemesis::DrawFaults() {
@@ -83,8 +86,8 @@ void Nemesis::Inflict(const Fault& fault, double seconds) {
 // Random moments seldom fall between two writes of a commit, so this aims at them.
 void Nemesis::Ambush(const Address& writer, const std::string& url) {
   if (healed_) return;
-  const bool decisive = std::ranges::count(cast_.coordinators, writer) > 0 && !url.ends_with("/leader.json") &&
-                        url.find("/progress/") == std::string::npos &&
+  const bool decisive = std::ranges::count(cast_.coordinators, writer) > 0 &&
+                        !url.ends_with("/leader.json") && url.find("/progress/") == std::string::npos &&
                         url.find("/scratch/") == std::string::npos;
   if (std::ranges::count(nodes_, writer) == 0 || !dice_.Chance(ambush_chance_ / (decisive ? 1 : 30))) return;
   world_.timeline.After(0, [this, writer] {
@@ -172,13 +175,26 @@ void Nemesis::BreakForGood(const Address& node, bool is_worker) {
   // Cut off from the workers alone, a node still looks healthy to the coordinators and clients.
   const std::set<Address> others = dice_.Chance(0.5) ? Everyone() : workers;
   switch (dice_.Int(0, is_worker ? 6 : 5)) {
-    case 0: Crash(node); break;
-    case 1: Pause(node); break;
-    case 2: CutStore(node); break;
-    case 3: Sever({node}, others, true); break;
-    case 4: Sever({node}, others, false); break;
-    case 5: Sever(others, {node}, false); break;
-    default: Slow(node);
+    case 0:
+      Crash(node);
+      break;
+    case 1:
+      Pause(node);
+      break;
+    case 2:
+      CutStore(node);
+      break;
+    case 3:
+      Sever({node}, others, true);
+      break;
+    case 4:
+      Sever({node}, others, false);
+      break;
+    case 5:
+      Sever(others, {node}, false);
+      break;
+    default:
+      Slow(node);
   }
 }
 

@@ -40,7 +40,8 @@ void AddMatches(const JobSpec& spec, const Row& query, const std::vector<Row>& b
   }
   const int64_t kept = std::min<size_t>(spec.k(), scored.size());
   std::ranges::partial_sort(scored, scored.begin() + kept, {}, [&](const auto& pair) {
-    return std::tuple<double, const Id&, const Row*>(metric == Metric::kL2 ? pair.first : -pair.first, pair.second->id, pair.second);
+    return std::tuple<double, const Id&, const Row*>(metric == Metric::kL2 ? pair.first : -pair.first,
+                                                     pair.second->id, pair.second);
   });
 
   const auto query_tag = Carried(spec.queries(), query);

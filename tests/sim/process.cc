@@ -25,7 +25,8 @@ int64_t Process::WallMicros() {
 }
 
 void Process::Post(double seconds, std::function<void()> action) {
-  world_.timeline.After(seconds, [this, action = std::move(action)]() mutable { Perform(std::move(action)); });
+  world_.timeline.After(seconds,
+                        [this, action = std::move(action)]() mutable { Perform(std::move(action)); });
 }
 
 void Process::Perform(std::function<void()> action) {

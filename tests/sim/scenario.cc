@@ -78,8 +78,8 @@ class Scenario {
   void AddMachine(Machine machine, double start_seconds) {
     machine.clock_rate = dice_.Real(0.95, 1.05);
     machine.clock_skew = dice_.Chance(0.5) ? dice_.Real(-3600, 3600) : 0;
-    world_.timeline.After(start_seconds,
-                          [this, address = world_.Add(std::move(machine)).address] { world_.Start(address); });
+    world_.timeline.After(
+        start_seconds, [this, address = world_.Add(std::move(machine)).address] { world_.Start(address); });
   }
 
   void AddCluster() {
@@ -110,7 +110,8 @@ class Scenario {
     const double submit_at = storm_seconds_ * dice_.Real(0, 1);
     AddUser(job, submit_at);
     if (dice_.Chance(0.3)) AddUser(job, dice_.Pick({submit_at, dice_.Real(submit_at, storm_seconds_)}));
-    if (dice_.Chance(0.07)) world_.timeline.After(submit_at + dice_.LogReal(0.02, 5), [&] { Overwrite(job); });
+    if (dice_.Chance(0.07))
+      world_.timeline.After(submit_at + dice_.LogReal(0.02, 5), [&] { Overwrite(job); });
   }
 
   void AddUser(const Job& job, double start_seconds) {
@@ -130,7 +131,8 @@ class Scenario {
     Janitor::Chores chores{kStateUrl, {}, dice_.Pick({0, 0, 86'400'000}), dice_.LogReal(0.3, 3)};
     for (const Job& job : jobs_) chores.outputs.push_back(job.spec.out());
     if (chores.retention_ms == 0) auditor_.AllowReplacedFilesToGo();
-    AddMachine({"janitor", [chores](Runtime& runtime) { return std::make_unique<Janitor>(runtime, chores); }}, 0);
+    AddMachine({"janitor", [chores](Runtime& runtime) { return std::make_unique<Janitor>(runtime, chores); }},
+               0);
   }
 
   void Overwrite(Job& job) {

@@ -72,8 +72,10 @@ void Table::WriteFile(Store& store, size_t file) const {
   const auto vectors =
       is_double ? VectorColumn<arrow::DoubleBuilder>(rows) : VectorColumn<arrow::FloatBuilder>(rows);
   const auto table = arrow::Table::Make(
-      arrow::schema(
-          {{"id", ids->type()}, {"vector", vectors->type()}, {"key", arrow::int64()}, {"tag", arrow::int64()}}),
+      arrow::schema({{"id", ids->type()},
+                     {"vector", vectors->type()},
+                     {"key", arrow::int64()},
+                     {"tag", arrow::int64()}}),
       {ids, vectors, Column<arrow::Int64Builder>(rows, [](const Row& row) { return row.key; }),
        Column<arrow::Int64Builder>(rows, [](const Row& row) { return row.tag; })});
   const auto out = Unwrap(arrow::io::BufferOutputStream::Create());
@@ -99,20 +101,21 @@ std::vector<Match> ReadMatches(std::string bytes) {
   properties.set_pre_buffer(false);
   parquet::arrow::FileReaderBuilder builder;
   Check(builder.Open(file));
-  const auto batch = Unwrap(Unwrap(Unwrap(builder.properties(properties)->Build())->ReadTable())->CombineChunksToBatch());
+  const auto batch =
+      Unwrap(Unwrap(Unwrap(builder.properties(properties)->Build())->ReadTable())->CombineChunksToBatch());
   const auto column = [&](const char* name) { return batch->GetColumnByName(name).get(); };
   const arrow::Array* scores = column("score");
 
   std::vector<Match> matches;
   for (int64_t row = 0; row < batch->num_rows(); ++row) {
-    matches.push_back(
-        {.query_id = IdAt(column("query_id"), row).value(),
-         .rank = IntegerAt(column("rank"), row),
-         .base_id = IdAt(column("base_id"), row),
-         .score_bits =
-             scores->IsNull(row) ? std::nullopt : std::optional(scores->data()->GetValues<uint64_t>(1)[row]),
-         .query_tag = IntegerAt(column("query_tag"), row),
-         .base_tag = IntegerAt(column("base_tag"), row)});
+    matches.push_back({.query_id = IdAt(column("query_id"), row).value(),
+                       .rank = IntegerAt(column("rank"), row),
+                       .base_id = IdAt(column("base_id"), row),
+                       .score_bits = scores->IsNull(row)
+                                         ? std::nullopt
+                                         : std::optional(scores->data()->GetValues<uint64_t>(1)[row]),
+                       .query_tag = IntegerAt(column("query_tag"), row),
+                       .base_tag = IntegerAt(column("base_tag"), row)});
   }
   return matches;
 }
