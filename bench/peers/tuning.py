@@ -1,6 +1,7 @@
 """Finds each peer's quickest knobs for each recall. It is untimed, and its findings are kept in tuned.csv."""
 
 import csv
+import itertools
 import math
 import os
 import sys
@@ -20,7 +21,9 @@ from bench.truth import Truth
 TUNED_FILE = Path(__file__).with_name("tuned.csv")
 K = 20
 RECALLS = (0.8, 0.9, 0.95, 0.98, 0.99)
-LISTS_PER_ROOT_OF_ROWS = (0.25, 1, 4)
+CONTESTS = list(itertools.product(RECALLS, (True, False)))  # Each recall, with and without the build.
+LISTS_PER_ROOT_OF_ROWS = (1, 0.25, 4)
+CONTENDER_MARGIN = 2  # An engine further behind in every contest is tried with the first list count only.
 REFINING_ENGINES = {"faiss-pq", "faiss-pq-residual", "scann-ah", "scann-soar"}
 REFINES = (3, 10, 50)
 BATCHING_ENGINES = {"faiss-big-batch", "scann-flat"}  # These need many queries to show their speed.
@@ -91,16 +94,26 @@ class Tuner:
 
     def tune(self) -> list[Choice]:
         found = [Choice(self._name, recall, Knobs(), 0, self._exact_cost) for recall in RECALLS]
+        usual, *others = LISTS_PER_ROOT_OF_ROWS
         for peer in engine.APPROXIMATE:
-            for factor in LISTS_PER_ROOT_OF_ROWS:
-                knobs = Knobs(peer, lists=round(factor * math.sqrt(len(self._base))))
-                print(f"tuning {self._name}: {peer}, {knobs.lists} lists", file=sys.stderr)
-                index, build_cost = self._build(knobs)
-                for refine in REFINES if peer in REFINING_ENGINES else (0,):
-                    found += self._choose_probes(index, replace(knobs, refine=refine), build_cost)
-        return list(
-            {c for r in RECALLS for with_build in (True, False) for c in quickest(found, r, with_build)}
-        )
+            found += self._try(peer, usual)
+        rankings = [quickest(found, *contest) for contest in CONTESTS]
+        contenders = {
+            choice.knobs.engine
+            for (_, with_build), ranking in zip(CONTESTS, rankings, strict=True)
+            for choice in ranking
+            if choice.cost(with_build) <= CONTENDER_MARGIN * ranking[0].cost(with_build)
+        }
+        for peer, factor in itertools.product(sorted(contenders - {engine.EXACT}), others):
+            found += self._try(peer, factor)
+        return list({choice for contest in CONTESTS for choice in quickest(found, *contest)})
+
+    def _try(self, peer: str, lists_per_root: float) -> Iterator[Choice]:
+        knobs = Knobs(peer, lists=round(lists_per_root * math.sqrt(len(self._base))))
+        print(f"tuning {self._name}: {peer}, {knobs.lists} lists", file=sys.stderr)
+        index, build_cost = self._build(knobs)
+        for refine in REFINES if peer in REFINING_ENGINES else (0,):
+            yield from self._choose_probes(index, replace(knobs, refine=refine), build_cost)
 
     def _build(self, knobs: Knobs) -> tuple[Index, float]:
         library = engine.library_of(knobs.engine)
