@@ -57,7 +57,7 @@ def parse_arguments() -> argparse.Namespace:
         "--peers", type=int, default=2, metavar="N", help="race the N that tuning found quickest"
     )
     suite = add("options", options.__doc__, lambda harness, args: options.run(harness, args.sizes))
-    suite.add_argument("--sizes", nargs="+", choices=options.SIZES, default=list(options.SIZES))
+    suite.add_argument("--sizes", nargs="+", choices=options.SIZES, default=["small", "medium"])
     add("tune", "Tune the approximate peers again.", lambda harness, _: approx.tune(harness))
     add("data", "Only make the named data sets.", lambda harness, _: make_data(harness))
     return parser.parse_args()

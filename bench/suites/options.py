@@ -17,7 +17,7 @@ from bench.harness import Harness, Job, Table
 from bench.tables import as_table, read_vectors, write_table
 from bench.timing import Command
 
-SIZES = {"small": (1000, 10_000), "large": (200_000, 2_000_000)}
+SIZES = {"small": (1000, 10_000), "medium": (50_000, 1_000_000), "large": (200_000, 2_000_000)}
 DIMS = 64
 OPTIONS = {
     "l2": ["--metric", "l2"],
@@ -118,7 +118,7 @@ def _time_size(harness: Harness, size: str, table: Table) -> None:
         if name in same_answer and rows != plain.report["result_rows"]:
             raise SystemExit(f"WRONG ANSWER: {name} gave {rows} rows")
         ratio = timing.median / plain.median
-        table.add(size, name, f"{ratio:.2f}", timing, merit=-ratio if size == "large" else 1 / ratio)
+        table.add(size, name, f"{ratio:.2f}", timing, merit=-ratio)
     table.note(f"{size} is {job.data.size()}")
 
 

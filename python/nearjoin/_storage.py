@@ -20,7 +20,8 @@ def open_url(url: str) -> tuple[fs.FileSystem, str]:
     if not url.startswith(S3_SCHEME):
         return fs.LocalFileSystem(), url
     endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
-    return fs.S3FileSystem(endpoint_override=endpoint), url.removeprefix(S3_SCHEME)
+    bucket = fs.S3FileSystem(endpoint_override=endpoint, tls_ca_file_path=os.environ.get("AWS_CA_BUNDLE"))
+    return bucket, url.removeprefix(S3_SCHEME)
 
 
 @dataclass(frozen=True)

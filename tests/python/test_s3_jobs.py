@@ -1,0 +1,25 @@
+import pytest
+from brute_force import BASE, QUERIES, assert_nearest, table_of
+from minio import Minio
+
+import nearjoin
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    with Minio(tmp_path_factory.mktemp("minio")) as minio, pytest.MonkeyPatch.context() as patch:
+        for name, value in minio.env.items():
+            patch.setenv(name, value)
+        yield minio
+
+
+@pytest.mark.parametrize("name", ["table", "result.parquet"])
+def test_a_result_is_read_from_s3(server, name):
+    assert_nearest(nearjoin.join(QUERIES, BASE, out=f"{server.new_bucket()}/{name}"))
+
+
+def test_tables_reach_a_cluster_through_s3(server):
+    bucket = server.new_bucket()
+    with nearjoin.local_cluster(2, threads=1) as cluster:
+        assert_nearest(nearjoin.join(QUERIES, table_of(BASE), cluster=cluster, scratch=bucket))
+    assert server.client.list_objects_v2(Bucket=bucket.removeprefix("s3://"))["KeyCount"] == 0
