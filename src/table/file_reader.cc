@@ -13,8 +13,6 @@
 namespace nearjoin::table {
 namespace {
 
-constexpr uint64_t kUsualFooterBytes = 16 << 10;
-
 [[noreturn]] void RefuseFormat(const std::string& url, std::string_view start) {
   const auto refuse = [&](std::string_view cause, const std::string& hint) {
     return Error(ErrorKind::kInput, std::format("cannot read {}: {}", url, cause), hint);

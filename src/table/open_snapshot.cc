@@ -23,10 +23,11 @@ constexpr uint64_t kLeastSpacingBytes = 128 << 10;
 
 using FieldPtr = std::shared_ptr<arrow::Field>;
 
-const std::string& RequireUtf8(const std::string& name) {
+const std::string& RequireUtf8(const std::string& name, const std::string& url) {
   arrow::util::InitializeUTF8();
   if (arrow::util::ValidateUTF8(name)) return name;
-  throw Error(ErrorKind::kInput, std::format("the name {} is not UTF-8", Quote(name)), "rename it");
+  throw Error(ErrorKind::kInput, std::format("the name {} in {} is not UTF-8", Quote(name), url),
+              "rename it");
 }
 
 // What a file with rows adds to its table.
@@ -45,7 +46,7 @@ class SnapshotOpener {
     if (listing_.delta_version) snapshot_.set_delta_version(*listing_.delta_version);
     for (const ListedFile& listed : listing_.files) {
       DataFile& file = *snapshot_.add_files();
-      file.set_url(RequireUtf8(listed.object.url));
+      file.set_url(RequireUtf8(listed.object.url, spec.url()));
       file.set_size(listed.object.size);
       file.set_version(listed.object.version);
       file.set_deletion_vector(listed.deletion_vector);
@@ -95,7 +96,7 @@ class SnapshotOpener {
   void NameColumns() {
     std::optional<std::string> id;
     if (FindSchema()) {
-      snapshot_.set_vector_column(RequireUtf8(ChooseVectorColumn(*schema_, spec_, schema_url_)));
+      snapshot_.set_vector_column(RequireUtf8(ChooseVectorColumn(*schema_, spec_, schema_url_), schema_url_));
       VectorElement(*Declared(snapshot_.vector_column()), schema_url_);
       id = ChooseIdColumn(*schema_, spec_, schema_url_);
       if (id) HeldIdType(*Declared(*id), schema_url_);
@@ -150,7 +151,7 @@ class SnapshotOpener {
       if (IsPartition(name)) {
         const auto& values = listing_.files[index].partition_values;
         if (const auto value = values.find(name); value != values.end() && value->second) {
-          (*file.mutable_partition_values())[name] = RequireUtf8(*value->second);
+          (*file.mutable_partition_values())[name] = RequireUtf8(*value->second, file.url());
           facts.attribute_bytes += reader->rows() * value->second->size();
         }
       } else {

@@ -14,94 +14,190 @@
 
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
+#include "base/huge_pages.h"
 #include "table/file_errors.h"
 #include "table/parquet/column_chunk.h"
 #include "table/parquet/parquet_file.h"
+#include "table/parquet/vector_writer.h"
 
 namespace nearjoin {
 namespace {
 
 constexpr std::string_view kMagic = "PAR1";
-constexpr uint64_t kRowGroupBytes = 16 * kMiB;
+constexpr uint64_t kRowGroupBytes = 8 * kMiB;
 
-std::shared_ptr<parquet::WriterProperties> Properties() {
-  return parquet::WriterProperties::Builder().disable_dictionary()->disable_write_page_index()->build();
+class StringOutput : public arrow::io::OutputStream {
+ public:
+  explicit StringOutput(uint64_t expected_bytes) {
+    bytes.reserve(expected_bytes);
+    AdviseHugePages(bytes.data(), expected_bytes);
+  }
+
+  arrow::Status Write(const void* data, int64_t count) override {
+    bytes.append(static_cast<const char*>(data), count);
+    return arrow::Status::OK();
+  }
+  arrow::Result<int64_t> Tell() const override { return bytes.size(); }
+  arrow::Status Close() override { return arrow::Status::OK(); }
+  bool closed() const override { return false; }
+
+  std::string bytes;
+};
+
+// A page index would hold offsets, and then chunks could not be moved between files as they are.
+std::shared_ptr<parquet::WriterProperties> Properties(const arrow::Schema& schema) {
+  parquet::WriterProperties::Builder properties;
+  properties.disable_dictionary()->disable_write_page_index();
+  // Snappy shrinks repeated ids and ranks for less than writing them would cost. Floats do not shrink.
+  for (const auto& field : schema.fields()) {
+    if (!arrow::is_floating(field->type()->id()))
+      properties.compression(field->name(), parquet::Compression::SNAPPY);
+  }
+  return properties.build();
 }
 
-// Describes a row group of another file, whose bytes have moved by `shift`.
-void AppendRowGroup(const parquet::RowGroupMetaData& group, int64_t shift,
-                    parquet::FileMetaDataBuilder& footer) {
-  parquet::RowGroupMetaDataBuilder& moved = *footer.AppendRowGroup();
-  moved.set_num_rows(group.num_rows());
-  for (int leaf = 0; leaf < group.num_columns(); ++leaf) {
-    const auto chunk = group.ColumnChunk(leaf);
+std::string EncodeWithArrow(const arrow::ArrayVector& columns, const arrow::Schema& schema,
+                            int64_t group_rows, uint64_t expected_bytes) {
+  const auto out = std::make_shared<StringOutput>(expected_bytes);
+  const auto writer = Unwrap(
+      parquet::arrow::FileWriter::Open(schema, arrow::default_memory_pool(), out, Properties(schema),
+                                       parquet::ArrowWriterProperties::Builder().store_schema()->build()));
+  for (int64_t first = 0; !columns.empty() && first < columns[0]->length(); first += group_rows) {
+    Check(writer->NewRowGroup());
+    for (int i = 0; i < schema.num_fields(); ++i) {
+      const auto piece = columns[i]->Slice(first, group_rows);
+      Check(writer->WriteColumnChunk(*Unwrap(arrow::compute::Cast(*piece, schema.field(i)->type()))));
+    }
+  }
+  Check(writer->Close());
+  return std::move(out->bytes);
+}
+
+std::shared_ptr<parquet::FileMetaData> FooterOf(const std::string& file) {
+  return parquet::ReadMetaData(
+      std::make_shared<arrow::io::BufferReader>(std::make_shared<arrow::Buffer>(file)));
+}
+
+// The footer of a file that is put together from column chunks.
+class NewFooter {
+ public:
+  explicit NewFooter(const arrow::Schema& schema)
+      : blank_(FooterOf(EncodeWithArrow({}, schema, 0, 0))),
+        builder_(parquet::FileMetaDataBuilder::Make(blank_->schema(), Properties(schema))) {}
+
+  const parquet::SchemaDescriptor& schema() const { return *blank_->schema(); }
+
+  void StartGroup(int64_t rows) {
+    FinishGroup();
+    group_ = builder_->AppendRowGroup();
+    group_->set_num_rows(rows);
+  }
+
+  parquet::ColumnChunkMetaDataBuilder& NextChunk() { return *group_->NextColumnChunk(); }
+
+  // Describes a chunk of another file, whose bytes have moved by `shift`.
+  void AddMoved(const parquet::ColumnChunkMetaData& chunk, int64_t shift) {
     std::map<parquet::Encoding::type, int32_t> dictionary_pages;
     std::map<parquet::Encoding::type, int32_t> data_pages;
-    for (const parquet::PageEncodingStats& pages : chunk->encoding_stats()) {
-      (pages.page_type == parquet::PageType::DICTIONARY_PAGE ? dictionary_pages
-                                                             : data_pages)[pages.encoding] = pages.count;
+    for (const parquet::PageEncodingStats& pages : chunk.encoding_stats()) {
+      const bool is_dictionary = pages.page_type == parquet::PageType::DICTIONARY_PAGE;
+      (is_dictionary ? dictionary_pages : data_pages)[pages.encoding] = pages.count;
     }
-    parquet::ColumnChunkMetaDataBuilder& column = *moved.NextColumnChunk();
-    if (const auto statistics = chunk->statistics()) column.SetStatistics(statistics->Encode());
-    const bool has_dictionary = chunk->has_dictionary_page();
-    column.Finish(chunk->num_values(), has_dictionary ? chunk->dictionary_page_offset() + shift : 0, -1,
-                  chunk->data_page_offset() + shift, chunk->total_compressed_size(),
-                  chunk->total_uncompressed_size(), has_dictionary, false, dictionary_pages, data_pages);
+    parquet::ColumnChunkMetaDataBuilder& moved = NextChunk();
+    if (const auto statistics = chunk.statistics()) moved.SetStatistics(statistics->Encode());
+    const bool has_dictionary = chunk.has_dictionary_page();
+    moved.Finish(chunk.num_values(), has_dictionary ? chunk.dictionary_page_offset() + shift : 0, -1,
+                 chunk.data_page_offset() + shift, chunk.total_compressed_size(),
+                 chunk.total_uncompressed_size(), has_dictionary, false, dictionary_pages, data_pages);
   }
-  moved.Finish(group.total_byte_size());
-}
+
+  std::string Finish() {
+    FinishGroup();
+    StringOutput out(0);
+    parquet::WriteFileMetaData(*builder_->Finish(blank_->key_value_metadata()), &out);
+    return std::move(out.bytes);
+  }
+
+ private:
+  void FinishGroup() {
+    if (group_ != nullptr) group_->Finish(/*total_bytes_written, which Arrow adds up itself=*/0);
+  }
+
+  std::shared_ptr<parquet::FileMetaData> blank_;
+  std::unique_ptr<parquet::FileMetaDataBuilder> builder_;
+  parquet::RowGroupMetaDataBuilder* group_ = nullptr;
+};
 
 }  // namespace
 
 std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& schema) {
-  arrow::ArrayVector columns;
-  for (int i = 0; i < schema->num_fields(); ++i) {
-    columns.push_back(Unwrap(arrow::compute::Cast(*batch.column(i), schema->field(i)->type())));
-  }
   const uint64_t bytes = Unwrap(arrow::util::ReferencedBufferSize(batch));
-  const auto out = Unwrap(arrow::io::BufferOutputStream::Create(bytes + 4096));
-  const auto writer = Unwrap(
-      parquet::arrow::FileWriter::Open(*schema, arrow::default_memory_pool(), out, Properties(),
-                                       parquet::ArrowWriterProperties::Builder().store_schema()->build()));
+  const uint64_t expected_bytes = bytes + bytes / 16 + 4096;
   const int64_t group_rows = DivideUp(batch.num_rows(), 1 + bytes / kRowGroupBytes);
-  for (int64_t first = 0; first < batch.num_rows(); first += group_rows) {
-    Check(writer->NewRowGroup());
-    for (const auto& column : columns) Check(writer->WriteColumnChunk(*column->Slice(first, group_rows)));
+  const auto is_dense = [&](int i) {
+    return table::IsDenseVectors(*batch.column(i), *schema->field(i)->type());
+  };
+  arrow::ArrayVector columns;
+  arrow::FieldVector fields;
+  for (int i = 0; i < schema->num_fields(); ++i) {
+    if (is_dense(i)) continue;
+    columns.push_back(batch.column(i));
+    fields.push_back(schema->field(i));
   }
-  Check(writer->Close());
-  return Unwrap(out->Finish())->ToString();
+  if (fields.size() == schema->fields().size())
+    return EncodeWithArrow(columns, *schema, group_rows, expected_bytes);
+
+  // Arrow encodes the other columns as a file of their own, whose chunks are then set among the vectors.
+  const std::string others = EncodeWithArrow(columns, arrow::Schema(fields), group_rows, 0);
+  const auto others_footer = FooterOf(others);
+  NewFooter footer(*schema);
+  const auto out = std::make_shared<StringOutput>(expected_bytes);
+  out->bytes = kMagic;
+  for (int64_t first = 0; first < batch.num_rows(); first += group_rows) {
+    footer.StartGroup(std::min(group_rows, batch.num_rows() - first));
+    for (int leaf = 0, other_leaf = 0; leaf < footer.schema().num_columns(); ++leaf) {
+      const int field = footer.schema().group_node()->FieldIndex(*footer.schema().GetColumnRoot(leaf));
+      if (is_dense(field)) {
+        table::WriteDenseVectors(*batch.column(field)->Slice(first, group_rows), out, footer.NextChunk());
+        continue;
+      }
+      const auto chunk = others_footer->RowGroup(first / group_rows)->ColumnChunk(other_leaf++);
+      footer.AddMoved(*chunk, out->bytes.size() - table::ChunkStart(*chunk));
+      out->bytes.append(others, table::ChunkStart(*chunk), chunk->total_compressed_size());
+    }
+  }
+  out->bytes += footer.Finish();
+  return std::move(out->bytes);
 }
 
 void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
                         const std::shared_ptr<arrow::Schema>& schema, const std::string& url,
                         Pool& /*pool*/) {
-  const auto empty =
-      arrow::Buffer::FromString(EncodeParquet(*Unwrap(arrow::RecordBatch::MakeEmpty(schema)), schema));
-  const auto blank = parquet::ReadMetaData(std::make_shared<arrow::io::BufferReader>(empty));
-  const auto footer = parquet::FileMetaDataBuilder::Make(blank->schema(), Properties());
+  NewFooter footer(*schema);
   const auto upload = store.StartUpload(url);
   upload->Append(kMagic);
-  uint64_t written = kMagic.size();
+  uint64_t shift = 0;
   for (const std::string& part : parts) {
     const auto object = store.Stat(part);
     if (!object) throw Error(ErrorKind::kInput, std::format("{}, a part of the result, is missing", part));
     table::FileBytes bytes(store, *object);
     table::NamingFile(part, [&] {
-      bytes.KeepEnd(16 << 10);
+      bytes.KeepEnd(table::kUsualFooterBytes);
       const auto metadata = table::ReadFooter(bytes);
-      for (int group = 0; group < metadata->num_row_groups(); ++group) {
-        AppendRowGroup(*metadata->RowGroup(group), written - kMagic.size(), *footer);
+      for (int index = 0; index < metadata->num_row_groups(); ++index) {
+        const auto group = metadata->RowGroup(index);
+        footer.StartGroup(group->num_rows());
+        for (int leaf = 0; leaf < group->num_columns(); ++leaf)
+          footer.AddMoved(*group->ColumnChunk(leaf), shift);
       }
       const uint64_t end = bytes.size() - table::FooterBytes(bytes);
       for (uint64_t at = kMagic.size(); at < end; at += bytes.best_read_bytes()) {
         upload->Append(std::string_view(*bytes.Read(at, std::min(bytes.best_read_bytes(), end - at))));
       }
-      written += end - kMagic.size();
+      shift += end - kMagic.size();
     });
   }
-  const auto tail = Unwrap(arrow::io::BufferOutputStream::Create());
-  parquet::WriteFileMetaData(*footer->Finish(blank->key_value_metadata()), tail.get());
-  upload->Append(std::string_view(*Unwrap(tail->Finish())));
+  upload->Append(footer.Finish());
   upload->Finish();
 }
 

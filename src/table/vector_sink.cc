@@ -10,6 +10,7 @@
 
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
+#include "base/huge_pages.h"
 
 namespace nearjoin::table {
 namespace {
@@ -18,7 +19,6 @@ using arrow::Type;
 
 constexpr double kSmallestScale = 1e-150;
 constexpr double kLargestScale = 1e150;
-constexpr uint64_t kHugePage = 2 * kMiB;
 constexpr uint64_t kBlockValues = 2048;  // Screened while they are still in the first-level cache.
 
 struct Half {
@@ -92,15 +92,15 @@ class HugePageBuffer : public arrow::MutableBuffer {
  public:
   explicit HugePageBuffer(uint64_t bytes)
       : MutableBuffer(nullptr, bytes),
-        mapping_(
-            mmap(nullptr, bytes + kHugePage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {
+        mapping_(mmap(nullptr, bytes + kHugePageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS,
+                      -1, 0)) {
     if (mapping_ == MAP_FAILED) throw std::bad_alloc();
     const auto address = reinterpret_cast<uintptr_t>(mapping_);
-    uint8_t* start = static_cast<uint8_t*>(mapping_) + (RoundUp(address, kHugePage) - address);
-    madvise(start, bytes, MADV_HUGEPAGE);
+    uint8_t* start = static_cast<uint8_t*>(mapping_) + (RoundUp(address, kHugePageBytes) - address);
+    AdviseHugePages(start, bytes);
     data_ = start;
   }
-  ~HugePageBuffer() override { munmap(mapping_, size_ + kHugePage); }
+  ~HugePageBuffer() override { munmap(mapping_, size_ + kHugePageBytes); }
 
  private:
   void* mapping_;
@@ -117,7 +117,7 @@ bool NeedsDouble(Type::type element) {
 }
 
 BufferPtr AllocateVectors(uint64_t bytes) {
-  if (bytes >= kHugePage) return std::make_shared<HugePageBuffer>(bytes);
+  if (bytes >= kHugePageBytes) return std::make_shared<HugePageBuffer>(bytes);
   return Unwrap(arrow::AllocateBuffer(bytes));
 }
 

@@ -164,6 +164,28 @@ TEST_F(ParquetLayout, AGiantRowGroupIsReadAboutOnce) {
   }
 }
 
+// As DuckDB writes them.
+TEST_F(ParquetLayout, AGiantPageIsReadInParts) {
+  Model model(30'000, 50);
+  std::mt19937_64 random(1);
+  for (auto& vector : std::span(model.vectors).first(15'000)) {
+    std::ranges::generate(vector, [&] { return static_cast<float>(random()); });
+  }
+  model.vectors[20'000].clear();
+  spec.set_skip_invalid(true);
+  const Columns columns = model.ToColumns(arrow::float32());
+  for (const auto codec : {parquet::Compression::SNAPPY, parquet::Compression::UNCOMPRESSED}) {
+    parquet::WriterProperties::Builder properties;
+    properties.disable_dictionary()->data_pagesize(1 << 30)->max_rows_per_page(1 << 30)->compression(codec);
+    store.Put("/t", ParquetOf(columns, 1 << 20, properties.build()));
+    for (const RowRange& range : CutRanges(Open(), 7777))
+      ExpectRange(model, columns, range.first(), range.count());
+    store.bytes_read = 0;
+    ExpectRange(model, columns, 100, 100);
+    EXPECT_LT(store.bytes_read, kMiB);
+  }
+}
+
 TEST_F(ParquetLayout, ARowGroupOnS3TakesARequestForEachColumn) {
   const Model model(40'000, 64);
   const Columns columns = model.ToColumns(arrow::float32());

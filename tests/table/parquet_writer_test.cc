@@ -3,6 +3,8 @@
 #include <parquet/arrow/reader.h>
 #include <parquet/statistics.h>
 
+#include <numeric>
+
 #include "support/tables.h"
 
 namespace nearjoin {
@@ -56,6 +58,19 @@ TEST_F(ParquetWriter, ConcatenatesPartsInOrderWithTheirStatistics) {
   const auto ids =
       std::static_pointer_cast<parquet::Int32Statistics>(metadata->RowGroup(0)->ColumnChunk(0)->statistics());
   EXPECT_EQ(std::pair(ids->min(), ids->max()), std::pair(-5, 7));
+}
+
+TEST_F(ParquetWriter, WritesVectorsOverManyPagesAndRowGroups) {
+  std::vector<double> numbers(1'200'000);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  const auto values = std::make_shared<arrow::DoubleArray>(numbers.size(), arrow::Buffer::Wrap(numbers));
+  for (const int dims : {1, 100}) {
+    const ArrayPtr vectors = Unwrap(arrow::FixedSizeListArray::FromArrays(values, dims))->Slice(3);
+    const ArrayPtr other = values->Slice(0, vectors->length());
+    for (const auto& rows : {BatchOf({{"v", vectors}}), BatchOf({{"v", vectors}, {"x", other}})}) {
+      EXPECT_TRUE(Decode(EncodeParquet(*rows, rows->schema()))->Equals(*rows));
+    }
+  }
 }
 
 TEST_F(ParquetWriter, NoPartsMakeAnEmptyFile) {

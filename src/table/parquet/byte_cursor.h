@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <span>
+#include <utility>
 
 namespace nearjoin::table {
 
@@ -22,11 +23,14 @@ class ByteCursor {
   }
 
   uint8_t Byte() {
-    const auto taken = Take(1);
-    return taken.empty() ? 0 : taken[0];
+    if (rest_.empty()) [[unlikely]] {
+      overran_ = true;
+      return 0;
+    }
+    return std::exchange(rest_, rest_.subspan(1))[0];
   }
 
-  uint64_t Varint() {
+  [[gnu::always_inline]] uint64_t Varint() {
     uint64_t value = 0;
     for (int shift = 0; shift < 64; shift += 7) {
       const uint8_t byte = Byte();

@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kUsualHeaderBytes = 1024;
 // Reading through a smaller page is quicker than making a request for the header after it.
 constexpr uint64_t kLeastJumpBytes = 128 << 10;
+constexpr uint64_t kLargePageBytes = 4 << 20;
 
 }  // namespace
 
@@ -68,7 +69,7 @@ BufferPtr ColumnChunk::Load(const Page& page) {
   BufferPtr stored = Fetch(page.body_offset(), header.stored_bytes);
   Expect(!header.crc || *header.crc == arrow::internal::crc32(0, stored->data(), stored->size()),
          "a page does not match its checksum");
-  if (!codec_ || !header.is_compressed) return stored;
+  if (!IsCompressed(header)) return stored;
 
   BufferPtr plain = Expect(arrow::AllocateBuffer(header.plain_bytes));
   const int64_t levels = header.repetition_bytes + header.definition_bytes;
@@ -84,6 +85,34 @@ BufferPtr ColumnChunk::Load(const Page& page) {
 const BufferPtr& ColumnChunk::Body() {
   if (!body_) body_ = Load(page_);
   return body_;
+}
+
+BufferPtr ColumnChunk::Part(uint64_t offset, uint64_t count) {
+  Expect(offset + count <= body_bytes(), "a page is shorter than its header says");
+  const bool is_divisible = !IsCompressed(header()) ||
+                            (codec_->compression_type() == arrow::Compression::SNAPPY && !header().is_v2());
+  if (!body_ && body_bytes() > kLargePageBytes && is_divisible && !header().crc) {
+    if (!large_page_) {
+      large_page_.emplace(
+          [this](uint64_t at, uint64_t bytes) { return Fetch(page_.body_offset() + at, bytes); },
+          header().stored_bytes, body_bytes(), IsCompressed(header()) ? codec_.get() : nullptr);
+    }
+    if (BufferPtr part = large_page_->Part(offset, count)) return part;
+  }
+  return arrow::SliceBuffer(Body(), offset, count);
+}
+
+ColumnChunk::Sections ColumnChunk::Split() {
+  uint64_t offset = 0;
+  const auto take = [&](uint64_t count) { return Part(std::exchange(offset, offset + count), count); };
+  const auto levels = [&](int max_level, parquet::Encoding::type encoding, uint32_t v2_bytes) {
+    if (header().is_v2() || max_level == 0) return take(v2_bytes);
+    Expect(encoding == parquet::Encoding::RLE, "its levels use the obsolete BIT_PACKED encoding");
+    return take(LoadUnaligned<uint32_t>(take(sizeof(uint32_t))->data()));
+  };
+  return {levels(column_->max_repetition_level(), header().repetition_encoding, header().repetition_bytes),
+          levels(column_->max_definition_level(), header().definition_encoding, header().definition_bytes),
+          offset};
 }
 
 ColumnChunk::Dictionary ColumnChunk::ReadDictionary() {
@@ -105,6 +134,7 @@ uint64_t ColumnChunk::MeanEntryBytes() {
 
 bool ColumnChunk::MoveTo(uint64_t offset) {
   body_ = nullptr;
+  large_page_.reset();
   for (; offset < end_; offset = page_.end()) {
     page_ = PageAt(offset);
     if (page_.header.has_data() && page_.header.values > 0) return true;
@@ -114,8 +144,8 @@ bool ColumnChunk::MoveTo(uint64_t offset) {
 
 std::vector<LevelRun> ColumnChunk::RowStarts() {
   std::vector<LevelRun> runs;
-  FindLowLevels(SplitPage(header(), Body()->span_as<uint8_t>(), *column_).repetition,
-                column_->max_repetition_level(), header().values, runs);
+  FindLowLevels(Split().repetition->span_as<uint8_t>(), column_->max_repetition_level(), header().values,
+                runs);
   std::erase_if(runs, [](const LevelRun& run) { return run.level != 0; });
   return runs;
 }

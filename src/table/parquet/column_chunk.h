@@ -8,7 +8,9 @@
 #include <optional>
 
 #include "table/file_bytes.h"
+#include "table/parquet/large_page.h"
 #include "table/parquet/levels.h"
+#include "table/parquet/page_header.h"
 #include "table/snapshot.pb.h"
 
 namespace nearjoin::table {
@@ -22,6 +24,7 @@ class ColumnChunk {
   // divide evenly among its rows is measured in values, so that headers are enough to find a row. The caller
   // must then check the assumption on what it reads. Every other chunk is measured in rows.
   ColumnChunk(const FileBytes& file, const parquet::RowGroupMetaData& group, int leaf, bool assume_even);
+  ColumnChunk(const ColumnChunk&) = delete;
 
   const parquet::ColumnDescriptor& column() const { return *column_; }
   uint64_t rows() const { return rows_; }
@@ -39,6 +42,18 @@ class ColumnChunk {
   bool BeginsWithRow();
   // Checked and decompressed.
   const BufferPtr& Body();
+  // Some of the body, for which not all of a large page is loaded.
+  BufferPtr Part(uint64_t offset, uint64_t count);
+
+  struct Sections {
+    BufferPtr repetition;
+    BufferPtr definition;
+    uint64_t values_offset;  // In the body.
+  };
+  Sections Split();
+  uint64_t body_bytes() const {
+    return IsCompressed(header()) ? header().plain_bytes : header().stored_bytes;
+  }
 
   struct Dictionary {
     uint32_t values;
@@ -60,6 +75,7 @@ class ColumnChunk {
     uint64_t end() const { return body_offset() + header.stored_bytes; }
   };
 
+  bool IsCompressed(const PageHeader& header) const { return codec_ && header.is_compressed; }
   BufferPtr Fetch(uint64_t offset, uint64_t count);
   Page PageAt(uint64_t offset);
   BufferPtr Load(const Page& page);
@@ -79,6 +95,7 @@ class ColumnChunk {
   Page page_;
   uint64_t before_ = 0;
   BufferPtr body_;
+  std::optional<LargePage> large_page_;
 
   BufferPtr window_;  // The bytes last read.
   uint64_t window_offset_ = 0;

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
-#include "table/file_bytes.h"
+#include "base/arithmetic.h"
 #include "table/file_errors.h"
 #include "table/parquet/byte_cursor.h"
 
@@ -11,6 +12,16 @@ namespace nearjoin::table {
 namespace {
 
 constexpr const char* kDamaged = "a page's levels are damaged";
+
+uint64_t LoadWord(const uint8_t* at, const uint8_t* end) {
+  uint64_t word = 0;
+  if (end - at >= 8) {
+    std::memcpy(&word, at, 8);
+  } else {
+    std::memcpy(&word, at, end - at);
+  }
+  return word;
+}
 
 }  // namespace
 
@@ -21,8 +32,10 @@ void FindLowLevels(std::span<const uint8_t> encoded, uint32_t max_level, uint32_
   const uint32_t width = std::bit_width(max_level);
   Expect(width <= 8, "a column is nested too deeply");
   const uint64_t mask = (1U << width) - 1;
+  // Bit-packed levels come in groups of eight. A word holds as many whole groups as fit.
+  const uint32_t word_levels = 8 / width * 8;
   uint64_t all_high = 0;
-  for (uint32_t i = 0; i < 8; ++i) all_high |= uint64_t{max_level} << (i * width);
+  for (uint32_t i = 0; i < word_levels; ++i) all_high |= uint64_t{max_level} << (i * width);
 
   ByteCursor in(encoded);
   for (uint64_t at = 0; at < count;) {
@@ -32,44 +45,31 @@ void FindLowLevels(std::span<const uint8_t> encoded, uint32_t max_level, uint32_
       const uint32_t repeats = std::min(run / 2, count - at);
       const uint32_t level = in.Byte();
       Expect(!in.overran() && level <= max_level, kDamaged);
-      if (level != max_level && repeats > 0) runs.push_back({static_cast<uint32_t>(at), repeats, level});
+      if (level != max_level && repeats > 0) runs.emplace_back(at, repeats, level);
       at += repeats;
       continue;
     }
-    // Bit-packed groups of eight. A writer may cut the last group short.
-    for (uint64_t group = 0; group < run / 2 && at < count; ++group, at += 8) {
-      const auto bytes = in.Take(width);
-      Expect(bytes.size() * 8 >= std::min<uint64_t>(8, count - at) * width, kDamaged);
-      uint64_t bits = 0;
-      for (size_t i = 0; i < bytes.size(); ++i) bits |= uint64_t{bytes[i]} << (8 * i);
-      for (uint64_t differing = bits ^ all_high; differing != 0;) {
+    // A writer may cut the last group short.
+    const uint64_t end = at + std::min(std::min<uint64_t>(run / 2, count) * 8, count - at);
+    const uint8_t* word = in.rest().data();
+    in.Take(DivideUp((end - at) * width, 8));
+    Expect(!in.overran(), kDamaged);
+    for (; at < end; at += word_levels, word += word_levels * width / 8) {
+      const uint64_t bits = LoadWord(word, encoded.data() + encoded.size());
+      uint64_t differing = bits ^ all_high;
+      if (const uint64_t used = std::min<uint64_t>(word_levels, end - at) * width; used < 64) {
+        differing &= (uint64_t{1} << used) - 1;
+      }
+      while (differing != 0) {
         const uint32_t i = width == 1 ? std::countr_zero(differing) : std::countr_zero(differing) / width;
-        if (at + i >= count) break;
         const uint32_t level = bits >> (i * width) & mask;
         Expect(level <= max_level, kDamaged);
-        runs.push_back({static_cast<uint32_t>(at + i), 1, level});
+        runs.emplace_back(at + i, 1, level);
         differing &= ~(mask << (i * width));
       }
     }
+    at = end;
   }
-}
-
-PageSections SplitPage(const PageHeader& header, std::span<const uint8_t> body,
-                       const parquet::ColumnDescriptor& column) {
-  ByteCursor in(body);
-  const auto levels = [&](int max_level, parquet::Encoding::type encoding, uint32_t v2_bytes) {
-    if (header.is_v2()) return in.Take(v2_bytes);
-    if (max_level == 0) return in.Take(0);
-    Expect(encoding == parquet::Encoding::RLE, "its levels use the obsolete BIT_PACKED encoding");
-    const auto length = in.Take(sizeof(uint32_t));
-    Expect(!in.overran(), kDamaged);
-    return in.Take(LoadUnaligned<uint32_t>(length.data()));
-  };
-  const PageSections sections{
-      levels(column.max_repetition_level(), header.repetition_encoding, header.repetition_bytes),
-      levels(column.max_definition_level(), header.definition_encoding, header.definition_bytes), in.rest()};
-  Expect(!in.overran(), kDamaged);
-  return sections;
 }
 
 }  // namespace nearjoin::table

@@ -6,6 +6,8 @@
 
 namespace nearjoin::table {
 
+inline constexpr uint64_t kUsualFooterBytes = 16 << 10;
+
 // The size of a Parquet file's footer, with the length and magic after it.
 uint64_t FooterBytes(const FileBytes& bytes);
 

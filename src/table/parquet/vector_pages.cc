@@ -1,93 +1,17 @@
 #include "table/parquet/vector_pages.h"
 
-#include <parquet/encoding.h>
 #include <parquet/level_conversion.h>
 
 #include <algorithm>
 
 #include "base/arithmetic.h"
 #include "table/file_errors.h"
+#include "table/parquet/value_decoder.h"
 
 namespace nearjoin::table {
 namespace {
 
 constexpr uint64_t kSampledRows = 256;
-
-// Gives the values of a page as an array, whatever their encoding.
-class ValueDecoder {
- public:
-  explicit ValueDecoder(ColumnChunk& chunk) : chunk_(chunk), column_(chunk.column()) {
-    switch (column_.physical_type()) {
-        // clang-format off
-      case parquet::Type::FLOAT: Choose<parquet::FloatType>(arrow::Type::FLOAT); break;
-      case parquet::Type::DOUBLE: Choose<parquet::DoubleType>(arrow::Type::DOUBLE); break;
-      case parquet::Type::INT32: Choose<parquet::Int32Type>(arrow::Type::INT32); break;
-      case parquet::Type::INT64: Choose<parquet::Int64Type>(arrow::Type::INT64); break;
-      default: Choose<parquet::FLBAType>(arrow::Type::HALF_FLOAT);
-        // clang-format on
-    }
-  }
-
-  arrow::Type::type element() const { return element_; }
-  uint64_t width() const { return width_; }
-
-  // The first `count` values of the chunk's current page. They last until the next call.
-  const uint8_t* Decode(std::span<const uint8_t> encoded, uint32_t count) {
-    if (count == 0) return encoded.data();
-    if (chunk_.header().encoding != parquet::Encoding::PLAIN) return (this->*decode_)(encoded, count);
-    Expect(count * width_ <= encoded.size(), "a page has too few values");
-    return encoded.data();
-  }
-
- private:
-  template <typename Physical>
-  void Choose(arrow::Type::type element) {
-    element_ = element;
-    width_ = arrow::bit_width(element) / 8;
-    decode_ = &ValueDecoder::DecodeAs<Physical>;
-  }
-
-  template <typename Physical>
-  parquet::TypedDecoder<Physical>& DictionaryDecoder() {
-    if (!dictionary_) {
-      const ColumnChunk::Dictionary page = chunk_.ReadDictionary();
-      Expect(page.values * width_ <= static_cast<uint64_t>(page.body->size()), "a dictionary is cut short");
-      const auto plain = parquet::MakeTypedDecoder<Physical>(parquet::Encoding::PLAIN, &column_);
-      plain->SetData(page.values, page.body->data(), page.body->size());
-      auto decoder = parquet::MakeDictDecoder<Physical>(&column_);
-      decoder->SetDict(plain.get());
-      dictionary_ = std::move(decoder);
-    }
-    return dynamic_cast<parquet::TypedDecoder<Physical>&>(*dictionary_);
-  }
-
-  template <typename Physical>
-  const uint8_t* DecodeAs(std::span<const uint8_t> encoded, uint32_t count) {
-    using Value = Physical::c_type;
-    const PageHeader& header = chunk_.header();
-    const auto own =
-        header.uses_dictionary() ? nullptr : parquet::MakeTypedDecoder<Physical>(header.encoding, &column_);
-    parquet::TypedDecoder<Physical>& decoder = own ? *own : DictionaryDecoder<Physical>();
-    decoder.SetData(header.values, encoded.data(), encoded.size());
-    decoded_ = nullptr;
-    decoded_ = Expect(arrow::AllocateBuffer(count * sizeof(Value)));
-    auto* values = decoded_->mutable_data_as<Value>();
-    Expect(decoder.Decode(values, count) == static_cast<int>(count), "a page has too few values");
-    if constexpr (std::is_same_v<Physical, parquet::FLBAType>) {
-      // Arrow gives a pointer to each half-precision value. The values take their place.
-      for (uint64_t i = 0; i < count; ++i) std::memcpy(decoded_->mutable_data() + 2 * i, values[i].ptr, 2);
-    }
-    return decoded_->data();
-  }
-
-  ColumnChunk& chunk_;
-  const parquet::ColumnDescriptor& column_;
-  arrow::Type::type element_{};
-  uint64_t width_ = 0;
-  const uint8_t* (ValueDecoder::*decode_)(std::span<const uint8_t>, uint32_t) = nullptr;
-  std::unique_ptr<parquet::Decoder> dictionary_;
-  BufferPtr decoded_;
-};
 
 struct RowShape {
   uint64_t length = 0;          // In values that are present.
@@ -109,13 +33,14 @@ class RowSplitter {
   // The levels on the current page before the first row that begins there.
   uint64_t leading_levels() const { return starts_.empty() ? chunk_.header().values : starts_[0].first; }
 
-  // Finds the rows of the chunk's current page, and returns its encoded values.
-  std::span<const uint8_t> StartPage() {
+  // Finds the rows of the chunk's current page, and returns where in it the values begin.
+  uint64_t StartPage() {
     const parquet::ColumnDescriptor& column = chunk_.column();
-    const PageSections page = SplitPage(chunk_.header(), chunk_.Body()->span_as<uint8_t>(), column);
-    FindLowLevels(page.repetition, column.max_repetition_level(), chunk_.header().values, starts_);
-    FindLowLevels(page.definition, column.max_definition_level(), chunk_.header().values, gaps_);
-    return page.values;
+    const ColumnChunk::Sections page = chunk_.Split();
+    const uint32_t levels = chunk_.header().values;
+    FindLowLevels(page.repetition->span_as<uint8_t>(), column.max_repetition_level(), levels, starts_);
+    FindLowLevels(page.definition->span_as<uint8_t>(), column.max_definition_level(), levels, gaps_);
+    return page.values_offset;
   }
 
   // Goes through the page until row `end_row` would begin, and returns whether it would. It calls
@@ -202,11 +127,7 @@ bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_
   RowSplitter splitter(chunk, DivideUp(chunk.before(), std::max<uint64_t>(even, 1)));
   ValueDecoder decoder(chunk);
 
-  struct Copy {
-    uint64_t from;
-    uint64_t to;
-    uint64_t count;
-  };
+  using Copy = ValueDecoder::Copy;
   std::vector<Copy> copies;  // One for the whole page, unless it has invalid rows.
   const auto piece = [&](uint64_t row, uint64_t dim, uint64_t from, uint64_t count) {
     if (row < first || dim + count > dims) return;
@@ -227,7 +148,7 @@ bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_
 
   bool done = false;
   do {
-    const std::span<const uint8_t> encoded = splitter.StartPage();
+    const uint64_t values_offset = splitter.StartPage();
     if (even > 0) {
       const uint64_t leading = RoundUp(chunk.before(), even) - chunk.before();
       if (splitter.leading_levels() != std::min<uint64_t>(leading, chunk.header().values)) return false;
@@ -235,11 +156,7 @@ bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_
     copies.clear();
     done = splitter.Split(end, piece, finished);
     if (uneven) return false;
-    const uint8_t* values =
-        decoder.Decode(encoded, copies.empty() ? 0 : copies.back().from + copies.back().count);
-    for (const Copy& copy : copies) {
-      sink.Write(copy.to, decoder.element(), values + copy.from * decoder.width(), copy.count);
-    }
+    decoder.Write(values_offset, copies, sink);
     // Were the last row to go on, whoever reads the next page would find it uneven.
     done |= even > 0 && splitter.next_row() == end && splitter.open_row().length == even;
   } while (!done && chunk.Next());

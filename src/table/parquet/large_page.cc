@@ -1,0 +1,82 @@
+#include "table/parquet/large_page.h"
+
+#include <algorithm>
+
+#include "base/arithmetic.h"
+#include "table/file_errors.h"
+#include "table/parquet/byte_cursor.h"
+#include "table/parquet/varint.h"
+
+namespace nearjoin::table {
+namespace {
+
+constexpr uint64_t kBlockBytes = 64 << 10;
+constexpr uint64_t kLongestTag = 5;
+constexpr uint64_t kScannedBytes = 4096;
+
+struct Tag {
+  uint64_t stored_bytes;
+  uint64_t plain_bytes;
+};
+
+Tag ParseTag(ByteCursor in) {
+  const uint64_t byte = in.Byte();
+  const uint64_t length = byte >> 2;
+  if (byte % 4 == 1) return {2, length % 8 + 4};
+  if (byte % 4 != 0) return {byte % 4 == 2 ? 3U : 5U, length + 1};
+  // A literal. From 60 on, its length is in the next one to four bytes.
+  const uint64_t length_bytes = length < 60 ? 0 : length - 59;
+  uint64_t literal = length < 60 ? length : 0;
+  for (uint64_t i = 0; i < length_bytes; ++i) literal |= uint64_t{in.Byte()} << (8 * i);
+  return {1 + length_bytes + literal + 1, literal + 1};
+}
+
+}  // namespace
+
+LargePage::LargePage(Fetch fetch, uint64_t stored_bytes, uint64_t plain_bytes, arrow::util::Codec* snappy)
+    : fetch_(std::move(fetch)), stored_bytes_(stored_bytes), plain_bytes_(plain_bytes), snappy_(snappy) {}
+
+bool LargePage::StepTo(uint64_t plain) {
+  if (plain < plain_at_ || stored_at_ == 0) {
+    const BufferPtr start = fetch_(0, std::min(kLongestTag, stored_bytes_));
+    ByteCursor in(start->span_as<uint8_t>());
+    if (in.Varint() != plain_bytes_) return false;
+    stored_at_ = start->size() - in.rest().size();
+    plain_at_ = 0;
+  }
+  while (plain_at_ < plain && stored_at_ < stored_bytes_) {
+    const BufferPtr tags = fetch_(stored_at_, std::min(kScannedBytes, stored_bytes_ - stored_at_));
+    const auto bytes = tags->span_as<uint8_t>();
+    uint64_t at = 0;
+    do {
+      const Tag tag = ParseTag(ByteCursor(bytes.subspan(at)));
+      at += tag.stored_bytes;
+      plain_at_ += tag.plain_bytes;
+    } while (plain_at_ < plain && at + kLongestTag <= bytes.size());
+    stored_at_ += at;
+  }
+  return plain_at_ == plain && stored_at_ <= stored_bytes_;
+}
+
+BufferPtr LargePage::Part(uint64_t offset, uint64_t count) {
+  if (snappy_ == nullptr) return offset + count <= stored_bytes_ ? fetch_(offset, count) : nullptr;
+  const uint64_t begin = offset / kBlockBytes * kBlockBytes;
+  const uint64_t end = std::min(RoundUp(offset + count, kBlockBytes), plain_bytes_);
+  if (!StepTo(begin)) return nullptr;
+  const uint64_t stored_begin = stored_at_;
+  // The next part may begin in this one's last block.
+  if (!StepTo((offset + count) / kBlockBytes * kBlockBytes)) return nullptr;
+  const auto resume = std::pair(stored_at_, plain_at_);
+  if (!StepTo(end)) return nullptr;
+  const BufferPtr tags = fetch_(stored_begin, stored_at_ - stored_begin);
+  std::tie(stored_at_, plain_at_) = resume;
+
+  // A stream of its own: the length as a varint, then the tags.
+  const BufferPtr stream =
+      Expect(arrow::ConcatenateBuffers({arrow::Buffer::FromString(Varint(end - begin)), tags}));
+  const BufferPtr plain = Expect(arrow::AllocateBuffer(end - begin));
+  const auto done = snappy_->Decompress(stream->size(), stream->data(), plain->size(), plain->mutable_data());
+  return done.ok() ? arrow::SliceBuffer(plain, offset - begin, count) : nullptr;
+}
+
+}  // namespace nearjoin::table

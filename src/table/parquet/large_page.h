@@ -1,0 +1,38 @@
+// Reads parts of a page that is too large to load whole for a few rows. DuckDB writes pages of up to 100 MB.
+//
+// Snappy compresses every 64 KiB on its own, and its tags can be stepped over without decompressing them.
+#pragma once
+
+#include <arrow/util/compression.h>
+
+#include <functional>
+
+#include "table/file_bytes.h"
+
+namespace nearjoin::table {
+
+class LargePage {
+ public:
+  // Gives `count` of the page's stored bytes, from an offset in them.
+  using Fetch = std::function<BufferPtr(uint64_t offset, uint64_t count)>;
+
+  // `snappy` is null for a page that is not compressed.
+  LargePage(Fetch fetch, uint64_t stored_bytes, uint64_t plain_bytes, arrow::util::Codec* snappy);
+
+  // Those bytes of the decompressed page; null if its compressor did not keep blocks apart.
+  // Going backwards starts again from the page's beginning.
+  BufferPtr Part(uint64_t offset, uint64_t count);
+
+ private:
+  // Steps over whole tags until `plain` bytes lie behind, and returns whether a tag ends just there.
+  bool StepTo(uint64_t plain);
+
+  Fetch fetch_;
+  uint64_t stored_bytes_;
+  uint64_t plain_bytes_;
+  arrow::util::Codec* snappy_;
+  uint64_t stored_at_ = 0;
+  uint64_t plain_at_ = 0;
+};
+
+}  // namespace nearjoin::table
