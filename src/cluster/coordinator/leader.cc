@@ -190,6 +190,8 @@ void Leader::RunNext() {
       next = &job;
   }
   if (next == nullptr) return;
+  // Just after a restart, starting without the workers not yet heard would throw their work away.
+  if (roster_.alive() < next->plan->fleet().workers() && !roster_.complete()) return;
   running_ = next->plan->job_id();
 
   using Saved = std::pair<std::optional<Outcome>, std::vector<Receipt>>;
@@ -289,7 +291,7 @@ void Leader::OnHeartbeat(const Address& worker) {
   if (scheduler_) {
     scheduler_->OnHeartbeat(worker);
     CheckRunning();
-  } else if (knows_queue_ && (running_.empty() || jobs_.at(running_).ending)) {
+  } else if (knows_queue_ && (running_.empty() ? jobs_.empty() : jobs_.at(running_).ending)) {
     // Until the leader knows that there is no job, workers keep what they hold.
     SendOrders(worker);
   }

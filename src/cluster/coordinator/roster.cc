@@ -39,6 +39,7 @@ double Roster::SilenceLimit() const { return kSilenceSeconds + 3 * HeartbeatSeco
 std::vector<Address> Roster::Expire(double now) {
   // A coordinator that was paused itself has not been listening.
   const double gap = now - std::exchange(checked_at_, now);
+  listened_seconds_ += std::min(gap, kOwnPauseSeconds);
   const double limit = SilenceLimit();
   std::vector<Address> lost;
   for (auto& [address, member] : members_) {

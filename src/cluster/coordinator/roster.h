@@ -28,6 +28,8 @@ class Roster {
   std::vector<Address> Expire(double now);
 
   const std::map<Address, Member>& members() const { return members_; }
+  // It has listened for long enough that any worker it has not heard is lost.
+  bool complete() const { return listened_seconds_ > SilenceLimit(); }
   uint32_t alive() const { return alive_; }
   Fleet Summarize() const;
 
@@ -40,6 +42,7 @@ class Roster {
   std::map<Address, Member> members_;
   uint32_t alive_ = 0;
   double checked_at_ = 0;
+  double listened_seconds_ = 0;
 };
 
 }  // namespace nearjoin

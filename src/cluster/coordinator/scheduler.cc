@@ -3,6 +3,7 @@
 #include <format>
 #include <ranges>
 
+#include "base/arithmetic.h"
 #include "job/commit.h"
 #include "job/ledger.h"
 #include "job/spec.h"
@@ -35,7 +36,7 @@ Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster,
     if (receipts_.try_emplace(TaskId::Of(receipt.task()), receipt).second) meter_.CountResumed(receipt);
   }
   for (const auto& [worker, member] : roster.members()) {
-    if (!member.alive) continue;
+    if (!member.alive || !Fits(worker)) continue;
     workers_.insert(worker);
     for (const FinishedTask& finished : HeartbeatOf(worker).finished()) Collect(finished);
   }
@@ -45,6 +46,11 @@ Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster,
 const Heartbeat& Scheduler::HeartbeatOf(const Address& worker) const {
   const Heartbeat& latest = roster_.members().at(worker).latest;
   return latest.run_id() == plan_.run_id() ? latest : Heartbeat::default_instance();
+}
+
+// The layout may use all the memory that it was planned for. Like machines differ by a little.
+bool Scheduler::Fits(const Address& worker) const {
+  return roster_.members().at(worker).latest.memory_bytes() >= plan_.fleet().memory_bytes() / 100 * 99;
 }
 
 // Moves on to the first step that has a task with no receipt.
@@ -90,7 +96,7 @@ void Scheduler::Adopt(const Address& worker) {
 }
 
 void Scheduler::OnJoined(const Address& worker) {
-  if (proposal_ || !workers_.insert(worker).second) return;
+  if (proposal_ || !Fits(worker) || !workers_.insert(worker).second) return;
   if (placement_) placement_->Add(worker, HeartbeatOf(worker), runtime_.Now());
   Adopt(worker);
   // It was only paused or cut off, so no task killed it.
@@ -124,7 +130,7 @@ void Scheduler::Collect(const FinishedTask& finished) {
 }
 
 void Scheduler::OnHeartbeat(const Address& worker) {
-  if (proposal_) return;
+  if (proposal_ || !workers_.contains(worker)) return;
   const double now = runtime_.Now();
   const Heartbeat& heartbeat = HeartbeatOf(worker);
   if (heartbeat.has_failure()) return Fail(heartbeat.failure());
@@ -212,7 +218,7 @@ JobStatus Scheduler::Status() const {
   if (!trouble_.empty() && now - trouble_at_ < kTroubleShownSeconds) {
     status.set_activity("waiting for the store: " + trouble_);
   } else if (workers_.empty()) {
-    status.set_activity("waiting for workers");
+    status.set_activity(std::format("waiting for workers with {} MiB", plan_.fleet().memory_bytes() / kMiB));
   } else {
     status.set_activity(step().scores_blocks() && !placement_->Ready() ? "loading the base"
                                                                        : step().activity());

@@ -41,6 +41,7 @@ class Scheduler {
   const Step& step() const { return plan_.steps(static_cast<int>(step_)); }
   // What the worker says about this job.
   const Heartbeat& HeartbeatOf(const Address& worker) const;
+  bool Fits(const Address& worker) const;
   void Collect(const FinishedTask& finished);
   void EnterStep();
   void Adopt(const Address& worker);
