@@ -7,6 +7,7 @@ set_target_properties(nearjoin PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
 target_link_options(nearjoin PRIVATE LINKER:--disable-new-dtags)
 
 cmake_path(GET OPENSSL_INCLUDE_DIR PARENT_PATH environment)
+install(CODE "cmake_policy(SET CMP0207 NEW)")
 install(TARGETS nearjoin
   RUNTIME_DEPENDENCIES
     DIRECTORIES ${environment}/lib

@@ -11,6 +11,7 @@
 #include "monitor/page_server.h"
 #include "node/local_cluster.h"
 #include "node/machine.h"
+#include "store/served_roots.h"
 
 namespace nearjoin {
 namespace {
@@ -99,8 +100,9 @@ std::string StartPage(const CoordinatorSettings& settings, const Credentials& cr
 
 void RunCoordinator(const CoordinatorSettings& settings) {
   const Credentials credentials = ReadCredentials(settings.node.credentials);
-  NodeSettings node = settings.node;
-  if (!node.served.empty()) node.served.push_back(settings.state_url);
+  const NodeSettings& node = settings.node;
+  // Workers write there too, and they are started with the same roots.
+  ServedRoots(node.served).CheckWrite(settings.state_url + "/jobs");
   Host& host = StartNodeHost(node, credentials.keys,
                              ClaimMachine({.threads = std::min(AvailableCores(), kCoordinatorThreads)}));
   static Board board;

@@ -171,6 +171,7 @@ ClusterStatus StartLocalCluster(LocalClusterOptions options) {
   if (options.threads == 0) options.threads = std::max(1U, AvailableCores() / options.workers);
   if (options.memory_bytes == 0) options.memory_bytes = DefaultMemoryBytes() / options.workers;
   if (options.state_url.empty()) options.state_url = options.folder / "state";
+  if (!options.served.empty()) options.served.push_back(options.state_url);
   if (const auto earlier = ReadCluster(options.folder); earlier && !earlier->RunningProcesses().empty()) {
     throw Error(ErrorKind::kUsage, std::format("a cluster is already running in {}", options.folder.string()),
                 "stop it with `nearjoin cluster down`, or choose another --dir");

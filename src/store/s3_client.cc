@@ -6,6 +6,7 @@
 #include <aws/crt/io/Bootstrap.h>
 #include <unistd.h>
 
+#include <filesystem>
 #include <mutex>
 #include <random>
 #include <set>
@@ -70,7 +71,10 @@ void StartSdk() {
 std::string CaBundle(const std::string& profile) {
   std::string chosen = Aws::Client::ClientConfiguration::LoadConfigFromEnvOrProfileCaseSensitive(
       "AWS_CA_BUNDLE", profile, "ca_bundle", {}, "", [](const char* value) { return value; });
-  for (const char* system : {"/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt"}) {
+  const auto shipped =
+      std::filesystem::read_symlink("/proc/self/exe").parent_path() / "../share/nearjoin/cacert.pem";
+  for (const char* system :
+       {"/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt", shipped.c_str()}) {
     if (chosen.empty() && access(system, R_OK) == 0) chosen = system;
   }
   return chosen;

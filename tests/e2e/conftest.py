@@ -36,3 +36,22 @@ def cluster(tmp_path_factory):
         shared = Cluster(program, tmp_path_factory.mktemp("cluster"), 3, "--threads", 2)
         yield shared
         shared.down()
+
+
+def generated_tables(folders, *sizes):
+    folder = folders.mktemp("tables")
+    Nearjoin().run("generate", "--out", folder, *sizes)
+    return ["--queries", folder / "queries", "--base", folder / "base"]
+
+
+@pytest.fixture(scope="session")
+def small_tables(tmp_path_factory):
+    """The --queries and --base of a join that takes no time: 50 queries and 2,000 base rows."""
+    return generated_tables(tmp_path_factory, "--query-rows", 50, "--base-rows", "2k", "--dims", 8)
+
+
+@pytest.fixture(scope="session")
+def endless_tables(tmp_path_factory):
+    """The same for a join that takes minutes on one thread, for tests that stop it."""
+    tables = generated_tables(tmp_path_factory, "--query-rows", "1M", "--base-rows", "1M", "--dims", 8)
+    return [*tables, "--no-prune", "-k", 200]

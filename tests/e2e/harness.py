@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import time
+import urllib.request
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -14,7 +15,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("NEARJOIN_BIN", REPOSITORY / "build/bin/nearjoin")).resolve()
 TIMEOUT_SECONDS = 300
 
-USAGE, INPUT, UNAVAILABLE, CANCELLED, SUPERSEDED, INTERRUPTED = 2, 3, 4, 5, 6, 130
+USAGE, INPUT, UNAVAILABLE, CANCELLED, SUPERSEDED, WRONG_RESULT, INTERRUPTED = 2, 3, 4, 5, 6, 7, 130
 
 
 def wait_until(condition, seconds=60):
@@ -24,6 +25,12 @@ def wait_until(condition, seconds=60):
         assert time.monotonic() < deadline, f"still false after {seconds} s"
         time.sleep(0.02)
     return value
+
+
+def fetch(url, token, data=None):
+    request = urllib.request.Request(url, data, {"Authorization": f"Bearer {token}"})
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as response:
+        return response.read().decode()
 
 
 def is_running(pid):
@@ -76,6 +83,7 @@ class Cluster:
         self.started = nearjoin.json(
             "cluster", "up", "--workers", workers, "--dir", folder, *options, env=env
         )
+        self.page_token = (folder / "credentials/page.token").read_text().strip()
         description = json.loads(self.file.read_text())
         self.address, self.nodes = description["address"], description["nodes"]
         self.coordinators = [node for node in self.nodes if node["role"] == "coordinator"]

@@ -8,6 +8,7 @@
 #include "job/commit.h"
 #include "job/ledger.h"
 #include "job/spec.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -69,6 +70,10 @@ void Leader::Refuse(const Caller& caller, const Error& error) {
 
 void Leader::Submit(const Caller& caller, const Request::Submit& submit) {
   ValidateSpec(submit.spec());
+  // Either would let a client overwrite files that are not its job's.
+  if (!options_.alone && (submit.spec().single_file() || IsWithin(submit.spec().out(), options_.state_url))) {
+    throw Error(ErrorKind::kUsage, "a cluster's output must be a Delta table outside its --state");
+  }
   if (!options_.alone || !submit.job_id().empty()) ValidateJobId(submit.job_id());
   // A client repeats a request that takes long, and planning twice would take longer.
   const std::string key = submit.SerializeAsString();

@@ -1,0 +1,101 @@
+"""The status page in a real browser, and the metrics."""
+
+import os
+import re
+import shutil
+import subprocess
+import urllib.error
+
+import pytest
+from harness import INPUT, TIMEOUT_SECONDS, fetch, wait_until
+
+MARKUP = "<img src=x onerror=document.title=1><b>"
+
+
+@pytest.fixture
+def render(tmp_path):
+    """Gives a page's document, after its scripts have run."""
+    chromium = shutil.which("chromium")
+    if chromium is None and not os.environ.get("NEARJOIN_REQUIRE_BROWSER"):
+        pytest.skip("needs chromium")
+    options = ["--headless", "--no-sandbox", "--disable-gpu", f"--user-data-dir={tmp_path / 'browser'}"]
+    options += ["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
+
+    def document(url):
+        command = [chromium, *options, "--virtual-time-budget=1500", "--dump-dom", url]
+        return subprocess.run(
+            command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=True
+        ).stdout
+
+    return document
+
+
+def is_shown(document, panel):
+    return "hidden" not in re.search(rf'<\w+ id="{panel}"[^>]*>', document)[0]
+
+
+def metrics(cluster, page_url=None):
+    text = fetch((page_url or cluster.started["page_url"]) + "metrics", cluster.page_token)
+    samples = (line.rpartition(" ") for line in text.splitlines() if not line.startswith("#"))
+    return {name: float(value) for name, _, value in samples}
+
+
+def test_the_page_shows_jobs_workers_and_failures_as_text(
+    nearjoin, start_cluster, render, small_tables, endless_tables, tmp_path
+):
+    cluster = start_cluster(2, "--threads", 1)
+    on_cluster = ["--cluster", cluster.file]
+    nearjoin.run("join", *small_tables, "--out", tmp_path / MARKUP, "--job-id", "done", *on_cluster)
+    repeated = tmp_path / f"{MARKUP}queries"
+    repeated.mkdir()
+    for name in ("a.parquet", "b.parquet"):
+        shutil.copy(next(small_tables[1].glob("*.parquet")), repeated / name)
+    nearjoin.run(
+        "join", "--queries", repeated, *small_tables[2:], "--out", tmp_path / "b", *on_cluster, code=INPUT
+    )
+    nearjoin.run(
+        "join", *endless_tables, "--out", tmp_path / "c", "--job-id", "night", "--detach", *on_cluster
+    )
+    cluster.kill(cluster.workers[0])
+    wait_until(lambda: metrics(cluster).get('nearjoin_workers{state="lost"}') == 1)
+
+    document = render(f"{cluster.started['page_url']}#{cluster.page_token}")
+    assert is_shown(document, "dashboard")
+    for state in ("committed", "failed", "running", "alive", "lost"):
+        assert f'class="badge {state}"' in document
+    assert "1 of 2" in document
+    assert "lost worker 127.0.0.1:" in document
+    assert re.search(r'<polyline class="fleet" points="[\d., ]+"', document)
+    assert document.count("&lt;img src=x") >= 2
+    assert "<img" not in document
+
+
+def test_without_the_token_the_page_asks_for_it(cluster, render):
+    for fragment, refused in (("", False), ("#wrong", True)):
+        document = render(cluster.started["page_url"] + fragment)
+        assert is_shown(document, "sign-in")
+        assert is_shown(document, "refusal") == refused
+        assert "127.0.0.1" not in document
+
+
+def test_metrics_follow_a_job(nearjoin, start_cluster, small_tables, tmp_path):
+    cluster = start_cluster(2, "--standbys", 1)
+    nearjoin.run("join", *small_tables, "--out", tmp_path / "out", "--job-id", "j", "--cluster", cluster.file)
+    leader = cluster.status()["page_url"]
+    wait_until(lambda: metrics(cluster, leader).get('nearjoin_jobs{state="committed"}') == 1)
+    samples = metrics(cluster, leader)
+    assert samples['nearjoin_workers{state="alive"}'] == 2
+    assert samples['nearjoin_job_progress_ratio{job_id="j"}'] == 1
+    assert samples['nearjoin_job_shuffled_candidates_total{job_id="j"}'] >= 1000
+
+    pages = [
+        f"http://{node['command'][node['command'].index('--page') + 1]}/" for node in cluster.coordinators
+    ]
+    assert [metrics(cluster, page) for page in pages if page != leader] == [{"nearjoin_leader": 0}]
+
+
+def test_the_page_is_read_only_and_status_says_where_it_is(nearjoin, cluster):
+    page_url = cluster.started["page_url"]
+    assert page_url in nearjoin.run("status", "--cluster", cluster.file).stdout
+    with pytest.raises(urllib.error.HTTPError, match="404"):
+        fetch(page_url + "status.json", cluster.page_token, data=b"{}")
