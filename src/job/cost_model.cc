@@ -22,6 +22,8 @@ constexpr double kResultRow = 60e-9;
 constexpr double kTileMessages = 400e-6;
 constexpr double kStepSeconds = 0.05;  // On the clock: leases and store round trips.
 
+constexpr double kPassRegret = 0.01;
+
 constexpr uint64_t kProcessBytes = 72 * kMiB;  // Code, libraries and thread stacks.
 constexpr uint64_t kMinWorkingBytes = 16 * kMiB;
 constexpr uint64_t kMaxReadBytes = 32 * kMiB;
@@ -66,7 +68,8 @@ class Model {
   // With few copies, work cannot flow away from a slow or dead worker.
   double Regret(const Prediction& option) const {
     const double copies = option.layout.copies();
-    return option.seconds() +
+    // Each further pass reloads every stripe at once, and stores every block's lists.
+    return option.seconds() * (1 + kPassRegret * (option.layout.passes() - 1)) +
            (copies < fleet_.workers() ? option.scoring_seconds / (2 * copies * copies) : 0);
   }
 

@@ -5,6 +5,8 @@ namespace {
 
 // After this, a claim no longer keeps a place: its owner may be dead.
 constexpr double kClaimSeconds = 0.3;
+constexpr double kIdleTicks = 12;
+constexpr double kUnderusedShare = 0.25;
 
 }  // namespace
 
@@ -95,6 +97,7 @@ void Holder::Reply(const Ticket& ticket, PeerMessage reply) {
 
 void Holder::Tick() {
   for (auto& [stripe, loader] : loaders_) loader.Tick();
+  idle_share_ += ((IdleSeconds() > 0 ? 1 : 0) - idle_share_) / kIdleTicks;
   const double now = site_.runtime.Now();
   std::erase_if(claimed_at_, [&](const auto& claim) { return now - claim.second > kClaimSeconds; });
   // Owners repeat the offers that they still mean.
@@ -108,6 +111,8 @@ double Holder::IdleSeconds() const {
   const bool loading = std::ranges::any_of(loaders_, [](const auto& held) { return !held.second.stripe(); });
   return loading || !running_.empty() ? 0 : site_.runtime.Now() - idle_since_;
 }
+
+bool Holder::underused() const { return idle_share_ > kUnderusedShare; }
 
 void Holder::Describe(Heartbeat& heartbeat) const {
   for (const auto& [stripe, loader] : loaders_) {

@@ -25,8 +25,8 @@ class Holder {
   void Tick();
 
   void Describe(Heartbeat& heartbeat) const;
-  // Since the last tile, or the last stripe became ready. 0 while there is work.
-  double IdleSeconds() const;
+  // It has had nothing to do for a good part of the last second or two.
+  bool underused() const;
 
  private:
   struct Ticket {
@@ -36,6 +36,8 @@ class Holder {
     auto operator<=>(const Ticket&) const = default;
   };
 
+  // Since the last tile, or the last stripe became ready. 0 while there is work.
+  double IdleSeconds() const;
   void ClaimMore();
   void Reply(const Ticket& ticket, PeerMessage reply);
 
@@ -49,6 +51,7 @@ class Holder {
   double idle_since_ = started_at_;
   double lap_start_ = 0;  // The latest time at which a tile ended, or the first of a spell began.
   double busy_seconds_ = 0;
+  double idle_share_ = 0;  // A moving average over ticks.
   Scope scope_{site_.runtime};
 };
 

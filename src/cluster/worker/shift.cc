@@ -156,14 +156,13 @@ void Shift::Describe(Heartbeat& heartbeat) const {
   if (site_.runtime.Now() - trouble_at_ < kTroubleShownSeconds) heartbeat.set_trouble(trouble_);
   holder_.Describe(heartbeat);
 
-  const bool idle = holder_.IdleSeconds() > 0;
   for (const auto& [task, assignment] : assignments_) {
     if (assignment.finished) {
       *heartbeat.add_finished() = *assignment.finished;
       continue;
     }
     *heartbeat.add_running() = task.ToProto();
-    if (!idle || !assignment.owner || heartbeat.has_awaited_stripe()) continue;
+    if (!holder_.underused() || !assignment.owner || heartbeat.has_awaited_stripe()) continue;
     if (const auto stripe = assignment.owner->AwaitedStripe(kStarvedSeconds + 2 * site_.tile_latency)) {
       heartbeat.set_awaited_stripe(*stripe);
     }
