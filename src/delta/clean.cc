@@ -32,9 +32,9 @@ Folders ListFolders(Store& store, const std::string& url) {
 
 // What the versions within the retention period need.
 struct Needs {
-  std::set<std::string> files;            // By URL.
-  std::string properties;                 // The current values, which may name files too.
-  std::map<std::string, bool> published;  // Each job in the log, and whether such a version is its result.
+  std::set<std::string> files;      // By URL.
+  std::set<std::string> folders;    // Those whose companion files they need, as DataFolder gives them.
+  std::set<std::string> published;  // Every job in the log.
 };
 
 Needs ReadNeeds(Store& store, const std::string& url, int64_t cutoff_ms) {
@@ -43,7 +43,7 @@ Needs ReadNeeds(Store& store, const std::string& url, int64_t cutoff_ms) {
   if (!state) return needs;
   RequireOurs(*state, url);
   for (const auto& [key, add] : state->files) needs.files.insert(ResolvePath(url, add.at("path")));
-  for (const auto& [name, value] : state->Properties()) needs.properties += value + '\n';
+  needs.folders.insert(state->Properties()[kCompanionsProperty]);
 
   // A version was replaced when the next entry was written, and it had the files that later ones removed.
   int64_t oldest_retained = state->version;
@@ -56,7 +56,9 @@ Needs ReadNeeds(Store& store, const std::string& url, int64_t cutoff_ms) {
   }
   const std::vector<JobTag> tags = JobTags(*state);
   for (size_t i = 0; i < tags.size(); ++i) {
-    needs.published[tags[i].job_id] |= i + 1 == tags.size() || tags[i + 1].version > oldest_retained;
+    needs.published.insert(tags[i].job_id);
+    if (i + 1 == tags.size() || tags[i + 1].version > oldest_retained)
+      needs.folders.insert(DataFolder(tags[i].job_id));
   }
   return needs;
 }
@@ -87,15 +89,12 @@ Cleaning FindGarbage(Store& store, const std::string& url, const CleanOptions& o
   for (const auto& [job_id, files] : folders) {
     const bool is_published = needs.published.contains(job_id);
     if (!is_published && !ended.contains(job_id)) continue;
-    const auto is_needed = [&](const ObjectInfo& file) {
-      return needs.files.contains(file.url) || (is_published && file.modified_ms <= keepable_until_ms) ||
-             needs.properties.find(file.url.c_str() + url.size() + 1) != std::string::npos;
-    };
-    // What a job wrote beside its parts stays for as long as its result or any of its files does.
-    const bool is_in_use =
-        (is_published && needs.published.at(job_id)) || std::ranges::any_of(files, is_needed);
+    const bool keeps_companions = needs.folders.contains(DataFolder(job_id));
     for (const ObjectInfo& file : files) {
-      if (!is_needed(file) && (!is_in_use || file.url.ends_with(".pq"))) garbage.deleted.push_back(file);
+      const bool is_companion = file.url[file.url.rfind('/') + 1] == '_';
+      const bool is_needed = needs.files.contains(file.url) || (is_companion && keeps_companions);
+      const bool may_be_kept = is_published && file.modified_ms <= keepable_until_ms;
+      if (!is_needed && !may_be_kept) garbage.deleted.push_back(file);
     }
   }
   std::ranges::sort(garbage.deleted, {}, &ObjectInfo::url);

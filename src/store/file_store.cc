@@ -11,6 +11,8 @@
 #include <random>
 #include <set>
 
+#include "base/hash.h"
+
 namespace nearjoin {
 namespace {
 
@@ -196,15 +198,31 @@ class Folders {
   std::set<std::string> durable_;
 };
 
-std::string TemporaryBeside(const fs::path& path) {
+// How the names of the temporary files for `path` start.
+std::string TemporaryStem(const fs::path& path) {
+  return path.parent_path() / std::format("{}{:016x}-", kTemporaryPrefix, Hash(path.filename().native()));
+}
+
+std::string NewTemporary(const fs::path& path) {
   std::random_device random;
-  return path.parent_path() / std::format("{}{:08x}{:08x}", kTemporaryPrefix, random(), random());
+  return std::format("{}{:08x}{:08x}", TemporaryStem(path), random(), random());
+}
+
+// A killed upload leaves a large hidden file that nothing else would remove. If its writer is only slow,
+// that one gets a passing fault.
+void RemoveAbandonedTemporaries(const fs::path& path, fs::file_time_type idle_since) {
+  const std::string stem = TemporaryStem(path);
+  std::error_code ignored;
+  for (fs::directory_iterator it(path.parent_path(), ignored), end; it != end; it.increment(ignored)) {
+    if (it->path().native().starts_with(stem) && it->last_write_time(ignored) < idle_since)
+      unlink(it->path().c_str());
+  }
 }
 
 class FileUpload final : public Upload {
  public:
   explicit FileUpload(const std::string& path)
-      : path_(path), temporary_(TemporaryBeside(path)), file_(temporary_, O_WRONLY | O_CREAT | O_EXCL) {
+      : path_(path), temporary_(NewTemporary(path)), file_(temporary_, O_WRONLY | O_CREAT | O_EXCL) {
     if (!file_.is_open()) Fail("write", path_);
   }
   ~FileUpload() override { unlink(temporary_.c_str()); }
@@ -218,12 +236,17 @@ class FileUpload final : public Upload {
   }
 
   void Finish() override {
+    Replace();
+    RemoveAbandonedTemporaries(path_, started_);
+  }
+
+  void Replace() {
     Sync();
     if (rename(temporary_.c_str(), path_.c_str()) != 0) Fail("write", path_);
     SyncFolder(path_.parent_path());
   }
 
-  bool FinishIfAbsent() {
+  bool PlaceIfAbsent() {
     Sync();
     const bool won = link(temporary_.c_str(), path_.c_str()) == 0;
     if (!won && errno != EEXIST) Fail("link", path_);
@@ -234,6 +257,9 @@ class FileUpload final : public Upload {
   }
 
  private:
+  // The kernel stamps a write with a clock that lags.
+  static constexpr std::chrono::milliseconds kStampSlack{20};
+
   void Sync() {
     // The kernel's own stamps are milliseconds apart, so two quick writes could share a version.
     timespec times[2] = {{.tv_nsec = UTIME_OMIT}, {}};
@@ -243,6 +269,7 @@ class FileUpload final : public Upload {
   }
 
   fs::path path_;
+  fs::file_time_type started_ = fs::file_time_type::clock::now() - kStampSlack;
   std::string temporary_;
   Descriptor file_;
 };
@@ -286,10 +313,10 @@ class FileStore final : public Store {
       throw ChangedError(object);
   }
 
-  void Put(const std::string& url, std::string_view bytes) override { Stage(url, bytes)->Finish(); }
+  void Put(const std::string& url, std::string_view bytes) override { Stage(url, bytes)->Replace(); }
 
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
-    return Stage(url, bytes)->FinishIfAbsent();
+    return Stage(url, bytes)->PlaceIfAbsent();
   }
 
   std::unique_ptr<Upload> StartUpload(const std::string& url) override { return Stage(url, {}); }

@@ -61,17 +61,17 @@ void PublishAt(MemoryStore& store, int64_t now_ms, const std::string& id,
 TEST(Clean, KeepsEachVersionForTheRetentionAfterItWasReplaced) {
   MemoryStore store;
   PublishAt(store, 100, "a");
-  store.Put(kTable + "/_data/a/beside", "");
+  store.Put(kTable + "/_data/a/_companion", "");
   PublishAt(store, 200, "b");
   PublishAt(store, 300, "c", {"_data/b/0.pq"});
   PublishAt(store, 400, "d", {"_data/b/0.pq"});
-  store.Put(kTable + "/_data/d/beside", "");
+  store.Put(kTable + "/_data/d/_companion", "");
   store.Put(kTable + "/part-of-another-tool.parquet", "");
 
   EXPECT_THAT(CleanAt(store, {.retention_ms = 801, .now_ms = 1000}), IsEmpty());
   for (const bool dry_run : {true, false}) {
     EXPECT_THAT(CleanAt(store, {.retention_ms = 700, .now_ms = 1000, .dry_run = dry_run}),
-                ElementsAre("_data/a/0.pq", "_data/a/beside"));
+                ElementsAre("_data/a/0.pq", "_data/a/_companion"));
   }
   EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), ElementsAre("_data/c/0.pq"));
   EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), IsEmpty());
