@@ -20,10 +20,10 @@ using arrow::Type;
 
 // The actions and fields that a classic checkpoint has, under the features that nearjoin writes for.
 arrow::FieldVector ActionColumns() {
-  const auto text = arrow::utf8();
-  const auto number = arrow::int64();
-  const auto small = arrow::int32();
-  const auto flag = arrow::boolean();
+  const auto& text = arrow::utf8();
+  const auto& number = arrow::int64();
+  const auto& small = arrow::int32();
+  const auto& flag = arrow::boolean();
   const auto texts = arrow::list(field("element", text));
   const auto text_map = arrow::map(text, text);
   const auto action = [](const char* kind, const arrow::FieldVector& fields) {

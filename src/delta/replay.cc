@@ -16,8 +16,9 @@ constexpr size_t kPartDigits = 10;
 std::optional<int64_t> TakeNumber(std::string_view& text, size_t digits) {
   int64_t number = 0;
   if (text.size() <= digits || text[digits] != '.' || text[0] == '-') return std::nullopt;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + digits, number);
-  if (error != std::errc() || end != text.data() + digits) return std::nullopt;
+  const std::string_view front = text.substr(0, digits);
+  const auto [end, error] = std::from_chars(front.data(), front.data() + front.size(), number);
+  if (error != std::errc() || end != front.data() + front.size()) return std::nullopt;
   text.remove_prefix(digits + 1);
   return number;
 }

@@ -65,8 +65,14 @@ std::string EncodeWithArrow(const arrow::ArrayVector& columns, const arrow::Sche
   for (int64_t first = 0; !columns.empty() && first < columns[0]->length(); first += group_rows) {
     Check(writer->NewRowGroup());
     for (int i = 0; i < schema.num_fields(); ++i) {
-      const auto piece = columns[i]->Slice(first, group_rows);
-      Check(writer->WriteColumnChunk(*Unwrap(arrow::compute::Cast(*piece, schema.field(i)->type()))));
+      auto piece = arrow::compute::Cast(*columns[i]->Slice(first, group_rows), schema.field(i)->type());
+      if (piece.status().IsInvalid()) {
+        throw Error(
+            ErrorKind::kInput,
+            std::format("cannot write column '{}': {}", schema.field(i)->name(), piece.status().message()),
+            "Delta holds timestamps to the microsecond: round the column, or leave it out");
+      }
+      Check(writer->WriteColumnChunk(*Unwrap(std::move(piece))));
     }
   }
   Check(writer->Close());

@@ -41,7 +41,7 @@ class InterruptedStore : public MemoryStore {
   std::function<void()> interruption_;
 };
 
-std::vector<std::string> CleanAt(Store& store, CleanOptions options) {
+std::vector<std::string> CleanAt(Store& store, const CleanOptions& options) {
   std::vector<std::string> paths;
   for (const ObjectInfo& file : Clean(store, kTable, options).deleted) {
     EXPECT_EQ(store.Stat(file.url).has_value(), options.dry_run);

@@ -123,8 +123,8 @@ TEST(Publish, CommitsOnceThroughStoreErrors) {
     FlakyStore store(seed);
     for (int version = 0; version < 25; ++version) {
       const Publication job = Job(store, std::to_string(version), version, 1);
-      std::optional<int64_t> published;
-      while (!published) {
+      int64_t published = -1;
+      while (published < 0) {
         try {
           published = Publish(store, kTable, job).value();
         } catch (const Error& error) {

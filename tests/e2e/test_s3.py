@@ -129,7 +129,8 @@ def test_a_cluster_serves_only_its_prefixes_and_keeps_no_secret(nearjoin, start_
 def test_a_store_that_is_down_at_the_start_means_try_again(nearjoin, tmp_path):
     with Minio(tmp_path / "minio") as minio:
         bucket, join = upload_inputs(minio)
-    assert "cannot" in nearjoin.run(*join, f"{bucket}/out", env=minio.env, code=UNAVAILABLE).stderr
+    refusal = nearjoin.run(*join, f"{bucket}/out", "--patience", 3, env=minio.env, code=UNAVAILABLE)
+    assert bucket in refusal.stderr
 
 
 @pytest.mark.parametrize("workers", [0, 3], ids=["one process", "cluster"])
