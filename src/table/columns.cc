@@ -1,5 +1,7 @@
 #include "table/columns.h"
 
+#include <arrow/array.h>
+#include <arrow/compute/cast.h>
 #include <arrow/extension_type.h>
 #include <arrow/util/string.h>
 
@@ -31,6 +33,39 @@ std::string Names(const arrow::FieldVector& fields) {
   }
   return fields.size() > kMostNamed ? std::format("{} and {} more", names, fields.size() - kMostNamed)
                                     : names;
+}
+
+TypePtr Simplify(const TypePtr& type, bool keep_dictionaries) {
+  arrow::FieldVector children;
+  for (const auto& child : type->fields()) {
+    children.push_back(arrow::field(child->name(), Simplify(child->type(), keep_dictionaries)));
+  }
+  switch (type->id()) {
+    case Type::DICTIONARY: {
+      const auto& dictionary = static_cast<const arrow::DictionaryType&>(*type);
+      const TypePtr values = Simplify(dictionary.value_type(), keep_dictionaries);
+      return keep_dictionaries ? arrow::dictionary(dictionary.index_type(), values) : values;
+    }
+    case Type::EXTENSION:
+      return Simplify(static_cast<const arrow::ExtensionType&>(*type).storage_type(), keep_dictionaries);
+    case Type::STRING_VIEW:
+      return arrow::large_utf8();
+    case Type::BINARY_VIEW:
+      return arrow::large_binary();
+    case Type::LIST:
+      return arrow::list(children[0]->type());
+    case Type::LARGE_LIST:
+      return arrow::large_list(children[0]->type());
+    case Type::FIXED_SIZE_LIST:
+      return arrow::fixed_size_list(children[0]->type(),
+                                    static_cast<const arrow::FixedSizeListType&>(*type).list_size());
+    case Type::MAP:
+      return arrow::map(children[0]->type()->field(0)->type(), children[0]->type()->field(1)->type());
+    case Type::STRUCT:
+      return arrow::struct_(children);
+    default:
+      return type;
+  }
 }
 
 std::optional<Type::type> ElementOf(const arrow::Field& column) {
@@ -79,34 +114,14 @@ int FindColumn(const arrow::Schema& schema, const std::string& name, const std::
   return found.empty() ? -1 : schema.GetFieldIndex(found[0]->name());
 }
 
-TypePtr PlainType(const TypePtr& type) {
-  arrow::FieldVector children;
-  for (const auto& child : type->fields()) {
-    children.push_back(arrow::field(child->name(), PlainType(child->type())));
-  }
-  switch (type->id()) {
-    case Type::DICTIONARY:
-      return PlainType(static_cast<const arrow::DictionaryType&>(*type).value_type());
-    case Type::EXTENSION:
-      return PlainType(static_cast<const arrow::ExtensionType&>(*type).storage_type());
-    case Type::STRING_VIEW:
-      return arrow::large_utf8();
-    case Type::BINARY_VIEW:
-      return arrow::large_binary();
-    case Type::LIST:
-      return arrow::list(children[0]->type());
-    case Type::LARGE_LIST:
-      return arrow::large_list(children[0]->type());
-    case Type::FIXED_SIZE_LIST:
-      return arrow::fixed_size_list(children[0]->type(),
-                                    static_cast<const arrow::FixedSizeListType&>(*type).list_size());
-    case Type::MAP:
-      return arrow::map(children[0]->type()->field(0)->type(), children[0]->type()->field(1)->type());
-    case Type::STRUCT:
-      return arrow::struct_(children);
-    default:
-      return type;
-  }
+TypePtr PlainType(const TypePtr& type) { return Simplify(type, /*keep_dictionaries=*/false); }
+
+std::shared_ptr<arrow::Array> Conform(const arrow::Array& stored, const TypePtr& plain_type) {
+  Expect(stored.ValidateFull());
+  // In two steps, since Arrow cannot decode a dictionary of views.
+  const auto without_views =
+      Expect(arrow::compute::Cast(stored, Simplify(stored.type(), /*keep_dictionaries=*/true)));
+  return Expect(arrow::compute::Cast(*without_views, plain_type));
 }
 
 bool IsSparkVector(const arrow::DataType& type) {

@@ -20,6 +20,9 @@ int FindColumn(const arrow::Schema& schema, const std::string& name, const std::
 // The same values without dictionaries, views or extensions, at any depth.
 TypePtr PlainType(const TypePtr& type);
 
+// Checks an array from a file, and gives its values in a plain type.
+std::shared_ptr<arrow::Array> Conform(const arrow::Array& stored, const TypePtr& plain_type);
+
 // Whether this is the struct in which Spark ML stores a vector.
 bool IsSparkVector(const arrow::DataType& type);
 

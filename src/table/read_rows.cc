@@ -38,10 +38,13 @@ ArrayPtr Join(const arrow::ArrayVector& pieces, const TypePtr& type) {
 }
 
 ArrayPtr Repeat(const std::string& partition_value, const TypePtr& type, uint64_t count) {
-  // A timestamp with no offset is in UTC.
-  const auto parsed = arrow::Scalar::Parse(type, partition_value);
-  const auto value = parsed.ok() ? *parsed : Expect(arrow::Scalar::Parse(type, partition_value + "Z"));
-  return Unwrap(arrow::MakeArrayFromScalar(*value, count));
+  const auto parse = [&](const std::string& text) {
+    return arrow::compute::Cast(std::make_shared<arrow::StringScalar>(text), type);
+  };
+  auto value = parse(partition_value);
+  if (!value.ok() && type->id() == arrow::Type::TIMESTAMP)
+    value = parse(partition_value + "Z");  // UTC is implied.
+  return Unwrap(arrow::MakeArrayFromScalar(*Expect(std::move(value)).scalar(), count));
 }
 
 // The number in its file of the row that has `live` rows before it which are not deleted.
@@ -170,10 +173,7 @@ class RangeReader {
     const int column = FindColumn(*reader.schema(), field.name(), file.url());
     if (column < 0) return Unwrap(arrow::MakeArrayOfNull(field.type(), count));
     arrow::ArrayVector pieces = reader.ReadColumn(column, first, count);
-    for (ArrayPtr& piece : pieces) {
-      Expect(piece->ValidateFull());
-      piece = Expect(arrow::compute::Cast(*piece, field.type()));
-    }
+    for (ArrayPtr& piece : pieces) piece = Conform(*piece, field.type());
     return pieces.size() == 1 ? pieces[0] : Join(pieces, field.type());
   }
 

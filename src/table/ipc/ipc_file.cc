@@ -1,7 +1,6 @@
 #include "table/ipc/ipc_file.h"
 
 #include <arrow/array.h>
-#include <arrow/compute/cast.h>
 #include <arrow/ipc/dictionary.h>
 #include <arrow/ipc/message.h>
 #include <arrow/ipc/reader.h>
@@ -267,8 +266,7 @@ class IpcFile : public FileReader {
     for (const uint64_t first : {uint64_t{0}, (rows() - count) / 2, rows() - count}) {
       uint64_t bytes = 0;
       for (const auto& array : ReadColumn(column, first, count)) {
-        Expect(array->ValidateFull());
-        bytes += arrow::util::TotalBufferSize(*Expect(arrow::compute::Cast(*array, type)));
+        bytes += arrow::util::TotalBufferSize(*Conform(*array, type));
       }
       most = std::max(most, bytes);
       if (count == rows()) break;
