@@ -16,6 +16,9 @@ constexpr double kStandardErrors = 2.4;
 // A stratum is split where the recalls of its two parts differ by this many standard errors.
 constexpr double kSignificant = 3.5;
 constexpr size_t kFewestQueries = 48;
+// Tight clusters fall short by too little for a sample to show, so they always get a stratum.
+constexpr double kTightSpread = 0.25;  // Of the median list's.
+constexpr size_t kFewestTightQueries = 12;
 
 double RecallOf(const Rating& rating, double limit) {
   return std::ranges::count_if(rating.priorities, [&](double priority) { return priority <= limit; }) /
@@ -57,11 +60,15 @@ class Strata {
   Strata(const Lists& lists, const std::vector<Rating>& ratings, const ListsByQuery& probes, double recall)
       : lists_(lists), ratings_(ratings), recall_(recall), visits_(lists.spreads_size()) {
     for (const uint32_t list : probes.lists) ++visits_[list];
+    std::vector spreads(lists.spreads().begin(), lists.spreads().end());
+    std::ranges::sort(spreads);
+    tight_spread_ = kTightSpread * spreads[spreads.size() / 2];
   }
 
   void SetLimits(std::span<uint32_t> queries, std::span<uint32_t> lists, ProbeRule& rule) const {
     const double limit = LimitFor(ratings_, queries, recall_);
-    const std::optional<Cut> cut = BestCut(queries, limit);
+    std::optional<Cut> cut = TightCut(queries);
+    if (!cut) cut = BestCut(queries, limit);
     if (!cut) {
       for (const uint32_t list : lists) rule.set_limits(list, limit);
       return;
@@ -88,6 +95,13 @@ class Strata {
   // A sampled query's own visit does not count, as that of any other query does not.
   double OfQuery(Trait trait, uint32_t query) const {
     return OfList(trait, ratings_[query].nearest_list) - (trait == kHeat ? 1 : 0);
+  }
+
+  std::optional<Cut> TightCut(std::span<const uint32_t> queries) const {
+    const size_t tight = std::ranges::count_if(
+        queries, [&](uint32_t query) { return OfQuery(kSpread, query) <= tight_spread_; });
+    if (std::min(tight, queries.size() - tight) < kFewestTightQueries) return std::nullopt;
+    return Cut{kSpread, tight_spread_};
   }
 
   std::optional<Cut> BestCut(std::span<const uint32_t> queries, double limit) const {
@@ -120,6 +134,7 @@ class Strata {
   const Lists& lists_;
   const std::vector<Rating>& ratings_;
   double recall_;
+  double tight_spread_;
   std::vector<uint32_t> visits_;  // By list: the sampled queries that probe it.
 };
 

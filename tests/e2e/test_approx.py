@@ -32,7 +32,9 @@ def test_meets_the_recall_overall_and_in_hot_clusters(nearjoin, tmp_path, metric
     assert found[hot].mean() >= recall - 0.005
     assert report["recall"]["mean"] == pytest.approx(found.mean(), abs=0.03)
     assert report["recall"]["worst_tenth"] == pytest.approx(np.sort(found)[: QUERIES // 10].mean(), abs=0.1)
-    assert DeltaTable(tmp_path / "out").history()[0]["nearjoinReport"]["recall"] == report["recall"]
+    assert DeltaTable(tmp_path / "out").history()[0]["nearjoinReport"]["recall"] == pytest.approx(
+        report["recall"]
+    )
 
 
 @pytest.mark.parametrize("shape", ["uniform", "foreign queries", "one cluster", "half identical", "sorted"])

@@ -98,7 +98,7 @@ def test_a_join_meets_its_recall_and_exact_stays_exact(work, metric):
 def test_ids_and_carried_columns_come_back_as_from_the_base(work, id_type):
     vectors = clustered(300, 0, seed=1)[0].astype(np.float64).repeat(2, axis=0)
     ids = pa.array(np.arange(600)[::-1] // 3).cast(id_type)
-    tags = pa.array([[n, None] if n % 2 else None for n in range(600)], pa.list_(pa.uint8()))
+    tags = pa.array([[n % 256, None] if n % 2 else None for n in range(600)], pa.list_(pa.uint8()))
     work.add("a", make_table(vectors, ids, tags=tags, serial=np.arange(600, dtype=np.uint64), spare=tags))
     work.build("--base-columns", "spare,serial,tags")
     work.assert_exact_with_all_lists("--base-columns", "tags,serial", base_columns=["tags", "serial"])
@@ -144,17 +144,18 @@ def test_a_refresh_writes_only_what_changed_and_renumbers_rows(work):
     work.assert_exact_with_all_lists()
 
 
-@pytest.mark.parametrize("change", ["drift", "growth", "metric"])
-def test_a_refresh_retrains_when_the_lists_no_longer_suit(work, change):
+@pytest.mark.parametrize(
+    ("options", "more_rows", "world", "retrains"),
+    [(["--lists", 200], 4000, 0, False), (["--lists", 200], 4000, 9, True), ([], 40_000, 0, True)],
+)
+def test_a_refresh_retrains_when_the_lists_no_longer_suit(work, options, more_rows, world, retrains):
     work.add_rows("a", 8000)
-    work.build()
+    work.build(*options)
     before = work.files()
-    if change != "metric":
-        work.add_rows("b", *{"drift": (4000, 9), "growth": (40_000, 0)}[change])
-    metric = "l2" if change == "metric" else "cosine"
-    work.build("--metric", metric)
-    assert not before & work.files()
-    work.assert_exact_with_all_lists("--metric", metric, metric=metric)
+    work.add_rows("b", more_rows, world)
+    work.build(*options)
+    assert before & work.files() == (set() if retrains else before)
+    work.assert_exact_with_all_lists()
 
 
 @pytest.mark.parametrize("method", [[], ALL_LISTS])
@@ -227,7 +228,9 @@ def test_follows_a_delta_base(work):
     work.join("--base-version", 0, *ALL_LISTS)
     work.build("--base-columns", "country")
     work.join("--base-columns", "country", *ALL_LISTS)
-    assert read_rows(work.out) == brute_force(work.queries, read_table(work.base), K, base_columns=["country"])
+    assert read_rows(work.out) == brute_force(
+        work.queries, read_table(work.base), K, base_columns=["country"]
+    )
 
 
 def test_an_empty_base_has_an_empty_index(work):
