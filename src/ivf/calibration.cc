@@ -12,13 +12,10 @@ namespace {
 constexpr std::array kSpreadWeights{0.0, 0.25, 0.5};
 // The true recall may fall short by the tolerance only if the sample is off by this many standard errors.
 constexpr double kTolerance = 0.005;
-constexpr double kStandardErrors = 2.4;
-// A stratum is split where the recalls of its two parts differ by this many standard errors.
-constexpr double kSignificant = 3.5;
-constexpr size_t kFewestQueries = 48;
-// Tight clusters fall short by too little for a sample to show, so they always get a stratum.
+constexpr double kStandardErrors = 3;
+constexpr size_t kFewestQueries = 16;  // In a stratum.
 constexpr double kTightSpread = 0.25;  // Of the median list's.
-constexpr size_t kFewestTightQueries = 12;
+constexpr double kSignificant = 2.5;   // Standard errors.
 
 double RecallOf(const Rating& rating, double limit) {
   return std::ranges::count_if(rating.priorities, [&](double priority) { return priority <= limit; }) /
@@ -36,13 +33,16 @@ double LimitFor(const std::vector<Rating>& ratings, std::span<const uint32_t> qu
   std::vector<double> recalls(ratings.size());
   double mean = 0;
   double mean_square = 0;
+  std::optional<double> error;
   for (const auto& [priority, query] : neighbours) {
     const double gain = 1.0 / ratings[query].priorities.size();
     mean += gain / count;
     mean_square += gain * (2 * recalls[query] + gain) / count;
     recalls[query] += gain;
-    const double error = std::sqrt(std::max(0.0, mean_square - mean * mean) / count);
-    if (mean >= recall + std::max(error, kStandardErrors * error - kTolerance)) return priority;
+    if (mean < recall) continue;
+    // Measured just at the recall, since further on a lucky sample also shows too little variance.
+    if (!error) error = std::sqrt(std::max(0.0, mean_square - mean * mean) / count);
+    if (mean >= recall + std::max(*error, kStandardErrors * *error - kTolerance)) return priority;
   }
   return neighbours.back().first;
 }
@@ -54,100 +54,87 @@ double ShareOf(const Lists& lists, const ListsByQuery& probes) {
   return met / std::max(1.0, all * probes.queries());
 }
 
-// Sorts queries into strata by traits of their nearest list, as a regression tree on their recall.
-class Strata {
- public:
-  Strata(const Lists& lists, const std::vector<Rating>& ratings, const ListsByQuery& probes, double recall)
-      : lists_(lists), ratings_(ratings), recall_(recall), visits_(lists.spreads_size()) {
-    for (const uint32_t list : probes.lists) ++visits_[list];
-    std::vector spreads(lists.spreads().begin(), lists.spreads().end());
-    std::ranges::sort(spreads);
-    tight_spread_ = kTightSpread * spreads[spreads.size() / 2];
+// The least heat of the hot queries: those whose recall falls short of the others' most clearly, if any do.
+std::optional<uint32_t> HotFrom(std::vector<std::pair<uint32_t, double>> heats_and_recalls) {
+  const auto count = static_cast<double>(heats_and_recalls.size());
+  double mean = 0;
+  double mean_square = 0;
+  for (const auto& [heat, recall] : heats_and_recalls) {
+    mean += recall / count;
+    mean_square += recall * recall / count;
   }
-
-  void SetLimits(std::span<uint32_t> queries, std::span<uint32_t> lists, ProbeRule& rule) const {
-    const double limit = LimitFor(ratings_, queries, recall_);
-    std::optional<Cut> cut = TightCut(queries);
-    if (!cut) cut = BestCut(queries, limit);
-    if (!cut) {
-      for (const uint32_t list : lists) rule.set_limits(list, limit);
-      return;
-    }
-    const std::span<uint32_t> high_queries = std::ranges::stable_partition(
-        queries, [&](uint32_t query) { return OfQuery(cut->trait, query) <= cut->value; });
-    const std::span<uint32_t> high_lists =
-        std::ranges::partition(lists, [&](uint32_t list) { return OfList(cut->trait, list) <= cut->value; });
-    SetLimits(queries.first(queries.size() - high_queries.size()),
-              lists.first(lists.size() - high_lists.size()), rule);
-    SetLimits(high_queries, high_lists, rule);
+  const double variance = std::max(1e-9, mean_square - mean * mean);
+  std::ranges::sort(heats_and_recalls, std::greater());
+  std::optional<uint32_t> from;
+  double clearest = kSignificant;
+  double shortfall = 0;
+  for (size_t hot = 1; hot + kFewestQueries <= heats_and_recalls.size(); ++hot) {
+    const auto [heat, recall] = heats_and_recalls[hot - 1];
+    shortfall += mean - recall;
+    const double standard_errors = shortfall / std::sqrt(variance * hot * (count - hot) / count);
+    if (hot < kFewestQueries || heats_and_recalls[hot].first == heat || standard_errors <= clearest) continue;
+    clearest = standard_errors;
+    from = heat;
   }
+  return from;
+}
 
- private:
-  enum Trait { kSpread, kHeat };
-  struct Cut {
-    Trait trait;
-    double value;
+// A rule with one limit for all, and how the sample fares under it.
+struct Trial {
+  ProbeRule rule;
+  std::vector<Rating> ratings;
+  ListsByQuery probes;
+};
+
+// Gives queries near tight lists, those near hot lists, and the rest each a limit of their own.
+ProbeRule Stratify(const Lists& lists, const Trial& trial, double recall) {
+  const std::vector<Rating>& ratings = trial.ratings;
+  std::vector<uint32_t> rest = kmeans::AllRows(ratings.size());
+  // Takes the queries of a stratum out of the rest and returns their limit, unless either would be too few.
+  const auto set_apart = [&](const auto& belongs) -> std::optional<double> {
+    const auto outside = [&](uint32_t query) { return !belongs(ratings[query].nearest_list); };
+    const std::span<uint32_t> members = std::ranges::stable_partition(rest, outside);
+    if (std::min(members.size(), rest.size() - members.size()) < kFewestQueries) return std::nullopt;
+    const double limit = LimitFor(ratings, members, recall);
+    rest.resize(rest.size() - members.size());
+    return limit;
   };
 
-  double OfList(Trait trait, uint32_t list) const {
-    return trait == kSpread ? lists_.spreads(list) : visits_[list];
-  }
-  // A sampled query's own visit does not count, as that of any other query does not.
-  double OfQuery(Trait trait, uint32_t query) const {
-    return OfList(trait, ratings_[query].nearest_list) - (trait == kHeat ? 1 : 0);
-  }
+  std::vector spreads(lists.spreads().begin(), lists.spreads().end());
+  std::ranges::sort(spreads);
+  const auto is_tight = [&](uint32_t list) {
+    return lists.spreads(list) < kTightSpread * spreads[spreads.size() / 2];
+  };
+  const auto tight_limit = set_apart(is_tight);
 
-  std::optional<Cut> TightCut(std::span<const uint32_t> queries) const {
-    const size_t tight = std::ranges::count_if(
-        queries, [&](uint32_t query) { return OfQuery(kSpread, query) <= tight_spread_; });
-    if (std::min(tight, queries.size() - tight) < kFewestTightQueries) return std::nullopt;
-    return Cut{kSpread, tight_spread_};
+  // A list's heat is how many sampled queries probe it. A query's own visit does not count for itself.
+  std::vector<uint32_t> heats(spreads.size());
+  for (const uint32_t list : trial.probes.lists) ++heats[list];
+  std::vector<std::pair<uint32_t, double>> heats_and_recalls;
+  heats_and_recalls.reserve(rest.size());
+  for (const uint32_t query : rest) {
+    heats_and_recalls.emplace_back(heats[ratings[query].nearest_list] - 1,
+                                   RecallOf(ratings[query], trial.rule.limits(0)));
   }
+  const uint32_t hot_from = HotFrom(std::move(heats_and_recalls)).value_or(UINT32_MAX);
+  const auto hot_limit = set_apart([&](uint32_t list) { return heats[list] > hot_from; });
 
-  std::optional<Cut> BestCut(std::span<const uint32_t> queries, double limit) const {
-    const auto count = static_cast<double>(queries.size());
-    double mean = 0;
-    for (const uint32_t query : queries) mean += RecallOf(ratings_[query], limit) / count;
-    std::optional<Cut> best;
-    double best_contrast = kSignificant * kSignificant;
-    for (const Trait trait : {kSpread, kHeat}) {
-      std::vector<std::pair<double, double>> sorted;
-      double variance = 0;
-      for (const uint32_t query : queries) {
-        sorted.emplace_back(OfQuery(trait, query), RecallOf(ratings_[query], limit) - mean);
-        variance += sorted.back().second * sorted.back().second / count;
-      }
-      std::ranges::sort(sorted);
-      double excess = 0;
-      for (size_t low = 1; low + kFewestQueries <= sorted.size(); ++low) {
-        excess += sorted[low - 1].second;
-        if (low < kFewestQueries || sorted[low - 1].first == sorted[low].first) continue;
-        const double contrast = excess * excess * count / (low * (count - low) * (variance + 1e-9));
-        if (contrast <= best_contrast) continue;
-        best_contrast = contrast;
-        best = Cut{trait, sorted[low - 1].first};
-      }
-    }
-    return best;
+  const double usual_limit = LimitFor(ratings, rest, recall);
+  ProbeRule rule = trial.rule;
+  for (uint32_t list = 0; list < heats.size(); ++list) {
+    double limit = usual_limit;
+    if (hot_limit && heats[list] >= hot_from) limit = *hot_limit;
+    if (tight_limit && is_tight(list)) limit = *tight_limit;
+    rule.set_limits(list, limit);
   }
-
-  const Lists& lists_;
-  const std::vector<Rating>& ratings_;
-  double recall_;
-  double tight_spread_;
-  std::vector<uint32_t> visits_;  // By list: the sampled queries that probe it.
-};
+  return rule;
+}
 
 }  // namespace
 
 ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
                     Pool& pool) {
-  struct Trial {
-    ProbeRule rule;
-    std::vector<Rating> ratings;
-    ListsByQuery probes;
-  };
-  std::vector<uint32_t> queries = kmeans::AllRows(truth.queries.rows);
+  const std::vector<uint32_t> queries = kmeans::AllRows(truth.queries.rows);
   std::array<Trial, kSpreadWeights.size()> trials;
   pool.ParallelFor(trials.size(), [&](size_t index) {
     Trial& trial = trials[index];
@@ -158,11 +145,8 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
     trial.rule.mutable_limits()->resize(lists.spreads_size(), LimitFor(trial.ratings, queries, recall));
     trial.probes = router.Probe(truth.queries, trial.rule, pool);
   });
-  Trial& best =
-      *std::ranges::min_element(trials, {}, [&](const Trial& trial) { return ShareOf(lists, trial.probes); });
-  std::vector<uint32_t> all_lists = kmeans::AllRows(lists.spreads_size());
-  Strata(lists, best.ratings, best.probes, recall).SetLimits(queries, all_lists, best.rule);
-  return best.rule;
+  const auto share = [&](const Trial& trial) { return ShareOf(lists, trial.probes); };
+  return Stratify(lists, *std::ranges::min_element(trials, {}, share), recall);
 }
 
 Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const ProbeRule& rule, Pool& pool) {

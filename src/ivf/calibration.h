@@ -22,7 +22,7 @@ struct Quality {
 };
 
 // `rule` with limits, and the spread weight, that reach `recall` most cheaply on queries like these.
-// Kinds of query whose recall differs, such as those of hot clusters, each reach it on their own.
+// Queries in tight clusters, and those in hot ones, reach it on their own.
 ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
                     Pool& pool);
 

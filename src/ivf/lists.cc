@@ -60,10 +60,12 @@ Fit Describe(const CentroidTree& tree, const Matrix& sample, size_t first_unseen
 
 }  // namespace
 
-Lists TrainLists(const Matrix& sample, uint32_t count, Metric metric, uint64_t seed, Pool& pool) {
+Lists TrainLists(const Matrix& sample, uint32_t count, uint32_t choices, Metric metric, uint64_t seed,
+                 Pool& pool) {
   // Rows lie nearer to centroids that were trained on them than later rows will.
   const size_t seen = sample.rows - sample.rows / kRowsPerUnseenRow;
-  const auto tree = CentroidTree::Train(sample.Slice(0, seen), count, metric == Metric::kCosine, seed, pool);
+  auto tree = CentroidTree::Train(sample.Slice(0, seen), count, metric == Metric::kCosine, seed, pool);
+  tree.Refine(sample.Slice(0, seen), choices, pool);
   Lists lists;
   *lists.mutable_tree() = tree.stored();
   *lists.mutable_trained_fit() = Describe(tree, sample, seen, lists, pool);

@@ -12,8 +12,10 @@ namespace nearjoin::ivf {
 
 inline constexpr size_t kRowsPerUnseenRow = 16;
 
-// At most `count` lists. That share of the sample, at its end, only measures the fit.
-Lists TrainLists(const Matrix& sample, uint32_t count, Metric metric, uint64_t seed, Pool& pool);
+// At most `count` lists; see CentroidTree::Refine for `choices`. That share of the sample, at its end, only
+// measures the fit.
+Lists TrainLists(const Matrix& sample, uint32_t count, uint32_t choices, Metric metric, uint64_t seed,
+                 Pool& pool);
 
 // Describes `lists` anew by a sample of a changed base. False if they no longer suit it.
 bool Resample(Lists& lists, const Matrix& sample, Pool& pool);

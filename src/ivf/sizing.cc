@@ -8,7 +8,7 @@
 namespace nearjoin::ivf {
 
 bool WorthApproximating(uint64_t queries, uint64_t base_rows, uint32_t k) {
-  return queries >= 3 * SampledQueries(queries, k) && base_rows >= std::max<uint64_t>(16'384, 100 * k);
+  return queries >= 2 * SampledQueries(queries, k) && base_rows >= std::max<uint64_t>(16'384, 100 * k);
 }
 
 uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows) {
@@ -33,7 +33,7 @@ uint64_t TrainingRows(uint32_t lists, uint64_t base_rows, uint64_t row_bytes) {
 }
 
 uint64_t SampledQueries(uint64_t queries, uint32_t k) {
-  constexpr uint64_t kFewest = 768;
+  constexpr uint64_t kFewest = 1024;
   constexpr uint64_t kMost = 8192;
   constexpr uint64_t kMostNeighbours = 1 << 20;
   return std::min(queries, std::max(kFewest, std::min({queries / 512, kMost, kMostNeighbours / k})));

@@ -7,9 +7,16 @@ namespace nearjoin {
 
 CentroidTree::CentroidTree(StoredTree stored, Pool& pool)
     : stored_(std::move(stored)), codebooks_(stored_.nodes_size()) {
-  const Matrix centres{stored_.centres().data(), leaves() + codebooks_.size(), stored_.dims(), true};
+  PackNodes(pool);
+}
+
+bool CentroidTree::HasOnlyLeaves(const StoredTree::Node& node) const {
+  return std::ranges::max(node.children()) < leaves();
+}
+
+void CentroidTree::PackNodes(Pool& pool) {
   pool.ParallelFor(codebooks_.size(), [&](size_t node) {
-    codebooks_[node] = kmeans::Codebook({centres, stored_.nodes(node).children()});
+    codebooks_[node] = kmeans::Codebook({Centres(), stored_.nodes(node).children()});
   });
 }
 
@@ -29,10 +36,11 @@ void CentroidTree::Descend(uint32_t centre, const kmeans::Selection& rows,
     for (const uint32_t row : rows.rows) leaf_of_row[row] = centre;
     return;
   }
-  const auto& children = stored_.nodes(centre - leaves()).children();
+  const StoredTree::Node& node = stored_.nodes(centre - leaves());
+  const auto& children = node.children();
   std::vector<uint32_t> nearest(rows.size());
   codebooks_[centre - leaves()].Nearest(rows, nearest);
-  if (std::ranges::max(children) < leaves()) {
+  if (HasOnlyLeaves(node)) {
     for (size_t i = 0; i < rows.size(); ++i) leaf_of_row[rows.rows[i]] = children[nearest[i]];
     return;
   }

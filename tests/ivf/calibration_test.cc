@@ -14,7 +14,7 @@ TEST(Calibration, ReachesTheRecallOnOtherQueriesAndOnHotOnesAlone) {
   const Vectors others = Clustered(1500, 5, 3);
   const Vectors hot = Clustered(800, 1, 4);
   for (const Metric metric : {Metric::kCosine, Metric::kDot, Metric::kL2}) {
-    const Lists lists = TrainLists(base.matrix().Slice(0, 8000), 240, metric, 0, pool);
+    const Lists lists = TrainLists(base.matrix().Slice(0, 8000), 240, 64, metric, 0, pool);
     const auto answer = [&](const Vectors& queries) { return Answer(queries, base, lists, metric, 10); };
     const Truth seen = answer(sample), unseen = answer(others), unseen_hot = answer(hot);
     for (const double recall : {0.8, 0.95, 0.99}) {
@@ -32,7 +32,7 @@ TEST(Calibration, ReachesTheRecallOnOtherQueriesAndOnHotOnesAlone) {
 
 TEST(Lists, SuitFreshRowsOfTheSameKindButNotShiftedOnes) {
   Pool pool;
-  const Lists trained = TrainLists(Clustered(8000, 10, 1).matrix(), 240, Metric::kL2, 0, pool);
+  const Lists trained = TrainLists(Clustered(8000, 10, 1).matrix(), 240, 64, Metric::kL2, 0, pool);
   Vectors later = Clustered(8000, 10, 2);
   Lists lists = trained;
   EXPECT_TRUE(Resample(lists, later.matrix(), pool));

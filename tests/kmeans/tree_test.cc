@@ -4,6 +4,7 @@
 #include <hwy/targets.h>
 
 #include <algorithm>
+#include <cmath>
 #include <random>
 #include <set>
 
@@ -78,6 +79,29 @@ TEST(CentroidTree, AssignsToTheNearestOfFewLeaves) {
       ASSERT_NEAR(costs[leaves[row]], std::ranges::min(costs), 0.01 * stretch);
     }
   }
+}
+
+TEST(CentroidTree, RefiningBringsRowsToTheirNearestLeaf) {
+  const Data data = Clustered(8000, 10, 1, 1);
+  Pool pool(2);
+  const auto share_at_nearest = [&](uint32_t choices) {
+    auto tree = CentroidTree::Train(data.matrix(), 400, false, 1, pool);
+    tree.Refine(data.matrix(), choices, pool);
+    const auto leaves = LeavesOf(tree, data.matrix(), pool);
+    const auto* centres = static_cast<const double*>(tree.centroids().data);
+    double share = 0;
+    for (size_t row = 0; row < leaves.size(); ++row) {
+      std::vector<double> squares(tree.leaves());
+      for (size_t i = 0; i < squares.size() * 10; ++i) {
+        squares[i / 10] += std::pow(centres[i] - data.values[row * 10 + i % 10], 2);
+      }
+      if (squares[leaves[row]] == std::ranges::min(squares)) share += 1.0 / leaves.size();
+    }
+    return share;
+  };
+  EXPECT_LT(share_at_nearest(0), 0.9);
+  EXPECT_GT(share_at_nearest(100), 0.95);
+  EXPECT_GT(share_at_nearest(400), 0.995);
 }
 
 TEST(CentroidTree, BalancesAtAnyScaleOffsetAndTightness) {

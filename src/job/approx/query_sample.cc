@@ -15,7 +15,7 @@ namespace nearjoin {
 namespace {
 
 constexpr uint64_t kFewestBlockRows = 64;
-constexpr size_t kQueriesPerHeldOut = 3;
+constexpr size_t kQueriesPerHeldOut = 4;
 // Fewer answers, as when a threshold leaves most queries none, cannot vouch for a recall.
 constexpr size_t kFewestAnswers = 32;
 // Past this share of the base, meeting all of it is as quick.

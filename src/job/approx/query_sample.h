@@ -21,7 +21,7 @@ class QuerySample {
   // The last column of the neighbours is their list.
   void SaveAnswers(uint32_t block, const Rows& queries, const Candidates& neighbours) const;
 
-  // Finds the rule from two thirds of the answers, and measures its recall on the others.
+  // Finds the rule from three quarters of the answers, and measures its recall on the others.
   Routing Calibrate(const StoredLists& lists, Recall& recall) const;
 
  private:

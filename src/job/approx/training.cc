@@ -74,8 +74,7 @@ BaseSample::BaseSample(const Plan& plan, uint32_t lists, const Resources& resour
     const size_t row = moved * (ivf::kRowsPerUnseenRow - 1);
     std::swap_ranges(row_at(row), row_at(row + 1), row_at(rows_ - 1 - moved));
   }
-  if (plan.spec().exclude_self() || plan.spec().kind() == JobSpec::INDEX)
-    most_repeats_ = MostRepeats(id_hashes);
+  if (plan.spec().exclude_self() || plan.has_index()) most_repeats_ = MostRepeats(id_hashes);
 }
 
 uint64_t BaseSample::BytesToTrain(const Snapshot& base, uint32_t lists) {
@@ -95,9 +94,10 @@ Matrix BaseSample::vectors() const {
 }
 
 StoredLists BaseSample::Train() const {
+  const uint32_t choices = plan_.has_index() ? ivf::kChoicesInIndex : ivf::kChoicesInJoin;
   StoredLists trained;
   *trained.mutable_lists() =
-      ivf::TrainLists(vectors(), lists_, MetricOf(plan_.spec()), plan_.spec().seed(), pool_);
+      ivf::TrainLists(vectors(), lists_, choices, MetricOf(plan_.spec()), plan_.spec().seed(), pool_);
   trained.set_most_repeats(most_repeats_);
   return trained;
 }

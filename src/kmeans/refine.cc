@@ -1,0 +1,68 @@
+// Descending a tree can lose a row to the wrong side of an early cut. Letting the lowest nodes share their
+// leaves mends most of that, for a fraction of the cost of comparing with every leaf.
+#include <algorithm>
+#include <utility>
+
+#include "kmeans/tree.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr int kPasses = 3;
+
+// Adds the leaves nearest to a node's centre to its children, until it has `choices`.
+void Widen(const kmeans::Codebook& leaves, const Matrix& centre, uint32_t choices, StoredTree::Node& node) {
+  kmeans::Points point(1, centre.dims);
+  kmeans::Place({centre, kmeans::AllRows(1)}, leaves.frame, point);
+  std::vector<int32_t> costs(leaves.panel.padded_size());
+  leaves.panel.Costs(point, 0, 1, costs.data());
+  for (const uint32_t own : node.children()) costs[own] = INT32_MIN;
+  std::vector<uint32_t> nearest = kmeans::AllRows(leaves.panel.size());
+  const auto end = nearest.begin() + std::clamp<size_t>(choices, node.children_size(), nearest.size());
+  std::ranges::nth_element(nearest, end, {}, [&](uint32_t leaf) { return std::pair(costs[leaf], leaf); });
+  std::sort(nearest.begin(), end);
+  node.mutable_children()->Assign(nearest.begin(), end);
+}
+
+void SetToMean(const kmeans::Selection& rows, std::span<double> centre) {
+  constexpr size_t kBatch = 32;
+  std::ranges::fill(centre, 0);
+  std::vector<double> values(kBatch * centre.size());
+  for (size_t first = 0; first < rows.size(); first += kBatch) {
+    const size_t count = std::min(kBatch, rows.size() - first);
+    kmeans::Widen(rows.Slice(first, count), values);
+    for (size_t row = 0; row < count; ++row) {
+      for (size_t dim = 0; dim < centre.size(); ++dim) centre[dim] += values[row * centre.size() + dim];
+    }
+  }
+  for (double& sum : centre) sum /= rows.size();
+}
+
+}  // namespace
+
+void CentroidTree::Refine(const Matrix& sample, uint32_t choices, Pool& pool) {
+  const size_t dims = stored_.dims();
+  const kmeans::Codebook all_leaves({centroids(), kmeans::AllRows(leaves())});
+  pool.ParallelFor(codebooks_.size(), [&](size_t number) {
+    StoredTree::Node& node = *stored_.mutable_nodes(number);
+    if (HasOnlyLeaves(node)) Widen(all_leaves, Centres().Slice(leaves() + number, 1), choices, node);
+  });
+  PackNodes(pool);
+
+  const std::vector<uint32_t> all_rows = kmeans::AllRows(sample.rows);
+  std::vector<uint32_t> leaf_of_row(sample.rows);
+  double* const centres = stored_.mutable_centres()->mutable_data();
+  for (int pass = 0; pass < kPasses; ++pass) {
+    Assign(sample, leaf_of_row, pool);
+    const kmeans::Groups members(all_rows, leaf_of_row, leaves());
+    pool.ParallelRanges(leaves(), 16, [&](size_t begin, size_t end) {
+      for (size_t leaf = begin; leaf < end; ++leaf) {
+        if (members[leaf].empty()) continue;
+        SetToMean({sample, members[leaf], stored_.normalize()}, {centres + leaf * dims, dims});
+      }
+    });
+    PackNodes(pool);
+  }
+}
+
+}  // namespace nearjoin
