@@ -15,7 +15,7 @@ uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows) {
   if (asked > 0) return std::clamp<uint64_t>(base_rows, 1, asked);
   // Costs, in pairs scored. More lists mean fewer pairs, but more training and routing.
   constexpr double kTrainList = 200'000;
-  constexpr double kRouteToList = 3;
+  constexpr double kRouteToList = 8;
   constexpr double kUsualProbes = 15;
   constexpr double kFewestRows = 256;
   const auto rows = static_cast<double>(base_rows);

@@ -140,7 +140,7 @@ def test_a_refresh_writes_only_what_changed_and_renumbers_rows(work):
     work.build()
     assert set() < first & work.files() < first
     assert not (second - first) & work.files()
-    work.nearjoin.run("clean", "--out", work.index, "--retain", "0s")
+    work.nearjoin.run("clean", "--out", work.index, "--retention", "0s")
     work.assert_exact_with_all_lists()
 
 
