@@ -5,6 +5,8 @@
 #include <format>
 #include <iostream>
 
+#include "base/pool.h"
+#include "sim/scale.h"
 #include "sim/scenario.h"
 
 namespace nearjoin::sim {
@@ -27,6 +29,46 @@ int Search(uint64_t first, uint64_t count, size_t enough_failures) {
   return tally.failures.empty() ? 0 : 1;
 }
 
+bool PrintRun(const char* name, const Figures& run, const Figures& calm) {
+  std::cout << std::format("{:<24}{:7.1f} s {:5.2f}x {:6.1f} k {:8} tiles and {} blocks redone, {} reloads {}\n",
+                           name, run.seconds, run.seconds / calm.seconds, run.shuffled_per_k,
+                           run.counters.tiles_redone(), run.counters.tasks_redone(),
+                           run.counters.stripes_reloaded(), run.failure)
+            << std::flush;
+  return run.failure.empty();
+}
+
+int Measure(const Scale& scale, bool calm_only) {
+  spdlog::set_level(spdlog::level::off);
+  const Figures calm = RunAtScale(scale);
+  const Layout& layout = calm.layout;
+  std::cout << std::format(
+      "{} stripes in {} copies, blocks of {}, tiles of {:.0f} ms\n"
+      "scoring takes {:.1f} s, at {:.0f}% of the workers' speed; they are busy {:.0f}% of the whole job\n"
+      "the leader sends and receives {:.0f} messages a second\n",
+      layout.stripes(), layout.copies(), layout.block_rows(), 1000 * layout.tile_seconds(), calm.scoring_seconds,
+      100 * calm.ideal_seconds / calm.scoring_seconds, 100 * calm.busy_share, calm.leader_messages_per_second);
+  bool passed = PrintRun("undisturbed", calm, calm);
+  if (calm_only) return passed ? 0 : 1;
+
+  struct Trial {
+    const char* name;
+    Blow blow;
+    double share;  // Of the undisturbed time, when it falls.
+    Figures figures;
+  };
+  std::vector<Trial> trials{{"a quarter die at 75%", Blow::kKillQuarter, 0.75},
+                            {"the leader dies at 50%", Blow::kKillLeader, 0.5},
+                            {"one pauses at 25%", Blow::kPauseWorker, 0.25},
+                            {"one is 10x slow at 25%", Blow::kSlowWorker, 0.25}};
+  Pool(trials.size()).ParallelFor(trials.size(), [&](size_t index) {
+    Trial& trial = trials[index];
+    trial.figures = RunAtScale(scale, trial.blow, trial.share * calm.seconds);
+  });
+  for (const Trial& trial : trials) passed &= PrintRun(trial.name, trial.figures, calm);
+  return passed ? 0 : 1;
+}
+
 }  // namespace
 }  // namespace nearjoin::sim
 
@@ -46,6 +88,20 @@ int main(int argc, char** argv) {
   CLI::App* replay = app.add_subcommand("replay", "Run one seed, and print all that happens");
   replay->add_option("seed", seed)->required();
 
+  Scale scale;
+  bool calm_only = false;
+  CLI::App* measure = app.add_subcommand("scale", "Time a large cluster, undisturbed and after losses");
+  measure->add_option("--workers", scale.workers)->check(CLI::PositiveNumber);
+  measure->add_option("--queries", scale.queries)->check(CLI::PositiveNumber);
+  measure->add_option("--base-rows", scale.base_rows)->check(CLI::PositiveNumber);
+  measure->add_option_function<uint32_t>("--stripes", [&](uint32_t count) { scale.tuning.set_stripes(count); });
+  measure->add_option_function<uint32_t>("--copies", [&](uint32_t count) { scale.tuning.set_copies(count); });
+  measure->add_option_function<uint32_t>("--block-rows", [&](uint32_t rows) { scale.tuning.set_block_rows(rows); });
+  measure->add_option("--seed", scale.seed);
+  measure->add_flag("--sorted", scale.sorted, "Sort the base by cluster");
+  measure->add_flag("--calm", calm_only, "Only the undisturbed run");
+
   CLI11_PARSE(app, argc, argv);
+  if (*measure) return Measure(scale, calm_only);
   return *search ? Search(seed, count, enough_failures) : Replay(seed);
 }

@@ -43,6 +43,7 @@ void Nemesis::DrawWeather() {
   weather.delay = rate(0.5);
   weather.store_error = rate(0.15);
   weather.store_stall = rate(0.05);
+  weather.out_of_memory = dice_.Chance(0.3) ? rate(0.2) : 0;
   world_.timeline.Trace("chances: loss {:.3f}, repeat {:.3f}, delay {:.3f}, store error {:.3f}, stall {:.3f}",
                         weather.loss, weather.repeat, weather.delay, weather.store_error,
                         weather.store_stall);

@@ -78,8 +78,7 @@ class Scenario {
   void AddMachine(Machine machine, double start_seconds) {
     machine.clock_rate = dice_.Real(0.95, 1.05);
     machine.clock_skew = dice_.Chance(0.5) ? dice_.Real(-3600, 3600) : 0;
-    world_.timeline.After(
-        start_seconds, [this, address = world_.Add(std::move(machine)).address] { world_.Start(address); });
+    world_.Add(std::move(machine), start_seconds);
   }
 
   void AddCluster() {

@@ -4,6 +4,7 @@
 #include <sstream>
 #include <thread>
 
+#include "sim/scale.h"
 #include "sim/scenario.h"
 
 namespace nearjoin::sim {
@@ -31,6 +32,31 @@ TEST(Simulator, ASeedReplaysExactly) {
     EXPECT_EQ(RunSeed(seed).digest, digest) << "tracing changes seed " << seed;
     EXPECT_NE(RunSeed(seed + 1).digest, digest);
   }
+}
+
+TEST(Simulator, FloorsKeepTheShuffleSmallOnASortedBase) {
+  Scale scale{.workers = 20, .queries = 40'000, .sorted = true};
+  scale.tuning.set_stripes(400);
+  scale.tuning.set_block_rows(1000);
+  const Figures figures = RunAtScale(scale);
+  EXPECT_EQ(figures.failure, "");
+  EXPECT_LE(figures.shuffled_per_k, 12);
+}
+
+TEST(Simulator, LossesCostLittleMoreThanTheirShare) {
+  const Scale scale{.workers = 32, .queries = 200'000};
+  const Figures calm = RunAtScale(scale);
+  ASSERT_EQ(calm.failure, "");
+  const auto seconds_after = [&](Blow blow, double share) {
+    const Figures figures = RunAtScale(scale, blow, share * calm.seconds);
+    EXPECT_EQ(figures.failure, "");
+    return figures.seconds;
+  };
+  const double without_one = calm.seconds * scale.workers / (scale.workers - 1);
+  EXPECT_LE(seconds_after(Blow::kKillQuarter, 0.75), 1.2 * calm.seconds);
+  EXPECT_LE(seconds_after(Blow::kKillLeader, 0.5), calm.seconds + 10);
+  EXPECT_LE(seconds_after(Blow::kPauseWorker, 0.25), 1.1 * without_one);
+  EXPECT_LE(seconds_after(Blow::kSlowWorker, 0.25), 1.1 * without_one);
 }
 
 }  // namespace

@@ -52,9 +52,10 @@ World::~World() {
   timeline.Clear();
 }
 
-Machine& World::Add(Machine machine) {
+void World::Add(Machine machine, double start_seconds) {
   const Address address = machine.address;
-  return machines_.emplace(address, std::move(machine)).first->second;
+  machines_.emplace(address, std::move(machine));
+  timeline.After(start_seconds, [this, address] { Start(address); });
 }
 
 void World::Start(const Address& address) {

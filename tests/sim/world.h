@@ -32,6 +32,7 @@ struct Weather {
   double delay = 0;  // By seconds, so that others overtake it.
   double store_error = 0;
   double store_stall = 0;
+  double out_of_memory = 0;  // For each piece of spawned work.
 };
 
 struct Machine {
@@ -70,8 +71,7 @@ class World {
   World(uint64_t seed, std::ostream* trace);
   ~World();
 
-  // It is down until started.
-  Machine& Add(Machine machine);
+  void Add(Machine machine, double start_seconds);
   Machine& at(const Address& address) { return machines_.at(address); }
   // Each does nothing where it does not apply.
   void Start(const Address& address);

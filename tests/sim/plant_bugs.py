@@ -1,0 +1,99 @@
+"""Shows that the simulator catches bugs, by planting each in a copy of the tree.
+
+Run it in the build environment: python tests/sim/plant_bugs.py
+"""
+
+import argparse
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from typing import NamedTuple
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+class Bug(NamedTuple):
+    name: str
+    path: str
+    right: str
+    wrong: str
+
+
+BUGS = [
+    Bug(
+        "a reply counted twice",
+        "src/cluster/worker/owner.cc",
+        "  if (open == open_.end()) return;\n",
+        "  if (open == open_.end()) {\n"
+        "    if (!open_.empty()) {\n"
+        "      result.mutable_key()->set_stripe(open_.begin()->first);\n"
+        "      OnResult(holder, std::move(result));\n"
+        "    }\n"
+        "    return;\n"
+        "  }\n",
+    ),
+    Bug(
+        "a stripe skipped once it has no holder",
+        "src/cluster/worker/owner.cc",
+        "    OpenTile& tile = open_[stripe];\n",
+        "    if (!open_.empty() && site_.directory.HoldersOf(stripe).empty()) continue;\n"
+        "    OpenTile& tile = open_[stripe];\n",
+    ),
+    Bug("a tie dropped at the floor", "src/job/stripe.cc", "> floors.id_keys(", ">= floors.id_keys("),
+    Bug(
+        "a log entry without put-if-absent",
+        "src/delta/publish.cc",
+        "if (store.PutIfAbsent(LogFileUrl(url, taken), entry))",
+        "if (store.Put(LogFileUrl(url, taken), entry); true)",
+    ),
+    Bug(
+        "an outcome without put-if-absent",
+        "src/job/ledger.cc",
+        "if (store_.PutIfAbsent(url, ToJson(record)))",
+        "if (name == kOutcome ? store_.Put(url, ToJson(record)), true : store_.PutIfAbsent(url, ToJson(record)))",
+    ),
+    Bug("a job accepted but not queued", "src/job/ledger.cc", "  Enqueue(plan.job_id());\n", ""),
+]
+
+
+def search(tree: Path, seeds: int) -> subprocess.CompletedProcess[str]:
+    subprocess.run(["cmake", "--build", "build", "--target", "simulate"], cwd=tree, check=True, stdout=sys.stderr)
+    command = ["build/bin/simulate", "search", str(seeds), "--failures", "1"]
+    return subprocess.run(command, cwd=tree, check=False, capture_output=True, text=True)
+
+
+def is_caught(tree: Path, bug: Bug, seeds: int) -> bool:
+    source = tree / bug.path
+    original = source.read_text()
+    if original.count(bug.right) != 1:
+        sys.exit(f"{bug.path} has changed: find the new place for '{bug.name}'")
+    source.write_text(original.replace(bug.right, bug.wrong))
+    try:
+        result = search(tree, seeds)
+    finally:
+        source.write_text(original)
+    caught = result.returncode != 0
+    print(f"{bug.name}: {(result.stdout + result.stderr).splitlines()[0] if caught else 'MISSED'}", flush=True)
+    return caught
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", type=int, default=2000, help="the most to try for each bug")
+    parser.add_argument("--tree", type=Path, default=ROOT / "build/planted", help="where the copy goes")
+    options = parser.parse_args()
+
+    tracked = subprocess.check_output(["git", "ls-files", "-z"], cwd=ROOT, text=True)
+    for name in tracked.split("\0")[:-1]:
+        (options.tree / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy2(ROOT / name, options.tree / name)
+    subprocess.run(["make", "configure", f"ENV_DIR={sys.prefix}"], cwd=options.tree, check=True, stdout=sys.stderr)
+    if (clean := search(options.tree, options.seeds)).returncode != 0:
+        sys.exit(f"the simulator fails with no bug planted:\n{clean.stdout}")
+    missed = [bug for bug in BUGS if not is_caught(options.tree, bug, options.seeds)]
+    sys.exit(1 if missed else 0)
+
+
+if __name__ == "__main__":
+    main()

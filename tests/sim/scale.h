@@ -1,0 +1,37 @@
+// A large cluster at work. Tables are tiny, but tiles take as long as the planner predicts for real ones.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "job/plan.pb.h"
+
+namespace nearjoin::sim {
+
+struct Scale {
+  uint32_t workers = 1000;  // Of one core and 4 GiB.
+  uint64_t queries = 4'000'000;
+  uint64_t base_rows = 50'000'000;  // Of 64 dimensions.
+  Tuning tuning;
+  bool sorted = false;  // The base, by cluster.
+  uint64_t seed = 0;
+};
+
+enum class Blow { kNone, kKillQuarter, kKillLeader, kPauseWorker, kSlowWorker };
+
+struct Figures {
+  std::string failure;
+  Layout layout;
+  double seconds = 0;  // From submit to commit.
+  double ideal_seconds = 0;  // To score each tile once, at the sum of the workers' speeds.
+  double scoring_seconds = 0;
+  double busy_share = 0;      // Of the workers' time, from submit to commit.
+  double shuffled_per_k = 0;  // Candidates for each query.
+  double leader_messages_per_second = 0;
+  Counters counters;
+};
+
+// The blow falls `blow_seconds` after the submit. The result is checked against brute force.
+Figures RunAtScale(const Scale& scale, Blow blow = Blow::kNone, double blow_seconds = 0);
+
+}  // namespace nearjoin::sim
