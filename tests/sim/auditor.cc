@@ -19,7 +19,7 @@ std::string FirstDifference(const std::vector<Match>& found, const std::vector<M
 
 }  // namespace
 
-Auditor::Auditor(World& world, std::string state_url) : world_(world), state_url_(std::move(state_url)) {
+Auditor::Auditor(World& world) : world_(world) {
   world.store.on_change = [this](const std::string& url, WatchedStore::Change change) {
     try {
       OnChange(url, change);
@@ -30,8 +30,12 @@ Auditor::Auditor(World& world, std::string state_url) : world_(world), state_url
 }
 
 void Auditor::Expect(const Job& job, Answer answer) {
-  jobs_[job.id].out = job.spec.out();
+  ExpectAnything(job);
   jobs_[job.id].answers.push_back(std::move(answer));
+}
+
+void Auditor::ExpectAnything(const Job& job) {
+  jobs_[job.id].out = job.spec.out();
   outputs_.try_emplace(job.spec.out());
 }
 
@@ -53,7 +57,7 @@ void Auditor::OnChange(const std::string& url, WatchedStore::Change change) {
       world_.Fail(std::format("{} is part of a version, and was overwritten or deleted", url));
     }
   }
-  if (!url.starts_with(state_url_) || !url.ends_with("/ending.json")) return;
+  if (!url.starts_with(kStateUrl) || !url.ends_with("/ending.json")) return;
   for (auto& [job_id, job] : jobs_) job.has_ending |= url.ends_with("/" + job_id + "/ending.json");
 }
 
@@ -72,6 +76,11 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
     if (action.contains("remove")) output.live_files.erase(file("remove"));
     if (action.contains("commitInfo")) job_id = action["commitInfo"]["nearjoinJobId"];
   }
+  // An index's lists and manifest belong to the version too.
+  std::erase_if(output.live_files, [](const std::string& url) { return !url.ends_with(".pq"); });
+  for (const ObjectInfo& file : world_.store.List(out + "/_data/" + job_id)) {
+    if (file.url.ends_with("/_lists.bin") || file.url.ends_with("/_manifest.json")) output.live_files.insert(file.url);
+  }
   job_id.resize(job_id.rfind('-'));
   output.published_files.insert(output.live_files.begin(), output.live_files.end());
 
@@ -87,6 +96,7 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
   job.version = version;
   output.publishers.push_back(job_id);
   CheckRows(job_id, output.live_files);
+  on_version(job_id);
 }
 
 void Auditor::CheckRows(const std::string& job_id, const std::set<std::string>& files) {
@@ -94,11 +104,12 @@ void Auditor::CheckRows(const std::string& job_id, const std::set<std::string>& 
   for (const std::string& url : files) {
     auto bytes = world_.store.Get(url);
     if (!bytes) return world_.Fail(std::format("{} is published without {}", job_id, url));
-    std::ranges::move(ReadMatches(std::move(*bytes)), std::back_inserter(found));
+    if (url.ends_with(".pq")) std::ranges::move(ReadMatches(std::move(*bytes)), std::back_inserter(found));
   }
   std::ranges::sort(found);
   const std::vector<Answer>& answers = jobs_.at(job_id).answers;
-  if (std::ranges::count(answers, Answer(found)) > 0) return;
+  const Answer& published = jobs_.at(job_id).published = found;
+  if (answers.empty() || std::ranges::count(answers, published) > 0) return;
   world_.Fail(answers.front()
                   ? std::format("{} has a wrong result: {}", job_id, FirstDifference(found, *answers.front()))
                   : std::format("{} is published although its input is bad", job_id));
@@ -108,7 +119,7 @@ bool Auditor::Excuses(const Record& job, const Failure& failure) const {
   switch (static_cast<ErrorKind>(failure.kind())) {
     case ErrorKind::kInput:
       return failure.message().find("/in/") != std::string::npos &&
-             (job.answers.size() > 1 || !job.answers.front());
+             (job.answers.size() != 1 || !job.answers.front());
     case ErrorKind::kUnavailable:
       return worker_crashes_ >= kCrashesThatFailAJob;
     default:
@@ -142,10 +153,7 @@ void Auditor::CheckEnding(Record& job, const JobStatus& status) {
   if (status.state() == JobStatus::COMMITTED) {
     const Report& report = status.report();
     require(report.has_version() && job.version == report.version(), "that is not its version");
-    const auto counted = [&](const Answer& answer) {
-      return answer && answer->size() == report.result_rows();
-    };
-    return require(std::ranges::any_of(job.answers, counted), "with a wrong count of rows");
+    return require(job.published && job.published->size() == report.result_rows(), "with a wrong count of rows");
   }
   require(!job.version, "it has a version");
   if (status.state() == JobStatus::CANCELLED) require(job.cancel_sent, "nobody asked for that");
@@ -177,7 +185,7 @@ std::vector<std::string> Auditor::Endings() const {
 }
 
 void Auditor::CheckNothingIsLeft() {
-  for (const ObjectInfo& marker : world_.store.List(state_url_ + "/queue")) {
+  for (const ObjectInfo& marker : world_.store.List(std::string(kStateUrl) + "/queue")) {
     world_.Fail(std::format("{} is still there", marker.url));
   }
 }

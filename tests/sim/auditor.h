@@ -12,14 +12,17 @@
 
 namespace nearjoin::sim {
 
+inline constexpr const char* kStateUrl = "/state";
+
 class Auditor {
  public:
   using Answer = std::optional<std::vector<Match>>;  // Nothing: the job must fail on its input.
 
-  Auditor(World& world, std::string state_url);
+  explicit Auditor(World& world);
 
   // Called again if an input is overwritten: the job may then give either answer, or fail.
   void Expect(const Job& job, Answer answer);
+  void ExpectAnything(const Job& job);
   void NoteSubmit(const std::string& job_id);
   void NoteCancel(const std::string& job_id) { jobs_.at(job_id).cancel_sent = true; }
   void AllowReplacedFilesToGo() { replaced_files_stay_ = false; }
@@ -28,6 +31,8 @@ class Auditor {
   void Hear(const std::string& job_id, const Response& response, bool was_accepted);
 
   bool Accepted(const std::string& job_id) const { return jobs_.at(job_id).accepted; }
+  // Its rows, sorted, once it has a version.
+  const Answer& Published(const std::string& job_id) const { return jobs_.at(job_id).published; }
   // The jobs that have neither been refused nor left an ending in the store.
   std::vector<std::string> Unfinished() const;
   // How the jobs ended, as their clients heard it.
@@ -35,10 +40,13 @@ class Auditor {
   // Once the cluster is quiet.
   void CheckNothingIsLeft();
 
+  std::function<void(const std::string& job_id)> on_version = [](const std::string&) {};
+
  private:
   struct Record {
     std::string out;
-    std::vector<Answer> answers;
+    std::vector<Answer> answers;  // None: any will do.
+    Answer published;
     bool submitted = false;
     std::set<std::string> earlier;  // Jobs that were acknowledged before this one was first sent.
     bool accepted = false;
@@ -62,7 +70,6 @@ class Auditor {
   bool Excuses(const Record& job, const Failure& failure) const;
 
   World& world_;
-  std::string state_url_;
   std::map<std::string, Record> jobs_;
   std::map<std::string, Output> outputs_;
   int worker_crashes_ = 0;

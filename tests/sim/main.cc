@@ -30,10 +30,11 @@ int Search(uint64_t first, uint64_t count, size_t enough_failures) {
 }
 
 bool PrintRun(const char* name, const Figures& run, const Figures& calm) {
-  std::cout << std::format("{:<24}{:7.1f} s {:5.2f}x {:6.1f} k {:8} tiles and {} blocks redone, {} reloads {}\n",
-                           name, run.seconds, run.seconds / calm.seconds, run.shuffled_per_k,
-                           run.counters.tiles_redone(), run.counters.tasks_redone(),
-                           run.counters.stripes_reloaded(), run.failure)
+  std::cout << std::format(
+                   "{:<24}{:7.1f} s {:5.2f}x {:6.1f} k {:8} tiles and {} blocks redone, {} reloads {}\n",
+                   name, run.seconds, run.seconds / calm.seconds, run.shuffled_per_k,
+                   run.counters.tiles_redone(), run.counters.tasks_redone(), run.counters.stripes_reloaded(),
+                   run.failure)
             << std::flush;
   return run.failure.empty();
 }
@@ -46,8 +47,9 @@ int Measure(const Scale& scale, bool calm_only) {
       "{} stripes in {} copies, blocks of {}, tiles of {:.0f} ms\n"
       "scoring takes {:.1f} s, at {:.0f}% of the workers' speed; they are busy {:.0f}% of the whole job\n"
       "the leader sends and receives {:.0f} messages a second\n",
-      layout.stripes(), layout.copies(), layout.block_rows(), 1000 * layout.tile_seconds(), calm.scoring_seconds,
-      100 * calm.ideal_seconds / calm.scoring_seconds, 100 * calm.busy_share, calm.leader_messages_per_second);
+      layout.stripes(), layout.copies(), layout.block_rows(), 1000 * layout.tile_seconds(),
+      calm.scoring_seconds, 100 * calm.ideal_seconds / calm.scoring_seconds, 100 * calm.busy_share,
+      calm.leader_messages_per_second);
   bool passed = PrintRun("undisturbed", calm, calm);
   if (calm_only) return passed ? 0 : 1;
 
@@ -94,9 +96,11 @@ int main(int argc, char** argv) {
   measure->add_option("--workers", scale.workers)->check(CLI::PositiveNumber);
   measure->add_option("--queries", scale.queries)->check(CLI::PositiveNumber);
   measure->add_option("--base-rows", scale.base_rows)->check(CLI::PositiveNumber);
-  measure->add_option_function<uint32_t>("--stripes", [&](uint32_t count) { scale.tuning.set_stripes(count); });
+  measure->add_option_function<uint32_t>("--stripes",
+                                         [&](uint32_t count) { scale.tuning.set_stripes(count); });
   measure->add_option_function<uint32_t>("--copies", [&](uint32_t count) { scale.tuning.set_copies(count); });
-  measure->add_option_function<uint32_t>("--block-rows", [&](uint32_t rows) { scale.tuning.set_block_rows(rows); });
+  measure->add_option_function<uint32_t>("--block-rows",
+                                         [&](uint32_t rows) { scale.tuning.set_block_rows(rows); });
   measure->add_option("--seed", scale.seed);
   measure->add_flag("--sorted", scale.sorted, "Sort the base by cluster");
   measure->add_flag("--calm", calm_only, "Only the undisturbed run");

@@ -10,16 +10,6 @@
 namespace nearjoin::sim {
 namespace {
 
-std::optional<std::vector<Row>> ValidRows(const Table& table, const TableSpec& spec) {
-  std::vector<Row> rows = table.Rows();
-  for (int64_t position = 0; spec.row_ids() && position < std::ssize(rows); ++position) {
-    rows[position].id = position;
-  }
-  const size_t invalid = std::erase_if(rows, [](const Row& row) { return !row.valid(); });
-  if (invalid > 0 && !spec.skip_invalid()) return std::nullopt;
-  return rows;
-}
-
 std::optional<int64_t> Carried(const TableSpec& spec, const Row& row) {
   return spec.columns().empty() ? std::nullopt : std::optional(row.tag);
 }
@@ -54,6 +44,16 @@ void AddMatches(const JobSpec& spec, const Row& query, const std::vector<Row>& b
 }
 
 }  // namespace
+
+std::optional<std::vector<Row>> ValidRows(const Table& table, const TableSpec& spec) {
+  std::vector<Row> rows = table.Rows();
+  for (int64_t position = 0; spec.row_ids() && position < std::ssize(rows); ++position) {
+    rows[position].id = position;
+  }
+  const size_t invalid = std::erase_if(rows, [](const Row& row) { return !row.valid(); });
+  if (invalid > 0 && !spec.skip_invalid()) return std::nullopt;
+  return rows;
+}
 
 std::optional<std::vector<Match>> Solve(const JobSpec& spec, const Table& queries, const Table& base) {
   const auto query_rows = ValidRows(queries, spec.queries());

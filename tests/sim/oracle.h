@@ -9,6 +9,9 @@
 
 namespace nearjoin::sim {
 
+// With the ids that the job gives them. Nothing if the job must fail on an invalid one.
+std::optional<std::vector<Row>> ValidRows(const Table& table, const TableSpec& spec);
+
 // The result rows, sorted. Nothing if the job must fail on its input.
 std::optional<std::vector<Match>> Solve(const JobSpec& spec, const Table& queries, const Table& base);
 

@@ -84,7 +84,8 @@ void Process::Launch(Work work) {
 void Process::Execute(Work& work) {
   std::optional<Error> error;
   try {
-    if (world_.dice.Chance(world_.weather.out_of_memory)) throw Error(ErrorKind::kUnavailable, "out of memory");
+    if (world_.dice.Chance(world_.weather.out_of_memory))
+      throw Error(ErrorKind::kUnavailable, "out of memory");
     std::exchange(work.run, nullptr)();
   } catch (const std::exception& exception) {
     error = Error::From(exception);

@@ -12,7 +12,6 @@
 namespace nearjoin::sim {
 namespace {
 
-constexpr const char* kStateUrl = "/state";
 constexpr uint32_t kK = 20;
 constexpr uint64_t kMemoryBytes = uint64_t{4} << 30;
 constexpr double kSubmitSeconds = 10;  // When all workers have joined.
@@ -40,7 +39,8 @@ Table ClusteredTable(Dice& dice, const std::string& url, int rows, bool sorted) 
 Job StandIn(Dice& dice, const Scale& scale, const Layout& real) {
   Job job{.id = "job",
           .queries = ClusteredTable(dice, "/in/queries", DivideUp(scale.queries, real.block_rows()), false),
-          .base = ClusteredTable(dice, "/in/base", real.stripes() * real.passes() * kRowsPerStripe, scale.sorted)};
+          .base = ClusteredTable(dice, "/in/base", real.stripes() * real.passes() * kRowsPerStripe,
+                                 scale.sorted)};
   job.spec.mutable_queries()->set_url(job.queries.url);
   job.spec.mutable_base()->set_url(job.base.url);
   job.spec.set_out("/out");
@@ -104,7 +104,7 @@ Figures RunAtScale(const Scale& scale, Blow blow, double blow_seconds) {
 
   World world(scale.seed, nullptr);
   world.weather = {.message_seconds = 0.001, .store_seconds = 0.02};
-  Auditor auditor(world, kStateUrl);
+  Auditor auditor(world);
   const Job job = StandIn(world.dice, scale, layout);
   job.queries.Write(world.store);
   job.base.Write(world.store);
@@ -112,23 +112,28 @@ Figures RunAtScale(const Scale& scale, Blow blow, double blow_seconds) {
 
   const std::vector<Address> coordinators{"leader", "standby"};
   for (const Address& address : coordinators) {
-    world.Add({address, [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }}, address == "leader" ? 0 : 2);
+    world.Add({address, [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }},
+              address == "leader" ? 0 : 2);
   }
   std::vector<Address> workers;
   double total_speed = 0;
   for (uint32_t number = 0; number < scale.workers; ++number) {
     const double speed = world.dice.Real(2.0 / 3, 4.0 / 3) / (world.dice.Chance(0.02) ? 2 : 1);
     total_speed += speed;
-    world.Add({.address = workers.emplace_back(std::format("w{}", number)),
-             .make_node = [&](Runtime& runtime) { return MakeWorker(runtime, {coordinators, 1, kMemoryBytes}); },
-             .speed = speed}, world.dice.Real(2, 4));
+    world.Add(
+        {.address = workers.emplace_back(std::format("w{}", number)),
+         .make_node = [&](Runtime& runtime) { return MakeWorker(runtime, {coordinators, 1, kMemoryBytes}); },
+         .speed = speed},
+        world.dice.Real(2, 4));
   }
   world.timeline.RunFor(kSubmitSeconds);
 
   AcceptWithRealCosts(world.store, job, fleet, layout);
-  world.Add({"user", [&](Runtime& runtime) {
-                       return std::make_unique<User>(runtime, auditor, job, coordinators, User::Habits());
-                     }}, 0);
+  world.Add({"user",
+             [&](Runtime& runtime) {
+               return std::make_unique<User>(runtime, auditor, job, coordinators, User::Habits());
+             }},
+            0);
   world.timeline.After(blow_seconds, [&] { Strike(world, blow, workers); });
   world.at("leader").messages = 0;
   world.timeline.RunUntil(kLongestSeconds,

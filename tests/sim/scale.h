@@ -22,7 +22,7 @@ enum class Blow { kNone, kKillQuarter, kKillLeader, kPauseWorker, kSlowWorker };
 struct Figures {
   std::string failure;
   Layout layout;
-  double seconds = 0;  // From submit to commit.
+  double seconds = 0;        // From submit to commit.
   double ideal_seconds = 0;  // To score each tile once, at the sum of the workers' speeds.
   double scoring_seconds = 0;
   double busy_share = 0;      // Of the workers' time, from submit to commit.

@@ -12,13 +12,12 @@
 #include "cluster/nodes.h"
 #include "sim/janitor.h"
 #include "sim/nemesis.h"
-#include "sim/oracle.h"
+#include "sim/reference.h"
 #include "sim/user.h"
 
 namespace nearjoin::sim {
 namespace {
 
-constexpr const char* kStateUrl = "/state";
 constexpr uint64_t kMemoryBytes = uint64_t{1} << 30;
 constexpr double kRecoverySeconds = 300;
 constexpr double kAnswerSeconds = 30;
@@ -27,10 +26,13 @@ constexpr double kQuietSeconds = 15;  // Longer than anything is delayed.
 class Scenario {
  public:
   Scenario(uint64_t seed, std::ostream* trace)
-      : world_(seed, trace), storm_seconds_(dice_.LogReal(2, 40)), auditor_(world_, kStateUrl) {
+      : world_(seed, trace), storm_seconds_(dice_.LogReal(2, 40)), auditor_(world_) {
     world_.weather = {.message_seconds = dice_.LogReal(1e-4, 0.02),
                       .store_seconds = dice_.LogReal(1e-3, 0.04),
                       .compute_seconds = dice_.LogReal(0.003, 0.2)};
+    auditor_.on_version = [this](const std::string& job_id) {
+      while (const auto next = after_version_.extract(job_id)) world_.timeline.After(0, next.mapped());
+    };
     AddCluster();
     for (int job = dice_.Pick({1, 1, 2, 2, 3}); job > 0; --job) AddJob();
     if (dice_.Chance(0.3)) AddJanitor();
@@ -49,6 +51,7 @@ class Scenario {
     }
     verdict.recovery_seconds = world_.timeline.now() - storm_seconds_;
 
+    Await(kQuietSeconds, [&] { return users_.size() == cast_.clients.size(); });
     for (User* user : users_) user->AskAgain();
     if (!Await(kAnswerSeconds, [&] { return std::ranges::all_of(users_, &User::satisfied); })) {
       world_.Fail("a client never hears how its job ended");
@@ -103,14 +106,36 @@ class Scenario {
         DrawJob(dice_, std::format("job{}", jobs_.size()), dice_.Chance(0.8) ? "/out/main" : "/out/other"));
     job.queries.Write(world_.store);
     job.base.Write(world_.store);
-    auditor_.Expect(job, Solve(job.spec, job.queries, job.base));
-
     // Some jobs are under way when the core heals, and some have long ended.
     const double submit_at = storm_seconds_ * dice_.Real(0, 1);
-    AddUser(job, submit_at);
-    if (dice_.Chance(0.3)) AddUser(job, dice_.Pick({submit_at, dice_.Real(submit_at, storm_seconds_)}));
-    if (dice_.Chance(0.07))
+    if (!job.spec.index().empty()) return SubmitWithIndex(job, submit_at / 2);
+    Submit(job, RightAnswer(job), submit_at);
+    if (dice_.Chance(0.07)) {
       world_.timeline.After(submit_at + dice_.LogReal(0.02, 5), [&] { Overwrite(job); });
+    }
+  }
+
+  void Submit(const Job& job, const Auditor::Answer& answer, double seconds) {
+    auditor_.Expect(job, answer);
+    AddUser(job, seconds);
+    if (dice_.Chance(0.3)) AddUser(job, seconds + dice_.Pick({0.0, dice_.LogReal(0.1, kQuietSeconds)}));
+  }
+
+  // The join waits for the first build. Later builds race with it, and keep what files they can.
+  void SubmitWithIndex(const Job& join, double seconds) {
+    const Job& first = jobs_.emplace_back(IndexJobFor(join, join.id + "index"));
+    const Auditor::Answer index = RightAnswer(first);
+    Submit(first, index, seconds);
+    const int rebuilds = dice_.Pick({0, 0, 1, 2});
+    for (int number = 0; number < rebuilds; ++number) {
+      const Job& again = jobs_.emplace_back(IndexJobFor(join, std::format("{}again{}", join.id, number)));
+      Submit(again, index, seconds + dice_.LogReal(0.1, 10));
+    }
+    after_version_.emplace(first.id, [this, &join, rebuilds, answer = RightAnswer(join)] {
+      Submit(join, answer, dice_.LogReal(0.01, 3));
+      // The version that it pinned may be replaced, and then cleaned up.
+      if (rebuilds > 0 && !keeps_replaced_files_) auditor_.Expect(join, answer);
+    });
   }
 
   void AddUser(const Job& job, double start_seconds) {
@@ -129,7 +154,8 @@ class Scenario {
   void AddJanitor() {
     Janitor::Chores chores{kStateUrl, {}, dice_.Pick({0, 0, 86'400'000}), dice_.LogReal(0.3, 3)};
     for (const Job& job : jobs_) chores.outputs.push_back(job.spec.out());
-    if (chores.retention_ms == 0) auditor_.AllowReplacedFilesToGo();
+    keeps_replaced_files_ = chores.retention_ms > 0;
+    if (!keeps_replaced_files_) auditor_.AllowReplacedFilesToGo();
     AddMachine({"janitor", [chores](Runtime& runtime) { return std::make_unique<Janitor>(runtime, chores); }},
                0);
   }
@@ -138,7 +164,7 @@ class Scenario {
     Table& table = dice_.Chance(0.7) ? job.base : job.queries;
     world_.timeline.Trace("{} is overwritten", table.url);
     table.WriteFile(world_.store, Revise(dice_, table));
-    auditor_.Expect(job, Solve(job.spec, job.queries, job.base));
+    auditor_.Expect(job, RightAnswer(job));
   }
 
   World world_;
@@ -147,7 +173,9 @@ class Scenario {
   Auditor auditor_;
   Cast cast_;
   std::deque<Job> jobs_;
+  std::multimap<std::string, std::function<void()>> after_version_;  // By the job that must publish first.
   std::vector<User*> users_;
+  bool keeps_replaced_files_ = true;
   std::optional<Nemesis> nemesis_;
 };
 
@@ -163,7 +191,11 @@ void SayLastWords(int signal) {
 
 Verdict RunSeed(uint64_t seed, std::ostream* trace) {
   last_words = std::format("seed {} crashed\n", seed);
-  return Scenario(seed, trace).Run();
+  try {
+    return Scenario(seed, trace).Run();
+  } catch (const std::exception& exception) {
+    return {.failure = exception.what()};
+  }
 }
 
 Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures) {

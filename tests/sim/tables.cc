@@ -43,7 +43,7 @@ std::optional<int64_t> IntegerAt(const arrow::Array* column, int64_t row) {
 }
 
 std::optional<Id> IdAt(const arrow::Array* column, int64_t row) {
-  if (column->IsNull(row)) return std::nullopt;
+  if (column == nullptr || column->IsNull(row)) return std::nullopt;
   if (arrow::is_integer(column->type_id())) return *IntegerAt(column, row);
   return Unwrap(column->GetScalar(row))->ToString();
 }
@@ -108,6 +108,13 @@ std::vector<Match> ReadMatches(std::string bytes) {
 
   std::vector<Match> matches;
   for (int64_t row = 0; row < batch->num_rows(); ++row) {
+    if (scores == nullptr) {
+      matches.push_back({.query_id = IdAt(column("source_row"), row).value(),
+                         .rank = IntegerAt(column("centroid"), row),
+                         .base_id = IdAt(column("id"), row),
+                         .base_tag = IntegerAt(column("tag"), row)});
+      continue;
+    }
     matches.push_back({.query_id = IdAt(column("query_id"), row).value(),
                        .rank = IntegerAt(column("rank"), row),
                        .base_id = IdAt(column("base_id"), row),

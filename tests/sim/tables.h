@@ -48,7 +48,8 @@ struct Match {
   std::string ToString() const;
 };
 
-// Decodes a part file with Parquet's own reader.
+// Decodes a part file with Parquet's own reader. An index's rows come with their source row as the
+// query, and their centroid as the rank.
 std::vector<Match> ReadMatches(std::string bytes);
 
 }  // namespace nearjoin::sim

@@ -67,6 +67,18 @@ void DrawOptions(Dice& dice, JobSpec& spec) {
   }
 }
 
+void DrawApproximation(Dice& dice, const std::string& index_url, JobSpec& spec) {
+  spec.set_approx(true);
+  spec.set_lists(dice.Int(2, 12));
+  spec.set_seed(dice.Next());
+  if (dice.Chance(0.6)) {
+    spec.set_nprobe(dice.Int(1, 3));
+  } else {
+    spec.set_recall(dice.Pick({0.5, 0.95}));
+  }
+  if (dice.Chance(0.5)) spec.set_index(index_url);
+}
+
 void DrawTuning(Dice& dice, Tuning& tuning) {
   if (dice.Chance(0.05)) return;
   tuning.set_stripes(dice.Int(0, 8));
@@ -87,6 +99,7 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out) {
   spec.mutable_queries()->set_url("/in/" + id + "/queries");
   spec.mutable_base()->set_url("/in/" + id + "/base");
   DrawOptions(dice, spec);
+  if (dice.Chance(0.2)) DrawApproximation(dice, "/in/" + id + "/index", spec);
   DrawTuning(dice, *spec.mutable_tuning());
 
   const Style style{.dims = dice.Pick({1, 2, 3, 9}),
@@ -109,6 +122,17 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out) {
   const int highest_id = dice.Pick({3, 40, 100'000});
   for (int& number : base_ids) number = dice.Int(0, highest_id);
   job.base = DrawTable(dice, style, spec.base().url(), base_ids, invalid_share());
+  return job;
+}
+
+Job IndexJobFor(const Job& join, const std::string& id) {
+  Job job{.id = id, .base = join.base};
+  job.spec.set_kind(JobSpec::INDEX);
+  *job.spec.mutable_base() = join.spec.base();
+  job.spec.set_out(join.spec.index());
+  job.spec.set_metric(join.spec.metric());
+  job.spec.set_lists(join.spec.lists());
+  job.spec.set_seed(join.spec.seed());
   return job;
 }
 

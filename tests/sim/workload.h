@@ -19,6 +19,9 @@ struct Job {
 
 Job DrawJob(Dice& dice, const std::string& id, const std::string& out);
 
+// Builds the index that the join names.
+Job IndexJobFor(const Job& join, const std::string& id);
+
 // The same table with other vectors in one file, which is returned.
 size_t Revise(Dice& dice, Table& table);
 

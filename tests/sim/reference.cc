@@ -1,0 +1,86 @@
+#include "sim/reference.h"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include "cluster/nodes.h"
+#include "sim/oracle.h"
+#include "sim/user.h"
+
+namespace nearjoin::sim {
+namespace {
+
+Auditor::Answer RunUndisturbed(const Job& wanted) {
+  constexpr double kLongestSeconds = 60;
+  std::deque jobs{wanted};
+  if (!wanted.spec.index().empty()) jobs.push_front(IndexJobFor(wanted, "index"));
+  World world(0, nullptr);
+  Auditor auditor(world);
+  wanted.queries.Write(world.store);
+  wanted.base.Write(world.store);
+  world.Add({"c", [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }}, 0);
+  world.Add({"w", [](Runtime& runtime) { return MakeWorker(runtime, {{"c"}, 1, uint64_t{1} << 30}); }}, 0);
+  for (Job& job : jobs) {
+    job.spec.clear_tuning();
+    auditor.ExpectAnything(job);
+    const auto make_user = [&](Runtime& runtime) {
+      return std::make_unique<User>(runtime, auditor, job, std::vector<Address>{"c"}, User::Habits());
+    };
+    world.Add({job.id, make_user}, 0.1);
+    Require(world.timeline.RunUntil(kLongestSeconds, [&] { return auditor.Unfinished().empty(); }),
+            "an undisturbed job to end");
+    if (!auditor.Published(job.id)) break;
+  }
+  world.CrashAll();
+  Require(world.failure().empty(), "an undisturbed job to pass, but " + world.failure());
+  return auditor.Published(wanted.id);
+}
+
+// Each query has as many rows as it would in an exact join, and they are true matches, in the true order.
+void RequireSoundJoin(const Job& job, const std::vector<Match>& rows) {
+  JobSpec unlimited = job.spec;
+  unlimited.set_k(job.base.Rows().size() + 1);
+  std::map<Id, std::vector<Match>> truth, found;
+  const auto all = Solve(unlimited, job.queries, job.base);
+  Require(all.has_value(), "a job on bad input to fail");
+  for (const Match& match : *all) truth[match.query_id].push_back(match);
+  for (const Match& match : rows) found[match.query_id].push_back(match);
+
+  const bool has_threshold = job.spec.has_min_score() || job.spec.has_max_distance();
+  for (const auto& [query, matches] : truth) {
+    const std::vector<Match>& got = found[query];
+    Require(got.size() == std::min<size_t>(job.spec.k(), matches.size()) || has_threshold,
+            "k rows for each query, or all its matches");
+    if (has_threshold && got.size() == 1 && !got.front().rank) continue;
+    auto next = matches.begin();
+    for (int64_t rank = 0; const Match& match : got) {
+      next = std::find_if(next, matches.end(), [&](Match other) {
+        if (other.rank) other.rank = rank + 1;
+        return other == match;
+      });
+      Require(next++ != matches.end(), "a true match in the true order, not " + match.ToString());
+      ++rank;
+    }
+  }
+  Require(found.size() == truth.size(), "rows only for queries that have them");
+}
+
+}  // namespace
+
+Auditor::Answer RightAnswer(const Job& job) {
+  const bool is_index = job.spec.kind() == JobSpec::INDEX;
+  if (!is_index && !job.spec.approx()) return Solve(job.spec, job.queries, job.base);
+  Auditor::Answer answer = RunUndisturbed(job);
+  if (is_index) {
+    const auto valid = ValidRows(job.base, job.spec.base());
+    Require(answer ? valid && valid->size() == answer->size() : !valid, "an index of all valid rows");
+  } else if (answer) {
+    RequireSoundJoin(job, *answer);
+  } else {
+    Require(!Solve(job.spec, job.queries, job.base), "a job on sound input to commit");
+  }
+  return answer;
+}
+
+}  // namespace nearjoin::sim
