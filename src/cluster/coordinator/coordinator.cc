@@ -75,6 +75,7 @@ class Coordinator : public Node {
     for (const Address& worker : roster_.Expire(runtime_.Now())) {
       Lose(worker, roster_.members().at(worker).latest.incarnation());
     }
+    if (leader_ && election_) leader_->set_in_doubt(election_->InDoubt());
     if (leader_) leader_->Tick();
     scope_.After(kTickSeconds, [this] { Tick(); });
   }

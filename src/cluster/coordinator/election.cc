@@ -27,6 +27,8 @@ Election::Election(Runtime& runtime, const std::string& state_url, const Roster&
       [this](bool) { Read(); }, on_error_);
 }
 
+bool Election::InDoubt() const { return runtime_.Now() - renewed_at_ > kTakeOverSeconds; }
+
 void Election::Read() {
   scope_.Try(
       Scope::Lane::kStore, 0,
@@ -71,6 +73,7 @@ void Election::Write(uint64_t epoch) {
         return true;
       },
       [this, epoch](bool) {
+        renewed_at_ = runtime_.Now();
         if (epoch_ != epoch) on_change_(epoch_ = epoch);
         scope_.After(kBeatSeconds, [this] { Read(); });
       },

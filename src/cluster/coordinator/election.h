@@ -17,6 +17,9 @@ class Election {
   Election(Runtime& runtime, const std::string& state_url, const Roster& roster,
            std::function<void(std::optional<uint64_t>)> on_change, Scope::OnError on_error);
 
+  // This leader has not renewed its record for so long that another may have taken over.
+  bool InDoubt() const;
+
  private:
   void Read();
   void Consider(const Leadership& record);
@@ -31,6 +34,7 @@ class Election {
   std::optional<uint64_t> epoch_;  // While leading.
   uint64_t seen_beat_ = 0;
   double seen_at_ = 0;
+  double renewed_at_ = 0;
   double outnumbered_since_ = runtime_.Now();
   Scope scope_;
 };

@@ -312,6 +312,7 @@ void Leader::SendOrders(const Address& worker) {
   Message message;
   Orders& orders = *message.mutable_orders();
   orders.set_epoch(epoch_);
+  orders.set_in_doubt(in_doubt_);
   orders.set_sequence(++sequence_);
   orders.set_heartbeat_seconds(roster_.HeartbeatSeconds());
   if (scheduler_) scheduler_->FillOrders(worker, orders);

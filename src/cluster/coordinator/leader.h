@@ -21,6 +21,7 @@ class Leader {
   void OnLost(const Address& worker, uint64_t incarnation);
   void OnHeartbeat(const Address& worker);
   void Tick();
+  void set_in_doubt(bool in_doubt) { in_doubt_ = in_doubt; }
 
   void DescribeJobs(ClusterStatus& status) const;
 
@@ -57,6 +58,7 @@ class Leader {
   const CoordinatorOptions& options_;
   const Roster& roster_;
   uint64_t epoch_;
+  bool in_doubt_ = false;
   std::function<void(const std::string&)> note_;
 
   std::map<std::string, Job> jobs_;                       // Accepted, and not ended.

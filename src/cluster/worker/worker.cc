@@ -36,8 +36,11 @@ class Worker : public Node {
  private:
   void Follow(const Address& leader, Orders orders) {
     const auto rank = std::tuple(orders.epoch(), leader, orders.sequence());
-    if (rank <= followed_ && runtime_.Now() - followed_at_ < kLeaderSilenceSeconds) return;
+    const bool same_leader = orders.epoch() == std::get<0>(followed_) && leader == std::get<1>(followed_);
+    const bool outranks = same_leader || orders.in_doubt() == in_doubt_ ? rank > followed_ : in_doubt_;
+    if (!outranks && runtime_.Now() - followed_at_ < kLeaderSilenceSeconds) return;
     followed_ = rank;
+    in_doubt_ = orders.in_doubt();
     followed_at_ = runtime_.Now();
     heartbeat_seconds_ = orders.heartbeat_seconds();
 
@@ -82,6 +85,7 @@ class Worker : public Node {
   double heartbeat_seconds_ = kFirstHeartbeatSeconds;
   std::tuple<uint64_t, Address, uint64_t> followed_;  // Epoch, leader and sequence of the latest orders.
   double followed_at_ = 0;
+  bool in_doubt_ = false;
   bool report_due_ = false;
   std::optional<Shift> shift_;
   Scope scope_;
