@@ -45,12 +45,14 @@ class Scope {
         });
   }
 
-  // The same on the store's lane, but after reporting a kUnavailable it tries again, without end.
+  // The same, but after reporting a kUnavailable it tries again, without end.
   template <typename Work, typename Done>
-  void Persist(double cost, Work work, Done done, const OnError& failed, double pause = kFirstPause) {
-    Try(Lane::kStore, cost, work, done, [=, this](const Error& error) {
+  void Persist(double cost, Work work, Done done, const OnError& failed, Lane lane = Lane::kStore,
+               double pause = kFirstPause) {
+    Try(lane, cost, work, done, [=, this](const Error& error) {
       if (error.kind() == ErrorKind::kUnavailable) {
-        After(pause, [=, this] { Persist(cost, work, done, failed, std::min(2 * pause, kLongestPause)); });
+        After(pause,
+              [=, this] { Persist(cost, work, done, failed, lane, std::min(2 * pause, kLongestPause)); });
       }
       failed(error);
     });

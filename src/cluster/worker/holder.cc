@@ -78,7 +78,11 @@ void Holder::OnTile(const Address& owner, Tile tile) {
         result.set_pairs(scored.pairs);
         return reply;
       },
-      [this, ticket](PeerMessage reply) { Reply(ticket, std::move(reply)); }, site_.on_error);
+      [this, ticket](PeerMessage reply) { Reply(ticket, std::move(reply)); },
+      [this, ticket](const Error& error) {
+        site_.on_error(error);
+        Reply(ticket, {});
+      });
 }
 
 void Holder::Reply(const Ticket& ticket, PeerMessage reply) {

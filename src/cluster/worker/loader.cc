@@ -137,8 +137,8 @@ void Loader::Arrive(uint32_t index, Rows rows) {
       std::vector<Rows> chunks;
       chunks.reserve(slots_.size());
       for (const Slot& each : slots_) chunks.push_back(*each.rows);
-      scope_.Try(
-          Scope::Lane::kCompute, site_.Cost(site_.layout().stripe_seconds()),
+      scope_.Persist(
+          site_.Cost(site_.layout().stripe_seconds()),
           [engine = site_.engine, chunks = std::move(chunks)]() mutable {
             return engine->BuildStripe(std::move(chunks));
           },
@@ -146,7 +146,7 @@ void Loader::Arrive(uint32_t index, Rows rows) {
             stripe_ = std::move(stripe);
             on_ready_();
           },
-          site_.on_error);
+          site_.on_error, Scope::Lane::kCompute);
     }
   }
   StartMore();
@@ -176,8 +176,8 @@ void Loader::ServeMore() {
   if (serving_ || to_serve_.empty()) return;
   serving_ = true;
   const auto [slot, to] = *to_serve_.begin();
-  scope_.Try(
-      Scope::Lane::kStore, 0,
+  scope_.Persist(
+      0,
       [batch = slots_[slot].rows->batch, identity = site_.engine->identity()] {
         return SealBatch(batch, identity);
       },
