@@ -49,7 +49,8 @@ void Placement::NoteReady(const Address& worker, uint32_t stripe, double now) {
   if (index >= copies_.size()) return;
   const auto copy = copies_[index].find(worker);
   if (copy == copies_[index].end() || copy->second.ready) return;
-  load_seconds_ = std::max(0.9 * load_seconds_, now - copy->second.assigned_at);
+  // One load that met a fault must not make the next repair wait for minutes.
+  load_seconds_ = std::clamp(now - copy->second.assigned_at, 0.9 * load_seconds_, 1 + 2 * load_seconds_);
   copy->second = {copy->second.assigned_at, true};
 }
 

@@ -71,10 +71,14 @@ void Loader::Read(uint32_t slot) {
       },
       [this, slot](Rows rows) {
         --reading_;
+        reads_fail_ = false;
         site_.counters.set_bytes_read(site_.counters.bytes_read() + BytesOf(rows.batch));
         Arrive(slot, std::move(rows));
       },
-      site_.on_error);
+      [this](const Error& error) {
+        reads_fail_ = true;
+        site_.on_error(error);
+      });
 }
 
 void Loader::Ask(uint32_t slot) {
@@ -160,7 +164,7 @@ void Loader::OnFetch(const Address& from, uint32_t index) {
   if (sent != slot.sent_at.end() && site_.runtime.Now() - sent->second < kSilenceSeconds / 2) return;
   if (slot.rows) return Serve(from, index);
   slot.waiting.insert(from);
-  if (!slot.peers.empty()) return;
+  if (!slot.peers.empty() || reads_fail_) return;
   PeerMessage promise;
   *promise.mutable_chunk()->mutable_key() = KeyOf(index);
   site_.Send(from, std::move(promise));

@@ -53,6 +53,7 @@ class Loader {
   std::vector<Slot> slots_;
   size_t missing_;
   size_t reading_ = 0;
+  bool reads_fail_ = false;
   std::set<uint32_t> fetching_;
   std::set<std::pair<uint32_t, Address>> to_serve_;
   bool serving_ = false;
