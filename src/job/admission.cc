@@ -62,8 +62,10 @@ Plan Admit(Store& store, const Submission& submission, Pool& store_pool) {
   const bool named = !submission.job_id.empty();
   if (named) {
     if (auto earlier = ledger.ReadPlan(submission.job_id)) {
+      Plan plan = RequireSameJob(std::move(*earlier), spec);
       // The first submit may have stopped between storing the plan and queueing it.
-      return ledger.Accept(RequireSameJob(std::move(*earlier), spec));
+      if (!ledger.ReadEnding(plan.job_id())) ledger.Enqueue(plan.job_id());
+      return plan;
     }
   }
   if (submission.fleet.workers() == 0) {

@@ -90,10 +90,13 @@ void Leader::Submit(const Caller& caller, const Request::Submit& submit) {
   scope_.Try(
       Scope::Lane::kStore, 0,
       [&store = runtime_.store(), &pool = runtime_.store_pool(), submission] {
-        return Admit(store, submission, pool);
+        Plan plan = Admit(store, submission, pool);
+        auto ending = Ledger(store, plan.state_url()).ReadEnding(plan.job_id());
+        return std::pair(std::move(plan), std::move(ending));
       },
-      [this, key](Plan plan) {
-        const JobStatus* ended = FindEnded(plan.job_id());
+      [this, key](std::pair<Plan, std::optional<JobStatus>> admitted) {
+        auto& [plan, ending] = admitted;
+        const JobStatus* ended = ending ? &*ending : FindEnded(plan.job_id());
         const JobStatus status = ended != nullptr ? *ended : StatusOf(Enqueue(std::move(plan)));
         for (const Caller& each : admitting_.at(key)) Answer(each, status);
         admitting_.erase(key);
