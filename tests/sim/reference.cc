@@ -21,6 +21,7 @@ Auditor::Answer RunUndisturbed(const Job& wanted) {
   wanted.base.Write(world.store);
   world.Add({"c", [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }}, 0);
   world.Add({"w", [](Runtime& runtime) { return MakeWorker(runtime, {{"c"}, 1, uint64_t{1} << 30}); }}, 0);
+  Auditor::Answer rows;
   for (Job& job : jobs) {
     job.spec.clear_tuning();
     auditor.ExpectAnything(job);
@@ -30,11 +31,12 @@ Auditor::Answer RunUndisturbed(const Job& wanted) {
     world.Add({job.id, make_user}, 0.1);
     Require(world.timeline.RunUntil(kLongestSeconds, [&] { return auditor.Unfinished().empty(); }),
             "an undisturbed job to end");
-    if (!auditor.Published(job.id)) break;
+    rows = auditor.Published(job.id);
+    if (!rows) break;
   }
   world.CrashAll();
   Require(world.failure().empty(), "an undisturbed job to pass, but " + world.failure());
-  return auditor.Published(wanted.id);
+  return rows;
 }
 
 // Each query has as many rows as it would in an exact join, and they are true matches, in the true order.
