@@ -20,15 +20,21 @@ HWY_INLINE void Hide(IntVector& vector) {
 
 uint64_t MultiplyInRegisters(uint64_t rounds) {
   constexpr size_t kSums = kTileQueries * kTileVectors;
-  IntVector codes = hn::Set(Ints(), 0x01020304);
-  IntVector sums[kSums];
-  for (IntVector& sum : sums) sum = hn::Zero(Ints());
+  IntVector query = hn::Set(Ints(), 0x01020304);
+  IntVector rows[kTileVectors];
+  IntVector sums[kTileQueries][kTileVectors];
+  for (IntVector& row : rows) row = query;
+  for (auto& of_query : sums) std::ranges::fill(of_query, query);
   for (uint64_t round = 0; round < rounds; ++round) {
+    for (IntVector& row : rows) Hide(row);
 #pragma unroll
-    for (IntVector& sum : sums) {
-      Hide(codes);
-      sum = AddProducts(sum, codes, codes);
-      Hide(sum);
+    for (auto& of_query : sums) {
+      Hide(query);
+#pragma unroll
+      for (size_t v = 0; v < kTileVectors; ++v) {
+        of_query[v] = AddProducts<false>(of_query[v], rows[v], query);
+        Hide(of_query[v]);
+      }
     }
   }
   return rounds * kSums * kLanes * kGroupBytes * 2;

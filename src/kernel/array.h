@@ -16,10 +16,11 @@ namespace nearjoin::kernel {
 // Floats in the widest vector. Rows of floats are padded to it, and any array may be read this far too long.
 inline constexpr size_t kWidestVector = 16;
 
-inline constexpr size_t kHugePage = 2 * kMiB;
+inline constexpr size_t kCacheLine = 64;
 
 // Covers the whole huge pages inside some bytes, so that no memory is wasted.
 inline void AdviseHugePages(void* start, size_t bytes) {
+  constexpr size_t kHugePage = 2 * kMiB;
   if (std::align(kHugePage, kHugePage, start, bytes) != nullptr) {
     madvise(start, bytes / kHugePage * kHugePage, MADV_HUGEPAGE);
   }
@@ -31,8 +32,7 @@ class Array {
   Array() = default;
   explicit Array(size_t size) : size_(size) {
     const size_t bytes = size * sizeof(T) + kWidestVector * sizeof(float);
-    const std::align_val_t alignment{bytes >= kHugePage ? kHugePage : 64};
-    values_ = {static_cast<T*>(::operator new(bytes, alignment)), Free{alignment}};
+    values_.reset(static_cast<T*>(::operator new(bytes, kAlignment)));
     AdviseHugePages(values_.get(), bytes);
   }
 
@@ -42,9 +42,10 @@ class Array {
   std::span<T> Span(size_t first, size_t count) const { return {data() + first, count}; }
 
  private:
+  static constexpr std::align_val_t kAlignment{kCacheLine};
+
   struct Free {
-    std::align_val_t alignment;
-    void operator()(T* values) const { ::operator delete(values, alignment); }
+    void operator()(T* values) const { ::operator delete(values, kAlignment); }
   };
 
   size_t size_ = 0;
@@ -53,11 +54,10 @@ class Array {
 
 // Asks for the first cache lines of some bytes; the hardware follows on from there.
 inline void Prefetch(const void* start, size_t bytes) {
-  constexpr size_t kLine = 64;
   constexpr size_t kMostBytes = 1024;
   const char* first = static_cast<const char*>(start);
   bytes = std::min(bytes, kMostBytes);
-  for (size_t offset = 0; offset < bytes; offset += kLine) __builtin_prefetch(first + offset);
+  for (size_t offset = 0; offset < bytes; offset += kCacheLine) __builtin_prefetch(first + offset);
   if (bytes > 0) __builtin_prefetch(first + bytes - 1);
 }
 

@@ -15,11 +15,11 @@ using Eigen::MatrixXd;
 using Eigen::VectorXd;
 
 // Prefixes pay if the strongest quarter of the directions holds this much of the energy.
-constexpr double kLeastQuarterShare = 0.5;
+constexpr double kLeastQuarterShare = 0.42;
 // An axis with this many times the mean energy wastes the int8 range of all others.
 constexpr double kOutlierEnergy = 8;
 // How many standard deviations the best of a panel's rows seldom passes.
-constexpr double kLikelyDeviations = 3;
+constexpr double kLikelyDeviations = 2.7;
 
 MatrixXd RandomOrthogonal(Index size) {
   const MatrixXd random = MatrixXd::NullaryExpr(size, size, [&](Index row, Index column) {
@@ -31,11 +31,11 @@ MatrixXd RandomOrthogonal(Index size) {
 // `energies` are those of the principal directions, strongest first.
 std::vector<Prefix> PrefixesFor(const VectorXd& energies) {
   std::vector<Prefix> prefixes;
-  for (const int thirty_seconds : {3, 4, 5, 6, 7, 8, 10, 12, 14, 16, 18, 20}) {
+  for (const int thirty_seconds : {2, 3, 4, 5, 6, 7, 8, 10, 12, 14, 16, 18, 20, 23, 26}) {
     const auto dims = static_cast<uint32_t>(RoundUp(DivideUp(energies.size() * thirty_seconds, 32), 4));
-    if (!prefixes.empty() && prefixes.back().dims == dims) continue;
+    if (dims >= energies.size() || (!prefixes.empty() && prefixes.back().dims == dims)) continue;
     const double deviation = energies.head(dims).norm() / energies.head(dims).sum();
-    prefixes.push_back({dims, static_cast<float>(std::min(1.0, kLikelyDeviations * deviation))});
+    prefixes.push_back({dims, static_cast<float>(kLikelyDeviations * deviation)});
   }
   return prefixes;
 }

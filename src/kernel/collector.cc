@@ -27,7 +27,9 @@ void Collector::Offer(uint32_t query, Candidates found) {
   const std::lock_guard lock(standing.mutex);
   Candidates waiting = standings_.Waiting(query);
   const size_t room = standings_.most_waiting();
-  if (waiting.size + found.size > room) {
+  // A screen gains from every rise of the floor.
+  const bool screened = standings_.shard().space.prefixes().size() > 1;
+  if (waiting.size + found.size > room || (screened && found.size * 32 > waiting.size)) {
     found.Append(waiting);
     waiting.size = 0;
     Narrow(standing, found);

@@ -7,14 +7,9 @@
 namespace nearjoin::kernel {
 namespace {
 
-constexpr uint32_t kLargestK = 10000;
-
 // Costs are counted in int8 pairs.
 double CostToRotate(uint32_t dims) { return 4.0 * dims; }
 double CostToFindBasis(uint32_t dims) { return 400.0 * dims * dims; }
-
-// Rows just below the floor number about k * dims / 300, and each costs as much as 40 pairs.
-uint64_t WideRowsFor(uint64_t k, uint32_t dims) { return std::min(k * dims / 8, 256 * kMiB / dims); }
 
 }  // namespace
 
@@ -22,7 +17,7 @@ Effort Effort::For(const ShardInput& input, uint32_t rows, uint32_t dims, size_t
   const double queries_per_row = input.expected_queries * input.expected_share;
   const double rows_per_query = rows * input.expected_share;
   Effort effort;
-  effort.wide = rows <= WideRowsFor(std::min(input.expected_k, kLargestK), dims);
+  effort.wide = rows <= MostWideRows(dims, input.expected_k);
   effort.cluster = queries_per_row >= 1000 && !effort.wide;
   // One thread finds the basis while the others wait.
   effort.rotate = !effort.wide && CanRotate(rows_per_query, dims) &&
@@ -33,7 +28,10 @@ Effort Effort::For(const ShardInput& input, uint32_t rows, uint32_t dims, size_t
   return effort;
 }
 
-uint64_t Effort::MostWideRows(uint32_t dims) { return WideRowsFor(kLargestK, dims); }
+// With 8-bit codes about k * dims / 300 rows are scored in vain, and each costs as much as 40 pairs.
+uint64_t Effort::MostWideRows(uint32_t dims, uint32_t k) {
+  return std::min(uint64_t{k} * dims / 8, 256 * kMiB / dims);
+}
 
 bool Effort::CanRotate(double rows_per_query, uint32_t dims) {
   return dims >= 16 && dims <= 1536 && rows_per_query >= 16 * CostToRotate(dims);

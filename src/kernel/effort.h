@@ -10,8 +10,7 @@ namespace nearjoin::kernel {
 
 struct Effort {
   static Effort For(const ShardInput& input, uint32_t rows, uint32_t dims, size_t threads);
-  // The most rows for which any k could call for wide codes.
-  static uint64_t MostWideRows(uint32_t dims);
+  static uint64_t MostWideRows(uint32_t dims, uint32_t k);
   // Whether any number of queries could repay a rotation.
   static bool CanRotate(double rows_per_query, uint32_t dims);
 

@@ -69,12 +69,16 @@ uint64_t Layout::MostCells(uint64_t rows, uint32_t dims, uint64_t lists) {
   return std::min(lists + 1, rows / kFewestCellRows) + rows / kShortestLeafCell + rows / MostCellRows(dims);
 }
 
+uint64_t Layout::BytesOfTree(uint64_t rows, uint32_t dims) {
+  return rows <= kLongList ? 0 : (rows / kLeafRows + 64) * (24 * dims + 512);
+}
+
 uint64_t Layout::BytesToCluster(uint64_t rows, uint32_t dims, size_t threads) {
   if (rows <= kLongList) return 0;
   const uint64_t leaves = rows / kLeafRows;
   const uint64_t sample = std::min(rows, SampleRows(leaves));
   // The sample as stored and on the tree's lattice, the centres in several forms, and each thread's batch.
-  return sample * (12 * dims + 64) +
+  return 2 * rows * sizeof(uint32_t) + sample * (12 * dims + 64) +
          (leaves + 128 * std::min<uint64_t>(threads, leaves)) * (40 * dims + 256) +
          threads * kAssignGrain * 24;
 }

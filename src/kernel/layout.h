@@ -41,7 +41,8 @@ class Layout {
   Layout(const ShardInput& input, const Vectors& base, bool cluster, Pool& pool);
 
   static uint64_t MostCells(uint64_t rows, uint32_t dims, uint64_t lists);
-  // The most that training the tree takes.
+  static uint64_t BytesOfTree(uint64_t rows, uint32_t dims);
+  // The most that training the tree, and ordering the rows by it, take.
   static uint64_t BytesToCluster(uint64_t rows, uint32_t dims, size_t threads);
 
   size_t lists() const { return by_list_.keys(); }

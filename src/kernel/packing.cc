@@ -57,11 +57,13 @@ class Packer {
  private:
   struct Measures {
     float radius;
-    float largest;
+    float scale;
     float biases[kAnchors];
   };
 
   static constexpr uint64_t kIndexMask = kMostCellRows - 1;
+  // Some panels have longer tails than the mean, and one that passes its screen costs a whole scan.
+  static constexpr float kTailMargin = 1.1F;
 
   float* Point(size_t index) const { return &points_[index * stride_]; }
 
@@ -95,8 +97,8 @@ class Packer {
       // A zero row has cosine 0 with every query, which is half less than its distance says.
       const float zero_penalty = norms_[index] == 0 ? 0.5F : 0.0F;
       const float bias = space_.metric() == Metric::kDot ? along_centre : -0.5F * squares - zero_penalty;
-      const Measures& measures =
-          measures_[index] = {Length(squares), LargestMagnitude(point, stride_), {bias - along_centre, bias}};
+      const Measures& measures = measures_[index] = {
+          Length(squares), ScaleFor(space_, point, Length(squares), kRowCodes), {bias - along_centre, bias}};
       cell.filtered &= measures.radius < kLongestPoint;
       cell.radius = std::max(cell.radius, measures.radius);
       cell.bias_size = std::max(cell.bias_size, std::abs(bias));
@@ -120,7 +122,7 @@ class Packer {
       const Measures& measures = measures_[index];
       const float rank =
           by_bias ? cell_->best_bias - measures.biases[kOrigin] : cell_->radius - measures.radius;
-      const uint32_t fingerprint = std::bit_cast<uint32_t>(measures.largest) * kMostCellRows;
+      const uint32_t fingerprint = std::bit_cast<uint32_t>(measures.scale) * kMostCellRows;
       order_[index] = uint64_t{std::bit_cast<uint32_t>(rank)} << 32 | fingerprint | index;
     }
     hwy::VQSort(order_.data(), rows_.size(), hwy::SortAscending());
@@ -161,12 +163,12 @@ class Packer {
     for (const uint64_t index : indices) {
       const Measures& row = measures_[index];
       most = {std::max(most.radius, row.radius),
-              std::max(most.largest, row.largest),
+              std::max(most.scale, row.scale),
               {std::max(most.biases[kOrigin], row.biases[kOrigin]),
                std::max(most.biases[kCentre], row.biases[kCentre])}};
     }
     const size_t number = cell_->first_panel + panel;
-    const float scale = ScaleFor(space_, most.radius, most.largest, kLargestRowCode);
+    const float scale = most.scale;
     const size_t groups = out_.groups;
     uint8_t* HWY_RESTRICT codes = &out_.codes[cell_->first_code + panel * kPanelRows * groups * kGroupBytes];
     const uint8_t* HWY_RESTRICT bytes = bytes_.data();
@@ -212,7 +214,7 @@ class Packer {
       }
       for (size_t i = 0; i < prefixes.size(); ++i) {
         out_.prefix_tails[i][cell_->first_panel + panel] = longest[i];
-        usual.tails[i] += longest[i] / static_cast<float>(cell_->panels());
+        usual.tails[i] += kTailMargin * longest[i] / static_cast<float>(cell_->panels());
       }
     }
     for (size_t i = 0; i < prefixes.size(); ++i) {
@@ -255,7 +257,6 @@ HWY_AFTER_NAMESPACE();
 namespace nearjoin::kernel {
 namespace {
 
-constexpr size_t kCacheLine = 64;
 // The register tile reads a narrow panel as if it were whole.
 constexpr size_t kOverrun = kPanelRows * kGroupBytes;
 
@@ -303,14 +304,14 @@ PackedBase::PackedBase(const Vectors& base, const Layout& layout, const Space& s
   HWY_DYNAMIC_DISPATCH(PackCells)(base, layout, space, row_before, pool, *this);
 }
 
-uint64_t PackedBase::BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, size_t threads) {
+uint64_t PackedBase::BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, uint32_t k, size_t threads) {
   const uint64_t stride = RoundUp(dims, kWidestVector);
   const uint64_t per_row = RoundUp(dims, kGroupBytes) + 16;
   const uint64_t per_cell = sizeof(PackedCell) + sizeof(CellPrefixes) + kCacheLine + stride * sizeof(float);
   const uint64_t per_panel = (6 + 2 * kMostPrefixes) * sizeof(float);
   const uint64_t per_thread =
       (std::min<uint64_t>(rows, MostCellRows(dims)) + 16) * (stride * sizeof(float) + 48);
-  const uint64_t if_wide = std::min(rows, Effort::MostWideRows(dims)) * RoundUp(dims, kGroupBytes);
+  const uint64_t if_wide = std::min(rows, Effort::MostWideRows(dims, k)) * RoundUp(dims, kGroupBytes);
   return rows * per_row + if_wide + cells * per_cell + (rows / kPanelRows + cells) * per_panel +
          std::min<uint64_t>(threads, cells) * per_thread;
 }

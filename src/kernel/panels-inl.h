@@ -149,7 +149,8 @@ class PanelScanner {
         const size_t width = WidthOf(*block.cell, block.first + panel);
         const uint8_t* rows = CodesOf(*block.cell, block.first + panel);
         for (size_t slot = 0; slot == 0 || (kTileRows < kPanelRows && slot < width); slot += kTileRows) {
-          const Tile<kTileQueries, kTileVectors> tile(codes, rows + slot * kGroupBytes, width, groups);
+          const Tile<kTileQueries, kTileVectors, kWide> tile(codes, queries_.stride,
+                                                             {rows + slot * kGroupBytes, width, groups});
 #pragma unroll
           for (size_t q = 0; q < kTileQueries; ++q) suspect[q] |= tile.AnyAbove(q, thresholds_[q][panel]);
         }
@@ -202,7 +203,8 @@ class PanelScanner {
   HWY_INLINE bool Multiply(const Block& block, size_t panel, size_t slot, size_t width,
                            const int8_t* const* codes) {
     const Tile<kQueries, kVectors, kWide> tile(
-        codes, CodesOf(*block.cell, block.first + panel) + slot * kGroupBytes, width, packed_.groups);
+        codes, queries_.stride,
+        {CodesOf(*block.cell, block.first + panel) + slot * kGroupBytes, width, packed_.groups});
     bool any = false;
 #pragma unroll
     for (size_t q = 0; q < kQueries; ++q) {

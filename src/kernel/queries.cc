@@ -19,7 +19,7 @@ void SplitQuery(const float* point, const float* errors, const int8_t* codes, co
   for (size_t i = 1; i < space.prefixes().size(); ++i) {
     const int sum =
         std::accumulate(codes + space.prefixes()[i - 1].dims, codes + space.prefixes()[i].dims, 0);
-    split.offsets[i] = split.offsets[i - 1] + kZeroPoint * sum;
+    split.offsets[i] = split.offsets[i - 1] + OffsetPerCode(space) * sum;
   }
 }
 
@@ -56,10 +56,10 @@ HWY_EXPORT(Describe);
 Queries::Queries(const Matrix& stored, const Space& space, Pool& pool)
     : stored(stored),
       stride(space.stride()),
-      code_stride(space.code_stride()),
+
       facts(size()),
       points(size() * stride),
-      codes(size() * code_stride),
+      codes(size() * code_stride()),
       prefixes(space.prefixes().empty() ? 0 : size()) {
   constexpr size_t kBatch = 96;
   const Vectors vectors({&stored, 1});
@@ -75,7 +75,7 @@ Queries::Queries(const Matrix& stored, const Space& space, Pool& pool)
 
 uint64_t Queries::BytesFor(uint64_t queries, uint32_t dims, size_t threads) {
   const uint64_t stride = RoundUp(dims, kWidestVector);
-  return queries * (sizeof(Query) + sizeof(QueryPrefixes) + 6 * stride + 1) + threads * 64 * stride;
+  return queries * (sizeof(Query) + sizeof(QueryPrefixes) + 6 * stride + 128) + threads * 64 * stride;
 }
 
 }  // namespace nearjoin::kernel

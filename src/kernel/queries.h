@@ -50,11 +50,13 @@ struct Queries {
 
   size_t size() const { return stored.rows; }
   float* point(size_t query) const { return &points[query * stride]; }
-  int8_t* code(size_t query) const { return &codes[query * code_stride]; }
+  int8_t* code(size_t query) const { return &codes[query * code_stride()]; }
+  // Room for any form of code. An odd number of cache lines spreads the codes' prefixes over the cache.
+  size_t code_stride() const { return (DivideUp(2 * stride, kCacheLine) | 1) * kCacheLine; }
 
   Matrix stored;
   size_t stride;
-  size_t code_stride;
+
   Array<Query> facts;
   Array<float> points;
   Array<int8_t> codes;

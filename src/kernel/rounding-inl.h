@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <span>
 
 #include "kernel/basis.h"
@@ -23,11 +24,22 @@ using Floats = hn::ScalableTag<float>;
 using Ints = hn::ScalableTag<int32_t>;
 inline constexpr size_t kLanes = hn::MaxLanes(Floats());
 
-// Row codes are stored unsigned, as code + kZeroPoint. AVX2 sums two products in 16 bits, which leaves room
-// for only 7 bits of row code.
-inline constexpr int kZeroPoint = HWY_TARGET == HWY_AVX2 ? 64 : 128;
-inline constexpr int kLargestRowCode = kZeroPoint - 1;
-inline constexpr int kLargestQueryCode = 127;
+// AVX2 has no 8-bit multiply-add into 32 bits. It sums in 16: the first two bytes of each group in one half
+// of a lane and the last two in the other, for kShortSumDims dimensions at a time.
+inline constexpr bool kShortSums = HWY_TARGET == HWY_AVX2;
+inline constexpr size_t kShortSumDims = 64;
+
+struct CodeRange {
+  float largest;  // Of one code.
+  // Of the 32 codes in a short sum, before rounding adds up to 2.83. Then 143 x 229 is below 2^15.
+  float longest_half;
+};
+
+// Row codes are stored unsigned, as code + kZeroPoint. For short sums they have 7 bits, so that two
+// products never saturate.
+inline constexpr int kZeroPoint = kShortSums ? 64 : 128;
+inline constexpr CodeRange kRowCodes = {kZeroPoint - 1, 140};
+inline constexpr CodeRange kQueryCodes = {127, 226};
 
 // Wide codes are signed, and about this long, so that a product stays below 2^30.
 inline constexpr float kWideCodeLength = 32000;
@@ -51,19 +63,33 @@ HWY_INLINE void Subtract(const float* a, const float* b, size_t stride, float* d
   }
 }
 
-HWY_INLINE float LargestMagnitude(const float* point, size_t stride) {
+// The squared length of the longest part of a point that goes into one short sum.
+HWY_INLINE float LongestHalfSquared(const float* point, size_t stride) {
   const Floats d;
-  auto largest = hn::Zero(d);
-  for (size_t dim = 0; dim < stride; dim += kLanes)
-    largest = hn::Max(largest, hn::Abs(hn::Load(d, point + dim)));
-  return hn::ReduceMax(d, largest);
+  auto longest = hn::Zero(d);
+  for (size_t first = 0; first < stride; first += kShortSumDims) {
+    auto sums = hn::Zero(d);
+    for (size_t dim = first; dim < std::min(stride, first + kShortSumDims); dim += kLanes) {
+      sums = hn::MulAdd(hn::Load(d, point + dim), hn::Load(d, point + dim), sums);
+    }
+    sums = hn::Add(sums, hn::Reverse2(d, sums));
+    longest = hn::Max(longest, hn::Add(sums, hn::ConcatLowerUpper(d, sums, sums)));
+  }
+  return hn::ReduceMax(d, longest);
 }
 
-// Never so small that the product of two scales, or of their inverses, leaves float32.
-HWY_INLINE float ScaleFor(const Space& space, float length, float largest_magnitude, int largest_code) {
-  const float scale =
-      space.wide() ? length / kWideCodeLength : largest_magnitude / static_cast<float>(largest_code);
-  return std::max(scale, 0x1p-50F);
+// The finest scale at which a point's codes stay in range. It is never so small that the product of two
+// scales, or of their inverses, leaves float32.
+HWY_INLINE float ScaleFor(const Space& space, const float* point, float length, CodeRange range) {
+  constexpr float kFinest = 0x1p-50F;
+  if (space.wide()) return std::max(kFinest, length / kWideCodeLength);
+  const Floats d;
+  auto largest = hn::Zero(d);
+  for (size_t dim = 0; dim < space.stride(); dim += kLanes)
+    largest = hn::Max(largest, hn::Abs(hn::Load(d, point + dim)));
+  const float scale = std::max(kFinest, hn::ReduceMax(d, largest) / range.largest);
+  if (!kShortSums) return scale;
+  return std::max(scale, Length(LongestHalfSquared(point, space.stride())) / range.longest_half);
 }
 
 struct Rounded {
@@ -101,13 +127,32 @@ HWY_INLINE Rounded Round(const Space& space, const float* point, float scale, in
   return {Length(hn::ReduceSum(d, squares)), hn::ReduceSum(di, sums)};
 }
 
-// `errors` is as in Round.
+// A short sum must shed the rows' zero point before it is widened. So the codes are followed by what the zero
+// point has added to each half, modulo 2^16, up to the end of each group.
+HWY_INLINE void AppendHalfOffsets(int8_t* codes, size_t stride) {
+  uint16_t offsets[2] = {};
+  for (size_t dim = 0; dim < stride; dim += sizeof offsets) {
+    offsets[0] += kZeroPoint * (codes[dim] + codes[dim + 1]);
+    offsets[1] += kZeroPoint * (codes[dim + 2] + codes[dim + 3]);
+    std::memcpy(codes + stride + dim, offsets, sizeof offsets);
+  }
+}
+
+// What is left in a product for each unit of the query's code sum.
+HWY_INLINE int32_t OffsetPerCode(const Space& space) { return space.wide() || kShortSums ? 0 : kZeroPoint; }
+
+// Writes up to 2 * stride bytes of codes. `errors` is as in Round.
 HWY_INLINE QueryCode RoundQuery(const Space& space, const float* point, float length, int8_t* codes,
                                 float* errors) {
-  const float scale = ScaleFor(space, length, LargestMagnitude(point, space.stride()), kLargestQueryCode);
+  const float scale = ScaleFor(space, point, length, kQueryCodes);
   const Rounded rounded = Round(space, point, scale, 0, reinterpret_cast<uint8_t*>(codes), errors);
-  const int32_t offset = space.wide() ? 0 : kZeroPoint * rounded.code_sum;
-  return {codes, scale, 1 / scale, length + rounded.residual, rounded.residual, offset};
+  if (kShortSums && !space.wide()) AppendHalfOffsets(codes, space.stride());
+  return {codes,
+          scale,
+          1 / scale,
+          length + rounded.residual,
+          rounded.residual,
+          OffsetPerCode(space) * rounded.code_sum};
 }
 
 // Writes the lengths of a point inside and beyond each prefix.

@@ -24,10 +24,10 @@ class CellScanner final : public Scanner {
         stride_(shard.space.stride()),
         prefixes_(shard.space.prefixes().size()),
         block_panels_(
-            std::clamp<size_t>(kBlockBytes / (kPanelRows * queries.code_stride), 1, kMostBlockPanels)),
+            std::clamp<size_t>(kBlockBytes / (kPanelRows * shard.space.code_stride()), 1, kMostBlockPanels)),
         collector_(standings),
         panels_(shard, queries, standings, collector_),
-        centred_values_(MostQueries(stride_) * queries.code_stride),
+        centred_values_(MostQueries(stride_) * 2 * stride_),
         centred_point_(stride_) {
     Require(shard.packed.target == HWY_TARGET, "the SIMD target that the shard was built for");
   }
@@ -53,7 +53,7 @@ class CellScanner final : public Scanner {
     __builtin_prefetch(&queries_.facts[query]);
     __builtin_prefetch(&standings_[query]);
     Prefetch(queries_.point(query), stride_ * sizeof(float));
-    Prefetch(queries_.code(query), queries_.code_stride);
+    Prefetch(queries_.code(query), kWide || kShortSums ? 2 * stride_ : stride_);
   }
 
   HWY_INLINE void Meet(uint32_t query, uint32_t number) {
@@ -124,7 +124,7 @@ class CellScanner final : public Scanner {
     float* offset = centred_point_.data();
     Subtract(point, centre, stride_, offset);
     centred_codes_[visit_count_] = RoundQuery(shard_.space, offset, Length(Product(offset, offset, stride_)),
-                                              &centred_values_[visit_count_ * queries_.code_stride], offset);
+                                              &centred_values_[visit_count_ * 2 * stride_], offset);
     visit.code = &centred_codes_[visit_count_];
     visit.anchor = kCentre;
   }

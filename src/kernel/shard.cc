@@ -25,14 +25,17 @@ Hits Shard::Find(const Search& search, Pool& pool) const {
   return kernel::FindBest(*prepared_, search, pool);
 }
 
-uint64_t Shard::BytesToHold(uint64_t rows, uint32_t dims, size_t threads, uint64_t lists) {
-  if (rows == 0) return 4096;
+uint64_t Shard::BytesToHold(uint64_t rows, uint32_t dims, size_t threads, uint64_t lists,
+                            uint32_t expected_k) {
+  dims = std::max(dims, 1U);  // An empty table has none.
   const uint64_t cells = kernel::Layout::MostCells(rows, dims, lists);
-  // The layout's order and its scratch are counted, and so are a few searches' tables by cell and list.
-  const uint64_t layout = 13 * rows + 32 * lists + 512 * cells + 65536;
+  // A few searches' tables by cell and by list are counted here, since BytesToFind does not know their size.
+  const uint64_t tables = 5 * rows + 32 * lists + 512 * cells + 65536;
+  const uint64_t kept =
+      tables + kernel::Layout::BytesOfTree(rows, dims) + kernel::Space::BytesToHold(rows, dims);
   const uint64_t fitting =
       kernel::Layout::BytesToCluster(rows, dims, threads) + kernel::Space::BytesToFit(rows, dims);
-  return layout + fitting + kernel::PackedBase::BytesFor(rows, cells, dims, threads);
+  return kept + std::max(fitting, kernel::PackedBase::BytesFor(rows, cells, dims, expected_k, threads));
 }
 
 uint64_t Shard::BytesToFind(uint64_t queries, uint32_t dims, uint32_t k, size_t threads, uint64_t probes) {

@@ -68,7 +68,8 @@ class Shard {
 
   // Upper bounds for the planner, besides the caller's vectors: the peak while building and holding a
   // shard, and the peak of one Find, its Hits included. `probes` counts those of all queries.
-  static uint64_t BytesToHold(uint64_t rows, uint32_t dims, size_t threads, uint64_t lists = 0);
+  static uint64_t BytesToHold(uint64_t rows, uint32_t dims, size_t threads, uint64_t lists = 0,
+                              uint32_t expected_k = UINT32_MAX);
   static uint64_t BytesToFind(uint64_t queries, uint32_t dims, uint32_t k, size_t threads,
                               uint64_t probes = 0);
 

@@ -40,6 +40,11 @@ Space::Space(const Vectors& base, Metric metric, const Effort& effort)
   rounding_ = (dims / 4 + 32) * 0x1p-23F;
 }
 
+uint64_t Space::BytesToHold(uint64_t rows, uint32_t dims) {
+  const uint64_t stride = RoundUp(dims, kWidestVector);
+  return stride * sizeof(double) + (Effort::CanRotate(rows, dims) ? stride * stride * sizeof(float) : 0);
+}
+
 uint64_t Space::BytesToFit(uint64_t rows, uint32_t dims) {
   const uint64_t for_origin = (std::min(rows, kOriginSampleRows) + 2) * (dims + 2) * sizeof(double);
   if (!Effort::CanRotate(rows, dims)) return for_origin;

@@ -25,6 +25,7 @@ class Space {
   Space() = default;
   Space(const Vectors& base, Metric metric, const Effort& effort);
 
+  static uint64_t BytesToHold(uint64_t rows, uint32_t dims);
   static uint64_t BytesToFit(uint64_t rows, uint32_t dims);
 
   Metric metric() const { return metric_; }
