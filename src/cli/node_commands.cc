@@ -1,8 +1,10 @@
 #include <spdlog/spdlog.h>
 
+#include <chrono>
 #include <cstdio>
 #include <filesystem>
 #include <fstream>
+#include <map>
 
 #include "cli/commands.h"
 #include "cli/options.h"
@@ -61,13 +63,22 @@ Host& StartNodeHost(const NodeSettings& settings, const Keys& keys, const Machin
         ErrorKind::kUsage, std::format("a node that listens on {} needs --serve", settings.listen),
         "name each folder or bucket that clients' jobs may read and write, as in --serve s3://vectors");
   }
-  Host& host = StartHost({.threads = machine.threads, .served = settings.served, .network = network});
-  host.OnConnectionLoss([](const Address& peer, const Error& cause) {
-    const bool is_passing = cause.kind() == ErrorKind::kUnavailable;
-    spdlog::log(is_passing ? spdlog::level::debug : spdlog::level::warn, "no connection to {}: {}", peer,
-                cause.what());
+  return StartHost({.threads = machine.threads, .served = settings.served, .network = network});
+}
+
+// Other workers come and go, and the coordinator reports those. A worker with no coordinator must say so
+// itself.
+void WarnOfUnreachable(Host& host, const std::vector<Address>& coordinators) {
+  std::map<Address, std::chrono::steady_clock::time_point> next_warning;
+  for (const Address& coordinator : coordinators) next_warning[coordinator];
+  host.OnConnectionLoss([next_warning](const Address& peer, const Error& cause) mutable {
+    const auto now = std::chrono::steady_clock::now();
+    const auto next = next_warning.find(peer);
+    if (next == next_warning.end() || now < next->second)
+      return spdlog::debug("no connection to {}: {}", peer, cause.what());
+    next->second = now + std::chrono::minutes(1);
+    spdlog::warn("no connection to the coordinator at {}: {}; trying again", peer, cause.what());
   });
-  return host;
 }
 
 void StartLog(const NodeSettings& settings) {
@@ -122,6 +133,7 @@ void RunWorker(const WorkerSettings& settings) {
   const MachineSettings machine = ClaimMachine(settings.machine);
   Host& host = StartNodeHost(settings.node, access.credentials.keys, machine);
   StartLog(settings.node);
+  WarnOfUnreachable(host, access.coordinators);
   spdlog::info("worker at {}, with {} threads and {}", host.address(), machine.threads,
                FormatBytes(machine.memory_bytes));
   host.Add(host.address(), [&](Runtime& runtime) {

@@ -18,9 +18,6 @@ namespace {
 constexpr std::string_view kClientIdentity = "nearjoin/1 client";
 constexpr std::string_view kNodeIdentityPrefix = "nearjoin/1 node ";
 
-// Many records for each system call. OpenSSL frees the buffer whenever it is empty.
-constexpr size_t kReadAheadBytes = size_t{112} << 10;
-
 // A sink that appends to a string, so that many records leave in one system call.
 BIO* NewStringSink(std::string& destination) {
   static const BIO_METHOD* const method = [] {
@@ -62,8 +59,9 @@ TlsContext::TlsContext(Keys keys, const std::string& own_address)
   // Frames carry their length, so a cut-off one is never mistaken for a whole.
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  // One system call a record. A larger buffer is slower, as OpenSSL moves what is left of it for every
+  // record.
   SSL_CTX_set_read_ahead(context, 1);
-  SSL_CTX_set_default_read_buffer_len(context, kReadAheadBytes);
 }
 
 TlsSession::TlsSession(const TlsContext& context, Side side, int socket)

@@ -1,0 +1,36 @@
+#include "monitor/board.h"
+
+#include <gmock/gmock.h>
+
+#include <vector>
+
+namespace nearjoin {
+namespace {
+
+std::vector<double> Rates(const Series& series) {
+  std::vector<double> rates;
+  for (const Series::Point& point : series.points()) rates.push_back(point.pairs_per_second);
+  return rates;
+}
+
+TEST(Series, KeepsTheMeansOfTheLatestIntervals) {
+  Series series(/*interval_ms=*/100, /*capacity=*/2);
+  for (const int64_t time_ms : {0, 100, 150, 420}) series.Add({time_ms, static_cast<double>(time_ms)});
+  EXPECT_THAT(Rates(series), testing::ElementsAre(125, 420));
+}
+
+TEST(Board, ShowsNoSpikeForResumedWorkAndNoDipBelowZeroBetweenJobs) {
+  Board board;
+  ClusterStatus status;
+  JobStatus& job = *status.add_jobs();
+  job.set_state(JobStatus::RUNNING);
+  int64_t time_ms = 0;
+  for (const uint64_t pairs : {0, 5000, 5010, 5020, 7, 27}) {
+    job.mutable_report()->mutable_counters()->set_pairs(pairs);
+    board.Post(status, time_ms += 1000);
+  }
+  EXPECT_THAT(Rates(board.Read().minutes), testing::ElementsAre(0, 0, 10, 10, 0, 20));
+}
+
+}  // namespace
+}  // namespace nearjoin

@@ -1,0 +1,148 @@
+#include "node/host.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "job/spec.h"
+#include "node/client.h"
+
+namespace nearjoin {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+// Answers each request as the test says, or not at all.
+class Scripted : public Node {
+ public:
+  using Script = std::function<std::optional<Response>(const Request&)>;
+
+  Scripted(Runtime& runtime, Script script) : runtime_(runtime), script_(std::move(script)) {}
+
+  void Start() override {}
+  void Receive(const Address& from, Message message) override {
+    std::optional<Response> response = script_(message.request());
+    if (!response) return;
+    response->set_number(message.request().number());
+    *message.mutable_response() = *response;
+    runtime_.Send(from, std::move(message));
+  }
+
+ private:
+  Runtime& runtime_;
+  Script script_;
+};
+
+Response JobIn(JobStatus::State state) {
+  Response response;
+  response.mutable_job()->set_state(state);
+  return response;
+}
+
+Response NotLeader() {
+  Response response;
+  response.mutable_not_leader();
+  return response;
+}
+
+Response StoreIsDown() {
+  Response response;
+  *response.mutable_try_again() = ToFailure(Error(ErrorKind::kUnavailable, "the store is down"));
+  return response;
+}
+
+class HostTest : public testing::Test {
+ protected:
+  Runtime& Add(const Address& address, const Scripted::Script& script = {}) {
+    Runtime* given = nullptr;
+    host.Add(address, [&](Runtime& runtime) {
+      given = &runtime;
+      return std::make_unique<Scripted>(runtime, script);
+    });
+    return *given;
+  }
+
+  Host host{{.threads = 2}};
+};
+
+TEST_F(HostTest, MovesAMessageBetweenItsNodesWithoutCopyingOrCallingBackAtOnce) {
+  const char* arrived = nullptr;
+  Add("b", [&](const Request& request) {
+    arrived = request.cancel().job_id().data();
+    return std::nullopt;
+  });
+  Message message;
+  message.mutable_request()->mutable_cancel()->set_job_id(std::string(1000, 'x'));
+  const char* const sent = message.request().cancel().job_id().data();
+  Add("a").Send("b", std::move(message));
+  EXPECT_EQ(arrived, nullptr);
+  host.RunUntil([&] { return arrived != nullptr; });
+  EXPECT_EQ(static_cast<const void*>(arrived), sent);
+}
+
+TEST_F(HostTest, RunsWorkOffTheLoopAndReportsItsErrorOnTheLoop) {
+  Runtime& runtime = Add("a");
+  const auto loop_thread = std::this_thread::get_id();
+  std::vector<ErrorKind> kinds;
+  const auto spawn = [&](Runtime::Lane lane, auto exception) {
+    runtime.Spawn(
+        lane, 0,
+        [=] {
+          EXPECT_NE(std::this_thread::get_id(), loop_thread);
+          throw exception;
+        },
+        [&](const std::optional<Error>& error) {
+          EXPECT_EQ(std::this_thread::get_id(), loop_thread);
+          kinds.push_back(error->kind());
+        });
+  };
+  spawn(Runtime::Lane::kCompute, Error(ErrorKind::kInput, "bad row"));
+  spawn(Runtime::Lane::kStore, std::bad_alloc());
+  spawn(Runtime::Lane::kStore, std::logic_error("bug"));
+  host.RunUntil([&] { return kinds.size() == 3; });
+  EXPECT_THAT(
+      kinds, testing::UnorderedElementsAre(ErrorKind::kInput, ErrorKind::kUnavailable, ErrorKind::kInternal));
+}
+
+TEST_F(HostTest, AClientAsksAgainUntilALeaderCanAnswer) {
+  const std::vector<Response> answers = {NotLeader(), StoreIsDown(), JobIn(JobStatus::RUNNING),
+                                         JobIn(JobStatus::COMMITTED)};
+  size_t asked = 0;
+  Add("standby", [](const Request&) { return NotLeader(); });
+  Add("leader", [&](const Request&) { return answers.at(asked++); });
+  Client client(host, {.coordinators = {"standby", "leader"}, .in_process = true});
+  EXPECT_EQ(client.Await(client.Submit("job", {}), [](const JobStatus&) {}).state(), JobStatus::COMMITTED);
+}
+
+TEST_F(HostTest, AClientThatRunsOutOfPatienceNamesTheObstacle) {
+  Add("standby", [](const Request&) { return NotLeader(); });
+  Add("leader", [](const Request&) { return StoreIsDown(); });
+  Client client(host, {.coordinators = {"leader", "standby"}, .in_process = true, .patience_seconds = 0.05});
+  EXPECT_THAT([&] { client.Cancel("job"); }, ThrowsMessage<Error>(HasSubstr("the store is down")));
+}
+
+TEST(Client, RepeatsALostRequestAndOutwaitsALeaderThatIsBusyButAlive) {
+  const Keys keys{.client = std::string(64, 'c'), .node = std::string(64, 'n')};
+  Host server({.network = TransportOptions{.keys = keys, .listen = HostPort{"127.0.0.1", 0}}});
+  int submits = 0;
+  std::function<void()> tick;  // Keeps the loop turning, so that it sees the stop.
+  server.Add(server.address(), [&](Runtime& runtime) {
+    tick = [&] { runtime.After(0.01, tick); };
+    tick();
+    return std::make_unique<Scripted>(runtime, [&](const Request& request) -> std::optional<Response> {
+      Response survey;
+      survey.mutable_cluster()->set_leading(true);
+      if (request.has_survey()) return survey;
+      return ++submits > 2 ? std::optional(JobIn(JobStatus::QUEUED)) : std::nullopt;
+    });
+  });
+  Host own({.network = TransportOptions{.keys = keys}});
+  Client client(own, {.coordinators = {server.address()}, .patience_seconds = 3.9});
+  const std::jthread serving(
+      [&](const std::stop_token& stop) { server.RunUntil([&] { return stop.stop_requested(); }); });
+  EXPECT_EQ(client.Submit("job", {}).state(), JobStatus::QUEUED);
+}
+
+}  // namespace
+}  // namespace nearjoin
