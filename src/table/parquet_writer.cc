@@ -25,6 +25,9 @@ namespace {
 
 constexpr std::string_view kMagic = "PAR1";
 constexpr uint64_t kRowGroupBytes = 8 * kMiB;
+constexpr size_t kOpenParts = 64;
+constexpr size_t kPiecesAtOnce = 8;
+constexpr uint64_t kMostPieceBytes = 2 * kMiB;
 
 class StringOutput : public arrow::io::OutputStream {
  public:
@@ -134,6 +137,44 @@ class NewFooter {
   parquet::RowGroupMetaDataBuilder* group_ = nullptr;
 };
 
+struct PartFile {
+  table::FileBytes bytes;
+  std::shared_ptr<parquet::FileMetaData> footer;
+  uint64_t data_end;
+};
+
+PartFile OpenPart(Store& store, const std::string& url) {
+  const auto object = store.Stat(url);
+  if (!object) throw Error(ErrorKind::kInput, std::format("{}, a part of the result, is missing", url));
+  return table::NamingFile(url, [&] {
+    table::FileBytes bytes(store, *object);
+    bytes.KeepEnd(table::kUsualFooterBytes);
+    return PartFile{bytes, table::ReadFooter(bytes), bytes.size() - table::FooterBytes(bytes)};
+  });
+}
+
+struct Piece {
+  const table::FileBytes* file;
+  uint64_t offset;
+  uint64_t count;
+};
+
+// One thread writes the pieces last read, while others read the next.
+void CopyPieces(std::span<const Piece> pieces, Upload& upload, Pool& pool) {
+  for (arrow::BufferVector ready; !pieces.empty() || !ready.empty(); pieces = pieces.subspan(ready.size())) {
+    arrow::BufferVector next(std::min(pieces.size(), kPiecesAtOnce));
+    pool.ParallelFor(1 + next.size(), [&](size_t task) {
+      if (task == 0) {
+        for (const auto& bytes : ready) upload.Append(std::string_view(*bytes));
+      } else {
+        const Piece& piece = pieces[task - 1];
+        next[task - 1] = piece.file->Read(piece.offset, piece.count);
+      }
+    });
+    ready = std::move(next);
+  }
+}
+
 }  // namespace
 
 std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& schema) {
@@ -177,31 +218,29 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
 }
 
 void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
-                        const std::shared_ptr<arrow::Schema>& schema, const std::string& url,
-                        Pool& /*pool*/) {
+                        const std::shared_ptr<arrow::Schema>& schema, const std::string& url, Pool& pool) {
   NewFooter footer(*schema);
   const auto upload = store.StartUpload(url);
   upload->Append(kMagic);
   uint64_t shift = 0;
-  for (const std::string& part : parts) {
-    const auto object = store.Stat(part);
-    if (!object) throw Error(ErrorKind::kInput, std::format("{}, a part of the result, is missing", part));
-    table::FileBytes bytes(store, *object);
-    table::NamingFile(part, [&] {
-      bytes.KeepEnd(table::kUsualFooterBytes);
-      const auto metadata = table::ReadFooter(bytes);
-      for (int index = 0; index < metadata->num_row_groups(); ++index) {
-        const auto group = metadata->RowGroup(index);
+  for (size_t first = 0; first < parts.size(); first += kOpenParts) {
+    std::vector<std::optional<PartFile>> open(std::min(kOpenParts, parts.size() - first));
+    pool.ParallelFor(open.size(), [&](size_t i) { open[i] = OpenPart(store, parts[first + i]); });
+    std::vector<Piece> pieces;
+    for (const auto& part : open) {
+      for (int index = 0; index < part->footer->num_row_groups(); ++index) {
+        const auto group = part->footer->RowGroup(index);
         footer.StartGroup(group->num_rows());
         for (int leaf = 0; leaf < group->num_columns(); ++leaf)
           footer.AddMoved(*group->ColumnChunk(leaf), shift);
       }
-      const uint64_t end = bytes.size() - table::FooterBytes(bytes);
-      for (uint64_t at = kMagic.size(); at < end; at += bytes.best_read_bytes()) {
-        upload->Append(std::string_view(*bytes.Read(at, std::min(bytes.best_read_bytes(), end - at))));
+      const uint64_t step = std::min(part->bytes.best_read_bytes(), kMostPieceBytes);
+      for (uint64_t at = kMagic.size(); at < part->data_end; at += step) {
+        pieces.emplace_back(&part->bytes, at, std::min(step, part->data_end - at));
       }
-      shift += end - kMagic.size();
-    });
+      shift += part->data_end - kMagic.size();
+    }
+    CopyPieces(pieces, *upload, pool);
   }
   upload->Append(footer.Finish());
   upload->Finish();
