@@ -73,12 +73,12 @@ void AddGenerateOptions(CLI::App& command, GenerateOptions& data) {
   };
   add("--base-rows", data.base_rows, "Such as 50M")->transform(Count());
   add("--query-rows", data.query_rows, "Such as 320k")->transform(Count());
-  add("--dims", data.dims, "Of the float32 vectors")->check(AtLeastOne());
+  add("--dims", data.dims, "Of the float32 vectors")->transform(AtLeastOne());
   add("--seed", data.seed, "The same seed gives the same rows");
   add("--rows-per-file", data.rows_per_file, "The most rows in one file")
       ->transform(Count())
       ->check(AtLeastOne());
-  add("--parts", data.parts, "How many machines share the work")->check(AtLeastOne());
+  add("--parts", data.parts, "How many machines share the work")->transform(AtLeastOne());
   add("--part", data.part, "Which of them this is, from 0");
   command.add_flag("--no-skew{false}", data.skew, "Make all clusters equally likely, and none tight");
   command.add_flag("--sorted", data.sorted, "Write each table in order of cluster");

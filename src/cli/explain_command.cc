@@ -96,7 +96,7 @@ void AddSizeOptions(CLI::App& command, ExplainSettings& settings) {
   };
   CLI::Option* queries = add("--query-rows", settings.query_rows, "Such as 120M")->transform(Count());
   CLI::Option* base = add("--base-rows", settings.base_rows, "Such as 1.5B")->transform(Count());
-  CLI::Option* dims = add("--dims", settings.dims, "Of float32 vectors")->check(AtLeastOne());
+  CLI::Option* dims = add("--dims", settings.dims, "Of float32 vectors")->transform(AtLeastOne());
   queries->needs(dims);
   base->needs(dims);
   dims->needs(queries, base)->excludes("--queries", "--base");

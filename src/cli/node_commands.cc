@@ -170,7 +170,7 @@ Subcommand<Settings> AddNodeCommand(CLI::App& app, const std::string& name, cons
 void AddNodeCommands(CLI::App& app) {
   const auto coordinator =
       AddNodeCommand(app, "coordinator", "Run a coordinator, as leader or standby", RunCoordinator);
-  coordinator.app.get_option("--credentials")->required();
+  coordinator.app.get_option("--credentials")->envname(kCredentialsVariable)->required();
   coordinator.app
       .add_option("--state", coordinator.settings.state_url,
                   "Where job records are kept, in the shared store")

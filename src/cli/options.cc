@@ -47,10 +47,14 @@ CLI::Validator Count() { return Quantity(ParseCount); }
 CLI::Validator Duration() { return Quantity(ParseSeconds); }
 
 CLI::Validator AtLeastOne() {
-  return {[](const std::string& text) -> std::string {
-            const bool is_whole = std::ranges::all_of(text, absl::ascii_isdigit);
-            if (is_whole && text.find_first_not_of('0') != std::string::npos) return {};
-            return std::format("'{}' is not a whole number of at least 1", text);
+  return {[](std::string& text) -> std::string {
+            const size_t first = text.find_first_not_of('0');
+            if (first == std::string::npos || !std::ranges::all_of(text, absl::ascii_isdigit)) {
+              return std::format("'{}' is not a whole number of at least 1", text);
+            }
+            // CLI11 would read 020 as octal.
+            text.erase(0, first);
+            return {};
           },
           ""};
 }
@@ -95,8 +99,10 @@ CLI::Option* AddClusterOptions(CLI::App& command, ClusterSettings& settings) {
 }
 
 CLI::Option* AddCredentialsOption(CLI::App& command, std::string& file) {
-  return command.add_option("--credentials", file, "A file from `nearjoin credentials`")
-      ->envname("NEARJOIN_CREDENTIALS")
+  return command
+      .add_option("--credentials", file,
+                  std::format("A file from `nearjoin credentials` (default: {})", kCredentialsVariable))
+
       ->type_name("FILE")
       ->group("Running");
 }

@@ -1,5 +1,7 @@
 #include "cli/spec_options.h"
 
+#include <absl/strings/numbers.h>
+
 #include <map>
 #include <string>
 #include <vector>
@@ -28,7 +30,18 @@ class Group {
   template <typename Message, typename Value>
   CLI::Option* Number(const std::string& name, const std::string& help, Message& message,
                       void (Message::*set)(Value)) {
-    return Option<Value>(name, std::is_integral_v<Value> ? "N" : "X", help, std::bind_front(set, &message));
+    return Option<Value>(name, "N", help, std::bind_front(set, &message));
+  }
+
+  // CLI11 rounds twice, by way of long double, and a threshold must equal a printed score to the last bit.
+  CLI::Option* Real(const std::string& name, const std::string& help, JobSpec& spec,
+                    void (JobSpec::*set)(double)) {
+    return Option<std::string>(name, "X", help, [name, set, &spec](const std::string& text) {
+      double value = 0;
+      if (!absl::SimpleAtod(text, &value))
+        throw CLI::ValidationError(name, std::format("'{}' is not a number", text));
+      (spec.*set)(value);
+    });
   }
 
   CLI::Option* Text(const std::string& name, const std::string& placeholder, const std::string& help,
@@ -104,21 +117,22 @@ void AddListOptions(Group& group, JobSpec& spec) {
   group
       .Number("--lists", "How many lists the base is clustered in (default: sized to the job)", spec,
               &JobSpec::set_lists)
-      ->check(AtLeastOne());
+      ->transform(AtLeastOne());
   group.Number("--seed", "Seeds the clustering and its samples (default: 0)", spec, &JobSpec::set_seed);
 }
 
 void AddTuningOptions(CLI::App& command, Tuning& tuning) {
   Group group(command, "Advanced (these change the speed, never the result)");
   group.Number("--stripes", "Cut the base in this many stripes", tuning, &Tuning::set_stripes)
-      ->check(AtLeastOne());
+      ->transform(AtLeastOne());
   group.Number("--copies", "Hold each stripe on this many workers", tuning, &Tuning::set_copies)
-      ->check(AtLeastOne());
-  group.Number("--block-rows", "Queries in a block", tuning, &Tuning::set_block_rows)->check(AtLeastOne());
+      ->transform(AtLeastOne());
+  group.Number("--block-rows", "Queries in a block", tuning, &Tuning::set_block_rows)
+      ->transform(AtLeastOne());
   group
       .Number("--round-growth", "How many times more stripes each round visits", tuning,
               &Tuning::set_round_growth)
-      ->check(AtLeastOne());
+      ->transform(AtLeastOne());
   group.Flag("--no-prune", "Score every pair in full", [&tuning] { tuning.set_no_prune(true); });
   group.Flag("--no-peer-loading", "Read stripes from the store only",
              [&tuning] { tuning.set_no_peer_loading(true); });
@@ -134,7 +148,7 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
       ->transform(Url());
   AddBaseOutputAndMetric(job, spec, "A Delta table or, without --cluster, one file ending in .parquet");
   job.Number("-k", std::format("Neighbours for each query (default: {})", kDefaultK), spec, &JobSpec::set_k)
-      ->check(AtLeastOne());
+      ->transform(AtLeastOne());
   AddInputOptions(command, {{"query", spec.mutable_queries()}, {"base", spec.mutable_base()}});
 
   Group matching(command, "Matching");
@@ -142,10 +156,10 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
                    *spec.mutable_match_on());
   matching.Flag("--exclude-self", "Skip base rows whose id equals the query's",
                 [&spec] { spec.set_exclude_self(true); });
-  matching.Number("--min-score", "Drop neighbours that score below this (cosine, dot)", spec,
-                  &JobSpec::set_min_score);
-  matching.Number("--max-distance", "Drop neighbours further away than this (l2)", spec,
-                  &JobSpec::set_max_distance);
+  matching.Real("--min-score", "Drop neighbours that score below this (cosine, dot)", spec,
+                &JobSpec::set_min_score);
+  matching.Real("--max-distance", "Drop neighbours further away than this (l2)", spec,
+                &JobSpec::set_max_distance);
   matching.Flag("--keep-unmatched", "Write one null row for a query with no neighbour",
                 [&spec] { spec.set_keep_unmatched(true); });
 
@@ -156,9 +170,8 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   });
   CLI::Option* recall =
       approximate
-          .Number("--recall",
-                  std::format("The share of true neighbours to find (default: {})", kDefaultRecall), spec,
-                  &JobSpec::set_recall)
+          .Real("--recall", std::format("The share of true neighbours to find (default: {})", kDefaultRecall),
+                spec, &JobSpec::set_recall)
           ->needs(approx);
   approximate
       .Option<uint32_t>("--nprobe", "N", "Search this many lists, whatever the recall",
@@ -166,7 +179,7 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
                           spec.set_nprobe(lists);
                           spec.clear_recall();
                         })
-      ->check(AtLeastOne())
+      ->transform(AtLeastOne())
       ->needs(approx)
       ->excludes(recall);
   approximate.Text("--index", "INDEX", "An index of the base, from `nearjoin index`", *spec.mutable_index())

@@ -18,6 +18,9 @@ namespace {
 constexpr std::string_view kClientIdentity = "nearjoin/1 client";
 constexpr std::string_view kNodeIdentityPrefix = "nearjoin/1 node ";
 
+// AES-GCM is safe for 2^24 records under one key, and a connection may last for months.
+constexpr uint64_t kWritesPerKey = 1 << 16;
+
 // A sink that appends to a string, so that many records leave in one system call.
 BIO* NewStringSink(std::string& destination) {
   static const BIO_METHOD* const method = [] {
@@ -121,6 +124,7 @@ size_t TlsSession::Read(std::span<char> plaintext) {
 }
 
 void TlsSession::Write(std::string_view plaintext) {
+  if (++writes_ % kWritesPerKey == 0) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   size_t count = 0;
   ERR_clear_error();
   const int result = SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &count);

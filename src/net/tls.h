@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
@@ -52,6 +53,7 @@ class TlsSession {
 
   // The number of bytes read, which is 0 if it needs more input.
   size_t Read(std::span<char> plaintext);
+  // At most one record: 16 KiB.
   void Write(std::string_view plaintext);
   // What the calls above have produced. The owner takes it away and sends it.
   std::string& ciphertext() { return ciphertext_; }
@@ -63,6 +65,7 @@ class TlsSession {
   void ThrowUnlessWaiting(int result);
 
   const TlsContext& context_;
+  uint64_t writes_ = 0;
   std::string ciphertext_;
   std::optional<std::string> caller_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;

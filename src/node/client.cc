@@ -167,7 +167,7 @@ Client::Client(Host& host, ClientOptions options) : host_(host) {
 Response Client::Call(Request request) {
   caller_->Begin(std::move(request));
   host_.RunUntil([&] { return caller_->outcome().has_value(); });
-  if (const auto* error = std::get_if<Error>(&*caller_->outcome())) throw *error;
+  if (const auto* error = std::get_if<Error>(&*caller_->outcome())) throw Error::From(*error);
   return std::get<Response>(*caller_->outcome());
 }
 

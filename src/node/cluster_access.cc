@@ -34,6 +34,8 @@ fs::path LinkFor(const Address& coordinator) {
 ClusterAccess FindByAddress(const std::string& addresses, const std::string& credentials_file) {
   const std::vector<Address> coordinators = ParseAddresses(addresses);
   if (!credentials_file.empty()) return {coordinators, ReadCredentials(credentials_file)};
+  const char* named = std::getenv(kCredentialsVariable);
+  if (named != nullptr && *named != '\0') return {coordinators, ReadCredentials(named)};
   const fs::path remembered = LinkFor(coordinators.front()) / kNodeCredentialsName;
   if (std::error_code unreadable; fs::exists(remembered, unreadable)) {
     return {coordinators, ReadCredentials(remembered)};

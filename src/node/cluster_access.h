@@ -14,13 +14,16 @@ namespace nearjoin {
 inline constexpr const char* kClusterFileName = "cluster.json";
 inline constexpr const char* kCredentialsFolderName = "credentials";
 
+inline constexpr const char* kCredentialsVariable = "NEARJOIN_CREDENTIALS";
+
 struct ClusterAccess {
   std::vector<Address> coordinators;
   Credentials credentials;
 };
 
 // `cluster` is a list of addresses, a credentials file that has one, or the file or folder of a local
-// cluster. Without `credentials_file`, they come from that same place, or from those remembered below.
+// cluster. Without `credentials_file`, they come from that same place, the environment, or those remembered
+// below.
 ClusterAccess FindCluster(const std::string& cluster, const std::string& credentials_file);
 
 // Lets this user's clients reach a local cluster by its address alone.

@@ -20,9 +20,9 @@ def job_states(cluster):
 
 
 def test_json_is_one_object_with_plain_numbers(nearjoin, small_tables, tmp_path):
-    finished = nearjoin.run("join", *small_tables, "--out", tmp_path / "out", "-k", 3, "--json")
+    finished = nearjoin.run("join", *small_tables, "--out", tmp_path / "out", "-k", "010", "--json")
     report = json.loads(finished.stdout)
-    assert (report["queries"], report["result_rows"], report["version"]) == (50, 150, 0)
+    assert (report["queries"], report["result_rows"], report["version"]) == (50, 500, 0)
     assert isinstance(report["shuffled_candidates"], int)
     assert report["seconds"] > 0
     assert report["job_id"]
@@ -49,6 +49,7 @@ def test_the_summary_is_for_people_and_quiet_drops_it(nearjoin, small_tables, tm
         (["--recall", 0.9], "--approx"),
         (["--approx", "--recall", 1.5], "--recall"),
         (["--approx", "--recall", 0.9, "--nprobe", 4], "--nprobe"),
+        (["--min-score", "high"], "not a number"),
         (["--memory", "lots"], "4G"),
         (["--memory", "1M"], "does not fit"),
         (["--threads", 0], "--threads"),

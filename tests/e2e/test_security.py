@@ -58,6 +58,9 @@ def test_a_client_needs_this_clusters_credentials(nearjoin, cluster, tmp_path):
     nearjoin.run("credentials", "--out", tmp_path, "--address", cluster.address)
     assert "refused" in nearjoin.run("status", "--cluster", tmp_path / "client.json", code=USAGE).stderr
     nearjoin.run(*status, env={"NEARJOIN_CREDENTIALS": str(cluster.folder / "credentials/client.json")})
+    nearjoin.run(
+        "status", "--cluster", cluster.file, env={"NEARJOIN_CREDENTIALS": str(tmp_path / "client.json")}
+    )
 
 
 def test_a_worker_needs_this_clusters_node_key(nearjoin, cluster, tmp_path):

@@ -80,6 +80,14 @@ TEST_F(TransportTest, DeliversMessagesOfEverySizeInOrderBothWays) {
   EXPECT_THAT(server.senders, testing::Each(node.transport.address()));
 }
 
+TEST_F(TransportTest, OutlivesItsFirstKey) {
+  Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort});
+  constexpr size_t kMessages = 70'000;
+  for (size_t sent = 0; sent < kMessages; ++sent) node.transport.Send(address, RequestWith("x"));
+  RunUntil([&] { return server.texts.size() == kMessages || !node.losses.empty(); });
+  EXPECT_EQ(server.texts.size(), kMessages);
+}
+
 TEST_F(TransportTest, DeliversAnEmptyMessage) {
   Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort});
   node.transport.Send(address, Message());

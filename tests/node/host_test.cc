@@ -85,12 +85,12 @@ TEST_F(HostTest, RunsWorkOffTheLoopAndReportsItsErrorOnTheLoop) {
   Runtime& runtime = Add("a");
   const auto loop_thread = std::this_thread::get_id();
   std::vector<ErrorKind> kinds;
-  const auto spawn = [&](Runtime::Lane lane, auto exception) {
+  const auto spawn = [&](Runtime::Lane lane, const auto& exception) {
     runtime.Spawn(
         lane, 0,
         [=] {
           EXPECT_NE(std::this_thread::get_id(), loop_thread);
-          throw exception;
+          std::rethrow_exception(std::make_exception_ptr(exception));
         },
         [&](const std::optional<Error>& error) {
           EXPECT_EQ(std::this_thread::get_id(), loop_thread);
