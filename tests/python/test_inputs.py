@@ -59,6 +59,20 @@ def test_narrow_matrices(dtype):
     assert_nearest(nearjoin.join(queries, base), queries, base)
 
 
+def test_a_missing_vector_in_a_frame_is_an_invalid_row():
+    base = pandas_frame(BASE).set_index("id").drop(3).reindex(range(len(BASE)))
+    assert_nearest(nearjoin.join(QUERIES, base, invalid="skip"), allowed=np.arange(len(BASE)) != 3)
+
+
+def test_a_frame_of_many_batches_keeps_its_columns_together():
+    base = np.random.default_rng(3).standard_normal((20_000, QUERIES.shape[1]))
+    frame = pandas_frame(base).assign(shop=pd.Categorical(f"shop {row % 7}" for row in range(len(base))))
+    result = nearjoin.join(QUERIES, frame, base_columns=["shop"])
+    assert_nearest(result, base=base)
+    rows = result.to_pandas()
+    assert rows.iloc[:, -1].tolist() == [f"shop {row % 7}" for row in rows["base_id"]]
+
+
 def test_a_path_is_only_text(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     name = "--k 3; $(x) é%20.parquet"
