@@ -31,18 +31,29 @@ void Leases::Adopt(const Address& worker, uint32_t task, double now) {
   given_.insert(task);
 }
 
+void Leases::NoteTrouble(const Address& worker, bool in_trouble) {
+  if (in_trouble) {
+    in_trouble_.insert(worker);
+  } else {
+    in_trouble_.erase(worker);
+  }
+}
+
 std::optional<uint32_t> Leases::FindLate(const Address& worker, double now) {
-  if (now < nothing_late_until_) return std::nullopt;
+  const auto in_trouble = [&](const Address& other) { return in_trouble_.contains(other); };
+  const bool sound = !in_trouble(worker);
+  if (now < nothing_late_until_[sound]) return std::nullopt;
   const double limit = usual_seconds_
                            ? kLateSeconds + kLateFactor * *usual_seconds_
                            : kGuessSeconds + kGuessFactor * step_.task_seconds() * step_.tasks_per_worker();
   bool any = false;
   for (const auto& [task, lease] : leased_) {
-    if (now - lease.latest_at < limit * static_cast<double>(lease.workers.size())) continue;
+    const bool stuck = sound && std::ranges::all_of(lease.workers, in_trouble);
+    if (!stuck && now - lease.latest_at < limit * static_cast<double>(lease.workers.size())) continue;
     if (!lease.workers.contains(worker)) return task;
     any = true;
   }
-  if (!any) nothing_late_until_ = now + kRecheckSeconds;
+  if (!any) nothing_late_until_[sound] = now + kRecheckSeconds;
   return std::nullopt;
 }
 

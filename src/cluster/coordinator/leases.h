@@ -1,6 +1,7 @@
 // Who works on which task of one step.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <set>
@@ -19,6 +20,8 @@ class Leases {
   void Adopt(const Address& worker, uint32_t task, double now);
   // Gives the worker one more task, if it has room: a fresh one, or else one that is late elsewhere.
   bool Grant(const Address& worker, double now);
+  // A worker that cannot use the store is not waited for, if another can.
+  void NoteTrouble(const Address& worker, bool in_trouble);
   // Returns the workers that had it.
   std::vector<Address> Finish(uint32_t task, double now);
   // Returns the tasks that the worker had.
@@ -44,7 +47,8 @@ class Leases {
   std::map<uint32_t, Lease> leased_;
   std::map<Address, std::set<uint32_t>> tasks_of_;
   std::optional<double> usual_seconds_;
-  double nothing_late_until_ = 0;
+  std::set<Address> in_trouble_;
+  std::array<double, 2> nothing_late_until_{};  // For workers in trouble, and for sound ones.
   uint32_t repeats_ = 0;
 };
 

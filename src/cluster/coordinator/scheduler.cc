@@ -135,6 +135,7 @@ void Scheduler::OnHeartbeat(const Address& worker) {
   const Heartbeat& heartbeat = HeartbeatOf(worker);
   if (heartbeat.has_failure()) return Fail(heartbeat.failure());
   if (!heartbeat.run_id().empty()) meter_.CountHeartbeat(heartbeat, now);
+  leases_->NoteTrouble(worker, !heartbeat.trouble().empty());
   if (!heartbeat.trouble().empty()) {
     if (now - trouble_at_ > kTroubleShownSeconds)
       hooks_.note(std::format("{}: {}", worker, heartbeat.trouble()));

@@ -1,0 +1,70 @@
+#include "cluster/coordinator/leases.h"
+
+#include <gmock/gmock.h>
+
+namespace nearjoin {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Leases TwoAtATime(std::set<uint32_t> tasks) {
+  Step step;
+  step.set_tasks_per_worker(2);
+  step.set_task_seconds(0.1);
+  return {step, std::move(tasks)};
+}
+
+TEST(Leases, AWorkerGetsNoMoreThanItsShare) {
+  Leases leases = TwoAtATime({0, 1, 2});
+  while (leases.Grant("a", 0)) {
+  }
+  EXPECT_THAT(leases.TasksOf("a"), ElementsAre(0, 1));
+  EXPECT_THAT(leases.Finish(0, 1), ElementsAre("a"));
+  EXPECT_TRUE(leases.Grant("a", 1));
+  EXPECT_THAT(leases.TasksOf("a"), ElementsAre(1, 2));
+}
+
+TEST(Leases, ALostWorkersTaskIsFreshAgain) {
+  Leases leases = TwoAtATime({7});
+  leases.Grant("a", 0);
+  EXPECT_FALSE(leases.Grant("b", 0));
+  EXPECT_THAT(leases.Release("a"), ElementsAre(7));
+  EXPECT_FALSE(leases.done());
+  EXPECT_TRUE(leases.Grant("b", 0));
+  EXPECT_EQ(leases.repeats(), 1);
+}
+
+TEST(Leases, ALateTaskGoesToASecondWorkerAndTheFirstReceiptEndsBoth) {
+  Leases leases = TwoAtATime({0});
+  leases.Grant("a", 0);
+  EXPECT_FALSE(leases.Grant("b", 1));
+  EXPECT_FALSE(leases.Grant("a", 100));
+  EXPECT_TRUE(leases.Grant("b", 100));
+  EXPECT_FALSE(leases.Grant("c", 101));
+  EXPECT_THAT(leases.Finish(0, 101), ElementsAre("a", "b"));
+  EXPECT_THAT(leases.Finish(0, 102), IsEmpty());
+  EXPECT_TRUE(leases.done());
+}
+
+TEST(Leases, ATaskOfAWorkerInTroubleGoesAtOnceToOneThatIsNot) {
+  Leases leases = TwoAtATime({0});
+  leases.Grant("a", 0);
+  leases.NoteTrouble("a", true);
+  leases.NoteTrouble("b", true);
+  EXPECT_FALSE(leases.Grant("b", 1));
+  EXPECT_TRUE(leases.Grant("c", 1));
+  EXPECT_FALSE(leases.Grant("d", 1));
+}
+
+TEST(Leases, OnlyAnUnclaimedTaskIsAdopted) {
+  Leases leases = TwoAtATime({0});
+  leases.Adopt("a", 0, 0);
+  leases.Adopt("b", 0, 0);
+  leases.Adopt("b", 1, 0);
+  EXPECT_THAT(leases.TasksOf("a"), ElementsAre(0));
+  EXPECT_THAT(leases.TasksOf("b"), IsEmpty());
+}
+
+}  // namespace
+}  // namespace nearjoin
