@@ -37,11 +37,19 @@ bool ReadRecord(Store& store, const std::string& url, google::protobuf::Message&
   if (!json) return false;
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = true;
-  if (!google::protobuf::util::JsonStringToMessage(*json, &record, options).ok()) {
-    throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url));
+  const auto version_in = [&](google::protobuf::Message& message) -> uint32_t {
+    if (!google::protobuf::util::JsonStringToMessage(*json, &message, options).ok()) return 0;
+    return message.GetReflection()->GetUInt32(message,
+                                              message.GetDescriptor()->FindFieldByName("format_version"));
+  };
+  uint32_t version = version_in(record);
+  if (version == 0) {
+    // A later format may have changed the type of any other field.
+    AnyRecord any;
+    version = version_in(any);
+    if (version <= kRecordVersion)
+      throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url));
   }
-  const uint32_t version =
-      record.GetReflection()->GetUInt32(record, record.GetDescriptor()->FindFieldByName("format_version"));
   if (version != kRecordVersion) {
     throw Error(ErrorKind::kInput, std::format("the record {} has format version {}", url, version),
                 std::format("this nearjoin reads version {}; use the one that wrote it", kRecordVersion));

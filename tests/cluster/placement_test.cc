@@ -1,0 +1,103 @@
+#include "cluster/coordinator/placement.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <format>
+#include <random>
+
+namespace nearjoin {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+Layout LayoutOf(uint32_t stripes, uint32_t per_worker, uint32_t most) {
+  Layout layout;
+  layout.set_stripes(stripes);
+  layout.set_stripes_per_worker(per_worker);
+  layout.set_max_stripes_per_worker(most);
+  return layout;
+}
+
+Heartbeat Holding(std::initializer_list<uint32_t> stripes) {
+  Heartbeat heartbeat;
+  heartbeat.mutable_ready_stripes()->Assign(stripes.begin(), stripes.end());
+  return heartbeat;
+}
+
+std::vector<uint32_t> StripesOf(const Placement& placement, const Address& worker) {
+  Orders orders;
+  placement.FillOrders(worker, orders);
+  std::vector<uint32_t> stripes;
+  for (const auto& holding : orders.holdings()) stripes.push_back(holding.stripe());
+  return stripes;
+}
+
+std::vector<int> Copies(Placement& placement) {
+  std::vector<int> copies;
+  for (const auto& holders : placement.routes().stripes()) copies.push_back(holders.workers_size());
+  return copies;
+}
+
+std::vector<Address> AddWorkers(Placement& placement, uint32_t count) {
+  std::vector<Address> workers;
+  while (workers.size() < count)
+    placement.Add(workers.emplace_back(std::format("w{}", workers.size())), {}, 0);
+  placement.Repair(0);
+  return workers;
+}
+
+TEST(Placement, CopiesAreEven) {
+  Placement placement(LayoutOf(20, 2, 3), 0, 1);
+  AddWorkers(placement, 40);
+  EXPECT_THAT(Copies(placement), Each(4));
+  EXPECT_FALSE(placement.Ready());
+  EXPECT_EQ(placement.reloads(), 0);
+}
+
+TEST(Placement, EveryStripeIsHeldWithinMemoryAfterLosingAQuarter) {
+  std::mt19937 random(0);
+  for (uint32_t seed = 0; seed < 300; ++seed) {
+    const uint32_t count = 1 + random() % 24;
+    const uint32_t stripes = 1 + random() % 40;
+    const uint32_t survivors = count - count / 4;
+    const uint32_t each = std::min<uint32_t>(stripes, (stripes * (1 + random() % 3) + count - 1) / count);
+    const uint32_t most = std::max(each + 1, (stripes + survivors - 1) / survivors);
+    Placement placement(LayoutOf(stripes, each, most), 0, seed);
+    std::vector<Address> workers = AddWorkers(placement, count);
+    std::ranges::shuffle(workers, random);
+    for (; workers.size() > survivors; workers.pop_back()) placement.Remove(workers.back());
+    for (int round = 0; round < 3; ++round) {
+      placement.Repair(round);
+      for (const Address& worker : workers) {
+        EXPECT_LE(StripesOf(placement, worker).size(), most) << seed;
+        for (const uint32_t stripe : StripesOf(placement, worker)) placement.NoteReady(worker, stripe, round);
+      }
+    }
+    EXPECT_TRUE(placement.Ready()) << seed;
+  }
+}
+
+TEST(Placement, ANewLeaderKeepsWhatWorkersHoldOfThisPass) {
+  Placement placement(LayoutOf(2, 1, 2), 1, 1);
+  placement.Add("a", Holding({0, 3}), 0);
+  placement.Add("b", Holding({2, 4}), 0);
+  placement.Repair(0);
+  EXPECT_THAT(StripesOf(placement, "a"), ElementsAre(3));
+  EXPECT_THAT(StripesOf(placement, "b"), ElementsAre(2));
+  EXPECT_TRUE(placement.Ready());
+}
+
+TEST(Placement, AFullWorkerNeverDropsTheLastCopyToRelieveAnother) {
+  Placement placement(LayoutOf(2, 1, 1), 0, 1);
+  placement.Add("a", Holding({0}), 0);
+  placement.Add("b", Holding({1}), 0);
+  EXPECT_FALSE(placement.Relieve("a", 1, 100));
+  placement.Add("c", Holding({0}), 0);
+  EXPECT_TRUE(placement.Relieve("a", 1, 100));
+  EXPECT_THAT(Copies(placement), ElementsAre(1, 2));
+}
+
+}  // namespace
+}  // namespace nearjoin

@@ -1,0 +1,55 @@
+#include "job/ledger.h"
+
+#include "support/errors.h"
+#include "support/memory_store.h"
+
+namespace nearjoin {
+namespace {
+
+class LedgerTest : public testing::Test {
+ protected:
+  static Plan PlanOf(const std::string& run_id) {
+    Plan plan;
+    plan.set_job_id("job");
+    plan.set_run_id(run_id);
+    return plan;
+  }
+
+  static Outcome OutcomeOf(JobStatus::State state) {
+    Outcome outcome;
+    outcome.mutable_status()->set_job_id("job");
+    outcome.mutable_status()->set_state(state);
+    return outcome;
+  }
+
+  MemoryStore store;
+  const Ledger ledger{store, "/state"};
+};
+
+TEST_F(LedgerTest, TheFirstPlanAndTheFirstOutcomeWin) {
+  ledger.Accept(PlanOf("first"));
+  EXPECT_EQ(ledger.Accept(PlanOf("second")).run_id(), "first");
+  EXPECT_THAT(ledger.QueuedJobs(), testing::ElementsAre("job"));
+  ledger.Decide(OutcomeOf(JobStatus::CANCELLED));
+  ledger.Retire("job");
+  EXPECT_THAT(ledger.QueuedJobs(), testing::IsEmpty());
+  EXPECT_EQ(ledger.Decide(OutcomeOf(JobStatus::COMMITTED)).status().state(), JobStatus::CANCELLED);
+}
+
+TEST_F(LedgerTest, ARecordOfALaterFormatIsRefusedByItsVersion) {
+  for (const char* json : {R"({"format_version": 2, "job_id": "job", "new_field": 1})",
+                           R"({"format_version": 2, "steps": "of another type now"})"}) {
+    store.Put("/state/jobs/job/plan.json", json);
+    EXPECT_THAT([&] { ledger.ReadPlan("job"); }, Fails(ErrorKind::kInput, "format version 2")) << json;
+  }
+}
+
+TEST_F(LedgerTest, ADamagedRecordIsNamed) {
+  for (const char* json : {"", "{}", "[1]", R"({"format_version": 1, "job_)"}) {
+    store.Put("/state/jobs/job/plan.json", json);
+    EXPECT_THAT([&] { ledger.ReadPlan("job"); }, Fails(ErrorKind::kInput, "job/plan.json")) << json;
+  }
+}
+
+}  // namespace
+}  // namespace nearjoin
