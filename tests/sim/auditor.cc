@@ -79,7 +79,8 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
   // An index's lists and manifest belong to the version too.
   std::erase_if(output.live_files, [](const std::string& url) { return !url.ends_with(".pq"); });
   for (const ObjectInfo& file : world_.store.List(out + "/_data/" + job_id)) {
-    if (file.url.ends_with("/_lists.bin") || file.url.ends_with("/_manifest.json")) output.live_files.insert(file.url);
+    if (file.url.ends_with("/_lists.bin") || file.url.ends_with("/_manifest.json"))
+      output.live_files.insert(file.url);
   }
   job_id.resize(job_id.rfind('-'));
   output.published_files.insert(output.live_files.begin(), output.live_files.end());
@@ -153,7 +154,8 @@ void Auditor::CheckEnding(Record& job, const JobStatus& status) {
   if (status.state() == JobStatus::COMMITTED) {
     const Report& report = status.report();
     require(report.has_version() && job.version == report.version(), "that is not its version");
-    return require(job.published && job.published->size() == report.result_rows(), "with a wrong count of rows");
+    return require(job.published && job.published->size() == report.result_rows(),
+                   "with a wrong count of rows");
   }
   require(!job.version, "it has a version");
   if (status.state() == JobStatus::CANCELLED) require(job.cancel_sent, "nobody asked for that");

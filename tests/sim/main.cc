@@ -40,7 +40,6 @@ bool PrintRun(const char* name, const Figures& run, const Figures& calm) {
 }
 
 int Measure(const Scale& scale, bool calm_only) {
-  spdlog::set_level(spdlog::level::off);
   const Figures calm = RunAtScale(scale);
   const Layout& layout = calm.layout;
   std::cout << std::format(
@@ -106,6 +105,7 @@ int main(int argc, char** argv) {
   measure->add_flag("--calm", calm_only, "Only the undisturbed run");
 
   CLI11_PARSE(app, argc, argv);
+  if (!*replay) spdlog::set_level(spdlog::level::off);
   if (*measure) return Measure(scale, calm_only);
   return *search ? Search(seed, count, enough_failures) : Replay(seed);
 }

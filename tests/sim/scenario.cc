@@ -1,7 +1,6 @@
 #include "sim/scenario.h"
 
 #include <absl/strings/str_join.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -13,6 +12,7 @@
 #include "sim/janitor.h"
 #include "sim/nemesis.h"
 #include "sim/reference.h"
+#include "sim/solo.h"
 #include "sim/user.h"
 
 namespace nearjoin::sim {
@@ -20,6 +20,7 @@ namespace {
 
 constexpr uint64_t kMemoryBytes = uint64_t{1} << 30;
 constexpr double kRecoverySeconds = 300;
+constexpr uint64_t kSoloPeriod = 10;  // One seed in so many has no cluster.
 constexpr double kAnswerSeconds = 30;
 constexpr double kQuietSeconds = 15;  // Longer than anything is delayed.
 
@@ -192,14 +193,13 @@ void SayLastWords(int signal) {
 Verdict RunSeed(uint64_t seed, std::ostream* trace) {
   last_words = std::format("seed {} crashed\n", seed);
   try {
-    return Scenario(seed, trace).Run();
+    return seed % kSoloPeriod == kSoloPeriod - 1 ? RunSolo(seed, trace) : Scenario(seed, trace).Run();
   } catch (const std::exception& exception) {
     return {.failure = exception.what()};
   }
 }
 
 Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures) {
-  spdlog::set_level(spdlog::level::off);
   for (const int signal : {SIGSEGV, SIGABRT, SIGFPE}) std::signal(signal, SayLastWords);
   Tally tally;
   std::mutex mutex;

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <sstream>
@@ -14,7 +15,11 @@ using testing::Contains;
 using testing::IsEmpty;
 using testing::Key;
 
-TEST(Simulator, NoSeedBreaksAPromise) {
+struct Simulator : testing::Test {
+  Simulator() { spdlog::set_level(spdlog::level::off); }
+};
+
+TEST_F(Simulator, NoSeedBreaksAPromise) {
   const uint64_t seeds = std::clamp(500 * std::thread::hardware_concurrency(), 2000U, 10'000U);
   const Tally tally = RunSeeds(0, seeds, 5);
   EXPECT_THAT(tally.failures, IsEmpty()) << "To see what happened: build/bin/simulate replay SEED";
@@ -23,7 +28,7 @@ TEST(Simulator, NoSeedBreaksAPromise) {
   }
 }
 
-TEST(Simulator, ASeedReplaysExactly) {
+TEST_F(Simulator, ASeedReplaysExactly) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     std::ostringstream first, second;
     const uint64_t digest = RunSeed(seed, &first).digest;
@@ -34,7 +39,7 @@ TEST(Simulator, ASeedReplaysExactly) {
   }
 }
 
-TEST(Simulator, FloorsKeepTheShuffleSmallOnASortedBase) {
+TEST_F(Simulator, FloorsKeepTheShuffleSmallOnASortedBase) {
   Scale scale{.workers = 20, .queries = 40'000, .sorted = true};
   scale.tuning.set_stripes(400);
   scale.tuning.set_block_rows(1000);
@@ -43,7 +48,7 @@ TEST(Simulator, FloorsKeepTheShuffleSmallOnASortedBase) {
   EXPECT_LE(figures.shuffled_per_k, 12);
 }
 
-TEST(Simulator, LossesCostLittleMoreThanTheirShare) {
+TEST_F(Simulator, LossesCostLittleMoreThanTheirShare) {
   const Scale scale{.workers = 32, .queries = 200'000};
   const Figures calm = RunAtScale(scale);
   ASSERT_EQ(calm.failure, "");
