@@ -35,10 +35,9 @@ class Roster {
 
   // Slower in a large cluster, to bound the coordinator's load.
   double HeartbeatSeconds() const;
-
- private:
   double SilenceLimit() const;
 
+ private:
   std::map<Address, Member> members_;
   uint32_t alive_ = 0;
   double checked_at_ = 0;

@@ -100,7 +100,8 @@ void Scheduler::OnJoined(const Address& worker) {
   if (placement_) placement_->Add(worker, HeartbeatOf(worker), runtime_.Now());
   Adopt(worker);
   // It was only paused or cut off, so no task killed it.
-  for (auto& [task, victims] : victims_) victims.erase(roster_.members().at(worker).latest.incarnation());
+  for (auto& [task, victims] : victims_)
+    victims.incarnations.erase(roster_.members().at(worker).latest.incarnation());
 }
 
 void Scheduler::OnLost(const Address& worker, uint64_t incarnation) {
@@ -109,7 +110,10 @@ void Scheduler::OnLost(const Address& worker, uint64_t incarnation) {
   meter_.CountLoss();
   if (placement_) placement_->Remove(worker);
   for (const uint32_t index : leases_->Release(worker)) {
-    std::set<uint64_t>& victims = victims_[{step_, index}];
+    auto& [victims, next_counts_at] = victims_[{step_, index}];
+    // When many vanish at once, a task passes through several that are not yet known to be gone.
+    if (runtime_.Now() < next_counts_at) continue;
+    next_counts_at = runtime_.Now() + roster_.SilenceLimit() / 2;
     victims.insert(incarnation);
     if (victims.size() < kMaxVictims || proposal_) continue;
     Fail(ToFailure(Error(ErrorKind::kUnavailable,

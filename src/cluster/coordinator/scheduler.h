@@ -38,6 +38,12 @@ class Scheduler {
   const std::optional<Outcome>& proposal() const { return proposal_; }
 
  private:
+  // The workers that vanished while on one task.
+  struct Victims {
+    std::set<uint64_t> incarnations;
+    double next_counts_at = 0;
+  };
+
   const Step& step() const { return plan_.steps(static_cast<int>(step_)); }
   // What the worker says about this job.
   const Heartbeat& HeartbeatOf(const Address& worker) const;
@@ -59,8 +65,8 @@ class Scheduler {
   std::optional<Leases> leases_;
   std::optional<Placement> placement_;
   std::set<Address> workers_;
-  std::set<Address> changed_;                     // Their orders differ from the last ones sent.
-  std::map<TaskId, std::set<uint64_t>> victims_;  // Incarnations that vanished while on the task.
+  std::set<Address> changed_;  // Their orders differ from the last ones sent.
+  std::map<TaskId, Victims> victims_;
   std::string trouble_;
   double trouble_at_ = 0;
   Progress unsaved_;
