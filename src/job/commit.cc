@@ -37,6 +37,24 @@ std::optional<int64_t> PublishVersion(Store& store, const Plan& plan, const Outc
   return delta::Publish(store, plan.spec().out(), publication);
 }
 
+JobStatus PublishOutcome(Store& store, const Plan& plan, const Outcome& outcome, int64_t now_us, Pool& pool) {
+  JobStatus status = outcome.status();
+  if (status.state() != JobStatus::COMMITTED) return status;
+  try {
+    if (plan.spec().single_file()) {
+      PublishFile(store, plan, outcome, pool);
+    } else if (const auto version = PublishVersion(store, plan, outcome, now_us)) {
+      status.mutable_report()->set_version(*version);
+    } else {
+      status.set_state(JobStatus::SUPERSEDED);
+    }
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    return Failed(status, ToFailure(error)).status();
+  }
+  return status;
+}
+
 }  // namespace
 
 JobStatus StatusOf(const Plan& plan) {
@@ -101,21 +119,14 @@ JobStatus Publish(Store& store, const Plan& plan, Outcome proposal, int64_t now_
   const Ledger ledger(store, plan.state_url());
   const Outcome outcome = ledger.Decide(std::move(proposal));
   if (auto ended = ledger.ReadEnding(plan.job_id())) return *ended;
-  JobStatus status = outcome.status();
-  if (status.state() != JobStatus::COMMITTED) return status;
-  try {
-    if (plan.spec().single_file()) {
-      PublishFile(store, plan, outcome, pool);
-    } else if (const auto version = PublishVersion(store, plan, outcome, now_us)) {
-      status.mutable_report()->set_version(*version);
-    } else {
-      status.set_state(JobStatus::SUPERSEDED);
-    }
-  } catch (const Error& error) {
-    if (error.kind() == ErrorKind::kUnavailable) throw;
-    return Failed(status, ToFailure(error)).status();
-  }
-  return status;
+  JobStatus status = PublishOutcome(store, plan, outcome, now_us, pool);
+  if (status.state() != JobStatus::FAILED || !plan.spec().single_file()) return status;
+  // The same command, run twice at once, is one job, and the first to end it deletes its working files.
+  if (auto ended = ledger.ReadEnding(plan.job_id())) return *ended;
+  if (ledger.ReadPlan(plan.job_id())) return status;
+  const Error overtaken(ErrorKind::kUnavailable, "another process ran the same job, and ended it first",
+                        "see that process's result, or run the command again");
+  return Failed(status, ToFailure(overtaken)).status();
 }
 
 void Sweep(Store& store, const Plan& plan) {
