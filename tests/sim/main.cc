@@ -24,8 +24,8 @@ int Search(uint64_t first, uint64_t count, size_t enough_failures) {
   for (const auto& [seed, failure] : tally.failures)
     std::cout << std::format("seed {} fails {}\n", seed, failure);
   for (const auto& [ending, jobs] : tally.endings) std::cout << std::format("{:>9} {}\n", jobs, ending);
-  std::cout << std::format("The longest recovery took {:.1f} s, with seed {}.\n",
-                           tally.longest_recovery_seconds, tally.slowest_seed);
+  std::cout << std::format("The longest that a healed core waited was {:.1f} s, with seed {}.\n",
+                           tally.longest_waiting_seconds, tally.slowest_seed);
   return tally.failures.empty() ? 0 : 1;
 }
 
@@ -59,6 +59,7 @@ int Measure(const Scale& scale, bool calm_only) {
     Figures figures;
   };
   std::vector<Trial> trials{{"a quarter die at 75%", Blow::kKillQuarter, 0.75},
+                            {"all restart at 50%", Blow::kRestartWorkers, 0.5},
                             {"the leader dies at 50%", Blow::kKillLeader, 0.5},
                             {"one pauses at 25%", Blow::kPauseWorker, 0.25},
                             {"one is 10x slow at 25%", Blow::kSlowWorker, 0.25}};

@@ -79,6 +79,12 @@ void Strike(World& world, Blow blow, std::vector<Address> workers) {
     case Blow::kKillQuarter:
       for (size_t victim = 0; victim < workers.size() / 4; ++victim) world.Crash(workers[victim]);
       break;
+    case Blow::kRestartWorkers:
+      for (const Address& worker : workers) {
+        world.Crash(worker);
+        world.timeline.After(world.dice.Real(10, 12), [&world, worker] { world.Start(worker); });
+      }
+      break;
     case Blow::kKillLeader:
       world.Crash("leader");
       break;

@@ -17,7 +17,7 @@ struct Scale {
   uint64_t seed = 0;
 };
 
-enum class Blow { kNone, kKillQuarter, kKillLeader, kPauseWorker, kSlowWorker };
+enum class Blow { kNone, kKillQuarter, kRestartWorkers, kKillLeader, kPauseWorker, kSlowWorker };
 
 struct Figures {
   std::string failure;

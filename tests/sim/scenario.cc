@@ -19,8 +19,10 @@ namespace nearjoin::sim {
 namespace {
 
 constexpr uint64_t kMemoryBytes = uint64_t{1} << 30;
-constexpr double kRecoverySeconds = 300;
-constexpr uint64_t kSoloPeriod = 10;  // One seed in so many has no cluster.
+// For a healthy core to finish. A lone worker can have many minutes of honest work.
+constexpr double kRecoverySeconds = 1800;
+constexpr double kWaitingSeconds = 200;  // Of those, beyond what the workers compute.
+constexpr uint64_t kSoloPeriod = 10;     // One seed in so many has no cluster.
 constexpr double kAnswerSeconds = 30;
 constexpr double kQuietSeconds = 15;  // Longer than anything is delayed.
 
@@ -47,10 +49,14 @@ class Scenario {
     Verdict verdict;
     Await(storm_seconds_, [] { return false; });
     nemesis_->HealCore();
-    if (!Await(kRecoverySeconds, [&] { return auditor_.Unfinished().empty(); })) {
+    const double waited_before = WaitedSeconds();
+    Await(kRecoverySeconds, [&] {
+      verdict.waiting_seconds = WaitedSeconds() - waited_before;
+      return verdict.waiting_seconds > kWaitingSeconds || auditor_.Unfinished().empty();
+    });
+    if (!auditor_.Unfinished().empty()) {
       world_.Fail("a healthy core does not finish " + absl::StrJoin(auditor_.Unfinished(), ", "));
     }
-    verdict.recovery_seconds = world_.timeline.now() - storm_seconds_;
 
     Await(kQuietSeconds, [&] { return users_.size() == cast_.clients.size(); });
     for (User* user : users_) user->AskAgain();
@@ -58,7 +64,7 @@ class Scenario {
       world_.Fail("a client never hears how its job ended");
     }
     Await(kQuietSeconds, [] { return false; });
-    Await(kRecoverySeconds, [&] { return world_.store.List(std::string(kStateUrl) + "/queue").empty(); });
+    Await(kWaitingSeconds, [&] { return world_.store.List(std::string(kStateUrl) + "/queue").empty(); });
     auditor_.CheckNothingIsLeft();
     verdict.failure = world_.failure();
     verdict.digest = world_.timeline.digest();
@@ -67,6 +73,12 @@ class Scenario {
   }
 
  private:
+  double WaitedSeconds() {
+    double seconds = world_.timeline.now();
+    for (const Address& worker : cast_.workers) seconds -= world_.at(worker).busy_seconds;
+    return seconds;
+  }
+
   // Returns false if the time runs out.
   bool Await(double seconds, const std::function<bool()>& done) {
     constexpr double kStep = 0.25;
@@ -212,8 +224,8 @@ Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures) {
       return;
     }
     for (const std::string& ending : verdict.endings) ++tally.endings[ending];
-    if (verdict.recovery_seconds <= tally.longest_recovery_seconds) return;
-    tally.longest_recovery_seconds = verdict.recovery_seconds;
+    if (verdict.waiting_seconds <= tally.longest_waiting_seconds) return;
+    tally.longest_waiting_seconds = verdict.waiting_seconds;
     tally.slowest_seed = first + index;
   });
   return tally;

@@ -13,7 +13,7 @@ struct Verdict {
   std::string failure;  // Empty if every promise held.
   uint64_t digest = 0;
   std::vector<std::string> endings;
-  double recovery_seconds = 0;  // From healing the core to the end of the last job.
+  double waiting_seconds = 0;  // From healing the core to the last job's end, less what the workers computed.
 };
 
 Verdict RunSeed(uint64_t seed, std::ostream* trace = nullptr);
@@ -21,7 +21,7 @@ Verdict RunSeed(uint64_t seed, std::ostream* trace = nullptr);
 struct Tally {
   std::map<uint64_t, std::string> failures;  // By seed.
   std::map<std::string, uint64_t> endings;
-  double longest_recovery_seconds = 0;
+  double longest_waiting_seconds = 0;
   uint64_t slowest_seed = 0;
 };
 

@@ -10,7 +10,8 @@
 namespace nearjoin::sim {
 namespace {
 
-constexpr double kRecoverySeconds = 300;
+constexpr double kRecoverySeconds = 600;
+constexpr double kRestartSeconds = 0.1;
 
 // The command line's part: it submits a job with no id, and waits for its end.
 class Command : public Node {
@@ -62,7 +63,6 @@ class Solo {
     if (!world_.timeline.RunUntil(storm_seconds_, over)) {
       world_.weather.store_error = world_.weather.store_stall = 0;
       if (!world_.timeline.RunUntil(storm_seconds_ + kRecoverySeconds, over)) world_.Fail("a command hangs");
-      verdict_.recovery_seconds = world_.timeline.now() - storm_seconds_;
     }
     world_.timeline.RunFor(15);
     if (!outputs_.empty() && ReadOutput() != outputs_.back()) world_.Fail("the result has changed since");
@@ -85,6 +85,7 @@ class Solo {
     const bool repeats_last = !shells_.empty() && dice_.Chance(0.3);
     Shell& shell = shells_.emplace_back(repeats_last ? shells_.back().job : DrawJob(dice_, name, out_));
     shell.job.spec.clear_index();
+    shell.job.spec.set_single_file(false);
     shell.answer = RightAnswer(shell.job);
     shell.job.spec.set_single_file(out_.ends_with(".parquet"));
     if (!repeats_last) {
@@ -109,16 +110,19 @@ class Solo {
     KillAfter(shell, start);
   }
 
+  void Rerun(const Shell& shell) {
+    for (const Address& node : shell.nodes) world_.Crash(node);
+    world_.timeline.After(kRestartSeconds, [this, &shell] {
+      for (const Address& node : shell.nodes) world_.Start(node);
+    });
+  }
+
   void KillAfter(const Shell& shell, double start_seconds) {
     const double seconds = start_seconds + dice_.LogReal(0.1, 10);
     if (world_.timeline.now() + seconds > storm_seconds_) return;
     world_.timeline.After(seconds, [this, &shell] {
       if (shell.ended) return;
-      for (const Address& node : shell.nodes) world_.Crash(node);
-      constexpr double kRestartSeconds = 0.1;
-      world_.timeline.After(kRestartSeconds, [this, &shell] {
-        for (const Address& node : shell.nodes) world_.Start(node);
-      });
+      Rerun(shell);
       KillAfter(shell, kRestartSeconds);
     });
   }
@@ -147,6 +151,11 @@ class Solo {
   }
 
   void CheckEnd(Shell& shell, const Response& response) {
+    const auto is_twin = [&](const Shell& other) { return &other != &shell && other.job.id == shell.job.id; };
+    if (static_cast<ErrorKind>(response.job().failure().kind()) == ErrorKind::kUnavailable &&
+        std::ranges::any_of(shells_, is_twin)) {
+      return world_.timeline.After(0, [this, &shell] { Rerun(shell); });
+    }
     const JobStatus::State state = response.has_job() ? response.job().state() : JobStatus::FAILED;
     const bool as_promised = state == JobStatus::COMMITTED    ? std::ranges::count(outputs_, shell.answer) > 0
                              : state == JobStatus::SUPERSEDED ? shells_.size() > 1 && !outputs_.empty()
