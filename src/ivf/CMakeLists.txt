@@ -1,1 +1,1 @@
-nearjoin_layer(ivf nearjoin_kmeans nearjoin_kernel)
+nearjoin_layer(ivf nearjoin_kmeans nearjoin_kernel hwy::hwy_contrib)

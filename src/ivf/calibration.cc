@@ -86,7 +86,7 @@ struct Trial {
   ListsByQuery probes;
 };
 
-// Gives queries near tight lists, those near hot lists, and the rest each a limit of their own.
+// Gives the queries near tight lists, crowded lists, hot lists and the rest each a limit of their own.
 ProbeRule Stratify(const Lists& lists, const Trial& trial, double recall) {
   const std::vector<Rating>& ratings = trial.ratings;
   std::vector<uint32_t> rest = kmeans::AllRows(ratings.size());
@@ -107,6 +107,13 @@ ProbeRule Stratify(const Lists& lists, const Trial& trial, double recall) {
   };
   const auto tight_limit = set_apart(is_tight);
 
+  // Queries that crowd together share their nearest list, whatever the base looks like there.
+  std::vector<size_t> crowds(spreads.size());
+  for (const Rating& rating : ratings) ++crowds[rating.nearest_list];
+  const size_t crowd = std::max({kFewestQueries, ratings.size() / 50, 3 * ratings.size() / crowds.size()});
+  const auto is_crowded = [&](uint32_t list) { return crowds[list] >= crowd; };
+  const auto crowded_limit = set_apart(is_crowded);
+
   // A list's heat is how many sampled queries probe it. A query's own visit does not count for itself.
   std::vector<uint32_t> heats(spreads.size());
   for (const uint32_t list : trial.probes.lists) ++heats[list];
@@ -124,6 +131,7 @@ ProbeRule Stratify(const Lists& lists, const Trial& trial, double recall) {
   for (uint32_t list = 0; list < heats.size(); ++list) {
     double limit = usual_limit;
     if (hot_limit && heats[list] >= hot_from) limit = *hot_limit;
+    if (crowded_limit && is_crowded(list)) limit = *crowded_limit;
     if (tight_limit && is_tight(list)) limit = *tight_limit;
     rule.set_limits(list, limit);
   }

@@ -1,6 +1,8 @@
 #include "ivf/costs.h"
 
-#include <algorithm>
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <bit>
 
 #include "kmeans/lattice.h"
 
@@ -34,13 +36,15 @@ size_t Count(std::span<const int32_t> costs, int32_t most) {
   return count;
 }
 
-// May write one vector past the places found.
-void Find(std::span<const int32_t> costs, int32_t most, uint32_t* places) {
+// Appends a key for each cheap list: its cost, and below that its number.
+void Find(std::span<const int32_t> costs, int32_t most, std::vector<int64_t>& keys) {
   const Tag d;
-  const hn::RebindToUnsigned<Tag> du;
   for (size_t i = 0; i < costs.size(); i += hn::Lanes(d)) {
-    const auto cheap = hn::RebindMask(du, hn::Le(hn::LoadU(d, &costs[i]), hn::Set(d, most)));
-    places += hn::CompressStore(hn::Iota(du, static_cast<uint32_t>(i)), cheap, du, places);
+    uint64_t cheap = hn::BitsFromMask(d, hn::Le(hn::LoadU(d, &costs[i]), hn::Set(d, most)));
+    for (; cheap != 0; cheap &= cheap - 1) {
+      const int64_t list = i + std::countr_zero(cheap);
+      keys.push_back(int64_t{costs[list]} << 32 | list);
+    }
   }
 }
 
@@ -61,11 +65,11 @@ size_t CountCostsUpTo(std::span<const int32_t> costs, int32_t most) {
 }
 
 void ListsCostingUpTo(std::span<const int32_t> costs, int32_t most, std::vector<uint32_t>& lists) {
-  const size_t count = CountCostsUpTo(costs, most);
-  lists.resize(count + kmeans::Panel::kGroup);
-  HWY_DYNAMIC_DISPATCH(Find)(costs, most, lists.data());
-  lists.resize(count);
-  std::ranges::sort(lists, {}, [&](uint32_t list) { return int64_t{costs[list]} << 32 | list; });
+  std::vector<int64_t> keys;
+  keys.reserve(128);
+  HWY_DYNAMIC_DISPATCH(Find)(costs, most, keys);
+  hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
+  lists.assign(keys.begin(), keys.end());
 }
 
 }  // namespace nearjoin::ivf

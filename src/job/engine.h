@@ -42,7 +42,7 @@ class Engine {
   const std::vector<uint32_t>& ChunksOf(uint32_t stripe) const { return chunks_of_stripe_.at(stripe); }
   virtual Rows ReadChunk(uint32_t chunk) const;
   std::shared_ptr<const Stripe> BuildStripe(std::vector<Rows> chunks) const;
-  Scored ScoreTile(const Stripe& stripe, Queries queries, const Floors& floors) const;
+  virtual Scored ScoreTile(const Stripe& stripe, Queries queries, const Floors& floors) const;
 
   Block OpenBlock(const Task& task) const;
   // `best` covers every stripe of this pass and the earlier ones.

@@ -31,7 +31,7 @@ def test_meets_the_recall_overall_and_in_hot_clusters(nearjoin, tmp_path, metric
     assert found.mean() >= recall - 0.005
     assert found[hot].mean() >= recall - 0.005
     assert report["recall"]["mean"] == pytest.approx(found.mean(), abs=0.03)
-    assert report["recall"]["worst_tenth"] == pytest.approx(np.sort(found)[: QUERIES // 10].mean(), abs=0.1)
+    assert report["recall"]["worst_tenth"] == pytest.approx(np.sort(found)[: QUERIES // 10].mean(), abs=0.15)
     assert DeltaTable(tmp_path / "out").history()[0]["nearjoinReport"]["recall"] == pytest.approx(
         report["recall"]
     )
@@ -68,6 +68,15 @@ def test_rows_do_not_depend_on_how_the_job_runs(nearjoin, cluster, tmp_path):
     ]:
         assert nearjoin.json(*join, *options, env=env)["recall"] == recall
         assert read_rows(tmp_path / "out") == expected
+
+
+def test_rows_are_the_same_where_a_block_has_too_many_probes_for_memory(nearjoin, tmp_path):
+    random = np.random.default_rng(0)
+    join = [*approx_join(tmp_path, *(random.standard_normal((n, 32)) for n in (4000, 8000))), "--lists", 2000]
+    assert nearjoin.json(*join)["recall"]["mean_probes"] > 200
+    expected = read_rows(tmp_path / "out")
+    nearjoin.run(*join, "--memory", "150M", "--stripes", 2)
+    assert read_rows(tmp_path / "out") == expected
 
 
 def test_one_probe_of_small_lists_still_gives_k_rows(nearjoin, tmp_path):

@@ -1,5 +1,7 @@
 #include "job/approx/approx_engine.h"
 
+#include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/arrow_status.h"
@@ -12,6 +14,8 @@ namespace nearjoin {
 namespace {
 
 constexpr const char* kRoutingFile = "routing";
+// Beyond the probes that were planned for, a block may have one for so many bytes of a worker's memory.
+constexpr double kBytesPerUnplannedProbe = 1024;
 
 }  // namespace
 
@@ -72,8 +76,41 @@ Rows ApproxEngine::ReadBlock(const Task& task) const {
   return KindOf(task) == Step::SAMPLE ? sample_.ReadBlock(task.index()) : Engine::ReadBlock(task);
 }
 
+size_t ApproxEngine::QueriesProbedAtOnce() const {
+  const double probes = ShapeOf(plan()).probes * plan().layout().block_rows() +
+                        plan().fleet().memory_bytes() / kBytesPerUnplannedProbe;
+  return std::ceil(probes / std::max(1.0, routing_->mean_probes()));
+}
+
+Scored ApproxEngine::ScoreTile(const Stripe& stripe, Queries queries, const Floors& floors) const {
+  if (!queries.holder_probes()) return Engine::ScoreTile(stripe, std::move(queries), floors);
+  const Batch block = UnsealBatch(std::move(*queries.mutable_rows()), identity());
+  Scored all{Candidates::None(0)};
+  std::vector<Batch> found;
+  const auto step = static_cast<int64_t>(QueriesProbedAtOnce());
+  for (int64_t first = 0; first < block->num_rows(); first += step) {
+    const Rows rows{block->Slice(first, step)};
+    Floors own;
+    own.mutable_merits()->Assign(floors.merits().begin() + first,
+                                 floors.merits().begin() + first + rows.size());
+    own.mutable_id_keys()->Assign(floors.id_keys().begin() + first,
+                                  floors.id_keys().begin() + first + rows.size());
+    const ivf::ListsByQuery probes = router_->Probe(rows.vectors(), routing_->rule(), resources().pool);
+    const auto [candidates, pairs] =
+        stripe.Score(rows, {probes.offsets, probes.lists}, own, resources().pool);
+    const uint32_t before = all.candidates.size();
+    for (const uint32_t end : std::span(candidates.offsets).subspan(1))
+      all.candidates.offsets.push_back(before + end);
+    if (candidates.size() > 0) found.push_back(candidates.rows);
+    all.pairs += pairs;
+  }
+  if (!found.empty()) all.candidates.rows = Concatenate(found);
+  return all;
+}
+
 void ApproxEngine::AddProbes(const Task& task, const Rows& rows, Queries& queries) const {
   if (KindOf(task) == Step::SAMPLE || !routing_->has_rule()) return;
+  if (rows.size() > QueriesProbedAtOnce()) return queries.set_holder_probes(true);
   const ivf::ListsByQuery probes = router_->Probe(rows.vectors(), routing_->rule(), resources().pool);
   queries.mutable_probe_offsets()->Assign(probes.offsets.begin(), probes.offsets.end());
   queries.mutable_probe_lists()->Assign(probes.lists.begin(), probes.lists.end());

@@ -17,6 +17,8 @@ class ApproxEngine final : public Engine {
   Receipt RunTask(const Task& task, uint64_t attempt) const override;
   Rows ReadChunk(uint32_t chunk) const override;
 
+  Scored ScoreTile(const Stripe& stripe, Queries queries, const Floors& floors) const override;
+
  private:
   Listing listing() const override;
   Rows ReadBlock(const Task& task) const override;
@@ -26,6 +28,8 @@ class ApproxEngine final : public Engine {
 
   Step::Kind KindOf(const Task& task) const;
   std::string ListsUrl() const;
+  // How many queries may have their probes in memory together.
+  size_t QueriesProbedAtOnce() const;
 
   QuerySample sample_;
   std::optional<IndexReader> index_;
