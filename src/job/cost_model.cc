@@ -77,7 +77,7 @@ class Model {
     const double attributes = 8 + shape_.base_attribute_bytes;
     const double extra =
         attributes + (shape_.has_keys ? 64 + 2 * attributes : 0) + (shape_.probes > 0 ? 8 : 0);
-    return rows * (row_bytes_ + extra) + Shard::BytesToHold(rows, shape_.dims, fleet_.threads());
+    return rows * (row_bytes_ + extra) + Shard::BytesToHold(rows, shape_.dims, fleet_.threads(), 0, k_);
   }
 
   uint64_t ChunkRows(uint64_t stripes) const {

@@ -72,7 +72,7 @@ Stripe::Stripe(const Plan& plan, std::vector<Rows> chunks, const Listing& listin
   } else if (listing.lists > 0) {
     input.list_of_row = ValuesOf<uint32_t>(*attributes_, attributes_->num_columns() - 1);
   }
-  shard_ = std::make_unique<Shard>(std::move(input), pool);
+  shard_ = std::make_unique<Shard>(input, pool);
 }
 
 double Stripe::GroupByKeys(Pool& pool) {

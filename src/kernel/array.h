@@ -1,8 +1,6 @@
 // A fixed array of plain values that start uninitialised, so that the threads that fill it also fault it in.
 #pragma once
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <cstddef>
 #include <memory>
@@ -10,6 +8,7 @@
 #include <span>
 
 #include "base/arithmetic.h"
+#include "base/huge_pages.h"
 
 namespace nearjoin::kernel {
 
@@ -17,14 +16,6 @@ namespace nearjoin::kernel {
 inline constexpr size_t kWidestVector = 16;
 
 inline constexpr size_t kCacheLine = 64;
-
-// Covers the whole huge pages inside some bytes, so that no memory is wasted.
-inline void AdviseHugePages(void* start, size_t bytes) {
-  constexpr size_t kHugePage = 2 * kMiB;
-  if (std::align(kHugePage, kHugePage, start, bytes) != nullptr) {
-    madvise(start, bytes / kHugePage * kHugePage, MADV_HUGEPAGE);
-  }
-}
 
 template <typename T>
 class Array {

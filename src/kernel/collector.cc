@@ -122,7 +122,8 @@ void Collector::ScoreAndRank(uint32_t query, std::span<const uint32_t> rows) {
   }
 }
 
-void Collector::Score(std::span<const Rescoring> list) const {
+void Collector::Score(std::span<const Rescoring> list) {
+  for (const Rescoring& item : list) rescored_ += item.rows.size();
   Rescore(standings_.shard().space.metric(), standings_.queries(), standings_.shard().base, list);
 }
 

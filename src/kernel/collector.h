@@ -22,6 +22,7 @@ inline constexpr size_t kMostSettled = 512;
 class Collector {
  public:
   explicit Collector(Standings& standings);
+  ~Collector() { standings_.rescored += rescored_; }
 
   static uint64_t BytesFor(uint32_t k);
 
@@ -39,11 +40,12 @@ class Collector {
   void Narrow(Standing& standing, Candidates& candidates) const;
   void ScoreBestFirst(uint32_t query, Candidates& candidates);
   void ScoreAndRank(uint32_t query, std::span<const uint32_t> rows);
-  void Score(std::span<const Rescoring> list) const;
+  void Score(std::span<const Rescoring> list);
   void ScoreInSweeps(std::span<const Rescoring> list, size_t sweep_rows);
 
   Standings& standings_;
   Ranker ranker_;
+  uint64_t rescored_ = 0;
   std::vector<uint32_t> chosen_;
   Array<double> merits_;
   std::vector<Rescoring> settling_;

@@ -11,26 +11,33 @@ namespace {
 double CostToRotate(uint32_t dims) { return 4.0 * dims; }
 double CostToFindBasis(uint32_t dims) { return 400.0 * dims * dims; }
 
+// Even on well-behaved data, 8-bit codes leave about k * dims / 320 rows to be scored in vain.
+uint64_t SurelyWideRows(uint32_t dims, uint64_t k) {
+  return std::min(k * dims * kPairsPerRescoring / 320, 256 * kMiB / dims);
+}
+
 }  // namespace
 
 Effort Effort::For(const ShardInput& input, uint32_t rows, uint32_t dims, size_t threads) {
   const double queries_per_row = input.expected_queries * input.expected_share;
   const double rows_per_query = rows * input.expected_share;
   Effort effort;
-  effort.wide = rows <= MostWideRows(dims, input.expected_k);
-  effort.cluster = queries_per_row >= 1000 && !effort.wide;
+  effort.wide = rows <= SurelyWideRows(dims, input.expected_k);
+  if (effort.wide) return effort;
+  effort.trial = rows <= kMostTrialRows && input.lists == 0 && queries_per_row >= 2000;
+  effort.cluster = queries_per_row >= 1500;
+  // Probed lists tend to lie near their queries, where a prefix rules out little.
+  const double far_queries = input.expected_share < 1 ? queries_per_row / 4 : queries_per_row;
   // One thread finds the basis while the others wait.
-  effort.rotate = !effort.wide && CanRotate(rows_per_query, dims) &&
-                  queries_per_row >= 8 * CostToRotate(dims) &&
-                  queries_per_row * rows >= 10 * CostToFindBasis(dims) * threads;
+  effort.rotate = CanRotate(rows_per_query, dims) && far_queries >= 12 * CostToRotate(dims) &&
+                  far_queries * rows >= 10 * CostToFindBasis(dims) * threads;
   // A screen needs floors well above the bulk of the scores.
-  effort.screen = input.prune && effort.cluster && rows_per_query >= 500.0 * input.expected_k;
+  effort.screen = input.prune && far_queries >= 1500 && rows_per_query >= 500.0 * input.expected_k;
   return effort;
 }
 
-// With 8-bit codes about k * dims / 300 rows are scored in vain, and each costs as much as 40 pairs.
 uint64_t Effort::MostWideRows(uint32_t dims, uint32_t k) {
-  return std::min(uint64_t{k} * dims / 8, 256 * kMiB / dims);
+  return std::max(SurelyWideRows(dims, k), kMostTrialRows);
 }
 
 bool Effort::CanRotate(double rows_per_query, uint32_t dims) {

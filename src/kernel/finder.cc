@@ -18,6 +18,9 @@ namespace {
 constexpr uint32_t kNoHome = UINT32_MAX;
 constexpr size_t kTasksPerThread = 16;
 constexpr size_t kFewestTaskQueries = 24;
+constexpr size_t kMostCachedCodes = 16 * kMiB;
+constexpr size_t kFewestSliceQueries = 48;
+constexpr size_t kMostSliceQueries = 192;
 
 // Every one of the queries meets every one of the cells.
 struct Meeting {
@@ -30,19 +33,31 @@ std::span<const uint32_t> PartOf(std::span<const uint32_t> queries, size_t part,
   return queries.subspan(first, queries.size() * (part + 1) / parts - first);
 }
 
+Search SliceOf(const Search& search, size_t first, size_t count) {
+  Search slice{search.queries.Slice(first, count), search.k};
+  if (!search.floors.empty()) slice.floors = search.floors.subspan(first, count);
+  if (search.excluded) {
+    slice.excluded = [&search, first](uint32_t query, uint32_t row) {
+      return search.excluded(first + query, row);
+    };
+  }
+  return slice;
+}
+
 class Finder {
  public:
-  Finder(const Prepared& shard, const Search& search, Pool& pool)
+  Finder(const Prepared& shard, const Search& search, HitRoom room, Pool& pool)
       : shard_(shard),
         layout_(shard.layout),
         search_(search),
+        room_(room),
         pool_(pool),
         probed_(!search.probes.offsets.empty()),
         queries_(search.queries, shard.space, pool),
-        standings_(shard, search, queries_, pool),
+        standings_(shard, search, queries_, room, pool),
         homes_(queries_.size(), kNoHome) {}
 
-  Hits Run() {
+  Work Run() {
     std::vector<uint32_t> all(queries_.size());
     std::iota(all.begin(), all.end(), 0);
     ChooseHomes();
@@ -51,9 +66,8 @@ class Finder {
     const std::vector<uint32_t> misled = standings_.RestartMisled();
     for (const uint32_t query : misled) homes_[query] = kNoHome;
     if (!misled.empty()) VisitRestAndSettle(misled);
-    Hits hits = standings_.TakeHits();
-    hits.pairs = pairs;
-    return hits;
+    for (const uint32_t query : all) room_.counts[query] = standings_[query].kept;
+    return {pairs, standings_.rescored};
   }
 
  private:
@@ -196,6 +210,7 @@ class Finder {
   const Prepared& shard_;
   const Layout& layout_;
   const Search& search_;
+  HitRoom room_;
   Pool& pool_;
   const bool probed_;
   const Queries queries_;
@@ -205,8 +220,25 @@ class Finder {
 
 }  // namespace
 
-Hits FindBest(const Prepared& shard, const Search& search, Pool& pool) {
-  return Finder(shard, search, pool).Run();
+Work FindBest(const Prepared& shard, const Search& search, HitRoom room, Pool& pool) {
+  const size_t queries = search.queries.rows;
+  if (!search.probes.offsets.empty() || shard.packed.codes.size() > kMostCachedCodes ||
+      queries < pool.width() * kFewestSliceQueries) {
+    return Finder(shard, search, room, pool).Run();
+  }
+  // Reading codes from the cache again costs little. So each thread takes a few queries from start to end,
+  // and their candidates never leave its own cache.
+  const size_t slices = RoundUp(DivideUp(queries, kMostSliceQueries), pool.width());
+  std::vector<Work> works(slices);
+  pool.ParallelFor(slices, [&](size_t slice) {
+    const size_t first = queries * slice / slices;
+    const size_t count = queries * (slice + 1) / slices - first;
+    Pool this_thread;
+    works[slice] = Finder(shard, SliceOf(search, first, count), room.From(first), this_thread).Run();
+  });
+  return std::accumulate(works.begin(), works.end(), Work(), [](const Work& a, const Work& b) {
+    return Work{a.pairs + b.pairs, a.rescored + b.rescored};
+  });
 }
 
 uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t threads, uint64_t probes) {
@@ -216,7 +248,7 @@ uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t thr
   const uint64_t tree_batch = 160 * (2 * dims + 1024);
   return Queries::BytesFor(queries, dims, threads) + Standings::BytesFor(queries, dims, k) +
          threads * std::max(Scanner::BytesFor(dims, k), tree_batch) +
-         (8 * queries + probes) * sizeof(uint32_t) + tasks * kTaskBytes + 16384;
+         (8 * queries + probes) * sizeof(uint32_t) + tasks * kTaskBytes + threads * 16384;
 }
 
 }  // namespace nearjoin::kernel

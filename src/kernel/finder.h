@@ -4,13 +4,19 @@
 #include <cstdint>
 
 #include "base/pool.h"
+#include "kernel/hit_table.h"
 #include "kernel/prepared.h"
 #include "kernel/shard.h"
 
 namespace nearjoin::kernel {
 
-// The shard has rows, and the search has queries and a k above 0.
-Hits FindBest(const Prepared& shard, const Search& search, Pool& pool);
+struct Work {
+  uint64_t pairs = 0;     // As in Hits.
+  uint64_t rescored = 0;  // Of those, the pairs that got a float64 score.
+};
+
+// The shard has rows, the search has queries, and the room's k is above 0.
+Work FindBest(const Prepared& shard, const Search& search, HitRoom room, Pool& pool);
 
 uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t threads, uint64_t probes);
 

@@ -93,7 +93,7 @@ Array<uint32_t> Layout::TrainAndAssign(const ShardInput& input, const Vectors& b
     long_rows += rows;
     long_squares += rows * rows;
   }
-  if (long_rows * 8 <= base.rows()) return {};
+  if (long_rows * 2 <= base.rows()) return {};
 
   const auto leaves = static_cast<uint32_t>(long_squares / long_rows / kLeafRows);
   tree_ = CentroidTree::Train(base.Draw(SampleRows(leaves)).matrix, leaves, input.metric != Metric::kL2,

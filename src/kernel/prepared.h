@@ -16,7 +16,10 @@ namespace nearjoin::kernel {
 
 class Prepared {
  public:
-  Prepared(ShardInput input, Pool& pool);
+  Prepared(const ShardInput& input, Pool& pool);
+
+  // Packs the rows again, in wide codes. No search may be running.
+  void Widen(Pool& pool);
 
   // Sorted on first use, since only zero queries need them so.
   std::span<const uint32_t> RowsInOrder(uint32_t cell) const;
@@ -24,6 +27,7 @@ class Prepared {
   Vectors base;
   RowOrder row_before;
   bool prune;
+  Effort effort;
   Space space;
   Layout layout;
   PackedBase packed;

@@ -9,8 +9,28 @@
 
 namespace nearjoin {
 
-Shard::Shard(ShardInput input, Pool& pool)
-    : prepared_(std::make_unique<const kernel::Prepared>(std::move(input), pool)) {}
+namespace {
+
+constexpr size_t kTrialQueries = 24;
+
+// Searches for a few of the shard's own rows, to see how many pairs the 8-bit filter leaves.
+bool FiltersPoorly(const kernel::Prepared& shard, uint32_t k) {
+  Pool pool;
+
+  const kernel::Sample sample = shard.base.Draw(kTrialQueries);
+  kernel::HitTable table(sample.matrix.rows, std::min(k, shard.base.rows() - 1) + 1, pool);
+  const kernel::Work work = kernel::FindBest(shard, {sample.matrix, table.room().k}, table.room(), pool);
+  const uint64_t needed = sample.matrix.rows * table.room().k;
+  return work.rescored > needed + work.pairs / kernel::kPairsPerRescoring;
+}
+
+}  // namespace
+
+Shard::Shard(const ShardInput& input, Pool& pool) {
+  auto prepared = std::make_unique<kernel::Prepared>(input, pool);
+  if (prepared->effort.trial && FiltersPoorly(*prepared, input.expected_k)) prepared->Widen(pool);
+  prepared_ = std::move(prepared);
+}
 
 Shard::~Shard() = default;
 
@@ -22,7 +42,9 @@ Hits Shard::Find(const Search& search, Pool& pool) const {
   Require(search.floors.empty() || search.floors.size() == queries, "a floor for each query");
   Require(search.probes.offsets.empty() || search.probes.offsets.size() == queries + 1,
           "probes for each query");
-  return kernel::FindBest(*prepared_, search, pool);
+  kernel::HitTable table(queries, std::min(search.k, prepared_->base.rows()), pool);
+  const kernel::Work work = kernel::FindBest(*prepared_, search, table.room(), pool);
+  return std::move(table).Finish(work.pairs);
 }
 
 uint64_t Shard::BytesToHold(uint64_t rows, uint32_t dims, size_t threads, uint64_t lists,
@@ -35,11 +57,15 @@ uint64_t Shard::BytesToHold(uint64_t rows, uint32_t dims, size_t threads, uint64
       tables + kernel::Layout::BytesOfTree(rows, dims) + kernel::Space::BytesToHold(rows, dims);
   const uint64_t fitting =
       kernel::Layout::BytesToCluster(rows, dims, threads) + kernel::Space::BytesToFit(rows, dims);
-  return kept + std::max(fitting, kernel::PackedBase::BytesFor(rows, cells, dims, expected_k, threads));
+  const uint64_t trial = rows > kernel::kMostTrialRows
+                             ? 0
+                             : BytesToFind(kTrialQueries, dims, std::min<uint64_t>(expected_k, rows) + 1, 1);
+  return kept +
+         std::max(fitting, kernel::PackedBase::BytesFor(rows, cells, dims, expected_k, threads) + trial);
 }
 
 uint64_t Shard::BytesToFind(uint64_t queries, uint32_t dims, uint32_t k, size_t threads, uint64_t probes) {
-  return kernel::BytesToFindBest(queries, dims, k, threads, probes);
+  return kernel::HitTable::BytesFor(queries, k) + kernel::BytesToFindBest(queries, dims, k, threads, probes);
 }
 
 }  // namespace nearjoin

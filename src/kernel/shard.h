@@ -61,7 +61,7 @@ struct Hits {
 
 class Shard {
  public:
-  Shard(ShardInput input, Pool& pool);
+  Shard(const ShardInput& input, Pool& pool);
   ~Shard();
 
   Hits Find(const Search& search, Pool& pool) const;

@@ -4,44 +4,27 @@
 #include <cmath>
 #include <limits>
 #include <memory>
-#include <utility>
-
-#include "base/error.h"
 
 namespace nearjoin::kernel {
-namespace {
 
-template <typename T>
-void Enlarge(std::vector<T>& values, size_t size) {
-  values.reserve(size);
-  AdviseHugePages(values.data(), size * sizeof(T));
-  values.resize(size);
-}
-
-}  // namespace
-
-Standings::Standings(const Prepared& shard, const Search& search, const Queries& queries, Pool& pool)
+Standings::Standings(const Prepared& shard, const Search& search, const Queries& queries, HitRoom room,
+                     Pool& pool)
     : shard_(shard),
       search_(search),
       queries_(queries),
-      k_(std::min(search.k, shard.base.rows())),
-      most_waiting_(MostWaiting(shard.space.wide() ? 0 : shard.base.dims(), k_)),
+      room_(room),
+      most_waiting_(MostWaiting(shard.space.wide() ? 0 : shard.base.dims(), k())),
       standings_(queries.size()),
       waiting_(queries.size(), most_waiting_) {
-  Require(queries.size() * k_ <= std::numeric_limits<uint32_t>::max(), "fewer than 2^32 hits in one search");
   SetGuessing(shard.guesses_hold);
   constexpr size_t kGrain = 4096;
   constexpr double kLowest = -std::numeric_limits<double>::infinity();
-  pool.ParallelFor(3, [&](size_t job) {
-    if (job == 0) return Enlarge(hits_.merits, queries.size() * k_);
-    if (job == 1) return Enlarge(hits_.rows, queries.size() * k_);
-    pool.ParallelRanges(queries.size(), kGrain, [&](size_t begin, size_t end) {
-      for (size_t query = begin; query < end; ++query) {
-        std::construct_at(&standings_[query])->least_merit =
-            search.floors.empty() ? kLowest : search.floors[query];
-        standings_[query].RaiseFloor(SureFloor(query));
-      }
-    });
+  pool.ParallelRanges(queries.size(), kGrain, [&](size_t begin, size_t end) {
+    for (size_t query = begin; query < end; ++query) {
+      std::construct_at(&standings_[query])->least_merit =
+          search.floors.empty() ? kLowest : search.floors[query];
+      standings_[query].RaiseFloor(SureFloor(query));
+    }
   });
 }
 
@@ -49,23 +32,22 @@ Standings::Standings(const Prepared& shard, const Search& search, const Queries&
 // crowd just below a floor. It is densest for a small k.
 size_t Standings::MostWaiting(uint32_t dims, uint32_t k) {
   const double length = std::min(dims, 2048U);
-  const double crowd = k * (2.2 + length / 200) + (std::min(k, 100U) + 4) * length / 100;
-  return RoundUp(static_cast<size_t>(crowd) + 4, kWidestVector);
+  const double crowd = k * (2.2 + length / 200) + (std::min(k, 100U) + 4) * length / 140;
+  return RoundUp(static_cast<size_t>(crowd) + 2, kWidestVector);
 }
 
 uint64_t Standings::BytesFor(uint64_t queries, uint32_t dims, uint32_t k) {
-  const uint64_t hits = k * (sizeof(double) + sizeof(uint32_t)) + sizeof(uint32_t);
-  return queries * (sizeof(Standing) + hits) + CandidateLists::BytesFor(queries, MostWaiting(dims, k));
+  return queries * sizeof(Standing) + CandidateLists::BytesFor(queries, MostWaiting(dims, k));
 }
 
 void Standings::SetGuessing(bool guessing) {
   // Rounding errors point in no particular direction, so their sum has a standard deviation of about
   // bound / sqrt(2 * dims). The k-th best of many moves less than any one of them.
-  const float deviations = k_ < 8 ? 5 : 3.5F;
+  const float deviations = k() < 8 ? 5 : 3.5F;
   doubt_ = guessing ? std::min(1.0F, deviations / std::sqrt(2.0F * shard_.base.dims())) : 1;
-  witnesses_ = k_;
+  witnesses_ = k();
   // The usual exclusion is of one row, the query itself.
-  if (search_.excluded) witnesses_ = guessing ? k_ + 1 : SIZE_MAX;
+  if (search_.excluded) witnesses_ = guessing ? k() + 1 : SIZE_MAX;
 }
 
 float Standings::SureFloor(size_t query) const {
@@ -84,28 +66,6 @@ std::vector<uint32_t> Standings::RestartMisled() {
   }
   if (misled.size() > 8 + queries_.size() / 8) shard_.guesses_hold = false;
   return misled;
-}
-
-Hits Standings::TakeHits() {
-  hits_.offsets.resize(queries_.size() + 1);
-  uint32_t total = 0;
-  for (size_t query = 0; query < queries_.size(); ++query) {
-    const uint32_t kept = standings_[query].kept;
-    if (total < query * k_) {
-      std::copy_n(BestMerits(query), kept, &hits_.merits[total]);
-      std::copy_n(BestRows(query), kept, &hits_.rows[total]);
-    }
-    hits_.offsets[query + 1] = total += kept;
-  }
-  hits_.merits.resize(total);
-  hits_.rows.resize(total);
-  // With good floors, most of the room stays empty.
-  if (total < hits_.rows.capacity() / 4) {
-    waiting_ = {0, 0};
-    hits_.merits.shrink_to_fit();
-    hits_.rows.shrink_to_fit();
-  }
-  return std::move(hits_);
 }
 
 }  // namespace nearjoin::kernel

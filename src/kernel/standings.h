@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "kernel/candidates.h"
+#include "kernel/hit_table.h"
 #include "kernel/prepared.h"
 #include "kernel/queries.h"
 #include "kernel/shard.h"
@@ -31,7 +32,7 @@ struct alignas(64) Standing {
 // misled is searched again with sure floors.
 class Standings {
  public:
-  Standings(const Prepared& shard, const Search& search, const Queries& queries, Pool& pool);
+  Standings(const Prepared& shard, const Search& search, const Queries& queries, HitRoom room, Pool& pool);
 
   static uint64_t BytesFor(uint64_t queries, uint32_t dims, uint32_t k);
   // Wide codes count as no dimensions.
@@ -40,15 +41,15 @@ class Standings {
   const Prepared& shard() const { return shard_; }
   const Search& search() const { return search_; }
   const Queries& queries() const { return queries_; }
-  uint32_t k() const { return k_; }
+  uint32_t k() const { return room_.k; }
   size_t most_waiting() const { return most_waiting_; }
 
   Standing& operator[](size_t query) const { return standings_[query]; }
   Candidates Waiting(size_t query) const { return waiting_.View(query, standings_[query].waiting); }
   double* MeritsOverWaiting(size_t query) const { return waiting_.MeritsOver(query); }
   // Room for k, best first.
-  double* BestMerits(size_t query) { return &hits_.merits[query * k_]; }
-  uint32_t* BestRows(size_t query) { return &hits_.rows[query * k_]; }
+  double* BestMerits(size_t query) const { return room_.From(query).merits; }
+  uint32_t* BestRows(size_t query) const { return room_.From(query).rows; }
 
   // The share of the int8 error bound by which a candidate's low estimate lies below its product.
   float doubt() const { return doubt_; }
@@ -60,8 +61,8 @@ class Standings {
   // Stops guessing. Returns the settled queries whose guess was too high, with their rows forgotten.
   std::vector<uint32_t> RestartMisled();
 
-  // Every query must have been settled, and none misled.
-  Hits TakeHits();
+  // Pairs that got a float64 score.
+  std::atomic<uint64_t> rescored = 0;
 
  private:
   void SetGuessing(bool guessing);
@@ -69,13 +70,12 @@ class Standings {
   const Prepared& shard_;
   const Search& search_;
   const Queries& queries_;
-  uint32_t k_;
+  HitRoom room_;
   size_t most_waiting_;
   float doubt_ = 1;
   size_t witnesses_ = 0;
   Array<Standing> standings_;
   CandidateLists waiting_;
-  Hits hits_;
 };
 
 }  // namespace nearjoin::kernel

@@ -77,7 +77,7 @@ TEST(Memory, BoundsHold) {
 TEST(Memory, BoundsAreCloseToWhatIsNeeded) {
   // A byte for each value, and 12 for each hit, are the least.
   EXPECT_LT(Shard::BytesToHold(10'000'000, 256, 32, 0, 20), 1.4 * 10'000'000 * 256);
-  EXPECT_LT(Shard::BytesToHold(500'000, 64, 1, 0, 20), 2.2 * 500'000 * 64);
+  EXPECT_LT(Shard::BytesToHold(500'000, 64, 1, 0, 20), 2.3 * 500'000 * 64);
   EXPECT_LT(Shard::BytesToFind(4096, 64, 1000, 1), 5.0 * 4096 * 1000 * 12);
 }
 

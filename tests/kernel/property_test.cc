@@ -109,7 +109,8 @@ class EveryShape : public testing::TestWithParam<int> {
 
 TEST_P(EveryShape, SmallSearchesEqualBruteForce) {
   CheckRandomSearches(90, [](std::mt19937_64& random) {
-    return Sizes{1 + random() % 1500, 1 + random() % 30, static_cast<uint32_t>(1 + random() % 70),
+    return Sizes{1 + random() % 1500, 1 + random() % (random() % 8 == 0 ? 200 : 30),
+                 static_cast<uint32_t>(1 + random() % 70),
                  static_cast<uint32_t>(1 + random() % (random() % 4 == 0 ? 2000 : 30))};
   });
 }
