@@ -2,9 +2,9 @@
 
 #include "base/arithmetic.h"
 #include "cluster/nodes.h"
-#include "job/admission.h"
 #include "job/cost_model.h"
 #include "job/ledger.h"
+#include "sim/edited_plan.h"
 #include "sim/oracle.h"
 #include "sim/process.h"
 #include "sim/user.h"
@@ -13,7 +13,6 @@ namespace nearjoin::sim {
 namespace {
 
 constexpr uint32_t kK = 20;
-constexpr uint64_t kMemoryBytes = uint64_t{4} << 30;
 constexpr double kSubmitSeconds = 10;  // When all workers have joined.
 constexpr double kLongestSeconds = 3600;
 // Each chunk holds k rows, so that in a sorted base any one of them can replace a query's whole list.
@@ -54,12 +53,7 @@ Job StandIn(Dice& dice, const Scale& scale, const Layout& real) {
   return job;
 }
 
-// Stores the job's plan with the real job's times and limits. The submit then finds it there.
-void AcceptWithRealCosts(Store& store, const Job& job, const Fleet& fleet, const Layout& real) {
-  Pool pool;
-  const auto submitted_us = static_cast<int64_t>((kEpochSeconds + kSubmitSeconds) * 1e6);
-  Plan plan = Admit(store, {job.id, job.spec, "/draft", fleet, submitted_us}, pool);
-  plan.set_state_url(kStateUrl);
+void GiveRealCosts(const Layout& real, Plan& plan) {
   const Layout tiny = std::exchange(*plan.mutable_layout(), real);
   plan.mutable_layout()->set_block_rows(tiny.block_rows());
   plan.mutable_layout()->set_id_partitions(tiny.id_partitions());
@@ -68,7 +62,6 @@ void AcceptWithRealCosts(Store& store, const Job& job, const Fleet& fleet, const
     step.set_tasks_per_worker(real.blocks_per_worker());
     step.set_task_seconds(real.tile_seconds() * real.stripes());
   }
-  Ledger(store, kStateUrl).Accept(plan);
 }
 
 void Strike(World& world, Blow blow, std::vector<Address> workers) {
@@ -100,12 +93,8 @@ void Strike(World& world, Blow blow, std::vector<Address> workers) {
 }  // namespace
 
 Figures RunAtScale(const Scale& scale, Blow blow, double blow_seconds) {
-  Fleet fleet;
-  fleet.set_workers(scale.workers);
-  fleet.set_threads(1);
-  fleet.set_memory_bytes(kMemoryBytes);
   const JobShape shape{.queries = scale.queries, .base_rows = scale.base_rows, .dims = 64, .k = kK};
-  Figures figures{.layout = Predict(shape, fleet, scale.tuning).layout};
+  Figures figures{.layout = Predict(shape, FleetOf(scale.workers), scale.tuning).layout};
   const Layout& layout = figures.layout;
 
   World world(scale.seed, nullptr);
@@ -128,13 +117,13 @@ Figures RunAtScale(const Scale& scale, Blow blow, double blow_seconds) {
     total_speed += speed;
     world.Add(
         {.address = workers.emplace_back(std::format("w{}", number)),
-         .make_node = [&](Runtime& runtime) { return MakeWorker(runtime, {coordinators, 1, kMemoryBytes}); },
+         .make_node = [&](Runtime& runtime) { return MakeWorker(runtime, {coordinators, 1, kWorkerBytes}); },
          .speed = speed},
         world.dice.Real(2, 4));
   }
   world.timeline.RunFor(kSubmitSeconds);
 
-  AcceptWithRealCosts(world.store, job, fleet, layout);
+  AcceptEdited(world, job, scale.workers, std::bind_front(GiveRealCosts, layout));
   world.Add({"user",
              [&](Runtime& runtime) {
                return std::make_unique<User>(runtime, auditor, job, coordinators, User::Habits());

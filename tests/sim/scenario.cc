@@ -8,7 +8,9 @@
 #include <mutex>
 #include <thread>
 
+#include "base/arithmetic.h"
 #include "cluster/nodes.h"
+#include "sim/edited_plan.h"
 #include "sim/janitor.h"
 #include "sim/nemesis.h"
 #include "sim/reference.h"
@@ -18,7 +20,6 @@
 namespace nearjoin::sim {
 namespace {
 
-constexpr uint64_t kMemoryBytes = uint64_t{1} << 30;
 // For a healthy core to finish. A lone worker can have many minutes of honest work.
 constexpr double kRecoverySeconds = 1800;
 constexpr double kWaitingSeconds = 200;  // Of those, beyond what the workers compute.
@@ -104,7 +105,7 @@ class Scenario {
                  dice_.Pick({0.0, dice_.Real(0, 1)}));
     }
     for (int left = dice_.Pick({1, 2, 3, 4, 4, 5, 6, 8, 12}); left > 0; --left) {
-      const WorkerOptions options{cast_.coordinators, dice_.Pick({1U, 1U, 4U}), kMemoryBytes};
+      const WorkerOptions options{cast_.coordinators, dice_.Pick({1U, 1U, 4U}), kWorkerBytes};
       const bool joins_late = dice_.Chance(0.15);
       AddMachine({.address = cast_.workers.emplace_back(std::format("w{}", left)),
                   .make_node = [options](Runtime& runtime) { return MakeWorker(runtime, options); },
@@ -122,7 +123,9 @@ class Scenario {
     // Some jobs are under way when the core heals, and some have long ended.
     const double submit_at = storm_seconds_ * dice_.Real(0, 1);
     if (!job.spec.index().empty()) return SubmitWithIndex(job, submit_at / 2);
-    Submit(job, RightAnswer(job), submit_at);
+    const Auditor::Answer answer = RightAnswer(job);
+    if (answer && dice_.Chance(0.3)) world_.timeline.After(submit_at, [&] { AcceptWithNoSpareMemory(job); });
+    Submit(job, answer, submit_at);
     if (dice_.Chance(0.07)) {
       world_.timeline.After(submit_at + dice_.LogReal(0.02, 5), [&] { Overwrite(job); });
     }
@@ -132,6 +135,17 @@ class Scenario {
     auditor_.Expect(job, answer);
     AddUser(job, seconds);
     if (dice_.Chance(0.3)) AddUser(job, seconds + dice_.Pick({0.0, dice_.LogReal(0.1, kQuietSeconds)}));
+  }
+
+  void AcceptWithNoSpareMemory(const Job& job) {
+    const uint32_t workers = cast_.workers.size();
+    auditor_.NoteSubmit(job.id);
+    AcceptEdited(world_, job, workers, [&](Plan& plan) {
+      // The least with which the planner admits a job.
+      Layout& layout = *plan.mutable_layout();
+      layout.set_max_stripes_per_worker(std::max<uint32_t>(
+          layout.stripes_per_worker() + 1, DivideUp(layout.stripes(), workers - workers / 4)));
+    });
   }
 
   // The join waits for the first build. Later builds race with it, and keep what files they can.
