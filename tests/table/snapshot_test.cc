@@ -87,7 +87,7 @@ TEST_F(Snapshots, IdsOfEveryType) {
   check(arrow::int8(), arrow::int8(), arrow::int64(), "[-128, 127]");
   check(arrow::uint32(), arrow::uint32(), arrow::int64(), "[0, 4294967295]");
   check(arrow::uint64(), arrow::uint64(), arrow::uint64(), "[0, 18446744073709551615]");
-  const auto text = arrow::large_utf8();
+  const auto& text = arrow::large_utf8();
   check(arrow::utf8(), arrow::utf8(), text, R"(["", "é"])");
   check(arrow::utf8_view(), text, text, R"(["short", "longer than twelve bytes"])");
   check(arrow::dictionary(arrow::int8(), text), arrow::utf8(), text, R"(["b", "a"])");

@@ -60,6 +60,9 @@ bool LargePage::StepTo(uint64_t plain) {
 
 BufferPtr LargePage::Part(uint64_t offset, uint64_t count) {
   if (snappy_ == nullptr) return offset + count <= stored_bytes_ ? fetch_(offset, count) : nullptr;
+  if (last_ && offset >= last_begin_ && offset + count <= last_begin_ + last_->size()) {
+    return arrow::SliceBuffer(last_, offset - last_begin_, count);
+  }
   const uint64_t begin = offset / kBlockBytes * kBlockBytes;
   const uint64_t end = std::min(RoundUp(offset + count, kBlockBytes), plain_bytes_);
   if (!StepTo(begin)) return nullptr;
@@ -76,7 +79,10 @@ BufferPtr LargePage::Part(uint64_t offset, uint64_t count) {
       Expect(arrow::ConcatenateBuffers({arrow::Buffer::FromString(Varint(end - begin)), tags}));
   const BufferPtr plain = Expect(arrow::AllocateBuffer(end - begin));
   const auto done = snappy_->Decompress(stream->size(), stream->data(), plain->size(), plain->mutable_data());
-  return done.ok() ? arrow::SliceBuffer(plain, offset - begin, count) : nullptr;
+  if (!done.ok()) return nullptr;
+  last_ = plain;
+  last_begin_ = begin;
+  return arrow::SliceBuffer(plain, offset - begin, count);
 }
 
 }  // namespace nearjoin::table

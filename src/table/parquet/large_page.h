@@ -33,6 +33,8 @@ class LargePage {
   arrow::util::Codec* snappy_;
   uint64_t stored_at_ = 0;
   uint64_t plain_at_ = 0;
+  BufferPtr last_;  // The blocks last decompressed.
+  uint64_t last_begin_ = 0;
 };
 
 }  // namespace nearjoin::table

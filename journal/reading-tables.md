@@ -1,0 +1,81 @@
+# Reading tables: our own page cursor, and seek points in the snapshot
+
+## The problem
+
+An APPROX join of 1 GB is meant to take about a second on 8 cores, and Arrow's Parquet reader needs 1.4 to 1.6
+CPU-seconds for that gigabyte alone (table below). It works out two levels for every value and builds list offsets
+that we then throw away. It also reads whole row groups, while a job reads ranges of 1 to 32 MB on many machines, and
+pyarrow's default row group of a million rows is a gigabyte at 256 dims.
+
+## Options
+
+1. **Arrow's reader.** Measured below; too slow, and it cannot start inside a row group.
+2. **Arrow's `ColumnReader`.** A probe made while planning reached 1.7 to 3.3 GB/s. But it still expands every level,
+   and its `Skip` counts values and loads each page that it passes, so ranges in one large group cost quadratic time.
+   Not built.
+3. **Arrow's `PageReader` with a page filter.** It can leave pages undecoded, but it reads their bytes to pass them, and
+   always loads the dictionary page. Not built.
+4. **Our own cursor over pages** (chosen). We parse page headers and the levels of the vector column; Arrow still does
+   the footer, the codecs, the value encodings, and all other columns, to which the cursor hands pages.
+
+With the cursor, only the levels that are not at their maximum are decoded, which is one for each row. Values are
+widened into a buffer on huge pages and screened for NaN in blocks of 2,048, while in the first-level cache. Rows are
+checked one by one only if the screen saw something.
+
+## Finding a row
+
+The header of a list's page counts values, not rows. If a chunk's values divide evenly among its rows, we assume that
+every row has that length, find the page from headers alone, and check the assumption on what we read. Lengths that
+cancel out (63 and 65) pass the division, but the range that holds the first of them sees it and fails the job. That
+argument fails where an invalid row does not end the job, so under `--invalid skip` and with deletion vectors rows are
+counted from the levels instead.
+
+Going from header to header is still quadratic in a giant group, so for groups over 32 MB the snapshot keeps seek
+points: from the page index if there is one, and otherwise from one walk while planning. For 512 MB in one group that
+walk takes 4.4 ms and adds 6.5 kB. Points are spaced so that a table has about 50,000 for each column at most.
+
+## Measured
+
+2M x 64 float32 with int64 ids (500k x 256 where marked), from the page cache, on one thread, in ranges of 16 MB that
+are all kept in memory. GB of float32 per CPU-second, the best of three (of two for pyarrow 25, which read the whole
+file). The machine, a 32-core AMD EPYC, had a load average of 30 to 55, and repeats differed by up to 30%. The driver
+was a loop over `CutRanges` and `ReadRows`, and is not in the repository.
+
+| File | pyarrow | Ours | 64 samples of 500 rows, ms |
+|---|---|---|---|
+| pyarrow defaults, groups of 50,000 | 0.61 | 1.87 | 48 |
+| the same, one row group | 0.71 | 2.36 | 27 |
+| plain, uncompressed | 0.71 | 2.29 | 29 |
+| zstd | 0.44 | 0.81 | 97 |
+| polars defaults | 0.42 | 0.76 | 139 |
+| float16 | 0.16 | 1.50 | 65 |
+| DuckDB defaults | 0.66 | 0.92 | 243 |
+| DuckDB defaults, 256 dims | 0.69 | 0.83 | 542 |
+| Arrow IPC, one batch | | 2.61 | 5 |
+| `.npy` | | 3.97 | 2 |
+
+`.npy` is one `pread` into fresh memory plus the screen, so it is the ceiling. For pyarrow's defaults the profile is led
+by the kernel's copy (18%), `memmove` (16%), levels and rows (14%) and zeroing pages (6%). 10,000 files of 20 rows take
+0.27 s to open and 0.47 s to read.
+
+## Wrong guesses
+
+- **That pages are about a megabyte.** DuckDB writes one for a whole row group, up to 100 MB. The first version ("Read
+  Parquet, Arrow IPC, .npy and .fvecs tables, and write Parquet") loaded it for every range: 0.34 GB/s at 256 dims by
+  the wall clock, and two copies of the page for each thread. Snappy compresses each 64 KiB on its own, so we now step
+  over its tags and decompress only the blocks needed. That gave 0.53.
+- **That levels come in long runs.** On DuckDB's files 40% of the time then went to bit-packed levels, taken eight at a
+  time. Comparing a 64-bit word at a time gave 0.71 to 0.83. What is left is reading the page up to the range.
+- **That float16 would be the quickest,** being half the bytes. It has so few distinct values that pyarrow keeps all of
+  it in a dictionary, and Arrow's decoder returns a pointer for each value: 0.81 GB/s. Widening the dictionary once gave
+  1.3 to 1.5.
+- **That an IPC file is a stream between two magic strings.** polars omits the prefix of the first message, so the
+  footer has to say where the batches begin.
+- Not a guess that failed but a trap found by reading: pandas keeps a `RangeIndex` in the metadata alone. A frame indexed
+  by ids 1000, 1001, ... would look like vectors alone, and get ids from 0 without a word. The reader restores the column.
+
+## Damaged files
+
+libFuzzer ran 2.8 million inputs in 150 s, under ASan and UBSan, through `OpenSnapshot` and `ReadRows` and directly
+through the header, level and Snappy parsers, starting from small Parquet, IPC and `.npy` files. It found no crash and no
+internal error. Arrow itself was not instrumented. `tests/table/damaged_files_test.cc` keeps a seeded version.
