@@ -5,8 +5,9 @@ import os
 from collections.abc import Callable
 from pathlib import Path
 
-from bench.harness import Harness, Table
+from bench.harness import Harness
 from bench.peers.tuning import RECALLS
+from bench.results import Table
 from bench.suites import approx, exact, grid, options, scaling
 
 

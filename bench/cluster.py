@@ -11,8 +11,8 @@ from pathlib import Path
 
 import psutil
 
-from bench.harness import Table
 from bench.relay import Link
+from bench.results import Table
 from bench.timing import Report, Timing
 from tests.e2e.harness import Cluster, Nearjoin, wait_until
 from tests.e2e.minio import Minio

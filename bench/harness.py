@@ -3,9 +3,9 @@
 import json
 import sys
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import asdict, dataclass, field, replace
+from dataclasses import asdict, dataclass, replace
 from fnmatch import fnmatch
 from pathlib import Path
 
@@ -91,27 +91,3 @@ class Harness:
     def conditions(self) -> str:
         simd = ", held to AVX2" if self.hold_to_avx2 else ""
         return f"{len(self.cores)} cores{simd}; seconds as median (range) of {self.repeats}"
-
-
-@dataclass
-class Table:
-    header: Sequence[str]
-    notes: list[str] = field(default_factory=list)
-    _rows: list[tuple[float, list[str]]] = field(default_factory=list)
-
-    def add(self, *cells: object, merit: float = 0) -> None:
-        """Rows of the least merit are printed first. Each is also logged at once, since suites are long."""
-        self._rows.append((merit, [str(cell) for cell in cells]))
-        print(*cells, sep="  ", file=sys.stderr, flush=True)
-
-    def note(self, text: str) -> None:
-        if text not in self.notes:
-            self.notes.append(text)
-
-    def __str__(self) -> str:
-        rows = [
-            self.header,
-            ["-"] * len(self.header),
-            *(r for _, r in sorted(self._rows, key=lambda r: r[0])),
-        ]
-        return "\n".join([*("|".join(row) for row in rows), "", *self.notes])

@@ -7,9 +7,10 @@ from pathlib import Path
 from matplotlib.figure import Figure
 
 from bench.data.catalogue import DataSet
-from bench.harness import Harness, Job, Table
+from bench.harness import Harness, Job
 from bench.peers import tuning
 from bench.peers.engine import Knobs
+from bench.results import Table
 from bench.timing import Command, Timing
 
 RECALL_QUERIES = 2000

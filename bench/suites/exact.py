@@ -2,8 +2,9 @@
 
 from dataclasses import dataclass
 
-from bench.harness import Harness, Job, Table
+from bench.harness import Harness, Job
 from bench.peers.engine import Knobs
+from bench.results import Table
 from bench.timing import Timing
 
 

@@ -7,7 +7,8 @@ from dataclasses import dataclass
 from functools import partial
 
 from bench.data import catalogue, synthetic
-from bench.harness import Harness, Job, Table
+from bench.harness import Harness, Job
+from bench.results import Table
 from bench.suites.exact import duel
 
 SHAPES: dict[str, synthetic.Shape] = {

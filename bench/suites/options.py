@@ -13,7 +13,8 @@ import pyarrow.feather as feather
 
 from bench.data import catalogue, synthetic
 from bench.data.catalogue import DataSet
-from bench.harness import Harness, Job, Table
+from bench.harness import Harness, Job
+from bench.results import Table
 from bench.tables import as_table, read_vectors, write_table
 from bench.timing import Command
 

@@ -3,7 +3,8 @@
 from functools import partial
 
 from bench.data import catalogue, synthetic
-from bench.harness import Harness, Job, Table
+from bench.harness import Harness, Job
+from bench.results import Table
 
 QUERIES, BASE_ROWS, DIMS = 50_000, 1_000_000, 64
 FACTORS = {"start": (1, 1), "10x base": (1, 10), "10x queries": (10, 1)}
