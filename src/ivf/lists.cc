@@ -12,6 +12,16 @@ namespace {
 constexpr double kFarther = 1.08;
 constexpr double kLessBalanced = 1.5;
 
+template <typename T>
+double SquaredDistance(const T* a, const T* b, size_t dims) {
+  double square = 0;
+  for (size_t dim = 0; dim < dims; ++dim) {
+    const double difference = static_cast<double>(a[dim]) - b[dim];
+    square += difference * difference;
+  }
+  return square;
+}
+
 // Each row's squared distance to its centroid.
 std::vector<double> SquaredDistances(const CentroidTree& tree, const Matrix& sample,
                                      std::span<const uint32_t> list_of_row, Pool& pool) {
@@ -20,14 +30,9 @@ std::vector<double> SquaredDistances(const CentroidTree& tree, const Matrix& sam
   pool.ParallelRanges(sample.rows, 64, [&](size_t begin, size_t end) {
     std::vector<double> rows((end - begin) * sample.dims);
     kmeans::Widen({sample, std::span(all).subspan(begin, end - begin), tree.stored().normalize()}, rows);
-    const double* value = rows.data();
     for (size_t row = begin; row < end; ++row) {
       const auto* centroid = static_cast<const double*>(tree.centroids().Slice(list_of_row[row], 1).data);
-      double square = 0;
-      for (size_t dim = 0; dim < sample.dims; ++dim, ++value) {
-        square += (*value - centroid[dim]) * (*value - centroid[dim]);
-      }
-      squares[row] = square;
+      squares[row] = SquaredDistance(&rows[(row - begin) * sample.dims], centroid, sample.dims);
     }
   });
   return squares;
@@ -59,6 +64,23 @@ Fit Describe(const CentroidTree& tree, const Matrix& sample, size_t first_unseen
 }
 
 }  // namespace
+
+bool NeighboursAreAlike(const Matrix& rows) {
+  constexpr int kTrials = 1024;
+  constexpr int kClearLead = kTrials / 4;
+  const size_t half = rows.rows / 2;
+  if (half < kTrials) return false;
+  int lead = 0;
+  rows.Visit([&](const auto* values) {
+    for (size_t trial = 0; trial < kTrials; ++trial) {
+      const auto* row = values + trial * half / kTrials * rows.dims;
+      const double to_next = SquaredDistance(row, row + rows.dims, rows.dims);
+      const double to_remote = SquaredDistance(row, row + half * rows.dims, rows.dims);
+      if (to_next != to_remote) lead += to_next < to_remote ? 1 : -1;
+    }
+  });
+  return lead > kClearLead;
+}
 
 Lists TrainLists(const Matrix& sample, uint32_t count, uint32_t choices, Metric metric, uint64_t seed,
                  Pool& pool) {

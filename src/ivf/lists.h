@@ -10,6 +10,9 @@
 
 namespace nearjoin::ivf {
 
+// Whether rows tend to lie near the next one, as they do in a table that is sorted by topic.
+bool NeighboursAreAlike(const Matrix& rows);
+
 inline constexpr size_t kRowsPerUnseenRow = 16;
 
 // At most `count` lists; see CentroidTree::Refine for `choices`. That share of the sample, at its end, only

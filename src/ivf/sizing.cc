@@ -25,11 +25,10 @@ uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows) {
   return static_cast<uint32_t>(std::max(1.0, std::min({cheapest, fillable, rows / kFewestRows})));
 }
 
-uint64_t TrainingRows(uint32_t lists, uint64_t base_rows, uint64_t row_bytes) {
-  constexpr uint64_t kRowsPerList = 34;
+uint64_t TrainingRows(uint32_t lists, Effort effort, uint64_t base_rows, uint64_t row_bytes) {
   constexpr uint64_t kFewestRows = 4096;
   const uint64_t bytes = std::clamp(base_rows * row_bytes / 12, 16 * kMiB, 1024 * kMiB);
-  return std::min({base_rows, std::max(kFewestRows, kRowsPerList * lists), bytes / row_bytes});
+  return std::min({base_rows, std::max(kFewestRows, effort.rows_per_list * lists), bytes / row_bytes});
 }
 
 uint64_t SampledQueries(uint64_t queries, uint32_t k) {

@@ -113,7 +113,7 @@ void AddSweep(Plan& plan, Step::Kind kind, uint32_t blocks, const char* activity
 
 // It comes before any stripe is loaded, and so has a worker's memory to itself.
 void AddTraining(Plan& plan, uint32_t lists) {
-  const uint64_t bytes = BaseSample::BytesToTrain(plan.base(), lists);
+  const uint64_t bytes = BaseSample::BytesToTrain(plan, lists);
   TasksThatFit(bytes, plan.fleet());
   AddStep(plan, Step::TRAIN, 1, "clustering a sample of the base")
       .set_task_seconds(kReadSeconds + bytes * kTrainSecondsPerByte / plan.fleet().threads());

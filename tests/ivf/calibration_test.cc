@@ -30,6 +30,13 @@ TEST(Calibration, ReachesTheRecallOnOtherQueriesAndOnHotOnesAlone) {
   }
 }
 
+TEST(Lists, TellASortedTableFromAShuffledOne) {
+  Vectors rows = Clustered(8000, 10, 1);
+  EXPECT_FALSE(NeighboursAreAlike(rows.matrix()));
+  for (size_t i = 0; i < rows.values.size(); ++i) rows.values[i] += 3 * std::floor(i / 600.0);
+  EXPECT_TRUE(NeighboursAreAlike(rows.matrix()));
+}
+
 TEST(Lists, SuitFreshRowsOfTheSameKindButNotShiftedOnes) {
   Pool pool;
   const Lists trained = TrainLists(Clustered(8000, 10, 1).matrix(), 240, 64, Metric::kL2, 0, pool);

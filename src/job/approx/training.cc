@@ -19,17 +19,22 @@
 namespace nearjoin {
 namespace {
 
-// The sample is read in runs. Each costs at least a page, but a sorted base needs many to be seen fairly.
+// The sample is read in runs, each of which costs at least a page.
 constexpr uint64_t kListsPerRun = 32;
 constexpr uint64_t kFewestRuns = 64;
+// A few runs show little of a sorted base. It gets this many times more, and each is thinned as much.
+constexpr uint64_t kSortedStride = 16;
 constexpr uint64_t kListsSeal = 1;
 
 Matrix ShapeOfVectors(const Snapshot& base) {
   return {nullptr, 0, std::max(base.dims(), 1U), base.is_double()};
 }
 
-uint64_t SampledRows(const Snapshot& base, uint32_t lists) {
-  return ivf::TrainingRows(lists, base.rows(), ShapeOfVectors(base).row_bytes());
+ivf::Effort EffortOf(const Plan& plan) { return plan.has_index() ? ivf::kIndexEffort : ivf::kJoinEffort; }
+
+uint64_t SampledRows(const Plan& plan, uint32_t lists) {
+  return ivf::TrainingRows(lists, EffortOf(plan), plan.base().rows(),
+                           ShapeOfVectors(plan.base()).row_bytes());
 }
 
 uint32_t MostRepeats(const std::vector<std::vector<uint64_t>>& id_hashes) {
@@ -45,43 +50,59 @@ uint32_t MostRepeats(const std::vector<std::vector<uint64_t>>& id_hashes) {
 
 BaseSample::BaseSample(const Plan& plan, uint32_t lists, const Resources& resources)
     : plan_(plan), lists_(lists), pool_(resources.pool) {
-  const Snapshot& base = plan.base();
-  const size_t row_bytes = ShapeOfVectors(base).row_bytes();
-  const uint64_t wanted = SampledRows(base, lists);
-  const uint64_t runs = std::min(wanted, std::max(kFewestRuns, lists / kListsPerRun));
-  const auto slot_of = [&](uint64_t run) { return wanted * run / runs; };
-  values_ = Unwrap(arrow::AllocateBuffer(wanted * row_bytes));
-  const auto row_at = [&](uint64_t slot) { return values_->mutable_data() + slot * row_bytes; };
-
-  std::vector<std::vector<uint64_t>> id_hashes(runs);
-  pool_.ParallelFor(runs, [&](size_t run) {
-    RowRange range;
-    range.set_first(slot_of(run) + (base.rows() - wanted) * run / runs);
-    range.set_count(slot_of(run + 1) - slot_of(run));
-    std::vector<InvalidRow> listed_by_a_later_step;
-    const Rows rows = ReadRows(resources.store, base, range, listed_by_a_later_step);
-    if (rows.size() == 0) return;
-    std::memcpy(row_at(slot_of(run)), rows.vectors().data, rows.size() * row_bytes);
-    const Ids ids(*rows.batch->column(Rows::kId));
-    for (size_t row = 0; row < rows.size(); ++row) id_hashes[run].push_back(Hash(ids.Bytes(row)));
-  });
-  for (uint64_t run = 0; run < runs; rows_ += id_hashes[run++].size()) {
-    if (rows_ < slot_of(run))
-      std::memmove(row_at(rows_), row_at(slot_of(run)), id_hashes[run].size() * row_bytes);
+  const size_t row_bytes = ShapeOfVectors(plan.base()).row_bytes();
+  values_ = Unwrap(arrow::AllocateBuffer(SampledRows(plan, lists) * row_bytes));
+  const uint64_t runs = std::max(kFewestRuns, lists / kListsPerRun);
+  Read(resources.store, runs, 1);
+  if (SampledRows(plan, lists) < plan.base().rows() && ivf::NeighboursAreAlike(vectors())) {
+    Read(resources.store, runs * kSortedStride, kSortedStride);
   }
   // Training holds out the last rows, so they must come from all over too.
   for (size_t moved = 0; moved < rows_ / ivf::kRowsPerUnseenRow; ++moved) {
     const size_t row = moved * (ivf::kRowsPerUnseenRow - 1);
-    std::swap_ranges(row_at(row), row_at(row + 1), row_at(rows_ - 1 - moved));
+    std::swap_ranges(RowAt(row), RowAt(row + 1), RowAt(rows_ - 1 - moved));
   }
-  if (plan.spec().exclude_self() || plan.has_index()) most_repeats_ = MostRepeats(id_hashes);
 }
 
-uint64_t BaseSample::BytesToTrain(const Snapshot& base, uint32_t lists) {
+uint8_t* BaseSample::RowAt(size_t row) const { return values_->mutable_data() + row * vectors().row_bytes(); }
+
+void BaseSample::Read(Store& store, uint64_t runs, uint64_t stride) {
+  const Snapshot& base = plan_.base();
+  const size_t row_bytes = vectors().row_bytes();
+  const uint64_t wanted = SampledRows(plan_, lists_);
+  const uint64_t read = std::min(base.rows(), wanted * stride);
+  runs = std::min(runs, wanted);
+  const auto slot_of = [&](uint64_t run) { return wanted * run / runs; };
+
+  std::vector<std::vector<uint64_t>> id_hashes(runs);
+  pool_.ParallelFor(runs, [&](size_t run) {
+    RowRange range;
+    range.set_first(read * run / runs + (base.rows() - read) * run / runs);
+    range.set_count(read * (run + 1) / runs - read * run / runs);
+    std::vector<InvalidRow> listed_by_a_later_step;
+    const Rows rows = ReadRows(store, base, range, listed_by_a_later_step);
+    const Ids ids(*rows.batch->column(Rows::kId));
+    const Matrix vectors = rows.vectors();
+    const size_t picks = std::min(rows.size(), slot_of(run + 1) - slot_of(run));
+    for (size_t pick = 0; pick < picks; ++pick) {
+      const size_t row = pick * rows.size() / picks;
+      std::memcpy(RowAt(slot_of(run) + pick), vectors.Slice(row, 1).data, row_bytes);
+      id_hashes[run].push_back(Hash(ids.Bytes(row)));
+    }
+  });
+  rows_ = 0;
+  for (uint64_t run = 0; run < runs; rows_ += id_hashes[run++].size()) {
+    if (rows_ < slot_of(run))
+      std::memmove(RowAt(rows_), RowAt(slot_of(run)), id_hashes[run].size() * row_bytes);
+  }
+  if (plan_.spec().exclude_self() || plan_.has_index()) most_repeats_ = MostRepeats(id_hashes);
+}
+
+uint64_t BaseSample::BytesToTrain(const Plan& plan, uint32_t lists) {
   constexpr uint64_t kBookkeepingPerRow = 80;
   constexpr uint64_t kCopiesOfCentroids = 4;
-  const Matrix shape = ShapeOfVectors(base);
-  const uint64_t rows = SampledRows(base, lists);
+  const Matrix shape = ShapeOfVectors(plan.base());
+  const uint64_t rows = SampledRows(plan, lists);
   return rows * (shape.row_bytes() + shape.dims * sizeof(int16_t) + kBookkeepingPerRow) +
          kCopiesOfCentroids * std::min<uint64_t>(lists, rows) * shape.dims * sizeof(double);
 }
@@ -94,10 +115,9 @@ Matrix BaseSample::vectors() const {
 }
 
 StoredLists BaseSample::Train() const {
-  const uint32_t choices = plan_.has_index() ? ivf::kChoicesInIndex : ivf::kChoicesInJoin;
   StoredLists trained;
-  *trained.mutable_lists() =
-      ivf::TrainLists(vectors(), lists_, choices, MetricOf(plan_.spec()), plan_.spec().seed(), pool_);
+  *trained.mutable_lists() = ivf::TrainLists(vectors(), lists_, EffortOf(plan_).choices,
+                                             MetricOf(plan_.spec()), plan_.spec().seed(), pool_);
   trained.set_most_repeats(most_repeats_);
   return trained;
 }

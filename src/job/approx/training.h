@@ -15,7 +15,7 @@ class BaseSample {
   BaseSample(const Plan& plan, uint32_t lists, const Resources& resources);
 
   // The peak memory of a task that samples and trains.
-  static uint64_t BytesToTrain(const Snapshot& base, uint32_t lists);
+  static uint64_t BytesToTrain(const Plan& plan, uint32_t lists);
 
   StoredLists Train() const;
   // See ivf::Resample.
@@ -23,6 +23,9 @@ class BaseSample {
 
  private:
   Matrix vectors() const;
+  uint8_t* RowAt(size_t row) const;
+  // Takes every `stride`th row of so many evenly spaced runs.
+  void Read(Store& store, uint64_t runs, uint64_t stride);
 
   const Plan& plan_;
   uint32_t lists_;
