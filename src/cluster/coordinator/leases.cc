@@ -43,9 +43,11 @@ std::optional<uint32_t> Leases::FindLate(const Address& worker, double now) {
   const auto in_trouble = [&](const Address& other) { return in_trouble_.contains(other); };
   const bool sound = !in_trouble(worker);
   if (now < nothing_late_until_[sound]) return std::nullopt;
-  const double limit = usual_seconds_
-                           ? kLateSeconds + kLateFactor * *usual_seconds_
-                           : kGuessSeconds + kGuessFactor * step_.task_seconds() * step_.tasks_per_worker();
+  double limit = usual_seconds_
+                     ? kLateSeconds + kLateFactor * *usual_seconds_
+                     : kGuessSeconds + kGuessFactor * step_.task_seconds() * step_.tasks_per_worker();
+  // A sound worker gets the first chance.
+  if (!sound) limit *= 2;
   bool any = false;
   for (const auto& [task, lease] : leased_) {
     const bool stuck = sound && std::ranges::all_of(lease.workers, in_trouble);

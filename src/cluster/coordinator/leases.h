@@ -20,7 +20,7 @@ class Leases {
   void Adopt(const Address& worker, uint32_t task, double now);
   // Gives the worker one more task, if it has room: a fresh one, or else one that is late elsewhere.
   bool Grant(const Address& worker, double now);
-  // A worker that cannot use the store is not waited for, if another can.
+  // A worker that cannot reach the store or its peers is not waited for, if another can.
   void NoteTrouble(const Address& worker, bool in_trouble);
   // Returns the workers that had it.
   std::vector<Address> Finish(uint32_t task, double now);

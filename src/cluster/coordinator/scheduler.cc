@@ -139,7 +139,10 @@ void Scheduler::OnHeartbeat(const Address& worker) {
   const Heartbeat& heartbeat = HeartbeatOf(worker);
   if (heartbeat.has_failure()) return Fail(heartbeat.failure());
   if (!heartbeat.run_id().empty()) meter_.CountHeartbeat(heartbeat, now);
-  leases_->NoteTrouble(worker, !heartbeat.trouble().empty());
+  leases_->NoteTrouble(worker, heartbeat.cut_off() || !heartbeat.trouble().empty());
+  if (heartbeat.cut_off() && cut_off_.insert(worker).second) {
+    hooks_.note(std::format("{} cannot reach the other workers: check the network between them", worker));
+  }
   if (!heartbeat.trouble().empty()) {
     if (now - trouble_at_ > kTroubleShownSeconds)
       hooks_.note(std::format("{}: {}", worker, heartbeat.trouble()));

@@ -67,6 +67,7 @@ class Scheduler {
   std::set<Address> workers_;
   std::set<Address> changed_;  // Their orders differ from the last ones sent.
   std::map<TaskId, Victims> victims_;
+  std::set<Address> cut_off_;  // Those that have been reported.
   std::string trouble_;
   double trouble_at_ = 0;
   Progress unsaved_;

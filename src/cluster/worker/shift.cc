@@ -142,9 +142,13 @@ void Shift::Receive(const Address& from, PeerMessage message) {
 
 void Shift::Tick() {
   holder_.Tick();
+  bool blocks_wait = false;
   for (auto& [task, assignment] : assignments_) {
-    if (assignment.owner) assignment.owner->Tick();
+    if (!assignment.owner) continue;
+    assignment.owner->Tick();
+    blocks_wait |= assignment.owner->AwaitedStripe(kStarvedSeconds + 2 * site_.tile_latency).has_value();
   }
+  peer_check_.Tick(blocks_wait);
   scope_.After(kTickSeconds, [this] { Tick(); });
 }
 
@@ -154,6 +158,7 @@ void Shift::Describe(Heartbeat& heartbeat) const {
   *heartbeat.mutable_counters() = site_.counters;
   if (failure_) *heartbeat.mutable_failure() = *failure_;
   if (site_.runtime.Now() - trouble_at_ < kTroubleShownSeconds) heartbeat.set_trouble(trouble_);
+  heartbeat.set_cut_off(peer_check_.CutOff());
   holder_.Describe(heartbeat);
 
   for (const auto& [task, assignment] : assignments_) {
@@ -162,7 +167,8 @@ void Shift::Describe(Heartbeat& heartbeat) const {
       continue;
     }
     *heartbeat.add_running() = task.ToProto();
-    if (!holder_.underused() || !assignment.owner || heartbeat.has_awaited_stripe()) continue;
+    if (heartbeat.cut_off() || !holder_.underused() || !assignment.owner || heartbeat.has_awaited_stripe())
+      continue;
     if (const auto stripe = assignment.owner->AwaitedStripe(kStarvedSeconds + 2 * site_.tile_latency)) {
       heartbeat.set_awaited_stripe(*stripe);
     }

@@ -8,6 +8,7 @@
 
 #include "cluster/worker/holder.h"
 #include "cluster/worker/owner.h"
+#include "cluster/worker/peer_check.h"
 
 namespace nearjoin {
 
@@ -19,6 +20,7 @@ class Shift {
 
   void Follow(Orders orders);
   void Receive(const Address& from, PeerMessage message);
+  void OnPong() { peer_check_.OnPong(); }
   void Describe(Heartbeat& heartbeat) const;
 
  private:
@@ -39,6 +41,7 @@ class Shift {
   Site site_;
   Orders orders_;
   Holder holder_;
+  PeerCheck peer_check_{site_};
   std::map<TaskId, Assignment> assignments_;
   std::vector<std::pair<Address, PeerMessage>> early_;  // From before the plan was read.
   std::optional<Failure> failure_;

@@ -22,6 +22,11 @@ class Directory {
   uint64_t version() const { return routes_.version(); }
   bool IsAlive(const Address& worker) const { return alive_.contains(worker); }
 
+  // Empty if there is no worker.
+  Address Pick(uint64_t random) const {
+    return alive_.empty() ? "" : routes_.workers(static_cast<int>(random % alive_.size()));
+  }
+
   bool Holds(const Address& worker, uint32_t stripe) const {
     return std::ranges::count(HoldersOf(stripe), worker) > 0;
   }

@@ -28,6 +28,8 @@ class Worker : public Node {
     } else if (message.has_ping()) {
       message.mutable_pong();
       runtime_.Send(from, std::move(message));
+    } else if (message.has_pong() && shift_) {
+      shift_->OnPong();
     } else if (message.has_peer() && shift_ && shift_->run_id() == message.peer().run_id()) {
       shift_->Receive(from, std::move(*message.mutable_peer()));
     }
