@@ -58,7 +58,9 @@ BUGS = [
 
 
 def search(tree: Path, seeds: int) -> subprocess.CompletedProcess[str]:
-    subprocess.run(["cmake", "--build", "build", "--target", "simulate"], cwd=tree, check=True, stdout=sys.stderr)
+    subprocess.run(
+        ["cmake", "--build", "build", "--target", "simulate"], cwd=tree, check=True, stdout=sys.stderr
+    )
     command = ["build/bin/simulate", "search", str(seeds), "--failures", "1"]
     return subprocess.run(command, cwd=tree, check=False, capture_output=True, text=True)
 
@@ -74,7 +76,9 @@ def is_caught(tree: Path, bug: Bug, seeds: int) -> bool:
     finally:
         source.write_text(original)
     caught = result.returncode != 0
-    print(f"{bug.name}: {(result.stdout + result.stderr).splitlines()[0] if caught else 'MISSED'}", flush=True)
+    print(
+        f"{bug.name}: {(result.stdout + result.stderr).splitlines()[0] if caught else 'MISSED'}", flush=True
+    )
     return caught
 
 
@@ -88,7 +92,9 @@ def main() -> None:
     for name in tracked.split("\0")[:-1]:
         (options.tree / name).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy2(ROOT / name, options.tree / name)
-    subprocess.run(["make", "configure", f"ENV_DIR={sys.prefix}"], cwd=options.tree, check=True, stdout=sys.stderr)
+    subprocess.run(
+        ["make", "configure", f"ENV_DIR={sys.prefix}"], cwd=options.tree, check=True, stdout=sys.stderr
+    )
     if (clean := search(options.tree, options.seeds)).returncode != 0:
         sys.exit(f"the simulator fails with no bug planted:\n{clean.stdout}")
     missed = [bug for bug in BUGS if not is_caught(options.tree, bug, options.seeds)]
