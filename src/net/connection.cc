@@ -12,6 +12,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/huge_pages.h"
+
 namespace nearjoin {
 namespace {
 
@@ -30,6 +32,13 @@ constexpr int kIdleProbeSeconds = 20;
 constexpr size_t kWriteTurnBytes = size_t{112} << 10;
 constexpr size_t kReadTurnBytes = size_t{1} << 20;
 constexpr size_t kRecordBytes = size_t{16} << 10;
+
+// Fresh pages cost a large message more than encrypting it does, and huge ones are far cheaper.
+std::unique_ptr<char[]> AllocateFrame(size_t size) {
+  auto bytes = std::make_unique_for_overwrite<char[]>(size);
+  AdviseHugePages(bytes.get(), size);
+  return bytes;
+}
 
 void Configure(tcp::socket& socket) {
   const auto set = [&](int level, int name, int value) {
@@ -157,7 +166,7 @@ bool Connection::ReadFrame() {
     if (size > (from_client() ? kMaxClientFrameBytes : kMaxFrameBytes)) {
       throw Error(ErrorKind::kUsage, std::format("a message of {} bytes is too large", size));
     }
-    incoming_ = {std::make_unique_for_overwrite<char[]>(size), size};
+    incoming_ = {AllocateFrame(size), size};
   }
   return count > 0;
 }
@@ -165,7 +174,7 @@ bool Connection::ReadFrame() {
 void Connection::Send(const Message& message) {
   const size_t size = message.ByteSizeLong();
   Require(size <= kMaxFrameBytes, "a message of at most 1 GiB");
-  Frame frame{std::make_unique_for_overwrite<char[]>(header_.size() + size), header_.size() + size};
+  Frame frame{AllocateFrame(header_.size() + size), header_.size() + size};
   auto* const start = reinterpret_cast<uint8_t*>(frame.bytes.get());
   std::ignore =
       message.SerializeWithCachedSizesToArray(CodedOutputStream::WriteLittleEndian32ToArray(size, start));
