@@ -136,6 +136,23 @@ def test_off_loopback_the_page_is_https_only(by_hand):
         fetch(f"http://127.0.0.1:{port}/metrics", token)
 
 
+def test_the_page_can_have_a_certificate_of_its_own(nearjoin, cluster, tmp_path):
+    nearjoin.run("credentials", "--out", tmp_path)
+    (tmp_path / "page.key").write_text(json.loads((tmp_path / "node.json").read_text())["page_key"])
+    node = [
+        "coordinator",
+        "--credentials",
+        cluster.folder / "credentials/node.json",
+        "--state",
+        tmp_path / "state",
+    ]
+    node += ["--listen", "127.0.0.1:0", "--page", "0.0.0.0:0", "--page-cert", tmp_path / "page.crt"]
+    assert "cannot be used" in nearjoin.run(*node, "--page-key", tmp_path / "page.token", code=USAGE).stderr
+    first_line = nearjoin.start(*node, "--page-key", tmp_path / "page.key").stderr.readline()
+    port = int(re.search(r"https://.*:(\d+)/", first_line)[1])
+    assert ssl.get_server_certificate(("127.0.0.1", port)) == (tmp_path / "page.crt").read_text()
+
+
 @pytest.mark.parametrize("path", ["metrics", "status.json"])
 def test_the_pages_data_needs_the_token(cluster, path):
     url = cluster.started["page_url"] + path
