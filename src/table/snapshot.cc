@@ -11,6 +11,18 @@
 #include "base/arrow_status.h"
 
 namespace nearjoin {
+namespace {
+
+// One thread opens a range's files in turn, so tiny files are spread over more ranges than their size asks
+// for.
+constexpr int kMostRangeFiles = 256;
+
+int FileIndexAt(const Snapshot& snapshot, uint64_t position) {
+  const auto& files = snapshot.files();
+  return std::ranges::upper_bound(files, position, {}, &DataFile::first_position) - files.begin() - 1;
+}
+
+}  // namespace
 
 std::shared_ptr<arrow::Schema> AttributeSchema(const Snapshot& snapshot) {
   arrow::io::BufferReader bytes(arrow::Buffer::FromString(snapshot.attribute_schema()));
@@ -27,7 +39,10 @@ std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows) {
   }
   std::vector<RowRange> ranges;
   for (uint64_t first = 0; first < snapshot.rows(); first += ranges.back().count()) {
-    const auto beyond = std::ranges::upper_bound(cuts, first + std::min(max_rows, snapshot.rows() - first));
+    uint64_t end = first + std::min(max_rows, snapshot.rows() - first);
+    const int next_file = FileIndexAt(snapshot, first) + kMostRangeFiles;
+    if (next_file < snapshot.files_size()) end = std::min(end, snapshot.files(next_file).first_position());
+    const auto beyond = std::ranges::upper_bound(cuts, end);
     uint64_t count = beyond == cuts.begin() ? 0 : std::max(first, *(beyond - 1)) - first;
     if (count == 0) {
       const uint64_t uncut = *beyond - first;
@@ -41,7 +56,7 @@ std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows) {
 
 const DataFile& FileAt(const Snapshot& snapshot, uint64_t position) {
   Require(position < snapshot.rows(), "a position within the snapshot");
-  return *(std::ranges::upper_bound(snapshot.files(), position, {}, &DataFile::first_position) - 1);
+  return snapshot.files(FileIndexAt(snapshot, position));
 }
 
 }  // namespace nearjoin

@@ -236,6 +236,11 @@ TEST_F(Snapshots, APassingFaultOfTheStoreKeepsItsKind) {
   }
 }
 
+TEST_F(Snapshots, TinyFilesAreSpreadOverRanges) {
+  for (int file = 0; file < 600; ++file) PutRow(std::to_string(file), file);
+  EXPECT_EQ(CutRanges(Open(), 1000).size(), 3);
+}
+
 TEST_F(Snapshots, RangesEndAtCutsOrSplitEvenly) {
   DataFile& file = *snapshot.add_files();
   file.set_rows(100);
