@@ -43,8 +43,8 @@ void Owner::Begin(Block block) {
 
 void Owner::Advance() {
   if (unopened_.empty() && open_.empty()) return Finish();
-  const double allowed =
-      std::max(1.0, std::ceil(site_.layout().round_growth() * static_cast<double>(answered_)));
+  const auto answered = static_cast<double>(answered_);
+  const double allowed = std::max(answered + 1, std::ceil(site_.layout().round_growth() * answered));
   while (!unopened_.empty() && static_cast<double>(answered_ + open_.size()) < allowed) {
     const uint32_t stripe = unopened_.back();
     unopened_.pop_back();
