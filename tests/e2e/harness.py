@@ -92,14 +92,35 @@ class Cluster:
     def status(self):
         return self.nearjoin.json("status", "--cluster", self.file)
 
+    def leader(self):
+        page = self.status()["page_url"].split("/")[2]
+        return next(node for node in self.coordinators if page in node["command"])
+
     def kill(self, node):
         os.kill(node["pid"], signal.SIGKILL)
         wait_until(lambda: not is_running(node["pid"]))
+
+    def pause(self, node):
+        os.kill(node["pid"], signal.SIGSTOP)
+
+    def resume(self, node):
+        os.kill(node["pid"], signal.SIGCONT)
 
     def restart(self, node):
         """Starts a killed node again, by its recorded command."""
         quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
         node["pid"] = self.nearjoin.start(*node["command"][1:], env=self.env, **quiet).pid
+
+    def add_worker(self):
+        """Starts one more like the first, on any free port. Nearjoin.close ends it, and `down` does not."""
+        command = list(self.workers[0]["command"])
+        command[command.index("--dir") + 1] = str(self.folder / f"worker-{len(self.workers)}")
+        command[command.index("--listen") + 1] = "127.0.0.1:0"
+        node = {"role": "worker", "command": command}
+        self.restart(node)
+        self.workers.append(node)
+        self.nodes.append(node)
+        return node
 
     def logs(self):
         return "".join(f"== {log}\n{log.read_text()}" for log in sorted(self.folder.glob("*/node.log")))

@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import signal
 import socket
 import subprocess
 import time
@@ -85,6 +86,12 @@ class Minio:
         """Ends the server at once, as a crash would."""
         self.process.kill()
         self.process.wait()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
 
     def new_bucket(self):
         """Returns the s3:// URL of an empty bucket."""

@@ -185,8 +185,7 @@ def test_the_client_rides_through_the_loss_of_the_leader(
     client = nearjoin.start("join", *small_tables, "--out", tmp_path / "b", "--job-id", "second", *on_cluster)
     wait_until(lambda: "second" in job_states(cluster))
 
-    page = cluster.status()["page_url"].split("/")[2]
-    leader = next(node for node in cluster.coordinators if page in node["command"])
+    leader = cluster.leader()
     cluster.kill(leader)
     if not standbys:
         cluster.restart(leader)

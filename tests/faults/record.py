@@ -1,0 +1,135 @@
+"""The record of a fault run: one JSON object a line. Times are Unix seconds on the clients' machine."""
+
+import json
+import threading
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any, TypeVar
+
+FORMAT_VERSION = 1
+RECORD_NAME = "record.jsonl"
+PATIENCE_SECONDS = 60
+"""How long each client is told to wait for a leader."""
+
+
+@dataclass
+class Reference:
+    """What a recipe gives in one undisturbed process, and where brute force disagrees with that."""
+
+    recipe: str
+    method: str
+    rows: int
+    digest: str
+    flaws: list[str]
+
+
+@dataclass
+class Job:
+    id: str
+    recipe: str
+    out: str
+    on_cluster: bool = True
+
+
+@dataclass
+class Call:
+    """One run of the program."""
+
+    job: str
+    words: list[str]
+    start: float
+    end: float
+    exit_code: int | None
+    """None if the run killed this client on purpose, or at its deadline."""
+    reply: dict[str, Any]
+    stderr: str = ""
+
+    @property
+    def has_outcome(self) -> bool:
+        return self.reply.get("state") in ("committed", "failed", "cancelled", "superseded")
+
+
+@dataclass
+class Read:
+    """One read of a whole table. `version` is None if there was no table, or its log gave an error."""
+
+    out: str
+    latest: bool
+    start: float
+    end: float = 0
+    version: int | None = None
+    rows: int = 0
+    digest: str = ""
+    error: str = ""
+
+
+@dataclass
+class History:
+    """The job that wrote each version of a table, by its log at the end of the run."""
+
+    out: str
+    jobs: list[str]
+
+
+@dataclass
+class Overwrite:
+    """An input file of an accepted job got other rows."""
+
+    job: str
+    file: str
+
+
+@dataclass
+class Fault:
+    name: str
+    target: str
+    start: float
+    activity: str = ""
+    """For the first fault of a burst, what `status` had just shown a job to be doing."""
+
+
+@dataclass
+class Crash:
+    """A node ended, and no fault had killed it."""
+
+    node: str
+    log: str
+
+
+@dataclass
+class SecretSearch:
+    places: int
+    found_in: list[str]
+
+
+Event = Reference | Job | Call | Read | History | Overwrite | Fault | Crash | SecretSearch
+_KINDS = {kind.__name__: kind for kind in Event.__args__}
+_Kind = TypeVar("_Kind")
+
+
+@dataclass
+class Record:
+    events: list[Event] = field(default_factory=list)
+
+    def all(self, kind: type[_Kind]) -> list[_Kind]:
+        return [event for event in self.events if isinstance(event, kind)]
+
+    @staticmethod
+    def load(path: Path) -> "Record":
+        header, *lines = map(json.loads, path.read_text().splitlines())
+        if header != {"format_version": FORMAT_VERSION}:
+            raise ValueError(f"{path} is not a record of format version {FORMAT_VERSION}")
+        return Record([_KINDS[line.pop("kind")](**line) for line in lines])
+
+
+class Recorder:
+    """Any thread may add events. Each is written at once, so a run that hangs leaves its record."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+        path.write_text(json.dumps({"format_version": FORMAT_VERSION}) + "\n")
+
+    def add(self, event: Event) -> None:
+        with self._lock, self._path.open("a") as file:
+            print(json.dumps({"kind": type(event).__name__} | asdict(event)), file=file)

@@ -1,0 +1,109 @@
+"""Files and Delta tables at a path or an s3:// URL, through libraries that share no code with nearjoin."""
+
+import functools
+import hashlib
+import multiprocessing
+import os
+import time
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from typing import Any, TypeVar
+
+import pyarrow as pa
+import pyarrow.fs
+from deltalake import DeltaTable
+from deltalake.exceptions import TableNotFoundError
+
+from tests.faults.record import Read
+
+Row = tuple[Any, ...]
+Result = TypeVar("Result")
+MAX_READERS = 8
+S3_SETTINGS = ("AWS_ENDPOINT_URL", "AWS_REGION", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
+
+
+def delta_options(url: str) -> dict[str, str]:
+    if not url.startswith("s3://"):
+        return {}
+    return {name: os.environ[name] for name in S3_SETTINGS} | {"AWS_ALLOW_HTTP": "true"}
+
+
+@functools.cache
+def _s3() -> pyarrow.fs.FileSystem:
+    endpoint, region, key, secret = (os.environ[name] for name in S3_SETTINGS)
+    return pyarrow.fs.S3FileSystem(
+        endpoint_override=endpoint, region=region, access_key=key, secret_key=secret
+    )
+
+
+def put(url: str, content: bytes) -> None:
+    """On a file system this writes in place, as `cp` does."""
+    if not url.startswith("s3://"):
+        os.makedirs(os.path.dirname(url), exist_ok=True)
+    files = _s3() if url.startswith("s3://") else pyarrow.fs.LocalFileSystem()
+    with files.open_output_stream(url.removeprefix("s3://")) as stream:
+        stream.write(content)
+
+
+def once_reachable(action: Callable[[], Result], seconds: float) -> Result:
+    """Repeats what the run itself must do to the store, while that is down."""
+    deadline = time.time() + seconds
+    while True:
+        try:
+            return action()
+        except OSError:
+            if time.time() > deadline:
+                raise
+            time.sleep(0.2)
+
+
+def open_table(url: str, version: int | None = None) -> DeltaTable:
+    return DeltaTable(url, version=version, storage_options=delta_options(url))
+
+
+def sorted_rows(table: pa.Table) -> list[Row]:
+    keys = ["query_id", "rank"] if "rank" in table.column_names else ["source_row"]
+    ordered = table.sort_by([(key, "ascending") for key in keys])
+    return list(zip(*(column.to_pylist() for column in ordered.columns), strict=True))
+
+
+def digest(table: pa.Table) -> str:
+    # The repr of a float tells all its bits.
+    return hashlib.sha256(repr((table.column_names, sorted_rows(table))).encode()).hexdigest()[:24]
+
+
+@functools.cache
+def _readers() -> ProcessPoolExecutor:
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload([__name__, "pyarrow.dataset"])
+    return ProcessPoolExecutor(MAX_READERS, context)
+
+
+def read(url: str, version: int | None = None) -> Read:
+    """In another process, because deltalake can hold the GIL while it waits for a paused store."""
+    return _readers().submit(_read, url, version).result()
+
+
+def _read(url: str, version: int | None) -> Read:
+    """Whatever goes wrong is part of the result, for the checker to judge."""
+    result = Read(url, latest=version is None, start=time.time())
+    try:
+        delta = open_table(url, version)
+        result.version = delta.version()
+        table = delta.to_pyarrow_table()
+        result.rows, result.digest = table.num_rows, digest(table)
+    except TableNotFoundError:
+        pass
+    except Exception as error:
+        result.error = f"{type(error).__name__}: {error}"
+    result.end = time.time()
+    return result
+
+
+def jobs_by_version(url: str) -> list[str]:
+    try:
+        commits = sorted(open_table(url).history(), key=lambda commit: commit["version"])
+    except TableNotFoundError:
+        return []
+    # The log names a job by its id and a random suffix.
+    return [commit["nearjoinJobId"].rpartition("-")[0] for commit in commits]

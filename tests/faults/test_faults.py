@@ -1,0 +1,159 @@
+"""A few seeds of the fault run, and proof that its checker catches a doctored record."""
+
+import subprocess
+import sys
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from tests.e2e.harness import REPOSITORY
+from tests.e2e.oracle import brute_force
+from tests.faults import storage
+from tests.faults.promises import PROMISES, judge
+from tests.faults.recipes import Tables, make_recipes
+from tests.faults.record import (
+    Call,
+    Crash,
+    History,
+    Job,
+    Overwrite,
+    Read,
+    Record,
+    Recorder,
+    Reference,
+    SecretSearch,
+)
+from tests.faults.references import FIND_FLAWS
+
+OUT = "s3://bucket/out"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_seed_keeps_every_promise(seed, tmp_path):
+    words = ["run", "--first", str(seed), "--seeds", "1", "--dir", tmp_path / "run"]
+    assert subprocess.run([sys.executable, "-m", "tests.faults", *words], cwd=REPOSITORY).returncode == 0
+
+
+def call(command, job, at, exit_code, state, **reply):
+    reply |= {"state": state, "submitted_us": ord(job), "result_rows": 10, "method": "exact"}
+    words = [command, "--cluster", "c", *["--detach"] * (state == "queued")]
+    return Call(job, words, at, at + 1, exit_code, reply)
+
+
+def sound_events():
+    """Job a is superseded, b and c commit, d is cancelled, and e loses its input."""
+    named = {"exit_code": 3, "message": "base/0.parquet was changed"}
+    return {
+        "plain": Reference("plain", "exact", 10, "plain rows", []),
+        "options": Reference("options", "exact", 10, "other rows", []),
+        **{job: Job(job, "options" if job == "c" else "plain", OUT) for job in "abcde"},
+        "no table yet": Read(OUT, True, 0, 1),
+        "b accepted": call("join", "b", 1, 0, "queued"),
+        "b ends": call("wait", "b", 3, 0, "committed", version=0),
+        "b read": Read(OUT, False, 5, 6, 0, 10, "plain rows"),
+        "c killed": Call("c", ["join", "--cluster", "c"], 6, 7, None, {}),
+        "c ends": call("join", "c", 7, 0, "committed", version=1),
+        "c read": Read(OUT, False, 9, 10, 1, 10, "other rows"),
+        "poll": Read(OUT, True, 11, 12, 1, 10, "other rows"),
+        "outage": Read(OUT, True, 12, 13, error="OSError: error sending request"),
+        "a ends": call("join", "a", 13, 6, "superseded"),
+        "d cancel": call("cancel", "d", 14, 0, "cancelled"),
+        "overwrite": Overwrite("e", "base/0.parquet"),
+        "e ends": call("wait", "e", 15, 3, "failed", error=named),
+        "b again": call("status", "b", 20, 0, "committed", version=0),
+        "history": History(OUT, ["b", "c"]),
+        "secrets": SecretSearch(5, []),
+    }
+
+
+def change(name, **fields):
+    return lambda events: events.update({name: replace(events[name], **fields)})
+
+
+def answer(name, **reply):
+    return lambda events: events[name].reply.update(reply)
+
+
+def add(event):
+    return lambda events: events.update(added=event)
+
+
+def drop(name):
+    return lambda events: events.pop(name)
+
+
+DOCTORED = {
+    "undisturbed_equals_brute_force": [change("plain", flaws=["a wrong score"])],
+    "finished_jobs_equal_the_undisturbed": [change("b read", digest="other rows"), drop("b read")],
+    "reports_are_true": [answer("c ends", result_rows=9), answer("c ends", method="approx")],
+    "readers_see_whole_versions": [
+        change("poll", digest="half of each"),
+        change("poll", version=2),
+        change("outage", error="FileNotFoundError: a part"),
+    ],
+    "commits_are_visible_and_last": [
+        change("poll", version=0, digest="plain rows"),
+        change("poll", version=None),
+    ],
+    "each_committed_job_is_one_version": [
+        change("history", jobs=jobs) for jobs in (["b"], ["b", "c", "c"], ["b", "c", "d"], ["b", "c", "x"])
+    ],
+    "an_older_job_never_replaces_a_newer": [
+        answer("c ends", submitted_us=1),
+        answer("a ends", submitted_us=1000),
+    ],
+    "one_id_is_one_job_with_one_outcome": [
+        answer("b again", submitted_us=1),
+        answer("b again", version=1),
+        answer("b again", state="cancelled"),
+    ],
+    "accepted_jobs_are_never_forgotten": [change("b again", exit_code=2, reply={})],
+    "faults_only_delay_jobs": [drop("overwrite"), drop("a ends"), change("d cancel", words=["status"])],
+    "an_overwritten_input_is_named_or_unused": [change("overwrite", file="base/1.parquet")],
+    "clients_ride_through_faults": [
+        change("c killed", exit_code=4),
+        change("c killed", exit_code=-11),
+        change("c killed", end=190),
+        change("a ends", exit_code=0),
+    ],
+    "nodes_do_not_crash": [add(Crash("worker-0", ""))],
+    "secrets_stay_secret": [change("secrets", found_in=["node.log"])],
+    "the_run_is_complete": [drop("history"), lambda events: events.clear()],
+}
+
+
+def test_a_sound_record_tests_and_keeps_every_promise(tmp_path):
+    recorder = Recorder(tmp_path / "record")
+    for event in sound_events().values():
+        recorder.add(event)
+    verdict = judge(Record.load(tmp_path / "record"))
+    assert verdict.broken == {}
+    assert set(verdict.cases) == set(DOCTORED) == {promise.__name__ for promise in PROMISES}
+
+
+@pytest.mark.parametrize("promise", DOCTORED)
+def test_a_doctored_record_breaks_its_promise(promise):
+    for number, doctor in enumerate(DOCTORED[promise]):
+        events = sound_events()
+        doctor(events)
+        assert promise in judge(Record(list(events.values()))).broken, number
+
+
+@pytest.mark.parametrize("method", ["exact", "approx"])
+def test_one_wrong_row_is_a_flaw_and_changes_the_digest(method):
+    tables, recipe = Tables(0, 1), make_recipes(0, "inputs")["approx"]
+    queries = tables.queries.slice(0, 5)
+    rows = brute_force(queries, tables.base, **recipe.oracle)
+
+    def table_of(rows):
+        return pa.table(list(zip(*rows, strict=True)), ["query_id", "rank", "base_id", "score"])
+
+    assert not list(FIND_FLAWS[method](recipe, queries, tables.base, table_of(rows)))
+    assert storage.digest(table_of(rows[::-1])) == storage.digest(table_of(rows))
+    *others, last = rows
+    one_bit_off = (*last[:3], float(np.nextafter(last[3], 0)))
+    for wrong in (others, [*rows, last], [*others, one_bit_off]):
+        assert list(FIND_FLAWS[method](recipe, queries, tables.base, table_of(wrong)))
+        assert storage.digest(table_of(wrong)) != storage.digest(table_of(rows))
