@@ -41,6 +41,8 @@ class Track:
         self._job = Job(data, tuning.K)
         self._truth = self._job.truth(RECALL_QUERIES)
         self._choices = [choice for choice in tuning.read_choices() if choice.data_set == data.folder.name]
+        if not self._choices:
+            raise SystemExit(f"the peers are not tuned for {data.folder.name}: run the suite `tune` first")
         self._built: set[Path] = set()
 
     def race(self, mode: str, target: float, peer_count: int) -> Race:
