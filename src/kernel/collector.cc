@@ -22,7 +22,7 @@ uint64_t Collector::BytesFor(uint32_t k) {
   return Ranker::BytesFor(k) + 3 * kBatchRows * sizeof(double) + 8 * kMostSettled * sizeof(Rescoring);
 }
 
-void Collector::Offer(uint32_t query, Candidates found) {
+void Collector::Offer(uint32_t query, Candidates& found) {
   Standing& standing = standings_[query];
   const std::lock_guard lock(standing.mutex);
   Candidates waiting = standings_.Waiting(query);
@@ -38,6 +38,7 @@ void Collector::Offer(uint32_t query, Candidates found) {
   }
   waiting.Append(found);
   standing.waiting = waiting.size;
+  found.size = 0;
 }
 
 void Collector::OfferUnfiltered(uint32_t query, std::span<const uint32_t> rows) {

@@ -26,8 +26,8 @@ class Collector {
 
   static uint64_t BytesFor(uint32_t k);
 
-  // Uses up `found`, which needs room for Standings::most_waiting() more. Rows stand for their copies too.
-  void Offer(uint32_t query, Candidates found);
+  // Empties `found`, which needs room for Standings::most_waiting() more. Rows stand for their copies too.
+  void Offer(uint32_t query, Candidates& found);
   // The same for rows without estimates.
   void OfferUnfiltered(uint32_t query, std::span<const uint32_t> rows);
   // As Ranker::AddZeros.

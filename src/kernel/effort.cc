@@ -32,7 +32,8 @@ Effort Effort::For(const ShardInput& input, uint32_t rows, uint32_t dims, size_t
   effort.rotate = CanRotate(rows_per_query, dims) && far_queries >= 12 * CostToRotate(dims) &&
                   far_queries * rows >= 10 * CostToFindBasis(dims) * threads;
   // A screen needs floors well above the bulk of the scores.
-  effort.screen = input.prune && far_queries >= 1500 && rows_per_query >= 500.0 * input.expected_k;
+  effort.screen = input.prune && effort.cluster && (effort.rotate || input.expected_share >= 1) &&
+                  rows_per_query >= 500.0 * input.expected_k;
   return effort;
 }
 

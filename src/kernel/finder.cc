@@ -22,12 +22,6 @@ constexpr size_t kMostCachedCodes = 16 * kMiB;
 constexpr size_t kFewestSliceQueries = 48;
 constexpr size_t kMostSliceQueries = 192;
 
-// Every one of the queries meets every one of the cells.
-struct Meeting {
-  std::span<const uint32_t> queries;
-  CellRange cells;
-};
-
 std::span<const uint32_t> PartOf(std::span<const uint32_t> queries, size_t part, size_t parts) {
   const size_t first = queries.size() * part / parts;
   return queries.subspan(first, queries.size() * (part + 1) / parts - first);
@@ -173,10 +167,13 @@ class Finder {
     const uint64_t task_pairs = pool_.width() == 1 ? pairs : DivideUp(pairs, pool_.width() * kTasksPerThread);
     std::vector<Meeting> tasks;
     for (const Meeting& meeting : meetings) Cut(meeting, task_pairs, tasks);
+    // Threads take small tasks in runs, and fetch each one's data during the one before.
+    const size_t run = std::clamp<size_t>(tasks.size() / (4 * pool_.width() * kTasksPerThread), 1, 64);
     ShareOut(
-        tasks.size(), pool_, [&] { return Scanner::Make(shard_, queries_, standings_); },
-        [&](const auto& scanner, size_t task) {
-          scanner->Scan(tasks[task].queries, tasks[task].cells, homes_to_skip);
+        DivideUp(tasks.size(), run), pool_, [&] { return Scanner::Make(shard_, queries_, standings_); },
+        [&](const auto& scanner, size_t i) {
+          scanner->Scan(std::span(tasks).subspan(i * run, std::min(run, tasks.size() - i * run)),
+                        homes_to_skip);
         });
   }
 

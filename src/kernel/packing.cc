@@ -135,7 +135,7 @@ class Packer {
       const uint64_t key = order_[next];
       const uint32_t index = key & kIndexMask;
       copies_.assign(1, rows_[index]);
-      while (++next < rows_.size() && (order_[next] ^ key) <= kIndexMask) {
+      for (++next; next < rows_.size() && (order_[next] ^ key) <= kIndexMask; ++next) {
         const uint32_t row = rows_[order_[next] & kIndexMask];
         if (std::memcmp(base_[row], base_[copies_[0]], base_.row_bytes()) != 0) break;
         copies_.push_back(row);

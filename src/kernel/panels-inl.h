@@ -249,10 +249,7 @@ class PanelScanner {
     found.size = list.size;
   }
 
-  void Offer(size_t q) {
-    collector_.Offer(tile_visits_[q]->query, found_[q]);
-    found_[q].size = 0;
-  }
+  void Offer(size_t q) { collector_.Offer(tile_visits_[q]->query, found_[q]); }
 
   const PackedBase& packed_;
   const std::vector<Prefix>& prefixes_;

@@ -1,6 +1,7 @@
 #include "kernel/scanner.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/error.h"
@@ -32,15 +33,13 @@ class CellScanner final : public Scanner {
     Require(shard.packed.target == HWY_TARGET, "the SIMD target that the shard was built for");
   }
 
-  void Scan(std::span<const uint32_t> queries, CellRange cells,
-            std::span<const uint32_t> home_of_query) override {
-    for (uint32_t cell = cells.begin; cell < cells.end; ++cell) {
-      visit_count_ = 0;
-      for (size_t i = 0; i < queries.size(); ++i) {
-        if (cell == cells.begin && i + kAhead < queries.size()) PrefetchQuery(queries[i + kAhead]);
-        if (home_of_query.empty() || home_of_query[queries[i]] != cell) Meet(queries[i], cell);
-      }
-      ScanVisits(shard_.packed.cells[cell]);
+  void Scan(std::span<const Meeting> meetings, std::span<const uint32_t> home_of_query) override {
+    homes_ = home_of_query;
+    for (size_t i = 0; i < meetings.size(); ++i) {
+      if (i + 2 < meetings.size())
+        Prefetch(&shard_.packed.cells[meetings[i + 2].cells.begin], sizeof(PackedCell));
+      if (i + 1 < meetings.size()) PrefetchStart(meetings[i + 1]);
+      Hold(meetings[i]);
     }
   }
 
@@ -49,7 +48,32 @@ class CellScanner final : public Scanner {
   static constexpr size_t kBlockBytes = 256 << 10;
   static constexpr size_t kAhead = 6;
 
+  void Hold(const Meeting& meeting) {
+    const std::span<const uint32_t> queries = meeting.queries;
+    for (uint32_t cell = meeting.cells.begin; cell < meeting.cells.end; ++cell) {
+      visit_count_ = 0;
+      for (size_t i = 0; i < queries.size(); ++i) {
+        if (cell == meeting.cells.begin && i + kAhead < queries.size()) PrefetchQuery(queries[i + kAhead]);
+        if (homes_.empty() || homes_[queries[i]] != cell) Meet(queries[i], cell);
+      }
+      ScanVisits(shard_.packed.cells[cell]);
+    }
+  }
+
+  void PrefetchStart(const Meeting& meeting) const {
+    const PackedBase& packed = shard_.packed;
+    const PackedCell& cell = packed.cells[meeting.cells.begin];
+    for (const uint32_t query : meeting.queries | std::views::take(kAhead)) PrefetchQuery(query);
+    Prefetch(&packed.centres[meeting.cells.begin * stride_], stride_ * sizeof(float));
+    Prefetch(&packed.codes[cell.first_code], size_t{cell.slots} * packed.groups * kGroupBytes);
+    const size_t first_panel_bytes = std::min(cell.slots, kPanelRows) * sizeof(float);
+    Prefetch(&packed.biases[kOrigin][cell.first_slot], first_panel_bytes);
+    Prefetch(&packed.row_of_slot[cell.first_slot], first_panel_bytes);
+  }
+
   void PrefetchQuery(uint32_t query) const {
+    if (!homes_.empty()) __builtin_prefetch(&homes_[query]);
+    if (prefixes_ > 0) Prefetch(&queries_.prefixes[query], sizeof(QueryPrefixes));
     __builtin_prefetch(&queries_.facts[query]);
     __builtin_prefetch(&standings_[query]);
     Prefetch(queries_.point(query), stride_ * sizeof(float));
@@ -170,6 +194,8 @@ class CellScanner final : public Scanner {
   const size_t block_panels_;
   Collector collector_;
   PanelScanner<kWide> panels_;
+
+  std::span<const uint32_t> homes_;
 
   // Those of the current cell.
   size_t visit_count_ = 0;

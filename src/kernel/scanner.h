@@ -21,18 +21,23 @@ inline size_t FoundCapacity(size_t most_waiting) {
   return kFoundToOffer + kPanelRows + most_waiting + kWidestVector;
 }
 
+// Every one of the queries meets every one of the cells.
+struct Meeting {
+  std::span<const uint32_t> queries;
+  CellRange cells;
+};
+
 class Scanner {
  public:
   static std::unique_ptr<Scanner> Make(const Prepared& shard, const Queries& queries, Standings& standings);
   virtual ~Scanner() = default;
 
   static uint64_t BytesFor(uint32_t dims, uint32_t k);
-  // The most queries for one Scan: their codes should stay in the cache.
+  // The most queries for one meeting: their codes should stay in the cache.
   static size_t MostQueries(uint32_t dims);
 
-  // Every query meets every cell, except the one that `home_of_query` names for it.
-  virtual void Scan(std::span<const uint32_t> queries, CellRange cells,
-                    std::span<const uint32_t> home_of_query) = 0;
+  // A query skips the cell that `home_of_query` names for it, if that is not empty.
+  virtual void Scan(std::span<const Meeting> meetings, std::span<const uint32_t> home_of_query) = 0;
 };
 
 }  // namespace nearjoin::kernel

@@ -101,11 +101,12 @@ TEST(Shard, RoundingErrorsThatAllPointOneWay) {
   for (const uint32_t dims : {8, 64, 200}) {
     for (const double error : {0.499, -0.499}) {
       const auto draw = [&](size_t rows) {
-        std::vector<double> values;
-        for (size_t i = 0; i < rows * dims; ++i)
-          values.push_back(i % dims == 0 ? 127 : 120 + random() % 6 + error);
-        // With their opposites, the rows have their centre at zero.
-        for (size_t i = 0; i < rows * dims; ++i) values.push_back(-values[i]);
+        std::vector<double> values(2 * rows * dims);
+        for (size_t i = 0; i < rows * dims; ++i) {
+          values[i] = i % dims == 0 ? 127 : 120 + random() % 6 + error;
+          // With their opposites, the rows have their centre at zero.
+          values[rows * dims + i] = -values[i];
+        }
         return Table(values, dims, false);
       };
       const Table base = draw(200);
