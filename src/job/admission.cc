@@ -47,7 +47,7 @@ std::optional<Plan> FindInterrupted(const Ledger& ledger, const Plan& wanted) {
         MessageDifferencer::Equivalent(plan->queries(), wanted.queries()) &&
         MessageDifferencer::Equivalent(plan->base(), wanted.base()) &&
         plan->state_url() == wanted.state_url() && plan->pinned_version() == wanted.pinned_version() &&
-        plan->fleet().memory_bytes() <= wanted.fleet().memory_bytes() && !ledger.ReadOutcome(job_id)) {
+        plan->worker_bytes() <= wanted.fleet().memory_bytes() && !ledger.ReadOutcome(job_id)) {
       return plan;
     }
   }

@@ -1,5 +1,7 @@
 #include "job/cost_model.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 #include <cmath>
 #include <format>
@@ -256,6 +258,17 @@ Prediction Predict(const JobShape& shape, const Fleet& fleet, const Tuning& tuni
     larger.set_memory_bytes(RoundUp(larger.memory_bytes() * 9 / 8 + 1, 8 * kMiB));
   } while (larger.memory_bytes() < uint64_t{1} << 50 && !Model(shape, larger, tuning, speeds).Best());
   RefuseToFit(larger.memory_bytes(), fleet);
+}
+
+uint64_t MemoryThatMatters(const JobShape& shape, Fleet fleet, const Tuning& tuning, const Layout& layout) {
+  const Speeds speeds;
+  for (;;) {
+    const uint64_t enough = fleet.memory_bytes();
+    fleet.set_memory_bytes(enough / 4 * 3);
+    const auto smaller = Model(shape, fleet, tuning, speeds).Best();
+    if (!smaller || !google::protobuf::util::MessageDifferencer::Equals(smaller->layout, layout))
+      return enough;
+  }
 }
 
 uint64_t TasksThatFit(uint64_t task_bytes, const Fleet& fleet) {

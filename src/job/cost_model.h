@@ -47,6 +47,9 @@ struct Prediction {
 Prediction Predict(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
                    const Speeds& speeds = {});
 
+// The fleet's memory, less what makes no difference to the layout.
+uint64_t MemoryThatMatters(const JobShape& shape, Fleet fleet, const Tuning& tuning, const Layout& layout);
+
 // How many such tasks a worker that holds no stripe can run at once. Throws as Predict does if none.
 uint64_t TasksThatFit(uint64_t task_bytes, const Fleet& fleet);
 

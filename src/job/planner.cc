@@ -161,8 +161,14 @@ JobShape ShapeOf(const Plan& plan) {
 }
 
 void LayOut(Plan& plan) {
+  // Training and probing size themselves by all the memory that there is.
+  plan.set_worker_bytes(plan.fleet().memory_bytes());
   if (plan.has_index()) return LayOutIndex(plan);
   *plan.mutable_layout() = Predict(ShapeOf(plan), plan.fleet(), plan.spec().tuning()).layout;
+  if (!plan.has_approx()) {
+    plan.set_worker_bytes(
+        MemoryThatMatters(ShapeOf(plan), plan.fleet(), plan.spec().tuning(), plan.layout()));
+  }
   CutTables(plan);
   const Layout& layout = plan.layout();
   const uint32_t blocks = FirstBlocks(plan).back();

@@ -48,9 +48,9 @@ const Heartbeat& Scheduler::HeartbeatOf(const Address& worker) const {
   return latest.run_id() == plan_.run_id() ? latest : Heartbeat::default_instance();
 }
 
-// The layout may use all the memory that it was planned for. Like machines differ by a little.
+// Like machines differ by a little.
 bool Scheduler::Fits(const Address& worker) const {
-  return roster_.members().at(worker).latest.memory_bytes() >= plan_.fleet().memory_bytes() / 100 * 99;
+  return roster_.members().at(worker).latest.memory_bytes() >= plan_.worker_bytes() / 100 * 99;
 }
 
 // Moves on to the first step that has a task with no receipt.
@@ -226,7 +226,7 @@ JobStatus Scheduler::Status() const {
   if (!trouble_.empty() && now - trouble_at_ < kTroubleShownSeconds) {
     status.set_activity("waiting for the store: " + trouble_);
   } else if (workers_.empty()) {
-    status.set_activity(std::format("waiting for workers with {} MiB", plan_.fleet().memory_bytes() / kMiB));
+    status.set_activity(std::format("waiting for workers with {} MiB", plan_.worker_bytes() / kMiB));
   } else {
     status.set_activity(step().scores_blocks() && !placement_->Ready() ? "loading the base"
                                                                        : step().activity());
