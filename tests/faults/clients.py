@@ -113,7 +113,7 @@ class Client:
         job = Job(job_id, recipe.name, out or rng.choice([site.shared_out, self._own_out]), on_cluster)
         words = [*recipe.arguments(job.out), "--job-id", job.id]
         words += site.cluster_words if on_cluster else ["--threads", "2", "--memory", WORKER_MEMORY]
-        words += ["--block-rows", str(max(site.tables.of(recipe)[0].num_rows // rng.choice([4, 15, 40]), 1))]
+        words += ["--block-rows", str(max(site.tables.of(recipe)[0].num_rows // rng.choice([4, 15, 40]), 10))]
         words += rng.choice(
             [[], ["--stripes", "3"], ["--stripes", "8"], ["--stripes", "20", "--round-growth", "1"]]
         )
