@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pyarrow as pa
 
+from bench.results import Table
 from bench.timing import Timing
 from tests.e2e.harness import Cluster, Nearjoin
 from tests.e2e.oracle import read_table
@@ -117,13 +118,14 @@ def compare(bench: Bench, names: list[str], repeats: int) -> dict[str, Timing]:
     return timings
 
 
-def print_table(timings: dict[str, Timing], workers: int) -> None:
-    print("fault|at|seconds|slowdown|ideal|seconds beyond ideal|tasks redone\n-|-|-|-|-|-|-")
+def tabulate(timings: dict[str, Timing], workers: int) -> Table:
+    table = Table(["fault", "at", "seconds", "slowdown", "ideal", "seconds beyond ideal", "tasks redone"])
     usual = timings[UNDISTURBED].median
     for name, timing in timings.items():
         ideal = SCENARIOS[name].ideal(workers)
-        ratios = f"{timing.median / usual:.2f}x|{ideal:.2f}x|{timing.median - ideal * usual:.1f}"
-        print(f"{name}|{SCENARIOS[name].at:.0%}|{timing}|{ratios}|{timing.report['tasks_redone']}")
+        costs = [f"{timing.median / usual:.2f}x", f"{ideal:.2f}x", f"{timing.median - ideal * usual:.1f}"]
+        table.add(name, f"{SCENARIOS[name].at:.0%}", timing, *costs, timing.report["tasks_redone"])
+    return table
 
 
 def main() -> None:
@@ -148,8 +150,8 @@ def main() -> None:
         nearjoin.run("generate", "--out", folder / "data", *sizes)
         inputs: list[object] = ["--queries", folder / "data/queries", "--base", folder / "data/base"]
         timings = compare(Bench(nearjoin, inputs, folder, args.workers, cores), args.only, args.repeats)
-    print_table(timings, args.workers)
-    print(f"\n{args.query_rows} x {args.base_rows} x {args.dims} on {args.workers} workers")
+    print(f"\n{tabulate(timings, args.workers)}")
+    print(f"{args.query_rows} x {args.base_rows} x {args.dims} on {args.workers} workers")
     print(f"Seconds are the median (range) of {args.repeats}. All runs gave the same rows.")
 
 
