@@ -8,6 +8,7 @@
 namespace nearjoin::ivf {
 namespace {
 
+constexpr size_t kFewestRowsPerList = 4;
 // Lists have drifted once the fit is this much worse.
 constexpr double kFarther = 1.08;
 constexpr double kLessBalanced = 1.5;
@@ -86,6 +87,7 @@ Lists TrainLists(const Matrix& sample, uint32_t count, uint32_t choices, Metric 
                  Pool& pool) {
   // Rows lie nearer to centroids that were trained on them than later rows will.
   const size_t seen = sample.rows - sample.rows / kRowsPerUnseenRow;
+  count = std::min<size_t>(count, DivideUp(seen, kFewestRowsPerList));
   auto tree = CentroidTree::Train(sample.Slice(0, seen), count, metric == Metric::kCosine, seed, pool);
   tree.Refine(sample.Slice(0, seen), choices, pool);
   Lists lists;

@@ -120,7 +120,10 @@ Scored Stripe::Score(const Rows& queries, Probes probes, const Floors& floors, P
   Hits hits = shard_->Find(search, pool);
   DropTiesThatLose(hits, floors, ids_);
 
-  const Batch found = Take(attributes_, ToArray(std::move(hits.rows)));
+  // Only a query that meets every list wants to know those of its neighbours.
+  const int unwanted = spec_.match_on().empty() && !probes.offsets.empty() ? 1 : 0;
+  const Batch found = Take(DropColumns(attributes_, attributes_->num_columns() - unwanted, unwanted),
+                           ToArray(std::move(hits.rows)));
   return {{std::move(hits.offsets),
            Unwrap(found->AddColumn(Candidates::kMerit, "merit", ToArray(std::move(hits.merits))))},
           hits.pairs};
