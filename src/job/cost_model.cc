@@ -9,21 +9,30 @@
 
 #include "base/arithmetic.h"
 #include "base/error.h"
+#include "ivf/sizing.h"
 #include "kernel/shard.h"
 
 namespace nearjoin {
 namespace {
 
 // Measured costs, in core-seconds.
-constexpr double kReadPerByte = 0.7e-9;
-constexpr double kShipPerByte = 2e-9;       // Sender and receiver together.
+constexpr double kReadPerByte = 1e-9;
+constexpr double kShipPerByte = 3e-9;       // Sender and receiver together.
 constexpr double kPreparePerValue = 12e-9;  // To build a shard.
 constexpr double kVisitPerValue = 8e-9;     // For a query to enter a stripe or a list.
 constexpr double kCandidate = 150e-9;       // To find, ship and merge one.
 constexpr double kResultRow = 60e-9;
+constexpr double kAssignPerValue = 8e-9;  // To find a base row's list.
+constexpr double kTrainPerValue = 2e-6;   // Of each centroid.
+constexpr double kPairsPerCentroid = 8;   // What it costs a query to weigh one.
 constexpr double kTileMessages = 400e-6;
 constexpr double kStepSeconds = 0.05;  // On the clock: leases and store round trips.
 
+// A stripe's cells are coarser than the whole base's, and its early floors lower. As shares of the scan, for
+// each e-fold in the number of stripes: what that always costs, and what it may cost in lost pruning.
+constexpr double kStripeCost = 0.03;
+constexpr double kStripeRegret = 0.1;
+// Each further pass reloads every stripe at once, and stores every block's lists.
 constexpr double kPassRegret = 0.01;
 
 constexpr uint64_t kProcessBytes = 72 * kMiB;  // Code, libraries and thread stacks.
@@ -36,6 +45,8 @@ constexpr uint64_t kMaxBlockCandidates = 1 << 21;
 constexpr uint64_t kMaxBlocks = 1 << 15;
 constexpr uint64_t kMaxStripeRows = uint64_t{1} << 31;
 constexpr uint32_t kMaxPasses = 256;
+
+double AllStripes(const Layout& layout) { return layout.stripes() * layout.passes(); }
 
 class Model {
  public:
@@ -67,12 +78,14 @@ class Model {
   }
 
  private:
-  // With few copies, work cannot flow away from a slow or dead worker.
+  // The predicted time, and what the prediction leaves out.
   double Regret(const Prediction& option) const {
     const double copies = option.layout.copies();
-    // Each further pass reloads every stripe at once, and stores every block's lists.
+    // With few copies, work cannot flow away from a slow or dead worker.
+    const double uneven = copies < fleet_.workers() ? 1 / (2 * copies * copies) : 0;
+    const double unpruned = tuning_.no_prune() ? 0 : kStripeRegret * std::log(AllStripes(option.layout));
     return option.seconds() * (1 + kPassRegret * (option.layout.passes() - 1)) +
-           (copies < fleet_.workers() ? option.scoring_seconds / (2 * copies * copies) : 0);
+           option.scoring_seconds * (uneven + unpruned);
   }
 
   uint64_t StripeBytes(uint64_t rows) const {
@@ -134,14 +147,15 @@ class Model {
 
   // Candidates that a query brings back over all its stripes, in units of k.
   static double Shuffle(const Layout& layout) {
-    const double stripes = layout.stripes() * layout.passes();
+    const double stripes = AllStripes(layout);
     return std::min(stripes, 1 + layout.round_growth() * std::log(stripes));
   }
 
   double QuerySeconds(const Layout& layout) const {
-    const double stripes = layout.stripes() * layout.passes();
+    const double stripes = AllStripes(layout);
     const double remote = layout.copies() < fleet_.workers() ? stripes : 0;
-    return shape_.base_rows * shape_.share * 2 * shape_.dims / speeds_.core_ops +
+    return shape_.base_rows * shape_.share * 2 * shape_.dims / speeds_.core_ops *
+               (1 + kStripeCost * std::log(stripes)) +
            stripes * (1 + shape_.probes / 8) * shape_.dims * kVisitPerValue +
            remote * query_bytes_ * kShipPerByte +
            static_cast<double>(k_) * (Shuffle(layout) * kCandidate + kResultRow);
@@ -193,6 +207,18 @@ class Model {
     layout.set_id_partitions(std::ceil(std::max(quick, shape_.queries * kBytesPerCheckedId / task_bytes)));
   }
 
+  // What APPROX does besides scoring. One worker trains, and the sample needs a sweep of its own.
+  double ApproxSeconds(const Layout& layout, double loading_seconds) const {
+    if (shape_.probes == 0) return 0;
+    const double lists = shape_.probes / shape_.share;
+    const double sample_pairs =
+        static_cast<double>(ivf::SampledQueries(shape_.queries, k_)) * shape_.base_rows;
+    const double pairs = sample_pairs + shape_.queries * lists * kPairsPerCentroid;
+    return lists * shape_.dims * kTrainPerValue / fleet_.threads() +
+           (pairs * 2 / speeds_.core_ops + shape_.base_rows * kAssignPerValue) * shape_.dims / cores_ +
+           (layout.passes() > 1 ? loading_seconds : 0) + 3 * kStepSeconds;
+  }
+
   std::optional<Prediction> With(uint32_t copies) const {
     Prediction prediction;
     Layout& layout = prediction.layout;
@@ -200,7 +226,7 @@ class Model {
     if (!PlaceStripes(copies, layout) || !SizeBlocks(layout)) return std::nullopt;
 
     const double workers = fleet_.workers();
-    const double stripes = layout.stripes() * layout.passes();
+    const double stripes = AllStripes(layout);
     const double stripe_bytes = shape_.base_rows * row_bytes_ / stripes;
     const double held_bytes = stripe_bytes * layout.stripes_per_worker() * layout.passes();
     const double read_bytes = (shape_.base_rows * row_bytes_ + 2 * shape_.queries * query_bytes_) / workers;
@@ -213,6 +239,7 @@ class Model {
                   (read_bytes + swapped_bytes) / speeds_.network_bytes,
                   (read_bytes * kReadPerByte + swapped_bytes * kShipPerByte) / fleet_.threads()}) +
         held_bytes * prepare_per_byte / fleet_.threads() + 2 * kStepSeconds;
+    prediction.loading_seconds += ApproxSeconds(layout, prediction.loading_seconds);
 
     const double tiles = static_cast<double>(DivideUp(shape_.queries, layout.block_rows())) * stripes;
     const double tile_bytes = copies < workers ? shape_.queries * query_bytes_ * stripes / workers : 0;

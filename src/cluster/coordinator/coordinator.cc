@@ -129,7 +129,7 @@ class Coordinator : public Node {
 
   void Note(const std::string& text) {
     if (!events_.empty() && events_.back().text() == text) return;
-    spdlog::info("{:?}", text);
+    spdlog::info("{}", text);
     Event& event = events_.emplace_back();
     event.set_time_ms(runtime_.WallMicros() / 1000);
     event.set_text(text);

@@ -17,7 +17,8 @@ void Holder::Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings) {
   });
   for (const Holding& holding : holdings) {
     loaders_.try_emplace(holding.stripe(), site_, holding, [this] {
-      idle_since_ = site_.runtime.Now();
+      // Tiles that waited for the stripe to be built were not running meanwhile.
+      lap_start_ = idle_since_ = site_.runtime.Now();
       site_.report_now();
       ClaimMore();
     });

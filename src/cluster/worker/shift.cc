@@ -45,7 +45,7 @@ void Shift::Begin(std::shared_ptr<const Engine> engine) {
 
 void Shift::Note(const Error& error) {
   if (error.kind() == ErrorKind::kUnavailable) {
-    if (trouble_ != error.what()) spdlog::warn("trying again: {:?}", std::string_view(error.what()));
+    if (trouble_ != error.what()) spdlog::warn("trying again: {}", error.what());
     trouble_ = ToFailure(error).message();
     trouble_at_ = site_.runtime.Now();
   } else if (!failure_) {
