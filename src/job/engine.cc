@@ -89,17 +89,24 @@ std::shared_ptr<const Stripe> Engine::BuildStripe(std::vector<Rows> chunks) cons
   return std::make_shared<Stripe>(plan_, std::move(chunks), listing(), resources_.pool);
 }
 
-Scored Engine::ScoreTile(const Stripe& stripe, Queries queries, const Floors& floors) const {
-  const Rows rows{UnsealBatch(std::move(*queries.mutable_rows()), identity_)};
+Rows Engine::TileRows(const Rows& rows) const {
+  return {DropColumns(rows.batch, Rows::kOthers, plan_.spec().queries().columns_size())};
+}
+
+Scored Engine::ScoreTile(const Stripe& stripe, const Rows& rows, const Queries& queries,
+                         const Floors& floors) const {
   return stripe.Score(rows, {queries.probe_offsets(), queries.probe_lists()}, floors, resources_.pool);
 }
 
-Rows Engine::ReadBlock(const Task& task) const { return staging_.ReadBlock(task.index()); }
+Rows Engine::ReadBlock(const Task& task) const {
+  if (!plan_.layout().reads_in_place()) return staging_.ReadBlock(task.index());
+  std::vector<InvalidRow> never_skipped;
+  return ReadRows(resources_.store, plan_.queries(), plan_.query_ranges(static_cast<int>(task.index())),
+                  never_skipped);
+}
 
 Block Engine::OpenBlock(const Task& task) const {
   Block block{.rows = ReadBlock(task)};
-  block.queries.set_rows(SealBatch(
-      DropColumns(block.rows.batch, Rows::kOthers, plan_.spec().queries().columns_size()), identity_));
   AddProbes(task, block.rows, block.queries);
   if (plan_.steps(static_cast<int>(task.step())).pass() == 0) {
     block.best = Candidates::None(block.rows.size());
@@ -126,6 +133,10 @@ Receipt Engine::FinishBlock(const Task& task, const Rows& rows, const Candidates
   const Batch result = ResultRows(plan_.spec(), rows, best, *schema);
   Receipt receipt;
   receipt.set_queries(rows.size());
+  if (plan_.layout().reads_in_place()) {
+    staging_.Write(task.index(), rows);
+    receipt.mutable_counters()->set_bytes_read(BytesOf(rows.batch));
+  }
   if (result->num_rows() > 0) {
     *receipt.add_parts() = WritePart(std::format("{:07}-{:016x}", task.index(), attempt), *result, schema);
   }

@@ -21,7 +21,7 @@ struct Resources {
 
 struct Block {
   Rows rows;
-  Queries queries;  // What holders need of them.
+  Queries queries;  // Their probes, without the rows.
   Candidates best;  // From earlier passes.
 };
 
@@ -42,7 +42,10 @@ class Engine {
   const std::vector<uint32_t>& ChunksOf(uint32_t stripe) const { return chunks_of_stripe_.at(stripe); }
   virtual Rows ReadChunk(uint32_t chunk) const;
   std::shared_ptr<const Stripe> BuildStripe(std::vector<Rows> chunks) const;
-  virtual Scored ScoreTile(const Stripe& stripe, Queries queries, const Floors& floors) const;
+  // The columns of a block that a tile carries.
+  Rows TileRows(const Rows& rows) const;
+  virtual Scored ScoreTile(const Stripe& stripe, const Rows& rows, const Queries& queries,
+                           const Floors& floors) const;
 
   Block OpenBlock(const Task& task) const;
   // `best` covers every stripe of this pass and the earlier ones.

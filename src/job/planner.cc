@@ -3,6 +3,7 @@
 #include <arrow/type.h>
 
 #include <format>
+#include <utility>
 
 #include "base/arithmetic.h"
 #include "base/error.h"
@@ -20,6 +21,8 @@ namespace nearjoin {
 namespace {
 
 constexpr double kReadSeconds = 0.05;
+constexpr double kShortJobSeconds = 30;
+constexpr int kMostBlocksToARead = 4;
 // Core-seconds for each byte of memory that the task needs.
 constexpr double kTrainSecondsPerByte = 10e-9;
 constexpr double kSegmentSecondsPerByte = 3e-9;
@@ -83,6 +86,19 @@ void CutTables(Plan& plan) {
     layout.set_passes(std::clamp<uint64_t>(chunks.size(), 1, layout.passes()));
     layout.set_stripes(chunks.size() / layout.passes());
   }
+}
+
+// Staging finds a bad query before any scoring, and lets small blocks be read cheaply. A short job with large
+// blocks needs neither.
+void SkipStagingIfNeedless(Plan& plan, double seconds) {
+  if (seconds > kShortJobSeconds || plan.has_approx() || plan.layout().passes() > 1 ||
+      plan.queries().spec().skip_invalid()) {
+    return;
+  }
+  const auto blocks = CutRanges(plan.queries(), plan.layout().block_rows());
+  if (std::cmp_greater(blocks.size(), kMostBlocksToARead * plan.query_ranges_size())) return;
+  plan.mutable_query_ranges()->Assign(blocks.begin(), blocks.end());
+  plan.mutable_layout()->set_reads_in_place(true);
 }
 
 // Loading validates the base, unless its bad rows must be listed, or would be found late or never.
@@ -164,25 +180,31 @@ void LayOut(Plan& plan) {
   // Training and probing size themselves by all the memory that there is.
   plan.set_worker_bytes(plan.fleet().memory_bytes());
   if (plan.has_index()) return LayOutIndex(plan);
-  *plan.mutable_layout() = Predict(ShapeOf(plan), plan.fleet(), plan.spec().tuning()).layout;
+  const Prediction prediction = Predict(ShapeOf(plan), plan.fleet(), plan.spec().tuning());
+  *plan.mutable_layout() = prediction.layout;
   if (!plan.has_approx()) {
     plan.set_worker_bytes(
         MemoryThatMatters(ShapeOf(plan), plan.fleet(), plan.spec().tuning(), plan.layout()));
   }
   CutTables(plan);
+  SkipStagingIfNeedless(plan, prediction.seconds());
   const Layout& layout = plan.layout();
   const uint32_t blocks = FirstBlocks(plan).back();
 
   AddBaseCheck(plan, blocks);
   if (blocks == 0) return;
   if (plan.has_approx() && !plan.approx().has_index()) AddTraining(plan, plan.approx().lists());
-  AddStep(plan, Step::STAGE_QUERIES, plan.query_ranges_size(), "reading the queries").set_pass(0);
+  if (layout.reads_in_place()) {
+    AddSweep(plan, Step::SCORE, blocks, "scoring");
+  } else {
+    AddStep(plan, Step::STAGE_QUERIES, plan.query_ranges_size(), "reading the queries").set_pass(0);
+  }
   AddStep(plan, Step::CHECK_IDS, layout.id_partitions(), "checking the query ids").set_pass(0);
   if (plan.has_approx()) {
     AddSweep(plan, Step::SAMPLE, QuerySample::Blocks(plan), "answering a sample exactly");
     AddStep(plan, Step::CALIBRATE, 1, "choosing how far to probe").set_pass(0);
   }
-  AddSweep(plan, Step::SCORE, blocks, "scoring");
+  if (!layout.reads_in_place()) AddSweep(plan, Step::SCORE, blocks, "scoring");
 }
 
 }  // namespace nearjoin

@@ -64,13 +64,14 @@ void Staging::Write(uint32_t range, const Rows& queries) const {
     const HashedId id{Hash(ids.Bytes(row)), positions[row]};
     sections[id.hash % partitions].append(reinterpret_cast<const char*>(&id), sizeof id);
   }
-  const uint64_t blocks = first_blocks_[range + 1] - first_blocks_[range];
+  const uint64_t blocks =
+      plan_.layout().reads_in_place() ? 0 : first_blocks_[range + 1] - first_blocks_[range];
   for (uint64_t block = 0; block < blocks; ++block) {
     const uint64_t begin = queries.size() * block / blocks;
     const uint64_t end = queries.size() * (block + 1) / blocks;
     sections.push_back(SealBatch(queries.batch->Slice(begin, end - begin), identity_));
   }
-  scratch_.Write(FileOf(range), sections);
+  if (!sections.empty()) scratch_.Write(FileOf(range), sections);
 }
 
 Rows Staging::ReadBlock(uint32_t block) const {

@@ -18,7 +18,7 @@ class Staging {
  public:
   Staging(const Plan& plan, const Scratch& scratch, uint64_t identity);
 
-  // `queries` are the valid rows of that range.
+  // `queries` are the valid rows of that range. If blocks are read in place, only their ids are kept.
   void Write(uint32_t range, const Rows& queries) const;
   Rows ReadBlock(uint32_t block) const;
 

@@ -65,37 +65,56 @@ void Holder::OnTile(const Address& owner, Tile tile) {
   const Loader* loader = LoaderOf(ticket.stripe);
   if (loader == nullptr || !loader->stripe() || running_.contains(ticket)) return ClaimMore();
 
+  std::optional<Rows> shared;
+  if (owner == site_.runtime.address()) {
+    const Owner* own = owner_of_(tile.key());
+    if (own == nullptr || own->rows() == nullptr) return ClaimMore();
+    shared = site_.engine->TileRows(*own->rows());
+  }
+
   if (running_.empty()) lap_start_ = site_.runtime.Now();
   const auto wanted = running_[ticket] = std::make_shared<std::atomic<bool>>(true);
   scope_.Try(
       Scope::Lane::kCompute, site_.Cost(site_.layout().tile_seconds()),
-      [engine = site_.engine, stripe = loader->stripe(), tile = std::move(tile), wanted]() mutable {
-        PeerMessage reply;
-        if (!*wanted) return reply;
-        const Scored scored = engine->ScoreTile(*stripe, std::move(*tile.mutable_queries()), tile.floors());
-        TileResult& result = *reply.mutable_result();
-        *result.mutable_key() = tile.key();
-        *result.mutable_candidates() = SealCandidates(scored.candidates, engine->identity());
-        result.set_pairs(scored.pairs);
-        return reply;
+      [engine = site_.engine, stripe = loader->stripe(), tile = std::move(tile), shared,
+       wanted]() mutable -> std::optional<Answer> {
+        if (!*wanted) return std::nullopt;
+        std::string& sealed = *tile.mutable_queries()->mutable_rows();
+        const Rows rows = shared ? *shared : Rows{UnsealBatch(std::move(sealed), engine->identity())};
+        Scored scored = engine->ScoreTile(*stripe, rows, tile.queries(), tile.floors());
+        Answer answer;
+        *answer.result.mutable_key() = tile.key();
+        answer.result.set_pairs(scored.pairs);
+        if (shared) {
+          answer.candidates = std::move(scored.candidates);
+        } else {
+          *answer.result.mutable_candidates() = SealCandidates(scored.candidates, engine->identity());
+        }
+        return answer;
       },
-      [this, ticket](PeerMessage reply) { Reply(ticket, std::move(reply)); },
+      [this, ticket](std::optional<Answer> answer) { Reply(ticket, std::move(answer)); },
       [this, ticket](const Error& error) {
         site_.on_error(error);
         Reply(ticket, {});
       });
 }
 
-void Holder::Reply(const Ticket& ticket, PeerMessage reply) {
+void Holder::Reply(const Ticket& ticket, std::optional<Answer> answer) {
   const double now = site_.runtime.Now();
   const double seconds = now - std::exchange(lap_start_, now);
   busy_seconds_ += seconds;
   idle_since_ = now;
   running_.erase(ticket);
-  if (reply.has_result()) {
-    site_.counters.set_pairs(site_.counters.pairs() + reply.result().pairs());
-    reply.mutable_result()->set_seconds(static_cast<float>(seconds));
-    site_.Send(ticket.owner, std::move(reply));
+  if (answer) {
+    site_.counters.set_pairs(site_.counters.pairs() + answer->result.pairs());
+    answer->result.set_seconds(static_cast<float>(seconds));
+    if (ticket.owner != site_.runtime.address()) {
+      PeerMessage reply;
+      *reply.mutable_result() = std::move(answer->result);
+      site_.Send(ticket.owner, std::move(reply));
+    } else if (Owner* owner = owner_of_(answer->result.key())) {
+      owner->OnCandidates(ticket.owner, answer->result, std::move(answer->candidates));
+    }
   }
   ClaimMore();
 }

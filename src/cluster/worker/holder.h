@@ -9,12 +9,16 @@
 #include <set>
 
 #include "cluster/worker/loader.h"
+#include "cluster/worker/owner.h"
 
 namespace nearjoin {
 
 class Holder {
  public:
-  explicit Holder(Site& site) : site_(site) {}
+  // Finds a block's owner on this worker, or gives null.
+  using OwnerOf = std::function<Owner*(const TileKey&)>;
+
+  Holder(Site& site, OwnerOf owner_of) : site_(site), owner_of_(std::move(owner_of)) {}
 
   void Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings);
   Loader* LoaderOf(uint32_t stripe);
@@ -36,12 +40,18 @@ class Holder {
     auto operator<=>(const Ticket&) const = default;
   };
 
+  struct Answer {
+    TileResult result;
+    Candidates candidates;  // For an owner on this worker. Others get them sealed in the result.
+  };
+
   // Since the last tile, or the last stripe became ready. 0 while there is work.
   double IdleSeconds() const;
   void ClaimMore();
-  void Reply(const Ticket& ticket, PeerMessage reply);
+  void Reply(const Ticket& ticket, std::optional<Answer> answer);
 
   Site& site_;
+  OwnerOf owner_of_;
   std::map<uint32_t, Loader> loaders_;
   std::set<Ticket> offers_;
   std::map<Ticket, double> claimed_at_;

@@ -96,21 +96,32 @@ bool Owner::OnClaim(const Address& holder, uint32_t stripe) {
 
   PeerMessage message;
   *message.mutable_tile()->mutable_key() = KeyOf(task_, stripe);
-  *message.mutable_tile()->mutable_queries() = block_->queries;
+  Queries& queries = *message.mutable_tile()->mutable_queries() = block_->queries;
+  if (holder != site_.runtime.address()) {
+    if (sealed_rows_.empty())
+      sealed_rows_ = SealBatch(site_.engine->TileRows(block_->rows).batch, site_.engine->identity());
+    queries.set_rows(sealed_rows_);
+  }
   *message.mutable_tile()->mutable_floors() = floors_;
   site_.Send(holder, std::move(message));
   return true;
 }
 
 void Owner::OnResult(const Address& holder, TileResult result) {
-  const uint32_t stripe = result.key().stripe();
-  const auto open = open_.find(stripe);
-  if (open == open_.end()) return;
+  Candidates candidates;
   try {
-    unmerged_.push_back(UnsealCandidates(std::move(*result.mutable_candidates()), site_.engine->identity()));
+    candidates = UnsealCandidates(std::move(*result.mutable_candidates()), site_.engine->identity());
   } catch (const Error&) {
     return;  // Damaged: as if it was lost.
   }
+  OnCandidates(holder, result, std::move(candidates));
+}
+
+void Owner::OnCandidates(const Address& holder, const TileResult& result, Candidates candidates) {
+  const uint32_t stripe = result.key().stripe();
+  const auto open = open_.find(stripe);
+  if (open == open_.end()) return;
+  unmerged_.push_back(std::move(candidates));
   OpenTile& tile = open->second;
   if (const auto sent = tile.sent_at.find(holder); sent != tile.sent_at.end()) {
     site_.tile_latency += (site_.runtime.Now() - sent->second - site_.tile_latency) / 8;
@@ -157,6 +168,7 @@ void Owner::Finish() {
       },
       site_.on_error);
   block_.reset();
+  std::string().swap(sealed_rows_);
 }
 
 void Owner::Tick() {

@@ -21,6 +21,9 @@ class Owner {
   // False if the tile is no longer on offer.
   bool OnClaim(const Address& holder, uint32_t stripe);
   void OnResult(const Address& holder, TileResult result);
+  // Within one worker, rows and candidates are shared, not sealed. Null once the block is done.
+  const Rows* rows() const { return block_ ? &block_->rows : nullptr; }
+  void OnCandidates(const Address& holder, const TileResult& result, Candidates candidates);
   void Tick();
 
   // The stripe that has kept the block waiting longest, if that is more than `seconds`.
@@ -47,6 +50,7 @@ class Owner {
   TaskId task_;
   std::function<void(FinishedTask)> on_done_;
   std::optional<Block> block_;
+  std::string sealed_rows_;  // Once another worker has claimed a tile.
   Floors floors_;
   std::vector<uint32_t> unopened_;  // The next one is last.
   std::map<uint32_t, OpenTile> open_;

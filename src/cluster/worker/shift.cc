@@ -20,7 +20,7 @@ Shift::Shift(Runtime& runtime, const Orders& orders, std::function<void()> repor
             .run_id = orders.run_id(),
             .report_now = std::move(report_now),
             .on_error = [this](const Error& error) { Note(error); }},
-      holder_(site_),
+      holder_(site_, [this](const TileKey& key) { return OwnerOf(key); }),
       scope_(runtime) {
   scope_.Persist(
       0,

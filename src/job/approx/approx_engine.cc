@@ -82,14 +82,14 @@ size_t ApproxEngine::QueriesProbedAtOnce() const {
   return std::ceil(probes / std::max(1.0, routing_->mean_probes()));
 }
 
-Scored ApproxEngine::ScoreTile(const Stripe& stripe, Queries queries, const Floors& floors) const {
-  if (!queries.holder_probes()) return Engine::ScoreTile(stripe, std::move(queries), floors);
-  const Batch block = UnsealBatch(std::move(*queries.mutable_rows()), identity());
+Scored ApproxEngine::ScoreTile(const Stripe& stripe, const Rows& block, const Queries& queries,
+                               const Floors& floors) const {
+  if (!queries.holder_probes()) return Engine::ScoreTile(stripe, block, queries, floors);
   Scored all{Candidates::None(0)};
   std::vector<Batch> found;
   const auto step = static_cast<int64_t>(QueriesProbedAtOnce());
-  for (int64_t first = 0; first < block->num_rows(); first += step) {
-    const Rows rows{block->Slice(first, step)};
+  for (int64_t first = 0; first < block.batch->num_rows(); first += step) {
+    const Rows rows{block.batch->Slice(first, step)};
     Floors own;
     own.mutable_merits()->Assign(floors.merits().begin() + first,
                                  floors.merits().begin() + first + rows.size());

@@ -17,7 +17,8 @@ class ApproxEngine final : public Engine {
   Receipt RunTask(const Task& task, uint64_t attempt) const override;
   Rows ReadChunk(uint32_t chunk) const override;
 
-  Scored ScoreTile(const Stripe& stripe, Queries queries, const Floors& floors) const override;
+  Scored ScoreTile(const Stripe& stripe, const Rows& block, const Queries& queries,
+                   const Floors& floors) const override;
 
  private:
   Listing listing() const override;
