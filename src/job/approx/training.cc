@@ -22,6 +22,7 @@ namespace {
 // The sample is read in runs, each of which costs at least a page.
 constexpr uint64_t kListsPerRun = 32;
 constexpr uint64_t kFewestRuns = 64;
+constexpr uint64_t kShortestRun = 512;
 // A few runs show little of a sorted base. It gets this many times more, and each is thinned as much.
 constexpr uint64_t kSortedStride = 16;
 constexpr uint64_t kListsSeal = 1;
@@ -52,7 +53,8 @@ BaseSample::BaseSample(const Plan& plan, uint32_t lists, const Resources& resour
     : plan_(plan), lists_(lists), pool_(resources.pool) {
   const size_t row_bytes = ShapeOfVectors(plan.base()).row_bytes();
   values_ = Unwrap(arrow::AllocateBuffer(SampledRows(plan, lists) * row_bytes));
-  const uint64_t runs = std::max(kFewestRuns, lists / kListsPerRun);
+  const uint64_t runs =
+      std::max(kFewestRuns, std::min(lists / kListsPerRun, SampledRows(plan, lists) / kShortestRun));
   Read(resources.store, runs, 1);
   if (SampledRows(plan, lists) < plan.base().rows() && ivf::NeighboursAreAlike(vectors())) {
     Read(resources.store, runs * kSortedStride, kSortedStride);
