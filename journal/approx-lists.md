@@ -91,3 +91,29 @@ list lies in one file of every segment. On tallyway a build took 2.0 s on 6 core
 Exact list sizes would have needed a count for every segment and list, kept through refreshes. They serve only to
 guarantee k rows, for which a lower bound is enough, so the training sample's counts are used. Repeated ids break that
 bound under `--exclude-self`, so the most frequent id's count in the sample is added to k.
+
+## Where the time goes, and the target that was missed
+
+The target was 5x the quickest peer. The race in `docs/approx.md` gave 3.5 to 4.6x with the build and 2.5 to 3.8x with
+an index. The design's estimate had compared with Faiss scanning a list once for each query; its `big_batch_search`
+scores lists as matrices too.
+
+| Share of CPU time, with an index | tallyway | words |
+|---|---|---|
+| The int8 multiply, the exact sample included | 38% | 53% |
+| float64 rescoring | 10% | 8% |
+| Choosing probes | 8% | 2% |
+| Entering lists | 3% | 9% |
+
+The rest is reading, packing and writing, with no item over 5% but for clearing fresh pages. The multiply runs near the
+core's peak, so only fewer pairs would help. On sentences, 2,000 lists trained on half the base cut them from 1.42 to 0.90
+billion, but choosing and entering lists took all the gain (6.1 and 7.0 CPU seconds, against 5.9 and 6.3). Not tried:
+answering most of the sample with wide probes instead of exactly, and choosing probes through the tree.
+
+The recall costs less than the fixed work. Seconds on the fly, as the median of three on a machine at six times its
+capacity, and the true recall of 12,000 queries:
+
+| Asked | 0.8 | 0.9 | 0.95 | 0.98 | 0.99 |
+|---|---|---|---|---|---|
+| tallyway | 3.1, 0.824 | 4.2, 0.913 | 3.8, 0.958 | 4.7, 0.983 | 4.7, 0.991 |
+| words | 1.5, 0.811 | 1.9, 0.904 | 2.1, 0.953 | 2.9, 0.981 | 3.4, 0.990 |

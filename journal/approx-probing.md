@@ -33,7 +33,7 @@ weights and keeps the cheapest, which takes 15 ms in all.
 ## Meeting the recall
 
 An exact answer tells each true neighbour's list, and so the query's recall under any rule, with no trial join. The
-sample is not free: 1,024 queries against 4M rows are 4.1 of a join's 9.9 billion pairs, though they prune well.
+sample is not free: 1,024 queries against 4M rows are 4.1 of a join's 9.9 billion pairs, and an estimated 10 to 15% of its time.
 
 Three ways to treat hot clusters were built, and checked against the exact join of 30,000 queries and 500k rows:
 
@@ -65,7 +65,7 @@ The final rule, with refined lists, over 16 seeds that no earlier run had used:
 | Uniform in 16 dims | 0.950, 0.953 | |
 | A fifth of the queries random noise | 0.951, 0.956 | the noise: 0.849, 0.864 |
 
-The last row is the known weakness. The regression tree had given that noise 0.935, for about 1.8 times the pairs.
+The last row is the known weakness. The regression tree had given that noise 0.935, on the unrefined lists of its time.
 
 Cross-validation would make the reported recall steadier, but it would return the target almost whatever the sample's
 luck. A plain held-out quarter can show a miss, so it stays.
