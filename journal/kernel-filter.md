@@ -71,7 +71,7 @@ survivors could save part of the 23%; it was not built.
 | Option | Instructions for 32 products | Isotropic, Gop/s | Words | Commit |
 |---|---|---|---|---|
 | Widen after every multiply | 3 | 130 | 136 | 17c7f40, "Use 16-bit codes where k is a large share of the rows" |
-| Sum in 16 bits for 64 dims (**kept**) | 2 | 158 | 186 (with the rotation) | "Sum AVX2 products in 16 bits, tune the screen, and test edges and memory" |
+| Sum in 16 bits for 64 dims (**kept**) | 2 | 158 | 186 (with the rotation) | b07ca47, "Sum AVX2 products in 16 bits, tune the screen, and test edges and memory" |
 
 The second bounds the length of each 32 codes, so that Cauchy-Schwarz keeps the sum in 16 bits. The register-only peak
 rose from 184 to 271, but the loop gained only a fifth; I had hoped for a half. The VNNI runs beside them were also

@@ -14,7 +14,7 @@ large k.
 1. **Wait, with true lower bounds** (3bd096e, "Add the exact top-k kernel: an int8 filter over centred cells"). The
    k-th best lower bound is a floor. It trails the truth by a whole error bound, so on long vectors the waiting list
    overflows, and rows are scored only to raise the floor.
-2. **Guess the floor, and check it at the end** (kept; "Guess floors from the int8 products, and rescore in sweeps").
+2. **Guess the floor, and check it at the end** (kept; 95a36d1, "Guess floors from the int8 products, and rescore in sweeps").
    A query whose guess was too high is searched again the first way.
 
 | Float64 scores a query | Lower bounds | Guesses |
@@ -34,7 +34,7 @@ it did not: at 64 dims the bound is close to the usual error anyway.
 ## Large k
 
 With k=1000 on 100,000 x 1,536 the first version ran at 16 Gop/s, well below Faiss. Guesses made it 35. Scoring a
-few hundred queries together, in sweeps over 384 KiB of stored rows, made it 63. The same change scores four rows at once,
+few hundred queries together, in sweeps over 384 KiB of stored rows and with more room to wait, made it 63. That commit also scores four rows at once,
 and fuses multiply and add for float32 inputs, whose products are exact in float64, so no bit changes.
 
 ## Lists

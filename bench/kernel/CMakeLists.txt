@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
 add_executable(kernel_bench main.cc peak.cc)
 target_include_directories(kernel_bench PRIVATE ${PROJECT_SOURCE_DIR}/bench)
-target_link_libraries(kernel_bench PRIVATE nearjoin_kernel Parquet::parquet_shared CLI11::CLI11)
+target_link_libraries(kernel_bench PRIVATE nearjoin_kernel nearjoin_table CLI11::CLI11)
 target_compile_definitions(kernel_bench PRIVATE $<TARGET_PROPERTY:nearjoin_kernel,COMPILE_DEFINITIONS>)

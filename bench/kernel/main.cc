@@ -1,7 +1,5 @@
 // Times the kernel alone on vectors in memory, beside the int8 peak of the same threads.
-#include <arrow/api.h>
-#include <arrow/io/file.h>
-#include <parquet/arrow/reader.h>
+
 
 #include <CLI/CLI.hpp>
 #include <atomic>
@@ -9,14 +7,16 @@
 #include <filesystem>
 #include <iostream>
 #include <map>
-#include <set>
+#include <optional>
 
-#include "base/arrow_status.h"
+
+#include "base/error.h"
 #include "base/hash.h"
 #include "kernel/peak.h"
 #include "kernel/shard.h"
 #include "kernel/target.h"
 #include "kmeans/tree.h"
+#include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
@@ -45,31 +45,16 @@ double Seconds(const Work& work) {
   return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
 }
 
-// The `vector` column, as fixed-size lists of float32, of a folder of Parquet files.
-class Table {
- public:
-  Table(const std::filesystem::path& folder, size_t most_rows) {
-    arrow::ArrayVector chunks;
-    size_t rows = 0;
-    for (const auto& file : std::set(std::filesystem::directory_iterator(folder), {})) {
-      if (rows >= most_rows) break;
-      const auto reader = Unwrap(parquet::arrow::OpenFile(Unwrap(arrow::io::ReadableFile::Open(file.path())),
-                                                          arrow::default_memory_pool()));
-      const auto column = Unwrap(reader->ReadTable())->GetColumnByName("vector");
-      chunks.insert(chunks.end(), column->chunks().begin(), column->chunks().end());
-      rows += column->length();
-    }
-    lists_ = std::dynamic_pointer_cast<arrow::FixedSizeListArray>(Unwrap(arrow::Concatenate(chunks)));
-    Require(lists_ && lists_->value_type()->id() == arrow::Type::FLOAT, "fixed-size lists of float32");
-    matrix = {lists_->values()->data()->GetValues<float>(1), std::min(rows, most_rows),
-              static_cast<uint32_t>(lists_->value_length())};
-  }
-
-  Matrix matrix;
-
- private:
-  std::shared_ptr<arrow::FixedSizeListArray> lists_;
-};
+Rows ReadFirstRows(const std::filesystem::path& folder, size_t most_rows, Pool& pool) {
+const auto store = OpenStore();
+TableSpec spec;
+spec.set_url(std::filesystem::weakly_canonical(folder));
+const Snapshot snapshot = OpenSnapshot(*store, spec, pool);
+RowRange range;
+range.set_count(std::min<uint64_t>(most_rows, snapshot.rows()));
+std::vector<InvalidRow> skipped;
+return ReadRows(*store, snapshot, range, skipped);
+}
 
 // An inverted file: k-means lists, and each query's nearest ones.
 struct Lists {
@@ -112,20 +97,21 @@ std::vector<Hits> FindBlocks(const Shard& shard, const std::vector<Search>& bloc
 void Run(const Options& options) {
   ForceTarget(options.target);
   Pool pool(options.threads > 1 ? options.threads : 0);
-  const Table base(options.folder / "base", options.rows);
-  const Table table(options.folder / "queries", options.queries);
-  const Matrix queries = table.matrix.Slice(0, std::min(options.timed, table.matrix.rows));
-  const Lists lists = options.lists > 0 ? MakeLists(options, base.matrix, queries, pool) : Lists();
+  const Rows base_rows = ReadFirstRows(options.folder / "base", options.rows, pool);
+const Rows query_rows = ReadFirstRows(options.folder / "queries", options.queries, pool);
+const Matrix base = base_rows.vectors();
+const Matrix queries = query_rows.vectors().Slice(0, std::min(options.timed, query_rows.size()));
+  const Lists lists = options.lists > 0 ? MakeLists(options, base, queries, pool) : Lists();
 
   std::optional<Shard> shard;
   const double build_seconds = Seconds([&] {
-    shard.emplace(ShardInput{{base.matrix},
+    shard.emplace(ShardInput{{base},
                              options.metric,
                              std::less<>(),
                              lists.list_of_row,
                              lists.count,
                              options.k,
-                             table.matrix.rows,
+                             query_rows.size(),
                              lists.count > 0 ? 1.0 * options.probes / lists.count : 1.0,
                              !options.no_prune},
                   pool);
@@ -178,7 +164,7 @@ int main(int argc, char** argv) {
   nearjoin::Options options;
   CLI::App app("Times the kernel alone. Gop/s counts 2 x dims for every pair, pruned or not.");
   app.option_defaults()->always_capture_default();
-  app.add_option("folder", options.folder, "Holds base/ and queries/, in Parquet")->required();
+  app.add_option("folder", options.folder, "Holds base/ and queries/")->required();
   const std::map<std::string, Metric> metrics{
       {"cosine", Metric::kCosine}, {"dot", Metric::kDot}, {"l2", Metric::kL2}};
   app.add_option("--metric", options.metric)->transform(CLI::CheckedTransformer(metrics));
@@ -195,5 +181,10 @@ int main(int argc, char** argv) {
   app.add_flag("--floors", options.floors, "Give each query its best merit as a floor")->excludes(lists);
   app.add_option("--target", options.target)->check(CLI::IsMember(nearjoin::SupportedTargets()));
   CLI11_PARSE(app, argc, argv);
-  nearjoin::Run(options);
+  try {
+nearjoin::Run(options);
+} catch (const nearjoin::Error& error) {
+std::cerr << error.what() << "\n";
+return static_cast<int>(error.kind());
+}
 }
