@@ -1,6 +1,5 @@
 // Times the kernel alone on vectors in memory, beside the int8 peak of the same threads.
 
-
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <chrono>
@@ -8,7 +7,6 @@
 #include <iostream>
 #include <map>
 #include <optional>
-
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -46,14 +44,14 @@ double Seconds(const Work& work) {
 }
 
 Rows ReadFirstRows(const std::filesystem::path& folder, size_t most_rows, Pool& pool) {
-const auto store = OpenStore();
-TableSpec spec;
-spec.set_url(std::filesystem::weakly_canonical(folder));
-const Snapshot snapshot = OpenSnapshot(*store, spec, pool);
-RowRange range;
-range.set_count(std::min<uint64_t>(most_rows, snapshot.rows()));
-std::vector<InvalidRow> skipped;
-return ReadRows(*store, snapshot, range, skipped);
+  const auto store = OpenStore();
+  TableSpec spec;
+  spec.set_url(std::filesystem::weakly_canonical(folder));
+  const Snapshot snapshot = OpenSnapshot(*store, spec, pool);
+  RowRange range;
+  range.set_count(std::min<uint64_t>(most_rows, snapshot.rows()));
+  std::vector<InvalidRow> skipped;
+  return ReadRows(*store, snapshot, range, skipped);
 }
 
 // An inverted file: k-means lists, and each query's nearest ones.
@@ -98,9 +96,9 @@ void Run(const Options& options) {
   ForceTarget(options.target);
   Pool pool(options.threads > 1 ? options.threads : 0);
   const Rows base_rows = ReadFirstRows(options.folder / "base", options.rows, pool);
-const Rows query_rows = ReadFirstRows(options.folder / "queries", options.queries, pool);
-const Matrix base = base_rows.vectors();
-const Matrix queries = query_rows.vectors().Slice(0, std::min(options.timed, query_rows.size()));
+  const Rows query_rows = ReadFirstRows(options.folder / "queries", options.queries, pool);
+  const Matrix base = base_rows.vectors();
+  const Matrix queries = query_rows.vectors().Slice(0, std::min(options.timed, query_rows.size()));
   const Lists lists = options.lists > 0 ? MakeLists(options, base, queries, pool) : Lists();
 
   std::optional<Shard> shard;
@@ -182,9 +180,9 @@ int main(int argc, char** argv) {
   app.add_option("--target", options.target)->check(CLI::IsMember(nearjoin::SupportedTargets()));
   CLI11_PARSE(app, argc, argv);
   try {
-nearjoin::Run(options);
-} catch (const nearjoin::Error& error) {
-std::cerr << error.what() << "\n";
-return static_cast<int>(error.kind());
-}
+    nearjoin::Run(options);
+  } catch (const nearjoin::Error& error) {
+    std::cerr << error.what() << "\n";
+    return static_cast<int>(error.kind());
+  }
 }
