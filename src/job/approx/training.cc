@@ -25,6 +25,10 @@ constexpr uint64_t kFewestRuns = 64;
 constexpr uint64_t kShortestRun = 512;
 // A few runs show little of a sorted base. It gets this many times more, and each is thinned as much.
 constexpr uint64_t kSortedStride = 16;
+// Runs that lie this close share a read, since each alone would fetch and decode about as much.
+constexpr uint64_t kSharedReadBytes = 4 * kMiB;
+// These reads are short, and mostly wait for the store.
+constexpr uint64_t kLanesPerRead = 2;
 constexpr uint64_t kListsSeal = 1;
 
 Matrix ShapeOfVectors(const Snapshot& base) {
@@ -55,9 +59,9 @@ BaseSample::BaseSample(const Plan& plan, uint32_t lists, const Resources& resour
   values_ = Unwrap(arrow::AllocateBuffer(SampledRows(plan, lists) * row_bytes));
   const uint64_t runs =
       std::max(kFewestRuns, std::min(lists / kListsPerRun, SampledRows(plan, lists) / kShortestRun));
-  Read(resources.store, runs, 1);
+  Read(resources, runs, 1);
   if (SampledRows(plan, lists) < plan.base().rows() && ivf::NeighboursAreAlike(vectors())) {
-    Read(resources.store, runs * kSortedStride, kSortedStride);
+    Read(resources, runs * kSortedStride, kSortedStride);
   }
   // Training holds out the last rows, so they must come from all over too.
   for (size_t moved = 0; moved < rows_ / ivf::kRowsPerUnseenRow; ++moved) {
@@ -68,21 +72,22 @@ BaseSample::BaseSample(const Plan& plan, uint32_t lists, const Resources& resour
 
 uint8_t* BaseSample::RowAt(size_t row) const { return values_->mutable_data() + row * vectors().row_bytes(); }
 
-void BaseSample::Read(Store& store, uint64_t runs, uint64_t stride) {
+void BaseSample::Read(const Resources& resources, uint64_t runs, uint64_t stride) {
   const Snapshot& base = plan_.base();
   const size_t row_bytes = vectors().row_bytes();
   const uint64_t wanted = SampledRows(plan_, lists_);
   const uint64_t read = std::min(base.rows(), wanted * stride);
   runs = std::min(runs, wanted);
+  if (runs == 0) return;
   const auto slot_of = [&](uint64_t run) { return wanted * run / runs; };
 
+  const auto first_of = [&](uint64_t run) { return read * run / runs + (base.rows() - read) * run / runs; };
+  const auto end_of = [&](uint64_t run) {
+    return first_of(run) + read * (run + 1) / runs - read * run / runs;
+  };
+
   std::vector<std::vector<uint64_t>> id_hashes(runs);
-  pool_.ParallelFor(runs, [&](size_t run) {
-    RowRange range;
-    range.set_first(read * run / runs + (base.rows() - read) * run / runs);
-    range.set_count(read * (run + 1) / runs - read * run / runs);
-    std::vector<InvalidRow> listed_by_a_later_step;
-    const Rows rows = ReadRows(store, base, range, listed_by_a_later_step);
+  const auto pick_from = [&](size_t run, const Rows& rows) {
     const Ids ids(*rows.batch->column(Rows::kId));
     const Matrix vectors = rows.vectors();
     const size_t picks = std::min(rows.size(), slot_of(run + 1) - slot_of(run));
@@ -90,6 +95,25 @@ void BaseSample::Read(Store& store, uint64_t runs, uint64_t stride) {
       const size_t row = pick * rows.size() / picks;
       std::memcpy(RowAt(slot_of(run) + pick), vectors.Slice(row, 1).data, row_bytes);
       id_hashes[run].push_back(Hash(ids.Bytes(row)));
+    }
+  };
+  const uint64_t runs_per_read = std::max<uint64_t>(1, kSharedReadBytes * runs / (base.rows() * row_bytes));
+  const uint64_t lanes = kLanesPerRead * std::max(plan_.layout().reads_per_worker(), 1U);
+  resources.store_pool.ParallelFor(std::min(lanes, DivideUp(runs, runs_per_read)), [&](size_t lane) {
+    for (uint64_t begin = lane * runs_per_read; begin < runs; begin += lanes * runs_per_read) {
+      const uint64_t end = std::min(runs, begin + runs_per_read);
+      RowRange range;
+      range.set_first(first_of(begin));
+      range.set_count(end_of(end - 1) - range.first());
+      std::vector<InvalidRow> listed_by_a_later_step;
+      const Rows rows = ReadRows(resources.store, base, range, listed_by_a_later_step);
+      const auto row_at = [positions = rows.positions()](uint64_t position) {
+        return std::ranges::lower_bound(positions, position) - positions.begin();
+      };
+      for (uint64_t run = begin; run < end; ++run) {
+        const int64_t first = row_at(first_of(run));
+        pick_from(run, {rows.batch->Slice(first, row_at(end_of(run)) - first)});
+      }
     }
   });
   rows_ = 0;

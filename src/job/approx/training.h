@@ -25,7 +25,7 @@ class BaseSample {
   Matrix vectors() const;
   uint8_t* RowAt(size_t row) const;
   // Takes every `stride`th row of so many evenly spaced runs.
-  void Read(Store& store, uint64_t runs, uint64_t stride);
+  void Read(const Resources& resources, uint64_t runs, uint64_t stride);
 
   const Plan& plan_;
   uint32_t lists_;
