@@ -11,8 +11,8 @@ Host& StartHost(const HostOptions& options) {
 }
 
 MachineSettings WithDefaults(MachineSettings settings) {
-  if (settings.threads == 0) settings.threads = AvailableCores();
   if (settings.memory_bytes == 0) settings.memory_bytes = DefaultMemoryBytes();
+  if (settings.threads == 0) settings.threads = DefaultThreads(AvailableCores(), settings.memory_bytes);
   return settings;
 }
 

@@ -39,7 +39,8 @@ constexpr uint64_t kProcessBytes = 72 * kMiB;  // Code, libraries and thread sta
 constexpr uint64_t kMinWorkingBytes = 16 * kMiB;
 constexpr uint64_t kMaxReadBytes = 32 * kMiB;
 constexpr uint64_t kMinReadBytes = kMiB;
-constexpr double kCopiesWhileStaging = 3;  // Decoded, sealed, and as a file.
+constexpr double kCopiesWhileStaging = 3;      // Decoded, sealed, and as a file.
+constexpr double kBytesPerCentroidValue = 24;  // As stored, and packed for assigning and for probing.
 constexpr double kBytesPerCheckedId = 56;
 constexpr uint64_t kMaxBlockCandidates = 1 << 21;
 constexpr uint64_t kMaxBlocks = 1 << 15;
@@ -59,7 +60,8 @@ class Model {
         k_(std::clamp<uint64_t>(shape.base_rows, 1, std::max(shape.k, 1U))),
         query_bytes_(shape.dims * shape.value_bytes + 8 + shape.query_attribute_bytes + 4 * shape.probes),
         row_bytes_(shape.dims * shape.value_bytes + 8 + shape.base_attribute_bytes) {
-    const uint64_t usable = fleet.memory_bytes() - std::min(fleet.memory_bytes(), kProcessBytes);
+    const auto fixed = static_cast<uint64_t>(kProcessBytes + Lists() * shape.dims * kBytesPerCentroidValue);
+    const uint64_t usable = fleet.memory_bytes() - std::min(fleet.memory_bytes(), fixed);
     working_bytes_ = std::min(usable / 3, (256 + 128 * uint64_t{fleet.threads()}) * kMiB);
     holding_bytes_ = usable - working_bytes_;
   }
@@ -88,11 +90,14 @@ class Model {
            option.scoring_seconds * (uneven + unpruned);
   }
 
+  double Lists() const { return shape_.probes / shape_.share; }
+
   uint64_t StripeBytes(uint64_t rows) const {
     const double attributes = 8 + shape_.base_attribute_bytes;
     const double extra =
         attributes + (shape_.has_keys ? 64 + 2 * attributes : 0) + (shape_.probes > 0 ? 8 : 0);
-    return rows * (row_bytes_ + extra) + Shard::BytesToHold(rows, shape_.dims, fleet_.threads(), 0, k_);
+    return rows * (row_bytes_ + extra) +
+           Shard::BytesToHold(rows, shape_.dims, fleet_.threads(), shape_.has_keys ? rows : Lists(), k_);
   }
 
   uint64_t ChunkRows(uint64_t stripes) const {
@@ -141,7 +146,8 @@ class Model {
     const double owned =
         2 * query_bytes_ + 4 * lists + static_cast<double>(k_) * shape_.query_attribute_bytes;
     const double tile = rows * (query_bytes_ + 2 * lists + 8 * shape_.probes) +
-                        Shard::BytesToFind(rows, shape_.dims, k_, fleet_.threads());
+                        Shard::BytesToFind(rows, shape_.dims, k_, fleet_.threads(),
+                                           rows * (shape_.has_keys ? 1 : shape_.probes));
     return layout.blocks_per_worker() * rows * owned + layout.tiles_per_worker() * tile;
   }
 
@@ -210,7 +216,7 @@ class Model {
   // What APPROX does besides scoring. One worker trains, and the sample needs a sweep of its own.
   double ApproxSeconds(const Layout& layout, double loading_seconds) const {
     if (shape_.probes == 0) return 0;
-    const double lists = shape_.probes / shape_.share;
+    const double lists = Lists();
     const double sample_pairs =
         static_cast<double>(ivf::SampledQueries(shape_.queries, k_)) * shape_.base_rows;
     const double pairs = sample_pairs + shape_.queries * lists * kPairsPerCentroid;
@@ -272,7 +278,7 @@ class Model {
       ErrorKind::kUsage,
       std::format("the job does not fit: it needs {} MiB on each of {} worker(s), and they have {} MiB",
                   needed_bytes / kMiB, fleet.workers(), fleet.memory_bytes() / kMiB),
-      "raise --memory, or add workers");
+      "raise --memory, lower --threads, or add workers");
 }
 
 }  // namespace

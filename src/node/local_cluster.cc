@@ -168,8 +168,9 @@ ClusterStatus AwaitWorkers(const LocalCluster& cluster, const LocalClusterOption
 
 ClusterStatus StartLocalCluster(LocalClusterOptions options) {
   options.folder = fs::weakly_canonical(fs::absolute(options.folder));
-  if (options.threads == 0) options.threads = std::max(1U, AvailableCores() / options.workers);
   if (options.memory_bytes == 0) options.memory_bytes = DefaultMemoryBytes() / options.workers;
+  if (options.threads == 0)
+    options.threads = DefaultThreads(AvailableCores() / options.workers, options.memory_bytes);
   if (options.state_url.empty()) options.state_url = options.folder / "state";
   if (!options.served.empty()) options.served.push_back(options.state_url);
   if (const auto earlier = ReadCluster(options.folder); earlier && !earlier->RunningProcesses().empty()) {

@@ -19,6 +19,11 @@ uint64_t DefaultMemoryBytes() {
   return (limit == 0 ? total : std::min(limit, total)) / 5 * 4;
 }
 
+uint32_t DefaultThreads(uint32_t cores, uint64_t memory_bytes) {
+  constexpr uint64_t kBytesPerThread = 48 * kMiB;
+  return std::max<uint64_t>(1, std::min<uint64_t>(cores, memory_bytes / kBytesPerThread));
+}
+
 void TuneAllocators(uint64_t memory_bytes, uint32_t threads) {
   // Arrow's own allocator would keep a second pile of freed memory.
   setenv("ARROW_DEFAULT_MEMORY_POOL", "system", /*replace=*/0);

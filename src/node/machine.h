@@ -9,6 +9,9 @@ namespace nearjoin {
 uint32_t AvailableCores();
 uint64_t DefaultMemoryBytes();
 
+// A thread for each of `cores`, but no more than leave most of the memory to the job's data.
+uint32_t DefaultThreads(uint32_t cores, uint64_t memory_bytes);
+
 // Sets up the allocators so that memory that was freed stays a small part of `memory_bytes`.
 // Call it before any other thread starts.
 void TuneAllocators(uint64_t memory_bytes, uint32_t threads);
