@@ -47,8 +47,8 @@ class Scope {
 
   // The same, but after reporting a kUnavailable it tries again, without end.
   template <typename Work, typename Done>
-  void Persist(double cost, Work work, Done done, const OnError& failed, Lane lane = Lane::kStore,
-               double pause = kFirstPause) {
+  void Persist(double cost, const Work& work, const Done& done, const OnError& failed,
+               Lane lane = Lane::kStore, double pause = kFirstPause) {
     Try(lane, cost, work, done, [=, this](const Error& error) {
       if (error.kind() == ErrorKind::kUnavailable) {
         After(pause,
