@@ -51,7 +51,8 @@ BUGS = [
         "an outcome without put-if-absent",
         "src/job/ledger.cc",
         "if (store_.PutIfAbsent(url, ToJson(record)))",
-        "if (name == kOutcome ? store_.Put(url, ToJson(record)), true : store_.PutIfAbsent(url, ToJson(record)))",
+        "if (name == kOutcome) return store_.Put(url, ToJson(record)), record;\n"
+        "  if (store_.PutIfAbsent(url, ToJson(record)))",
     ),
     Bug("a job accepted but not queued", "src/job/ledger.cc", "  Enqueue(plan.job_id());\n", ""),
 ]
@@ -92,9 +93,9 @@ def main() -> None:
     for name in tracked.split("\0")[:-1]:
         (options.tree / name).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy2(ROOT / name, options.tree / name)
-    subprocess.run(
-        ["make", "configure", f"ENV_DIR={sys.prefix}"], cwd=options.tree, check=True, stdout=sys.stderr
-    )
+    # The copy uses this environment as it is.
+    configure = ["make", "configure", f"ENV_DIR={sys.prefix}", f"--assume-old={sys.prefix}/.ready"]
+    subprocess.run(configure, cwd=options.tree, check=True, stdout=sys.stderr)
     if (clean := search(options.tree, options.seeds)).returncode != 0:
         sys.exit(f"the simulator fails with no bug planted:\n{clean.stdout}")
     missed = [bug for bug in BUGS if not is_caught(options.tree, bug, options.seeds)]
