@@ -29,46 +29,41 @@ int Search(uint64_t first, uint64_t count, size_t enough_failures) {
   return tally.failures.empty() ? 0 : 1;
 }
 
-bool PrintRun(const char* name, const Figures& run, const Figures& calm) {
-  std::cout << std::format(
-                   "{:<24}{:7.1f} s {:5.2f}x {:6.1f} k {:8} tiles and {} blocks redone, {} reloads {}\n",
-                   name, run.seconds, run.seconds / calm.seconds, run.shuffled_per_k,
-                   run.counters.tiles_redone(), run.counters.tasks_redone(), run.counters.stripes_reloaded(),
-                   run.failure)
-            << std::flush;
-  return run.failure.empty();
-}
-
 int Measure(const Scale& scale, bool calm_only) {
-  const Figures calm = RunAtScale(scale);
-  const Layout& layout = calm.layout;
-  std::cout << std::format(
-      "{} stripes in {} copies, blocks of {}, tiles of {:.0f} ms\n"
-      "scoring takes {:.1f} s, at {:.0f}% of the workers' speed; they are busy {:.0f}% of the whole job\n"
-      "the leader sends and receives {:.0f} messages a second\n",
-      layout.stripes(), layout.copies(), layout.block_rows(), 1000 * layout.tile_seconds(),
-      calm.scoring_seconds, 100 * calm.ideal_seconds / calm.scoring_seconds, 100 * calm.busy_share,
-      calm.leader_messages_per_second);
-  bool passed = PrintRun("undisturbed", calm, calm);
-  if (calm_only) return passed ? 0 : 1;
-
   struct Trial {
     const char* name;
     Blow blow;
-    double share;  // Of the undisturbed time, when it falls.
+    double share;
     Figures figures;
   };
-  std::vector<Trial> trials{{"a quarter die at 75%", Blow::kKillQuarter, 0.75},
+  std::vector<Trial> trials{{"undisturbed", Blow::kNone, 0},
+                            {"a quarter die at 75%", Blow::kKillQuarter, 0.75},
                             {"all restart at 50%", Blow::kRestartWorkers, 0.5},
                             {"the leader dies at 50%", Blow::kKillLeader, 0.5},
                             {"one pauses at 25%", Blow::kPauseWorker, 0.25},
                             {"one is 10x slow at 25%", Blow::kSlowWorker, 0.25}};
+  if (calm_only) trials.resize(1);
   Pool(trials.size()).ParallelFor(trials.size(), [&](size_t index) {
-    Trial& trial = trials[index];
-    trial.figures = RunAtScale(scale, trial.blow, trial.share * calm.seconds);
+    trials[index].figures = RunAtScale(scale, trials[index].blow, trials[index].share);
   });
-  for (const Trial& trial : trials) passed &= PrintRun(trial.name, trial.figures, calm);
-  return passed ? 0 : 1;
+
+  const Figures& calm = trials.front().figures;
+  std::cout << std::format(
+      "{} stripes in {} copies, blocks of {}, tiles of {:.0f} ms\n"
+      "scoring takes {:.1f} s, at {:.0f}% of the workers' speed; they are busy {:.0f}% of the whole job\n"
+      "the leader sends and receives {:.0f} messages a second\n",
+      calm.layout.stripes(), calm.layout.copies(), calm.layout.block_rows(),
+      1000 * calm.layout.tile_seconds(), calm.scoring_seconds,
+      100 * calm.ideal_seconds / calm.scoring_seconds, 100 * calm.busy_share,
+      calm.leader_messages_per_second);
+  for (const auto& [name, blow, share, run] : trials) {
+    std::cout << std::format(
+        "{:<24}{:7.1f} s {:5.2f}x {:5.1f} k {:6} tiles and {} blocks redone, {} reloads {}\n", name,
+        run.seconds, run.seconds / calm.seconds, run.shuffled_per_k, run.counters.tiles_redone(),
+        run.counters.tasks_redone(), run.counters.stripes_reloaded(), run.failure);
+  }
+  return std::ranges::all_of(trials, [](const Trial& trial) { return trial.figures.failure.empty(); }) ? 0
+                                                                                                       : 1;
 }
 
 }  // namespace

@@ -92,7 +92,7 @@ void Strike(World& world, Blow blow, std::vector<Address> workers) {
 
 }  // namespace
 
-Figures RunAtScale(const Scale& scale, Blow blow, double blow_seconds) {
+Figures RunAtScale(const Scale& scale, Blow blow, double share) {
   const JobShape shape{.queries = scale.queries, .base_rows = scale.base_rows, .dims = 64, .k = kK};
   Figures figures{.layout = Predict(shape, FleetOf(scale.workers), scale.tuning).layout};
   const Layout& layout = figures.layout;
@@ -129,7 +129,9 @@ Figures RunAtScale(const Scale& scale, Blow blow, double blow_seconds) {
                return std::make_unique<User>(runtime, auditor, job, coordinators, User::Habits());
              }},
             0);
-  world.timeline.After(blow_seconds, [&] { Strike(world, blow, workers); });
+  const auto blocks = static_cast<double>(job.queries.Rows().size());
+  figures.ideal_seconds = blocks * layout.stripes() * layout.passes() * layout.tile_seconds() / total_speed;
+  world.timeline.After(share * figures.ideal_seconds, [&] { Strike(world, blow, workers); });
   world.at("leader").messages = 0;
   world.timeline.RunUntil(kLongestSeconds,
                           [&] { return !world.failure().empty() || auditor.Unfinished().empty(); });
@@ -137,10 +139,8 @@ Figures RunAtScale(const Scale& scale, Blow blow, double blow_seconds) {
   if (ending.state() != JobStatus::COMMITTED) world.Fail("no commit: " + ending.failure().message());
   world.CrashAll();
 
-  const auto blocks = static_cast<double>(ending.report().queries());
   figures.failure = world.failure();
   figures.seconds = world.timeline.now() - kSubmitSeconds;
-  figures.ideal_seconds = blocks * layout.stripes() * layout.passes() * layout.tile_seconds() / total_speed;
   figures.scoring_seconds = ending.report().scoring_seconds();
   for (const Address& worker : workers) {
     figures.busy_share += world.at(worker).busy_seconds / figures.seconds / scale.workers;

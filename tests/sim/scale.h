@@ -31,7 +31,7 @@ struct Figures {
   Counters counters;
 };
 
-// The blow falls `blow_seconds` after the submit. The result is checked against brute force.
-Figures RunAtScale(const Scale& scale, Blow blow = Blow::kNone, double blow_seconds = 0);
+// The blow falls at `share` of the ideal time. The result is checked against brute force.
+Figures RunAtScale(const Scale& scale, Blow blow = Blow::kNone, double share = 0);
 
 }  // namespace nearjoin::sim

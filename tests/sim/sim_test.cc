@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <sstream>
 #include <thread>
 
@@ -20,8 +19,7 @@ struct Simulator : testing::Test {
 };
 
 TEST_F(Simulator, NoSeedBreaksAPromise) {
-  const uint64_t seeds = std::clamp(500 * std::thread::hardware_concurrency(), 2000U, 10'000U);
-  const Tally tally = RunSeeds(0, seeds, 5);
+  const Tally tally = RunSeeds(0, 3000, 5);
   EXPECT_THAT(tally.failures, IsEmpty()) << "To see what happened: build/bin/simulate replay SEED";
   for (const char* ending : {"COMMITTED", "FAILED", "CANCELLED"}) {
     EXPECT_THAT(tally.endings, Contains(Key(ending)));
@@ -53,7 +51,7 @@ TEST_F(Simulator, LossesCostLittleMoreThanTheirShare) {
   const Figures calm = RunAtScale(scale);
   ASSERT_EQ(calm.failure, "");
   const auto seconds_after = [&](Blow blow, double share) {
-    const Figures figures = RunAtScale(scale, blow, share * calm.seconds);
+    const Figures figures = RunAtScale(scale, blow, share);
     EXPECT_EQ(figures.failure, "");
     return figures.seconds;
   };
