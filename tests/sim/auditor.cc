@@ -58,7 +58,7 @@ void Auditor::OnChange(const std::string& url, WatchedStore::Change change) {
     }
   }
   if (!url.starts_with(kStateUrl) || !url.ends_with("/ending.json")) return;
-  for (auto& [job_id, job] : jobs_) job.has_ending |= url.ends_with("/" + job_id + "/ending.json");
+  for (auto& [job_id, job] : jobs_) job.has_ending |= url.ends_with(std::format("/{}/ending.json", job_id));
 }
 
 void Auditor::CheckVersion(const std::string& out, const std::string& entry_url) {
@@ -78,7 +78,7 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
   }
   // An index's lists and manifest belong to the version too.
   std::erase_if(output.live_files, [](const std::string& url) { return !url.ends_with(".pq"); });
-  for (const ObjectInfo& file : world_.store.List(out + "/_data/" + job_id)) {
+  for (const ObjectInfo& file : world_.store.List(std::format("{}/_data/{}", out, job_id))) {
     if (file.url.ends_with("/_lists.bin") || file.url.ends_with("/_manifest.json"))
       output.live_files.insert(file.url);
   }
