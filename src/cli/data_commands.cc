@@ -1,8 +1,8 @@
 #include <chrono>
 
 #include "cli/commands.h"
+#include "cli/connect.h"
 #include "cli/options.h"
-#include "cli/session.h"
 #include "cli/spec_options.h"
 #include "job/spec.h"
 #include "tools/generate.h"

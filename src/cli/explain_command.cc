@@ -1,8 +1,8 @@
 #include "cli/commands.h"
+#include "cli/connect.h"
 #include "cli/options.h"
-#include "cli/session.h"
 #include "cli/spec_options.h"
-#include "job/explain.h"
+#include "job/lifecycle/explain.h"
 #include "job/spec.h"
 
 namespace nearjoin {

@@ -3,11 +3,12 @@
 #include <chrono>
 
 #include "cli/commands.h"
+#include "cli/connect.h"
 #include "cli/job_display.h"
 #include "cli/options.h"
-#include "cli/session.h"
 #include "cli/spec_options.h"
 #include "job/spec.h"
+#include "job/status.h"
 
 namespace nearjoin {
 namespace {

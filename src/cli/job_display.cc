@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <iostream>
 
-#include "job/spec.h"
+#include "job/status.h"
 
 namespace nearjoin {
 namespace {

@@ -7,8 +7,8 @@
 #include <map>
 
 #include "cli/commands.h"
+#include "cli/connect.h"
 #include "cli/options.h"
-#include "cli/session.h"
 #include "cluster/nodes.h"
 #include "monitor/page_server.h"
 #include "node/local_cluster.h"

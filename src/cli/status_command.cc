@@ -3,9 +3,9 @@
 #include <ranges>
 
 #include "cli/commands.h"
+#include "cli/connect.h"
 #include "cli/job_display.h"
 #include "cli/options.h"
-#include "cli/session.h"
 
 namespace nearjoin {
 namespace {

@@ -4,8 +4,6 @@
 #include <queue>
 
 #include "base/hash.h"
-#include "job/approx/approx_engine.h"
-#include "job/approx/index_engine.h"
 #include "job/ledger.h"
 #include "job/result.h"
 #include "table/parquet_writer.h"
@@ -152,12 +150,6 @@ Part Engine::WritePart(const std::string& name, const arrow::RecordBatch& rows,
   part.set_rows(rows.num_rows());
   resources_.store.PutIfAbsent(PartRoot(plan_) + "/" + part.path(), bytes);
   return part;
-}
-
-std::shared_ptr<const Engine> MakeEngine(Plan plan, const Resources& resources) {
-  if (plan.has_approx()) return std::make_shared<ApproxEngine>(std::move(plan), resources);
-  if (plan.has_index()) return std::make_shared<IndexEngine>(std::move(plan), resources);
-  return std::make_shared<Engine>(std::move(plan), resources);
 }
 
 }  // namespace nearjoin

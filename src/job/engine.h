@@ -78,6 +78,4 @@ class Engine {
   std::vector<std::vector<uint32_t>> chunks_of_stripe_;
 };
 
-std::shared_ptr<const Engine> MakeEngine(Plan plan, const Resources& resources);
-
 }  // namespace nearjoin

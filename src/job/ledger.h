@@ -1,4 +1,4 @@
-// The records of jobs in the shared store. docs/formats.md gives the layout; job/clean.h cleans them.
+// The records of jobs in the shared store. docs/formats.md gives the layout.
 #pragma once
 
 #include <google/protobuf/message.h>

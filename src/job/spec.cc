@@ -5,19 +5,12 @@
 #include <cmath>
 #include <format>
 #include <limits>
-#include <nlohmann/json.hpp>
 
 namespace nearjoin {
 namespace {
 
 void Refuse(bool wrong, const std::string& message, std::string hint = {}) {
   if (wrong) throw Error(ErrorKind::kUsage, message, std::move(hint));
-}
-
-// Errors may quote any bytes from a file, and protobuf refuses a string that is not UTF-8.
-std::string ValidUtf8(const std::string& text) {
-  using nlohmann::json;
-  return json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace));
 }
 
 void ValidateJoin(const JobSpec& spec) {
@@ -67,27 +60,6 @@ Metric MetricOf(const JobSpec& spec) {
 double ThresholdOf(const JobSpec& spec) {
   if (spec.has_max_distance()) return MeritOf(Metric::kL2, spec.max_distance());
   return spec.has_min_score() ? spec.min_score() : -std::numeric_limits<double>::infinity();
-}
-
-Failure ToFailure(const Error& error) {
-  Failure failure;
-  failure.set_kind(static_cast<uint32_t>(error.kind()));
-  failure.set_message(ValidUtf8(error.what()));
-  failure.set_hint(ValidUtf8(error.hint()));
-  return failure;
-}
-
-Error ToError(const Failure& failure) {
-  return {static_cast<ErrorKind>(failure.kind()), failure.message(), failure.hint()};
-}
-
-void Add(Counters& sum, const Counters& more) {
-  const auto* reflection = Counters::GetReflection();
-  for (int number = 0; number < Counters::descriptor()->field_count(); ++number) {
-    const auto* field = Counters::descriptor()->field(number);
-    reflection->SetUInt64(&sum, field,
-                          reflection->GetUInt64(sum, field) + reflection->GetUInt64(more, field));
-  }
 }
 
 }  // namespace nearjoin

@@ -20,11 +20,4 @@ Metric MetricOf(const JobSpec& spec);
 // The lowest merit that the result may hold.
 double ThresholdOf(const JobSpec& spec);
 
-Failure ToFailure(const Error& error);
-Error ToError(const Failure& failure);
-
-inline bool HasEnded(const JobStatus& status) { return status.state() > JobStatus::RUNNING; }
-
-void Add(Counters& sum, const Counters& more);
-
 }  // namespace nearjoin

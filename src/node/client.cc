@@ -9,7 +9,7 @@
 #include <utility>
 #include <variant>
 
-#include "job/spec.h"
+#include "job/status.h"
 
 namespace nearjoin {
 namespace {

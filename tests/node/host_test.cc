@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "job/spec.h"
+#include "job/status.h"
 #include "node/client.h"
 
 namespace nearjoin {

@@ -5,7 +5,7 @@
 
 #include "cluster/coordinator/election.h"
 #include "cluster/coordinator/leader.h"
-#include "job/spec.h"
+#include "job/status.h"
 
 namespace nearjoin {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "job/spec.h"
+#include "job/status.h"
 
 namespace nearjoin {
 namespace {

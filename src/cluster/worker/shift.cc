@@ -3,7 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "job/ledger.h"
-#include "job/spec.h"
+#include "job/lifecycle/make_engine.h"
+#include "job/status.h"
 
 namespace nearjoin {
 namespace {

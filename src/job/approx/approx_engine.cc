@@ -5,9 +5,9 @@
 #include <utility>
 
 #include "base/arrow_status.h"
+#include "job/approx/method.h"
 #include "job/approx/training.h"
 #include "job/ledger.h"
-#include "job/planner.h"
 #include "job/spec.h"
 
 namespace nearjoin {
@@ -70,15 +70,19 @@ Rows ApproxEngine::ReadChunk(uint32_t chunk) const {
   return {Unwrap(rows.batch->AddColumn(rows.batch->num_columns(), "list", ToArray(std::move(lists))))};
 }
 
-Listing ApproxEngine::listing() const { return {plan().approx().lists(), ShapeOf(plan()).share}; }
+Listing ApproxEngine::listing() const {
+  const uint32_t lists = plan().approx().lists();
+  return {lists, ExpectedProbes(plan().spec(), lists) / lists};
+}
 
 Rows ApproxEngine::ReadBlock(const Task& task) const {
   return KindOf(task) == Step::SAMPLE ? sample_.ReadBlock(task.index()) : Engine::ReadBlock(task);
 }
 
 size_t ApproxEngine::QueriesProbedAtOnce() const {
-  const double probes = ShapeOf(plan()).probes * plan().layout().block_rows() +
-                        plan().fleet().memory_bytes() / kBytesPerUnplannedProbe;
+  const double probes =
+      ExpectedProbes(plan().spec(), plan().approx().lists()) * plan().layout().block_rows() +
+      plan().fleet().memory_bytes() / kBytesPerUnplannedProbe;
   return std::ceil(probes / std::max(1.0, routing_->mean_probes()));
 }
 

@@ -1,10 +1,10 @@
-#include "job/explain.h"
+#include "job/lifecycle/explain.h"
 
 #include <format>
 
 #include "base/error.h"
 #include "base/matrix.h"
-#include "job/planner.h"
+#include "job/lifecycle/planner.h"
 
 namespace nearjoin {
 

@@ -1,4 +1,4 @@
-#include "job/admission.h"
+#include "job/lifecycle/admission.h"
 
 #include <google/protobuf/util/message_differencer.h>
 
@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "delta/publish.h"
 #include "job/ledger.h"
-#include "job/planner.h"
+#include "job/lifecycle/planner.h"
 #include "job/spec.h"
 
 namespace nearjoin {

@@ -1,4 +1,4 @@
-#include "job/planner.h"
+#include "job/lifecycle/planner.h"
 
 #include <arrow/type.h>
 

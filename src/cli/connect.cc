@@ -1,4 +1,4 @@
-#include "cli/session.h"
+#include "cli/connect.h"
 
 #include "cluster/nodes.h"
 #include "node/machine.h"

@@ -1,4 +1,4 @@
-#include "job/commit.h"
+#include "job/lifecycle/commit.h"
 
 #include <set>
 
@@ -7,7 +7,7 @@
 #include "job/approx/method.h"
 #include "job/ledger.h"
 #include "job/result.h"
-#include "job/spec.h"
+#include "job/status.h"
 #include "table/parquet_writer.h"
 
 namespace nearjoin {

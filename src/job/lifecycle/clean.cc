@@ -1,10 +1,10 @@
-#include "job/clean.h"
+#include "job/lifecycle/clean.h"
 
 #include <algorithm>
 #include <map>
 
-#include "job/commit.h"
 #include "job/ledger.h"
+#include "job/lifecycle/commit.h"
 
 namespace nearjoin {
 namespace {

@@ -1,0 +1,16 @@
+// Works on the parts of a JobStatus: its failure, its state and its counters.
+#pragma once
+
+#include "base/error.h"
+#include "job/job.pb.h"
+
+namespace nearjoin {
+
+Failure ToFailure(const Error& error);
+Error ToError(const Failure& failure);
+
+inline bool HasEnded(const JobStatus& status) { return status.state() > JobStatus::RUNNING; }
+
+void Add(Counters& sum, const Counters& more);
+
+}  // namespace nearjoin
