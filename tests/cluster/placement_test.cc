@@ -99,5 +99,14 @@ TEST(Placement, AFullWorkerNeverDropsTheLastCopyToRelieveAnother) {
   EXPECT_THAT(Copies(placement), ElementsAre(1, 2));
 }
 
+TEST(Placement, AnotherWorkerTakesTheCopyForOneThatIsFull) {
+  Placement placement(LayoutOf(4, 1, 2), 0, 1);
+  placement.Add("full", Holding({0, 1}), 0);
+  placement.Add("slow", Holding({2}), 0);
+  placement.Add("roomy", Holding({3}), 0);
+  EXPECT_TRUE(placement.Relieve("full", 2, 100));
+  EXPECT_THAT(StripesOf(placement, "roomy"), ElementsAre(2, 3));
+}
+
 }  // namespace
 }  // namespace nearjoin

@@ -148,7 +148,8 @@ bool Placement::Relieve(const Address& worker, uint32_t stripe, double now) {
   const bool too_soon = std::ranges::any_of(copies_[index] | std::views::values, [&](const Copy& copy) {
     return now - copy.assigned_at < (copy.ready ? patience / 3 : patience);
   });
-  if (too_soon || !MakeRoom(worker, 1)) return false;
+  if (too_soon) return false;
+  if (!MakeRoom(worker, 1)) return AddCopy(index, now);
   Assign(worker, index, now);
   return true;
 }

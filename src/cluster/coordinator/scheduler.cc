@@ -153,7 +153,7 @@ void Scheduler::OnHeartbeat(const Address& worker) {
     for (const uint32_t stripe : heartbeat.ready_stripes()) placement_->NoteReady(worker, stripe, now);
     if (heartbeat.has_awaited_stripe() && placement_->Relieve(worker, heartbeat.awaited_stripe(), now)) {
       hooks_.note(
-          std::format("{} takes a copy of stripe {}, which is slow", worker, heartbeat.awaited_stripe()));
+          std::format("{} waits for stripe {}, which gets another copy", worker, heartbeat.awaited_stripe()));
     }
     if (!meter_.scoring() && step().scores_blocks() && placement_->Ready()) meter_.StartScoring(now);
   }
