@@ -1,0 +1,63 @@
+# The simulator, and what it found
+
+Fault tests on real processes run a few hundred schedules, and cannot repeat one. The coordinator and the worker
+were written as state machines so that a seeded simulator could run the real code instead.
+docs/simulator.md says what it draws and checks.
+
+## Choices
+
+These were made by reasoning; only the kept option was built.
+
+| Question | Options | Kept, and why |
+|---|---|---|
+| How does blocking store code wait? | Each piece of work as one atomic step; threads under a baton; fibers | Fibers. An atomic step hides every race inside a commit |
+| Which fibers? | Boost.Context; `ucontext` | `ucontext`. Boost ends a fiber with an exception that the product's `catch (...)` would swallow. `swapcontext` is 1.3% of the profile |
+| How does a crash stop a fiber? | Leak its stack; make every store call throw | Throw, so that 100,000 seeds leak nothing |
+| How do tiny tables reach the paths of large ones? | Large tables; hooks; `Tuning` and an edited plan | The last. A seed takes 37 ms of CPU |
+| How long may a healed core take? | 300 s; 200 s beyond what the workers compute | The second. Under the first, one slow worker with 174 s of honest work (seed 2347) looked worse than real stalls |
+
+## Findings
+
+Seeds are those of the commit before each fix; later commits draw differently. No seed gave a wrong row, a partial
+version or a second version.
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 19, 26, 50 (16 of the first 300) | A leader that heard the workers, but whose messages were all lost, stayed in office for ever | A worker is alive only while it answers pings |
+| 627, 912 | A new leader with a slow clock stamped a job earlier than one already acknowledged, which then superseded it | A job's time is after all those in the queue |
+| 8177, 10749 | Two leaders, and the one with the higher epoch cut off from the store. Workers followed it for ever | A leader that cannot renew marks its orders, and any other outranks it |
+| 205, 793 | With out-of-memory errors injected, jobs hung: a failed tile kept its place, and a failed stripe stayed loading | Free the place; build again |
+| 2310 | A job failed as one that kills workers, though fewer than ten had crashed. When many vanish at once, a task passes through those that have not yet timed out | Losses close in time count once |
+| 1389, 2249 | Two equal commands wrote one file at once, and the slower blamed damaged working files | It now says what happened, and to try again. It still does not succeed |
+| 73 | A repeated submit put an ended job back in the queue, and a new leader would have called it queued | Answer with its ending |
+| 12253 (169 s) | A holder cut off from the store promised its chunks for 30 s, and that one load tripled the wait for the next repair | No promises while reads fail; the estimate at most doubles |
+| 47 (189 s) | Every step waited 10 s for a worker without the store | Its tasks go at once to a second worker |
+| 18662, 26592 (over 200 s) | A worker heard by the leader but cut off from its peers cost tens of seconds a step, and nothing said why | It pings its peers, and reports it. Those seeds then waited 24 s and 58 s |
+| 55111 (193 s) | A stripe's only holder was cut off, and the workers that waited for it had no room for a copy | Any worker with room takes it |
+
+One failure was the check's fault. In seed 45297, three builds of one index raced with a clean-up that had no
+retention. One build's pinned files were replaced and deleted while it was being accepted, and it failed with the
+documented message. The check now allows a failure in that setting alone.
+
+The run of 100,000 seeds was on "Notice a worker that cannot reach its peers", and found only 45297 and 55111.
+Its clients heard 171,691 jobs commit, 22,136 cancelled, 9,584 fail on bad or overwritten input or on ten crashes,
+and 2,100 superseded.
+
+## At scale
+
+One query stands for each block, and a tile takes the planner's time for 50M x 64 rows, on one-core workers of
+0.67 to 1.33 times its speed, 2% of them halved again. Messages take 1 ms and no CPU, so these figures show only
+that scheduling loses little. They are not a forecast. Every result equalled brute force.
+
+| Run | Stripes x copies | Tile | Time | Busy | Candidates a query | Leader's messages |
+|---|---|---|---|---|---|---|
+| 1,000 workers, 4M queries | 100 x 20 | 100 ms | 81.2 s | 99% | 8.0 k | 2,202/s |
+| 1,000 workers, 1M queries, sorted base | 181 x 11 | 54 ms | 21.5 s | 96% | 8.9 k | 2,400/s |
+| 200 workers, 4,000 stripes | 4,000 x 2 | 59 ms | 119.8 s | 99% | 11.0 k | 1,920/s |
+| The same, sorted base | 4,000 x 2 | 59 ms | 120.4 s | 99% | 11.3 k | 1,920/s |
+
+The first and last rows are from "Simulate large clusters and running out of memory, and plant bugs", the others
+from "Run the trials at scale side by side"; the planner changed in between.
+
+With 32 workers on a job of 132 s, at the first of those commits: a quarter dying at 75% took 1.08x, a failover
+1.00x, one worker paused for good 1.03x, and one ten times slower 1.04x.
