@@ -61,3 +61,30 @@ from "Run the trials at scale side by side"; the planner changed in between.
 
 With 32 workers on a job of 132 s, at the first of those commits: a quarter dying at 75% took 1.08x, a failover
 1.00x, one worker paused for good 1.03x, and one ten times slower 1.04x.
+
+With 1,000 workers and 1M queries, at the second:
+
+| Blow | Time | Blocks redone |
+|---|---|---|
+| None | 21.5 s | 0 |
+| A quarter die at 75% | 26.7 s, 1.25x | 436 |
+| All workers crash at 50%, and are back after 10 to 12 s | 34.2 s, 1.59x | 1,782 |
+| The leader dies at 50% | 22.0 s, 1.02x | 0 |
+| One worker pauses for good at 25% | 21.4 s | 1 |
+| One worker is ten times slower from 25% | 21.4 s | 0 |
+
+The ideal for a quarter is 1.08x. On so short a job most of the rest is probably the 5 s of silence after which a
+leader of 1,000 workers gives one up. The same blows on the job with 4M queries were not run to the end.
+
+## Planted bugs
+
+`tests/sim/plant_bugs.py` caught all six:
+
+| Bug | Seed | Seen as |
+|---|---|---|
+| A reply counted twice | 4 | Wrong rows |
+| A stripe skipped once it has no holder | 242 | Wrong rows |
+| A tie dropped at the floor | 7 | The wrong one of two rows with one id |
+| A log entry without put-if-absent | 82 | A version overwritten |
+| An outcome without put-if-absent | 19 | A published result that changed later |
+| A job accepted but not queued | 48 | It never ends |
