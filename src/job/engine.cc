@@ -143,7 +143,7 @@ Receipt Engine::FinishBlock(const Task& task, const Rows& rows, const Candidates
 
 Part Engine::WritePart(const std::string& name, const arrow::RecordBatch& rows,
                        const std::shared_ptr<arrow::Schema>& schema) const {
-  const std::string bytes = EncodeParquet(rows, schema);
+  const std::string bytes = EncodeParquet(rows, schema, kBaseIdColumn);
   Part part;
   part.set_path(std::format("{}/{}.pq", PartFolder(plan_), name));
   part.set_size(bytes.size());

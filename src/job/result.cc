@@ -68,7 +68,7 @@ std::shared_ptr<arrow::Schema> ResultSchema(const Plan& plan) {
   const auto base = AttributeSchema(plan.base());
   arrow::FieldVector fields{
       arrow::field("query_id", queries->field(0)->type()), arrow::field("rank", arrow::int32()),
-      arrow::field("base_id", base->field(0)->type()), arrow::field("score", arrow::float64())};
+      arrow::field(kBaseIdColumn, base->field(0)->type()), arrow::field("score", arrow::float64())};
   const auto carry = [&](const std::string& prefix, const arrow::Schema& table, const TableSpec& spec) {
     for (int i = 1; i <= spec.columns_size(); ++i) {
       fields.push_back(arrow::field(prefix + table.field(i)->name(), table.field(i)->type()));

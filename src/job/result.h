@@ -11,6 +11,8 @@
 
 namespace nearjoin {
 
+inline constexpr const char* kBaseIdColumn = "base_id";
+
 // Throws kUsage if two columns would have one name.
 std::shared_ptr<arrow::Schema> ResultSchema(const Plan& plan);
 

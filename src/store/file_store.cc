@@ -233,6 +233,8 @@ class FileUpload final : public Upload {
       if (count < 0) Fail("write", path_);
       bytes.remove_prefix(count);
     }
+    // Only a hint: the disk starts on these bytes while the next are copied.
+    sync_file_range(file_.fd(), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
 
   void Finish() override {

@@ -25,6 +25,7 @@ namespace {
 
 constexpr std::string_view kMagic = "PAR1";
 constexpr uint64_t kRowGroupBytes = 8 * kMiB;
+constexpr uint64_t kDictionaryBytes = kMiB / 8;
 constexpr size_t kOpenParts = 64;
 constexpr size_t kPiecesAtOnce = 8;
 constexpr uint64_t kMostPieceBytes = 2 * kMiB;
@@ -48,9 +49,12 @@ class StringOutput : public arrow::io::OutputStream {
 };
 
 // A page index would hold offsets, and then chunks could not be moved between files as they are.
-std::shared_ptr<parquet::WriterProperties> Properties(const arrow::Schema& schema) {
+std::shared_ptr<parquet::WriterProperties> Properties(const arrow::Schema& schema,
+                                                      const std::string& recurring = "") {
   parquet::WriterProperties::Builder properties;
   properties.disable_dictionary()->disable_write_page_index();
+  if (!recurring.empty())
+    properties.enable_dictionary(recurring)->dictionary_pagesize_limit(kDictionaryBytes);
   // Snappy shrinks repeated ids and ranks for less than writing them would cost. Floats do not shrink.
   for (const auto& field : schema.fields()) {
     if (!arrow::is_floating(field->type()->id()))
@@ -60,11 +64,11 @@ std::shared_ptr<parquet::WriterProperties> Properties(const arrow::Schema& schem
 }
 
 std::string EncodeWithArrow(const arrow::ArrayVector& columns, const arrow::Schema& schema,
-                            int64_t group_rows, uint64_t expected_bytes) {
+                            int64_t group_rows, uint64_t expected_bytes, const std::string& recurring = "") {
   const auto out = std::make_shared<StringOutput>(expected_bytes);
-  const auto writer = Unwrap(
-      parquet::arrow::FileWriter::Open(schema, arrow::default_memory_pool(), out, Properties(schema),
-                                       parquet::ArrowWriterProperties::Builder().store_schema()->build()));
+  const auto writer = Unwrap(parquet::arrow::FileWriter::Open(
+      schema, arrow::default_memory_pool(), out, Properties(schema, recurring),
+      parquet::ArrowWriterProperties::Builder().store_schema()->build()));
   for (int64_t first = 0; !columns.empty() && first < columns[0]->length(); first += group_rows) {
     Check(writer->NewRowGroup());
     for (int i = 0; i < schema.num_fields(); ++i) {
@@ -177,7 +181,8 @@ void CopyPieces(std::span<const Piece> pieces, Upload& upload, Pool& pool) {
 
 }  // namespace
 
-std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& schema) {
+std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& schema,
+                          const std::string& recurring) {
   const uint64_t bytes = Unwrap(arrow::util::ReferencedBufferSize(batch));
   const uint64_t expected_bytes = bytes + bytes / 16 + 4096;
   const int64_t group_rows = DivideUp(batch.num_rows(), 1 + bytes / kRowGroupBytes);
@@ -192,10 +197,10 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
     fields.push_back(schema->field(i));
   }
   if (fields.size() == schema->fields().size())
-    return EncodeWithArrow(columns, *schema, group_rows, expected_bytes);
+    return EncodeWithArrow(columns, *schema, group_rows, expected_bytes, recurring);
 
   // Arrow encodes the other columns as a file of their own, whose chunks are then set among the vectors.
-  const std::string others = EncodeWithArrow(columns, arrow::Schema(fields), group_rows, 0);
+  const std::string others = EncodeWithArrow(columns, arrow::Schema(fields), group_rows, 0, recurring);
   const auto others_footer = FooterOf(others);
   NewFooter footer(*schema);
   const auto out = std::make_shared<StringOutput>(expected_bytes);

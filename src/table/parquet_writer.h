@@ -13,7 +13,9 @@
 namespace nearjoin {
 
 // The bytes of one file with `schema`. The batch's columns match its fields by place, and are cast to them.
-std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& schema);
+// The column named `recurring`, if any, gets a dictionary for as long as it has few values.
+std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& schema,
+                          const std::string& recurring = "");
 
 // Replaces `url` atomically with the rows of `parts`, in order, in bounded memory.
 // The parts come from EncodeParquet with this schema; there may be none.

@@ -118,9 +118,10 @@ def test_polars_reads_only_the_latest_version(nearjoin, tmp_path):
     assert result.height == 300
 
 
-def test_a_repeated_query_id_is_refused_by_name_and_the_result_stays(nearjoin, tmp_path):
+@pytest.mark.parametrize("options", [[], ["--block-rows", 8]], ids=["read in place", "staged"])
+def test_a_repeated_query_id_is_refused_by_name_and_the_result_stays(nearjoin, tmp_path, options):
     queries, base = tied_tables(7)
-    join = write_inputs(tmp_path, queries, base)
+    join = [*write_inputs(tmp_path, queries, base), *options]
     nearjoin.run(*join)
     (tmp_path / "twice").mkdir()
     pq.write_table(queries, tmp_path / "twice/a.parquet")

@@ -60,6 +60,23 @@ TEST_F(ParquetWriter, ConcatenatesPartsInOrderWithTheirStatistics) {
   EXPECT_EQ(std::pair(ids->min(), ids->max()), std::pair(-5, 7));
 }
 
+TEST_F(ParquetWriter, ADictionarySurvivesConcatenationAndGivesWayToManyValues) {
+  std::vector<int64_t> ids(200'000);
+  for (size_t row = 0; row < ids.size(); ++row) ids[row] = (row < 100'000 ? row % 250 : row) * 1'000'003;
+  const auto rows =
+      BatchOf({{"id", std::make_shared<arrow::Int64Array>(ids.size(), arrow::Buffer::Wrap(ids))}});
+  store.Put("/few", EncodeParquet(*rows->Slice(0, 100'000), rows->schema(), "id"));
+  store.Put("/many", EncodeParquet(*rows->Slice(100'000), rows->schema(), "id"));
+  ConcatenateParquet(store, {"/few", "/many"}, rows->schema(), "/out", pool);
+  EXPECT_TRUE(Decode(*store.Get("/out"))->Equals(*rows));
+  EXPECT_TRUE(ReaderOf(*store.Get("/out"))
+                  ->parquet_reader()
+                  ->metadata()
+                  ->RowGroup(0)
+                  ->ColumnChunk(0)
+                  ->has_dictionary_page());
+}
+
 TEST_F(ParquetWriter, WritesVectorsOverManyPagesAndRowGroups) {
   std::vector<double> numbers(1'200'000);
   std::iota(numbers.begin(), numbers.end(), 0);

@@ -279,8 +279,8 @@ void Leader::Ended(const std::shared_ptr<const Plan>& plan, const JobStatus& sta
   };
   scope_.Try(
       Scope::Lane::kStore, 0,
-      [&store = runtime_.store(), plan] {
-        Sweep(store, *plan);
+      [&store = runtime_.store(), &pool = runtime_.store_pool(), plan] {
+        Sweep(store, *plan, pool);
         return true;
       },
       swept, swept);

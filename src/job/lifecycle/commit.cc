@@ -129,7 +129,7 @@ JobStatus Publish(Store& store, const Plan& plan, Outcome proposal, int64_t now_
   return Failed(status, ToFailure(overtaken)).status();
 }
 
-void Sweep(Store& store, const Plan& plan) {
+void Sweep(Store& store, const Plan& plan, Pool& pool) {
   const Ledger ledger(store, plan.state_url());
   const auto outcome = ledger.ReadOutcome(plan.job_id());
   if (!outcome) return;
@@ -138,10 +138,13 @@ void Sweep(Store& store, const Plan& plan) {
     store.DeleteFolder(folder);
   } else {
     std::set<std::string> kept;
-    for (const Part& part : outcome->parts()) kept.insert(PartRoot(plan) + "/" + part.path());
-    for (const ObjectInfo& file : store.List(folder)) {
-      if (!kept.contains(file.url)) store.Delete(file.url);
+    if (!plan.spec().single_file()) {
+      for (const Part& part : outcome->parts()) kept.insert(PartRoot(plan) + "/" + part.path());
     }
+    const std::vector<ObjectInfo> files = store.List(folder);
+    pool.ParallelFor(files.size(), [&](size_t i) {
+      if (!kept.contains(files[i].url)) store.Delete(files[i].url);
+    });
   }
   ledger.Retire(plan.job_id());
   // A single file refers to no part, so a second outcome could do it no harm.

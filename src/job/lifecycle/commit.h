@@ -21,6 +21,6 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
 JobStatus Publish(Store& store, const Plan& plan, Outcome proposal, int64_t now_us, Pool& pool);
 
 // Deletes the parts outside the outcome of a job that has ended, and its working files.
-void Sweep(Store& store, const Plan& plan);
+void Sweep(Store& store, const Plan& plan, Pool& pool);
 
 }  // namespace nearjoin
