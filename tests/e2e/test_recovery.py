@@ -155,9 +155,11 @@ def test_cancel_leaves_the_previous_result_and_frees_the_cluster(
 
 @pytest.mark.parametrize("holder_dies", [False, True])
 def test_an_overwritten_input_never_mixes_versions(nearjoin, start_cluster, join, out, expected, holder_dies):
+    pq.write_table(random_table(5, 50_000), out.parent / "other.parquet", row_group_size=200)
     cluster = start_cluster(1, "--threads", 1, env=SLOW)
     client, _ = start_midway(nearjoin, cluster, join)
-    pq.write_table(random_table(5, 50_000), out.parent / "base.parquet", row_group_size=200)
+    (out.parent / "other.parquet").replace(out.parent / "base.parquet")
+    assert not (out / "_delta_log").exists()
     if holder_dies:
         cluster.kill(cluster.workers[0])
         cluster.restart(cluster.workers[0])
