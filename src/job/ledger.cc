@@ -15,6 +15,7 @@ constexpr const char* kOutcome = "outcome.json";
 constexpr const char* kEnding = "ending.json";
 constexpr const char* kProgress = "progress";
 constexpr const char* kScratch = "scratch";
+constexpr const char* kSkipped = "skipped";
 
 std::string JobFile(const std::string& state_url, const std::string& job_id, const std::string& name) {
   return std::format("{}/jobs/{}/{}", state_url, job_id, name);
@@ -66,7 +67,9 @@ std::string LocalStateUrl(const JobSpec& spec) {
 std::string ScratchFolder(const Plan& plan) {
   return JobFile(plan.state_url(), plan.job_id(), kScratch) + "/" + plan.run_id();
 }
-std::string SkippedFolder(const Plan& plan) { return JobFile(plan.state_url(), plan.job_id(), "skipped"); }
+std::string SkippedFolder(const Plan& plan) {
+  return JobFile(plan.state_url(), plan.job_id(), kSkipped) + "/" + plan.run_id();
+}
 std::string PartRoot(const Plan& plan) {
   return plan.spec().single_file() ? ScratchFolder(plan) : plan.spec().out();
 }
@@ -108,18 +111,21 @@ std::vector<std::string> Ledger::QueuedJobs() const {
 
 std::optional<Plan> Ledger::ReadPlan(const std::string& job_id) const { return Read<Plan>(job_id, kPlan); }
 
-void Ledger::SaveProgress(const std::string& job_id, uint64_t name, Progress progress) const {
+void Ledger::SaveProgress(const std::string& job_id, const std::string& run_id, uint64_t name,
+                          Progress progress) const {
   progress.set_format_version(kRecordVersion);
+  progress.set_run_id(run_id);
   store_.Put(std::format("{}/{:016x}.json", JobFile(state_url_, job_id, kProgress), name), ToJson(progress));
 }
 
-std::vector<Receipt> Ledger::ReadProgress(const std::string& job_id, Pool& store_pool) const {
-  const auto files = store_.List(JobFile(state_url_, job_id, kProgress));
+std::vector<Receipt> Ledger::ReadProgress(const Plan& plan, Pool& store_pool) const {
+  const auto files = store_.List(JobFile(state_url_, plan.job_id(), kProgress));
   std::vector<Progress> records(files.size());
   store_pool.ParallelFor(files.size(),
                          [&](size_t file) { ReadRecord(store_, files[file].url, records[file]); });
   std::vector<Receipt> receipts;
   for (const Progress& record : records) {
+    if (record.run_id() != plan.run_id()) continue;
     receipts.insert(receipts.end(), record.receipts().begin(), record.receipts().end());
   }
   return receipts;

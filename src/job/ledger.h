@@ -42,8 +42,9 @@ class Ledger {
   std::optional<Plan> ReadPlan(const std::string& job_id) const;
 
   // `name` is unique to the call.
-  void SaveProgress(const std::string& job_id, uint64_t name, Progress progress) const;
-  std::vector<Receipt> ReadProgress(const std::string& job_id, Pool& store_pool) const;
+  void SaveProgress(const std::string& job_id, const std::string& run_id, uint64_t name,
+                    Progress progress) const;
+  std::vector<Receipt> ReadProgress(const Plan& plan, Pool& store_pool) const;
 
   // The first proposal of each wins, and is returned.
   Outcome Decide(Outcome proposal) const;

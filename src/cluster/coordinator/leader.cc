@@ -210,7 +210,9 @@ void Leader::RunNext() {
   scope_.Persist(
       0,
       [ledger = Ledger(runtime_.store(), next->plan->state_url()), &pool = runtime_.store_pool(),
-       job_id = running_] { return Saved(ledger.ReadOutcome(job_id), ledger.ReadProgress(job_id, pool)); },
+       plan = next->plan] {
+        return Saved(ledger.ReadOutcome(plan->job_id()), ledger.ReadProgress(*plan, pool));
+      },
       [this, still_starting](const Saved& saved) {
         if (!still_starting()) return;
         Job& job = jobs_.at(running_);

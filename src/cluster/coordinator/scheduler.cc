@@ -192,9 +192,9 @@ void Scheduler::SaveProgress() {
   // Progress that is never saved only costs the time to redo it.
   scope_.Persist(
       0,
-      [ledger = Ledger(runtime_.store(), plan_.state_url()), job_id = plan_.job_id(),
+      [ledger = Ledger(runtime_.store(), plan_.state_url()), job_id = plan_.job_id(), run_id = plan_.run_id(),
        name = runtime_.Random(), progress = std::exchange(unsaved_, {})] {
-        ledger.SaveProgress(job_id, name, progress);
+        ledger.SaveProgress(job_id, run_id, name, progress);
         return true;
       },
       [this, pause](bool) { scope_.After(pause, [this] { saving_ = false; }); },

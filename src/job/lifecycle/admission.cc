@@ -39,6 +39,12 @@ int64_t TimeAfterQueue(const Ledger& ledger, int64_t now_us, Pool& store_pool) {
   return std::ranges::max(times);
 }
 
+// It was neither cancelled nor failed, and has scoring or publishing left to do.
+bool CanGoOn(const Ledger& ledger, const std::string& job_id) {
+  const auto outcome = ledger.ReadOutcome(job_id);
+  return !outcome || (outcome->status().state() == JobStatus::COMMITTED && !ledger.ReadEnding(job_id));
+}
+
 // Its layout must still fit in memory, and no other job may have written the output since.
 std::optional<Plan> FindInterrupted(const Ledger& ledger, const Plan& wanted) {
   for (const std::string& job_id : ledger.QueuedJobs()) {
@@ -47,7 +53,7 @@ std::optional<Plan> FindInterrupted(const Ledger& ledger, const Plan& wanted) {
         MessageDifferencer::Equivalent(plan->queries(), wanted.queries()) &&
         MessageDifferencer::Equivalent(plan->base(), wanted.base()) &&
         plan->state_url() == wanted.state_url() && plan->pinned_version() == wanted.pinned_version() &&
-        plan->worker_bytes() <= wanted.fleet().memory_bytes() && !ledger.ReadOutcome(job_id)) {
+        plan->worker_bytes() <= wanted.fleet().memory_bytes() && CanGoOn(ledger, job_id)) {
       return plan;
     }
   }
@@ -67,6 +73,9 @@ Plan Admit(Store& store, const Submission& submission, Pool& store_pool) {
       if (!ledger.ReadEnding(plan.job_id())) ledger.Enqueue(plan.job_id());
       return plan;
     }
+    // A process that died while forgetting this id may have left its end, which would pass for this job's.
+    if (spec.single_file() && (ledger.ReadEnding(submission.job_id) || ledger.ReadOutcome(submission.job_id)))
+      ledger.Forget(submission.job_id);
   }
   if (submission.fleet.workers() == 0) {
     throw Error(ErrorKind::kUnavailable, "the job needs a worker, and the cluster has none",

@@ -28,6 +28,15 @@ std::map<std::string, JobFiles> ListJobs(Store& store, const std::string& state_
   return jobs;
 }
 
+void GiveUp(const Ledger& ledger, const Plan& plan) {
+  Outcome proposal;
+  *proposal.mutable_status() = StatusOf(plan);
+  proposal.mutable_status()->set_state(JobStatus::CANCELLED);
+  const JobStatus decided = ledger.Decide(proposal).status();
+  // A job that was decided for has not ended, since a paused process may still publish it.
+  if (decided.state() != JobStatus::COMMITTED) ledger.End(decided);
+}
+
 }  // namespace
 
 bool RunHasEnded(Store& store, const std::string& state_url, const std::string& run_id) {
@@ -45,13 +54,7 @@ std::vector<ObjectInfo> CleanState(Store& store, const StateCleaning& cleaning) 
     if (!ledger.ReadEnding(job_id)) {
       const auto plan = ledger.ReadPlan(job_id);
       if (!plan || files.modified_ms >= cleaning.abandoned_before_ms) continue;
-      Outcome outcome;
-      *outcome.mutable_status() = StatusOf(*plan);
-      outcome.mutable_status()->set_state(JobStatus::CANCELLED);
-      outcome = cleaning.dry_run ? ledger.ReadOutcome(job_id).value_or(outcome) : ledger.Decide(outcome);
-      // One that was decided for, and stopped just short of publishing, is its own process's to finish.
-      if (outcome.status().state() == JobStatus::COMMITTED) continue;
-      if (!cleaning.dry_run) ledger.End(outcome.status());
+      if (!cleaning.dry_run) GiveUp(ledger, *plan);
     }
     if (!cleaning.dry_run) ledger.Retire(job_id);
     deleted.insert(deleted.end(), files.working.begin(), files.working.end());

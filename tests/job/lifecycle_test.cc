@@ -1,0 +1,108 @@
+// Jobs without a cluster, whose process may die between any two records.
+#include "job/ledger.h"
+#include "job/lifecycle/admission.h"
+#include "job/lifecycle/clean.h"
+#include "job/lifecycle/commit.h"
+#include "support/tables.h"
+
+namespace nearjoin {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class LifecycleTest : public testing::Test {
+ protected:
+  LifecycleTest() {
+    store.Put("/t.parquet", ParquetOf({{"id", Ids("[1]")}, {"vector", Floats("[[1, 2]]")}}));
+  }
+
+  static JobSpec Spec() {
+    JobSpec spec;
+    spec.mutable_queries()->set_url("/t.parquet");
+    spec.mutable_base()->set_url("/t.parquet");
+    spec.set_out("/out.parquet");
+    spec.set_single_file(true);
+    spec.set_k(1);
+    return spec;
+  }
+
+  Plan Submit(const std::string& job_id = "") {
+    Submission submission{.job_id = job_id, .spec = Spec(), .state_url = state_url, .nonce = ++submissions};
+    submission.fleet.set_workers(1);
+    submission.fleet.set_threads(1);
+    submission.fleet.set_memory_bytes(uint64_t{1} << 30);
+    return Admit(store, submission, pool);
+  }
+
+  JobStatus Decide(const Plan& plan, JobStatus::State state) {
+    Outcome outcome;
+    *outcome.mutable_status() = StatusOf(plan);
+    outcome.mutable_status()->set_state(state);
+    return ledger.Decide(outcome).status();
+  }
+
+  void RunToEnd(const Plan& plan) {
+    ledger.End(Decide(plan, JobStatus::COMMITTED));
+    Sweep(store, plan);
+  }
+
+  MemoryStore store;
+  Pool pool;
+  uint64_t submissions = 0;
+  const std::string state_url = LocalStateUrl(Spec());
+  const Ledger ledger{store, state_url};
+};
+
+TEST_F(LifecycleTest, AReusedIdIgnoresProgressThatTheEarlierRunSavedLate) {
+  const Plan first = Submit("job");
+  RunToEnd(first);
+  Progress progress;
+  progress.add_receipts();
+  ledger.SaveProgress("job", first.run_id(), 1, progress);
+  EXPECT_THAT(ledger.ReadProgress(first, pool), SizeIs(1));
+  EXPECT_THAT(ledger.ReadProgress(Submit("job"), pool), IsEmpty());
+}
+
+TEST_F(LifecycleTest, AReusedIdListsOnlyItsOwnSkippedRows) {
+  const Plan first = Submit("job");
+  store.Put(SkippedFolder(first) + "/0.jsonl", "{}\n");
+  RunToEnd(first);
+  EXPECT_THAT(store.List(SkippedFolder(Submit("job"))), IsEmpty());
+}
+
+TEST_F(LifecycleTest, AReusedIdDoesNotInheritTheEndOfAHalfForgottenRun) {
+  ledger.End(Decide(Submit("job"), JobStatus::COMMITTED));
+  ledger.Retire("job");
+  store.Delete(state_url + "/jobs/job/plan.json");
+  Submit("job");
+  EXPECT_FALSE(ledger.ReadOutcome("job"));
+  EXPECT_FALSE(ledger.ReadEnding("job"));
+  EXPECT_THAT(ledger.QueuedJobs(), SizeIs(1));
+}
+
+TEST_F(LifecycleTest, ARerunTakesUpAJobThatOnlyLacksPublishing) {
+  const Plan first = Submit();
+  const JobStatus status = Decide(first, JobStatus::COMMITTED);
+  EXPECT_EQ(Submit().run_id(), first.run_id());
+  ledger.End(status);
+  EXPECT_NE(Submit().run_id(), first.run_id());
+}
+
+TEST_F(LifecycleTest, ARerunDoesNotTakeUpACancelledJob) {
+  const Plan first = Submit();
+  Decide(first, JobStatus::CANCELLED);
+  EXPECT_NE(Submit().run_id(), first.run_id());
+}
+
+TEST_F(LifecycleTest, CleanFreesTheWorkingFilesOfAJobAbandonedBeforePublishing) {
+  const Plan plan = Submit();
+  store.Put(ScratchFolder(plan) + "/queries-0", "rows");
+  Decide(plan, JobStatus::COMMITTED);
+  CleanState(store, {.state_url = state_url, .abandoned_before_ms = 1, .dry_run = false});
+  EXPECT_THAT(store.List(ScratchFolder(plan)), IsEmpty());
+  EXPECT_FALSE(RunHasEnded(store, state_url, plan.run_id()));
+}
+
+}  // namespace
+}  // namespace nearjoin
