@@ -4,13 +4,14 @@ import signal
 
 import pyarrow.parquet as pq
 import pytest
-from brute_force import BASE, QUERIES, assert_nearest, table_of
+from neighbours import BASE, QUERIES, assert_nearest
+from oracle import make_table
 
 import nearjoin
 
 
 def test_tables_in_memory(cluster, tmp_path):
-    result = nearjoin.join(QUERIES, table_of(BASE), cluster=cluster, scratch=tmp_path)
+    result = nearjoin.join(QUERIES, make_table(BASE), cluster=cluster, scratch=tmp_path)
     assert_nearest(result)
     assert result.report["workers"] == 2
     assert list(tmp_path.iterdir()) == []
@@ -21,8 +22,8 @@ def test_no_queries(cluster):
 
 
 def test_submit_then_wait(cluster, tmp_path):
-    pq.write_table(table_of(QUERIES), queries := tmp_path / "queries.parquet")
-    pq.write_table(table_of(BASE), base := tmp_path / "base.parquet")
+    pq.write_table(make_table(QUERIES), queries := tmp_path / "queries.parquet")
+    pq.write_table(make_table(BASE), base := tmp_path / "base.parquet")
     job_id = nearjoin.submit(queries, base, k=4, out=tmp_path / "out", cluster=cluster)
     assert_nearest(nearjoin.wait(job_id, cluster), k=4)
     with pytest.raises(nearjoin.UsageError, match="too late"):

@@ -8,7 +8,7 @@ import sys
 import numpy as np
 import psutil
 import pytest
-from brute_force import BASE, QUERIES
+from neighbours import BASE, QUERIES
 
 import nearjoin
 

@@ -5,7 +5,8 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from brute_force import BASE, QUERIES, assert_nearest, table_of
+from neighbours import BASE, QUERIES, assert_nearest
+from oracle import make_table
 
 import nearjoin
 
@@ -16,7 +17,7 @@ def pandas_frame(vectors):
 
 def in_chunks(vectors):
     """With a dictionary column whose chunks disagree, which an IPC file cannot hold as it is."""
-    table = table_of(vectors)
+    table = make_table(vectors)
     pieces = [table.slice(0, 7), table.slice(7)]
     return pa.concat_tables(
         piece.append_column("tag", pa.array([str(i)] * len(piece)).dictionary_encode())
@@ -30,20 +31,20 @@ FORMS = {
     "numpy-fortran": np.asfortranarray,
     "numpy-strided": lambda vectors: np.repeat(vectors, 2, axis=1)[:, ::2],
     "numpy-big-endian": lambda vectors: vectors.astype(">f4"),
-    "arrow": table_of,
+    "arrow": make_table,
     "arrow-chunks": in_chunks,
-    "arrow-batch": lambda vectors: table_of(vectors).to_batches()[0],
-    "arrow-stream": lambda vectors: table_of(vectors).to_reader(max_chunksize=16),
+    "arrow-batch": lambda vectors: make_table(vectors).to_batches()[0],
+    "arrow-stream": lambda vectors: make_table(vectors).to_reader(max_chunksize=16),
     "pandas": pandas_frame,
     "pandas-lists": lambda vectors: pd.DataFrame({"id": range(len(vectors)), "vector": vectors.tolist()}),
     "pandas-shuffled": lambda vectors: pandas_frame(vectors).sample(frac=1, random_state=0),
     "pandas-id-index": lambda vectors: pandas_frame(vectors).iloc[::-1].set_index("id"),
     "pandas-series": lambda vectors: pandas_frame(vectors)["vector"],
     "pandas-matrix": pd.DataFrame,
-    "polars": lambda vectors: pl.DataFrame(table_of(vectors)),
+    "polars": lambda vectors: pl.DataFrame(make_table(vectors)),
     "polars-series": pl.Series,
     "polars-lists": lambda vectors: pl.DataFrame({"id": range(len(vectors)), "embedding": vectors.tolist()}),
-    "duckdb": lambda vectors: duckdb.connect().from_arrow(table_of(vectors)),
+    "duckdb": lambda vectors: duckdb.connect().from_arrow(make_table(vectors)),
     "nested-lists": lambda vectors: vectors.tolist(),
 }
 
@@ -76,18 +77,18 @@ def test_a_frame_of_many_batches_keeps_its_columns_together():
 def test_a_path_is_only_text(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     name = "--k 3; $(x) é%20.parquet"
-    pq.write_table(table_of(BASE), tmp_path / name)
+    pq.write_table(make_table(BASE), tmp_path / name)
     assert_nearest(nearjoin.join(QUERIES, name))
 
 
 def test_a_stream_can_be_joined_with_itself():
-    stream = table_of(QUERIES).to_reader()
+    stream = make_table(QUERIES).to_reader()
     result = nearjoin.join(stream, stream, k=3, exclude_self=True)
     assert_nearest(result, QUERIES, QUERIES, k=3, allowed=~np.eye(len(QUERIES), dtype=bool))
 
 
 def test_string_ids_from_polars():
-    base = pl.DataFrame(table_of(BASE, id=[f"mérchant-{row}" for row in range(len(BASE))]))
+    base = pl.DataFrame(make_table(BASE, id=[f"mérchant-{row}" for row in range(len(BASE))]))
     assert nearjoin.join(BASE[[5, 700]], base, k=1).to_numpy().base_ids.tolist() == [
         ["mérchant-5"],
         ["mérchant-700"],
@@ -117,4 +118,4 @@ def test_a_misshapen_table_is_explained(queries, cause):
 
 def test_other_objects_are_refused():
     with pytest.raises(TypeError, match=r"base must be .* not LazyFrame"):
-        nearjoin.join(QUERIES, pl.DataFrame(table_of(BASE)).lazy())
+        nearjoin.join(QUERIES, pl.DataFrame(make_table(BASE)).lazy())

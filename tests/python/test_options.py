@@ -6,7 +6,8 @@ import subprocess
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from brute_force import BASE, QUERIES, all_scores, assert_nearest, table_of
+from neighbours import BASE, QUERIES, all_scores, assert_nearest
+from oracle import make_table
 
 import nearjoin
 
@@ -40,7 +41,7 @@ def test_min_score(floor):
 
 def test_match_on_with_carried_columns():
     queries, base = (
-        table_of(vectors, shop=np.arange(len(vectors)) % 3, day=np.arange(len(vectors)) % 2)
+        make_table(vectors, shop=np.arange(len(vectors)) % 3, day=np.arange(len(vectors)) % 2)
         for vectors in (QUERIES, BASE)
     )
     result = nearjoin.join(queries, base, match_on=["shop", "day"], base_columns="shop")
@@ -59,7 +60,7 @@ def test_skipped_rows_are_logged(caplog):
 
 
 def test_an_index_can_be_passed_to_a_join(tmp_path):
-    pq.write_table(table_of(BASE), base := tmp_path / "base.parquet")
+    pq.write_table(make_table(BASE), base := tmp_path / "base.parquet")
     index = nearjoin.index(base, tmp_path / "index", lists=4)
     assert index.report["base_rows"] == len(BASE)
     assert_nearest(nearjoin.join(QUERIES, base, approx=True, index=index, nprobe=len(BASE)))

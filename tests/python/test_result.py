@@ -4,7 +4,8 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from brute_force import BASE, QUERIES, all_scores, assert_nearest, table_of
+from neighbours import BASE, QUERIES, all_scores, assert_nearest
+from oracle import make_table
 
 import nearjoin
 
@@ -24,7 +25,7 @@ def test_every_library_reads_the_result():
 
 def test_matrices_are_in_order_of_query_id():
     ids = np.random.default_rng(0).permutation(len(QUERIES))
-    query_ids, base_ids, scores = nearjoin.join(table_of(QUERIES, id=ids), BASE, k=3).to_numpy()
+    query_ids, base_ids, scores = nearjoin.join(make_table(QUERIES, id=ids), BASE, k=3).to_numpy()
     true = all_scores(QUERIES[np.argsort(ids)], BASE)
     assert query_ids.tolist() == sorted(ids)
     assert type(base_ids) is np.ndarray
@@ -34,7 +35,7 @@ def test_matrices_are_in_order_of_query_id():
 
 def test_missing_neighbours_are_masked_and_large_ids_stay_exact():
     large = 2**60 + 1
-    base = table_of(np.array([[1.0, 0], [1, 0.1], [0, 1]]), id=[large, large + 2, large + 4])
+    base = make_table(np.array([[1.0, 0], [1, 0.1], [0, 1]]), id=[large, large + 2, large + 4])
     result = nearjoin.join(np.array([[1.0, 0], [-1, -1], [0, 1]]), base, min_score=0.9, keep_unmatched=True)
     assert result.to_numpy().base_ids.tolist() == [[large, large + 2], [None, None], [large + 4, None]]
     assert sorted(result.to_pandas()["base_id"].dropna()) == [large, large + 2, large + 4]

@@ -1,6 +1,7 @@
 import pytest
-from brute_force import BASE, QUERIES, assert_nearest, table_of
 from minio import Minio
+from neighbours import BASE, QUERIES, assert_nearest
+from oracle import make_table
 
 import nearjoin
 
@@ -21,5 +22,5 @@ def test_a_result_is_read_from_s3(server, name):
 def test_tables_reach_a_cluster_through_s3(server):
     bucket = server.new_bucket()
     with nearjoin.local_cluster(2, threads=1) as cluster:
-        assert_nearest(nearjoin.join(QUERIES, table_of(BASE), cluster=cluster, scratch=bucket))
+        assert_nearest(nearjoin.join(QUERIES, make_table(BASE), cluster=cluster, scratch=bucket))
     assert server.client.list_objects_v2(Bucket=bucket.removeprefix("s3://"))["KeyCount"] == 0

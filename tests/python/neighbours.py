@@ -1,23 +1,15 @@
-"""Small tables, and their true neighbours by NumPy."""
+"""Small tables, and a check of a Result against the scores of the oracle."""
 
 import numpy as np
-import pyarrow as pa
+import oracle
 
 QUERIES = np.random.default_rng(1).standard_normal((60, 24), dtype=np.float32)
 BASE = np.random.default_rng(2).standard_normal((900, 24), dtype=np.float32)
 
 
-def table_of(vectors, **columns):
-    column = pa.FixedSizeListArray.from_arrays(vectors.ravel(), vectors.shape[1])
-    return pa.table({"id": np.arange(len(vectors)), "vector": column} | columns)
-
-
 def all_scores(queries, base, metric="cosine"):
-    queries, base = queries.astype(np.float64), base.astype(np.float64)
-    if metric == "l2":
-        return np.linalg.norm(queries[:, None] - base[None], axis=2)
-    lengths = np.outer(np.linalg.norm(queries, axis=1), np.linalg.norm(base, axis=1))
-    return queries @ base.T / (lengths if metric == "cosine" else 1)
+    base = base.astype(np.float64)
+    return np.array([oracle.scores(query, base, metric) for query in queries.astype(np.float64)])
 
 
 def assert_nearest(result, queries=QUERIES, base=BASE, k=20, metric="cosine", allowed=True):
@@ -35,4 +27,4 @@ def assert_nearest(result, queries=QUERIES, base=BASE, k=20, metric="cosine", al
         found.sort_by([("query_id", "ascending"), ("rank", "ascending")]).to_pydict().values()
     )
     assert list(zip(query_ids, ranks, base_ids, strict=True)) == expected
-    np.testing.assert_allclose(found_scores, scores[query_ids, base_ids], rtol=1e-11, atol=1e-14)
+    np.testing.assert_array_equal(found_scores, scores[query_ids, base_ids])
