@@ -44,7 +44,7 @@ class LifecycleTest : public testing::Test {
 
   void RunToEnd(const Plan& plan) {
     ledger.End(Decide(plan, JobStatus::COMMITTED));
-    Sweep(store, plan);
+    Sweep(store, plan, pool);
   }
 
   MemoryStore store;
