@@ -1,5 +1,4 @@
 find_package(CLI11 REQUIRED)
-find_package(OpenSSL REQUIRED)
 find_package(utf8proc REQUIRED)
 nearjoin_layer(cli nearjoin_monitor nearjoin_tools CLI11::CLI11 utf8proc::utf8proc)
 

@@ -6,8 +6,8 @@
 #include <charconv>
 #include <format>
 
-#include "table/columns.h"
-#include "table/file_errors.h"
+#include "table/file/columns.h"
+#include "table/file/file_errors.h"
 
 namespace nearjoin::table {
 namespace {

@@ -1,7 +1,7 @@
 // Files that are one matrix of numbers: a table with the single column `vector`.
 #pragma once
 
-#include "table/file_reader.h"
+#include "table/file/file_reader.h"
 
 namespace nearjoin::table {
 

@@ -7,10 +7,10 @@
 #include <format>
 
 #include "base/arrow_status.h"
-#include "table/columns.h"
-#include "table/file_errors.h"
-#include "table/file_reader.h"
+#include "table/file/columns.h"
+#include "table/file/file_errors.h"
 #include "table/listing.h"
+#include "table/open_file.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {

@@ -15,7 +15,7 @@
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "base/huge_pages.h"
-#include "table/file_errors.h"
+#include "table/file/file_errors.h"
 #include "table/parquet/column_chunk.h"
 #include "table/parquet/parquet_file.h"
 #include "table/parquet/vector_writer.h"

@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "table/file_errors.h"
+#include "table/file/file_errors.h"
 
 namespace nearjoin::table {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "table/file_reader.h"
+#include "table/file/file_reader.h"
 
 namespace nearjoin::table {
 

@@ -12,9 +12,9 @@
 
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
-#include "table/columns.h"
-#include "table/file_errors.h"
-#include "table/file_reader.h"
+#include "table/file/columns.h"
+#include "table/file/file_errors.h"
+#include "table/open_file.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {

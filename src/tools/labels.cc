@@ -7,7 +7,7 @@
 
 #include "base/arrow_status.h"
 #include "base/hash.h"
-#include "table/file_errors.h"
+#include "table/file/file_errors.h"
 
 namespace nearjoin::tools {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "base/arrow_status.h"
 #include "job/batches.h"
-#include "table/columns.h"
+#include "table/file/columns.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {

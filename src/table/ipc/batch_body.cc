@@ -8,7 +8,7 @@
 #include <algorithm>
 
 #include "base/arithmetic.h"
-#include "table/file_errors.h"
+#include "table/file/file_errors.h"
 
 namespace nearjoin::table {
 namespace {

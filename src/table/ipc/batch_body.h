@@ -8,8 +8,8 @@
 
 #include <memory>
 
-#include "table/file_bytes.h"
-#include "table/vector_sink.h"
+#include "table/file/file_bytes.h"
+#include "table/file/vector_sink.h"
 
 namespace nearjoin::table {
 

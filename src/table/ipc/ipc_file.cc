@@ -10,8 +10,8 @@
 #include <deque>
 
 #include "base/arithmetic.h"
-#include "table/columns.h"
-#include "table/file_errors.h"
+#include "table/file/columns.h"
+#include "table/file/file_errors.h"
 #include "table/ipc/batch_body.h"
 
 namespace nearjoin::table {

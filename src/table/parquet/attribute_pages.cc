@@ -11,7 +11,7 @@
 #include <algorithm>
 #include <map>
 
-#include "table/file_errors.h"
+#include "table/file/file_errors.h"
 
 namespace nearjoin::table {
 namespace {

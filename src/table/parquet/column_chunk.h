@@ -7,7 +7,7 @@
 #include <memory>
 #include <optional>
 
-#include "table/file_bytes.h"
+#include "table/file/file_bytes.h"
 #include "table/parquet/large_page.h"
 #include "table/parquet/levels.h"
 #include "table/parquet/page_header.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/arithmetic.h"
-#include "table/file_errors.h"
+#include "table/file/file_errors.h"
 #include "table/parquet/byte_cursor.h"
 #include "table/parquet/varint.h"
 

@@ -7,7 +7,7 @@
 
 #include <functional>
 
-#include "table/file_bytes.h"
+#include "table/file/file_bytes.h"
 
 namespace nearjoin::table {
 

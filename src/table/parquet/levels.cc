@@ -5,7 +5,7 @@
 #include <cstring>
 
 #include "base/arithmetic.h"
-#include "table/file_errors.h"
+#include "table/file/file_errors.h"
 #include "table/parquet/byte_cursor.h"
 
 namespace nearjoin::table {

@@ -1,6 +1,6 @@
 #include "table/parquet/page_header.h"
 
-#include "table/file_errors.h"
+#include "table/file/file_errors.h"
 #include "table/parquet/byte_cursor.h"
 
 namespace nearjoin::table {

@@ -7,8 +7,8 @@
 #include <algorithm>
 
 #include "base/arithmetic.h"
-#include "table/columns.h"
-#include "table/file_errors.h"
+#include "table/file/columns.h"
+#include "table/file/file_errors.h"
 #include "table/parquet/attribute_pages.h"
 #include "table/parquet/vector_pages.h"
 

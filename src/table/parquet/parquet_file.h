@@ -2,7 +2,7 @@
 
 #include <parquet/metadata.h>
 
-#include "table/file_reader.h"
+#include "table/file/file_reader.h"
 
 namespace nearjoin::table {
 

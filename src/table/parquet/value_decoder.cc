@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "table/file_errors.h"
+#include "table/file/file_errors.h"
 
 namespace nearjoin::table {
 namespace {

@@ -6,8 +6,8 @@
 #include <memory>
 #include <vector>
 
+#include "table/file/vector_sink.h"
 #include "table/parquet/column_chunk.h"
-#include "table/vector_sink.h"
 
 namespace nearjoin::table {
 

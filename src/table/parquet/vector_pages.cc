@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/arithmetic.h"
-#include "table/file_errors.h"
+#include "table/file/file_errors.h"
 #include "table/parquet/value_decoder.h"
 
 namespace nearjoin::table {

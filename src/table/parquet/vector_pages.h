@@ -1,7 +1,7 @@
 // Decodes the pages of a list column straight into vectors.
 #pragma once
 
-#include "table/file_reader.h"
+#include "table/file/file_reader.h"
 #include "table/parquet/column_chunk.h"
 
 namespace nearjoin::table {

@@ -1,4 +1,4 @@
-#include "table/vector_sink.h"
+#include "table/file/vector_sink.h"
 
 #include <sys/mman.h>
 

@@ -1,9 +1,9 @@
-#include "table/file_bytes.h"
+#include "table/file/file_bytes.h"
 
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "store/url.h"
-#include "table/file_errors.h"
+#include "table/file/file_errors.h"
 
 namespace nearjoin::table {
 namespace {

@@ -8,7 +8,7 @@
 #include <map>
 #include <string>
 
-#include "table/file_bytes.h"
+#include "table/file/file_bytes.h"
 
 namespace nearjoin::table {
 

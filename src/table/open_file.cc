@@ -1,4 +1,4 @@
-#include "table/file_reader.h"
+#include "table/open_file.h"
 
 #include <algorithm>
 #include <format>

@@ -8,9 +8,9 @@
 #include <memory>
 #include <vector>
 
-#include "table/file_bytes.h"
+#include "table/file/file_bytes.h"
+#include "table/file/vector_sink.h"
 #include "table/snapshot.pb.h"
-#include "table/vector_sink.h"
 
 namespace nearjoin::table {
 
@@ -44,15 +44,5 @@ class FileReader {
   virtual void ReadVectors(int column, VectorSink& sink) = 0;
   virtual arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) = 0;
 };
-
-// Opens a file for the first time, and notes its format in `file`.
-// With `skip_invalid` a reader cannot count on vectors having one length.
-std::unique_ptr<FileReader> IdentifyFile(Store& store, DataFile& file, bool skip_invalid);
-
-// Opens a file of a snapshot. `file` outlives the reader.
-std::unique_ptr<FileReader> OpenFile(Store& store, const DataFile& file, bool skip_invalid);
-
-// The ascending stored rows that a Delta table has deleted from the file.
-std::vector<uint64_t> DeletedRows(Store& store, const TableSpec& spec, const DataFile& file);
 
 }  // namespace nearjoin::table

@@ -1,4 +1,4 @@
-#include "table/columns.h"
+#include "table/file/columns.h"
 
 #include <arrow/array.h>
 #include <arrow/compute/cast.h>
@@ -8,8 +8,8 @@
 #include <algorithm>
 #include <format>
 
-#include "table/file_errors.h"
-#include "table/vector_sink.h"
+#include "table/file/file_errors.h"
+#include "table/file/vector_sink.h"
 
 namespace nearjoin::table {
 namespace {

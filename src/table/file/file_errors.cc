@@ -1,4 +1,4 @@
-#include "table/file_errors.h"
+#include "table/file/file_errors.h"
 
 #include <nlohmann/json.hpp>
 

@@ -1,0 +1,21 @@
+// Picks the reader for a file's format.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "table/file/file_reader.h"
+
+namespace nearjoin::table {
+
+// Opens a file for the first time, and notes its format in `file`.
+// With `skip_invalid` a reader cannot count on vectors having one length.
+std::unique_ptr<FileReader> IdentifyFile(Store& store, DataFile& file, bool skip_invalid);
+
+// Opens a file of a snapshot. `file` outlives the reader.
+std::unique_ptr<FileReader> OpenFile(Store& store, const DataFile& file, bool skip_invalid);
+
+// The ascending stored rows that a Delta table has deleted from the file.
+std::vector<uint64_t> DeletedRows(Store& store, const TableSpec& spec, const DataFile& file);
+
+}  // namespace nearjoin::table
