@@ -60,7 +60,9 @@ class Model {
         k_(std::clamp<uint64_t>(shape.base_rows, 1, std::max(shape.k, 1U))),
         query_bytes_(shape.dims * shape.value_bytes + 8 + shape.query_attribute_bytes + 4 * shape.probes),
         row_bytes_(shape.dims * shape.value_bytes + 8 + shape.base_attribute_bytes) {
-    const auto fixed = static_cast<uint64_t>(kProcessBytes + Lists() * shape.dims * kBytesPerCentroidValue);
+    // In a cluster, two stripes load at once.
+    const auto fixed = static_cast<uint64_t>(kProcessBytes + Lists() * shape.dims * kBytesPerCentroidValue) +
+                       shape.decoding_bytes * std::min(fleet.workers(), 2U);
     const uint64_t usable = fleet.memory_bytes() - std::min(fleet.memory_bytes(), fixed);
     working_bytes_ = std::min(usable / 3, (256 + 128 * uint64_t{fleet.threads()}) * kMiB);
     holding_bytes_ = usable - working_bytes_;
@@ -114,7 +116,8 @@ class Model {
   }
 
   uint32_t Reads() const {
-    return std::clamp<uint64_t>(working_bytes_ / (16 * kMiB), 1, fleet_.threads() + 1);
+    return std::clamp<uint64_t>(working_bytes_ / (16 * kMiB + shape_.decoding_bytes), 1,
+                                fleet_.threads() + 1);
   }
 
   // Two stripes to a worker link all stripes in one graph, along which load evens out.

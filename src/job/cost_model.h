@@ -15,6 +15,7 @@ struct JobShape {
   uint32_t value_bytes = sizeof(float);
   double query_attribute_bytes = 8;  // For each row: the id and other columns.
   double base_attribute_bytes = 8;
+  uint64_t decoding_bytes = 0;  // For a read of each table at once, if their pages are huge.
   bool has_keys = false;
   double share = 1;   // Of the base that one query meets.
   double probes = 0;  // Lists that one query meets, under APPROX.

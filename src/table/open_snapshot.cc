@@ -34,6 +34,7 @@ std::string RequireUtf8(const std::string& name, const std::string& url) {
 struct FileFacts {
   arrow::FieldVector attributes;  // Null where it lacks the column.
   uint64_t attribute_bytes = 0;
+  uint64_t decoding_bytes = 0;
   bool is_double = false;
   LengthCounts lengths;
 };
@@ -166,6 +167,7 @@ class SnapshotOpener {
     Survey survey = reader->TakeSurvey(request);
     facts.lengths = std::move(survey.lengths);
     facts.attribute_bytes += survey.attribute_bytes;
+    if (survey.decoding_bytes > kUsualDecodingBytes) facts.decoding_bytes = survey.decoding_bytes;
     file.mutable_seek_points()->Assign(survey.seek_points.begin(), survey.seek_points.end());
     const std::vector<uint64_t> deleted = DeletedRows(store_, spec_, file);
     Expect(deleted.empty() || deleted.back() < reader->rows(),
@@ -230,7 +232,10 @@ class SnapshotOpener {
       bytes += snapshot_.rows() * sizeof(int64_t);
     }
     for (size_t i = 0; i < names_.size(); ++i) fields.push_back(SettleAttribute(i));
-    for (const FileFacts& facts : facts_) bytes += facts.attribute_bytes;
+    for (const FileFacts& facts : facts_) {
+      bytes += facts.attribute_bytes;
+      snapshot_.set_decoding_bytes(std::max(snapshot_.decoding_bytes(), facts.decoding_bytes));
+    }
     snapshot_.set_attribute_bytes(bytes);
     snapshot_.set_attribute_schema(Unwrap(arrow::ipc::SerializeSchema(arrow::Schema(fields)))->ToString());
   }

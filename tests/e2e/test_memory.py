@@ -4,7 +4,9 @@ import json
 import time
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import pytest
 from harness import USAGE
 from oracle import brute_force, make_table, read_table, write_inputs
@@ -49,6 +51,27 @@ def test_a_table_four_times_the_memory_finishes_within_it(nearjoin, tmp_path, la
         assert [tuple(row.values()) for row in found] == brute_force(
             queries.slice(query, 1), base.take(near), 3
         )
+
+
+@pytest.mark.parametrize("name", ["queries.parquet", "queries.arrow"])
+def test_a_page_that_only_decompresses_whole_is_counted(nearjoin, tmp_path, name):
+    vectors = np.random.default_rng(2).random((60_000, 256), np.float32)
+    queries, base = make_table(vectors), make_table(vectors[:50])
+    join = write_inputs(tmp_path, base, base)
+    join[2] = tmp_path / "huge" / name
+    join[2].parent.mkdir()
+    if name.endswith("arrow"):
+        options = pa.ipc.IpcWriteOptions(compression="lz4")
+        with pa.ipc.new_file(join[2], queries.schema, options=options) as writer:
+            writer.write_table(queries)
+    else:
+        pages = {"data_page_size": 2**26, "max_rows_per_page": 2**20, "use_dictionary": False}
+        pq.write_table(queries, join[2], compression="zstd", **pages)
+
+    assert "it needs" in nearjoin.run(*join, "--memory", f"{LIMIT_MIB}M", code=USAGE).stderr
+    report, peak = run_measured(nearjoin, *join, "-k", 1, "--memory", f"{2 * LIMIT_MIB}M", "--threads", 4)
+    assert peak <= 2 * LIMIT_MIB
+    assert report["result_rows"] == queries.num_rows
 
 
 def test_a_job_that_cannot_fit_is_refused_with_both_figures(nearjoin, tmp_path):

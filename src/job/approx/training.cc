@@ -130,7 +130,8 @@ uint64_t BaseSample::BytesToTrain(const Plan& plan, uint32_t lists) {
   const Matrix shape = ShapeOfVectors(plan.base());
   const uint64_t rows = SampledRows(plan, lists);
   return rows * (shape.row_bytes() + shape.dims * sizeof(int16_t) + kBookkeepingPerRow) +
-         kCopiesOfCentroids * std::min<uint64_t>(lists, rows) * shape.dims * sizeof(double);
+         kCopiesOfCentroids * std::min<uint64_t>(lists, rows) * shape.dims * sizeof(double) +
+         plan.fleet().threads() * plan.base().decoding_bytes();
 }
 
 Matrix BaseSample::vectors() const {

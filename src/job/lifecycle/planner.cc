@@ -92,7 +92,7 @@ void CutTables(Plan& plan) {
 // blocks needs neither.
 void SkipStagingIfNeedless(Plan& plan, double seconds) {
   if (seconds > kShortJobSeconds || plan.has_approx() || plan.layout().passes() > 1 ||
-      plan.queries().spec().skip_invalid()) {
+      plan.queries().spec().skip_invalid() || plan.queries().decoding_bytes() > 0) {
     return;
   }
   const auto blocks = CutRanges(plan.queries(), plan.layout().block_rows());
@@ -171,6 +171,7 @@ JobShape ShapeOf(const Plan& plan) {
           .value_bytes = plan.base().is_double() || plan.queries().is_double() ? 8U : 4U,
           .query_attribute_bytes = attribute_bytes(plan.queries()),
           .base_attribute_bytes = attribute_bytes(plan.base()),
+          .decoding_bytes = plan.queries().decoding_bytes() + plan.base().decoding_bytes(),
           .has_keys = !plan.spec().match_on().empty(),
           .share = lists > 0 ? probes / lists : 1,
           .probes = probes};

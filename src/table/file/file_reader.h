@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/arithmetic.h"
 #include "table/file/file_bytes.h"
 #include "table/file/vector_sink.h"
 #include "table/snapshot.pb.h"
@@ -16,6 +17,9 @@ namespace nearjoin::table {
 
 // How many rows have each vector length. It may be scaled up from a sample.
 using LengthCounts = std::map<uint64_t, uint64_t>;
+
+// The planner allows every read this much for decoding.
+inline constexpr uint64_t kUsualDecodingBytes = 8 * kMiB;
 
 struct SurveyRequest {
   int vector_column = -1;  // -1: the file has none.
@@ -28,6 +32,7 @@ struct Survey {
   std::vector<uint64_t> cuts;
   std::vector<SeekPoints> seek_points;
   uint64_t attribute_bytes = 0;  // In memory, estimated from above.
+  uint64_t decoding_bytes = 0;   // To read even one vector: a page or batch that only decompresses whole.
 };
 
 class FileReader {

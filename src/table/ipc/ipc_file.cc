@@ -114,7 +114,10 @@ class IpcFile : public FileReader {
       kept.add_offsets(all.offsets(i));
       kept.add_before(all.before(i));
     }
-    if (request.vector_column >= 0) survey.lengths = CountLengths(request.vector_column);
+    if (request.vector_column >= 0) {
+      survey.lengths = CountLengths(request.vector_column);
+      survey.decoding_bytes = DecodingBytes(request.vector_column, survey.lengths);
+    }
     for (const int column : request.attribute_columns) survey.attribute_bytes += MemoryOf(column);
     return survey;
   }
@@ -255,6 +258,18 @@ class IpcFile : public FileReader {
       bodies_.clear();
     }
     return lengths;
+  }
+
+  // A compressed batch is held as stored, beside all its vectors.
+  uint64_t DecodingBytes(int column, const LengthCounts& lengths) const {
+    if (lengths.empty()) return 0;
+    const uint64_t row_bytes =
+        lengths.rbegin()->first * PlainType(schema_->field(column)->type())->field(0)->type()->byte_width();
+    uint64_t most = 0;
+    for (const auto& [offset, entry] : entries_) {
+      if (!IsPlainBatch(entry)) most = std::max(most, entry.message->body_length() + entry.rows * row_bytes);
+    }
+    return most;
   }
 
   // Rows of varying size are measured in a few places, and given room to spare.

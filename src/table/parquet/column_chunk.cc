@@ -14,6 +14,8 @@ constexpr uint64_t kUsualHeaderBytes = 1024;
 // Reading through a smaller page is quicker than making a request for the header after it.
 constexpr uint64_t kLeastJumpBytes = 128 << 10;
 constexpr uint64_t kLargePageBytes = 4 << 20;
+// A dictionary, the pages that filled it, and one written without it.
+constexpr int kTellingPages = 4;
 
 }  // namespace
 
@@ -87,11 +89,15 @@ const BufferPtr& ColumnChunk::Body() {
   return body_;
 }
 
+bool ColumnChunk::IsReadInParts(const PageHeader& header) const {
+  const bool is_divisible =
+      !IsCompressed(header) || (codec_->compression_type() == arrow::Compression::SNAPPY && !header.is_v2());
+  return header.plain_bytes > kLargePageBytes && is_divisible && !header.crc;
+}
+
 BufferPtr ColumnChunk::Part(uint64_t offset, uint64_t count) {
   Expect(offset + count <= body_bytes(), "a page is shorter than its header says");
-  const bool is_divisible = !IsCompressed(header()) ||
-                            (codec_->compression_type() == arrow::Compression::SNAPPY && !header().is_v2());
-  if (!body_ && body_bytes() > kLargePageBytes && is_divisible && !header().crc) {
+  if (!body_ && IsReadInParts(header())) {
     if (!large_page_) {
       large_page_.emplace(
           [this](uint64_t at, uint64_t bytes) { return Fetch(page_.body_offset() + at, bytes); },
@@ -130,6 +136,27 @@ ColumnChunk::Dictionary ColumnChunk::ReadDictionary() {
 uint64_t ColumnChunk::MeanEntryBytes() {
   const PageHeader header = PageAt(start_).header;
   return header.plain_bytes / std::max<uint32_t>(header.values, 1);
+}
+
+uint64_t ColumnChunk::DecodingBytes() {
+  uint64_t dictionary = 0;
+  uint64_t most = 0;
+  uint64_t offset = start_;
+  for (int seen = 0; seen < kTellingPages && offset < end_; ++seen) {
+    const Page page = PageAt(offset);
+    const PageHeader& header = page.header;
+    const uint64_t whole = uint64_t{header.stored_bytes} + header.plain_bytes;
+    if (!header.has_data()) {
+      dictionary = whole + header.plain_bytes;
+    } else if (header.encoding != parquet::Encoding::PLAIN) {
+      const uint64_t width = std::max(parquet::GetTypeByteSize(column_->physical_type()), 4);
+      most = std::max(most, whole + header.values * width);
+    } else if (!IsReadInParts(header)) {
+      most = std::max(most, whole);
+    }
+    offset = page.end();
+  }
+  return dictionary + most;
 }
 
 bool ColumnChunk::MoveTo(uint64_t offset) {

@@ -62,6 +62,8 @@ class ColumnChunk {
   Dictionary ReadDictionary();
   // The mean size of the dictionary's entries, from its header alone.
   uint64_t MeanEntryBytes();
+  // The memory to decode a page of numbers, judged by the first few headers.
+  uint64_t DecodingBytes();
 
   // The chunk's pages, at least `spacing_bytes` apart: from its page index, or else by visiting them.
   SeekPoints FindSeekPoints(uint64_t spacing_bytes);
@@ -76,6 +78,7 @@ class ColumnChunk {
   };
 
   bool IsCompressed(const PageHeader& header) const { return codec_ && header.is_compressed; }
+  bool IsReadInParts(const PageHeader& header) const;
   BufferPtr Fetch(uint64_t offset, uint64_t count);
   Page PageAt(uint64_t offset);
   BufferPtr Load(const Page& page);

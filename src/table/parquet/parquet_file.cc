@@ -52,6 +52,7 @@ class ParquetFile : public FileReader {
     RefuseSparseVectors(request.vector_column);
     survey.lengths = CountLengths(VectorLeaf(request.vector_column));
     uint64_t since_cut = 0;
+    std::pair<uint64_t, int> largest_group;
     ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t /*count*/) {
       if (since_cut >= request.spacing_bytes) {
         survey.cuts.push_back(group_starts_[group]);
@@ -61,8 +62,12 @@ class ParquetFile : public FileReader {
                                  ->ColumnChunk(VectorLeaf(request.vector_column))
                                  ->total_uncompressed_size();
       since_cut += bytes;
+      largest_group = std::max(largest_group, std::pair(bytes, group));
       if (bytes > kLargeGroupBytes) SurveyLargeGroup(group, request, survey);
     });
+    if (const auto [bytes, group] = largest_group; bytes > kUsualDecodingBytes) {
+      survey.decoding_bytes = Chunk(group, vector_leaf_, false).DecodingBytes();
+    }
     return survey;
   }
 
