@@ -1,6 +1,9 @@
 #include <spdlog/spdlog.h>
 
 #include <chrono>
+#include <functional>
+#include <optional>
+#include <utility>
 
 #include "cli/commands.h"
 #include "cli/connect.h"
@@ -9,6 +12,7 @@
 #include "cli/spec_options.h"
 #include "job/spec.h"
 #include "job/status.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -26,21 +30,58 @@ std::string NewJobId() {
   return std::format("{:%Y%m%d-%H%M%S}-{}", now, RandomHex(6));
 }
 
-void Follow(Client& client, const JobStatus& status, Console& console) {
+// A cluster waits out a fault of the store for ever. One process gives up, as a rerun loses nothing.
+class StorePatience {
+ public:
+  explicit StorePatience(const JobSettings& settings)
+      : limit_(settings.cluster.patience_seconds.value_or(IsS3(settings.spec.out()) ? kS3Seconds
+                                                                                    : kDiskSeconds)) {}
+
+  void operator()(const JobStatus& status) {
+    const auto now = std::chrono::steady_clock::now();
+    if (std::exchange(progress_, status.progress()) != status.progress()) stuck_since_.reset();
+    if (!status.has_store_fault()) return;
+    if (!stuck_since_) stuck_since_ = now;
+    if (now - *stuck_since_ < limit_) return;
+    throw Error(ErrorKind::kUnavailable, status.store_fault(),
+                "once that is mended, run the same command again to go on from here");
+  }
+
+ private:
+  // An outage passes by itself, and a full disk seldom does.
+  static constexpr double kS3Seconds = 300;
+  static constexpr double kDiskSeconds = 30;
+
+  std::chrono::duration<double> limit_;
+  double progress_ = 0;
+  std::optional<std::chrono::steady_clock::time_point> stuck_since_;
+};
+
+void Follow(Client& client, const JobStatus& status, Console& console,
+            const std::function<void(const JobStatus&)>& check = {}) {
   console.Record({{"job_id", status.job_id()}});
   const JobStatus outcome = [&] {
     ProgressLine progress;
     return client.Await(status, [&](const JobStatus& latest) {
       if (!console.quiet) progress.Show(latest);
+      if (check) check(latest);
     });
   }();
   ReportOutcome(outcome, console);
 }
 
+JobStatus Submit(Client& client, const std::string& job_id, const JobSettings& settings) {
+  JobStatus status = client.Submit(job_id, settings.spec);
+  if (!settings.job_id.empty() && HasEnded(status)) {
+    spdlog::warn("job {} has already ended, and this is its report; a new run needs a new --job-id", job_id);
+  }
+  return status;
+}
+
 void RunInProcess(const JobSettings& settings, Console& console) {
   Client client = StartInProcess(settings.machine, settings.cluster.patience_seconds);
   try {
-    Follow(client, client.Submit(settings.job_id, settings.spec), console);
+    Follow(client, Submit(client, settings.job_id, settings), console, StorePatience(settings));
   } catch (const Interrupted&) {
     console.Fail(ExitCode::kInterrupted, "interrupted", "run the same command again to go on from here");
   }
@@ -55,7 +96,7 @@ void RunOnCluster(const JobSettings& settings, Console& console) {
   console.Record({{"job_id", job_id}});
   std::optional<JobStatus> accepted;
   try {
-    accepted = client.Submit(job_id, settings.spec);
+    accepted = Submit(client, job_id, settings);
     if (!settings.detach || HasEnded(*accepted)) return Follow(client, *accepted, console);
     console.Record(JobToJson(*accepted));
     console.Say("{}", job_id);

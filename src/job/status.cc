@@ -35,4 +35,9 @@ void Add(Counters& sum, const Counters& more) {
   }
 }
 
+void SetWaitingForStore(JobStatus& status, const std::string& fault) {
+  status.set_activity("waiting for the store: " + fault);
+  status.set_store_fault(fault);
+}
+
 }  // namespace nearjoin

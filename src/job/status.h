@@ -13,4 +13,6 @@ inline bool HasEnded(const JobStatus& status) { return status.state() > JobStatu
 
 void Add(Counters& sum, const Counters& more);
 
+void SetWaitingForStore(JobStatus& status, const std::string& fault);
+
 }  // namespace nearjoin

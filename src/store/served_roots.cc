@@ -11,12 +11,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Empty if the path cannot be followed.
-std::string Resolve(const std::string& url) {
-  std::error_code unreadable;
-  return IsS3(url) ? url : fs::weakly_canonical(url, unreadable).string();
-}
-
 // Dot segments and zero bytes make a URL name something other than what its prefix says.
 bool IsPlain(const std::string& url) {
   const std::string closed = url + "/";
@@ -28,7 +22,7 @@ bool IsPlain(const std::string& url) {
 
 ServedRoots::ServedRoots(const std::vector<std::string>& roots) {
   for (const std::string& root : roots) {
-    roots_.push_back(Resolve(NormalizeUrl(root)));
+    roots_.push_back(FollowLinks(NormalizeUrl(root)));
     if (roots_.back().empty()) {
       throw Error(ErrorKind::kUsage, std::format("cannot serve {}", root), "check the folder's permissions");
     }
@@ -45,14 +39,14 @@ void ServedRoots::CheckResolved(const std::string& url, const std::string& resol
 }
 
 void ServedRoots::CheckRead(const std::string& url) const {
-  if (!roots_.empty()) CheckResolved(url, Resolve(url));
+  if (!roots_.empty()) CheckResolved(url, FollowLinks(url));
 }
 
 void ServedRoots::CheckWrite(const std::string& url) const {
   if (roots_.empty()) return;
   CheckRead(url);
   const fs::path path(url);
-  if (!IsS3(url)) CheckResolved(url, fs::path(Resolve(path.parent_path())) / path.filename());
+  if (!IsS3(url)) CheckResolved(url, fs::path(FollowLinks(path.parent_path())) / path.filename());
 }
 
 }  // namespace nearjoin

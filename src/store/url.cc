@@ -52,6 +52,11 @@ bool IsWithin(std::string_view url, std::string_view folder) {
          (url.size() == folder.size() || folder.ends_with('/') || url[folder.size()] == '/');
 }
 
+std::string FollowLinks(const std::string& url) {
+  std::error_code unreadable;
+  return IsS3(url) ? url : fs::weakly_canonical(url, unreadable).string();
+}
+
 bool HasScheme(std::string_view text) {
   const size_t colon = text.find(':');
   return colon != std::string_view::npos && arrow::util::IsValidUriScheme(text.substr(0, colon)) &&

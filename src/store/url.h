@@ -13,6 +13,9 @@ inline bool IsS3(std::string_view url) { return url.starts_with(kS3Scheme); }
 // Whether `url` is `folder` or lies below it.
 bool IsWithin(std::string_view url, std::string_view folder);
 
+// Where `url` leads by way of symbolic links. Empty if the path cannot be followed.
+std::string FollowLinks(const std::string& url);
+
 // Whether `text` starts with a scheme, as in s3://bucket or file:/path.
 bool HasScheme(std::string_view text);
 

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "delta/log.h"
+#include "store/url.h"
 
 namespace nearjoin::table {
 namespace {
@@ -87,12 +88,19 @@ void AddPartitions(const std::string& root, Listing& listing) {
   }
 }
 
+// The folder above the first wildcard.
+std::optional<std::string> GlobRoot(const std::string& url) {
+  const size_t wildcard = url.find_first_of("*?[");
+  if (wildcard == std::string::npos) return std::nullopt;
+  return url.substr(0, url.rfind('/', wildcard));
+}
+
 Listing ListFolderOrGlob(Store& store, const std::string& url, Pool& pool) {
   std::string root = url;
   Segments pattern;
   std::vector<ObjectInfo> objects = store.List(url);
-  if (const size_t wildcard = url.find_first_of("*?["); objects.empty() && wildcard != std::string::npos) {
-    root = url.substr(0, url.rfind('/', wildcard));
+  if (const auto glob_root = GlobRoot(url); glob_root && objects.empty()) {
+    root = *glob_root;
     pattern = SegmentsBelow(root, url);
     objects = ListGlob(store, root, url, pool);
   }
@@ -162,6 +170,16 @@ Listing ListTable(Store& store, const TableSpec& spec, Pool& pool) {
                 "leave the version out");
   }
   return listing;
+}
+
+bool WouldTakeIn(const std::string& table_url, const std::string& url) {
+  if (url == table_url) return true;
+  const auto is_visible_in = [&](const std::string& root) {
+    return url != root && IsWithin(url, root) && std::ranges::none_of(SegmentsBelow(root, url), IsHidden);
+  };
+  const auto root = GlobRoot(table_url);
+  return is_visible_in(table_url) || (root && is_visible_in(*root) &&
+                                      Matches(SegmentsBelow(*root, table_url), SegmentsBelow(*root, url)));
 }
 
 }  // namespace nearjoin::table

@@ -30,4 +30,7 @@ struct Listing {
 
 Listing ListTable(Store& store, const TableSpec& spec, Pool& pool);
 
+// Whether a file or folder written at `url` would be part of the table at `table_url`, or replace a part.
+bool WouldTakeIn(const std::string& table_url, const std::string& url);
+
 }  // namespace nearjoin::table

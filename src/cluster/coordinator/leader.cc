@@ -239,8 +239,7 @@ void Leader::End(Job& job, Outcome proposal) {
     job.last_status = proposal.status();
   }
   const auto failed = [this, plan = job.plan](const Error& error) {
-    if (error.kind() != ErrorKind::kUnavailable)
-      Ended(plan, Failed(nearjoin::StatusOf(*plan), ToFailure(error)).status());
+    if (!Delays(*plan, error)) Ended(plan, Failed(nearjoin::StatusOf(*plan), ToFailure(error)).status());
   };
   scope_.Persist(
       0,
@@ -254,10 +253,17 @@ void Leader::End(Job& job, Outcome proposal) {
             0, [ledger = Ledger(runtime_.store(), plan->state_url()), status] { return ledger.End(status); },
             [this, plan](const JobStatus& ending) { Ended(plan, ending); },
             [this, plan, status](const Error& error) {
-              if (error.kind() != ErrorKind::kUnavailable) Ended(plan, status);
+              if (!Delays(*plan, error)) Ended(plan, status);
             });
       },
       failed);
+}
+
+bool Leader::Delays(const Plan& plan, const Error& error) {
+  if (error.kind() != ErrorKind::kUnavailable) return false;
+  const auto job = jobs_.find(plan.job_id());
+  if (job != jobs_.end()) job->second.store_fault = ToFailure(error).message();
+  return true;
 }
 
 void Leader::Ended(const std::shared_ptr<const Plan>& plan, const JobStatus& status) {
@@ -331,6 +337,7 @@ JobStatus Leader::StatusOf(const Job& job) const {
   JobStatus status = job.last_status.value_or(nearjoin::StatusOf(*job.plan));
   status.set_state(running ? JobStatus::RUNNING : JobStatus::QUEUED);
   if (running) status.set_activity(job.ending ? "committing" : "starting");
+  if (!job.store_fault.empty()) SetWaitingForStore(status, job.store_fault);
   return status;
 }
 

@@ -35,6 +35,7 @@ class Leader {
     std::shared_ptr<const Plan> plan;
     bool ending = false;
     std::optional<JobStatus> last_status;  // Its figures, while it ends.
+    std::string store_fault;               // The latest to hold up its ending.
     std::map<uint64_t, Caller> watchers;
   };
 
@@ -49,6 +50,8 @@ class Leader {
   void RunNext();
   void CheckRunning();
   void End(Job& job, Outcome proposal);
+  // Whether `error` only holds up the job's ending, in which case its status shows it.
+  bool Delays(const Plan& plan, const Error& error);
   void Ended(const std::shared_ptr<const Plan>& plan, const JobStatus& status);
   void SendOrders(const Address& worker);
   JobStatus StatusOf(const Job& job) const;

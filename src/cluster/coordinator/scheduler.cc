@@ -224,7 +224,7 @@ JobStatus Scheduler::Status() const {
   if (!leases_) return status;
   counters.set_tasks_redone(counters.tasks_redone() + leases_->repeats());
   if (!trouble_.empty() && now - trouble_at_ < kTroubleShownSeconds) {
-    status.set_activity("waiting for the store: " + trouble_);
+    SetWaitingForStore(status, trouble_);
   } else if (workers_.empty()) {
     status.set_activity(std::format("waiting for workers with {} MiB", plan_.worker_bytes() / kMiB));
   } else {

@@ -10,6 +10,8 @@
 #include "job/ledger.h"
 #include "job/lifecycle/planner.h"
 #include "job/spec.h"
+#include "store/url.h"
+#include "table/listing.h"
 
 namespace nearjoin {
 namespace {
@@ -21,6 +23,19 @@ Plan RequireSameJob(Plan earlier, const JobSpec& spec) {
   throw Error(ErrorKind::kUsage,
               std::format("job id '{}' was used before, with other options", earlier.job_id()),
               "give this job its own --job-id");
+}
+
+// Such an output would replace an input file, or spoil the table for its next reader.
+void RequireOutsideInputs(const JobSpec& spec) {
+  for (const std::string& input : {spec.queries().url(), spec.base().url(), spec.index()}) {
+    if (input.empty()) continue;
+    const std::string target = FollowLinks(input);
+    if (table::WouldTakeIn(input, spec.out()) ||
+        (!target.empty() && table::WouldTakeIn(target, FollowLinks(spec.out())))) {
+      throw Error(ErrorKind::kUsage, std::format("--out {} is within the input {}", spec.out(), input),
+                  "write the result somewhere else");
+    }
+  }
 }
 
 // Of two jobs, the one with the later time owns the output, and clocks may disagree. An earlier job is
@@ -97,6 +112,7 @@ Plan Admit(Store& store, const Submission& submission, Pool& store_pool) {
                 "an --out that ends in .parquet is written as one file");
   }
   PinInputs(plan, store, store_pool);
+  RequireOutsideInputs(spec);
   if (!named) {
     if (auto interrupted = FindInterrupted(ledger, plan)) return *interrupted;
   }

@@ -132,7 +132,11 @@ JobStatus Publish(Store& store, const Plan& plan, Outcome proposal, int64_t now_
 void Sweep(Store& store, const Plan& plan, Pool& pool) {
   const Ledger ledger(store, plan.state_url());
   const auto outcome = ledger.ReadOutcome(plan.job_id());
-  if (!outcome) return;
+  if (!outcome) {
+    // Another process ran the same job and forgot it, before this one wrote an ending.
+    if (plan.spec().single_file() && !ledger.ReadPlan(plan.job_id())) ledger.Forget(plan.job_id());
+    return;
+  }
   const std::string folder = PartRoot(plan) + "/" + PartFolder(plan);
   if (outcome->parts().empty()) {
     store.DeleteFolder(folder);
