@@ -17,6 +17,8 @@ add_link_options(LINKER:--as-needed)
 if(NEARJOIN_SANITIZE)
   add_compile_options(-fsanitize=${NEARJOIN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${NEARJOIN_SANITIZE})
+  # Otherwise Abseil's hash tables change their layout, and no longer match its prebuilt library.
+  add_compile_definitions(NDEBUG_SANITIZER)
 endif()
 
 find_package(Arrow REQUIRED)

@@ -7,7 +7,7 @@ CONDA ?= $(firstword $(shell command -v micromamba mamba conda))
 export PATH := $(ENV_DIR)/bin:$(PATH)
 export AWS_EC2_METADATA_DISABLED := true
 
-.PHONY: all configure demo dist wheel bench test lint format
+.PHONY: all configure demo dist wheel bench test sanitize lint format
 
 all: configure
 	cmake --build $(BUILD_DIR) --target nearjoin
@@ -53,6 +53,13 @@ test: configure
 	cmake --build $(BUILD_DIR)
 	ctest --test-dir $(BUILD_DIR) --output-on-failure --parallel
 	NEARJOIN_BIN=$(abspath $(BUILD_DIR))/bin/nearjoin pytest -q --numprocesses auto --maxprocesses 8
+
+sanitize:
+	$(MAKE) configure BUILD_DIR=build-asan SANITIZE=address,undefined
+	cmake --build build-asan --target nearjoin kernel_test ivf_test job_test
+	scripts/sanitize.sh build-asan kernel_test ivf_test job_test
+	$(MAKE) BUILD_DIR=build-tsan SANITIZE=thread
+	scripts/sanitize.sh build-tsan
 
 CXX_FILES = $(shell find src tests bench -name '*.cc' -o -name '*.h')
 
