@@ -11,7 +11,8 @@ mkdir -p "$work/reports"
 
 # Reports go to files, since a cluster rides out the death of a node and no test would notice.
 to_files=log_path=$work/reports/report
-export ASAN_OPTIONS=$to_files
+# The prebuilt protobuf grows repeated fields without updating their annotations.
+export ASAN_OPTIONS=$to_files:detect_container_overflow=0
 export UBSAN_OPTIONS=$to_files:print_stacktrace=1
 export TSAN_OPTIONS=$to_files:suppressions=$PWD/scripts/tsan-suppressions.txt
 export NEARJOIN_BIN=$build/bin/nearjoin
