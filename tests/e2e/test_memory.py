@@ -28,14 +28,18 @@ def run_measured(nearjoin, *arguments):
     return json.loads(stdout), peak_kib / 1024
 
 
-@pytest.mark.parametrize("large", ["base", "queries"])
-def test_a_table_four_times_the_memory_finishes_within_it(nearjoin, tmp_path, large):
+@pytest.mark.parametrize(
+    ("large", "options"),
+    [("base", []), ("queries", []), ("base", ["--approx", "--lists", 1, "--nprobe", 1])],
+    ids=["base", "queries", "one list"],
+)
+def test_a_table_four_times_the_memory_finishes_within_it(nearjoin, tmp_path, large, options):
     rng = np.random.default_rng(1)
     rows = 4 * LIMIT_MIB * 2**20 // (64 * 4)
     tables = {"base": 300, "queries": 300} | {large: rows}
     vectors = {name: rng.random((count, 64), np.float32) - 0.5 for name, count in tables.items()}
     queries, base = make_table(vectors["queries"]), make_table(vectors["base"])
-    join = write_inputs(tmp_path, queries, base, row_group_size=100_000)
+    join = write_inputs(tmp_path, queries, base, row_group_size=100_000) + options
 
     report, peak = run_measured(nearjoin, *join, "-k", 3, "--memory", f"{LIMIT_MIB}M", "--threads", 4)
 
