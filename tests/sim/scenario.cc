@@ -157,12 +157,6 @@ class Scenario {
     for (int number = 0; number < rebuilds; ++number) {
       const Job& again = jobs_.emplace_back(IndexJobFor(join, std::format("{}again{}", join.id, number)));
       Submit(again, index, seconds + dice_.LogReal(0.1, 10));
-      // A third build can replace the version that another is pinning, and a clean-up then take its files.
-      world_.timeline.After(0, [this, &first, &again, rebuilds, index] {
-        if (rebuilds < 2 || keeps_replaced_files_) return;
-        auditor_.Expect(first, index);
-        auditor_.Expect(again, index);
-      });
     }
     after_version_.emplace(first.id, [this, &join, rebuilds, answer = RightAnswer(join)] {
       Submit(join, answer, dice_.LogReal(0.01, 3));

@@ -118,7 +118,14 @@ Plan Admit(Store& store, const Submission& submission, Pool& store_pool) {
   }
   LayOut(plan);
 
-  RequirePutIfAbsent(store, PartRoot(plan) + "/" + PartFolder(plan));
+  const std::string folder = PartRoot(plan) + "/" + PartFolder(plan);
+  RequirePutIfAbsent(store, folder);
+  // From now on the probe tells a clean-up to spare the pinned files, which a refresh keeps. Until now,
+  // another build could replace them and a clean-up take them.
+  if (plan.has_index() && delta::PinOutput(store, spec.out()) != plan.pinned_version()) {
+    store.DeleteFolder(folder);
+    return Admit(store, submission, store_pool);
+  }
   return RequireSameJob(ledger.Accept(plan), spec);
 }
 
