@@ -11,6 +11,17 @@ namespace {
 using testing::IsEmpty;
 using testing::SizeIs;
 
+// Lets a rival act just before the next put-if-absent.
+class RacedStore : public MemoryStore {
+ public:
+  bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
+    if (rival) std::exchange(rival, nullptr)();
+    return MemoryStore::PutIfAbsent(url, bytes);
+  }
+
+  std::function<void()> rival;
+};
+
 class LifecycleTest : public testing::Test {
  protected:
   LifecycleTest() {
@@ -47,7 +58,7 @@ class LifecycleTest : public testing::Test {
     Sweep(store, plan, pool);
   }
 
-  MemoryStore store;
+  RacedStore store;
   Pool pool;
   uint64_t submissions = 0;
   const std::string state_url = LocalStateUrl(Spec());
@@ -93,6 +104,20 @@ TEST_F(LifecycleTest, ARerunDoesNotTakeUpACancelledJob) {
   const Plan first = Submit();
   Decide(first, JobStatus::CANCELLED);
   EXPECT_NE(Submit().run_id(), first.run_id());
+}
+
+TEST_F(LifecycleTest, ADamagedPlanDoesNotBlockLaterJobs) {
+  const Plan first = Submit();
+  store.Put(state_url + "/jobs/" + first.job_id() + "/plan.json", "{");
+  EXPECT_NE(Submit().run_id(), first.run_id());
+}
+
+TEST_F(LifecycleTest, ASubmitThatLosesTheRaceForItsIdLeavesNoFolder) {
+  Plan winner;
+  store.rival = [&] { winner = Submit("job"); };
+  const Plan accepted = Submit("job");
+  EXPECT_EQ(accepted.run_id(), winner.run_id());
+  EXPECT_THAT(store.ListNames(state_url + "/jobs/job/scratch"), testing::ElementsAre(winner.run_id()));
 }
 
 TEST_F(LifecycleTest, CleanFreesTheWorkingFilesOfAJobAbandonedBeforePublishing) {

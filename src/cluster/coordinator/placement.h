@@ -21,7 +21,7 @@ class Placement {
 
   // Gives new workers their stripes, and poor stripes more copies.
   void Repair(double now);
-  // Lets an idle worker take a copy of the stripe that it waits for, unless one is on its way.
+  // Adds a copy of the stripe that an idle worker waits for, best on that worker, unless one is on its way.
   bool Relieve(const Address& worker, uint32_t stripe, double now);
 
   void FillOrders(const Address& worker, Orders& orders) const;
@@ -44,7 +44,7 @@ class Placement {
   void Drop(const Address& worker, uint32_t index);
   void Fill(const Address& worker, double now);
   bool AddCopy(uint32_t index, double now);
-  // Makes room for one more stripe, if need be by dropping one that has more than `spare` copies.
+  // Makes room for one more stripe, if need be by dropping one with at least `spare` other copies ready.
   bool MakeRoom(const Address& worker, size_t spare);
 
   Layout layout_;

@@ -38,18 +38,23 @@ void RequireOutsideInputs(const JobSpec& spec) {
   }
 }
 
+// A job whose plan is damaged will never run, and must not keep others from running.
+std::optional<Plan> ReadPlanIfSound(const Ledger& ledger, const std::string& job_id) {
+  try {
+    return ledger.ReadPlan(job_id);
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    return std::nullopt;
+  }
+}
+
 // Of two jobs, the one with the later time owns the output, and clocks may disagree. An earlier job is
 // either still in the queue, or in the version of the output that is pinned after this.
 int64_t TimeAfterQueue(const Ledger& ledger, int64_t now_us, Pool& store_pool) {
   const std::vector<std::string> queued = ledger.QueuedJobs();
   std::vector<int64_t> times(queued.size() + 1, now_us);
   store_pool.ParallelFor(queued.size(), [&](size_t job) {
-    try {
-      if (const auto plan = ledger.ReadPlan(queued[job])) times[job] = plan->submitted_us() + 1;
-    } catch (const Error& error) {
-      // A job whose plan is damaged will never run.
-      if (error.kind() == ErrorKind::kUnavailable) throw;
-    }
+    if (const auto plan = ReadPlanIfSound(ledger, queued[job])) times[job] = plan->submitted_us() + 1;
   });
   return std::ranges::max(times);
 }
@@ -63,7 +68,7 @@ bool CanGoOn(const Ledger& ledger, const std::string& job_id) {
 // Its layout must still fit in memory, and no other job may have written the output since.
 std::optional<Plan> FindInterrupted(const Ledger& ledger, const Plan& wanted) {
   for (const std::string& job_id : ledger.QueuedJobs()) {
-    auto plan = ledger.ReadPlan(job_id);
+    auto plan = ReadPlanIfSound(ledger, job_id);
     if (plan && MessageDifferencer::Equivalent(plan->spec(), wanted.spec()) &&
         MessageDifferencer::Equivalent(plan->queries(), wanted.queries()) &&
         MessageDifferencer::Equivalent(plan->base(), wanted.base()) &&
@@ -126,7 +131,10 @@ Plan Admit(Store& store, const Submission& submission, Pool& store_pool) {
     store.DeleteFolder(folder);
     return Admit(store, submission, store_pool);
   }
-  return RequireSameJob(ledger.Accept(plan), spec);
+  Plan accepted = ledger.Accept(plan);
+  // A clean-up would take the folder of a submit that lost the race for a job that never ends.
+  if (accepted.run_id() != plan.run_id()) store.DeleteFolder(folder);
+  return RequireSameJob(std::move(accepted), spec);
 }
 
 }  // namespace nearjoin
