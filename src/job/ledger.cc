@@ -121,8 +121,14 @@ void Ledger::SaveProgress(const std::string& job_id, const std::string& run_id, 
 std::vector<Receipt> Ledger::ReadProgress(const Plan& plan, Pool& store_pool) const {
   const auto files = store_.List(JobFile(state_url_, plan.job_id(), kProgress));
   std::vector<Progress> records(files.size());
-  store_pool.ParallelFor(files.size(),
-                         [&](size_t file) { ReadRecord(store_, files[file].url, records[file]); });
+  store_pool.ParallelFor(files.size(), [&](size_t file) {
+    try {
+      ReadRecord(store_, files[file].url, records[file]);
+    } catch (const Error& error) {
+      if (error.kind() == ErrorKind::kUnavailable) throw;
+      records[file].Clear();  // The tasks of a damaged record are simply done again.
+    }
+  });
   std::vector<Receipt> receipts;
   for (const Progress& record : records) {
     if (record.run_id() != plan.run_id()) continue;

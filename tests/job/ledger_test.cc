@@ -51,5 +51,16 @@ TEST_F(LedgerTest, ADamagedRecordIsNamed) {
   }
 }
 
+TEST_F(LedgerTest, DamagedProgressCostsOnlyItsOwnReceipts) {
+  Progress progress;
+  progress.add_receipts()->mutable_task()->set_index(7);
+  ledger.SaveProgress("job", "run", 1, progress);
+  store.Put("/state/jobs/job/progress/damaged.json", R"({"format_version": 1, "rece)");
+  Pool pool;
+  const auto receipts = ledger.ReadProgress(PlanOf("run"), pool);
+  ASSERT_EQ(receipts.size(), 1);
+  EXPECT_EQ(receipts[0].task().index(), 7);
+}
+
 }  // namespace
 }  // namespace nearjoin
