@@ -33,14 +33,6 @@ def fetch(url, token, data=None):
         return response.read().decode()
 
 
-def is_running(pid):
-    try:
-        process = psutil.Process(pid)
-        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
-    except psutil.NoSuchProcess:
-        return False
-
-
 @dataclass
 class Nearjoin:
     """Arguments may be paths or numbers. `env` adds to the environment, for one call or for all."""
@@ -86,6 +78,8 @@ class Cluster:
         self.page_token = (folder / "credentials/page.token").read_text().strip()
         description = json.loads(self.file.read_text())
         self.address, self.nodes = description["address"], description["nodes"]
+        # These know their start times, so a stranger that inherits a dead node's id is never signalled.
+        self._processes = {id(node): psutil.Process(node["pid"]) for node in self.nodes}
         self.coordinators = [node for node in self.nodes if node["role"] == "coordinator"]
         self.workers = [node for node in self.nodes if node["role"] == "worker"]
 
@@ -96,20 +90,33 @@ class Cluster:
         page = self.status()["page_url"].split("/")[2]
         return next(node for node in self.coordinators if page in node["command"])
 
+    def is_running(self, node):
+        process = self._processes[id(node)]
+        try:
+            return process.is_running() and (
+                process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+            )
+        except psutil.NoSuchProcess:
+            return False
+
+    def signal(self, node, number):
+        self._processes[id(node)].send_signal(number)
+
     def kill(self, node):
-        os.kill(node["pid"], signal.SIGKILL)
-        wait_until(lambda: not is_running(node["pid"]))
+        self.signal(node, signal.SIGKILL)
+        wait_until(lambda: not self.is_running(node))
 
     def pause(self, node):
-        os.kill(node["pid"], signal.SIGSTOP)
+        self.signal(node, signal.SIGSTOP)
 
     def resume(self, node):
-        os.kill(node["pid"], signal.SIGCONT)
+        self.signal(node, signal.SIGCONT)
 
     def restart(self, node):
         """Starts a killed node again, by its recorded command."""
         quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
         node["pid"] = self.nearjoin.start(*node["command"][1:], env=self.env, **quiet).pid
+        self._processes[id(node)] = psutil.Process(node["pid"])
 
     def add_worker(self):
         """Starts one more like the first, on any free port. Nearjoin.close ends it, and `down` does not."""

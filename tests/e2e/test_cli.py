@@ -11,7 +11,7 @@ import subprocess
 import psutil
 import pytest
 from deltalake import DeltaTable
-from harness import CANCELLED, INPUT, INTERRUPTED, UNAVAILABLE, USAGE, WRONG_RESULT, is_running, wait_until
+from harness import CANCELLED, INPUT, INTERRUPTED, UNAVAILABLE, USAGE, WRONG_RESULT, wait_until
 from oracle import read_table
 
 
@@ -231,7 +231,7 @@ def test_down_stops_restarted_nodes_and_spares_strangers(start_cluster):
         spared = stranger.poll() is None
         stranger.kill()
     assert spared
-    assert not any(is_running(node["pid"]) for node in cluster.nodes)
+    assert not any(cluster.is_running(node) for node in cluster.nodes)
 
 
 def test_a_cluster_that_cannot_start_says_why_and_leaves_nothing(nearjoin, tmp_path):
@@ -239,7 +239,8 @@ def test_a_cluster_that_cannot_start_says_why_and_leaves_nothing(nearjoin, tmp_p
     up = ["cluster", "up", "--workers", 2, "--dir", tmp_path / "cluster", "--state", tmp_path / "file/state"]
     assert str(tmp_path / "file") in nearjoin.run(*up, code=INPUT).stderr
     nodes = json.loads((tmp_path / "cluster/cluster.json").read_text())["nodes"]
-    assert not any(is_running(node["pid"]) for node in nodes)
+    running = [process.info["cmdline"] for process in psutil.process_iter(["cmdline"])]
+    assert not any(node["command"] in running for node in nodes)
 
 
 def test_a_taken_port_is_named(nearjoin, tmp_path):

@@ -3,7 +3,6 @@
 import fcntl
 import os
 import shutil
-import signal
 import struct
 import subprocess
 import time
@@ -81,7 +80,7 @@ def test_an_accepted_job_survives(nearjoin, disk, start_cluster, tmp_path, secon
             cluster.kill(node)
 
     for node in cluster.nodes:
-        os.kill(node["pid"], signal.SIGSTOP)
+        cluster.pause(node)
     disk.lose_power(kill_all)
     for node in cluster.nodes:
         cluster.restart(node)

@@ -1,6 +1,5 @@
 """Seeded faults on the processes of a local cluster."""
 
-import os
 import random
 import shutil
 import signal
@@ -9,7 +8,7 @@ from collections.abc import Callable, Generator
 from pathlib import Path
 from typing import Any
 
-from tests.e2e.harness import Cluster, is_running
+from tests.e2e.harness import Cluster
 from tests.e2e.minio import Minio
 from tests.faults import network
 from tests.faults.record import Crash, Fault, Recorder
@@ -109,8 +108,8 @@ class Nemesis:
         self._recorder.add(Fault(name, folder_of(node).name if node else "", time.time(), self._activity))
 
     def _signal(self, node: Node, number: signal.Signals) -> bool:
-        if is_running(node["pid"]):
-            os.kill(node["pid"], number)
+        if self._cluster.is_running(node):
+            self._cluster.signal(node, number)
             return True
         log = folder_of(node) / "node.log"
         tail = log.read_text(errors="replace")[-1000:] if log.is_file() else ""
@@ -123,7 +122,7 @@ class Nemesis:
 
     def _kill_all(self, nodes: list[Node]) -> Harm:
         for node in nodes:
-            is_lost_for_good = folder_of(node) in self._harmed and not is_running(node["pid"])
+            is_lost_for_good = folder_of(node) in self._harmed and not self._cluster.is_running(node)
             if not is_lost_for_good and self._signal(node, signal.SIGSTOP):
                 self._cluster.kill(node)
             self._harmed.add(folder_of(node))
