@@ -15,6 +15,8 @@ namespace nearjoin {
 namespace {
 
 constexpr double kPollSeconds = 2;
+constexpr double kDrainSeconds = 5;
+constexpr double kDrainPollSeconds = 0.05;
 constexpr size_t kEndedJobsKept = 50;
 
 }  // namespace
@@ -251,7 +253,9 @@ void Leader::End(Job& job, Outcome proposal) {
         report.set_seconds(report.seconds() + report.committing_seconds());
         scope_.Persist(
             0, [ledger = Ledger(runtime_.store(), plan->state_url()), status] { return ledger.End(status); },
-            [this, plan](const JobStatus& ending) { Ended(plan, ending); },
+            [this, plan](const JobStatus& ending) {
+              AwaitWorkers(plan, ending, runtime_.Now() + kDrainSeconds);
+            },
             [this, plan, status](const Error& error) {
               if (!Delays(*plan, error)) Ended(plan, status);
             });
@@ -264,6 +268,19 @@ bool Leader::Delays(const Plan& plan, const Error& error) {
   const auto job = jobs_.find(plan.job_id());
   if (job != jobs_.end()) job->second.store_fault = ToFailure(error).message();
   return true;
+}
+
+// A job that is cut short has writes under way. Were it swept and announced first, they would be left behind.
+void Leader::AwaitWorkers(const std::shared_ptr<const Plan>& plan, const JobStatus& status, double deadline) {
+  const auto is_at_work = [&](const Roster::Member& member) {
+    return member.alive &&
+           (member.latest.run_id() == plan->run_id() || member.latest.leaving_run_id() == plan->run_id());
+  };
+  if (options_.alone || status.state() == JobStatus::COMMITTED || runtime_.Now() > deadline ||
+      std::ranges::none_of(roster_.members() | std::views::values, is_at_work)) {
+    return Ended(plan, status);
+  }
+  scope_.After(kDrainPollSeconds, [=, this] { AwaitWorkers(plan, status, deadline); });
 }
 
 void Leader::Ended(const std::shared_ptr<const Plan>& plan, const JobStatus& status) {

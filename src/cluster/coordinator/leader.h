@@ -52,6 +52,7 @@ class Leader {
   void End(Job& job, Outcome proposal);
   // Whether `error` only holds up the job's ending, in which case its status shows it.
   bool Delays(const Plan& plan, const Error& error);
+  void AwaitWorkers(const std::shared_ptr<const Plan>& plan, const JobStatus& status, double deadline);
   void Ended(const std::shared_ptr<const Plan>& plan, const JobStatus& status);
   void SendOrders(const Address& worker);
   JobStatus StatusOf(const Job& job) const;

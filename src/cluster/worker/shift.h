@@ -17,6 +17,8 @@ class Shift {
   Shift(Runtime& runtime, const Orders& orders, std::function<void()> report_now);
 
   const std::string& run_id() const { return site_.run_id; }
+  // All background work holds the engine, so this expires once the shift and that work are over.
+  std::weak_ptr<const Engine> engine() const { return site_.engine; }
 
   void Follow(Orders orders);
   void Receive(const Address& from, PeerMessage message);

@@ -46,7 +46,12 @@ class Worker : public Node {
     followed_at_ = runtime_.Now();
     heartbeat_seconds_ = orders.heartbeat_seconds();
 
-    if (shift_ && shift_->run_id() != orders.run_id()) shift_.reset();
+    if (shift_ && shift_->run_id() != orders.run_id()) {
+      left_run_id_ = shift_->run_id();
+      left_engine_ = shift_->engine();
+      shift_.reset();
+      ReportSoon();
+    }
     if (orders.run_id().empty()) return;
     if (!shift_) {
       spdlog::info("working on job {}", orders.job_id());
@@ -62,6 +67,7 @@ class Worker : public Node {
     heartbeat.set_sequence(++sequence_);
     heartbeat.set_threads(options_.threads);
     heartbeat.set_memory_bytes(options_.memory_bytes);
+    if (!left_engine_.expired()) heartbeat.set_leaving_run_id(left_run_id_);
     if (shift_) shift_->Describe(heartbeat);
     return message;
   }
@@ -90,6 +96,8 @@ class Worker : public Node {
   bool in_doubt_ = false;
   bool report_due_ = false;
   std::optional<Shift> shift_;
+  std::string left_run_id_;
+  std::weak_ptr<const Engine> left_engine_;
   Scope scope_;
 };
 
