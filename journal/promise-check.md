@@ -5,38 +5,42 @@ Delta reader. So the promises were listed afresh from the design and the manual,
 ([docs/guarantees.md](../docs/guarantees.md) is that list), and checked against a record of what clients and
 readers saw while nodes failed (`tests/faults/`).
 
-## The run of 200 seeds
+## The last run
 
-On "List the guarantees, and the test that holds each" (fcb73bb), with
-`python -m tests.faults run --seeds 200 --parallel 22 --partitions --dir DIR`. All passed. It took 19 minutes and 84
-CPU-minutes, on 18 cores that other work kept at a load of 100 to 200.
+On `0ae5c16`, "Let workers stop before a cancelled or failed job is swept and announced", with
+`python -m tests.faults run --seeds 200 --parallel 30 --partitions --dir DIR`. All 200 seeds passed, in 6 minutes on 32 cores.
 
 | What | Count |
 |---|---|
-| Jobs | 2,647: 2,223 committed, 156 cancelled, 116 superseded, 152 failed. Each failure named an overwritten input |
-| Committed | 976 EXACT (494 with join options), 715 APPROX, 532 index builds and refreshes; 679 on S3; 390 in several passes |
-| Committed with repairs in their report | 246 lost workers, 167 reloaded stripes, 142 resumed from the store, 32 redid tiles |
-| Faults | 1,842, of which 1,604 came while a job that later committed was unfinished, 238 of them just as `status` showed scoring |
-| Those 1,604 | 652 kills, 444 pauses, 223 cuts, 94 restarts of the cluster, 88 outages of MinIO, 103 new workers |
-| Calls | 8,191, of which 540 had their client killed |
-| Reads | 12,300. 76 met a stopped MinIO, and 3 a replaced version that `clean --retention 0s` was deleting |
+| Jobs | 4,127: 3,438 committed, 279 cancelled, 179 superseded, 231 failed. Each failure named an overwritten input |
+| Committed | 1,453 EXACT (743 with join options), 1,105 APPROX, 880 index builds and refreshes; 961 on S3; 567 in several passes |
+| Committed with repairs in their report | 334 lost workers, 300 reloaded stripes, 240 resumed from the store, 54 redid tiles |
+| Faults | 2,655, of which 2,482 came while a job was unfinished, 463 of them as `status` showed scoring |
+| Those 2,482 | 997 kills, 621 pauses, 399 cuts, 161 restarts of the cluster, 149 outages of MinIO, 155 new workers |
+| Calls | 12,676, of which 706 had their client killed |
+| Reads | 15,985. 40 failed, for causes that the checker allows: a stopped MinIO, or `clean --retention 0s` |
 
 | Verdict | Cases, all held |
 |---|---|
 | The undisturbed result equals brute force (APPROX: true scores, order and k rows; index: each row once) | 1,600 |
-| Finished jobs equal the undisturbed one, and their reports are true | 2,223 |
-| Readers see whole versions | 9,826 |
-| Commits are visible at once, and last | 9,225 |
-| Each committed job is one version, and any other job none | 3,739 |
-| An older job never replaces a newer | 1,304 |
-| One id is one job with one outcome; faults only delay it | 2,647 |
-| Accepted jobs are never forgotten | 4,197 |
-| An overwritten input is named, or unused | 263 |
-| Clients ride through faults, with the right exit code | 8,191 |
+| Finished jobs equal the undisturbed one, and their reports are true | 3,438 |
+| Readers see whole versions | 13,204 |
+| Commits are visible at once, and last | 11,330 |
+| Each committed job is one version, and any other job none | 5,448 |
+| An older job never replaces a newer | 2,332 |
+| One id is one job with one outcome; faults only delay it | 4,127 |
+| Accepted jobs are never forgotten | 6,625 |
+| An overwritten input is named, or unused | 397 |
+| Clients ride through faults, with the right exit code | 12,676 |
 | No node crashes; no secret leaks | 200 |
 
-Seeds 200 to 219 then ran on "Record what the simulator found" (4bea983), and 19 passed. In seed 201 the recorder
-itself stopped, since two overlapping cuts named the same port. With that fixed, it passed too.
+The first full run, on fcb73bb, also passed its 200 seeds, with 2,647 jobs and 1,842 faults. Two runs in between stopped
+for faults of the recorder's own:
+
+- In seed 201, on 4bea983, two overlapping cuts named the same port.
+- In seed 61, on 5f93a47, a reader process died. The recorder knew nodes by process id alone, and at the end of a seed it
+  killed those that were "still running", some of which it had killed long before. With ids wrapping within a minute, that could
+  hit a stranger, which is the likely cause, though no log proves it. It now checks start times too, and the whole run was repeated.
 
 ## What earlier runs found
 
@@ -49,6 +53,9 @@ No wrong row, at any time. Two ways for an accepted job to wait for ever, with t
   103169 MiB" after `cluster up` returned with two of 50 GiB. `test_recovery.py` found it. An exact job now asks only for
   the memory below which its layout would change. APPROX and index builds still ask for all that they were planned
   with, because training and probing size themselves by it.
+
+A Python test found a third bug: after a cancel, a part that was being written landed behind the sweep. The leader now
+waits up to 5 s for its workers to stop.
 
 And one oddity that breaks no promise: coordinators that start together can both lead in epoch 1 for half a second,
 and both start a job. A takeover test had killed the one that stood down, so nothing was taken over. It now kills the
@@ -77,9 +84,9 @@ the program, for 8 seeds each:
 
 ## Not covered
 
-- Tiles here take milliseconds, so few faults fall inside one: 32 jobs redid a tile. The simulator covers that far more densely.
+- Tiles here take milliseconds, so few faults fall inside one: 54 jobs redid a tile. The simulator covers that far more densely.
 - A cut silences a node's listening port, and half the time its open connections, but not the ones that it opens next.
-  Full partitions and power loss need separate machines, with `attach`.
+  Full partitions need separate machines, with `attach`. `test_power_loss.py` drops unsynced writes on one machine.
 - Nodes keep only a log in their folders, so old, empty and damaged folders test little. No disk was filled.
 - Time is checked only loosely: no call may take 180 s. After the final loss of a quarter of the workers and a
-  coordinator, the longest wait of a seed's clients was 7 s at the median and 71 s at worst, on S3.
+  coordinator, the longest wait of a seed's clients in the first run was 7 s at the median and 71 s at worst, on S3.

@@ -35,9 +35,10 @@ version or a second version.
 | 18662, 26592 (over 200 s) | A worker heard by the leader but cut off from its peers cost tens of seconds a step, and nothing said why | It pings its peers, and reports it. Those seeds then waited 24 s and 58 s |
 | 55111 (193 s) | A stripe's only holder was cut off, and the workers that waited for it had no room for a copy | Any worker with room takes it |
 
-One failure was the check's fault. In seed 45297, three builds of one index raced with a clean-up that had no
+In seed 45297, three builds of one index raced with a clean-up that had no
 retention. One build's pinned files were replaced and deleted while it was being accepted, and it failed with the
-documented message. The check now allows a failure in that setting alone.
+documented message. The check was at first relaxed for that setting. On review that was undone, and the gap closed: a
+build now pins again if the index was replaced before its folder could tell a clean-up to wait.
 
 The run of 100,000 seeds was on "Notice a worker that cannot reach its peers", and found only 45297 and 55111.
 Its clients heard 171,691 jobs commit, 22,136 cancelled, 9,584 fail on bad or overwritten input or on ten crashes,
