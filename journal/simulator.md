@@ -44,6 +44,8 @@ The run of 100,000 seeds was on "Notice a worker that cannot reach its peers", a
 Its clients heard 171,691 jobs commit, 22,136 cancelled, 9,584 fail on bad or overwritten input or on ten crashes,
 and 2,100 superseded.
 
+It was repeated on `0ae5c16`, with the strict check: all 100,000 seeds passed, and 173,146 jobs committed.
+
 ## At scale
 
 One query stands for each block, and a tile takes the planner's time for 50M x 64 rows, on one-core workers of
