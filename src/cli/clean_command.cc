@@ -4,8 +4,8 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "delta/clean.h"
+#include "job/clean.h"
 #include "job/ledger.h"
-#include "job/lifecycle/clean.h"
 
 namespace nearjoin {
 namespace {

@@ -4,7 +4,7 @@
 #include "cli/connect.h"
 #include "cli/options.h"
 #include "cli/spec_options.h"
-#include "job/spec.h"
+#include "plan/spec.h"
 #include "tools/generate.h"
 #include "tools/verify.h"
 

@@ -2,8 +2,8 @@
 #include "cli/connect.h"
 #include "cli/options.h"
 #include "cli/spec_options.h"
-#include "job/lifecycle/explain.h"
-#include "job/spec.h"
+#include "plan/spec.h"
+#include "planner/explain.h"
 
 namespace nearjoin {
 namespace {

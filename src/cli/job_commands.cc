@@ -10,8 +10,8 @@
 #include "cli/job_display.h"
 #include "cli/options.h"
 #include "cli/spec_options.h"
-#include "job/spec.h"
-#include "job/status.h"
+#include "plan/spec.h"
+#include "plan/status.h"
 #include "store/url.h"
 
 namespace nearjoin {

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <iostream>
 
-#include "job/status.h"
+#include "plan/status.h"
 
 namespace nearjoin {
 namespace {

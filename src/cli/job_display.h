@@ -5,7 +5,7 @@
 #include <string>
 
 #include "cli/console.h"
-#include "job/job.pb.h"
+#include "plan/job.pb.h"
 
 namespace nearjoin {
 

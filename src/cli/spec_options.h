@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "job/job.pb.h"
+#include "plan/job.pb.h"
 
 namespace nearjoin {
 

@@ -3,7 +3,7 @@
 #include <compare>
 #include <cstdint>
 
-#include "job/plan.pb.h"
+#include "plan/plan.pb.h"
 
 namespace nearjoin {
 

@@ -1,1 +1,1 @@
-nearjoin_layer(job nearjoin_table nearjoin_kernel nearjoin_ivf)
+nearjoin_layer(job nearjoin_planner)

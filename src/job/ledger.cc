@@ -1,7 +1,5 @@
 #include "job/ledger.h"
 
-#include <google/protobuf/util/json_util.h>
-
 #include <format>
 
 #include "base/error.h"
@@ -14,66 +12,14 @@ constexpr const char* kPlan = "plan.json";
 constexpr const char* kOutcome = "outcome.json";
 constexpr const char* kEnding = "ending.json";
 constexpr const char* kProgress = "progress";
-constexpr const char* kScratch = "scratch";
-constexpr const char* kSkipped = "skipped";
-
-std::string JobFile(const std::string& state_url, const std::string& job_id, const std::string& name) {
-  return std::format("{}/jobs/{}/{}", state_url, job_id, name);
-}
 
 }  // namespace
-
-std::string ToJson(const google::protobuf::Message& message) {
-  google::protobuf::util::JsonPrintOptions options;
-  options.preserve_proto_field_names = true;
-  options.unquote_int64_if_possible = true;
-  std::string json;
-  const auto status = google::protobuf::util::MessageToJsonString(message, &json, options);
-  Require(status.ok(), "a message that JSON can hold");
-  return json;
-}
-
-bool ReadRecord(Store& store, const std::string& url, google::protobuf::Message& record) {
-  const auto json = store.Get(url);
-  if (!json) return false;
-  google::protobuf::util::JsonParseOptions options;
-  options.ignore_unknown_fields = true;
-  const auto version_in = [&](google::protobuf::Message& message) -> uint32_t {
-    if (!google::protobuf::util::JsonStringToMessage(*json, &message, options).ok()) return 0;
-    return message.GetReflection()->GetUInt32(message,
-                                              message.GetDescriptor()->FindFieldByName("format_version"));
-  };
-  uint32_t version = version_in(record);
-  if (version == 0) {
-    // A later format may have changed the type of any other field.
-    AnyRecord any;
-    version = version_in(any);
-    if (version <= kRecordVersion)
-      throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url));
-  }
-  if (version != kRecordVersion) {
-    throw Error(ErrorKind::kInput, std::format("the record {} has format version {}", url, version),
-                std::format("this nearjoin reads version {}; use the one that wrote it", kRecordVersion));
-  }
-  return true;
-}
 
 std::string LocalStateUrl(const JobSpec& spec) {
   if (!spec.single_file()) return spec.out() + "/" + delta::kStateFolder;
   const size_t name = spec.out().rfind('/') + 1;
   return std::format("{}.{}.nearjoin", spec.out().substr(0, name), spec.out().substr(name));
 }
-
-std::string ScratchFolder(const Plan& plan) {
-  return JobFile(plan.state_url(), plan.job_id(), kScratch) + "/" + plan.run_id();
-}
-std::string SkippedFolder(const Plan& plan) {
-  return JobFile(plan.state_url(), plan.job_id(), kSkipped) + "/" + plan.run_id();
-}
-std::string PartRoot(const Plan& plan) {
-  return plan.spec().single_file() ? ScratchFolder(plan) : plan.spec().out();
-}
-std::string PartFolder(const Plan& plan) { return delta::DataFolder(plan.run_id()); }
 
 template <typename Record>
 std::optional<Record> Ledger::Read(const std::string& job_id, const char* name) const {

@@ -1,34 +1,19 @@
 // The records of jobs in the shared store. docs/formats.md gives the layout.
 #pragma once
 
-#include <google/protobuf/message.h>
-
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/pool.h"
-#include "job/plan.pb.h"
+#include "plan/folders.h"
+#include "plan/records.h"
 #include "store/store.h"
 
 namespace nearjoin {
 
-inline constexpr uint32_t kRecordVersion = 1;
-inline constexpr int kSkippedRowsShown = 10;
-
-// One line, with the schema's field names and plain numbers.
-std::string ToJson(const google::protobuf::Message& message);
-// False if there is no such object. Throws kInput if it is damaged, or of a later format.
-bool ReadRecord(Store& store, const std::string& url, google::protobuf::Message& record);
-
 // Where a job without a cluster keeps its records: inside or beside its output.
 std::string LocalStateUrl(const JobSpec& spec);
-
-std::string ScratchFolder(const Plan& plan);
-std::string SkippedFolder(const Plan& plan);
-// Part paths are relative to the root; this job's own are in the folder, which is relative too.
-std::string PartRoot(const Plan& plan);
-std::string PartFolder(const Plan& plan);
 
 // Every method may be repeated, and may race with any other on any node.
 class Ledger {

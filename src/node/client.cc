@@ -9,7 +9,7 @@
 #include <utility>
 #include <variant>
 
-#include "job/status.h"
+#include "plan/status.h"
 
 namespace nearjoin {
 namespace {

@@ -57,6 +57,9 @@ class Store {
   virtual void Delete(const std::string& url) = 0;
   // Deletes everything below `folder`, and the folder.
   virtual void DeleteFolder(const std::string& folder) = 0;
+
+  // How many requests so far were answered with "slow down" or timed out, retried ones included.
+  virtual uint64_t TimesOverloaded() const { return 0; }
 };
 
 // What Store::Read throws when the pinned version is gone.

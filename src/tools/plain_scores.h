@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/matrix.h"
-#include "job/job.pb.h"
+#include "plan/job.pb.h"
 
 namespace nearjoin::tools {
 

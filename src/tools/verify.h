@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/pool.h"
-#include "job/job.pb.h"
+#include "plan/job.pb.h"
 #include "store/store.h"
 
 namespace nearjoin {

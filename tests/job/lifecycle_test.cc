@@ -1,8 +1,8 @@
 // Jobs without a cluster, whose process may die between any two records.
+#include "job/admission.h"
+#include "job/clean.h"
+#include "job/commit.h"
 #include "job/ledger.h"
-#include "job/lifecycle/admission.h"
-#include "job/lifecycle/clean.h"
-#include "job/lifecycle/commit.h"
 #include "support/tables.h"
 
 namespace nearjoin {

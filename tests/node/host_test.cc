@@ -4,8 +4,8 @@
 
 #include <thread>
 
-#include "job/status.h"
 #include "node/client.h"
+#include "plan/status.h"
 
 namespace nearjoin {
 namespace {

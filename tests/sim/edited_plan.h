@@ -3,8 +3,8 @@
 
 #include <functional>
 
+#include "job/admission.h"
 #include "job/ledger.h"
-#include "job/lifecycle/admission.h"
 #include "sim/auditor.h"
 
 namespace nearjoin::sim {

@@ -7,7 +7,7 @@
 
 #include "cluster/runtime.h"
 #include "delta/clean.h"
-#include "job/lifecycle/clean.h"
+#include "job/clean.h"
 
 namespace nearjoin::sim {
 

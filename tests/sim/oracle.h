@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "job/job.pb.h"
+#include "plan/job.pb.h"
 #include "sim/tables.h"
 
 namespace nearjoin::sim {

@@ -40,7 +40,7 @@ BUGS = [
         "    if (!open_.empty() && site_.directory.HoldersOf(stripe).empty()) continue;\n"
         "    OpenTile& tile = open_[stripe];\n",
     ),
-    Bug("a tie dropped at the floor", "src/job/stripe.cc", "> floors.id_keys(", ">= floors.id_keys("),
+    Bug("a tie dropped at the floor", "src/join/stripe.cc", "> floors.id_keys(", ">= floors.id_keys("),
     Bug(
         "a log entry without put-if-absent",
         "src/delta/publish.cc",

@@ -2,8 +2,8 @@
 
 #include "base/arithmetic.h"
 #include "cluster/nodes.h"
-#include "job/cost_model.h"
 #include "job/ledger.h"
+#include "planner/cost_model.h"
 #include "sim/edited_plan.h"
 #include "sim/oracle.h"
 #include "sim/process.h"

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string>
 
-#include "job/plan.pb.h"
+#include "plan/plan.pb.h"
 
 namespace nearjoin::sim {
 

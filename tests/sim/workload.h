@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "job/job.pb.h"
+#include "plan/job.pb.h"
 #include "sim/dice.h"
 #include "sim/tables.h"
 

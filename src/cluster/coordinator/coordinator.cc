@@ -5,7 +5,7 @@
 
 #include "cluster/coordinator/election.h"
 #include "cluster/coordinator/leader.h"
-#include "job/status.h"
+#include "plan/status.h"
 
 namespace nearjoin {
 namespace {

@@ -4,11 +4,11 @@
 #include <ranges>
 #include <variant>
 
+#include "job/admission.h"
+#include "job/commit.h"
 #include "job/ledger.h"
-#include "job/lifecycle/admission.h"
-#include "job/lifecycle/commit.h"
-#include "job/spec.h"
-#include "job/status.h"
+#include "plan/spec.h"
+#include "plan/status.h"
 #include "store/url.h"
 
 namespace nearjoin {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "job/status.h"
+#include "plan/status.h"
 
 namespace nearjoin {
 namespace {

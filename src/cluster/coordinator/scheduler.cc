@@ -4,9 +4,9 @@
 #include <ranges>
 
 #include "base/arithmetic.h"
+#include "job/commit.h"
 #include "job/ledger.h"
-#include "job/lifecycle/commit.h"
-#include "job/status.h"
+#include "plan/status.h"
 
 namespace nearjoin {
 namespace {

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "base/hash.h"
-#include "job/spec.h"
+#include "plan/spec.h"
 
 namespace nearjoin {
 namespace {

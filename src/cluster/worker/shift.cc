@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "job/ledger.h"
-#include "job/lifecycle/make_engine.h"
-#include "job/status.h"
+#include "plan/status.h"
+#include "planner/make_engine.h"
 
 namespace nearjoin {
 namespace {

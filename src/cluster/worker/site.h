@@ -8,7 +8,7 @@
 
 #include "cluster/scope.h"
 #include "cluster/task_id.h"
-#include "job/engine.h"
+#include "join/engine.h"
 
 namespace nearjoin {
 

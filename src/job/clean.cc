@@ -1,0 +1,65 @@
+#include "job/clean.h"
+
+#include <algorithm>
+#include <map>
+
+#include "job/commit.h"
+#include "job/ledger.h"
+
+namespace nearjoin {
+namespace {
+
+struct JobFiles {
+  std::vector<ObjectInfo> working;
+  int64_t modified_ms = 0;
+};
+
+std::map<std::string, JobFiles> ListJobs(Store& store, const std::string& state_url) {
+  std::map<std::string, JobFiles> jobs;
+  const std::string root = state_url + "/jobs";
+  for (const ObjectInfo& file : store.List(root)) {
+    const std::string path = file.url.substr(root.size() + 1);
+    const std::string job_id = path.substr(0, path.find('/'));
+    JobFiles& job = jobs[job_id];
+    job.modified_ms = std::max(job.modified_ms, file.modified_ms);
+    if (path.starts_with(job_id + "/scratch/") || path.starts_with(job_id + "/progress/"))
+      job.working.push_back(file);
+  }
+  return jobs;
+}
+
+void GiveUp(const Ledger& ledger, const Plan& plan) {
+  Outcome proposal;
+  *proposal.mutable_status() = StatusOf(plan);
+  proposal.mutable_status()->set_state(JobStatus::CANCELLED);
+  const JobStatus decided = ledger.Decide(proposal).status();
+  // A job that was decided for has not ended, since a paused process may still publish it.
+  if (decided.state() != JobStatus::COMMITTED) ledger.End(decided);
+}
+
+}  // namespace
+
+bool RunHasEnded(Store& store, const std::string& state_url, const std::string& run_id) {
+  const Ledger ledger(store, state_url);
+  const std::string job_id = run_id.substr(0, run_id.rfind('-'));
+  const auto plan = ledger.ReadPlan(job_id);
+  return plan && plan->run_id() == run_id && ledger.ReadEnding(job_id);
+}
+
+std::vector<ObjectInfo> CleanState(Store& store, const StateCleaning& cleaning) {
+  const Ledger ledger(store, cleaning.state_url);
+  std::vector<ObjectInfo> deleted;
+  for (const auto& [job_id, files] : ListJobs(store, cleaning.state_url)) {
+    if (files.working.empty()) continue;
+    if (!ledger.ReadEnding(job_id)) {
+      const auto plan = ledger.ReadPlan(job_id);
+      if (!plan || files.modified_ms >= cleaning.abandoned_before_ms) continue;
+      if (!cleaning.dry_run) GiveUp(ledger, *plan);
+    }
+    if (!cleaning.dry_run) ledger.Retire(job_id);
+    deleted.insert(deleted.end(), files.working.begin(), files.working.end());
+  }
+  return deleted;
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,47 @@
+#include "plan/records.h"
+
+#include <google/protobuf/util/json_util.h>
+
+#include <format>
+
+#include "base/error.h"
+#include "plan/plan.pb.h"
+
+namespace nearjoin {
+
+std::string ToJson(const google::protobuf::Message& message) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  options.unquote_int64_if_possible = true;
+  std::string json;
+  const auto status = google::protobuf::util::MessageToJsonString(message, &json, options);
+  Require(status.ok(), "a message that JSON can hold");
+  return json;
+}
+
+bool ReadRecord(Store& store, const std::string& url, google::protobuf::Message& record) {
+  const auto json = store.Get(url);
+  if (!json) return false;
+  google::protobuf::util::JsonParseOptions options;
+  options.ignore_unknown_fields = true;
+  const auto version_in = [&](google::protobuf::Message& message) -> uint32_t {
+    if (!google::protobuf::util::JsonStringToMessage(*json, &message, options).ok()) return 0;
+    return message.GetReflection()->GetUInt32(message,
+                                              message.GetDescriptor()->FindFieldByName("format_version"));
+  };
+  uint32_t version = version_in(record);
+  if (version == 0) {
+    // A later format may have changed the type of any other field.
+    AnyRecord any;
+    version = version_in(any);
+    if (version <= kRecordVersion)
+      throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url));
+  }
+  if (version != kRecordVersion) {
+    throw Error(ErrorKind::kInput, std::format("the record {} has format version {}", url, version),
+                std::format("this nearjoin reads version {}; use the one that wrote it", kRecordVersion));
+  }
+  return true;
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,65 @@
+#include "plan/spec.h"
+
+#include <algorithm>
+#include <cctype>
+#include <cmath>
+#include <format>
+#include <limits>
+
+namespace nearjoin {
+namespace {
+
+void Refuse(bool wrong, const std::string& message, std::string hint = {}) {
+  if (wrong) throw Error(ErrorKind::kUsage, message, std::move(hint));
+}
+
+void ValidateJoin(const JobSpec& spec) {
+  Refuse(spec.queries().url().empty(), "a join needs --queries");
+  Refuse(spec.k() < 1 || spec.k() > kMaxK, std::format("k must be from 1 to {}, not {}", kMaxK, spec.k()));
+  Refuse(spec.out() == spec.queries().url(), "--out is the query table", "write the result somewhere else");
+  Refuse(spec.out() == spec.index(), "--out is the index", "write the result somewhere else");
+
+  const bool by_distance = spec.metric() == JobSpec::L2;
+  Refuse(by_distance && spec.has_min_score(), "--min-score does not apply to l2", "use --max-distance");
+  Refuse(!by_distance && spec.has_max_distance(), "--max-distance applies only to l2", "use --min-score");
+  Refuse(std::isnan(spec.min_score()), "--min-score is not a number");
+  Refuse(!(spec.max_distance() >= 0), "--max-distance must be 0 or more");
+
+  Refuse(!spec.approx() && spec.nprobe() > 0, "--nprobe needs --approx");
+  Refuse(spec.approx() && spec.nprobe() == 0 && !(spec.recall() > 0 && spec.recall() <= 1),
+         std::format("--recall must be above 0 and at most 1, not {}", spec.recall()));
+}
+
+}  // namespace
+
+void ValidateSpec(const JobSpec& spec) {
+  Refuse(!JobSpec::Kind_IsValid(spec.kind()) || !JobSpec::Metric_IsValid(spec.metric()),
+         "the job's kind or metric is unknown", "use a client of the cluster's version");
+  Refuse(spec.base().url().empty() || spec.out().empty(), "a job needs --base and --out");
+  Refuse(spec.out() == spec.base().url(), "--out is the base table", "write the result somewhere else");
+  Refuse(spec.kind() == JobSpec::INDEX && spec.single_file(), "an index is a Delta table, not one file",
+         "name a folder as --out");
+  if (spec.kind() == JobSpec::JOIN) ValidateJoin(spec);
+}
+
+void ValidateJobId(const std::string& job_id) {
+  constexpr size_t kMaxLength = 128;
+  const auto allowed = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.';
+  };
+  Refuse(job_id.empty() || job_id.size() > kMaxLength || job_id[0] == '.' ||
+             !std::ranges::all_of(job_id, allowed),
+         std::format("a job id has 1 to {} letters, digits, '-', '_' or '.', and no '.' first", kMaxLength));
+}
+
+Metric MetricOf(const JobSpec& spec) {
+  if (spec.metric() == JobSpec::L2) return Metric::kL2;
+  return spec.metric() == JobSpec::DOT ? Metric::kDot : Metric::kCosine;
+}
+
+double ThresholdOf(const JobSpec& spec) {
+  if (spec.has_max_distance()) return MeritOf(Metric::kL2, spec.max_distance());
+  return spec.has_min_score() ? spec.min_score() : -std::numeric_limits<double>::infinity();
+}
+
+}  // namespace nearjoin

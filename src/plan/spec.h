@@ -1,0 +1,23 @@
+// Checks and conversions for what a client submits.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/error.h"
+#include "kernel/metric.h"
+#include "plan/job.pb.h"
+
+namespace nearjoin {
+
+inline constexpr uint32_t kMaxK = 10'000;
+
+// Both throw kUsage.
+void ValidateSpec(const JobSpec& spec);
+void ValidateJobId(const std::string& job_id);
+
+Metric MetricOf(const JobSpec& spec);
+// The lowest merit that the result may hold.
+double ThresholdOf(const JobSpec& spec);
+
+}  // namespace nearjoin

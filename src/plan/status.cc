@@ -1,0 +1,43 @@
+#include "plan/status.h"
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+namespace nearjoin {
+namespace {
+
+// Errors may quote any bytes from a file, and protobuf refuses a string that is not UTF-8.
+std::string ValidUtf8(const std::string& text) {
+  using nlohmann::json;
+  return json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace));
+}
+
+}  // namespace
+
+Failure ToFailure(const Error& error) {
+  Failure failure;
+  failure.set_kind(static_cast<uint32_t>(error.kind()));
+  failure.set_message(ValidUtf8(error.what()));
+  failure.set_hint(ValidUtf8(error.hint()));
+  return failure;
+}
+
+Error ToError(const Failure& failure) {
+  return {static_cast<ErrorKind>(failure.kind()), failure.message(), failure.hint()};
+}
+
+void Add(Counters& sum, const Counters& more) {
+  const auto* reflection = Counters::GetReflection();
+  for (int number = 0; number < Counters::descriptor()->field_count(); ++number) {
+    const auto* field = Counters::descriptor()->field(number);
+    reflection->SetUInt64(&sum, field,
+                          reflection->GetUInt64(sum, field) + reflection->GetUInt64(more, field));
+  }
+}
+
+void SetWaitingForStore(JobStatus& status, const std::string& fault) {
+  status.set_activity("waiting for the store: " + fault);
+  status.set_store_fault(fault);
+}
+
+}  // namespace nearjoin

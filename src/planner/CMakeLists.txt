@@ -1,0 +1,1 @@
+nearjoin_layer(planner nearjoin_join)

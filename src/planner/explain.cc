@@ -1,0 +1,31 @@
+#include "planner/explain.h"
+
+#include <format>
+
+#include "base/error.h"
+#include "base/matrix.h"
+#include "planner/planner.h"
+
+namespace nearjoin {
+
+JobShape MeasureShape(Store& store, const JobSpec& spec, Pool& store_pool) {
+  Plan plan;
+  *plan.mutable_spec() = spec;
+  PinInputs(plan, store, store_pool);
+  return ShapeOf(plan);
+}
+
+JobShape StatedShape(const JobSpec& spec, uint64_t queries, uint64_t base_rows, uint32_t dims) {
+  if (dims < 1 || dims > kMaxDims) {
+    throw Error(ErrorKind::kUsage, std::format("dims must be from 1 to {}, not {}", kMaxDims, dims));
+  }
+  Plan plan;
+  *plan.mutable_spec() = spec;
+  plan.mutable_queries()->set_rows(queries);
+  plan.mutable_queries()->set_dims(dims);
+  plan.mutable_base()->set_rows(base_rows);
+  plan.mutable_base()->set_dims(dims);
+  return ShapeOf(plan);
+}
+
+}  // namespace nearjoin

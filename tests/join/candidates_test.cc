@@ -1,0 +1,93 @@
+#include "join/candidates.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <random>
+#include <tuple>
+
+#include "support/errors.h"
+#include "table/rows.h"
+
+namespace nearjoin {
+namespace {
+
+using testing::ElementsAre;
+
+using Row = std::tuple<double, int64_t, uint64_t>;  // Minus the merit, the id and the position.
+using Lists = std::vector<std::vector<Row>>;
+
+Candidates ToCandidates(const Lists& lists) {
+  std::vector<uint32_t> offsets{0};
+  std::vector<double> merits;
+  std::vector<int64_t> ids;
+  std::vector<uint64_t> positions;
+  for (const auto& list : lists) {
+    for (const auto& [cost, id, position] : list) {
+      merits.push_back(-cost);
+      ids.push_back(id);
+      positions.push_back(position);
+    }
+    offsets.push_back(merits.size());
+  }
+  return {offsets, ToBatch({ToArray(merits), ToArray(positions), ToArray(ids)})};
+}
+
+Lists ToLists(const Candidates& candidates) {
+  Lists lists(candidates.queries());
+  for (size_t query = 0; query < lists.size(); ++query) {
+    for (uint32_t row = candidates.offsets[query]; row < candidates.offsets[query + 1]; ++row) {
+      lists[query].emplace_back(-ValuesOf<double>(*candidates.rows, Candidates::kMerit)[row],
+                                ValuesOf<int64_t>(*candidates.rows, Rows::kId)[row],
+                                ValuesOf<uint64_t>(*candidates.rows, Rows::kPosition)[row]);
+    }
+  }
+  return lists;
+}
+
+TEST(Merge, IsTheBestKOfTheUnionWhateverRepeats) {
+  std::mt19937 random(0);
+  for (int trial = 0; trial < 300; ++trial) {
+    const size_t k = 1 + random() % 6;
+    std::vector<Row> base;
+    while (base.size() < 12) base.emplace_back(random() % 3, static_cast<int>(random() % 4) - 2, base.size());
+    std::ranges::sort(base);
+
+    std::vector<Candidates> sources;
+    Lists wanted(3);
+    for (size_t left = 1 + random() % 5; left > 0; --left) {
+      Lists lists(wanted.size());
+      for (size_t query = 0; query < lists.size(); ++query) {
+        std::ranges::sample(base, std::back_inserter(lists[query]), random() % (k + 1), random);
+        wanted[query].insert(wanted[query].end(), lists[query].begin(), lists[query].end());
+      }
+      sources.insert(sources.end(), 1 + random() % 2, ToCandidates(lists));
+    }
+    for (auto& list : wanted) {
+      std::ranges::sort(list);
+      list.erase(std::ranges::unique(list).begin(), list.end());
+      list.resize(std::min(list.size(), k));
+    }
+    ASSERT_EQ(ToLists(Merge(sources, k)), wanted) << trial;
+  }
+}
+
+TEST(Floors, ComeOnlyFromFullLists) {
+  const Floors floors =
+      FloorsOf(ToCandidates({{{1, 5, 0}, {2, -7, 1}}, {{1, 5, 0}}, {{1, 5, 0}, {2, 7, 2}}}), 2, -9);
+  EXPECT_THAT(floors.merits(), ElementsAre(-2, -9, -2));
+  EXPECT_LT(floors.id_keys(0), floors.id_keys(2));
+  EXPECT_LT(floors.id_keys(2), floors.id_keys(1));
+}
+
+TEST(SealedCandidates, OpenOnlyUndamagedAndForTheirOwnJob) {
+  const Lists lists{{{1, 5, 0}}, {}};
+  SealedCandidates sealed = SealCandidates(ToCandidates(lists), 1);
+  EXPECT_EQ(ToLists(UnsealCandidates(sealed, 1)), lists);
+  EXPECT_THAT([&] { UnsealCandidates(sealed, 2); }, Fails(ErrorKind::kInput, "checksum"));
+  sealed.mutable_rows()->at(20) ^= 1;
+  EXPECT_THAT([&] { UnsealCandidates(sealed, 1); }, Fails(ErrorKind::kInput, "checksum"));
+}
+
+}  // namespace
+}  // namespace nearjoin

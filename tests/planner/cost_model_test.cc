@@ -1,0 +1,74 @@
+#include "planner/cost_model.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <format>
+#include <random>
+
+#include "base/arithmetic.h"
+#include "support/errors.h"
+
+namespace nearjoin {
+namespace {
+
+Fleet FleetOf(uint32_t workers, uint32_t threads, uint64_t mebibytes) {
+  Fleet fleet;
+  fleet.set_workers(workers);
+  fleet.set_threads(threads);
+  fleet.set_memory_bytes(mebibytes * kMiB);
+  return fleet;
+}
+
+TEST(CostModel, EveryLayoutFitsItsMemoryAndItsCounters) {
+  std::mt19937 random(0);
+  const auto up_to = [&](double most) {
+    return static_cast<uint64_t>(std::pow(most, std::uniform_real_distribution()(random)));
+  };
+  int fitting = 0;
+  for (int trial = 0; trial < 2000; ++trial) {
+    const JobShape shape{.queries = up_to(1e10),
+                         .base_rows = up_to(1e11),
+                         .dims = static_cast<uint32_t>(up_to(8192)),
+                         .k = static_cast<uint32_t>(up_to(10'000))};
+    const Fleet fleet = FleetOf(up_to(1000), up_to(128), 128 * up_to(16'384));
+    Tuning tuning;
+    if (trial % 4 == 0) tuning.set_block_rows(up_to(4e9));
+    SCOPED_TRACE(std::format("{} x {} x {}, k {}, on {} x {} threads and {} MiB", shape.queries,
+                             shape.base_rows, shape.dims, shape.k, fleet.workers(), fleet.threads(),
+                             fleet.memory_bytes() / kMiB));
+    Prediction prediction;
+    try {
+      prediction = Predict(shape, fleet, tuning);
+    } catch (const Error& error) {
+      ASSERT_EQ(error.kind(), ErrorKind::kUsage) << error.what();
+      continue;
+    }
+    ++fitting;
+    const Layout& layout = prediction.layout;
+    constexpr uint64_t kMaxOffset = uint64_t{1} << 31;
+    ASSERT_GT(layout.block_rows(), 0);
+    ASSERT_LT(layout.block_rows() * std::min<uint64_t>(shape.k, shape.base_rows), kMaxOffset);
+    ASSERT_LE(DivideUp(shape.base_rows, uint64_t{layout.stripes()} * layout.passes()), kMaxOffset);
+    ASSERT_LT(layout.chunk_rows() * shape.dims * shape.value_bytes, kMaxOffset);
+    ASSERT_LT(layout.staging_rows() * shape.dims * shape.value_bytes, kMaxOffset);
+    ASSERT_LE(prediction.memory_bytes, fleet.memory_bytes());
+    ASSERT_GE((fleet.workers() - fleet.workers() / 4) * layout.max_stripes_per_worker(), layout.stripes());
+    ASSERT_TRUE(std::isfinite(prediction.seconds()));
+  }
+  EXPECT_GT(fitting, 1000);
+}
+
+TEST(CostModel, ABaseLargerThanMemoryIsSweptInPasses) {
+  const JobShape shape{.queries = 10'000, .base_rows = 20'000'000, .dims = 64, .k = 20};
+  EXPECT_EQ(Predict(shape, FleetOf(1, 4, 64 << 10), {}).layout.passes(), 1);
+  EXPECT_GE(Predict(shape, FleetOf(1, 4, 1 << 10), {}).layout.passes(), 5);
+}
+
+TEST(CostModel, ARefusalSaysWhatThereIs) {
+  const JobShape shape{.queries = 1000, .base_rows = 1'500'000'000, .dims = 256, .k = 20};
+  EXPECT_THAT([&] { Predict(shape, FleetOf(2, 1, 256), {}); }, Fails(ErrorKind::kUsage, "they have 256 MiB"));
+}
+
+}  // namespace
+}  // namespace nearjoin
