@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <optional>
 #include <string>
 
@@ -35,6 +36,8 @@ class Runtime {
 
   // Never blocks or calls back at once, also to the node's own address. Delivery is not promised.
   virtual void Send(const Address& to, Message message) = 0;
+  // Seconds since any bytes came from `peer`, even part of a message. Infinity if none ever did.
+  virtual double SilentFor(const Address& /*peer*/) { return std::numeric_limits<double>::infinity(); }
   virtual void After(double seconds, std::function<void()> callback) = 0;
   // Runs `work` off the loop, then `done` on it, with the error that `work` threw, if any.
   // `cost` is a rough number of core-seconds, which is how long the work takes in the simulator.
@@ -52,6 +55,9 @@ class Node {
   virtual ~Node() = default;
   virtual void Start() = 0;
   virtual void Receive(const Address& from, Message message) = 0;
+  // The process has been asked to stop. The node hands over its work, and then calls `done`.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): a node that has work keeps the callback.
+  virtual void Drain(std::function<void()> done) { done(); }
 };
 
 }  // namespace nearjoin
