@@ -15,12 +15,12 @@ namespace nearjoin::kernel::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
 HWY_FLATTEN void Narrow(const Vectors& vectors, std::span<const uint32_t> rows, const Narrowing& narrowing,
-                        float* points, size_t stride, double* norms) {
+                        float* points, size_t stride, double* squares) {
   const uint32_t dims = vectors.dims();
   const double* HWY_RESTRICT origin = narrowing.origin;
   vectors.ForEach(rows, [&](size_t i, const auto* HWY_RESTRICT values) HWY_ATTR {
-    norms[i] = narrowing.normalize ? Norm(values, dims) : 1;
-    const double factor = norms[i] > 0 ? narrowing.factor / norms[i] : 0;
+    squares[i] = narrowing.normalize ? SumOfSquares(values, dims) : 1;
+    const double factor = squares[i] > 0 ? narrowing.factor / std::sqrt(squares[i]) : 0;
     float* HWY_RESTRICT point = points + i * stride;
     std::fill_n(point + stride - kWidestVector, kWidestVector, 0.0F);
 #pragma clang loop interleave_count(2)
@@ -71,8 +71,8 @@ HWY_EXPORT(Narrow);
 HWY_EXPORT(Rotate);
 
 void Narrow(const Vectors& vectors, std::span<const uint32_t> rows, const Narrowing& narrowing, float* points,
-            size_t stride, double* norms) {
-  HWY_DYNAMIC_DISPATCH(Narrow)(vectors, rows, narrowing, points, stride, norms);
+            size_t stride, double* squares) {
+  HWY_DYNAMIC_DISPATCH(Narrow)(vectors, rows, narrowing, points, stride, squares);
 }
 
 void Rotate(const float* rotation, size_t stride, float* points, size_t count) {

@@ -16,9 +16,10 @@ struct Narrowing {
   const double* origin = nullptr;
 };
 
-// Writes float32 points, `stride` apart and padded with zeros, and the norm of each (1 without `normalize`).
+// Writes float32 points, `stride` apart and padded with zeros, and the SumOfSquares of each (1 without
+// `normalize`).
 void Narrow(const Vectors& vectors, std::span<const uint32_t> rows, const Narrowing& narrowing, float* points,
-            size_t stride, double* norms);
+            size_t stride, double* squares);
 
 // Multiplies points in place by a matrix laid out as Basis::rotation.
 void Rotate(const float* rotation, size_t stride, float* points, size_t count);

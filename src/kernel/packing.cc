@@ -30,7 +30,7 @@ class Packer {
         out_(out),
         stride_(space.stride()),
         points_(most_rows * stride_),
-        norms_(most_rows),
+        squares_(most_rows),
         measures_(most_rows),
         order_(most_rows),
         errors_(stride_),
@@ -40,7 +40,7 @@ class Packer {
     rows_ = layout_.RowsOf(layout_.cells()[number]);
     cell_ = &out_.cells[number];
     float* centre = &out_.centres[number * stride_];
-    space_.Place(base_, rows_, Side::kBase, points_.data(), norms_.data());
+    space_.Place(base_, rows_, Side::kBase, points_.data(), squares_.data());
     FindCentre(centre);
     Measure(centre);
     if (!cell_->filtered) {
@@ -95,7 +95,7 @@ class Packer {
       const float squares = Product(point, point, stride_);
       const float along_centre = Product(point, centre, stride_);
       // A zero row has cosine 0 with every query, which is half less than its distance says.
-      const float zero_penalty = norms_[index] == 0 ? 0.5F : 0.0F;
+      const float zero_penalty = squares_[index] == 0 ? 0.5F : 0.0F;
       const float bias = space_.metric() == Metric::kDot ? along_centre : -0.5F * squares - zero_penalty;
       const Measures& measures = measures_[index] = {
           Length(squares), ScaleFor(space_, point, Length(squares), kRowCodes), {bias - along_centre, bias}};
@@ -232,7 +232,7 @@ class Packer {
   std::span<const uint32_t> rows_;
   PackedCell* cell_ = nullptr;
   Array<float> points_;
-  Array<double> norms_;
+  Array<double> squares_;
   Array<Measures> measures_;
   Array<uint64_t> order_;
   Array<float> errors_;

@@ -23,14 +23,17 @@ void SplitQuery(const float* point, const float* errors, const int8_t* codes, co
   }
 }
 
-void Describe(const Space& space, std::span<const uint32_t> indices, const double* norms, Queries& queries) {
+void Describe(const Space& space, std::span<const uint32_t> indices, const double* squares,
+              Queries& queries) {
   const size_t stride = space.stride();
   const Array<float> errors(stride);
   for (size_t i = 0; i < indices.size(); ++i) {
     const size_t index = indices[i];
     const float* point = queries.point(index);
     Query& query = queries.facts[index];
-    query = {.norm = norms[i], .length = Length(Product(point, point, stride))};
+    query = {.squares = squares[i],
+             .norm = std::sqrt(squares[i]),
+             .length = Length(Product(point, point, stride))};
     if (query.norm == 0) {
       query.kind = Query::Kind::kZero;
     } else if (!(query.length < kLongestPoint)) {
@@ -65,11 +68,11 @@ Queries::Queries(const Matrix& stored, const Space& space, Pool& pool)
   const Vectors vectors({&stored, 1});
   pool.ParallelRanges(size(), kBatch, [&](size_t begin, size_t end) {
     uint32_t batch[kBatch];
-    double norms[kBatch];
+    double squares[kBatch];
     const std::span indices(batch, end - begin);
     std::iota(indices.begin(), indices.end(), begin);
-    space.Place(vectors, indices, Side::kQuery, point(begin), norms);
-    HWY_DYNAMIC_DISPATCH(Describe)(space, indices, norms, *this);
+    space.Place(vectors, indices, Side::kQuery, point(begin), squares);
+    HWY_DYNAMIC_DISPATCH(Describe)(space, indices, squares, *this);
   });
 }
 

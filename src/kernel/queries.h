@@ -28,7 +28,8 @@ struct alignas(64) Query {
   };
 
   QueryCode code;
-  double norm;  // From Space::Place.
+  double squares;  // From Space::Place.
+  double norm;     // Their root.
   float length;
   float drift;
   float score_error;

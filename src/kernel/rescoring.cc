@@ -50,10 +50,11 @@ class RowStream {
 };
 
 template <Metric kMetric, size_t kRows, typename Row, typename Value>
-HWY_INLINE void ScoreNext(const Value* query, double norm, uint32_t dims, RowStream& stream, double* merits) {
+HWY_INLINE void ScoreNext(const Value* query, double squares, uint32_t dims, RowStream& stream,
+                          double* merits) {
   std::array<const Row*, kRows> rows;
   for (const Row*& row : rows) row = static_cast<const Row*>(stream.Next());
-  std::ranges::copy(Merits<kMetric, HWY_NATIVE_FMA>(query, norm, rows, dims), merits);
+  std::ranges::copy(Merits<kMetric, HWY_NATIVE_FMA>(query, squares, rows, dims), merits);
 }
 
 template <Metric kMetric, typename Value, typename Row>
@@ -63,13 +64,13 @@ void RescoreAs(const Queries& queries, const Vectors& base, std::span<const Resc
   RowStream stream(queries, base, list);
   for (const Rescoring& item : list) {
     const auto* query = static_cast<const Value*>(queries.stored.Slice(item.query, 1).data);
-    const double norm = queries.facts[item.query].norm;
+    const double squares = queries.facts[item.query].squares;
     size_t done = 0;
     for (; done + kRows <= item.rows.size(); done += kRows) {
-      ScoreNext<kMetric, kRows, Row>(query, norm, base.dims(), stream, item.merits + done);
+      ScoreNext<kMetric, kRows, Row>(query, squares, base.dims(), stream, item.merits + done);
     }
     for (; done < item.rows.size(); ++done) {
-      ScoreNext<kMetric, 1, Row>(query, norm, base.dims(), stream, item.merits + done);
+      ScoreNext<kMetric, 1, Row>(query, squares, base.dims(), stream, item.merits + done);
     }
   }
 }

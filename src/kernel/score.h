@@ -53,6 +53,16 @@ struct Sum {
   Lanes<double> s = {};
 };
 
+// The root of a * b, as if the product could neither overflow nor underflow. Scaling by a power of two
+// changes no digit. The root of a rounded square is exact, so a vector has cosine 1 with its copy.
+[[gnu::always_inline]] inline double RootOfProduct(double a, double b) {
+  const double product = a * b;
+  if (product > 0x1p-1000 && product < 0x1p1000) [[likely]]
+    return std::sqrt(product);
+  const double scale = product < 1 ? 0x1p600 : 0x1p-600;
+  return std::sqrt((a * scale) * (b * scale)) / scale;
+}
+
 // The sums of one pair.
 template <Metric kMetric, bool kFused>
 struct Pair {
@@ -66,10 +76,10 @@ struct Pair {
     }
   }
 
-  [[gnu::always_inline]] double Score(double query_norm) const {
+  [[gnu::always_inline]] double Score(double query_squares) const {
     if constexpr (kMetric == Metric::kL2) return std::sqrt(terms.Total());
     if constexpr (kMetric == Metric::kDot) return terms.Total();
-    const double norms = query_norm * std::sqrt(row_squares.Total());
+    const double norms = RootOfProduct(query_squares, row_squares.Total());
     return norms == 0 ? 0 : std::clamp(terms.Total() / norms, -1.0, 1.0);
   }
 
@@ -79,10 +89,10 @@ struct Pair {
 
 }  // namespace score_detail
 
-// The merits of several rows at once, which hides the latency of their sums. `query_norm` is Norm(query),
-// which only cosine reads.
+// The merits of several rows at once, which hides the latency of their sums. `query_squares` is
+// SumOfSquares(query), which only cosine reads.
 template <Metric kMetric, bool kCpuFuses = false, size_t kRows, typename Query, typename Row>
-[[gnu::always_inline]] inline std::array<double, kRows> Merits(const Query* query, double query_norm,
+[[gnu::always_inline]] inline std::array<double, kRows> Merits(const Query* query, double query_squares,
                                                                const std::array<const Row*, kRows>& rows,
                                                                uint32_t dims) {
   using score_detail::kLanes;
@@ -100,13 +110,18 @@ template <Metric kMetric, bool kCpuFuses = false, size_t kRows, typename Query, 
 
   std::array<double, kRows> merits;
 #pragma unroll
-  for (size_t i = 0; i < kRows; ++i) merits[i] = MeritOf(kMetric, pairs[i].Score(query_norm));
+  for (size_t i = 0; i < kRows; ++i) merits[i] = MeritOf(kMetric, pairs[i].Score(query_squares));
   return merits;
 }
 
 template <typename T>
+[[gnu::always_inline]] inline double SumOfSquares(const T* values, uint32_t dims) {
+  return Merits<Metric::kDot>(values, 0, std::array{values}, dims)[0];
+}
+
+template <typename T>
 [[gnu::always_inline]] inline double Norm(const T* values, uint32_t dims) {
-  return std::sqrt(Merits<Metric::kDot>(values, 0, std::array{values}, dims)[0]);
+  return std::sqrt(SumOfSquares(values, dims));
 }
 
 }  // namespace nearjoin

@@ -27,8 +27,8 @@ Space::Space(const Vectors& base, Metric metric, const Effort& effort)
     std::vector<uint32_t> rows(sample.matrix.rows);
     std::iota(rows.begin(), rows.end(), 0);
     const Array<float> points(rows.size() * stride_);
-    std::vector<double> norms(rows.size());
-    Place(Vectors({&sample.matrix, 1}), rows, Side::kBase, points.data(), norms.data());
+    std::vector<double> squares(rows.size());
+    Place(Vectors({&sample.matrix, 1}), rows, Side::kBase, points.data(), squares.data());
     basis_ = Basis::Fit(points.data(), rows.size(), base.dims(), stride_, effort.screen);
   }
   if (effort.screen) basis_.prefixes.insert(basis_.prefixes.begin(), Prefix{});
@@ -88,9 +88,9 @@ double Space::Factor(Side side, double norm) const {
 }
 
 void Space::Place(const Vectors& vectors, std::span<const uint32_t> rows, Side side, float* points,
-                  double* norms) const {
+                  double* squares) const {
   const bool normalize = metric_ == Metric::kCosine || (metric_ == Metric::kDot && side == Side::kQuery);
-  Narrow(vectors, rows, {normalize, Factor(side, 1), origin_.data()}, points, stride_, norms);
+  Narrow(vectors, rows, {normalize, Factor(side, 1), origin_.data()}, points, stride_, squares);
   if (basis_.rotation.size() > 0) Rotate(basis_.rotation.data(), stride_, points, rows.size());
 }
 

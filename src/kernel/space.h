@@ -37,11 +37,11 @@ class Space {
   // Empty if nothing is screened. Otherwise the first has no dimensions, and bounds by lengths alone.
   const std::vector<Prefix>& prefixes() const { return basis_.prefixes; }
 
-  // Writes the points of some rows, and their Norm() where the metric divides by it (else 1).
+  // Writes the points of some rows, and their SumOfSquares() where the metric divides by it (else 1).
   void Place(const Vectors& vectors, std::span<const uint32_t> rows, Side side, float* points,
-             double* norms) const;
+             double* squares) const;
 
-  // The value of a merit for a query with this norm from Place, rounded down.
+  // The value of a merit for a query with this norm, the root of that sum, rounded down.
   float ValueOf(double merit, double query_norm) const;
 
   // How far rounding can have moved a point of this length.

@@ -35,7 +35,7 @@ bool BruteForce::MayMatch(size_t query, const BaseRows& base, size_t row) const 
 std::optional<double> BruteForce::Score(size_t query, const BaseRows& base, size_t row) const {
   if (!MayMatch(query, base, row)) return std::nullopt;
   const std::vector<double> vector = Widened(base.rows.vectors().Slice(row, 1));
-  return tiles_[query / QueryTile::kQueries].Scores(vector, Length(vector))[query % QueryTile::kQueries];
+  return tiles_[query / QueryTile::kQueries].Scores(vector, SquaresOf(vector))[query % QueryTile::kQueries];
 }
 
 std::optional<Match> BruteForce::Offer(size_t query, Match match) {
@@ -67,13 +67,13 @@ void BruteForce::Add(const BaseRows& base) {
     const auto vector = [&](size_t row) {
       return std::span(block).subspan(row * vectors.dims, vectors.dims);
     };
-    std::array<double, kBlockRows> lengths{};
-    for (size_t row = 0; row < rows; ++row) lengths[row] = Length(vector(row));
+    std::array<Squares, kBlockRows> squares;
+    for (size_t row = 0; row < rows; ++row) squares[row] = SquaresOf(vector(row));
     for (size_t tile = 0; tile < tiles_.size(); ++tile) {
       const size_t first_query = tile * QueryTile::kQueries;
       const size_t queries = std::min(QueryTile::kQueries, queries_.size() - first_query);
       for (size_t row = 0; row < rows; ++row) {
-        const QueryTile::Values scores = tiles_[tile].Scores(vector(row), lengths[row]);
+        const QueryTile::Values scores = tiles_[tile].Scores(vector(row), squares[row]);
         for (size_t i = 0; i < queries; ++i) {
           if (!before_.IsBetter(worst[first_query + i], scores[i]))
             consider(first_query + i, first + row, scores[i]);

@@ -31,16 +31,19 @@ std::vector<double> Widened(const Matrix& rows) {
       [&](const auto* values) { return std::vector<double>(values, values + rows.rows * rows.dims); });
 }
 
-double Length(std::span<const double> vector) {
-  return std::sqrt(Sums<1>(vector.size(), [&](size_t dim, size_t) { return vector[dim] * vector[dim]; })[0]);
+Squares SquaresOf(std::span<const double> vector) {
+  const double sum = Sums<1>(vector.size(), [&](size_t dim, size_t) { return vector[dim] * vector[dim]; })[0];
+  if (sum == 0) return {};
+  const double scale = std::ldexp(1.0, std::ilogb(sum) / 2);
+  return {sum / scale / scale, scale};
 }
 
 void QueryTile::Set(size_t place, std::span<const double> query) {
   for (size_t dim = 0; dim < query.size(); ++dim) columns_[dim][place] = query[dim];
-  lengths_[place] = Length(query);
+  squares_[place] = SquaresOf(query);
 }
 
-QueryTile::Values QueryTile::Scores(std::span<const double> row, double row_length) const {
+QueryTile::Values QueryTile::Scores(std::span<const double> row, Squares row_squares) const {
   if (metric_ == JobSpec::L2) {
     Values scores = Sums<kQueries>(row.size(), [&](size_t dim, size_t i) {
       return (columns_[dim][i] - row[dim]) * (columns_[dim][i] - row[dim]);
@@ -51,7 +54,8 @@ QueryTile::Values QueryTile::Scores(std::span<const double> row, double row_leng
   Values scores =
       Sums<kQueries>(row.size(), [&](size_t dim, size_t i) { return columns_[dim][i] * row[dim]; });
   for (size_t i = 0; metric_ == JobSpec::COSINE && i < kQueries; ++i) {
-    const double lengths = lengths_[i] * row_length;
+    const double lengths =
+        std::sqrt(squares_[i].fraction * row_squares.fraction) * (squares_[i].scale * row_squares.scale);
     // Adding zero turns a negative zero positive.
     scores[i] = lengths == 0 ? 0 : std::clamp(scores[i] / lengths, -1.0, 1.0) + 0.0;
   }

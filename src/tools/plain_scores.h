@@ -11,7 +11,15 @@
 namespace nearjoin::tools {
 
 std::vector<double> Widened(const Matrix& rows);
-double Length(std::span<const double> vector);
+
+// A vector's sum of squares as fraction * scale * scale. The scale is a power of two that brings the fraction
+// near 1, so that the product of two fractions can neither overflow nor underflow.
+struct Squares {
+  double fraction = 0;
+  double scale = 1;
+};
+
+Squares SquaresOf(std::span<const double> vector);
 
 // A few queries side by side, so that plain loops over them vectorise.
 class QueryTile {
@@ -23,13 +31,13 @@ class QueryTile {
 
   void Set(size_t place, std::span<const double> query);
 
-  // `row_length` is Length(row).
-  Values Scores(std::span<const double> row, double row_length) const;
+  // `row_squares` is SquaresOf(row).
+  Values Scores(std::span<const double> row, Squares row_squares) const;
 
  private:
   JobSpec::Metric metric_;
   std::vector<Values> columns_;
-  Values lengths_{};
+  std::array<Squares, kQueries> squares_;
 };
 
 }  // namespace nearjoin::tools

@@ -20,7 +20,10 @@ def scores(query, base, metric):
     dots = lane_sum(query * base)
     if metric == "dot":
         return dots + 0.0
-    norms = np.sqrt(lane_sum(query * query)) * np.sqrt(lane_sum(base * base))
+    query_fraction, query_exponent = np.frexp(lane_sum(query * query))
+    base_fractions, base_exponents = np.frexp(lane_sum(base * base))
+    halves, odd = np.divmod(query_exponent + base_exponents, 2)
+    norms = np.ldexp(np.sqrt(np.ldexp(query_fraction * base_fractions, odd)), halves)
     return np.clip(np.divide(dots, norms, out=np.zeros_like(dots), where=norms > 0), -1, 1) + 0.0
 
 

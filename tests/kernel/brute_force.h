@@ -28,10 +28,14 @@ inline double Score(Metric metric, const std::vector<double>& q, const std::vect
   }
   const double dot = Sum(q.size(), [&](size_t i) { return q[i] * b[i]; });
   if (metric == Metric::kDot) return dot;
-  const double query_norm = std::sqrt(Sum(q.size(), [&](size_t i) { return q[i] * q[i]; }));
-  const double row_norm = std::sqrt(Sum(q.size(), [&](size_t i) { return b[i] * b[i]; }));
-  if (query_norm == 0 || row_norm == 0) return 0;
-  return std::min(1.0, std::max(-1.0, dot / (query_norm * row_norm)));
+  int query_exponent = 0;
+  int row_exponent = 0;
+  const double fractions = std::frexp(Sum(q.size(), [&](size_t i) { return q[i] * q[i]; }), &query_exponent) *
+                           std::frexp(Sum(q.size(), [&](size_t i) { return b[i] * b[i]; }), &row_exponent);
+  if (fractions == 0) return 0;
+  const int exponent = query_exponent + row_exponent;
+  const double root = std::ldexp(std::sqrt(std::ldexp(fractions, exponent % 2)), exponent / 2);
+  return std::min(1.0, std::max(-1.0, dot / root));
 }
 
 inline Hits Find(const ShardInput& input, const Search& search) {

@@ -82,6 +82,17 @@ TEST(Shard, AZeroRowHasCosineZero) {
   EXPECT_EQ(hits.merits.back(), 0);
 }
 
+TEST(Shard, ACopyHasCosineOneAtEveryMagnitude) {
+  for (const Shape shape : {Shape::kNoise, Shape::kAllMagnitudes, Shape::kTiny, Shape::kHuge}) {
+    for (const bool is_double : {false, true}) {
+      const Table table(shape, 300, 37, is_double, 0, 1);
+      const std::vector<double> ones(300, 1.0);
+      const Hits hits = ExpectBruteForce(InputFor(table, Metric::kCosine), {table.matrix(), 1, ones});
+      EXPECT_EQ(hits.merits, ones);
+    }
+  }
+}
+
 TEST(Shard, TiesOnAGridFollowTheRowOrder) {
   std::vector<double> grid;
   for (int x = 0; x < 10; ++x) {
