@@ -97,7 +97,7 @@ Plan Admit(Store& store, const Submission& submission, Pool& store_pool) {
     if (spec.single_file() && (ledger.ReadEnding(submission.job_id) || ledger.ReadOutcome(submission.job_id)))
       ledger.Forget(submission.job_id);
   }
-  if (submission.fleet.workers() == 0) {
+  if (submission.machines.empty()) {
     throw Error(ErrorKind::kUnavailable, "the job needs a worker, and the cluster has none",
                 "start workers, and check that they can reach the coordinator");
   }
@@ -109,7 +109,6 @@ Plan Admit(Store& store, const Submission& submission, Pool& store_pool) {
   plan.set_submitted_us(TimeAfterQueue(ledger, submission.submitted_us, store_pool));
   plan.set_state_url(submission.state_url);
   *plan.mutable_spec() = spec;
-  *plan.mutable_fleet() = submission.fleet;
   if (!spec.single_file()) {
     plan.set_pinned_version(delta::PinOutput(store, spec.out()));
   } else if (!store.List(spec.out()).empty()) {
@@ -118,6 +117,7 @@ Plan Admit(Store& store, const Submission& submission, Pool& store_pool) {
   }
   PinInputs(plan, store, store_pool);
   RequireOutsideInputs(spec);
+  *plan.mutable_fleet() = ChooseFleet(plan, submission.machines);
   if (!named) {
     if (auto interrupted = FindInterrupted(ledger, plan)) return *interrupted;
   }

@@ -3,6 +3,7 @@
 
 #include "base/pool.h"
 #include "plan/plan.pb.h"
+#include "planner/planner.h"
 #include "store/store.h"
 
 namespace nearjoin {
@@ -11,7 +12,7 @@ struct Submission {
   std::string job_id;  // Empty: take up an interrupted job that is the same, or else start a new one.
   JobSpec spec;
   std::string state_url;
-  Fleet fleet;
+  std::vector<Machine> machines;  // One for each live worker.
   int64_t submitted_us = 0;
   uint64_t nonce = 0;  // Random.
 };

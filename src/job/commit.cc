@@ -1,5 +1,7 @@
 #include "job/commit.h"
 
+#include <algorithm>
+#include <map>
 #include <set>
 
 #include "delta/publish.h"
@@ -8,6 +10,7 @@
 #include "join/approx/method.h"
 #include "join/result.h"
 #include "plan/status.h"
+#include "store/url.h"
 #include "table/parquet_writer.h"
 
 namespace nearjoin {
@@ -113,6 +116,26 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
   status.set_progress(1);
   *outcome.mutable_status() = std::move(status);
   return outcome;
+}
+
+std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::span<const Receipt> receipts) {
+  const std::string root = PartRoot(plan);
+  const std::string folder = PartFolder(plan);
+  std::map<std::string, uint64_t> sizes;
+  for (const ObjectInfo& file : store.List(root + "/" + folder))
+    sizes[file.url.substr(root.size() + 1)] = file.size;
+  const auto is_missing = [&](const Part& part) {
+    // An index refresh keeps files of earlier jobs, which no task could write again.
+    if (!IsWithin(part.path(), folder)) return false;
+    const auto found = sizes.find(part.path());
+    // Receipts give no size for companions, which carry their own checks.
+    return found == sizes.end() || (!part.is_companion() && found->second != part.size());
+  };
+  std::vector<Task> tasks;
+  for (const Receipt& receipt : receipts) {
+    if (std::ranges::any_of(receipt.parts(), is_missing)) tasks.push_back(receipt.task());
+  }
+  return tasks;
 }
 
 JobStatus Publish(Store& store, const Plan& plan, Outcome proposal, int64_t now_us, Pool& pool) {

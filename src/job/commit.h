@@ -17,6 +17,10 @@ Outcome Failed(JobStatus status, const Failure& failure);
 // A proposal to commit, from one receipt for each task, in order. It adds their rows to the report.
 Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus status);
 
+// The tasks that report a part which the store does not show at that size, found with one listing.
+// They must be done again before anyone proposes to commit.
+std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::span<const Receipt> receipts);
+
 // Competes for the job's outcome, then publishes whichever won. Returns its status, COMMITTED or not.
 JobStatus Publish(Store& store, const Plan& plan, Outcome proposal, int64_t now_us, Pool& pool);
 

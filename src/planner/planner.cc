@@ -177,6 +177,16 @@ JobShape ShapeOf(const Plan& plan) {
           .probes = probes};
 }
 
+Fleet ChooseFleet(const Plan& /*plan*/, std::span<const Machine> machines) {
+  std::vector<Machine> by_threads(machines.begin(), machines.end());
+  std::ranges::sort(by_threads, {}, &Machine::threads);
+  Fleet fleet;
+  fleet.set_workers(machines.size());
+  fleet.set_threads(by_threads[machines.size() / 2].threads);
+  fleet.set_memory_bytes(std::ranges::min(machines, {}, &Machine::memory_bytes).memory_bytes);
+  return fleet;
+}
+
 void LayOut(Plan& plan) {
   // Training and probing size themselves by all the memory that there is.
   plan.set_worker_bytes(plan.fleet().memory_bytes());

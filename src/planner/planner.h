@@ -1,6 +1,8 @@
 // Turns what a client asked for into a plan.
 #pragma once
 
+#include <span>
+
 #include "base/pool.h"
 #include "plan/plan.pb.h"
 #include "planner/cost_model.h"
@@ -12,6 +14,15 @@ namespace nearjoin {
 void PinInputs(Plan& plan, Store& store, Pool& store_pool);
 
 JobShape ShapeOf(const Plan& plan);
+
+// What one worker has to offer.
+struct Machine {
+  uint32_t threads = 0;
+  uint64_t memory_bytes = 0;
+};
+
+// The workers to plan for, out of at least one machine. The plan has its inputs.
+Fleet ChooseFleet(const Plan& plan, std::span<const Machine> machines);
 
 // Adds the layout and the steps to a plan that has its inputs and its fleet.
 void LayOut(Plan& plan);

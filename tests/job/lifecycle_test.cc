@@ -40,9 +40,7 @@ class LifecycleTest : public testing::Test {
 
   Plan Submit(const std::string& job_id = "") {
     Submission submission{.job_id = job_id, .spec = Spec(), .state_url = state_url, .nonce = ++submissions};
-    submission.fleet.set_workers(1);
-    submission.fleet.set_threads(1);
-    submission.fleet.set_memory_bytes(uint64_t{1} << 30);
+    submission.machines = {{.threads = 1, .memory_bytes = uint64_t{1} << 30}};
     return Admit(store, submission, pool);
   }
 
@@ -118,6 +116,22 @@ TEST_F(LifecycleTest, ASubmitThatLosesTheRaceForItsIdLeavesNoFolder) {
   const Plan accepted = Submit("job");
   EXPECT_EQ(accepted.run_id(), winner.run_id());
   EXPECT_THAT(store.ListNames(state_url + "/jobs/job/scratch"), testing::ElementsAre(winner.run_id()));
+}
+
+TEST_F(LifecycleTest, TasksWhosePartsAreMissingOrShortAreNamed) {
+  const Plan plan = Submit();
+  std::vector<Receipt> receipts;
+  for (const std::string& path : {PartFolder(plan) + "/whole", PartFolder(plan) + "/short",
+                                  PartFolder(plan) + "/missing", std::string("_data/earlier/kept")}) {
+    Receipt& receipt = receipts.emplace_back();
+    receipt.mutable_task()->set_index(receipts.size() - 1);
+    receipt.add_parts()->set_path(path);
+    receipt.mutable_parts(0)->set_size(4);
+  }
+  store.Put(PartRoot(plan) + "/" + receipts[0].parts(0).path(), "rows");
+  store.Put(PartRoot(plan) + "/" + receipts[1].parts(0).path(), "row");
+  EXPECT_THAT(TasksWithMissingParts(store, plan, receipts),
+              testing::ElementsAre(testing::Property(&Task::index, 1), testing::Property(&Task::index, 2)));
 }
 
 TEST_F(LifecycleTest, CleanFreesTheWorkingFilesOfAJobAbandonedBeforePublishing) {

@@ -24,8 +24,8 @@ inline void AcceptEdited(World& world, const Job& job, uint32_t workers,
                          const std::function<void(Plan&)>& edit) {
   Pool pool;
   const auto now_us = static_cast<int64_t>((kEpochSeconds + world.timeline.now()) * 1e6);
-  Plan plan =
-      Admit(world.store, {job.id, job.spec, kStateUrl, FleetOf(workers), now_us, world.dice.Next()}, pool);
+  const std::vector<nearjoin::Machine> machines(workers, {.threads = 1, .memory_bytes = kWorkerBytes});
+  Plan plan = Admit(world.store, {job.id, job.spec, kStateUrl, machines, now_us, world.dice.Next()}, pool);
   edit(plan);
   world.store.Put(std::format("{}/jobs/{}/plan.json", kStateUrl, job.id), ToJson(plan));
 }

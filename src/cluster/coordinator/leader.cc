@@ -87,7 +87,7 @@ void Leader::Submit(const Caller& caller, const Request::Submit& submit) {
   const Submission submission{.job_id = submit.job_id(),
                               .spec = submit.spec(),
                               .state_url = options_.alone ? LocalStateUrl(submit.spec()) : options_.state_url,
-                              .fleet = roster_.Summarize(),
+                              .machines = roster_.Machines(),
                               .submitted_us = latest_submitted_us_,
                               .nonce = runtime_.Random()};
   scope_.Try(

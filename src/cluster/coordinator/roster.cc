@@ -56,6 +56,14 @@ std::vector<Address> Roster::Expire(double now) {
   return lost;
 }
 
+std::vector<Machine> Roster::Machines() const {
+  std::vector<Machine> machines;
+  for (const auto& [address, member] : members_) {
+    if (member.alive) machines.push_back({member.latest.threads(), member.latest.memory_bytes()});
+  }
+  return machines;
+}
+
 Fleet Roster::Summarize() const {
   Fleet fleet;
   std::vector<uint32_t> threads;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/runtime.h"
+#include "planner/planner.h"
 
 namespace nearjoin {
 
@@ -31,6 +32,7 @@ class Roster {
   // It has listened for long enough that any worker it has not heard is lost.
   bool complete() const { return listened_seconds_ > SilenceLimit(); }
   uint32_t alive() const { return alive_; }
+  std::vector<Machine> Machines() const;
   Fleet Summarize() const;
 
   // Slower in a large cluster, to bound the coordinator's load.
