@@ -4,7 +4,7 @@
 #define HWY_TARGET_INCLUDE "kernel/peak.cc"
 #include <hwy/foreach_target.h>
 // After foreach_target.h, which compiles this file once for each target.
-#include "kernel/tile-inl.h"
+#include "kernel/scan/register_tile-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {

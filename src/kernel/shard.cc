@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/error.h"
-#include "kernel/finder.h"
-#include "kernel/prepared.h"
+#include "kernel/prepare/prepared_shard.h"
+#include "kernel/scan/finder.h"
 
 namespace nearjoin {
 
@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kTrialQueries = 24;
 
 // Searches for a few of the shard's own rows, to see how many pairs the 8-bit filter leaves.
-bool FiltersPoorly(const kernel::Prepared& shard, uint32_t k) {
+bool FiltersPoorly(const kernel::PreparedShard& shard, uint32_t k) {
   Pool pool;
 
   const kernel::Sample sample = shard.base.Draw(kTrialQueries);
@@ -27,8 +27,8 @@ bool FiltersPoorly(const kernel::Prepared& shard, uint32_t k) {
 }  // namespace
 
 Shard::Shard(const ShardInput& input, Pool& pool) {
-  auto prepared = std::make_unique<kernel::Prepared>(input, pool);
-  if (prepared->effort.trial && FiltersPoorly(*prepared, input.expected_k)) prepared->Widen(pool);
+  auto prepared = std::make_unique<kernel::PreparedShard>(input, pool);
+  if (prepared->preparation.trial && FiltersPoorly(*prepared, input.expected_k)) prepared->Widen(pool);
   prepared_ = std::move(prepared);
 }
 
@@ -50,13 +50,13 @@ Hits Shard::Find(const Search& search, Pool& pool) const {
 uint64_t Shard::BytesToHold(uint64_t rows, uint32_t dims, size_t threads, uint64_t lists,
                             uint32_t expected_k) {
   dims = std::max(dims, 1U);  // An empty table has none.
-  const uint64_t cells = kernel::Layout::MostCells(rows, dims, lists);
+  const uint64_t cells = kernel::CellMap::MostCells(rows, dims, lists);
   // A few searches' tables by cell and by list are counted here, since BytesToFind does not know their size.
   const uint64_t tables = 5 * rows + 32 * lists + 512 * cells + 65536;
   const uint64_t kept =
-      tables + kernel::Layout::BytesOfTree(rows, dims) + kernel::Space::BytesToHold(rows, dims);
+      tables + kernel::CellMap::BytesOfTree(rows, dims) + kernel::Space::BytesToHold(rows, dims);
   const uint64_t fitting =
-      kernel::Layout::BytesToCluster(rows, dims, threads) + kernel::Space::BytesToFit(rows, dims);
+      kernel::CellMap::BytesToCluster(rows, dims, threads) + kernel::Space::BytesToFit(rows, dims);
   const uint64_t trial = rows > kernel::kMostTrialRows
                              ? 0
                              : BytesToFind(kTrialQueries, dims, std::min<uint64_t>(expected_k, rows) + 1, 1);

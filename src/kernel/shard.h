@@ -2,62 +2,16 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
-#include <span>
-#include <vector>
 
-#include "base/matrix.h"
 #include "base/pool.h"
-#include "kernel/metric.h"
+#include "kernel/search.h"
 
 namespace nearjoin {
 
 namespace kernel {
-class Prepared;
+class PreparedShard;
 }
-
-using RowOrder = std::function<bool(uint32_t, uint32_t)>;
-
-struct ShardInput {
-  // Rows are numbered through the pieces in order. The values are valid (finite, and zero or with their
-  // largest in 1e-150..1e150), of one type, and outlive the shard, which does not copy them.
-  std::vector<Matrix> pieces;
-  Metric metric = Metric::kCosine;
-  // Which of two rows with equal merits comes first: a strict total order, safe on any thread.
-  RowOrder row_before;
-  // Optional: the list of each row, below `lists`. A list may have no row, one, or most of them.
-  std::span<const uint32_t> list_of_row;
-  uint32_t lists = 0;
-
-  // The rest changes the speed, never the answer.
-  uint32_t expected_k = 20;
-  uint64_t expected_queries = 0;  // Over the shard's life; it decides how much preparing pays.
-  double expected_share = 1;      // Of the rows that one query meets; below 1 with probes.
-  bool prune = true;              // False multiplies every dimension of every pair.
-};
-
-// The distinct lists that each query meets, most promising first.
-struct Probes {
-  std::span<const uint32_t> offsets;  // One more than there are queries.
-  std::span<const uint32_t> lists;
-};
-
-struct Search {
-  Matrix queries;  // Valid as base rows are; the type may differ from theirs.
-  uint32_t k = 0;
-  std::span<const double> floors;  // Optional, by query: merits strictly below are not wanted.
-  Probes probes;                   // Optional: without, every query meets every row.
-  std::function<bool(uint32_t query, uint32_t row)> excluded;  // Optional; safe on any thread.
-};
-
-// Each query's best k rows or fewer, by merit and then ShardInput::row_before.
-struct Hits {
-  std::vector<uint32_t> offsets;  // One more than there are queries.
-  std::vector<uint32_t> rows;
-  std::vector<double> merits;
-  uint64_t pairs = 0;  // Pairs of a query and a row that the answer covers.
-};
 
 class Shard {
  public:
@@ -74,7 +28,7 @@ class Shard {
                               uint64_t probes = 0);
 
  private:
-  std::unique_ptr<const kernel::Prepared> prepared_;
+  std::unique_ptr<const kernel::PreparedShard> prepared_;
 };
 
 }  // namespace nearjoin

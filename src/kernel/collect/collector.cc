@@ -1,0 +1,148 @@
+#include "kernel/collect/collector.h"
+
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+namespace nearjoin::kernel {
+namespace {
+
+constexpr size_t kBatchRows = 2048;
+
+// Stored rows that stay in the second-level cache while many queries are scored against them.
+constexpr size_t kStretchBytes = 384 << 10;
+
+}  // namespace
+
+Collector::Collector(TopKState& top_k) : top_k_(top_k), ranker_(top_k), merits_(kBatchRows) {}
+
+uint64_t Collector::BytesFor(uint32_t k) {
+  return Ranker::BytesFor(k) + 3 * kBatchRows * sizeof(double) + 8 * kMostSettled * sizeof(Rescoring);
+}
+
+void Collector::Offer(uint32_t query, Estimates& found) {
+  QueryState& state = top_k_[query];
+  const std::lock_guard lock(state.mutex);
+  Estimates waiting = top_k_.Waiting(query);
+  const size_t room = top_k_.most_waiting();
+  // A screen gains from every rise of the floor.
+  const bool screened = top_k_.shard().space.prefixes().size() > 1;
+  if (waiting.size + found.size > room || (screened && found.size * 32 > waiting.size)) {
+    found.Append(waiting);
+    waiting.size = 0;
+    Narrow(state, found);
+    // If the bounds are too loose to make room, exact scores must.
+    if (found.size > room - room / 8) ScoreBestFirst(query, found);
+  }
+  waiting.Append(found);
+  state.waiting = waiting.size;
+  found.size = 0;
+}
+
+void Collector::OfferUnfiltered(uint32_t query, std::span<const uint32_t> rows) {
+  const std::lock_guard lock(top_k_[query].mutex);
+  ScoreAndRank(query, rows);
+}
+
+void Collector::OfferZeros(uint32_t query, std::span<const uint32_t> rows) {
+  const std::lock_guard lock(top_k_[query].mutex);
+  ranker_.AddZeros(query, rows);
+}
+
+void Collector::Settle(std::span<const uint32_t> queries) {
+  constexpr size_t kAhead = 3;
+  settling_.clear();
+  size_t total = 0;
+  for (size_t i = 0; i < queries.size(); ++i) {
+    if (i + 2 * kAhead < queries.size()) __builtin_prefetch(&top_k_[queries[i + 2 * kAhead]]);
+    if (i + kAhead < queries.size()) top_k_.Waiting(queries[i + kAhead]).Prefetch();
+    QueryState& state = top_k_[queries[i]];
+    Estimates waiting = top_k_.Waiting(queries[i]);
+    Narrow(state, waiting);
+    state.waiting = 0;
+    if (waiting.size > 0)
+      settling_.push_back({queries[i], {waiting.rows, waiting.size}, top_k_.MeritsOverWaiting(queries[i])});
+    total += waiting.size;
+  }
+
+  // Stretches pay once the queries share rows, and each query has a few in a stretch.
+  const Vectors& base = top_k_.shard().base;
+  const size_t stretch_rows =
+      std::max(kStretchBytes / base.row_bytes(), 8 * base.rows() * queries.size() / (total + 1));
+  if (total >= 2 * size_t{base.rows()} && base.rows() >= 4 * stretch_rows) {
+    ScoreByStretch(settling_, stretch_rows);
+  } else {
+    Score(settling_);
+  }
+
+  const Array<uint32_t>& next_copy = top_k_.shard().packed.next_copy;
+  for (size_t i = 0; i < settling_.size(); ++i) {
+    if (i + 1 < settling_.size()) {
+      for (const uint32_t row : settling_[i + 1].rows) __builtin_prefetch(&next_copy[row]);
+    }
+    ranker_.Add(settling_[i]);
+  }
+  for (const uint32_t query : queries) top_k_[query].misled = top_k_[query].Floor() > top_k_.SureFloor(query);
+}
+
+void Collector::Narrow(QueryState& state, Estimates& estimates) const {
+  if (estimates.size > top_k_.estimates_for_floor()) {
+    state.RaiseFloor(ReachedByBest(estimates, top_k_.estimates_for_floor()));
+  }
+  DropBelow(state.Floor(), estimates);
+}
+
+// The exact floor of the likeliest candidates drops many of the rest.
+void Collector::ScoreBestFirst(uint32_t query, Estimates& estimates) {
+  for (size_t wanted = top_k_.k(); estimates.size > 2 * wanted + 8; wanted *= 4) {
+    const float bar = ReachedByBest(estimates, wanted);
+    for (size_t next = 0; next < estimates.size;) {
+      chosen_.clear();
+      for (; next < estimates.size && chosen_.size() < kBatchRows; ++next) {
+        if (estimates.lows[next] < bar) continue;
+        chosen_.push_back(estimates.rows[next]);
+        estimates.uppers[next] = -std::numeric_limits<float>::infinity();
+      }
+      ScoreAndRank(query, chosen_);
+    }
+    DropBelow(top_k_[query].Floor(), estimates);
+  }
+  ScoreAndRank(query, {estimates.rows, std::exchange(estimates.size, 0)});
+}
+
+void Collector::ScoreAndRank(uint32_t query, std::span<const uint32_t> rows) {
+  for (size_t first = 0; first < rows.size(); first += kBatchRows) {
+    const Rescoring batch{query, rows.subspan(first, std::min(kBatchRows, rows.size() - first)),
+                          merits_.data()};
+    Score({&batch, 1});
+    ranker_.Add(batch);
+  }
+}
+
+void Collector::Score(std::span<const Rescoring> list) {
+  for (const Rescoring& item : list) rescored_ += item.rows.size();
+  Rescore(top_k_.shard().space.metric(), top_k_.queries(), top_k_.shard().base, list);
+}
+
+// Goes through the base once, a few rows at a time, for all the queries together.
+void Collector::ScoreByStretch(std::span<const Rescoring> list, size_t stretch_rows) {
+  for (const Rescoring& item : list) {
+    hwy::VQSort(top_k_.Waiting(item.query).rows, item.rows.size(), hwy::SortAscending());
+  }
+  unscored_.assign(list.begin(), list.end());
+  for (size_t begin = 0; begin < top_k_.shard().base.rows(); begin += stretch_rows) {
+    stretch_.clear();
+    for (Rescoring& rest : unscored_) {
+      const size_t count =
+          std::ranges::find_if(rest.rows, [&](uint32_t row) { return row >= begin + stretch_rows; }) -
+          rest.rows.begin();
+      if (count > 0) stretch_.push_back({rest.query, rest.rows.first(count), rest.merits});
+      rest = {rest.query, rest.rows.subspan(count), rest.merits + count};
+    }
+    Score(stretch_);
+  }
+}
+
+}  // namespace nearjoin::kernel

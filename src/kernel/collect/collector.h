@@ -1,0 +1,56 @@
+// One thread's way into the top-k state.
+//
+// Candidates wait with their estimates, which give a floor. So most are dropped before they cost a float64
+// score and the cache misses that come with it.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "kernel/collect/estimates.h"
+#include "kernel/collect/ranker.h"
+#include "kernel/collect/rescoring.h"
+#include "kernel/collect/top_k_state.h"
+
+namespace nearjoin::kernel {
+
+// The most queries for one Collector::Settle.
+inline constexpr size_t kMostSettled = 512;
+
+// No row may be offered to a query twice.
+class Collector {
+ public:
+  explicit Collector(TopKState& top_k);
+  ~Collector() { top_k_.rescored += rescored_; }
+
+  static uint64_t BytesFor(uint32_t k);
+
+  // Empties `found`, which needs room for TopKState::most_waiting() more. Rows stand for their copies too.
+  void Offer(uint32_t query, Estimates& found);
+  // The same for rows without estimates.
+  void OfferUnfiltered(uint32_t query, std::span<const uint32_t> rows);
+  // As Ranker::AddZeros.
+  void OfferZeros(uint32_t query, std::span<const uint32_t> rows);
+
+  // Scores the candidates that still wait, and checks the guesses. No other thread may use these queries.
+  void Settle(std::span<const uint32_t> queries);
+
+ private:
+  void Narrow(QueryState& state, Estimates& estimates) const;
+  void ScoreBestFirst(uint32_t query, Estimates& estimates);
+  void ScoreAndRank(uint32_t query, std::span<const uint32_t> rows);
+  void Score(std::span<const Rescoring> list);
+  void ScoreByStretch(std::span<const Rescoring> list, size_t stretch_rows);
+
+  TopKState& top_k_;
+  Ranker ranker_;
+  uint64_t rescored_ = 0;
+  std::vector<uint32_t> chosen_;
+  Array<double> merits_;
+  std::vector<Rescoring> settling_;
+  std::vector<Rescoring> unscored_;
+  std::vector<Rescoring> stretch_;
+};
+
+}  // namespace nearjoin::kernel

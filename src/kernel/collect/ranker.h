@@ -1,0 +1,45 @@
+// Merges scored rows into the queries' best rows, on one thread.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "kernel/array.h"
+#include "kernel/collect/rescoring.h"
+#include "kernel/collect/top_k_state.h"
+
+namespace nearjoin::kernel {
+
+// The caller holds the query's lock, and never adds a row to a query twice.
+class Ranker {
+ public:
+  explicit Ranker(TopKState& top_k);
+
+  static uint64_t BytesFor(uint32_t k);
+
+  // Rows stand for their copies too.
+  void Add(const Rescoring& scored);
+  // Rows in row order, all with merit 0. They stand only for themselves.
+  void AddZeros(uint32_t query, std::span<const uint32_t> rows);
+
+ private:
+  struct Scored {
+    double merit;
+    uint32_t row;
+  };
+
+  bool Admit(uint32_t query, Scored scored);
+  void SortAdmitted();
+  void MergeAdmitted(uint32_t query);
+  bool Before(const Scored& a, const Scored& b) const;
+
+  TopKState& top_k_;
+  const PreparedShard& shard_;
+  const uint32_t k_;
+  Array<Scored> admitted_;
+  size_t admitted_count_ = 0;
+  Array<uint64_t> keys_;
+  Array<Scored> sorted_;
+};
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,82 @@
+// What the threads of one search know about each query: its floor, its waiting candidates and its best rows.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "kernel/collect/estimates.h"
+#include "kernel/collect/hit_table.h"
+#include "kernel/prepare/prepared_shard.h"
+#include "kernel/prepare/query_points.h"
+#include "kernel/search.h"
+
+namespace nearjoin::kernel {
+
+struct alignas(64) QueryState {
+  float Floor() const { return floor.load(std::memory_order_relaxed); }
+  void RaiseFloor(float value) { floor.store(std::max(Floor(), value), std::memory_order_relaxed); }
+
+  std::mutex mutex;  // Guards the rest, and the query's waiting and best rows. Anyone may read the floor.
+  std::atomic<float> floor = kNoFloor;  // Rows with a lower value are dropped. It may be a guess.
+  uint32_t waiting = 0;
+  uint32_t kept : 31 = 0;
+  uint32_t misled : 1 = 0;  // Known once the query is settled.
+  double least_merit = 0;   // The caller's floor, or the k-th best merit. It is never a guess.
+};
+
+// The int8 product is usually far closer to the truth than its bound. So a search first guesses floors from
+// the products, which spares most float64 scores, and checks the guesses at its end. A query that was
+// misled is searched again with sure floors.
+class TopKState {
+ public:
+  TopKState(const PreparedShard& shard, const Search& search, const QueryPoints& queries, HitRoom room,
+            Pool& pool);
+
+  static uint64_t BytesFor(uint64_t queries, uint32_t dims, uint32_t k);
+  // Wide codes count as no dimensions.
+  static size_t MostWaiting(uint32_t dims, uint32_t k);
+
+  const PreparedShard& shard() const { return shard_; }
+  const Search& search() const { return search_; }
+  const QueryPoints& queries() const { return queries_; }
+  uint32_t k() const { return room_.k; }
+  size_t most_waiting() const { return most_waiting_; }
+
+  QueryState& operator[](size_t query) const { return states_[query]; }
+  Estimates Waiting(size_t query) const { return waiting_.View(query, states_[query].waiting); }
+  double* MeritsOverWaiting(size_t query) const { return waiting_.MeritsOver(query); }
+  // Room for k, best first.
+  double* BestMerits(size_t query) const { return room_.From(query).merits; }
+  uint32_t* BestRows(size_t query) const { return room_.From(query).rows; }
+
+  // The share of the int8 error bound by which a candidate's low estimate lies below its product.
+  float error_share() const { return error_share_; }
+  // How many low estimates make a floor; more than there are if they cannot.
+  size_t estimates_for_floor() const { return estimates_for_floor_; }
+  // The floor that the query's least merit proves.
+  float SureFloor(size_t query) const;
+
+  // Stops guessing. Returns the settled queries whose guess was too high, with their rows forgotten.
+  std::vector<uint32_t> RestartMisled();
+
+  // Pairs that got a float64 score.
+  std::atomic<uint64_t> rescored = 0;
+
+ private:
+  void SetGuessing(bool guessing);
+
+  const PreparedShard& shard_;
+  const Search& search_;
+  const QueryPoints& queries_;
+  HitRoom room_;
+  size_t most_waiting_;
+  float error_share_ = 1;
+  size_t estimates_for_floor_ = 0;
+  Array<QueryState> states_;
+  EstimateLists waiting_;
+};
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,320 @@
+#include "kernel/prepare/packing.h"
+
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <limits>
+
+#include "kernel/workers.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernel/prepare/packing.cc"
+#include <hwy/foreach_target.h>
+// After foreach_target.h, which compiles this file once for each target.
+#include "kernel/prepare/rounding-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearjoin::kernel::HWY_NAMESPACE {
+
+// Packs one cell after another on one thread. An index is a row's place in the cell map's cell.
+class Packer {
+ public:
+  Packer(const Vectors& base, const CellMap& cell_map, const Space& space, const RowOrder& row_before,
+         uint32_t most_rows, PackedBase& out)
+      : base_(base),
+        cell_map_(cell_map),
+        space_(space),
+        row_before_(row_before),
+        out_(out),
+        stride_(space.stride()),
+        points_(most_rows * stride_),
+        squares_(most_rows),
+        measures_(most_rows),
+        order_(most_rows),
+        errors_(stride_),
+        bytes_(space.code_stride()) {}
+
+  void Pack(size_t number) {
+    rows_ = cell_map_.RowsOf(cell_map_.cells()[number]);
+    cell_ = &out_.cells[number];
+    float* centre = &out_.centres[number * stride_];
+    space_.Place(base_, rows_, Side::kBase, points_.data(), squares_.data());
+    FindCentre(centre);
+    Measure(centre);
+    if (!cell_->filtered) {
+      cell_->slots = rows_.size();
+      std::ranges::copy(rows_, &out_.row_of_slot[cell_->first_slot]);
+      return;
+    }
+    Sort();
+    FillSlots();
+    for (uint32_t panel = 0; panel < cell_->panels(); ++panel) PackPanel(panel);
+    if (!space_.prefixes().empty()) SplitAtPrefixes(out_.cell_prefixes[number]);
+  }
+
+ private:
+  struct Measures {
+    float radius;
+    float scale;
+    float biases[kAnchors];
+  };
+
+  static constexpr uint64_t kIndexMask = kMostCellRows - 1;
+  // Some panels have longer tails than the mean, and one that passes its screen costs a whole scan.
+  static constexpr float kTailMargin = 1.1F;
+
+  float* Point(size_t index) const { return &points_[index * stride_]; }
+
+  void FindCentre(float* HWY_RESTRICT centre) const {
+    const Floats d;
+    constexpr size_t kEnoughRows = 512;
+    const size_t step = DivideUp(rows_.size(), kEnoughRows);
+    const auto share = hn::Set(d, 1.0F / static_cast<float>(DivideUp(rows_.size(), step)));
+    std::fill_n(centre, stride_, 0.0F);
+    // Summing around one of the rows keeps the digits of a tight cell.
+    for (size_t index = 0; index < rows_.size(); index += step) {
+      for (size_t dim = 0; dim < stride_; dim += kLanes) {
+        const auto offset = hn::Sub(hn::Load(d, Point(index) + dim), hn::Load(d, Point(0) + dim));
+        hn::Store(hn::MulAdd(offset, share, hn::Load(d, centre + dim)), d, centre + dim);
+      }
+    }
+    for (size_t dim = 0; dim < stride_; ++dim) centre[dim] += Point(0)[dim];
+  }
+
+  // Also subtracts the centre from the points.
+  void Measure(const float* centre) {
+    PackedCell cell = *cell_;
+    cell.centre_length = Length(Product(centre, centre, stride_));
+    cell.filtered = cell.centre_length < kLongestPoint;
+    cell.best_bias = kNoFloor;
+    for (size_t index = 0; index < rows_.size(); ++index) {
+      float* point = Point(index);
+      Subtract(point, centre, stride_, point);
+      const float squares = Product(point, point, stride_);
+      const float along_centre = Product(point, centre, stride_);
+      // A zero row has cosine 0 with every query, which is half less than its distance says.
+      const float zero_penalty = squares_[index] == 0 ? 0.5F : 0.0F;
+      const float bias = space_.metric() == Metric::kDot ? along_centre : -0.5F * squares - zero_penalty;
+      const Measures& measures = measures_[index] = {
+          Length(squares), ScaleFor(space_, point, Length(squares), kRowCodes), {bias - along_centre, bias}};
+      cell.filtered &= measures.radius < kLongestPoint;
+      cell.radius = std::max(cell.radius, measures.radius);
+      cell.bias_size = std::max(cell.bias_size, std::abs(bias));
+      cell.best_bias = std::max(cell.best_bias, measures.biases[kOrigin]);
+    }
+    cell.drift = space_.Drift(cell.centre_length + cell.radius);
+    *cell_ = cell;
+  }
+
+  // A panel is tested by its largest bias and radius, so rows are ordered by whichever varies more,
+  // promising rows first. Equal rows end up side by side.
+  void Sort() {
+    float bias_variation = 0;
+    float radius_variation = 0;
+    for (size_t index = 1; index < rows_.size(); ++index) {
+      bias_variation += std::abs(measures_[index].biases[kOrigin] - measures_[index - 1].biases[kOrigin]);
+      radius_variation += std::abs(measures_[index].radius - measures_[index - 1].radius);
+    }
+    const bool by_bias = bias_variation > 0.25F * (cell_->centre_length + cell_->radius) * radius_variation;
+    for (size_t index = 0; index < rows_.size(); ++index) {
+      const Measures& measures = measures_[index];
+      const float rank =
+          by_bias ? cell_->best_bias - measures.biases[kOrigin] : cell_->radius - measures.radius;
+      const uint32_t fingerprint = std::bit_cast<uint32_t>(measures.scale) * kMostCellRows;
+      order_[index] = uint64_t{std::bit_cast<uint32_t>(rank)} << 32 | fingerprint | index;
+    }
+    hwy::VQSort(order_.data(), rows_.size(), hwy::SortAscending());
+  }
+
+  // Gives each run of equal rows one slot, and leaves the index of each slot in `order_`.
+  void FillSlots() {
+    uint32_t slots = 0;
+    for (size_t next = 0; next < rows_.size();) {
+      const uint64_t key = order_[next];
+      const uint32_t index = key & kIndexMask;
+      copies_.assign(1, rows_[index]);
+      for (++next; next < rows_.size() && (order_[next] ^ key) <= kIndexMask; ++next) {
+        const uint32_t row = rows_[order_[next] & kIndexMask];
+        if (std::memcmp(base_[row], base_[copies_[0]], base_.row_bytes()) != 0) break;
+        copies_.push_back(row);
+      }
+      if (copies_.size() > 1) {
+        std::ranges::sort(copies_, std::cref(row_before_));
+        for (size_t i = 1; i < copies_.size(); ++i) out_.next_copy[copies_[i - 1]] = copies_[i];
+      }
+      const size_t slot = cell_->first_slot + slots;
+      out_.row_of_slot[slot] = copies_[0];
+      for (const Anchor anchor : {kOrigin, kCentre})
+        out_.biases[anchor][slot] = measures_[index].biases[anchor];
+      order_[slots++] = index;
+    }
+    cell_->slots = slots;
+  }
+
+  std::span<const uint64_t> IndicesOf(uint32_t panel) const {
+    return order_.Span(panel * kPanelRows, std::min(kPanelRows, cell_->slots - panel * kPanelRows));
+  }
+
+  void PackPanel(uint32_t panel) {
+    const std::span<const uint64_t> indices = IndicesOf(panel);
+    Measures most = measures_[indices[0]];
+    for (const uint64_t index : indices) {
+      const Measures& row = measures_[index];
+      most = {std::max(most.radius, row.radius),
+              std::max(most.scale, row.scale),
+              {std::max(most.biases[kOrigin], row.biases[kOrigin]),
+               std::max(most.biases[kCentre], row.biases[kCentre])}};
+    }
+    const size_t number = cell_->first_panel + panel;
+    const float scale = most.scale;
+    const size_t groups = out_.groups;
+    uint8_t* HWY_RESTRICT codes = &out_.codes[cell_->first_code + panel * kPanelRows * groups * kGroupBytes];
+    const uint8_t* HWY_RESTRICT bytes = bytes_.data();
+    const size_t prefixes = space_.prefixes().size();
+    float residual = 0;
+    float prefix_residuals[kMostPrefixes] = {};
+    for (size_t slot = 0; slot < indices.size(); ++slot) {
+      const Rounded rounded =
+          Round(space_, Point(indices[slot]), scale, kZeroPoint, bytes_.data(), errors_.data());
+      residual = std::max(residual, rounded.residual);
+      for (size_t group = 0; group < groups; ++group) {
+        std::memcpy(codes + (group * indices.size() + slot) * kGroupBytes, bytes + group * kGroupBytes,
+                    kGroupBytes);
+      }
+      if (prefixes <= 1) continue;
+      float heads[kMostPrefixes];
+      float tails[kMostPrefixes];
+      SplitLengths(errors_.data(), stride_, space_.prefixes(), heads, tails);
+      for (size_t i = 0; i < prefixes; ++i) prefix_residuals[i] = std::max(prefix_residuals[i], heads[i]);
+    }
+    out_.scales[number] = scale;
+    out_.inverse_scales[number] = 1 / scale;
+    out_.radii[number] = most.radius;
+    out_.residuals[number] = residual;
+    for (const Anchor anchor : {kOrigin, kCentre}) out_.panel_biases[anchor][number] = most.biases[anchor];
+    for (size_t i = 0; i < prefixes; ++i) out_.prefix_residuals[i][number] = prefix_residuals[i];
+    cell_->usual_bias += most.biases[kOrigin] / static_cast<float>(cell_->panels());
+  }
+
+  void SplitAtPrefixes(CellPrefixes& usual) const {
+    const std::vector<Prefix>& prefixes = space_.prefixes();
+    usual = {};
+    for (uint32_t panel = 0; panel < cell_->panels(); ++panel) {
+      float longest[kMostPrefixes] = {};
+      for (const uint64_t index : IndicesOf(panel)) {
+        float heads[kMostPrefixes];
+        float tails[kMostPrefixes];
+        SplitLengths(Point(index), stride_, prefixes, heads, tails);
+        for (size_t i = 0; i < prefixes.size(); ++i) {
+          usual.heads[i] += heads[i];
+          longest[i] = std::max(longest[i], tails[i]);
+        }
+      }
+      for (size_t i = 0; i < prefixes.size(); ++i) {
+        out_.prefix_tails[i][cell_->first_panel + panel] = longest[i];
+        usual.tails[i] += kTailMargin * longest[i] / static_cast<float>(cell_->panels());
+      }
+    }
+    for (size_t i = 0; i < prefixes.size(); ++i) {
+      usual.heads[i] *= prefixes[i].likely_product / static_cast<float>(cell_->slots);
+    }
+  }
+
+  const Vectors& base_;
+  const CellMap& cell_map_;
+  const Space& space_;
+  const RowOrder& row_before_;
+  PackedBase& out_;
+  const size_t stride_;
+
+  std::span<const uint32_t> rows_;
+  PackedCell* cell_ = nullptr;
+  Array<float> points_;
+  Array<double> squares_;
+  Array<Measures> measures_;
+  Array<uint64_t> order_;
+  Array<float> errors_;
+  Array<uint8_t> bytes_;
+  std::vector<uint32_t> copies_;
+};
+
+void PackCells(const Vectors& base, const CellMap& cell_map, const Space& space, const RowOrder& row_before,
+               Pool& pool, PackedBase& out) {
+  out.target = HWY_TARGET;
+  uint32_t most_rows = 0;
+  for (const Cell& cell : cell_map.cells()) most_rows = std::max(most_rows, cell.rows);
+  ShareOut(
+      out.cells.size(), pool, [&] { return Packer(base, cell_map, space, row_before, most_rows, out); },
+      [](Packer& packer, size_t cell) { packer.Pack(cell); });
+}
+
+}  // namespace nearjoin::kernel::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace nearjoin::kernel {
+namespace {
+
+// The register tile reads a narrow panel as if it were whole.
+constexpr size_t kOverrun = kPanelRows * kGroupBytes;
+
+// Vector loads run past a cell's panels, into values that should at least be ordinary numbers.
+Array<float> Zeros(size_t count) {
+  Array<float> values(count);
+  std::fill_n(values.data(), count + kWidestVector, 0.0F);
+  return values;
+}
+
+}  // namespace
+
+HWY_EXPORT(PackCells);
+
+PackedBase::PackedBase(const Vectors& base, const CellMap& cell_map, const Space& space,
+                       const RowOrder& row_before, Pool& pool)
+    : groups(DivideUp(base.dims() * (space.wide() ? 2 : 1), kGroupBytes)),
+      centres(cell_map.cells().size() * space.stride()),
+      cell_prefixes(space.prefixes().empty() ? 0 : cell_map.cells().size()),
+      next_copy(base.rows()) {
+  PackedCell next;
+  cells.reserve(cell_map.cells().size());
+  for (const Cell& cell : cell_map.cells()) {
+    cells.push_back(next);
+    next.first_code += RoundUp(uint64_t{cell.rows} * groups * kGroupBytes, kCacheLine);
+    next.first_slot += cell.rows;
+    next.first_panel += DivideUp(cell.rows, kPanelRows);
+  }
+  codes = Array<uint8_t>(next.first_code + kOverrun);
+  row_of_slot = Array<uint32_t>(next.first_slot + kPanelRows);
+  for (Array<float>* by_panel : {&scales, &inverse_scales, &radii, &residuals}) {
+    *by_panel = Zeros(next.first_panel);
+  }
+  for (const Anchor anchor : {kOrigin, kCentre}) {
+    panel_biases[anchor] = Zeros(next.first_panel);
+    biases[anchor] = Array<float>(row_of_slot.size());
+  }
+  for (size_t i = 0; i < space.prefixes().size(); ++i) {
+    prefix_residuals.push_back(Zeros(next.first_panel));
+    prefix_tails.push_back(Zeros(next.first_panel));
+  }
+  pool.ParallelRanges(base.rows(), kMiB / 2, [&](size_t begin, size_t end) {
+    std::fill(&next_copy[begin], &next_copy[end], kNoCopy);
+  });
+  HWY_DYNAMIC_DISPATCH(PackCells)(base, cell_map, space, row_before, pool, *this);
+}
+
+uint64_t PackedBase::BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, uint32_t k, size_t threads) {
+  const uint64_t stride = RoundUp(dims, kWidestVector);
+  const uint64_t per_row = RoundUp(dims, kGroupBytes) + 16;
+  const uint64_t per_cell = sizeof(PackedCell) + sizeof(CellPrefixes) + kCacheLine + stride * sizeof(float);
+  const uint64_t per_panel = (6 + 2 * kMostPrefixes) * sizeof(float);
+  const uint64_t per_thread =
+      (std::min<uint64_t>(rows, MostCellRows(dims)) + 16) * (stride * sizeof(float) + 48);
+  const uint64_t if_wide = std::min(rows, Preparation::MostWideRows(dims, k)) * RoundUp(dims, kGroupBytes);
+  return rows * per_row + if_wide + cells * per_cell + (rows / kPanelRows + cells) * per_panel +
+         std::min<uint64_t>(threads, cells) * per_thread;
+}
+
+}  // namespace nearjoin::kernel
+#endif

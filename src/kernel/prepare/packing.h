@@ -1,0 +1,80 @@
+// The base as the filter reads it: each cell's distinct rows, less the cell's centre, rounded to codes.
+//
+// A distinct row has a slot. Each 64 slots of a cell form a panel with one scale, whose codes are laid out
+// by group (4 bytes of a code), then slot. A cell's last panel may be narrower.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "base/pool.h"
+#include "kernel/array.h"
+#include "kernel/prepare/cell_map.h"
+#include "kernel/prepare/space.h"
+#include "kernel/vectors.h"
+
+namespace nearjoin::kernel {
+
+inline constexpr uint32_t kPanelRows = 64;
+inline constexpr uint32_t kGroupBytes = 4;
+inline constexpr uint32_t kNoCopy = UINT32_MAX;
+
+// What is subtracted from a query before it is rounded. A row has a bias for each.
+enum Anchor : uint8_t { kOrigin, kCentre, kAnchors };
+
+struct PackedCell {
+  uint64_t first_code = 0;
+  uint32_t first_slot = 0;
+  uint32_t first_panel = 0;
+  uint32_t slots = 0;
+  bool filtered = false;  // False if a point is too long for float32; then there are no codes.
+  float centre_length = 0;
+  float radius = 0;
+  float drift = 0;       // The most of any row.
+  float bias_size = 0;   // The largest magnitude of a kCentre bias.
+  float best_bias = 0;   // The largest kOrigin bias.
+  float usual_bias = 0;  // The mean over panels of the largest kOrigin bias.
+
+  uint32_t panels() const { return DivideUp(slots, kPanelRows); }
+};
+
+// For guessing which prefix will rule out a cell's panels; no bound depends on it.
+struct alignas(64) CellPrefixes {
+  float heads[kMostPrefixes];  // Times Prefix::likely_product.
+  float tails[kMostPrefixes];
+};
+
+// The largest of something over the rows of each panel, by panel.
+using PanelMaxima = Array<float>;
+
+struct PackedBase {
+  PackedBase() = default;
+  PackedBase(const Vectors& base, const CellMap& cell_map, const Space& space, const RowOrder& row_before,
+             Pool& pool);
+
+  // The peak, given at most `cells` cells.
+  static uint64_t BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, uint32_t k, size_t threads);
+
+  int64_t target = 0;   // Highway's, for which the codes were made.
+  uint32_t groups = 0;  // In a code.
+  Array<uint8_t> codes;
+
+  std::vector<PackedCell> cells;  // As in the cell map.
+  Array<float> centres;
+  Array<CellPrefixes> cell_prefixes;
+
+  Array<float> scales;  // By panel.
+  Array<float> inverse_scales;
+  PanelMaxima radii;
+  PanelMaxima residuals;
+  std::array<PanelMaxima, kAnchors> panel_biases;
+  std::vector<PanelMaxima> prefix_residuals;  // By prefix.
+  std::vector<PanelMaxima> prefix_tails;
+
+  Array<uint32_t> row_of_slot;  // The first of its copies in row order.
+  std::array<Array<float>, kAnchors> biases;
+  Array<uint32_t> next_copy;  // By row: the next in row order with the same values and cell, or kNoCopy.
+};
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,36 @@
+#include "kernel/prepare/prepared_shard.h"
+
+#include <algorithm>
+
+#include "kernel/prepare/preparation.h"
+
+namespace nearjoin::kernel {
+
+PreparedShard::PreparedShard(const ShardInput& input, Pool& pool)
+    : base(input.pieces), row_before(input.row_before), prune(input.prune) {
+  if (base.rows() == 0) return;
+  preparation = Preparation::For(input, base.rows(), base.dims(), pool.width());
+  // The space is fitted on one thread, so the others lay out the rows meanwhile.
+  pool.ParallelFor(2, [&](size_t job) {
+    if (job == 0) cell_map = CellMap(input, base, preparation.cluster, pool);
+    if (job == 1) space = Space(base, input.metric, preparation);
+  });
+  packed = PackedBase(base, cell_map, space, row_before, pool);
+  sorted_ = std::vector<std::once_flag>(cell_map.cells().size());
+}
+
+void PreparedShard::Widen(Pool& pool) {
+  preparation = {.wide = true};
+  packed = {};
+  space = Space(base, space.metric(), preparation);
+  packed = PackedBase(base, cell_map, space, row_before, pool);
+  guesses_hold = true;
+}
+
+std::span<const uint32_t> PreparedShard::RowsInOrder(uint32_t cell) const {
+  const std::span<uint32_t> rows = cell_map.RowsOf(cell_map.cells()[cell]);
+  std::call_once(sorted_[cell], [&] { std::ranges::sort(rows, std::cref(row_before)); });
+  return rows;
+}
+
+}  // namespace nearjoin::kernel

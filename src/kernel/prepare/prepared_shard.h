@@ -1,0 +1,41 @@
+// All that a shard holds.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "kernel/prepare/cell_map.h"
+#include "kernel/prepare/packing.h"
+#include "kernel/prepare/space.h"
+#include "kernel/search.h"
+#include "kernel/vectors.h"
+
+namespace nearjoin::kernel {
+
+class PreparedShard {
+ public:
+  PreparedShard(const ShardInput& input, Pool& pool);
+
+  // Packs the rows again, in wide codes. No search may be running.
+  void Widen(Pool& pool);
+
+  // Sorted on first use, since only zero queries need them so.
+  std::span<const uint32_t> RowsInOrder(uint32_t cell) const;
+
+  Vectors base;
+  RowOrder row_before;
+  bool prune;
+  Preparation preparation;
+  Space space;
+  CellMap cell_map;
+  PackedBase packed;
+  // Cleared once guessed floors have misled many queries; see TopKState.
+  mutable std::atomic<bool> guesses_hold = true;
+
+ private:
+  mutable std::vector<std::once_flag> sorted_;  // By cell.
+};
+
+}  // namespace nearjoin::kernel

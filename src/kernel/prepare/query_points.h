@@ -1,0 +1,67 @@
+// The queries of one search, as the filter needs them.
+#pragma once
+
+#include <cstdint>
+
+#include "base/matrix.h"
+#include "base/pool.h"
+#include "kernel/array.h"
+#include "kernel/prepare/space.h"
+
+namespace nearjoin::kernel {
+
+// A point, rounded to scale * values.
+struct QueryCode {
+  const int8_t* values;
+  float scale;
+  float inverse_scale;
+  float reach;     // The point's length plus the residual.
+  float residual;  // The length of the rounding error.
+  int32_t offset;  // What the rows' zero point adds to a product.
+};
+
+struct alignas(64) QueryFacts {
+  enum class Kind : uint8_t {
+    kFiltered,
+    kTooLong,  // For float32, so every row is scored.
+    kZero,     // Under cosine or dot, so all rows tie.
+  };
+
+  QueryCode code;
+  double squares;  // From Space::Place.
+  double norm;     // Their root.
+  float length;
+  float drift;
+  float score_error;
+  Kind kind;
+};
+
+// A query at each of Space::prefixes().
+struct alignas(64) QueryPrefixes {
+  float heads[kMostPrefixes];
+  float tails[kMostPrefixes];
+  float residuals[kMostPrefixes];
+  int32_t offsets[kMostPrefixes];
+};
+
+struct QueryPoints {
+  QueryPoints(const Matrix& stored, const Space& space, Pool& pool);
+
+  static uint64_t BytesFor(uint64_t queries, uint32_t dims, size_t threads);
+
+  size_t size() const { return stored.rows; }
+  float* point(size_t query) const { return &points[query * stride]; }
+  int8_t* code(size_t query) const { return &codes[query * code_stride()]; }
+  // Room for any form of code. An odd number of cache lines spreads the codes' prefixes over the cache.
+  size_t code_stride() const { return (DivideUp(2 * stride, kCacheLine) | 1) * kCacheLine; }
+
+  Matrix stored;
+  size_t stride;
+
+  Array<QueryFacts> facts;
+  Array<float> points;
+  Array<int8_t> codes;
+  Array<QueryPrefixes> prefixes;  // Empty if nothing is screened.
+};
+
+}  // namespace nearjoin::kernel

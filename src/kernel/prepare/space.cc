@@ -1,0 +1,112 @@
+#include "kernel/prepare/space.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "kernel/prepare/dense.h"
+#include "kernel/score.h"
+
+namespace nearjoin::kernel {
+namespace {
+
+constexpr size_t kOriginSampleRows = 256;
+
+size_t BasisSampleRows(uint32_t dims) { return 2048 + 4 * dims; }
+
+}  // namespace
+
+Space::Space(const Vectors& base, Metric metric, const Preparation& preparation)
+    : metric_(metric),
+      stride_(RoundUp(base.dims(), kWidestVector)),
+      wide_(preparation.wide),
+      origin_(base.dims()) {
+  FitScaleAndOrigin(base.Draw(kOriginSampleRows).matrix);
+  if (preparation.rotate) {
+    const Sample sample = base.Draw(BasisSampleRows(base.dims()));
+    std::vector<uint32_t> rows(sample.matrix.rows);
+    std::iota(rows.begin(), rows.end(), 0);
+    const Array<float> points(rows.size() * stride_);
+    std::vector<double> squares(rows.size());
+    Place(Vectors({&sample.matrix, 1}), rows, Side::kBase, points.data(), squares.data());
+    basis_ = Basis::Fit(points.data(), rows.size(), base.dims(), stride_, preparation.screen);
+  }
+  if (preparation.screen) basis_.prefixes.insert(basis_.prefixes.begin(), Prefix{});
+
+  // docs/kernel.md derives these.
+  const auto dims = static_cast<float>(stride_);
+  relative_drift_ = basis_.rotation.size() > 0 ? (dims + 8) * std::sqrt(dims) * 0x1.1p-24F : 0x1p-23F;
+  absolute_drift_ = metric == Metric::kCosine ? 0x1p-40F : 0x1p-60F;
+  rounding_ = (dims / 4 + 32) * 0x1p-23F;
+}
+
+uint64_t Space::BytesToHold(uint64_t rows, uint32_t dims) {
+  const uint64_t stride = RoundUp(dims, kWidestVector);
+  return stride * sizeof(double) + (Preparation::CanRotate(rows, dims) ? stride * stride * sizeof(float) : 0);
+}
+
+uint64_t Space::BytesToFit(uint64_t rows, uint32_t dims) {
+  const uint64_t for_origin = (std::min(rows, kOriginSampleRows) + 2) * (dims + 2) * sizeof(double);
+  if (!Preparation::CanRotate(rows, dims)) return for_origin;
+  const uint64_t sample = BasisSampleRows(dims);
+  return for_origin + sample * (12 * dims + 96) + Basis::BytesToFit(sample, dims);
+}
+
+// The median row gets a length near 1. The origin moves to the mean only if that is large, since rows of
+// one length have one bias around zero, which the register tile's test likes best.
+void Space::FitScaleAndOrigin(const Matrix& sample) {
+  sample.Visit([&](const auto* values) {
+    std::vector<double> norms(sample.rows);
+    for (size_t row = 0; row < sample.rows; ++row) norms[row] = Norm(values + row * sample.dims, sample.dims);
+    std::vector<double> sorted = norms;
+    std::erase(sorted, 0.0);
+    if (sorted.empty()) return;
+    std::ranges::sort(sorted);
+    const double median = sorted[sorted.size() / 2];
+    if (metric_ != Metric::kCosine) {
+      scale_ = std::ldexp(1.0, -std::ilogb(median));
+      typical_length_ = median * scale_;
+    }
+    if (metric_ == Metric::kDot) return;
+
+    std::vector<double> sum(sample.dims);
+    double count = 0;
+    for (size_t row = 0; row < sample.rows; ++row) {
+      const double factor = Factor(Side::kBase, norms[row]);
+      if (norms[row] == 0 || norms[row] * factor > 4 * typical_length_) continue;
+      for (uint32_t dim = 0; dim < sample.dims; ++dim) sum[dim] += values[row * sample.dims + dim] * factor;
+      ++count;
+    }
+    if (Norm(sum.data(), sample.dims) < 0.3 * typical_length_ * count) return;
+    for (uint32_t dim = 0; dim < sample.dims; ++dim) origin_[dim] = sum[dim] / count;
+  });
+}
+
+double Space::Factor(Side side, double norm) const {
+  if (metric_ == Metric::kL2 || (metric_ == Metric::kDot && side == Side::kBase)) return scale_;
+  return norm > 0 ? typical_length_ / norm : 0;
+}
+
+void Space::Place(const Vectors& vectors, std::span<const uint32_t> rows, Side side, float* points,
+                  double* squares) const {
+  const bool normalize = metric_ == Metric::kCosine || (metric_ == Metric::kDot && side == Side::kQuery);
+  Narrow(vectors, rows, {normalize, Factor(side, 1), origin_.data()}, points, stride_, squares);
+  if (basis_.rotation.size() > 0) Rotate(basis_.rotation.data(), stride_, points, rows.size());
+}
+
+float Space::ValueOf(double merit, double query_norm) const {
+  double value = merit - 1;
+  if (metric_ == Metric::kL2) value = -0.5 * (merit * scale_) * (merit * scale_);
+  if (metric_ == Metric::kDot) value = merit * (scale_ * Factor(Side::kQuery, query_norm));
+  if (!(value > kNoFloor)) return kNoFloor;
+  value = std::min<double>(value, -kNoFloor);
+  return static_cast<float>(value - std::abs(value) * 0x1p-22 - 0x1p-120);
+}
+
+float Space::ScoreError(double query_norm) const {
+  if (metric_ == Metric::kCosine) return 0x1p-38F;
+  // Each of at most 2^13 products can lose 2^-1075 to underflow.
+  return static_cast<float>((scale_ * 0x1p-530) * (Factor(Side::kQuery, query_norm) * 0x1p-530) + 0x1p-90);
+}
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,70 @@
+// The filter's float32 space. Stored vectors are scaled, shifted and rotated into points there, and a merit
+// becomes a value: minus half the squared distance of two points or, under dot, their product.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "kernel/metric.h"
+#include "kernel/prepare/basis.h"
+#include "kernel/prepare/preparation.h"
+#include "kernel/vectors.h"
+
+namespace nearjoin::kernel {
+
+// Below every value.
+inline constexpr float kNoFloor = -0x1p100F;
+// A longer point could overflow float32, so its pairs bypass the filter.
+inline constexpr float kLongestPoint = 0x1p30F;
+
+enum class Side { kBase, kQuery };
+
+class Space {
+ public:
+  Space() = default;
+  Space(const Vectors& base, Metric metric, const Preparation& preparation);
+
+  static uint64_t BytesToHold(uint64_t rows, uint32_t dims);
+  static uint64_t BytesToFit(uint64_t rows, uint32_t dims);
+
+  Metric metric() const { return metric_; }
+  // Floats from one point to the next. The padding is zero.
+  size_t stride() const { return stride_; }
+  // Whether points are rounded to 16 bits instead of 8. Nothing is screened then.
+  bool wide() const { return wide_; }
+  size_t code_stride() const { return wide_ ? 2 * stride_ : stride_; }
+  // Empty if nothing is screened. Otherwise the first has no dimensions, and bounds by lengths alone.
+  const std::vector<Prefix>& prefixes() const { return basis_.prefixes; }
+
+  // Writes the points of some rows, and their SumOfSquares() where the metric divides by it (else 1).
+  void Place(const Vectors& vectors, std::span<const uint32_t> rows, Side side, float* points,
+             double* squares) const;
+
+  // The value of a merit for a query with this norm, the root of that sum, rounded down.
+  float ValueOf(double merit, double query_norm) const;
+
+  // How far rounding can have moved a point of this length.
+  float Drift(float length) const { return relative_drift_ * length + absolute_drift_; }
+  // Bounds the error of the filter's float32 sums, relative to the sizes of their terms.
+  float rounding() const { return rounding_; }
+  // Bounds the part of the float64 score's own error, as a value, that `rounding` does not.
+  float ScoreError(double query_norm) const;
+
+ private:
+  double Factor(Side side, double norm) const;
+  void FitScaleAndOrigin(const Matrix& sample);
+
+  Metric metric_ = Metric::kCosine;
+  size_t stride_ = 0;
+  bool wide_ = false;
+  double scale_ = 1;           // A power of two.
+  double typical_length_ = 1;  // Of a scaled row. Queries get it under dot, so that they fall among the rows.
+  std::vector<double> origin_;
+  Basis basis_;
+  float relative_drift_ = 0;
+  float absolute_drift_ = 0;
+  float rounding_ = 0;
+};
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,252 @@
+#include "kernel/scan/finder.h"
+
+#include <algorithm>
+#include <atomic>
+#include <numeric>
+#include <vector>
+
+#include "base/error.h"
+#include "kernel/collect/collector.h"
+#include "kernel/grouping.h"
+#include "kernel/prepare/query_points.h"
+#include "kernel/scan/scanner.h"
+#include "kernel/workers.h"
+
+namespace nearjoin::kernel {
+namespace {
+
+constexpr uint32_t kNoHome = UINT32_MAX;
+constexpr size_t kTasksPerThread = 16;
+constexpr size_t kFewestTaskQueries = 24;
+constexpr size_t kMostCachedCodes = 16 * kMiB;
+constexpr size_t kFewestSliceQueries = 48;
+constexpr size_t kMostSliceQueries = 192;
+
+std::span<const uint32_t> PartOf(std::span<const uint32_t> queries, size_t part, size_t parts) {
+  const size_t first = queries.size() * part / parts;
+  return queries.subspan(first, queries.size() * (part + 1) / parts - first);
+}
+
+Search SliceOf(const Search& search, size_t first, size_t count) {
+  Search slice{search.queries.Slice(first, count), search.k};
+  if (!search.floors.empty()) slice.floors = search.floors.subspan(first, count);
+  if (search.excluded) {
+    slice.excluded = [&search, first](uint32_t query, uint32_t row) {
+      return search.excluded(first + query, row);
+    };
+  }
+  return slice;
+}
+
+class Finder {
+ public:
+  Finder(const PreparedShard& shard, const Search& search, HitRoom room, Pool& pool)
+      : shard_(shard),
+        cell_map_(shard.cell_map),
+        search_(search),
+        room_(room),
+        pool_(pool),
+        probed_(!search.probes.offsets.empty()),
+        queries_(search.queries, shard.space, pool),
+        top_k_(shard, search, queries_, room, pool),
+        homes_(queries_.size(), kNoHome) {}
+
+  Work Run() {
+    std::vector<uint32_t> all(queries_.size());
+    std::iota(all.begin(), all.end(), 0);
+    ChooseHomes();
+    VisitHomes();
+    const uint64_t pairs = VisitRestAndSettle(all);
+    const std::vector<uint32_t> misled = top_k_.RestartMisled();
+    for (const uint32_t query : misled) homes_[query] = kNoHome;
+    if (!misled.empty()) VisitRestAndSettle(misled);
+    for (const uint32_t query : all) room_.counts[query] = top_k_[query].kept;
+    return {pairs, top_k_.rescored};
+  }
+
+ private:
+  // Returns the pairs covered.
+  uint64_t VisitRestAndSettle(std::span<const uint32_t> queries) {
+    if (probed_) {
+      VisitProbedLists(queries);
+    } else if (!cell_map_.cells().empty()) {
+      RunTasks({{queries, {0, static_cast<uint32_t>(cell_map_.cells().size())}}}, homes_);
+    }
+    return Settle(queries);
+  }
+  std::span<const uint32_t> ProbesOf(size_t query) const {
+    const Probes& probes = search_.probes;
+    return probes.lists.subspan(probes.offsets[query], probes.offsets[query + 1] - probes.offsets[query]);
+  }
+
+  // A query with no floor first meets its most promising cell alone, its home, to get one.
+  void ChooseHomes() {
+    if (!probed_ && (!cell_map_.tree() || cell_map_.lists() > 1)) return;
+    const size_t grain = std::clamp<size_t>(queries_.size() / pool_.width(), 64, 4096);
+    pool_.ParallelRanges(queries_.size(), grain, [&](size_t begin, size_t end) {
+      std::vector<uint32_t> leaves;
+      for (size_t query = begin; query < end; ++query) {
+        const CellRange cells = probed_ ? FirstProbedCells(query) : cell_map_.CellsOf(0);
+        if (cells.size() == 0 || top_k_[query].Floor() > kNoFloor) continue;
+        homes_[query] = cells.begin;
+        if (cells.size() == 1 || !cell_map_.tree()) continue;
+        if (leaves.empty()) {
+          leaves.resize(end - begin);
+          cell_map_.tree()->Assign(search_.queries.Slice(begin, end - begin), leaves, pool_);
+        }
+        homes_[query] = cell_map_.CellOfLeaf(cells, leaves[query - begin]);
+      }
+    });
+  }
+
+  CellRange FirstProbedCells(size_t query) const {
+    CellRange first;
+    for (const uint32_t list : ProbesOf(query)) {
+      Require(list < cell_map_.lists(), "probes below the number of lists");
+      if (first.size() == 0) first = cell_map_.CellsOf(list);
+    }
+    return first;
+  }
+
+  void VisitHomes() {
+    const Grouping by_home =
+        GroupByKey(homes_.size(), cell_map_.cells().size(), pool_, [&](size_t query, const auto& emit) {
+          if (homes_[query] != kNoHome) emit(homes_[query], query);
+        });
+    std::vector<ScanTask> tasks;
+    for (uint32_t cell = 0; cell < by_home.keys(); ++cell) {
+      if (!by_home[cell].empty()) tasks.push_back({by_home[cell], {cell, cell + 1}});
+    }
+    RunTasks(tasks, {});
+  }
+
+  // Each list meets all its queries at once. A list goes by the number of its first cell.
+  void VisitProbedLists(std::span<const uint32_t> queries) {
+    const Grouping by_list =
+        GroupByKey(queries.size(), cell_map_.cells().size(), pool_, [&](size_t i, const auto& emit) {
+          const uint32_t query = queries[i];
+          for (const uint32_t list : ProbesOf(query)) {
+            const CellRange cells = cell_map_.CellsOf(list);
+            if (cells.size() > (homes_[query] == cells.begin ? 1 : 0)) emit(cells.begin, query);
+          }
+        });
+    std::vector<ScanTask> tasks;
+    for (uint32_t cell = 0; cell < by_list.keys(); ++cell) {
+      if (!by_list[cell].empty())
+        tasks.push_back({by_list[cell], cell_map_.CellsOf(cell_map_.cells()[cell].list)});
+    }
+    RunTasks(tasks, homes_);
+  }
+
+  uint64_t PairsIn(const ScanTask& task) const {
+    const Cell& last = cell_map_.cells()[task.cells.end - 1];
+    return task.queries.size() * (last.first + last.rows - cell_map_.cells()[task.cells.begin].first);
+  }
+
+  // Cuts by cells rather than by queries, since a cell is read from memory once for each task. Tasks on the
+  // same cells are adjacent, so that threads share them in the cache.
+  void Cut(const ScanTask& task, uint64_t task_pairs, std::vector<ScanTask>& pieces) const {
+    const uint64_t queries = task.queries.size();
+    const uint64_t cells = task.cells.size();
+    const uint64_t wanted = DivideUp(PairsIn(task), task_pairs);
+    uint64_t groups = DivideUp(queries, Scanner::MostQueries(shard_.base.dims()));
+    const uint64_t ranges = std::min(cells, DivideUp(wanted, groups));
+    groups = std::max(groups, std::min(wanted / ranges, queries / kFewestTaskQueries));
+    for (uint64_t range = 0; range < ranges; ++range) {
+      const CellRange part{static_cast<uint32_t>(task.cells.begin + cells * range / ranges),
+                           static_cast<uint32_t>(task.cells.begin + cells * (range + 1) / ranges)};
+      for (uint64_t group = 0; group < groups; ++group) {
+        pieces.push_back({PartOf(task.queries, group, groups), part});
+      }
+    }
+  }
+
+  void RunTasks(const std::vector<ScanTask>& tasks, std::span<const uint32_t> homes_to_skip) {
+    uint64_t pairs = 0;
+    for (const ScanTask& task : tasks) pairs += PairsIn(task);
+    const uint64_t task_pairs = pool_.width() == 1 ? pairs : DivideUp(pairs, pool_.width() * kTasksPerThread);
+    std::vector<ScanTask> pieces;
+    for (const ScanTask& task : tasks) Cut(task, task_pairs, pieces);
+    // Threads take small tasks in runs, and fetch each one's data during the one before.
+    const size_t run = std::clamp<size_t>(pieces.size() / (4 * pool_.width() * kTasksPerThread), 1, 64);
+    ShareOut(
+        DivideUp(pieces.size(), run), pool_, [&] { return Scanner::Make(shard_, queries_, top_k_); },
+        [&](const auto& scanner, size_t i) {
+          scanner->Scan(std::span(pieces).subspan(i * run, std::min(run, pieces.size() - i * run)),
+                        homes_to_skip);
+        });
+  }
+
+  // Scores the lists that are too short for cells, and the candidates that wait. Returns the pairs covered.
+  uint64_t Settle(std::span<const uint32_t> queries) {
+    std::vector<uint32_t> short_lists;
+    for (uint32_t list = 0; !probed_ && list < cell_map_.lists(); ++list) {
+      if (cell_map_.CellsOf(list).size() == 0 && !cell_map_.RowsOf(list).empty()) short_lists.push_back(list);
+    }
+    std::atomic<uint64_t> probed_pairs = 0;
+
+    const size_t parts =
+        std::min(queries.size(), RoundUp(DivideUp(queries.size(), kMostSettled), pool_.width()));
+    ShareOut(
+        parts, pool_, [&] { return Collector(top_k_); },
+        [&](Collector& collector, size_t task) {
+          const std::span<const uint32_t> some = PartOf(queries, task, parts);
+          uint64_t pairs = 0;
+          for (const uint32_t query : some) {
+            for (const uint32_t list : probed_ ? ProbesOf(query) : short_lists) {
+              pairs += cell_map_.RowsOf(list).size();
+              if (cell_map_.CellsOf(list).size() == 0)
+                collector.OfferUnfiltered(query, cell_map_.RowsOf(list));
+            }
+          }
+          collector.Settle(some);
+          probed_pairs += pairs;
+        });
+    return probed_ ? probed_pairs.load() : queries.size() * shard_.base.rows();
+  }
+
+  const PreparedShard& shard_;
+  const CellMap& cell_map_;
+  const Search& search_;
+  HitRoom room_;
+  Pool& pool_;
+  const bool probed_;
+  const QueryPoints queries_;
+  TopKState top_k_;
+  std::vector<uint32_t> homes_;  // By query.
+};
+
+}  // namespace
+
+Work FindBest(const PreparedShard& shard, const Search& search, HitRoom room, Pool& pool) {
+  const size_t queries = search.queries.rows;
+  if (!search.probes.offsets.empty() || shard.packed.codes.size() > kMostCachedCodes ||
+      queries < pool.width() * kFewestSliceQueries) {
+    return Finder(shard, search, room, pool).Run();
+  }
+  // Reading codes from the cache again costs little. So each thread takes a few queries from start to end,
+  // and their candidates never leave its own cache.
+  const size_t slices = RoundUp(DivideUp(queries, kMostSliceQueries), pool.width());
+  std::vector<Work> works(slices);
+  pool.ParallelFor(slices, [&](size_t slice) {
+    const size_t first = queries * slice / slices;
+    const size_t count = queries * (slice + 1) / slices - first;
+    Pool this_thread;
+    works[slice] = Finder(shard, SliceOf(search, first, count), room.From(first), this_thread).Run();
+  });
+  return std::accumulate(works.begin(), works.end(), Work(), [](const Work& a, const Work& b) {
+    return Work{a.pairs + b.pairs, a.rescored + b.rescored};
+  });
+}
+
+uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t threads, uint64_t probes) {
+  // A vector that grows holds up to three times its size.
+  constexpr uint64_t kTaskBytes = 3 * sizeof(ScanTask);
+  const uint64_t pieces = 4 * threads * kTasksPerThread + (queries + probes) / kFewestTaskQueries;
+  const uint64_t tree_batch = 160 * (2 * dims + 1024);
+  return QueryPoints::BytesFor(queries, dims, threads) + TopKState::BytesFor(queries, dims, k) +
+         threads * std::max(Scanner::BytesFor(dims, k), tree_batch) +
+         (8 * queries + probes) * sizeof(uint32_t) + pieces * kTaskBytes + threads * 16384;
+}
+
+}  // namespace nearjoin::kernel

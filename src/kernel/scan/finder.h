@@ -1,0 +1,23 @@
+// One search from start to end: which queries meet which cells, in what order and on which thread.
+#pragma once
+
+#include <cstdint>
+
+#include "base/pool.h"
+#include "kernel/collect/hit_table.h"
+#include "kernel/prepare/prepared_shard.h"
+#include "kernel/search.h"
+
+namespace nearjoin::kernel {
+
+struct Work {
+  uint64_t pairs = 0;     // As in Hits.
+  uint64_t rescored = 0;  // Of those, the pairs that got a float64 score.
+};
+
+// The shard has rows, the search has queries, and the room's k is above 0.
+Work FindBest(const PreparedShard& shard, const Search& search, HitRoom room, Pool& pool);
+
+uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t threads, uint64_t probes);
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,274 @@
+// Runs the register tile over a cell's panels, and turns its sums into bounds. docs/kernel.md proves them.
+// Compiled once for each target.
+#if defined(NEARJOIN_KERNEL_PANELS_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEARJOIN_KERNEL_PANELS_INL_H
+#undef NEARJOIN_KERNEL_PANELS_INL_H
+#else
+#define NEARJOIN_KERNEL_PANELS_INL_H
+#endif
+
+#include <algorithm>
+#include <span>
+
+#include "kernel/collect/collector.h"
+#include "kernel/scan/register_tile-inl.h"
+#include "kernel/scan/scanner.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearjoin::kernel::HWY_NAMESPACE {
+
+// A query at a cell. A row's value is within `slack` of
+// centre_value + bias + (query - anchor) . (row - centre).
+struct Visit {
+  const QueryCode* code;  // Of query - anchor.
+  uint32_t query;
+  float centre_value;
+  float slack;
+  Anchor anchor;
+  uint8_t prefix;  // To screen by; the number of prefixes for none.
+};
+
+// Some of a cell's panels.
+struct PanelRun {
+  const PackedCell* cell;
+  uint32_t first;
+  uint32_t panels;
+};
+
+template <bool kWide>
+class PanelScanner {
+ public:
+  PanelScanner(const PreparedShard& shard, const QueryPoints& queries, TopKState& top_k, Collector& collector)
+      : packed_(shard.packed),
+        prefixes_(shard.space.prefixes()),
+        queries_(queries),
+        top_k_(top_k),
+        collector_(collector),
+        found_lists_(kTileQueries, FoundCapacity(top_k.most_waiting())),
+        suspects_(prefixes_.empty() ? 0 : kMostRunPanels * kSuspectStride) {}
+
+  // Multiplies every dimension, and offers the rows whose upper bound reaches the floor.
+  void Scan(const PanelRun& run, const Visit* visits, std::span<const uint16_t> indices) {
+    for (size_t first = 0; first < indices.size(); first += kTileQueries) {
+      const size_t count = std::min(kTileQueries, indices.size() - first);
+      const uint16_t* tile = &indices[first];
+      if (count > 4) {
+        ScanTile<kTileQueries>(run, visits, tile, count);
+      } else if (count > 2) {
+        ScanTile<4>(run, visits, tile, count);
+      } else {
+        ScanTile<2>(run, visits, tile, count);
+      }
+    }
+  }
+
+  // Multiplies a prefix, and scans each panel only for the queries that it could not rule out.
+  // The indices come in order of prefix.
+  void Screen(const PanelRun& run, const Visit* visits, std::span<const uint16_t> indices) {
+    std::fill_n(suspect_counts_, run.panels, 0);
+    for (size_t first = 0; first < indices.size(); first += kTileQueries) {
+      ScreenTile(run, visits, &indices[first], std::min(kTileQueries, indices.size() - first));
+    }
+    for (uint32_t panel = 0; panel < run.panels; ++panel) {
+      Scan({run.cell, run.first + panel, 1}, visits,
+           suspects_.Span(panel * kSuspectStride, suspect_counts_[panel]));
+    }
+  }
+
+ private:
+  static constexpr size_t kSuspectStride = kMostVisits + 32;
+  static constexpr int32_t kBeyondSums = 1 << 30;
+
+  // What a threshold allows for, besides the panel's bias.
+  struct Allowance {
+    float residual;
+    float tail;
+    int32_t offset;
+    const PanelMaxima& row_residuals;
+    const PanelMaxima& row_tails;
+  };
+
+  // Sets, for each panel, a sum that a row must exceed to reach the floor.
+  HWY_INLINE void SetThresholds(const PanelRun& run, const Visit& visit, const Allowance& allowance,
+                                int32_t* thresholds) const {
+    const Floats d;
+    const Ints di;
+    const size_t first = run.cell->first_panel + run.first;
+    const auto needed = hn::Set(d, top_k_[visit.query].Floor() - visit.centre_value - visit.slack);
+    const auto limit = hn::Set(d, kBeyondSums);
+    for (size_t panel = 0; panel < run.panels; panel += kLanes) {
+      const size_t at = first + panel;
+      auto product = hn::Sub(needed, hn::LoadU(d, &packed_.panel_biases[visit.anchor][at]));
+      product =
+          hn::NegMulAdd(hn::Set(d, visit.code->reach), hn::LoadU(d, &allowance.row_residuals[at]), product);
+      product = hn::NegMulAdd(hn::Set(d, allowance.residual), hn::LoadU(d, &packed_.radii[at]), product);
+      product = hn::NegMulAdd(hn::Set(d, allowance.tail), hn::LoadU(d, &allowance.row_tails[at]), product);
+      const auto unit =
+          hn::Mul(hn::Set(d, visit.code->inverse_scale), hn::LoadU(d, &packed_.inverse_scales[at]));
+      const auto sum = hn::ConvertInRangeTo(di, hn::Clamp(hn::Mul(product, unit), hn::Neg(limit), limit));
+      // The conversion may have rounded up, and a sum that only equals the bound must pass.
+      hn::Store(hn::Add(sum, hn::Set(di, allowance.offset - 2)), di, thresholds + panel);
+    }
+  }
+
+  HWY_INLINE void SetFullThresholds(const PanelRun& run, const Visit& visit, int32_t* thresholds) const {
+    SetThresholds(run, visit, {visit.code->residual, 0, visit.code->offset, packed_.residuals, packed_.radii},
+                  thresholds);
+  }
+
+  HWY_INLINE const uint8_t* CodesOf(const PackedCell& cell, size_t panel) const {
+    return &packed_.codes[cell.first_code + panel * kPanelRows * packed_.groups * kGroupBytes];
+  }
+
+  static HWY_INLINE size_t WidthOf(const PackedCell& cell, size_t panel) {
+    return std::min<size_t>(kPanelRows, cell.slots - panel * kPanelRows);
+  }
+
+  HWY_NOINLINE void ScreenTile(const PanelRun& run, const Visit* visits, const uint16_t* indices,
+                               size_t count) {
+    const size_t prefix = visits[indices[count - 1]].prefix;
+    const int8_t* codes[kTileQueries];
+    for (size_t q = 0; q < kTileQueries; ++q) {
+      const Visit& visit = visits[indices[std::min(q, count - 1)]];
+      const QueryPrefixes& split = queries_.prefixes[visit.query];
+      codes[q] = visit.code->values;
+      SetThresholds(run, visit,
+                    {split.residuals[prefix], split.tails[prefix], split.offsets[prefix],
+                     packed_.prefix_residuals[prefix], packed_.prefix_tails[prefix]},
+                    thresholds_[q]);
+      if (q >= count) std::fill_n(thresholds_[q], run.panels, INT32_MAX);
+    }
+
+    const size_t groups = prefixes_[prefix].dims / kGroupBytes;
+    for (size_t panel = 0; panel < run.panels; ++panel) {
+      bool suspect[kTileQueries] = {};
+      if (groups == 0) {
+        for (size_t q = 0; q < kTileQueries; ++q) suspect[q] = thresholds_[q][panel] < 0;
+      } else {
+        const size_t width = WidthOf(*run.cell, run.first + panel);
+        const uint8_t* rows = CodesOf(*run.cell, run.first + panel);
+        for (size_t slot = 0; slot == 0 || (kTileRows < kPanelRows && slot < width); slot += kTileRows) {
+          const RegisterTile<kTileQueries, kTileVectors, kWide> tile(
+              codes, queries_.stride, {rows + slot * kGroupBytes, width, groups});
+#pragma unroll
+          for (size_t q = 0; q < kTileQueries; ++q) suspect[q] |= tile.AnyAbove(q, thresholds_[q][panel]);
+        }
+      }
+      uint16_t* suspects = &suspects_[panel * kSuspectStride];
+      uint32_t listed = suspect_counts_[panel];
+#pragma unroll
+      for (size_t q = 0; q < kTileQueries; ++q) {
+        suspects[listed] = indices[q];
+        listed += suspect[q];
+      }
+      suspect_counts_[panel] = listed;
+    }
+  }
+
+  template <size_t kQueries>
+  HWY_NOINLINE void ScanTile(const PanelRun& run, const Visit* visits, const uint16_t* indices,
+                             size_t count) {
+    const int8_t* codes[kQueries];
+    for (size_t q = 0; q < kQueries; ++q) {
+      tile_visits_[q] = &visits[indices[std::min(q, count - 1)]];
+      codes[q] = tile_visits_[q]->code->values;
+      found_[q] = found_lists_.View(q);
+      if (q < count) {
+        SetFullThresholds(run, *tile_visits_[q], thresholds_[q]);
+      } else {
+        std::fill_n(thresholds_[q], run.panels, INT32_MAX);
+      }
+    }
+    for (size_t panel = 0; panel < run.panels; ++panel) {
+      const size_t width = WidthOf(*run.cell, run.first + panel);
+      size_t slot = 0;
+      bool any = false;
+      for (; slot + kTileRows / 2 < width; slot += kTileRows) {
+        any |= Multiply<kQueries, kTileVectors>(run, panel, slot, width, codes);
+      }
+      if (slot < width) any |= Multiply<kQueries, kTileVectors / 2>(run, panel, slot, width, codes);
+      for (size_t q = 0; any && q < count; ++q) {
+        if (found_[q].size < kFoundToOffer) continue;
+        Offer(q);
+        SetFullThresholds(run, *tile_visits_[q], thresholds_[q]);
+      }
+    }
+    for (size_t q = 0; q < count; ++q) {
+      if (found_[q].size > 0) Offer(q);
+    }
+  }
+
+  // Returns whether the integer test let any query through.
+  template <size_t kQueries, size_t kVectors>
+  HWY_INLINE bool Multiply(const PanelRun& run, size_t panel, size_t slot, size_t width,
+                           const int8_t* const* codes) {
+    const RegisterTile<kQueries, kVectors, kWide> tile(
+        codes, queries_.stride,
+        {CodesOf(*run.cell, run.first + panel) + slot * kGroupBytes, width, packed_.groups});
+    bool any = false;
+#pragma unroll
+    for (size_t q = 0; q < kQueries; ++q) {
+      if (HWY_LIKELY(!tile.AnyAbove(q, thresholds_[q][panel]))) continue;
+      Bound(*run.cell, run.first + panel, slot, width - slot, tile.sums[q], *tile_visits_[q], found_[q]);
+      any = true;
+    }
+    return any;
+  }
+
+  // Bounds each row's value, now with its own bias, and appends those that may reach the floor.
+  template <size_t kVectors>
+  HWY_INLINE void Bound(const PackedCell& cell, size_t panel, size_t slot, size_t count,
+                        const IntVector (&sums)[kVectors], const Visit& visit, Estimates& found) const {
+    const Floats d;
+    const hn::RebindToUnsigned<Floats> du;
+    const QueryCode& code = *visit.code;
+    const size_t number = cell.first_panel + panel;
+    const size_t first_slot = cell.first_slot + panel * kPanelRows + slot;
+    const float error = code.reach * packed_.residuals[number] + code.residual * packed_.radii[number];
+    const auto unit = hn::Set(d, code.scale * packed_.scales[number]);
+    const auto shift = hn::Set(d, visit.centre_value + visit.slack + error);
+    const auto gap = hn::Set(d, (1 + top_k_.error_share()) * error + 2 * visit.slack);
+    const auto floor = hn::Set(d, top_k_[visit.query].Floor());
+    const auto offset = hn::Set(Ints(), code.offset);
+    const float* biases = &packed_.biases[visit.anchor][first_slot];
+    const uint32_t* rows = &packed_.row_of_slot[first_slot];
+    Estimates list = found;
+#pragma unroll
+    for (size_t v = 0; v < kVectors; ++v) {
+      const auto bias = hn::Add(hn::LoadU(d, biases + v * kLanes), shift);
+      const auto uppers = hn::MulAdd(hn::ConvertTo(d, hn::Sub(sums[v], offset)), unit, bias);
+      const auto present = hn::Lt(hn::Iota(Ints(), v * kLanes), hn::Set(Ints(), count));
+      const auto keep = hn::MaskedGe(hn::RebindMask(d, present), uppers, floor);
+      const auto kept_uppers = hn::Compress(uppers, keep);
+      hn::StoreU(kept_uppers, d, list.uppers + list.size);
+      hn::StoreU(hn::Sub(kept_uppers, gap), d, list.lows + list.size);
+      hn::StoreU(hn::Compress(hn::LoadU(du, rows + v * kLanes), hn::RebindMask(du, keep)), du,
+                 list.rows + list.size);
+      list.size += hn::CountTrue(d, keep);
+    }
+    found.size = list.size;
+  }
+
+  void Offer(size_t q) { collector_.Offer(tile_visits_[q]->query, found_[q]); }
+
+  const PackedBase& packed_;
+  const std::vector<Prefix>& prefixes_;
+  const QueryPoints& queries_;
+  TopKState& top_k_;
+  Collector& collector_;
+
+  // By query of the current tile.
+  HWY_ALIGN int32_t thresholds_[kTileQueries][kMostRunPanels];
+  const Visit* tile_visits_[kTileQueries];
+  Estimates found_[kTileQueries];
+  EstimateLists found_lists_;
+
+  // By panel of the current run: the visits that its screen let through.
+  Array<uint16_t> suspects_;
+  uint32_t suspect_counts_[kMostRunPanels];
+};
+
+}  // namespace nearjoin::kernel::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

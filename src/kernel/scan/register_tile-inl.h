@@ -1,0 +1,128 @@
+// The register tile: a few queries times a few vectors of rows. Compiled once for each target.
+#if defined(NEARJOIN_KERNEL_REGISTER_TILE_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEARJOIN_KERNEL_REGISTER_TILE_INL_H
+#undef NEARJOIN_KERNEL_REGISTER_TILE_INL_H
+#else
+#define NEARJOIN_KERNEL_REGISTER_TILE_INL_H
+#endif
+
+#include <cstring>
+
+#include "kernel/prepare/packing.h"
+#include "kernel/prepare/rounding-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearjoin::kernel::HWY_NAMESPACE {
+
+// The sums take three quarters of the registers.
+inline constexpr size_t kTileQueries = 6;
+inline constexpr size_t kTileVectors = HWY_REGISTERS / 8;
+inline constexpr size_t kTileRows = kTileVectors * kLanes;
+
+using IntVector = hn::Vec<Ints>;
+
+using Shorts = hn::Repartition<int16_t, Ints>;
+
+// With short sums, 8-bit products are added to the two halves of each lane.
+template <bool kWide>
+HWY_INLINE IntVector AddProducts(IntVector sums, IntVector rows, IntVector query) {
+  const Ints d;
+  const Shorts d16;
+  const auto row_bytes = hn::BitCast(hn::Repartition<uint8_t, Ints>(), rows);
+  const auto query_bytes = hn::BitCast(hn::Repartition<int8_t, Ints>(), query);
+  if constexpr (kWide && HWY_TARGET == HWY_AVX3_DL) {
+    return hn::SatWidenMulPairwiseAccumulate(d, hn::BitCast(d16, rows), hn::BitCast(d16, query), sums);
+  } else if constexpr (kWide) {
+    return hn::Add(sums, hn::WidenMulPairwiseAdd(d, hn::BitCast(d16, rows), hn::BitCast(d16, query)));
+  } else if constexpr (kShortSums) {
+    return hn::BitCast(
+        d, hn::Add(hn::BitCast(d16, sums), hn::SatWidenMulPairwiseAdd(d16, row_bytes, query_bytes)));
+  } else {
+    return hn::SumOfMulQuadAccumulate(d, row_bytes, query_bytes, sums);
+  }
+}
+
+HWY_INLINE IntVector BroadcastGroup(const int8_t* codes, size_t group) {
+  int32_t bytes = 0;
+  std::memcpy(&bytes, codes + group * kGroupBytes, kGroupBytes);
+  return hn::Set(Ints(), bytes);
+}
+
+// Where a tile's rows lie in a panel, and how much of them to multiply.
+struct TileRows {
+  const uint8_t* codes;
+  size_t width;  // Of the panel, in slots.
+  size_t groups;
+};
+
+template <size_t kQueries, size_t kVectors, bool kWide>
+struct RegisterTile {
+  using Sums = IntVector[kQueries][kVectors];
+
+  // `stride` is that of the queries' points.
+  HWY_INLINE RegisterTile(const int8_t* const* queries, size_t stride, const TileRows& rows) {
+    ForEach([&](size_t q, size_t v) { sums[q][v] = hn::Zero(Ints()); });
+    HWY_ASSUME(rows.groups > 0);
+    if constexpr (kWide || !kShortSums) {
+      Accumulate(queries, rows, 0, rows.groups, sums);
+    } else {
+      constexpr size_t kStep = kShortSumDims / kGroupBytes;
+      for (size_t first = 0; first < rows.groups; first += kStep) {
+        AddShortSums(queries, stride, rows, first, std::min(rows.groups, first + kStep));
+      }
+    }
+  }
+
+  template <typename Step>
+  static HWY_INLINE void ForEach(const Step& step) {
+#pragma unroll
+    for (size_t i = 0; i < kQueries * kVectors; ++i) [[clang::always_inline]]
+      step(i / kVectors, i % kVectors);
+  }
+
+  static HWY_INLINE void Accumulate(const int8_t* const* queries, const TileRows& rows, size_t first,
+                                    size_t end, Sums& into) {
+    const hn::Repartition<uint8_t, Ints> d8;
+    const uint8_t* codes = rows.codes + first * rows.width * kGroupBytes;
+    HWY_ASSUME(first < end);
+#pragma nounroll
+    for (size_t group = first; group < end; ++group, codes += rows.width * kGroupBytes) {
+      ForEach([&](size_t q, size_t v) {
+        const IntVector row_codes = hn::BitCast(Ints(), hn::LoadU(d8, codes + v * kLanes * kGroupBytes));
+        into[q][v] = AddProducts<kWide>(into[q][v], row_codes, BroadcastGroup(queries[q], group));
+      });
+    }
+  }
+
+  // The halves wrap around on the way, but end as true products, which the codes' ranges keep in 16 bits.
+  HWY_INLINE void AddShortSums(const int8_t* const* queries, size_t stride, const TileRows& rows,
+                               size_t first, size_t end) {
+    const Ints d;
+    const Shorts d16;
+    Sums halves;
+    ForEach([&](size_t q, size_t v) {
+      const IntVector before = first == 0 ? hn::Zero(d) : BroadcastGroup(queries[q] + stride, first - 1);
+      const IntVector after = BroadcastGroup(queries[q] + stride, end - 1);
+      halves[q][v] = hn::BitCast(d, hn::Sub(hn::BitCast(d16, before), hn::BitCast(d16, after)));
+    });
+    Accumulate(queries, rows, first, end, halves);
+    ForEach([&](size_t q, size_t v) {
+      sums[q][v] =
+          hn::Add(sums[q][v], hn::WidenMulPairwiseAdd(d, hn::BitCast(d16, halves[q][v]), hn::Set(d16, 1)));
+    });
+  }
+
+  HWY_INLINE bool AnyAbove(size_t query, int32_t threshold) const {
+    IntVector best = sums[query][0];
+#pragma unroll
+    for (size_t v = 1; v < kVectors; ++v) best = hn::Max(best, sums[query][v]);
+    return !hn::AllFalse(Ints(), hn::Gt(best, hn::Set(Ints(), threshold)));
+  }
+
+  Sums sums;
+};
+
+}  // namespace nearjoin::kernel::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,241 @@
+#include "kernel/scan/scanner.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/error.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernel/scan/scanner.cc"
+#include <hwy/foreach_target.h>
+// After foreach_target.h, which compiles this file once for each target.
+#include "kernel/scan/panels-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearjoin::kernel::HWY_NAMESPACE {
+
+template <bool kWide>
+class CellScanner final : public Scanner {
+ public:
+  CellScanner(const PreparedShard& shard, const QueryPoints& queries, TopKState& top_k)
+      : shard_(shard),
+        queries_(queries),
+        top_k_(top_k),
+        stride_(shard.space.stride()),
+        prefixes_(shard.space.prefixes().size()),
+        run_panels_(
+            std::clamp<size_t>(kRunBytes / (kPanelRows * shard.space.code_stride()), 1, kMostRunPanels)),
+        collector_(top_k),
+        panels_(shard, queries, top_k, collector_),
+        centred_values_(MostQueries(stride_) * 2 * stride_),
+        centred_point_(stride_) {
+    Require(shard.packed.target == HWY_TARGET, "the SIMD target that the shard was built for");
+  }
+
+  void Scan(std::span<const ScanTask> tasks, std::span<const uint32_t> home_of_query) override {
+    homes_ = home_of_query;
+    for (size_t i = 0; i < tasks.size(); ++i) {
+      if (i + 2 < tasks.size()) Prefetch(&shard_.packed.cells[tasks[i + 2].cells.begin], sizeof(PackedCell));
+      if (i + 1 < tasks.size()) PrefetchStart(tasks[i + 1]);
+      Run(tasks[i]);
+    }
+  }
+
+ private:
+  // A run of codes stays in the second-level cache while all queries pass over it.
+  static constexpr size_t kRunBytes = 256 << 10;
+  static constexpr size_t kAhead = 6;
+
+  void Run(const ScanTask& task) {
+    const std::span<const uint32_t> queries = task.queries;
+    for (uint32_t cell = task.cells.begin; cell < task.cells.end; ++cell) {
+      visit_count_ = 0;
+      for (size_t i = 0; i < queries.size(); ++i) {
+        if (cell == task.cells.begin && i + kAhead < queries.size()) PrefetchQuery(queries[i + kAhead]);
+        if (homes_.empty() || homes_[queries[i]] != cell) Meet(queries[i], cell);
+      }
+      ScanVisits(shard_.packed.cells[cell]);
+    }
+  }
+
+  void PrefetchStart(const ScanTask& task) const {
+    const PackedBase& packed = shard_.packed;
+    const PackedCell& cell = packed.cells[task.cells.begin];
+    for (const uint32_t query : task.queries | std::views::take(kAhead)) PrefetchQuery(query);
+    Prefetch(&packed.centres[task.cells.begin * stride_], stride_ * sizeof(float));
+    Prefetch(&packed.codes[cell.first_code], size_t{cell.slots} * packed.groups * kGroupBytes);
+    const size_t first_panel_bytes = std::min(cell.slots, kPanelRows) * sizeof(float);
+    Prefetch(&packed.biases[kOrigin][cell.first_slot], first_panel_bytes);
+    Prefetch(&packed.row_of_slot[cell.first_slot], first_panel_bytes);
+  }
+
+  void PrefetchQuery(uint32_t query) const {
+    if (!homes_.empty()) __builtin_prefetch(&homes_[query]);
+    if (prefixes_ > 0) Prefetch(&queries_.prefixes[query], sizeof(QueryPrefixes));
+    __builtin_prefetch(&queries_.facts[query]);
+    __builtin_prefetch(&top_k_[query]);
+    Prefetch(queries_.point(query), stride_ * sizeof(float));
+    Prefetch(queries_.code(query), kWide || kShortSums ? 2 * stride_ : stride_);
+  }
+
+  HWY_INLINE void Meet(uint32_t query, uint32_t number) {
+    const PackedCell& cell = shard_.packed.cells[number];
+    const QueryFacts::Kind kind = queries_.facts[query].kind;
+    if (HWY_LIKELY(kind == QueryFacts::Kind::kFiltered && cell.filtered)) {
+      AddVisit(query, number);
+    } else if (kind == QueryFacts::Kind::kZero) {
+      collector_.OfferZeros(query, shard_.RowsInOrder(number));
+    } else {
+      collector_.OfferUnfiltered(query, shard_.packed.row_of_slot.Span(cell.first_slot, cell.slots));
+    }
+  }
+
+  HWY_INLINE float SquaredDistance(const float* a, const float* b) const {
+    const Floats d;
+    auto sums = hn::Zero(d);
+    for (size_t dim = 0; dim < stride_; dim += kLanes) {
+      const auto difference = hn::Sub(hn::Load(d, a + dim), hn::Load(d, b + dim));
+      sums = hn::MulAdd(difference, difference, sums);
+    }
+    return hn::ReduceSum(d, sums);
+  }
+
+  // Plans how the query meets the cell, unless no row of it can reach the floor.
+  HWY_INLINE void AddVisit(uint32_t index, uint32_t number) {
+    const PackedCell& cell = shard_.packed.cells[number];
+    const QueryFacts& query = queries_.facts[index];
+    const float* point = queries_.point(index);
+    const float* centre = &shard_.packed.centres[number * stride_];
+    const float rounding = shard_.space.rounding();
+    Visit& visit = visits_[visit_count_];
+    visit = {&query.code, index, 0, query.score_error, kOrigin, static_cast<uint8_t>(prefixes_)};
+
+    float squared_distance = 0;
+    if (shard_.space.metric() == Metric::kDot) {
+      visit.centre_value = Product(point, centre, stride_);
+      squared_distance =
+          query.length * query.length + cell.centre_length * cell.centre_length - 2 * visit.centre_value;
+      const float longest = cell.centre_length + cell.radius + cell.drift;
+      visit.slack += (query.drift + rounding * query.length) * longest + cell.drift * query.length;
+    } else {
+      squared_distance = SquaredDistance(point, centre);
+      visit.centre_value = -0.5F * squared_distance;
+      const float drift = query.drift + cell.drift;
+      const float farthest = Length(squared_distance) + cell.radius + drift;
+      visit.slack += (drift + rounding * farthest) * farthest + rounding * cell.bias_size;
+    }
+    const float origin_slack = rounding * (query.length + cell.centre_length) * cell.radius;
+
+    const float needed = top_k_[index].Floor() - visit.centre_value - visit.slack - origin_slack;
+    if (shard_.prune && cell.best_bias + query.length * cell.radius < needed) return;
+    // Rounding errors shrink with the query's length, so close to the centre it pays to round it anew.
+    const bool centred = squared_distance < kCloseEnough * query.length * query.length;
+    if (centred) {
+      AnchorAtCentre(point, centre, visit);
+    } else if (prefixes_ > 0) {
+      visit.prefix = ChoosePrefix(index, number, needed - cell.usual_bias);
+    }
+    // Under dot, the centred bias holds the product with the centre.
+    if (!centred || shard_.space.metric() == Metric::kDot) visit.slack += origin_slack;
+    ++visit_count_;
+  }
+
+  static constexpr float kCloseEnough = 0.25F;
+
+  void AnchorAtCentre(const float* point, const float* centre, Visit& visit) {
+    float* offset = centred_point_.data();
+    Subtract(point, centre, stride_, offset);
+    centred_codes_[visit_count_] = RoundQuery(shard_.space, offset, Length(Product(offset, offset, stride_)),
+                                              &centred_values_[visit_count_ * 2 * stride_], offset);
+    visit.code = &centred_codes_[visit_count_];
+    visit.anchor = kCentre;
+  }
+
+  // The shortest prefix that is likely to show that a panel's products stay below `needed`.
+  HWY_INLINE size_t ChoosePrefix(uint32_t query, uint32_t cell, float needed) const {
+    const Floats d;
+    const QueryPrefixes& mine = queries_.prefixes[query];
+    const CellPrefixes& usual = shard_.packed.cell_prefixes[cell];
+    uint64_t enough = uint64_t{1} << prefixes_;
+    for (size_t i = 0; i < kMostPrefixes; i += kLanes) {
+      const auto tails = hn::Mul(hn::Load(d, mine.tails + i), hn::Load(d, usual.tails + i));
+      const auto likely = hn::MulAdd(hn::Load(d, mine.heads + i), hn::Load(d, usual.heads + i), tails);
+      enough |= hn::BitsFromMask(d, hn::Lt(likely, hn::Set(d, needed))) << i;
+    }
+    return std::countr_zero(enough);
+  }
+
+  void ScanVisits(const PackedCell& cell) {
+    // Queries with like prefixes share a tile.
+    uint32_t places[kMostPrefixes + 1] = {};
+    for (size_t i = 0; i < visit_count_; ++i) ++places[visits_[i].prefix];
+    uint32_t total = 0;
+    for (uint32_t& place : places) total += std::exchange(place, total);
+    const size_t screened = places[prefixes_];
+    for (size_t i = 0; i < visit_count_; ++i) order_[places[visits_[i].prefix]++] = i;
+
+    const std::span<const uint16_t> order(order_, visit_count_);
+    const uint32_t runs = DivideUp(cell.panels(), run_panels_);
+    for (uint32_t i = 0; i < runs; ++i) {
+      const uint32_t first = cell.panels() * i / runs;
+      const PanelRun run{&cell, first, cell.panels() * (i + 1) / runs - first};
+      panels_.Scan(run, visits_, order.subspan(screened));
+      if (screened > 0) panels_.Screen(run, visits_, order.first(screened));
+    }
+  }
+
+  const PreparedShard& shard_;
+  const QueryPoints& queries_;
+  TopKState& top_k_;
+  const size_t stride_;
+  const size_t prefixes_;
+  const size_t run_panels_;
+  Collector collector_;
+  PanelScanner<kWide> panels_;
+
+  std::span<const uint32_t> homes_;
+
+  // Those of the current cell.
+  size_t visit_count_ = 0;
+  Visit visits_[kMostVisits];
+  uint16_t order_[kMostVisits + kTileQueries] = {};
+  QueryCode centred_codes_[kMostVisits];
+  Array<int8_t> centred_values_;
+  Array<float> centred_point_;
+};
+
+std::unique_ptr<Scanner> MakeScanner(const PreparedShard& shard, const QueryPoints& queries,
+                                     TopKState& top_k) {
+  if (shard.space.wide()) return std::make_unique<CellScanner<true>>(shard, queries, top_k);
+  return std::make_unique<CellScanner<false>>(shard, queries, top_k);
+}
+
+}  // namespace nearjoin::kernel::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace nearjoin::kernel {
+
+HWY_EXPORT(MakeScanner);
+
+std::unique_ptr<Scanner> Scanner::Make(const PreparedShard& shard, const QueryPoints& queries,
+                                       TopKState& top_k) {
+  return HWY_DYNAMIC_DISPATCH(MakeScanner)(shard, queries, top_k);
+}
+
+size_t Scanner::MostQueries(uint32_t dims) {
+  return std::clamp<size_t>(kMiB / 4 / RoundUp(dims, kWidestVector), 192, kMostVisits);
+}
+
+uint64_t Scanner::BytesFor(uint32_t dims, uint32_t k) {
+  using HWY_NAMESPACE::kTileQueries;
+  const uint64_t suspects = 2 * kMostRunPanels * kMostVisits * sizeof(uint16_t);
+  return sizeof(HWY_NAMESPACE::CellScanner<false>) + suspects +
+         (2 * MostQueries(dims) + 8) * RoundUp(dims, kWidestVector) +
+         EstimateLists::BytesFor(kTileQueries, FoundCapacity(TopKState::MostWaiting(dims, k))) +
+         Collector::BytesFor(k);
+}
+
+}  // namespace nearjoin::kernel
+#endif

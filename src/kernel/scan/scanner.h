@@ -1,0 +1,44 @@
+// Brings queries to cells on one thread, and offers what passes the filter to the top-k state.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "kernel/collect/collector.h"
+#include "kernel/prepare/prepared_shard.h"
+#include "kernel/prepare/query_points.h"
+
+namespace nearjoin::kernel {
+
+// The most queries that meet a cell at once.
+inline constexpr size_t kMostVisits = 1024;
+inline constexpr size_t kMostRunPanels = kMostCellRows / kPanelRows;
+// A query's candidates go to the collector once there are this many.
+inline constexpr size_t kFoundToOffer = 512;
+
+inline size_t FoundCapacity(size_t most_waiting) {
+  return kFoundToOffer + kPanelRows + most_waiting + kWidestVector;
+}
+
+// Every one of the queries meets every one of the cells.
+struct ScanTask {
+  std::span<const uint32_t> queries;
+  CellRange cells;
+};
+
+class Scanner {
+ public:
+  static std::unique_ptr<Scanner> Make(const PreparedShard& shard, const QueryPoints& queries,
+                                       TopKState& top_k);
+  virtual ~Scanner() = default;
+
+  static uint64_t BytesFor(uint32_t dims, uint32_t k);
+  // The most queries for one task: their codes should stay in the cache.
+  static size_t MostQueries(uint32_t dims);
+
+  // A query skips the cell that `home_of_query` names for it, if that is not empty.
+  virtual void Scan(std::span<const ScanTask> tasks, std::span<const uint32_t> home_of_query) = 0;
+};
+
+}  // namespace nearjoin::kernel
