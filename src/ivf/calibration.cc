@@ -17,6 +17,14 @@ constexpr size_t kFewestQueries = 16;  // In a stratum.
 constexpr double kTightSpread = 0.25;  // Of the median list's.
 constexpr double kSignificant = 2.5;   // Standard errors.
 
+Ragged<uint32_t> ListsOfBest(const Truth& truth) {
+  Ragged<uint32_t> lists;
+  for (size_t query = 0; query < truth.lists.size(); ++query) {
+    lists.Append(truth.lists[query].first(std::min<size_t>(truth.k, truth.lists[query].size())));
+  }
+  return lists;
+}
+
 double RecallOf(const Rating& rating, double limit) {
   return std::ranges::count_if(rating.priorities, [&](double priority) { return priority <= limit; }) /
          static_cast<double>(rating.priorities.size());
@@ -47,11 +55,11 @@ double LimitFor(const std::vector<Rating>& ratings, std::span<const uint32_t> qu
   return neighbours.back().first;
 }
 
-double ShareOf(const Lists& lists, const ListsByQuery& probes) {
+double ShareOf(const Lists& lists, const Ragged<uint32_t>& probes) {
   double met = 0;
-  for (const uint32_t list : probes.lists) met += lists.sampled_rows(list);
+  for (const uint32_t list : probes.values) met += lists.sampled_rows(list);
   const double all = std::accumulate(lists.sampled_rows().begin(), lists.sampled_rows().end(), 0.0);
-  return met / std::max(1.0, all * probes.queries());
+  return met / std::max(1.0, all * probes.size());
 }
 
 // The least heat of the hot queries: those whose recall falls short of the others' most clearly, if any do.
@@ -83,7 +91,7 @@ std::optional<uint32_t> HotFrom(std::vector<std::pair<uint32_t, double>> heats_a
 struct Trial {
   ProbeRule rule;
   std::vector<Rating> ratings;
-  ListsByQuery probes;
+  Ragged<uint32_t> probes;
 };
 
 // Gives the queries near tight lists, crowded lists, hot lists and the rest each a limit of their own.
@@ -116,7 +124,7 @@ ProbeRule Stratify(const Lists& lists, const Trial& trial, double recall) {
 
   // A list's heat is how many sampled queries probe it. A query's own visit does not count for itself.
   std::vector<uint32_t> heats(spreads.size());
-  for (const uint32_t list : trial.probes.lists) ++heats[list];
+  for (const uint32_t list : trial.probes.values) ++heats[list];
   std::vector<std::pair<uint32_t, double>> heats_and_recalls;
   heats_and_recalls.reserve(rest.size());
   for (const uint32_t query : rest) {
@@ -143,27 +151,30 @@ ProbeRule Stratify(const Lists& lists, const Trial& trial, double recall) {
 ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
                     Pool& pool) {
   const std::vector<uint32_t> queries = kmeans::AllRows(truth.queries.rows);
+  const Ragged<uint32_t> wanted = ListsOfBest(truth);
   std::array<Trial, kSpreadWeights.size()> trials;
   pool.ParallelFor(trials.size(), [&](size_t index) {
     Trial& trial = trials[index];
     const Router router(lists, metric, kSpreadWeights[index]);
-    trial.ratings = router.Rate(truth.queries, truth.neighbours, pool);
+    trial.ratings = router.Rate(truth.queries, wanted, pool);
     trial.rule = rule;
     trial.rule.set_spread_weight(kSpreadWeights[index]);
     trial.rule.mutable_limits()->resize(lists.spreads_size(), LimitFor(trial.ratings, queries, recall));
-    trial.probes = router.Probe(truth.queries, trial.rule, pool);
+    trial.probes = router.Probe(truth.queries, trial.rule, pool).lists;
   });
   const auto share = [&](const Trial& trial) { return ShareOf(lists, trial.probes); };
   return Stratify(lists, *std::ranges::min_element(trials, {}, share), recall);
 }
 
 Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const ProbeRule& rule, Pool& pool) {
-  const ListsByQuery probes = Router(lists, metric, rule.spread_weight()).Probe(truth.queries, rule, pool);
+  const Ragged<uint32_t> probes =
+      Router(lists, metric, rule.spread_weight()).Probe(truth.queries, rule, pool).lists;
   std::vector<double> recalls;
+  const Ragged<uint32_t> wanted = ListsOfBest(truth);
   std::vector<bool> probed(lists.spreads_size());
-  for (size_t query = 0; query < probes.queries(); ++query) {
+  for (size_t query = 0; query < probes.size(); ++query) {
     for (const uint32_t list : probes[query]) probed[list] = true;
-    const auto neighbours = truth.neighbours[query];
+    const auto neighbours = wanted[query];
     recalls.push_back(std::ranges::count_if(neighbours, [&](uint32_t list) { return probed[list]; }) /
                       static_cast<double>(neighbours.size()));
     for (const uint32_t list : probes[query]) probed[list] = false;
@@ -174,7 +185,7 @@ Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const Pr
   };
   return {.mean_recall = mean_of_worst(recalls.size()),
           .worst_tenth_recall = mean_of_worst(DivideUp(recalls.size(), 10)),
-          .mean_probes = static_cast<double>(probes.lists.size()) / recalls.size(),
+          .mean_probes = static_cast<double>(probes.values.size()) / recalls.size(),
           .share = ShareOf(lists, probes)};
 }
 

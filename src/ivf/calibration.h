@@ -2,16 +2,22 @@
 // under any rule, without scoring anything.
 #pragma once
 
+#include <limits>
+
 #include "base/matrix.h"
 #include "base/pool.h"
 #include "ivf/router.h"
 
 namespace nearjoin::ivf {
 
-// Queries that were answered exactly. Each has at least one neighbour.
+// Queries that were answered exactly, with SampledNeighbours(k) neighbours each, and without the threshold.
+// Each has at least one. Those past the k-th tell what a query finds in place of the ones that it misses.
 struct Truth {
   Matrix queries;
-  ListsByQuery neighbours;  // The list of each.
+  Ragged<uint32_t> lists;  // Of each neighbour, best first.
+  Ragged<double> merits;
+  uint32_t k = 0;
+  double threshold = -std::numeric_limits<double>::infinity();  // The lowest merit that the job allows.
 };
 
 struct Quality {

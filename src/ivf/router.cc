@@ -128,8 +128,8 @@ void Router::ForEachRanking(const Matrix& queries, const std::function<void(cons
   }
 }
 
-ListsByQuery Router::Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool) const {
-  std::vector<ListsByQuery> pieces(DivideUp(queries.rows, kGrain));
+FirstRound Router::Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool) const {
+  std::vector<Ragged<uint32_t>> pieces(DivideUp(queries.rows, kGrain));
   pool.ParallelRanges(queries.rows, kGrain, [&](size_t begin, size_t end) {
     std::vector<uint32_t> lists;
     ForEachRanking(queries.Slice(begin, end - begin), [&](const Ranking& ranking) {
@@ -142,14 +142,21 @@ ListsByQuery Router::Probe(const Matrix& queries, const ProbeRule& rule, Pool& p
       pieces[begin / kGrain].Append(lists);
     });
   });
-  ListsByQuery probes;
-  for (const ListsByQuery& piece : pieces) {
-    for (size_t query = 0; query < piece.queries(); ++query) probes.Append(piece[query]);
+  Ragged<uint32_t> probes;
+  for (const Ragged<uint32_t>& piece : pieces) {
+    for (size_t query = 0; query < piece.size(); ++query) probes.Append(piece[query]);
   }
-  return probes;
+  return {std::move(probes)};
 }
 
-std::vector<Rating> Router::Rate(const Matrix& queries, const ListsByQuery& lists, Pool& pool) const {
+Ragged<uint32_t> Router::ProbeFurther(const Matrix& queries, const FirstRound&, std::span<const double>,
+                                      const ProbeRule&, Pool&) const {
+  return {std::vector<uint32_t>(queries.rows + 1)};
+}
+
+bool MayProbeFurther(const ProbeRule& rule) { return rule.nprobe() == 0; }
+
+std::vector<Rating> Router::Rate(const Matrix& queries, const Ragged<uint32_t>& lists, Pool& pool) const {
   std::vector<Rating> ratings(queries.rows);
   pool.ParallelRanges(queries.rows, kGrain, [&](size_t query, size_t end) {
     std::vector<uint32_t> scratch;

@@ -12,26 +12,20 @@
 #include <vector>
 
 #include "base/pool.h"
+#include "base/ragged.h"
 #include "ivf/ivf.pb.h"
 #include "kernel/metric.h"
 #include "kmeans/codebook.h"
 
 namespace nearjoin::ivf {
 
-// Some lists for each query.
-struct ListsByQuery {
-  std::vector<uint32_t> offsets{0};
-  std::vector<uint32_t> lists;
-
-  size_t queries() const { return offsets.size() - 1; }
-  std::span<const uint32_t> operator[](size_t query) const {
-    return std::span(lists).subspan(offsets[query], offsets[query + 1] - offsets[query]);
-  }
-  void Append(std::span<const uint32_t> of_next_query) {
-    lists.insert(lists.end(), of_next_query.begin(), of_next_query.end());
-    offsets.push_back(lists.size());
-  }
+// What Router::Probe chose.
+struct FirstRound {
+  Ragged<uint32_t> lists;  // By query, nearest first.
 };
+
+// False if Router::ProbeFurther returns no list under this rule.
+bool MayProbeFurther(const ProbeRule& rule);
 
 struct Rating {
   uint32_t nearest_list = 0;
@@ -43,11 +37,16 @@ class Router {
   // `lists` outlives the router.
   Router(const Lists& lists, Metric metric, double spread_weight);
 
-  // Nearest first.
-  ListsByQuery Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool) const;
+  // Both rounds treat each query by itself: its lists never depend on the other queries of the call.
+  FirstRound Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool) const;
+
+  // The lists to search once all of the first round's have answered, none of them again. A query's floor is
+  // its k-th merit so far. If it has fewer than k, that is the job's threshold, or minus infinity.
+  Ragged<uint32_t> ProbeFurther(const Matrix& queries, const FirstRound& first,
+                                std::span<const double> floors, const ProbeRule& rule, Pool& pool) const;
 
   // The priorities of the given lists.
-  std::vector<Rating> Rate(const Matrix& queries, const ListsByQuery& lists, Pool& pool) const;
+  std::vector<Rating> Rate(const Matrix& queries, const Ragged<uint32_t>& lists, Pool& pool) const;
 
  private:
   class Ranking;

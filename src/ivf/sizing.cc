@@ -38,4 +38,6 @@ uint64_t SampledQueries(uint64_t queries, uint32_t k) {
   return std::min(queries, std::max(kFewest, std::min({queries / 512, kMost, kMostNeighbours / k})));
 }
 
+uint32_t SampledNeighbours(uint32_t k) { return k + std::clamp<uint32_t>(2 * k, 16, 256); }
+
 }  // namespace nearjoin::ivf

@@ -1,7 +1,6 @@
 #include "kmeans/codebook.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace nearjoin::kmeans {
 
@@ -19,13 +18,6 @@ void Codebook::Nearest(const Selection& rows, std::span<uint32_t> nearest) const
     Place(rows.Slice(first, count), frame, points);
     panel.Nearest(points, 0, nearest.subspan(first, count));
   }
-}
-
-Groups::Groups(std::span<const uint32_t> items, std::span<const uint32_t> group_of_item, size_t groups)
-    : items_(items.size()), starts_(groups + 1) {
-  for (const uint32_t group : group_of_item) ++starts_[group];
-  std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
-  for (size_t i = items.size(); i-- > 0;) items_[--starts_[group_of_item[i]]] = items[i];
 }
 
 }  // namespace nearjoin::kmeans

@@ -9,6 +9,7 @@
 
 #include "base/arithmetic.h"
 #include "base/matrix.h"
+#include "base/ragged.h"
 
 namespace nearjoin::kmeans {
 
@@ -24,6 +25,12 @@ struct Selection {
   size_t size() const { return rows.size(); }
   Selection Slice(size_t first, size_t count) const {
     return {matrix, rows.subspan(first, count), normalize};
+  }
+  // The matrix's rows by group, given the group of each selected row.
+  Ragged<uint32_t> Split(std::span<const uint32_t> group_of_row, size_t groups) const {
+    Ragged<uint32_t> split = GroupBy(group_of_row, groups);
+    for (uint32_t& place : split.values) place = rows[place];
+    return split;
   }
 };
 

@@ -24,7 +24,7 @@ void SetToMean(const Points& points, std::span<const uint32_t> members, int16_t*
 }
 
 // Gives the centres of the smallest clusters to the largest, which are cut in two at random.
-void Rebalance(const Points& points, const Groups& members, Points& centres) {
+void Rebalance(const Points& points, const Ragged<uint32_t>& members, Points& centres) {
   constexpr size_t kWorthMoving = 4;  // A ratio of sizes.
   std::vector<uint32_t> by_size = AllRows(members.size());
   std::ranges::stable_sort(by_size, {}, [&](uint32_t cluster) { return members[cluster].size(); });
@@ -62,7 +62,6 @@ std::vector<double> FindCentres(const Selection& rows, uint32_t clusters, Pool& 
 
   Points centres(clusters, dims);
   std::copy_n(points[0], centres.values.size(), centres[0]);
-  const std::vector<uint32_t> all = AllRows(points.size());
   std::vector<uint32_t> nearest(points.size());
   std::vector<uint32_t> used;
   for (int iteration = 0; iteration < kIterations; ++iteration) {
@@ -70,7 +69,7 @@ std::vector<double> FindCentres(const Selection& rows, uint32_t clusters, Pool& 
     pool.ParallelRanges(points.size(), kGrain, [&](size_t begin, size_t end) {
       panel.Nearest(points, begin, std::span(nearest).subspan(begin, end - begin));
     });
-    const Groups members(all, nearest, clusters);
+    const Ragged<uint32_t> members = GroupBy(nearest, clusters);
     used.clear();
     for (uint32_t cluster = 0; cluster < clusters; ++cluster) {
       if (members[cluster].empty()) continue;

@@ -49,12 +49,11 @@ void CentroidTree::Refine(const Matrix& sample, uint32_t choices, Pool& pool) {
   });
   PackNodes(pool);
 
-  const std::vector<uint32_t> all_rows = kmeans::AllRows(sample.rows);
   std::vector<uint32_t> leaf_of_row(sample.rows);
   double* const centres = stored_.mutable_centres()->mutable_data();
   for (int pass = 0; pass < kPasses; ++pass) {
     Assign(sample, leaf_of_row, pool);
-    const kmeans::Groups members(all_rows, leaf_of_row, leaves());
+    const Ragged<uint32_t> members = GroupBy(leaf_of_row, leaves());
     pool.ParallelRanges(leaves(), 16, [&](size_t begin, size_t end) {
       for (size_t leaf = begin; leaf < end; ++leaf) {
         if (members[leaf].empty()) continue;

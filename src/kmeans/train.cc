@@ -60,7 +60,7 @@ uint32_t ChildrenFor(uint32_t leaves) {
 }
 
 // One for each group with a row, and the rest one by one to the group whose leaves are then fullest.
-std::vector<uint32_t> ShareOut(uint32_t leaves, const kmeans::Groups& groups) {
+std::vector<uint32_t> ShareOut(uint32_t leaves, const Ragged<uint32_t>& groups) {
   std::vector<uint32_t> shares(groups.size());
   std::vector<uint32_t> heap;
   for (uint32_t group = 0; group < groups.size(); ++group) {
@@ -92,7 +92,7 @@ std::vector<Branch> Grow(const Selection& rows, uint32_t leaves, Pool& pool) {
   pool.ParallelRanges(rows.size(), kGrain, [&](size_t begin, size_t end) {
     codebook.Nearest(rows.Slice(begin, end - begin), std::span(nearest).subspan(begin, end - begin));
   });
-  const kmeans::Groups groups(rows.rows, nearest, clusters.size());
+  const Ragged<uint32_t> groups = rows.Split(nearest, clusters.size());
   if (groups[nearest[0]].size() == rows.size()) return {};
 
   const std::vector<uint32_t> shares = ShareOut(leaves, groups);

@@ -44,7 +44,7 @@ void CentroidTree::Descend(uint32_t centre, const kmeans::Selection& rows,
     for (size_t i = 0; i < rows.size(); ++i) leaf_of_row[rows.rows[i]] = children[nearest[i]];
     return;
   }
-  const kmeans::Groups groups(rows.rows, nearest, children.size());
+  const Ragged<uint32_t> groups = rows.Split(nearest, children.size());
   for (size_t child = 0; child < groups.size(); ++child) {
     if (groups[child].empty()) continue;
     Descend(children[child], {rows.matrix, groups[child], rows.normalize}, leaf_of_row);

@@ -55,7 +55,7 @@ inline Truth Answer(const Vectors& queries, const Vectors& base, const Lists& li
   Pool pool;
   std::vector<uint32_t> list_of_row(base.matrix().rows);
   CentroidTree(lists.tree(), pool).Assign(base.matrix(), list_of_row, pool);
-  Truth truth{queries.matrix()};
+  Truth truth{.queries = queries.matrix(), .k = static_cast<uint32_t>(k)};
   std::vector<std::pair<double, uint32_t>> rows(list_of_row.size());
   for (size_t query = 0; query < truth.queries.rows; ++query) {
     for (size_t row = 0; row < rows.size(); ++row) {
@@ -64,7 +64,7 @@ inline Truth Answer(const Vectors& queries, const Vectors& base, const Lists& li
     std::ranges::partial_sort(rows, rows.begin() + k);
     std::vector<uint32_t> found(k);
     for (size_t rank = 0; rank < k; ++rank) found[rank] = rows[rank].second;
-    truth.neighbours.Append(found);
+    truth.lists.Append(found);
   }
   return truth;
 }

@@ -23,8 +23,8 @@ class RouterTest : public testing::TestWithParam<Metric> {
     rule.set_nprobe(nprobe);
     return rule;
   }
-  ListsByQuery Probe(const ProbeRule& rule, double spread_weight = 0.25) {
-    return Router(lists_, GetParam(), spread_weight).Probe(queries_.matrix(), rule, pool_);
+  Ragged<uint32_t> Probe(const ProbeRule& rule, double spread_weight = 0.25) {
+    return Router(lists_, GetParam(), spread_weight).Probe(queries_.matrix(), rule, pool_).lists;
   }
   // Under dot, priorities are in the lattice's units.
   static double UsualLimit() { return GetParam() == Metric::kDot ? 1e8 : 3; }
@@ -36,9 +36,9 @@ class RouterTest : public testing::TestWithParam<Metric> {
 };
 
 TEST_P(RouterTest, RanksListsAsBruteForceDoes) {
-  const ListsByQuery probes = Probe(WithProbes(1000), 0);
+  const Ragged<uint32_t> probes = Probe(WithProbes(1000), 0);
   const double* centroids = lists_.tree().centres().data();
-  for (size_t query = 0; query < probes.queries(); ++query) {
+  for (size_t query = 0; query < probes.size(); ++query) {
     ASSERT_EQ(std::set(probes[query].begin(), probes[query].end()).size(), lists_.tree().leaves());
     std::vector<double> vector(queries_[query], queries_[query] + Vectors::kDims);
     const double length = std::sqrt(std::inner_product(vector.begin(), vector.end(), vector.begin(), 0.0));
@@ -54,11 +54,11 @@ TEST_P(RouterTest, RanksListsAsBruteForceDoes) {
 }
 
 TEST_P(RouterTest, ProbesExactlyTheListsWithinTheLimit) {
-  const ListsByQuery all = Probe(WithProbes(1000));
+  const Ragged<uint32_t> all = Probe(WithProbes(1000));
   const auto ratings = Router(lists_, GetParam(), 0.25).Rate(queries_.matrix(), all, pool_);
   for (const double limit : {0.0, UsualLimit() / 10, UsualLimit(), 1e300}) {
-    const ListsByQuery probes = Probe(WithLimit(limit));
-    for (size_t query = 0; query < all.queries(); ++query) {
+    const Ragged<uint32_t> probes = Probe(WithLimit(limit));
+    for (size_t query = 0; query < all.size(); ++query) {
       const size_t within =
           std::ranges::count_if(ratings[query].priorities, [&](double p) { return p <= limit; });
       ASSERT_TRUE(std::ranges::equal(probes[query], all[query].first(within))) << limit;
@@ -68,12 +68,12 @@ TEST_P(RouterTest, ProbesExactlyTheListsWithinTheLimit) {
 }
 
 TEST_P(RouterTest, WidensJustUntilTheListsHoldEnoughRows) {
-  const ListsByQuery all = Probe(WithProbes(1000));
+  const Ragged<uint32_t> all = Probe(WithProbes(1000));
   for (const uint64_t rows : {1, 50, 700, 5000, 5001}) {
     ProbeRule rule = WithProbes(2);
     rule.set_sampled_rows(rows);
-    const ListsByQuery probes = Probe(rule);
-    for (size_t query = 0; query < all.queries(); ++query) {
+    const Ragged<uint32_t> probes = Probe(rule);
+    for (size_t query = 0; query < all.size(); ++query) {
       size_t needed = 0;
       for (uint64_t held = 0; needed < all[query].size() && (needed < 2 || held < rows); ++needed) {
         held += lists_.sampled_rows(all[query][needed]);
@@ -89,12 +89,12 @@ TEST_P(RouterTest, IsTheSameOnEveryTargetEvenForExtremeQueries) {
     queries_.values[Vectors::kDims + dim] *= 1e149;
     queries_.values[2 * size_t{Vectors::kDims} + dim] *= 1e-149;
   }
-  const ListsByQuery expected = Probe(WithLimit(UsualLimit()));
+  const Ragged<uint32_t> expected = Probe(WithLimit(UsualLimit()));
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
-    const ListsByQuery probes = Probe(WithLimit(UsualLimit()));
+    const Ragged<uint32_t> probes = Probe(WithLimit(UsualLimit()));
     EXPECT_EQ(probes.offsets, expected.offsets) << hwy::TargetName(target);
-    EXPECT_EQ(probes.lists, expected.lists) << hwy::TargetName(target);
+    EXPECT_EQ(probes.values, expected.values) << hwy::TargetName(target);
   }
   hwy::SetSupportedTargetsForTest(0);
 }

@@ -100,9 +100,9 @@ Scored ApproxEngine::ScoreTile(const Stripe& stripe, const Rows& block, const Qu
                                  floors.merits().begin() + first + rows.size());
     own.mutable_id_keys()->Assign(floors.id_keys().begin() + first,
                                   floors.id_keys().begin() + first + rows.size());
-    const ivf::ListsByQuery probes = router_->Probe(rows.vectors(), routing_->rule(), resources().pool);
+    const Ragged<uint32_t> probes = router_->Probe(rows.vectors(), routing_->rule(), resources().pool).lists;
     const auto [candidates, pairs] =
-        stripe.Score(rows, {probes.offsets, probes.lists}, own, resources().pool);
+        stripe.Score(rows, {probes.offsets, probes.values}, own, resources().pool);
     const uint32_t before = all.candidates.size();
     for (const uint32_t end : std::span(candidates.offsets).subspan(1))
       all.candidates.offsets.push_back(before + end);
@@ -116,9 +116,9 @@ Scored ApproxEngine::ScoreTile(const Stripe& stripe, const Rows& block, const Qu
 void ApproxEngine::AddProbes(const Task& task, const Rows& rows, Queries& queries) const {
   if (KindOf(task) == Step::SAMPLE || !routing_->has_rule()) return;
   if (rows.size() > QueriesProbedAtOnce()) return queries.set_holder_probes(true);
-  const ivf::ListsByQuery probes = router_->Probe(rows.vectors(), routing_->rule(), resources().pool);
+  const Ragged<uint32_t> probes = router_->Probe(rows.vectors(), routing_->rule(), resources().pool).lists;
   queries.mutable_probe_offsets()->Assign(probes.offsets.begin(), probes.offsets.end());
-  queries.mutable_probe_lists()->Assign(probes.lists.begin(), probes.lists.end());
+  queries.mutable_probe_lists()->Assign(probes.values.begin(), probes.values.end());
 }
 
 Receipt ApproxEngine::FinishBlock(const Task& task, const Rows& rows, const Candidates& best,

@@ -118,8 +118,8 @@ Receipt IndexEngine::WriteSegment(const Task& task, uint64_t attempt) const {
   std::vector<uint32_t> lists;
   const Batch rows = ReadSegment(task, receipt, lists);
   if (lists.empty()) return receipt;
-  const kmeans::Groups by_list(kmeans::AllRows(lists.size()), lists, tree_->leaves());
-  const std::span<const uint32_t> order = by_list.items();
+  const Ragged<uint32_t> by_list = GroupBy(lists, tree_->leaves());
+  const std::span<const uint32_t> order = by_list.values;
   const auto schema = IndexSchema(plan().base());
   const uint64_t files =
       std::min({DivideUp(BytesOf(rows), kSmallestFileBytes), kMostFilesPerSegment, order.size()});

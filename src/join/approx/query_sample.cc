@@ -52,8 +52,9 @@ class TruthBuilder {
  public:
   void Add(const Matrix& query, std::span<const uint32_t> lists_of_neighbours) {
     query.Visit([&](const auto* values) { values_.insert(values_.end(), values, values + query.dims); });
-    truth_.neighbours.Append(lists_of_neighbours);
-    truth_.queries = {values_.data(), truth_.neighbours.queries(), query.dims, true};
+    truth_.lists.Append(lists_of_neighbours);
+    truth_.k = std::max<uint32_t>(truth_.k, lists_of_neighbours.size());
+    truth_.queries = {values_.data(), truth_.lists.size(), query.dims, true};
   }
 
   size_t size() const { return truth_.queries.rows; }
