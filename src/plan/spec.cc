@@ -25,6 +25,11 @@ void ValidateJoin(const JobSpec& spec) {
   Refuse(std::isnan(spec.min_score()), "--min-score is not a number");
   Refuse(!(spec.max_distance() >= 0), "--max-distance must be 0 or more");
 
+  for (const std::string& key : spec.match_on()) {
+    Refuse(key.starts_with('=') || key.ends_with('=') || std::ranges::count(key, '=') > 1,
+           std::format("--match-on takes COLUMN or QUERY_COLUMN=BASE_COLUMN, not '{}'", key));
+  }
+
   Refuse(!spec.approx() && spec.nprobe() > 0, "--nprobe needs --approx");
   Refuse(spec.approx() && spec.nprobe() == 0 && !(spec.recall() > 0 && spec.recall() <= 1),
          std::format("--recall must be above 0 and at most 1, not {}", spec.recall()));
@@ -50,6 +55,21 @@ void ValidateJobId(const std::string& job_id) {
   Refuse(job_id.empty() || job_id.size() > kMaxLength || job_id[0] == '.' ||
              !std::ranges::all_of(job_id, allowed),
          std::format("a job id has 1 to {} letters, digits, '-', '_' or '.', and no '.' first", kMaxLength));
+}
+
+std::vector<std::string> QueryKeyColumns(const JobSpec& spec) {
+  std::vector<std::string> columns;
+  for (const std::string& key : spec.match_on()) columns.push_back(key.substr(0, key.find('=')));
+  return columns;
+}
+
+std::vector<std::string> BaseKeyColumns(const JobSpec& spec) {
+  std::vector<std::string> columns;
+  for (const std::string& key : spec.match_on()) {
+    const size_t equals = key.find('=');
+    columns.push_back(equals == std::string::npos ? key : key.substr(equals + 1));
+  }
+  return columns;
 }
 
 Metric MetricOf(const JobSpec& spec) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "kernel/metric.h"
@@ -15,6 +16,10 @@ inline constexpr uint32_t kMaxK = 10'000;
 // Both throw kUsage.
 void ValidateSpec(const JobSpec& spec);
 void ValidateJobId(const std::string& job_id);
+
+// Each side's --match-on columns, in the same order. An entry is COLUMN, or QUERY_COLUMN=BASE_COLUMN.
+std::vector<std::string> QueryKeyColumns(const JobSpec& spec);
+std::vector<std::string> BaseKeyColumns(const JobSpec& spec);
 
 Metric MetricOf(const JobSpec& spec);
 // The lowest merit that the result may hold.

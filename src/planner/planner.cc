@@ -15,6 +15,7 @@
 #include "join/keys.h"
 #include "join/result.h"
 #include "join/staging.h"
+#include "plan/spec.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -27,8 +28,8 @@ constexpr int kMostBlocksToARead = 4;
 constexpr double kTrainSecondsPerByte = 10e-9;
 constexpr double kSegmentSecondsPerByte = 3e-9;
 
-Snapshot OpenWithKeys(Store& store, TableSpec table, const JobSpec& spec, Pool& pool) {
-  table.mutable_columns()->MergeFrom(spec.match_on());
+Snapshot OpenWithKeys(Store& store, TableSpec table, const std::vector<std::string>& keys, Pool& pool) {
+  table.mutable_columns()->Add(keys.begin(), keys.end());
   return OpenSnapshot(store, table, pool);
 }
 
@@ -152,8 +153,9 @@ void PinInputs(Plan& plan, Store& store, Pool& store_pool) {
     *plan.mutable_index() = PlanIndex(store, plan, store_pool);
     return;
   }
-  *plan.mutable_queries() = OpenWithKeys(store, plan.spec().queries(), plan.spec(), store_pool);
-  *plan.mutable_base() = OpenWithKeys(store, plan.spec().base(), plan.spec(), store_pool);
+  *plan.mutable_queries() =
+      OpenWithKeys(store, plan.spec().queries(), QueryKeyColumns(plan.spec()), store_pool);
+  *plan.mutable_base() = OpenWithKeys(store, plan.spec().base(), BaseKeyColumns(plan.spec()), store_pool);
   RequireJoinable(plan);
   if (auto approx = PlanApprox(store, plan, store_pool)) *plan.mutable_approx() = std::move(*approx);
 }

@@ -22,12 +22,40 @@ int FileIndexAt(const Snapshot& snapshot, uint64_t position) {
   return std::ranges::upper_bound(files, position, {}, &DataFile::first_position) - files.begin() - 1;
 }
 
+RowRange RangeOf(uint64_t first, uint64_t count) {
+  RowRange range;
+  range.set_first(first);
+  range.set_count(count);
+  return range;
+}
+
 }  // namespace
 
 std::shared_ptr<arrow::Schema> AttributeSchema(const Snapshot& snapshot) {
   arrow::io::BufferReader bytes(arrow::Buffer::FromString(snapshot.attribute_schema()));
   arrow::ipc::DictionaryMemo no_dictionaries;
   return Unwrap(arrow::ipc::ReadSchema(&bytes, &no_dictionaries));
+}
+
+std::vector<RowRange> PartsToRead(const Snapshot& snapshot) {
+  std::vector<RowRange> parts;
+  uint64_t first = 0;
+  for (const RowRange& pruned : snapshot.pruned()) {
+    if (first < pruned.first()) parts.push_back(RangeOf(first, pruned.first() - first));
+    first = pruned.first() + pruned.count();
+  }
+  if (first < snapshot.rows()) parts.push_back(RangeOf(first, snapshot.rows() - first));
+  return parts;
+}
+
+uint64_t RowsToRead(const Snapshot& snapshot) {
+  uint64_t rows = snapshot.rows();
+  for (const RowRange& pruned : snapshot.pruned()) rows -= pruned.count();
+  return rows;
+}
+
+uint64_t ExpectedMatches(const Snapshot& snapshot) {
+  return snapshot.has_expected_matches() ? snapshot.expected_matches() : RowsToRead(snapshot);
 }
 
 std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows) {
@@ -37,19 +65,23 @@ std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows) {
     for (const uint64_t cut : file.cuts()) cuts.push_back(file.first_position() + cut);
     cuts.push_back(file.first_position() + file.rows());
   }
+  for (const RowRange& pruned : snapshot.pruned()) cuts.push_back(pruned.first());
+  std::ranges::sort(cuts);
   std::vector<RowRange> ranges;
-  for (uint64_t first = 0; first < snapshot.rows(); first += ranges.back().count()) {
-    uint64_t end = first + std::min(max_rows, snapshot.rows() - first);
-    const int next_file = FileIndexAt(snapshot, first) + kMostRangeFiles;
-    if (next_file < snapshot.files_size()) end = std::min(end, snapshot.files(next_file).first_position());
-    const auto beyond = std::ranges::upper_bound(cuts, end);
-    uint64_t count = beyond == cuts.begin() ? 0 : std::max(first, *(beyond - 1)) - first;
-    if (count == 0) {
-      const uint64_t uncut = *beyond - first;
-      count = DivideUp(uncut, DivideUp(uncut, max_rows));
+  for (const RowRange& part : PartsToRead(snapshot)) {
+    const uint64_t part_end = part.first() + part.count();
+    for (uint64_t first = part.first(); first < part_end; first += ranges.back().count()) {
+      uint64_t end = first + std::min(max_rows, part_end - first);
+      const int next_file = FileIndexAt(snapshot, first) + kMostRangeFiles;
+      if (next_file < snapshot.files_size()) end = std::min(end, snapshot.files(next_file).first_position());
+      const auto beyond = std::ranges::upper_bound(cuts, end);
+      uint64_t count = beyond == cuts.begin() ? 0 : std::max(first, *(beyond - 1)) - first;
+      if (count == 0) {
+        const uint64_t uncut = *beyond - first;
+        count = DivideUp(uncut, DivideUp(uncut, max_rows));
+      }
+      ranges.push_back(RangeOf(first, count));
     }
-    ranges.emplace_back().set_first(first);
-    ranges.back().set_count(count);
   }
   return ranges;
 }

@@ -19,13 +19,22 @@ Snapshot OpenSnapshot(Store& store, const TableSpec& spec, Pool& pool);
 // The id column, then TableSpec::columns, with the names and types that they have in the table.
 std::shared_ptr<arrow::Schema> AttributeSchema(const Snapshot& snapshot);
 
-// Covers the snapshot in order with ranges of at most `max_rows`, cut where reading is cheapest.
+// The ascending parts in which a row may meet TableSpec::where, and their size. With no filter that is all
+// rows.
+std::vector<RowRange> PartsToRead(const Snapshot& snapshot);
+uint64_t RowsToRead(const Snapshot& snapshot);
+// How many of those rows meet the filter, going by a sample that depends only on the snapshot. It is no
+// bound.
+uint64_t ExpectedMatches(const Snapshot& snapshot);
+
+// Covers PartsToRead in order with ranges of at most `max_rows`, cut where reading is cheapest.
 std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows);
 
 const DataFile& FileAt(const Snapshot& snapshot, uint64_t position);
 
-// Reads and validates any range, on the calling thread. An invalid row throws kInput, naming file, row
-// and cause; under TableSpec::skip_invalid it is left out and appended to `skipped`.
+// Reads and validates the rows of any range that meet the filter, on the calling thread. An invalid row
+// throws kInput, naming file, row and cause; under TableSpec::skip_invalid it is left out and appended to
+// `skipped`.
 Rows ReadRows(Store& store, const Snapshot& snapshot, const RowRange& range,
               std::vector<InvalidRow>& skipped);
 

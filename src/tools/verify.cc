@@ -14,6 +14,7 @@
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "base/hash.h"
+#include "plan/spec.h"
 #include "table/snapshot.h"
 #include "tools/brute_force.h"
 #include "tools/result_reader.h"
@@ -68,8 +69,8 @@ class Verifier {
         pool_(pool),
         before_{job.metric() == JobSpec::L2},
         result_(store, job.out()),
-        queries_(OpenWithKeys(job.queries())),
-        base_(OpenWithKeys(job.base())),
+        queries_(OpenWithKeys(job.queries(), QueryKeyColumns(job))),
+        base_(OpenWithKeys(job.base(), BaseKeyColumns(job))),
         query_id_type_(Read(queries_, 0, 0).batch->column(Rows::kId)->type()),
         base_id_type_(Read(base_, 0, 0).batch->column(Rows::kId)->type()) {}
 
@@ -89,8 +90,8 @@ class Verifier {
   }
 
  private:
-  Snapshot OpenWithKeys(TableSpec spec) const {
-    for (const std::string& column : job_.match_on()) spec.add_columns(column);
+  Snapshot OpenWithKeys(TableSpec spec, const std::vector<std::string>& keys) const {
+    spec.mutable_columns()->Add(keys.begin(), keys.end());
     return OpenSnapshot(store_, spec, pool_);
   }
 
