@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "job/ledger.h"
+
 namespace nearjoin::sim {
 namespace {
 
@@ -20,13 +22,13 @@ std::string FirstDifference(const std::vector<Match>& found, const std::vector<M
 }  // namespace
 
 Auditor::Auditor(World& world) : world_(world) {
-  world.store.on_change = [this](const std::string& url, WatchedStore::Change change) {
+  world.store.watchers.emplace_back([this](const std::string& url, WatchedStore::Change change) {
     try {
       OnChange(url, change);
     } catch (const std::exception& exception) {
       world_.Fail(std::format("a reader fails after a change to {}: {}", url, exception.what()));
     }
-  };
+  });
 }
 
 void Auditor::Expect(const Job& job, Answer answer) {
@@ -57,8 +59,26 @@ void Auditor::OnChange(const std::string& url, WatchedStore::Change change) {
       world_.Fail(std::format("{} is part of a version, and was overwritten or deleted", url));
     }
   }
-  if (!url.starts_with(kStateUrl) || !url.ends_with("/ending.json")) return;
-  for (auto& [job_id, job] : jobs_) job.has_ending |= url.ends_with(std::format("/{}/ending.json", job_id));
+  if (!created || !url.ends_with(".json")) return;
+  for (auto& [job_id, job] : jobs_) {
+    if (url.starts_with(std::format("{}/jobs/{}/", kStateUrl, job_id))) OnRecord(job_id, job, url);
+  }
+}
+
+void Auditor::OnRecord(const std::string& job_id, Record& job, const std::string& url) {
+  const Ledger ledger(world_.store, kStateUrl);
+  if (url.ends_with("/plan.json")) {
+    const Plan plan = ledger.ReadPlan(job_id).value();
+    job.may_fail = std::ranges::any_of(failure_excuses_, [&](const auto& excuse) { return excuse(plan); });
+    on_plan(plan);
+  } else if (url.ends_with("/outcome.json")) {
+    job.stored_states.insert(ledger.ReadOutcome(job_id).value().status().state());
+  } else if (url.ends_with("/ending.json")) {
+    const JobStatus ending = ledger.ReadEnding(job_id).value();
+    job.has_ending = true;
+    job.stored_states.insert(ending.state());
+    on_ending(ending);
+  }
 }
 
 void Auditor::CheckVersion(const std::string& out, const std::string& entry_url) {
@@ -128,11 +148,13 @@ bool Auditor::Excuses(const Record& job, const Failure& failure) const {
   }
 }
 
-void Auditor::Hear(const std::string& job_id, const Response& response, bool was_accepted) {
+void Auditor::Hear(const Address& from, const std::string& job_id, const Response& response,
+                   bool was_accepted) {
   Record& job = jobs_.at(job_id);
   if (response.has_failure()) {
     job.refused = true;
-    if (was_accepted || !Excuses(job, response.failure())) {
+    const auto holds = [&](const auto& excuse) { return excuse(from); };
+    if (was_accepted || !(Excuses(job, response.failure()) || std::ranges::any_of(refusal_excuses_, holds))) {
       world_.Fail(std::format("{} job {} is refused: {}", was_accepted ? "the accepted" : "the sound", job_id,
                               response.failure().message()));
     }
@@ -148,6 +170,7 @@ void Auditor::CheckEnding(Record& job, const JobStatus& status) {
     world_.Fail(std::format("{} is reported as {}, but {}", status.job_id(),
                             JobStatus::State_Name(status.state()), otherwise));
   };
+  require(job.stored_states.contains(status.state()), "that is not stored");
   if (!job.ending) job.ending = status;
   require(job.ending->state() == status.state(),
           "before as " + std::string(JobStatus::State_Name(job.ending->state())));
@@ -160,7 +183,8 @@ void Auditor::CheckEnding(Record& job, const JobStatus& status) {
   require(!job.version, "it has a version");
   if (status.state() == JobStatus::CANCELLED) require(job.cancel_sent, "nobody asked for that");
   if (status.state() == JobStatus::FAILED) {
-    require(Excuses(job, status.failure()), "for no good cause: " + status.failure().message());
+    require(job.may_fail || Excuses(job, status.failure()),
+            "for no good cause: " + status.failure().message());
   }
   if (status.state() == JobStatus::SUPERSEDED) {
     require(std::ranges::any_of(outputs_.at(job.out).publishers,

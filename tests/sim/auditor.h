@@ -7,12 +7,15 @@
 #include <string>
 #include <vector>
 
+#include "plan/plan.pb.h"
 #include "sim/workload.h"
 #include "sim/world.h"
 
 namespace nearjoin::sim {
 
 inline constexpr const char* kStateUrl = "/state";
+inline constexpr const char* kInputsUrl = "/in";
+inline constexpr const char* kOutputsUrl = "/out";
 
 class Auditor {
  public:
@@ -27,8 +30,16 @@ class Auditor {
   void NoteCancel(const std::string& job_id) { jobs_.at(job_id).cancel_sent = true; }
   void AllowReplacedFilesToGo() { replaced_files_stay_ = false; }
   void NoteWorkerCrash() { ++worker_crashes_; }
+  // A job that is not yet accepted may be refused by a coordinator for which `excuse` holds at that time.
+  void AllowRefusals(std::function<bool(const Address&)> excuse) {
+    refusal_excuses_.push_back(std::move(excuse));
+  }
+  // A job may fail if `excuse` holds for its plan, as that is stored.
+  void AllowFailures(std::function<bool(const Plan&)> excuse) {
+    failure_excuses_.push_back(std::move(excuse));
+  }
   // `was_accepted` says whether the job had been acknowledged when the request was sent.
-  void Hear(const std::string& job_id, const Response& response, bool was_accepted);
+  void Hear(const Address& from, const std::string& job_id, const Response& response, bool was_accepted);
 
   bool Accepted(const std::string& job_id) const { return jobs_.at(job_id).accepted; }
   // Its rows, sorted, once it has a version.
@@ -41,6 +52,9 @@ class Auditor {
   void CheckNothingIsLeft();
 
   std::function<void(const std::string& job_id)> on_version = [](const std::string&) {};
+  // Each is called when the record is stored.
+  std::function<void(const Plan&)> on_plan = [](const Plan&) {};
+  std::function<void(const JobStatus&)> on_ending = [](const JobStatus&) {};
 
  private:
   struct Record {
@@ -52,8 +66,10 @@ class Auditor {
     bool accepted = false;
     bool refused = false;
     bool cancel_sent = false;
+    bool may_fail = false;
     bool has_ending = false;
-    std::optional<JobStatus> ending;
+    std::set<JobStatus::State> stored_states;  // Those of its outcome and its ending.
+    std::optional<JobStatus> ending;           // As a client first heard it.
     std::optional<int64_t> version;
   };
 
@@ -64,6 +80,7 @@ class Auditor {
   };
 
   void OnChange(const std::string& url, WatchedStore::Change change);
+  void OnRecord(const std::string& job_id, Record& job, const std::string& url);
   void CheckVersion(const std::string& out, const std::string& entry_url);
   void CheckRows(const std::string& job_id, const std::set<std::string>& files);
   void CheckEnding(Record& job, const JobStatus& status);
@@ -72,6 +89,8 @@ class Auditor {
   World& world_;
   std::map<std::string, Record> jobs_;
   std::map<std::string, Output> outputs_;
+  std::vector<std::function<bool(const Address&)>> refusal_excuses_;
+  std::vector<std::function<bool(const Plan&)>> failure_excuses_;
   int worker_crashes_ = 0;
   bool replaced_files_stay_ = true;
 };

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstdint>
 #include <initializer_list>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -34,6 +35,12 @@ class Dice {
   template <typename T>
   void Shuffle(std::vector<T>& values) {
     for (size_t left = values.size(); left > 1; --left) std::swap(values[left - 1], values[Next() % left]);
+  }
+  // Changes one of the bytes, which must not be empty.
+  std::string Damage(std::string bytes) {
+    char& victim = bytes[Next() % bytes.size()];
+    victim = static_cast<char>(victim ^ Int(1, 255));
+    return bytes;
   }
 
  private:

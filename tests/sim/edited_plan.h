@@ -9,8 +9,6 @@
 
 namespace nearjoin::sim {
 
-inline constexpr uint64_t kWorkerBytes = uint64_t{4} << 30;
-
 inline Fleet FleetOf(uint32_t workers) {
   Fleet fleet;
   fleet.set_workers(workers);

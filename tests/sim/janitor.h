@@ -33,7 +33,9 @@ class Janitor : public Node {
                    {.retention_ms = chores.retention_ms, .now_ms = now_ms, .has_ended = has_ended});
     };
     runtime_.Spawn(Runtime::Lane::kStore, 0, clean, [this](const std::optional<Error>& error) {
-      if (error && error->kind() != ErrorKind::kUnavailable) throw Error(*error);
+      const bool is_passing = !error || error->kind() == ErrorKind::kUnavailable ||
+                              std::string_view(error->what()).ends_with("Read-only file system");
+      if (!is_passing) throw Error(*error);
       runtime_.After(chores_.pause_seconds, [this] { Start(); });
     });
   }

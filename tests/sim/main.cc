@@ -12,15 +12,15 @@
 namespace nearjoin::sim {
 namespace {
 
-int Replay(uint64_t seed) {
+int Replay(uint64_t seed, std::optional<Hazard> only) {
   spdlog::set_pattern("          log: %v");
-  const Verdict verdict = RunSeed(seed, &std::cout);
+  const Verdict verdict = RunSeed(seed, &std::cout, only);
   std::cout << std::format("seed {}: {}\n", seed, verdict.failure.empty() ? "passes" : verdict.failure);
   return verdict.failure.empty() ? 0 : 1;
 }
 
-int Search(uint64_t first, uint64_t count, size_t enough_failures) {
-  const Tally tally = RunSeeds(first, count, enough_failures);
+int Search(uint64_t first, uint64_t count, size_t enough_failures, std::optional<Hazard> only) {
+  const Tally tally = RunSeeds(first, count, enough_failures, only);
   for (const auto& [seed, failure] : tally.failures)
     std::cout << std::format("seed {} fails {}\n", seed, failure);
   for (const auto& [ending, jobs] : tally.endings) std::cout << std::format("{:>9} {}\n", jobs, ending);
@@ -41,13 +41,15 @@ int Measure(const Scale& scale, bool calm_only) {
                             {"all restart at 50%", Blow::kRestartWorkers, 0.5},
                             {"the leader dies at 50%", Blow::kKillLeader, 0.5},
                             {"one pauses at 25%", Blow::kPauseWorker, 0.25},
-                            {"one is 10x slow at 25%", Blow::kSlowWorker, 0.25}};
+                            {"one is 10x slow at 25%", Blow::kSlowWorker, 0.25},
+                            {"the store is 10x slow", Blow::kSlowStore, 0}};
   if (calm_only) trials.resize(1);
   Pool(trials.size()).ParallelFor(trials.size(), [&](size_t index) {
     trials[index].figures = RunAtScale(scale, trials[index].blow, trials[index].share);
   });
 
   const Figures& calm = trials.front().figures;
+  if (!calm_only) trials.back().figures.failure = CheckSlowStore(calm, trials.back().figures);
   std::cout << std::format(
       "{} stripes in {} copies, blocks of {}, tiles of {:.0f} ms\n"
       "scoring takes {:.1f} s, at {:.0f}% of the workers' speed; they are busy {:.0f}% of the whole job\n"
@@ -58,9 +60,11 @@ int Measure(const Scale& scale, bool calm_only) {
       calm.leader_messages_per_second);
   for (const auto& [name, blow, share, run] : trials) {
     std::cout << std::format(
-        "{:<24}{:7.1f} s {:5.2f}x {:5.1f} k {:6} tiles and {} blocks redone, {} reloads {}\n", name,
-        run.seconds, run.seconds / calm.seconds, run.shuffled_per_k, run.counters.tiles_redone(),
-        run.counters.tasks_redone(), run.counters.stripes_reloaded(), run.failure);
+        "{:<24}{:7.1f} s {:5.2f}x {:5.1f} k {:6} tiles and {} blocks redone, {} reloads, "
+        "{:.0f} GB shipped, {:.0f} GB to and from the store, {} slow-downs {}\n",
+        name, run.seconds, run.seconds / calm.seconds, run.shuffled_per_k, run.counters.tiles_redone(),
+        run.counters.tasks_redone(), run.counters.stripes_reloaded(), run.shipped_bytes / 1e9,
+        run.store_bytes / 1e9, run.slow_downs, run.failure);
   }
   return std::ranges::all_of(trials, [](const Trial& trial) { return trial.figures.failure.empty(); }) ? 0
                                                                                                        : 1;
@@ -84,8 +88,19 @@ int main(int argc, char** argv) {
   search->add_option("--failures", enough_failures, "Stop after this many");
   CLI::App* replay = app.add_subcommand("replay", "Run one seed, and print all that happens");
   replay->add_option("seed", seed)->required();
+  std::map<std::string, Hazard> hazards;
+  for (const auto& [hazard, name] : HazardNames()) hazards[name] = hazard;
+  std::optional<Hazard> only;
+  for (CLI::App* command : {search, replay}) {
+    command
+        ->add_option_function<std::string>(
+            "--hazard", [&](const std::string& name) { only = hazards.at(name); },
+            "Give each seed this hazard, and no other")
+        ->check(CLI::IsMember(hazards));
+  }
 
-  Scale scale;
+  // These are the limits of the real machines that docs/simulator.md describes.
+  Scale scale{.link_bytes_per_second = 50e6, .store_bytes_per_second = 450e6, .store_requests = 4800};
   bool calm_only = false;
   CLI::App* measure = app.add_subcommand("scale", "Time a large cluster, undisturbed and after losses");
   measure->add_option("--workers", scale.workers)->check(CLI::PositiveNumber);
@@ -96,6 +111,14 @@ int main(int argc, char** argv) {
   measure->add_option_function<uint32_t>("--copies", [&](uint32_t count) { scale.tuning.set_copies(count); });
   measure->add_option_function<uint32_t>("--block-rows",
                                          [&](uint32_t rows) { scale.tuning.set_block_rows(rows); });
+  measure
+      ->add_option("--link", scale.link_bytes_per_second, "Bytes a second each way for each machine, or inf")
+      ->check(CLI::Range(1.0, kUnlimited));
+  measure->add_option("--store", scale.store_bytes_per_second, "Bytes a second in all, or inf")
+      ->check(CLI::Range(1.0, kUnlimited));
+  measure->add_option("--store-requests", scale.store_requests, "In flight at once, or inf")
+      ->check(CLI::Range(1.0, kUnlimited));
+  measure->add_option("--seconds", scale.longest_seconds, "Give up after this much virtual time");
   measure->add_option("--seed", scale.seed);
   measure->add_flag("--sorted", scale.sorted, "Sort the base by cluster");
   measure->add_flag("--calm", calm_only, "Only the undisturbed run");
@@ -103,5 +126,5 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
   if (!*replay) spdlog::set_level(spdlog::level::off);
   if (*measure) return Measure(scale, calm_only);
-  return *search ? Search(seed, count, enough_failures) : Replay(seed);
+  return *search ? Search(seed, count, enough_failures, only) : Replay(seed, only);
 }

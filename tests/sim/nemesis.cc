@@ -38,6 +38,9 @@ void Nemesis::DrawWeather() {
     return dice_.Chance(0.5) ? dice_.LogReal(highest / 50, highest) : 0;
   };
   Weather& weather = world_.weather;
+  weather.link_bytes_per_second /= dice_.Pick({1, 10});
+  weather.store_bytes_per_second /= dice_.Pick({1, 10});
+  weather.reorders = true;
   weather.loss = rate(0.3);
   weather.repeat = rate(0.5);
   weather.delay = rate(0.5);
@@ -206,7 +209,9 @@ void Nemesis::HealCore() {
   for (const auto& [number, undo] : std::exchange(active_, {})) undo();
   for (const Address& node : nodes_) world_.Start(node);
 
-  const auto break_some = [&](std::vector<Address> nodes, size_t most, bool are_workers) {
+  const auto break_some = [&](const std::vector<Address>& all, size_t most, bool are_workers) {
+    std::vector<Address> nodes = cast_.Sound(all);
+    most -= all.size() - nodes.size();
     dice_.Shuffle(nodes);
     nodes.resize(dice_.Chance(0.6) ? most : dice_.Int(0, static_cast<int>(most)));
     for (const Address& node : nodes) BreakForGood(node, are_workers);

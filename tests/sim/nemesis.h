@@ -6,22 +6,17 @@
 #include <vector>
 
 #include "sim/auditor.h"
+#include "sim/cast.h"
 #include "sim/world.h"
 
 namespace nearjoin::sim {
-
-struct Cast {
-  std::vector<Address> coordinators;
-  std::vector<Address> workers;
-  std::vector<Address> clients;
-};
 
 class Nemesis {
  public:
   // Each run has only some kinds of fault, since with all at once the rarer states are never reached.
   Nemesis(World& world, Auditor& auditor, Cast cast);
 
-  // Leaves up to a quarter of the workers, and up to all but one coordinator, broken for good.
+  // Leaves up to a quarter of the workers, and up to all but one coordinator, bad or broken for good.
   void HealCore();
 
  private:

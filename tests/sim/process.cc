@@ -56,6 +56,11 @@ void Process::Resume() {
   for (auto& action : std::exchange(backlog_, {})) Post(0, std::move(action));
 }
 
+void Process::Drain(std::function<void()> done) {
+  draining_ = true;
+  Post(0, [this, done = std::move(done)] { node_ ? node_->Drain(done) : done(); });
+}
+
 void Process::Crash() {
   dead_ = true;
   // Every store call now throws, which unwinds each stack.
@@ -86,6 +91,10 @@ void Process::Execute(Work& work) {
   try {
     if (world_.dice.Chance(world_.weather.out_of_memory))
       throw Error(ErrorKind::kUnavailable, "out of memory");
+    if (work.lane == Lane::kCompute && machine_.defects.compute_error) {
+      world_.on_defect(machine_);
+      throw Error(*machine_.defects.compute_error);
+    }
     std::exchange(work.run, nullptr)();
   } catch (const std::exception& exception) {
     error = Error::From(exception);
@@ -111,13 +120,19 @@ void Process::SwitchTo(Fiber& fiber) {
   running_ = &fiber;
   fiber.Resume();
   running_ = nullptr;
-  if (fiber.finished()) fibers_.remove_if([](const Fiber& each) { return each.finished(); });
+  if (!fiber.finished()) return;
+  bytes_read_.erase(&fiber);
+  fibers_.remove_if([](const Fiber& each) { return each.finished(); });
 }
 
 void Process::Sleep(double seconds) {
+  Await([&](std::function<void()> wake) { world_.timeline.After(seconds, std::move(wake)); });
+}
+
+void Process::Await(const std::function<void(std::function<void()>)>& begin) {
   Require(running_ != nullptr, "only spawned work to call the store");
   if (!dead_) {
-    Post(seconds, [this, fiber = running_] { SwitchTo(*fiber); });
+    begin([this, fiber = running_] { Perform([this, fiber] { SwitchTo(*fiber); }); });
     running_->Yield();
   }
   if (dead_) throw Error(ErrorKind::kUnavailable, "the process is dead");

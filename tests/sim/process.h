@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -24,14 +25,25 @@ class Process final : public Runtime {
   // Spawned work does nothing more to the store.
   void Crash();
 
-  // From spawned work: lets virtual time pass. Throws if the process dies meanwhile.
+  // Asks the node to hand over its work, as on SIGTERM.
+  void Drain(std::function<void()> done);
+  bool draining() const { return draining_; }
+
+  // From spawned work: these let virtual time pass, and throw if the process dies meanwhile.
   void Sleep(double seconds);
+  // `begin` gets the function that ends the wait, for a later event to call.
+  void Await(const std::function<void(std::function<void()>)>& begin);
+  // How many bytes of `url` this piece of work has read so far. The caller keeps the count.
+  uint64_t& BytesRead(const std::string& url) { return bytes_read_[running_][url]; }
 
   const Address& address() const override { return machine_.address; }
   double Now() override { return boot_clock_ + world_.timeline.now() * machine_.clock_rate; }
   int64_t WallMicros() override;
   uint64_t Random() override { return world_.dice.Next(); }
   void Send(const Address& to, Message message) override { world_.Send(machine_, to, std::move(message)); }
+  double SilentFor(const Address& peer) override {
+    return world_.SilentFor(peer, machine_) * machine_.clock_rate;
+  }
   void After(double seconds, std::function<void()> callback) override;
   void Spawn(Lane lane, double cost, std::function<void()> work,
              std::function<void(const std::optional<Error>&)> done) override;
@@ -61,10 +73,12 @@ class Process final : public Runtime {
   Pool inline_pool_;
   std::unique_ptr<Node> node_;
   bool dead_ = false;
+  bool draining_ = false;
   int pauses_ = 0;
   std::vector<std::function<void()>> backlog_;  // Due during a pause.
   std::list<Fiber> fibers_;
   Fiber* running_ = nullptr;
+  std::map<const Fiber*, std::map<std::string, uint64_t>> bytes_read_;
   // The compute lane runs one piece of work at a time, on all threads.
   bool computing_ = false;
   std::deque<Work> compute_queue_;

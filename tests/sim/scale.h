@@ -1,10 +1,11 @@
-// A large cluster at work. Tables are tiny, but tiles take as long as the planner predicts for real ones.
+// A large cluster at work. Tables are tiny, but they take the time and the bandwidth of real ones.
 #pragma once
 
 #include <cstdint>
 #include <string>
 
 #include "plan/plan.pb.h"
+#include "sim/world.h"
 
 namespace nearjoin::sim {
 
@@ -15,9 +16,13 @@ struct Scale {
   Tuning tuning;
   bool sorted = false;  // The base, by cluster.
   uint64_t seed = 0;
+  double link_bytes_per_second = kUnlimited;
+  double store_bytes_per_second = kUnlimited;
+  double store_requests = kUnlimited;  // In flight.
+  double longest_seconds = 3600;
 };
 
-enum class Blow { kNone, kKillQuarter, kRestartWorkers, kKillLeader, kPauseWorker, kSlowWorker };
+enum class Blow { kNone, kKillQuarter, kRestartWorkers, kKillLeader, kPauseWorker, kSlowWorker, kSlowStore };
 
 struct Figures {
   std::string failure;
@@ -28,10 +33,16 @@ struct Figures {
   double busy_share = 0;      // Of the workers' time, from submit to commit.
   double shuffled_per_k = 0;  // Candidates for each query.
   double leader_messages_per_second = 0;
+  double shipped_bytes = 0;  // Between machines, at their real sizes.
+  double store_bytes = 0;
+  uint64_t slow_downs = 0;
   Counters counters;
 };
 
 // The blow falls at `share` of the ideal time. The result is checked against brute force.
 Figures RunAtScale(const Scale& scale, Blow blow = Blow::kNone, double share = 0);
+
+// Empty if the run with a tenth of the store's speed took at most ten times as long, and did no more work.
+std::string CheckSlowStore(const Figures& calm, const Figures& slow);
 
 }  // namespace nearjoin::sim

@@ -10,8 +10,11 @@
 
 #include "base/arithmetic.h"
 #include "cluster/nodes.h"
+#include "sim/bad_nodes.h"
+#include "sim/calm_auditor.h"
 #include "sim/edited_plan.h"
 #include "sim/janitor.h"
+#include "sim/mishaps.h"
 #include "sim/nemesis.h"
 #include "sim/reference.h"
 #include "sim/solo.h"
@@ -20,17 +23,18 @@
 namespace nearjoin::sim {
 namespace {
 
-// For a healthy core to finish. A lone worker can have many minutes of honest work.
-constexpr double kRecoverySeconds = 1800;
-constexpr double kWaitingSeconds = 200;  // Of those, beyond what the workers compute.
-constexpr uint64_t kSoloPeriod = 10;     // One seed in so many has no cluster.
+constexpr double kRecoverySeconds = 300;  // For a healthy core to finish.
+constexpr double kWaitingSeconds = 200;   // Of those, beyond what the workers compute.
+constexpr uint64_t kSoloPeriod = 10;      // One seed in so many has no cluster.
+constexpr double kJoinedSeconds = 1.5;    // By then all workers of a calm run have joined.
 constexpr double kAnswerSeconds = 30;
 constexpr double kQuietSeconds = 15;  // Longer than anything is delayed.
 
 class Scenario {
  public:
-  Scenario(uint64_t seed, std::ostream* trace)
-      : world_(seed, trace), storm_seconds_(dice_.LogReal(2, 40)), auditor_(world_) {
+  Scenario(uint64_t seed, std::ostream* trace, std::optional<Hazard> only)
+      : world_(seed, trace), hazards_(DrawHazards(dice_, only)), auditor_(world_) {
+    for (const Hazard hazard : hazards_) world_.timeline.Trace("hazard: {}", HazardNames().at(hazard));
     world_.weather = {.message_seconds = dice_.LogReal(1e-4, 0.02),
                       .store_seconds = dice_.LogReal(1e-3, 0.04),
                       .compute_seconds = dice_.LogReal(0.003, 0.2)};
@@ -38,9 +42,18 @@ class Scenario {
       while (const auto next = after_version_.extract(job_id)) world_.timeline.After(0, next.mapped());
     };
     AddCluster();
-    for (int job = dice_.Pick({1, 1, 2, 2, 3}); job > 0; --job) AddJob();
-    if (dice_.Chance(0.3)) AddJanitor();
-    nemesis_.emplace(world_, auditor_, cast_);
+    SpoilNodes(world_, cast_, hazards_);
+    ExcuseWhatNoNodeCanKnow();
+    const bool tests_retention = hazards_.contains(Hazard::kSlowWriterClock);
+    for (int job = tests_retention ? 3 : dice_.Pick({1, 1, 2, 2, 3}); job > 0; --job) AddJob();
+    if (tests_retention || dice_.Chance(0.3)) AddJanitor(tests_retention || dice_.Chance(1.0 / 3));
+    mishaps_.emplace(world_, auditor_, cast_, hazards_,
+                     Mishaps::Timing{storm_seconds_, first_submit_seconds_, is_calm_});
+    if (is_calm_) {
+      calm_auditor_.emplace(world_, auditor_, cast_, *hazards_.begin());
+    } else {
+      nemesis_.emplace(world_, auditor_, cast_);
+    }
   }
 
   // The nodes go first, since they point to the rest.
@@ -49,10 +62,10 @@ class Scenario {
   Verdict Run() {
     Verdict verdict;
     Await(storm_seconds_, [] { return false; });
-    nemesis_->HealCore();
-    const double waited_before = WaitedSeconds();
+    if (nemesis_) nemesis_->HealCore();
+    const double waited_before = world_.WaitedSeconds();
     Await(kRecoverySeconds, [&] {
-      verdict.waiting_seconds = WaitedSeconds() - waited_before;
+      verdict.waiting_seconds = world_.WaitedSeconds() - waited_before;
       return verdict.waiting_seconds > kWaitingSeconds || auditor_.Unfinished().empty();
     });
     if (!auditor_.Unfinished().empty()) {
@@ -68,18 +81,16 @@ class Scenario {
     Await(kWaitingSeconds, [&] { return world_.store.List(std::string(kStateUrl) + "/queue").empty(); });
     auditor_.CheckNothingIsLeft();
     verdict.failure = world_.failure();
+    for (const Hazard hazard : hazards_) {
+      if (!verdict.failure.empty()) verdict.failure += std::format(" [{}]", HazardNames().at(hazard));
+    }
+    if (is_calm_ && !verdict.failure.empty()) verdict.failure += " [calm]";
     verdict.digest = world_.timeline.digest();
     verdict.endings = auditor_.Endings();
     return verdict;
   }
 
  private:
-  double WaitedSeconds() {
-    double seconds = world_.timeline.now();
-    for (const Address& worker : cast_.workers) seconds -= world_.at(worker).busy_seconds;
-    return seconds;
-  }
-
   // Returns false if the time runs out.
   bool Await(double seconds, const std::function<bool()>& done) {
     constexpr double kStep = 0.25;
@@ -99,32 +110,56 @@ class Scenario {
   }
 
   void AddCluster() {
-    for (int left = dice_.Pick({1, 2, 2, 3}); left > 0; --left) {
+    const int fewest_coordinators = std::ranges::any_of(hazards_, IsBadStandby) ? 2 : 1;
+    for (int left = std::max(fewest_coordinators, dice_.Pick({1, 2, 2, 3})); left > 0; --left) {
       AddMachine({.address = cast_.coordinators.emplace_back(std::format("c{}", left)),
                   .make_node = [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }},
                  dice_.Pick({0.0, dice_.Real(0, 1)}));
     }
-    for (int left = dice_.Pick({1, 2, 3, 4, 4, 5, 6, 8, 12}); left > 0; --left) {
-      const WorkerOptions options{cast_.coordinators, dice_.Pick({1U, 1U, 4U}), kWorkerBytes};
-      const bool joins_late = dice_.Chance(0.15);
+    const int fewest_workers = 4 * static_cast<int>(std::ranges::count_if(hazards_, IsBadWorker));
+    const auto make_worker = [this](Runtime& runtime) {
+      const Machine& machine = world_.at(runtime.address());
+      return MakeWorker(runtime, {cast_.coordinators, machine.threads, machine.memory_bytes});
+    };
+    for (int left = std::max(fewest_workers, dice_.Pick({1, 2, 3, 4, 4, 5, 6, 8, 12})); left > 0; --left) {
+      const bool joins_late = !is_calm_ && dice_.Chance(0.15);
       AddMachine({.address = cast_.workers.emplace_back(std::format("w{}", left)),
-                  .make_node = [options](Runtime& runtime) { return MakeWorker(runtime, options); },
-                  .threads = options.threads,
+                  .make_node = make_worker,
+                  .threads = dice_.Pick({1U, 1U, 4U}),
                   .speed = dice_.LogReal(0.5, 2)},
                  dice_.Real(0, joins_late ? storm_seconds_ : 0.3));
     }
   }
 
+  // In these cases a bad node looks just like a job that is at fault, so the job may be refused or fail.
+  void ExcuseWhatNoNodeCanKnow() {
+    const auto misses_tables = [this](const Address& node) {
+      const std::string& folder = world_.at(node).defects.unmounted;
+      return folder == kInputsUrl || folder == kOutputsUrl;
+    };
+    auditor_.AllowRefusals(misses_tables);
+    auditor_.AllowFailures([this, misses_tables](const Plan& /*plan*/) {
+      return world_.store.writer != nullptr && misses_tables(world_.store.writer->address);
+    });
+    if (is_calm_) return;
+    // A storm can hide the sound workers from the leader just as it plans a job.
+    auditor_.AllowRefusals([this](const Address& /*from*/) { return hazards_.contains(Hazard::kTooSmall); });
+    const size_t bad_workers = cast_.workers.size() - cast_.Sound(cast_.workers).size();
+    auditor_.AllowFailures([=](const Plan& plan) { return plan.fleet().workers() < 4 * bad_workers; });
+  }
+
   void AddJob() {
     Job& job = jobs_.emplace_back(
         DrawJob(dice_, std::format("job{}", jobs_.size()), dice_.Chance(0.8) ? "/out/main" : "/out/other"));
+    if (is_calm_ && dice_.Chance(0.1)) Invalidate(dice_, dice_.Chance(0.5) ? job.base : job.queries);
     job.queries.Write(world_.store);
     job.base.Write(world_.store);
     // Some jobs are under way when the core heals, and some have long ended.
-    const double submit_at = storm_seconds_ * dice_.Real(0, 1);
+    const double submit_at = dice_.Real(is_calm_ ? kJoinedSeconds : 0, storm_seconds_);
     if (!job.spec.index().empty()) return SubmitWithIndex(job, submit_at / 2);
     const Auditor::Answer answer = RightAnswer(job);
-    if (answer && dice_.Chance(0.3)) world_.timeline.After(submit_at, [&] { AcceptWithNoSpareMemory(job); });
+    if (answer && dice_.Chance(0.3) && !is_calm_)
+      world_.timeline.After(submit_at, [&] { AcceptWithNoSpareMemory(job); });
     Submit(job, answer, submit_at);
     if (dice_.Chance(0.07)) {
       world_.timeline.After(submit_at + dice_.LogReal(0.02, 5), [&] { Overwrite(job); });
@@ -132,6 +167,7 @@ class Scenario {
   }
 
   void Submit(const Job& job, const Auditor::Answer& answer, double seconds) {
+    first_submit_seconds_ = std::min(first_submit_seconds_, seconds);
     auditor_.Expect(job, answer);
     AddUser(job, seconds);
     if (dice_.Chance(0.3)) AddUser(job, seconds + dice_.Pick({0.0, dice_.LogReal(0.1, kQuietSeconds)}));
@@ -178,13 +214,19 @@ class Scenario {
                start_seconds);
   }
 
-  void AddJanitor() {
-    Janitor::Chores chores{kStateUrl, {}, dice_.Pick({0, 0, 86'400'000}), dice_.LogReal(0.3, 3)};
+  void AddJanitor(bool retains) {
+    Janitor::Chores chores{kStateUrl, {}, retains ? 86'400'000 : 0, dice_.LogReal(0.3, 3)};
     for (const Job& job : jobs_) chores.outputs.push_back(job.spec.out());
     keeps_replaced_files_ = chores.retention_ms > 0;
     if (!keeps_replaced_files_) auditor_.AllowReplacedFilesToGo();
     AddMachine({"janitor", [chores](Runtime& runtime) { return std::make_unique<Janitor>(runtime, chores); }},
                0);
+  }
+
+  // The job must fail, unless it skips invalid rows.
+  static void Invalidate(Dice& dice, Table& table) {
+    std::vector<Row>& rows = table.files[dice.Next() % table.files.size()];
+    if (!rows.empty()) rows[dice.Next() % rows.size()].vector.back() = std::nan("");
   }
 
   void Overwrite(Job& job) {
@@ -196,14 +238,20 @@ class Scenario {
 
   World world_;
   Dice& dice_ = world_.dice;
-  double storm_seconds_;
+  std::set<Hazard> hazards_;
+  // Half of the runs with one hazard have no other fault, which lets more be checked.
+  bool is_calm_ = hazards_.size() == 1 && dice_.Chance(0.5);
+  double storm_seconds_ = dice_.LogReal(2, 40);
+  double first_submit_seconds_ = storm_seconds_;
   Auditor auditor_;
   Cast cast_;
   std::deque<Job> jobs_;
   std::multimap<std::string, std::function<void()>> after_version_;  // By the job that must publish first.
   std::vector<User*> users_;
   bool keeps_replaced_files_ = true;
+  std::optional<Mishaps> mishaps_;
   std::optional<Nemesis> nemesis_;
+  std::optional<CalmAuditor> calm_auditor_;
 };
 
 thread_local std::string last_words;
@@ -216,22 +264,23 @@ void SayLastWords(int signal) {
 
 }  // namespace
 
-Verdict RunSeed(uint64_t seed, std::ostream* trace) {
+Verdict RunSeed(uint64_t seed, std::ostream* trace, std::optional<Hazard> only) {
   last_words = std::format("seed {} crashed\n", seed);
   try {
-    return seed % kSoloPeriod == kSoloPeriod - 1 ? RunSolo(seed, trace) : Scenario(seed, trace).Run();
+    if (!only && seed % kSoloPeriod == kSoloPeriod - 1) return RunSolo(seed, trace);
+    return Scenario(seed, trace, only).Run();
   } catch (const std::exception& exception) {
     return {.failure = exception.what()};
   }
 }
 
-Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures) {
+Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures, std::optional<Hazard> only) {
   for (const int signal : {SIGSEGV, SIGABRT, SIGFPE}) std::signal(signal, SayLastWords);
   Tally tally;
   std::mutex mutex;
   Pool(std::thread::hardware_concurrency()).ParallelFor(count, [&](size_t index) {
     if (const std::lock_guard lock(mutex); tally.failures.size() >= enough_failures) return;
-    const Verdict verdict = RunSeed(first + index);
+    const Verdict verdict = RunSeed(first + index, nullptr, only);
     const std::lock_guard lock(mutex);
     if (!verdict.failure.empty()) {
       tally.failures[first + index] = verdict.failure;

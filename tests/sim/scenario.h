@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "sim/hazard.h"
+
 namespace nearjoin::sim {
 
 struct Verdict {
@@ -16,7 +18,8 @@ struct Verdict {
   double waiting_seconds = 0;  // From healing the core to the last job's end, less what the workers computed.
 };
 
-Verdict RunSeed(uint64_t seed, std::ostream* trace = nullptr);
+// With `only`, the run has a cluster and that one hazard, whatever the seed would draw.
+Verdict RunSeed(uint64_t seed, std::ostream* trace = nullptr, std::optional<Hazard> only = {});
 
 struct Tally {
   std::map<uint64_t, std::string> failures;  // By seed.
@@ -26,6 +29,6 @@ struct Tally {
 };
 
 // On all cores. It starts no more seeds once `enough_failures` have failed.
-Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures);
+Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures, std::optional<Hazard> only = {});
 
 }  // namespace nearjoin::sim

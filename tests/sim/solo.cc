@@ -10,7 +10,7 @@
 namespace nearjoin::sim {
 namespace {
 
-constexpr double kRecoverySeconds = 600;
+constexpr double kRecoverySeconds = 300;
 constexpr double kRestartSeconds = 0.1;
 
 // The command line's part: it submits a job with no id, and waits for its end.
@@ -53,9 +53,9 @@ class Solo {
                       .store_error = dice_.Pick({0.0, 0.01, 0.1}),
                       .store_stall = dice_.Pick({0.0, 0.01})};
     for (int left = dice_.Pick({1, 1, 2, 3}); left > 0; --left) AddShell();
-    world_.store.on_change = [this](const std::string& url, WatchedStore::Change /*change*/) {
+    world_.store.watchers.emplace_back([this](const std::string& url, WatchedStore::Change /*change*/) {
       if (url == out_ || url.starts_with(out_ + "/_delta_log/")) CheckOutput();
-    };
+    });
   }
 
   Verdict Run() {

@@ -1,11 +1,13 @@
 #include "sim/store_link.h"
 
 #include "sim/process.h"
+#include "store/url.h"
 
 namespace nearjoin::sim {
 namespace {
 
 constexpr double kLongestStallSeconds = 10;
+constexpr double kRequestBytes = 500;  // Headers, which make even an empty request take its turn.
 
 Error NoAnswer(std::string_view verb, const std::string& url) {
   return {ErrorKind::kUnavailable, std::format("the store does not answer to {} {}", verb, url)};
@@ -21,26 +23,75 @@ void StoreLink::Travel(std::string_view verb, const std::string& url) {
   if (machine_.store_cuts > 0 || dice.Chance(world_.weather.store_error / 2)) throw NoAnswer(verb, url);
 }
 
+MemoryStore& StoreLink::Reach(std::string_view verb, const std::string& url, bool writes) {
+  const auto is_in = [&](const std::string& folder) { return !folder.empty() && IsWithin(url, folder); };
+  const Defects& defects = machine_.defects;
+  if (defects.refusal || is_in(defects.unmounted) || (writes && is_in(defects.read_only))) {
+    world_.on_defect(machine_);
+  }
+  if (const auto& refusal = defects.refusal) {
+    throw Error(refusal->kind(), std::format("cannot {} {}: {}", verb, url, refusal->what()));
+  }
+  if (is_in(defects.unmounted)) return *machine_.own_disk;
+  if (writes && (is_in(defects.read_only) || is_in(world_.read_only))) {
+    throw Error(ErrorKind::kInput, std::format("cannot {} {}: Read-only file system", verb, url));
+  }
+  return world_.store;
+}
+
+void StoreLink::Serve(std::string_view verb, const std::string& url, Link& link, double bytes) {
+  const Weather& weather = world_.weather;
+  if (world_.store_requests >= weather.store_requests) {
+    ++times_overloaded_;
+    ++world_.slow_downs;
+    Travel(verb, url);
+    throw Error(ErrorKind::kUnavailable, std::format("the store answers \"slow down\" to {} {}", verb, url));
+  }
+  if (std::isinf(weather.store_bytes_per_second) && std::isinf(weather.link_bytes_per_second)) return;
+  process_.Await([&](std::function<void()> wake) {
+    ++world_.store_requests;
+    TransferOver(world_.store_link, link, kRequestBytes + bytes,
+                 [&world = world_, bytes, wake = std::move(wake)] {
+                   world.store_bytes += bytes;
+                   --world.store_requests;
+                   wake();
+                 });
+  });
+}
+
+double StoreLink::RealBytes(const std::string& url, uint64_t bytes, uint64_t size) const {
+  if (size == 0 || !world_.real_sizes.of_object) return static_cast<double>(bytes);
+  const auto whole = static_cast<double>(size);
+  return world_.real_sizes.of_object(url, whole) * static_cast<double>(bytes) / whole;
+}
+
 template <typename Function>
-auto StoreLink::Query(std::string_view verb, const std::string& url, Function function) {
+auto StoreLink::Query(std::string_view verb, const std::string& url, double bytes, Function function) {
   Travel(verb, url);
+  Serve(verb, url, *machine_.downlink, bytes);
   world_.timeline.Digest(Hash(url));
   world_.timeline.Trace("{} {} {}", machine_.address, verb, url);
-  auto result = function();
+  auto result = function(Reach(verb, url, false));
   Travel(verb, url);
   return result;
 }
 
-bool StoreLink::Change(std::string_view verb, const std::string& url,
+bool StoreLink::Change(std::string_view verb, const std::string& url, uint64_t size,
                        const std::function<bool(Store&)>& effect) {
-  const auto apply = [&world = world_, &machine = machine_, verb, url, effect] {
-    world.timeline.Digest(Hash(url));
-    world.timeline.Trace("{} {} {}", machine.address, verb, url);
-    world.store.now_ms = static_cast<int64_t>((kEpochSeconds + world.timeline.now()) * 1000);
-    return effect(world.store);
-  };
   world_.around_write(machine_.address, url);
   Travel(verb, url);
+  Serve(verb, url, *machine_.uplink, RealBytes(url, size, size));
+  const auto apply = [&world = world_, &machine = machine_, &store = Reach(verb, url, true), verb, url,
+                      effect] {
+    world.timeline.Digest(Hash(url));
+    world.timeline.Trace("{} {} {}", machine.address, verb, url);
+    const double skew = machine.defects.stamps_files ? machine.clock_skew : 0;
+    store.now_ms = static_cast<int64_t>((kEpochSeconds + skew + world.timeline.now()) * 1000);
+    world.store.writer = &machine;
+    const bool result = effect(store);
+    world.store.writer = nullptr;
+    return result;
+  };
   if (world_.dice.Chance(world_.weather.store_error / 4)) {
     // The caller gives up on a request that is still on its way.
     world_.timeline.After(world_.dice.LogReal(0.01, kLongestStallSeconds), apply);
@@ -58,33 +109,38 @@ bool StoreLink::Change(std::string_view verb, const std::string& url,
 }
 
 std::vector<ObjectInfo> StoreLink::List(const std::string& folder) {
-  return Query("LIST", folder, [&] { return world_.store.List(folder); });
+  return Query("LIST", folder, 0, [&](Store& store) { return store.List(folder); });
 }
 
 std::optional<ObjectInfo> StoreLink::Stat(const std::string& url) {
-  return Query("STAT", url, [&] { return world_.store.Stat(url); });
+  return Query("STAT", url, 0, [&](Store& store) { return store.Stat(url); });
 }
 
 std::optional<std::string> StoreLink::Get(const std::string& url) {
-  return Query("GET", url, [&] { return world_.store.Get(url); });
+  const uint64_t size = world_.store.Stat(url).value_or(ObjectInfo()).size;
+  return Query("GET", url, RealBytes(url, size, size), [&](Store& store) { return store.Get(url); });
 }
 
 void StoreLink::Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) {
-  Query("READ", object.url, [&] {
-    world_.store.Read(object, offset, out);
+  // A tiny file is mostly footer, and so is read several times over. The large one that it stands for is not.
+  uint64_t& so_far = process_.BytesRead(object.url);
+  const uint64_t bytes = std::min<uint64_t>(out.size(), object.size - so_far);
+  so_far += bytes;
+  Query("READ", object.url, RealBytes(object.url, bytes, object.size), [&](Store& store) {
+    store.Read(object, offset, out);
     return true;
   });
 }
 
 void StoreLink::Put(const std::string& url, std::string_view bytes) {
-  Change("PUT", url, [url, bytes = std::string(bytes)](Store& store) {
+  Change("PUT", url, bytes.size(), [url, bytes = std::string(bytes)](Store& store) {
     store.Put(url, bytes);
     return true;
   });
 }
 
 bool StoreLink::PutIfAbsent(const std::string& url, std::string_view bytes) {
-  return Change("PUT-IF-ABSENT", url,
+  return Change("PUT-IF-ABSENT", url, bytes.size(),
                 [url, bytes = std::string(bytes)](Store& store) { return store.PutIfAbsent(url, bytes); });
 }
 
@@ -93,7 +149,7 @@ std::unique_ptr<Upload> StoreLink::StartUpload(const std::string& url) {
 }
 
 void StoreLink::Delete(const std::string& url) {
-  Change("DELETE", url, [url](Store& store) {
+  Change("DELETE", url, 0, [url](Store& store) {
     store.Delete(url);
     return true;
   });

@@ -19,18 +19,27 @@ class StoreLink final : public Store {
   std::unique_ptr<Upload> StartUpload(const std::string& url) override;
   void Delete(const std::string& url) override;
   void DeleteFolder(const std::string& folder) override;
+  uint64_t TimesOverloaded() const override { return times_overloaded_; }
 
  private:
+  // The store that this machine finds at `url`. Throws if it may not use it.
+  MemoryStore& Reach(std::string_view verb, const std::string& url, bool writes);
+  // Waits while the store and this machine's link carry the request, or throws if the store has too many.
+  void Serve(std::string_view verb, const std::string& url, Link& link, double bytes);
+  // What `bytes` of an object of `size` stand for.
+  double RealBytes(const std::string& url, uint64_t bytes, uint64_t size) const;
   // A request or its reply travels, or is lost.
   void Travel(std::string_view verb, const std::string& url);
   template <typename Function>
-  auto Query(std::string_view verb, const std::string& url, Function function);
+  auto Query(std::string_view verb, const std::string& url, double bytes, Function function);
   // `effect` owns what it uses, as it may happen after the call has failed.
-  bool Change(std::string_view verb, const std::string& url, const std::function<bool(Store&)>& effect);
+  bool Change(std::string_view verb, const std::string& url, uint64_t size,
+              const std::function<bool(Store&)>& effect);
 
   World& world_;
   Machine& machine_;
   Process& process_;
+  uint64_t times_overloaded_ = 0;
 };
 
 }  // namespace nearjoin::sim

@@ -40,9 +40,9 @@ void User::Ask() {
   for (const Address& coordinator : coordinators_) runtime_.Send(coordinator, message);
 }
 
-void User::Receive(const Address& /*from*/, Message message) {
+void User::Receive(const Address& from, Message message) {
   const Response& response = message.response();
-  auditor_.Hear(job_.id, response, was_accepted_.at(response.number()));
+  auditor_.Hear(from, job_.id, response, was_accepted_.at(response.number()));
   if (response.has_failure()) asking_ = false;
   if (!response.has_job()) return;
   if (!std::exchange(acknowledged_, true)) {

@@ -4,12 +4,14 @@
 
 #include <ranges>
 
+#include "sim/payloads.h"
 #include "sim/process.h"
 
 namespace nearjoin::sim {
 namespace {
 
 constexpr double kLongestDelaySeconds = 10;
+constexpr double kMessageGapSeconds = 1e-9;  // More than rounding can undo, so that the order holds.
 
 std::string Describe(Message message) {
   if (message.peer().has_tile()) {
@@ -27,22 +29,26 @@ std::string Describe(Message message) {
 
 }  // namespace
 
+void WatchedStore::Tell(const std::string& url, Change change) {
+  for (const auto& watcher : watchers) watcher(url, change);
+}
+
 void WatchedStore::Put(const std::string& url, std::string_view bytes) {
   const bool existed = Stat(url).has_value();
   MemoryStore::Put(url, bytes);
-  on_change(url, existed ? Change::kReplaced : Change::kCreated);
+  Tell(url, existed ? Change::kReplaced : Change::kCreated);
 }
 
 bool WatchedStore::PutIfAbsent(const std::string& url, std::string_view bytes) {
   if (!MemoryStore::PutIfAbsent(url, bytes)) return false;
-  on_change(url, Change::kCreated);
+  Tell(url, Change::kCreated);
   return true;
 }
 
 void WatchedStore::Delete(const std::string& url) {
   if (!Stat(url)) return;
   MemoryStore::Delete(url);
-  on_change(url, Change::kDeleted);
+  Tell(url, Change::kDeleted);
 }
 
 World::World(uint64_t seed, std::ostream* trace) : timeline(trace), dice(seed) {}
@@ -54,6 +60,9 @@ World::~World() {
 
 void World::Add(Machine machine, double start_seconds) {
   const Address address = machine.address;
+  machine.uplink = std::make_unique<Link>(timeline, weather.link_bytes_per_second);
+  machine.downlink = std::make_unique<Link>(timeline, weather.link_bytes_per_second);
+  machine.own_disk = std::make_unique<MemoryStore>();
   machines_.emplace(address, std::move(machine));
   timeline.After(start_seconds, [this, address] { Start(address); });
 }
@@ -76,31 +85,91 @@ void World::CrashAll() {
   for (const Address& address : machines_ | std::views::keys) Crash(address);
 }
 
+bool World::IsCut(const Address& from, const Address& to) const {
+  return std::ranges::any_of(cuts,
+                             [&](const Cut& cut) { return cut.from.contains(from) && cut.to.contains(to); });
+}
+
 void World::Send(Machine& from, const Address& to, Message message) {
   Machine& receiver = at(to);
-  if (&receiver == &from) return Carry(from.address, receiver, std::move(message), 0);
+  Connection& connection = connections_.try_emplace({&from, &receiver}, from, receiver).first->second;
+  if (&receiver == &from) return Carry(connection, std::move(message), 0);
   ++from.messages;
-  const auto blocks = [&](const Cut& cut) { return cut.from.contains(from.address) && cut.to.contains(to); };
-  if (std::ranges::any_of(cuts, blocks) || dice.Chance(weather.loss)) {
-    if (timeline.tracing()) timeline.Trace("{} -x {} {}", from.address, to, Describe(message));
+  if (from.defects.tamper) from.defects.tamper(message);
+  if (message.has_peer() && dice.Chance(damage)) DamagePayload(message, dice);
+  if (std::isinf(weather.link_bytes_per_second)) return Propagate(connection, std::move(message));
+  connection.queue.push_back({std::move(message), from.process});
+  if (connection.queue.size() == 1) TransmitNext(connection);
+}
+
+void World::TransmitNext(Connection& connection) {
+  while (!connection.queue.empty() && connection.queue.front().sender != connection.from.process) {
+    connection.queue.pop_front();
+  }
+  if (connection.queue.empty()) return;
+  Message& message = connection.queue.front().message;
+  auto bytes = static_cast<double>(message.ByteSizeLong());
+  if (message.has_peer() && real_sizes.of_payloads) {
+    const auto payloads = static_cast<double>(PayloadBytes(message));
+    if (payloads > 0) bytes += real_sizes.of_payloads(message.peer(), payloads) - payloads;
+  }
+  TransferOver(*connection.from.uplink, *connection.to.downlink, bytes, [this, &connection, bytes] {
+    shipped_bytes += bytes;
+    Connection::Queued sent = std::move(connection.queue.front());
+    connection.queue.pop_front();
+    if (sent.sender == connection.from.process) Propagate(connection, std::move(sent.message));
+    TransmitNext(connection);
+  });
+}
+
+void World::Propagate(Connection& connection, Message message) {
+  const Address& from = connection.from.address;
+  const Address& to = connection.to.address;
+  if (IsCut(from, to) || dice.Chance(weather.loss)) {
+    if (timeline.tracing()) timeline.Trace("{} -x {} {}", from, to, Describe(message));
     return;
   }
   const auto latency = [&] {
-    return dice.Chance(weather.delay) ? dice.LogReal(0.01, kLongestDelaySeconds)
-                                      : weather.message_seconds * dice.Real(0.5, 1.5);
+    if (dice.Chance(weather.delay)) return dice.LogReal(0.01, kLongestDelaySeconds);
+    const double seconds = weather.message_seconds * dice.Real(0.5, 1.5);
+    if (weather.reorders) return seconds;
+    connection.last_arrival =
+        std::max(connection.last_arrival + kMessageGapSeconds, timeline.now() + seconds);
+    return connection.last_arrival - timeline.now();
   };
-  if (dice.Chance(weather.repeat)) Carry(from.address, receiver, message, latency());
-  Carry(from.address, receiver, std::move(message), latency());
+  if (dice.Chance(weather.repeat)) Carry(connection, message, latency());
+  Carry(connection, std::move(message), latency());
 }
 
-void World::Carry(const Address& from, Machine& to, Message message, double seconds) {
-  timeline.After(seconds, [this, &from, &to, message = std::move(message)]() mutable {
+void World::Carry(Connection& connection, Message message, double seconds) {
+  timeline.After(seconds, [this, &connection, message = std::move(message)]() mutable {
+    const Address& from = connection.from.address;
+    Machine& to = connection.to;
     if (to.process == nullptr) return;
     to.messages += from == to.address ? 0 : 1;
+    connection.heard_at = timeline.now();
+    connection.heard_by = to.process;
     timeline.Digest(Hash(to.address, message.ByteSizeLong()));
     if (timeline.tracing()) timeline.Trace("{} -> {} {}", from, to.address, Describe(message));
+    on_delivery(to, message);
     to.process->Deliver(from, std::move(message));
   });
+}
+
+double World::SilentFor(const Address& from, const Machine& to) {
+  const auto found = connections_.find({&at(from), &to});
+  if (found == connections_.end()) return kUnlimited;
+  const Connection& connection = found->second;
+  const bool is_sending =
+      !connection.queue.empty() && connection.queue.front().sender == connection.from.process;
+  if (is_sending && !IsCut(from, to.address)) return 0;
+  return connection.heard_by == to.process ? timeline.now() - connection.heard_at : kUnlimited;
+}
+
+double World::WaitedSeconds() const {
+  double seconds = timeline.now();
+  for (const Machine& machine : machines_ | std::views::values) seconds -= machine.busy_seconds;
+  return seconds;
 }
 
 void World::Fail(const std::string& reason) {

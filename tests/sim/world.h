@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <list>
 #include <map>
 #include <memory>
@@ -11,6 +12,7 @@
 
 #include "cluster/runtime.h"
 #include "sim/dice.h"
+#include "sim/link.h"
 #include "sim/timeline.h"
 #include "support/memory_store.h"
 
@@ -20,6 +22,8 @@ class Process;
 
 // What a right wall clock shows when a run begins.
 inline constexpr double kEpochSeconds = 1.7e9;
+inline constexpr uint64_t kWorkerBytes = uint64_t{4} << 30;
+inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
 // How long things take, and how often they go wrong. Chances are for each message or store call.
 struct Weather {
@@ -27,6 +31,11 @@ struct Weather {
   double store_seconds = 0.005;
   double compute_seconds = 0;  // Added to each piece of work on the compute lane, since tables are tiny.
 
+  double link_bytes_per_second = kUnlimited;  // Of each machine, in each direction.
+  double store_bytes_per_second = kUnlimited;
+  double store_requests = kUnlimited;  // In flight. Any more are answered with "slow down".
+
+  bool reorders = false;  // Otherwise each connection keeps its messages in order.
   double loss = 0;
   double repeat = 0;
   double delay = 0;  // By seconds, so that others overtake it.
@@ -35,15 +44,38 @@ struct Weather {
   double out_of_memory = 0;  // For each piece of spawned work.
 };
 
+// Tiny tables stand for large ones. Each function turns a tiny size into the one that links and the store
+// carry.
+struct RealSizes {
+  std::function<double(const PeerMessage&, double)> of_payloads;    // Unset: as they are.
+  std::function<double(const std::string& url, double)> of_object;  // The same.
+};
+
+// What is wrong with a bad machine.
+struct Defects {
+  std::string unmounted;  // Below this folder it sees its own disk, which starts empty.
+  std::string read_only;
+  std::optional<Error> refusal;          // Of every store call.
+  std::optional<Error> compute_error;    // Of all work on the compute lane.
+  bool stamps_files = false;             // Its own clock gives their times, not the store's.
+  std::function<void(Message&)> tamper;  // With each message that it sends to another machine.
+};
+
 struct Machine {
   Address address;
   std::function<std::unique_ptr<Node>(Runtime&)> make_node;
   uint32_t threads = 1;
+  uint64_t memory_bytes = kWorkerBytes;
   double speed = 1;
   double clock_rate = 1;
   double clock_skew = 0;  // Of the wall clock, in seconds.
   int store_cuts = 0;
+  Defects defects;
+
   Process* process = nullptr;  // Null while it is down.
+  std::unique_ptr<Link> uplink;
+  std::unique_ptr<Link> downlink;
+  std::unique_ptr<MemoryStore> own_disk;
 
   double busy_seconds = 0;  // Of the compute lane.
   uint64_t messages = 0;    // Sent and received.
@@ -53,11 +85,15 @@ struct Machine {
 class WatchedStore : public MemoryStore {
  public:
   enum class Change { kCreated, kReplaced, kDeleted };
-  std::function<void(const std::string&, Change)> on_change = [](const std::string&, Change) {};
+  std::vector<std::function<void(const std::string& url, Change)>> watchers;
+  const Machine* writer = nullptr;  // Of the change that they are told of, if a machine made it.
 
   void Put(const std::string& url, std::string_view bytes) override;
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override;
   void Delete(const std::string& url) override;
+
+ private:
+  void Tell(const std::string& url, Change change);
 };
 
 class World {
@@ -79,6 +115,11 @@ class World {
   void CrashAll();
 
   void Send(Machine& from, const Address& to, Message message);
+  // Seconds since any part of a message went from the one to the present process of the other.
+  double SilentFor(const Address& from, const Machine& to);
+
+  // The time so far, less what all machines have computed.
+  double WaitedSeconds() const;
 
   // Keeps the first reason for which the run fails.
   void Fail(const std::string& reason);
@@ -88,14 +129,46 @@ class World {
   Dice dice;
   Weather weather;
   std::list<Cut> cuts;
+  double damage = 0;  // The chance that a message between peers has a wrong byte.
+  RealSizes real_sizes;
+
   WatchedStore store;
+  std::string read_only;  // A folder that takes no machine's writes.
+  Link store_link{timeline, weather.store_bytes_per_second};
+  int store_requests = 0;  // In flight.
+  uint64_t slow_downs = 0;
+  // Real sizes, counted only where there is a limit.
+  double store_bytes = 0;
+  double shipped_bytes = 0;
+
+  std::function<void(const Machine& to, const Message&)> on_delivery = [](auto&&...) {};
+  // Called when a machine meets one of its defects.
+  std::function<void(const Machine&)> on_defect = [](auto&&...) {};
   // Called just before and just after each write takes effect, for faults aimed at those moments.
   std::function<void(const Address&, const std::string& url)> around_write = [](auto&&...) {};
 
  private:
-  void Carry(const Address& from, Machine& to, Message message, double seconds);
+  // One direction between two machines. Its messages take the links one after another.
+  struct Connection {
+    struct Queued {
+      Message message;
+      const Process* sender;
+    };
+    Machine& from;
+    Machine& to;
+    std::list<Queued> queue;  // The first is on the links.
+    double last_arrival = 0;  // Of the messages that have left the links.
+    double heard_at = 0;
+    const Process* heard_by = nullptr;
+  };
+
+  bool IsCut(const Address& from, const Address& to) const;
+  void TransmitNext(Connection& connection);
+  void Propagate(Connection& connection, Message message);
+  void Carry(Connection& connection, Message message, double seconds);
 
   std::map<Address, Machine> machines_;
+  std::map<std::pair<const Machine*, const Machine*>, Connection> connections_;
   std::vector<std::unique_ptr<Process>> processes_;  // The dead too, since events point to them.
   std::string failure_;
 };

@@ -1,0 +1,98 @@
+#include "sim/bad_nodes.h"
+
+#include "sim/payloads.h"
+
+namespace nearjoin::sim {
+namespace {
+
+using enum Hazard;
+
+constexpr uint64_t kTooFewBytes = uint64_t{16} << 20;  // For any job.
+
+void RestartAgainAndAgain(World& world, const Address& worker, double seconds) {
+  world.timeline.After(seconds, [&world, worker, seconds] {
+    world.Crash(worker);
+    world.Start(worker);
+    RestartAgainAndAgain(world, worker, seconds);
+  });
+}
+
+void ClaimOtherBuild(Message& message) {
+  if (!message.has_heartbeat()) return;
+  const auto* build = Heartbeat::descriptor()->FindFieldByName("build");
+  if (build != nullptr) Heartbeat::GetReflection()->SetString(message.mutable_heartbeat(), build, "another");
+}
+
+void Spoil(World& world, Machine& machine, Hazard hazard) {
+  Dice& dice = world.dice;
+  Defects& defects = machine.defects;
+  switch (hazard) {
+    case kOutputUnmounted:
+    case kStandbyOutputUnmounted:
+      defects.unmounted = kOutputsUrl;
+      break;
+    case kInputUnmounted:
+    case kStandbyInputUnmounted:
+      defects.unmounted = kInputsUrl;
+      break;
+    case kStateUnmounted:
+    case kStandbyStateUnmounted:
+      defects.unmounted = kStateUrl;
+      break;
+    case kOutputReadOnly:
+      defects.read_only = kOutputsUrl;
+      break;
+    case kWrongKeys:
+      defects.refusal = Error(ErrorKind::kInput, "access denied");
+      break;
+    case kWrongServe:
+      defects.refusal = Error(ErrorKind::kUsage, "outside the folders that this cluster serves");
+      break;
+    case kCrashLoop:
+      // A slow one never lives to finish a task.
+      machine.speed /= dice.Pick({1, 1000, 1000});
+      RestartAgainAndAgain(world, machine.address, dice.Real(0.7, 1.5));
+      break;
+    case kTooSmall:
+      machine.memory_bytes = kTooFewBytes;
+      break;
+    case kFailingAllocations:
+      // Arrow's allocator fails in the second way.
+      defects.compute_error = dice.Chance(0.5) ? Error(ErrorKind::kUnavailable, "out of memory")
+                                               : Error(ErrorKind::kInternal, "Out of memory: malloc failed");
+      break;
+    case kOtherBuild:
+      defects.tamper = ClaimOtherBuild;
+      break;
+    case kDamagingWorker:
+      defects.tamper = [&dice, chance = dice.Pick({0.05, 0.5, 1.0})](Message& message) {
+        if (message.has_peer() && dice.Chance(chance)) DamagePayload(message, dice);
+      };
+      break;
+    default:
+      Require(false, "the hazard of a bad node");
+  }
+}
+
+}  // namespace
+
+void SpoilNodes(World& world, Cast& cast, const std::set<Hazard>& hazards) {
+  Dice& dice = world.dice;
+  std::vector<Hazard> of_workers;
+  std::ranges::copy_if(hazards, std::back_inserter(of_workers), IsBadWorker);
+  while (!of_workers.empty() && of_workers.size() < cast.workers.size() / 4 && dice.Chance(0.6)) {
+    of_workers.push_back(dice.Pick(of_workers));
+  }
+  Require(of_workers.size() <= cast.workers.size() / 4, "three sound workers for each bad one");
+  for (const Hazard hazard : of_workers) cast.bad[dice.Pick(cast.Sound(cast.workers))] = hazard;
+  if (const auto hazard = std::ranges::find_if(hazards, IsBadStandby); hazard != hazards.end()) {
+    Require(cast.coordinators.size() > 1, "a sound coordinator");
+    cast.bad[dice.Pick(cast.coordinators)] = *hazard;
+  }
+  for (const auto& [node, hazard] : cast.bad) {
+    world.timeline.Trace("{} is bad: {}", node, HazardNames().at(hazard));
+    Spoil(world, world.at(node), hazard);
+  }
+}
+
+}  // namespace nearjoin::sim

@@ -1,0 +1,24 @@
+// Who takes part in a run.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/runtime.h"
+#include "sim/hazard.h"
+
+namespace nearjoin::sim {
+
+struct Cast {
+  std::vector<Address> coordinators;
+  std::vector<Address> workers;
+  std::vector<Address> clients;
+  std::map<Address, Hazard> bad;  // Those that are bad for the whole run.
+
+  std::vector<Address> Sound(std::vector<Address> nodes) const {
+    std::erase_if(nodes, [&](const Address& node) { return bad.contains(node); });
+    return nodes;
+  }
+};
+
+}  // namespace nearjoin::sim

@@ -1,0 +1,49 @@
+#include "sim/hazard.h"
+
+namespace nearjoin::sim {
+namespace {
+
+using enum Hazard;
+
+// The hazards that seeds draw unasked. `simulate search --hazard NAME` runs any.
+const std::set<Hazard> kEnabled = {kGracefulStop, kSlowStore, kSlowLinks};
+
+}  // namespace
+
+const std::map<Hazard, std::string>& HazardNames() {
+  static const std::map<Hazard, std::string> kNames = {{kOutputUnmounted, "output-unmounted"},
+                                                       {kInputUnmounted, "input-unmounted"},
+                                                       {kStateUnmounted, "state-unmounted"},
+                                                       {kOutputReadOnly, "output-read-only"},
+                                                       {kWrongKeys, "wrong-keys"},
+                                                       {kWrongServe, "wrong-serve"},
+                                                       {kCrashLoop, "crash-loop"},
+                                                       {kTooSmall, "too-small"},
+                                                       {kFailingAllocations, "failing-allocations"},
+                                                       {kOtherBuild, "other-build"},
+                                                       {kDamagingWorker, "damaging-worker"},
+                                                       {kStandbyOutputUnmounted, "standby-output-unmounted"},
+                                                       {kStandbyInputUnmounted, "standby-input-unmounted"},
+                                                       {kStandbyStateUnmounted, "standby-state-unmounted"},
+                                                       {kDamagingNetwork, "damaging-network"},
+                                                       {kStateReadOnly, "state-read-only"},
+                                                       {kSlowWriterClock, "slow-writer-clock"},
+                                                       {kSubmitDuringRestart, "submit-during-restart"},
+                                                       {kWorkingFileDeleted, "working-file-deleted"},
+                                                       {kWorkingFileDamaged, "working-file-damaged"},
+                                                       {kGracefulStop, "graceful-stop"},
+                                                       {kSlowStore, "slow-store"},
+                                                       {kSlowLinks, "slow-links"}};
+  return kNames;
+}
+
+std::set<Hazard> DrawHazards(Dice& dice, std::optional<Hazard> only) {
+  std::set<Hazard> hazards;
+  for (int left = dice.Pick({0, 0, 1, 1, 2}); left > 0; --left) {
+    hazards.insert(static_cast<Hazard>(dice.Next() % HazardNames().size()));
+  }
+  std::erase_if(hazards, [](Hazard hazard) { return !kEnabled.contains(hazard); });
+  return only ? std::set{*only} : hazards;
+}
+
+}  // namespace nearjoin::sim

@@ -1,0 +1,51 @@
+// What a seed may draw besides the storm of crashes, pauses and partitions. Each has a name, to search by.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "sim/dice.h"
+
+namespace nearjoin::sim {
+
+enum class Hazard : uint8_t {
+  // A worker that is bad for the whole run. Where a share is not mounted, it sees an empty disk of its own.
+  kOutputUnmounted,
+  kInputUnmounted,
+  kStateUnmounted,
+  kOutputReadOnly,
+  kWrongKeys,
+  kWrongServe,
+  kCrashLoop,
+  kTooSmall,
+  kFailingAllocations,
+  kOtherBuild,
+  kDamagingWorker,
+  // A standby that is bad for the whole run.
+  kStandbyOutputUnmounted,
+  kStandbyInputUnmounted,
+  kStandbyStateUnmounted,
+  // No node is to blame for the rest.
+  kDamagingNetwork,
+  kStateReadOnly,
+  kSlowWriterClock,
+  kSubmitDuringRestart,
+  kWorkingFileDeleted,
+  kWorkingFileDamaged,
+  kGracefulStop,
+  kSlowStore,
+  kSlowLinks,
+};
+
+inline bool IsBadWorker(Hazard hazard) { return hazard < Hazard::kStandbyOutputUnmounted; }
+inline bool IsBadStandby(Hazard hazard) { return !IsBadWorker(hazard) && hazard < Hazard::kDamagingNetwork; }
+
+const std::map<Hazard, std::string>& HazardNames();
+
+// None, one or two. With `only`, that one alone.
+std::set<Hazard> DrawHazards(Dice& dice, std::optional<Hazard> only);
+
+}  // namespace nearjoin::sim

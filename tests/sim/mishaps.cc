@@ -1,0 +1,150 @@
+#include "sim/mishaps.h"
+
+#include "sim/process.h"
+
+namespace nearjoin::sim {
+namespace {
+
+using enum Hazard;
+
+constexpr double kDaySeconds = 86'400;
+constexpr double kGraceSeconds = 30;    // From asking a process to stop until it is killed.
+constexpr double kRedialSeconds = 0.8;  // A worker's usual pause between two tries to connect.
+
+}  // namespace
+
+Mishaps::Mishaps(World& world, Auditor& auditor, const Cast& cast, const std::set<Hazard>& hazards,
+                 Timing timing)
+    : world_(world), dice_(world.dice), auditor_(auditor), cast_(cast), timing_(timing) {
+  for (const Hazard hazard : hazards) Arrange(hazard);
+}
+
+void Mishaps::Arrange(Hazard hazard) {
+  Weather& weather = world_.weather;
+  switch (hazard) {
+    case kStandbyOutputUnmounted:
+    case kStandbyInputUnmounted:
+    case kStandbyStateUnmounted:
+      return MakeStandbyLead();
+    case kDamagingNetwork:
+      world_.damage = dice_.LogReal(0.01, 0.3);
+      return world_.timeline.After(timing_.storm_seconds, [this] { world_.damage = 0; });
+    case kStateReadOnly:
+      return MakeStateReadOnly();
+    case kSlowWriterClock:
+      return SlowWritersClocks();
+    case kSubmitDuringRestart:
+      return RestartCoordinatorsBeforeSubmit();
+    case kWorkingFileDeleted:
+    case kWorkingFileDamaged:
+      return SpoilWorkingFiles(hazard == kWorkingFileDeleted);
+    case kGracefulStop:
+      for (int left = dice_.Int(1, 4); left > 0; --left) {
+        const Address node = dice_.Pick(dice_.Chance(0.2) ? cast_.coordinators : cast_.workers);
+        world_.timeline.After(AnyMoment(), [this, node] { StopGracefully(node); });
+      }
+      return;
+    case kSlowStore:
+      weather.store_bytes_per_second = dice_.LogReal(5e4, 1e6);
+      weather.store_requests = dice_.Int(3, 12);
+      return;
+    case kSlowLinks:
+      world_.real_sizes.of_payloads = [](const PeerMessage& /*message*/, double bytes) {
+        return 1000 * bytes;
+      };
+      weather.link_bytes_per_second = dice_.LogReal(3e6, 1e8);
+      return;
+    default:
+      return;
+  }
+}
+
+double Mishaps::AnyMoment() {
+  if (dice_.Chance(0.3)) return dice_.Real(0, timing_.storm_seconds);
+  return std::min(timing_.storm_seconds, timing_.first_submit_seconds + dice_.LogReal(0.05, 5));
+}
+
+// The node is back by the end of the storm, unless it stops later than that.
+void Mishaps::RestartAfter(const Address& node, double seconds) {
+  world_.Crash(node);
+  const double storm_left = std::max(0.0, timing_.storm_seconds - world_.timeline.now());
+  world_.timeline.After(std::min(seconds, storm_left), [this, node] { world_.Start(node); });
+}
+
+void Mishaps::MakeStandbyLead() {
+  world_.timeline.After(AnyMoment(), [this] {
+    for (const Address& node : cast_.Sound(cast_.coordinators)) RestartAfter(node, dice_.Real(4, 15));
+  });
+}
+
+void Mishaps::MakeStateReadOnly() {
+  const double start = AnyMoment();
+  const double end = start + dice_.LogReal(0.5, 10);
+  world_.timeline.After(start, [this] {
+    world_.timeline.Trace("the state turns read-only");
+    world_.read_only = kStateUrl;
+  });
+  world_.timeline.After(end, [this] {
+    world_.timeline.Trace("the state takes writes again");
+    world_.read_only.clear();
+  });
+  // A new job cannot be stored meanwhile. In a storm, the news of that may be long on its way.
+  auditor_.AllowRefusals([this, start, until = end + (timing_.is_calm ? 1 : 60)](const Address& /*from*/) {
+    return start <= world_.timeline.now() && world_.timeline.now() <= until;
+  });
+}
+
+// They are behind by more than the janitor's retention.
+void Mishaps::SlowWritersClocks() {
+  for (const Address& node : cast_.coordinators) {
+    if (dice_.Chance(0.3)) continue;
+    world_.timeline.Trace("the clock of {} is days behind", node);
+    world_.at(node).clock_skew -= dice_.Real(2, 400) * kDaySeconds;
+    world_.at(node).defects.stamps_files = true;
+  }
+}
+
+void Mishaps::RestartCoordinatorsBeforeSubmit() {
+  const double start = std::max(0.0, timing_.first_submit_seconds - dice_.Real(0.1, 0.6));
+  world_.timeline.After(start, [this] {
+    for (const Address& node : cast_.coordinators) RestartAfter(node, 0);
+    for (const Address& worker : cast_.workers) {
+      if (dice_.Chance(0.3)) continue;
+      const auto cut = world_.cuts.insert(world_.cuts.end(),
+                                          {{worker}, {cast_.coordinators.begin(), cast_.coordinators.end()}});
+      world_.timeline.After(kRedialSeconds, [this, cut] { world_.cuts.erase(cut); });
+    }
+  });
+}
+
+void Mishaps::SpoilWorkingFiles(bool deletes) {
+  const auto spoil = [this, deletes](const std::string& url) {
+    const auto bytes = world_.store.Get(url);
+    if (!bytes || bytes->empty()) return;
+    world_.timeline.Trace("{} is {}", url, deletes ? "deleted" : "damaged");
+    if (deletes) return world_.store.Delete(url);
+    world_.store.Put(url, dice_.Chance(0.7) ? dice_.Damage(*bytes) : bytes->substr(0, bytes->size() / 2));
+  };
+  world_.store.watchers.emplace_back(
+      [this, spoil, left = dice_.Int(1, 3), chance = dice_.Pick({0.1, 0.5, 1.0})](
+          const std::string& url, WatchedStore::Change change) mutable {
+        const bool is_new =
+            change == WatchedStore::Change::kCreated && url.find("/scratch/") != std::string::npos;
+        if (!is_new || left == 0 || !dice_.Chance(chance)) return;
+        --left;
+        world_.timeline.After(dice_.LogReal(0.001, 1), [spoil, url] { spoil(url); });
+      });
+}
+
+void Mishaps::StopGracefully(const Address& node) {
+  Process* process = world_.at(node).process;
+  if (process == nullptr || process->draining()) return;
+  world_.timeline.Trace("{} is asked to stop", node);
+  const auto stop = [this, node, process] {
+    if (world_.at(node).process == process) RestartAfter(node, dice_.LogReal(0.1, 10));
+  };
+  process->Drain([this, stop] { world_.timeline.After(0, stop); });
+  world_.timeline.After(kGraceSeconds, stop);
+}
+
+}  // namespace nearjoin::sim

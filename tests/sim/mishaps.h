@@ -1,0 +1,41 @@
+// The hazards that are events or conditions of a run, rather than defects of a node.
+#pragma once
+
+#include <set>
+
+#include "sim/auditor.h"
+#include "sim/cast.h"
+
+namespace nearjoin::sim {
+
+class Mishaps {
+ public:
+  struct Timing {
+    double storm_seconds;         // No mishap begins later.
+    double first_submit_seconds;  // Of any job.
+    bool is_calm;                 // There is no storm, so nothing is delayed for long.
+  };
+
+  // The cast must be complete, but for its clients.
+  Mishaps(World& world, Auditor& auditor, const Cast& cast, const std::set<Hazard>& hazards, Timing timing);
+
+ private:
+  void Arrange(Hazard hazard);
+  void MakeStandbyLead();
+  void MakeStateReadOnly();
+  void SlowWritersClocks();
+  void RestartCoordinatorsBeforeSubmit();
+  void SpoilWorkingFiles(bool deletes);
+  void StopGracefully(const Address& node);
+  void RestartAfter(const Address& node, double seconds);
+  // Often during the first job.
+  double AnyMoment();
+
+  World& world_;
+  Dice& dice_;
+  Auditor& auditor_;
+  const Cast& cast_;
+  Timing timing_;
+};
+
+}  // namespace nearjoin::sim
