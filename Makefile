@@ -2,7 +2,14 @@
 ENV_DIR ?= $(CURDIR)/.env
 BUILD_DIR ?= build
 SANITIZE ?=
+# `program` leaves out the tests, and the packages that only they need.
+PACKAGES ?= all
 CONDA ?= $(firstword $(shell command -v micromamba mamba conda))
+
+ifneq ($(words $(ENV_DIR)),1)
+$(error ENV_DIR must be a path with no spaces, and is '$(ENV_DIR)')
+endif
+override ENV_DIR := $(abspath $(ENV_DIR))
 
 export PATH := $(ENV_DIR)/bin:$(PATH)
 export AWS_EC2_METADATA_DISABLED := true
@@ -14,16 +21,14 @@ all: configure
 
 $(ENV_DIR)/.ready: environment.yml
 	$(if $(CONDA),,$(error nearjoin needs micromamba, mamba or conda on the PATH))
-	rm -rf $(ENV_DIR)
-	$(CONDA) env create --yes --quiet --prefix $(ENV_DIR) --file environment.yml
-	touch $@
+	scripts/create-environment.sh '$(CONDA)' '$(ENV_DIR)' $(PACKAGES)
 
 configure: $(BUILD_DIR)/build.ninja
 
 $(BUILD_DIR)/build.ninja: $(ENV_DIR)/.ready
 	cmake -S . -B $(BUILD_DIR) -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_PREFIX_PATH=$(ENV_DIR) \
 	  -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
-	  -DNEARJOIN_SANITIZE=$(SANITIZE)
+	  -DNEARJOIN_SANITIZE=$(SANITIZE) -DNEARJOIN_TESTS=$(if $(filter all,$(PACKAGES)),ON,OFF)
 
 demo: all
 	scripts/demo.sh $(BUILD_DIR)/bin/nearjoin $(BUILD_DIR)/demo
@@ -42,7 +47,7 @@ PEERS_DIR ?= $(BUILD_DIR)/peers
 BENCH ?= exact --faiss-every 16
 
 $(PEERS_DIR)/.ready: bench/requirements.txt | $(ENV_DIR)/.ready
-	python -m venv --clear $(PEERS_DIR)
+	python -m venv $(PEERS_DIR)
 	$(PEERS_DIR)/bin/pip install --quiet --requirement $<
 	touch $@
 

@@ -33,7 +33,7 @@ dependencies:
   - croaring=4.7
   - xxhash=0.8
   - zlib=1.3
-  # Tests and tools
+  # Tests and tools. `make PACKAGES=program` leaves out everything below this line.
   - gtest=1.17
   - gmock=1.17
   - minio-server

@@ -1,0 +1,68 @@
+"""`make` replaces only an environment that it created. These run on a copy, with a stand-in for conda."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+
+# Called as: conda env create --yes --quiet --prefix FOLDER --file LIST
+CONDA = """#!/bin/sh
+mkdir -p "$6/conda-meta" && cp "$8" "$6/packages" && test -z "$CONDA_FAILS"
+"""
+
+
+@pytest.fixture
+def make_environment(tmp_path):
+    checkout = tmp_path / "checkout"
+    shutil.copytree(REPOSITORY / "scripts", checkout / "scripts")
+    for name in ("Makefile", "environment.yml"):
+        shutil.copy(REPOSITORY / name, checkout)
+    (conda := tmp_path / "conda").write_text(CONDA)
+    conda.chmod(0o755)
+
+    def make(folder, *settings, **variables):
+        command = ["make", "--always-make", f"CONDA={conda}", f"ENV_DIR={folder}", *settings]
+        environment = {"PATH": os.defpath, **variables}
+        return subprocess.run(
+            [*command, f"{folder}/.ready"], cwd=checkout, env=environment, capture_output=True, text=True
+        )
+
+    return make
+
+
+@pytest.mark.parametrize("file", ["notes.txt", "conda-meta/history", ".ready"])
+def test_another_folder_is_left_alone(make_environment, tmp_path, file):
+    (kept := tmp_path / "mine" / file).parent.mkdir(parents=True)
+    kept.write_text("precious")
+    assert "not an environment that make" in make_environment(tmp_path / "mine").stderr
+    assert kept.read_text() == "precious"
+
+
+def test_a_file_is_left_alone(make_environment, tmp_path):
+    (kept := tmp_path / ".env").write_text("KEY=value")
+    assert make_environment(kept).returncode != 0
+    assert kept.read_text() == "KEY=value"
+
+
+def test_a_path_with_a_space_is_not_taken_for_two(make_environment, tmp_path):
+    (kept := tmp_path / "my").mkdir()
+    assert "no spaces" in make_environment(tmp_path / "my project").stderr
+    assert kept.exists()
+
+
+def test_its_own_environment_is_replaced(make_environment, tmp_path):
+    (folder := tmp_path / "environment").mkdir()
+    assert make_environment(folder, CONDA_FAILS="1").returncode != 0
+    assert make_environment(folder).returncode == 0
+    assert "pytest" in (folder / "packages").read_text()
+    (folder / "stale").touch()
+
+    assert make_environment(folder, "PACKAGES=program").returncode == 0
+    assert not (folder / "stale").exists()
+    packages = (folder / "packages").read_text()
+    assert "libarrow" in packages
+    assert "pytest" not in packages
