@@ -1,30 +1,33 @@
 """Jobs that outlive the call, and a cluster to try them on."""
 
-import os
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Unpack
 
-from nearjoin._options import ClientOptions, JoinOptions, Location, refuse_unknown
+import nearjoin_engine
+from nearjoin._inputs import HasSchema, locate_stored
+from nearjoin._lifetime import if_python_ends
+from nearjoin._options import ClientOptions, JoinOptions, Location, Locations, refuse_unknown
 from nearjoin._process import run
 from nearjoin._result import Result
 
 
 def submit(
-    queries: Location,
-    base: Location,
+    queries: Locations | HasSchema,
+    base: Locations | HasSchema,
     k: int = 20,
     *,
     out: Location,
     cluster: Location,
+    exclude: Location | None = None,
     **options: Unpack[JoinOptions],
 ) -> str:
     """Starts a join of stored tables, and returns its job id once the cluster has accepted it."""
     refuse_unknown(options, JoinOptions)
-    places = {"queries": os.fspath(queries), "base": os.fspath(base), "out": out, "cluster": cluster}
-    return str(run(["join", "-k", str(k), "--detach"], {**places, **options})["job_id"])
+    places = {"queries": queries, "base": base, "exclude": exclude, "out": out, "cluster": cluster}
+    return str(run(["join", "-k", str(k), "--detach"], locate_stored({**places, **options}))["job_id"])
 
 
 def wait(
@@ -46,7 +49,11 @@ def local_cluster(
     workers: int, *, threads: int | None = None, memory: int | str | None = None
 ) -> Iterator[Path]:
     """Runs a coordinator and `workers` processes on this machine, and gives what to pass as `cluster`."""
-    with tempfile.TemporaryDirectory(prefix="nearjoin-cluster-") as folder:
+    stop_and_remove = '"$0" cluster down --dir "$1"; rm -rf -- "$1"'
+    with (
+        tempfile.TemporaryDirectory(prefix="nearjoin-cluster-") as folder,
+        if_python_ends("/bin/sh", "-c", stop_and_remove, str(nearjoin_engine.program()), folder),
+    ):
         started = run(
             ["cluster", "up"], {"dir": folder, "workers": workers, "threads": threads, "memory": memory}
         )

@@ -1,16 +1,16 @@
 """Jobs that return once they have committed."""
 
-import os
-from collections.abc import Mapping
+import re
 from dataclasses import dataclass, field
 from typing import Unpack
 
 from nearjoin._errors import Error
-from nearjoin._inputs import TableLike, hand_over
-from nearjoin._options import IndexOptions, JoinOptions, Location, refuse_unknown
+from nearjoin._inputs import HasSchema, TableLike, hand_over, locate_stored
+from nearjoin._options import IndexOptions, JoinOptions, Location, Locations, refuse_unknown
+from nearjoin._output import Output
 from nearjoin._process import Report, run
-from nearjoin._result import Result, read_output
-from nearjoin._storage import Scratch, temporary_folder
+from nearjoin._result import Result
+from nearjoin._storage import temporary_folder
 
 
 @dataclass(frozen=True)
@@ -30,6 +30,7 @@ def join(
     k: int = 20,
     *,
     out: Location | None = None,
+    exclude: TableLike | None = None,
     cluster: Location | None = None,
     scratch: Location | None = None,
     progress: bool = True,
@@ -38,10 +39,10 @@ def join(
     """Finds the `k` nearest rows of `base` for every row of `queries`.
 
     Args:
-        queries, base: A path, glob or s3:// URL; an Arrow, pandas or polars table; or a matrix,
-            whose ids are its row numbers.
-        out: A Delta table to write or, without `cluster`, a file ending in .parquet.
-            By default the result is only returned.
+        queries, base: A path, glob or s3:// URL, or a list of them; a table of Arrow, pandas, polars,
+            DuckDB, Delta, Iceberg or Lance; or a matrix, whose ids are its row numbers.
+        out: A Delta table to write, or a file ending in .parquet. By default the result is only returned.
+        exclude: A table, in any such form, of the `query_id` and `base_id` of pairs to leave out.
         cluster: A cluster's address or its cluster.json. By default the job runs on this machine.
         scratch: The folder or s3:// prefix in which tables in memory, and a result with no `out`, are
             handed over. A cluster must serve it. The default is the system's temporary folder.
@@ -52,20 +53,28 @@ def join(
         nearjoin.Error: Or one of its subclasses, which tell bad usage, bad input and "try again" apart.
     """
     refuse_unknown(options, JoinOptions)
+    tables = {"queries": queries, "base": base, "exclude": exclude}
     with temporary_folder(scratch) as folder:
         target = out if out is not None else folder.url("result.parquet" if cluster is None else "result")
-        settings = {"out": target, "cluster": cluster, **options}
-        report = _run_on(
-            ["join", "-k", str(k)], {"queries": queries, "base": base}, settings, folder, progress
-        )
+        arguments = hand_over({**tables, "out": target, "cluster": cluster, **options}, folder)
+        copies = {arguments[name]: name for name in tables if folder.holds(arguments[name])}
+        try:
+            report = run(["join", "-k", str(k)], arguments, progress, copies)
+        except Error as error:
+            stand_ins = [folder.url(""), *copies.values()]
+            is_unreachable = re.search("serve|exist|found|denied|No such", error.message)
+            if cluster is not None and is_unreachable and any(name in error.message for name in stand_ins):
+                error.add_note(
+                    "Tables in memory go through a folder: pass a `scratch` that the cluster serves."
+                )
+            raise
         if out is None:
-            return Result(report | {"out": None, "version": None}, read_output(report))
-    # A single file keeps no versions, so it is read before another job can replace it.
-    return Result(report, read_output(report) if report["version"] is None else None)
+            return Result(report | {"out": None, "version": None}, Output(report).read())
+    return Result(report)
 
 
 def index(
-    base: Location,
+    base: Locations | HasSchema,
     out: Location,
     *,
     cluster: Location | None = None,
@@ -78,28 +87,7 @@ def index(
     `join(..., approx=True)` builds what it needs by itself.
     """
     refuse_unknown(options, IndexOptions)
-    report = run(["index"], {"base": os.fspath(base), "out": out, "cluster": cluster, **options}, progress)
+    report = run(
+        ["index"], locate_stored({"base": base, "out": out, "cluster": cluster, **options}), progress
+    )
     return Index(report["out"], report)
-
-
-def _run_on(
-    command: list[str],
-    tables: Mapping[str, TableLike],
-    options: Mapping[str, object],
-    folder: Scratch,
-    progress: bool,
-) -> Report:
-    urls: dict[int, str] = {}  # By identity: a self-join's table is written once, and a stream is read once.
-    for name, table in tables.items():
-        if id(table) not in urls:
-            urls[id(table)] = hand_over(table, name, folder)
-    try:
-        return run(
-            command, {name: urls[id(table)] for name, table in tables.items()} | dict(options), progress
-        )
-    except Error as error:
-        if options["cluster"] is not None and folder.url("") in error.message:
-            error.add_note(
-                "If the cluster cannot reach that temporary folder, pass `scratch`: a place that it serves."
-            )
-        raise

@@ -11,6 +11,8 @@ from nearjoin._errors import UsageError
 Location = str | os.PathLike[str]
 """A path, or an s3:// URL."""
 
+Locations = Location | Sequence[Location]
+
 Columns = str | Sequence[str]
 
 
@@ -33,10 +35,12 @@ class IndexOptions(ClientOptions, total=False):
     base_row_ids: bool | None
     base_version: int | None
     base_columns: Columns | None
+    base_where: str | None
 
     job_id: str | None
     threads: int | None
     memory: int | str | None
+    min_workers: int | None
 
     stripes: int | None
     copies: int | None
@@ -52,8 +56,12 @@ class JoinOptions(IndexOptions, total=False):
     query_row_ids: bool | None
     query_version: int | None
     query_columns: Columns | None
+    query_where: str | None
 
-    match_on: Columns | None
+    partition: str | Mapping[str, object] | None
+
+    match_on: Columns | Mapping[str, str] | None
+    differ_on: Columns | None
     exclude_self: bool | None
     min_score: float | None
     max_distance: float | None
@@ -63,6 +71,15 @@ class JoinOptions(IndexOptions, total=False):
     recall: float | None
     nprobe: int | None
     index: Location | None
+
+
+SWITCHES = {name for name, kind in JoinOptions.__annotations__.items() if kind == bool | None}
+
+
+def is_stored(table: object) -> bool:
+    """Whether it is a path, or several."""
+    places = table if isinstance(table, list | tuple) and table else [table]
+    return all(isinstance(place, str | os.PathLike) for place in places)
 
 
 def refuse_unknown(options: Mapping[str, object], known: type) -> None:
@@ -84,10 +101,12 @@ def as_arguments(options: Mapping[str, object]) -> list[str]:
 
 
 def _words(name: str, value: object) -> list[str]:
-    if isinstance(value, os.PathLike):
-        value = os.fspath(value)
-    is_list = isinstance(value, Iterable) and not isinstance(value, str)
-    words = [str(item) for item in value] if is_list else [str(value)]  # type: ignore[attr-defined]
+    if isinstance(value, Mapping):
+        if any(item is None or "=" in str(key) for key, item in value.items()):
+            raise UsageError(f"{name} cannot have None as a value, or '=' in a key: {dict(value)!r}")
+        return [f"{key}={item}" for key, item in value.items()]
+    items = value if isinstance(value, Iterable) and not isinstance(value, str | os.PathLike) else [value]
+    words = [os.fspath(item) if isinstance(item, os.PathLike) else str(item) for item in items]
     if "" in words:
         raise UsageError(f"{name} is an empty string", "pass None to leave an option at its default")
     return words

@@ -2,17 +2,20 @@
 
 import json
 import logging
+import os
 import signal
 import subprocess
 import sys
 import tempfile
 from collections import deque
 from collections.abc import Iterable, Mapping
+from functools import partial
 from typing import Any
 
 import nearjoin_engine
 from nearjoin._errors import ERROR_OF_KIND, Error
 from nearjoin._options import as_arguments
+from nearjoin._wording import reword
 
 Report = dict[str, Any]
 """What the command prints with --json."""
@@ -22,15 +25,28 @@ SIGNAL_GRACE_SECONDS = 1
 KEPT_LINES = 10
 
 
-def run(command: list[str], options: Mapping[str, object], progress: bool = False) -> Report:
+def run(
+    command: list[str],
+    options: Mapping[str, object],
+    progress: bool = False,
+    copies: Mapping[str, str] | None = None,
+) -> Report:
+    """`copies` has the caller's name for each file that stands in for a table."""
+    in_python = partial(reword, arguments=options, copies=copies or {})
+    environment = os.environ | {"NEARJOIN_PARENT": str(os.getpid())}  # The program stops if this one ends.
     argv = [str(nearjoin_engine.program()), *command, *as_arguments(options), "--json"]
     with tempfile.TemporaryFile() as output:
         process = subprocess.Popen(
-            argv, stdin=subprocess.DEVNULL, stdout=output, stderr=subprocess.PIPE, errors="replace"
+            argv,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=subprocess.PIPE,
+            errors="replace",
+            env=environment,
         )
         with process:
             try:
-                last_lines = _relay(process.stderr or (), progress)
+                last_lines = _relay(map(in_python, process.stderr or ()), progress)
             except BaseException:
                 _stop(process)
                 raise
@@ -40,7 +56,9 @@ def run(command: list[str], options: Mapping[str, object], progress: bool = Fals
         raise _crash(process.returncode, last_lines)
     report: Report = json.loads(text)
     if error := report.get("error"):
-        raise ERROR_OF_KIND.get(error["kind"], Error)(error["message"], error["hint"], report.get("job_id"))
+        raise ERROR_OF_KIND.get(error["kind"], Error)(
+            in_python(error["message"]), in_python(error["hint"]), report.get("job_id")
+        )
     return report
 
 
@@ -64,7 +82,7 @@ def _stop(process: subprocess.Popen[str]) -> None:
             # A terminal signals the program too, and a second signal would stop it before it has cancelled.
             process.wait(SIGNAL_GRACE_SECONDS)
         except subprocess.TimeoutExpired:
-            process.send_signal(signal.SIGINT)
+            process.terminate()
             process.wait()
     finally:
         process.kill()

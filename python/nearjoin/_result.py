@@ -5,10 +5,9 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.parquet as pq
 
+from nearjoin._output import Output
 from nearjoin._process import Report
-from nearjoin._storage import open_url
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -29,7 +28,7 @@ class Result:
     def __init__(self, report: Report, rows: pa.Table | None = None) -> None:
         self.report = report
         """Timings, counts and the measured recall, as `nearjoin join --json` prints them."""
-        self._rows = rows
+        self._rows = Output(report) if rows is None else rows
 
     @property
     def out(self) -> str | None:
@@ -42,8 +41,9 @@ class Result:
         return self.report.get("version")
 
     def to_arrow(self) -> pa.Table:
-        if self._rows is None:
-            self._rows = read_output(self.report)
+        """The rows, in no particular order."""
+        if isinstance(self._rows, Output):
+            self._rows = self._rows.read()
         return self._rows
 
     def to_pandas(self) -> "pd.DataFrame":
@@ -87,13 +87,3 @@ class Result:
 
     def __repr__(self) -> str:
         return f"<nearjoin.Result: {len(self):,} rows for {self.report['queries']:,} queries>"
-
-
-def read_output(report: Report) -> pa.Table:
-    if report["version"] is None:
-        filesystem, path = open_url(report["out"])
-        return pq.ParquetFile(path, filesystem=filesystem).read()
-    import deltalake  # Slow to import, and a local job with no `out` does not need it.
-
-    table = deltalake.DeltaTable(report["out"], report["version"], storage_options={"allow_http": "true"})
-    return table.to_pyarrow_table()

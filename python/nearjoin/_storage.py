@@ -10,6 +10,7 @@ from dataclasses import dataclass
 import pyarrow as pa
 from pyarrow import fs
 
+from nearjoin._lifetime import if_python_ends
 from nearjoin._options import Location
 
 S3_SCHEME = "s3://"
@@ -33,6 +34,12 @@ class Scratch:
     def url(self, name: str) -> str:
         return f"{self.scheme}{self.folder}/{name}"
 
+    def holds(self, place: object) -> bool:
+        return isinstance(place, str) and place.startswith(self.url(""))
+
+    def open(self, name: str) -> pa.NativeFile:
+        return self.filesystem.open_input_file(f"{self.folder}/{name}")
+
     def create(self, name: str) -> pa.NativeFile:
         return self.filesystem.open_output_stream(f"{self.folder}/{name}")
 
@@ -41,7 +48,10 @@ class Scratch:
 def temporary_folder(parent: Location | None) -> Iterator[Scratch]:
     """Below `parent`, or else in the system's place for temporary files."""
     if not (isinstance(parent, str) and parent.startswith(S3_SCHEME)):
-        with tempfile.TemporaryDirectory(prefix="nearjoin-", dir=parent) as folder:
+        with (
+            tempfile.TemporaryDirectory(prefix="nearjoin-", dir=parent) as folder,
+            if_python_ends("rm", "-rf", "--", os.path.abspath(folder)),
+        ):
             if parent is not None:  # A cluster may run as another user: let in whoever `parent` lets in.
                 os.chmod(folder, os.stat(parent).st_mode)
             yield Scratch(fs.LocalFileSystem(), os.path.abspath(folder))

@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "kernel/target.h"
 #include "node/host.h"
+#include "node/machine.h"
 
 namespace nearjoin {
 namespace {
@@ -64,6 +65,10 @@ int main(int argc, char** argv) {
   // A reader that has gone, or a file at its size limit, must show as a failed write.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+  if (const char* parent = std::getenv("NEARJOIN_PARENT")) {
+    InterruptWhenParentEnds(static_cast<pid_t>(std::strtol(parent, nullptr, 10)));
+    unsetenv("NEARJOIN_PARENT");  // The nodes that `cluster up` starts must outlive it.
+  }
   SetUpLogging(LogStyle::kTerminal, /*verbose=*/false);
   Console console;
   try {

@@ -1,22 +1,25 @@
 #include "node/machine.h"
 
 #include <malloc.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 #include <uv.h>
 
 #include <algorithm>
+#include <atomic>
+#include <csignal>
 #include <cstdlib>
 
 #include "base/arithmetic.h"
+#include "node/cgroup.h"
 
 namespace nearjoin {
 
-uint32_t AvailableCores() { return uv_available_parallelism(); }
+uint32_t AvailableCores() { return std::min<uint64_t>(uv_available_parallelism(), ReadCgroupLimits().cores); }
 
 uint64_t DefaultMemoryBytes() {
-  const uint64_t limit = uv_get_constrained_memory();
-  const uint64_t total = uv_get_total_memory();
-  return (limit == 0 ? total : std::min(limit, total)) / 5 * 4;
+  return std::min(uv_get_total_memory(), ReadCgroupLimits().memory_bytes) / 5 * 4;
 }
 
 uint32_t DefaultThreads(uint32_t cores, uint64_t memory_bytes) {
@@ -41,6 +44,20 @@ void RaiseOpenFileLimit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void InterruptWhenParentEnds(pid_t parent) {
+  // Only once: a second Ctrl-C would leave without cancelling, and Linux signals for each thread of the
+  // parent.
+  const auto interrupt = [](int) {
+    static std::atomic_flag sent;
+    if (!sent.test_and_set()) kill(getpid(), SIGINT);
+  };
+  std::signal(SIGINT, SIG_DFL);  // A shell starts its background jobs with this one ignored.
+  std::signal(SIGTERM, interrupt);
+  if (std::signal(SIGHUP, interrupt) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // As under nohup.
+  prctl(PR_SET_PDEATHSIG, SIGTERM);
+  if (getppid() != parent) interrupt(SIGTERM);
 }
 
 }  // namespace nearjoin

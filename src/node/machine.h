@@ -1,5 +1,7 @@
-// What this process may use of its machine.
+// What this process may use of its machine, and for how long.
 #pragma once
+
+#include <sys/types.h>
 
 #include <cstdint>
 
@@ -18,5 +20,8 @@ void TuneAllocators(uint64_t memory_bytes, uint32_t threads);
 
 // A node may have a connection to every other.
 void RaiseOpenFileLimit();
+
+// The end of `parent`, or a signal that would end both, acts as Ctrl-C, so that no job outlives its caller.
+void InterruptWhenParentEnds(pid_t parent);
 
 }  // namespace nearjoin

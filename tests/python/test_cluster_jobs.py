@@ -8,6 +8,7 @@ from neighbours import BASE, QUERIES, assert_nearest
 from oracle import make_table
 
 import nearjoin
+from nearjoin._process import run
 
 
 def test_tables_in_memory(cluster, tmp_path):
@@ -15,6 +16,17 @@ def test_tables_in_memory(cluster, tmp_path):
     assert_nearest(result)
     assert result.report["workers"] == 2
     assert list(tmp_path.iterdir()) == []
+
+
+def test_a_folder_that_the_cluster_does_not_serve_is_explained(tmp_path):
+    (served := tmp_path / "served").mkdir()
+    started = run(["cluster", "up"], {"dir": served / "cluster", "workers": 1, "threads": 1, "serve": served})
+    try:
+        with pytest.raises(nearjoin.Error, match="pass a `scratch`"):
+            nearjoin.join(QUERIES, BASE, cluster=started["cluster_file"], out=served / "out")
+        assert_nearest(nearjoin.join(QUERIES, BASE, cluster=started["cluster_file"], scratch=served))
+    finally:
+        run(["cluster", "down"], {"dir": served / "cluster"})
 
 
 def test_no_queries(cluster):

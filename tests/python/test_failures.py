@@ -1,12 +1,17 @@
 import json
 import os
 import pickle
+import re
 import signal
 import subprocess
 import sys
+import time
+from contextlib import suppress
+from functools import partial
 
 import numpy as np
 import psutil
+import pyarrow as pa
 import pytest
 from neighbours import BASE, QUERIES
 
@@ -39,7 +44,7 @@ def start_long_job():
         )
         scripts.append(script)
         assert script.stderr.readline().startswith("nearjoin: ")
-        (program,) = psutil.Process(script.pid).children()
+        (program,) = (child for child in psutil.Process(script.pid).children() if "join" in child.cmdline())
         return script, program
 
     yield start
@@ -64,6 +69,61 @@ def test_ctrl_c_cancels_a_job_on_a_cluster(start_long_job, cluster):
         nearjoin.wait("interrupted", cluster)
 
 
+def eventually(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def has_ended(process):
+    with suppress(psutil.NoSuchProcess):
+        return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
+    return True
+
+
+ENDINGS = pytest.mark.parametrize(
+    ("send", "number"),
+    [(os.kill, signal.SIGTERM), (os.kill, signal.SIGKILL), (os.killpg, signal.SIGTERM)],
+    ids=["term", "kill", "term-group"],
+)
+
+
+@ENDINGS
+def test_the_program_ends_with_python(start_long_job, tmp_path, temporary_folder, send, number):
+    script, program = start_long_job(threads=1, out=str(tmp_path / "out"))
+    send(script.pid, number)
+    eventually(lambda: has_ended(program) and not any(temporary_folder.iterdir()))
+    assert list(tmp_path.glob("out/_delta_log/*.json")) == []
+
+
+@ENDINGS
+def test_the_end_of_python_cancels_a_job_on_a_cluster(
+    start_long_job, cluster, temporary_folder, send, number
+):
+    script, program = start_long_job(cluster=str(cluster), job_id=(job_id := f"{send.__name__}-{number}"))
+    send(script.pid, number)
+    eventually(lambda: has_ended(program) and not any(temporary_folder.iterdir()))
+    with pytest.raises(nearjoin.CancelledError):
+        nearjoin.wait(job_id, cluster)
+
+
+KILLED_WITH_A_CLUSTER = """
+import os, signal, nearjoin
+with nearjoin.local_cluster(1, threads=1) as cluster:
+    print(cluster.read_text(), flush=True)
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def test_a_local_cluster_ends_with_python(temporary_folder):
+    printed = subprocess.run([sys.executable, "-c", KILLED_WITH_A_CLUSTER], stdout=subprocess.PIPE).stdout
+    for node in json.loads(printed)["nodes"]:
+        with suppress(psutil.NoSuchProcess):
+            eventually(partial(has_ended, psutil.Process(node["pid"])))
+    eventually(lambda: not any(temporary_folder.iterdir()))
+
+
 def test_a_killed_program_is_an_error(start_long_job):
     script, program = start_long_job(threads=1)
     program.kill()
@@ -73,10 +133,35 @@ def test_a_killed_program_is_an_error(start_long_job):
 def test_bad_input_names_table_and_row(capsys):
     base = BASE.copy()
     base[123, 2] = np.inf
-    with pytest.raises(nearjoin.InputError, match=r"base.* row 123") as caught:
+    with pytest.raises(nearjoin.InputError, match=r"^base, row 123") as caught:
         nearjoin.join(QUERIES, base)
     assert capsys.readouterr().err == ""
     assert pickle.loads(pickle.dumps(caught.value)).hint == caught.value.hint != ""
+
+
+@pytest.mark.parametrize(
+    ("queries", "options", "expected"),
+    [
+        (QUERIES * np.nan, {}, 'invalid="skip"'),
+        (QUERIES, {"metric": "l2", "min_score": 1}, "min_score does not apply"),
+        (QUERIES, {"recall": 0.9}, "approx=True"),
+        (QUERIES, {"k": 0}, "help(nearjoin.join)"),
+        (pa.table({"sku": [1], "vector": [QUERIES[0]]}), {}, "row_ids=True"),
+        (QUERIES, {"base_id_column": "sku"}, 'base has no column "sku"'),
+    ],
+)
+def test_errors_speak_of_the_call(queries, options, expected):
+    with pytest.raises(nearjoin.Error) as caught:
+        nearjoin.join(queries, BASE, **options)
+    assert expected in str(caught.value)
+    assert not re.search(r"--|\.npy|\.arrow", str(caught.value))
+
+
+def test_errors_keep_the_callers_own_text(tmp_path):
+    with pytest.raises(nearjoin.InputError, match="a --row-ids b"):
+        nearjoin.join(QUERIES, tmp_path / "a --row-ids b")
+    with pytest.raises(nearjoin.InputError, match='"--metric"'):
+        nearjoin.join(QUERIES, BASE, base_columns="--metric")
 
 
 @pytest.mark.parametrize(

@@ -11,6 +11,9 @@ from oracle import make_table
 
 import nearjoin
 
+# Keywords for options that the command does not have yet.
+AWAITED = {"query_where", "base_where", "differ_on", "partition", "min_workers"}
+
 
 @pytest.mark.parametrize(
     ("command", "options"), [("join", nearjoin.JoinOptions), ("index", nearjoin.IndexOptions)]
@@ -20,8 +23,19 @@ def test_python_has_the_commands_options(command, options):
     offered = {
         name.replace("-", "_") for name in re.findall(r"^ +(?:-\w, +)?--([a-z-]+)", text, re.MULTILINE)
     }
-    handled_otherwise = {"queries", "base", "out", "cluster", "detach", "json", "quiet", "verbose", "help"}
-    assert offered - handled_otherwise == options.__optional_keys__
+    handled_otherwise = {
+        "queries",
+        "base",
+        "out",
+        "exclude",
+        "cluster",
+        "detach",
+        "json",
+        "quiet",
+        "verbose",
+        "help",
+    }
+    assert offered - handled_otherwise == options.__optional_keys__ - (AWAITED - offered)
 
 
 @pytest.mark.parametrize("metric", ["cosine", "dot", "l2"])

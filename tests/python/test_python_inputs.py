@@ -41,7 +41,10 @@ FORMS = {
     "pandas-id-index": lambda vectors: pandas_frame(vectors).iloc[::-1].set_index("id"),
     "pandas-series": lambda vectors: pandas_frame(vectors)["vector"],
     "pandas-matrix": pd.DataFrame,
+    "pandas-nullable-matrix": lambda vectors: pd.DataFrame(vectors).astype("Float32"),
+    "pandas-batches-of-one": lambda vectors: pandas_frame(vectors[:, None, :]),
     "polars": lambda vectors: pl.DataFrame(make_table(vectors)),
+    "polars-lazy": lambda vectors: pl.DataFrame(make_table(vectors)).lazy(),
     "polars-series": pl.Series,
     "polars-lists": lambda vectors: pl.DataFrame({"id": range(len(vectors)), "embedding": vectors.tolist()}),
     "duckdb": lambda vectors: duckdb.connect().from_arrow(make_table(vectors)),
@@ -117,5 +120,30 @@ def test_a_misshapen_table_is_explained(queries, cause):
 
 
 def test_other_objects_are_refused():
-    with pytest.raises(TypeError, match=r"base must be .* not LazyFrame"):
-        nearjoin.join(QUERIES, pl.DataFrame(make_table(BASE)).lazy())
+    with pytest.raises(TypeError, match=r"base must be .* not dict"):
+        nearjoin.join(QUERIES, {"vector": BASE})
+
+
+def test_a_masked_value_makes_its_row_invalid():
+    base = np.ma.masked_array(BASE)
+    base[3, 1] = np.ma.masked
+    assert_nearest(nearjoin.join(QUERIES, base, invalid="skip"), allowed=np.arange(len(BASE)) != 3)
+
+
+@pytest.mark.parametrize("form", ["numpy", "pandas-series", "pandas-matrix", "polars-series"])
+def test_exclude_self_needs_row_numbers_that_agree(form):
+    result = nearjoin.join(FORMS[form](BASE[:50]), FORMS[form](BASE), exclude_self=True)
+    assert_nearest(result, BASE[:50], allowed=~np.eye(50, len(BASE), dtype=bool))
+    for queries, base in [(BASE[100:103], BASE), (BASE, np.delete(BASE, 800, axis=0))]:
+        with pytest.raises(nearjoin.UsageError, match="row numbers"):
+            nearjoin.join(FORMS[form](queries), FORMS[form](base), exclude_self=True)
+    with pytest.raises(nearjoin.UsageError, match="row numbers"):
+        nearjoin.join(FORMS[form](BASE[100:103]), make_table(BASE), exclude_self=True)
+
+
+def test_polars_categories_and_long_text():
+    shops = [f"a shop whose name is long, number {row % 7}" for row in range(len(BASE))]
+    base = pl.DataFrame(make_table(BASE, text=shops)).with_columns(shop=pl.col("text").cast(pl.Categorical))
+    base = base.with_columns(shops=pl.concat_list("shop"))
+    for row in nearjoin.join(QUERIES, base, 2, base_columns=["text", "shop", "shops"]).to_arrow().to_pylist():
+        assert [row["base_text"]] == [row["base_shop"]] == row["base_shops"] == [shops[row["base_id"]]]

@@ -1,3 +1,5 @@
+import pickle
+
 import duckdb
 import numpy as np
 import polars as pl
@@ -39,6 +41,14 @@ def test_missing_neighbours_are_masked_and_large_ids_stay_exact():
     result = nearjoin.join(np.array([[1.0, 0], [-1, -1], [0, 1]]), base, min_score=0.9, keep_unmatched=True)
     assert result.to_numpy().base_ids.tolist() == [[large, large + 2], [None, None], [large + 4, None]]
     assert sorted(result.to_pandas()["base_id"].dropna()) == [large, large + 2, large + 4]
+
+
+def test_a_large_file_is_read_on_first_use_unless_replaced(tmp_path, monkeypatch):
+    monkeypatch.setattr("nearjoin._output.KEPT_FILE_BYTES", 0)
+    first, second = (nearjoin.join(QUERIES, BASE, k, out=tmp_path / "result.parquet") for k in (2, 3))
+    assert_nearest(pickle.loads(pickle.dumps(second)), k=3)
+    with pytest.raises(nearjoin.InputError, match="replaced"):
+        first.to_arrow()
 
 
 @pytest.mark.parametrize("name", ["table", "a table, 100%", "result.parquet"])

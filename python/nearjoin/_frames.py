@@ -1,0 +1,110 @@
+"""Reads pandas' frames and series, whose labels mean something to their user."""
+
+import re
+import sys
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from nearjoin._errors import InputError
+
+BATCH_ROWS = 8192  # The program reads batches in parallel.
+NAME_OF_AN_ID = re.compile(r"(?i:(.*[ _.-])?(id|key|index))|.*[a-z](Id|ID)|Unnamed: 0")
+
+
+def is_pandas(table: object) -> bool:
+    pandas = sys.modules.get("pandas")
+    return pandas is not None and isinstance(table, pandas.DataFrame | pandas.Series)
+
+
+def is_wide(table: Any) -> bool:
+    """Whether it is a frame with one column for each dim."""
+    return is_pandas(table) and table.ndim == 2 and {dtype.kind for dtype in table.dtypes} == {"f"}
+
+
+def align_dims(queries: Any, base: Any) -> Any:
+    """Gives the queries with their dims in the base's order, if both name theirs."""
+    if not (is_wide(queries) and is_wide(base)) or queries.columns.equals(base.columns):
+        return queries
+    if set(queries.columns) == set(base.columns) and queries.columns.is_unique and base.columns.is_unique:
+        return queries[base.columns]
+    if _is_numbered(queries.columns) or _is_numbered(base.columns):
+        return queries
+    raise InputError(
+        "the columns of queries and base have other names, so the order of the dims is unknown: "
+        f"{list(queries.columns.symmetric_difference(base.columns, sort=False)[:8])} are not in both",
+        "give both the same names, or pass queries.to_numpy() to match the dims by position",
+    )
+
+
+def read_frame(frame: Any, name: str, id_column: str, row_ids: bool) -> Iterator[pa.Table] | np.ndarray:
+    """Gives a matrix, or a table in pieces. A named index is a column, as it is to its user."""
+    wide = is_wide(frame)
+    if frame.ndim == 1:
+        frame = frame.to_frame("vector")
+    has_own_labels = not any(level is not None for level in frame.index.names) and not _is_numbered(
+        frame.index
+    )
+    if has_own_labels and not row_ids and (wide or frame.shape[1] == 1):
+        raise InputError(
+            f"{name} has an index with no name, so its ids could be those labels or its row numbers",
+            f'pass {name}.rename_axis("{id_column}") for the labels, or row_ids=True for the numbers',
+        )
+    if not wide:
+        return in_pieces(frame)
+    _refuse_ids_among_dims(frame, name, id_column)
+    widest = np.result_type(*(getattr(dtype, "numpy_dtype", dtype) for dtype in set(frame.dtypes)))
+    matrix = np.ascontiguousarray(frame.to_numpy(widest))
+    labels = _with_index(frame.iloc[:, :0])
+    if labels.shape[1] == 0:
+        return matrix
+    vectors = pa.FixedSizeListArray.from_arrays(matrix.reshape(-1), matrix.shape[1])
+    return iter([pa.Table.from_pandas(labels, preserve_index=False).append_column("vector", vectors)])
+
+
+def in_pieces(frame: Any) -> Iterator[pa.Table]:
+    frame = _with_index(frame)
+    names = [str(name) for name in frame.columns]
+    slicers = [_slicer(column) for _, column in frame.items()]
+    for first in range(0, max(len(frame), 1), BATCH_ROWS):
+        yield pa.table([cut(slice(first, first + BATCH_ROWS)) for cut in slicers], names=names)
+
+
+def _is_numbered(labels: Any) -> bool:
+    return bool(labels.equals(sys.modules["pandas"].RangeIndex(len(labels))))
+
+
+def _with_index(frame: Any) -> Any:
+    named = [level for level in frame.index.names if level is not None and level not in frame.columns]
+    return frame.reset_index(named) if named else frame
+
+
+def _refuse_ids_among_dims(frame: Any, name: str, id_column: str) -> None:
+    """pandas turns a column of integers into floats as soon as one is missing, or a matrix takes them in."""
+    for place, label in enumerate(frame.columns):
+        if str(label).lower() == id_column.lower() or (
+            NAME_OF_AN_ID.fullmatch(str(label)) and (frame.iloc[:, place].dropna() % 1 == 0).all()
+        ):
+            raise InputError(
+                f"column {label!r} of {name} holds floats, so it could be the ids or a dim",
+                f'for ids, pass {name}.astype({{{label!r}: "int64"}}).set_index({label!r}); '
+                "for a dim, rename it",
+            )
+
+
+def _slicer(column: Any) -> Callable[[slice], pa.Array | pa.ChunkedArray]:
+    """Gives a pandas column's rows in Arrow's form."""
+    if column.dtype == object and set(map(type, cells := column.to_numpy())) == {np.ndarray}:
+        kind, *other_kinds = {(cell.dtype, cell.ndim) for cell in cells}
+        dtype, axes = kind
+        if dtype.kind == "f" and not other_kinds:
+            # With the type given, and a piece at a time, Arrow neither inspects nor holds all the vectors.
+            vector = pa.list_(pa.from_numpy_dtype(dtype))
+            if axes == 1:
+                return lambda rows: pa.array(cells[rows], vector)
+            if all(cell.shape[:-1] == (1,) for cell in cells):  # As a model returns a batch of one.
+                return lambda rows: pa.array([cell[0] for cell in cells[rows]], vector)
+    whole = pa.Table.from_pandas(column.to_frame(), preserve_index=False).column(0)
+    return lambda rows: whole[rows]

@@ -1,0 +1,37 @@
+"""Rewords the program's messages, which speak of files and options, for a caller in Python."""
+
+import os
+import re
+from collections.abc import Mapping
+
+from nearjoin._options import SWITCHES, JoinOptions
+
+KEYWORDS = {"queries", "base", "out", "cluster", "k", "workers", *JoinOptions.__optional_keys__}
+PHRASES = {
+    "see `nearjoin join --help`": "see help(nearjoin.join)",
+    "see `nearjoin index --help`": "see help(nearjoin.index)",
+    "run the same command again": "make the same call again",
+    "run the command again": "make the call again",
+    "--invalid skip": 'invalid="skip"',
+}
+QUOTED = r""""[^"]*"|(?<!\w)'[^']*'|`[^`]*`"""  # Names and values from the data, and commands for a shell.
+OPTION = r"(?<![^\s(])(?:--[a-z][a-z-]*|-k)(?![\w/-])"
+
+
+def reword(text: str, arguments: Mapping[str, object], copies: Mapping[str, str]) -> str:
+    """`copies` has the caller's name for each file that stands in for a table."""
+    own = [os.fspath(value) for value in arguments.values() if isinstance(value, str | os.PathLike)]
+    kept = {value: value for value in own if " -" in value}
+    known = {**kept, **PHRASES, **copies}
+
+    def replace(match: re.Match[str]) -> str:
+        found = match[0]
+        if found.strip("'") in known:
+            return known[found.strip("'")]
+        keyword = found.lstrip("-").replace("-", "_")
+        if not found.startswith("-") or keyword not in KEYWORDS:
+            return found
+        return f"{keyword}=True" if keyword in SWITCHES else keyword
+
+    literals = map(re.escape, sorted(known, key=len, reverse=True))
+    return re.sub("|".join([*literals, QUOTED, OPTION]), replace, text)

@@ -1,0 +1,72 @@
+"""A frame's labels give the right rows, or a refusal whose hint does."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from neighbours import BASE, QUERIES, assert_nearest
+
+import nearjoin
+
+
+def wide(vectors, prefix="d"):
+    return pd.DataFrame(vectors).add_prefix(prefix)
+
+
+@pytest.mark.parametrize("frame", [wide, pd.DataFrame])
+def test_dims_are_matched_by_name(frame):
+    assert_nearest(nearjoin.join(frame(QUERIES).iloc[:, ::-1], frame(BASE)))
+
+
+def test_dims_with_other_names_are_refused():
+    with pytest.raises(nearjoin.InputError, match="'q0'"):
+        nearjoin.join(wide(QUERIES, "q"), wide(BASE))
+    assert_nearest(nearjoin.join(wide(QUERIES, "q").to_numpy(), wide(BASE)))
+    assert_nearest(nearjoin.join(pd.DataFrame(QUERIES), wide(BASE)))
+
+
+@pytest.mark.parametrize("label", ["id", "ID", "item_id", "itemId", "Unnamed: 0"])
+def test_a_float_id_is_not_a_dim(label):
+    queries, base = (wide(rows).assign(**{label: np.arange(float(len(rows)))}) for rows in (QUERIES, BASE))
+    with pytest.raises(nearjoin.InputError, match=f"'{label}' of queries"):
+        nearjoin.join(queries, base)
+    queries, base = (frame.astype({label: "int64"}).set_index(label)[::-1] for frame in (queries, base))
+    assert_nearest(nearjoin.join(queries, base, id_column=label))
+
+
+def test_a_dim_may_have_a_name_like_an_id():
+    assert_nearest(nearjoin.join(QUERIES, wide(BASE).rename(columns={"d0": "price_index", "d1": "humid"})))
+
+
+@pytest.mark.parametrize(
+    "frame", [wide, lambda rows: pd.Series(list(rows)), lambda rows: pd.DataFrame({"vector": list(rows)})]
+)
+def test_an_index_with_no_name_is_not_dropped(frame):
+    base = frame(BASE)[::-1]
+    with pytest.raises(nearjoin.InputError, match=r"base\.rename_axis"):
+        nearjoin.join(QUERIES, base)
+    assert_nearest(nearjoin.join(QUERIES, base.rename_axis("id")))
+    assert_nearest(nearjoin.join(QUERIES, base, row_ids=True), base=BASE[::-1])
+
+
+def test_an_index_with_another_name_is_offered():
+    with pytest.raises(nearjoin.InputError, match='id_column with one of "sku"'):
+        nearjoin.join(QUERIES, wide(BASE).rename_axis("sku"))
+
+
+def test_a_slice_keeps_its_ids_under_exclude_self():
+    rows = pd.DataFrame(BASE).rename_axis("id")
+    found = nearjoin.join(rows.iloc[100:103], rows, 2, exclude_self=True).to_numpy()
+    with_self = nearjoin.join(BASE[100:103], BASE, 3).to_numpy()
+    assert found.query_ids.tolist() == with_self.base_ids[:, 0].tolist() == [100, 101, 102]
+    assert found.base_ids.tolist() == with_self.base_ids[:, 1:].tolist()
+
+
+def test_two_columns_of_one_name_are_refused():
+    base = pd.DataFrame({"id": range(len(BASE)), "vector": list(BASE), "other": list(-BASE)})
+    with pytest.raises(nearjoin.InputError, match="several columns"):
+        nearjoin.join(QUERIES, base.rename(columns={"other": "vector"}))
+
+
+def test_one_vector_is_not_a_series_of_them():
+    with pytest.raises(nearjoin.InputError, match="of queries has type"):
+        nearjoin.join(pd.Series(QUERIES[0]), pd.Series(QUERIES[1]))
