@@ -18,6 +18,7 @@ dependencies:
   - libarrow=25.0
   - libparquet=25.0
   - aws-sdk-cpp=1.11
+  - libcurl=8
   - libprotobuf=7.35
   - asio=1.36
   - openssl=3

@@ -1,4 +1,5 @@
 // OpenStore: checks each URL, and passes the call to the store for its scheme.
+#include <atomic>
 #include <mutex>
 
 #include "store/file_store.h"
@@ -34,6 +35,8 @@ class Router final : public Store {
   void Delete(const std::string& url) override { Writer(url).Delete(url); }
   void DeleteFolder(const std::string& folder) override { Writer(folder).DeleteFolder(folder); }
 
+  uint64_t TimesOverloaded() const override { return has_s3_ ? s3_->TimesOverloaded() : 0; }
+
  private:
   Store& Reader(const std::string& url) {
     served_.CheckRead(url);
@@ -51,7 +54,10 @@ class Router final : public Store {
     }
     if (!IsS3(url)) return *files_;
     // Starting the SDK takes time that a job on local files should not pay.
-    std::call_once(s3_opened_, [&] { s3_ = OpenS3Store(); });
+    std::call_once(s3_opened_, [&] {
+      s3_ = OpenS3Store();
+      has_s3_ = true;
+    });
     return *s3_;
   }
 
@@ -59,6 +65,7 @@ class Router final : public Store {
   std::unique_ptr<Store> files_ = OpenFileStore(served_);
   std::once_flag s3_opened_;
   std::unique_ptr<Store> s3_;
+  std::atomic<bool> has_s3_ = false;
 };
 
 }  // namespace

@@ -1,62 +1,79 @@
 #include "store/s3_client.h"
 
 #include <aws/core/Aws.h>
-#include <aws/core/client/RetryStrategy.h>
+#include <aws/core/client/DefaultRetryStrategy.h>
 #include <aws/core/config/EndpointResolver.h>
+#include <aws/core/http/curl/CurlHttpClient.h>
+#include <aws/core/http/standard/StandardHttpRequest.h>
 #include <aws/crt/io/Bootstrap.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <filesystem>
 #include <mutex>
-#include <random>
-#include <set>
 
 namespace nearjoin {
 namespace {
 
-using CoreError = Aws::Client::AWSError<Aws::Client::CoreErrors>;
-
-// Callers retry for as long as an outage lasts. These only smooth over single faults.
-constexpr long kRetries = 4;
-constexpr long kFirstDelayMs = 100;
-constexpr long kConnectTimeoutMs = 3'000;
-constexpr long kSilenceTimeoutMs = 15'000;
+// On a large network the first packets to a new peer can take seconds.
+constexpr long kConnectTimeoutMs = 10'000;
+// A busy store queues requests. One that is given up and sent again only joins the back of that queue.
+constexpr long kSilenceTimeoutMs = 30'000;
 constexpr unsigned kMaxConnections = 256;
+constexpr long kTransferBytes = 256 << 10;
 
-// The SDK gives curl's codes only as text: 60 is a certificate that fails, 77 an unreadable CA bundle.
-bool IsCertificateFault(const CoreError& error) {
-  return error.GetMessage().starts_with("curlCode: 60,") || error.GetMessage().starts_with("curlCode: 77,");
-}
-
-bool IsPassing(const CoreError& error) {
-  const int status = static_cast<int>(error.GetResponseCode());
-  if (IsCertificateFault(error) || status == 501) return false;
-  // The first three are bodies that were damaged on the way. NoSuchUpload follows a completion whose reply
-  // was lost. A long job can outlast its token, and should wait for a new one.
-  static const std::set<std::string> kPassingCodes = {
-      "BadDigest", "IncompleteBody", "XAmzContentSHA256Mismatch", "NoSuchUpload", "ExpiredToken"};
-  // 409 is a race between conditional writes. A 200 comes with an error in its body, or with half a body.
-  return error.ShouldRetry() || status < 300 || status == 408 || status == 409 || status == 429 ||
-         status >= 500 || kPassingCodes.contains(error.GetExceptionName());
-}
-
-// The SDK's standard strategy stops retrying during an outage, and does not know 409.
-class Retries final : public Aws::Client::RetryStrategy {
+class HttpClient final : public Aws::Http::CurlHttpClient {
  public:
-  bool ShouldRetry(const CoreError& error, long retries) const override {
-    return retries < kRetries && IsPassing(error);
+  using CurlHttpClient::CurlHttpClient;
+
+ private:
+  // Curl sees no progress in bytes that wait in the kernel. With megabytes there, a slow upload would be
+  // taken for a silent one.
+  static int LimitUnsentBytes(void* /*context*/, curl_socket_t socket, curlsocktype /*purpose*/) {
+    const int bytes = 64 << 10;
+    setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &bytes, sizeof bytes);
+    return CURL_SOCKOPT_OK;
   }
 
-  long CalculateDelayBeforeNextRetry(const CoreError&, long retries) const override {
-    std::random_device random;
-    return std::uniform_int_distribution<long>(0, kFirstDelayMs << retries)(random);
+  void OverrideOptionsOnConnectionHandle(CURL* handle) const override {
+    curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, LimitUnsentBytes);
+    curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kTransferBytes);
+  }
+};
+
+class HttpClientFactory final : public Aws::Http::HttpClientFactory {
+ public:
+  std::shared_ptr<Aws::Http::HttpClient> CreateHttpClient(
+      const Aws::Client::ClientConfiguration& config) const override {
+    return std::make_shared<HttpClient>(config);
+  }
+
+  std::shared_ptr<Aws::Http::HttpRequest> CreateHttpRequest(
+      const Aws::String& uri, Aws::Http::HttpMethod method,
+      const Aws::IOStreamFactory& reply) const override {
+    return CreateHttpRequest(Aws::Http::URI(uri), method, reply);
+  }
+
+  std::shared_ptr<Aws::Http::HttpRequest> CreateHttpRequest(
+      const Aws::Http::URI& uri, Aws::Http::HttpMethod method,
+      const Aws::IOStreamFactory& reply) const override {
+    auto request = std::make_shared<Aws::Http::Standard::StandardHttpRequest>(uri, method);
+    request->SetResponseStreamFactory(reply);
+    return request;
+  }
+
+  void InitStaticState() override {
+    HttpClient::InitGlobalState();
+    std::signal(SIGPIPE, SIG_IGN);
   }
 };
 
 // It is never shut down: other threads may still be in a call when the process exits.
 void StartSdk() {
   Aws::SDKOptions options;
-  options.httpOptions.installSigPipeHandler = true;
+  options.httpOptions.httpClientFactory_create_fn = [] { return std::make_shared<HttpClientFactory>(); };
   options.httpOptions.preservePathSeparators = true;
   // These threads only fetch credentials, and by default there is one for every two cores.
   options.ioOptions.clientBootstrap_create_fn = [] {
@@ -80,19 +97,6 @@ std::string CaBundle(const std::string& profile) {
   return chosen;
 }
 
-std::string HintFor(const CoreError& error) {
-  if (IsCertificateFault(error)) return "set AWS_CA_BUNDLE to the certificate of the server's authority";
-  if (error.GetExceptionName() == "ExpiredToken") return "renew the AWS credentials";
-  if (IsPassing(error))
-    return "check that the store is up and that AWS_ENDPOINT_URL is right, then try again";
-  if (error.GetExceptionName() == "NoSuchBucket") return "create the bucket, or check its name";
-  if (const auto region = error.GetResponseHeaders().find("x-amz-bucket-region");
-      region != error.GetResponseHeaders().end() && static_cast<int>(error.GetResponseCode()) != 403) {
-    return std::format("the bucket is in {}: check AWS_REGION", region->second);
-  }
-  return "check the AWS credentials and AWS_REGION of every node, and the bucket's policy";
-}
-
 }  // namespace
 
 std::unique_ptr<Aws::S3::S3Client> MakeS3Client() {
@@ -103,27 +107,16 @@ std::unique_ptr<Aws::S3::S3Client> MakeS3Client() {
   config.endpointOverride = Aws::Config::EndpointResolver::EndpointSource("s3", config.profileName);
   config.useVirtualAddressing = config.endpointOverride.empty();
   config.caFile = CaBundle(config.profileName);
-  config.retryStrategy = std::make_shared<Retries>();
+  config.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(/*maxRetries=*/0);
   config.connectTimeoutMs = kConnectTimeoutMs;
   config.requestTimeoutMs = kSilenceTimeoutMs;
   config.maxConnections = kMaxConnections;
   config.disableExpectHeader = true;  // It costs every write a round trip.
-  // TLS guards the bytes, or else the signature does for a write. A range has no stored checksum anyway.
+  // Writes bring their own checksum. A range has no stored one.
   config.payloadSigningPolicy = Aws::Client::AWSAuthV4Signer::PayloadSigningPolicy::Never;
   config.checksumConfig.requestChecksumCalculation = Aws::Client::RequestChecksumCalculation::WHEN_REQUIRED;
   config.checksumConfig.responseChecksumValidation = Aws::Client::ResponseChecksumValidation::WHEN_REQUIRED;
   return std::make_unique<Aws::S3::S3Client>(config);
-}
-
-Error S3Failure(std::string_view action, const std::string& url, const Aws::S3::S3Error& error) {
-  const int status = static_cast<int>(error.GetResponseCode());
-  std::string cause = error.GetMessage();
-  if (status > 0) {
-    cause = error.GetExceptionName().empty() ? std::format("HTTP status {}", status)
-                                             : std::format("{} ({})", cause, error.GetExceptionName());
-  }
-  return {IsPassing(error) ? ErrorKind::kUnavailable : ErrorKind::kInput,
-          std::format("cannot {} {}: {}", action, url, cause), HintFor(error)};
 }
 
 }  // namespace nearjoin

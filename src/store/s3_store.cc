@@ -1,72 +1,34 @@
 #include "store/s3_store.h"
 
-#include <aws/core/utils/stream/PreallocatedStreamBuf.h>
-#include <aws/s3/model/AbortMultipartUploadRequest.h>
-#include <aws/s3/model/CompleteMultipartUploadRequest.h>
-#include <aws/s3/model/CreateMultipartUploadRequest.h>
+#include <aws/core/http/HttpResponse.h>
 #include <aws/s3/model/DeleteObjectRequest.h>
 #include <aws/s3/model/DeleteObjectsRequest.h>
 #include <aws/s3/model/GetObjectRequest.h>
 #include <aws/s3/model/HeadObjectRequest.h>
 #include <aws/s3/model/ListObjectsV2Request.h>
-#include <aws/s3/model/PutObjectRequest.h>
-#include <aws/s3/model/UploadPartRequest.h>
 
 #include <algorithm>
 #include <set>
-#include <sstream>
 
 #include "base/arithmetic.h"
-#include "store/s3_client.h"
-#include "store/url.h"
+#include "store/s3_calls.h"
+#include "store/s3_streams.h"
+#include "store/s3_upload.h"
 
 namespace nearjoin {
 namespace {
 
 namespace model = Aws::S3::Model;
-using Aws::Http::HttpResponseCode;
+using Aws::Http::HttpResponse;
 
 // S3 takes 5 GiB in one put, but a retry repeats all of it.
 constexpr size_t kMaxPutBytes = 256 * kMiB;
-constexpr size_t kFirstPartBytes = 16 * kMiB;
-// Parts double in size after this many, so that the largest object fits S3's 10,000 parts.
-constexpr size_t kPartsPerDoubling = 1000;
-
-struct Location {
-  explicit Location(const std::string& url) {
-    const size_t slash = std::min(url.find('/', kS3Scheme.size()), url.size());
-    bucket = url.substr(kS3Scheme.size(), slash - kS3Scheme.size());
-    key = url.substr(std::min(slash + 1, url.size()));
-  }
-
-  std::string bucket;
-  std::string key;
-};
-
-template <typename Request>
-Request RequestFor(const std::string& url) {
-  const Location location(url);
-  Request request;
-  request.SetBucket(location.bucket);
-  request.SetKey(location.key);
-  return request;
-}
-
-template <typename Outcome>
-auto ResultOf(Outcome outcome, std::string_view action, const std::string& url) {
-  if (!outcome.IsSuccess()) throw S3Failure(action, url, outcome.GetError());
-  return std::move(outcome.GetResult());
-}
-
-template <typename Outcome>
-bool HasStatus(const Outcome& outcome, HttpResponseCode status) {
-  return !outcome.IsSuccess() && outcome.GetError().GetResponseCode() == status;
-}
+// How often to ask when the store's answers contradict each other.
+constexpr int kRounds = 3;
 
 template <typename Outcome>
 bool IsMissing(const Outcome& outcome) {
-  return HasStatus(outcome, HttpResponseCode::NOT_FOUND) &&
-         outcome.GetError().GetExceptionName() != "NoSuchBucket";
+  return HasStatus(outcome, 404) && outcome.GetError().GetExceptionName() != "NoSuchBucket";
 }
 
 // The ETag, as listings show no version id. Servers differ on whether they quote it.
@@ -75,99 +37,17 @@ std::string VersionOf(std::string etag) {
   return etag;
 }
 
-// A request's body, with no copy.
-class Body final : private Aws::Utils::Stream::PreallocatedStreamBuf, public Aws::IOStream {
- public:
-  explicit Body(std::string_view bytes)
-      : PreallocatedStreamBuf(reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data())),
-                              bytes.size()),
-        Aws::IOStream(this) {}
-};
-
-// Writes a reply's body straight into the caller's memory. An error's body comes the same way and may be
-// longer than the range, so the start is also kept for the SDK to read back.
-class Reply final : private std::stringbuf, public Aws::IOStream {
- public:
-  explicit Reply(std::span<char> out) : Aws::IOStream(this), out_(out) {}
-
-  size_t received() const { return received_; }
-
- private:
-  static constexpr size_t kKeptBytes = 4096;
-
-  std::streamsize xsputn(const char* bytes, std::streamsize count) override {
-    const auto fitting = [&](size_t limit) { return std::min<size_t>(count, limit - received_); };
-    if (received_ < out_.size()) std::copy_n(bytes, fitting(out_.size()), out_.data() + received_);
-    if (received_ < kKeptBytes) std::stringbuf::xsputn(bytes, fitting(kKeptBytes));
-    received_ += count;
-    return count;
-  }
-
-  std::span<char> out_;
-  size_t received_ = 0;
-};
-
-model::PutObjectRequest PutRequest(const std::string& url, std::string_view bytes) {
-  auto request = RequestFor<model::PutObjectRequest>(url);
-  request.SetBody(std::make_shared<Body>(bytes));
-  return request;
+// The SDK takes any XML for a listing, such as a proxy's page, and finds no keys in it.
+model::ListObjectsV2Outcome RequireListing(model::ListObjectsV2Outcome outcome) {
+  if (!outcome.IsSuccess()) return outcome;
+  const auto& page = outcome.GetResult();
+  if (page.GetName().empty() || (page.GetIsTruncated() && page.GetNextContinuationToken().empty()))
+    return UnconvincingReply("the reply is not an S3 listing");
+  return outcome;
 }
 
-class MultipartUpload final : public Upload {
- public:
-  MultipartUpload(Aws::S3::S3Client& client, std::string url) : client_(client), url_(std::move(url)) {}
-
-  // If this fails too, the bucket's lifecycle rule has to drop the parts.
-  ~MultipartUpload() override {
-    if (!id_.empty())
-      client_.AbortMultipartUpload(RequestFor<model::AbortMultipartUploadRequest>(url_).WithUploadId(id_));
-  }
-
-  void Append(std::string_view bytes) override {
-    while (!bytes.empty()) {
-      const size_t part_bytes = kFirstPartBytes << (parts_.GetParts().size() / kPartsPerDoubling);
-      const std::string_view piece = bytes.substr(0, part_bytes - pending_.size());
-      pending_ += piece;
-      bytes.remove_prefix(piece.size());
-      if (pending_.size() == part_bytes) SendPart();
-    }
-  }
-
-  void Finish() override {
-    if (id_.empty()) {
-      ResultOf(client_.PutObject(PutRequest(url_, pending_)), "write", url_);
-      return;
-    }
-    if (!pending_.empty()) SendPart();
-    auto request = RequestFor<model::CompleteMultipartUploadRequest>(url_);
-    ResultOf(client_.CompleteMultipartUpload(request.WithUploadId(id_).WithMultipartUpload(parts_)), "write",
-             url_);
-    id_.clear();
-  }
-
- private:
-  void SendPart() {
-    if (id_.empty()) {
-      const auto request = RequestFor<model::CreateMultipartUploadRequest>(url_);
-      id_ = ResultOf(client_.CreateMultipartUpload(request), "write", url_).GetUploadId();
-    }
-    const int number = static_cast<int>(parts_.GetParts().size()) + 1;
-    auto request = RequestFor<model::UploadPartRequest>(url_);
-    request.WithUploadId(id_).WithPartNumber(number).SetBody(std::make_shared<Body>(pending_));
-    const auto result = ResultOf(client_.UploadPart(request), "write", url_);
-    parts_.AddParts(model::CompletedPart().WithPartNumber(number).WithETag(result.GetETag()));
-    pending_.clear();
-  }
-
-  Aws::S3::S3Client& client_;
-  std::string url_;
-  std::string id_;
-  std::string pending_;
-  model::CompletedMultipartUpload parts_;
-};
-
 // One page of a listing, with paths relative to the folder. A path that is empty or ends in a slash is a
-// subfolder, or an object that some tool made to stand for a folder.
+// subfolder, or an object that some tool made to stand for a folder. "//" makes a folder with an empty name.
 using Page = std::vector<ObjectInfo>;
 
 class S3Store final : public Store {
@@ -187,15 +67,16 @@ class S3Store final : public Store {
   std::vector<std::string> ListNames(const std::string& folder) override {
     std::set<std::string> names;
     ListPages(folder, /*shallow=*/true, [&](const Page& page) {
-      for (const ObjectInfo& object : page) names.insert(object.url.substr(0, object.url.find('/')));
+      for (const ObjectInfo& object : page) {
+        if (!object.url.empty()) names.insert(object.url.substr(0, object.url.find('/')));
+      }
     });
-    names.erase("");
     return {names.begin(), names.end()};
   }
 
   std::optional<ObjectInfo> Stat(const std::string& url) override {
-    if (Location(url).key.empty()) return std::nullopt;
-    auto outcome = client_->HeadObject(RequestFor<model::HeadObjectRequest>(url));
+    if (S3Location(url).key.empty()) return std::nullopt;
+    auto outcome = Find(retries_.WasOverloadedLately(), [&] { return Head(url); });
     if (IsMissing(outcome)) return std::nullopt;
     const auto result = ResultOf(std::move(outcome), "read", url);
     return ObjectInfo{url, static_cast<uint64_t>(result.GetContentLength()), VersionOf(result.GetETag()),
@@ -203,64 +84,69 @@ class S3Store final : public Store {
   }
 
   std::optional<std::string> Get(const std::string& url) override {
-    if (Location(url).key.empty()) return std::nullopt;
-    auto outcome = client_->GetObject(RequestFor<model::GetObjectRequest>(url));
+    if (S3Location(url).key.empty()) return std::nullopt;
+    std::string bytes;
+    auto outcome = Find(retries_.WasOverloadedLately(), [&] {
+      bytes.clear();
+      return Download(
+          RequestFor<model::GetObjectRequest>(url),
+          [&](const HttpResponse& reply) {
+            if (!reply.HasHeader("content-length")) return;
+            const uint64_t size = std::strtoull(reply.GetHeader("content-length").c_str(), nullptr, 10);
+            bytes.reserve(std::min(size, kMaxPutBytes));
+          },
+          [&](std::string_view piece) { bytes += piece; });
+    });
     if (IsMissing(outcome)) return std::nullopt;
-    std::ostringstream bytes;
-    bytes << ResultOf(std::move(outcome), "read", url).GetBody().rdbuf();
-    return std::move(bytes).str();
+    ResultOf(std::move(outcome), "read", url);
+    return bytes;
   }
 
   void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {
     if (out.empty()) return;  // HTTP has no empty range.
-    auto request = RequestFor<model::GetObjectRequest>(object.url);
-    request.SetRange(std::format("bytes={}-{}", offset, offset + out.size() - 1));
-    request.SetIfMatch(std::format("\"{}\"", object.version));
-    request.SetResponseStreamFactory([out] { return Aws::New<Reply>("nearjoin", out); });
-    auto outcome = client_->GetObject(request);
-    if (IsMissing(outcome) || HasStatus(outcome, HttpResponseCode::PRECONDITION_FAILED) ||
-        HasStatus(outcome, HttpResponseCode::REQUESTED_RANGE_NOT_SATISFIABLE)) {
-      throw ChangedError(object);
-    }
-    const auto result = ResultOf(std::move(outcome), "read", object.url);
-    // Some servers ignore If-Match.
-    if (VersionOf(result.GetETag()) != object.version || offset + out.size() > object.size)
-      throw ChangedError(object);
-    if (static_cast<const Reply&>(result.GetBody()).received() != out.size()) {
-      throw Error(ErrorKind::kUnavailable, std::format("the store sent the wrong range of {}", object.url),
-                  "try again");
+    if (offset + out.size() > object.size) throw ChangedError(object);
+    // A transfer that breaks off goes on from where it stopped, for as long as there is progress.
+    for (size_t done = 0; done < out.size();) {
+      const size_t done_before = done;
+      auto outcome = Find(/*doubt_absence=*/true, [&] { return ReadRest(object, offset, out, done); });
+      if (IsMissing(outcome) || HasStatus(outcome, 412) || HasStatus(outcome, 416))
+        throw ChangedError(object);
+      if (done == done_before) ResultOf(std::move(outcome), "read", object.url);
     }
   }
 
   void Put(const std::string& url, std::string_view bytes) override {
     if (bytes.size() <= kMaxPutBytes) {
-      ResultOf(client_->PutObject(PutRequest(url, bytes)), "write", url);
+      PutS3Object(session_, url, bytes, IfExists::kReplace);
       return;
     }
-    MultipartUpload upload(*client_, url);
-    upload.Append(bytes);
-    upload.Finish();
+    const auto upload = StartUpload(url);
+    upload->Append(bytes);
+    upload->Finish();
   }
 
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
-    auto outcome = client_->PutObject(PutRequest(url, bytes).WithIfNoneMatch("*"));
-    if (HasStatus(outcome, HttpResponseCode::PRECONDITION_FAILED)) return false;
-    ResultOf(std::move(outcome), "write", url);
-    return true;
+    for (int round = 0; round < kRounds; ++round) {
+      if (PutS3Object(session_, url, bytes, IfExists::kKeep)) return true;
+      // The refusal may have been for a write that was under way, even our own, and that then failed.
+      if (Stat(url)) return false;
+    }
+    throw S3Failure("write", url, UnconvincingReply("the store says that it exists, and cannot find it"));
   }
 
   std::unique_ptr<Upload> StartUpload(const std::string& url) override {
-    return std::make_unique<MultipartUpload>(*client_, url);
+    return StartS3Upload(session_, url);
   }
 
   void Delete(const std::string& url) override {
-    auto outcome = client_->DeleteObject(RequestFor<model::DeleteObjectRequest>(url));
+    auto outcome =
+        retries_.Run([&] { return client_.DeleteObject(RequestFor<model::DeleteObjectRequest>(url)); });
     if (!IsMissing(outcome)) ResultOf(std::move(outcome), "delete", url);
   }
 
   // A page has at most the 1,000 keys that one request may delete.
   void DeleteFolder(const std::string& folder) override {
-    const Location location(folder + "/");
+    const S3Location location(folder + "/");
     ListPages(folder, /*shallow=*/false, [&](const Page& page) {
       if (page.empty()) return;
       model::Delete keys;
@@ -270,28 +156,87 @@ class S3Store final : public Store {
       request.WithBucket(location.bucket)
           .WithDelete(keys.WithQuiet(true))
           .SetChecksumAlgorithm(model::ChecksumAlgorithm::CRC32);
-      const auto result = ResultOf(client_->DeleteObjects(request), "delete", folder);
+      const auto result =
+          ResultOf(retries_.Run([&] { return client_.DeleteObjects(request); }), "delete", folder);
       // The reply is a success even if keys failed. Alone, each one gets its retries and its message.
       for (const auto& failed : result.GetErrors())
         Delete(std::format("{}{}/{}", kS3Scheme, location.bucket, failed.GetKey()));
     });
   }
 
+  uint64_t TimesOverloaded() const override { return retries_.times_overloaded(); }
+
  private:
+  // An overloaded server may answer 404 for an object that it has, so that answer can be put to the test.
+  template <typename Attempt>
+  auto Find(bool doubt_absence, const Attempt& attempt) -> decltype(attempt()) {
+    auto outcome = retries_.Run(attempt);
+    if (!doubt_absence || !IsMissing(outcome)) return outcome;
+    retries_.PauseAfter(UnconvincingReply("the object seems to be missing"), /*failures=*/2);
+    return retries_.Run(attempt);
+  }
+
+  // The reply to a HEAD has no body, so wrong keys and an expired token look alike. A GET tells them apart.
+  model::HeadObjectOutcome Head(const std::string& url) {
+    auto head = RequireETag(client_.HeadObject(RequestFor<model::HeadObjectRequest>(url)));
+    if (!HasStatus(head, 400) && !HasStatus(head, 403)) return head;
+    const auto get = client_.GetObject(RequestFor<model::GetObjectRequest>(url).WithRange("bytes=0-0"));
+    if (get.IsSuccess() || HasStatus(get, 416))
+      return UnconvincingReply("a HEAD was refused, and a GET was not");
+    return get.GetError();
+  }
+
+  model::GetObjectOutcome Download(model::GetObjectRequest request,
+                                   const std::function<void(const HttpResponse&)>& on_headers,
+                                   const std::function<void(std::string_view)>& on_bytes) {
+    request.SetHeadersReceivedEventHandler(
+        [&](const Aws::Http::HttpRequest*, const HttpResponse* reply) { on_headers(*reply); });
+    request.SetResponseStreamFactory([&] { return Aws::New<ReplyBody>("nearjoin", on_bytes); });
+    auto outcome = RequireETag(client_.GetObject(request));
+    // Such as a proxy's own page, while the server behind it is away.
+    if (HasStatus(outcome, 404) && outcome.GetError().GetExceptionName().empty())
+      return UnconvincingReply("status 404 came with no S3 error");
+    return outcome;
+  }
+
+  // Asks for the part of `out` after the first `done` bytes, and adds what arrives to `done`.
+  model::GetObjectOutcome ReadRest(const ObjectInfo& object, uint64_t offset, std::span<char> out,
+                                   size_t& done) {
+    const std::string range = std::format("{}-{}", offset + done, offset + out.size() - 1);
+    auto request = RequestFor<model::GetObjectRequest>(object.url);
+    request.WithRange("bytes=" + range).SetIfMatch(std::format("\"{}\"", object.version));
+    // Some servers ignore If-Match, and some Range.
+    bool is_wanted = false;
+    const bool wants_all = out.size() - done == object.size;
+    auto outcome = Download(
+        std::move(request),
+        [&](const HttpResponse& reply) {
+          const auto header = [&](const char* name) {
+            return reply.HasHeader(name) ? reply.GetHeader(name) : "";
+          };
+          is_wanted = VersionOf(header("etag")) == object.version &&
+                      (header("content-range").starts_with(std::format("bytes {}/", range)) ||
+                       (wants_all && header("content-length") == std::to_string(object.size)));
+        },
+        [&](std::string_view piece) {
+          if (is_wanted) done += piece.copy(out.data() + done, out.size() - done);
+        });
+    if (done == out.size()) return model::GetObjectResult();
+    if (!outcome.IsSuccess()) return outcome;
+    if (VersionOf(outcome.GetResult().GetETag()) != object.version) throw ChangedError(object);
+    return UnconvincingReply("the store sent the wrong range");
+  }
+
   void ListPages(const std::string& folder, bool shallow, const std::function<void(Page&)>& take) {
-    const Location location(folder + "/");
+    const S3Location location(folder + "/");
     model::ListObjectsV2Request request;
     // XML cannot carry every key as it is.
     request.WithBucket(location.bucket).WithPrefix(location.key).SetEncodingType(model::EncodingType::url);
     if (shallow) request.SetDelimiter("/");
     // Only IsTruncated tells the end: a page before it may be short, or empty.
     for (bool more = true; more;) {
-      const auto result = ResultOf(client_->ListObjectsV2(request), "list", folder);
-      // The SDK takes any XML for a listing, such as a proxy's page, and finds no keys in it.
-      if (result.GetName().empty()) {
-        throw Error(ErrorKind::kUnavailable, std::format("the reply for {} is not an S3 listing", folder),
-                    "check AWS_ENDPOINT_URL");
-      }
+      const auto result = ResultOf(
+          retries_.Run([&] { return RequireListing(client_.ListObjectsV2(request)); }), "list", folder);
       const auto relative = [&](const std::string& key) {
         const bool is_encoded = result.GetEncodingType() == model::EncodingType::url;
         return (is_encoded ? Aws::Utils::StringUtils::URLDecode(key.c_str()) : key)
@@ -310,7 +255,9 @@ class S3Store final : public Store {
     }
   }
 
-  std::unique_ptr<Aws::S3::S3Client> client_ = MakeS3Client();
+  S3Session session_;
+  Aws::S3::S3Client& client_ = *session_.client;
+  Retries& retries_ = session_.retries;
 };
 
 }  // namespace

@@ -17,14 +17,17 @@ namespace {
 
 using Segments = std::vector<std::string_view>;
 
+// An S3 key may hold "//", which counts as one slash.
 Segments SegmentsBelow(const std::string& root, const std::string& url) {
-  return arrow::internal::SplitString(std::string_view(url).substr(root.size() + 1), '/');
+  Segments segments = arrow::internal::SplitString(std::string_view(url).substr(root.size() + 1), '/');
+  std::erase(segments, "");
+  return segments;
 }
 
 // What writers and desktops leave beside the data.
 bool IsHidden(std::string_view name) {
   if (name.starts_with('_')) return name.find('=') == std::string_view::npos;
-  return name.empty() || name.starts_with('.') || name.ends_with(".crc") || name.ends_with("_$folder$") ||
+  return name.starts_with('.') || name.ends_with(".crc") || name.ends_with("_$folder$") ||
          name == "Thumbs.db" || name == "desktop.ini";
 }
 
@@ -46,12 +49,12 @@ std::vector<ObjectInfo> ListGlob(Store& store, const std::string& root, const st
   std::vector<std::string> names = store.ListNames(root);
   if (std::ranges::binary_search(names, "_delta_log")) RefuseFilesOfDelta(glob, root);
   std::erase_if(names, [&](const std::string& name) {
-    return IsHidden(name) || !Matches(std::span(pattern).first(1), Segments{name});
+    return !name.empty() && (IsHidden(name) || !Matches(std::span(pattern).first(1), Segments{name}));
   });
   std::vector<std::vector<ObjectInfo>> found(names.size());
   pool.ParallelFor(names.size(), [&](size_t i) {
     const std::string url = root + "/" + names[i];
-    const auto file = store.Stat(url);
+    const auto file = names[i].empty() ? std::nullopt : store.Stat(url);
     found[i] = file ? std::vector{*file} : store.List(url);
   });
   std::vector<ObjectInfo> objects;

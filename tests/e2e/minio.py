@@ -93,10 +93,10 @@ class Minio:
     def resume(self):
         self.process.send_signal(signal.SIGCONT)
 
-    def new_bucket(self):
+    def new_bucket(self, **settings):
         """Returns the s3:// URL of an empty bucket."""
         name = f"test-{uuid.uuid4().hex}"
-        self.client.create_bucket(Bucket=name)
+        self.client.create_bucket(Bucket=name, **settings)
         return f"s3://{name}"
 
     @property

@@ -60,6 +60,20 @@ def test_the_store_keeps_its_contract(minio):
     )
 
 
+def test_a_bucket_with_object_lock_takes_puts_and_uploads(minio):
+    bucket = minio.new_bucket(ObjectLockEnabledForBucket=True)
+    rule = {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": 1}}
+    minio.client.put_object_lock_configuration(
+        Bucket=bucket.removeprefix("s3://"),
+        ObjectLockConfiguration={"ObjectLockEnabled": "Enabled", "Rule": rule},
+    )
+    subprocess.run(
+        [BINARY.with_name("store_test"), "--gtest_filter=*PutsGets*/S3:*AnUpload*/S3"],
+        env=os.environ | minio.env | {"NEARJOIN_TEST_BUCKET": bucket},
+        check=True,
+    )
+
+
 def test_one_process_writes_a_table_and_a_file(nearjoin, minio):
     bucket, join = upload_inputs(minio)
     expected = brute_force(QUERIES, BASE, K)

@@ -70,15 +70,86 @@ class S3Faults : public testing::Test {
 
 TEST_F(S3Faults, AConflictIsRetriedUntilSomeoneWins) {
   script = {Refuse(409, "ConditionalRequestConflict"), Refuse(503, "SlowDown"),
-            Refuse(412, "PreconditionFailed")};
+            Refuse(412, "PreconditionFailed"), Answer("theirs")};
   EXPECT_FALSE(store->PutIfAbsent(url, "mine"));
-  EXPECT_EQ(requests, 3);
+  EXPECT_EQ(requests, 4);
+}
+
+TEST_F(S3Faults, ARefusalForAWriteThatThenFailedIsNotAnObject) {
+  script = {Refuse(500, "InternalError"), Refuse(412, "PreconditionFailed"), Refuse(404, "NoSuchKey"),
+            Answer("")};
+  EXPECT_TRUE(store->PutIfAbsent(url, "mine"));
+  EXPECT_EQ(requests, 4);
+}
+
+TEST_F(S3Faults, AnOverloadedStoreMustSayTwiceThatAnObjectIsMissing) {
+  script = {Refuse(404, "NoSuchKey"), Refuse(429, "TooManyRequests"),
+            Answer("there"),          Refuse(404, "NoSuchKey"),
+            Answer("there"),          Refuse(404, "NoSuchKey")};
+  EXPECT_FALSE(store->Stat(url));
+  EXPECT_EQ(requests, 1);
+  EXPECT_EQ(store->Get(url), "there");
+  EXPECT_TRUE(store->Stat(url));
+  EXPECT_FALSE(store->Get(url));
+  EXPECT_EQ(requests, 7);
+}
+
+TEST_F(S3Faults, OneFalseAbsenceIsNotAChangedInput) {
+  script = {Refuse(404, "NoSuchKey"), Answer("0123456789")};
+  EXPECT_EQ(Read(), "2345");
+}
+
+TEST_F(S3Faults, EachSignOfOverloadIsCountedThoughTheCallSucceeds) {
+  EXPECT_EQ(store->TimesOverloaded(), 0);
+  script = {Refuse(429, "TooManyRequests"), Refuse(500, "InternalError"), Refuse(503, "SlowDown"),
+            Refuse(400, "RequestTimeout"), Answer("")};
+  store->Put(url, "mine");
+  EXPECT_EQ(store->TimesOverloaded(), 3);
+}
+
+TEST_F(S3Faults, ARefusedHeadIsJudgedByAGet) {
+  script = {Refuse(403, ""), Refuse(403, "SignatureDoesNotMatch"),
+            Refuse(400, ""), Refuse(400, "ExpiredToken"),
+            Refuse(400, ""), Answer("x"),
+            Answer("four")};
+  EXPECT_THAT([&] { store->Stat(url); }, Fails(ErrorKind::kInput, "SignatureDoesNotMatch"));
+  EXPECT_EQ(store->Stat(url)->size, 4);
+  script = {Refuse(400, "ExpiredToken")};
+  EXPECT_THAT([&] { store->Stat(url); }, Fails(ErrorKind::kUnavailable, "ExpiredToken"));
+}
+
+TEST_F(S3Faults, AProxysPageIsNeitherAnObjectNorItsAbsence) {
+  const auto page = [](int status) -> Handler {
+    return [=](const httplib::Request&, httplib::Response& response) {
+      response.status = status;
+      response.set_content("Back soon", "text/plain");
+    };
+  };
+  script = {page(200), Answer(""),           page(200), page(404),     Answer("record"),
+            page(200), Answer("0123456789"), page(200), Answer("four")};
+  store->Put(url, "mine");
+  EXPECT_EQ(requests, 2);
+  EXPECT_EQ(store->Get(url), "record");
+  EXPECT_EQ(Read(), "2345");
+  EXPECT_EQ(store->Stat(url)->size, 4);
+}
+
+TEST_F(S3Faults, AWriteCarriesItsChecksum) {
+  std::string checksum;
+  script = {[&](const httplib::Request& request, httplib::Response& response) {
+    checksum = request.get_header_value("x-amz-checksum-crc32");
+    Answer("")(request, response);
+  }};
+  store->Put(url, "123456789");
+  EXPECT_EQ(checksum, "y/Q5Jg==");  // 0xCBF43926, the standard check value.
 }
 
 TEST_F(S3Faults, ARetrySendsTheWholeBodyAgain) {
   std::string received;
-  script = {Refuse(500, "InternalError"),
-            [&](const httplib::Request& request, httplib::Response&) { received = request.body; }};
+  script = {Refuse(500, "InternalError"), [&](const httplib::Request& request, httplib::Response& response) {
+              received = request.body;
+              Answer("")(request, response);
+            }};
   store->Put(url, "mine");
   EXPECT_EQ(received, "mine");
 }
@@ -93,17 +164,33 @@ TEST_F(S3Faults, PassingFaultsEndAsUnavailableAndLastingOnesAtOnce) {
   EXPECT_THAT([&] { store->Put(url, ""); }, Fails(ErrorKind::kUnavailable, "StorageFull"));
 }
 
-TEST_F(S3Faults, HalfABodyIsFetchedAgain) {
-  const Handler cut_off = [](const httplib::Request&, httplib::Response& response) {
-    response.set_header("ETag", "\"v1\"");
-    response.set_content_provider(10, "text/plain", [](size_t, size_t, httplib::DataSink& sink) {
-      sink.write("xx", 2);
-      return false;
-    });
-  };
-  script = {cut_off, Answer("0123456789"), cut_off, Answer("0123456789")};
+void SendTwoBytes(const httplib::Request&, httplib::Response& response) {
+  response.set_header("ETag", "\"v1\"");
+  response.set_content_provider(10, "text/plain", [](size_t offset, size_t, httplib::DataSink& sink) {
+    sink.write(&"0123456789"[offset], 2);
+    return false;
+  });
+}
+
+TEST_F(S3Faults, HalfAnObjectIsFetchedAgain) {
+  script = {SendTwoBytes, Answer("abcdefghij")};
+  EXPECT_EQ(store->Get(url), "abcdefghij");
+}
+
+TEST_F(S3Faults, ARangeGoesOnFromWhereItBrokeOff) {
+  std::string range;
+  script = {SendTwoBytes, Refuse(500, "InternalError"),
+            [&](const httplib::Request& request, httplib::Response& response) {
+              range = request.get_header_value("Range");
+              Answer("0123456789")(request, response);
+            }};
   EXPECT_EQ(Read(), "2345");
-  EXPECT_EQ(store->Get(url), "0123456789");
+  EXPECT_EQ(range, "bytes=4-5");
+}
+
+TEST_F(S3Faults, ARangeNeverJoinsTwoVersions) {
+  script = {SendTwoBytes, Answer("9876543210", "\"v2\"")};
+  EXPECT_THAT([&] { Read(); }, Fails(ErrorKind::kInput, "changed"));
 }
 
 TEST_F(S3Faults, AServerThatIgnoresIfMatchIsFoundOut) {
@@ -129,13 +216,33 @@ TEST_F(S3Faults, AReplyThatIsNoListingIsNotAnEmptyFolder) {
   EXPECT_THAT([&] { store->List(url); }, Fails(ErrorKind::kUnavailable, "not an S3 listing"));
 }
 
-TEST_F(S3Faults, AnErrorInsideASuccessfulCompletionIsAnError) {
-  script = {Answer("<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>"),
-            Answer(""), Refuse(200, "InternalError"), Answer("<CompleteMultipartUploadResult/>")};
+TEST_F(S3Faults, AKeyWithTwoSlashesIsListedAndAskedForAsItIs) {
+  std::string path;
+  script = {
+      Answer("<ListBucketResult><Name>bucket</Name><Contents><Key>folder/</Key></Contents>"
+             "<Contents><Key>folder//a</Key></Contents></ListBucketResult>")};
+  EXPECT_THAT(store->List(url), ElementsAre(Field(&ObjectInfo::url, url + "//a")));
+  EXPECT_THAT(store->ListNames(url), ElementsAre(""));
+  script = {[&](const httplib::Request& request, httplib::Response& response) {
+    path = request.path;
+    Answer("")(request, response);
+  }};
+  store->Get(url + "//a");
+  EXPECT_EQ(path, "/bucket/folder//a");
+}
+
+TEST_F(S3Faults, AnUploadIsCompleteOnlyOnceTheStoreNamesTheObject) {
+  script = {Answer(""),
+            Answer("<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>"),
+            Answer(""),
+            Refuse(200, "InternalError"),
+            Answer(""),
+            Answer("<CompleteMultipartUploadResult/>"),
+            Answer("<CompleteMultipartUploadResult><ETag>e</ETag></CompleteMultipartUploadResult>")};
   const auto upload = store->StartUpload(url);
   upload->Append(std::string(size_t{16} << 20, 'x'));
   upload->Finish();
-  EXPECT_EQ(requests, 4);
+  EXPECT_EQ(requests, script.size());
 }
 
 }  // namespace

@@ -1,0 +1,60 @@
+// What the S3 store's reads and writes share.
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "store/s3_client.h"
+#include "store/s3_errors.h"
+#include "store/s3_retries.h"
+#include "store/url.h"
+
+namespace nearjoin {
+
+struct S3Session {
+  std::unique_ptr<Aws::S3::S3Client> client = MakeS3Client();
+  Retries retries;
+};
+
+struct S3Location {
+  explicit S3Location(const std::string& url) {
+    const size_t slash = std::min(url.find('/', kS3Scheme.size()), url.size());
+    bucket = url.substr(kS3Scheme.size(), slash - kS3Scheme.size());
+    key = url.substr(std::min(slash + 1, url.size()));
+  }
+
+  std::string bucket;
+  std::string key;
+};
+
+template <typename Request>
+Request RequestFor(const std::string& url) {
+  const S3Location location(url);
+  Request request;
+  request.SetBucket(location.bucket);
+  request.SetKey(location.key);
+  return request;
+}
+
+template <typename Outcome>
+auto ResultOf(Outcome outcome, std::string_view action, const std::string& url) {
+  if (!outcome.IsSuccess()) throw S3Failure(action, url, outcome.GetError());
+  return std::move(outcome.GetResult());
+}
+
+template <typename Outcome>
+bool HasStatus(const Outcome& outcome, int status) {
+  return !outcome.IsSuccess() && StatusOf(outcome.GetError()) == status;
+}
+
+// Status 200 proves little. A proxy may send it, and S3 sends it before it has completed an upload.
+// Only an ETag shows that there is an object.
+template <typename Outcome>
+Outcome RequireETag(Outcome outcome) {
+  if (outcome.IsSuccess() && outcome.GetResult().GetETag().empty())
+    return UnconvincingReply("the store's reply has no ETag");
+  return outcome;
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,131 @@
+#include "store/s3_upload.h"
+
+#include <aws/core/utils/HashingUtils.h>
+#include <aws/core/utils/crypto/CRC32.h>
+#include <aws/s3/model/AbortMultipartUploadRequest.h>
+#include <aws/s3/model/CompleteMultipartUploadRequest.h>
+#include <aws/s3/model/CreateMultipartUploadRequest.h>
+#include <aws/s3/model/PutObjectRequest.h>
+#include <aws/s3/model/UploadPartRequest.h>
+
+#include "base/arithmetic.h"
+#include "store/s3_streams.h"
+
+namespace nearjoin {
+namespace {
+
+namespace model = Aws::S3::Model;
+
+constexpr size_t kFirstPartBytes = 16 * kMiB;
+// Parts double in size after this many, so that the largest object fits S3's 10,000 parts.
+constexpr size_t kPartsPerDoubling = 1000;
+
+std::string ChecksumOf(std::string_view bytes) {
+  Aws::Utils::Crypto::CRC32 crc;
+  crc.Update(reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data())), bytes.size());
+  return Aws::Utils::HashingUtils::Base64Encode(crc.GetHash().GetResult());
+}
+
+// The SDK's own setter would move the checksum to a trailer of a chunked body, which fewer servers can read.
+template <typename Request>
+Request RequestToWrite(const std::string& url, std::string_view bytes, const std::string& checksum) {
+  auto request = RequestFor<Request>(url);
+  request.SetBody(std::make_shared<RequestBody>(bytes));
+  request.SetAdditionalCustomHeaderValue("x-amz-sdk-checksum-algorithm", "CRC32");
+  request.SetAdditionalCustomHeaderValue("x-amz-checksum-crc32", checksum);
+  return request;
+}
+
+class MultipartUpload final : public Upload {
+ public:
+  MultipartUpload(S3Session& session, std::string url) : session_(session), url_(std::move(url)) {}
+
+  // If this fails too, the bucket's lifecycle rule has to drop the parts.
+  ~MultipartUpload() override {
+    if (id_.empty()) return;
+    const auto request = RequestFor<model::AbortMultipartUploadRequest>(url_).WithUploadId(id_);
+    session_.retries.Run([&] { return session_.client->AbortMultipartUpload(request); });
+  }
+
+  void Append(std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const size_t part_bytes = kFirstPartBytes << (parts_.GetParts().size() / kPartsPerDoubling);
+      const std::string_view piece = bytes.substr(0, part_bytes - pending_.size());
+      bytes.remove_prefix(piece.size());
+      if (piece.size() == part_bytes) {
+        SendPart(piece);
+      } else if (pending_.append(piece).size() == part_bytes) {
+        SendPart(pending_);
+        pending_.clear();
+      }
+    }
+  }
+
+  void Finish() override {
+    if (id_.empty()) {
+      PutS3Object(session_, url_, pending_, IfExists::kReplace);
+      return;
+    }
+    if (!pending_.empty()) SendPart(pending_);
+    auto request = RequestFor<model::CompleteMultipartUploadRequest>(url_);
+    request.WithUploadId(id_).SetMultipartUpload(parts_);
+    Write([&] { return RequireETag(session_.client->CompleteMultipartUpload(request)); });
+    id_.clear();
+  }
+
+ private:
+  template <typename Attempt>
+  auto Write(const Attempt& attempt) -> std::remove_reference_t<decltype(attempt().GetResult())> {
+    return ResultOf(session_.retries.Run(attempt), "write", url_);
+  }
+
+  void Begin() {
+    auto request = RequestFor<model::CreateMultipartUploadRequest>(url_);
+    request.SetChecksumAlgorithm(model::ChecksumAlgorithm::CRC32);
+    const auto attempt = [&]() -> model::CreateMultipartUploadOutcome {
+      auto outcome = session_.client->CreateMultipartUpload(request);
+      if (outcome.IsSuccess() && outcome.GetResult().GetUploadId().empty())
+        return UnconvincingReply("the store's reply names no upload");
+      return outcome;
+    };
+    id_ = Write(attempt).GetUploadId();
+  }
+
+  void SendPart(std::string_view bytes) {
+    if (id_.empty()) Begin();
+    const int number = static_cast<int>(parts_.GetParts().size()) + 1;
+    const std::string checksum = ChecksumOf(bytes);
+    const auto result = Write([&] {
+      auto request = RequestToWrite<model::UploadPartRequest>(url_, bytes, checksum);
+      return RequireETag(session_.client->UploadPart(request.WithUploadId(id_).WithPartNumber(number)));
+    });
+    parts_.AddParts(
+        model::CompletedPart().WithPartNumber(number).WithETag(result.GetETag()).WithChecksumCRC32(checksum));
+  }
+
+  S3Session& session_;
+  std::string url_;
+  std::string id_;
+  std::string pending_;
+  model::CompletedMultipartUpload parts_;
+};
+
+}  // namespace
+
+bool PutS3Object(S3Session& session, const std::string& url, std::string_view bytes, IfExists if_exists) {
+  const std::string checksum = ChecksumOf(bytes);
+  auto outcome = session.retries.Run([&] {
+    auto request = RequestToWrite<model::PutObjectRequest>(url, bytes, checksum);
+    if (if_exists == IfExists::kKeep) request.SetIfNoneMatch("*");
+    return RequireETag(session.client->PutObject(request));
+  });
+  if (if_exists == IfExists::kKeep && HasStatus(outcome, 412)) return false;
+  ResultOf(std::move(outcome), "write", url);
+  return true;
+}
+
+std::unique_ptr<Upload> StartS3Upload(S3Session& session, const std::string& url) {
+  return std::make_unique<MultipartUpload>(session, url);
+}
+
+}  // namespace nearjoin

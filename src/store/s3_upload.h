@@ -1,0 +1,20 @@
+// Writes to S3. Each request carries a checksum of its bytes, which a bucket with Object Lock demands.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "store/s3_calls.h"
+#include "store/store.h"
+
+namespace nearjoin {
+
+enum class IfExists { kReplace, kKeep };
+
+// Writes the object in one request. False if the store says that it has kept an existing one.
+bool PutS3Object(S3Session& session, const std::string& url, std::string_view bytes, IfExists if_exists);
+
+std::unique_ptr<Upload> StartS3Upload(S3Session& session, const std::string& url);
+
+}  // namespace nearjoin
