@@ -8,6 +8,7 @@
 #include <iostream>
 
 #include "plan/status.h"
+#include "table/file/file_errors.h"
 
 namespace nearjoin {
 namespace {
@@ -25,6 +26,22 @@ void WarnOfSkippedRows(const Report& report) {
     spdlog::warn("{} row {}: {}", row.file(), row.row(), row.cause());
 }
 
+std::string DescribeColumns(const std::string& vector, bool has_ids, const std::string& id) {
+  return std::format("vectors from {} and ids from {}", table::Quote(vector),
+                     has_ids ? table::Quote(id) : "their positions");
+}
+
+// Columns may have been chosen unasked, and a wrong choice would otherwise go unseen.
+void NameColumns(const Report& report, Console& console) {
+  const std::string queries =
+      DescribeColumns(report.query_vector_column(), report.has_query_id_column(), report.query_id_column());
+  const std::string base =
+      DescribeColumns(report.base_vector_column(), report.has_base_id_column(), report.base_id_column());
+  if (queries == base && report.has_base_vector_column()) return console.Say("Both tables took {}.", base);
+  if (report.has_query_vector_column()) console.Say("The queries took {}.", queries);
+  if (report.has_base_vector_column()) console.Say("The base took {}.", base);
+}
+
 void Summarize(const JobStatus& status, Console& console) {
   const Report& report = status.report();
   const std::string version = report.has_version() ? std::format(" (version {})", report.version()) : "";
@@ -34,6 +51,7 @@ void Summarize(const JobStatus& status, Console& console) {
     console.Say("Joined {} queries with {} base rows in {} ({}).", FormatCount(report.queries()),
                 FormatCount(report.base_rows()), FormatSeconds(report.seconds()), report.method());
   }
+  NameColumns(report, console);
   if (const Recall& recall = report.recall(); recall.sample_queries() > 0) {
     console.Say("Recall is {:.3f} on {} held-out queries, and {:.3f} for their worst tenth.", recall.mean(),
                 FormatCount(recall.sample_queries()), recall.worst_tenth());

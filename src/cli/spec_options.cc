@@ -49,6 +49,13 @@ class Group {
     return command_.add_option(name, field, help)->type_name(placeholder)->group(heading_);
   }
 
+  void Paths(const std::string& name, const std::string& help, TableSpec& table) {
+    Option<Names>(name, "PATH", help, [&table](const Names& urls) {
+      table.set_url(urls.front());
+      table.mutable_more_urls()->Assign(urls.begin() + 1, urls.end());
+    })->transform(Url());
+  }
+
   void Columns(const std::string& name, const std::string& help,
                google::protobuf::RepeatedPtrField<std::string>& field) {
     Option<Names>(name, "COLUMN,...", help,
@@ -69,9 +76,7 @@ class Group {
 void AddBaseOutputAndMetric(Group& job, JobSpec& spec, const std::string& output_help) {
   static const std::map<std::string, JobSpec::Metric> kMetrics = {
       {"cosine", JobSpec::COSINE}, {"dot", JobSpec::DOT}, {"l2", JobSpec::L2}};
-  job.Text("--base", "TABLE", "The rows to search: a file, a folder, a glob or a Delta table",
-           *spec.mutable_base()->mutable_url())
-      ->transform(Url());
+  job.Paths("--base", "The rows to search: files, folders and globs, or a Delta table", *spec.mutable_base());
   job.Text("--out", "PATH", output_help, *spec.mutable_out())->transform(Url());
   job.Option<std::string>("--metric", "cosine|l2|dot", "How vectors are compared (default: cosine)",
                           [&spec](const std::string& name) { spec.set_metric(kMetrics.at(name)); })
@@ -143,16 +148,16 @@ void AddTuningOptions(CLI::App& command, Tuning& tuning) {
 void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   spec.set_k(kDefaultK);
   Group job(command, "Job");
-  job.Text("--queries", "TABLE", "The rows to find neighbours for, in any form that --base takes",
-           *spec.mutable_queries()->mutable_url())
-      ->transform(Url());
+  job.Paths("--queries", "The rows to find neighbours for, in any form that --base takes",
+            *spec.mutable_queries());
   AddBaseOutputAndMetric(job, spec, "A Delta table or, without --cluster, one file ending in .parquet");
   job.Number("-k", std::format("Neighbours for each query (default: {})", kDefaultK), spec, &JobSpec::set_k)
       ->transform(AtLeastOne());
   AddInputOptions(command, {{"query", spec.mutable_queries()}, {"base", spec.mutable_base()}});
 
   Group matching(command, "Matching");
-  matching.Columns("--match-on", "Look only among rows with equal values in these columns",
+  matching.Columns("--match-on",
+                   "Look only among rows with equal values in these columns; QUERY=BASE names two",
                    *spec.mutable_match_on());
   matching.Flag("--exclude-self", "Skip base rows whose id equals the query's",
                 [&spec] { spec.set_exclude_self(true); });

@@ -11,7 +11,28 @@
 namespace nearjoin::delta {
 namespace {
 
-State::Files::key_type FileKey(const Json& file) {
+// One spelling for all the ways in which a log can name a file: relative to the table if it lies there.
+std::string PlainPath(const std::string& table_url, const std::string& encoded) {
+  std::string path = DecodePath(encoded);
+  if (!HasScheme(encoded) && !path.starts_with('/') && path.find("./") == std::string::npos &&
+      path.find("//") == std::string::npos) {
+    return path;
+  }
+  try {
+    path = ResolvePath(table_url, encoded);
+  } catch (const Error&) {
+    return path;  // A file in a store that cannot be read is no fault once it has been removed.
+  }
+  if (!IsWithin(path, table_url)) {
+    // Writers may reach the table by way of different symbolic links.
+    const std::string table = FollowLinks(table_url);
+    const std::string target = FollowLinks(path);
+    return !table.empty() && target.starts_with(table + "/") ? target.substr(table.size() + 1) : path;
+  }
+  return path.substr(std::min(path.size(), table_url.size() + 1));
+}
+
+State::Files::key_type FileKey(const std::string& table_url, const Json& file) {
   std::string vector_id;
   if (const auto vector = file.find("deletionVector"); vector != file.end()) {
     vector_id =
@@ -19,7 +40,7 @@ State::Files::key_type FileKey(const Json& file) {
     if (const Json offset = vector->value("offset", Json()); !offset.is_null())
       vector_id += "@" + offset.dump();
   }
-  return {DecodePath(file.at("path").get<std::string>()), vector_id};
+  return {PlainPath(table_url, file.at("path")), vector_id};
 }
 
 // Brackets inside strings do not count.
@@ -54,12 +75,12 @@ void State::Apply(const std::string& kind, Json fields) {
     const auto application = fields.at("appId").get<std::string>();
     transactions[application] = std::move(fields);
   } else if (kind == "add" && detail != Detail::kMetadata) {
-    const auto key = FileKey(fields);
+    const auto key = FileKey(url, fields);
     if (detail == Detail::kFiles) fields.erase("stats");
     tombstones.erase(key);
     files[key] = std::move(fields);
   } else if (kind == "remove" && detail != Detail::kMetadata) {
-    const auto key = FileKey(fields);
+    const auto key = FileKey(url, fields);
     files.erase(key);
     if (detail == Detail::kEverything && !IsWithin(key.first, kDataRoot)) tombstones[key] = std::move(fields);
   }

@@ -24,13 +24,15 @@ enum class Detail {
 };
 
 struct State {
-  // A data file is known by its decoded path together with its deletion vector.
+  // A data file is known by its decoded path, relative to the table if it lies there, together with its
+  // deletion vector.
   using Files = std::map<std::pair<std::string, std::string>, Json>;
 
   void Apply(const std::string& kind, Json fields);
   std::map<std::string, std::string> Properties() const;
 
   Detail detail = Detail::kEverything;
+  std::string url;  // Of the table.
   int64_t version = -1;
   Json protocol;
   Json metadata;

@@ -22,12 +22,19 @@ struct File {
   uint64_t deleted_rows = 0;
 };
 
+// How the columns of a data file are found. Under kName and kId, the metadata of each field of the schema, at
+// any depth, has these two keys.
+enum class ColumnMapping { kNone, kName, kId };
+inline constexpr const char* kPhysicalNameKey = "delta.columnMapping.physicalName";
+inline constexpr const char* kFieldIdKey = "delta.columnMapping.id";
+
 struct Table {
   int64_t version = 0;
   std::shared_ptr<arrow::Schema> schema;  // Partition columns included.
   std::vector<std::string> partition_columns;
   std::map<std::string, std::string> properties;
   std::vector<File> files;  // In byte order of URL.
+  ColumnMapping column_mapping = ColumnMapping::kNone;
 };
 
 // The latest version or the named one; empty if `url` has no Delta log.

@@ -135,7 +135,7 @@ std::optional<State> Replay(Store& store, const std::string& url, Detail detail,
   const int64_t target = version.value_or(listing.latest());
   if (target < 0 || target > listing.latest()) throw MissingVersionError(url, target, listing);
 
-  State state{.detail = detail};
+  State state{.detail = detail, .url = url};
   if (auto checkpoint = listing.checkpoints.upper_bound(target); checkpoint != listing.checkpoints.begin()) {
     --checkpoint;
     LoadCheckpoint(store, log, checkpoint->second, state);

@@ -12,6 +12,7 @@
 #include "planner/planner.h"
 #include "store/url.h"
 #include "table/listing.h"
+#include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
@@ -27,7 +28,10 @@ Plan RequireSameJob(Plan earlier, const JobSpec& spec) {
 
 // Such an output would replace an input file, or spoil the table for its next reader.
 void RequireOutsideInputs(const JobSpec& spec) {
-  for (const std::string& input : {spec.queries().url(), spec.base().url(), spec.index()}) {
+  std::vector<std::string> inputs = UrlsOf(spec.queries());
+  std::ranges::copy(UrlsOf(spec.base()), std::back_inserter(inputs));
+  inputs.push_back(spec.index());
+  for (const std::string& input : inputs) {
     if (input.empty()) continue;
     const std::string target = FollowLinks(input);
     if (table::WouldTakeIn(input, spec.out()) ||

@@ -1,5 +1,7 @@
 #include "job/commit.h"
 
+#include <arrow/type.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -12,6 +14,7 @@
 #include "plan/status.h"
 #include "store/url.h"
 #include "table/parquet_writer.h"
+#include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
@@ -58,6 +61,15 @@ JobStatus PublishOutcome(Store& store, const Plan& plan, const Outcome& outcome,
   return status;
 }
 
+void NameColumns(const Plan& plan, Report& report) {
+  const Snapshot& queries = plan.queries();
+  const Snapshot& base = plan.base();
+  if (queries.has_ids()) report.set_query_id_column(AttributeSchema(queries)->field(0)->name());
+  if (!queries.vector_column().empty()) report.set_query_vector_column(queries.vector_column());
+  if (base.has_ids()) report.set_base_id_column(AttributeSchema(base)->field(0)->name());
+  if (!base.vector_column().empty()) report.set_base_vector_column(base.vector_column());
+}
+
 }  // namespace
 
 JobStatus StatusOf(const Plan& plan) {
@@ -70,6 +82,7 @@ JobStatus StatusOf(const Plan& plan) {
   if (plan.spec().approx() && !plan.has_approx()) *report.mutable_recall() = FullRecall();
   report.set_queries(plan.queries().rows());
   report.set_base_rows(plan.base().rows());
+  NameColumns(plan, report);
   report.set_workers(plan.fleet().workers());
   report.set_stripes(plan.layout().stripes());
   report.set_copies(plan.layout().copies());

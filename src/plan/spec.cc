@@ -23,6 +23,10 @@ void ValidateJoin(const JobSpec& spec) {
   Refuse(by_distance && spec.has_min_score(), "--min-score does not apply to l2", "use --max-distance");
   Refuse(!by_distance && spec.has_max_distance(), "--max-distance applies only to l2", "use --min-score");
   Refuse(std::isnan(spec.min_score()), "--min-score is not a number");
+  Refuse(spec.metric() == JobSpec::COSINE && spec.min_score() > 1,
+         std::format("no cosine reaches --min-score {}", spec.min_score()),
+         "a cosine is from -1 to 1, so 90% is written 0.9");
+  Refuse(spec.min_score() == std::numeric_limits<double>::infinity(), "no score reaches --min-score inf");
   Refuse(!(spec.max_distance() >= 0), "--max-distance must be 0 or more");
 
   for (const std::string& key : spec.match_on()) {

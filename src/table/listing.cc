@@ -1,20 +1,24 @@
 #include "table/listing.h"
 
-#include <arrow/util/string.h>
-#include <arrow/util/uri.h>
 #include <fnmatch.h>
 
 #include <algorithm>
-#include <charconv>
 #include <format>
+#include <set>
 #include <span>
 
 #include "delta/log.h"
 #include "store/url.h"
+#include "table/managed_tables.h"
+#include "table/partitions.h"
+#include "table/paths.h"
+#include "table/saved_datasets.h"
+#include "table/snapshot.h"
 
 namespace nearjoin::table {
 namespace {
 
+<<<<<<< HEAD
 using Segments = std::vector<std::string_view>;
 
 // An S3 key may hold "//", which counts as one slash.
@@ -30,6 +34,10 @@ bool IsHidden(std::string_view name) {
   return name.starts_with('.') || name.ends_with(".crc") || name.ends_with("_$folder$") ||
          name == "Thumbs.db" || name == "desktop.ini";
 }
+=======
+// On S3, listing a folder is quicker than asking for this many of its objects one by one.
+constexpr size_t kFilesWorthAListing = 64;
+>>>>>>> 0d26f09 (Read no input in a way that could give other rows than were meant)
 
 // A pattern that matches a folder matches everything in it.
 bool Matches(std::span<const std::string_view> pattern, std::span<const std::string_view> path) {
@@ -39,15 +47,9 @@ bool Matches(std::span<const std::string_view> pattern, std::span<const std::str
          Matches(pattern.subspan(1), path.subspan(1));
 }
 
-[[noreturn]] void RefuseFilesOfDelta(const std::string& url, std::string_view table) {
-  throw Error(ErrorKind::kInput, std::format("{} takes in files of the Delta table {}", url, table),
-              "name the table itself: its files alone can hold old and deleted rows");
-}
-
 std::vector<ObjectInfo> ListGlob(Store& store, const std::string& root, const std::string& glob, Pool& pool) {
   const Segments pattern = SegmentsBelow(root, glob);
   std::vector<std::string> names = store.ListNames(root);
-  if (std::ranges::binary_search(names, "_delta_log")) RefuseFilesOfDelta(glob, root);
   std::erase_if(names, [&](const std::string& name) {
     return !name.empty() && (IsHidden(name) || !Matches(std::span(pattern).first(1), Segments{name}));
   });
@@ -63,34 +65,6 @@ std::vector<ObjectInfo> ListGlob(Store& store, const std::string& root, const st
   return objects;
 }
 
-// "007" is text, as a number would lose its zeros.
-bool IsInteger(const std::string& text) {
-  int64_t value = 0;
-  std::from_chars(text.data(), text.data() + text.size(), value);
-  return std::to_string(value) == text;
-}
-
-// Folders named KEY=VALUE are Hive's partition columns.
-void AddPartitions(const std::string& root, Listing& listing) {
-  std::map<std::string, bool> is_integer;
-  for (ListedFile& file : listing.files) {
-    Segments folders = SegmentsBelow(root, file.object.url);
-    folders.pop_back();
-    for (const std::string_view folder : folders) {
-      const size_t equals = folder.find('=');
-      if (equals == std::string_view::npos || equals == 0) continue;
-      const std::string key = arrow::util::UriUnescape(folder.substr(0, equals));
-      const std::string value = arrow::util::UriUnescape(folder.substr(equals + 1));
-      const bool is_null = value == "__HIVE_DEFAULT_PARTITION__" || value == "NULL";
-      file.partition_values[key] = is_null ? std::nullopt : std::optional(value);
-      is_integer.try_emplace(key, true).first->second &= is_null || IsInteger(value);
-    }
-  }
-  for (const auto& [key, integer] : is_integer) {
-    listing.partition_columns.push_back(arrow::field(key, integer ? arrow::int64() : arrow::utf8()));
-  }
-}
-
 // The folder above the first wildcard.
 std::optional<std::string> GlobRoot(const std::string& url) {
   const size_t wildcard = url.find_first_of("*?[");
@@ -98,81 +72,146 @@ std::optional<std::string> GlobRoot(const std::string& url) {
   return url.substr(0, url.rfind('/', wildcard));
 }
 
-Listing ListFolderOrGlob(Store& store, const std::string& url, Pool& pool) {
-  std::string root = url;
+// What one path of a table names.
+struct Found {
+  std::string root;  // The folder that holds all its files.
+  std::vector<ObjectInfo> files;
+  std::optional<delta::Table> delta_table;
+};
+
+Found FindInFolderOrGlob(Store& store, const std::string& url, Pool& pool) {
+  Found found{.root = url};
   Segments pattern;
   std::vector<ObjectInfo> objects = store.List(url);
   if (const auto glob_root = GlobRoot(url); glob_root && objects.empty()) {
-    root = *glob_root;
-    pattern = SegmentsBelow(root, url);
-    objects = ListGlob(store, root, url, pool);
+    found.root = *glob_root;
+    pattern = SegmentsBelow(found.root, url);
+    objects = ListGlob(store, found.root, url, pool);
   }
-  Listing listing;
   bool is_finished = false;
-  std::vector<std::string> delta_tables;
   for (const ObjectInfo& object : objects) {
-    const Segments path = SegmentsBelow(root, object.url);
-    const auto hidden = std::ranges::find_if(path, IsHidden);
-    if (hidden == path.end()) {
-      if (Matches(pattern, path)) listing.files.push_back({.object = object});
-    } else if (*hidden == "_delta_log") {
-      delta_tables.emplace_back(object.url.data(), hidden->data());
-    } else {
+    const Segments path = SegmentsBelow(found.root, object.url);
+    if (const auto hidden = std::ranges::find_if(path, IsHidden); hidden != path.end()) {
       is_finished |= *hidden == "_SUCCESS" && pattern.empty();
+    } else if (Matches(pattern, path)) {
+      found.files.push_back(object);
     }
   }
-  delta_tables.erase(std::ranges::unique(delta_tables).begin(), delta_tables.end());
-  for (const std::string& table : delta_tables) {
-    const auto within = [&](const ListedFile& file) { return file.object.url.starts_with(table); };
-    if (std::ranges::any_of(listing.files, within)) RefuseFilesOfDelta(url, table);
-  }
-  if (listing.files.empty() && !is_finished) {
+  RequireNoManagedFiles(url, objects, found.files);
+  DropFilesBesideSavedDatasets(store, found.files, pool);
+  if (found.files.empty() && !is_finished) {
     throw Error(
         ErrorKind::kInput, std::format("found no data files at {}", url),
         objects.empty() || !pattern.empty() ? "check the path" : "names that start with _ or . are left out");
   }
-  AddPartitions(root, listing);
-  return listing;
+  return found;
 }
 
-Listing ListDelta(Store& store, const delta::Table& table, Pool& pool) {
-  Listing listing{.delta_version = table.version, .delta_schema = table.schema};
+Found Find(Store& store, const std::string& url, std::optional<int64_t> version, Pool& pool) {
+  const auto file = store.Stat(url);
+  if (!file) {
+    if (auto table = delta::ReadTable(store, url, version)) return {.delta_table = std::move(table)};
+  }
+  return file ? Found{.root = FolderOf(url), .files = {*file}} : FindInFolderOrGlob(store, url, pool);
+}
+
+Listing ListDelta(delta::Table table) {
+  Listing listing{
+      .delta_version = table.version, .delta_schema = table.schema, .column_mapping = table.column_mapping};
   for (const auto& column : table.schema->fields()) {
     if (std::ranges::count(table.partition_columns, column->name()) > 0) {
       listing.partition_columns.push_back(column);
     }
   }
-  listing.files.resize(table.files.size());
-  pool.ParallelFor(table.files.size(), [&](size_t i) {
-    const delta::File& file = table.files[i];
-    const auto object = store.Stat(file.url);
-    if (!object || object->size != file.size) {
-      throw Error(ErrorKind::kInput,
-                  std::format("{}, a file of version {} of its Delta table, {}", file.url, table.version,
-                              object ? "has changed in size" : "is missing"),
-                  "vacuuming removes the files of old versions");
-    }
-    listing.files[i] = {*object, file.partition_values, file.deletion_vector};
-  });
+  for (delta::File& file : table.files) {
+    listing.files.push_back({{.url = std::move(file.url), .size = file.size},
+                             std::move(file.partition_values),
+                             std::move(file.deletion_vector)});
+  }
   return listing;
+}
+
+Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const std::vector<Found>& found,
+                       Pool& pool) {
+  Listing listing;
+  std::string common_root = found[0].root;
+  std::set<std::string> checked;
+  std::set<std::string_view> taken;
+  for (size_t i = 0; i < urls.size(); ++i) {
+    if (found[i].delta_table) {
+      throw Error(ErrorKind::kUsage,
+                  std::format("{} is a Delta table, which cannot be one of several paths", urls[i]),
+                  "name it alone, or append the other rows to it");
+    }
+    // A file with a hidden name is no table's data, wherever it lies.
+    const bool is_hidden_file = found[i].root != urls[i] && IsHidden(NameOf(urls[i]));
+    if (!is_hidden_file && checked.insert(found[i].root).second) {
+      RequireOutsideManagedTables(store, urls[i], found[i].root, pool);
+    }
+    while (!common_root.empty() && !IsWithin(found[i].root, common_root)) {
+      common_root = common_root.find('/') == std::string::npos ? "" : FolderOf(common_root);
+    }
+    for (const ObjectInfo& file : found[i].files) {
+      if (!taken.insert(file.url).second) {
+        throw Error(ErrorKind::kUsage, std::format("{} is in more than one of the table's paths", file.url),
+                    "name each file once");
+      }
+      listing.files.push_back({.object = file});
+    }
+  }
+  AddHivePartitions(common_root, listing);
+  return listing;
+}
+
+// The objects that listings show of the crowded S3 folders among these files, by URL.
+std::map<std::string, ObjectInfo> ListCrowdedFolders(Store& store, const Listing& listing, Pool& pool) {
+  std::map<std::string, size_t> files_in;
+  for (const ListedFile& file : listing.files) ++files_in[FolderOf(file.object.url)];
+  std::vector<std::string> folders;
+  for (const auto& [folder, files] : files_in) {
+    if (IsS3(folder) && files >= kFilesWorthAListing) folders.push_back(folder);
+  }
+  std::vector<std::vector<ObjectInfo>> listed(folders.size());
+  pool.ParallelFor(folders.size(), [&](size_t i) { listed[i] = store.List(folders[i]); });
+  std::map<std::string, ObjectInfo> objects;
+  for (const auto& some : listed) {
+    for (const ObjectInfo& object : some) objects.emplace(object.url, object);
+  }
+  return objects;
 }
 
 }  // namespace
 
 Listing ListTable(Store& store, const TableSpec& spec, Pool& pool) {
-  const std::string& url = spec.url();
+  const std::vector<std::string> urls = UrlsOf(spec);
   const auto version = spec.has_version() ? std::optional(spec.version()) : std::nullopt;
-  const auto file = store.Stat(url);
-  if (!file) {
-    if (const auto table = delta::ReadTable(store, url, version)) return ListDelta(store, *table, pool);
-  }
-  Listing listing = file ? Listing{.files = {{.object = *file}}} : ListFolderOrGlob(store, url, pool);
+  std::vector<Found> found(urls.size());
+  pool.ParallelFor(urls.size(), [&](size_t i) { found[i] = Find(store, urls[i], version, pool); });
+  if (found.size() == 1 && found[0].delta_table) return ListDelta(std::move(*found[0].delta_table));
+  Listing listing = ListPlainFiles(store, urls, found, pool);
   if (version) {
     throw Error(ErrorKind::kUsage,
-                std::format("{} is not a Delta table, so it has no version {}", url, *version),
+                std::format("{} is not a Delta table, so it has no version {}", spec.url(), *version),
                 "leave the version out");
   }
   return listing;
+}
+
+void PinDeltaFiles(Store& store, Listing& listing, Pool& pool) {
+  const auto listed = ListCrowdedFolders(store, listing, pool);
+  pool.ParallelFor(listing.files.size(), [&](size_t i) {
+    ObjectInfo& logged = listing.files[i].object;
+    const auto known = listed.find(logged.url);
+    const auto object = known == listed.end() ? store.Stat(logged.url) : known->second;
+    if (!object || object->size != logged.size) {
+      throw Error(
+          ErrorKind::kInput,
+          std::format("{}, a file of version {} of its Delta table, {}", logged.url,
+                      listing.delta_version.value_or(0), object ? "has changed in size" : "is missing"),
+          "vacuuming removes the files of old versions");
+    }
+    logged = *object;
+  });
 }
 
 bool WouldTakeIn(const std::string& table_url, const std::string& url) {

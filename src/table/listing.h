@@ -1,4 +1,4 @@
-// Finds the files of a table: one file, a folder, a glob or a Delta table.
+// Finds the files of a table: files, folders and globs, or a Delta table.
 #pragma once
 
 #include <arrow/type.h>
@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/pool.h"
+#include "delta/log.h"
 #include "store/store.h"
 #include "table/snapshot.pb.h"
 
@@ -21,14 +22,19 @@ struct ListedFile {
 };
 
 struct Listing {
-  std::vector<ListedFile> files;  // In byte order of URL.
+  std::vector<ListedFile> files;  // Path by path, and for each in byte order of URL.
   arrow::FieldVector partition_columns;
   // Of a Delta table. Its schema includes the partition columns.
   std::optional<int64_t> delta_version;
   std::shared_ptr<arrow::Schema> delta_schema;
+  delta::ColumnMapping column_mapping = delta::ColumnMapping::kNone;
 };
 
 Listing ListTable(Store& store, const TableSpec& spec, Pool& pool);
+
+// Finds the object versions of a Delta table's files, which its log lacks. Files that a filter rules out are
+// dropped before, and so cost no request.
+void PinDeltaFiles(Store& store, Listing& listing, Pool& pool);
 
 // Whether a file or folder written at `url` would be part of the table at `table_url`, or replace a part.
 bool WouldTakeIn(const std::string& table_url, const std::string& url);

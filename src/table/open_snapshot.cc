@@ -9,6 +9,7 @@
 #include "base/arrow_status.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
+#include "table/file_order.h"
 #include "table/listing.h"
 #include "table/open_file.h"
 #include "table/snapshot.h"
@@ -45,6 +46,7 @@ class SnapshotOpener {
       : store_(store), spec_(spec), listing_(ListTable(store, spec, pool)), facts_(listing_.files.size()) {
     *snapshot_.mutable_spec() = spec;
     if (listing_.delta_version) snapshot_.set_delta_version(*listing_.delta_version);
+    if (IsDelta()) PinDeltaFiles(store, listing_, pool);
     for (const ListedFile& listed : listing_.files) {
       DataFile& file = *snapshot_.add_files();
       file.set_url(RequireUtf8(listed.object.url, spec.url()));
@@ -54,6 +56,7 @@ class SnapshotOpener {
       total_bytes_ += file.size();
     }
     NameColumns();
+    if (!snapshot_.has_ids() && !IsDelta()) RequireClearOrder(listing_);
     pool.ParallelFor(facts_.size(),
                      [&](size_t i) { NamingFile(snapshot_.files(i).url(), [&] { SurveyFile(i); }); });
     for (DataFile& file : *snapshot_.mutable_files()) {

@@ -15,6 +15,7 @@
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
 #include "table/open_file.h"
+#include "table/partitions.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -35,16 +36,6 @@ ArrayPtr ArrayOf(std::vector<T> values) {
 ArrayPtr Join(const arrow::ArrayVector& pieces, const TypePtr& type) {
   if (pieces.empty()) return Unwrap(arrow::MakeEmptyArray(type));
   return Expect(arrow::Concatenate(pieces));
-}
-
-ArrayPtr Repeat(const std::string& partition_value, const TypePtr& type, uint64_t count) {
-  const auto parse = [&](const std::string& text) {
-    return arrow::compute::Cast(std::make_shared<arrow::StringScalar>(text), type);
-  };
-  auto value = parse(partition_value);
-  if (!value.ok() && type->id() == arrow::Type::TIMESTAMP)
-    value = parse(partition_value + "Z");  // UTC is implied.
-  return Unwrap(arrow::MakeArrayFromScalar(*Expect(std::move(value)).scalar(), count));
 }
 
 // The number in its file of the row that has `live` rows before it which are not deleted.
@@ -169,7 +160,9 @@ class RangeReader {
   ArrayPtr ReadAttribute(const DataFile& file, FileReader& reader, const arrow::Field& field, uint64_t first,
                          uint64_t count) const {
     const auto partition = file.partition_values().find(field.name());
-    if (partition != file.partition_values().end()) return Repeat(partition->second, field.type(), count);
+    if (partition != file.partition_values().end()) {
+      return Unwrap(arrow::MakeArrayFromScalar(*ParsePartitionValue(partition->second, field.type()), count));
+    }
     const int column = FindColumn(*reader.schema(), field.name(), file.url());
     if (column < 0) return Unwrap(arrow::MakeArrayOfNull(field.type(), count));
     arrow::ArrayVector pieces = reader.ReadColumn(column, first, count);

@@ -31,6 +31,12 @@ RowRange RangeOf(uint64_t first, uint64_t count) {
 
 }  // namespace
 
+std::vector<std::string> UrlsOf(const TableSpec& spec) {
+  std::vector<std::string> urls{spec.url()};
+  urls.insert(urls.end(), spec.more_urls().begin(), spec.more_urls().end());
+  return urls;
+}
+
 std::shared_ptr<arrow::Schema> AttributeSchema(const Snapshot& snapshot) {
   arrow::io::BufferReader bytes(arrow::Buffer::FromString(snapshot.attribute_schema()));
   arrow::ipc::DictionaryMemo no_dictionaries;

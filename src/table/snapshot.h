@@ -13,6 +13,9 @@
 
 namespace nearjoin {
 
+// The table's paths, in the order given.
+std::vector<std::string> UrlsOf(const TableSpec& spec);
+
 // Lists the files, reads their footers and settles the columns. Throws kInput or kUsage with a hint.
 Snapshot OpenSnapshot(Store& store, const TableSpec& spec, Pool& pool);
 

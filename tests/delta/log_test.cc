@@ -92,6 +92,20 @@ TEST_F(Log, DecodesRelativeAndAbsolutePaths) {
   EXPECT_EQ(ResolvePath("s3://bucket/table", "/rooted"), "s3://bucket/rooted");
 }
 
+TEST_F(Log, AFileIsRemovedUnderAnySpellingOfItsPath) {
+  const std::vector<std::string> spellings{
+      "x/a%20b", "./x//a b", "/out/x/a%20b", "file:/out/x/a%20b", "file:///out/x/a%20b", "../out/x/a%20b"};
+  for (const std::string& added : spellings) {
+    for (const std::string& removed : spellings) {
+      Commit(0, Start() + FileAction("add", added) + FileAction("add", "/x") + FileAction("add", "kept") +
+                    FileAction("add", "s3a://bucket/y") + FileAction("add", "abfss://elsewhere/z"));
+      Commit(1, FileAction("remove", removed) + FileAction("remove", "file:/x") +
+                    FileAction("remove", "s3://bucket/y") + FileAction("remove", "abfss://elsewhere/z"));
+      EXPECT_THAT(Paths(store), ElementsAre("kept")) << added << " " << removed;
+    }
+  }
+}
+
 TEST_F(Log, AnEmptyPartitionValueIsNull) {
   Commit(0, Start() + FileAction("add", "a") + FileAction("add", "b", {}, "") +
                 FileAction("add", "c", {}, nullptr));

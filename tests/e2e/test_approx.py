@@ -103,7 +103,7 @@ def test_gives_k_rows_where_excluding_self_removes_whole_lists(nearjoin, tmp_pat
         (["--lists", 20, "--nprobe", 20], {}),
         (["--lists", 20, "--recall", 1], {}),
         (["--nprobe", 1, "--match-on", "group"], {"match_on": ["group"]}),
-        (["--lists", 20, "--min-score", 2, "--keep-unmatched"], {"threshold": 2, "keep_unmatched": True}),
+        (["--lists", 20, "--min-score", 1, "--keep-unmatched"], {"threshold": 1, "keep_unmatched": True}),
         (
             ["--lists", 20, "--nprobe", 99, "--query-columns", "group", "--base-columns", "group"],
             {"query_columns": ["group"], "base_columns": ["group"]},

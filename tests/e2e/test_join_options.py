@@ -59,7 +59,9 @@ def test_every_query_is_kept_when_nothing_matches(nearjoin, tmp_path):
     queries = shops(3, 30, np.arange(30), pa.int64())
     for base in (queries.slice(0, 0), queries):
         join = write_inputs(tmp_path, queries, base)
-        nearjoin.run(*join, "--min-score", 2, "--keep-unmatched", "--base-columns", "tags")
+        nearjoin.run(
+            *join, "--metric", "dot", "--min-score", 1e30, "--keep-unmatched", "--base-columns", "tags"
+        )
         assert read_rows(tmp_path / "out") == [(query, None, None, None, None) for query in range(30)]
     assert read_table(tmp_path / "out").column_names[4:] == ["base_tags"]
 
@@ -82,6 +84,9 @@ def test_many_tiny_keys_beside_a_huge_one(nearjoin, tmp_path):
         (["--base-columns", "code,code"], "two columns named 'base_code'"),
         (["--max-distance", 1], "only to l2"),
         (["--metric", "l2", "--min-score", 1], "does not apply to l2"),
+        (["--min-score", 90], "no cosine reaches --min-score 90"),
+        (["--metric", "dot", "--min-score", "inf"], "no score reaches"),
+        (["--match-on", "code="], "QUERY_COLUMN=BASE_COLUMN"),
     ],
 )
 def test_options_that_cannot_apply_are_refused(nearjoin, tmp_path, words, cause):

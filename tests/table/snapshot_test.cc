@@ -48,15 +48,6 @@ TEST_F(Snapshots, Globs) {
   EXPECT_THAT(Refusal(), HasSubstr("found no data files at /t/*.npy"));
 }
 
-TEST_F(Snapshots, NeverReadsADeltaTableAsPlainFiles) {
-  PutRow("sub/1.parquet", 1);
-  store.Put("/t/sub/_delta_log/00000000000000000000.json", "{}");
-  for (const char* url : {"/t", "/t/sub/*.parquet", "/t/*/*.parquet"}) {
-    spec.set_url(url);
-    EXPECT_THAT(Refusal(), HasSubstr("the Delta table /t/sub"));
-  }
-}
-
 TEST_F(Snapshots, HivePartitionsAreColumns) {
   PutRow("zip=007/year=2026/0.parquet", 1);
   PutRow("zip=a%2Fb/year=__HIVE_DEFAULT_PARTITION__/0.parquet", 2);
