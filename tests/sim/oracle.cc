@@ -5,7 +5,7 @@
 #include <set>
 #include <tuple>
 
-#include "kernel/brute_force.h"
+#include "support/brute_force.h"
 
 namespace nearjoin::sim {
 namespace {
@@ -19,27 +19,26 @@ void AddMatches(const JobSpec& spec, const Row& query, const std::vector<Row>& b
   const Metric metric = spec.metric() == JobSpec::L2    ? Metric::kL2
                         : spec.metric() == JobSpec::DOT ? Metric::kDot
                                                         : Metric::kCosine;
-  std::vector<std::pair<double, const Row*>> scored;
-  for (const Row& row : base) {
-    if (!spec.match_on().empty() && (!query.key || query.key != row.key)) continue;
-    if (spec.exclude_self() && query.id == row.id) continue;
+  const auto score_of = [&](uint32_t position) -> std::optional<double> {
+    const Row& row = base[position];
+    if (!spec.match_on().empty() && (!query.key || query.key != row.key)) return std::nullopt;
+    if (spec.exclude_self() && query.id == row.id) return std::nullopt;
     const double score = brute_force::Score(metric, query.vector, row.vector) + 0.0;
-    if (spec.has_min_score() && score < spec.min_score()) continue;
-    if (spec.has_max_distance() && score > spec.max_distance()) continue;
-    scored.emplace_back(score, &row);
-  }
-  const int64_t kept = std::min<size_t>(spec.k(), scored.size());
-  std::ranges::partial_sort(scored, scored.begin() + kept, {}, [&](const auto& pair) {
-    return std::tuple<double, const Id&, const Row*>(metric == Metric::kL2 ? pair.first : -pair.first,
-                                                     pair.second->id, pair.second);
+    if (spec.has_min_score() && score < spec.min_score()) return std::nullopt;
+    if (spec.has_max_distance() && score > spec.max_distance()) return std::nullopt;
+    return score;
+  };
+  const auto best = brute_force::Best(metric, base.size(), spec.k(), score_of, [&](uint32_t a, uint32_t b) {
+    return std::tie(base[a].id, a) < std::tie(base[b].id, b);
   });
 
   const auto query_tag = Carried(spec.queries(), query);
-  if (kept == 0 && spec.keep_unmatched()) matches.push_back({.query_id = query.id, .query_tag = query_tag});
-  for (int64_t rank = 1; rank <= kept; ++rank) {
-    const auto [score, row] = scored[rank - 1];
+  if (best.empty() && spec.keep_unmatched())
+    matches.push_back({.query_id = query.id, .query_tag = query_tag});
+  for (int64_t rank = 0; const auto [score, position] : best) {
+    const Row& row = base[position];
     matches.push_back(
-        {query.id, rank, row->id, std::bit_cast<uint64_t>(score), query_tag, Carried(spec.base(), *row)});
+        {query.id, ++rank, row.id, std::bit_cast<uint64_t>(score), query_tag, Carried(spec.base(), row)});
   }
 }
 
