@@ -5,6 +5,7 @@
 #include "cli/options.h"
 #include "cli/spec_options.h"
 #include "plan/spec.h"
+#include "tools/digest.h"
 #include "tools/generate.h"
 #include "tools/verify.h"
 
@@ -21,6 +22,22 @@ struct VerifySettings {
   uint64_t sample = 200;
   MachineSettings machine;
 };
+
+struct DigestSettings {
+  std::string url;
+  MachineSettings machine;
+};
+
+void RunDigest(DigestSettings& settings, Console& console) {
+  Pool pool(ClaimMachine(settings.machine).threads);
+  const tools::Digest digest = tools::DigestResult(*OpenStore(), settings.url, pool);
+  const std::string whole = std::format("{:016x}", digest.with_scores);
+  const std::string without_scores = std::format("{:016x}", digest.without_scores);
+  console.Record(
+      {{"result_rows", digest.rows}, {"digest", whole}, {"digest_without_scores", without_scores}});
+  console.Say("The {} rows have the digest {}, or {} without their scores.", FormatCount(digest.rows), whole,
+              without_scores);
+}
 
 void RunGenerate(GenerateSettings& settings, Console& console) {
   const GenerateOptions& data = settings.data;
@@ -97,6 +114,14 @@ void AddDataCommands(CLI::App& app, Console& console) {
       ->capture_default_str()
       ->group("Job");
   AddThreadsOption(verify.app, verify.settings.machine, "to use");
+
+  const auto digest =
+      AddCommand(app, "digest", "Print a hash of a result's rows, in any order", console, RunDigest);
+  digest.app.add_option("--out", digest.settings.url, "The --out of a finished join")
+      ->transform(Url())
+      ->type_name("PATH")
+      ->required();
+  AddThreadsOption(digest.app, digest.settings.machine, "to use");
 
   const auto generate =
       AddCommand(app, "generate", "Write clustered, skewed vectors to try a join on", console, RunGenerate);
