@@ -2,7 +2,7 @@
 //
 // Usage: transport_bench PEERS MESSAGE_BYTES MESSAGES_PER_SECOND
 // The peers live in one process and take turns to send. The other process gives each message a short answer.
-// With a rate of 0, four messages are always under way.
+// With a rate of 0, four messages are always under way. The sender's time includes filling each message.
 
 #include "net/transport.h"
 
@@ -16,6 +16,7 @@
 #include <iostream>
 
 #include "node/machine.h"
+#include "node/message_frames.h"
 
 namespace nearjoin {
 namespace {
@@ -78,11 +79,12 @@ void RunSenders(const Address& receiver, size_t peer_count, size_t message_bytes
   std::string& payload = *message.mutable_peer()->mutable_chunk()->mutable_rows();
   size_t sent = 0;
   size_t answered = 0;
-  const auto send = [&] { peers[sent++ % peer_count].Send(receiver, message); };
+  const auto send = [&] { peers[sent++ % peer_count].Send(receiver, ToFrame(message)); };
   for (size_t peer = 0; peer < peer_count; ++peer) {
     peers.emplace_back(
         loop, TransportOptions{.keys = kKeys, .listen = HostPort{"127.0.0.1", 0}},
-        [&](const Address&, const Message&) {
+        [&](const Address&, Frame frame) {
+          ToMessage(std::move(frame));
           meter.Count();
           ++answered;
         },
@@ -113,9 +115,10 @@ void Run(size_t peers, size_t message_bytes, double rate) {
   answer.mutable_response()->set_number(1);
   Transport receiver(
       loop, {.keys = kKeys, .listen = HostPort{"127.0.0.1", 0}},
-      [&](const Address& from, const Message&) {
+      [&](const Address& from, Frame frame) {
+        ToMessage(std::move(frame));
         meter->Count();
-        receiver.Send(from, answer);
+        receiver.Send(from, ToFrame(answer));
       },
       [](const Address&, const Error&) {});
   if (fork() == 0) {

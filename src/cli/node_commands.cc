@@ -21,6 +21,8 @@ namespace {
 // The coordinator computes little, but plans and recovers with many calls to the store at once.
 constexpr uint32_t kCoordinatorThreads = 16;
 constexpr uint64_t kMinQueueBytes = 64 * kMiB;
+// Kubernetes kills a pod 30 s after its SIGTERM, unless told otherwise.
+constexpr std::chrono::seconds kTimeToDrain{25};
 
 struct NodeSettings {
   std::string listen;
@@ -42,10 +44,12 @@ struct CoordinatorSettings {
 struct WorkerSettings {
   NodeSettings node{.listen = "127.0.0.1:0"};
   std::string cluster;
+  std::string health;
   MachineSettings machine;
 };
 
-Host& StartNodeHost(const NodeSettings& settings, const Keys& keys, const MachineSettings& machine) {
+Host& StartNodeHost(const NodeSettings& settings, const Keys& keys, const MachineSettings& machine,
+                    bool work_gives_way) {
   if (keys.node.empty()) {
     throw Error(ErrorKind::kUsage, "a node cannot start with a client's credentials",
                 std::format("give --credentials the file {}", kNodeCredentialsName));
@@ -63,7 +67,18 @@ Host& StartNodeHost(const NodeSettings& settings, const Keys& keys, const Machin
         ErrorKind::kUsage, std::format("a node that listens on {} needs --serve", settings.listen),
         "name each folder or bucket that clients' jobs may read and write, as in --serve s3://vectors");
   }
-  return StartHost({.threads = machine.threads, .served = settings.served, .network = network});
+  Host& host = StartHost({.threads = machine.threads,
+                          .served = settings.served,
+                          .network = network,
+                          .work_gives_way = work_gives_way});
+  host.DrainOnSigterm(kTimeToDrain);
+  return host;
+}
+
+const Pulse& StartPulse(Host& host) {
+  static Pulse pulse;
+  host.Add("pacemaker", [](Runtime& runtime) { return MakePacemaker(runtime, pulse); });
+  return pulse;
 }
 
 // Other workers come and go, and the coordinator reports those. A worker with no coordinator must say so
@@ -98,14 +113,14 @@ std::string ReadText(const std::string& file) {
 }
 
 // Returns its URL. It is served for as long as the process lives.
-std::string StartPage(const CoordinatorSettings& settings, const Credentials& credentials, const Host& host,
+std::string StartPage(const CoordinatorSettings& settings, const Credentials& credentials, Host& host,
                       const Board& board) {
   PageOptions options{HostPort::Parse(settings.page.empty() ? settings.node.listen : settings.page),
                       credentials.page_token, credentials.page_certificate};
   if (settings.page.empty() && options.listen.port != 0) ++options.listen.port;
   if (!settings.page_certificate.empty())
     options.certificate = {ReadText(settings.page_certificate), ReadText(settings.page_key)};
-  static PageServer server(options, board);
+  static PageServer server(options, StartPulse(host), board);
   return server.Url(HostPort::Parse(host.address()).host);
 }
 
@@ -115,7 +130,8 @@ void RunCoordinator(const CoordinatorSettings& settings) {
   // Workers write there too, and they are started with the same roots.
   ServedRoots(node.served).CheckWrite(settings.state_url + "/jobs");
   Host& host = StartNodeHost(node, credentials.keys,
-                             ClaimMachine({.threads = std::min(AvailableCores(), kCoordinatorThreads)}));
+                             ClaimMachine({.threads = std::min(AvailableCores(), kCoordinatorThreads)}),
+                             /*work_gives_way=*/false);
   static Board board;
   const std::string page_url = StartPage(settings, credentials, host, board);
   StartLog(node);
@@ -125,13 +141,16 @@ void RunCoordinator(const CoordinatorSettings& settings) {
     return MakeCoordinator(runtime, {.state_url = settings.state_url, .page_url = page_url});
   });
   host.Add("surveyor", [&](Runtime& runtime) { return MakeSurveyor(runtime, host.address(), board); });
-  host.RunUntil([] { return false; });
+  host.RunUntilDrained();
 }
 
 void RunWorker(const WorkerSettings& settings) {
   const ClusterAccess access = FindCluster(settings.cluster, settings.node.credentials);
   const MachineSettings machine = ClaimMachine(settings.machine);
-  Host& host = StartNodeHost(settings.node, access.credentials.keys, machine);
+  Host& host = StartNodeHost(settings.node, access.credentials.keys, machine, /*work_gives_way=*/true);
+  if (!settings.health.empty()) {
+    static PageServer server(HostPort::Parse(settings.health), StartPulse(host));
+  }
   StartLog(settings.node);
   WarnOfUnreachable(host, access.coordinators);
   spdlog::info("worker at {}, with {} threads and {}", host.address(), machine.threads,
@@ -141,7 +160,7 @@ void RunWorker(const WorkerSettings& settings) {
                                 .threads = machine.threads,
                                 .memory_bytes = machine.memory_bytes});
   });
-  host.RunUntil([] { return false; });
+  host.RunUntilDrained();
 }
 
 template <typename Settings>
@@ -198,6 +217,9 @@ void AddNodeCommands(CLI::App& app) {
                   "Every coordinator as HOST:PORT,..., or a credentials file with an address")
       ->type_name("ADDRESS")
       ->required();
+  worker.app
+      .add_option("--health", worker.settings.health, "Where to answer GET /healthz (default: nowhere)")
+      ->type_name("HOST:PORT");
   AddMachineOptions(worker.app, worker.settings.machine, "of this worker");
 }
 

@@ -76,16 +76,9 @@ std::string PageData(const Board::View& view) {
 
 }  // namespace
 
-PageServer::PageServer(const PageOptions& options, const Board& board)
+PageServer::PageServer(const PageOptions& options, const Pulse& pulse, const Board& board)
     : address_(options.listen), server_(MakeServer(options)) {
   httplib::Server& server = *server_;
-  server.new_task_queue = [] {
-    return new httplib::ThreadPool(kIdleThreads, kMaxThreads, kMaxWaitingConnections);
-  };
-  // The library's default, SO_REUSEPORT, would let two coordinators share a port unnoticed.
-  server.set_socket_options(
-      [](socket_t socket) { httplib::set_socket_opt(socket, SOL_SOCKET, SO_REUSEADDR, 1); });
-  server.set_payload_max_length(1024);
   server.set_default_headers({{"Content-Security-Policy",
                                "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
                                "img-src data:; form-action 'none'; frame-ancestors 'none'"},
@@ -98,18 +91,45 @@ PageServer::PageServer(const PageOptions& options, const Board& board)
             [&board] { return PageData(board.Read()); });
   ServeData(server, "/metrics", options.token, "text/plain; version=0.0.4; charset=utf-8",
             [&board] { return FormatMetrics(board.Read().status); });
-
-  const int port = address_.port == 0 ? server.bind_to_any_port(address_.host)
-                   : server.bind_to_port(address_.host, address_.port) ? address_.port
-                                                                       : -1;
-  if (port < 0) {
+  if (!Listen(pulse)) {
     throw Error(ErrorKind::kUnavailable,
                 std::format("cannot serve the status page on {}", address_.ToString()),
                 "give --page a free port on one of this machine's addresses");
   }
+}
+
+PageServer::PageServer(HostPort listen, const Pulse& pulse)
+    : address_(std::move(listen)), server_(std::make_unique<httplib::Server>()) {
+  if (!Listen(pulse)) {
+    throw Error(ErrorKind::kUnavailable,
+                std::format("cannot serve the health check on {}", address_.ToString()),
+                "give --health a free port on one of this machine's addresses");
+  }
+}
+
+bool PageServer::Listen(const Pulse& pulse) {
+  httplib::Server& server = *server_;
+  server.new_task_queue = [] {
+    return new httplib::ThreadPool(kIdleThreads, kMaxThreads, kMaxWaitingConnections);
+  };
+  // The library's default, SO_REUSEPORT, would let two coordinators share a port unnoticed.
+  server.set_socket_options(
+      [](socket_t socket) { httplib::set_socket_opt(socket, SOL_SOCKET, SO_REUSEADDR, 1); });
+  server.set_payload_max_length(1024);
+  server.Get("/healthz", [&pulse](const httplib::Request&, httplib::Response& response) {
+    const bool is_alive = pulse.IsAlive();
+    response.status = is_alive ? httplib::OK_200 : httplib::ServiceUnavailable_503;
+    response.set_content(is_alive ? "ok\n" : "stuck\n", "text/plain");
+  });
+
+  const int port = address_.port == 0 ? server.bind_to_any_port(address_.host)
+                   : server.bind_to_port(address_.host, address_.port) ? address_.port
+                                                                       : -1;
+  if (port < 0) return false;
   address_.port = port;
   listener_ = std::jthread([&server] { server.listen_after_bind(); });
   server.wait_until_ready();
+  return true;
 }
 
 PageServer::~PageServer() { server_->stop(); }

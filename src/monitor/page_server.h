@@ -1,4 +1,4 @@
-// Serves the status page and the metrics over HTTP, on threads of its own. It is read-only.
+// Serves the health check, the status page and the metrics over HTTP, on threads of its own. It is read-only.
 #pragma once
 
 #include <memory>
@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "monitor/board.h"
+#include "monitor/pulse.h"
 #include "net/address.h"
 #include "node/certificate.h"
 
@@ -23,13 +24,17 @@ struct PageOptions {
 
 class PageServer {
  public:
-  PageServer(const PageOptions& options, const Board& board);
+  PageServer(const PageOptions& options, const Pulse& pulse, const Board& board);
+  // Serves only the health check. That tells no secrets, so it is plain HTTP on any address.
+  PageServer(HostPort listen, const Pulse& pulse);
   ~PageServer();
 
   // `own_host` is how others reach this machine, in case the page listens on all its addresses.
   std::string Url(const std::string& own_host) const;
 
  private:
+  bool Listen(const Pulse& pulse);
+
   HostPort address_;
   std::unique_ptr<httplib::Server> server_;
   std::jthread listener_;

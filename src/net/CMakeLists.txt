@@ -1,2 +1,2 @@
 find_package(OpenSSL REQUIRED)
-nearjoin_layer(net nearjoin_cluster OpenSSL::SSL)
+nearjoin_layer(net nearjoin_base spdlog::spdlog OpenSSL::SSL)

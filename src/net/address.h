@@ -8,6 +8,9 @@
 
 namespace nearjoin {
 
+// Where messages for a node go: host:port, or a name that was given to a client's connection.
+using Address = std::string;
+
 struct HostPort {
   std::string host;
   uint16_t port = 0;

@@ -15,8 +15,8 @@ namespace nearjoin {
 namespace {
 
 // The number is the version of the framing and the messages: other versions fail the handshake.
-constexpr std::string_view kClientIdentity = "nearjoin/1 client";
-constexpr std::string_view kNodeIdentityPrefix = "nearjoin/1 node ";
+constexpr std::string_view kClientIdentity = "nearjoin/2 client";
+constexpr std::string_view kNodeIdentityPrefix = "nearjoin/2 node ";
 
 // AES-GCM is safe for 2^24 records under one key, and a connection may last for months.
 constexpr uint64_t kWritesPerKey = 1 << 16;
@@ -67,12 +67,12 @@ TlsContext::TlsContext(Keys keys, const std::string& own_address)
   SSL_CTX_set_read_ahead(context, 1);
 }
 
-TlsSession::TlsSession(const TlsContext& context, Side side, int socket)
+TlsSession::TlsSession(const TlsContext& context, Side side, int socket, std::string& ciphertext)
     : context_(context), ssl_(SSL_new(context.context_.get()), SSL_free) {
   SSL* ssl = ssl_.get();
   Require(ssl != nullptr, "memory for a TLS session");
   SSL_set_app_data(ssl, this);
-  SSL_set_bio(ssl, BIO_new_socket(socket, BIO_NOCLOSE), NewStringSink(ciphertext_));
+  SSL_set_bio(ssl, BIO_new_socket(socket, BIO_NOCLOSE), NewStringSink(ciphertext));
   if (side == Side::kCaller) {
     SSL_set_psk_client_callback(ssl, OfferKey);
     // No authority is trusted, so a callee that shows a certificate in place of the key is refused.

@@ -42,7 +42,8 @@ class TlsSession {
  public:
   enum class Side { kCaller, kCallee };
 
-  TlsSession(const TlsContext& context, Side side, int socket);
+  // What its calls produce is appended to `ciphertext`, for the owner to send.
+  TlsSession(const TlsContext& context, Side side, int socket, std::string& ciphertext);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
@@ -55,8 +56,6 @@ class TlsSession {
   size_t Read(std::span<char> plaintext);
   // At most one record: 16 KiB.
   void Write(std::string_view plaintext);
-  // What the calls above have produced. The owner takes it away and sends it.
-  std::string& ciphertext() { return ciphertext_; }
 
  private:
   static unsigned OfferKey(ssl_st* ssl, const char* hint, char* identity, unsigned identity_capacity,
@@ -66,7 +65,6 @@ class TlsSession {
 
   const TlsContext& context_;
   uint64_t writes_ = 0;
-  std::string ciphertext_;
   std::optional<std::string> caller_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
 };

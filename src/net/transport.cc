@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <asio/ip/host_name.hpp>
 #include <format>
+#include <limits>
 #include <utility>
 
 namespace nearjoin {
@@ -49,13 +50,15 @@ Address OwnAddress(const TransportOptions& options, const tcp::acceptor& accepto
 
 }  // namespace
 
+bool IsClient(const Address& address) { return address.starts_with(kClientPrefix); }
+
 Transport::Transport(asio::io_context& loop, const TransportOptions& options, Receiver receiver,
                      LossHandler on_loss)
     : loop_(loop),
       acceptor_(Listen(loop, options.listen)),
       accept_pause_(loop),
       address_(OwnAddress(options, acceptor_)),
-      tls_(options.keys, address_),
+      shared_{.tls = {options.keys, address_}, .observer = *this},
       queue_bytes_(options.queue_bytes),
       receiver_(std::move(receiver)),
       on_loss_(std::move(on_loss)) {
@@ -65,7 +68,7 @@ Transport::Transport(asio::io_context& loop, const TransportOptions& options, Re
 void Transport::AcceptNext() {
   acceptor_.async_accept([this](const asio::error_code& error, tcp::socket socket) {
     if (!error) {
-      std::make_shared<Connection>(std::move(socket), tls_, static_cast<Observer&>(*this))->Accept();
+      std::make_shared<Connection>(std::move(socket), shared_)->Accept();
       return AcceptNext();
     }
     // Most likely there are no file descriptors left, and trying again at once would spin.
@@ -75,16 +78,57 @@ void Transport::AcceptNext() {
   });
 }
 
-void Transport::Send(const Address& to, const Message& message) {
-  if (to.starts_with(kClientPrefix) && !peers_.contains(to)) return;
+void Transport::Send(const Address& to, Frame frame) {
+  const size_t bytes = FrameBytes(frame);
+  if (bytes > kMaxFrameBytes)
+    return spdlog::error("dropped a message of {} bytes for {}: the limit is 1 GiB", bytes, to);
+  if (IsClient(to) && !peers_.contains(to)) return;
+  if (!MakeRoom(LaneOf(bytes))) return Warn("dropping messages: too many wait to be sent");
   Peer& peer = peers_[to];
   if (peer.route == nullptr) {
-    peer.dialled = std::make_shared<Connection>(tcp::socket(loop_), tls_, static_cast<Observer&>(*this));
+    HostPort target;
+    try {
+      target = HostPort::Parse(to);
+    } catch (const Error& error) {
+      return Warn(std::format("dropped a message: {}", error.what()));
+    }
+    peer.dialled = std::make_shared<Connection>(tcp::socket(loop_), shared_);
     peer.dialled->peer = to;
-    peer.dialled->Dial(HostPort::Parse(to), peer.backoff);
+    peer.dialled->Dial(target, peer.backoff);
     peer.route = peer.dialled.get();
   }
-  if (peer.route->queued_bytes() <= queue_bytes_) peer.route->Send(message);
+  peer.route->Send(std::move(frame));
+}
+
+// What waits for a peer that may be dead must not crowd out the frames for the others.
+bool Transport::MakeRoom(Lane lane) {
+  const auto has_room = [&] { return shared_.backlog[lane] <= queue_bytes_; };
+  for (auto peer = peers_.begin(); peer != peers_.end() && !has_room(); ++peer) {
+    for (Connection* connection : {peer->second.dialled.get(), peer->second.accepted.get()}) {
+      if (connection != nullptr) connection->DropIfStalled(lane);
+    }
+  }
+  return has_room();
+}
+
+// Neither strangers nor a flood of messages must be able to fill the log.
+void Transport::Warn(const std::string& text) {
+  if (Clock::now() < next_warning_) return;
+  next_warning_ = Clock::now() + 10s;
+  spdlog::warn("{}", text);
+}
+
+bool Transport::IsSending() const {
+  return std::ranges::any_of(peers_, [](const auto& peer) {
+    return peer.second.route != nullptr && peer.second.route->is_sending();
+  });
+}
+
+double Transport::SilentFor(const Address& node) const {
+  const std::lock_guard lock(mutex_);
+  const auto heard = last_heard_.find(node);
+  if (heard == last_heard_.end()) return std::numeric_limits<double>::infinity();
+  return std::chrono::duration<double>(Clock::now() - heard->second).count();
 }
 
 void Transport::OnOpen(Connection& connection) {
@@ -102,22 +146,25 @@ void Transport::OnOpen(Connection& connection) {
   }
 }
 
-void Transport::OnMessage(Connection& connection, Message message) {
-  if (connection.from_client() && !message.has_request()) {
-    return connection.Close(Error(ErrorKind::kUsage, "a client sent a message that only nodes may send"));
+void Transport::OnBytes(Connection& connection) {
+  if (connection.from_client()) return;
+  const std::lock_guard lock(mutex_);
+  last_heard_[connection.peer] = Clock::now();
+}
+
+void Transport::OnFrame(Connection& connection, Frame frame) {
+  try {
+    receiver_(connection.peer, std::move(frame));
+  } catch (const Error& error) {
+    connection.Close(error);
   }
-  receiver_(connection.peer, std::move(message));
 }
 
 void Transport::OnClose(Connection& connection, const Error& cause) {
-  const bool is_node = !connection.peer.empty() && !connection.peer.starts_with(kClientPrefix);
-  if (!is_node) {
+  if (connection.peer.empty() || IsClient(connection.peer)) {
     peers_.erase(connection.peer);
-    // Strangers must not be able to fill the log.
-    const auto now = std::chrono::steady_clock::now();
-    if (cause.kind() == ErrorKind::kUnavailable || now < next_refusal_log_) return;
-    next_refusal_log_ = now + 10s;
-    return spdlog::warn("dropped a caller: {}", cause.what());
+    if (cause.kind() != ErrorKind::kUnavailable) Warn(std::format("dropped a caller: {}", cause.what()));
+    return;
   }
   Peer& peer = peers_[connection.peer];
   if (peer.dialled.get() == &connection) {

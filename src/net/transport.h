@@ -1,7 +1,8 @@
-// One-way messages between processes. It connects when first asked to send, and uses a connection both
+// One-way frames between processes. It connects when first asked to send, and uses a connection both
 // ways. Nothing is acknowledged or sent again here: that is left to the protocol above.
 //
-// All calls and callbacks are on the loop, which must not run once the transport is destroyed.
+// All callbacks, and all calls but SilentFor, are on the loop, which must not run once the transport is
+// destroyed.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -10,12 +11,12 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <unordered_map>
 
 #include "base/arithmetic.h"
-#include "cluster/runtime.h"
 #include "net/connection.h"
 #include "net/tls.h"
 
@@ -25,12 +26,16 @@ struct TransportOptions {
   Keys keys;
   std::optional<HostPort> listen;     // A client has none. Port 0 takes any free one.
   std::optional<HostPort> advertise;  // What others call, if it differs. Port 0 is the one listened on.
-  size_t queue_bytes = 256 * kMiB;    // With more than this waiting for a peer, messages to it are dropped.
+  // With more than this waiting in a lane, for all peers together, frames for that lane are dropped.
+  size_t queue_bytes = 256 * kMiB;
 };
+
+bool IsClient(const Address& address);
 
 class Transport : private Connection::Observer {
  public:
-  using Receiver = std::function<void(const Address& from, Message message)>;
+  // It may throw an Error, which ends the connection.
+  using Receiver = std::function<void(const Address& from, Frame frame)>;
   using LossHandler = std::function<void(const Address& peer, const Error& cause)>;
 
   // `on_loss` hears of each connection to a node that failed or ended.
@@ -38,7 +43,12 @@ class Transport : private Connection::Observer {
 
   // Empty for a client.
   const Address& address() const { return address_; }
-  void Send(const Address& to, const Message& message);
+  // Drops a frame that is too large, or has no valid address, and logs that.
+  void Send(const Address& to, Frame frame);
+  // Some frame for a connected peer has yet to be handed to the kernel.
+  bool IsSending() const;
+  // Seconds since any bytes came from that node, or infinity. Any thread may ask.
+  double SilentFor(const Address& node) const;
 
  private:
   // When two nodes call each other at once, both connections stay.
@@ -50,22 +60,30 @@ class Transport : private Connection::Observer {
     std::chrono::milliseconds backoff{0};
   };
 
+  using Clock = std::chrono::steady_clock;
+
   void AcceptNext();
+  bool MakeRoom(Lane lane);
+  void Warn(const std::string& text);
   void OnOpen(Connection& connection) override;
-  void OnMessage(Connection& connection, Message message) override;
+  void OnBytes(Connection& connection) override;
+  void OnFrame(Connection& connection, Frame frame) override;
   void OnClose(Connection& connection, const Error& cause) override;
 
   asio::io_context& loop_;
   asio::ip::tcp::acceptor acceptor_;
   asio::steady_timer accept_pause_;
   const Address address_;
-  const TlsContext tls_;
+  Connection::Shared shared_;
   const size_t queue_bytes_;
   const Receiver receiver_;
   const LossHandler on_loss_;
   std::unordered_map<Address, Peer> peers_;
   uint64_t clients_seen_ = 0;
-  std::chrono::steady_clock::time_point next_refusal_log_;
+  Clock::time_point next_warning_;
+
+  mutable std::mutex mutex_;
+  std::unordered_map<Address, Clock::time_point> last_heard_;  // Under the mutex.
 };
 
 }  // namespace nearjoin

@@ -1,5 +1,5 @@
 find_library(UV_LIBRARY uv REQUIRED)
-nearjoin_layer(node nearjoin_net ${UV_LIBRARY})
+nearjoin_layer(node nearjoin_cluster nearjoin_net ${UV_LIBRARY})
 
 if(NEARJOIN_TESTS)
   add_executable(transport_bench ${PROJECT_SOURCE_DIR}/bench/transport.cc)

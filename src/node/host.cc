@@ -1,11 +1,16 @@
 #include "node/host.h"
 
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <asio/signal_set.hpp>
 #include <chrono>
 #include <csignal>
+#include <latch>
+#include <limits>
 #include <new>
 #include <random>
 #include <utility>
@@ -16,6 +21,20 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr uint32_t kMinStoreThreads = 16;
+constexpr int kWorkNiceness = 5;
+constexpr std::chrono::seconds kTimeToFlush{1};
+
+// On Linux each thread has its own priority. The latch keeps any thread from taking two of these tasks.
+void LowerPriority(Pool& pool) {
+  const auto all = std::make_shared<std::latch>(pool.width() + 1);
+  for (size_t thread = 0; thread < pool.width(); ++thread) {
+    pool.Post([all] {
+      std::ignore = nice(kWorkNiceness);
+      all->arrive_and_wait();
+    });
+  }
+  all->arrive_and_wait();
+}
 
 std::optional<Error> Attempt(const std::function<void()>& work) {
   try {
@@ -52,9 +71,14 @@ class Host::Seat : public Runtime {
       asio::post(host_.loop_, [this, to, message = std::move(message)]() mutable {
         host_.Deliver(address_, to, std::move(message));
       });
-    } else if (host_.transport_) {
-      host_.transport_->Send(to, message);
+    } else if (host_.network_) {
+      host_.network_->Send(to, std::move(message));
     }
+  }
+
+  double SilentFor(const Address& peer) override {
+    if (host_.seats_.contains(peer)) return 0;
+    return host_.network_ ? host_.network_->SilentFor(peer) : std::numeric_limits<double>::infinity();
   }
 
   void After(double seconds, std::function<void()> callback) override {
@@ -100,12 +124,38 @@ struct Host::CtrlC {
   }
 };
 
+struct Host::Draining {
+  Draining(Host& host, std::chrono::milliseconds patience)
+      : signals(host.loop_, SIGTERM), deadline(host.loop_) {
+    signals.async_wait([this, &host, patience](const asio::error_code&, int) { Begin(host, patience); });
+  }
+
+  asio::signal_set signals;
+  asio::steady_timer deadline;
+  size_t busy_nodes = 0;
+  bool is_over = false;
+
+  void Begin(Host& host, std::chrono::milliseconds patience) {
+    spdlog::info("told to stop: handing over the work");
+    signals.async_wait([this](const asio::error_code&, int) { is_over = true; });
+    deadline.expires_after(patience);
+    deadline.async_wait([this](const asio::error_code&) { is_over = true; });
+    busy_nodes = host.seats_.size();
+    for (const auto& [address, seat] : host.seats_)
+      seat->node->Drain([this] { is_over |= --busy_nodes == 0; });
+  }
+};
+
 Host::Host(const HostOptions& options)
     : store_(OpenStore(options.served)),
       compute_pool_(options.threads),
       store_pool_(options.threads == 0 ? 0 : std::max(kMinStoreThreads, 2 * options.threads)) {
+  if (options.work_gives_way && options.threads > 0) {
+    LowerPriority(compute_pool_);
+    LowerPriority(store_pool_);
+  }
   if (!options.network) return;
-  transport_ = std::make_unique<Transport>(
+  network_ = std::make_unique<Network>(
       loop_, *options.network,
       [this](const Address& from, Message message) { Deliver(from, address(), std::move(message)); },
       [this](const Address& peer, const Error& cause) {
@@ -129,6 +179,15 @@ void Host::RunUntil(const std::function<bool()>& done) {
   const auto keep_waiting = asio::make_work_guard(loop_);
   loop_.restart();
   while (!done()) loop_.run_one();
+}
+
+void Host::DrainOnSigterm(std::chrono::milliseconds time_to_drain) {
+  draining_ = std::make_unique<Draining>(*this, time_to_drain);
+}
+
+void Host::RunUntilDrained() {
+  RunUntil([&] { return draining_->is_over; });
+  if (network_) network_->Flush(kTimeToFlush);
 }
 
 void Host::Deliver(const Address& from, const Address& to, Message message) {

@@ -2,6 +2,7 @@
 // Messages between its own nodes are moved in memory.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -11,7 +12,7 @@
 #include <vector>
 
 #include "cluster/runtime.h"
-#include "net/transport.h"
+#include "node/network.h"
 
 namespace nearjoin {
 
@@ -19,6 +20,8 @@ struct HostOptions {
   uint32_t threads = 0;  // 0 for a host that only sends and receives.
   std::vector<std::string> served;
   std::optional<TransportOptions> network;
+  // Spawned work runs at a lower priority, so that the loop and the network get their turn on busy cores.
+  bool work_gives_way = false;
 };
 
 // Thrown out of the loop by Ctrl-C.
@@ -34,7 +37,7 @@ class Host {
   ~Host();
 
   // Where other processes reach this one. Their messages go to the node that has this address.
-  const Address& address() const { return transport_->address(); }
+  const Address& address() const { return network_->address(); }
 
   // Makes a node and starts it.
   void Add(const Address& address, const NodeFactory& make);
@@ -43,19 +46,25 @@ class Host {
 
   // Runs the loop until `done`. An exception from a node comes out here.
   void RunUntil(const std::function<bool()>& done);
+  // From now on, SIGTERM tells every node to drain.
+  void DrainOnSigterm(std::chrono::milliseconds time_to_drain);
+  // Runs the loop until they all have, their time is up, or a second SIGTERM comes.
+  void RunUntilDrained();
 
  private:
   class Seat;
   struct CtrlC;
+  struct Draining;
 
   void Deliver(const Address& from, const Address& to, Message message);
 
   // In this order, so that the threads end before the nodes that their work points into.
   asio::io_context loop_{1};
   std::unique_ptr<Store> store_;
-  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<Network> network_;
   Transport::LossHandler on_loss_;
   std::unique_ptr<CtrlC> ctrl_c_;
+  std::unique_ptr<Draining> draining_;
   std::unordered_map<Address, std::unique_ptr<Seat>> seats_;
   Pool compute_pool_;
   Pool store_pool_;

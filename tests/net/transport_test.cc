@@ -5,6 +5,8 @@
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 #include <chrono>
+#include <cmath>
+#include <deque>
 #include <random>
 #include <vector>
 
@@ -18,25 +20,20 @@ using testing::StartsWith;
 const Keys kKeys{.client = std::string(64, 'c'), .node = std::string(64, 'n')};
 const HostPort kAnyPort{"127.0.0.1", 0};
 
-Message RequestWith(const std::string& text) {
-  Message message;
-  message.mutable_request()->mutable_cancel()->set_job_id(text);
-  return message;
-}
-
-Message Reply() {
-  Message message;
-  message.mutable_response()->set_number(7);
-  return message;
+Frame FrameOf(std::string text) {
+  Frame frame;
+  frame.push_back(std::move(text));
+  return frame;
 }
 
 struct Endpoint {
   Endpoint(asio::io_context& loop, const TransportOptions& options)
       : transport(
             loop, options,
-            [this](const Address& from, const Message& message) {
+            [this](const Address& from, Frame frame) {
+              if (frame[0] == "refuse this") throw Error(ErrorKind::kUsage, "refused");
               senders.push_back(from);
-              texts.push_back(message.request().cancel().job_id());
+              texts.push_back(std::move(frame[0]));
             },
             [this](const Address&, const Error& cause) { losses.push_back(cause); }) {}
 
@@ -62,7 +59,7 @@ class TransportTest : public testing::Test {
   const Address address = server.transport.address();
 };
 
-TEST_F(TransportTest, DeliversMessagesOfEverySizeInOrderBothWays) {
+TEST_F(TransportTest, DeliversMessagesOfEverySizeBothWaysInTheOrderOfTheirLane) {
   Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort});
   std::mt19937 random(1);
   std::vector<std::string> texts;
@@ -72,25 +69,30 @@ TEST_F(TransportTest, DeliversMessagesOfEverySizeInOrderBothWays) {
   texts.emplace_back(20 * kMiB, 'z');
   std::ranges::shuffle(texts, random);
   for (const std::string& text : texts) {
-    node.transport.Send(address, RequestWith(text));
-    server.transport.Send(node.transport.address(), RequestWith(text));
+    node.transport.Send(address, FrameOf(text));
+    server.transport.Send(node.transport.address(), FrameOf(text));
   }
   RunUntil([&] { return server.texts.size() == texts.size() && node.texts.size() == texts.size(); });
+  for (auto* list : {&texts, &server.texts, &node.texts})
+    std::ranges::stable_partition(*list, [](const std::string& text) { return text.size() < 100; });
   EXPECT_TRUE(server.texts == texts && node.texts == texts);
   EXPECT_THAT(server.senders, testing::Each(node.transport.address()));
 }
 
 TEST_F(TransportTest, OutlivesItsFirstKey) {
   Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort});
+  // A key lasts for 65,536 records, and frames that are sent together would share one.
   constexpr size_t kMessages = 70'000;
-  for (size_t sent = 0; sent < kMessages; ++sent) node.transport.Send(address, RequestWith("x"));
-  RunUntil([&] { return server.texts.size() == kMessages || !node.losses.empty(); });
+  for (size_t sent = 1; sent <= kMessages && node.losses.empty(); ++sent) {
+    node.transport.Send(address, FrameOf("x"));
+    RunUntil([&] { return server.texts.size() == sent || !node.losses.empty(); });
+  }
   EXPECT_EQ(server.texts.size(), kMessages);
 }
 
 TEST_F(TransportTest, DeliversAnEmptyMessage) {
   Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort});
-  node.transport.Send(address, Message());
+  node.transport.Send(address, FrameOf(""));
   RunUntil([&] { return !server.texts.empty(); });
   EXPECT_THAT(server.texts, testing::ElementsAre(""));
 }
@@ -100,32 +102,32 @@ TEST_F(TransportTest, AnswersOverTheCallersConnection) {
   const tcp::acceptor deaf(loop, tcp::endpoint(asio::ip::address_v4::loopback(), 0));
   const HostPort advertised{"localhost", deaf.local_endpoint().port()};
   Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort, .advertise = advertised});
-  node.transport.Send(std::format("localhost:{}", HostPort::Parse(address).port), RequestWith("ping"));
+  node.transport.Send(std::format("localhost:{}", HostPort::Parse(address).port), FrameOf("ping"));
   RunUntil([&] { return !server.senders.empty(); });
   ASSERT_EQ(server.senders[0], advertised.ToString());
-  server.transport.Send(server.senders[0], RequestWith("pong"));
+  server.transport.Send(server.senders[0], FrameOf("pong"));
   RunUntil([&] { return !node.texts.empty(); });
   EXPECT_EQ(node.texts[0], "pong");
 }
 
-TEST_F(TransportTest, AClientMaySendOnlyRequests) {
+TEST_F(TransportTest, AnswersAClientUntilTheReceiverRefusesIt) {
   Endpoint client(loop, {.keys = {.client = kKeys.client}});
-  client.transport.Send(address, RequestWith("question"));
+  client.transport.Send(address, FrameOf("question"));
   RunUntil([&] { return !server.senders.empty(); });
   EXPECT_THAT(server.senders[0], StartsWith("client/"));
-  server.transport.Send(server.senders[0], Reply());
+  server.transport.Send(server.senders[0], FrameOf("reply"));
   RunUntil([&] { return !client.senders.empty(); });
 
-  client.transport.Send(address, Reply());
-  client.transport.Send(address, RequestWith("too late"));
+  client.transport.Send(address, FrameOf("refuse this"));
+  client.transport.Send(address, FrameOf("too late"));
   RunUntil([&] { return !client.losses.empty(); });
   EXPECT_THAT(server.texts, testing::ElementsAre("question"));
-  server.transport.Send(server.senders[0], Reply());
+  server.transport.Send(server.senders[0], FrameOf("reply"));
 }
 
 TEST_F(TransportTest, RefusesAClientsLargeMessage) {
   Endpoint client(loop, {.keys = kKeys});
-  client.transport.Send(address, RequestWith(std::string(kMaxClientFrameBytes, 'x')));
+  client.transport.Send(address, FrameOf(std::string(kMaxClientFrameBytes, 'x')));
   RunUntil([&] { return !client.losses.empty(); });
   EXPECT_TRUE(server.texts.empty());
 }
@@ -134,7 +136,7 @@ TEST_F(TransportTest, RefusesOtherKeys) {
   Endpoint stranger(loop, {.keys = {.client = std::string(64, 'x')}});
   Endpoint client_as_node(loop, {.keys = {.node = kKeys.client}, .listen = kAnyPort});
   for (Endpoint* caller : {&stranger, &client_as_node}) {
-    caller->transport.Send(address, RequestWith("let me in"));
+    caller->transport.Send(address, FrameOf("let me in"));
     RunUntil([&] { return !caller->losses.empty(); });
     EXPECT_EQ(caller->losses[0].kind(), ErrorKind::kUsage);
     EXPECT_THAT(caller->losses[0].what(), HasSubstr("credentials"));
@@ -160,7 +162,7 @@ TEST_F(TransportTest, ReconnectsToARestartedPeer) {
     Endpoint node(own_loop, {.keys = kKeys, .listen = place});
     place = HostPort::Parse(node.transport.address());
     RunUntil([&] {
-      server.transport.Send(place.ToString(), RequestWith("again"));
+      server.transport.Send(place.ToString(), FrameOf("again"));
       own_loop.poll();
       return !node.texts.empty();
     });
@@ -170,11 +172,62 @@ TEST_F(TransportTest, ReconnectsToARestartedPeer) {
 
 TEST_F(TransportTest, DropsMessagesBeyondTheQueuesBound) {
   Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort, .queue_bytes = 2500});
-  for (int sent = 0; sent < 100; ++sent) node.transport.Send(address, RequestWith(std::string(1000, 'x')));
+  for (int sent = 0; sent < 100; ++sent) node.transport.Send(address, FrameOf(std::string(1000, 'x')));
   RunUntil([&] { return server.texts.size() == 3; });
-  node.transport.Send(address, RequestWith("after"));
+  node.transport.Send(address, FrameOf("after"));
   RunUntil([&] { return server.texts.size() == 4; });
   EXPECT_EQ(server.texts.back(), "after");
+}
+
+TEST_F(TransportTest, TheBoundIsForAllPeersTogetherAndSparesSmallFrames) {
+  Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort, .queue_bytes = 25'000});
+  Endpoint other(loop, {.keys = kKeys, .listen = kAnyPort});
+  for (const Address& to : {address, other.transport.address()}) {
+    for (int sent = 0; sent < 2; ++sent) node.transport.Send(to, FrameOf(std::string(10'000, 'x')));
+    node.transport.Send(to, FrameOf("heartbeat"));
+  }
+  RunUntil([&] { return server.texts.size() == 3 && other.texts.size() >= 2; });
+  node.transport.Send(other.transport.address(), FrameOf(std::string(10'000, 'y')));
+  RunUntil([&] { return other.texts.back()[0] == 'y'; });
+  EXPECT_EQ(other.texts.size(), 3);
+}
+
+TEST_F(TransportTest, APeerThatNeverAnswersGivesUpItsShareOfTheBound) {
+  const tcp::acceptor deaf(loop, tcp::endpoint(asio::ip::address_v4::loopback(), 0));
+  Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort, .queue_bytes = 1});
+  const Frame large = FrameOf(std::string(10'000, 'x'));
+  node.transport.Send(std::format("127.0.0.1:{}", deaf.local_endpoint().port()), large);
+  RunUntil([&] {
+    node.transport.Send(address, large);
+    return !server.texts.empty();
+  });
+  EXPECT_TRUE(node.losses.empty());
+}
+
+TEST_F(TransportTest, AnOversizedFrameOrABadAddressLosesOnlyThatFrame) {
+  Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort});
+  node.transport.Send(address, FrameOf(std::string(kMaxFrameBytes, 'x')));
+  node.transport.Send("no port", FrameOf("lost"));
+  node.transport.Send(address, FrameOf(std::string(10'000, 'y')));
+  RunUntil([&] { return !server.texts.empty(); });
+  EXPECT_EQ(server.texts[0].size(), 10'000);
+}
+
+TEST_F(TransportTest, PartOfAFrameBreaksTheSilence) {
+  Endpoint node(loop, {.keys = kKeys, .listen = kAnyPort});
+  const auto silence = [&] { return server.transport.SilentFor(node.transport.address()); };
+  EXPECT_TRUE(std::isinf(silence()));
+  node.transport.Send(address, FrameOf(std::string(20 * kMiB, 'x')));
+  RunUntil([&] { return std::isfinite(silence()); });
+  EXPECT_TRUE(server.texts.empty());
+}
+
+TEST_F(TransportTest, TakesManyCallersAtOnce) {
+  // Each needs two descriptors, and a process may start with a limit of 1,024.
+  std::deque<Endpoint> callers;
+  for (int i = 0; i < 400; ++i)
+    callers.emplace_back(loop, TransportOptions{.keys = kKeys}).transport.Send(address, FrameOf("hello"));
+  RunUntil([&] { return server.texts.size() == callers.size(); });
 }
 
 TEST(HostPort, ParsesNamesAndBothIpVersions) {

@@ -1,7 +1,9 @@
 #include "node/host.h"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <thread>
 
 #include "node/client.h"
@@ -120,6 +122,55 @@ TEST_F(HostTest, AClientThatRunsOutOfPatienceNamesTheObstacle) {
   Add("leader", [](const Request&) { return StoreIsDown(); });
   Client client(host, {.coordinators = {"leader", "standby"}, .in_process = true, .patience_seconds = 0.05});
   EXPECT_THAT([&] { client.Cancel("job"); }, ThrowsMessage<Error>(HasSubstr("the store is down")));
+}
+
+TEST(Host, WorkThatGivesWayHasALowerPriorityThanTheLoop) {
+  Host host({.threads = 2, .work_gives_way = true});
+  const int own = nice(0);
+  std::vector<int> theirs(2);
+  size_t finished = 0;
+  host.Add("a", [&](Runtime& runtime) {
+    for (const auto lane : {Runtime::Lane::kCompute, Runtime::Lane::kStore})
+      runtime.Spawn(
+          lane, 0, [&, lane] { theirs[static_cast<size_t>(lane)] = nice(0); },
+          [&](const auto&) { ++finished; });
+    return std::make_unique<Scripted>(runtime, nullptr);
+  });
+  host.RunUntil([&] { return finished == 2; });
+  EXPECT_THAT(theirs, testing::Each(std::min(own + 5, 19)));
+}
+
+// Sends its own process a SIGTERM, and drains as the test says.
+void Terminate(std::chrono::milliseconds time_to_drain,
+               const std::function<void(Runtime&, const std::function<void()>&)>& drain) {
+  struct Draining : Scripted {
+    using Scripted::Scripted;
+    void Drain(std::function<void()> done) override { on_drain(done); }
+    std::function<void(const std::function<void()>&)> on_drain;
+  };
+  Host host({});
+  host.Add("quick", [](Runtime& runtime) { return std::make_unique<Scripted>(runtime, nullptr); });
+  host.Add("slow", [&](Runtime& runtime) {
+    auto node = std::make_unique<Draining>(runtime, nullptr);
+    node->on_drain = std::bind_front(drain, std::ref(runtime));
+    return node;
+  });
+  host.DrainOnSigterm(time_to_drain);
+  std::raise(SIGTERM);
+  host.RunUntilDrained();
+}
+
+TEST(Host, SigtermWaitsForTheLastNodeOrTheDeadlineOrASecondSignal) {
+  int steps = 0;
+  Terminate(std::chrono::hours(1), [&](Runtime& runtime, const auto& done) {
+    runtime.After(0.01, [&, done] {
+      ++steps;
+      done();
+    });
+  });
+  Terminate(std::chrono::milliseconds(10), [&](Runtime&, const auto&) { ++steps; });
+  Terminate(std::chrono::hours(1), [&](Runtime&, const auto&) { steps += std::raise(SIGTERM) == 0; });
+  EXPECT_EQ(steps, 3);
 }
 
 TEST(Client, RepeatsALostRequestAndOutwaitsALeaderThatIsBusyButAlive) {
