@@ -40,10 +40,10 @@ class Nearjoin:
     env: dict = field(default_factory=dict)
     started: list = field(default_factory=list)
 
-    def start(self, *arguments, env=None, **options):
+    def start(self, *arguments, env=None, launcher=(), program=None, **options):
         """Starts the program without waiting. It is killed by `close` at the latest."""
         process = subprocess.Popen(
-            [BINARY, *map(str, arguments)],
+            [*launcher, program or BINARY, *map(str, arguments)],
             env=os.environ | self.env | (env or {}),
             **{"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True} | options,
         )
@@ -82,6 +82,7 @@ class Cluster:
         self._processes = {id(node): psutil.Process(node["pid"]) for node in self.nodes}
         self.coordinators = [node for node in self.nodes if node["role"] == "coordinator"]
         self.workers = [node for node in self.nodes if node["role"] == "worker"]
+        self._worker_command = self.workers[0]["command"] if self.workers else None
 
     def status(self):
         return self.nearjoin.json("status", "--cluster", self.file)
@@ -113,14 +114,16 @@ class Cluster:
         self.signal(node, signal.SIGCONT)
 
     def restart(self, node):
-        """Starts a killed node again, by its recorded command."""
+        """Starts a killed node again, by its recorded command and with any defect that it was given."""
         quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-        node["pid"] = self.nearjoin.start(*node["command"][1:], env=self.env, **quiet).pid
+        how = {"launcher": node.get("launcher", ()), "program": node.get("program")}
+        env = (self.env or {}) | node.get("env", {})
+        node["pid"] = self.nearjoin.start(*node["command"][1:], env=env, **how, **quiet).pid
         self._processes[id(node)] = psutil.Process(node["pid"])
 
     def add_worker(self):
         """Starts one more like the first, on any free port. Nearjoin.close ends it, and `down` does not."""
-        command = list(self.workers[0]["command"])
+        command = list(self._worker_command)
         command[command.index("--dir") + 1] = str(self.folder / f"worker-{len(self.workers)}")
         command[command.index("--listen") + 1] = "127.0.0.1:0"
         node = {"role": "worker", "command": command}

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from tests.e2e.harness import REPOSITORY, Nearjoin
 from tests.faults import load
+from tests.faults.hazards import HAZARDS
 from tests.faults.record import RECORD_NAME, Record, Recorder
 from tests.faults.summary import Summary
 
@@ -24,6 +25,7 @@ def run(args: argparse.Namespace) -> bool:
         folder = args.dir.resolve() / f"seed-{seed}"
         folder.mkdir()
         words = [str(seed), "--dir", str(folder), *["--partitions"] * args.partitions]
+        words += ["--hazard", args.hazard] if args.hazard else []
         process = subprocess.run([sys.executable, "-m", "tests.faults", "seed", *words], cwd=REPOSITORY)
         return seed, folder, process.returncode
 
@@ -47,7 +49,7 @@ def seed(args: argparse.Namespace) -> bool:
     from tests.faults.local_run import run_seed
 
     args.dir.mkdir(parents=True, exist_ok=True)
-    run_seed(args.seed, args.dir.resolve(), args.partitions)
+    run_seed(args.seed, args.dir.resolve(), args.partitions, args.hazard)
     return True
 
 
@@ -86,6 +88,7 @@ def parse_arguments() -> argparse.Namespace:
     for local in (commands[run], commands[seed]):
         local.add_argument("--dir", type=Path, required=True, help="a new folder, for records and logs")
         local.add_argument("--partitions", action="store_true", help="also cut nodes off; needs root and ip")
+        local.add_argument("--hazard", choices=HAZARDS, help="give it to every seed that can have it")
     commands[run].add_argument("--seeds", type=int, default=200)
     commands[run].add_argument("--first", type=int, default=0, help="the first seed")
     commands[run].add_argument("--parallel", type=int, default=len(os.sched_getaffinity(0)))

@@ -61,12 +61,16 @@ class Site:
         return call
 
     def insist(self, job: str, words: list[str]) -> Call:
-        """Repeats a call for as long as its exit code says to try again."""
+        """Repeats a call for as long as its exit code says to try again, or the store refuses writes."""
         while True:
             call = self.call(job, words)
-            if call.exit_code != UNAVAILABLE or call.has_outcome or time.time() > self.deadline:
+            is_passing = call.exit_code == UNAVAILABLE or call.met_read_only_store
+            if not is_passing or call.has_outcome or time.time() > self.deadline:
                 return call
             time.sleep(0.2)
+
+    def clean(self, out: str, retention: str) -> None:
+        self.insist("", ["clean", "--out", out, "--state", self.state, "--retention", retention, "--delete"])
 
     def read_back(self, out: str, version: int | None) -> None:
         while True:
@@ -159,9 +163,7 @@ class Client:
         self._detach(job, words)
         for out, retention in [(self._own_out, "0s"), (site.shared_out, "1d"), (self._own_out, "0s")]:
             time.sleep(self._rng.uniform(0, 0.3))
-            site.insist(
-                "", ["clean", "--out", out, "--state", site.state, "--retention", retention, "--delete"]
-            )
+            site.clean(out, retention)
         self._finish(job)
 
     def _overwrite_an_input(self) -> None:

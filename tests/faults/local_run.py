@@ -11,7 +11,7 @@ import psutil
 
 from tests.e2e.harness import Cluster, Nearjoin
 from tests.e2e.minio import Minio
-from tests.faults import load, network
+from tests.faults import hazards, load, network
 from tests.faults.nemesis import Nemesis
 from tests.faults.recipes import WORKER_MEMORY
 from tests.faults.record import RECORD_NAME, Recorder, SecretSearch
@@ -33,8 +33,14 @@ def _search_for_secrets(cluster: Cluster, minio: Minio | None, folder: Path) -> 
     return SecretSearch(len(places), leaks)
 
 
-def run_seed(seed: int, folder: Path, partitions: bool) -> None:
+def run_seed(seed: int, folder: Path, partitions: bool, hazard: str | None) -> None:
     """Odd seeds use S3. It changes the environment, so it needs a process of its own."""
+    if hazard is None:
+        hazard = hazards.draw(seed, on_s3=bool(seed % 2))
+    elif not hazards.is_possible(hazard, on_s3=bool(seed % 2)):
+        hazard = ""
+    if hazard == "state-read-only":
+        hazards.isolate_mounts()
     if partitions:
         network.isolate()
     os.environ.update(XDG_STATE_HOME=str(folder / "home"), AWS_EC2_METADATA_DISABLED="true")
@@ -55,10 +61,12 @@ def run_seed(seed: int, folder: Path, partitions: bool) -> None:
         cluster = Cluster(nearjoin, folder / "cluster", rng.choice([4, 4, 5, 8]), *options)
         stack.callback(cluster.down)
 
-        nemesis = Nemesis(cluster, minio, recorder, seed, partitions)
-        with load.running_load(site, seed):
+        nemesis = Nemesis(cluster, minio, site, seed, partitions, hazard)
+        with nemesis.bad_nodes(), load.running_load(site, seed):
             nemesis.run(until=time.time() + FAULT_SECONDS)
             nemesis.lose_for_good()
+        if hazard == "slow-writer-clock":
+            hazards.clean_after_a_slow_writer(site)
         # What the audit hears can then come from the store alone.
         nemesis.restart_cluster()
         load.audit(site)

@@ -4,16 +4,19 @@ import random
 import shutil
 import signal
 import time
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any
+
+import psutil
 
 from tests.e2e.harness import Cluster
 from tests.e2e.minio import Minio
 from tests.faults import network
-from tests.faults.record import Crash, Fault, Recorder
+from tests.faults.clients import Site
+from tests.faults.hazards import MISHAPS, Hazards, Node
+from tests.faults.record import Crash, Fault
 
-Node = dict[str, Any]
 Harm = Generator[None]
 """Does the harm, yields, and undoes it."""
 
@@ -34,17 +37,26 @@ def folder_of(node: Node) -> Path:
 
 class Nemesis:
     def __init__(
-        self, cluster: Cluster, minio: Minio | None, recorder: Recorder, seed: int, partitions: bool
+        self, cluster: Cluster, minio: Minio | None, site: Site, seed: int, partitions: bool, hazard: str
     ) -> None:
-        self._cluster, self._minio, self._recorder = cluster, minio, recorder
+        self._cluster, self._minio, self._recorder = cluster, minio, site.recorder
         self._rng = random.Random(f"{seed} faults")
         self._harmed: set[Path] = set()
+        self._hazard, self._hazards = hazard, Hazards(cluster, site, random.Random(f"{seed} hazards"))
         self._timing = random.Random(seed)
         self._activity = ""
         self._store_is_down = False
         self._added = self._restarts = 0
         self._node_faults: list[Callable[[Node], Harm]] = [self._kill, self._kill, self._pause]
         self._node_faults += [self._cut_off] * partitions
+        self._node_faults += [self._stop_gracefully] * 3 * (hazard == "graceful-stop")
+
+    @contextmanager
+    def bad_nodes(self) -> Iterator[None]:
+        """They count as lost, so they suffer no other fault, and may end by themselves."""
+        with self._hazards.bad_nodes(self._hazard) as nodes:
+            self._harmed.update(map(folder_of, nodes))
+            yield
 
     def run(self, until: float) -> None:
         """Faults come in bursts, and overlap within one. All are undone by the end."""
@@ -75,10 +87,15 @@ class Nemesis:
             time.sleep(0.03)
 
     def lose_for_good(self) -> None:
-        """A quarter of the workers and a coordinator. Jobs must end all the same."""
-        workers, rng = self._cluster.workers, self._rng
+        """A quarter of the workers and a coordinator, less those that are bad. Jobs must end all the same."""
+        cluster, rng = self._cluster, self._rng
+
+        def victims(nodes: list[Node], count: int) -> list[Node]:
+            sound = self._unharmed(nodes)
+            return rng.sample(sound, count - (len(nodes) - len(sound)))
+
         self._aim(time.time() + 1)
-        for node in [*rng.sample(workers, len(workers) // 4), rng.choice(self._cluster.coordinators)]:
+        for node in victims(cluster.workers, len(cluster.workers) // 4) + victims(cluster.coordinators, 1):
             pause = rng.random() < 0.5
             self._note(f"{'pause' if pause else 'kill'} {node['role']} for good", node)
             self._harmed.add(folder_of(node))
@@ -91,7 +108,11 @@ class Nemesis:
     def _draw(self) -> Harm:
         rng, cluster = self._rng, self._cluster
         chance = rng.random()
-        if chance < 0.08:
+        if self._hazard in MISHAPS and not self._store_is_down and rng.random() < 0.4:
+            self._store_is_down = True
+            yield from self._hazards.mishap(self._hazard)
+            self._store_is_down = False
+        elif chance < 0.08:
             self._note("restart cluster")
             yield from self._kill_all(self._unharmed(cluster.nodes))
         elif chance < 0.16 and self._added < MAX_ADDED_WORKERS:
@@ -120,10 +141,22 @@ class Nemesis:
         self._note(f"kill {node['role']}", node)
         yield from self._kill_all([node])
 
+    def _stop_gracefully(self, node: Node) -> Harm:
+        """If it has not ended by the time that it is due back, it is killed."""
+        self._note(f"stop {node['role']} gracefully", node)
+        self._harmed.add(folder_of(node))
+        self._signal(node, signal.SIGTERM)
+        yield
+        for _ in self._kill_all([node]):
+            pass
+
     def _kill_all(self, nodes: list[Node]) -> Harm:
         for node in nodes:
-            is_lost_for_good = folder_of(node) in self._harmed and not self._cluster.is_running(node)
-            if not is_lost_for_good and self._signal(node, signal.SIGSTOP):
+            if folder_of(node) in self._harmed:
+                # It was lost for good, is bad, or was asked to stop, so it may have ended already.
+                with suppress(psutil.NoSuchProcess):
+                    self._cluster.kill(node)
+            elif self._signal(node, signal.SIGSTOP):
                 self._cluster.kill(node)
             self._harmed.add(folder_of(node))
         yield

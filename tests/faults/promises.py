@@ -10,8 +10,11 @@ from typing import Any
 from tests.e2e.harness import CANCELLED, INPUT, SUPERSEDED, UNAVAILABLE, USAGE
 from tests.faults.record import (
     PATIENCE_SECONDS,
+    STATE_READ_ONLY,
+    STATE_WRITABLE,
     Call,
     Crash,
+    Fault,
     History,
     Job,
     Overwrite,
@@ -48,6 +51,16 @@ class Evidence:
 
     def ended(self, state: str) -> list[tuple[Job, dict[str, Any]]]:
         return [(self.jobs[job], reply) for job, reply in self.outcomes.items() if reply["state"] == state]
+
+    def state_was_read_only(self, call: Call) -> bool:
+        """At some time during the call, or in the second before, in which a node may not yet have noticed."""
+        starts, ends = (
+            [f.start for f in self.record.all(Fault) if f.name == name]
+            for name in (STATE_READ_ONLY, STATE_WRITABLE)
+        )
+        return any(
+            start < call.end and call.start < end + 1 for start, end in zip(starts, ends, strict=False)
+        )
 
     def expected_digest(self, out: str, version: int) -> str | None:
         writers = self.histories.get(out, [])
@@ -178,6 +191,8 @@ def clients_ride_through_faults(evidence: Evidence) -> Checks:
         command, state = call.words[0], call.reply.get("state", "")
         if call.exit_code is None:
             holds = call.end - call.start < PATIENCE_SECONDS
+        elif call.met_read_only_store:
+            holds = evidence.state_was_read_only(call)
         elif call.exit_code == UNAVAILABLE and not state:
             # Without a cluster, the client itself needs the store.
             holds = "--cluster" not in call.words or call.end - call.start >= PATIENCE_SECONDS

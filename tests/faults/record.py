@@ -10,6 +10,8 @@ FORMAT_VERSION = 1
 RECORD_NAME = "record.jsonl"
 PATIENCE_SECONDS = 60
 """How long each client is told to wait for a leader."""
+STATE_READ_ONLY, STATE_WRITABLE = "state turns read-only", "state takes writes again"
+"""The names of the faults that begin and end a time in which no job can be accepted."""
 
 
 @dataclass
@@ -47,6 +49,14 @@ class Call:
     @property
     def has_outcome(self) -> bool:
         return self.reply.get("state") in ("committed", "failed", "cancelled", "superseded")
+
+    @property
+    def met_read_only_store(self) -> bool:
+        return (
+            self.exit_code != 0
+            and "state" not in self.reply
+            and "Read-only file system" in self.stderr + str(self.reply)
+        )
 
 
 @dataclass

@@ -36,12 +36,25 @@ def _s3() -> pyarrow.fs.FileSystem:
     )
 
 
+def _files(url: str) -> pyarrow.fs.FileSystem:
+    return _s3() if url.startswith("s3://") else pyarrow.fs.LocalFileSystem()
+
+
+def files_below(folder: str) -> list[str]:
+    scheme = "s3://" * folder.startswith("s3://")
+    selector = pyarrow.fs.FileSelector(folder.removeprefix(scheme), allow_not_found=True, recursive=True)
+    return sorted(scheme + file.path for file in _files(folder).get_file_info(selector) if file.is_file)
+
+
+def delete(url: str) -> None:
+    _files(url).delete_file(url.removeprefix("s3://"))
+
+
 def put(url: str, content: bytes) -> None:
     """On a file system this writes in place, as `cp` does."""
     if not url.startswith("s3://"):
         os.makedirs(os.path.dirname(url), exist_ok=True)
-    files = _s3() if url.startswith("s3://") else pyarrow.fs.LocalFileSystem()
-    with files.open_output_stream(url.removeprefix("s3://")) as stream:
+    with _files(url).open_output_stream(url.removeprefix("s3://")) as stream:
         stream.write(content)
 
 

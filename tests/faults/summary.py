@@ -34,6 +34,9 @@ def tally(record: Record) -> Counter[str]:
         if fault.name.startswith("return"):
             counts[f"nodes that {fault.name}"] += 1
             continue
+        if fault.name.startswith("bad"):
+            counts[fault.name] += 1
+            continue
         counts["faults"] += 1
         # Jobs run one at a time, so one is under way whenever any is accepted and unfinished.
         if any(start < fault.start < end for start, end in spans):

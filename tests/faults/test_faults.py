@@ -10,21 +10,9 @@ import pytest
 
 from tests.e2e.harness import REPOSITORY
 from tests.e2e.oracle import brute_force
-from tests.faults import storage
+from tests.faults import record, storage
 from tests.faults.promises import PROMISES, judge
 from tests.faults.recipes import Tables, make_recipes
-from tests.faults.record import (
-    Call,
-    Crash,
-    History,
-    Job,
-    Overwrite,
-    Read,
-    Record,
-    Recorder,
-    Reference,
-    SecretSearch,
-)
 from tests.faults.references import FIND_FLAWS
 
 OUT = "s3://bucket/out"
@@ -39,32 +27,37 @@ def test_a_seed_keeps_every_promise(seed, tmp_path):
 def call(command, job, at, exit_code, state, **reply):
     reply |= {"state": state, "submitted_us": ord(job), "result_rows": 10, "method": "exact"}
     words = [command, "--cluster", "c", *["--detach"] * (state == "queued")]
-    return Call(job, words, at, at + 1, exit_code, reply)
+    return record.Call(job, words, at, at + 1, exit_code, reply)
 
 
 def sound_events():
     """Job a is superseded, b and c commit, d is cancelled, and e loses its input."""
     named = {"exit_code": 3, "message": "base/0.parquet was changed"}
     return {
-        "plain": Reference("plain", "exact", 10, "plain rows", []),
-        "options": Reference("options", "exact", 10, "other rows", []),
-        **{job: Job(job, "options" if job == "c" else "plain", OUT) for job in "abcde"},
-        "no table yet": Read(OUT, True, 0, 1),
+        "plain": record.Reference("plain", "exact", 10, "plain rows", []),
+        "options": record.Reference("options", "exact", 10, "other rows", []),
+        **{job: record.Job(job, "options" if job == "c" else "plain", OUT) for job in "abcde"},
+        "no table yet": record.Read(OUT, True, 0, 1),
         "b accepted": call("join", "b", 1, 0, "queued"),
         "b ends": call("wait", "b", 3, 0, "committed", version=0),
-        "b read": Read(OUT, False, 5, 6, 0, 10, "plain rows"),
-        "c killed": Call("c", ["join", "--cluster", "c"], 6, 7, None, {}),
+        "b read": record.Read(OUT, False, 5, 6, 0, 10, "plain rows"),
+        "c killed": record.Call("c", ["join", "--cluster", "c"], 6, 7, None, {}),
         "c ends": call("join", "c", 7, 0, "committed", version=1),
-        "c read": Read(OUT, False, 9, 10, 1, 10, "other rows"),
-        "poll": Read(OUT, True, 11, 12, 1, 10, "other rows"),
-        "outage": Read(OUT, True, 12, 13, error="OSError: error sending request"),
+        "c read": record.Read(OUT, False, 9, 10, 1, 10, "other rows"),
+        "poll": record.Read(OUT, True, 11, 12, 1, 10, "other rows"),
+        "outage": record.Read(OUT, True, 12, 13, error="OSError: error sending request"),
         "a ends": call("join", "a", 13, 6, "superseded"),
         "d cancel": call("cancel", "d", 14, 0, "cancelled"),
-        "overwrite": Overwrite("e", "base/0.parquet"),
+        "read-only": record.Fault(record.STATE_READ_ONLY, "", 14),
+        "e refused": record.Call(
+            "e", ["join", "--cluster", "c"], 14, 15, 3, {}, "plan.json: Read-only file system"
+        ),
+        "writable": record.Fault(record.STATE_WRITABLE, "", 15),
+        "overwrite": record.Overwrite("e", "base/0.parquet"),
         "e ends": call("wait", "e", 15, 3, "failed", error=named),
         "b again": call("status", "b", 20, 0, "committed", version=0),
-        "history": History(OUT, ["b", "c"]),
-        "secrets": SecretSearch(5, []),
+        "history": record.History(OUT, ["b", "c"]),
+        "secrets": record.SecretSearch(5, []),
     }
 
 
@@ -117,18 +110,19 @@ DOCTORED = {
         change("c killed", exit_code=-11),
         change("c killed", end=190),
         change("a ends", exit_code=0),
+        change("e refused", start=17, end=18),
     ],
-    "nodes_do_not_crash": [add(Crash("worker-0", ""))],
+    "nodes_do_not_crash": [add(record.Crash("worker-0", ""))],
     "secrets_stay_secret": [change("secrets", found_in=["node.log"])],
     "the_run_is_complete": [drop("history"), lambda events: events.clear()],
 }
 
 
 def test_a_sound_record_tests_and_keeps_every_promise(tmp_path):
-    recorder = Recorder(tmp_path / "record")
+    recorder = record.Recorder(tmp_path / "record")
     for event in sound_events().values():
         recorder.add(event)
-    verdict = judge(Record.load(tmp_path / "record"))
+    verdict = judge(record.Record.load(tmp_path / "record"))
     assert verdict.broken == {}
     assert set(verdict.cases) == set(DOCTORED) == {promise.__name__ for promise in PROMISES}
 
@@ -138,7 +132,7 @@ def test_a_doctored_record_breaks_its_promise(promise):
     for number, doctor in enumerate(DOCTORED[promise]):
         events = sound_events()
         doctor(events)
-        assert promise in judge(Record(list(events.values()))).broken, number
+        assert promise in judge(record.Record(list(events.values()))).broken, number
 
 
 @pytest.mark.parametrize("method", ["exact", "approx"])

@@ -1,0 +1,137 @@
+"""What a seed may draw besides kills, pauses and partitions: a bad node, or a mishap of the store."""
+
+import os
+import random
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from tests.e2e import defects
+from tests.e2e.harness import Cluster
+from tests.faults import storage
+from tests.faults.clients import Site
+from tests.faults.record import STATE_READ_ONLY, STATE_WRITABLE, Fault
+
+Node = dict[str, Any]
+
+BAD_WORKERS = [
+    "output-unmounted",
+    "input-unmounted",
+    "state-unmounted",
+    "output-read-only",
+    "wrong-keys",
+    "wrong-serve",
+    "crash-loop",
+    "too-small",
+    "failing-allocations",
+    "other-build",
+]
+BAD_STANDBYS = ["standby-state-unmounted"]
+MISHAPS = ["state-read-only", "working-file-deleted", "working-file-damaged"]
+HAZARDS = [*BAD_WORKERS, *BAD_STANDBYS, *MISHAPS, "graceful-stop", "slow-writer-clock"]
+ENABLED = ["crash-loop", "failing-allocations", "graceful-stop"]
+"""The hazards that seeds draw unasked. `--hazard NAME` runs any."""
+
+OTHER_PROGRAM = os.environ.get("NEARJOIN_OTHER_BIN")
+DAY_SECONDS = 86_400
+
+
+def is_possible(hazard: str, on_s3: bool) -> bool:
+    if hazard.endswith(("unmounted", "read-only")):
+        return defects.CAN_MOUNT and not on_s3
+    return {"wrong-keys": on_s3, "slow-writer-clock": not on_s3, "other-build": bool(OTHER_PROGRAM)}.get(
+        hazard, True
+    )
+
+
+def draw(seed: int, on_s3: bool) -> str:
+    """One seed in three has none."""
+    rng = random.Random(f"{seed} hazard")
+    hazard = rng.choice([hazard for hazard in HAZARDS if is_possible(hazard, on_s3)])
+    return hazard if rng.random() < 2 / 3 and hazard in ENABLED else ""
+
+
+def isolate_mounts() -> None:
+    """What this process mounts from now on is seen only by itself, and by all that it starts later."""
+    os.unshare(os.CLONE_NEWNS)
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+
+
+def clean_after_a_slow_writer(site: Site) -> None:
+    """The log gets the times that a coordinator whose clock is two days behind would have left.
+
+    It comes after the load, since `clean` spares the files of a table on which a job is running.
+    """
+    site.recorder.add(Fault("slow writer clock", "", time.time()))
+    for entry in Path(site.shared_out).glob("_delta_log/*.json"):
+        os.utime(entry, (time.time() - 2 * DAY_SECONDS,) * 2)
+    site.clean(site.shared_out, retention="1d")
+
+
+@dataclass
+class Hazards:
+    cluster: Cluster
+    site: Site
+    rng: random.Random
+
+    @contextmanager
+    def bad_nodes(self, hazard: str) -> Iterator[list[Node]]:
+        """A quarter of the workers, or one coordinator. After the block, a restart mends them."""
+        cluster, nodes = self.cluster, []
+        if hazard in BAD_WORKERS:
+            nodes = self.rng.sample(cluster.workers, len(cluster.workers) // 4)
+        elif hazard in BAD_STANDBYS:
+            nodes = [self.rng.choice(cluster.coordinators)]
+        with ExitStack() as stack:
+            for node in nodes:
+                stack.callback(node.update, command=node["command"], env={}, launcher=[], program=None)
+                self._note(f"bad {node['role']}: {hazard}")
+                self._spoil(node, hazard.removeprefix("standby-"), stack)
+            yield nodes
+
+    def _spoil(self, node: Node, hazard: str, stack: ExitStack) -> None:
+        cluster, root = self.cluster, self.site.root
+        spoilers: dict[str, Callable[[], object]] = {
+            "output-unmounted": lambda: defects.unmount(cluster, node, f"{root}/out"),
+            "input-unmounted": lambda: defects.unmount(cluster, node, f"{root}/in"),
+            "state-unmounted": lambda: defects.unmount(cluster, node, self.site.state),
+            "output-read-only": lambda: defects.mount_read_only(cluster, node, f"{root}/out"),
+            "wrong-keys": lambda: defects.give_wrong_keys(cluster, node),
+            "wrong-serve": lambda: defects.set_option(
+                cluster, node, "--serve", str(cluster.folder / "credentials")
+            ),
+            "crash-loop": lambda: stack.enter_context(defects.crash_loop(cluster, node)),
+            "too-small": lambda: defects.set_option(cluster, node, "--memory", "64M"),
+            "failing-allocations": lambda: defects.starve(node),
+            "other-build": lambda: defects.restart_with(cluster, node, program=OTHER_PROGRAM),
+        }
+        spoilers[hazard]()
+
+    def mishap(self, hazard: str) -> Iterator[None]:
+        """Does the harm, yields, and undoes it. The store must be up."""
+        if hazard == "state-read-only":
+            self._note(STATE_READ_ONLY)
+            with defects.read_only_meanwhile([os.getpid()], self.site.state):
+                yield
+            self._note(STATE_WRITABLE)
+        else:
+            self._spoil_working_file(deletes=hazard == "working-file-deleted")
+
+    def _note(self, name: str, target: str = "") -> None:
+        self.site.recorder.add(Fault(name, target, time.time()))
+
+    def _spoil_working_file(self, deletes: bool) -> None:
+        # Its job may end and take the file away at any moment.
+        with suppress(FileNotFoundError):
+            jobs = f"{self.site.state}/jobs"
+            files = [file for file in storage.files_below(jobs) if "/scratch/" in file.removeprefix(jobs)]
+            for file in self.rng.sample(files, min(3, len(files))):
+                self._note(f"{'delete' if deletes else 'damage'} working file", file)
+                if deletes:
+                    storage.delete(file)
+                else:
+                    storage.put(file, self.rng.randbytes(100))
