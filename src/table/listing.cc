@@ -18,26 +18,8 @@
 namespace nearjoin::table {
 namespace {
 
-<<<<<<< HEAD
-using Segments = std::vector<std::string_view>;
-
-// An S3 key may hold "//", which counts as one slash.
-Segments SegmentsBelow(const std::string& root, const std::string& url) {
-  Segments segments = arrow::internal::SplitString(std::string_view(url).substr(root.size() + 1), '/');
-  std::erase(segments, "");
-  return segments;
-}
-
-// What writers and desktops leave beside the data.
-bool IsHidden(std::string_view name) {
-  if (name.starts_with('_')) return name.find('=') == std::string_view::npos;
-  return name.starts_with('.') || name.ends_with(".crc") || name.ends_with("_$folder$") ||
-         name == "Thumbs.db" || name == "desktop.ini";
-}
-=======
 // On S3, listing a folder is quicker than asking for this many of its objects one by one.
 constexpr size_t kFilesWorthAListing = 64;
->>>>>>> 0d26f09 (Read no input in a way that could give other rows than were meant)
 
 // A pattern that matches a folder matches everything in it.
 bool Matches(std::span<const std::string_view> pattern, std::span<const std::string_view> path) {

@@ -11,8 +11,11 @@ namespace nearjoin::table {
 
 using Segments = std::vector<std::string_view>;
 
+// An S3 key may hold "//", which counts as one slash.
 inline Segments SegmentsBelow(std::string_view root, std::string_view url) {
-  return arrow::internal::SplitString(url.substr(root.size() + 1), '/');
+  Segments segments = arrow::internal::SplitString(url.substr(root.size() + 1), '/');
+  std::erase(segments, "");
+  return segments;
 }
 
 // Empty at the top of a file system.
@@ -22,7 +25,7 @@ inline std::string_view NameOf(std::string_view url) { return url.substr(url.rfi
 // What writers and desktops leave beside the data.
 inline bool IsHidden(std::string_view name) {
   if (name.starts_with('_')) return name.find('=') == std::string_view::npos;
-  return name.empty() || name.starts_with('.') || name.ends_with(".crc") || name.ends_with("_$folder$") ||
+  return name.starts_with('.') || name.ends_with(".crc") || name.ends_with("_$folder$") ||
          name == "Thumbs.db" || name == "desktop.ini";
 }
 
