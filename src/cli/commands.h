@@ -11,6 +11,7 @@ void AddJobCommands(CLI::App& app, Console& console);      // join, index, wait,
 void AddStatusCommand(CLI::App& app, Console& console);    // status
 void AddExplainCommand(CLI::App& app, Console& console);   // explain
 void AddCleanCommand(CLI::App& app, Console& console);     // clean
+void AddFilesCommand(CLI::App& app, Console& console);     // files
 void AddDataCommands(CLI::App& app, Console& console);     // generate, verify
 void AddClusterCommands(CLI::App& app, Console& console);  // cluster up, cluster down, credentials
 void AddNodeCommands(CLI::App& app);                       // coordinator, worker

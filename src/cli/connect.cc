@@ -30,12 +30,15 @@ Client ConnectToCluster(const ClusterSettings& settings) {
   return {host, {.coordinators = access.coordinators, .patience_seconds = settings.patience_seconds}};
 }
 
-Client StartInProcess(const MachineSettings& settings, std::optional<double> patience_seconds) {
+Client StartInProcess(const std::string& state_url, const MachineSettings& settings,
+                      std::optional<double> patience_seconds) {
   const MachineSettings machine = ClaimMachine(settings);
   const Address coordinator = "coordinator";
   Host& host = StartHost({.threads = machine.threads});
   host.InterruptOnCtrlC();
-  host.Add(coordinator, [](Runtime& runtime) { return MakeCoordinator(runtime, {.alone = true}); });
+  host.Add(coordinator, [&](Runtime& runtime) {
+    return MakeCoordinator(runtime, {.state_url = state_url, .alone = true});
+  });
   host.Add("worker", [&](Runtime& runtime) {
     return MakeWorker(
         runtime,

@@ -10,6 +10,7 @@
 #include "cli/job_display.h"
 #include "cli/options.h"
 #include "cli/spec_options.h"
+#include "plan/folders.h"
 #include "plan/spec.h"
 #include "plan/status.h"
 #include "store/url.h"
@@ -21,6 +22,7 @@ struct JobSettings {
   JobSpec spec;
   std::string job_id;
   bool detach = false;
+  uint32_t min_workers = 0;
   ClusterSettings cluster;
   MachineSettings machine;
 };
@@ -70,18 +72,32 @@ void Follow(Client& client, const JobStatus& status, Console& console,
   ReportOutcome(outcome, console);
 }
 
-JobStatus Submit(Client& client, const std::string& job_id, const JobSettings& settings) {
-  JobStatus status = client.Submit(job_id, settings.spec);
+JobStatus Submit(Client& client, const std::string& job_id, const JobSettings& settings,
+                 const Console& console) {
+  ProgressLine progress;
+  JobStatus status =
+      *client.Submit(job_id, settings.spec, settings.min_workers, [&](const JobStatus& waiting) {
+        if (!console.quiet) progress.Show(waiting);
+        return true;
+      });
   if (!settings.job_id.empty() && HasEnded(status)) {
     spdlog::warn("job {} has already ended, and this is its report; a new run needs a new --job-id", job_id);
   }
   return status;
 }
 
+JobStatus CancelAndWait(Client& client, const std::string& job_id, const Console& console) {
+  ProgressLine progress;
+  return client.Cancel(job_id, [&](const JobStatus& latest) {
+    if (!console.quiet) progress.Show(latest);
+  });
+}
+
 void RunInProcess(const JobSettings& settings, Console& console) {
-  Client client = StartInProcess(settings.machine, settings.cluster.patience_seconds);
+  Client client =
+      StartInProcess(LocalStateUrl(settings.spec), settings.machine, settings.cluster.patience_seconds);
   try {
-    Follow(client, Submit(client, settings.job_id, settings), console, StorePatience(settings));
+    Follow(client, Submit(client, settings.job_id, settings, console), console, StorePatience(settings));
   } catch (const Interrupted&) {
     console.Fail(ExitCode::kInterrupted, "interrupted", "run the same command again to go on from here");
   }
@@ -96,15 +112,17 @@ void RunOnCluster(const JobSettings& settings, Console& console) {
   console.Record({{"job_id", job_id}});
   std::optional<JobStatus> accepted;
   try {
-    accepted = Submit(client, job_id, settings);
+    accepted = Submit(client, job_id, settings, console);
     if (!settings.detach || HasEnded(*accepted)) return Follow(client, *accepted, console);
     console.Record(JobToJson(*accepted));
     console.Say("{}", job_id);
   } catch (const Interrupted&) {
     spdlog::warn("cancelling job {}; press Ctrl-C again to leave without waiting", job_id);
     // A cancel that overtook the submit would find nothing, and the job would run.
-    if (!accepted) client.Submit(job_id, settings.spec);
-    const JobStatus outcome = client.Await(client.Cancel(job_id), [](const JobStatus&) {});
+    if (!accepted &&
+        !client.Submit(job_id, settings.spec, settings.min_workers, [](const JobStatus&) { return false; }))
+      return console.Fail(ExitCode::kInterrupted, std::format("interrupted; job {} never started", job_id));
+    const JobStatus outcome = CancelAndWait(client, job_id, console);
     if (outcome.state() != JobStatus::CANCELLED) return ReportOutcome(outcome, console);
     console.Record(JobToJson(outcome));
     console.Fail(ExitCode::kInterrupted, std::format("interrupted; job {} was cancelled", job_id));
@@ -118,10 +136,9 @@ void RunOnCluster(const JobSettings& settings, Console& console) {
 
 void RunJob(JobSettings& settings, Console& console) {
   JobSpec& spec = settings.spec;
-  const bool on_cluster = !settings.cluster.cluster.empty();
-  spec.set_single_file(!on_cluster && spec.kind() == JobSpec::JOIN && spec.out().ends_with(".parquet"));
+  spec.set_single_file(spec.kind() == JobSpec::JOIN && spec.out().ends_with(".parquet"));
   ValidateSpec(spec);
-  on_cluster ? RunOnCluster(settings, console) : RunInProcess(settings, console);
+  settings.cluster.cluster.empty() ? RunInProcess(settings, console) : RunOnCluster(settings, console);
 }
 
 void Wait(JobSettings& settings, Console& console) {
@@ -131,7 +148,7 @@ void Wait(JobSettings& settings, Console& console) {
 
 void Cancel(JobSettings& settings, Console& console) {
   Client client = ConnectToCluster(settings.cluster);
-  const JobStatus status = client.Await(client.Cancel(settings.job_id), [](const JobStatus&) {});
+  const JobStatus status = CancelAndWait(client, settings.job_id, console);
   console.Record(JobToJson(status));
   if (status.state() != JobStatus::CANCELLED) {
     throw Error(ErrorKind::kUsage,
@@ -154,6 +171,23 @@ void AddRunningOptions(CLI::App& command, JobSettings& settings) {
   command.add_flag("--detach", settings.detach, "Print the job's id once it is accepted, and do not wait")
       ->needs(cluster)
       ->group("Running");
+  command
+      .add_option("--min-workers", settings.min_workers,
+                  "Wait, for as long as it takes, until so many workers are up")
+      ->check(AtLeastOne())
+      ->needs(cluster)
+      ->type_name("N")
+      ->group("Running");
+}
+
+void AddPartitionOption(CLI::App& command, JobSpec& spec) {
+  command
+      .add_option_function<std::string>(
+          "--partition",
+          [&spec](const std::string& text) { *spec.mutable_partition() = ParsePartition(text); },
+          "Replace only this partition of the output, and keep the others")
+      ->type_name("KEY=VALUE")
+      ->group(command.get_option("--out")->get_group());
 }
 
 void AddJobChoice(const Subcommand<JobSettings>& command) {
@@ -170,6 +204,7 @@ void AddJobCommands(CLI::App& app, Console& console) {
       AddCommand(app, "join", "Find the k nearest base rows of every query row", console, RunJob);
   AddJoinOptions(join.app, join.settings.spec);
   join.app.get_option("--queries")->required();
+  AddPartitionOption(join.app, join.settings.spec);
   AddRunningOptions(join.app, join.settings);
 
   const auto index = AddCommand(app, "index", "Build or refresh an index of a base table", console, RunJob);

@@ -61,6 +61,8 @@ void Summarize(const JobStatus& status, Console& console) {
     console.Say("Workers lost: {}. Tasks redone: {}. Tasks found already done: {}.", counters.workers_lost(),
                 counters.tasks_redone(), report.resumed_tasks());
   }
+  for (const SatOut& each : report.sat_out())
+    console.Say("Worker {} sat out: {}", each.worker(), each.cause());
   console.Say("Wrote {} rows to {}{}.", FormatCount(report.result_rows()), status.out(), version);
 }
 

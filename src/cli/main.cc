@@ -42,6 +42,7 @@ void Run(std::span<char*> arguments, Console& console) {
   AddJobCommands(app, console);
   AddStatusCommand(app, console);
   AddExplainCommand(app, console);
+  AddFilesCommand(app, console);
   AddCleanCommand(app, console);
   AddDataCommands(app, console);
   AddClusterCommands(app, console);

@@ -32,7 +32,9 @@ void SayCluster(const ClusterStatus& status, Console& console) {
   }
   console.Say("Workers: {} alive, with {} threads and {} in all", alive, threads, FormatBytes(memory_bytes));
   for (const WorkerStatus& worker : status.workers()) {
-    if (!worker.alive() || worker.straggler()) {
+    if (!worker.sits_out().empty()) {
+      console.Say("Worker {} sits out: {}", worker.address(), worker.sits_out());
+    } else if (!worker.alive() || worker.straggler()) {
       console.Say("Worker {} is {}", worker.address(), worker.alive() ? "slow" : "lost");
     }
   }

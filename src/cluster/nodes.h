@@ -13,8 +13,7 @@ namespace nearjoin {
 struct CoordinatorOptions {
   std::string state_url;
   // For a job without a cluster. The coordinator leads at once, and runs only what it is asked to.
-  // It keeps records beside the job's output, so `state_url` is unused. A Submit with no job id
-  // takes up an interrupted job with the same options and inputs, or else starts a new one.
+  // A Submit with no job id takes up an interrupted job with the same options and inputs, if there is one.
   bool alone = false;
   std::string page_url;  // Passed on to clients.
 };

@@ -125,8 +125,11 @@ Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options
     if (options.dry_run) return cleaning;
     if (!cleaning.deleted.empty()) {
       const std::vector<ObjectInfo> announced = std::move(cleaning.deleted);
-      AnnounceDoomed(store, url, announced);
-      cleaning = FindGarbage(store, url, options);
+      // The log's times are the store's, and this machine's clock may be ahead of that.
+      CleanOptions checked = options;
+      checked.now_ms =
+          std::min(options.now_ms, AnnounceDoomed(store, url, announced).value_or(options.now_ms));
+      cleaning = FindGarbage(store, url, checked);
       std::erase_if(cleaning.deleted, [&](const ObjectInfo& file) {
         return !std::ranges::binary_search(announced, file.url, {}, &ObjectInfo::url);
       });

@@ -39,11 +39,15 @@ void SecureRevival(Store& store, const std::string& url, const std::string& job_
   }
 }
 
-void AnnounceDoomed(Store& store, const std::string& url, std::span<const ObjectInfo> files) {
+std::optional<int64_t> AnnounceDoomed(Store& store, const std::string& url,
+                                      std::span<const ObjectInfo> files) {
   EncodedPaths paths;
   for (const ObjectInfo& file : files) paths.insert(EncodedPath(url, file));
   const std::string list = Json(paths).dump();
-  store.Put(std::format("{}/{:016x}", ListsUrl(url), Hash(list)), list);
+  const std::string list_url = std::format("{}/{:016x}", ListsUrl(url), Hash(list));
+  store.Put(list_url, list);
+  const auto written = store.Stat(list_url);
+  return written ? std::optional(written->modified_ms) : std::nullopt;
 }
 
 void ForgetDoomed(Store& store, const std::string& url) {

@@ -19,7 +19,9 @@ void SecureRevival(Store& store, const std::string& url, const std::string& job_
                    std::span<const std::string> paths);
 
 // The clean-up's side. Afterwards it must look at the job folders and the log again, before it deletes.
-void AnnounceDoomed(Store& store, const std::string& url, std::span<const ObjectInfo> files);
+// Returns the time by the store's clock, unless another clean-up has deleted all of the files already.
+std::optional<int64_t> AnnounceDoomed(Store& store, const std::string& url,
+                                      std::span<const ObjectInfo> files);
 // Drops the announcements of any clean-up whose files are all gone.
 void ForgetDoomed(Store& store, const std::string& url);
 

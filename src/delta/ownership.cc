@@ -19,7 +19,7 @@ void RequireOurs(const State& state, const std::string& url) {
     throw Error(ErrorKind::kUsage, std::format("{} is a Delta table that nearjoin did not create", url),
                 "a job replaces its output's rows, so name a new or empty folder");
   }
-  if (layout->second != kLayoutVersion) {
+  if (layout->second != kPlainLayout && layout->second != kPartitionedLayout) {
     throw Error(ErrorKind::kUsage,
                 std::format("{} has layout {}, which this nearjoin does not know", url, layout->second),
                 "upgrade nearjoin, or choose another output");
@@ -28,9 +28,9 @@ void RequireOurs(const State& state, const std::string& url) {
 }
 
 Json FormatTag(const JobTag& tag, int64_t now_ms) {
-  return {{"appId", std::format("{}{}:{}", kTagPrefix, tag.submitted_us, tag.job_id)},
-          {"version", tag.version},
-          {"lastUpdated", now_ms}};
+  std::string application = std::format("{}{}:{}", kTagPrefix, tag.submitted_us, tag.job_id);
+  if (!tag.partition_value.empty()) application += "/" + tag.partition_value;
+  return {{"appId", application}, {"version", tag.version}, {"lastUpdated", now_ms}};
 }
 
 std::vector<JobTag> JobTags(const State& state) {
@@ -42,7 +42,9 @@ std::vector<JobTag> JobTags(const State& state) {
     const auto [colon, error] =
         std::from_chars(application.data() + kTagPrefix.size(), end, tag.submitted_us);
     if (error != std::errc() || *colon != ':') continue;
-    tag.job_id.assign(colon + 1, end);
+    const char* slash = std::find(colon, end, '/');
+    tag.job_id.assign(colon + 1, slash);
+    if (slash != end) tag.partition_value.assign(slash + 1, end);
     tags.push_back(std::move(tag));
   }
   std::ranges::stable_sort(tags, {}, &JobTag::version);

@@ -11,7 +11,9 @@ namespace nearjoin::delta {
 
 // The table property that says that nearjoin began the table, and with which layout.
 inline constexpr const char* kLayoutProperty = "nearjoin.layout";
-inline constexpr const char* kLayoutVersion = "1";
+inline constexpr const char* kPlainLayout = "1";
+// Each job replaces one partition. A build that knows only the plain layout would drop the others.
+inline constexpr const char* kPartitionedLayout = "2";
 
 // Throws kUsage unless nearjoin began the table and may still write it.
 void RequireOurs(const State& state, const std::string& url);
@@ -21,6 +23,7 @@ struct JobTag {
   std::string job_id;
   int64_t submitted_us = 0;
   int64_t version = 0;
+  std::string partition_value;  // Empty if the job replaced the whole table.
 };
 
 // The fields of the transaction action that records it.

@@ -1,6 +1,7 @@
 #include "delta/publish.h"
 
 #include <arrow/type.h>
+#include <arrow/util/string.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -50,10 +51,37 @@ std::string TableId(const std::string& url, const Publication& publication) {
                      low >> 52, low & 0xffff'ffff'ffff);
 }
 
+PinnedOutput Describe(const State& state) {
+  PinnedOutput output{.version = state.version};
+  if (state.version < 0 || state.Properties()[kLayoutProperty] != kPartitionedLayout) return output;
+  for (const Json& column : state.metadata.at("partitionColumns"))
+    output.partition_key += (output.partition_key.empty() ? "" : ", ") + column.get<std::string>();
+  output.schema = FormatSchema(*ParseSchema(state.metadata.at("schemaString")));
+  return output;
+}
+
+bool IsPartitioned(const Publication& publication) { return !publication.partition_key.empty(); }
+
+std::string TableSchema(const Publication& publication) {
+  arrow::FieldVector fields = publication.schema->fields();
+  if (IsPartitioned(publication)) fields.push_back(arrow::field(publication.partition_key, arrow::utf8()));
+  return FormatSchema(arrow::Schema(fields));
+}
+
+Json PartitionValues(const Publication& publication) {
+  Json values = Json::object();
+  if (IsPartitioned(publication)) values[publication.partition_key] = publication.partition_value;
+  return values;
+}
+
+bool Replaces(const Publication& publication, const Json& add) {
+  return !IsPartitioned(publication) || add.at("partitionValues") == PartitionValues(publication);
+}
+
 Json NextMetadata(const std::string& url, const State& state, const Publication& publication) {
   Json metadata = state.metadata;
   std::map<std::string, std::string> properties = publication.properties;
-  properties[kLayoutProperty] = kLayoutVersion;
+  properties[kLayoutProperty] = IsPartitioned(publication) ? kPartitionedLayout : kPlainLayout;
   if (state.version < 0) {
     metadata = {{"id", TableId(url, publication)},
                 {"format", {{"provider", "parquet"}, {"options", Json::object()}}},
@@ -63,8 +91,9 @@ Json NextMetadata(const std::string& url, const State& state, const Publication&
       if (property.first.starts_with("delta.")) properties.insert(property);
     }
   }
-  metadata["schemaString"] = FormatSchema(*publication.schema);
+  metadata["schemaString"] = TableSchema(publication);
   metadata["partitionColumns"] = Json::array();
+  if (IsPartitioned(publication)) metadata["partitionColumns"].push_back(publication.partition_key);
   metadata["configuration"] = properties;
   return metadata;
 }
@@ -77,17 +106,21 @@ Json CommitInfo(const State& state, const Publication& publication) {
                {"engineInfo", "nearjoin"},
                {"nearjoinJobId", publication.job_id}};
   if (state.version >= 0) info["readVersion"] = state.version;
-  if (!publication.report.empty()) info["nearjoinReport"] = Json::parse(publication.report);
+  if (IsPartitioned(publication)) {
+    info["operationParameters"]["predicate"] =
+        std::format("{} = '{}'", publication.partition_key, publication.partition_value);
+  }
+  for (const auto& [name, json] : publication.notes) info[name] = Json::parse(json);
   return info;
 }
 
-Json AddAction(const NewFile& file, int64_t now_ms) {
+Json AddAction(const NewFile& file, const Publication& publication) {
   Json stats = file.stats.empty() ? Json::object() : Json::parse(file.stats);
   stats["numRecords"] = file.rows;
   return {{"path", EncodePath(file.path)},
-          {"partitionValues", Json::object()},
+          {"partitionValues", PartitionValues(publication)},
           {"size", file.size},
-          {"modificationTime", now_ms},
+          {"modificationTime", publication.now_ms},
           {"dataChange", true},
           {"stats", stats.dump()}};
 }
@@ -111,7 +144,8 @@ std::string NextEntry(const std::string& url, const State& state, const Publicat
   if (protocol != state.protocol) entry += FormatAction("protocol", protocol);
   const Json metadata = NextMetadata(url, state, publication);
   if (metadata != state.metadata) entry += FormatAction("metaData", metadata);
-  entry += FormatAction("txn", FormatTag({publication.job_id, publication.submitted_us, state.version + 1},
+  entry += FormatAction("txn", FormatTag({publication.job_id, publication.submitted_us, state.version + 1,
+                                          publication.partition_value},
                                          publication.now_ms));
 
   std::set<State::Files::key_type> wanted;
@@ -119,10 +153,11 @@ std::string NextEntry(const std::string& url, const State& state, const Publicat
     Require(wanted.insert({file.path, ""}).second, "each file to be published once");
   }
   for (const auto& [key, add] : state.files) {
-    if (!wanted.contains(key)) entry += FormatAction("remove", RemoveAction(add, publication.now_ms));
+    if (!wanted.contains(key) && Replaces(publication, add))
+      entry += FormatAction("remove", RemoveAction(add, publication.now_ms));
   }
   for (const NewFile& file : publication.files) {
-    if (!IsLive(state, file)) entry += FormatAction("add", AddAction(file, publication.now_ms));
+    if (!IsLive(state, file)) entry += FormatAction("add", AddAction(file, publication));
   }
   return entry;
 }
@@ -154,55 +189,102 @@ void CheckpointIfDue(Store& store, const std::string& url, State& state, const s
   }
 }
 
-}  // namespace
+std::optional<int64_t> VersionInLog(Store& store, const std::string& url, const State& state,
+                                    const Publication& publication) {
+  for (const JobTag& tag : JobTags(state)) {
+    if (tag.job_id != publication.job_id) continue;
+    if (tag.version <= publication.pinned_version && tag.submitted_us != publication.submitted_us) continue;
+    // Its writer may have died before the entry was durable, which a refused put-if-absent ensures.
+    const std::string entry_url = LogFileUrl(url, tag.version);
+    if (tag.version > state.checkpoint_version) {
+      if (const auto entry = store.Get(entry_url)) store.PutIfAbsent(entry_url, *entry);
+    }
+    return tag.version;
+  }
+  return std::nullopt;
+}
 
-int64_t PinOutput(Store& store, const std::string& url) {
-  return Parsing(url, [&]() -> int64_t {
-    if (store.Stat(url)) {
-      throw Error(ErrorKind::kUsage, std::format("{} is a file, but the output is a Delta table", url),
-                  "name a new or empty folder");
-    }
-    // In this order, a first commit in between cannot be taken for a stranger.
-    const auto stranger = FindStranger(store, url);
-    if (const auto state = Replay(store, url, Detail::kMetadata)) {
-      RequireOurs(*state, url);
-      return state->version;
-    }
-    if (!stranger) return -1;
-    throw Error(ErrorKind::kUsage, std::format("{} holds '{}', which nearjoin did not write", url, *stranger),
-                "name a new or empty folder, or the output of an earlier job");
+bool IsSuperseded(const State& state, const Publication& publication) {
+  return std::ranges::any_of(JobTags(state), [&](const JobTag& tag) {
+    return tag.version > publication.pinned_version && tag.submitted_us > publication.submitted_us &&
+           tag.partition_value == publication.partition_value;
   });
 }
 
-std::optional<int64_t> Publish(Store& store, const std::string& url, const Publication& publication) {
+}  // namespace
+
+PinnedOutput PinOutput(Store& store, const std::string& url, Pool* pool) {
+  return Parsing(url, [&] {
+    auto state = Replay(store, url, Detail::kMetadata, {}, pool);
+    if (!state) {
+      if (store.Stat(url)) {
+        throw Error(ErrorKind::kUsage, std::format("{} is a file, but the output is a Delta table", url),
+                    "name a new or empty folder");
+      }
+      const auto stranger = FindStranger(store, url);
+      if (!stranger) return PinnedOutput();
+      // A first commit since the look at the log is no stranger.
+      state = Replay(store, url, Detail::kMetadata, {}, pool);
+      if (!state) {
+        throw Error(ErrorKind::kUsage,
+                    std::format("{} holds '{}', which nearjoin did not write", url, *stranger),
+                    "name a new or empty folder, or the output of an earlier job");
+      }
+    }
+    RequireOurs(*state, url);
+    return Describe(*state);
+  });
+}
+
+void RequireFits(const PinnedOutput& output, const std::string& url, const Publication& publication) {
+  const std::string& key = publication.partition_key;
+  for (const auto& field : publication.schema->fields()) {
+    if (!arrow::internal::AsciiEqualsCaseInsensitive(field->name(), key)) continue;
+    throw Error(ErrorKind::kUsage, std::format("the result already has a column named '{}'", field->name()),
+                "give --partition another key");
+  }
+  if (output.version < 0) return;
+  if (output.partition_key.empty() && IsPartitioned(publication)) {
+    throw Error(ErrorKind::kUsage, std::format("{} has no partitions", url),
+                "name a new folder as --out, or leave out --partition to replace all of its rows");
+  }
+  if (output.partition_key != key) {
+    throw Error(
+        ErrorKind::kUsage, std::format("{} is partitioned by {}", url, output.partition_key),
+        std::format("give --partition {}=VALUE, or name a new folder as --out", output.partition_key));
+  }
+  if (IsPartitioned(publication) && output.schema != TableSchema(publication)) {
+    throw Error(
+        ErrorKind::kUsage,
+        std::format("the result's columns or their types differ from those of the partitions in {}", url),
+        "use the ids and carried columns of the earlier jobs, or name a new folder as --out");
+  }
+}
+
+std::optional<int64_t> FindPublished(Store& store, const std::string& url, const Publication& publication) {
+  return Parsing(url, [&] {
+    return VersionInLog(store, url, Replay(store, url, Detail::kMetadata).value_or(State()), publication);
+  });
+}
+
+std::optional<int64_t> Publish(Store& store, const std::string& url, const Publication& publication,
+                               Pool* pool) {
   return Parsing(url, [&]() -> std::optional<int64_t> {
     for (int64_t taken = -1;;) {
-      State state = Replay(store, url, Detail::kEverything).value_or(State());
+      State state = Replay(store, url, Detail::kEverything, {}, pool).value_or(State());
       if (state.version < taken) {
         throw Error(ErrorKind::kUnavailable,
                     std::format("the log of {} does not show version {} yet", url, taken), "try again");
       }
-      bool is_superseded = false;
-      for (const JobTag& tag : JobTags(state)) {
-        const bool is_since_pin = tag.version > publication.pinned_version;
-        if (tag.job_id == publication.job_id &&
-            (is_since_pin || tag.submitted_us == publication.submitted_us)) {
-          // Its writer may have died before the entry was durable, which a refused put-if-absent ensures.
-          const std::string entry_url = LogFileUrl(url, tag.version);
-          if (tag.version > state.checkpoint_version) {
-            if (const auto entry = store.Get(entry_url)) store.PutIfAbsent(entry_url, *entry);
-          }
-          return tag.version;
-        }
-        is_superseded |= is_since_pin && tag.submitted_us > publication.submitted_us;
-      }
-      if (is_superseded) return std::nullopt;
+      if (const auto version = VersionInLog(store, url, state, publication)) return version;
+      if (IsSuperseded(state, publication)) return std::nullopt;
 
       if (state.version < 0) {
         store.Put(std::format("{}/{}", url, kNoticeName), kNotice);
       } else {
         RequireOurs(state, url);
       }
+      RequireFits(Describe(state), url, publication);
       SecureRevival(store, url, publication.job_id, RevivedFiles(state, publication));
       const std::string entry = NextEntry(url, state, publication);
       taken = state.version + 1;

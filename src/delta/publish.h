@@ -10,14 +10,22 @@
 #include <string>
 #include <vector>
 
+#include "base/pool.h"
 #include "delta/layout.h"
 #include "store/store.h"
 
 namespace nearjoin::delta {
 
-// The latest version of the output table, or -1 if there is none yet. Writes nothing.
-// Throws kUsage if `url` holds anything but a table that nearjoin began, or an unfinished job's files.
-int64_t PinOutput(Store& store, const std::string& url);
+// What an output table is like at its latest version.
+struct PinnedOutput {
+  int64_t version = -1;       // -1: there is no table yet.
+  std::string partition_key;  // Empty unless jobs replace one partition each.
+  std::string schema;         // Only of a table with a partition key, as FormatSchema gives it.
+};
+
+// Writes nothing. Throws kUsage if `url` holds anything but a table that nearjoin began, or an unfinished
+// job's files. A pool, here and below, lets it read several log entries at once.
+PinnedOutput PinOutput(Store& store, const std::string& url, Pool* pool = nullptr);
 
 struct NewFile {
   std::string path;  // Relative to the table. It may be one of the previous version's, to keep it.
@@ -34,13 +42,24 @@ struct Publication {
   std::shared_ptr<arrow::Schema> schema;          // A StorableSchema.
   std::map<std::string, std::string> properties;  // They replace all but the table's delta.* ones.
   std::vector<NewFile> files;
-  std::string report;  // A JSON object, kept in the commit.
+  std::map<std::string, std::string> notes;  // JSON objects for the commit's information, by field name.
+  // If set, the job replaces only the rows where this column has this value. The table gains the column, as
+  // a string that the files lack.
+  std::string partition_key;
+  std::string partition_value;
 };
 
-// Makes `files` the table's whole content, as its first free version, and returns that version.
+// Throws kUsage if the publication would drop or spoil partitions that are not its own.
+void RequireFits(const PinnedOutput& output, const std::string& url, const Publication& publication);
+
+// The job's version, if it is in the log.
+std::optional<int64_t> FindPublished(Store& store, const std::string& url, const Publication& publication);
+
+// Makes `files` the whole content of the table or partition, as the first free version, and returns that.
 // Safe to repeat and to race: a job that is already in the log gets its version back.
-// Empty if a job submitted later has published since the pinned version.
+// Empty if a job submitted later has replaced the same rows since the pinned version.
 // Throws kInput if a file to keep has been replaced and cleaned up since then.
-std::optional<int64_t> Publish(Store& store, const std::string& url, const Publication& publication);
+std::optional<int64_t> Publish(Store& store, const std::string& url, const Publication& publication,
+                               Pool* pool = nullptr);
 
 }  // namespace nearjoin::delta

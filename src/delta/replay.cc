@@ -1,6 +1,7 @@
 #include "delta/replay.h"
 
 #include <charconv>
+#include <deque>
 #include <set>
 
 #include "delta/checkpoint.h"
@@ -95,6 +96,15 @@ void LoadCheckpoint(Store& store, const std::string& log, const std::vector<std:
   }
 }
 
+// The entries from `first` on, as many as the pool can fetch at once, but none past `last`.
+std::deque<std::optional<std::string>> FetchEntries(Store& store, const std::string& url, int64_t first,
+                                                    int64_t last, Pool* pool) {
+  if (pool == nullptr) return {store.Get(LogFileUrl(url, first))};
+  std::deque<std::optional<std::string>> entries(std::min<size_t>(pool->width(), last - first + 1));
+  pool->ParallelFor(entries.size(), [&](size_t i) { entries[i] = store.Get(LogFileUrl(url, first + i)); });
+  return entries;
+}
+
 Error MissingVersionError(const std::string& url, int64_t version, const Listing& listing) {
   const bool from_start = listing.entries.contains(0) || listing.checkpoints.empty();
   return {ErrorKind::kInput, std::format("the Delta table {} has no version {}", url, version),
@@ -128,7 +138,7 @@ void Advance(State& state, std::string_view entry) {
 }
 
 std::optional<State> Replay(Store& store, const std::string& url, Detail detail,
-                            std::optional<int64_t> version) {
+                            std::optional<int64_t> version, Pool* pool) {
   const std::string log = std::format("{}/{}", url, kLogFolder);
   const Listing listing(store.ListNames(log));
   if (listing.latest() < 0) return std::nullopt;
@@ -142,9 +152,10 @@ std::optional<State> Replay(Store& store, const std::string& url, Detail detail,
     state.version = state.checkpoint_version = checkpoint->first;
   }
   // Entries are fetched by name, as a listing made during two commits can show the second alone.
-  while (state.version < target) {
+  for (std::deque<std::optional<std::string>> fetched; state.version < target; fetched.pop_front()) {
+    if (fetched.empty()) fetched = FetchEntries(store, url, state.version + 1, target, pool);
     const std::string entry_url = LogFileUrl(url, state.version + 1);
-    if (const auto entry = store.Get(entry_url)) {
+    if (const auto& entry = fetched.front()) {
       Advance(state, *entry);
     } else if (listing.entries.contains(state.version + 1) && !listing.checkpoints.empty()) {
       throw CleanedMeanwhileError(entry_url);

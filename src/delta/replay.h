@@ -4,14 +4,16 @@
 #include <optional>
 #include <string>
 
+#include "base/pool.h"
 #include "delta/actions.h"
 #include "store/store.h"
 
 namespace nearjoin::delta {
 
 // The latest version or the named one; empty if `url` has no Delta log. Call it inside Parsing.
+// With a pool, it fetches several entries at once.
 std::optional<State> Replay(Store& store, const std::string& url, Detail detail,
-                            std::optional<int64_t> version = {});
+                            std::optional<int64_t> version = {}, Pool* pool = nullptr);
 
 // The log entries that have not been removed, by version.
 std::map<int64_t, ObjectInfo> ListEntries(Store& store, const std::string& url);

@@ -6,9 +6,8 @@
 #include <format>
 
 #include "base/error.h"
-#include "delta/publish.h"
 #include "job/ledger.h"
-#include "plan/spec.h"
+#include "job/output.h"
 #include "planner/planner.h"
 #include "store/url.h"
 #include "table/listing.h"
@@ -19,8 +18,8 @@ namespace {
 
 using google::protobuf::util::MessageDifferencer;
 
-Plan RequireSameJob(Plan earlier, const JobSpec& spec) {
-  if (MessageDifferencer::Equivalent(earlier.spec(), spec)) return earlier;
+void RequireSameJob(const Plan& earlier, const JobSpec& spec) {
+  if (MessageDifferencer::Equivalent(earlier.spec(), spec)) return;
   throw Error(ErrorKind::kUsage,
               std::format("job id '{}' was used before, with other options", earlier.job_id()),
               "give this job its own --job-id");
@@ -43,24 +42,49 @@ void RequireOutsideInputs(const JobSpec& spec) {
 }
 
 // A job whose plan is damaged will never run, and must not keep others from running.
-std::optional<Plan> ReadPlanIfSound(const Ledger& ledger, const std::string& job_id) {
-  try {
-    return ledger.ReadPlan(job_id);
-  } catch (const Error& error) {
-    if (error.kind() == ErrorKind::kUnavailable) throw;
-    return std::nullopt;
-  }
+std::vector<Plan> ReadQueuedPlans(const Ledger& ledger, Pool& store_pool) {
+  const std::vector<std::string> queued = ledger.QueuedJobs();
+  std::vector<Plan> plans(queued.size());
+  store_pool.ParallelFor(queued.size(), [&](size_t job) {
+    try {
+      plans[job] = ledger.ReadPlan(queued[job]).value_or(Plan());
+    } catch (const Error& error) {
+      if (error.kind() == ErrorKind::kUnavailable) throw;
+    }
+  });
+  std::erase_if(plans, [](const Plan& plan) { return plan.run_id().empty(); });
+  return plans;
 }
 
-// Of two jobs, the one with the later time owns the output, and clocks may disagree. An earlier job is
-// either still in the queue, or in the version of the output that is pinned after this.
-int64_t TimeAfterQueue(const Ledger& ledger, int64_t now_us, Pool& store_pool) {
-  const std::vector<std::string> queued = ledger.QueuedJobs();
-  std::vector<int64_t> times(queued.size() + 1, now_us);
-  store_pool.ParallelFor(queued.size(), [&](size_t job) {
-    if (const auto plan = ReadPlanIfSound(ledger, queued[job])) times[job] = plan->submitted_us() + 1;
-  });
-  return std::ranges::max(times);
+// Of two jobs, the one with the later time owns the output, and clocks may disagree. So a job's time is
+// put after that of every earlier job, which is in the queue or else in the output as pinned after that.
+int64_t SubmitTime(int64_t now_us, const std::vector<Plan>& queued, const Output::Pinned& pinned) {
+  int64_t latest = pinned.latest_submitted_us;
+  for (const Plan& plan : queued) latest = std::max(latest, plan.submitted_us());
+  return std::max(now_us, latest + 1);
+}
+
+// Fills in all that the plan takes from the store, and returns the queue.
+std::vector<Plan> PinEverything(Plan& plan, Output& output, Store& store, Pool& store_pool) {
+  const Ledger ledger(store, plan.state_url());
+  std::vector<Plan> queued;
+  Output::Pinned pinned;
+  const std::function<void()> steps[] = {[&] {
+                                           queued = ReadQueuedPlans(ledger, store_pool);
+                                           pinned = output.Pin();
+                                         },
+                                         [&] { PinInputs(plan, store, store_pool); }};
+  if (plan.spec().kind() == JobSpec::INDEX) {
+    // A refresh reads the version of the output that it pinned.
+    steps[0]();
+    plan.set_pinned_version(pinned.version);
+    steps[1]();
+  } else {
+    store_pool.ParallelFor(2, [&](size_t step) { steps[step](); });
+    plan.set_pinned_version(pinned.version);
+  }
+  plan.set_submitted_us(SubmitTime(plan.submitted_us(), queued, pinned));
+  return queued;
 }
 
 // It was neither cancelled nor failed, and has scoring or publishing left to do.
@@ -70,75 +94,74 @@ bool CanGoOn(const Ledger& ledger, const std::string& job_id) {
 }
 
 // Its layout must still fit in memory, and no other job may have written the output since.
-std::optional<Plan> FindInterrupted(const Ledger& ledger, const Plan& wanted) {
-  for (const std::string& job_id : ledger.QueuedJobs()) {
-    auto plan = ReadPlanIfSound(ledger, job_id);
-    if (plan && MessageDifferencer::Equivalent(plan->spec(), wanted.spec()) &&
-        MessageDifferencer::Equivalent(plan->queries(), wanted.queries()) &&
-        MessageDifferencer::Equivalent(plan->base(), wanted.base()) &&
-        plan->state_url() == wanted.state_url() && plan->pinned_version() == wanted.pinned_version() &&
-        plan->worker_bytes() <= wanted.fleet().memory_bytes() && CanGoOn(ledger, job_id)) {
-      return plan;
-    }
-  }
-  return std::nullopt;
+bool IsInterruptedTwin(const Ledger& ledger, const Plan& plan, const Plan& wanted) {
+  return MessageDifferencer::Equivalent(plan.spec(), wanted.spec()) &&
+         MessageDifferencer::Equivalent(plan.queries(), wanted.queries()) &&
+         MessageDifferencer::Equivalent(plan.base(), wanted.base()) &&
+         plan.state_url() == wanted.state_url() && plan.pinned_version() == wanted.pinned_version() &&
+         plan.worker_bytes() <= wanted.fleet().memory_bytes() && CanGoOn(ledger, plan.job_id());
+}
+
+Plan DraftPlan(const Submission& submission) {
+  Plan plan;
+  const std::string nonce = std::format("{:016x}", submission.nonce);
+  plan.set_job_id(submission.job_id.empty() ? nonce : submission.job_id);
+  plan.set_run_id(submission.job_id.empty() ? nonce : submission.job_id + "-" + nonce);
+  plan.set_submitted_us(submission.submitted_us);
+  plan.set_state_url(submission.state_url);
+  *plan.mutable_spec() = submission.spec;
+  return plan;
 }
 
 }  // namespace
 
-Plan Admit(Store& store, const Submission& submission, Pool& store_pool) {
-  const JobSpec& spec = submission.spec;
+std::optional<Admission> Readmit(Store& store, const std::string& state_url, const std::string& job_id) {
+  const Ledger ledger(store, state_url);
+  auto plan = ledger.ReadPlan(job_id);
+  if (!plan) return std::nullopt;
+  Admission admission{.plan = std::move(*plan), .ending = ledger.ReadEnding(job_id)};
+  if (!admission.ending) ledger.Enqueue(job_id);
+  return admission;
+}
+
+std::optional<Admission> Admit(Store& store, const Submission& submission, Pool& store_pool) {
   const Ledger ledger(store, submission.state_url);
+  Plan plan = DraftPlan(submission);
+  const auto output = OpenOutput(store, plan, store_pool);
   const bool named = !submission.job_id.empty();
   if (named) {
-    if (auto earlier = ledger.ReadPlan(submission.job_id)) {
-      Plan plan = RequireSameJob(std::move(*earlier), spec);
-      // The first submit may have stopped between storing the plan and queueing it.
-      if (!ledger.ReadEnding(plan.job_id())) ledger.Enqueue(plan.job_id());
-      return plan;
+    if (auto earlier = Readmit(store, plan.state_url(), plan.job_id())) {
+      RequireSameJob(earlier->plan, plan.spec());
+      return earlier;
     }
     // A process that died while forgetting this id may have left its end, which would pass for this job's.
-    if (spec.single_file() && (ledger.ReadEnding(submission.job_id) || ledger.ReadOutcome(submission.job_id)))
-      ledger.Forget(submission.job_id);
+    if (!output->KeepsRecords() && (ledger.ReadEnding(plan.job_id()) || ledger.ReadOutcome(plan.job_id())))
+      ledger.Forget(plan.job_id());
   }
-  if (submission.machines.empty()) {
-    throw Error(ErrorKind::kUnavailable, "the job needs a worker, and the cluster has none",
-                "start workers, and check that they can reach the coordinator");
-  }
+  if (submission.machines.empty()) return std::nullopt;
 
-  Plan plan;
-  const std::string nonce = std::format("{:016x}", submission.nonce);
-  plan.set_job_id(named ? submission.job_id : nonce);
-  plan.set_run_id(named ? submission.job_id + "-" + nonce : nonce);
-  plan.set_submitted_us(TimeAfterQueue(ledger, submission.submitted_us, store_pool));
-  plan.set_state_url(submission.state_url);
-  *plan.mutable_spec() = spec;
-  if (!spec.single_file()) {
-    plan.set_pinned_version(delta::PinOutput(store, spec.out()));
-  } else if (!store.List(spec.out()).empty()) {
-    throw Error(ErrorKind::kUsage, std::format("{} is a folder that holds other files", spec.out()),
-                "an --out that ends in .parquet is written as one file");
-  }
-  PinInputs(plan, store, store_pool);
-  RequireOutsideInputs(spec);
+  const std::vector<Plan> queued = PinEverything(plan, *output, store, store_pool);
+  RequireOutsideInputs(plan.spec());
+  output->RequireResultFits();
   *plan.mutable_fleet() = ChooseFleet(plan, submission.machines);
-  if (!named) {
-    if (auto interrupted = FindInterrupted(ledger, plan)) return *interrupted;
+  for (const Plan& earlier : queued) {
+    if (!named && IsInterruptedTwin(ledger, earlier, plan)) return Admission{.plan = earlier};
   }
   LayOut(plan);
 
-  const std::string folder = PartRoot(plan) + "/" + PartFolder(plan);
-  RequirePutIfAbsent(store, folder);
+  RequirePutIfAbsent(store, PartRoot(plan) + "/" + PartFolder(plan));
   // From now on the probe tells a clean-up to spare the pinned files, which a refresh keeps. Until now,
   // another build could replace them and a clean-up take them.
-  if (plan.has_index() && delta::PinOutput(store, spec.out()) != plan.pinned_version()) {
-    store.DeleteFolder(folder);
+  if (plan.has_index() && output->Pin().version != plan.pinned_version()) {
+    output->DeleteUnusedParts({});
     return Admit(store, submission, store_pool);
   }
   Plan accepted = ledger.Accept(plan);
+  if (accepted.run_id() == plan.run_id()) return Admission{.plan = std::move(accepted), .is_new = true};
   // A clean-up would take the folder of a submit that lost the race for a job that never ends.
-  if (accepted.run_id() != plan.run_id()) store.DeleteFolder(folder);
-  return RequireSameJob(std::move(accepted), spec);
+  output->DeleteUnusedParts({});
+  RequireSameJob(accepted, plan.spec());
+  return Admission{.plan = std::move(accepted), .ending = ledger.ReadEnding(plan.job_id())};
 }
 
 }  // namespace nearjoin

@@ -17,8 +17,17 @@ struct Submission {
   uint64_t nonce = 0;  // Random.
 };
 
-// Returns the job's plan, which is the earlier one if the job id was submitted before.
-// A job that is refused leaves nothing behind.
-Plan Admit(Store& store, const Submission& submission, Pool& store_pool);
+struct Admission {
+  Plan plan;                        // The earlier one, if the job was submitted before.
+  std::optional<JobStatus> ending;  // If that job has ended.
+  bool is_new = false;              // This call stored the plan.
+};
+
+// Empty if the job is new, and there are no machines to plan it for. A job that is refused leaves nothing
+// behind.
+std::optional<Admission> Admit(Store& store, const Submission& submission, Pool& store_pool);
+
+// The job with this id, which is queued again unless it has ended: its submit may have stopped half way.
+std::optional<Admission> Readmit(Store& store, const std::string& state_url, const std::string& job_id);
 
 }  // namespace nearjoin

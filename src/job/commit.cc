@@ -3,62 +3,28 @@
 #include <arrow/type.h>
 
 #include <algorithm>
+#include <format>
 #include <map>
-#include <set>
 
-#include "delta/publish.h"
 #include "job/ledger.h"
-#include "join/approx/index_format.h"
+#include "job/output.h"
 #include "join/approx/method.h"
-#include "join/result.h"
 #include "plan/status.h"
 #include "store/url.h"
-#include "table/parquet_writer.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
 
-void PublishFile(Store& store, const Plan& plan, const Outcome& outcome, Pool& pool) {
-  std::vector<std::string> parts;
-  for (const Part& part : outcome.parts()) parts.push_back(PartRoot(plan) + "/" + part.path());
-  ConcatenateParquet(store, parts, ResultSchema(plan), plan.spec().out(), pool);
-}
-
-std::optional<int64_t> PublishVersion(Store& store, const Plan& plan, const Outcome& outcome,
-                                      int64_t now_us) {
-  delta::Publication publication{.job_id = plan.run_id(),
-                                 .submitted_us = plan.submitted_us(),
-                                 .pinned_version = plan.pinned_version(),
-                                 .now_ms = now_us / 1000,
-                                 .schema = plan.has_index() ? IndexSchema(plan.base()) : ResultSchema(plan),
-                                 .report = ToJson(outcome.status().report())};
-  for (const Part& part : outcome.parts()) {
-    if (part.is_companion()) {
-      publication.properties[delta::kCompanionsProperty] = PartFolder(plan);
-    } else {
-      publication.files.push_back({part.path(), part.size(), part.rows(), part.stats()});
-    }
-  }
-  return delta::Publish(store, plan.spec().out(), publication);
-}
-
-JobStatus PublishOutcome(Store& store, const Plan& plan, const Outcome& outcome, int64_t now_us, Pool& pool) {
-  JobStatus status = outcome.status();
-  if (status.state() != JobStatus::COMMITTED) return status;
-  try {
-    if (plan.spec().single_file()) {
-      PublishFile(store, plan, outcome, pool);
-    } else if (const auto version = PublishVersion(store, plan, outcome, now_us)) {
-      status.mutable_report()->set_version(*version);
-    } else {
-      status.set_state(JobStatus::SUPERSEDED);
-    }
-  } catch (const Error& error) {
-    if (error.kind() == ErrorKind::kUnavailable) throw;
-    return Failed(status, ToFailure(error)).status();
-  }
-  return status;
+// The same command, run twice at once, is one job, and the first to end it deletes its working files.
+// That makes the second fail, whose own error would only mislead.
+JobStatus UnlessOvertaken(const Ledger& ledger, const Output& output, const JobStatus& status) {
+  if (status.state() != JobStatus::FAILED) return status;
+  if (auto ended = ledger.ReadEnding(status.job_id())) return *ended;
+  if (output.KeepsRecords() || ledger.ReadPlan(status.job_id())) return status;
+  const Error overtaken(ErrorKind::kUnavailable, "another process ran the same job, and ended it first",
+                        "see that process's result, or run the command again");
+  return Failed(status, ToFailure(overtaken)).status();
 }
 
 void NameColumns(const Plan& plan, Report& report) {
@@ -151,44 +117,70 @@ std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::spa
   return tasks;
 }
 
-JobStatus Publish(Store& store, const Plan& plan, Outcome proposal, int64_t now_us, Pool& pool) {
-  const Ledger ledger(store, plan.state_url());
-  const Outcome outcome = ledger.Decide(std::move(proposal));
-  if (auto ended = ledger.ReadEnding(plan.job_id())) return *ended;
-  JobStatus status = PublishOutcome(store, plan, outcome, now_us, pool);
-  if (status.state() != JobStatus::FAILED || !plan.spec().single_file()) return status;
-  // The same command, run twice at once, is one job, and the first to end it deletes its working files.
-  if (auto ended = ledger.ReadEnding(plan.job_id())) return *ended;
-  if (ledger.ReadPlan(plan.job_id())) return status;
-  const Error overtaken(ErrorKind::kUnavailable, "another process ran the same job, and ended it first",
-                        "see that process's result, or run the command again");
-  return Failed(status, ToFailure(overtaken)).status();
+bool SeesOutput(Store& store, const Plan& plan) {
+  try {
+    return store.Stat(ProbeUrl(plan)).has_value();
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    return false;  // This node has no permission, or does not serve that folder.
+  }
 }
 
-void Sweep(Store& store, const Plan& plan, Pool& pool) {
+Error UnseenOutputError(const Plan& plan) {
+  return {ErrorKind::kInput,
+          std::format("the coordinator cannot see {}, which was written when the job began", ProbeUrl(plan)),
+          "give every node the same output folder, and do not delete it while a job runs"};
+}
+
+JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const CommitOptions& options,
+                 Pool& store_pool) {
   const Ledger ledger(store, plan.state_url());
-  const auto outcome = ledger.ReadOutcome(plan.job_id());
-  if (!outcome) {
-    // Another process ran the same job and forgot it, before this one wrote an ending.
-    if (plan.spec().single_file() && !ledger.ReadPlan(plan.job_id())) ledger.Forget(plan.job_id());
-    return;
-  }
-  const std::string folder = PartRoot(plan) + "/" + PartFolder(plan);
-  if (outcome->parts().empty()) {
-    store.DeleteFolder(folder);
-  } else {
-    std::set<std::string> kept;
-    if (!plan.spec().single_file()) {
-      for (const Part& part : outcome->parts()) kept.insert(PartRoot(plan) + "/" + part.path());
+  const auto output = OpenOutput(store, plan, store_pool);
+  // The probe comes first, as it is deleted once the ending is stored.
+  const bool sees_output = SeesOutput(store, plan);
+  const bool may_decide = sees_output || proposal.status().state() != JobStatus::COMMITTED;
+  std::optional<Outcome> outcome;
+  std::optional<JobStatus> ending;
+  store_pool.ParallelFor(2, [&](size_t step) {
+    if (step == 0) outcome = may_decide ? ledger.Decide(proposal) : ledger.ReadOutcome(plan.job_id());
+    if (step == 1) ending = ledger.ReadEnding(plan.job_id());
+  });
+  if (ending) return *ending;
+  JobStatus status = outcome ? outcome->status() : proposal.status();
+  if (status.state() != JobStatus::COMMITTED) return UnlessOvertaken(ledger, *output, status);
+  try {
+    // A clean-up may take the probe of a job that is in the log.
+    if (!sees_output && !(outcome && output->HasPublished())) throw UnseenOutputError(plan);
+    return output->Publish(*outcome, options.now_us);
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    if (!options.is_last_try) {
+      status.set_state(JobStatus::RUNNING);
+      status.set_store_fault(ToFailure(error).message());
+      return status;
     }
-    const std::vector<ObjectInfo> files = store.List(folder);
-    pool.ParallelFor(files.size(), [&](size_t i) {
-      if (!kept.contains(files[i].url)) store.Delete(files[i].url);
-    });
+    const Outcome failed = Failed(status, ToFailure(error));
+    const JobStatus decided = ledger.Decide(failed).status();
+    return UnlessOvertaken(ledger, *output,
+                           decided.state() == JobStatus::COMMITTED ? failed.status() : decided);
   }
-  ledger.Retire(plan.job_id());
-  // A single file refers to no part, so a second outcome could do it no harm.
-  if (plan.spec().single_file()) ledger.Forget(plan.job_id());
+}
+
+void DeleteLeftovers(Store& store, const Plan& plan, Pool& store_pool) {
+  const Ledger ledger(store, plan.state_url());
+  const auto output = OpenOutput(store, plan, store_pool);
+  if (const auto outcome = ledger.ReadOutcome(plan.job_id())) {
+    try {
+      output->DeleteUnusedParts(*outcome);
+    } catch (const Error& error) {
+      // Parts that this node may not delete are left to a clean-up.
+      if (error.kind() == ErrorKind::kUnavailable) throw;
+    }
+    ledger.Retire(plan.job_id());
+  } else if (ledger.ReadPlan(plan.job_id())) {
+    return;  // Another process ended the same job and forgot it, and its id is in use again.
+  }
+  if (!output->KeepsRecords()) ledger.Forget(plan.job_id());
 }
 
 }  // namespace nearjoin

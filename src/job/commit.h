@@ -21,10 +21,23 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
 // They must be done again before anyone proposes to commit.
 std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::span<const Receipt> receipts);
 
-// Competes for the job's outcome, then publishes whichever won. Returns its status, COMMITTED or not.
-JobStatus Publish(Store& store, const Plan& plan, Outcome proposal, int64_t now_us, Pool& pool);
+// Whether this node finds the probe that the plan's author left in the output. If not, it must neither run
+// the job nor commit it.
+bool SeesOutput(Store& store, const Plan& plan);
+Error UnseenOutputError(const Plan& plan);
+
+struct CommitOptions {
+  int64_t now_us = 0;
+  bool is_last_try = true;  // No other coordinator is likely to do better with the output.
+};
+
+// Competes for the job's outcome, then publishes whichever won. Returns the status to store as the ending.
+// An output that is out of sight or refuses for good fails the job on the last try. Before that, the status
+// is RUNNING and has the fault. It throws if the records cannot be written, or on a passing fault.
+JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const CommitOptions& options,
+                 Pool& store_pool);
 
 // Deletes the parts outside the outcome of a job that has ended, and its working files.
-void Sweep(Store& store, const Plan& plan, Pool& pool);
+void DeleteLeftovers(Store& store, const Plan& plan, Pool& store_pool);
 
 }  // namespace nearjoin

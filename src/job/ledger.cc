@@ -1,9 +1,12 @@
 #include "job/ledger.h"
 
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
 #include <format>
 
 #include "base/error.h"
-#include "delta/publish.h"
+#include "base/hash.h"
 
 namespace nearjoin {
 namespace {
@@ -15,12 +18,6 @@ constexpr const char* kProgress = "progress";
 
 }  // namespace
 
-std::string LocalStateUrl(const JobSpec& spec) {
-  if (!spec.single_file()) return spec.out() + "/" + delta::kStateFolder;
-  const size_t name = spec.out().rfind('/') + 1;
-  return std::format("{}.{}.nearjoin", spec.out().substr(0, name), spec.out().substr(name));
-}
-
 template <typename Record>
 std::optional<Record> Ledger::Read(const std::string& job_id, const char* name) const {
   Record record;
@@ -30,7 +27,7 @@ std::optional<Record> Ledger::Read(const std::string& job_id, const char* name) 
 
 template <typename Record>
 Record Ledger::WriteOnce(const std::string& job_id, const char* name, Record record) const {
-  record.set_format_version(kRecordVersion);
+  record.set_format_version(FormatVersionOf(record));
   const std::string url = JobFile(state_url_, job_id, name);
   if (store_.PutIfAbsent(url, ToJson(record))) return record;
   if (auto first = Read<Record>(job_id, name)) return *first;
@@ -44,7 +41,12 @@ Plan Ledger::Accept(const Plan& plan) const {
 }
 
 void Ledger::Enqueue(const std::string& job_id) const {
-  store_.PutIfAbsent(state_url_ + "/queue/" + job_id, "");
+  try {
+    store_.PutIfAbsent(state_url_ + "/queue/" + job_id, "");
+  } catch (const Error& error) {
+    // The plan is stored and may yet run, so nobody may hear that the job was refused.
+    throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
+  }
 }
 
 std::vector<std::string> Ledger::QueuedJobs() const {
@@ -59,7 +61,7 @@ std::optional<Plan> Ledger::ReadPlan(const std::string& job_id) const { return R
 
 void Ledger::SaveProgress(const std::string& job_id, const std::string& run_id, uint64_t name,
                           Progress progress) const {
-  progress.set_format_version(kRecordVersion);
+  progress.set_format_version(FormatVersionOf(progress));
   progress.set_run_id(run_id);
   store_.Put(std::format("{}/{:016x}.json", JobFile(state_url_, job_id, kProgress), name), ToJson(progress));
 }
@@ -77,7 +79,8 @@ std::vector<Receipt> Ledger::ReadProgress(const Plan& plan, Pool& store_pool) co
   });
   std::vector<Receipt> receipts;
   for (const Progress& record : records) {
-    if (record.run_id() != plan.run_id()) continue;
+    // Another generation of builds may have cut other tasks, or given other scores.
+    if (record.run_id() != plan.run_id() || record.format_version() != FormatVersionOf(record)) continue;
     receipts.insert(receipts.end(), record.receipts().begin(), record.receipts().end());
   }
   return receipts;
@@ -101,6 +104,22 @@ std::optional<Outcome> Ledger::ReadOutcome(const std::string& job_id) const {
 std::optional<JobStatus> Ledger::ReadEnding(const std::string& job_id) const {
   const auto ending = Read<Ending>(job_id, kEnding);
   return ending ? std::optional(ending->status()) : std::nullopt;
+}
+
+std::string Ledger::ClaimFolder(const std::string& out) const {
+  return std::format("{}/claims/{:016x}", state_url_, Hash(out));
+}
+
+void Ledger::Claim(const std::string& out, int64_t submitted_us) const {
+  store_.Put(std::format("{}/{}", ClaimFolder(out), submitted_us), out);
+}
+
+int64_t Ledger::LatestClaim(const std::string& out) const {
+  int64_t latest = 0;
+  for (const std::string& name : store_.ListNames(ClaimFolder(out))) {
+    if (int64_t time = 0; absl::SimpleAtoi(name, &time)) latest = std::max(latest, time);
+  }
+  return latest;
 }
 
 void Ledger::Retire(const std::string& job_id) const {

@@ -12,9 +12,6 @@
 
 namespace nearjoin {
 
-// Where a job without a cluster keeps its records: inside or beside its output.
-std::string LocalStateUrl(const JobSpec& spec);
-
 // Every method may be repeated, and may race with any other on any node.
 class Ledger {
  public:
@@ -37,12 +34,18 @@ class Ledger {
   std::optional<Outcome> ReadOutcome(const std::string& job_id) const;
   std::optional<JobStatus> ReadEnding(const std::string& job_id) const;
 
+  // Notes that the job submitted at this time is about to replace an output that is one file.
+  void Claim(const std::string& out, int64_t submitted_us) const;
+  // 0 if there is none.
+  int64_t LatestClaim(const std::string& out) const;
+
   // Deletes the working files of a job that has ended, and takes it off the queue.
   void Retire(const std::string& job_id) const;
   // Deletes the records too, but for the list of skipped rows.
   void Forget(const std::string& job_id) const;
 
  private:
+  std::string ClaimFolder(const std::string& out) const;
   template <typename Record>
   std::optional<Record> Read(const std::string& job_id, const char* name) const;
   template <typename Record>

@@ -40,6 +40,7 @@ class Client::Caller : public Node {
     request_ = std::move(request);
     outcome_.reset();
     retrying_.clear();
+    unfit_.clear();
     obstacle_ = Unreachable("no coordinator answers");
     deferred_ = false;
     warned_ = false;
@@ -62,8 +63,7 @@ class Client::Caller : public Node {
     const bool is_standby =
         response.has_not_leader() || (response.has_cluster() && !response.cluster().leading());
     if (is_standby) {
-      if (!deferred_) obstacle_ = Unreachable("no coordinator is leading");
-      Retry(from);
+      OnStandby(from, response.has_cluster() ? response.cluster().unfit() : response.not_leader().unfit());
     } else if (response.has_try_again()) {
       obstacle_ = ToError(response.try_again());
       deferred_ = true;
@@ -90,6 +90,23 @@ class Client::Caller : public Node {
   static Error Unreachable(std::string_view cause) {
     return {ErrorKind::kUnavailable, std::format("cannot reach the cluster: {}", cause),
             "check that a coordinator is running at the address given to --cluster"};
+  }
+
+  // One standby's trouble with the store says nothing about the leader, or about a job.
+  void OnStandby(const Address& coordinator, const Failure& unfit) {
+    const bool is_lasting = unfit.kind() != 0 && ToError(unfit).kind() != ErrorKind::kUnavailable;
+    unfit_.erase(coordinator);
+    if (is_lasting) unfit_.insert(coordinator);
+    if (request_.has_survey() && unfit_.size() == options_.coordinators.size()) {
+      outcome_ = ToError(unfit);
+      return;
+    }
+    if (!deferred_) {
+      obstacle_ = unfit.kind() == 0 ? Unreachable("no coordinator is leading")
+                                    : Error(ErrorKind::kUnavailable,
+                                            "no coordinator is leading: " + unfit.message(), unfit.hint());
+    }
+    Retry(coordinator);
   }
 
   void Send(const Address& coordinator, const Request& request) {
@@ -148,6 +165,7 @@ class Client::Caller : public Node {
   Request request_;
   std::optional<std::variant<Response, Error>> outcome_;
   std::set<Address> retrying_;
+  std::set<Address> unfit_;           // Coordinators that cannot use their state folder.
   Error obstacle_ = Unreachable("");  // What to report if patience runs out.
   bool deferred_ = false;             // The leader answers, but says to try again.
   bool warned_ = false;
@@ -171,14 +189,20 @@ Response Client::Call(Request request) {
   return std::get<Response>(*caller_->outcome());
 }
 
-JobStatus Client::Submit(const std::string& job_id, const JobSpec& spec) {
+std::optional<JobStatus> Client::Submit(const std::string& job_id, const JobSpec& spec, uint32_t min_workers,
+                                        const std::function<bool(const JobStatus&)>& keep_waiting) {
   Request request;
   request.mutable_submit()->set_job_id(job_id);
   *request.mutable_submit()->mutable_spec() = spec;
+  request.mutable_submit()->set_min_workers(min_workers);
   if (request.ByteSizeLong() > kMaxClientFrameBytes / 2) {
     throw Error(ErrorKind::kUsage, "the job's options are longer than 512 KiB");
   }
-  return Call(std::move(request)).job();
+  for (;;) {
+    const Response response = Call(request);
+    if (!response.has_waiting()) return response.job();
+    if (!keep_waiting(response.waiting())) return std::nullopt;
+  }
 }
 
 JobStatus Client::Watch(const std::string& job_id, std::chrono::milliseconds wait) {
@@ -188,10 +212,16 @@ JobStatus Client::Watch(const std::string& job_id, std::chrono::milliseconds wai
   return Call(std::move(request)).job();
 }
 
-JobStatus Client::Cancel(const std::string& job_id) {
+JobStatus Client::Cancel(const std::string& job_id,
+                         const std::function<void(const JobStatus&)>& on_progress) {
   Request request;
   request.mutable_cancel()->set_job_id(job_id);
-  return Call(std::move(request)).job();
+  // A leader may be lost before it has stored the outcome, so the next one must be asked too.
+  for (;;) {
+    JobStatus status = Call(request).job();
+    if (HasEnded(status)) return status;
+    on_progress(status);
+  }
 }
 
 ClusterStatus Client::Survey() {

@@ -27,10 +27,14 @@ class Client {
  public:
   Client(Host& host, ClientOptions options);
 
-  JobStatus Submit(const std::string& job_id, const JobSpec& spec);
+  // While the job waits for workers it is not accepted, and `keep_waiting` is asked about once a second.
+  // Empty if that says no.
+  std::optional<JobStatus> Submit(const std::string& job_id, const JobSpec& spec, uint32_t min_workers,
+                                  const std::function<bool(const JobStatus&)>& keep_waiting);
   // Returns when the job has ended, or after `wait`.
   JobStatus Watch(const std::string& job_id, std::chrono::milliseconds wait);
-  JobStatus Cancel(const std::string& job_id);
+  // Returns when the job has ended, as cancelled or otherwise.
+  JobStatus Cancel(const std::string& job_id, const std::function<void(const JobStatus&)>& on_progress);
   ClusterStatus Survey();
 
   // Watches until the job has ended, telling `on_progress` about once a second.

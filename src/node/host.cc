@@ -91,7 +91,7 @@ class Host::Seat : public Runtime {
 
   void Spawn(Lane lane, double /*cost*/, std::function<void()> work,
              std::function<void(const std::optional<Error>&)> done) override {
-    Pool& threads = lane == Lane::kCompute ? pool() : store_pool();
+    Pool& threads = lane == Lane::kCompute ? pool() : lane == Lane::kStore ? store_pool() : host_.lease_pool_;
     threads.Post([this, work = std::move(work), done = std::move(done)]() mutable {
       // What `work` holds is freed here, off the loop, and before `done` can count it as freed.
       std::optional<Error> error = Attempt(std::exchange(work, nullptr));
@@ -149,7 +149,8 @@ struct Host::Draining {
 Host::Host(const HostOptions& options)
     : store_(OpenStore(options.served)),
       compute_pool_(options.threads),
-      store_pool_(options.threads == 0 ? 0 : std::max(kMinStoreThreads, 2 * options.threads)) {
+      store_pool_(options.threads == 0 ? 0 : std::max(kMinStoreThreads, 2 * options.threads)),
+      lease_pool_(options.threads > 0 && options.network ? 1 : 0) {
   if (options.work_gives_way && options.threads > 0) {
     LowerPriority(compute_pool_);
     LowerPriority(store_pool_);

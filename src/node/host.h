@@ -68,6 +68,7 @@ class Host {
   std::unordered_map<Address, std::unique_ptr<Seat>> seats_;
   Pool compute_pool_;
   Pool store_pool_;
+  Pool lease_pool_;
 };
 
 }  // namespace nearjoin

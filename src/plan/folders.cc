@@ -2,23 +2,53 @@
 
 #include <format>
 
-#include "delta/publish.h"
+#include "delta/layout.h"
+#include "plan/build.h"
+#include "store/store.h"
 
 namespace nearjoin {
+namespace {
+
+std::string RunFolder(const Plan& plan, const char* name) {
+  return JobFile(plan.state_url(), plan.job_id(), name) + "/" + plan.run_id();
+}
+
+}  // namespace
+
+std::string LocalStateUrl(const JobSpec& spec) {
+  if (!spec.single_file()) return spec.out() + "/" + delta::kStateFolder;
+  const size_t name = spec.out().rfind('/') + 1;
+  return std::format("{}.{}.nearjoin", spec.out().substr(0, name), spec.out().substr(name));
+}
 
 std::string JobFile(const std::string& state_url, const std::string& job_id, const std::string& name) {
   return std::format("{}/jobs/{}/{}", state_url, job_id, name);
 }
 
 std::string ScratchFolder(const Plan& plan) {
-  return JobFile(plan.state_url(), plan.job_id(), kScratch) + "/" + plan.run_id();
+  return std::format("{}.{}", RunFolder(plan, kScratch), kBuildGeneration);
 }
+
 std::string SkippedFolder(const Plan& plan) {
-  return JobFile(plan.state_url(), plan.job_id(), "skipped") + "/" + plan.run_id();
+  return std::format("{}.{}", RunFolder(plan, "skipped"), kBuildGeneration);
 }
+
 std::string PartRoot(const Plan& plan) {
-  return plan.spec().single_file() ? ScratchFolder(plan) : plan.spec().out();
+  if (!plan.spec().single_file()) return plan.spec().out();
+  const std::string beside = LocalStateUrl(plan.spec());
+  return plan.state_url() == beside ? RunFolder(plan, kScratch) : beside + "-" + plan.run_id();
 }
-std::string PartFolder(const Plan& plan) { return delta::DataFolder(plan.run_id()); }
+
+std::string PartFolder(const Plan& plan) {
+  const std::string folder = delta::DataFolder(plan.run_id());
+  const OutputPartition& partition = plan.spec().partition();
+  // Some readers take a partition's value from the path, and not from the log.
+  return plan.spec().has_partition() ? std::format("{}/{}={}", folder, partition.key(), partition.value())
+                                     : folder;
+}
+
+std::string ProbeUrl(const Plan& plan) {
+  return std::format("{}/{}/{}", PartRoot(plan), PartFolder(plan), kProbeName);
+}
 
 }  // namespace nearjoin

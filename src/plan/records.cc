@@ -5,9 +5,15 @@
 #include <format>
 
 #include "base/error.h"
+#include "plan/build.h"
 #include "plan/plan.pb.h"
 
 namespace nearjoin {
+
+uint32_t FormatVersionOf(const google::protobuf::Message& record) {
+  const auto* kind = record.GetDescriptor();
+  return kind == Plan::descriptor() || kind == Progress::descriptor() ? kBuildGeneration : kRecordVersion;
+}
 
 std::string ToJson(const google::protobuf::Message& message) {
   google::protobuf::util::JsonPrintOptions options;
@@ -29,17 +35,17 @@ bool ReadRecord(Store& store, const std::string& url, google::protobuf::Message&
     return message.GetReflection()->GetUInt32(message,
                                               message.GetDescriptor()->FindFieldByName("format_version"));
   };
+  const uint32_t latest = FormatVersionOf(record);
   uint32_t version = version_in(record);
   if (version == 0) {
     // A later format may have changed the type of any other field.
     AnyRecord any;
     version = version_in(any);
-    if (version <= kRecordVersion)
-      throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url));
+    if (version <= latest) throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url));
   }
-  if (version != kRecordVersion) {
+  if (version > latest) {
     throw Error(ErrorKind::kInput, std::format("the record {} has format version {}", url, version),
-                std::format("this nearjoin reads version {}; use the one that wrote it", kRecordVersion));
+                std::format("this nearjoin reads up to version {}; use the one that wrote it", latest));
   }
   return true;
 }

@@ -10,11 +10,16 @@
 
 namespace nearjoin {
 
+// The format of each kind of record that has had only one.
 inline constexpr uint32_t kRecordVersion = 1;
+
+// The format in which this build writes that kind of record.
+uint32_t FormatVersionOf(const google::protobuf::Message& record);
 
 // One line, with the schema's field names and plain numbers.
 std::string ToJson(const google::protobuf::Message& message);
 // False if there is no such object. Throws kInput if it is damaged, or of a later format.
+// A record of an earlier format keeps its `format_version`, and the fields that still exist.
 bool ReadRecord(Store& store, const std::string& url, google::protobuf::Message& record);
 
 }  // namespace nearjoin

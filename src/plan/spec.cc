@@ -39,6 +39,20 @@ void ValidateJoin(const JobSpec& spec) {
          std::format("--recall must be above 0 and at most 1, not {}", spec.recall()));
 }
 
+// Both become part of a path, where readers disagree on how other characters are escaped.
+void ValidatePartition(const OutputPartition& partition) {
+  const auto is_plain = [](const std::string& text, std::string_view signs) {
+    constexpr size_t kMaxLength = 100;
+    const auto is_alnum = [](unsigned char c) { return std::isalnum(c) != 0; };
+    return !text.empty() && text.size() <= kMaxLength && is_alnum(text[0]) &&
+           std::ranges::all_of(text, [&](char c) { return is_alnum(c) || signs.find(c) != signs.npos; });
+  };
+  Refuse(
+      !is_plain(partition.key(), "_") || !is_plain(partition.value(), "_-."),
+      "--partition takes KEY=VALUE, each of up to 100 letters, digits or '_', and the value also '-' or '.'",
+      "start both with a letter or a digit, as in --partition day=2027-01-05");
+}
+
 }  // namespace
 
 void ValidateSpec(const JobSpec& spec) {
@@ -48,6 +62,11 @@ void ValidateSpec(const JobSpec& spec) {
   Refuse(spec.out() == spec.base().url(), "--out is the base table", "write the result somewhere else");
   Refuse(spec.kind() == JobSpec::INDEX && spec.single_file(), "an index is a Delta table, not one file",
          "name a folder as --out");
+  if (spec.has_partition()) {
+    ValidatePartition(spec.partition());
+    Refuse(spec.kind() != JobSpec::JOIN, "an index has no partitions");
+    Refuse(spec.single_file(), "--partition needs a Delta table, not one file", "name a folder as --out");
+  }
   if (spec.kind() == JobSpec::JOIN) ValidateJoin(spec);
 }
 
@@ -74,6 +93,15 @@ std::vector<std::string> BaseKeyColumns(const JobSpec& spec) {
     columns.push_back(equals == std::string::npos ? key : key.substr(equals + 1));
   }
   return columns;
+}
+
+OutputPartition ParsePartition(const std::string& text) {
+  const size_t sign = text.find('=');
+  OutputPartition partition;
+  partition.set_key(text.substr(0, sign));
+  if (sign != std::string::npos) partition.set_value(text.substr(sign + 1));
+  ValidatePartition(partition);
+  return partition;
 }
 
 Metric MetricOf(const JobSpec& spec) {

@@ -21,6 +21,9 @@ void ValidateJobId(const std::string& job_id);
 std::vector<std::string> QueryKeyColumns(const JobSpec& spec);
 std::vector<std::string> BaseKeyColumns(const JobSpec& spec);
 
+// From KEY=VALUE. Throws kUsage.
+OutputPartition ParsePartition(const std::string& text);
+
 Metric MetricOf(const JobSpec& spec);
 // The lowest merit that the result may hold.
 double ThresholdOf(const JobSpec& spec);

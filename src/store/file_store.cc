@@ -56,7 +56,8 @@ ObjectInfo Describe(const std::string& path, const struct stat& status) {
       .url = path,
       .size = static_cast<uint64_t>(status.st_size),
       .version = std::format("{}-{}.{:09}", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec),
-      .modified_ms = status.st_mtim.tv_sec * 1000 + status.st_mtim.tv_nsec / 1'000'000};
+      // A writer sets the modification time by its own clock, but only the file system sets this one.
+      .modified_ms = status.st_ctim.tv_sec * 1000 + status.st_ctim.tv_nsec / 1'000'000};
 }
 
 std::optional<struct stat> StatusOf(const std::string& path) {

@@ -22,8 +22,8 @@ namespace nearjoin {
 struct ObjectInfo {
   std::string url;
   uint64_t size = 0;
-  std::string version;  // Changes whenever the content does.
-  int64_t modified_ms = 0;
+  std::string version;      // Changes whenever the content does.
+  int64_t modified_ms = 0;  // By the store's clock.
 };
 
 // One large object, written in pieces. It replaces the old one in Finish, and is dropped without it.

@@ -223,7 +223,8 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
 }
 
 void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
-                        const std::shared_ptr<arrow::Schema>& schema, const std::string& url, Pool& pool) {
+                        const std::shared_ptr<arrow::Schema>& schema, const std::string& url, Pool& pool,
+                        const std::function<bool()>& is_still_wanted) {
   NewFooter footer(*schema);
   const auto upload = store.StartUpload(url);
   upload->Append(kMagic);
@@ -248,7 +249,7 @@ void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
     CopyPieces(pieces, *upload, pool);
   }
   upload->Append(footer.Finish());
-  upload->Finish();
+  if (!is_still_wanted || is_still_wanted()) upload->Finish();
 }
 
 }  // namespace nearjoin

@@ -3,6 +3,7 @@
 
 #include <arrow/type_fwd.h>
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -19,7 +20,9 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
 
 // Replaces `url` atomically with the rows of `parts`, in order, in bounded memory.
 // The parts come from EncodeParquet with this schema; there may be none.
+// `is_still_wanted` is asked just before the last step, and can call the replacement off.
 void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
-                        const std::shared_ptr<arrow::Schema>& schema, const std::string& url, Pool& pool);
+                        const std::shared_ptr<arrow::Schema>& schema, const std::string& url, Pool& pool,
+                        const std::function<bool()>& is_still_wanted = {});
 
 }  // namespace nearjoin

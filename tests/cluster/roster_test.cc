@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "plan/build.h"
+
 namespace nearjoin {
 namespace {
 
@@ -9,6 +11,7 @@ using News = Roster::News;
 
 Heartbeat Beat(uint64_t incarnation, uint64_t sequence) {
   Heartbeat heartbeat;
+  heartbeat.set_build_generation(kBuildGeneration);
   heartbeat.set_incarnation(incarnation);
   heartbeat.set_sequence(sequence);
   return heartbeat;
@@ -21,6 +24,31 @@ TEST(Roster, TellsRepeatsFromRestarts) {
   EXPECT_EQ(roster.Hear("w", Beat(1, 6), 0), News::kSame);
   EXPECT_EQ(roster.Hear("w", Beat(2, 1), 0), News::kRestarted);
   EXPECT_EQ(roster.alive(), 1);
+}
+
+TEST(Roster, NeverCountsAWorkerOfAnotherGeneration) {
+  Roster roster;
+  for (const uint32_t generation : {0U, kBuildGeneration + 1}) {
+    Heartbeat heartbeat = Beat(1, 1);
+    heartbeat.set_build_generation(generation);
+    const Address worker = std::to_string(generation);
+    EXPECT_EQ(roster.Hear(worker, heartbeat, 0), News::kOutsider);
+    EXPECT_THAT(roster.outsiders().at(worker).cause, testing::HasSubstr("another version"));
+  }
+  EXPECT_EQ(roster.alive(), 0);
+  EXPECT_THAT(roster.members(), testing::IsEmpty());
+  EXPECT_EQ(roster.Hear("0", Beat(2, 1), 1), News::kJoined);
+  EXPECT_FALSE(roster.outsiders().contains("0"));
+}
+
+TEST(Roster, WorkersThatComeAndGoDoNotSlowTheNoticeOfALoss) {
+  Roster roster;
+  const double limit = roster.SilenceLimit();
+  for (int tick = 0; tick < 5000; ++tick) {
+    roster.Hear(std::to_string(tick), Beat(1, 1), tick / 10.0);
+    roster.Expire(tick / 10.0);
+  }
+  EXPECT_EQ(roster.SilenceLimit(), limit);
 }
 
 TEST(Roster, ItsOwnPauseLosesNoWorker) {

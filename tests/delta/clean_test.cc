@@ -68,6 +68,7 @@ TEST(Clean, KeepsEachVersionForTheRetentionAfterItWasReplaced) {
   store.Put(kTable + "/_data/d/_companion", "");
   store.Put(kTable + "/part-of-another-tool.parquet", "");
 
+  store.now_ms = 1000;
   EXPECT_THAT(CleanAt(store, {.retention_ms = 801, .now_ms = 1000}), IsEmpty());
   for (const bool dry_run : {true, false}) {
     EXPECT_THAT(CleanAt(store, {.retention_ms = 700, .now_ms = 1000, .dry_run = dry_run}),
@@ -91,6 +92,16 @@ TEST(Clean, KeepsWhatAnUnfinishedJobWroteOrMayKeep) {
   EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), ElementsAre("_data/b/0.pq", "_data/c/lost-attempt.pq"));
   EXPECT_THAT(CleanAt(store, {.now_ms = 1000, .has_ended = [](const std::string&) { return true; }}),
               ElementsAre("_data/pinned/0.pq", "_data/unfinished/0.pq"));
+}
+
+TEST(Clean, AClockThatIsAheadOfTheStoresShortensNoRetention) {
+  MemoryStore store;
+  PublishAt(store, 100, "a");
+  PublishAt(store, 200, "b");
+  store.now_ms = 699;
+  EXPECT_THAT(CleanAt(store, {.retention_ms = 500, .now_ms = 9000}), IsEmpty());
+  store.now_ms = 700;
+  EXPECT_THAT(CleanAt(store, {.retention_ms = 500, .now_ms = 9000}), ElementsAre("_data/a/0.pq"));
 }
 
 TEST(Clean, RefusesSomeoneElsesFolder) {

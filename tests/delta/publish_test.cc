@@ -35,7 +35,7 @@ TEST(Publish, ARepeatGetsItsVersionBackEvenAfterTheLogWasTrimmed) {
   for (int version = 0; version < 10; ++version) store.Delete(LogFileUrl(kTable, version));
   EXPECT_EQ(Publish(store, kTable, first), 0);
   EXPECT_EQ(Publish(store, kTable, overtaken), std::nullopt);
-  EXPECT_EQ(PinOutput(store, kTable), 12);
+  EXPECT_EQ(PinOutput(store, kTable).version, 12);
 }
 
 TEST(Publish, OnlyALaterJobSinceThePinSupersedes) {
@@ -47,6 +47,26 @@ TEST(Publish, OnlyALaterJobSinceThePinSupersedes) {
   EXPECT_EQ(Publish(store, kTable, late), 1);
   EXPECT_EQ(Publish(store, kTable, middle), std::nullopt);
   EXPECT_EQ(Publish(store, kTable, Job(store, "slow-clock", 5)), 2);
+}
+
+TEST(Publish, OnlyAJobForTheSamePartitionSupersedesOrIsReplaced) {
+  MemoryStore store;
+  const auto job = [&](const char* id, int64_t submitted_us, const char* day) {
+    Publication publication = Job(store, id, submitted_us, 1);
+    publication.partition_key = "day";
+    publication.partition_value = day;
+    return publication;
+  };
+  const Publication whole = Job(store, "whole", 50);
+  const std::vector jobs{job("late", 30, "mon"), job("early", 10, "mon"), job("other", 20, "tue"),
+                         job("again", 40, "mon")};
+  EXPECT_EQ(Publish(store, kTable, jobs[0]), 0);
+  EXPECT_EQ(Publish(store, kTable, jobs[1]), std::nullopt);
+  EXPECT_EQ(Publish(store, kTable, jobs[2]), 1);
+  EXPECT_EQ(Publish(store, kTable, jobs[3]), 2);
+  EXPECT_EQ(Publish(store, kTable, jobs[2]), 1);
+  EXPECT_THAT([&] { Publish(store, kTable, whole); }, Fails(ErrorKind::kUsage, "partitioned by day"));
+  EXPECT_THAT(Paths(store), ElementsAre("_data/again/0.pq", "_data/other/0.pq"));
 }
 
 TEST(Publish, KeepsFilesAndUpdatesSchemaAndProperties) {
@@ -74,7 +94,7 @@ TEST(PinOutput, AcceptsOnlyOurFolders) {
   for (const char* name : {"/_data/job/0.pq", "/_nearjoin/plan", "/READ_AS_DELTA_TABLE.txt", "-sibling/x"}) {
     MemoryStore store;
     store.Put(kTable + name, "");
-    EXPECT_EQ(PinOutput(store, kTable), -1) << name;
+    EXPECT_EQ(PinOutput(store, kTable).version, -1) << name;
   }
   for (const char* name : {"", "/part-0.parquet", "/.hidden", "/_data", "/_data/site.yml", "/_delta_log/x"}) {
     MemoryStore store;

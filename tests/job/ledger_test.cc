@@ -37,10 +37,10 @@ TEST_F(LedgerTest, TheFirstPlanAndTheFirstOutcomeWin) {
 }
 
 TEST_F(LedgerTest, ARecordOfALaterFormatIsRefusedByItsVersion) {
-  for (const char* json : {R"({"format_version": 2, "job_id": "job", "new_field": 1})",
-                           R"({"format_version": 2, "steps": "of another type now"})"}) {
+  for (const char* json : {R"({"format_version": 99, "job_id": "job", "new_field": 1})",
+                           R"({"format_version": 99, "steps": "of another type now"})"}) {
     store.Put("/state/jobs/job/plan.json", json);
-    EXPECT_THAT([&] { ledger.ReadPlan("job"); }, Fails(ErrorKind::kInput, "format version 2")) << json;
+    EXPECT_THAT([&] { ledger.ReadPlan("job"); }, Fails(ErrorKind::kInput, "format version 99")) << json;
   }
 }
 

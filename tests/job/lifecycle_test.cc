@@ -41,7 +41,7 @@ class LifecycleTest : public testing::Test {
   Plan Submit(const std::string& job_id = "") {
     Submission submission{.job_id = job_id, .spec = Spec(), .state_url = state_url, .nonce = ++submissions};
     submission.machines = {{.threads = 1, .memory_bytes = uint64_t{1} << 30}};
-    return Admit(store, submission, pool);
+    return Admit(store, submission, pool)->plan;
   }
 
   JobStatus Decide(const Plan& plan, JobStatus::State state) {
@@ -53,7 +53,7 @@ class LifecycleTest : public testing::Test {
 
   void RunToEnd(const Plan& plan) {
     ledger.End(Decide(plan, JobStatus::COMMITTED));
-    Sweep(store, plan, pool);
+    DeleteLeftovers(store, plan, pool);
   }
 
   RacedStore store;

@@ -11,3 +11,6 @@ target_link_libraries(simulate PRIVATE nearjoin_sim CLI11::CLI11)
 add_executable(sim_test sim_test.cc)
 target_link_libraries(sim_test PRIVATE nearjoin_sim GTest::gmock_main)
 add_test(NAME sim COMMAND sim_test)
+
+# The scenarios of the coordinator run in this world too.
+target_link_libraries(cluster_test PRIVATE nearjoin_sim)

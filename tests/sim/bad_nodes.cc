@@ -18,9 +18,7 @@ void RestartAgainAndAgain(World& world, const Address& worker, double seconds) {
 }
 
 void ClaimOtherBuild(Message& message) {
-  if (!message.has_heartbeat()) return;
-  const auto* build = Heartbeat::descriptor()->FindFieldByName("build");
-  if (build != nullptr) Heartbeat::GetReflection()->SetString(message.mutable_heartbeat(), build, "another");
+  if (message.has_heartbeat()) message.mutable_heartbeat()->clear_build_generation();
 }
 
 void Spoil(World& world, Machine& machine, Hazard hazard) {

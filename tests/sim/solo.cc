@@ -4,6 +4,7 @@
 
 #include "cluster/nodes.h"
 #include "delta/log.h"
+#include "plan/folders.h"
 #include "sim/process.h"
 #include "sim/reference.h"
 
@@ -101,7 +102,9 @@ class Solo {
                   .clock_skew = skew},
                  start);
     };
-    add("c", [](Runtime& runtime) { return MakeCoordinator(runtime, {.alone = true}); });
+    add("c", [state_url = LocalStateUrl(shell.job.spec)](Runtime& runtime) {
+      return MakeCoordinator(runtime, {.state_url = state_url, .alone = true});
+    });
     add("w", [name](Runtime& runtime) { return MakeWorker(runtime, {{name + "c"}, 1, uint64_t{1} << 30}); });
     add("u", [this, name, &shell](Runtime& runtime) {
       return std::make_unique<Command>(runtime, name + "c", shell.job.spec,

@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/election.h"
 #include "cluster/coordinator/leader.h"
+#include "cluster/coordinator/state_check.h"
 #include "plan/status.h"
 
 namespace nearjoin {
@@ -14,6 +15,39 @@ constexpr double kTickSeconds = 0.1;
 constexpr size_t kEventsKept = 200;
 constexpr double kStragglerShare = 0.5;  // Of the median speed.
 
+void DescribeWorkers(const Roster& roster, const Report& latest_job, ClusterStatus& status) {
+  std::map<Address, std::string> causes;
+  for (const SatOut& each : latest_job.sat_out()) causes[each.worker()] = each.cause();
+  std::vector<double> speeds;
+  for (const auto& [address, member] : roster.members()) {
+    if (roster.outsiders().contains(address)) continue;
+    const Heartbeat& latest = member.latest;
+    WorkerStatus& worker = *status.add_workers();
+    worker.set_address(address);
+    worker.set_alive(member.alive);
+    worker.set_threads(latest.threads());
+    worker.set_memory_bytes(latest.memory_bytes());
+    worker.set_sits_out(causes[address]);
+    if (!member.alive) continue;
+    worker.set_stripes(latest.ready_stripes_size());
+    worker.set_tasks(latest.running_size());
+    if (latest.busy_seconds() == 0) continue;
+    worker.set_pairs_per_second(static_cast<double>(latest.counters().pairs()) / latest.busy_seconds());
+    worker.set_busy_share(std::min(1.0, latest.busy_seconds() / latest.run_seconds()));
+    speeds.push_back(worker.pairs_per_second() / latest.threads());
+  }
+  std::ranges::sort(speeds);
+  for (WorkerStatus& worker : *status.mutable_workers()) {
+    const double speed = worker.pairs_per_second() / worker.threads();
+    worker.set_straggler(speed > 0 && speed < kStragglerShare * speeds[speeds.size() / 2]);
+  }
+  for (const auto& [address, outsider] : roster.outsiders()) {
+    WorkerStatus& worker = *status.add_workers();
+    worker.set_address(address);
+    worker.set_sits_out(outsider.cause);
+  }
+}
+
 class Coordinator : public Node {
  public:
   Coordinator(Runtime& runtime, CoordinatorOptions options)
@@ -21,14 +55,15 @@ class Coordinator : public Node {
 
   void Start() override {
     if (options_.alone) {
+      roster_.Expect(0);
       Lead(1);
     } else {
+      state_check_.emplace(runtime_, options_.state_url, roster_);
       election_.emplace(
-          runtime_, options_.state_url, roster_, [this](std::optional<uint64_t> epoch) { Lead(epoch); },
-          [this](const Error& error) {
-            Note(ToFailure(error).message());
-            if (error.kind() != ErrorKind::kUnavailable) broken_ = ToFailure(error);
-          });
+          runtime_, options_.state_url, roster_,
+          Election::Hooks{.may_lead = [this] { return state_check_->passed(); },
+                          .on_change = [this](std::optional<uint64_t> epoch) { Lead(epoch); },
+                          .wanted_probe = [this] { return leader_ ? leader_->WantedProbe() : ""; }});
     }
     Tick();
   }
@@ -37,12 +72,15 @@ class Coordinator : public Node {
     if (message.has_heartbeat()) Hear(from, std::move(*message.mutable_heartbeat()));
     if (message.has_pong()) roster_.HearPong(from, runtime_.Now());
     if (message.has_request()) Serve(from, message.request());
+    if (!election_) return;
+    if (message.has_state_answer()) state_check_->OnAnswer(from, message.state_answer());
+    if (message.has_leader_question()) election_->OnQuestion(from);
+    if (message.has_leader_answer()) election_->OnAnswer(from, message.leader_answer());
   }
 
  private:
   void Lead(std::optional<uint64_t> epoch) {
     leader_.reset();
-    broken_.reset();
     Note(epoch ? std::format("leading, in epoch {}", *epoch) : "standing by");
     if (epoch)
       leader_.emplace(runtime_, options_, roster_, *epoch, [this](const std::string& text) { Note(text); });
@@ -58,6 +96,8 @@ class Coordinator : public Node {
       runtime_.Send(worker, std::move(ping));
     }
     if (news == Roster::News::kStale) return;
+    if (news == Roster::News::kOutsider)
+      return Note(std::format("worker {} sits out: {}", worker, roster_.outsiders().at(worker).cause));
     if (news == Roster::News::kRestarted) Lose(worker, previous);
     if (news != Roster::News::kSame) {
       if (previous != 0) Note(std::format("worker {} is back", worker));
@@ -75,9 +115,22 @@ class Coordinator : public Node {
     for (const Address& worker : roster_.Expire(runtime_.Now())) {
       Lose(worker, roster_.members().at(worker).latest.incarnation());
     }
-    if (leader_ && election_) leader_->set_in_doubt(election_->InDoubt());
+    if (election_) {
+      state_check_->Tick();
+      const auto fault = StateFault();
+      const std::string text = fault ? fault->message() : "";
+      if (std::exchange(noted_fault_, text) != text && fault) Note(text);
+      if (leader_) leader_->set_in_doubt(election_->InDoubt());
+    }
     if (leader_) leader_->Tick();
     scope_.After(kTickSeconds, [this] { Tick(); });
+  }
+
+  // Why this coordinator cannot use the state folder just now, if that is so.
+  std::optional<Failure> StateFault() const {
+    if (!election_) return std::nullopt;
+    const std::optional<Error>& fault = state_check_->fault() ? state_check_->fault() : election_->fault();
+    return fault ? std::optional(ToFailure(*fault)) : std::nullopt;
   }
 
   void Serve(const Address& client, const Request& request) {
@@ -85,12 +138,14 @@ class Coordinator : public Node {
     Message message;
     Response& response = *message.mutable_response();
     response.set_number(request.number());
-    if (broken_ && !leader_) {
-      *response.mutable_failure() = *broken_;
-    } else if (request.has_survey()) {
+    if (request.has_survey()) {
       *response.mutable_cluster() = Survey();
     } else {
       response.mutable_not_leader();
+    }
+    if (const auto fault = StateFault(); fault && !leader_) {
+      *(request.has_survey() ? response.mutable_cluster()->mutable_unfit()
+                             : response.mutable_not_leader()->mutable_unfit()) = *fault;
     }
     runtime_.Send(client, std::move(message));
   }
@@ -102,28 +157,7 @@ class Coordinator : public Node {
     *status.mutable_fleet() = roster_.Summarize();
     status.mutable_events()->Assign(events_.begin(), events_.end());
     if (leader_) leader_->DescribeJobs(status);
-
-    std::vector<double> speeds;
-    for (const auto& [address, member] : roster_.members()) {
-      const Heartbeat& latest = member.latest;
-      WorkerStatus& worker = *status.add_workers();
-      worker.set_address(address);
-      worker.set_alive(member.alive);
-      worker.set_threads(latest.threads());
-      worker.set_memory_bytes(latest.memory_bytes());
-      if (!member.alive) continue;
-      worker.set_stripes(latest.ready_stripes_size());
-      worker.set_tasks(latest.running_size());
-      if (latest.busy_seconds() == 0) continue;
-      worker.set_pairs_per_second(static_cast<double>(latest.counters().pairs()) / latest.busy_seconds());
-      worker.set_busy_share(std::min(1.0, latest.busy_seconds() / latest.run_seconds()));
-      speeds.push_back(worker.pairs_per_second() / latest.threads());
-    }
-    std::ranges::sort(speeds);
-    for (WorkerStatus& worker : *status.mutable_workers()) {
-      const double speed = worker.pairs_per_second() / worker.threads();
-      worker.set_straggler(speed > 0 && speed < kStragglerShare * speeds[speeds.size() / 2]);
-    }
+    DescribeWorkers(roster_, leader_ ? leader_->LatestReport() : Report(), status);
     return status;
   }
 
@@ -139,9 +173,10 @@ class Coordinator : public Node {
   Runtime& runtime_;
   CoordinatorOptions options_;
   Roster roster_;
+  std::optional<StateCheck> state_check_;
   std::optional<Election> election_;
   std::optional<Leader> leader_;
-  std::optional<Failure> broken_;  // Why the store cannot be used.
+  std::string noted_fault_;
   std::deque<Event> events_;
   Scope scope_;
 };

@@ -13,29 +13,52 @@ namespace nearjoin {
 
 class Election {
  public:
-  // `on_change` gets the epoch on gaining the lead, and nothing on losing it.
-  Election(Runtime& runtime, const std::string& state_url, const Roster& roster,
-           std::function<void(std::optional<uint64_t>)> on_change, Scope::OnError on_error);
+  struct Hooks {
+    std::function<bool()> may_lead;
+    // Gets the epoch on gaining the lead, and nothing on losing it.
+    std::function<void(std::optional<uint64_t>)> on_change;
+    // The probe of a job that this leader cannot get on with, or nothing. A standby that sees it takes over.
+    std::function<std::string()> wanted_probe;
+  };
+
+  // It tells the roster how many workers to expect.
+  Election(Runtime& runtime, const std::string& state_url, Roster& roster, Hooks hooks);
+
+  void OnQuestion(const Address& standby);
+  void OnAnswer(const Address& leader, const LeaderAnswer& answer);
 
   // This leader has not renewed its record for so long that another may have taken over.
   bool InDoubt() const;
+  // What the latest round ran into, if anything.
+  const std::optional<Error>& fault() const { return fault_; }
 
  private:
+  struct Reading {
+    Leadership record;
+    bool sees_wanted_probe = false;
+  };
+
   void Read();
-  void Consider(const Leadership& record);
+  void ReadSoon();
+  void Consider(const Reading& reading, double read_from);
+  bool LeaderIsGone(double read_from) const;
   void Write(uint64_t epoch);
   void Failed(const Error& error);
+  void AskLeader();
 
   Runtime& runtime_;
   std::string url_;
-  const Roster& roster_;
-  std::function<void(std::optional<uint64_t>)> on_change_;
-  Scope::OnError on_error_;
+  Roster& roster_;
+  Hooks hooks_;
   std::optional<uint64_t> epoch_;  // While leading.
-  uint64_t seen_beat_ = 0;
-  double seen_at_ = 0;
+  Leadership seen_;
+  double seen_at_ = 0;               // When the record last changed.
+  double slowest_read_seconds_ = 0;  // Since then.
+  std::optional<double> answered_at_;
   double renewed_at_ = 0;
   double outnumbered_since_ = runtime_.Now();
+  std::optional<double> relieved_at_;  // When it last took over for the sake of a probe.
+  std::optional<Error> fault_;
   Scope scope_;
 };
 

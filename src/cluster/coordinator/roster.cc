@@ -1,6 +1,10 @@
 #include "cluster/coordinator/roster.h"
 
 #include <algorithm>
+#include <cmath>
+#include <format>
+
+#include "plan/build.h"
 
 namespace nearjoin {
 namespace {
@@ -9,10 +13,21 @@ constexpr double kHeartbeatsPerSecond = 800;
 constexpr double kSilenceSeconds = 1.25;  // Besides three missed heartbeats.
 constexpr double kOwnPauseSeconds = 0.5;
 constexpr double kForgetSeconds = 3600;
+constexpr double kPaceHalfLifeSeconds = 20;
+constexpr double kForgetOutsiderSeconds = 30;
 
 }  // namespace
 
 Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat, double now) {
+  if (heartbeat.build_generation() != kBuildGeneration) {
+    const bool is_new = !outsiders_.contains(worker);
+    outsiders_[worker] = {std::format("it runs another version of nearjoin: generation {}, where the "
+                                      "coordinator's is {}",
+                                      std::max(1U, heartbeat.build_generation()), kBuildGeneration),
+                          now};
+    return is_new ? News::kOutsider : News::kStale;
+  }
+  outsiders_.erase(worker);
   Member& member = members_[worker];
   const bool same_process = member.latest.incarnation() == heartbeat.incarnation();
   if (same_process && heartbeat.sequence() <= member.latest.sequence()) return News::kStale;
@@ -22,12 +37,13 @@ Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat, double now
   member.latest = std::move(heartbeat);
   member.heard_at = now;
   if (was_alive) return same_process ? News::kSame : News::kRestarted;
-  ++alive_;
+  paced_for_ = std::max<double>(paced_for_, ++alive_);
   return News::kJoined;
 }
 
 bool Roster::NeedsPing(const Address& worker, double now) const {
-  return now - members_.at(worker).answered_at > SilenceLimit();
+  const auto member = members_.find(worker);
+  return member != members_.end() && now - member->second.answered_at > SilenceLimit();
 }
 
 void Roster::HearPong(const Address& worker, double now) {
@@ -40,7 +56,10 @@ std::vector<Address> Roster::Expire(double now) {
   // A coordinator that was paused itself has not been listening.
   const double gap = now - std::exchange(checked_at_, now);
   listened_seconds_ += std::min(gap, kOwnPauseSeconds);
+  const double faded = paced_for_ * std::exp2(-std::min(gap, kOwnPauseSeconds) / kPaceHalfLifeSeconds);
+  paced_for_ = std::max<double>(faded, expected());
   const double limit = SilenceLimit();
+  has_listened_ |= listened_seconds_ > limit;
   std::vector<Address> lost;
   for (auto& [address, member] : members_) {
     if (gap > kOwnPauseSeconds) {
@@ -53,6 +72,8 @@ std::vector<Address> Roster::Expire(double now) {
     lost.push_back(address);
   }
   std::erase_if(members_, [&](const auto& entry) { return now - entry.second.heard_at > kForgetSeconds; });
+  std::erase_if(outsiders_,
+                [&](const auto& entry) { return now - entry.second.heard_at > kForgetOutsiderSeconds; });
   return lost;
 }
 
@@ -79,8 +100,6 @@ Fleet Roster::Summarize() const {
   return fleet;
 }
 
-double Roster::HeartbeatSeconds() const {
-  return std::max(0.25, static_cast<double>(members_.size()) / kHeartbeatsPerSecond);
-}
+double Roster::HeartbeatSeconds() const { return std::max(0.25, paced_for_ / kHeartbeatsPerSecond); }
 
 }  // namespace nearjoin

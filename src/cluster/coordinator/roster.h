@@ -1,7 +1,9 @@
 // The workers that a coordinator can talk to. Standbys keep one too, so that they can take over at once.
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "cluster/runtime.h"
@@ -18,7 +20,13 @@ class Roster {
     bool alive = false;
   };
 
-  enum class News { kStale, kSame, kJoined, kRestarted };
+  // A worker of another generation of builds. It is never a member.
+  struct Outsider {
+    std::string cause;
+    double heard_at = 0;
+  };
+
+  enum class News { kStale, kOutsider, kSame, kJoined, kRestarted };
 
   News Hear(const Address& worker, Heartbeat heartbeat, double now);
   // A worker that answers no pings counts as silent. Otherwise a leader whose orders are all lost would
@@ -29,8 +37,12 @@ class Roster {
   std::vector<Address> Expire(double now);
 
   const std::map<Address, Member>& members() const { return members_; }
-  // It has listened for long enough that any worker it has not heard is lost.
-  bool complete() const { return listened_seconds_ > SilenceLimit(); }
+  const std::map<Address, Outsider>& outsiders() const { return outsiders_; }
+  // How many workers the last leader heard. They may still be on their way here.
+  void Expect(uint32_t workers) { expected_ = workers; }
+  // It has heard as many as it expects, or listened for so long that any other is lost.
+  bool complete() const { return (expected_ && alive_ >= *expected_) || has_listened_; }
+  uint32_t expected() const { return complete() ? alive_ : std::max(alive_, expected_.value_or(0)); }
   uint32_t alive() const { return alive_; }
   std::vector<Machine> Machines() const;
   Fleet Summarize() const;
@@ -41,7 +53,12 @@ class Roster {
 
  private:
   std::map<Address, Member> members_;
+  std::map<Address, Outsider> outsiders_;
   uint32_t alive_ = 0;
+  std::optional<uint32_t> expected_;
+  // The number of workers that sets the pace. It falls slowly, as workers need time to hear of a quicker one.
+  double paced_for_ = 0;
+  bool has_listened_ = false;
   double checked_at_ = 0;
   double listened_seconds_ = 0;
 };

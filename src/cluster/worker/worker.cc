@@ -4,7 +4,9 @@
 #include <tuple>
 
 #include "cluster/nodes.h"
+#include "cluster/state_answer.h"
 #include "cluster/worker/shift.h"
+#include "plan/build.h"
 
 namespace nearjoin {
 namespace {
@@ -25,6 +27,8 @@ class Worker : public Node {
   void Receive(const Address& from, Message message) override {
     if (message.has_orders()) {
       Follow(from, std::move(*message.mutable_orders()));
+    } else if (message.has_state_question()) {
+      AnswerStateQuestion(runtime_, scope_, from, message.state_question());
     } else if (message.has_ping()) {
       message.mutable_pong();
       runtime_.Send(from, std::move(message));
@@ -37,6 +41,7 @@ class Worker : public Node {
 
  private:
   void Follow(const Address& leader, Orders orders) {
+    if (orders.build_generation() != kBuildGeneration) return;
     const auto rank = std::tuple(orders.epoch(), leader, orders.sequence());
     const bool same_leader = orders.epoch() == std::get<0>(followed_) && leader == std::get<1>(followed_);
     const bool outranks = same_leader || orders.in_doubt() == in_doubt_ ? rank > followed_ : in_doubt_;
@@ -65,6 +70,7 @@ class Worker : public Node {
     Heartbeat& heartbeat = *message.mutable_heartbeat();
     heartbeat.set_incarnation(incarnation_);
     heartbeat.set_sequence(++sequence_);
+    heartbeat.set_build_generation(kBuildGeneration);
     heartbeat.set_threads(options_.threads);
     heartbeat.set_memory_bytes(options_.memory_bytes);
     if (!left_engine_.expired()) heartbeat.set_leaving_run_id(left_run_id_);

@@ -1,0 +1,41 @@
+# A coordinator that is bad, not dead
+
+## The problem
+
+Three faults of 0.1.0 came from a coordinator that kept running. A standby without the output mount wrote the log
+entry to its own disk and reported a commit. A leader whose state folder refused the outcome told clients that the
+job had failed, and later committed it. On 978 machines the leader's own record drew 429s, and any silence of 3 s
+in that record meant a takeover.
+
+The options below were weighed by reasoning. Only the chosen ones were built, so there are no figures for the rest.
+
+## Seeing the output
+
+The plan's author leaves a probe in the part folder. A leader that does not find it neither runs nor commits the job.
+
+| Then what | Why not, or why |
+|---|---|
+| Fail the job | A good leader may be a minute from returning, and losing a coordinator must only delay a job |
+| Resign, and stay out for a while | With two blind coordinators the lead goes round, and between turns nobody can cancel |
+| **Name the probe in the leader's record; a standby that can see it takes over** | Chosen. The lead moves only to someone who can help, and there is always a leader to answer clients |
+
+A deleted folder looks the same as a missing mount. The two are told apart by history: a leader that saw the probe
+earlier fails the job after 10 s without relief, and one that never saw it waits until the job is cancelled.
+
+A leader that lacks the mount when it admits a job writes the probe to its own disk. No worker finds it, so the job
+fails. Handing that job to a standby would need the workers to vouch for the probe before the plan is stored, which
+puts another round trip before every job. It was not built.
+
+## Seeing the state
+
+A coordinator with an empty folder elects itself, and nothing in its store says that it is wrong. Preferring the
+older folder fails when the bad machine starts first. So each folder has a random identity, and the workers vote.
+A worker that finds no identity abstains: counting it against the coordinator would let workers without the mount
+stop a cluster that the others could run.
+
+## A busy store
+
+A longer timeout would slow every takeover. Instead the standby asks the leader directly. A leader that answers
+keeps its place for 30 s plus three of the standby's slowest reads; one that does not is replaced after 3 s, as before.
+The price is that a leader which alone is cut off from the store holds on for 30 s. The election also has a thread of
+its own, since pinning a large input occupies every store thread for as long as it takes.

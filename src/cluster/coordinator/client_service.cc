@@ -1,0 +1,200 @@
+#include "cluster/coordinator/client_service.h"
+
+#include <format>
+#include <ranges>
+
+#include "plan/folders.h"
+#include "plan/spec.h"
+#include "plan/status.h"
+#include "store/url.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr double kWorkerPollSeconds = 0.05;
+constexpr double kWaitingAnswerSeconds = 1;
+
+Response Answer(const JobStatus& status) {
+  Response response;
+  *response.mutable_job() = status;
+  return response;
+}
+
+Response Refusal(const Error& error) {
+  Response response;
+  *(error.kind() == ErrorKind::kUnavailable ? response.mutable_try_again() : response.mutable_failure()) =
+      ToFailure(error);
+  return response;
+}
+
+}  // namespace
+
+ClientService::ClientService(Runtime& runtime, std::string state_url, JobQueue& queue, const Roster& roster,
+                             Hooks hooks)
+    : runtime_(runtime),
+      state_url_(std::move(state_url)),
+      queue_(queue),
+      roster_(roster),
+      hooks_(std::move(hooks)),
+      scope_(runtime) {}
+
+void ClientService::OnRequest(const Address& client, const Request& request) {
+  const Caller caller{client, request.number()};
+  try {
+    if (request.has_submit()) {
+      Submit(caller, request.submit());
+    } else if (request.has_watch()) {
+      const double seconds = request.watch().wait_ms() / 1000.0;
+      WithJob(caller, request.watch().job_id(), [=, this](QueuedJob& job) { Watch(caller, job, seconds); });
+    } else if (request.has_cancel()) {
+      WithJob(caller, request.cancel().job_id(), [=, this](QueuedJob& job) {
+        // If the outcome cannot be stored, the client hears why, and that the job has not ended.
+        Watch(caller, job, kWaitingAnswerSeconds);
+        hooks_.cancel(job);
+      });
+    }
+  } catch (const Error& error) {
+    Send(caller, Refusal(error));
+  }
+}
+
+void ClientService::Send(const Caller& caller, Response response) {
+  response.set_number(caller.number);
+  Message message;
+  *message.mutable_response() = std::move(response);
+  runtime_.Send(caller.client, std::move(message));
+}
+
+void ClientService::Submit(const Caller& caller, const Request::Submit& submit) {
+  ValidateSpec(submit.spec());
+  // That would let a client overwrite files that are not its job's.
+  if (IsWithin(submit.spec().out(), state_url_))
+    throw Error(ErrorKind::kUsage, "a cluster's output must be outside its --state");
+  // Over a network, only an id keeps a repeated submit from starting a second job.
+  if (state_url_ != LocalStateUrl(submit.spec()) || !submit.job_id().empty()) ValidateJobId(submit.job_id());
+  const std::string key = submit.SerializeAsString();
+  const auto [pending, is_first] = pending_.try_emplace(key, submit, runtime_.WallMicros());
+  pending->second.callers.push_back(caller);
+  if (is_first) Admit(key);
+}
+
+std::string ClientService::WhyWait(const Request::Submit& submit) const {
+  if (roster_.alive() < submit.min_workers())
+    return std::format("waiting for {} workers, of which {} are up", submit.min_workers(), roster_.alive());
+  // A plan is written once, and one for the few workers that came first would leave the rest idle.
+  return roster_.complete() ? "" : "waiting for the workers to reconnect";
+}
+
+void ClientService::Admit(const std::string& key) {
+  Pending& pending = pending_.at(key);
+  pending.is_waiting = false;
+  // With no machines it only looks for an earlier job with this id, which needs none.
+  const Submission submission{
+      .job_id = pending.submit.job_id(),
+      .spec = pending.submit.spec(),
+      .state_url = state_url_,
+      .machines = WhyWait(pending.submit).empty() ? roster_.Machines() : std::vector<Machine>(),
+      .submitted_us = runtime_.WallMicros(),
+      .nonce = runtime_.Random()};
+  scope_.Try(
+      Scope::Lane::kStore, 0,
+      [&store = runtime_.store(), &pool = runtime_.store_pool(), submission] {
+        return nearjoin::Admit(store, submission, pool);
+      },
+      [this, key](std::optional<Admission> admission) {
+        if (!admission) return AwaitWorkers(key, runtime_.Now() + kWaitingAnswerSeconds);
+        const QueuedJob* job = Enqueue(*admission);
+        Settle(key, Answer(job != nullptr ? hooks_.status_of(*job) : *admission->ending));
+        hooks_.on_queued();
+      },
+      [this, key](const Error& error) { Settle(key, Refusal(error)); });
+}
+
+// The client is told about once a second, and asks again. Once it stops, the job is dropped.
+void ClientService::AwaitWorkers(const std::string& key, double answer_at) {
+  Pending& pending = pending_.at(key);
+  pending.is_waiting = true;
+  if (!pending.callers.empty() && WhyWait(pending.submit).empty()) {
+    if (roster_.alive() > 0) return Admit(key);
+    return Settle(key, Refusal({ErrorKind::kUnavailable, "the job needs a worker, and the cluster has none",
+                                "start workers, and check that they can reach the coordinator; "
+                                "--min-workers waits for them"}));
+  }
+  if (runtime_.Now() >= answer_at) {
+    Response response;
+    *response.mutable_waiting() = WaitingStatus(pending);
+    if (pending.callers.empty()) return Settle(key, response);
+    for (const Caller& caller : std::exchange(pending.callers, {})) Send(caller, response);
+    answer_at = runtime_.Now() + kWaitingAnswerSeconds;
+  }
+  scope_.After(kWorkerPollSeconds, [=, this] { AwaitWorkers(key, answer_at); });
+}
+
+void ClientService::Settle(const std::string& key, const Response& response) {
+  for (const Caller& caller : pending_.at(key).callers) Send(caller, response);
+  pending_.erase(key);
+}
+
+JobStatus ClientService::WaitingStatus(const Pending& pending) const {
+  JobStatus status;
+  status.set_job_id(pending.submit.job_id());
+  status.set_out(pending.submit.spec().out());
+  status.set_submitted_us(pending.submitted_us);
+  status.set_activity(WhyWait(pending.submit));
+  return status;
+}
+
+std::vector<JobStatus> ClientService::WaitingJobs() const {
+  std::vector<JobStatus> jobs;
+  for (const Pending& pending : pending_ | std::views::values) {
+    if (pending.is_waiting) jobs.push_back(WaitingStatus(pending));
+  }
+  return jobs;
+}
+
+QueuedJob* ClientService::Enqueue(Admission& admission) {
+  // It may have ended here while the store was being read.
+  if (const JobStatus* ended = queue_.FindEnded(admission.plan.job_id())) admission.ending = *ended;
+  if (admission.ending) return nullptr;
+  const bool is_new = admission.is_new && queue_.Find(admission.plan.job_id()) == nullptr;
+  QueuedJob& job = queue_.Add(std::move(admission.plan));
+  job.is_new |= is_new;
+  job.has_seen_output |= admission.is_new;
+  return &job;
+}
+
+// Answers by itself if the job has ended, or is unknown.
+void ClientService::WithJob(const Caller& caller, const std::string& job_id,
+                            const std::function<void(QueuedJob&)>& action) {
+  ValidateJobId(job_id);
+  if (const JobStatus* ended = queue_.FindEnded(job_id)) return Send(caller, Answer(*ended));
+  if (QueuedJob* job = queue_.Find(job_id)) return action(*job);
+  scope_.Try(
+      Scope::Lane::kStore, 0,
+      [&store = runtime_.store(), state_url = state_url_, job_id] {
+        if (auto admission = Readmit(store, state_url, job_id)) return *admission;
+        throw Error(ErrorKind::kUsage, std::format("there is no job '{}'", job_id),
+                    "`nearjoin status` lists jobs");
+      },
+      [=, this](Admission admission) {
+        QueuedJob* job = Enqueue(admission);
+        job != nullptr ? action(*job) : Send(caller, Answer(*admission.ending));
+      },
+      [this, caller](const Error& error) { Send(caller, Refusal(error)); });
+}
+
+void ClientService::Watch(const Caller& caller, const QueuedJob& job, double seconds) {
+  const uint64_t watcher = ++watchers_seen_;
+  watchers_[job.id()][watcher] = caller;
+  scope_.After(seconds, [this, caller, watcher, job_id = job.id()] {
+    const QueuedJob* job = queue_.Find(job_id);
+    if (job != nullptr && watchers_[job_id].erase(watcher) > 0) Send(caller, Answer(hooks_.status_of(*job)));
+  });
+}
+
+void ClientService::OnEnded(const JobStatus& ending) {
+  for (const Caller& caller : watchers_[ending.job_id()] | std::views::values) Send(caller, Answer(ending));
+  watchers_.erase(ending.job_id());
+}
+
+}  // namespace nearjoin

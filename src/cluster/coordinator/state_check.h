@@ -1,0 +1,50 @@
+// Finds out whether this coordinator sees the same state folder as the others.
+//
+// One whose share is not mounted finds an empty folder on its own disk, and would lead a cluster of its own.
+// So each folder gets a random identity, and the workers say which one they find.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/coordinator/roster.h"
+#include "cluster/scope.h"
+
+namespace nearjoin {
+
+class StateCheck {
+ public:
+  StateCheck(Runtime& runtime, std::string state_url, const Roster& roster);
+
+  void OnAnswer(const Address& worker, const StateAnswer& answer);
+  void Tick();
+
+  // The workers have had their say, and no other identity has more of them.
+  bool passed() const { return has_polled_ && !fault_; }
+  // Why the folder cannot be used, if that is known.
+  const std::optional<Error>& fault() const { return fault_; }
+
+ private:
+  struct Witness {
+    double ask_at = 0;
+    std::optional<std::string> identity;
+  };
+
+  std::string IdentityUrl() const { return state_url_ + "/identity"; }
+  void ReadIdentity();
+  void ReadAgainLater();
+
+  Runtime& runtime_;
+  const std::string state_url_;
+  const Roster& roster_;
+  std::string identity_;  // Empty until it has been read.
+  bool is_reading_ = false;
+  std::map<Address, Witness> witnesses_;
+  double polling_since_ = 0;
+  bool has_polled_ = false;
+  std::optional<Error> fault_;
+  Scope scope_;
+};
+
+}  // namespace nearjoin

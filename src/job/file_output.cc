@@ -1,0 +1,65 @@
+// An output that is one Parquet file. Parts are written beside it, and then joined into its replacement.
+#include <algorithm>
+#include <format>
+
+#include "job/ledger.h"
+#include "job/output.h"
+#include "join/result.h"
+#include "table/parquet_writer.h"
+
+namespace nearjoin {
+namespace {
+
+class FileOutput : public Output {
+ public:
+  FileOutput(Store& store, const Plan& plan, Pool& store_pool)
+      : store_(store),
+        plan_(plan),
+        url_(plan.spec().out()),
+        ledger_(store, plan.state_url()),
+        pool_(store_pool) {}
+
+  Pinned Pin() override {
+    if (!store_.List(url_).empty()) {
+      throw Error(ErrorKind::kUsage, std::format("{} is a folder that holds other files", url_),
+                  "an --out that ends in .parquet is written as one file; a Delta table needs another name");
+    }
+    return {.latest_submitted_us = ledger_.LatestClaim(url_)};
+  }
+
+  // A file has no log to order its writers, so a cluster's records do that. They are read at the last moment,
+  // since a leader that was paused may find that a later job has written the file meanwhile.
+  JobStatus Publish(const Outcome& outcome, int64_t /*now_us*/) const override {
+    if (KeepsRecords()) ledger_.Claim(url_, plan_.submitted_us());
+    JobStatus status = outcome.status();
+    const auto is_still_wanted = [&] {
+      if (ledger_.LatestClaim(url_) > plan_.submitted_us()) status.set_state(JobStatus::SUPERSEDED);
+      return status.state() == JobStatus::COMMITTED;
+    };
+    std::vector<std::string> parts;
+    for (const Part& part : outcome.parts()) parts.push_back(PartRoot(plan_) + "/" + part.path());
+    ConcatenateParquet(store_, parts, ResultSchema(plan_), url_, pool_, is_still_wanted);
+    return status;
+  }
+
+  void DeleteUnusedParts(const Outcome& /*outcome*/) const override { store_.DeleteFolder(PartRoot(plan_)); }
+
+  // Without a cluster they lie beside the file, where users expect to find nothing else. The file refers to
+  // no part, so a second outcome could do it no harm.
+  bool KeepsRecords() const override { return plan_.state_url() != LocalStateUrl(plan_.spec()); }
+
+ private:
+  Store& store_;
+  const Plan& plan_;
+  const std::string url_;
+  const Ledger ledger_;
+  Pool& pool_;
+};
+
+}  // namespace
+
+std::unique_ptr<Output> OpenFileOutput(Store& store, const Plan& plan, Pool& store_pool) {
+  return std::make_unique<FileOutput>(store, plan, store_pool);
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,44 @@
+// What differs between the two forms of a job's output: a Delta table, and one Parquet file.
+#pragma once
+
+#include <memory>
+
+#include "base/pool.h"
+#include "plan/plan.pb.h"
+#include "store/store.h"
+
+namespace nearjoin {
+
+class Output {
+ public:
+  struct Pinned {
+    int64_t version = -1;             // Where the output has versions. They order the jobs that wrote them.
+    int64_t latest_submitted_us = 0;  // Where it has none: of the last job that wrote it.
+  };
+
+  virtual ~Output() = default;
+
+  // Needs only the plan's spec and state URL. Throws kUsage if something else is in the output's place.
+  virtual Pinned Pin() = 0;
+  // After Pin, once the plan has its inputs. Throws kUsage if the result cannot go there.
+  virtual void RequireResultFits() const {}
+
+  // Shows the outcome's parts to readers. Returns its status, or that as SUPERSEDED. Safe to repeat and race.
+  virtual JobStatus Publish(const Outcome& outcome, int64_t now_us) const = 0;
+  // Whether the output itself proves that the job was published there.
+  virtual bool HasPublished() const { return false; }
+  // Deletes every file in the job's part folder that readers of this outcome do not need.
+  virtual void DeleteUnusedParts(const Outcome& outcome) const = 0;
+  // If not, the job's records are deleted when it ends, and its id may be used again.
+  virtual bool KeepsRecords() const { return true; }
+};
+
+// The arguments outlive the output.
+std::unique_ptr<Output> OpenTableOutput(Store& store, const Plan& plan, Pool& store_pool);
+std::unique_ptr<Output> OpenFileOutput(Store& store, const Plan& plan, Pool& store_pool);
+
+inline std::unique_ptr<Output> OpenOutput(Store& store, const Plan& plan, Pool& store_pool) {
+  return (plan.spec().single_file() ? OpenFileOutput : OpenTableOutput)(store, plan, store_pool);
+}
+
+}  // namespace nearjoin

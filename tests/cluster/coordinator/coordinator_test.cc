@@ -1,0 +1,103 @@
+// Real coordinators and workers, in the simulator's world.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include "cluster/nodes.h"
+#include "job/ledger.h"
+#include "sim/auditor.h"
+#include "sim/user.h"
+#include "sim/workload.h"
+
+namespace nearjoin::sim {
+namespace {
+
+constexpr int kWorkers = 8;
+
+class CoordinatorTest : public testing::Test {
+ protected:
+  CoordinatorTest() {
+    spdlog::set_level(spdlog::level::off);
+    for (const Address& address : coordinators) {
+      world.Add({address, [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }},
+                address == "first" ? 0 : 2);
+    }
+    for (int number = 0; number < kWorkers; ++number) {
+      world.Add(
+          {*workers.insert(std::format("w{}", number)).first,
+           [this](Runtime& runtime) { return MakeWorker(runtime, {coordinators, 1, uint64_t{1} << 30}); }},
+          0);
+    }
+    world.timeline.RunFor(10);
+  }
+  ~CoordinatorTest() override {
+    world.CrashAll();
+    EXPECT_EQ(world.failure(), "");
+  }
+
+  Leadership Lease() {
+    Leadership record;
+    ReadRecord(world.store, std::string(kStateUrl) + "/leader.json", record);
+    return record;
+  }
+
+  void Submit() {
+    job.queries = job.base = {.url = "/in/rows", .files = {{{.id = 1, .vector = {1, 2}}}}};
+    job.base.Write(world.store);
+    job.spec.mutable_queries()->set_url(job.base.url);
+    job.spec.mutable_base()->set_url(job.base.url);
+    job.spec.set_out("/out");
+    job.spec.set_k(1);
+    auditor.ExpectAnything(job);
+    world.Add({"user",
+               [this](Runtime& runtime) {
+                 return std::make_unique<User>(runtime, auditor, job, coordinators, User::Habits());
+               }},
+              0);
+  }
+
+  bool CommitsWithin(double seconds) {
+    return world.timeline.RunUntil(world.timeline.now() + seconds,
+                                   [&] { return auditor.Published(job.id).has_value(); });
+  }
+
+  World world{1, nullptr};
+  Auditor auditor{world};
+  Job job{.id = "job"};
+  const std::vector<Address> coordinators{"first", "second"};
+  std::set<Address> workers;
+};
+
+TEST_F(CoordinatorTest, ABusyStoreDelaysAJobAndKeepsTheLeader) {
+  world.weather.store_seconds = 10;
+  world.weather.store_error = 0.05;
+  Submit();
+  EXPECT_TRUE(CommitsWithin(3000));
+  EXPECT_EQ(Lease().epoch(), 1);
+}
+
+TEST_F(CoordinatorTest, ADeadLeaderIsReplacedWithinSeconds) {
+  world.Crash("first");
+  world.timeline.RunFor(4.5);
+  EXPECT_EQ(Lease().address(), "second");
+}
+
+TEST_F(CoordinatorTest, ALeaderThatAloneIsCutOffFromTheStoreIsReplaced) {
+  ++world.at("first").store_cuts;
+  Submit();
+  EXPECT_TRUE(CommitsWithin(40));
+  EXPECT_EQ(Lease().address(), "second");
+}
+
+TEST_F(CoordinatorTest, AJobWaitsForTheWorkersThatHaveYetToReconnect) {
+  for (const Address& coordinator : coordinators) world.Crash(coordinator);
+  world.cuts.push_back({{std::next(workers.begin(), 2), workers.end()}, {"first"}});
+  world.Start("first");
+  Submit();
+  world.timeline.RunFor(1.5);
+  EXPECT_FALSE(auditor.Accepted(job.id));
+  world.cuts.clear();
+  EXPECT_TRUE(CommitsWithin(10));
+}
+
+}  // namespace
+}  // namespace nearjoin::sim

@@ -1,0 +1,129 @@
+"""Coordinators that lack a share, and jobs that wait for workers.
+
+Every path goes through HERE, so a node that starts in an empty folder is like one that lacks its mounts.
+"""
+
+import shutil
+import signal
+import time
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+from harness import INPUT, INTERRUPTED, wait_until
+from oracle import brute_force, make_table, read_rows
+
+HERE = "/proc/self/cwd"
+ROWS = make_table(np.random.default_rng(1).normal(size=(200, 8)))
+
+
+@pytest.fixture
+def cluster(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    pq.write_table(ROWS, "rows.parquet")
+    return start_cluster(1, "--standbys", 1, "--state", f"{HERE}/state")
+
+
+@pytest.fixture
+def join(cluster):
+    inputs = ["--queries", f"{HERE}/rows.parquet", "--base", f"{HERE}/rows.parquet"]
+    return ["join", *inputs, "--out", f"{HERE}/out", "-k", 3, "--cluster", cluster.file]
+
+
+def restart_with(cluster, node, tmp_path, *shares):
+    """Starts the node again where it sees only these."""
+    folder = tmp_path / "own-disk"
+    folder.mkdir()
+    for name in shares:
+        (folder / name).symlink_to(tmp_path / name)
+    cluster.kill(node)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.chdir(folder)
+        cluster.restart(node)
+    return folder
+
+
+def leader_and_standby(cluster):
+    leader = cluster.leader()
+    return leader, next(node for node in cluster.coordinators if node is not leader)
+
+
+def accept_without_running(nearjoin, cluster, join):
+    cluster.pause(cluster.workers[0])
+    nearjoin.run(*join, "--job-id", "night", "--detach")
+
+
+def activity(nearjoin, cluster):
+    return nearjoin.json("status", "night", "--cluster", cluster.file)["activity"]
+
+
+@pytest.fixture
+def stuck_on_blind_standby(nearjoin, cluster, join, tmp_path):
+    """Returns the leader, which is dead."""
+    leader, standby = leader_and_standby(cluster)
+    own_disk = restart_with(cluster, standby, tmp_path, "state", "rows.parquet")
+    accept_without_running(nearjoin, cluster, join)
+    cluster.kill(leader)
+    cluster.resume(cluster.workers[0])
+    wait_until(lambda: "cannot see" in activity(nearjoin, cluster))
+    yield leader
+    assert not (own_disk / "out").exists()
+
+
+def test_a_standby_without_the_output_hands_the_job_back(nearjoin, cluster, stuck_on_blind_standby, tmp_path):
+    cluster.restart(stuck_on_blind_standby)
+    nearjoin.run("wait", "night", "--cluster", cluster.file)
+    assert read_rows(tmp_path / "out") == brute_force(ROWS, ROWS, 3)
+
+
+@pytest.mark.usefixtures("stuck_on_blind_standby")
+def test_a_job_that_no_coordinator_sees_lets_others_pass_and_can_be_cancelled(nearjoin, cluster, tmp_path):
+    rows = tmp_path / "rows.parquet"
+    nearjoin.run(
+        "join", "--queries", rows, "--base", rows, "--out", tmp_path / "other", "--cluster", cluster.file
+    )
+    assert nearjoin.json("cancel", "night", "--cluster", cluster.file)["state"] == "cancelled"
+
+
+def test_a_job_whose_output_was_deleted_fails(nearjoin, cluster, join, tmp_path):
+    accept_without_running(nearjoin, cluster, join)
+    shutil.rmtree(tmp_path / "out")
+    cluster.resume(cluster.workers[0])
+    assert f"{HERE}/out" in nearjoin.run("wait", "night", "--cluster", cluster.file, code=INPUT).stderr
+    assert not (tmp_path / "out/_delta_log").exists()
+
+
+def test_a_coordinator_without_the_state_never_leads(nearjoin, cluster, join, tmp_path):
+    _, standby = leader_and_standby(cluster)
+    own_disk = restart_with(cluster, standby, tmp_path, "rows.parquet")
+    wait_until(lambda: "the workers find other records" in cluster.logs())
+    for version in range(3):
+        assert nearjoin.json(*join)["version"] == version
+    assert read_rows(tmp_path / "out") == brute_force(ROWS, ROWS, 3)
+    assert not (own_disk / "state/leader.json").exists()
+
+
+def waiting_jobs(cluster):
+    return [job["activity"] for job in cluster.status()["jobs"] if job["state"] == "queued"]
+
+
+def test_a_job_waits_for_its_workers_beyond_its_patience(nearjoin, cluster, join):
+    cluster.kill(cluster.workers[0])
+    wait_until(lambda: not cluster.status()["workers"][0]["alive"])
+    client = nearjoin.start(*join, "--min-workers", 2, "--patience", 2, "--job-id", "night")
+    wait_until(lambda: waiting_jobs(cluster) == ["waiting for 2 workers, of which 0 are up"])
+    cluster.add_worker()
+    time.sleep(3)
+    assert waiting_jobs(cluster) == ["waiting for 2 workers, of which 1 are up"]
+    cluster.add_worker()
+    assert client.wait(60) == 0
+    assert nearjoin.json(*join, "--min-workers", 9, "--job-id", "night")["version"] == 0
+
+
+def test_ctrl_c_drops_a_job_that_waits_for_workers(nearjoin, cluster, join, tmp_path):
+    client = nearjoin.start(*join, "--min-workers", 2)
+    wait_until(lambda: waiting_jobs(cluster))
+    client.send_signal(signal.SIGINT)
+    assert client.wait(60) == INTERRUPTED
+    wait_until(lambda: not cluster.status()["jobs"])
+    assert not (tmp_path / "out").exists()

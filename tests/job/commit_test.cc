@@ -1,0 +1,75 @@
+// A cluster's jobs, ended by leaders that are late, or that see another store under the output's name.
+#include "job/commit.h"
+
+#include "job/admission.h"
+#include "job/ledger.h"
+#include "support/tables.h"
+
+namespace nearjoin {
+namespace {
+
+class CommitTest : public testing::Test {
+ protected:
+  CommitTest() { store.Put("/t.parquet", ParquetOf({{"id", Ids("[1]")}, {"vector", Floats("[[1, 2]]")}})); }
+
+  Plan Submit(const std::string& job_id, const std::string& out, int64_t now_us = 1) {
+    Submission submission{.job_id = job_id,
+                          .state_url = "/state",
+                          .machines = {{.threads = 1, .memory_bytes = uint64_t{1} << 30}},
+                          .submitted_us = now_us};
+    submission.spec.mutable_queries()->set_url("/t.parquet");
+    submission.spec.mutable_base()->set_url("/t.parquet");
+    submission.spec.set_out(out);
+    submission.spec.set_single_file(out.ends_with(".parquet"));
+    submission.spec.set_k(1);
+    return Admit(store, submission, pool)->plan;
+  }
+
+  JobStatus TryCommit(const Plan& plan, bool is_last_try = false) {
+    Outcome proposal;
+    *proposal.mutable_status() = StatusOf(plan);
+    proposal.mutable_status()->set_state(JobStatus::COMMITTED);
+    return Commit(store, plan, proposal, {.is_last_try = is_last_try}, pool);
+  }
+
+  MemoryStore store;
+  Pool pool;
+  const Ledger ledger{store, "/state"};
+};
+
+TEST_F(CommitTest, ALeaderThatDoesNotSeeTheOutputDecidesNothingUntilItsLastTry) {
+  for (const std::string name : {"table", "file.parquet"}) {
+    const Plan plan = Submit(name, "/share/" + name);
+    store.DeleteFolder("/share");
+    EXPECT_THAT(TryCommit(plan).store_fault(), testing::HasSubstr("cannot see /share/"));
+    EXPECT_FALSE(ledger.ReadOutcome(name));
+    EXPECT_EQ(TryCommit(plan, true).state(), JobStatus::FAILED);
+    EXPECT_EQ(ledger.ReadOutcome(name)->status().state(), JobStatus::FAILED);
+    EXPECT_THAT(store.List("/share"), testing::IsEmpty());
+  }
+}
+
+TEST_F(CommitTest, AJobInTheLogIsCommittedAlsoWithoutItsProbe) {
+  const Plan plan = Submit("job", "/out");
+  TryCommit(plan);
+  store.Delete(ProbeUrl(plan));
+  EXPECT_EQ(TryCommit(plan, true).state(), JobStatus::COMMITTED);
+}
+
+TEST_F(CommitTest, ALateLeaderDoesNotReplaceANewerFile) {
+  const Plan older = Submit("older", "/out.parquet", 500);
+  EXPECT_EQ(TryCommit(Submit("newer", "/out.parquet", 100)).state(), JobStatus::COMMITTED);
+  const std::string version = store.Stat("/out.parquet")->version;
+  EXPECT_EQ(TryCommit(older).state(), JobStatus::SUPERSEDED);
+  EXPECT_EQ(store.Stat("/out.parquet")->version, version);
+}
+
+TEST_F(CommitTest, ASlowClockDoesNotKeepALaterJobFromReplacingAFile) {
+  const Plan first = Submit("first", "/out.parquet", 500);
+  ledger.End(TryCommit(first));
+  DeleteLeftovers(store, first, pool);
+  EXPECT_EQ(TryCommit(Submit("second", "/out.parquet", 100)).state(), JobStatus::COMMITTED);
+}
+
+}  // namespace
+}  // namespace nearjoin
