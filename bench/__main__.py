@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from bench.harness import Harness
+from bench.peers.engine import APPROXIMATE
 from bench.peers.tuning import RECALLS
 from bench.results import Table
 from bench.suites import approx, exact, grid, options, scaling
@@ -21,6 +22,9 @@ def make_data(harness: Harness) -> Table:
 def parse_arguments() -> argparse.Namespace:
     common = argparse.ArgumentParser(add_help=False)
     common.add_argument("--binary", type=Path, default="build/bin/nearjoin")
+    common.add_argument(
+        "--release", type=Path, help="an earlier program, which exact, grid and approx also time"
+    )
     common.add_argument("--data", type=Path, default="data/bench", help="where data sets are made and reused")
     common.add_argument("--cores", type=int, help="use the first N of the allowed cores (default: all)")
     common.add_argument("--repeats", type=int, default=3)
@@ -59,7 +63,10 @@ def parse_arguments() -> argparse.Namespace:
     )
     suite = add("options", options.__doc__, lambda harness, args: options.run(harness, args.sizes))
     suite.add_argument("--sizes", nargs="+", choices=options.SIZES, default=["small", "medium"])
-    add("tune", "Tune the approximate peers again.", lambda harness, _: approx.tune(harness))
+    suite = add(
+        "tune", "Tune the approximate peers again.", lambda harness, args: approx.tune(harness, args.engines)
+    )
+    suite.add_argument("--engines", nargs="+", choices=APPROXIMATE, default=APPROXIMATE)
     add("data", "Only make the named data sets.", lambda harness, _: make_data(harness))
     return parser.parse_args()
 
@@ -72,7 +79,14 @@ def main() -> None:
     data = args.data.resolve()
     data.mkdir(parents=True, exist_ok=True)
     settings = Harness(
-        args.binary.resolve(), data, data, allowed[: args.cores], args.repeats, args.only, args.avx2
+        args.binary.resolve(),
+        data,
+        data,
+        allowed[: args.cores],
+        args.repeats,
+        args.only,
+        args.avx2,
+        args.release and args.release.resolve(),
     )
     with settings.own_scratch() as harness:
         table = args.run(harness, args)

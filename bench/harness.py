@@ -53,6 +53,8 @@ class Harness:
     only: list[str]
     """Patterns for the sets, cells or variants to run; empty for all."""
     hold_to_avx2: bool
+    release: Path | None
+    """An earlier program, to time beside `binary`."""
 
     @contextmanager
     def own_scratch(self) -> Iterator["Harness"]:
@@ -70,6 +72,24 @@ class Harness:
         path = self.scratch / out
         argv = [self.binary, *arguments, "--out", path, "--json"]
         return Command(argv, path, {"NEARJOIN_SIMD": "avx2"} if self.hold_to_avx2 else {})
+
+    def programs(self) -> dict[str, "Harness"]:
+        """This harness, and then one that runs the release, if there is one."""
+        release = {"release": replace(self, binary=self.release)} if self.release else {}
+        return {"nearjoin": self} | release
+
+    def matmul(self, data: DataSet) -> Command:
+        # A current OpenBLAS picks its best kernel, unless settings meant for an old one hold it back.
+        settings = ["OPENBLAS_CORETYPE=Haswell"] if self.hold_to_avx2 else []
+        start = ["env", "-u", "OPENBLAS_CORETYPE", "-u", "OPENBLAS_L2_SIZE", *settings, sys.executable]
+        return Command(
+            [*start, "-m", "bench.matmul", data.queries, data.base],
+            self.scratch / "matmul",
+            charge=lambda _, report: report["seconds"],
+        )
+
+    def release_header(self) -> list[str]:
+        return ["over the release", "release s"] if self.release else []
 
     def peer(self, *arguments: object, knobs: Knobs, every: int = 1, out: str = "") -> Command:
         """With `every`, the peer searches only every n-th query, and its search time is scaled up."""

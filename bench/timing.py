@@ -44,6 +44,11 @@ class Timing:
         return f"{self.median:.3g}{spread}"
 
 
+def against(ours: Timing, others: Sequence[Timing]) -> list[object]:
+    """For each of the others, two cells of a table: our speed-up over it, and its time."""
+    return [cell for other in others for cell in (f"{other.median / ours.median:.2f}x", other)]
+
+
 def alternate(commands: Sequence[Command], cores: Sequence[int], repeats: int) -> list[Timing]:
     """Runs the commands in turn, `repeats` times over. Each one's last output stays."""
     timings = [Timing() for _ in commands]

@@ -8,9 +8,11 @@ from typing import Protocol
 from bench.tables import Floats, Ids
 
 EXACT = "faiss-exact"
+GRAPH = "symphony-qg"
 APPROXIMATE = [
     *("faiss-flat", "faiss-sq8", "faiss-pq", "faiss-pq-residual", "faiss-big-batch"),
     *("scann-flat", "scann-ah", "scann-soar"),
+    GRAPH,
 ]
 TRAINING_ROWS_PER_LIST = 40  # The fewest that Faiss accepts without a warning; more slows the build.
 
@@ -20,6 +22,7 @@ class Knobs:
     engine: str = EXACT
     lists: int = 0
     probes: int = 0
+    """For the graph, which has no lists: by how much its beam is wider than k."""
     refine: int = 0
     """Rescore this many times k candidates from the full vectors."""
 

@@ -52,8 +52,10 @@ def read_choices() -> list[Choice]:
         ]
 
 
-def replace_choices(data_set: str, choices: list[Choice]) -> None:
-    kept = [choice for choice in read_choices() if choice.data_set != data_set]
+def replace_choices(choices: list[Choice]) -> None:
+    """Replaces the choices of the engines that are among `choices`."""
+    tuned = {(choice.data_set, choice.knobs.engine) for choice in choices}
+    kept = [choice for choice in read_choices() if (choice.data_set, choice.knobs.engine) not in tuned]
     header = ["set", "recall", "engine", "lists", "probes", "refine", "build_core_s", "search_core_s"]
     rows = sorted(
         [c.data_set, c.recall, *astuple(c.knobs), round(c.build_cost, 1), round(c.search_cost, 1)]
@@ -92,10 +94,10 @@ class Tuner:
         self._queries = np.vstack([queries.values[self._truth.sample_rows], others])[:BATCH_QUERIES]
         self._exact_cost = self._measure(self._build(Knobs())[0], Knobs())[1]
 
-    def tune(self) -> list[Choice]:
+    def tune(self, peers: Iterable[str]) -> list[Choice]:
         found = [Choice(self._name, recall, Knobs(), 0, self._exact_cost) for recall in RECALLS]
         usual, *others = LISTS_PER_ROOT_OF_ROWS
-        for peer in engine.APPROXIMATE:
+        for peer in peers:
             found += self._try(peer, usual)
         rankings = [quickest(found, *contest) for contest in CONTESTS]
         contenders = {
@@ -104,7 +106,7 @@ class Tuner:
             for choice in ranking
             if choice.cost(with_build) <= CONTENDER_MARGIN * ranking[0].cost(with_build)
         }
-        for peer, factor in itertools.product(sorted(contenders - {engine.EXACT}), others):
+        for peer, factor in itertools.product(sorted(contenders - {engine.EXACT, engine.GRAPH}), others):
             found += self._try(peer, factor)
         return list({choice for contest in CONTESTS for choice in quickest(found, *contest)})
 

@@ -11,7 +11,7 @@ from bench.harness import Harness, Job
 from bench.peers import tuning
 from bench.peers.engine import Knobs
 from bench.results import Table
-from bench.timing import Command, Timing
+from bench.timing import Command, Timing, against
 
 RECALL_QUERIES = 2000
 MODES = {"build": True, "index": False}
@@ -31,6 +31,8 @@ class Race:
     target: float
     ours: Point
     peers: list[Point]
+    release: list[Point]
+    """Empty if none was given."""
 
 
 class Track:
@@ -48,20 +50,24 @@ class Track:
     def race(self, mode: str, target: float, peer_count: int) -> Race:
         with_build = MODES[mode]
         knobs = [choice.knobs for choice in tuning.quickest(self._choices, target, with_build)[:peer_count]]
-        commands = [self._ours(target, with_build), *(self._peer(each, with_build) for each in knobs)]
+        programs = self._harness.programs()
+        joins = [self._nearjoin(name, program, target, with_build) for name, program in programs.items()]
+        commands = [*joins, *(self._peer(each, with_build) for each in knobs)]
         timings = self._harness.time(*commands)
-        self._truth.require_complete(commands[0].out)
-        engines = ["nearjoin", *(each.engine for each in knobs)]
-        ours, *peers = (
+        for join in joins:
+            self._truth.require_complete(join.out)
+        engines = [*programs, *(each.engine for each in knobs)]
+        points = [
             Point(engine, timing, self._truth.recall_of_result(command.out))
             for engine, timing, command in zip(engines, timings, commands, strict=True)
-        )
-        return Race(self._job.data.folder.name, mode, target, ours, peers)
+        ]
+        ours, *release = points[: len(joins)]
+        return Race(self._job.data.folder.name, mode, target, ours, points[len(joins) :], release)
 
-    def _ours(self, target: float, with_build: bool) -> Command:
-        build = self._harness.nearjoin("index", "--base", self._job.data.base, out="index-nearjoin")
-        index = [] if with_build else self._index_option(build)
-        return self._harness.nearjoin("join", *self._job.arguments(), "--approx", "--recall", target, *index)
+    def _nearjoin(self, name: str, program: Harness, target: float, with_build: bool) -> Command:
+        build = program.nearjoin("index", "--base", self._job.data.base, out=f"index-{name}")
+        options = ["--approx", "--recall", target, *([] if with_build else self._index_option(build))]
+        return program.nearjoin("join", *self._job.arguments(), *options, out=f"{name}.parquet")
 
     def _peer(self, knobs: Knobs, with_build: bool) -> Command:
         out = f"index-{knobs.engine}-{knobs.lists}"
@@ -106,7 +112,8 @@ def _races(harness: Harness, modes: Sequence[str], recalls: Sequence[float], pee
 
 
 def run(harness: Harness, modes: Sequence[str], recalls: Sequence[float], peers: int) -> Table:
-    table = Table(["set", "mode", "asked", "speed-up", "nearjoin s", "recall", "peer", "peer s", "recall"])
+    header = ["set", "mode", "asked", "speed-up", "nearjoin s", "recall", "peer", "peer s", "recall"]
+    table = Table([*header, *harness.release_header()])
     races = []
     for race in _races(harness, modes, recalls, peers):
         races.append(race)
@@ -115,8 +122,11 @@ def run(harness: Harness, modes: Sequence[str], recalls: Sequence[float], peers:
         table.add(
             *(race.data_set, race.mode, race.target, f"{speedup:.1f}x", ours.timing, f"{ours.recall:.3f}"),
             *(peer.engine, peer.timing, f"{peer.recall:.3f}"),
+            *against(ours.timing, [point.timing for point in race.release]),
             merit=speedup,
         )
+        others = (f"{p.engine} {p.timing} s at {p.recall:.3f}" for p in race.peers + race.release)
+        table.note(f"{race.data_set}, {race.mode}, {race.target}: {'; '.join(others)}")
     if len(recalls) > 1:
         plot = harness.data_folder / "recall.png"
         _plot(races, f"Parquet to Parquet on {len(harness.cores)} cores", plot)
@@ -124,11 +134,11 @@ def run(harness: Harness, modes: Sequence[str], recalls: Sequence[float], peers:
     return table
 
 
-def tune(harness: Harness) -> Table:
+def tune(harness: Harness, engines: Sequence[str]) -> Table:
     table = Table(["set", "mode", "engine", "lists", "probes", "refine", "core-seconds"])
     for data in harness.named_sets():
-        choices = tuning.Tuner(data, harness.cores).tune()
-        tuning.replace_choices(data.folder.name, choices)
+        choices = tuning.Tuner(data, harness.cores).tune(engines)
+        tuning.replace_choices(choices)
         for mode, with_build in MODES.items():
             best = tuning.quickest(choices, 0.95, with_build)[0]
             table.add(data.folder.name, mode, *astuple(best.knobs), f"{best.cost(with_build):.0f}")

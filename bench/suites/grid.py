@@ -10,10 +10,11 @@ from bench.data import catalogue, synthetic
 from bench.harness import Harness, Job
 from bench.results import Table
 from bench.suites.exact import duel
+from bench.timing import against
 
 SHAPES: dict[str, synthetic.Shape] = {
     "tallyway": synthetic.tallyway,
-    "noise": synthetic.isotropic,
+    "isotropic": synthetic.isotropic,
     "mean": synthetic.common_mean,
     "outliers": synthetic.outlier_dims,
     "norms": synthetic.uneven_norms,
@@ -69,18 +70,22 @@ def covering_sample() -> list[Cell]:
 
 
 def run(harness: Harness) -> Table:
-    table = Table(["cell", "speed-up", "nearjoin s", "Faiss s"])
+    table = Table(["cell", "speed-up", "nearjoin s", "Faiss s", *harness.release_header()])
     folder = harness.data_folder / "grid"
+
+    def add(name: str, job: Job, is_ranked: bool) -> None:
+        result = duel(harness, job)
+        table.add(
+            *(name, f"{result.speedup:.1f}", result.ours, f"{result.faiss.median:.3g}"),
+            *against(result.ours, result.release),
+            merit=result.speedup if is_ranked else math.inf,
+        )
+
     for cell in covering_sample():
         if harness.wants(cell.name):
-            result = duel(
-                harness, Job(catalogue.ensure(folder / cell.name, cell.recipe()), cell.k, cell.metric)
-            )
-            faiss_seconds = f"{result.faiss.median:.3g}"
-            table.add(cell.name, f"{result.speedup:.1f}", result.ours, faiss_seconds, merit=result.speedup)
+            data = catalogue.ensure(folder / cell.name, cell.recipe())
+            add(cell.name, Job(data, cell.k, cell.metric), is_ranked=True)
     if harness.wants("tiny"):
-        tiny = duel(
-            harness, Job(catalogue.ensure(folder / "tiny", partial(synthetic.tallyway, 100, 1000, 64)))
-        )
-        table.add("tiny", f"{tiny.speedup:.1f}", tiny.ours, f"{tiny.faiss.median:.3g}", merit=math.inf)
+        data = catalogue.ensure(folder / "tiny", partial(synthetic.tallyway, 100, 1000, 64))
+        add("tiny", Job(data), is_ranked=False)
     return table
