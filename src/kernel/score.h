@@ -59,6 +59,7 @@ struct Sum {
   const double product = a * b;
   if (product > 0x1p-1000 && product < 0x1p1000) [[likely]]
     return std::sqrt(product);
+  if (a == 0 || b == 0) return 0;  // Scaling the other up could overflow.
   const double scale = product < 1 ? 0x1p600 : 0x1p-600;
   return std::sqrt((a * scale) * (b * scale)) / scale;
 }

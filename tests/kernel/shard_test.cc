@@ -82,6 +82,13 @@ TEST(Shard, AZeroRowHasCosineZero) {
   EXPECT_EQ(hits.merits.back(), 0);
 }
 
+TEST(Shard, AZeroRowHasCosineZeroWithTheLongestQuery) {
+  const Table base({0, 0, 1e-150, 0, 1e150, 0}, 2, true);
+  const Table query({1e150, 0}, 2, true);
+  const Hits hits = ExpectBruteForce(InputFor(base, Metric::kCosine), {query.matrix(), 3});
+  EXPECT_EQ(hits.merits.back(), 0);
+}
+
 TEST(Shard, ACopyHasCosineOneAtEveryMagnitude) {
   for (const Shape shape : {Shape::kNoise, Shape::kAllMagnitudes, Shape::kTiny, Shape::kHuge}) {
     for (const bool is_double : {false, true}) {
