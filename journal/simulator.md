@@ -14,7 +14,7 @@ These were made by reasoning; only the kept option was built.
 | Which fibers? | Boost.Context; `ucontext` | `ucontext`. Boost ends a fiber with an exception that the product's `catch (...)` would swallow. `swapcontext` is 1.3% of the profile |
 | How does a crash stop a fiber? | Leak its stack; make every store call throw | Throw, so that 100,000 seeds leak nothing |
 | How do tiny tables reach the paths of large ones? | Large tables; hooks; `Tuning` and an edited plan | The last. A seed takes 37 ms of CPU |
-| How long may a healed core take? | 300 s; 200 s beyond what the workers compute | The second. Under the first, one slow worker with 174 s of honest work (seed 2347) looked worse than real stalls |
+| How long may a healed core take? | 300 s; 200 s beyond what the workers compute | Both. Under the first alone, one slow worker with 174 s of honest work (seed 2347) looked worse than real stalls. For a while only the second held, with caps of 1,800 and 600 s. That was too lax, since it subtracts the sum of all workers' compute. With 300 s back, 6,000 seeds passed |
 
 ## Findings
 
@@ -78,6 +78,61 @@ With 1,000 workers and 1M queries, at the second:
 
 The ideal for a quarter is 1.08x. On so short a job most of the rest is probably the 5 s of silence after which a
 leader of 1,000 workers gives one up. The same blows on the job with 4M queries were not run to the end.
+
+## Bad nodes
+
+The release passed 100,000 seeds, and one worker without its output mount still spoiled a result. Every simulated
+fault had made a node silent or slow, and none had made it wrong. Seeds now draw named hazards. Each was run alone on 60
+seeds against the release's scheduler, to see that it bites.
+
+| Hazard | Seeds that failed | Seen as |
+|---|---|---|
+| `output-unmounted` | 35 | A version without its parts |
+| `input-unmounted`, `state-unmounted`, `output-read-only` | 46, 54, 35 | The job fails |
+| `wrong-keys`, `wrong-serve` | 54, 54 | The job fails |
+| `crash-loop` | 32 | "10 workers died" |
+| `too-small` | 28 | The job is refused |
+| `failing-allocations` | 28 | The job fails |
+| `other-build` | 11 | The report does not name the worker |
+| `damaging-worker`, `damaging-network` | 21, 18 | The job fails on a checksum |
+| `standby-output-unmounted`, `standby-input-unmounted` | 39, 2 | A commit that no reader sees. Under the second, of an index, which lies among the inputs |
+| `standby-state-unmounted` | 54 | An ending that is not stored; an accepted job unknown |
+| `state-read-only` | 23 | An ending that is not stored; an accepted job refused |
+| `slow-writer-clock`, `fast-cleaner-clock` | 32, 46 | A version's files deleted within the retention |
+| `submit-during-restart` | 20 | A plan for some of the workers |
+| `working-file-deleted`, `working-file-damaged` | 38, 38 | The job fails |
+| `graceful-stop`, `slow-store`, `slow-links` | 0 | They cost only time, which `scale` measures |
+
+A storm can hide every sound worker, and then no leader can tell a bad worker from a bad job. So half of the runs with
+one hazard are calm, and only those check the plan's workers, `sat_out` and prompt failure.
+
+## Links and the store
+
+A link is shared equally by its transfers. One queue for each machine would be simpler, but a heartbeat would wait
+behind every chunk for other peers, which TCP does not make it do. That option was not built.
+
+Two first guesses were wrong.
+
+- Charging each read its share of the real file gave 49 GB for a base of 13 GB: a tiny file is mostly footer, and is read
+  several times over. A piece of work now pays for a file at most once.
+- Dividing the bytes that 100 real workers shipped by their loading time gave links of 25 MB/s. The real ones read 20 GB
+  from the store and scored after 53 s. Simulated ones had not begun to score after 100 s at 25 or 50 MB/s, nor after 70 s at 100
+  (31 GB read). At 200 MB/s they had, with 20 GB, so that is the default. A loader that hears no whole chunk for 4 s reads
+  it from the store, so slow links turn into load on the store.
+
+With the release's planner and scheduler, on the test job:
+
+| 978 workers | Stripes x copies | Time | Busy | Shipped | Store |
+|---|---|---|---|---|---|
+| Free messages | 17 x 114 | 101 s | 97% | | |
+| 200 MB/s links, 450 MB/s store | 17 x 114 | 251 s, of which 91 s scoring | 39% | 2,377 GB | 74 GB |
+| Real machines | 21 x 91 | Nothing scored after 331 s | | 1,350 GB | 72 GB |
+
+The model shows the flood of copies, and the fivefold reading of the store. At 200 MB/s it does not stall: its store
+never times out, and its messages cost no CPU.
+
+On 100 workers with 400,000 queries, a store at a tenth of its speed took 2,649 s in place of 134 s. That is 19.7x, with 72
+blocks redone, 4 extra copies, and 115 GB of store traffic in place of 15.
 
 ## Planted bugs
 

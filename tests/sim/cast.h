@@ -9,6 +9,8 @@
 
 namespace nearjoin::sim {
 
+inline constexpr const char* kJanitor = "janitor";  // The address of the machine that runs `clean`, if any.
+
 struct Cast {
   std::vector<Address> coordinators;
   std::vector<Address> workers;

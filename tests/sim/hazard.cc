@@ -28,6 +28,7 @@ const std::map<Hazard, std::string>& HazardNames() {
                                                        {kDamagingNetwork, "damaging-network"},
                                                        {kStateReadOnly, "state-read-only"},
                                                        {kSlowWriterClock, "slow-writer-clock"},
+                                                       {kFastCleanerClock, "fast-cleaner-clock"},
                                                        {kSubmitDuringRestart, "submit-during-restart"},
                                                        {kWorkingFileDeleted, "working-file-deleted"},
                                                        {kWorkingFileDamaged, "working-file-damaged"},

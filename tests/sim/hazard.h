@@ -32,6 +32,7 @@ enum class Hazard : uint8_t {
   kDamagingNetwork,
   kStateReadOnly,
   kSlowWriterClock,
+  kFastCleanerClock,
   kSubmitDuringRestart,
   kWorkingFileDeleted,
   kWorkingFileDamaged,

@@ -100,7 +100,7 @@ int main(int argc, char** argv) {
   }
 
   // These are the limits of the real machines that docs/simulator.md describes.
-  Scale scale{.link_bytes_per_second = 50e6, .store_bytes_per_second = 450e6, .store_requests = 4800};
+  Scale scale{.link_bytes_per_second = 200e6, .store_bytes_per_second = 450e6, .store_requests = 4800};
   bool calm_only = false;
   CLI::App* measure = app.add_subcommand("scale", "Time a large cluster, undisturbed and after losses");
   measure->add_option("--workers", scale.workers)->check(CLI::PositiveNumber);

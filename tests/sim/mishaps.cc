@@ -33,6 +33,9 @@ void Mishaps::Arrange(Hazard hazard) {
       return MakeStateReadOnly();
     case kSlowWriterClock:
       return SlowWritersClocks();
+    case kFastCleanerClock:
+      world_.at(kJanitor).clock_skew += dice_.Real(2, 400) * kDaySeconds;
+      return;
     case kSubmitDuringRestart:
       return RestartCoordinatorsBeforeSubmit();
     case kWorkingFileDeleted:

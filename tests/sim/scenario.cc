@@ -44,7 +44,8 @@ class Scenario {
     AddCluster();
     SpoilNodes(world_, cast_, hazards_);
     ExcuseWhatNoNodeCanKnow();
-    const bool tests_retention = hazards_.contains(Hazard::kSlowWriterClock);
+    const bool tests_retention =
+        hazards_.contains(Hazard::kSlowWriterClock) || hazards_.contains(Hazard::kFastCleanerClock);
     for (int job = tests_retention ? 3 : dice_.Pick({1, 1, 2, 2, 3}); job > 0; --job) AddJob();
     if (tests_retention || dice_.Chance(0.3)) AddJanitor(tests_retention || dice_.Chance(1.0 / 3));
     mishaps_.emplace(world_, auditor_, cast_, hazards_,
@@ -219,7 +220,7 @@ class Scenario {
     for (const Job& job : jobs_) chores.outputs.push_back(job.spec.out());
     keeps_replaced_files_ = chores.retention_ms > 0;
     if (!keeps_replaced_files_) auditor_.AllowReplacedFilesToGo();
-    AddMachine({"janitor", [chores](Runtime& runtime) { return std::make_unique<Janitor>(runtime, chores); }},
+    AddMachine({kJanitor, [chores](Runtime& runtime) { return std::make_unique<Janitor>(runtime, chores); }},
                0);
   }
 
