@@ -22,7 +22,6 @@ constexpr long kConnectTimeoutMs = 10'000;
 // A busy store queues requests. One that is given up and sent again only joins the back of that queue.
 constexpr long kSilenceTimeoutMs = 30'000;
 constexpr unsigned kMaxConnections = 256;
-constexpr long kTransferBytes = 256 << 10;
 
 class HttpClient final : public Aws::Http::CurlHttpClient {
  public:
@@ -32,14 +31,13 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
   // Curl sees no progress in bytes that wait in the kernel. With megabytes there, a slow upload would be
   // taken for a silent one.
   static int LimitUnsentBytes(void* /*context*/, curl_socket_t socket, curlsocktype /*purpose*/) {
-    const int bytes = 64 << 10;
+    const int bytes = 256 << 10;
     setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &bytes, sizeof bytes);
     return CURL_SOCKOPT_OK;
   }
 
   void OverrideOptionsOnConnectionHandle(CURL* handle) const override {
     curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, LimitUnsentBytes);
-    curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kTransferBytes);
   }
 };
 

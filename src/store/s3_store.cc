@@ -128,7 +128,7 @@ class S3Store final : public Store {
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
     for (int round = 0; round < kRounds; ++round) {
       if (PutS3Object(session_, url, bytes, IfExists::kKeep)) return true;
-      // The refusal may have been for a write that was under way, even our own, and that then failed.
+      // The refusal may have been for a write that was under way, and that then failed.
       if (Stat(url)) return false;
     }
     throw S3Failure("write", url, UnconvincingReply("the store says that it exists, and cannot find it"));

@@ -8,6 +8,8 @@
 #include <aws/s3/model/PutObjectRequest.h>
 #include <aws/s3/model/UploadPartRequest.h>
 
+#include <optional>
+
 #include "base/arithmetic.h"
 #include "store/s3_streams.h"
 
@@ -21,7 +23,7 @@ constexpr size_t kFirstPartBytes = 16 * kMiB;
 constexpr size_t kPartsPerDoubling = 1000;
 
 std::string ChecksumOf(std::string_view bytes) {
-  Aws::Utils::Crypto::CRC32 crc;
+  Aws::Utils::Crypto::CRC32C crc;
   crc.Update(reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data())), bytes.size());
   return Aws::Utils::HashingUtils::Base64Encode(crc.GetHash().GetResult());
 }
@@ -31,9 +33,20 @@ template <typename Request>
 Request RequestToWrite(const std::string& url, std::string_view bytes, const std::string& checksum) {
   auto request = RequestFor<Request>(url);
   request.SetBody(std::make_shared<RequestBody>(bytes));
-  request.SetAdditionalCustomHeaderValue("x-amz-sdk-checksum-algorithm", "CRC32");
-  request.SetAdditionalCustomHeaderValue("x-amz-checksum-crc32", checksum);
+  request.SetAdditionalCustomHeaderValue("x-amz-sdk-checksum-algorithm", "CRC32C");
+  request.SetAdditionalCustomHeaderValue("x-amz-checksum-crc32c", checksum);
   return request;
+}
+
+// The ETag that a refusal names, if it is the MD5 of these bytes.
+std::optional<std::string> ETagIfSame(const S3Error& refusal, std::string_view bytes) {
+  using Aws::Utils::HashingUtils;
+  const auto etag = refusal.GetResponseHeaders().find("etag");
+  if (etag == refusal.GetResponseHeaders().end()) return std::nullopt;
+  RequestBody body(bytes);
+  if (etag->second != std::format("\"{}\"", HashingUtils::HexEncode(HashingUtils::CalculateMD5(body))))
+    return std::nullopt;
+  return etag->second;
 }
 
 class MultipartUpload final : public Upload {
@@ -81,7 +94,7 @@ class MultipartUpload final : public Upload {
 
   void Begin() {
     auto request = RequestFor<model::CreateMultipartUploadRequest>(url_);
-    request.SetChecksumAlgorithm(model::ChecksumAlgorithm::CRC32);
+    request.SetChecksumAlgorithm(model::ChecksumAlgorithm::CRC32C);
     const auto attempt = [&]() -> model::CreateMultipartUploadOutcome {
       auto outcome = session_.client->CreateMultipartUpload(request);
       if (outcome.IsSuccess() && outcome.GetResult().GetUploadId().empty())
@@ -99,8 +112,10 @@ class MultipartUpload final : public Upload {
       auto request = RequestToWrite<model::UploadPartRequest>(url_, bytes, checksum);
       return RequireETag(session_.client->UploadPart(request.WithUploadId(id_).WithPartNumber(number)));
     });
-    parts_.AddParts(
-        model::CompletedPart().WithPartNumber(number).WithETag(result.GetETag()).WithChecksumCRC32(checksum));
+    parts_.AddParts(model::CompletedPart()
+                        .WithPartNumber(number)
+                        .WithETag(result.GetETag())
+                        .WithChecksumCRC32C(checksum));
   }
 
   S3Session& session_;
@@ -114,14 +129,27 @@ class MultipartUpload final : public Upload {
 
 bool PutS3Object(S3Session& session, const std::string& url, std::string_view bytes, IfExists if_exists) {
   const std::string checksum = ChecksumOf(bytes);
-  auto outcome = session.retries.Run([&] {
-    auto request = RequestToWrite<model::PutObjectRequest>(url, bytes, checksum);
+  const auto put = [&](const auto& set_condition) {
+    return session.retries.Run([&] {
+      auto request = RequestToWrite<model::PutObjectRequest>(url, bytes, checksum);
+      set_condition(request);
+      return RequireETag(session.client->PutObject(request));
+    });
+  };
+  auto outcome = put([&](auto& request) {
     if (if_exists == IfExists::kKeep) request.SetIfNoneMatch("*");
-    return RequireETag(session.client->PutObject(request));
   });
-  if (if_exists == IfExists::kKeep && HasStatus(outcome, 412)) return false;
-  ResultOf(std::move(outcome), "write", url);
-  return true;
+  if (if_exists == IfExists::kReplace || !HasStatus(outcome, 412)) {
+    ResultOf(std::move(outcome), "write", url);
+    return true;
+  }
+  // A put that timed out can leave MinIO with half an object, which refuses other puts and which only some
+  // reads find. If it has our very bytes, writing them over it changes nothing, and makes it whole.
+  if (const auto etag = ETagIfSame(outcome.GetError(), bytes)) {
+    outcome = put([&](auto& request) { request.SetIfMatch(*etag); });
+    if (!HasStatus(outcome, 412) && !HasStatus(outcome, 404)) ResultOf(std::move(outcome), "write", url);
+  }
+  return false;
 }
 
 std::unique_ptr<Upload> StartS3Upload(S3Session& session, const std::string& url) {

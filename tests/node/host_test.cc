@@ -114,14 +114,16 @@ TEST_F(HostTest, AClientAsksAgainUntilALeaderCanAnswer) {
   Add("standby", [](const Request&) { return NotLeader(); });
   Add("leader", [&](const Request&) { return answers.at(asked++); });
   Client client(host, {.coordinators = {"standby", "leader"}, .in_process = true});
-  EXPECT_EQ(client.Await(client.Submit("job", {}), [](const JobStatus&) {}).state(), JobStatus::COMMITTED);
+  EXPECT_EQ(client.Await(*client.Submit("job", {}, 0, nullptr), [](const JobStatus&) {}).state(),
+            JobStatus::COMMITTED);
 }
 
 TEST_F(HostTest, AClientThatRunsOutOfPatienceNamesTheObstacle) {
   Add("standby", [](const Request&) { return NotLeader(); });
   Add("leader", [](const Request&) { return StoreIsDown(); });
   Client client(host, {.coordinators = {"leader", "standby"}, .in_process = true, .patience_seconds = 0.05});
-  EXPECT_THAT([&] { client.Cancel("job"); }, ThrowsMessage<Error>(HasSubstr("the store is down")));
+  EXPECT_THAT([&] { client.Cancel("job", [](const JobStatus&) {}); },
+              ThrowsMessage<Error>(HasSubstr("the store is down")));
 }
 
 TEST(Host, WorkThatGivesWayHasALowerPriorityThanTheLoop) {
@@ -192,7 +194,7 @@ TEST(Client, RepeatsALostRequestAndOutwaitsALeaderThatIsBusyButAlive) {
   Client client(own, {.coordinators = {server.address()}, .patience_seconds = 3.9});
   const std::jthread serving(
       [&](const std::stop_token& stop) { server.RunUntil([&] { return stop.stop_requested(); }); });
-  EXPECT_EQ(client.Submit("job", {}).state(), JobStatus::QUEUED);
+  EXPECT_EQ(client.Submit("job", {}, 0, nullptr)->state(), JobStatus::QUEUED);
 }
 
 }  // namespace

@@ -82,6 +82,22 @@ TEST_F(S3Faults, ARefusalForAWriteThatThenFailedIsNotAnObject) {
   EXPECT_EQ(requests, 4);
 }
 
+TEST_F(S3Faults, HalfAnObjectIsWrittenAgainOnlyIfItHasTheSameBytes) {
+  const std::string etag_of_abc = "\"900150983cd24fb0d6963f7d28e17f72\"";
+  std::vector<std::string> rewrites;
+  script = {[&](const httplib::Request& request, httplib::Response& response) {
+    if (request.has_header("If-None-Match")) {
+      Refuse(412, "PreconditionFailed")(request, response);
+    } else if (request.method == "PUT") {
+      rewrites.push_back(request.get_header_value("If-Match") + request.body);
+    }
+    response.set_header("ETag", etag_of_abc);
+  }};
+  EXPECT_FALSE(store->PutIfAbsent(url, "other"));
+  EXPECT_FALSE(store->PutIfAbsent(url, "abc"));
+  EXPECT_THAT(rewrites, ElementsAre(etag_of_abc + "abc"));
+}
+
 TEST_F(S3Faults, AnOverloadedStoreMustSayTwiceThatAnObjectIsMissing) {
   script = {Refuse(404, "NoSuchKey"), Refuse(429, "TooManyRequests"),
             Answer("there"),          Refuse(404, "NoSuchKey"),
@@ -137,11 +153,11 @@ TEST_F(S3Faults, AProxysPageIsNeitherAnObjectNorItsAbsence) {
 TEST_F(S3Faults, AWriteCarriesItsChecksum) {
   std::string checksum;
   script = {[&](const httplib::Request& request, httplib::Response& response) {
-    checksum = request.get_header_value("x-amz-checksum-crc32");
+    checksum = request.get_header_value("x-amz-checksum-crc32c");
     Answer("")(request, response);
   }};
   store->Put(url, "123456789");
-  EXPECT_EQ(checksum, "y/Q5Jg==");  // 0xCBF43926, the standard check value.
+  EXPECT_EQ(checksum, "4waSgw==");  // 0xE3069283, the standard check value.
 }
 
 TEST_F(S3Faults, ARetrySendsTheWholeBodyAgain) {
