@@ -13,7 +13,8 @@ adds: every message may be lost or repeated, so there is no call to match with a
 
 ## What was built
 
-A 4-byte length and a protobuf, over OpenSSL on a non-blocking socket, on the node's own loop.
+At first a 4-byte length and a protobuf, over OpenSSL on a non-blocking socket, on the node's own loop. The last
+section says what has changed since.
 
 - **Pre-shared keys, not certificates.** There is no authority to run and no host name to match, and TLS is cheap
   enough to have on loopback too, so the tests run the code that production runs. The caller's role and address
@@ -46,7 +47,7 @@ ranges of three. The gRPC and plain TCP columns are from the earlier trial, with
 It wins on small messages and on memory after bulk traffic, which were the limits. For each byte it costs more than
 gRPC without TLS, up to about twice. In a profile of 4 MB messages AES was 15% of both sides' samples and copying
 in user space 28%: a message is serialised, encrypted, decrypted into a frame, and parsed out of it. Sending large
-payloads beside the protobuf, not inside it, would save one copy on each side. That was not built.
+payloads beside the protobuf, not inside it, would save one copy on each side.
 
 A real coordinator with 200 idle workers, answering 800 heartbeats a second, used 8% of a core. Its peak over a
 job was 61 MB. Half of its time was in the kernel, and no function of ours stood out.
@@ -76,3 +77,31 @@ for UTF-8 on both sides. With a `bytes` field, 1 MB messages went from 0.97 / 1.
 
 **Both sides should demand a verified peer.** With that setting on the accepting side no message got through. It
 belongs on the calling side alone, where it stops a callee from offering a certificate in place of the key.
+
+## Bulk traffic among hundreds of peers
+
+On 978 one-core machines a run shipped 1.35 TB and scored nothing. Reading the code showed three faults of the transport:
+TLS shared a thread with the heartbeats, a small message waited behind every large one, and each peer had its own queue limit.
+
+- **A thread of its own** encodes, encrypts and polls. A worker's other threads run at a niceness of 5.
+- **Two lanes on one connection.** Frames go out in slices of 112 KiB, and one of up to 8 KiB may go between two slices.
+  `TCP_NOTSENT_LOWAT` keeps what the kernel holds ahead of it to 256 KiB. A second connection would double the handshakes.
+- **Large fields travel beside the protobuf.** Reflection moves each `bytes` field of 32 KiB or more out of the message, and the
+  receiver decrypts into the string that it then moves back in. The protocol's code does not know.
+- **One bound for all peers.** Alone, it would let the queues of dead peers crowd out the living, so those that have
+  stalled for 2 s are dropped first.
+- **The X25519 exchange stays.** It is part of 0.3 to 0.75 ms for a connection, so under a second for 1,000 peers.
+
+CPU-s/GB from `transport_bench`, three alternating runs each, at a load near 80 on 32 cores. The new sender's figure includes
+one copy that fills each message, since sending now consumes it; the old one sent the same message every time.
+
+| Peers, message | Send, before | Send, after | Receive, before | Receive, after |
+|---|---|---|---|---|
+| 4, 10 kB | 1.62-2.28 | 1.75-2.37 | 1.63-2.28 | 1.74-2.37 |
+| 4, 1 MB | 0.76-0.85 | 0.80-0.82 | 0.77-0.83 | 0.70-0.74 |
+| 300, 1 MB | 0.63-0.81 | 0.69-0.75 | 0.91-0.96 | 0.57-0.73 |
+| 4, 8 MB | 0.63-0.86 | 0.66-0.92 | 0.85-0.94 | 0.49-0.65 |
+
+Receiving large messages is up to 40% cheaper, and the rest is within the noise, as are the handshake and 64-byte messages from
+1,000 peers (30-38 us). The kernel now has 45% of the samples, OpenSSL 25% and copying 15%. The benchmark drives the transport
+directly, so it leaves out the hop between threads. The delay of a heartbeat under bulk traffic was not timed.
