@@ -3,9 +3,11 @@
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <chrono>
+#include <cstring>
 #include <filesystem>
 #include <iostream>
 #include <map>
+#include <numeric>
 #include <optional>
 
 #include "base/error.h"
@@ -31,6 +33,7 @@ struct Options {
   int repeats = 3;
   bool no_prune = false;
   bool floors = false;
+  bool by_region = false;
   uint32_t lists = 0;
   uint32_t probes = 10;
   std::string target = SupportedTargets().front();
@@ -73,6 +76,23 @@ Lists MakeLists(const Options& options, const Matrix& base, const Matrix& querie
   return lists;
 }
 
+// The order in which a join hands out its queries: by their leaves in a k-means tree of the base.
+std::vector<char> ByRegion(const Options& options, const Matrix& base, const Matrix& queries, Pool& pool) {
+  const uint32_t leaves = base.rows / 2000 + 1;
+  const CentroidTree tree = CentroidTree::Train(base.Slice(0, std::min<size_t>(base.rows, 32 * leaves)),
+                                                leaves, options.metric != Metric::kL2, 1, pool);
+  std::vector<uint32_t> leaf_of_query(queries.rows);
+  tree.Assign(queries, leaf_of_query, pool);
+  std::vector<uint32_t> order(queries.rows);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](uint32_t query) { return leaf_of_query[query]; });
+  std::vector<char> bytes(queries.rows * queries.row_bytes());
+  for (size_t i = 0; i < order.size(); ++i) {
+    std::memcpy(&bytes[i * queries.row_bytes()], queries.Slice(order[i], 1).data, queries.row_bytes());
+  }
+  return bytes;
+}
+
 double PeakOperationsPerSecond(Pool& pool) {
   std::atomic<uint64_t> operations = 0;
   const double seconds = Seconds([&] {
@@ -98,7 +118,10 @@ void Run(const Options& options) {
   const Rows base_rows = ReadFirstRows(options.folder / "base", options.rows, pool);
   const Rows query_rows = ReadFirstRows(options.folder / "queries", options.queries, pool);
   const Matrix base = base_rows.vectors();
-  const Matrix queries = query_rows.vectors().Slice(0, std::min(options.timed, query_rows.size()));
+  Matrix queries = query_rows.vectors();
+  const std::vector<char> ordered =
+      options.by_region ? ByRegion(options, base, queries, pool) : std::vector<char>();
+  if (options.by_region) queries.data = ordered.data();
   const Lists lists = options.lists > 0 ? MakeLists(options, base, queries, pool) : Lists();
 
   std::optional<Shard> shard;
@@ -110,16 +133,19 @@ void Run(const Options& options) {
                              lists.count,
                              options.k,
                              query_rows.size(),
-                             lists.count > 0 ? 1.0 * options.probes / lists.count : 1.0,
+                             lists.count > 0 && options.probes > 0 ? 1.0 * options.probes / lists.count : 1.0,
                              !options.no_prune},
                   pool);
   });
 
   std::vector<Search> blocks;
-  for (size_t first = 0; first < queries.rows; first += options.block) {
+  const size_t step = options.block * std::max<size_t>(queries.rows / options.timed, 1);
+  size_t timed = 0;
+  for (size_t first = 0; first < queries.rows; first += step) {
     Search& search =
         blocks.emplace_back(queries.Slice(first, std::min(options.block, queries.rows - first)), options.k);
-    if (lists.count == 0) continue;
+    timed += search.queries.rows;
+    if (lists.count == 0 || options.probes == 0) continue;
     search.probes = {std::span(lists.nearest.offsets).subspan(first, search.queries.rows + 1),
                      lists.nearest.rows};
   }
@@ -147,11 +173,12 @@ void Run(const Options& options) {
   const double per_thread = 1e-9 / static_cast<double>(options.threads);
   const double operations = 2 * pairs * queries.dims / seconds;
   std::cout << std::format(
-      "build {:.3f} s, find {:.3f} s; per thread {:.3f} Gpair/s, {:.0f} Gop/s, {:.0f}% of the peak of "
+      "build {:.3f} s, find {:.3f} s; per thread {:.1f} us a query, {:.3f} Gpair/s, {:.0f} Gop/s, {:.0f}% of "
+      "the peak of "
       "{:.0f}; "
       "digest {:04x}\n",
-      build_seconds, seconds, pairs / seconds * per_thread, operations * per_thread, 100 * operations / peak,
-      peak * per_thread, digest & 0xFFFF);
+      build_seconds, seconds, 1e6 * seconds * options.threads / timed, pairs / seconds * per_thread,
+      operations * per_thread, 100 * operations / peak, peak * per_thread, digest & 0xFFFF);
 }
 
 }  // namespace
@@ -170,13 +197,14 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
   app.add_option("--rows", options.rows, "Use only so many base rows");
   app.add_option("--queries", options.queries, "Use only so many queries");
-  app.add_option("--timed", options.timed, "Prepare for all queries, but search only so many");
+  app.add_option("--timed", options.timed, "Prepare for all queries, but search only about so many");
   app.add_option("--block", options.block, "Queries in one search")->check(CLI::PositiveNumber);
   app.add_option("--repeats", options.repeats, "The median is reported")->check(CLI::PositiveNumber);
   app.add_flag("--no-prune", options.no_prune, "Multiply every dimension of every pair");
   CLI::Option* lists = app.add_option("--lists", options.lists, "Cut the base into k-means lists");
-  app.add_option("--probes", options.probes, "Lists that each query meets")->needs(lists);
-  app.add_flag("--floors", options.floors, "Give each query its best merit as a floor")->excludes(lists);
+  app.add_option("--probes", options.probes, "Lists that each query meets; 0 for all")->needs(lists);
+  app.add_flag("--floors", options.floors, "Give each query its best merit as a floor");
+  app.add_flag("--by-region", options.by_region, "Order the queries as a join does");
   app.add_option("--target", options.target)->check(CLI::IsMember(nearjoin::SupportedTargets()));
   CLI11_PARSE(app, argc, argv);
   try {

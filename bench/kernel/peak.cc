@@ -1,5 +1,7 @@
 #include "kernel/peak.h"
 
+#include "kernel/target.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernel/peak.cc"
 #include <hwy/foreach_target.h>
@@ -18,7 +20,8 @@ HWY_INLINE void Hide(IntVector& vector) {
 #endif
 }
 
-uint64_t MultiplyInRegisters(uint64_t rounds) {
+template <typename Form>
+uint64_t MultiplyAs(uint64_t rounds) {
   constexpr size_t kSums = kTileQueries * kTileVectors;
   IntVector query = hn::Set(Ints(), 0x01020304);
   IntVector rows[kTileVectors];
@@ -32,12 +35,16 @@ uint64_t MultiplyInRegisters(uint64_t rounds) {
       Hide(query);
 #pragma unroll
       for (size_t v = 0; v < kTileVectors; ++v) {
-        of_query[v] = AddProducts<false>(of_query[v], rows[v], query);
+        of_query[v] = AddProducts<Form>(of_query[v], rows[v], query);
         Hide(of_query[v]);
       }
     }
   }
   return rounds * kSums * kLanes * kGroupBytes * 2;
+}
+
+uint64_t MultiplyInRegisters(uint64_t rounds) {
+  return WithForm<false>(UsesVnni(), [&]<typename Form>(Form) { return MultiplyAs<Form>(rounds); });
 }
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE

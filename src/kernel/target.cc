@@ -2,7 +2,6 @@
 
 #include <hwy/targets.h>
 
-#include <array>
 #include <cstdint>
 
 #include "base/error.h"
@@ -13,6 +12,7 @@ namespace {
 struct Target {
   std::string_view name;
   int64_t bit;  // Highway's; better targets have lower bits.
+  bool vnni = false;
 };
 
 // Detected once, because Highway stops reporting the targets that ForceTarget disables.
@@ -20,14 +20,21 @@ const std::vector<Target>& Detected() {
   static const std::vector<Target> detected = [] {
     const int64_t supported = hwy::SupportedTargets();
     std::vector<Target> targets;
-    for (const Target& target : std::array<Target, 2>{{{"avx512-vnni", HWY_AVX3_DL}, {"avx2", HWY_AVX2}}}) {
-      if ((supported & target.bit) != 0) targets.push_back(target);
+#if HWY_ARCH_X86
+    // Highway offers VNNI only together with instructions that Cascade Lake lacks.
+    if ((supported & HWY_AVX3) != 0 && __builtin_cpu_supports("avx512vnni")) {
+      targets.push_back({"avx512-vnni", HWY_AVX3, true});
     }
+#endif
+    if ((supported & HWY_AVX3) != 0) targets.push_back({"avx512", HWY_AVX3});
+    if ((supported & HWY_AVX2) != 0) targets.push_back({"avx2", HWY_AVX2});
     targets.push_back({"portable", HWY_STATIC_TARGET});
     return targets;
   }();
   return detected;
 }
+
+const Target* forced = nullptr;
 
 }  // namespace
 
@@ -42,6 +49,7 @@ void ForceTarget(std::string_view name) {
   for (const Target& target : Detected()) {
     if (target.name == name) {
       hwy::DisableTargets(&target == &Detected().front() ? 0 : target.bit - 1);
+      forced = &target;
       return;
     }
     choices += std::format("{}{}", choices.empty() ? "" : ", ", target.name);
@@ -49,5 +57,7 @@ void ForceTarget(std::string_view name) {
   throw Error(ErrorKind::kUsage, std::format("this CPU has no SIMD target named '{}'", name),
               std::format("choose one of: {}", choices));
 }
+
+bool UsesVnni() { return (forced != nullptr ? *forced : Detected().front()).vnni; }
 
 }  // namespace nearjoin

@@ -7,10 +7,13 @@
 
 namespace nearjoin {
 
-// Those of avx512-vnni, avx2 and portable that this CPU runs, best first. The best is the default.
+// Those of avx512-vnni, avx512, avx2 and portable that this CPU runs, best first. The best is the default.
 std::vector<std::string> SupportedTargets();
 
 // Holds the whole process to one of SupportedTargets(). Call it while no Shard exists.
 void ForceTarget(std::string_view name);
+
+// Whether the kernel now multiplies with AVX-512 VNNI.
+bool UsesVnni();
 
 }  // namespace nearjoin

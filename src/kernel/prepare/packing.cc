@@ -97,8 +97,10 @@ class Packer {
       // A zero row has cosine 0 with every query, which is half less than its distance says.
       const float zero_penalty = squares_[index] == 0 ? 0.5F : 0.0F;
       const float bias = space_.metric() == Metric::kDot ? along_centre : -0.5F * squares - zero_penalty;
-      const Measures& measures = measures_[index] = {
-          Length(squares), ScaleFor(space_, point, Length(squares), kRowCodes), {bias - along_centre, bias}};
+      const Measures& measures =
+          measures_[index] = {Length(squares),
+                              ScaleFor(space_, point, Length(squares), RowCodes(space_)),
+                              {bias - along_centre, bias}};
       cell.filtered &= measures.radius < kLongestPoint;
       cell.radius = std::max(cell.radius, measures.radius);
       cell.bias_size = std::max(cell.bias_size, std::abs(bias));
@@ -177,7 +179,7 @@ class Packer {
     float prefix_residuals[kMostPrefixes] = {};
     for (size_t slot = 0; slot < indices.size(); ++slot) {
       const Rounded rounded =
-          Round(space_, Point(indices[slot]), scale, kZeroPoint, bytes_.data(), errors_.data());
+          Round(space_, Point(indices[slot]), scale, ZeroPoint(space_), bytes_.data(), errors_.data());
       residual = std::max(residual, rounded.residual);
       for (size_t group = 0; group < groups; ++group) {
         std::memcpy(codes + (group * indices.size() + slot) * kGroupBytes, bytes + group * kGroupBytes,

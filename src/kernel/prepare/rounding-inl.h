@@ -24,9 +24,11 @@ using Floats = hn::ScalableTag<float>;
 using Ints = hn::ScalableTag<int32_t>;
 inline constexpr size_t kLanes = hn::MaxLanes(Floats());
 
-// AVX2 has no 8-bit multiply-add into 32 bits. It sums in 16: the first two bytes of each group in one half
-// of a lane and the last two in the other, for kShortSumDims dimensions at a time.
-inline constexpr bool kShortSums = HWY_TARGET == HWY_AVX2;
+// Without VNNI, x86 has no 8-bit multiply-add into 32 bits. It sums in 16: the first two bytes of each group
+// in one half of a lane and the last two in the other, for kShortSumDims dimensions at a time.
+HWY_INLINE bool HasShortSums(bool vnni) {
+  return HWY_TARGET == HWY_AVX2 || (HWY_TARGET == HWY_AVX3 && !vnni);
+}
 inline constexpr size_t kShortSumDims = 64;
 
 struct CodeRange {
@@ -35,10 +37,10 @@ struct CodeRange {
   float longest_half;
 };
 
-// Row codes are stored unsigned, as code + kZeroPoint. For short sums they have 7 bits, so that two
+// Row codes are stored unsigned, as code + ZeroPoint(). For short sums they have 7 bits, so that two
 // products never saturate.
-inline constexpr int kZeroPoint = kShortSums ? 64 : 128;
-inline constexpr CodeRange kRowCodes = {kZeroPoint - 1, 140};
+HWY_INLINE int ZeroPoint(const Space& space) { return HasShortSums(space.vnni()) ? 64 : 128; }
+HWY_INLINE CodeRange RowCodes(const Space& space) { return {ZeroPoint(space) - 1.0F, 140}; }
 inline constexpr CodeRange kQueryCodes = {127, 226};
 
 // Wide codes are signed, and about this long, so that a product stays below 2^30.
@@ -65,11 +67,11 @@ HWY_INLINE void Subtract(const float* a, const float* b, size_t stride, float* d
 
 // The squared length of the longest part of a point that goes into one short sum.
 HWY_INLINE float LongestHalfSquared(const float* point, size_t stride) {
-  const Floats d;
+  const hn::CappedTag<float, 8> d;
   auto longest = hn::Zero(d);
   for (size_t first = 0; first < stride; first += kShortSumDims) {
     auto sums = hn::Zero(d);
-    for (size_t dim = first; dim < std::min(stride, first + kShortSumDims); dim += kLanes) {
+    for (size_t dim = first; dim < std::min(stride, first + kShortSumDims); dim += hn::Lanes(d)) {
       sums = hn::MulAdd(hn::Load(d, point + dim), hn::Load(d, point + dim), sums);
     }
     sums = hn::Add(sums, hn::Reverse2(d, sums));
@@ -88,7 +90,7 @@ HWY_INLINE float ScaleFor(const Space& space, const float* point, float length, 
   for (size_t dim = 0; dim < space.stride(); dim += kLanes)
     largest = hn::Max(largest, hn::Abs(hn::Load(d, point + dim)));
   const float scale = std::max(kFinest, hn::ReduceMax(d, largest) / range.largest);
-  if (!kShortSums) return scale;
+  if (!HasShortSums(space.vnni())) return scale;
   return std::max(scale, Length(LongestHalfSquared(point, space.stride())) / range.longest_half);
 }
 
@@ -129,24 +131,28 @@ HWY_INLINE Rounded Round(const Space& space, const float* point, float scale, in
 
 // A short sum must shed the rows' zero point before it is widened. So the codes are followed by what the zero
 // point has added to each half, modulo 2^16, up to the end of each group.
-HWY_INLINE void AppendHalfOffsets(int8_t* codes, size_t stride) {
+HWY_INLINE void AppendHalfOffsets(const Space& space, int8_t* codes) {
+  if (space.wide() || !HasShortSums(space.vnni())) return;
+  const size_t stride = space.stride();
   uint16_t offsets[2] = {};
   for (size_t dim = 0; dim < stride; dim += sizeof offsets) {
-    offsets[0] += kZeroPoint * (codes[dim] + codes[dim + 1]);
-    offsets[1] += kZeroPoint * (codes[dim + 2] + codes[dim + 3]);
+    offsets[0] += ZeroPoint(space) * (codes[dim] + codes[dim + 1]);
+    offsets[1] += ZeroPoint(space) * (codes[dim + 2] + codes[dim + 3]);
     std::memcpy(codes + stride + dim, offsets, sizeof offsets);
   }
 }
 
 // What is left in a product for each unit of the query's code sum.
-HWY_INLINE int32_t OffsetPerCode(const Space& space) { return space.wide() || kShortSums ? 0 : kZeroPoint; }
+HWY_INLINE int32_t OffsetPerCode(const Space& space) {
+  return space.wide() || HasShortSums(space.vnni()) ? 0 : ZeroPoint(space);
+}
 
 // Writes up to 2 * stride bytes of codes. `errors` is as in Round.
 HWY_INLINE QueryCode RoundQuery(const Space& space, const float* point, float length, int8_t* codes,
                                 float* errors) {
   const float scale = ScaleFor(space, point, length, kQueryCodes);
   const Rounded rounded = Round(space, point, scale, 0, reinterpret_cast<uint8_t*>(codes), errors);
-  if (kShortSums && !space.wide()) AppendHalfOffsets(codes, space.stride());
+  AppendHalfOffsets(space, codes);
   return {codes,
           scale,
           1 / scale,

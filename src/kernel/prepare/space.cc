@@ -6,6 +6,7 @@
 
 #include "kernel/prepare/dense.h"
 #include "kernel/score.h"
+#include "kernel/target.h"
 
 namespace nearjoin::kernel {
 namespace {
@@ -20,6 +21,7 @@ Space::Space(const Vectors& base, Metric metric, const Preparation& preparation)
     : metric_(metric),
       stride_(RoundUp(base.dims(), kWidestVector)),
       wide_(preparation.wide),
+      vnni_(UsesVnni()),
       origin_(base.dims()) {
   FitScaleAndOrigin(base.Draw(kOriginSampleRows).matrix);
   if (preparation.rotate) {

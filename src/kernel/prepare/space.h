@@ -33,6 +33,8 @@ class Space {
   size_t stride() const { return stride_; }
   // Whether points are rounded to 16 bits instead of 8. Nothing is screened then.
   bool wide() const { return wide_; }
+  // Whether the codes are made for AVX-512 VNNI.
+  bool vnni() const { return vnni_; }
   size_t code_stride() const { return wide_ ? 2 * stride_ : stride_; }
   // Empty if nothing is screened. Otherwise the first has no dimensions, and bounds by lengths alone.
   const std::vector<Prefix>& prefixes() const { return basis_.prefixes; }
@@ -58,6 +60,7 @@ class Space {
   Metric metric_ = Metric::kCosine;
   size_t stride_ = 0;
   bool wide_ = false;
+  bool vnni_ = false;
   double scale_ = 1;           // A power of two.
   double typical_length_ = 1;  // Of a scaled row. Queries get it under dot, so that they fall among the rows.
   std::vector<double> origin_;

@@ -35,7 +35,7 @@ struct PanelRun {
   uint32_t panels;
 };
 
-template <bool kWide>
+template <typename Form>
 class PanelScanner {
  public:
   PanelScanner(const PreparedShard& shard, const QueryPoints& queries, TopKState& top_k, Collector& collector)
@@ -148,7 +148,7 @@ class PanelScanner {
         const size_t width = WidthOf(*run.cell, run.first + panel);
         const uint8_t* rows = CodesOf(*run.cell, run.first + panel);
         for (size_t slot = 0; slot == 0 || (kTileRows < kPanelRows && slot < width); slot += kTileRows) {
-          const RegisterTile<kTileQueries, kTileVectors, kWide> tile(
+          const RegisterTile<kTileQueries, kTileVectors, Form> tile(
               codes, queries_.stride, {rows + slot * kGroupBytes, width, groups});
 #pragma unroll
           for (size_t q = 0; q < kTileQueries; ++q) suspect[q] |= tile.AnyAbove(q, thresholds_[q][panel]);
@@ -202,7 +202,7 @@ class PanelScanner {
   template <size_t kQueries, size_t kVectors>
   HWY_INLINE bool Multiply(const PanelRun& run, size_t panel, size_t slot, size_t width,
                            const int8_t* const* codes) {
-    const RegisterTile<kQueries, kVectors, kWide> tile(
+    const RegisterTile<kQueries, kVectors, Form> tile(
         codes, queries_.stride,
         {CodesOf(*run.cell, run.first + panel) + slot * kGroupBytes, width, packed_.groups});
     bool any = false;

@@ -23,18 +23,40 @@ using IntVector = hn::Vec<Ints>;
 
 using Shorts = hn::Repartition<int16_t, Ints>;
 
+// How codes are multiplied.
+template <bool kIsWide, bool kHasShortSums>
+struct Form {
+  static constexpr bool kWide = kIsWide;
+  static constexpr bool kShortSums = kHasShortSums;
+};
+
+// Returns call(Form<kWide, ...>()), for one of the forms that this target has.
+template <bool kWide, typename Call>
+auto WithForm(bool vnni, const Call& call) {
+  if constexpr (HWY_TARGET == HWY_AVX3) {
+    if (!vnni) return call(Form<kWide, true>());
+  }
+  return call(Form<kWide, HWY_TARGET == HWY_AVX2>());
+}
+
 // With short sums, 8-bit products are added to the two halves of each lane.
-template <bool kWide>
+template <typename Form>
 HWY_INLINE IntVector AddProducts(IntVector sums, IntVector rows, IntVector query) {
   const Ints d;
   const Shorts d16;
   const auto row_bytes = hn::BitCast(hn::Repartition<uint8_t, Ints>(), rows);
   const auto query_bytes = hn::BitCast(hn::Repartition<int8_t, Ints>(), query);
-  if constexpr (kWide && HWY_TARGET == HWY_AVX3_DL) {
-    return hn::SatWidenMulPairwiseAccumulate(d, hn::BitCast(d16, rows), hn::BitCast(d16, query), sums);
-  } else if constexpr (kWide) {
+#if HWY_TARGET == HWY_AVX3
+  // In assembly, since the rest of this target must also run without VNNI.
+  if constexpr (!Form::kShortSums) {
+    if (Form::kWide) asm("vpdpwssd %2, %1, %0" : "+v"(sums.raw) : "v"(rows.raw), "v"(query.raw));
+    if (!Form::kWide) asm("vpdpbusd %2, %1, %0" : "+v"(sums.raw) : "v"(rows.raw), "v"(query.raw));
+    return sums;
+  }
+#endif
+  if constexpr (Form::kWide) {
     return hn::Add(sums, hn::WidenMulPairwiseAdd(d, hn::BitCast(d16, rows), hn::BitCast(d16, query)));
-  } else if constexpr (kShortSums) {
+  } else if constexpr (Form::kShortSums) {
     return hn::BitCast(
         d, hn::Add(hn::BitCast(d16, sums), hn::SatWidenMulPairwiseAdd(d16, row_bytes, query_bytes)));
   } else {
@@ -55,15 +77,26 @@ struct TileRows {
   size_t groups;
 };
 
-template <size_t kQueries, size_t kVectors, bool kWide>
+template <size_t kQueries, size_t kVectors, typename Form>
 struct RegisterTile {
   using Sums = IntVector[kQueries][kVectors];
 
   // `stride` is that of the queries' points.
   HWY_INLINE RegisterTile(const int8_t* const* queries, size_t stride, const TileRows& rows) {
     ForEach([&](size_t q, size_t v) { sums[q][v] = hn::Zero(Ints()); });
+    Multiply(queries, stride, rows);
+  }
+
+  // Each row's sums begin at its entry in `starts`.
+  HWY_INLINE RegisterTile(const int8_t* const* queries, size_t stride, const TileRows& rows,
+                          const int32_t* starts) {
+    ForEach([&](size_t q, size_t v) { sums[q][v] = hn::Load(Ints(), starts + v * kLanes); });
+    Multiply(queries, stride, rows);
+  }
+
+  HWY_INLINE void Multiply(const int8_t* const* queries, size_t stride, const TileRows& rows) {
     HWY_ASSUME(rows.groups > 0);
-    if constexpr (kWide || !kShortSums) {
+    if constexpr (Form::kWide || !Form::kShortSums) {
       Accumulate(queries, rows, 0, rows.groups, sums);
     } else {
       constexpr size_t kStep = kShortSumDims / kGroupBytes;
@@ -89,7 +122,7 @@ struct RegisterTile {
     for (size_t group = first; group < end; ++group, codes += rows.width * kGroupBytes) {
       ForEach([&](size_t q, size_t v) {
         const IntVector row_codes = hn::BitCast(Ints(), hn::LoadU(d8, codes + v * kLanes * kGroupBytes));
-        into[q][v] = AddProducts<kWide>(into[q][v], row_codes, BroadcastGroup(queries[q], group));
+        into[q][v] = AddProducts<Form>(into[q][v], row_codes, BroadcastGroup(queries[q], group));
       });
     }
   }

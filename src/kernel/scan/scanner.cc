@@ -15,7 +15,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-template <bool kWide>
+template <typename Form>
 class CellScanner final : public Scanner {
  public:
   CellScanner(const PreparedShard& shard, const QueryPoints& queries, TopKState& top_k)
@@ -76,7 +76,7 @@ class CellScanner final : public Scanner {
     __builtin_prefetch(&queries_.facts[query]);
     __builtin_prefetch(&top_k_[query]);
     Prefetch(queries_.point(query), stride_ * sizeof(float));
-    Prefetch(queries_.code(query), kWide || kShortSums ? 2 * stride_ : stride_);
+    Prefetch(queries_.code(query), Form::kWide || Form::kShortSums ? 2 * stride_ : stride_);
   }
 
   HWY_INLINE void Meet(uint32_t query, uint32_t number) {
@@ -192,7 +192,7 @@ class CellScanner final : public Scanner {
   const size_t prefixes_;
   const size_t run_panels_;
   Collector collector_;
-  PanelScanner<kWide> panels_;
+  PanelScanner<Form> panels_;
 
   std::span<const uint32_t> homes_;
 
@@ -207,8 +207,11 @@ class CellScanner final : public Scanner {
 
 std::unique_ptr<Scanner> MakeScanner(const PreparedShard& shard, const QueryPoints& queries,
                                      TopKState& top_k) {
-  if (shard.space.wide()) return std::make_unique<CellScanner<true>>(shard, queries, top_k);
-  return std::make_unique<CellScanner<false>>(shard, queries, top_k);
+  const auto make = [&]<typename Form>(Form) -> std::unique_ptr<Scanner> {
+    return std::make_unique<CellScanner<Form>>(shard, queries, top_k);
+  };
+  return shard.space.wide() ? WithForm<true>(shard.space.vnni(), make)
+                            : WithForm<false>(shard.space.vnni(), make);
 }
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE
@@ -231,7 +234,7 @@ size_t Scanner::MostQueries(uint32_t dims) {
 uint64_t Scanner::BytesFor(uint32_t dims, uint32_t k) {
   using HWY_NAMESPACE::kTileQueries;
   const uint64_t suspects = 2 * kMostRunPanels * kMostVisits * sizeof(uint16_t);
-  return sizeof(HWY_NAMESPACE::CellScanner<false>) + suspects +
+  return sizeof(HWY_NAMESPACE::CellScanner<HWY_NAMESPACE::Form<false, false>>) + suspects +
          (2 * MostQueries(dims) + 8) * RoundUp(dims, kWidestVector) +
          EstimateLists::BytesFor(kTileQueries, FoundCapacity(TopKState::MostWaiting(dims, k))) +
          Collector::BytesFor(k);
