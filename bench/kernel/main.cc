@@ -3,7 +3,6 @@
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <chrono>
-#include <cstring>
 #include <filesystem>
 #include <iostream>
 #include <map>
@@ -12,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/ragged.h"
 #include "kernel/peak.h"
 #include "kernel/shard.h"
 #include "kernel/target.h"
@@ -64,12 +64,18 @@ struct Lists {
   Hits nearest;
 };
 
+CentroidTree TrainTree(const Options& options, uint32_t leaves, const Matrix& base, Pool& pool) {
+  const Matrix sample = base.Slice(0, std::min<size_t>(base.rows, 32 * leaves));
+  CentroidTree tree = CentroidTree::Train(sample, leaves, options.metric != Metric::kL2, 1, pool);
+  tree.Refine(sample, /*choices=*/128, pool);
+  return tree;
+}
+
 Lists MakeLists(const Options& options, const Matrix& base, const Matrix& queries, Pool& pool) {
-  const Matrix sample = base.Slice(0, std::min<size_t>(base.rows, 32 * options.lists));
-  const CentroidTree tree =
-      CentroidTree::Train(sample, options.lists, options.metric != Metric::kL2, 0, pool);
+  const CentroidTree tree = TrainTree(options, options.lists, base, pool);
   Lists lists{std::vector<uint32_t>(base.rows), tree.leaves()};
   tree.Assign(base, lists.list_of_row, pool);
+  if (options.probes == 0) return lists;
   const Shard centroids({{tree.centroids()}, options.metric, std::less<>()}, pool);
   const double seconds = Seconds([&] { lists.nearest = centroids.Find({queries, options.probes}, pool); });
   std::cout << std::format("probing {:.3f} s, ", seconds);
@@ -77,18 +83,25 @@ Lists MakeLists(const Options& options, const Matrix& base, const Matrix& querie
 }
 
 // The order in which a join hands out its queries: by their leaves in a k-means tree of the base.
-std::vector<char> ByRegion(const Options& options, const Matrix& base, const Matrix& queries, Pool& pool) {
-  const uint32_t leaves = base.rows / 2000 + 1;
-  const CentroidTree tree = CentroidTree::Train(base.Slice(0, std::min<size_t>(base.rows, 32 * leaves)),
-                                                leaves, options.metric != Metric::kL2, 1, pool);
-  std::vector<uint32_t> leaf_of_query(queries.rows);
-  tree.Assign(queries, leaf_of_query, pool);
+std::vector<uint32_t> OrderByRegion(const Options& options, const Matrix& base, const Matrix& queries,
+                                    Pool& pool) {
+  const CentroidTree lists = TrainTree(options, base.rows / 2000 + 1, base, pool);
+  std::vector<uint32_t> list_of_query(queries.rows);
+  lists.Assign(queries, list_of_query, pool);
+  return GroupBy(list_of_query, lists.leaves()).values;
+}
+
+// Copies whole blocks, evenly spread over the order, with about as many queries as are to be timed.
+std::vector<char> TimedQueries(const Options& options, const Matrix& base, const Matrix& queries,
+                               Pool& pool) {
   std::vector<uint32_t> order(queries.rows);
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](uint32_t query) { return leaf_of_query[query]; });
-  std::vector<char> bytes(queries.rows * queries.row_bytes());
+  if (options.by_region) order = OrderByRegion(options, base, queries, pool);
+  const size_t every = std::max<size_t>(queries.rows / options.timed, 1);
+  std::vector<char> bytes;
   for (size_t i = 0; i < order.size(); ++i) {
-    std::memcpy(&bytes[i * queries.row_bytes()], queries.Slice(order[i], 1).data, queries.row_bytes());
+    const auto* row = static_cast<const char*>(queries.Slice(order[i], 1).data);
+    if (i / options.block % every == 0) bytes.insert(bytes.end(), row, row + queries.row_bytes());
   }
   return bytes;
 }
@@ -118,10 +131,9 @@ void Run(const Options& options) {
   const Rows base_rows = ReadFirstRows(options.folder / "base", options.rows, pool);
   const Rows query_rows = ReadFirstRows(options.folder / "queries", options.queries, pool);
   const Matrix base = base_rows.vectors();
-  Matrix queries = query_rows.vectors();
-  const std::vector<char> ordered =
-      options.by_region ? ByRegion(options, base, queries, pool) : std::vector<char>();
-  if (options.by_region) queries.data = ordered.data();
+  const std::vector<char> timed = TimedQueries(options, base, query_rows.vectors(), pool);
+  const Matrix queries{timed.data(), timed.size() / query_rows.vectors().row_bytes(), base.dims,
+                       query_rows.vectors().is_double};
   const Lists lists = options.lists > 0 ? MakeLists(options, base, queries, pool) : Lists();
 
   std::optional<Shard> shard;
@@ -139,12 +151,9 @@ void Run(const Options& options) {
   });
 
   std::vector<Search> blocks;
-  const size_t step = options.block * std::max<size_t>(queries.rows / options.timed, 1);
-  size_t timed = 0;
-  for (size_t first = 0; first < queries.rows; first += step) {
+  for (size_t first = 0; first < queries.rows; first += options.block) {
     Search& search =
         blocks.emplace_back(queries.Slice(first, std::min(options.block, queries.rows - first)), options.k);
-    timed += search.queries.rows;
     if (lists.count == 0 || options.probes == 0) continue;
     search.probes = {std::span(lists.nearest.offsets).subspan(first, search.queries.rows + 1),
                      lists.nearest.rows};
@@ -153,7 +162,7 @@ void Run(const Options& options) {
   for (size_t block = 0; options.floors && block < blocks.size(); ++block) {
     const Hits hits = shard->Find(blocks[block], pool);
     for (size_t query = 0; query + 1 < hits.offsets.size(); ++query)
-      floors[block].push_back(hits.merits[hits.offsets[query]]);
+      floors[block].push_back(hits.merits[hits.offsets[query + 1] - 1]);
     blocks[block].floors = floors[block];
   }
 
@@ -177,7 +186,7 @@ void Run(const Options& options) {
       "the peak of "
       "{:.0f}; "
       "digest {:04x}\n",
-      build_seconds, seconds, 1e6 * seconds * options.threads / timed, pairs / seconds * per_thread,
+      build_seconds, seconds, 1e6 * seconds * options.threads / queries.rows, pairs / seconds * per_thread,
       operations * per_thread, 100 * operations / peak, peak * per_thread, digest & 0xFFFF);
 }
 
@@ -203,7 +212,7 @@ int main(int argc, char** argv) {
   app.add_flag("--no-prune", options.no_prune, "Multiply every dimension of every pair");
   CLI::Option* lists = app.add_option("--lists", options.lists, "Cut the base into k-means lists");
   app.add_option("--probes", options.probes, "Lists that each query meets; 0 for all")->needs(lists);
-  app.add_flag("--floors", options.floors, "Give each query its best merit as a floor");
+  app.add_flag("--floors", options.floors, "Give each query its k-th best merit as a floor");
   app.add_flag("--by-region", options.by_region, "Order the queries as a join does");
   app.add_option("--target", options.target)->check(CLI::IsMember(nearjoin::SupportedTargets()));
   CLI11_PARSE(app, argc, argv);

@@ -29,6 +29,7 @@ struct ShardInput {
   uint64_t expected_queries = 0;  // Over the shard's life; it decides how much preparing pays.
   double expected_share = 1;      // Of the rows that one query meets; below 1 with probes.
   bool prune = true;              // False multiplies every dimension of every pair.
+  bool force_staircase = false;   // For tests: take it wherever it can run, whether it pays or not.
 };
 
 // The distinct lists that each query meets, most promising first.

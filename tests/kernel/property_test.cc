@@ -21,7 +21,7 @@ struct Sizes {
 
 class RandomSearch {
  public:
-  RandomSearch(Shape shape, Metric metric, const Sizes& sizes, uint64_t seed)
+  RandomSearch(Shape shape, Metric metric, const Sizes& sizes, uint64_t seed, bool staircase)
       : random_(seed),
         base_(shape, sizes.rows, sizes.dims, OneIn(2), seed, seed + 1),
         queries_(OneIn(6) ? static_cast<Shape>(seed % static_cast<int>(Shape::kCount)) : shape, sizes.queries,
@@ -29,6 +29,7 @@ class RandomSearch {
         input_(InputFor(base_, metric, OneIn(5) ? 1 : kManyQueries)),
         search_{queries_.matrix(), sizes.k} {
     input_.prune = !OneIn(6);
+    input_.force_staircase = staircase;
     if (OneIn(4)) input_.expected_k = 10000;  // For wide codes.
     if (OneIn(3)) AddLists(sizes);
     if (OneIn(4)) {
@@ -51,7 +52,7 @@ class RandomSearch {
       list_of_row_.push_back(OneIn(2) ? 0 : random_() % (1 + random_() % input_.lists));
     }
     input_.list_of_row = list_of_row_;
-    if (OneIn(5)) return;
+    if (OneIn(5) || input_.force_staircase) return;
     std::vector<uint32_t> lists(input_.lists);
     std::iota(lists.begin(), lists.end(), 0);
     for (size_t query = 0; query < sizes.queries; ++query) {
@@ -94,7 +95,7 @@ class EveryShape : public testing::TestWithParam<int> {
  protected:
   // `choose` draws the sizes. With --gtest_shuffle, --gtest_random_seed picks other cases.
   template <typename Choose>
-  void CheckRandomSearches(int rounds, const Choose& choose) {
+  void CheckRandomSearches(int rounds, const Choose& choose, bool staircase = false) {
     const int run = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
     std::mt19937_64 random(Hash(GetParam() * 1000 + rounds, run));
     for (int round = 0; round < rounds && !HasFailure(); ++round) {
@@ -102,7 +103,7 @@ class EveryShape : public testing::TestWithParam<int> {
       const uint64_t seed = random();
       SCOPED_TRACE(std::format("round {}: {} rows, {} queries, {} dims, k {}, seed {}", round, sizes.rows,
                                sizes.queries, sizes.dims, sizes.k, seed));
-      RandomSearch(static_cast<Shape>(GetParam()), kMetrics[round % 3], sizes, seed).Check();
+      RandomSearch(static_cast<Shape>(GetParam()), kMetrics[round % 3], sizes, seed, staircase).Check();
     }
   }
 };
@@ -121,6 +122,24 @@ TEST_P(EveryShape, LongScansEqualBruteForce) {
     return Sizes{17000 + random() % 8000, 10 + random() % 30, static_cast<uint32_t>(14 + random() % 40),
                  static_cast<uint32_t>(1 + random() % (random() % 2 == 0 ? 2 : 100))};
   });
+}
+
+TEST_P(EveryShape, SmallStaircasesEqualBruteForce) {
+  const auto choose = [](std::mt19937_64& random) {
+    return Sizes{16 + random() % 1500, 1 + random() % (random() % 8 == 0 ? 700 : 40),
+                 static_cast<uint32_t>(1 + random() % 140),
+                 static_cast<uint32_t>(1 + random() % (random() % 8 == 0 ? 500 : 20))};
+  };
+  CheckRandomSearches(30, choose, /*staircase=*/true);
+}
+
+// These have several cells and prefixes.
+TEST_P(EveryShape, LongStaircasesEqualBruteForce) {
+  const auto choose = [](std::mt19937_64& random) {
+    return Sizes{9000 + random() % 8000, 20 + random() % 100, static_cast<uint32_t>(16 + random() % 55),
+                 static_cast<uint32_t>(1 + random() % 30)};
+  };
+  CheckRandomSearches(6, choose, /*staircase=*/true);
 }
 
 INSTANTIATE_TEST_SUITE_P(Kernel, EveryShape, testing::Range(0, static_cast<int>(Shape::kCount)));

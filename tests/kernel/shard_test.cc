@@ -129,13 +129,15 @@ TEST(Shard, RoundingErrorsThatAllPointOneWay) {
       };
       const Table base = draw(200);
       const Table queries = draw(10);
-      const ShardInput input = InputFor(base, Metric::kDot);
+      ShardInput input = InputFor(base, Metric::kDot);
       Search search{queries.matrix(), 30};
       const Hits hits = ExpectBruteForce(input, search);
       std::vector<double> floors;
       for (size_t query = 1; query < hits.offsets.size(); ++query)
         floors.push_back(hits.merits[hits.offsets[query] - 1]);
       search.floors = floors;
+      ExpectSame(ExpectBruteForce(input, search), hits);
+      input.force_staircase = true;
       ExpectSame(ExpectBruteForce(input, search), hits);
     }
   }

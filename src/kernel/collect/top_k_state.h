@@ -47,6 +47,8 @@ class TopKState {
 
   QueryState& operator[](size_t query) const { return states_[query]; }
   Estimates Waiting(size_t query) const { return waiting_.View(query, states_[query].waiting); }
+  // It needs no lock.
+  void PrefetchWaiting(size_t query) const { waiting_.View(query, 2 * k()).Prefetch(); }
   double* MeritsOverWaiting(size_t query) const { return waiting_.MeritsOver(query); }
   // Room for k, best first.
   double* BestMerits(size_t query) const { return room_.From(query).merits; }

@@ -96,7 +96,8 @@ Array<uint32_t> CellMap::TrainAndAssign(const ShardInput& input, const Vectors& 
   if (long_rows * 2 <= base.rows()) return {};
 
   const auto leaves = static_cast<uint32_t>(long_squares / long_rows / kLeafRows);
-  tree_ = CentroidTree::Train(base.Draw(SampleRows(leaves)).matrix, leaves, input.metric != Metric::kL2,
+  const Sample sample = base.Draw(SampleRows(leaves));
+  tree_ = CentroidTree::Train(sample.matrix, leaves, input.metric != Metric::kL2,
                               /*seed=*/0, pool);
   Array<uint32_t> leaf_of_row(base.rows());
   pool.ParallelFor(base.pieces().size(), [&](size_t index) {

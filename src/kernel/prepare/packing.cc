@@ -41,7 +41,7 @@ class Packer {
     cell_ = &out_.cells[number];
     float* centre = &out_.centres[number * stride_];
     space_.Place(base_, rows_, Side::kBase, points_.data(), squares_.data());
-    FindCentre(centre);
+    FindMean(rows_.size(), [&](size_t index) { return Point(index); }, stride_, centre);
     Measure(centre);
     if (!cell_->filtered) {
       cell_->slots = rows_.size();
@@ -50,6 +50,7 @@ class Packer {
     }
     Sort();
     FillSlots();
+    ChooseScales();
     for (uint32_t panel = 0; panel < cell_->panels(); ++panel) PackPanel(panel);
     if (!space_.prefixes().empty()) SplitAtPrefixes(out_.cell_prefixes[number]);
   }
@@ -67,22 +68,6 @@ class Packer {
 
   float* Point(size_t index) const { return &points_[index * stride_]; }
 
-  void FindCentre(float* HWY_RESTRICT centre) const {
-    const Floats d;
-    constexpr size_t kEnoughRows = 512;
-    const size_t step = DivideUp(rows_.size(), kEnoughRows);
-    const auto share = hn::Set(d, 1.0F / static_cast<float>(DivideUp(rows_.size(), step)));
-    std::fill_n(centre, stride_, 0.0F);
-    // Summing around one of the rows keeps the digits of a tight cell.
-    for (size_t index = 0; index < rows_.size(); index += step) {
-      for (size_t dim = 0; dim < stride_; dim += kLanes) {
-        const auto offset = hn::Sub(hn::Load(d, Point(index) + dim), hn::Load(d, Point(0) + dim));
-        hn::Store(hn::MulAdd(offset, share, hn::Load(d, centre + dim)), d, centre + dim);
-      }
-    }
-    for (size_t dim = 0; dim < stride_; ++dim) centre[dim] += Point(0)[dim];
-  }
-
   // Also subtracts the centre from the points.
   void Measure(const float* centre) {
     PackedCell cell = *cell_;
@@ -91,6 +76,7 @@ class Packer {
     cell.best_bias = kNoFloor;
     for (size_t index = 0; index < rows_.size(); ++index) {
       float* point = Point(index);
+      cell.longest = std::max(cell.longest, Product(point, point, stride_));
       Subtract(point, centre, stride_, point);
       const float squares = Product(point, point, stride_);
       const float along_centre = Product(point, centre, stride_);
@@ -106,6 +92,7 @@ class Packer {
       cell.bias_size = std::max(cell.bias_size, std::abs(bias));
       cell.best_bias = std::max(cell.best_bias, measures.biases[kOrigin]);
     }
+    cell.longest = Length(cell.longest);
     cell.drift = space_.Drift(cell.centre_length + cell.radius);
     *cell_ = cell;
   }
@@ -159,18 +146,37 @@ class Packer {
     return order_.Span(panel * kPanelRows, std::min(kPanelRows, cell_->slots - panel * kPanelRows));
   }
 
+  // The staircase mixes the rows of panels that have one scale, so where it may run, like panels share
+  // theirs.
+  void ChooseScales() {
+    const float most_spread = space_.prefixes().empty() ? 1 : 2.5F;
+    float* scales = &out_.scales[cell_->first_panel];
+    uint32_t first = 0;
+    float finest = 0;
+    for (uint32_t panel = 0; panel < cell_->panels(); ++panel) {
+      float scale = 0;
+      for (const uint64_t index : IndicesOf(panel)) scale = std::max(scale, measures_[index].scale);
+      if (panel == 0 || std::max(scale, scales[first]) > most_spread * std::min(scale, finest)) {
+        first = panel;
+        finest = scales[first] = scale;
+      }
+      finest = std::min(finest, scale);
+      std::fill(scales + first, scales + panel + 1, std::max(scale, scales[first]));
+    }
+  }
+
   void PackPanel(uint32_t panel) {
     const std::span<const uint64_t> indices = IndicesOf(panel);
     Measures most = measures_[indices[0]];
     for (const uint64_t index : indices) {
       const Measures& row = measures_[index];
       most = {std::max(most.radius, row.radius),
-              std::max(most.scale, row.scale),
+              0,
               {std::max(most.biases[kOrigin], row.biases[kOrigin]),
                std::max(most.biases[kCentre], row.biases[kCentre])}};
     }
     const size_t number = cell_->first_panel + panel;
-    const float scale = most.scale;
+    const float scale = out_.scales[number];
     const size_t groups = out_.groups;
     uint8_t* HWY_RESTRICT codes = &out_.codes[cell_->first_code + panel * kPanelRows * groups * kGroupBytes];
     const uint8_t* HWY_RESTRICT bytes = bytes_.data();
@@ -191,7 +197,6 @@ class Packer {
       SplitLengths(errors_.data(), stride_, space_.prefixes(), heads, tails);
       for (size_t i = 0; i < prefixes; ++i) prefix_residuals[i] = std::max(prefix_residuals[i], heads[i]);
     }
-    out_.scales[number] = scale;
     out_.inverse_scales[number] = 1 / scale;
     out_.radii[number] = most.radius;
     out_.residuals[number] = residual;

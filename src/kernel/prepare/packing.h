@@ -31,6 +31,7 @@ struct PackedCell {
   bool filtered = false;  // False if a point is too long for float32; then there are no codes.
   float centre_length = 0;
   float radius = 0;
+  float longest = 0;     // The length of the longest point.
   float drift = 0;       // The most of any row.
   float bias_size = 0;   // The largest magnitude of a kCentre bias.
   float best_bias = 0;   // The largest kOrigin bias.

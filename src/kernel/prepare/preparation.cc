@@ -22,7 +22,7 @@ Preparation Preparation::For(const ShardInput& input, uint32_t rows, uint32_t di
   const double queries_per_row = input.expected_queries * input.expected_share;
   const double rows_per_query = rows * input.expected_share;
   Preparation preparation;
-  preparation.wide = rows <= SurelyWideRows(dims, input.expected_k);
+  preparation.wide = !input.force_staircase && rows <= SurelyWideRows(dims, input.expected_k);
   if (preparation.wide) return preparation;
   preparation.trial = rows <= kMostTrialRows && input.lists == 0 && queries_per_row >= 2000;
   preparation.cluster = queries_per_row >= 1500;
@@ -35,6 +35,10 @@ Preparation Preparation::For(const ShardInput& input, uint32_t rows, uint32_t di
   preparation.screen = input.prune && preparation.cluster &&
                        (preparation.rotate || input.expected_share >= 1) &&
                        rows_per_query >= 500.0 * input.expected_k;
+  if (input.force_staircase) {
+    preparation.trial = false;
+    preparation.screen = true;
+  }
   return preparation;
 }
 

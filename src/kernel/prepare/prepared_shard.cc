@@ -7,7 +7,10 @@
 namespace nearjoin::kernel {
 
 PreparedShard::PreparedShard(const ShardInput& input, Pool& pool)
-    : base(input.pieces), row_before(input.row_before), prune(input.prune) {
+    : base(input.pieces),
+      row_before(input.row_before),
+      prune(input.prune),
+      force_staircase(input.force_staircase) {
   if (base.rows() == 0) return;
   preparation = Preparation::For(input, base.rows(), base.dims(), pool.width());
   // The space is fitted on one thread, so the others lay out the rows meanwhile.

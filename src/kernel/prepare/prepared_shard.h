@@ -27,12 +27,15 @@ class PreparedShard {
   Vectors base;
   RowOrder row_before;
   bool prune;
+  bool force_staircase;
   Preparation preparation;
   Space space;
   CellMap cell_map;
   PackedBase packed;
   // Cleared once guessed floors have misled many queries; see TopKState.
   mutable std::atomic<bool> guesses_hold = true;
+  // Small shards search so many more queries before they try to group them again.
+  mutable std::atomic<int64_t> queries_not_to_group = 0;
 
  private:
   mutable std::vector<std::once_flag> sorted_;  // By cell.

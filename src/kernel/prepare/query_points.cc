@@ -25,26 +25,32 @@ void SplitQuery(const float* point, const float* errors, const int8_t* codes, co
 
 void Describe(const Space& space, std::span<const uint32_t> indices, const double* squares,
               QueryPoints& queries) {
-  const size_t stride = space.stride();
-  const Array<float> errors(stride);
   for (size_t i = 0; i < indices.size(); ++i) {
-    const size_t index = indices[i];
-    const float* point = queries.point(index);
-    QueryFacts& query = queries.facts[index];
+    float* point = queries.point(indices[i]);
+    QueryFacts& query = queries.facts[indices[i]];
     query = {.squares = squares[i],
              .norm = std::sqrt(squares[i]),
-             .length = Length(Product(point, point, stride))};
+             .length = Length(Product(point, point, space.stride()))};
     if (query.norm == 0) {
       query.kind = QueryFacts::Kind::kZero;
     } else if (!(query.length < kLongestPoint)) {
       query.kind = QueryFacts::Kind::kTooLong;
+      std::fill_n(point, space.stride(), 0.0F);  // Infinities would mislead the grouping.
     } else {
-      query.code = RoundQuery(space, point, query.length, queries.code(index), errors.data());
       query.drift = space.Drift(query.length);
       query.score_error = space.ScoreError(query.norm);
-      if (space.prefixes().empty()) continue;
-      SplitQuery(point, errors.data(), query.code.values, space, queries.prefixes[index]);
     }
+  }
+}
+
+void EncodeSome(const Space& space, std::span<const uint32_t> indices, QueryPoints& queries) {
+  const Array<float> errors(space.stride());
+  for (const uint32_t index : indices) {
+    QueryFacts& query = queries.facts[index];
+    if (query.kind != QueryFacts::Kind::kFiltered || query.code.values != nullptr) continue;
+    query.code = RoundQuery(space, queries.point(index), query.length, queries.code(index), errors.data());
+    if (space.prefixes().empty()) continue;
+    SplitQuery(queries.point(index), errors.data(), query.code.values, space, queries.prefixes[index]);
   }
 }
 
@@ -55,8 +61,11 @@ HWY_AFTER_NAMESPACE();
 namespace nearjoin::kernel {
 
 HWY_EXPORT(Describe);
+HWY_EXPORT(EncodeSome);
 
-QueryPoints::QueryPoints(const Matrix& stored, const Space& space, Pool& pool)
+constexpr size_t kBatch = 96;
+
+QueryPoints::QueryPoints(const Matrix& stored, const Space& space, bool encode, Pool& pool)
     : stored(stored),
       stride(space.stride()),
 
@@ -64,7 +73,6 @@ QueryPoints::QueryPoints(const Matrix& stored, const Space& space, Pool& pool)
       points(size() * stride),
       codes(size() * code_stride()),
       prefixes(space.prefixes().empty() ? 0 : size()) {
-  constexpr size_t kBatch = 96;
   const Vectors vectors({&stored, 1});
   pool.ParallelRanges(size(), kBatch, [&](size_t begin, size_t end) {
     uint32_t batch[kBatch];
@@ -73,6 +81,13 @@ QueryPoints::QueryPoints(const Matrix& stored, const Space& space, Pool& pool)
     std::iota(indices.begin(), indices.end(), begin);
     space.Place(vectors, indices, Side::kQuery, point(begin), squares);
     HWY_DYNAMIC_DISPATCH(Describe)(space, indices, squares, *this);
+    if (encode) HWY_DYNAMIC_DISPATCH(EncodeSome)(space, indices, *this);
+  });
+}
+
+void QueryPoints::Encode(const Space& space, std::span<const uint32_t> queries, Pool& pool) {
+  pool.ParallelRanges(queries.size(), kBatch, [&](size_t begin, size_t end) {
+    HWY_DYNAMIC_DISPATCH(EncodeSome)(space, queries.subspan(begin, end - begin), *this);
   });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "base/matrix.h"
 #include "base/pool.h"
@@ -45,7 +46,11 @@ struct alignas(64) QueryPrefixes {
 };
 
 struct QueryPoints {
-  QueryPoints(const Matrix& stored, const Space& space, Pool& pool);
+  QueryPoints(const Matrix& stored, const Space& space, bool encode, Pool& pool);
+
+  // Gives some queries the codes and prefixes that a Scanner needs, unless they have them. With `encode`, all
+  // have them from the start.
+  void Encode(const Space& space, std::span<const uint32_t> queries, Pool& pool);
 
   static uint64_t BytesFor(uint64_t queries, uint32_t dims, size_t threads);
 

@@ -65,6 +65,36 @@ HWY_INLINE void Subtract(const float* a, const float* b, size_t stride, float* d
   }
 }
 
+HWY_INLINE float SquaredDistance(const float* a, const float* b, size_t stride) {
+  const Floats d;
+  auto sums = hn::Zero(d);
+  for (size_t dim = 0; dim < stride; dim += kLanes) {
+    const auto difference = hn::Sub(hn::Load(d, a + dim), hn::Load(d, b + dim));
+    sums = hn::MulAdd(difference, difference, sums);
+  }
+  return hn::ReduceSum(d, sums);
+}
+
+// The mean of enough of point_of(0) .. point_of(count - 1).
+template <typename PointOf>
+HWY_INLINE void FindMean(size_t count, const PointOf& point_of, size_t stride, float* HWY_RESTRICT mean) {
+  const Floats d;
+  constexpr size_t kEnoughPoints = 512;
+  const size_t step = DivideUp(count, kEnoughPoints);
+  const auto share = hn::Set(d, 1.0F / static_cast<float>(DivideUp(count, step)));
+  std::fill_n(mean, stride, 0.0F);
+  // Summing around one of the points keeps the digits of a tight cluster.
+  const float* first = point_of(0);
+  for (size_t index = 0; index < count; index += step) {
+    const float* point = point_of(index);
+    for (size_t dim = 0; dim < stride; dim += kLanes) {
+      const auto offset = hn::Sub(hn::Load(d, point + dim), hn::Load(d, first + dim));
+      hn::Store(hn::MulAdd(offset, share, hn::Load(d, mean + dim)), d, mean + dim);
+    }
+  }
+  for (size_t dim = 0; dim < stride; ++dim) mean[dim] += first[dim];
+}
+
 // The squared length of the longest part of a point that goes into one short sum.
 HWY_INLINE float LongestHalfSquared(const float* point, size_t stride) {
   const hn::CappedTag<float, 8> d;

@@ -10,6 +10,7 @@
 #include "kernel/grouping.h"
 #include "kernel/prepare/query_points.h"
 #include "kernel/scan/scanner.h"
+#include "kernel/staircase/staircase.h"
 #include "kernel/workers.h"
 
 namespace nearjoin::kernel {
@@ -19,13 +20,10 @@ constexpr uint32_t kNoHome = UINT32_MAX;
 constexpr size_t kTasksPerThread = 16;
 constexpr size_t kFewestTaskQueries = 24;
 constexpr size_t kMostCachedCodes = 16 * kMiB;
+constexpr size_t kFewestGroupedQueries = 64;
 constexpr size_t kFewestSliceQueries = 48;
 constexpr size_t kMostSliceQueries = 192;
-
-std::span<const uint32_t> PartOf(std::span<const uint32_t> queries, size_t part, size_t parts) {
-  const size_t first = queries.size() * part / parts;
-  return queries.subspan(first, queries.size() * (part + 1) / parts - first);
-}
+constexpr size_t kMostGroupedSliceQueries = 4096;
 
 Search SliceOf(const Search& search, size_t first, size_t count) {
   Search slice{search.queries.Slice(first, count), search.k};
@@ -38,56 +36,98 @@ Search SliceOf(const Search& search, size_t first, size_t count) {
   return slice;
 }
 
+bool MayGroup(const PreparedShard& shard, const Search& search) {
+  return search.probes.offsets.empty() && !shard.space.prefixes().empty() &&
+         !shard.cell_map.cells().empty() &&
+         (search.queries.rows >= kFewestGroupedQueries || shard.force_staircase);
+}
+
 class Finder {
  public:
-  Finder(const PreparedShard& shard, const Search& search, HitRoom room, Pool& pool)
+  Finder(const PreparedShard& shard, const Search& search, bool grouped, HitRoom room, Pool& pool)
       : shard_(shard),
         cell_map_(shard.cell_map),
         search_(search),
         room_(room),
         pool_(pool),
         probed_(!search.probes.offsets.empty()),
-        queries_(search.queries, shard.space, pool),
+        grouped_(grouped),
+        queries_(search.queries, shard.space, !grouped_, pool),
         top_k_(shard, search, queries_, room, pool),
         homes_(queries_.size(), kNoHome) {}
 
   Work Run() {
     std::vector<uint32_t> all(queries_.size());
     std::iota(all.begin(), all.end(), 0);
-    ChooseHomes();
-    VisitHomes();
-    const uint64_t pairs = VisitRestAndSettle(all);
+    size_t by_staircase = 0;
+    if (grouped_) {
+      by_staircase = VisitInGroups(all);
+    } else {
+      ChooseHomes();
+      VisitHomes();
+      VisitRest(all);
+    }
+    const uint64_t pairs = Settle(all);
     const std::vector<uint32_t> misled = top_k_.RestartMisled();
     for (const uint32_t query : misled) homes_[query] = kNoHome;
-    if (!misled.empty()) VisitRestAndSettle(misled);
+    if (!misled.empty()) {
+      VisitRest(misled);
+      Settle(misled);
+    }
     for (const uint32_t query : all) room_.counts[query] = top_k_[query].kept;
-    return {pairs, top_k_.rescored};
+    return {pairs, top_k_.rescored, by_staircase};
   }
 
  private:
-  // Returns the pairs covered.
-  uint64_t VisitRestAndSettle(std::span<const uint32_t> queries) {
+  // Returns how many of the queries took the staircase.
+  size_t VisitInGroups(std::span<const uint32_t> queries) {
+    std::vector<uint32_t> members;
+    std::vector<uint32_t> others;
+    for (const uint32_t query : queries) {
+      (queries_.facts[query].kind == QueryFacts::Kind::kFiltered ? members : others).push_back(query);
+    }
+    if (!members.empty()) {
+      Staircase staircase(queries_, members, top_k_, pool_);
+      staircase.SuggestHomes(homes_);
+      ChooseHomes();
+      VisitHomes();
+      std::ranges::copy(staircase.Scan(homes_), std::back_inserter(others));
+    }
+    VisitRest(others);
+    return queries.size() - others.size();
+  }
+
+  void VisitRest(std::span<const uint32_t> queries) {
+    if (queries.empty()) return;
+    if (grouped_) queries_.Encode(shard_.space, queries, pool_);
     if (probed_) {
       VisitProbedLists(queries);
     } else if (!cell_map_.cells().empty()) {
       RunTasks({{queries, {0, static_cast<uint32_t>(cell_map_.cells().size())}}}, homes_);
     }
-    return Settle(queries);
   }
+
   std::span<const uint32_t> ProbesOf(size_t query) const {
     const Probes& probes = search_.probes;
     return probes.lists.subspan(probes.offsets[query], probes.offsets[query + 1] - probes.offsets[query]);
   }
 
-  // A query with no floor first meets its most promising cell alone, its home, to get one.
+  // A query with no floor of its own first meets its most promising cell alone, its home, to get one.
   void ChooseHomes() {
+    // Floors that are all equal come from a threshold, which may be far below the k-th best.
+    const bool threshold = search_.floors.size() > 1 && !probed_ &&
+                           std::ranges::min(search_.floors) == std::ranges::max(search_.floors);
+    const auto has_floor = [&](size_t query) { return !threshold && top_k_[query].Floor() > kNoFloor; };
+    for (size_t query = 0; grouped_ && query < homes_.size(); ++query) {
+      if (has_floor(query)) homes_[query] = kNoHome;
+    }
     if (!probed_ && (!cell_map_.tree() || cell_map_.lists() > 1)) return;
     const size_t grain = std::clamp<size_t>(queries_.size() / pool_.width(), 64, 4096);
     pool_.ParallelRanges(queries_.size(), grain, [&](size_t begin, size_t end) {
       std::vector<uint32_t> leaves;
       for (size_t query = begin; query < end; ++query) {
         const CellRange cells = probed_ ? FirstProbedCells(query) : cell_map_.CellsOf(0);
-        if (cells.size() == 0 || top_k_[query].Floor() > kNoFloor) continue;
+        if (cells.size() == 0 || has_floor(query)) continue;
         homes_[query] = cells.begin;
         if (cells.size() == 1 || !cell_map_.tree()) continue;
         if (leaves.empty()) {
@@ -113,6 +153,7 @@ class Finder {
         GroupByKey(homes_.size(), cell_map_.cells().size(), pool_, [&](size_t query, const auto& emit) {
           if (homes_[query] != kNoHome) emit(homes_[query], query);
         });
+    if (grouped_) queries_.Encode(shard_.space, by_home.items.Span(0, by_home.items.size()), pool_);
     std::vector<ScanTask> tasks;
     for (uint32_t cell = 0; cell < by_home.keys(); ++cell) {
       if (!by_home[cell].empty()) tasks.push_back({by_home[cell], {cell, cell + 1}});
@@ -211,7 +252,8 @@ class Finder {
   HitRoom room_;
   Pool& pool_;
   const bool probed_;
-  const QueryPoints queries_;
+  const bool grouped_;
+  QueryPoints queries_;
   TopKState top_k_;
   std::vector<uint32_t> homes_;  // By query.
 };
@@ -222,21 +264,35 @@ Work FindBest(const PreparedShard& shard, const Search& search, HitRoom room, Po
   const size_t queries = search.queries.rows;
   if (!search.probes.offsets.empty() || shard.packed.codes.size() > kMostCachedCodes ||
       queries < pool.width() * kFewestSliceQueries) {
-    return Finder(shard, search, room, pool).Run();
+    return Finder(shard, search, MayGroup(shard, search), room, pool).Run();
   }
   // Reading codes from the cache again costs little. So each thread takes a few queries from start to end,
-  // and their candidates never leave its own cache.
-  const size_t slices = RoundUp(DivideUp(queries, kMostSliceQueries), pool.width());
-  std::vector<Work> works(slices);
-  pool.ParallelFor(slices, [&](size_t slice) {
-    const size_t first = queries * slice / slices;
-    const size_t count = queries * (slice + 1) / slices - first;
+  // and their candidates never leave its own cache. Groups need more queries, so they get a rest when they
+  // fail.
+  const auto length_for = [&](size_t most) {
+    return DivideUp(queries, RoundUp(DivideUp(queries, most), pool.width()));
+  };
+  std::atomic<size_t> next = 0;
+  std::vector<Work> works(pool.width());
+  pool.ParallelFor(works.size(), [&](size_t thread) {
     Pool this_thread;
-    works[slice] = Finder(shard, SliceOf(search, first, count), room.From(first), this_thread).Run();
+    while (true) {
+      const bool grouped = MayGroup(shard, search) && shard.queries_not_to_group <= 0;
+      const size_t length = length_for(grouped ? kMostGroupedSliceQueries : kMostSliceQueries);
+      const size_t first = next.fetch_add(length);
+      if (first >= queries) return;
+      const Search slice = SliceOf(search, first, std::min(length, queries - first));
+      const Work work =
+          Finder(shard, slice, grouped && MayGroup(shard, slice), room.From(first), this_thread).Run();
+      works[thread] += work;
+      if (!grouped) shard.queries_not_to_group -= slice.queries.rows;
+      if (grouped && 4 * work.by_staircase < slice.queries.rows)
+        shard.queries_not_to_group += 8 * slice.queries.rows;
+    }
   });
-  return std::accumulate(works.begin(), works.end(), Work(), [](const Work& a, const Work& b) {
-    return Work{a.pairs + b.pairs, a.rescored + b.rescored};
-  });
+  Work total;
+  for (const Work& work : works) total += work;
+  return total;
 }
 
 uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t threads, uint64_t probes) {
@@ -246,7 +302,8 @@ uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t thr
   const uint64_t tree_batch = 160 * (2 * dims + 1024);
   return QueryPoints::BytesFor(queries, dims, threads) + TopKState::BytesFor(queries, dims, k) +
          threads * std::max(Scanner::BytesFor(dims, k), tree_batch) +
-         (8 * queries + probes) * sizeof(uint32_t) + pieces * kTaskBytes + threads * 16384;
+         Staircase::BytesFor(queries, dims, k, threads) + (8 * queries + probes) * sizeof(uint32_t) +
+         pieces * kTaskBytes + threads * 16384;
 }
 
 }  // namespace nearjoin::kernel

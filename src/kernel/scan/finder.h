@@ -11,8 +11,15 @@
 namespace nearjoin::kernel {
 
 struct Work {
-  uint64_t pairs = 0;     // As in Hits.
-  uint64_t rescored = 0;  // Of those, the pairs that got a float64 score.
+  uint64_t pairs = 0;         // As in Hits.
+  uint64_t rescored = 0;      // Of those, the pairs that got a float64 score.
+  uint64_t by_staircase = 0;  // Queries.
+
+  void operator+=(const Work& more) {
+    pairs += more.pairs;
+    rescored += more.rescored;
+    by_staircase += more.by_staircase;
+  }
 };
 
 // The shard has rows, the search has queries, and the room's k is above 0.

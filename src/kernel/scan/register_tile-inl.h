@@ -6,6 +6,7 @@
 #define NEARJOIN_KERNEL_REGISTER_TILE_INL_H
 #endif
 
+#include <array>
 #include <cstring>
 
 #include "kernel/prepare/packing.h"
@@ -22,6 +23,23 @@ inline constexpr size_t kTileRows = kTileVectors * kLanes;
 using IntVector = hn::Vec<Ints>;
 
 using Shorts = hn::Repartition<int16_t, Ints>;
+using Bytes = hn::Repartition<uint8_t, Ints>;
+using SignedBytes = hn::Repartition<int8_t, Ints>;
+
+// Saturates, in whatever order is quickest.
+HWY_INLINE hn::Vec<SignedBytes> PackToBytes(const IntVector (&four)[4]) {
+  return hn::ReorderDemote2To(SignedBytes(), hn::ReorderDemote2To(Shorts(), four[0], four[1]),
+                              hn::ReorderDemote2To(Shorts(), four[2], four[3]));
+}
+
+// Which lane of four vectors each of those bytes comes from.
+HWY_INLINE std::array<int8_t, 4 * kLanes> RowsOfBits() {
+  IntVector four[4];
+  for (size_t v = 0; v < 4; ++v) four[v] = hn::Iota(Ints(), v * kLanes);
+  std::array<int8_t, 4 * kLanes> rows;
+  hn::StoreU(PackToBytes(four), SignedBytes(), rows.data());
+  return rows;
+}
 
 // How codes are multiplied.
 template <bool kIsWide, bool kHasShortSums>
@@ -87,10 +105,12 @@ struct RegisterTile {
     Multiply(queries, stride, rows);
   }
 
-  // Each row's sums begin at its entry in `starts`.
+  // A pair's sum begins at its row's start, less its query's threshold.
   HWY_INLINE RegisterTile(const int8_t* const* queries, size_t stride, const TileRows& rows,
-                          const int32_t* starts) {
-    ForEach([&](size_t q, size_t v) { sums[q][v] = hn::Load(Ints(), starts + v * kLanes); });
+                          const int32_t* starts, const int32_t* thresholds) {
+    ForEach([&](size_t q, size_t v) {
+      sums[q][v] = hn::Sub(hn::Load(Ints(), starts + v * kLanes), hn::Set(Ints(), thresholds[q]));
+    });
     Multiply(queries, stride, rows);
   }
 
@@ -150,6 +170,13 @@ struct RegisterTile {
 #pragma unroll
     for (size_t v = 1; v < kVectors; ++v) best = hn::Max(best, sums[query][v]);
     return !hn::AllFalse(Ints(), hn::Gt(best, hn::Set(Ints(), threshold)));
+  }
+
+  // A bit for each row whose sum is not negative, at the place that RowsOfBits() tells.
+  HWY_INLINE uint64_t NotNegative(size_t query) const {
+    IntVector four[4];
+    for (size_t v = 0; v < 4; ++v) four[v] = v < kVectors ? sums[query][v] : hn::Set(Ints(), -1);
+    return hn::BitsFromMask(SignedBytes(), hn::Ge(PackToBytes(four), hn::Zero(SignedBytes())));
   }
 
   Sums sums;

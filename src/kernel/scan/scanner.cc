@@ -11,6 +11,7 @@
 #include <hwy/foreach_target.h>
 // After foreach_target.h, which compiles this file once for each target.
 #include "kernel/scan/panels-inl.h"
+#include "kernel/scan/visit-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
@@ -91,57 +92,32 @@ class CellScanner final : public Scanner {
     }
   }
 
-  HWY_INLINE float SquaredDistance(const float* a, const float* b) const {
-    const Floats d;
-    auto sums = hn::Zero(d);
-    for (size_t dim = 0; dim < stride_; dim += kLanes) {
-      const auto difference = hn::Sub(hn::Load(d, a + dim), hn::Load(d, b + dim));
-      sums = hn::MulAdd(difference, difference, sums);
-    }
-    return hn::ReduceSum(d, sums);
-  }
-
   // Plans how the query meets the cell, unless no row of it can reach the floor.
   HWY_INLINE void AddVisit(uint32_t index, uint32_t number) {
     const PackedCell& cell = shard_.packed.cells[number];
     const QueryFacts& query = queries_.facts[index];
     const float* point = queries_.point(index);
     const float* centre = &shard_.packed.centres[number * stride_];
-    const float rounding = shard_.space.rounding();
+    const Approach approach = ApproachOf(shard_.space, query, point, cell, centre);
+    const float needed = top_k_[index].Floor() - approach.centre_value - approach.OriginSlack();
+    if (shard_.prune && IsOutOfReach(query, cell, needed)) return;
+
     Visit& visit = visits_[visit_count_];
-    visit = {&query.code, index, 0, query.score_error, kOrigin, static_cast<uint8_t>(prefixes_)};
-
-    float squared_distance = 0;
-    if (shard_.space.metric() == Metric::kDot) {
-      visit.centre_value = Product(point, centre, stride_);
-      squared_distance =
-          query.length * query.length + cell.centre_length * cell.centre_length - 2 * visit.centre_value;
-      const float longest = cell.centre_length + cell.radius + cell.drift;
-      visit.slack += (query.drift + rounding * query.length) * longest + cell.drift * query.length;
-    } else {
-      squared_distance = SquaredDistance(point, centre);
-      visit.centre_value = -0.5F * squared_distance;
-      const float drift = query.drift + cell.drift;
-      const float farthest = Length(squared_distance) + cell.radius + drift;
-      visit.slack += (drift + rounding * farthest) * farthest + rounding * cell.bias_size;
-    }
-    const float origin_slack = rounding * (query.length + cell.centre_length) * cell.radius;
-
-    const float needed = top_k_[index].Floor() - visit.centre_value - visit.slack - origin_slack;
-    if (shard_.prune && cell.best_bias + query.length * cell.radius < needed) return;
-    // Rounding errors shrink with the query's length, so close to the centre it pays to round it anew.
-    const bool centred = squared_distance < kCloseEnough * query.length * query.length;
-    if (centred) {
+    visit = {&query.code,
+             index,
+             approach.centre_value,
+             approach.OriginSlack(),
+             kOrigin,
+             static_cast<uint8_t>(prefixes_)};
+    if (IsClose(query, approach)) {
       AnchorAtCentre(point, centre, visit);
+      visit.slack = approach.CentredSlack(shard_.space);
     } else if (prefixes_ > 0) {
-      visit.prefix = ChoosePrefix(index, number, needed - cell.usual_bias);
+      visit.prefix = ChoosePrefix(queries_.prefixes[index], shard_.packed.cell_prefixes[number], prefixes_,
+                                  needed - cell.usual_bias);
     }
-    // Under dot, the centred bias holds the product with the centre.
-    if (!centred || shard_.space.metric() == Metric::kDot) visit.slack += origin_slack;
     ++visit_count_;
   }
-
-  static constexpr float kCloseEnough = 0.25F;
 
   void AnchorAtCentre(const float* point, const float* centre, Visit& visit) {
     float* offset = centred_point_.data();
@@ -150,20 +126,6 @@ class CellScanner final : public Scanner {
                                               &centred_values_[visit_count_ * 2 * stride_], offset);
     visit.code = &centred_codes_[visit_count_];
     visit.anchor = kCentre;
-  }
-
-  // The shortest prefix that is likely to show that a panel's products stay below `needed`.
-  HWY_INLINE size_t ChoosePrefix(uint32_t query, uint32_t cell, float needed) const {
-    const Floats d;
-    const QueryPrefixes& mine = queries_.prefixes[query];
-    const CellPrefixes& usual = shard_.packed.cell_prefixes[cell];
-    uint64_t enough = uint64_t{1} << prefixes_;
-    for (size_t i = 0; i < kMostPrefixes; i += kLanes) {
-      const auto tails = hn::Mul(hn::Load(d, mine.tails + i), hn::Load(d, usual.tails + i));
-      const auto likely = hn::MulAdd(hn::Load(d, mine.heads + i), hn::Load(d, usual.heads + i), tails);
-      enough |= hn::BitsFromMask(d, hn::Lt(likely, hn::Set(d, needed))) << i;
-    }
-    return std::countr_zero(enough);
   }
 
   void ScanVisits(const PackedCell& cell) {

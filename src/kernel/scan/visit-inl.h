@@ -1,0 +1,108 @@
+// What a query's pairs with all the rows of a cell have in common. Compiled once for each target.
+#if defined(NEARJOIN_KERNEL_VISIT_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEARJOIN_KERNEL_VISIT_INL_H
+#undef NEARJOIN_KERNEL_VISIT_INL_H
+#else
+#define NEARJOIN_KERNEL_VISIT_INL_H
+#endif
+
+#include <bit>
+
+#include "kernel/prepare/prepared_shard.h"
+#include "kernel/prepare/rounding-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearjoin::kernel::HWY_NAMESPACE {
+
+struct Approach {
+  float OriginSlack() const { return slack + product_slack; }
+  // Under dot, the centred bias holds the product with the centre.
+  float CentredSlack(const Space& space) const {
+    return space.metric() == Metric::kDot ? OriginSlack() : slack;
+  }
+
+  float centre_value;
+  float squared_distance;  // To the centre.
+  // For floating point, as docs/kernel.md lists it. The second is for the products with an uncentred point.
+  float slack;
+  float product_slack;
+};
+
+HWY_INLINE Approach ApproachOf(const Space& space, const QueryFacts& query, const float* point,
+                               const PackedCell& cell, const float* centre) {
+  const float rounding = space.rounding();
+  Approach approach{.slack = query.score_error,
+                    .product_slack = rounding * (query.length + cell.centre_length) * cell.radius};
+  if (space.metric() == Metric::kDot) {
+    approach.centre_value = Product(point, centre, space.stride());
+    approach.squared_distance =
+        query.length * query.length + cell.centre_length * cell.centre_length - 2 * approach.centre_value;
+    const float longest = cell.centre_length + cell.radius + cell.drift;
+    approach.slack += (query.drift + rounding * query.length) * longest + cell.drift * query.length;
+  } else {
+    approach.squared_distance = SquaredDistance(point, centre, space.stride());
+    approach.centre_value = -0.5F * approach.squared_distance;
+    const float drift = query.drift + cell.drift;
+    const float farthest = Length(approach.squared_distance) + cell.radius + drift;
+    approach.slack += (drift + rounding * farthest) * farthest + rounding * cell.bias_size;
+  }
+  return approach;
+}
+
+// `needed` is the floor, less the centre's value and OriginSlack().
+HWY_INLINE bool IsOutOfReach(const QueryFacts& query, const PackedCell& cell, float needed) {
+  return cell.best_bias + query.length * cell.radius < needed;
+}
+
+// Rounding errors shrink with the query's length, so close to the centre it pays to round it anew.
+HWY_INLINE bool IsClose(const QueryFacts& query, const Approach& approach) {
+  return approach.squared_distance < 0.25F * query.length * query.length;
+}
+
+// The shortest of `count` prefixes that is likely to show that a panel's products stay below `needed`, or
+// `count`.
+HWY_INLINE size_t ChoosePrefix(const QueryPrefixes& mine, const CellPrefixes& usual, size_t count,
+                               float needed) {
+  const Floats d;
+  uint64_t enough = uint64_t{1} << count;
+  for (size_t i = 0; i < kMostPrefixes; i += kLanes) {
+    const auto tails = hn::Mul(hn::Load(d, mine.tails + i), hn::Load(d, usual.tails + i));
+    const auto likely = hn::MulAdd(hn::Load(d, mine.heads + i), hn::Load(d, usual.heads + i), tails);
+    enough |= hn::BitsFromMask(d, hn::Lt(likely, hn::Set(d, needed))) << i;
+  }
+  return std::countr_zero(enough);
+}
+
+// The unit is the time to multiply one dimension of one pair.
+struct VisitCost {
+  float dims;  // That it multiplies for most rows.
+  float total;
+};
+
+// About what a Scanner spends on an encoded query and a filtered cell of a screened shard.
+HWY_INLINE VisitCost CostOfVisit(const PreparedShard& shard, const QueryPoints& queries, uint32_t index,
+                                 uint32_t number, float floor) {
+  const PackedCell& cell = shard.packed.cells[number];
+  const QueryFacts& query = queries.facts[index];
+  const std::vector<Prefix>& prefixes = shard.space.prefixes();
+  const auto dims = static_cast<float>(shard.base.dims());
+  const Approach approach = ApproachOf(shard.space, query, queries.point(index), cell,
+                                       &shard.packed.centres[number * shard.space.stride()]);
+  const float needed = floor - approach.centre_value - approach.OriginSlack();
+  const float planning = 1500 + 15 * dims;
+  if (IsOutOfReach(query, cell, needed)) return {0, planning};
+  const size_t prefix = IsClose(query, approach)
+                            ? prefixes.size()
+                            : ChoosePrefix(queries.prefixes[index], shard.packed.cell_prefixes[number],
+                                           prefixes.size(), needed - cell.usual_bias);
+  const auto rows = static_cast<float>(cell.slots);
+  if (prefix == prefixes.size()) return {dims, 2 * planning + (dims + 4) * rows};
+  // Some panels pass their screen, and are scanned after all.
+  const auto screened = static_cast<float>(prefixes[prefix].dims);
+  return {screened, 2 * planning + (std::min(dims, 1.4F * screened + dims / 16) + 4) * rows};
+}
+
+}  // namespace nearjoin::kernel::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,99 @@
+// A band is a run of a cell's panels with one scale. Compiled once for each target.
+#if defined(NEARJOIN_KERNEL_BAND_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEARJOIN_KERNEL_BAND_INL_H
+#undef NEARJOIN_KERNEL_BAND_INL_H
+#else
+#define NEARJOIN_KERNEL_BAND_INL_H
+#endif
+
+#include <algorithm>
+#include <span>
+
+#include "kernel/prepare/prepared_shard.h"
+#include "kernel/staircase/transposing-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearjoin::kernel::HWY_NAMESPACE {
+
+// One thread's view of one band after another.
+class Band {
+ public:
+  Band(const PreparedShard& shard, std::span<const uint32_t> rungs)
+      : row_stride(RoundUp(shard.space.stride(), kCacheLine)),
+        shard_(shard),
+        rungs_(rungs),
+        most_rows_(RoundUp(MostCellRows(shard.base.dims()), kPanelRows)),
+        rows_(most_rows_ * row_stride),
+        tails_(rungs.size() * most_rows_) {}
+
+  // Moves to the band that starts at a panel of a cell, and returns the panel after it.
+  uint32_t Select(uint32_t number, uint32_t first_panel) {
+    const PackedBase& packed = shard_.packed;
+    cell_number = number;
+    cell = &packed.cells[number];
+    scale = packed.scales[cell->first_panel + first_panel];
+    radius = residual = 0;
+    uint32_t end = first_panel;
+    for (; end < cell->panels() && packed.scales[cell->first_panel + end] == scale; ++end) {
+      radius = std::max(radius, packed.radii[cell->first_panel + end]);
+      residual = std::max(residual, packed.residuals[cell->first_panel + end]);
+    }
+    size = std::min(cell->slots, end * kPanelRows) - first_panel * kPanelRows;
+    centre = &packed.centres[number * shard_.space.stride()];
+    panels = &packed.codes[cell->first_code + first_panel * kPanelRows * packed.groups * kGroupBytes];
+    biases = &packed.biases[kCentre][cell->first_slot + first_panel * kPanelRows];
+    row_of_slot = &packed.row_of_slot[cell->first_slot + first_panel * kPanelRows];
+    unpacked_ = false;
+    return end;
+  }
+
+  // Makes code(), tails() and mean_tails valid. Most bands of a far region never need it.
+  void Unpack() {
+    if (std::exchange(unpacked_, true)) return;
+    const size_t groups = shard_.packed.groups;
+    const size_t stride = shard_.space.stride();
+    for (size_t first = 0; first < size; first += kLanes) {
+      const size_t start = first / kPanelRows * kPanelRows;
+      const TileRows column{panels + (start * groups + first - start) * kGroupBytes,
+                            std::min<size_t>(kPanelRows, size - start), groups};
+      uint8_t* rows = &rows_[first * row_stride];
+      if (stride < row_stride) std::fill_n(rows, kLanes * row_stride, 0);
+      FromPanel(column, rows, row_stride);
+      MeasureRungs(shard_.space, column, rungs_, [&](size_t rung, auto tails, auto) {
+        hn::Store(tails, Floats(), &tails_[rung * most_rows_ + first]);
+      });
+    }
+    for (size_t rung = 0; rung < rungs_.size(); ++rung) mean_tails[rung] = MeanOf(tails(rung), size);
+  }
+
+  // Followed by zeros from the points' stride to row_stride.
+  const uint8_t* code(size_t slot) const { return &rows_[slot * row_stride]; }
+  // By slot: the squared length of a code beyond the prefix.
+  const float* tails(size_t rung) const { return &tails_[rung * most_rows_]; }
+
+  const size_t row_stride;
+  uint32_t cell_number = 0;
+  const PackedCell* cell = nullptr;
+  const float* centre = nullptr;
+  uint32_t size = 0;
+  float scale = 0;
+  float radius = 0;    // The largest of any row.
+  float residual = 0;  // Likewise.
+  float mean_tails[kMostRungs] = {};
+  const uint8_t* panels = nullptr;
+  const float* biases = nullptr;
+  const uint32_t* row_of_slot = nullptr;
+
+ private:
+  const PreparedShard& shard_;
+  const std::span<const uint32_t> rungs_;
+  const size_t most_rows_;
+  bool unpacked_ = false;
+  Array<uint8_t> rows_;
+  Array<float> tails_;
+};
+
+}  // namespace nearjoin::kernel::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

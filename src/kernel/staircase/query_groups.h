@@ -1,0 +1,66 @@
+// The queries of one search in groups of near ones, each less its group's centre and rounded with one scale.
+//
+// A query has a slot. A group's slots start at a multiple of kPanelRows, and its codes are kept twice: query
+// by query for the register tile, and in whole panels, as a cell's rows are, to be projected.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/pool.h"
+#include "kernel/array.h"
+#include "kernel/prepare/query_points.h"
+#include "kernel/prepare/space.h"
+
+namespace nearjoin::kernel {
+
+inline constexpr uint32_t kMostGroupQueries = 2048;
+inline constexpr size_t kMostRungs = 8;
+
+// The prefixes that the staircase screens by, shortest first. The last has every dimension.
+std::vector<uint32_t> RungsFor(const Space& space, uint32_t dims);
+
+struct QueryGroup {
+  uint32_t first_slot = 0;
+  uint32_t size = 0;
+  float scale = 0;
+  float centre_length = 0;
+  // The largest of any query.
+  float radius = 0;
+  float residual = 0;
+  float length = 0;
+  float score_error = 0;
+  float mean_tails[kMostRungs] = {};
+};
+
+struct QueryGroups {
+  // Groups the `members`, which are all of kind kFiltered.
+  QueryGroups(const QueryPoints& queries, std::span<const uint32_t> members, const Space& space, Pool& pool);
+
+  static uint64_t BytesFor(uint64_t queries, uint32_t dims, size_t threads);
+
+  std::span<const uint32_t> MembersOf(const QueryGroup& group) const {
+    return query_of_slot.Span(group.first_slot, group.size);
+  }
+  float* centre(size_t group) const { return &centres[group * stride]; }
+  int8_t* code(size_t slot) const { return &codes[slot * code_stride]; }
+  uint8_t* panels_of(const QueryGroup& group) const { return &panels[group.first_slot * stride]; }
+
+  size_t stride = 0;
+  size_t code_stride = 0;
+  std::vector<uint32_t> rungs;
+  std::vector<QueryGroup> groups;  // Neighbours are adjacent.
+  Array<float> centres;
+
+  // By slot.
+  Array<uint32_t> query_of_slot;
+  Array<int8_t> codes;
+  Array<uint8_t> panels;
+  Array<float> biases;  // As a row's around its cell's centre.
+  // By rung, then slot.
+  std::vector<Array<float>> tails;      // The squared length of a code beyond the prefix.
+  std::vector<Array<int32_t>> offsets;  // What the rows' zero point adds to a product over the prefix.
+};
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,157 @@
+#include "kernel/staircase/staircase.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "base/ragged.h"
+#include "kernel/workers.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "kernel/staircase/staircase.cc"
+#include <hwy/foreach_target.h>
+// After foreach_target.h, which compiles this file once for each target.
+#include "kernel/staircase/group_scanner-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearjoin::kernel::HWY_NAMESPACE {
+
+void FindNearCells(const PreparedShard& shard, const float* point, std::span<uint32_t> near) {
+  const size_t stride = shard.space.stride();
+  const bool dot = shard.space.metric() == Metric::kDot;
+  std::vector<std::pair<float, uint32_t>> nearest;
+  for (uint32_t cell = 0; cell < shard.packed.cells.size(); ++cell) {
+    const float* centre = &shard.packed.centres[cell * stride];
+    float remoteness = dot ? -Product(point, centre, stride) : SquaredDistance(point, centre, stride);
+    if (!shard.packed.cells[cell].filtered) remoteness = -kNoFloor;
+    if (nearest.size() == near.size() && remoteness >= nearest.back().first) continue;
+    if (nearest.size() == near.size()) nearest.pop_back();
+    nearest.emplace(std::ranges::upper_bound(nearest, std::pair(remoteness, cell)), remoteness, cell);
+  }
+  for (size_t i = 0; i < near.size(); ++i) near[i] = nearest[i].second;
+}
+
+// Which groups take the staircase. They all go one way unless parting them is clearly quicker, since the
+// samples are small and each way reads the whole shard.
+std::vector<bool> Choose(const PreparedShard& shard, const std::vector<GroupCost>& costs) {
+  constexpr float kCostToReadByte = 30;
+  constexpr float kCaution = 1.15F;
+  float by_staircase = 0;
+  float by_scanner = 0;
+  float parted = kCostToReadByte * static_cast<float>(shard.packed.codes.size());
+  std::vector<bool> pays;
+  for (const GroupCost& cost : costs) {
+    by_staircase += kCaution * cost.staircase;
+    by_scanner += cost.scanner;
+    parted += kCaution * std::min(kCaution * cost.staircase, cost.scanner);
+    pays.push_back(kCaution * cost.staircase < cost.scanner);
+  }
+  if (shard.force_staircase || std::min(by_staircase, by_scanner) <= parted) {
+    pays.assign(pays.size(), shard.force_staircase || by_staircase < by_scanner);
+  }
+  return pays;
+}
+
+// Runs of the chosen groups, with about as many slots each.
+Ragged<uint32_t> CutIntoBatches(const QueryGroups& groups, std::vector<uint32_t> chosen) {
+  const auto slots_of = [&](uint32_t group) { return RoundUp(groups.groups[group].size, kPanelRows); };
+  size_t total = 0;
+  for (const uint32_t group : chosen) total += slots_of(group);
+  const size_t each = DivideUp(total, DivideUp(total, kBatchSlots));
+  Ragged<uint32_t> batches{.values = std::move(chosen)};
+  size_t slots = 0;
+  for (size_t i = 0; i < batches.values.size(); ++i) {
+    slots += slots_of(batches.values[i]);
+    if (slots == total || slots >= each * batches.offsets.size()) batches.offsets.push_back(i + 1);
+  }
+  return batches;
+}
+
+template <typename Form>
+std::vector<uint32_t> ScanAs(const Staircase& staircase, std::span<const uint32_t> homes) {
+  constexpr size_t kTasksPerThread = 16;
+  const QueryGroups& groups = staircase.groups;
+  const auto make = [&] { return std::make_unique<GroupScanner<Form>>(staircase, homes); };
+  std::vector<GroupCost> costs(groups.groups.size());
+  ShareOut(costs.size(), staircase.pool, make,
+           [&](const auto& scanner, size_t group) { costs[group] = scanner->Estimate(group); });
+  const std::vector<bool> pays = Choose(staircase.top_k.shard(), costs);
+  std::vector<uint32_t> chosen;
+  std::vector<uint32_t> declined;
+  for (uint32_t group = 0; group < pays.size(); ++group) {
+    const std::span<const uint32_t> members = groups.MembersOf(groups.groups[group]);
+    if (pays[group]) chosen.push_back(group);
+    if (!pays[group]) declined.insert(declined.end(), members.begin(), members.end());
+  }
+  if (chosen.empty()) return declined;
+  ShareOut(chosen.size(), staircase.pool, make,
+           [&](const auto& scanner, size_t i) { scanner->MeetNear(chosen[i]); });
+
+  // Tasks on the same cells are adjacent, so that threads share them in the cache.
+  const Ragged<uint32_t> batches = CutIntoBatches(groups, std::move(chosen));
+  const size_t cells = staircase.top_k.shard().packed.cells.size();
+  const size_t threads = staircase.pool.width();
+  const size_t ranges =
+      threads == 1 ? 1 : std::min(cells, DivideUp(threads * kTasksPerThread, batches.size()));
+  ShareOut(ranges * batches.size(), staircase.pool, make, [&](const auto& scanner, size_t task) {
+    const size_t range = task / batches.size();
+    scanner->MeetOthers(
+        batches[task % batches.size()],
+        {static_cast<uint32_t>(cells * range / ranges), static_cast<uint32_t>(cells * (range + 1) / ranges)});
+  });
+  return declined;
+}
+
+std::vector<uint32_t> ScanGroups(const Staircase& staircase, std::span<const uint32_t> homes) {
+  return WithForm<false>(staircase.top_k.shard().space.vnni(),
+                         [&]<typename Form>(Form) { return ScanAs<Form>(staircase, homes); });
+}
+
+}  // namespace nearjoin::kernel::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace nearjoin::kernel {
+
+HWY_EXPORT(FindNearCells);
+HWY_EXPORT(ScanGroups);
+
+constexpr size_t kMostNearCells = 32;
+
+Staircase::Staircase(QueryPoints& queries, std::span<const uint32_t> members, TopKState& top_k, Pool& pool)
+    : queries(queries),
+      top_k(top_k),
+      pool(pool),
+      groups(queries, members, top_k.shard().space, pool),
+      near_count_(std::min(kMostNearCells, DivideUp(top_k.shard().packed.cells.size(), 16))),
+      near_cells_(groups.groups.size() * near_count_) {
+  pool.ParallelFor(groups.groups.size(), [&](size_t group) {
+    HWY_DYNAMIC_DISPATCH(FindNearCells)(top_k.shard(), groups.centre(group), NearCells(group));
+  });
+}
+
+uint64_t Staircase::BytesFor(uint64_t queries, uint32_t dims, uint32_t k, size_t threads) {
+  const uint64_t per_row = 2 * RoundUp(dims, kCacheLine) + 16 + kMostRungs * sizeof(float);
+  const uint64_t found =
+      EstimateLists::BytesFor(1, 2 * HWY_NAMESPACE::kMostSuspects + TopKState::MostWaiting(dims, k));
+  const uint64_t per_thread = sizeof(HWY_NAMESPACE::GroupScanner<HWY_NAMESPACE::Form<false, false>>) +
+                              RoundUp(MostCellRows(dims), kPanelRows) * per_row +
+                              8 * (HWY_NAMESPACE::kBatchSlots + kMostGroupQueries) + 16 * dims + found +
+                              Collector::BytesFor(k);
+  return QueryGroups::BytesFor(queries, dims, threads) + 16 * queries + threads * per_thread;
+}
+
+void Staircase::SuggestHomes(std::span<uint32_t> home_of_query) const {
+  for (size_t group = 0; group < groups.groups.size(); ++group) {
+    for (const uint32_t query : groups.MembersOf(groups.groups[group]))
+      home_of_query[query] = NearCells(group).front();
+  }
+}
+
+std::vector<uint32_t> Staircase::Scan(std::span<const uint32_t> home_of_query) {
+  return HWY_DYNAMIC_DISPATCH(ScanGroups)(*this, home_of_query);
+}
+
+}  // namespace nearjoin::kernel
+#endif

@@ -1,0 +1,145 @@
+// Turns 8-bit codes that lie row by row into panels and back, and measures those in panels. Compiled once for
+// each target.
+#if defined(NEARJOIN_KERNEL_TRANSPOSING_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEARJOIN_KERNEL_TRANSPOSING_INL_H
+#undef NEARJOIN_KERNEL_TRANSPOSING_INL_H
+#else
+#define NEARJOIN_KERNEL_TRANSPOSING_INL_H
+#endif
+
+#include <span>
+
+#include "kernel/scan/register_tile-inl.h"
+#include "kernel/staircase/query_groups.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearjoin::kernel::HWY_NAMESPACE {
+
+// Codes move 16 bytes at a time, which is one block of a vector.
+inline constexpr size_t kBlockBytes = 16;
+inline constexpr size_t kBlockGroups = kBlockBytes / kGroupBytes;
+
+using Places = hn::RebindToUnsigned<Ints>;
+
+// Transposes the 4 x 4 lanes in each block.
+HWY_INLINE void TransposeBlocks(IntVector (&v)[kBlockGroups]) {
+  const Ints d;
+  const hn::Repartition<int64_t, Ints> d64;
+  const auto low01 = hn::BitCast(d64, hn::InterleaveLower(d, v[0], v[1]));
+  const auto high01 = hn::BitCast(d64, hn::InterleaveUpper(d, v[0], v[1]));
+  const auto low23 = hn::BitCast(d64, hn::InterleaveLower(d, v[2], v[3]));
+  const auto high23 = hn::BitCast(d64, hn::InterleaveUpper(d, v[2], v[3]));
+  v[0] = hn::BitCast(d, hn::InterleaveLower(d64, low01, low23));
+  v[1] = hn::BitCast(d, hn::InterleaveUpper(d64, low01, low23));
+  v[2] = hn::BitCast(d, hn::InterleaveLower(d64, high01, high23));
+  v[3] = hn::BitCast(d, hn::InterleaveUpper(d64, high01, high23));
+}
+
+// One block from every fourth row.
+template <typename D>
+HWY_INLINE hn::Vec<D> LoadBlocks(D d, const uint8_t* codes, const uint32_t* places) {
+  if constexpr (hn::MaxLanes(d) == kBlockBytes) {
+    return hn::LoadU(d, codes + places[0]);
+  } else {
+    const hn::Half<D> half;
+    return hn::Combine(d, LoadBlocks(half, codes, places + hn::MaxLanes(half) / kGroupBytes),
+                       LoadBlocks(half, codes, places));
+  }
+}
+
+template <typename D>
+HWY_INLINE void StoreBlocks(D d, hn::Vec<D> blocks, uint8_t* row, size_t row_stride) {
+  if constexpr (hn::MaxLanes(d) == kBlockBytes) {
+    hn::StoreU(blocks, d, row);
+  } else {
+    const hn::Half<D> half;
+    StoreBlocks(half, hn::LowerHalf(half, blocks), row, row_stride);
+    StoreBlocks(half, hn::UpperHalf(half, blocks), row + hn::MaxLanes(half) / kGroupBytes * row_stride,
+                row_stride);
+  }
+}
+
+// Writes whole blocks of the codes of kLanes rows, plus `shift`, to a column of a panel of kPanelRows.
+// `places` are the rows' distances from `codes`.
+HWY_INLINE void ToPanel(const uint8_t* codes, const uint32_t* places, size_t first_dim, size_t end_dim,
+                        uint8_t shift, uint8_t* column) {
+  const Bytes d8;
+#pragma nounroll
+  for (size_t dim = first_dim; dim < end_dim; dim += kBlockBytes) {
+    IntVector v[kBlockGroups];
+#pragma unroll
+    for (size_t i = 0; i < kBlockGroups; ++i)
+      v[i] = hn::BitCast(Ints(), LoadBlocks(d8, codes + dim, places + i));
+    TransposeBlocks(v);
+#pragma unroll
+    for (size_t i = 0; i < kBlockGroups; ++i) {
+      hn::Store(hn::Add(hn::BitCast(d8, v[i]), hn::Set(d8, shift)), d8,
+                column + (dim + i * kGroupBytes) * kPanelRows);
+    }
+  }
+}
+
+// Writes the codes of a column of kLanes rows, row by row, in whole blocks.
+HWY_INLINE void FromPanel(const TileRows& column, uint8_t* rows, size_t row_stride) {
+  const Bytes d8;
+  for (size_t first = 0; first < column.groups; first += kBlockGroups) {
+    IntVector v[kBlockGroups];
+#pragma unroll
+    for (size_t i = 0; i < kBlockGroups; ++i) {
+      const size_t group = std::min(first + i, column.groups - 1);
+      v[i] = hn::BitCast(Ints(), hn::LoadU(d8, column.codes + group * column.width * kGroupBytes));
+    }
+    TransposeBlocks(v);
+#pragma unroll
+    for (size_t i = 0; i < kBlockGroups; ++i) {
+      StoreBlocks(d8, hn::BitCast(d8, v[i]), rows + i * row_stride + first * kGroupBytes, row_stride);
+    }
+  }
+}
+
+// Adds the products of unsigned and signed bytes, four to a lane, with no limit on their sums.
+HWY_INLINE IntVector AddExactProducts(bool vnni, IntVector sums, hn::Vec<Bytes> a, hn::Vec<SignedBytes> b) {
+  const Ints d;
+  if (!HasShortSums(vnni)) return AddProducts<Form<false, false>>(sums, hn::BitCast(d, a), hn::BitCast(d, b));
+  return hn::Add(
+      sums, hn::WidenMulPairwiseAdd(d, hn::SatWidenMulPairwiseAdd(Shorts(), a, b), hn::Set(Shorts(), 1)));
+}
+
+// For a column of kLanes rows and each rung, calls take(rung, tails, sums) with the squared lengths of the
+// codes beyond the prefix, and their sums inside it.
+template <typename Take>
+HWY_INLINE void MeasureRungs(const Space& space, const TileRows& column, std::span<const uint32_t> rungs,
+                             const Take& take) {
+  const Bytes d8;
+  const bool vnni = space.vnni();
+  const auto zero_point = hn::Set(d8, ZeroPoint(space));
+  IntVector heads[kMostRungs];
+  IntVector sums[kMostRungs];
+  auto head = hn::Zero(Ints());
+  auto sum = hn::Zero(Ints());
+  size_t group = 0;
+  for (size_t rung = 0; rung < rungs.size(); ++rung) {
+    for (; group * kGroupBytes < rungs[rung]; ++group) {
+      const auto stored = hn::LoadU(d8, column.codes + group * column.width * kGroupBytes);
+      const auto codes = hn::BitCast(SignedBytes(), hn::Sub(stored, zero_point));
+      head = AddExactProducts(vnni, head, hn::BitCast(d8, hn::Abs(codes)), hn::Abs(codes));
+      sum = AddExactProducts(vnni, sum, hn::Set(d8, 1), codes);
+    }
+    heads[rung] = head;
+    sums[rung] = sum;
+  }
+  for (size_t rung = 0; rung < rungs.size(); ++rung)
+    take(rung, hn::ConvertTo(Floats(), hn::Sub(head, heads[rung])), sums[rung]);
+}
+
+HWY_INLINE float MeanOf(const float* values, size_t count) {
+  const Floats d;
+  auto sums = hn::Zero(d);
+  for (size_t i = 0; i < count; i += kLanes) sums = hn::Add(sums, hn::LoadN(d, values + i, count - i));
+  return hn::ReduceSum(d, sums) / static_cast<float>(count);
+}
+
+}  // namespace nearjoin::kernel::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,115 @@
+// Data on which each of the staircase's bounds is nearly tight, and its choice of where to run.
+#include <cmath>
+#include <format>
+#include <numeric>
+#include <random>
+
+#include "kernel/brute_force.h"
+#include "kernel/cases.h"
+#include "kernel/scan/finder.h"
+
+namespace nearjoin::cases {
+namespace {
+
+// With each floor exactly at the k-th merit, no query has a home, and a bound that is too low loses a hit.
+void ExpectAtFinalFloors(const Table& base, const Table& queries, Metric metric, uint32_t k) {
+  SCOPED_TRACE(std::format("metric {}", static_cast<int>(metric)));
+  ShardInput input = InputFor(base, metric);
+  input.force_staircase = true;
+  Search search{queries.matrix(), k};
+  const Hits hits = brute_force::Find(input, search);
+  std::vector<double> floors;
+  for (size_t query = 1; query < hits.offsets.size(); ++query)
+    floors.push_back(hits.merits[hits.offsets[query] - 1]);
+  search.floors = floors;
+  ExpectSame(ExpectBruteForce(input, search), hits);
+}
+
+// Points on a line lose nothing by projection, and their tails are parallel.
+TEST(Staircase, PointsOnALine) {
+  std::mt19937_64 random(1);
+  std::uniform_real_distribution<double> uniform;
+  for (const uint32_t dims : {1, 2, 24, 70}) {
+    for (const double gap : {0.0, 0.7, 5.0}) {
+      const auto draw = [&](size_t rows, double start) {
+        std::vector<double> values;
+        for (size_t row = 0; row < rows; ++row) {
+          const double place = start + uniform(random);
+          for (uint32_t dim = 0; dim < dims; ++dim) values.push_back(dim == 1 ? 30 : place / (1 + dim % 3));
+        }
+        return Table(values, dims, false);
+      };
+      const Table base = draw(900, 0);
+      const Table queries = draw(100, gap);
+      for (const Metric metric : kMetrics) ExpectAtFinalFloors(base, queries, metric, 3);
+    }
+  }
+}
+
+// A query's match is its copy, whose tail is as long as its own and parallel to it.
+TEST(Staircase, TailsThatAgree) {
+  const Table base(Shape::kClusters, 8000, 28, false, 1, 2);
+  const auto* values = static_cast<const float*>(base.matrix().data);
+  const Table queries({values, values + 450 * 28}, 28, false);
+  for (const Metric metric : kMetrics) ExpectAtFinalFloors(base, queries, metric, 1);
+}
+
+// Both sides are centred at zero with a scale of 1, and all values round the same way.
+TEST(Staircase, RoundingErrorsThatAllPointOneWay) {
+  std::mt19937_64 random(1);
+  for (const double error : {0.499, -0.499}) {
+    const auto draw = [&](size_t pairs) {
+      constexpr uint32_t kDims = 12;
+      std::vector<double> values(2 * pairs * kDims);
+      for (size_t i = 0; i < pairs * kDims; ++i) {
+        values[i] = i % kDims == 0 ? 127 : 120 + random() % 6 + error;
+        values[pairs * kDims + i] = -values[i];
+      }
+      return Table(values, kDims, false);
+    };
+    const Table base = draw(200);
+    const Table queries = draw(10);
+    for (const Metric metric : {Metric::kDot, Metric::kL2}) ExpectAtFinalFloors(base, queries, metric, 30);
+  }
+}
+
+TEST(Staircase, ManyGroupsAndBatches) {
+  for (const Shape shape : {Shape::kClusters, Shape::kHalfIdentical}) {
+    const Table base(shape, 700, 5, false, 1, 2);
+    const Table queries(shape, 10000, 5, false, 1, 3);
+    ExpectAtFinalFloors(base, queries, Metric::kL2, 2);
+  }
+}
+
+TEST(Staircase, TheLongestVectors) {
+  const Table base(Shape::kFewValues, 300, kMaxDims, false, 1, 2);
+  const Table queries(Shape::kFewValues, 13, kMaxDims, false, 1, 3);
+  ExpectAtFinalFloors(base, queries, Metric::kDot, 2);
+}
+
+TEST(Staircase, IsChosenForClustersAndNotForNoise) {
+  const auto share_taken = [](double spread) {
+    constexpr uint32_t kDims = 64;
+    std::mt19937_64 random(1);
+    std::normal_distribution<double> normal;
+    std::vector<double> centres(16 * kDims);
+    for (double& value : centres) value = normal(random);
+    const auto draw = [&](size_t rows) {
+      std::vector<double> values(rows * kDims);
+      for (size_t i = 0; i < values.size(); ++i)
+        values[i] = centres[i % centres.size()] + spread * normal(random);
+      return Table(values, kDims, false);
+    };
+    const Table base = draw(100000);
+    const Table queries = draw(4000);
+    Pool pool;
+    const kernel::PreparedShard shard(InputFor(base, Metric::kCosine), pool);
+    kernel::HitTable table(4000, 5, pool);
+    return kernel::FindBest(shard, {queries.matrix(), 5}, table.room(), pool).by_staircase / 4000.0;
+  };
+  EXPECT_GT(share_taken(0.8), 0.7);
+  EXPECT_EQ(share_taken(100), 0);
+}
+
+}  // namespace
+}  // namespace nearjoin::cases
