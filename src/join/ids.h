@@ -1,4 +1,4 @@
-// The order of ids: integers by value, strings by bytes.
+// The order of ids: numbers by value, strings and other bytes by their bytes.
 #pragma once
 
 #include <arrow/array.h>
@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <cstring>
 #include <string_view>
 
 namespace nearjoin {
@@ -14,22 +15,28 @@ namespace nearjoin {
 class Ids {
  public:
   explicit Ids(const arrow::Array& column) : is_signed_(column.type_id() == arrow::Type::INT64) {
-    if (column.type_id() == arrow::Type::LARGE_STRING) {
-      strings_ = &static_cast<const arrow::LargeStringArray&>(column);
+    if (arrow::is_large_binary_like(column.type_id())) {
+      strings_ = &static_cast<const arrow::LargeBinaryArray&>(column);
+    } else if (column.type_id() == arrow::Type::DECIMAL128) {
+      decimals_ = &static_cast<const arrow::Decimal128Array&>(column);
     } else {
       integers_ = column.data()->GetValues<uint64_t>(1);
     }
   }
 
-  // Both columns hold strings, or both integers.
+  // The two columns' types are comparable: see table::AreComparableIds.
   std::strong_ordering Compare(size_t row, const Ids& other, size_t other_row) const {
     if (strings_ != nullptr) return Bytes(row) <=> other.Bytes(other_row);
     return Integer(row) <=> other.Integer(other_row);
   }
 
-  // A lower key means a lower id. Strings that begin alike share a key.
+  // A lower key means a lower id. Strings that begin alike share a key, as do decimals past 64 bits.
   uint64_t Key(size_t row) const {
-    if (strings_ == nullptr) return integers_[row] ^ (is_signed_ ? uint64_t{1} << 63 : 0);
+    constexpr uint64_t kSignBit = uint64_t{1} << 63;
+    if (integers_ != nullptr) return integers_[row] ^ (is_signed_ ? kSignBit : 0);
+    if (decimals_ != nullptr) {
+      return static_cast<uint64_t>(std::clamp<__int128>(Integer(row), INT64_MIN, INT64_MAX)) ^ kSignBit;
+    }
     const std::string_view bytes = Bytes(row);
     uint64_t key = 0;
     for (size_t i = 0; i < sizeof key; ++i)
@@ -40,16 +47,24 @@ class Ids {
   // Equal only for equal ids.
   std::string_view Bytes(size_t row) const {
     if (strings_ != nullptr) return strings_->GetView(static_cast<int64_t>(row));
+    if (decimals_ != nullptr) return decimals_->GetView(static_cast<int64_t>(row));
     return {reinterpret_cast<const char*>(integers_ + row), sizeof(uint64_t)};
   }
 
  private:
+  // A decimal's digits, without its point.
   __int128 Integer(size_t row) const {
+    if (decimals_ != nullptr) {
+      __int128 digits = 0;
+      std::memcpy(&digits, Bytes(row).data(), sizeof digits);
+      return digits;
+    }
     return is_signed_ ? __int128{static_cast<int64_t>(integers_[row])} : __int128{integers_[row]};
   }
 
   bool is_signed_;
-  const arrow::LargeStringArray* strings_ = nullptr;
+  const arrow::LargeBinaryArray* strings_ = nullptr;
+  const arrow::Decimal128Array* decimals_ = nullptr;
   const uint64_t* integers_ = nullptr;
 };
 

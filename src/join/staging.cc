@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "join/batches.h"
 #include "join/ids.h"
+#include "table/file/columns.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -32,7 +33,7 @@ void RequireDifferentIds(Store& store, const Snapshot& queries, uint64_t first, 
     row.set_first(position);
     row.set_count(1);
     std::vector<InvalidRow> skipped;
-    return Unwrap(ReadRows(store, queries, row, skipped).batch->column(Rows::kId)->GetScalar(0))->ToString();
+    return table::IdText(*ReadRows(store, queries, row, skipped).batch->column(Rows::kId), 0);
   };
   const std::string id = id_at(first);
   if (id != id_at(second)) return;

@@ -16,6 +16,7 @@
 #include "join/result.h"
 #include "join/staging.h"
 #include "plan/spec.h"
+#include "table/file/columns.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -51,7 +52,7 @@ void RequireJoinable(const Plan& plan) {
   }
   const auto& query_id = *queries->field(0)->type();
   const auto& base_id = *base->field(0)->type();
-  if (plan.spec().exclude_self() && arrow::is_integer(query_id.id()) != arrow::is_integer(base_id.id())) {
+  if (plan.spec().exclude_self() && !table::AreComparableIds(*queries->field(0), *base->field(0))) {
     throw Error(ErrorKind::kUsage,
                 std::format("--exclude-self compares ids, but the queries' are {} and the base's {}",
                             query_id.ToString(), base_id.ToString()));

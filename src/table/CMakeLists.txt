@@ -1,1 +1,1 @@
-nearjoin_layer(table nearjoin_delta Parquet::parquet_shared nlohmann_json::nlohmann_json)
+nearjoin_layer(table nearjoin_delta Parquet::parquet_shared absl::strings nlohmann_json::nlohmann_json)

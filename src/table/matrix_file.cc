@@ -1,9 +1,12 @@
 #include "table/matrix_file.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <arrow/array.h>
 
 #include <algorithm>
-#include <charconv>
 #include <format>
 
 #include "table/file/columns.h"
@@ -13,6 +16,7 @@ namespace nearjoin::table {
 namespace {
 
 constexpr uint64_t kMostNpyHeaderBytes = 4096;
+constexpr const char* kDamagedHeader = "its NumPy header is damaged";
 
 struct Layout {
   enum Order { kByRow, kByColumn, kByRowAfterLength };
@@ -101,12 +105,11 @@ class MatrixFile : public FileReader {
   std::shared_ptr<arrow::Schema> schema_;
 };
 
-// What follows `key` in the header's Python dictionary.
+// What follows `key` in the header's Python dictionary, which has no spaces and only single quotes.
 std::string_view ValueOf(std::string_view header, std::string_view key) {
   const size_t at = header.find(std::format("'{}':", key));
-  Expect(at != std::string_view::npos, "its NumPy header is damaged");
-  header.remove_prefix(at + key.size() + 3);
-  return header.substr(std::min(header.size(), header.find_first_not_of(' ')));
+  Expect(at != std::string_view::npos, kDamagedHeader);
+  return header.substr(at + key.size() + 3);
 }
 
 TypePtr NpyElement(std::string_view descriptor, const std::string& url) {
@@ -114,7 +117,7 @@ TypePtr NpyElement(std::string_view descriptor, const std::string& url) {
       {"'<f2'", arrow::float16()}, {"'<f4'", arrow::float32()}, {"'<f8'", arrow::float64()},
       {"'|i1'", arrow::int8()},    {"'|u1'", arrow::uint8()},   {"'<i2'", arrow::int16()},
       {"'<u2'", arrow::uint16()},  {"'<i4'", arrow::int32()},   {"'<i8'", arrow::int64()}};
-  descriptor = descriptor.substr(0, descriptor.find(','));
+  descriptor = descriptor.substr(0, descriptor.find_first_of(",}"));
   if (const auto type = types.find(descriptor); type != types.end()) return type->second;
   throw Error(ErrorKind::kInput,
               std::format("{} holds an array of dtype {}, not of little-endian numbers", url,
@@ -125,12 +128,12 @@ TypePtr NpyElement(std::string_view descriptor, const std::string& url) {
 std::vector<uint64_t> NpyShape(std::string_view tuple) {
   std::vector<uint64_t> shape;
   tuple = tuple.substr(0, tuple.find(')'));
-  for (size_t at = 0; (at = tuple.find_first_of("0123456789", at)) != std::string_view::npos;) {
-    const auto [end, error] =
-        std::from_chars(tuple.data() + at, tuple.data() + tuple.size(), shape.emplace_back());
-    Expect(error == std::errc{}, "its NumPy header is damaged");
-    at = end - tuple.data();
+  Expect(tuple.starts_with('('), kDamagedHeader);
+  for (std::string_view number : absl::StrSplit(tuple.substr(1), ',', absl::SkipEmpty())) {
+    absl::ConsumeSuffix(&number, "L");  // As Python 2 wrote it.
+    Expect(absl::SimpleAtoi(number, &shape.emplace_back()), kDamagedHeader);
   }
+  if (shape.size() == 3 && shape[1] == 1) shape.erase(shape.begin() + 1);
   return shape;
 }
 
@@ -142,9 +145,11 @@ std::unique_ptr<FileReader> OpenNpyFile(FileBytes bytes) {
   Expect(start.size() >= 12, "it ends too soon");
   Layout layout{.offset = start[6] == 1 ? 10 + uint64_t{LoadUnaligned<uint16_t>(&start[8])}
                                         : 12 + uint64_t{LoadUnaligned<uint32_t>(&start[8])}};
-  const std::string_view header = std::string_view(start).substr(0, layout.offset);
+  const std::string header = absl::StrReplaceAll(start.substr(0, layout.offset), {{" ", ""}, {"\"", "'"}});
   layout.element = NpyElement(ValueOf(header, "descr"), bytes.url());
-  if (ValueOf(header, "fortran_order").starts_with("True")) layout.order = Layout::kByColumn;
+  const std::string_view by_column = ValueOf(header, "fortran_order");
+  if (by_column.starts_with("True")) layout.order = Layout::kByColumn;
+  Expect(layout.order == Layout::kByColumn || by_column.starts_with("False"), kDamagedHeader);
   const std::vector<uint64_t> shape = NpyShape(ValueOf(header, "shape"));
   if (shape != std::vector<uint64_t>{0}) {
     if (shape.size() != 2 || (shape[0] > 0 && shape[1] == 0)) {
@@ -154,7 +159,7 @@ std::unique_ptr<FileReader> OpenNpyFile(FileBytes bytes) {
     layout.rows = shape[0];
     layout.dims = shape[1];
   }
-  Expect(layout.offset <= bytes.size() && layout.dims <= INT32_MAX, "its NumPy header is damaged");
+  Expect(layout.offset <= bytes.size() && layout.dims <= INT32_MAX, kDamagedHeader);
   const uint64_t row_bytes = std::max<uint64_t>(1, layout.dims * layout.element->byte_width());
   Expect(layout.rows <= (bytes.size() - layout.offset) / row_bytes, "it was cut short");
   Expect(layout.rows * row_bytes == bytes.size() - layout.offset, "it holds more than one array");

@@ -223,6 +223,10 @@ class SnapshotOpener {
       merged = *wider;
     }
     if (!merged && snapshot_.files_size() > 0) RefuseMissingColumn(*schema_, name, schema_url_);
+    if (index == 0 && snapshot_.has_ids() && IsUuid(*declared->type()) &&
+        merged->type()->Equals(PlainType(declared->type()))) {
+      return merged->WithType(declared->type());
+    }
     // A column of nothing but nulls has no type, and a result needs one.
     return merged && merged->type()->id() != arrow::Type::NA ? merged : arrow::field(name, arrow::utf8());
   }

@@ -1,9 +1,11 @@
 #include "table/parquet_writer.h"
 
+#include <arrow/array/concatenate.h>
 #include <arrow/compute/cast.h>
 #include <arrow/io/memory.h>
 #include <arrow/record_batch.h>
 #include <arrow/util/byte_size.h>
+#include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/writer.h>
 #include <parquet/file_reader.h>
 #include <parquet/file_writer.h>
@@ -16,6 +18,7 @@
 #include "base/arrow_status.h"
 #include "base/huge_pages.h"
 #include "table/file/file_errors.h"
+#include "table/file/types.h"
 #include "table/parquet/column_chunk.h"
 #include "table/parquet/parquet_file.h"
 #include "table/parquet/vector_writer.h"
@@ -63,23 +66,63 @@ std::shared_ptr<parquet::WriterProperties> Properties(const arrow::Schema& schem
   return properties.build();
 }
 
+// Consecutive rows of a batch.
+struct RowGroup {
+  int64_t first;
+  int64_t rows;
+};
+
+// Rows may differ widely in size, and a group's columns must fit types with 32-bit offsets.
+void CutRowGroups(const arrow::RecordBatch& batch, RowGroup whole, uint64_t most_bytes,
+                  std::vector<RowGroup>& groups) {
+  if (whole.rows == 0) return;
+  const uint64_t bytes = Unwrap(arrow::util::ReferencedBufferSize(*batch.Slice(whole.first, whole.rows)));
+  if (bytes <= most_bytes || whole.rows == 1) return groups.push_back(whole);
+  const int64_t step = DivideUp(whole.rows, 1 + bytes / kRowGroupBytes);
+  for (int64_t done = 0; done < whole.rows; done += step) {
+    CutRowGroups(batch, {whole.first + done, std::min(step, whole.rows - done)}, 2 * kRowGroupBytes, groups);
+  }
+}
+
+std::shared_ptr<arrow::Array> Narrow(std::shared_ptr<arrow::Array> values, const arrow::Field& field) {
+  if (values->type()->Equals(field.type())) return values;
+  // Arrow narrows offsets as they stand, so a slice is first copied to begin at zero.
+  if (!arrow::is_fixed_width(values->type_id())) values = Unwrap(arrow::Concatenate({values}));
+  auto narrow = arrow::compute::Cast(*values, field.type());
+  if (!narrow.status().IsInvalid()) return Unwrap(std::move(narrow));
+  throw Error(ErrorKind::kInput,
+              std::format("cannot write column '{}': {}", field.name(), narrow.status().message()),
+              "Delta holds timestamps to the microsecond: round the column, or leave it out");
+}
+
+// Whether Parquet would hold a null for some fixed-size list, which Arrow's reader refuses.
+bool HasNullFixedList(const arrow::ArrayData& column, bool in_null = false) {
+  in_null = in_null || column.GetNullCount() > 0;
+  if (in_null && column.type->id() == arrow::Type::FIXED_SIZE_LIST) return true;
+  return std::ranges::any_of(column.child_data, [&](const auto& child) {
+    return HasNullFixedList(*child, in_null && column.type->id() == arrow::Type::STRUCT);
+  });
+}
+
+// The same Parquet columns, which Arrow reads even with nulls.
+std::shared_ptr<arrow::Schema> WithoutFixedLists(const arrow::Schema& schema) {
+  arrow::FieldVector fields = schema.fields();
+  for (auto& field : fields) field = field->WithType(table::WithoutFixedLists(field->type()));
+  return arrow::schema(std::move(fields));
+}
+
 std::string EncodeWithArrow(const arrow::ArrayVector& columns, const arrow::Schema& schema,
-                            int64_t group_rows, uint64_t expected_bytes, const std::string& recurring = "") {
+                            const std::vector<RowGroup>& groups, uint64_t expected_bytes,
+                            const std::string& recurring = "") {
   const auto out = std::make_shared<StringOutput>(expected_bytes);
   const auto writer = Unwrap(parquet::arrow::FileWriter::Open(
       schema, arrow::default_memory_pool(), out, Properties(schema, recurring),
       parquet::ArrowWriterProperties::Builder().store_schema()->build()));
-  for (int64_t first = 0; !columns.empty() && first < columns[0]->length(); first += group_rows) {
+  for (size_t group = 0; !columns.empty() && group < groups.size(); ++group) {
     Check(writer->NewRowGroup());
     for (int i = 0; i < schema.num_fields(); ++i) {
-      auto piece = arrow::compute::Cast(*columns[i]->Slice(first, group_rows), schema.field(i)->type());
-      if (piece.status().IsInvalid()) {
-        throw Error(
-            ErrorKind::kInput,
-            std::format("cannot write column '{}': {}", schema.field(i)->name(), piece.status().message()),
-            "Delta holds timestamps to the microsecond: round the column, or leave it out");
-      }
-      Check(writer->WriteColumnChunk(*Unwrap(std::move(piece))));
+      Check(writer->WriteColumnChunk(
+          *Narrow(columns[i]->Slice(groups[group].first, groups[group].rows), *schema.field(i))));
     }
   }
   Check(writer->Close());
@@ -95,10 +138,16 @@ std::shared_ptr<parquet::FileMetaData> FooterOf(const std::string& file) {
 class NewFooter {
  public:
   explicit NewFooter(const arrow::Schema& schema)
-      : blank_(FooterOf(EncodeWithArrow({}, schema, 0, 0))),
+      : blank_(FooterOf(EncodeWithArrow({}, schema, {}, 0))),
+        types_(blank_->key_value_metadata()),
         builder_(parquet::FileMetaDataBuilder::Make(blank_->schema(), Properties(schema))) {}
 
   const parquet::SchemaDescriptor& schema() const { return *blank_->schema(); }
+
+  // A part whose types differ was written WithoutFixedLists, and so the whole must be.
+  void AdoptTypesOf(const parquet::FileMetaData& part) {
+    if (!part.key_value_metadata()->Equals(*blank_->key_value_metadata())) types_ = part.key_value_metadata();
+  }
 
   void StartGroup(int64_t rows) {
     FinishGroup();
@@ -127,7 +176,7 @@ class NewFooter {
   std::string Finish() {
     FinishGroup();
     StringOutput out(0);
-    parquet::WriteFileMetaData(*builder_->Finish(blank_->key_value_metadata()), &out);
+    parquet::WriteFileMetaData(*builder_->Finish(types_), &out);
     return std::move(out.bytes);
   }
 
@@ -137,6 +186,7 @@ class NewFooter {
   }
 
   std::shared_ptr<parquet::FileMetaData> blank_;
+  std::shared_ptr<const arrow::KeyValueMetadata> types_;
   std::unique_ptr<parquet::FileMetaDataBuilder> builder_;
   parquet::RowGroupMetaDataBuilder* group_ = nullptr;
 };
@@ -181,11 +231,15 @@ void CopyPieces(std::span<const Piece> pieces, Upload& upload, Pool& pool) {
 
 }  // namespace
 
-std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& schema,
+std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& declared,
                           const std::string& recurring) {
+  const bool has_null_fixed_list =
+      std::ranges::any_of(batch.column_data(), [](const auto& column) { return HasNullFixedList(*column); });
+  const auto schema = has_null_fixed_list ? WithoutFixedLists(*declared) : declared;
   const uint64_t bytes = Unwrap(arrow::util::ReferencedBufferSize(batch));
   const uint64_t expected_bytes = bytes + bytes / 16 + 4096;
-  const int64_t group_rows = DivideUp(batch.num_rows(), 1 + bytes / kRowGroupBytes);
+  std::vector<RowGroup> groups;
+  CutRowGroups(batch, {0, batch.num_rows()}, kRowGroupBytes, groups);
   const auto is_dense = [&](int i) {
     return table::IsDenseVectors(*batch.column(i), *schema->field(i)->type());
   };
@@ -197,23 +251,24 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
     fields.push_back(schema->field(i));
   }
   if (fields.size() == schema->fields().size())
-    return EncodeWithArrow(columns, *schema, group_rows, expected_bytes, recurring);
+    return EncodeWithArrow(columns, *schema, groups, expected_bytes, recurring);
 
   // Arrow encodes the other columns as a file of their own, whose chunks are then set among the vectors.
-  const std::string others = EncodeWithArrow(columns, arrow::Schema(fields), group_rows, 0, recurring);
+  const std::string others = EncodeWithArrow(columns, arrow::Schema(fields), groups, 0, recurring);
   const auto others_footer = FooterOf(others);
   NewFooter footer(*schema);
   const auto out = std::make_shared<StringOutput>(expected_bytes);
   out->bytes = kMagic;
-  for (int64_t first = 0; first < batch.num_rows(); first += group_rows) {
-    footer.StartGroup(std::min(group_rows, batch.num_rows() - first));
+  for (size_t group = 0; group < groups.size(); ++group) {
+    const auto [first, rows] = groups[group];
+    footer.StartGroup(rows);
     for (int leaf = 0, other_leaf = 0; leaf < footer.schema().num_columns(); ++leaf) {
       const int field = footer.schema().group_node()->FieldIndex(*footer.schema().GetColumnRoot(leaf));
       if (is_dense(field)) {
-        table::WriteDenseVectors(*batch.column(field)->Slice(first, group_rows), out, footer.NextChunk());
+        table::WriteDenseVectors(*batch.column(field)->Slice(first, rows), out, footer.NextChunk());
         continue;
       }
-      const auto chunk = others_footer->RowGroup(first / group_rows)->ColumnChunk(other_leaf++);
+      const auto chunk = others_footer->RowGroup(group)->ColumnChunk(other_leaf++);
       footer.AddMoved(*chunk, out->bytes.size() - table::ChunkStart(*chunk));
       out->bytes.append(others, table::ChunkStart(*chunk), chunk->total_compressed_size());
     }
@@ -234,6 +289,7 @@ void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
     pool.ParallelFor(open.size(), [&](size_t i) { open[i] = OpenPart(store, parts[first + i]); });
     std::vector<Piece> pieces;
     for (const auto& part : open) {
+      footer.AdoptTypesOf(*part->footer);
       for (int index = 0; index < part->footer->num_row_groups(); ++index) {
         const auto group = part->footer->RowGroup(index);
         footer.StartGroup(group->num_rows());

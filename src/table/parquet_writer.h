@@ -13,9 +13,10 @@
 
 namespace nearjoin {
 
-// The bytes of one file with `schema`. The batch's columns match its fields by place, and are cast to them.
-// The column named `recurring`, if any, gets a dictionary for as long as it has few values.
-std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& schema,
+// The bytes of one file with the `declared` schema. The batch's columns match its fields by place, and are
+// cast to them. If a fixed-size list is null, all such lists become ordinary ones, since pyarrow could not
+// read it. The column named `recurring`, if any, gets a dictionary for as long as it has few values.
+std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& declared,
                           const std::string& recurring = "");
 
 // Replaces `url` atomically with the rows of `parts`, in order, in bounded memory.

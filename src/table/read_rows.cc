@@ -53,6 +53,7 @@ class RangeReader {
         attributes_(AttributeSchema(snapshot)->fields()),
         pieces_(attributes_.size()),
         row_bytes_(Matrix{.dims = snapshot.dims(), .is_double = snapshot.is_double()}.row_bytes()) {
+    for (auto& attribute : attributes_) attribute = attribute->WithType(HeldType(attribute->type()));
     attributes_[0] = attributes_[0]->WithType(HeldIdType(*attributes_[0], snapshot.spec().url()));
     const uint64_t end = range.first() + range.count();
     std::vector<const DataFile*> files;

@@ -15,8 +15,8 @@ struct Rows {
   enum Column {
     kVector,    // fixed_size_list of float32 or float64
     kPosition,  // uint64
-    kId,        // int64, uint64 (only if stored so) or large_utf8
-    kOthers,    // TableSpec::columns, typed as in AttributeSchema, start here
+    kId,        // int64, uint64 (only if stored so), decimal128, large_utf8 or large_binary
+    kOthers,    // TableSpec::columns start here, each in the table::HeldType of its type in AttributeSchema
   };
 
   std::shared_ptr<arrow::RecordBatch> batch;

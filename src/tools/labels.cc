@@ -2,8 +2,8 @@
 
 #include <arrow/compute/cast.h>
 #include <arrow/scalar.h>
-
-#include <format>
+#include <arrow/util/decimal.h>
+#include <arrow/util/string.h>
 
 #include "base/arrow_status.h"
 #include "base/hash.h"
@@ -13,24 +13,39 @@ namespace nearjoin::tools {
 namespace {
 
 std::optional<std::string_view> TextAt(const arrow::Array& ids, int64_t row) {
-  if (ids.type_id() != arrow::Type::LARGE_STRING) return std::nullopt;
-  return static_cast<const arrow::LargeStringArray&>(ids).GetView(row);
+  if (!arrow::is_large_binary_like(ids.type_id())) return std::nullopt;
+  return static_cast<const arrow::LargeBinaryArray&>(ids).GetView(row);
 }
 
 }  // namespace
 
 Id Id::At(const arrow::Array& ids, int64_t row) {
-  if (const auto text = TextAt(ids, row)) return {.text = std::string(*text)};
+  if (const auto text = TextAt(ids, row)) {
+    return {.text = std::string(*text), .is_binary = ids.type_id() == arrow::Type::LARGE_BINARY};
+  }
+  if (ids.type_id() == arrow::Type::DECIMAL128) {
+    const arrow::Decimal128 value(static_cast<const arrow::Decimal128Array&>(ids).GetValue(row));
+    return {.number = __int128{value.high_bits()} << 64 | value.low_bits(),
+            .scale = static_cast<const arrow::DecimalType&>(*ids.type()).scale()};
+  }
   if (ids.type_id() == arrow::Type::UINT64) return {.number = ids.data()->GetValues<uint64_t>(1)[row]};
   return {.number = ids.data()->GetValues<int64_t>(1)[row]};
 }
 
 uint64_t Id::TagAt(const arrow::Array& ids, int64_t row) {
-  const auto text = TextAt(ids, row);
-  return text ? Hash(*text) : ids.data()->GetValues<uint64_t>(1)[row];
+  if (const auto text = TextAt(ids, row)) return Hash(*text);
+  if (ids.type_id() != arrow::Type::DECIMAL128) return ids.data()->GetValues<uint64_t>(1)[row];
+  // A decimal that an integer could hold has that integer's tag.
+  const __int128 number = At(ids, row).number;
+  const auto low = static_cast<uint64_t>(number);
+  return number >= INT64_MIN && number <= INT64_MAX ? low
+                                                    : Hash(Hash(low) + static_cast<uint64_t>(number >> 64));
 }
 
-std::string Id::ToString() const { return text ? table::Quote(*text) : std::format("{}", number); }
+std::string Id::ToString() const {
+  if (text) return is_binary ? arrow::HexEncode(*text) : table::Quote(*text);
+  return arrow::Decimal128(static_cast<int64_t>(number >> 64), static_cast<uint64_t>(number)).ToString(scale);
+}
 
 std::vector<uint64_t> KeysOf(const Rows& rows, int columns) {
   std::vector<uint64_t> keys(rows.size(), kNullKey + 1);

@@ -13,10 +13,12 @@
 
 namespace nearjoin::tools {
 
-// An integer or a string.
+// A number, a string or bytes.
 struct Id {
-  __int128 number = 0;
+  __int128 number = 0;  // Of a decimal, its digits.
   std::optional<std::string> text;
+  int32_t scale = 0;
+  bool is_binary = false;
 
   // `ids` has a type of Rows::kId.
   static Id At(const arrow::Array& ids, int64_t row);

@@ -15,6 +15,7 @@
 #include "base/arrow_status.h"
 #include "base/hash.h"
 #include "plan/spec.h"
+#include "table/file/columns.h"
 #include "table/snapshot.h"
 #include "tools/brute_force.h"
 #include "tools/result_reader.h"
@@ -104,9 +105,10 @@ class Verifier {
   }
 
   void ForEachRange(const Snapshot& table, const std::function<void(const Rows&)>& visit) const {
-    const uint64_t row_bytes = (table.dims() + 1) * sizeof(float);
+    const uint64_t row_bytes =
+        (table.dims() + 1) * sizeof(float) + table.attribute_bytes() / (table.rows() + 1);
     const auto ranges =
-        CutRanges(table, std::min(kRangeBytes / row_bytes, 1000 + table.rows() / pool_.width()));
+        CutRanges(table, std::min(1 + kRangeBytes / row_bytes, 1000 + table.rows() / pool_.width()));
     pool_.ParallelFor(ranges.size(),
                       [&](size_t i) { visit(Read(table, ranges[i].first(), ranges[i].count())); });
   }
@@ -132,9 +134,10 @@ class Verifier {
       names.push_back("base_" + AttributeSchema(base_)->field(i)->name());
     }
     const arrow::Schema& schema = result_.schema();
+    // Delta holds the widest unsigned integers as decimals.
     const auto ids_agree = [&](ResultColumn column, const Snapshot& table) {
-      return arrow::is_string(*schema.field(column)->type()) ==
-             arrow::is_string(*AttributeSchema(table)->field(0)->type());
+      return table::CanBeId(schema.field(column)->type()) &&
+             table::AreComparableIds(*schema.field(column), *AttributeSchema(table)->field(0));
     };
     if (schema.field_names() == names && schema.field(kRank)->type()->Equals(arrow::int32()) &&
         schema.field(kScore)->type()->Equals(arrow::float64()) && ids_agree(kQueryId, queries_) &&
@@ -150,7 +153,7 @@ class Verifier {
   arrow::ArrayVector Carried(const Rows& rows, int result_column, int count) const {
     arrow::ArrayVector columns(count);
     for (int i = 0; i < count; ++i) {
-      const auto& type = result_.schema().field(result_column + i)->type();
+      const auto type = table::HeldType(result_.schema().field(result_column + i)->type());
       columns[i] = Unwrap(arrow::compute::Cast(*rows.batch->column(Rows::kOthers + i), type));
     }
     return columns;
@@ -205,7 +208,9 @@ class Verifier {
     const auto base_ids = Unwrap(arrow::compute::Cast(*batch.column(kBaseId), base_id_type_));
     const auto ranks = std::static_pointer_cast<arrow::Int32Array>(batch.column(kRank));
     const auto scores = std::static_pointer_cast<arrow::DoubleArray>(batch.column(kScore));
-    const auto& columns = batch.columns();
+    arrow::ArrayVector columns = batch.columns();
+    for (auto& column : std::span(columns).subspan(kCarried))
+      column = table::Conform(*column, table::HeldType(column->type()));
     const arrow::ArrayVector query_values(columns.begin() + kCarried, columns.begin() + FirstBaseColumn());
     const arrow::ArrayVector base_values(columns.begin() + FirstBaseColumn(), columns.end());
 

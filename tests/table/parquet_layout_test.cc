@@ -7,6 +7,7 @@
 
 #include "base/arithmetic.h"
 #include "support/tables.h"
+#include "table/file/types.h"
 
 namespace nearjoin {
 namespace {
@@ -68,11 +69,12 @@ class ParquetLayout : public TableTest {
     ASSERT_EQ(skipped.size(), count - positions.size());
     ASSERT_TRUE(VectorsOf(rows) == vectors);
     const auto& ids = static_cast<const arrow::LargeStringArray&>(*rows.batch->column(Rows::kId));
-    for (size_t i = 0; i < positions.size(); ++i) {
-      ASSERT_EQ(ids.GetView(i), std::to_string(positions[i]));
-      for (int other = 0; other < spec.columns_size(); ++other) {
-        ASSERT_TRUE(rows.batch->column(Rows::kOthers + other)
-                        ->RangeEquals(i, i + 1, positions[i], columns[2 + other].second));
+    for (size_t i = 0; i < positions.size(); ++i) ASSERT_EQ(ids.GetView(i), std::to_string(positions[i]));
+    for (int other = 0; other < spec.columns_size(); ++other) {
+      const ArrayPtr& written = columns[2 + other].second;
+      const ArrayPtr held = Unwrap(arrow::compute::Cast(*written, table::HeldType(written->type())));
+      for (size_t i = 0; i < positions.size(); ++i) {
+        ASSERT_TRUE(rows.batch->column(Rows::kOthers + other)->RangeEquals(i, i + 1, positions[i], held));
       }
     }
   }

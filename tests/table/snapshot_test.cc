@@ -54,7 +54,7 @@ TEST_F(Snapshots, HivePartitionsAreColumns) {
   spec.add_columns("ZIP");
   spec.add_columns("year");
   const Rows rows = ReadAll();
-  EXPECT_THAT(rows.batch->column(Rows::kOthers), Holds(Json(arrow::utf8(), R"(["007", "a/b"])")));
+  EXPECT_THAT(rows.batch->column(Rows::kOthers), Holds(Json(arrow::large_utf8(), R"(["007", "a/b"])")));
   EXPECT_THAT(rows.batch->column(Rows::kOthers + 1), Holds(Ids("[2026, null]")));
 }
 
@@ -131,7 +131,7 @@ TEST_F(Snapshots, FilesMayDifferInOrderAndWidth) {
   const Rows rows = ReadAll();
   EXPECT_EQ(VectorsOf(rows), (Vectors{{-1, 2}, {0.1, 4}}));
   EXPECT_THAT(rows.batch->column(Rows::kId), Holds(Ids("[1, 5000000000]")));
-  EXPECT_THAT(rows.batch->column(Rows::kOthers), Holds(Json(arrow::utf8(), R"([null, "x"])")));
+  EXPECT_THAT(rows.batch->column(Rows::kOthers), Holds(Json(arrow::large_utf8(), R"([null, "x"])")));
   EXPECT_EQ(VectorsOf({rows.batch->Slice(1)}), (Vectors{{0.1, 4}}));
 
   Put("2", {{"id", Json(arrow::utf8(), R"(["a"])")}, {"vector", Floats("[[1, 2]]")}});
@@ -174,15 +174,15 @@ TEST_F(Snapshots, TooManyDimsAreRefusedAtOnce) {
   EXPECT_THAT(Refusal([&] { Open(); }, ErrorKind::kUsage), HasSubstr("8193 dims, and the limit is 8192"));
 }
 
-TEST_F(Snapshots, SparkVectorsMustBeDense) {
+TEST_F(Snapshots, SparkVectorsMayBeDenseOrSparse) {
   const auto type = arrow::struct_({{"type", arrow::int8()},
                                     {"size", arrow::int32()},
                                     {"indices", arrow::list(arrow::int32())},
                                     {"values", arrow::list(arrow::float64())}});
   Put("0", {{"features", Json(type, "[[1, null, null, [1, 2]], [1, null, null, [3, 4]]]")}});
   EXPECT_EQ(VectorsOf(ReadAll()), (Vectors{{1, 2}, {3, 4}}));
-  Put("0", {{"features", Json(type, "[[0, 9, [4], [1]], [0, 9, [7], [1]]]")}});
-  EXPECT_THAT(Refusal(), HasSubstr("sparse"));
+  Put("0", {{"features", Json(type, "[[0, 3, [0], [4]], [0, 3, [2], [7]]]")}});
+  EXPECT_EQ(VectorsOf(ReadAll()), (Vectors{{4, 0, 0}, {0, 0, 7}}));
 }
 
 TEST_F(Snapshots, AnUnreadableFileIsNeverSkipped) {

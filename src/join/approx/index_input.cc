@@ -149,8 +149,8 @@ Rows IndexReader::Read(Store& store, const RowRange& range) const {
   if (!plan_.base().has_ids()) columns.push_back(Unwrap(positions->View(arrow::int64())));
   for (const auto& field : WantedAttributes(plan_)) {
     const bool is_id = columns.size() == Rows::kId;
-    columns.push_back(Cast(stored->column(next++),
-                           is_id ? table::HeldIdType(*field, plan_.spec().index()) : field->type()));
+    columns.push_back(Cast(stored->column(next++), is_id ? table::HeldIdType(*field, plan_.spec().index())
+                                                         : table::HeldType(field->type())));
   }
   columns.push_back(lists);
   return {ToBatch(std::move(columns))};

@@ -1,12 +1,12 @@
 #include "table/file/columns.h"
 
 #include <arrow/array.h>
-#include <arrow/compute/cast.h>
-#include <arrow/extension_type.h>
+#include <arrow/scalar.h>
 #include <arrow/util/string.h>
 
 #include <algorithm>
 #include <format>
+#include <regex>
 
 #include "table/file/file_errors.h"
 #include "table/file/vector_sink.h"
@@ -18,6 +18,7 @@ using arrow::Type;
 using arrow::internal::AsciiEqualsCaseInsensitive;
 
 constexpr size_t kMostNamed = 8;
+constexpr size_t kMostNameBytes = 256;  // std::regex recurses on long text.
 
 template <typename Predicate>
 arrow::FieldVector Select(const arrow::Schema& schema, const Predicate& wanted) {
@@ -35,55 +36,64 @@ std::string Names(const arrow::FieldVector& fields) {
                                     : names;
 }
 
-TypePtr Simplify(const TypePtr& type, bool keep_dictionaries) {
-  arrow::FieldVector children;
-  for (const auto& child : type->fields()) {
-    children.push_back(arrow::field(child->name(), Simplify(child->type(), keep_dictionaries)));
-  }
-  switch (type->id()) {
-    case Type::DICTIONARY: {
-      const auto& dictionary = static_cast<const arrow::DictionaryType&>(*type);
-      const TypePtr values = Simplify(dictionary.value_type(), keep_dictionaries);
-      return keep_dictionaries ? arrow::dictionary(dictionary.index_type(), values) : values;
-    }
-    case Type::EXTENSION:
-      return Simplify(static_cast<const arrow::ExtensionType&>(*type).storage_type(), keep_dictionaries);
-    case Type::STRING_VIEW:
-      return arrow::large_utf8();
-    case Type::BINARY_VIEW:
-      return arrow::large_binary();
-    case Type::LIST:
-      return arrow::list(children[0]->type());
-    case Type::LARGE_LIST:
-      return arrow::large_list(children[0]->type());
-    case Type::FIXED_SIZE_LIST:
-      return arrow::fixed_size_list(children[0]->type(),
-                                    static_cast<const arrow::FixedSizeListType&>(*type).list_size());
-    case Type::MAP:
-      return arrow::map(children[0]->type()->field(0)->type(), children[0]->type()->field(1)->type());
-    case Type::STRUCT:
-      return arrow::struct_(children);
-    default:
-      return type;
-  }
-}
+// What a column's vectors are made of, and whether they have shape (1, d).
+struct VectorType {
+  Type::type element;
+  bool is_nested;
+};
 
-std::optional<Type::type> ElementOf(const arrow::Field& column) {
+std::optional<VectorType> VectorTypeOf(const arrow::Field& column) {
   TypePtr type = PlainType(column.type());
-  if (IsSparkVector(*type)) type = type->fields().back()->type();
+  const bool is_spark = IsSparkVector(*type);
+  if (is_spark) type = type->fields().back()->type();
   if (!arrow::is_list(type->id())) return std::nullopt;
-  const Type::type element = type->field(0)->type()->id();
-  return IsVectorElement(element) ? std::optional(element) : std::nullopt;
+  type = type->field(0)->type();
+  const bool is_nested = !is_spark && arrow::is_list(type->id());
+  if (is_nested) type = type->field(0)->type();
+  return IsVectorElement(type->id()) ? std::optional(VectorType{type->id(), is_nested}) : std::nullopt;
 }
 
-// Lists of wide integers are more often tokens or keys, so they count only where nothing else does.
+// Nested lists and wide integers are more often shapes, tokens or keys, so they count only where nothing else
+// does.
 arrow::FieldVector VectorColumns(const arrow::Schema& schema) {
-  const arrow::FieldVector usual = Select(schema, [](const arrow::Field& column) {
-    const auto element = ElementOf(column);
-    return element && (arrow::is_floating(*element) || arrow::bit_width(*element) == 8);
+  const auto rank = [](const arrow::Field& column) {
+    const auto type = VectorTypeOf(column);
+    if (!type) return 0;
+    if (!arrow::is_floating(type->element) && arrow::bit_width(type->element) > 8) return 1;
+    return type->is_nested ? 2 : 3;
+  };
+  int best = 1;
+  for (const auto& column : schema.fields()) best = std::max(best, rank(*column));
+  return Select(schema, [&](const arrow::Field& column) { return rank(column) == best; });
+}
+
+bool HoldsFloatList(const arrow::DataType& type) {
+  if (arrow::is_list(type.id()) && arrow::is_floating(type.field(0)->type()->id())) return true;
+  return std::ranges::any_of(type.fields(), [](const auto& child) { return HoldsFloatList(*child->type()); });
+}
+
+bool NameMatches(const arrow::Field& column, const std::regex& pattern) {
+  return std::regex_search(arrow::internal::AsciiToLower(column.name()).substr(0, kMostNameBytes), pattern);
+}
+
+// The other columns that the user may have meant, in whatever form they are.
+arrow::FieldVector RivalsOf(const arrow::Field& chosen, const arrow::Schema& schema) {
+  static const std::regex kMentionsVectors("embed|(^|[^a-z])emb|vec|feature");
+  static const std::regex kNamesVectors("(embed|embedding|(^|[^a-z])emb|vec|vector)s?$");
+  const bool is_likely = NameMatches(chosen, kMentionsVectors);
+  const bool is_integers = !HoldsFloatList(*PlainType(chosen.type()));
+  return Select(schema, [&](const arrow::Field& column) {
+    const TypePtr type = PlainType(column.type());
+    if (&column == &chosen || arrow::is_primitive(type->id())) return false;
+    if (NameMatches(column, kNamesVectors) || (is_integers && HoldsFloatList(*type))) return true;
+    return !is_likely && (NameMatches(column, kMentionsVectors) || HoldsFloatList(*type) ||
+                          (is_integers && VectorTypeOf(column)));
   });
-  return usual.empty() ? Select(schema, [](const auto& column) { return ElementOf(column).has_value(); })
-                       : usual;
+}
+
+bool IsNamedAsSomethingElse(const arrow::Field& column) {
+  static const std::regex kOtherLists("(^|[^a-z])(b?box(es)?|masks?|ids|tokens|labels|coord(inate)?s)$");
+  return NameMatches(column, kOtherLists);
 }
 
 Error WrongType(const arrow::Field& column, const std::string& url, std::string_view expected,
@@ -114,25 +124,8 @@ int FindColumn(const arrow::Schema& schema, const std::string& name, const std::
   return found.empty() ? -1 : schema.GetFieldIndex(found[0]->name());
 }
 
-TypePtr PlainType(const TypePtr& type) { return Simplify(type, /*keep_dictionaries=*/false); }
-
-std::shared_ptr<arrow::Array> Conform(const arrow::Array& stored, const TypePtr& plain_type) {
-  Expect(stored.ValidateFull());
-  // In two steps, since Arrow cannot decode a dictionary of views.
-  const auto without_views =
-      Expect(arrow::compute::Cast(stored, Simplify(stored.type(), /*keep_dictionaries=*/true)));
-  return Expect(arrow::compute::Cast(*without_views, plain_type));
-}
-
-bool IsSparkVector(const arrow::DataType& type) {
-  constexpr std::array kNames{"type", "size", "indices", "values"};
-  return type.id() == Type::STRUCT &&
-         std::ranges::equal(type.fields(), kNames, {}, [](const auto& field) { return field->name(); }) &&
-         type.field(0)->type()->id() == Type::INT8;
-}
-
 Type::type VectorElement(const arrow::Field& column, const std::string& url) {
-  if (const auto element = ElementOf(column)) return *element;
+  if (const auto type = VectorTypeOf(column)) return type->element;
   throw WrongType(column, url, "a vector is a list of floats or integers",
                   arrow::is_base_binary_like(PlainType(column.type())->id())
                       ? "parse each value into a list of float32 first"
@@ -140,18 +133,41 @@ Type::type VectorElement(const arrow::Field& column, const std::string& url) {
 }
 
 bool CanBeId(const TypePtr& type) {
-  const Type::type id = PlainType(type)->id();
-  return arrow::is_integer(id) || arrow::is_string(id);
+  const TypePtr plain = PlainType(type);
+  if (!arrow::is_decimal(plain->id())) {
+    return arrow::is_integer(plain->id()) || arrow::is_base_binary_like(plain->id()) ||
+           plain->id() == Type::FIXED_SIZE_BINARY;
+  }
+  return static_cast<const arrow::DecimalType&>(*plain).precision() <= arrow::Decimal128Type::kMaxPrecision;
 }
 
 TypePtr HeldIdType(const arrow::Field& column, const std::string& url) {
   if (!CanBeId(column.type())) {
-    throw WrongType(column, url, "ids are integers or strings",
+    throw WrongType(column, url,
+                    "ids are integers or strings, or else UUIDs, bytes or decimals of up to 38 digits",
                     "cast it, name another column with --id-column, or pass --row-ids");
   }
-  const Type::type id = PlainType(column.type())->id();
-  if (arrow::is_string(id)) return arrow::large_utf8();
-  return id == Type::UINT64 ? arrow::uint64() : arrow::int64();
+  const TypePtr plain = PlainType(column.type());
+  if (arrow::is_integer(plain->id())) return plain->id() == Type::UINT64 ? arrow::uint64() : arrow::int64();
+  if (arrow::is_decimal(plain->id())) {
+    return arrow::decimal128(arrow::Decimal128Type::kMaxPrecision,
+                             static_cast<const arrow::DecimalType&>(*plain).scale());
+  }
+  return arrow::is_string(plain->id()) ? arrow::large_utf8() : arrow::large_binary();
+}
+
+std::string IdText(const arrow::Array& ids, int64_t row) {
+  if (ids.type_id() != Type::LARGE_BINARY) return Expect(ids.GetScalar(row))->ToString();
+  return arrow::internal::AsciiToLower(
+      arrow::HexEncode(static_cast<const arrow::LargeBinaryArray&>(ids).GetView(row)));
+}
+
+bool AreComparableIds(const arrow::Field& a, const arrow::Field& b) {
+  const auto kind = [](const arrow::Field& column) {
+    const TypePtr held = HeldIdType(column, "a table");
+    return arrow::is_integer(held->id()) ? arrow::decimal128(arrow::Decimal128Type::kMaxPrecision, 0) : held;
+  };
+  return kind(a)->Equals(kind(b));
 }
 
 std::string ChooseVectorColumn(const arrow::Schema& schema, const TableSpec& spec, const std::string& url) {
@@ -159,7 +175,12 @@ std::string ChooseVectorColumn(const arrow::Schema& schema, const TableSpec& spe
   const std::string name = named ? spec.vector_column() : "vector";
   if (const int column = FindColumn(schema, name, url); column >= 0) return schema.field(column)->name();
   const arrow::FieldVector likely = VectorColumns(schema);
-  if (likely.size() == 1 && !named) return likely[0]->name();
+  if (likely.size() == 1 && !named) {
+    arrow::FieldVector choices = RivalsOf(*likely[0], schema);
+    if (choices.empty() && !IsNamedAsSomethingElse(*likely[0])) return likely[0]->name();
+    choices.push_back(likely[0]);
+    throw NoColumn(name, url, "pass --vector-column with one of " + Names(choices));
+  }
   if (!likely.empty()) throw NoColumn(name, url, "pass --vector-column with one of " + Names(likely));
   throw NoColumn(name, url,
                  std::format("put each vector in one column, as a list of floats; none of {} is one",

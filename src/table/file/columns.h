@@ -7,24 +7,14 @@
 #include <optional>
 #include <string>
 
+#include "table/file/types.h"
 #include "table/snapshot.pb.h"
 
 namespace nearjoin::table {
 
-using TypePtr = std::shared_ptr<arrow::DataType>;
-
 // The column of that name, or else of that name in another letter case; -1 if there is none.
 // Throws kInput, naming `url`, if there are several.
 int FindColumn(const arrow::Schema& schema, const std::string& name, const std::string& url);
-
-// The same values without dictionaries, views or extensions, at any depth.
-TypePtr PlainType(const TypePtr& type);
-
-// Checks an array from a file, and gives its values in a plain type.
-std::shared_ptr<arrow::Array> Conform(const arrow::Array& stored, const TypePtr& plain_type);
-
-// Whether this is the struct in which Spark ML stores a vector.
-bool IsSparkVector(const arrow::DataType& type);
 
 // What the column's vectors are made of. Throws kInput if they are not vectors.
 arrow::Type::type VectorElement(const arrow::Field& column, const std::string& url);
@@ -41,5 +31,11 @@ std::optional<std::string> ChooseIdColumn(const arrow::Schema& schema, const Tab
                                       const std::string& url);
 
 bool CanBeId(const TypePtr& type);
+
+// An id of a held type as text, for a message. Bytes are given in hexadecimal.
+std::string IdText(const arrow::Array& ids, int64_t row);
+
+// Whether ids of these types can be compared: numbers of one scale, strings, or bytes.
+bool AreComparableIds(const arrow::Field& a, const arrow::Field& b);
 
 }  // namespace nearjoin::table

@@ -29,6 +29,16 @@ T Expect(arrow::Result<T> result) {
   return std::move(result).ValueUnsafe();
 }
 
+// A sound file that cannot be used. NamingFile adds which one it is.
+class Unusable : public std::runtime_error {
+ public:
+  Unusable(const std::string& cause, const char* hint) : std::runtime_error(cause), hint_(hint) {}
+  const char* hint() const { return hint_; }
+
+ private:
+  const char* hint_;
+};
+
 // Text from a file or a user, in quotes, as one line of valid UTF-8.
 std::string Quote(const std::string& text);
 
@@ -39,6 +49,8 @@ auto NamingFile(const std::string& url, const Read& read) {
     return read();
   } catch (const Error&) {
     throw;
+  } catch (const Unusable& cause) {
+    throw Error(ErrorKind::kInput, std::format("cannot read {}: {}", url, cause.what()), cause.hint());
   } catch (const std::exception& damage) {
     throw Error(ErrorKind::kInput, std::format("cannot read {}: {}", url, Quote(damage.what())),
                 "the file is damaged, or uses a feature that nearjoin lacks; write it again");

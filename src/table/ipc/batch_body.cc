@@ -1,7 +1,7 @@
 #include "table/ipc/batch_body.h"
 
 #include <arrow/extension_type.h>
-#include <arrow/util/bit_util.h>
+#include <arrow/type_traits.h>
 #include <arrow/util/bitmap_ops.h>
 #include <sys/mman.h>
 
@@ -71,7 +71,14 @@ BufferPtr BatchBody::Bits(const BufferPtr& buffer, uint64_t first, uint64_t coun
 
 BufferPtr BatchBody::Validity(const arrow::ArrayData& array, uint64_t first, uint64_t count) const {
   Expect(array.length >= 0 && first + count <= static_cast<uint64_t>(array.length), kDamaged);
-  return array.null_count == 0 || !array.buffers[0] ? nullptr : Bits(array.buffers[0], first, count);
+  if (array.null_count == 0 || StorageOf(array).id() == Type::NA) return nullptr;
+  // Whoever reads the first row checks the count of nulls for all.
+  if (first == 0) {
+    const BufferPtr all = Bits(array.buffers[0], 0, array.length);
+    Expect(array.length - arrow::internal::CountSetBits(all->data(), 0, array.length) == array.null_count,
+           "a column has more or fewer nulls than it says");
+  }
+  return Bits(array.buffers[0], first, count);
 }
 
 std::vector<int64_t> BatchBody::Offsets(const arrow::ArrayData& array, uint64_t first, uint64_t count) const {
@@ -137,48 +144,11 @@ std::shared_ptr<arrow::ArrayData> BatchBody::Cut(const arrow::ArrayData& array, 
     } else {
       cut->buffers[2] = Bytes(array.buffers[2], offsets[0], values);
     }
-  } else {
-    Expect(type == Type::NA, "a column is a union, a list view or run-end encoded");
+  } else if (type != Type::NA) {
+    throw Unusable(std::format("a column that is read has type {}", Quote(array.type->ToString())),
+                   "cast unions, list views and run-end encoded columns to plain types");
   }
   return cut;
-}
-
-void BatchBody::WriteVectors(const arrow::ArrayData& lists, uint64_t first, uint64_t count,
-                             uint64_t first_row, VectorSink& sink) const {
-  const BufferPtr present = Validity(lists, first, count);
-  const std::vector<int64_t> offsets = Offsets(lists, first, count);
-  const arrow::ArrayData& values = *lists.child_data[0];
-  const Type::type element = values.type->id();
-  const BufferPtr values_present = Validity(values, offsets[0], offsets.back() - offsets[0]);
-
-  uint64_t unwritten = 0;  // Valid rows next to each other are written at once.
-  const auto write_up_to = [&](uint64_t end) {
-    const uint64_t width = values.type->byte_width();
-    const uint64_t total = offsets[end] - offsets[unwritten];
-    const uint64_t to = (first_row + unwritten) * sink.dims();
-    if (total == 0) return;
-    if (const auto place = Locate(values.buffers[1], offsets[unwritten] * width, total * width)) {
-      sink.WriteFromFile(to, element, file_, *place, total);
-    } else {
-      sink.Write(to, element, values.buffers[1]->data() + offsets[unwritten] * width, total);
-    }
-  };
-  for (uint64_t i = 0; i < count; ++i) {
-    const int64_t length = offsets[i + 1] - offsets[i];
-    if (present && !arrow::bit_util::GetBit(present->data(), i)) {
-      sink.Reject(first_row + i, kNullVector);
-    } else if (values_present && arrow::internal::CountSetBits(values_present->data(),
-                                                               offsets[i] - offsets[0], length) != length) {
-      sink.Reject(first_row + i, kNullValue);
-    } else if (length != sink.dims() || length == 0) {
-      sink.RejectLength(first_row + i, length);
-    } else {
-      continue;
-    }
-    write_up_to(i);
-    unwritten = i + 1;
-  }
-  write_up_to(count);
 }
 
 }  // namespace nearjoin::table

@@ -7,9 +7,10 @@
 #include <arrow/array/data.h>
 
 #include <memory>
+#include <optional>
+#include <vector>
 
 #include "table/file/file_bytes.h"
-#include "table/file/vector_sink.h"
 
 namespace nearjoin::table {
 
@@ -22,14 +23,9 @@ class BatchBody {
   // Rows [first, first + count) of an array that was laid over this body, in memory.
   std::shared_ptr<arrow::ArrayData> Cut(const arrow::ArrayData& array, uint64_t first, uint64_t count) const;
 
-  // Gives the same rows of a list array to `sink`, in which the first is `first_row`.
-  void WriteVectors(const arrow::ArrayData& lists, uint64_t first, uint64_t count, uint64_t first_row,
-                    VectorSink& sink) const;
-
+ private:
   // Where each row's values begin, and the last one's end.
   std::vector<int64_t> Offsets(const arrow::ArrayData& array, uint64_t first, uint64_t count) const;
-
- private:
   // Where in the file those bytes of `buffer` are, unless they are in memory.
   std::optional<uint64_t> Locate(const BufferPtr& buffer, uint64_t offset, uint64_t count) const;
   BufferPtr Bytes(const BufferPtr& buffer, uint64_t offset, uint64_t count) const;

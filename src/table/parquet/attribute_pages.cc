@@ -7,26 +7,38 @@
 #include <parquet/column_page.h>
 #include <parquet/column_reader.h>
 #include <parquet/file_reader.h>
+#include <parquet/size_statistics.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 
+#include "base/arithmetic.h"
 #include "table/file/file_errors.h"
 
 namespace nearjoin::table {
 namespace {
 
 constexpr uint64_t kMostBatchRows = 1 << 16;
+// Rows before the wanted ones are decoded only to be dropped, so few of them are held at once.
+constexpr uint64_t kMostSkippedRows = 1024;
 
-using Chunks = std::map<int, ColumnChunk>;
+struct Chunks {
+  std::map<int, ColumnChunk> of_leaf;
+  uint64_t end_row;
+};
 
 // Hands Arrow a chunk's pages from the cursor on, and the dictionary only if one of them needs it.
 class CursorPages : public parquet::PageReader {
  public:
-  explicit CursorPages(ColumnChunk& chunk) : chunk_(chunk) {}
+  // Of a column that is not in a list, it gives no page that begins at or after `end_row`.
+  CursorPages(ColumnChunk& chunk, uint64_t end_row) : chunk_(chunk), end_row_(end_row) {}
 
   std::shared_ptr<parquet::Page> NextPage() override {
-    if (gave_page_) at_end_ = at_end_ || !chunk_.Next();
+    if (gave_page_ && !at_end_) {
+      const bool is_flat = chunk_.column().max_repetition_level() == 0;
+      at_end_ = (is_flat && chunk_.before() + chunk_.header().values >= end_row_) || !chunk_.Next();
+    }
     if (at_end_) return nullptr;
     const PageHeader& header = chunk_.header();
     gave_page_ = gave_dictionary_ || !header.uses_dictionary();
@@ -50,6 +62,7 @@ class CursorPages : public parquet::PageReader {
 
  private:
   ColumnChunk& chunk_;
+  uint64_t end_row_;
   bool gave_page_ = false;
   bool gave_dictionary_ = false;
   bool at_end_ = false;
@@ -61,7 +74,7 @@ class CursorRowGroup : public parquet::RowGroupReader::Contents {
       : metadata_(std::move(metadata)), chunks_(chunks) {}
 
   std::unique_ptr<parquet::PageReader> GetColumnPageReader(int leaf) override {
-    return std::make_unique<CursorPages>(chunks_.at(leaf));
+    return std::make_unique<CursorPages>(chunks_.of_leaf.at(leaf), chunks_.end_row);
   }
   const parquet::RowGroupMetaData* metadata() const override { return metadata_.get(); }
   const parquet::ReaderProperties* properties() const override { return &properties_; }
@@ -93,6 +106,24 @@ class CursorFile : public parquet::ParquetFileReader::Contents {
   Chunks& chunks_;
 };
 
+// One row group's footer without the writer's Arrow schema, which would impose 32-bit offsets, and
+// fixed-size lists in which Arrow cannot read a null.
+std::shared_ptr<parquet::FileMetaData> BareFooter(const parquet::FileMetaData& metadata, int row_group) {
+  std::shared_ptr<parquet::FileMetaData> bare =
+      parquet::FileMetaDataBuilder::Make(metadata.schema(), parquet::default_writer_properties())->Finish();
+  bare->AppendRowGroups(*metadata.Subset({row_group}));
+  return bare;
+}
+
+// Only damaged levels give values to a null list, and the values after them would be out of place.
+void CheckNullLists(const arrow::Array& column) {
+  if (column.type_id() != arrow::Type::LARGE_LIST || column.null_count() == 0) return;
+  const auto& lists = static_cast<const arrow::LargeListArray&>(column);
+  for (int64_t row = 0; row < lists.length(); ++row) {
+    Expect(lists.IsValid(row) || lists.value_length(row) == 0, "a null list has values");
+  }
+}
+
 }  // namespace
 
 std::vector<int> LeavesOf(const parquet::arrow::SchemaField& field) {
@@ -102,35 +133,92 @@ std::vector<int> LeavesOf(const parquet::arrow::SchemaField& field) {
   return leaves;
 }
 
-void ReadField(const FileBytes& file, const std::shared_ptr<parquet::FileMetaData>& metadata, int row_group,
-               const std::vector<int>& leaves, const SeekPoints* points, uint64_t first, uint64_t count,
-               arrow::ArrayVector& out) {
-  Chunks chunks;
+parquet::ArrowReaderProperties TypeProperties() {
+  parquet::ArrowReaderProperties properties(/*use_threads=*/false);
+  // Nanoseconds reach only from 1677 to 2262, and Spark writes microseconds.
+  properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
+  properties.set_arrow_extensions_enabled(true);
+  return properties;
+}
+
+arrow::ArrayVector ReadField(const FileBytes& file, const parquet::FileMetaData& metadata, int row_group,
+                             const std::vector<int>& leaves, const SeekPoints* points, uint64_t first,
+                             uint64_t count) {
+  const uint64_t end = first + count;
+  Chunks chunks{.end_row = end};
   uint64_t row = 0;
   for (const int leaf : leaves) {
     ColumnChunk& chunk =
-        chunks.try_emplace(leaf, file, *metadata->RowGroup(row_group), leaf, false).first->second;
+        chunks.of_leaf.try_emplace(leaf, file, *metadata.RowGroup(row_group), leaf, false).first->second;
     if (leaves.size() == 1) chunk.Seek(first, count, points);
-    if (leaves.size() > 1 || !chunk.BeginsWithRow()) chunk.Seek(0, first + count, nullptr);
+    if (leaves.size() > 1 || !chunk.BeginsWithRow()) chunk.Seek(0, end, nullptr);
     row = chunk.before();
   }
 
-  auto pages = std::make_unique<parquet::ParquetFileReader>();
-  pages->Open(std::make_unique<CursorFile>(metadata, chunks));
-  parquet::ArrowReaderProperties properties(/*use_threads=*/false);
+  parquet::ArrowReaderProperties properties = TypeProperties();
   properties.set_pre_buffer(false);
-  properties.set_batch_size(std::min(first + count - row, kMostBatchRows));
+  properties.set_binary_type(arrow::Type::LARGE_BINARY);
+  properties.set_list_type(arrow::Type::LARGE_LIST);
+  const ColumnChunk& chunk = chunks.of_leaf.begin()->second;
+  const bool is_text = chunk.column().physical_type() == parquet::Type::BYTE_ARRAY;
+  const bool is_wide = is_text || leaves.size() > 1 || chunk.column().max_repetition_level() > 0;
+  uint64_t most_rows = is_wide && row < first ? kMostSkippedRows : kMostBatchRows;
+  // A small page of dictionary indices can stand for gigabytes of text, so it is cut before it is decoded.
+  if (is_text && leaves.size() == 1 && chunk.header().uses_dictionary() && first - row > count) {
+    properties.set_read_dictionary(leaves[0], true);
+    properties.set_binary_type(arrow::Type::BINARY);  // Arrow keeps no other dictionary.
+    most_rows = end - row;
+  }
+  properties.set_batch_size(DivideUp(end - row, DivideUp(end - row, most_rows)));
+
+  auto pages = std::make_unique<parquet::ParquetFileReader>();
+  pages->Open(std::make_unique<CursorFile>(BareFooter(metadata, row_group), chunks));
   const auto reader =
       Expect(parquet::arrow::FileReader::Make(arrow::default_memory_pool(), std::move(pages), properties));
-  const auto batches = Expect(reader->GetRecordBatchReader({row_group}, leaves));
-  while (row < first + count) {
+  const auto batches = Expect(reader->GetRecordBatchReader({0}, leaves));
+  arrow::ArrayVector pieces;
+  while (row < end) {
     const auto batch = Expect(batches->Next());
     Expect(batch != nullptr && batch->num_rows() > 0, "a column has fewer rows than the footer says");
+    CheckNullLists(*batch->column(0));
     const uint64_t from = std::max(row, first);
-    const uint64_t to = std::min(row + batch->num_rows(), first + count);
-    if (from < to) out.push_back(batch->column(0)->Slice(from - row, to - from));
+    const uint64_t to = std::min(row + batch->num_rows(), end);
+    if (from < to) pieces.push_back(batch->column(0)->Slice(from - row, to - from));
     row += batch->num_rows();
   }
+  for (auto& [leaf, read] : chunks.of_leaf) read.CheckCount();
+  return pieces;
+}
+
+uint64_t TextBytes(const FileBytes& file, const parquet::RowGroupMetaData& group, int leaf) {
+  const auto metadata = group.ColumnChunk(leaf);
+  if (const auto sizes = metadata->size_statistics(); sizes && sizes->unencoded_byte_array_data_bytes) {
+    return *sizes->unencoded_byte_array_data_bytes;
+  }
+  const auto hides_size = [](parquet::Encoding::type encoding) {
+    return encoding == parquet::Encoding::RLE_DICTIONARY || encoding == parquet::Encoding::PLAIN_DICTIONARY ||
+           encoding == parquet::Encoding::DELTA_BYTE_ARRAY;
+  };
+  const uint64_t bytes = metadata->total_uncompressed_size();
+  if (std::ranges::none_of(metadata->encodings(), hides_size)) return bytes;
+
+  // The lengths are added up without copying any text. A writer that gives up its dictionary stays so.
+  ColumnChunk chunk(file, group, leaf, false);
+  chunk.Seek(0, chunk.rows(), nullptr);
+  const auto reader = std::static_pointer_cast<parquet::ByteArrayReader>(
+      parquet::ColumnReader::Make(&chunk.column(), std::make_unique<CursorPages>(chunk, chunk.rows())));
+  std::array<parquet::ByteArray, 1024> values;
+  std::array<int16_t, values.size()> definitions;
+  std::array<int16_t, values.size()> repetitions;
+  uint64_t measured = 0;
+  while (hides_size(chunk.header().encoding) && reader->HasNext()) {
+    int64_t found = 0;
+    Expect(
+        reader->ReadBatch(values.size(), definitions.data(), repetitions.data(), values.data(), &found) > 0,
+        "a page has too few values");
+    for (const parquet::ByteArray& value : std::span(values).first(found)) measured += value.len;
+  }
+  return hides_size(chunk.header().encoding) ? measured : measured + bytes;
 }
 
 }  // namespace nearjoin::table

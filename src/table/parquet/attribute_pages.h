@@ -11,10 +11,16 @@ namespace nearjoin::table {
 // The Parquet columns that store a field.
 std::vector<int> LeavesOf(const parquet::arrow::SchemaField& field);
 
-// Appends rows [first, first + count) of a row group to `out`. `points` are those of the field's only leaf;
-// a field with several is read from the start of the row group.
-void ReadField(const FileBytes& file, const std::shared_ptr<parquet::FileMetaData>& metadata, int row_group,
-               const std::vector<int>& leaves, const SeekPoints* points, uint64_t first, uint64_t count,
-               arrow::ArrayVector& out);
+// Rows [first, first + count) of a row group, in the types that Parquet's own schema gives them, with 64-bit
+// offsets. `points` are those of the only leaf; several leaves are read from the start of the row group.
+arrow::ArrayVector ReadField(const FileBytes& file, const parquet::FileMetaData& metadata, int row_group,
+                             const std::vector<int>& leaves, const SeekPoints* points, uint64_t first,
+                             uint64_t count);
+
+// How Arrow is to turn Parquet's types into its own.
+parquet::ArrowReaderProperties TypeProperties();
+
+// The bytes of a chunk's strings once they are decoded, from above.
+uint64_t TextBytes(const FileBytes& file, const parquet::RowGroupMetaData& group, int leaf);
 
 }  // namespace nearjoin::table

@@ -133,11 +133,6 @@ ColumnChunk::Dictionary ColumnChunk::ReadDictionary() {
   return dictionary;
 }
 
-uint64_t ColumnChunk::MeanEntryBytes() {
-  const PageHeader header = PageAt(start_).header;
-  return header.plain_bytes / std::max<uint32_t>(header.values, 1);
-}
-
 uint64_t ColumnChunk::DecodingBytes() {
   uint64_t dictionary = 0;
   uint64_t most = 0;
@@ -162,10 +157,12 @@ uint64_t ColumnChunk::DecodingBytes() {
 bool ColumnChunk::MoveTo(uint64_t offset) {
   body_ = nullptr;
   large_page_.reset();
+  at_end_ = false;
   for (; offset < end_; offset = page_.end()) {
     page_ = PageAt(offset);
     if (page_.header.has_data() && page_.header.values > 0) return true;
   }
+  at_end_ = true;
   return false;
 }
 
@@ -184,15 +181,41 @@ bool ColumnChunk::BeginsWithRow() {
 }
 
 uint64_t ColumnChunk::Extent() {
-  if (even_length_ > 0 || column_->max_repetition_level() == 0) return header().values;
+  if (!IsCountedByLevels()) return header().values;
   uint64_t rows = 0;
   for (const LevelRun& run : RowStarts()) rows += run.count;
   return rows;
 }
 
+// Returns whether the footer or a seek point says how much lies before `offset`.
+bool ColumnChunk::CheckIfKnown(uint64_t offset, uint64_t before) const {
+  if (offset >= end_) {
+    Expect(before == rows_ * std::max<uint64_t>(even_length_, 1),
+           "a column's pages disagree with the footer");
+    return true;
+  }
+  // A page index counts rows, so it and the headers differ over uneven rows, which the caller names.
+  if (points_ == nullptr || even_length_ > 0) return false;
+  const auto point = std::ranges::lower_bound(points_->offsets(), offset);
+  if (point == points_->offsets().end() || *point != offset) return false;
+  Expect(before == points_->before(point - points_->offsets().begin()),
+         "a column's pages disagree with its page index");
+  return true;
+}
+
 bool ColumnChunk::Next() {
+  if (at_end_) return false;
   before_ += Extent();
-  return MoveTo(page_.end());
+  const bool found = MoveTo(page_.end());
+  CheckIfKnown(found ? page_.offset : end_, before_);
+  return found;
+}
+
+void ColumnChunk::CheckCount() {
+  while (!at_end_ && !CheckIfKnown(page_.end(), before_ + Extent()) && IsCountedByLevels()) {
+    if (header().stored_bytes < kLeastJumpBytes && points_ == nullptr) read_ahead_end_ = end_;
+    Next();
+  }
 }
 
 void ColumnChunk::Seek(uint64_t first, uint64_t count, const SeekPoints* points) {
@@ -202,6 +225,7 @@ void ColumnChunk::Seek(uint64_t first, uint64_t count, const SeekPoints* points)
   uint64_t stop =
       start_ + static_cast<uint64_t>(static_cast<double>(first + count) / rows_ * (end_ - start_));
   before_ = 0;
+  points_ = points;
   if (points != nullptr) {
     const auto& before = points->before();
     if (const int after = std::ranges::upper_bound(before, target) - before.begin(); after > 0) {

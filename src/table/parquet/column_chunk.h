@@ -35,6 +35,9 @@ class ColumnChunk {
   void Seek(uint64_t first, uint64_t count, const SeekPoints* points);
   // Moves to the next page. False at the end of the chunk.
   bool Next();
+  // Call it after the last page that is read. Damage to a page's levels shifts all rows after it, so this
+  // counts on to the next place whose row is known, unless headers alone were enough to find the rows.
+  void CheckCount();
 
   const PageHeader& header() const { return page_.header; }
   // How many rows, or values, come before this page.
@@ -60,8 +63,6 @@ class ColumnChunk {
     BufferPtr body;
   };
   Dictionary ReadDictionary();
-  // The mean size of the dictionary's entries, from its header alone.
-  uint64_t MeanEntryBytes();
   // The memory to decode a page of numbers, judged by the first few headers.
   uint64_t DecodingBytes();
 
@@ -84,6 +85,8 @@ class ColumnChunk {
   BufferPtr Load(const Page& page);
   bool MoveTo(uint64_t offset);
   uint64_t Extent();
+  bool IsCountedByLevels() const { return even_length_ == 0 && column_->max_repetition_level() > 0; }
+  bool CheckIfKnown(uint64_t offset, uint64_t before) const;
   std::vector<LevelRun> RowStarts();
 
   const FileBytes& file_;
@@ -95,7 +98,9 @@ class ColumnChunk {
   uint64_t start_;
   uint64_t end_;
 
+  const SeekPoints* points_ = nullptr;
   Page page_;
+  bool at_end_ = false;
   uint64_t before_ = 0;
   BufferPtr body_;
   std::optional<LargePage> large_page_;

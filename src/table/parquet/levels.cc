@@ -49,7 +49,8 @@ void FindLowLevels(std::span<const uint8_t> encoded, uint32_t max_level, uint32_
       at += repeats;
       continue;
     }
-    // A writer may cut the last group short.
+    // A writer may cut the last group short, but not leave one out.
+    Expect(run / 2 > 0 && run / 2 <= DivideUp(in.rest().size(), width), kDamaged);
     const uint64_t end = at + std::min(std::min<uint64_t>(run / 2, count) * 8, count - at);
     const uint8_t* word = in.rest().data();
     in.Take(DivideUp((end - at) * width, 8));

@@ -1,14 +1,17 @@
 #include "table/parquet/parquet_file.h"
 
 #include <arrow/array.h>
+#include <arrow/array/concatenate.h>
 #include <parquet/arrow/schema.h>
-#include <parquet/size_statistics.h>
+#include <parquet/statistics.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/arithmetic.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
+#include "table/file/vector_arrays.h"
 #include "table/parquet/attribute_pages.h"
 #include "table/parquet/vector_pages.h"
 
@@ -20,6 +23,7 @@ constexpr uint64_t kTrailerBytes = 8;
 constexpr uint64_t kLargeGroupBytes = 32 * kMiB;
 // With this many rows, values that divide evenly among them do not do so by chance.
 constexpr uint64_t kTellingRows = 1000;
+constexpr uint64_t kSampledRows = 256;
 
 class ParquetFile : public FileReader {
  public:
@@ -29,9 +33,11 @@ class ParquetFile : public FileReader {
         assume_even_(!skip_invalid && file.deletion_vector().empty()),
         metadata_(ReadFooter(bytes_)) {
     Expect(parquet::arrow::SchemaManifest::Make(metadata_->schema(), metadata_->key_value_metadata(),
-                                                parquet::ArrowReaderProperties(), &manifest_));
+                                                TypeProperties(), &manifest_));
     arrow::FieldVector fields;
-    for (const auto& field : manifest_.schema_fields) fields.push_back(field.field);
+    for (const auto& field : manifest_.schema_fields) {
+      fields.push_back(manifest_.origin_schema ? field.field : field.field->WithType(WithInstants(field)));
+    }
     schema_ = arrow::schema(std::move(fields), metadata_->key_value_metadata());
     for (int group = 0; group < metadata_->num_row_groups(); ++group) {
       const int64_t rows = metadata_->RowGroup(group)->num_rows();
@@ -49,8 +55,8 @@ class ParquetFile : public FileReader {
     Survey survey;
     for (const int column : request.attribute_columns) survey.attribute_bytes += MemoryOf(column);
     if (request.vector_column < 0) return survey;
-    RefuseSparseVectors(request.vector_column);
-    survey.lengths = CountLengths(VectorLeaf(request.vector_column));
+    const int leaf = VectorLeaf(request.vector_column);
+    survey.lengths = CountLengths(request.vector_column);
     uint64_t since_cut = 0;
     std::pair<uint64_t, int> largest_group;
     ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t /*count*/) {
@@ -58,15 +64,13 @@ class ParquetFile : public FileReader {
         survey.cuts.push_back(group_starts_[group]);
         since_cut = 0;
       }
-      const uint64_t bytes = metadata_->RowGroup(group)
-                                 ->ColumnChunk(VectorLeaf(request.vector_column))
-                                 ->total_uncompressed_size();
+      const uint64_t bytes = metadata_->RowGroup(group)->ColumnChunk(leaf)->total_uncompressed_size();
       since_cut += bytes;
       largest_group = std::max(largest_group, std::pair(bytes, group));
       if (bytes > kLargeGroupBytes) SurveyLargeGroup(group, request, survey);
     });
     if (const auto [bytes, group] = largest_group; bytes > kUsualDecodingBytes) {
-      survey.decoding_bytes = Chunk(group, vector_leaf_, false).DecodingBytes();
+      survey.decoding_bytes = Chunk(group, leaf, false).DecodingBytes();
     }
     return survey;
   }
@@ -74,8 +78,15 @@ class ParquetFile : public FileReader {
   void ReadVectors(int column, VectorSink& sink) override {
     const int leaf = VectorLeaf(column);
     bool even = true;
-    ForEachGroup(sink.first(), sink.end(), [&](int group, uint64_t /*first*/, uint64_t /*count*/) {
+    ForEachGroup(sink.first(), sink.end(), [&](int group, uint64_t first, uint64_t count) {
       if (!even) return;
+      if (!HasFlatVectors(column, group)) {
+        uint64_t row = group_starts_[group] + first;
+        for (const auto& piece : ReadShapedVectors(column, group, first, count)) {
+          WriteVectors(*piece, std::exchange(row, row + piece->length()), sink);
+        }
+        return;
+      }
       ColumnChunk chunk = Chunk(group, leaf, assume_even_);
       even = DecodeVectors(chunk, PointsOf(group, leaf), group_starts_[group], sink);
       if (!even) RejectFirstUneven(chunk, group_starts_[group], sink);
@@ -86,12 +97,12 @@ class ParquetFile : public FileReader {
   arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) override {
     const std::vector<int> leaves = LeavesOf(manifest_.schema_fields[column]);
     Expect(!leaves.empty(), "a column has no values");
+    const TypePtr type = HeldType(schema_->field(column)->type());
     arrow::ArrayVector pieces;
     ForEachGroup(first, first + count, [&](int group, uint64_t group_first, uint64_t group_count) {
-      // The vector column's seek points may count values, not rows.
-      const bool in_rows = !assume_even_ || leaves.back() != vector_leaf_;
-      ReadField(bytes_, metadata_, group, leaves, in_rows ? PointsOf(group, leaves[0]) : nullptr, group_first,
-                group_count, pieces);
+      for (const auto& piece : ReadLeaves(group, leaves, group_first, group_count)) {
+        pieces.push_back(Conform(*piece, type));
+      }
     });
     return pieces;
   }
@@ -112,12 +123,52 @@ class ParquetFile : public FileReader {
     return {bytes_, *metadata_->RowGroup(group), leaf, assume_even};
   }
 
+  // Spark, Hive and Impala store instants as INT96, which Arrow takes for timestamps with no zone.
+  TypePtr WithInstants(const parquet::arrow::SchemaField& field) const {
+    if (field.is_leaf()) {
+      const bool is_int96 =
+          metadata_->schema()->Column(field.column_index)->physical_type() == parquet::Type::INT96;
+      return is_int96 ? arrow::timestamp(arrow::TimeUnit::MICRO, "UTC") : field.field->type();
+    }
+    arrow::DataTypeVector children;
+    for (const auto& child : field.children) children.push_back(WithInstants(child));
+    return WithChildren(field.field->type(), children);
+  }
+
+  arrow::ArrayVector ReadLeaves(int group, const std::vector<int>& leaves, uint64_t first,
+                                uint64_t count) const {
+    const SeekPoints* points = PointsOf(group, leaves[0]);
+    return ReadField(bytes_, *metadata_, group, leaves, points && points->counts_rows() ? points : nullptr,
+                     first, count);
+  }
+
   // The values come last in Spark's vector type too.
-  int VectorLeaf(int column) {
-    vector_leaf_ = LeavesOf(manifest_.schema_fields[column]).back();
-    Expect(metadata_->schema()->Column(vector_leaf_)->max_repetition_level() == 1,
-           "the vectors are not lists");
-    return vector_leaf_;
+  int VectorLeaf(int column) const { return LeavesOf(manifest_.schema_fields[column]).back(); }
+
+  // Whether each vector is one list of all its values, so that its pages can be decoded straight into place.
+  bool HasFlatVectors(int column, int group) const {
+    if (metadata_->schema()->Column(VectorLeaf(column))->max_repetition_level() != 1) return false;
+    if (!IsSparkVector(*schema_->field(column)->type())) return true;
+    const int kind_leaf = LeavesOf(manifest_.schema_fields[column])[0];
+    const auto kinds = std::static_pointer_cast<parquet::Int32Statistics>(
+        metadata_->RowGroup(group)->ColumnChunk(kind_leaf)->statistics());
+    return kinds && kinds->HasMinMax() && kinds->min() == 1;  // Spark marks a sparse row with 0.
+  }
+
+  // Vectors of shape (1, d), or Spark's. Each leaf is read on its own, since only so can it seek.
+  arrow::ArrayVector ReadShapedVectors(int column, int group, uint64_t first, uint64_t count) const {
+    const std::vector<int> leaves = LeavesOf(manifest_.schema_fields[column]);
+    if (leaves.size() == 1) return ReadLeaves(group, leaves, first, count);
+    arrow::ArrayVector fields;
+    std::vector<std::string> names;
+    for (const int leaf : leaves) {
+      arrow::ArrayVector pieces = ReadLeaves(group, {leaf}, first, count);
+      for (const auto& piece : pieces) Expect(piece->ValidateFull());
+      const auto part = Expect(arrow::Concatenate(pieces));
+      fields.push_back(Expect(static_cast<const arrow::StructArray&>(*part).GetFlattenedField(0)));
+      names.push_back(part->type()->field(0)->name());
+    }
+    return {Expect(arrow::StructArray::Make(fields, names))};
   }
 
   const SeekPoints* PointsOf(uint32_t group, uint32_t leaf) const {
@@ -132,27 +183,46 @@ class ParquetFile : public FileReader {
       SeekPoints& points = survey.seek_points.emplace_back(chunk.FindSeekPoints(request.spacing_bytes));
       points.set_row_group(group);
       points.set_leaf(leaf);
+      points.set_counts_rows(chunk.even_length() == 0);
       return points;
     };
-    ColumnChunk vectors = Chunk(group, vector_leaf_, assume_even_);
-    for (const uint64_t before : add(vector_leaf_, vectors).before()) {
+    const bool is_flat = HasFlatVectors(request.vector_column, group);
+    const int vector_leaf = VectorLeaf(request.vector_column);
+    ColumnChunk vectors = Chunk(group, vector_leaf, assume_even_ && is_flat);
+    for (const uint64_t before : add(vector_leaf, vectors).before()) {
       const uint64_t row = DivideUp(before, std::max<uint64_t>(vectors.even_length(), 1));
       if (row < vectors.rows()) survey.cuts.push_back(group_starts_[group] + row);
     }
+    std::set<int> others;
     for (const int column : request.attribute_columns) {
       const std::vector<int> leaves = LeavesOf(manifest_.schema_fields[column]);
-      if (leaves.size() != 1 || column == request.vector_column) continue;
-      ColumnChunk chunk = Chunk(group, leaves[0], false);
-      add(leaves[0], chunk);
+      if (leaves.size() == 1) others.insert(leaves[0]);
+    }
+    for (const int leaf : LeavesOf(manifest_.schema_fields[request.vector_column])) {
+      if (!is_flat) others.insert(leaf);
+    }
+    others.erase(vector_leaf);
+    for (const int leaf : others) {
+      ColumnChunk chunk = Chunk(group, leaf, false);
+      add(leaf, chunk);
     }
   }
 
-  LengthCounts CountLengths(int leaf) const {
+  LengthCounts CountLengths(int column) const {
+    const int leaf = VectorLeaf(column);
     LengthCounts lengths;
     bool sampled = false;
     ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t count) {
       const uint64_t values = metadata_->RowGroup(group)->ColumnChunk(leaf)->num_values();
-      if (count >= kTellingRows && values % count == 0 && values > count) {
+      if (!HasFlatVectors(column, group)) {
+        for (uint64_t row = 0; row < count && !sampled; row = 2 * row + kSampledRows) {
+          for (const auto& piece :
+               ReadShapedVectors(column, group, row, std::min(count - row, row + kSampledRows))) {
+            table::CountLengths(*piece, lengths);
+          }
+          sampled = !lengths.empty();
+        }
+      } else if (count >= kTellingRows && values % count == 0 && values > count) {
         lengths[values / count] += count;
       } else if (!sampled) {
         ColumnChunk chunk = Chunk(group, leaf, true);
@@ -163,47 +233,26 @@ class ParquetFile : public FileReader {
     return lengths;
   }
 
-  // Read as dense, sparse vectors with equally many values would pass for short ones.
-  void RefuseSparseVectors(int column) {
-    if (!IsSparkVector(*schema_->field(column)->type())) return;
-    const int kind_leaf = LeavesOf(manifest_.schema_fields[column])[0];
-    ForEachGroup(0, rows(), [&](int group, uint64_t first, uint64_t count) {
-      arrow::ArrayVector pieces;
-      ReadField(bytes_, metadata_, group, {kind_leaf}, nullptr, first, count, pieces);
-      for (const auto& piece : pieces) {
-        const auto kinds = Expect(static_cast<const arrow::StructArray&>(*piece).GetFlattenedField(0));
-        for (const std::optional<int8_t> kind : static_cast<const arrow::Int8Array&>(*kinds)) {
-          if (kind != 0) continue;
-          throw Error(ErrorKind::kInput, std::format("{} has sparse Spark vectors", bytes_.url()),
-                      "make them dense with pyspark.ml.functions.vector_to_array");
-        }
-      }
-    });
-  }
-
   uint64_t MemoryOf(int column) const {
     uint64_t bytes = 0;
     for (const int leaf : LeavesOf(manifest_.schema_fields[column])) {
       ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t count) {
         const auto chunk = metadata_->RowGroup(group)->ColumnChunk(leaf);
         const uint64_t values = chunk->num_values();
-        bytes +=
-            values * std::max(8, chunk->type() == parquet::Type::FIXED_LEN_BYTE_ARRAY ? 32 : 0) + values / 4;
-        if (metadata_->schema()->Column(leaf)->max_repetition_level() > 0) bytes += count * sizeof(int64_t);
-        if (chunk->type() == parquet::Type::BYTE_ARRAY) bytes += TextBytes(group, leaf, *chunk);
+        const parquet::ColumnDescriptor& stored = *metadata_->schema()->Column(leaf);
+        // A decimal may be wider in memory than in the file.
+        const bool is_fixed = chunk->type() == parquet::Type::FIXED_LEN_BYTE_ARRAY;
+        const int width =
+            std::max(is_fixed ? stored.type_length() + 8 : 8, stored.logical_type()->is_decimal() ? 32 : 0);
+        bytes += values * width + values / 4;
+        if (stored.max_repetition_level() > 0) bytes += count * sizeof(int64_t);
+        if (stored.max_repetition_level() > 1)
+          bytes += values * sizeof(int64_t) * (stored.max_repetition_level() - 1);
+        if (chunk->type() == parquet::Type::BYTE_ARRAY)
+          bytes += TextBytes(bytes_, *metadata_->RowGroup(group), leaf);
       });
     }
     return bytes;
-  }
-
-  // A dictionary hides the size of a column's text, unless the writer recorded it.
-  uint64_t TextBytes(int group, int leaf, const parquet::ColumnChunkMetaData& metadata) const {
-    if (const auto sizes = metadata.size_statistics(); sizes && sizes->unencoded_byte_array_data_bytes) {
-      return *sizes->unencoded_byte_array_data_bytes;
-    }
-    if (!metadata.has_dictionary_page()) return metadata.total_uncompressed_size();
-    return metadata.total_uncompressed_size() +
-           metadata.num_values() * Chunk(group, leaf, false).MeanEntryBytes();
   }
 
   FileBytes bytes_;
@@ -213,7 +262,6 @@ class ParquetFile : public FileReader {
   parquet::arrow::SchemaManifest manifest_;
   std::shared_ptr<arrow::Schema> schema_;
   std::vector<uint64_t> group_starts_{0};
-  int vector_leaf_ = -1;
 };
 
 }  // namespace

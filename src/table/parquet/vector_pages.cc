@@ -16,6 +16,8 @@ constexpr uint64_t kSampledRows = 256;
 struct RowShape {
   uint64_t length = 0;          // In values that are present.
   const char* fault = nullptr;  // Set if the list, or a value in it, is null.
+  uint64_t levels = 0;
+  bool lacks_list = false;  // Some level says that the list is null or empty.
 };
 
 // Cuts pages into rows. A row may go on over any number of pages.
@@ -56,12 +58,15 @@ class RowSplitter {
       for (; gap != gaps_.end() && gap->first < to; ++gap) {
         present -= std::min(to, gap->first + gap->count) - std::max(level, gap->first);
         // One level below a value's own means an empty list.
+        shape_.lacks_list |= gap->level < element_level_;
         if (gap->level + 1 != element_level_)
           shape_.fault = gap->level < element_level_ ? kNullVector : kNullValue;
         if (gap->first + gap->count > to) break;
       }
       if (is_open_) piece(next_row_ - 1, shape_.length, value, present);
       shape_.length += present;
+      shape_.levels += to - level;
+      Expect(!shape_.lacks_list || shape_.levels == 1, "a null or empty list has values");
       value += present;
       level = to;
     };
@@ -161,8 +166,9 @@ bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_
     done |= even > 0 && splitter.next_row() == end && splitter.open_row().length == even;
   } while (!done && chunk.Next());
   splitter.Close(finished);
-  if (even > 0) return !uneven && splitter.next_row() == end;
+  if (even > 0 && (uneven || splitter.next_row() != end)) return false;
   Expect(splitter.next_row() == end, "a column has fewer rows than the footer says");
+  chunk.CheckCount();
   return true;
 }
 

@@ -1,0 +1,101 @@
+#include "table/file/types.h"
+
+#include <arrow/array.h>
+#include <arrow/compute/cast.h>
+#include <arrow/extension/uuid.h>
+
+#include <algorithm>
+#include <array>
+#include <functional>
+
+#include "table/file/file_errors.h"
+
+namespace nearjoin::table {
+namespace {
+
+using arrow::Type;
+
+// Applies `change` to every type within `type`, from the inside out. Extensions give way to their storage.
+TypePtr Rewrite(const TypePtr& type, const std::function<TypePtr(const TypePtr&)>& change) {
+  if (type->id() == Type::EXTENSION) {
+    return Rewrite(static_cast<const arrow::ExtensionType&>(*type).storage_type(), change);
+  }
+  if (type->id() == Type::DICTIONARY) {
+    const auto& dictionary = static_cast<const arrow::DictionaryType&>(*type);
+    return change(arrow::dictionary(dictionary.index_type(), Rewrite(dictionary.value_type(), change)));
+  }
+  arrow::DataTypeVector children;
+  for (const auto& child : type->fields()) children.push_back(Rewrite(child->type(), change));
+  return change(WithChildren(type, children));
+}
+
+TypePtr Decoded(const TypePtr& type) {
+  return type->id() == Type::DICTIONARY ? static_cast<const arrow::DictionaryType&>(*type).value_type()
+                                        : type;
+}
+
+// A map has no wide form, but its offsets count entries and not bytes.
+TypePtr Widened(const TypePtr& type) {
+  if (type->id() == Type::STRING || type->id() == Type::STRING_VIEW) return arrow::large_utf8();
+  if (type->id() == Type::BINARY || type->id() == Type::BINARY_VIEW) return arrow::large_binary();
+  return type->id() == Type::LIST ? arrow::large_list(type->field(0)->type()) : type;
+}
+
+}  // namespace
+
+TypePtr WithChildren(const TypePtr& type, const arrow::DataTypeVector& children) {
+  switch (type->id()) {
+    case Type::LIST:
+      return arrow::list(children[0]);
+    case Type::LARGE_LIST:
+      return arrow::large_list(children[0]);
+    case Type::FIXED_SIZE_LIST:
+      return arrow::fixed_size_list(children[0],
+                                    static_cast<const arrow::FixedSizeListType&>(*type).list_size());
+    case Type::MAP:
+      return arrow::map(children[0]->field(0)->type(), children[0]->field(1)->type());
+    case Type::STRUCT: {
+      arrow::FieldVector fields;
+      for (const auto& field : type->fields()) {
+        fields.push_back(arrow::field(field->name(), children[fields.size()]));
+      }
+      return arrow::struct_(fields);
+    }
+    default:
+      return type;
+  }
+}
+
+TypePtr PlainType(const TypePtr& type) {
+  return Rewrite(type, [](const TypePtr& part) {
+    return arrow::is_binary_view_like(part->id()) ? Widened(part) : Decoded(part);
+  });
+}
+
+TypePtr HeldType(const TypePtr& type) { return Rewrite(PlainType(type), Widened); }
+
+TypePtr WithoutFixedLists(const TypePtr& type) {
+  if (type->num_fields() == 0) return type;
+  return Rewrite(type, [](const TypePtr& part) {
+    return part->id() == Type::FIXED_SIZE_LIST ? arrow::list(part->field(0)->type()) : part;
+  });
+}
+
+std::shared_ptr<arrow::Array> Conform(const arrow::Array& stored, const TypePtr& type) {
+  Expect(stored.ValidateFull());
+  // A dictionary is widened first, since Arrow cannot decode one of views, or a narrow one past 2 GiB.
+  const auto wide = Expect(arrow::compute::Cast(stored, Rewrite(stored.type(), Widened)));
+  return Expect(arrow::compute::Cast(*wide, type));
+}
+
+bool IsSparkVector(const arrow::DataType& type) {
+  constexpr std::array kNames{"type", "size", "indices", "values"};
+  return type.id() == Type::STRUCT &&
+         std::ranges::equal(type.fields(), kNames, {}, [](const auto& field) { return field->name(); }) &&
+         type.field(0)->type()->id() == Type::INT8 && type.field(1)->type()->id() == Type::INT32 &&
+         HeldType(type.field(2)->type())->Equals(arrow::large_list(arrow::int32()));
+}
+
+bool IsUuid(const arrow::DataType& type) { return type.Equals(arrow::extension::uuid()); }
+
+}  // namespace nearjoin::table

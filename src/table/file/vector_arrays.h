@@ -1,0 +1,16 @@
+// Vectors that Arrow has decoded: flat lists, lists of shape (1, d), and Spark ML's dense and sparse rows.
+#pragma once
+
+#include <arrow/array.h>
+
+#include "table/file/file_reader.h"
+
+namespace nearjoin::table {
+
+// Writes or rejects each row of the array, whose first is `first_row` in the sink.
+void WriteVectors(const arrow::Array& vectors, uint64_t first_row, VectorSink& sink);
+
+// Counts the lengths of the vectors that are neither null nor empty.
+void CountLengths(const arrow::Array& vectors, LengthCounts& lengths);
+
+}  // namespace nearjoin::table
