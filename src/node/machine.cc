@@ -8,8 +8,10 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <csignal>
 #include <cstdlib>
+#include <thread>
 
 #include "base/arithmetic.h"
 #include "node/cgroup.h"
@@ -37,6 +39,13 @@ void TuneAllocators(uint64_t memory_bytes, uint32_t threads) {
   mallopt(M_ARENA_MAX, static_cast<int>(arenas));
   mallopt(M_MMAP_THRESHOLD, static_cast<int>(threshold));
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(2 * threshold));
+  // Before glibc 2.38, aligned blocks leave holes that are never used again, and only a trim returns them.
+  std::thread([memory_bytes] {
+    for (size_t resident = 0; uv_resident_set_memory(&resident) == 0;) {
+      if (resident > memory_bytes / 4 * 3) malloc_trim(0);
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    }
+  }).detach();
 }
 
 void RaiseOpenFileLimit() {
