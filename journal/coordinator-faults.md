@@ -33,6 +33,11 @@ older folder fails when the bad machine starts first. So each folder has a rando
 A worker that finds no identity abstains: counting it against the coordinator would let workers without the mount
 stop a cluster that the others could run.
 
+The first version led unless it was outvoted, and the simulator broke it within 20 seeds: the blind coordinator
+asked before the real identity existed, or while no worker could answer. Now a folder must be confirmed by workers
+once before a leader accepts a job in it, or calls one unknown. The confirmation is stored, so a cluster with no
+workers still answers for its jobs.
+
 ## A busy store
 
 A longer timeout would slow every takeover. Instead the standby asks the leader directly. A leader that answers

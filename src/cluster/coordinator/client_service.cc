@@ -27,6 +27,12 @@ Response Refusal(const Error& error) {
   return response;
 }
 
+Error UnconfirmedError(const std::string& state_url) {
+  return {ErrorKind::kUnavailable,
+          std::format("no worker has found the coordinator's records in {}", state_url),
+          "start workers, and give every node the same --state folder and access to it"};
+}
+
 }  // namespace
 
 ClientService::ClientService(Runtime& runtime, std::string state_url, JobQueue& queue, const Roster& roster,
@@ -89,13 +95,14 @@ void ClientService::Admit(const std::string& key) {
   Pending& pending = pending_.at(key);
   pending.is_waiting = false;
   // With no machines it only looks for an earlier job with this id, which needs none.
-  const Submission submission{
-      .job_id = pending.submit.job_id(),
-      .spec = pending.submit.spec(),
-      .state_url = state_url_,
-      .machines = WhyWait(pending.submit).empty() ? roster_.Machines() : std::vector<Machine>(),
-      .submitted_us = runtime_.WallMicros(),
-      .nonce = runtime_.Random()};
+  const Submission submission{.job_id = pending.submit.job_id(),
+                              .spec = pending.submit.spec(),
+                              .state_url = state_url_,
+                              .machines = state_confirmed_ && WhyWait(pending.submit).empty()
+                                              ? roster_.Machines()
+                                              : std::vector<Machine>(),
+                              .submitted_us = runtime_.WallMicros(),
+                              .nonce = runtime_.Random()};
   scope_.Try(
       Scope::Lane::kStore, 0,
       [&store = runtime_.store(), &pool = runtime_.store_pool(), submission] {
@@ -115,7 +122,8 @@ void ClientService::AwaitWorkers(const std::string& key, double answer_at) {
   Pending& pending = pending_.at(key);
   pending.is_waiting = true;
   if (!pending.callers.empty() && WhyWait(pending.submit).empty()) {
-    if (roster_.alive() > 0) return Admit(key);
+    if (roster_.alive() > 0)
+      return state_confirmed_ ? Admit(key) : Settle(key, Refusal(UnconfirmedError(state_url_)));
     return Settle(key, Refusal({ErrorKind::kUnavailable, "the job needs a worker, and the cluster has none",
                                 "start workers, and check that they can reach the coordinator; "
                                 "--min-workers waits for them"}));
@@ -171,8 +179,9 @@ void ClientService::WithJob(const Caller& caller, const std::string& job_id,
   if (QueuedJob* job = queue_.Find(job_id)) return action(*job);
   scope_.Try(
       Scope::Lane::kStore, 0,
-      [&store = runtime_.store(), state_url = state_url_, job_id] {
+      [&store = runtime_.store(), state_url = state_url_, confirmed = state_confirmed_, job_id] {
         if (auto admission = Readmit(store, state_url, job_id)) return *admission;
+        if (!confirmed) throw UnconfirmedError(state_url);
         throw Error(ErrorKind::kUsage, std::format("there is no job '{}'", job_id),
                     "`nearjoin status` lists jobs");
       },

@@ -24,6 +24,8 @@ class ClientService {
   ClientService(Runtime& runtime, std::string state_url, JobQueue& queue, const Roster& roster, Hooks hooks);
 
   void OnRequest(const Address& client, const Request& request);
+  // A leader whose state folder may be the wrong one accepts no job, and calls none unknown.
+  void set_state_confirmed(bool confirmed) { state_confirmed_ = confirmed; }
   // Tells those who watch the job.
   void OnEnded(const JobStatus& ending);
   // The jobs that wait for workers before they are planned.
@@ -63,6 +65,7 @@ class ClientService {
   JobQueue& queue_;
   const Roster& roster_;
   Hooks hooks_;
+  bool state_confirmed_ = true;
   std::map<std::string, Pending> pending_;  // By request.
   std::map<std::string, std::map<uint64_t, Caller>>
       watchers_;  // By job id, and then by a number of their own.

@@ -84,6 +84,13 @@ class Coordinator : public Node {
     Note(epoch ? std::format("leading, in epoch {}", *epoch) : "standing by");
     if (epoch)
       leader_.emplace(runtime_, options_, roster_, *epoch, [this](const std::string& text) { Note(text); });
+    InformLeader();
+  }
+
+  void InformLeader() {
+    if (!leader_ || !election_) return;
+    leader_->set_in_doubt(election_->InDoubt());
+    leader_->set_state_confirmed(state_check_->confirmed());
   }
 
   void Hear(const Address& worker, Heartbeat heartbeat) {
@@ -120,8 +127,8 @@ class Coordinator : public Node {
       const auto fault = StateFault();
       const std::string text = fault ? fault->message() : "";
       if (std::exchange(noted_fault_, text) != text && fault) Note(text);
-      if (leader_) leader_->set_in_doubt(election_->InDoubt());
     }
+    InformLeader();
     if (leader_) leader_->Tick();
     scope_.After(kTickSeconds, [this] { Tick(); });
   }

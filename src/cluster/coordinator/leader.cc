@@ -88,7 +88,15 @@ std::string Leader::WantedProbe() const {
 }
 
 void Leader::CheckRunning() {
-  if (scheduler_ && scheduler_->proposal()) End(*queue_.Find(running_), *scheduler_->proposal());
+  if (!scheduler_ || !scheduler_->proposal()) return;
+  Outcome proposal = *scheduler_->proposal();
+  // The scheduler never hears of these.
+  for (const auto& [worker, outsider] : roster_.outsiders()) {
+    SatOut& entry = *proposal.mutable_status()->mutable_report()->add_sat_out();
+    entry.set_worker(worker);
+    entry.set_cause(outsider.cause);
+  }
+  End(*queue_.Find(running_), std::move(proposal));
 }
 
 void Leader::Cancel(QueuedJob& job) {

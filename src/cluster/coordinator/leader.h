@@ -23,6 +23,7 @@ class Leader {
   void OnHeartbeat(const Address& worker);
   void Tick();
   void set_in_doubt(bool in_doubt) { in_doubt_ = in_doubt; }
+  void set_state_confirmed(bool confirmed) { clients_.set_state_confirmed(confirmed); }
 
   // The probe of a job that is stuck on this coordinator, or nothing.
   std::string WantedProbe() const;

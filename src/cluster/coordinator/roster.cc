@@ -57,7 +57,7 @@ std::vector<Address> Roster::Expire(double now) {
   const double gap = now - std::exchange(checked_at_, now);
   listened_seconds_ += std::min(gap, kOwnPauseSeconds);
   const double faded = paced_for_ * std::exp2(-std::min(gap, kOwnPauseSeconds) / kPaceHalfLifeSeconds);
-  paced_for_ = std::max<double>(faded, expected());
+  paced_for_ = std::max<double>(faded, std::max(alive_, expected()));
   const double limit = SilenceLimit();
   has_listened_ |= listened_seconds_ > limit;
   std::vector<Address> lost;

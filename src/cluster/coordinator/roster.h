@@ -38,11 +38,15 @@ class Roster {
 
   const std::map<Address, Member>& members() const { return members_; }
   const std::map<Address, Outsider>& outsiders() const { return outsiders_; }
-  // How many workers the last leader heard. They may still be on their way here.
-  void Expect(uint32_t workers) { expected_ = workers; }
+  // How many workers may still be on their way here, if that is known.
+  void Expect(std::optional<uint32_t> workers) { expected_ = workers; }
   // It has heard as many as it expects, or listened for so long that any other is lost.
   bool complete() const { return (expected_ && alive_ >= *expected_) || has_listened_; }
-  uint32_t expected() const { return complete() ? alive_ : std::max(alive_, expected_.value_or(0)); }
+  // How many a successor should expect. 0 if it cannot tell yet.
+  uint32_t expected() const {
+    if (has_listened_) return alive_;
+    return expected_ > 0U ? std::max(alive_, *expected_) : 0;
+  }
   uint32_t alive() const { return alive_; }
   std::vector<Machine> Machines() const;
   Fleet Summarize() const;

@@ -20,14 +20,17 @@ void StateCheck::ReadIdentity() {
   scope_.Try(
       Scope::Lane::kLease, 0,
       [&store = runtime_.store(), state_url = state_url_, url = IdentityUrl(),
-       proposal = std::format("{:016x}\n", runtime_.Random())] {
+       confirmation_url = ConfirmationUrl(), proposal = std::format("{:016x}\n", runtime_.Random())] {
         RequirePutIfAbsent(store, state_url);
-        return store.PutIfAbsent(url, proposal) ? proposal : store.Get(url).value_or("");
+        if (store.PutIfAbsent(url, proposal)) return std::pair(proposal, false);
+        return std::pair(store.Get(url).value_or(""), store.Stat(confirmation_url).has_value());
       },
-      [this](const std::string& identity) {
+      [this](const std::pair<std::string, bool>& found) {
+        const auto& [identity, confirmed] = found;
         if (identity.empty()) return ReadAgainLater();
         if (identity_.empty()) polling_since_ = runtime_.Now();
         identity_ = identity;
+        confirmed_ = confirmed;
         is_reading_ = false;
         Tick();
       },
@@ -40,6 +43,18 @@ void StateCheck::ReadIdentity() {
 void StateCheck::ReadAgainLater() {
   is_reading_ = true;
   scope_.After(kReadAgainSeconds, [this] { ReadIdentity(); });
+}
+
+// The note lets a later coordinator answer for the folder's jobs while no worker is up.
+void StateCheck::Confirm() {
+  confirmed_ = true;
+  scope_.Persist(
+      0,
+      [&store = runtime_.store(), url = ConfirmationUrl()] {
+        store.Put(url, "");
+        return true;
+      },
+      [](bool) {}, [](const Error& /*error*/) {});
 }
 
 void StateCheck::OnAnswer(const Address& worker, const StateAnswer& answer) {
@@ -64,12 +79,13 @@ void StateCheck::Tick() {
     // A worker that finds nothing lacks the share itself, and says nothing about this coordinator.
     if (!witness.identity.value_or("").empty()) --lead;
     if (now < witness.ask_at) continue;
-    witness.ask_at = now + kAskAgainSeconds;
+    witness.ask_at = now + (confirmed_ ? kAskAgainSeconds : roster_.SilenceLimit());
     Message message;
     message.mutable_state_question()->set_identity_url(IdentityUrl());
     runtime_.Send(worker, std::move(message));
   }
   has_polled_ |= 2 * answers > roster_.alive() || now - polling_since_ > roster_.SilenceLimit();
+  if (has_polled_ && lead > 0 && !confirmed_) Confirm();
   fault_.reset();
   if (lead >= 0) return;
   fault_ = Error(ErrorKind::kUsage,

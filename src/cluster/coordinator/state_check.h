@@ -22,6 +22,8 @@ class StateCheck {
 
   // The workers have had their say, and no other identity has more of them.
   bool passed() const { return has_polled_ && !fault_; }
+  // Workers have found this folder, now or at some earlier time. Until then it may be the wrong one.
+  bool confirmed() const { return confirmed_; }
   // Why the folder cannot be used, if that is known.
   const std::optional<Error>& fault() const { return fault_; }
 
@@ -32,6 +34,8 @@ class StateCheck {
   };
 
   std::string IdentityUrl() const { return state_url_ + "/identity"; }
+  std::string ConfirmationUrl() const { return IdentityUrl() + ".confirmed"; }
+  void Confirm();
   void ReadIdentity();
   void ReadAgainLater();
 
@@ -43,6 +47,7 @@ class StateCheck {
   std::map<Address, Witness> witnesses_;
   double polling_since_ = 0;
   bool has_polled_ = false;
+  bool confirmed_ = false;
   std::optional<Error> fault_;
   Scope scope_;
 };
