@@ -42,5 +42,6 @@ workers still answers for its jobs.
 
 A longer timeout would slow every takeover. Instead the standby asks the leader directly. A leader that answers
 keeps its place for 30 s plus three of the standby's slowest reads; one that does not is replaced after 3 s, as before.
-The price is that a leader which alone is cut off from the store holds on for 30 s. The election also has a thread of
+That let a leader which alone was cut off from the store hold on for 30 s, and the simulator's clients ran out of
+patience, so it now stops answering after ten failures in a row. The election also has a thread of
 its own, since pinning a large input occupies every store thread for as long as it takes.

@@ -6,7 +6,8 @@ namespace {
 using enum Hazard;
 
 // The hazards that seeds draw unasked. `simulate search --hazard NAME` runs any.
-const std::set<Hazard> kEnabled = {kGracefulStop, kSlowStore, kSlowLinks};
+const std::set<Hazard> kEnabled = {kOtherBuild, kStandbyStateUnmounted, kGracefulStop, kSlowStore,
+                                   kSlowLinks};
 
 }  // namespace
 

@@ -11,6 +11,8 @@ constexpr double kTakeOverSeconds = 3;
 // For a leader that still answers. It may be cut off from the store, or the store may only be busy.
 constexpr double kBusyTakeOverSeconds = 30;
 constexpr double kReadsToARenewal = 3;
+// A busy store lets some request through. After so many failures in a row, the leader is cut off from it.
+constexpr int kMostFailedRounds = 10;
 // Two coordinators that are each stuck on some job must not pass the lead to and fro.
 constexpr double kReliefPauseSeconds = 60;
 
@@ -46,8 +48,8 @@ void Election::AskLeader() {
 }
 
 void Election::OnQuestion(const Address& standby) {
-  // A store that refuses this leader for good is no reason to wait for it.
-  if (!epoch_ || (fault_ && fault_->kind() != ErrorKind::kUnavailable)) return;
+  const bool is_refused = fault_ && fault_->kind() != ErrorKind::kUnavailable;
+  if (!epoch_ || is_refused || failed_rounds_ >= kMostFailedRounds) return;
   Message message;
   message.mutable_leader_answer()->set_epoch(*epoch_);
   runtime_.Send(standby, std::move(message));
@@ -132,6 +134,7 @@ void Election::Write(uint64_t epoch) {
       },
       [this, epoch](bool) {
         renewed_at_ = runtime_.Now();
+        failed_rounds_ = 0;
         if (epoch_ != epoch) hooks_.on_change(epoch_ = epoch);
         ReadSoon();
       },
@@ -143,6 +146,7 @@ void Election::Failed(const Error& error) {
   seen_at_ = runtime_.Now();
   ReadSoon();
   fault_ = error;
+  ++failed_rounds_;
 }
 
 }  // namespace nearjoin

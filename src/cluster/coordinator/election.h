@@ -56,6 +56,7 @@ class Election {
   double slowest_read_seconds_ = 0;  // Since then.
   std::optional<double> answered_at_;
   double renewed_at_ = 0;
+  int failed_rounds_ = 0;  // Since then.
   double outnumbered_since_ = runtime_.Now();
   std::optional<double> relieved_at_;  // When it last took over for the sake of a probe.
   std::optional<Error> fault_;

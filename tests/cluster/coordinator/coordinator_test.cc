@@ -84,7 +84,7 @@ TEST_F(CoordinatorTest, ADeadLeaderIsReplacedWithinSeconds) {
 TEST_F(CoordinatorTest, ALeaderThatAloneIsCutOffFromTheStoreIsReplaced) {
   ++world.at("first").store_cuts;
   Submit();
-  EXPECT_TRUE(CommitsWithin(40));
+  EXPECT_TRUE(CommitsWithin(15));
   EXPECT_EQ(Lease().address(), "second");
 }
 
