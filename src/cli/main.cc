@@ -7,6 +7,7 @@
 #include <span>
 
 #include "cli/commands.h"
+#include "cli/examples.h"
 #include "kernel/target.h"
 #include "node/host.h"
 #include "node/machine.h"
@@ -47,6 +48,7 @@ void Run(std::span<char*> arguments, Console& console) {
   AddDataCommands(app, console);
   AddClusterCommands(app, console);
   AddNodeCommands(app);
+  AddExamples(app);
   try {
     app.parse(static_cast<int>(arguments.size()), arguments.data());
     if (app.get_subcommands().empty()) throw CLI::RequiredError("a command");
