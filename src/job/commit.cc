@@ -49,6 +49,8 @@ JobStatus StatusOf(const Plan& plan) {
   report.set_queries(plan.queries().rows());
   report.set_base_rows(plan.base().rows());
   NameColumns(plan, report);
+  report.set_metric(plan.spec().metric());
+  if (plan.spec().has_partition()) *report.mutable_partition() = plan.spec().partition();
   report.set_workers(plan.fleet().workers());
   report.set_stripes(plan.layout().stripes());
   report.set_copies(plan.layout().copies());
