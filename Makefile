@@ -27,8 +27,8 @@ configure: $(BUILD_DIR)/build.ninja
 
 $(BUILD_DIR)/build.ninja: $(ENV_DIR)/.ready
 	cmake -S . -B $(BUILD_DIR) -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_PREFIX_PATH=$(ENV_DIR) \
-	  -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
-	  -DNEARJOIN_SANITIZE=$(SANITIZE) -DNEARJOIN_TESTS=$(if $(filter all,$(PACKAGES)),ON,OFF)
+	  -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++ -DNEARJOIN_SANITIZE=$(SANITIZE) \
+	  $(if $(filter all,$(PACKAGES)),-DCMAKE_CXX_COMPILER_LAUNCHER=ccache,-DNEARJOIN_TESTS=OFF)
 
 demo: all
 	scripts/demo.sh $(BUILD_DIR)/bin/nearjoin $(BUILD_DIR)/demo
@@ -40,7 +40,7 @@ dist: all
 	tar -czf dist/$$name.tar.gz --owner=0 --group=0 -C dist $$name && echo dist/$$name.tar.gz
 
 wheel: $(ENV_DIR)/.ready
-	pip wheel --no-deps --no-build-isolation --wheel-dir dist .
+	ENV_DIR=$(ENV_DIR) pip wheel --no-deps --no-build-isolation --wheel-dir dist .
 
 # The peers bring their own NumPy, Arrow and BLAS, so they get an environment of their own.
 PEERS_DIR ?= $(BUILD_DIR)/peers
