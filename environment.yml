@@ -3,17 +3,14 @@ channels:
   - conda-forge
   - nodefaults
 dependencies:
-  # Toolchain. clang keeps the kernel's accumulators in registers; gxx supplies libstdc++.
+  # Toolchain. clang keeps the kernel's accumulators in registers.
   - clangxx=22
-  - clang-tools=22
-  - compiler-rt=22
   - lld=22
-  - gxx=15.3
+  - libgcc-devel_linux-64=15.3
+  - libstdcxx-devel_linux-64=15.3
   - sysroot_linux-64=2.28
   - cmake=4.4
   - ninja=1.13
-  - ccache=4
-  - patchelf
   # Libraries
   - libarrow=25.0
   - libparquet=25.0
@@ -35,6 +32,9 @@ dependencies:
   - xxhash=0.8
   - zlib=1.3
   # Tests and tools. `make PACKAGES=program` leaves out everything below this line.
+  - ccache=4
+  - clang-tools=22
+  - compiler-rt=22
   - gtest=1.17
   - gmock=1.17
   - minio-server
@@ -47,9 +47,15 @@ dependencies:
   - polars=1.44
   - deltalake=1.5
   - python-duckdb=1.5
+  - scipy
+  - scikit-learn
   - boto3
   - psutil
   - pytest=9
   - pytest-xdist
   - ruff=0.16
   - mypy=1.20
+  # conda-forge has no builds of these for this Python.
+  - pip:
+      - pyiceberg[sql-sqlite]==0.12.*
+      - pylance==15.*

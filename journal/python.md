@@ -46,3 +46,39 @@ grow with the work, so longer jobs feel it less.
   both, and a second signal means "leave without cancelling". So the client waits a second before it sends one itself.
 - `to_numpy` masks missing neighbours. Padding with -1 or with a real id is a known source of wrong answers in other libraries.
 - The wheel takes the folder that `make dist` builds, so there is one list of bundled libraries. It is 43 MB.
+
+## Lazy tables
+
+`memory` bounded the program, but Python read a stream whole before it wrote it. Reading batch by batch was not enough, because
+most libraries read ahead of a slow consumer without limit. Growth of Python's peak for a table of 1.07 GB (700,000 x 384, four
+Parquet files with row groups of 20,000), one run each on a busy machine:
+
+| Reader | MiB |
+|---|---|
+| Arrow dataset, defaults | 2,333 |
+| The same, read-ahead of 1 | 321 |
+| The same, no read-ahead and no threads, with `pre_buffer` | 476 |
+| **The same, without `pre_buffer`** | 226 |
+| polars `collect_batches`; `sink_ipc` | 1,350; 1,449 |
+| **`collect_batches` with `POLARS_ROW_GROUP_PREFETCH_SIZE=1`** | 415 |
+| Lance `to_batches`, with defaults or with every read-ahead at its least | 1,620 |
+| **Lance, `to_table` by ranges of rows** | 214 |
+| PyIceberg `to_arrow_batch_reader` | 2,846 |
+| PyIceberg, a file at a time | 1,534 |
+| **Its files through `ParquetFile.iter_batches`** | 114 |
+| DuckDB, as a stream; **with batches of 8,192** | 1,457; 574 |
+
+We expected Lance's own settings to bound it, and they changed nothing. An Iceberg file bypasses PyIceberg only where that has nothing
+to do: no deletes, no filter left to apply, and the same fields. A Delta table is not copied at all.
+
+## When Python is killed
+
+SIGTERM runs no `finally`, so the program went on and committed. A signal handler in Python would miss SIGKILL, and works only on
+the main thread. So the program asks Linux for a signal at its parent's end, and treats it as one Ctrl-C, which also cancels on a cluster.
+A pipe would have done, but a child that Python forks meanwhile would hold it open. For the temporary folder and a local cluster
+that delay does no harm, so a shell waits on a pipe and removes them.
+
+## A result in one file
+
+It used to be read at once, since the next job may replace it; 30M rows then passed `memory`. An open descriptor would pin a local
+file, but not one on S3, and it cannot be pickled. So a file of up to 16 MiB is kept, and a larger one is refused if it has changed.

@@ -8,9 +8,9 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
+from nearjoin._copies import BATCH_ROWS
 from nearjoin._errors import InputError
 
-BATCH_ROWS = 8192  # The program reads batches in parallel.
 NAME_OF_AN_ID = re.compile(r"(?i:(.*[ _.-])?(id|key|index))|.*[a-z](Id|ID)|Unnamed: 0")
 
 

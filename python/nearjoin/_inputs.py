@@ -1,21 +1,18 @@
-"""Hands the caller's tables to the program, as files that it reads at the speed of a copy."""
+"""Finds, for each of the caller's tables, a place where the program can read it."""
 
-import zlib
-from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
+from nearjoin._copies import Copy, have_same_start, write_copy
 from nearjoin._errors import Error, InputError, UsageError
-from nearjoin._frames import BATCH_ROWS, align_dims, in_pieces, is_pandas, read_frame
+from nearjoin._frames import align_dims, in_pieces, is_pandas, read_frame
 from nearjoin._options import Locations, is_stored
 from nearjoin._storage import Scratch
-from nearjoin._streams import delta_location, is_instance, open_stream, without_shared_buffers
+from nearjoin._streams import delta_location, is_instance, open_stream
 
 
 class ArrowStream(Protocol):
@@ -43,18 +40,13 @@ TableLike = Locations | ArrowStream | HasSchema | Scan | ArrayLike | Sequence[Se
 PREFIXES = {"queries": "query_", "base": "base_"}  # Of the options that apply to one table.
 
 
-@dataclass(frozen=True)
-class Copy:
-    """A table of the caller's, in the scratch folder."""
-
-    file: str
-    rows: int
-    has_only_vectors: bool
-    matrix: np.ndarray | None = None
+class HandedOver(NamedTuple):
+    arguments: dict[str, Any]  # With a place that the program can read for each table.
+    copies: dict[str, str]  # The name of the argument that each file stands in for.
+    ids_are_unrelated: bool  # Some are row numbers, and the tables are not known to be the same.
 
 
-def hand_over(arguments: Mapping[str, Any], scratch: Scratch) -> dict[str, Any]:
-    """Gives a join's arguments with a place that the program can read for each of its tables."""
+def hand_over(arguments: Mapping[str, Any], scratch: Scratch) -> HandedOver:
     arguments = {**arguments, "queries": align_dims(arguments["queries"], arguments["base"])}
     for name in PREFIXES:
         arguments |= _locate_delta_table(arguments, name)
@@ -64,9 +56,14 @@ def hand_over(arguments: Mapping[str, Any], scratch: Scratch) -> dict[str, Any]:
             copies[name] = copies["queries"]  # A stream can be read only once.
         elif not is_stored(arguments[name]):
             with _reading(name):
-                copies[name] = _write(_read(arguments[name], name, *_id_rule(arguments, name)), name, scratch)
-    if arguments.get("exclude_self"):
-        _refuse_unrelated_row_numbers(copies, arguments, scratch)
+                copies[name] = write_copy(
+                    _read(arguments[name], name, *_id_rule(arguments, name)), name, scratch
+                )
+    numbered = [name for name in copies if copies[name].has_only_vectors or _id_rule(arguments, name)[1]]
+    ids_are_unrelated = bool(numbered) and copies.get("queries") is not copies.get("base")
+    if ids_are_unrelated and arguments.get("exclude_self"):
+        _require_same_start(numbered, copies, scratch)
+        ids_are_unrelated = False
     if (pairs := arguments.get("exclude")) is not None and not is_stored(pairs):
         with _reading("exclude"):
             pieces = in_pieces(pairs) if is_pandas(pairs) else open_stream(pairs)
@@ -74,8 +71,9 @@ def hand_over(arguments: Mapping[str, Any], scratch: Scratch) -> dict[str, Any]:
                 raise InputError(
                     f"exclude must be a table of query_id and base_id, not {type(pairs).__name__}"
                 )
-            copies["exclude"] = _write(pieces, "exclude", scratch)
-    return arguments | {name: scratch.url(copy.file) for name, copy in copies.items()}
+            copies["exclude"] = write_copy(pieces, "exclude", scratch)
+    urls = {name: scratch.url(copy.file) for name, copy in copies.items()}
+    return HandedOver(arguments | urls, {url: name for name, url in urls.items()}, ids_are_unrelated)
 
 
 def locate_stored(arguments: Mapping[str, Any]) -> dict[str, Any]:
@@ -148,82 +146,12 @@ def _read(table: Any, name: str, id_column: str, row_ids: bool) -> Iterator[pa.T
     return matrix
 
 
-def _write(table: Iterator[pa.Table] | np.ndarray, name: str, scratch: Scratch) -> Copy:
-    return (_write_matrix if isinstance(table, np.ndarray) else _write_pieces)(table, name, scratch)
-
-
-def _write_pieces(pieces: Any, name: str, scratch: Scratch) -> Copy:
-    first = without_shared_buffers(next(pieces))
-    rows = len(first)
-    with scratch.create(file := f"{name}.arrow") as sink, pa.ipc.new_file(sink, first.schema) as writer:
-        writer.write_table(first, max_chunksize=BATCH_ROWS)
-        for piece in pieces:
-            for start in range(0, len(piece), BATCH_ROWS):
-                writer.write_table(without_shared_buffers(piece.slice(start, BATCH_ROWS)))
-            rows += len(piece)
-    return Copy(file, rows, has_only_vectors=first.num_columns == 1)
-
-
-def _write_matrix(matrix: Any, name: str, scratch: Scratch) -> Copy:
-    dtype = matrix.dtype.newbyteorder("=")
-    header = {"descr": np.lib.format.dtype_to_descr(dtype), "fortran_order": False, "shape": matrix.shape}
-    with scratch.create(file := f"{name}.npy") as sink:
-        np.lib.format.write_array_header_1_0(sink, header)
-        for start in range(0, len(matrix), BATCH_ROWS):
-            sink.write(
-                np.ascontiguousarray(matrix[start : start + BATCH_ROWS], dtype).reshape(-1).view(np.uint8)
-            )
-    return Copy(file, len(matrix), has_only_vectors=True, matrix=matrix)
-
-
-def _refuse_unrelated_row_numbers(
-    copies: Mapping[str, Copy], arguments: Mapping[str, Any], scratch: Scratch
-) -> None:
+def _require_same_start(numbered: list[str], copies: Mapping[str, Copy], scratch: Scratch) -> None:
     """Row numbers name the same rows in two tables only if one table is the start of the other."""
-    numbered = [
-        name for name, copy in copies.items() if copy.has_only_vectors or _id_rule(arguments, name)[1]
-    ]
-    if not numbered:
-        return
-    if len(numbered) == 2:
-        queries, base = copies.values()
-        rows = min(queries.rows, base.rows)
-        if queries is base or _checksums(queries, rows, scratch) == _checksums(base, rows, scratch):
-            return
-    raise UsageError(
-        f"exclude_self compares ids, but those of {numbered[0]} are its row numbers, "
-        "which may name other rows in the other table",
-        'give both tables ids: for a slice of a matrix X, take rows = pandas.DataFrame(X).rename_axis("id"), '
-        "and join rows.iloc[100:200] with rows",
-    )
-
-
-def _checksums(copy: Copy, rows: int, scratch: Scratch) -> dict[int, int]:
-    """One for each column of vectors, over its first `rows` rows."""
-    checksums: dict[int, int] = defaultdict(int)
-    for columns in _vectors(copy, rows, scratch):
-        for place, values in enumerate(columns):
-            checksums[place] = zlib.crc32(np.ascontiguousarray(values, np.float64).data, checksums[place])
-    return checksums
-
-
-def _vectors(copy: Copy, rows: int, scratch: Scratch) -> Iterator[list[np.ndarray]]:
-    if copy.matrix is not None:
-        yield from (
-            [copy.matrix[start : min(start + BATCH_ROWS, rows)]] for start in range(0, rows, BATCH_ROWS)
+    if len(numbered) < 2 or not have_same_start(copies["queries"], copies["base"], scratch):
+        raise UsageError(
+            f"exclude_self compares ids, but those of {numbered[0]} are its row numbers, "
+            "which may name other rows in the other table",
+            'give both tables ids: with rows = pandas.DataFrame(matrix).rename_axis("id"), '
+            "join rows.iloc[100:200] with rows",
         )
-        return
-    with scratch.open(copy.file) as source:
-        reader = pa.ipc.open_file(source)
-        for number in range(reader.num_record_batches):
-            batch = reader.get_batch(number).slice(0, rows)
-            lists = [
-                pc.list_flatten(c, recursive=True) for c in batch.columns if hasattr(c.type, "value_field")
-            ]
-            yield [
-                values.to_numpy(zero_copy_only=False)
-                for values in lists
-                if pa.types.is_primitive(values.type)
-            ]
-            if (rows := rows - len(batch)) == 0:
-                return

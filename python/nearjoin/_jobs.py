@@ -56,8 +56,9 @@ def join(
     tables = {"queries": queries, "base": base, "exclude": exclude}
     with temporary_folder(scratch) as folder:
         target = out if out is not None else folder.url("result.parquet" if cluster is None else "result")
-        arguments = hand_over({**tables, "out": target, "cluster": cluster, **options}, folder)
-        copies = {arguments[name]: name for name in tables if folder.holds(arguments[name])}
+        arguments, copies, ids_are_unrelated = hand_over(
+            {**tables, "out": target, "cluster": cluster, **options}, folder
+        )
         try:
             report = run(["join", "-k", str(k)], arguments, progress, copies)
         except Error as error:
@@ -69,8 +70,8 @@ def join(
                 )
             raise
         if out is None:
-            return Result(report | {"out": None, "version": None}, Output(report).read())
-    return Result(report)
+            return Result(report | {"out": None, "version": None}, Output(report).read(), ids_are_unrelated)
+    return Result(report, ids_are_unrelated=ids_are_unrelated)
 
 
 def index(

@@ -36,7 +36,9 @@ class Output:
         import deltalake  # Slow to import, and a local job with no `out` does not need it.
 
         out, version = self._report["out"], self._report["version"]
-        return deltalake.DeltaTable(out, version, storage_options={"allow_http": "true"}).to_pyarrow_table()
+        table = deltalake.DeltaTable(out, version, storage_options={"allow_http": "true"})
+        own = self._report["partition"]  # The table's other partitions are other jobs' rows.
+        return table.to_pyarrow_table([(own["key"], "=", own["value"])] if own else None)
 
     def _open(self) -> pa.NativeFile:
         filesystem, path = open_url(self._report["out"])

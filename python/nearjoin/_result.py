@@ -1,17 +1,21 @@
 """A join's result, in the forms that other libraries read."""
 
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import ArrayLike
 
+from nearjoin._errors import UsageError
+from nearjoin._graph import both_ways, find_groups, find_places, to_distances, to_sparse
 from nearjoin._output import Output
-from nearjoin._process import Report
+from nearjoin._process import LOGGER, Report
 
 if TYPE_CHECKING:
     import pandas as pd
     import polars as pl
+    from scipy.sparse import csr_matrix
 
 
 class Neighbours(NamedTuple):
@@ -25,9 +29,10 @@ class Neighbours(NamedTuple):
 class Result:
     """The rows that one job committed: `query_id`, `rank`, `base_id`, `score` and any carried columns."""
 
-    def __init__(self, report: Report, rows: pa.Table | None = None) -> None:
+    def __init__(self, report: Report, rows: pa.Table | None = None, ids_are_unrelated: bool = False) -> None:
         self.report = report
         """Timings, counts and the measured recall, as `nearjoin join --json` prints them."""
+        self._ids_are_unrelated = ids_are_unrelated
         self._rows = Output(report) if rows is None else rows
 
     @property
@@ -78,6 +83,55 @@ class Result:
             return matrix
 
         return Neighbours(query_ids.to_numpy(zero_copy_only=False), as_matrix("base_id"), as_matrix("score"))
+
+    def groups(self) -> pa.Table:
+        """The rows of a self-join that are linked, directly or through others. Needs SciPy.
+
+        It has each such row's `id`, and as `group` the lowest id that it is linked to, sorted by both.
+        """
+        self._require_shared_ids()
+        if cut_off := self.report.get("queries_cut_off"):
+            LOGGER.warning("%d queries were cut off at k, so a group may be split; raise k", cut_off)
+        return find_groups(self._edges())
+
+    def to_scipy(
+        self,
+        values: Literal["distance", "score"] = "distance",
+        *,
+        symmetric: bool = False,
+        query_ids: ArrayLike | None = None,
+        base_ids: ArrayLike | None = None,
+    ) -> "csr_matrix":
+        """A sparse queries x base matrix, as scikit-learn and UMAP take under `metric="precomputed"`.
+
+        Args:
+            values: A distance is the score under l2, and 1 - score under cosine. Zeros are stored.
+            symmetric: For a self-join: link two rows both ways if either found the other, as UMAP requires.
+            query_ids, base_ids: The id of each row, and of each column. By default ids are row numbers.
+        """
+        if values not in ("distance", "score"):
+            raise UsageError(f'values is "distance" or "score", not {values!r}')
+        edges = self._edges()
+        rows, height = find_places(edges["query_id"], query_ids, self.report["queries"], "query_ids")
+        columns, width = find_places(edges["base_id"], base_ids, self.report["base_rows"], "base_ids")
+        scores = edges["score"].to_numpy()
+        entries = scores if values == "score" else to_distances(scores, self.report["metric"])
+        if symmetric:
+            self._require_shared_ids()
+            if height != width or not np.array_equal(np.asarray(query_ids), np.asarray(base_ids)):
+                raise UsageError("symmetric=True needs the same ids for the rows and the columns")
+            rows, columns, entries = both_ways(rows, columns, entries, height)
+        return to_sparse(rows, columns, entries, (height, width))
+
+    def _edges(self) -> pa.Table:
+        return self.to_arrow().select(["query_id", "base_id", "score"]).drop_null()
+
+    def _require_shared_ids(self) -> None:
+        if self._ids_are_unrelated:
+            raise UsageError(
+                "the ids are row numbers of two tables, so one number may name two rows",
+                "pass one object as both queries and base, or give both tables ids",
+            )
 
     def __arrow_c_stream__(self, requested_schema: Any = None) -> object:
         return self.to_arrow().__arrow_c_stream__(requested_schema)

@@ -34,9 +34,6 @@ class Scratch:
     def url(self, name: str) -> str:
         return f"{self.scheme}{self.folder}/{name}"
 
-    def holds(self, place: object) -> bool:
-        return isinstance(place, str) and place.startswith(self.url(""))
-
     def open(self, name: str) -> pa.NativeFile:
         return self.filesystem.open_input_file(f"{self.folder}/{name}")
 

@@ -1,15 +1,18 @@
 """Reads other libraries' tables a piece at a time, so that one larger than memory can be handed over."""
 
+import os
 import sys
 from collections.abc import Iterable, Iterator
 from typing import Any
 from urllib.parse import unquote
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 
-from nearjoin._frames import BATCH_ROWS
+from nearjoin._copies import BATCH_ROWS
 
-READ_BUFFER_BYTES = 16 << 20
+READ_BUFFER_BYTES = 1 << 20
+POLARS_READ_AHEAD = "POLARS_ROW_GROUP_PREFETCH_SIZE"
 
 
 def is_instance(table: object, module: str, kind: str) -> bool:
@@ -28,25 +31,24 @@ def delta_location(table: Any) -> str | None:
 def open_stream(table: Any) -> Iterator[pa.Table] | None:
     """Gives at least one piece, or None if `table` is not of a kind that streams."""
     if is_instance(table, "polars", "LazyFrame"):
-        table = table.collect_batches(chunk_size=BATCH_ROWS)
-    elif is_instance(table, "deltalake", "DeltaTable"):
+        return _scan_polars(table)
+    if is_instance(table, "deltalake", "DeltaTable"):
         table = table.to_pyarrow_dataset()
     elif is_instance(table, "pyiceberg.table", "Table"):
         table = table.scan()
-    elif is_instance(table, "lancedb.table", "LanceTable"):
-        table = table.to_lance()
 
     if is_instance(table, "lance", "LanceDataset"):  # It is an Arrow dataset too, with other settings.
-        table = table.scanner(
-            batch_size=BATCH_ROWS, batch_readahead=1, fragment_readahead=1, io_buffer_size=READ_BUFFER_BYTES
-        )
-    elif is_instance(table, "pyarrow.dataset", "Dataset"):
+        starts = range(0, max(table.count_rows(), 1), BATCH_ROWS)
+        return (table.to_table(offset=start, limit=BATCH_ROWS) for start in starts)
+    if is_instance(table, "pyarrow.dataset", "Dataset"):
         return _in_pieces(table.schema, _scan_dataset(table))
-    elif is_instance(table, "pyiceberg.table", "DataScan"):
+    if is_instance(table, "pyiceberg.table", "DataScan"):
         return _in_pieces(table.projection().as_arrow(), _scan_iceberg(table))
 
     if is_instance(table, "pyarrow.dataset", "Scanner"):
         table = table.to_reader()
+    elif is_instance(table, "duckdb", "DuckDBPyRelation") and hasattr(table, "to_arrow_reader"):
+        table = table.to_arrow_reader(BATCH_ROWS)  # Its own batches have a million rows.
     if not hasattr(table, "__arrow_c_stream__"):
         return None
     try:
@@ -82,35 +84,45 @@ def _scan_dataset(dataset: Any) -> Iterable[pa.RecordBatch]:
     return batches
 
 
+def _scan_polars(frame: Any) -> Iterator[pa.Table]:
+    """Only a variable stops polars from decoding two row groups of Parquet for each core at once."""
+    own_setting = os.environ.get(POLARS_READ_AHEAD)
+    os.environ[POLARS_READ_AHEAD] = own_setting or "1"
+    try:
+        reader = pa.RecordBatchReader.from_stream(frame.collect_batches(chunk_size=BATCH_ROWS))
+        yield from _in_pieces(reader.schema, reader)
+    finally:
+        if own_setting is None:
+            os.environ.pop(POLARS_READ_AHEAD, None)
+
+
 def _scan_iceberg(scan: Any) -> Iterator[pa.RecordBatch]:
-    """A file at a time, since PyIceberg's own reader loads them all at once."""
+    """PyIceberg loads whole files, and all at once. So it gets one at a time, and only those that need it."""
     from pyiceberg.io.pyarrow import ArrowScan
 
     if scan.limit is not None:
         yield from scan.to_arrow_batch_reader()
         return
     reader = ArrowScan(scan.table_metadata, scan.io, scan.projection(), scan.row_filter, scan.case_sensitive)
-    for file in scan.plan_files():
-        yield from reader.to_record_batches([file])
+    for task in scan.plan_files():
+        with scan.io.new_input(task.file.file_path).open() as source:
+            if (file := _open_if_plain(scan, task, source)) is None:
+                yield from reader.to_record_batches([task])
+                continue
+            names = [field.name for field in scan.projection().fields]
+            yield from (batch.select(names) for batch in file.iter_batches(BATCH_ROWS, columns=names))
 
 
-def without_shared_buffers(piece: pa.Table) -> pa.Table:
-    """An Arrow file takes one dictionary for all its batches, and repeats the text of views in each."""
-    for decode in (False, True):  # In two steps, since Arrow cannot decode a dictionary of views.
-        schema = pa.schema(field.with_type(_plain(field.type, decode)) for field in piece.schema)
-        piece = piece if schema == piece.schema else piece.cast(schema)
-    return piece
+def _open_if_plain(scan: Any, task: Any, source: Any) -> pq.ParquetFile | None:
+    """The file, if the scan wants all its rows, and its columns have not changed since it was written."""
+    from pyiceberg.expressions import AlwaysTrue
+    from pyiceberg.io.pyarrow import UnsupportedPyArrowTypeException, pyarrow_to_schema
 
-
-def _plain(kind: pa.DataType, decode: bool) -> pa.DataType:
-    if pa.types.is_dictionary(kind):
-        values = _plain(kind.value_type, decode)
-        return values if decode else pa.dictionary(kind.index_type, values)
-    children = [kind.field(i).with_type(_plain(kind.field(i).type, decode)) for i in range(kind.num_fields)]
-    if pa.types.is_struct(kind):
-        return pa.struct(children)
-    if pa.types.is_fixed_size_list(kind):
-        return pa.list_(children[0], kind.list_size)
-    if pa.types.is_list(kind) or pa.types.is_large_list(kind):
-        return (pa.list_ if pa.types.is_list(kind) else pa.large_list)(children[0])
-    return {pa.string_view().id: pa.large_string(), pa.binary_view().id: pa.large_binary()}.get(kind.id, kind)
+    if task.delete_files or task.residual != AlwaysTrue() or task.file.file_format != "PARQUET":
+        return None
+    file = pq.ParquetFile(source, buffer_size=READ_BUFFER_BYTES, pre_buffer=False)
+    try:
+        stored = pyarrow_to_schema(file.schema_arrow, scan.table_metadata.name_mapping())
+    except (TypeError, ValueError, UnsupportedPyArrowTypeException):  # Such a file needs a conversion.
+        return None
+    return file if all(field in stored.fields for field in scan.projection().fields) else None

@@ -5,7 +5,6 @@ import re
 import signal
 import subprocess
 import sys
-import time
 from contextlib import suppress
 from functools import partial
 
@@ -13,6 +12,7 @@ import numpy as np
 import psutil
 import pyarrow as pa
 import pytest
+from harness import wait_until
 from neighbours import BASE, QUERIES
 
 import nearjoin
@@ -69,13 +69,6 @@ def test_ctrl_c_cancels_a_job_on_a_cluster(start_long_job, cluster):
         nearjoin.wait("interrupted", cluster)
 
 
-def eventually(condition):
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
-
-
 def has_ended(process):
     with suppress(psutil.NoSuchProcess):
         return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
@@ -93,7 +86,7 @@ ENDINGS = pytest.mark.parametrize(
 def test_the_program_ends_with_python(start_long_job, tmp_path, temporary_folder, send, number):
     script, program = start_long_job(threads=1, out=str(tmp_path / "out"))
     send(script.pid, number)
-    eventually(lambda: has_ended(program) and not any(temporary_folder.iterdir()))
+    wait_until(lambda: has_ended(program) and not any(temporary_folder.iterdir()))
     assert list(tmp_path.glob("out/_delta_log/*.json")) == []
 
 
@@ -103,7 +96,7 @@ def test_the_end_of_python_cancels_a_job_on_a_cluster(
 ):
     script, program = start_long_job(cluster=str(cluster), job_id=(job_id := f"{send.__name__}-{number}"))
     send(script.pid, number)
-    eventually(lambda: has_ended(program) and not any(temporary_folder.iterdir()))
+    wait_until(lambda: has_ended(program) and not any(temporary_folder.iterdir()))
     with pytest.raises(nearjoin.CancelledError):
         nearjoin.wait(job_id, cluster)
 
@@ -120,8 +113,8 @@ def test_a_local_cluster_ends_with_python(temporary_folder):
     printed = subprocess.run([sys.executable, "-c", KILLED_WITH_A_CLUSTER], stdout=subprocess.PIPE).stdout
     for node in json.loads(printed)["nodes"]:
         with suppress(psutil.NoSuchProcess):
-            eventually(partial(has_ended, psutil.Process(node["pid"])))
-    eventually(lambda: not any(temporary_folder.iterdir()))
+            wait_until(partial(has_ended, psutil.Process(node["pid"])))
+    wait_until(lambda: not any(temporary_folder.iterdir()))
 
 
 def test_a_killed_program_is_an_error(start_long_job):

@@ -1,0 +1,138 @@
+"""Tables that other libraries read on demand give their live rows, and are never held whole."""
+
+import shutil
+import subprocess
+import sys
+
+import numpy as np
+import polars as pl
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+from neighbours import BASE, QUERIES, assert_nearest
+from oracle import make_table
+
+import nearjoin
+
+lance = pytest.importorskip("lance")
+SqlCatalog = pytest.importorskip("pyiceberg.catalog.sql").SqlCatalog
+
+IDS = np.arange(len(BASE))
+ROWS = pa.table({"id": IDS, "vector": list(BASE), "shop": IDS % 3})
+
+
+def iceberg_table(folder, schema):
+    catalog = SqlCatalog("test", uri=f"sqlite:///{folder}/catalog.db", warehouse=f"file://{folder}")
+    catalog.create_namespace("shop")
+    return catalog.create_table("shop.items", schema)
+
+
+def test_a_filtered_dataset_and_lazy_frame(tmp_path):
+    pq.write_to_dataset(ROWS, tmp_path, partition_cols=["shop"])
+    dataset, wanted = ds.dataset(tmp_path, partitioning="hive"), pc.field("shop") != 1
+    frame = pl.scan_parquet(tmp_path, hive_partitioning=True).filter(pl.col("shop") != 1)
+    for base in (
+        dataset.filter(wanted),
+        dataset.scanner(filter=wanted),
+        ds.dataset(ROWS).filter(wanted),
+        frame,
+    ):
+        assert_nearest(nearjoin.join(QUERIES, base, base_columns="shop"), allowed=IDS % 3 != 1)
+    assert len(nearjoin.join(dataset.filter(pc.field("shop") == 7), frame.head(0))) == 0
+
+
+def test_a_delta_table_is_read_at_its_own_version(tmp_path, cluster):
+    write_deltalake(folder := tmp_path / "items é", ROWS)
+    before = DeltaTable(folder)
+    DeltaTable(folder).delete("id < 500")
+    assert_nearest(nearjoin.join(QUERIES, before))
+    assert_nearest(nearjoin.join(QUERIES, DeltaTable(folder)), allowed=IDS >= 500)
+    assert nearjoin.index(before, tmp_path / "index").report["base_rows"] == len(BASE)
+    job_id = nearjoin.submit(before, before, 2, out=tmp_path / "out", cluster=cluster)
+    assert_nearest(nearjoin.wait(job_id, cluster), BASE, k=2)
+    with pytest.raises(nearjoin.UsageError, match="base is at version 0"):
+        nearjoin.join(QUERIES, before, base_version=1)
+
+
+def test_an_iceberg_table_after_deletes_and_renames(tmp_path):
+    table = iceberg_table(tmp_path, ROWS.schema)
+    assert len(nearjoin.join(QUERIES, table)) == 0
+    table.append(ROWS.slice(0, 500))
+    table.delete("id < 100")
+    with table.update_schema() as update:
+        update.rename_column("shop", "old_shop")
+    with table.update_schema() as update:
+        update.add_column("shop", table.schema().find_type("id"))
+    table.append(ROWS.slice(500).add_column(2, "old_shop", [IDS[500:] % 3]))
+
+    result = nearjoin.join(QUERIES, table, base_columns=["shop", "old_shop"])
+    assert_nearest(result, allowed=IDS >= 100)
+    for row in result.to_arrow().to_pylist():
+        assert row["base_old_shop"] == row["base_id"] % 3
+        assert row["base_shop"] == (row["base_id"] % 3 if row["base_id"] >= 500 else None)
+    assert_nearest(nearjoin.join(QUERIES, table.scan("id < 700")), allowed=(IDS >= 100) & (IDS < 700))
+    assert nearjoin.join(table.scan(limit=7), table).report["queries"] == 7
+
+
+def test_a_lance_table_after_deletes(tmp_path):
+    base = np.random.default_rng(3).standard_normal((20_000, BASE.shape[1]))
+    table = lance.write_dataset(make_table(base), tmp_path / "items", max_rows_per_file=7000)
+    table.delete("id % 7 = 0")
+    result = nearjoin.join(QUERIES, table)
+    assert_nearest(result, base=base, allowed=np.arange(len(base)) % 7 != 0)
+    assert result.report["base_rows"] == table.count_rows()
+
+
+def test_only_join_takes_tables_in_memory(tmp_path):
+    with pytest.raises(TypeError, match="base must be a stored table"):
+        nearjoin.index(ROWS, tmp_path / "index")
+
+
+# Each table has 512 MB of vectors.
+LARGE_ROWS, LARGE_DIMS, FILE_ROWS = 1_000_000, 128, 10_000
+OPENERS = {
+    "stream": "file = pq.ParquetFile('rows/0.parquet', pre_buffer=False)\n"
+    "base = pa.RecordBatchReader.from_batches(file.schema_arrow, file.iter_batches(4000))",
+    "dataset": "import pyarrow.dataset\nbase = pa.dataset.dataset('rows')",
+    "polars": "import polars\nbase = polars.scan_parquet('rows')",
+    "lance": "import lance\nbase = lance.dataset('lance')",
+    "iceberg": "from pyiceberg.catalog.sql import SqlCatalog\n"
+    "base = SqlCatalog('test', uri='sqlite:///catalog.db').load_table('shop.items')",
+}
+PRINT_GROWTH = """
+peak = lambda: int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) // 1024
+before = peak()
+rows = nearjoin.join(numpy.ones((1, {dims})), base, memory="300M", threads=2).report["base_rows"]
+print(rows, peak() - before)
+"""
+
+
+@pytest.fixture(scope="module")
+def large_tables(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("large")
+    piece = make_table(np.random.default_rng(0).random((FILE_ROWS, LARGE_DIMS), "float32"))
+    pieces = LARGE_ROWS // FILE_ROWS
+    lance.write_dataset(pa.concat_tables([piece] * pieces), folder / "lance")
+    piece = piece.cast(pa.schema({"id": pa.int64(), "vector": pa.list_(pa.float32())}))
+    (folder / "rows").mkdir()
+    pq.write_table(
+        pa.concat_tables([piece] * pieces), file := folder / "rows/0.parquet", FILE_ROWS, use_dictionary=False
+    )
+    iceberg_table(folder, piece.schema).add_files([str(file)])
+    yield folder
+    shutil.rmtree(folder)
+
+
+def test_large_tables_stay_within_memory(large_tables):
+    growth = {}
+    for kind, opener in OPENERS.items():
+        imports = "import numpy, nearjoin, pyarrow as pa, pyarrow.parquet as pq"
+        script = "\n".join([imports, opener, PRINT_GROWTH.format(dims=LARGE_DIMS)])
+        printed = subprocess.check_output([sys.executable, "-c", script], cwd=large_tables)
+        rows, growth[kind] = map(int, printed.split())
+        assert rows == LARGE_ROWS
+    print(growth)
+    assert max(growth.values()) <= 300, growth
