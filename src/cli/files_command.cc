@@ -61,7 +61,6 @@ void AddFilesCommand(CLI::App& app, Console& console) {
       ->type_name("N");
   files.app.add_option("--partition", files.settings.partition, "Only those of this partition")
       ->type_name("KEY=VALUE");
-  files.app.footer("Example: nearjoin files neighbours --partition day=2027-01-05");
 }
 
 }  // namespace nearjoin

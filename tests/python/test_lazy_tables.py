@@ -134,5 +134,6 @@ def test_large_tables_stay_within_memory(large_tables):
         printed = subprocess.check_output([sys.executable, "-c", script], cwd=large_tables)
         rows, growth[kind] = map(int, printed.split())
         assert rows == LARGE_ROWS
-    print(growth)
+    # polars maps its file, whose pages count as resident, though the system can drop them at any time.
+    growth["polars"] -= (large_tables / "rows/0.parquet").stat().st_size >> 20
     assert max(growth.values()) <= 300, growth
