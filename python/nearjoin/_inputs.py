@@ -132,7 +132,7 @@ def _read(table: Any, name: str, id_column: str, row_ids: bool) -> Iterator[pa.T
     if (pieces := open_stream(table)) is not None:
         return pieces
     if not (isinstance(table, list | tuple) or hasattr(table, "__array__")):
-        advice = f"; pass {name}.toarray()" if hasattr(table, "toarray") else ""
+        advice = f"; pass {name}.toarray()" if hasattr(table, "toarray") else "; write it as Parquet first"
         raise _NotATableError(
             f"{name} must be a path, a matrix or a table, not {type(table).__name__}{advice}"
         )

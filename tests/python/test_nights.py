@@ -1,0 +1,27 @@
+"""Results that accumulate, and a cluster's options."""
+
+from datetime import date
+
+import pyarrow.parquet as pq
+from deltalake import DeltaTable
+from neighbours import BASE, QUERIES, assert_nearest
+from oracle import make_table
+
+import nearjoin
+
+
+def test_a_partitions_result_has_only_its_own_rows(tmp_path, cluster):
+    pq.write_table(make_table(BASE), base := tmp_path / "base.parquet")
+    first = nearjoin.join(QUERIES, base, 2, out=tmp_path / "out", partition={"day": date(2027, 1, 4)})
+    job_id = nearjoin.submit(base, base, 3, out=tmp_path / "out", partition="day=2027-01-05", cluster=cluster)
+    second = nearjoin.wait(job_id, cluster)
+    assert_nearest(first, k=2)
+    assert_nearest(second, BASE, k=3)
+    assert DeltaTable(tmp_path / "out").to_pyarrow_table().num_rows == len(first) + len(second)
+
+
+def test_one_file_on_a_cluster_of_enough_workers(tmp_path, cluster):
+    result = nearjoin.join(QUERIES, BASE, out=tmp_path / "out.parquet", cluster=cluster, min_workers=2)
+    assert_nearest(result)
+    assert result.report["workers"] == 2
+    assert pq.read_table(tmp_path / "out.parquet") == result.to_arrow()
