@@ -83,3 +83,9 @@ that delay does no harm, so a shell waits on a pipe and removes them.
 
 It used to be read at once, since the next job may replace it; 30M rows then passed `memory`. An open descriptor would pin a local
 file, but not one on S3, and it cannot be pickled. So a file of up to 16 MiB is kept, and a larger one is refused if it has changed.
+
+## What `pip install` fetches
+
+It built in the developers' environment: 196 packages, 907 MB fetched, and 4.4 GB left in the checkout, of which deltalake alone was 1.2 GB.
+It now cuts `environment.yml` at a marked line, so that there is still one list, and builds in a temporary folder: 107 packages, 299 MB
+and 1.4 GB. We also dropped GCC, which only supplied libstdc++'s headers; those come as a package of their own.

@@ -59,6 +59,13 @@ def with_small_data(code):
     return re.sub(r"(nearjoin generate .*)", lambda line: re.sub(r"-rows \w+", "-rows 500", line[0]), code)
 
 
+def stays_in_its_folder(language, code):
+    """A snippet that installs something, or names another host, must not run by an oversight."""
+    lines = code.replace("\\\n", " ").splitlines() if language == "sh" else []
+    is_known = all(re.match(r"$|#|nearjoin (?!coordinator|worker)|export PATH=", line) for line in lines)
+    return is_known and not re.search(r"https?://|0\.0\.0\.0", code)
+
+
 @pytest.fixture
 def run_script(nearjoin, start_cluster, tmp_path):
     (folder := tmp_path / "user").mkdir()
@@ -96,5 +103,5 @@ def test_snippets_run(page, run_script):
     # Snippets in one language that follow each other share their variables.
     for language, group in itertools.groupby(runnable, key=lambda snippet: snippet[0]):
         code = with_small_data("\n".join(code for _, code in group))
-        assert not re.search(r"https?://|0\.0\.0\.0|^(make|pip) ", code, re.MULTILINE), "mark it no-run"
+        assert stays_in_its_folder(language, code), f"mark this snippet no-run:\n{code}"
         run_script(*(["bash", "-euxo", "pipefail"] if language == "sh" else [sys.executable]), "-c", code)
