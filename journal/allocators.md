@@ -23,6 +23,20 @@ A threshold four times higher (memory / 16 / arenas) about halved the system tim
 1G (two runs each: 2.5-3.2 to 1.2-1.5 s, and 2.9-3.1 to 1.4-1.6 s). But it peaked at 93% of 300M and 93% of 160M,
 against 77% and 87%. The bound is a promise and the time is not, so the lower one stays.
 
+## Holes
+
+A join that wrote 60M rows in 3,000 parts under `--memory 160M` grew steadily to 333 MiB, with no leak that heaptrack showed.
+The heap fragments: glibc 2.36 does not reuse freed aligned blocks, which Arrow and the kernel ask for, while the small
+remainders beside them sit in its thread caches. One run each:
+
+| | Peak MiB |
+|---|---|
+| No fast bins | 267 |
+| No thread cache, which only the environment can set | 104 |
+| `malloc_trim` twice a second | 114 |
+
+A thread now trims, but only while the process is above three quarters of its memory, so other jobs pay no page faults.
+
 ## Start and exit
 
 The program ends with `_Exit`, freeing nothing, and its client waits on answers, never on a polling timer. A join of

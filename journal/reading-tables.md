@@ -78,4 +78,46 @@ by the kernel's copy (18%), `memmove` (16%), levels and rows (14%) and zeroing p
 
 libFuzzer ran 2.8 million inputs in 150 s, under ASan and UBSan, through `OpenSnapshot` and `ReadRows` and directly
 through the header, level and Snappy parsers, starting from small Parquet, IPC and `.npy` files. It found no crash and no
-internal error. Arrow itself was not instrumented. `tests/table/damaged_files_test.cc` keeps a seeded version.
+internal error. Arrow itself was not instrumented.
+
+That run asked only for no crash, and so missed damage that gives other rows. `tests/table/damaged_files_test.cc` now changes
+one byte, reads in small ranges, and compares with Arrow's own reader, which is pyarrow's: we must refuse, or give Arrow's
+rows, or give the rows that were written. Users' cases and that test found these kinds, of which the test's first 30,000
+seeds held the last four:
+
+| Damage | What we gave | The check now |
+|---|---|---|
+| A repetition level | Later vectors under other rows' ids | A read that counts rows from levels counts on to the next seek point or the chunk's end |
+| An IPC footer | Fewer rows | Arrow verifies it, and it must list exactly the messages that the file holds |
+| The length of a bit-packed run | Other nulls | A run may cut its last group short, but not leave one out |
+| A definition level that empties a list of values | Shifted values | A null or empty list has one level |
+| An IPC validity bitmap | Other nulls | The read of a batch's first row counts its nulls |
+| The type of a stream's last message | Fewer rows | Arrow decodes trailing dictionaries and empty batches when the file is first opened |
+
+## Could Arrow's IPC reader, and whole Snappy pages, replace our partial reads?
+
+A review proposed both, to save about 480 lines. The job: 200 queries against 400,000 x 256 float32 (410 MB) from the page
+cache, k = 10, 4 threads, three runs each, alternating, with equal results. The load average was about 100, so CPU time is
+the figure. The variants were one-line switches, not committed: one had Arrow lay its arrays over the whole body of each batch,
+as its file reader does, and the other decompressed each page whole.
+
+| File | Reading | CPU-s | Wall s | Peak MiB |
+|---|---|---|---|---|
+| Arrow IPC as `write_table` leaves it, one batch | The range's bytes (kept) | 0.8, 0.9, 2.0 | 1.6 to 2.9 | 587 to 592 |
+| | Whole batches | 11.4, 12.1, 12.2 | 13.8 to 23.9 | 1,863 to 2,101 |
+| Parquet from DuckDB | Stepping over Snappy's tags (kept) | 1.1, 1.8, 2.0 | 1.5 to 3.4 | 633 to 642 |
+| | Whole pages | 5.6, 5.7, 6.6 | 6.4 to 10.0 | 858 to 987 |
+
+With whole pages, `--memory 200M` also refuses the DuckDB file, needing 344 MiB. Cutting ranges at the ends of pages or
+batches was not built: it would save the CPU time, but make a range as large as its writer chose, up to a whole file. Mapping
+local files was not built either: it does nothing for S3, and a file that is overwritten would kill the worker with SIGBUS.
+
+So both stay. What went is the unverified parsing: Arrow now verifies every footer and message, and we read four fields of
+the verified tables that it does not expose. IPC vectors share one path with Spark's and those of shape (1, d).
+
+## Text in a dictionary
+
+A page of 20,000 indices can stand for 160 MB of text, and each range decoded the page from its start. With 100,000 rows of
+8 kB under `--memory 300M`, that took 128 s and 904 MiB. Cutting the indices before decoding them took 5 s and 250 MiB (one run
+each, on a busy machine). The size of such text was also guessed from the mean entry, which a popular long entry defeats. It is
+now added up while planning, unless the writer recorded it.

@@ -20,6 +20,23 @@ a probe made while planning, and was the expected winner; with ids in no order i
 The writer does not know which columns repeat, so it uses Snappy for all but floats: 17.1 bytes and about 208 ms. The
 variants were a switch in the writer's properties, and were not committed.
 
+### Smaller, at the price of older readers
+
+Each column of 280,000 result rows (k = 20, random ids under 50M), through pyarrow's writer, the best of three. Bytes a row,
+and CPU nanoseconds a row:
+
+| | Today | zstd, level 1 | Delta-packed | Byte-stream split and Snappy |
+|---|---|---|---|---|
+| `query_id` | 0.76, 9 | 0.23, 12 | 3.31, 21 | 0.80, 12 |
+| `rank` | 0.20, 5 | 0.01, 9 | 0.67, 16 | 0.19, 5 |
+| `base_id` | 5.84, 36 | 3.74, 52 | 3.42, 20 | 3.79, 11 |
+| `score` | 8.01, 8 | 7.29, 18 | | 6.73, 10 |
+
+The best of each would be 10.4 bytes against 14.8, and delta-packing `base_id` alone gives 12.4 in less time; with 63-bit ids
+it gains nothing. As far as we know, though, Spark's default reader takes zstd without native Hadoop libraries only from 3.2,
+delta packing from 3.3, and the split encoding in no 3.x; we ran no Spark. On a job that reads 13 GB and writes 80M rows,
+even the best saves 2.5% of the bytes moved. The encodings stay as they are.
+
 ## Vectors
 
 An index and a generated table are nearly all vectors, and Arrow's writer handles them at 0.35 GB/s (commit "Read

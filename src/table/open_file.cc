@@ -28,6 +28,15 @@ namespace {
   if (start.starts_with("PK\3\4") || start.starts_with("\x1f\x8b")) {
     throw refuse("it is a zip or gzip archive", "unpack it first");
   }
+  for (const auto& [magic, format] : {std::pair{"ORC", "ORC"},
+                                      {"Obj\1", "Avro"},
+                                      {"\x89HDF", "HDF5"},
+                                      {"FEA1", "Feather 1"},
+                                      {"\x80\4", "pickle"},
+                                      {"\x80\5", "pickle"}}) {
+    if (start.starts_with(magic))
+      throw refuse(std::format("it is in the {} format, not Parquet", format), formats);
+  }
   const bool is_text = std::ranges::all_of(start, [](uint8_t c) { return c >= ' ' || std::isspace(c) != 0; });
   throw refuse(is_text ? "it is text, such as CSV or JSON, not Parquet" : "it is not a Parquet file",
                formats);

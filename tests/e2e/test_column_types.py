@@ -182,6 +182,12 @@ def test_null_fixed_size_lists_are_carried(join, writer):
     assert done.rows == brute_force(QUERIES, base, K, base_columns=["pair"])
 
 
+def test_list_views_in_parquet_are_lists(join):
+    base = make_table(VECTORS, tags=pa.array([[row] for row in range(300)], pa.list_view(pa.int32())))
+    done = join(base, "pyarrow", "--base-columns", "tags")
+    assert done.rows == brute_force(QUERIES, base, K, base_columns=["tags"])
+
+
 def test_a_result_has_the_types_of_its_table(join):
     columns = {
         "text": ["a"] * 300,

@@ -3,6 +3,7 @@
 import json
 import time
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -84,3 +85,31 @@ def test_a_job_that_cannot_fit_is_refused_with_both_figures(nearjoin, tmp_path):
     assert "it needs" in error
     assert "have 64 MiB" in error
     assert not (tmp_path / "out").exists()
+
+
+def test_memory_does_not_grow_with_the_result(nearjoin, tmp_path):
+    vectors = np.random.default_rng(3).random((10_000, 8), np.float32)
+    join = write_inputs(tmp_path, make_table(vectors[:3000]), make_table(vectors))
+    report, peak = run_measured(nearjoin, *join, "-k", 10_000, "--memory", f"{LIMIT_MIB}M", "--threads", 2)
+    assert peak <= LIMIT_MIB
+    assert report["result_rows"] == 30_000_000
+
+
+@pytest.mark.parametrize("writer", ["pyarrow", "DuckDB"])
+def test_dictionary_encoded_text_is_counted_as_decoded(nearjoin, tmp_path, writer):
+    vectors = np.random.default_rng(4).random((80_000, 8), np.float32)
+    # The commonest entry is far longer than the mean one.
+    texts = pa.array(["long" * 1024, *map(str, range(99))])
+    picks = np.where(np.arange(len(vectors)) % 8 == 0, np.arange(len(vectors)) % 100, 0)
+    base = make_table(vectors, text=texts.take(picks))
+    join = write_inputs(tmp_path, make_table(vectors[:20]), base, row_group_size=len(vectors))
+    if writer == "DuckDB":
+        duckdb.from_arrow(base).write_parquet(str(tmp_path / "base.parquet"))
+
+    options = ["-k", 3, "--base-columns", "text", "--memory", f"{LIMIT_MIB}M", "--threads", 2]
+    _, peak = run_measured(nearjoin, *join, *options)
+
+    assert peak <= LIMIT_MIB
+    result = read_table(tmp_path / "out")
+    assert result.num_rows == 60
+    assert result["base_text"] == base["text"].take(result["base_id"])

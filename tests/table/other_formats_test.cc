@@ -52,11 +52,38 @@ TEST_F(OtherFormats, ARangeOfAGiantRecordBatchReadsOnlyItself) {
   EXPECT_LT(store.bytes_read, 10'000);
 }
 
+TEST_F(OtherFormats, ManyRecordBatchesOnS3TakeOneRequest) {
+  const auto values = Unwrap(arrow::MakeArrayFromScalar(arrow::FloatScalar(1), 2'560'000));
+  spec.set_url("s3://bucket/t");
+  store.Put(spec.url(), IpcOf({{"vector", Unwrap(arrow::FixedSizeListArray::FromArrays(values, 256))}},
+                              {.batch_rows = 1000}));
+  Open();
+  store.reads = 0;
+  EXPECT_EQ(VectorsOf(Read(2000, 6000)), Vectors(6000, std::vector<double>(256, 1)));
+  EXPECT_EQ(store.reads, 2);  // With the schema.
+}
+
 TEST_F(OtherFormats, ATruncatedIpcFileIsRefused) {
   const std::string file = IpcOf(MixedColumns(), {.batch_rows = 2});
   for (size_t size = 6; size < file.size(); size += 8) {
     store.Put("/t", file.substr(0, size));
     EXPECT_THAT(Refusal(), HasSubstr("cannot read /t"));
+  }
+}
+
+TEST_F(OtherFormats, TwoIpcStreamsInOneFileAreRefused) {
+  const std::string stream = IpcOf(MixedColumns(), {.stream = true});
+  store.Put("/t", stream + stream);
+  EXPECT_THAT(Refusal(), HasSubstr("more follows the end of its stream"));
+}
+
+TEST_F(OtherFormats, NpyHeadersOfOtherWriters) {
+  for (const std::string header : {"{'shape': (2, 2), 'fortran_order': False, 'descr': '<f4'}",
+                                   R"({"descr":"<f4","fortran_order":False,"shape":(2L,2L,)})",
+                                   "{'descr' : '<f4', 'fortran_order': False, 'shape': (2, 1, 2)}"}) {
+    store.Put("/t", "\x93NUMPY" + BytesOf<uint16_t>({1, static_cast<uint16_t>(header.size())}) + header +
+                        BytesOf<float>({1, 2, 3, 4}));
+    EXPECT_EQ(VectorsOf(ReadAll()), (Vectors{{1, 2}, {3, 4}})) << header;
   }
 }
 

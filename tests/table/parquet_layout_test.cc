@@ -200,6 +200,23 @@ TEST_F(ParquetLayout, ARowGroupOnS3TakesARequestForEachColumn) {
   EXPECT_EQ(store.reads, 3);  // With the footer.
 }
 
+TEST_F(ParquetLayout, RowGroupsOfLittleButVectorsOnS3TakeOneRequest) {
+  const Model model(8000, 256);
+  Columns columns = model.ToColumns(arrow::float32());
+  columns.resize(2);
+  spec.set_url("s3://bucket/t");
+  store.Put(spec.url(),
+            ParquetOf(columns, 1000, parquet::WriterProperties::Builder().disable_dictionary()->build()));
+  Open();
+  store.reads = store.bytes_read = 0;
+  ExpectRange(model, columns, 2000, 4000);
+  EXPECT_EQ(store.reads, 2);  // With the footer.
+  EXPECT_LT(store.bytes_read, 4000 * 1024 * 1.04);
+  store.bytes_read = 0;
+  ExpectRange(model, columns, 2000, 10);
+  EXPECT_LT(store.bytes_read, 2 * kMiB);
+}
+
 // Spark's legacy format and Hive give lists two levels, and Protocol Buffers' writer only one.
 TEST_F(ParquetLayout, LegacyLists) {
   using parquet::Repetition;

@@ -126,7 +126,7 @@ int FindColumn(const arrow::Schema& schema, const std::string& name, const std::
 
 Type::type VectorElement(const arrow::Field& column, const std::string& url) {
   if (const auto type = VectorTypeOf(column)) return type->element;
-  throw WrongType(column, url, "a vector is a list of floats or integers",
+  throw WrongType(column, url, "a vector is a list of floats, or of integers other than uint32 and uint64",
                   arrow::is_base_binary_like(PlainType(column.type())->id())
                       ? "parse each value into a list of float32 first"
                       : "cast it to a flat list of float32, or name another column with --vector-column");

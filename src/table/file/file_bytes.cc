@@ -1,5 +1,7 @@
 #include "table/file/file_bytes.h"
 
+#include <algorithm>
+
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "store/url.h"
@@ -9,6 +11,7 @@ namespace nearjoin::table {
 namespace {
 
 constexpr uint64_t kSmallFileBytes = 128 << 10;
+constexpr uint64_t kMostKeptBytes = 40 * kMiB;
 
 }  // namespace
 
@@ -16,16 +19,29 @@ uint64_t FileBytes::best_read_bytes() const { return IsS3(url()) ? 16 * kMiB : k
 
 void FileBytes::KeepEnd(uint64_t count) {
   if (size() <= kSmallFileBytes || count > size()) count = size();
-  if (!IsKept(size() - count, count)) end_ = Read(size() - count, count);
+  Keep(size() - count, count);
+}
+
+void FileBytes::KeepIfWorthwhile(uint64_t offset, uint64_t end, uint64_t wanted) {
+  if (IsS3(url()) && offset < end && end - offset <= std::min(kMostKeptBytes, wanted + wanted / 16)) {
+    Keep(offset, end - offset);
+  }
+}
+
+void FileBytes::Keep(uint64_t offset, uint64_t count) {
+  if (IsKept(offset, count)) return;
+  kept_ = nullptr;
+  kept_ = Read(offset, count);
+  kept_offset_ = offset;
 }
 
 bool FileBytes::IsKept(uint64_t offset, uint64_t count) const {
   Expect(offset <= size() && count <= size() - offset, "it ends too soon");
-  return end_ != nullptr && offset >= size() - end_->size();
+  return kept_ != nullptr && offset >= kept_offset_ && offset + count <= kept_offset_ + kept_->size();
 }
 
 BufferPtr FileBytes::Read(uint64_t offset, uint64_t count) const {
-  if (IsKept(offset, count)) return arrow::SliceBuffer(end_, offset - (size() - end_->size()), count);
+  if (IsKept(offset, count)) return arrow::SliceBuffer(kept_, offset - kept_offset_, count);
   BufferPtr buffer = Unwrap(arrow::AllocateBuffer(count));
   ReadInto(offset, buffer->mutable_span_as<char>());
   return buffer;

@@ -33,16 +33,21 @@ class FileBytes {
 
   // Holds the file's last `count` bytes, or all of a small file, so that reads of them cost no request.
   void KeepEnd(uint64_t count);
+  // On S3, holds the bytes from `offset` to `end` in the same way, if they fit one request and are little
+  // more than the `wanted` bytes among them. The store's bandwidth is worth more than a few requests.
+  void KeepIfWorthwhile(uint64_t offset, uint64_t end, uint64_t wanted);
 
   BufferPtr Read(uint64_t offset, uint64_t count) const;
   void ReadInto(uint64_t offset, std::span<char> out) const;
 
  private:
+  void Keep(uint64_t offset, uint64_t count);
   bool IsKept(uint64_t offset, uint64_t count) const;
 
   Store* store_;
   ObjectInfo object_;
-  BufferPtr end_;
+  BufferPtr kept_;
+  uint64_t kept_offset_ = 0;
 };
 
 }  // namespace nearjoin::table

@@ -46,8 +46,10 @@ TypePtr Widened(const TypePtr& type) {
 TypePtr WithChildren(const TypePtr& type, const arrow::DataTypeVector& children) {
   switch (type->id()) {
     case Type::LIST:
+    case Type::LIST_VIEW:
       return arrow::list(children[0]);
     case Type::LARGE_LIST:
+    case Type::LARGE_LIST_VIEW:
       return arrow::large_list(children[0]);
     case Type::FIXED_SIZE_LIST:
       return arrow::fixed_size_list(children[0],

@@ -85,6 +85,10 @@ class IpcFile : public FileReader {
   }
 
   void ReadVectors(int column, VectorSink& sink) override {
+    const SeekPoints& points = points_[kBatches];
+    const int last = std::ranges::lower_bound(points.before(), sink.end()) - points.before().begin();
+    bytes_.KeepIfWorthwhile(points.offsets(PointAt(sink.first())), points.offsets(last),
+                            (sink.end() - sink.first()) * VectorBytes(column, sink.dims()));
     ForEachBatch(column, sink.first(), sink.end(), [&](const Piece& piece) {
       // Locally a block stays in the CPU's cache between being read and being widened.
       const uint64_t step = 1 + 2 * bytes_.best_read_bytes() / (sizeof(float) * std::max(sink.dims(), 1U));
@@ -172,10 +176,20 @@ class IpcFile : public FileReader {
     return loaded->column_data(0);
   }
 
+  // The last seek point at or before a row.
+  int PointAt(uint64_t row) const {
+    const auto& before = points_[kBatches].before();
+    return std::ranges::upper_bound(before, row) - before.begin() - 1;
+  }
+
+  uint64_t VectorBytes(int column, uint64_t dims) const {
+    return dims * arrow::bit_width(VectorElement(*schema_->field(column), bytes_.url())) / 8;
+  }
+
   template <typename Visit>
   void ForEachBatch(int column, uint64_t begin, uint64_t end, const Visit& visit) {
     const SeekPoints& points = points_[kBatches];
-    const int point = std::ranges::upper_bound(points.before(), begin) - points.before().begin() - 1;
+    const int point = PointAt(begin);
     for (uint64_t offset = points.offsets(point), row = points.before(point); row < end;) {
       const Frame& frame = FrameAt(offset);
       if (const uint64_t from = std::max(row, begin), to = std::min(row + frame.rows, end); from < to) {
@@ -200,8 +214,7 @@ class IpcFile : public FileReader {
   // A compressed batch is held as stored, beside all its vectors.
   uint64_t DecodingBytes(int column, const LengthCounts& lengths) const {
     if (lengths.empty()) return 0;
-    const uint64_t row_bytes =
-        lengths.rbegin()->first * arrow::bit_width(VectorElement(*schema_->field(column), bytes_.url())) / 8;
+    const uint64_t row_bytes = VectorBytes(column, lengths.rbegin()->first);
     uint64_t most = 0;
     for (const auto& [offset, frame] : frames_) {
       if (!frame.is_plain) most = std::max(most, frame.message->body_length() + frame.rows * row_bytes);

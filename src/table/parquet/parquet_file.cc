@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/arithmetic.h"
+#include "store/url.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
 #include "table/file/vector_arrays.h"
@@ -77,6 +78,7 @@ class ParquetFile : public FileReader {
 
   void ReadVectors(int column, VectorSink& sink) override {
     const int leaf = VectorLeaf(column);
+    if (IsS3(bytes_.url())) KeepWholeGroups(leaf, sink.first(), sink.end());
     bool even = true;
     ForEachGroup(sink.first(), sink.end(), [&](int group, uint64_t first, uint64_t count) {
       if (!even) return;
@@ -140,6 +142,24 @@ class ParquetFile : public FileReader {
     const SeekPoints* points = PointsOf(group, leaves[0]);
     return ReadField(bytes_, *metadata_, group, leaves, points && points->counts_rows() ? points : nullptr,
                      first, count);
+  }
+
+  // Reads the rows' groups in one request, ids and all, if they hold little but the vectors that are wanted.
+  void KeepWholeGroups(int vector_leaf, uint64_t begin, uint64_t end) {
+    uint64_t start = bytes_.size();
+    uint64_t stop = 0;
+    double wanted = 0;
+    ForEachGroup(begin, end, [&](int index, uint64_t /*first*/, uint64_t count) {
+      const auto group = metadata_->RowGroup(index);
+      for (int leaf = 0; leaf < group->num_columns(); ++leaf) {
+        const auto chunk = group->ColumnChunk(leaf);
+        const uint64_t bytes = chunk->total_compressed_size();
+        start = std::min(start, ChunkStart(*chunk));
+        stop = std::max(stop, ChunkStart(*chunk) + bytes);
+        if (leaf == vector_leaf) wanted += static_cast<double>(bytes) * count / group->num_rows();
+      }
+    });
+    bytes_.KeepIfWorthwhile(start, stop, static_cast<uint64_t>(wanted));
   }
 
   // The values come last in Spark's vector type too.
