@@ -22,6 +22,7 @@ if(NEARJOIN_SANITIZE)
 endif()
 
 find_package(Arrow REQUIRED)
+find_package(ArrowCompute REQUIRED)
 find_package(Parquet REQUIRED)
 find_package(Protobuf CONFIG REQUIRED)
 find_package(nlohmann_json REQUIRED)

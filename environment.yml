@@ -13,6 +13,7 @@ dependencies:
   - ninja=1.13
   # Libraries
   - libarrow=25.0
+  - libarrow-compute=25.0
   - libparquet=25.0
   - aws-sdk-cpp=1.11
   - libcurl=8

@@ -113,6 +113,12 @@ void AddInputOptions(CLI::App& command, const std::vector<std::pair<std::string,
     inputs.Flag("--" + side + "-row-ids", only("--row-ids"), [table] { table->set_row_ids(true); });
     inputs.Number("--" + side + "-version", "Read this version of a Delta table (default: the latest)",
                   *table, &TableSpec::set_version);
+    inputs
+        .Text("--" + side + "-where", "CONDITION",
+              "Read only rows that meet this SQL condition, such as \"lang = 'en' AND dt >= '2027-01-01'\"",
+              *table->mutable_where())
+        // An unset shell variable must not turn a filter into none.
+        ->check([](const std::string& text) { return text.empty() ? "the condition is empty" : ""; });
     inputs.Columns("--" + side + "-columns", "Carry these columns into the output",
                    *table->mutable_columns());
   }

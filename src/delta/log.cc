@@ -1,6 +1,7 @@
 #include "delta/log.h"
 
 #include <arrow/type.h>
+#include <arrow/util/key_value_metadata.h>
 
 #include <algorithm>
 
@@ -11,11 +12,22 @@
 namespace nearjoin::delta {
 namespace {
 
-File DescribeFile(const std::string& url, const Json& add,
-                  const std::vector<std::string>& partition_columns) {
+// The name under which the log keeps a column's partition values.
+std::string StoredName(const Table& table, const arrow::Field& column) {
+  if (table.column_mapping == ColumnMapping::kNone) return column.name();
+  const auto& notes = column.metadata();
+  if (!notes || !notes->Contains(kPhysicalNameKey) ||
+      (table.column_mapping == ColumnMapping::kId && !notes->Contains(kFieldIdKey))) {
+    throw std::domain_error(std::format("it maps its columns, but not '{}'", column.name()));
+  }
+  return *notes->Get(kPhysicalNameKey);
+}
+
+File DescribeFile(const std::string& url, const Json& add, const Table& table,
+                  const std::map<std::string, std::string>& stored_names) {
   File file{.url = ResolvePath(url, add.at("path")), .size = Count(add.at("size"))};
-  for (const std::string& column : partition_columns) {
-    const Json value = add.at("partitionValues").value(column, Json());
+  for (const std::string& column : table.partition_columns) {
+    const Json value = add.at("partitionValues").value(stored_names.at(column), Json());
     // The protocol reads an empty string as null, whatever the column's type.
     const bool is_null = value.is_null() || value.get_ref<const std::string&>().empty();
     file.partition_values[column] = is_null ? std::nullopt : std::optional(value.get<std::string>());
@@ -32,7 +44,10 @@ Table DescribeTable(const std::string& url, const State& state) {
   Table table{.version = state.version,
               .schema = ParseSchema(state.metadata.at("schemaString")),
               .partition_columns = state.metadata.value("partitionColumns", std::vector<std::string>()),
-              .properties = state.Properties()};
+              .properties = state.Properties(),
+              .column_mapping = ColumnMappingOf(state)};
+  std::map<std::string, std::string> stored_names;
+  for (const auto& column : table.schema->fields()) stored_names[column->name()] = StoredName(table, *column);
   for (const std::string& column : table.partition_columns) {
     if (!table.schema->GetFieldByName(column)) {
       throw DamagedError(url, std::format("its partition column '{}' is not in its schema", column));
@@ -40,7 +55,7 @@ Table DescribeTable(const std::string& url, const State& state) {
   }
   table.files.reserve(state.files.size());
   for (const auto& [key, add] : state.files)
-    table.files.push_back(DescribeFile(url, add, table.partition_columns));
+    table.files.push_back(DescribeFile(url, add, table, stored_names));
   std::ranges::sort(table.files, {}, &File::url);
   if (const auto twice = std::ranges::adjacent_find(table.files, {}, &File::url);
       twice != table.files.end()) {

@@ -1,5 +1,7 @@
 #include "delta/protocol.h"
 
+#include <absl/strings/ascii.h>
+
 #include <set>
 
 namespace nearjoin::delta {
@@ -32,32 +34,52 @@ Features WriterFeatures(const Json& protocol) {
   return features;
 }
 
-// Column mapping counts only once it is switched on, and a variant only where the schema has one.
-bool CanRead(const std::string& feature, const State& state) {
-  static const Features kKnown = {"deletionVectors",     "timestampNtz", "v2Checkpoint",
-                                  "vacuumProtocolCheck", "variantType",  "variantType-preview"};
-  if (feature != "columnMapping") return kKnown.contains(feature);
+// A variant counts only in a column that is read.
+bool IsHarmless(const std::string& feature) {
+  static const Features kHarmless = {"deletionVectors",     "timestampNtz", "v2Checkpoint",
+                                     "vacuumProtocolCheck", "variantType",  "variantType-preview"};
+  return kHarmless.contains(feature);
+}
+
+// Values are cast to the table's types as they are read, which is all that widening asks.
+bool CanRead(const std::string& feature) {
+  static const Features kReadOnly = {"columnMapping", "typeWidening", "typeWidening-preview",
+                                     "variantShredding", "variantShredding-preview"};
+  return kReadOnly.contains(feature) || IsHarmless(feature);
+}
+
+std::string MappingMode(const State& state) {
   const auto properties = state.Properties();
   const auto mode = properties.find("delta.columnMapping.mode");
-  return mode == properties.end() || mode->second == "none";
+  return mode == properties.end() ? "none" : absl::AsciiStrToLower(mode->second);
 }
 
 // These ask nothing of a writer that replaces every file and the schema, unless a property says so.
 bool CanWrite(const std::string& feature, const State& state) {
   static const Features kKnown = {"appendOnly",       "invariants",      "checkConstraints", "changeDataFeed",
                                   "generatedColumns", "identityColumns", "domainMetadata"};
-  return kKnown.contains(feature) || CanRead(feature, state);
+  if (feature == "columnMapping") return MappingMode(state) == "none";
+  return kKnown.contains(feature) || IsHarmless(feature);
 }
 
 }  // namespace
 
 void RequireReadable(const State& state, const std::string& url) {
   for (const std::string& feature : ReaderFeatures(state.protocol)) {
-    if (CanRead(feature, state)) continue;
+    if (CanRead(feature)) continue;
     throw Error(ErrorKind::kInput,
                 std::format("the Delta table {} uses {}, which nearjoin cannot read", url, feature),
                 "copy the table to one without that feature, or to Parquet files");
   }
+}
+
+ColumnMapping ColumnMappingOf(const State& state) {
+  const std::string mode = MappingMode(state);
+  if (mode == "none" || !ReaderFeatures(state.protocol).contains("columnMapping"))
+    return ColumnMapping::kNone;
+  if (mode != "name" && mode != "id")
+    throw std::domain_error(std::format("its column mapping '{}' is unknown", mode));
+  return mode == "id" ? ColumnMapping::kId : ColumnMapping::kName;
 }
 
 void RequireWritable(const State& state, const std::string& url) {

@@ -4,11 +4,14 @@
 #include <string>
 
 #include "delta/actions.h"
+#include "delta/log.h"
 
 namespace nearjoin::delta {
 
 // Throws kInput, naming a feature that a reader must implement and this one does not.
 void RequireReadable(const State& state, const std::string& url);
+// Call it inside Parsing.
+ColumnMapping ColumnMappingOf(const State& state);
 // Throws kUsage, naming a feature or property that forbids replacing the table's content as Publish does.
 void RequireWritable(const State& state, const std::string& url);
 // False if the table may hold domain metadata, which a checkpoint must keep and a State does not.

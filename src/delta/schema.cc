@@ -1,7 +1,9 @@
 #include "delta/schema.h"
 
+#include <arrow/extension/opaque.h>
 #include <arrow/extension_type.h>
 #include <arrow/type.h>
+#include <arrow/util/key_value_metadata.h>
 #include <arrow/util/string.h>
 
 #include <algorithm>
@@ -9,6 +11,7 @@
 #include <set>
 
 #include "delta/actions.h"
+#include "delta/log.h"
 
 namespace nearjoin::delta {
 namespace {
@@ -163,9 +166,15 @@ TypePointer ParsePrimitive(const std::string& name) {
     const int scale = std::stoi(match[2]);
     if (FitsDecimal(precision, scale)) return arrow::decimal128(precision, scale);
   }
-  throw Error(ErrorKind::kInput,
-              std::format("a Delta table has a column of type {}, which nearjoin cannot read", name),
-              "copy the table to one without that column");
+  return arrow::extension::opaque(arrow::null(), name, "Delta");
+}
+
+std::shared_ptr<arrow::KeyValueMetadata> ParseMapping(const Json& field) {
+  auto notes = std::make_shared<arrow::KeyValueMetadata>();
+  const Json metadata = field.value("metadata", Json());
+  if (metadata.contains(kPhysicalNameKey)) notes->Append(kPhysicalNameKey, metadata.at(kPhysicalNameKey));
+  if (metadata.contains(kFieldIdKey)) notes->Append(kFieldIdKey, metadata.at(kFieldIdKey).dump());
+  return notes->size() > 0 ? notes : nullptr;
 }
 
 TypePointer ParseType(const Json& type) {
@@ -177,7 +186,7 @@ TypePointer ParseType(const Json& type) {
   if (kind != "struct") return ParsePrimitive(kind);
   arrow::FieldVector fields;
   for (const Json& field : type.at("fields")) {
-    fields.push_back(arrow::field(field.at("name"), ParseType(field.at("type"))));
+    fields.push_back(arrow::field(field.at("name"), ParseType(field.at("type")), ParseMapping(field)));
   }
   return arrow::struct_(fields);
 }
@@ -196,6 +205,16 @@ std::shared_ptr<arrow::Schema> ParseSchema(const std::string& text) {
   const TypePointer type = ParseType(ParseJson(text));
   if (type->id() != Type::STRUCT) throw std::domain_error("its schema is not a struct");
   return arrow::schema(type->fields());
+}
+
+std::optional<std::string> UnreadableType(const arrow::DataType& type) {
+  if (type.id() == Type::EXTENSION) {
+    return std::string(static_cast<const arrow::extension::OpaqueType&>(type).type_name());
+  }
+  for (const auto& field : type.fields()) {
+    if (auto name = UnreadableType(*field->type())) return name;
+  }
+  return std::nullopt;
 }
 
 bool HasZonelessTimestamp(const arrow::FieldVector& fields) {

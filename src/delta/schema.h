@@ -4,6 +4,7 @@
 #include <arrow/type_fwd.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 namespace nearjoin::delta {
@@ -15,8 +16,10 @@ std::shared_ptr<arrow::Schema> StorableSchema(const arrow::Schema& schema);
 
 // Delta's JSON for a StorableSchema.
 std::string FormatSchema(const arrow::Schema& schema);
-// Call it inside Parsing. Throws kInput for a type that cannot be read, by name.
+// Call it inside Parsing. A type that cannot be read, such as a variant, becomes an opaque one.
 std::shared_ptr<arrow::Schema> ParseSchema(const std::string& text);
+// Delta's name for the first such type within one that ParseSchema gave.
+std::optional<std::string> UnreadableType(const arrow::DataType& type);
 
 // Whether a StorableSchema has a timestamp with no zone, which is a table feature of its own.
 bool HasZonelessTimestamp(const arrow::FieldVector& fields);

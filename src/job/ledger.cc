@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "table/packed_files.h"
 
 namespace nearjoin {
 namespace {
@@ -21,7 +22,9 @@ constexpr const char* kProgress = "progress";
 template <typename Record>
 std::optional<Record> Ledger::Read(const std::string& job_id, const char* name) const {
   Record record;
-  if (!ReadRecord(store_, JobFile(state_url_, job_id, name), record)) return std::nullopt;
+  const std::string url = JobFile(state_url_, job_id, name);
+  if (!ReadRecord(store_, url, record)) return std::nullopt;
+  if (!UnpackFiles(record)) throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url));
   return record;
 }
 
@@ -29,7 +32,9 @@ template <typename Record>
 Record Ledger::WriteOnce(const std::string& job_id, const char* name, Record record) const {
   record.set_format_version(FormatVersionOf(record));
   const std::string url = JobFile(state_url_, job_id, name);
-  if (store_.PutIfAbsent(url, ToJson(record))) return record;
+  Record packed = record;
+  PackFiles(packed);
+  if (store_.PutIfAbsent(url, ToJson(packed))) return record;
   if (auto first = Read<Record>(job_id, name)) return *first;
   throw Error(ErrorKind::kUnavailable, std::format("the record {} exists, yet cannot be read", url));
 }

@@ -6,6 +6,8 @@
 #include <format>
 #include <limits>
 
+#include "table/filter/syntax.h"
+
 namespace nearjoin {
 namespace {
 
@@ -66,6 +68,9 @@ void ValidateSpec(const JobSpec& spec) {
     ValidatePartition(spec.partition());
     Refuse(spec.kind() != JobSpec::JOIN, "an index has no partitions");
     Refuse(spec.single_file(), "--partition needs a Delta table, not one file", "name a folder as --out");
+  }
+  for (const std::string& where : {spec.queries().where(), spec.base().where()}) {
+    if (!where.empty()) table::ParseFilter(where);
   }
   if (spec.kind() == JobSpec::JOIN) ValidateJoin(spec);
 }

@@ -16,6 +16,7 @@
 #include "join/result.h"
 #include "join/staging.h"
 #include "plan/spec.h"
+#include "table/date_keys.h"
 #include "table/file/columns.h"
 #include "table/snapshot.h"
 
@@ -157,6 +158,7 @@ void PinInputs(Plan& plan, Store& store, Pool& store_pool) {
   *plan.mutable_queries() =
       OpenWithKeys(store, plan.spec().queries(), QueryKeyColumns(plan.spec()), store_pool);
   *plan.mutable_base() = OpenWithKeys(store, plan.spec().base(), BaseKeyColumns(plan.spec()), store_pool);
+  ReadDatePartitionsAsDates(*plan.mutable_queries(), *plan.mutable_base(), plan.spec().match_on_size());
   RequireJoinable(plan);
   if (auto approx = PlanApprox(store, plan, store_pool)) *plan.mutable_approx() = std::move(*approx);
 }

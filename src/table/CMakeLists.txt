@@ -1,1 +1,1 @@
-nearjoin_layer(table nearjoin_delta Parquet::parquet_shared absl::strings nlohmann_json::nlohmann_json)
+nearjoin_layer(table nearjoin_delta ArrowCompute::arrow_compute_shared Parquet::parquet_shared absl::strings nlohmann_json::nlohmann_json)

@@ -1,5 +1,6 @@
 #include "table/listing.h"
 
+#include <arrow/util/utf8.h>
 #include <fnmatch.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 
 #include "delta/log.h"
 #include "store/url.h"
+#include "table/file/file_errors.h"
 #include "table/managed_tables.h"
 #include "table/partitions.h"
 #include "table/paths.h"
@@ -194,6 +196,22 @@ void PinDeltaFiles(Store& store, Listing& listing, Pool& pool) {
     }
     logged = *object;
   });
+}
+
+DataFile Describe(const ListedFile& listed) {
+  DataFile file;
+  file.set_url(RequireUtf8(listed.object.url, "its table"));
+  file.set_size(listed.object.size);
+  file.set_version(listed.object.version);
+  file.set_deletion_vector(listed.deletion_vector);
+  return file;
+}
+
+const std::string& RequireUtf8(const std::string& name, const std::string& url) {
+  arrow::util::InitializeUTF8();
+  if (arrow::util::ValidateUTF8(name)) return name;
+  throw Error(ErrorKind::kInput, std::format("the name {} in {} is not UTF-8", Quote(name), url),
+              "rename it");
 }
 
 bool WouldTakeIn(const std::string& table_url, const std::string& url) {

@@ -1,18 +1,21 @@
-// OpenSnapshot: the first file with rows, or a Delta log, names the columns; then all files settle their
-// types.
-#include <arrow/ipc/writer.h>
-#include <arrow/util/utf8.h>
+// OpenSnapshot: the filter drops partitions, the footers of the other files are read, and those files settle
+// the columns' types.
+#include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
 #include <format>
+#include <semaphore>
 
-#include "base/arrow_status.h"
+#include "delta/schema.h"
+#include "store/url.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
+#include "table/file_filter.h"
 #include "table/file_order.h"
-#include "table/listing.h"
-#include "table/open_file.h"
+#include "table/filter_sample.h"
+#include "table/partition_filter.h"
 #include "table/snapshot.h"
+#include "table/table_columns.h"
 
 namespace nearjoin {
 namespace table {
@@ -21,18 +24,17 @@ namespace {
 // Cuts and seek points are spaced so that a table has about this many at most.
 constexpr uint64_t kMostCuts = 50'000;
 constexpr uint64_t kLeastSpacingBytes = 128 << 10;
+// Each footer on S3 is a small request that mostly waits, so a large table gets more threads than the caller
+// has.
+constexpr size_t kFooterThreads = 128;
+constexpr size_t kFilesWorthThreads = 4 * kFooterThreads;
 
-using FieldPtr = std::shared_ptr<arrow::Field>;
-
-std::string RequireUtf8(const std::string& name, const std::string& url) {
-  arrow::util::InitializeUTF8();
-  if (arrow::util::ValidateUTF8(name)) return name;
-  throw Error(ErrorKind::kInput, std::format("the name {} in {} is not UTF-8", Quote(name), url),
-              "rename it");
-}
-
-// What a file with rows adds to its table.
+// What a file adds to its table.
 struct FileFacts {
+  bool is_wanted =
+      true;  // If not, the filter rules out all its rows, which count only for the positions of others.
+  std::vector<RowRange> ruled_out;
+  std::vector<bool> has_filter_column;
   arrow::FieldVector attributes;  // Null where it lacks the column.
   uint64_t attribute_bytes = 0;
   uint64_t decoding_bytes = 0;
@@ -40,172 +42,212 @@ struct FileFacts {
   LengthCounts lengths;
 };
 
+// The commonest length is the table's, so that one odd row is the invalid one wherever it stands.
+uint64_t CommonestLength(const LengthCounts& lengths) {
+  uint64_t dims = 0;
+  uint64_t most = 0;
+  for (const auto& [length, rows] : lengths) {
+    if (length > 0 && rows >= most) std::tie(dims, most) = std::pair(length, rows);
+  }
+  return dims;
+}
+
 class SnapshotOpener {
  public:
   SnapshotOpener(Store& store, const TableSpec& spec, Pool& pool)
-      : store_(store), spec_(spec), listing_(ListTable(store, spec, pool)), facts_(listing_.files.size()) {
-    *snapshot_.mutable_spec() = spec;
-    if (listing_.delta_version) snapshot_.set_delta_version(*listing_.delta_version);
-    if (IsDelta()) PinDeltaFiles(store, listing_, pool);
-    for (const ListedFile& listed : listing_.files) {
-      DataFile& file = *snapshot_.add_files();
-      file.set_url(RequireUtf8(listed.object.url, spec.url()));
-      file.set_size(listed.object.size);
-      file.set_version(listed.object.version);
-      file.set_deletion_vector(listed.deletion_vector);
-      total_bytes_ += file.size();
-    }
-    NameColumns();
-    if (!snapshot_.has_ids() && !IsDelta()) RequireClearOrder(listing_);
-    pool.ParallelFor(facts_.size(),
-                     [&](size_t i) { NamingFile(snapshot_.files(i).url(), [&] { SurveyFile(i); }); });
-    for (DataFile& file : *snapshot_.mutable_files()) {
-      file.set_first_position(snapshot_.rows());
-      snapshot_.set_rows(snapshot_.rows() + file.rows());
-    }
-    SettleVectors();
-    SettleAttributes();
-  }
+      : store_(store),
+        spec_(spec),
+        pool_(pool),
+        listing_(ListTable(store, spec, pool)),
+        columns_(ChooseColumns(store, spec, listing_)),
+        has_files_(!listing_.files.empty()),
+        surveys_(pool.width()),
+        facts_(listing_.files.size()) {}
 
-  Snapshot Take() { return std::move(snapshot_); }
+  Snapshot Open() {
+    *snapshot_.mutable_spec() = spec_;
+    snapshot_.set_vector_column(columns_.vector);
+    snapshot_.set_has_ids(columns_.has_ids);
+    if (!columns_.has_ids && !IsDelta()) RequireClearOrder(listing_);
+    if (!spec_.where().empty()) FilterByPartition();
+    const bool is_crowded = IsS3(spec_.url()) && facts_.size() >= kFilesWorthThreads && pool_.width() > 1;
+    Pool footer_threads(is_crowded ? kFooterThreads : 0);
+    Pool& footer_pool = is_crowded ? footer_threads : pool_;
+    if (listing_.delta_version) {
+      snapshot_.set_delta_version(*listing_.delta_version);
+      DeclareDeltaColumns();
+      PinDeltaFiles(store_, listing_, footer_pool);
+    }
+    SurveyFiles(footer_pool);
+    RequireFilterColumns();
+    SettleAttributes();
+    NumberRows();
+    SettleVectors();
+    return std::move(snapshot_);
+  }
 
  private:
   bool IsDelta() const { return listing_.delta_schema != nullptr; }
 
-  // Returns whether the table has rows. An empty file's types are often just a writer's guess.
-  bool FindSchema() {
-    schema_ = IsDelta() ? listing_.delta_schema : arrow::schema(arrow::FieldVector{});
-    schema_url_ = spec_.url();
-    if (IsDelta()) return true;
-    bool has_rows = false;
-    for (DataFile file : snapshot_.files()) {
-      NamingFile(file.url(), [&] {
-        const auto reader = IdentifyFile(store_, file, spec_.skip_invalid());
-        has_rows = reader->rows() > 0;
-        schema_ = reader->schema();
-        schema_url_ = file.url();
-      });
-      if (has_rows) break;
+  // Where rows have ids of their own, positions only order them, so files that are not wanted are never
+  // opened.
+  void FilterByPartition() {
+    filter_ = ParseFilter(spec_.where());
+    PartitionVerdict verdict = FilterPartitions(filter_, listing_, spec_.url());
+    std::vector<ListedFile> files;
+    facts_.clear();
+    for (size_t i = 0; i < listing_.files.size(); ++i) {
+      if (columns_.has_ids && !verdict.may_pass[i]) continue;
+      files.push_back(std::move(listing_.files[i]));
+      facts_.push_back({.is_wanted = verdict.may_pass[i]});
     }
-    // Some writers keep a partition column in the files too, and with its true type.
-    std::erase_if(listing_.partition_columns, [&](const FieldPtr& column) {
-      return FindColumn(*schema_, column->name(), schema_url_) >= 0;
-    });
+    listing_.files = std::move(files);
+    if (verdict.is_final) return;
+
+    declared_for_filter_ = std::move(verdict.columns);
+    for (const std::string& name : filter_.columns) {
+      const FieldPtr column = columns_.Declared(name);
+      if (!column || arrow::Schema(declared_for_filter_).GetFieldByName(column->name())) continue;
+      const auto is_in_path = [&](const ListedFile& file) {
+        return file.partition_values.contains(column->name());
+      };
+      if (IsDelta() || std::ranges::any_of(listing_.files, is_in_path)) {
+        declared_for_filter_.push_back(arrow::field(column->name(), PlainType(column->type())));
+      }
+    }
+    snapshot_.set_filters_rows(true);
+    snapshot_.set_filter_schema(SchemaToBytes(declared_for_filter_));
+  }
+
+  void DeclareDeltaColumns() {
+    std::vector<std::string> names = columns_.attributes;
+    names.push_back(columns_.vector);
+    names.insert(names.end(), filter_.columns.begin(), filter_.columns.end());
+    arrow::FieldVector read;
+    for (const std::string& name : names) {
+      const FieldPtr column = columns_.Declared(name);
+      if (!column || std::ranges::count(read, column) > 0) continue;
+      if (const auto type = delta::UnreadableType(*column->type())) {
+        throw Error(ErrorKind::kInput,
+                    std::format("column {} of {} holds the Delta type {}, which nearjoin cannot read",
+                                Quote(name), spec_.url(), Quote(*type)),
+                    "leave the column out, and join it to the result by id afterwards");
+      }
+      read.push_back(column);
+    }
+    if (listing_.column_mapping == delta::ColumnMapping::kNone) return;
+    snapshot_.set_mapped_schema(SchemaToBytes(read));
+    snapshot_.set_maps_by_field_id(listing_.column_mapping == delta::ColumnMapping::kId);
+  }
+
+  void SurveyFiles(Pool& pool) {
     for (const FieldPtr& column : listing_.partition_columns) {
-      schema_ = Unwrap(schema_->AddField(schema_->num_fields(), column));
+      if (std::ranges::count(columns_.attributes, column->name()) > 0)
+        snapshot_.add_partition_columns(column->name());
     }
-    return has_rows;
+    uint64_t bytes = 0;
+    for (size_t i = 0; i < facts_.size(); ++i) {
+      *snapshot_.add_files() = Describe(listing_.files[i]);
+      if (facts_[i].is_wanted) bytes += listing_.files[i].object.size;
+    }
+    spacing_bytes_ = std::max(kLeastSpacingBytes, bytes / kMostCuts);
+    pool.ParallelFor(facts_.size(),
+                     [&](size_t i) { NamingFile(snapshot_.files(i).url(), [&] { OpenFile(i); }); });
   }
 
-  void NameColumns() {
-    std::optional<std::string> id;
-    if (FindSchema()) {
-      snapshot_.set_vector_column(RequireUtf8(ChooseVectorColumn(*schema_, spec_, schema_url_), schema_url_));
-      VectorElement(*Declared(snapshot_.vector_column()), schema_url_);
-      id = ChooseIdColumn(*schema_, spec_, schema_url_);
-      if (id) HeldIdType(*Declared(*id), schema_url_);
-    } else if (const FieldPtr column = Declared(spec_.id_column().empty() ? "id" : spec_.id_column());
-               column && CanBeId(column->type()) && !spec_.row_ids()) {
-      id = column->name();
+  void OpenFile(size_t index) {
+    DataFile& file = *snapshot_.mutable_files(index);
+    FileFacts& facts = facts_[index];
+    const TableFile opened = TableFile::Identify(store_, snapshot_, file);
+    file.set_rows(opened.reader().rows() - opened.deleted().size());
+    if (opened.reader().rows() == 0 || !facts.is_wanted) return;
+    for (const std::string& name : columns_.attributes) NotePartitionValue(index, opened, name);
+    if (snapshot_.filters_rows()) {
+      for (const FieldPtr& column : declared_for_filter_) NotePartitionValue(index, opened, column->name());
+      for (const std::string& name : filter_.columns)
+        facts.has_filter_column.push_back(opened.Find(name) >= 0);
+      facts.ruled_out = FileFilter(snapshot_, opened).PartsRuledOut();
+      facts.is_wanted = facts.ruled_out.empty() || facts.ruled_out[0].count() < file.rows();
     }
-    snapshot_.set_has_ids(id.has_value());
-    if (id) names_.push_back(*id);
-    for (const std::string& name : spec_.columns()) {
-      const FieldPtr column = Declared(name);
-      names_.push_back(column ? column->name() : name);
-    }
-    for (const FieldPtr& column : listing_.partition_columns) {
-      if (std::ranges::count(names_, column->name()) > 0) snapshot_.add_partition_columns(column->name());
-    }
+    if (!facts.is_wanted) return;
+    // A survey may read whole pages, so no more run at once than the caller has room for.
+    surveys_.acquire();
+    const absl::Cleanup release = [&] { surveys_.release(); };
+    SurveyFile(opened, file, facts);
   }
 
-  FieldPtr Declared(const std::string& name) const {
-    const int column = FindColumn(*schema_, name, schema_url_);
-    return column < 0 ? nullptr : schema_->field(column);
-  }
-
-  bool IsPartition(const std::string& name) const {
-    return std::ranges::count(snapshot_.partition_columns(), name) > 0;
+  // A file that lacks a column which others hold takes its value from its folder too.
+  void NotePartitionValue(size_t index, const TableFile& opened, const std::string& name) {
+    const auto& values = listing_.files[index].partition_values;
+    const auto value = values.find(name);
+    if (value == values.end() || !value->second) return;
+    const auto is_it = [&](const FieldPtr& column) { return column->name() == name; };
+    if (std::ranges::none_of(listing_.partition_columns, is_it) && opened.Find(name) >= 0) return;
+    DataFile& file = *snapshot_.mutable_files(index);
+    (*file.mutable_partition_values())[name] = RequireUtf8(*value->second, file.url());
   }
 
   // In a Delta table, a file from before a column was added holds nulls for it.
-  int FindNeeded(const arrow::Schema& schema, const std::string& name, const std::string& url) const {
-    const int column = FindColumn(schema, name, url);
-    if (column < 0 && !IsDelta()) RefuseMissingColumn(schema, name, url);
+  int FindNeeded(const TableFile& opened, const std::string& name) const {
+    const int column = opened.Find(name);
+    if (column < 0 && !IsDelta()) RefuseMissingColumn(*opened.reader().schema(), name, opened.file().url());
     return column;
   }
 
-  void SurveyFile(size_t index) {
-    DataFile& file = *snapshot_.mutable_files(index);
-    const auto reader = IdentifyFile(store_, file, spec_.skip_invalid());
-    if (reader->rows() == 0) return;
-    const arrow::Schema& schema = *reader->schema();
-    FileFacts& facts = facts_[index];
-    SurveyRequest request{.vector_column = FindNeeded(schema, snapshot_.vector_column(), file.url()),
-                          .spacing_bytes = std::max(kLeastSpacingBytes, total_bytes_ / kMostCuts)};
+  void SurveyFile(const TableFile& opened, DataFile& file, FileFacts& facts) const {
+    const arrow::Schema& schema = *opened.reader().schema();
+    const uint64_t rows = opened.reader().rows();
+    SurveyRequest request{.vector_column = FindNeeded(opened, columns_.vector),
+                          .spacing_bytes = spacing_bytes_};
     if (request.vector_column >= 0) {
       facts.is_double = NeedsDouble(VectorElement(*schema.field(request.vector_column), file.url()));
     }
-    if (!snapshot_.has_ids() && !IsDelta() && ChooseIdColumn(schema, spec_, file.url())) {
-      RefuseMissingColumn(*schema_, "id", schema_url_);
+    if (!columns_.has_ids && !IsDelta() && ChooseIdColumn(schema, spec_, file.url())) {
+      RefuseMissingColumn(*columns_.schema, "id", columns_.schema_url);
     }
-    for (const std::string& name : names_) {
-      const bool is_id = snapshot_.has_ids() && facts.attributes.empty();
+    for (const std::string& name : columns_.attributes) {
+      const bool is_id = columns_.has_ids && facts.attributes.empty();
       int column = -1;
-      if (IsPartition(name)) {
-        const auto& values = listing_.files[index].partition_values;
-        if (const auto value = values.find(name); value != values.end() && value->second) {
-          (*file.mutable_partition_values())[name] = RequireUtf8(*value->second, file.url());
-          facts.attribute_bytes += reader->rows() * value->second->size();
-        }
-      } else {
-        column = is_id ? FindNeeded(schema, name, file.url()) : FindColumn(schema, name, file.url());
+      if (const auto value = file.partition_values().find(name); value != file.partition_values().end()) {
+        facts.attribute_bytes += rows * value->second.size();
+      } else if (std::ranges::count(snapshot_.partition_columns(), name) == 0) {
+        column = is_id ? FindNeeded(opened, name) : opened.Find(name);
       }
       facts.attributes.push_back(column < 0 ? nullptr : schema.field(column));
       if (column >= 0) request.attribute_columns.push_back(column);
-      if (column < 0) facts.attribute_bytes += reader->rows() * (sizeof(int64_t) + 1);
+      if (column < 0) facts.attribute_bytes += rows * (sizeof(int64_t) + 1);
       if (column >= 0 && is_id) HeldIdType(*schema.field(column), file.url());
     }
 
-    Survey survey = reader->TakeSurvey(request);
+    Survey survey = opened.reader().TakeSurvey(request);
     facts.lengths = std::move(survey.lengths);
     facts.attribute_bytes += survey.attribute_bytes;
     if (survey.decoding_bytes > kUsualDecodingBytes) facts.decoding_bytes = survey.decoding_bytes;
     file.mutable_seek_points()->Assign(survey.seek_points.begin(), survey.seek_points.end());
-    const std::vector<uint64_t> deleted = DeletedRows(store_, spec_, file);
-    Expect(deleted.empty() || deleted.back() < reader->rows(),
-           "its deletion vector names rows that it lacks");
-    file.set_rows(reader->rows() - deleted.size());
-    for (const uint64_t cut : survey.cuts) {
-      file.add_cuts(cut - (std::ranges::lower_bound(deleted, cut) - deleted.begin()));
-    }
+    for (const uint64_t cut : survey.cuts) file.add_cuts(opened.LiveRowsBefore(cut));
   }
 
-  // The commonest length is the table's, so that one odd row is the invalid one wherever it stands.
-  void SettleVectors() {
-    LengthCounts lengths;
-    for (const FileFacts& facts : facts_) {
-      snapshot_.set_is_double(snapshot_.is_double() || facts.is_double);
-      for (const auto& [length, rows] : facts.lengths) lengths[length] += rows;
+  // A column that only some files lack is null there. One that all lack is misspelt.
+  void RequireFilterColumns() const {
+    for (size_t i = 0; i < filter_.columns.size() && !columns_.vector.empty(); ++i) {
+      const auto has_it = [&](const FileFacts& facts) {
+        return !facts.has_filter_column.empty() && facts.has_filter_column[i];
+      };
+      if (columns_.Declared(filter_.columns[i]) || (!IsDelta() && std::ranges::any_of(facts_, has_it)))
+        continue;
+      try {
+        RefuseMissingColumn(*columns_.schema, filter_.columns[i], spec_.url());
+      } catch (const Error& error) {
+        throw Error(error.kind(), std::format("{}, which the filter names", error.what()),
+                    error.hint() + "; text goes in single quotes");
+      }
     }
-    uint64_t dims = 0;
-    uint64_t most = 0;
-    for (const auto& [length, rows] : lengths) {
-      if (length > 0 && rows >= most) std::tie(dims, most) = std::pair(length, rows);
-    }
-    if (dims > kMaxDims) {
-      throw Error(
-          ErrorKind::kUsage,
-          std::format("the vectors of {} have {} dims, and the limit is {}", spec_.url(), dims, kMaxDims),
-          "reduce them first, for example with PCA");
-    }
-    snapshot_.set_dims(dims);
   }
 
   // A type that holds the values of this attribute in every file.
   FieldPtr SettleAttribute(size_t index) const {
-    const std::string& name = names_[index];
-    const FieldPtr declared = Declared(name);
+    const std::string& name = columns_.attributes[index];
+    const FieldPtr declared = columns_.Declared(name);
     FieldPtr merged = declared ? arrow::field(name, PlainType(declared->type())) : nullptr;
     auto widening = arrow::Field::MergeOptions::Permissive();
     widening.promote_integer_to_decimal = widening.promote_decimal_to_float = false;
@@ -222,8 +264,8 @@ class SnapshotOpener {
       }
       merged = *wider;
     }
-    if (!merged && snapshot_.files_size() > 0) RefuseMissingColumn(*schema_, name, schema_url_);
-    if (index == 0 && snapshot_.has_ids() && IsUuid(*declared->type()) &&
+    if (!merged && has_files_) RefuseMissingColumn(*columns_.schema, name, columns_.schema_url);
+    if (index == 0 && columns_.has_ids && IsUuid(*declared->type()) &&
         merged->type()->Equals(PlainType(declared->type()))) {
       return merged->WithType(declared->type());
     }
@@ -233,27 +275,67 @@ class SnapshotOpener {
 
   void SettleAttributes() {
     arrow::FieldVector fields;
+    if (!columns_.has_ids) fields.push_back(arrow::field("id", arrow::int64()));
+    for (size_t i = 0; i < columns_.attributes.size(); ++i) fields.push_back(SettleAttribute(i));
+    snapshot_.set_attribute_schema(SchemaToBytes(fields));
+  }
+
+  void NumberRows() {
+    google::protobuf::RepeatedPtrField<DataFile> files;
+    files.Swap(snapshot_.mutable_files());
+    std::vector<RowRange> pruned;
+    uint64_t wanted_rows = 0;
     uint64_t bytes = 0;
-    if (!snapshot_.has_ids()) {
-      fields.push_back(arrow::field("id", arrow::int64()));
-      bytes += snapshot_.rows() * sizeof(int64_t);
-    }
-    for (size_t i = 0; i < names_.size(); ++i) fields.push_back(SettleAttribute(i));
-    for (const FileFacts& facts : facts_) {
+    for (size_t i = 0; i < facts_.size(); ++i) {
+      const FileFacts& facts = facts_[i];
+      if (columns_.has_ids && !facts.is_wanted) continue;
+      DataFile& file = *snapshot_.add_files() = std::move(files[i]);
+      file.set_first_position(snapshot_.rows());
+      snapshot_.set_rows(snapshot_.rows() + file.rows());
+      for (const RowRange& part : facts.is_wanted ? facts.ruled_out : std::vector{RangeOf(0, file.rows())}) {
+        AppendRange(pruned, file.first_position() + part.first(), part.count());
+      }
+      wanted_rows += facts.is_wanted ? file.rows() : 0;
       bytes += facts.attribute_bytes;
       snapshot_.set_decoding_bytes(std::max(snapshot_.decoding_bytes(), facts.decoding_bytes));
     }
-    snapshot_.set_attribute_bytes(bytes);
-    snapshot_.set_attribute_schema(Unwrap(arrow::ipc::SerializeSchema(arrow::Schema(fields)))->ToString());
+    snapshot_.mutable_pruned()->Assign(pruned.begin(), pruned.end());
+    // Files that were not surveyed count like the others, which keeps the mean for a row true.
+    if (wanted_rows > 0) bytes = __uint128_t{bytes} * snapshot_.rows() / wanted_rows;
+    snapshot_.set_attribute_bytes(bytes + (columns_.has_ids ? 0 : snapshot_.rows() * sizeof(int64_t)));
+  }
+
+  void SettleVectors() {
+    LengthCounts lengths;
+    for (const FileFacts& facts : facts_) {
+      snapshot_.set_is_double(snapshot_.is_double() || facts.is_double);
+      for (const auto& [length, rows] : facts.lengths) lengths[length] += rows;
+    }
+    uint64_t dims = CommonestLength(lengths);
+    if (snapshot_.filters_rows()) {
+      const FilterSample sample = SampleFilter(store_, snapshot_, dims, pool_);
+      snapshot_.set_expected_matches(sample.expected_matches);
+      if (!sample.lengths.empty()) dims = CommonestLength(sample.lengths);
+    }
+    if (dims > kMaxDims) {
+      throw Error(
+          ErrorKind::kUsage,
+          std::format("the vectors of {} have {} dims, and the limit is {}", spec_.url(), dims, kMaxDims),
+          "reduce them first, for example with PCA");
+    }
+    snapshot_.set_dims(dims);
   }
 
   Store& store_;
   const TableSpec& spec_;
+  Pool& pool_;
   Listing listing_;
-  uint64_t total_bytes_ = 0;
-  std::shared_ptr<arrow::Schema> schema_;
-  std::string schema_url_;
-  std::vector<std::string> names_;  // Of the id column, if there is one, and the other columns.
+  TableColumns columns_;
+  bool has_files_;
+  ParsedFilter filter_;
+  arrow::FieldVector declared_for_filter_;
+  uint64_t spacing_bytes_ = 0;
+  std::counting_semaphore<> surveys_;
   std::vector<FileFacts> facts_;
   Snapshot snapshot_;
 };
@@ -262,7 +344,7 @@ class SnapshotOpener {
 }  // namespace table
 
 Snapshot OpenSnapshot(Store& store, const TableSpec& spec, Pool& pool) {
-  return table::SnapshotOpener(store, spec, pool).Take();
+  return table::SnapshotOpener(store, spec, pool).Open();
 }
 
 }  // namespace nearjoin

@@ -30,6 +30,10 @@ class IndexedFile : public FileReader {
     return survey;
   }
 
+  std::vector<ValueBounds> BoundsOf(int column) const override {
+    return column == index_column_ ? std::vector<ValueBounds>() : file_->BoundsOf(column);
+  }
+
   void ReadVectors(int column, VectorSink& sink) override { file_->ReadVectors(column, sink); }
 
   arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) override {

@@ -1,11 +1,9 @@
-// ReadRows: each file's vectors are decoded into their final place, and deleted and invalid rows squeezed
-// out.
+// ReadRows: each file's vectors are decoded into their final place, and the rows that are deleted, filtered
+// out or invalid are squeezed out.
 #include <arrow/array.h>
 #include <arrow/array/concatenate.h>
 #include <arrow/array/util.h>
 #include <arrow/compute/api_vector.h>
-#include <arrow/compute/cast.h>
-#include <arrow/scalar.h>
 
 #include <algorithm>
 #include <format>
@@ -14,8 +12,7 @@
 #include "base/arrow_status.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
-#include "table/open_file.h"
-#include "table/partitions.h"
+#include "table/file_filter.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -38,11 +35,23 @@ ArrayPtr Join(const arrow::ArrayVector& pieces, const TypePtr& type) {
   return Expect(arrow::Concatenate(pieces));
 }
 
-// The number in its file of the row that has `live` rows before it which are not deleted.
-uint64_t StoredRow(uint64_t live, const std::vector<uint64_t>& deleted) {
-  const auto passed = std::ranges::partition_point(
-      deleted, [&](const uint64_t& row) { return row - (&row - deleted.data()) <= live; });
-  return live + (passed - deleted.begin());
+// The parts of the range that the filter has not ruled out, each within one file.
+std::vector<RowRange> PiecesToRead(const Snapshot& snapshot, const RowRange& range) {
+  const auto end_of = [](const RowRange& rows) { return rows.first() + rows.count(); };
+  std::vector<RowRange> pieces;
+  auto pruned = std::ranges::upper_bound(snapshot.pruned(), range.first(), {}, end_of);
+  for (uint64_t at = range.first(); at < end_of(range);) {
+    const uint64_t next_pruned = pruned == snapshot.pruned().end() ? UINT64_MAX : pruned->first();
+    if (next_pruned <= at) {
+      at = end_of(*pruned++);
+      continue;
+    }
+    const DataFile& file = FileAt(snapshot, at);
+    pieces.push_back(
+        RangeOf(at, std::min({end_of(range), next_pruned, file.first_position() + file.rows()}) - at));
+    at = end_of(pieces.back());
+  }
+  return pieces;
 }
 
 class RangeReader {
@@ -51,30 +60,36 @@ class RangeReader {
       : store_(store),
         snapshot_(snapshot),
         attributes_(AttributeSchema(snapshot)->fields()),
-        pieces_(attributes_.size()),
+        attribute_pieces_(attributes_.size()),
         row_bytes_(Matrix{.dims = snapshot.dims(), .is_double = snapshot.is_double()}.row_bytes()) {
     for (auto& attribute : attributes_) attribute = attribute->WithType(HeldType(attribute->type()));
     attributes_[0] = attributes_[0]->WithType(HeldIdType(*attributes_[0], snapshot.spec().url()));
-    const uint64_t end = range.first() + range.count();
-    std::vector<const DataFile*> files;
-    for (uint64_t at = range.first(); at < end; at = files.back()->first_position() + files.back()->rows()) {
-      files.push_back(&FileAt(snapshot, at));
+    const std::vector<RowRange> pieces = PiecesToRead(snapshot, range);
+    bool has_deleted = false;
+    for (const RowRange& piece : pieces) {
+      capacity_ += piece.count();
+      has_deleted |= !FileAt(snapshot, piece.first()).deletion_vector().empty();
     }
-    const bool has_deleted =
-        std::ranges::any_of(files, [](auto* file) { return !file->deletion_vector().empty(); });
-    capacity_ = range.count() + (has_deleted ? kSpareBytes / (row_bytes_ + sizeof(uint64_t)) : 0);
+    positions_.reserve(capacity_);
+    if (has_deleted) capacity_ += kSpareBytes / (row_bytes_ + sizeof(uint64_t));
     vectors_ = AllocateVectors(capacity_ * row_bytes_);
-    positions_.reserve(range.count());
-    for (const DataFile* file : files) {
-      NamingFile(file->url(), [&] {
-        ReadFile(*file, std::max(range.first(), file->first_position()),
-                 std::min(end, file->first_position() + file->rows()));
-      });
+    for (auto first = pieces.begin(); first != pieces.end();) {
+      const DataFile& file = FileAt(snapshot, first->first());
+      const auto end = std::ranges::lower_bound(first, pieces.end(), file.first_position() + file.rows(), {},
+                                                &RowRange::first);
+      NamingFile(file.url(), [&] { ReadFile(file, {first, end}); });
+      first = end;
     }
   }
 
   Rows Finish(std::vector<InvalidRow>& skipped) {
     const int64_t rows = positions_.size();
+    // The rows may be kept for long, and must not hold on to the room of those that were filtered out.
+    if (snapshot_.filters_rows() && positions_.size() < capacity_ - capacity_ / 8) {
+      const BufferPtr roomy = std::exchange(vectors_, AllocateVectors(rows * row_bytes_));
+      std::copy_n(roomy->data(), rows * row_bytes_, vectors_->mutable_data());
+      positions_.shrink_to_fit();
+    }
     const TypePtr element = snapshot_.is_double() ? arrow::float64() : arrow::float32();
     const auto values = arrow::ArrayData::Make(
         element, rows * snapshot_.dims(), {nullptr, arrow::SliceBuffer(vectors_, 0, rows * row_bytes_)}, 0);
@@ -87,43 +102,66 @@ class RangeReader {
       fields.push_back(attributes_[i]);
       const bool by_position = i == 0 && !snapshot_.has_ids();
       columns.push_back(by_position ? Unwrap(positions->View(arrow::int64()))
-                                    : Join(pieces_[i], attributes_[i]->type()));
+                                    : Join(attribute_pieces_[i], attributes_[i]->type()));
     }
     std::ranges::move(skipped_, std::back_inserter(skipped));
     return {arrow::RecordBatch::Make(arrow::schema(std::move(fields)), rows, std::move(columns))};
   }
 
  private:
-  void ReadFile(const DataFile& file, uint64_t position, uint64_t end_position) {
-    const auto reader = OpenFile(store_, file, snapshot_.spec().skip_invalid());
-    const std::vector<uint64_t> deleted = DeletedRows(store_, snapshot_.spec(), file);
-    const uint64_t end = StoredRow(end_position - 1 - file.first_position(), deleted) + 1;
-    while (position < end_position) {
-      const uint64_t first = StoredRow(position - file.first_position(), deleted);
-      const uint64_t count = std::min(end - first, capacity_ - positions_.size());
-      position = ReadPiece(file, *reader, deleted, first, count, position);
+  void ReadFile(const DataFile& file, std::span<const RowRange> pieces) {
+    const TableFile opened(store_, snapshot_, file);
+    const auto filter =
+        snapshot_.filters_rows() ? std::make_optional<FileFilter>(snapshot_, opened) : std::nullopt;
+    for (const RowRange& piece : pieces) {
+      const uint64_t live = piece.first() - file.first_position();
+      const uint64_t end = opened.StoredRow(live + piece.count() - 1) + 1;
+      for (uint64_t first = opened.StoredRow(live); first < end;) {
+        const uint64_t count = std::min(end - first, capacity_ - positions_.size());
+        if (filter) {
+          ReadPassing(opened, filter->Evaluate(first, count), first);
+        } else {
+          ReadStored(opened, first, count, nullptr);
+        }
+        first = opened.StoredRow(opened.LiveRowsBefore(first + count));
+      }
     }
   }
 
-  // Reads stored rows [first, first + count), the first of which has `position`, and returns the next
-  // position.
-  uint64_t ReadPiece(const DataFile& file, FileReader& reader, const std::vector<uint64_t>& deleted,
-                     uint64_t first, uint64_t count, uint64_t position) {
+  // Reads from the first row that passes to the last.
+  void ReadPassing(const TableFile& file, const std::shared_ptr<arrow::BooleanArray>& passes,
+                   uint64_t first) {
+    int64_t begin = 0;
+    int64_t end = passes->length();
+    while (begin < end && !passes->Value(begin)) ++begin;
+    while (begin < end && !passes->Value(end - 1)) --end;
+    if (begin == end) return;
+    const arrow::BooleanArray between(passes->data()->Slice(begin, end - begin));
+    ReadStored(file, first + begin, end - begin, between.false_count() == 0 ? nullptr : &between);
+  }
+
+  // Reads stored rows [first, first + count). With no `passes`, all of them pass.
+  void ReadStored(const TableFile& file, uint64_t first, uint64_t count, const arrow::BooleanArray* passes) {
     char* const out = vectors_->mutable_data_as<char>() + positions_.size() * row_bytes_;
-    std::map<uint64_t, std::string> invalid = ReadVectors(file, reader, out, first, count);
+    std::map<uint64_t, std::string> invalid = ReadVectors(file, out, first, count);
     arrow::ArrayVector columns(attributes_.size());
     for (size_t i = snapshot_.has_ids() ? 0 : 1; i < columns.size(); ++i) {
-      columns[i] = ReadAttribute(file, reader, *attributes_[i], first, count);
+      columns[i] = file.ReadAttribute(*attributes_[i], first, count);
     }
     for (uint64_t i = 0; columns[0] && columns[0]->null_count() > 0 && i < count; ++i) {
       if (columns[0]->IsNull(i)) invalid.try_emplace(first + i, "the id is null");
     }
-    std::erase_if(invalid,
-                  [&](const auto& entry) { return std::ranges::binary_search(deleted, entry.first); });
-    for (const auto& [row, cause] : invalid) Skip(file, row, cause);
+    const std::vector<uint64_t>& deleted = file.deleted();
+    const auto is_filtered_out = [&](uint64_t i) { return passes != nullptr && !passes->Value(i); };
+    std::erase_if(invalid, [&](const auto& entry) {
+      return is_filtered_out(entry.first - first) || std::ranges::binary_search(deleted, entry.first);
+    });
+    for (const auto& [row, cause] : invalid) Skip(file.file(), row, cause);
 
+    uint64_t position = file.file().first_position() + file.LiveRowsBefore(first);
     auto next_deleted = std::ranges::lower_bound(deleted, first);
-    if (invalid.empty() && (next_deleted == deleted.end() || *next_deleted >= first + count)) {
+    if (passes == nullptr && invalid.empty() &&
+        (next_deleted == deleted.end() || *next_deleted >= first + count)) {
       for (uint64_t i = 0; i < count; ++i) positions_.push_back(position++);
     } else {
       std::vector<uint64_t> kept;
@@ -132,7 +170,7 @@ class RangeReader {
           ++next_deleted;
           continue;
         }
-        if (!invalid.contains(first + i)) {
+        if (!is_filtered_out(i) && !invalid.contains(first + i)) {
           std::memmove(out + kept.size() * row_bytes_, out + i * row_bytes_, row_bytes_);
           kept.push_back(i);
           positions_.push_back(position);
@@ -143,32 +181,18 @@ class RangeReader {
       for (ArrayPtr& column : columns)
         column = column ? Expect(arrow::compute::Take(*column, *indices)) : nullptr;
     }
-    for (size_t i = 0; i < columns.size(); ++i) pieces_[i].push_back(columns[i]);
-    return position;
+    for (size_t i = 0; i < columns.size(); ++i) attribute_pieces_[i].push_back(columns[i]);
   }
 
-  std::map<uint64_t, std::string> ReadVectors(const DataFile& file, FileReader& reader, char* out,
-                                              uint64_t first, uint64_t count) const {
+  std::map<uint64_t, std::string> ReadVectors(const TableFile& file, char* out, uint64_t first,
+                                              uint64_t count) const {
     VectorSink sink(out, first, count, snapshot_.dims(), snapshot_.is_double());
-    if (const int column = FindColumn(*reader.schema(), snapshot_.vector_column(), file.url()); column >= 0) {
-      reader.ReadVectors(column, sink);
+    if (const int column = file.Find(snapshot_.vector_column()); column >= 0) {
+      file.reader().ReadVectors(column, sink);
     } else {
       for (uint64_t row = first; row < first + count; ++row) sink.Reject(row, kNullVector);
     }
     return sink.Finish();
-  }
-
-  ArrayPtr ReadAttribute(const DataFile& file, FileReader& reader, const arrow::Field& field, uint64_t first,
-                         uint64_t count) const {
-    const auto partition = file.partition_values().find(field.name());
-    if (partition != file.partition_values().end()) {
-      return Unwrap(arrow::MakeArrayFromScalar(*ParsePartitionValue(partition->second, field.type()), count));
-    }
-    const int column = FindColumn(*reader.schema(), field.name(), file.url());
-    if (column < 0) return Unwrap(arrow::MakeArrayOfNull(field.type(), count));
-    arrow::ArrayVector pieces = reader.ReadColumn(column, first, count);
-    for (ArrayPtr& piece : pieces) piece = Conform(*piece, field.type());
-    return pieces.size() == 1 ? pieces[0] : Join(pieces, field.type());
   }
 
   void Skip(const DataFile& file, uint64_t row, const std::string& cause) {
@@ -185,7 +209,7 @@ class RangeReader {
   Store& store_;
   const Snapshot& snapshot_;
   arrow::FieldVector attributes_;
-  std::vector<arrow::ArrayVector> pieces_;  // Of each attribute.
+  std::vector<arrow::ArrayVector> attribute_pieces_;  // Of each attribute.
   uint64_t row_bytes_;
   uint64_t capacity_ = 0;
   BufferPtr vectors_;

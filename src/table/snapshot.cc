@@ -1,14 +1,9 @@
 #include "table/snapshot.h"
 
-#include <arrow/buffer.h>
-#include <arrow/io/memory.h>
-#include <arrow/ipc/dictionary.h>
-#include <arrow/ipc/reader.h>
-
 #include <algorithm>
 
 #include "base/arithmetic.h"
-#include "base/arrow_status.h"
+#include "table/table_file.h"
 
 namespace nearjoin {
 namespace {
@@ -22,6 +17,8 @@ int FileIndexAt(const Snapshot& snapshot, uint64_t position) {
   return std::ranges::upper_bound(files, position, {}, &DataFile::first_position) - files.begin() - 1;
 }
 
+}  // namespace
+
 RowRange RangeOf(uint64_t first, uint64_t count) {
   RowRange range;
   range.set_first(first);
@@ -29,7 +26,13 @@ RowRange RangeOf(uint64_t first, uint64_t count) {
   return range;
 }
 
-}  // namespace
+void AppendRange(std::vector<RowRange>& ranges, uint64_t first, uint64_t count) {
+  if (!ranges.empty() && ranges.back().first() + ranges.back().count() == first) {
+    ranges.back().set_count(ranges.back().count() + count);
+  } else if (count > 0) {
+    ranges.push_back(RangeOf(first, count));
+  }
+}
 
 std::vector<std::string> UrlsOf(const TableSpec& spec) {
   std::vector<std::string> urls{spec.url()};
@@ -38,9 +41,7 @@ std::vector<std::string> UrlsOf(const TableSpec& spec) {
 }
 
 std::shared_ptr<arrow::Schema> AttributeSchema(const Snapshot& snapshot) {
-  arrow::io::BufferReader bytes(arrow::Buffer::FromString(snapshot.attribute_schema()));
-  arrow::ipc::DictionaryMemo no_dictionaries;
-  return Unwrap(arrow::ipc::ReadSchema(&bytes, &no_dictionaries));
+  return table::SchemaFromBytes(snapshot.attribute_schema());
 }
 
 std::vector<RowRange> PartsToRead(const Snapshot& snapshot) {
@@ -90,6 +91,16 @@ std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows) {
     }
   }
   return ranges;
+}
+
+bool MapsColumnsAlike(const Snapshot& a, const Snapshot& b) {
+  if (a.mapped_schema().empty() || b.mapped_schema().empty()) return a.mapped_schema() == b.mapped_schema();
+  const auto first = table::SchemaFromBytes(a.mapped_schema());
+  const auto second = table::SchemaFromBytes(b.mapped_schema());
+  return std::ranges::all_of(first->fields(), [&](const auto& column) {
+    const auto namesake = second->GetFieldByName(column->name());
+    return !namesake || namesake->Equals(column, /*check_metadata=*/true);
+  });
 }
 
 const DataFile& FileAt(const Snapshot& snapshot, uint64_t position) {

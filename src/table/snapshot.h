@@ -13,6 +13,10 @@
 
 namespace nearjoin {
 
+RowRange RangeOf(uint64_t first, uint64_t count);
+// Extends the last range if the new one touches it, and leaves an empty one out.
+void AppendRange(std::vector<RowRange>& ranges, uint64_t first, uint64_t count);
+
 // The table's paths, in the order given.
 std::vector<std::string> UrlsOf(const TableSpec& spec);
 
@@ -32,6 +36,10 @@ uint64_t ExpectedMatches(const Snapshot& snapshot);
 
 // Covers PartsToRead in order with ranges of at most `max_rows`, cut where reading is cheapest.
 std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows);
+
+// Whether columns of one name are the same columns of the files in both. A Delta table can rename its
+// columns, or drop and add one, with no change to a file.
+bool MapsColumnsAlike(const Snapshot& a, const Snapshot& b);
 
 const DataFile& FileAt(const Snapshot& snapshot, uint64_t position);
 

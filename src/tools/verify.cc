@@ -15,6 +15,7 @@
 #include "base/arrow_status.h"
 #include "base/hash.h"
 #include "plan/spec.h"
+#include "table/date_keys.h"
 #include "table/file/columns.h"
 #include "table/snapshot.h"
 #include "tools/brute_force.h"
@@ -73,7 +74,9 @@ class Verifier {
         queries_(OpenWithKeys(job.queries(), QueryKeyColumns(job))),
         base_(OpenWithKeys(job.base(), BaseKeyColumns(job))),
         query_id_type_(Read(queries_, 0, 0).batch->column(Rows::kId)->type()),
-        base_id_type_(Read(base_, 0, 0).batch->column(Rows::kId)->type()) {}
+        base_id_type_(Read(base_, 0, 0).batch->column(Rows::kId)->type()) {
+    ReadDatePartitionsAsDates(queries_, base_, job.match_on_size());
+  }
 
   Verdict Run(uint64_t sample_size) {
     if (queries_.dims() != base_.dims() && queries_.dims() > 0 && base_.dims() > 0) {
@@ -81,7 +84,8 @@ class Verifier {
                                                  queries_.dims(), base_.dims()));
     }
     CheckColumns();
-    ReadQueries(std::min(sample_size, queries_.rows()));
+    ChooseSample(sample_size);
+    ReadQueries();
     result_.ForEachBatch(pool_, [&](const arrow::RecordBatch& batch) { CheckRows(batch); });
     BruteForce brute_force(job_, sample_, std::max(queries_.dims(), base_.dims()));
     ReadBase(brute_force);
@@ -161,14 +165,30 @@ class Verifier {
 
   int FirstBaseColumn() const { return kCarried + job_.queries().columns_size(); }
 
-  void ReadQueries(uint64_t sample_size) {
-    for (uint64_t i = 0; i < sample_size; ++i) {
-      const uint64_t first = i * queries_.rows() / sample_size;
-      const uint64_t count = (i + 1) * queries_.rows() / sample_size - first;
-      sample_positions_.push_back(first + Hash(i, job_.seed()) % count);
+  // Under a filter, the sample is drawn from the queries that pass it.
+  void ChooseSample(uint64_t wanted) {
+    const bool is_filtered = !job_.queries().where().empty();
+    std::vector<uint64_t> passing;
+    if (is_filtered) {
+      std::mutex mutex;
+      ForEachRange(queries_, [&](const Rows& rows) {
+        const std::lock_guard lock(mutex);
+        std::ranges::copy(rows.positions(), std::back_inserter(passing));
+      });
+      std::ranges::sort(passing);
     }
-    sample_.resize(sample_size);
-    answers_.resize(sample_size);
+    const uint64_t queries = is_filtered ? passing.size() : queries_.rows();
+    const uint64_t size = std::min(wanted, queries);
+    for (uint64_t i = 0; i < size; ++i) {
+      const uint64_t first = i * queries / size;
+      const uint64_t chosen = first + Hash(i, job_.seed()) % ((i + 1) * queries / size - first);
+      sample_positions_.push_back(is_filtered ? passing[chosen] : chosen);
+    }
+  }
+
+  void ReadQueries() {
+    sample_.resize(sample_positions_.size());
+    answers_.resize(sample_positions_.size());
     tallies_.resize(queries_.rows());
     ForEachRange(queries_, [&](const Rows& rows) {
       const auto ids = rows.batch->column(Rows::kId);

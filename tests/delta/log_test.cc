@@ -167,9 +167,11 @@ TEST_F(Log, FollowsAV2CheckpointToItsSidecars) {
 
 TEST_F(Log, RefusesOtherReaderFeaturesByName) {
   const std::pair<std::string, std::string> kCases[] = {
-      {Start({{"minReaderVersion", 2}}, {{"delta.columnMapping.mode", "name"}}), "columnMapping"},
-      {Start({{"minReaderVersion", 3}, {"readerFeatures", {"deletionVectors", "typeWidening"}}}),
-       "typeWidening"},
+      {Start({{"minReaderVersion", 2}}, {{"delta.columnMapping.mode", "hash"}}), "column mapping 'hash'"},
+      {Start({{"minReaderVersion", 2}}, {{"delta.columnMapping.mode", "name"}}),
+       "maps its columns, but not 'day'"},
+      {Start({{"minReaderVersion", 3}, {"readerFeatures", {"deletionVectors", "catalogManaged"}}}),
+       "catalogManaged"},
       {Start({{"minReaderVersion", 4}}), "reader version 4"}};
   for (const auto& [start, name] : kCases) {
     Commit(0, start);

@@ -150,7 +150,7 @@ def test_deletion_vectors(nearjoin, tmp_path, storage):
     assert_reads_like_deltalake(nearjoin, base)
 
 
-def test_column_mapping_is_refused_by_name(nearjoin, tmp_path):
+def test_column_mapping_without_physical_names_is_refused(nearjoin, tmp_path):
     base = tmp_path / "base"
     write_deltalake(base, rows(0, 10))
     actions = map(json.loads, log_file(base, 0).read_text().splitlines())
@@ -160,7 +160,7 @@ def test_column_mapping_is_refused_by_name(nearjoin, tmp_path):
         {"metaData": metadata | {"configuration": {"delta.columnMapping.mode": "name"}}},
     ]
     log_file(base, 1).write_text("\n".join(map(json.dumps, upgrade)))
-    assert "columnMapping" in join_on(nearjoin, base, code=INPUT).stderr
+    assert "maps its columns, but not 'id'" in join_on(nearjoin, base, code=INPUT).stderr
 
 
 def test_someone_elses_table_is_left_untouched(nearjoin, tmp_path):

@@ -36,6 +36,27 @@ TEST_F(LedgerTest, TheFirstPlanAndTheFirstOutcomeWin) {
   EXPECT_EQ(ledger.Decide(OutcomeOf(JobStatus::COMMITTED)).status().state(), JobStatus::CANCELLED);
 }
 
+TEST_F(LedgerTest, ALongListOfFilesIsStoredSmallAndComesBackWhole) {
+  Plan plan = PlanOf("run");
+  plan.mutable_queries()->add_files()->set_url("/queries");
+  for (int number = 0; number < 10'000; ++number) {
+    DataFile& file = *plan.mutable_base()->add_files();
+    file.set_url(std::format("s3://bucket/warehouse/items/day={}/part-{:05}.parquet", number / 100, number));
+    file.set_first_position(number * uint64_t{1000});
+    file.add_cuts(500);
+  }
+  const std::string whole = ToJson(ledger.Accept(plan));
+  EXPECT_EQ(ToJson(*ledger.ReadPlan("job")), whole);
+  std::string stored = *store.Get("/state/jobs/job/plan.json");
+  EXPECT_LT(stored.size(), whole.size() / 10);
+  EXPECT_THAT(stored, testing::HasSubstr("/queries"));
+
+  char& letter = stored[stored.size() / 2];
+  letter = letter == 'A' ? 'B' : 'A';
+  store.Put("/state/jobs/job/plan.json", stored);
+  EXPECT_THAT([&] { ledger.ReadPlan("job"); }, Fails(ErrorKind::kInput, "is damaged"));
+}
+
 TEST_F(LedgerTest, ARecordOfALaterFormatIsRefusedByItsVersion) {
   for (const char* json : {R"({"format_version": 99, "job_id": "job", "new_field": 1})",
                            R"({"format_version": 99, "steps": "of another type now"})"}) {

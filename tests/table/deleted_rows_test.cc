@@ -44,6 +44,19 @@ TEST_F(DeletedRows, HaveNoPositionAndNeedNotBeValid) {
   }
 }
 
+TEST_F(DeletedRows, StayDeletedUnderAFilter) {
+  PutTable({{"id", Ids("[10, 11, 12, 13, 14, 15, 16]")},
+            {"vector", Floats("[[0], [1], [2], [3], [4], [5], [6]]")}});
+  spec.set_row_ids(true);
+  spec.set_where("id > 14");
+  EXPECT_THAT(PositionsOf(ReadAll()), testing::ElementsAre(3));
+  EXPECT_EQ(std::pair(RowsToRead(snapshot), ExpectedMatches(snapshot)),
+            (std::pair<uint64_t, uint64_t>(2, 1)));
+  spec.set_where("id IN (11, 12, 13, 14)");
+  EXPECT_EQ(VectorsOf(ReadAll()), (Vectors{{2}, {4}}));
+  EXPECT_THAT(PositionsOf(Read(2, 2)), testing::ElementsAre(2));
+}
+
 TEST_F(DeletedRows, CountInTheNumberOfAnInvalidRow) {
   PutTable({{"id", Ids("[0, 1, 2, 3, 4, 5]")}, {"vector", Floats("[[0], [1], [2], [3], null, [5]]")}});
   EXPECT_THAT(Refusal(), testing::HasSubstr("/t/a, row 4: the vector is null"));

@@ -35,6 +35,15 @@ struct Survey {
   uint64_t decoding_bytes = 0;   // To read even one vector: a page or batch that only decompresses whole.
 };
 
+// What a file's statistics promise of one column in one group of rows.
+struct ValueBounds {
+  uint64_t rows = 0;
+  bool may_have_nulls = true;
+  bool may_have_values = true;
+  std::shared_ptr<arrow::Scalar> least;  // Both are null if they are not known.
+  std::shared_ptr<arrow::Scalar> greatest;
+};
+
 class FileReader {
  public:
   virtual ~FileReader() = default;
@@ -44,6 +53,9 @@ class FileReader {
 
   // What a snapshot must know of the file. Later readers get the seek points back in their DataFile.
   virtual Survey TakeSurvey(const SurveyRequest& request) = 0;
+
+  // For groups of rows that cover the file in order, the same for every column. Empty without statistics.
+  virtual std::vector<ValueBounds> BoundsOf(int /*column*/) const { return {}; }
 
   // Writes or rejects each of the sink's rows.
   virtual void ReadVectors(int column, VectorSink& sink) = 0;

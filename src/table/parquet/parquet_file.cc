@@ -14,6 +14,7 @@
 #include "table/file/file_errors.h"
 #include "table/file/vector_arrays.h"
 #include "table/parquet/attribute_pages.h"
+#include "table/parquet/statistics.h"
 #include "table/parquet/vector_pages.h"
 
 namespace nearjoin::table {
@@ -76,6 +77,10 @@ class ParquetFile : public FileReader {
     return survey;
   }
 
+  std::vector<ValueBounds> BoundsOf(int column) const override {
+    return BoundsOfGroups(*metadata_, manifest_.schema_fields[column]);
+  }
+
   void ReadVectors(int column, VectorSink& sink) override {
     const int leaf = VectorLeaf(column);
     if (IsS3(bytes_.url())) KeepWholeGroups(leaf, sink.first(), sink.end());
@@ -133,8 +138,13 @@ class ParquetFile : public FileReader {
       return is_int96 ? arrow::timestamp(arrow::TimeUnit::MICRO, "UTC") : field.field->type();
     }
     arrow::DataTypeVector children;
-    for (const auto& child : field.children) children.push_back(WithInstants(child));
-    return WithChildren(field.field->type(), children);
+    arrow::FieldVector members;  // A struct's keep their field ids.
+    for (const auto& child : field.children) {
+      children.push_back(WithInstants(child));
+      members.push_back(child.field->WithType(children.back()));
+    }
+    const TypePtr& type = field.field->type();
+    return type->id() == arrow::Type::STRUCT ? arrow::struct_(members) : WithChildren(type, children);
   }
 
   arrow::ArrayVector ReadLeaves(int group, const std::vector<int>& leaves, uint64_t first,

@@ -1,0 +1,113 @@
+#include "table/column_mapping.h"
+
+#include <arrow/array.h>
+#include <arrow/util/key_value_metadata.h>
+
+#include <algorithm>
+
+#include "delta/log.h"
+#include "table/file/columns.h"
+#include "table/file/file_errors.h"
+
+namespace nearjoin::table {
+namespace {
+
+constexpr const char* kStoredIdKey = "PARQUET:field_id";
+
+std::optional<std::string> Note(const arrow::Field& field, const char* key) {
+  if (!field.metadata() || !field.metadata()->Contains(key)) return std::nullopt;
+  return *field.metadata()->Get(key);
+}
+
+bool AnyHasNote(const arrow::FieldVector& fields, const char* key) {
+  return std::ranges::any_of(fields, [&](const auto& field) { return Note(*field, key).has_value(); });
+}
+
+// The fields within Spark's own types, such as its vectors, are not mapped.
+bool IsSameField(const arrow::Field& stored, const arrow::Field& declared, bool by_field_id) {
+  const auto key = Note(declared, by_field_id ? delta::kFieldIdKey : delta::kPhysicalNameKey);
+  if (!key) return stored.name() == declared.name();
+  return key == (by_field_id ? Note(stored, kStoredIdKey) : stored.name());
+}
+
+arrow::FieldVector Renamed(const arrow::FieldVector& stored, const arrow::FieldVector& declared,
+                           bool by_field_id);
+
+TypePtr Renamed(const TypePtr& stored, const arrow::DataType& declared, bool by_field_id) {
+  if (stored->id() == arrow::Type::STRUCT)
+    return arrow::struct_(Renamed(stored->fields(), declared.fields(), by_field_id));
+  if (stored->num_fields() != 1 || declared.num_fields() != 1) return stored;
+  const TypePtr& item = stored->field(0)->type();
+  const TypePtr& declared_item = declared.field(0)->type();
+  if (stored->id() != arrow::Type::MAP)
+    return WithChildren(stored, {Renamed(item, *declared_item, by_field_id)});
+  if (declared.id() != arrow::Type::MAP) return stored;
+  return arrow::map(Renamed(item->field(0)->type(), *declared_item->field(0)->type(), by_field_id),
+                    Renamed(item->field(1)->type(), *declared_item->field(1)->type(), by_field_id));
+}
+
+arrow::FieldVector Renamed(const arrow::FieldVector& stored, const arrow::FieldVector& declared,
+                           bool by_field_id) {
+  Expect(!by_field_id || !AnyHasNote(declared, delta::kFieldIdKey) || AnyHasNote(stored, kStoredIdKey),
+         "its Delta table finds columns by their field ids, and it has none");
+  arrow::FieldVector fields;
+  for (const auto& field : stored) {
+    const auto match = std::ranges::find_if(
+        declared, [&](const auto& one) { return IsSameField(*field, *one, by_field_id); });
+    fields.push_back(
+        match == declared.end()
+            ? field->WithName(std::format("\n{}", fields.size()))
+            : arrow::field((*match)->name(), Renamed(field->type(), *(*match)->type(), by_field_id)));
+  }
+  return fields;
+}
+
+class MappedFile : public FileReader {
+ public:
+  MappedFile(std::unique_ptr<FileReader> file, arrow::FieldVector fields)
+      : file_(std::move(file)), schema_(arrow::schema(std::move(fields))) {}
+
+  const std::shared_ptr<arrow::Schema>& schema() const override { return schema_; }
+  uint64_t rows() const override { return file_->rows(); }
+  Survey TakeSurvey(const SurveyRequest& request) override { return file_->TakeSurvey(request); }
+  std::vector<ValueBounds> BoundsOf(int column) const override { return file_->BoundsOf(column); }
+  void ReadVectors(int column, VectorSink& sink) override { file_->ReadVectors(column, sink); }
+
+  arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) override {
+    arrow::ArrayVector pieces = file_->ReadColumn(column, first, count);
+    for (auto& piece : pieces)
+      piece = arrow::MakeArray(WithNamesOf(*schema_->field(column)->type(), *piece->data()));
+    return pieces;
+  }
+
+ private:
+  // A reader may give wider types than its schema's, so only the names are taken from `named`.
+  static std::shared_ptr<arrow::ArrayData> WithNamesOf(const arrow::DataType& named,
+                                                       const arrow::ArrayData& stored) {
+    auto data = stored.Copy();
+    if (stored.child_data.empty() || named.num_fields() != stored.type->num_fields()) return data;
+    arrow::FieldVector fields;
+    arrow::DataTypeVector types;
+    for (int i = 0; i < named.num_fields(); ++i) {
+      data->child_data[i] = WithNamesOf(*named.field(i)->type(), *stored.child_data[i]);
+      types.push_back(data->child_data[i]->type);
+      fields.push_back(named.field(i)->WithType(types.back()));
+    }
+    data->type =
+        named.id() == arrow::Type::STRUCT ? arrow::struct_(fields) : WithChildren(stored.type, types);
+    return data;
+  }
+
+  std::unique_ptr<FileReader> file_;
+  std::shared_ptr<arrow::Schema> schema_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileReader> WithTableNames(std::unique_ptr<FileReader> file, const arrow::Schema& columns,
+                                           bool by_field_id) {
+  arrow::FieldVector fields = Renamed(file->schema()->fields(), columns.fields(), by_field_id);
+  return std::make_unique<MappedFile>(std::move(file), std::move(fields));
+}
+
+}  // namespace nearjoin::table

@@ -1,0 +1,31 @@
+// A snapshot's filter, applied to the rows of one file.
+#pragma once
+
+#include <vector>
+
+#include "table/filter/filter.h"
+#include "table/table_file.h"
+
+namespace nearjoin::table {
+
+// Only for a snapshot that filters rows. Columns have their types in the file, unless the table declares
+// them.
+class FileFilter {
+ public:
+  FileFilter(const Snapshot& snapshot, const TableFile& file);
+
+  // Whether each of these stored rows passes.
+  std::shared_ptr<arrow::BooleanArray> Evaluate(uint64_t first, uint64_t count) const;
+
+  // The ascending parts in which the file's statistics leave no row that could pass. They count live rows.
+  std::vector<RowRange> PartsRuledOut() const;
+
+ private:
+  FileFilter(const ParsedFilter& parsed, const arrow::Schema& declared, const TableFile& file);
+
+  const TableFile& file_;
+  arrow::FieldVector columns_;
+  Filter filter_;
+};
+
+}  // namespace nearjoin::table

@@ -1,0 +1,28 @@
+// Gives a filter's literals the types of the columns that they meet, and refuses what cannot be compared.
+#pragma once
+
+#include <arrow/compute/expression.h>
+#include <arrow/scalar.h>
+
+#include <memory>
+#include <string>
+
+#include "table/file/columns.h"
+#include "table/filter/syntax.h"
+
+namespace nearjoin::table {
+
+// An operand, with its type if it is a column.
+struct TypedOperand {
+  const Operand& operand;
+  TypePtr column_type;
+};
+
+// Neither is null. Throws kUsage if they cannot be compared.
+arrow::compute::Expression Compare(const TypedOperand& left, const std::string& comparison,
+                                   const TypedOperand& right);
+
+// The literal as a value of that type, or null if the type has no such value.
+std::shared_ptr<arrow::Scalar> LiteralAs(const Operand& literal, const TypePtr& type);
+
+}  // namespace nearjoin::table

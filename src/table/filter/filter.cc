@@ -1,0 +1,164 @@
+#include "table/filter/filter.h"
+
+#include <arrow/array/util.h>
+#include <arrow/builder.h>
+#include <arrow/compute/api.h>
+#include <arrow/compute/initialize.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/arrow_status.h"
+#include "table/filter/comparisons.h"
+
+namespace nearjoin::table {
+namespace {
+
+namespace compute = arrow::compute;
+using compute::Expression;
+
+Expression Null() { return compute::literal(arrow::MakeNullScalar(arrow::boolean())); }
+
+// A balanced tree, since Arrow recurses once for each level.
+Expression Combine(const char* function, std::span<const Expression> parts) {
+  if (parts.size() == 1) return parts[0];
+  const size_t half = parts.size() / 2;
+  return compute::call(function,
+                       {Combine(function, parts.first(half)), Combine(function, parts.subspan(half))});
+}
+
+// What holds for every value within the bounds, as facts of the forms that Arrow simplifies by.
+void AddFacts(const arrow::Field& field, const ValueBounds& bounds, bool may_pass_nan,
+              std::vector<Expression>& facts) {
+  const Expression column = compute::field_ref(field.name());
+  if (!bounds.may_have_values) return facts.push_back(compute::is_null(column));
+  if (!bounds.may_have_nulls) facts.push_back(compute::is_valid(column));
+  // Writers leave NaN out of their bounds.
+  if (!bounds.least || !bounds.greatest || (may_pass_nan && arrow::is_floating(field.type()->id()))) return;
+  const auto least = compute::Cast(bounds.least, field.type());
+  const auto greatest = compute::Cast(bounds.greatest, field.type());
+  if (!least.ok() || !greatest.ok()) return;
+  const auto in_order = compute::CallFunction("less_equal", {*least, *greatest});
+  if (!in_order.ok() || !in_order->scalar_as<arrow::BooleanScalar>().value) return;
+  const auto add = [&](const char* comparison, const arrow::Datum& bound) {
+    const Expression fact = compute::call(comparison, {column, compute::literal(bound)});
+    facts.push_back(bounds.may_have_nulls ? compute::or_(fact, compute::is_null(column)) : fact);
+  };
+  if (least->Equals(*greatest) && !bounds.may_have_nulls) return add("equal", *least);
+  add("greater_equal", *least);
+  add("less_equal", *greatest);
+}
+
+}  // namespace
+
+Filter::Filter(const ParsedFilter& parsed, const std::vector<TypePtr>& types) : types_(types) {
+  static std::once_flag kernels_loaded;
+  std::call_once(kernels_loaded, [] { Check(compute::Initialize()); });
+  arrow::FieldVector fields;
+  for (size_t i = 0; i < types.size(); ++i) {
+    fields.push_back(arrow::field(parsed.columns[i], types[i] ? types[i] : arrow::null()));
+  }
+  schema_ = arrow::schema(std::move(fields));
+  auto bound = Translate(parsed.condition, /*is_negated=*/false).Bind(*schema_);
+  if (!bound.ok())
+    throw Error(ErrorKind::kUsage, "the filter cannot be evaluated: " + bound.status().message());
+  expression_ = *std::move(bound);
+}
+
+// Arrow compares no half floats.
+TypePtr Filter::TypeFor(const TypePtr& type) {
+  const TypePtr held = HeldType(type);
+  return held->id() == arrow::Type::HALF_FLOAT ? arrow::float32() : held;
+}
+
+std::shared_ptr<arrow::BooleanArray> Filter::Evaluate(const arrow::ArrayVector& columns, int64_t rows) const {
+  compute::ExecBatch batch({}, rows);
+  for (size_t i = 0; i < types_.size(); ++i) {
+    batch.values.push_back(types_[i] ? arrow::Datum(columns[i]) : arrow::MakeNullScalar(arrow::null()));
+  }
+  const arrow::Datum passes = Unwrap(compute::CallFunction(
+      "coalesce", {Unwrap(compute::ExecuteScalarExpression(expression_, batch)), arrow::Datum(false)}));
+  return std::static_pointer_cast<arrow::BooleanArray>(
+      passes.is_scalar() ? Unwrap(arrow::MakeArrayFromScalar(*passes.scalar(), rows)) : passes.make_array());
+}
+
+bool Filter::MayPass(std::span<const ValueBounds> bounds) const {
+  std::vector<Expression> facts;
+  for (size_t i = 0; i < bounds.size(); ++i) AddFacts(*schema_->field(i), bounds[i], may_pass_nan_, facts);
+  const Expression guarantee = Unwrap(compute::and_(facts).Bind(*schema_));
+  return Unwrap(compute::SimplifyWithGuarantee(expression_, guarantee)).IsSatisfiable();
+}
+
+// `is_negated` is true under an odd number of NOTs, where a row passes by making the condition false.
+Expression Filter::Translate(const Condition& condition, bool is_negated) {
+  const std::vector<Operand>& operands = condition.operands;
+  switch (condition.kind) {
+    case Condition::kNot:
+      return compute::not_(Translate(condition.parts[0], !is_negated));
+    case Condition::kCompare:
+      return TranslateComparison(operands[0], condition.comparison, operands[1], is_negated);
+    case Condition::kIn:
+      return TranslateIn(operands, is_negated);
+    case Condition::kIsNull:
+      if (IsUnknown(operands[0])) return compute::literal(!is_negated);
+      if (IsNull(operands[0]) || operands[0].kind != Operand::kColumn)
+        return compute::literal(IsNull(operands[0]));
+      return compute::is_null(compute::field_ref(operands[0].text));
+    default:
+      std::vector<Expression> parts;
+      parts.reserve(condition.parts.size());
+      for (const Condition& part : condition.parts) parts.push_back(Translate(part, is_negated));
+      return Combine(condition.kind == Condition::kAnd ? "and_kleene" : "or_kleene", parts);
+  }
+}
+
+// The literals of the column's own type are looked up in a set, and the other items compared one by one.
+Expression Filter::TranslateIn(const std::vector<Operand>& operands, bool is_negated) {
+  const Operand& subject = operands[0];
+  const TypePtr type = TypeOf(subject);
+  // A set tells 0.0 from -0.0.
+  const bool takes_set = type && !IsNull(subject) && !arrow::is_floating(type->id());
+  arrow::ScalarVector values;
+  std::vector<Expression> parts;
+  for (const Operand& item : std::span(operands).subspan(1)) {
+    const bool is_value = takes_set && item.kind != Operand::kColumn && item.kind != Operand::kNull;
+    if (auto value = is_value ? LiteralAs(item, type) : nullptr) {
+      values.push_back(std::move(value));
+    } else {
+      parts.push_back(TranslateComparison(subject, "equal", item, is_negated));
+    }
+  }
+  if (!values.empty()) {
+    const auto set = Unwrap(arrow::MakeBuilder(type));
+    Check(set->AppendScalars(values));
+    // Outside a NOT, false serves as well as null, and lets Arrow rule out row groups that hold nulls.
+    using Options = compute::SetLookupOptions;
+    parts.push_back(
+        compute::call("is_in", {compute::field_ref(subject.text)},
+                      Options(Unwrap(set->Finish()), is_negated ? Options::EMIT_NULL : Options::SKIP)));
+  }
+  return Combine("or_kleene", parts);
+}
+
+Expression Filter::TranslateComparison(const Operand& left, const std::string& comparison,
+                                       const Operand& right, bool is_negated) {
+  if (IsUnknown(left) || IsUnknown(right)) return compute::literal(!is_negated);
+  if (IsNull(left) || IsNull(right)) return Null();
+  // NaN is unequal to everything, and fails every other comparison.
+  may_pass_nan_ |= is_negated != (comparison == "not_equal");
+  return Compare({left, TypeOf(left)}, comparison, {right, TypeOf(right)});
+}
+
+TypePtr Filter::TypeOf(const Operand& operand) const {
+  return operand.kind == Operand::kColumn ? types_[operand.column] : nullptr;
+}
+
+bool Filter::IsUnknown(const Operand& operand) const {
+  return operand.kind == Operand::kColumn && !TypeOf(operand);
+}
+
+bool Filter::IsNull(const Operand& operand) const {
+  return operand.kind == Operand::kNull || (TypeOf(operand) && TypeOf(operand)->id() == arrow::Type::NA);
+}
+
+}  // namespace nearjoin::table

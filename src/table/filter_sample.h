@@ -1,0 +1,19 @@
+// Tries a filter on evenly spaced stretches of a snapshot, to learn what its statistics cannot tell.
+#pragma once
+
+#include <cstdint>
+
+#include "base/pool.h"
+#include "table/file/file_reader.h"
+
+namespace nearjoin::table {
+
+struct FilterSample {
+  uint64_t expected_matches = 0;
+  // Of rows that pass. It is empty if the first has `usual_dims`, as in any table of one model's vectors.
+  LengthCounts lengths;
+};
+
+FilterSample SampleFilter(Store& store, const Snapshot& snapshot, uint64_t usual_dims, Pool& pool);
+
+}  // namespace nearjoin::table

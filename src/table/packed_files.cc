@@ -1,0 +1,69 @@
+#include "table/packed_files.h"
+
+#include <arrow/util/compression.h>
+
+#include <functional>
+
+#include "base/arrow_status.h"
+#include "base/hash.h"
+#include "table/snapshot.pb.h"
+
+namespace nearjoin {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+
+constexpr size_t kLeastPackedBytes = 16 << 10;
+
+void ForEachSnapshot(Message& message, const std::function<void(Snapshot&)>& visit) {
+  if (auto* snapshot = google::protobuf::DynamicCastMessage<Snapshot>(&message)) return visit(*snapshot);
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  std::vector<const FieldDescriptor*> fields;
+  reflection.ListFields(message, &fields);
+  for (const FieldDescriptor* field : fields) {
+    if (field->message_type() == nullptr || field->is_repeated()) continue;
+    ForEachSnapshot(*reflection.MutableMessage(&message, field), visit);
+  }
+}
+
+std::unique_ptr<arrow::util::Codec> Codec() {
+  return Unwrap(arrow::util::Codec::Create(arrow::Compression::ZSTD));
+}
+
+uint8_t* BytesOf(std::string& text) { return reinterpret_cast<uint8_t*>(text.data()); }
+
+void Pack(Snapshot& snapshot) {
+  if (snapshot.ByteSizeLong() < kLeastPackedBytes) return;
+  Snapshot files;
+  files.mutable_files()->Swap(snapshot.mutable_files());
+  std::string plain = files.SerializeAsString();
+  PackedFiles& packed = *snapshot.mutable_packed_files();
+  packed.set_plain_bytes(plain.size());
+  packed.set_hash(Hash(plain));
+  const auto codec = Codec();
+  std::string& bytes = *packed.mutable_zstd();
+  bytes.resize(codec->MaxCompressedLen(plain.size(), BytesOf(plain)));
+  bytes.resize(Unwrap(codec->Compress(plain.size(), BytesOf(plain), bytes.size(), BytesOf(bytes))));
+}
+
+bool Unpack(Snapshot& snapshot) {
+  if (!snapshot.has_packed_files()) return true;
+  const std::unique_ptr<PackedFiles> packed(snapshot.release_packed_files());
+  std::string plain(packed->plain_bytes(), '\0');
+  std::string& bytes = *packed->mutable_zstd();
+  return Codec()->Decompress(bytes.size(), BytesOf(bytes), plain.size(), BytesOf(plain)).ok() &&
+         Hash(plain) == packed->hash() && snapshot.MergeFromString(plain);
+}
+
+}  // namespace
+
+void PackFiles(Message& record) { ForEachSnapshot(record, Pack); }
+
+bool UnpackFiles(Message& record) {
+  bool is_sound = true;
+  ForEachSnapshot(record, [&](Snapshot& snapshot) { is_sound &= Unpack(snapshot); });
+  return is_sound;
+}
+
+}  // namespace nearjoin

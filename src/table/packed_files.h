@@ -1,0 +1,14 @@
+// Every worker reads a job's plan, and most of a large plan is its snapshots' lists of files.
+#pragma once
+
+#include <google/protobuf/message.h>
+
+namespace nearjoin {
+
+// Compresses each long list of files in the snapshots within `record`, at any depth. A short list stays
+// readable.
+void PackFiles(google::protobuf::Message& record);
+// Undoes that. False if a list is damaged.
+[[nodiscard]] bool UnpackFiles(google::protobuf::Message& record);
+
+}  // namespace nearjoin

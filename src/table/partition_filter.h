@@ -1,0 +1,20 @@
+// Applies a filter to a table's partition values, before any file is opened.
+#pragma once
+
+#include <vector>
+
+#include "table/filter/syntax.h"
+#include "table/listing.h"
+
+namespace nearjoin::table {
+
+struct PartitionVerdict {
+  std::vector<bool> may_pass;  // For each listed file.
+  bool is_final = true;        // Every row of those files passes.
+  arrow::FieldVector columns;  // The partition columns that the filter names, in the types that it sees.
+};
+
+// Throws kUsage for types that cannot be compared.
+PartitionVerdict FilterPartitions(const ParsedFilter& parsed, const Listing& listing, const std::string& url);
+
+}  // namespace nearjoin::table

@@ -1,0 +1,86 @@
+#include "table/table_columns.h"
+
+#include <algorithm>
+#include <format>
+#include <numeric>
+
+#include "base/arrow_status.h"
+#include "table/file/columns.h"
+#include "table/file/file_errors.h"
+#include "table/open_file.h"
+#include "table/partition_filter.h"
+
+namespace nearjoin::table {
+namespace {
+
+// The files by number, with those first whose partitions the filter lets pass. Others may be of an older
+// shape.
+std::vector<size_t> WantedFirst(const TableSpec& spec, const Listing& listing) {
+  std::vector<size_t> order(listing.files.size());
+  std::iota(order.begin(), order.end(), 0);
+  if (spec.where().empty()) return order;
+  try {
+    const PartitionVerdict verdict = FilterPartitions(ParseFilter(spec.where()), listing, spec.url());
+    std::ranges::stable_partition(order, [&](size_t file) { return verdict.may_pass[file]; });
+  } catch (const Error& error) {
+    // The files may hold a partition column in a type that fits the filter. If not, the error comes again.
+    if (error.kind() != ErrorKind::kUsage) throw;
+  }
+  return order;
+}
+
+// Returns whether the table has rows. An empty file's types are often just a writer's guess.
+bool FindSchema(Store& store, const TableSpec& spec, Listing& listing, TableColumns& columns) {
+  bool has_rows = false;
+  for (const size_t number : WantedFirst(spec, listing)) {
+    const DataFile listed = Describe(listing.files[number]);
+    NamingFile(listed.url(), [&] {
+      DataFile file = listed;
+      const auto reader = IdentifyFile(store, file, spec.skip_invalid());
+      has_rows = reader->rows() > 0;
+      columns.schema = reader->schema();
+      columns.schema_url = file.url();
+    });
+    if (has_rows) break;
+  }
+  // Some writers keep a partition column in the files too, and with its true type.
+  std::erase_if(listing.partition_columns,
+                [&](const FieldPtr& column) { return columns.Declared(column->name()) != nullptr; });
+  for (const FieldPtr& column : listing.partition_columns) {
+    columns.schema = Unwrap(columns.schema->AddField(columns.schema->num_fields(), column));
+  }
+  return has_rows;
+}
+
+}  // namespace
+
+FieldPtr TableColumns::Declared(const std::string& name) const {
+  const int column = FindColumn(*schema, name, schema_url);
+  return column < 0 ? nullptr : schema->field(column);
+}
+
+TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing) {
+  TableColumns columns{
+      .schema = listing.delta_schema ? listing.delta_schema : arrow::schema(arrow::FieldVector{}),
+      .schema_url = spec.url()};
+  std::optional<std::string> id;
+  if (listing.delta_schema || FindSchema(store, spec, listing, columns)) {
+    columns.vector =
+        RequireUtf8(ChooseVectorColumn(*columns.schema, spec, columns.schema_url), columns.schema_url);
+    VectorElement(*columns.Declared(columns.vector), columns.schema_url);
+    id = ChooseIdColumn(*columns.schema, spec, columns.schema_url);
+    if (id) HeldIdType(*columns.Declared(*id), columns.schema_url);
+  } else if (const FieldPtr column = columns.Declared(spec.id_column().empty() ? "id" : spec.id_column());
+             column && CanBeId(column->type()) && !spec.row_ids()) {
+    id = column->name();
+  }
+  columns.has_ids = id.has_value();
+  if (id) columns.attributes.push_back(*id);
+  for (const std::string& name : spec.columns()) {
+    const FieldPtr column = columns.Declared(name);
+    columns.attributes.push_back(column ? column->name() : name);
+  }
+  return columns;
+}
+
+}  // namespace nearjoin::table

@@ -1,0 +1,32 @@
+// Which of a table's columns a job reads. A Delta log declares them; in any other table, one file with rows
+// does.
+#pragma once
+
+#include <arrow/type.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "table/listing.h"
+
+namespace nearjoin::table {
+
+using FieldPtr = std::shared_ptr<arrow::Field>;
+
+struct TableColumns {
+  // Null if there is no such column.
+  FieldPtr Declared(const std::string& name) const;
+
+  std::shared_ptr<arrow::Schema> schema;  // Partition columns included.
+  std::string schema_url;
+  std::string vector;  // Empty if no file has a row.
+  bool has_ids = false;
+  std::vector<std::string> attributes;  // The id column, if there is one, and then the other columns.
+};
+
+// Drops those of the listing's partition columns that the files hold too. Throws kInput, naming the choices,
+// where a column is missing.
+TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing);
+
+}  // namespace nearjoin::table

@@ -1,0 +1,45 @@
+// One file of a snapshot, as part of its table: with the table's column names, partition values and deleted
+// rows.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "table/file/file_reader.h"
+
+namespace nearjoin::table {
+
+// Rows are numbered as stored, deleted ones included. The snapshot and the file outlive it.
+class TableFile {
+ public:
+  TableFile(Store& store, const Snapshot& snapshot, const DataFile& file);
+  // For the first time that a file is opened. It notes the format in `file`.
+  static TableFile Identify(Store& store, const Snapshot& snapshot, DataFile& file);
+
+  const DataFile& file() const { return file_; }
+  FileReader& reader() const { return *reader_; }
+  const std::vector<uint64_t>& deleted() const { return deleted_; }  // Ascending.
+
+  // -1 if the file lacks the column.
+  int Find(const std::string& name) const;
+  // The column's values in the field's type: the partition's value, or nulls, if the file lacks it.
+  std::shared_ptr<arrow::Array> ReadAttribute(const arrow::Field& field, uint64_t first,
+                                              uint64_t count) const;
+
+  // Between a row's number as stored, and how many rows before it are not deleted.
+  uint64_t LiveRowsBefore(uint64_t stored_row) const;
+  uint64_t StoredRow(uint64_t live_rows_before) const;
+
+ private:
+  TableFile(Store& store, const Snapshot& snapshot, const DataFile& file, std::unique_ptr<FileReader> reader);
+
+  const DataFile& file_;
+  std::unique_ptr<FileReader> reader_;
+  std::vector<uint64_t> deleted_;
+};
+
+// A schema as a Snapshot holds it.
+std::string SchemaToBytes(const arrow::FieldVector& fields);
+std::shared_ptr<arrow::Schema> SchemaFromBytes(const std::string& bytes);
+
+}  // namespace nearjoin::table

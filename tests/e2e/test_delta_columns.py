@@ -1,0 +1,140 @@
+"""Delta tables whose columns were renamed, dropped or widened, or have types that nearjoin lacks.
+
+deltalake cannot write these, so their logs follow the protocol's text.
+"""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness import INPUT
+from oracle import brute_force, make_table, read_rows
+
+VECTORS = np.random.default_rng(9).normal(size=(12, 4)).astype(np.float32)
+QUERIES = make_table(VECTORS[:3] + 1)
+FLOATS = {"type": "array", "elementType": "float"}
+
+
+def declare(name, type_, number=None, physical=None):
+    mapping = {
+        "delta.columnMapping.id": number,
+        "delta.columnMapping.physicalName": physical or f"col-{number}",
+    }
+    return {"name": name, "type": type_, "nullable": True, "metadata": mapping if number else {}}
+
+
+def write_table(folder, fields, files, features, mode="none", partitions=()):
+    """`files` pairs each file's rows with its partition values."""
+    (folder / "_delta_log").mkdir(parents=True, exist_ok=True)
+    protocol = {
+        "minReaderVersion": 3,
+        "minWriterVersion": 7,
+        "readerFeatures": features,
+        "writerFeatures": features,
+    }
+    metadata = {
+        "schemaString": json.dumps({"type": "struct", "fields": fields}),
+        "partitionColumns": partitions,
+        "configuration": {"delta.columnMapping.mode": mode},
+    }
+    actions = [{"protocol": protocol}, {"metaData": metadata}]
+    for number, (rows, values) in enumerate(files):
+        path = folder / f"{number}.parquet"
+        if not path.exists():
+            pq.write_table(rows, path, store_schema=False, row_group_size=2)
+        actions.append({"add": {"path": path.name, "size": path.stat().st_size, "partitionValues": values}})
+    (folder / f"_delta_log/{0:020}.json").write_text("\n".join(map(json.dumps, actions)))
+
+
+@pytest.fixture
+def join(tmp_path):
+    pq.write_table(QUERIES, tmp_path / "queries.parquet")
+    return [
+        "join",
+        "--queries",
+        tmp_path / "queries.parquet",
+        "--base",
+        tmp_path / "base",
+        "--out",
+        tmp_path / "out",
+    ]
+
+
+def stored(mode, number, type_, physical=None):
+    """A file's field. Under `id`, its name must not matter."""
+    name = f"other-{number}" if mode == "id" else physical or f"col-{number}"
+    return pa.field(name, type_, metadata={"PARQUET:field_id": str(number)})
+
+
+@pytest.mark.parametrize("mode", ["name", "id"])
+def test_columns_are_found_by_their_mapping_at_any_depth(nearjoin, join, tmp_path, mode):
+    # `price` was dropped and added again, and x and y swapped names. The first file is from before.
+    def rows(first, *more):
+        point = pa.struct([stored(mode, 5, pa.int32(), "x"), stored(mode, 6, pa.int32(), "y")])
+        ids = range(first, first + 6)
+        columns = {
+            stored(mode, 3, pa.int64(), "price"): [-1] * 6,
+            stored(mode, 2, pa.list_(pa.float32())): list(VECTORS[ids]),
+            stored(mode, 1, pa.int64()): ids,
+            stored(mode, 4, pa.list_(point)): [[(i, -i)] for i in ids],
+            stored(mode, 7, pa.map_(pa.string(), point)): [[("k", (i, -i))] for i in ids],
+        } | dict.fromkeys(more, ids)
+        return pa.table(
+            [pa.array(values, field.type) for field, values in columns.items()], pa.schema(columns.keys())
+        )
+
+    point = {"type": "struct", "fields": [declare("x", "integer", 6, "y"), declare("y", "integer", 5, "x")]}
+    fields = [
+        declare("id", "long", 1),
+        declare("vector", FLOATS, 2),
+        declare("path", {"type": "array", "elementType": point}, 4),
+        declare("marks", {"type": "map", "keyType": "string", "valueType": point}, 7),
+        declare("price", "long", 8),
+        declare("shop", "string", 9),
+    ]
+    files = [(rows(0), {"col-9": "a"}), (rows(6, stored(mode, 8, pa.int64())), {"col-9": "b"})]
+    write_table(tmp_path / "base", fields, files, ["columnMapping"], mode, ["shop"])
+
+    points = [{"x": -i, "y": i} for i in range(12)]
+    carried = {
+        "path": [[point] for point in points],
+        "marks": pa.array([[("k", point)] for point in points], pa.map_(pa.string(), pa.array(points).type)),
+        "price": [None] * 6 + [*range(6, 12)],
+        "shop": ["a"] * 6 + ["b"] * 6,
+    }
+    base = make_table(VECTORS, **carried)
+    nearjoin.run(*join, "--base-columns", ",".join(carried))
+    assert read_rows(tmp_path / "out") == brute_force(QUERIES, base, 20, base_columns=carried)
+    nearjoin.run(*join, "--base-where", "price > 8 OR (shop = 'a' AND id < 1) OR price < 0")
+    assert read_rows(tmp_path / "out") == brute_force(QUERIES, base.take([0, 9, 10, 11]), 20)
+
+
+def test_a_file_without_field_ids_is_refused_under_id_mapping(nearjoin, join, tmp_path):
+    fields = [declare("id", "long", 1, "id"), declare("vector", FLOATS, 2, "vector")]
+    write_table(tmp_path / "base", fields, [(make_table(VECTORS), {})], ["columnMapping"], "id")
+    assert "field ids" in nearjoin.run(*join, code=INPUT).stderr
+
+
+def test_a_type_that_nearjoin_lacks_matters_only_in_a_column_that_is_read(nearjoin, join, tmp_path):
+    base = make_table(VECTORS, notes=[[{"value": b"\x0c\x07", "metadata": b"\x01\x00\x00"}]] * 12)
+    notes = declare("notes", {"type": "array", "elementType": "variant"})
+    fields = [declare("id", "long"), declare("vector", FLOATS), notes, declare("span", "interval day")]
+    write_table(tmp_path / "base", fields, [(base, {})], ["variantType", "variantShredding-preview"])
+    nearjoin.run(*join)
+    assert read_rows(tmp_path / "out") == brute_force(QUERIES, base, 20)
+    for options in (["--base-columns", "notes"], ["--base-where", "notes IS NULL"]):
+        assert 'the Delta type "variant"' in nearjoin.run(*join, *options, code=INPUT).stderr
+
+
+def test_widened_columns_have_their_new_types(nearjoin, join, tmp_path):
+    numbers = pa.array(range(12), pa.int32())
+    base = make_table(VECTORS, numbers, price=numbers, weight=numbers)
+    fields = [declare("id", "long"), declare("vector", FLOATS | {"elementType": "double"})]
+    fields += [declare("price", "decimal(12,2)"), declare("weight", "double")]
+    write_table(tmp_path / "base", fields, [(base, {})], ["typeWidening"])
+    nearjoin.run(*join, "--base-columns", "price,weight", "--base-where", "price > 4.5 AND weight < 7.5")
+    assert read_rows(tmp_path / "out") == brute_force(
+        QUERIES, base[5:8], 20, base_columns=["price", "weight"]
+    )
