@@ -37,7 +37,7 @@ Client StartInProcess(const std::string& state_url, const MachineSettings& setti
   Host& host = StartHost({.threads = machine.threads});
   host.InterruptOnCtrlC();
   host.Add(coordinator, [&](Runtime& runtime) {
-    return MakeCoordinator(runtime, {.state_url = state_url, .alone = true});
+    return MakeCoordinator(runtime, {.state_url = state_url, .alone = true, .expected_workers = 1});
   });
   host.Add("worker", [&](Runtime& runtime) {
     return MakeWorker(

@@ -39,6 +39,7 @@ struct CoordinatorSettings {
   std::string page;
   std::string page_certificate;
   std::string page_key;
+  uint32_t expected_workers = 0;
 };
 
 struct WorkerSettings {
@@ -138,7 +139,9 @@ void RunCoordinator(const CoordinatorSettings& settings) {
   spdlog::info("coordinator at {}, with its records in {} and its page at {}", host.address(),
                settings.state_url, page_url);
   host.Add(host.address(), [&](Runtime& runtime) {
-    return MakeCoordinator(runtime, {.state_url = settings.state_url, .page_url = page_url});
+    return MakeCoordinator(runtime, {.state_url = settings.state_url,
+                                     .page_url = page_url,
+                                     .expected_workers = settings.expected_workers});
   });
   host.Add("surveyor", [&](Runtime& runtime) { return MakeSurveyor(runtime, host.address(), board); });
   host.RunUntilDrained();
@@ -196,6 +199,10 @@ void AddNodeCommands(CLI::App& app) {
       ->transform(Url())
       ->type_name("URL")
       ->required();
+  coordinator.app
+      .add_option("--expect-workers", coordinator.settings.expected_workers,
+                  "After its start, plan jobs once so many have connected, and do not listen 2 s for more")
+      ->type_name("N");
   coordinator.app
       .add_option("--page", coordinator.settings.page,
                   "Where to serve the status page and the metrics (default: the port after --listen)")

@@ -115,7 +115,9 @@ LocalCluster LayOutNodes(const LocalClusterOptions& options, PortReservations& p
   std::vector<Address> coordinators;
   for (uint32_t number = 0; number <= options.standbys; ++number) {
     coordinators.push_back(ports.Take());
-    add("coordinator", number, coordinators.back(), {"--state", options.state_url, "--page", ports.Take()});
+    add("coordinator", number, coordinators.back(),
+        {"--state", options.state_url, "--expect-workers", std::to_string(options.workers), "--page",
+         ports.Take()});
   }
   cluster.address = fmt::to_string(fmt::join(coordinators, ","));
   for (uint32_t number = 0; number < options.workers; ++number) {

@@ -6,8 +6,9 @@ namespace {
 using enum Hazard;
 
 // The hazards that seeds draw unasked. `simulate search --hazard NAME` runs any.
-const std::set<Hazard> kEnabled = {kOtherBuild, kStandbyStateUnmounted, kGracefulStop, kSlowStore,
-                                   kSlowLinks};
+const std::set<Hazard> kEnabled = {
+    kFastCleanerClock, kSubmitDuringRestart, kOtherBuild, kStandbyStateUnmounted,
+    kGracefulStop,     kSlowStore,           kSlowLinks};
 
 }  // namespace
 

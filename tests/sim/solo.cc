@@ -103,7 +103,7 @@ class Solo {
                  start);
     };
     add("c", [state_url = LocalStateUrl(shell.job.spec)](Runtime& runtime) {
-      return MakeCoordinator(runtime, {.state_url = state_url, .alone = true});
+      return MakeCoordinator(runtime, {.state_url = state_url, .alone = true, .expected_workers = 1});
     });
     add("w", [name](Runtime& runtime) { return MakeWorker(runtime, {{name + "c"}, 1, uint64_t{1} << 30}); });
     add("u", [this, name, &shell](Runtime& runtime) {

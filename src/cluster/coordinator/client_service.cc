@@ -88,7 +88,7 @@ std::string ClientService::WhyWait(const Request::Submit& submit) const {
   if (roster_.alive() < submit.min_workers())
     return std::format("waiting for {} workers, of which {} are up", submit.min_workers(), roster_.alive());
   // A plan is written once, and one for the few workers that came first would leave the rest idle.
-  return roster_.complete() ? "" : "waiting for the workers to reconnect";
+  return roster_.complete() ? "" : "waiting for the workers to connect";
 }
 
 void ClientService::Admit(const std::string& key) {

@@ -54,8 +54,8 @@ class Coordinator : public Node {
       : runtime_(runtime), options_(std::move(options)), scope_(runtime) {}
 
   void Start() override {
+    roster_.Expect(options_.expected_workers);
     if (options_.alone) {
-      roster_.Expect(0);
       Lead(1);
     } else {
       state_check_.emplace(runtime_, options_.state_url, roster_);

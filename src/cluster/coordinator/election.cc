@@ -95,9 +95,7 @@ void Election::Consider(const Reading& reading, double read_from) {
   const bool mine = record.address() == runtime_.address();
   if (epoch_ && (record.epoch() < *epoch_ || (mine && record.epoch() == *epoch_))) return Write(*epoch_);
   if (epoch_) hooks_.on_change(epoch_ = std::nullopt);
-  // With no earlier leader, no worker is reconnecting.
-  const bool knows_workers = record.epoch() == 0 || record.expected_workers() > 0;
-  roster_.Expect(knows_workers ? std::optional(record.expected_workers()) : std::nullopt);
+  roster_.Expect(record.expected_workers());
 
   // A leader that reaches the store, but few of the workers, is of no use.
   if (roster_.alive() <= 2 * record.workers()) outnumbered_since_ = now;

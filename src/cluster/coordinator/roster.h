@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "cluster/runtime.h"
@@ -38,15 +37,12 @@ class Roster {
 
   const std::map<Address, Member>& members() const { return members_; }
   const std::map<Address, Outsider>& outsiders() const { return outsiders_; }
-  // How many workers may still be on their way here, if that is known.
-  void Expect(std::optional<uint32_t> workers) { expected_ = workers; }
+  // So many workers may be on their way here. 0 says nothing.
+  void Expect(uint32_t workers) { expected_ = std::max(expected_, workers); }
   // It has heard as many as it expects, or listened for so long that any other is lost.
-  bool complete() const { return (expected_ && alive_ >= *expected_) || has_listened_; }
+  bool complete() const { return (expected_ > 0 && alive_ >= expected_) || has_listened_; }
   // How many a successor should expect. 0 if it cannot tell yet.
-  uint32_t expected() const {
-    if (has_listened_) return alive_;
-    return expected_ > 0U ? std::max(alive_, *expected_) : 0;
-  }
+  uint32_t expected() const { return has_listened_ ? alive_ : expected_; }
   uint32_t alive() const { return alive_; }
   std::vector<Machine> Machines() const;
   Fleet Summarize() const;
@@ -59,7 +55,7 @@ class Roster {
   std::map<Address, Member> members_;
   std::map<Address, Outsider> outsiders_;
   uint32_t alive_ = 0;
-  std::optional<uint32_t> expected_;
+  uint32_t expected_ = 0;
   // The number of workers that sets the pace. It falls slowly, as workers need time to hear of a quicker one.
   double paced_for_ = 0;
   bool has_listened_ = false;
