@@ -45,3 +45,20 @@ keeps its place for 30 s plus three of the standby's slowest reads; one that doe
 That let a leader which alone was cut off from the store hold on for 30 s, and the simulator's clients ran out of
 patience, so it now stops answering after ten failures in a row. The election also has a thread of
 its own, since pinning a large input occupies every store thread for as long as it takes.
+
+## Round trips at the start and the end
+
+A join of 100 rows with 100, on a cluster of one worker, with MinIO behind a relay of 300 ms a round trip. The output
+had 6 to 8 versions. Old and new ran alternately, three times each, and every result equalled brute force.
+
+| Seconds | 0.1.0 | Now |
+|---|---|---|
+| From submit until the job is accepted | 9.95, 10.55, 11.87 | 4.44, 4.46, 4.80 |
+| Until it starts | 10.5, 11.1, 12.1 (35 to 40 round trips) | 4.4 (14) |
+| Committing, without storing the ending | 3.1, 3.4, 3.8 (10 to 12) | 1.6 (5) |
+| The whole job | 16.3, 17.1, 18.7 | 8.5, 8.5, 8.9 |
+
+The old figures grew with each version, since log entries were read one by one, and every job's folder was examined
+in search of strangers even where a log proved whose table it was. Now the entries are read at once, the output is
+pinned beside the inputs, and a job that this leader has just stored starts without looking for earlier progress.
+Most of what remains at the start is opening the two inputs, one after the other.

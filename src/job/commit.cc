@@ -103,7 +103,7 @@ std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::spa
   const std::string root = PartRoot(plan);
   const std::string folder = PartFolder(plan);
   std::map<std::string, uint64_t> sizes;
-  for (const ObjectInfo& file : store.List(root + "/" + folder))
+  for (const ObjectInfo& file : store.List(std::format("{}/{}", root, folder)))
     sizes[file.url.substr(root.size() + 1)] = file.size;
   const auto is_missing = [&](const Part& part) {
     // An index refresh keeps files of earlier jobs, which no task could write again.

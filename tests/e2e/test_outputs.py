@@ -46,6 +46,17 @@ def test_partitions_accumulate_and_a_rerun_replaces_only_its_own(nearjoin, clust
     )
 
 
+def test_another_tool_can_drop_a_partition(nearjoin, join, tmp_path):
+    out = tmp_path / "out"
+    for day in "ab":
+        nearjoin.run(*join, "-k", 1, "--partition", f"day={day}")
+    DeltaTable(out).delete("day = 'a'")
+    nearjoin.run(*join, "-k", 2, "--partition", "day=c")
+    nearjoin.run("clean", "--out", out, "--retention", "0s", "--delete")
+    assert not list(out.glob("_data/*/day=a/*"))
+    assert sorted(read_rows(out)) == rows_of_days({"b": 1, "c": 2})
+
+
 def test_a_job_that_would_drop_or_spoil_partitions_is_refused(nearjoin, join, tmp_path):
     assert "column named 'score'" in nearjoin.run(*join, "--partition", "Score=1", code=USAGE).stderr
     for text in ("day", "day=", "=1", "day=a/b", "day=..", "a b=1"):
