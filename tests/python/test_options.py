@@ -12,7 +12,7 @@ from oracle import make_table
 import nearjoin
 
 # Keywords for options that the command does not have yet.
-AWAITED = {"query_where", "base_where", "differ_on"}
+AWAITED = {"differ_on"}
 
 
 @pytest.mark.parametrize(

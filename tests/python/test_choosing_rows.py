@@ -1,0 +1,33 @@
+"""The options that choose rows, in the forms that Python gives them."""
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+from neighbours import BASE, QUERIES, assert_nearest
+from oracle import make_table
+
+import nearjoin
+
+QUERY_IDS, BASE_IDS = np.arange(len(QUERIES)), np.arange(len(BASE))
+SHOP_QUERIES = make_table(QUERIES, shop=QUERY_IDS % 3)
+SHOP_BASE = make_table(BASE, shop=BASE_IDS % 3, country=BASE_IDS % 4)
+
+
+def test_several_paths(tmp_path):
+    pq.write_table(SHOP_BASE.slice(0, 400), first := tmp_path / "first,part.parquet")
+    pq.write_table(SHOP_BASE.slice(400), second := tmp_path / "second.parquet")
+    assert_nearest(nearjoin.join((first, second), [first, str(second)], 3), BASE, k=3)
+
+
+def test_base_where():
+    assert_nearest(
+        nearjoin.join(QUERIES, SHOP_BASE, base_where="country IN (0, 2)"), allowed=BASE_IDS % 2 == 0
+    )
+
+
+@pytest.mark.xfail(
+    raises=nearjoin.Error, reason="The commit does not yet count queries that a filter dropped."
+)
+def test_query_where():
+    result = nearjoin.join(SHOP_QUERIES, SHOP_BASE, query_where="shop = 1", base_where="country IN (0, 2)")
+    assert_nearest(result, allowed=(QUERY_IDS[:, None] % 3 == 1) & (BASE_IDS % 2 == 0))
