@@ -36,7 +36,7 @@ endif()
 include(cmake/layer.cmake)
 
 # In dependency order: a layer may use only those before it.
-foreach(layer base net store delta table kmeans kernel ivf plan join planner job cluster node monitor tools cli)
+foreach(layer base net store delta table kmeans kernel ivf plan exchange partition index join work planner job cluster node monitor tools cli)
   add_subdirectory(src/${layer})
 endforeach()
 if(NEARJOIN_TESTS)

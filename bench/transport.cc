@@ -76,7 +76,7 @@ void RunSenders(const Address& receiver, size_t peer_count, size_t message_bytes
   std::deque<Transport> peers;
   Meter meter(peer_count, message_bytes);
   Message message;
-  std::string& payload = *message.mutable_peer()->mutable_chunk()->mutable_rows();
+  std::string& payload = *message.mutable_peer()->mutable_answer()->mutable_rows();
   size_t sent = 0;
   size_t answered = 0;
   const auto send = [&] { peers[sent++ % peer_count].Send(receiver, ToFrame(message)); };

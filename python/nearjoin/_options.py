@@ -45,9 +45,9 @@ class IndexOptions(ClientOptions, total=False):
     stripes: int | None
     copies: int | None
     block_rows: int | None
-    round_growth: int | None
+    passes: int | None
     no_prune: bool | None
-    no_peer_loading: bool | None
+    stripe_by: Literal["chunks", "lists"] | None
 
 
 class JoinOptions(IndexOptions, total=False):

@@ -140,13 +140,16 @@ void AddTuningOptions(CLI::App& command, Tuning& tuning) {
       ->transform(AtLeastOne());
   group.Number("--block-rows", "Queries in a block", tuning, &Tuning::set_block_rows)
       ->transform(AtLeastOne());
-  group
-      .Number("--round-growth", "How many times more stripes each round visits", tuning,
-              &Tuning::set_round_growth)
+  group.Number("--passes", "Sweep the base in at least this many passes", tuning, &Tuning::set_passes)
       ->transform(AtLeastOne());
+  static const std::map<std::string, Tuning::StripeBy> kStripeBy = {{"chunks", Tuning::CHUNKS},
+                                                                    {"lists", Tuning::LISTS}};
+  group
+      .Option<std::string>("--stripe-by", "chunks|lists",
+                           "Make stripes of chunks as they are read, or of whole lists",
+                           [&tuning](const std::string& name) { tuning.set_stripe_by(kStripeBy.at(name)); })
+      ->transform(CLI::IsMember(kStripeBy).description(""));
   group.Flag("--no-prune", "Score every pair in full", [&tuning] { tuning.set_no_prune(true); });
-  group.Flag("--no-peer-loading", "Read stripes from the store only",
-             [&tuning] { tuning.set_no_peer_loading(true); });
 }
 
 }  // namespace
@@ -205,7 +208,6 @@ void AddIndexOptions(CLI::App& command, JobSpec& spec) {
   AddBaseOutputAndMetric(job, spec, "The index, a Delta table; an existing one is refreshed");
   AddListOptions(job, spec);
   AddInputOptions(command, {{"base", spec.mutable_base()}});
-  AddTuningOptions(command, *spec.mutable_tuning());
 }
 
 }  // namespace nearjoin

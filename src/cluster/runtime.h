@@ -36,6 +36,7 @@ class Runtime {
   virtual uint64_t Random() = 0;
 
   // Never blocks or calls back at once, also to the node's own address. Delivery is not promised.
+  // Peer messages to one address usually keep their order; other kinds may overtake them.
   virtual void Send(const Address& to, Message message) = 0;
   // Seconds since any bytes came from `peer`, even part of a message. Infinity if none ever did.
   virtual double SilentFor(const Address& /*peer*/) { return std::numeric_limits<double>::infinity(); }

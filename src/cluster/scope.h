@@ -22,6 +22,10 @@ class Scope {
   Scope(const Scope&) = delete;
   Scope& operator=(const Scope&) = delete;
 
+  // Turns false when the scope is destroyed. Any thread may read it.
+  using Life = std::shared_ptr<const std::atomic<bool>>;
+  Life life() const { return open_; }
+
   void After(double seconds, std::function<void()> callback) {
     runtime_.After(seconds, [open = open_, callback = std::move(callback)] {
       if (*open) callback();
@@ -52,15 +56,20 @@ class Scope {
                Lane lane = Lane::kStore, double pause = kFirstPause) {
     Try(lane, cost, work, done, [=, this](const Error& error) {
       if (error.kind() == ErrorKind::kUnavailable) {
-        After(pause,
-              [=, this] { Persist(cost, work, done, failed, lane, std::min(2 * pause, kLongestPause)); });
+        After(Jittered(pause), [=, this] { Persist(cost, work, done, failed, lane, Longer(pause)); });
       }
       failed(error);
     });
   }
 
- private:
+  // The pauses between tries. Jitter keeps a fleet that failed together from trying again together.
   static constexpr double kFirstPause = 0.05;
+  static double Longer(double pause) { return std::min(2 * pause, kLongestPause); }
+  double Jittered(double pause) {
+    return pause * (0.5 + static_cast<double>(runtime_.Random() % 1024) / 1024);
+  }
+
+ private:
   static constexpr double kLongestPause = 2;
 
   Runtime& runtime_;

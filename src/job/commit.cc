@@ -8,7 +8,7 @@
 
 #include "job/ledger.h"
 #include "job/output.h"
-#include "join/approx/method.h"
+#include "join/query_sample.h"
 #include "plan/status.h"
 #include "store/url.h"
 #include "table/snapshot.h"
@@ -70,13 +70,14 @@ Outcome Failed(JobStatus status, const Failure& failure) {
 Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus status) {
   Outcome outcome;
   Report& report = *status.mutable_report();
+  if (plan.spec().has_min_score() || plan.spec().has_max_distance()) report.set_queries_cut_off(0);
   uint64_t answered = 0;
-  uint64_t skipped_queries = 0;
+  uint64_t read = 0;
   for (const Receipt& receipt : receipts) {
     answered += receipt.queries();
-    if (plan.steps(static_cast<int>(receipt.task().step())).kind() == Step::STAGE_QUERIES) {
-      skipped_queries += receipt.skipped_rows();
-    }
+    read += receipt.queries_read();
+    if (report.has_queries_cut_off())
+      report.set_queries_cut_off(report.queries_cut_off() + receipt.queries_cut_off());
     if (receipt.has_recall()) {
       *report.mutable_recall() = receipt.recall();
       if (receipt.recall().lists() == 0) report.set_method("exact");
@@ -90,7 +91,7 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
       report.set_result_rows(report.result_rows() + part.rows());
     }
   }
-  Require(answered + skipped_queries == plan.queries().rows(), "the parts to cover each query once");
+  Require(answered == read, "the parts to cover each query once");
   report.set_queries(answered);
   if (report.skipped_rows() > 0) report.set_skipped_list(SkippedFolder(plan));
   status.set_state(JobStatus::COMMITTED);

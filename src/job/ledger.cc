@@ -71,7 +71,7 @@ void Ledger::SaveProgress(const std::string& job_id, const std::string& run_id, 
   store_.Put(std::format("{}/{:016x}.json", JobFile(state_url_, job_id, kProgress), name), ToJson(progress));
 }
 
-std::vector<Receipt> Ledger::ReadProgress(const Plan& plan, Pool& store_pool) const {
+Progress Ledger::ReadProgress(const Plan& plan, Pool& store_pool) const {
   const auto files = store_.List(JobFile(state_url_, plan.job_id(), kProgress));
   std::vector<Progress> records(files.size());
   store_pool.ParallelFor(files.size(), [&](size_t file) {
@@ -82,13 +82,14 @@ std::vector<Receipt> Ledger::ReadProgress(const Plan& plan, Pool& store_pool) co
       records[file].Clear();  // The tasks of a damaged record are simply done again.
     }
   });
-  std::vector<Receipt> receipts;
+  Progress all;
   for (const Progress& record : records) {
     // Another generation of builds may have cut other tasks, or given other scores.
     if (record.run_id() != plan.run_id() || record.format_version() != FormatVersionOf(record)) continue;
-    receipts.insert(receipts.end(), record.receipts().begin(), record.receipts().end());
+    all.mutable_receipts()->MergeFrom(record.receipts());
+    if (record.report().seconds() > all.report().seconds()) *all.mutable_report() = record.report();
   }
-  return receipts;
+  return all;
 }
 
 Outcome Ledger::Decide(Outcome proposal) const {

@@ -26,7 +26,8 @@ class Ledger {
   // `name` is unique to the call.
   void SaveProgress(const std::string& job_id, const std::string& run_id, uint64_t name,
                     Progress progress) const;
-  std::vector<Receipt> ReadProgress(const Plan& plan, Pool& store_pool) const;
+  // All the receipts that were saved, and the latest report.
+  Progress ReadProgress(const Plan& plan, Pool& store_pool) const;
 
   // The first proposal of each wins, and is returned.
   Outcome Decide(Outcome proposal) const;

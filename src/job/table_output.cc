@@ -6,7 +6,7 @@
 #include "base/hash.h"
 #include "delta/publish.h"
 #include "job/output.h"
-#include "join/approx/index_format.h"
+#include "index/index_format.h"
 #include "join/result.h"
 #include "plan/folders.h"
 #include "plan/records.h"

@@ -1,1 +1,1 @@
-nearjoin_layer(join nearjoin_plan nearjoin_ivf)
+nearjoin_layer(join nearjoin_partition)

@@ -2,14 +2,44 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 #include <ranges>
 #include <utility>
 
 #include "base/error.h"
-#include "join/ids.h"
+#include "partition/ids.h"
 #include "table/rows.h"
 
 namespace nearjoin {
+
+Candidates Candidates::Slice(size_t first_query, size_t count) const {
+  Candidates slice = None(count);
+  for (size_t query = 0; query <= count; ++query)
+    slice.offsets[query] = offsets[first_query + query] - offsets[first_query];
+  if (slice.size() > 0) slice.rows = rows->Slice(offsets[first_query], static_cast<int64_t>(slice.size()));
+  return slice;
+}
+
+Candidates Candidates::SpreadOver(std::span<const uint32_t> chosen, size_t all) const {
+  Require(chosen.size() == queries(), "candidates for each query of the tile");
+  Candidates spread{std::vector<uint32_t>(all + 1), rows};
+  for (size_t query = 0; query < chosen.size(); ++query)
+    spread.offsets[chosen[query] + 1] = offsets[query + 1] - offsets[query];
+  std::partial_sum(spread.offsets.begin(), spread.offsets.end(), spread.offsets.begin());
+  return spread;
+}
+
+Candidates Concatenate(std::span<const Candidates> all) {
+  Candidates joined = Candidates::None(0);
+  std::vector<Batch> batches;
+  for (const Candidates& more : all) {
+    const uint32_t before = joined.size();
+    for (const uint32_t end : std::span(more.offsets).subspan(1)) joined.offsets.push_back(before + end);
+    if (more.size() > 0) batches.push_back(more.rows);
+  }
+  if (!batches.empty()) joined.rows = Concatenate(batches);
+  return joined;
+}
 
 Candidates Merge(std::vector<Candidates> all, uint32_t k) {
   const size_t queries = all.front().queries();
@@ -72,14 +102,16 @@ Floors FloorsOf(const Candidates& candidates, uint32_t k, double threshold) {
 
 SealedCandidates SealCandidates(const Candidates& candidates, uint64_t identity) {
   SealedCandidates sealed;
-  sealed.mutable_offsets()->Assign(candidates.offsets.begin(), candidates.offsets.end());
+  sealed.mutable_counts()->Reserve(static_cast<int>(candidates.queries()));
+  for (size_t query = 0; query < candidates.queries(); ++query)
+    sealed.add_counts(candidates.offsets[query + 1] - candidates.offsets[query]);
   if (candidates.size() > 0) sealed.set_rows(SealBatch(candidates.rows, identity));
   return sealed;
 }
 
 Candidates UnsealCandidates(SealedCandidates sealed, uint64_t identity) {
-  Candidates candidates{{sealed.offsets().begin(), sealed.offsets().end()}, nullptr};
-  Require(!candidates.offsets.empty(), "candidates to have offsets");
+  Candidates candidates = Candidates::None(sealed.counts_size());
+  std::partial_sum(sealed.counts().begin(), sealed.counts().end(), candidates.offsets.begin() + 1);
   if (candidates.size() > 0) {
     candidates.rows = UnsealBatch(std::move(*sealed.mutable_rows()), identity);
     Require(std::cmp_equal(candidates.rows->num_rows(), candidates.size()), "a row for each candidate");

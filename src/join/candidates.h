@@ -4,14 +4,18 @@
 #include <cstdint>
 #include <vector>
 
-#include "join/batches.h"
+#include "exchange/batches.h"
 #include "join/tile.pb.h"
 
 namespace nearjoin {
 
 struct Candidates {
-  // The other columns are those of Rows, at the same places, without the --match-on keys.
+  // The position and the id follow, at their places in Rows.
   static constexpr int kMerit = 0;
+  // Further columns, which only some searches have.
+  static constexpr const char* kList = "list";      // uint32
+  static constexpr const char* kStripe = "stripe";  // uint32: where the row's carried columns are.
+  static constexpr const char* kCarriedBytes = "carried_bytes";  // uint64
 
   std::vector<uint32_t> offsets;  // One more than there are queries.
   Batch rows;                     // Best first within each query. May be null if there are none.
@@ -19,7 +23,22 @@ struct Candidates {
   static Candidates None(size_t queries) { return {std::vector<uint32_t>(queries + 1), nullptr}; }
   size_t queries() const { return offsets.size() - 1; }
   size_t size() const { return offsets.back(); }
+
+  // Empty if there is no such column.
+  template <typename T>
+  std::span<const T> Column(const char* name) const {
+    const int column = size() > 0 ? rows->schema()->GetFieldIndex(name) : -1;
+    return column < 0 ? std::span<const T>() : ValuesOf<T>(*rows, column);
+  }
+
+  // Those of some consecutive queries.
+  Candidates Slice(size_t first_query, size_t count) const;
+  // The same rows, if these queries are the `chosen` ones, which ascend, among `all`.
+  Candidates SpreadOver(std::span<const uint32_t> chosen, size_t all) const;
 };
+
+// The candidates of consecutive sets of queries, as one.
+Candidates Concatenate(std::span<const Candidates> all);
 
 // The best k of the union. A row that is in several counts once, so merging twice changes nothing.
 Candidates Merge(std::vector<Candidates> all, uint32_t k);

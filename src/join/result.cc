@@ -1,64 +1,72 @@
 #include "join/result.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <arrow/array/util.h>
 #include <arrow/builder.h>
-#include <arrow/compute/api_vector.h>
 
+#include <algorithm>
 #include <format>
-#include <numeric>
 #include <set>
 #include <utility>
 
 #include "base/arrow_status.h"
 #include "delta/schema.h"
+#include "partition/columns.h"
 #include "plan/spec.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
 
-constexpr int kFixedColumns = 4;  // query_id, rank, base_id, score
-
-std::shared_ptr<arrow::Array> RanksOf(const Candidates& best) {
-  std::vector<int32_t> ranks(best.size());
-  for (size_t query = 0; query < best.queries(); ++query) {
-    std::iota(ranks.begin() + best.offsets[query], ranks.begin() + best.offsets[query + 1], 1);
-  }
-  return ToArray(std::move(ranks));
+// The id, then the carried columns.
+Batch QueryLabels(const JobSpec& spec, const Batch& queries) {
+  return KeepColumns(queries, Rows::kId, Columns::OfQueries(spec).carried.end() - Rows::kId);
 }
 
-// The rank, base id, score and carried base columns of each candidate.
-arrow::ArrayVector MatchColumns(const JobSpec& spec, const Candidates& best) {
+// `value_of(row, candidate)` for each row of the slice, and null where it has no candidate.
+template <typename T>
+std::shared_ptr<arrow::Array> OfEachMatch(const ResultSlice& slice, const auto& value_of) {
+  typename arrow::CTypeTraits<T>::BuilderType values;
+  Check(values.Reserve(std::ssize(slice.candidates)));
+  for (size_t row = 0; row < slice.candidates.size(); ++row) {
+    if (slice.candidates[row] == ResultSlice::kUnmatched) {
+      values.UnsafeAppendNull();
+    } else {
+      values.UnsafeAppend(value_of(row, slice.candidates[row]));
+    }
+  }
+  return Unwrap(values.Finish());
+}
+
+// The rank, base id, score and carried base columns of each row. Some row has a candidate.
+arrow::ArrayVector MatchColumns(const JobSpec& spec, const Candidates& best, const ResultSlice& slice,
+                                const std::vector<Batch>& carried) {
   const Metric metric = MetricOf(spec);
   const auto merits = ValuesOf<double>(*best.rows, Candidates::kMerit);
-  std::vector<double> scores(merits.size());
-  std::ranges::transform(merits, scores.begin(), [&](double merit) { return ScoreOf(metric, merit); });
-  arrow::ArrayVector columns{RanksOf(best), best.rows->column(Rows::kId), ToArray(std::move(scores))};
-  for (int i = 0; i < spec.base().columns_size(); ++i)
-    columns.push_back(best.rows->column(Rows::kOthers + i));
+  arrow::ArrayVector columns{
+      OfEachMatch<int32_t>(
+          slice,
+          [&](size_t row, uint32_t candidate) { return candidate - best.offsets[slice.queries[row]] + 1; }),
+      Take(KeepColumns(best.rows, Rows::kId, 1),
+           OfEachMatch<uint32_t>(slice, [](size_t, uint32_t candidate) { return candidate; }))
+          ->column(0),
+      OfEachMatch<double>(slice,
+                          [&](size_t, uint32_t candidate) { return ScoreOf(metric, merits[candidate]); })};
+  if (spec.base().columns().empty()) return columns;
+
+  const Batch fetched = Concatenate(carried);
+  absl::flat_hash_map<uint64_t, uint32_t> row_of_position;
+  for (const uint64_t position : ValuesOf<uint64_t>(*fetched, 0))
+    row_of_position.emplace(position, row_of_position.size());
+  const auto positions = ValuesOf<uint64_t>(*best.rows, Rows::kPosition);
+  const Batch values =
+      Take(DropColumns(fetched, 0, 1), OfEachMatch<uint32_t>(slice, [&](size_t, uint32_t candidate) {
+             return row_of_position.at(positions[candidate]);
+           }));
+  columns.insert(columns.end(), values->columns().begin(), values->columns().end());
   return columns;
-}
-
-// For each result row its candidate, or null for a query that has none.
-std::shared_ptr<arrow::Array> CandidateOfRow(const Candidates& best) {
-  arrow::UInt32Builder rows;
-  Check(rows.Reserve(static_cast<int64_t>(best.size() + best.queries())));
-  for (size_t query = 0; query < best.queries(); ++query) {
-    if (best.offsets[query] == best.offsets[query + 1]) rows.UnsafeAppendNull();
-    for (uint32_t row = best.offsets[query]; row < best.offsets[query + 1]; ++row) rows.UnsafeAppend(row);
-  }
-  return Unwrap(rows.Finish());
-}
-
-std::shared_ptr<arrow::Array> QueryOfRow(const Candidates& best, bool keep_unmatched) {
-  std::vector<uint32_t> queries;
-  queries.reserve(best.size());
-  for (uint32_t query = 0; query < best.queries(); ++query) {
-    const uint32_t matches = best.offsets[query + 1] - best.offsets[query];
-    queries.insert(queries.end(), std::max<uint32_t>(matches, keep_unmatched ? 1 : 0), query);
-  }
-  return ToArray(std::move(queries));
 }
 
 }  // namespace
@@ -87,34 +95,66 @@ std::shared_ptr<arrow::Schema> ResultSchema(const Plan& plan) {
   return plan.spec().single_file() ? schema : delta::StorableSchema(*schema);
 }
 
-Batch ResultRows(const JobSpec& spec, const Rows& queries, const Candidates& best,
-                 const arrow::Schema& schema) {
-  const auto query_of_row = QueryOfRow(best, spec.keep_unmatched());
-  const Batch labels = Take(DropColumns(queries.batch, 0, Rows::kId), query_of_row);
-  const int64_t rows = query_of_row->length();
-  const int carried = spec.queries().columns_size();
+ResultSlice CutSlice(const Plan& plan, const Step& step, const Block& block, ResultSlice::Cursor from) {
+  const JobSpec& spec = plan.spec();
+  const Candidates& best = block.best;
+  const auto stripes = best.Column<uint32_t>(Candidates::kStripe);
+  const auto carried_bytes = best.Column<uint64_t>(Candidates::kCarriedBytes);
+  const std::vector<uint64_t> query_bytes = BytesOfEachRow(*QueryLabels(spec, block.queries.batch));
+  const uint64_t match_bytes = best.size() > 0 ? BytesOf(best.rows) / best.size() : 0;
 
-  arrow::ArrayVector columns;
-  if (best.size() > 0) {
-    columns = MatchColumns(spec, best);
-    if (std::cmp_greater(rows, best.size())) {
-      const auto candidate_of_row = CandidateOfRow(best);
-      for (auto& column : columns) column = Unwrap(arrow::compute::Take(*column, *candidate_of_row));
-    }
-  } else {
-    for (int i = 1; i < schema.num_fields(); ++i) {
-      if (i >= kFixedColumns && i < kFixedColumns + carried) continue;
-      columns.push_back(Unwrap(arrow::MakeArrayOfNull(schema.field(i)->type(), rows)));
+  ResultSlice slice{.next = from};
+  absl::flat_hash_set<uint64_t> fetched;
+  uint64_t bytes = 0;
+  for (auto& [query, rank] = slice.next; query < best.queries(); ++query, rank = 0) {
+    const uint32_t matches = std::min(best.offsets[query + 1] - best.offsets[query], spec.k());
+    const bool is_kept = matches == 0 && spec.keep_unmatched() && step.kind() != Step::FETCH_COLUMNS;
+    for (; rank < (is_kept ? 1 : matches); ++rank) {
+      const uint32_t candidate = is_kept ? ResultSlice::kUnmatched : best.offsets[query] + rank;
+      const bool carries = !is_kept && !stripes.empty();
+      if (carries && stripes[candidate] / plan.layout().stripes() != step.pass()) continue;
+      bytes += query_bytes[query] + match_bytes + (carries ? carried_bytes[candidate] : 0);
+      if (bytes > plan.layout().part_bytes() && !slice.queries.empty()) return slice;
+      slice.queries.push_back(query);
+      slice.candidates.push_back(candidate);
+      if (!carries) continue;
+      const uint64_t position = ValuesOf<uint64_t>(*best.rows, Rows::kPosition)[candidate];
+      if (fetched.insert(position).second) slice.positions_by_stripe[stripes[candidate]].push_back(position);
     }
   }
-  const arrow::ArrayVector& from_query = labels->columns();
-  columns.insert(columns.begin(), from_query.front());
-  columns.insert(columns.begin() + kFixedColumns, from_query.begin() + 1, from_query.begin() + 1 + carried);
+  return slice;
+}
 
+Batch ResultRows(const JobSpec& spec, const Block& block, const ResultSlice& slice,
+                 const std::vector<Batch>& carried, const arrow::Schema& schema) {
+  const int64_t rows = std::ssize(slice.queries);
+  const arrow::ArrayVector labels =
+      Take(QueryLabels(spec, block.queries.batch), ToArray(slice.queries))->columns();
+  const bool has_match = std::ranges::min(slice.candidates) != ResultSlice::kUnmatched;
+  const arrow::ArrayVector matches =
+      has_match ? MatchColumns(spec, block.best, slice, carried) : arrow::ArrayVector();
+
+  constexpr int kFixedColumns = 4;  // query_id, rank, base_id, score
+  auto label = labels.begin();
+  auto match = matches.begin();
+  arrow::ArrayVector columns;
   arrow::FieldVector fields;
-  for (int i = 0; i < schema.num_fields(); ++i)
-    fields.push_back(schema.field(i)->WithType(columns[i]->type()));
+  for (int i = 0; i < schema.num_fields(); ++i) {
+    if (i == 0 || (i >= kFixedColumns && label != labels.end())) {
+      columns.push_back(*label++);
+    } else {
+      columns.push_back(has_match ? *match++ : Unwrap(arrow::MakeArrayOfNull(schema.field(i)->type(), rows)));
+    }
+    fields.push_back(schema.field(i)->WithType(columns.back()->type()));
+  }
   return arrow::RecordBatch::Make(arrow::schema(std::move(fields)), rows, std::move(columns));
+}
+
+uint64_t QueriesCutOff(const JobSpec& spec, const Block& block) {
+  uint64_t cut_off = 0;
+  for (size_t query = 0; query < block.best.queries(); ++query)
+    cut_off += block.best.offsets[query + 1] - block.best.offsets[query] > spec.k() ? 1 : 0;
+  return cut_off;
 }
 
 }  // namespace nearjoin

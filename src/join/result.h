@@ -1,13 +1,13 @@
-// The rows that a join writes.
+// The rows that a join writes. A block's are cut in slices of bounded size, each of which is one part.
 #pragma once
 
 #include <arrow/type_fwd.h>
 
+#include <map>
 #include <memory>
+#include <vector>
 
-#include "join/candidates.h"
-#include "plan/plan.pb.h"
-#include "table/rows.h"
+#include "join/block.h"
 
 namespace nearjoin {
 
@@ -16,8 +16,31 @@ inline constexpr const char* kBaseIdColumn = "base_id";
 // Throws kUsage if two columns would have one name.
 std::shared_ptr<arrow::Schema> ResultSchema(const Plan& plan);
 
+struct ResultSlice {
+  // Where a slice begins.
+  struct Cursor {
+    uint32_t query = 0;
+    uint32_t rank = 0;  // From 0.
+  };
+  static constexpr uint32_t kUnmatched = UINT32_MAX;
+
+  // For each row.
+  std::vector<uint32_t> queries;
+  std::vector<uint32_t> candidates;
+  // The rows whose carried columns it needs, each once.
+  std::map<uint32_t, std::vector<uint64_t>> positions_by_stripe;
+  Cursor next;  // Past the last query if this is the last slice.
+};
+
+// Carried columns come from the stripes in memory, so a job in passes writes each row in its base row's pass.
+ResultSlice CutSlice(const Plan& plan, const Step& step, const Block& block, ResultSlice::Cursor from);
+
 // The columns of `schema`, a ResultSchema, not yet cast to its types.
-Batch ResultRows(const JobSpec& spec, const Rows& queries, const Candidates& best,
-                 const arrow::Schema& schema);
+// `carried` has Stripe::CarriedColumns for each of the slice's stripes.
+Batch ResultRows(const JobSpec& spec, const Block& block, const ResultSlice& slice,
+                 const std::vector<Batch>& carried, const arrow::Schema& schema);
+
+// How many of the block's queries have more than k matches.
+uint64_t QueriesCutOff(const JobSpec& spec, const Block& block);
 
 }  // namespace nearjoin

@@ -1,29 +1,34 @@
 #include "join/stripe.h"
 
+#include <algorithm>
 #include <numeric>
 #include <utility>
 
 #include "base/arrow_status.h"
-#include "join/keys.h"
+#include "exchange/keys.h"
+#include "ivf/sizing.h"
+#include "partition/match_keys.h"
 #include "plan/spec.h"
+#include "plan/steps.h"
+#include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
 
-// The attributes lack the vector, which is column 0 of Rows.
-constexpr int kPositionAttribute = Rows::kPosition - 1;
-constexpr int kIdAttribute = Rows::kId - 1;
+enum LabelColumn { kPositionLabel, kIdLabel, kLabelColumns };
 
-int FirstKeyColumn(const JobSpec& spec) { return Rows::kOthers + spec.base().columns_size(); }
+Batch LabelsOf(const std::vector<Batch>& slots) {
+  std::vector<Batch> labels;
+  labels.reserve(slots.size());
+  for (const Batch& slot : slots) labels.push_back(KeepColumns(slot, Rows::kPosition, kLabelColumns));
+  return Concatenate(labels);
+}
 
-Batch GatherAttributes(const JobSpec& spec, const std::vector<Rows>& chunks) {
-  std::vector<Batch> batches;
-  batches.reserve(chunks.size());
-  for (const Rows& chunk : chunks) {
-    batches.push_back(
-        DropColumns(DropColumns(chunk.batch, FirstKeyColumn(spec), spec.match_on_size()), Rows::kVector, 1));
-  }
-  return Concatenate(batches);
+template <typename T>
+std::shared_ptr<arrow::Array> ValuesAt(const std::vector<T>& values, std::span<const uint32_t> rows) {
+  std::vector<T> picked(rows.size());
+  std::ranges::transform(rows, picked.begin(), [&](uint32_t row) { return values[row]; });
+  return ToArray(std::move(picked));
 }
 
 // The kernel's floors know only merits. Without this, every stripe would return k copies of a common row.
@@ -45,46 +50,56 @@ void DropTiesThatLose(Hits& hits, const Floors& floors, const Ids& ids) {
 
 }  // namespace
 
-Stripe::Stripe(const Plan& plan, std::vector<Rows> chunks, const Listing& listing, Pool& pool)
-    : spec_(plan.spec()),
-      chunks_(std::move(chunks)),
-      attributes_(GatherAttributes(spec_, chunks_)),
-      ids_(*attributes_->column(kIdAttribute)) {
-  if (attributes_->num_rows() == 0) return;
-  ShardInput input{.metric = MetricOf(spec_),
-                   .lists = listing.lists,
-                   .expected_k = spec_.k(),
-                   .expected_queries = plan.queries().rows() / plan.layout().copies() + 1,
-                   .expected_share = listing.expected_share,
-                   .prune = !spec_.tuning().no_prune()};
-  for (const Rows& chunk : chunks_) {
-    if (chunk.size() > 0) input.pieces.push_back(chunk.vectors());
+uint32_t NeighboursSought(const JobSpec& spec, Step::Kind kind) {
+  const uint32_t neighbours = spec.k() + (spec.has_min_score() || spec.has_max_distance() ? 1 : 0);
+  return kind == Step::ANSWER_SAMPLE ? ivf::SampledNeighbours(neighbours) : neighbours;
+}
+
+Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<Batch> slots, double expected_share, Pool& pool)
+    : number_(number),
+      columns_(Columns::OfBase(plan.spec())),
+      slots_(std::move(slots)),
+      labels_(LabelsOf(slots_)),
+      ids_(*labels_->column(kIdLabel)) {
+  if (labels_->num_rows() == 0) return;
+  ShardInput input{.metric = MetricOf(plan.spec()),
+                   .expected_k = NeighboursSought(plan.spec()),
+                   .expected_queries = RowsToRead(plan.queries()) / plan.layout().copies() + 1,
+                   .expected_share = expected_share,
+                   .prune = !plan.spec().tuning().no_prune()};
+  for (const Batch& slot : slots_) {
+    if (slot->num_rows() > 0) input.pieces.push_back(Rows{slot}.vectors());
   }
-  input.row_before = [this, positions = ValuesOf<uint64_t>(*attributes_, kPositionAttribute)](uint32_t a,
-                                                                                              uint32_t b) {
+  input.row_before = [this, positions = positions()](uint32_t a, uint32_t b) {
     const auto by_id = ids_.Compare(a, ids_, b);
     return by_id != 0 ? by_id < 0 : positions[a] < positions[b];
   };
-  if (!spec_.match_on().empty()) {
+  if (columns_.match_keys.count > 0) {
     input.expected_share = GroupByKeys(pool);
-    input.list_of_row = list_of_row_;
     input.lists = list_of_key_.size();
-  } else if (listing.lists > 0) {
-    input.list_of_row = ValuesOf<uint32_t>(*attributes_, attributes_->num_columns() - 1);
+  } else if (StripesAreListed(plan)) {
+    list_of_row_.reserve(labels_->num_rows());
+    for (const Batch& slot : slots_)
+      std::ranges::transform(KeysOf(*slot), std::back_inserter(list_of_row_), ListOfKey);
+    input.lists = ListsOf(plan);
   }
+  input.list_of_row = list_of_row_;
   shard_ = std::make_unique<Shard>(input, pool);
+  if (columns_.carried.count > 0) IndexCarriedColumns(pool);
 }
 
+std::span<const uint64_t> Stripe::positions() const { return ValuesOf<uint64_t>(*labels_, kPositionLabel); }
+
 double Stripe::GroupByKeys(Pool& pool) {
-  std::vector<Keys> keys(chunks_.size());
-  pool.ParallelFor(chunks_.size(), [&](size_t chunk) {
-    keys[chunk] = Keys(*chunks_[chunk].batch, FirstKeyColumn(spec_), spec_.match_on_size());
+  std::vector<MatchKeys> keys(slots_.size());
+  pool.ParallelFor(slots_.size(), [&](size_t slot) {
+    keys[slot] = MatchKeys(*slots_[slot], columns_.match_keys.first, columns_.match_keys.count);
   });
   std::vector<double> sizes;
-  list_of_row_.reserve(attributes_->num_rows());
-  for (const Keys& chunk : keys) {
-    for (size_t row = 0; row < chunk.size(); ++row) {
-      const uint32_t list = list_of_key_.try_emplace(chunk[row], list_of_key_.size()).first->second;
+  list_of_row_.reserve(labels_->num_rows());
+  for (const MatchKeys& slot : keys) {
+    for (size_t row = 0; row < slot.size(); ++row) {
+      const uint32_t list = list_of_key_.try_emplace(slot[row], list_of_key_.size()).first->second;
       list_of_row_.push_back(list);
       sizes.resize(list_of_key_.size());
       ++sizes[list];
@@ -94,39 +109,90 @@ double Stripe::GroupByKeys(Pool& pool) {
   return std::inner_product(sizes.begin(), sizes.end(), sizes.begin(), 0.0) / (rows * rows);
 }
 
-Scored Stripe::Score(const Rows& queries, Probes probes, const Floors& floors, Pool& pool) const {
-  if (!shard_) return {Candidates::None(queries.size())};
-  Require(std::cmp_equal(floors.merits_size(), queries.size()), "a floor for each query");
+void Stripe::IndexCarriedColumns(Pool& pool) {
+  std::vector<std::vector<uint64_t>> bytes(slots_.size());
+  pool.ParallelFor(slots_.size(),
+                   [&](size_t slot) { bytes[slot] = BytesOfEachRow(*columns_.carried.Of(slots_[slot])); });
+  carried_bytes_.reserve(labels_->num_rows());
+  for (const auto& of_slot : bytes)
+    carried_bytes_.insert(carried_bytes_.end(), of_slot.begin(), of_slot.end());
+  rows_by_position_ = OrderOf(positions());
+}
 
-  std::vector<uint32_t> key_offsets{0}, key_lists;
-  if (!spec_.match_on().empty()) {
-    const Keys keys(*queries.batch, Rows::kOthers, spec_.match_on_size());
-    for (size_t query = 0; query < keys.size(); ++query) {
-      const auto found = list_of_key_.find(keys[query]);
-      if (found != list_of_key_.end() && !keys[query].empty()) key_lists.push_back(found->second);
-      key_offsets.push_back(key_lists.size());
-    }
-    probes = {key_offsets, key_lists};
+Ragged<uint32_t> Stripe::ProbesByKey(const JobSpec& spec, const Rows& queries) const {
+  const ColumnRun columns = Columns::OfTile(spec).match_keys;
+  const MatchKeys keys(*queries.batch, columns.first, columns.count);
+  Ragged<uint32_t> probes;
+  for (size_t query = 0; query < keys.size(); ++query) {
+    const auto found = list_of_key_.find(keys[query]);
+    if (found != list_of_key_.end() && !keys[query].empty()) probes.values.push_back(found->second);
+    probes.offsets.push_back(probes.values.size());
   }
+  return probes;
+}
+
+Scored Stripe::Score(const JobSpec& spec, Step::Kind kind, const TileInput& tile, Pool& pool) const {
+  const Rows& queries = tile.queries;
+  if (!shard_) return {Candidates::None(queries.size())};
+  Require(std::cmp_equal(tile.floors.merits_size(), queries.size()), "a floor for each query");
 
   Search search{.queries = queries.vectors(),
-                .k = spec_.k(),
-                .floors = {floors.merits().data(), queries.size()},
-                .probes = probes};
+                .k = NeighboursSought(spec, kind),
+                .floors = {tile.floors.merits().data(), queries.size()}};
+  const Ragged<uint32_t> by_key =
+      columns_.match_keys.count > 0 ? ProbesByKey(spec, queries) : Ragged<uint32_t>();
+  const Ragged<uint32_t>& probes = by_key.size() > 0 ? by_key : tile.probes;
+  if (probes.size() > 0) search.probes = {probes.offsets, probes.values};
   const Ids query_ids(*queries.batch->column(Rows::kId));
-  if (spec_.exclude_self()) {
+  if (spec.exclude_self()) {
     search.excluded = [&](uint32_t query, uint32_t row) { return query_ids.Compare(query, ids_, row) == 0; };
   }
   Hits hits = shard_->Find(search, pool);
-  DropTiesThatLose(hits, floors, ids_);
+  DropTiesThatLose(hits, tile.floors, ids_);
+  const uint64_t pairs = hits.pairs;
+  return {ToCandidates(std::move(hits), kind), pairs};
+}
 
-  // Only a query that meets every list wants to know those of its neighbours.
-  const int unwanted = spec_.match_on().empty() && !probes.offsets.empty() ? 1 : 0;
-  const Batch found = Take(DropColumns(attributes_, attributes_->num_columns() - unwanted, unwanted),
-                           ToArray(std::move(hits.rows)));
-  return {{std::move(hits.offsets),
-           Unwrap(found->AddColumn(Candidates::kMerit, "merit", ToArray(std::move(hits.merits))))},
-          hits.pairs};
+Candidates Stripe::ToCandidates(Hits hits, Step::Kind kind) const {
+  std::vector<std::pair<const char*, std::shared_ptr<arrow::Array>>> further;
+  if (kind == Step::ANSWER_SAMPLE) {
+    further.emplace_back(Candidates::kList, ValuesAt(list_of_row_, hits.rows));
+  } else if (columns_.carried.count > 0) {
+    further.emplace_back(Candidates::kStripe, ToArray(std::vector(hits.rows.size(), number_)));
+    further.emplace_back(Candidates::kCarriedBytes, ValuesAt(carried_bytes_, hits.rows));
+  }
+  const Batch labels = Take(labels_, ToArray(std::move(hits.rows)));
+  Batch rows =
+      ToBatch({ToArray(std::move(hits.merits)), labels->column(kPositionLabel), labels->column(kIdLabel)});
+  for (const auto& [name, values] : further)
+    rows = Unwrap(rows->AddColumn(rows->num_columns(), name, values));
+  return {std::move(hits.offsets), std::move(rows)};
+}
+
+Batch Stripe::CarriedColumns(std::span<const uint64_t> wanted) const {
+  const auto position_of = [positions = positions()](uint32_t row) { return positions[row]; };
+  std::vector<uint32_t> rows;
+  for (const uint64_t position : wanted) {
+    const auto found = std::ranges::lower_bound(rows_by_position_, position, {}, position_of);
+    Require(found != rows_by_position_.end() && position_of(*found) == position, "a row of this stripe");
+    rows.push_back(*found);
+  }
+  std::ranges::sort(rows);
+
+  std::vector<Batch> pieces;
+  auto next = rows.begin();
+  uint32_t first_row = 0;
+  for (const Batch& slot : slots_) {
+    std::vector<uint32_t> picks;
+    for (; next != rows.end() && *next < first_row + slot->num_rows(); ++next)
+      picks.push_back(*next - first_row);
+    first_row += slot->num_rows();
+    if (picks.empty()) continue;
+    arrow::ArrayVector columns = columns_.carried.Of(slot)->columns();
+    columns.insert(columns.begin(), slot->column(Rows::kPosition));
+    pieces.push_back(Take(ToBatch(std::move(columns)), ToArray(std::move(picks))));
+  }
+  return Concatenate(pieces);
 }
 
 }  // namespace nearjoin

@@ -1,4 +1,4 @@
-// A share of the base, in memory and ready to score tiles on any thread.
+// A share of the base, in memory and ready to score tiles on any thread. It outlives the job that built it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -7,18 +7,19 @@
 #include <string>
 #include <vector>
 
+#include "base/ragged.h"
 #include "join/candidates.h"
-#include "join/ids.h"
 #include "kernel/shard.h"
+#include "partition/columns.h"
+#include "partition/ids.h"
 #include "plan/plan.pb.h"
-#include "table/rows.h"
 
 namespace nearjoin {
 
-// How the rows of a stripe will be probed, if not by --match-on keys.
-struct Listing {
-  uint32_t lists = 0;         // If any, the last column of each chunk is the row's list, as uint32.
-  double expected_share = 1;  // Of the rows that one query meets.
+struct TileInput {
+  Rows queries;             // With Columns::OfTile.
+  Ragged<uint32_t> probes;  // The lists of each query. Empty: every query meets every row.
+  Floors floors;
 };
 
 struct Scored {
@@ -26,24 +27,40 @@ struct Scored {
   uint64_t pairs = 0;
 };
 
+// How many neighbours a join looks for. Under a threshold, one more than k shows that a query was cut off.
+uint32_t NeighboursSought(const JobSpec& spec, Step::Kind kind = Step::SCORE);
+
 class Stripe {
  public:
-  // The plan outlives the stripe.
-  Stripe(const Plan& plan, std::vector<Rows> chunks, const Listing& listing, Pool& pool);
+  // `expected_share` is of the rows that one query meets. Like the number of queries, it changes only the
+  // speed.
+  Stripe(const Plan& plan, uint32_t number, std::vector<Batch> slots, double expected_share, Pool& pool);
 
-  // The best k of this stripe for each query, without those below its floor.
-  Scored Score(const Rows& queries, Probes probes, const Floors& floors, Pool& pool) const;
+  const std::vector<Batch>& slots() const { return slots_; }
+
+  // The best rows of this stripe for each query, without those below its floor.
+  Scored Score(const JobSpec& spec, Step::Kind kind, const TileInput& tile, Pool& pool) const;
+
+  // The position and then the carried columns of each of these rows, in any order. There is at least one.
+  Batch CarriedColumns(std::span<const uint64_t> positions) const;
 
  private:
+  std::span<const uint64_t> positions() const;
   // Returns the share of the rows that a query meets, if queries have the keys that rows have.
   double GroupByKeys(Pool& pool);
+  Ragged<uint32_t> ProbesByKey(const JobSpec& spec, const Rows& queries) const;
+  void IndexCarriedColumns(Pool& pool);
+  Candidates ToCandidates(Hits hits, Step::Kind kind) const;
 
-  const JobSpec& spec_;
-  std::vector<Rows> chunks_;  // They own the vectors.
-  Batch attributes_;          // The columns of Candidates, but for the merit.
+  uint32_t number_;
+  Columns columns_;
+  std::vector<Batch> slots_;  // They own the vectors and the carried columns.
+  Batch labels_;              // The position and the id of each row.
   Ids ids_;
   std::vector<uint32_t> list_of_row_;
   absl::flat_hash_map<std::string, uint32_t> list_of_key_;
+  std::vector<uint32_t> rows_by_position_;
+  std::vector<uint64_t> carried_bytes_;
   std::unique_ptr<Shard> shard_;
 };
 

@@ -26,9 +26,9 @@ size_t FrameBytes(const Frame& frame) {
 
 void FrameWriter::Push(Frame frame) {
   Require(!frame.empty(), "a frame to have a part");
-  const size_t bytes = FrameBytes(frame);
-  lanes_[LaneOf(bytes)].frames.push_back(std::move(frame));
-  backlog_[LaneOf(bytes)] += bytes;
+  const Lane lane = LaneOf(frame);
+  backlog_[lane] += FrameBytes(frame);
+  lanes_[lane].frames.push_back(std::move(frame));
 }
 
 std::string_view FrameWriter::Next(Record& scratch) {

@@ -27,8 +27,10 @@ inline constexpr size_t kMaxSmallFrameBytes = size_t{8} << 10;
 size_t FrameBytes(const Frame& frame);
 
 enum Lane : uint8_t { kSmallLane, kLargeLane };
-inline Lane LaneOf(size_t frame_bytes) {
-  return frame_bytes <= kMaxSmallFrameBytes ? kSmallLane : kLargeLane;
+// A frame of several parts counts as large, so a sender can keep a small frame behind the large ones before
+// it.
+inline Lane LaneOf(const Frame& frame) {
+  return frame.size() == 1 && FrameBytes(frame) <= kMaxSmallFrameBytes ? kSmallLane : kLargeLane;
 }
 
 // For each lane, the bytes that wait in all the writers that share it.

@@ -83,7 +83,7 @@ void Transport::Send(const Address& to, Frame frame) {
   if (bytes > kMaxFrameBytes)
     return spdlog::error("dropped a message of {} bytes for {}: the limit is 1 GiB", bytes, to);
   if (IsClient(to) && !peers_.contains(to)) return;
-  if (!MakeRoom(LaneOf(bytes))) return Warn("dropping messages: too many wait to be sent");
+  if (!MakeRoom(LaneOf(frame))) return Warn("dropping messages: too many wait to be sent");
   Peer& peer = peers_[to];
   if (peer.route == nullptr) {
     HostPort target;

@@ -40,8 +40,8 @@ void ForEachBytesField(google::protobuf::Message& message, const std::function<v
 
 Frame ToFrame(Message message) {
   Frame frame(1);
+  std::string numbers;
   if (message.ByteSizeLong() >= kLargeFieldBytes) {
-    std::string numbers;
     uint32_t number = 0;
     ForEachBytesField(message, [&](std::string& bytes) {
       if (bytes.size() >= kLargeFieldBytes) {
@@ -50,8 +50,9 @@ Frame ToFrame(Message message) {
       }
       ++number;
     });
-    if (!numbers.empty()) frame.push_back(std::move(numbers));
   }
+  // A reminder that overtook the rows that it is about would have them sent twice.
+  if (!numbers.empty() || message.has_peer()) frame.push_back(std::move(numbers));
   if (!message.SerializeToString(&frame.front())) throw Error(ErrorKind::kUsage, "a message is too large");
   return frame;
 }
@@ -63,7 +64,8 @@ Message ToMessage(Frame frame) {
   if (frame.size() == 1) return message;
 
   std::vector<uint32_t> numbers(frame.size() - 2);
-  if (numbers.empty() || frame.back().size() != numbers.size() * sizeof(uint32_t)) throw malformed();
+  if (frame.back().size() != numbers.size() * sizeof(uint32_t)) throw malformed();
+  if (numbers.empty()) return message;
   std::memcpy(numbers.data(), frame.back().data(), frame.back().size());
   uint32_t number = 0;
   size_t placed = 0;

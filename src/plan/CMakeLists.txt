@@ -1,1 +1,1 @@
-nearjoin_layer(plan nearjoin_table nearjoin_kernel)
+nearjoin_layer(plan nearjoin_table nearjoin_ivf)

@@ -1,1 +1,1 @@
-nearjoin_layer(planner nearjoin_join)
+nearjoin_layer(planner nearjoin_work)

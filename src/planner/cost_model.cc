@@ -4,13 +4,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <format>
 #include <optional>
 
 #include "base/arithmetic.h"
 #include "base/error.h"
 #include "ivf/sizing.h"
-#include "kernel/shard.h"
+#include "planner/memory_model.h"
 
 namespace nearjoin {
 namespace {
@@ -22,245 +21,215 @@ constexpr double kPreparePerValue = 12e-9;  // To build a shard.
 constexpr double kVisitPerValue = 8e-9;     // For a query to enter a stripe or a list.
 constexpr double kCandidate = 150e-9;       // To find, ship and merge one.
 constexpr double kResultRow = 60e-9;
-constexpr double kAssignPerValue = 8e-9;  // To find a base row's list.
+constexpr double kAssignPerValue = 8e-9;  // To find a row's list.
 constexpr double kTrainPerValue = 2e-6;   // Of each centroid.
 constexpr double kPairsPerCentroid = 8;   // What it costs a query to weigh one.
 constexpr double kTileMessages = 400e-6;
-constexpr double kStepSeconds = 0.05;  // On the clock: leases and store round trips.
+constexpr double kConnection = 1.5e-3;
+// On the clock, for each step that others wait for: leases, store round trips, and orders to every worker.
+constexpr double kStepSeconds = 0.03;
+constexpr double kStepSecondsPerWorker = 1e-4;
+constexpr double kResultRowBytes = 12;
 
-// A stripe's cells are coarser than the whole base's, and its early floors lower. As shares of the scan, for
-// each e-fold in the number of stripes: what that always costs, and what it may cost in lost pruning.
+// A stripe of chunks has coarser cells than the whole base, and lower early floors. As shares of the scan,
+// for each e-fold in the number of stripes: what that always costs, and what it may cost in lost pruning.
 constexpr double kStripeCost = 0.03;
-constexpr double kStripeRegret = 0.1;
+constexpr double kStripeRegret = 0.15;
 // Each further pass reloads every stripe at once, and stores every block's lists.
 constexpr double kPassRegret = 0.01;
+// With one copy, work cannot flow away from a slow worker, and each loss means reading again.
+constexpr double kOneCopyRegret = 0.5;
 
-constexpr uint64_t kProcessBytes = 72 * kMiB;  // Code, libraries and thread stacks.
-constexpr uint64_t kMinWorkingBytes = 16 * kMiB;
-constexpr uint64_t kMaxReadBytes = 32 * kMiB;
-constexpr uint64_t kMinReadBytes = kMiB;
-constexpr double kCopiesWhileStaging = 3;      // Decoded, sealed, and as a file.
-constexpr double kBytesPerCentroidValue = 24;  // As stored, and packed for assigning and for probing.
-constexpr double kBytesPerCheckedId = 56;
-constexpr uint64_t kMaxBlockCandidates = 1 << 21;
-constexpr uint64_t kMaxBlocks = 1 << 15;
-constexpr uint64_t kMaxStripeRows = uint64_t{1} << 31;
-constexpr uint32_t kMaxPasses = 256;
+constexpr uint32_t kRunsPerStripe = 4;
+constexpr uint32_t kTilesPerBlock = 32;
+constexpr uint32_t kFewestWorkersToThin = 32;
 
 double AllStripes(const Layout& layout) { return layout.stripes() * layout.passes(); }
 
 class Model {
  public:
   Model(const JobShape& shape, const Fleet& fleet, const Tuning& tuning, const Speeds& speeds)
-      : shape_(shape),
-        fleet_(fleet),
-        tuning_(tuning),
-        speeds_(speeds),
-        cores_(static_cast<double>(fleet.workers()) * fleet.threads()),
-        k_(std::clamp<uint64_t>(shape.base_rows, 1, std::max(shape.k, 1U))),
-        query_bytes_(shape.dims * shape.value_bytes + 8 + shape.query_attribute_bytes + 4 * shape.probes),
-        row_bytes_(shape.dims * shape.value_bytes + 8 + shape.base_attribute_bytes) {
-    // In a cluster, two stripes load at once.
-    const auto fixed = static_cast<uint64_t>(kProcessBytes + Lists() * shape.dims * kBytesPerCentroidValue) +
-                       shape.decoding_bytes * std::min(fleet.workers(), 2U);
-    const uint64_t usable = fleet.memory_bytes() - std::min(fleet.memory_bytes(), fixed);
-    working_bytes_ = std::min(usable / 3, (256 + 128 * uint64_t{fleet.threads()}) * kMiB);
-    holding_bytes_ = usable - working_bytes_;
-  }
+      : shape_(shape), fleet_(fleet), tuning_(tuning), speeds_(speeds), memory_(shape, fleet, tuning) {}
 
   std::optional<Prediction> Best() const {
-    if (working_bytes_ < kMinWorkingBytes) return std::nullopt;
     std::optional<Prediction> best;
-    const uint32_t workers = fleet_.workers();
-    const uint32_t forced = std::min(tuning_.copies(), workers);
-    for (uint32_t copies = std::max(forced, 1U); copies <= (forced > 0 ? forced : workers);
-         copies = std::min(std::max(copies + 1, copies * 9 / 8), std::max(workers, copies + 1))) {
-      const auto option = With(copies);
-      if (option && (!best || Regret(*option) < Regret(*best))) best = option;
+    const bool is_tuned = tuning_.stripes() > 0 || tuning_.copies() > 0;
+    for (uint32_t workers = fleet_.workers();; workers = workers * 3 / 4) {
+      for (const bool exchanges_base : {false, true}) Consider(workers, exchanges_base, best);
+      if (is_tuned || workers < kFewestWorkersToThin) break;
     }
     return best;
   }
 
  private:
+  void Consider(uint32_t workers, bool exchanges_base, std::optional<Prediction>& best) const {
+    const bool may_exchange = shape_.queries > 0 && shape_.base_rows > 0 && tuning_.passes() <= 1;
+    const bool must_exchange = may_exchange && tuning_.stripe_by() == Tuning::LISTS;
+    if (exchanges_base ? !may_exchange || tuning_.stripe_by() == Tuning::CHUNKS : must_exchange) return;
+    const uint32_t forced = std::min(tuning_.copies(), workers);
+    for (uint32_t copies = std::max(forced, 1U); copies <= (forced > 0 ? forced : workers);
+         copies = std::min(std::max(copies + 1, copies * 9 / 8), std::max(workers, copies + 1))) {
+      const auto option = With({workers, copies, exchanges_base});
+      if (!option || (exchanges_base && !must_exchange && option->layout.stripes() == 1)) continue;
+      if (!best || Regret(*option) < Regret(*best)) best = option;
+    }
+  }
+
   // The predicted time, and what the prediction leaves out.
   double Regret(const Prediction& option) const {
-    const double copies = option.layout.copies();
-    // With few copies, work cannot flow away from a slow or dead worker.
-    const double uneven = copies < fleet_.workers() ? 1 / (2 * copies * copies) : 0;
-    const double unpruned = tuning_.no_prune() ? 0 : kStripeRegret * std::log(AllStripes(option.layout));
-    return option.seconds() * (1 + kPassRegret * (option.layout.passes() - 1)) +
-           option.scoring_seconds * (uneven + unpruned);
+    const Layout& layout = option.layout;
+    const double fragile = layout.copies() == 1 && fleet_.workers() > 1 ? kOneCopyRegret : 0;
+    const double unpruned =
+        tuning_.no_prune() || layout.exchanges_base() ? 0 : kStripeRegret * std::log(AllStripes(layout));
+    return option.seconds() * (1 + fragile + kPassRegret * (layout.passes() - 1)) +
+           option.scoring_seconds * unpruned;
   }
 
-  double Lists() const { return shape_.probes / shape_.share; }
-
-  uint64_t StripeBytes(uint64_t rows) const {
-    const double attributes = 8 + shape_.base_attribute_bytes;
-    const double extra =
-        attributes + (shape_.has_keys ? 64 + 2 * attributes : 0) + (shape_.probes > 0 ? 8 : 0);
-    return rows * (row_bytes_ + extra) +
-           Shard::BytesToHold(rows, shape_.dims, fleet_.threads(), shape_.has_keys ? rows : Lists(), k_);
-  }
-
-  uint64_t ChunkRows(uint64_t stripes) const {
-    const double parallel = fleet_.threads() > 1 ? 4 * cores_ : cores_;
-    const double wanted = std::max(shape_.base_rows / parallel, kMinReadBytes / row_bytes_);
-    const double limit = std::min<double>(kMaxReadBytes, working_bytes_ / (8.0 * Reads())) / row_bytes_;
-    return std::max(
-        1.0, std::min({wanted, limit, std::ceil(shape_.base_rows / (stripes > 1 ? 4.0 * stripes : 1))}));
-  }
-
-  // Dealing chunks leaves a stripe less than one chunk above the mean.
-  uint64_t StripeRows(uint64_t stripes) const {
-    return DivideUp(shape_.base_rows, stripes) + (stripes > 1 ? ChunkRows(stripes) : 0);
-  }
-
-  uint32_t Reads() const {
-    return std::clamp<uint64_t>(working_bytes_ / (16 * kMiB + shape_.decoding_bytes), 1,
-                                fleet_.threads() + 1);
-  }
-
-  // Two stripes to a worker link all stripes in one graph, along which load evens out.
-  bool PlaceStripes(uint32_t copies, Layout& layout) const {
-    const uint32_t workers = fleet_.workers();
-    uint64_t stripes = copies == workers ? 1 : 2 * workers / copies;
-    if (tuning_.stripes() > 0) stripes = tuning_.stripes();
-    stripes = std::clamp<uint64_t>(shape_.base_rows, 1, stripes);
-    const uint64_t held = std::min(stripes, DivideUp(stripes * copies, workers));
-    const uint64_t survivors = workers - workers / 4;
-    const uint64_t needed = std::min(stripes, std::max(held + 1, DivideUp(stripes, survivors)));
-    for (uint32_t passes = std::clamp(tuning_.passes(), 1U, kMaxPasses); passes <= kMaxPasses; ++passes) {
-      const uint64_t rows = StripeRows(stripes * passes);
-      const uint64_t fit = holding_bytes_ / std::max<uint64_t>(StripeBytes(rows), 1);
-      if (fit < needed || rows > kMaxStripeRows) continue;
-      layout.set_passes(passes);
-      layout.set_stripes(stripes);
-      layout.set_copies(copies);
-      layout.set_stripes_per_worker(held);
-      layout.set_max_stripes_per_worker(std::min(fit, stripes));
-      layout.set_chunk_rows(ChunkRows(stripes * passes));
-      return true;
-    }
-    return false;
-  }
-
-  uint64_t BlockBytes(uint64_t rows, const Layout& layout) const {
-    const double lists = static_cast<double>(k_) * (24 + shape_.base_attribute_bytes);
-    const double owned =
-        2 * query_bytes_ + 4 * lists + static_cast<double>(k_) * shape_.query_attribute_bytes;
-    const double tile = rows * (query_bytes_ + 2 * lists + 8 * shape_.probes) +
-                        Shard::BytesToFind(rows, shape_.dims, k_, fleet_.threads(),
-                                           rows * (shape_.has_keys ? 1 : shape_.probes));
-    return layout.blocks_per_worker() * rows * owned + layout.tiles_per_worker() * tile;
+  // The stripes that one query goes to.
+  double Visits(const Layout& layout) const {
+    if (!layout.exchanges_base() || (shape_.lists == 0 && !shape_.has_keys)) return AllStripes(layout);
+    if (shape_.has_keys) return 1;
+    return std::min(AllStripes(layout), 1 + std::min(shape_.probes - 1, std::log(AllStripes(layout))));
   }
 
   // Candidates that a query brings back over all its stripes, in units of k.
-  static double Shuffle(const Layout& layout) {
-    const double stripes = AllStripes(layout);
-    return std::min(stripes, 1 + layout.round_growth() * std::log(stripes));
+  double Shuffle(const Layout& layout) const {
+    if (layout.exchanges_base()) return std::min(Visits(layout), 2.0);
+    return std::min(AllStripes(layout), 1 + layout.round_growth() * std::log(AllStripes(layout)));
   }
 
-  double QuerySeconds(const Layout& layout) const {
-    const double stripes = AllStripes(layout);
-    const double remote = layout.copies() < fleet_.workers() ? stripes : 0;
-    return shape_.base_rows * shape_.share * 2 * shape_.dims / speeds_.core_ops *
-               (1 + kStripeCost * std::log(stripes)) +
-           stripes * (1 + shape_.probes / 8) * shape_.dims * kVisitPerValue +
-           remote * query_bytes_ * kShipPerByte +
-           static_cast<double>(k_) * (Shuffle(layout) * kCandidate + kResultRow);
+  double ShippedPerQuery(const Layout& layout, uint32_t workers) const {
+    const double remote = 1 - static_cast<double>(layout.copies()) / workers;
+    return remote * Visits(layout) * (shape_.query_bytes() + 16);
   }
 
-  // Large blocks use the kernel well. Small ones end the job evenly, and lose little in a crash.
-  bool SizeBlocks(Layout& layout) const {
+  double QuerySeconds(const Layout& layout, uint32_t workers) const {
+    const double thinning = layout.exchanges_base() ? 1 : AllStripes(layout);
+    const double scan = shape_.base_rows * shape_.share() * (1 + kStripeCost * std::log(thinning)) +
+                        shape_.lists * kPairsPerCentroid;
+    return scan * 2 * shape_.dims / speeds_.core_ops +
+           (Visits(layout) + thinning * shape_.probes / 8) * shape_.dims * kVisitPerValue +
+           ShippedPerQuery(layout, workers) * kShipPerByte +
+           static_cast<double>(shape_.neighbours()) * (Shuffle(layout) * kCandidate + kResultRow);
+  }
+
+  // Large blocks use the kernel well and make few parts. Small ones spread the owners' work, end the job
+  // evenly, and lose little in a crash.
+  uint64_t WantedBlockRows(const Layout& layout, uint32_t workers) const {
+    if (tuning_.block_rows() > 0) return tuning_.block_rows();
+    const auto queries = static_cast<double>(shape_.queries);
+    const bool is_probed = shape_.lists > 0 || shape_.has_keys;
+    const double efficient =
+        std::max(is_probed ? 1 << 15 : 1 << 13, 2048 * static_cast<int>(fleet_.threads()));
+    if (workers == 1) return efficient;
+    // Each worker should be able to choose among the tiles of several blocks.
+    const double fewest_blocks = workers * std::max(1.0, 8.0 / layout.stripes());
+    const double plenty = std::max(queries / workers / 4, std::min(efficient, 4096.0));
+    return std::ceil(std::max(64.0, std::min({plenty, queries / fewest_blocks, 4 * efficient})));
+  }
+
+  bool SizeBlocks(Layout& layout, uint32_t workers) const {
     const double stripes = layout.stripes();
     // This keeps the shuffle under 12 k a query for any number of stripes.
-    layout.set_round_growth(tuning_.round_growth() > 0 ? tuning_.round_growth()
-                                                       : std::clamp(10 / std::log(stripes + 1), 1.15, 4.0));
+    layout.set_round_growth(std::clamp(10 / std::log(stripes + 1), 1.15, 4.0));
     layout.set_blocks_per_worker(stripes < 8 ? 4 : 2);
     layout.set_tiles_per_worker(2);
-
-    const double worker_seconds = QuerySeconds(layout) / layout.passes() / fleet_.threads();
-    const double tile_seconds =
-        std::clamp(worker_seconds * shape_.queries / fleet_.workers() / 200, 0.05, 2.0);
-    const double efficient =
-        shape_.probes > 0 || shape_.has_keys ? 1 << 15 : std::max(512U, 256 * fleet_.threads());
-    double rows = std::max(efficient, std::min(tile_seconds * stripes, 4.0) / worker_seconds);
-    const double busy_blocks =
-        std::max(layout.copies(), fleet_.workers() / 2) * (fleet_.workers() > 1 ? 4 : 1);
-    rows = std::min(rows, std::max(64.0, shape_.queries / busy_blocks));
-    rows = std::max(rows, static_cast<double>(shape_.queries) / kMaxBlocks);
-    if (tuning_.block_rows() > 0) rows = tuning_.block_rows();
-
-    auto block_rows = std::min<uint64_t>(
-        {static_cast<uint64_t>(std::ceil(rows)), kMaxBlockCandidates / k_, layout.staging_rows()});
-    while (block_rows > 0 && BlockBytes(block_rows, layout) > working_bytes_) block_rows = block_rows * 7 / 8;
-    layout.set_block_rows(block_rows);
-    layout.set_tile_seconds(worker_seconds * block_rows / stripes);
-    // Short tiles need a longer queue to hide the round trip of a claim.
-    while (layout.tiles_per_worker() < 6 && (layout.tiles_per_worker() - 1) * layout.tile_seconds() < 0.05 &&
-           fleet_.workers() > 1 && 2 * BlockBytes(block_rows, layout) < working_bytes_) {
-      layout.set_tiles_per_worker(layout.tiles_per_worker() + 1);
+    layout.set_tiles_per_block(kTilesPerBlock);
+    if (!memory_.SizeBlocks(WantedBlockRows(layout, workers), layout)) return false;
+    const double rows = std::min<double>(layout.block_rows(), shape_.queries);
+    layout.set_tile_seconds(QuerySeconds(layout, workers) / fleet_.threads() * rows / AllStripes(layout));
+    // Short tiles need a longer queue to hide the round trip of a claim. Pruning may make them far shorter.
+    const double shortest = layout.tile_seconds() / (shape_.lists > 0 || tuning_.no_prune() ? 1 : 16);
+    while (workers > 1 && layout.tiles_per_worker() < 6 &&
+           (layout.tiles_per_worker() - 1) * shortest < 0.05 && memory_.DeepenQueue(layout)) {
     }
-    return block_rows > 0;
+    return true;
   }
 
-  void SizeStaging(Layout& layout) const {
-    layout.set_reads_per_worker(Reads());
-    const double task_bytes = working_bytes_ / (2.0 * Reads());
-    layout.set_staging_rows(
-        std::max(1.0, std::min<double>(kMaxReadBytes, task_bytes / kCopiesWhileStaging) / query_bytes_));
-    if (tuning_.staging_rows() > 0) {
-      layout.set_staging_rows(std::min<uint64_t>(layout.staging_rows(), tuning_.staging_rows()));
-    }
-    const double quick = std::min({shape_.queries / 1e5, cores_, 16.0});
-    layout.set_id_partitions(std::ceil(std::max(quick, shape_.queries * kBytesPerCheckedId / task_bytes)));
+  // What APPROX does between loading and scoring: the sample needs a sweep of its own.
+  double CalibratingSeconds(const Layout& layout, double cores, double loading_seconds) const {
+    if (shape_.lists == 0) return 0;
+    const double pairs =
+        static_cast<double>(ivf::SampledQueries(shape_.queries, shape_.k)) * shape_.base_rows;
+    return pairs * 2 * shape_.dims / speeds_.core_ops / cores +
+           (layout.passes() > 1 ? 2 * loading_seconds : 0);
   }
 
-  // What APPROX does besides scoring. One worker trains, and the sample needs a sweep of its own.
-  double ApproxSeconds(const Layout& layout, double loading_seconds) const {
-    if (shape_.probes == 0) return 0;
-    const double lists = Lists();
-    const double sample_pairs =
-        static_cast<double>(ivf::SampledQueries(shape_.queries, k_)) * shape_.base_rows;
-    const double pairs = sample_pairs + shape_.queries * lists * kPairsPerCentroid;
-    return lists * shape_.dims * kTrainPerValue / fleet_.threads() +
-           (pairs * 2 / speeds_.core_ops + shape_.base_rows * kAssignPerValue) * shape_.dims / cores_ +
-           (layout.passes() > 1 ? loading_seconds : 0) + 3 * kStepSeconds;
-  }
-
-  std::optional<Prediction> With(uint32_t copies) const {
-    Prediction prediction;
+  void PredictLoading(uint32_t workers, Prediction& prediction) const {
     Layout& layout = prediction.layout;
-    SizeStaging(layout);
-    if (!PlaceStripes(copies, layout) || !SizeBlocks(layout)) return std::nullopt;
-
-    const double workers = fleet_.workers();
-    const double stripes = AllStripes(layout);
-    const double stripe_bytes = shape_.base_rows * row_bytes_ / stripes;
+    const double threads = fleet_.threads();
+    const double stripe_bytes = shape_.all_base_bytes() / AllStripes(layout);
     const double held_bytes = stripe_bytes * layout.stripes_per_worker() * layout.passes();
-    const double read_bytes = (shape_.base_rows * row_bytes_ + 2 * shape_.queries * query_bytes_) / workers;
-    const double swapped_bytes = held_bytes * (copies - 1) / copies;
-    const double prepare_per_byte = kPreparePerValue * shape_.dims / row_bytes_;
-    layout.set_stripe_seconds(std::max(stripe_bytes / speeds_.network_bytes,
-                                       stripe_bytes * (kShipPerByte + prepare_per_byte) / fleet_.threads()));
-    prediction.loading_seconds =
-        std::max({read_bytes * workers / speeds_.store_bytes,
-                  (read_bytes + swapped_bytes) / speeds_.network_bytes,
-                  (read_bytes * kReadPerByte + swapped_bytes * kShipPerByte) / fleet_.threads()}) +
-        held_bytes * prepare_per_byte / fleet_.threads() + 2 * kStepSeconds;
-    prediction.loading_seconds += ApproxSeconds(layout, prediction.loading_seconds);
+    const double read_bytes =
+        (shape_.all_base_bytes() +
+         shape_.all_query_bytes() * (layout.stores_queries() ? 2 + layout.passes() : 1)) /
+        workers;
+    const double swapped_bytes = workers == 1 ? 0
+                                 : layout.exchanges_base()
+                                     ? held_bytes
+                                     : held_bytes * (layout.copies() - 1) / layout.copies();
+    const auto shipping = [&](double bytes) {
+      return std::max(bytes / speeds_.network_bytes, bytes * kShipPerByte / threads);
+    };
+    const auto per_value = [&](double bytes, double seconds) {
+      return bytes / shape_.row_bytes() * shape_.dims * seconds / threads;
+    };
+    layout.set_stripe_seconds((workers > 1 ? shipping(stripe_bytes) : 0) +
+                              per_value(stripe_bytes, kPreparePerValue));
 
-    const double tiles = static_cast<double>(DivideUp(shape_.queries, layout.block_rows())) * stripes;
-    const double tile_bytes = copies < workers ? shape_.queries * query_bytes_ * stripes / workers : 0;
-    prediction.scoring_seconds =
-        std::max((shape_.queries * QuerySeconds(layout) + tiles * kTileMessages) / cores_,
-                 tile_bytes / speeds_.network_bytes) +
-        layout.passes() * (kStepSeconds + layout.tile_seconds());
-    prediction.committing_seconds = kStepSeconds;
-    prediction.memory_bytes = kProcessBytes + layout.stripes_per_worker() * StripeBytes(StripeRows(stripes)) +
-                              BlockBytes(layout.block_rows(), layout);
+    const uint32_t lists = shape_.has_keys || shape_.has_index ? 0 : shape_.lists + layout.arranging_lists();
+    const bool lists_base = lists > 0 && (shape_.lists > 0 || layout.exchanges_base());
+    const double training = lists * shape_.dims * kTrainPerValue / threads;
+    const double reading = std::max(
+        {read_bytes * workers / speeds_.store_bytes, read_bytes / speeds_.network_bytes,
+         read_bytes * kReadPerByte / threads + (lists_base ? per_value(read_bytes, kAssignPerValue) : 0)});
+    // An exchange reads while one worker trains, but ships only once all is read. Otherwise it is the
+    // reverse.
+    prediction.loading_seconds = layout.exchanges_base()
+                                     ? std::max(reading, training) + shipping(swapped_bytes)
+                                     : training + std::max(reading, shipping(swapped_bytes));
+    const double readers =
+        layout.exchanges_base()
+            ? std::min<double>(workers, shape_.base_rows / layout.chunk_rows()) / layout.copies()
+            : 0;
+    const double peers =
+        std::min<double>(workers - 1, 4 * (layout.stripes() + readers) + 2 * layout.copies());
+    const int steps =
+        2 + (lists > 0 ? 2 : 0) + (layout.exchanges_base() ? 1 : 0) + (shape_.lists > 0 ? 2 : 0);
+    prediction.loading_seconds +=
+        per_value(held_bytes, kPreparePerValue) + peers * kConnection + steps * StepSeconds(workers);
+    prediction.loading_seconds += CalibratingSeconds(layout, workers * threads, prediction.loading_seconds);
     prediction.store_bytes = read_bytes;
-    prediction.network_bytes = swapped_bytes + tile_bytes;
+    prediction.network_bytes = swapped_bytes;
+  }
+
+  static double StepSeconds(uint32_t workers) { return kStepSeconds + workers * kStepSecondsPerWorker; }
+
+  std::optional<Prediction> With(const Arrangement& arrangement) const {
+    const uint32_t workers = arrangement.workers;
+    auto placed = memory_.PlaceTables(arrangement);
+    if (!placed || !SizeBlocks(*placed, workers)) return std::nullopt;
+    Prediction prediction{std::move(*placed)};
+    Layout& layout = prediction.layout;
+    layout.set_most_workers(workers < fleet_.workers() ? workers : 0);
+    layout.set_runs_per_stripe(kRunsPerStripe);
+    layout.set_reads_per_fleet(std::max(kFirstReadsPerFleet, layout.reads_per_worker()));
+    PredictLoading(workers, prediction);
+
+    const auto queries = static_cast<double>(shape_.queries);
+    const double tiles = static_cast<double>(DivideUp(shape_.queries, layout.block_rows())) *
+                         std::min(AllStripes(layout), 4 * Visits(layout));
+    const double tile_bytes = queries * ShippedPerQuery(layout, workers) / workers;
+    const double writing =
+        queries * static_cast<double>(shape_.neighbours()) * kResultRowBytes / speeds_.store_bytes;
+    prediction.scoring_seconds =
+        std::max(
+            {(queries * QuerySeconds(layout, workers) + tiles * kTileMessages) / workers / fleet_.threads(),
+             tile_bytes / speeds_.network_bytes, writing}) +
+        layout.passes() * (StepSeconds(workers) + (workers > 1 ? layout.tile_seconds() / 2 : 0));
+    prediction.committing_seconds = kStepSeconds;
+    prediction.memory_bytes = memory_.PeakBytes(layout, workers);
+    prediction.network_bytes += tile_bytes;
     return prediction;
   }
 
@@ -268,21 +237,8 @@ class Model {
   const Fleet& fleet_;
   const Tuning& tuning_;
   const Speeds& speeds_;
-  double cores_;
-  uint64_t k_;
-  double query_bytes_;
-  double row_bytes_;
-  uint64_t working_bytes_;  // For reads, blocks and tiles.
-  uint64_t holding_bytes_;  // For stripes.
+  MemoryModel memory_;
 };
-
-[[noreturn]] void RefuseToFit(uint64_t needed_bytes, const Fleet& fleet) {
-  throw Error(
-      ErrorKind::kUsage,
-      std::format("the job does not fit: it needs {} MiB on each of {} worker(s), and they have {} MiB",
-                  needed_bytes / kMiB, fleet.workers(), fleet.memory_bytes() / kMiB),
-      "raise --memory, lower --threads, or add workers");
-}
 
 }  // namespace
 
@@ -305,12 +261,6 @@ uint64_t MemoryThatMatters(const JobShape& shape, Fleet fleet, const Tuning& tun
     if (!smaller || !google::protobuf::util::MessageDifferencer::Equals(smaller->layout, layout))
       return enough;
   }
-}
-
-uint64_t TasksThatFit(uint64_t task_bytes, const Fleet& fleet) {
-  const uint64_t needed = RoundUp(kProcessBytes + task_bytes, kMiB);
-  if (fleet.memory_bytes() < needed) RefuseToFit(needed, fleet);
-  return (fleet.memory_bytes() - kProcessBytes) / std::max<uint64_t>(task_bytes, 1);
 }
 
 }  // namespace nearjoin

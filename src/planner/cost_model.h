@@ -4,22 +4,12 @@
 #include <cstdint>
 
 #include "plan/plan.pb.h"
+#include "planner/job_shape.h"
 
 namespace nearjoin {
 
-struct JobShape {
-  uint64_t queries = 0;
-  uint64_t base_rows = 0;
-  uint32_t dims = 0;
-  uint32_t k = 0;
-  uint32_t value_bytes = sizeof(float);
-  double query_attribute_bytes = 8;  // For each row: the id and other columns.
-  double base_attribute_bytes = 8;
-  uint64_t decoding_bytes = 0;  // For a read of each table at once, if their pages are huge.
-  bool has_keys = false;
-  double share = 1;   // Of the base that one query meets.
-  double probes = 0;  // Lists that one query meets, under APPROX.
-};
+// Store calls that a fleet starts with. Few stores are overloaded by these, and most are kept busy.
+inline constexpr uint32_t kFirstReadsPerFleet = 128;
 
 // The defaults are those of a current server. Only `explain` overrides them.
 struct Speeds {
@@ -50,8 +40,5 @@ Prediction Predict(const JobShape& shape, const Fleet& fleet, const Tuning& tuni
 
 // The fleet's memory, less what makes no difference to the layout.
 uint64_t MemoryThatMatters(const JobShape& shape, Fleet fleet, const Tuning& tuning, const Layout& layout);
-
-// How many such tasks a worker that holds no stripe can run at once. Throws as Predict does if none.
-uint64_t TasksThatFit(uint64_t task_bytes, const Fleet& fleet);
 
 }  // namespace nearjoin

@@ -1,34 +1,33 @@
 #include "planner/planner.h"
 
 #include <arrow/type.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
+#include <bit>
 #include <format>
 #include <utility>
 
-#include "base/arithmetic.h"
 #include "base/error.h"
 #include "base/hash.h"
-#include "join/approx/index_planner.h"
-#include "join/approx/method.h"
-#include "join/approx/query_sample.h"
-#include "join/approx/training.h"
-#include "join/keys.h"
+#include "index/index_planner.h"
 #include "join/result.h"
-#include "join/staging.h"
+#include "partition/match_keys.h"
+#include "partition/training.h"
 #include "plan/spec.h"
+#include "plan/steps.h"
+#include "planner/memory_model.h"
+#include "planner/method.h"
+#include "planner/step_list.h"
 #include "table/date_keys.h"
 #include "table/file/columns.h"
 #include "table/snapshot.h"
+#include "work/work.h"
 
 namespace nearjoin {
 namespace {
 
-constexpr double kReadSeconds = 0.05;
-constexpr double kShortJobSeconds = 30;
-constexpr int kMostBlocksToARead = 4;
-// Core-seconds for each byte of memory that the task needs.
-constexpr double kTrainSecondsPerByte = 10e-9;
-constexpr double kSegmentSecondsPerByte = 3e-9;
+// Smaller workers are left out only if that is predicted to save this share of the time.
+constexpr double kWorthLeavingOut = 0.05;
 
 Snapshot OpenWithKeys(Store& store, TableSpec table, const std::vector<std::string>& keys, Pool& pool) {
   table.mutable_columns()->Add(keys.begin(), keys.end());
@@ -60,91 +59,63 @@ void RequireJoinable(const Plan& plan) {
   }
 }
 
-Step& AddStep(Plan& plan, Step::Kind kind, uint32_t tasks, const char* activity) {
-  Step& step = *plan.add_steps();
-  step.set_kind(kind);
-  step.set_tasks(tasks);
-  step.set_tasks_per_worker(plan.layout().reads_per_worker());
-  step.set_task_seconds(kReadSeconds);
-  step.set_activity(activity);
-  return step;
-}
-
-void CutTables(Plan& plan) {
-  Layout& layout = *plan.mutable_layout();
-  const IndexInput& index = plan.approx().index();
-  auto chunks = CutRanges(index.has_table() ? index.table() : plan.base(), layout.chunk_rows());
-  // An index's chunks each hold a few lists, and repeat them at a period that dealing could fall in with.
-  if (index.has_table())
-    std::ranges::sort(chunks, {}, [](const RowRange& chunk) { return Hash(chunk.first()); });
-  plan.mutable_chunks()->Assign(chunks.begin(), chunks.end());
-  const uint64_t share =
-      DivideUp(plan.queries().rows(), uint64_t{plan.fleet().workers()} * plan.fleet().threads());
-  const uint64_t worthwhile = std::max<uint64_t>(layout.block_rows(), layout.staging_rows() / 2);
-  const auto ranges = CutRanges(plan.queries(), std::min(layout.staging_rows(), std::max(share, worthwhile)));
-  plan.mutable_query_ranges()->Assign(ranges.begin(), ranges.end());
-  if (!plan.queries().has_ids()) layout.set_id_partitions(0);
-  // Every stripe needs a chunk.
-  if (chunks.size() < uint64_t{layout.stripes()} * layout.passes()) {
-    layout.set_passes(std::clamp<uint64_t>(chunks.size(), 1, layout.passes()));
-    layout.set_stripes(chunks.size() / layout.passes());
+// A hash of all that decides the rows of each stripe and slot, and the effort spent on preparing them.
+uint64_t NameOfStripes(const Plan& plan) {
+  Plan about;
+  *about.mutable_base() = plan.base();
+  *about.mutable_chunks() = plan.chunks();
+  if (plan.has_approx()) *about.mutable_approx() = plan.approx();
+  JobSpec& spec = *about.mutable_spec();
+  spec.set_metric(plan.spec().metric());
+  spec.set_k(plan.spec().k());
+  spec.set_seed(plan.spec().seed());
+  spec.set_exclude_self(plan.spec().exclude_self());
+  *spec.mutable_match_on() = plan.spec().match_on();
+  spec.mutable_tuning()->set_no_prune(plan.spec().tuning().no_prune());
+  about.mutable_queries()->set_rows(std::bit_width(RowsToRead(plan.queries())) / 2);
+  Layout& layout = *about.mutable_layout();
+  layout.set_passes(plan.layout().passes());
+  layout.set_stripes(plan.layout().stripes());
+  if (plan.layout().exchanges_base()) {
+    layout.set_arranging_lists(plan.layout().arranging_lists());
+    layout.set_runs_per_stripe(plan.layout().runs_per_stripe());
+    layout.set_slots_per_stripe(plan.layout().slots_per_stripe());
   }
-}
-
-// Staging finds a bad query before any scoring, and lets small blocks be read cheaply. A short job with large
-// blocks needs neither.
-void SkipStagingIfNeedless(Plan& plan, double seconds) {
-  if (seconds > kShortJobSeconds || plan.has_approx() || plan.layout().passes() > 1 ||
-      plan.queries().spec().skip_invalid() || plan.queries().decoding_bytes() > 0) {
-    return;
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream stream(&bytes);
+    google::protobuf::io::CodedOutputStream coded(&stream);
+    coded.SetSerializationDeterministic(true);
+    Require(about.SerializeToCodedStream(&coded), "a plan that can be written");
   }
-  const auto blocks = CutRanges(plan.queries(), plan.layout().block_rows());
-  if (std::cmp_greater(blocks.size(), kMostBlocksToARead * plan.query_ranges_size())) return;
-  plan.mutable_query_ranges()->Assign(blocks.begin(), blocks.end());
-  plan.mutable_layout()->set_reads_in_place(true);
+  return Hash(bytes);
 }
 
-// Loading validates the base, unless its bad rows must be listed, or would be found late or never.
-void AddBaseCheck(Plan& plan, uint32_t blocks) {
-  uint32_t tasks = plan.chunks_size();
-  if (plan.approx().has_index()) {
-    IndexInput& index = *plan.mutable_approx()->mutable_index();
-    if (index.table().rows() == plan.base().rows()) return;
-    const auto ranges = CutRanges(plan.base(), plan.layout().chunk_rows());
-    index.mutable_base_ranges()->Assign(ranges.begin(), ranges.end());
-    tasks = ranges.size();
-  } else if (!plan.base().spec().skip_invalid() && plan.layout().passes() == 1 && blocks > 0) {
-    return;
-  }
-  AddStep(plan, Step::CHECK_BASE, tasks, "checking the base");
+Layout IndexLayout(const Plan& plan, const Fleet& fleet) {
+  TasksThatFit(BytesToTrain(plan), fleet);
+  Layout layout;
+  layout.set_reads_per_worker(
+      std::min<uint64_t>(TasksThatFit(BytesToWriteSegment(plan), fleet), fleet.threads() + 2));
+  layout.set_reads_per_fleet(std::max(kFirstReadsPerFleet, layout.reads_per_worker()));
+  layout.set_fewest_workers(1);
+  return layout;
 }
 
-void AddSweep(Plan& plan, Step::Kind kind, uint32_t blocks, const char* activity) {
-  const Layout& layout = plan.layout();
-  for (uint32_t pass = 0; pass < layout.passes(); ++pass) {
-    Step& step = AddStep(plan, kind, blocks, activity);
-    step.set_pass(pass);
-    step.set_scores_blocks(true);
-    step.set_tasks_per_worker(layout.blocks_per_worker());
-    step.set_task_seconds(layout.tile_seconds() * layout.stripes());
-  }
+// In any unit. Throws kUsage if the job does not fit.
+double TimeOn(const Plan& plan, const Fleet& fleet) {
+  if (!plan.has_index()) return Predict(ShapeOf(plan), fleet, plan.spec().tuning()).seconds();
+  IndexLayout(plan, fleet);
+  return 1.0 / fleet.workers();
 }
 
-// It comes before any stripe is loaded, and so has a worker's memory to itself.
-void AddTraining(Plan& plan, uint32_t lists) {
-  const uint64_t bytes = BaseSample::BytesToTrain(plan, lists);
-  TasksThatFit(bytes, plan.fleet());
-  AddStep(plan, Step::TRAIN, 1, "clustering a sample of the base")
-      .set_task_seconds(kReadSeconds + bytes * kTrainSecondsPerByte / plan.fleet().threads());
-}
-
-void LayOutIndex(Plan& plan) {
-  const uint64_t bytes = BytesToWriteSegment(plan);
-  plan.mutable_layout()->set_reads_per_worker(
-      std::min<uint64_t>(TasksThatFit(bytes, plan.fleet()), plan.fleet().threads() + 2));
-  AddTraining(plan, plan.index().manifest().lists());
-  AddStep(plan, Step::WRITE_SEGMENT, plan.index().segments_size(), "writing the index")
-      .set_task_seconds(kReadSeconds + bytes * kSegmentSecondsPerByte / plan.fleet().threads());
+Fleet FleetOf(std::span<const Machine> machines) {
+  std::vector<Machine> by_threads(machines.begin(), machines.end());
+  std::ranges::sort(by_threads, {}, &Machine::threads);
+  Fleet fleet;
+  fleet.set_workers(machines.size());
+  fleet.set_threads(by_threads[machines.size() / 2].threads);
+  fleet.set_memory_bytes(std::ranges::min(machines, {}, &Machine::memory_bytes).memory_bytes);
+  return fleet;
 }
 
 }  // namespace
@@ -168,59 +139,61 @@ JobShape ShapeOf(const Plan& plan) {
     return std::max(8.0, static_cast<double>(table.attribute_bytes()) / std::max<double>(table.rows(), 1));
   };
   const uint32_t lists = plan.has_approx() ? plan.approx().lists() : ListsToTrain(plan);
-  const double probes = ExpectedProbes(plan.spec(), lists);
-  return {.queries = plan.queries().rows(),
-          .base_rows = plan.base().rows(),
+  return {.queries = RowsToRead(plan.queries()),
+          .base_rows = RowsToRead(plan.base()),
           .dims = std::max({plan.queries().dims(), plan.base().dims(), 1U}),
-          .k = plan.spec().k(),
+          .k = NeighboursSought(plan.spec()),
           .value_bytes = plan.base().is_double() || plan.queries().is_double() ? 8U : 4U,
           .query_attribute_bytes = attribute_bytes(plan.queries()),
           .base_attribute_bytes = attribute_bytes(plan.base()),
           .decoding_bytes = plan.queries().decoding_bytes() + plan.base().decoding_bytes(),
+          .carries_base_columns = !plan.spec().base().columns().empty(),
           .has_keys = !plan.spec().match_on().empty(),
-          .share = lists > 0 ? probes / lists : 1,
-          .probes = probes};
+          .lists = lists,
+          .probes = ExpectedProbes(plan.spec(), lists),
+          .has_index = plan.approx().has_index()};
 }
 
-Fleet ChooseFleet(const Plan& /*plan*/, std::span<const Machine> machines) {
-  std::vector<Machine> by_threads(machines.begin(), machines.end());
-  std::ranges::sort(by_threads, {}, &Machine::threads);
-  Fleet fleet;
-  fleet.set_workers(machines.size());
-  fleet.set_threads(by_threads[machines.size() / 2].threads);
-  fleet.set_memory_bytes(std::ranges::min(machines, {}, &Machine::memory_bytes).memory_bytes);
-  return fleet;
+Fleet ChooseFleet(const Plan& plan, std::span<const Machine> machines) {
+  std::vector<Machine> by_memory(machines.begin(), machines.end());
+  std::ranges::sort(by_memory, std::greater(), &Machine::memory_bytes);
+  Fleet best = FleetOf(by_memory);
+  std::optional<double> best_time;
+  for (std::span<const Machine> kept = by_memory; !kept.empty();) {
+    const Fleet fleet = FleetOf(kept);
+    kept = kept.first(std::ranges::count_if(
+        kept, [&](const Machine& machine) { return machine.memory_bytes > fleet.memory_bytes() / 4 * 5; }));
+    if (kept.empty() && fleet.workers() == machines.size()) break;
+    try {
+      const double time = TimeOn(plan, fleet);
+      if (best_time && time > *best_time * (1 - kWorthLeavingOut)) continue;
+      best_time = time;
+    } catch (const Error&) {
+      // If nothing fits, the refusal speaks of the largest workers.
+      if (best_time) continue;
+    }
+    best = fleet;
+  }
+  return best;
 }
 
 void LayOut(Plan& plan) {
-  // Training and probing size themselves by all the memory that there is.
-  plan.set_worker_bytes(plan.fleet().memory_bytes());
-  if (plan.has_index()) return LayOutIndex(plan);
-  const Prediction prediction = Predict(ShapeOf(plan), plan.fleet(), plan.spec().tuning());
-  *plan.mutable_layout() = prediction.layout;
-  if (!plan.has_approx()) {
-    plan.set_worker_bytes(
-        MemoryThatMatters(ShapeOf(plan), plan.fleet(), plan.spec().tuning(), plan.layout()));
+  if (plan.has_index()) {
+    plan.set_worker_bytes(plan.fleet().memory_bytes());
+    *plan.mutable_layout() = IndexLayout(plan, plan.fleet());
+    return ListIndexSteps(plan);
   }
-  CutTables(plan);
-  SkipStagingIfNeedless(plan, prediction.seconds());
-  const Layout& layout = plan.layout();
-  const uint32_t blocks = FirstBlocks(plan).back();
+  const JobShape shape = ShapeOf(plan);
+  *plan.mutable_layout() = Predict(shape, plan.fleet(), plan.spec().tuning()).layout;
+  plan.set_worker_bytes(MemoryThatMatters(shape, plan.fleet(), plan.spec().tuning(), plan.layout()));
+  ListJoinSteps(plan);
+  plan.set_stripes_name(NameOfStripes(plan));
+}
 
-  AddBaseCheck(plan, blocks);
-  if (blocks == 0) return;
-  if (plan.has_approx() && !plan.approx().has_index()) AddTraining(plan, plan.approx().lists());
-  if (layout.reads_in_place()) {
-    AddSweep(plan, Step::SCORE, blocks, "scoring");
-  } else {
-    AddStep(plan, Step::STAGE_QUERIES, plan.query_ranges_size(), "reading the queries").set_pass(0);
-  }
-  AddStep(plan, Step::CHECK_IDS, layout.id_partitions(), "checking the query ids").set_pass(0);
-  if (plan.has_approx()) {
-    AddSweep(plan, Step::SAMPLE, QuerySample::Blocks(plan), "answering a sample exactly");
-    AddStep(plan, Step::CALIBRATE, 1, "choosing how far to probe").set_pass(0);
-  }
-  if (!layout.reads_in_place()) AddSweep(plan, Step::SCORE, blocks, "scoring");
+Plan UpgradePlan(Plan plan) {
+  plan.clear_steps();
+  LayOut(plan);
+  return plan;
 }
 
 }  // namespace nearjoin

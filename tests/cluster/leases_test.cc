@@ -8,11 +8,13 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-Leases TwoAtATime(std::set<uint32_t> tasks) {
+Leases TwoAtATime(const std::set<uint32_t>& tasks) {
   Step step;
   step.set_tasks_per_worker(2);
   step.set_task_seconds(0.1);
-  return {step, std::move(tasks)};
+  Leases leases(step);
+  for (const uint32_t task : tasks) leases.Open(task);
+  return leases;
 }
 
 TEST(Leases, AWorkerGetsNoMoreThanItsShare) {

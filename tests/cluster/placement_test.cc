@@ -34,24 +34,29 @@ std::vector<uint32_t> StripesOf(const Placement& placement, const Address& worke
   return stripes;
 }
 
-std::vector<int> Copies(Placement& placement) {
+std::vector<int> Copies(const Placement& placement, const std::vector<Address>& workers) {
   std::vector<int> copies;
-  for (const auto& holders : placement.routes().stripes()) copies.push_back(holders.workers_size());
+  Routes routes;
+  routes.mutable_workers()->Assign(workers.begin(), workers.end());
+  placement.FillRoutes(routes);
+  for (const auto& holders : routes.stripes()) copies.push_back(holders.workers_size());
   return copies;
 }
 
-std::vector<Address> AddWorkers(Placement& placement, uint32_t count) {
+std::vector<Address> AddWorkers(Placement& placement, uint32_t count, const std::vector<float>& loads = {}) {
   std::vector<Address> workers;
   while (workers.size() < count)
     placement.Add(workers.emplace_back(std::format("w{}", workers.size())), {}, 0);
+  placement.StartLoading(loads, 0);
   placement.Repair(0);
   return workers;
 }
 
+bool Overworked(const Address& /*holder*/) { return true; }
+
 TEST(Placement, CopiesAreEven) {
   Placement placement(LayoutOf(20, 2, 3), 0, 1);
-  AddWorkers(placement, 40);
-  EXPECT_THAT(Copies(placement), Each(4));
+  EXPECT_THAT(Copies(placement, AddWorkers(placement, 40)), Each(4));
   EXPECT_FALSE(placement.Ready());
   EXPECT_EQ(placement.reloads(), 0);
 }
@@ -93,10 +98,11 @@ TEST(Placement, AFullWorkerNeverDropsTheLastCopyToRelieveAnother) {
   Placement placement(LayoutOf(2, 1, 1), 0, 1);
   placement.Add("a", Holding({0}), 0);
   placement.Add("b", Holding({1}), 0);
-  EXPECT_FALSE(placement.Relieve("a", 1, 100));
+  placement.StartLoading({}, 0);
+  EXPECT_FALSE(placement.Relieve("a", 1, 100, Overworked));
   placement.Add("c", Holding({0}), 0);
-  EXPECT_TRUE(placement.Relieve("a", 1, 100));
-  EXPECT_THAT(Copies(placement), ElementsAre(1, 2));
+  EXPECT_TRUE(placement.Relieve("a", 1, 100, Overworked));
+  EXPECT_THAT(Copies(placement, {"a", "b", "c"}), ElementsAre(1, 2));
 }
 
 TEST(Placement, AnotherWorkerTakesTheCopyForOneThatIsFull) {
@@ -104,7 +110,8 @@ TEST(Placement, AnotherWorkerTakesTheCopyForOneThatIsFull) {
   placement.Add("full", Holding({0, 1}), 0);
   placement.Add("slow", Holding({2}), 0);
   placement.Add("roomy", Holding({3}), 0);
-  EXPECT_TRUE(placement.Relieve("full", 2, 100));
+  placement.StartLoading({}, 0);
+  EXPECT_TRUE(placement.Relieve("full", 2, 100, Overworked));
   EXPECT_THAT(StripesOf(placement, "roomy"), ElementsAre(2, 3));
 }
 

@@ -33,7 +33,7 @@ def test_every_layout_gives_the_brute_force_rows(nearjoin, cluster, tmp_path, me
         on_cluster,
         [*on_cluster, "--copies", 1],
         [*on_cluster, "--stripes", 20, "--copies", 2, "--block-rows", 16],
-        [*on_cluster, "--stripes", 5, "--copies", 2, "--no-peer-loading", "--no-prune"],
+        [*on_cluster, "--stripes", 5, "--copies", 2, "--stripe-by", "lists", "--no-prune"],
     ):
         report = nearjoin.json(*join, *layout)
         assert read_rows(tmp_path / "out") == expected, layout

@@ -119,10 +119,10 @@ class Client:
         words += site.cluster_words if on_cluster else ["--threads", "2", "--memory", WORKER_MEMORY]
         words += ["--block-rows", str(max(site.tables.of(recipe)[0].num_rows // rng.choice([4, 15, 40]), 10))]
         words += rng.choice(
-            [[], ["--stripes", "3"], ["--stripes", "8"], ["--stripes", "20", "--round-growth", "1"]]
+            [[], ["--stripes", "3"], ["--stripes", "8"], ["--stripes", "20"]]
         )
         words += rng.choice(
-            [[], ["--copies", "1"], ["--copies", "2"], ["--copies", "2", "--no-peer-loading"]]
+            [[], ["--copies", "1"], ["--copies", "2"], ["--copies", "2", "--stripe-by", "lists"]]
         )
         site.recorder.add(job)
         site.jobs.append((job, words))

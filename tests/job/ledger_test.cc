@@ -78,7 +78,7 @@ TEST_F(LedgerTest, DamagedProgressCostsOnlyItsOwnReceipts) {
   ledger.SaveProgress("job", "run", 1, progress);
   store.Put("/state/jobs/job/progress/damaged.json", R"({"format_version": 1, "rece)");
   Pool pool;
-  const auto receipts = ledger.ReadProgress(PlanOf("run"), pool);
+  const auto receipts = ledger.ReadProgress(PlanOf("run"), pool).receipts();
   ASSERT_EQ(receipts.size(), 1);
   EXPECT_EQ(receipts[0].task().index(), 7);
 }

@@ -69,8 +69,8 @@ TEST_F(LifecycleTest, AReusedIdIgnoresProgressThatTheEarlierRunSavedLate) {
   Progress progress;
   progress.add_receipts();
   ledger.SaveProgress("job", first.run_id(), 1, progress);
-  EXPECT_THAT(ledger.ReadProgress(first, pool), SizeIs(1));
-  EXPECT_THAT(ledger.ReadProgress(Submit("job"), pool), IsEmpty());
+  EXPECT_THAT(ledger.ReadProgress(first, pool).receipts(), SizeIs(1));
+  EXPECT_THAT(ledger.ReadProgress(Submit("job"), pool).receipts(), IsEmpty());
 }
 
 TEST_F(LifecycleTest, AReusedIdListsOnlyItsOwnSkippedRows) {

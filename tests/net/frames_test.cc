@@ -22,7 +22,7 @@ class Frames : public testing::Test {
       const size_t count = bytes.copy(room.data(), 1 + random() % room.size());
       bytes.remove_prefix(count);
       if (auto frame = reader.Advance(count, max_frame_bytes))
-        received[LaneOf(FrameBytes(*frame))].push_back(std::move(*frame));
+        received[LaneOf(*frame)].push_back(std::move(*frame));
     }
     return true;
   }
@@ -53,7 +53,7 @@ TEST_F(Frames, ArriveWholeAndInTheOrderOfTheirLane) {
   std::array<std::vector<Frame>, 2> sent;
   for (int i = 0; i < 500; ++i) {
     const Frame frame = RandomFrame();
-    sent[LaneOf(FrameBytes(frame))].push_back(frame);
+    sent[LaneOf(frame)].push_back(frame);
     writer.Push(frame);
     for (size_t records = random() % 16; records > 0; --records) Carry();
   }

@@ -32,15 +32,15 @@ void FillBytes(google::protobuf::Message& message, const std::function<std::stri
 
 Message LargeMessage() {
   Message message;
-  message.mutable_peer()->mutable_chunk()->set_rows(std::string(100'000, 'x'));
+  message.mutable_peer()->mutable_answer()->set_rows(std::string(100'000, 'x'));
   return message;
 }
 
 TEST(MessageFrames, ALargeFieldIsNeverCopied) {
   Message message = LargeMessage();
-  const void* const bytes = message.peer().chunk().rows().data();
+  const void* const bytes = message.peer().answer().rows().data();
   const Message back = ToMessage(ToFrame(std::move(message)));
-  EXPECT_EQ(back.peer().chunk().rows().data(), bytes);
+  EXPECT_EQ(back.peer().answer().rows().data(), bytes);
   EXPECT_TRUE(back.SerializeAsString() == LargeMessage().SerializeAsString());
 }
 

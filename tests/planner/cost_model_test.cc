@@ -51,7 +51,7 @@ TEST(CostModel, EveryLayoutFitsItsMemoryAndItsCounters) {
     ASSERT_LT(layout.block_rows() * std::min<uint64_t>(shape.k, shape.base_rows), kMaxOffset);
     ASSERT_LE(DivideUp(shape.base_rows, uint64_t{layout.stripes()} * layout.passes()), kMaxOffset);
     ASSERT_LT(layout.chunk_rows() * shape.dims * shape.value_bytes, kMaxOffset);
-    ASSERT_LT(layout.staging_rows() * shape.dims * shape.value_bytes, kMaxOffset);
+    ASSERT_LT(layout.range_rows() * shape.dims * shape.value_bytes, kMaxOffset);
     ASSERT_LE(prediction.memory_bytes, fleet.memory_bytes());
     ASSERT_GE((fleet.workers() - fleet.workers() / 4) * layout.max_stripes_per_worker(), layout.stripes());
     ASSERT_TRUE(std::isfinite(prediction.seconds()));

@@ -1,14 +1,16 @@
 #include "sim/scale.h"
 
+#include <numeric>
+
 #include "base/arithmetic.h"
 #include "cluster/nodes.h"
 #include "job/ledger.h"
 #include "planner/cost_model.h"
+#include "planner/step_list.h"
 #include "sim/edited_plan.h"
 #include "sim/oracle.h"
 #include "sim/process.h"
 #include "sim/user.h"
-#include "table/snapshot.h"
 
 namespace nearjoin::sim {
 namespace {
@@ -41,7 +43,7 @@ Table ClusteredTable(Dice& dice, const std::string& url, int rows, int file_rows
 Job StandIn(Dice& dice, const Scale& scale, const Layout& real) {
   const uint64_t stripes = uint64_t{real.stripes()} * real.passes();
   const uint64_t chunks = stripes * std::max<uint64_t>(4, scale.base_rows / stripes / real.chunk_rows());
-  const int range_blocks = std::max<int>(1, real.staging_rows() / 2 / real.block_rows());
+  const int range_blocks = std::max<int>(1, real.range_rows() / real.block_rows());
   Job job{.id = "job",
           .queries = ClusteredTable(dice, "/in/queries", DivideUp(scale.queries, real.block_rows()),
                                     range_blocks, false),
@@ -56,7 +58,7 @@ Job StandIn(Dice& dice, const Scale& scale, const Layout& real) {
   tuning.set_copies(real.copies());
   tuning.set_passes(real.passes());
   tuning.set_block_rows(1);
-  tuning.set_staging_rows(range_blocks);
+  tuning.set_stripe_by(Tuning::CHUNKS);
   return job;
 }
 
@@ -64,13 +66,12 @@ void GiveRealCosts(const Layout& real, Plan& plan) {
   const Layout tiny = std::exchange(*plan.mutable_layout(), real);
   plan.mutable_layout()->set_block_rows(tiny.block_rows());
   plan.mutable_layout()->set_id_partitions(tiny.id_partitions());
-  const auto chunks = CutRanges(plan.base(), kChunkRows);
-  plan.mutable_chunks()->Assign(chunks.begin(), chunks.end());
-  for (Step& step : *plan.mutable_steps()) {
-    if (!step.scores_blocks()) continue;
-    step.set_tasks_per_worker(real.blocks_per_worker());
-    step.set_task_seconds(real.tile_seconds() * real.stripes());
-  }
+  plan.mutable_layout()->set_groups_queries(false);
+  plan.mutable_layout()->set_arranging_lists(0);
+  plan.mutable_layout()->set_chunk_rows(kChunkRows);
+  plan.mutable_layout()->set_range_rows(plan.queries().files(0).rows());
+  plan.clear_steps();
+  ListJoinSteps(plan);
 }
 
 RealSizes RealSizesOf(const Scale& scale, const Layout& real, const Job& job) {
@@ -81,11 +82,11 @@ RealSizes RealSizesOf(const Scale& scale, const Layout& real, const Job& job) {
   const double block_bytes = kRowBytes * real.block_rows();
   const double list_bytes = kCandidateBytes * kK * real.block_rows();
   const auto of_payloads = [=](const PeerMessage& message, double bytes) {
-    if (message.has_chunk()) return chunk_bytes;
+    if (message.has_answer()) return chunk_bytes;
     if (message.has_tile()) return block_bytes;
     if (!message.has_result()) return bytes;
-    const auto& offsets = message.result().candidates().offsets();
-    return offsets.empty() ? bytes : list_bytes * *offsets.rbegin() / kK;
+    const auto& counts = message.result().candidates().counts();
+    return list_bytes * std::reduce(counts.begin(), counts.end()) / kK;
   };
   const auto of_object = [=, &job](const std::string& url, double bytes) {
     if (url.starts_with(job.base.url)) return chunk_bytes;
@@ -129,7 +130,9 @@ void Strike(World& world, Blow blow, std::vector<Address> workers) {
 
 Figures RunAtScale(const Scale& scale, Blow blow, double share) {
   const JobShape shape{.queries = scale.queries, .base_rows = scale.base_rows, .dims = kDims, .k = kK};
-  Figures figures{.layout = Predict(shape, FleetOf(scale.workers), scale.tuning).layout};
+  Tuning tuning = scale.tuning;
+  tuning.set_stripe_by(Tuning::CHUNKS);
+  Figures figures{.layout = Predict(shape, FleetOf(scale.workers), tuning).layout};
   const Layout& layout = figures.layout;
 
   World world(scale.seed, nullptr);

@@ -85,9 +85,7 @@ void DrawTuning(Dice& dice, Tuning& tuning) {
   tuning.set_copies(dice.Int(0, 3));
   tuning.set_passes(dice.Pick({0, 0, 0, 2, 3}));
   tuning.set_block_rows(dice.Int(2, 12));
-  tuning.set_staging_rows(dice.Pick({0, 8, 20}));
-  tuning.set_round_growth(dice.Pick({0, 0, 2, 8}));
-  tuning.set_no_peer_loading(dice.Chance(0.1));
+  tuning.set_stripe_by(dice.Pick({Tuning::EITHER, Tuning::CHUNKS, Tuning::LISTS, Tuning::LISTS}));
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ std::string Describe(Message message) {
   google::protobuf::TextFormat::Printer printer;
   printer.SetSingleLineMode(true);
   printer.SetUseShortRepeatedPrimitives(true);
-  printer.SetTruncateStringFieldLongerThan(message.peer().has_chunk() ? 8 : 200);
+  printer.SetTruncateStringFieldLongerThan(message.peer().has_answer() ? 8 : 200);
   std::string text;
   return printer.PrintToString(message, &text) ? text : "?";
 }

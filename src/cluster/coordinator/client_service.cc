@@ -14,7 +14,7 @@ namespace {
 constexpr double kWorkerPollSeconds = 0.05;
 constexpr double kWaitingAnswerSeconds = 1;
 
-Response Answer(const JobStatus& status) {
+Response ResponseWith(const JobStatus& status) {
   Response response;
   *response.mutable_job() = status;
   return response;
@@ -111,7 +111,7 @@ void ClientService::Admit(const std::string& key) {
       [this, key](std::optional<Admission> admission) {
         if (!admission) return AwaitWorkers(key, runtime_.Now() + kWaitingAnswerSeconds);
         const QueuedJob* job = Enqueue(*admission);
-        Settle(key, Answer(job != nullptr ? hooks_.status_of(*job) : *admission->ending));
+        Settle(key, ResponseWith(job != nullptr ? hooks_.status_of(*job) : *admission->ending));
         hooks_.on_queued();
       },
       [this, key](const Error& error) { Settle(key, Refusal(error)); });
@@ -175,7 +175,7 @@ QueuedJob* ClientService::Enqueue(Admission& admission) {
 void ClientService::WithJob(const Caller& caller, const std::string& job_id,
                             const std::function<void(QueuedJob&)>& action) {
   ValidateJobId(job_id);
-  if (const JobStatus* ended = queue_.FindEnded(job_id)) return Send(caller, Answer(*ended));
+  if (const JobStatus* ended = queue_.FindEnded(job_id)) return Send(caller, ResponseWith(*ended));
   if (QueuedJob* job = queue_.Find(job_id)) return action(*job);
   scope_.Try(
       Scope::Lane::kStore, 0,
@@ -187,7 +187,7 @@ void ClientService::WithJob(const Caller& caller, const std::string& job_id,
       },
       [=, this](Admission admission) {
         QueuedJob* job = Enqueue(admission);
-        job != nullptr ? action(*job) : Send(caller, Answer(*admission.ending));
+        job != nullptr ? action(*job) : Send(caller, ResponseWith(*admission.ending));
       },
       [this, caller](const Error& error) { Send(caller, Refusal(error)); });
 }
@@ -197,12 +197,12 @@ void ClientService::Watch(const Caller& caller, const QueuedJob& job, double sec
   watchers_[job.id()][watcher] = caller;
   scope_.After(seconds, [this, caller, watcher, job_id = job.id()] {
     const QueuedJob* job = queue_.Find(job_id);
-    if (job != nullptr && watchers_[job_id].erase(watcher) > 0) Send(caller, Answer(hooks_.status_of(*job)));
+    if (job != nullptr && watchers_[job_id].erase(watcher) > 0) Send(caller, ResponseWith(hooks_.status_of(*job)));
   });
 }
 
 void ClientService::OnEnded(const JobStatus& ending) {
-  for (const Caller& caller : watchers_[ending.job_id()] | std::views::values) Send(caller, Answer(ending));
+  for (const Caller& caller : watchers_[ending.job_id()] | std::views::values) Send(caller, ResponseWith(ending));
   watchers_.erase(ending.job_id());
 }
 

@@ -67,9 +67,10 @@ void Leader::Start(QueuedJob& job, const Saved& saved) {
   if (!saved.sees_output) return SetAside(job, UnseenOutputError(*job.plan));
   job.stuck_since.reset();
   job.store_fault.clear();
-  note_(std::format("job {} {}", running_, saved.receipts.empty() ? "starts" : "goes on"));
-  scheduler_.emplace(runtime_, *job.plan, roster_, saved.receipts,
-                     Scheduler::Hooks{[this](const Address& worker) { SendOrders(worker); }, note_});
+  note_(std::format("job {} {}", running_, saved.progress.receipts().empty() ? "starts" : "goes on"));
+  scheduler_.emplace(runtime_, *job.plan, roster_, saved.progress,
+                     Scheduler::Hooks{[this](const Address& worker) { SendOrders(worker); }, note_,
+                                      [this] { CheckRunning(); }});
   Tick();
 }
 

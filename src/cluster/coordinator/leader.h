@@ -36,7 +36,7 @@ class Leader {
   struct Saved {
     bool sees_output = true;
     std::optional<Outcome> outcome;
-    std::vector<Receipt> receipts;
+    Progress progress;
   };
 
   void RunNext();

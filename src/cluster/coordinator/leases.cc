@@ -1,27 +1,33 @@
 #include "cluster/coordinator/leases.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace nearjoin {
 namespace {
 
-constexpr double kLateFactor = 2;
 constexpr double kLateSeconds = 2;
-// Until a task of the step has finished, there is only the planner's guess, and stripes may be loading.
+// Until a task of the step has finished, there is only the planner's guess.
 constexpr double kGuessFactor = 10;
-constexpr double kGuessSeconds = 10;
+constexpr double kGuessSeconds = 8;
 constexpr double kRecheckSeconds = 0.2;
+// Tasks that are all late have a common cause, and running them twice would only add to it.
+constexpr uint32_t kFinishedPerHedge = 8;
 
 }  // namespace
 
-Leases::Leases(const Step& step, std::set<uint32_t> unfinished)
-    : step_(step), fresh_(std::move(unfinished)) {}
+void Leases::Open(uint32_t task, size_t workers) {
+  Lease& lease = open_[task];
+  lease.wanted = std::max(lease.wanted, workers);
+  if (lease.workers.size() < lease.wanted) fresh_.insert(task);
+}
 
 void Leases::Give(const Address& worker, uint32_t task, double now) {
-  fresh_.erase(task);
-  Lease& lease = leased_[task];
+  Lease& lease = open_.at(task);
   lease.workers.insert(worker);
   lease.latest_at = now;
+  if (lease.workers.size() >= lease.wanted) fresh_.erase(task);
+  leased_.insert(task);
   tasks_of_[worker].insert(task);
 }
 
@@ -43,15 +49,20 @@ std::optional<uint32_t> Leases::FindLate(const Address& worker, double now) {
   const auto in_trouble = [&](const Address& other) { return in_trouble_.contains(other); };
   const bool sound = !in_trouble(worker);
   if (now < nothing_late_until_[sound]) return std::nullopt;
-  double limit = usual_seconds_
-                     ? kLateSeconds + kLateFactor * *usual_seconds_
-                     : kGuessSeconds + kGuessFactor * step_.task_seconds() * step_.tasks_per_worker();
   // A sound worker gets the first chance.
-  if (!sound) limit *= 2;
+  const double limit =
+      (sound ? 1 : 2) * (kLateSeconds + latency_.Late(kGuessSeconds + kGuessFactor * step_.task_seconds() *
+                                                                          step_.tasks_per_worker()));
+  const auto is_hedged = [&](uint32_t task) { return open_.at(task).workers.size() > open_.at(task).wanted; };
+  const bool may_hedge_another =
+      std::cmp_less_equal(std::ranges::count_if(leased_, is_hedged), finished_ / kFinishedPerHedge);
   bool any = false;
-  for (const auto& [task, lease] : leased_) {
+  for (const uint32_t task : leased_) {
+    const Lease& lease = open_.at(task);
     const bool stuck = sound && std::ranges::all_of(lease.workers, in_trouble);
-    if (!stuck && now - lease.latest_at < limit * static_cast<double>(lease.workers.size())) continue;
+    const bool late =
+        now - std::max(lease.latest_at, excused_until_) >= limit * static_cast<double>(lease.workers.size());
+    if (!stuck && !(late && (may_hedge_another || is_hedged(task)))) continue;
     if (!lease.workers.contains(worker)) return task;
     any = true;
   }
@@ -59,9 +70,12 @@ std::optional<uint32_t> Leases::FindLate(const Address& worker, double now) {
   return std::nullopt;
 }
 
-bool Leases::Grant(const Address& worker, double now) {
-  if (tasks_of_[worker].size() >= step_.tasks_per_worker()) return false;
-  const auto task = fresh_.empty() ? FindLate(worker, now) : *fresh_.begin();
+bool Leases::Grant(const Address& worker, double now, const Terms& terms) {
+  const std::set<uint32_t>& own = TasksOf(worker);
+  if (own.size() >= step_.tasks_per_worker()) return false;
+  const auto fresh = std::ranges::find_if(
+      fresh_, [&](uint32_t task) { return !own.contains(task) && terms.may_take(task); });
+  const auto task = fresh != fresh_.end() ? *fresh : terms.may_hedge ? FindLate(worker, now) : std::nullopt;
   if (!task) return false;
   Give(worker, *task, now);
   repeats_ += given_.insert(*task).second ? 0 : 1;
@@ -69,24 +83,30 @@ bool Leases::Grant(const Address& worker, double now) {
 }
 
 std::vector<Address> Leases::Finish(uint32_t task, double now) {
+  const auto lease = open_.extract(task);
   fresh_.erase(task);
-  const auto lease = leased_.extract(task);
-  if (!lease) return {};
-  const double seconds = now - lease.mapped().latest_at;
-  usual_seconds_ = usual_seconds_.value_or(seconds) + (seconds - usual_seconds_.value_or(seconds)) / 8;
+  if (leased_.erase(task) == 0) return {};
+  ++finished_;
+  latency_.Add(now - std::max(lease.mapped().latest_at, excused_until_));
   for (const Address& worker : lease.mapped().workers) tasks_of_[worker].erase(task);
   return {lease.mapped().workers.begin(), lease.mapped().workers.end()};
 }
 
 std::set<uint32_t> Leases::Release(const Address& worker) {
-  std::set<uint32_t> tasks = std::exchange(tasks_of_[worker], {});
+  std::set<uint32_t> tasks = TasksOf(worker);
+  tasks_of_.erase(worker);
   for (const uint32_t task : tasks) {
-    leased_[task].workers.erase(worker);
-    if (!leased_[task].workers.empty()) continue;
-    leased_.erase(task);
-    fresh_.insert(task);
+    open_.at(task).workers.erase(worker);
+    if (open_.at(task).workers.empty()) leased_.erase(task);
+    Open(task);
   }
   return tasks;
+}
+
+const std::set<uint32_t>& Leases::TasksOf(const Address& worker) const {
+  static const std::set<uint32_t> kNone;
+  const auto tasks = tasks_of_.find(worker);
+  return tasks == tasks_of_.end() ? kNone : tasks->second;
 }
 
 }  // namespace nearjoin

@@ -2,39 +2,53 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "cluster/latency.h"
 #include "cluster/runtime.h"
 
 namespace nearjoin {
 
 class Leases {
  public:
-  // `unfinished` are the indexes of the step's tasks that have no receipt.
-  Leases(const Step& step, std::set<uint32_t> unfinished);
+  // What the scheduler allows one worker to be given.
+  struct Terms {
+    std::function<bool(uint32_t)> may_take;
+    bool may_hedge;
+  };
 
+  explicit Leases(Step step) : step_(std::move(step)) {}
+
+  // Makes the task one to be done, by that many workers at once. The first receipt ends it for all.
+  void Open(uint32_t task, size_t workers = 1);
   // Takes over a task that the worker is running already.
   void Adopt(const Address& worker, uint32_t task, double now);
   // Gives the worker one more task, if it has room: a fresh one, or else one that is late elsewhere.
-  bool Grant(const Address& worker, double now);
-  // A worker that cannot reach the store or its peers is not waited for, if another can.
+  bool Grant(const Address& worker, double now,
+             const Terms& terms = {[](uint32_t /*task*/) { return true; }, true});
+  // A worker that cannot reach the store is not waited for, if another can.
   void NoteTrouble(const Address& worker, bool in_trouble);
+  // The tasks are waiting for something that they all need, so none is late so far.
+  void Excuse(double now) { excused_until_ = now; }
   // Returns the workers that had it.
   std::vector<Address> Finish(uint32_t task, double now);
   // Returns the tasks that the worker had.
   std::set<uint32_t> Release(const Address& worker);
 
-  const std::set<uint32_t>& TasksOf(const Address& worker) { return tasks_of_[worker]; }
-  bool done() const { return fresh_.empty() && leased_.empty(); }
+  const std::set<uint32_t>& TasksOf(const Address& worker) const;
+  bool IsOpen(uint32_t task) const { return open_.contains(task); }
+  bool done() const { return open_.empty(); }
   // Leases after a task's first.
   uint32_t repeats() const { return repeats_; }
 
  private:
   struct Lease {
     std::set<Address> workers;
+    size_t wanted = 1;
     double latest_at = 0;
   };
 
@@ -42,11 +56,14 @@ class Leases {
   std::optional<uint32_t> FindLate(const Address& worker, double now);
 
   Step step_;
-  std::set<uint32_t> fresh_;
+  std::map<uint32_t, Lease> open_;
+  std::set<uint32_t> fresh_;   // They have fewer workers than they want.
+  std::set<uint32_t> leased_;  // They have some.
   std::set<uint32_t> given_;
-  std::map<uint32_t, Lease> leased_;
   std::map<Address, std::set<uint32_t>> tasks_of_;
-  std::optional<double> usual_seconds_;
+  Latency latency_;
+  uint32_t finished_ = 0;
+  double excused_until_ = 0;
   std::set<Address> in_trouble_;
   std::array<double, 2> nothing_late_until_{};  // For workers in trouble, and for sound ones.
   uint32_t repeats_ = 0;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "plan/status.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
@@ -31,14 +32,26 @@ Spread SpreadOf(const std::map<Key, uint64_t>& histogram, ToValue value_of) {
 
 }  // namespace
 
-Meter::Meter(const Plan& plan, double queued_seconds, double now)
-    : plan_(plan), queued_seconds_(queued_seconds), started_at_(now) {
-  for (const Step& step : plan.steps()) total_weight_ += step.task_seconds() * step.tasks();
+Meter::Meter(const Plan& plan, const std::optional<Report>& earlier, double age_seconds, double now)
+    : plan_(plan),
+      queued_seconds_(earlier ? earlier->queued_seconds() : age_seconds),
+      // This machine's clock may be behind the one that the earlier leader had.
+      started_at_(earlier ? now + queued_seconds_ - std::max(age_seconds, earlier->seconds()) : now),
+      weights_(plan.steps_size()) {
+  if (!earlier) return;
+  if (earlier->scoring_seconds() > 0) scoring_at_ = started_at_ + earlier->loading_seconds();
+  // The other counters come back with the receipts and the heartbeats.
+  counters_.set_workers_lost(earlier->counters().workers_lost());
+  counters_.set_tasks_redone(earlier->counters().tasks_redone());
+  counters_.set_stripes_reloaded(earlier->counters().stripes_reloaded());
 }
 
-double Meter::WeightOf(const Task& task) const {
-  return plan_.steps(static_cast<int>(task.step())).task_seconds();
+void Meter::Expect(uint32_t step) {
+  weights_[step] = StepAt(plan_, step).task_seconds();
+  total_weight_ += weights_[step] * StepAt(plan_, step).tasks();
 }
+
+double Meter::WeightOf(const Task& task) const { return weights_[task.step()]; }
 
 void Meter::CountResumed(const Receipt& receipt) {
   ++resumed_;
@@ -63,11 +76,6 @@ void Meter::CountHeartbeat(const Heartbeat& heartbeat, double now) {
   figures = {heartbeat.counters(), heartbeat.busy_seconds(), now - heartbeat.idle_for_seconds(), now};
   // Receipts count each pair once, however often it was scored.
   figures.counters.clear_pairs();
-}
-
-void Meter::CountRedone(uint32_t tasks, uint32_t stripes) {
-  counters_.set_tasks_redone(counters_.tasks_redone() + tasks);
-  counters_.set_stripes_reloaded(counters_.stripes_reloaded() + stripes);
 }
 
 void Meter::StartScoring(double now) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "cluster/runtime.h"
 
@@ -11,13 +12,19 @@ namespace nearjoin {
 
 class Meter {
  public:
-  Meter(const Plan& plan, double queued_seconds, double now);
+  // `earlier` is the report that the leader before this one last saved, if there was one.
+  Meter(const Plan& plan, const std::optional<Report>& earlier, double age_seconds, double now);
 
+  // The step's tasks count toward the progress.
+  void Expect(uint32_t step);
   void CountResumed(const Receipt& receipt);
   void CountFinished(const FinishedTask& finished, double now);
   void CountHeartbeat(const Heartbeat& heartbeat, double now);
   void CountLoss() { counters_.set_workers_lost(counters_.workers_lost() + 1); }
-  void CountRedone(uint32_t tasks, uint32_t stripes);
+  void CountReloads(uint32_t stripes) {
+    counters_.set_stripes_reloaded(counters_.stripes_reloaded() + stripes);
+  }
+  uint64_t losses() const { return counters_.workers_lost(); }
   // The first stripes are ready, and so are the queries. Later calls do nothing.
   void StartScoring(double now);
   bool scoring() const { return scoring_at_.has_value(); }
@@ -38,6 +45,7 @@ class Meter {
   double queued_seconds_;
   double started_at_;
   std::optional<double> scoring_at_;
+  std::vector<double> weights_;  // Of a task, by step.
   double total_weight_ = 0;
   double finished_weight_ = 0;
   std::deque<std::pair<double, double>> recent_;  // Times, and the finished weight just before each.

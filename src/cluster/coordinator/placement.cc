@@ -1,6 +1,7 @@
 #include "cluster/coordinator/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <ranges>
 #include <tuple>
@@ -12,6 +13,9 @@ namespace {
 
 constexpr size_t kMaxSources = 8;
 constexpr double kLoadPatienceSeconds = 3;  // Besides three times what a load takes.
+constexpr double kTolerableBurden = 1.15;
+constexpr int kEveningRounds = 40;
+constexpr int kEasingRounds = 6;
 
 }  // namespace
 
@@ -21,6 +25,7 @@ Placement::Placement(const Layout& layout, uint32_t pass, uint64_t seed)
       first_stripe_(pass * layout.stripes()),
       seed_(seed),
       copies_(layout.stripes()),
+      loads_(layout.stripes(), 1),
       load_seconds_(layout.stripe_seconds()) {}
 
 void Placement::Add(const Address& worker, const Heartbeat& heartbeat, double now) {
@@ -33,15 +38,32 @@ void Placement::Add(const Address& worker, const Heartbeat& heartbeat, double no
       copies_[index][worker] = {now, ready};
     }
   }
-  routes_.reset();
+  ++version_;
   needs_repair_ = true;
 }
 
 void Placement::Remove(const Address& worker) {
   for (const uint32_t index : held_[worker]) copies_[index].erase(worker);
   held_.erase(worker);
-  routes_.reset();
+  retiring_.erase(worker);
+  ++version_;
   needs_repair_ = true;
+}
+
+void Placement::Retire(const Address& worker) {
+  if (!held_.contains(worker)) return;
+  std::set<uint32_t> ready = held_[worker];
+  std::erase_if(ready, [&](uint32_t index) { return !copies_[index].at(worker).ready; });
+  Remove(worker);
+  retiring_[worker] = std::move(ready);
+}
+
+void Placement::StartLoading(std::span<const float> loads, double now) {
+  if (loads.size() == loads_.size()) loads_.assign(loads.begin(), loads.end());
+  for (auto& copies : copies_) {
+    for (Copy& copy : copies | std::views::values) copy.assigned_at = now;
+  }
+  is_loading_ = needs_repair_ = true;
 }
 
 void Placement::NoteReady(const Address& worker, uint32_t stripe, double now) {
@@ -59,18 +81,22 @@ void Placement::Assign(const Address& worker, uint32_t index, double now) {
   for (const auto& [holder, other] : copies_[index]) {
     if (other.ready) copy.sources.push_back(holder);
   }
+  for (const auto& [holder, ready] : retiring_) {
+    if (ready.contains(index)) copy.sources.push_back(holder);
+  }
   const uint64_t seed = Hash(worker, seed_);
   std::ranges::sort(copy.sources, {}, [&](const Address& source) { return Hash(source, seed); });
   copy.sources.resize(std::min(copy.sources.size(), kMaxSources));
   copies_[index][worker] = std::move(copy);
   held_[worker].insert(index);
-  routes_.reset();
+  ++version_;
   reloads_ += placed_ ? 1 : 0;
 }
 
 void Placement::Drop(const Address& worker, uint32_t index) {
   copies_[index].erase(worker);
   held_[worker].erase(index);
+  ++version_;
 }
 
 // Takes the poorest stripes, and of those the ones that share the fewest holders with what it has.
@@ -106,14 +132,12 @@ bool Placement::MakeRoom(const Address& worker, size_t spare) {
   return true;
 }
 
-bool Placement::AddCopy(uint32_t index, double now) {
-  // Best is a worker with few stripes, and rich ones, since it will have less time for them.
-  std::vector<std::tuple<size_t, ptrdiff_t, uint64_t, const Address*>> candidates;
+bool Placement::AddCopy(uint32_t index, double now, const std::map<Address, double>& burdens) {
+  // Best is a worker with few stripes, and little to do for them.
+  std::vector<std::tuple<size_t, double, uint64_t, const Address*>> candidates;
   for (const auto& [worker, held] : held_) {
-    if (held.contains(index)) continue;
-    ptrdiff_t wealth = 0;
-    for (const uint32_t other : held) wealth += std::ssize(copies_[other]);
-    candidates.emplace_back(held.size(), -wealth, Hash(worker, seed_ + index), &worker);
+    if (!held.contains(index))
+      candidates.emplace_back(held.size(), burdens.at(worker), Hash(worker, seed_ + index), &worker);
   }
   std::ranges::sort(candidates);
   for (const auto& candidate : candidates) {
@@ -125,36 +149,82 @@ bool Placement::AddCopy(uint32_t index, double now) {
   return false;
 }
 
+// Each stripe's load moves, round by round, toward those of its holders that have less to do.
+std::map<Address, double> Placement::Burdens() const {
+  std::map<Address, double> burdens;
+  std::vector<std::vector<std::pair<double*, double>>> shares(copies_.size());
+  for (const auto& [worker, held] : held_) {
+    double* burden = &(burdens[worker] = 1);
+    for (const uint32_t index : held) shares[index].emplace_back(burden, 1);
+  }
+  const double scale = static_cast<double>(held_.size()) / std::reduce(loads_.begin(), loads_.end());
+  for (int round = 0; round < kEveningRounds; ++round) {
+    for (uint32_t index = 0; index < shares.size(); ++index) {
+      double sum = 0;
+      for (auto& [burden, share] : shares[index]) sum += share = share / (*burden + 1e-9) + 1e-12;
+      for (auto& [burden, share] : shares[index]) share *= scale * loads_[index] / sum;
+    }
+    for (double& burden : burdens | std::views::values) burden = 0;
+    for (const auto& [burden, share] : shares | std::views::join) *burden += share;
+  }
+  return burdens;
+}
+
+// Gives more copies to the heaviest stripe of each worker that has too much to do.
+bool Placement::EaseBurdens(double now) {
+  const std::map<Address, double> burdens = Burdens();
+  std::map<uint32_t, double> excess;
+  for (const auto& [worker, held] : held_) {
+    if (burdens.at(worker) <= kTolerableBurden) continue;
+    const uint32_t heaviest = std::ranges::max(
+        held, {}, [&](uint32_t index) { return loads_[index] / static_cast<double>(copies_[index].size()); });
+    excess[heaviest] += burdens.at(worker) - 1;
+  }
+  bool added = false;
+  for (const auto& [index, workers] : excess) {
+    for (int more = static_cast<int>(std::ceil(workers)); more > 0 && AddCopy(index, now, burdens); --more)
+      added = true;
+  }
+  return added;
+}
+
 void Placement::Repair(double now) {
   if (!std::exchange(needs_repair_, false) || held_.empty() || copies_.empty()) return;
   for (const Address& worker : held_ | std::views::keys) Fill(worker, now);
-
-  // Each holder of a poor stripe can give it all its time, so about two thirds of the mean are enough.
-  const size_t mean = std::min(held_.size(), held_.size() * layout_.stripes_per_worker() / copies_.size());
-  const size_t enough = std::max<size_t>(1, mean <= 3 ? mean : (2 * mean + 2) / 3);
-  for (size_t level = 0; level < enough; ++level) {
-    for (uint32_t index = 0; index < copies_.size(); ++index) {
-      // With no room now, there may be some once other copies are ready.
-      if (copies_[index].size() == level && !AddCopy(index, now) && level == 0) needs_repair_ = true;
-    }
+  if (!is_loading_) return;
+  const std::map<Address, double> burdens = Burdens();
+  for (uint32_t index = 0; index < copies_.size(); ++index) {
+    // With no room now, there may be some once other copies are ready.
+    if (copies_[index].empty() && !AddCopy(index, now, burdens)) needs_repair_ = true;
   }
+  for (int round = 0; round < kEasingRounds && !needs_repair_ && EaseBurdens(now);) ++round;
   placed_ = true;
 }
 
-bool Placement::Relieve(const Address& worker, uint32_t stripe, double now) {
+bool Placement::Relieve(const Address& worker, uint32_t stripe, double now,
+                        const std::function<bool(const Address&)>& overworked) {
   const uint32_t index = stripe - first_stripe_;
-  if (index >= copies_.size() || copies_[index].contains(worker)) return false;
+  if (!is_loading_ || index >= copies_.size() || copies_[index].contains(worker)) return false;
   const double patience = kLoadPatienceSeconds + 3 * load_seconds_;
-  const bool too_soon = std::ranges::any_of(copies_[index] | std::views::values, [&](const Copy& copy) {
-    return now - copy.assigned_at < (copy.ready ? patience / 3 : patience);
-  });
-  if (too_soon) return false;
-  if (!MakeRoom(worker, 1)) return AddCopy(index, now);
+  for (const auto& [holder, copy] : copies_[index]) {
+    if (now - copy.assigned_at < (copy.ready ? patience / 3 : patience) ||
+        (copy.ready && !overworked(holder)))
+      return false;
+  }
+  // While most copies are loading, it is the store or the network that is slow.
+  ptrdiff_t lead = 0;
+  for (const Copy& copy : copies_ | std::views::join | std::views::values) lead += copy.ready ? 1 : -1;
+  if (lead + std::ssize(copies_[index]) < 0) return false;
+  if (!MakeRoom(worker, 1)) return AddCopy(index, now, Burdens());
   Assign(worker, index, now);
   return true;
 }
 
 void Placement::FillOrders(const Address& worker, Orders& orders) const {
+  if (const auto retiring = retiring_.find(worker); retiring != retiring_.end()) {
+    for (const uint32_t index : retiring->second) orders.add_holdings()->set_stripe(first_stripe_ + index);
+    return;
+  }
   for (const uint32_t index : held_.at(worker)) {
     Holding& holding = *orders.add_holdings();
     holding.set_stripe(first_stripe_ + index);
@@ -162,18 +232,14 @@ void Placement::FillOrders(const Address& worker, Orders& orders) const {
   }
 }
 
-const Routes& Placement::routes() {
-  if (routes_) return *routes_;
-  Routes& routes = routes_.emplace();
+void Placement::FillRoutes(Routes& routes) const {
   routes.set_first_stripe(first_stripe_);
   for (size_t index = 0; index < copies_.size(); ++index) routes.add_stripes();
-  for (const auto& [worker, held] : held_) {
-    for (const uint32_t index : held)
-      routes.mutable_stripes(static_cast<int>(index))->add_workers(routes.workers_size());
-    routes.add_workers(worker);
+  for (int number = 0; number < routes.workers_size(); ++number) {
+    const Address& worker = routes.workers(number);
+    for (const uint32_t index : (retiring_.contains(worker) ? retiring_ : held_).at(worker))
+      routes.mutable_stripes(static_cast<int>(index))->add_workers(number);
   }
-  routes.set_version(Hash(routes.SerializeAsString()));
-  return routes;
 }
 
 bool Placement::Ready() const {

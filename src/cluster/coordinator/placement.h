@@ -1,9 +1,11 @@
 // Which workers hold which stripes of one pass.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "cluster/runtime.h"
@@ -14,21 +16,31 @@ class Placement {
  public:
   Placement(const Layout& layout, uint32_t pass, uint64_t seed);
 
-  // Adds a worker with what it says it holds, as after a takeover or a healed partition.
+  // Adds a worker with what it says it holds, as after an earlier job, a takeover or a healed partition.
   void Add(const Address& worker, const Heartbeat& heartbeat, double now);
   void Remove(const Address& worker);
+  // The worker goes on serving its ready stripes, but others get copies as if it were gone.
+  void Retire(const Address& worker);
   void NoteReady(const Address& worker, uint32_t stripe, double now);
+  // What the stripes load from is there. `loads` are their predicted shares of the work; none means equal.
+  void StartLoading(std::span<const float> loads, double now);
 
-  // Gives new workers their stripes, and poor stripes more copies.
+  // Gives new workers their stripes, and more copies to stripes that have too few for their load.
   void Repair(double now);
-  // Adds a copy of the stripe that an idle worker waits for, best on that worker, unless one is on its way.
-  bool Relieve(const Address& worker, uint32_t stripe, double now);
+  // Adds a copy of the stripe that an idle worker waits for, best on that worker, but only if its holders
+  // are the cause: each is `overworked`, or they take far longer to load it than others have.
+  bool Relieve(const Address& worker, uint32_t stripe, double now,
+               const std::function<bool(const Address&)>& overworked);
 
   void FillOrders(const Address& worker, Orders& orders) const;
-  const Routes& routes();
+  // Adds the holders to routes that list the workers.
+  void FillRoutes(Routes& routes) const;
+  // Changes whenever the routes do.
+  uint64_t version() const { return version_; }
 
   uint32_t pass() const { return pass_; }
-  // Every stripe has a copy that is ready.
+  bool is_loading() const { return is_loading_; }
+  // Every stripe has a copy that is ready, on a worker that stays.
   bool Ready() const;
   // Copies made after the first placement.
   uint32_t reloads() const { return reloads_; }
@@ -43,18 +55,24 @@ class Placement {
   void Assign(const Address& worker, uint32_t index, double now);
   void Drop(const Address& worker, uint32_t index);
   void Fill(const Address& worker, double now);
-  bool AddCopy(uint32_t index, double now);
+  bool AddCopy(uint32_t index, double now, const std::map<Address, double>& burdens);
   // Makes room for one more stripe, if need be by dropping one with at least `spare` other copies ready.
   bool MakeRoom(const Address& worker, size_t spare);
+  // Each worker's share of the work, as a multiple of the mean, once claims have evened it out.
+  std::map<Address, double> Burdens() const;
+  bool EaseBurdens(double now);
 
   Layout layout_;
   uint32_t pass_;
   uint32_t first_stripe_;
   uint64_t seed_;
   std::vector<std::map<Address, Copy>> copies_;  // By index within the pass.
+  std::vector<double> loads_;
   std::map<Address, std::set<uint32_t>> held_;
-  std::optional<Routes> routes_;  // Empty after any change.
+  std::map<Address, std::set<uint32_t>> retiring_;
+  uint64_t version_ = 0;
   bool needs_repair_ = true;
+  bool is_loading_ = false;
   bool placed_ = false;
   uint32_t reloads_ = 0;
   double load_seconds_;  // Of recent copies.

@@ -2,45 +2,59 @@
 
 #include <format>
 #include <ranges>
+#include <utility>
 
 #include "base/arithmetic.h"
 #include "job/commit.h"
-#include "job/ledger.h"
 #include "plan/status.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
 
-constexpr size_t kMaxVictims = 10;
 constexpr double kTroubleShownSeconds = 3;
-// Progress is saved this often: a share of the job's age, within limits.
-constexpr double kSaveShare = 0.01;
-constexpr double kMinSaveSeconds = 0.5;
-constexpr double kMaxSaveSeconds = 4;
+constexpr double kLastingTroubleSeconds = 2;
+// A worker sits out when its parts have been missing twice, or many working files have been missing for it.
+constexpr uint32_t kStrikesOut = 16;
+constexpr uint32_t kStrikesForMissingParts = kStrikesOut / 2;
 
 double AgeOf(const Plan& plan, Runtime& runtime) {
   return std::max(0.0, static_cast<double>(runtime.WallMicros() - plan.submitted_us()) / 1e6);
 }
 
+std::map<TaskId, Receipt> ReceiptsIn(const Progress& progress) {
+  std::map<TaskId, Receipt> receipts;
+  for (const Receipt& receipt : progress.receipts())
+    receipts.try_emplace(TaskId::Of(receipt.task()), receipt);
+  return receipts;
+}
+
 }  // namespace
 
-Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster,
-                     const std::vector<Receipt>& resumed, Hooks hooks)
+Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, const Progress& resumed,
+                     Hooks hooks)
     : runtime_(runtime),
       plan_(plan),
       roster_(roster),
       hooks_(std::move(hooks)),
-      meter_(plan, AgeOf(plan, runtime), runtime.Now()),
+      earlier_report_(resumed.report()),
+      meter_(plan, resumed.has_report() ? std::optional(resumed.report()) : std::nullopt,
+             AgeOf(plan, runtime), runtime.Now()),
+      crew_(plan, roster, runtime.Now(), hooks_.note),
+      board_(plan, IsWarm(), ReceiptsIn(resumed)),
+      budget_(plan.layout(), runtime.Now()),
+      suspects_(plan),
+      routes_(plan),
+      saver_(runtime, plan),
       scope_(runtime) {
-  for (const Receipt& receipt : resumed) {
-    if (receipts_.try_emplace(TaskId::Of(receipt.task()), receipt).second) meter_.CountResumed(receipt);
+  for (uint32_t step = 0; std::cmp_less(step, plan.steps_size()); ++step) {
+    if (board_.IsNeeded(step)) meter_.Expect(step);
   }
-  for (const auto& [worker, member] : roster.members()) {
-    if (!member.alive || !Fits(worker)) continue;
-    workers_.insert(worker);
-    for (const FinishedTask& finished : HeartbeatOf(worker).finished()) Collect(finished);
-  }
-  EnterStep();
+  for (const Receipt& receipt : board_.receipts() | std::views::values) meter_.CountResumed(receipt);
+  ReviewCrew();
+  // Some may have been lost while there was no leader to count them.
+  while (resumed.has_report() && meter_.losses() + roster.alive() < plan.fleet().workers())
+    meter_.CountLoss();
 }
 
 const Heartbeat& Scheduler::HeartbeatOf(const Address& worker) const {
@@ -48,170 +62,308 @@ const Heartbeat& Scheduler::HeartbeatOf(const Address& worker) const {
   return latest.run_id() == plan_.run_id() ? latest : Heartbeat::default_instance();
 }
 
-// Like machines differ by a little.
-bool Scheduler::Fits(const Address& worker) const {
-  return roster_.members().at(worker).latest.memory_bytes() >= plan_.worker_bytes() / 100 * 99;
+bool Scheduler::IsWarm() const {
+  std::set<uint32_t> held;
+  for (const Roster::Member& member : roster_.members() | std::views::values) {
+    if (member.alive && member.latest.stripes_name() == plan_.stripes_name())
+      held.insert(member.latest.ready_stripes().begin(), member.latest.ready_stripes().end());
+  }
+  return !held.empty() && held.size() == uint64_t{plan_.layout().stripes()} * plan_.layout().passes();
 }
 
-// Moves on to the first step that has a task with no receipt.
-void Scheduler::EnterStep() {
-  if (leases_) meter_.CountRedone(leases_->repeats(), 0);
-  leases_.reset();
-  for (; std::cmp_less(step_, plan_.steps_size()); ++step_) {
-    std::set<uint32_t> unfinished;
-    for (uint32_t index = 0; index < step().tasks(); ++index) {
-      if (!receipts_.contains({step_, index})) unfinished.insert(unfinished.end(), index);
-    }
-    if (unfinished.empty()) continue;
-    leases_.emplace(step(), std::move(unfinished));
-    break;
+void Scheduler::ReviewCrew() {
+  const double now = runtime_.Now();
+  crew_is_stale_ = false;
+  const auto [joined, left] = crew_.Review(now, budget_.HasAnsweredLately(now) && !budget_.IsBusy(now));
+  for (const Address& worker : left) Discharge(worker);
+  for (const Address& worker : joined) Enlist(worker);
+  for (const Address& worker : left) {
+    if (roster_.members().contains(worker)) changed_.insert(worker);
   }
-  if (!leases_) {
-    const auto receipts = receipts_ | std::views::values;
-    try {
-      proposal_ = Success(plan_, std::vector(receipts.begin(), receipts.end()), Status());
-    } catch (const Error& error) {
-      Fail(ToFailure(error));
-    }
-    return;
-  }
-
-  const bool same_stripes = placement_ && step().has_pass() && placement_->pass() == step().pass();
-  if (!same_stripes) {
-    if (placement_) meter_.CountRedone(0, placement_->reloads());
-    placement_.reset();
-    if (step().has_pass()) placement_.emplace(plan_.layout(), step().pass(), runtime_.Random());
-  }
-  for (const Address& worker : workers_) {
-    if (placement_ && !same_stripes) placement_->Add(worker, HeartbeatOf(worker), runtime_.Now());
-    Adopt(worker);
-  }
+  if (const auto verdict = crew_.Verdict()) Fail(*verdict);
 }
 
-void Scheduler::Adopt(const Address& worker) {
-  for (const Task& task : HeartbeatOf(worker).running()) {
-    if (task.step() == step_) leases_->Adopt(worker, task.index(), runtime_.Now());
-  }
+void Scheduler::Enlist(const Address& worker) {
+  const Heartbeat& heartbeat = HeartbeatOf(worker);
+  budget_.Add(worker, heartbeat.store());
+  if (placement_) AddToPlacement(worker);
+  board_.NoteProducts(worker, heartbeat.products());
+  for (const FinishedTask& finished : heartbeat.finished()) Collect(worker, finished);
+  for (const Task& task : heartbeat.running())
+    board_.LeasesOf(task.step()).Adopt(worker, task.index(), runtime_.Now());
+  routes_.Hurry();
   changed_.insert(worker);
 }
 
+std::vector<TaskId> Scheduler::Discharge(const Address& worker) {
+  budget_.Remove(worker);
+  if (placement_) placement_->Remove(worker);
+  routes_.Hurry();
+  saver_.NoteReportChanged();
+  changed_.erase(worker);
+  return board_.Remove(worker);
+}
+
 void Scheduler::OnJoined(const Address& worker) {
-  if (proposal_ || !Fits(worker) || !workers_.insert(worker).second) return;
-  if (placement_) placement_->Add(worker, HeartbeatOf(worker), runtime_.Now());
-  Adopt(worker);
-  // It was only paused or cut off, so no task killed it.
-  for (auto& [task, victims] : victims_)
-    victims.incarnations.erase(roster_.members().at(worker).latest.incarnation());
+  suspects_.NoteAlive(roster_.members().at(worker).latest.incarnation());
+  crew_is_stale_ = true;
 }
 
 void Scheduler::OnLost(const Address& worker, uint64_t incarnation) {
-  if (proposal_ || workers_.erase(worker) == 0) return;
-  changed_.erase(worker);
+  if (proposal_ || !crew_.NoteLost(worker)) return;
   meter_.CountLoss();
-  if (placement_) placement_->Remove(worker);
-  for (const uint32_t index : leases_->Release(worker)) {
-    auto& [victims, next_counts_at] = victims_[{step_, index}];
-    // When many vanish at once, a task passes through several that are not yet known to be gone.
-    if (runtime_.Now() < next_counts_at) continue;
-    next_counts_at = runtime_.Now() + roster_.SilenceLimit() / 2;
-    victims.insert(incarnation);
-    if (victims.size() < kMaxVictims || proposal_) continue;
-    Fail(ToFailure(Error(ErrorKind::kUnavailable,
-                         std::format("{} workers died while {}, each with task {} of step {}", victims.size(),
-                                     step().activity(), index, step_),
-                         "see their logs; if they ran out of memory, lower their --memory")));
+  crew_is_stale_ = true;
+  for (const TaskId task : Discharge(worker)) {
+    if (const auto error =
+            suspects_.NoteDeath(task, worker, incarnation, runtime_.Now(), roster_.SilenceLimit() / 2))
+      Fail(ToFailure(*error));
   }
-}
-
-void Scheduler::Collect(const FinishedTask& finished) {
-  const TaskId task = TaskId::Of(finished.receipt().task());
-  if (!receipts_.try_emplace(task, finished.receipt()).second) return;
-  meter_.CountFinished(finished, runtime_.Now());
-  victims_.erase(task);
-  *unsaved_.add_receipts() = finished.receipt();
-  if (!leases_ || task.step != step_) return;
-  for (const Address& worker : leases_->Finish(task.index, runtime_.Now())) changed_.insert(worker);
 }
 
 void Scheduler::OnHeartbeat(const Address& worker) {
-  if (proposal_ || !workers_.contains(worker)) return;
+  if (proposal_) return;
+  if (crew_.members().contains(worker)) {
+    Hear(worker);
+  } else if (crew_is_stale_) {
+    // Until the review says that it has no part in the job, it keeps what it has.
+    return;
+  }
+  changed_.insert(worker);
+  Dispatch();
+}
+
+void Scheduler::Hear(const Address& worker) {
   const double now = runtime_.Now();
   const Heartbeat& heartbeat = HeartbeatOf(worker);
-  if (heartbeat.has_failure()) return Fail(heartbeat.failure());
+  if (heartbeat.has_failure()) return HearFailure(worker, heartbeat);
   if (!heartbeat.run_id().empty()) meter_.CountHeartbeat(heartbeat, now);
-  leases_->NoteTrouble(worker, heartbeat.cut_off() || !heartbeat.trouble().empty());
-  if (heartbeat.cut_off() && cut_off_.insert(worker).second) {
-    hooks_.note(std::format("{} cannot reach the other workers: check the network between them", worker));
-  }
+  budget_.NoteUse(worker, heartbeat.store(), now);
+  for (const uint32_t step : board_.active())
+    board_.LeasesOf(step).NoteTrouble(worker, heartbeat.trouble_seconds() > kLastingTroubleSeconds);
   if (!heartbeat.trouble().empty()) {
     if (now - trouble_at_ > kTroubleShownSeconds)
       hooks_.note(std::format("{}: {}", worker, heartbeat.trouble()));
     trouble_ = heartbeat.trouble();
     trouble_at_ = now;
   }
-  if (placement_) {
-    for (const uint32_t stripe : heartbeat.ready_stripes()) placement_->NoteReady(worker, stripe, now);
-    if (heartbeat.has_awaited_stripe() && placement_->Relieve(worker, heartbeat.awaited_stripe(), now)) {
-      hooks_.note(
-          std::format("{} waits for stripe {}, which gets another copy", worker, heartbeat.awaited_stripe()));
-    }
-    if (!meter_.scoring() && step().scores_blocks() && placement_->Ready()) meter_.StartScoring(now);
+
+  board_.NoteProducts(worker, heartbeat.products());
+  for (const FinishedTask& finished : heartbeat.finished()) Collect(worker, finished);
+  for (const Want& want : heartbeat.wants()) {
+    if (!board_.NoteWant(want, now)) continue;
+    hooks_.note(
+        std::format("a working file of step {} is missing or damaged, and is made again", want.step()));
+    Strike(worker, 1,
+           Error(ErrorKind::kInput,
+                 std::format("the working files under {} are missing or damaged again and again",
+                             plan_.state_url())));
   }
-  for (const FinishedTask& finished : heartbeat.finished()) Collect(finished);
-  if (leases_->done()) EnterStep();
-  changed_.insert(worker);
-  Dispatch();
+
+  const bool is_draining = roster_.members().at(worker).latest.draining();
+  if (placement_ && is_draining) placement_->Retire(worker);
+  if (is_draining && board_.TasksOf(worker).empty() &&
+      (!placement_ || placement_->Ready() || crew_.members().size() == 1)) {
+    crew_.Dismiss(worker);
+    ReviewCrew();
+  }
+  if (!placement_ || is_draining || heartbeat.stripes_name() != plan_.stripes_name()) return;
+  for (const uint32_t stripe : heartbeat.ready_stripes()) placement_->NoteReady(worker, stripe, now);
+  const auto overworked = [&](const Address& holder) {
+    return !HeartbeatOf(holder).underused() || !HeartbeatOf(holder).trouble().empty();
+  };
+  if (heartbeat.has_awaited_stripe() && !budget_.IsBusy(now) &&
+      placement_->Relieve(worker, heartbeat.awaited_stripe(), now, overworked)) {
+    hooks_.note(
+        std::format("{} waits for stripe {}, which gets another copy", worker, heartbeat.awaited_stripe()));
+  }
+}
+
+void Scheduler::HearFailure(const Address& worker, const Heartbeat& heartbeat) {
+  crew_.NoteFailure(worker, heartbeat.failure());
+  if (heartbeat.has_failed_task()) {
+    const TaskId task = TaskId::Of(heartbeat.failed_task());
+    board_.Reopen(task, suspects_.NoteFailure(task));
+  }
+  ReviewCrew();
+}
+
+void Scheduler::Strike(const Address& worker, uint32_t weight, const Error& error) {
+  if ((strikes_[worker] += weight) < kStrikesOut) return;
+  strikes_.erase(worker);
+  crew_.NoteFailure(worker, ToFailure(error));
+  crew_is_stale_ = true;
+}
+
+void Scheduler::Collect(const Address& worker, const FinishedTask& finished) {
+  const TaskId task = TaskId::Of(finished.receipt().task());
+  if (!board_.receipts().contains(task)) {
+    meter_.CountFinished(finished, runtime_.Now());
+    saver_.Add(finished.receipt());
+    if (!finished.receipt().parts().empty()) writers_[task] = worker;
+  }
+  suspects_.Clear(task);
+  for (const Address& other : board_.Finish(worker, finished.receipt(), runtime_.Now()))
+    changed_.insert(other);
 }
 
 void Scheduler::Tick() {
   if (proposal_) return;
   const double now = runtime_.Now();
-  for (const Address& worker : workers_) {
-    if (leases_->Grant(worker, now)) changed_.insert(worker);
+  ReviewCrew();
+  budget_.Adjust(now);
+  Place();
+  for (const uint32_t number : board_.active()) {
+    const Step& step = StepAt(plan_, number);
+    const bool awaits_stripes = step.has_pass() && !placement_->Ready();
+    if (awaits_stripes ||
+        !std::ranges::all_of(step.after(), [&](uint32_t earlier) { return board_.LeasesOf(earlier).done(); }))
+      board_.LeasesOf(number).Excuse(now);
+  }
+  for (const Address& worker : crew_.members()) {
+    if (Grant(worker)) changed_.insert(worker);
   }
   Dispatch();
-  SaveProgress();
+  saver_.Tick([this] { return Status().report(); });
 }
 
-// Tasks go round one at a time, so that a short step still spreads over all workers.
+void Scheduler::AddToPlacement(const Address& worker) {
+  const Heartbeat& latest = roster_.members().at(worker).latest;
+  placement_->Add(worker,
+                  latest.stripes_name() == plan_.stripes_name() ? latest : Heartbeat::default_instance(),
+                  runtime_.Now());
+}
+
+void Scheduler::Place() {
+  const double now = runtime_.Now();
+  if (!board_.pass()) return;
+  if (!placement_ || placement_->pass() != board_.pass()) {
+    if (placement_) meter_.CountReloads(placement_->reloads());
+    placement_.emplace(plan_.layout(), *board_.pass(), runtime_.Random());
+    for (const Address& worker : crew_.members()) AddToPlacement(worker);
+    routes_.Hurry();
+  }
+  const std::optional<uint32_t> finding = FindingForStripes(plan_);
+  if (!placement_->is_loading() && (!finding || board_.IsFinished(*finding))) {
+    placement_->StartLoading(
+        finding ? board_.receipts().at({*finding, 0}).stripe_loads() : std::span<const float>(), now);
+  }
+  placement_->Repair(now);
+  const auto is_blocks = [&](uint32_t step) { return StepAt(plan_, step).has_pass(); };
+  if (!meter_.scoring() && std::ranges::any_of(board_.active(), is_blocks) && placement_->Ready())
+    meter_.StartScoring(now);
+}
+
+uint32_t Scheduler::ReadsOf(const Address& worker) const {
+  return std::ranges::count_if(board_.TasksOf(worker),
+                               [&](TaskId task) { return StepAt(plan_, task.step).reads_input(); });
+}
+
+bool Scheduler::Grant(const Address& worker) {
+  if (!crew_.members().contains(worker)) return false;
+  const double now = runtime_.Now();
+  const uint32_t reads = ReadsOf(worker);
+  // The slot of a read that has just finished may go straight to the worker's next one.
+  const uint32_t demand = std::max(reads, HeartbeatOf(worker).store().slots_wanted());
+  budget_.SetDemand(worker, demand);
+  if (roster_.members().at(worker).latest.draining()) return false;
+  for (const uint32_t number : board_.active()) {
+    const Step& step = StepAt(plan_, number);
+    if ((step.reads_input() && !budget_.CanHave(worker, reads + 1)) ||
+        !board_.HasRoomForProduct(worker, number))
+      continue;
+    const auto may_take = [&](uint32_t index) {
+      const auto first_death_at = suspects_.FirstDeathAt({number, index});
+      const auto is_veteran = [&](const Address& member) { return crew_.UpSince(member) < *first_death_at; };
+      return !first_death_at || is_veteran(worker) || std::ranges::none_of(crew_.members(), is_veteran);
+    };
+    if (!board_.LeasesOf(number).Grant(worker, now, {may_take, !budget_.IsBusy(now)})) continue;
+    if (step.reads_input()) budget_.SetDemand(worker, std::max(demand, reads + 1));
+    return true;
+  }
+  return false;
+}
+
 void Scheduler::Dispatch() {
   if (proposal_) return;
-  const double now = runtime_.Now();
-  if (placement_) placement_->Repair(now);
-  for (bool granted = true; granted;) {
-    granted = false;
-    for (const Address& worker : changed_) granted = leases_->Grant(worker, now) || granted;
+  if (board_.done()) CheckParts();
+  Place();
+  // When a step finishes, everyone may have new tasks, routes or findings.
+  uint64_t finished_steps = 0;
+  for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step)
+    finished_steps += board_.IsFinished(step) ? 1 : 0;
+  const bool has_moved_on = std::exchange(announced_steps_, finished_steps) != finished_steps;
+  if (has_moved_on) routes_.Hurry();
+  if (routes_.Update(crew_.members(), board_, placement_, runtime_.Now()) || has_moved_on)
+    changed_.insert(crew_.members().begin(), crew_.members().end());
+
+  // Tasks go round one at a time, so that a short step still spreads over all workers.
+  for (std::vector<Address> hungry(changed_.begin(), changed_.end()); !hungry.empty();) {
+    std::erase_if(hungry, [&](const Address& worker) { return !Grant(worker); });
   }
+  for (Address& worker : budget_.HandOut()) changed_.insert(std::move(worker));
   for (const Address& worker : std::exchange(changed_, {})) hooks_.send_orders(worker);
 }
 
-void Scheduler::SaveProgress() {
-  if (saving_ || unsaved_.receipts().empty()) return;
-  saving_ = true;
-  const double pause = std::clamp(kSaveShare * AgeOf(plan_, runtime_), kMinSaveSeconds, kMaxSaveSeconds);
-  // Progress that is never saved only costs the time to redo it.
+void Scheduler::CheckParts() {
+  if (std::exchange(checking_parts_, true)) return;
+  const auto in_order = board_.receipts() | std::views::values;
+  const auto receipts = std::make_shared<const std::vector<Receipt>>(in_order.begin(), in_order.end());
   scope_.Persist(
       0,
-      [ledger = Ledger(runtime_.store(), plan_.state_url()), job_id = plan_.job_id(), run_id = plan_.run_id(),
-       name = runtime_.Random(), progress = std::exchange(unsaved_, {})] {
-        ledger.SaveProgress(job_id, run_id, name, progress);
-        return true;
+      [&store = runtime_.store(), plan = std::make_shared<const Plan>(plan_), receipts] {
+        return TasksWithMissingParts(store, *plan, *receipts);
       },
-      [this, pause](bool) { scope_.After(pause, [this] { saving_ = false; }); },
-      [](const Error& /*error*/) {});
+      [this, receipts](const std::vector<Task>& missing) {
+        if (missing.empty()) return Propose(*receipts);
+        hooks_.note(
+            std::format("the parts of {} tasks are not in the store, and are written again", missing.size()));
+        std::set<Address> writers;
+        for (const Task& task : missing) {
+          board_.Revoke(TaskId::Of(task));
+          if (const auto writer = writers_.extract(TaskId::Of(task))) writers.insert(writer.mapped());
+        }
+        for (const Address& writer : writers) {
+          Strike(writer, kStrikesForMissingParts,
+                 Error(ErrorKind::kInput,
+                       std::format("the parts that a worker writes do not appear in {}", plan_.spec().out()),
+                       "every node must see the same files under --out"));
+        }
+        checking_parts_ = false;
+      },
+      [this](const Error& error) {
+        if (error.kind() != ErrorKind::kUnavailable) return Fail(ToFailure(error));
+        trouble_ = ToFailure(error).message();
+        trouble_at_ = runtime_.Now();
+      });
 }
 
-void Scheduler::Fail(const Failure& failure) { proposal_ = Failed(Status(), failure); }
+void Scheduler::Propose(std::span<const Receipt> receipts) {
+  try {
+    if (!proposal_) proposal_ = Success(plan_, receipts, Status());
+  } catch (const Error& error) {
+    Fail(ToFailure(error));
+  }
+  hooks_.on_proposal();
+}
+
+void Scheduler::Fail(const Failure& failure) {
+  if (!proposal_) proposal_ = Failed(Status(), failure);
+}
 
 void Scheduler::FillOrders(const Address& worker, Orders& orders) {
+  if (!crew_.members().contains(worker)) return;
   orders.set_run_id(plan_.run_id());
   orders.set_job_id(plan_.job_id());
   orders.set_state_url(plan_.state_url());
-  for (const uint32_t index : leases_->TasksOf(worker)) *orders.add_tasks() = TaskId{step_, index}.ToProto();
-  if (!placement_) return;
-  placement_->FillOrders(worker, orders);
-  const Routes& routes = placement_->routes();
-  if (HeartbeatOf(worker).routes_version() != routes.version()) *orders.mutable_routes() = routes;
+  for (const TaskId task : board_.TasksOf(worker)) *orders.add_tasks() = task.ToProto();
+  for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
+    if (StepAt(plan_, step).keeping() == Step::FINDING && board_.IsFinished(step)) orders.add_findings(step);
+  }
+  orders.set_store_slots(budget_.SlotsOf(worker));
+  orders.set_store_is_busy(budget_.IsBusy(runtime_.Now()));
+  if (placement_) placement_->FillOrders(worker, orders);
+  if (HeartbeatOf(worker).routes_version() != routes_.routes().version())
+    *orders.mutable_routes() = routes_.routes();
 }
 
 JobStatus Scheduler::Status() const {
@@ -219,17 +371,20 @@ JobStatus Scheduler::Status() const {
   JobStatus status = StatusOf(plan_);
   status.set_state(JobStatus::RUNNING);
   meter_.Describe(status, now);
-  Counters& counters = *status.mutable_report()->mutable_counters();
+  Report& report = *status.mutable_report();
+  *report.mutable_sat_out() = earlier_report_.sat_out();
+  crew_.Describe(report);
+  Counters& counters = *report.mutable_counters();
   if (placement_) counters.set_stripes_reloaded(counters.stripes_reloaded() + placement_->reloads());
-  if (!leases_) return status;
-  counters.set_tasks_redone(counters.tasks_redone() + leases_->repeats());
+  counters.set_tasks_redone(counters.tasks_redone() + board_.repeats());
   if (!trouble_.empty() && now - trouble_at_ < kTroubleShownSeconds) {
     SetWaitingForStore(status, trouble_);
-  } else if (workers_.empty()) {
+  } else if (crew_.members().empty()) {
     status.set_activity(std::format("waiting for workers with {} MiB", plan_.worker_bytes() / kMiB));
-  } else {
-    status.set_activity(step().scores_blocks() && !placement_->Ready() ? "loading the base"
-                                                                       : step().activity());
+  } else if (!board_.active().empty()) {
+    const Step& step = StepAt(plan_, board_.active().front());
+    status.set_activity(step.has_pass() && !(placement_ && placement_->Ready()) ? "loading the base"
+                                                                                : step.activity());
   }
   return status;
 }

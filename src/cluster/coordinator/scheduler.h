@@ -7,12 +7,14 @@
 #include <map>
 #include <optional>
 
-#include "cluster/coordinator/leases.h"
+#include "cluster/coordinator/crew.h"
 #include "cluster/coordinator/meter.h"
 #include "cluster/coordinator/placement.h"
-#include "cluster/coordinator/roster.h"
-#include "cluster/scope.h"
-#include "cluster/task_id.h"
+#include "cluster/coordinator/progress_saver.h"
+#include "cluster/coordinator/route_book.h"
+#include "cluster/coordinator/store_budget.h"
+#include "cluster/coordinator/suspect_tasks.h"
+#include "cluster/coordinator/task_board.h"
 
 namespace nearjoin {
 
@@ -21,11 +23,12 @@ class Scheduler {
   struct Hooks {
     std::function<void(const Address&)> send_orders;
     std::function<void(const std::string&)> note;  // An event for people.
+    std::function<void()>
+        on_proposal;  // Only for one that no call of the scheduler led to. It may destroy it.
   };
 
-  // The plan and the roster outlive it. It calls no hook before its first Tick.
-  Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, const std::vector<Receipt>& resumed,
-            Hooks hooks);
+  // The plan and the roster outlive it. It sends no orders before its first Tick.
+  Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, const Progress& resumed, Hooks hooks);
 
   void OnJoined(const Address& worker);
   void OnLost(const Address& worker, uint64_t incarnation);
@@ -34,44 +37,53 @@ class Scheduler {
 
   void FillOrders(const Address& worker, Orders& orders);
   JobStatus Status() const;
-  // Set once every task has a receipt, or the job has failed.
+  // Set once every task has a receipt whose parts are in the store, or the job has failed.
   const std::optional<Outcome>& proposal() const { return proposal_; }
 
  private:
-  // The workers that vanished while on one task.
-  struct Victims {
-    std::set<uint64_t> incarnations;
-    double next_counts_at = 0;
-  };
-
-  const Step& step() const { return plan_.steps(static_cast<int>(step_)); }
   // What the worker says about this job.
   const Heartbeat& HeartbeatOf(const Address& worker) const;
-  bool Fits(const Address& worker) const;
-  void Collect(const FinishedTask& finished);
-  void EnterStep();
-  void Adopt(const Address& worker);
+  bool IsWarm() const;
+
+  void ReviewCrew();
+  void Enlist(const Address& worker);
+  std::vector<TaskId> Discharge(const Address& worker);
+  void Hear(const Address& worker);
+  void HearFailure(const Address& worker, const Heartbeat& heartbeat);
+  void Collect(const Address& worker, const FinishedTask& finished);
+  // With enough strikes the worker sits out, for that error.
+  void Strike(const Address& worker, uint32_t weight, const Error& error);
+
   void Dispatch();
-  void SaveProgress();
+  void Place();
+  void AddToPlacement(const Address& worker);
+  bool Grant(const Address& worker);
+  uint32_t ReadsOf(const Address& worker) const;
+  void CheckParts();
+  void Propose(std::span<const Receipt> receipts);
   void Fail(const Failure& failure);
 
   Runtime& runtime_;
   const Plan& plan_;
   const Roster& roster_;
   Hooks hooks_;
+  Report earlier_report_;
   Meter meter_;
-  std::map<TaskId, Receipt> receipts_;
-  uint32_t step_ = 0;
-  std::optional<Leases> leases_;
+  Crew crew_;
+  TaskBoard board_;
+  StoreBudget budget_;
+  SuspectTasks suspects_;
+  RouteBook routes_;
+  ProgressSaver saver_;
   std::optional<Placement> placement_;
-  std::set<Address> workers_;
   std::set<Address> changed_;  // Their orders differ from the last ones sent.
-  std::map<TaskId, Victims> victims_;
-  std::set<Address> cut_off_;  // Those that have been reported.
+  std::map<TaskId, Address> writers_;
+  std::map<Address, uint32_t> strikes_;
+  bool crew_is_stale_ = false;
+  uint64_t announced_steps_ = 0;
   std::string trouble_;
   double trouble_at_ = 0;
-  Progress unsaved_;
-  bool saving_ = false;
+  bool checking_parts_ = false;
   std::optional<Outcome> proposal_;
   Scope scope_;
 };

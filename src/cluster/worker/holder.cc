@@ -1,12 +1,32 @@
 #include "cluster/worker/holder.h"
 
+#include <utility>
+
+#include "plan/steps.h"
+
 namespace nearjoin {
 namespace {
 
-// After this, a claim no longer keeps a place: its owner may be dead.
+// After this, or what claims take lately, a claim no longer keeps a place: its owner may be dead.
 constexpr double kClaimSeconds = 0.3;
+// A holder that fails every tile at once would otherwise claim them all.
+constexpr double kRestSeconds = 0.5;
 constexpr double kIdleTicks = 12;
 constexpr double kUnderusedShare = 0.25;
+
+// Empty if it is damaged.
+std::optional<TileInput> Unpack(Tile tile, uint64_t identity) {
+  TileInput input{.floors = std::move(*tile.mutable_floors())};
+  try {
+    input.queries = {UnsealBatch(std::move(*tile.mutable_queries()), identity)};
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+  if (!tile.probe_offsets().empty())
+    input.probes.offsets.assign(tile.probe_offsets().begin(), tile.probe_offsets().end());
+  input.probes.values.assign(tile.probe_lists().begin(), tile.probe_lists().end());
+  return input;
+}
 
 }  // namespace
 
@@ -15,106 +35,136 @@ void Holder::Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings) {
     return std::ranges::none_of(holdings,
                                 [&](const Holding& holding) { return holding.stripe() == held.first; });
   });
+  StripesByNumber kept = std::exchange(kept_, {});
   for (const Holding& holding : holdings) {
-    loaders_.try_emplace(holding.stripe(), site_, holding, [this] {
-      // Tiles that waited for the stripe to be built were not running meanwhile.
-      lap_start_ = idle_since_ = site_.runtime.Now();
-      site_.report_now();
-      ClaimMore();
-    });
+    loaders_.try_emplace(holding.stripe(), context_, relay_, holding, std::move(kept[holding.stripe()]),
+                         [this] {
+                           // Tiles that waited for the stripe to be built were not running meanwhile.
+                           lap_start_ = idle_since_ = context_.runtime.Now();
+                           context_.report_now();
+                           ClaimMore();
+                         });
   }
 }
 
-Loader* Holder::LoaderOf(uint32_t stripe) {
-  const auto held = loaders_.find(stripe);
-  return held == loaders_.end() ? nullptr : &held->second;
+std::shared_ptr<const Stripe> Holder::StripeAt(uint32_t number) const {
+  const auto held = loaders_.find(number);
+  return held == loaders_.end() ? nullptr : held->second.stripe();
+}
+
+StripesByNumber Holder::ReadyStripes() const {
+  StripesByNumber ready;
+  for (const auto& [number, loader] : loaders_) {
+    if (loader.stripe()) ready[number] = loader.stripe();
+  }
+  return ready;
+}
+
+void Holder::OnQuestion(const Caller& caller, const Question::Slot& question) {
+  if (const auto held = loaders_.find(question.stripe()); held != loaders_.end())
+    held->second.OnQuestion(caller, question.slot());
+}
+
+void Holder::OnQuestion(const Caller& caller, const Question::Columns& question) {
+  if (const auto stripe = StripeAt(question.stripe())) {
+    context_.calls.Give(caller,
+                        [stripe, question] { return Reply{stripe->CarriedColumns(question.positions())}; });
+  }
 }
 
 void Holder::OnOffer(const Address& owner, const TileKey& key) {
-  const Ticket ticket{TaskId::Of(key.task()), key.stripe(), owner};
+  const Ticket ticket(owner, key);
   if (running_.contains(ticket) || claimed_at_.contains(ticket)) return;
   offers_.insert(ticket);
   ClaimMore();
 }
 
 void Holder::OnWithdraw(const Address& owner, const TileKey& key) {
-  const Ticket ticket{TaskId::Of(key.task()), key.stripe(), owner};
+  const Ticket ticket(owner, key);
   offers_.erase(ticket);
   if (const auto running = running_.find(ticket); running != running_.end()) *running->second = false;
   if (claimed_at_.erase(ticket) > 0) ClaimMore();
 }
 
 void Holder::ClaimMore() {
+  if (context_.runtime.Now() < resting_until_) return;
   auto offer = offers_.begin();
-  while (offer != offers_.end() && claimed_at_.size() + running_.size() < site_.layout().tiles_per_worker()) {
-    const Loader* loader = LoaderOf(offer->stripe);
-    if (loader == nullptr || !loader->stripe()) {
+  while (offer != offers_.end() &&
+         claimed_at_.size() + running_.size() < context_.layout().tiles_per_worker()) {
+    if (!StripeAt(offer->stripe)) {
       ++offer;
       continue;
     }
-    site_.Send(offer->owner, &PeerMessage::mutable_claim, KeyOf(offer->task, offer->stripe));
-    claimed_at_[*offer] = site_.runtime.Now();
+    context_.peers.Send(offer->owner, &PeerMessage::mutable_claim, offer->key());
+    claimed_at_[*offer] = context_.runtime.Now();
     offer = offers_.erase(offer);
   }
 }
 
 void Holder::OnTile(const Address& owner, Tile tile) {
-  const Ticket ticket{TaskId::Of(tile.key().task()), tile.key().stripe(), owner};
-  claimed_at_.erase(ticket);
+  const Ticket ticket(owner, tile.key());
+  const double now = context_.runtime.Now();
+  // A tile that comes after its claim has lapsed took at least that long.
+  const auto claim = claimed_at_.extract(ticket);
+  claim_latency_.Add(claim ? now - claim.mapped() : kClaimSeconds + claim_latency_.Usual(0));
   offers_.erase(ticket);
-  const Loader* loader = LoaderOf(ticket.stripe);
-  if (loader == nullptr || !loader->stripe() || running_.contains(ticket)) return ClaimMore();
+  const auto stripe = StripeAt(ticket.stripe);
+  if (!stripe || running_.contains(ticket)) return ClaimMore();
 
-  std::optional<Rows> shared;
-  if (owner == site_.runtime.address()) {
+  std::function<TileInput()> own_input;
+  if (owner == context_.runtime.address()) {
     const Owner* own = owner_of_(tile.key());
-    if (own == nullptr || own->rows() == nullptr) return ClaimMore();
-    shared = site_.engine->TileRows(*own->rows());
+    if (own != nullptr) own_input = own->InputOf(ticket.visit);
+    if (!own_input) return ClaimMore();
   }
 
-  if (running_.empty()) lap_start_ = site_.runtime.Now();
+  if (running_.empty()) lap_start_ = now;
   const auto wanted = running_[ticket] = std::make_shared<std::atomic<bool>>(true);
+  const Step& step = StepAt(context_.plan(), ticket.task.step);
   scope_.Try(
-      Scope::Lane::kCompute, site_.Cost(site_.layout().tile_seconds()),
-      [engine = site_.engine, stripe = loader->stripe(), tile = std::move(tile), shared,
-       wanted]() mutable -> std::optional<Answer> {
+      Scope::Lane::kCompute, context_.Cost(step.task_seconds() / context_.layout().stripes()),
+      [work = context_.work, kind = step.kind(), stripe, tile = std::move(tile), own_input,
+       wanted]() mutable -> std::optional<Outcome> {
         if (!*wanted) return std::nullopt;
-        std::string& sealed = *tile.mutable_queries()->mutable_rows();
-        const Rows rows = shared ? *shared : Rows{UnsealBatch(std::move(sealed), engine->identity())};
-        Scored scored = engine->ScoreTile(*stripe, rows, tile.queries(), tile.floors());
-        Answer answer;
-        *answer.result.mutable_key() = tile.key();
-        answer.result.set_pairs(scored.pairs);
-        if (shared) {
-          answer.candidates = std::move(scored.candidates);
+        const auto input = own_input ? own_input() : Unpack(std::move(tile), work->identity());
+        if (!input) return std::nullopt;
+        Scored scored = stripe->Score(work->plan().spec(), kind, *input, work->pool());
+        Outcome outcome;
+        outcome.result.set_pairs(scored.pairs);
+        if (own_input) {
+          outcome.candidates = std::move(scored.candidates);
         } else {
-          *answer.result.mutable_candidates() = SealCandidates(scored.candidates, engine->identity());
+          *outcome.result.mutable_candidates() = SealCandidates(scored.candidates, work->identity());
         }
-        return answer;
+        return outcome;
       },
-      [this, ticket](std::optional<Answer> answer) { Reply(ticket, std::move(answer)); },
+      [this, ticket](std::optional<Outcome> outcome) { Answer(ticket, std::move(outcome)); },
       [this, ticket](const Error& error) {
-        site_.on_error(error);
-        Reply(ticket, {});
+        context_.troubles.Note(error);
+        resting_until_ = context_.runtime.Now() + kRestSeconds;
+        Answer(ticket, {});
       });
 }
 
-void Holder::Reply(const Ticket& ticket, std::optional<Answer> answer) {
-  const double now = site_.runtime.Now();
+void Holder::Answer(const Ticket& ticket, std::optional<Outcome> outcome) {
+  const double now = context_.runtime.Now();
   const double seconds = now - std::exchange(lap_start_, now);
   busy_seconds_ += seconds;
   idle_since_ = now;
-  running_.erase(ticket);
-  if (answer) {
-    site_.counters.set_pairs(site_.counters.pairs() + answer->result.pairs());
-    answer->result.set_seconds(static_cast<float>(seconds));
-    if (ticket.owner != site_.runtime.address()) {
+  const bool is_wanted = *running_.extract(ticket).mapped();
+  if (outcome) {
+    context_.counters.set_pairs(context_.counters.pairs() + outcome->result.pairs());
+    *outcome->result.mutable_key() = ticket.key();
+    outcome->result.set_seconds(static_cast<float>(seconds));
+    if (ticket.owner != context_.runtime.address()) {
       PeerMessage reply;
-      *reply.mutable_result() = std::move(answer->result);
-      site_.Send(ticket.owner, std::move(reply));
-    } else if (Owner* owner = owner_of_(answer->result.key())) {
-      owner->OnCandidates(ticket.owner, answer->result, std::move(answer->candidates));
+      *reply.mutable_result() = std::move(outcome->result);
+      context_.peers.Send(ticket.owner, std::move(reply));
+    } else if (Owner* owner = owner_of_(outcome->result.key())) {
+      owner->OnCandidates(ticket.owner, outcome->result, std::move(outcome->candidates));
     }
+  } else if (is_wanted) {
+    context_.peers.Send(ticket.owner, &PeerMessage::mutable_decline, ticket.key());
   }
   ClaimMore();
 }
@@ -122,29 +172,28 @@ void Holder::Reply(const Ticket& ticket, std::optional<Answer> answer) {
 void Holder::Tick() {
   for (auto& [stripe, loader] : loaders_) loader.Tick();
   idle_share_ += ((IdleSeconds() > 0 ? 1 : 0) - idle_share_) / kIdleTicks;
-  const double now = site_.runtime.Now();
-  std::erase_if(claimed_at_, [&](const auto& claim) { return now - claim.second > kClaimSeconds; });
+  const double lapsed_before = context_.runtime.Now() - std::max(kClaimSeconds, claim_latency_.Late(0));
+  std::erase_if(claimed_at_, [&](const auto& claim) { return claim.second < lapsed_before; });
   // Owners repeat the offers that they still mean.
   std::erase_if(offers_, [&](const Ticket& offer) {
-    return !site_.directory.IsAlive(offer.owner) || !loaders_.contains(offer.stripe);
+    return !context_.routes().TakesPart(offer.owner) || !loaders_.contains(offer.stripe);
   });
   ClaimMore();
 }
 
 double Holder::IdleSeconds() const {
   const bool loading = std::ranges::any_of(loaders_, [](const auto& held) { return !held.second.stripe(); });
-  return loading || !running_.empty() ? 0 : site_.runtime.Now() - idle_since_;
+  return loading || !running_.empty() ? 0 : context_.runtime.Now() - idle_since_;
 }
-
-bool Holder::underused() const { return idle_share_ > kUnderusedShare; }
 
 void Holder::Describe(Heartbeat& heartbeat) const {
   for (const auto& [stripe, loader] : loaders_) {
     (loader.stripe() ? heartbeat.mutable_ready_stripes() : heartbeat.mutable_loading_stripes())->Add(stripe);
   }
   heartbeat.set_busy_seconds(busy_seconds_);
-  heartbeat.set_run_seconds(site_.runtime.Now() - started_at_);
+  heartbeat.set_run_seconds(context_.runtime.Now() - started_at_);
   heartbeat.set_idle_for_seconds(IdleSeconds());
+  heartbeat.set_underused(idle_share_ > kUnderusedShare);
 }
 
 }  // namespace nearjoin

@@ -13,56 +13,72 @@
 
 namespace nearjoin {
 
+using StripesByNumber = std::map<uint32_t, std::shared_ptr<const Stripe>>;
+
 class Holder {
  public:
   // Finds a block's owner on this worker, or gives null.
   using OwnerOf = std::function<Owner*(const TileKey&)>;
 
-  Holder(Site& site, OwnerOf owner_of) : site_(site), owner_of_(std::move(owner_of)) {}
+  // It takes up those of `kept` that its first holdings name.
+  Holder(RunContext& context, FindingsRelay& relay, StripesByNumber kept, OwnerOf owner_of)
+      : context_(context), relay_(relay), kept_(std::move(kept)), owner_of_(std::move(owner_of)) {}
 
   void Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings);
-  Loader* LoaderOf(uint32_t stripe);
+  StripesByNumber ReadyStripes() const;
 
   void OnOffer(const Address& owner, const TileKey& key);
   void OnWithdraw(const Address& owner, const TileKey& key);
   void OnTile(const Address& owner, Tile tile);
+  void OnQuestion(const Caller& caller, const Question::Slot& question);
+  void OnQuestion(const Caller& caller, const Question::Columns& question);
   void Tick();
 
   void Describe(Heartbeat& heartbeat) const;
-  // It has had nothing to do for a good part of the last second or two.
-  bool underused() const;
 
  private:
   struct Ticket {
+    Ticket(Address owner, const TileKey& key)
+        : task(TaskId::Of(key.task())), visit(key.visit()), stripe(key.stripe()), owner(std::move(owner)) {}
+
     TaskId task;
+    uint64_t visit;
     uint32_t stripe;
     Address owner;
+
+    TileKey key() const { return KeyOf(task, stripe, visit); }
     auto operator<=>(const Ticket&) const = default;
   };
 
-  struct Answer {
+  struct Outcome {
     TileResult result;
     Candidates candidates;  // For an owner on this worker. Others get them sealed in the result.
   };
 
+  // Null unless it is ready.
+  std::shared_ptr<const Stripe> StripeAt(uint32_t number) const;
   // Since the last tile, or the last stripe became ready. 0 while there is work.
   double IdleSeconds() const;
   void ClaimMore();
-  void Reply(const Ticket& ticket, std::optional<Answer> answer);
+  void Answer(const Ticket& ticket, std::optional<Outcome> outcome);
 
-  Site& site_;
+  RunContext& context_;
+  FindingsRelay& relay_;
+  StripesByNumber kept_;
   OwnerOf owner_of_;
   std::map<uint32_t, Loader> loaders_;
   std::set<Ticket> offers_;
   std::map<Ticket, double> claimed_at_;
+  Latency claim_latency_;
   // A tile that is withdrawn before it starts is skipped.
   std::map<Ticket, std::shared_ptr<std::atomic<bool>>> running_;
-  double started_at_ = site_.runtime.Now();
+  double started_at_ = context_.runtime.Now();
   double idle_since_ = started_at_;
   double lap_start_ = 0;  // The latest time at which a tile ended, or the first of a spell began.
+  double resting_until_ = 0;
   double busy_seconds_ = 0;
   double idle_share_ = 0;  // A moving average over ticks.
-  Scope scope_{site_.runtime};
+  Scope scope_{context_.runtime};
 };
 
 }  // namespace nearjoin

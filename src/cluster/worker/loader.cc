@@ -1,201 +1,170 @@
 #include "cluster/worker/loader.h"
 
+#include <utility>
+
 #include "base/arithmetic.h"
-#include "base/hash.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
 
-constexpr size_t kFetchesAtOnce = 4;
+constexpr size_t kQuestionsAtOnce = 4;
+constexpr size_t kGathersAtOnce = 2;
 constexpr size_t kPeersToTry = 3;
-constexpr double kAskAgainSeconds = 1;
-constexpr double kSilenceSeconds = 4;
-// A peer that keeps promising a chunk may be cut off from the store.
-constexpr double kPatienceSeconds = 30;
+// A peer may get its orders a little later than this worker.
+constexpr uint32_t kMostRefusals = 4;
+constexpr double kPatienceSeconds = 3;  // Besides what a slot takes here.
 constexpr double kChunkCost = 0.02;
 
 }  // namespace
 
-Loader::Loader(Site& site, const Holding& holding, std::function<void()> on_ready)
-    : site_(site),
+Loader::Loader(RunContext& context, FindingsRelay& relay, const Holding& holding,
+               std::shared_ptr<const Stripe> kept, std::function<void()> on_ready)
+    : context_(context),
+      relay_(relay),
       number_(holding.stripe()),
+      ready_peers_(holding.sources().begin(), holding.sources().end()),
       on_ready_(std::move(on_ready)),
-      slots_(site.engine->ChunksOf(number_).size()),
-      missing_(slots_.size()),
-      scope_(site.runtime) {
-  const Address& self = site.runtime.address();
-  const bool shared = holding.sources().empty();
-  const auto peers = shared ? site.directory.HoldersOf(number_)
-                            : std::vector<Address>(holding.sources().begin(), holding.sources().end());
-  const bool use_peers = !peers.empty() && !site.engine->plan().spec().tuning().no_peer_loading();
-  const uint64_t rotation = Hash(number_) >> 1;
-  for (size_t slot = 0; use_peers && slot < slots_.size(); ++slot) {
-    for (size_t next = 0; next < (shared ? 1 : std::min(kPeersToTry, peers.size())); ++next) {
-      const Address& peer = peers[(rotation + slot + next) % peers.size()];
-      if (peer != self) slots_[slot].peers.push_back(peer);
-    }
-  }
-  StartMore();
+      stripe_(std::move(kept)),
+      scope_(context.runtime) {
+  if (!stripe_) relay.When(FindingForStripes(context.plan()), scope_, [this] { Begin(); });
 }
 
-ChunkKey Loader::KeyOf(uint32_t slot) const {
-  ChunkKey key;
-  key.set_stripe(number_);
-  key.set_slot(slot);
-  return key;
+void Loader::Begin() {
+  const std::vector<Address> peers =
+      ready_peers_.empty() ? context_.routes().HoldersOf(number_) : ready_peers_;
+  const size_t tries = std::min(ready_peers_.empty() ? 1 : kPeersToTry, peers.size());
+  for (SlotSource& source : relay_.partition()->SlotsOf(number_)) {
+    const uint64_t turn = (Hash(number_) >> 1) + slots_.size();
+    Slot& slot = slots_.emplace_back(std::move(source));
+    for (size_t next = 0; next < tries; ++next) {
+      const Address& peer = peers[(turn + next) % peers.size()];
+      if (peer != context_.runtime.address()) slot.peers.push_back(peer);
+    }
+  }
+  missing_ = slots_.size();
+  progress_at_ = context_.runtime.Now();
+  for (const auto& [caller, slot] : std::exchange(early_, {})) OnQuestion(caller, slot);
+  StartMore();
 }
 
 void Loader::StartMore() {
-  const size_t reads = DivideUp(site_.layout().reads_per_worker(), site_.layout().stripes_per_worker());
-  const size_t fetches = std::min<size_t>(kFetchesAtOnce, 2 * reads);
-  for (uint32_t slot = 0; slot < slots_.size(); ++slot) {
-    if (slots_[slot].started) continue;
-    if (slots_[slot].peers.empty()) {
-      if (reading_ < reads) Read(slot);
-    } else if (fetching_.size() < fetches) {
-      slots_[slot].started = true;
-      slots_[slot].started_at = slots_[slot].heard_at = site_.runtime.Now();
-      fetching_.insert(slot);
-      Ask(slot);
+  const Layout& layout = context_.layout();
+  const size_t most_sourcing = layout.exchanges_base()
+                                   ? kGathersAtOnce
+                                   : DivideUp(layout.reads_per_worker(), layout.stripes_per_worker());
+  for (uint32_t index = 0; index < slots_.size(); ++index) {
+    const Slot& slot = slots_[index];
+    if (slot.rows || slot.sourcing) continue;
+    if (slot.peers.empty()) {
+      if (sourcing_ < most_sourcing) GoToSource(index);
+    } else if (!slot.asking && asking_ < kQuestionsAtOnce) {
+      Ask(index);
     }
   }
 }
 
-void Loader::Read(uint32_t slot) {
-  slots_[slot].started = true;
-  ++reading_;
-  scope_.Persist(
-      kChunkCost,
-      [engine = site_.engine, chunk = site_.engine->ChunksOf(number_)[slot]] {
-        return engine->ReadChunk(chunk);
-      },
-      [this, slot](Rows rows) {
-        --reading_;
-        reads_fail_ = false;
-        site_.counters.set_bytes_read(site_.counters.bytes_read() + BytesOf(rows.batch));
-        Arrive(slot, std::move(rows));
-      },
-      [this](const Error& error) {
-        reads_fail_ = true;
-        site_.on_error(error);
-      });
-}
-
-void Loader::Ask(uint32_t slot) {
-  slots_[slot].asked_at = site_.runtime.Now();
-  PeerMessage message;
-  *message.mutable_fetch() = KeyOf(slot);
-  site_.Send(slots_[slot].peers.back(), std::move(message));
-}
-
-void Loader::Tick() {
-  if (fetching_.empty()) return;
-  const double now = site_.runtime.Now();
-  const double allowance = 2 * site_.layout().stripe_seconds();
-  for (const uint32_t index : std::set(fetching_)) {
+void Loader::Ask(uint32_t index) {
+  slots_[index].asking = true;
+  ++asking_;
+  Question question;
+  question.mutable_slot()->set_stripe(number_);
+  question.mutable_slot()->set_slot(index);
+  const Address peer = slots_[index].peers.back();
+  context_.calls.Ask(scope_, peer, std::move(question), [this, index, peer](std::optional<Reply> reply) {
     Slot& slot = slots_[index];
-    const Address peer = slot.peers.back();
-    if (slot.decoding) continue;
-    if (site_.directory.IsAlive(peer) && now - slot.heard_at < kSilenceSeconds &&
-        now - slot.started_at < kPatienceSeconds + allowance) {
-      if (now - slot.asked_at >= kAskAgainSeconds) Ask(index);
-      continue;
+    slot.asking = false;
+    --asking_;
+    if (reply) return Arrive(index, std::move(reply->rows));
+    if (++slot.refusals >= kMostRefusals || !context_.routes().Holds(peer, number_)) {
+      slot.refusals = 0;
+      for (Slot& each : slots_) std::erase(each.peers, peer);
     }
-    for (uint32_t other = 0; other < slots_.size(); ++other) {
-      if (other == index || !slots_[other].started) std::erase(slots_[other].peers, peer);
-    }
-    slot.started = false;
-    fetching_.erase(index);
-  }
-  StartMore();
+    StartMore();
+  });
 }
 
-void Loader::OnChunk(const Address& from, Chunk chunk) {
-  const uint32_t index = chunk.key().slot();
-  if (index >= slots_.size()) return;
-  for (const uint32_t fetched : fetching_) {
-    // Chunks from one peer queue up behind each other.
-    const bool vouched = fetched == index || !chunk.rows().empty();
-    if (vouched && slots_[fetched].peers.back() == from) slots_[fetched].heard_at = site_.runtime.Now();
-  }
+void Loader::GoToSource(uint32_t index) {
   Slot& slot = slots_[index];
-  if (chunk.rows().empty() || slot.rows || slot.decoding) return;
-  slot.decoding = true;
-  scope_.Try(
-      Scope::Lane::kStore, 0,
-      [bytes = std::move(*chunk.mutable_rows()), identity = site_.engine->identity()]() mutable {
-        return Rows{UnsealBatch(std::move(bytes), identity)};
+  slot.sourcing = true;
+  ++sourcing_;
+  const auto arrive = [this, index, began = context_.runtime.Now()](Batch rows) {
+    --sourcing_;
+    source_latency_.Add(context_.runtime.Now() - began);
+    Arrive(index, std::move(rows));
+  };
+  if (const Need* need = std::get_if<Need>(&slot.source)) {
+    slot.gather = std::make_unique<Gather>(
+        context_, std::vector{*need}, [arrive](std::vector<Batch> rows) { arrive(std::move(rows.front())); });
+    return;
+  }
+  const uint32_t chunk = std::get<ChunkNumber>(slot.source).chunk;
+  context_.store_gate.Persist(
+      scope_, kChunkCost,
+      [work = context_.work, findings = relay_.findings(), chunk] {
+        return work->ReadChunk(chunk, findings);
       },
-      [this, index](Rows rows) { Arrive(index, std::move(rows)); },
-      [this, index](const Error& /*damaged*/) { slots_[index].decoding = false; });
+      [this, arrive](Batch rows) {
+        context_.counters.set_bytes_read(context_.counters.bytes_read() + BytesOf(rows));
+        arrive(std::move(rows));
+      },
+      context_.OnError(TaskId{*FindStep(context_.plan(), Step::READ_BASE), chunk}));
 }
 
-void Loader::Arrive(uint32_t index, Rows rows) {
+void Loader::Arrive(uint32_t index, Batch rows) {
   Slot& slot = slots_[index];
   if (!slot.rows) {
+    progress_at_ = context_.runtime.Now();
     slot.rows = std::move(rows);
-    slot.started = true;
-    fetching_.erase(index);
-    for (const Address& peer : std::exchange(slot.waiting, {})) Serve(peer, index);
-    if (--missing_ == 0) {
-      std::vector<Rows> chunks;
-      chunks.reserve(slots_.size());
-      for (const Slot& each : slots_) chunks.push_back(*each.rows);
-      scope_.Persist(
-          site_.Cost(site_.layout().stripe_seconds()),
-          [engine = site_.engine, chunks = std::move(chunks)]() mutable {
-            return engine->BuildStripe(std::move(chunks));
-          },
-          [this](std::shared_ptr<const Stripe> stripe) {
-            stripe_ = std::move(stripe);
-            on_ready_();
-          },
-          site_.on_error, Scope::Lane::kCompute);
-    }
+    for (const Caller& caller : std::exchange(slot.waiting, {})) OnQuestion(caller, index);
+    if (--missing_ == 0) Build();
   }
   StartMore();
 }
 
-void Loader::OnFetch(const Address& from, uint32_t index) {
-  if (index >= slots_.size()) return;
-  Slot& slot = slots_[index];
-  const auto sent = slot.sent_at.find(from);
-  // A repeated request has most likely crossed the chunk on its way.
-  if (sent != slot.sent_at.end() && site_.runtime.Now() - sent->second < kSilenceSeconds / 2) return;
-  if (slot.rows) return Serve(from, index);
-  slot.waiting.insert(from);
-  if (!slot.peers.empty() || reads_fail_) return;
-  PeerMessage promise;
-  *promise.mutable_chunk()->mutable_key() = KeyOf(index);
-  site_.Send(from, std::move(promise));
-}
-
-void Loader::Serve(const Address& to, uint32_t slot) {
-  to_serve_.emplace(slot, to);
-  ServeMore();
-}
-
-// One at a time, since each is a copy in memory.
-void Loader::ServeMore() {
-  if (serving_ || to_serve_.empty()) return;
-  serving_ = true;
-  const auto [slot, to] = *to_serve_.begin();
+void Loader::Build() {
+  std::vector<Batch> slots;
+  slots.reserve(slots_.size());
+  for (const Slot& slot : slots_) slots.push_back(slot.rows);
   scope_.Persist(
-      0,
-      [batch = slots_[slot].rows->batch, identity = site_.engine->identity()] {
-        return SealBatch(batch, identity);
+      context_.Cost(context_.layout().stripe_seconds()),
+      [work = context_.work, partition = relay_.partition(), number = number_, slots = std::move(slots)] {
+        return work->BuildStripe(*partition, number, slots);
       },
-      [this, slot, to](std::string bytes) {
-        serving_ = false;
-        to_serve_.erase({slot, to});
-        slots_[slot].sent_at[to] = site_.runtime.Now();
-        PeerMessage message;
-        *message.mutable_chunk()->mutable_key() = KeyOf(slot);
-        message.mutable_chunk()->set_rows(std::move(bytes));
-        site_.Send(to, std::move(message));
-        ServeMore();
+      [this](std::shared_ptr<const Stripe> stripe) {
+        stripe_ = std::move(stripe);
+        on_ready_();
       },
-      site_.on_error);
+      context_.OnError(), Scope::Lane::kCompute);
+}
+
+void Loader::OnQuestion(const Caller& caller, uint32_t index) {
+  if (!stripe_ && slots_.empty()) return void(early_.emplace_back(caller, index));
+  if (const Batch rows = stripe_ ? stripe_->slots().at(index) : slots_.at(index).rows) {
+    return context_.calls.Give(caller, [rows] { return Reply{rows}; });
+  }
+  Slot& slot = slots_[index];
+  slot.waiting.push_back(caller);
+  // The two disagree on whose share this is. Unless one goes to the source, each may wait for the other.
+  if (!slot.peers.empty() && (!slot.asking || slot.peers.back() == caller->first)) {
+    slot.peers.clear();
+    StartMore();
+  }
+}
+
+// A holder that has done its share takes over the slots of a peer that is much slower.
+void Loader::Tick() {
+  if (missing_ == 0 || sourcing_ > 0 || !ready_peers_.empty()) return;
+  if (context_.store_is_busy && !context_.layout().exchanges_base()) return;
+  const double patience =
+      kPatienceSeconds + source_latency_.Late(kPatienceSeconds + 3 * context_.layout().stripe_seconds());
+  if (context_.runtime.Now() - progress_at_ < patience) return;
+  const auto late =
+      std::ranges::find_if(slots_, [](const Slot& slot) { return !slot.rows && !slot.peers.empty(); });
+  if (late == slots_.end()) return;
+  const Address peer = late->peers.back();
+  for (Slot& slot : slots_) std::erase(slot.peers, peer);
+  StartMore();
 }
 
 }  // namespace nearjoin

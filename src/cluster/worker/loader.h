@@ -1,62 +1,62 @@
-// Brings one stripe into memory, and hands its chunks to the other holders.
+// Brings one stripe into memory, and hands its slots to the other holders.
 //
-// Holders that start together each read a share from the store and fetch the rest from each other.
-// A later holder fetches all of it. The store is the last resort for a chunk whose peers stay silent.
+// Holders that start together each get a share of the slots from their sources, and the rest from each
+// other. A later holder copies all of them from peers. The source is the last resort for any slot.
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
-#include "cluster/worker/site.h"
+#include "cluster/worker/findings_relay.h"
+#include "cluster/worker/gather.h"
 
 namespace nearjoin {
 
 class Loader {
  public:
-  Loader(Site& site, const Holding& holding, std::function<void()> on_ready);
+  // `kept` is the stripe, if an earlier job left it here.
+  Loader(RunContext& context, FindingsRelay& relay, const Holding& holding,
+         std::shared_ptr<const Stripe> kept, std::function<void()> on_ready);
 
   // Null until it is ready.
   const std::shared_ptr<const Stripe>& stripe() const { return stripe_; }
 
-  void OnFetch(const Address& from, uint32_t slot);
-  void OnChunk(const Address& from, Chunk chunk);
+  void OnQuestion(const Caller& caller, uint32_t slot);
   void Tick();
 
  private:
   struct Slot {
-    std::vector<Address> peers;  // Left to try, the current one last. None: read the store.
-    bool started = false;
-    double started_at = 0;
-    double asked_at = 0;
-    double heard_at = 0;
-    bool decoding = false;
-    std::optional<Rows> rows;
-    std::set<Address> waiting;  // Peers that asked before it was here.
-    std::map<Address, double> sent_at;
+    SlotSource source;
+    std::vector<Address> peers;  // Left to try, the current one last. None: go to the source.
+    uint32_t refusals = 0;       // By the current one.
+    bool asking = false;
+    bool sourcing = false;
+    std::unique_ptr<Gather> gather;
+    Batch rows;
+    std::vector<Caller> waiting;
   };
 
+  void Begin();
   void StartMore();
-  void Read(uint32_t slot);
   void Ask(uint32_t slot);
-  void Arrive(uint32_t slot, Rows rows);
-  void Serve(const Address& to, uint32_t slot);
-  void ServeMore();
-  ChunkKey KeyOf(uint32_t slot) const;
+  void GoToSource(uint32_t slot);
+  void Arrive(uint32_t slot, Batch rows);
+  void Build();
 
-  Site& site_;
+  RunContext& context_;
+  FindingsRelay& relay_;
   uint32_t number_;
+  std::vector<Address> ready_peers_;
   std::function<void()> on_ready_;
   std::vector<Slot> slots_;
-  size_t missing_;
-  size_t reading_ = 0;
-  bool reads_fail_ = false;
-  std::set<uint32_t> fetching_;
-  std::set<std::pair<uint32_t, Address>> to_serve_;
-  bool serving_ = false;
+  std::vector<std::pair<Caller, uint32_t>> early_;  // From before the slots were known.
+  size_t missing_ = 0;
+  size_t sourcing_ = 0;
+  size_t asking_ = 0;
+  double progress_at_ = 0;
+  Latency source_latency_;
   std::shared_ptr<const Stripe> stripe_;
   Scope scope_;
 };

@@ -1,193 +1,182 @@
 #include "cluster/worker/owner.h"
 
 #include <cmath>
-#include <ranges>
+#include <utility>
 
-#include "base/hash.h"
-#include "plan/spec.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
 
-constexpr uint32_t kFirstOffers = 2;
-constexpr double kOfferAgainSeconds = 1;
-constexpr double kLateFactor = 3;  // Of the usual time for a tile.
-constexpr double kMinLateSeconds = 0.25;
-constexpr double kMergeGrowth = 0.15;  // New floors once this share of the answers is new.
-constexpr double kBlockIoCost = 0.01;
+constexpr double kMergeGrowth = 0.25;  // New floors once the answers have grown by this share.
+constexpr double kStarvedSeconds = 1.5;
+constexpr double kCarryCost = 0.01;
 
 }  // namespace
 
-Owner::Owner(Site& site, TaskId task, std::function<void(FinishedTask)> on_done)
-    : site_(site), task_(task), on_done_(std::move(on_done)), scope_(site.runtime) {
+Owner::Owner(RunContext& context, FindingsRelay& relay, TaskId task, std::vector<Batch> inputs,
+             OnDone on_done)
+    : context_(context),
+      relay_(relay),
+      task_(task),
+      on_done_(std::move(on_done)),
+      delivery_(context, task),
+      scope_(context.runtime) {
   scope_.Persist(
-      kBlockIoCost, [engine = site.engine, task] { return engine->OpenBlock(task.ToProto()); },
-      [this](Block block) { Begin(std::move(block)); }, site.on_error);
+      0,
+      [work = context.work, task, inputs = std::move(inputs)] {
+        const Batch carry = inputs.size() > 1 ? inputs.back() : nullptr;
+        return std::make_shared<const Block>(
+            OpenBlock(work->plan(), StepAt(work->plan(), task.step), inputs.front(), carry));
+      },
+      [this](std::shared_ptr<const Block> block) {
+        block_ = std::move(block);
+        BeginSpan();
+      },
+      context.OnError(task));
 }
 
-void Owner::Begin(Block block) {
-  block_ = std::move(block);
-  routes_version_ = site_.directory.version();
-  MergeResults();
-  const uint32_t stripes = block_->rows.size() > 0 ? site_.layout().stripes() : 0;
-  const uint32_t first = site_.engine->plan().steps(static_cast<int>(task_.step)).pass() * stripes;
+void Owner::BeginSpan() {
+  if (finished_queries_ == block_->queries.size()) return Finish();
+  scope_.Persist(
+      0,
+      [work = context_.work, step = task_.step, findings = relay_.findings(), partition = relay_.partition(),
+       block = block_, first = finished_queries_] {
+        const Span span(work->plan(), StepAt(work->plan(), step), findings, partition, *block, first,
+                        work->pool());
+        return span.NextRound(work->pool());
+      },
+      [this](std::pair<Span, Round> begun) { BeginRound(std::move(begun.first), std::move(begun.second)); },
+      context_.OnError(task_));
+}
+
+void Owner::BeginRound(Span span, Round round) {
+  if (round.visits.empty()) {
+    finished_spans_.push_back(span.best());
+    finished_queries_ += span.size();
+    span_.reset();
+    return BeginSpan();
+  }
+  span_ = std::make_shared<const Span>(std::move(span));
+  round_ = std::move(round);
+  opened_ = merged_ = 0;
   // In random order, the stripes seen so far are a fair sample for the floors. The first is one held here.
-  const uint64_t seed = site_.runtime.Random();
-  for (uint32_t stripe = first; stripe < first + stripes; ++stripe) unopened_.push_back(stripe);
-  std::ranges::sort(unopened_, {}, [&](uint32_t stripe) { return Hash(stripe, seed); });
-  const auto own = std::ranges::find_if(
-      unopened_, [&](uint32_t stripe) { return site_.directory.Holds(site_.runtime.address(), stripe); });
-  if (own != unopened_.end()) std::swap(*own, unopened_.back());
+  std::vector<Visit>& visits = round_.visits;
+  const uint64_t seed = context_.runtime.Random();
+  std::ranges::sort(visits, {}, [&](const Visit& visit) { return Hash(visit.stripe, seed); });
+  const auto own = std::ranges::find_if(visits, [&](const Visit& visit) {
+    return context_.routes().Holds(context_.runtime.address(), visit.stripe);
+  });
+  if (own != visits.end()) std::swap(*own, visits.back());
   Advance();
 }
 
 void Owner::Advance() {
-  if (unopened_.empty() && open_.empty()) return Finish();
-  const auto answered = static_cast<double>(answered_);
-  const double allowed = std::max(answered + 1, std::ceil(site_.layout().round_growth() * answered));
-  while (!unopened_.empty() && static_cast<double>(answered_ + open_.size()) < allowed) {
-    const uint32_t stripe = unopened_.back();
-    unopened_.pop_back();
-    OpenTile& tile = open_[stripe];
-    tile.opened_at = site_.runtime.Now();
-    Offer(stripe, tile);
+  const Layout& layout = context_.layout();
+  const auto merged = static_cast<double>(merged_);
+  const auto floors_allow_more = [&] {
+    return !round_.widens || static_cast<double>(opened_) < std::max<double>(merged + round_.first_width,
+                                                                             layout.round_growth() * merged);
+  };
+  for (; !round_.visits.empty() && delivery_.open() < layout.tiles_per_block() && floors_allow_more();
+       ++opened_) {
+    delivery_.Open(std::move(round_.visits.back()));
+    round_.visits.pop_back();
   }
+  if (merging_) return;
+  if (round_.visits.empty() && delivery_.open() == 0) return Merge(true);
+  if (unmerged_.empty()) return;
+  const bool floors_are_stale =
+      round_.widens && !round_.visits.empty() &&
+      (delivery_.open() == 0 || static_cast<double>(unmerged_.size()) >= kMergeGrowth * merged);
+  if (floors_are_stale || unmerged_rows_ >= 2 * span_->size() * context_.plan().spec().k()) Merge(false);
 }
 
-// Each round reaches one more holder, and repeats the earlier offers in case they were lost.
-void Owner::Offer(uint32_t stripe, OpenTile& tile) {
-  const Address& self = site_.runtime.address();
-  auto holders = site_.directory.HoldersOf(stripe);
-  // The same holders for every block keep the set of peers small, and their connections warm.
-  const uint64_t seed = Hash(self, stripe);
-  std::ranges::sort(holders, {}, [&](const Address& holder) {
-    return std::tuple(tile.sent_at.contains(holder), holder != self, Hash(holder, seed));
-  });
-  holders.resize(std::min<size_t>(holders.size(), kFirstOffers + tile.rounds));
-  for (const Address& holder : holders) {
-    tile.offered.insert(holder);
-    site_.Send(holder, &PeerMessage::mutable_offer, KeyOf(task_, stripe));
-  }
-  tile.due_at =
-      site_.runtime.Now() + std::max(kOfferAgainSeconds, site_.tile_latency) * std::min(++tile.rounds, 4U);
+void Owner::Merge(bool ends_round) {
+  merging_ = true;
+  unmerged_rows_ = 0;
+  const size_t results = unmerged_.size();
+  scope_.Persist(
+      0,
+      [work = context_.work, span = span_, ends_round,
+       unmerged = std::make_shared<const std::vector<VisitResult>>(std::exchange(unmerged_, {}))] {
+        const Span merged = span->Merged(*unmerged);
+        return ends_round ? merged.NextRound(work->pool()) : std::pair(merged, Round());
+      },
+      [this, ends_round, results](std::pair<Span, Round> next) {
+        merging_ = false;
+        if (ends_round) return BeginRound(std::move(next.first), std::move(next.second));
+        span_ = std::make_shared<const Span>(std::move(next.first));
+        merged_ += results;
+        Advance();
+      },
+      context_.OnError(task_));
 }
 
-void Owner::Withdraw(uint32_t stripe, OpenTile& tile, const Address& except) {
-  for (const Address& holder : std::exchange(tile.offered, {})) {
-    if (holder != except && !tile.sent_at.contains(holder)) {
-      site_.Send(holder, &PeerMessage::mutable_withdraw, KeyOf(task_, stripe));
-    }
-  }
-}
-
-bool Owner::OnClaim(const Address& holder, uint32_t stripe) {
-  const auto open = open_.find(stripe);
-  if (open == open_.end() || !open->second.offered.contains(holder)) return false;
-  OpenTile& tile = open->second;
-  Withdraw(stripe, tile, holder);
-
-  Counters& counters = *finished_.mutable_receipt()->mutable_counters();
-  counters.set_tiles_redone(counters.tiles_redone() + (tile.sent_at.empty() ? 0 : 1));
-  const double now = site_.runtime.Now();
-  tile.sent_at[holder] = now;
-  tile.rounds = 0;
-  tile.due_at =
-      now + std::max(kMinLateSeconds, kLateFactor * site_.tile_latency) * (1 << std::min(tile.sends++, 4U));
-
-  PeerMessage message;
-  *message.mutable_tile()->mutable_key() = KeyOf(task_, stripe);
-  Queries& queries = *message.mutable_tile()->mutable_queries() = block_->queries;
-  if (holder != site_.runtime.address()) {
-    if (sealed_rows_.empty())
-      sealed_rows_ = SealBatch(site_.engine->TileRows(block_->rows).batch, site_.engine->identity());
-    queries.set_rows(sealed_rows_);
-  }
-  *message.mutable_tile()->mutable_floors() = floors_;
-  site_.Send(holder, std::move(message));
-  return true;
+std::function<TileInput()> Owner::InputOf(uint64_t visit) const {
+  auto party = delivery_.PartyOf(visit);
+  if (!party) return nullptr;
+  return [span = span_, party = std::move(party)] { return span->TileFor(*party); };
 }
 
 void Owner::OnResult(const Address& holder, TileResult result) {
   Candidates candidates;
   try {
-    candidates = UnsealCandidates(std::move(*result.mutable_candidates()), site_.engine->identity());
+    candidates = UnsealCandidates(std::move(*result.mutable_candidates()), context_.work->identity());
   } catch (const Error&) {
-    return;  // Damaged: as if it was lost.
+    return OnDecline(holder, result.key().visit());  // Damaged.
   }
   OnCandidates(holder, result, std::move(candidates));
 }
 
 void Owner::OnCandidates(const Address& holder, const TileResult& result, Candidates candidates) {
-  const uint32_t stripe = result.key().stripe();
-  const auto open = open_.find(stripe);
-  if (open == open_.end()) return;
-  unmerged_.push_back(std::move(candidates));
-  OpenTile& tile = open->second;
-  if (const auto sent = tile.sent_at.find(holder); sent != tile.sent_at.end()) {
-    site_.tile_latency += (site_.runtime.Now() - sent->second - site_.tile_latency) / 8;
-  }
-  for (const auto& [other, sent_at] : std::exchange(tile.sent_at, {})) tile.offered.insert(other);
-  Withdraw(stripe, tile, holder);
-  open_.erase(open);
-  ++answered_;
-
-  Counters& counters = *finished_.mutable_receipt()->mutable_counters();
-  counters.set_tiles(counters.tiles() + 1);
-  counters.set_pairs(counters.pairs() + result.pairs());
-  counters.set_shuffled_candidates(counters.shuffled_candidates() + unmerged_.back().size());
-  finished_.add_tile_seconds(result.seconds());
-
-  unmerged_rows_ += unmerged_.back().size();
-  const bool last = open_.empty() && unopened_.empty();
-  if (!last && (static_cast<double>(unmerged_.size()) >= kMergeGrowth * static_cast<double>(answered_) ||
-                unmerged_rows_ >= block_->rows.size() * site_.engine->plan().spec().k())) {
-    MergeResults();
-  }
+  auto party = delivery_.PartyOf(result.key().visit());
+  if (!party) return;
+  delivery_.Close(holder, result.key().visit());
+  counters_.set_tiles(counters_.tiles() + 1);
+  counters_.set_pairs(counters_.pairs() + result.pairs());
+  counters_.set_shuffled_candidates(counters_.shuffled_candidates() + candidates.size());
+  tile_seconds_.push_back(result.seconds());
+  unmerged_rows_ += candidates.size();
+  unmerged_.push_back({std::move(party), std::move(candidates)});
   Advance();
 }
 
-void Owner::MergeResults() {
-  const JobSpec& spec = site_.engine->plan().spec();
-  unmerged_.push_back(std::move(block_->best));
-  block_->best = Merge(std::exchange(unmerged_, {}), spec.k());
-  unmerged_rows_ = 0;
-  floors_ = FloorsOf(block_->best, spec.k(), ThresholdOf(spec));
-}
-
 void Owner::Finish() {
-  unmerged_.push_back(std::move(block_->best));
   scope_.Persist(
-      kBlockIoCost,
-      [engine = site_.engine, task = task_, rows = block_->rows, attempt = site_.runtime.Random(),
-       all = std::make_shared<const std::vector<Candidates>>(std::exchange(unmerged_, {}))] {
-        return engine->CloseBlock(task.ToProto(), rows, Merge(*all, engine->plan().spec().k()), attempt);
+      0,
+      [block = std::exchange(block_, nullptr), spans = std::exchange(finished_spans_, {})] {
+        return std::make_shared<const Block>(block->queries, Concatenate(spans), block->first_floors);
       },
-      [this](const Receipt& receipt) {
-        finished_.mutable_receipt()->MergeFrom(receipt);
-        on_done_(finished_);
+      [this](std::shared_ptr<const Block> block) {
+        block_ = std::move(block);
+        if (!StepAt(context_.plan(), task_.step).writes_result()) return Close({});
+        writer_.emplace(context_, task_, block_, [this](const std::vector<Part>& parts) { Close(parts); });
       },
-      site_.on_error);
-  block_.reset();
-  std::string().swap(sealed_rows_);
+      context_.OnError(task_));
 }
 
-void Owner::Tick() {
-  const double now = site_.runtime.Now();
-  const auto alive = [&](const Address& holder) { return site_.directory.IsAlive(holder); };
-  for (auto& [stripe, tile] : open_) {
-    const bool abandoned = std::ranges::none_of(tile.offered, alive) &&
-                           std::ranges::none_of(tile.sent_at | std::views::keys, alive);
-    const bool rerouted = !tile.offered.empty() && routes_version_ != site_.directory.version();
-    if (now >= tile.due_at || abandoned || rerouted) Offer(stripe, tile);
+void Owner::Close(const std::vector<Part>& parts) {
+  const auto close = [work = context_.work, task = task_, block = std::exchange(block_, nullptr),
+                      findings = relay_.findings()] {
+    return work->CloseBlock(task.ToProto(), *block, findings);
+  };
+  const auto done = [this, parts](Yield yield) {
+    writer_.reset();
+    counters_.set_tiles_redone(delivery_.tiles_redone());
+    *yield.receipt.mutable_counters() = counters_;
+    yield.receipt.mutable_parts()->Assign(parts.begin(), parts.end());
+    on_done_(std::move(yield), tile_seconds_);
+  };
+  if (StepAt(context_.plan(), task_.step).keeping() == Step::IN_STORE) {
+    context_.store_gate.Persist(scope_, kCarryCost, close, done, context_.OnError(task_));
+  } else {
+    scope_.Persist(0, close, done, context_.OnError(task_));
   }
-  routes_version_ = site_.directory.version();
 }
 
-std::optional<uint32_t> Owner::AwaitedStripe(double seconds) const {
-  const auto oldest =
-      std::ranges::min_element(open_, {}, [](const auto& open) { return open.second.opened_at; });
-  if (oldest == open_.end() || site_.runtime.Now() - oldest->second.opened_at <= seconds) return std::nullopt;
-  return oldest->first;
+std::optional<uint32_t> Owner::AwaitedStripe() const {
+  return writer_ ? writer_->AwaitedStripe() : delivery_.AwaitedStripe(kStarvedSeconds);
 }
 
 }  // namespace nearjoin

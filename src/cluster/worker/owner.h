@@ -1,64 +1,66 @@
-// Takes one block of queries to every stripe of a pass, and merges what comes back.
+// Takes one block of queries along its itinerary, span by span, and merges what comes back.
 //
-// It starts with few tiles and widens as they finish, so that most tiles carry a high floor.
-// The block is done only when every stripe has answered; a second answer from one is ignored.
+// A round is over only when each of its visits has been answered; a second answer to one is ignored.
+// Everything that grows with the block happens off the loop.
 #pragma once
 
 #include <functional>
-#include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
-#include "cluster/worker/site.h"
+#include "cluster/worker/delivery.h"
+#include "cluster/worker/findings_relay.h"
+#include "cluster/worker/result_writer.h"
 
 namespace nearjoin {
 
 class Owner {
  public:
-  // `on_done` must not destroy the owner.
-  Owner(Site& site, TaskId task, std::function<void(FinishedTask)> on_done);
+  using OnDone = std::function<void(Yield, const std::vector<float>& tile_seconds)>;
+
+  // `inputs` has the rows of the block's needs. `on_done` must not destroy the owner.
+  Owner(RunContext& context, FindingsRelay& relay, TaskId task, std::vector<Batch> inputs, OnDone on_done);
 
   // False if the tile is no longer on offer.
-  bool OnClaim(const Address& holder, uint32_t stripe);
+  bool OnClaim(const Address& holder, uint64_t visit) { return delivery_.OnClaim(holder, visit, span_); }
+  void OnDecline(const Address& holder, uint64_t visit) { delivery_.OnDecline(holder, visit); }
   void OnResult(const Address& holder, TileResult result);
-  // Within one worker, rows and candidates are shared, not sealed. Null once the block is done.
-  const Rows* rows() const { return block_ ? &block_->rows : nullptr; }
+  // Within one worker, rows and candidates are shared, not sealed. Null unless the visit is open.
+  std::function<TileInput()> InputOf(uint64_t visit) const;
   void OnCandidates(const Address& holder, const TileResult& result, Candidates candidates);
-  void Tick();
+  void Tick() { delivery_.Tick(); }
 
-  // The stripe that has kept the block waiting longest, if that is more than `seconds`.
-  std::optional<uint32_t> AwaitedStripe(double seconds) const;
+  std::optional<uint32_t> AwaitedStripe() const;
 
  private:
-  struct OpenTile {
-    std::set<Address> offered;  // Empty while the tile is with a holder that is not late.
-    std::map<Address, double> sent_at;
-    uint32_t rounds = 0;  // Of offers.
-    uint32_t sends = 0;
-    double opened_at = 0;
-    double due_at = 0;  // For the next round.
-  };
-
-  void Begin(Block block);
+  void BeginSpan();
+  void BeginRound(Span span, Round round);
   void Advance();
-  void Offer(uint32_t stripe, OpenTile& tile);
-  void Withdraw(uint32_t stripe, OpenTile& tile, const Address& except);
-  void MergeResults();
+  void Merge(bool ends_round);
   void Finish();
+  void Close(const std::vector<Part>& parts);
 
-  Site& site_;
+  RunContext& context_;
+  FindingsRelay& relay_;
   TaskId task_;
-  std::function<void(FinishedTask)> on_done_;
-  std::optional<Block> block_;
-  std::string sealed_rows_;  // Once another worker has claimed a tile.
-  Floors floors_;
-  std::vector<uint32_t> unopened_;  // The next one is last.
-  std::map<uint32_t, OpenTile> open_;
-  std::vector<Candidates> unmerged_;
+  OnDone on_done_;
+  std::shared_ptr<const Block> block_;
+  std::vector<Candidates> finished_spans_;
+  size_t finished_queries_ = 0;
+
+  std::shared_ptr<const Span> span_;
+  Round round_;  // Its visits that are not open yet, the next one last.
+  Delivery delivery_;
+  std::vector<VisitResult> unmerged_;
   size_t unmerged_rows_ = 0;
-  size_t answered_ = 0;
-  uint64_t routes_version_ = 0;  // That the offers went by.
-  FinishedTask finished_;
+  size_t opened_ = 0;  // In this round.
+  size_t merged_ = 0;
+  bool merging_ = false;
+
+  std::optional<ResultWriter> writer_;
+  Counters counters_;
+  std::vector<float> tile_seconds_;
   Scope scope_;
 };
 

@@ -1,11 +1,12 @@
 // A worker reports to every coordinator, and follows the one with the highest epoch that it hears.
 #include <spdlog/spdlog.h>
 
+#include <deque>
 #include <tuple>
 
 #include "cluster/nodes.h"
 #include "cluster/state_answer.h"
-#include "cluster/worker/shift.h"
+#include "cluster/worker/job_run.h"
 #include "plan/build.h"
 
 namespace nearjoin {
@@ -13,6 +14,7 @@ namespace {
 
 constexpr double kFirstHeartbeatSeconds = 0.25;
 constexpr double kLeaderSilenceSeconds = 3;
+constexpr size_t kMaxEarlyMessages = 1000;
 
 class Worker : public Node {
  public:
@@ -32,14 +34,37 @@ class Worker : public Node {
     } else if (message.has_ping()) {
       message.mutable_pong();
       runtime_.Send(from, std::move(message));
-    } else if (message.has_pong() && shift_) {
-      shift_->OnPong();
-    } else if (message.has_peer() && shift_ && shift_->run_id() == message.peer().run_id()) {
-      shift_->Receive(from, std::move(*message.mutable_peer()));
+    } else if (message.has_pong() && run_) {
+      run_->NoteHeard(from);
+    } else if (message.has_peer()) {
+      Route(from, std::move(*message.mutable_peer()));
     }
   }
 
+  // The leader gives it no more work, and takes it off the job once others can do without it.
+  void Drain(std::function<void()> done) override {
+    if (!run_) return done();
+    on_drained_ = std::move(done);
+    ReportSoon();
+  }
+
  private:
+  void Route(const Address& from, PeerMessage message) {
+    if (run_ && run_->run_id() == message.run_id() && run_->has_begun())
+      return run_->Receive(from, std::move(message));
+    // A peer may be quicker to begin on a job. Its first messages are small, and would be repeated only
+    // later.
+    if (!message.has_offer() && !message.has_question()) return;
+    early_.emplace_back(from, std::move(message));
+    if (early_.size() > kMaxEarlyMessages) early_.pop_front();
+  }
+
+  void ReplayEarlyMessages() {
+    for (auto& [from, message] : std::exchange(early_, {})) {
+      if (message.run_id() == run_->run_id()) run_->Receive(from, std::move(message));
+    }
+  }
+
   void Follow(const Address& leader, Orders orders) {
     if (orders.build_generation() != kBuildGeneration) return;
     const auto rank = std::tuple(orders.epoch(), leader, orders.sequence());
@@ -51,18 +76,21 @@ class Worker : public Node {
     followed_at_ = runtime_.Now();
     heartbeat_seconds_ = orders.heartbeat_seconds();
 
-    if (shift_ && shift_->run_id() != orders.run_id()) {
-      left_run_id_ = shift_->run_id();
-      left_engine_ = shift_->engine();
-      shift_.reset();
+    if (run_ && run_->run_id() != orders.run_id()) {
+      left_run_id_ = run_->run_id();
+      left_work_ = run_->work();
+      kept_ = run_->Kept();
+      run_.reset();
       ReportSoon();
     }
+    if (!run_ && on_drained_) return on_drained_();
     if (orders.run_id().empty()) return;
-    if (!shift_) {
+    if (!run_) {
       spdlog::info("working on job {}", orders.job_id());
-      shift_.emplace(runtime_, orders, [this] { ReportSoon(); });
+      run_.emplace(runtime_, orders, std::exchange(kept_, {}),
+                   JobRun::Hooks{[this] { ReportSoon(); }, [this] { ReplayEarlyMessages(); }});
     }
-    shift_->Follow(std::move(orders));
+    run_->Follow(std::move(orders));
   }
 
   Message Describe() {
@@ -73,8 +101,13 @@ class Worker : public Node {
     heartbeat.set_build_generation(kBuildGeneration);
     heartbeat.set_threads(options_.threads);
     heartbeat.set_memory_bytes(options_.memory_bytes);
-    if (!left_engine_.expired()) heartbeat.set_leaving_run_id(left_run_id_);
-    if (shift_) shift_->Describe(heartbeat);
+    if (!left_work_.expired()) heartbeat.set_leaving_run_id(left_run_id_);
+    heartbeat.set_draining(on_drained_ != nullptr);
+    if (run_) {
+      run_->Describe(heartbeat);
+    } else {
+      kept_.Describe(heartbeat);
+    }
     return message;
   }
 
@@ -101,9 +134,12 @@ class Worker : public Node {
   double followed_at_ = 0;
   bool in_doubt_ = false;
   bool report_due_ = false;
-  std::optional<Shift> shift_;
+  std::optional<JobRun> run_;
+  KeptStripes kept_;  // Between jobs.
+  std::deque<std::pair<Address, PeerMessage>> early_;
+  std::function<void()> on_drained_;
   std::string left_run_id_;
-  std::weak_ptr<const Engine> left_engine_;
+  std::weak_ptr<const Work> left_work_;
   Scope scope_;
 };
 

@@ -1,0 +1,166 @@
+#include "cluster/coordinator/crew.h"
+
+#include <algorithm>
+#include <cmath>
+#include <format>
+#include <ranges>
+#include <tuple>
+
+#include "base/arithmetic.h"
+#include "base/hash.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr double kQuickRestartSeconds = 60;
+constexpr uint32_t kRestartsThatSuspend = 2;
+constexpr double kTroubleSeconds = 5;
+// Each suspension lasts twice the one before, up to a share of the job's age.
+constexpr double kFirstSuspensionSeconds = 4;
+constexpr double kLongestSuspensionSeconds = 20;
+constexpr double kLongestSuspensionShare = 0.25;
+
+// Like machines differ by a little.
+bool Fits(const Heartbeat& worker, const Plan& plan) {
+  return worker.memory_bytes() >= plan.worker_bytes() / 100 * 99;
+}
+
+}  // namespace
+
+void Crew::SitOut(const Address& worker, const std::string& cause) {
+  if (std::exchange(records_.at(worker).cause, cause) != cause)
+    note_(std::format("worker {} sits out: {}", worker, cause));
+}
+
+void Crew::Suspend(const Address& worker, const std::string& cause, double now) {
+  Record& record = records_.at(worker);
+  const double longest = std::max(kLongestSuspensionSeconds, kLongestSuspensionShare * (now - started_at_));
+  record.suspended_until = now + std::min(longest, kFirstSuspensionSeconds * std::exp2(record.suspensions++));
+  SitOut(worker, cause);
+}
+
+void Crew::NoteFailure(const Address& worker, const Failure& failure) {
+  records_.at(worker).failure = failure;
+  SitOut(worker, failure.message());
+}
+
+bool Crew::Examine(const Address& worker, const Heartbeat& latest, double now) {
+  Record& record = records_[worker];
+  if (record.incarnation != latest.incarnation()) {
+    const bool was_quick = record.incarnation != 0 && now - record.up_since < kQuickRestartSeconds;
+    record.quick_restarts = was_quick ? record.quick_restarts + 1 : 0;
+    record.incarnation = latest.incarnation();
+    record.up_since = now;
+    record.failure.reset();
+    record.dismissed = false;
+    if (record.quick_restarts >= kRestartsThatSuspend) Suspend(worker, "it restarts again and again", now);
+  }
+  if (!Fits(latest, plan_)) {
+    SitOut(worker, std::format("it has {} MiB of memory, and the job needs {} MiB",
+                               latest.memory_bytes() / kMiB, plan_.worker_bytes() / kMiB));
+    return false;
+  }
+  return !record.failure && !record.dismissed && (!latest.draining() || members_.contains(worker));
+}
+
+// Takes out those with the most broken links until none is left. If that would be many, the network is at
+// fault.
+void Crew::SuspendUnreachable(double now, size_t most) {
+  std::map<Address, std::set<Address>> broken;
+  for (const Address& worker : members_) {
+    const Heartbeat& latest = roster_.members().at(worker).latest;
+    if (latest.run_id() != plan_.run_id() || records_.at(worker).suspended_until > now) continue;
+    for (const Address& peer : latest.unreachable()) {
+      if (!members_.contains(peer) || records_.at(peer).suspended_until > now) continue;
+      broken[worker].insert(peer);
+      broken[peer].insert(worker);
+    }
+  }
+  std::vector<Address> culprits;
+  while (!broken.empty() && culprits.size() <= most) {
+    const uint64_t turn = std::llround(now);
+    const auto blame = [&](const auto& entry) {
+      return std::pair(entry.second.size(), Hash(entry.first, turn));
+    };
+    const auto worst = broken.extract(std::ranges::max_element(broken, {}, blame));
+    for (const Address& peer : worst.mapped()) broken[peer].erase(worst.key());
+    std::erase_if(broken, [](const auto& entry) { return entry.second.empty(); });
+    culprits.push_back(worst.key());
+  }
+  if (culprits.size() > most) return;
+  for (const Address& worker : culprits)
+    Suspend(worker, "it and other workers cannot reach each other: check the network between them", now);
+}
+
+Crew::Changes Crew::Review(double now, bool others_reach_the_store) {
+  std::vector<const Address*> able;
+  for (const auto& [worker, member] : roster_.members()) {
+    if (!member.alive || !Examine(worker, member.latest, now)) continue;
+    able.push_back(&worker);
+    const bool is_in_trouble =
+        member.latest.run_id() == plan_.run_id() && member.latest.trouble_seconds() > kTroubleSeconds;
+    if (is_in_trouble && others_reach_the_store && records_.at(worker).suspended_until <= now)
+      Suspend(worker, member.latest.trouble(), now);
+  }
+  const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);
+  if (able.size() > fewest)
+    SuspendUnreachable(now, std::min(able.size() - fewest, std::max<size_t>(1, members_.size() / 3)));
+
+  // Where the job wants only some, it keeps those that have something of it.
+  std::vector<std::tuple<double, bool, bool, uint64_t, const Address*>> ranking;
+  for (const Address* worker : able) {
+    const Heartbeat& latest = roster_.members().at(*worker).latest;
+    const bool has_state = latest.run_id() == plan_.run_id() ||
+                           (latest.stripes_name() == plan_.stripes_name() && !latest.ready_stripes().empty());
+    ranking.emplace_back(std::max(now, records_.at(*worker).suspended_until), !members_.contains(*worker),
+                         !has_state, Hash(*worker), worker);
+  }
+  std::ranges::sort(ranking);
+  const size_t most = plan_.layout().most_workers() > 0 ? plan_.layout().most_workers() : ranking.size();
+  std::set<Address> chosen;
+  for (const auto& entry : ranking) {
+    // A suspended worker is better than none.
+    if (chosen.size() < (std::get<double>(entry) > now ? fewest : most))
+      chosen.insert(*std::get<const Address*>(entry));
+  }
+  Changes changes;
+  std::ranges::set_difference(chosen, members_, std::back_inserter(changes.joined));
+  std::ranges::set_difference(members_, chosen, std::back_inserter(changes.left));
+  members_ = std::move(chosen);
+  return changes;
+}
+
+std::optional<Failure> Crew::Verdict() const {
+  size_t machines = 0;
+  size_t failed = 0;
+  std::map<std::string_view, std::pair<size_t, const Failure*>> alike;
+  for (const auto& [worker, record] : records_) {
+    // A process that comes back under a new address is not another machine.
+    const auto member = roster_.members().find(worker);
+    if (member == roster_.members().end() || !member->second.alive) continue;
+    if (Fits(member->second.latest, plan_)) ++machines;
+    if (!record.failure) continue;
+    ++failed;
+    auto& [count, failure] = alike[record.failure->message()];
+    ++count;
+    failure = &*record.failure;
+  }
+  if (failed == 0) return std::nullopt;
+  machines = std::max<size_t>(machines, plan_.fleet().workers());
+  const auto [count, failure] =
+      std::ranges::max(alike | std::views::values, {}, [](const auto& entry) { return entry.first; });
+  const bool is_shared = count > std::max<size_t>(1, machines / 4);
+  if (is_shared || machines - failed < std::max(plan_.layout().fewest_workers(), 1U)) return *failure;
+  return std::nullopt;
+}
+
+void Crew::Describe(Report& report) const {
+  for (const auto& [worker, record] : records_) {
+    if (record.cause.empty() || std::ranges::count(report.sat_out(), worker, &SatOut::worker) > 0) continue;
+    SatOut& sat_out = *report.add_sat_out();
+    sat_out.set_worker(worker);
+    sat_out.set_cause(record.cause);
+  }
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,72 @@
+// Decides which workers take part in one job.
+//
+// An error is the reporting machine's until other machines meet it too, so that machine sits the job out.
+// One that restarts again and again, cannot reach its peers, or is alone in its trouble sits out for a while.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/coordinator/roster.h"
+
+namespace nearjoin {
+
+class Crew {
+ public:
+  struct Changes {
+    std::vector<Address> joined;
+    std::vector<Address> left;
+  };
+
+  // The plan and the roster outlive it. `note` takes an event for people.
+  Crew(const Plan& plan, const Roster& roster, double now, std::function<void(const std::string&)> note)
+      : plan_(plan), roster_(roster), started_at_(now), note_(std::move(note)) {}
+
+  const std::set<Address>& members() const { return members_; }
+  // Since when the worker's process is known to have run.
+  double UpSince(const Address& worker) const { return records_.at(worker).up_since; }
+
+  // Returns true if it was a member.
+  bool NoteLost(const Address& worker) { return members_.erase(worker) > 0; }
+  void NoteFailure(const Address& worker, const Failure& failure);
+  // A worker that was asked to stop has handed over its work.
+  void Dismiss(const Address& worker) { records_.at(worker).dismissed = true; }
+
+  // `others_reach_the_store`: some worker has just had an answer from it, and it is not overloaded.
+  Changes Review(double now, bool others_reach_the_store);
+
+  // Set once so many machines have failed that the job is at fault, or cannot run on the rest.
+  std::optional<Failure> Verdict() const;
+  // Adds every worker that has sat out, unless the report names it already.
+  void Describe(Report& report) const;
+
+ private:
+  struct Record {
+    uint64_t incarnation = 0;
+    double up_since = 0;
+    uint32_t quick_restarts = 0;
+    uint32_t suspensions = 0;
+    double suspended_until = 0;
+    std::optional<Failure> failure;  // A restart gets another chance.
+    bool dismissed = false;
+    std::string cause;
+  };
+
+  // Brings the record up to date, and tells whether the worker could take part.
+  bool Examine(const Address& worker, const Heartbeat& latest, double now);
+  void SitOut(const Address& worker, const std::string& cause);
+  void Suspend(const Address& worker, const std::string& cause, double now);
+  void SuspendUnreachable(double now, size_t most);
+
+  const Plan& plan_;
+  const Roster& roster_;
+  double started_at_;
+  std::function<void(const std::string&)> note_;
+  std::map<Address, Record> records_;
+  std::set<Address> members_;
+};
+
+}  // namespace nearjoin

@@ -1,0 +1,43 @@
+#include "cluster/coordinator/route_book.h"
+
+#include <map>
+#include <utility>
+
+#include "base/hash.h"
+#include "plan/steps.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr double kRoutesSentPerSecond = 1500;
+
+}  // namespace
+
+bool RouteBook::Update(const std::set<Address>& crew, const TaskBoard& board,
+                       const std::optional<Placement>& placement, double now) {
+  const std::pair versions(board.version(), placement ? placement->version() : 0);
+  if ((!is_stale_ && versions == versions_) || now < due_at_) return false;
+  is_stale_ = false;
+  versions_ = versions;
+  due_at_ = now + static_cast<double>(crew.size()) / kRoutesSentPerSecond;
+
+  Routes routes;
+  std::map<std::string_view, int> number_of;
+  for (const Address& worker : crew) {
+    number_of[worker] = routes.workers_size();
+    routes.add_workers(worker);
+  }
+  if (placement) placement->FillRoutes(routes);
+  for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
+    if (StepAt(plan_, step).keeping() != Step::IN_MEMORY || !board.IsFinished(step)) continue;
+    while (std::cmp_less_equal(routes.steps_size(), step)) routes.add_steps();
+    for (uint32_t index = 0; index < StepAt(plan_, step).tasks(); ++index) {
+      const Address* keeper = board.KeeperOf({step, index});
+      routes.mutable_steps()->rbegin()->add_worker_of_task(keeper != nullptr ? number_of.at(*keeper) : -1);
+    }
+  }
+  routes.set_version(Hash(routes.SerializeAsString()));
+  return std::exchange(routes_, std::move(routes)).version() != routes_.version();
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,125 @@
+#include "cluster/coordinator/store_budget.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace nearjoin {
+namespace {
+
+constexpr double kLeastBound = 4;
+constexpr double kShrink = 0.7;
+// Growth is quick until the store has once said "slow down".
+constexpr double kFirstGrowth = 1.5;
+constexpr double kLaterGrowth = 1.05;
+constexpr double kShortestPeriodSeconds = 0.5;
+// Any large store refuses a request now and then.
+constexpr uint64_t kCallsPerTolerableOverload = 50;
+constexpr double kBusySeconds = 5;
+// Past the store's bandwidth, more calls only make each slower. These are the marks for a call's time.
+constexpr double kQuickSeconds = 1.5;
+constexpr double kQuickFactor = 1.5;  // Of the best so far.
+constexpr double kSlowFactor = 2.5;   // Of what is quick.
+constexpr double kLatelySeconds = 2;
+
+}  // namespace
+
+StoreBudget::StoreBudget(const Layout& layout, double now)
+    : most_per_worker_(layout.reads_per_worker()),
+      first_bound_(layout.reads_per_fleet()),
+      bound_(first_bound_),
+      period_began_at_(now) {}
+
+void StoreBudget::Add(const Address& worker, const StoreUse& use) { accounts_[worker].use = use; }
+
+void StoreBudget::Remove(const Address& worker) {
+  extras_ -= accounts_.at(worker).extra;
+  accounts_.erase(worker);
+  std::erase(waiting_, worker);
+}
+
+void StoreBudget::NoteUse(const Address& worker, const StoreUse& use, double now) {
+  const StoreUse before = std::exchange(accounts_.at(worker).use, use);
+  // The sums start again when a worker does.
+  if (use.calls() < before.calls() || use.overloads() < before.overloads()) return;
+  if (use.calls() > before.calls()) answered_at_ = now;
+  period_.set_calls(period_.calls() + use.calls() - before.calls());
+  period_.set_seconds(period_.seconds() + use.seconds() - before.seconds());
+  period_.set_overloads(period_.overloads() + use.overloads() - before.overloads());
+}
+
+uint32_t StoreBudget::Share() const {
+  return std::min<size_t>(most_per_worker_, bound() / std::max<size_t>(accounts_.size(), 1));
+}
+
+int64_t StoreBudget::Free() const { return bound() - Share() * std::ssize(accounts_) - extras_; }
+
+uint32_t StoreBudget::ExtraWanted(const Account& account) const {
+  return std::clamp(account.demand, Share(), most_per_worker_) - Share();
+}
+
+void StoreBudget::SetDemand(const Address& worker, uint32_t slots) {
+  Account& account = accounts_.at(worker);
+  account.demand = slots;
+  const int64_t gain = waiting_.empty() ? Free() : std::min<int64_t>(Free(), 0);
+  const uint32_t extra = std::clamp<int64_t>(account.extra + gain, 0, ExtraWanted(account));
+  extras_ += int64_t{extra} - std::exchange(account.extra, extra);
+  if (extra < ExtraWanted(account) && !std::exchange(account.is_waiting, true)) waiting_.push_back(worker);
+}
+
+bool StoreBudget::CanHave(const Address& worker, uint32_t slots) const {
+  return slots <= SlotsOf(worker) ||
+         (slots <= most_per_worker_ && waiting_.empty() && slots - SlotsOf(worker) <= Free());
+}
+
+uint32_t StoreBudget::SlotsOf(const Address& worker) const {
+  return std::min(most_per_worker_, Share() + accounts_.at(worker).extra);
+}
+
+std::vector<Address> StoreBudget::HandOut() {
+  std::vector<Address> served;
+  while (!waiting_.empty()) {
+    Account& account = accounts_.at(waiting_.front());
+    if (account.extra < ExtraWanted(account)) {
+      if (Free() <= 0) break;
+      ++account.extra;
+      ++extras_;
+      served.push_back(waiting_.front());
+    }
+    account.is_waiting = false;
+    waiting_.pop_front();
+  }
+  return served;
+}
+
+void StoreBudget::Adjust(double now) {
+  // A change shows only in the calls that start after it.
+  if (now - period_began_at_ < std::max(kShortestPeriodSeconds, latency_)) return;
+  if (period_.calls() == 0 && period_.overloads() == 0) return;
+  const StoreUse period = std::exchange(period_, {});
+  period_began_at_ = now;
+  if (period.calls() > 0) latency_ = period.seconds() / static_cast<double>(period.calls());
+
+  double demand = 0;
+  for (const Account& account : accounts_ | std::views::values)
+    demand += std::min(account.demand, most_per_worker_);
+  if (period.overloads() * kCallsPerTolerableOverload > period.calls()) {
+    bound_ = std::max(kLeastBound, kShrink * std::clamp(demand, bound_ / 2, bound_));
+    busy_until_ = now + kBusySeconds + latency_;
+    was_overloaded_ = true;
+    return;
+  }
+  best_latency_ = std::min(best_latency_.value_or(latency_), latency_);
+  const double quick = std::max(kQuickSeconds, kQuickFactor * *best_latency_);
+  if (latency_ > kSlowFactor * quick) {
+    bound_ = std::max(std::min(bound_, first_bound_), kShrink * bound_);
+  } else if (demand >= kShrink * bound_ && (latency_ < quick || bound_ < first_bound_)) {
+    bound_ = std::min(bound_ * (was_overloaded_ ? kLaterGrowth : kFirstGrowth) + 1,
+                      std::max(first_bound_, static_cast<double>(accounts_.size()) * most_per_worker_));
+  }
+}
+
+bool StoreBudget::HasAnsweredLately(double now) const {
+  return answered_at_ && now - *answered_at_ < kLatelySeconds;
+}
+
+}  // namespace nearjoin

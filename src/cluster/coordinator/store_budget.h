@@ -1,0 +1,65 @@
+// Bounds the store calls that the whole fleet has under way, and shares them out as slots.
+//
+// The bound grows while the store keeps up, and shrinks when it says "slow down" or its answers take much
+// longer. Every worker has an equal share; what is left over goes to those that wait, in turn.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/runtime.h"
+
+namespace nearjoin {
+
+class StoreBudget {
+ public:
+  StoreBudget(const Layout& layout, double now);
+
+  void Add(const Address& worker, const StoreUse& use);
+  void Remove(const Address& worker);
+  void NoteUse(const Address& worker, const StoreUse& use, double now);
+  // The worker has work for that many slots. It gets those that are free, and waits for the rest.
+  void SetDemand(const Address& worker, uint32_t slots);
+  // Whether the worker could have that many slots at once, with nobody passed over.
+  bool CanHave(const Address& worker, uint32_t slots) const;
+  uint32_t SlotsOf(const Address& worker) const;
+
+  void Adjust(double now);
+  // Passes free slots to workers that wait, and returns those workers.
+  std::vector<Address> HandOut();
+
+  uint32_t bound() const { return static_cast<uint32_t>(bound_); }
+  bool IsBusy(double now) const { return now < busy_until_; }
+  bool HasAnsweredLately(double now) const;
+
+ private:
+  struct Account {
+    StoreUse use;
+    uint32_t demand = 0;
+    uint32_t extra = 0;  // Slots beyond the equal share.
+    bool is_waiting = false;
+  };
+
+  uint32_t Share() const;
+  int64_t Free() const;
+  uint32_t ExtraWanted(const Account& account) const;
+
+  uint32_t most_per_worker_;
+  double first_bound_;
+  double bound_;
+  std::map<Address, Account> accounts_;
+  std::deque<Address> waiting_;
+  int64_t extras_ = 0;
+
+  StoreUse period_;  // What has been added since the last adjustment.
+  double period_began_at_;
+  std::optional<double> best_latency_;
+  double latency_ = 0;
+  bool was_overloaded_ = false;
+  double busy_until_ = 0;
+  std::optional<double> answered_at_;
+};
+
+}  // namespace nearjoin

@@ -1,0 +1,154 @@
+#include "cluster/coordinator/task_board.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "plan/steps.h"
+
+namespace nearjoin {
+namespace {
+
+// A want that is heard so soon after the file was written again is about the earlier one.
+constexpr double kStaleWantSeconds = 3;
+
+}  // namespace
+
+TaskBoard::TaskBoard(const Plan& plan, bool is_warm, std::map<TaskId, Receipt> resumed)
+    : plan_(plan), receipts_(std::move(resumed)) {
+  for (const Step& step : plan.steps()) {
+    const auto number = static_cast<uint32_t>(leases_.size());
+    Leases& leases = leases_.emplace_back(step);
+    needed_.push_back(step.urgency() == Step::ALWAYS || (step.urgency() == Step::UNLESS_WARM && !is_warm));
+    for (uint32_t index = 0; needed_.back() && index < step.tasks(); ++index) {
+      if (!receipts_.contains({number, index})) leases.Open(index);
+    }
+  }
+  finished_.resize(leases_.size());
+  Refresh();
+}
+
+void TaskBoard::Refresh() {
+  open_steps_.clear();
+  active_.clear();
+  std::optional<uint32_t> pass;
+  for (uint32_t number = 0; number < leases_.size(); ++number) {
+    const Step& step = StepAt(plan_, number);
+    const bool may_start =
+        std::ranges::all_of(step.after(), [&](uint32_t earlier) { return finished_[earlier]; });
+    if (leases_[number].done()) {
+      if (may_start && !finished_[number]) ++version_;
+      finished_[number] = finished_[number] || may_start;
+      continue;
+    }
+    open_steps_.push_back(number);
+    if (!pass && step.has_pass()) pass = step.pass();
+    if (may_start && (!step.has_pass() || step.pass() == pass)) active_.push_back(number);
+  }
+  // After the last block the stripes stay, for the next job.
+  if (pass) pass_ = pass;
+}
+
+uint32_t TaskBoard::repeats() const {
+  uint32_t repeats = 0;
+  for (const Leases& leases : leases_) repeats += leases.repeats();
+  return repeats;
+}
+
+std::vector<TaskId> TaskBoard::TasksOf(const Address& worker) const {
+  std::vector<TaskId> tasks;
+  for (const uint32_t step : open_steps_) {
+    for (const uint32_t index : leases_[step].TasksOf(worker)) tasks.push_back({step, index});
+  }
+  return tasks;
+}
+
+// Spare copies, from tasks that ran twice, do not count: they could use up the room of the whole fleet.
+bool TaskBoard::HasRoomForProduct(const Address& worker, uint32_t step) const {
+  const uint32_t most = StepAt(plan_, step).products_per_worker();
+  if (most == 0) return true;
+  size_t products = leases_[step].TasksOf(worker).size();
+  if (const auto kept = products_of_.find(worker); kept != products_of_.end()) {
+    products += std::ranges::count_if(
+        kept->second, [&](TaskId task) { return task.step == step && *KeeperOf(task) == worker; });
+  }
+  return products < most;
+}
+
+const Address* TaskBoard::KeeperOf(TaskId task) const {
+  const auto keepers = keepers_.find(task);
+  return keepers == keepers_.end() || keepers->second.empty() ? nullptr : &*keepers->second.begin();
+}
+
+std::vector<Address> TaskBoard::Finish(const Address& worker, const Receipt& receipt, double now) {
+  const TaskId task = TaskId::Of(receipt.task());
+  const bool is_first = receipts_.try_emplace(task, receipt).second;
+  // Any other worker reports an attempt from before the task was opened again.
+  if (!is_first && !leases_[task.step].TasksOf(worker).contains(task.index)) return {};
+  if (!is_first) stored_at_[task] = now;
+  std::vector<Address> workers = leases_[task.step].Finish(task.index, now);
+  if (leases_[task.step].done()) Refresh();
+  return workers;
+}
+
+void TaskBoard::NoteProducts(const Address& worker,
+                             const google::protobuf::RepeatedPtrField<Task>& products) {
+  std::vector<TaskId> now(products.size());
+  std::ranges::transform(products, now.begin(), TaskId::Of);
+  std::vector<TaskId>& before = products_of_[worker];
+  if (now == before) return;
+  std::vector<TaskId> changed;
+  std::ranges::set_symmetric_difference(before, now, std::back_inserter(changed));
+  before = std::move(now);
+  for (const TaskId task : changed) {
+    if (keepers_[task].erase(worker) == 0) keepers_[task].insert(worker);
+    const bool is_sample = StepAt(plan_, task.step).kind() == Step::SAMPLE_BASE;
+    // Workers drop the sample once it has served, and nobody needs to hear of that.
+    if (finished_[task.step] && !(is_sample && KeeperOf(task) == nullptr)) ++version_;
+    // The step's products are yet to be used, so this one is sure to be wanted.
+    if (!finished_[task.step] && KeeperOf(task) == nullptr) Reopen(task);
+  }
+}
+
+std::vector<TaskId> TaskBoard::Remove(const Address& worker) {
+  std::vector<TaskId> tasks = TasksOf(worker);
+  for (const uint32_t step : open_steps_) leases_[step].Release(worker);
+  NoteProducts(worker, {});
+  return tasks;
+}
+
+bool TaskBoard::NoteWant(const Want& want, double now) {
+  const Step& step = StepAt(plan_, want.step());
+  if (step.keeping() != Step::IN_MEMORY) {
+    const TaskId task{want.step(), want.tasks(0)};
+    const auto stored = stored_at_.find(task);
+    if (leases_[task.step].IsOpen(task.index) ||
+        (stored != stored_at_.end() && now - stored->second < kStaleWantSeconds))
+      return false;
+    Reopen(task);
+    return true;
+  }
+  const auto reopen_if_lost = [&](uint32_t index) {
+    if (KeeperOf({want.step(), index}) == nullptr) Reopen({want.step(), index});
+  };
+  std::ranges::for_each(want.tasks(), reopen_if_lost);
+  // Many workers want the same, and one look is enough until something moves.
+  if (want.tasks().empty() && (std::exchange(reopened_in_version_[want.step()], version_) != version_ ||
+                               leases_[want.step()].done())) {
+    for (uint32_t index = 0; index < step.tasks(); ++index) reopen_if_lost(index);
+  }
+  return false;
+}
+
+void TaskBoard::Reopen(TaskId task, size_t workers) {
+  const bool was_done = leases_[task.step].done();
+  leases_[task.step].Open(task.index, workers);
+  if (was_done) Refresh();
+}
+
+void TaskBoard::Revoke(TaskId task) {
+  receipts_.erase(task);
+  finished_[task.step] = false;
+  Reopen(task);
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,121 @@
+#include "cluster/worker/calls.h"
+
+#include <algorithm>
+#include <utility>
+#include <variant>
+
+#include "base/hash.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr double kFirstReminderSeconds = 0.3;
+constexpr double kLongestReminderSeconds = 2;
+
+}  // namespace
+
+Calls::Calls(Runtime& runtime, Peers& peers, Scope::OnError on_error)
+    : runtime_(runtime),
+      peers_(peers),
+      on_error_(std::move(on_error)),
+      identity_(Hash(peers.run_id())),
+      scope_(runtime) {}
+
+void Calls::Ask(const Scope& scope, const Address& peer, Question question, OnReply on_reply) {
+  const double now = runtime_.Now();
+  question.set_number(runtime_.Random());
+  asked_[question.number()] = {peer, scope.life(), std::move(on_reply), now, now + kFirstReminderSeconds};
+  PeerMessage message;
+  *message.mutable_question() = std::move(question);
+  peers_.Send(peer, std::move(message));
+}
+
+Caller Calls::OnQuestion(const Address& from, const Question& question) {
+  Caller caller = std::make_shared<Caller::element_type>(from, question.number());
+  callers_[*caller] = caller;
+  return caller;
+}
+
+void Calls::Give(Caller caller, std::function<Reply()> prepare) {
+  to_give_.emplace_back(std::move(caller), std::move(prepare));
+  GiveMore();
+}
+
+void Calls::GiveMore() {
+  for (; !to_give_.empty() && giving_ <= runtime_.pool().width(); to_give_.pop_front()) {
+    ++giving_;
+    auto& [caller, prepare] = to_give_.front();
+    scope_.Try(
+        Scope::Lane::kStore, 0,
+        [prepare = std::move(prepare), is_own = caller->first == runtime_.address(), number = caller->second,
+         identity = identity_]() -> std::variant<Reply, PeerMessage> {
+          Reply reply = prepare();
+          if (is_own) return reply;
+          PeerMessage message;
+          Answer& answer = *message.mutable_answer();
+          answer.set_number(number);
+          answer.set_rows(SealBatch(reply.rows, identity + number));
+          answer.mutable_tasks()->Assign(reply.tasks.begin(), reply.tasks.end());
+          return message;
+        },
+        [this, caller](std::variant<Reply, PeerMessage> prepared) {
+          --giving_;
+          GiveMore();
+          if (auto* reply = std::get_if<Reply>(&prepared)) return Finish(caller->second, std::move(*reply));
+          peers_.Send(caller->first, std::get<PeerMessage>(std::move(prepared)));
+        },
+        [this](const Error& error) {
+          --giving_;
+          GiveMore();
+          on_error_(error);
+        });
+  }
+}
+
+void Calls::OnReminder(const Address& from, uint64_t number) {
+  const auto caller = callers_.find({from, number});
+  PeerMessage message;
+  message.mutable_answer()->set_number(number);
+  message.mutable_answer()->set_state(caller == callers_.end() || caller->second.expired() ? Answer::UNKNOWN
+                                                                                           : Answer::PENDING);
+  peers_.Send(from, std::move(message));
+}
+
+void Calls::OnAnswer(Answer answer) {
+  const uint64_t number = answer.number();
+  if (answer.state() == Answer::PENDING || !asked_.contains(number)) return;
+  std::optional<Reply> reply;
+  try {
+    if (answer.state() == Answer::GIVEN) {
+      reply = {UnsealBatch(std::move(*answer.mutable_rows()), identity_ + number),
+               {answer.tasks().begin(), answer.tasks().end()}};
+    }
+  } catch (const Error&) {
+    reply.reset();  // Damaged: as if it was refused.
+  }
+  Finish(number, std::move(reply));
+}
+
+void Calls::Finish(uint64_t number, std::optional<Reply> reply) {
+  const auto asked = asked_.extract(number);
+  if (asked && *asked.mapped().life) asked.mapped().on_reply(std::move(reply));
+}
+
+void Calls::Tick() {
+  const double now = runtime_.Now();
+  std::erase_if(callers_, [](const auto& caller) { return caller.second.expired(); });
+  std::vector<uint64_t> failed;
+  for (auto& [number, asked] : asked_) {
+    if (!*asked.life || peers_.IsLost(asked.peer, asked.asked_at)) {
+      failed.push_back(number);
+    } else if (now >= asked.remind_at) {
+      asked.remind_at = now + std::min(now - asked.asked_at, kLongestReminderSeconds);
+      PeerMessage message;
+      message.set_reminder(number);
+      peers_.Send(asked.peer, std::move(message));
+    }
+  }
+  for (const uint64_t number : failed) Finish(number, std::nullopt);
+}
+
+}  // namespace nearjoin

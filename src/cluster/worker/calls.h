@@ -1,0 +1,68 @@
+// Questions to peers for rows in their memory, and the answers to theirs.
+//
+// A late answer is never asked for twice. The asker sends a small reminder, whose reply queues behind the
+// answer and tells whether the question is still known. So a slow network causes no further traffic.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "cluster/scope.h"
+#include "cluster/worker/peers.h"
+#include "exchange/batches.h"
+
+namespace nearjoin {
+
+struct Reply {
+  Batch rows;
+  std::vector<uint32_t> tasks;  // See Answer.
+};
+
+// A question that awaits its answer. Dropping every copy refuses it.
+using Caller = std::shared_ptr<const std::pair<Address, uint64_t>>;
+
+class Calls {
+ public:
+  // It gets nothing if the peer refused, is lost, or sent damaged rows.
+  using OnReply = std::function<void(std::optional<Reply>)>;
+
+  Calls(Runtime& runtime, Peers& peers, Scope::OnError on_error);
+
+  // Calls back once, unless `scope` is destroyed first. The peer may be this worker.
+  void Ask(const Scope& scope, const Address& peer, Question question, OnReply on_reply);
+
+  Caller OnQuestion(const Address& from, const Question& question);
+  // Runs `prepare` off the loop, a few at a time, since each makes a copy of its rows.
+  void Give(Caller caller, std::function<Reply()> prepare);
+
+  void OnReminder(const Address& from, uint64_t number);
+  void OnAnswer(Answer answer);
+  void Tick();
+
+ private:
+  struct Asked {
+    Address peer;
+    Scope::Life life;
+    OnReply on_reply;
+    double asked_at = 0;
+    double remind_at = 0;
+  };
+
+  void Finish(uint64_t number, std::optional<Reply> reply);
+  void GiveMore();
+
+  Runtime& runtime_;
+  Peers& peers_;
+  Scope::OnError on_error_;
+  uint64_t identity_;
+  std::map<uint64_t, Asked> asked_;
+  std::map<std::pair<Address, uint64_t>, Caller::weak_type> callers_;
+  std::deque<std::pair<Caller, std::function<Reply()>>> to_give_;
+  size_t giving_ = 0;
+  Scope scope_;
+};
+
+}  // namespace nearjoin

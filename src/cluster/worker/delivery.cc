@@ -1,0 +1,165 @@
+#include "cluster/worker/delivery.h"
+
+#include <ranges>
+#include <utility>
+
+namespace nearjoin {
+namespace {
+
+constexpr uint32_t kFirstOffers = 2;
+constexpr double kOfferAgainSeconds = 1;
+constexpr double kMinLateSeconds = 0.5;
+// Until a tile has come back, there is only the planner's guess.
+constexpr double kGuessFactor = 10;
+constexpr double kGuessSeconds = 5;
+
+PeerMessage Pack(const TileKey& key, TileInput input, uint64_t identity) {
+  PeerMessage message;
+  Tile& tile = *message.mutable_tile();
+  *tile.mutable_key() = key;
+  tile.set_queries(SealBatch(input.queries.batch, identity));
+  if (input.probes.size() > 0)
+    tile.mutable_probe_offsets()->Assign(input.probes.offsets.begin(), input.probes.offsets.end());
+  tile.mutable_probe_lists()->Assign(input.probes.values.begin(), input.probes.values.end());
+  *tile.mutable_floors() = std::move(input.floors);
+  return message;
+}
+
+}  // namespace
+
+std::vector<Address> PreferredHolders(const RunContext& context, uint32_t stripe) {
+  const Address& self = context.runtime.address();
+  std::vector<Address> holders = context.routes().HoldersOf(stripe);
+  const uint64_t seed = Hash(self, stripe);
+  std::ranges::sort(holders, {},
+                    [&](const Address& holder) { return std::pair(holder != self, Hash(holder, seed)); });
+  return holders;
+}
+
+double Delivery::UsualSeconds() const {
+  return context_.tile_latency.Usual(context_.layout().tile_seconds() * context_.layout().tiles_per_worker());
+}
+
+void Delivery::Open(Visit visit) {
+  const uint64_t number = context_.runtime.Random();
+  if (open_.empty()) routes_version_ = context_.routes().version();
+  Offer(number, open_[number] = {.visit = std::move(visit), .opened_at = context_.runtime.Now()});
+}
+
+std::shared_ptr<const Party> Delivery::PartyOf(uint64_t visit) const {
+  const auto open = open_.find(visit);
+  return open == open_.end() ? nullptr : open->second.visit.party;
+}
+
+bool Delivery::MayHedge(const OpenVisit& open) const {
+  return context_.runtime.Now() >= open.late_at &&
+         (open.is_hedged || std::ranges::none_of(open_ | std::views::values, &OpenVisit::is_hedged));
+}
+
+// Each round reaches one more holder, and repeats the earlier offers in case they were lost.
+void Delivery::Offer(uint64_t number, OpenVisit& open) {
+  std::vector<Address> holders;
+  if (open.sent_at.empty() || MayHedge(open)) {
+    holders = PreferredHolders(context_, open.visit.stripe);
+    std::erase_if(holders, [&](const Address& holder) { return open.sent_at.contains(holder); });
+    holders.resize(std::min<size_t>(holders.size(), kFirstOffers + open.rounds));
+    open.is_hedged = !open.sent_at.empty() && !holders.empty();
+  }
+  for (const Address& holder : open.sent_at | std::views::keys) holders.push_back(holder);
+  const double now = context_.runtime.Now();
+  for (const Address& holder : holders) {
+    open.offered_at.try_emplace(holder, now);
+    context_.peers.Send(holder, &PeerMessage::mutable_offer, KeyOf(task_, open.visit.stripe, number));
+  }
+  open.offer_again_at = now + std::max(kOfferAgainSeconds, UsualSeconds()) * std::min(++open.rounds, 3U);
+}
+
+void Delivery::Withdraw(uint64_t number, OpenVisit& open, const Address& except) {
+  for (const auto& [holder, offered_at] : std::exchange(open.offered_at, {})) {
+    if (holder != except && !open.sent_at.contains(holder)) {
+      context_.peers.Send(holder, &PeerMessage::mutable_withdraw, KeyOf(task_, open.visit.stripe, number));
+    }
+  }
+}
+
+bool Delivery::OnClaim(const Address& holder, uint64_t number, const std::shared_ptr<const Span>& span) {
+  const auto found = open_.find(number);
+  if (found == open_.end()) return false;
+  OpenVisit& open = found->second;
+  // A withdrawal would cancel the tile that this holder has, or is about to get.
+  if (open.packing || !open.offered_at.contains(holder)) return open.sent_at.contains(holder);
+  Withdraw(number, open, holder);
+
+  tiles_redone_ += open.sends > 0 ? 1 : 0;
+  const double now = context_.runtime.Now();
+  const double late =
+      std::max(kMinLateSeconds, context_.tile_latency.Late(kGuessSeconds + kGuessFactor * UsualSeconds()));
+  open.sent_at[holder] = now;
+  open.rounds = 0;
+  open.late_at = now + late * (1 << std::min(open.sends++, 4U));
+  open.offer_again_at = std::min(open.late_at, now + kOfferAgainSeconds + 2 * UsualSeconds());
+
+  const TileKey key = KeyOf(task_, open.visit.stripe, number);
+  if (holder == context_.runtime.address()) {
+    PeerMessage message;
+    *message.mutable_tile()->mutable_key() = key;
+    context_.peers.Send(holder, std::move(message));
+    return true;
+  }
+  open.packing = true;
+  scope_.Persist(
+      0,
+      [work = context_.work, span, party = open.visit.party, key] {
+        return Pack(key, span->TileFor(*party), work->identity());
+      },
+      [this, holder, number](PeerMessage message) {
+        if (!open_.contains(number)) return;
+        open_[number].packing = false;
+        context_.peers.Send(holder, std::move(message));
+      },
+      context_.OnError(task_));
+  return true;
+}
+
+void Delivery::OnDecline(const Address& holder, uint64_t number) {
+  const auto open = open_.find(number);
+  if (open != open_.end() && open->second.sent_at.erase(holder) > 0) Offer(number, open->second);
+}
+
+void Delivery::Close(const Address& holder, uint64_t number) {
+  OpenVisit open = std::move(open_.extract(number).mapped());
+  if (const auto sent = open.sent_at.find(holder); sent != open.sent_at.end())
+    context_.tile_latency.Add(context_.runtime.Now() - sent->second);
+  open.offered_at.merge(open.sent_at);
+  open.sent_at.clear();
+  Withdraw(number, open, holder);
+}
+
+void Delivery::Tick() {
+  const double now = context_.runtime.Now();
+  const bool rerouted =
+      std::exchange(routes_version_, context_.routes().version()) != context_.routes().version();
+  for (auto& [number, open] : open_) {
+    if (open.packing) continue;
+    const auto is_lost = [&, stripe = open.visit.stripe](const auto& entry) {
+      return context_.peers.IsLost(entry.first, entry.second) ||
+             (rerouted && !context_.routes().Holds(entry.first, stripe));
+    };
+    const bool abandoned = std::erase_if(open.sent_at, is_lost) > 0 && open.sent_at.empty();
+    // Asking is what makes the worker ping a holder that never claims, and report it if it stays silent.
+    const bool some_are_lost = std::ranges::count_if(open.offered_at, is_lost) > 0;
+    const bool has_new_holders = rerouted && open.sent_at.empty() &&
+                                 (some_are_lost || open.rounds > 1 || open.offered_at.size() < kFirstOffers);
+    if (now >= open.offer_again_at || abandoned || has_new_holders) Offer(number, open);
+  }
+}
+
+std::optional<uint32_t> Delivery::AwaitedStripe(double seconds) const {
+  const auto visits = open_ | std::views::values;
+  const auto oldest = std::ranges::min_element(visits, {}, &OpenVisit::opened_at);
+  if (oldest == visits.end() || context_.runtime.Now() - (*oldest).opened_at <= seconds + 2 * UsualSeconds())
+    return std::nullopt;
+  return (*oldest).visit.stripe;
+}
+
+}  // namespace nearjoin

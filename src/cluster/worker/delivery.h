@@ -1,0 +1,77 @@
+// Gets a block's visits scored: it offers each to holders of its stripe, and sends it to the first to claim
+// it.
+//
+// A late tile is at first offered again only to the holder that has it, which claims it only if it was lost.
+// Another holder gets it once that one is lost or far later than usual, and then only one tile at a time.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "cluster/worker/run_context.h"
+#include "join/span.h"
+
+namespace nearjoin {
+
+inline TileKey KeyOf(TaskId task, uint32_t stripe, uint64_t visit) {
+  TileKey key;
+  *key.mutable_task() = task.ToProto();
+  key.set_stripe(stripe);
+  key.set_visit(visit);
+  return key;
+}
+
+// The holders of a stripe, in the order in which this worker turns to them. The same order for every block
+// keeps the set of peers small, and their connections warm.
+std::vector<Address> PreferredHolders(const RunContext& context, uint32_t stripe);
+
+class Delivery {
+ public:
+  Delivery(RunContext& context, TaskId task) : context_(context), task_(task), scope_(context.runtime) {}
+
+  void Open(Visit visit);
+  size_t open() const { return open_.size(); }
+  // Null unless the visit is open.
+  std::shared_ptr<const Party> PartyOf(uint64_t visit) const;
+
+  // False if the tile is no longer on offer. `span` has the latest floors.
+  bool OnClaim(const Address& holder, uint64_t visit, const std::shared_ptr<const Span>& span);
+  void OnDecline(const Address& holder, uint64_t visit);
+  // The visit must be open.
+  void Close(const Address& holder, uint64_t visit);
+  void Tick();
+
+  // The stripe that has kept the block waiting longest, if that is more than `seconds`.
+  std::optional<uint32_t> AwaitedStripe(double seconds) const;
+  uint64_t tiles_redone() const { return tiles_redone_; }
+
+ private:
+  struct OpenVisit {
+    Visit visit;
+    std::map<Address, double> offered_at;  // Empty while the tile is with a holder that is not late.
+    std::map<Address, double> sent_at;
+    bool packing = false;
+    bool is_hedged = false;
+    uint32_t rounds = 0;  // Of offers.
+    uint32_t sends = 0;
+    double opened_at = 0;
+    double offer_again_at = 0;
+    double late_at = 0;
+  };
+
+  void Offer(uint64_t number, OpenVisit& open);
+  void Withdraw(uint64_t number, OpenVisit& open, const Address& except);
+  bool MayHedge(const OpenVisit& open) const;
+  double UsualSeconds() const;
+
+  RunContext& context_;
+  TaskId task_;
+  std::map<uint64_t, OpenVisit> open_;
+  uint64_t routes_version_ = 0;  // That the offers went by.
+  uint64_t tiles_redone_ = 0;
+  Scope scope_;
+};
+
+}  // namespace nearjoin

@@ -1,0 +1,56 @@
+// Brings each finding to this worker, in the order of their steps. Only the first few workers read it from
+// the store; each of the others gets it from its parent in a tree.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/worker/run_context.h"
+
+namespace nearjoin {
+
+class FindingsRelay {
+ public:
+  // `kept` are from an earlier job with the same stripes.
+  FindingsRelay(RunContext& context, Findings kept);
+
+  const Findings& findings() const { return findings_; }
+  bool Has(std::optional<uint32_t> step) const { return !step || !next_ || *step < *next_; }
+  // Calls back, perhaps at once, when the findings reach that step, unless `scope` is destroyed first.
+  void When(std::optional<uint32_t> step, const Scope& scope, std::function<void()> callback);
+  // Once they reach FindingForStripes.
+  const std::shared_ptr<const Partition>& partition();
+
+  void NoteStored(const google::protobuf::RepeatedField<uint32_t>& steps);
+  void OnQuestion(const Caller& caller, uint32_t step);
+  void Tick();
+
+ private:
+  struct Waiter {
+    uint32_t step;
+    Scope::Life life;
+    std::function<void()> callback;
+  };
+
+  void MoveOn(uint32_t first_step);
+  std::optional<Address> Parent() const;
+  void Read();
+  void Adopt(uint32_t step, const Batch& found);
+
+  RunContext& context_;
+  Findings findings_;
+  std::shared_ptr<const Partition> partition_;
+  std::optional<uint32_t> next_;  // The step whose finding is awaited.
+  double awaited_since_ = 0;
+  std::map<uint32_t, double> stored_at_;
+  std::optional<uint32_t> asked_for_;
+  bool reading_ = false;
+  bool adopting_ = false;
+  std::vector<Waiter> waiters_;
+  Scope scope_;
+};
+
+}  // namespace nearjoin

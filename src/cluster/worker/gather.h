@@ -1,0 +1,41 @@
+// Collects the rows of some needs, from the workers or the files that have the products.
+// Each product counts exactly once. One that is lost or damaged is asked of the leader, and waited for.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <vector>
+
+#include "cluster/worker/run_context.h"
+
+namespace nearjoin {
+
+class Gather {
+ public:
+  // `on_done` gets a batch for each need, never from inside the constructor. It may destroy the gather.
+  Gather(RunContext& context, std::vector<Need> needs, std::function<void(std::vector<Batch>)> on_done);
+
+ private:
+  struct Collection {
+    Need need;
+    std::set<uint32_t> unasked;
+    std::vector<Batch> pieces;
+  };
+
+  void AskMore();
+  void AskKeepers(Collection& collection);
+  void Ask(Collection& collection, const Address& keeper, const std::vector<uint32_t>& tasks);
+  void Read(Collection& collection, uint32_t task);
+  void AskAgainSoon(double seconds);
+  void Finish();
+
+  RunContext& context_;
+  std::vector<Collection> collections_;
+  std::function<void(std::vector<Batch>)> on_done_;
+  size_t missing_ = 0;  // Products.
+  size_t asking_ = 0;
+  bool pausing_ = false;
+  Scope scope_;
+};
+
+}  // namespace nearjoin

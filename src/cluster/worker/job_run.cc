@@ -1,0 +1,175 @@
+#include "cluster/worker/job_run.h"
+
+#include <format>
+#include <utility>
+
+#include "job/commit.h"
+#include "job/ledger.h"
+#include "plan/steps.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr double kTickSeconds = 0.1;
+constexpr uint32_t kStripesWarmedPerTick = 4;
+
+// A worker without the output's mount would write its parts to its own disk, where no reader finds them.
+Plan ReadProvenPlan(Store& store, const Orders& orders) {
+  auto plan = Ledger(store, orders.state_url()).ReadPlan(orders.job_id());
+  if (!plan || plan->run_id() != orders.run_id()) {
+    throw Error(ErrorKind::kInput, std::format("a worker finds no plan under {}", orders.state_url()),
+                "every node must see the same files under --state");
+  }
+  if (!store.Stat(ProbeUrl(*plan))) {
+    throw Error(ErrorKind::kInput,
+                std::format("a worker does not see the job's folder in {}", PartRoot(*plan)),
+                "every node must see the same files under --out");
+  }
+  return std::move(*plan);
+}
+
+}  // namespace
+
+void KeptStripes::Describe(Heartbeat& heartbeat) const {
+  heartbeat.set_stripes_name(name);
+  for (const auto& [number, stripe] : stripes) heartbeat.add_ready_stripes(number);
+}
+
+JobRun::JobRun(Runtime& runtime, const Orders& orders, KeptStripes kept, Hooks hooks)
+    : context_(runtime, orders.run_id(), hooks.report_now),
+      hooks_(std::move(hooks)),
+      kept_(std::move(kept)),
+      scope_(runtime) {
+  scope_.Persist(
+      0,
+      [resources = Resources{runtime.store(), runtime.pool()}, orders] {
+        return std::make_shared<const Work>(ReadProvenPlan(resources.store, orders), resources);
+      },
+      [this](std::shared_ptr<const Work> work) { Begin(std::move(work)); }, context_.OnError());
+}
+
+void JobRun::Begin(std::shared_ptr<const Work> work) {
+  context_.work = std::move(work);
+  if (kept_.name != context_.plan().stripes_name()) kept_ = {};
+  relay_.emplace(context_, std::move(kept_.findings));
+  shelf_.emplace(context_, *relay_);
+  holder_.emplace(context_, *relay_, std::move(kept_.stripes),
+                  [this](const TileKey& key) { return OwnerOf(key); });
+  Apply();
+  hooks_.on_begun();
+  Tick();
+}
+
+KeptStripes JobRun::Kept() const {
+  if (!has_begun()) return kept_;
+  return {context_.plan().stripes_name(), relay_->findings().AboutStripes(context_.plan()),
+          holder_->ReadyStripes()};
+}
+
+void JobRun::Follow(Orders orders) {
+  if (orders.has_routes()) context_.peers.SetRoutes(std::move(*orders.mutable_routes()));
+  orders_ = std::move(orders);
+  if (has_begun()) Apply();
+}
+
+void JobRun::Apply() {
+  context_.store_is_busy = orders_.store_is_busy();
+  context_.store_gate.SetSlots(orders_.store_slots());
+  std::erase_if(assignments_, [&](const auto& assigned) {
+    return std::ranges::none_of(orders_.tasks(),
+                                [&](const Task& task) { return TaskId::Of(task) == assigned.first; });
+  });
+  for (const Task& task : orders_.tasks())
+    assignments_.try_emplace(TaskId::Of(task), context_, *relay_, *shelf_, TaskId::Of(task));
+  holder_->Hold(orders_.holdings());
+  relay_->NoteStored(orders_.findings());
+  // The sample has served, and its memory is planned for the stripes.
+  const auto training = FindStep(context_.plan(), Step::TRAIN);
+  const auto sampling = FindStep(context_.plan(), Step::SAMPLE_BASE);
+  if (sampling && std::ranges::count(orders_.findings(), *training) > 0) shelf_->DropStep(*sampling);
+}
+
+Owner* JobRun::OwnerOf(const TileKey& key) {
+  const auto assigned = assignments_.find(TaskId::Of(key.task()));
+  return assigned != assignments_.end() ? assigned->second.owner() : nullptr;
+}
+
+void JobRun::Receive(const Address& from, PeerMessage message) {
+  NoteHeard(from);
+  switch (message.body_case()) {
+    case PeerMessage::kOffer:
+      return holder_->OnOffer(from, message.offer());
+    case PeerMessage::kWithdraw:
+      return holder_->OnWithdraw(from, message.withdraw());
+    case PeerMessage::kTile:
+      return holder_->OnTile(from, std::move(*message.mutable_tile()));
+    case PeerMessage::kClaim:
+      if (Owner* owner = OwnerOf(message.claim());
+          owner != nullptr && owner->OnClaim(from, message.claim().visit()))
+        return;
+      return context_.peers.Send(from, &PeerMessage::mutable_withdraw, message.claim());
+    case PeerMessage::kDecline:
+      if (Owner* owner = OwnerOf(message.decline())) owner->OnDecline(from, message.decline().visit());
+      return;
+    case PeerMessage::kResult:
+      if (Owner* owner = OwnerOf(message.result().key()))
+        owner->OnResult(from, std::move(*message.mutable_result()));
+      return;
+    case PeerMessage::kQuestion:
+      return OnQuestion(from, message.question());
+    case PeerMessage::kReminder:
+      return context_.calls.OnReminder(from, message.reminder());
+    case PeerMessage::kAnswer:
+      return context_.calls.OnAnswer(std::move(*message.mutable_answer()));
+    case PeerMessage::BODY_NOT_SET:
+      return;
+  }
+}
+
+void JobRun::OnQuestion(const Address& from, const Question& question) {
+  const Caller caller = context_.calls.OnQuestion(from, question);
+  if (question.has_products()) shelf_->OnQuestion(caller, question.products());
+  if (question.has_slot()) holder_->OnQuestion(caller, question.slot());
+  if (question.has_columns()) holder_->OnQuestion(caller, question.columns());
+  if (question.has_finding()) relay_->OnQuestion(caller, question.finding());
+}
+
+void JobRun::Tick() {
+  context_.peers.Tick();
+  context_.calls.Tick();
+  relay_->Tick();
+  holder_->Tick();
+  for (auto& [task, assignment] : assignments_) {
+    if (Owner* owner = assignment.owner()) owner->Tick();
+  }
+  if (!relay_->Has(FindingForStripes(context_.plan()))) WarmUp();
+  scope_.After(kTickSeconds, [this] { Tick(); });
+}
+
+// While the fleet reads, cores and network are idle, so this is the time to connect to the holders.
+void JobRun::WarmUp() {
+  for (uint32_t left = kStripesWarmedPerTick; left > 0 && context_.layout().stripes() > 0; --left) {
+    const uint32_t stripe = stripes_warmed_++ % context_.layout().stripes();
+    const std::vector<Address> holders = PreferredHolders(context_, stripe);
+    const bool is_held_here = !holders.empty() && holders.front() == context_.runtime.address();
+    for (size_t rank = 0; rank < holders.size() && (is_held_here || rank < 2); ++rank)
+      context_.peers.KeepWarm(holders[rank]);
+  }
+}
+
+void JobRun::Describe(Heartbeat& heartbeat) const {
+  heartbeat.set_run_id(run_id());
+  heartbeat.set_routes_version(context_.routes().version());
+  context_.troubles.Describe(heartbeat);
+  if (!has_begun()) return kept_.Describe(heartbeat);
+  heartbeat.set_stripes_name(context_.plan().stripes_name());
+  *heartbeat.mutable_counters() = context_.counters;
+  heartbeat.mutable_counters()->set_bytes_shipped(context_.peers.bytes_shipped());
+  *heartbeat.mutable_store() = context_.store_gate.Describe();
+  context_.peers.Describe(heartbeat);
+  shelf_->Describe(heartbeat);
+  holder_->Describe(heartbeat);
+  for (const auto& [task, assignment] : assignments_) assignment.Describe(heartbeat);
+}
+
+}  // namespace nearjoin

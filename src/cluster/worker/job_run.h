@@ -1,0 +1,64 @@
+// A worker's part in one run of a job: it follows the latest orders, and routes its peers' messages.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "cluster/worker/assignment.h"
+#include "cluster/worker/holder.h"
+
+namespace nearjoin {
+
+// What a worker keeps from one job for the next.
+struct KeptStripes {
+  uint64_t name = 0;  // See Plan::stripes_name.
+  Findings findings;
+  StripesByNumber stripes;
+
+  void Describe(Heartbeat& heartbeat) const;
+};
+
+class JobRun {
+ public:
+  struct Hooks {
+    std::function<void()> report_now;
+    std::function<void()> on_begun;
+  };
+
+  JobRun(Runtime& runtime, const Orders& orders, KeptStripes kept, Hooks hooks);
+
+  const std::string& run_id() const { return context_.peers.run_id(); }
+  // It has read the plan, and has proved that it sees the job's stores.
+  bool has_begun() const { return context_.work != nullptr; }
+  // All background work holds this, so it expires once the run and that work are over.
+  std::weak_ptr<const Work> work() const { return context_.work; }
+  KeptStripes Kept() const;
+
+  void Follow(Orders orders);
+  // Only once it has begun.
+  void Receive(const Address& from, PeerMessage message);
+  void NoteHeard(const Address& peer) { context_.peers.NoteHeard(peer); }
+  void Describe(Heartbeat& heartbeat) const;
+
+ private:
+  void Begin(std::shared_ptr<const Work> work);
+  void Apply();
+  void OnQuestion(const Address& from, const Question& question);
+  void Tick();
+  void WarmUp();
+  Owner* OwnerOf(const TileKey& key);
+
+  RunContext context_;
+  Hooks hooks_;
+  KeptStripes kept_;  // Until it has begun.
+  Orders orders_;
+  std::optional<FindingsRelay> relay_;
+  std::optional<Shelf> shelf_;
+  std::optional<Holder> holder_;
+  std::map<TaskId, Assignment> assignments_;
+  uint32_t stripes_warmed_ = 0;
+  Scope scope_;
+};
+
+}  // namespace nearjoin

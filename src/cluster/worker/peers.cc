@@ -1,0 +1,80 @@
+#include "cluster/worker/peers.h"
+
+#include <utility>
+
+namespace nearjoin {
+namespace {
+
+constexpr double kPingSeconds = 1;
+constexpr double kWarmSeconds = 15;
+// A peer is unreachable after so long without a byte. Large networks are slower to connect.
+constexpr double kSilenceSeconds = 3;
+constexpr double kSilenceSecondsPerWorker = 0.012;
+constexpr double kOwnPauseSeconds = 1;
+
+}  // namespace
+
+void Peers::Send(const Address& to, PeerMessage body) {
+  body.set_run_id(run_id_);
+  if (to != runtime_.address()) bytes_shipped_ += body.ByteSizeLong();
+  Message message;
+  *message.mutable_peer() = std::move(body);
+  runtime_.Send(to, std::move(message));
+}
+
+void Peers::Send(const Address& to, TileKey* (PeerMessage::*kind)(), const TileKey& key) {
+  PeerMessage body;
+  *(body.*kind)() = key;
+  Send(to, std::move(body));
+}
+
+void Peers::Ping(const Address& peer, double interval) {
+  Contact& contact = contacts_[peer];
+  if (runtime_.Now() - contact.pinged_at < interval) return;
+  contact.pinged_at = runtime_.Now();
+  Message message;
+  message.mutable_ping();
+  runtime_.Send(peer, std::move(message));
+}
+
+void Peers::KeepWarm(const Address& peer) {
+  if (peer != runtime_.address()) Ping(peer, kWarmSeconds);
+}
+
+double Peers::SilenceOf(const Address& peer, const Contact& contact) const {
+  return std::min(runtime_.SilentFor(peer), runtime_.Now() - std::max(contact.heard_at, awake_since_));
+}
+
+bool Peers::IsUnreachable(const Address& peer, const Contact& contact) const {
+  const double patience = kSilenceSeconds + kSilenceSecondsPerWorker * routes_.workers().size();
+  return runtime_.Now() - contact.awaited_at < 2 * kPingSeconds &&
+         std::min(SilenceOf(peer, contact), runtime_.Now() - contact.unanswered_since) > patience;
+}
+
+bool Peers::IsLost(const Address& peer, double since) {
+  if (peer == runtime_.address()) return false;
+  if (!routes_.TakesPart(peer)) return true;
+  const double now = runtime_.Now();
+  if (now - since < kPingSeconds) return false;
+  Contact& contact = contacts_[peer];
+  if (SilenceOf(peer, contact) < kPingSeconds) return false;
+  // One wait soon after another continues it.
+  if (now - contact.awaited_at > 3 * kPingSeconds) contact.unanswered_since = now;
+  contact.awaited_at = now;
+  Ping(peer, kPingSeconds);
+  return IsUnreachable(peer, contact);
+}
+
+// A worker that was paused itself has not been listening.
+void Peers::Tick() {
+  const double now = runtime_.Now();
+  if (now - std::exchange(ticked_at_, now) > kOwnPauseSeconds) awake_since_ = now;
+}
+
+void Peers::Describe(Heartbeat& heartbeat) const {
+  for (const auto& [peer, contact] : contacts_) {
+    if (IsUnreachable(peer, contact)) heartbeat.add_unreachable(peer);
+  }
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,56 @@
+// A worker's view of the other workers in one run: where things are, and who does not answer.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/worker/route_table.h"
+
+namespace nearjoin {
+
+class Peers {
+ public:
+  Peers(Runtime& runtime, std::string run_id) : runtime_(runtime), run_id_(std::move(run_id)) {}
+
+  const std::string& run_id() const { return run_id_; }
+  const RouteTable& routes() const { return routes_; }
+  void SetRoutes(Routes routes) { routes_ = RouteTable(std::move(routes)); }
+  uint64_t bytes_shipped() const { return bytes_shipped_; }
+
+  void Send(const Address& to, PeerMessage body);
+  // Sends a message whose whole body is a tile's key, such as `&PeerMessage::mutable_offer`.
+  void Send(const Address& to, TileKey* (PeerMessage::*kind)(), const TileKey& key);
+  // Keeps a connection open that will soon be needed, since the first packet to a peer can take seconds.
+  void KeepWarm(const Address& peer);
+
+  void NoteHeard(const Address& peer) { contacts_[peer].heard_at = runtime_.Now(); }
+  // To be called again and again for a peer that has owed an answer from `since` on. It pings a quiet peer,
+  // and returns true if the peer has left the job or stays silent.
+  bool IsLost(const Address& peer, double since);
+
+  void Tick();
+  void Describe(Heartbeat& heartbeat) const;
+
+ private:
+  struct Contact {
+    double heard_at = kNever;
+    double pinged_at = kNever;
+    double unanswered_since = kNever;
+    double awaited_at = kNever;
+  };
+  static constexpr double kNever = -1e18;
+
+  void Ping(const Address& peer, double interval);
+  double SilenceOf(const Address& peer, const Contact& contact) const;
+  bool IsUnreachable(const Address& peer, const Contact& contact) const;
+
+  Runtime& runtime_;
+  std::string run_id_;
+  RouteTable routes_;
+  std::map<Address, Contact> contacts_;
+  uint64_t bytes_shipped_ = 0;
+  double ticked_at_ = runtime_.Now();
+  double awake_since_ = ticked_at_;
+};
+
+}  // namespace nearjoin

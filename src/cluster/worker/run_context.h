@@ -1,0 +1,48 @@
+// What the parts of a worker share while it works on one run of a job.
+#pragma once
+
+#include <cmath>
+#include <memory>
+
+#include "cluster/latency.h"
+#include "cluster/worker/calls.h"
+#include "cluster/worker/store_gate.h"
+#include "cluster/worker/troubles.h"
+#include "work/work.h"
+
+namespace nearjoin {
+
+struct RunContext {
+  RunContext(Runtime& runtime, std::string run_id, const std::function<void()>& report_now)
+      : runtime(runtime),
+        report_now(report_now),
+        troubles(runtime, report_now),
+        peers(runtime, std::move(run_id)),
+        calls(runtime, peers, OnError()),
+        store_gate(runtime, report_now) {}
+
+  Runtime& runtime;
+  std::function<void()> report_now;  // Something changed that the leader waits for.
+  Troubles troubles;
+  Peers peers;
+  Calls calls;
+  StoreGate store_gate;
+  bool store_is_busy = false;
+
+  // All background work holds on to this, and so to the plan.
+  std::shared_ptr<const Work> work;
+  Counters counters;
+  Latency tile_latency;  // From sending a tile to its result.
+
+  const Plan& plan() const { return work->plan(); }
+  const Layout& layout() const { return plan().layout(); }
+  const RouteTable& routes() const { return peers.routes(); }
+  // In core-seconds, as Runtime::Spawn takes it.
+  double Cost(double worker_seconds) const { return worker_seconds * plan().fleet().threads(); }
+
+  Scope::OnError OnError(std::optional<TaskId> task = {}) {
+    return [this, task](const Error& error) { troubles.Note(error, task); };
+  }
+};
+
+}  // namespace nearjoin

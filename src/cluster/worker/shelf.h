@@ -1,0 +1,30 @@
+// The products that this worker keeps in memory, and hands out pieces of.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/worker/findings_relay.h"
+
+namespace nearjoin {
+
+class Shelf {
+ public:
+  Shelf(RunContext& context, FindingsRelay& relay)
+      : context_(context), relay_(relay), scope_(context.runtime) {}
+
+  void Put(TaskId task, std::function<Product(const Findings&)> make_product);
+  void DropStep(uint32_t step);
+  void OnQuestion(const Caller& caller, const Question::Products& question);
+  void Describe(Heartbeat& heartbeat) const;
+
+ private:
+  RunContext& context_;
+  FindingsRelay& relay_;
+  std::map<TaskId, std::optional<Product>> products_;  // Empty while it is being made.
+  std::vector<std::pair<Caller, Question::Products>> waiting_;
+  Scope scope_;
+};
+
+}  // namespace nearjoin

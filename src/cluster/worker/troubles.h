@@ -1,0 +1,38 @@
+// What goes wrong on a worker during one run, as its heartbeats tell it.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/runtime.h"
+#include "cluster/task_id.h"
+
+namespace nearjoin {
+
+class Troubles {
+ public:
+  Troubles(Runtime& runtime, std::function<void()> report_now)
+      : runtime_(runtime), report_now_(std::move(report_now)) {}
+
+  // `task` is one that would meet the same error elsewhere, if the job is at fault.
+  void Note(const Error& error, std::optional<TaskId> task = {});
+  // A product is lost or damaged; with no task, any of the step's may be. It is to be repeated while it
+  // lasts.
+  void Want(uint32_t step, std::optional<uint32_t> task);
+
+  // For how long the worker has been trying something again and again.
+  double seconds() const;
+  void Describe(Heartbeat& heartbeat) const;
+
+ private:
+  Runtime& runtime_;
+  std::function<void()> report_now_;
+  std::optional<Failure> failure_;
+  std::optional<TaskId> failed_task_;
+  std::string trouble_;
+  double first_trouble_at_ = 0;
+  double last_trouble_at_ = 0;
+  std::map<std::pair<uint32_t, std::optional<uint32_t>>, double> wanted_at_;
+};
+
+}  // namespace nearjoin

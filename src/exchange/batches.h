@@ -1,0 +1,48 @@
+// Record batches: picked from, joined, and sealed for the network or the store.
+#pragma once
+
+#include <arrow/array.h>
+#include <arrow/record_batch.h>
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace nearjoin {
+
+using Batch = std::shared_ptr<arrow::RecordBatch>;
+
+template <typename T>
+std::shared_ptr<arrow::Array> ToArray(std::vector<T> values) {
+  using Array = typename arrow::CTypeTraits<T>::ArrayType;
+  const auto length = static_cast<int64_t>(values.size());
+  return std::make_shared<Array>(length, arrow::Buffer::FromVector(std::move(values)));
+}
+
+template <typename T>
+std::span<const T> ValuesOf(const arrow::RecordBatch& batch, int column) {
+  return {batch.column_data(column)->GetValues<T>(1), static_cast<size_t>(batch.num_rows())};
+}
+
+// Equally long columns, named by their places.
+Batch ToBatch(arrow::ArrayVector columns);
+// A null index gives a row of nulls.
+Batch Take(const Batch& batch, const std::shared_ptr<arrow::Array>& indices);
+// There is at least one batch.
+Batch Concatenate(const std::vector<Batch>& batches);
+Batch DropColumns(const Batch& batch, int first, int count);
+Batch KeepColumns(const Batch& batch, int first, int count);
+// The memory that the batch keeps alive, and the part of it that each row takes.
+uint64_t BytesOf(const Batch& batch);
+std::vector<uint64_t> BytesOfEachRow(const arrow::RecordBatch& batch);
+
+// A seal is a checksum that also covers `identity`, so that bytes from another job or place never pass.
+std::string Seal(std::string bytes, uint64_t identity);
+std::string Unseal(std::string sealed, uint64_t identity);
+std::string SealBatch(const Batch& batch, uint64_t identity);
+// Both Unseal and this throw kInput if the seal is broken.
+Batch UnsealBatch(std::string sealed, uint64_t identity);
+
+}  // namespace nearjoin

@@ -1,0 +1,45 @@
+// Rows are exchanged by a 64-bit key, which is the last column of their batch.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/hash.h"
+#include "exchange/batches.h"
+#include "exchange/exchange.pb.h"
+
+namespace nearjoin {
+
+// The key of a row in a list. The lower half spreads the list's rows evenly, so that it can be cut anywhere.
+inline uint64_t ListKey(uint32_t list, uint64_t position) {
+  return uint64_t{list} << 32 | static_cast<uint32_t>(Hash(position));
+}
+inline uint32_t ListOfKey(uint64_t key) { return key >> 32; }
+
+inline std::span<const uint64_t> KeysOf(const arrow::RecordBatch& batch) {
+  return ValuesOf<uint64_t>(batch, batch.num_columns() - 1);
+}
+Batch WithKeys(const Batch& batch, std::vector<uint64_t> keys);
+// The places of the keys, from the lowest key up. Equal keys keep their order.
+std::vector<uint32_t> OrderOf(std::span<const uint64_t> keys);
+
+Selection SelectRange(Selection::Table table, uint64_t first = 0, uint64_t last = UINT64_MAX);
+// One of `parts` equal ranges of the keys up to `last`.
+Selection SelectShare(Selection::Table table, uint32_t part, uint32_t parts, uint64_t last = UINT64_MAX);
+
+// How many rows each list has. The checksum is the sum of their keys' lower halves.
+struct ListCounts {
+  std::vector<uint64_t> rows;
+  std::vector<uint32_t> checksums;
+
+  void AddKeys(std::span<const uint64_t> keys);
+  void AddBatch(const arrow::RecordBatch& counts);
+  // A row for each list that has any.
+  Batch ToBatch() const;
+
+ private:
+  void Add(uint32_t list, uint64_t count, uint32_t checksum);
+};
+
+}  // namespace nearjoin

@@ -1,0 +1,50 @@
+// What a task leaves for later steps: a few tables, from which any ranges of keys can be selected.
+// A product is immutable, and cheap to copy.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "exchange/keys.h"
+
+namespace nearjoin {
+
+class KeyedRows {
+ public:
+  explicit KeyedRows(Batch rows);
+
+  size_t size() const { return order_->size(); }
+  uint64_t KeyAt(size_t rank) const { return KeysOf(*rows_)[(*order_)[rank]]; }
+  uint64_t bytes() const { return BytesOf(rows_); }
+
+  // Both give rows in the order of their keys, and rows with equal keys in their first order.
+  Batch Select(const Selection& selection) const;
+  Batch Slice(size_t first_rank, size_t count) const;
+
+ private:
+  Batch Pick(std::vector<uint32_t> rows) const;
+
+  Batch rows_;
+  std::shared_ptr<const std::vector<uint32_t>> order_;
+};
+
+using Product = std::map<Selection::Table, KeyedRows>;
+
+// Rows that a task or a stripe takes from the products of an earlier step.
+struct Need {
+  uint32_t step = 0;
+  std::vector<uint32_t> tasks;  // At least one.
+  Selection selection;
+};
+
+// The pieces, from one table of some products, as one batch.
+Batch Combine(const std::vector<Batch>& pieces, Selection::Table table);
+
+// A product that is one string of bytes, and those bytes again from its rows.
+Product BytesProduct(std::string bytes);
+std::string_view BytesIn(const arrow::RecordBatch& rows);
+
+}  // namespace nearjoin

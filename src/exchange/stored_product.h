@@ -1,0 +1,18 @@
+// A product as one file in the store, from which a selection reads only the pages that it needs.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "exchange/product.h"
+#include "store/store.h"
+
+namespace nearjoin {
+
+// Tasks are deterministic, so a later attempt's file has the same meaning, and mends a damaged one.
+void StoreProduct(Store& store, const std::string& url, const Product& product);
+
+// Empty if the file is missing or damaged.
+std::optional<Batch> SelectStored(Store& store, const std::string& url, const Selection& selection);
+
+}  // namespace nearjoin

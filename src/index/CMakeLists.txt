@@ -1,0 +1,1 @@
+nearjoin_layer(index nearjoin_partition)

@@ -1,0 +1,56 @@
+#include "join/id_check.h"
+
+#include <algorithm>
+#include <format>
+#include <map>
+
+#include "exchange/keys.h"
+#include "partition/ids.h"
+#include "table/file/columns.h"
+#include "table/snapshot.h"
+
+namespace nearjoin {
+namespace {
+
+// Equal hashes only suggest equal ids, so this reads the ids themselves.
+void RequireDifferentIds(Store& store, const Snapshot& queries, std::vector<uint64_t> positions) {
+  std::ranges::sort(positions);
+  std::map<std::string, uint64_t> position_of_id;
+  for (const uint64_t position : positions) {
+    RowRange row;
+    row.set_first(position);
+    row.set_count(1);
+    std::vector<InvalidRow> skipped;
+    const std::string id = table::IdText(*ReadRows(store, queries, row, skipped).batch->column(Rows::kId), 0);
+    const auto [first, is_new] = position_of_id.try_emplace(id, position);
+    if (is_new) continue;
+    throw Error(ErrorKind::kInput,
+                std::format("query id '{}' is repeated: it is in {} and again in {}", id,
+                            FileAt(queries, first->second).url(), FileAt(queries, position).url()),
+                "give each query its own id, or number the rows with --query-row-ids");
+  }
+}
+
+}  // namespace
+
+Batch HashedIds(const Rows& queries) {
+  const Ids ids(*queries.batch->column(Rows::kId));
+  std::vector<uint64_t> hashes(queries.size());
+  for (size_t row = 0; row < hashes.size(); ++row) hashes[row] = Hash(ids.Bytes(row));
+  return WithKeys(ToBatch({queries.batch->column(Rows::kPosition)}), std::move(hashes));
+}
+
+void RequireUniqueIds(Store& store, const Snapshot& queries, const arrow::RecordBatch& hashed_ids) {
+  const auto positions = ValuesOf<uint64_t>(hashed_ids, 0);
+  const auto hashes = KeysOf(hashed_ids);
+  const std::vector<uint32_t> order = OrderOf(hashes);
+  for (size_t first = 0, end = 0; first < order.size(); first = end) {
+    while (end < order.size() && hashes[order[end]] == hashes[order[first]]) ++end;
+    if (end - first == 1) continue;
+    std::vector<uint64_t> alike;
+    for (size_t rank = first; rank < end; ++rank) alike.push_back(positions[order[rank]]);
+    RequireDifferentIds(store, queries, std::move(alike));
+  }
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,17 @@
+// Refuses queries whose ids repeat. Ids are exchanged by their hashes, so that equal ones meet.
+#pragma once
+
+#include "exchange/batches.h"
+#include "store/store.h"
+#include "table/rows.h"
+#include "table/snapshot.pb.h"
+
+namespace nearjoin {
+
+// Each query's position, with the hash of its id as the key.
+Batch HashedIds(const Rows& queries);
+
+// Throws kInput if an id repeats among these, naming the id and its files.
+void RequireUniqueIds(Store& store, const Snapshot& queries, const arrow::RecordBatch& hashed_ids);
+
+}  // namespace nearjoin

@@ -1,0 +1,202 @@
+#include "join/itinerary.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "plan/steps.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr uint32_t kWidthAfterHome = 8;
+
+// Every stripe of the step's pass.
+Round VisitAll(const Layout& layout, uint32_t pass, Party party) {
+  Round round{.widens = true};
+  const auto shared = std::make_shared<const Party>(std::move(party));
+  for (uint32_t index = 0; index < layout.stripes(); ++index)
+    round.visits.push_back({pass * layout.stripes() + index, shared});
+  return round;
+}
+
+// `parties` has one for each stripe.
+Round VisitWith(std::vector<Party> parties, size_t all) {
+  Round round;
+  for (uint32_t stripe = 0; stripe < parties.size(); ++stripe) {
+    Party& party = parties[stripe];
+    if (party.queries.size() == (party.all_but ? all : 0)) continue;
+    round.visits.push_back({stripe, std::make_shared<const Party>(std::move(party))});
+  }
+  return round;
+}
+
+class Everywhere final : public Itinerary {
+ public:
+  explicit Everywhere(const Journey& journey) : layout_(journey.plan.layout()), pass_(journey.step.pass()) {}
+
+  uint32_t rounds() const override { return 1; }
+  Round RoundAt(uint32_t /*round*/, const Floors& /*floors*/, Pool& /*pool*/) const override {
+    return VisitAll(layout_, pass_, {.all_but = true});
+  }
+
+ private:
+  const Layout& layout_;
+  uint32_t pass_;
+};
+
+// The stripe that holds a query's own list gives it nearly its final floor, for all the others.
+class HomeFirst final : public Itinerary {
+ public:
+  explicit HomeFirst(const Journey& journey)
+      : queries_(journey.queries.size()), homes_(journey.plan.layout().stripes()) {
+    const auto keys = KeysOf(*journey.queries.batch);
+    for (uint32_t query = 0; query < keys.size(); ++query)
+      homes_[journey.partition->deal()->PartOf(keys[query])].queries.push_back(query);
+  }
+
+  uint32_t rounds() const override { return 2; }
+  Round RoundAt(uint32_t round, const Floors& /*floors*/, Pool& /*pool*/) const override {
+    std::vector<Party> parties = homes_;
+    for (Party& party : parties) party.all_but = round > 0;
+    Round visits = VisitWith(std::move(parties), queries_);
+    // On data without structure, a home is no better than any stripe.
+    visits.widens = round > 0;
+    visits.first_width = kWidthAfterHome;
+    return visits;
+  }
+
+ private:
+  size_t queries_;
+  std::vector<Party> homes_;
+};
+
+// Under --match-on, only the stripes that hold the list of a query's key can have a row with that key.
+class ByKey final : public Itinerary {
+ public:
+  explicit ByKey(const Journey& journey) {
+    std::vector<Party> parties(journey.plan.layout().stripes());
+    const auto keys = KeysOf(*journey.queries.batch);
+    for (uint32_t query = 0; query < keys.size(); ++query) {
+      for (const uint32_t stripe : journey.partition->deal()->PartsOf(ListOfKey(keys[query])))
+        parties[stripe].queries.push_back(query);
+    }
+    round_ = VisitWith(std::move(parties), keys.size());
+  }
+
+  uint32_t rounds() const override { return 1; }
+  Round RoundAt(uint32_t /*round*/, const Floors& /*floors*/, Pool& /*pool*/) const override {
+    return round_;
+  }
+
+ private:
+  Round round_;
+};
+
+// APPROX: the first probes at home, then those elsewhere, and then whatever their answers call for.
+class Probed final : public Itinerary {
+ public:
+  Probed(Journey journey, Pool& pool)
+      : layout_(journey.plan.layout()),
+        pass_(journey.step.pass()),
+        findings_(journey.findings),
+        partition_(std::move(journey.partition)),
+        queries_(std::move(journey.queries)),
+        first_floors_(std::move(journey.first_floors)),
+        first_(findings_.router->Probe(queries_.vectors(), findings_.probing->rule(), pool)) {
+    if (journey.step.kind() == Step::SCORE) {
+      stages_ =
+          partition_->deal() != nullptr ? std::vector{kFirstAtHome, kFirstElsewhere} : std::vector{kFirst};
+    }
+    const bool has_all_answers = journey.step.kind() == Step::PROBE_FURTHER || layout_.passes() == 1;
+    if (has_all_answers && ivf::MayProbeFurther(findings_.probing->rule())) stages_.push_back(kFurther);
+  }
+
+  uint32_t rounds() const override { return stages_.size(); }
+
+  Round RoundAt(uint32_t round, const Floors& floors, Pool& pool) const override {
+    if (stages_[round] != kFurther) return Route(first_.lists, stages_[round]);
+    const auto merits =
+        first_floors_.empty() ? std::span(floors.merits().data(), queries_.size()) : first_floors_;
+    return Route(
+        findings_.router->ProbeFurther(queries_.vectors(), first_, merits, findings_.probing->rule(), pool),
+        kFurther);
+  }
+
+ private:
+  enum Stage { kFirst, kFirstAtHome, kFirstElsewhere, kFurther };
+
+  static void AddProbe(Party& party, uint32_t query, uint32_t list) {
+    if (party.queries.empty() || party.queries.back() != query) {
+      party.queries.push_back(query);
+      party.probes.offsets.push_back(party.probes.offsets.back());
+    }
+    party.probes.values.push_back(list);
+    ++party.probes.offsets.back();
+  }
+
+  Round Route(const Ragged<uint32_t>& probes, Stage stage) const {
+    const Deal* deal = partition_->deal();
+    if (deal == nullptr) {
+      if (stage == kFirst) return VisitAll(layout_, pass_, {.all_but = true, .probes = probes});
+      Party party;
+      for (uint32_t query = 0; query < probes.size(); ++query) {
+        for (const uint32_t list : probes[query]) AddProbe(party, query, list);
+      }
+      return party.queries.empty() ? Round() : VisitAll(layout_, pass_, std::move(party));
+    }
+    std::vector<Party> parties(layout_.stripes());
+    for (uint32_t query = 0; query < probes.size(); ++query) {
+      std::optional<uint32_t> home;
+      for (const uint32_t list : probes[query]) {
+        for (const uint32_t stripe : deal->PartsOf(list)) {
+          home = home.value_or(stripe);
+          if (stage == kFurther || (stripe == home) == (stage == kFirstAtHome))
+            AddProbe(parties[stripe], query, list);
+        }
+      }
+    }
+    return VisitWith(std::move(parties), probes.size());
+  }
+
+  const Layout& layout_;
+  uint32_t pass_;
+  Findings findings_;
+  std::shared_ptr<const Partition> partition_;
+  Rows queries_;
+  std::vector<double> first_floors_;
+  ivf::FirstRound first_;
+  std::vector<Stage> stages_;
+};
+
+class Nowhere final : public Itinerary {
+ public:
+  uint32_t rounds() const override { return 0; }
+  Round RoundAt(uint32_t /*round*/, const Floors& /*floors*/, Pool& /*pool*/) const override { return {}; }
+};
+
+}  // namespace
+
+std::vector<uint32_t> Party::Members(size_t all) const {
+  if (!all_but) return queries;
+  std::vector<uint32_t> members;
+  members.reserve(all - queries.size());
+  std::ranges::set_difference(std::views::iota(0U, static_cast<uint32_t>(all)), queries,
+                              std::back_inserter(members));
+  return members;
+}
+
+std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool) {
+  const Step::Kind kind = journey.step.kind();
+  const bool probes = journey.findings.router && kind != Step::ANSWER_SAMPLE;
+  if (journey.queries.size() == 0 || kind == Step::FETCH_COLUMNS || (kind == Step::PROBE_FURTHER && !probes))
+    return std::make_shared<Nowhere>();
+  if (probes) return std::make_shared<Probed>(std::move(journey), pool);
+  // The sample's keys are hashes, and tell no list.
+  if (journey.partition->deal() == nullptr || kind == Step::ANSWER_SAMPLE)
+    return std::make_shared<Everywhere>(journey);
+  if (!journey.plan.spec().match_on().empty()) return std::make_shared<ByKey>(journey);
+  return std::make_shared<HomeFirst>(journey);
+}
+
+}  // namespace nearjoin

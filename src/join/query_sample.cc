@@ -1,0 +1,145 @@
+#include "join/query_sample.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/arrow_status.h"
+#include "ivf/calibration.h"
+#include "ivf/sizing.h"
+#include "join/stripe.h"
+#include "plan/spec.h"
+#include "table/snapshot.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr size_t kQueriesPerHeldOut = 4;
+// Fewer answers cannot vouch for a recall.
+constexpr size_t kFewestAnswers = 32;
+// Past this share of the base, meeting all of it is as quick.
+constexpr double kLargestShare = 0.6;
+constexpr double kUncalibratedSpreadWeight = 0.25;
+
+enum AnswerColumn { kQueryVector = Rows::kVector, kNeighbourLists, kNeighbourMerits };
+
+template <typename T>
+std::shared_ptr<arrow::Array> ByQuery(const Candidates& best, std::span<const T> values) {
+  return Unwrap(
+      arrow::ListArray::FromArrays(*ToArray(std::vector<int32_t>(best.offsets.begin(), best.offsets.end())),
+                                   *ToArray(std::vector<T>(values.begin(), values.end()))));
+}
+
+template <typename T>
+std::span<const T> OfQuery(const arrow::RecordBatch& answers, AnswerColumn column, uint32_t query) {
+  const auto& lists = static_cast<const arrow::ListArray&>(*answers.column(column));
+  return {lists.values()->data()->GetValues<T>(1) + lists.value_offset(query),
+          static_cast<size_t>(lists.value_length(query))};
+}
+
+bool IsZero(const Matrix& row) {
+  return row.Visit(
+      [&](const auto* values) { return std::all_of(values, values + row.dims, std::logical_not()); });
+}
+
+// Some of the answers, as the calibration takes them.
+struct Answered {
+  Answered(const JobSpec& spec, const Batch& answers, const std::vector<uint32_t>& chosen)
+      : rows{Take(answers, ToArray(chosen))},
+        truth{.queries = rows.vectors(), .k = NeighboursSought(spec), .threshold = ThresholdOf(spec)} {
+    for (const uint32_t query : chosen) {
+      truth.lists.Append(OfQuery<uint32_t>(*answers, kNeighbourLists, query));
+      truth.merits.Append(OfQuery<double>(*answers, kNeighbourMerits, query));
+    }
+  }
+
+  Rows rows;
+  ivf::Truth truth;
+};
+
+}  // namespace
+
+uint64_t ExpectedSampleSize(const Plan& plan) {
+  return ivf::SampledQueries(ExpectedMatches(plan.queries()), plan.spec().k());
+}
+
+uint64_t LastSampleKey(const Plan& plan) {
+  const uint64_t queries = ExpectedMatches(plan.queries());
+  return ExpectedSampleSize(plan) >= queries ? UINT64_MAX : UINT64_MAX / queries * ExpectedSampleSize(plan);
+}
+
+Batch SampleOf(const Plan& plan, const Rows& queries) {
+  const uint64_t last_key = LastSampleKey(plan);
+  // The seed is hashed, so that the sample has nothing to do with the keys of lists.
+  const uint64_t seed = Hash(plan.spec().seed());
+  const auto positions = queries.positions();
+  std::vector<uint32_t> picks;
+  std::vector<uint64_t> keys;
+  for (uint32_t row = 0; row < positions.size(); ++row) {
+    const uint64_t key = Hash(positions[row], seed);
+    if (key > last_key) continue;
+    picks.push_back(row);
+    keys.push_back(key);
+  }
+  return WithKeys(Take(queries.batch, ToArray(std::move(picks))), std::move(keys));
+}
+
+Batch AnswersOf(const Block& block) {
+  const Candidates& best = block.best;
+  const auto merits =
+      best.size() > 0 ? ValuesOf<double>(*best.rows, Candidates::kMerit) : std::span<const double>();
+  const auto keys = KeysOf(*block.queries.batch);
+  return WithKeys(ToBatch({block.queries.batch->column(Rows::kVector),
+                           ByQuery(best, best.Column<uint32_t>(Candidates::kList)), ByQuery(best, merits)}),
+                  {keys.begin(), keys.end()});
+}
+
+Probing Calibrate(const JobSpec& spec, const StoredLists& stored, const Batch& answers, Pool& pool,
+                  Recall& recall) {
+  const Metric metric = MetricOf(spec);
+  std::vector<uint32_t> seen;
+  std::vector<uint32_t> held_out;
+  for (const uint32_t query : OrderOf(KeysOf(*answers))) {
+    // Every row is as near to a query with no direction as any other.
+    if (OfQuery<uint32_t>(*answers, kNeighbourLists, query).empty() ||
+        (metric != Metric::kL2 && IsZero(Rows{answers}.vectors().Slice(query, 1)))) {
+      continue;
+    }
+    const bool hold_out = spec.nprobe() > 0 || (seen.size() + held_out.size()) % kQueriesPerHeldOut == 0;
+    (hold_out ? held_out : seen).push_back(query);
+  }
+
+  const Lists& lists = stored.lists();
+  ProbeRule rule;
+  rule.set_sampled_rows(NeighboursSought(spec) + (spec.exclude_self() ? stored.most_repeats() : 0));
+  recall = FullRecall();
+  if (spec.nprobe() > 0) {
+    rule.set_nprobe(spec.nprobe());
+    rule.set_spread_weight(kUncalibratedSpreadWeight);
+  } else {
+    if (seen.size() < kFewestAnswers) return {};
+    rule = ivf::Calibrate(lists, metric, Answered(spec, answers, seen).truth, spec.recall(), rule, pool);
+  }
+  Probing probing;
+  if (!held_out.empty()) {
+    const ivf::Quality quality =
+        ivf::Evaluate(lists, metric, Answered(spec, answers, held_out).truth, rule, pool);
+    if (spec.nprobe() == 0 && quality.share > kLargestShare) return {};
+    recall.set_mean(quality.mean_recall);
+    recall.set_worst_tenth(quality.worst_tenth_recall);
+    recall.set_sample_queries(held_out.size());
+    recall.set_mean_probes(quality.mean_probes);
+    probing.set_mean_probes(quality.mean_probes);
+  }
+  recall.set_lists(lists.tree().leaves());
+  *probing.mutable_rule() = std::move(rule);
+  return probing;
+}
+
+Recall FullRecall() {
+  Recall recall;
+  recall.set_mean(1);
+  recall.set_worst_tenth(1);
+  return recall;
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,26 @@
+// The queries that an APPROX join answers exactly first, to learn how far to probe.
+#pragma once
+
+#include <cstdint>
+
+#include "base/pool.h"
+#include "join/block.h"
+
+namespace nearjoin {
+
+// The sampled ones among `queries`. Their keys are random, and at most LastSampleKey.
+Batch SampleOf(const Plan& plan, const Rows& queries);
+uint64_t LastSampleKey(const Plan& plan);
+uint64_t ExpectedSampleSize(const Plan& plan);
+
+// A row for each query of a block of the sample, once it has met every stripe.
+Batch AnswersOf(const Block& block);
+
+// Finds the rule from three quarters of the answers, and measures its recall on the others.
+Probing Calibrate(const JobSpec& spec, const StoredLists& lists, const Batch& answers, Pool& pool,
+                  Recall& recall);
+
+// What a join reports that was free to approximate, but ran exactly.
+Recall FullRecall();
+
+}  // namespace nearjoin

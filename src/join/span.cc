@@ -1,0 +1,83 @@
+#include "join/span.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/arithmetic.h"
+
+namespace nearjoin {
+namespace {
+
+// A span may have one probe for so many bytes of a worker's memory, or as many as this for each query.
+constexpr double kMemoryPerProbe = 1024;
+constexpr double kProbesPlannedFor = 64;
+
+size_t MostQueries(const Plan& plan, const Findings& findings) {
+  const double planned = plan.layout().span_rows();
+  if (!findings.router) return static_cast<size_t>(planned);
+  const double probes =
+      planned * kProbesPlannedFor + static_cast<double>(plan.worker_bytes()) / kMemoryPerProbe;
+  return static_cast<size_t>(
+      std::min(planned, std::ceil(probes / std::max(1.0, findings.probing->mean_probes()))));
+}
+
+}  // namespace
+
+Span::Span(const Plan& plan, const Step& step, const Findings& findings,
+           std::shared_ptr<const Partition> partition, const Block& block, size_t first, Pool& pool)
+    : neighbours_(NeighboursSought(plan.spec(), step.kind())), threshold_(ThresholdIn(plan.spec(), step)) {
+  // Even spans, so that the last is not a sliver.
+  const size_t left = block.queries.size() - first;
+  const size_t count = left == 0 ? 0 : DivideUp(left, DivideUp(left, MostQueries(plan, findings)));
+  const Batch keyed = block.queries.batch->Slice(static_cast<int64_t>(first), static_cast<int64_t>(count));
+  const ColumnRun carried = Columns::OfQueries(plan.spec()).carried;
+  queries_ = {DropColumns(DropColumns(keyed, keyed->num_columns() - 1, 1), carried.first, carried.count)};
+  best_ = block.best.Slice(first, count);
+  floors_ = FloorsOf(best_, neighbours_, threshold_);
+
+  Journey journey{plan, step, findings, std::move(partition), {keyed}};
+  if (!block.first_floors.empty()) {
+    const auto floors = std::span(block.first_floors).subspan(first, count);
+    journey.first_floors.assign(floors.begin(), floors.end());
+  }
+  itinerary_ = MakeItinerary(std::move(journey), pool);
+}
+
+Span Span::Merged(const std::vector<VisitResult>& results) const {
+  std::vector<Candidates> all{best_};
+  for (const auto& [party, candidates] : results) {
+    if (candidates.size() == 0) continue;
+    all.push_back(party->is_everyone() ? candidates : candidates.SpreadOver(party->Members(size()), size()));
+  }
+  Span merged = *this;
+  if (all.size() == 1) return merged;
+  merged.best_ = Merge(std::move(all), neighbours_);
+  merged.floors_ = FloorsOf(merged.best_, neighbours_, threshold_);
+  return merged;
+}
+
+std::pair<Span, Round> Span::NextRound(Pool& pool) const {
+  Span next = *this;
+  Round round;
+  while (round.visits.empty() && next.rounds_begun_ < itinerary_->rounds())
+    round = itinerary_->RoundAt(next.rounds_begun_++, floors_, pool);
+  return {std::move(next), std::move(round)};
+}
+
+TileInput Span::TileFor(const Party& party) const {
+  if (party.is_everyone()) return {queries_, party.probes, floors_};
+  std::vector<uint32_t> members = party.Members(size());
+  TileInput tile{.probes = party.probes};
+  tile.floors.mutable_merits()->Reserve(static_cast<int>(members.size()));
+  tile.floors.mutable_id_keys()->Reserve(static_cast<int>(members.size()));
+  for (const uint32_t query : members) {
+    tile.floors.add_merits(floors_.merits(static_cast<int>(query)));
+    tile.floors.add_id_keys(floors_.id_keys(static_cast<int>(query)));
+  }
+  tile.queries =
+      members.size() == size() ? queries_ : Rows{Take(queries_.batch, ToArray(std::move(members)))};
+  return tile;
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,44 @@
+// Consecutive queries of a block that are searched together, and how far their search has come.
+// A span is immutable: each step gives a new one, so it may run on any thread, and be repeated.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "join/block.h"
+#include "join/itinerary.h"
+#include "join/stripe.h"
+
+namespace nearjoin {
+
+// What a stripe found for a party.
+struct VisitResult {
+  std::shared_ptr<const Party> party;
+  Candidates candidates;
+};
+
+class Span {
+ public:
+  // Takes as many of the block's queries from `first` on as memory allows. The plan outlives the span.
+  Span(const Plan& plan, const Step& step, const Findings& findings,
+       std::shared_ptr<const Partition> partition, const Block& block, size_t first, Pool& pool);
+
+  size_t size() const { return queries_.size(); }
+  const Candidates& best() const { return best_; }
+
+  Span Merged(const std::vector<VisitResult>& results) const;
+  // The next round that has a visit, once all earlier visits are merged. It has none if the search is over.
+  std::pair<Span, Round> NextRound(Pool& pool) const;
+  TileInput TileFor(const Party& party) const;
+
+ private:
+  uint32_t neighbours_;
+  double threshold_;
+  Rows queries_;  // With Columns::OfTile.
+  std::shared_ptr<const Itinerary> itinerary_;
+  uint32_t rounds_begun_ = 0;
+  Candidates best_;
+  Floors floors_;
+};
+
+}  // namespace nearjoin

@@ -1,0 +1,1 @@
+nearjoin_layer(partition nearjoin_plan nearjoin_exchange)

@@ -1,0 +1,23 @@
+#include "partition/assignment.h"
+
+#include "partition/match_keys.h"
+#include "plan/steps.h"
+
+namespace nearjoin {
+
+Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, const Findings& findings,
+                   Pool& pool) {
+  std::vector<uint32_t> lists(rows.size());
+  if (columns.match_keys.count > 0) {
+    const MatchKeys keys(*rows.batch, columns.match_keys.first, columns.match_keys.count);
+    for (size_t row = 0; row < lists.size(); ++row) lists[row] = Hash(keys[row]) % ListsOf(plan);
+  } else {
+    findings.tree->Assign(rows.vectors(), lists, pool);
+  }
+  const auto positions = rows.positions();
+  std::vector<uint64_t> keys(rows.size());
+  for (size_t row = 0; row < keys.size(); ++row) keys[row] = ListKey(lists[row], positions[row]);
+  return WithKeys(rows.batch, std::move(keys));
+}
+
+}  // namespace nearjoin

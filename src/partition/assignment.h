@@ -1,0 +1,13 @@
+// Puts rows in lists: by the nearest centroid or, under --match-on, by a hash of their keys.
+#pragma once
+
+#include "partition/columns.h"
+#include "partition/findings.h"
+
+namespace nearjoin {
+
+// The rows, with the key of each one's list as a last column.
+Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, const Findings& findings,
+                   Pool& pool);
+
+}  // namespace nearjoin

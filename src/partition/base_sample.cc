@@ -1,0 +1,139 @@
+#include "partition/base_sample.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/arithmetic.h"
+#include "exchange/keys.h"
+#include "ivf/lists.h"
+#include "partition/ids.h"
+#include "plan/steps.h"
+#include "table/snapshot.h"
+
+namespace nearjoin {
+namespace {
+
+// The sample is read in runs, each of which costs at least a page.
+constexpr uint64_t kListsPerRun = 32;
+constexpr uint64_t kFewestRuns = 64;
+constexpr uint64_t kShortestRun = 512;
+// A few runs show little of a sorted stretch. It gets this many times more, and each is thinned as much.
+constexpr uint64_t kSortedStride = 16;
+// Runs that lie this close share a read, since each alone would fetch and decode about as much.
+constexpr uint64_t kSharedReadBytes = 4 * kMiB;
+constexpr uint64_t kRowsPerTask = 4096;
+constexpr uint64_t kMostTasks = 1024;
+
+uint64_t RowBytes(const Snapshot& base) {
+  return Matrix{nullptr, 0, std::max(base.dims(), 1U), base.is_double()}.row_bytes();
+}
+
+// Some of the rows that a filter may keep, numbered from 0 without gaps.
+class Stretch {
+ public:
+  Stretch(Store& store, const Snapshot& base, uint64_t first, uint64_t end)
+      : store_(store), base_(base), ranges_(PartsToRead(base)), first_(first), size_(end - first) {}
+
+  // Takes `wanted` rows, as every `stride`th of so many evenly spaced runs.
+  Rows Sample(uint64_t wanted, uint64_t runs, uint64_t stride) const {
+    const uint64_t read = std::min(size_, wanted * stride);
+    runs = std::min(runs, wanted);
+    const auto first_of = [&](uint64_t run) { return read * run / runs + (size_ - read) * run / runs; };
+    const auto end_of = [&](uint64_t run) {
+      return first_of(run) + read * (run + 1) / runs - read * run / runs;
+    };
+    const uint64_t runs_per_read = std::max<uint64_t>(1, kSharedReadBytes * runs / (size_ * RowBytes(base_)));
+
+    std::vector<Batch> picked;
+    for (uint64_t begin = 0; begin < runs; begin += runs_per_read) {
+      const uint64_t end = std::min(runs, begin + runs_per_read);
+      const Rows rows = Read(first_of(begin), end_of(end - 1));
+      std::vector<uint32_t> picks;
+      for (uint64_t run = begin; run < end; ++run) {
+        const auto positions = rows.positions();
+        const auto from = std::ranges::lower_bound(positions, PositionOf(first_of(run)));
+        const uint64_t present = std::ranges::upper_bound(positions, PositionOf(end_of(run) - 1)) - from;
+        const uint64_t count = std::min(present, wanted * (run + 1) / runs - wanted * run / runs);
+        for (uint64_t pick = 0; pick < count; ++pick)
+          picks.push_back(from - positions.begin() + pick * present / count);
+      }
+      picked.push_back(Take(KeepColumns(rows.batch, 0, Rows::kOthers), ToArray(std::move(picks))));
+    }
+    return {Concatenate(picked)};
+  }
+
+  uint64_t size() const { return size_; }
+
+ private:
+  uint64_t PositionOf(uint64_t row) const {
+    row += first_;
+    auto range = ranges_.begin();
+    for (; row >= range->count(); ++range) row -= range->count();
+    return range->first() + row;
+  }
+
+  Rows Read(uint64_t first_row, uint64_t end_row) const {
+    const uint64_t first = PositionOf(first_row);
+    const uint64_t end = PositionOf(end_row - 1) + 1;
+    std::vector<Batch> batches;
+    for (const RowRange& range : ranges_) {
+      RowRange common;
+      common.set_first(std::max(first, range.first()));
+      const uint64_t common_end = std::min(end, range.first() + range.count());
+      if (common_end <= common.first()) continue;
+      common.set_count(common_end - common.first());
+      std::vector<InvalidRow> listed_by_a_later_step;
+      batches.push_back(ReadRows(store_, base_, common, listed_by_a_later_step).batch);
+    }
+    return {Concatenate(batches)};
+  }
+
+  Store& store_;
+  const Snapshot& base_;
+  std::vector<RowRange> ranges_;
+  uint64_t first_;
+  uint64_t size_;
+};
+
+}  // namespace
+
+ivf::Effort TrainingEffort(const Plan& plan) {
+  return plan.has_index() ? ivf::kIndexEffort : ivf::kJoinEffort;
+}
+
+uint64_t SampledRows(const Plan& plan) {
+  return ivf::TrainingRows(ListsOf(plan), TrainingEffort(plan), RowsToRead(plan.base()),
+                           RowBytes(plan.base()));
+}
+
+uint32_t SampleTasks(const Plan& plan) {
+  const uint64_t rows = SampledRows(plan);
+  return rows == 0 ? 0 : std::clamp<uint64_t>(rows / kRowsPerTask, 1, kMostTasks);
+}
+
+Batch ReadBaseSample(Store& store, const Plan& plan, uint32_t task) {
+  const uint64_t tasks = SampleTasks(plan);
+  const uint64_t rows = RowsToRead(plan.base());
+  const Stretch stretch(store, plan.base(), rows * task / tasks, rows * (task + 1) / tasks);
+  // Rows that a filter drops take up their share of each run.
+  const double reach =
+      static_cast<double>(rows) / static_cast<double>(std::max<uint64_t>(ExpectedMatches(plan.base()), 1));
+  const uint64_t wanted = std::min(stretch.size(), DivideUp(SampledRows(plan), tasks));
+  const auto stride = static_cast<uint64_t>(std::ceil(reach - 0.25));
+  const uint64_t all_runs =
+      std::max(kFewestRuns, std::min(ListsOf(plan) / kListsPerRun, SampledRows(plan) / kShortestRun));
+  // With one run, there would be no remote rows to compare neighbours with.
+  const uint64_t runs = std::max<uint64_t>(2, DivideUp(all_runs, tasks));
+  Rows sample = stretch.Sample(wanted, runs, stride);
+  if (wanted < stretch.size() && ivf::NeighboursAreAlike(sample.vectors()))
+    sample = stretch.Sample(wanted, runs * kSortedStride, stride * kSortedStride);
+
+  const Ids ids(*sample.batch->column(Rows::kId));
+  std::vector<uint64_t> id_hashes(sample.size());
+  for (size_t row = 0; row < id_hashes.size(); ++row) id_hashes[row] = Hash(ids.Bytes(row));
+  const auto positions = sample.positions();
+  return WithKeys(ToBatch({sample.batch->column(Rows::kVector), ToArray(std::move(id_hashes))}),
+                  {positions.begin(), positions.end()});
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,47 @@
+#include "partition/findings.h"
+
+#include "exchange/product.h"
+#include "plan/spec.h"
+#include "plan/steps.h"
+
+namespace nearjoin {
+namespace {
+
+template <typename Message>
+Message Parse(const Batch& found) {
+  Message message;
+  Require(message.ParseFromString(BytesIn(*found)), "a finding of its step's type");
+  return message;
+}
+
+}  // namespace
+
+Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, Pool& pool) const {
+  Findings more = *this;
+  more.rows[kind] = found;
+  if (kind == Step::TRAIN) {
+    more.trained = std::make_shared<const TrainedLists>(Parse<TrainedLists>(found));
+    more.tree = std::make_shared<const CentroidTree>(more.lists().tree(), pool);
+  } else if (kind == Step::CALIBRATE) {
+    more.probing = std::make_shared<const Probing>(Parse<Probing>(found));
+    if (more.probing->has_rule()) {
+      more.router = std::make_shared<const ivf::Router>(lists(), MetricOf(plan.spec()),
+                                                        more.probing->rule().spread_weight());
+    }
+  } else {
+    (kind == Step::DEAL_BASE ? more.base_deal : more.query_deal) =
+        std::make_shared<const Deal>(Parse<StoredDeal>(found));
+  }
+  return more;
+}
+
+Findings Findings::AboutStripes(const Plan& plan) const {
+  if (!StripesAreListed(plan)) return {};
+  Findings kept{.rows = rows, .trained = trained, .tree = tree, .base_deal = base_deal};
+  std::erase_if(kept.rows, [](const auto& found) {
+    return found.first != Step::TRAIN && found.first != Step::DEAL_BASE;
+  });
+  return kept;
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,63 @@
+#include "partition/match_keys.h"
+
+#include <arrow/array.h>
+#include <arrow/compute/cast.h>
+#include <arrow/record_batch.h>
+
+#include <algorithm>
+#include <format>
+
+#include "base/arrow_status.h"
+
+namespace nearjoin {
+namespace {
+
+bool IsText(const arrow::DataType& type) {
+  return arrow::is_base_binary_like(type.id()) || arrow::is_binary_view_like(type.id());
+}
+
+std::shared_ptr<arrow::LargeBinaryArray> AsBytes(std::shared_ptr<arrow::Array> column) {
+  const auto type = column->type();
+  if (arrow::is_integer(type->id()) || type->id() == arrow::Type::BOOL) {
+    // Digits are the same for every width and sign of integer.
+    column = Unwrap(arrow::compute::Cast(*column, arrow::large_utf8()));
+  } else if (!IsText(*type)) {
+    column = Unwrap(column->View(arrow::fixed_size_binary(type->byte_width())));
+  }
+  return std::static_pointer_cast<arrow::LargeBinaryArray>(
+      Unwrap(arrow::compute::Cast(*column, arrow::large_binary())));
+}
+
+}  // namespace
+
+void RequireComparableKeys(const arrow::Field& query_column, const arrow::Field& base_column) {
+  const arrow::DataType& query = *query_column.type();
+  const arrow::DataType& base = *base_column.type();
+  if (IsText(query) && IsText(base)) return;
+  if (arrow::is_integer(query.id()) && arrow::is_integer(base.id())) return;
+  if (query.Equals(base) && arrow::is_fixed_width(query.id()) && !arrow::is_floating(query.id())) return;
+  throw Error(ErrorKind::kUsage,
+              std::format("--match-on column '{}' is {} in the queries and {} in the base",
+                          query_column.name(), query.ToString(), base.ToString()),
+              "keys are strings or integers on both sides, or the same boolean, date, time or decimal type");
+}
+
+MatchKeys::MatchKeys(const arrow::RecordBatch& batch, int first_column, int columns) {
+  std::vector<std::shared_ptr<arrow::LargeBinaryArray>> values;
+  values.reserve(columns);
+  for (int column = 0; column < columns; ++column)
+    values.push_back(AsBytes(batch.column(first_column + column)));
+  ends_.reserve(batch.num_rows());
+  for (int64_t row = 0; row < batch.num_rows(); ++row) {
+    if (std::ranges::all_of(values, [&](const auto& column) { return column->IsValid(row); })) {
+      for (const auto& column : values) {
+        const std::string_view value = column->GetView(row);
+        const auto length = static_cast<uint32_t>(value.size());
+        bytes_.append(reinterpret_cast<const char*>(&length), sizeof length).append(value);
+      }
+    }
+    ends_.push_back(bytes_.size());
+  }
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,70 @@
+#include "partition/partition.h"
+
+#include <queue>
+
+#include "base/error.h"
+#include "plan/steps.h"
+
+namespace nearjoin {
+namespace {
+
+// Each chunk goes to the lightest stripe so far. Neighbours then part, so that every stripe is a fair sample
+// even of a sorted base.
+class ByChunks final : public Partition {
+ public:
+  explicit ByChunks(const Plan& plan) : slots_(plan.layout().passes() * plan.layout().stripes()) {
+    using Load = std::pair<uint64_t, uint32_t>;
+    std::priority_queue<Load, std::vector<Load>, std::greater<>> lightest;
+    for (uint32_t stripe = 0; stripe < slots_.size(); ++stripe) lightest.emplace(0, stripe);
+    for (int chunk = 0; !slots_.empty() && chunk < plan.chunks_size(); ++chunk) {
+      const auto [rows, stripe] = lightest.top();
+      lightest.pop();
+      slots_[stripe].emplace_back(ChunkNumber(chunk));
+      lightest.emplace(rows + plan.chunks(chunk).count(), stripe);
+    }
+  }
+
+  std::vector<SlotSource> SlotsOf(uint32_t stripe) const override { return slots_.at(stripe); }
+  void RequireComplete(uint32_t stripe, std::span<const Batch> slots) const override {
+    Require(slots.size() == slots_.at(stripe).size(), "a stripe to have each of its chunks");
+  }
+  const Deal* deal() const override { return nullptr; }
+
+ private:
+  std::vector<std::vector<SlotSource>> slots_;
+};
+
+// A slot has the stripe's lists from every so-manyth chunk.
+class ByLists final : public Partition {
+ public:
+  ByLists(const Plan& plan, std::shared_ptr<const Deal> deal) : plan_(plan), deal_(std::move(deal)) {}
+
+  std::vector<SlotSource> SlotsOf(uint32_t stripe) const override {
+    const Need empty{*FindStep(plan_, Step::READ_BASE), {}, deal_->SelectPart(stripe)};
+    std::vector<SlotSource> slots(plan_.layout().slots_per_stripe(), empty);
+    for (int chunk = 0; chunk < plan_.chunks_size(); ++chunk)
+      std::get<Need>(slots[chunk % slots.size()]).tasks.push_back(chunk);
+    return slots;
+  }
+
+  void RequireComplete(uint32_t stripe, std::span<const Batch> slots) const override {
+    ListCounts found;
+    for (const Batch& slot : slots) found.AddKeys(KeysOf(*slot));
+    Require(deal_->IsComplete(stripe, found), "a stripe to have the rows of every chunk once");
+  }
+
+  const Deal* deal() const override { return deal_.get(); }
+
+ private:
+  const Plan& plan_;
+  std::shared_ptr<const Deal> deal_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Partition> MakePartition(const Plan& plan, const Findings& findings) {
+  if (plan.layout().exchanges_base()) return std::make_shared<ByLists>(plan, findings.base_deal);
+  return std::make_shared<ByChunks>(plan);
+}
+
+}  // namespace nearjoin

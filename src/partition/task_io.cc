@@ -1,0 +1,42 @@
+#include "partition/task_io.h"
+
+#include <format>
+
+#include "exchange/batches.h"
+#include "plan/folders.h"
+#include "plan/records.h"
+#include "plan/status.h"
+#include "table/parquet_writer.h"
+#include "table/snapshot.h"
+
+namespace nearjoin {
+
+Rows ReadAndList(Store& store, const Plan& plan, const Snapshot& table, const RowRange& range,
+                 Receipt& receipt) {
+  std::vector<InvalidRow> skipped;
+  Rows rows = ReadRows(store, table, range, skipped);
+  receipt.mutable_counters()->set_bytes_read(receipt.counters().bytes_read() + BytesOf(rows.batch));
+  if (skipped.empty()) return rows;
+  std::string lines;
+  for (const InvalidRow& row : skipped) {
+    lines += ToJson(row) + "\n";
+    if (receipt.skipped_size() < kSkippedRowsShown) *receipt.add_skipped() = row;
+  }
+  receipt.set_skipped_rows(receipt.skipped_rows() + skipped.size());
+  const char* side = &table == &plan.queries() ? "queries" : "base";
+  store.Put(std::format("{}/{}-{:012}.jsonl", SkippedFolder(plan), side, range.first()), lines);
+  return rows;
+}
+
+Part WritePart(Store& store, const Plan& plan, const std::string& name, const arrow::RecordBatch& rows,
+               const std::shared_ptr<arrow::Schema>& schema, const std::string& recurring) {
+  const std::string bytes = EncodeParquet(rows, schema, recurring);
+  Part part;
+  part.set_path(std::format("{}/{}.pq", PartFolder(plan), name));
+  part.set_size(bytes.size());
+  part.set_rows(rows.num_rows());
+  store.PutIfAbsent(PartRoot(plan) + "/" + part.path(), bytes);
+  return part;
+}
+
+}  // namespace nearjoin

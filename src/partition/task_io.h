@@ -1,0 +1,25 @@
+// How a task reads an input table, and writes a part of the output.
+#pragma once
+
+#include "base/pool.h"
+#include "plan/plan.pb.h"
+#include "store/store.h"
+#include "table/rows.h"
+
+namespace nearjoin {
+
+// What a task may use.
+struct Resources {
+  Store& store;
+  Pool& pool;
+};
+
+// Reads a range, and lists the rows that it skips in the receipt and in the job's records.
+Rows ReadAndList(Store& store, const Plan& plan, const Snapshot& table, const RowRange& range,
+                 Receipt& receipt);
+
+// `name` is unique to the attempt. See EncodeParquet for the rest.
+Part WritePart(Store& store, const Plan& plan, const std::string& name, const arrow::RecordBatch& rows,
+               const std::shared_ptr<arrow::Schema>& schema, const std::string& recurring = "");
+
+}  // namespace nearjoin

@@ -1,0 +1,36 @@
+// What follows from a plan's steps.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "plan/plan.pb.h"
+
+namespace nearjoin {
+
+inline const Step& StepAt(const Plan& plan, uint32_t step) { return plan.steps(static_cast<int>(step)); }
+
+// The first step of that kind.
+inline std::optional<uint32_t> FindStep(const Plan& plan, Step::Kind kind) {
+  for (int step = 0; step < plan.steps_size(); ++step) {
+    if (plan.steps(step).kind() == kind) return step;
+  }
+  return std::nullopt;
+}
+
+// The step whose finding stripes need before they can load, if any.
+inline std::optional<uint32_t> FindingForStripes(const Plan& plan) {
+  if (plan.layout().exchanges_base()) return FindStep(plan, Step::DEAL_BASE);
+  return plan.has_approx() ? FindStep(plan, Step::TRAIN) : std::nullopt;
+}
+
+// Whether each row of a stripe knows its list.
+inline bool StripesAreListed(const Plan& plan) { return plan.has_approx() || plan.layout().exchanges_base(); }
+
+// How many lists the job's rows are sorted into, at most.
+inline uint32_t ListsOf(const Plan& plan) {
+  if (plan.has_index()) return plan.index().manifest().lists();
+  return plan.has_approx() ? plan.approx().lists() : plan.layout().arranging_lists();
+}
+
+}  // namespace nearjoin

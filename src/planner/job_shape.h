@@ -1,0 +1,35 @@
+// The sizes of a join, which are all that the planner's models know of it.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace nearjoin {
+
+struct JobShape {
+  uint64_t queries = 0;
+  uint64_t base_rows = 0;
+  uint32_t dims = 0;
+  uint32_t k = 0;
+  uint32_t value_bytes = sizeof(float);
+  double query_attribute_bytes = 8;  // For each row: the id and other columns.
+  double base_attribute_bytes = 8;
+  uint64_t decoding_bytes = 0;  // For a read of each table at once, if their pages are huge.
+  bool carries_base_columns = false;
+  bool has_keys = false;
+  // Under APPROX: how many lists there are, how many a query meets, and whether an index has them already.
+  uint32_t lists = 0;
+  double probes = 0;
+  bool has_index = false;
+
+  // In memory, with the position and the key.
+  double query_bytes() const { return dims * value_bytes + 16 + query_attribute_bytes; }
+  double row_bytes() const { return dims * value_bytes + 16 + base_attribute_bytes; }
+  double all_query_bytes() const { return static_cast<double>(queries) * query_bytes(); }
+  double all_base_bytes() const { return static_cast<double>(base_rows) * row_bytes(); }
+  // Of the base that one query meets.
+  double share() const { return lists > 0 ? probes / lists : 1; }
+  uint64_t neighbours() const { return std::clamp<uint64_t>(base_rows, 1, std::max(k, 1U)); }
+};
+
+}  // namespace nearjoin

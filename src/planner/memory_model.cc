@@ -1,0 +1,285 @@
+#include "planner/memory_model.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <format>
+#include <ranges>
+
+#include "base/arithmetic.h"
+#include "base/error.h"
+#include "ivf/sizing.h"
+#include "kernel/shard.h"
+#include "partition/training.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr uint64_t kProcessBytes = 72 * kMiB;  // Code, libraries and thread stacks.
+constexpr uint64_t kMinWorkingBytes = 16 * kMiB;
+
+constexpr double kMinReadBytes = kMiB;
+constexpr double kUsualReadBytes = 32 * kMiB;
+constexpr double kMaxReadBytes = 256 * kMiB;
+// Every reader is asked for a piece by every stripe or block, so rows that are exchanged come in large reads.
+constexpr double kMinExchangedReadBytes = 16 * kMiB;
+constexpr double kMostChunks = 1 << 13;
+constexpr double kCopiesWhileStoring = 4;  // Decoded, with keys, in pages, and as a file.
+constexpr double kSlotBytesPerThread = 8 * kMiB;
+constexpr double kMaxSlotBytes = 32 * kMiB;
+
+constexpr double kBytesPerCentroidValue = 32;  // As found, parsed, and packed for assigning and for probing.
+constexpr double kBytesPerList = 96;
+constexpr double kBytesPerCheckedId = 56;
+constexpr double kOrderBytes = 4;      // For each row of a product.
+constexpr double kHashedIdBytes = 12;  // Besides the position.
+constexpr double kCandidateBytes = 24;
+
+constexpr uint64_t kMaxSpanCandidates = 1 << 21;
+constexpr uint64_t kMaxBlockCandidates = 1 << 30;
+constexpr uint64_t kMaxBlocks = 1 << 15;
+constexpr uint64_t kMaxPartBytes = 2048 * kMiB;
+constexpr uint64_t kMaxCarryingPartBytes = 32 * kMiB;
+constexpr uint64_t kMaxStripeRows = uint64_t{1} << 31;
+constexpr uint32_t kMaxPasses = 256;
+
+// Lists that only arrange rows: under --match-on they are hashes of keys, and cost nothing to learn.
+constexpr uint32_t kKeyListsPerStripe = 256;
+constexpr uint64_t kRowsPerArrangingList = 6000;
+constexpr uint64_t kQueriesPerArrangingList = 2000;
+constexpr uint64_t kMostArrangingLists = 1 << 15;
+// Below these, sorting an exact join's queries costs more than purer groups save.
+constexpr uint64_t kFewestGroupedQueries = 50'000;
+constexpr double kFewestGroupedPairs = 2e10;
+
+uint32_t Survivors(uint32_t workers) { return workers - workers / 4; }
+
+}  // namespace
+
+MemoryModel::MemoryModel(const JobShape& shape, const Fleet& fleet, const Tuning& tuning)
+    : shape_(shape), fleet_(fleet), tuning_(tuning) {
+  // In a cluster, two stripes load at once.
+  const uint64_t fixed = kProcessBytes + shape.decoding_bytes * std::min(fleet.workers(), 2U);
+  const uint64_t usable = fleet.memory_bytes() - std::min(fleet.memory_bytes(), fixed);
+  // A huge result needs large blocks, or it would have too many parts.
+  const bool has_huge_result = shape.queries * shape.neighbours() / kMaxBlocks > kMaxSpanCandidates;
+  working_bytes_ =
+      std::min(usable / 3, has_huge_result ? usable : (256 + 128 * uint64_t{fleet.threads()}) * kMiB);
+  holding_bytes_ = usable - working_bytes_;
+}
+
+uint32_t MemoryModel::Reads() const {
+  return std::clamp<uint64_t>(working_bytes_ / (16 * kMiB + shape_.decoding_bytes), 1, fleet_.threads() + 1);
+}
+
+uint64_t MemoryModel::ChunkRows(const Arrangement& arrangement, uint64_t stripes) const {
+  const double readers =
+      static_cast<double>(arrangement.workers) * fleet_.threads() * (fleet_.threads() > 1 ? 4 : 1);
+  const double largest =
+      std::min(std::clamp(shape_.all_base_bytes() / kMostChunks, kUsualReadBytes, kMaxReadBytes),
+               working_bytes_ / (8.0 * Reads()));
+  const double smallest = arrangement.exchanges_base
+                              ? std::min(kMinExchangedReadBytes, shape_.all_base_bytes() / readers / 4 +
+                                                                     shape_.all_base_bytes() / 256)
+                              : kMinReadBytes;
+  double rows = std::min(largest, std::max(smallest, shape_.all_base_bytes() / readers)) / shape_.row_bytes();
+  // Stripes of chunks are even only if each has several.
+  if (!arrangement.exchanges_base && stripes > 1)
+    rows = std::min(rows, std::ceil(shape_.base_rows / (4.0 * stripes)));
+  return std::max(1.0, rows);
+}
+
+uint64_t MemoryModel::RangeRows(const Layout& layout, uint32_t workers) const {
+  const double largest =
+      std::min(std::clamp(shape_.all_query_bytes() / kMostChunks, kUsualReadBytes, kMaxReadBytes),
+               working_bytes_ / (2.0 * Reads() * kCopiesWhileStoring));
+  const double smallest = layout.groups_queries()
+                              ? std::min(kMinExchangedReadBytes, shape_.all_query_bytes() / 32)
+                              : kMinReadBytes;
+  const double share = shape_.all_query_bytes() / workers / fleet_.threads();
+  return std::max(1.0, std::ceil(std::min(largest, std::max(smallest, share)) / shape_.query_bytes()));
+}
+
+uint32_t MemoryModel::ArrangingLists(const Arrangement& arrangement, uint64_t stripes) const {
+  if (shape_.lists > 0) return 0;
+  if (shape_.has_keys) return kKeyListsPerStripe * std::max<uint64_t>(stripes, 16);
+  const uint64_t wanted = arrangement.exchanges_base
+                              ? std::max(4 * stripes, shape_.base_rows / kRowsPerArrangingList)
+                              : std::min(shape_.queries / kQueriesPerArrangingList, shape_.base_rows / 1000);
+  return std::clamp<uint64_t>(wanted, 1, kMostArrangingLists);
+}
+
+uint64_t MemoryModel::ListBytes(const Layout& layout) const {
+  const double lists = shape_.lists + layout.arranging_lists();
+  return lists * (kBytesPerList + (shape_.has_keys ? 0 : shape_.dims * kBytesPerCentroidValue));
+}
+
+uint64_t MemoryModel::TrainingBytes(const Layout& layout) const {
+  const uint32_t lists = shape_.lists + layout.arranging_lists();
+  if (lists == 0 || shape_.has_keys || shape_.has_index) return 0;
+  return BytesToTrain({nullptr, shape_.base_rows, shape_.dims, shape_.value_bytes == sizeof(double)}, lists,
+                      ivf::kJoinEffort);
+}
+
+uint64_t MemoryModel::StripeBytes(const Layout& layout) const {
+  const uint64_t stripes = uint64_t{layout.stripes()} * layout.passes();
+  const uint64_t mean = DivideUp(shape_.base_rows, stripes);
+  // A deal of lists is even within an eighth, and one of chunks within a chunk.
+  const uint64_t rows = mean + (stripes == 1 ? 0 : layout.exchanges_base() ? mean / 8 : layout.chunk_rows());
+  if (rows > kMaxStripeRows) return UINT64_MAX;
+  const bool is_listed = shape_.lists > 0 || layout.exchanges_base();
+  const double labels = 8 + (shape_.carries_base_columns ? 12 + std::min(shape_.base_attribute_bytes, 64.0)
+                                                         : shape_.base_attribute_bytes);
+  const double extra =
+      labels + (shape_.has_keys ? 64 + 2 * shape_.base_attribute_bytes : 0) + (is_listed ? 4 : -8);
+  const uint64_t lists = shape_.has_keys ? rows : is_listed ? shape_.lists + layout.arranging_lists() : 0;
+  return 1 + rows * (shape_.row_bytes() + extra) +
+         Shard::BytesToHold(rows, shape_.dims, fleet_.threads(), lists, shape_.neighbours());
+}
+
+uint64_t MemoryModel::ProductBytes(const Layout& layout, uint32_t workers) const {
+  const auto share_of = [&](uint64_t rows, uint64_t task_rows, double row_bytes) {
+    return static_cast<double>(std::min(rows, DivideUp(rows, workers) + task_rows)) *
+           (row_bytes + kOrderBytes);
+  };
+  return (layout.exchanges_base() ? share_of(shape_.base_rows, layout.chunk_rows(), shape_.row_bytes()) : 0) +
+         (layout.stores_queries()
+              ? 0
+              : share_of(shape_.queries, layout.range_rows(), shape_.query_bytes() + kHashedIdBytes));
+}
+
+uint64_t MemoryModel::StripesThatFit(const Layout& layout, uint32_t workers) const {
+  const uint64_t taken = ListBytes(layout) + ProductBytes(layout, workers);
+  // Training is over before any stripe that needs its lists is loaded, but others load meanwhile.
+  const bool trains_first = shape_.lists > 0 || layout.exchanges_base();
+  const uint64_t training = TrainingBytes(layout);
+  if (taken + training > holding_bytes_) return 0;
+  const uint64_t fit = (holding_bytes_ - taken - (trains_first ? 0 : training)) / StripeBytes(layout);
+  const uint64_t needed =
+      std::max<uint64_t>(layout.stripes_per_worker() + 1, DivideUp(layout.stripes(), workers));
+  return fit >= std::min<uint64_t>(needed, layout.stripes()) ? std::min<uint64_t>(fit, layout.stripes()) : 0;
+}
+
+std::optional<Layout> MemoryModel::PlaceTables(const Arrangement& arrangement) const {
+  if (working_bytes_ < kMinWorkingBytes) return std::nullopt;
+  const auto [workers, copies, exchanges_base] = arrangement;
+  // Two stripes to a worker link all stripes in one graph, along which load evens out.
+  uint64_t stripes = tuning_.stripes() > 0 ? tuning_.stripes() : copies == workers ? 1 : 2 * workers / copies;
+  stripes = std::clamp<uint64_t>(shape_.base_rows, 1, stripes);
+  Layout layout;
+  layout.set_exchanges_base(exchanges_base);
+  layout.set_stripes(stripes);
+  layout.set_copies(copies);
+  layout.set_stripes_per_worker(std::min(stripes, DivideUp(stripes * copies, workers)));
+  layout.set_reads_per_worker(Reads());
+  const double check_bytes = working_bytes_ / (2.0 * Reads());
+  const double quick_checks =
+      std::min({shape_.queries / 1e5, static_cast<double>(workers) * fleet_.threads(), 16.0});
+  layout.set_id_partitions(
+      std::ceil(std::max(quick_checks, shape_.queries * kBytesPerCheckedId / check_bytes)));
+
+  const auto fits = [&](uint32_t passes, bool groups_queries, bool stores_queries) {
+    layout.set_passes(passes);
+    layout.set_groups_queries(groups_queries);
+    layout.set_stores_queries(stores_queries);
+    layout.set_chunk_rows(ChunkRows(arrangement, stripes * passes));
+    layout.set_range_rows(RangeRows(layout, workers));
+    layout.set_arranging_lists(groups_queries ? ArrangingLists(arrangement, stripes) : 0);
+    return StripesThatFit(layout, Survivors(workers)) > 0;
+  };
+  const bool is_worth_grouping =
+      shape_.queries >= kFewestGroupedQueries &&
+      (shape_.lists > 0 || shape_.has_keys ||
+       (!tuning_.no_prune() &&
+        static_cast<double>(shape_.queries) * shape_.base_rows >= kFewestGroupedPairs));
+  bool found = tuning_.passes() <= 1 && (((exchanges_base || is_worth_grouping) && fits(1, true, false)) ||
+                                         (!exchanges_base && fits(1, false, false)));
+  for (uint32_t passes = std::clamp(tuning_.passes(), 1U, kMaxPasses);
+       !found && !exchanges_base && passes <= kMaxPasses; ++passes)
+    found = fits(passes, false, true);
+  if (!found) return std::nullopt;
+
+  const auto counts = std::views::iota(1U, Survivors(workers));
+  layout.set_fewest_workers(*std::ranges::partition_point(
+      counts, [&](uint32_t count) { return StripesThatFit(layout, count) == 0; }));
+  layout.set_max_stripes_per_worker(StripesThatFit(layout, layout.fewest_workers()));
+  if (exchanges_base) {
+    const double slot_bytes =
+        std::min({kSlotBytesPerThread * fleet_.threads(), kMaxSlotBytes, working_bytes_ / 32.0});
+    layout.set_slots_per_stripe(RoundUp(1 + shape_.all_base_bytes() / stripes / slot_bytes, copies));
+  }
+  return layout;
+}
+
+uint64_t MemoryModel::BlockBytes(const Layout& layout) const {
+  const auto neighbours = static_cast<double>(shape_.neighbours());
+  const double id_bytes = shape_.carries_base_columns ? 12 + std::min(shape_.base_attribute_bytes, 64.0)
+                                                      : shape_.base_attribute_bytes;
+  const double candidates = neighbours * (kCandidateBytes - 8 + id_bytes);
+  // A deal leaves some blocks larger than planned.
+  const double rows = layout.block_rows() * (layout.groups_queries() ? 1.25 : 1);
+  const double span = std::min<double>(rows, layout.span_rows());
+  const double result = rows * (candidates + neighbours * shape_.query_attribute_bytes);
+  const double part =
+      shape_.carries_base_columns ? layout.part_bytes() : std::min<double>(result, layout.part_bytes());
+  const double searching = span * (candidates * (layout.stripes() > 1 ? 6 : 3) + 16 * shape_.probes);
+  const double owned =
+      rows * (2 * shape_.query_bytes() + candidates * (rows > span ? 2 : 1)) + std::max(searching, 3 * part);
+
+  const double probes = span * (shape_.has_keys ? 1 : shape_.probes);
+  const double tile = span * (shape_.query_bytes() + 2 * candidates) + 8 * probes +
+                      Shard::BytesToFind(span, shape_.dims, shape_.neighbours(), fleet_.threads(), probes);
+  // Tiles that several holders have claimed at once wait to be sent.
+  const double sending =
+      fleet_.workers() > 1
+          ? std::min<uint32_t>(layout.tiles_per_block(), layout.stripes()) / 2.0 * span * shape_.query_bytes()
+          : 0;
+  return layout.blocks_per_worker() * owned + layout.tiles_per_worker() * tile + sending;
+}
+
+bool MemoryModel::SizeBlocks(uint64_t wanted_rows, Layout& layout) const {
+  const uint64_t neighbours = shape_.neighbours();
+  uint64_t rows = std::min(wanted_rows, kMaxSpanCandidates / neighbours);
+  if (tuning_.block_rows() == 0) rows = std::max(rows, DivideUp(shape_.queries, kMaxBlocks));
+  rows = std::min(rows, kMaxBlockCandidates / neighbours);
+  if (!layout.groups_queries())
+    rows =
+        std::min(rows, std::max<uint64_t>(layout.range_rows(), kUsualReadBytes / 4 / shape_.query_bytes()));
+  layout.set_part_bytes(std::min(shape_.carries_base_columns ? kMaxCarryingPartBytes : kMaxPartBytes,
+                                 std::bit_floor(working_bytes_ / (6 * layout.blocks_per_worker()))));
+  for (; rows > 0; rows = rows * 7 / 8) {
+    layout.set_block_rows(rows);
+    layout.set_span_rows(std::min(rows + rows / 4, kMaxSpanCandidates * 5 / 4 / neighbours));
+    if (BlockBytes(layout) <= working_bytes_) break;
+  }
+  // A range that is not sorted is cut into whole blocks.
+  if (!layout.groups_queries()) layout.set_range_rows(std::max(layout.range_rows(), rows));
+  return rows > 0;
+}
+
+bool MemoryModel::DeepenQueue(Layout& layout) const {
+  if (2 * BlockBytes(layout) > working_bytes_) return false;
+  layout.set_tiles_per_worker(layout.tiles_per_worker() + 1);
+  return true;
+}
+
+uint64_t MemoryModel::PeakBytes(const Layout& layout, uint32_t workers) const {
+  return kProcessBytes + ListBytes(layout) + ProductBytes(layout, workers) +
+         layout.stripes_per_worker() * StripeBytes(layout) + BlockBytes(layout);
+}
+
+void RefuseToFit(uint64_t needed_bytes, const Fleet& fleet) {
+  throw Error(
+      ErrorKind::kUsage,
+      std::format("the job does not fit: it needs {} MiB on each of {} worker(s), and they have {} MiB",
+                  needed_bytes / kMiB, fleet.workers(), fleet.memory_bytes() / kMiB),
+      "raise --memory, lower --threads, or add workers");
+}
+
+uint64_t TasksThatFit(uint64_t task_bytes, const Fleet& fleet) {
+  const uint64_t needed = RoundUp(kProcessBytes + task_bytes, kMiB);
+  if (fleet.memory_bytes() < needed) RefuseToFit(needed, fleet);
+  return (fleet.memory_bytes() - kProcessBytes) / std::max<uint64_t>(task_bytes, 1);
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,34 @@
+#include "planner/method.h"
+
+#include "index/index_input.h"
+#include "ivf/sizing.h"
+#include "table/snapshot.h"
+
+namespace nearjoin {
+
+uint32_t ListsToTrain(const Plan& plan) {
+  const JobSpec& spec = plan.spec();
+  const uint64_t queries = ExpectedMatches(plan.queries());
+  const uint64_t base_rows = ExpectedMatches(plan.base());
+  // Groups of equal keys already spare most pairs, and would leave too few rows in the probed lists.
+  if (!spec.approx() || !spec.match_on().empty() || spec.recall() >= 1) return 0;
+  if (queries == 0 || base_rows == 0 || plan.base().dims() == 0 || plan.queries().dims() == 0) return 0;
+  const bool is_tuned = spec.nprobe() > 0 || spec.lists() > 0;
+  if (!is_tuned && !ivf::WorthApproximating(queries, base_rows, spec.k())) return 0;
+  return ivf::ListsFor(spec.lists(), queries, base_rows);
+}
+
+std::optional<ApproxPlan> PlanApprox(Store& store, const Plan& plan, Pool& store_pool) {
+  std::optional<StoredIndex> index;
+  if (!plan.spec().index().empty()) index = RequireFreshIndex(store, plan);
+  ApproxPlan approx;
+  approx.set_lists(ListsToTrain(plan));
+  if (approx.lists() == 0) return std::nullopt;
+  if (index) {
+    approx.set_lists(index->manifest.lists());
+    *approx.mutable_index() = OpenIndexInput(store, plan, *index, store_pool);
+  }
+  return approx;
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,215 @@
+#include "planner/step_list.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/arithmetic.h"
+#include "base/hash.h"
+#include "index/index_planner.h"
+#include "join/query_sample.h"
+#include "partition/base_sample.h"
+#include "partition/training.h"
+#include "plan/steps.h"
+#include "table/snapshot.h"
+#include "work/needs.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr double kReadSeconds = 0.05;
+// Core-seconds for each byte of memory that the task needs.
+constexpr double kTrainSecondsPerByte = 5e-9;
+constexpr double kSegmentSecondsPerByte = 3e-9;
+// A block of the sample meets every row of the base, which pays only for many queries at once.
+constexpr uint64_t kSampleBlockRows = 512;
+
+using StepNumber = std::optional<uint32_t>;
+
+class StepList {
+ public:
+  explicit StepList(Plan& plan) : plan_(plan), layout_(plan.layout()) {}
+
+  Step& last() { return *plan_.mutable_steps()->rbegin(); }
+
+  uint32_t Add(Step::Kind kind, uint32_t tasks, const char* activity,
+               std::initializer_list<StepNumber> after = {}) {
+    Step& step = *plan_.add_steps();
+    step.set_kind(kind);
+    step.set_tasks(tasks);
+    step.set_tasks_per_worker(layout_.reads_per_worker());
+    step.set_task_seconds(kReadSeconds);
+    step.set_activity(activity);
+    for (const StepNumber earlier : after) {
+      if (earlier) step.add_after(*earlier);
+    }
+    return plan_.steps_size() - 1;
+  }
+
+  uint32_t AddReading(Step::Kind kind, uint32_t tasks, const char* activity, Step::Keeping keeping) {
+    const uint32_t number = Add(kind, tasks, activity);
+    last().set_reads_input(true);
+    last().set_keeping(keeping);
+    if (keeping == Step::IN_MEMORY) last().set_products_per_worker(DivideUp(tasks, layout_.fewest_workers()));
+    return number;
+  }
+
+  // Workers take findings in the order of their steps, so each comes after the one before.
+  uint32_t AddFinding(Step::Kind kind, const char* activity, StepNumber after) {
+    last_finding_ = Add(kind, 1, activity, {after, last_finding_});
+    last().set_keeping(Step::FINDING);
+    return *last_finding_;
+  }
+
+  uint32_t AddTraining() {
+    StepNumber sampling;
+    if (!plan_.approx().has_index()) {
+      sampling = AddReading(Step::SAMPLE_BASE, SampleTasks(plan_), "sampling the base", Step::IN_MEMORY);
+      last().set_products_per_worker(0);
+      if (StripesAreListed(plan_)) last().set_urgency(Step::UNLESS_WARM);
+    }
+    const uint32_t number = AddFinding(Step::TRAIN, "clustering a sample of the base", sampling);
+    if (sampling)
+      last().set_task_seconds(kReadSeconds +
+                              BytesToTrain(plan_) * kTrainSecondsPerByte / plan_.fleet().threads());
+    return number;
+  }
+
+  // A step for each of so many passes, in which every block meets the stripes of that pass.
+  uint32_t AddPasses(Step::Kind kind, uint32_t passes, uint32_t blocks, const char* activity,
+                     std::initializer_list<StepNumber> after) {
+    for (uint32_t pass = 0; pass < passes; ++pass) {
+      const bool resumes = pass > 0 || kind == Step::PROBE_FURTHER || kind == Step::FETCH_COLUMNS;
+      if (resumes) {
+        last().set_keeping(Step::IN_STORE);
+        Add(kind, blocks, activity, {plan_.steps_size() - 1});
+      } else {
+        Add(kind, blocks, activity, after);
+      }
+      last().set_pass(pass);
+      last().set_resumes(resumes);
+      last().set_tasks_per_worker(layout_.blocks_per_worker());
+      last().set_task_seconds(layout_.tile_seconds() * layout_.stripes());
+    }
+    return plan_.steps_size() - 1;
+  }
+
+  StepNumber last_finding() const { return last_finding_; }
+
+ private:
+  Plan& plan_;
+  const Layout& layout_;
+  StepNumber last_finding_;
+};
+
+void CutTables(Plan& plan) {
+  Layout& layout = *plan.mutable_layout();
+  const IndexInput& index = plan.approx().index();
+  auto chunks = CutRanges(index.has_table() ? index.table() : plan.base(), layout.chunk_rows());
+  // An index's chunks each hold a few lists, and repeat them at a period that dealing could fall in with.
+  if (index.has_table())
+    std::ranges::sort(chunks, {}, [](const RowRange& chunk) { return Hash(chunk.first()); });
+  plan.mutable_chunks()->Assign(chunks.begin(), chunks.end());
+  const auto ranges = CutRanges(plan.queries(), layout.range_rows());
+  plan.mutable_query_ranges()->Assign(ranges.begin(), ranges.end());
+  if (!plan.queries().has_ids() || ranges.empty()) layout.set_id_partitions(0);
+
+  // Every slot needs a chunk, and every stripe a slot.
+  if (layout.exchanges_base()) {
+    layout.set_slots_per_stripe(std::min<size_t>(layout.slots_per_stripe(), chunks.size()));
+  } else if (chunks.size() < uint64_t{layout.stripes()} * layout.passes()) {
+    layout.set_passes(std::clamp<uint64_t>(chunks.size(), 1, layout.passes()));
+    layout.set_stripes(chunks.size() / layout.passes());
+  }
+}
+
+// Reading validates the base, unless its bad rows must be listed, or would be found late or never.
+StepNumber AddBaseCheck(Plan& plan, StepList& steps, bool has_blocks) {
+  uint32_t tasks = plan.chunks_size();
+  if (plan.approx().has_index()) {
+    IndexInput& index = *plan.mutable_approx()->mutable_index();
+    if (index.table().rows() == ExpectedMatches(plan.base()) &&
+        index.table().rows() == RowsToRead(plan.base()))
+      return std::nullopt;
+    const auto ranges = CutRanges(plan.base(), plan.layout().chunk_rows());
+    index.mutable_base_ranges()->Assign(ranges.begin(), ranges.end());
+    tasks = ranges.size();
+  } else if (has_blocks && (plan.layout().exchanges_base() ||
+                            (!plan.base().spec().skip_invalid() && plan.layout().passes() == 1))) {
+    return std::nullopt;
+  }
+  return steps.AddReading(Step::CHECK_BASE, tasks, "checking the base", Step::NOTHING);
+}
+
+void AddBaseReading(const Plan& plan, StepList& steps) {
+  const bool exchanges = plan.layout().exchanges_base();
+  const uint32_t reading = steps.AddReading(Step::READ_BASE, plan.chunks_size(), "reading the base",
+                                            exchanges ? Step::IN_MEMORY : Step::NOTHING);
+  if (!exchanges) {
+    // Holders read their own chunks. These tasks only tell a bad chunk from a bad holder.
+    return steps.last().set_urgency(Step::ON_DEMAND);
+  }
+  const bool lists_skipped_rows = plan.base().spec().skip_invalid() && !plan.approx().has_index();
+  if (!lists_skipped_rows) steps.last().set_urgency(Step::UNLESS_WARM);
+  steps.AddFinding(Step::DEAL_BASE, "dealing the lists", reading);
+}
+
+void AddCalibration(const Plan& plan, StepList& steps, std::initializer_list<StepNumber> after) {
+  const Layout& layout = plan.layout();
+  const uint64_t queries = ExpectedSampleSize(plan);
+  const uint64_t rows = std::min<uint64_t>(
+      layout.span_rows(), std::max(kSampleBlockRows * plan.fleet().threads() / 2, kSampleBlockRows));
+  const uint64_t blocks =
+      std::max(DivideUp(queries, rows), std::min<uint64_t>(2 * (layout.copies() - 1), queries / 64));
+  const uint32_t answering =
+      steps.AddPasses(Step::ANSWER_SAMPLE, layout.passes(), blocks, "answering a sample exactly", after);
+  steps.last().set_keeping(layout.passes() > 1 ? Step::IN_STORE : Step::IN_MEMORY);
+  steps.AddFinding(Step::CALIBRATE, "choosing how far to probe", answering);
+}
+
+}  // namespace
+
+void ListJoinSteps(Plan& plan) {
+  CutTables(plan);
+  const Layout& layout = plan.layout();
+  const JobSpec& spec = plan.spec();
+  const uint32_t blocks = layout.groups_queries()
+                              ? DivideUp(ExpectedMatches(plan.queries()) + 1, layout.block_rows() + 1)
+                              : FirstBlocks(plan).back();
+  StepList steps(plan);
+  const bool has_blocks = !plan.query_ranges().empty();
+  if (has_blocks && ListsOf(plan) > 0 && spec.match_on().empty()) steps.AddTraining();
+  const StepNumber base_check = AddBaseCheck(plan, steps, has_blocks);
+  if (!has_blocks) return;
+
+  const uint32_t reading =
+      steps.AddReading(Step::READ_QUERIES, plan.query_ranges_size(), "reading the queries",
+                       layout.stores_queries() ? Step::IN_STORE : Step::IN_MEMORY);
+  if (layout.groups_queries()) steps.AddFinding(Step::DEAL_QUERIES, "grouping the queries", reading);
+  const uint32_t id_check =
+      steps.Add(Step::CHECK_IDS, layout.id_partitions(), "checking the query ids", {reading});
+  AddBaseReading(plan, steps);
+
+  if (plan.has_approx()) AddCalibration(plan, steps, {reading, base_check, steps.last_finding()});
+  steps.AddPasses(Step::SCORE, layout.passes(), blocks, "scoring",
+                  {id_check, base_check, steps.last_finding()});
+  if (plan.has_approx() && spec.nprobe() == 0 && layout.passes() > 1)
+    steps.AddPasses(Step::PROBE_FURTHER, layout.passes(), blocks, "probing further", {});
+  const int last_scoring = plan.steps_size() - 1;
+  if (!spec.base().columns().empty())
+    steps.AddPasses(Step::FETCH_COLUMNS, layout.passes() - 1, blocks, "fetching carried columns", {});
+  for (int step = last_scoring; step < plan.steps_size(); ++step)
+    plan.mutable_steps(step)->set_writes_result(true);
+}
+
+void ListIndexSteps(Plan& plan) {
+  StepList steps(plan);
+  const uint32_t training = steps.AddTraining();
+  steps.Add(Step::WRITE_SEGMENT, plan.index().segments_size(), "writing the index", {training});
+  steps.last().set_reads_input(true);
+  steps.last().set_task_seconds(kReadSeconds +
+                                BytesToWriteSegment(plan) * kSegmentSecondsPerByte / plan.fleet().threads());
+}
+
+}  // namespace nearjoin

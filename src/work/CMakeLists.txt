@@ -1,0 +1,1 @@
+nearjoin_layer(work nearjoin_join nearjoin_index)

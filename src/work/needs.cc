@@ -1,0 +1,101 @@
+#include "work/needs.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/arithmetic.h"
+#include "join/query_sample.h"
+#include "plan/steps.h"
+
+namespace nearjoin {
+namespace {
+
+std::vector<uint32_t> CountUpTo(uint32_t count) {
+  std::vector<uint32_t> numbers(count);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  return numbers;
+}
+
+}  // namespace
+
+std::vector<uint32_t> FirstBlocks(const Plan& plan) {
+  std::vector<uint32_t> firsts{0};
+  for (const RowRange& range : plan.query_ranges())
+    firsts.push_back(firsts.back() + DivideUp(range.count(), plan.layout().block_rows()));
+  return firsts;
+}
+
+Needs::Needs(const Plan& plan) : plan_(plan), first_blocks_(FirstBlocks(plan)) {
+  for (const Step& step : plan.steps()) {
+    std::optional<uint32_t> last;
+    for (const uint32_t earlier : step.after())
+      last = std::max(last,
+                      StepAt(plan, earlier).keeping() == Step::FINDING ? earlier : last_findings_[earlier]);
+    last_findings_.push_back(last);
+  }
+  // Neighbouring blocks want the same holders, so they are leased in a shuffled order.
+  if (const auto scoring = FindStep(plan, Step::SCORE); scoring && plan.layout().groups_queries()) {
+    group_of_block_ = CountUpTo(StepAt(plan, *scoring).tasks());
+    std::ranges::sort(group_of_block_, {}, [](uint32_t group) { return Hash(group); });
+  }
+}
+
+std::optional<uint32_t> Needs::FindingToKeep(uint32_t step) const {
+  const Step::Kind kind = StepAt(plan_, step).kind();
+  const bool is_sorted_into_lists =
+      kind == Step::READ_BASE || (kind == Step::READ_QUERIES && plan_.layout().groups_queries());
+  return is_sorted_into_lists ? FindStep(plan_, Step::TRAIN) : std::nullopt;
+}
+
+Need Needs::AllOf(uint32_t step, Selection selection) const {
+  return {step, CountUpTo(StepAt(plan_, step).tasks()), std::move(selection)};
+}
+
+Need Needs::QueriesOf(const Step& step, uint32_t block, const Findings& findings) const {
+  const uint32_t reading = *FindStep(plan_, Step::READ_QUERIES);
+  if (step.kind() == Step::ANSWER_SAMPLE)
+    return AllOf(reading, SelectShare(Selection::SAMPLE, block, step.tasks(), LastSampleKey(plan_)));
+  if (plan_.layout().groups_queries())
+    return AllOf(reading, findings.query_deal->SelectPart(group_of_block_[block]));
+  const auto number =
+      static_cast<uint32_t>(std::ranges::upper_bound(first_blocks_, block) - first_blocks_.begin() - 1);
+  const RowRange& range = plan_.query_ranges(static_cast<int>(number));
+  const auto first_of = [&](uint64_t other) {
+    return range.first() + range.count() * (other - first_blocks_[number]) /
+                               (first_blocks_[number + 1] - first_blocks_[number]);
+  };
+  return {reading, {number}, SelectRange(Selection::ROWS, first_of(block), first_of(block + 1) - 1)};
+}
+
+std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
+  const Step& step = StepAt(plan_, task.step());
+  if (step.has_pass()) {
+    std::vector needs{QueriesOf(step, task.index(), findings)};
+    if (step.resumes()) needs.push_back({task.step() - 1, {task.index()}, SelectRange(Selection::ROWS)});
+    return needs;
+  }
+  // A worker that kept the finding from an earlier job only has to store it again.
+  if (findings.rows.contains(step.kind()) && (step.kind() == Step::TRAIN || step.kind() == Step::DEAL_BASE))
+    return {};
+  const auto from = [&](Step::Kind kind, Selection selection) {
+    const auto source = FindStep(plan_, kind);
+    return source && StepAt(plan_, *source).tasks() > 0 ? std::vector{AllOf(*source, std::move(selection))}
+                                                        : std::vector<Need>();
+  };
+  switch (step.kind()) {
+    case Step::TRAIN:
+      return from(Step::SAMPLE_BASE, SelectRange(Selection::ROWS));
+    case Step::DEAL_QUERIES:
+      return from(Step::READ_QUERIES, SelectRange(Selection::COUNTS));
+    case Step::CHECK_IDS:
+      return from(Step::READ_QUERIES, SelectShare(Selection::IDS, task.index(), step.tasks()));
+    case Step::DEAL_BASE:
+      return from(Step::READ_BASE, SelectRange(Selection::COUNTS));
+    case Step::CALIBRATE:
+      return {AllOf(task.step() - 1, SelectRange(Selection::ROWS))};
+    default:
+      return {};
+  }
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,233 @@
+#include "work/work.h"
+
+#include <cmath>
+#include <format>
+#include <numeric>
+#include <utility>
+
+#include "exchange/stored_product.h"
+#include "index/index_writer.h"
+#include "join/id_check.h"
+#include "join/query_sample.h"
+#include "partition/assignment.h"
+#include "partition/base_sample.h"
+#include "partition/training.h"
+#include "plan/folders.h"
+#include "plan/steps.h"
+#include "table/snapshot.h"
+
+namespace nearjoin {
+namespace {
+
+Yield YieldOf(Product product, Receipt receipt = {}) {
+  return {std::move(receipt),
+          [product = std::move(product)](const Findings& /*findings*/) { return product; }};
+}
+
+Yield YieldOf(const Batch& rows) { return YieldOf(Product{{Selection::ROWS, KeyedRows(rows)}}); }
+
+Product WithCounts(const Batch& listed) {
+  ListCounts counts;
+  counts.AddKeys(KeysOf(*listed));
+  return {{Selection::ROWS, KeyedRows(listed)}, {Selection::COUNTS, KeyedRows(counts.ToBatch())}};
+}
+
+ListCounts CountsIn(const Batch& counts) {
+  ListCounts sums;
+  sums.AddBatch(*counts);
+  return sums;
+}
+
+// A list's load is its rows times the queries that are at home in it.
+void PredictLoads(const Deal& base, const Deal& queries, Receipt& receipt) {
+  std::vector<double> loads(base.stored().parts());
+  for (uint32_t list = 0; std::cmp_less(list, base.stored().rows_of_list_size()); ++list) {
+    const double pairs = static_cast<double>(base.RowsOf(list)) * static_cast<double>(queries.RowsOf(list));
+    for (const uint32_t stripe : base.PartsOf(list))
+      loads[stripe] += pairs / static_cast<double>(base.PartsOf(list).size());
+  }
+  const double mean = std::reduce(loads.begin(), loads.end()) / static_cast<double>(loads.size());
+  for (const double load : loads) receipt.add_stripe_loads(mean > 0 ? static_cast<float>(load / mean) : 1);
+}
+
+}  // namespace
+
+double ExpectedProbes(const JobSpec& spec, uint32_t lists) {
+  return std::min<double>(lists, spec.nprobe() > 0 ? spec.nprobe() : std::sqrt(lists) / 4 + 4);
+}
+
+Work::Work(Plan plan, const Resources& resources)
+    : plan_(std::move(plan)), resources_(resources), identity_(Hash(plan_.run_id())), needs_(plan_) {
+  if (plan_.approx().has_index()) index_.emplace(plan_);
+}
+
+Yield Work::Run(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
+                uint64_t attempt) const {
+  return Keep(task, Perform(task, findings, inputs, attempt), findings);
+}
+
+Yield Work::Perform(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
+                    uint64_t attempt) const {
+  const Step& step = StepAt(plan_, task.step());
+  const Batch input = inputs.empty() ? nullptr : inputs.front();
+  Receipt receipt;
+  switch (step.kind()) {
+    case Step::SAMPLE_BASE:
+      return YieldOf(ReadBaseSample(resources_.store, plan_, task.index()));
+    case Step::TRAIN:
+      return LearnLists(findings, input);
+    case Step::READ_QUERIES:
+      return ReadQueries(task.index());
+    case Step::DEAL_QUERIES: {
+      const uint32_t blocks = StepAt(plan_, *FindStep(plan_, Step::SCORE)).tasks();
+      return YieldOf(BytesProduct(Deal::Make(CountsIn(input), blocks, 1).SerializeAsString()));
+    }
+    case Step::CHECK_IDS:
+      RequireUniqueIds(resources_.store, plan_.queries(), *input);
+      break;
+    case Step::READ_BASE:
+      return ReadBase(step, task.index());
+    case Step::CHECK_BASE: {
+      const auto& ranges = index_ ? plan_.approx().index().base_ranges() : plan_.chunks();
+      ReadAndList(resources_.store, plan_, plan_.base(), ranges[static_cast<int>(task.index())], receipt);
+      break;
+    }
+    case Step::DEAL_BASE:
+      return DealBase(findings, input);
+    case Step::CALIBRATE: {
+      const Probing probing =
+          Calibrate(plan_.spec(), findings.trained->stored(), input, pool(), *receipt.mutable_recall());
+      return YieldOf(BytesProduct(probing.SerializeAsString()), std::move(receipt));
+    }
+    case Step::WRITE_SEGMENT:
+      WriteSegment(plan_, task.index(), findings, attempt, resources_, receipt);
+      break;
+    default:
+      Require(false, "a task that is not a block");
+  }
+  return {std::move(receipt)};
+}
+
+Yield Work::LearnLists(const Findings& findings, const Batch& sample) const {
+  Receipt receipt;
+  TrainedLists trained;
+  if (plan_.has_index()) {
+    trained = WriteCompanions(plan_, sample, resources_, receipt);
+  } else if (findings.trained) {
+    trained = *findings.trained;
+  } else if (index_) {
+    *trained.mutable_stored() = ReadLists(resources_.store, plan_.approx().index().lists_url());
+  } else {
+    trained = Train(plan_, sample, std::nullopt, pool());
+  }
+  return YieldOf(BytesProduct(trained.SerializeAsString()), std::move(receipt));
+}
+
+Yield Work::ReadQueries(uint32_t range) const {
+  Receipt receipt;
+  const Rows queries = ReadAndList(resources_.store, plan_, plan_.queries(),
+                                   plan_.query_ranges(static_cast<int>(range)), receipt);
+  receipt.set_queries_read(queries.size());
+  return {std::move(receipt), [this, queries](const Findings& findings) {
+            Product product;
+            if (plan_.layout().groups_queries()) {
+              product = WithCounts(
+                  WithListKeys(plan_, queries, Columns::OfQueries(plan_.spec()), findings, pool()));
+            } else {
+              const auto positions = queries.positions();
+              product.emplace(Selection::ROWS, WithKeys(queries.batch, {positions.begin(), positions.end()}));
+            }
+            if (plan_.layout().id_partitions() > 0) product.emplace(Selection::IDS, HashedIds(queries));
+            if (plan_.has_approx()) product.emplace(Selection::SAMPLE, SampleOf(plan_, queries));
+            return product;
+          }};
+}
+
+Rows Work::ReadUnlisted(uint32_t chunk) const {
+  const RowRange& range = plan_.chunks(static_cast<int>(chunk));
+  std::vector<InvalidRow> listed_by_a_task;
+  return index_ ? index_->Read(resources_.store, range)
+                : ReadRows(resources_.store, plan_.base(), range, listed_by_a_task);
+}
+
+// An index's rows come with their lists.
+Batch Work::Listed(const Rows& chunk, const Findings& findings) const {
+  if (index_ || !StripesAreListed(plan_)) return chunk.batch;
+  return WithListKeys(plan_, chunk, Columns::OfBase(plan_.spec()), findings, pool());
+}
+
+Batch Work::ReadChunk(uint32_t chunk, const Findings& findings) const {
+  return Listed(ReadUnlisted(chunk), findings);
+}
+
+Yield Work::ReadBase(const Step& step, uint32_t chunk) const {
+  Receipt receipt;
+  Rows rows;
+  if (index_ || step.keeping() == Step::NOTHING) {
+    rows = ReadUnlisted(chunk);
+    receipt.mutable_counters()->set_bytes_read(BytesOf(rows.batch));
+  } else {
+    rows = ReadAndList(resources_.store, plan_, plan_.base(), plan_.chunks(static_cast<int>(chunk)), receipt);
+  }
+  return {std::move(receipt),
+          [this, rows](const Findings& findings) { return WithCounts(Listed(rows, findings)); }};
+}
+
+Yield Work::DealBase(const Findings& findings, const Batch& counts) const {
+  const Layout& layout = plan_.layout();
+  const Deal deal = counts ? Deal(Deal::Make(CountsIn(counts), layout.stripes(), layout.runs_per_stripe()))
+                           : *findings.base_deal;
+  Receipt receipt;
+  // An exact join takes every query to every stripe.
+  if (plan_.has_approx() || !plan_.spec().match_on().empty())
+    PredictLoads(deal, *findings.query_deal, receipt);
+  return YieldOf(BytesProduct(deal.stored().SerializeAsString()), std::move(receipt));
+}
+
+std::string Work::UrlOf(const Task& task) const {
+  return std::format("{}/step-{}-task-{}", ScratchFolder(plan_), task.step(), task.index());
+}
+
+Yield Work::Keep(const Task& task, Yield yield, const Findings& findings) const {
+  const Step::Keeping keeping = StepAt(plan_, task.step()).keeping();
+  if (keeping == Step::IN_STORE || keeping == Step::FINDING)
+    StoreProduct(resources_.store, UrlOf(task), yield.make_product(findings));
+  if (keeping != Step::IN_MEMORY) yield.make_product = nullptr;
+  return yield;
+}
+
+std::optional<Batch> Work::SelectStored(const Task& task, const Selection& selection) const {
+  return nearjoin::SelectStored(resources_.store, UrlOf(task), selection);
+}
+
+std::shared_ptr<const Stripe> Work::BuildStripe(const Partition& partition, uint32_t stripe,
+                                                std::vector<Batch> slots) const {
+  partition.RequireComplete(stripe, slots);
+  const uint32_t lists = plan_.approx().lists();
+  const double share = plan_.has_approx() ? ExpectedProbes(plan_.spec(), lists) / lists : 1;
+  return std::make_shared<Stripe>(plan_, stripe, std::move(slots), share, pool());
+}
+
+Part Work::WriteSlice(const Task& task, const Block& block, const ResultSlice& slice,
+                      const std::vector<Batch>& carried, uint64_t attempt) const {
+  const auto schema = ResultSchema(plan_);
+  return WritePart(resources_.store, plan_, std::format("{:07}-{:016x}", task.index(), attempt),
+                   *ResultRows(plan_.spec(), block, slice, carried, *schema), schema, kBaseIdColumn);
+}
+
+Yield Work::CloseBlock(const Task& task, const Block& block, const Findings& findings) const {
+  const Step& step = StepAt(plan_, task.step());
+  Yield yield;
+  if (std::cmp_less(task.step() + 1, plan_.steps_size()) && StepAt(plan_, task.step() + 1).resumes()) {
+    yield = YieldOf(CarryOf(block));
+  } else if (step.kind() == Step::ANSWER_SAMPLE) {
+    yield = YieldOf(AnswersOf(block));
+  }
+  if (step.writes_result() && step.kind() != Step::FETCH_COLUMNS) {
+    yield.receipt.set_queries(block.queries.size());
+    yield.receipt.set_queries_cut_off(QueriesCutOff(plan_.spec(), block));
+  }
+  return Keep(task, std::move(yield), findings);
+}
+
+}  // namespace nearjoin

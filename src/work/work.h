@@ -1,0 +1,77 @@
+// The work of a job, with no notion of where or when it runs. Every method is a pure function of the plan
+// and its arguments, safe on any thread, and may be repeated.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "index/index_input.h"
+#include "join/result.h"
+#include "join/stripe.h"
+#include "partition/partition.h"
+#include "partition/task_io.h"
+#include "work/needs.h"
+
+namespace nearjoin {
+
+struct Yield {
+  Receipt receipt;
+  // Set if the step keeps its products in memory. It takes findings that reach Needs::FindingToKeep, so
+  // that reading need not wait for the lists.
+  std::function<Product(const Findings&)> make_product;
+};
+
+class Work {
+ public:
+  Work(Plan plan, const Resources& resources);
+
+  const Plan& plan() const { return plan_; }
+  const Needs& needs() const { return needs_; }
+  Pool& pool() const { return resources_.pool; }
+  // Seals whatever this job ships.
+  uint64_t identity() const { return identity_; }
+
+  // A task that is not a block. `inputs` has the rows of each of its needs.
+  // `attempt` is unique, and names the files that it writes.
+  Yield Run(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
+            uint64_t attempt) const;
+  // Empty if the product's file is missing or damaged.
+  std::optional<Batch> SelectStored(const Task& task, const Selection& selection) const;
+
+  // With the keys of their lists, if stripes need those.
+  Batch ReadChunk(uint32_t chunk, const Findings& findings) const;
+  std::shared_ptr<const Stripe> BuildStripe(const Partition& partition, uint32_t stripe,
+                                            std::vector<Batch> slots) const;
+
+  Part WriteSlice(const Task& task, const Block& block, const ResultSlice& slice,
+                  const std::vector<Batch>& carried, uint64_t attempt) const;
+  // Once the block has met every stripe of its step, and written any slices.
+  Yield CloseBlock(const Task& task, const Block& block, const Findings& findings) const;
+
+ private:
+  Yield Perform(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
+                uint64_t attempt) const;
+  Yield ReadQueries(uint32_t range) const;
+  Yield ReadBase(const Step& step, uint32_t chunk) const;
+  Yield LearnLists(const Findings& findings, const Batch& sample) const;
+  Yield DealBase(const Findings& findings, const Batch& counts) const;
+  Rows ReadUnlisted(uint32_t chunk) const;
+  Batch Listed(const Rows& chunk, const Findings& findings) const;
+  // Puts the product in the store, if that is where its step keeps it.
+  Yield Keep(const Task& task, Yield yield, const Findings& findings) const;
+  std::string UrlOf(const Task& task) const;
+
+  Plan plan_;
+  Resources resources_;
+  uint64_t identity_;
+  Needs needs_;
+  std::optional<IndexReader> index_;
+};
+
+// How many lists a query is expected to probe. Only the speed depends on it.
+double ExpectedProbes(const JobSpec& spec, uint32_t lists);
+
+}  // namespace nearjoin
