@@ -126,12 +126,14 @@ uint64_t Count(const Json& number) {
   return number.get<uint64_t>();
 }
 
+// Other writers leave the '=' of a partition's folder as it is, and some match an add to its remove by
+// spelling.
 std::string EncodePath(std::string_view path) {
   std::string encoded;
-  for (const auto segment : std::views::split(path, '/')) {
-    encoded += arrow::util::UriEscape({segment.begin(), segment.end()}) + '/';
-  }
-  return encoded.substr(0, encoded.size() - 1);
+  for (size_t end = 0; (end = path.find_first_of("/=")) != std::string_view::npos;
+       path.remove_prefix(end + 1))
+    encoded += arrow::util::UriEscape(path.substr(0, end)) + path[end];
+  return encoded + arrow::util::UriEscape(path);
 }
 
 std::string DecodePath(std::string_view encoded) { return arrow::util::UriUnescape(encoded); }
