@@ -13,6 +13,7 @@
 #include "join/result.h"
 #include "partition/match_keys.h"
 #include "partition/training.h"
+#include "plan/build.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
 #include "planner/memory_model.h"
@@ -191,6 +192,8 @@ void LayOut(Plan& plan) {
 }
 
 Plan UpgradePlan(Plan plan) {
+  if (plan.format_version() == kBuildGeneration) return plan;
+  plan.set_format_version(kBuildGeneration);
   plan.clear_steps();
   LayOut(plan);
   return plan;

@@ -7,6 +7,7 @@
 #include "job/ledger.h"
 #include "plan/build.h"
 #include "plan/status.h"
+#include "planner/planner.h"
 
 namespace nearjoin {
 
@@ -65,6 +66,11 @@ void Leader::Start(QueuedJob& job, const Saved& saved) {
   job.has_seen_output |= saved.sees_output;
   if (saved.outcome) return End(job, *saved.outcome);
   if (!saved.sees_output) return SetAside(job, UnseenOutputError(*job.plan));
+  try {
+    job.plan = std::make_shared<const Plan>(UpgradePlan(*job.plan));
+  } catch (const Error& error) {
+    return End(job, Failed(job.figures, ToFailure(error)));
+  }
   job.stuck_since.reset();
   job.store_fault.clear();
   note_(std::format("job {} {}", running_, saved.progress.receipts().empty() ? "starts" : "goes on"));

@@ -6,6 +6,7 @@
 #include "job/commit.h"
 #include "job/ledger.h"
 #include "plan/steps.h"
+#include "planner/planner.h"
 
 namespace nearjoin {
 namespace {
@@ -25,7 +26,7 @@ Plan ReadProvenPlan(Store& store, const Orders& orders) {
                 std::format("a worker does not see the job's folder in {}", PartRoot(*plan)),
                 "every node must see the same files under --out");
   }
-  return std::move(*plan);
+  return UpgradePlan(std::move(*plan));
 }
 
 }  // namespace
