@@ -34,6 +34,7 @@ struct Options {
   bool no_prune = false;
   bool floors = false;
   bool by_region = false;
+  uint32_t exclude = 0;
   uint32_t lists = 0;
   uint32_t probes = 10;
   std::string target = SupportedTargets().front();
@@ -166,6 +167,19 @@ void Run(const Options& options) {
     blocks[block].floors = floors[block];
   }
 
+  std::vector<Hits> nearest(blocks.size());
+  for (size_t block = 0; options.exclude > 0 && block < blocks.size(); ++block) {
+    Hits& hits = nearest[block] =
+        shard->Find({blocks[block].queries, options.exclude, {}, blocks[block].probes}, pool);
+    const auto rows_of = [&hits](size_t query) {
+      return std::span(hits.rows).subspan(hits.offsets[query], hits.offsets[query + 1] - hits.offsets[query]);
+    };
+    for (size_t query = 0; query + 1 < hits.offsets.size(); ++query) std::ranges::sort(rows_of(query));
+    blocks[block].excluded = [rows_of](uint32_t query, uint32_t row) {
+      return std::ranges::binary_search(rows_of(query), row);
+    };
+  }
+
   std::vector<Hits> found;
   const double peak_before = PeakOperationsPerSecond(pool);
   std::vector<double> times(options.repeats);
@@ -213,6 +227,7 @@ int main(int argc, char** argv) {
   CLI::Option* lists = app.add_option("--lists", options.lists, "Cut the base into k-means lists");
   app.add_option("--probes", options.probes, "Lists that each query meets; 0 for all")->needs(lists);
   app.add_flag("--floors", options.floors, "Give each query its k-th best merit as a floor");
+  app.add_option("--exclude", options.exclude, "Exclude so many of each query's nearest rows");
   app.add_flag("--by-region", options.by_region, "Order the queries as a join does");
   app.add_option("--target", options.target)->check(CLI::IsMember(nearjoin::SupportedTargets()));
   CLI11_PARSE(app, argc, argv);

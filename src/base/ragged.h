@@ -1,10 +1,14 @@
 // Rows of unequal length, stored one after another.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <numeric>
 #include <span>
+#include <utility>
 #include <vector>
+
+#include "base/pool.h"
 
 namespace nearjoin {
 
@@ -17,6 +21,9 @@ struct Ragged {
   std::span<const T> operator[](size_t row) const {
     return std::span(values).subspan(offsets[row], offsets[row + 1] - offsets[row]);
   }
+  std::span<T> Mutable(size_t row) {
+    return std::span(values).subspan(offsets[row], offsets[row + 1] - offsets[row]);
+  }
   void Append(std::span<const T> row) {
     values.insert(values.end(), row.begin(), row.end());
     offsets.push_back(values.size());
@@ -24,15 +31,41 @@ struct Ragged {
   bool operator==(const Ragged&) const = default;
 };
 
+// A stable, parallel counting sort. It groups what list(source, emit) passes to emit(key, item), for each
+// source. `list` is called twice for each.
+template <typename List>
+Ragged<uint32_t> GroupByKey(size_t sources, size_t keys, Pool& pool, const List& list) {
+  // Each part has its own counters, so there are only as many parts as the sources pay for.
+  const size_t parts = std::clamp<size_t>(sources / (keys + 4096), 1, pool.width());
+  std::vector<std::vector<uint32_t>> places(parts);
+  const auto for_each_item = [&](const auto& take) {
+    pool.ParallelFor(parts, [&](size_t part) {
+      places[part].resize(keys);
+      uint32_t* place = places[part].data();
+      const size_t end = sources * (part + 1) / parts;
+      for (size_t source = sources * part / parts; source < end; ++source) {
+        list(source, [&](uint32_t key, uint32_t item) { take(place[key]++, item); });
+      }
+    });
+  };
+
+  for_each_item([](uint32_t, uint32_t) {});
+  Ragged<uint32_t> items{std::vector<uint32_t>(keys + 1)};
+  uint32_t total = 0;
+  for (size_t key = 0; key < keys; ++key) {
+    for (std::vector<uint32_t>& place : places) total += std::exchange(place[key], total);
+    items.offsets[key + 1] = total;
+  }
+  items.values.resize(total);
+  for_each_item([&](uint32_t place, uint32_t item) { items.values[place] = item; });
+  return items;
+}
+
 // The numbers of each group's items, in rising order.
 inline Ragged<uint32_t> GroupBy(std::span<const uint32_t> group_of_item, size_t groups) {
-  Ragged<uint32_t> items{std::vector<uint32_t>(groups + 1), std::vector<uint32_t>(group_of_item.size())};
-  for (const uint32_t group : group_of_item) ++items.offsets[group];
-  std::partial_sum(items.offsets.begin(), items.offsets.end(), items.offsets.begin());
-  for (size_t item = group_of_item.size(); item-- > 0;) {
-    items.values[--items.offsets[group_of_item[item]]] = item;
-  }
-  return items;
+  Pool this_thread;
+  return GroupByKey(group_of_item.size(), groups, this_thread,
+                    [&](size_t item, const auto& emit) { emit(group_of_item[item], item); });
 }
 
 }  // namespace nearjoin

@@ -17,14 +17,17 @@ inline constexpr size_t kWidestVector = 16;
 
 inline constexpr size_t kCacheLine = 64;
 
+// Whether most of an array will be written. A sparse one costs only the small pages that are.
+enum class Filling { kDense, kSparse };
+
 template <typename T>
 class Array {
  public:
   Array() = default;
-  explicit Array(size_t size) : size_(size) {
+  explicit Array(size_t size, Filling filling = Filling::kDense) : size_(size) {
     const size_t bytes = size * sizeof(T) + kWidestVector * sizeof(float);
     values_.reset(static_cast<T*>(::operator new(bytes, kAlignment)));
-    AdviseHugePages(values_.get(), bytes);
+    if (filling == Filling::kDense) AdviseHugePages(values_.get(), bytes);
   }
 
   size_t size() const { return size_; }

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -26,10 +27,11 @@ struct ShardInput {
 
   // The rest changes the speed, never the answer.
   uint32_t expected_k = 20;
-  uint64_t expected_queries = 0;  // Over the shard's life; it decides how much preparing pays.
-  double expected_share = 1;      // Of the rows that one query meets; below 1 with probes.
-  bool prune = true;              // False multiplies every dimension of every pair.
-  bool force_staircase = false;   // For tests: take it wherever it can run, whether it pays or not.
+  uint64_t expected_queries = 0;             // Over the shard's life; it decides how much preparing pays.
+  double expected_share = 1;                 // Of the rows that one query meets; below 1 with probes.
+  bool prune = true;                         // False multiplies every dimension of every pair.
+  std::optional<double> expected_threshold;  // A merit that no floor will be below.
+  bool force_staircase = false;  // For tests: take it wherever it can run, whether it pays or not.
 };
 
 // The distinct lists that each query meets, most promising first.
@@ -43,7 +45,8 @@ struct Search {
   uint32_t k = 0;
   std::span<const double> floors;  // Optional, by query: merits strictly below are not wanted.
   Probes probes;                   // Optional: without, every query meets every row.
-  std::function<bool(uint32_t query, uint32_t row)> excluded;  // Optional; safe on any thread.
+  std::function<bool(uint32_t query, uint32_t row)>
+      excluded;  // Optional; safe on any thread. It may exclude any number of rows.
 };
 
 // Each query's best k rows or fewer, by merit and then ShardInput::row_before.

@@ -1,11 +1,13 @@
 #include "kernel/shard.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/error.h"
 #include "kernel/prepare/prepared_shard.h"
 #include "kernel/scan/finder.h"
+#include "kernel/scan/repeats.h"
 
 namespace nearjoin {
 
@@ -18,17 +20,31 @@ bool FiltersPoorly(const kernel::PreparedShard& shard, uint32_t k) {
   Pool pool;
 
   const kernel::Sample sample = shard.base.Draw(kTrialQueries);
-  kernel::HitTable table(sample.matrix.rows, std::min(k, shard.base.rows() - 1) + 1, pool);
+  kernel::HitTable table(sample.matrix.rows, std::min(k, shard.base.rows() - 1) + 1, kernel::Filling::kDense,
+                         pool);
   const kernel::Work work = kernel::FindBest(shard, {sample.matrix, table.room().k}, table.room(), pool);
   const uint64_t needed = sample.matrix.rows * table.room().k;
   return work.rescored > needed + work.pairs / kernel::kPairsPerRescoring;
+}
+
+Hits FindEach(const kernel::PreparedShard& shard, const Search& search, Pool& pool) {
+  // Where floors may leave most of a large k unused, time should follow the hits.
+  constexpr uint32_t kLargeK = 200;
+  const uint32_t k = std::min(search.k, shard.base.rows());
+  const bool sparse =
+      k >= kLargeK && !search.floors.empty() && std::isfinite(std::ranges::min(search.floors));
+  kernel::HitTable table(search.queries.rows, k, sparse ? kernel::Filling::kSparse : kernel::Filling::kDense,
+                         pool);
+  const kernel::Work work = kernel::FindBest(shard, search, table.room(), pool);
+  return std::move(table).Finish(work.pairs);
 }
 
 }  // namespace
 
 Shard::Shard(const ShardInput& input, Pool& pool) {
   auto prepared = std::make_unique<kernel::PreparedShard>(input, pool);
-  if (prepared->preparation.trial && FiltersPoorly(*prepared, input.expected_k)) prepared->Widen(pool);
+  if (prepared->preparation.trial && FiltersPoorly(*prepared, prepared->preparation.hits))
+    prepared->Widen(pool);
   prepared_ = std::move(prepared);
 }
 
@@ -42,9 +58,9 @@ Hits Shard::Find(const Search& search, Pool& pool) const {
   Require(search.floors.empty() || search.floors.size() == queries, "a floor for each query");
   Require(search.probes.offsets.empty() || search.probes.offsets.size() == queries + 1,
           "probes for each query");
-  kernel::HitTable table(queries, std::min(search.k, prepared_->base.rows()), pool);
-  const kernel::Work work = kernel::FindBest(*prepared_, search, table.room(), pool);
-  return std::move(table).Finish(work.pairs);
+  const std::optional<kernel::Repeats> repeats = kernel::Repeats::Of(search);
+  return repeats ? repeats->Expand(FindEach(*prepared_, repeats->Distinct(), pool))
+                 : FindEach(*prepared_, search, pool);
 }
 
 uint64_t Shard::BytesToHold(uint64_t rows, uint32_t dims, size_t threads, uint64_t lists,
@@ -52,7 +68,7 @@ uint64_t Shard::BytesToHold(uint64_t rows, uint32_t dims, size_t threads, uint64
   dims = std::max(dims, 1U);  // An empty table has none.
   const uint64_t cells = kernel::CellMap::MostCells(rows, dims, lists);
   // A few searches' tables by cell and by list are counted here, since BytesToFind does not know their size.
-  const uint64_t tables = 5 * rows + 32 * lists + 512 * cells + 65536;
+  const uint64_t tables = (5 + sizeof(kernel::Support)) * rows + 32 * lists + 512 * cells + 65536;
   const uint64_t kept =
       tables + kernel::CellMap::BytesOfTree(rows, dims) + kernel::Space::BytesToHold(rows, dims);
   const uint64_t fitting =
@@ -65,7 +81,8 @@ uint64_t Shard::BytesToHold(uint64_t rows, uint32_t dims, size_t threads, uint64
 }
 
 uint64_t Shard::BytesToFind(uint64_t queries, uint32_t dims, uint32_t k, size_t threads, uint64_t probes) {
-  return kernel::HitTable::BytesFor(queries, k) + kernel::BytesToFindBest(queries, dims, k, threads, probes);
+  return kernel::Repeats::BytesFor(queries, dims) + kernel::HitTable::BytesFor(queries, k) +
+         kernel::BytesToFindBest(queries, dims, k, threads, probes);
 }
 
 }  // namespace nearjoin

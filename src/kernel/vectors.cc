@@ -21,6 +21,15 @@ Vectors::Vectors(std::span<const Matrix> pieces) {
   }
 }
 
+void Vectors::ForEachSlice(size_t grain, Pool& pool,
+                           const std::function<void(const Matrix&, uint32_t)>& take) const {
+  pool.ParallelFor(pieces_.size(), [&](size_t piece) {
+    pool.ParallelRanges(pieces_[piece].rows, grain, [&](size_t begin, size_t end) {
+      take(pieces_[piece].Slice(begin, end - begin), starts_[piece] + begin);
+    });
+  });
+}
+
 Sample Vectors::Draw(size_t count) const {
   count = std::min<size_t>(count, rows());
   std::vector<uint32_t> drawn(count);

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
 #include "base/matrix.h"
+#include "base/pool.h"
 #include "kernel/array.h"
 
 namespace nearjoin::kernel {
@@ -25,13 +27,17 @@ class Vectors {
   bool is_double() const { return shape_.is_double; }
   size_t row_bytes() const { return shape_.row_bytes(); }
   const std::vector<Matrix>& pieces() const { return pieces_; }
-  uint32_t first_row(size_t piece) const { return starts_[piece]; }
 
   const void* operator[](uint32_t row) const {
     uint32_t piece = piece_of_page_[row / kPageRows];
     while (row >= starts_[piece + 1]) ++piece;
     return static_cast<const char*>(pieces_[piece].data) + (row - starts_[piece]) * row_bytes();
   }
+
+  Matrix Row(uint32_t row) const { return {(*this)[row], 1, dims(), is_double()}; }
+
+  // Calls take(slice, first_row) in parallel, for slices of at most `grain` rows that cover them all.
+  void ForEachSlice(size_t grain, Pool& pool, const std::function<void(const Matrix&, uint32_t)>& take) const;
 
   // Calls take(index, values) for each of `rows`, fetching ahead. `values` is a const float* or double*.
   template <typename Take>

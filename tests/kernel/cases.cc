@@ -60,6 +60,8 @@ class Generator {
         return dim == 0 ? std::copysign(1.0, noise) : std::clamp(noise, -3.0, 3.0);
       case Shape::kHalfIdentical:
         return cluster % 2 == 0 ? centres_[dim] : centres_[dim] + noise;
+      case Shape::kSparse:
+        return std::abs(noise) > 1.8 ? std::round(2 * noise) : 0;
       default:
         return noise;
     }

@@ -28,6 +28,7 @@ enum class Shape {
   kHuge,           // All rows at the largest.
   kHalfIdentical,
   kManyZeros,
+  kSparse,
   kCount,
 };
 

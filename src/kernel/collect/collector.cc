@@ -16,15 +16,24 @@ constexpr size_t kStretchBytes = 384 << 10;
 
 }  // namespace
 
-Collector::Collector(TopKState& top_k) : top_k_(top_k), ranker_(top_k), merits_(kBatchRows) {}
+Collector::Collector(TopKState& top_k)
+    : top_k_(top_k),
+      ranker_(top_k),
+      merits_(kBatchRows),
+      batch_list_(1, kBatchRows),
+      vetted_list_(top_k.search().excluded ? 1 : 0, kMostOffered + top_k.most_waiting() + kWidestVector) {}
 
-uint64_t Collector::BytesFor(uint32_t k) {
-  return Ranker::BytesFor(k) + 3 * kBatchRows * sizeof(double) + 8 * kMostSettled * sizeof(Rescoring);
+uint64_t Collector::BytesFor(uint32_t dims, uint32_t k) {
+  return Ranker::BytesFor(k) + kBatchRows * sizeof(double) +
+         EstimateLists::BytesFor(
+             1, kBatchRows + kMostOffered + TopKState::MostWaiting(dims, k) + 2 * kWidestVector) +
+         8 * kMostSettled * sizeof(Rescoring);
 }
 
 void Collector::Offer(uint32_t query, Estimates& found) {
   QueryState& state = top_k_[query];
   const std::lock_guard lock(state.mutex);
+  if (top_k_.VetsEarly(query)) DropExcluded(query, found);
   Estimates waiting = top_k_.Waiting(query);
   const size_t room = top_k_.most_waiting();
   // A screen gains from every rise of the floor.
@@ -46,9 +55,20 @@ void Collector::OfferUnfiltered(uint32_t query, std::span<const uint32_t> rows) 
   ScoreAndRank(query, rows);
 }
 
-void Collector::OfferZeros(uint32_t query, std::span<const uint32_t> rows) {
+void Collector::OfferZeros(uint32_t query, Support support, std::span<const uint32_t> rows) {
   const std::lock_guard lock(top_k_[query].mutex);
-  ranker_.AddZeros(query, rows);
+  ranker_.AddZeros(query, support, rows);
+}
+
+bool Collector::OfferEarlier(uint32_t query, std::span<const uint32_t> rows) {
+  const std::lock_guard lock(top_k_[query].mutex);
+  const uint32_t last = top_k_.BestRows(query)[top_k_.k() - 1];
+  const auto is_earlier = [&](uint32_t row) { return top_k_.shard().row_before(row, last); };
+  if (is_earlier(rows[rows.size() / kPairsPerRescoring])) return false;
+  const Rescoring batch{query, {rows.begin(), std::ranges::find_if_not(rows, is_earlier)}, merits_.data()};
+  Score({&batch, 1});
+  ranker_.AddSingly(batch);
+  return true;
 }
 
 void Collector::Settle(std::span<const uint32_t> queries) {
@@ -94,22 +114,60 @@ void Collector::Narrow(QueryState& state, Estimates& estimates) const {
   DropBelow(state.Floor(), estimates);
 }
 
-// The exact floor of the likeliest candidates drops many of the rest.
-void Collector::ScoreBestFirst(uint32_t query, Estimates& estimates) {
-  for (size_t wanted = top_k_.k(); estimates.size > 2 * wanted + 8; wanted *= 4) {
-    const float bar = ReachedByBest(estimates, wanted);
+// Empties `estimates` into take(batch), the likeliest first. As `take` raises the floor, many of the rest
+// drop out.
+template <typename Take>
+void Collector::TakeBestFirst(uint32_t query, Estimates& estimates, const Take& take) {
+  for (size_t wanted = top_k_.k(); estimates.size > 0; wanted *= 3) {
+    constexpr float kLowest = -std::numeric_limits<float>::infinity();
+    const float bar = estimates.size > 2 * wanted + 8 ? ReachedByBest(estimates, wanted) : kLowest;
     for (size_t next = 0; next < estimates.size;) {
-      chosen_.clear();
-      for (; next < estimates.size && chosen_.size() < kBatchRows; ++next) {
+      Estimates batch = batch_list_.View(0);
+      for (; next < estimates.size && batch.size < kBatchRows; ++next) {
         if (estimates.lows[next] < bar) continue;
-        chosen_.push_back(estimates.rows[next]);
-        estimates.uppers[next] = -std::numeric_limits<float>::infinity();
+        batch.PushBack(estimates, next);
+        estimates.uppers[next] = kLowest;
       }
-      ScoreAndRank(query, chosen_);
+      take(batch);
     }
     DropBelow(top_k_[query].Floor(), estimates);
   }
-  ScoreAndRank(query, {estimates.rows, std::exchange(estimates.size, 0)});
+}
+
+// Leaves in `found` only rows that are not excluded, while asking about as few as it can.
+void Collector::DropExcluded(uint32_t query, Estimates& found) {
+  QueryState& state = top_k_[query];
+  Estimates vetted = vetted_list_.View(0);
+  size_t excluded = 0;
+  TakeBestFirst(query, found, [&](const Estimates& batch) {
+    for (size_t i = 0; i < batch.size; ++i) {
+      if (IsExcludedWithCopies(query, batch.rows[i])) {
+        ++excluded;
+      } else {
+        vetted.PushBack(batch, i);
+      }
+    }
+    Narrow(state, vetted);
+  });
+  found.Append(vetted);
+  top_k_.CountExclusions(query, excluded);
+}
+
+bool Collector::IsExcludedWithCopies(uint32_t query, uint32_t row) const {
+  while (row != kNoCopy && top_k_.search().excluded(query, row)) row = top_k_.shard().packed.next_copy[row];
+  return row == kNoCopy;
+}
+
+void Collector::ScoreBestFirst(uint32_t query, Estimates& estimates) {
+  constexpr size_t kCrowd = 256;
+  const bool many = estimates.size >= kCrowd;
+  TakeBestFirst(query, estimates,
+                [&](const Estimates& batch) { ScoreAndRank(query, {batch.rows, batch.size}); });
+  QueryState& state = top_k_[query];
+  if (many && state.kept == top_k_.k() && state.least_merit == 1 &&
+      top_k_.shard().space.metric() == Metric::kCosine) {
+    state.crowded_at_one = true;
+  }
 }
 
 void Collector::ScoreAndRank(uint32_t query, std::span<const uint32_t> rows) {

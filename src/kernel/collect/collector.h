@@ -18,25 +18,35 @@ namespace nearjoin::kernel {
 // The most queries for one Collector::Settle.
 inline constexpr size_t kMostSettled = 512;
 
+// The most estimates in one Collector::Offer.
+inline constexpr size_t kMostOffered = 2560;
+
 // No row may be offered to a query twice.
 class Collector {
  public:
   explicit Collector(TopKState& top_k);
   ~Collector() { top_k_.rescored += rescored_; }
 
-  static uint64_t BytesFor(uint32_t k);
+  static uint64_t BytesFor(uint32_t dims, uint32_t k);
 
   // Empties `found`, which needs room for TopKState::most_waiting() more. Rows stand for their copies too.
   void Offer(uint32_t query, Estimates& found);
   // The same for rows without estimates.
   void OfferUnfiltered(uint32_t query, std::span<const uint32_t> rows);
   // As Ranker::AddZeros.
-  void OfferZeros(uint32_t query, std::span<const uint32_t> rows);
+  void OfferZeros(uint32_t query, Support support, std::span<const uint32_t> rows);
+  // For a query that is crowded at one: scores those of some rows in row order that come before its k-th,
+  // since no other can beat it. Returns false, having done nothing, if they are too many.
+  bool OfferEarlier(uint32_t query, std::span<const uint32_t> rows);
 
   // Scores the candidates that still wait, and checks the guesses. No other thread may use these queries.
   void Settle(std::span<const uint32_t> queries);
 
  private:
+  template <typename Take>
+  void TakeBestFirst(uint32_t query, Estimates& estimates, const Take& take);
+  void DropExcluded(uint32_t query, Estimates& found);
+  bool IsExcludedWithCopies(uint32_t query, uint32_t row) const;
   void Narrow(QueryState& state, Estimates& estimates) const;
   void ScoreBestFirst(uint32_t query, Estimates& estimates);
   void ScoreAndRank(uint32_t query, std::span<const uint32_t> rows);
@@ -46,8 +56,9 @@ class Collector {
   TopKState& top_k_;
   Ranker ranker_;
   uint64_t rescored_ = 0;
-  std::vector<uint32_t> chosen_;
   Array<double> merits_;
+  EstimateLists batch_list_;
+  EstimateLists vetted_list_;
   std::vector<Rescoring> settling_;
   std::vector<Rescoring> unscored_;
   std::vector<Rescoring> stretch_;

@@ -1,4 +1,5 @@
-// Rows that passed the filter, and selection among them.
+// Candidates, which are rows that passed the filter, with estimates of their values; and selection among
+// them.
 #pragma once
 
 #include <algorithm>
@@ -22,6 +23,12 @@ struct Estimates {
     kernel::Prefetch(rows, size * sizeof(uint32_t));
   }
 
+  void PushBack(const Estimates& from, size_t index) {
+    lows[size] = from.lows[index];
+    uppers[size] = from.uppers[index];
+    rows[size++] = from.rows[index];
+  }
+
   void Append(const Estimates& more) {
     std::copy_n(more.lows, more.size, lows + size);
     std::copy_n(more.uppers, more.size, uppers + size);
@@ -33,8 +40,8 @@ struct Estimates {
 // Room for several lists of candidates.
 class EstimateLists {
  public:
-  EstimateLists(size_t lists, size_t capacity)
-      : capacity_(RoundUp(capacity, kWidestVector)), values_(3 * lists * capacity_) {}
+  EstimateLists(size_t lists, size_t capacity, Filling filling = Filling::kDense)
+      : capacity_(RoundUp(capacity, kWidestVector)), values_(3 * lists * capacity_, filling) {}
 
   static uint64_t BytesFor(uint64_t lists, uint64_t capacity) {
     return 3 * sizeof(float) * lists * RoundUp(capacity, kWidestVector);

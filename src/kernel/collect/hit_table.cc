@@ -1,6 +1,7 @@
 #include "kernel/collect/hit_table.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -19,13 +20,20 @@ void Enlarge(std::vector<T>& values, size_t size) {
 
 }  // namespace
 
-HitTable::HitTable(size_t queries, uint32_t k, Pool& pool)
-    : k_(k), hits_{std::vector<uint32_t>(queries + 1)} {
+HitTable::HitTable(size_t queries, uint32_t k, Filling filling, Pool& pool)
+    : hits_{std::vector<uint32_t>(queries + 1)} {
   Require(queries * k <= UINT32_MAX, "fewer than 2^32 hits in one search");
+  if (filling == Filling::kSparse) {
+    sparse_merits_ = Array<double>(queries * k, filling);
+    sparse_rows_ = Array<uint32_t>(queries * k, filling);
+    room_ = {k, filling, sparse_merits_.data(), sparse_rows_.data(), &hits_.offsets[1]};
+    return;
+  }
   pool.ParallelFor(2, [&](size_t column) {
     if (column == 0) Enlarge(hits_.merits, queries * k);
     if (column == 1) Enlarge(hits_.rows, queries * k);
   });
+  room_ = {k, filling, hits_.merits.data(), hits_.rows.data(), &hits_.offsets[1]};
 }
 
 uint64_t HitTable::BytesFor(uint64_t queries, uint32_t k) {
@@ -33,14 +41,18 @@ uint64_t HitTable::BytesFor(uint64_t queries, uint32_t k) {
 }
 
 Hits HitTable::Finish(uint64_t pairs) && {
-  uint32_t total = 0;
+  std::partial_sum(hits_.offsets.begin(), hits_.offsets.end(), hits_.offsets.begin());
+  const uint32_t total = hits_.offsets.back();
+  if (room_.filling == Filling::kSparse) {
+    Enlarge(hits_.merits, total);
+    Enlarge(hits_.rows, total);
+  }
   for (size_t query = 0; query + 1 < hits_.offsets.size(); ++query) {
-    const HitRoom found = room().From(query);
-    if (total < query * k_) {
-      std::copy_n(found.merits, *found.counts, &hits_.merits[total]);
-      std::copy_n(found.rows, *found.counts, &hits_.rows[total]);
-    }
-    hits_.offsets[query + 1] = total += *found.counts;
+    const HitRoom found = room_.From(query);
+    const uint32_t first = hits_.offsets[query];
+    if (found.rows == hits_.rows.data() + first) continue;
+    std::copy_n(found.merits, hits_.offsets[query + 1] - first, hits_.merits.data() + first);
+    std::copy_n(found.rows, hits_.offsets[query + 1] - first, hits_.rows.data() + first);
   }
   hits_.merits.resize(total);
   hits_.rows.resize(total);

@@ -4,15 +4,19 @@
 #include <cstdint>
 
 #include "base/pool.h"
+#include "kernel/array.h"
 #include "kernel/search.h"
 
 namespace nearjoin::kernel {
 
 // A view of the room of consecutive queries.
 struct HitRoom {
-  HitRoom From(size_t query) const { return {k, merits + query * k, rows + query * k, counts + query}; }
+  HitRoom From(size_t query) const {
+    return {k, filling, merits + query * k, rows + query * k, counts + query};
+  }
 
   uint32_t k;
+  Filling filling;
   double* merits;
   uint32_t* rows;
   uint32_t* counts;
@@ -20,18 +24,20 @@ struct HitRoom {
 
 class HitTable {
  public:
-  HitTable(size_t queries, uint32_t k, Pool& pool);
+  HitTable(size_t queries, uint32_t k, Filling filling, Pool& pool);
 
   static uint64_t BytesFor(uint64_t queries, uint32_t k);
 
-  HitRoom room() { return {k_, hits_.merits.data(), hits_.rows.data(), &hits_.offsets[1]}; }
+  HitRoom room() const { return room_; }
 
   // Closes the gaps of queries with fewer than k hits.
   Hits Finish(uint64_t pairs) &&;
 
  private:
-  uint32_t k_;
-  Hits hits_;
+  Hits hits_;  // A dense table is filled in place.
+  Array<double> sparse_merits_;
+  Array<uint32_t> sparse_rows_;
+  HitRoom room_;
 };
 
 }  // namespace nearjoin::kernel

@@ -40,9 +40,18 @@ void Ranker::Add(const Rescoring& scored) {
   MergeAdmitted(scored.query);
 }
 
-void Ranker::AddZeros(uint32_t query, std::span<const uint32_t> rows) {
+void Ranker::AddSingly(const Rescoring& scored) {
+  for (size_t i = 0; i < scored.rows.size(); ++i) Admit(scored.query, {scored.merits[i], scored.rows[i]});
+  MergeAdmitted(scored.query);
+}
+
+void Ranker::AddZeros(uint32_t query, Support support, std::span<const uint32_t> rows) {
+  size_t admitted = 0;
   for (const uint32_t row : rows) {
+    if (support != 0 && (SupportOf(shard_.base.Row(row)) & support) != 0) continue;
     if (!Admit(query, {0.0, row})) break;
+    // Only merged rows can refuse the next.
+    if (++admitted % k_ == 0) MergeAdmitted(query);
   }
   MergeAdmitted(query);
 }

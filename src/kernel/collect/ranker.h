@@ -19,8 +19,10 @@ class Ranker {
 
   // Rows stand for their copies too.
   void Add(const Rescoring& scored);
-  // Rows in row order, all with merit 0. They stand only for themselves.
-  void AddZeros(uint32_t query, std::span<const uint32_t> rows);
+  // Here and below, rows stand only for themselves.
+  void AddSingly(const Rescoring& scored);
+  // Of some rows in row order, those outside the query's support. Their merit is 0.
+  void AddZeros(uint32_t query, Support support, std::span<const uint32_t> rows);
 
  private:
   struct Scored {

@@ -4,8 +4,11 @@
 #include <cmath>
 #include <limits>
 #include <memory>
+#include <utility>
 
 namespace nearjoin::kernel {
+
+constexpr size_t kWatchedShare = 16;  // One query in so many.
 
 TopKState::TopKState(const PreparedShard& shard, const Search& search, const QueryPoints& queries,
                      HitRoom room, Pool& pool)
@@ -15,7 +18,8 @@ TopKState::TopKState(const PreparedShard& shard, const Search& search, const Que
       room_(room),
       most_waiting_(MostWaiting(shard.space.wide() ? 0 : shard.base.dims(), k())),
       states_(queries.size()),
-      waiting_(queries.size(), most_waiting_) {
+      waiting_(queries.size(), most_waiting_, room.filling),
+      supports_(shard.supports.sparse() ? queries.size() : 0) {
   SetGuessing(shard.guesses_hold);
   constexpr size_t kGrain = 4096;
   constexpr double kLowest = -std::numeric_limits<double>::infinity();
@@ -24,6 +28,7 @@ TopKState::TopKState(const PreparedShard& shard, const Search& search, const Que
       std::construct_at(&states_[query])->least_merit =
           search.floors.empty() ? kLowest : search.floors[query];
       states_[query].RaiseFloor(SureFloor(query));
+      if (supports_.size() > 0) supports_[query] = shard.supports.OfQuery(search.queries.Slice(query, 1));
     }
   });
 }
@@ -37,7 +42,8 @@ size_t TopKState::MostWaiting(uint32_t dims, uint32_t k) {
 }
 
 uint64_t TopKState::BytesFor(uint64_t queries, uint32_t dims, uint32_t k) {
-  return queries * sizeof(QueryState) + EstimateLists::BytesFor(queries, MostWaiting(dims, k));
+  return queries * (sizeof(QueryState) + sizeof(Support)) +
+         EstimateLists::BytesFor(queries, MostWaiting(dims, k));
 }
 
 void TopKState::SetGuessing(bool guessing) {
@@ -45,13 +51,29 @@ void TopKState::SetGuessing(bool guessing) {
   // bound / sqrt(2 * dims). The k-th best of many moves less than any one of them.
   const float deviations = k() < 8 ? 5 : 3.5F;
   error_share_ = guessing ? std::min(1.0F, deviations / std::sqrt(2.0F * shard_.base.dims())) : 1;
-  estimates_for_floor_ = k();
   // The usual exclusion is of one row, the query itself.
-  if (search_.excluded) estimates_for_floor_ = guessing ? k() + 1 : SIZE_MAX;
+  estimates_for_floor_ = search_.excluded && guessing ? k() + 1 : k();
+  guessing_ = guessing;
 }
 
-float TopKState::SureFloor(size_t query) const {
-  return shard_.space.ValueOf(states_[query].least_merit, queries_.facts[query].norm);
+bool TopKState::VetsEarly(size_t query) const {
+  if (!search_.excluded) return false;
+  const uint64_t watched = shard_.watched_queries.load(std::memory_order_relaxed);
+  return !guessing_ || query % kWatchedShare == 0 || watched < 16 ||
+         50 * shard_.much_excluding_queries.load(std::memory_order_relaxed) > watched;
+}
+
+void TopKState::CountExclusions(size_t query, size_t count) {
+  if (query % kWatchedShare != 0) return;
+  uint8_t& verdicts = states_[query].verdicts;
+  const uint8_t before = std::exchange(verdicts, std::min<size_t>(std::max<size_t>(verdicts, 1) + count, 3));
+  if (before == 0) ++shard_.watched_queries;
+  if (before < 3 && verdicts == 3) ++shard_.much_excluding_queries;
+}
+
+float TopKState::ValueOf(size_t query, double merit) const {
+  const QueryFacts& facts = queries_.facts[query];
+  return shard_.space.ValueOf(merit, std::sqrt(facts.squares), facts.lift);
 }
 
 std::vector<uint32_t> TopKState::RestartMisled() {
@@ -62,6 +84,7 @@ std::vector<uint32_t> TopKState::RestartMisled() {
     if (!state.misled) continue;
     state.floor = SureFloor(query);
     state.kept = 0;
+    state.crowded_at_one = false;
     misled.push_back(query);
   }
   if (misled.size() > 8 + queries_.size() / 8) shard_.guesses_hold = false;

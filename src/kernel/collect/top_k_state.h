@@ -24,7 +24,10 @@ struct alignas(64) QueryState {
   uint32_t waiting = 0;
   uint32_t kept : 31 = 0;
   uint32_t misled : 1 = 0;  // Known once the query is settled.
-  double least_merit = 0;   // The caller's floor, or the k-th best merit. It is never a guess.
+  uint8_t verdicts = 0;  // 1 once any exclusion was looked for, and one more for each of the first two found.
+  // Under cosine: it has k rows at 1, and many more came close. Anyone may read it.
+  std::atomic<bool> crowded_at_one = false;
+  double least_merit = 0;  // The caller's floor, or the k-th best merit. It is never a guess.
 };
 
 // The int8 product is usually far closer to the truth than its bound. So a search first guesses floors from
@@ -48,7 +51,7 @@ class TopKState {
   QueryState& operator[](size_t query) const { return states_[query]; }
   Estimates Waiting(size_t query) const { return waiting_.View(query, states_[query].waiting); }
   // It needs no lock.
-  void PrefetchWaiting(size_t query) const { waiting_.View(query, 2 * k()).Prefetch(); }
+  void PrefetchWaiting(size_t query) const { waiting_.View(query, std::min(2 * k(), 64U)).Prefetch(); }
   double* MeritsOverWaiting(size_t query) const { return waiting_.MeritsOver(query); }
   // Room for k, best first.
   double* BestMerits(size_t query) const { return room_.From(query).merits; }
@@ -56,10 +59,22 @@ class TopKState {
 
   // The share of the int8 error bound by which a candidate's low estimate lies below its product.
   float error_share() const { return error_share_; }
-  // How many low estimates make a floor; more than there are if they cannot.
+  // How many low estimates make a floor.
   size_t estimates_for_floor() const { return estimates_for_floor_; }
+  // Whether the query's candidates must be checked for exclusion before they can raise its floor. If nearly
+  // all queries exclude one row or none, one more estimate for a floor is cheaper, and only a few are
+  // watched.
+  bool VetsEarly(size_t query) const;
+  // Notes the exclusions that such a check found. The caller holds the query's lock.
+  void CountExclusions(size_t query, size_t count);
+
+  Support SupportOfQuery(size_t query) const {
+    return supports_.size() == 0 ? kFullSupport : supports_[query];
+  }
+
+  float ValueOf(size_t query, double merit) const;
   // The floor that the query's least merit proves.
-  float SureFloor(size_t query) const;
+  float SureFloor(size_t query) const { return ValueOf(query, states_[query].least_merit); }
 
   // Stops guessing. Returns the settled queries whose guess was too high, with their rows forgotten.
   std::vector<uint32_t> RestartMisled();
@@ -75,10 +90,12 @@ class TopKState {
   const QueryPoints& queries_;
   HitRoom room_;
   size_t most_waiting_;
+  bool guessing_ = false;
   float error_share_ = 1;
   size_t estimates_for_floor_ = 0;
   Array<QueryState> states_;
   EstimateLists waiting_;
+  Array<Support> supports_;  // By query, if the shard is sparse.
 };
 
 }  // namespace nearjoin::kernel

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "kernel/prepare/length_classes.h"
 
 namespace nearjoin::kernel {
 namespace {
@@ -12,6 +13,7 @@ constexpr uint32_t kLeafRows = 1500;
 constexpr uint32_t kShortestLeafCell = 512;
 constexpr uint32_t kLongList = 8192;
 constexpr uint32_t kSampleRowsPerLeaf = 24;
+constexpr uint32_t kShortestCutList = 2048;
 constexpr uint32_t kLeastSampleRows = 2048;
 constexpr uint32_t kAssignGrain = 8192;
 
@@ -33,7 +35,7 @@ uint32_t MostCellRows(uint32_t dims) {
   return std::clamp<uint32_t>(2 * kMiB / RoundUp(dims, kWidestVector), 256, kMostCellRows);
 }
 
-CellMap::CellMap(const ShardInput& input, const Vectors& base, bool cluster, Pool& pool) {
+CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation& preparation, Pool& pool) {
   const bool listed = !input.list_of_row.empty();
   Require(!listed || input.list_of_row.size() == base.rows(), "a list for each row");
   by_list_ = GroupByKey(base.rows(), std::max(input.lists, 1U), pool, [&](size_t row, const auto& emit) {
@@ -42,14 +44,18 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, bool cluster, Poo
     emit(list, row);
   });
 
-  const Array<uint32_t> leaf_of_row = cluster ? TrainAndAssign(input, base, pool) : Array<uint32_t>();
+  const Array<uint32_t> leaf_of_row =
+      preparation.cluster ? TrainAndAssign(input, base, pool) : Array<uint32_t>();
+  const Array<uint8_t> class_of_row =
+      preparation.by_length ? ClassifyByLength(base, input.metric, pool) : Array<uint8_t>();
   std::vector<uint32_t> long_lists;
-  for (uint32_t list = 0; tree_ && list < lists(); ++list) {
-    if (RowsOf(list).size() > kLongList) long_lists.push_back(list);
+  for (uint32_t list = 0; list < lists(); ++list) {
+    if (RowsOf(list).size() > kShortestCutList) long_lists.push_back(list);
   }
   std::vector<std::vector<Cell>> cuts(long_lists.size());
-  pool.ParallelFor(cuts.size(),
-                   [&](size_t i) { cuts[i] = CutByLeaf(long_lists[i], leaf_of_row, base.dims(), pool); });
+  pool.ParallelFor(cuts.size(), [&](size_t i) {
+    cuts[i] = Cut(long_lists[i], leaf_of_row, class_of_row, base.dims(), pool);
+  });
 
   first_cell_.resize(lists() + 1);
   size_t next_long = 0;
@@ -59,14 +65,15 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, bool cluster, Poo
       cells_.insert(cells_.end(), cuts[next_long].begin(), cuts[next_long].end());
       ++next_long;
     } else if (rows >= kFewestCellRows) {
-      AppendEvenly({list, by_list_.starts[list], rows}, base.dims(), cells_);
+      AppendEvenly({list, by_list_.offsets[list], rows}, base.dims(), cells_);
     }
     first_cell_[list + 1] = cells_.size();
   }
 }
 
 uint64_t CellMap::MostCells(uint64_t rows, uint32_t dims, uint64_t lists) {
-  return std::min(lists + 1, rows / kFewestCellRows) + rows / kShortestLeafCell + rows / MostCellRows(dims);
+  return std::min(lists + 1, rows / kFewestCellRows) + rows / kShortestLeafCell + rows / MostCellRows(dims) +
+         kOutlierClasses * std::min(lists + 1, rows / kShortestCutList);
 }
 
 uint64_t CellMap::BytesOfTree(uint64_t rows, uint32_t dims) {
@@ -74,11 +81,12 @@ uint64_t CellMap::BytesOfTree(uint64_t rows, uint32_t dims) {
 }
 
 uint64_t CellMap::BytesToCluster(uint64_t rows, uint32_t dims, size_t threads) {
-  if (rows <= kLongList) return 0;
+  const uint64_t by_length = rows * (sizeof(uint32_t) + 1) + 72 * dims * sizeof(double);
+  if (rows <= kLongList) return by_length;
   const uint64_t leaves = rows / kLeafRows;
   const uint64_t sample = std::min(rows, SampleRows(leaves));
   // The sample as stored and on the tree's lattice, the centres in several forms, and each thread's batch.
-  return 2 * rows * sizeof(uint32_t) + sample * (12 * dims + 64) +
+  return by_length + rows * sizeof(uint32_t) + sample * (12 * dims + 64) +
          (leaves + 128 * std::min<uint64_t>(threads, leaves)) * (40 * dims + 256) +
          threads * kAssignGrain * 24;
 }
@@ -100,33 +108,44 @@ Array<uint32_t> CellMap::TrainAndAssign(const ShardInput& input, const Vectors& 
   tree_ = CentroidTree::Train(sample.matrix, leaves, input.metric != Metric::kL2,
                               /*seed=*/0, pool);
   Array<uint32_t> leaf_of_row(base.rows());
-  pool.ParallelFor(base.pieces().size(), [&](size_t index) {
-    const Matrix& piece = base.pieces()[index];
-    pool.ParallelRanges(piece.rows, kAssignGrain, [&](size_t begin, size_t end) {
-      tree_->Assign(piece.Slice(begin, end - begin),
-                    leaf_of_row.Span(base.first_row(index) + begin, end - begin), pool);
-    });
+  base.ForEachSlice(kAssignGrain, pool, [&](const Matrix& slice, uint32_t first) {
+    tree_->Assign(slice, leaf_of_row.Span(first, slice.rows), pool);
   });
   return leaf_of_row;
 }
 
-// Orders the list by leaf. Neighbouring leaves have adjacent numbers, so short ones join the next.
-std::vector<Cell> CellMap::CutByLeaf(uint32_t list, const Array<uint32_t>& leaf_of_row, uint32_t dims,
-                                     Pool& pool) {
+// Orders the list by leaf, or else by length, with the outliers last and in cells of their own. Neighbouring
+// leaves have adjacent numbers, so short ones join the next.
+std::vector<Cell> CellMap::Cut(uint32_t list, const Array<uint32_t>& leaf_of_row,
+                               const Array<uint8_t>& class_of_row, uint32_t dims, Pool& pool) {
   const std::span<uint32_t> rows = RowsOf(list);
-  const Grouping by_leaf = GroupByKey(rows.size(), tree_->leaves(), pool, [&](size_t i, const auto& emit) {
-    emit(leaf_of_row[rows[i]], rows[i]);
-  });
-  std::copy_n(by_leaf.items.data(), rows.size(), rows.begin());
-
+  const bool by_leaf = tree_ && rows.size() > kLongList;
   std::vector<Cell> cells;
-  Cell run{list, by_list_.starts[list]};
-  for (uint32_t leaf = 0; leaf < by_leaf.keys(); ++leaf) {
-    run.rows += by_leaf[leaf].size();
-    const uint32_t rest = rows.size() - by_leaf.starts[leaf + 1];
-    if (rest > 0 && std::min(run.rows, rest) < kShortestLeafCell) continue;
+  Cell run{list, by_list_.offsets[list]};
+  if (!by_leaf && class_of_row.size() == 0) {
+    AppendEvenly({list, run.first, static_cast<uint32_t>(rows.size())}, dims, cells);
+    return cells;
+  }
+
+  const uint32_t ordinary = by_leaf ? tree_->leaves() : kOrdinaryClasses;
+  const Ragged<uint32_t> by_key =
+      GroupByKey(rows.size(), ordinary + kOutlierClasses, pool, [&](size_t i, const auto& emit) {
+        const uint32_t length = class_of_row.size() == 0 ? 0 : class_of_row[rows[i]];
+        emit(length >= kOrdinaryClasses ? ordinary + length - kOrdinaryClasses
+             : by_leaf                  ? leaf_of_row[rows[i]]
+                                        : length,
+             rows[i]);
+      });
+  std::ranges::copy(by_key.values, rows.begin());
+
+  for (uint32_t key = 0; key < by_key.size(); ++key) {
+    run.rows += by_key[key].size();
+    if (key + 1 < ordinary) {
+      const uint32_t rest = by_key.offsets[ordinary] - by_key.offsets[key + 1];
+      if (!by_leaf || (rest > 0 && std::min(run.rows, rest) < kShortestLeafCell)) continue;
+    }
     AppendEvenly(run, dims, cells);
-    run = {list, run.first + run.rows, 0, leaf + 1};
+    run = {list, run.first + run.rows, 0, by_leaf ? key + 1 : 0};
   }
   return cells;
 }

@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "base/pool.h"
-#include "kernel/grouping.h"
+#include "base/ragged.h"
+#include "kernel/prepare/preparation.h"
 #include "kernel/search.h"
 #include "kernel/vectors.h"
 #include "kmeans/tree.h"
@@ -38,18 +39,20 @@ struct CellRange {
 class CellMap {
  public:
   CellMap() = default;
-  CellMap(const ShardInput& input, const Vectors& base, bool cluster, Pool& pool);
+  CellMap(const ShardInput& input, const Vectors& base, const Preparation& preparation, Pool& pool);
 
   static uint64_t MostCells(uint64_t rows, uint32_t dims, uint64_t lists);
   static uint64_t BytesOfTree(uint64_t rows, uint32_t dims);
   // The most that training the tree, and ordering the rows by it, take.
   static uint64_t BytesToCluster(uint64_t rows, uint32_t dims, size_t threads);
 
-  size_t lists() const { return by_list_.keys(); }
+  size_t lists() const { return by_list_.size(); }
   const std::vector<Cell>& cells() const { return cells_; }
   CellRange CellsOf(uint32_t list) const { return {first_cell_[list], first_cell_[list + 1]}; }
-  std::span<uint32_t> RowsOf(uint32_t list) const { return by_list_[list]; }
-  std::span<uint32_t> RowsOf(const Cell& cell) const { return by_list_.items.Span(cell.first, cell.rows); }
+  std::span<uint32_t> RowsOf(uint32_t list) const { return by_list_.Mutable(list); }
+  std::span<uint32_t> RowsOf(const Cell& cell) const {
+    return std::span(by_list_.values).subspan(cell.first, cell.rows);
+  }
 
   // The tree that cut the long lists, if any did.
   const std::optional<CentroidTree>& tree() const { return tree_; }
@@ -58,9 +61,10 @@ class CellMap {
 
  private:
   Array<uint32_t> TrainAndAssign(const ShardInput& input, const Vectors& base, Pool& pool);
-  std::vector<Cell> CutByLeaf(uint32_t list, const Array<uint32_t>& leaf_of_row, uint32_t dims, Pool& pool);
+  std::vector<Cell> Cut(uint32_t list, const Array<uint32_t>& leaf_of_row, const Array<uint8_t>& class_of_row,
+                        uint32_t dims, Pool& pool);
 
-  Grouping by_list_;
+  mutable Ragged<uint32_t> by_list_;  // Its user may reorder a cell's rows.
   std::vector<uint32_t> first_cell_;  // By list, and one more.
   std::vector<Cell> cells_;
   std::optional<CentroidTree> tree_;

@@ -309,6 +309,7 @@ PackedBase::PackedBase(const Vectors& base, const CellMap& cell_map, const Space
     std::fill(&next_copy[begin], &next_copy[end], kNoCopy);
   });
   HWY_DYNAMIC_DISPATCH(PackCells)(base, cell_map, space, row_before, pool, *this);
+  for (const PackedCell& cell : cells) longest = std::max(longest, cell.filtered ? cell.longest : 0);
 }
 
 uint64_t PackedBase::BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, uint32_t k, size_t threads) {

@@ -57,6 +57,7 @@ struct PackedBase {
   // The peak, given at most `cells` cells.
   static uint64_t BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, uint32_t k, size_t threads);
 
+  float longest = 0;    // Of the filtered points.
   int64_t target = 0;   // Highway's, for which the codes were made.
   uint32_t groups = 0;  // In a code.
   Array<uint8_t> codes;

@@ -1,8 +1,10 @@
 #include "kernel/prepare/preparation.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/arithmetic.h"
+#include "kernel/score.h"
 
 namespace nearjoin::kernel {
 namespace {
@@ -16,13 +18,44 @@ uint64_t SurelyWideRows(uint32_t dims, uint64_t k) {
   return std::min(k * dims * kPairsPerRescoring / 320, 256 * kMiB / dims);
 }
 
+// With a threshold and a large k, pairs of sampled rows tell how many rows pass it.
+uint32_t LikelyHits(const ShardInput& input, const Vectors& base) {
+  constexpr uint32_t kFewHits = 20;
+  if (!input.expected_threshold || input.expected_k <= 3 * kFewHits) return input.expected_k;
+  const Sample sample = base.Draw(std::clamp<size_t>(65536 / base.dims(), 32, 256));
+  const size_t count = sample.matrix.rows;
+  const uint32_t dims = base.dims();
+  double passing = 0;
+  sample.matrix.Visit([&](const auto* values) {
+    for (size_t query = 0; query < count; ++query) {
+      const auto* asked = values + query * dims;
+      const double squares = SumOfSquares(asked, dims);
+      for (size_t row = 0; row < query; ++row) {
+        const std::array rows{values + row * dims};
+        const auto merits = input.metric == Metric::kL2 ? Merits<Metric::kL2>(asked, squares, rows, dims)
+                            : input.metric == Metric::kDot
+                                ? Merits<Metric::kDot>(asked, squares, rows, dims)
+                                : Merits<Metric::kCosine>(asked, squares, rows, dims);
+        passing += merits[0] >= *input.expected_threshold ? 2 : 0;
+      }
+    }
+  });
+  return std::min<double>(input.expected_k,
+                          kFewHits + passing / static_cast<double>(count * count) * base.rows());
+}
+
 }  // namespace
 
-Preparation Preparation::For(const ShardInput& input, uint32_t rows, uint32_t dims, size_t threads) {
+Preparation Preparation::For(const ShardInput& input, const Vectors& base, size_t threads) {
+  const uint32_t rows = base.rows();
+  const uint32_t dims = base.dims();
   const double queries_per_row = input.expected_queries * input.expected_share;
   const double rows_per_query = rows * input.expected_share;
   Preparation preparation;
-  preparation.wide = !input.force_staircase && rows <= SurelyWideRows(dims, input.expected_k);
+  preparation.hits = LikelyHits(input, base);
+  preparation.by_length =
+      input.metric != Metric::kCosine && input.expected_share >= 1 && queries_per_row >= 200;
+  preparation.wide = !input.force_staircase && rows <= SurelyWideRows(dims, preparation.hits);
   if (preparation.wide) return preparation;
   preparation.trial = rows <= kMostTrialRows && input.lists == 0 && queries_per_row >= 2000;
   preparation.cluster = queries_per_row >= 1500;
@@ -34,7 +67,7 @@ Preparation Preparation::For(const ShardInput& input, uint32_t rows, uint32_t di
   // A screen needs floors well above the bulk of the scores.
   preparation.screen = input.prune && preparation.cluster &&
                        (preparation.rotate || input.expected_share >= 1) &&
-                       rows_per_query >= 500.0 * input.expected_k;
+                       rows_per_query >= 500.0 * preparation.hits;
   if (input.force_staircase) {
     preparation.trial = false;
     preparation.screen = true;

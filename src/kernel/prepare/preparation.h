@@ -1,10 +1,11 @@
-// How much preparing a shard repays, judged from the sizes alone.
+// How much preparing a shard repays, judged mostly from the sizes alone.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 
 #include "kernel/search.h"
+#include "kernel/vectors.h"
 
 namespace nearjoin::kernel {
 
@@ -13,17 +14,19 @@ inline constexpr uint64_t kPairsPerRescoring = 40;
 inline constexpr uint64_t kMostTrialRows = 32768;
 
 struct Preparation {
-  static Preparation For(const ShardInput& input, uint32_t rows, uint32_t dims, size_t threads);
+  static Preparation For(const ShardInput& input, const Vectors& base, size_t threads);
   // The most rows that may get wide codes.
   static uint64_t MostWideRows(uint32_t dims, uint32_t k);
   // Whether any number of queries could repay a rotation.
   static bool CanRotate(double rows_per_query, uint32_t dims);
 
-  bool wide = false;     // Codes of 16 bits: half the speed, but hardly a needless float64 score.
-  bool trial = false;    // Let a few searches decide whether to use them after all.
-  bool cluster = false;  // Cut long lists into cells by k-means, not by position.
-  bool rotate = false;   // Look for a better basis.
-  bool screen = false;   // Rule out panels by a prefix of the dimensions.
+  uint32_t hits = 0;       // How many a query is likely to have.
+  bool wide = false;       // Codes of 16 bits: half the speed, but hardly a needless float64 score.
+  bool trial = false;      // Let a few searches decide whether to use them after all.
+  bool cluster = false;    // Cut long lists into cells by k-means, not by position.
+  bool by_length = false;  // Keep rows of very different lengths in different cells.
+  bool rotate = false;     // Look for a better basis.
+  bool screen = false;     // Rule out panels by a prefix of the dimensions.
 };
 
 }  // namespace nearjoin::kernel

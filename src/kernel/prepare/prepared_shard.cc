@@ -12,13 +12,14 @@ PreparedShard::PreparedShard(const ShardInput& input, Pool& pool)
       prune(input.prune),
       force_staircase(input.force_staircase) {
   if (base.rows() == 0) return;
-  preparation = Preparation::For(input, base.rows(), base.dims(), pool.width());
+  preparation = Preparation::For(input, base, pool.width());
   // The space is fitted on one thread, so the others lay out the rows meanwhile.
   pool.ParallelFor(2, [&](size_t job) {
-    if (job == 0) cell_map = CellMap(input, base, preparation.cluster, pool);
+    if (job == 0) cell_map = CellMap(input, base, preparation, pool);
     if (job == 1) space = Space(base, input.metric, preparation);
   });
   packed = PackedBase(base, cell_map, space, row_before, pool);
+  supports = Supports(base, input.metric, cell_map.cells().size());
   sorted_ = std::vector<std::once_flag>(cell_map.cells().size());
 }
 

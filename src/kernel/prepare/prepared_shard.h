@@ -9,6 +9,7 @@
 #include "kernel/prepare/cell_map.h"
 #include "kernel/prepare/packing.h"
 #include "kernel/prepare/space.h"
+#include "kernel/prepare/supports.h"
 #include "kernel/search.h"
 #include "kernel/vectors.h"
 
@@ -21,7 +22,7 @@ class PreparedShard {
   // Packs the rows again, in wide codes. No search may be running.
   void Widen(Pool& pool);
 
-  // Sorted on first use, since only zero queries need them so.
+  // Sorted on first use, since only masses of ties need them so.
   std::span<const uint32_t> RowsInOrder(uint32_t cell) const;
 
   Vectors base;
@@ -32,8 +33,12 @@ class PreparedShard {
   Space space;
   CellMap cell_map;
   PackedBase packed;
+  Supports supports;
   // Cleared once guessed floors have misled many queries; see TopKState.
   mutable std::atomic<bool> guesses_hold = true;
+  // Of the queries whose exclusions were counted, how many had several; see TopKState.
+  mutable std::atomic<uint64_t> watched_queries = 0;
+  mutable std::atomic<uint64_t> much_excluding_queries = 0;
   // Small shards search so many more queries before they try to group them again.
   mutable std::atomic<int64_t> queries_not_to_group = 0;
 

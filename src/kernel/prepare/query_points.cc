@@ -23,22 +23,24 @@ void SplitQuery(const float* point, const float* errors, const int8_t* codes, co
   }
 }
 
-void Describe(const Space& space, std::span<const uint32_t> indices, const double* squares,
+void Describe(const Space& space, float longest_row, std::span<const uint32_t> indices, const double* squares,
               QueryPoints& queries) {
   for (size_t i = 0; i < indices.size(); ++i) {
     float* point = queries.point(indices[i]);
     QueryFacts& query = queries.facts[indices[i]];
-    query = {.squares = squares[i],
-             .norm = std::sqrt(squares[i]),
-             .length = Length(Product(point, point, space.stride()))};
-    if (query.norm == 0) {
+    query = {.squares = squares[i], .length = Length(Product(point, point, space.stride()))};
+    if (query.squares == 0) {
       query.kind = QueryFacts::Kind::kZero;
     } else if (!(query.length < kLongestPoint)) {
       query.kind = QueryFacts::Kind::kTooLong;
       std::fill_n(point, space.stride(), 0.0F);  // Infinities would mislead the grouping.
     } else {
       query.drift = space.Drift(query.length);
-      query.score_error = space.ScoreError(query.norm);
+      constexpr float kFar = 16;
+      if (space.metric() == Metric::kL2 && query.length > kFar * longest_row) {
+        query.lift = space.HalfSquaredLength(queries.stored.Slice(indices[i], 1));
+      }
+      query.score_error = space.ScoreError(std::sqrt(query.squares), query.lift);
     }
   }
 }
@@ -65,7 +67,7 @@ HWY_EXPORT(EncodeSome);
 
 constexpr size_t kBatch = 96;
 
-QueryPoints::QueryPoints(const Matrix& stored, const Space& space, bool encode, Pool& pool)
+QueryPoints::QueryPoints(const Matrix& stored, const Space& space, float longest_row, bool encode, Pool& pool)
     : stored(stored),
       stride(space.stride()),
 
@@ -80,7 +82,7 @@ QueryPoints::QueryPoints(const Matrix& stored, const Space& space, bool encode, 
     const std::span indices(batch, end - begin);
     std::iota(indices.begin(), indices.end(), begin);
     space.Place(vectors, indices, Side::kQuery, point(begin), squares);
-    HWY_DYNAMIC_DISPATCH(Describe)(space, indices, squares, *this);
+    HWY_DYNAMIC_DISPATCH(Describe)(space, longest_row, indices, squares, *this);
     if (encode) HWY_DYNAMIC_DISPATCH(EncodeSome)(space, indices, *this);
   });
 }

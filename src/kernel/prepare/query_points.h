@@ -30,7 +30,9 @@ struct alignas(64) QueryFacts {
 
   QueryCode code;
   double squares;  // From Space::Place.
-  double norm;     // Their root.
+  // Added to all its values. Far beyond every row under l2, it is half the query's squared length, which
+  // would otherwise take all the digits of a float32.
+  double lift;
   float length;
   float drift;
   float score_error;
@@ -46,7 +48,7 @@ struct alignas(64) QueryPrefixes {
 };
 
 struct QueryPoints {
-  QueryPoints(const Matrix& stored, const Space& space, bool encode, Pool& pool);
+  QueryPoints(const Matrix& stored, const Space& space, float longest_row, bool encode, Pool& pool);
 
   // Gives some queries the codes and prefixes that a Scanner needs, unless they have them. With `encode`, all
   // have them from the start.

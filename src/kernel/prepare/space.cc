@@ -66,8 +66,11 @@ void Space::FitScaleAndOrigin(const Matrix& sample) {
     std::ranges::sort(sorted);
     const double median = sorted[sorted.size() / 2];
     if (metric_ != Metric::kCosine) {
-      scale_ = std::ldexp(1.0, -std::ilogb(median));
-      typical_length_ = median * scale_;
+      // If most rows are tiny, the others must still fit in float32.
+      const double longest = *(std::ranges::upper_bound(sorted, 0x1p50 * median) - 1);
+      const double usual = std::max(median, 0x1p-24 * longest);
+      scale_ = std::ldexp(1.0, -std::ilogb(usual));
+      typical_length_ = usual * scale_;
     }
     if (metric_ == Metric::kDot) return;
 
@@ -96,19 +99,29 @@ void Space::Place(const Vectors& vectors, std::span<const uint32_t> rows, Side s
   if (basis_.rotation.size() > 0) Rotate(basis_.rotation.data(), stride_, points, rows.size());
 }
 
-float Space::ValueOf(double merit, double query_norm) const {
+float Space::ValueOf(double merit, double query_norm, double lift) const {
   double value = merit - 1;
-  if (metric_ == Metric::kL2) value = -0.5 * (merit * scale_) * (merit * scale_);
+  if (metric_ == Metric::kL2) value = lift - 0.5 * (merit * scale_) * (merit * scale_);
   if (metric_ == Metric::kDot) value = merit * (scale_ * Factor(Side::kQuery, query_norm));
   if (!(value > kNoFloor)) return kNoFloor;
   value = std::min<double>(value, -kNoFloor);
   return static_cast<float>(value - std::abs(value) * 0x1p-22 - 0x1p-120);
 }
 
-float Space::ScoreError(double query_norm) const {
-  if (metric_ == Metric::kCosine) return 0x1p-38F;
+double Space::HalfSquaredLength(const Matrix& query) const {
+  return query.Visit([&](const auto* values) {
+    double squares = 0;
+    for (uint32_t dim = 0; dim < query.dims; ++dim)
+      squares += std::pow(values[dim] * scale_ - origin_[dim], 2);
+    return squares / 2;
+  });
+}
+
+float Space::ScoreError(double query_norm, double lift) const {
+  if (metric_ == Metric::kCosine) return (static_cast<float>(stride_) / 2 + 32) * 0x1p-53F;
   // Each of at most 2^13 products can lose 2^-1075 to underflow.
-  return static_cast<float>((scale_ * 0x1p-530) * (Factor(Side::kQuery, query_norm) * 0x1p-530) + 0x1p-90);
+  return static_cast<float>((scale_ * 0x1p-530) * (Factor(Side::kQuery, query_norm) * 0x1p-530) + 0x1p-90 +
+                            0x1p-38 * lift);
 }
 
 }  // namespace nearjoin::kernel

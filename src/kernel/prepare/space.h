@@ -44,14 +44,16 @@ class Space {
              double* squares) const;
 
   // The value of a merit for a query with this norm, the root of that sum, rounded down.
-  float ValueOf(double merit, double query_norm) const;
+  float ValueOf(double merit, double query_norm, double lift) const;
+  // Under l2, of the first row's point, before it is rounded to float32.
+  double HalfSquaredLength(const Matrix& query) const;
 
   // How far rounding can have moved a point of this length.
   float Drift(float length) const { return relative_drift_ * length + absolute_drift_; }
   // Bounds the error of the filter's float32 sums, relative to the sizes of their terms.
   float rounding() const { return rounding_; }
   // Bounds the part of the float64 score's own error, as a value, that `rounding` does not.
-  float ScoreError(double query_norm) const;
+  float ScoreError(double query_norm, double lift) const;
 
  private:
   double Factor(Side side, double norm) const;

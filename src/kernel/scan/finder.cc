@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/ragged.h"
 #include "kernel/collect/collector.h"
-#include "kernel/grouping.h"
 #include "kernel/prepare/query_points.h"
 #include "kernel/scan/scanner.h"
 #include "kernel/staircase/staircase.h"
@@ -52,7 +52,7 @@ class Finder {
         pool_(pool),
         probed_(!search.probes.offsets.empty()),
         grouped_(grouped),
-        queries_(search.queries, shard.space, !grouped_, pool),
+        queries_(search.queries, shard.space, shard.packed.longest, !grouped_, pool),
         top_k_(shard, search, queries_, room, pool),
         homes_(queries_.size(), kNoHome) {}
 
@@ -84,7 +84,10 @@ class Finder {
     std::vector<uint32_t> members;
     std::vector<uint32_t> others;
     for (const uint32_t query : queries) {
-      (queries_.facts[query].kind == QueryFacts::Kind::kFiltered ? members : others).push_back(query);
+      const QueryFacts& facts = queries_.facts[query];
+      const bool plain = facts.kind == QueryFacts::Kind::kFiltered && facts.lift == 0 &&
+                         top_k_.SupportOfQuery(query) == kFullSupport;
+      (plain ? members : others).push_back(query);
     }
     if (!members.empty()) {
       Staircase staircase(queries_, members, top_k_, pool_);
@@ -149,13 +152,13 @@ class Finder {
   }
 
   void VisitHomes() {
-    const Grouping by_home =
+    const Ragged<uint32_t> by_home =
         GroupByKey(homes_.size(), cell_map_.cells().size(), pool_, [&](size_t query, const auto& emit) {
           if (homes_[query] != kNoHome) emit(homes_[query], query);
         });
-    if (grouped_) queries_.Encode(shard_.space, by_home.items.Span(0, by_home.items.size()), pool_);
+    if (grouped_) queries_.Encode(shard_.space, by_home.values, pool_);
     std::vector<ScanTask> tasks;
-    for (uint32_t cell = 0; cell < by_home.keys(); ++cell) {
+    for (uint32_t cell = 0; cell < by_home.size(); ++cell) {
       if (!by_home[cell].empty()) tasks.push_back({by_home[cell], {cell, cell + 1}});
     }
     RunTasks(tasks, {});
@@ -163,7 +166,7 @@ class Finder {
 
   // Each list meets all its queries at once. A list goes by the number of its first cell.
   void VisitProbedLists(std::span<const uint32_t> queries) {
-    const Grouping by_list =
+    const Ragged<uint32_t> by_list =
         GroupByKey(queries.size(), cell_map_.cells().size(), pool_, [&](size_t i, const auto& emit) {
           const uint32_t query = queries[i];
           for (const uint32_t list : ProbesOf(query)) {
@@ -172,7 +175,7 @@ class Finder {
           }
         });
     std::vector<ScanTask> tasks;
-    for (uint32_t cell = 0; cell < by_list.keys(); ++cell) {
+    for (uint32_t cell = 0; cell < by_list.size(); ++cell) {
       if (!by_list[cell].empty())
         tasks.push_back({by_list[cell], cell_map_.CellsOf(cell_map_.cells()[cell].list)});
     }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "kernel/scan/ties.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernel/scan/scanner.cc"
@@ -27,7 +28,9 @@ class CellScanner final : public Scanner {
         prefixes_(shard.space.prefixes().size()),
         run_panels_(
             std::clamp<size_t>(kRunBytes / (kPanelRows * shard.space.code_stride()), 1, kMostRunPanels)),
+        sparse_(shard.supports.sparse()),
         collector_(top_k),
+        ties_(top_k, collector_),
         panels_(shard, queries, top_k, collector_),
         centred_values_(MostQueries(stride_) * 2 * stride_),
         centred_point_(stride_) {
@@ -83,10 +86,10 @@ class CellScanner final : public Scanner {
   HWY_INLINE void Meet(uint32_t query, uint32_t number) {
     const PackedCell& cell = shard_.packed.cells[number];
     const QueryFacts::Kind kind = queries_.facts[query].kind;
+    const bool may_tie = kind == QueryFacts::Kind::kZero || sparse_ || top_k_[query].crowded_at_one;
+    if (HWY_UNLIKELY(may_tie) && ties_.Meet(query, number)) return;
     if (HWY_LIKELY(kind == QueryFacts::Kind::kFiltered && cell.filtered)) {
       AddVisit(query, number);
-    } else if (kind == QueryFacts::Kind::kZero) {
-      collector_.OfferZeros(query, shard_.RowsInOrder(number));
     } else {
       collector_.OfferUnfiltered(query, shard_.packed.row_of_slot.Span(cell.first_slot, cell.slots));
     }
@@ -99,19 +102,19 @@ class CellScanner final : public Scanner {
     const float* point = queries_.point(index);
     const float* centre = &shard_.packed.centres[number * stride_];
     const Approach approach = ApproachOf(shard_.space, query, point, cell, centre);
-    const float needed = top_k_[index].Floor() - approach.centre_value - approach.OriginSlack();
+    const float needed = top_k_[index].Floor() - approach.centre_value - approach.slacks[kOrigin];
     if (shard_.prune && IsOutOfReach(query, cell, needed)) return;
 
     Visit& visit = visits_[visit_count_];
     visit = {&query.code,
              index,
              approach.centre_value,
-             approach.OriginSlack(),
+             approach.slacks[kOrigin],
              kOrigin,
              static_cast<uint8_t>(prefixes_)};
     if (IsClose(query, approach)) {
       AnchorAtCentre(point, centre, visit);
-      visit.slack = approach.CentredSlack(shard_.space);
+      visit.slack = approach.slacks[kCentre];
     } else if (prefixes_ > 0) {
       visit.prefix = ChoosePrefix(queries_.prefixes[index], shard_.packed.cell_prefixes[number], prefixes_,
                                   needed - cell.usual_bias);
@@ -153,7 +156,9 @@ class CellScanner final : public Scanner {
   const size_t stride_;
   const size_t prefixes_;
   const size_t run_panels_;
+  const bool sparse_;
   Collector collector_;
+  Ties ties_;
   PanelScanner<Form> panels_;
 
   std::span<const uint32_t> homes_;
@@ -197,9 +202,9 @@ uint64_t Scanner::BytesFor(uint32_t dims, uint32_t k) {
   using HWY_NAMESPACE::kTileQueries;
   const uint64_t suspects = 2 * kMostRunPanels * kMostVisits * sizeof(uint16_t);
   return sizeof(HWY_NAMESPACE::CellScanner<HWY_NAMESPACE::Form<false, false>>) + suspects +
-         (2 * MostQueries(dims) + 8) * RoundUp(dims, kWidestVector) +
+         2 * kMostCellRows * sizeof(uint32_t) + (2 * MostQueries(dims) + 8) * RoundUp(dims, kWidestVector) +
          EstimateLists::BytesFor(kTileQueries, FoundCapacity(TopKState::MostWaiting(dims, k))) +
-         Collector::BytesFor(k);
+         Collector::BytesFor(dims, k);
 }
 
 }  // namespace nearjoin::kernel

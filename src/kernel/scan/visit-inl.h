@@ -8,48 +8,49 @@
 
 #include <bit>
 
-#include "kernel/prepare/prepared_shard.h"
+#include "kernel/collect/top_k_state.h"
 #include "kernel/prepare/rounding-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
 struct Approach {
-  float OriginSlack() const { return slack + product_slack; }
-  // Under dot, the centred bias holds the product with the centre.
-  float CentredSlack(const Space& space) const {
-    return space.metric() == Metric::kDot ? OriginSlack() : slack;
-  }
-
   float centre_value;
   float squared_distance;  // To the centre.
-  // For floating point, as docs/kernel.md lists it. The second is for the products with an uncentred point.
-  float slack;
-  float product_slack;
+  float slacks[kAnchors];  // For floating point, as docs/kernel.md lists it.
 };
 
 HWY_INLINE Approach ApproachOf(const Space& space, const QueryFacts& query, const float* point,
                                const PackedCell& cell, const float* centre) {
   const float rounding = space.rounding();
-  Approach approach{.slack = query.score_error,
-                    .product_slack = rounding * (query.length + cell.centre_length) * cell.radius};
-  if (space.metric() == Metric::kDot) {
+  const bool dot = space.metric() == Metric::kDot;
+  Approach approach;
+  float slack = query.score_error;
+  if (dot || query.lift != 0) {
     approach.centre_value = Product(point, centre, space.stride());
     approach.squared_distance =
         query.length * query.length + cell.centre_length * cell.centre_length - 2 * approach.centre_value;
     const float longest = cell.centre_length + cell.radius + cell.drift;
-    approach.slack += (query.drift + rounding * query.length) * longest + cell.drift * query.length;
+    slack += (query.drift + 2 * rounding * query.length) * longest + cell.drift * query.length;
+    if (!dot) {
+      approach.centre_value -= 0.5F * cell.centre_length * cell.centre_length;
+      slack += (cell.drift + 2 * rounding * longest) * longest;
+    }
   } else {
     approach.squared_distance = SquaredDistance(point, centre, space.stride());
     approach.centre_value = -0.5F * approach.squared_distance;
     const float drift = query.drift + cell.drift;
     const float farthest = Length(approach.squared_distance) + cell.radius + drift;
-    approach.slack += (drift + rounding * farthest) * farthest + rounding * cell.bias_size;
+    slack += (drift + rounding * farthest) * farthest + rounding * cell.bias_size;
   }
+  // At one of the anchors, the bias holds the row's product with the centre.
+  const float more = slack + rounding * (query.length + cell.centre_length) * cell.radius;
+  approach.slacks[kOrigin] = dot ? slack : more;
+  approach.slacks[kCentre] = dot ? more : slack;
   return approach;
 }
 
-// `needed` is the floor, less the centre's value and OriginSlack().
+// `needed` is the floor, less the centre's value and the origin's slack.
 HWY_INLINE bool IsOutOfReach(const QueryFacts& query, const PackedCell& cell, float needed) {
   return cell.best_bias + query.length * cell.radius < needed;
 }
@@ -80,17 +81,18 @@ struct VisitCost {
 };
 
 // About what a Scanner spends on an encoded query and a filtered cell of a screened shard.
-HWY_INLINE VisitCost CostOfVisit(const PreparedShard& shard, const QueryPoints& queries, uint32_t index,
-                                 uint32_t number, float floor) {
+HWY_INLINE VisitCost CostOfVisit(const TopKState& top_k, uint32_t index, uint32_t number) {
+  const PreparedShard& shard = top_k.shard();
+  const QueryPoints& queries = top_k.queries();
   const PackedCell& cell = shard.packed.cells[number];
   const QueryFacts& query = queries.facts[index];
   const std::vector<Prefix>& prefixes = shard.space.prefixes();
   const auto dims = static_cast<float>(shard.base.dims());
   const Approach approach = ApproachOf(shard.space, query, queries.point(index), cell,
                                        &shard.packed.centres[number * shard.space.stride()]);
-  const float needed = floor - approach.centre_value - approach.OriginSlack();
+  const float needed = top_k[index].Floor() - approach.centre_value - approach.slacks[kOrigin];
   const float planning = 1500 + 15 * dims;
-  if (IsOutOfReach(query, cell, needed)) return {0, planning};
+  if (IsOutOfReach(query, cell, needed) || top_k[index].crowded_at_one) return {0, planning};
   const size_t prefix = IsClose(query, approach)
                             ? prefixes.size()
                             : ChoosePrefix(queries.prefixes[index], shard.packed.cell_prefixes[number],

@@ -67,7 +67,7 @@ class GroupScanner {
       if (!shard_.packed.cells[cell].filtered) continue;
       float scanner_dims = 0;
       for (const uint32_t query : sampled) {
-        const VisitCost visit = CostOfVisit(shard_, staircase_.queries, query, cell, top_k_[query].Floor());
+        const VisitCost visit = CostOfVisit(top_k_, query, cell);
         scanner_cost += visit.total;
         scanner_dims += visit.dims / kSampledQueries;
       }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "kernel/grouping.h"
+#include "base/ragged.h"
 #include "kernel/prepare/packing.h"
 #include "kernel/vectors.h"
 #include "kernel/workers.h"
@@ -104,7 +104,7 @@ namespace {
 constexpr uint32_t kGroupQueries = 500;
 constexpr uint32_t kSampleQueriesPerGroup = 32;
 
-Grouping Cluster(const QueryPoints& queries, std::span<const uint32_t> members, Pool& pool) {
+Ragged<uint32_t> Cluster(const QueryPoints& queries, std::span<const uint32_t> members, Pool& pool) {
   const Matrix points{queries.points.data(), queries.size(), static_cast<uint32_t>(queries.stride)};
   const uint32_t wanted = DivideUp(members.size(), kGroupQueries);
   const Sample sample = Vectors({&points, 1}).Draw(wanted * kSampleQueriesPerGroup);
@@ -118,14 +118,13 @@ Grouping Cluster(const QueryPoints& queries, std::span<const uint32_t> members, 
 }  // namespace
 
 std::vector<uint32_t> RungsFor(const Space& space, uint32_t dims) {
-  constexpr uint32_t kShortest = 12;
   const uint32_t whole = RoundUp(dims, kGroupBytes);
   std::vector<uint32_t> rungs;
-  for (const uint32_t sixteenths : {2, 3, 4, 6, 8, 10, 12}) {
-    const uint32_t rung = RoundUp(DivideUp(dims * sixteenths, 16), kGroupBytes);
-    // Without the principal axes, a prefix holds too little.
-    if (space.prefixes().size() <= 1 || rung < kShortest || rung >= whole) continue;
-    if (rungs.empty() || rung > rungs.back()) rungs.push_back(rung);
+  // Without the principal axes, a prefix holds too little.
+  if (space.prefixes().size() <= 1) return {whole};
+  for (const uint32_t eighths : {1, 2, 3, 4, 6}) {
+    const uint32_t rung = RoundUp(DivideUp(dims * eighths, 8), dims < 64 ? 12 : 16);
+    if (rung < whole && (rungs.empty() || rung > rungs.back())) rungs.push_back(rung);
   }
   rungs.push_back(whole);
   return rungs;
@@ -136,14 +135,14 @@ QueryGroups::QueryGroups(const QueryPoints& queries, std::span<const uint32_t> m
     : stride(space.stride()),
       code_stride(DivideUp(space.vnni() ? stride : 2 * stride, kCacheLine) * kCacheLine),
       rungs(RungsFor(space, queries.stored.dims)) {
-  const Grouping clusters = Cluster(queries, members, pool);
-  std::vector<std::span<const uint32_t>> runs(clusters.keys());
+  Ragged<uint32_t> clusters = Cluster(queries, members, pool);
+  std::vector<std::span<const uint32_t>> runs(clusters.size());
   ShareOut(
       runs.size(), pool, [&] { return Array<float>(stride); },
       [&](const Array<float>& centre, size_t i) {
         if (clusters[i].empty()) return;
-        runs[i] =
-            clusters[i].first(HWY_DYNAMIC_DISPATCH(PartitionStrays)(queries, clusters[i], centre.data()));
+        runs[i] = clusters[i].first(
+            HWY_DYNAMIC_DISPATCH(PartitionStrays)(queries, clusters.Mutable(i), centre.data()));
       });
   std::vector<uint32_t> strays;
   for (size_t i = 0; i < runs.size(); ++i)

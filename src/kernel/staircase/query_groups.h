@@ -16,7 +16,7 @@
 namespace nearjoin::kernel {
 
 inline constexpr uint32_t kMostGroupQueries = 2048;
-inline constexpr size_t kMostRungs = 8;
+inline constexpr size_t kMostRungs = 6;
 
 // The prefixes that the staircase screens by, shortest first. The last has every dimension.
 std::vector<uint32_t> RungsFor(const Space& space, uint32_t dims);

@@ -138,7 +138,7 @@ uint64_t Staircase::BytesFor(uint64_t queries, uint32_t dims, uint32_t k, size_t
   const uint64_t per_thread = sizeof(HWY_NAMESPACE::GroupScanner<HWY_NAMESPACE::Form<false, false>>) +
                               RoundUp(MostCellRows(dims), kPanelRows) * per_row +
                               8 * (HWY_NAMESPACE::kBatchSlots + kMostGroupQueries) + 16 * dims + found +
-                              Collector::BytesFor(k);
+                              Collector::BytesFor(dims, k);
   return QueryGroups::BytesFor(queries, dims, threads) + 16 * queries + threads * per_thread;
 }
 

@@ -72,6 +72,8 @@ class Suspects {
 
   static constexpr size_t kCapacity = kMostSuspects + kTileQueries * kTileRows + kLanes;
 
+  static_assert(kCapacity <= kMostOffered);
+
   SuspectRows waiting[kCapacity];
   SuspectRows* end = waiting;
   size_t count = 0;  // Of the bits.
@@ -173,7 +175,7 @@ class Suspects {
     float* offset = offset_.data();
     Subtract(point, band_.centre, stride_, offset);
     const float error = Length(Product(offset, offset, stride_)) * band_.residual;
-    const float slack = approach.CentredSlack(space_) + space_.rounding() * error;
+    const float slack = approach.slacks[kCentre] + space_.rounding() * error;
     const float shift = approach.centre_value + slack + error;
     // One side's rounding is all of this error, so its deviation is a larger share of it.
     const float gap = (1 + std::min(1.0F, 1.5F * top_k_.error_share())) * error + 2 * slack;
