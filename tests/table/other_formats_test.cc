@@ -71,6 +71,15 @@ TEST_F(OtherFormats, ATruncatedIpcFileIsRefused) {
   }
 }
 
+TEST_F(OtherFormats, TheViewOfANullStringMayHoldAnything) {
+  const std::string json = std::format(R"([null, "{}"])", std::string(100'000, 'x'));
+  const ArrayPtr text = Json(arrow::utf8_view(), json);
+  text->data()->GetMutableValues<arrow::BinaryViewType::c_type>(1)[0].inlined.size = -100'000;
+  store.Put("/t", IpcOf({{"id", Ids("[1, 2]")}, {"vector", Floats("[[1], [2]]")}, {"text", text}}, {}));
+  spec.add_columns("text");
+  EXPECT_THAT(ReadAll().batch->column(Rows::kOthers), Holds(Json(arrow::large_utf8(), json)));
+}
+
 TEST_F(OtherFormats, TwoIpcStreamsInOneFileAreRefused) {
   const std::string stream = IpcOf(MixedColumns(), {.stream = true});
   store.Put("/t", stream + stream);

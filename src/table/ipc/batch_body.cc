@@ -103,10 +103,13 @@ std::vector<int64_t> BatchBody::Offsets(const arrow::ArrayData& array, uint64_t 
 // Of the buffers of text, only those that the rows point into are read.
 void BatchBody::CutViews(arrow::ArrayData& cut, uint64_t first) const {
   using View = arrow::BinaryViewType::c_type;
-  cut.buffers[1] = Bytes(cut.buffers[1], first * sizeof(View), cut.length * sizeof(View));
+  const BufferPtr stored = Bytes(cut.buffers[1], first * sizeof(View), cut.length * sizeof(View));
+  cut.buffers[1] = Expect(stored->CopySlice(0, stored->size()));
   std::vector<bool> used(cut.buffers.size() - 2);
   for (int64_t i = 0; i < cut.length; ++i) {
-    const auto view = LoadUnaligned<View>(cut.buffers[1]->data() + i * sizeof(View));
+    View& view = cut.buffers[1]->mutable_data_as<View>()[i];
+    // A null's view may hold anything. Arrow does not check it, yet counts its size when it casts.
+    if (cut.IsNull(i)) view = {};
     if (!view.is_inline() && static_cast<size_t>(view.ref.buffer_index) < used.size()) {
       used[view.ref.buffer_index] = true;
     }
