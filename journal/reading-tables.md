@@ -82,8 +82,7 @@ internal error. Arrow itself was not instrumented.
 
 That run asked only for no crash, and so missed damage that gives other rows. `tests/table/damaged_files_test.cc` now changes
 one byte, reads in small ranges, and compares with Arrow's own reader, which is pyarrow's: we must refuse, or give Arrow's
-rows, or give the rows that were written. Users' cases and that test found these kinds, of which the test's first 30,000
-seeds held the last four:
+rows, or give the rows that were written. The first two kinds below were reported; that test found the rest.
 
 | Damage | What we gave | The check now |
 |---|---|---|
@@ -93,6 +92,13 @@ seeds held the last four:
 | A definition level that empties a list of values | Shifted values | A null or empty list has one level |
 | An IPC validity bitmap | Other nulls | The read of a batch's first row counts its nulls |
 | The type of a stream's last message | Fewer rows | Arrow decodes trailing dictionaries and empty batches when the file is first opened |
+| The view of a null string | A crash in Arrow's cast, which counts its size | Such views are cleared |
+| A page header without a required field | Other values | They are required |
+| A chunk whose first level continues a row | Shifted values | It must begin a row |
+
+The test passes 100,000 seeds, of which the suite runs 6,000.
+Through the command line, 1,200 files from polars and DuckDB with one bit flipped gave 418 refusals, 283 unchanged results and
+499 that equal the result for pyarrow's reading.
 
 ## Could Arrow's IPC reader, and whole Snappy pages, replace our partial reads?
 

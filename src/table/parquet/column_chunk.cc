@@ -237,6 +237,8 @@ void ColumnChunk::Seek(uint64_t first, uint64_t count, const SeekPoints* points)
   }
   read_ahead_end_ = before_ == target ? stop : 0;
   bool found = MoveTo(offset);
+  Expect(!found || offset != start_ || !IsCountedByLevels() || BeginsWithRow(),
+         "a column begins inside a row");
   while (found && before_ + Extent() <= target) {
     read_ahead_end_ = header().stored_bytes < kLeastJumpBytes ? stop : 0;
     found = Next();

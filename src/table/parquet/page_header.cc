@@ -1,5 +1,8 @@
 #include "table/parquet/page_header.h"
 
+#include <algorithm>
+#include <bitset>
+
 #include "table/file/file_errors.h"
 #include "table/parquet/byte_cursor.h"
 
@@ -47,12 +50,26 @@ void SetField(PageHeader& header, uint32_t path, int64_t value) {
   }
 }
 
-void ParseStruct(ByteCursor& in, uint32_t parent, PageHeader& header) {
+// The paths of the 32-bit fields that a header has.
+using Paths = std::bitset<0x100>;
+
+bool HasRequiredFields(const PageHeader& header, const Paths& found) {
+  const auto has = [&](std::initializer_list<int> paths) {
+    return std::ranges::all_of(paths, [&](int path) { return found[path]; });
+  };
+  if (!has({0x1, 0x2, 0x3})) return false;
+  if (header.is_v2()) return has({0x81, 0x82, 0x83, 0x84, 0x85, 0x86});
+  if (header.has_data()) return has({0x51, 0x52, 0x53, 0x54});
+  return header.type != parquet::PageType::DICTIONARY_PAGE || has({0x71, 0x72});
+}
+
+void ParseStruct(ByteCursor& in, uint32_t parent, PageHeader& header, Paths& found) {
   Expect(parent <= 0xFFFF, kDamaged);
   uint64_t field = 0;
   for (uint8_t tag = in.Byte(); tag != kStop; tag = in.Byte()) {
     field = tag >> 4 != 0 ? field + (tag >> 4) : Signed(in.Varint());
     const uint32_t path = parent << 4 | (field >= 1 && field < 0xF ? field : 0xF);
+    if ((tag & 0xF) == kI32 && path < found.size()) found.set(path);
     switch (tag & 0xF) {
       case kTrue:
       case kFalse:
@@ -67,7 +84,7 @@ void ParseStruct(ByteCursor& in, uint32_t parent, PageHeader& header) {
         in.Take(in.Varint());
         break;
       case kStruct:
-        ParseStruct(in, path, header);
+        ParseStruct(in, path, header, found);
         break;
       default:
         Expect(false, kDamaged);
@@ -80,8 +97,10 @@ void ParseStruct(ByteCursor& in, uint32_t parent, PageHeader& header) {
 std::optional<PageHeader> ParsePageHeader(std::span<const uint8_t> bytes) {
   ByteCursor in(bytes);
   PageHeader header;
-  ParseStruct(in, 0, header);
+  Paths found;
+  ParseStruct(in, 0, header, found);
   if (in.overran()) return std::nullopt;
+  Expect(HasRequiredFields(header, found), kDamaged);
   header.header_bytes = bytes.size() - in.rest().size();
   Expect(
       header.definition_bytes + header.repetition_bytes <= std::min(header.stored_bytes, header.plain_bytes),
