@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <arrow/compute/cast.h>
 
 #include <algorithm>
@@ -25,6 +26,10 @@ arrow::FieldVector WantedAttributes(const Plan& plan) {
           fields.begin() + 1 + plan.spec().base().columns_size()};
 }
 
+std::string ForShell(const std::string& text) {
+  return "'" + absl::StrReplaceAll(text, {{"'", "'\\''"}}) + "'";
+}
+
 [[noreturn]] void Refuse(const Plan& plan, const std::string& problem) {
   const JobSpec& spec = plan.spec();
   std::string options;
@@ -35,10 +40,11 @@ arrow::FieldVector WantedAttributes(const Plan& plan) {
   if (!base.id_column().empty()) options += " --id-column " + base.id_column();
   if (!base.vector_column().empty()) options += " --vector-column " + base.vector_column();
   if (!base.columns().empty()) options += " --base-columns " + absl::StrJoin(base.columns(), ",");
+  if (!base.where().empty()) options += " --base-where " + ForShell(base.where());
   if (base.skip_invalid()) options += " --invalid skip";
   throw Error(ErrorKind::kInput, std::format("the index {} {}", spec.index(), problem),
-              std::format("build or refresh it with: nearjoin index --base {} --out {}{}", base.url(),
-                          spec.index(), options));
+              std::format("build or refresh it with: nearjoin index --base {} --out {}{}",
+                          absl::StrJoin(UrlsOf(base), " "), spec.index(), options));
 }
 
 void RequireSameFiles(const Plan& plan, const Snapshot& indexed) {
@@ -61,6 +67,8 @@ void RequireSameColumns(const Plan& plan, const Snapshot& indexed) {
     Refuse(plan,
            std::format("is of the vectors in '{}', not '{}'", indexed.vector_column(), base.vector_column()));
   }
+  if (!MapsColumnsAlike(base, indexed))
+    Refuse(plan, "is from before the base's columns were renamed or replaced");
   const auto held = AttributeSchema(indexed);
   // The lists' bound on repeated ids holds only for the ids that they saw.
   if (base.has_ids() &&
@@ -90,6 +98,9 @@ StoredIndex RequireFreshIndex(Store& store, const Plan& plan) {
     Refuse(plan, std::format("is for the metric {}, not {}", NameOf(manifest.metric()),
                              NameOf(plan.spec().metric())));
   }
+  if (const std::string& where = manifest.base().spec().where(); where != plan.base().spec().where()) {
+    Refuse(plan, where.empty() ? "was built with no filter" : "was built with the filter " + where);
+  }
   RequireSameFiles(plan, manifest.base());
   RequireSameColumns(plan, manifest.base());
   return std::move(*index);
@@ -103,9 +114,10 @@ IndexInput OpenIndexInput(Store& store, const Plan& plan, const StoredIndex& ind
   input.set_lists_url(index.lists_url);
   *input.mutable_first_source_rows() = index.manifest.first_source_rows();
   const uint64_t rows = input.table().rows();
-  if (rows > plan.base().rows() ||
-      (rows < plan.base().rows() && !index.manifest.base().spec().skip_invalid())) {
-    Refuse(plan, std::format("has {} rows, but its base has {}", rows, plan.base().rows()));
+  const uint64_t base_rows = RowsToRead(plan.base());
+  const bool may_lack_rows = index.manifest.base().spec().skip_invalid() || plan.base().filters_rows();
+  if (rows > base_rows || (rows < base_rows && !may_lack_rows)) {
+    Refuse(plan, std::format("has {} rows, but its base has {}", rows, base_rows));
   }
   return input;
 }

@@ -9,6 +9,7 @@
 #include "ivf/sizing.h"
 #include "plan/folders.h"
 #include "plan/records.h"
+#include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
@@ -53,7 +54,8 @@ bool CanRefresh(const IndexManifest& earlier, const IndexManifest& wanted, bool 
          earlier.lists() <= slack * wanted.lists() && wanted.lists() <= slack * earlier.lists() &&
          was.vector_column() == now.vector_column() && was.dims() == now.dims() &&
          was.is_double() == now.is_double() && was.has_ids() == now.has_ids() &&
-         was.attribute_schema() == now.attribute_schema();
+         was.attribute_schema() == now.attribute_schema() && was.spec().where() == now.spec().where() &&
+         MapsColumnsAlike(was, now);
 }
 
 class Planner {
@@ -155,7 +157,8 @@ IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool) {
   manifest.set_format_version(kRecordVersion);
   manifest.set_metric(spec.metric());
   manifest.set_seed(spec.seed());
-  manifest.set_lists(ivf::ListsFor(spec.lists(), plan.base().rows() / 4, plan.base().rows()));
+  manifest.set_lists(
+      ivf::ListsFor(spec.lists(), ExpectedMatches(plan.base()) / 4, ExpectedMatches(plan.base())));
   *manifest.mutable_base() = plan.base();
   for (DataFile& file : *manifest.mutable_base()->mutable_files()) {
     file.clear_cuts();

@@ -46,8 +46,8 @@ JobStatus StatusOf(const Plan& plan) {
   Report& report = *status.mutable_report();
   report.set_method(plan.has_index() ? "index" : plan.has_approx() ? "approx" : "exact");
   if (plan.spec().approx() && !plan.has_approx()) *report.mutable_recall() = FullRecall();
-  report.set_queries(plan.queries().rows());
-  report.set_base_rows(plan.base().rows());
+  report.set_queries(ExpectedMatches(plan.queries()));
+  report.set_base_rows(ExpectedMatches(plan.base()));
   NameColumns(plan, report);
   report.set_metric(plan.spec().metric());
   if (plan.spec().has_partition()) *report.mutable_partition() = plan.spec().partition();

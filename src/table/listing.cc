@@ -207,7 +207,7 @@ DataFile Describe(const ListedFile& listed) {
   return file;
 }
 
-const std::string& RequireUtf8(const std::string& name, const std::string& url) {
+std::string RequireUtf8(const std::string& name, const std::string& url) {
   arrow::util::InitializeUTF8();
   if (arrow::util::ValidateUTF8(name)) return name;
   throw Error(ErrorKind::kInput, std::format("the name {} in {} is not UTF-8", Quote(name), url),

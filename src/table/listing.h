@@ -40,7 +40,7 @@ void PinDeltaFiles(Store& store, Listing& listing, Pool& pool);
 DataFile Describe(const ListedFile& listed);
 
 // Returns the name, which was found at `url`. Throws kInput unless it is UTF-8, as records must be.
-const std::string& RequireUtf8(const std::string& name, const std::string& url);
+std::string RequireUtf8(const std::string& name, const std::string& url);
 
 // Whether a file or folder written at `url` would be part of the table at `table_url`, or replace a part.
 bool WouldTakeIn(const std::string& table_url, const std::string& url);

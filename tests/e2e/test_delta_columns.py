@@ -111,6 +111,19 @@ def test_columns_are_found_by_their_mapping_at_any_depth(nearjoin, join, tmp_pat
     assert read_rows(tmp_path / "out") == brute_force(QUERIES, base.take([0, 9, 10, 11]), 20)
 
 
+def test_an_index_is_stale_once_columns_swap_names(nearjoin, join, tmp_path):
+    rows = make_table(VECTORS).append_column("other", make_table(-VECTORS)["vector"])
+    build = ["index", "--base", tmp_path / "base", "--out", tmp_path / "index", "--lists", 1]
+    join += ["--approx", "--index", tmp_path / "index"]
+    for number, physical, vectors in ((2, "vector", VECTORS), (3, "other", -VECTORS)):
+        fields = [declare("id", "long", 1, "id"), declare("vector", FLOATS, number, physical)]
+        write_table(tmp_path / "base", fields, [(rows, {})], ["columnMapping"], "name")
+        nearjoin.run(*join, code=INPUT)
+        nearjoin.run(*build)
+        nearjoin.run(*join)
+        assert read_rows(tmp_path / "out") == brute_force(QUERIES, make_table(vectors), 20)
+
+
 def test_a_file_without_field_ids_is_refused_under_id_mapping(nearjoin, join, tmp_path):
     fields = [declare("id", "long", 1, "id"), declare("vector", FLOATS, 2, "vector")]
     write_table(tmp_path / "base", fields, [(make_table(VECTORS), {})], ["columnMapping"], "id")

@@ -254,7 +254,8 @@ TEST_F(Filters, EqualAPlainEvaluation) {
   for (const std::optional<double> part : {std::optional(1.0), {2.0}, {4.0}, {}}) {
     std::array<std::string, kNames.size()> lists;
     for (int i = 0; i < kFileRows; ++i) {
-      Row& row = rows.emplace_back(Row{part, i / 3, (i / 6 + random() % 2) * 1.5, i / 4 + random() % 2});
+      Row& row = rows.emplace_back(
+          Row{part, i / 3, std::array{0.0, 1.5, 3.0, 4.5}[i / 6 + random() % 2], i / 4 + random() % 2});
       if (random() % 8 == 0) row[2] = NAN;
       for (size_t column = 1; column < row.size(); ++column) {
         if (random() % 6 == 0 || (part == 2 && i / 3 == static_cast<int>(column))) row[column].reset();

@@ -65,7 +65,7 @@ std::optional<compute::Expression> As(const TypedOperand& side, const TypePtr& t
     const ScalarPtr value = LiteralAs(side.operand, type);
     return value ? std::optional(compute::literal(value)) : std::nullopt;
   }
-  const compute::Expression column = compute::field_ref(side.operand.text);
+  compute::Expression column = compute::field_ref(side.operand.text);
   if (side.column_type->Equals(type)) return column;
   return compute::call("cast", {column}, compute::CastOptions::Unsafe(type));
 }

@@ -129,7 +129,8 @@ class Parser {
     std::string text;
     for (size_t i = 1; i < rest_.size(); text += rest_[i++]) {
       if (rest_[i] != quote) continue;
-      if (++i == rest_.size() || rest_[i] != quote) {
+      ++i;
+      if (i == rest_.size() || rest_[i] != quote) {
         Skip(i);
         return text;
       }
