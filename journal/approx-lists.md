@@ -117,3 +117,40 @@ capacity, and the true recall of 12,000 queries:
 |---|---|---|---|---|---|
 | tallyway | 3.1, 0.824 | 4.2, 0.913 | 3.8, 0.958 | 4.7, 0.983 | 4.7, 0.991 |
 | words | 1.5, 0.811 | 1.9, 0.904 | 2.1, 0.953 | 2.9, 0.981 | 3.4, 0.990 |
+
+## Smaller lists and cheaper routing: no gain
+
+CPU seconds of each stage on a busy Zen 5, with the queries sorted by list; single runs, which differ by a fifth.
+
+| Set, lists | Pairs | Train | Assign | Choose probes | Search |
+|---|---|---|---|---|---|
+| `tallyway64`, 2,637 | 16,941 | 0.5 | 1.6 | 1.1 | 5.9 |
+| 5,274 | 13,998 | 1.2 | 2.4 | 2.4 | 6.0 |
+| 10,548 | 11,057 | 2.2 | 2.4 | 4.1 | 7.0 |
+| `words`, 605 | 37,138 | 0.4 | 0.6 | 0.3 | 4.9 |
+| 1,210 | 28,608 | 0.7 | 0.6 | 0.4 | 4.7 |
+| 2,420 | 22,201 | 1.4 | 0.6 | 0.8 | 5.7 |
+
+Even free routing would not make smaller lists pay: entering a list costs what the fewer pairs save. At the multiply's peak, the
+pairs are only a quarter of the search on `tallyway64`, and half on `words`.
+
+Routing through candidates was counted too, and not built. A query would rank only some of the groups of 32 consecutive lists.
+The recall that this loses on `tallyway64` with 83 groups:
+
+| Groups chosen by their distance to | 4 | 8 | 16 | 32 |
+|---|---|---|---|---|
+| The query's own list | 0.022 | 0.014 | 0.010 | 0.004 |
+| The nearest mean of 8 consecutive lists | 0.034 | 0.020 | 0.013 | 0.007 |
+| The query, with each group as its mean | 0.062 | 0.038 | 0.017 | 0.007 |
+
+With 12,000 lists, 64 of 375 groups still lost 0.006 to 0.012, and on `words` 8 of 19 lost 0.05 or more. Winning 0.01 back takes
+about as long as routing does.
+
+Three changes to the kernel's probed search gained too little to keep. A spin lock in place of each query's mutex gained nothing
+that could be measured, since the mutex only waited for stores that had missed the cache. Fetching a query's waiting candidates
+early gained about 3% of the search. Giving each thread its own 1,024 to 4,096 queries gained up to 10% of it at 256 and 300 dims,
+and lost as much at 64.
+
+What was kept is small. A node drops the shared leaves that almost none of its rows choose, the lists are sorted only as far as a
+query needs them, and the centres of float32 rows are stored as float32. For the 9,650 lists of 4M x 50M x 64, one core trains in
+1.7 s and calibrates on 8,192 queries in 0.25 s, and the lists take 3.0 MB.

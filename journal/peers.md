@@ -40,3 +40,16 @@ reached 0.95 with up to 1,000 candidates rescored; we suppose that the codes can
 Trying every engine with three list counts took 22 minutes for tallyway64. Now an engine gets the other two counts only
 if it is within 2x of the leader somewhere. The estimates were taken under heavy load and can be off by 2x, which is why two
 peers are raced by default.
+
+## SymphonyQG
+
+rabitqlib 0.9.0, degree 32, built with a beam of 100, on 6 cores of a busy Zen 5. Estimated core-seconds:
+
+| Set | Build | Search | At recall |
+|---|---|---|---|
+| `sentences` | 172 | 8 | 0.95 |
+| `words` | 161 | 22 | 0.95 |
+| `tallyway256` | 593 | 69 | 0.9; 0.95 not reached with a beam of 1,000 |
+| `tallyway64` | 2,213 | 149 | 0.8; 0.9 not reached |
+
+So it races only on the real embeddings, with a stored index. Other degrees were not tried.

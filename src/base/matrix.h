@@ -1,8 +1,10 @@
 // A view of vectors, one to a row, as they were stored. Narrower stored types widen exactly to float32.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 namespace nearjoin {
 
@@ -24,6 +26,11 @@ struct Matrix {
   template <typename Function>
   decltype(auto) Visit(Function&& function) const {
     return is_double ? function(static_cast<const double*>(data)) : function(static_cast<const float*>(data));
+  }
+
+  bool IsZero() const {
+    return Visit(
+        [&](const auto* values) { return std::all_of(values, values + rows * dims, std::logical_not()); });
   }
 };
 

@@ -154,7 +154,7 @@ IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool) {
   IndexSchema(plan.base());
   IndexPlan index;
   IndexManifest& manifest = *index.mutable_manifest();
-  manifest.set_format_version(kRecordVersion);
+  manifest.set_format_version(kIndexVersion);
   manifest.set_metric(spec.metric());
   manifest.set_seed(spec.seed());
   manifest.set_lists(

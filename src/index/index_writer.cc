@@ -22,8 +22,9 @@ constexpr uint64_t kSmallestFileBytes = 8 * kMiB;
 constexpr uint64_t kMostFilesPerSegment = 8;
 
 std::string CentroidTable(const StoredTree& tree) {
-  const auto values = ToArray(
-      std::vector(tree.centres().begin(), tree.centres().begin() + size_t{tree.leaves()} * tree.dims()));
+  const auto values = CentroidsOf(tree).Visit([&](const auto* centres) {
+    return ToArray(std::vector<double>(centres, centres + size_t{tree.leaves()} * tree.dims()));
+  });
   const Batch table = ToBatch({ToArray(kmeans::AllRows(tree.leaves())),
                                Unwrap(arrow::FixedSizeListArray::FromArrays(values, tree.dims()))});
   return EncodeParquet(*table,

@@ -4,56 +4,57 @@
 #include <array>
 #include <cmath>
 #include <numeric>
-#include <optional>
+
+#include "ivf/limits.h"
 
 namespace nearjoin::ivf {
 namespace {
 
 constexpr std::array kSpreadWeights{0.0, 0.25, 0.5};
-// The true recall may fall short by the tolerance only if the sample is off by this many standard errors.
-constexpr double kTolerance = 0.005;
-constexpr double kStandardErrors = 3;
-constexpr size_t kFewestQueries = 16;  // In a stratum.
-constexpr double kTightSpread = 0.25;  // Of the median list's.
-constexpr double kSignificant = 2.5;   // Standard errors.
+constexpr size_t kQueriesToChooseWeight = 768;
+constexpr size_t kFewestMeasured = 32;
+// The share of the queries that may go on to the second round for no other reason than that it is cheap.
+constexpr double kDoubtedShare = 0.04;
+// Embeddings fill fewer dimensions than they have, but seldom fewer than this.
+constexpr double kFewestFilledDims = 64;
 
-Ragged<uint32_t> ListsOfBest(const Truth& truth) {
+// The queries of a truth that have a match, and only their matches.
+class Matches {
+ public:
+  // Lowers the threshold until at least `fewest` queries have a match, and then keeps `most` at most.
+  Matches(const Truth& truth, size_t fewest, size_t most = SIZE_MAX) : shape_(truth.queries) {
+    std::vector<double> bests(truth.merits.size());
+    for (size_t query = 0; query < bests.size(); ++query) bests[query] = truth.merits[query].front();
+    std::ranges::sort(bests, std::greater());
+    const double threshold =
+        std::min(truth.threshold, bests[std::clamp<size_t>(fewest, 1, bests.size()) - 1]);
+    const size_t matched = std::ranges::count_if(bests, [&](double best) { return best >= threshold; });
+    const size_t stride = matched / most + 1;
+    for (size_t query = 0, seen = 0; query < bests.size(); ++query) {
+      const std::span<const double> merits = truth.merits[query];
+      const size_t count = std::ranges::count_if(merits, [&](double merit) { return merit >= threshold; });
+      if (count > 0 && seen++ % stride == 0) Add(truth, query, count, threshold);
+    }
+  }
+
+  Matrix queries() const { return {values_.data(), lists.size(), shape_.dims, shape_.is_double}; }
+
   Ragged<uint32_t> lists;
-  for (size_t query = 0; query < truth.lists.size(); ++query) {
-    lists.Append(truth.lists[query].first(std::min<size_t>(truth.k, truth.lists[query].size())));
-  }
-  return lists;
-}
+  // These are the final floors. The first round ends with the same, or with slightly lower ones.
+  std::vector<double> floors;
 
-double RecallOf(const Rating& rating, double limit) {
-  return std::ranges::count_if(rating.priorities, [&](double priority) { return priority <= limit; }) /
-         static_cast<double>(rating.priorities.size());
-}
+ private:
+  void Add(const Truth& truth, size_t query, size_t count, double threshold) {
+    const auto* bytes = static_cast<const std::byte*>(truth.queries.Slice(query, 1).data);
+    values_.insert(values_.end(), bytes, bytes + shape_.row_bytes());
+    lists.Append(truth.lists[query].first(count));
+    const std::span<const double> merits = truth.merits[query];
+    floors.push_back(merits.size() < truth.k ? threshold : std::max(threshold, merits.back()));
+  }
 
-// The lowest limit at which these queries show, with a margin, that others like them reach the recall.
-double LimitFor(const std::vector<Rating>& ratings, std::span<const uint32_t> queries, double recall) {
-  std::vector<std::pair<double, uint32_t>> neighbours;
-  for (const uint32_t query : queries) {
-    for (const double priority : ratings[query].priorities) neighbours.emplace_back(priority, query);
-  }
-  std::ranges::sort(neighbours);
-  const auto count = static_cast<double>(queries.size());
-  std::vector<double> recalls(ratings.size());
-  double mean = 0;
-  double mean_square = 0;
-  std::optional<double> error;
-  for (const auto& [priority, query] : neighbours) {
-    const double gain = 1.0 / ratings[query].priorities.size();
-    mean += gain / count;
-    mean_square += gain * (2 * recalls[query] + gain) / count;
-    recalls[query] += gain;
-    if (mean < recall) continue;
-    // Measured just at the recall, since further on a lucky sample also shows too little variance.
-    if (!error) error = std::sqrt(std::max(0.0, mean_square - mean * mean) / count);
-    if (mean >= recall + std::max(*error, kStandardErrors * *error - kTolerance)) return priority;
-  }
-  return neighbours.back().first;
-}
+  Matrix shape_;
+  std::vector<std::byte> values_;
+};
 
 double ShareOf(const Lists& lists, const Ragged<uint32_t>& probes) {
   double met = 0;
@@ -62,131 +63,101 @@ double ShareOf(const Lists& lists, const Ragged<uint32_t>& probes) {
   return met / std::max(1.0, all * probes.size());
 }
 
-// The least heat of the hot queries: those whose recall falls short of the others' most clearly, if any do.
-std::optional<uint32_t> HotFrom(std::vector<std::pair<uint32_t, double>> heats_and_recalls) {
-  const auto count = static_cast<double>(heats_and_recalls.size());
-  double mean = 0;
-  double mean_square = 0;
-  for (const auto& [heat, recall] : heats_and_recalls) {
-    mean += recall / count;
-    mean_square += recall * recall / count;
-  }
-  const double variance = std::max(1e-9, mean_square - mean * mean);
-  std::ranges::sort(heats_and_recalls, std::greater());
-  std::optional<uint32_t> from;
-  double clearest = kSignificant;
-  double shortfall = 0;
-  for (size_t hot = 1; hot + kFewestQueries <= heats_and_recalls.size(); ++hot) {
-    const auto [heat, recall] = heats_and_recalls[hot - 1];
-    shortfall += mean - recall;
-    const double standard_errors = shortfall / std::sqrt(variance * hot * (count - hot) / count);
-    if (hot < kFewestQueries || heats_and_recalls[hot].first == heat || standard_errors <= clearest) continue;
-    clearest = standard_errors;
-    from = heat;
-  }
-  return from;
+Ragged<double> PrioritiesOf(const Ragged<Rating>& ratings) {
+  Ragged<double> priorities{ratings.offsets, std::vector<double>(ratings.values.size())};
+  std::ranges::transform(ratings.values, priorities.values.begin(), &Rating::priority);
+  return priorities;
 }
 
-// A rule with one limit for all, and how the sample fares under it.
-struct Trial {
-  ProbeRule rule;
-  std::vector<Rating> ratings;
-  Ragged<uint32_t> probes;
-};
+// `rule` with the weight that reaches the recall most cheaply in one round, and one limit for all queries.
+ProbeRule WithBestWeight(const Lists& lists, Metric metric, const Matches& sample, double recall,
+                         const ProbeRule& rule, Pool& pool) {
+  std::array<std::pair<double, ProbeRule>, kSpreadWeights.size()> trials;
+  pool.ParallelFor(trials.size(), [&](size_t index) {
+    auto& [share, tried] = trials[index];
+    const Router router(lists, metric, kSpreadWeights[index]);
+    const Ragged<double> priorities = PrioritiesOf(router.Rate(sample.queries(), sample.lists, pool));
+    tried = rule;
+    tried.set_spread_weight(kSpreadWeights[index]);
+    tried.mutable_limits()->resize(lists.spreads_size(),
+                                   LimitFor(priorities, kmeans::AllRows(priorities.size()), recall));
+    share = ShareOf(lists, router.Probe(sample.queries(), tried, pool).lists);
+  });
+  return std::ranges::min_element(trials, {}, [](const auto& trial) { return trial.first; })->second;
+}
 
-// Gives the queries near tight lists, crowded lists, hot lists and the rest each a limit of their own.
-ProbeRule Stratify(const Lists& lists, const Trial& trial, double recall) {
-  const std::vector<Rating>& ratings = trial.ratings;
-  std::vector<uint32_t> rest = kmeans::AllRows(ratings.size());
-  // Takes the queries of a stratum out of the rest and returns their limit, unless either would be too few.
-  const auto set_apart = [&](const auto& belongs) -> std::optional<double> {
-    const auto outside = [&](uint32_t query) { return !belongs(ratings[query].nearest_list); };
-    const std::span<uint32_t> members = std::ranges::stable_partition(rest, outside);
-    if (std::min(members.size(), rest.size() - members.size()) < kFewestQueries) return std::nullopt;
-    const double limit = LimitFor(ratings, members, recall);
-    rest.resize(rest.size() - members.size());
-    return limit;
-  };
+// How many standard deviations of a neighbour's offset the second round covers: 1.4 for a recall of 0.95.
+double DeviationsFor(double recall) {
+  // Rounded, because the last bits of a logarithm may differ between CPUs.
+  return std::max(1.0, std::round(-30 * std::log(1 - recall))) / 64;
+}
 
-  std::vector spreads(lists.spreads().begin(), lists.spreads().end());
-  std::ranges::sort(spreads);
-  const auto is_tight = [&](uint32_t list) {
-    return lists.spreads(list) < kTightSpread * spreads[spreads.size() / 2];
-  };
-  const auto tight_limit = set_apart(is_tight);
-
-  // Queries that crowd together share their nearest list, whatever the base looks like there.
-  std::vector<size_t> crowds(spreads.size());
-  for (const Rating& rating : ratings) ++crowds[rating.nearest_list];
-  const size_t crowd = std::max({kFewestQueries, ratings.size() / 50, 3 * ratings.size() / crowds.size()});
-  const auto is_crowded = [&](uint32_t list) { return crowds[list] >= crowd; };
-  const auto crowded_limit = set_apart(is_crowded);
-
-  // A list's heat is how many sampled queries probe it. A query's own visit does not count for itself.
-  std::vector<uint32_t> heats(spreads.size());
-  for (const uint32_t list : trial.probes.values) ++heats[list];
-  std::vector<std::pair<uint32_t, double>> heats_and_recalls;
-  heats_and_recalls.reserve(rest.size());
-  for (const uint32_t query : rest) {
-    heats_and_recalls.emplace_back(heats[ratings[query].nearest_list] - 1,
-                                   RecallOf(ratings[query], trial.rule.limits(0)));
+// A sample cannot vouch for a group of queries that it has few or none of, so the reach comes from geometry.
+// Data that fills fewer dimensions than it has needs a longer one, and gets it while few queries are
+// affected.
+double ReachFor(const Matches& sample, const FirstRound& first, Metric metric, double recall) {
+  std::vector<double> reaches(first.outlooks.size());
+  for (size_t query = 0; query < reaches.size(); ++query) {
+    const Outlook& outlook = first.outlooks[query];
+    reaches[query] = outlook.ReachOf(outlook.next_excess, sample.floors[query], metric);
   }
-  const uint32_t hot_from = HotFrom(std::move(heats_and_recalls)).value_or(UINT32_MAX);
-  const auto hot_limit = set_apart([&](uint32_t list) { return heats[list] > hot_from; });
-
-  const double usual_limit = LimitFor(ratings, rest, recall);
-  ProbeRule rule = trial.rule;
-  for (uint32_t list = 0; list < heats.size(); ++list) {
-    double limit = usual_limit;
-    if (hot_limit && heats[list] >= hot_from) limit = *hot_limit;
-    if (crowded_limit && is_crowded(list)) limit = *crowded_limit;
-    if (tight_limit && is_tight(list)) limit = *tight_limit;
-    rule.set_limits(list, limit);
-  }
-  return rule;
+  std::ranges::sort(reaches);
+  const double dims = sample.queries().dims;
+  return std::clamp(reaches[static_cast<size_t>(kDoubtedShare * reaches.size())],
+                    DeviationsFor(recall) / std::sqrt(dims),
+                    DeviationsFor(recall) / std::sqrt(std::min(dims, kFewestFilledDims)));
 }
 
 }  // namespace
 
 ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
                     Pool& pool) {
-  const std::vector<uint32_t> queries = kmeans::AllRows(truth.queries.rows);
-  const Ragged<uint32_t> wanted = ListsOfBest(truth);
-  std::array<Trial, kSpreadWeights.size()> trials;
-  pool.ParallelFor(trials.size(), [&](size_t index) {
-    Trial& trial = trials[index];
-    const Router router(lists, metric, kSpreadWeights[index]);
-    trial.ratings = router.Rate(truth.queries, wanted, pool);
-    trial.rule = rule;
-    trial.rule.set_spread_weight(kSpreadWeights[index]);
-    trial.rule.mutable_limits()->resize(lists.spreads_size(), LimitFor(trial.ratings, queries, recall));
-    trial.probes = router.Probe(truth.queries, trial.rule, pool).lists;
-  });
-  const auto share = [&](const Trial& trial) { return ShareOf(lists, trial.probes); };
-  return Stratify(lists, *std::ranges::min_element(trials, {}, share), recall);
+  const size_t half = truth.lists.size() / 2;
+  rule = WithBestWeight(lists, metric, Matches(truth, half, kQueriesToChooseWeight + 1), recall, rule, pool);
+  const Matches sample(truth, half);
+  const Router router(lists, metric, rule.spread_weight());
+  rule.set_reach(1);  // Any reach makes the first round note its outlooks.
+  const FirstRound first = router.Probe(sample.queries(), rule, pool);
+  rule.set_reach(ReachFor(sample, first, metric, recall));
+
+  // Queries that go on to the second round are left to it. The others must reach the recall in the first.
+  const Ragged<Rating> ratings = router.Rate(sample.queries(), sample.lists, pool);
+  Ragged<double> priorities = PrioritiesOf(ratings);
+  for (size_t query = 0; query < ratings.size(); ++query) {
+    const Outlook& outlook = first.outlooks[query];
+    for (size_t i = ratings.offsets[query]; i < ratings.offsets[query + 1]; ++i) {
+      const double excess = std::max(ratings.values[i].excess, outlook.next_excess);
+      if (outlook.ReachOf(excess, sample.floors[query], metric) <= rule.reach()) priorities.values[i] = 0;
+    }
+  }
+  const std::vector<double> limits = LimitsByList(lists, priorities, first.lists, rule.limits(0), recall);
+  rule.mutable_limits()->Assign(limits.begin(), limits.end());
+  return rule;
 }
 
 Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const ProbeRule& rule, Pool& pool) {
-  const Ragged<uint32_t> probes =
-      Router(lists, metric, rule.spread_weight()).Probe(truth.queries, rule, pool).lists;
+  const Matches sample(truth, kFewestMeasured);
+  const Router router(lists, metric, rule.spread_weight());
+  const FirstRound first = router.Probe(sample.queries(), rule, pool);
+  const Ragged<uint32_t> further = router.ProbeFurther(sample.queries(), first, sample.floors, rule, pool);
   std::vector<double> recalls;
-  const Ragged<uint32_t> wanted = ListsOfBest(truth);
-  std::vector<bool> probed(lists.spreads_size());
-  for (size_t query = 0; query < probes.size(); ++query) {
-    for (const uint32_t list : probes[query]) probed[list] = true;
-    const auto neighbours = wanted[query];
-    recalls.push_back(std::ranges::count_if(neighbours, [&](uint32_t list) { return probed[list]; }) /
-                      static_cast<double>(neighbours.size()));
-    for (const uint32_t list : probes[query]) probed[list] = false;
+  for (size_t query = 0; query < further.size(); ++query) {
+    const auto is_probed = [&](uint32_t list) {
+      return std::ranges::count(first.lists[query], list) + std::ranges::count(further[query], list) > 0;
+    };
+    const std::span<const uint32_t> wanted = sample.lists[query];
+    recalls.push_back(std::ranges::count_if(wanted, is_probed) / static_cast<double>(wanted.size()));
   }
   std::ranges::sort(recalls);
   const auto mean_of_worst = [&](size_t count) {
     return std::accumulate(recalls.begin(), recalls.begin() + count, 0.0) / count;
   };
-  return {.mean_recall = mean_of_worst(recalls.size()),
-          .worst_tenth_recall = mean_of_worst(DivideUp(recalls.size(), 10)),
-          .mean_probes = static_cast<double>(probes.values.size()) / recalls.size(),
-          .share = ShareOf(lists, probes)};
+  return {
+      .mean_recall = mean_of_worst(recalls.size()),
+      .worst_tenth_recall = mean_of_worst(DivideUp(recalls.size(), 10)),
+      .queries = recalls.size(),
+      .mean_probes = static_cast<double>(first.lists.values.size() + further.values.size()) / recalls.size(),
+      .share = ShareOf(lists, first.lists) + ShareOf(lists, further)};
 }
 
 }  // namespace nearjoin::ivf

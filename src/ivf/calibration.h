@@ -10,8 +10,7 @@
 
 namespace nearjoin::ivf {
 
-// Queries that were answered exactly, with SampledNeighbours(k) neighbours each, and without the threshold.
-// Each has at least one. Those past the k-th tell what a query finds in place of the ones that it misses.
+// Queries that were answered exactly, and without the threshold. Each has from 1 to k neighbours.
 struct Truth {
   Matrix queries;
   Ragged<uint32_t> lists;  // Of each neighbour, best first.
@@ -23,15 +22,16 @@ struct Truth {
 struct Quality {
   double mean_recall = 1;
   double worst_tenth_recall = 1;
+  size_t queries = 0;  // Those that the recall was measured on.
   double mean_probes = 0;
   double share = 0;  // Of the base that a query meets.
 };
 
-// `rule` with limits, and the spread weight, that reach `recall` most cheaply on queries like these.
-// Queries in tight clusters, and those in hot ones, reach it on their own.
+// `rule` with the spread weight, limits and reach that give queries like these `recall` most cheaply.
 ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
                     Pool& pool);
 
+// Where the threshold leaves too few of the queries a match, their nearest misses count too.
 Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const ProbeRule& rule, Pool& pool);
 
 }  // namespace nearjoin::ivf

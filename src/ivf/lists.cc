@@ -13,8 +13,7 @@ constexpr size_t kFewestRowsPerList = 4;
 constexpr double kFarther = 1.08;
 constexpr double kLessBalanced = 1.5;
 
-template <typename T>
-double SquaredDistance(const T* a, const T* b, size_t dims) {
+double SquaredDistance(const auto* a, const auto* b, size_t dims) {
   double square = 0;
   for (size_t dim = 0; dim < dims; ++dim) {
     const double difference = static_cast<double>(a[dim]) - b[dim];
@@ -32,8 +31,9 @@ std::vector<double> SquaredDistances(const CentroidTree& tree, const Matrix& sam
     std::vector<double> rows((end - begin) * sample.dims);
     kmeans::Widen({sample, std::span(all).subspan(begin, end - begin), tree.stored().normalize()}, rows);
     for (size_t row = begin; row < end; ++row) {
-      const auto* centroid = static_cast<const double*>(tree.centroids().Slice(list_of_row[row], 1).data);
-      squares[row] = SquaredDistance(&rows[(row - begin) * sample.dims], centroid, sample.dims);
+      squares[row] = tree.centroids().Slice(list_of_row[row], 1).Visit([&](const auto* centroid) {
+        return SquaredDistance(&rows[(row - begin) * sample.dims], centroid, sample.dims);
+      });
     }
   });
   return squares;
@@ -90,6 +90,7 @@ Lists TrainLists(const Matrix& sample, uint32_t count, uint32_t choices, Metric 
   count = std::min<size_t>(count, DivideUp(seen, kFewestRowsPerList));
   auto tree = CentroidTree::Train(sample.Slice(0, seen), count, metric == Metric::kCosine, seed, pool);
   tree.Refine(sample.Slice(0, seen), choices, pool);
+  if (!sample.is_double) tree.Narrow(pool);
   Lists lists;
   *lists.mutable_tree() = tree.stored();
   *lists.mutable_trained_fit() = Describe(tree, sample, seen, lists, pool);

@@ -1,104 +1,61 @@
 #include "ivf/router.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
+#include <numeric>
 
-#include "ivf/costs.h"
+#include "ivf/ranking.h"
+#include "kernel/score.h"
+#include "kmeans/tree.h"
 
 namespace nearjoin::ivf {
 namespace {
 
 constexpr size_t kGrain = 256;
+constexpr size_t kBatch = 8;  // Queries that are multiplied together.
 constexpr double kDirectionLength = kmeans::kLatticeRadius / 2;
 // What the lattice leaves free of 32 bits.
 constexpr double kLargestExtraBias = 6e8;
-constexpr int32_t kHighestCost = std::numeric_limits<int32_t>::max() - 1;
+constexpr size_t kListsForSpacing = 4;
+
+template <typename T>
+double Product(const T* query, const auto* other, uint32_t dims) {
+  return Merits<Metric::kDot>(query, 0, std::array{other}, dims)[0];
+}
 
 }  // namespace
 
 // All lists, as one query sees them.
-class Router::Ranking {
- public:
-  // `unit` gives the excess that counts as 1, from the least cost.
-  Ranking(std::span<const int32_t> costs, const auto& unit)
-      : costs_(costs), least_(LeastCost(costs)), unit_(unit(least_)) {}
+struct Router::View {
+  uint32_t query;
+  Ranking& ranking;
+  double unit;       // The excess that counts as 1 in a priority, on the lattice.
+  double cost_step;  // What 1 on the lattice costs in the vectors' own units.
 
-  uint32_t Nearest(std::vector<uint32_t>& scratch) const {
-    ListsCostingUpTo(costs_, least_, scratch);
-    return scratch.front();
+  double PriorityOf(uint32_t list, size_t cheaper_lists) const {
+    return ranking.ExcessOf(list) / unit * std::sqrt(cheaper_lists);
   }
-
-  double PriorityOf(uint32_t list) const { return Priority(list, CountCostsUpTo(costs_, costs_[list] - 1)); }
-
-  void UpToPriority(double limit, std::vector<uint32_t>& lists) const {
-    // Lists from this rank on pass only if they cost no more, and those before it cost less.
-    const auto most_at = [&](size_t rank) {
-      return static_cast<int32_t>(
-          std::min<double>(least_ + limit * unit_ / std::sqrt(rank) + 2, kHighestCost));
-    };
-    size_t reached = 1;
-    while (CountCostsUpTo(costs_, most_at(2 * reached)) > 2 * reached) reached *= 2;
-    ListsCostingUpTo(costs_, most_at(reached), lists);
-    size_t kept = 1;
-    while (kept < lists.size() &&
-           (costs_[lists[kept]] == costs_[lists[kept - 1]] || Priority(lists[kept], kept) <= limit)) {
-      ++kept;
-    }
-    lists.resize(kept);
-  }
-
-  // Fewer only if there are no more.
-  void Cheapest(size_t count, std::vector<uint32_t>& lists) const {
-    int64_t low = least_;
-    int64_t high = kHighestCost;
-    while (low < high) {
-      const auto middle = static_cast<int32_t>(low + (high - low) / 2);
-      const size_t found = CountCostsUpTo(costs_, middle);
-      if (found < count) {
-        low = middle + 1;
-      } else {
-        high = middle;
-        if (found <= 2 * count) break;
-      }
-    }
-    ListsCostingUpTo(costs_, static_cast<int32_t>(high), lists);
-    lists.resize(std::min(count, lists.size()));
-  }
-
-  // Extends the cheapest `lists` until their sizes add up to `rows`, or to all lists.
-  void Widen(std::span<const uint32_t> sizes, uint64_t rows, std::vector<uint32_t>& lists) const {
-    const size_t fewest = lists.size();
-    uint64_t held = 0;
-    for (size_t kept = 0; kept < sizes.size(); held += sizes[lists[kept++]]) {
-      if (kept >= fewest && held >= rows) return lists.resize(kept);
-      if (kept == lists.size()) Cheapest(4 * kept, lists);
-    }
-  }
-
- private:
-  double Priority(uint32_t list, size_t cheaper_lists) const {
-    return (static_cast<double>(costs_[list]) - least_) / unit_ * std::sqrt(cheaper_lists);
-  }
-
-  std::span<const int32_t> costs_;
-  int32_t least_;
-  double unit_;
+  double ExcessOf(uint32_t list) const { return ranking.ExcessOf(list) * cost_step; }
 };
 
-Router::Router(const Lists& lists, Metric metric, double spread_weight) : lists_(lists), metric_(metric) {
-  const StoredTree& tree = lists.tree();
-  codebook_ = kmeans::Codebook(
-      {{tree.centres().data(), tree.leaves(), tree.dims(), true}, kmeans::AllRows(tree.leaves())});
+Router::Router(const Lists& lists, Metric metric, double spread_weight)
+    : lists_(lists),
+      metric_(metric),
+      spread_weight_(spread_weight),
+      centroids_(CentroidsOf(lists.tree())),
+      codebook_({centroids_, kmeans::AllRows(centroids_.rows)}),
+      query_frame_(codebook_.frame) {
   const double scale = codebook_.frame.scale;
   const double tightest = std::ranges::min(lists.spreads());
   const std::span<int32_t> biases = codebook_.panel.biases();
   for (size_t list = 0; list < biases.size(); ++list) {
     const double spread = lists.spreads(list);
     if (metric == Metric::kDot) {
-      const double reach =
+      const double bonus =
           spread_weight * (std::sqrt(spread) - std::sqrt(tightest)) * scale * kDirectionLength;
-      biases[list] = -static_cast<int32_t>(std::min(reach, kLargestExtraBias));
+      biases[list] = -static_cast<int32_t>(std::min(bonus, kLargestExtraBias));
     } else {
       const double extra = spread_weight * (spread - tightest) * scale * scale / 2;
       biases[list] += static_cast<int32_t>(std::min(extra, kLargestExtraBias));
@@ -106,65 +63,126 @@ Router::Router(const Lists& lists, Metric metric, double spread_weight) : lists_
   }
   common_cost_ = std::min(spread_weight * tightest * scale * scale / 2, kLargestExtraBias);
   // Moving the origin adds the same to all of a query's products.
-  if (metric == Metric::kDot) codebook_.frame = {std::vector<double>(tree.dims()), kDirectionLength};
+  if (metric == Metric::kDot) query_frame_ = {std::vector<double>(centroids_.dims), kDirectionLength};
 }
 
-void Router::ForEachRanking(const Matrix& queries, const std::function<void(const Ranking&)>& visit) const {
-  constexpr size_t kBatch = 8;
-  kmeans::Points points(queries.rows, queries.dims);
-  kmeans::Place({queries, kmeans::AllRows(queries.rows), metric_ != Metric::kL2}, codebook_.frame, points);
+Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32_t> rows, Pool& pool,
+                                   const Chooser& choose) const {
   const size_t width = codebook_.panel.padded_size();
-  hwy::AlignedVector<int32_t> costs(kBatch * width);
-  for (size_t query = 0; query < queries.rows; ++query) {
-    if (query % kBatch == 0) {
-      codebook_.panel.Costs(points, query, std::min(kBatch, queries.rows - query), costs.data());
+  const double scale = codebook_.frame.scale;
+  Ragged<uint32_t> chosen{std::vector<uint32_t>(queries.rows + 1)};
+  std::vector<std::vector<uint32_t>> pieces(DivideUp(rows.size(), kGrain));
+  pool.ParallelRanges(rows.size(), kGrain, [&](size_t begin, size_t end) {
+    kmeans::Points points(end - begin, queries.dims);
+    kmeans::Place({queries, rows.subspan(begin, end - begin), metric_ != Metric::kL2}, query_frame_, points);
+    hwy::AlignedVector<int32_t> costs(kBatch * width);
+    Ranking ranking(centroids_.rows);
+    std::vector<uint32_t> lists;
+    for (size_t i = 0; i < points.size(); ++i) {
+      if (i % kBatch == 0)
+        codebook_.panel.Costs(points, i, std::min(kBatch, points.size() - i), costs.data());
+      ranking.Reset({&costs[i % kBatch * width], width});
+      View view{rows[begin + i], ranking, 1, 1 / scale / kDirectionLength};
+      if (metric_ != Metric::kDot) {
+        const int halvings = std::min(points.halvings[i], 31);
+        view.unit = std::max(1.0, ranking.least_cost() + std::ldexp(points.SquaredLength(i), halvings - 1) +
+                                      std::ldexp(common_cost_, -halvings));
+        view.cost_step = std::ldexp(1 / scale, points.halvings[i] + 1) / scale;
+      }
+      const size_t before = lists.size();
+      choose(view, lists);
+      chosen.offsets[view.query + 1] = lists.size() - before;
     }
-    visit(Ranking({&costs[query % kBatch * width], width}, [&](int32_t least) {
-      if (metric_ == Metric::kDot) return 1.0;
-      const int halvings = std::min(points.halvings[query], 31);
-      return std::max(1.0, least + std::ldexp(points.SquaredLength(query), halvings - 1) +
-                               std::ldexp(common_cost_, -halvings));
-    }));
+    pieces[begin / kGrain] = std::move(lists);
+  });
+  std::partial_sum(chosen.offsets.begin(), chosen.offsets.end(), chosen.offsets.begin());
+  chosen.values.reserve(chosen.offsets.back());
+  for (const auto& piece : pieces) chosen.values.insert(chosen.values.end(), piece.begin(), piece.end());
+  return chosen;
+}
+
+size_t Router::CountFirstProbes(const View& view, const ProbeRule& rule) const {
+  Ranking& ranking = view.ranking;
+  size_t count = std::clamp<size_t>(rule.nprobe(), 1, ranking.size());
+  if (rule.nprobe() == 0) {
+    const double limit = rule.limits(ranking[0]);
+    while (count < ranking.size() &&
+           (view.PriorityOf(ranking[count], count) <= limit ||
+            ranking.ExcessOf(ranking[count]) == ranking.ExcessOf(ranking[count - 1]))) {
+      ++count;
+    }
   }
+  size_t needed = 0;
+  for (uint64_t rows = 0; rows < rule.sampled_rows() && needed < ranking.size(); ++needed) {
+    rows += lists_.sampled_rows(ranking[needed]);
+  }
+  return std::max(count, needed);
+}
+
+Outlook Router::OutlookOf(const Matrix& query, const View& view, size_t probed) const {
+  Ranking& ranking = view.ranking;
+  const uint32_t dims = query.dims;
+  Outlook outlook{std::numeric_limits<double>::infinity()};
+  // Every row is as near to a query with no direction as any other.
+  if (probed == ranking.size() || (metric_ != Metric::kL2 && query.IsZero())) return outlook;
+  outlook.next_excess = view.ExcessOf(ranking[probed]);
+  centroids_.Visit([&]<typename T>(const T* centroids) {
+    if (metric_ == Metric::kDot) {
+      const T* next = centroids + size_t{ranking[probed]} * dims;
+      outlook.centre = query.Visit([&](const auto* values) { return Product(values, next, dims); });
+      outlook.length = query.Visit([&](const auto* values) { return Norm(values, dims); });
+      outlook.spacing = std::sqrt(lists_.spreads(ranking[probed]));
+      return;
+    }
+    outlook.centre =
+        std::sqrt(std::max(0.0, view.unit * view.cost_step - spread_weight_ * lists_.spreads(ranking[0])));
+    const T* nearest = centroids + size_t{ranking[0]} * dims;
+    std::array<const T*, kListsForSpacing> next;
+    for (size_t i = 0; i < next.size(); ++i) {
+      next[i] = centroids + size_t{ranking[std::min(i + 1, ranking.size() - 1)]} * dims;
+    }
+    for (const double merit : Merits<Metric::kL2>(nearest, 0, next, dims))
+      outlook.spacing -= merit / next.size();
+  });
+  return outlook;
 }
 
 FirstRound Router::Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool) const {
-  std::vector<Ragged<uint32_t>> pieces(DivideUp(queries.rows, kGrain));
-  pool.ParallelRanges(queries.rows, kGrain, [&](size_t begin, size_t end) {
-    std::vector<uint32_t> lists;
-    ForEachRanking(queries.Slice(begin, end - begin), [&](const Ranking& ranking) {
-      if (rule.nprobe() > 0) {
-        ranking.Cheapest(rule.nprobe(), lists);
-      } else {
-        ranking.UpToPriority(rule.limits(ranking.Nearest(lists)), lists);
-      }
-      ranking.Widen(lists_.sampled_rows(), rule.sampled_rows(), lists);
-      pieces[begin / kGrain].Append(lists);
-    });
+  FirstRound first{.outlooks = std::vector<Outlook>(MayProbeFurther(rule) ? queries.rows : 0)};
+  first.lists = ChooseFor(queries, kmeans::AllRows(queries.rows), pool, [&](const View& view, auto& lists) {
+    const size_t count = CountFirstProbes(view, rule);
+    for (size_t rank = 0; rank < count; ++rank) lists.push_back(view.ranking[rank]);
+    if (MayProbeFurther(rule))
+      first.outlooks[view.query] = OutlookOf(queries.Slice(view.query, 1), view, count);
   });
-  Ragged<uint32_t> probes;
-  for (const Ragged<uint32_t>& piece : pieces) {
-    for (size_t query = 0; query < piece.size(); ++query) probes.Append(piece[query]);
+  return first;
+}
+
+Ragged<uint32_t> Router::ProbeFurther(const Matrix& queries, const FirstRound& first,
+                                      std::span<const double> floors, const ProbeRule& rule,
+                                      Pool& pool) const {
+  const auto is_in_reach = [&](uint32_t query, double excess) {
+    return first.outlooks[query].ReachOf(excess, floors[query], metric_) <= rule.reach();
+  };
+  std::vector<uint32_t> doubtful;
+  for (uint32_t query = 0; query < first.outlooks.size(); ++query) {
+    if (is_in_reach(query, first.outlooks[query].next_excess)) doubtful.push_back(query);
   }
-  return {std::move(probes)};
+  return ChooseFor(queries, doubtful, pool, [&](const View& view, auto& lists) {
+    for (size_t rank = first.lists[view.query].size(); rank < view.ranking.size(); ++rank) {
+      if (!is_in_reach(view.query, view.ExcessOf(view.ranking[rank]))) break;
+      lists.push_back(view.ranking[rank]);
+    }
+  });
 }
 
-Ragged<uint32_t> Router::ProbeFurther(const Matrix& queries, const FirstRound&, std::span<const double>,
-                                      const ProbeRule&, Pool&) const {
-  return {std::vector<uint32_t>(queries.rows + 1)};
-}
-
-bool MayProbeFurther(const ProbeRule& rule) { return rule.nprobe() == 0; }
-
-std::vector<Rating> Router::Rate(const Matrix& queries, const Ragged<uint32_t>& lists, Pool& pool) const {
-  std::vector<Rating> ratings(queries.rows);
-  pool.ParallelRanges(queries.rows, kGrain, [&](size_t query, size_t end) {
-    std::vector<uint32_t> scratch;
-    ForEachRanking(queries.Slice(query, end - query), [&](const Ranking& ranking) {
-      ratings[query].nearest_list = ranking.Nearest(scratch);
-      for (const uint32_t list : lists[query]) ratings[query].priorities.push_back(ranking.PriorityOf(list));
-      ++query;
-    });
+Ragged<Rating> Router::Rate(const Matrix& queries, const Ragged<uint32_t>& lists, Pool& pool) const {
+  Ragged<Rating> ratings{lists.offsets, std::vector<Rating>(lists.values.size())};
+  ChooseFor(queries, kmeans::AllRows(queries.rows), pool, [&](const View& view, auto& /*lists*/) {
+    Rating* rating = ratings.values.data() + ratings.offsets[view.query];
+    for (const uint32_t list : lists[view.query]) {
+      *rating++ = {view.PriorityOf(list, view.ranking.CountCheaperThan(list)), view.ExcessOf(list)};
+    }
   });
   return ratings;
 }

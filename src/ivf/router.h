@@ -1,9 +1,12 @@
-// Chooses the lists that each query probes, with the same result on every CPU.
+// Chooses the lists that each query probes, in two rounds, with the same result on every CPU. A query's
+// lists never depend on the other queries of a call.
 //
 // A list's cost for a query is the squared distance to its centroid, plus a weight times its spread. Under
 // dot it is minus the product with the query's direction, minus the weight times the spread's root. Its
-// priority is how much more it costs than the nearest list, times the root of how many lists cost less.
-// Except under dot, that excess is taken as a share of the nearest list's cost.
+// excess is how much more it costs than the nearest list. Both rounds take lists in the order of their costs.
+//
+// The first round goes by priority: the excess times the root of how many lists cost less. Except under dot,
+// the excess is taken as a share of the nearest list's cost. The second round goes by reach; see Outlook.
 #pragma once
 
 #include <cstdint>
@@ -14,22 +17,25 @@
 #include "base/pool.h"
 #include "base/ragged.h"
 #include "ivf/ivf.pb.h"
+#include "ivf/outlook.h"
 #include "kernel/metric.h"
 #include "kmeans/codebook.h"
 
 namespace nearjoin::ivf {
 
-// What Router::Probe chose.
+// What Router::Probe chose, by query.
 struct FirstRound {
-  Ragged<uint32_t> lists;  // By query, nearest first.
+  Ragged<uint32_t> lists;  // Nearest first.
+  std::vector<Outlook> outlooks;
 };
 
 // False if Router::ProbeFurther returns no list under this rule.
-bool MayProbeFurther(const ProbeRule& rule);
+inline bool MayProbeFurther(const ProbeRule& rule) { return rule.reach() > 0; }
 
+// How one query sees one list.
 struct Rating {
-  uint32_t nearest_list = 0;
-  std::vector<double> priorities;
+  double priority = 0;
+  double excess = 0;
 };
 
 class Router {
@@ -37,7 +43,6 @@ class Router {
   // `lists` outlives the router.
   Router(const Lists& lists, Metric metric, double spread_weight);
 
-  // Both rounds treat each query by itself: its lists never depend on the other queries of the call.
   FirstRound Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool) const;
 
   // The lists to search once all of the first round's have answered, none of them again. A query's floor is
@@ -45,16 +50,26 @@ class Router {
   Ragged<uint32_t> ProbeFurther(const Matrix& queries, const FirstRound& first,
                                 std::span<const double> floors, const ProbeRule& rule, Pool& pool) const;
 
-  // The priorities of the given lists.
-  std::vector<Rating> Rate(const Matrix& queries, const Ragged<uint32_t>& lists, Pool& pool) const;
+  // A rating for each of the lists given for each query.
+  Ragged<Rating> Rate(const Matrix& queries, const Ragged<uint32_t>& lists, Pool& pool) const;
 
  private:
-  class Ranking;
-  void ForEachRanking(const Matrix& queries, const std::function<void(const Ranking&)>& visit) const;
+  struct View;
+  // Appends to `lists` those that the query in view is to probe.
+  using Chooser = std::function<void(const View& view, std::vector<uint32_t>& lists)>;
+
+  // Shows `choose` the queries in `rows`, which rise. The others get no list.
+  Ragged<uint32_t> ChooseFor(const Matrix& queries, std::span<const uint32_t> rows, Pool& pool,
+                             const Chooser& choose) const;
+  size_t CountFirstProbes(const View& view, const ProbeRule& rule) const;
+  Outlook OutlookOf(const Matrix& query, const View& view, size_t probed) const;
 
   const Lists& lists_;
   Metric metric_;
+  double spread_weight_;
+  Matrix centroids_;
   kmeans::Codebook codebook_;
+  kmeans::Frame query_frame_;
   double common_cost_ = 0;  // What the panel's biases leave out.
 };
 

@@ -20,9 +20,10 @@ uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows) {
   constexpr double kFewestRows = 256;
   const auto rows = static_cast<double>(base_rows);
   const double cheapest = std::sqrt(kUsualProbes * rows * queries / (kTrainList + kRouteToList * queries));
-  // A large base has many stripes, and each one's share of a list should still fill a matrix.
-  const double fillable = 4096 * std::sqrt(std::sqrt(rows / 4e6));
-  return static_cast<uint32_t>(std::max(1.0, std::min({cheapest, fillable, rows / kFewestRows})));
+  // The fleet waits for the training, and every worker gets every centroid.
+  constexpr double kMostLists = 65'536;
+  const double trainable = std::min(2 * std::sqrt(rows), kMostLists);
+  return static_cast<uint32_t>(std::max(1.0, std::min({cheapest, trainable, rows / kFewestRows})));
 }
 
 uint64_t TrainingRows(uint32_t lists, Effort effort, uint64_t base_rows, uint64_t row_bytes) {
@@ -37,7 +38,5 @@ uint64_t SampledQueries(uint64_t queries, uint32_t k) {
   constexpr uint64_t kMostNeighbours = 1 << 20;
   return std::min(queries, std::max(kFewest, std::min({queries / 512, kMost, kMostNeighbours / k})));
 }
-
-uint32_t SampledNeighbours(uint32_t k) { return k + std::clamp<uint32_t>(2 * k, 16, 256); }
 
 }  // namespace nearjoin::ivf

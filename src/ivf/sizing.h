@@ -25,7 +25,4 @@ uint64_t TrainingRows(uint32_t lists, Effort effort, uint64_t base_rows, uint64_
 // How many queries to answer exactly, both to calibrate on and to hold out.
 uint64_t SampledQueries(uint64_t queries, uint32_t k);
 
-// How many neighbours to find for each of them.
-uint32_t SampledNeighbours(uint32_t k);
-
 }  // namespace nearjoin::ivf

@@ -36,11 +36,6 @@ std::span<const T> OfQuery(const arrow::RecordBatch& answers, AnswerColumn colum
           static_cast<size_t>(lists.value_length(query))};
 }
 
-bool IsZero(const Matrix& row) {
-  return row.Visit(
-      [&](const auto* values) { return std::all_of(values, values + row.dims, std::logical_not()); });
-}
-
 // Some of the answers, as the calibration takes them.
 struct Answered {
   Answered(const JobSpec& spec, const Batch& answers, const std::vector<uint32_t>& chosen)
@@ -101,7 +96,7 @@ Probing Calibrate(const JobSpec& spec, const StoredLists& stored, const Batch& a
   for (const uint32_t query : OrderOf(KeysOf(*answers))) {
     // Every row is as near to a query with no direction as any other.
     if (OfQuery<uint32_t>(*answers, kNeighbourLists, query).empty() ||
-        (metric != Metric::kL2 && IsZero(Rows{answers}.vectors().Slice(query, 1)))) {
+        (metric != Metric::kL2 && Rows{answers}.vectors().Slice(query, 1).IsZero())) {
       continue;
     }
     const bool hold_out = spec.nprobe() > 0 || (seen.size() + held_out.size()) % kQueriesPerHeldOut == 0;
@@ -126,7 +121,7 @@ Probing Calibrate(const JobSpec& spec, const StoredLists& stored, const Batch& a
     if (spec.nprobe() == 0 && quality.share > kLargestShare) return {};
     recall.set_mean(quality.mean_recall);
     recall.set_worst_tenth(quality.worst_tenth_recall);
-    recall.set_sample_queries(held_out.size());
+    recall.set_sample_queries(quality.queries);
     recall.set_mean_probes(quality.mean_probes);
     probing.set_mean_probes(quality.mean_probes);
   }

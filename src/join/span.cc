@@ -26,7 +26,7 @@ size_t MostQueries(const Plan& plan, const Findings& findings) {
 
 Span::Span(const Plan& plan, const Step& step, const Findings& findings,
            std::shared_ptr<const Partition> partition, const Block& block, size_t first, Pool& pool)
-    : neighbours_(NeighboursSought(plan.spec(), step.kind())), threshold_(ThresholdIn(plan.spec(), step)) {
+    : neighbours_(NeighboursSought(plan.spec())), threshold_(ThresholdIn(plan.spec(), step)) {
   // Even spans, so that the last is not a sliver.
   const size_t left = block.queries.size() - first;
   const size_t count = left == 0 ? 0 : DivideUp(left, DivideUp(left, MostQueries(plan, findings)));

@@ -6,7 +6,6 @@
 
 #include "base/arrow_status.h"
 #include "exchange/keys.h"
-#include "ivf/sizing.h"
 #include "partition/match_keys.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
@@ -50,9 +49,8 @@ void DropTiesThatLose(Hits& hits, const Floors& floors, const Ids& ids) {
 
 }  // namespace
 
-uint32_t NeighboursSought(const JobSpec& spec, Step::Kind kind) {
-  const uint32_t neighbours = spec.k() + (spec.has_min_score() || spec.has_max_distance() ? 1 : 0);
-  return kind == Step::ANSWER_SAMPLE ? ivf::SampledNeighbours(neighbours) : neighbours;
+uint32_t NeighboursSought(const JobSpec& spec) {
+  return spec.k() + (spec.has_min_score() || spec.has_max_distance() ? 1 : 0);
 }
 
 Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<Batch> slots, double expected_share, Pool& pool)
@@ -137,7 +135,7 @@ Scored Stripe::Score(const JobSpec& spec, Step::Kind kind, const TileInput& tile
   Require(std::cmp_equal(tile.floors.merits_size(), queries.size()), "a floor for each query");
 
   Search search{.queries = queries.vectors(),
-                .k = NeighboursSought(spec, kind),
+                .k = NeighboursSought(spec),
                 .floors = {tile.floors.merits().data(), queries.size()}};
   const Ragged<uint32_t> by_key =
       columns_.match_keys.count > 0 ? ProbesByKey(spec, queries) : Ragged<uint32_t>();

@@ -28,7 +28,7 @@ struct Scored {
 };
 
 // How many neighbours a join looks for. Under a threshold, one more than k shows that a query was cut off.
-uint32_t NeighboursSought(const JobSpec& spec, Step::Kind kind = Step::SCORE);
+uint32_t NeighboursSought(const JobSpec& spec);
 
 class Stripe {
  public:

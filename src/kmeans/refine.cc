@@ -10,7 +10,10 @@ namespace {
 
 constexpr int kPasses = 3;
 
-// Adds the leaves nearest to a node's centre to its children, until it has `choices`.
+// A node's choices are cut down to those that get all but this share of its rows.
+constexpr double kNeglectedShare = 0.004;
+
+// Adds the leaves nearest to a node's centre to its children, nearest first, until it has `choices`.
 void Widen(const kmeans::Codebook& leaves, const Matrix& centre, uint32_t choices, StoredTree::Node& node) {
   kmeans::Points point(1, centre.dims);
   kmeans::Place({centre, kmeans::AllRows(1)}, leaves.frame, point);
@@ -19,9 +22,24 @@ void Widen(const kmeans::Codebook& leaves, const Matrix& centre, uint32_t choice
   for (const uint32_t own : node.children()) costs[own] = INT32_MIN;
   std::vector<uint32_t> nearest = kmeans::AllRows(leaves.panel.size());
   const auto end = nearest.begin() + std::clamp<size_t>(choices, node.children_size(), nearest.size());
-  std::ranges::nth_element(nearest, end, {}, [&](uint32_t leaf) { return std::pair(costs[leaf], leaf); });
-  std::sort(nearest.begin(), end);
+  std::ranges::partial_sort(nearest, end, {}, [&](uint32_t leaf) { return std::pair(costs[leaf], leaf); });
   node.mutable_children()->Assign(nearest.begin(), end);
+}
+
+// Drops a node's last children while few of its rows chose them, which spares most comparisons where the
+// data has clear clusters.
+void Trim(std::span<const uint32_t> rows, std::span<const uint32_t> leaf_of_row, size_t fewest,
+          StoredTree::Node& node) {
+  if (rows.empty()) return;
+  std::vector<size_t> choices;
+  choices.reserve(rows.size());
+  for (const uint32_t row : rows) {
+    choices.push_back(std::ranges::find(node.children(), leaf_of_row[row]) - node.children().begin());
+  }
+  const auto last_kept = choices.end() - 1 - static_cast<size_t>(kNeglectedShare * choices.size());
+  std::ranges::nth_element(choices, last_kept);
+  const int kept = RoundUp(std::max<size_t>(*last_kept + 1, fewest), kmeans::Panel::kGroup);
+  node.mutable_children()->Truncate(std::min(kept, node.children_size()));
 }
 
 void SetToMean(const kmeans::Selection& rows, std::span<double> centre) {
@@ -43,16 +61,25 @@ void SetToMean(const kmeans::Selection& rows, std::span<double> centre) {
 void CentroidTree::Refine(const Matrix& sample, uint32_t choices, Pool& pool) {
   const size_t dims = stored_.dims();
   const kmeans::Codebook all_leaves({centroids(), kmeans::AllRows(leaves())});
+  std::vector<uint32_t> fewest_choices(codebooks_.size());
   pool.ParallelFor(codebooks_.size(), [&](size_t number) {
     StoredTree::Node& node = *stored_.mutable_nodes(number);
-    if (HasOnlyLeaves(node)) Widen(all_leaves, Centres().Slice(leaves() + number, 1), choices, node);
+    fewest_choices[number] = std::max<uint32_t>(node.children_size(), choices / 3);
+    if (HasOnlyLeaves(node)) Widen(all_leaves, CentresOf(stored_).Slice(leaves() + number, 1), choices, node);
   });
   PackNodes(pool);
 
   std::vector<uint32_t> leaf_of_row(sample.rows);
+  std::vector<uint32_t> node_of_row(sample.rows);
   double* const centres = stored_.mutable_centres()->mutable_data();
   for (int pass = 0; pass < kPasses; ++pass) {
-    Assign(sample, leaf_of_row, pool);
+    Assign(sample, leaf_of_row, node_of_row, pool);
+    if (pass == 0 && !codebooks_.empty()) {
+      const Ragged<uint32_t> arrivals = GroupBy(node_of_row, codebooks_.size());
+      pool.ParallelFor(arrivals.size(), [&](size_t number) {
+        Trim(arrivals[number], leaf_of_row, fewest_choices[number], *stored_.mutable_nodes(number));
+      });
+    }
     const Ragged<uint32_t> members = GroupBy(leaf_of_row, leaves());
     pool.ParallelRanges(leaves(), 16, [&](size_t begin, size_t end) {
       for (size_t leaf = begin; leaf < end; ++leaf) {

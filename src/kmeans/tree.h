@@ -13,6 +13,16 @@
 
 namespace nearjoin {
 
+// The leaves' centres, then the nodes'.
+inline Matrix CentresOf(const StoredTree& tree) {
+  const size_t rows = tree.leaves() + tree.nodes_size();
+  if (tree.float_centres().empty()) return {tree.centres().data(), rows, tree.dims(), true};
+  return {tree.float_centres().data(), rows, tree.dims(), false};
+}
+
+// One for each leaf.
+inline Matrix CentroidsOf(const StoredTree& tree) { return CentresOf(tree).Slice(0, tree.leaves()); }
+
 class CentroidTree {
  public:
   // From 1 to `leaves` leaves, each with a like share of the sample's distinct rows; 16 to 32 rows a leaf
@@ -20,27 +30,31 @@ class CentroidTree {
   // With `normalize`, rows count by direction alone, here and in Assign.
   static CentroidTree Train(const Matrix& sample, uint32_t leaves, bool normalize, uint64_t seed, Pool& pool);
 
-  // Brings Assign closer to finding the nearest leaf: its last step then compares about `choices` leaves.
+  // Brings Assign closer to finding the nearest leaf: its last step then compares up to `choices` leaves.
   // Also moves each leaf to the middle of the sample's rows that it now gets.
   void Refine(const Matrix& sample, uint32_t choices, Pool& pool);
+
+  // Rounds the centres to float32, which halves their size. The tree cannot be refined afterwards.
+  void Narrow(Pool& pool);
 
   CentroidTree(StoredTree stored, Pool& pool);
   const StoredTree& stored() const { return stored_; }
 
   uint32_t leaves() const { return stored_.leaves(); }
-  // One for each leaf, in float64.
-  Matrix centroids() const { return Centres().Slice(0, leaves()); }
+  // One for each leaf, in float64 unless the tree was narrowed.
+  Matrix centroids() const { return CentroidsOf(stored_); }
 
   // Writes the leaf of each row, found by descending the tree. Equal rows get the same leaf.
   void Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row, Pool& pool) const;
 
  private:
-  Matrix Centres() const {
-    return {stored_.centres().data(), leaves() + codebooks_.size(), stored_.dims(), true};
-  }
   bool HasOnlyLeaves(const StoredTree::Node& node) const;
   void PackNodes(Pool& pool);
-  void Descend(uint32_t centre, const kmeans::Selection& rows, std::span<uint32_t> leaf_of_row) const;
+  // Also writes the last node on each row's way, unless `node_of_row` is empty.
+  void Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row, std::span<uint32_t> node_of_row,
+              Pool& pool) const;
+  void Descend(uint32_t centre, const kmeans::Selection& rows, std::span<uint32_t> leaf_of_row,
+               std::span<uint32_t> node_of_row) const;
 
   StoredTree stored_;
   std::vector<kmeans::Codebook> codebooks_;  // By node.

@@ -12,6 +12,7 @@ namespace nearjoin {
 
 uint32_t FormatVersionOf(const google::protobuf::Message& record) {
   const auto* kind = record.GetDescriptor();
+  if (kind == IndexManifest::descriptor()) return kIndexVersion;
   return kind == Plan::descriptor() || kind == Progress::descriptor() ? kBuildGeneration : kRecordVersion;
 }
 

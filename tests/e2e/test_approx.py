@@ -55,6 +55,33 @@ def test_meets_the_recall_on_awkward_data(nearjoin, tmp_path, shape):
     assert recalls(tmp_path / "out", queries, base, K, "l2").mean() >= 0.945
 
 
+def test_a_rare_group_of_queries_gets_its_neighbours_in_every_layout(nearjoin, tmp_path):
+    random = np.random.default_rng(0)
+    centres = random.standard_normal((100, 32))
+    queries, base = (
+        np.resize(centres, (n, 32)) + random.normal(0, 0.3, (n, 32)) for n in (QUERIES, BASE_ROWS)
+    )
+    queries[:80], base[:900] = random.normal(0, 2, (80, 32)), random.normal(0, 2, (900, 32))
+    join = [*approx_join(tmp_path, queries, base), "--metric", "l2"]
+    assert nearjoin.json(*join)["pairs"] < QUERIES * BASE_ROWS / 2
+    assert recalls(tmp_path / "out", queries, base, K, "l2")[:80].mean() >= 0.9
+    expected = read_rows(tmp_path / "out")
+    nearjoin.run(*join, "--block-rows", 300, "--stripes", 7)
+    assert read_rows(tmp_path / "out") == expected
+
+
+def test_rare_matches_are_found_without_meeting_more_rows(nearjoin, tmp_path):
+    queries, base, _ = skewed()
+    queries[:8] = base[:8] + 1e-4
+    join = [*approx_join(tmp_path, queries, base), "--metric", "l2"]
+    plain = nearjoin.json(*join)
+    report = nearjoin.json(*join, "--max-distance", 0.01)
+    assert report["method"] == "approx"
+    assert report["pairs"] < 1.1 * plain["pairs"]
+    found = DeltaTable(tmp_path / "out").to_pyarrow_table().sort_by("query_id")
+    assert found["query_id"].to_pylist() == found["base_id"].to_pylist() == list(range(8))
+
+
 def test_rows_do_not_depend_on_how_the_job_runs(nearjoin, cluster, tmp_path):
     queries, base, _ = skewed()
     queries[5] = base[::97] = 0
@@ -103,7 +130,10 @@ def test_gives_k_rows_where_excluding_self_removes_whole_lists(nearjoin, tmp_pat
         (["--lists", 20, "--nprobe", 20], {}),
         (["--lists", 20, "--recall", 1], {}),
         (["--nprobe", 1, "--match-on", "group"], {"match_on": ["group"]}),
-        (["--lists", 20, "--min-score", 1, "--keep-unmatched"], {"threshold": 1, "keep_unmatched": True}),
+        (
+            ["--lists", 20, "--nprobe", 20, "--min-score", 1, "--keep-unmatched"],
+            {"threshold": 1, "keep_unmatched": True},
+        ),
         (
             ["--lists", 20, "--nprobe", 99, "--query-columns", "group", "--base-columns", "group"],
             {"query_columns": ["group"], "base_columns": ["group"]},

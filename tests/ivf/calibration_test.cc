@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "ivf/data.h"
 
 namespace nearjoin::ivf {
@@ -15,8 +17,8 @@ TEST(Calibration, ReachesTheRecallOnOtherQueriesAndOnHotOnesAlone) {
   const Vectors hot = Clustered(800, 1, 4);
   for (const Metric metric : {Metric::kCosine, Metric::kDot, Metric::kL2}) {
     const Lists lists = TrainLists(base.matrix().Slice(0, 8000), 240, 64, metric, 0, pool);
-    const auto answer = [&](const Vectors& queries) { return Answer(queries, base, lists, metric, 10); };
-    const Truth seen = answer(sample), unseen = answer(others), unseen_hot = answer(hot);
+    const Joiner joiner(base, lists, metric);
+    const Truth seen = joiner.Answer(sample), unseen = joiner.Answer(others), unseen_hot = joiner.Answer(hot);
     for (const double recall : {0.8, 0.95, 0.99}) {
       SCOPED_TRACE(testing::Message() << "metric " << static_cast<int>(metric) << ", recall " << recall);
       const ProbeRule rule = Calibrate(lists, metric, seen, recall, {}, pool);
@@ -24,10 +26,88 @@ TEST(Calibration, ReachesTheRecallOnOtherQueriesAndOnHotOnesAlone) {
       EXPECT_GE(quality.mean_recall, recall - 0.005);
       EXPECT_LE(quality.mean_recall, recall + 0.08);
       EXPECT_LE(quality.worst_tenth_recall, quality.mean_recall);
+      // Evaluate knows only the final floors, which call for fewer lists than the first round's do.
+      EXPECT_NEAR(joiner.RecallOf(unseen, rule), quality.mean_recall + 0.01, 0.015);
       EXPECT_LE(quality.share, 0.2);
       EXPECT_GE(Evaluate(lists, metric, unseen_hot, rule, pool).mean_recall, recall - 0.005);
     }
   }
+}
+
+// The rule comes from queries that each find their neighbours in one list. The group's lie in many.
+void ExpectSecondRoundToServe(const Vectors& group, const Vectors& added_rows, Metric metric) {
+  Pool pool;
+  SCOPED_TRACE(testing::Message() << "metric " << static_cast<int>(metric));
+  Vectors base = Blobs(12000, 100, 0.1, 0, 1);
+  const Vectors sample = Blobs(400, 100, 0.1, 0, 2);
+  Lists lists = TrainLists(base.matrix(), 100, 1024, metric, 0, pool);
+  base.Append(added_rows);
+  Resample(lists, base.matrix(), pool);
+  const Joiner joiner(base, lists, metric);
+  const Truth seen = joiner.Answer(sample), of_group = joiner.Answer(group);
+  ProbeRule rule = Calibrate(lists, metric, seen, 0.95, {}, pool);
+  const double missed = 1 - joiner.RecallOf(of_group, rule);
+  EXPECT_LE(missed, 0.1);
+  EXPECT_LE(Evaluate(lists, metric, seen, rule, pool).share, 0.03);
+  rule.clear_reach();
+  EXPECT_GT(1 - joiner.RecallOf(of_group, rule), 3 * missed);
+}
+
+TEST(Calibration, ServesUnsampledQueriesNearClustersThatCameAfterTheLists) {
+  for (const Metric metric : {Metric::kCosine, Metric::kL2}) {
+    ExpectSecondRoundToServe(Blobs(200, 5, 0.4, 7, 3), Blobs(400, 5, 0.4, 7, 4), metric);
+  }
+}
+
+TEST(Calibration, ServesUnsampledQueriesInAThinPartOfTheBase) {
+  for (const Metric metric : {Metric::kCosine, Metric::kL2}) {
+    ExpectSecondRoundToServe(Blobs(200, 200, 0.7, 8, 3), Blobs(400, 400, 0.7, 9, 4), metric);
+  }
+}
+
+TEST(Calibration, ServesUnsampledQueriesThatPointBetweenClustersUnderDot) {
+  ExpectSecondRoundToServe(Blobs(200, 200, 0.7, 8, 3), {}, Metric::kDot);
+}
+
+TEST(Calibration, ReachesTheRecallOnMatchesHoweverRareTheyAre) {
+  Pool pool;
+  const Vectors base = Blobs(16000, 40, 0.4, 0, 1), sample = Blobs(512, 40, 0.4, 0, 2),
+                others = Blobs(3000, 40, 0.4, 0, 3);
+  const Lists lists = TrainLists(base.matrix(), 240, 64, Metric::kL2, 0, pool);
+  const Joiner joiner(base, lists, Metric::kL2);
+  Truth seen = joiner.Answer(sample), unseen = joiner.Answer(others);
+  const auto share = [&](const ProbeRule& rule) {
+    return Evaluate(lists, Metric::kL2, unseen, rule, pool).share;
+  };
+  const double plain_share = share(Calibrate(lists, Metric::kL2, seen, 0.95, {}, pool));
+  std::vector<double> bests(unseen.merits.size());
+  for (size_t query = 0; query < bests.size(); ++query) bests[query] = unseen.merits[query].front();
+  std::ranges::sort(bests, std::greater());
+  for (const size_t matched : {2500, 600, 100}) {
+    seen.threshold = unseen.threshold = bests[matched];
+    const ProbeRule rule = Calibrate(lists, Metric::kL2, seen, 0.95, {}, pool);
+    EXPECT_GE(joiner.RecallOf(unseen, rule), 0.945) << matched;
+    EXPECT_LE(share(rule), 1.25 * plain_share) << matched;
+  }
+  seen.threshold = unseen.threshold = 0;
+  EXPECT_LE(share(Calibrate(lists, Metric::kL2, seen, 0.95, {}, pool)), plain_share);
+}
+
+TEST(Lists, OfFloatsAreStoredAsFloatsAndPlaceRowsAsDoublesWould) {
+  Pool pool;
+  const Vectors rows = Clustered(4000, 10, 1);
+  const std::vector<float> floats(rows.values.begin(), rows.values.end());
+  const Matrix sample{floats.data(), rows.matrix().rows, Vectors::kDims};
+  const StoredTree narrow = TrainLists(sample, 150, 64, Metric::kL2, 0, pool).tree();
+  EXPECT_TRUE(narrow.centres().empty());
+  StoredTree wide = narrow;
+  wide.mutable_centres()->Assign(narrow.float_centres().begin(), narrow.float_centres().end());
+  wide.clear_float_centres();
+  std::vector<uint32_t> by_narrow(sample.rows), by_wide(sample.rows);
+  CentroidTree(narrow, pool).Assign(sample, by_narrow, pool);
+  CentroidTree(wide, pool).Assign(sample, by_wide, pool);
+  EXPECT_EQ(by_narrow, by_wide);
+  EXPECT_GT(std::set(by_narrow.begin(), by_narrow.end()).size(), 140);
 }
 
 TEST(Lists, TellASortedTableFromAShuffledOne) {

@@ -18,7 +18,20 @@ struct Vectors {
 
   Matrix matrix() const { return {values.data(), values.size() / kDims, kDims, true}; }
   const double* operator[](size_t row) const { return &values[row * kDims]; }
+  void Append(const Vectors& more) { values.insert(values.end(), more.values.begin(), more.values.end()); }
 };
+
+// Rows around `clusters` centres, which `world` fixes.
+inline Vectors Blobs(size_t rows, size_t clusters, double spread, uint64_t world, uint64_t seed) {
+  std::mt19937_64 places(world), random(seed);
+  std::normal_distribution<double> place, noise;
+  std::vector<double> centres(clusters * Vectors::kDims);
+  for (double& value : centres) value = place(places);
+  Vectors vectors{std::vector<double>(rows * Vectors::kDims)};
+  for (size_t i = 0; i < vectors.values.size(); ++i)
+    vectors.values[i] = centres[i % centres.size()] + spread * noise(random);
+  return vectors;
+}
 
 // Forty clusters, the same in every call. Every `hot_every`th row is in the first, which is tight.
 inline Vectors Clustered(size_t rows, size_t hot_every, uint64_t seed) {
@@ -38,35 +51,90 @@ inline Vectors Clustered(size_t rows, size_t hot_every, uint64_t seed) {
   return vectors;
 }
 
-// Lower is nearer.
-inline double Remoteness(Metric metric, const double* a, const double* b) {
-  double product = 0, square = 0, distance = 0;
+inline double Merit(Metric metric, const double* query, const double* row) {
+  double product = 0, query_square = 0, row_square = 0, distance = 0;
   for (size_t dim = 0; dim < Vectors::kDims; ++dim) {
-    product += a[dim] * b[dim];
-    square += b[dim] * b[dim];
-    distance += (a[dim] - b[dim]) * (a[dim] - b[dim]);
+    product += query[dim] * row[dim];
+    query_square += query[dim] * query[dim];
+    row_square += row[dim] * row[dim];
+    distance += (query[dim] - row[dim]) * (query[dim] - row[dim]);
   }
-  if (metric == Metric::kL2) return distance;
-  return metric == Metric::kDot ? -product : -product / std::sqrt(square);
+  if (metric == Metric::kL2) return -std::sqrt(distance);
+  return metric == Metric::kDot ? product : product / std::sqrt(query_square * row_square);
 }
 
-inline Truth Answer(const Vectors& queries, const Vectors& base, const Lists& lists, Metric metric,
-                    size_t k) {
-  Pool pool;
-  std::vector<uint32_t> list_of_row(base.matrix().rows);
-  CentroidTree(lists.tree(), pool).Assign(base.matrix(), list_of_row, pool);
-  Truth truth{.queries = queries.matrix(), .k = static_cast<uint32_t>(k)};
-  std::vector<std::pair<double, uint32_t>> rows(list_of_row.size());
-  for (size_t query = 0; query < truth.queries.rows; ++query) {
-    for (size_t row = 0; row < rows.size(); ++row) {
-      rows[row] = {Remoteness(metric, queries[query], base[row]), list_of_row[row]};
-    }
-    std::ranges::partial_sort(rows, rows.begin() + k);
-    std::vector<uint32_t> found(k);
-    for (size_t rank = 0; rank < k; ++rank) found[rank] = rows[rank].second;
-    truth.lists.Append(found);
+// A base in lists, searched by brute force.
+class Joiner {
+ public:
+  static constexpr uint32_t kNeighbours = 10;
+
+  Joiner(const Vectors& base, const Lists& lists, Metric metric)
+      : base_(base), lists_(lists), metric_(metric) {
+    Pool pool;
+    std::vector<uint32_t> list_of_row(base.matrix().rows);
+    CentroidTree(lists.tree(), pool).Assign(base.matrix(), list_of_row, pool);
+    rows_of_list_ = GroupBy(list_of_row, lists.tree().leaves());
   }
-  return truth;
-}
+
+  Truth Answer(const Vectors& queries) const {
+    Truth truth{.queries = queries.matrix(), .k = kNeighbours};
+    for (size_t query = 0; query < truth.queries.rows; ++query) {
+      std::vector<uint32_t> lists;
+      std::vector<double> merits;
+      for (const auto& [merit, list] : Best(queries[query], kmeans::AllRows(rows_of_list_.size()))) {
+        lists.push_back(list);
+        merits.push_back(merit);
+      }
+      truth.lists.Append(lists);
+      truth.merits.Append(merits);
+    }
+    return truth;
+  }
+
+  // Runs both rounds as a join does. Queries with no match do not count.
+  double RecallOf(const Truth& truth, const ProbeRule& rule) const {
+    Pool pool;
+    const Router router(lists_, metric_, rule.spread_weight());
+    const FirstRound first = router.Probe(truth.queries, rule, pool);
+    std::vector<double> floors(truth.queries.rows, truth.threshold);
+    for (size_t query = 0; query < floors.size(); ++query) {
+      const auto found =
+          Best(static_cast<const double*>(truth.queries.Slice(query, 1).data), first.lists[query]);
+      if (found.size() == kNeighbours) floors[query] = std::max(truth.threshold, found.back().first);
+    }
+    const Ragged<uint32_t> further = router.ProbeFurther(truth.queries, first, floors, rule, pool);
+    double sum = 0, matched = 0;
+    for (size_t query = 0; query < floors.size(); ++query) {
+      double matches = 0, found = 0;
+      for (size_t rank = 0; rank < kNeighbours && truth.merits[query][rank] >= truth.threshold; ++rank) {
+        const uint32_t list = truth.lists[query][rank];
+        ++matches;
+        found += std::ranges::count(first.lists[query], list) + std::ranges::count(further[query], list);
+      }
+      matched += matches > 0;
+      sum += matches > 0 ? found / matches : 0;
+    }
+    return sum / matched;
+  }
+
+ private:
+  // Merits, each with its row's list.
+  std::vector<std::pair<double, uint32_t>> Best(const double* query, std::span<const uint32_t> lists) const {
+    std::vector<std::pair<double, uint32_t>> rows;
+    for (const uint32_t list : lists) {
+      for (const uint32_t row : rows_of_list_[list])
+        rows.emplace_back(Merit(metric_, query, base_[row]), list);
+    }
+    const size_t kept = std::min<size_t>(kNeighbours, rows.size());
+    std::ranges::partial_sort(rows, rows.begin() + kept, std::greater());
+    rows.resize(kept);
+    return rows;
+  }
+
+  const Vectors& base_;
+  const Lists& lists_;
+  Metric metric_;
+  Ragged<uint32_t> rows_of_list_;
+};
 
 }  // namespace nearjoin::ivf

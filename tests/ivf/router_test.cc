@@ -26,6 +26,24 @@ class RouterTest : public testing::TestWithParam<Metric> {
   Ragged<uint32_t> Probe(const ProbeRule& rule, double spread_weight = 0.25) {
     return Router(lists_, GetParam(), spread_weight).Probe(queries_.matrix(), rule, pool_).lists;
   }
+  // The lists of both rounds, for queries that all have the same floor.
+  Ragged<uint32_t> ProbeTwice(const Matrix& queries, double floor) {
+    ProbeRule rule = WithLimit(UsualLimit() / 10);
+    rule.set_reach(0.4);
+    const Router router(lists_, GetParam(), 0.25);
+    const FirstRound first = router.Probe(queries, rule, pool_);
+    const Ragged<uint32_t> further =
+        router.ProbeFurther(queries, first, std::vector(queries.rows, floor), rule, pool_);
+    Ragged<uint32_t> both;
+    for (size_t query = 0; query < queries.rows; ++query) {
+      std::vector lists(first.lists[query].begin(), first.lists[query].end());
+      lists.insert(lists.end(), further[query].begin(), further[query].end());
+      both.Append(lists);
+    }
+    return both;
+  }
+  // One that sends some queries further.
+  static double UsualFloor() { return GetParam() == Metric::kL2 ? -2 : GetParam() == Metric::kDot ? 8 : 0.8; }
   // Under dot, priorities are in the lattice's units.
   static double UsualLimit() { return GetParam() == Metric::kDot ? 1e8 : 3; }
 
@@ -44,11 +62,11 @@ TEST_P(RouterTest, RanksListsAsBruteForceDoes) {
     const double length = std::sqrt(std::inner_product(vector.begin(), vector.end(), vector.begin(), 0.0));
     for (double& value : vector) value /= GetParam() == Metric::kL2 ? 1 : length;
     const Metric ranked_by = GetParam() == Metric::kDot ? Metric::kDot : Metric::kL2;
-    double previous = -1e9;
+    double previous = 1e9;
     for (const uint32_t list : probes[query]) {
-      const double remoteness = Remoteness(ranked_by, vector.data(), centroids + list * Vectors::kDims);
-      ASSERT_GE(remoteness, previous - 1e-3 * (1 + std::abs(previous)));
-      previous = remoteness;
+      const double merit = Merit(ranked_by, vector.data(), centroids + list * Vectors::kDims);
+      ASSERT_LE(merit, previous + 1e-3 * (1 + std::abs(previous)));
+      previous = merit;
     }
   }
 }
@@ -59,10 +77,9 @@ TEST_P(RouterTest, ProbesExactlyTheListsWithinTheLimit) {
   for (const double limit : {0.0, UsualLimit() / 10, UsualLimit(), 1e300}) {
     const Ragged<uint32_t> probes = Probe(WithLimit(limit));
     for (size_t query = 0; query < all.size(); ++query) {
-      const size_t within =
-          std::ranges::count_if(ratings[query].priorities, [&](double p) { return p <= limit; });
+      const size_t within = std::ranges::count_if(
+          ratings[query], [&](const Rating& rating) { return rating.priority <= limit; });
       ASSERT_TRUE(std::ranges::equal(probes[query], all[query].first(within))) << limit;
-      ASSERT_EQ(ratings[query].nearest_list, all[query][0]);
     }
   }
 }
@@ -83,18 +100,37 @@ TEST_P(RouterTest, WidensJustUntilTheListsHoldEnoughRows) {
   }
 }
 
+TEST_P(RouterTest, GoesOnDownTheRankingAsFarAsTheFloorCallsFor) {
+  const Ragged<uint32_t> all = Probe(WithProbes(1000));
+  const Ragged<uint32_t> some = ProbeTwice(queries_.matrix(), UsualFloor());
+  for (size_t query = 0; query < all.size(); ++query) {
+    ASSERT_TRUE(std::ranges::equal(some[query], all[query].first(some[query].size())));
+  }
+  const Ragged<uint32_t> first = Probe(WithLimit(UsualLimit() / 10));
+  EXPECT_GT(some.values.size(), first.values.size());
+  EXPECT_LT(some.values.size(), all.values.size() / 2);
+  EXPECT_EQ(ProbeTwice(queries_.matrix(), 1e9), first);
+  EXPECT_EQ(ProbeTwice(queries_.matrix(), -std::numeric_limits<double>::infinity()), all);
+}
+
+TEST_P(RouterTest, TreatsEachQueryByItself) {
+  const Ragged<uint32_t> together = ProbeTwice(queries_.matrix(), UsualFloor());
+  for (size_t query = 0; query < together.size(); query += 7) {
+    ASSERT_TRUE(
+        std::ranges::equal(ProbeTwice(queries_.matrix().Slice(query, 1), UsualFloor())[0], together[query]));
+  }
+}
+
 TEST_P(RouterTest, IsTheSameOnEveryTargetEvenForExtremeQueries) {
   for (size_t dim = 0; dim < Vectors::kDims; ++dim) {
     queries_.values[dim] = 0;
     queries_.values[Vectors::kDims + dim] *= 1e149;
     queries_.values[2 * size_t{Vectors::kDims} + dim] *= 1e-149;
   }
-  const Ragged<uint32_t> expected = Probe(WithLimit(UsualLimit()));
+  const Ragged<uint32_t> expected = ProbeTwice(queries_.matrix(), UsualFloor());
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
-    const Ragged<uint32_t> probes = Probe(WithLimit(UsualLimit()));
-    EXPECT_EQ(probes.offsets, expected.offsets) << hwy::TargetName(target);
-    EXPECT_EQ(probes.values, expected.values) << hwy::TargetName(target);
+    EXPECT_EQ(ProbeTwice(queries_.matrix(), UsualFloor()), expected) << hwy::TargetName(target);
   }
   hwy::SetSupportedTargetsForTest(0);
 }

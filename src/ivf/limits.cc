@@ -1,0 +1,125 @@
+#include "ivf/limits.h"
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+
+#include "kmeans/lattice.h"
+
+namespace nearjoin::ivf {
+namespace {
+
+// The true recall may fall short by the tolerance only if the sample is off by this many standard errors.
+constexpr double kTolerance = 0.005;
+constexpr double kStandardErrors = 3;
+constexpr size_t kFewestQueries = 16;  // In a stratum.
+constexpr double kTightSpread = 0.25;  // Of the median list's.
+constexpr double kSignificant = 2.5;   // Standard errors.
+
+double RecallOf(std::span<const double> priorities, double limit) {
+  return std::ranges::count_if(priorities, [&](double priority) { return priority <= limit; }) /
+         static_cast<double>(priorities.size());
+}
+
+// The least heat of the hot queries: those whose recall falls short of the others' most clearly, if any do.
+std::optional<uint32_t> HotFrom(std::vector<std::pair<uint32_t, double>> heats_and_recalls) {
+  const auto count = static_cast<double>(heats_and_recalls.size());
+  double mean = 0;
+  double mean_square = 0;
+  for (const auto& [heat, recall] : heats_and_recalls) {
+    mean += recall / count;
+    mean_square += recall * recall / count;
+  }
+  const double variance = std::max(1e-9, mean_square - mean * mean);
+  std::ranges::sort(heats_and_recalls, std::greater());
+  std::optional<uint32_t> from;
+  double clearest = kSignificant;
+  double shortfall = 0;
+  for (size_t hot = 1; hot + kFewestQueries <= heats_and_recalls.size(); ++hot) {
+    const auto [heat, recall] = heats_and_recalls[hot - 1];
+    shortfall += mean - recall;
+    const double standard_errors = shortfall / std::sqrt(variance * hot * (count - hot) / count);
+    if (hot < kFewestQueries || heats_and_recalls[hot].first == heat || standard_errors <= clearest) continue;
+    clearest = standard_errors;
+    from = heat;
+  }
+  return from;
+}
+
+}  // namespace
+
+double LimitFor(const Ragged<double>& priorities, std::span<const uint32_t> queries, double recall) {
+  std::vector<std::pair<double, uint32_t>> neighbours;
+  for (const uint32_t query : queries) {
+    for (const double priority : priorities[query]) neighbours.emplace_back(priority, query);
+  }
+  std::ranges::sort(neighbours);
+  const auto count = static_cast<double>(queries.size());
+  std::vector<double> recalls(priorities.size());
+  double mean = 0;
+  double mean_square = 0;
+  std::optional<double> error;
+  for (const auto& [priority, query] : neighbours) {
+    const double gain = 1.0 / priorities[query].size();
+    mean += gain / count;
+    mean_square += gain * (2 * recalls[query] + gain) / count;
+    recalls[query] += gain;
+    if (mean < recall) continue;
+    // Measured just at the recall, since further on a lucky sample also shows too little variance.
+    if (!error) error = std::sqrt(std::max(0.0, mean_square - mean * mean) / count);
+    if (mean >= recall + std::max(*error, kStandardErrors * *error - kTolerance)) return priority;
+  }
+  return neighbours.back().first;
+}
+
+std::vector<double> LimitsByList(const Lists& lists, const Ragged<double>& priorities,
+                                 const Ragged<uint32_t>& probes, double common_limit, double recall) {
+  std::vector<uint32_t> rest = kmeans::AllRows(priorities.size());
+  // Takes the queries of a stratum out of the rest and returns their limit, unless either would be too few.
+  const auto set_apart = [&](const auto& belongs) -> std::optional<double> {
+    const auto outside = [&](uint32_t query) { return !belongs(probes[query].front()); };
+    const std::span<uint32_t> members = std::ranges::stable_partition(rest, outside);
+    if (std::min(members.size(), rest.size() - members.size()) < kFewestQueries) return std::nullopt;
+    const double limit = LimitFor(priorities, members, recall);
+    rest.resize(rest.size() - members.size());
+    return limit;
+  };
+
+  std::vector spreads(lists.spreads().begin(), lists.spreads().end());
+  std::ranges::sort(spreads);
+  const auto is_tight = [&](uint32_t list) {
+    return lists.spreads(list) < kTightSpread * spreads[spreads.size() / 2];
+  };
+  const auto tight_limit = set_apart(is_tight);
+
+  // Queries that crowd together share their nearest list, whatever the base looks like there.
+  std::vector<size_t> crowds(spreads.size());
+  for (const uint32_t query : kmeans::AllRows(probes.size())) ++crowds[probes[query].front()];
+  const size_t crowd =
+      std::max({kFewestQueries, priorities.size() / 50, 3 * priorities.size() / crowds.size()});
+  const auto is_crowded = [&](uint32_t list) { return crowds[list] >= crowd; };
+  const auto crowded_limit = set_apart(is_crowded);
+
+  // A list's heat is how many sampled queries probe it. A query's own visit does not count for itself.
+  std::vector<uint32_t> heats(spreads.size());
+  for (const uint32_t list : probes.values) ++heats[list];
+  std::vector<std::pair<uint32_t, double>> heats_and_recalls;
+  heats_and_recalls.reserve(rest.size());
+  for (const uint32_t query : rest) {
+    heats_and_recalls.emplace_back(heats[probes[query].front()] - 1,
+                                   RecallOf(priorities[query], common_limit));
+  }
+  const uint32_t hot_from = HotFrom(std::move(heats_and_recalls)).value_or(UINT32_MAX);
+  const auto hot_limit = set_apart([&](uint32_t list) { return heats[list] > hot_from; });
+
+  const double usual_limit = LimitFor(priorities, rest, recall);
+  std::vector<double> limits(heats.size(), usual_limit);
+  for (uint32_t list = 0; list < heats.size(); ++list) {
+    if (hot_limit && heats[list] >= hot_from) limits[list] = *hot_limit;
+    if (crowded_limit && is_crowded(list)) limits[list] = *crowded_limit;
+    if (tight_limit && is_tight(list)) limits[list] = *tight_limit;
+  }
+  return limits;
+}
+
+}  // namespace nearjoin::ivf

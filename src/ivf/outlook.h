@@ -1,0 +1,27 @@
+// Judges from what a query has found whether further lists could hold better rows.
+//
+// Under l2 and cosine, the true neighbours lie within the floor's distance r. One of them can be in another
+// list only if it is past the border between that list's centroid and the nearest one. In d dimensions, a
+// neighbour moves about r / sqrt(d) in any one direction. A list's *reach* is the distance to its border,
+// as a share of r. Under dot, it is how far the list's centroid falls short of the floor, as a share of how
+// far its rows stray.
+#pragma once
+
+#include "kernel/metric.h"
+
+namespace nearjoin::ivf {
+
+// What the first round saw around a query.
+struct Outlook {
+  double next_excess = 0;  // Of the first list not probed. Infinite if no list can improve the answer.
+  // The distance to the nearest centroid. Under dot, the product with that of the first list not probed.
+  double centre = 0;
+  // The mean distance from that centroid to the next few. Under dot, the root of that list's spread.
+  double spacing = 0;
+  double length = 0;  // Of the query, under dot.
+
+  // The reach of a list that costs `excess` more than the nearest. It rises with the excess.
+  double ReachOf(double excess, double floor, Metric metric) const;
+};
+
+}  // namespace nearjoin::ivf
