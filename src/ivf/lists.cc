@@ -1,8 +1,9 @@
 #include "ivf/lists.h"
 
 #include <algorithm>
-#include <cmath>
+#include <array>
 
+#include "kernel/score.h"
 #include "kmeans/tree.h"
 
 namespace nearjoin::ivf {
@@ -13,44 +14,39 @@ constexpr size_t kFewestRowsPerList = 4;
 constexpr double kFarther = 1.08;
 constexpr double kLessBalanced = 1.5;
 
-double SquaredDistance(const auto* a, const auto* b, size_t dims) {
-  double square = 0;
-  for (size_t dim = 0; dim < dims; ++dim) {
-    const double difference = static_cast<double>(a[dim]) - b[dim];
-    square += difference * difference;
-  }
-  return square;
+double Distance(const auto* a, const auto* b, uint32_t dims) {
+  return -Merits<Metric::kL2>(a, 0, std::array{b}, dims)[0];
 }
 
-// Each row's squared distance to its centroid.
-std::vector<double> SquaredDistances(const CentroidTree& tree, const Matrix& sample,
-                                     std::span<const uint32_t> list_of_row, Pool& pool) {
+// Each row's distance to its centroid.
+std::vector<double> Distances(const CentroidTree& tree, const Matrix& sample,
+                              std::span<const uint32_t> list_of_row, Pool& pool) {
   const std::vector<uint32_t> all = kmeans::AllRows(sample.rows);
-  std::vector<double> squares(sample.rows);
+  std::vector<double> distances(sample.rows);
   pool.ParallelRanges(sample.rows, 64, [&](size_t begin, size_t end) {
     std::vector<double> rows((end - begin) * sample.dims);
     kmeans::Widen({sample, std::span(all).subspan(begin, end - begin), tree.stored().normalize()}, rows);
     for (size_t row = begin; row < end; ++row) {
-      squares[row] = tree.centroids().Slice(list_of_row[row], 1).Visit([&](const auto* centroid) {
-        return SquaredDistance(&rows[(row - begin) * sample.dims], centroid, sample.dims);
+      distances[row] = tree.centroids().Slice(list_of_row[row], 1).Visit([&](const auto* centroid) {
+        return Distance(&rows[(row - begin) * sample.dims], centroid, sample.dims);
       });
     }
   });
-  return squares;
+  return distances;
 }
 
 // Fills in what the sample tells about each list. The distance is that of the rows from `first_unseen` on.
 Fit Describe(const CentroidTree& tree, const Matrix& sample, size_t first_unseen, Lists& lists, Pool& pool) {
   std::vector<uint32_t> list_of_row(sample.rows);
   tree.Assign(sample, list_of_row, pool);
-  const std::vector<double> squares = SquaredDistances(tree, sample, list_of_row, pool);
+  const std::vector<double> distances = Distances(tree, sample, list_of_row, pool);
   std::vector<uint32_t> sizes(tree.leaves());
   for (const uint32_t list : list_of_row) ++sizes[list];
   std::vector<double> spreads(tree.leaves());
   double distance = 0;
   for (size_t row = 0; row < sample.rows; ++row) {
-    spreads[list_of_row[row]] += squares[row] / sizes[list_of_row[row]];
-    if (row >= first_unseen) distance += std::sqrt(squares[row]) / (sample.rows - first_unseen);
+    spreads[list_of_row[row]] += distances[row] * distances[row] / sizes[list_of_row[row]];
+    if (row >= first_unseen) distance += distances[row] / (sample.rows - first_unseen);
   }
   lists.mutable_sampled_rows()->Assign(sizes.begin(), sizes.end());
   lists.mutable_spreads()->Assign(spreads.begin(), spreads.end());
@@ -75,8 +71,8 @@ bool NeighboursAreAlike(const Matrix& rows) {
   rows.Visit([&](const auto* values) {
     for (size_t trial = 0; trial < kTrials; ++trial) {
       const auto* row = values + trial * half / kTrials * rows.dims;
-      const double to_next = SquaredDistance(row, row + rows.dims, rows.dims);
-      const double to_remote = SquaredDistance(row, row + half * rows.dims, rows.dims);
+      const double to_next = Distance(row, row + rows.dims, rows.dims);
+      const double to_remote = Distance(row, row + half * rows.dims, rows.dims);
       if (to_next != to_remote) lead += to_next < to_remote ? 1 : -1;
     }
   });

@@ -11,7 +11,8 @@ namespace {
 constexpr size_t kRowsPerCluster = 128;
 constexpr int kIterations = 8;
 constexpr int kSettlingIterations = 2;  // The last ones, in which no centre is moved by force.
-constexpr size_t kGrain = 1024;
+constexpr size_t kGrain = 512;
+constexpr size_t kClustersPerTask = 8;
 
 void SetToMean(const Points& points, std::span<const uint32_t> members, int16_t* centre) {
   std::vector<int32_t> sums(points.stride);
@@ -70,12 +71,13 @@ std::vector<double> FindCentres(const Selection& rows, uint32_t clusters, Pool& 
       panel.Nearest(points, begin, std::span(nearest).subspan(begin, end - begin));
     });
     const Ragged<uint32_t> members = GroupBy(nearest, clusters);
-    used.clear();
-    for (uint32_t cluster = 0; cluster < clusters; ++cluster) {
-      if (members[cluster].empty()) continue;
-      SetToMean(points, members[cluster], centres[cluster]);
-      used.push_back(cluster);
-    }
+    pool.ParallelRanges(clusters, kClustersPerTask, [&](size_t begin, size_t end) {
+      for (size_t cluster = begin; cluster < end; ++cluster) {
+        if (!members[cluster].empty()) SetToMean(points, members[cluster], centres[cluster]);
+      }
+    });
+    used = AllRows(clusters);
+    std::erase_if(used, [&](uint32_t cluster) { return members[cluster].empty(); });
     if (iteration + kSettlingIterations < kIterations) Rebalance(points, members, centres);
   }
 

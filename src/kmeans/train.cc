@@ -14,7 +14,7 @@ using kmeans::Selection;
 
 constexpr uint32_t kUsualChildren = 64;
 constexpr uint32_t kMostChildren = 128;
-constexpr size_t kGrain = 4096;
+constexpr size_t kGrain = 1024;
 
 struct Branch {
   std::vector<double> centre;
