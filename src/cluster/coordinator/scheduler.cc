@@ -1,5 +1,7 @@
 #include "cluster/coordinator/scheduler.h"
 
+#include <spdlog/spdlog.h>
+
 #include <format>
 #include <ranges>
 #include <utility>
@@ -288,10 +290,12 @@ void Scheduler::Dispatch() {
   if (board_.done()) CheckParts();
   Place();
   // When a step finishes, everyone may have new tasks, routes or findings.
-  uint64_t finished_steps = 0;
-  for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step)
-    finished_steps += board_.IsFinished(step) ? 1 : 0;
-  const bool has_moved_on = std::exchange(announced_steps_, finished_steps) != finished_steps;
+  bool has_moved_on = false;
+  for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
+    if (!board_.IsFinished(step) || !announced_steps_.insert(step).second) continue;
+    has_moved_on = true;
+    spdlog::debug("finished {}, with at most {} store calls at once", StepAt(plan_, step).activity(), budget_.bound());
+  }
   if (has_moved_on) routes_.Hurry();
   if (routes_.Update(crew_.members(), board_, placement_, runtime_.Now()) || has_moved_on)
     changed_.insert(crew_.members().begin(), crew_.members().end());

@@ -80,7 +80,7 @@ class Scheduler {
   std::map<TaskId, Address> writers_;
   std::map<Address, uint32_t> strikes_;
   bool crew_is_stale_ = false;
-  uint64_t announced_steps_ = 0;
+  std::set<uint32_t> announced_steps_;
   std::string trouble_;
   double trouble_at_ = 0;
   bool checking_parts_ = false;
