@@ -3,6 +3,7 @@
 #include "cli/options.h"
 #include "cli/spec_options.h"
 #include "plan/spec.h"
+#include "planner/experience.h"
 #include "planner/explain.h"
 
 namespace nearjoin {
@@ -19,10 +20,18 @@ struct ExplainSettings {
   uint32_t workers = 1;
   MachineSettings machine;
   ClusterSettings cluster;
-  Speeds speeds;
+  Speeds speeds{0, 0, 0};  // Those that the user stated.
 };
 
-JobShape FindShape(const ExplainSettings& settings) {
+Speeds FindSpeeds(const ExplainSettings& settings, const Fleet& fleet) {
+  Speeds speeds = SpeedsOf(fleet, settings.spec);
+  for (const auto speed : {&Speeds::core_ops, &Speeds::network_bytes, &Speeds::store_bytes}) {
+    if (settings.speeds.*speed > 0) speeds.*speed = settings.speeds.*speed;
+  }
+  return speeds;
+}
+
+Explanation FindExplanation(const ExplainSettings& settings, const Fleet& fleet) {
   // The checks of a real join, with stand-ins for the places that were not named.
   JobSpec checked;
   checked.set_out("OUT");
@@ -31,13 +40,14 @@ JobShape FindShape(const ExplainSettings& settings) {
   checked.MergeFrom(settings.spec);
   ValidateSpec(checked);
   if (settings.dims > 0)
-    return StatedShape(settings.spec, settings.query_rows, settings.base_rows, settings.dims);
+    return ExplainSizes(settings.spec, settings.query_rows, settings.base_rows, settings.dims, fleet,
+                        FindSpeeds(settings, fleet));
   if (settings.spec.base().url().empty()) {
     throw Error(ErrorKind::kUsage, "there is no job to explain",
                 "give --queries and --base, or --query-rows, --base-rows and --dims");
   }
   Pool pool(kStoreThreads);
-  return MeasureShape(*OpenStore(), settings.spec, pool);
+  return ExplainTables(*OpenStore(), settings.spec, fleet, FindSpeeds(settings, fleet), pool);
 }
 
 Fleet FindFleet(const ExplainSettings& settings) {
@@ -55,9 +65,8 @@ Fleet FindFleet(const ExplainSettings& settings) {
 }
 
 void Explain(ExplainSettings& settings, Console& console) {
-  const JobShape shape = FindShape(settings);
   const Fleet fleet = FindFleet(settings);
-  const Prediction prediction = Predict(shape, fleet, settings.spec.tuning(), settings.speeds);
+  const auto [shape, prediction] = FindExplanation(settings, fleet);
   const Layout& layout = prediction.layout;
   console.Record({{"queries", shape.queries},
                   {"base_rows", shape.base_rows},
@@ -111,16 +120,19 @@ void AddFleetOptions(CLI::App& command, ExplainSettings& settings) {
       ->group("Running");
   AddMachineOptions(command, settings.machine, "of each worker");
   AddClusterOptions(command, settings.cluster)->excludes("--workers", "--threads", "--memory");
-  const auto add_speed = [&](const char* name, double& field, const char* help) {
-    command.add_option(name, field, std::format("{} (default: {})", help, FormatRate(field)))
+  const auto add_speed = [&](const char* name, double Speeds::* speed, const char* help) {
+    command
+        .add_option(
+            name, settings.speeds.*speed,
+            std::format("{} (default: as the cluster has shown, or {})", help, FormatRate(Speeds().*speed)))
         ->transform(Count())
         ->check(AtLeastOne())
         ->type_name("N")
         ->group("Speeds");
   };
-  add_speed("--core-speed", settings.speeds.core_ops, "Operations a second on one core, at 2 x dims a pair");
-  add_speed("--network-speed", settings.speeds.network_bytes, "Bytes a second into one worker");
-  add_speed("--store-speed", settings.speeds.store_bytes, "Bytes a second out of the whole store");
+  add_speed("--core-speed", &Speeds::core_ops, "Operations a second on one core, at 2 x dims a pair");
+  add_speed("--network-speed", &Speeds::network_bytes, "Bytes a second into one worker");
+  add_speed("--store-speed", &Speeds::store_bytes, "Bytes a second out of the whole store");
 }
 
 }  // namespace

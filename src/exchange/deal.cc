@@ -12,11 +12,15 @@ constexpr double kUnevenShare = 1.0 / 16;
 
 }  // namespace
 
-StoredDeal Deal::Make(const ListCounts& counts, uint32_t parts, uint32_t runs_per_part) {
-  StoredDeal deal;
-  deal.set_parts(parts);
+StoredDeal Deal::Recount(StoredDeal deal, const ListCounts& counts) {
   deal.mutable_rows_of_list()->Assign(counts.rows.begin(), counts.rows.end());
   deal.mutable_checksum_of_list()->Assign(counts.checksums.begin(), counts.checksums.end());
+  return deal;
+}
+
+StoredDeal Deal::Make(const ListCounts& counts, uint32_t parts, uint32_t runs_per_part) {
+  StoredDeal deal = Recount({}, counts);
+  deal.set_parts(parts);
   const uint64_t total = std::reduce(counts.rows.begin(), counts.rows.end());
   const uint64_t runs = total > 0 ? uint64_t{parts} * runs_per_part : 1;
   const double run_rows = static_cast<double>(total) / static_cast<double>(runs);

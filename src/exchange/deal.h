@@ -16,6 +16,9 @@ class Deal {
   // A list is split only where keeping it whole would leave the parts uneven.
   static StoredDeal Make(const ListCounts& counts, uint32_t parts, uint32_t runs_per_part);
 
+  // The same cuts, with the rows that the lists really have.
+  static StoredDeal Recount(StoredDeal deal, const ListCounts& counts);
+
   explicit Deal(StoredDeal stored);
 
   const StoredDeal& stored() const { return stored_; }

@@ -144,6 +144,7 @@ std::optional<Admission> Admit(Store& store, const Submission& submission, Pool&
   RequireOutsideInputs(plan.spec());
   output->RequireResultFits();
   *plan.mutable_fleet() = ChooseFleet(plan, submission.machines);
+  if (submission.experience) *plan.mutable_fleet()->mutable_experience() = *submission.experience;
   for (const Plan& earlier : queued) {
     if (!named && IsInterruptedTwin(ledger, earlier, plan)) return Admission{.plan = earlier};
   }

@@ -15,6 +15,7 @@ struct Submission {
   std::vector<Machine> machines;  // One for each live worker.
   int64_t submitted_us = 0;
   uint64_t nonce = 0;  // Random.
+  std::optional<Experience> experience;
 };
 
 struct Admission {

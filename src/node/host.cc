@@ -20,7 +20,7 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-constexpr uint32_t kMinStoreThreads = 16;
+constexpr uint32_t kMinStoreThreads = 48;
 constexpr int kWorkNiceness = 5;
 constexpr std::chrono::seconds kTimeToFlush{1};
 

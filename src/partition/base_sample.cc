@@ -21,7 +21,7 @@ constexpr uint64_t kShortestRun = 512;
 constexpr uint64_t kSortedStride = 16;
 // Runs that lie this close share a read, since each alone would fetch and decode about as much.
 constexpr uint64_t kSharedReadBytes = 4 * kMiB;
-constexpr uint64_t kRowsPerTask = 4096;
+constexpr uint64_t kRowsPerTask = 2048;
 constexpr uint64_t kMostTasks = 1024;
 
 uint64_t RowBytes(const Snapshot& base) {
@@ -38,7 +38,10 @@ class Stretch {
   Rows Sample(uint64_t wanted, uint64_t runs, uint64_t stride) const {
     const uint64_t read = std::min(size_, wanted * stride);
     runs = std::min(runs, wanted);
-    const auto first_of = [&](uint64_t run) { return read * run / runs + (size_ - read) * run / runs; };
+    const uint64_t gap = (size_ - read) / runs;
+    const auto first_of = [&](uint64_t run) {
+      return NextCheapRow(read * run / runs + (size_ - read) * run / runs, gap);
+    };
     const auto end_of = [&](uint64_t run) {
       return first_of(run) + read * (run + 1) / runs - read * run / runs;
     };
@@ -70,6 +73,17 @@ class Stretch {
     auto range = ranges_.begin();
     for (; row >= range->count(); ++range) row -= range->count();
     return range->first() + row;
+  }
+
+  // Reaching the middle of a row group can take a request for each page on the way, so a run moves on to
+  // where one begins, if that is within `reach`.
+  uint64_t NextCheapRow(uint64_t row, uint64_t reach) const {
+    const uint64_t position = PositionOf(row);
+    const DataFile& file = FileAt(base_, position);
+    const uint64_t within = position - file.first_position();
+    const auto cut = std::ranges::lower_bound(file.cuts(), within);
+    const uint64_t skipped = within == 0 ? 0 : (cut == file.cuts().end() ? file.rows() : *cut) - within;
+    return skipped <= reach && PositionOf(row + skipped) == position + skipped ? row + skipped : row;
   }
 
   Rows Read(uint64_t first_row, uint64_t end_row) const {

@@ -34,7 +34,7 @@ class ByChunks final : public Partition {
   std::vector<std::vector<SlotSource>> slots_;
 };
 
-// A slot has the stripe's lists from every so-manyth chunk.
+// A slot has the stripe's lists from consecutive chunks, so the first slots fill while later chunks are read.
 class ByLists final : public Partition {
  public:
   ByLists(const Plan& plan, std::shared_ptr<const Deal> deal) : plan_(plan), deal_(std::move(deal)) {}
@@ -43,7 +43,7 @@ class ByLists final : public Partition {
     const Need empty{*FindStep(plan_, Step::READ_BASE), {}, deal_->SelectPart(stripe)};
     std::vector<SlotSource> slots(plan_.layout().slots_per_stripe(), empty);
     for (int chunk = 0; chunk < plan_.chunks_size(); ++chunk)
-      std::get<Need>(slots[chunk % slots.size()]).tasks.push_back(chunk);
+      std::get<Need>(slots[chunk * slots.size() / plan_.chunks_size()]).tasks.push_back(chunk);
     return slots;
   }
 
@@ -62,9 +62,19 @@ class ByLists final : public Partition {
 
 }  // namespace
 
+StoredDeal DealLists(const Layout& layout, const Findings& findings, const ListCounts* counts) {
+  if (!layout.deals_early()) return Deal::Make(*counts, layout.stripes(), layout.runs_per_stripe());
+  ListCounts sampled;
+  sampled.rows.assign(findings.lists().sampled_rows().begin(), findings.lists().sampled_rows().end());
+  StoredDeal deal = Deal::Make(sampled, layout.stripes(), layout.runs_per_stripe());
+  return counts != nullptr ? Deal::Recount(std::move(deal), *counts) : deal;
+}
+
 std::shared_ptr<const Partition> MakePartition(const Plan& plan, const Findings& findings) {
-  if (plan.layout().exchanges_base()) return std::make_shared<ByLists>(plan, findings.base_deal);
-  return std::make_shared<ByChunks>(plan);
+  if (!plan.layout().exchanges_base()) return std::make_shared<ByChunks>(plan);
+  if (findings.base_deal) return std::make_shared<ByLists>(plan, findings.base_deal);
+  return std::make_shared<ByLists>(plan,
+                                   std::make_shared<const Deal>(DealLists(plan.layout(), findings, nullptr)));
 }
 
 }  // namespace nearjoin

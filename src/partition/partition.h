@@ -29,7 +29,11 @@ class Partition {
   virtual const Deal* deal() const = 0;
 };
 
-// `findings` reach FindingForStripes. The plan outlives the partition.
+// Deals the base's lists to stripes. Without `counts`, it only has the sample's, and so tells only the cuts.
+StoredDeal DealLists(const Layout& layout, const Findings& findings, const ListCounts* counts);
+
+// `findings` reach FindingToLoad. Only SlotsOf may be called unless they reach FindingForStripes.
+// The plan outlives the partition.
 std::shared_ptr<const Partition> MakePartition(const Plan& plan, const Findings& findings);
 
 }  // namespace nearjoin

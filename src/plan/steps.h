@@ -18,10 +18,15 @@ inline std::optional<uint32_t> FindStep(const Plan& plan, Step::Kind kind) {
   return std::nullopt;
 }
 
-// The step whose finding stripes need before they can load, if any.
+// The step whose finding stripes need before they can be built, if any.
 inline std::optional<uint32_t> FindingForStripes(const Plan& plan) {
   if (plan.layout().exchanges_base()) return FindStep(plan, Step::DEAL_BASE);
   return plan.has_approx() ? FindStep(plan, Step::TRAIN) : std::nullopt;
+}
+
+// The same, before they can begin to load.
+inline std::optional<uint32_t> FindingToLoad(const Plan& plan) {
+  return plan.layout().deals_early() ? FindStep(plan, Step::TRAIN) : FindingForStripes(plan);
 }
 
 // Whether each row of a stripe knows its list.

@@ -16,7 +16,7 @@ namespace {
 
 // Measured costs, in core-seconds.
 constexpr double kReadPerByte = 1e-9;
-constexpr double kShipPerByte = 3e-9;       // Sender and receiver together.
+constexpr double kShipPerByte = 12e-9;      // Sender and receiver together, on a virtual network.
 constexpr double kPreparePerValue = 12e-9;  // To build a shard.
 constexpr double kVisitPerValue = 8e-9;     // For a query to enter a stripe or a list.
 constexpr double kCandidate = 150e-9;       // To find, ship and merge one.
@@ -29,7 +29,9 @@ constexpr double kConnection = 1.5e-3;
 // On the clock, for each step that others wait for: leases, store round trips, and orders to every worker.
 constexpr double kStepSeconds = 0.03;
 constexpr double kStepSecondsPerWorker = 1e-4;
-constexpr double kResultRowBytes = 12;
+constexpr double kResultRowBytes = 15;
+constexpr double kWriteCost = 1.5;       // Of a byte, against reading one.
+constexpr double kLastSlotsShare = 0.2;  // Of an early exchange, which is left once the last chunk is read.
 
 // A stripe of chunks has coarser cells than the whole base, and lower early floors. As shares of the scan,
 // for each e-fold in the number of stripes: what that always costs, and what it may cost in lost pruning.
@@ -48,8 +50,14 @@ double AllStripes(const Layout& layout) { return layout.stripes() * layout.passe
 
 class Model {
  public:
-  Model(const JobShape& shape, const Fleet& fleet, const Tuning& tuning, const Speeds& speeds)
-      : shape_(shape), fleet_(fleet), tuning_(tuning), speeds_(speeds), memory_(shape, fleet, tuning) {}
+  Model(const JobShape& shape, const Fleet& fleet, const Tuning& tuning, const Speeds& speeds,
+        bool is_warm = false)
+      : shape_(shape),
+        fleet_(fleet),
+        tuning_(tuning),
+        speeds_(speeds),
+        is_warm_(is_warm),
+        memory_(shape, fleet, tuning) {}
 
   std::optional<Prediction> Best() const {
     std::optional<Prediction> best;
@@ -132,7 +140,9 @@ class Model {
     const double stripes = layout.stripes();
     // This keeps the shuffle under 12 k a query for any number of stripes.
     layout.set_round_growth(std::clamp(10 / std::log(stripes + 1), 1.15, 4.0));
-    layout.set_blocks_per_worker(stripes < 8 ? 4 : 2);
+    // A block that meets few stripes spends much of its time waiting: for rounds, and for its part to be
+    // stored.
+    layout.set_blocks_per_worker(Visits(layout) < 8 ? 4 : 2);
     layout.set_tiles_per_worker(2);
     layout.set_tiles_per_block(kTilesPerBlock);
     if (!memory_.SizeBlocks(WantedBlockRows(layout, workers), layout)) return false;
@@ -158,47 +168,52 @@ class Model {
   void PredictLoading(uint32_t workers, Prediction& prediction) const {
     Layout& layout = prediction.layout;
     const double threads = fleet_.threads();
-    const double stripe_bytes = shape_.all_base_bytes() / AllStripes(layout);
-    const double held_bytes = stripe_bytes * layout.stripes_per_worker() * layout.passes();
-    const double read_bytes =
-        (shape_.all_base_bytes() +
-         shape_.all_query_bytes() * (layout.stores_queries() ? 2 + layout.passes() : 1)) /
-        workers;
-    const double swapped_bytes = workers == 1 ? 0
-                                 : layout.exchanges_base()
-                                     ? held_bytes
-                                     : held_bytes * (layout.copies() - 1) / layout.copies();
     const auto shipping = [&](double bytes) {
       return std::max(bytes / speeds_.network_bytes, bytes * kShipPerByte / threads);
     };
     const auto per_value = [&](double bytes, double seconds) {
       return bytes / shape_.row_bytes() * shape_.dims * seconds / threads;
     };
+    const double stripe_bytes = shape_.all_base_bytes() / AllStripes(layout);
     layout.set_stripe_seconds((workers > 1 ? shipping(stripe_bytes) : 0) +
                               per_value(stripe_bytes, kPreparePerValue));
 
+    // All are for one worker.
+    const bool loads = !is_warm_ || layout.passes() > 1;
+    const double held_bytes = loads ? stripe_bytes * layout.stripes_per_worker() * layout.passes() : 0;
+    const double query_bytes = shape_.all_query_bytes() * (layout.stores_queries() ? 2 + layout.passes() : 1);
+    const double read_bytes = ((loads ? shape_.all_base_bytes() : 0) + query_bytes) / workers;
+    const double swapped_bytes =
+        workers == 1 ? 0 : held_bytes * (layout.exchanges_base() ? 1 : 1 - 1.0 / layout.copies());
+
     const uint32_t lists = shape_.has_keys || shape_.has_index ? 0 : shape_.lists + layout.arranging_lists();
     const bool lists_base = lists > 0 && (shape_.lists > 0 || layout.exchanges_base());
-    const double training = lists * shape_.dims * kTrainPerValue / threads;
-    const double reading = std::max(
-        {read_bytes * workers / speeds_.store_bytes, read_bytes / speeds_.network_bytes,
-         read_bytes * kReadPerByte / threads + (lists_base ? per_value(read_bytes, kAssignPerValue) : 0)});
-    // An exchange reads while one worker trains, but ships only once all is read. Otherwise it is the
-    // reverse.
-    prediction.loading_seconds = layout.exchanges_base()
-                                     ? std::max(reading, training) + shipping(swapped_bytes)
-                                     : training + std::max(reading, shipping(swapped_bytes));
+    const double training = loads || !lists_base ? lists * shape_.dims * kTrainPerValue / threads : 0;
+    const double decoding = std::max(
+        read_bytes / speeds_.network_bytes,
+        read_bytes * kReadPerByte / threads + (lists_base ? per_value(read_bytes, kAssignPerValue) : 0));
+    const double reading = std::max(read_bytes * workers / speeds_.store_bytes, decoding);
+    // An exchange reads while one worker trains. Stripes of chunks need the lists first.
+    double& seconds = prediction.loading_seconds;
+    if (!layout.exchanges_base()) {
+      seconds = training + std::max(reading, shipping(swapped_bytes));
+    } else if (layout.deals_early()) {
+      seconds = std::max(reading, std::max(training, decoding) + shipping(swapped_bytes)) +
+                kLastSlotsShare * shipping(swapped_bytes);
+    } else {
+      seconds = std::max(reading, training) + shipping(swapped_bytes);
+    }
     const double readers =
         layout.exchanges_base()
-            ? std::min<double>(workers, shape_.base_rows / layout.chunk_rows()) / layout.copies()
+            ? std::min<double>(workers, shape_.all_base_bytes() / shape_.row_bytes() / layout.chunk_rows()) /
+                  layout.copies()
             : 0;
     const double peers =
         std::min<double>(workers - 1, 4 * (layout.stripes() + readers) + 2 * layout.copies());
     const int steps =
         2 + (lists > 0 ? 2 : 0) + (layout.exchanges_base() ? 1 : 0) + (shape_.lists > 0 ? 2 : 0);
-    prediction.loading_seconds +=
-        per_value(held_bytes, kPreparePerValue) + peers * kConnection + steps * StepSeconds(workers);
-    prediction.loading_seconds += CalibratingSeconds(layout, workers * threads, prediction.loading_seconds);
+    seconds += per_value(held_bytes, kPreparePerValue) + peers * kConnection + steps * StepSeconds(workers);
+    seconds += CalibratingSeconds(layout, workers * threads, seconds);
     prediction.store_bytes = read_bytes;
     prediction.network_bytes = swapped_bytes;
   }
@@ -220,8 +235,8 @@ class Model {
     const double tiles = static_cast<double>(DivideUp(shape_.queries, layout.block_rows())) *
                          std::min(AllStripes(layout), 4 * Visits(layout));
     const double tile_bytes = queries * ShippedPerQuery(layout, workers) / workers;
-    const double writing =
-        queries * static_cast<double>(shape_.neighbours()) * kResultRowBytes / speeds_.store_bytes;
+    const double writing = queries * static_cast<double>(shape_.neighbours()) * kResultRowBytes * kWriteCost /
+                           speeds_.store_bytes;
     prediction.scoring_seconds =
         std::max(
             {(queries * QuerySeconds(layout, workers) + tiles * kTileMessages) / workers / fleet_.threads(),
@@ -237,6 +252,7 @@ class Model {
   const Fleet& fleet_;
   const Tuning& tuning_;
   const Speeds& speeds_;
+  bool is_warm_;
   MemoryModel memory_;
 };
 
@@ -252,8 +268,13 @@ Prediction Predict(const JobShape& shape, const Fleet& fleet, const Tuning& tuni
   RefuseToFit(larger.memory_bytes(), fleet);
 }
 
-uint64_t MemoryThatMatters(const JobShape& shape, Fleet fleet, const Tuning& tuning, const Layout& layout) {
-  const Speeds speeds;
+std::optional<Prediction> PredictWarm(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
+                                      const Speeds& speeds) {
+  return Model(shape, fleet, tuning, speeds, true).Best();
+}
+
+uint64_t MemoryThatMatters(const JobShape& shape, Fleet fleet, const Tuning& tuning, const Speeds& speeds,
+                           const Layout& layout) {
   for (;;) {
     const uint64_t enough = fleet.memory_bytes();
     fleet.set_memory_bytes(enough / 4 * 3);

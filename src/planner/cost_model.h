@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "plan/plan.pb.h"
 #include "planner/job_shape.h"
@@ -11,7 +12,7 @@ namespace nearjoin {
 // Store calls that a fleet starts with. Few stores are overloaded by these, and most are kept busy.
 inline constexpr uint32_t kFirstReadsPerFleet = 128;
 
-// The defaults are those of a current server. Only `explain` overrides them.
+// The defaults are those of a current server. See SpeedsOf for what replaces them.
 struct Speeds {
   double core_ops = 330e9;       // The kernel on one core, counting 2 x dims for each pair.
   double network_bytes = 1.2e9;  // Into one worker.
@@ -38,7 +39,12 @@ struct Prediction {
 Prediction Predict(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
                    const Speeds& speeds = {});
 
+// The same if workers hold the stripes already. Empty if it does not fit.
+std::optional<Prediction> PredictWarm(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
+                                      const Speeds& speeds);
+
 // The fleet's memory, less what makes no difference to the layout.
-uint64_t MemoryThatMatters(const JobShape& shape, Fleet fleet, const Tuning& tuning, const Layout& layout);
+uint64_t MemoryThatMatters(const JobShape& shape, Fleet fleet, const Tuning& tuning, const Speeds& speeds,
+                           const Layout& layout);
 
 }  // namespace nearjoin

@@ -8,14 +8,17 @@
 
 namespace nearjoin {
 
-JobShape MeasureShape(Store& store, const JobSpec& spec, Pool& store_pool) {
+Explanation ExplainTables(Store& store, const JobSpec& spec, const Fleet& fleet, const Speeds& speeds,
+                          Pool& store_pool) {
   Plan plan;
   *plan.mutable_spec() = spec;
+  *plan.mutable_fleet() = fleet;
   PinInputs(plan, store, store_pool);
-  return ShapeOf(plan);
+  return {ShapeOf(plan), LayOutJoin(plan, speeds)};
 }
 
-JobShape StatedShape(const JobSpec& spec, uint64_t queries, uint64_t base_rows, uint32_t dims) {
+Explanation ExplainSizes(const JobSpec& spec, uint64_t queries, uint64_t base_rows, uint32_t dims,
+                         const Fleet& fleet, const Speeds& speeds) {
   if (dims < 1 || dims > kMaxDims) {
     throw Error(ErrorKind::kUsage, std::format("dims must be from 1 to {}, not {}", kMaxDims, dims));
   }
@@ -25,7 +28,8 @@ JobShape StatedShape(const JobSpec& spec, uint64_t queries, uint64_t base_rows, 
   plan.mutable_queries()->set_dims(dims);
   plan.mutable_base()->set_rows(base_rows);
   plan.mutable_base()->set_dims(dims);
-  return ShapeOf(plan);
+  const JobShape shape = ShapeOf(plan);
+  return {shape, Predict(shape, fleet, spec.tuning(), speeds)};
 }
 
 }  // namespace nearjoin

@@ -1,4 +1,4 @@
-// What a job would take, by the planner's own cost model, without running it.
+// What a job would take, by the planner's own models, without running it.
 #pragma once
 
 #include "base/pool.h"
@@ -7,10 +7,17 @@
 
 namespace nearjoin {
 
-// For real tables. It reads their footers, and writes nothing. Pass the result to Predict.
-JobShape MeasureShape(Store& store, const JobSpec& spec, Pool& store_pool);
+struct Explanation {
+  JobShape shape;
+  Prediction prediction;
+};
+
+// For real tables. It reads their footers, and writes nothing.
+Explanation ExplainTables(Store& store, const JobSpec& spec, const Fleet& fleet, const Speeds& speeds,
+                          Pool& store_pool);
 
 // For stated sizes of float32 vectors with integer ids.
-JobShape StatedShape(const JobSpec& spec, uint64_t queries, uint64_t base_rows, uint32_t dims);
+Explanation ExplainSizes(const JobSpec& spec, uint64_t queries, uint64_t base_rows, uint32_t dims,
+                         const Fleet& fleet, const Speeds& speeds);
 
 }  // namespace nearjoin

@@ -42,6 +42,7 @@ constexpr uint64_t kMaxPartBytes = 2048 * kMiB;
 constexpr uint64_t kMaxCarryingPartBytes = 32 * kMiB;
 constexpr uint64_t kMaxStripeRows = uint64_t{1} << 31;
 constexpr uint32_t kMaxPasses = 256;
+constexpr uint32_t kSpareToDealEarly = 3;
 
 // Lists that only arrange rows: under --match-on they are hashes of keys, and cost nothing to learn.
 constexpr uint32_t kKeyListsPerStripe = 256;
@@ -206,6 +207,10 @@ std::optional<Layout> MemoryModel::PlaceTables(const Arrangement& arrangement) c
   if (exchanges_base) {
     const double slot_bytes =
         std::min({kSlotBytesPerThread * fleet_.threads(), kMaxSlotBytes, working_bytes_ / 32.0});
+    // A stripe that is cut by a sample may come out larger than planned, so that needs memory to spare.
+    layout.set_deals_early(!shape_.has_keys &&
+                           layout.max_stripes_per_worker() >=
+                               std::min<uint64_t>(stripes, kSpareToDealEarly * layout.stripes_per_worker()));
     layout.set_slots_per_stripe(RoundUp(1 + shape_.all_base_bytes() / stripes / slot_bytes, copies));
   }
   return layout;

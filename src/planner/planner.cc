@@ -16,6 +16,7 @@
 #include "plan/build.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
+#include "planner/experience.h"
 #include "planner/memory_model.h"
 #include "planner/method.h"
 #include "planner/step_list.h"
@@ -79,6 +80,7 @@ uint64_t NameOfStripes(const Plan& plan) {
   layout.set_stripes(plan.layout().stripes());
   if (plan.layout().exchanges_base()) {
     layout.set_arranging_lists(plan.layout().arranging_lists());
+    layout.set_deals_early(plan.layout().deals_early());
     layout.set_runs_per_stripe(plan.layout().runs_per_stripe());
     layout.set_slots_per_stripe(plan.layout().slots_per_stripe());
   }
@@ -90,6 +92,13 @@ uint64_t NameOfStripes(const Plan& plan) {
     Require(about.SerializeToCodedStream(&coded), "a plan that can be written");
   }
   return Hash(bytes);
+}
+
+void Adopt(Plan& plan, const Layout& layout, uint64_t worker_bytes) {
+  *plan.mutable_layout() = layout;
+  plan.set_worker_bytes(worker_bytes);
+  ListJoinSteps(plan);
+  plan.set_stripes_name(NameOfStripes(plan));
 }
 
 Layout IndexLayout(const Plan& plan, const Fleet& fleet) {
@@ -127,10 +136,13 @@ void PinInputs(Plan& plan, Store& store, Pool& store_pool) {
     *plan.mutable_index() = PlanIndex(store, plan, store_pool);
     return;
   }
-  *plan.mutable_queries() =
-      OpenWithKeys(store, plan.spec().queries(), QueryKeyColumns(plan.spec()), store_pool);
-  *plan.mutable_base() = OpenWithKeys(store, plan.spec().base(), BaseKeyColumns(plan.spec()), store_pool);
-  ReadDatePartitionsAsDates(*plan.mutable_queries(), *plan.mutable_base(), plan.spec().match_on_size());
+  Snapshot& queries = *plan.mutable_queries();
+  Snapshot& base = *plan.mutable_base();
+  store_pool.ParallelFor(2, [&, &spec = plan.spec()](size_t table) {
+    if (table == 0) queries = OpenWithKeys(store, spec.queries(), QueryKeyColumns(spec), store_pool);
+    if (table == 1) base = OpenWithKeys(store, spec.base(), BaseKeyColumns(spec), store_pool);
+  });
+  ReadDatePartitionsAsDates(queries, base, plan.spec().match_on_size());
   RequireJoinable(plan);
   if (auto approx = PlanApprox(store, plan, store_pool)) *plan.mutable_approx() = std::move(*approx);
 }
@@ -184,11 +196,35 @@ void LayOut(Plan& plan) {
     *plan.mutable_layout() = IndexLayout(plan, plan.fleet());
     return ListIndexSteps(plan);
   }
+  LayOutJoin(plan, SpeedsOf(plan.fleet(), plan.spec()));
+}
+
+Prediction LayOutJoin(Plan& plan, const Speeds& speeds) {
   const JobShape shape = ShapeOf(plan);
-  *plan.mutable_layout() = Predict(shape, plan.fleet(), plan.spec().tuning()).layout;
-  plan.set_worker_bytes(MemoryThatMatters(shape, plan.fleet(), plan.spec().tuning(), plan.layout()));
-  ListJoinSteps(plan);
-  plan.set_stripes_name(NameOfStripes(plan));
+  const Tuning& tuning = plan.spec().tuning();
+  const Prediction cold = Predict(shape, plan.fleet(), tuning, speeds);
+  const Experience& known = plan.fleet().experience();
+  if (known.stripes() > 0 && known.workers() <= plan.fleet().workers() && tuning.stripes() == 0 &&
+      tuning.copies() == 0 && tuning.stripe_by() == Tuning::EITHER) {
+    // The layout of the job before is worth keeping if it leads to the very stripes that workers still hold.
+    Fleet fleet = plan.fleet();
+    if (known.workers() < fleet.workers() * 3 / 4) fleet.set_workers(known.workers());
+    Tuning same = tuning;
+    same.set_stripes(known.stripes());
+    same.set_copies(known.copies());
+    same.set_stripe_by(known.exchanges_base() ? Tuning::LISTS : Tuning::CHUNKS);
+    if (auto warm = PredictWarm(shape, fleet, same, speeds); warm && warm->seconds() < cold.seconds()) {
+      Plan kept = plan;
+      warm->layout.set_most_workers(fleet.workers() < plan.fleet().workers() ? fleet.workers() : 0);
+      Adopt(kept, warm->layout, plan.fleet().memory_bytes());
+      if (kept.stripes_name() == known.stripes_name()) {
+        plan = std::move(kept);
+        return *warm;
+      }
+    }
+  }
+  Adopt(plan, cold.layout, MemoryThatMatters(shape, plan.fleet(), tuning, speeds, cold.layout));
+  return cold;
 }
 
 Plan UpgradePlan(Plan plan) {

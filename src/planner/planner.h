@@ -26,6 +26,8 @@ Fleet ChooseFleet(const Plan& plan, std::span<const Machine> machines);
 
 // Adds the layout and the steps to a plan that has its inputs and its fleet.
 void LayOut(Plan& plan);
+// The same for a join, with what it is predicted to take.
+Prediction LayOutJoin(Plan& plan, const Speeds& speeds);
 
 // Lays out anew a plan whose steps are of an earlier format. The job, its run and its inputs stay.
 Plan UpgradePlan(Plan plan);

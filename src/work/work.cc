@@ -174,9 +174,8 @@ Yield Work::ReadBase(const Step& step, uint32_t chunk) const {
 }
 
 Yield Work::DealBase(const Findings& findings, const Batch& counts) const {
-  const Layout& layout = plan_.layout();
-  const Deal deal = counts ? Deal(Deal::Make(CountsIn(counts), layout.stripes(), layout.runs_per_stripe()))
-                           : *findings.base_deal;
+  const ListCounts sums = counts ? CountsIn(counts) : ListCounts();
+  const Deal deal = counts ? Deal(DealLists(plan_.layout(), findings, &sums)) : *findings.base_deal;
   Receipt receipt;
   // An exact join takes every query to every stripe.
   if (plan_.has_approx() || !plan_.spec().match_on().empty())

@@ -91,6 +91,15 @@ std::string ClientService::WhyWait(const Request::Submit& submit) const {
   return roster_.complete() ? "" : "waiting for the workers to connect";
 }
 
+std::optional<Experience> ClientService::CurrentExperience() const {
+  std::optional<Experience> current = experience_;
+  const auto holds_its_stripes = [&](const auto& entry) {
+    return entry.second.alive && entry.second.latest.stripes_name() == current->stripes_name();
+  };
+  if (current && std::ranges::none_of(roster_.members(), holds_its_stripes)) current->clear_stripes();
+  return current;
+}
+
 void ClientService::Admit(const std::string& key) {
   Pending& pending = pending_.at(key);
   pending.is_waiting = false;
@@ -102,7 +111,8 @@ void ClientService::Admit(const std::string& key) {
                                               ? roster_.Machines()
                                               : std::vector<Machine>(),
                               .submitted_us = runtime_.WallMicros(),
-                              .nonce = runtime_.Random()};
+                              .nonce = runtime_.Random(),
+                              .experience = CurrentExperience()};
   scope_.Try(
       Scope::Lane::kStore, 0,
       [&store = runtime_.store(), &pool = runtime_.store_pool(), submission] {
@@ -197,12 +207,14 @@ void ClientService::Watch(const Caller& caller, const QueuedJob& job, double sec
   watchers_[job.id()][watcher] = caller;
   scope_.After(seconds, [this, caller, watcher, job_id = job.id()] {
     const QueuedJob* job = queue_.Find(job_id);
-    if (job != nullptr && watchers_[job_id].erase(watcher) > 0) Send(caller, ResponseWith(hooks_.status_of(*job)));
+    if (job != nullptr && watchers_[job_id].erase(watcher) > 0)
+      Send(caller, ResponseWith(hooks_.status_of(*job)));
   });
 }
 
 void ClientService::OnEnded(const JobStatus& ending) {
-  for (const Caller& caller : watchers_[ending.job_id()] | std::views::values) Send(caller, ResponseWith(ending));
+  for (const Caller& caller : watchers_[ending.job_id()] | std::views::values)
+    Send(caller, ResponseWith(ending));
   watchers_.erase(ending.job_id());
 }
 

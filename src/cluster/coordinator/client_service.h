@@ -10,6 +10,7 @@
 #include "cluster/coordinator/roster.h"
 #include "cluster/scope.h"
 #include "job/admission.h"
+#include "planner/experience.h"
 
 namespace nearjoin {
 
@@ -30,6 +31,12 @@ class ClientService {
   void OnEnded(const JobStatus& ending);
   // The jobs that wait for workers before they are planned.
   std::vector<JobStatus> WaitingJobs() const;
+
+  // What new jobs are planned with.
+  std::optional<Experience> CurrentExperience() const;
+  void Learn(const Plan& plan, const Report& report) {
+    experience_ = nearjoin::Learn(experience_.value_or(Experience()), plan, report);
+  }
 
  private:
   struct Caller {
@@ -70,6 +77,7 @@ class ClientService {
   std::map<std::string, std::map<uint64_t, Caller>>
       watchers_;  // By job id, and then by a number of their own.
   uint64_t watchers_seen_ = 0;
+  std::optional<Experience> experience_;
   Scope scope_;
 };
 

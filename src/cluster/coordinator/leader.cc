@@ -117,6 +117,8 @@ void Leader::Cancel(QueuedJob& job) {
 
 void Leader::End(QueuedJob& job, Outcome proposal) {
   if (job.is_ending) return;
+  if (job.id() == running_ && scheduler_ && proposal.status().state() == JobStatus::COMMITTED)
+    clients_.Learn(*job.plan, proposal.status().report());
   if (job.id() == running_) scheduler_.reset();
   ender_.End(job, std::move(proposal));
 }
@@ -179,6 +181,7 @@ JobStatus Leader::StatusOf(const QueuedJob& job) const {
 }
 
 void Leader::DescribeJobs(ClusterStatus& status) const {
+  if (const auto known = clients_.CurrentExperience()) *status.mutable_fleet()->mutable_experience() = *known;
   status.mutable_jobs()->Assign(queue_.ended().begin(), queue_.ended().end());
   for (const auto& [job_id, job] : queue_.jobs()) {
     if (queue_.FindEnded(job_id) == nullptr) *status.add_jobs() = StatusOf(job);

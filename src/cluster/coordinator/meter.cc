@@ -84,12 +84,23 @@ void Meter::StartScoring(double now) {
   recent_.emplace_back(now, finished_weight_);
 }
 
+std::optional<double> Meter::WeightPerSecond(double now) const {
+  if (recent_.size() < 2 || now <= recent_.front().first || finished_weight_ <= recent_.front().second)
+    return std::nullopt;
+  return (finished_weight_ - recent_.front().second) / (now - recent_.front().first);
+}
+
+bool Meter::EndsWithin(double seconds, double now) const {
+  const auto rate = WeightPerSecond(now);
+  return rate && now - recent_.back().first < seconds / 4 &&
+         total_weight_ - finished_weight_ < *rate * seconds;
+}
+
 void Meter::Describe(JobStatus& status, double now) const {
   status.set_progress(total_weight_ > 0 ? std::min(1.0, finished_weight_ / total_weight_) : 0);
-  if (recent_.size() > 1 && now > recent_.front().first && finished_weight_ > recent_.front().second) {
-    const double rate = (finished_weight_ - recent_.front().second) / (now - recent_.front().first);
-    status.set_queries_per_second(rate / total_weight_ * static_cast<double>(plan_.queries().rows()));
-    status.set_seconds_left(std::max(0.0, total_weight_ - finished_weight_) / rate);
+  if (const auto rate = WeightPerSecond(now)) {
+    status.set_queries_per_second(*rate / total_weight_ * static_cast<double>(plan_.queries().rows()));
+    status.set_seconds_left(std::max(0.0, total_weight_ - finished_weight_) / *rate);
   }
 
   Report& report = *status.mutable_report();
@@ -112,6 +123,8 @@ void Meter::Describe(JobStatus& status, double now) const {
     present += std::max(0.0, figures.heard_at - scoring_at);
     ++finish_times[queued_seconds_ + figures.finished_at - started_at_];
   }
+  report.set_busy_seconds(busy);
+  if (read_at_) report.set_reading_seconds(*read_at_ - started_at_);
   if (present > 0) report.set_waiting_share(std::max(0.0, 1 - busy / present));
   *report.mutable_worker_finish_seconds() = SpreadOf(finish_times, std::identity());
 }

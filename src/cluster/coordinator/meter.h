@@ -29,6 +29,10 @@ class Meter {
   void StartScoring(double now);
   bool scoring() const { return scoring_at_.has_value(); }
 
+  void FinishReading(double now) { read_at_ = now; }
+  // Tasks keep finishing, and at their pace the job will be over in so many seconds.
+  bool EndsWithin(double seconds, double now) const;
+
   void Describe(JobStatus& status, double now) const;
 
  private:
@@ -39,11 +43,13 @@ class Meter {
     double heard_at = 0;
   };
 
+  std::optional<double> WeightPerSecond(double now) const;
   double WeightOf(const Task& task) const;
 
   const Plan& plan_;
   double queued_seconds_;
   double started_at_;
+  std::optional<double> read_at_;
   std::optional<double> scoring_at_;
   std::vector<double> weights_;  // Of a task, by step.
   double total_weight_ = 0;

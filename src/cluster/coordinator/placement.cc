@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kMaxSources = 8;
 constexpr double kLoadPatienceSeconds = 3;  // Besides three times what a load takes.
 constexpr double kTolerableBurden = 1.15;
+constexpr size_t kWorkersPerRelief = 32;
 constexpr int kEveningRounds = 40;
 constexpr int kEasingRounds = 6;
 
@@ -213,8 +214,15 @@ bool Placement::Relieve(const Address& worker, uint32_t stripe, double now,
   }
   // While most copies are loading, it is the store or the network that is slow.
   ptrdiff_t lead = 0;
-  for (const Copy& copy : copies_ | std::views::join | std::views::values) lead += copy.ready ? 1 : -1;
+  size_t loading = 0;
+  for (const Copy& copy : copies_ | std::views::join | std::views::values) {
+    lead += copy.ready ? 1 : -1;
+    loading += copy.ready ? 0 : 1;
+  }
   if (lead + std::ssize(copies_[index]) < 0) return false;
+  // A few at a time show whether more copies help at all.
+  const bool is_served = std::ranges::any_of(copies_[index] | std::views::values, &Copy::ready);
+  if (is_served && loading > held_.size() / kWorkersPerRelief) return false;
   if (!MakeRoom(worker, 1)) return AddCopy(index, now, Burdens());
   Assign(worker, index, now);
   return true;

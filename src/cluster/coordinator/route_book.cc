@@ -1,5 +1,6 @@
 #include "cluster/coordinator/route_book.h"
 
+#include <algorithm>
 #include <map>
 #include <utility>
 
@@ -10,16 +11,23 @@ namespace nearjoin {
 namespace {
 
 constexpr double kRoutesSentPerSecond = 1500;
+// While stripes fill from a base that is still being read, its new chunks are announced at leisure.
+constexpr double kShortestRefillSeconds = 0.3;
+constexpr double kRefillPatience = 3;
 
 }  // namespace
 
 bool RouteBook::Update(const std::set<Address>& crew, const TaskBoard& board,
                        const std::optional<Placement>& placement, double now) {
   const std::pair versions(board.version(), placement ? placement->version() : 0);
-  if ((!is_stale_ && versions == versions_) || now < due_at_) return false;
+  const bool is_filling =
+      plan_.layout().deals_early() && !board.IsFinished(*FindStep(plan_, Step::READ_BASE));
+  if ((!is_stale_ && versions == versions_ && !(is_filling && now >= refill_at_)) || now < due_at_)
+    return false;
   is_stale_ = false;
   versions_ = versions;
   due_at_ = now + static_cast<double>(crew.size()) / kRoutesSentPerSecond;
+  refill_at_ = now + std::max(kShortestRefillSeconds, kRefillPatience * (due_at_ - now));
 
   Routes routes;
   std::map<std::string_view, int> number_of;
@@ -29,7 +37,9 @@ bool RouteBook::Update(const std::set<Address>& crew, const TaskBoard& board,
   }
   if (placement) placement->FillRoutes(routes);
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
-    if (StepAt(plan_, step).keeping() != Step::IN_MEMORY || !board.IsFinished(step)) continue;
+    const bool is_wanted =
+        board.IsFinished(step) || (is_filling && StepAt(plan_, step).kind() == Step::READ_BASE);
+    if (StepAt(plan_, step).keeping() != Step::IN_MEMORY || !is_wanted) continue;
     while (std::cmp_less_equal(routes.steps_size(), step)) routes.add_steps();
     for (uint32_t index = 0; index < StepAt(plan_, step).tasks(); ++index) {
       const Address* keeper = board.KeeperOf({step, index});

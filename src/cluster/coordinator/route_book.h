@@ -30,6 +30,7 @@ class RouteBook {
   std::pair<uint64_t, uint64_t> versions_;  // Of the board and the placement.
   bool is_stale_ = true;
   double due_at_ = 0;
+  double refill_at_ = 0;
 };
 
 }  // namespace nearjoin

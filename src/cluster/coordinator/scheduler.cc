@@ -16,6 +16,8 @@ namespace {
 
 constexpr double kTroubleShownSeconds = 3;
 constexpr double kLastingTroubleSeconds = 2;
+// Near the end workers are idle anyway, and a new copy would come too late.
+constexpr double kWorthACopySeconds = 12;
 // A worker sits out when its parts have been missing twice, or many working files have been missing for it.
 constexpr uint32_t kStrikesOut = 16;
 constexpr uint32_t kStrikesForMissingParts = kStrikesOut / 2;
@@ -174,6 +176,7 @@ void Scheduler::Hear(const Address& worker) {
     return !HeartbeatOf(holder).underused() || !HeartbeatOf(holder).trouble().empty();
   };
   if (heartbeat.has_awaited_stripe() && !budget_.IsBusy(now) &&
+      !meter_.EndsWithin(kWorthACopySeconds + 4 * plan_.layout().stripe_seconds(), now) &&
       placement_->Relieve(worker, heartbeat.awaited_stripe(), now, overworked)) {
     hooks_.note(
         std::format("{} waits for stripe {}, which gets another copy", worker, heartbeat.awaited_stripe()));
@@ -294,7 +297,10 @@ void Scheduler::Dispatch() {
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     if (!board_.IsFinished(step) || !announced_steps_.insert(step).second) continue;
     has_moved_on = true;
-    spdlog::debug("finished {}, with at most {} store calls at once", StepAt(plan_, step).activity(), budget_.bound());
+    if (StepAt(plan_, step).kind() == Step::READ_BASE && board_.IsNeeded(step))
+      meter_.FinishReading(runtime_.Now());
+    spdlog::debug("finished {}, with at most {} store calls at once", StepAt(plan_, step).activity(),
+                  budget_.bound());
   }
   if (has_moved_on) routes_.Hurry();
   if (routes_.Update(crew_.members(), board_, placement_, runtime_.Now()) || has_moved_on)

@@ -121,6 +121,7 @@ void FindingsRelay::Adopt(uint32_t step, const Batch& found) {
       },
       [this, step](Findings more) {
         adopting_ = false;
+        if (more.base_deal != findings_.base_deal) partition_.reset();
         findings_ = std::move(more);
         MoveOn(step + 1);
         Tick();

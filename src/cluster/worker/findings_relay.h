@@ -21,7 +21,7 @@ class FindingsRelay {
   bool Has(std::optional<uint32_t> step) const { return !step || !next_ || *step < *next_; }
   // Calls back, perhaps at once, when the findings reach that step, unless `scope` is destroyed first.
   void When(std::optional<uint32_t> step, const Scope& scope, std::function<void()> callback);
-  // Once they reach FindingForStripes.
+  // See MakePartition.
   const std::shared_ptr<const Partition>& partition();
 
   void NoteStored(const google::protobuf::RepeatedField<uint32_t>& steps);

@@ -27,7 +27,7 @@ Loader::Loader(RunContext& context, FindingsRelay& relay, const Holding& holding
       on_ready_(std::move(on_ready)),
       stripe_(std::move(kept)),
       scope_(context.runtime) {
-  if (!stripe_) relay.When(FindingForStripes(context.plan()), scope_, [this] { Begin(); });
+  if (!stripe_) relay.When(FindingToLoad(context.plan()), scope_, [this] { Begin(); });
 }
 
 void Loader::Begin() {
@@ -90,7 +90,7 @@ void Loader::GoToSource(uint32_t index) {
   ++sourcing_;
   const auto arrive = [this, index, began = context_.runtime.Now()](Batch rows) {
     --sourcing_;
-    source_latency_.Add(context_.runtime.Now() - began);
+    source_latency_.Add(context_.runtime.Now() - std::max(began, read_at_));
     Arrive(index, std::move(rows));
   };
   if (const Need* need = std::get_if<Need>(&slot.source)) {
@@ -117,7 +117,7 @@ void Loader::Arrive(uint32_t index, Batch rows) {
     progress_at_ = context_.runtime.Now();
     slot.rows = std::move(rows);
     for (const Caller& caller : std::exchange(slot.waiting, {})) OnQuestion(caller, index);
-    if (--missing_ == 0) Build();
+    if (--missing_ == 0) relay_.When(FindingForStripes(context_.plan()), scope_, [this] { Build(); });
   }
   StartMore();
 }
@@ -154,6 +154,8 @@ void Loader::OnQuestion(const Caller& caller, uint32_t index) {
 
 // A holder that has done its share takes over the slots of a peer that is much slower.
 void Loader::Tick() {
+  // Until the whole base is read, a peer may be waiting for its chunks.
+  if (!relay_.Has(FindingForStripes(context_.plan()))) progress_at_ = read_at_ = context_.runtime.Now();
   if (missing_ == 0 || sourcing_ > 0 || !ready_peers_.empty()) return;
   if (context_.store_is_busy && !context_.layout().exchanges_base()) return;
   const double patience =

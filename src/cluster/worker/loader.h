@@ -56,6 +56,7 @@ class Loader {
   size_t sourcing_ = 0;
   size_t asking_ = 0;
   double progress_at_ = 0;
+  double read_at_ = 0;  // When the fleet had read the whole base.
   Latency source_latency_;
   std::shared_ptr<const Stripe> stripe_;
   Scope scope_;
