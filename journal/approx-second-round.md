@@ -8,11 +8,11 @@ group probed one list too.
 
 | Case | The group | Before | After | Pairs a query: before, after |
 |---|---|---|---|---|
-| refresh | 2% of queries, near clusters added after training (l2, 32 dims) | 0.54 | 0.95 | 1,256; 2,175 |
-| refresh on `tallyway` | The same, cosine, 64 dims | 0.92 | 0.99 | 4,105; 5,157 |
+| refresh | 2% of queries, near clusters added after training (l2, 32 dims) | 0.54 | 0.95 | 1,256; 2,188 |
+| refresh on `tallyway` | The same, cosine, 64 dims | 0.92 | 0.98 | 4,105; 5,172 |
 | thin | 2%, where 3% of the base is scattered thinly | 0.63 | 0.99 | 372; 709 |
 | own lists | 2%, in a cloud of noise that has 80 lists of its own | 0.20 | 0.86 | 540; 812 |
-| noise | 2% random queries on `tallyway` | 0.74 | 0.90 | 4,955; 5,615 |
+| noise | 2% random queries on `tallyway` | 0.74 | 0.90 | 4,955; 5,619 |
 | dot | 2% random queries on tight clusters | 0.77 | 0.99 | 385; 423 |
 | `tallyway64` | None | | | 16,941; 17,492 |
 | `words` | None | | | 37,138; 37,396 |
@@ -59,6 +59,8 @@ What went wrong on the way:
 
 - Crediting the second round to every query in the calibration took the first round down to one list in the refresh case, and
   sent 96% of the queries on. Now only those that would go on anyway are credited, and 55% do. On the benchmark's sets 1 to 6% do.
+- In few dimensions the net caught ordinary queries too: a join in 16 dims under dot scored 2.6 times the pairs, for a recall of
+  0.999. The reach is now cut until nine queries in ten gain about one list at most, which left 1.07 times.
 - Under dot, the shortfall was first measured from the nearest centroid. With uneven norms that can be an outlier, which the
   lattice pulls in, and 2% of the queries probed every list. It is now measured from the first list not probed.
 - Answering the sample to three times k, to learn the first round's floors, was planned and not needed. The final floors make the
@@ -68,10 +70,11 @@ Still weak: under dot, a few long rows far from their centroid are invisible in 
 rows got 0.78.
 
 The second round is dear for its size. On `tallyway64` it has 5% of the pairs and takes 9% of the search, because each list is
-fetched from memory for one or two queries.
+fetched from memory for one or two queries. Merging its answers also copies the whole block's candidates, which matters at
+a large k: at 200, a join took 1.2 to 1.5 times as long as with one round.
 
 ## Rare matches
 
 The sample is answered without the threshold, which is then lowered until half of the sampled queries have a match. Calibrating on
 all k neighbours would also be safe, but nearer neighbours need fewer lists. On `words`, with matches for 0.2%, 10% and 60% of the
-queries, a query probed 44, 48 and 40 lists against 68 with no threshold, and the recall of the matches was 1.000, 0.995 and 0.958.
+queries, a query probed 47, 55 and 43 lists against 68 with no threshold, and the recall of the matches was 1.000, 0.994 and 0.961.

@@ -17,6 +17,10 @@ constexpr size_t kFewestMeasured = 32;
 constexpr double kDoubtedShare = 0.04;
 // Embeddings fill fewer dimensions than they have, but seldom fewer than this.
 constexpr double kFewestFilledDims = 64;
+// The second round may add one list, and this share of the first round's, for an ordinary query.
+constexpr double kOrdinaryAddedShare = 0.05;
+constexpr double kCutFactor = 0.85;
+constexpr int kMostCuts = 8;
 
 // The queries of a truth that have a match, and only their matches.
 class Matches {
@@ -108,6 +112,16 @@ double ReachFor(const Matches& sample, const FirstRound& first, Metric metric, d
                     DeviationsFor(recall) / std::sqrt(std::min(dims, kFewestFilledDims)));
 }
 
+// Whether the second round does much for ordinary queries, which are all but the tenth that go furthest.
+bool BurdensOrdinaryQueries(const Ragged<uint32_t>& first, const Ragged<uint32_t>& further) {
+  std::vector<double> counts(further.size());
+  for (size_t query = 0; query < counts.size(); ++query) counts[query] = further[query].size();
+  std::ranges::sort(counts);
+  counts.resize(counts.size() - counts.size() / 10);
+  const double added = std::accumulate(counts.begin(), counts.end(), 0.0) / counts.size();
+  return added > 1 + kOrdinaryAddedShare * first.values.size() / first.size();
+}
+
 }  // namespace
 
 ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
@@ -119,6 +133,12 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
   rule.set_reach(1);  // Any reach makes the first round note its outlooks.
   const FirstRound first = router.Probe(sample.queries(), rule, pool);
   rule.set_reach(ReachFor(sample, first, metric, recall));
+  // In few dimensions, geometry asks far more for ordinary queries than the sample shows them to need.
+  for (int cuts = 0; cuts < kMostCuts; ++cuts) {
+    const Ragged<uint32_t> further = router.ProbeFurther(sample.queries(), first, sample.floors, rule, pool);
+    if (!BurdensOrdinaryQueries(first.lists, further)) break;
+    rule.set_reach(kCutFactor * rule.reach());
+  }
 
   // Queries that go on to the second round are left to it. The others must reach the recall in the first.
   const Ragged<Rating> ratings = router.Rate(sample.queries(), sample.lists, pool);

@@ -69,6 +69,20 @@ TEST(Calibration, ServesUnsampledQueriesThatPointBetweenClustersUnderDot) {
   ExpectSecondRoundToServe(Blobs(200, 200, 0.7, 8, 3), {}, Metric::kDot);
 }
 
+TEST(Calibration, LeavesOrdinaryQueriesToTheFirstRound) {
+  Pool pool;
+  const Vectors base = Blobs(16000, 1, 1, 0, 1), sample = Blobs(512, 1, 1, 0, 2);
+  for (const Metric metric : {Metric::kCosine, Metric::kDot, Metric::kL2}) {
+    const Lists lists = TrainLists(base.matrix(), 240, 64, metric, 0, pool);
+    const Truth seen = Joiner(base, lists, metric).Answer(sample);
+    ProbeRule rule = Calibrate(lists, metric, seen, 0.8, {}, pool);
+    const Quality both = Evaluate(lists, metric, seen, rule, pool);
+    rule.clear_reach();
+    EXPECT_LE(both.mean_probes, 2 + 1.3 * Evaluate(lists, metric, seen, rule, pool).mean_probes);
+    EXPECT_LE(both.mean_recall, 0.87);
+  }
+}
+
 TEST(Calibration, ReachesTheRecallOnMatchesHoweverRareTheyAre) {
   Pool pool;
   const Vectors base = Blobs(16000, 40, 0.4, 0, 1), sample = Blobs(512, 40, 0.4, 0, 2),
