@@ -35,6 +35,7 @@ struct Options {
   bool floors = false;
   bool by_region = false;
   uint32_t exclude = 0;
+  std::optional<double> threshold;
   uint32_t lists = 0;
   uint32_t probes = 10;
   std::string target = SupportedTargets().front();
@@ -147,7 +148,8 @@ void Run(const Options& options) {
                              options.k,
                              query_rows.size(),
                              lists.count > 0 && options.probes > 0 ? 1.0 * options.probes / lists.count : 1.0,
-                             !options.no_prune},
+                             !options.no_prune,
+                             options.threshold},
                   pool);
   });
 
@@ -167,6 +169,10 @@ void Run(const Options& options) {
     blocks[block].floors = floors[block];
   }
 
+  for (size_t block = 0; options.threshold && block < blocks.size(); ++block) {
+    floors[block].assign(blocks[block].queries.rows, *options.threshold);
+    blocks[block].floors = floors[block];
+  }
   std::vector<Hits> nearest(blocks.size());
   for (size_t block = 0; options.exclude > 0 && block < blocks.size(); ++block) {
     Hits& hits = nearest[block] =
@@ -228,6 +234,7 @@ int main(int argc, char** argv) {
   app.add_option("--probes", options.probes, "Lists that each query meets; 0 for all")->needs(lists);
   app.add_flag("--floors", options.floors, "Give each query its k-th best merit as a floor");
   app.add_option("--exclude", options.exclude, "Exclude so many of each query's nearest rows");
+  app.add_option("--threshold", options.threshold, "Give every query this merit as a floor");
   app.add_flag("--by-region", options.by_region, "Order the queries as a join does");
   app.add_option("--target", options.target)->check(CLI::IsMember(nearjoin::SupportedTargets()));
   CLI11_PARSE(app, argc, argv);

@@ -1,6 +1,7 @@
 #include "join/stripe.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -65,6 +66,7 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<Batch> slots, doub
                    .expected_queries = RowsToRead(plan.queries()) / plan.layout().copies() + 1,
                    .expected_share = expected_share,
                    .prune = !plan.spec().tuning().no_prune()};
+  if (std::isfinite(ThresholdOf(plan.spec()))) input.expected_threshold = ThresholdOf(plan.spec());
   for (const Batch& slot : slots_) {
     if (slot->num_rows() > 0) input.pieces.push_back(Rows{slot}.vectors());
   }

@@ -129,7 +129,9 @@ class Model {
     const bool is_probed = shape_.lists > 0 || shape_.has_keys;
     const double efficient =
         std::max(is_probed ? 1 << 15 : 1 << 13, 2048 * static_cast<int>(fleet_.threads()));
-    if (workers == 1) return efficient;
+    // The more queries of a region one search has, the closer are the kernel's groups.
+    const double grouped = layout.groups_queries() && !is_probed ? std::min(queries / 8, 1e5) : 0;
+    if (workers == 1) return std::max(efficient, grouped);
     // Each worker should be able to choose among the tiles of several blocks.
     const double fewest_blocks = workers * std::max(1.0, 8.0 / layout.stripes());
     const double plenty = std::max(queries / workers / 4, std::min(efficient, 4096.0));

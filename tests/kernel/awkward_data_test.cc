@@ -20,8 +20,8 @@ constexpr uint32_t kDims = 32;
 Table Noise(size_t rows, uint32_t dims, const std::function<double(double, size_t, uint32_t)>& change) {
   std::mt19937_64 random(rows);
   std::normal_distribution<double> normal;
-  std::vector<double> values;
-  for (size_t i = 0; i < rows * dims; ++i) values.push_back(change(normal(random), i / dims, i % dims));
+  std::vector<double> values(rows * dims);
+  for (size_t i = 0; i < values.size(); ++i) values[i] = change(normal(random), i / dims, i % dims);
   return {values, dims, false};
 }
 
@@ -95,8 +95,8 @@ TEST(AwkwardData, EqualQueriesAreAskedOnce) {
   const Table base = Plain(2000);
   const Table queries =
       Noise(90, kDims, [](double value, size_t row, uint32_t) { return row % 3 == 0 ? value : 0; });
-  std::vector<double> floors;
-  for (size_t query = 0; query < 90; ++query) floors.push_back(query % 2 == 0 ? -3.9 : -100);
+  std::vector<double> floors(90, -100);
+  for (size_t query = 0; query < 90; query += 2) floors[query] = -3.9;
   Search search{queries.matrix(), 50};
   EXPECT_EQ(kernel::Repeats::Of(search)->Distinct().queries.rows, 31);
   ExpectBruteForce(InputFor(base, Metric::kL2), search);

@@ -15,9 +15,12 @@ constexpr uint32_t kLongList = 8192;
 constexpr uint32_t kSampleRowsPerLeaf = 24;
 constexpr uint32_t kShortestCutList = 2048;
 constexpr uint32_t kLeastSampleRows = 2048;
+constexpr uint32_t kRefinedChoices = 128;
 constexpr uint32_t kAssignGrain = 8192;
 
-size_t SampleRows(uint64_t leaves) { return kLeastSampleRows + leaves * kSampleRowsPerLeaf; }
+size_t SampleRows(uint64_t leaves, bool refine) {
+  return kLeastSampleRows + leaves * kSampleRowsPerLeaf * (refine ? 2 : 1);
+}
 
 // Appends a run of rows as the fewest cells of equal length.
 void AppendEvenly(const Cell& run, uint32_t dims, std::vector<Cell>& cells) {
@@ -45,7 +48,7 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation
   });
 
   const Array<uint32_t> leaf_of_row =
-      preparation.cluster ? TrainAndAssign(input, base, pool) : Array<uint32_t>();
+      preparation.cluster ? TrainAndAssign(input, base, preparation.refine, pool) : Array<uint32_t>();
   const Array<uint8_t> class_of_row =
       preparation.by_length ? ClassifyByLength(base, input.metric, pool) : Array<uint8_t>();
   std::vector<uint32_t> long_lists;
@@ -84,7 +87,7 @@ uint64_t CellMap::BytesToCluster(uint64_t rows, uint32_t dims, size_t threads) {
   const uint64_t by_length = rows * (sizeof(uint32_t) + 1) + 72 * dims * sizeof(double);
   if (rows <= kLongList) return by_length;
   const uint64_t leaves = rows / kLeafRows;
-  const uint64_t sample = std::min(rows, SampleRows(leaves));
+  const uint64_t sample = std::min(rows, SampleRows(leaves, /*refine=*/true));
   // The sample as stored and on the tree's lattice, the centres in several forms, and each thread's batch.
   return by_length + rows * sizeof(uint32_t) + sample * (12 * dims + 64) +
          (leaves + 128 * std::min<uint64_t>(threads, leaves)) * (40 * dims + 256) +
@@ -92,7 +95,8 @@ uint64_t CellMap::BytesToCluster(uint64_t rows, uint32_t dims, size_t threads) {
 }
 
 // One tree serves all long lists, with as many leaves as the typical one needs.
-Array<uint32_t> CellMap::TrainAndAssign(const ShardInput& input, const Vectors& base, Pool& pool) {
+Array<uint32_t> CellMap::TrainAndAssign(const ShardInput& input, const Vectors& base, bool refine,
+                                        Pool& pool) {
   double long_rows = 0;
   double long_squares = 0;
   for (uint32_t list = 0; list < lists(); ++list) {
@@ -104,9 +108,10 @@ Array<uint32_t> CellMap::TrainAndAssign(const ShardInput& input, const Vectors& 
   if (long_rows * 2 <= base.rows()) return {};
 
   const auto leaves = static_cast<uint32_t>(long_squares / long_rows / kLeafRows);
-  const Sample sample = base.Draw(SampleRows(leaves));
+  const Sample sample = base.Draw(SampleRows(leaves, refine));
   tree_ = CentroidTree::Train(sample.matrix, leaves, input.metric != Metric::kL2,
                               /*seed=*/0, pool);
+  if (refine) tree_->Refine(sample.matrix, kRefinedChoices, pool);
   Array<uint32_t> leaf_of_row(base.rows());
   base.ForEachSlice(kAssignGrain, pool, [&](const Matrix& slice, uint32_t first) {
     tree_->Assign(slice, leaf_of_row.Span(first, slice.rows), pool);

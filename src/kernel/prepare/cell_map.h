@@ -60,7 +60,7 @@ class CellMap {
   uint32_t CellOfLeaf(CellRange cells, uint32_t leaf) const;
 
  private:
-  Array<uint32_t> TrainAndAssign(const ShardInput& input, const Vectors& base, Pool& pool);
+  Array<uint32_t> TrainAndAssign(const ShardInput& input, const Vectors& base, bool refine, Pool& pool);
   std::vector<Cell> Cut(uint32_t list, const Array<uint32_t>& leaf_of_row, const Array<uint8_t>& class_of_row,
                         uint32_t dims, Pool& pool);
 

@@ -59,6 +59,8 @@ Preparation Preparation::For(const ShardInput& input, const Vectors& base, size_
   if (preparation.wide) return preparation;
   preparation.trial = rows <= kMostTrialRows && input.lists == 0 && queries_per_row >= 2000;
   preparation.cluster = queries_per_row >= 1500;
+  // It saves about 5% of a staircase, and costs as much as 10,000 queries.
+  preparation.refine = queries_per_row >= 500000 && input.expected_share >= 1;
   // Probed lists tend to lie near their queries, where a prefix rules out little.
   const double far_queries = input.expected_share < 1 ? queries_per_row / 4 : queries_per_row;
   // One thread finds the basis while the others wait.

@@ -24,6 +24,7 @@ struct Preparation {
   bool wide = false;       // Codes of 16 bits: half the speed, but hardly a needless float64 score.
   bool trial = false;      // Let a few searches decide whether to use them after all.
   bool cluster = false;    // Cut long lists into cells by k-means, not by position.
+  bool refine = false;     // And do that with more care.
   bool by_length = false;  // Keep rows of very different lengths in different cells.
   bool rotate = false;     // Look for a better basis.
   bool screen = false;     // Rule out panels by a prefix of the dimensions.

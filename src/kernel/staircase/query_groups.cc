@@ -101,8 +101,8 @@ HWY_EXPORT(RoundGroup);
 
 namespace {
 
-constexpr uint32_t kGroupQueries = 500;
-constexpr uint32_t kSampleQueriesPerGroup = 32;
+constexpr uint32_t kGroupQueries = 800;
+constexpr uint32_t kSampleQueriesPerGroup = 48;
 
 Ragged<uint32_t> Cluster(const QueryPoints& queries, std::span<const uint32_t> members, Pool& pool) {
   const Matrix points{queries.points.data(), queries.size(), static_cast<uint32_t>(queries.stride)};
