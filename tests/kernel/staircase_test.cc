@@ -46,12 +46,17 @@ TEST(Staircase, PointsOnALine) {
   }
 }
 
-// A query's match is its copy, whose tail is as long as its own and parallel to it.
+// A query's match is nearly its copy, so their tails are parallel. The tails hold half of the energy.
 TEST(Staircase, TailsThatAgree) {
-  const Table base(Shape::kClusters, 8000, 28, false, 1, 2);
-  const auto* values = static_cast<const float*>(base.matrix().data);
-  const Table queries({values, values + 450 * 28}, 28, false);
-  for (const Metric metric : kMetrics) ExpectAtFinalFloors(base, queries, metric, 1);
+  constexpr uint32_t kDims = 48;
+  std::mt19937_64 random(1);
+  std::normal_distribution<double> normal;
+  std::vector<double> values(4000 * kDims);
+  for (size_t i = 0; i < values.size(); ++i) values[i] = (i % kDims < 12 ? 1.8 : 1) * normal(random);
+  const Table base(values, kDims, false);
+  values.resize(300 * kDims);
+  for (double& value : values) value += 0.01 * normal(random);
+  for (const Metric metric : kMetrics) ExpectAtFinalFloors(base, {values, kDims, false}, metric, 1);
 }
 
 // Both sides are centred at zero with a scale of 1, and all values round the same way.
