@@ -11,6 +11,15 @@
 
 namespace nearjoin {
 
+void WriteToState(const Plan& plan, const std::function<void()>& write) {
+  try {
+    write();
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kInput || plan.state_url() == LocalStateUrl(plan.spec())) throw;
+    throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
+  }
+}
+
 Rows ReadAndList(Store& store, const Plan& plan, const Snapshot& table, const RowRange& range,
                  Receipt& receipt) {
   std::vector<InvalidRow> skipped;
@@ -24,7 +33,8 @@ Rows ReadAndList(Store& store, const Plan& plan, const Snapshot& table, const Ro
   }
   receipt.set_skipped_rows(receipt.skipped_rows() + skipped.size());
   const char* side = &table == &plan.queries() ? "queries" : "base";
-  store.Put(std::format("{}/{}-{:012}.jsonl", SkippedFolder(plan), side, range.first()), lines);
+  const std::string url = std::format("{}/{}-{:012}.jsonl", SkippedFolder(plan), side, range.first());
+  WriteToState(plan, [&] { store.Put(url, lines); });
   return rows;
 }
 

@@ -1,6 +1,8 @@
 // How a task reads an input table, and writes a part of the output.
 #pragma once
 
+#include <functional>
+
 #include "base/pool.h"
 #include "plan/plan.pb.h"
 #include "store/store.h"
@@ -13,6 +15,10 @@ struct Resources {
   Store& store;
   Pool& pool;
 };
+
+// Runs a write to the job's records. That a cluster's --state refuses it is no fault of the job, so the error
+// becomes one that is tried again.
+void WriteToState(const Plan& plan, const std::function<void()>& write);
 
 // Reads a range, and lists the rows that it skips in the receipt and in the job's records.
 Rows ReadAndList(Store& store, const Plan& plan, const Snapshot& table, const RowRange& range,

@@ -189,8 +189,10 @@ std::string Work::UrlOf(const Task& task) const {
 
 Yield Work::Keep(const Task& task, Yield yield, const Findings& findings) const {
   const Step::Keeping keeping = StepAt(plan_, task.step()).keeping();
-  if (keeping == Step::IN_STORE || keeping == Step::FINDING)
-    StoreProduct(resources_.store, UrlOf(task), yield.make_product(findings));
+  if (keeping == Step::IN_STORE || keeping == Step::FINDING) {
+    const Product product = yield.make_product(findings);
+    WriteToState(plan_, [&] { StoreProduct(resources_.store, UrlOf(task), product); });
+  }
   if (keeping != Step::IN_MEMORY) yield.make_product = nullptr;
   return yield;
 }

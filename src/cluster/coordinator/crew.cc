@@ -25,7 +25,17 @@ bool Fits(const Heartbeat& worker, const Plan& plan) {
   return worker.memory_bytes() >= plan.worker_bytes() / 100 * 99;
 }
 
+// A worker describes its use of the store only once it has read the plan.
+bool HasBegun(const Heartbeat& worker, const Plan& plan) {
+  return worker.run_id() == plan.run_id() && worker.has_store();
+}
+
 }  // namespace
+
+bool Crew::IsOnProbation(const Address& worker) const {
+  const auto record = records_.find(worker);
+  return record != records_.end() && record->second.on_probation;
+}
 
 void Crew::SitOut(const Address& worker, const std::string& cause) {
   if (std::exchange(records_.at(worker).cause, cause) != cause)
@@ -39,8 +49,9 @@ void Crew::Suspend(const Address& worker, const std::string& cause, double now) 
   SitOut(worker, cause);
 }
 
-void Crew::NoteFailure(const Address& worker, const Failure& failure) {
+void Crew::NoteFailure(const Address& worker, const Failure& failure, bool is_of_a_task) {
   records_.at(worker).failure = failure;
+  records_.at(worker).failed_at_a_task = is_of_a_task;
   SitOut(worker, failure.message());
 }
 
@@ -55,32 +66,41 @@ bool Crew::Examine(const Address& worker, const Heartbeat& latest, double now) {
     record.dismissed = false;
     if (record.quick_restarts >= kRestartsThatSuspend) Suspend(worker, "it restarts again and again", now);
   }
+  if (HasBegun(latest, plan_) || latest.has_failure() || latest.draining()) record.on_probation = false;
   if (!Fits(latest, plan_)) {
     SitOut(worker, std::format("it has {} MiB of memory, and the job needs {} MiB",
                                latest.memory_bytes() / kMiB, plan_.worker_bytes() / kMiB));
     return false;
   }
-  return !record.failure && !record.dismissed && (!latest.draining() || members_.contains(worker));
+  return !record.failure && !record.dismissed && !record.on_probation &&
+         (!latest.draining() || members_.contains(worker));
 }
 
 // Takes out those with the most broken links until none is left. If that would be many, the network is at
 // fault.
-void Crew::SuspendUnreachable(double now, size_t most) {
+void Crew::SuspendBadlyLinked(double now, size_t most) {
   std::map<Address, std::set<Address>> broken;
+  std::set<Address> garbling;
   for (const Address& worker : members_) {
     const Heartbeat& latest = roster_.members().at(worker).latest;
     if (latest.run_id() != plan_.run_id() || records_.at(worker).suspended_until > now) continue;
-    for (const Address& peer : latest.unreachable()) {
-      if (!members_.contains(peer) || records_.at(peer).suspended_until > now) continue;
+    const auto note_broken = [&](const Address& peer) {
+      if (!members_.contains(peer) || records_.at(peer).suspended_until > now) return;
       broken[worker].insert(peer);
       broken[peer].insert(worker);
-    }
+    };
+    std::ranges::for_each(latest.unreachable(), note_broken);
+    std::ranges::for_each(latest.garbled(), note_broken);
+    garbling.insert(latest.garbled().begin(), latest.garbled().end());
   }
+  for (const auto& [worker, peers] : broken)
+    records_.at(worker).broken_links.insert(peers.begin(), peers.end());
   std::vector<Address> culprits;
   while (!broken.empty() && culprits.size() <= most) {
     const uint64_t turn = std::llround(now);
     const auto blame = [&](const auto& entry) {
-      return std::pair(entry.second.size(), Hash(entry.first, turn));
+      return std::tuple(entry.second.size(), garbling.contains(entry.first),
+                        records_.at(entry.first).broken_links.size(), Hash(entry.first, turn));
     };
     const auto worst = broken.extract(std::ranges::max_element(broken, {}, blame));
     for (const Address& peer : worst.mapped()) broken[peer].erase(worst.key());
@@ -88,23 +108,35 @@ void Crew::SuspendUnreachable(double now, size_t most) {
     culprits.push_back(worst.key());
   }
   if (culprits.size() > most) return;
-  for (const Address& worker : culprits)
-    Suspend(worker, "it and other workers cannot reach each other: check the network between them", now);
+  for (const Address& worker : culprits) {
+    Suspend(worker,
+            garbling.contains(worker)
+                ? "the rows that it sends arrive damaged: check its memory"
+                : "it and other workers cannot exchange rows: check the network between them",
+            now);
+  }
 }
 
 Crew::Changes Crew::Review(double now, bool others_reach_the_store) {
   std::vector<const Address*> able;
+  const bool some_have_begun = std::ranges::any_of(
+      members_, [&](const Address& worker) { return HasBegun(roster_.members().at(worker).latest, plan_); });
   for (const auto& [worker, member] : roster_.members()) {
     if (!member.alive || !Examine(worker, member.latest, now)) continue;
-    able.push_back(&worker);
     const bool is_in_trouble =
         member.latest.run_id() == plan_.run_id() && member.latest.trouble_seconds() > kTroubleSeconds;
+    if (is_in_trouble && some_have_begun && !HasBegun(member.latest, plan_) && !member.latest.has_failure()) {
+      records_.at(worker).on_probation = true;
+      SitOut(worker, member.latest.trouble());
+      continue;
+    }
+    able.push_back(&worker);
     if (is_in_trouble && others_reach_the_store && records_.at(worker).suspended_until <= now)
       Suspend(worker, member.latest.trouble(), now);
   }
   const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);
   if (able.size() > fewest)
-    SuspendUnreachable(now, std::min(able.size() - fewest, std::max<size_t>(1, members_.size() / 3)));
+    SuspendBadlyLinked(now, std::min(able.size() - fewest, std::max<size_t>(1, members_.size() / 3)));
 
   // Where the job wants only some, it keeps those that have something of it.
   std::vector<std::tuple<double, bool, bool, uint64_t, const Address*>> ranking;
@@ -130,28 +162,38 @@ Crew::Changes Crew::Review(double now, bool others_reach_the_store) {
   return changes;
 }
 
-std::optional<Failure> Crew::Verdict() const {
+bool Crew::IsWorking(const Address& worker, double now) const {
+  const Heartbeat& latest = roster_.members().at(worker).latest;
+  return members_.contains(worker) && records_.at(worker).suspended_until <= now &&
+         latest.trouble_seconds() <= kTroubleSeconds && latest.unreachable().empty();
+}
+
+std::optional<Failure> Crew::Verdict(double now) const {
   size_t machines = 0;
-  size_t failed = 0;
-  std::map<std::string_view, std::pair<size_t, const Failure*>> alike;
+  size_t working = 0;
+  std::vector<const Record*> failed;
+  std::map<std::string_view, size_t> alike;
   for (const auto& [worker, record] : records_) {
     // A process that comes back under a new address is not another machine.
     const auto member = roster_.members().find(worker);
     if (member == roster_.members().end() || !member->second.alive) continue;
     if (Fits(member->second.latest, plan_)) ++machines;
+    if (IsWorking(worker, now)) ++working;
     if (!record.failure) continue;
-    ++failed;
-    auto& [count, failure] = alike[record.failure->message()];
-    ++count;
-    failure = &*record.failure;
+    failed.push_back(&record);
+    ++alike[record.failure->message()];
   }
-  if (failed == 0) return std::nullopt;
+  if (failed.empty()) return std::nullopt;
   machines = std::max<size_t>(machines, plan_.fleet().workers());
-  const auto [count, failure] =
-      std::ranges::max(alike | std::views::values, {}, [](const auto& entry) { return entry.first; });
-  const bool is_shared = count > std::max<size_t>(1, machines / 4);
-  if (is_shared || machines - failed < std::max(plan_.layout().fewest_workers(), 1U)) return *failure;
-  return std::nullopt;
+  const Failure& likeliest = *std::ranges::max(failed, {}, [&](const Record* record) {
+                                return std::pair(alike[record->failure->message()], record->failed_at_a_task);
+                              })->failure;
+  const size_t tolerated = std::max<size_t>(1, machines / 4);
+  const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);
+  const bool is_shared = alike[likeliest.message()] > tolerated;
+  // Each may have met another bad row. Workers that are merely lost are waited for only if few have failed.
+  const bool is_stuck = (failed.size() > tolerated ? working : machines - failed.size()) < fewest;
+  return is_shared || is_stuck ? std::optional(likeliest) : std::nullopt;
 }
 
 void Crew::Describe(Report& report) const {

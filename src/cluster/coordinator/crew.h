@@ -1,7 +1,8 @@
 // Decides which workers take part in one job.
 //
 // An error is the reporting machine's until other machines meet it too, so that machine sits the job out.
-// One that restarts again and again, cannot reach its peers, or is alone in its trouble sits out for a while.
+// One that restarts again and again, cannot exchange rows with its peers, or is alone in its trouble sits out
+// for a while.
 #pragma once
 
 #include <functional>
@@ -29,9 +30,13 @@ class Crew {
   // Since when the worker's process is known to have run.
   double UpSince(const Address& worker) const { return records_.at(worker).up_since; }
 
+  // It has been unable to read the plan. It is to keep trying, and takes part once it has.
+  bool IsOnProbation(const Address& worker) const;
+
   // Returns true if it was a member.
   bool NoteLost(const Address& worker) { return members_.erase(worker) > 0; }
-  void NoteFailure(const Address& worker, const Failure& failure);
+  // `is_of_a_task`: it came from the job's own work, and not from setting out on it.
+  void NoteFailure(const Address& worker, const Failure& failure, bool is_of_a_task = false);
   // A worker that was asked to stop has handed over its work.
   void Dismiss(const Address& worker) { records_.at(worker).dismissed = true; }
 
@@ -39,7 +44,7 @@ class Crew {
   Changes Review(double now, bool others_reach_the_store);
 
   // Set once so many machines have failed that the job is at fault, or cannot run on the rest.
-  std::optional<Failure> Verdict() const;
+  std::optional<Failure> Verdict(double now) const;
   // Adds every worker that has sat out, unless the report names it already.
   void Describe(Report& report) const;
 
@@ -51,7 +56,10 @@ class Crew {
     uint32_t suspensions = 0;
     double suspended_until = 0;
     std::optional<Failure> failure;  // A restart gets another chance.
+    bool failed_at_a_task = false;
     bool dismissed = false;
+    bool on_probation = false;
+    std::set<Address> broken_links;  // All that it has had in this job.
     std::string cause;
   };
 
@@ -59,7 +67,9 @@ class Crew {
   bool Examine(const Address& worker, const Heartbeat& latest, double now);
   void SitOut(const Address& worker, const std::string& cause);
   void Suspend(const Address& worker, const std::string& cause, double now);
-  void SuspendUnreachable(double now, size_t most);
+  void SuspendBadlyLinked(double now, size_t most);
+  // It takes part, and nothing is known to hold it up.
+  bool IsWorking(const Address& worker, double now) const;
 
   const Plan& plan_;
   const Roster& roster_;

@@ -84,7 +84,7 @@ void Scheduler::ReviewCrew() {
   for (const Address& worker : left) {
     if (roster_.members().contains(worker)) changed_.insert(worker);
   }
-  if (const auto verdict = crew_.Verdict()) Fail(*verdict);
+  if (const auto verdict = crew_.Verdict(now)) Fail(*verdict);
 }
 
 void Scheduler::Enlist(const Address& worker) {
@@ -184,7 +184,7 @@ void Scheduler::Hear(const Address& worker) {
 }
 
 void Scheduler::HearFailure(const Address& worker, const Heartbeat& heartbeat) {
-  crew_.NoteFailure(worker, heartbeat.failure());
+  crew_.NoteFailure(worker, heartbeat.failure(), heartbeat.has_failed_task());
   if (heartbeat.has_failed_task()) {
     const TaskId task = TaskId::Of(heartbeat.failed_task());
     board_.Reopen(task, suspects_.NoteFailure(task));
@@ -273,15 +273,17 @@ bool Scheduler::Grant(const Address& worker) {
   if (roster_.members().at(worker).latest.draining()) return false;
   for (const uint32_t number : board_.active()) {
     const Step& step = StepAt(plan_, number);
-    if ((step.reads_input() && !budget_.CanHave(worker, reads + 1)) ||
-        !board_.HasRoomForProduct(worker, number))
-      continue;
+    if (step.reads_input() && !budget_.CanHave(worker, reads + 1)) continue;
+    const bool has_room = board_.HasRoomForProduct(worker, number);
     const auto may_take = [&](uint32_t index) {
-      const auto first_death_at = suspects_.FirstDeathAt({number, index});
+      const TaskId task{number, index};
+      // No room is needed if only the receipt was lost, or if the task is likely to fail again.
+      if (!has_room && !board_.Keeps(worker, task) && !suspects_.HasFailed(task)) return false;
+      const auto first_death_at = suspects_.FirstDeathAt(task);
       const auto is_veteran = [&](const Address& member) { return crew_.UpSince(member) < *first_death_at; };
       return !first_death_at || is_veteran(worker) || std::ranges::none_of(crew_.members(), is_veteran);
     };
-    if (!board_.LeasesOf(number).Grant(worker, now, {may_take, !budget_.IsBusy(now)})) continue;
+    if (!board_.LeasesOf(number).Grant(worker, now, {may_take, has_room && !budget_.IsBusy(now)})) continue;
     if (step.reads_input()) budget_.SetDemand(worker, std::max(demand, reads + 1));
     return true;
   }
@@ -361,13 +363,15 @@ void Scheduler::Fail(const Failure& failure) {
 }
 
 void Scheduler::FillOrders(const Address& worker, Orders& orders) {
-  if (!crew_.members().contains(worker)) return;
+  const bool takes_part = crew_.members().contains(worker);
+  if (!takes_part && !crew_.IsOnProbation(worker)) return;
   orders.set_run_id(plan_.run_id());
   orders.set_job_id(plan_.job_id());
   orders.set_state_url(plan_.state_url());
+  if (!takes_part) return;
   for (const TaskId task : board_.TasksOf(worker)) *orders.add_tasks() = task.ToProto();
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
-    if (StepAt(plan_, step).keeping() == Step::FINDING && board_.IsFinished(step)) orders.add_findings(step);
+    if (StepAt(plan_, step).keeping() == Step::FINDING && board_.IsSettled(step)) orders.add_findings(step);
   }
   orders.set_store_slots(budget_.SlotsOf(worker));
   orders.set_store_is_busy(budget_.IsBusy(runtime_.Now()));

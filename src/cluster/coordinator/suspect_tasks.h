@@ -22,6 +22,7 @@ class SuspectTasks {
   void NoteAlive(uint64_t incarnation);
   // Returns how many workers should try the task now. Doubling reaches a verdict in a few rounds.
   size_t NoteFailure(TaskId task) { return ++failures_[task] + 1; }
+  bool HasFailed(TaskId task) const { return failures_.contains(task); }
   void Clear(TaskId task);
 
   // Set for a task that several have died on. It goes to a worker that has been up since before this time,

@@ -74,6 +74,11 @@ bool TaskBoard::HasRoomForProduct(const Address& worker, uint32_t step) const {
   return products < most;
 }
 
+bool TaskBoard::Keeps(const Address& worker, TaskId task) const {
+  const auto keepers = keepers_.find(task);
+  return keepers != keepers_.end() && keepers->second.contains(worker);
+}
+
 const Address* TaskBoard::KeeperOf(TaskId task) const {
   const auto keepers = keepers_.find(task);
   return keepers == keepers_.end() || keepers->second.empty() ? nullptr : &*keepers->second.begin();
@@ -101,9 +106,10 @@ void TaskBoard::NoteProducts(const Address& worker,
   before = std::move(now);
   for (const TaskId task : changed) {
     if (keepers_[task].erase(worker) == 0) keepers_[task].insert(worker);
-    const bool is_sample = StepAt(plan_, task.step).kind() == Step::SAMPLE_BASE;
     // Workers drop the sample once it has served, and nobody needs to hear of that.
-    if (finished_[task.step] && !(is_sample && KeeperOf(task) == nullptr)) ++version_;
+    const bool has_served =
+        StepAt(plan_, task.step).kind() == Step::SAMPLE_BASE && IsSettled(*FindStep(plan_, Step::TRAIN));
+    if (finished_[task.step] && !has_served) ++version_;
     // The step's products are yet to be used, so this one is sure to be wanted.
     if (!finished_[task.step] && KeeperOf(task) == nullptr) Reopen(task);
   }
@@ -142,7 +148,10 @@ bool TaskBoard::NoteWant(const Want& want, double now) {
 void TaskBoard::Reopen(TaskId task, size_t workers) {
   const bool was_done = leases_[task.step].done();
   leases_[task.step].Open(task.index, workers);
-  if (was_done) Refresh();
+  if (!was_done) return;
+  // The routes may still show the sample, which is needed after all.
+  if (StepAt(plan_, task.step).kind() == Step::TRAIN) ++version_;
+  Refresh();
 }
 
 void TaskBoard::Revoke(TaskId task) {

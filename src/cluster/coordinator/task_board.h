@@ -21,6 +21,8 @@ class TaskBoard {
 
   const std::map<TaskId, Receipt>& receipts() const { return receipts_; }
   bool IsFinished(uint32_t step) const { return finished_[step]; }
+  // It has finished, and none of its tasks is being done again.
+  bool IsSettled(uint32_t step) const { return finished_[step] && leases_[step].done(); }
   bool IsNeeded(uint32_t step) const { return needed_[step]; }
   bool done() const { return std::ranges::count(finished_, false) == 0; }
   // The steps whose tasks can be leased now, in order.
@@ -34,6 +36,7 @@ class TaskBoard {
   Leases& LeasesOf(uint32_t step) { return leases_[step]; }
   std::vector<TaskId> TasksOf(const Address& worker) const;
   bool HasRoomForProduct(const Address& worker, uint32_t step) const;
+  bool Keeps(const Address& worker, TaskId task) const;
   // Null if nobody has it in memory.
   const Address* KeeperOf(TaskId task) const;
 

@@ -84,15 +84,15 @@ void Calls::OnReminder(const Address& from, uint64_t number) {
 void Calls::OnAnswer(Answer answer) {
   const uint64_t number = answer.number();
   if (answer.state() == Answer::PENDING || !asked_.contains(number)) return;
+  if (answer.state() == Answer::UNKNOWN) return Finish(number, std::nullopt);
   std::optional<Reply> reply;
   try {
-    if (answer.state() == Answer::GIVEN) {
-      reply = {UnsealBatch(std::move(*answer.mutable_rows()), identity_ + number),
-               {answer.tasks().begin(), answer.tasks().end()}};
-    }
+    reply = {UnsealBatch(std::move(*answer.mutable_rows()), identity_ + number),
+             {answer.tasks().begin(), answer.tasks().end()}};
   } catch (const Error&) {
     reply.reset();  // Damaged: as if it was refused.
   }
+  peers_.NoteRows(asked_.at(number).peer, reply.has_value());
   Finish(number, std::move(reply));
 }
 

@@ -138,7 +138,10 @@ void Holder::OnTile(const Address& owner, Tile tile) {
         }
         return outcome;
       },
-      [this, ticket](std::optional<Outcome> outcome) { Answer(ticket, std::move(outcome)); },
+      [this, ticket, wanted](std::optional<Outcome> outcome) {
+        if (*wanted) context_.peers.NoteRows(ticket.owner, outcome.has_value());
+        Answer(ticket, std::move(outcome));
+      },
       [this, ticket](const Error& error) {
         context_.troubles.Note(error);
         resting_until_ = context_.runtime.Now() + kRestSeconds;

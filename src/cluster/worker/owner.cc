@@ -124,8 +124,10 @@ void Owner::OnResult(const Address& holder, TileResult result) {
   try {
     candidates = UnsealCandidates(std::move(*result.mutable_candidates()), context_.work->identity());
   } catch (const Error&) {
-    return OnDecline(holder, result.key().visit());  // Damaged.
+    context_.peers.NoteRows(holder, false);
+    return OnDecline(holder, result.key().visit());
   }
+  context_.peers.NoteRows(holder, true);
   OnCandidates(holder, result, std::move(candidates));
 }
 

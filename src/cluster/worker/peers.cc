@@ -11,6 +11,9 @@ constexpr double kWarmSeconds = 15;
 constexpr double kSilenceSeconds = 3;
 constexpr double kSilenceSecondsPerWorker = 0.012;
 constexpr double kOwnPauseSeconds = 1;
+// One damaged message is only sent again. The report of more lasts for a few heartbeats.
+constexpr uint32_t kDamagedInARowToReport = 2;
+constexpr double kGarbledSeconds = 3;
 
 }  // namespace
 
@@ -39,6 +42,12 @@ void Peers::Ping(const Address& peer, double interval) {
 
 void Peers::KeepWarm(const Address& peer) {
   if (peer != runtime_.address()) Ping(peer, kWarmSeconds);
+}
+
+void Peers::NoteRows(const Address& peer, bool are_intact) {
+  Contact& contact = contacts_[peer];
+  contact.damaged_in_a_row = are_intact ? 0 : contact.damaged_in_a_row + 1;
+  if (contact.damaged_in_a_row >= kDamagedInARowToReport) contact.garbled_at = runtime_.Now();
 }
 
 double Peers::SilenceOf(const Address& peer, const Contact& contact) const {
@@ -74,6 +83,7 @@ void Peers::Tick() {
 void Peers::Describe(Heartbeat& heartbeat) const {
   for (const auto& [peer, contact] : contacts_) {
     if (IsUnreachable(peer, contact)) heartbeat.add_unreachable(peer);
+    if (runtime_.Now() - contact.garbled_at < kGarbledSeconds) heartbeat.add_garbled(peer);
   }
 }
 

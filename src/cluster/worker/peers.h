@@ -1,4 +1,4 @@
-// A worker's view of the other workers in one run: where things are, and who does not answer.
+// A worker's view of the other workers in one run: where things are, and who is silent or sends damaged rows.
 #pragma once
 
 #include <map>
@@ -24,6 +24,8 @@ class Peers {
   void KeepWarm(const Address& peer);
 
   void NoteHeard(const Address& peer) { contacts_[peer].heard_at = runtime_.Now(); }
+  // Rows from the peer have passed their checksum, or failed it.
+  void NoteRows(const Address& peer, bool are_intact);
   // To be called again and again for a peer that has owed an answer from `since` on. It pings a quiet peer,
   // and returns true if the peer has left the job or stays silent.
   bool IsLost(const Address& peer, double since);
@@ -37,6 +39,8 @@ class Peers {
     double pinged_at = kNever;
     double unanswered_since = kNever;
     double awaited_at = kNever;
+    uint32_t damaged_in_a_row = 0;
+    double garbled_at = kNever;
   };
   static constexpr double kNever = -1e18;
 
