@@ -1,0 +1,155 @@
+// The test plays four workers: it writes their heartbeats, and reads their orders.
+#include "cluster/coordinator/scheduler.h"
+
+#include <ranges>
+
+#include "cluster/coordinator/small_job.h"
+#include "cluster/scripted_runtime.h"
+#include "plan/folders.h"
+#include "support/memory_store.h"
+
+namespace nearjoin {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class SchedulerTest : public FourWorkers {
+ protected:
+  SchedulerTest() { Lead({}); }
+
+  void Lead(const Progress& resumed) {
+    HearAll(runtime.Now());
+    scheduler.emplace(runtime, plan, roster, resumed,
+                      Scheduler::Hooks{[](const Address&) {}, [](const std::string&) {}, [] {}});
+    scheduler->Tick();
+  }
+
+  void Beat() {
+    runtime.Advance(0.1);
+    HearAll(runtime.Now());
+    for (const Address& worker : says | std::views::keys) scheduler->OnHeartbeat(worker);
+    scheduler->Tick();
+    runtime.Settle();
+  }
+
+  Orders OrdersFor(const Address& worker) {
+    Orders orders;
+    scheduler->FillOrders(worker, orders);
+    return orders;
+  }
+
+  std::vector<Address> WhoHas(TaskId task) {
+    std::vector<Address> workers;
+    for (const Address& worker : says | std::views::keys) {
+      if (std::ranges::count(OrdersFor(worker).tasks(), task, TaskId::Of) > 0) workers.push_back(worker);
+    }
+    return workers;
+  }
+
+  // The first worker that has the task reports it. A block's part is not written.
+  std::string Finish(TaskId task) {
+    const Address worker = WhoHas(task).at(0);
+    Receipt& receipt = *says[worker].add_finished()->mutable_receipt();
+    *receipt.mutable_task() = task.ToProto();
+    const std::string path = std::format("{}/{}-{}.pq", PartFolder(plan), task.step, task.index);
+    if (task.step == kReading) *says[worker].add_products() = task.ToProto();
+    if (task.step == kScoring) receipt.add_parts()->set_path(path);
+    if (worker != without_output) store.Put("/out/" + path, "");
+    Beat();
+    says[worker].clear_finished();
+    return worker;
+  }
+
+  void Fail(const Address& worker, TaskId task) {
+    *says[worker].mutable_failure() = FailureOf("a bad row");
+    *says[worker].mutable_failed_task() = task.ToProto();
+    Beat();
+  }
+
+  void ReadQueries() {
+    for (const uint32_t range : {0, 1}) Finish({kReading, range});
+  }
+
+  MemoryStore store;
+  ScriptedRuntime runtime{"leader", store};
+  std::optional<Scheduler> scheduler;
+  Address without_output;
+};
+
+TEST_F(SchedulerTest, BlocksFollowTheReadsAndTheirPartsAreProposed) {
+  EXPECT_THAT(WhoHas({kScoring, 0}), IsEmpty());
+  EXPECT_THAT(OrdersFor("a").holdings(), SizeIs(1));
+  const Address keeper = WhoHas({kReading, 1}).at(0);
+  ReadQueries();
+  const Routes routes = OrdersFor("a").routes();
+  EXPECT_EQ(routes.workers(routes.steps(kReading).worker_of_task(1)), keeper);
+
+  Finish({kScoring, 0});
+  EXPECT_FALSE(scheduler->proposal());
+  Finish({kScoring, 1});
+  EXPECT_THAT(scheduler->proposal().value().parts(), SizeIs(2));
+}
+
+TEST_F(SchedulerTest, ALostWorkersTaskGoesToAnother) {
+  const Address lost = WhoHas({kReading, 0}).at(0);
+  says.erase(lost);
+  for (int beat = 0; beat < 30; ++beat) {
+    for (const Address& worker : roster.Expire(runtime.Now())) scheduler->OnLost(worker, 1);
+    Beat();
+  }
+  EXPECT_THAT(WhoHas({kReading, 0}), SizeIs(1));
+  EXPECT_EQ(OrdersFor(lost).run_id(), "");
+}
+
+TEST_F(SchedulerTest, AFailedTaskIsTriedByTwoMoreAndFailsTheJobIfTheyAgree) {
+  const Address first = WhoHas({kReading, 0}).at(0);
+  Fail(first, {kReading, 0});
+  EXPECT_EQ(OrdersFor(first).run_id(), "");
+  ASSERT_THAT(WhoHas({kReading, 0}), SizeIs(2));
+  EXPECT_FALSE(scheduler->proposal());
+  Fail(WhoHas({kReading, 0}).front(), {kReading, 0});
+  EXPECT_EQ(scheduler->proposal().value().status().failure().message(), "a bad row");
+}
+
+TEST_F(SchedulerTest, ABlockWhosePartIsNotInTheStoreIsScoredAgain) {
+  ReadQueries();
+  without_output = WhoHas({kScoring, 0}).at(0);
+  Finish({kScoring, 1});
+  Finish({kScoring, 0});
+  EXPECT_FALSE(scheduler->proposal());
+  Beat();
+  EXPECT_THAT(WhoHas({kScoring, 0}), SizeIs(1));
+  EXPECT_THAT(WhoHas({kScoring, 1}), IsEmpty());
+}
+
+TEST_F(SchedulerTest, ANewLeaderLeavesRunningTasksWhereTheyAre) {
+  *says["d"].add_running() = TaskId{kReading, 0}.ToProto();
+  Progress stored;
+  *stored.add_receipts()->mutable_task() = TaskId{kReading, 1}.ToProto();
+  Lead(stored);
+  EXPECT_THAT(WhoHas({kReading, 0}), ElementsAre("d"));
+  EXPECT_THAT(WhoHas({kReading, 1}), IsEmpty());
+}
+
+TEST_F(SchedulerTest, AFullWorkerMayStillMakeAgainAProductWhoseReceiptWasLost) {
+  plan.mutable_steps(kReading)->set_products_per_worker(1);
+  for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_memory_bytes(0);
+  says["d"].set_memory_bytes(plan.worker_bytes());
+  *says["d"].add_products() = TaskId{kReading, 1}.ToProto();
+  Lead({});
+  EXPECT_THAT(WhoHas({kReading, 1}), ElementsAre("d"));
+}
+
+TEST_F(SchedulerTest, AWorkerThatIsAskedToStopFinishesItsTaskAndGetsNoOther) {
+  for (Heartbeat& heartbeat : says | std::views::values) heartbeat.add_ready_stripes(0);
+  const Address leaving = WhoHas({kReading, 0}).at(0);
+  says[leaving].set_draining(true);
+  Beat();
+  EXPECT_EQ(Finish({kReading, 0}), leaving);
+  EXPECT_EQ(OrdersFor(leaving).run_id(), "");
+}
+
+}  // namespace
+}  // namespace nearjoin

@@ -1,0 +1,73 @@
+#include "cluster/coordinator/store_budget.h"
+
+#include <gmock/gmock.h>
+
+namespace nearjoin {
+namespace {
+
+using testing::ElementsAre;
+
+StoreBudget BudgetFor(const std::vector<Address>& workers, uint32_t first_bound) {
+  Layout layout;
+  layout.set_reads_per_worker(100);
+  layout.set_reads_per_fleet(first_bound);
+  StoreBudget budget(layout, 0);
+  for (const Address& worker : workers) budget.Add(worker, {});
+  return budget;
+}
+
+// One worker that always wants more slots.
+class BusyWorker : public testing::Test {
+ protected:
+  // Returns the bound after a hundred more calls.
+  uint32_t BoundAfter(double seconds_each, uint64_t overloads = 0) {
+    now += 60;
+    use.set_calls(use.calls() + 100);
+    use.set_seconds(use.seconds() + 100 * seconds_each);
+    use.set_overloads(use.overloads() + overloads);
+    budget.SetDemand("a", 100);
+    budget.NoteUse("a", use, now);
+    budget.Adjust(now);
+    return budget.bound();
+  }
+
+  StoreBudget budget = BudgetFor({"a"}, 20);
+  StoreUse use;
+  double now = 0;
+};
+
+TEST(StoreBudget, WorkersHaveEqualShares) {
+  StoreBudget budget = BudgetFor({"a", "b"}, 8);
+  EXPECT_EQ(budget.SlotsOf("a"), 4);
+  EXPECT_FALSE(budget.CanHave("a", 5));
+  budget.Remove("b");
+  EXPECT_EQ(budget.SlotsOf("a"), 8);
+}
+
+TEST(StoreBudget, TooFewSlotsForAllGoRoundInTurn) {
+  StoreBudget budget = BudgetFor({"a", "b", "c"}, 1);
+  for (const char* worker : {"a", "c", "b"}) budget.SetDemand(worker, 1);
+  EXPECT_EQ(budget.SlotsOf("a"), 1);
+  EXPECT_EQ(budget.SlotsOf("c"), 0);
+  budget.SetDemand("a", 0);
+  EXPECT_FALSE(budget.CanHave("a", 1));
+  EXPECT_THAT(budget.HandOut(), ElementsAre("c"));
+}
+
+TEST_F(BusyWorker, TheBoundGrowsWhileTheStoreKeepsUpAndFallsBackWhenItIsSlow) {
+  const uint32_t grown = BoundAfter(0.1);
+  EXPECT_GT(grown, 20);
+  EXPECT_LT(BoundAfter(10), grown);
+  EXPECT_FALSE(budget.IsBusy(now));
+}
+
+TEST_F(BusyWorker, OneRefusalIsBorneButManyShrinkTheBound) {
+  const uint32_t grown = BoundAfter(0.1, 1);
+  EXPECT_FALSE(budget.IsBusy(now));
+  EXPECT_LT(BoundAfter(0.1, 30), grown);
+  EXPECT_TRUE(budget.IsBusy(now));
+  EXPECT_FALSE(budget.IsBusy(now + 60));
+}
+
+}  // namespace
+}  // namespace nearjoin

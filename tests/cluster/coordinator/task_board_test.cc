@@ -1,0 +1,97 @@
+#include "cluster/coordinator/task_board.h"
+
+#include "cluster/coordinator/small_job.h"
+
+namespace nearjoin {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Receipt ReceiptFor(TaskId task) {
+  Receipt receipt;
+  *receipt.mutable_task() = task.ToProto();
+  return receipt;
+}
+
+// The worker finishes the task, and has its product and no other.
+void Read(TaskBoard& board, const Address& worker, uint32_t range) {
+  Heartbeat heartbeat;
+  *heartbeat.add_products() = TaskId{kReading, range}.ToProto();
+  board.NoteProducts(worker, heartbeat.products());
+  board.Finish(worker, ReceiptFor({kReading, range}), 0);
+}
+
+Want WantOf(uint32_t range) {
+  Want want;
+  want.set_step(kReading);
+  want.add_tasks(range);
+  return want;
+}
+
+TEST(TaskBoard, AStepStartsWhenThoseBeforeItHaveFinished) {
+  const Plan plan = SmallPlan(2);
+  TaskBoard board(plan, false, {});
+  Read(board, "a", 0);
+  EXPECT_THAT(board.active(), ElementsAre(kReading));
+  Read(board, "b", 1);
+  EXPECT_THAT(board.active(), ElementsAre(kScoring));
+  EXPECT_EQ(*board.KeeperOf({kReading, 1}), "b");
+}
+
+TEST(TaskBoard, AProductThatIsLostBeforeItsUseIsMadeAgainAtOnce) {
+  const Plan plan = SmallPlan(2);
+  TaskBoard board(plan, false, {});
+  Read(board, "a", 0);
+  board.Remove("a");
+  EXPECT_TRUE(board.LeasesOf(kReading).IsOpen(0));
+}
+
+TEST(TaskBoard, AProductThatIsLostLaterIsMadeAgainOnlyIfWanted) {
+  const Plan plan = SmallPlan(2);
+  TaskBoard board(plan, false, {});
+  Read(board, "a", 0);
+  Read(board, "b", 1);
+  board.Remove("a");
+  board.NoteWant(WantOf(1), 0);
+  EXPECT_THAT(board.active(), ElementsAre(kScoring));
+  board.NoteWant(WantOf(0), 0);
+  EXPECT_THAT(board.active(), ElementsAre(kReading, kScoring));
+}
+
+TEST(TaskBoard, AMissingWorkingFileIsWrittenAgainOnceForAllWhoWantIt) {
+  Plan plan = SmallPlan(2);
+  plan.mutable_steps(kReading)->set_keeping(Step::IN_STORE);
+  TaskBoard board(plan, false, {});
+  for (const uint32_t range : {0, 1}) board.Finish("a", ReceiptFor({kReading, range}), 0);
+  EXPECT_TRUE(board.NoteWant(WantOf(0), 10));
+  EXPECT_FALSE(board.NoteWant(WantOf(0), 10));
+  // The first attempt's receipt, heard again, does not end the second.
+  board.LeasesOf(kReading).Grant("b", 10);
+  EXPECT_THAT(board.Finish("a", ReceiptFor({kReading, 0}), 11), IsEmpty());
+  EXPECT_THAT(board.Finish("b", ReceiptFor({kReading, 0}), 11), ElementsAre("b"));
+  EXPECT_FALSE(board.NoteWant(WantOf(0), 12));
+}
+
+TEST(TaskBoard, ItGoesOnFromStoredReceiptsUnlessOneIsRevoked) {
+  const Plan plan = SmallPlan(2);
+  std::map<TaskId, Receipt> receipts;
+  for (const TaskId task : {TaskId{kReading, 0}, {kReading, 1}, {kScoring, 0}, {kScoring, 1}})
+    receipts[task] = ReceiptFor(task);
+  TaskBoard board(plan, false, receipts);
+  EXPECT_TRUE(board.done());
+  board.Revoke({kScoring, 1});
+  EXPECT_FALSE(board.done());
+  board.LeasesOf(kScoring).Grant("a", 0);
+  EXPECT_THAT(board.TasksOf("a"), ElementsAre(TaskId{kScoring, 1}));
+}
+
+TEST(TaskBoard, WarmStripesSpareTheReadsThatOnlyTheyNeed) {
+  Plan plan = SmallPlan(2);
+  plan.mutable_steps(kReading)->set_urgency(Step::UNLESS_WARM);
+  EXPECT_THAT(TaskBoard(plan, false, {}).active(), ElementsAre(kReading));
+  EXPECT_THAT(TaskBoard(plan, true, {}).active(), ElementsAre(kScoring));
+}
+
+}  // namespace
+}  // namespace nearjoin

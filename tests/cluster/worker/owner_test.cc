@@ -1,0 +1,86 @@
+#include "cluster/worker/trio.h"
+
+namespace nearjoin {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+class OwnerTest : public Trio {
+ protected:
+  OwnerTest() {
+    LoadStripe();
+    Order("owner", {Block(0)});
+  }
+
+  // Both holders are offered the tile, and "a" claims it first.
+  Letter TileForA() {
+    DeliverAll();
+    Deliver(Take("claim from a to owner"));
+    Letter tile = Take("tile from owner to a");
+    while (!mail.empty()) DeliverAll();
+    return tile;
+  }
+
+  Receipt FinalReceipt() {
+    while (!mail.empty()) DeliverAll();
+    return NextHeartbeatOf("owner").finished().at(0).receipt();
+  }
+};
+
+TEST_F(OwnerTest, ATileIsOfferedToTwoHoldersAndGoesToTheFirstThatClaimsIt) {
+  EXPECT_THAT(Mail(), UnorderedElementsAre("offer from owner to a", "offer from owner to b"));
+  DeliverAll();
+  Deliver(Take("claim from b to owner"));
+  EXPECT_THAT(Mail(),
+              ElementsAre("claim from a to owner", "withdraw from owner to a", "tile from owner to b"));
+  DeliverAll();
+  EXPECT_THAT(Mail(), Contains("result from b to owner"));
+
+  const Receipt receipt = FinalReceipt();
+  EXPECT_EQ(receipt.parts().at(0).rows(), 4);
+  EXPECT_EQ(store.Stat("/out/" + receipt.parts(0).path()).value().size, receipt.parts(0).size());
+}
+
+TEST_F(OwnerTest, ALostTileIsOfferedAgainOnlyToItsHolder) {
+  TileForA();
+  Wait(1.5);
+  EXPECT_THAT(Mail(), ElementsAre("offer from owner to a"));
+  EXPECT_EQ(FinalReceipt().counters().tiles_redone(), 1);
+}
+
+TEST_F(OwnerTest, TheTileOfAHolderThatLeavesTheJobGoesToAnotherAtOnce) {
+  TileForA();
+  holders = {"b"};
+  Order("owner", {Block(0)});
+  Wait(0.2);
+  EXPECT_THAT(Mail(), ElementsAre("offer from owner to b"));
+  EXPECT_EQ(FinalReceipt().queries(), 4);
+}
+
+TEST_F(OwnerTest, AResultThatComesTwiceCountsOnce) {
+  Deliver(TileForA());
+  const Letter result = Take("result from a to owner");
+  Deliver(result);
+  Deliver(result);
+  EXPECT_EQ(FinalReceipt().counters().tiles(), 1);
+}
+
+TEST_F(OwnerTest, ADamagedResultIsScoredAgainAndASecondOneIsReported) {
+  const auto damage_a_result = [&] {
+    Deliver(TileForA());
+    Letter result = Take("result from a to owner");
+    ++result.message.mutable_peer()->mutable_result()->mutable_candidates()->mutable_rows()->front();
+    Deliver(result);
+  };
+  damage_a_result();
+  EXPECT_THAT(NextHeartbeatOf("owner").garbled(), IsEmpty());
+  damage_a_result();
+  EXPECT_THAT(NextHeartbeatOf("owner").garbled(), ElementsAre("a"));
+  EXPECT_EQ(FinalReceipt().queries(), 4);
+}
+
+}  // namespace
+}  // namespace nearjoin

@@ -1,0 +1,166 @@
+// Three real workers on one tiny job. The test plays the leader and the network: "owner" has the queries,
+// and "a" and "b" hold the only stripe.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <format>
+#include <ranges>
+
+#include "cluster/nodes.h"
+#include "cluster/scripted_runtime.h"
+#include "cluster/task_id.h"
+#include "job/admission.h"
+#include "plan/build.h"
+#include "plan/steps.h"
+#include "sim/tables.h"
+#include "support/memory_store.h"
+
+namespace nearjoin {
+
+class Trio : public testing::Test {
+ protected:
+  struct Letter {
+    Address from;
+    Address to;
+    Message message;
+  };
+
+  Trio() {
+    spdlog::set_level(spdlog::level::off);
+    for (const char* name : {"owner", "a", "b"}) {
+      Actor& actor = actors_.try_emplace(name, name, store).first->second;
+      actor.node = MakeWorker(actor.runtime, {{"leader"}, 1, kMemoryBytes});
+      actor.node->Start();
+    }
+    Order("owner", {{*FindStep(plan, Step::READ_QUERIES), 0}});
+  }
+
+  TaskId Block(uint32_t index) const { return {*FindStep(plan, Step::SCORE), index}; }
+
+  void Order(const Address& worker, const std::vector<TaskId>& tasks = {}) {
+    Message message;
+    Orders& orders = *message.mutable_orders();
+    orders.set_build_generation(kBuildGeneration);
+    orders.set_sequence(++sequence_);
+    orders.set_heartbeat_seconds(kTickSeconds);
+    orders.set_run_id(plan.run_id());
+    orders.set_job_id(plan.job_id());
+    orders.set_state_url(plan.state_url());
+    orders.set_store_slots(store_slots);
+    for (const TaskId task : tasks) *orders.add_tasks() = task.ToProto();
+    if (std::ranges::count(holders, worker) > 0) orders.add_holdings();
+    Routes& routes = *orders.mutable_routes();
+    routes.set_version(holders.size());
+    routes.add_workers("owner");
+    routes.add_steps()->add_worker_of_task(0);
+    routes.add_stripes();
+    for (const Address& holder : holders) {
+      routes.mutable_stripes(0)->add_workers(routes.workers_size());
+      routes.add_workers(holder);
+    }
+    Deliver({"leader", worker, std::move(message)});
+  }
+
+  void LoadStripe() {
+    for (const Address& holder : holders) Order(holder);
+    while (!mail.empty()) DeliverAll();
+  }
+
+  void Deliver(Letter letter) {
+    actors_.at(letter.to).node->Receive(letter.from, std::move(letter.message));
+    Collect();
+  }
+
+  void DeliverAll() {
+    for (Letter& letter : std::exchange(mail, {})) Deliver(std::move(letter));
+  }
+
+  // Takes a letter off the network, by the words that Mail gives for it.
+  Letter Take(const std::string& words) {
+    const auto found = std::ranges::find(mail, words, WordsFor);
+    Require(found != mail.end(), words);
+    Letter letter = std::move(*found);
+    mail.erase(found);
+    return letter;
+  }
+
+  void Wait(double seconds) {
+    for (int tick = 0; tick < seconds / kTickSeconds; ++tick) {
+      for (Actor& actor : actors_ | std::views::values) actor.runtime.Advance(kTickSeconds);
+      Collect();
+    }
+  }
+
+  // What is on its way between workers, as in "offer from owner to a".
+  std::vector<std::string> Mail() const {
+    const auto words = mail | std::views::transform(WordsFor);
+    return {words.begin(), words.end()};
+  }
+
+  const Heartbeat& NextHeartbeatOf(const Address& worker) {
+    Wait(2 * kTickSeconds);
+    return actors_.at(worker).latest;
+  }
+
+  MemoryStore store;
+  const Plan plan = AdmitJob(store);
+  std::vector<Address> holders{"a", "b"};
+  uint32_t store_slots = 1;
+  std::vector<Letter> mail;
+
+ private:
+  static constexpr uint64_t kMemoryBytes = uint64_t{1} << 30;
+  static constexpr double kTickSeconds = 0.1;
+
+  struct Actor {
+    Actor(const Address& address, Store& store) : runtime(address, store) {}
+
+    ScriptedRuntime runtime;
+    std::unique_ptr<Node> node;
+    Heartbeat latest;
+  };
+
+  // Two blocks of four queries, each of which has one neighbour.
+  static Plan AdmitJob(Store& store) {
+    sim::Table table{.url = "/in/rows", .files = {{}}};
+    for (int64_t id = 0; id < 8; ++id) table.files[0].push_back({id, {1, static_cast<double>(id)}});
+    table.Write(store);
+    JobSpec spec;
+    spec.mutable_queries()->set_url(table.url);
+    spec.mutable_base()->set_url(table.url);
+    spec.set_out("/out");
+    spec.set_k(1);
+    spec.mutable_tuning()->set_stripes(1);
+    spec.mutable_tuning()->set_block_rows(4);
+    Pool pool;
+    return Admit(store, {"job", spec, "/state", std::vector(3, Machine{1, kMemoryBytes})}, pool)->plan;
+  }
+
+  static std::string WordsFor(const Letter& letter) {
+    const auto* kind = PeerMessage::descriptor()->FindFieldByNumber(letter.message.peer().body_case());
+    return std::format("{} from {} to {}", kind->name(), letter.from, letter.to);
+  }
+
+  // Lets every worker do all that it can. Only messages between two workers wait for the test.
+  void Collect() {
+    std::vector<Letter> at_once;
+    for (auto& [from, actor] : actors_) {
+      actor.runtime.Settle();
+      for (auto& [to, message] : actor.runtime.TakeSent()) {
+        if (message.has_heartbeat()) {
+          actor.latest = message.heartbeat();
+        } else {
+          (message.has_peer() && to != from ? mail : at_once).push_back({from, to, std::move(message)});
+        }
+      }
+    }
+    for (Letter& letter : at_once) Deliver(std::move(letter));
+  }
+
+  std::map<Address, Actor> actors_;
+  uint64_t sequence_ = 0;
+};
+
+}  // namespace nearjoin
