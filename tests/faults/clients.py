@@ -118,9 +118,7 @@ class Client:
         words = [*recipe.arguments(job.out), "--job-id", job.id]
         words += site.cluster_words if on_cluster else ["--threads", "2", "--memory", WORKER_MEMORY]
         words += ["--block-rows", str(max(site.tables.of(recipe)[0].num_rows // rng.choice([4, 15, 40]), 10))]
-        words += rng.choice(
-            [[], ["--stripes", "3"], ["--stripes", "8"], ["--stripes", "20"]]
-        )
+        words += rng.choice([[], ["--stripes", "3"], ["--stripes", "8"], ["--stripes", "20"]])
         words += rng.choice(
             [[], ["--copies", "1"], ["--copies", "2"], ["--copies", "2", "--stripe-by", "lists"]]
         )

@@ -33,8 +33,6 @@ BAD_WORKERS = [
 BAD_STANDBYS = ["standby-state-unmounted"]
 MISHAPS = ["state-read-only", "working-file-deleted", "working-file-damaged"]
 HAZARDS = [*BAD_WORKERS, *BAD_STANDBYS, *MISHAPS, "graceful-stop", "slow-writer-clock"]
-ENABLED = ["crash-loop", "failing-allocations", "graceful-stop"]
-"""The hazards that seeds draw unasked. `--hazard NAME` runs any."""
 
 OTHER_PROGRAM = os.environ.get("NEARJOIN_OTHER_BIN")
 DAY_SECONDS = 86_400
@@ -52,7 +50,7 @@ def draw(seed: int, on_s3: bool) -> str:
     """One seed in three has none."""
     rng = random.Random(f"{seed} hazard")
     hazard = rng.choice([hazard for hazard in HAZARDS if is_possible(hazard, on_s3)])
-    return hazard if rng.random() < 2 / 3 and hazard in ENABLED else ""
+    return hazard if rng.random() < 2 / 3 else ""
 
 
 def isolate_mounts() -> None:

@@ -63,8 +63,11 @@ void Spoil(World& world, Machine& machine, Hazard hazard) {
       defects.tamper = ClaimOtherBuild;
       break;
     case kDamagingWorker:
-      defects.tamper = [&dice, chance = dice.Pick({0.05, 0.5, 1.0})](Message& message) {
-        if (message.has_peer() && dice.Chance(chance)) DamagePayload(message, dice);
+      defects.tamper = [&world, &machine, chance = dice.Pick({0.05, 0.5, 1.0})](Message& message) {
+        const bool is_damaged =
+            message.has_peer() && world.dice.Chance(chance) && DamagePayload(message, world.dice);
+        // One that does so only now and then may be put up with.
+        if (is_damaged && chance == 1) world.on_defect(machine);
       };
       break;
     default:

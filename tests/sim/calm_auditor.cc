@@ -8,7 +8,9 @@ using enum Hazard;
 constexpr double kPromptSeconds = 30;  // Beyond what the workers compute.
 
 // How long a job may go on after a worker has met this defect, and still end without having noticed.
-double SecondsToNotice(Hazard hazard) { return hazard == kFailingAllocations ? 10 : 1; }
+double SecondsToNotice(Hazard hazard) {
+  return hazard == kFailingAllocations || hazard == kDamagingWorker ? 10 : 1;
+}
 
 }  // namespace
 

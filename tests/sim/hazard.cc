@@ -1,18 +1,9 @@
 #include "sim/hazard.h"
 
 namespace nearjoin::sim {
-namespace {
-
-using enum Hazard;
-
-// The hazards that seeds draw unasked. `simulate search --hazard NAME` runs any.
-const std::set<Hazard> kEnabled = {
-    kFastCleanerClock, kSubmitDuringRestart, kOtherBuild, kStandbyStateUnmounted,
-    kGracefulStop,     kSlowStore,           kSlowLinks};
-
-}  // namespace
 
 const std::map<Hazard, std::string>& HazardNames() {
+  using enum Hazard;
   static const std::map<Hazard, std::string> kNames = {{kOutputUnmounted, "output-unmounted"},
                                                        {kInputUnmounted, "input-unmounted"},
                                                        {kStateUnmounted, "state-unmounted"},
@@ -45,7 +36,6 @@ std::set<Hazard> DrawHazards(Dice& dice, std::optional<Hazard> only) {
   for (int left = dice.Pick({0, 0, 1, 1, 2}); left > 0; --left) {
     hazards.insert(static_cast<Hazard>(dice.Next() % HazardNames().size()));
   }
-  std::erase_if(hazards, [](Hazard hazard) { return !kEnabled.contains(hazard); });
   return only ? std::set{*only} : hazards;
 }
 

@@ -38,6 +38,7 @@ int Measure(const Scale& scale, bool calm_only) {
   };
   std::vector<Trial> trials{{"undisturbed", Blow::kNone, 0},
                             {"a quarter die at 75%", Blow::kKillQuarter, 0.75},
+                            {"a quarter stop at 50%", Blow::kStopQuarter, 0.5},
                             {"all restart at 50%", Blow::kRestartWorkers, 0.5},
                             {"the leader dies at 50%", Blow::kKillLeader, 0.5},
                             {"one pauses at 25%", Blow::kPauseWorker, 0.25},
@@ -49,22 +50,25 @@ int Measure(const Scale& scale, bool calm_only) {
   });
 
   const Figures& calm = trials.front().figures;
-  if (!calm_only) trials.back().figures.failure = CheckSlowStore(calm, trials.back().figures);
+  for (auto& [name, blow, share, run] : trials) {
+    if (blow == Blow::kSlowStore) run.failure = CheckSlowStore(calm, run);
+    if (blow == Blow::kStopQuarter) run.failure = CheckGracefulStop(run);
+  }
   std::cout << std::format(
-      "{} stripes in {} copies, blocks of {}, tiles of {:.0f} ms\n"
+      "{} stripes of {} in {} copies, blocks of {}, tiles of {:.0f} ms\n"
       "scoring takes {:.1f} s, at {:.0f}% of the workers' speed; they are busy {:.0f}% of the whole job\n"
       "the leader sends and receives {:.0f} messages a second\n",
-      calm.layout.stripes(), calm.layout.copies(), calm.layout.block_rows(),
-      1000 * calm.layout.tile_seconds(), calm.scoring_seconds,
+      calm.layout.stripes(), calm.layout.exchanges_base() ? "lists" : "chunks", calm.layout.copies(),
+      calm.layout.block_rows(), 1000 * calm.layout.tile_seconds(), calm.scoring_seconds,
       100 * calm.ideal_seconds / calm.scoring_seconds, 100 * calm.busy_share,
       calm.leader_messages_per_second);
   for (const auto& [name, blow, share, run] : trials) {
     std::cout << std::format(
-        "{:<24}{:7.1f} s {:5.2f}x {:5.1f} k {:6} tiles and {} blocks redone, {} reloads, "
+        "{:<24}{:7.1f} s {:5.2f}x {:5.1f} k {:6} tiles, {} blocks and {} tasks in all redone, {} reloads, "
         "{:.0f} GB shipped, {:.0f} GB to and from the store, {} slow-downs {}\n",
         name, run.seconds, run.seconds / calm.seconds, run.shuffled_per_k, run.counters.tiles_redone(),
-        run.counters.tasks_redone(), run.counters.stripes_reloaded(), run.shipped_bytes / 1e9,
-        run.store_bytes / 1e9, run.slow_downs, run.failure);
+        run.blocks_redone, run.counters.tasks_redone(), run.counters.stripes_reloaded(),
+        run.shipped_bytes / 1e9, run.store_bytes / 1e9, run.slow_downs, run.failure);
   }
   return std::ranges::all_of(trials, [](const Trial& trial) { return trial.figures.failure.empty(); }) ? 0
                                                                                                        : 1;
@@ -109,6 +113,8 @@ int main(int argc, char** argv) {
   measure->add_option_function<uint32_t>("--stripes",
                                          [&](uint32_t count) { scale.tuning.set_stripes(count); });
   measure->add_option_function<uint32_t>("--copies", [&](uint32_t count) { scale.tuning.set_copies(count); });
+  measure->add_flag_callback(
+      "--chunks", [&] { scale.tuning.set_stripe_by(nearjoin::Tuning::CHUNKS); }, "Do not exchange the base");
   measure->add_option_function<uint32_t>("--block-rows",
                                          [&](uint32_t rows) { scale.tuning.set_block_rows(rows); });
   measure

@@ -97,13 +97,12 @@ void Mishaps::MakeStateReadOnly() {
   });
 }
 
-// They are behind by more than the janitor's retention.
+// They are behind by more than the janitor's retention. Files still get their times from the store.
 void Mishaps::SlowWritersClocks() {
   for (const Address& node : cast_.coordinators) {
     if (dice_.Chance(0.3)) continue;
     world_.timeline.Trace("the clock of {} is days behind", node);
     world_.at(node).clock_skew -= dice_.Real(2, 400) * kDaySeconds;
-    world_.at(node).defects.stamps_files = true;
   }
 }
 

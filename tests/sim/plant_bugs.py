@@ -4,6 +4,7 @@ Run it in the build environment: python tests/sim/plant_bugs.py
 """
 
 import argparse
+import os
 import shutil
 import subprocess
 import sys
@@ -23,22 +24,31 @@ class Bug(NamedTuple):
 BUGS = [
     Bug(
         "a reply counted twice",
-        "src/cluster/worker/owner.cc",
-        "  if (open == open_.end()) return;\n",
-        "  if (open == open_.end()) {\n"
-        "    if (!open_.empty()) {\n"
-        "      result.mutable_key()->set_stripe(open_.begin()->first);\n"
-        "      OnResult(holder, std::move(result));\n"
-        "    }\n"
-        "    return;\n"
-        "  }\n",
+        "src/cluster/worker/delivery.cc",
+        "  const uint64_t number = context_.runtime.Random();\n",
+        "  uint64_t number = 0;\n  while (open_.contains(number)) ++number;\n",
     ),
     Bug(
         "a stripe skipped once it has no holder",
         "src/cluster/worker/owner.cc",
-        "    OpenTile& tile = open_[stripe];\n",
-        "    if (!open_.empty() && site_.directory.HoldersOf(stripe).empty()) continue;\n"
-        "    OpenTile& tile = open_[stripe];\n",
+        "    delivery_.Open(",
+        "    if (delivery_.open() == 0 || !context_.routes().HoldersOf(round_.visits.back().stripe).empty())\n"
+        "      delivery_.Open(",
+    ),
+    Bug(
+        "a chunk counted twice",
+        "src/cluster/worker/gather.cc",
+        "if (!reply) return AskAgainSoon(",
+        "if (!reply && !collection.pieces.empty() &&\n"
+        "    StepAt(context_.plan(), collection.need.step).kind() == Step::READ_BASE)\n"
+        "  collection.pieces.push_back(Batch(collection.pieces.back()));\n"
+        "if (!reply) return AskAgainSoon(",
+    ),
+    Bug(
+        "a chunk missed",
+        "src/partition/partition.cc",
+        "      std::get<Need>(slots[",
+        "      if (chunk != 2 * std::ssize(slots)) std::get<Need>(slots[",
     ),
     Bug("a tie dropped at the floor", "src/join/stripe.cc", "> floors.id_keys(", ">= floors.id_keys("),
     Bug(
@@ -50,12 +60,20 @@ BUGS = [
     Bug(
         "an outcome without put-if-absent",
         "src/job/ledger.cc",
-        "if (store_.PutIfAbsent(url, ToJson(record)))",
-        "if (name == kOutcome) return store_.Put(url, ToJson(record)), record;\n"
-        "  if (store_.PutIfAbsent(url, ToJson(record)))",
+        "if (store_.PutIfAbsent(url, ToJson(packed)))",
+        "if (name == kOutcome) return store_.Put(url, ToJson(packed)), record;\n"
+        "  if (store_.PutIfAbsent(url, ToJson(packed)))",
     ),
     Bug("a job accepted but not queued", "src/job/ledger.cc", "  Enqueue(plan.job_id());\n", ""),
 ]
+
+
+def configure(tree: Path) -> None:
+    """The copy uses this environment as it is, and shares the compiler's cache."""
+    os.environ["CCACHE_BASEDIR"] = str(tree.resolve())
+    settings = ["BUILD_TYPE=Release", f"PREFIX_PATH={sys.prefix}", "C_COMPILER=clang", "CXX_COMPILER=clang++"]
+    options = [f"-DCMAKE_{setting}" for setting in [*settings, "CXX_COMPILER_LAUNCHER=ccache"]]
+    subprocess.run(["cmake", "-B", "build", "-G", "Ninja", *options], cwd=tree, check=True, stdout=sys.stderr)
 
 
 def search(tree: Path, seeds: int) -> subprocess.CompletedProcess[str]:
@@ -93,9 +111,7 @@ def main() -> None:
     for name in tracked.split("\0")[:-1]:
         (options.tree / name).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy2(ROOT / name, options.tree / name)
-    # The copy uses this environment as it is.
-    configure = ["make", "configure", f"ENV_DIR={sys.prefix}", f"--assume-old={sys.prefix}/.ready"]
-    subprocess.run(configure, cwd=options.tree, check=True, stdout=sys.stderr)
+    configure(options.tree)
     if (clean := search(options.tree, options.seeds)).returncode != 0:
         sys.exit(f"the simulator fails with no bug planted:\n{clean.stdout}")
     missed = [bug for bug in BUGS if not is_caught(options.tree, bug, options.seeds)]

@@ -33,8 +33,8 @@ class Process final : public Runtime {
   void Sleep(double seconds);
   // `begin` gets the function that ends the wait, for a later event to call.
   void Await(const std::function<void(std::function<void()>)>& begin);
-  // How many bytes of `url` this piece of work has read so far. The caller keeps the count.
-  uint64_t& BytesRead(const std::string& url) { return bytes_read_[running_][url]; }
+  // How many bytes of each file this piece of work has read so far. The caller keeps the count.
+  std::map<std::string, uint64_t>& BytesRead() { return bytes_read_[running_]; }
 
   const Address& address() const override { return machine_.address; }
   double Now() override { return boot_clock_ + world_.timeline.now() * machine_.clock_rate; }

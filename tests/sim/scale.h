@@ -22,7 +22,16 @@ struct Scale {
   double longest_seconds = 3600;
 };
 
-enum class Blow { kNone, kKillQuarter, kRestartWorkers, kKillLeader, kPauseWorker, kSlowWorker, kSlowStore };
+enum class Blow {
+  kNone,
+  kKillQuarter,
+  kStopQuarter,
+  kRestartWorkers,
+  kKillLeader,
+  kPauseWorker,
+  kSlowWorker,
+  kSlowStore
+};
 
 struct Figures {
   std::string failure;
@@ -36,6 +45,7 @@ struct Figures {
   double shipped_bytes = 0;  // Between machines, at their real sizes.
   double store_bytes = 0;
   uint64_t slow_downs = 0;
+  uint64_t blocks_redone = 0;  // The counters include reads that were redone.
   Counters counters;
 };
 
@@ -44,5 +54,7 @@ Figures RunAtScale(const Scale& scale, Blow blow = Blow::kNone, double share = 0
 
 // Empty if the run with a tenth of the store's speed took at most ten times as long, and did no more work.
 std::string CheckSlowStore(const Figures& calm, const Figures& slow);
+// Empty if workers that were asked to stop left no scoring to be done again.
+std::string CheckGracefulStop(const Figures& stopped);
 
 }  // namespace nearjoin::sim

@@ -85,8 +85,7 @@ bool StoreLink::Change(std::string_view verb, const std::string& url, uint64_t s
                       effect] {
     world.timeline.Digest(Hash(url));
     world.timeline.Trace("{} {} {}", machine.address, verb, url);
-    const double skew = machine.defects.stamps_files ? machine.clock_skew : 0;
-    store.now_ms = static_cast<int64_t>((kEpochSeconds + skew + world.timeline.now()) * 1000);
+    store.now_ms = static_cast<int64_t>((kEpochSeconds + world.timeline.now()) * 1000);
     world.store.writer = &machine;
     const bool result = effect(store);
     world.store.writer = nullptr;
@@ -122,8 +121,12 @@ std::optional<std::string> StoreLink::Get(const std::string& url) {
 }
 
 void StoreLink::Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) {
+  auto& bytes_read = process_.BytesRead();
+  // A sample of a tiny table reads all its files. Of the large one it would read about a file's worth.
+  if (world_.real_sizes.of_object && !bytes_read.empty() && !bytes_read.contains(object.url))
+    return world_.store.Read(object, offset, out);
   // A tiny file is mostly footer, and so is read several times over. The large one that it stands for is not.
-  uint64_t& so_far = process_.BytesRead(object.url);
+  uint64_t& so_far = bytes_read[object.url];
   const uint64_t bytes = std::min<uint64_t>(out.size(), object.size - so_far);
   so_far += bytes;
   Query("READ", object.url, RealBytes(object.url, bytes, object.size), [&](Store& store) {

@@ -57,7 +57,6 @@ struct Defects {
   std::string read_only;
   std::optional<Error> refusal;          // Of every store call.
   std::optional<Error> compute_error;    // Of all work on the compute lane.
-  bool stamps_files = false;             // Its own clock gives their times, not the store's.
   std::function<void(Message&)> tamper;  // With each message that it sends to another machine.
 };
 

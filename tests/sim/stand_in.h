@@ -1,0 +1,48 @@
+// A tiny job that stands for a large one: it has as many chunks, stripes and blocks, and they take the time
+// and the bandwidth of the real ones.
+#pragma once
+
+#include <map>
+
+#include "sim/scale.h"
+#include "sim/workload.h"
+
+namespace nearjoin::sim {
+
+class StandIn {
+ public:
+  static constexpr uint32_t kK = 20;
+
+  // Takes the layout that the planner picks for the large job.
+  StandIn(Dice& dice, const Scale& scale);
+
+  const Job& job() const { return job_; }
+  const Layout& real_layout() const { return real_; }
+  uint64_t blocks() const { return blocks_; }
+
+  // Turns the plan of the tiny job into one with the steps and the costs of the large one.
+  void GiveRealCosts(Plan& plan);
+
+  // The size of an answer depends on what was asked.
+  void NoteQuestion(const Question& question) { questions_[question.number()] = question; }
+  // See RealSizes.
+  double PayloadBytes(const PeerMessage& message, double tiny_bytes) const;
+  double ObjectBytes(const std::string& url, double tiny_bytes) const;
+
+ private:
+  double AnswerBytes(const Question& question, double tiny_rows, double tiny_bytes) const;
+  double FindingBytes(Step::Kind kind) const;
+
+  Layout real_;
+  uint64_t blocks_;
+  Job job_;
+  // How many real rows a tiny one stands for.
+  double query_ratio_;
+  double base_ratio_;
+  double sample_ratio_ = 0;
+  double list_ratio_ = 0;
+  std::vector<Step::Kind> kinds_;  // By step.
+  std::map<uint64_t, Question> questions_;
+};
+
+}  // namespace nearjoin::sim
