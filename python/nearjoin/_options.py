@@ -21,7 +21,7 @@ class ClientOptions(TypedDict, total=False):
     patience: float | None
 
 
-class IndexOptions(ClientOptions, total=False):
+class _BaseOptions(ClientOptions, total=False):
     metric: Literal["cosine", "dot", "l2"] | None
     lists: int | None
     seed: int | None
@@ -50,7 +50,12 @@ class IndexOptions(ClientOptions, total=False):
     stripe_by: Literal["chunks", "lists"] | None
 
 
-class JoinOptions(IndexOptions, total=False):
+class IndexOptions(_BaseOptions, total=False):
+    runs: int | None
+    compact: bool | None
+
+
+class JoinOptions(_BaseOptions, total=False):
     query_id_column: str | None
     query_vector_column: str | None
     query_row_ids: bool | None

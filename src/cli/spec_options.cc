@@ -207,6 +207,11 @@ void AddIndexOptions(CLI::App& command, JobSpec& spec) {
   Group job(command, "Job");
   AddBaseOutputAndMetric(job, spec, "The index, a Delta table; an existing one is refreshed");
   AddListOptions(job, spec);
+  job.Number("--runs", "Store the lists in this many runs (default: about one for each 32 MiB)",
+             *spec.mutable_tuning(), &Tuning::set_stripes)
+      ->check(CLI::Range(1, 1 << 16).description(""));
+  job.Flag("--compact", "Write every file afresh, leaving no removed row behind",
+           [&spec] { spec.set_compact(true); });
   AddInputOptions(command, {{"base", spec.mutable_base()}});
 }
 

@@ -6,9 +6,11 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/pool.h"
-#include "plan/approx.pb.h"
+#include "exchange/batches.h"
+#include "plan/plan.pb.h"
 #include "store/store.h"
 
 namespace nearjoin {
@@ -25,38 +27,61 @@ inline constexpr const char* kCentroidsFile = "_centroids.parquet";
 // The three columns above, then the id if there is one, then each carried column once.
 // Throws kUsage if two would have one name.
 std::shared_ptr<arrow::Schema> IndexSchema(const Snapshot& base);
+enum IndexColumn { kIndexList, kIndexSourceRow, kIndexVector, kIndexAttributes };
+// The names of the base's columns among them.
+std::vector<std::string> IndexAttributes(const Snapshot& base);
 
 // What a data file's name tells.
 struct IndexFileName {
-  uint64_t segment = 0;  // Its first source row.
+  uint32_t run = 0;
   uint32_t first_list = 0;
   uint32_t last_list = 0;
 
   // Without the extension. `unique` tells apart files that are otherwise alike.
   std::string Format(uint64_t unique) const;
-  // Empty for a file that another tool wrote.
+  // Empty for a file of format 1, or one that another tool wrote.
   static std::optional<IndexFileName> Parse(const std::string& path);
   // Delta's statistics, by which readers skip the file.
   std::string Stats() const;
 };
 
+// What the name of a run's changes tells. They are a companion too.
+struct ChangesFileName {
+  uint32_t run = 0;
+  uint64_t removed_rows = 0;
+
+  std::string Format() const;
+  static std::optional<ChangesFileName> Parse(const std::string& path);
+};
+
 struct StoredIndex {
+  std::string url;
   int64_t version = 0;
   IndexManifest manifest;
-  std::string lists_url;
+  std::string companions;  // The URL of their folder.
 };
 
 // Empty if `url` is not an index. Throws kInput if it is a damaged one.
 std::optional<StoredIndex> FindIndex(Store& store, const std::string& url,
                                      std::optional<int64_t> version = {});
 
+// Opens an index of either format. Its table reads the source row, the list and then `attributes` as other
+// columns.
+IndexInput OpenIndex(Store& store, const StoredIndex& index, const std::vector<std::string>& attributes,
+                     Pool& pool);
+// A range of that table in the order of IndexColumn, with unsigned lists and source rows.
+Batch ReadStoredRows(Store& store, const IndexInput& index, const RowRange& range);
+// Delta has fewer types than Arrow, so a stored column must be given its own again.
+std::shared_ptr<arrow::Array> Cast(const std::shared_ptr<arrow::Array>& values,
+                                   const std::shared_ptr<arrow::DataType>& type);
+
+// Writes one of the job's companions, unless an earlier attempt has.
+void WriteCompanion(Store& store, const Plan& plan, const std::string& name, const std::string& bytes,
+                    Receipt& receipt);
+
 // The content of kListsFile. Reading throws kInput if it is missing or damaged.
 std::string SealLists(const StoredLists& lists);
 StoredLists ReadLists(Store& store, const std::string& url);
-
-// Reads the source row, the list and then `attributes` as other columns.
-Snapshot OpenIndexTable(Store& store, const std::string& url, int64_t version,
-                        const std::vector<std::string>& attributes, Pool& pool);
 
 // Whether the two give the same rows.
 bool IsSameFile(const DataFile& a, const DataFile& b);

@@ -3,14 +3,16 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
-#include <arrow/compute/cast.h>
 
 #include <algorithm>
 #include <format>
 #include <map>
+#include <set>
 
 #include "base/arrow_status.h"
 #include "exchange/keys.h"
+#include "index/changes.h"
+#include "plan/steps.h"
 #include "table/file/columns.h"
 #include "table/snapshot.h"
 
@@ -83,9 +85,19 @@ void RequireSameColumns(const Plan& plan, const Snapshot& indexed) {
   }
 }
 
-std::shared_ptr<arrow::Array> Cast(const std::shared_ptr<arrow::Array>& values,
-                                   const std::shared_ptr<arrow::DataType>& type) {
-  return Unwrap(arrow::compute::Cast(*values, type));
+// Those of every run that may hold a row of these lists.
+Changes ChangesOfLists(Store& store, const IndexInput& index, std::span<const uint32_t> lists) {
+  const auto run_of = [&keys = index.run_keys()](uint64_t key) {
+    return static_cast<int>(std::ranges::upper_bound(keys, key) - keys.begin()) - 1;
+  };
+  std::set<int> runs;
+  for (const uint64_t list : std::set(lists.begin(), lists.end())) {
+    for (int run = std::max(run_of(list << 32), 0); run <= run_of(list << 32 | UINT32_MAX); ++run)
+      runs.insert(run);
+  }
+  Changes changes;
+  for (const int run : runs) changes.merge(ReadChanges(store, index.changes_urls(run)));
+  return changes;
 }
 
 }  // namespace
@@ -109,64 +121,54 @@ StoredIndex RequireFreshIndex(Store& store, const Plan& plan) {
 IndexInput OpenIndexInput(Store& store, const Plan& plan, const StoredIndex& index, Pool& store_pool) {
   std::vector<std::string> attributes;
   for (const auto& field : WantedAttributes(plan)) attributes.push_back(field->name());
-  IndexInput input;
-  *input.mutable_table() = OpenIndexTable(store, plan.spec().index(), index.version, attributes, store_pool);
-  input.set_lists_url(index.lists_url);
-  *input.mutable_first_source_rows() = index.manifest.first_source_rows();
-  const uint64_t rows = input.table().rows();
-  const uint64_t base_rows = RowsToRead(plan.base());
-  const bool may_lack_rows = index.manifest.base().spec().skip_invalid() || plan.base().filters_rows();
-  if (rows > base_rows || (rows < base_rows && !may_lack_rows)) {
-    Refuse(plan, std::format("has {} rows, but its base has {}", rows, base_rows));
+  IndexInput input = OpenIndex(store, index, attributes, store_pool);
+  const uint64_t rows = RowsToRead(plan.base());
+  input.set_may_lack_invalid_rows(input.live_rows() < rows && index.manifest.base().spec().skip_invalid());
+  if (input.live_rows() > rows ||
+      (input.live_rows() < rows && !input.may_lack_invalid_rows() && !plan.base().filters_rows())) {
+    Refuse(plan, std::format("has {} rows, but its base has {}", input.live_rows(), rows));
   }
   return input;
 }
 
-IndexReader::IndexReader(const Plan& plan) : plan_(plan) {
-  for (int number = 0; number < plan.base().files_size(); ++number) {
-    const DataFile& file = plan.base().files(number);
-    if (file.rows() == 0) continue;
-    sources_.push_back({plan.approx().index().first_source_rows(number), file.first_position(), file.rows()});
-  }
-  std::ranges::sort(sources_, {}, &Source::first_source_row);
-}
-
-std::vector<uint64_t> IndexReader::PositionsOf(std::span<const uint64_t> source_rows) const {
-  std::vector<uint64_t> positions;
-  positions.reserve(source_rows.size());
-  auto source = sources_.begin();
-  const auto holds = [&](uint64_t row) { return row - source->first_source_row < source->rows; };
-  for (const uint64_t row : source_rows) {
-    if (!holds(row)) {
-      source =
-          std::ranges::upper_bound(sources_.begin() + 1, sources_.end(), row, {}, &Source::first_source_row) -
-          1;
-      if (!holds(row)) Refuse(plan_, "holds a row that is not from its base");
-    }
-    positions.push_back(source->first_position + (row - source->first_source_row));
-  }
-  return positions;
-}
+IndexReader::IndexReader(const Plan& plan)
+    : plan_(plan), index_(*IndexOf(plan)), source_rows_(plan.base(), index_.first_source_rows()) {}
 
 Rows IndexReader::Read(Store& store, const RowRange& range) const {
-  std::vector<InvalidRow> none;
-  const Batch stored = ReadRows(store, plan_.approx().index().table(), range, none).batch;
-  int next = Rows::kOthers;
-  const auto source_rows =
-      std::static_pointer_cast<arrow::UInt64Array>(Cast(stored->column(next++), arrow::uint64()));
-  const auto lists =
-      std::static_pointer_cast<arrow::UInt32Array>(Cast(stored->column(next++), arrow::uint32()));
-  std::vector<uint64_t> places = PositionsOf({source_rows->raw_values(), range.count()});
-  std::vector<uint64_t> keys(places.size());
-  for (size_t row = 0; row < keys.size(); ++row) keys[row] = ListKey(lists->raw_values()[row], places[row]);
+  const Batch stored = ReadStoredRows(store, index_, range);
+  const auto source_rows = ValuesOf<uint64_t>(*stored, kIndexSourceRow);
+  const auto lists = ValuesOf<uint32_t>(*stored, kIndexList);
+  std::optional<Changes> changes;
+  std::vector<uint32_t> live;
+  std::vector<uint64_t> places;
+  std::vector<uint64_t> keys;
+  for (uint32_t row = 0; row < source_rows.size(); ++row) {
+    auto position = source_rows_.PositionOf(source_rows[row]);
+    if (!position) {
+      if (!changes) changes = ChangesOfLists(store, index_, lists);
+      if (const auto change = changes->find(source_rows[row]); change != changes->end()) {
+        if (change->second == kRemoved) continue;
+        position = source_rows_.PositionOf(change->second);
+      }
+      if (!position) {
+        throw Error(ErrorKind::kInput,
+                    std::format("the index {} holds a row that is not from its base", plan_.spec().index()),
+                    "run `nearjoin index` again, with --compact");
+      }
+    }
+    live.push_back(row);
+    places.push_back(*position);
+    keys.push_back(ListKey(lists[row], *position));
+  }
+  const Batch rows = live.size() == source_rows.size() ? stored : Take(stored, ToArray(std::move(live)));
   const auto positions = ToArray(std::move(places));
 
-  arrow::ArrayVector columns{stored->column(Rows::kVector), positions};
+  arrow::ArrayVector columns{rows->column(kIndexVector), positions};
   if (!plan_.base().has_ids()) columns.push_back(Unwrap(positions->View(arrow::int64())));
-  for (const auto& field : WantedAttributes(plan_)) {
+  for (int next = kIndexAttributes; const auto& field : WantedAttributes(plan_)) {
     const bool is_id = columns.size() == Rows::kId;
-    columns.push_back(Cast(stored->column(next++), is_id ? table::HeldIdType(*field, plan_.spec().index())
-                                                         : table::HeldType(field->type())));
+    columns.push_back(Cast(rows->column(next++), is_id ? table::HeldIdType(*field, plan_.spec().index())
+                                                       : table::HeldType(field->type())));
   }
   return {WithKeys(ToBatch(std::move(columns)), std::move(keys))};
 }

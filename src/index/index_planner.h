@@ -1,7 +1,10 @@
-// Cuts an index build into segments, and finds those that an earlier index already holds.
+// Decides what an index build can keep of an earlier index, and cuts the rest of its work into tasks.
 #pragma once
 
+#include <vector>
+
 #include "base/pool.h"
+#include "partition/findings.h"
 #include "plan/plan.pb.h"
 #include "store/store.h"
 
@@ -10,7 +13,17 @@ namespace nearjoin {
 // The plan has its base and its pinned output. Writes nothing.
 IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool);
 
-// The peak memory of a task that writes a segment.
-uint64_t BytesToWriteSegment(const Plan& plan);
+// The memory of one of the base's rows, while it waits for its run.
+uint64_t IndexRowBytes(const Snapshot& base);
+uint32_t RunsOf(const Plan& plan);
+// The peak memory of a task that writes a run.
+uint64_t BytesToWriteRun(const Plan& plan);
+// Covers the base. No chunk has rows both of new files and of those that the earlier index knows.
+std::vector<RowRange> CutIndexChunks(const Plan& plan);
+
+// Whether the earlier index's runs are brought up to date. Otherwise all are written afresh.
+// For a refresh, both take findings that have its lists.
+bool KeepsRuns(const Plan& plan, const Findings& findings);
+bool IndexNeedsChunk(const Plan& plan, const Findings& findings, uint32_t chunk);
 
 }  // namespace nearjoin

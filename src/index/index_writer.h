@@ -1,4 +1,4 @@
-// Builds or refreshes an index. Each segment is read, sorted by list and written on its own.
+// The single tasks of an index build, which write the files that describe it.
 #pragma once
 
 #include "partition/findings.h"
@@ -6,12 +6,13 @@
 
 namespace nearjoin {
 
-// Learns the index's lists from `sample`, and writes the files that describe it.
+// Learns the index's lists from `sample`, and writes them.
 TrainedLists WriteCompanions(const Plan& plan, const Batch& sample, const Resources& resources,
                              Receipt& receipt);
 
-// `attempt` is unique, and names the files.
-void WriteSegment(const Plan& plan, uint32_t number, const Findings& findings, uint64_t attempt,
-                  const Resources& resources, Receipt& receipt);
+// Cuts the lists into runs, each a part of the deal, and writes the manifest. `counts` are those of the rows
+// that were read, or null if there are none.
+StoredDeal CutRuns(const Plan& plan, const Findings& findings, const Batch& counts, Store& store,
+                   Receipt& receipt);
 
 }  // namespace nearjoin

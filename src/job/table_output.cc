@@ -5,11 +5,12 @@
 
 #include "base/hash.h"
 #include "delta/publish.h"
-#include "job/output.h"
 #include "index/index_format.h"
+#include "job/output.h"
 #include "join/result.h"
 #include "plan/folders.h"
 #include "plan/records.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
@@ -32,7 +33,7 @@ json DescribeInput(const Snapshot& input) {
 std::string DescribeInputs(const Plan& plan) {
   json inputs = {{"base", DescribeInput(plan.base())}};
   if (plan.has_queries()) inputs["queries"] = DescribeInput(plan.queries());
-  if (plan.approx().has_index()) inputs["index"] = DescribeInput(plan.approx().index().table());
+  if (const IndexInput* index = IndexOf(plan)) inputs["index"] = DescribeInput(index->table());
   return inputs.dump();
 }
 

@@ -1,5 +1,6 @@
 #include "partition/partition.h"
 
+#include <algorithm>
 #include <queue>
 
 #include "base/error.h"
@@ -60,7 +61,50 @@ class ByLists final : public Partition {
   std::shared_ptr<const Deal> deal_;
 };
 
+// A stripe is some runs of an index. Its chunks are in order, and each lies in one file.
+class ByRuns final : public Partition {
+ public:
+  ByRuns(const Plan& plan, std::shared_ptr<const Deal> deal)
+      : slots_(plan.layout().stripes()), deal_(std::move(deal)) {
+    const IndexInput& index = *IndexOf(plan);
+    for (int chunk = 0, file = 0; chunk < plan.chunks_size(); ++chunk) {
+      while (index.table().files(file).first_position() + index.table().files(file).rows() <=
+             plan.chunks(chunk).first())
+        ++file;
+      slots_[index.stripe_of_run(static_cast<int>(index.run_of_file(file)))].emplace_back(ChunkNumber(chunk));
+    }
+  }
+
+  std::vector<SlotSource> SlotsOf(uint32_t stripe) const override { return slots_.at(stripe); }
+
+  void RequireComplete(uint32_t stripe, std::span<const Batch> slots) const override {
+    Require(slots.size() == slots_.at(stripe).size(), "a stripe to have each of its chunks");
+    ListCounts found;
+    for (const Batch& slot : slots) found.AddKeys(KeysOf(*slot));
+    for (uint32_t list = 0; list < found.rows.size(); ++list) {
+      Require(found.rows[list] == 0 || std::ranges::binary_search(deal_->PartsOf(list), stripe),
+              "an index's files to hold only the lists of their runs");
+    }
+  }
+
+  const Deal* deal() const override { return deal_.get(); }
+
+ private:
+  std::vector<std::vector<SlotSource>> slots_;
+  std::shared_ptr<const Deal> deal_;
+};
+
 }  // namespace
+
+StoredDeal DealOfRuns(const Plan& plan, const Lists& lists) {
+  StoredDeal deal;
+  deal.set_parts(plan.layout().stripes());
+  *deal.mutable_first_keys() = IndexOf(plan)->run_keys();
+  *deal.mutable_part_of_run() = IndexOf(plan)->stripe_of_run();
+  // A list that the sample missed may still have rows.
+  for (const uint32_t rows : lists.sampled_rows()) deal.add_rows_of_list(rows + 1);
+  return deal;
+}
 
 StoredDeal DealLists(const Layout& layout, const Findings& findings, const ListCounts* counts) {
   if (!layout.deals_early()) return Deal::Make(*counts, layout.stripes(), layout.runs_per_stripe());
@@ -71,6 +115,8 @@ StoredDeal DealLists(const Layout& layout, const Findings& findings, const ListC
 }
 
 std::shared_ptr<const Partition> MakePartition(const Plan& plan, const Findings& findings) {
+  if (StripesAreRuns(plan))
+    return std::make_shared<ByRuns>(plan, std::make_shared<const Deal>(DealOfRuns(plan, findings.lists())));
   if (!plan.layout().exchanges_base()) return std::make_shared<ByChunks>(plan);
   if (findings.base_deal) return std::make_shared<ByLists>(plan, findings.base_deal);
   return std::make_shared<ByLists>(plan,

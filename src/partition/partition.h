@@ -29,6 +29,8 @@ class Partition {
   virtual const Deal* deal() const = 0;
 };
 
+// For a plan whose StripesAreRuns. It has no checksums, and its counts are those of a sample.
+StoredDeal DealOfRuns(const Plan& plan, const Lists& lists);
 // Deals the base's lists to stripes. Without `counts`, it only has the sample's, and so tells only the cuts.
 StoredDeal DealLists(const Layout& layout, const Findings& findings, const ListCounts* counts);
 

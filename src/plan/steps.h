@@ -29,6 +29,22 @@ inline std::optional<uint32_t> FindingToLoad(const Plan& plan) {
   return plan.layout().deals_early() ? FindStep(plan, Step::TRAIN) : FindingForStripes(plan);
 }
 
+// The index that a join reads in place of its base, or null.
+inline const IndexInput* IndexOf(const Plan& plan) {
+  if (plan.has_exact_index()) return &plan.exact_index();
+  return plan.approx().has_index() ? &plan.approx().index() : nullptr;
+}
+
+// Whether each stripe is some runs of that index, so that whole lists come straight from the store.
+inline bool StripesAreRuns(const Plan& plan) {
+  return IndexOf(plan) != nullptr && !IndexOf(plan)->stripe_of_run().empty();
+}
+
+// Whether holders gather their stripes from the workers that read the base.
+inline bool StripesAreGathered(const Plan& plan) {
+  return plan.layout().exchanges_base() && !StripesAreRuns(plan);
+}
+
 // Whether each row of a stripe knows its list.
 inline bool StripesAreListed(const Plan& plan) { return plan.has_approx() || plan.layout().exchanges_base(); }
 

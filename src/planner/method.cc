@@ -18,17 +18,15 @@ uint32_t ListsToTrain(const Plan& plan) {
   return ivf::ListsFor(spec.lists(), queries, base_rows);
 }
 
-std::optional<ApproxPlan> PlanApprox(Store& store, const Plan& plan, Pool& store_pool) {
+void ChooseMethod(Store& store, Plan& plan, Pool& store_pool) {
   std::optional<StoredIndex> index;
   if (!plan.spec().index().empty()) index = RequireFreshIndex(store, plan);
-  ApproxPlan approx;
-  approx.set_lists(ListsToTrain(plan));
-  if (approx.lists() == 0) return std::nullopt;
-  if (index) {
-    approx.set_lists(index->manifest.lists());
-    *approx.mutable_index() = OpenIndexInput(store, plan, *index, store_pool);
+  if (const uint32_t lists = ListsToTrain(plan); lists > 0) {
+    plan.mutable_approx()->set_lists(index ? index->manifest.lists() : lists);
+    if (index) *plan.mutable_approx()->mutable_index() = OpenIndexInput(store, plan, *index, store_pool);
+  } else if (index && !index->manifest.run_keys().empty() && plan.spec().match_on().empty()) {
+    *plan.mutable_exact_index() = OpenIndexInput(store, plan, *index, store_pool);
   }
-  return approx;
 }
 
 }  // namespace nearjoin

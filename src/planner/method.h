@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "base/pool.h"
 #include "plan/plan.pb.h"
@@ -13,7 +12,8 @@ namespace nearjoin {
 // How many lists a join trains if it has no index; 0 if it runs exactly.
 uint32_t ListsToTrain(const Plan& plan);
 
-// For a plan that has its inputs; empty if it runs exactly. Either way a stale index throws kInput.
-std::optional<ApproxPlan> PlanApprox(Store& store, const Plan& plan, Pool& store_pool);
+// Gives a plan that has its inputs an ApproxPlan, unless it runs exactly, and opens any index that can serve
+// it. Either way a stale index throws kInput.
+void ChooseMethod(Store& store, Plan& plan, Pool& store_pool);
 
 }  // namespace nearjoin

@@ -12,12 +12,11 @@
 #include "index/index_planner.h"
 #include "join/result.h"
 #include "partition/match_keys.h"
-#include "partition/training.h"
 #include "plan/build.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
 #include "planner/experience.h"
-#include "planner/memory_model.h"
+#include "planner/index_layout.h"
 #include "planner/method.h"
 #include "planner/step_list.h"
 #include "table/date_keys.h"
@@ -67,6 +66,7 @@ uint64_t NameOfStripes(const Plan& plan) {
   *about.mutable_base() = plan.base();
   *about.mutable_chunks() = plan.chunks();
   if (plan.has_approx()) *about.mutable_approx() = plan.approx();
+  if (plan.has_exact_index()) *about.mutable_exact_index() = plan.exact_index();
   JobSpec& spec = *about.mutable_spec();
   spec.set_metric(plan.spec().metric());
   spec.set_k(plan.spec().k());
@@ -97,18 +97,9 @@ uint64_t NameOfStripes(const Plan& plan) {
 void Adopt(Plan& plan, const Layout& layout, uint64_t worker_bytes) {
   *plan.mutable_layout() = layout;
   plan.set_worker_bytes(worker_bytes);
+  PlaceRuns(ShapeOf(plan), plan);
   ListJoinSteps(plan);
   plan.set_stripes_name(NameOfStripes(plan));
-}
-
-Layout IndexLayout(const Plan& plan, const Fleet& fleet) {
-  TasksThatFit(BytesToTrain(plan), fleet);
-  Layout layout;
-  layout.set_reads_per_worker(
-      std::min<uint64_t>(TasksThatFit(BytesToWriteSegment(plan), fleet), fleet.threads() + 2));
-  layout.set_reads_per_fleet(std::max(kFirstReadsPerFleet, layout.reads_per_worker()));
-  layout.set_fewest_workers(1);
-  return layout;
 }
 
 // In any unit. Throws kUsage if the job does not fit.
@@ -144,7 +135,7 @@ void PinInputs(Plan& plan, Store& store, Pool& store_pool) {
   });
   ReadDatePartitionsAsDates(queries, base, plan.spec().match_on_size());
   RequireJoinable(plan);
-  if (auto approx = PlanApprox(store, plan, store_pool)) *plan.mutable_approx() = std::move(*approx);
+  ChooseMethod(store, plan, store_pool);
 }
 
 JobShape ShapeOf(const Plan& plan) {

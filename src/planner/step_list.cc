@@ -12,6 +12,7 @@
 #include "partition/base_sample.h"
 #include "partition/training.h"
 #include "plan/steps.h"
+#include "planner/index_layout.h"
 #include "table/snapshot.h"
 #include "work/needs.h"
 
@@ -21,7 +22,7 @@ namespace {
 constexpr double kReadSeconds = 0.05;
 // Core-seconds for each byte of memory that the task needs.
 constexpr double kTrainSecondsPerByte = 5e-9;
-constexpr double kSegmentSecondsPerByte = 3e-9;
+constexpr double kRunSecondsPerByte = 3e-9;
 // A block of the sample meets every row of the base, which pays only for many queries at once.
 constexpr uint64_t kSampleBlockRows = 512;
 
@@ -64,7 +65,7 @@ class StepList {
 
   uint32_t AddTraining() {
     StepNumber sampling;
-    if (!plan_.approx().has_index()) {
+    if (IndexOf(plan_) == nullptr) {
       sampling = AddReading(Step::SAMPLE_BASE, SampleTasks(plan_), "sampling the base", Step::IN_MEMORY);
       last().set_products_per_worker(0);
       if (StripesAreListed(plan_)) last().set_urgency(Step::UNLESS_WARM);
@@ -105,10 +106,12 @@ class StepList {
 
 void CutTables(Plan& plan) {
   Layout& layout = *plan.mutable_layout();
-  const IndexInput& index = plan.approx().index();
-  auto chunks = CutRanges(index.has_table() ? index.table() : plan.base(), layout.chunk_rows());
-  // An index's chunks each hold a few lists, and repeat them at a period that dealing could fall in with.
-  if (index.has_table())
+  const IndexInput* index = IndexOf(plan);
+  auto chunks = StripesAreRuns(plan)
+                    ? CutFiles(index->table(), layout.chunk_rows())
+                    : CutRanges(index != nullptr ? index->table() : plan.base(), layout.chunk_rows());
+  // An index's chunks each hold a few lists, in an order that dealing could fall in with.
+  if (index != nullptr && !StripesAreRuns(plan))
     std::ranges::sort(chunks, {}, [](const RowRange& chunk) { return Hash(chunk.first()); });
   plan.mutable_chunks()->Assign(chunks.begin(), chunks.end());
   const auto ranges = CutRanges(plan.queries(), layout.range_rows());
@@ -127,11 +130,9 @@ void CutTables(Plan& plan) {
 // Reading validates the base, unless its bad rows must be listed, or would be found late or never.
 StepNumber AddBaseCheck(Plan& plan, StepList& steps, bool has_blocks) {
   uint32_t tasks = plan.chunks_size();
-  if (plan.approx().has_index()) {
-    IndexInput& index = *plan.mutable_approx()->mutable_index();
-    if (index.table().rows() == ExpectedMatches(plan.base()) &&
-        index.table().rows() == RowsToRead(plan.base()))
-      return std::nullopt;
+  if (IndexOf(plan) != nullptr) {
+    IndexInput& index = MutableIndexOf(plan);
+    if (!index.may_lack_invalid_rows() && index.base_ranges().empty()) return std::nullopt;
     const auto ranges = CutRanges(plan.base(), plan.layout().chunk_rows());
     index.mutable_base_ranges()->Assign(ranges.begin(), ranges.end());
     tasks = ranges.size();
@@ -143,14 +144,16 @@ StepNumber AddBaseCheck(Plan& plan, StepList& steps, bool has_blocks) {
 }
 
 void AddBaseReading(const Plan& plan, StepList& steps) {
-  const bool exchanges = plan.layout().exchanges_base();
+  const bool exchanges = StripesAreGathered(plan);
   const uint32_t reading = steps.AddReading(Step::READ_BASE, plan.chunks_size(), "reading the base",
                                             exchanges ? Step::IN_MEMORY : Step::NOTHING);
   if (!exchanges) {
     // Holders read their own chunks. These tasks only tell a bad chunk from a bad holder.
-    return steps.last().set_urgency(Step::ON_DEMAND);
+    steps.last().set_urgency(Step::ON_DEMAND);
+    if (StripesAreRuns(plan)) steps.AddFinding(Step::DEAL_BASE, "dealing the lists", std::nullopt);
+    return;
   }
-  const bool lists_skipped_rows = plan.base().spec().skip_invalid() && !plan.approx().has_index();
+  const bool lists_skipped_rows = plan.base().spec().skip_invalid() && IndexOf(plan) == nullptr;
   if (!lists_skipped_rows) steps.last().set_urgency(Step::UNLESS_WARM);
   steps.AddFinding(Step::DEAL_BASE, "dealing the lists", reading);
 }
@@ -204,12 +207,20 @@ void ListJoinSteps(Plan& plan) {
 }
 
 void ListIndexSteps(Plan& plan) {
+  const auto chunks = CutIndexChunks(plan);
+  plan.mutable_chunks()->Assign(chunks.begin(), chunks.end());
+  const bool stores_base = plan.layout().stores_base();
   StepList steps(plan);
   const uint32_t training = steps.AddTraining();
-  steps.Add(Step::WRITE_SEGMENT, plan.index().segments_size(), "writing the index", {training});
-  steps.last().set_reads_input(true);
+  const uint32_t reading = steps.AddReading(Step::READ_BASE, chunks.size(), "reading the base",
+                                            stores_base ? Step::IN_STORE : Step::IN_MEMORY);
+  // Rows are stored by their lists, and only training tells whether a refresh needs the files that it knows.
+  if (stores_base || plan.index().has_earlier()) steps.last().add_after(training);
+  const uint32_t dealing = steps.AddFinding(Step::DEAL_BASE, "cutting the lists into runs", reading);
+  steps.Add(Step::WRITE_RUN, RunsOf(plan), "writing the index", {dealing});
+  steps.last().set_tasks_per_worker(plan.layout().blocks_per_worker());
   steps.last().set_task_seconds(kReadSeconds +
-                                BytesToWriteSegment(plan) * kSegmentSecondsPerByte / plan.fleet().threads());
+                                BytesToWriteRun(plan) * kRunSecondsPerByte / plan.fleet().threads());
 }
 
 }  // namespace nearjoin

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/arithmetic.h"
+#include "index/index_planner.h"
 #include "join/query_sample.h"
 #include "plan/steps.h"
 
@@ -67,6 +68,13 @@ Need Needs::QueriesOf(const Step& step, uint32_t block, const Findings& findings
   return {reading, {number}, SelectRange(Selection::ROWS, first_of(block), first_of(block + 1) - 1)};
 }
 
+std::vector<Need> Needs::BaseRows(const Findings& findings, Selection selection) const {
+  Need need = AllOf(*FindStep(plan_, Step::READ_BASE), std::move(selection));
+  if (plan_.has_index())
+    std::erase_if(need.tasks, [&](uint32_t chunk) { return !IndexNeedsChunk(plan_, findings, chunk); });
+  return need.tasks.empty() ? std::vector<Need>() : std::vector{std::move(need)};
+}
+
 std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
   const Step& step = StepAt(plan_, task.step());
   if (step.has_pass()) {
@@ -90,7 +98,10 @@ std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
     case Step::CHECK_IDS:
       return from(Step::READ_QUERIES, SelectShare(Selection::IDS, task.index(), step.tasks()));
     case Step::DEAL_BASE:
-      return from(Step::READ_BASE, SelectRange(Selection::COUNTS));
+      if (StripesAreRuns(plan_)) return {};
+      return BaseRows(findings, SelectRange(Selection::COUNTS));
+    case Step::WRITE_RUN:
+      return BaseRows(findings, findings.base_deal->SelectPart(task.index()));
     case Step::CALIBRATE:
       return {AllOf(task.step() - 1, SelectRange(Selection::ROWS))};
     default:

@@ -26,6 +26,8 @@ class Needs {
 
  private:
   Need AllOf(uint32_t step, Selection selection) const;
+  // From every chunk of the base that was read.
+  std::vector<Need> BaseRows(const Findings& findings, Selection selection) const;
   Need QueriesOf(const Step& step, uint32_t block, const Findings& findings) const;
 
   const Plan& plan_;

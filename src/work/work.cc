@@ -6,7 +6,9 @@
 #include <utility>
 
 #include "exchange/stored_product.h"
+#include "index/index_planner.h"
 #include "index/index_writer.h"
+#include "index/run_writer.h"
 #include "join/id_check.h"
 #include "join/query_sample.h"
 #include "partition/assignment.h"
@@ -58,7 +60,7 @@ double ExpectedProbes(const JobSpec& spec, uint32_t lists) {
 
 Work::Work(Plan plan, const Resources& resources)
     : plan_(std::move(plan)), resources_(resources), identity_(Hash(plan_.run_id())), needs_(plan_) {
-  if (plan_.approx().has_index()) index_.emplace(plan_);
+  if (IndexOf(plan_) != nullptr) index_.emplace(plan_);
 }
 
 Yield Work::Run(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
@@ -86,9 +88,11 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
       RequireUniqueIds(resources_.store, plan_.queries(), *input);
       break;
     case Step::READ_BASE:
+      // A refresh that keeps its runs has no use for the files that it knows.
+      if (plan_.has_index() && !IndexNeedsChunk(plan_, findings, task.index())) return YieldOf(Product());
       return ReadBase(step, task.index());
     case Step::CHECK_BASE: {
-      const auto& ranges = index_ ? plan_.approx().index().base_ranges() : plan_.chunks();
+      const auto& ranges = index_ ? IndexOf(plan_)->base_ranges() : plan_.chunks();
       ReadAndList(resources_.store, plan_, plan_.base(), ranges[static_cast<int>(task.index())], receipt);
       break;
     }
@@ -99,8 +103,8 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
           Calibrate(plan_.spec(), findings.trained->stored(), input, pool(), *receipt.mutable_recall());
       return YieldOf(BytesProduct(probing.SerializeAsString()), std::move(receipt));
     }
-    case Step::WRITE_SEGMENT:
-      WriteSegment(plan_, task.index(), findings, attempt, resources_, receipt);
+    case Step::WRITE_RUN:
+      WriteRun(plan_, task.index(), findings, input, attempt, resources_.store, receipt);
       break;
     default:
       Require(false, "a task that is not a block");
@@ -116,7 +120,7 @@ Yield Work::LearnLists(const Findings& findings, const Batch& sample) const {
   } else if (findings.trained) {
     trained = *findings.trained;
   } else if (index_) {
-    *trained.mutable_stored() = ReadLists(resources_.store, plan_.approx().index().lists_url());
+    *trained.mutable_stored() = ReadLists(resources_.store, IndexOf(plan_)->lists_url());
   } else {
     trained = Train(plan_, sample, std::nullopt, pool());
   }
@@ -152,7 +156,7 @@ Rows Work::ReadUnlisted(uint32_t chunk) const {
 
 // An index's rows come with their lists.
 Batch Work::Listed(const Rows& chunk, const Findings& findings) const {
-  if (index_ || !StripesAreListed(plan_)) return chunk.batch;
+  if (index_ || !(StripesAreListed(plan_) || plan_.has_index())) return chunk.batch;
   return WithListKeys(plan_, chunk, Columns::OfBase(plan_.spec()), findings, pool());
 }
 
@@ -174,9 +178,15 @@ Yield Work::ReadBase(const Step& step, uint32_t chunk) const {
 }
 
 Yield Work::DealBase(const Findings& findings, const Batch& counts) const {
-  const ListCounts sums = counts ? CountsIn(counts) : ListCounts();
-  const Deal deal = counts ? Deal(DealLists(plan_.layout(), findings, &sums)) : *findings.base_deal;
   Receipt receipt;
+  if (plan_.has_index()) {
+    const StoredDeal runs = CutRuns(plan_, findings, counts, resources_.store, receipt);
+    return YieldOf(BytesProduct(runs.SerializeAsString()), std::move(receipt));
+  }
+  const ListCounts sums = counts ? CountsIn(counts) : ListCounts();
+  const Deal deal = StripesAreRuns(plan_) ? Deal(DealOfRuns(plan_, findings.lists()))
+                    : counts              ? Deal(DealLists(plan_.layout(), findings, &sums))
+                                          : *findings.base_deal;
   // An exact join takes every query to every stripe.
   if (plan_.has_approx() || !plan_.spec().match_on().empty())
     PredictLoads(deal, *findings.query_deal, receipt);

@@ -1,6 +1,9 @@
 """nearjoin index, its refresh, and joins that use it."""
 
+import itertools
+import json
 import shlex
+from pathlib import Path
 
 import numpy as np
 import polars as pl
@@ -52,6 +55,16 @@ class Workspace:
 
     def files(self):
         return set(DeltaTable(self.index).file_uris())
+
+    def rows_in(self, files):
+        return sum(pq.read_metadata(file).num_rows for file in files)
+
+    def assert_live_rows_are_the_bases(self):
+        """Reads the index as the manual tells other tools to."""
+        index = pl.from_arrow(read_table(self.index))
+        changes = pl.read_parquet(self.companion("_changes-*.parquet"))
+        live = index.join(changes.filter(pl.col("moved_to").is_null()), on="source_row", how="anti")
+        assert sorted(live["vector"].to_list()) == sorted(self.base_table()["vector"].to_pylist())
 
     def companion(self, name):
         return self.index / DeltaTable(self.index).metadata().configuration["nearjoin.companions"] / name
@@ -118,11 +131,30 @@ def test_has_the_same_rows_however_it_is_built(work, cluster):
     assert tables[0] == tables[1] == tables[2]
 
 
+def test_a_list_lies_in_one_file_unless_it_is_huge(work, cluster):
+    work.add_rows("a", 150_000)
+    work.build("--cluster", cluster.file)
+    ranges = sorted(pl.scan_parquet(file).collect()["centroid"].unique().to_list() for file in work.files())
+    assert len(ranges) > 4
+    assert all(max(earlier) <= min(later) for earlier, later in itertools.pairwise(ranges))
+
+
+def test_is_the_same_where_memory_cannot_hold_the_base(work):
+    work.add("a", make_table(np.random.default_rng(1).standard_normal((200_000, 128), dtype="float32")))
+    tables = []
+    for memory in ["2G", "160M"]:
+        work.index = work.index.with_name(memory)
+        work.build("--lists", 50, "--threads", 2, "--memory", memory, "--job-id", "build")
+        plan = json.loads((work.index / "_nearjoin/jobs/build/plan.json").read_text())
+        assert plan["layout"].get("stores_base", False) == (memory == "160M")
+        tables.append(read_table(work.index).sort_by("source_row"))
+    assert tables[0] == tables[1]
+
+
 def test_a_refresh_writes_only_what_changed_and_renumbers_rows(work):
-    work.queries = work.queries.slice(0, 10)
-    pq.write_table(work.queries, work.queries_file)
-    for name in "bd":
-        work.add_rows(name, 60_000)
+    work.set_queries(vectors_of(work.queries)[:10])
+    work.add_rows("b", 6000)
+    work.add_rows("d", 110_000)
     work.build()
     first = work.files()
     work.build()
@@ -133,15 +165,100 @@ def test_a_refresh_writes_only_what_changed_and_renumbers_rows(work):
     work.build()
     second = work.files()
     assert first < second
+    assert work.rows_in(second - first) == 2100
 
     (work.base / "b.parquet").unlink()
     work.add_rows("c", 900)
-    work.add_rows("f", 40_000)
+    work.add_rows("f", 4000)
     work.build()
-    assert set() < first & work.files() < first
-    assert not (second - first) & work.files()
-    work.nearjoin.run("clean", "--out", work.index, "--retention", "0s")
+    assert second < work.files()
+    assert work.rows_in(work.files() - second) <= 4900
+    work.nearjoin.run("clean", "--out", work.index, "--retention", "0s", "--delete")
     work.assert_exact_with_all_lists()
+    work.assert_live_rows_are_the_bases()
+
+
+@pytest.mark.parametrize("row_ids", [False, True])
+def test_a_refresh_keeps_the_rows_that_a_rewrite_only_moved(work, row_ids):
+    random = np.random.default_rng(1)
+    # Each vector occurs twice, so that positions break ties, and only the tag tells some rows apart.
+    vectors = clustered(10_000, 0.08, seed=1)[0].repeat(2, axis=0)
+    ids, tags = np.arange(20_000) // 4, np.array([f"tag {n % 3}" for n in range(20_000)])
+    carrying = ["--base-columns", "tag", *(["--base-row-ids"] if row_ids else [])]
+    for night in range(3):
+        changed = random.choice(len(ids), 200, replace=False)
+        vectors[changed[:100]] += 0.01
+        tags[changed[100:]] = f"new {night}"
+        table = make_table(vectors, ids, tag=tags).take(random.permutation(len(ids))[night * 50 :])
+        work.add("a", table.drop_columns("id") if row_ids else table)
+        before = work.files() if night else set()
+        work.build(*carrying, "--runs", 4)
+        if night:
+            assert before < work.files()
+            assert work.rows_in(work.files() - before) <= 250
+        work.assert_exact_with_all_lists(*carrying, base_columns=["tag"])
+
+    work.add("b", work.base_table().slice(0, 7).drop_columns(["id"] if row_ids else []))
+    work.build(*carrying, "--runs", 4)
+    work.nearjoin.run("clean", "--out", work.index, "--retention", "0s", "--delete")
+    work.assert_live_rows_are_the_bases()
+    DeltaTable(work.index).optimize.compact()
+    work.assert_exact_with_all_lists(*carrying, base_columns=["tag"])
+
+
+def test_small_files_and_removed_rows_do_not_pile_up(work):
+    options = ["--lists", 20, "--runs", 2]
+    work.add_rows("a", 8000)
+    for name in "bcdefghijklmnopq":
+        work.add_rows(name, 200)
+        work.build(*options)
+        assert len(work.files()) <= 2 * 5
+    for name in "bcdefghijklmnop":
+        (work.base / f"{name}.parquet").unlink()
+        work.build(*options)
+        assert work.rows_in(work.files()) <= len(work.base_table()) * 8 / 7
+    work.assert_exact_with_all_lists()
+    work.assert_live_rows_are_the_bases()
+
+
+def test_compact_leaves_no_removed_row(work):
+    work.add_rows("a", 5000)
+    work.add_rows("b", 50)
+    work.build("--lists", 10)
+    (work.base / "b.parquet").unlink()
+    work.build("--lists", 10)
+    assert len(read_table(work.index)) == 5050
+    work.build("--lists", 10, "--compact")
+    assert len(read_table(work.index)) == 5000
+    work.assert_exact_with_all_lists()
+
+
+@pytest.mark.parametrize("damage", [Path.unlink, lambda file: file.write_bytes(file.read_bytes()[:-20])])
+def test_a_join_refuses_an_index_whose_changes_are_lost(work, damage):
+    table = make_table(clustered(2000, 0, seed=1)[0])
+    for rows in [table, table[::-1]]:
+        work.add("a", rows)
+        work.build()
+    (changes,) = work.companion("").glob("_changes-*")
+    damage(changes)
+    assert "index" in work.join(*ALL_LISTS, code=INPUT).stderr
+    work.build("--compact")
+    work.assert_exact_with_all_lists()
+
+
+@pytest.mark.parametrize("method", [[], ALL_LISTS])
+@pytest.mark.parametrize(("stripes", "reads_runs"), [(3, True), (40, False)])
+def test_holders_read_their_runs_if_there_are_enough(work, cluster, method, stripes, reads_runs):
+    vectors = clustered(3000, 0.3, seed=1)[0].repeat(2, axis=0)
+    carrying = ["--base-columns", "serial", "--base-row-ids"]
+    for name, rows in [("b", vectors), ("b", vectors[:30:-1]), ("a", vectors[:90])]:
+        work.add(name, make_table(rows, serial=np.arange(len(rows))).drop_columns("id"))
+        work.build("--lists", 9, "--runs", 12, *carrying)
+    layout = ["--cluster", cluster.file, "--stripe-by", "lists", "--stripes", stripes]
+    job = json.loads(work.join(*method, *layout, *carrying, "--json").stdout)["job_id"]
+    assert read_rows(work.out) == brute_force(work.queries, work.base_table(), K, base_columns=["serial"])
+    (plan,) = (json.loads(file.read_text()) for file in cluster.folder.glob(f"**/jobs/{job}/plan.json"))
+    assert ("stripe_of_run" in (plan["approx"]["index"] if method else plan["exact_index"])) == reads_runs
 
 
 @pytest.mark.parametrize(
@@ -151,10 +268,10 @@ def test_a_refresh_writes_only_what_changed_and_renumbers_rows(work):
 def test_a_refresh_retrains_when_the_lists_no_longer_suit(work, options, more_rows, world, retrains):
     work.add_rows("a", 8000)
     work.build(*options)
-    before = work.files()
+    before = pq.read_table(work.companion("_centroids.parquet"))
     work.add_rows("b", more_rows, world)
     work.build(*options)
-    assert before & work.files() == (set() if retrains else before)
+    assert (pq.read_table(work.companion("_centroids.parquet")) != before) == retrains
     work.assert_exact_with_all_lists()
 
 
@@ -207,9 +324,23 @@ def test_rows_skipped_as_invalid_still_fail_a_join_that_does_not_skip(work):
     assert read_rows(work.out) == brute_force(work.queries, work.base_table().filter(np.arange(500) != 17), K)
 
 
+def test_a_refresh_keeps_an_index_with_skipped_rows_only_while_it_can_trust_it(work):
+    vectors = clustered(2000, 0, seed=1)[0]
+    vectors[17, 3] = np.nan
+    work.add("a", make_table(vectors))
+    work.build("--invalid", "skip")
+    first = work.files()
+    work.build("--invalid", "skip")
+    assert work.files() == first
+    assert "row 17" in work.build(code=INPUT).stderr
+    DeltaTable(work.index).delete()
+    work.build("--invalid", "skip")
+    assert len(read_table(work.index)) == 1999
+
+
 def test_survives_compaction_but_not_deletion_by_another_tool(work):
-    for name in "ab":
-        work.add_rows(name, 600)
+    for name, rows in [("a", 1100), ("b", 100)]:
+        work.add_rows(name, rows)
         work.build("--lists", 4)
     assert DeltaTable(work.index).optimize.compact()["numFilesRemoved"] == 2
     work.assert_exact_with_all_lists()

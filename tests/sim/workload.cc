@@ -131,6 +131,8 @@ Job IndexJobFor(const Job& join, const std::string& id) {
   job.spec.set_metric(join.spec.metric());
   job.spec.set_lists(join.spec.lists());
   job.spec.set_seed(join.spec.seed());
+  // These tables are too small to get several runs by their size.
+  job.spec.mutable_tuning()->set_stripes(2 * join.spec.tuning().stripes() + 1);
   return job;
 }
 

@@ -50,7 +50,7 @@ void Loader::Begin() {
 
 void Loader::StartMore() {
   const Layout& layout = context_.layout();
-  const size_t most_sourcing = layout.exchanges_base()
+  const size_t most_sourcing = StripesAreGathered(context_.plan())
                                    ? kGathersAtOnce
                                    : DivideUp(layout.reads_per_worker(), layout.stripes_per_worker());
   for (uint32_t index = 0; index < slots_.size(); ++index) {
@@ -157,7 +157,7 @@ void Loader::Tick() {
   // Until the whole base is read, a peer may be waiting for its chunks.
   if (!relay_.Has(FindingForStripes(context_.plan()))) progress_at_ = read_at_ = context_.runtime.Now();
   if (missing_ == 0 || sourcing_ > 0 || !ready_peers_.empty()) return;
-  if (context_.store_is_busy && !context_.layout().exchanges_base()) return;
+  if (context_.store_is_busy && !StripesAreGathered(context_.plan())) return;
   const double patience =
       kPatienceSeconds + source_latency_.Late(kPatienceSeconds + 3 * context_.layout().stripe_seconds());
   if (context_.runtime.Now() - progress_at_ < patience) return;

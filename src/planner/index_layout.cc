@@ -1,0 +1,140 @@
+#include "planner/index_layout.h"
+
+#include <algorithm>
+#include <queue>
+
+#include "base/arithmetic.h"
+#include "index/index_planner.h"
+#include "partition/training.h"
+#include "plan/steps.h"
+#include "planner/cost_model.h"
+#include "planner/memory_model.h"
+#include "table/snapshot.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr uint64_t kSmallestChunkBytes = 2 * kMiB;
+constexpr uint64_t kUsualChunkBytes = 32 * kMiB;
+// Every run asks for a piece of every stored chunk, so those are as large as memory allows.
+constexpr uint64_t kLargestStoredChunkBytes = 1024 * kMiB;
+constexpr uint64_t kMostChunks = 1 << 13;
+constexpr uint64_t kCopiesWhileReading = 2;
+constexpr uint64_t kCopiesWhileStoring = 5;
+
+// The heaviest stripe of runs may have so many times the mean. Otherwise the rows are exchanged.
+constexpr double kMostUnevenness = 1.75;
+// What the memory model allows for already.
+constexpr double kUsualUnevenness = 9.0 / 8;
+
+struct RunDeal {
+  std::vector<uint32_t> stripe_of_run;
+  uint64_t fewest_rows = 0;  // Of any stripe.
+  uint64_t most_rows = 0;
+};
+
+// Each run goes to the lightest stripe so far, which parts neighbours and so the lists that are hot together.
+RunDeal DealRuns(const IndexInput& index, uint32_t stripes) {
+  std::vector<uint64_t> rows(index.run_keys_size());
+  for (int file = 0; file < index.run_of_file_size(); ++file)
+    rows[index.run_of_file(file)] += index.table().files(file).rows();
+  using Load = std::pair<uint64_t, uint32_t>;
+  std::priority_queue<Load, std::vector<Load>, std::greater<>> lightest;
+  for (uint32_t stripe = 0; stripe < stripes; ++stripe) lightest.emplace(0, stripe);
+  RunDeal deal;
+  for (const uint64_t run_rows : rows) {
+    const auto [load, stripe] = lightest.top();
+    lightest.pop();
+    lightest.emplace(load + run_rows, stripe);
+    deal.stripe_of_run.push_back(stripe);
+    deal.most_rows = std::max(deal.most_rows, load + run_rows);
+  }
+  deal.fewest_rows = lightest.top().first;
+  return deal;
+}
+
+}  // namespace
+
+Layout IndexLayout(const Plan& plan, const Fleet& fleet) {
+  const uint64_t training = BytesToTrain(plan);
+  const uint64_t run = BytesToWriteRun(plan);
+  const uint64_t row_bytes = IndexRowBytes(plan.base());
+  const uint64_t all = RowsToRead(plan.base()) * row_bytes;
+  const uint64_t decoding = plan.base().decoding_bytes();
+  TasksThatFit(std::max({training, run, decoding + kCopiesWhileStoring * kSmallestChunkBytes}), fleet);
+  const uint64_t usable = TasksThatFit(1, fleet);
+  const uint64_t most_tasks = fleet.threads() + 1;
+
+  uint64_t chunk = std::clamp(all / (4 * uint64_t{fleet.workers()} * fleet.threads()), kSmallestChunkBytes,
+                              std::max(kUsualChunkBytes, all / kMostChunks));
+  uint64_t read = kCopiesWhileReading * chunk + decoding;
+  // Tasks get a quarter of the memory, or what one needs, and the rows that were read wait in the rest.
+  uint64_t working = std::max({usable / 4, training + read, run});
+  const uint64_t holding = usable - std::min(usable, working + chunk);
+  const uint64_t fewest_workers = holding > 0 ? DivideUp(all + 1, holding) : UINT64_MAX;
+  Layout layout;
+  layout.set_stores_base(fewest_workers > fleet.workers() - fleet.workers() / 4);
+  if (layout.stores_base()) {
+    working = usable;
+    const uint64_t share = usable / std::min<uint64_t>(most_tasks, 4);
+    chunk =
+        std::clamp(std::min((share - std::min(share, decoding)) / kCopiesWhileStoring, all / fleet.workers()),
+                   kSmallestChunkBytes, kLargestStoredChunkBytes);
+    read = kCopiesWhileStoring * chunk + decoding;
+  }
+  const auto tasks_in = [&](uint64_t bytes, uint64_t task) {
+    return std::clamp<uint64_t>(bytes / std::max<uint64_t>(task, 1), 1, most_tasks);
+  };
+  layout.set_fewest_workers(layout.stores_base() ? 1 : fewest_workers);
+  layout.set_chunk_rows(DivideUp(chunk, row_bytes));
+  layout.set_reads_per_worker(tasks_in(working - (layout.stores_base() ? 0 : training), read));
+  layout.set_reads_per_fleet(std::max(kFirstReadsPerFleet, layout.reads_per_worker()));
+  layout.set_blocks_per_worker(tasks_in(working, run));
+  return layout;
+}
+
+void PlaceRuns(const JobShape& shape, Plan& plan) {
+  Layout& layout = *plan.mutable_layout();
+  if (!layout.exchanges_base()) return plan.clear_exact_index();
+  if (IndexOf(plan) == nullptr) return;
+  IndexInput& index = MutableIndexOf(plan);
+  if (plan.has_exact_index()) layout.set_arranging_lists(index.lists());
+  index.clear_stripe_of_run();
+  const RunDeal deal = DealRuns(index, layout.stripes());
+  const double rows_if_even = static_cast<double>(deal.most_rows) * layout.stripes();
+  if (deal.fewest_rows == 0 || rows_if_even > kMostUnevenness * static_cast<double>(index.table().rows()))
+    return;
+
+  JobShape heaviest = shape;
+  heaviest.base_rows = std::max<uint64_t>(shape.base_rows, rows_if_even / kUsualUnevenness);
+  const uint32_t workers = layout.most_workers() > 0 ? layout.most_workers() : plan.fleet().workers();
+  // Workers with less memory than the plan asks for take no part.
+  Fleet fleet = plan.fleet();
+  fleet.set_memory_bytes(plan.worker_bytes());
+  Tuning tuning;
+  tuning.set_stripes(layout.stripes());
+  const auto fitted = MemoryModel(heaviest, fleet, tuning).PlaceTables({workers, layout.copies(), true});
+  if (!fitted) return;
+  layout.set_deals_early(true);
+  layout.set_fewest_workers(fitted->fewest_workers());
+  layout.set_max_stripes_per_worker(fitted->max_stripes_per_worker());
+  index.mutable_stripe_of_run()->Assign(deal.stripe_of_run.begin(), deal.stripe_of_run.end());
+}
+
+IndexInput& MutableIndexOf(Plan& plan) {
+  return plan.has_exact_index() ? *plan.mutable_exact_index() : *plan.mutable_approx()->mutable_index();
+}
+
+std::vector<RowRange> CutFiles(const Snapshot& table, uint64_t max_rows) {
+  std::vector<RowRange> ranges;
+  for (const RowRange& range : CutRanges(table, max_rows)) {
+    const uint64_t end = range.first() + range.count();
+    for (uint64_t first = range.first(); first < end; first += ranges.back().count()) {
+      const DataFile& file = FileAt(table, first);
+      ranges.push_back(RangeOf(first, std::min(end, file.first_position() + file.rows()) - first));
+    }
+  }
+  return ranges;
+}
+
+}  // namespace nearjoin
