@@ -11,6 +11,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 Report = dict[str, Any]
 
 
@@ -54,8 +56,17 @@ def alternate(commands: Sequence[Command], cores: Sequence[int], repeats: int) -
     timings = [Timing() for _ in commands]
     for _ in range(repeats):
         for command, timing in zip(commands, timings, strict=True):
+            _touch_memory(max(each.peak_bytes for each in timings))
             _run(command, cores, timing)
     return timings
+
+
+def _touch_memory(size: int) -> None:
+    """A virtual machine hands idle memory back to its host, and whoever uses it next pays to get it again.
+
+    Without this, a program that follows a long or small one would lose to one that follows its like.
+    """
+    np.ones(size, np.uint8)
 
 
 def _run(command: Command, cores: Sequence[int], timing: Timing) -> None:

@@ -71,7 +71,7 @@ rows got 0.78.
 
 The second round is dear for its size. On `tallyway64` it has 5% of the pairs and takes 9% of the search, because each list is
 fetched from memory for one or two queries. Merging its answers also copies the whole block's candidates, which matters at
-a large k: at 200, a join took 1.2 to 1.5 times as long as with one round.
+a large k: at 200, a join took 1.2 to 1.5 times as long as the release.
 
 ## Rare matches
 
