@@ -66,7 +66,7 @@ class JoinOptions(_BaseOptions, total=False):
     partition: str | Mapping[str, object] | None
 
     match_on: Columns | Mapping[str, str] | None
-    differ_on: Columns | None
+    differ_on: Columns | Mapping[str, str] | None
     exclude_self: bool | None
     min_score: float | None
     max_distance: float | None

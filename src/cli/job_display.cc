@@ -56,6 +56,10 @@ void Summarize(const JobStatus& status, Console& console) {
     console.Say("Recall is {:.3f} on {} held-out queries, and {:.3f} for their worst tenth.", recall.mean(),
                 FormatCount(recall.sample_queries()), recall.worst_tenth());
   }
+  if (report.has_queries_cut_off()) {
+    console.Say("Queries cut off at k, with more matches within the threshold: {}.",
+                FormatCount(report.queries_cut_off()));
+  }
   if (const Counters& counters = report.counters();
       counters.workers_lost() > 0 || report.resumed_tasks() > 0) {
     console.Say("Workers lost: {}. Tasks redone: {}. Tasks found already done: {}.", counters.workers_lost(),

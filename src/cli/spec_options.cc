@@ -168,6 +168,13 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   matching.Columns("--match-on",
                    "Look only among rows with equal values in these columns; QUERY=BASE names two",
                    *spec.mutable_match_on());
+  matching.Columns("--differ-on",
+                   "Skip rows with the query's value in any of these columns; QUERY=BASE names two",
+                   *spec.mutable_differ_on());
+  matching
+      .Text("--exclude", "TABLE", "Skip the pairs that this table has as query_id and base_id",
+            *spec.mutable_exclude())
+      ->transform(Url());
   matching.Flag("--exclude-self", "Skip base rows whose id equals the query's",
                 [&spec] { spec.set_exclude_self(true); });
   matching.Real("--min-score", "Drop neighbours that score below this (cosine, dot)", spec,

@@ -16,6 +16,7 @@ class KeyedRows {
  public:
   explicit KeyedRows(Batch rows);
 
+  const Batch& rows() const { return rows_; }
   size_t size() const { return order_->size(); }
   uint64_t KeyAt(size_t rank) const { return KeysOf(*rows_)[(*order_)[rank]]; }
   uint64_t bytes() const { return BytesOf(rows_); }

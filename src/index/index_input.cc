@@ -12,6 +12,7 @@
 #include "base/arrow_status.h"
 #include "exchange/keys.h"
 #include "index/changes.h"
+#include "plan/spec.h"
 #include "plan/steps.h"
 #include "table/file/columns.h"
 #include "table/snapshot.h"
@@ -21,11 +22,12 @@ namespace {
 
 std::string NameOf(JobSpec::Metric metric) { return absl::AsciiStrToLower(JobSpec::Metric_Name(metric)); }
 
-// The base's columns that a join takes from the index: its id, if any, and those that it carries.
+// The base's columns that a join takes from the index: its id, if any, those that it carries,
+// and those of --differ-on.
 arrow::FieldVector WantedAttributes(const Plan& plan) {
   const arrow::FieldVector fields = AttributeSchema(plan.base())->fields();
   return {fields.begin() + (plan.base().has_ids() ? 0 : 1),
-          fields.begin() + 1 + plan.spec().base().columns_size()};
+          fields.begin() + 1 + plan.spec().base().columns_size() + plan.spec().differ_on_size()};
 }
 
 std::string ForShell(const std::string& text) {
@@ -41,7 +43,11 @@ std::string ForShell(const std::string& text) {
   if (base.row_ids()) options += " --row-ids";
   if (!base.id_column().empty()) options += " --id-column " + base.id_column();
   if (!base.vector_column().empty()) options += " --vector-column " + base.vector_column();
-  if (!base.columns().empty()) options += " --base-columns " + absl::StrJoin(base.columns(), ",");
+  std::vector<std::string> columns(base.columns().begin(), base.columns().end());
+  for (const std::string& key : BaseKeyColumns(spec)) {
+    if (std::ranges::count(columns, key) == 0) columns.push_back(key);
+  }
+  if (!columns.empty()) options += " --base-columns " + absl::StrJoin(columns, ",");
   if (!base.where().empty()) options += " --base-where " + ForShell(base.where());
   if (base.skip_invalid()) options += " --invalid skip";
   throw Error(ErrorKind::kInput, std::format("the index {} {}", spec.index(), problem),

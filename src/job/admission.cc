@@ -30,6 +30,7 @@ void RequireOutsideInputs(const JobSpec& spec) {
   std::vector<std::string> inputs = UrlsOf(spec.queries());
   std::ranges::copy(UrlsOf(spec.base()), std::back_inserter(inputs));
   inputs.push_back(spec.index());
+  inputs.push_back(spec.exclude());
   for (const std::string& input : inputs) {
     if (input.empty()) continue;
     const std::string target = FollowLinks(input);
@@ -98,6 +99,7 @@ bool IsInterruptedTwin(const Ledger& ledger, const Plan& plan, const Plan& wante
   return MessageDifferencer::Equivalent(plan.spec(), wanted.spec()) &&
          MessageDifferencer::Equivalent(plan.queries(), wanted.queries()) &&
          MessageDifferencer::Equivalent(plan.base(), wanted.base()) &&
+         MessageDifferencer::Equivalent(plan.exclusions(), wanted.exclusions()) &&
          plan.state_url() == wanted.state_url() && plan.pinned_version() == wanted.pinned_version() &&
          plan.worker_bytes() <= wanted.fleet().memory_bytes() && CanGoOn(ledger, plan.job_id());
 }

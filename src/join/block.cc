@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "join/exclusions.h"
 #include "join/stripe.h"
 #include "plan/spec.h"
 
@@ -29,11 +30,12 @@ Batch InKeyOrder(const Batch& queries) {
 
 }  // namespace
 
-Block OpenBlock(const Plan& plan, const Step& step, const Batch& queries, const Batch& carry) {
-  Block block{{InKeyOrder(queries)}, Candidates::None(queries->num_rows())};
-  if (!carry) return block;
+Block OpenBlock(const Plan& plan, const Step& step, const std::vector<Batch>& inputs) {
+  Block block{{InKeyOrder(inputs.front())}, Candidates::None(inputs.front()->num_rows())};
+  if (TakesExclusions(plan, step)) block.queries = WithExclusions(block.queries, inputs[1]);
+  if (!step.resumes()) return block;
   Carry carried;
-  Require(carried.ParseFromString(BytesIn(*carry)), "a block's carry");
+  Require(carried.ParseFromString(BytesIn(*inputs.back())), "a block's carry");
   block.best = UnsealCandidates(std::move(*carried.mutable_best()), kCarrySeal);
   Require(block.best.queries() == block.queries.size(), "a block to keep its queries from pass to pass");
   if (step.kind() != Step::PROBE_FURTHER) return block;

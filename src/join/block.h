@@ -16,8 +16,9 @@ struct Block {
   std::vector<double> first_floors;  // See Journey.
 };
 
-// `queries` come in any order. `carry` has the rows of the block's CarryOf in the step before, or is null.
-Block OpenBlock(const Plan& plan, const Step& step, const Batch& queries, const Batch& carry);
+// The `inputs` are the queries, in any order; then their exclusions, if the step TakesExclusions; and then,
+// if it resumes, the rows of the block's CarryOf in the step before.
+Block OpenBlock(const Plan& plan, const Step& step, const std::vector<Batch>& inputs);
 Product CarryOf(const Block& block);
 
 // The lowest merit that the step's searches want.

@@ -1,6 +1,7 @@
 #include "join/itinerary.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 #include <utility>
 
@@ -101,6 +102,7 @@ class Probed final : public Itinerary {
         pass_(journey.step.pass()),
         findings_(journey.findings),
         partition_(std::move(journey.partition)),
+        may_run_short_(MayRunShort(journey.plan.spec())),
         queries_(std::move(journey.queries)),
         first_floors_(std::move(journey.first_floors)),
         first_(findings_.router->Probe(queries_.vectors(), findings_.probing->rule(), pool)) {
@@ -109,7 +111,8 @@ class Probed final : public Itinerary {
           partition_->deal() != nullptr ? std::vector{kFirstAtHome, kFirstElsewhere} : std::vector{kFirst};
     }
     const bool has_all_answers = journey.step.kind() == Step::PROBE_FURTHER || layout_.passes() == 1;
-    if (has_all_answers && ivf::MayProbeFurther(findings_.probing->rule())) stages_.push_back(kFurther);
+    if (has_all_answers && (may_run_short_ || ivf::MayProbeFurther(findings_.probing->rule())))
+      stages_.push_back(kFurther);
   }
 
   uint32_t rounds() const override { return stages_.size(); }
@@ -118,9 +121,7 @@ class Probed final : public Itinerary {
     if (stages_[round] != kFurther) return Route(first_.lists, stages_[round]);
     const auto merits =
         first_floors_.empty() ? std::span(floors.merits().data(), queries_.size()) : first_floors_;
-    return Route(
-        findings_.router->ProbeFurther(queries_.vectors(), first_, merits, findings_.probing->rule(), pool),
-        kFurther);
+    return RoundFurther(merits, pool);
   }
 
  private:
@@ -133,6 +134,26 @@ class Probed final : public Itinerary {
     }
     party.probes.values.push_back(list);
     ++party.probes.offsets.back();
+  }
+
+  // No rule tells how far away the rows are that a short query may have, so it meets all of them.
+  Round RoundFurther(std::span<const double> merits, Pool& pool) const {
+    constexpr double kInfinity = std::numeric_limits<double>::infinity();
+    Party short_ones;
+    std::vector<double> floors(merits.begin(), merits.end());
+    for (uint32_t query = 0; may_run_short_ && query < floors.size(); ++query) {
+      if (floors[query] > -kInfinity) continue;
+      short_ones.queries.push_back(query);
+      floors[query] = kInfinity;  // The router then spares itself naming every list.
+    }
+    Round round = Route(
+        findings_.router->ProbeFurther(queries_.vectors(), first_, floors, findings_.probing->rule(), pool),
+        kFurther);
+    if (short_ones.queries.empty()) return round;
+    const Round everywhere = VisitAll(layout_, pass_, std::move(short_ones));
+    round.visits.insert(round.visits.end(), everywhere.visits.begin(), everywhere.visits.end());
+    round.widens = true;
+    return round;
   }
 
   Round Route(const Ragged<uint32_t>& probes, Stage stage) const {
@@ -163,6 +184,7 @@ class Probed final : public Itinerary {
   uint32_t pass_;
   Findings findings_;
   std::shared_ptr<const Partition> partition_;
+  bool may_run_short_;
   Rows queries_;
   std::vector<double> first_floors_;
   ivf::FirstRound first_;
@@ -185,6 +207,8 @@ std::vector<uint32_t> Party::Members(size_t all) const {
                               std::back_inserter(members));
   return members;
 }
+
+bool MayRunShort(const JobSpec& spec) { return !spec.differ_on().empty() || !spec.exclude().empty(); }
 
 std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool) {
   const Step::Kind kind = journey.step.kind();

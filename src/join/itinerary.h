@@ -52,6 +52,9 @@ struct Journey {
   std::vector<double> first_floors;  // For PROBE_FURTHER: as they were once the first probes had answered.
 };
 
+// Whether APPROX's first probes may hold fewer than k rows that a query is allowed.
+bool MayRunShort(const JobSpec& spec);
+
 // The plan outlives it.
 std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool);
 

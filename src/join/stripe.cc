@@ -7,7 +7,7 @@
 
 #include "base/arrow_status.h"
 #include "exchange/keys.h"
-#include "partition/match_keys.h"
+#include "join/row_filter.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
 #include "table/snapshot.h"
@@ -29,6 +29,14 @@ std::shared_ptr<arrow::Array> ValuesAt(const std::vector<T>& values, std::span<c
   std::vector<T> picked(rows.size());
   std::ranges::transform(rows, picked.begin(), [&](uint32_t row) { return values[row]; });
   return ToArray(std::move(picked));
+}
+
+// The share of the rows that a query meets, if queries have the keys that rows have.
+double ShareOfOwnKey(const KeyNumbers& keys) {
+  std::vector<double> sizes(keys.distinct());
+  for (const uint32_t key : keys.of_rows()) ++sizes[key];
+  const auto rows = static_cast<double>(keys.of_rows().size());
+  return std::inner_product(sizes.begin(), sizes.end(), sizes.begin(), 0.0) / (rows * rows);
 }
 
 // The kernel's floors know only merits. Without this, every stripe would return k copies of a common row.
@@ -75,39 +83,23 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<Batch> slots, doub
     return by_id != 0 ? by_id < 0 : positions[a] < positions[b];
   };
   if (columns_.match_keys.count > 0) {
-    input.expected_share = GroupByKeys(pool);
-    input.lists = list_of_key_.size();
+    match_keys_.emplace(slots_, columns_.match_keys, pool);
+    input.expected_share = ShareOfOwnKey(*match_keys_);
+    input.lists = match_keys_->distinct();
   } else if (StripesAreListed(plan)) {
     list_of_row_.reserve(labels_->num_rows());
     for (const Batch& slot : slots_)
       std::ranges::transform(KeysOf(*slot), std::back_inserter(list_of_row_), ListOfKey);
     input.lists = ListsOf(plan);
   }
-  input.list_of_row = list_of_row_;
+  input.list_of_row = match_keys_ ? match_keys_->of_rows() : list_of_row_;
   shard_ = std::make_unique<Shard>(input, pool);
+  for (int column = columns_.differ_keys.first; column < columns_.differ_keys.end(); ++column)
+    differ_keys_.emplace_back(slots_, ColumnRun{column, 1}, pool);
   if (columns_.carried.count > 0) IndexCarriedColumns(pool);
 }
 
 std::span<const uint64_t> Stripe::positions() const { return ValuesOf<uint64_t>(*labels_, kPositionLabel); }
-
-double Stripe::GroupByKeys(Pool& pool) {
-  std::vector<MatchKeys> keys(slots_.size());
-  pool.ParallelFor(slots_.size(), [&](size_t slot) {
-    keys[slot] = MatchKeys(*slots_[slot], columns_.match_keys.first, columns_.match_keys.count);
-  });
-  std::vector<double> sizes;
-  list_of_row_.reserve(labels_->num_rows());
-  for (const MatchKeys& slot : keys) {
-    for (size_t row = 0; row < slot.size(); ++row) {
-      const uint32_t list = list_of_key_.try_emplace(slot[row], list_of_key_.size()).first->second;
-      list_of_row_.push_back(list);
-      sizes.resize(list_of_key_.size());
-      ++sizes[list];
-    }
-  }
-  const auto rows = static_cast<double>(list_of_row_.size());
-  return std::inner_product(sizes.begin(), sizes.end(), sizes.begin(), 0.0) / (rows * rows);
-}
 
 void Stripe::IndexCarriedColumns(Pool& pool) {
   std::vector<std::vector<uint64_t>> bytes(slots_.size());
@@ -120,12 +112,9 @@ void Stripe::IndexCarriedColumns(Pool& pool) {
 }
 
 Ragged<uint32_t> Stripe::ProbesByKey(const JobSpec& spec, const Rows& queries) const {
-  const ColumnRun columns = Columns::OfTile(spec).match_keys;
-  const MatchKeys keys(*queries.batch, columns.first, columns.count);
   Ragged<uint32_t> probes;
-  for (size_t query = 0; query < keys.size(); ++query) {
-    const auto found = list_of_key_.find(keys[query]);
-    if (found != list_of_key_.end() && !keys[query].empty()) probes.values.push_back(found->second);
+  for (const uint32_t list : match_keys_->OfQueries(*queries.batch, Columns::OfTile(spec).match_keys)) {
+    if (list != KeyNumbers::kNone) probes.values.push_back(list);
     probes.offsets.push_back(probes.values.size());
   }
   return probes;
@@ -139,14 +128,12 @@ Scored Stripe::Score(const JobSpec& spec, Step::Kind kind, const TileInput& tile
   Search search{.queries = queries.vectors(),
                 .k = NeighboursSought(spec),
                 .floors = {tile.floors.merits().data(), queries.size()}};
-  const Ragged<uint32_t> by_key =
-      columns_.match_keys.count > 0 ? ProbesByKey(spec, queries) : Ragged<uint32_t>();
+  const Ragged<uint32_t> by_key = match_keys_ ? ProbesByKey(spec, queries) : Ragged<uint32_t>();
   const Ragged<uint32_t>& probes = by_key.size() > 0 ? by_key : tile.probes;
   if (probes.size() > 0) search.probes = {probes.offsets, probes.values};
-  const Ids query_ids(*queries.batch->column(Rows::kId));
-  if (spec.exclude_self()) {
-    search.excluded = [&](uint32_t query, uint32_t row) { return query_ids.Compare(query, ids_, row) == 0; };
-  }
+  const RowFilter filter(spec, queries, ids_, differ_keys_);
+  if (filter.may_exclude())
+    search.excluded = [&filter](uint32_t query, uint32_t row) { return filter.Excludes(query, row); };
   Hits hits = shard_->Find(search, pool);
   DropTiesThatLose(hits, tile.floors, ids_);
   const uint64_t pairs = hits.pairs;

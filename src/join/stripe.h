@@ -1,10 +1,8 @@
 // A share of the base, in memory and ready to score tiles on any thread. It outlives the job that built it.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
-#include <string>
+#include <optional>
 #include <vector>
 
 #include "base/ragged.h"
@@ -12,6 +10,7 @@
 #include "kernel/shard.h"
 #include "partition/columns.h"
 #include "partition/ids.h"
+#include "partition/match_keys.h"
 #include "plan/plan.pb.h"
 
 namespace nearjoin {
@@ -46,8 +45,6 @@ class Stripe {
 
  private:
   std::span<const uint64_t> positions() const;
-  // Returns the share of the rows that a query meets, if queries have the keys that rows have.
-  double GroupByKeys(Pool& pool);
   Ragged<uint32_t> ProbesByKey(const JobSpec& spec, const Rows& queries) const;
   void IndexCarriedColumns(Pool& pool);
   Candidates ToCandidates(Hits hits, Step::Kind kind) const;
@@ -58,7 +55,8 @@ class Stripe {
   Batch labels_;              // The position and the id of each row.
   Ids ids_;
   std::vector<uint32_t> list_of_row_;
-  absl::flat_hash_map<std::string, uint32_t> list_of_key_;
+  std::optional<KeyNumbers> match_keys_;  // Each is a list.
+  std::vector<KeyNumbers> differ_keys_;   // For each column.
   std::vector<uint32_t> rows_by_position_;
   std::vector<uint64_t> carried_bytes_;
   std::unique_ptr<Shard> shard_;

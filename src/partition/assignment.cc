@@ -9,7 +9,7 @@ Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, c
                    Pool& pool) {
   std::vector<uint32_t> lists(rows.size());
   if (columns.match_keys.count > 0) {
-    const MatchKeys keys(*rows.batch, columns.match_keys.first, columns.match_keys.count);
+    const MatchKeys keys(*rows.batch, columns.match_keys);
     for (size_t row = 0; row < lists.size(); ++row) lists[row] = Hash(keys[row]) % ListsOf(plan);
   } else {
     findings.tree->Assign(rows.vectors(), lists, pool);

@@ -15,13 +15,17 @@ struct ColumnRun {
   Batch Of(const Batch& batch) const { return KeepColumns(batch, first, count); }
 };
 
+// Under --exclude, the queries of a block have one more after these: see join/exclusions.h.
 // Rows that are exchanged, or are in lists, end with one more column: see exchange/keys.h.
 struct Columns {
   ColumnRun carried;
+  ColumnRun differ_keys;
   ColumnRun match_keys;
 
   Columns(int carried_count, const JobSpec& spec)
-      : carried{Rows::kOthers, carried_count}, match_keys{carried.end(), spec.match_on_size()} {}
+      : carried{Rows::kOthers, carried_count},
+        differ_keys{carried.end(), spec.differ_on_size()},
+        match_keys{differ_keys.end(), spec.match_on_size()} {}
 
   static Columns OfQueries(const JobSpec& spec) { return {spec.queries().columns_size(), spec}; }
   static Columns OfBase(const JobSpec& spec) { return {spec.base().columns_size(), spec}; }

@@ -9,6 +9,8 @@
 #include <cstring>
 #include <string_view>
 
+#include "base/hash.h"
+
 namespace nearjoin {
 
 // A view of a Rows::kId column, which must outlive it.
@@ -42,6 +44,13 @@ class Ids {
     for (size_t i = 0; i < sizeof key; ++i)
       key = key << 8 | (i < bytes.size() ? static_cast<uint8_t>(bytes[i]) : 0);
     return key;
+  }
+
+  // Equal for equal ids, even in columns of two comparable types.
+  uint64_t HashAt(size_t row) const {
+    if (strings_ != nullptr) return Hash(Bytes(row));
+    const __int128 number = Integer(row);
+    return Hash(static_cast<uint64_t>(number), static_cast<uint64_t>(number >> 64));
   }
 
   // Equal only for equal ids.

@@ -30,23 +30,24 @@ std::shared_ptr<arrow::LargeBinaryArray> AsBytes(std::shared_ptr<arrow::Array> c
 
 }  // namespace
 
-void RequireComparableKeys(const arrow::Field& query_column, const arrow::Field& base_column) {
+void RequireComparableKeys(std::string_view option, const arrow::Field& query_column,
+                           const arrow::Field& base_column) {
   const arrow::DataType& query = *query_column.type();
   const arrow::DataType& base = *base_column.type();
   if (IsText(query) && IsText(base)) return;
   if (arrow::is_integer(query.id()) && arrow::is_integer(base.id())) return;
   if (query.Equals(base) && arrow::is_fixed_width(query.id()) && !arrow::is_floating(query.id())) return;
   throw Error(ErrorKind::kUsage,
-              std::format("--match-on column '{}' is {} in the queries and {} in the base",
+              std::format("{} column '{}' is {} in the queries and {} in the base", option,
                           query_column.name(), query.ToString(), base.ToString()),
               "keys are strings or integers on both sides, or the same boolean, date, time or decimal type");
 }
 
-MatchKeys::MatchKeys(const arrow::RecordBatch& batch, int first_column, int columns) {
+MatchKeys::MatchKeys(const arrow::RecordBatch& batch, ColumnRun columns) {
   std::vector<std::shared_ptr<arrow::LargeBinaryArray>> values;
-  values.reserve(columns);
-  for (int column = 0; column < columns; ++column)
-    values.push_back(AsBytes(batch.column(first_column + column)));
+  values.reserve(columns.count);
+  for (int column = columns.first; column < columns.end(); ++column)
+    values.push_back(AsBytes(batch.column(column)));
   ends_.reserve(batch.num_rows());
   for (int64_t row = 0; row < batch.num_rows(); ++row) {
     if (std::ranges::all_of(values, [&](const auto& column) { return column->IsValid(row); })) {
@@ -58,6 +59,25 @@ MatchKeys::MatchKeys(const arrow::RecordBatch& batch, int first_column, int colu
     }
     ends_.push_back(bytes_.size());
   }
+}
+
+KeyNumbers::KeyNumbers(const std::vector<Batch>& batches, ColumnRun columns, Pool& pool) {
+  std::vector<MatchKeys> keys(batches.size());
+  pool.ParallelFor(batches.size(), [&](size_t batch) { keys[batch] = MatchKeys(*batches[batch], columns); });
+  for (const MatchKeys& of_batch : keys) {
+    for (size_t row = 0; row < of_batch.size(); ++row)
+      of_rows_.push_back(number_of_key_.try_emplace(of_batch[row], distinct()).first->second);
+  }
+}
+
+std::vector<uint32_t> KeyNumbers::OfQueries(const arrow::RecordBatch& queries, ColumnRun columns) const {
+  const MatchKeys keys(queries, columns);
+  std::vector<uint32_t> numbers(keys.size(), kNone);
+  for (size_t query = 0; query < keys.size(); ++query) {
+    const auto found = number_of_key_.find(keys[query]);
+    if (found != number_of_key_.end() && !keys[query].empty()) numbers[query] = found->second;
+  }
+  return numbers;
 }
 
 }  // namespace nearjoin

@@ -1,21 +1,27 @@
-// The --match-on columns of a row, as one string of bytes that is equal only for equal values.
+// Some --match-on or --differ-on columns of a row, as one string of bytes that is equal only for equal
+// values.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <arrow/type_fwd.h>
 
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/pool.h"
+#include "partition/columns.h"
+
 namespace nearjoin {
 
 // Throws kUsage unless the two tables' columns can be compared exactly.
-void RequireComparableKeys(const arrow::Field& query_column, const arrow::Field& base_column);
+void RequireComparableKeys(std::string_view option, const arrow::Field& query_column,
+                           const arrow::Field& base_column);
 
 class MatchKeys {
  public:
   MatchKeys() = default;
-  MatchKeys(const arrow::RecordBatch& batch, int first_column, int columns);
+  MatchKeys(const arrow::RecordBatch& batch, ColumnRun columns);
 
   size_t size() const { return ends_.size(); }
   // Empty if any column is null: as in SQL, such a row matches nothing.
@@ -27,6 +33,23 @@ class MatchKeys {
  private:
   std::string bytes_;
   std::vector<size_t> ends_;
+};
+
+// Numbers the distinct keys of some base rows, from 0.
+class KeyNumbers {
+ public:
+  static constexpr uint32_t kNone = UINT32_MAX;
+
+  KeyNumbers(const std::vector<Batch>& batches, ColumnRun columns, Pool& pool);
+
+  size_t distinct() const { return number_of_key_.size(); }
+  const std::vector<uint32_t>& of_rows() const { return of_rows_; }
+  // kNone for a query whose key is null, or is no row's.
+  std::vector<uint32_t> OfQueries(const arrow::RecordBatch& queries, ColumnRun columns) const;
+
+ private:
+  absl::flat_hash_map<std::string, uint32_t> number_of_key_;
+  std::vector<uint32_t> of_rows_;
 };
 
 }  // namespace nearjoin

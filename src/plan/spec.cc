@@ -15,10 +15,22 @@ void Refuse(bool wrong, const std::string& message, std::string hint = {}) {
   if (wrong) throw Error(ErrorKind::kUsage, message, std::move(hint));
 }
 
+std::vector<std::string> KeysOf(const JobSpec& spec) {
+  std::vector<std::string> keys(spec.differ_on().begin(), spec.differ_on().end());
+  keys.insert(keys.end(), spec.match_on().begin(), spec.match_on().end());
+  return keys;
+}
+
+void ValidateKey(std::string_view option, const std::string& key) {
+  Refuse(key.starts_with('=') || key.ends_with('=') || std::ranges::count(key, '=') > 1,
+         std::format("{} takes COLUMN or QUERY_COLUMN=BASE_COLUMN, not '{}'", option, key));
+}
+
 void ValidateJoin(const JobSpec& spec) {
   Refuse(spec.queries().url().empty(), "a join needs --queries");
   Refuse(spec.k() < 1 || spec.k() > kMaxK, std::format("k must be from 1 to {}, not {}", kMaxK, spec.k()));
   Refuse(spec.out() == spec.queries().url(), "--out is the query table", "write the result somewhere else");
+  Refuse(spec.out() == spec.exclude(), "--out is the table of --exclude", "write the result somewhere else");
   Refuse(spec.out() == spec.index(), "--out is the index", "write the result somewhere else");
 
   const bool by_distance = spec.metric() == JobSpec::L2;
@@ -31,9 +43,11 @@ void ValidateJoin(const JobSpec& spec) {
   Refuse(spec.min_score() == std::numeric_limits<double>::infinity(), "no score reaches --min-score inf");
   Refuse(!(spec.max_distance() >= 0), "--max-distance must be 0 or more");
 
-  for (const std::string& key : spec.match_on()) {
-    Refuse(key.starts_with('=') || key.ends_with('=') || std::ranges::count(key, '=') > 1,
-           std::format("--match-on takes COLUMN or QUERY_COLUMN=BASE_COLUMN, not '{}'", key));
+  for (const std::string& key : spec.match_on()) ValidateKey("--match-on", key);
+  for (const std::string& key : spec.differ_on()) {
+    ValidateKey("--differ-on", key);
+    Refuse(std::ranges::count(spec.match_on(), key) > 0,
+           std::format("no row can both match and differ on '{}'", key));
   }
 
   Refuse(!spec.approx() && spec.nprobe() > 0, "--nprobe needs --approx");
@@ -87,17 +101,26 @@ void ValidateJobId(const std::string& job_id) {
 
 std::vector<std::string> QueryKeyColumns(const JobSpec& spec) {
   std::vector<std::string> columns;
-  for (const std::string& key : spec.match_on()) columns.push_back(key.substr(0, key.find('=')));
+  for (const std::string& key : KeysOf(spec)) columns.push_back(key.substr(0, key.find('=')));
   return columns;
 }
 
 std::vector<std::string> BaseKeyColumns(const JobSpec& spec) {
   std::vector<std::string> columns;
-  for (const std::string& key : spec.match_on()) {
+  for (const std::string& key : KeysOf(spec)) {
     const size_t equals = key.find('=');
     columns.push_back(equals == std::string::npos ? key : key.substr(equals + 1));
   }
   return columns;
+}
+
+TableSpec ExclusionsSpec(const JobSpec& spec) {
+  TableSpec table;
+  table.set_url(spec.exclude());
+  table.set_id_column("query_id");
+  table.add_columns("base_id");
+  table.set_skip_invalid(true);  // A pair with a null names no rows, and so excludes none.
+  return table;
 }
 
 OutputPartition ParsePartition(const std::string& text) {

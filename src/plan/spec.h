@@ -17,9 +17,11 @@ inline constexpr uint32_t kMaxK = 10'000;
 void ValidateSpec(const JobSpec& spec);
 void ValidateJobId(const std::string& job_id);
 
-// Each side's --match-on columns, in the same order. An entry is COLUMN, or QUERY_COLUMN=BASE_COLUMN.
+// Each side's --differ-on and then --match-on columns, which are given as COLUMN or QUERY_COLUMN=BASE_COLUMN.
 std::vector<std::string> QueryKeyColumns(const JobSpec& spec);
 std::vector<std::string> BaseKeyColumns(const JobSpec& spec);
+// How to open the table of --exclude, which has no vectors.
+TableSpec ExclusionsSpec(const JobSpec& spec);
 
 // From KEY=VALUE. Throws kUsage.
 OutputPartition ParsePartition(const std::string& text);

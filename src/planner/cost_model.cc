@@ -108,7 +108,7 @@ class Model {
 
   double ShippedPerQuery(const Layout& layout, uint32_t workers) const {
     const double remote = 1 - static_cast<double>(layout.copies()) / workers;
-    return remote * Visits(layout) * (shape_.query_bytes() + 16);
+    return remote * Visits(layout) * (shape_.query_bytes() + shape_.exclusion_bytes() + 16);
   }
 
   double QuerySeconds(const Layout& layout, uint32_t workers) const {

@@ -17,6 +17,9 @@ struct JobShape {
   uint64_t decoding_bytes = 0;  // For a read of each table at once, if their pages are huge.
   bool carries_base_columns = false;
   bool has_keys = false;
+  uint32_t differ_columns = 0;
+  uint64_t excluded_pairs = 0;
+  double pair_id_bytes = 16;  // For both ids.
   // Under APPROX: how many lists there are, how many a query meets, and whether an index has them already.
   uint32_t lists = 0;
   double probes = 0;
@@ -27,6 +30,15 @@ struct JobShape {
   double row_bytes() const { return dims * value_bytes + 16 + base_attribute_bytes; }
   double all_query_bytes() const { return static_cast<double>(queries) * query_bytes(); }
   double all_base_bytes() const { return static_cast<double>(base_rows) * row_bytes(); }
+  double excluded_id_bytes() const {
+    return std::clamp(pair_id_bytes - 8, 8.0, std::max(8.0, base_attribute_bytes));
+  }
+  // The ids that go along with a query. Where pairs far outnumber the queries, most are other queries'.
+  double exclusion_bytes() const {
+    constexpr double kMostBytes = 256 << 10;
+    const double pairs = static_cast<double>(excluded_pairs) / std::max<double>(queries, 1);
+    return std::min(kMostBytes, std::min<double>(pairs, base_rows) * excluded_id_bytes());
+  }
   // Of the base that one query meets.
   double share() const { return lists > 0 ? probes / lists : 1; }
   uint64_t neighbours() const { return std::clamp<uint64_t>(base_rows, 1, std::max(k, 1U)); }

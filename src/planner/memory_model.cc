@@ -33,6 +33,9 @@ constexpr double kBytesPerList = 96;
 constexpr double kBytesPerCheckedId = 56;
 constexpr double kOrderBytes = 4;      // For each row of a product.
 constexpr double kHashedIdBytes = 12;  // Besides the position.
+constexpr double kAddressBytes = 20;   // The same, for --exclude.
+constexpr double kPairBytes = 16;      // Besides the ids, if no two pairs in a row are one query's.
+constexpr double kPairsWorthATask = 1 << 18;
 constexpr double kCandidateBytes = 24;
 
 constexpr uint64_t kMaxSpanCandidates = 1 << 21;
@@ -101,6 +104,19 @@ uint64_t MemoryModel::RangeRows(const Layout& layout, uint32_t workers) const {
   return std::max(1.0, std::ceil(std::min(largest, std::max(smallest, share)) / shape_.query_bytes()));
 }
 
+void MemoryModel::CutExclusions(Layout& layout, uint32_t workers) const {
+  if (shape_.excluded_pairs == 0) return;
+  const auto pairs = static_cast<double>(shape_.excluded_pairs);
+  const double pair_bytes = shape_.pair_id_bytes + kPairBytes;
+  const double task_bytes = working_bytes_ / (2.0 * Reads() * kCopiesWhileStoring);
+  const double quick_tasks = std::min(pairs / kPairsWorthATask, 2.0 * workers * fleet_.threads());
+  const double ranges = std::ceil(std::max(quick_tasks, pairs * pair_bytes / task_bytes));
+  layout.set_exclusion_range_rows(std::ceil(pairs / ranges));
+  const double address_bytes = shape_.queries * (shape_.pair_id_bytes + kAddressBytes);
+  layout.set_exclusion_partitions(
+      std::ceil(std::max(quick_tasks, (pairs * pair_bytes + address_bytes) / task_bytes)));
+}
+
 uint32_t MemoryModel::ArrangingLists(const Arrangement& arrangement, uint64_t stripes) const {
   if (shape_.lists > 0) return 0;
   if (shape_.has_keys) return kKeyListsPerStripe * std::max<uint64_t>(stripes, 16);
@@ -131,8 +147,9 @@ uint64_t MemoryModel::StripeBytes(const Layout& layout) const {
   const bool is_listed = shape_.lists > 0 || layout.exchanges_base();
   const double labels = 8 + (shape_.carries_base_columns ? 12 + std::min(shape_.base_attribute_bytes, 64.0)
                                                          : shape_.base_attribute_bytes);
+  const uint32_t key_numberings = shape_.differ_columns + (shape_.has_keys ? 1 : 0);
   const double extra =
-      labels + (shape_.has_keys ? 64 + 2 * shape_.base_attribute_bytes : 0) + (is_listed ? 4 : -8);
+      labels + key_numberings * (64 + 2 * shape_.base_attribute_bytes) + (is_listed ? 4 : -8);
   const uint64_t lists = shape_.has_keys ? rows : is_listed ? shape_.lists + layout.arranging_lists() : 0;
   return 1 + rows * (shape_.row_bytes() + extra) +
          Shard::BytesToHold(rows, shape_.dims, fleet_.threads(), lists, shape_.neighbours());
@@ -143,10 +160,15 @@ uint64_t MemoryModel::ProductBytes(const Layout& layout, uint32_t workers) const
     return static_cast<double>(std::min(rows, DivideUp(rows, workers) + task_rows)) *
            (row_bytes + kOrderBytes);
   };
-  return (layout.exchanges_base() ? share_of(shape_.base_rows, layout.chunk_rows(), shape_.row_bytes()) : 0) +
-         (layout.stores_queries()
+  const double query_bytes =
+      shape_.query_bytes() + kHashedIdBytes + (shape_.excluded_pairs > 0 ? kAddressBytes : 0);
+  // As they were read, and as they were routed.
+  const double pair_bytes = shape_.pair_id_bytes + kPairBytes + shape_.excluded_id_bytes();
+  return (layout.stores_exclusions()
               ? 0
-              : share_of(shape_.queries, layout.range_rows(), shape_.query_bytes() + kHashedIdBytes));
+              : share_of(shape_.excluded_pairs, layout.exclusion_range_rows(), pair_bytes)) +
+         (layout.exchanges_base() ? share_of(shape_.base_rows, layout.chunk_rows(), shape_.row_bytes()) : 0) +
+         (layout.stores_queries() ? 0 : share_of(shape_.queries, layout.range_rows(), query_bytes));
 }
 
 uint64_t MemoryModel::StripesThatFit(const Layout& layout, uint32_t workers) const {
@@ -178,6 +200,7 @@ std::optional<Layout> MemoryModel::PlaceTables(const Arrangement& arrangement) c
       std::min({shape_.queries / 1e5, static_cast<double>(workers) * fleet_.threads(), 16.0});
   layout.set_id_partitions(
       std::ceil(std::max(quick_checks, shape_.queries * kBytesPerCheckedId / check_bytes)));
+  CutExclusions(layout, workers);
 
   const auto fits = [&](uint32_t passes, bool groups_queries, bool stores_queries) {
     layout.set_passes(passes);
@@ -186,6 +209,9 @@ std::optional<Layout> MemoryModel::PlaceTables(const Arrangement& arrangement) c
     layout.set_chunk_rows(ChunkRows(arrangement, stripes * passes));
     layout.set_range_rows(RangeRows(layout, workers));
     layout.set_arranging_lists(groups_queries ? ArrangingLists(arrangement, stripes) : 0);
+    layout.set_stores_exclusions(false);
+    layout.set_stores_exclusions(shape_.excluded_pairs > 0 &&
+                                 StripesThatFit(layout, Survivors(workers)) == 0);
     return StripesThatFit(layout, Survivors(workers)) > 0;
   };
   const bool is_worth_grouping =
@@ -229,15 +255,17 @@ uint64_t MemoryModel::BlockBytes(const Layout& layout) const {
       shape_.carries_base_columns ? layout.part_bytes() : std::min<double>(result, layout.part_bytes());
   const double searching = span * (candidates * (layout.stripes() > 1 ? 6 : 3) + 16 * shape_.probes);
   const double owned =
-      rows * (2 * shape_.query_bytes() + candidates * (rows > span ? 2 : 1)) + std::max(searching, 3 * part);
+      rows * (2 * shape_.query_bytes() + 3 * shape_.exclusion_bytes() + candidates * (rows > span ? 2 : 1)) +
+      std::max(searching, 3 * part);
 
   const double probes = span * (shape_.has_keys ? 1 : shape_.probes);
-  const double tile = span * (shape_.query_bytes() + 2 * candidates) + 8 * probes +
+  const double shipped = shape_.query_bytes() + shape_.exclusion_bytes();
+  const double tile = span * (shipped + 2 * candidates) + 8 * probes +
                       Shard::BytesToFind(span, shape_.dims, shape_.neighbours(), fleet_.threads(), probes);
   // Tiles that several holders have claimed at once wait to be sent.
   const double sending =
       fleet_.workers() > 1
-          ? std::min<uint32_t>(layout.tiles_per_block(), layout.stripes()) / 2.0 * span * shape_.query_bytes()
+          ? std::min<uint32_t>(layout.tiles_per_block(), layout.stripes()) / 2.0 * span * shipped
           : 0;
   return layout.blocks_per_worker() * owned + layout.tiles_per_worker() * tile + sending;
 }

@@ -35,6 +35,7 @@ class MemoryModel {
   uint32_t Reads() const;
   uint64_t ChunkRows(const Arrangement& arrangement, uint64_t stripes) const;
   uint64_t RangeRows(const Layout& layout, uint32_t workers) const;
+  void CutExclusions(Layout& layout, uint32_t workers) const;
   uint32_t ArrangingLists(const Arrangement& arrangement, uint64_t stripes) const;
   uint64_t ListBytes(const Layout& layout) const;
   uint64_t TrainingBytes(const Layout& layout) const;

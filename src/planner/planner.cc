@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "index/index_planner.h"
+#include "join/exclusions.h"
 #include "join/result.h"
 #include "partition/match_keys.h"
 #include "plan/build.h"
@@ -35,6 +36,8 @@ Snapshot OpenWithKeys(Store& store, TableSpec table, const std::vector<std::stri
   return OpenSnapshot(store, table, pool);
 }
 
+int KeyCount(const JobSpec& spec) { return spec.differ_on_size() + spec.match_on_size(); }
+
 void RequireJoinable(const Plan& plan) {
   ResultSchema(plan);
   if (plan.queries().rows() == 0 || plan.base().rows() == 0) return;
@@ -47,8 +50,9 @@ void RequireJoinable(const Plan& plan) {
   }
   const auto queries = AttributeSchema(plan.queries());
   const auto base = AttributeSchema(plan.base());
-  for (int from_end = plan.spec().match_on_size(); from_end > 0; --from_end) {
-    RequireComparableKeys(*queries->field(queries->num_fields() - from_end),
+  for (int from_end = KeyCount(plan.spec()); from_end > 0; --from_end) {
+    RequireComparableKeys(from_end > plan.spec().match_on_size() ? "--differ-on" : "--match-on",
+                          *queries->field(queries->num_fields() - from_end),
                           *base->field(base->num_fields() - from_end));
   }
   const auto& query_id = *queries->field(0)->type();
@@ -58,6 +62,7 @@ void RequireJoinable(const Plan& plan) {
                 std::format("--exclude-self compares ids, but the queries' are {} and the base's {}",
                             query_id.ToString(), base_id.ToString()));
   }
+  RequireComparableExclusions(plan.exclusions(), plan.queries(), plan.base());
 }
 
 // A hash of all that decides the rows of each stripe and slot, and the effort spent on preparing them.
@@ -72,6 +77,7 @@ uint64_t NameOfStripes(const Plan& plan) {
   spec.set_k(plan.spec().k());
   spec.set_seed(plan.spec().seed());
   spec.set_exclude_self(plan.spec().exclude_self());
+  *spec.mutable_differ_on() = plan.spec().differ_on();
   *spec.mutable_match_on() = plan.spec().match_on();
   spec.mutable_tuning()->set_no_prune(plan.spec().tuning().no_prune());
   about.mutable_queries()->set_rows(std::bit_width(RowsToRead(plan.queries())) / 2);
@@ -133,7 +139,9 @@ void PinInputs(Plan& plan, Store& store, Pool& store_pool) {
     if (table == 0) queries = OpenWithKeys(store, spec.queries(), QueryKeyColumns(spec), store_pool);
     if (table == 1) base = OpenWithKeys(store, spec.base(), BaseKeyColumns(spec), store_pool);
   });
-  ReadDatePartitionsAsDates(queries, base, plan.spec().match_on_size());
+  ReadDatePartitionsAsDates(queries, base, KeyCount(plan.spec()));
+  if (!plan.spec().exclude().empty())
+    *plan.mutable_exclusions() = OpenSnapshotWithoutVectors(store, ExclusionsSpec(plan.spec()), store_pool);
   RequireJoinable(plan);
   ChooseMethod(store, plan, store_pool);
 }
@@ -153,6 +161,9 @@ JobShape ShapeOf(const Plan& plan) {
           .decoding_bytes = plan.queries().decoding_bytes() + plan.base().decoding_bytes(),
           .carries_base_columns = !plan.spec().base().columns().empty(),
           .has_keys = !plan.spec().match_on().empty(),
+          .differ_columns = static_cast<uint32_t>(plan.spec().differ_on_size()),
+          .excluded_pairs = plan.exclusions().rows(),
+          .pair_id_bytes = attribute_bytes(plan.exclusions()),
           .lists = lists,
           .probes = ExpectedProbes(plan.spec(), lists),
           .has_index = plan.approx().has_index()};

@@ -8,6 +8,7 @@
 #include "base/arithmetic.h"
 #include "base/hash.h"
 #include "index/index_planner.h"
+#include "join/itinerary.h"
 #include "join/query_sample.h"
 #include "partition/base_sample.h"
 #include "partition/training.h"
@@ -48,12 +49,18 @@ class StepList {
     return plan_.steps_size() - 1;
   }
 
-  uint32_t AddReading(Step::Kind kind, uint32_t tasks, const char* activity, Step::Keeping keeping) {
-    const uint32_t number = Add(kind, tasks, activity);
+  uint32_t AddReading(Step::Kind kind, uint32_t tasks, const char* activity, Step::Keeping keeping,
+                      StepNumber after = {}) {
+    const uint32_t number = Add(kind, tasks, activity, {after});
     last().set_reads_input(true);
-    last().set_keeping(keeping);
-    if (keeping == Step::IN_MEMORY) last().set_products_per_worker(DivideUp(tasks, layout_.fewest_workers()));
+    KeepProducts(keeping);
     return number;
+  }
+
+  void KeepProducts(Step::Keeping keeping) {
+    last().set_keeping(keeping);
+    if (keeping == Step::IN_MEMORY)
+      last().set_products_per_worker(DivideUp(last().tasks(), layout_.fewest_workers()));
   }
 
   // Workers take findings in the order of their steps, so each comes after the one before.
@@ -118,6 +125,11 @@ void CutTables(Plan& plan) {
   plan.mutable_query_ranges()->Assign(ranges.begin(), ranges.end());
   if (!plan.queries().has_ids() || ranges.empty()) layout.set_id_partitions(0);
 
+  if (plan.exclusions().rows() > 0) {
+    const auto pairs = CutRanges(plan.exclusions(), layout.exclusion_range_rows());
+    plan.mutable_exclusion_ranges()->Assign(pairs.begin(), pairs.end());
+  }
+
   // Every slot needs a chunk, and every stripe a slot.
   if (layout.exchanges_base()) {
     layout.set_slots_per_stripe(std::min<size_t>(layout.slots_per_stripe(), chunks.size()));
@@ -158,6 +170,18 @@ void AddBaseReading(const Plan& plan, StepList& steps) {
   steps.AddFinding(Step::DEAL_BASE, "dealing the lists", reading);
 }
 
+// Each of the two waits for a step of the queries, whose working memory it takes over.
+StepNumber AddExclusions(const Plan& plan, StepList& steps, uint32_t query_reading, uint32_t id_check) {
+  if (plan.exclusion_ranges().empty()) return std::nullopt;
+  const Step::Keeping keeping = plan.layout().stores_exclusions() ? Step::IN_STORE : Step::IN_MEMORY;
+  const uint32_t reading = steps.AddReading(Step::READ_EXCLUSIONS, plan.exclusion_ranges_size(),
+                                            "reading the excluded pairs", keeping, query_reading);
+  const uint32_t routing = steps.Add(Step::ROUTE_EXCLUSIONS, plan.layout().exclusion_partitions(),
+                                     "sorting the excluded pairs", {reading, id_check});
+  steps.KeepProducts(keeping);
+  return routing;
+}
+
 void AddCalibration(const Plan& plan, StepList& steps, std::initializer_list<StepNumber> after) {
   const Layout& layout = plan.layout();
   const uint64_t queries = ExpectedSampleSize(plan);
@@ -193,11 +217,12 @@ void ListJoinSteps(Plan& plan) {
   const uint32_t id_check =
       steps.Add(Step::CHECK_IDS, layout.id_partitions(), "checking the query ids", {reading});
   AddBaseReading(plan, steps);
+  const StepNumber exclusions = AddExclusions(plan, steps, reading, id_check);
 
-  if (plan.has_approx()) AddCalibration(plan, steps, {reading, base_check, steps.last_finding()});
+  if (plan.has_approx()) AddCalibration(plan, steps, {reading, exclusions, base_check, steps.last_finding()});
   steps.AddPasses(Step::SCORE, layout.passes(), blocks, "scoring",
-                  {id_check, base_check, steps.last_finding()});
-  if (plan.has_approx() && spec.nprobe() == 0 && layout.passes() > 1)
+                  {id_check, exclusions, base_check, steps.last_finding()});
+  if (plan.has_approx() && (spec.nprobe() == 0 || MayRunShort(spec)) && layout.passes() > 1)
     steps.AddPasses(Step::PROBE_FURTHER, layout.passes(), blocks, "probing further", {});
   const int last_scoring = plan.steps_size() - 1;
   if (!spec.base().columns().empty())

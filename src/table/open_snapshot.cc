@@ -54,12 +54,12 @@ uint64_t CommonestLength(const LengthCounts& lengths) {
 
 class SnapshotOpener {
  public:
-  SnapshotOpener(Store& store, const TableSpec& spec, Pool& pool)
+  SnapshotOpener(Store& store, const TableSpec& spec, bool wants_vectors, Pool& pool)
       : store_(store),
         spec_(spec),
         pool_(pool),
         listing_(ListTable(store, spec, pool)),
-        columns_(ChooseColumns(store, spec, listing_)),
+        columns_(ChooseColumns(store, spec, listing_, wants_vectors)),
         has_files_(!listing_.files.empty()),
         surveys_(pool.width()),
         facts_(listing_.files.size()) {}
@@ -121,7 +121,7 @@ class SnapshotOpener {
 
   void DeclareDeltaColumns() {
     std::vector<std::string> names = columns_.attributes;
-    names.push_back(columns_.vector);
+    if (!columns_.vector.empty()) names.push_back(columns_.vector);
     names.insert(names.end(), filter_.columns.begin(), filter_.columns.end());
     arrow::FieldVector read;
     for (const std::string& name : names) {
@@ -197,7 +197,7 @@ class SnapshotOpener {
   void SurveyFile(const TableFile& opened, DataFile& file, FileFacts& facts) const {
     const arrow::Schema& schema = *opened.reader().schema();
     const uint64_t rows = opened.reader().rows();
-    SurveyRequest request{.vector_column = FindNeeded(opened, columns_.vector),
+    SurveyRequest request{.vector_column = columns_.vector.empty() ? -1 : FindNeeded(opened, columns_.vector),
                           .spacing_bytes = spacing_bytes_};
     if (request.vector_column >= 0) {
       facts.is_double = NeedsDouble(VectorElement(*schema.field(request.vector_column), file.url()));
@@ -216,7 +216,7 @@ class SnapshotOpener {
       facts.attributes.push_back(column < 0 ? nullptr : schema.field(column));
       if (column >= 0) request.attribute_columns.push_back(column);
       if (column < 0) facts.attribute_bytes += rows * (sizeof(int64_t) + 1);
-      if (column >= 0 && is_id) HeldIdType(*schema.field(column), file.url());
+      if (column >= 0 && is_id && !columns_.vector.empty()) HeldIdType(*schema.field(column), file.url());
     }
 
     Survey survey = opened.reader().TakeSurvey(request);
@@ -344,7 +344,11 @@ class SnapshotOpener {
 }  // namespace table
 
 Snapshot OpenSnapshot(Store& store, const TableSpec& spec, Pool& pool) {
-  return table::SnapshotOpener(store, spec, pool).Open();
+  return table::SnapshotOpener(store, spec, /*wants_vectors=*/true, pool).Open();
+}
+
+Snapshot OpenSnapshotWithoutVectors(Store& store, const TableSpec& spec, Pool& pool) {
+  return table::SnapshotOpener(store, spec, /*wants_vectors=*/false, pool).Open();
 }
 
 }  // namespace nearjoin

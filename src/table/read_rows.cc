@@ -186,6 +186,7 @@ class RangeReader {
 
   std::map<uint64_t, std::string> ReadVectors(const TableFile& file, char* out, uint64_t first,
                                               uint64_t count) const {
+    if (snapshot_.vector_column().empty()) return {};
     VectorSink sink(out, first, count, snapshot_.dims(), snapshot_.is_double());
     if (const int column = file.Find(snapshot_.vector_column()); column >= 0) {
       file.reader().ReadVectors(column, sink);

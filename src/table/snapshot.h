@@ -22,6 +22,8 @@ std::vector<std::string> UrlsOf(const TableSpec& spec);
 
 // Lists the files, reads their footers and settles the columns. Throws kInput or kUsage with a hint.
 Snapshot OpenSnapshot(Store& store, const TableSpec& spec, Pool& pool);
+// The same for a table of which only the named id and columns are read. Its rows have vectors of no dims.
+Snapshot OpenSnapshotWithoutVectors(Store& store, const TableSpec& spec, Pool& pool);
 
 // The id column, then TableSpec::columns, with the names and types that they have in the table.
 std::shared_ptr<arrow::Schema> AttributeSchema(const Snapshot& snapshot);

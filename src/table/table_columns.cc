@@ -59,12 +59,17 @@ FieldPtr TableColumns::Declared(const std::string& name) const {
   return column < 0 ? nullptr : schema->field(column);
 }
 
-TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing) {
+TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing, bool wants_vectors) {
   TableColumns columns{
       .schema = listing.delta_schema ? listing.delta_schema : arrow::schema(arrow::FieldVector{}),
       .schema_url = spec.url()};
   std::optional<std::string> id;
-  if (listing.delta_schema || FindSchema(store, spec, listing, columns)) {
+  const bool has_schema = listing.delta_schema || FindSchema(store, spec, listing, columns);
+  if (has_schema && !wants_vectors) {
+    const FieldPtr column = columns.Declared(spec.id_column());
+    if (!column) RefuseMissingColumn(*columns.schema, spec.id_column(), columns.schema_url);
+    id = column->name();
+  } else if (has_schema) {
     columns.vector =
         RequireUtf8(ChooseVectorColumn(*columns.schema, spec, columns.schema_url), columns.schema_url);
     VectorElement(*columns.Declared(columns.vector), columns.schema_url);

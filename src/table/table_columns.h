@@ -20,13 +20,13 @@ struct TableColumns {
 
   std::shared_ptr<arrow::Schema> schema;  // Partition columns included.
   std::string schema_url;
-  std::string vector;  // Empty if no file has a row.
+  std::string vector;  // Empty if none is wanted, or no file has a row.
   bool has_ids = false;
   std::vector<std::string> attributes;  // The id column, if there is one, and then the other columns.
 };
 
 // Drops those of the listing's partition columns that the files hold too. Throws kInput, naming the choices,
 // where a column is missing.
-TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing);
+TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing, bool wants_vectors);
 
 }  // namespace nearjoin::table

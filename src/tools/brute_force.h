@@ -35,12 +35,15 @@ struct SampledQuery {
   Id id;
   uint64_t key = kNullKey;  // Stays so if the query's row is invalid.
   std::vector<double> vector;
+  std::vector<uint64_t> differ_keys;  // By column.
+  std::set<Id> excluded;
 };
 
 struct BaseRows {
   Rows rows;
   std::vector<uint64_t> keys;
   arrow::ArrayVector carried;
+  std::vector<std::vector<uint64_t>> differ_keys;  // By column, and then by row.
 };
 
 class BruteForce {

@@ -47,9 +47,10 @@ std::string Id::ToString() const {
   return arrow::Decimal128(static_cast<int64_t>(number >> 64), static_cast<uint64_t>(number)).ToString(scale);
 }
 
-std::vector<uint64_t> KeysOf(const Rows& rows, int columns) {
+std::vector<uint64_t> KeysOf(const Rows& rows, int columns, int after) {
   std::vector<uint64_t> keys(rows.size(), kNullKey + 1);
-  for (int place = rows.batch->num_columns() - columns; place < rows.batch->num_columns(); ++place) {
+  const int end = rows.batch->num_columns() - after;
+  for (int place = end - columns; place < end; ++place) {
     std::shared_ptr<arrow::Array> column = rows.batch->column(place);
     if (arrow::is_temporal(column->type_id())) {
       column = Unwrap(column->View(arrow::fixed_size_binary(column->type()->byte_width())));

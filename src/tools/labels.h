@@ -31,8 +31,9 @@ struct Id {
 
 inline constexpr uint64_t kNullKey = 0;
 
-// A hash of each row's last `columns` values, or kNullKey if one of them is null.
-std::vector<uint64_t> KeysOf(const Rows& rows, int columns);
+// A hash of each row's values in so many columns, or kNullKey if one of them is null.
+// They are its last, but for those `after` them.
+std::vector<uint64_t> KeysOf(const Rows& rows, int columns, int after = 0);
 
 // A row's values in these columns, as text.
 std::string ValuesAt(const arrow::ArrayVector& columns, int64_t row);

@@ -75,7 +75,7 @@ class Verifier {
         base_(OpenWithKeys(job.base(), BaseKeyColumns(job))),
         query_id_type_(Read(queries_, 0, 0).batch->column(Rows::kId)->type()),
         base_id_type_(Read(base_, 0, 0).batch->column(Rows::kId)->type()) {
-    ReadDatePartitionsAsDates(queries_, base_, job.match_on_size());
+    ReadDatePartitionsAsDates(queries_, base_, job.differ_on_size() + job.match_on_size());
   }
 
   Verdict Run(uint64_t sample_size) {
@@ -86,6 +86,7 @@ class Verifier {
     CheckColumns();
     ChooseSample(sample_size);
     ReadQueries();
+    if (!job_.exclude().empty()) ReadExclusions();
     result_.ForEachBatch(pool_, [&](const arrow::RecordBatch& batch) { CheckRows(batch); });
     BruteForce brute_force(job_, sample_, std::max(queries_.dims(), base_.dims()));
     ReadBase(brute_force);
@@ -163,6 +164,16 @@ class Verifier {
     return columns;
   }
 
+  std::vector<std::vector<uint64_t>> DifferKeysOf(const Rows& rows) const {
+    std::vector<std::vector<uint64_t>> keys;
+    for (int later = job_.differ_on_size() - 1; later >= 0; --later)
+      keys.push_back(KeysOf(rows, 1, later + job_.match_on_size()));
+    return keys;
+  }
+
+  // Only for sampled queries is it then known how many rows they may have.
+  bool SkipsRows() const { return !job_.differ_on().empty() || !job_.exclude().empty(); }
+
   int FirstBaseColumn() const { return kCarried + job_.queries().columns_size(); }
 
   // Under a filter, the sample is drawn from the queries that pass it.
@@ -193,12 +204,14 @@ class Verifier {
     ForEachRange(queries_, [&](const Rows& rows) {
       const auto ids = rows.batch->column(Rows::kId);
       const std::vector<uint64_t> keys = KeysOf(rows, job_.match_on_size());
+      const auto differ_keys = DifferKeysOf(rows);
       const arrow::ArrayVector carried = Carried(rows, kCarried, job_.queries().columns_size());
       for (size_t row = 0; row < rows.size(); ++row) {
         const uint64_t position = rows.positions()[row];
         tallies_[position] = {Id::TagAt(*ids, row), position, keys[row]};
         if (const auto sampled = SampleAt(position)) {
           sample_[*sampled] = {Id::At(*ids, row), keys[row], Widened(rows.vectors().Slice(row, 1))};
+          for (const auto& column : differ_keys) sample_[*sampled].differ_keys.push_back(column[row]);
           answers_[*sampled].carried = ValuesAt(carried, row);
         }
       }
@@ -209,6 +222,23 @@ class Verifier {
     for (const Tally& query : tallies_) {
       if (query.key != kNullKey) group_rows_.try_emplace(query.key);
     }
+  }
+
+  void ReadExclusions() {
+    const Snapshot pairs = OpenSnapshotWithoutVectors(store_, ExclusionsSpec(job_), pool_);
+    ForEachRange(pairs, [&](const Rows& rows) {
+      const auto query_ids = rows.batch->column(Rows::kId);
+      const auto base_ids =
+          Unwrap(arrow::compute::Cast(*rows.batch->column(Rows::kOthers),
+                                      table::HeldIdType(*AttributeSchema(pairs)->field(1), job_.exclude())));
+      for (int64_t row = 0; row < base_ids->length(); ++row) {
+        const Tally* query = Find(Id::TagAt(*query_ids, row));
+        const auto sampled = query != nullptr ? SampleAt(query->position) : std::nullopt;
+        if (!sampled || base_ids->IsNull(row) || sample_[*sampled].id != Id::At(*query_ids, row)) continue;
+        const std::lock_guard lock(mutex_);
+        sample_[*sampled].excluded.insert(Id::At(*base_ids, row));
+      }
+    });
   }
 
   std::optional<size_t> SampleAt(uint64_t position) const {
@@ -285,7 +315,7 @@ class Verifier {
   void ReadBase(BruteForce& brute_force) {
     ForEachRange(base_, [&](const Rows& rows) {
       const BaseRows base{rows, KeysOf(rows, job_.match_on_size()),
-                          Carried(rows, FirstBaseColumn(), job_.base().columns_size())};
+                          Carried(rows, FirstBaseColumn(), job_.base().columns_size()), DifferKeysOf(rows)};
       brute_force.Add(base);
       const auto ids = rows.batch->column(Rows::kId);
       std::unordered_map<uint64_t, uint64_t> groups;
@@ -316,12 +346,12 @@ class Verifier {
     std::vector<uint64_t> rank_hashes{0};  // Of the ranks from 1 to each count.
     while (rank_hashes.size() <= job_.k())
       rank_hashes.push_back(rank_hashes.back() + Hash(rank_hashes.size()));
-    const bool has_threshold = std::isfinite(WorstScore(job_));
+    const bool may_have_fewer = std::isfinite(WorstScore(job_)) || SkipsRows();
     for (const Tally& query : tallies_) {
       const uint64_t candidates = query.key == kNullKey ? 0 : group_rows_.at(query.key) - query.selves;
       const uint64_t expected = std::min<uint64_t>(job_.k(), candidates);
       const uint32_t null_rows = job_.keep_unmatched() && query.matches == 0 ? 1 : 0;
-      if (query.matches > expected || (query.matches < expected && !has_threshold)) {
+      if (query.matches > expected || (query.matches < expected && !may_have_fewer)) {
         Fault(query, std::format("has {} matches, not {}", query.matches, expected));
       } else if (query.rank_hashes != rank_hashes[query.matches]) {
         Fault(query, std::format("has ranks other than 1 to {}", query.matches));
@@ -348,6 +378,8 @@ class Verifier {
         continue;
       }
       wanted += truth.size();
+      if (SkipsRows() && !std::isfinite(WorstScore(job_)) && answer.matches.size() < truth.size())
+        Fault(sample_[query].id, std::format("has {} matches, not {}", answer.matches.size(), truth.size()));
       for (const auto& [rank, match] : answer.matches) {
         if (!answer.confirmed.contains(rank)) {
           Fault(sample_[query].id, std::format("has {}, which is no match of it", Describe(match)));

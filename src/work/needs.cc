@@ -5,6 +5,7 @@
 
 #include "base/arithmetic.h"
 #include "index/index_planner.h"
+#include "join/exclusions.h"
 #include "join/query_sample.h"
 #include "plan/steps.h"
 
@@ -79,6 +80,8 @@ std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
   const Step& step = StepAt(plan_, task.step());
   if (step.has_pass()) {
     std::vector needs{QueriesOf(step, task.index(), findings)};
+    if (TakesExclusions(plan_, step))
+      needs.push_back(AllOf(*FindStep(plan_, Step::ROUTE_EXCLUSIONS), needs.front().selection));
     if (step.resumes()) needs.push_back({task.step() - 1, {task.index()}, SelectRange(Selection::ROWS)});
     return needs;
   }
@@ -97,6 +100,11 @@ std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
       return from(Step::READ_QUERIES, SelectRange(Selection::COUNTS));
     case Step::CHECK_IDS:
       return from(Step::READ_QUERIES, SelectShare(Selection::IDS, task.index(), step.tasks()));
+    case Step::ROUTE_EXCLUSIONS:
+      return {AllOf(*FindStep(plan_, Step::READ_QUERIES),
+                    SelectShare(Selection::ADDRESSES, task.index(), step.tasks())),
+              AllOf(*FindStep(plan_, Step::READ_EXCLUSIONS),
+                    SelectShare(Selection::ROWS, task.index(), step.tasks()))};
     case Step::DEAL_BASE:
       if (StripesAreRuns(plan_)) return {};
       return BaseRows(findings, SelectRange(Selection::COUNTS));

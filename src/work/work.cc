@@ -9,6 +9,7 @@
 #include "index/index_planner.h"
 #include "index/index_writer.h"
 #include "index/run_writer.h"
+#include "join/exclusions.h"
 #include "join/id_check.h"
 #include "join/query_sample.h"
 #include "partition/assignment.h"
@@ -87,6 +88,10 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
     case Step::CHECK_IDS:
       RequireUniqueIds(resources_.store, plan_.queries(), *input);
       break;
+    case Step::READ_EXCLUSIONS:
+      return ReadExclusions(task.index());
+    case Step::ROUTE_EXCLUSIONS:
+      return YieldOf(RouteExclusions(plan_, *inputs[0], *inputs[1]));
     case Step::READ_BASE:
       // A refresh that keeps its runs has no use for the files that it knows.
       if (plan_.has_index() && !IndexNeedsChunk(plan_, findings, task.index())) return YieldOf(Product());
@@ -142,9 +147,20 @@ Yield Work::ReadQueries(uint32_t range) const {
               product.emplace(Selection::ROWS, WithKeys(queries.batch, {positions.begin(), positions.end()}));
             }
             if (plan_.layout().id_partitions() > 0) product.emplace(Selection::IDS, HashedIds(queries));
+            if (!plan_.exclusion_ranges().empty())
+              product.emplace(Selection::ADDRESSES, AddressesOf({product.at(Selection::ROWS).rows()}));
             if (plan_.has_approx()) product.emplace(Selection::SAMPLE, SampleOf(plan_, queries));
             return product;
           }};
+}
+
+Yield Work::ReadExclusions(uint32_t range) const {
+  std::vector<InvalidRow> without_id;
+  const Rows pairs = ReadRows(resources_.store, plan_.exclusions(),
+                              plan_.exclusion_ranges(static_cast<int>(range)), without_id);
+  Yield yield = YieldOf(ExclusionsByQueryId(pairs));
+  yield.receipt.mutable_counters()->set_bytes_read(BytesOf(pairs.batch));
+  return yield;
 }
 
 Rows Work::ReadUnlisted(uint32_t chunk) const {

@@ -55,6 +55,7 @@ class Work {
   Yield Perform(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
                 uint64_t attempt) const;
   Yield ReadQueries(uint32_t range) const;
+  Yield ReadExclusions(uint32_t range) const;
   Yield ReadBase(const Step& step, uint32_t chunk) const;
   Yield LearnLists(const Findings& findings, const Batch& sample) const;
   Yield DealBase(const Findings& findings, const Batch& counts) const;

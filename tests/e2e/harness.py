@@ -33,6 +33,25 @@ def fetch(url, token, data=None):
         return response.read().decode()
 
 
+def peak_mib(pid):
+    """The most that a process has had resident, or 0 once it has ended."""
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return sum(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) / 1024
+
+
+def run_measured(nearjoin, *arguments):
+    """Returns the report, and the peak resident memory in MiB."""
+    process = nearjoin.start(*arguments, "--json", "--quiet")
+    peak = 0
+    # A child's own rusage would count the pages of this process, from before its exec.
+    while process.poll() is None:
+        peak = max(peak, peak_mib(process.pid))
+        time.sleep(0.005)
+    stdout, stderr = process.communicate()
+    assert process.returncode == 0, stderr
+    return json.loads(stdout), peak
+
+
 @dataclass
 class Nearjoin:
     """Arguments may be paths or numbers. `env` adds to the environment, for one call or for all."""

@@ -37,6 +37,8 @@ def brute_force(
     k,
     metric="cosine",
     match_on=(),
+    differ_on=(),
+    exclude=frozenset(),
     exclude_self=False,
     threshold=None,
     keep_unmatched=False,
@@ -59,6 +61,10 @@ def brute_force(
             if len(found) == k or (threshold is not None and sign * score[position] > sign * threshold):
                 break
             if any(query[key] is None or query[key] != row[key] for key in match_on):
+                continue
+            if any(query[key] is not None and query[key] == row[key] for key in differ_on):
+                continue
+            if (query["id"], row["id"]) in exclude:
                 continue
             if not (exclude_self and row["id"] == query["id"]):
                 match = (query["id"], len(found) + 1, row["id"], float(score[position]))

@@ -1,32 +1,15 @@
 """--memory bounds the process, whatever the tables' sizes."""
 
-import json
-import time
-
 import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
-from harness import USAGE
-from oracle import brute_force, make_table, read_table, write_inputs
+from harness import USAGE, run_measured
+from oracle import brute_force, make_table, read_rows, read_table, write_inputs
 
 LIMIT_MIB = 160
-
-
-def run_measured(nearjoin, *arguments):
-    """Returns the report, and the peak resident memory in MiB."""
-    process = nearjoin.start(*arguments, "--json", "--quiet")
-    peak_kib = 0
-    # A child's own rusage would count the pages of this process, from before its exec.
-    while process.poll() is None:
-        with open(f"/proc/{process.pid}/status") as status:
-            peak_kib = max([peak_kib] + [int(line.split()[1]) for line in status if line.startswith("VmHWM")])
-        time.sleep(0.005)
-    stdout, stderr = process.communicate()
-    assert process.returncode == 0, stderr
-    return json.loads(stdout), peak_kib / 1024
 
 
 @pytest.mark.parametrize(
@@ -113,3 +96,24 @@ def test_dictionary_encoded_text_is_counted_as_decoded(nearjoin, tmp_path, write
     result = read_table(tmp_path / "out")
     assert result.num_rows == 60
     assert result["base_text"] == base["text"].take(result["base_id"])
+
+
+@pytest.mark.parametrize("order", ["by query", "shuffled"])
+def test_excluded_pairs_larger_than_the_memory(nearjoin, tmp_path, order):
+    rng = np.random.default_rng(5)
+    queries, base = (make_table(rng.standard_normal((rows, 8), np.float32)) for rows in (12_000, 2000))
+    # Each query may have only the rows whose ids are of its parity.
+    pairs = np.arange(12_000_000) if order == "by query" else rng.permutation(12_000_000)
+    query_ids = pairs // 1000
+    seen = pa.table({"query_id": query_ids, "base_id": pairs % 1000 * 2 + 1 - query_ids % 2})
+    pq.write_table(seen, tmp_path / "seen.parquet")
+    join = [*write_inputs(tmp_path, queries, base), "-k", 3, "--exclude", tmp_path / "seen.parquet"]
+
+    _, peak = run_measured(nearjoin, *join, "--memory", f"{LIMIT_MIB}M", "--threads", 4)
+
+    assert peak <= LIMIT_MIB < seen.nbytes / 2**20
+    by_parity = [
+        brute_force(queries.take(np.arange(odd, 12_000, 2)), base.take(np.arange(odd, 2000, 2)), 3)
+        for odd in (0, 1)
+    ]
+    assert read_rows(tmp_path / "out") == sorted(by_parity[0] + by_parity[1])

@@ -1,6 +1,7 @@
 """The options that choose rows, in the forms that Python gives them."""
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from neighbours import BASE, QUERIES, assert_nearest
@@ -31,3 +32,19 @@ def test_base_where():
 def test_query_where():
     result = nearjoin.join(SHOP_QUERIES, SHOP_BASE, query_where="shop = 1", base_where="country IN (0, 2)")
     assert_nearest(result, allowed=(QUERY_IDS[:, None] % 3 == 1) & (BASE_IDS % 2 == 0))
+
+
+@pytest.mark.parametrize("columns", ["shop", {"shop": "country"}])
+def test_differ_on(columns):
+    values = BASE_IDS % (3 if columns == "shop" else 4)
+    result = nearjoin.join(SHOP_QUERIES, SHOP_BASE, differ_on=columns)
+    assert_nearest(result, allowed=QUERY_IDS[:, None] % 3 != values)
+
+
+@pytest.mark.parametrize("form", ["arrow", "pandas", "path"])
+def test_exclude(tmp_path, form):
+    allowed = np.random.default_rng(0).random((len(QUERIES), len(BASE))) < 0.5
+    pairs = pa.table(list(np.nonzero(~allowed)), ["query_id", "base_id"])
+    pq.write_table(pairs, path := tmp_path / "seen.parquet")
+    seen = {"arrow": pairs, "pandas": pairs.to_pandas(), "path": path}[form]
+    assert_nearest(nearjoin.join(QUERIES, BASE, exclude=seen), allowed=allowed)

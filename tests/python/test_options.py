@@ -11,9 +11,6 @@ from oracle import make_table
 
 import nearjoin
 
-# Keywords for options that the command does not have yet.
-AWAITED = {"differ_on"}
-
 
 @pytest.mark.parametrize(
     ("command", "options"), [("join", nearjoin.JoinOptions), ("index", nearjoin.IndexOptions)]
@@ -35,7 +32,7 @@ def test_python_has_the_commands_options(command, options):
         "verbose",
         "help",
     }
-    assert offered - handled_otherwise == options.__optional_keys__ - (AWAITED - offered)
+    assert offered - handled_otherwise == options.__optional_keys__
 
 
 @pytest.mark.parametrize("metric", ["cosine", "dot", "l2"])

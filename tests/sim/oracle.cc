@@ -15,7 +15,7 @@ std::optional<int64_t> Carried(const TableSpec& spec, const Row& row) {
 }
 
 void AddMatches(const JobSpec& spec, const Row& query, const std::vector<Row>& base,
-                std::vector<Match>& matches) {
+                const std::set<std::pair<Id, Id>>& excluded, std::vector<Match>& matches) {
   const Metric metric = spec.metric() == JobSpec::L2    ? Metric::kL2
                         : spec.metric() == JobSpec::DOT ? Metric::kDot
                                                         : Metric::kCosine;
@@ -23,6 +23,10 @@ void AddMatches(const JobSpec& spec, const Row& query, const std::vector<Row>& b
     const Row& row = base[position];
     if (!spec.match_on().empty() && (!query.key || query.key != row.key)) return std::nullopt;
     if (spec.exclude_self() && query.id == row.id) return std::nullopt;
+    for (const std::string& column : spec.differ_on()) {
+      if (column == "tag" ? query.tag == row.tag : query.key && query.key == row.key) return std::nullopt;
+    }
+    if (excluded.contains({query.id, row.id})) return std::nullopt;
     const double score = brute_force::Score(metric, query.vector, row.vector) + 0.0;
     if (spec.has_min_score() && score < spec.min_score()) return std::nullopt;
     if (spec.has_max_distance() && score > spec.max_distance()) return std::nullopt;
@@ -58,11 +62,13 @@ std::optional<std::vector<Match>> Solve(const JobSpec& spec, const Table& querie
   const auto query_rows = ValidRows(queries, spec.queries());
   const auto base_rows = ValidRows(base, spec.base());
   if (!query_rows || !base_rows) return std::nullopt;
+  std::set<std::pair<Id, Id>> excluded;
+  if (queries.exclusions) excluded.insert(queries.exclusions->pairs.begin(), queries.exclusions->pairs.end());
   std::set<Id> seen;
   std::vector<Match> matches;
   for (const Row& query : *query_rows) {
     if (!seen.insert(query.id).second) return std::nullopt;
-    AddMatches(spec, query, *base_rows, matches);
+    AddMatches(spec, query, *base_rows, excluded, matches);
   }
   std::ranges::sort(matches);
   return matches;

@@ -27,13 +27,26 @@ std::shared_ptr<arrow::Array> VectorColumn(const std::vector<Row>& rows) {
 }
 
 template <typename Builder, typename Get>
-std::shared_ptr<arrow::Array> Column(const std::vector<Row>& rows, Get get) {
+std::shared_ptr<arrow::Array> Column(const auto& rows, Get get) {
   Builder builder;
-  for (const Row& row : rows) {
+  for (const auto& row : rows) {
     const std::optional value = get(row);
     Check(value ? builder.Append(*value) : builder.AppendNull());
   }
   return Unwrap(builder.Finish());
+}
+
+std::shared_ptr<arrow::Array> IdColumn(const auto& rows, bool are_strings, auto id) {
+  return are_strings
+             ? Column<arrow::StringBuilder>(rows, [&](const auto& row) { return get<std::string>(row.*id); })
+             : Column<arrow::Int64Builder>(rows, [&](const auto& row) { return get<int64_t>(row.*id); });
+}
+
+void WriteParquet(Store& store, const std::string& url, const arrow::Table& table, int row_group_rows) {
+  const auto out = Unwrap(arrow::io::BufferOutputStream::Create());
+  Check(parquet::arrow::WriteTable(table, arrow::default_memory_pool(), out, row_group_rows,
+                                   parquet::WriterProperties::Builder().disable_dictionary()->build()));
+  store.Put(url, std::string_view(*Unwrap(out->Finish())));
 }
 
 std::optional<int64_t> IntegerAt(const arrow::Array* column, int64_t row) {
@@ -66,9 +79,7 @@ std::vector<Row> Table::Rows() const {
 
 void Table::WriteFile(Store& store, size_t file) const {
   const std::vector<Row>& rows = files[file];
-  const auto ids =
-      string_ids ? Column<arrow::StringBuilder>(rows, [](const Row& row) { return get<std::string>(row.id); })
-                 : Column<arrow::Int64Builder>(rows, [](const Row& row) { return get<int64_t>(row.id); });
+  const auto ids = IdColumn(rows, string_ids, &Row::id);
   const auto vectors =
       is_double ? VectorColumn<arrow::DoubleBuilder>(rows) : VectorColumn<arrow::FloatBuilder>(rows);
   const auto table = arrow::Table::Make(
@@ -78,14 +89,20 @@ void Table::WriteFile(Store& store, size_t file) const {
                      {"tag", arrow::int64()}}),
       {ids, vectors, Column<arrow::Int64Builder>(rows, [](const Row& row) { return row.key; }),
        Column<arrow::Int64Builder>(rows, [](const Row& row) { return row.tag; })});
-  const auto out = Unwrap(arrow::io::BufferOutputStream::Create());
-  Check(parquet::arrow::WriteTable(*table, arrow::default_memory_pool(), out, row_group_rows,
-                                   parquet::WriterProperties::Builder().disable_dictionary()->build()));
-  store.Put(std::format("{}/{:05}.parquet", url, file), std::string_view(*Unwrap(out->Finish())));
+  WriteParquet(store, std::format("{}/{:05}.parquet", url, file), *table, row_group_rows);
 }
 
 void Table::Write(Store& store) const {
   for (size_t file = 0; file < files.size(); ++file) WriteFile(store, file);
+  if (exclusions) exclusions->Write(store);
+}
+
+void Exclusions::Write(Store& store) const {
+  constexpr int kRowGroupRows = 64;
+  const auto query_ids = IdColumn(pairs, string_query_ids, &std::pair<Id, Id>::first);
+  const auto base_ids = IdColumn(pairs, string_base_ids, &std::pair<Id, Id>::second);
+  const auto schema = arrow::schema({{"query_id", query_ids->type()}, {"base_id", base_ids->type()}});
+  WriteParquet(store, url, *arrow::Table::Make(schema, {query_ids, base_ids}), kRowGroupRows);
 }
 
 std::string Match::ToString() const {

@@ -16,10 +16,20 @@ using Id = std::variant<int64_t, std::string>;
 struct Row {
   Id id;
   std::vector<double> vector;  // Each value fits a float. A NaN makes the row invalid.
-  std::optional<int64_t> key;  // For --match-on.
+  std::optional<int64_t> key;  // For --match-on and --differ-on.
   int64_t tag = 0;             // Unique, so that a result that carries it shows which row it means.
 
   bool valid() const;
+};
+
+// The table of --exclude.
+struct Exclusions {
+  std::string url;
+  bool string_query_ids = false;
+  bool string_base_ids = false;
+  std::vector<std::pair<Id, Id>> pairs;
+
+  void Write(Store& store) const;
 };
 
 struct Table {
@@ -28,6 +38,7 @@ struct Table {
   bool is_double = false;
   int row_group_rows = 1 << 20;
   std::vector<std::vector<Row>> files;
+  std::optional<Exclusions> exclusions;  // Of queries.
 
   // In the order of the snapshot.
   std::vector<Row> Rows() const;

@@ -88,6 +88,26 @@ void DrawTuning(Dice& dice, Tuning& tuning) {
   tuning.set_stripe_by(dice.Pick({Tuning::EITHER, Tuning::CHUNKS, Tuning::LISTS, Tuning::LISTS}));
 }
 
+// Some pairs repeat, and some name a row that neither table has.
+Exclusions DrawExclusions(Dice& dice, const Style& style, const Job& job) {
+  const auto draw_id = [&](const std::vector<Row>& rows, const TableSpec& spec) {
+    const int position = dice.Int(0, static_cast<int>(rows.size()));
+    if (spec.row_ids()) return Id(int64_t{position});
+    return position < std::ssize(rows) ? rows[position].id : MakeId(style, -1);
+  };
+  const std::vector<Row> queries = job.queries.Rows();
+  const std::vector<Row> base = job.base.Rows();
+  Exclusions exclusions{.url = job.spec.exclude(),
+                        .string_query_ids = style.string_ids && !job.spec.queries().row_ids(),
+                        .string_base_ids = style.string_ids && !job.spec.base().row_ids()};
+  for (int left = dice.Pick({0, 10, 300, 1500}); left > 0; --left) {
+    Id query = draw_id(queries, job.spec.queries());
+    exclusions.pairs.emplace_back(std::move(query), draw_id(base, job.spec.base()));
+  }
+  if (dice.Chance(0.5)) std::ranges::sort(exclusions.pairs);
+  return exclusions;
+}
+
 }  // namespace
 
 Job DrawJob(Dice& dice, const std::string& id, const std::string& out) {
@@ -120,6 +140,12 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out) {
   const int highest_id = dice.Pick({3, 40, 100'000});
   for (int& number : base_ids) number = dice.Int(0, highest_id);
   job.base = DrawTable(dice, style, spec.base().url(), base_ids, invalid_share());
+
+  if (dice.Chance(0.15)) spec.add_differ_on(spec.match_on().empty() ? "key" : "tag");
+  if (dice.Chance(0.2)) {
+    spec.set_exclude("/in/" + id + "/seen.parquet");
+    job.queries.exclusions = DrawExclusions(dice, style, job);
+  }
   return job;
 }
 
@@ -127,6 +153,8 @@ Job IndexJobFor(const Job& join, const std::string& id) {
   Job job{.id = id, .base = join.base};
   job.spec.set_kind(JobSpec::INDEX);
   *job.spec.mutable_base() = join.spec.base();
+  if (join.spec.match_on().empty())
+    job.spec.mutable_base()->mutable_columns()->MergeFrom(join.spec.differ_on());
   job.spec.set_out(join.spec.index());
   job.spec.set_metric(join.spec.metric());
   job.spec.set_lists(join.spec.lists());

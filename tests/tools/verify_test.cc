@@ -99,6 +99,21 @@ TEST_F(Verifier, UnderstandsTheJoinOptions) {
   EXPECT_FALSE(Judge("[1, 1, 30, 2, 7, 8]" + unmatched).ok());
 }
 
+TEST_F(Verifier, KnowsWhichRowsAreSkipped) {
+  job.add_differ_on("key");
+  store.Put("/seen",
+            ParquetOf({{"query_id", Ids("[2, 2, 9]")}, {"base_id", Json(arrow::int8(), "[40, null, 20]")}}));
+  job.set_exclude("/seen");
+  const std::string first = "[1, 1, 20, 2], [1, 2, 40, 0], ";
+  for (const bool approx : {false, true}) {
+    job.set_approx(approx);
+    EXPECT_THAT(Judge(first + "[2, 1, 20, 1], [2, 2, 30, 1]").faults, IsEmpty());
+    EXPECT_FALSE(Judge(first + second).ok());
+    EXPECT_FALSE(Judge(first + "[2, 1, 20, 1]").ok());
+    EXPECT_FALSE(Judge("[1, 1, 1, 3], [1, 2, 20, 2], [2, 1, 20, 1], [2, 2, 30, 1]").ok());
+  }
+}
+
 TEST_F(Verifier, ScoresDistanceAndCosine) {
   job.set_k(1);
   job.set_metric(JobSpec::L2);

@@ -25,9 +25,8 @@ Owner::Owner(RunContext& context, FindingsRelay& relay, TaskId task, std::vector
   scope_.Persist(
       0,
       [work = context.work, task, inputs = std::move(inputs)] {
-        const Batch carry = inputs.size() > 1 ? inputs.back() : nullptr;
         return std::make_shared<const Block>(
-            OpenBlock(work->plan(), StepAt(work->plan(), task.step), inputs.front(), carry));
+            OpenBlock(work->plan(), StepAt(work->plan(), task.step), inputs));
       },
       [this](std::shared_ptr<const Block> block) {
         block_ = std::move(block);

@@ -1,0 +1,88 @@
+#include "exchange/deal.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "exchange/product.h"
+
+namespace nearjoin {
+namespace {
+
+// A few lists hold most of the rows, and some hold none.
+std::vector<uint64_t> SkewedKeys(std::mt19937_64& random, size_t rows) {
+  const uint32_t lists = 1 + random() % 300;
+  std::vector<uint64_t> keys(rows);
+  for (size_t row = 0; row < rows; ++row) keys[row] = ListKey(2 * (lists / (1 + random() % lists)), row);
+  return keys;
+}
+
+ListCounts CountsOf(std::span<const uint64_t> keys) {
+  ListCounts counts;
+  counts.AddKeys(keys);
+  return counts;
+}
+
+TEST(Deal, IsEvenAndGivesEachKeyToOnePart) {
+  constexpr size_t kRows = 40'000;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const std::vector<uint64_t> keys = SkewedKeys(random, kRows);
+    const uint32_t parts = 1 + random() % 12;
+    const Deal deal(Deal::Make(CountsOf(keys), parts, 1 + random() % 5));
+    const KeyedRows rows(ToBatch({ToArray(keys)}));
+
+    std::vector<uint64_t> dealt;
+    for (uint32_t part = 0; part < parts; ++part) {
+      const Batch share = rows.Select(deal.SelectPart(part));
+      const double mean = static_cast<double>(kRows) / parts;
+      // An eighth is for the lists that stay whole, and the rest for the chance in those that are cut.
+      EXPECT_NEAR(share->num_rows(), mean, mean / 8 + 300);
+      EXPECT_TRUE(deal.IsComplete(part, CountsOf(KeysOf(*share))));
+      for (const uint64_t key : KeysOf(*share)) {
+        ASSERT_EQ(deal.PartOf(key), part);
+        ASSERT_TRUE(std::ranges::binary_search(deal.PartsOf(ListOfKey(key)), part));
+        dealt.push_back(key);
+      }
+    }
+    std::vector<uint64_t> all = keys;
+    std::ranges::sort(all);
+    std::ranges::sort(dealt);
+    EXPECT_EQ(dealt, all);
+  }
+}
+
+TEST(Deal, CoversEveryKeyWithFewerRowsThanParts) {
+  for (const std::vector<uint64_t>& keys : {std::vector<uint64_t>(), std::vector{ListKey(7, 1)}}) {
+    const Deal deal(Deal::Make(CountsOf(keys), 5, 3));
+    std::vector<std::pair<uint64_t, uint64_t>> ranges;
+    for (uint32_t part = 0; part < 5; ++part) {
+      const Selection selection = deal.SelectPart(part);
+      for (const auto& range : selection.ranges()) ranges.emplace_back(range.first(), range.last());
+    }
+    std::ranges::sort(ranges);
+    EXPECT_EQ(ranges.front().first, 0);
+    EXPECT_EQ(ranges.back().second, UINT64_MAX);
+    for (size_t next = 1; next < ranges.size(); ++next)
+      EXPECT_EQ(ranges[next].first, ranges[next - 1].second + 1);
+    EXPECT_TRUE(deal.PartsOf(3).empty());
+  }
+}
+
+TEST(Deal, NoticesARowThatIsMissingRepeatedSwappedOrForeign) {
+  const std::vector keys{ListKey(0, 0), ListKey(0, 1), ListKey(1, 2), ListKey(1, 3)};
+  const Deal deal(Deal::Make(CountsOf(keys), 2, 1));
+  const auto is_complete = [&](const std::vector<uint64_t>& found) {
+    return deal.IsComplete(0, CountsOf(found));
+  };
+  EXPECT_TRUE(is_complete({keys[1], keys[0]}));
+  EXPECT_FALSE(is_complete({keys[0]}));
+  EXPECT_FALSE(is_complete({keys[0], keys[1], keys[1]}));
+  EXPECT_FALSE(is_complete({keys[0], keys[0]}));
+  EXPECT_FALSE(is_complete({keys[0], keys[1], keys[2]}));
+}
+
+}  // namespace
+}  // namespace nearjoin
