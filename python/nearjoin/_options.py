@@ -42,13 +42,6 @@ class _BaseOptions(ClientOptions, total=False):
     memory: int | str | None
     min_workers: int | None
 
-    stripes: int | None
-    copies: int | None
-    block_rows: int | None
-    passes: int | None
-    no_prune: bool | None
-    stripe_by: Literal["chunks", "lists"] | None
-
 
 class IndexOptions(_BaseOptions, total=False):
     runs: int | None
@@ -76,6 +69,13 @@ class JoinOptions(_BaseOptions, total=False):
     recall: float | None
     nprobe: int | None
     index: Location | None
+
+    stripes: int | None
+    copies: int | None
+    block_rows: int | None
+    passes: int | None
+    no_prune: bool | None
+    stripe_by: Literal["chunks", "lists"] | None
 
 
 SWITCHES = {name for name, kind in JoinOptions.__annotations__.items() if kind == bool | None}

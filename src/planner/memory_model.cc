@@ -280,6 +280,11 @@ bool MemoryModel::SizeBlocks(uint64_t wanted_rows, Layout& layout) const {
         std::min(rows, std::max<uint64_t>(layout.range_rows(), kUsualReadBytes / 4 / shape_.query_bytes()));
   layout.set_part_bytes(std::min(shape_.carries_base_columns ? kMaxCarryingPartBytes : kMaxPartBytes,
                                  std::bit_floor(working_bytes_ / (6 * layout.blocks_per_worker()))));
+  // At a large k, the scratch space of two searches would leave no room for their queries.
+  if (4 * Shard::BytesToFind(0, shape_.dims, neighbours, fleet_.threads()) > working_bytes_) {
+    layout.set_tiles_per_worker(1);
+    layout.set_blocks_per_worker(2);
+  }
   for (; rows > 0; rows = rows * 7 / 8) {
     layout.set_block_rows(rows);
     layout.set_span_rows(std::min(rows + rows / 4, kMaxSpanCandidates * 5 / 4 / neighbours));
