@@ -159,7 +159,6 @@ Rows WithExclusions(const Rows& queries, const Batch& routed) {
     const auto found = row_of_position.find(position);
     Check(found == row_of_position.end() ? rows.AppendNull() : rows.Append(found->second));
   }
-  Require(rows.length() - rows.null_count() == routed->num_rows(), "a query of the block for each exclusion");
   const auto lists = Unwrap(arrow::compute::Take(*routed->column(kRoutedBaseIds), *Unwrap(rows.Finish())));
   return {Unwrap(queries.batch->AddColumn(queries.batch->num_columns() - 1, "excluded", lists))};
 }

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "partition/large_keys.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -104,6 +105,7 @@ class Probed final : public Itinerary {
         partition_(std::move(journey.partition)),
         may_run_short_(MayRunShort(journey.plan.spec())),
         queries_(std::move(journey.queries)),
+        may_probe_(WhichQueriesProbe(journey.plan, queries_)),
         first_floors_(std::move(journey.first_floors)),
         first_(findings_.router->Probe(queries_.vectors(), findings_.probing->rule(), pool)) {
     if (journey.step.kind() == Step::SCORE) {
@@ -142,7 +144,7 @@ class Probed final : public Itinerary {
     Party short_ones;
     std::vector<double> floors(merits.begin(), merits.end());
     for (uint32_t query = 0; may_run_short_ && query < floors.size(); ++query) {
-      if (floors[query] > -kInfinity) continue;
+      if (may_probe_[query] && floors[query] > -kInfinity) continue;
       short_ones.queries.push_back(query);
       floors[query] = kInfinity;  // The router then spares itself naming every list.
     }
@@ -156,20 +158,25 @@ class Probed final : public Itinerary {
     return round;
   }
 
+  std::span<const uint32_t> ListsOf(const Ragged<uint32_t>& probes, uint32_t query) const {
+    return may_probe_[query] ? probes[query] : std::span<const uint32_t>();
+  }
+
   Round Route(const Ragged<uint32_t>& probes, Stage stage) const {
     const Deal* deal = partition_->deal();
     if (deal == nullptr) {
-      if (stage == kFirst) return VisitAll(layout_, pass_, {.all_but = true, .probes = probes});
+      if (stage == kFirst && std::ranges::count(may_probe_, false) == 0)
+        return VisitAll(layout_, pass_, {.all_but = true, .probes = probes});
       Party party;
       for (uint32_t query = 0; query < probes.size(); ++query) {
-        for (const uint32_t list : probes[query]) AddProbe(party, query, list);
+        for (const uint32_t list : ListsOf(probes, query)) AddProbe(party, query, list);
       }
       return party.queries.empty() ? Round() : VisitAll(layout_, pass_, std::move(party));
     }
     std::vector<Party> parties(layout_.stripes());
     for (uint32_t query = 0; query < probes.size(); ++query) {
       std::optional<uint32_t> home;
-      for (const uint32_t list : probes[query]) {
+      for (const uint32_t list : ListsOf(probes, query)) {
         for (const uint32_t stripe : deal->PartsOf(list)) {
           home = home.value_or(stripe);
           if (stage == kFurther || (stripe == home) == (stage == kFirstAtHome))
@@ -186,6 +193,7 @@ class Probed final : public Itinerary {
   std::shared_ptr<const Partition> partition_;
   bool may_run_short_;
   Rows queries_;
+  std::vector<bool> may_probe_;  // The others have small keys. They make only the last round, as short ones.
   std::vector<double> first_floors_;
   ivf::FirstRound first_;
   std::vector<Stage> stages_;
@@ -208,7 +216,9 @@ std::vector<uint32_t> Party::Members(size_t all) const {
   return members;
 }
 
-bool MayRunShort(const JobSpec& spec) { return !spec.differ_on().empty() || !spec.exclude().empty(); }
+bool MayRunShort(const JobSpec& spec) {
+  return !spec.match_on().empty() || !spec.differ_on().empty() || !spec.exclude().empty();
+}
 
 std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool) {
   const Step::Kind kind = journey.step.kind();
@@ -219,7 +229,7 @@ std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool) {
   // The sample's keys are hashes, and tell no list.
   if (journey.partition->deal() == nullptr || kind == Step::ANSWER_SAMPLE)
     return std::make_shared<Everywhere>(journey);
-  if (!journey.plan.spec().match_on().empty()) return std::make_shared<ByKey>(journey);
+  if (ListsAreKeys(journey.plan)) return std::make_shared<ByKey>(journey);
   return std::make_shared<HomeFirst>(journey);
 }
 

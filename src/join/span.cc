@@ -13,13 +13,18 @@ namespace {
 constexpr double kMemoryPerProbe = 1024;
 constexpr double kProbesPlannedFor = 64;
 
+double ProbesOfQuery(const Plan& plan, const Findings& findings) {
+  if (findings.router) return findings.probing->mean_probes();
+  // To meet every row of a large key is to probe each of its lists.
+  return plan.approx().large_keys().empty() ? 0 : plan.approx().lists();
+}
+
 size_t MostQueries(const Plan& plan, const Findings& findings) {
   const double planned = plan.layout().span_rows();
-  if (!findings.router) return static_cast<size_t>(planned);
   const double probes =
       planned * kProbesPlannedFor + static_cast<double>(plan.worker_bytes()) / kMemoryPerProbe;
   return static_cast<size_t>(
-      std::min(planned, std::ceil(probes / std::max(1.0, findings.probing->mean_probes()))));
+      std::min(planned, std::ceil(probes / std::max(1.0, ProbesOfQuery(plan, findings)))));
 }
 
 }  // namespace

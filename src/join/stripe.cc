@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <utility>
 
 #include "base/arrow_status.h"
@@ -29,14 +28,6 @@ std::shared_ptr<arrow::Array> ValuesAt(const std::vector<T>& values, std::span<c
   std::vector<T> picked(rows.size());
   std::ranges::transform(rows, picked.begin(), [&](uint32_t row) { return values[row]; });
   return ToArray(std::move(picked));
-}
-
-// The share of the rows that a query meets, if queries have the keys that rows have.
-double ShareOfOwnKey(const KeyNumbers& keys) {
-  std::vector<double> sizes(keys.distinct());
-  for (const uint32_t key : keys.of_rows()) ++sizes[key];
-  const auto rows = static_cast<double>(keys.of_rows().size());
-  return std::inner_product(sizes.begin(), sizes.end(), sizes.begin(), 0.0) / (rows * rows);
 }
 
 // The kernel's floors know only merits. Without this, every stripe would return k copies of a common row.
@@ -82,17 +73,19 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<Batch> slots, doub
     const auto by_id = ids_.Compare(a, ids_, b);
     return by_id != 0 ? by_id < 0 : positions[a] < positions[b];
   };
-  if (columns_.match_keys.count > 0) {
-    match_keys_.emplace(slots_, columns_.match_keys, pool);
-    input.expected_share = ShareOfOwnKey(*match_keys_);
-    input.lists = match_keys_->distinct();
-  } else if (StripesAreListed(plan)) {
+  if (StripesAreListed(plan) && !ListsAreKeys(plan)) {
     list_of_row_.reserve(labels_->num_rows());
     for (const Batch& slot : slots_)
       std::ranges::transform(KeysOf(*slot), std::back_inserter(list_of_row_), ListOfKey);
     input.lists = ListsOf(plan);
+    input.list_of_row = list_of_row_;
   }
-  input.list_of_row = match_keys_ ? match_keys_->of_rows() : list_of_row_;
+  if (columns_.match_keys.count > 0) {
+    key_lists_.emplace(plan, slots_, list_of_row_, pool);
+    input.expected_share *= key_lists_->ShareOfOwnKey();
+    input.lists = key_lists_->size();
+    input.list_of_row = key_lists_->of_rows();
+  }
   shard_ = std::make_unique<Shard>(input, pool);
   for (int column = columns_.differ_keys.first; column < columns_.differ_keys.end(); ++column)
     differ_keys_.emplace_back(slots_, ColumnRun{column, 1}, pool);
@@ -111,15 +104,6 @@ void Stripe::IndexCarriedColumns(Pool& pool) {
   rows_by_position_ = OrderOf(positions());
 }
 
-Ragged<uint32_t> Stripe::ProbesByKey(const JobSpec& spec, const Rows& queries) const {
-  Ragged<uint32_t> probes;
-  for (const uint32_t list : match_keys_->OfQueries(*queries.batch, Columns::OfTile(spec).match_keys)) {
-    if (list != KeyNumbers::kNone) probes.values.push_back(list);
-    probes.offsets.push_back(probes.values.size());
-  }
-  return probes;
-}
-
 Scored Stripe::Score(const JobSpec& spec, Step::Kind kind, const TileInput& tile, Pool& pool) const {
   const Rows& queries = tile.queries;
   if (!shard_) return {Candidates::None(queries.size())};
@@ -128,7 +112,8 @@ Scored Stripe::Score(const JobSpec& spec, Step::Kind kind, const TileInput& tile
   Search search{.queries = queries.vectors(),
                 .k = NeighboursSought(spec),
                 .floors = {tile.floors.merits().data(), queries.size()}};
-  const Ragged<uint32_t> by_key = match_keys_ ? ProbesByKey(spec, queries) : Ragged<uint32_t>();
+  const Ragged<uint32_t> by_key =
+      key_lists_ ? key_lists_->ProbesOf(spec, queries, tile.probes) : Ragged<uint32_t>();
   const Ragged<uint32_t>& probes = by_key.size() > 0 ? by_key : tile.probes;
   if (probes.size() > 0) search.probes = {probes.offsets, probes.values};
   const RowFilter filter(spec, queries, ids_, differ_keys_);

@@ -7,6 +7,7 @@
 
 #include "base/ragged.h"
 #include "join/candidates.h"
+#include "join/key_lists.h"
 #include "kernel/shard.h"
 #include "partition/columns.h"
 #include "partition/ids.h"
@@ -45,7 +46,6 @@ class Stripe {
 
  private:
   std::span<const uint64_t> positions() const;
-  Ragged<uint32_t> ProbesByKey(const JobSpec& spec, const Rows& queries) const;
   void IndexCarriedColumns(Pool& pool);
   Candidates ToCandidates(Hits hits, Step::Kind kind) const;
 
@@ -55,8 +55,8 @@ class Stripe {
   Batch labels_;              // The position and the id of each row.
   Ids ids_;
   std::vector<uint32_t> list_of_row_;
-  std::optional<KeyNumbers> match_keys_;  // Each is a list.
-  std::vector<KeyNumbers> differ_keys_;   // For each column.
+  std::optional<KeyLists> key_lists_;
+  std::vector<KeyNumbers> differ_keys_;  // For each column.
   std::vector<uint32_t> rows_by_position_;
   std::vector<uint64_t> carried_bytes_;
   std::unique_ptr<Shard> shard_;

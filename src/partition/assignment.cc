@@ -8,7 +8,7 @@ namespace nearjoin {
 Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, const Findings& findings,
                    Pool& pool) {
   std::vector<uint32_t> lists(rows.size());
-  if (columns.match_keys.count > 0) {
+  if (ListsAreKeys(plan)) {
     const MatchKeys keys(*rows.batch, columns.match_keys);
     for (size_t row = 0; row < lists.size(); ++row) lists[row] = Hash(keys[row]) % ListsOf(plan);
   } else {

@@ -1,4 +1,4 @@
-// Puts rows in lists: by the nearest centroid or, under --match-on, by a hash of their keys.
+// Puts rows in lists: by the nearest centroid or, in an exact join under --match-on, by a hash of their keys.
 #pragma once
 
 #include "partition/columns.h"

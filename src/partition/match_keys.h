@@ -43,6 +43,7 @@ class KeyNumbers {
   KeyNumbers(const std::vector<Batch>& batches, ColumnRun columns, Pool& pool);
 
   size_t distinct() const { return number_of_key_.size(); }
+  const auto& number_of_key() const { return number_of_key_; }
   const std::vector<uint32_t>& of_rows() const { return of_rows_; }
   // kNone for a query whose key is null, or is no row's.
   std::vector<uint32_t> OfQueries(const arrow::RecordBatch& queries, ColumnRun columns) const;

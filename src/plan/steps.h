@@ -48,6 +48,9 @@ inline bool StripesAreGathered(const Plan& plan) {
 // Whether each row of a stripe knows its list.
 inline bool StripesAreListed(const Plan& plan) { return plan.has_approx() || plan.layout().exchanges_base(); }
 
+// Whether a row's list comes from its --match-on key, and not from its vector.
+inline bool ListsAreKeys(const Plan& plan) { return !plan.spec().match_on().empty() && !plan.has_approx(); }
+
 // How many lists the job's rows are sorted into, at most.
 inline uint32_t ListsOf(const Plan& plan) {
   if (plan.has_index()) return plan.index().manifest().lists();

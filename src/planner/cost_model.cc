@@ -96,7 +96,7 @@ class Model {
   // The stripes that one query goes to.
   double Visits(const Layout& layout) const {
     if (!layout.exchanges_base() || (shape_.lists == 0 && !shape_.has_keys)) return AllStripes(layout);
-    if (shape_.has_keys) return 1;
+    if (shape_.lists_are_keys()) return 1;
     return std::min(AllStripes(layout), 1 + std::min(shape_.probes - 1, std::log(AllStripes(layout))));
   }
 
@@ -188,7 +188,8 @@ class Model {
     const double swapped_bytes =
         workers == 1 ? 0 : held_bytes * (layout.exchanges_base() ? 1 : 1 - 1.0 / layout.copies());
 
-    const uint32_t lists = shape_.has_keys || shape_.has_index ? 0 : shape_.lists + layout.arranging_lists();
+    const uint32_t lists =
+        shape_.lists_are_keys() || shape_.has_index ? 0 : shape_.lists + layout.arranging_lists();
     const bool lists_base = lists > 0 && (shape_.lists > 0 || layout.exchanges_base());
     const double training = loads || !lists_base ? lists * shape_.dims * kTrainPerValue / threads : 0;
     const double decoding = std::max(

@@ -25,6 +25,7 @@ struct JobShape {
   double probes = 0;
   bool has_index = false;
 
+  bool lists_are_keys() const { return has_keys && lists == 0; }
   // In memory, with the position and the key.
   double query_bytes() const { return dims * value_bytes + 16 + query_attribute_bytes; }
   double row_bytes() const { return dims * value_bytes + 16 + base_attribute_bytes; }

@@ -128,12 +128,12 @@ uint32_t MemoryModel::ArrangingLists(const Arrangement& arrangement, uint64_t st
 
 uint64_t MemoryModel::ListBytes(const Layout& layout) const {
   const double lists = shape_.lists + layout.arranging_lists();
-  return lists * (kBytesPerList + (shape_.has_keys ? 0 : shape_.dims * kBytesPerCentroidValue));
+  return lists * (kBytesPerList + (shape_.lists_are_keys() ? 0 : shape_.dims * kBytesPerCentroidValue));
 }
 
 uint64_t MemoryModel::TrainingBytes(const Layout& layout) const {
   const uint32_t lists = shape_.lists + layout.arranging_lists();
-  if (lists == 0 || shape_.has_keys || shape_.has_index) return 0;
+  if (lists == 0 || shape_.lists_are_keys() || shape_.has_index) return 0;
   return BytesToTrain({nullptr, shape_.base_rows, shape_.dims, shape_.value_bytes == sizeof(double)}, lists,
                       ivf::kJoinEffort);
 }
@@ -258,7 +258,7 @@ uint64_t MemoryModel::BlockBytes(const Layout& layout) const {
       rows * (2 * shape_.query_bytes() + 3 * shape_.exclusion_bytes() + candidates * (rows > span ? 2 : 1)) +
       std::max(searching, 3 * part);
 
-  const double probes = span * (shape_.has_keys ? 1 : shape_.probes);
+  const double probes = span * (shape_.lists_are_keys() ? 1 : shape_.probes);
   const double shipped = shape_.query_bytes() + shape_.exclusion_bytes();
   const double tile = span * (shipped + 2 * candidates) + 8 * probes +
                       Shard::BytesToFind(span, shape_.dims, shape_.neighbours(), fleet_.threads(), probes);

@@ -2,29 +2,57 @@
 
 #include "index/index_input.h"
 #include "ivf/sizing.h"
+#include "partition/large_keys.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
+namespace {
+
+// A smaller key is met in full about as quickly as its rows are sorted into lists.
+constexpr uint64_t kFewestRowsOfLargeKey = 100'000;
+// Only the queries of large keys are sampled, and a recall must rest on enough of them.
+constexpr uint64_t kMostQueriesPerProbingOne = 4;
+
+bool MayApproximate(const Plan& plan) {
+  return plan.spec().approx() && plan.spec().recall() < 1 && ExpectedMatches(plan.queries()) > 0 &&
+         ExpectedMatches(plan.base()) > 0 && plan.base().dims() > 0 && plan.queries().dims() > 0;
+}
+
+// So many queries each look among so many rows.
+uint32_t ListsAmong(const JobSpec& spec, uint64_t queries, uint64_t rows) {
+  const bool is_tuned = spec.nprobe() > 0 || spec.lists() > 0;
+  if (!is_tuned && !ivf::WorthApproximating(queries, rows, spec.k())) return 0;
+  return ivf::ListsFor(spec.lists(), queries, rows);
+}
+
+// The lists are sized for one key's rows, so an index's would be too fine.
+void ChooseWithinKeys(Store& store, Plan& plan, Pool& store_pool) {
+  const JobSpec& spec = plan.spec();
+  const uint64_t fewest_rows = spec.lists() > 0 ? spec.lists() : kFewestRowsOfLargeKey;
+  if (!MayApproximate(plan) || ExpectedMatches(plan.base()) < fewest_rows) return;
+  const LargeKeys large = FindLargeKeys(store, plan, fewest_rows, store_pool);
+  if (large.queries * kMostQueriesPerProbingOne < ExpectedMatches(plan.queries())) return;
+  const uint32_t lists = ListsAmong(spec, large.queries, large.mean_rows);
+  if (lists == 0) return;
+  plan.mutable_approx()->set_lists(lists);
+  plan.mutable_approx()->mutable_large_keys()->Assign(large.hashes.begin(), large.hashes.end());
+}
+
+}  // namespace
 
 uint32_t ListsToTrain(const Plan& plan) {
-  const JobSpec& spec = plan.spec();
-  const uint64_t queries = ExpectedMatches(plan.queries());
-  const uint64_t base_rows = ExpectedMatches(plan.base());
-  // Groups of equal keys already spare most pairs, and would leave too few rows in the probed lists.
-  if (!spec.approx() || !spec.match_on().empty() || spec.recall() >= 1) return 0;
-  if (queries == 0 || base_rows == 0 || plan.base().dims() == 0 || plan.queries().dims() == 0) return 0;
-  const bool is_tuned = spec.nprobe() > 0 || spec.lists() > 0;
-  if (!is_tuned && !ivf::WorthApproximating(queries, base_rows, spec.k())) return 0;
-  return ivf::ListsFor(spec.lists(), queries, base_rows);
+  if (!MayApproximate(plan) || !plan.spec().match_on().empty()) return 0;
+  return ListsAmong(plan.spec(), ExpectedMatches(plan.queries()), ExpectedMatches(plan.base()));
 }
 
 void ChooseMethod(Store& store, Plan& plan, Pool& store_pool) {
   std::optional<StoredIndex> index;
   if (!plan.spec().index().empty()) index = RequireFreshIndex(store, plan);
+  if (!plan.spec().match_on().empty()) return ChooseWithinKeys(store, plan, store_pool);
   if (const uint32_t lists = ListsToTrain(plan); lists > 0) {
     plan.mutable_approx()->set_lists(index ? index->manifest.lists() : lists);
     if (index) *plan.mutable_approx()->mutable_index() = OpenIndexInput(store, plan, *index, store_pool);
-  } else if (index && !index->manifest.run_keys().empty() && plan.spec().match_on().empty()) {
+  } else if (index && !index->manifest.run_keys().empty()) {
     *plan.mutable_exact_index() = OpenIndexInput(store, plan, *index, store_pool);
   }
 }

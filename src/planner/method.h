@@ -9,7 +9,8 @@
 
 namespace nearjoin {
 
-// How many lists a join trains if it has no index; 0 if it runs exactly.
+// How many lists a join trains if it has no index; 0 if it runs exactly. Under --match-on only the keys
+// can tell, so this is 0.
 uint32_t ListsToTrain(const Plan& plan);
 
 // Gives a plan that has its inputs an ApproxPlan, unless it runs exactly, and opens any index that can serve

@@ -206,7 +206,7 @@ void ListJoinSteps(Plan& plan) {
                               : FirstBlocks(plan).back();
   StepList steps(plan);
   const bool has_blocks = !plan.query_ranges().empty();
-  if (has_blocks && ListsOf(plan) > 0 && spec.match_on().empty()) steps.AddTraining();
+  if (has_blocks && ListsOf(plan) > 0 && !ListsAreKeys(plan)) steps.AddTraining();
   const StepNumber base_check = AddBaseCheck(plan, steps, has_blocks);
   if (!has_blocks) return;
 

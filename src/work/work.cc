@@ -14,6 +14,7 @@
 #include "join/query_sample.h"
 #include "partition/assignment.h"
 #include "partition/base_sample.h"
+#include "partition/large_keys.h"
 #include "partition/training.h"
 #include "plan/folders.h"
 #include "plan/steps.h"
@@ -33,6 +34,15 @@ Product WithCounts(const Batch& listed) {
   ListCounts counts;
   counts.AddKeys(KeysOf(*listed));
   return {{Selection::ROWS, KeyedRows(listed)}, {Selection::COUNTS, KeyedRows(counts.ToBatch())}};
+}
+
+Batch ThoseThatProbe(const Plan& plan, const Batch& queries) {
+  const std::vector<bool> probes = WhichQueriesProbe(plan, {queries});
+  std::vector<uint32_t> rows;
+  for (uint32_t row = 0; row < probes.size(); ++row) {
+    if (probes[row]) rows.push_back(row);
+  }
+  return Take(queries, ToArray(std::move(rows)));
 }
 
 ListCounts CountsIn(const Batch& counts) {
@@ -149,7 +159,8 @@ Yield Work::ReadQueries(uint32_t range) const {
             if (plan_.layout().id_partitions() > 0) product.emplace(Selection::IDS, HashedIds(queries));
             if (!plan_.exclusion_ranges().empty())
               product.emplace(Selection::ADDRESSES, AddressesOf({product.at(Selection::ROWS).rows()}));
-            if (plan_.has_approx()) product.emplace(Selection::SAMPLE, SampleOf(plan_, queries));
+            if (plan_.has_approx())
+              product.emplace(Selection::SAMPLE, ThoseThatProbe(plan_, SampleOf(plan_, queries)));
             return product;
           }};
 }

@@ -1,0 +1,112 @@
+#include "partition/large_keys.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "base/hash.h"
+#include "partition/match_keys.h"
+#include "table/snapshot.h"
+#include "table/table_file.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr uint64_t kStretches = 64;
+constexpr uint64_t kStretchRows = 256;
+// In a table that is sorted by key, a small key can fill one stretch, or the ends of two.
+constexpr uint32_t kFewestStretches = 3;
+
+struct KeyCount {
+  double rows = 0;  // In the whole table.
+  uint32_t stretches = 0;
+};
+
+// The same rows with only their last `keys` columns, which are far quicker to read.
+Snapshot KeysOnly(Snapshot table, int keys) {
+  arrow::FieldVector fields = AttributeSchema(table)->fields();
+  fields.erase(fields.begin(), fields.end() - keys);
+  fields.insert(fields.begin(), arrow::field("id", arrow::int64()));
+  table.set_attribute_schema(table::SchemaToBytes(fields));
+  table.set_has_ids(false);
+  table.set_dims(0);
+  table.clear_vector_column();
+  return table;
+}
+
+// They are evenly spaced among the rows to read, and cover a small table.
+std::vector<RowRange> Stretches(const Snapshot& table) {
+  const uint64_t rows = RowsToRead(table);
+  const std::vector<RowRange> parts = PartsToRead(table);
+  std::vector<RowRange> stretches;
+  auto part = parts.begin();
+  uint64_t before = 0;
+  for (uint64_t stretch = 0; stretch < kStretches; ++stretch) {
+    const uint64_t first = rows * stretch / kStretches;
+    const uint64_t count = std::min(kStretchRows, rows * (stretch + 1) / kStretches - first);
+    if (count == 0) continue;
+    while (before + part->count() <= first) before += part++->count();
+    stretches.push_back(
+        RangeOf(part->first() + first - before, std::min(count, before + part->count() - first)));
+  }
+  return stretches;
+}
+
+std::map<uint64_t, KeyCount> CountKeys(Store& store, const Snapshot& whole, int columns, Pool& pool) {
+  const Snapshot table = KeysOnly(whole, columns);
+  const std::vector<RowRange> stretches = Stretches(table);
+  std::vector<std::map<uint64_t, uint32_t>> found(stretches.size());
+  pool.ParallelFor(stretches.size(), [&](size_t stretch) {
+    std::vector<InvalidRow> none;
+    const MatchKeys keys(*ReadRows(store, table, stretches[stretch], none).batch, {Rows::kOthers, columns});
+    for (size_t row = 0; row < keys.size(); ++row) {
+      if (!keys[row].empty()) ++found[stretch][Hash(keys[row])];
+    }
+  });
+  uint64_t sampled = 0;
+  for (const RowRange& stretch : stretches) sampled += stretch.count();
+  std::map<uint64_t, KeyCount> counts;
+  for (const auto& [key, rows] : found | std::views::join) {
+    counts[key].rows += static_cast<double>(rows) * RowsToRead(table) / sampled;
+    ++counts[key].stretches;
+  }
+  return counts;
+}
+
+}  // namespace
+
+LargeKeys FindLargeKeys(Store& store, const Plan& plan, uint64_t fewest_rows, Pool& store_pool) {
+  const int columns = plan.spec().match_on_size();
+  auto in_base = CountKeys(store, plan.base(), columns, store_pool);
+  std::erase_if(in_base, [&](const auto& key) {
+    return key.second.rows < static_cast<double>(fewest_rows) || key.second.stretches < kFewestStretches;
+  });
+  if (in_base.empty()) return {};
+  auto in_queries = CountKeys(store, plan.queries(), columns, store_pool);
+  LargeKeys large;
+  double queries = 0;
+  double pairs = 0;
+  for (const auto& [key, count] : in_base) {
+    large.hashes.push_back(key);
+    queries += in_queries[key].rows;
+    pairs += in_queries[key].rows * count.rows;
+  }
+  large.queries = static_cast<uint64_t>(queries);
+  large.mean_rows = queries > 0 ? static_cast<uint64_t>(pairs / queries) : 0;
+  return large;
+}
+
+bool IsLargeKey(const ApproxPlan& approx, std::string_view key) {
+  return std::ranges::binary_search(approx.large_keys(), Hash(key));
+}
+
+std::vector<bool> WhichQueriesProbe(const Plan& plan, const Rows& queries) {
+  std::vector<bool> probes(queries.size(), true);
+  if (plan.spec().match_on().empty()) return probes;
+  const MatchKeys keys(*queries.batch, Columns::OfQueries(plan.spec()).match_keys);
+  for (size_t query = 0; query < probes.size(); ++query)
+    probes[query] = IsLargeKey(plan.approx(), keys[query]);
+  return probes;
+}
+
+}  // namespace nearjoin
