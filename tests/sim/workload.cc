@@ -153,8 +153,10 @@ Job IndexJobFor(const Job& join, const std::string& id) {
   Job job{.id = id, .base = join.base};
   job.spec.set_kind(JobSpec::INDEX);
   *job.spec.mutable_base() = join.spec.base();
-  if (join.spec.match_on().empty())
-    job.spec.mutable_base()->mutable_columns()->MergeFrom(join.spec.differ_on());
+  for (const std::string& column : join.spec.differ_on()) {
+    if (std::ranges::count(job.spec.base().columns(), column) == 0)
+      job.spec.mutable_base()->add_columns(column);
+  }
   job.spec.set_out(join.spec.index());
   job.spec.set_metric(join.spec.metric());
   job.spec.set_lists(join.spec.lists());
