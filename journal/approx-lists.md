@@ -87,6 +87,7 @@ top of shared leaves was not measured.
 The design called for an exchange by centroid. It was dropped before it was built: segments that are sorted on their
 own need one read and one write, no task ever holds a hot list, and a refresh can keep whole files. The price is that a
 list lies in one file of every segment. On tallyway a build took 2.0 s on 6 cores, and a refresh with nothing changed 0.14 s.
+That price proved too high on a cluster: see [index.md](index.md).
 
 Exact list sizes would have needed a count for every segment and list, kept through refreshes. They serve only to
 guarantee k rows, for which a lower bound is enough, so the training sample's counts are used. Repeated ids break that
