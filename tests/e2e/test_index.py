@@ -206,6 +206,32 @@ def test_a_refresh_keeps_the_rows_that_a_rewrite_only_moved(work, row_ids):
     work.assert_exact_with_all_lists(*carrying, base_columns=["tag"])
 
 
+@pytest.mark.parametrize("where", [[], ["--base-where", "serial >= 100"]])
+def test_any_series_of_changes_leaves_an_index_of_the_base(work, cluster, where):
+    random = np.random.default_rng(len(where))
+    vectors = clustered(4000, 0.5, seed=1)[0].astype(np.float64)
+    vectors[::3] = vectors[0]
+    tags = pa.array([[n % 256, None] if n % 2 else None for n in range(4000)], pa.list_(pa.uint8()))
+    kinds = pa.array(["new", "used"] * 2000).dictionary_encode()
+    serials = np.arange(4000, dtype=np.uint64)
+    rows = make_table(vectors, [f"row {n // 2}" for n in range(4000)], tags=tags, kind=kinds, serial=serials)
+    options = ["--base-columns", "tags,kind,serial", "--cluster", cluster.file, *where]
+    work.set_queries(vectors[:8])
+    files = {name: np.arange(4000)[place::4] for place, name in enumerate("abcd")}
+    for night in range(10):
+        for name in "abcd" if night in (0, 8, 9) else random.choice(list("abcd"), 2):
+            others = random.choice(4000, random.integers(60))
+            files[name] = random.permutation(np.concatenate([files[name][random.integers(60) :], others]))
+            work.add(name, rows.take(files[name]).slice(0, 0 if night == 8 else None))
+        work.build("--lists", 8, "--runs", 6, *options)
+        work.join(*ALL_LISTS, "--stripe-by", "lists", "--stripes", 3, *options)
+        base = work.base_table()
+        base = base.filter(base["serial"].to_numpy() >= 100) if where else base
+        assert read_rows(work.out) == brute_force(
+            work.queries, base, K, base_columns=["tags", "kind", "serial"]
+        )
+
+
 def test_small_files_and_removed_rows_do_not_pile_up(work):
     options = ["--lists", 20, "--runs", 2]
     work.add_rows("a", 8000)
