@@ -166,6 +166,8 @@ void AddBaseReading(const Plan& plan, StepList& steps) {
     return;
   }
   const bool lists_skipped_rows = plan.base().spec().skip_invalid() && IndexOf(plan) == nullptr;
+  // The sample's many small requests would queue behind the large ones, and all that follows waits for it.
+  if (const StepNumber sampling = FindStep(plan, Step::SAMPLE_BASE)) steps.last().add_after(*sampling);
   if (!lists_skipped_rows) steps.last().set_urgency(Step::UNLESS_WARM);
   steps.AddFinding(Step::DEAL_BASE, "dealing the lists", reading);
 }
