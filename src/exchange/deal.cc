@@ -7,8 +7,40 @@
 namespace nearjoin {
 namespace {
 
-// A cut moves to the nearer end of its list, if that changes the run by at most this share.
-constexpr double kUnevenShare = 1.0 / 16;
+// A cut moves to the nearer end of its list, if that is no further than this share of a part.
+constexpr double kUnevenShare = 1.0 / 20;
+
+struct Run {
+  uint64_t first_key = 0;
+  double rows = 0;
+};
+
+std::vector<Run> CutRuns(std::span<const uint64_t> rows_of_list, uint32_t parts, uint32_t runs_per_part) {
+  const auto total = static_cast<double>(std::reduce(rows_of_list.begin(), rows_of_list.end()));
+  const uint64_t count = total > 0 ? uint64_t{parts} * runs_per_part : 1;
+  const double leeway = kUnevenShare * total / parts;
+  std::vector<Run> runs(1);
+  uint64_t list = 0;
+  double before_list = 0;  // Rows.
+  double before_run = 0;
+  for (uint64_t run = 1; run < count; ++run) {
+    double cut = total * static_cast<double>(run) / static_cast<double>(count);
+    while (list + 1 < rows_of_list.size() && before_list + rows_of_list[list] <= cut)
+      before_list += rows_of_list[list++];
+    const double inside = cut - before_list;
+    const double left = rows_of_list[list] - inside;
+    uint64_t key = (list << 32) + static_cast<uint64_t>(inside / rows_of_list[list] * 0x1p32);
+    if (std::min(inside, left) <= leeway) {
+      key = (inside <= left ? list : list + 1) << 32;
+      cut += inside <= left ? -inside : left;
+    }
+    if (key <= runs.back().first_key) continue;
+    runs.back().rows = cut - std::exchange(before_run, cut);
+    runs.push_back({key});
+  }
+  runs.back().rows = total - before_run;
+  return runs;
+}
 
 }  // namespace
 
@@ -21,35 +53,22 @@ StoredDeal Deal::Recount(StoredDeal deal, const ListCounts& counts) {
 StoredDeal Deal::Make(const ListCounts& counts, uint32_t parts, uint32_t runs_per_part) {
   StoredDeal deal = Recount({}, counts);
   deal.set_parts(parts);
-  const uint64_t total = std::reduce(counts.rows.begin(), counts.rows.end());
-  const uint64_t runs = total > 0 ? uint64_t{parts} * runs_per_part : 1;
-  const double run_rows = static_cast<double>(total) / static_cast<double>(runs);
+  const std::vector<Run> runs = CutRuns(counts.rows, parts, runs_per_part);
+  for (const Run& run : runs) deal.add_first_keys(run.first_key);
+  deal.mutable_part_of_run()->resize(static_cast<int>(runs.size()));
 
-  std::vector<uint32_t> turns(parts);
-  std::iota(turns.begin(), turns.end(), 0);
-  uint64_t list = 0;
-  double before = 0;  // The rows of earlier lists.
-  for (uint64_t run = 0; run < runs; ++run) {
-    // Each round has another order, so that no two parts are neighbours throughout.
-    if (run % parts == 0 && run > 0)
-      std::ranges::sort(turns, {}, [&](uint32_t part) { return Hash(part, run); });
-    uint64_t key = 0;
-    if (run > 0) {
-      const double cut = run_rows * static_cast<double>(run);
-      while (list + 1 < counts.rows.size() && before + counts.rows[list] <= cut)
-        before += counts.rows[list++];
-      const double inside = cut - before;
-      const double left = counts.rows[list] - inside;
-      if (std::min(inside, left) <= kUnevenShare * run_rows) {
-        key = (inside <= left ? list : list + 1) << 32;
-      } else {
-        key = (list << 32) + static_cast<uint64_t>(inside / counts.rows[list] * 0x1p32);
-      }
-      // The run before would be empty.
-      if (key <= *deal.first_keys().rbegin()) continue;
+  // In each round every part gets one of the next runs: the lightest part the largest.
+  std::vector<std::pair<double, uint32_t>> loads;
+  for (uint32_t part = 0; part < parts; ++part) loads.emplace_back(0, part);
+  for (size_t first = 0; first < runs.size(); first += parts) {
+    std::vector<int> round(std::min<size_t>(parts, runs.size() - first));
+    std::iota(round.begin(), round.end(), first);
+    std::ranges::stable_sort(round, std::greater(), [&](int run) { return runs[run].rows; });
+    std::ranges::sort(loads);
+    for (size_t turn = 0; turn < round.size(); ++turn) {
+      deal.set_part_of_run(round[turn], loads[turn].second);
+      loads[turn].first += runs[round[turn]].rows;
     }
-    deal.add_first_keys(key);
-    deal.add_part_of_run(turns[run % parts]);
   }
   return deal;
 }

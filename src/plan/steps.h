@@ -10,6 +10,10 @@ namespace nearjoin {
 
 inline const Step& StepAt(const Plan& plan, uint32_t step) { return plan.steps(static_cast<int>(step)); }
 
+inline bool KeepsInMemory(const Step& step) {
+  return step.keeping() == Step::IN_MEMORY || step.keeping() == Step::FINDING;
+}
+
 // The first step of that kind.
 inline std::optional<uint32_t> FindStep(const Plan& plan, Step::Kind kind) {
   for (int step = 0; step < plan.steps_size(); ++step) {

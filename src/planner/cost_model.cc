@@ -42,7 +42,9 @@ constexpr double kPassRegret = 0.01;
 // With one copy, work cannot flow away from a slow worker, and each loss means reading again.
 constexpr double kOneCopyRegret = 0.5;
 
-constexpr uint32_t kRunsPerStripe = 4;
+// Probes crowd on neighbouring lists, so APPROX spreads them more widely than an exact join needs to.
+constexpr uint32_t kExactRunsPerStripe = 4;
+constexpr uint32_t kProbedRunsPerStripe = 16;
 constexpr uint32_t kTilesPerBlock = 32;
 constexpr uint32_t kFewestWorkersToThin = 32;
 
@@ -97,7 +99,7 @@ class Model {
   double Visits(const Layout& layout) const {
     if (!layout.exchanges_base() || (shape_.lists == 0 && !shape_.has_keys)) return AllStripes(layout);
     if (shape_.lists_are_keys()) return 1;
-    return std::min(AllStripes(layout), 1 + std::min(shape_.probes - 1, std::log(AllStripes(layout))));
+    return std::min(AllStripes(layout), 1 + (shape_.probes - 1) / 2);
   }
 
   // Candidates that a query brings back over all its stripes, in units of k.
@@ -144,7 +146,7 @@ class Model {
     layout.set_round_growth(std::clamp(10 / std::log(stripes + 1), 1.15, 4.0));
     // A block that meets few stripes spends much of its time waiting: for rounds, and for its part to be
     // stored.
-    layout.set_blocks_per_worker(Visits(layout) < 8 ? 4 : 2);
+    layout.set_blocks_per_worker(layout.stripes() < 8 || shape_.lists > 0 || shape_.has_keys ? 4 : 2);
     layout.set_tiles_per_worker(2);
     layout.set_tiles_per_block(kTilesPerBlock);
     if (!memory_.SizeBlocks(WantedBlockRows(layout, workers), layout)) return false;
@@ -230,7 +232,7 @@ class Model {
     Prediction prediction{std::move(*placed)};
     Layout& layout = prediction.layout;
     layout.set_most_workers(workers < fleet_.workers() ? workers : 0);
-    layout.set_runs_per_stripe(kRunsPerStripe);
+    layout.set_runs_per_stripe(shape_.lists > 0 ? kProbedRunsPerStripe : kExactRunsPerStripe);
     layout.set_reads_per_fleet(std::max(kFirstReadsPerFleet, layout.reads_per_worker()));
     PredictLoading(workers, prediction);
 

@@ -85,9 +85,8 @@ std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
     if (step.resumes()) needs.push_back({task.step() - 1, {task.index()}, SelectRange(Selection::ROWS)});
     return needs;
   }
-  // A worker that kept the finding from an earlier job only has to store it again.
-  if (findings.rows.contains(step.kind()) && (step.kind() == Step::TRAIN || step.kind() == Step::DEAL_BASE))
-    return {};
+  // A worker that has the finding, perhaps from an earlier job, only has to supply it again.
+  if (findings.rows.contains(step.kind()) && !plan_.has_index()) return {};
   const auto from = [&](Step::Kind kind, Selection selection) {
     const auto source = FindStep(plan_, kind);
     return source && StepAt(plan_, *source).tasks() > 0 ? std::vector{AllOf(*source, std::move(selection))}

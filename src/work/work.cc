@@ -83,12 +83,16 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
                     uint64_t attempt) const {
   const Step& step = StepAt(plan_, task.step());
   const Batch input = inputs.empty() ? nullptr : inputs.front();
+  // Its first receipt is the one that counts, but a kept deal still has to be weighed against new queries.
+  if (const auto known = findings.rows.find(step.kind());
+      known != findings.rows.end() && !input && step.kind() != Step::DEAL_BASE && !plan_.has_index())
+    return YieldOf(known->second);
   Receipt receipt;
   switch (step.kind()) {
     case Step::SAMPLE_BASE:
       return YieldOf(ReadBaseSample(resources_.store, plan_, task.index()));
     case Step::TRAIN:
-      return LearnLists(findings, input);
+      return LearnLists(input);
     case Step::READ_QUERIES:
       return ReadQueries(task.index());
     case Step::DEAL_QUERIES: {
@@ -127,13 +131,11 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
   return {std::move(receipt)};
 }
 
-Yield Work::LearnLists(const Findings& findings, const Batch& sample) const {
+Yield Work::LearnLists(const Batch& sample) const {
   Receipt receipt;
   TrainedLists trained;
   if (plan_.has_index()) {
     trained = WriteCompanions(plan_, sample, resources_, receipt);
-  } else if (findings.trained) {
-    trained = *findings.trained;
   } else if (index_) {
     *trained.mutable_stored() = ReadLists(resources_.store, IndexOf(plan_)->lists_url());
   } else {
@@ -226,11 +228,11 @@ std::string Work::UrlOf(const Task& task) const {
 
 Yield Work::Keep(const Task& task, Yield yield, const Findings& findings) const {
   const Step::Keeping keeping = StepAt(plan_, task.step()).keeping();
-  if (keeping == Step::IN_STORE || keeping == Step::FINDING) {
+  if (keeping == Step::IN_STORE) {
     const Product product = yield.make_product(findings);
     WriteToState(plan_, [&] { StoreProduct(resources_.store, UrlOf(task), product); });
   }
-  if (keeping != Step::IN_MEMORY) yield.make_product = nullptr;
+  if (!KeepsInMemory(StepAt(plan_, task.step()))) yield.make_product = nullptr;
   return yield;
 }
 

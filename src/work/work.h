@@ -57,7 +57,7 @@ class Work {
   Yield ReadQueries(uint32_t range) const;
   Yield ReadExclusions(uint32_t range) const;
   Yield ReadBase(const Step& step, uint32_t chunk) const;
-  Yield LearnLists(const Findings& findings, const Batch& sample) const;
+  Yield LearnLists(const Batch& sample) const;
   Yield DealBase(const Findings& findings, const Batch& counts) const;
   Rows ReadUnlisted(uint32_t chunk) const;
   Batch Listed(const Rows& chunk, const Findings& findings) const;

@@ -39,7 +39,7 @@ bool RouteBook::Update(const std::set<Address>& crew, const TaskBoard& board,
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     const bool is_wanted =
         board.IsFinished(step) || (is_filling && StepAt(plan_, step).kind() == Step::READ_BASE);
-    if (StepAt(plan_, step).keeping() != Step::IN_MEMORY || !is_wanted) continue;
+    if (!KeepsInMemory(StepAt(plan_, step)) || !is_wanted) continue;
     while (std::cmp_less_equal(routes.steps_size(), step)) routes.add_steps();
     for (uint32_t index = 0; index < StepAt(plan_, step).tasks(); ++index) {
       const Address* keeper = board.KeeperOf({step, index});

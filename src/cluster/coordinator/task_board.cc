@@ -124,7 +124,7 @@ std::vector<TaskId> TaskBoard::Remove(const Address& worker) {
 
 bool TaskBoard::NoteWant(const Want& want, double now) {
   const Step& step = StepAt(plan_, want.step());
-  if (step.keeping() != Step::IN_MEMORY) {
+  if (!KeepsInMemory(step)) {
     const TaskId task{want.step(), want.tasks(0)};
     const auto stored = stored_at_.find(task);
     if (leases_[task.step].IsOpen(task.index) ||

@@ -9,10 +9,8 @@ namespace nearjoin {
 namespace {
 
 constexpr ptrdiff_t kChildren = 16;
-// A parent that takes longer may be cut off from the store. A busy store gets more time.
+// A parent that takes longer may never have begun on the job.
 constexpr double kParentSeconds = 4;
-constexpr double kBusyParentSeconds = 20;
-constexpr double kMissingPauseSeconds = 1;
 
 }  // namespace
 
@@ -48,8 +46,8 @@ const std::shared_ptr<const Partition>& FindingsRelay::partition() {
   return partition_;
 }
 
-void FindingsRelay::NoteStored(const google::protobuf::RepeatedField<uint32_t>& steps) {
-  for (const uint32_t step : steps) stored_at_.try_emplace(step, context_.runtime.Now());
+void FindingsRelay::NoteMade(const google::protobuf::RepeatedField<uint32_t>& steps) {
+  for (const uint32_t step : steps) made_at_.try_emplace(step, context_.runtime.Now());
   Tick();
 }
 
@@ -81,35 +79,11 @@ void FindingsRelay::Tick() {
                          if (reply) Adopt(step, reply->rows);
                        });
   }
-  const auto stored = stored_at_.find(*next_);
-  if (stored == stored_at_.end() || reading_) return;
-  const double waited = context_.runtime.Now() - std::max(stored->second, awaited_since_);
-  if (!parent || waited > (context_.store_is_busy ? kBusyParentSeconds : kParentSeconds)) Read();
-}
-
-void FindingsRelay::Read() {
-  reading_ = true;
-  const TaskId task{*next_, 0};
-  const auto pause = [this] {
-    scope_.After(scope_.Jittered(kMissingPauseSeconds), [this] { reading_ = false; });
-  };
-  scope_.Try(
-      Scope::Lane::kStore, 0,
-      [work = context_.work, task] {
-        return work->SelectStored(task.ToProto(), SelectRange(Selection::ROWS));
-      },
-      [this, task, pause](const std::optional<Batch>& found) {
-        if (found) {
-          reading_ = false;
-          return Adopt(task.step, *found);
-        }
-        context_.troubles.Want(task.step, task.index);
-        pause();
-      },
-      [this, pause](const Error& error) {
-        context_.troubles.Note(error);
-        pause();
-      });
+  const auto made = made_at_.find(*next_);
+  if (made == made_at_.end() || gather_) return;
+  if (parent && context_.runtime.Now() - std::max(made->second, awaited_since_) < kParentSeconds) return;
+  gather_.emplace(context_, std::vector{Need{*next_, {0}, SelectRange(Selection::ROWS)}},
+                  [this, step = *next_](const std::vector<Batch>& found) { Adopt(step, found.front()); });
 }
 
 void FindingsRelay::Adopt(uint32_t step, const Batch& found) {
@@ -121,6 +95,7 @@ void FindingsRelay::Adopt(uint32_t step, const Batch& found) {
       },
       [this, step](Findings more) {
         adopting_ = false;
+        gather_.reset();
         if (more.base_deal != findings_.base_deal) partition_.reset();
         findings_ = std::move(more);
         MoveOn(step + 1);

@@ -1,5 +1,6 @@
-// Brings each finding to this worker, in the order of their steps. Only the first few workers read it from
-// the store; each of the others gets it from its parent in a tree.
+// Brings each finding to this worker, in the order of their steps. Only the first few workers get it from the
+// one that made it; each of the others gets it from its parent in a tree. The store has no part in this,
+// since it is at its slowest just then.
 #pragma once
 
 #include <functional>
@@ -8,7 +9,7 @@
 #include <set>
 #include <vector>
 
-#include "cluster/worker/run_context.h"
+#include "cluster/worker/gather.h"
 
 namespace nearjoin {
 
@@ -24,7 +25,7 @@ class FindingsRelay {
   // See MakePartition.
   const std::shared_ptr<const Partition>& partition();
 
-  void NoteStored(const google::protobuf::RepeatedField<uint32_t>& steps);
+  void NoteMade(const google::protobuf::RepeatedField<uint32_t>& steps);
   void OnQuestion(const Caller& caller, uint32_t step);
   void Tick();
 
@@ -37,7 +38,6 @@ class FindingsRelay {
 
   void MoveOn(uint32_t first_step);
   std::optional<Address> Parent() const;
-  void Read();
   void Adopt(uint32_t step, const Batch& found);
 
   RunContext& context_;
@@ -45,9 +45,9 @@ class FindingsRelay {
   std::shared_ptr<const Partition> partition_;
   std::optional<uint32_t> next_;  // The step whose finding is awaited.
   double awaited_since_ = 0;
-  std::map<uint32_t, double> stored_at_;
+  std::map<uint32_t, double> made_at_;
   std::optional<uint32_t> asked_for_;
-  bool reading_ = false;
+  std::optional<Gather> gather_;
   bool adopting_ = false;
   std::vector<Waiter> waiters_;
   Scope scope_;

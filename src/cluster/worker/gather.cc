@@ -30,7 +30,7 @@ void Gather::AskMore() {
   // Asking in waves keeps the work of grouping tasks by keeper in proportion to the questions.
   if (pausing_ || asking_ > kQuestionsAtOnce / 2) return;
   for (Collection& collection : collections_) {
-    if (StepAt(context_.plan(), collection.need.step).keeping() == Step::IN_MEMORY) {
+    if (KeepsInMemory(StepAt(context_.plan(), collection.need.step))) {
       AskKeepers(collection);
     } else {
       for (const uint32_t task : std::exchange(collection.unasked, {})) Read(collection, task);

@@ -83,7 +83,7 @@ void JobRun::Apply() {
   for (const Task& task : orders_.tasks())
     assignments_.try_emplace(TaskId::Of(task), context_, *relay_, *shelf_, TaskId::Of(task));
   holder_->Hold(orders_.holdings());
-  relay_->NoteStored(orders_.findings());
+  relay_->NoteMade(orders_.findings());
   // The sample has served, and its memory is planned for the stripes.
   const auto training = FindStep(context_.plan(), Step::TRAIN);
   const auto sampling = FindStep(context_.plan(), Step::SAMPLE_BASE);
