@@ -20,6 +20,7 @@ struct Party {
   Ragged<uint32_t> probes;        // The lists of each that goes. Empty: it meets every row.
 
   bool is_everyone() const { return all_but && queries.empty(); }
+  size_t SizeAmong(size_t all) const { return all_but ? all - queries.size() : queries.size(); }
   std::vector<uint32_t> Members(size_t all) const;
 };
 

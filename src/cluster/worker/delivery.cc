@@ -40,10 +40,11 @@ double Delivery::UsualSeconds() const {
   return context_.tile_latency.Usual(context_.layout().tile_seconds() * context_.layout().tiles_per_worker());
 }
 
-void Delivery::Open(Visit visit) {
+void Delivery::Open(Visit visit, size_t queries) {
   const uint64_t number = context_.runtime.Random();
   if (open_.empty()) routes_version_ = context_.routes().version();
-  Offer(number, open_[number] = {.visit = std::move(visit), .opened_at = context_.runtime.Now()});
+  Offer(number,
+        open_[number] = {.visit = std::move(visit), .queries = queries, .opened_at = context_.runtime.Now()});
 }
 
 std::shared_ptr<const Party> Delivery::PartyOf(uint64_t visit) const {
@@ -67,9 +68,11 @@ void Delivery::Offer(uint64_t number, OpenVisit& open) {
   }
   for (const Address& holder : open.sent_at | std::views::keys) holders.push_back(holder);
   const double now = context_.runtime.Now();
+  TileKey key = KeyOf(task_, open.visit.stripe, number);
+  key.set_queries(open.queries);
   for (const Address& holder : holders) {
     open.offered_at.try_emplace(holder, now);
-    context_.peers.Send(holder, &PeerMessage::mutable_offer, KeyOf(task_, open.visit.stripe, number));
+    context_.peers.Send(holder, &PeerMessage::mutable_offer, key);
   }
   open.offer_again_at = now + std::max(kOfferAgainSeconds, UsualSeconds()) * std::min(++open.rounds, 3U);
 }

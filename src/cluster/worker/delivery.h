@@ -31,7 +31,7 @@ class Delivery {
  public:
   Delivery(RunContext& context, TaskId task) : context_(context), task_(task), scope_(context.runtime) {}
 
-  void Open(Visit visit);
+  void Open(Visit visit, size_t queries);
   size_t open() const { return open_.size(); }
   // Null unless the visit is open.
   std::shared_ptr<const Party> PartyOf(uint64_t visit) const;
@@ -50,6 +50,7 @@ class Delivery {
  private:
   struct OpenVisit {
     Visit visit;
+    size_t queries = 0;
     std::map<Address, double> offered_at;  // Empty while the tile is with a holder that is not late.
     std::map<Address, double> sent_at;
     bool packing = false;

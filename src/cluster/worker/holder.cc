@@ -11,6 +11,7 @@ namespace {
 constexpr double kClaimSeconds = 0.3;
 // A holder that fails every tile at once would otherwise claim them all.
 constexpr double kRestSeconds = 0.5;
+constexpr double kLeastRoom = 1.0 / 16;
 constexpr double kIdleTicks = 12;
 constexpr double kUnderusedShare = 0.25;
 
@@ -86,15 +87,26 @@ void Holder::OnWithdraw(const Address& owner, const TileKey& key) {
   if (claimed_at_.erase(ticket) > 0) ClaimMore();
 }
 
+// Small tiles are scored sooner than a claim is answered, so many must be under way to keep the core busy.
+double Holder::RoomFor(const Ticket& ticket) const {
+  if (ticket.queries == 0) return 1;
+  return std::clamp(static_cast<double>(ticket.queries) /
+                        std::min(context_.layout().block_rows(), context_.layout().span_rows()),
+                    kLeastRoom, 1.0);
+}
+
 void Holder::ClaimMore() {
   if (context_.runtime.Now() < resting_until_) return;
+  double room = context_.layout().tiles_per_worker();
+  for (const auto& [ticket, claimed_at] : claimed_at_) room -= RoomFor(ticket);
+  for (const auto& [ticket, wanted] : running_) room -= RoomFor(ticket);
   auto offer = offers_.begin();
-  while (offer != offers_.end() &&
-         claimed_at_.size() + running_.size() < context_.layout().tiles_per_worker()) {
+  while (offer != offers_.end() && room > 0) {
     if (!StripeAt(offer->stripe)) {
       ++offer;
       continue;
     }
+    if ((room -= RoomFor(*offer)) < 0) break;
     context_.peers.Send(offer->owner, &PeerMessage::mutable_claim, offer->key());
     claimed_at_[*offer] = context_.runtime.Now();
     offer = offers_.erase(offer);
@@ -102,11 +114,12 @@ void Holder::ClaimMore() {
 }
 
 void Holder::OnTile(const Address& owner, Tile tile) {
-  const Ticket ticket(owner, tile.key());
+  Ticket ticket(owner, tile.key());
   const double now = context_.runtime.Now();
   // A tile that comes after its claim has lapsed took at least that long.
   const auto claim = claimed_at_.extract(ticket);
   claim_latency_.Add(claim ? now - claim.mapped() : kClaimSeconds + claim_latency_.Usual(0));
+  if (claim) ticket.queries = claim.key().queries;
   offers_.erase(ticket);
   const auto stripe = StripeAt(ticket.stripe);
   if (!stripe || running_.contains(ticket)) return ClaimMore();

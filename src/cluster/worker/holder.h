@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <tuple>
 
 #include "cluster/worker/loader.h"
 #include "cluster/worker/owner.h"
@@ -39,15 +40,22 @@ class Holder {
  private:
   struct Ticket {
     Ticket(Address owner, const TileKey& key)
-        : task(TaskId::Of(key.task())), visit(key.visit()), stripe(key.stripe()), owner(std::move(owner)) {}
+        : task(TaskId::Of(key.task())),
+          visit(key.visit()),
+          stripe(key.stripe()),
+          owner(std::move(owner)),
+          queries(key.queries()) {}
 
     TaskId task;
     uint64_t visit;
     uint32_t stripe;
     Address owner;
+    uint32_t queries;  // 0 if the key does not say.
 
     TileKey key() const { return KeyOf(task, stripe, visit); }
-    auto operator<=>(const Ticket&) const = default;
+    bool operator<(const Ticket& other) const {
+      return std::tie(task, visit, owner) < std::tie(other.task, other.visit, other.owner);
+    }
   };
 
   struct Outcome {
@@ -59,6 +67,8 @@ class Holder {
   std::shared_ptr<const Stripe> StripeAt(uint32_t number) const;
   // Since the last tile, or the last stripe became ready. 0 while there is work.
   double IdleSeconds() const;
+  // How much of one of the worker's places for tiles it takes.
+  double RoomFor(const Ticket& ticket) const;
   void ClaimMore();
   void Answer(const Ticket& ticket, std::optional<Outcome> outcome);
 

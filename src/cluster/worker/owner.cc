@@ -79,7 +79,8 @@ void Owner::Advance() {
   };
   for (; !round_.visits.empty() && delivery_.open() < layout.tiles_per_block() && floors_allow_more();
        ++opened_) {
-    delivery_.Open(std::move(round_.visits.back()));
+    const size_t queries = round_.visits.back().party->SizeAmong(span_->size());
+    delivery_.Open(std::move(round_.visits.back()), queries);
     round_.visits.pop_back();
   }
   if (merging_) return;
