@@ -46,6 +46,7 @@ constexpr double kOneCopyRegret = 0.5;
 constexpr uint32_t kExactRunsPerStripe = 4;
 constexpr uint32_t kProbedRunsPerStripe = 16;
 constexpr uint32_t kTilesPerBlock = 32;
+constexpr double kLongTileSeconds = 0.75;
 constexpr uint32_t kFewestWorkersToThin = 32;
 
 double AllStripes(const Layout& layout) { return layout.stripes() * layout.passes(); }
@@ -136,7 +137,10 @@ class Model {
     if (workers == 1) return std::max(efficient, grouped);
     // Each worker should be able to choose among the tiles of several blocks.
     const double fewest_blocks = workers * std::max(1.0, 8.0 / layout.stripes());
-    const double plenty = std::max(queries / workers / 4, std::min(efficient, 4096.0));
+    // Where tiles are long anyway, smaller blocks cost nothing.
+    const double long_tile =
+        kLongTileSeconds * fleet_.threads() * AllStripes(layout) / QuerySeconds(layout, workers);
+    const double plenty = std::max(queries / workers / 4, std::clamp(long_tile, 1024.0, 4096.0));
     return std::ceil(std::max(64.0, std::min({plenty, queries / fewest_blocks, 4 * efficient})));
   }
 
