@@ -15,6 +15,8 @@ namespace {
 constexpr double kQuickRestartSeconds = 60;
 constexpr uint32_t kRestartsThatSuspend = 2;
 constexpr double kTroubleSeconds = 5;
+// The others may be making no store calls, just because they wait for the few that are in trouble.
+constexpr double kLongTroubleSeconds = 15;
 // Each suspension lasts twice the one before, up to a share of the job's age.
 constexpr double kFirstSuspensionSeconds = 4;
 constexpr double kLongestSuspensionSeconds = 20;
@@ -121,6 +123,13 @@ Crew::Changes Crew::Review(double now, bool others_reach_the_store) {
   std::vector<const Address*> able;
   const bool some_have_begun = std::ranges::any_of(
       members_, [&](const Address& worker) { return HasBegun(roster_.members().at(worker).latest, plan_); });
+  const auto is_hindered = [&](const auto& entry) {
+    const auto record = records_.find(entry.first);
+    return entry.second.alive && (entry.second.latest.trouble_seconds() > kTroubleSeconds ||
+                                  (record != records_.end() && record->second.suspended_until > now));
+  };
+  const bool few_are_hindered =
+      std::ranges::count_if(roster_.members(), is_hindered) <= std::max(1U, roster_.alive() / 3);
   for (const auto& [worker, member] : roster_.members()) {
     if (!member.alive || !Examine(worker, member.latest, now)) continue;
     const bool is_in_trouble =
@@ -131,7 +140,9 @@ Crew::Changes Crew::Review(double now, bool others_reach_the_store) {
       continue;
     }
     able.push_back(&worker);
-    if (is_in_trouble && others_reach_the_store && records_.at(worker).suspended_until <= now)
+    const bool is_its_own =
+        others_reach_the_store || (few_are_hindered && member.latest.trouble_seconds() > kLongTroubleSeconds);
+    if (is_in_trouble && is_its_own && records_.at(worker).suspended_until <= now)
       Suspend(worker, member.latest.trouble(), now);
   }
   const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);

@@ -165,8 +165,7 @@ void Scheduler::Hear(const Address& worker) {
 
   const bool is_draining = roster_.members().at(worker).latest.draining();
   if (placement_ && is_draining) placement_->Retire(worker);
-  if (is_draining && board_.TasksOf(worker).empty() &&
-      (!placement_ || placement_->Ready() || crew_.members().size() == 1)) {
+  if (MayLeave(worker) && (heartbeat.wound_down() || heartbeat.ready_stripes().empty())) {
     crew_.Dismiss(worker);
     ReviewCrew();
   }
@@ -181,6 +180,11 @@ void Scheduler::Hear(const Address& worker) {
     hooks_.note(
         std::format("{} waits for stripe {}, which gets another copy", worker, heartbeat.awaited_stripe()));
   }
+}
+
+bool Scheduler::MayLeave(const Address& worker) const {
+  return roster_.members().at(worker).latest.draining() && board_.TasksOf(worker).empty() &&
+         (!placement_ || placement_->Ready() || crew_.members().size() == 1);
 }
 
 void Scheduler::HearFailure(const Address& worker, const Heartbeat& heartbeat) {
@@ -217,10 +221,14 @@ void Scheduler::Tick() {
   ReviewCrew();
   budget_.Adjust(now);
   Place();
+  const std::optional<uint32_t> training = FindStep(plan_, Step::TRAIN);
   for (const uint32_t number : board_.active()) {
     const Step& step = StepAt(plan_, number);
     const bool awaits_stripes = step.has_pass() && !placement_->Ready();
-    if (awaits_stripes ||
+    // The products that a later step takes are sorted into the lists first.
+    const bool awaits_lists =
+        training && number > *training && !step.reads_input() && !board_.IsSettled(*training);
+    if (awaits_stripes || awaits_lists ||
         !std::ranges::all_of(step.after(), [&](uint32_t earlier) { return board_.LeasesOf(earlier).done(); }))
       board_.LeasesOf(number).Excuse(now);
   }
@@ -283,7 +291,9 @@ bool Scheduler::Grant(const Address& worker) {
       const auto is_veteran = [&](const Address& member) { return crew_.UpSince(member) < *first_death_at; };
       return !first_death_at || is_veteran(worker) || std::ranges::none_of(crew_.members(), is_veteran);
     };
-    if (!board_.LeasesOf(number).Grant(worker, now, {may_take, has_room && !budget_.IsBusy(now)})) continue;
+    // While many wait for the store, it is the likely cause of a late read.
+    const bool may_hedge = has_room && !budget_.IsBusy(now) && !(step.reads_input() && budget_.IsCrowded());
+    if (!board_.LeasesOf(number).Grant(worker, now, {may_take, may_hedge})) continue;
     if (step.reads_input()) budget_.SetDemand(worker, std::max(demand, reads + 1));
     return true;
   }
@@ -373,6 +383,7 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     if (StepAt(plan_, step).keeping() == Step::FINDING && board_.IsSettled(step)) orders.add_findings(step);
   }
+  orders.set_winds_down(MayLeave(worker));
   orders.set_store_slots(budget_.SlotsOf(worker));
   orders.set_store_is_busy(budget_.IsBusy(runtime_.Now()));
   if (placement_) placement_->FillOrders(worker, orders);

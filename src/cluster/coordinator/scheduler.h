@@ -49,6 +49,8 @@ class Scheduler {
   void Enlist(const Address& worker);
   std::vector<TaskId> Discharge(const Address& worker);
   void Hear(const Address& worker);
+  // It was asked to stop, its tasks are done, and others hold its stripes.
+  bool MayLeave(const Address& worker) const;
   void HearFailure(const Address& worker, const Heartbeat& heartbeat);
   void Collect(const Address& worker, const FinishedTask& finished);
   // With enough strikes the worker sits out, for that error.

@@ -33,6 +33,7 @@ void StoreBudget::Add(const Address& worker, const StoreUse& use) { accounts_[wo
 
 void StoreBudget::Remove(const Address& worker) {
   extras_ -= accounts_.at(worker).extra;
+  if (accounts_.at(worker).demand > 0) --callers_;
   accounts_.erase(worker);
   std::erase(waiting_, worker);
 }
@@ -59,7 +60,8 @@ uint32_t StoreBudget::ExtraWanted(const Account& account) const {
 
 void StoreBudget::SetDemand(const Address& worker, uint32_t slots) {
   Account& account = accounts_.at(worker);
-  account.demand = slots;
+  if (std::exchange(account.demand, slots) > 0) --callers_;
+  if (slots > 0) ++callers_;
   const int64_t gain = waiting_.empty() ? Free() : std::min<int64_t>(Free(), 0);
   const uint32_t extra = std::clamp<int64_t>(account.extra + gain, 0, ExtraWanted(account));
   extras_ += int64_t{extra} - std::exchange(account.extra, extra);

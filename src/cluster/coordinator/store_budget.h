@@ -4,6 +4,7 @@
 // longer. Every worker has an equal share; what is left over goes to those that wait, in turn.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <optional>
@@ -32,6 +33,8 @@ class StoreBudget {
 
   uint32_t bound() const { return static_cast<uint32_t>(bound_); }
   bool IsBusy(double now) const { return now < busy_until_; }
+  // More than a quarter of the workers have calls under way or waiting.
+  bool IsCrowded() const { return callers_ > std::max<size_t>(1, accounts_.size() / 4); }
   bool HasAnsweredLately(double now) const;
 
  private:
@@ -52,6 +55,7 @@ class StoreBudget {
   std::map<Address, Account> accounts_;
   std::deque<Address> waiting_;
   int64_t extras_ = 0;
+  size_t callers_ = 0;  // The workers with any demand.
 
   StoreUse period_;  // What has been added since the last adjustment.
   double period_began_at_;

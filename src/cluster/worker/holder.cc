@@ -96,7 +96,7 @@ double Holder::RoomFor(const Ticket& ticket) const {
 }
 
 void Holder::ClaimMore() {
-  if (context_.runtime.Now() < resting_until_) return;
+  if (winds_down_ || context_.runtime.Now() < resting_until_) return;
   double room = context_.layout().tiles_per_worker();
   for (const auto& [ticket, claimed_at] : claimed_at_) room -= RoomFor(ticket);
   for (const auto& [ticket, wanted] : running_) room -= RoomFor(ticket);
@@ -206,6 +206,7 @@ void Holder::Describe(Heartbeat& heartbeat) const {
   for (const auto& [stripe, loader] : loaders_) {
     (loader.stripe() ? heartbeat.mutable_ready_stripes() : heartbeat.mutable_loading_stripes())->Add(stripe);
   }
+  heartbeat.set_wound_down(winds_down_ && claimed_at_.empty() && running_.empty());
   heartbeat.set_busy_seconds(busy_seconds_);
   heartbeat.set_run_seconds(context_.runtime.Now() - started_at_);
   heartbeat.set_idle_for_seconds(IdleSeconds());

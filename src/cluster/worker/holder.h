@@ -27,6 +27,7 @@ class Holder {
 
   void Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings);
   StripesByNumber ReadyStripes() const;
+  void set_winds_down(bool winds_down) { winds_down_ = winds_down; }
 
   void OnOffer(const Address& owner, const TileKey& key);
   void OnWithdraw(const Address& owner, const TileKey& key);
@@ -86,6 +87,7 @@ class Holder {
   double idle_since_ = started_at_;
   double lap_start_ = 0;  // The latest time at which a tile ended, or the first of a spell began.
   double resting_until_ = 0;
+  bool winds_down_ = false;
   double busy_seconds_ = 0;
   double idle_share_ = 0;  // A moving average over ticks.
   Scope scope_{context_.runtime};

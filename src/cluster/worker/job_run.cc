@@ -83,6 +83,7 @@ void JobRun::Apply() {
   for (const Task& task : orders_.tasks())
     assignments_.try_emplace(TaskId::Of(task), context_, *relay_, *shelf_, TaskId::Of(task));
   holder_->Hold(orders_.holdings());
+  holder_->set_winds_down(orders_.winds_down());
   relay_->NoteMade(orders_.findings());
   // The sample has served, and its memory is planned for the stripes.
   const auto training = FindStep(context_.plan(), Step::TRAIN);

@@ -1,5 +1,6 @@
 #include "cluster/worker/peers.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace nearjoin {
@@ -11,6 +12,7 @@ constexpr double kWarmSeconds = 15;
 constexpr double kSilenceSeconds = 3;
 constexpr double kSilenceSecondsPerWorker = 0.012;
 constexpr double kOwnPauseSeconds = 1;
+constexpr int kWitnesses = 3;
 // One damaged message is only sent again. The report of more lasts for a few heartbeats.
 constexpr uint32_t kDamagedInARowToReport = 2;
 constexpr double kGarbledSeconds = 3;
@@ -63,15 +65,30 @@ bool Peers::IsUnreachable(const Address& peer, const Contact& contact) const {
 bool Peers::IsLost(const Address& peer, double since) {
   if (peer == runtime_.address()) return false;
   if (!routes_.TakesPart(peer)) return true;
+  if (runtime_.Now() - since < kPingSeconds || !PingIfQuiet(peer)) return false;
+  PingWitnesses();
+  return IsUnreachable(peer, contacts_[peer]);
+}
+
+// One broken link does not show which end is at fault. If these are silent too, it is this worker.
+void Peers::PingWitnesses() {
+  if (runtime_.Now() - witnesses_pinged_at_ < kPingSeconds / 2) return;
+  witnesses_pinged_at_ = runtime_.Now();
+  const auto& workers = routes_.workers();
+  const auto place = static_cast<int>(std::ranges::find(workers, runtime_.address()) - workers.begin());
+  for (int next = 1; next <= kWitnesses && next < workers.size(); ++next)
+    PingIfQuiet(workers[(place + next) % workers.size()]);
+}
+
+bool Peers::PingIfQuiet(const Address& peer) {
   const double now = runtime_.Now();
-  if (now - since < kPingSeconds) return false;
   Contact& contact = contacts_[peer];
   if (SilenceOf(peer, contact) < kPingSeconds) return false;
   // One wait soon after another continues it.
   if (now - contact.awaited_at > 3 * kPingSeconds) contact.unanswered_since = now;
   contact.awaited_at = now;
   Ping(peer, kPingSeconds);
-  return IsUnreachable(peer, contact);
+  return true;
 }
 
 // A worker that was paused itself has not been listening.

@@ -45,6 +45,9 @@ class Peers {
   static constexpr double kNever = -1e18;
 
   void Ping(const Address& peer, double interval);
+  // Returns true if the peer is quiet. Its silence then counts toward being unreachable.
+  bool PingIfQuiet(const Address& peer);
+  void PingWitnesses();
   double SilenceOf(const Address& peer, const Contact& contact) const;
   bool IsUnreachable(const Address& peer, const Contact& contact) const;
 
@@ -53,6 +56,7 @@ class Peers {
   RouteTable routes_;
   std::map<Address, Contact> contacts_;
   uint64_t bytes_shipped_ = 0;
+  double witnesses_pinged_at_ = kNever;
   double ticked_at_ = runtime_.Now();
   double awake_since_ = ticked_at_;
 };

@@ -78,6 +78,13 @@ TEST_F(CrewTest, TroubleIsAWorkersOwnOnlyIfOthersReachTheStore) {
   EXPECT_THAT(MembersAt(2, true), ElementsAre("a", "b", "c"));
 }
 
+TEST_F(CrewTest, LongTroubleIsAWorkersOwnUnlessManyShareIt) {
+  for (const char* worker : {"c", "d"}) says[worker].set_trouble_seconds(20);
+  EXPECT_THAT(MembersAt(1, false), SizeIs(4));
+  says["c"].clear_trouble_seconds();
+  EXPECT_THAT(MembersAt(2, false), ElementsAre("a", "b", "c"));
+}
+
 TEST_F(CrewTest, AWorkerThatCannotReadThePlanSitsOutUntilItHas) {
   says["d"].clear_store();
   says["d"].set_trouble_seconds(10);

@@ -148,6 +148,10 @@ TEST_F(SchedulerTest, AWorkerThatIsAskedToStopFinishesItsTaskAndGetsNoOther) {
   says[leaving].set_draining(true);
   Beat();
   EXPECT_EQ(Finish({kReading, 0}), leaving);
+  EXPECT_THAT(OrdersFor(leaving).tasks(), IsEmpty());
+  EXPECT_TRUE(OrdersFor(leaving).winds_down());
+  says[leaving].set_wound_down(true);
+  Beat();
   EXPECT_EQ(OrdersFor(leaving).run_id(), "");
 }
 

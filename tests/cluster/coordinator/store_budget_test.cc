@@ -49,6 +49,7 @@ TEST(StoreBudget, TooFewSlotsForAllGoRoundInTurn) {
   for (const char* worker : {"a", "c", "b"}) budget.SetDemand(worker, 1);
   EXPECT_EQ(budget.SlotsOf("a"), 1);
   EXPECT_EQ(budget.SlotsOf("c"), 0);
+  EXPECT_TRUE(budget.IsCrowded());
   budget.SetDemand("a", 0);
   EXPECT_FALSE(budget.CanHave("a", 1));
   EXPECT_THAT(budget.HandOut(), ElementsAre("c"));
