@@ -153,7 +153,7 @@ void Auditor::Hear(const Address& from, const std::string& job_id, const Respons
   Record& job = jobs_.at(job_id);
   if (response.has_failure()) {
     job.refused = true;
-    const auto holds = [&](const auto& excuse) { return excuse(from); };
+    const auto holds = [&](const auto& excuse) { return excuse(from, response.failure()); };
     if (was_accepted || !(Excuses(job, response.failure()) || std::ranges::any_of(refusal_excuses_, holds))) {
       world_.Fail(std::format("{} job {} is refused: {}", was_accepted ? "the accepted" : "the sound", job_id,
                               response.failure().message()));

@@ -31,7 +31,7 @@ class Auditor {
   void AllowReplacedFilesToGo() { replaced_files_stay_ = false; }
   void NoteWorkerCrash() { ++worker_crashes_; }
   // A job that is not yet accepted may be refused by a coordinator for which `excuse` holds at that time.
-  void AllowRefusals(std::function<bool(const Address&)> excuse) {
+  void AllowRefusals(std::function<bool(const Address&, const Failure&)> excuse) {
     refusal_excuses_.push_back(std::move(excuse));
   }
   // A job may fail if `excuse` holds for its plan, as that is stored.
@@ -89,7 +89,7 @@ class Auditor {
   World& world_;
   std::map<std::string, Record> jobs_;
   std::map<std::string, Output> outputs_;
-  std::vector<std::function<bool(const Address&)>> refusal_excuses_;
+  std::vector<std::function<bool(const Address&, const Failure&)>> refusal_excuses_;
   std::vector<std::function<bool(const Plan&)>> failure_excuses_;
   int worker_crashes_ = 0;
   bool replaced_files_stay_ = true;

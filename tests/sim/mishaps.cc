@@ -92,7 +92,8 @@ void Mishaps::MakeStateReadOnly() {
     world_.read_only.clear();
   });
   // A new job cannot be stored meanwhile. In a storm, the news of that may be long on its way.
-  auditor_.AllowRefusals([this, start, until = end + (timing_.is_calm ? 1 : 60)](const Address& /*from*/) {
+  auditor_.AllowRefusals([this, start, until = end + (timing_.is_calm ? 1 : 60)](const Address& /*from*/,
+                                                                                 const Failure& /*failure*/) {
     return start <= world_.timeline.now() && world_.timeline.now() <= until;
   });
 }

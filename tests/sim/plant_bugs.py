@@ -32,7 +32,8 @@ BUGS = [
         "a stripe skipped once it has no holder",
         "src/cluster/worker/owner.cc",
         "    delivery_.Open(",
-        "    if (delivery_.open() == 0 || !context_.routes().HoldersOf(round_.visits.back().stripe).empty())\n"
+        "    if (delivery_.open() == 0 ||\n"
+        "        !context_.routes().HoldersOf(round_.visits.back().stripe).empty())\n"
         "      delivery_.Open(",
     ),
     Bug(
@@ -48,7 +49,7 @@ BUGS = [
         "a chunk missed",
         "src/partition/partition.cc",
         "      std::get<Need>(slots[",
-        "      if (chunk != 2 * std::ssize(slots)) std::get<Need>(slots[",
+        "      if (chunk != 4 || slots.size() > 2) std::get<Need>(slots[",
     ),
     Bug("a tie dropped at the floor", "src/join/stripe.cc", "> floors.id_keys(", ">= floors.id_keys("),
     Bug(

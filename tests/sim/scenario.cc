@@ -6,6 +6,7 @@
 #include <csignal>
 #include <deque>
 #include <mutex>
+#include <ranges>
 #include <thread>
 
 #include "base/arithmetic.h"
@@ -29,6 +30,11 @@ constexpr uint64_t kSoloPeriod = 10;      // One seed in so many has no cluster.
 constexpr double kJoinedSeconds = 1.5;    // By then all workers of a calm run have joined.
 constexpr double kAnswerSeconds = 30;
 constexpr double kQuietSeconds = 15;  // Longer than anything is delayed.
+
+bool MakesTasksFail(Hazard hazard) {
+  using enum Hazard;
+  return IsBadWorker(hazard) && hazard != kTooSmall && hazard != kOtherBuild && hazard != kDamagingWorker;
+}
 
 class Scenario {
  public:
@@ -134,19 +140,22 @@ class Scenario {
 
   // In these cases a bad node looks just like a job that is at fault, so the job may be refused or fail.
   void ExcuseWhatNoNodeCanKnow() {
-    const auto misses_tables = [this](const Address& node) {
-      const std::string& folder = world_.at(node).defects.unmounted;
-      return folder == kInputsUrl || folder == kOutputsUrl;
-    };
-    auditor_.AllowRefusals(misses_tables);
-    auditor_.AllowFailures([this, misses_tables](const Plan& /*plan*/) {
-      return world_.store.writer != nullptr && misses_tables(world_.store.writer->address);
+    // To a coordinator without the inputs, the job names tables that do not exist.
+    auditor_.AllowRefusals([this](const Address& from, const Failure& failure) {
+      return world_.at(from).defects.unmounted == kInputsUrl &&
+             failure.message().find(kInputsUrl) != std::string::npos;
+    });
+    // One without the output begins the job on its own disk, which no worker sees.
+    auditor_.AllowFailures([this](const Plan& /*plan*/) {
+      return world_.store.writer != nullptr && world_.store.writer->defects.unmounted == kOutputsUrl;
     });
     if (is_calm_) return;
     // A storm can hide the sound workers from the leader just as it plans a job.
-    auditor_.AllowRefusals([this](const Address& /*from*/) { return hazards_.contains(Hazard::kTooSmall); });
-    const size_t bad_workers = cast_.workers.size() - cast_.Sound(cast_.workers).size();
-    auditor_.AllowFailures([=](const Plan& plan) { return plan.fleet().workers() < 4 * bad_workers; });
+    auditor_.AllowRefusals([this](const Address& /*from*/, const Failure& failure) {
+      return hazards_.contains(Hazard::kTooSmall) && failure.message().starts_with("the job does not fit");
+    });
+    const auto failing = std::ranges::count_if(cast_.bad | std::views::values, MakesTasksFail);
+    auditor_.AllowFailures([=](const Plan& plan) { return plan.fleet().workers() < 4 * failing; });
   }
 
   void AddJob() {

@@ -41,9 +41,12 @@ TEST_F(Simulator, FloorsKeepTheShuffleSmallOnASortedBase) {
   Scale scale{.workers = 20, .queries = 40'000, .sorted = true};
   scale.tuning.set_stripes(400);
   scale.tuning.set_block_rows(1000);
-  const Figures figures = RunAtScale(scale);
-  EXPECT_EQ(figures.failure, "");
-  EXPECT_LE(figures.shuffled_per_k, 12);
+  for (const auto stripe_by : {Tuning::CHUNKS, Tuning::LISTS}) {
+    scale.tuning.set_stripe_by(stripe_by);
+    const Figures figures = RunAtScale(scale);
+    EXPECT_EQ(figures.failure, "");
+    EXPECT_LE(figures.shuffled_per_k, 12);
+  }
 }
 
 TEST_F(Simulator, LossesCostLittleMoreThanTheirShare) {
@@ -60,6 +63,16 @@ TEST_F(Simulator, LossesCostLittleMoreThanTheirShare) {
   EXPECT_LE(seconds_after(Blow::kKillLeader, 0.5), calm.seconds + 10);
   EXPECT_LE(seconds_after(Blow::kPauseWorker, 0.25), 1.1 * without_one);
   EXPECT_LE(seconds_after(Blow::kSlowWorker, 0.25), 1.1 * without_one);
+}
+
+TEST_F(Simulator, ASlowStoreAndAGracefulStopCauseNoMoreScoring) {
+  const Scale scale{.workers = 32,
+                    .queries = 200'000,
+                    .link_bytes_per_second = 200e6,
+                    .store_bytes_per_second = 450e6,
+                    .store_requests = 4800};
+  EXPECT_EQ(CheckSlowStore(RunAtScale(scale), RunAtScale(scale, Blow::kSlowStore)), "");
+  EXPECT_EQ(CheckGracefulStop(RunAtScale(scale, Blow::kStopQuarter, 0.5)), "");
 }
 
 }  // namespace
