@@ -106,6 +106,27 @@ seeds against the release's scheduler, to see that it bites.
 A storm can hide every sound worker, and then no leader can tell a bad worker from a bad job. So half of the runs with
 one hazard are calm, and only those check the plan's workers, `sat_out` and prompt failure.
 
+### With the exchange
+
+With every hazard drawn, 43 of the first 2,000 seeds failed, and none gave a wrong row. Later searches found the rest.
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 125, 1754 | A worker had as many products as fit, and their receipts were lost with the leader. It had no room to run the tasks again, and nobody else was there | A task whose product the worker holds needs no room |
+| 883, 1548 (20 of the 43) | The training's finding was lost. Workers had dropped the sample, the routes still showed it, and nobody asked for it again | A finding that is being made again counts as not stored |
+| 3788, 3993 | A worker that could not read the plan answered pings, but no questions. Peers waited for ever, and since they called no store, its trouble never counted as its own | It sits out until it has read the plan |
+| 4117 | The same, for a worker that had products, but could not read the finding to sort them by | Trouble of 15 s is a worker's own, if few share it |
+| 5022 (104 s) | Two workers were cut off from their peers. Both waited for the same sound worker, which so had the most broken links, and sat out. Then the next one did | A worker that waits for a quiet peer pings three others too. Earlier broken links break ties |
+| 4, 93 (21 of the 43) | The model was out of date: it let a writer's clock stamp files. The file store now reads the change time, which no writer can set | The store stamps them. The fault run still sets back real files' times |
+
+Three more came from reading the code, and have unit tests or hazards. Workers that each met another bad row all sat out
+with no verdict, if one was also lost. A state folder that refused a working file failed the job. A worker that damaged
+all that it sent was asked again without end.
+
+Three excuses of the auditor were wider than their reasons, and were narrowed. A coordinator without the inputs may now
+only refuse, naming an input. One without the output may only let its own job fail. A worker that is too small excuses
+only "does not fit".
+
 ## Links and the store
 
 A link is shared equally by its transfers. One queue for each machine would be simpler, but a heartbeat would wait
@@ -133,6 +154,19 @@ never times out, and its messages cost no CPU.
 
 On 100 workers with 400,000 queries, a store at a tenth of its speed took 2,649 s in place of 134 s. That is 19.7x, with 72
 blocks redone, 4 extra copies, and 115 GB of store traffic in place of 15.
+
+### With the exchange
+
+`scale` now takes the planner's layout. The tiny job has as many chunks, stripes and blocks as the real one, with eight
+queries for each block, and an answer counts by its rows. On 32 workers with 200,000 queries it showed:
+
+| Trial | Before | Cause | Change |
+|---|---|---|---|
+| A quarter stop gracefully | 12 tiles redone | A holder left with tiles in hand | It stops claiming, and leaves once it has answered them |
+| The store at a tenth | 3 tasks redone | The check of ids was thought late while it waited for the lists | Tasks that wait for the training are not late. Nor are reads while the store is crowded, though that alone did not help |
+| A quarter die at 75% | 1.30x | With 49 blocks of 4,096 queries, every block was under way for the whole job | Smaller blocks where tiles are long |
+
+An undisturbed run makes some further copies for its slower workers, so a slow store is held to that number, not to none.
 
 ## Planted bugs
 

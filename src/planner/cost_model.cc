@@ -140,7 +140,8 @@ class Model {
     // Where tiles are long anyway, smaller blocks cost nothing.
     const double long_tile =
         kLongTileSeconds * fleet_.threads() * AllStripes(layout) / QuerySeconds(layout, workers);
-    const double plenty = std::max(queries / workers / 4, std::clamp(long_tile, 1024.0, 4096.0));
+    const double quarter = queries / workers / 4;
+    const double plenty = quarter > 4096 ? quarter : std::clamp(long_tile, 1024.0, 4096.0);
     return std::ceil(std::max(64.0, std::min({plenty, queries / fewest_blocks, 4 * efficient})));
   }
 

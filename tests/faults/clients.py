@@ -117,14 +117,21 @@ class Client:
         job = Job(job_id, recipe.name, out or rng.choice([site.shared_out, self._own_out]), on_cluster)
         words = [*recipe.arguments(job.out), "--job-id", job.id]
         words += site.cluster_words if on_cluster else ["--threads", "2", "--memory", WORKER_MEMORY]
-        words += ["--block-rows", str(max(site.tables.of(recipe)[0].num_rows // rng.choice([4, 15, 40]), 10))]
-        words += rng.choice([[], ["--stripes", "3"], ["--stripes", "8"], ["--stripes", "20"]])
-        words += rng.choice(
-            [[], ["--copies", "1"], ["--copies", "2"], ["--copies", "2", "--stripe-by", "lists"]]
-        )
+        words += self._tuning(recipe)
         site.recorder.add(job)
         site.jobs.append((job, words))
         return job, words
+
+    def _tuning(self, recipe: Recipe) -> list[str]:
+        rng = self._rng
+        if recipe.command == "index":
+            return rng.choice([[], ["--runs", "3"], ["--runs", "8"]])
+        queries = self._site.tables.of(recipe)[0].num_rows
+        words = ["--block-rows", str(max(queries // rng.choice([4, 15, 40]), 10))]
+        words += rng.choice([[], ["--stripes", "3"], ["--stripes", "8"], ["--stripes", "20"]])
+        # A base that takes several passes cannot be exchanged.
+        exchange = [] if recipe.base == "noted.parquet" else ["--stripe-by", "lists"]
+        return words + rng.choice([[], ["--copies", "1"], ["--copies", "2"], ["--copies", "2", *exchange]])
 
     def _finish(self, job: Job, words: list[str] | None = None) -> None:
         reply = self._site.insist(job.id, words or ["wait", job.id, *self._site.cluster_words]).reply
