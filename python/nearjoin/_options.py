@@ -56,13 +56,6 @@ class JoinOptions(_BaseOptions, total=False):
     query_columns: Columns | None
     query_where: str | None
 
-    stripes: int | None
-    copies: int | None
-    block_rows: int | None
-    passes: int | None
-    no_prune: bool | None
-    stripe_by: Literal["chunks", "lists"] | None
-
     partition: str | Mapping[str, object] | None
 
     match_on: Columns | Mapping[str, str] | None

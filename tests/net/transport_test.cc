@@ -231,7 +231,7 @@ TEST_F(TransportTest, TakesManyCallersAtOnce) {
 }
 
 TEST(HostPort, ParsesNamesAndBothIpVersions) {
-  for (const char* text : {"node7:80", "10.0.0.1:7700", "[::1]:65535"}) {
+  for (const char* text : {"worker.example:80", "192.0.2.1:7700", "[::1]:65535"}) {
     EXPECT_EQ(HostPort::Parse(text).ToString(), text);
   }
   for (const char* text :
@@ -240,7 +240,7 @@ TEST(HostPort, ParsesNamesAndBothIpVersions) {
   }
   for (const char* text : {"127.0.0.9:1", "[::1]:1", "localhost:1"})
     EXPECT_TRUE(HostPort::Parse(text).IsLoopback());
-  for (const char* text : {"0.0.0.0:1", "[::]:1", "node7:1"})
+  for (const char* text : {"0.0.0.0:1", "[::]:1", "worker.example:1"})
     EXPECT_FALSE(HostPort::Parse(text).IsLoopback());
   EXPECT_THAT(ParseAddresses("a:1,b:2,a:1"), testing::ElementsAre("a:1", "b:2"));
 }
