@@ -11,6 +11,7 @@ namespace nearjoin::kernel {
 namespace {
 
 constexpr size_t kSampleRows = 63;
+constexpr int kMedianClass = kOrdinaryClasses / 2;
 constexpr size_t kGrain = 8192;
 
 double MedianOf(std::vector<double>& values) {
@@ -26,7 +27,6 @@ double Distance(const std::vector<double>& from, const T* row) {
 
 // `ratio` is a length over the median one.
 uint8_t ClassOf(double ratio, Metric metric) {
-  constexpr int kMedianClass = kOrdinaryClasses / 2;
   // The median lies in the middle of its class, so that rows of one length stay in their order.
   const int half_octaves = std::ilogb(std::clamp(ratio * ratio * std::numbers::sqrt2, 0x1p-8, 0x1p33));
   if (half_octaves > kMedianClass) return kOrdinaryClasses + (half_octaves - kMedianClass - 1) / 8;
@@ -49,12 +49,15 @@ Array<uint8_t> ClassifyByLength(const Vectors& base, Metric metric, Pool& pool) 
   std::erase(values, 0.0);
   if (values.empty()) return {};
   const double median = MedianOf(values);
+  // Lengths that hardly differ are not worth reading the rows out of order.
+  const bool even = std::ranges::max(values) < 2 * median;
 
   Array<uint8_t> classes(base.rows());
   base.ForEachSlice(kGrain, pool, [&](const Matrix& slice, uint32_t first) {
     slice.Visit([&](const auto* rows) {
       for (size_t row = 0; row < slice.rows; ++row) {
-        classes[first + row] = ClassOf(Distance(middle, rows + row * slice.dims) / median, metric);
+        const double length = Distance(middle, rows + row * slice.dims);
+        classes[first + row] = even && length < 4 * median ? kMedianClass : ClassOf(length / median, metric);
       }
     });
   });

@@ -21,6 +21,7 @@ constexpr size_t kTasksPerThread = 16;
 constexpr size_t kFewestTaskQueries = 24;
 constexpr size_t kMostCachedCodes = 16 * kMiB;
 constexpr size_t kFewestGroupedQueries = 64;
+constexpr size_t kFewestGroupedRows = 65536;  // With fewer, grouping costs more than it could save.
 constexpr size_t kFewestSliceQueries = 48;
 constexpr size_t kMostSliceQueries = 192;
 constexpr size_t kMostGroupedSliceQueries = 4096;
@@ -39,7 +40,8 @@ Search SliceOf(const Search& search, size_t first, size_t count) {
 bool MayGroup(const PreparedShard& shard, const Search& search) {
   return search.probes.offsets.empty() && !shard.space.prefixes().empty() &&
          !shard.cell_map.cells().empty() &&
-         (search.queries.rows >= kFewestGroupedQueries || shard.force_staircase);
+         (shard.force_staircase ||
+          (search.queries.rows >= kFewestGroupedQueries && shard.base.rows() >= kFewestGroupedRows));
 }
 
 class Finder {
@@ -96,6 +98,7 @@ class Finder {
       VisitHomes();
       std::ranges::copy(staircase.Scan(homes_), std::back_inserter(others));
     }
+    std::ranges::sort(others);  // So that a Scanner reads them from memory in order.
     VisitRest(others);
     return queries.size() - others.size();
   }

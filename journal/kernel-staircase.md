@@ -1,0 +1,79 @@
+# The staircase: multiplying less by sharing a proof among near queries
+
+Timings come from 10 virtual cores of a Zen 5 that eight other jobs kept busy. The int8 peak of one core moved between
+230 and 820 Gop/s, and one configuration timed twice could differ by 40%. So options were compared by counted work,
+which is exact, and by profiles. Counts are for one query of 8M x 4M x 64, in blocks of 32,768 unless stated. *Work* is
+pairs times the share of the dimensions multiplied.
+
+## The problem
+
+The release multiplies at 90% of the peak, but still does 22% of a full scan, 880,000 pairs of work and 400 to 570 µs a
+query. A prototype for unit vectors on VNNI had needed 4.7% of the pairs.
+
+## The design, and what it replaced
+
+| Question | Chosen | The other options |
+|---|---|---|
+| The row's bias, which now depends on the group | The integer that a sum starts from. It needs one scale for a group and one for a band of panels | A conversion and a fused multiply-add for each sum, on top of only 4 to 8 multiplies. Not built |
+| Rows in any order | Each thread turns a band into rows once for a batch of groups: 2 to 4% of the time | A second copy of the codes, which doubles a shard. Not built |
+| The prefix | Feedback: start with the shortest at the farthest queries, and lengthen it when suspects cost more | A model, as visits have. Feedback needs no knowledge of the data |
+| The first floor | A visit to the home cell. Pairs that pass the whole codes fell from 517 to 226 | Starting the staircase with no floor |
+| Reading a tile's result | Saturate to bytes and take one mask for each query | Four masks for each query: the compiler moved them through vector registers, and the tile ran at 40% of the peak |
+| Suspects | Queued, and decided four at a time without branches: 209 to 161 µs, with a leaner gather | Deciding after each row of tiles |
+
+## Options counted
+
+| Option | Pairs | Work | Rows gathered | Verdict |
+|---|---|---|---|---|
+| Groups of 500 | 265k | 154k | 4,363 | |
+| Groups of 800 | 271k | 160k | 2,882 | **Kept**: a gathered row costs as much as 25 pairs |
+| Groups of 1,200 | 278k | 166k | 2,093 | No quicker, and worse with few queries |
+| Groups of 800, and cells from a refined tree | 257k | 150k | 2,856 | **Kept** from 500,000 queries |
+| and the first 16 dims mixed, for finer codes | 254k | 148k | 2,845 | Dropped: visits lose their short prefixes |
+| Groups of 500, lists of 6,000 rows cut by position | 309k | 176k | 4,635 | What a cluster's stripes get |
+| and cut by k-means | 301k | 168k | 4,585 | Not worth its time in the build |
+| Groups of 500, prefixes of 12, 16, 24, 32, 40 and 48 dims | 269k | 145k | 4,363 | 12 changes of prefix a query, against 5 with 16, 32 and 48 (**kept**) |
+
+Blocks matter as much as any of these: on 2M queries, blocks of 100,000 took 264 CPU seconds and blocks of 20,480 took 282.
+
+**A better line failed.** I expected that leaning the line towards the dimensions in which a group spreads least would
+part the two sides better. It left more pairs the more it leaned: 273k, 276k, 283k, 299k and 322k. The floors' distances
+are most of the gap between the centres, so a shorter gap costs more than a smaller spread gains.
+
+## Where it does not pay
+
+Forced on, with queries in a join's order, it took as long as visits on words, sentences and Fashion-MNIST, a fifth
+longer on noise, and 3 to 6 times as long on log-normal lengths, where one scale for a group is too coarse. In the first
+two the projection rules out under 5% of the pairs. In Fashion-MNIST it rules out 82%, but the base is so small that
+homes and float64 scores take most of the time.
+
+So a sample decides. A timed race would be simpler, but could not be tested, and timings here were too noisy for it.
+The first estimate counted the line's own rounding as a sign of coarse codes, and so refused 92% of the queries at 256
+dims, where the staircase wins. Letting every group choose alone scattered a few groups to the other side, each of which
+then read the whole shard, so groups now part only for a clear gain.
+
+## What is left
+
+Of a whole join at 64 dims: the tiles 40%, at about 80% of the peak; projecting and sorting 17%; suspects 10%;
+gathering 9%. The work is 3.7% of a scan, and the ideal count 2.4%. Two ideas were estimated at 4% each and not built:
+letting a group's last few queries read the band unsorted, and a shorter prefix for the far rows of near queries.
+Searches with probes, and so large keys of `--match-on`, never take the staircase.
+
+## Do the tests see a wrong bound?
+
+Eleven faults were planted, one at a time.
+
+| Fault | Tests that failed |
+|---|---|
+| The steps' residuals at 30% | 1 |
+| The floor's distance at 97% | 2 |
+| The line's rounding at 30% | 1 |
+| The product's rounding at 50% | 3 |
+| No slack in the terms, or none in the steps | 1 and 1 |
+| The lengths under dot at 97% | 5 |
+| The home met twice | 3 |
+| A tile's reach taken from its first query | 7 |
+| The query's tail at 70% | None at first. The test's tails were shorter than its rounding; it now has long ones, and fails |
+| A suspect's last error at 70% | 4 |
+
+The new random searches also found a fault in the new cosine: a zero row scored NaN against a query longer than 1e64.
