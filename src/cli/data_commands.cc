@@ -25,12 +25,13 @@ struct VerifySettings {
 
 struct DigestSettings {
   std::string url;
+  OutputPartition partition;
   MachineSettings machine;
 };
 
 void RunDigest(DigestSettings& settings, Console& console) {
   Pool pool(ClaimMachine(settings.machine).threads);
-  const tools::Digest digest = tools::DigestResult(*OpenStore(), settings.url, pool);
+  const tools::Digest digest = tools::DigestResult(*OpenStore(), settings.url, settings.partition, pool);
   const std::string whole = std::format("{:016x}", digest.with_scores);
   const std::string without_scores = std::format("{:016x}", digest.without_scores);
   console.Record(
@@ -117,10 +118,11 @@ void AddDataCommands(CLI::App& app, Console& console) {
 
   const auto digest =
       AddCommand(app, "digest", "Print a hash of a result's rows, in any order", console, RunDigest);
-  digest.app.add_option("--out", digest.settings.url, "The --out of a finished join")
+  digest.app.add_option("out,--out", digest.settings.url, "The --out of a finished join")
       ->transform(Url())
       ->type_name("PATH")
       ->required();
+  AddPartitionChoice(digest.app, digest.settings.partition);
   AddThreadsOption(digest.app, digest.settings.machine, "to use");
 
   const auto generate =

@@ -22,7 +22,7 @@ constexpr std::array kExamples = std::to_array<std::string_view>({
     "files nearest --partition day=2027-01-05",
     "clean --out nearest --retention 3d --delete",
     "verify --queries orders --base items --out nearest.parquet -k 20",
-    "digest --out nearest",
+    "digest nearest",
     "generate --out shop --base-rows 1M --query-rows 50k --dims 64",
     "cluster up --workers 4 --dir demo",
     "cluster down --dir demo",

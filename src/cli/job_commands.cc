@@ -180,16 +180,6 @@ void AddRunningOptions(CLI::App& command, JobSettings& settings) {
       ->group("Running");
 }
 
-void AddPartitionOption(CLI::App& command, JobSpec& spec) {
-  command
-      .add_option_function<std::string>(
-          "--partition",
-          [&spec](const std::string& text) { *spec.mutable_partition() = ParsePartition(text); },
-          "Replace only this partition of the output, and keep the others")
-      ->type_name("KEY=VALUE")
-      ->group(command.get_option("--out")->get_group());
-}
-
 void AddJobChoice(const Subcommand<JobSettings>& command) {
   command.app.add_option("job,--job-id", command.settings.job_id, "The job's id")
       ->type_name("ID")
@@ -204,7 +194,6 @@ void AddJobCommands(CLI::App& app, Console& console) {
       AddCommand(app, "join", "Find the k nearest base rows of every query row", console, RunJob);
   AddJoinOptions(join.app, join.settings.spec);
   join.app.get_option("--queries")->required();
-  AddPartitionOption(join.app, join.settings.spec);
   AddRunningOptions(join.app, join.settings);
 
   const auto index = AddCommand(app, "index", "Build or refresh an index of a base table", console, RunJob);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cli/options.h"
+#include "plan/spec.h"
 
 namespace nearjoin {
 namespace {
@@ -159,9 +160,12 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   Group job(command, "Job");
   job.Paths("--queries", "The rows to find neighbours for, in any form that --base takes",
             *spec.mutable_queries());
-  AddBaseOutputAndMetric(job, spec, "A Delta table or, without --cluster, one file ending in .parquet");
+  AddBaseOutputAndMetric(job, spec, "The result: a Delta table, or one file if it ends in .parquet");
   job.Number("-k", std::format("Neighbours for each query (default: {})", kDefaultK), spec, &JobSpec::set_k)
       ->transform(AtLeastOne());
+  job.Option<std::string>(
+      "--partition", "KEY=VALUE", "The result is this partition of --out; the others stay as they are",
+      [&spec](const std::string& text) { *spec.mutable_partition() = ParsePartition(text); });
   AddInputOptions(command, {{"query", spec.mutable_queries()}, {"base", spec.mutable_base()}});
 
   Group matching(command, "Matching");
@@ -220,6 +224,14 @@ void AddIndexOptions(CLI::App& command, JobSpec& spec) {
   job.Flag("--compact", "Write every file afresh, leaving no removed row behind",
            [&spec] { spec.set_compact(true); });
   AddInputOptions(command, {{"base", spec.mutable_base()}});
+}
+
+void AddPartitionChoice(CLI::App& command, OutputPartition& partition) {
+  command
+      .add_option_function<std::string>(
+          "--partition", [&partition](const std::string& text) { partition = ParsePartition(text); },
+          "Only this partition of the result")
+      ->type_name("KEY=VALUE");
 }
 
 }  // namespace nearjoin

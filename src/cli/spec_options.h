@@ -11,4 +11,7 @@ namespace nearjoin {
 void AddJoinOptions(CLI::App& command, JobSpec& spec);
 void AddIndexOptions(CLI::App& command, JobSpec& spec);
 
+// For commands that read a result. The partition keeps an empty key unless one is chosen.
+void AddPartitionChoice(CLI::App& command, OutputPartition& partition);
+
 }  // namespace nearjoin

@@ -36,8 +36,8 @@ void MixIn(const arrow::Array& column, std::span<uint64_t> hashes) {
 
 }  // namespace
 
-Digest DigestResult(Store& store, const std::string& url, Pool& pool) {
-  const ResultReader result(store, url);
+Digest DigestResult(Store& store, const std::string& url, const OutputPartition& partition, Pool& pool) {
+  const ResultReader result(store, url, partition);
   for (const char* name : {"query_id", "rank", "base_id", "score"}) {
     if (result.schema().GetFieldByName(name) == nullptr) {
       throw Error(ErrorKind::kInput, std::format("{} has no column {}", url, name),

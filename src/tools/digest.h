@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/pool.h"
+#include "plan/job.pb.h"
 #include "store/store.h"
 
 namespace nearjoin::tools {
@@ -16,6 +17,7 @@ struct Digest {
   uint64_t with_scores = 0;
 };
 
-Digest DigestResult(Store& store, const std::string& url, Pool& pool);
+// A partition with no key stands for the whole result.
+Digest DigestResult(Store& store, const std::string& url, const OutputPartition& partition, Pool& pool);
 
 }  // namespace nearjoin::tools

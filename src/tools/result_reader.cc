@@ -3,10 +3,10 @@
 #include <parquet/arrow/reader.h>
 #include <parquet/file_reader.h>
 
+#include <algorithm>
 #include <format>
 
 #include "base/arrow_status.h"
-#include "delta/log.h"
 #include "store/arrow_file.h"
 
 namespace nearjoin::tools {
@@ -16,6 +16,10 @@ ObjectInfo Pin(Store& store, const std::string& url) {
   if (const auto object = store.Stat(url)) return *object;
   throw Error(ErrorKind::kInput, std::format("there is no result at {}", url),
               "give the --out of a finished join");
+}
+
+Error NotPartitioned(const std::string& url, const OutputPartition& partition) {
+  return {ErrorKind::kUsage, std::format("{} is not partitioned by {}", url, partition.key())};
 }
 
 // Calls `read` with a reader of the file. Its `footer` is read unless it is given.
@@ -34,19 +38,36 @@ auto WithReader(Store& store, const ObjectInfo& object, const std::shared_ptr<pa
 
 }  // namespace
 
-ResultReader::ResultReader(Store& store, const std::string& url) : store_(store) {
-  if (const auto table = store.Stat(url) ? std::nullopt : delta::ReadTable(store, url)) {
-    schema_ = table->schema;
-    for (const delta::File& file : table->files) {
-      if (file.deleted_rows > 0) {
-        throw Error(ErrorKind::kInput, std::format("rows of {} have been deleted since it was written", url));
-      }
-      files_.push_back(file.url);
+std::vector<std::string> FilesOf(const delta::Table& table, const std::string& url,
+                                 const OutputPartition& partition) {
+  const bool wants_all = partition.key().empty();
+  if (!wants_all && std::ranges::count(table.partition_columns, partition.key()) == 0)
+    throw NotPartitioned(url, partition);
+  std::vector<std::string> files;
+  for (const delta::File& file : table.files) {
+    if (!wants_all && file.partition_values.at(partition.key()) != partition.value()) continue;
+    if (file.deleted_rows > 0) {
+      throw Error(ErrorKind::kInput,
+                  std::format("{} still holds rows that were deleted from the table", file.url),
+                  "read the table with a Delta reader, or compact it first");
     }
+    files.push_back(file.url);
+  }
+  return files;
+}
+
+ResultReader::ResultReader(Store& store, const std::string& url, const OutputPartition& partition)
+    : store_(store) {
+  if (const auto table = store.Stat(url) ? std::nullopt : delta::ReadTable(store, url)) {
+    files_ = FilesOf(*table, url, partition);
+    schema_ = table->schema;
+    if (!partition.key().empty())
+      schema_ = Unwrap(schema_->RemoveField(schema_->GetFieldIndex(partition.key())));
     return;
   }
   files_ = {url};
   WithReader(store, Pin(store, url), nullptr, [&](auto& reader) { Check(reader.GetSchema(&schema_)); });
+  if (!partition.key().empty()) throw NotPartitioned(url, partition);
 }
 
 void ResultReader::ForEachBatch(Pool& pool,

@@ -70,7 +70,7 @@ class Verifier {
         job_(job),
         pool_(pool),
         before_{job.metric() == JobSpec::L2},
-        result_(store, job.out()),
+        result_(store, job.out(), job.partition()),
         queries_(OpenWithKeys(job.queries(), QueryKeyColumns(job))),
         base_(OpenWithKeys(job.base(), BaseKeyColumns(job))),
         query_id_type_(Read(queries_, 0, 0).batch->column(Rows::kId)->type()),
@@ -151,7 +151,7 @@ class Verifier {
     }
     throw Error(ErrorKind::kInput,
                 std::format("{} does not have the columns of this join's result", job_.out()),
-                "give verify the options that join had");
+                "give verify the same options as the join, also its carried columns and --partition");
   }
 
   // A table's carried columns, in the types that the result stores them in.

@@ -9,7 +9,7 @@ import polars as pl
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
-from harness import INPUT, USAGE, wait_until
+from harness import INPUT, USAGE, WRONG_RESULT, wait_until
 from oracle import brute_force, make_table, read_rows, write_inputs
 
 QUERIES = make_table(np.random.default_rng(1).normal(size=(30, 8)))
@@ -44,6 +44,25 @@ def test_partitions_accumulate_and_a_rerun_replaces_only_its_own(nearjoin, clust
     assert sorted(duckdb.read_parquet(files, hive_partitioning=False).fetchall()) == sorted(
         brute_force(QUERIES, BASE, ks["007"])
     )
+
+
+def test_verify_digest_and_explain_take_one_partition(nearjoin, join, tmp_path):
+    out, options = tmp_path / "out", join[1:]
+    for day, k in {"a": 1, "b": 2}.items():
+        nearjoin.run(*join, "-k", k, "--partition", f"day={day}")
+    nearjoin.run("explain", *options, "--partition", "day=b")
+    assert nearjoin.json("verify", *options, "-k", 2, "--partition", "day=b")["result_rows"] == 60
+    for wrong_day in "ac":
+        nearjoin.run("verify", *options, "-k", 2, "--partition", f"day={wrong_day}", code=WRONG_RESULT)
+    assert "--partition" in nearjoin.run("verify", *options, "-k", 2, code=INPUT).stderr
+
+    nearjoin.run(*write_inputs(tmp_path, QUERIES, BASE, "b.parquet"), "-k", 2)
+    alone = nearjoin.json("digest", tmp_path / "b.parquet")
+    assert nearjoin.json("digest", out, "--partition", "day=b") == alone
+    assert nearjoin.json("digest", out)["result_rows"] == 90
+    for result in (out, tmp_path / "b.parquet"):
+        refusal = nearjoin.run("digest", result, "--partition", "night=b", code=USAGE).stderr
+        assert "not partitioned by night" in refusal
 
 
 def test_another_tool_can_drop_a_partition(nearjoin, join, tmp_path):
