@@ -27,8 +27,9 @@ constexpr std::array kExamples = std::to_array<std::string_view>({
     "cluster up --workers 4 --dir demo",
     "cluster down --dir demo",
     "credentials --out secrets --address head1:7700,head2:7700",
-    "coordinator --credentials node.json --listen 0.0.0.0:7700 --serve s3://lake --state s3://lake/state",
-    "worker --cluster node.json --listen 0.0.0.0:7710 --serve s3://lake",
+    "coordinator --credentials node.json --listen 0.0.0.0:7700 --serve s3://vectors --state "
+    "s3://vectors/state",
+    "worker --cluster node.json --listen 0.0.0.0:7710 --serve s3://vectors",
 });
 
 void AddExamplesBelow(CLI::App& parent, const std::string& parent_words) {

@@ -41,6 +41,9 @@ void AddWorkers(const ClusterStatus& status, Metrics& metrics) {
   metrics.Gauge("workers", "Workers, by state.", status.workers_size() - alive, {{"state", "lost"}});
   metrics.Gauge("stragglers", "Workers far slower than the rest.",
                 std::ranges::count_if(status.workers(), &WorkerStatus::straggler));
+  metrics.Gauge("workers_sitting_out", "Workers that take no part in the running job, or in the last one.",
+                std::ranges::count_if(status.workers(),
+                                      [](const WorkerStatus& worker) { return !worker.sits_out().empty(); }));
   for (const WorkerStatus& worker : status.workers()) {
     if (!worker.alive()) continue;
     const prometheus::Labels labels = {{"worker", worker.address()}};

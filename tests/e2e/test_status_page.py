@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import urllib.error
 
+import defects
 import pytest
 from harness import INPUT, TIMEOUT_SECONDS, fetch, wait_until
 
@@ -68,6 +69,20 @@ def test_the_page_shows_jobs_workers_and_failures_as_text(
     assert re.search(r'<polyline class="fleet" points="[\d., ]+"', document)
     assert document.count("&lt;img src=x") >= 2
     assert "<img" not in document
+
+
+def test_the_page_and_the_metrics_name_a_worker_that_sits_out(
+    nearjoin, start_cluster, small_tables, tmp_path, render
+):
+    cluster = start_cluster(4, "--threads", 1)
+    assert metrics(cluster).get("nearjoin_workers_sitting_out", 0) == 0
+    defects.set_option(cluster, cluster.workers[0], "--memory", "1M")
+    wait_until(lambda: any(worker["memory_bytes"] == 1 << 20 for worker in cluster.status()["workers"]))
+    nearjoin.run("join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file)
+    wait_until(lambda: metrics(cluster).get("nearjoin_workers_sitting_out") == 1)
+    document = render(f"{cluster.started['page_url']}#{cluster.page_token}")
+    assert 'class="badge out"' in document
+    assert '<small class="">it has 1 MiB of memory' in document
 
 
 def test_without_the_token_the_page_asks_for_it(cluster, render):

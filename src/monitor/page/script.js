@@ -126,17 +126,18 @@ function jobRow(job) {
   ];
 }
 
-// Every worker gets a square. The table has those most worth a look: the lost, then the slowest.
+// Every worker gets a square. The table has those most worth a look: the lost, those that sit out, the slowest.
 function drawWorkers(workers) {
-  const health = (worker) => (!worker.alive ? "lost" : worker.straggler ? "slow" : "alive");
+  const health = (worker) => (!worker.alive ? "lost" : worker.sits_out ? "out" : worker.straggler ? "slow" : "alive");
+  const urgency = (worker) => ["lost", "out", "slow", "alive"].indexOf(health(worker));
   byId("fleet").replaceChildren(
     ...workers.map((worker) => Object.assign(element("span", health(worker)), { title: worker.address })),
   );
   const rows = workers
-    .toSorted((a, b) => a.alive - b.alive || b.straggler - a.straggler || a.pairs_per_second - b.pairs_per_second)
+    .toSorted((a, b) => urgency(a) - urgency(b) || a.pairs_per_second - b.pairs_per_second)
     .slice(0, WORKER_ROWS)
     .map((worker) => [
-      textCell(worker.address),
+      textCell(worker.address, ...(worker.sits_out ? [note(worker.sits_out)] : [])),
       cell(badge(health(worker))),
       ...(worker.alive
         ? [cell(percent(worker.busy_share)), cell(count(worker.pairs_per_second)), cell(worker.stripes), cell(worker.tasks)]
