@@ -1,5 +1,6 @@
 #include "cluster/worker/holder.h"
 
+#include <ranges>
 #include <utility>
 
 #include "plan/steps.h"
@@ -97,6 +98,8 @@ double Holder::RoomFor(const Ticket& ticket) const {
 
 void Holder::ClaimMore() {
   if (winds_down_ || context_.runtime.Now() < resting_until_) return;
+  // A tile would wait behind the building of a stripe, seem late, and be scored by another holder too.
+  if (std::ranges::any_of(loaders_ | std::views::values, &Loader::is_building)) return;
   double room = context_.layout().tiles_per_worker();
   for (const auto& [ticket, claimed_at] : claimed_at_) room -= RoomFor(ticket);
   for (const auto& [ticket, wanted] : running_) room -= RoomFor(ticket);
@@ -106,7 +109,8 @@ void Holder::ClaimMore() {
       ++offer;
       continue;
     }
-    if ((room -= RoomFor(*offer)) < 0) break;
+    room -= RoomFor(*offer);
+    if (room < 0) break;
     context_.peers.Send(offer->owner, &PeerMessage::mutable_claim, offer->key());
     claimed_at_[*offer] = context_.runtime.Now();
     offer = offers_.erase(offer);

@@ -123,6 +123,7 @@ void Loader::Arrive(uint32_t index, Batch rows) {
 }
 
 void Loader::Build() {
+  is_building_ = true;
   std::vector<Batch> slots;
   slots.reserve(slots_.size());
   for (const Slot& slot : slots_) slots.push_back(slot.rows);
@@ -132,10 +133,15 @@ void Loader::Build() {
         return work->BuildStripe(*partition, number, slots);
       },
       [this](std::shared_ptr<const Stripe> stripe) {
+        is_building_ = false;
         stripe_ = std::move(stripe);
         on_ready_();
       },
-      context_.OnError(), Scope::Lane::kCompute);
+      [this, report = context_.OnError()](const Error& error) {
+        is_building_ = false;  // The worker's other stripes must not wait for a build that keeps failing.
+        report(error);
+      },
+      Scope::Lane::kCompute);
 }
 
 void Loader::OnQuestion(const Caller& caller, uint32_t index) {

@@ -23,6 +23,9 @@ class Loader {
   // Null until it is ready.
   const std::shared_ptr<const Stripe>& stripe() const { return stripe_; }
 
+  // All its rows are here, and it has the worker's cores or is waiting for them.
+  bool is_building() const { return is_building_; }
+
   void OnQuestion(const Caller& caller, uint32_t slot);
   void Tick();
 
@@ -58,6 +61,7 @@ class Loader {
   double progress_at_ = 0;
   double read_at_ = 0;  // When the fleet had read the whole base.
   Latency source_latency_;
+  bool is_building_ = false;
   std::shared_ptr<const Stripe> stripe_;
   Scope scope_;
 };
