@@ -165,6 +165,8 @@ queries for each block, and an answer counts by its rows. On 32 workers with 200
 | A quarter stop gracefully | 12 tiles redone | A holder left with tiles in hand | It stops claiming, and leaves once it has answered them |
 | The store at a tenth | 3 tasks redone | The check of ids was thought late while it waited for the lists | Tasks that wait for the training are not late. Nor are reads while the store is crowded, though that alone did not help |
 | A quarter die at 75% | 1.30x | With 49 blocks of 4,096 queries, every block was under way for the whole job | Smaller blocks where tiles are long |
+| A quarter stop gracefully, again | 4 to 15 tiles redone, over 8 seeds | Holders claimed tiles that then waited 6 s behind the building of a new copy, and seemed late | A holder claims nothing while it builds: 0 in all 8 |
+| A quarter die at 75%, again | 1.14 to 1.21x, with 3 of 8 seeds over 1.2x | Stripes left with slow holders got one copy at a time, and none in the last 38 s | Up to 4 at once among 24 workers, until the last 18 s: 1.14 to 1.19x over 16 seeds. Blocks of two thirds the size gave 1.13 to 1.29x |
 
 An undisturbed run makes some further copies for its slower workers, so a slow store is held to that number, not to none.
 

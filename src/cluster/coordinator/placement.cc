@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kMaxSources = 8;
 constexpr double kLoadPatienceSeconds = 3;  // Besides three times what a load takes.
 constexpr double kTolerableBurden = 1.15;
-constexpr size_t kWorkersPerRelief = 32;
 constexpr int kEveningRounds = 40;
 constexpr int kEasingRounds = 6;
 
@@ -220,9 +219,9 @@ bool Placement::Relieve(const Address& worker, uint32_t stripe, double now,
     loading += copy.ready ? 0 : 1;
   }
   if (lead + std::ssize(copies_[index]) < 0) return false;
-  // A few at a time show whether more copies help at all.
+  // A few at a time show whether more copies help at all: 5 among 32 workers, and 23 among 1,000.
   const bool is_served = std::ranges::any_of(copies_[index] | std::views::values, &Copy::ready);
-  if (is_served && loading > held_.size() / kWorkersPerRelief) return false;
+  if (is_served && 2 * loading * loading > held_.size()) return false;
   if (!MakeRoom(worker, 1)) return AddCopy(index, now, Burdens());
   Assign(worker, index, now);
   return true;

@@ -175,7 +175,7 @@ void Scheduler::Hear(const Address& worker) {
     return !HeartbeatOf(holder).underused() || !HeartbeatOf(holder).trouble().empty();
   };
   if (heartbeat.has_awaited_stripe() && !budget_.IsBusy(now) &&
-      !meter_.EndsWithin(kWorthACopySeconds + 4 * plan_.layout().stripe_seconds(), now) &&
+      !meter_.EndsWithin(kWorthACopySeconds + plan_.layout().stripe_seconds(), now) &&
       placement_->Relieve(worker, heartbeat.awaited_stripe(), now, overworked)) {
     hooks_.note(
         std::format("{} waits for stripe {}, which gets another copy", worker, heartbeat.awaited_stripe()));
@@ -197,7 +197,8 @@ void Scheduler::HearFailure(const Address& worker, const Heartbeat& heartbeat) {
 }
 
 void Scheduler::Strike(const Address& worker, uint32_t weight, const Error& error) {
-  if ((strikes_[worker] += weight) < kStrikesOut) return;
+  strikes_[worker] += weight;
+  if (strikes_[worker] < kStrikesOut) return;
   strikes_.erase(worker);
   crew_.NoteFailure(worker, ToFailure(error));
   crew_is_stale_ = true;
