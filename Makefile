@@ -57,7 +57,7 @@ bench: all $(PEERS_DIR)/.ready
 test: configure
 	cmake --build $(BUILD_DIR)
 	ctest --test-dir $(BUILD_DIR) --output-on-failure --parallel
-	NEARJOIN_BIN=$(abspath $(BUILD_DIR))/bin/nearjoin pytest -q --numprocesses auto --maxprocesses 8
+	NEARJOIN_BIN=$(abspath $(BUILD_DIR))/bin/nearjoin pytest -q --numprocesses auto --maxprocesses 8 --dist worksteal
 
 sanitize:
 	$(MAKE) configure BUILD_DIR=build-asan SANITIZE=address,undefined

@@ -58,8 +58,8 @@ StoredDeal Deal::Make(const ListCounts& counts, uint32_t parts, uint32_t runs_pe
   deal.mutable_part_of_run()->resize(static_cast<int>(runs.size()));
 
   // In each round every part gets one of the next runs: the lightest part the largest.
-  std::vector<std::pair<double, uint32_t>> loads;
-  for (uint32_t part = 0; part < parts; ++part) loads.emplace_back(0, part);
+  std::vector<std::pair<double, uint32_t>> loads(parts);
+  for (uint32_t part = 0; part < parts; ++part) loads[part].second = part;
   for (size_t first = 0; first < runs.size(); first += parts) {
     std::vector<int> round(std::min<size_t>(parts, runs.size() - first));
     std::iota(round.begin(), round.end(), first);

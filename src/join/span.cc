@@ -80,8 +80,8 @@ TileInput Span::TileFor(const Party& party) const {
     tile.floors.add_merits(floors_.merits(static_cast<int>(query)));
     tile.floors.add_id_keys(floors_.id_keys(static_cast<int>(query)));
   }
-  tile.queries =
-      members.size() == size() ? queries_ : Rows{Take(queries_.batch, ToArray(std::move(members)))};
+  tile.queries = queries_;
+  if (members.size() < size()) tile.queries.batch = Take(queries_.batch, ToArray(std::move(members)));
   return tile;
 }
 

@@ -204,7 +204,7 @@ void LayOut(Plan& plan) {
 Prediction LayOutJoin(Plan& plan, const Speeds& speeds) {
   const JobShape shape = ShapeOf(plan);
   const Tuning& tuning = plan.spec().tuning();
-  const Prediction cold = Predict(shape, plan.fleet(), tuning, speeds);
+  Prediction cold = Predict(shape, plan.fleet(), tuning, speeds);
   const Experience& known = plan.fleet().experience();
   if (known.stripes() > 0 && known.workers() <= plan.fleet().workers() && tuning.stripes() == 0 &&
       tuning.copies() == 0 && tuning.stripe_by() == Tuning::EITHER) {

@@ -26,9 +26,6 @@ def test_base_where():
     )
 
 
-@pytest.mark.xfail(
-    raises=nearjoin.Error, reason="The commit does not yet count queries that a filter dropped."
-)
 def test_query_where():
     result = nearjoin.join(SHOP_QUERIES, SHOP_BASE, query_where="shop = 1", base_where="country IN (0, 2)")
     assert_nearest(result, allowed=(QUERY_IDS[:, None] % 3 == 1) & (BASE_IDS % 2 == 0))

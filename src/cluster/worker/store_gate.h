@@ -18,7 +18,8 @@ class StoreGate {
 
   // As Scope::Persist, in its turn. Work that failed keeps its slot while it pauses, which eases the store.
   template <typename Work, typename Done>
-  void Persist(const Scope& owner, double cost, Work work, Done done, Scope::OnError failed) {
+  void Persist(const Scope& owner, double cost, const Work& work, const Done& done,
+               const Scope::OnError& failed) {
     waiting_.push_back({owner.life(), [=, this, life = owner.life()] {
                           Attempt(life, cost, work, done, failed, Scope::kFirstPause);
                         }});
