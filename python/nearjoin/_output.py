@@ -1,7 +1,9 @@
 """Reads back the rows that one job stored, when they are first asked for."""
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
+from pyarrow import fs
 
 from nearjoin._errors import InputError
 from nearjoin._process import Report
@@ -37,8 +39,12 @@ class Output:
 
         out, version = self._report["out"], self._report["version"]
         table = deltalake.DeltaTable(out, version, storage_options={"allow_http": "true"})
+        # deltalake's own file system is written in Python. Arrow's threads may still use it while Python
+        # exits, which aborts the process.
+        filesystem, path = open_url(out)
+        rows = table.to_pyarrow_dataset(filesystem=fs.SubTreeFileSystem(path, filesystem))
         own = self._report["partition"]  # The table's other partitions are other jobs' rows.
-        return table.to_pyarrow_table([(own["key"], "=", own["value"])] if own else None)
+        return rows.to_table(filter=pc.field(own["key"]) == own["value"] if own else None)
 
     def _open(self) -> pa.NativeFile:
         filesystem, path = open_url(self._report["out"])

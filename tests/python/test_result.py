@@ -1,4 +1,6 @@
 import pickle
+import subprocess
+import sys
 
 import duckdb
 import numpy as np
@@ -62,3 +64,11 @@ def test_a_result_outlives_the_next_job(tmp_path, name):
         assert pq.read_table(second.out) == second.to_arrow()
     else:
         assert (first.version, second.version) == (0, 1)
+
+
+def test_python_exits_cleanly_right_after_reading_a_table(tmp_path):
+    """An abort at the exit would be a race, so there are several tries."""
+    result = nearjoin.join(np.random.default_rng(0).random((5000, 8)), BASE[:100, :8], out=tmp_path / "table")
+    script = "import pickle, sys; pickle.load(sys.stdin.buffer).to_arrow()"
+    for _ in range(8):
+        subprocess.run([sys.executable, "-c", script], input=pickle.dumps(result), check=True)
