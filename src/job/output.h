@@ -12,7 +12,7 @@ namespace nearjoin {
 class Output {
  public:
   struct Pinned {
-    int64_t version = -1;             // Where the output has versions. They order the jobs that wrote them.
+    int64_t version = 0;              // Where the output has versions. They order the jobs that wrote them.
     int64_t latest_submitted_us = 0;  // Where it has none: of the last job that wrote it.
   };
 

@@ -1,8 +1,15 @@
 """What release 0.1.0 stored still opens whole, and a job that it left unfinished finishes.
 
-release_0_1_0/ was written by that release, from rows.parquet: `finished` by a self-join with `-k 3 --job-id
-done`, `index` by `index --lists 4`, and `unfinished` by a join that was stopped just before its outcome.
-Records hold absolute paths, so every path went through HERE.
+That release wrote release_0_1_0/ from rows.parquet. Each join is a self-join with `-k 3`. Records hold
+absolute paths and the times of files, so every path went through HERE, and every file had the time WRITTEN.
+
+finished                       a join with `--job-id done`
+index                          `index --lists 4`
+decided                        a join that was killed between storing its outcome and publishing it
+unfinished                     a join that was killed just before its outcome, as were those below
+unfinished_approx              a join with APPROX
+unfinished_index               `index --lists 4`
+.unfinished.parquet.nearjoin   a join to one file, with no job id
 """
 
 import json
@@ -17,12 +24,16 @@ from oracle import brute_force, read_rows
 
 HERE = "/proc/self/cwd"
 JOIN = ["join", "--queries", f"{HERE}/rows.parquet", "--base", f"{HERE}/rows.parquet", "-k", 3]
+APPROX = ["--approx", "--nprobe", 1000, "--index"]
+INDEX = ["index", "--base", f"{HERE}/rows.parquet", "--lists", 4]
+WRITTEN = 1_700_000_000
 
 
 @pytest.fixture(autouse=True)
 def samples(tmp_path, monkeypatch):
     shutil.copytree(Path(__file__).parent / "release_0_1_0", tmp_path, dirs_exist_ok=True)
-    os.utime(tmp_path / "rows.parquet", (1_700_000_000, 1_700_000_000))
+    for path in tmp_path.rglob("*"):
+        os.utime(path, (WRITTEN, WRITTEN))
     monkeypatch.chdir(tmp_path)
 
 
@@ -37,12 +48,12 @@ def neighbours(rows):
 
 
 def test_a_finished_job_keeps_its_report(nearjoin, tmp_path):
-    stored = json.loads((tmp_path / "finished/_nearjoin/jobs/done/ending.json").read_text())["status"][
-        "report"
-    ]
+    ending = json.loads((tmp_path / "finished/_nearjoin/jobs/done/ending.json").read_text())
+    stored = ending["status"]["report"]
+    stored |= stored.pop("counters")
     report = nearjoin.json(*JOIN, "--out", f"{HERE}/finished", "--job-id", "done")
     assert (report["state"], report["version"], report["result_rows"]) == ("committed", 0, 360)
-    assert report["seconds"] == stored["seconds"]
+    assert {field: report[field] for field in stored} == stored
     assert DeltaTable(tmp_path / "finished").version() == 0
 
 
@@ -58,9 +69,9 @@ def test_a_result_can_be_listed_replaced_and_cleaned(nearjoin, tmp_path, expecte
 def test_an_index_serves_a_join_and_can_be_refreshed(nearjoin, tmp_path, expected):
     for version in (0, 1):
         assert DeltaTable(tmp_path / "index").version() == version
-        nearjoin.run(*JOIN, "--out", "out", "--approx", "--nprobe", 1000, "--index", f"{HERE}/index")
+        nearjoin.run(*JOIN, "--out", "out", *APPROX, f"{HERE}/index")
         assert read_rows(tmp_path / "out") == expected
-        nearjoin.run("index", "--base", f"{HERE}/rows.parquet", "--out", f"{HERE}/index", "--lists", 4)
+        nearjoin.run(*INDEX, "--out", f"{HERE}/index")
 
 
 @pytest.mark.parametrize("on_cluster", [False, True])
@@ -80,3 +91,34 @@ def test_an_unfinished_job_finishes_with_one_versions_scores(
         assert not any(part.exists() for part in old_parts)
     assert report["resumed_tasks"] == 0
     assert read_rows(out) == expected
+
+
+def test_a_decided_job_publishes_the_parts_that_it_had(nearjoin, tmp_path, expected):
+    (part,) = tmp_path.glob("decided/_data/*/*.pq")
+    old_rows = read_rows(part)
+    assert old_rows != expected
+    nearjoin.run(*JOIN, "--out", f"{HERE}/decided", "--job-id", "night")
+    assert read_rows(tmp_path / "decided") == old_rows
+
+
+def test_an_unfinished_approximate_join_finishes(nearjoin, tmp_path, expected):
+    out = f"{HERE}/unfinished_approx"
+    report = nearjoin.json(*JOIN, "--out", out, "--job-id", "night", *APPROX, f"{HERE}/index")
+    assert (report["method"], report["resumed_tasks"]) == ("approx", 0)
+    assert read_rows(tmp_path / "unfinished_approx") == expected
+
+
+def test_an_unfinished_index_is_finished_and_serves(nearjoin, tmp_path, expected):
+    index = f"{HERE}/unfinished_index"
+    nearjoin.run(*INDEX, "--out", index, "--job-id", "night")
+    assert DeltaTable(tmp_path / "unfinished_index").count() == pq.read_table("rows.parquet").num_rows
+    nearjoin.run(*JOIN, "--out", "out", *APPROX, index)
+    assert read_rows(tmp_path / "out") == expected
+
+
+def test_the_same_command_finishes_a_file_and_leaves_nothing_beside_it(nearjoin, tmp_path, expected):
+    records = tmp_path / ".unfinished.parquet.nearjoin"
+    (queued,) = (records / "queue").iterdir()
+    assert nearjoin.json(*JOIN, "--out", f"{HERE}/unfinished.parquet")["job_id"] == queued.name
+    assert read_rows(tmp_path / "unfinished.parquet") == expected
+    assert not records.exists()

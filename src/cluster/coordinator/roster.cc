@@ -23,7 +23,7 @@ Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat, double now
     const bool is_new = !outsiders_.contains(worker);
     outsiders_[worker] = {std::format("it runs another version of nearjoin: generation {}, where the "
                                       "coordinator's is {}",
-                                      std::max(1U, heartbeat.build_generation()), kBuildGeneration),
+                                      heartbeat.build_generation(), kBuildGeneration),
                           now};
     return is_new ? News::kOutsider : News::kStale;
   }
