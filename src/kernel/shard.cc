@@ -73,11 +73,12 @@ uint64_t Shard::BytesToHold(uint64_t rows, uint32_t dims, size_t threads, uint64
       tables + kernel::CellMap::BytesOfTree(rows, dims) + kernel::Space::BytesToHold(rows, dims);
   const uint64_t fitting =
       kernel::CellMap::BytesToCluster(rows, dims, threads) + kernel::Space::BytesToFit(rows, dims);
-  const uint64_t trial = rows > kernel::kMostTrialRows
-                             ? 0
-                             : BytesToFind(kTrialQueries, dims, std::min<uint64_t>(expected_k, rows) + 1, 1);
-  return kept +
-         std::max(fitting, kernel::PackedBase::BytesFor(rows, cells, dims, expected_k, threads) + trial);
+  return kept + std::max(fitting, kernel::PackedBase::BytesFor(rows, cells, dims, expected_k, threads));
+}
+
+uint64_t Shard::BytesForTrial(uint64_t rows, uint32_t dims, uint32_t expected_k) {
+  if (rows > kernel::kMostTrialRows) return 0;
+  return BytesToFind(kTrialQueries, std::max(dims, 1U), std::min<uint64_t>(expected_k, rows) + 1, 1);
 }
 
 uint64_t Shard::BytesToFind(uint64_t queries, uint32_t dims, uint32_t k, size_t threads, uint64_t probes) {

@@ -26,6 +26,8 @@ class Shard {
                               uint32_t expected_k = UINT32_MAX);
   static uint64_t BytesToFind(uint64_t queries, uint32_t dims, uint32_t k, size_t threads,
                               uint64_t probes = 0);
+  // Needed besides BytesToHold, only while a small shard is being built.
+  static uint64_t BytesForTrial(uint64_t rows, uint32_t dims, uint32_t expected_k);
 
  private:
   std::unique_ptr<const kernel::PreparedShard> prepared_;

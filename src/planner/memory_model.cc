@@ -155,6 +155,13 @@ uint64_t MemoryModel::StripeBytes(const Layout& layout) const {
          Shard::BytesToHold(rows, shape_.dims, fleet_.threads(), lists, shape_.neighbours());
 }
 
+// A thread builds one stripe at a time.
+uint64_t MemoryModel::BuildingBytes(const Layout& layout) const {
+  const uint64_t rows = shape_.base_rows / (uint64_t{layout.stripes()} * layout.passes());
+  return std::min(fleet_.threads(), layout.stripes()) *
+         Shard::BytesForTrial(rows, shape_.dims, shape_.neighbours());
+}
+
 uint64_t MemoryModel::ProductBytes(const Layout& layout, uint32_t workers) const {
   const auto share_of = [&](uint64_t rows, uint64_t task_rows, double row_bytes) {
     return static_cast<double>(std::min(rows, DivideUp(rows, workers) + task_rows)) *
@@ -172,7 +179,7 @@ uint64_t MemoryModel::ProductBytes(const Layout& layout, uint32_t workers) const
 }
 
 uint64_t MemoryModel::StripesThatFit(const Layout& layout, uint32_t workers) const {
-  const uint64_t taken = ListBytes(layout) + ProductBytes(layout, workers);
+  const uint64_t taken = ListBytes(layout) + BuildingBytes(layout) + ProductBytes(layout, workers);
   // Training is over before any stripe that needs its lists is loaded, but others load meanwhile.
   const bool trains_first = shape_.lists > 0 || layout.exchanges_base();
   const uint64_t training = TrainingBytes(layout);
@@ -302,7 +309,7 @@ bool MemoryModel::DeepenQueue(Layout& layout) const {
 }
 
 uint64_t MemoryModel::PeakBytes(const Layout& layout, uint32_t workers) const {
-  return kProcessBytes + ListBytes(layout) + ProductBytes(layout, workers) +
+  return kProcessBytes + ListBytes(layout) + BuildingBytes(layout) + ProductBytes(layout, workers) +
          layout.stripes_per_worker() * StripeBytes(layout) + BlockBytes(layout);
 }
 

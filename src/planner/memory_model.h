@@ -40,6 +40,7 @@ class MemoryModel {
   uint64_t ListBytes(const Layout& layout) const;
   uint64_t TrainingBytes(const Layout& layout) const;
   uint64_t StripeBytes(const Layout& layout) const;
+  uint64_t BuildingBytes(const Layout& layout) const;
   // What one of so many workers keeps of the rows that it read.
   uint64_t ProductBytes(const Layout& layout, uint32_t workers) const;
   // How many stripes fit beside that. 0 if they are too few for so many workers to hold all.

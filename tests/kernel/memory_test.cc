@@ -67,7 +67,8 @@ TEST(Memory, BoundsHold) {
 
     std::optional<Shard> shard;
     const uint64_t held = PeakBytesOf([&] { shard.emplace(input, pool); });
-    EXPECT_LE(held, Shard::BytesToHold(load.rows, load.dims, kThreads, load.lists, load.k));
+    EXPECT_LE(held, Shard::BytesToHold(load.rows, load.dims, kThreads, load.lists, load.k) +
+                        Shard::BytesForTrial(load.rows, load.dims, load.k));
     const uint64_t found = PeakBytesOf([&] { shard->Find(search, pool); });
     EXPECT_LE(found,
               Shard::BytesToFind(load.queries, load.dims, load.k, kThreads, search.probes.lists.size()));
