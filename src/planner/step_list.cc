@@ -130,7 +130,8 @@ void CutTables(Plan& plan) {
     plan.mutable_exclusion_ranges()->Assign(pairs.begin(), pairs.end());
   }
 
-  // Every slot needs a chunk, and every stripe a slot.
+  // Every slot needs a chunk, and every stripe a slot. A filter or an empty index may leave none.
+  if (chunks.empty()) layout.set_exchanges_base(false);
   if (layout.exchanges_base()) {
     layout.set_slots_per_stripe(std::min<size_t>(layout.slots_per_stripe(), chunks.size()));
   } else if (chunks.size() < uint64_t{layout.stripes()} * layout.passes()) {
