@@ -79,7 +79,13 @@ std::vector<Plan> PinEverything(Plan& plan, Output& output, Store& store, Pool& 
     // A refresh reads the version of the output that it pinned.
     steps[0]();
     plan.set_pinned_version(pinned.version);
-    steps[1]();
+    try {
+      steps[1]();
+    } catch (const Error&) {
+      // Another build may have replaced that version, and a clean-up taken its files.
+      if (output.Pin().version == pinned.version) throw;
+      return PinEverything(plan, output, store, store_pool);
+    }
   } else {
     store_pool.ParallelFor(2, [&](size_t step) { steps[step](); });
     plan.set_pinned_version(pinned.version);
