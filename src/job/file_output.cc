@@ -27,8 +27,8 @@ class FileOutput : public Output {
     return {.latest_submitted_us = ledger_.LatestClaim(url_)};
   }
 
-  // A file has no log to order its writers, so a cluster's records do that. They are read at the last moment,
-  // since a leader that was paused may find that a later job has written the file meanwhile.
+  // A file has no log to order its writers, so a cluster's records do that. They are read once the upload has
+  // begun, since from then on it fails if a later job writes the file first.
   JobStatus Publish(const Outcome& outcome, int64_t /*now_us*/) const override {
     if (KeepsRecords()) ledger_.Claim(url_, plan_.submitted_us());
     JobStatus status = outcome.status();

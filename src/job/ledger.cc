@@ -136,7 +136,8 @@ void Ledger::Retire(const std::string& job_id) const {
 
 void Ledger::Forget(const std::string& job_id) const {
   for (const char* name : {kPlan, kOutcome, kEnding}) store_.Delete(JobFile(state_url_, job_id, name));
-  if (store_.List(state_url_).empty()) store_.DeleteFolder(state_url_);
+  // Another process may be starting a job here just now.
+  if (store_.List(state_url_).empty()) store_.DeleteEmptyFolders(state_url_);
 }
 
 }  // namespace nearjoin

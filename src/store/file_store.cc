@@ -211,12 +211,11 @@ std::string NewTemporary(const fs::path& path) {
 
 // A killed upload leaves a large hidden file that nothing else would remove. If its writer is only slow,
 // that one gets a passing fault.
-void RemoveAbandonedTemporaries(const fs::path& path, fs::file_time_type idle_since) {
+void RemoveOtherTemporaries(const fs::path& path, const std::string& own) {
   const std::string stem = TemporaryStem(path);
   std::error_code ignored;
   for (fs::directory_iterator it(path.parent_path(), ignored), end; it != end; it.increment(ignored)) {
-    if (it->path().native().starts_with(stem) && it->last_write_time(ignored) < idle_since)
-      unlink(it->path().c_str());
+    if (it->path().native().starts_with(stem) && it->path() != own) unlink(it->path().c_str());
   }
 }
 
@@ -239,8 +238,10 @@ class FileUpload final : public Upload {
   }
 
   void Finish() override {
+    // One that another upload has removed must not remove that one's in turn.
+    if (!StatusOf(temporary_)) Fail("write", path_, ENOENT);
+    RemoveOtherTemporaries(path_, temporary_);
     Replace();
-    RemoveAbandonedTemporaries(path_, started_);
   }
 
   void Replace() {
@@ -260,9 +261,6 @@ class FileUpload final : public Upload {
   }
 
  private:
-  // The kernel stamps a write with a clock that lags.
-  static constexpr std::chrono::milliseconds kStampSlack{20};
-
   void Sync() {
     // The kernel's own stamps are milliseconds apart, so two quick writes could share a version.
     timespec times[2] = {{.tv_nsec = UTIME_OMIT}, {}};
@@ -272,7 +270,6 @@ class FileUpload final : public Upload {
   }
 
   fs::path path_;
-  fs::file_time_type started_ = fs::file_time_type::clock::now() - kStampSlack;
   std::string temporary_;
   Descriptor file_;
 };
@@ -335,6 +332,15 @@ class FileStore final : public Store {
       fs::remove_all(folder, error);
     } while (error.value() == ENOENT);  // Someone else is deleting it too.
     if (error && !IsMissing(error.value())) Fail("delete", folder, error.value());
+  }
+
+  void DeleteEmptyFolders(const std::string& folder) override {
+    std::error_code ignored;
+    for (fs::directory_iterator it(folder, ignored), end; it != end; it.increment(ignored)) {
+      if (it->path().filename().native().starts_with(kTemporaryPrefix)) unlink(it->path().c_str());
+      if (it->is_directory(ignored) && !it->is_symlink(ignored)) DeleteEmptyFolders(it->path());
+    }
+    rmdir(folder.c_str());
   }
 
  private:

@@ -34,6 +34,7 @@ class Router final : public Store {
   }
   void Delete(const std::string& url) override { Writer(url).Delete(url); }
   void DeleteFolder(const std::string& folder) override { Writer(folder).DeleteFolder(folder); }
+  void DeleteEmptyFolders(const std::string& folder) override { Writer(folder).DeleteEmptyFolders(folder); }
 
   uint64_t TimesOverloaded() const override { return has_s3_ ? s3_->TimesOverloaded() : 0; }
 

@@ -120,7 +120,7 @@ class S3Store final : public Store {
       PutS3Object(session_, url, bytes, IfExists::kReplace);
       return;
     }
-    const auto upload = StartUpload(url);
+    const auto upload = StartS3Upload(session_, url, std::nullopt);
     upload->Append(bytes);
     upload->Finish();
   }
@@ -135,7 +135,7 @@ class S3Store final : public Store {
   }
 
   std::unique_ptr<Upload> StartUpload(const std::string& url) override {
-    return StartS3Upload(session_, url);
+    return StartS3Upload(session_, url, Stat(url).value_or(ObjectInfo()).version);
   }
 
   void Delete(const std::string& url) override {

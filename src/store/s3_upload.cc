@@ -51,7 +51,8 @@ std::optional<std::string> ETagIfSame(const S3Error& refusal, std::string_view b
 
 class MultipartUpload final : public Upload {
  public:
-  MultipartUpload(S3Session& session, std::string url) : session_(session), url_(std::move(url)) {}
+  MultipartUpload(S3Session& session, std::string url, std::optional<std::string> replaced_etag)
+      : session_(session), url_(std::move(url)), replaced_etag_(std::move(replaced_etag)) {}
 
   // If this fails too, the bucket's lifecycle rule has to drop the parts.
   ~MultipartUpload() override {
@@ -75,14 +76,21 @@ class MultipartUpload final : public Upload {
   }
 
   void Finish() override {
-    if (id_.empty()) {
-      PutS3Object(session_, url_, pending_, IfExists::kReplace);
+    if (id_.empty() && replaced_etag_ == "") {
+      if (!PutS3Object(session_, url_, pending_, IfExists::kKeep)) throw Overtaken();
       return;
+    }
+    if (id_.empty()) {
+      const std::string checksum = ChecksumOf(pending_);
+      return Replace([&] {
+        auto request = RequestToWrite<model::PutObjectRequest>(url_, pending_, checksum);
+        return RequireETag(session_.client->PutObject(WithCondition(request)));
+      });
     }
     if (!pending_.empty()) SendPart(pending_);
     auto request = RequestFor<model::CompleteMultipartUploadRequest>(url_);
     request.WithUploadId(id_).SetMultipartUpload(parts_);
-    Write([&] { return RequireETag(session_.client->CompleteMultipartUpload(request)); });
+    Replace([&] { return RequireETag(session_.client->CompleteMultipartUpload(WithCondition(request))); });
     id_.clear();
   }
 
@@ -90,6 +98,27 @@ class MultipartUpload final : public Upload {
   template <typename Attempt>
   auto Write(const Attempt& attempt) -> std::remove_reference_t<decltype(attempt().GetResult())> {
     return ResultOf(session_.retries.Run(attempt), "write", url_);
+  }
+
+  Error Overtaken() const {
+    return {ErrorKind::kUnavailable, std::format("cannot write {}: it was replaced meanwhile", url_)};
+  }
+
+  template <typename Request>
+  Request& WithCondition(Request& request) const {
+    if (replaced_etag_ == "") {
+      request.SetIfNoneMatch("*");
+    } else if (replaced_etag_) {
+      request.SetIfMatch(*replaced_etag_);
+    }
+    return request;
+  }
+
+  template <typename Attempt>
+  void Replace(const Attempt& attempt) {
+    auto outcome = session_.retries.Run(attempt);
+    if (replaced_etag_ && (HasStatus(outcome, 412) || HasStatus(outcome, 404))) throw Overtaken();
+    ResultOf(std::move(outcome), "write", url_);
   }
 
   void Begin() {
@@ -120,6 +149,7 @@ class MultipartUpload final : public Upload {
 
   S3Session& session_;
   std::string url_;
+  std::optional<std::string> replaced_etag_;
   std::string id_;
   std::string pending_;
   model::CompletedMultipartUpload parts_;
@@ -152,8 +182,9 @@ bool PutS3Object(S3Session& session, const std::string& url, std::string_view by
   return false;
 }
 
-std::unique_ptr<Upload> StartS3Upload(S3Session& session, const std::string& url) {
-  return std::make_unique<MultipartUpload>(session, url);
+std::unique_ptr<Upload> StartS3Upload(S3Session& session, const std::string& url,
+                                      std::optional<std::string> replaced_etag) {
+  return std::make_unique<MultipartUpload>(session, url, std::move(replaced_etag));
 }
 
 }  // namespace nearjoin

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -15,6 +16,8 @@ enum class IfExists { kReplace, kKeep };
 // Writes the object in one request. False if the store says that it has kept an existing one.
 bool PutS3Object(S3Session& session, const std::string& url, std::string_view bytes, IfExists if_exists);
 
-std::unique_ptr<Upload> StartS3Upload(S3Session& session, const std::string& url);
+// With `replaced_etag`, it replaces only the object with that ETag or, if that is empty, none.
+std::unique_ptr<Upload> StartS3Upload(S3Session& session, const std::string& url,
+                                      std::optional<std::string> replaced_etag);
 
 }  // namespace nearjoin

@@ -27,6 +27,8 @@ struct ObjectInfo {
 };
 
 // One large object, written in pieces. It replaces the old one in Finish, and is dropped without it.
+// If another upload of that object has finished since this one began, Finish throws a passing fault. So a
+// writer that was paused cannot put back what it had decided to write before.
 class Upload {
  public:
   virtual ~Upload() = default;
@@ -57,6 +59,8 @@ class Store {
   virtual void Delete(const std::string& url) = 0;
   // Deletes everything below `folder`, and the folder.
   virtual void DeleteFolder(const std::string& folder) = 0;
+  // Deletes the folder and those below it, but none that holds an object, however new.
+  virtual void DeleteEmptyFolders(const std::string& /*folder*/) {}
 
   // How many requests so far were answered with "slow down" or timed out, retried ones included.
   virtual uint64_t TimesOverloaded() const { return 0; }

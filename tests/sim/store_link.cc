@@ -148,7 +148,11 @@ bool StoreLink::PutIfAbsent(const std::string& url, std::string_view bytes) {
 }
 
 std::unique_ptr<Upload> StoreLink::StartUpload(const std::string& url) {
-  return std::make_unique<MemoryStore::BufferedUpload>(*this, url);
+  const auto put = [this, url, version = MemoryStore::VersionOf(Stat(url))](const std::string& bytes) {
+    return Change("PUT-IF-UNCHANGED", url, bytes.size(),
+                  [=](Store& store) { return MemoryStore::PutIfUnchanged(store, url, version, bytes); });
+  };
+  return std::make_unique<MemoryStore::BufferedUpload>(url, put);
 }
 
 void StoreLink::Delete(const std::string& url) {

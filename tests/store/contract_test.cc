@@ -118,6 +118,29 @@ TEST_P(Contract, PutIfAbsentHasOneWinner) {
   }
 }
 
+TEST_P(Contract, AnUploadThatWasOvertakenPutsNothingBack) {
+  for (const uint64_t size : {uint64_t{1}, 17 * kMiB}) {  // One request to S3, or several.
+    const std::string url = root + "/" + std::to_string(size);
+    for (const char* newer : {"the first", "the second"}) {
+      const auto slow = store->StartUpload(url);
+      slow->Append(std::string(size, 'x'));
+      const auto quick = store->StartUpload(url);
+      quick->Append(newer);
+      quick->Finish();
+      EXPECT_THAT([&] { slow->Finish(); }, Fails(ErrorKind::kUnavailable));
+      EXPECT_TRUE(store->Get(url) == newer) << size;
+    }
+  }
+}
+
+TEST_P(Contract, DeletingEmptyFoldersSparesEveryObject) {
+  for (const char* path : {"/a/b/gone", "/c/d/kept"}) store->Put(root + path, "");
+  store->Delete(root + "/a/b/gone");
+  store->DeleteEmptyFolders(root);
+  EXPECT_THAT(store->ListNames(root), ElementsAre("c"));
+  EXPECT_THAT(Paths(), ElementsAre("c/d/kept"));
+}
+
 TEST_P(Contract, AnUploadShowsOnlyOnceFinished) {
   const std::string url = root + "/large";
   for (const uint64_t pieces : {0, 1, 32, 37}) {  // Around the size of S3's parts.

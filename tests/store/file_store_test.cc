@@ -76,9 +76,6 @@ TEST_F(Files, LeavesNoTemporaryFiles) {
 TEST_F(Files, AnUploadRemovesWhatAKilledOneLeft) {
   const auto stalled = store->StartUpload(root + "/a");
   const auto other = store->StartUpload(root + "/b");
-  for (const auto& entry : fs::directory_iterator(root)) {
-    fs::last_write_time(entry, entry.last_write_time() - std::chrono::hours(1));
-  }
   store->StartUpload(root + "/a")->Finish();
   other->Finish();
   EXPECT_EQ(std::distance(fs::directory_iterator(root), {}), 2);

@@ -248,7 +248,8 @@ TEST_F(S3Faults, AKeyWithTwoSlashesIsListedAndAskedForAsItIs) {
 }
 
 TEST_F(S3Faults, AnUploadIsCompleteOnlyOnceTheStoreNamesTheObject) {
-  script = {Answer(""),
+  script = {Refuse(404, "NoSuchKey"),
+            Answer(""),
             Answer("<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>"),
             Answer(""),
             Refuse(200, "InternalError"),

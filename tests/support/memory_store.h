@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <utility>
@@ -11,7 +12,7 @@
 
 namespace nearjoin {
 
-// No method calls another virtual one, except that an upload ends in Put and ListNames uses List, so a
+// No method calls another virtual one, except that an upload uses Stat and Put and ListNames uses List, so a
 // subclass can inject faults by overriding.
 class MemoryStore : public Store {
  public:
@@ -56,7 +57,21 @@ class MemoryStore : public Store {
   }
 
   std::unique_ptr<Upload> StartUpload(const std::string& url) override {
-    return std::make_unique<BufferedUpload>(*this, url);
+    return std::make_unique<BufferedUpload>(
+        url, [this, url, version = VersionOf(Stat(url))](const std::string& bytes) {
+          return PutIfUnchanged(*this, url, version, bytes);
+        });
+  }
+
+  static std::string VersionOf(const std::optional<ObjectInfo>& object) {
+    return object ? object->version : "";
+  }
+
+  static bool PutIfUnchanged(Store& store, const std::string& url, const std::string& version,
+                             std::string_view bytes) {
+    if (VersionOf(store.Stat(url)) != version) return false;
+    store.Put(url, bytes);
+    return true;
   }
 
   void Delete(const std::string& url) override {
@@ -70,16 +85,19 @@ class MemoryStore : public Store {
     objects_.erase(begin, end);
   }
 
-  // Collects the bytes, and ends in one Put to any store.
+  // Collects the bytes, and ends in one call of `put`, which returns false if the object has changed.
   class BufferedUpload final : public Upload {
    public:
-    BufferedUpload(Store& store, std::string url) : store_(store), url_(std::move(url)) {}
+    BufferedUpload(std::string url, std::function<bool(const std::string&)> put)
+        : url_(std::move(url)), put_(std::move(put)) {}
     void Append(std::string_view bytes) override { bytes_ += bytes; }
-    void Finish() override { store_.Put(url_, bytes_); }
+    void Finish() override {
+      if (!put_(bytes_)) throw Error(ErrorKind::kUnavailable, url_ + " was replaced meanwhile");
+    }
 
    private:
-    Store& store_;
     std::string url_;
+    std::function<bool(const std::string&)> put_;
     std::string bytes_;
   };
 
