@@ -38,7 +38,8 @@ void Auditor::Expect(const Job& job, Answer answer) {
 
 void Auditor::ExpectAnything(const Job& job) {
   jobs_[job.id].out = job.spec.out();
-  outputs_.try_emplace(job.spec.out());
+  jobs_[job.id].partition = job.spec.partition().value();
+  outputs_[job.spec.out()].is_one_file = job.spec.single_file();
 }
 
 void Auditor::NoteSubmit(const std::string& job_id) {
@@ -54,8 +55,10 @@ void Auditor::OnChange(const std::string& url, WatchedStore::Change change) {
   for (const auto& [out, output] : outputs_) {
     const bool is_entry = url.starts_with(out + "/_delta_log/") && url.ends_with(".json");
     if (is_entry && created) CheckVersion(out, url);
-    const auto& needed = replaced_files_stay_ ? output.published_files : output.live_files;
-    if (!created && (is_entry || needed.contains(url))) {
+    if (url == out) CheckOneFile(out);
+    const bool is_needed =
+        replaced_files_stay_ ? output.published_files.contains(url) : output.live_files.contains(url);
+    if (!created && (is_entry || is_needed)) {
       world_.Fail(std::format("{} is part of a version, and was overwritten or deleted", url));
     }
   }
@@ -88,36 +91,82 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
     return world_.Fail(std::format("{} leaves a gap in the log", entry_url));
   }
   std::string job_id;
+  std::set<std::string> changed_partitions;
   std::istringstream lines(world_.store.Get(entry_url).value());
   for (std::string line; std::getline(lines, line);) {
     const auto action = nlohmann::json::parse(line);
     const auto file = [&](const char* kind) { return out + "/" + action[kind]["path"].get<std::string>(); };
-    if (action.contains("add")) output.live_files.insert(file("add"));
-    if (action.contains("remove")) output.live_files.erase(file("remove"));
+    if (action.contains("add")) {
+      const auto& values = action["add"]["partitionValues"];
+      changed_partitions.insert(output.live_files[file("add")] = values.empty() ? "" : values.front());
+    }
+    if (action.contains("remove")) {
+      if (const auto removed = output.live_files.extract(file("remove")))
+        changed_partitions.insert(removed.mapped());
+    }
     if (action.contains("commitInfo")) job_id = action["commitInfo"]["nearjoinJobId"];
   }
   // An index's lists and manifest belong to the version too.
-  std::erase_if(output.live_files, [](const std::string& url) { return !url.ends_with(".pq"); });
+  std::erase_if(output.live_files, [](const auto& file) { return !file.first.ends_with(".pq"); });
   for (const ObjectInfo& file : world_.store.List(std::format("{}/_data/{}", out, job_id))) {
     if (file.url.ends_with("/_lists.bin") || file.url.ends_with("/_manifest.json"))
-      output.live_files.insert(file.url);
+      output.live_files.try_emplace(file.url);
   }
   job_id.resize(job_id.rfind('-'));
-  output.published_files.insert(output.live_files.begin(), output.live_files.end());
 
   Record& job = jobs_.at(job_id);
+  std::set<std::string> files;
+  for (const auto& [url, partition] : output.live_files) {
+    if (partition == job.partition) files.insert(url);
+  }
+  output.published_files.insert(files.begin(), files.end());
+  changed_partitions.erase(job.partition);
+  if (!changed_partitions.empty()) world_.Fail(std::format("{} changes another partition", job_id));
   if (job.version) world_.Fail(std::format("{} has a second version", job_id));
   if (job.ending) world_.Fail(std::format("{} is published after its end was reported", job_id));
   for (const std::string& replaced : output.publishers) {
-    if (jobs_.at(replaced).earlier.contains(job_id)) {
+    if (jobs_.at(replaced).partition == job.partition && jobs_.at(replaced).earlier.contains(job_id)) {
       world_.Fail(
           std::format("{} replaces the result of {}, which was submitted after it", job_id, replaced));
     }
   }
   job.version = version;
   output.publishers.push_back(job_id);
-  CheckRows(job_id, output.live_files);
+  CheckRows(job_id, files);
   on_version(job_id);
+}
+
+// Only its rows tell whose result a file is, and several jobs may have the same.
+void Auditor::CheckOneFile(const std::string& out) {
+  auto bytes = world_.store.Get(out);
+  if (!bytes) return world_.Fail(std::format("{} is deleted", out));
+  Answer rows = ReadMatches(std::move(*bytes));
+  std::ranges::sort(*rows);
+  std::set<std::string> writers;
+  for (auto& [job_id, job] : jobs_) {
+    if (job.out != out || !job.stored_states.contains(JobStatus::COMMITTED)) continue;
+    if (std::ranges::count(job.answers, rows) == 0) continue;
+    writers.insert(job_id);
+    job.published = rows;
+  }
+  if (writers.empty()) return world_.Fail(std::format("{} is not the result of a job that commits", out));
+  for (const auto& [job_id, job] : jobs_) {
+    if (job.out == out && job.published && std::ranges::includes(job.earlier, writers))
+      world_.Fail(
+          std::format("{} replaces the file of {}, which was submitted after it", *writers.begin(), job_id));
+  }
+  std::ranges::for_each(writers, on_version);
+}
+
+bool Auditor::MayBeSuperseded(const Record& job) const {
+  return std::ranges::any_of(jobs_, [&](const auto& entry) {
+    const auto& [other_id, other] = entry;
+    if (&other == &job || other.out != job.out || other.partition != job.partition) return false;
+    // One file is claimed by a job that is certain to write it.
+    const bool has_won = outputs_.at(job.out).is_one_file ? other.stored_states.contains(JobStatus::COMMITTED)
+                                                          : other.version.has_value();
+    return has_won && !job.earlier.contains(other_id);
+  });
 }
 
 void Auditor::CheckRows(const std::string& job_id, const std::set<std::string>& files) {
@@ -176,7 +225,8 @@ void Auditor::CheckEnding(Record& job, const JobStatus& status) {
           "before as " + std::string(JobStatus::State_Name(job.ending->state())));
   if (status.state() == JobStatus::COMMITTED) {
     const Report& report = status.report();
-    require(report.has_version() && job.version == report.version(), "that is not its version");
+    require(outputs_.at(job.out).is_one_file || (report.has_version() && job.version == report.version()),
+            "that is not its version");
     return require(job.published && job.published->size() == report.result_rows(),
                    "with a wrong count of rows");
   }
@@ -186,11 +236,7 @@ void Auditor::CheckEnding(Record& job, const JobStatus& status) {
     require(job.may_fail || Excuses(job, status.failure()),
             "for no good cause: " + status.failure().message());
   }
-  if (status.state() == JobStatus::SUPERSEDED) {
-    require(std::ranges::any_of(outputs_.at(job.out).publishers,
-                                [&](const std::string& other) { return !job.earlier.contains(other); }),
-            "no later job has published");
-  }
+  if (status.state() == JobStatus::SUPERSEDED) require(MayBeSuperseded(job), "no later job has published");
 }
 
 std::vector<std::string> Auditor::Unfinished() const {

@@ -42,7 +42,7 @@ class Auditor {
   void Hear(const Address& from, const std::string& job_id, const Response& response, bool was_accepted);
 
   bool Accepted(const std::string& job_id) const { return jobs_.at(job_id).accepted; }
-  // Its rows, sorted, once it has a version.
+  // Its rows, sorted, once readers could see them.
   const Answer& Published(const std::string& job_id) const { return jobs_.at(job_id).published; }
   // The jobs that have neither been refused nor left an ending in the store.
   std::vector<std::string> Unfinished() const;
@@ -59,6 +59,7 @@ class Auditor {
  private:
   struct Record {
     std::string out;
+    std::string partition;        // Its value. Empty: the job replaces all of the output.
     std::vector<Answer> answers;  // None: any will do.
     Answer published;
     bool submitted = false;
@@ -74,14 +75,18 @@ class Auditor {
   };
 
   struct Output {
-    std::vector<std::string> publishers;  // By version.
-    std::set<std::string> live_files;
+    bool is_one_file = false;
+    std::vector<std::string> publishers;            // By version.
+    std::map<std::string, std::string> live_files;  // Each with its partition.
     std::set<std::string> published_files;
   };
 
   void OnChange(const std::string& url, WatchedStore::Change change);
   void OnRecord(const std::string& job_id, Record& job, const std::string& url);
   void CheckVersion(const std::string& out, const std::string& entry_url);
+  void CheckOneFile(const std::string& out);
+  // Another job for the same rows of the output, which is not known to be older, has got far enough.
+  bool MayBeSuperseded(const Record& job) const;
   void CheckRows(const std::string& job_id, const std::set<std::string>& files);
   void CheckEnding(Record& job, const JobStatus& status);
   bool Excuses(const Record& job, const Failure& failure) const;

@@ -93,7 +93,9 @@ void Nemesis::Ambush(const Address& writer, const std::string& url) {
   const bool decisive = std::ranges::count(cast_.coordinators, writer) > 0 &&
                         !url.ends_with("/leader.json") && url.find("/progress/") == std::string::npos &&
                         url.find("/scratch/") == std::string::npos;
-  if (std::ranges::count(nodes_, writer) == 0 || !dice_.Chance(ambush_chance_ / (decisive ? 1 : 30))) return;
+  // An output of one file has just one write that matters.
+  const double weight = !decisive ? 1.0 / 30 : url.ends_with(".parquet") ? 4 : 1;
+  if (std::ranges::count(nodes_, writer) == 0 || !dice_.Chance(ambush_chance_ * weight)) return;
   world_.timeline.After(0, [this, writer] {
     // A pause lasts long enough for a standby to take over.
     if (dice_.Chance(0.6)) return Inflict([&] { return Pause(writer); }, dice_.Real(3, 12));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <set>
 #include <tuple>
 
@@ -48,11 +49,24 @@ void AddMatches(const JobSpec& spec, const Row& query, const std::vector<Row>& b
 
 }  // namespace
 
+const std::map<std::string, bool (*)(const Row&)>& Filters() {
+  static const std::map<std::string, bool (*)(const Row&)> kFilters = {
+      {"key = 1", [](const Row& row) { return row.key == 1; }},
+      {"key IS NULL OR key > 2", [](const Row& row) { return !row.key || *row.key > 2; }},
+      {"NOT key IN (1, 3)", [](const Row& row) { return row.key && *row.key != 1 && *row.key != 3; }},
+      // Tags ascend within a file, so these rule out whole row groups.
+      {"tag >= 20", [](const Row& row) { return row.tag >= 20; }},
+      {"tag BETWEEN 5 AND 30", [](const Row& row) { return row.tag >= 5 && row.tag <= 30; }},
+      {"tag = 7", [](const Row& row) { return row.tag == 7; }}};
+  return kFilters;
+}
+
 std::optional<std::vector<Row>> ValidRows(const Table& table, const TableSpec& spec) {
   std::vector<Row> rows = table.Rows();
   for (int64_t position = 0; spec.row_ids() && position < std::ssize(rows); ++position) {
     rows[position].id = position;
   }
+  if (!spec.where().empty()) std::erase_if(rows, std::not_fn(Filters().at(spec.where())));
   const size_t invalid = std::erase_if(rows, [](const Row& row) { return !row.valid(); });
   if (invalid > 0 && !spec.skip_invalid()) return std::nullopt;
   return rows;

@@ -1,7 +1,9 @@
 // What the manual says that an exact join returns, by brute force and with none of the product's code.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "plan/job.pb.h"
@@ -9,7 +11,11 @@
 
 namespace nearjoin::sim {
 
-// With the ids that the job gives them. Nothing if the job must fail on an invalid one.
+// The conditions that jobs filter by, each with what it means.
+const std::map<std::string, bool (*)(const Row&)>& Filters();
+
+// Those that meet the filter, with the ids that the job gives them. Nothing if the job must fail on an
+// invalid one.
 std::optional<std::vector<Row>> ValidRows(const Table& table, const TableSpec& spec);
 
 // The result rows, sorted. Nothing if the job must fail on its input.

@@ -65,6 +65,25 @@ BUGS = [
         "if (name == kOutcome) return store_.Put(url, ToJson(packed)), record;\n"
         "  if (store_.PutIfAbsent(url, ToJson(packed)))",
     ),
+    Bug(
+        "a kept stripe that ignores the base's version",
+        "src/planner/planner.cc",
+        "  *about.mutable_chunks() =",
+        "  for (DataFile& file : *about.mutable_base()->mutable_files()) file.clear_version();\n"
+        "  *about.mutable_chunks() =",
+    ),
+    Bug(
+        "a kept stripe that ignores the metric",
+        "src/planner/planner.cc",
+        "  spec.set_metric(plan.spec().metric());\n",
+        "",
+    ),
+    Bug(
+        "an older file put back",
+        "src/job/file_output.cc",
+        "if (ledger_.LatestClaim(url_) > plan_.submitted_us())",
+        "if (false)",
+    ),
     Bug("a job accepted but not queued", "src/job/ledger.cc", "  Enqueue(plan.job_id());\n", ""),
 ]
 

@@ -102,8 +102,8 @@ void Process::Execute(Work& work) {
   }
   double seconds = work.cost / machine_.speed;
   if (work.lane == Lane::kCompute) {
-    seconds /= machine_.threads;
-    seconds += world_.weather.compute_seconds * world_.dice.Real(0.5, 1.5) / machine_.speed;
+    const double fixed_seconds = world_.weather.compute_seconds * world_.dice.Real(0.5, 1.5) / machine_.speed;
+    seconds = fixed_seconds > 0 ? fixed_seconds : seconds / machine_.threads;
     Post(seconds, [this, seconds] {
       machine_.busy_seconds += seconds;
       computing_ = !compute_queue_.empty();

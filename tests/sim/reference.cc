@@ -15,15 +15,20 @@ Auditor::Answer RunUndisturbed(const Job& wanted) {
   constexpr double kLongestSeconds = 60;
   std::deque jobs{wanted};
   if (!wanted.spec.index().empty()) jobs.push_front(IndexJobFor(wanted, "index"));
+  const bool refreshes = jobs.front().spec.kind() == JobSpec::INDEX && wanted.earlier_base;
+  if (refreshes) jobs.push_front(FirstBuildFor(jobs.front(), "first-build"));
   World world(0, nullptr);
   Auditor auditor(world);
   wanted.queries.Write(world.store);
-  wanted.base.Write(world.store);
+  jobs.front().base.Write(world.store);
   world.Add({"c", [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }}, 0);
   world.Add({"w", [](Runtime& runtime) { return MakeWorker(runtime, {{"c"}, 1, uint64_t{1} << 30}); }}, 0);
   Auditor::Answer rows;
   for (Job& job : jobs) {
-    job.spec.clear_tuning();
+    // What a refresh keeps depends on the index's runs.
+    if (!refreshes || job.spec.kind() == JobSpec::JOIN) job.spec.clear_tuning();
+    job.spec.clear_single_file();
+    if (refreshes && &job == &jobs[1]) job.base.WriteChanges(world.store, jobs.front().base);
     auditor.ExpectAnything(job);
     const auto make_user = [&](Runtime& runtime) {
       return std::make_unique<User>(runtime, auditor, job, std::vector<Address>{"c"}, User::Habits());
@@ -76,7 +81,10 @@ Auditor::Answer RightAnswer(const Job& job) {
   Auditor::Answer answer = RunUndisturbed(job);
   if (is_index) {
     const auto valid = ValidRows(job.base, job.spec.base());
-    Require(answer ? valid && valid->size() == answer->size() : !valid, "an index of all valid rows");
+    Require(answer.has_value() == valid.has_value(), "an index exactly if the rows are valid");
+    // A refresh may leave removed rows behind.
+    Require(!answer || (job.earlier_base ? answer->size() >= valid->size() : answer->size() == valid->size()),
+            "an index of all valid rows");
   } else if (answer) {
     RequireSoundJoin(job, *answer);
   } else {

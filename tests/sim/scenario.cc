@@ -30,6 +30,7 @@ constexpr uint64_t kSoloPeriod = 10;      // One seed in so many has no cluster.
 constexpr double kJoinedSeconds = 1.5;    // By then all workers of a calm run have joined.
 constexpr double kAnswerSeconds = 30;
 constexpr double kQuietSeconds = 15;  // Longer than anything is delayed.
+constexpr const char* kMainOutput = "/out/main";
 
 bool MakesTasksFail(Hazard hazard) {
   using enum Hazard;
@@ -52,7 +53,11 @@ class Scenario {
     ExcuseWhatNoNodeCanKnow();
     const bool tests_retention =
         hazards_.contains(Hazard::kSlowWriterClock) || hazards_.contains(Hazard::kFastCleanerClock);
-    for (int job = tests_retention ? 3 : dice_.Pick({1, 1, 2, 2, 3}); job > 0; --job) AddJob();
+    for (int left = tests_retention ? 3 : dice_.Pick({1, 1, 2, 2, 3}); left > 0;) {
+      const int joins = dice_.Chance(0.45) ? left : 1;
+      AddJoinsOnOneBase(joins);
+      left -= joins;
+    }
     if (tests_retention || dice_.Chance(0.3)) AddJanitor(tests_retention || dice_.Chance(1.0 / 3));
     mishaps_.emplace(world_, auditor_, cast_, hazards_,
                      Mishaps::Timing{storm_seconds_, first_submit_seconds_, is_calm_});
@@ -158,22 +163,61 @@ class Scenario {
     auditor_.AllowFailures([=](const Plan& plan) { return plan.fleet().workers() < 4 * failing; });
   }
 
-  void AddJob() {
-    Job& job = jobs_.emplace_back(
-        DrawJob(dice_, std::format("job{}", jobs_.size()), dice_.Chance(0.8) ? "/out/main" : "/out/other"));
+  // The first join draws the tables. Any others find workers that still hold stripes of its base.
+  void AddJoinsOnOneBase(int count) {
+    Job& job = jobs_.emplace_back(DrawJob(dice_, NextJobId(), kMainOutput));
+    if (dice_.Chance(0.2)) job.spec.set_out("/out/other");
+    if (dice_.Chance(count > 1 ? 0.25 : 0.05)) {
+      job.spec.set_out("/out/days-" + job.id);
+      job.spec.mutable_partition()->set_key("day");
+      job.spec.mutable_partition()->set_value("a");
+    } else if (dice_.Chance(0.2)) {
+      job.spec.set_out("/out/file.parquet");
+      job.spec.set_single_file(true);
+    }
     if (is_calm_ && dice_.Chance(0.1)) Invalidate(dice_, dice_.Chance(0.5) ? job.base : job.queries);
     job.queries.Write(world_.store);
-    job.base.Write(world_.store);
+    job.earlier_base.value_or(job.base).Write(world_.store);
     // Some jobs are under way when the core heals, and some have long ended.
     const double submit_at = dice_.Real(is_calm_ ? kJoinedSeconds : 0, storm_seconds_);
-    if (!job.spec.index().empty()) return SubmitWithIndex(job, submit_at / 2);
+    const bool base_changes = job.spec.index().empty() && dice_.Chance(0.3);
+    std::vector joins{&job};
+    while (std::ssize(joins) < count) joins.push_back(&AddVariant(*joins.back(), base_changes));
+    if (!job.spec.index().empty()) return SubmitWithIndex(joins, submit_at / 2);
+
     const Auditor::Answer answer = RightAnswer(job);
     if (answer && dice_.Chance(0.3) && !is_calm_)
       world_.timeline.After(submit_at, [&] { AcceptWithNoSpareMemory(job); });
     Submit(job, answer, submit_at);
-    if (dice_.Chance(0.07)) {
+    for (int number = 1; number < count; ++number) {
+      const Job& next = *joins[number];
+      if (base_changes) {
+        SubmitOnChangedBase(next, *joins[number - 1]);
+      } else {
+        Submit(next, RightAnswer(next), submit_at + dice_.LogReal(0.05, 5));
+      }
+    }
+    if (count == 1 && dice_.Chance(0.1)) {
       world_.timeline.After(submit_at + dice_.LogReal(0.02, 5), [&] { Overwrite(job); });
     }
+  }
+
+  std::string NextJobId() const { return std::format("job{}", jobs_.size()); }
+
+  Job& AddVariant(const Job& join, bool base_changes) {
+    Job& job = jobs_.emplace_back(VariantOf(dice_, join, NextJobId(), join.spec.has_partition()));
+    if (job.spec.has_partition()) job.spec.mutable_partition()->set_value(dice_.Pick({"a", "b"}));
+    if (base_changes) Revise(dice_, job.base);
+    job.queries.Write(world_.store);
+    return job;
+  }
+
+  // The base changes between the two jobs, so each has just one right answer.
+  void SubmitOnChangedBase(const Job& job, const Job& before) {
+    after_version_.emplace(before.id, [this, &job, &before, answer = RightAnswer(job)] {
+      job.base.WriteChanges(world_.store, before.base);
+      Submit(job, answer, dice_.LogReal(0.01, 3));
+    });
   }
 
   void Submit(const Job& job, const Auditor::Answer& answer, double seconds) {
@@ -194,21 +238,31 @@ class Scenario {
     });
   }
 
-  // The join waits for the first build. Later builds race with it, and keep what files they can.
-  void SubmitWithIndex(const Job& join, double seconds) {
-    const Job& first = jobs_.emplace_back(IndexJobFor(join, join.id + "index"));
-    const Auditor::Answer index = RightAnswer(first);
-    Submit(first, index, seconds);
-    const int rebuilds = dice_.Pick({0, 0, 1, 2});
+  // The joins wait for the index. Later builds race with them, and keep what files they can.
+  void SubmitWithIndex(const std::vector<Job*>& joins, double seconds) {
+    const Job& join = *joins.front();
+    const Job& build = jobs_.emplace_back(IndexJobFor(join, join.id + "index"));
+    const Auditor::Answer index = RightAnswer(build);
+    if (build.earlier_base) {
+      const Job& first = jobs_.emplace_back(FirstBuildFor(build, join.id + "first"));
+      Submit(first, RightAnswer(first), seconds);
+      SubmitOnChangedBase(build, first);
+    } else {
+      Submit(build, index, seconds);
+    }
+    const int rebuilds = build.earlier_base ? 0 : dice_.Pick({0, 0, 1, 2});
     for (int number = 0; number < rebuilds; ++number) {
       const Job& again = jobs_.emplace_back(IndexJobFor(join, std::format("{}again{}", join.id, number)));
       Submit(again, index, seconds + dice_.LogReal(0.1, 10));
     }
-    after_version_.emplace(first.id, [this, &join, rebuilds, answer = RightAnswer(join)] {
-      Submit(join, answer, dice_.LogReal(0.01, 3));
-      // The version that it pinned may be replaced, and then cleaned up.
-      if (rebuilds > 0 && !keeps_replaced_files_) auditor_.Expect(join, answer);
-    });
+    for (const Job* job : joins) {
+      after_version_.emplace(build.id, [this, job, rebuilds, answer = RightAnswer(*job)] {
+        Submit(*job, answer, dice_.LogReal(0.01, 3));
+        // The version that it pinned may be replaced, and then cleaned up.
+        if (rebuilds > 0 && !keeps_replaced_files_ && !job->spec.index().empty())
+          auditor_.Expect(*job, answer);
+      });
+    }
   }
 
   void AddUser(const Job& job, double start_seconds) {
@@ -226,7 +280,8 @@ class Scenario {
 
   void AddJanitor(bool retains) {
     Janitor::Chores chores{kStateUrl, {}, retains ? 86'400'000 : 0, dice_.LogReal(0.3, 3)};
-    for (const Job& job : jobs_) chores.outputs.push_back(job.spec.out());
+    for (const Job& job : jobs_)
+      chores.outputs.push_back(job.spec.single_file() ? kMainOutput : job.spec.out());
     keeps_replaced_files_ = chores.retention_ms > 0;
     if (!keeps_replaced_files_) auditor_.AllowReplacedFilesToGo();
     AddMachine({kJanitor, [chores](Runtime& runtime) { return std::make_unique<Janitor>(runtime, chores); }},

@@ -97,6 +97,12 @@ void Table::Write(Store& store) const {
   if (exclusions) exclusions->Write(store);
 }
 
+void Table::WriteChanges(Store& store, const Table& earlier) const {
+  for (size_t file = 0; file < files.size(); ++file) {
+    if (file >= earlier.files.size() || files[file] != earlier.files[file]) WriteFile(store, file);
+  }
+}
+
 void Exclusions::Write(Store& store) const {
   constexpr int kRowGroupRows = 64;
   const auto query_ids = IdColumn(pairs, string_query_ids, &std::pair<Id, Id>::first);

@@ -20,6 +20,7 @@ struct Row {
   int64_t tag = 0;             // Unique, so that a result that carries it shows which row it means.
 
   bool valid() const;
+  bool operator==(const Row&) const = default;
 };
 
 // The table of --exclude.
@@ -44,6 +45,8 @@ struct Table {
   std::vector<Row> Rows() const;
   void WriteFile(Store& store, size_t file) const;
   void Write(Store& store) const;
+  // Leaves alone the files that are as in `earlier`, which has no more files than this.
+  void WriteChanges(Store& store, const Table& earlier) const;
 };
 
 // A row of a join's result.

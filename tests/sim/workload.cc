@@ -1,9 +1,13 @@
 #include "sim/workload.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 #include <cmath>
 #include <format>
 #include <numeric>
+
+#include "sim/oracle.h"
 
 namespace nearjoin::sim {
 namespace {
@@ -51,6 +55,10 @@ int DrawSize(Dice& dice, int most) {
   return dice.Int(3, most);
 }
 
+std::string DrawFilter(Dice& dice) {
+  return std::next(Filters().begin(), dice.Int(0, static_cast<int>(Filters().size()) - 1))->first;
+}
+
 void DrawOptions(Dice& dice, JobSpec& spec) {
   spec.set_k(dice.Pick({1, 2, 3, 5, 10, 200}));
   spec.set_metric(dice.Pick({JobSpec::COSINE, JobSpec::DOT, JobSpec::L2}));
@@ -60,6 +68,8 @@ void DrawOptions(Dice& dice, JobSpec& spec) {
   spec.set_keep_unmatched(dice.Chance(0.3));
   if (dice.Chance(0.2)) spec.mutable_queries()->add_columns("tag");
   if (dice.Chance(0.5)) spec.mutable_base()->add_columns("tag");
+  if (dice.Chance(0.1)) spec.mutable_queries()->set_where(DrawFilter(dice));
+  if (dice.Chance(0.15)) spec.mutable_base()->set_where(DrawFilter(dice));
   spec.set_exclude_self(dice.Chance(0.15));
   if (!spec.exclude_self()) {
     spec.mutable_queries()->set_row_ids(dice.Chance(0.1));
@@ -67,7 +77,7 @@ void DrawOptions(Dice& dice, JobSpec& spec) {
   }
 }
 
-void DrawApproximation(Dice& dice, const std::string& index_url, JobSpec& spec) {
+void DrawApproximation(Dice& dice, JobSpec& spec) {
   spec.set_approx(true);
   spec.set_lists(dice.Int(2, 12));
   spec.set_seed(dice.Next());
@@ -76,7 +86,6 @@ void DrawApproximation(Dice& dice, const std::string& index_url, JobSpec& spec) 
   } else {
     spec.set_recall(dice.Pick({0.5, 0.95}));
   }
-  if (dice.Chance(0.5)) spec.set_index(index_url);
 }
 
 void DrawTuning(Dice& dice, Tuning& tuning) {
@@ -108,6 +117,48 @@ Exclusions DrawExclusions(Dice& dice, const Style& style, const Job& job) {
   return exclusions;
 }
 
+// Since then a file has been added, or one has had its vectors changed or has lost some rows.
+Table DrawEarlierVersion(Dice& dice, Table table) {
+  if (table.files.size() > 1 && dice.Chance(0.5)) table.files.pop_back();
+  if (dice.Chance(0.3)) Revise(dice, table);
+  std::vector<Row>& rows = table.files[dice.Next() % table.files.size()];
+  for (int left = rows.empty() ? 0 : dice.Pick({0, 1, 10}); left > 0; --left) {
+    Row lost = dice.Pick(rows);
+    lost.vector.front() = static_cast<float>(-lost.vector.front());
+    rows.insert(rows.begin() + dice.Int(0, static_cast<int>(rows.size())), std::move(lost));
+  }
+  return table;
+}
+
+void ChangeOneThing(Dice& dice, JobSpec& spec, bool keeps_columns) {
+  TableSpec& base = *spec.mutable_base();
+  switch (dice.Int(0, keeps_columns ? 8 : 9)) {
+    case 0:
+      return spec.set_k(spec.k() + 1);
+    case 1:
+      spec.clear_min_score();
+      spec.clear_max_distance();
+      return spec.set_metric(dice.Pick({JobSpec::COSINE, JobSpec::DOT, JobSpec::L2}));
+    case 2:
+      return base.set_where(DrawFilter(dice));
+    case 3:
+      spec.clear_differ_on();
+      return spec.match_on().empty() ? spec.add_match_on("key") : spec.clear_match_on();
+    case 4:
+      return spec.differ_on().empty() ? spec.add_differ_on("tag") : spec.clear_differ_on();
+    case 5:
+      return spec.set_exclude_self(!spec.exclude_self() && !base.row_ids() && !spec.queries().row_ids());
+    case 6:
+      return base.set_skip_invalid(!base.skip_invalid());
+    case 7:
+      return spec.approx() ? spec.set_seed(spec.seed() + 1) : DrawApproximation(dice, spec);
+    case 8:
+      return spec.mutable_tuning()->set_copies(dice.Int(0, 3));
+    default:
+      return base.columns().empty() ? base.add_columns("tag") : base.clear_columns();
+  }
+}
+
 }  // namespace
 
 Job DrawJob(Dice& dice, const std::string& id, const std::string& out) {
@@ -117,7 +168,8 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out) {
   spec.mutable_queries()->set_url("/in/" + id + "/queries");
   spec.mutable_base()->set_url("/in/" + id + "/base");
   DrawOptions(dice, spec);
-  if (dice.Chance(0.2)) DrawApproximation(dice, "/in/" + id + "/index", spec);
+  if (dice.Chance(0.2)) DrawApproximation(dice, spec);
+  if (dice.Chance(spec.approx() ? 0.5 : 0.08)) spec.set_index("/in/" + id + "/index");
   DrawTuning(dice, *spec.mutable_tuning());
 
   const Style style{.dims = dice.Pick({1, 2, 3, 9}),
@@ -146,11 +198,32 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out) {
     spec.set_exclude("/in/" + id + "/seen.parquet");
     job.queries.exclusions = DrawExclusions(dice, style, job);
   }
+  if (!spec.index().empty() && dice.Chance(0.4)) job.earlier_base = DrawEarlierVersion(dice, job.base);
+  return job;
+}
+
+Job VariantOf(Dice& dice, const Job& join, const std::string& id, bool keeps_columns) {
+  Job job = join;
+  job.id = id;
+  job.queries.url = "/in/" + id + "/queries";
+  job.spec.mutable_queries()->set_url(job.queries.url);
+  if (dice.Chance(0.7)) Revise(dice, job.queries);
+  if (job.queries.exclusions && dice.Chance(0.5)) {
+    job.queries.exclusions->url = "/in/" + id + "/seen.parquet";
+    job.spec.set_exclude(job.queries.exclusions->url);
+  } else {
+    job.queries.exclusions.reset();
+    job.spec.clear_exclude();
+  }
+  if (dice.Chance(0.5)) ChangeOneThing(dice, job.spec, keeps_columns);
+  if (!google::protobuf::util::MessageDifferencer::Equals(IndexJobFor(job, id).spec,
+                                                          IndexJobFor(join, id).spec))
+    job.spec.clear_index();
   return job;
 }
 
 Job IndexJobFor(const Job& join, const std::string& id) {
-  Job job{.id = id, .base = join.base};
+  Job job{.id = id, .base = join.base, .earlier_base = join.earlier_base};
   job.spec.set_kind(JobSpec::INDEX);
   *job.spec.mutable_base() = join.spec.base();
   for (const std::string& column : join.spec.differ_on()) {
@@ -164,6 +237,10 @@ Job IndexJobFor(const Job& join, const std::string& id) {
   // These tables are too small to get several runs by their size.
   job.spec.mutable_tuning()->set_stripes(2 * join.spec.tuning().stripes() + 1);
   return job;
+}
+
+Job FirstBuildFor(const Job& refresh, const std::string& id) {
+  return {.id = id, .spec = refresh.spec, .base = refresh.earlier_base.value()};
 }
 
 size_t Revise(Dice& dice, Table& table) {

@@ -1,6 +1,7 @@
 // Random jobs on tiny tables that are full of ties.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,12 +16,19 @@ struct Job {
   JobSpec spec;
   Table queries;
   Table base;
+  std::optional<Table> earlier_base;  // The index is first built from this, and then refreshed.
 };
 
 Job DrawJob(Dice& dice, const std::string& id, const std::string& out);
 
-// Builds the index that the join names.
+// A join on the same base with about one thing changed, so that the stripes which workers still hold are
+// right for it, or nearly so. With `keeps_columns` its result has the same columns.
+Job VariantOf(Dice& dice, const Job& join, const std::string& id, bool keeps_columns);
+
+// Builds or refreshes the index that the join names.
 Job IndexJobFor(const Job& join, const std::string& id);
+// The build that comes before this refresh.
+Job FirstBuildFor(const Job& refresh, const std::string& id);
 
 // The same table with other vectors in one file, which is returned.
 size_t Revise(Dice& dice, Table& table);
