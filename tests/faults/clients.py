@@ -16,7 +16,9 @@ from tests.faults.record import PATIENCE_SECONDS, Call, Job, Overwrite, Recorder
 
 FINISH_SECONDS = 180
 """No call may take longer, and none is repeated this long after the load has stopped."""
-JOINS = ["plain", "options", "options", "passes", "approx", "approx-passes"]
+JOINS = ["plain", "filtered", "options", "options", "passes", "approx", "approx-options", "approx-passes"]
+JOINS_OF_FOUR_COLUMNS = ["plain", "filtered", "approx"]
+INDEX_STORY = ["index", "index-refresh", "approx-indexed", "index-after-delete", "exact-indexed"]
 
 
 @dataclass
@@ -41,6 +43,10 @@ class Site:
     @property
     def shared_out(self) -> str:
         return f"{self.root}/out/shared"
+
+    @property
+    def partitioned_out(self) -> str:
+        return f"{self.root}/out/days"
 
     @property
     def cluster_words(self) -> list[str]:
@@ -99,6 +105,9 @@ class Client:
             self._overwrite_an_input,
             self._build_and_use_an_index,
             self._join_in_one_process,
+            self._replace_partitions,
+            self._replace_one_file,
+            self._repeat_on_one_base,
         ]
         while True:
             for story in self._rng.sample(stories, len(stories)):
@@ -106,18 +115,31 @@ class Client:
                     return
                 story()
 
+    def join_once(self) -> Job:
+        job, words = self._new_job(self._site.recipes["plain"], self._own_out)
+        self._finish(job, words)
+        return job
+
     def _new_job(
-        self, recipe: Recipe | None = None, out: str = "", on_cluster: bool = True
+        self,
+        recipe: Recipe | None = None,
+        out: str = "",
+        on_cluster: bool = True,
+        partition: str = "",
+        tuning: list[str] | None = None,
     ) -> tuple[Job, list[str]]:
         site, rng = self._site, self._rng
         recipe = recipe or site.recipes[rng.choice(JOINS)]
         self._count += 1
         # The root is in the id, since one cluster may serve many runs.
         job_id = f"{site.root.rpartition('/')[2]}-{self._name}-{self._count}"
-        job = Job(job_id, recipe.name, out or rng.choice([site.shared_out, self._own_out]), on_cluster)
+        job = Job(
+            job_id, recipe.name, out or rng.choice([site.shared_out, self._own_out]), on_cluster, partition
+        )
         words = [*recipe.arguments(job.out), "--job-id", job.id]
+        words += ["--partition", f"{storage.PARTITION_KEY}={partition}"] if partition else []
         words += site.cluster_words if on_cluster else ["--threads", "2", "--memory", WORKER_MEMORY]
-        words += self._tuning(recipe)
+        words += self._tuning(recipe) if tuning is None else tuning
         site.recorder.add(job)
         site.jobs.append((job, words))
         return job, words
@@ -125,18 +147,23 @@ class Client:
     def _tuning(self, recipe: Recipe) -> list[str]:
         rng = self._rng
         if recipe.command == "index":
-            return rng.choice([[], ["--runs", "3"], ["--runs", "8"]])
+            return []
         queries = self._site.tables.of(recipe)[0].num_rows
         words = ["--block-rows", str(max(queries // rng.choice([4, 15, 40]), 10))]
         words += rng.choice([[], ["--stripes", "3"], ["--stripes", "8"], ["--stripes", "20"]])
         # A base that takes several passes cannot be exchanged.
         exchange = [] if recipe.base == "noted.parquet" else ["--stripe-by", "lists"]
-        return words + rng.choice([[], ["--copies", "1"], ["--copies", "2"], ["--copies", "2", *exchange]])
+        return words + rng.choice(
+            [[], ["--copies", "1"], ["--copies", "2"], ["--copies", "2", *exchange], exchange]
+        )
 
-    def _finish(self, job: Job, words: list[str] | None = None) -> None:
+    def _finish(self, job: Job, words: list[str] | None = None) -> bool:
+        """Tells whether it committed."""
         reply = self._site.insist(job.id, words or ["wait", job.id, *self._site.cluster_words]).reply
-        if reply.get("state") == "committed":
-            self._site.read_back(job.out, reply["version"])
+        if reply.get("state") != "committed":
+            return False
+        self._site.read_back(job.out, reply["version"])
+        return True
 
     def _detach(self, job: Job, words: list[str]) -> None:
         self._site.insist(job.id, [*words, "--detach"])
@@ -193,12 +220,41 @@ class Client:
     def _build_and_use_an_index(self) -> None:
         recipes = self._site.recipes
         index = f"{self._site.root}/out/index-{self._name}-{self._count}"
-        self._finish(*self._new_job(recipes["index"], index))
-        self._finish(*self._new_job(recipes["index-refresh"], index))
-        self._finish(*self._new_job(recipes["approx-indexed"].with_index(index)))
+        for recipe in (recipes[name].with_index(index) for name in INDEX_STORY):
+            if recipe.command == "join":
+                self._finish(*self._new_job(recipe))
+            elif not self._finish(*self._new_job(recipe, index)):
+                return
 
     def _join_in_one_process(self) -> None:
         """It races with the cluster's jobs for the shared output."""
         job, words = self._new_job(out=self._site.shared_out, on_cluster=False)
         self._site.call(job.id, words, kill_after=self._rng.uniform(0.05, 0.6))
         self._finish(job, words)
+
+    def _replace_partitions(self) -> None:
+        """A cluster's job and a process of its own race for one table, and perhaps for one partition."""
+        site, rng = self._site, self._rng
+        queued, alone = (
+            self._new_job(
+                site.recipes[rng.choice(JOINS_OF_FOUR_COLUMNS)], site.partitioned_out, on_cluster, day
+            )
+            for on_cluster, day in zip((True, False), rng.choices("abc", k=2), strict=True)
+        )
+        self._detach(*queued)
+        self._finish(*alone)
+        self._finish(queued[0])
+
+    def _replace_one_file(self) -> None:
+        self._finish(*self._new_job(out=f"{self._site.root}/out/one.parquet"))
+
+    def _repeat_on_one_base(self) -> None:
+        """They are queued together, so each is likely to find the stripes of the one before, right or not."""
+        recipes, rng = self._site.recipes, self._rng
+        first, other = rng.choice([("plain", "filtered"), ("approx", "approx-options"), ("options", "plain")])
+        tuning = self._tuning(recipes[first])
+        jobs = [self._new_job(recipes[name], self._own_out, tuning=tuning) for name in (first, first, other)]
+        for job, words in jobs:
+            self._detach(job, words)
+        for job, _ in jobs:
+            self._finish(job)

@@ -11,10 +11,10 @@ from pathlib import Path
 from typing import Any
 
 from tests.e2e import defects
-from tests.e2e.harness import Cluster
+from tests.e2e.harness import Cluster, wait_until
 from tests.faults import storage
-from tests.faults.clients import Site
-from tests.faults.record import STATE_READ_ONLY, STATE_WRITABLE, Fault
+from tests.faults.clients import Client, Site
+from tests.faults.record import STATE_READ_ONLY, STATE_WRITABLE, BadWorker, Fault, Strays, WholeFleet
 
 Node = dict[str, Any]
 
@@ -30,20 +30,37 @@ BAD_WORKERS = [
     "failing-allocations",
     "other-build",
 ]
-BAD_STANDBYS = ["standby-state-unmounted"]
+PASSING_DEFECTS = ["crash-loop", "failing-allocations"]
+"""Jobs as short as these may all end before such a worker is found out."""
+BAD_STANDBYS = ["standby-state-unmounted", "standby-output-unmounted"]
 MISHAPS = ["state-read-only", "working-file-deleted", "working-file-damaged"]
-HAZARDS = [*BAD_WORKERS, *BAD_STANDBYS, *MISHAPS, "graceful-stop", "slow-writer-clock"]
+HAZARDS = [
+    *BAD_WORKERS,
+    *BAD_STANDBYS,
+    *MISHAPS,
+    "graceful-stop",
+    "slow-writer-clock",
+    "slow-store",
+    "submit-during-restart",
+]
+SLOW_STORE = {"MINIO_API_REQUESTS_MAX": "6"}
+"""MinIO then answers "slow down" to any more requests at once."""
 
 OTHER_PROGRAM = os.environ.get("NEARJOIN_OTHER_BIN")
 DAY_SECONDS = 86_400
 
 
+def option(node: Node, name: str) -> str:
+    command: list[str] = node["command"]
+    return command[command.index(name) + 1]
+
+
 def is_possible(hazard: str, on_s3: bool) -> bool:
     if hazard.endswith(("unmounted", "read-only")):
         return defects.CAN_MOUNT and not on_s3
-    return {"wrong-keys": on_s3, "slow-writer-clock": not on_s3, "other-build": bool(OTHER_PROGRAM)}.get(
-        hazard, True
-    )
+    if hazard in ("wrong-keys", "slow-store"):
+        return on_s3
+    return {"slow-writer-clock": not on_s3, "other-build": bool(OTHER_PROGRAM)}.get(hazard, True)
 
 
 def draw(seed: int, on_s3: bool) -> str:
@@ -70,6 +87,23 @@ def clean_after_a_slow_writer(site: Site) -> None:
     site.clean(site.shared_out, retention="1d")
 
 
+def submit_during_restart(cluster: Cluster, site: Site, seed: int) -> None:
+    """It comes after the load, when all nodes are sound, so that the plan has just one right size."""
+
+    def all_are_up() -> bool:
+        workers = cluster.nearjoin.json("status", *site.cluster_words)["workers"]
+        return len([worker for worker in workers if worker["alive"]]) == len(cluster.workers)
+
+    wait_until(all_are_up)
+    site.recorder.add(Fault("restart coordinators before a submit", "", time.time()))
+    for node in cluster.coordinators:
+        cluster.kill(node)
+    for node in cluster.coordinators:
+        cluster.restart(node)
+    job = Client(site, "early", random.Random(seed)).join_once()
+    site.recorder.add(WholeFleet(job.id, len(cluster.workers)))
+
+
 @dataclass
 class Hazards:
     cluster: Cluster
@@ -88,7 +122,9 @@ class Hazards:
             for node in nodes:
                 stack.callback(node.update, command=node["command"], env={}, launcher=[], program=None)
                 self._note(f"bad {node['role']}: {hazard}")
-                self._spoil(node, hazard.removeprefix("standby-"), stack)
+                self._spoil(node, hazard, stack)
+                if hazard in BAD_WORKERS and hazard not in PASSING_DEFECTS:
+                    self.site.recorder.add(BadWorker(option(node, "--listen")))
             yield nodes
 
     def _spoil(self, node: Node, hazard: str, stack: ExitStack) -> None:
@@ -106,8 +142,19 @@ class Hazards:
             "too-small": lambda: defects.set_option(cluster, node, "--memory", "64M"),
             "failing-allocations": lambda: defects.starve(node),
             "other-build": lambda: defects.restart_with(cluster, node, program=OTHER_PROGRAM),
+            "standby-state-unmounted": lambda: defects.unmount(cluster, node, self.site.state),
+            "standby-output-unmounted": lambda: stack.enter_context(self._own_output_folder(node)),
         }
         spoilers[hazard]()
+
+    @contextmanager
+    def _own_output_folder(self, node: Node) -> Iterator[None]:
+        disk = self.cluster.folder / "own-disk"
+        disk.mkdir()
+        defects.unmount(self.cluster, node, f"{self.site.root}/out", disk)
+        yield
+        # A run is named by its job's id and a random suffix.
+        self.site.recorder.add(Strays([run.name.rpartition("-")[0] for run in disk.glob("*/_data/*")]))
 
     def mishap(self, hazard: str) -> Iterator[None]:
         """Does the harm, yields, and undoes it. The store must be up."""

@@ -12,7 +12,7 @@ from tests.e2e.harness import Nearjoin
 from tests.faults import storage
 from tests.faults.clients import FINISH_SECONDS, Client, Site
 from tests.faults.recipes import Tables, make_recipes
-from tests.faults.record import History, Recorder
+from tests.faults.record import History, Recorder, is_one_file
 from tests.faults.references import make_references
 
 CLIENTS, READERS = 4, 2
@@ -23,7 +23,8 @@ def prepare(
     nearjoin: Nearjoin, recorder: Recorder, seed: int, cluster: str, root: str, state: str, scale: int = 1
 ) -> Site:
     """Writes the inputs under `root`, and records the undisturbed results. It does not use the cluster."""
-    tables, recipes = Tables(seed, scale), make_recipes(seed, f"{root}/in")
+    tables = Tables(seed, scale)
+    recipes = make_recipes(seed, f"{root}/in", tables)
     tables.write(f"{root}/in")
     for reference in make_references(nearjoin, tables, recipes):
         recorder.add(reference)
@@ -32,7 +33,7 @@ def prepare(
 
 def _poll(site: Site, rng: random.Random, done: threading.Event) -> None:
     while not done.wait(rng.uniform(0, 2 * POLL_SECONDS)):
-        site.recorder.add(storage.read(rng.choice([site.shared_out, *(j.out for j, _ in site.jobs[-3:])])))
+        site.recorder.add(storage.read(rng.choice([site.shared_out, *(j.out for j, _ in site.jobs[-4:])])))
 
 
 @contextmanager
@@ -59,9 +60,11 @@ def audit(site: Site) -> None:
     for job, words in site.jobs:
         site.insist(job.id, ["status", job.id, *site.cluster_words] if job.on_cluster else words)
     for out in sorted({job.out for job, _ in site.jobs}):
+        site.read_back(out, None)
+        if is_one_file(out):
+            continue
         history = History(out, storage.once_reachable(partial(storage.jobs_by_version, out), FINISH_SECONDS))
         site.recorder.add(history)
-        site.read_back(out, None)
-        if out == site.shared_out:
+        if out in (site.shared_out, site.partitioned_out):
             for version in range(len(history.jobs)):
                 site.read_back(out, version)

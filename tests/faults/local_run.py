@@ -41,6 +41,8 @@ def run_seed(seed: int, folder: Path, partitions: bool, hazard: str | None) -> N
         hazard = ""
     if hazard == "state-read-only":
         hazards.isolate_mounts()
+    if hazard == "slow-store":
+        os.environ.update(hazards.SLOW_STORE)
     if partitions:
         network.isolate()
     os.environ.update(XDG_STATE_HOME=str(folder / "home"), AWS_EC2_METADATA_DISABLED="true")
@@ -69,6 +71,8 @@ def run_seed(seed: int, folder: Path, partitions: bool, hazard: str | None) -> N
             hazards.clean_after_a_slow_writer(site)
         # What the audit hears can then come from the store alone.
         nemesis.restart_cluster()
+        if hazard == "submit-during-restart":
+            hazards.submit_during_restart(cluster, site, seed)
         load.audit(site)
         for node in cluster.nodes:
             cluster.pause(node)

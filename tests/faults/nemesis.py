@@ -14,7 +14,7 @@ from tests.e2e.harness import Cluster
 from tests.e2e.minio import Minio
 from tests.faults import network
 from tests.faults.clients import Site
-from tests.faults.hazards import MISHAPS, Hazards, Node
+from tests.faults.hazards import MISHAPS, Hazards, Node, option
 from tests.faults.record import Crash, Fault
 
 Harm = Generator[None]
@@ -24,11 +24,6 @@ GAP_SECONDS = (0.0, 1.2)
 # Nodes give a worker up after about 2 s of silence and a leader after 3, so faults end on both sides of that.
 HARM_SECONDS = (0.05, 4.5)
 MAX_ADDED_WORKERS = 2
-
-
-def option(node: Node, name: str) -> str:
-    command: list[str] = node["command"]
-    return command[command.index(name) + 1]
 
 
 def folder_of(node: Node) -> Path:

@@ -12,6 +12,7 @@ from tests.faults.record import (
     PATIENCE_SECONDS,
     STATE_READ_ONLY,
     STATE_WRITABLE,
+    BadWorker,
     Call,
     Crash,
     Fault,
@@ -22,12 +23,16 @@ from tests.faults.record import (
     Record,
     Reference,
     SecretSearch,
+    Strays,
+    WholeFleet,
+    digest_of_partitions,
+    is_one_file,
 )
 
 Checks = Iterator[tuple[bool, str]]
 """Whether each case holds, and what to say if it does not."""
 
-STORE_IS_DOWN = re.compile(r"error sending request|body error|503 Service Unavailable")
+STORE_IS_DOWN = re.compile(r"error sending request|body error|503 Service Unavailable|NETWORK_CONNECTION")
 
 
 class Evidence:
@@ -40,6 +45,7 @@ class Evidence:
         self.histories = {history.out: history.jobs for history in record.all(History)}
         self.overwritten = {overwrite.job: overwrite.file for overwrite in record.all(Overwrite)}
         self.reads = record.all(Read)
+        self.strays = {job for strays in record.all(Strays) for job in strays.jobs}
         self.calls = sorted(record.all(Call), key=lambda call: call.end)
         self.calls_of: dict[str, list[Call]] = defaultdict(list)
         self.outcomes: dict[str, dict[str, Any]] = {}
@@ -62,10 +68,24 @@ class Evidence:
             start < call.end and call.start < end + 1 for start, end in zip(starts, ends, strict=False)
         )
 
-    def expected_digest(self, out: str, version: int) -> str | None:
+    def expected(self, out: str, version: int) -> tuple[int, str] | None:
+        """The rows and the digest of a version, in which each partition is that of its latest writer."""
         writers = self.histories.get(out, [])
-        job = self.jobs.get(writers[version]) if version < len(writers) else None
-        return self.references[job.recipe].digest if job else None
+        if version >= len(writers) or not set(writers) <= set(self.jobs):
+            return None
+        jobs = (self.jobs[writer] for writer in writers[: version + 1])
+        latest = {job.partition: self.references[job.recipe] for job in jobs}
+        digests = {partition: reference.digest for partition, reference in latest.items()}
+        return sum(reference.rows for reference in latest.values()), digest_of_partitions(digests)
+
+    def submitted(self, like: Job) -> list[int]:
+        """The times of the jobs that wrote the same rows of its output, in the order of their versions."""
+        if is_one_file(like.out):
+            return sorted(
+                reply["submitted_us"] for job, reply in self.ended("committed") if job.out == like.out
+            )
+        writers = (writer for writer in self.histories.get(like.out, []) if writer in self.outcomes)
+        return [self.outcomes[w]["submitted_us"] for w in writers if self.jobs[w].partition == like.partition]
 
 
 def undisturbed_equals_brute_force(evidence: Evidence) -> Checks:
@@ -75,10 +95,16 @@ def undisturbed_equals_brute_force(evidence: Evidence) -> Checks:
 
 def finished_jobs_equal_the_undisturbed(evidence: Evidence) -> Checks:
     for job, reply in evidence.ended("committed"):
+        if is_one_file(job.out):
+            continue
         reference = evidence.references[job.recipe]
         reads = [r for r in evidence.reads if (r.out, r.version) == (job.out, reply["version"]) and r.digest]
         seen = {(read.rows, read.digest) for read in reads}
-        expected = (reference.rows, reference.digest)
+        expected = (
+            evidence.expected(job.out, reply["version"])
+            if job.partition
+            else (reference.rows, reference.digest)
+        )
         yield seen == {expected}, f"{job.id} ({job.recipe}) was read as {seen}, not {expected}"
 
 
@@ -105,19 +131,39 @@ def readers_see_whole_versions(evidence: Evidence) -> Checks:
             is_outage = read.out.startswith("s3://") and bool(STORE_IS_DOWN.search(read.error))
             yield is_outage or was_cleaned(read), str(read)
         elif read.version is not None:
-            yield read.digest == evidence.expected_digest(read.out, read.version), str(read)
+            yield (read.rows, read.digest) == evidence.expected(read.out, read.version), str(read)
+
+
+def one_file_is_whole_and_never_older(evidence: Evidence) -> Checks:
+    """It is the result of a job that commits, and of none before the latest whose commit was reported."""
+    for read in evidence.reads:
+        if not is_one_file(read.out) or read.error:
+            continue
+        writers = [(job, reply) for job, reply in evidence.ended("committed") if job.out == read.out]
+        reported = [
+            reply["submitted_us"]
+            for job, reply in writers
+            if any(call.has_outcome and call.end < read.start for call in evidence.calls_of[job.id])
+        ]
+        allowed = {
+            evidence.references[job.recipe].digest
+            for job, reply in writers
+            if reply["submitted_us"] >= max(reported, default=0)
+            and min(call.start for call in evidence.calls_of[job.id]) < read.end
+        }
+        yield read.digest in allowed if read.digest else not reported, f"{read} is none of {allowed}"
 
 
 def commits_are_visible_and_last(evidence: Evidence) -> Checks:
     known: dict[str, list[tuple[float, int]]] = defaultdict(list)
     for call in evidence.calls:
-        if call.reply.get("state") == "committed":
+        if call.reply.get("state") == "committed" and not is_one_file(evidence.jobs[call.job].out):
             known[evidence.jobs[call.job].out].append((call.end, call.reply["version"]))
     for read in evidence.reads:
         if read.version is not None:
             known[read.out].append((read.end, read.version))
     for read in evidence.reads:
-        if read.latest and not read.error:
+        if read.latest and not read.error and not is_one_file(read.out):
             newest = max((version for at, version in known[read.out] if at < read.start), default=-1)
             seen = -1 if read.version is None else read.version
             yield seen >= newest, f"{read} began after version {newest} was reported or seen"
@@ -125,6 +171,8 @@ def commits_are_visible_and_last(evidence: Evidence) -> Checks:
 
 def each_committed_job_is_one_version(evidence: Evidence) -> Checks:
     for job in evidence.jobs.values():
+        if is_one_file(job.out):
+            continue
         reply = evidence.outcomes.get(job.id, {})
         expected = [reply["version"]] if reply.get("state") == "committed" else []
         found = [n for n, writer in enumerate(evidence.histories.get(job.out, [])) if writer == job.id]
@@ -134,17 +182,11 @@ def each_committed_job_is_one_version(evidence: Evidence) -> Checks:
 
 
 def an_older_job_never_replaces_a_newer(evidence: Evidence) -> Checks:
-    def submitted(out: str) -> list[int]:
-        return [
-            evidence.outcomes[job]["submitted_us"] for job in evidence.histories.get(out, []) if job in ended
-        ]
-
-    ended = evidence.outcomes
-    for out in evidence.histories:
-        for older, newer in pairwise(submitted(out)):
-            yield older <= newer, f"in {out}, a job of {newer} replaced one of {older}"
+    for job in {(job.out, job.partition): job for job in evidence.jobs.values()}.values():
+        for older, newer in pairwise([] if is_one_file(job.out) else evidence.submitted(job)):
+            yield older <= newer, f"in {job.out}, a job of {newer} replaced one of {older}"
     for job, reply in evidence.ended("superseded"):
-        yield max(submitted(job.out), default=0) > reply["submitted_us"], f"nothing superseded {job.id}"
+        yield max(evidence.submitted(job), default=0) > reply["submitted_us"], f"nothing superseded {job.id}"
 
 
 def one_id_is_one_job_with_one_outcome(evidence: Evidence) -> Checks:
@@ -170,7 +212,7 @@ def faults_only_delay_jobs(evidence: Evidence) -> Checks:
         allowed = {"committed", "superseded"}
         if any(call.words[0] == "cancel" for call in evidence.calls_of[job]):
             allowed.add("cancelled")
-        if job in evidence.overwritten:
+        if job in evidence.overwritten or job in evidence.strays:
             allowed.add("failed")
         yield reply.get("state") in allowed, f"{job} ended as {reply.get('state')}: {reply.get('failure')}"
 
@@ -181,7 +223,10 @@ def an_overwritten_input_is_named_or_unused(evidence: Evidence) -> Checks:
         reply = evidence.outcomes.get(job, {})
         error = reply.get("error", {})
         is_named = error.get("exit_code") == INPUT and file in error["message"]
-        yield reply.get("state") != "failed" or is_named, f"{job} failed with {error}"
+        yield (
+            reply.get("state") != "failed" or is_named or job in evidence.strays,
+            f"{job} failed with {error}",
+        )
 
 
 def clients_ride_through_faults(evidence: Evidence) -> Checks:
@@ -205,6 +250,20 @@ def clients_ride_through_faults(evidence: Evidence) -> Checks:
         yield holds, f"{command} {call.job} exited with {call.exit_code} as '{state}': {call.stderr}"
 
 
+def bad_workers_are_named(evidence: Evidence) -> Checks:
+    named = {
+        entry["worker"] for c in evidence.calls for entry in c.reply.get("sat_out") or [] if entry["cause"]
+    }
+    for worker in evidence.record.all(BadWorker):
+        yield worker.address in named, f"no report names {worker.address}, but only {named}"
+
+
+def jobs_are_planned_for_all_workers(evidence: Evidence) -> Checks:
+    for fleet in evidence.record.all(WholeFleet):
+        planned = evidence.outcomes.get(fleet.job, {}).get("workers")
+        yield planned == fleet.workers, f"{fleet.job} was planned for {planned} of {fleet.workers} workers"
+
+
 def nodes_do_not_crash(evidence: Evidence) -> Checks:
     crashes = evidence.record.all(Crash)
     yield not crashes, str(crashes)
@@ -216,7 +275,7 @@ def secrets_stay_secret(evidence: Evidence) -> Checks:
 
 
 def the_run_is_complete(evidence: Evidence) -> Checks:
-    outs = {job.out for job in evidence.jobs.values()}
+    outs = {job.out for job in evidence.jobs.values() if not is_one_file(job.out)}
     yield bool(evidence.ended("committed")), "no job committed"
     yield outs <= set(evidence.histories), "the record stops before the last look at every table"
 
@@ -226,6 +285,7 @@ PROMISES: list[Callable[[Evidence], Checks]] = [
     finished_jobs_equal_the_undisturbed,
     reports_are_true,
     readers_see_whole_versions,
+    one_file_is_whole_and_never_older,
     commits_are_visible_and_last,
     each_committed_job_is_one_version,
     an_older_job_never_replaces_a_newer,
@@ -234,6 +294,8 @@ PROMISES: list[Callable[[Evidence], Checks]] = [
     faults_only_delay_jobs,
     an_overwritten_input_is_named_or_unused,
     clients_ride_through_faults,
+    bad_workers_are_named,
+    jobs_are_planned_for_all_workers,
     nodes_do_not_crash,
     secrets_stay_secret,
     the_run_is_complete,

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from deltalake import write_deltalake
 
@@ -17,6 +18,15 @@ QUERIES, BASE_ROWS, BASE_FILES = 600, 4000, 3
 WORKER_MEMORY = "128M"
 NOTE_BYTES = 16_000
 """A base that carries its notes is too large for that memory, and takes several passes."""
+FILTERS = {
+    "shop = 1": pc.field("shop") == 1,
+    "shop BETWEEN 2 AND 9": (pc.field("shop") >= 2) & (pc.field("shop") <= 9),
+    "NOT shop IN (1, 3)": (pc.field("shop") != 1) & (pc.field("shop") != 3),
+    "shop IS NULL OR shop > 4": pc.field("shop").is_null() | (pc.field("shop") > 4),
+}
+"""The conditions that jobs filter by, each with what it means."""
+DELETED = "shop = 2"
+"""The rows that the last version of the Delta table has lost."""
 
 
 @dataclass(frozen=True)
@@ -35,18 +45,23 @@ class Recipe:
     def method(self) -> str:
         return "index" if self.command == "index" else "approx" if "--approx" in self.words else "exact"
 
+    def option(self, name: str) -> str:
+        return self.words[self.words.index(name) + 1] if name in self.words else ""
+
     def arguments(self, out: str) -> list[str]:
         queries = ["--queries", f"{self.inputs}/{self.queries}"] if self.command == "join" else []
         return [self.command, *queries, "--base", f"{self.inputs}/{self.base}", "--out", out, *self.words]
 
     def with_index(self, index: str) -> "Recipe":
-        return replace(self, words=[*self.words, "--index", index])
+        """Only the joins on the Delta table use one."""
+        uses_index = self.command == "join" and self.base == "delta"
+        return replace(self, words=[*self.words, "--index", index]) if uses_index else self
 
 
-def parquet_bytes(table: pa.Table) -> bytes:
+def parquet_bytes(table: pa.Table, row_group_size: int = 250) -> bytes:
     """Tables that differ only in their vectors get files of one size."""
     file = io.BytesIO()
-    rows = 40 if "note" in table.column_names else 250
+    rows = 40 if "note" in table.column_names else row_group_size
     compression = dict.fromkeys(table.column_names, "none") | {"note": "zstd"}
     pq.write_table(
         table,
@@ -71,7 +86,13 @@ class Tables:
         self.few_queries = self.queries.slice(0, 100 * scale)
         notes = [f"{row:<{NOTE_BYTES // scale}}" for row in range(self.base.num_rows)]
         self.noted_base = self.base.append_column("note", pa.array(notes))
-        self.first_version = self.base.slice(0, self.base.num_rows * 9 // 10)
+        survives = pc.field("shop").is_null() | (pc.field("shop") != 2)
+        self.versions = [
+            self.base.slice(0, self.base.num_rows * 9 // 10),
+            self.base,
+            self.base.filter(survives),
+        ]
+        self.excluded = self._draw_excluded_pairs()
 
         rows = -(-self.base.num_rows // BASE_FILES)
         self.files = {f"base/{n}.parquet": self.base.slice(n * rows, rows) for n in range(BASE_FILES)}
@@ -86,62 +107,112 @@ class Tables:
             shop=pa.array(rng.zipf(1.5, rows) % 40, mask=rng.random(rows) < 0.03),
         )
 
+    def _draw_excluded_pairs(self) -> pa.Table:
+        """A few queries get over a thousand each, so that many of their true neighbours are among them."""
+        queries = self._rng.integers(0, min(self.queries.num_rows, 40), 50_000)
+        rows = self._rng.integers(0, self.base.num_rows, len(queries))
+        return pa.table({"query_id": self.queries["id"].take(queries), "base_id": self.base["id"].take(rows)})
+
     def write(self, inputs: str) -> None:
         others = {"few.parquet": self.few_queries, "noted.parquet": self.noted_base}
         for name, table in (self.files | others).items():
             storage.put(f"{inputs}/{name}", parquet_bytes(table))
+        storage.put(f"{inputs}/seen.parquet", parquet_bytes(self.excluded, row_group_size=5000))
         url = f"{inputs}/delta"
-        for part in (self.first_version, self.base.slice(self.first_version.num_rows)):
+        for part in (self.versions[0], self.base.slice(self.versions[0].num_rows)):
             write_deltalake(url, part, mode="append", storage_options=storage.delta_options(url))
+        storage.open_table(url).delete(DELETED)
 
     def of(self, recipe: Recipe) -> tuple[pa.Table, pa.Table]:
-        """Its queries and its base."""
+        """The rows of its queries and of its base that meet its filters."""
+        queries, base = self.queries, self.base
         if recipe.base == "noted.parquet":
-            return self.few_queries, self.noted_base
-        return self.queries, self.first_version if recipe.name == "index" else self.base
+            queries, base = self.few_queries, self.noted_base
+        elif recipe.base == "delta":
+            base = self.versions[int(recipe.option("--base-version"))]
+        if where := recipe.option("--query-where"):
+            queries = queries.filter(FILTERS[where])
+        if where := recipe.option("--base-where"):
+            base = base.filter(FILTERS[where])
+        return queries, base
 
 
-def _join_options(rng: random.Random, metric: str) -> list[tuple[list[str], dict[str, Any]]]:
-    limit = {"cosine": 0.95, "dot": 4.0, "l2": 1.2}[metric]
-    options: list[tuple[list[str], dict[str, Any]]] = [
+Option = tuple[list[str], dict[str, Any]]
+"""Its words, and the same as `brute_force` takes it."""
+
+
+def _filters(rng: random.Random) -> list[Option]:
+    return [([name, rng.choice(list(FILTERS))], {}) for name in ("--query-where", "--base-where")]
+
+
+def _choices_of_rows(rng: random.Random, inputs: str, tables: Tables) -> list[Option]:
+    pairs = set(zip(*(column.to_pylist() for column in tables.excluded.columns), strict=True))
+    keys: list[Option] = [
         (["--match-on", "shop"], {"match_on": ["shop"]}),
+        (["--differ-on", "shop"], {"differ_on": ["shop"]}),
+    ]
+    return [
+        rng.choice(keys),
+        (["--exclude", f"{inputs}/seen.parquet"], {"exclude": pairs}),
         (["--exclude-self"], {"exclude_self": True}),
+        *_filters(rng),
+    ]
+
+
+def _choices_of_result(metric: str) -> list[Option]:
+    limit = {"cosine": 0.95, "dot": 4.0, "l2": 1.2}[metric]
+    return [
         (["--max-distance" if metric == "l2" else "--min-score", str(limit)], {"threshold": limit}),
         (["--keep-unmatched"], {"keep_unmatched": True}),
         (["--query-columns", "shop"], {"query_columns": ["shop"]}),
         (["--base-columns", "shop"], {"base_columns": ["shop"]}),
     ]
-    return rng.sample(options, rng.randint(2, len(options)))
 
 
-def make_recipes(seed: int, inputs: str) -> dict[str, Recipe]:
-    """The last three belong together, and run in this order on one index."""
+def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
+    """Those from `index` on belong together, and run in this order on one index."""
     rng = random.Random(seed)
     metric = rng.choice(["cosine", "dot", "l2"])
 
-    def join(name: str, base: str, k: int, *words: str, **oracle: Any) -> Recipe:
-        words = ("-k", str(k), "--metric", metric, *words)
+    def join(name: str, base: str, k: int, *options: Option) -> Recipe:
+        words = ["-k", str(k), "--metric", metric, *(word for words, _ in options for word in words)]
+        oracle = {name: value for _, arguments in options for name, value in arguments.items()}
         queries = "few.parquet" if base == "noted.parquet" else "queries.parquet"
-        return Recipe(name, "join", inputs, base, list(words), queries, {"k": k, "metric": metric} | oracle)
+        return Recipe(name, "join", inputs, base, words, queries, {"k": k, "metric": metric} | oracle)
 
-    def index(name: str, version: int) -> Recipe:
-        return Recipe(name, "index", inputs, "delta", ["--metric", metric, "--base-version", str(version)])
+    def version(number: int) -> Option:
+        return ["--base-version", str(number)], {}
 
-    def approx() -> list[str]:
-        return ["--approx", *rng.choice([["--nprobe", "2"], ["--recall", "0.9"]]), "--lists", "30"]
+    def index(name: str, number: int) -> Recipe:
+        # A refresh numbers the rows of a run afresh if it rewrites it, so the runs are part of the recipe.
+        runs = rng.choice([[], ["--runs", "3"], ["--runs", "8"], ["--runs", "8"]])
+        words = ["--metric", metric, *version(number)[0], *runs]
+        return Recipe(name, "index", inputs, "delta", words)
 
-    options = _join_options(rng, metric)
-    option_words = [word for words, _ in options for word in words]
-    option_arguments = {name: value for _, arguments in options for name, value in arguments.items()}
-    notes = ("--base-columns", "note")
+    def approx() -> Option:
+        return ["--approx", *rng.choice([["--nprobe", "2"], ["--recall", "0.9"]]), "--lists", "30"], {}
+
+    def some(options: list[Option]) -> list[Option]:
+        return rng.sample(options, rng.randint(2, len(options)))
+
+    def of_rows() -> list[Option]:
+        return _choices_of_rows(rng, inputs, tables)
+
+    notes: Option = ["--base-columns", "note"], {"base_columns": ["note"]}
+    probing: Option = ["--approx", "--nprobe", "3"], {}
+    k = rng.choice([1, 5, 12])
     recipes = [
-        join("plain", "base", rng.choice([1, 5, 12])),
-        join("options", "base", 4, *option_words, **option_arguments),
-        join("passes", "noted.parquet", 2, *notes, base_columns=["note"]),
-        join("approx", "base", 5, *approx()),
-        join("approx-passes", "noted.parquet", 2, *notes, *approx()),
+        join("plain", "base", k),
+        join("filtered", "base", k, *_filters(rng)[rng.randrange(2) :]),
+        join("options", "base", 4, *some(of_rows() + _choices_of_result(metric))),
+        join("passes", "noted.parquet", 2, notes, *rng.sample(of_rows()[:3], rng.randrange(2))),
+        join("approx", "base", 5, approx()),
+        join("approx-options", "base", 5, approx(), *some(of_rows())),
+        join("approx-passes", "noted.parquet", 2, notes, approx()),
         index("index", 0),
         index("index-refresh", 1),
-        join("approx-indexed", "delta", 5, "--approx", "--nprobe", "3"),
+        join("approx-indexed", "delta", 5, version(1), probing),
+        index("index-after-delete", 2),
+        join("exact-indexed", "delta", 5, version(2)),
     ]
     return {recipe.name: recipe for recipe in recipes}

@@ -14,6 +14,15 @@ STATE_READ_ONLY, STATE_WRITABLE = "state turns read-only", "state takes writes a
 """The names of the faults that begin and end a time in which no job can be accepted."""
 
 
+def is_one_file(out: str) -> bool:
+    return out.endswith(".parquet")
+
+
+def digest_of_partitions(digests: dict[str, str]) -> str:
+    """A table with no partitions has one, named ''."""
+    return ",".join(f"{name}:{digest}".removeprefix(":") for name, digest in sorted(digests.items()))
+
+
 @dataclass
 class Reference:
     """What a recipe gives in one undisturbed process, and where brute force disagrees with that."""
@@ -23,6 +32,7 @@ class Reference:
     rows: int
     digest: str
     flaws: list[str]
+    bytes_read: int = 0
 
 
 @dataclass
@@ -31,6 +41,7 @@ class Job:
     recipe: str
     out: str
     on_cluster: bool = True
+    partition: str = ""
 
 
 @dataclass
@@ -61,7 +72,7 @@ class Call:
 
 @dataclass
 class Read:
-    """One read of a whole table. `version` is None if there was no table, or its log gave an error."""
+    """One read of a whole table. `version` is None if there was no table or log, or that gave an error."""
 
     out: str
     latest: bool
@@ -99,6 +110,28 @@ class Fault:
 
 
 @dataclass
+class BadWorker:
+    """It had a lasting defect all through the load."""
+
+    address: str
+
+
+@dataclass
+class Strays:
+    """The jobs that a leader without the output's mount began on its own disk."""
+
+    jobs: list[str]
+
+
+@dataclass
+class WholeFleet:
+    """So many workers were up when the job went to coordinators that had just restarted."""
+
+    job: str
+    workers: int
+
+
+@dataclass
 class Crash:
     """A node ended, and no fault had killed it."""
 
@@ -112,7 +145,20 @@ class SecretSearch:
     found_in: list[str]
 
 
-Event = Reference | Job | Call | Read | History | Overwrite | Fault | Crash | SecretSearch
+Event = (
+    Reference
+    | Job
+    | Call
+    | Read
+    | History
+    | Overwrite
+    | Fault
+    | BadWorker
+    | Strays
+    | WholeFleet
+    | Crash
+    | SecretSearch
+)
 _KINDS = {kind.__name__: kind for kind in Event.__args__}
 _Kind = TypeVar("_Kind")
 

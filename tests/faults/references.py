@@ -7,7 +7,7 @@ from collections.abc import Iterator
 import pyarrow as pa
 
 from tests.e2e.harness import Nearjoin
-from tests.e2e.oracle import brute_force, scores, vectors_of
+from tests.e2e.oracle import brute_force
 from tests.faults import storage
 from tests.faults.recipes import BASE_ROWS, QUERIES, Recipe, Tables
 from tests.faults.record import Reference
@@ -29,30 +29,35 @@ def _exact_flaws(recipe: Recipe, queries: pa.Table, base: pa.Table, result: pa.T
 
 
 def _approx_flaws(recipe: Recipe, queries: pa.Table, base: pa.Table, result: pa.Table) -> Iterator[str]:
-    """Each query has k distinct base rows, in order, with their true scores."""
-    k, metric = recipe.oracle["k"], recipe.oracle["metric"]
-    base_vectors = vectors_of(base)
+    """Each query has as many rows as in an exact join, and they are true matches, in the true order."""
     positions, rows_of = defaultdict(list), defaultdict(list)
     for position, base_id in enumerate(base["id"].to_pylist()):
         positions[base_id].append(position)
     for row in storage.sorted_rows(result):
         rows_of[row[0]].append(row)
-    for query_id, vector in zip(queries["id"].to_pylist(), vectors_of(queries), strict=True):
-        rows = rows_of.pop(query_id, [])
-        order = [(score if metric == "l2" else -score, base_id) for _, _, base_id, score, *_ in rows]
-        if [row[1] for row in rows] != list(range(1, k + 1)) or order != sorted(order):
-            yield f"query {query_id} does not have {k} rows in order"
-        for (base_id, score), times in Counter(row[2:4] for row in rows).items():
-            if list(scores(vector, base_vectors[positions[base_id]], metric)).count(score) < times:
-                yield f"query {query_id} and base row {base_id} do not score {score}, {times} time(s)"
+    for number, query_id in enumerate(queries["id"].to_pylist()):
+        query, rows = queries.slice(number, 1), rows_of.pop(query_id, [])
+        k = recipe.oracle["k"]
+        count = k if len(rows) == k else len(brute_force(query, base, **recipe.oracle))
+        if [row[1] for row in rows] != list(range(1, count + 1)):
+            yield f"query {query_id} does not have {count} ranks"
+        named = sorted({position for row in rows for position in positions[row[2]]})
+        candidates = base.take(pa.array(named, pa.int64()))
+        matches = (row[2:] for row in brute_force(query, candidates, **recipe.oracle | {"k": len(named)}))
+        # Each `in` goes on from the match before.
+        if not all(row[2:] in matches for row in rows):
+            yield f"query {query_id} has a row that is no match, or is out of order: {[r[:4] for r in rows]}"
     yield from (f"there is no query {query_id}" for query_id in rows_of)
 
 
-def _index_flaws(_recipe: Recipe, _queries: pa.Table, base: pa.Table, result: pa.Table) -> Iterator[str]:
+def _index_flaws(recipe: Recipe, _queries: pa.Table, base: pa.Table, result: pa.Table) -> Iterator[str]:
+    """After a delete an eighth may be removed rows. The exact join that follows must not see them."""
+
     def contents(table: pa.Table) -> Counter[str]:
         return Counter(map(repr, table.select(["id", "vector"]).to_pylist()))
 
-    if contents(result) != contents(base):
+    removed = result.num_rows // 8 if recipe.name == "index-after-delete" else 0
+    if contents(base) - contents(result) or result.num_rows > base.num_rows + removed:
         yield "the index does not hold each base row once"
 
 
@@ -64,8 +69,10 @@ def make_references(nearjoin: Nearjoin, tables: Tables, recipes: dict[str, Recip
         index = f"{folder}/index"
         for name, recipe in recipes.items():
             out = index if recipe.method == "index" else f"{folder}/{name}"
-            job = recipe.with_index(index) if name == "approx-indexed" else recipe
-            nearjoin.run(*job.arguments(out), "--threads", 1)
+            report = nearjoin.json(*recipe.with_index(index).arguments(out), "--threads", 1)
             result = storage.open_table(out).to_pyarrow_table()
             flaws = list(FIND_FLAWS[recipe.method](recipe, *tables.of(recipe), result))
-            yield Reference(name, recipe.method, result.num_rows, storage.digest(result), flaws[:FLAWS_KEPT])
+            digest = storage.digest(result)
+            yield Reference(
+                name, recipe.method, result.num_rows, digest, flaws[:FLAWS_KEPT], report["bytes_read"]
+            )

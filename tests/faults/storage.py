@@ -10,15 +10,18 @@ from concurrent.futures import ProcessPoolExecutor
 from typing import Any, TypeVar
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.fs
+import pyarrow.parquet as pq
 from deltalake import DeltaTable
 from deltalake.exceptions import TableNotFoundError
 
-from tests.faults.record import Read
+from tests.faults.record import Read, digest_of_partitions, is_one_file
 
 Row = tuple[Any, ...]
 Result = TypeVar("Result")
 MAX_READERS = 8
+PARTITION_KEY = "day"
 S3_SETTINGS = ("AWS_ENDPOINT_URL", "AWS_REGION", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
 
 
@@ -81,6 +84,12 @@ def sorted_rows(table: pa.Table) -> list[Row]:
 
 
 def digest(table: pa.Table) -> str:
+    if PARTITION_KEY in table.column_names:
+        days = set(table[PARTITION_KEY].to_pylist())
+        parts = {day: table.filter(pc.field(PARTITION_KEY) == day) for day in days}
+        return digest_of_partitions(
+            {day: digest(part.drop_columns(PARTITION_KEY)) for day, part in parts.items()}
+        )
     # The repr of a float tells all its bits.
     return hashlib.sha256(repr((table.column_names, sorted_rows(table))).encode()).hexdigest()[:24]
 
@@ -97,14 +106,30 @@ def read(url: str, version: int | None = None) -> Read:
     return _readers().submit(_read, url, version).result()
 
 
+def _read_file(url: str) -> pa.Table | None:
+    """On S3, pyarrow asks for the size and then for that many bytes, which may be of the next file."""
+    path = url.removeprefix("s3://")
+    while True:
+        try:
+            content = _files(url).open_input_file(path).read()
+        except FileNotFoundError:
+            return None
+        if path == url or len(content) == _files(url).get_file_info(path).size:
+            return pq.read_table(pa.BufferReader(content))
+
+
 def _read(url: str, version: int | None) -> Read:
     """Whatever goes wrong is part of the result, for the checker to judge."""
     result = Read(url, latest=version is None, start=time.time())
     try:
-        delta = open_table(url, version)
-        result.version = delta.version()
-        table = delta.to_pyarrow_table()
-        result.rows, result.digest = table.num_rows, digest(table)
+        if is_one_file(url):
+            table = _read_file(url)
+        else:
+            delta = open_table(url, version)
+            result.version = delta.version()
+            table = delta.to_pyarrow_table()
+        if table is not None:
+            result.rows, result.digest = table.num_rows, digest(table)
     except TableNotFoundError:
         pass
     except Exception as error:

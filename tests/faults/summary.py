@@ -4,9 +4,10 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from tests.faults.promises import PROMISES, Evidence, judge
-from tests.faults.record import Fault, Record
+from tests.faults.record import Fault, Record, is_one_file
 
 COMPLAINTS_SHOWN = 3
+OPTIONS_COUNTED = ("--base-where", "--differ-on", "--exclude", "--index", "--match-on", "--stripe-by")
 
 
 def tally(record: Record) -> Counter[str]:
@@ -25,6 +26,15 @@ def tally(record: Record) -> Counter[str]:
     for job, reply in evidence.ended("committed"):
         counts[f"jobs committed: {job.recipe}"] += 1
         counts["jobs committed on S3"] += job.out.startswith("s3://")
+        counts["jobs committed to a partition"] += bool(job.partition)
+        counts["jobs committed to one file"] += is_one_file(job.out)
+        counts["jobs committed with a worker sitting out"] += bool(reply["sat_out"])
+        # Nearly all that this recipe reads is its base.
+        read_little = 2 * reply["bytes_read"] < evidence.references[job.recipe].bytes_read
+        counts["jobs committed on kept stripes: plain"] += job.recipe == "plain" and read_little
+        words = evidence.calls_of[job.id][0].words
+        for option in OPTIONS_COUNTED:
+            counts[f"jobs committed with {option}"] += option in words
         counts["jobs committed in several passes"] += reply["passes"] > 1
         for counter in ("workers_lost", "tasks_redone", "tiles_redone", "stripes_reloaded", "resumed_tasks"):
             counts[f"jobs committed with {counter}"] += reply[counter] > 0

@@ -15,7 +15,7 @@ from tests.faults.promises import PROMISES, judge
 from tests.faults.recipes import Tables, make_recipes
 from tests.faults.references import FIND_FLAWS
 
-OUT = "s3://bucket/out"
+OUT, DAYS, FILE = "s3://bucket/out", "s3://bucket/days", "s3://bucket/one.parquet"
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -31,7 +31,10 @@ def call(command, job, at, exit_code, state, **reply):
 
 
 def sound_events():
-    """Job a is superseded, b and c commit, d is cancelled, and e loses its input."""
+    """Job a is superseded, b and c commit, d is cancelled, and e loses its input.
+
+    Jobs p, q and r each replace a partition, s began on a leader's own disk, and x and y write one file.
+    """
     named = {"exit_code": 3, "message": "base/0.parquet was changed"}
     return {
         "plain": record.Reference("plain", "exact", 10, "plain rows", []),
@@ -57,6 +60,29 @@ def sound_events():
         "e ends": call("wait", "e", 15, 3, "failed", error=named),
         "b again": call("status", "b", 20, 0, "committed", version=0),
         "history": record.History(OUT, ["b", "c"]),
+        **{
+            job: record.Job(job, "options" if job == "q" else "plain", DAYS, partition=day)
+            for job, day in ("q1", "p2", "r1")
+        },
+        "q ends": call("join", "q", 21, 0, "committed", version=0, workers=4),
+        "p ends": call(
+            "join", "p", 22, 0, "committed", version=1, sat_out=[{"worker": "w", "cause": "keys"}]
+        ),
+        "r ends": call("join", "r", 23, 0, "committed", version=2),
+        "q read": record.Read(DAYS, False, 25, 26, 0, 10, "1:other rows"),
+        "p read": record.Read(DAYS, False, 25, 26, 1, 20, "1:other rows,2:plain rows"),
+        "r read": record.Read(DAYS, False, 25, 26, 2, 20, "1:plain rows,2:plain rows"),
+        "days": record.History(DAYS, ["q", "p", "r"]),
+        "s": record.Job("s", "plain", OUT),
+        "s ends": call("join", "s", 27, 3, "failed"),
+        "strays": record.Strays(["s"]),
+        **{job: record.Job(job, recipe, FILE) for job, recipe in (("x", "plain"), ("y", "options"))},
+        "x ends": call("join", "x", 30, 0, "committed", version=None),
+        "x read": record.Read(FILE, True, 32, 33, None, 10, "plain rows"),
+        "y ends": call("join", "y", 34, 0, "committed", version=None),
+        "y read": record.Read(FILE, True, 36, 37, None, 10, "other rows"),
+        "bad worker": record.BadWorker("w"),
+        "fleet": record.WholeFleet("q", 4),
         "secrets": record.SecretSearch(5, []),
     }
 
@@ -79,23 +105,33 @@ def drop(name):
 
 DOCTORED = {
     "undisturbed_equals_brute_force": [change("plain", flaws=["a wrong score"])],
-    "finished_jobs_equal_the_undisturbed": [change("b read", digest="other rows"), drop("b read")],
+    "finished_jobs_equal_the_undisturbed": [
+        change("b read", digest="other rows"),
+        drop("b read"),
+        change("p read", rows=10, digest="2:plain rows"),
+    ],
     "reports_are_true": [answer("c ends", result_rows=9), answer("c ends", method="approx")],
     "readers_see_whole_versions": [
         change("poll", digest="half of each"),
         change("poll", version=2),
         change("outage", error="FileNotFoundError: a part"),
     ],
+    "one_file_is_whole_and_never_older": [
+        change("y read", digest="plain rows"),
+        change("y read", digest=""),
+        change("x read", digest="other rows"),
+    ],
     "commits_are_visible_and_last": [
         change("poll", version=0, digest="plain rows"),
         change("poll", version=None),
     ],
     "each_committed_job_is_one_version": [
-        change("history", jobs=jobs) for jobs in (["b"], ["b", "c", "c"], ["b", "c", "d"], ["b", "c", "x"])
+        change("history", jobs=jobs) for jobs in (["b"], ["b", "c", "c"], ["b", "c", "d"], ["b", "c", "z"])
     ],
     "an_older_job_never_replaces_a_newer": [
         answer("c ends", submitted_us=1),
         answer("a ends", submitted_us=1000),
+        answer("r ends", submitted_us=1),
     ],
     "one_id_is_one_job_with_one_outcome": [
         answer("b again", submitted_us=1),
@@ -103,7 +139,12 @@ DOCTORED = {
         answer("b again", state="cancelled"),
     ],
     "accepted_jobs_are_never_forgotten": [change("b again", exit_code=2, reply={})],
-    "faults_only_delay_jobs": [drop("overwrite"), drop("a ends"), change("d cancel", words=["status"])],
+    "faults_only_delay_jobs": [
+        drop("overwrite"),
+        drop("strays"),
+        drop("a ends"),
+        change("d cancel", words=["status"]),
+    ],
     "an_overwritten_input_is_named_or_unused": [change("overwrite", file="base/1.parquet")],
     "clients_ride_through_faults": [
         change("c killed", exit_code=4),
@@ -112,6 +153,8 @@ DOCTORED = {
         change("a ends", exit_code=0),
         change("e refused", start=17, end=18),
     ],
+    "bad_workers_are_named": [change("bad worker", address="v")],
+    "jobs_are_planned_for_all_workers": [answer("q ends", workers=1)],
     "nodes_do_not_crash": [add(record.Crash("worker-0", ""))],
     "secrets_stay_secret": [change("secrets", found_in=["node.log"])],
     "the_run_is_complete": [drop("history"), lambda events: events.clear()],
@@ -137,7 +180,8 @@ def test_a_doctored_record_breaks_its_promise(promise):
 
 @pytest.mark.parametrize("method", ["exact", "approx"])
 def test_one_wrong_row_is_a_flaw_and_changes_the_digest(method):
-    tables, recipe = Tables(0, 1), make_recipes(0, "inputs")["approx"]
+    tables = Tables(0, 1)
+    recipe = make_recipes(0, "inputs", tables)["approx"]
     queries = tables.queries.slice(0, 5)
     rows = brute_force(queries, tables.base, **recipe.oracle)
 
@@ -151,3 +195,13 @@ def test_one_wrong_row_is_a_flaw_and_changes_the_digest(method):
     for wrong in (others, [*rows, last], [*others, one_bit_off]):
         assert list(FIND_FLAWS[method](recipe, queries, tables.base, table_of(wrong)))
         assert storage.digest(table_of(wrong)) != storage.digest(table_of(rows))
+
+
+def test_an_approximate_row_that_should_have_been_skipped_is_a_flaw():
+    tables = Tables(0, 1)
+    recipe = make_recipes(0, "inputs", tables)["approx"]
+    queries = tables.queries.slice(0, 5)
+    rows = brute_force(queries, tables.base, **recipe.oracle)
+    result = pa.table(list(zip(*rows, strict=True)), ["query_id", "rank", "base_id", "score"])
+    excluding = replace(recipe, oracle=recipe.oracle | {"exclude": {(rows[0][0], rows[0][2])}})
+    assert len(list(FIND_FLAWS["approx"](excluding, queries, tables.base, result))) == 1
