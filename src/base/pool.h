@@ -23,7 +23,7 @@ class Pool {
   // If some throw, the rest are skipped and the exception of the lowest index is rethrown.
   void ParallelFor(size_t count, const std::function<void(size_t)>& body);
 
-  // The same over [0, count) in pieces of `grain`: body(begin, end).
+  // Like ParallelFor, but cuts [0, count) into pieces of `grain` and calls body(begin, end) for each.
   void ParallelRanges(size_t count, size_t grain, const std::function<void(size_t, size_t)>& body);
 
  private:

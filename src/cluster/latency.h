@@ -15,7 +15,7 @@ class Latency {
     mean_ = mean_.value_or(seconds) + kWeight * (seconds - mean_.value_or(seconds));
   }
 
-  // Each is `guess` until there is a measurement.
+  // Both return `guess` until there is a measurement.
   double Usual(double guess) const { return mean_.value_or(guess); }
   double Late(double guess) const { return mean_ ? 2 * *mean_ + 4 * deviation_ : guess; }
 

@@ -16,7 +16,7 @@ struct CoordinatorOptions {
   // A Submit with no job id takes up an interrupted job with the same options and inputs, if there is one.
   bool alone = false;
   std::string page_url;  // Passed on to clients.
-  // Once so many have connected, it need not listen for more before it plans a job. 0: not known.
+  // Once this many workers have connected, jobs are planned without waiting for more. 0 means unknown.
   uint32_t expected_workers = 0;
 };
 

@@ -50,7 +50,7 @@ class Scope {
         });
   }
 
-  // The same, but after reporting a kUnavailable it tries again, without end.
+  // Like Try, but a kUnavailable error is reported to `failed` and the work is then tried again, without end.
   template <typename Work, typename Done>
   void Persist(double cost, const Work& work, const Done& done, const OnError& failed,
                Lane lane = Lane::kStore, double pause = kFirstPause) {

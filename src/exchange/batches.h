@@ -1,4 +1,4 @@
-// Record batches: picked from, joined, and sealed for the network or the store.
+// Takes rows from Arrow record batches, concatenates them, and seals them for the network or the store.
 #pragma once
 
 #include <arrow/array.h>
@@ -26,11 +26,11 @@ std::span<const T> ValuesOf(const arrow::RecordBatch& batch, int column) {
   return {batch.column_data(column)->GetValues<T>(1), static_cast<size_t>(batch.num_rows())};
 }
 
-// Equally long columns, named by their places.
+// The columns must be equally long. Each is named by its index.
 Batch ToBatch(arrow::ArrayVector columns);
 // A null index gives a row of nulls.
 Batch Take(const Batch& batch, const std::shared_ptr<arrow::Array>& indices);
-// There is at least one batch.
+// `batches` must not be empty.
 Batch Concatenate(const std::vector<Batch>& batches);
 Batch DropColumns(const Batch& batch, int first, int count);
 Batch KeepColumns(const Batch& batch, int first, int count);
@@ -42,7 +42,7 @@ std::vector<uint64_t> BytesOfEachRow(const arrow::RecordBatch& batch);
 std::string Seal(std::string bytes, uint64_t identity);
 std::string Unseal(std::string sealed, uint64_t identity);
 std::string SealBatch(const Batch& batch, uint64_t identity);
-// Both Unseal and this throw kInput if the seal is broken.
+// Like Unseal, this throws kInput if the checksum does not match.
 Batch UnsealBatch(std::string sealed, uint64_t identity);
 
 }  // namespace nearjoin

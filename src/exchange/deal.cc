@@ -57,7 +57,7 @@ StoredDeal Deal::Make(const ListCounts& counts, uint32_t parts, uint32_t runs_pe
   for (const Run& run : runs) deal.add_first_keys(run.first_key);
   deal.mutable_part_of_run()->resize(static_cast<int>(runs.size()));
 
-  // In each round every part gets one of the next runs: the lightest part the largest.
+  // In each round every part gets one of the next runs, and the part with the fewest rows gets the largest.
   std::vector<std::pair<double, uint32_t>> loads(parts);
   for (uint32_t part = 0; part < parts; ++part) loads[part].second = part;
   for (size_t first = 0; first < runs.size(); first += parts) {

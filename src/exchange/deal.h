@@ -1,4 +1,5 @@
-// Says which part, a stripe or a block, gets each row of a table whose rows are in lists.
+// A deal shares out a table's lists. Each share, here called a part, is a stripe of the base, a block of the
+// queries or a run of an index.
 #pragma once
 
 #include <cstdint>
@@ -12,11 +13,11 @@ namespace nearjoin {
 
 class Deal {
  public:
-  // Gives each part about as many rows, in `runs_per_part` runs of consecutive lists from all over.
-  // A list is split only where keeping it whole would leave the parts uneven.
+  // Gives each part about the same number of rows, in `runs_per_part` runs of consecutive lists that are
+  // spread over the table. A list is split only where keeping it whole would leave the parts uneven.
   static StoredDeal Make(const ListCounts& counts, uint32_t parts, uint32_t runs_per_part);
 
-  // The same cuts, with the rows that the lists really have.
+  // Keeps the cuts of a deal that was made from a sample, and fills in the lists' true counts.
   static StoredDeal Recount(StoredDeal deal, const ListCounts& counts);
 
   explicit Deal(StoredDeal stored);
@@ -26,11 +27,12 @@ class Deal {
     return list < parts_of_list_.size() ? stored_.rows_of_list(static_cast<int>(list)) : 0;
   }
   uint32_t PartOf(uint64_t key) const;
-  // None for a list with no row.
+  // The parts that hold some of the list's rows. There are none if the list is empty.
   std::span<const uint32_t> PartsOf(uint32_t list) const;
   Selection SelectPart(uint32_t part) const;
 
-  // Whether `found` has just the rows of each list that lies whole in the part, and none of a foreign list.
+  // Whether `found` has exactly the rows of each list that lies wholly in the part, and no row of a list that
+  // belongs to other parts.
   bool IsComplete(uint32_t part, const ListCounts& found) const;
 
  private:

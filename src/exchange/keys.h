@@ -11,7 +11,8 @@
 
 namespace nearjoin {
 
-// The key of a row in a list. The lower half spreads the list's rows evenly, so that it can be cut anywhere.
+// A row's key has its list in the upper half. The lower half is a hash of its position, so a large list can
+// be split evenly at any key.
 inline uint64_t ListKey(uint32_t list, uint64_t position) {
   return uint64_t{list} << 32 | static_cast<uint32_t>(Hash(position));
 }
@@ -21,7 +22,7 @@ inline std::span<const uint64_t> KeysOf(const arrow::RecordBatch& batch) {
   return ValuesOf<uint64_t>(batch, batch.num_columns() - 1);
 }
 Batch WithKeys(const Batch& batch, std::vector<uint64_t> keys);
-// The places of the keys, from the lowest key up. Equal keys keep their order.
+// Returns the indices that would sort the keys. Equal keys keep their order.
 std::vector<uint32_t> OrderOf(std::span<const uint64_t> keys);
 
 Selection SelectRange(Selection::Table table, uint64_t first = 0, uint64_t last = UINT64_MAX);

@@ -12,6 +12,7 @@
 
 namespace nearjoin {
 
+// A batch together with the order of its keys.
 class KeyedRows {
  public:
   explicit KeyedRows(Batch rows);
@@ -21,7 +22,7 @@ class KeyedRows {
   uint64_t KeyAt(size_t rank) const { return KeysOf(*rows_)[(*order_)[rank]]; }
   uint64_t bytes() const { return BytesOf(rows_); }
 
-  // Both give rows in the order of their keys, and rows with equal keys in their first order.
+  // Select and Slice return rows in the order of their keys. Rows with equal keys keep their original order.
   Batch Select(const Selection& selection) const;
   Batch Slice(size_t first_rank, size_t count) const;
 
@@ -41,10 +42,10 @@ struct Need {
   Selection selection;
 };
 
-// The pieces, from one table of some products, as one batch.
+// Joins the pieces that were selected from one table of several products.
 Batch Combine(const std::vector<Batch>& pieces, Selection::Table table);
 
-// A product that is one string of bytes, and those bytes again from its rows.
+// Wraps a string of bytes as a product. BytesIn gets the string back from that product's rows.
 Product BytesProduct(std::string bytes);
 std::string_view BytesIn(const arrow::RecordBatch& rows);
 

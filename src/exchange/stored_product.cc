@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kPageBytes = 128 << 10;
 constexpr uint64_t kFirstReadBytes = 64 << 10;
 
-// Nothing that is missing, damaged or changed gets past a read.
+// Reads selections from the file. Every read checks a seal, so it notices a missing, damaged or changed file.
 class Reader {
  public:
   Reader(Store& store, ObjectInfo file) : store_(store), file_(std::move(file)), identity_(Hash(file_.url)) {
@@ -34,7 +34,7 @@ class Reader {
                     (std::ranges::upper_bound(pages.first_keys(), range.last()) - pages.first_keys().begin()),
                 true);
     }
-    // Even an empty selection has the table's columns.
+    // One page is always read, so that even an empty selection has the table's columns.
     if (std::ranges::count(wanted, true) == 0) wanted.front() = true;
 
     std::vector<Batch> pieces;

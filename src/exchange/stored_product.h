@@ -9,7 +9,7 @@
 
 namespace nearjoin {
 
-// Tasks are deterministic, so a later attempt's file has the same meaning, and mends a damaged one.
+// Replaces any existing file. Tasks are deterministic, so that changes nothing unless the file was damaged.
 void StoreProduct(Store& store, const std::string& url, const Product& product);
 
 // Empty if the file is missing or damaged.

@@ -1,4 +1,4 @@
-// What became of the stored rows of a run whose base files are gone or have changed.
+// Records what became of a run's stored rows after their base files were removed or changed.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -10,13 +10,13 @@
 
 namespace nearjoin {
 
-// From a row's stored source row to the one that it has now, or to kRemoved.
+// Maps a row's source row, as stored, to the one that it has now, or to kRemoved.
 using Changes = absl::flat_hash_map<uint64_t, uint64_t>;
 inline constexpr uint64_t kRemoved = UINT64_MAX;
 
 // As a Parquet file.
 std::string EncodeChanges(const Changes& changes);
-// None for an empty URL. Throws kInput if the file is missing or damaged.
+// An empty URL means that there are no changes. Throws kInput if the file is missing or damaged.
 Changes ReadChanges(Store& store, const std::string& url);
 
 }  // namespace nearjoin

@@ -28,10 +28,10 @@ inline constexpr const char* kCentroidsFile = "_centroids.parquet";
 // Throws kUsage if two would have one name.
 std::shared_ptr<arrow::Schema> IndexSchema(const Snapshot& base);
 enum IndexColumn { kIndexList, kIndexSourceRow, kIndexVector, kIndexAttributes };
-// The names of the base's columns among them.
+// The names of the base's columns in that schema.
 std::vector<std::string> IndexAttributes(const Snapshot& base);
 
-// What a data file's name tells.
+// The fields in the name of a data file.
 struct IndexFileName {
   uint32_t run = 0;
   uint32_t first_list = 0;
@@ -45,7 +45,7 @@ struct IndexFileName {
   std::string Stats() const;
 };
 
-// What the name of a run's changes tells. They are a companion too.
+// The fields in the name of the companion file that holds a run's changes.
 struct ChangesFileName {
   uint32_t run = 0;
   uint64_t removed_rows = 0;
@@ -65,11 +65,12 @@ struct StoredIndex {
 std::optional<StoredIndex> FindIndex(Store& store, const std::string& url,
                                      std::optional<int64_t> version = {});
 
-// Opens an index of either format. Its table reads the source row, the list and then `attributes` as other
-// columns.
+// Opens an index of either format. The table's other columns are the source row, the list and then
+// `attributes`.
 IndexInput OpenIndex(Store& store, const StoredIndex& index, const std::vector<std::string>& attributes,
                      Pool& pool);
-// A range of that table in the order of IndexColumn, with unsigned lists and source rows.
+// Reads a range of that table, with its columns in the order of IndexColumn. Lists and source rows are
+// unsigned.
 Batch ReadStoredRows(Store& store, const IndexInput& index, const RowRange& range);
 // Delta has fewer types than Arrow, so a stored column must be given its own again.
 std::shared_ptr<arrow::Array> Cast(const std::shared_ptr<arrow::Array>& values,
@@ -83,7 +84,7 @@ void WriteCompanion(Store& store, const Plan& plan, const std::string& name, con
 std::string SealLists(const StoredLists& lists);
 StoredLists ReadLists(Store& store, const std::string& url);
 
-// Whether the two give the same rows.
+// Whether reading the two files gives the same rows.
 bool IsSameFile(const DataFile& a, const DataFile& b);
 
 }  // namespace nearjoin

@@ -78,7 +78,8 @@ void RequireSameColumns(const Plan& plan, const Snapshot& indexed) {
   if (!MapsColumnsAlike(base, indexed))
     Refuse(plan, "is from before the base's columns were renamed or replaced");
   const auto held = AttributeSchema(indexed);
-  // The lists' bound on repeated ids holds only for the ids that they saw.
+  // The stored lists say how often an id repeats, which holds only for the id column that they were built
+  // with.
   if (base.has_ids() &&
       (!indexed.has_ids() || held->field(0)->name() != AttributeSchema(base)->field(0)->name())) {
     Refuse(plan, std::format("was not built with the ids in '{}'", AttributeSchema(base)->field(0)->name()));
@@ -91,7 +92,7 @@ void RequireSameColumns(const Plan& plan, const Snapshot& indexed) {
   }
 }
 
-// Those of every run that may hold a row of these lists.
+// Reads the changes of every run that may hold a row of these lists.
 Changes ChangesOfLists(Store& store, const IndexInput& index, std::span<const uint32_t> lists) {
   const auto run_of = [&keys = index.run_keys()](uint64_t key) {
     return static_cast<int>(std::ranges::upper_bound(keys, key) - keys.begin()) - 1;

@@ -13,7 +13,8 @@
 namespace nearjoin {
 namespace {
 
-// Stripes are made of whole runs, so a large base has small ones until their number becomes a burden.
+// Stripes are made of whole runs, so runs should be small. They grow past the usual size only when there
+// would be more than kManyRuns.
 constexpr uint64_t kUsualRunBytes = 32 * kMiB;
 constexpr uint64_t kSmallestRunBytes = 2 * kMiB;
 constexpr uint64_t kLargestRunBytes = 128 * kMiB;
@@ -144,7 +145,8 @@ uint32_t RunsOf(const Plan& plan) {
 }
 
 uint64_t BytesToWriteRun(const Plan& plan) {
-  // New rows are held as gathered, sorted and encoded. Stored ones as read, kept, and joined with the new.
+  // New rows are held three times: as gathered, sorted and encoded. So are stored rows: as read, as kept, and
+  // joined with the new ones.
   constexpr uint64_t kCopies = 3;
   constexpr uint64_t kMatchingBytes = 96;
   const uint64_t stored = RowsOfLargestRun(plan.index().earlier());

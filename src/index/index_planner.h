@@ -18,11 +18,11 @@ uint64_t IndexRowBytes(const Snapshot& base);
 uint32_t RunsOf(const Plan& plan);
 // The peak memory of a task that writes a run.
 uint64_t BytesToWriteRun(const Plan& plan);
-// Covers the base. No chunk has rows both of new files and of those that the earlier index knows.
+// Cuts the whole base into chunks. No chunk mixes new files with files that the earlier index has.
 std::vector<RowRange> CutIndexChunks(const Plan& plan);
 
-// Whether the earlier index's runs are brought up to date. Otherwise all are written afresh.
-// For a refresh, both take findings that have its lists.
+// Whether the earlier index's runs are brought up to date, instead of all being written afresh. For a
+// refresh, this and IndexNeedsChunk need findings that include the trained lists.
 bool KeepsRuns(const Plan& plan, const Findings& findings);
 bool IndexNeedsChunk(const Plan& plan, const Findings& findings, uint32_t chunk);
 

@@ -1,4 +1,4 @@
-// The single tasks of an index build, which write the files that describe it.
+// Writes the files that describe an index: its lists, centroids and manifest.
 #pragma once
 
 #include "partition/findings.h"

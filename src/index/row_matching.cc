@@ -31,7 +31,7 @@ std::vector<uint32_t> MatchRows(const arrow::RecordBatch& incoming, const arrow:
                                 std::span<const uint32_t> vacant) {
   const Matrix incoming_vectors = VectorsOf(incoming);
   const Matrix stored_vectors = VectorsOf(stored);
-  // Each has its first row last, from where it is cheap to take.
+  // The rows of each vector are stored in reverse, so that the earliest can be taken off the end.
   absl::flat_hash_map<std::string_view, absl::InlinedVector<uint32_t, 2>> rows_with_vector(vacant.size());
   for (const uint32_t row : vacant | std::views::reverse)
     rows_with_vector[BytesAt(stored_vectors, row)].push_back(row);

@@ -197,7 +197,7 @@ class RunWriter {
   std::vector<int> places_;
 
   std::vector<const DataFile*> kept_;  // Of the earlier index, the largest first.
-  Changes changes_;                    // Of the rows in those.
+  Changes changes_;                    // The changes to the rows in those files.
   std::vector<Batch> unwritten_;       // Any rows from the base come first.
 };
 

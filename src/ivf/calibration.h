@@ -27,7 +27,8 @@ struct Quality {
   double share = 0;  // Of the base that a query meets.
 };
 
-// `rule` with the spread weight, limits and reach that give queries like these `recall` most cheaply.
+// Returns `rule` with the spread weight, limits and reach that reach `recall` most cheaply for queries like
+// these.
 ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
                     Pool& pool);
 

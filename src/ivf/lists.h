@@ -15,8 +15,8 @@ bool NeighboursAreAlike(const Matrix& rows);
 
 inline constexpr size_t kRowsPerUnseenRow = 16;
 
-// At most `count` lists; see CentroidTree::Refine for `choices`. That share of the sample, at its end, only
-// measures the fit.
+// Trains at most `count` lists. See CentroidTree::Refine for `choices`. The last rows of the sample, one in
+// kRowsPerUnseenRow, are not trained on, and only measure the fit.
 Lists TrainLists(const Matrix& sample, uint32_t count, uint32_t choices, Metric metric, uint64_t seed,
                  Pool& pool);
 

@@ -8,7 +8,8 @@ namespace nearjoin::ivf {
 // False where an exact join takes no longer than learning how to approximate it.
 bool WorthApproximating(uint64_t queries, uint64_t base_rows, uint32_t k);
 
-// As many as the user asked for, within what can be trained; for 0, the quickest for that many queries.
+// The number of lists that the user `asked` for, cut to what can be trained. If `asked` is 0, the number that
+// is quickest for that many queries.
 uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows);
 
 // Better lists cost more to make, which pays for an index, since it is used often.

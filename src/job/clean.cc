@@ -33,7 +33,7 @@ void GiveUp(const Ledger& ledger, const Plan& plan) {
   *proposal.mutable_status() = StatusOf(plan);
   proposal.mutable_status()->set_state(JobStatus::CANCELLED);
   const JobStatus decided = ledger.Decide(proposal).status();
-  // A job that was decided for has not ended, since a paused process may still publish it.
+  // A job whose outcome is a commit gets no ending here, since a paused process may still publish it.
   if (decided.state() != JobStatus::COMMITTED) ledger.End(decided);
 }
 

@@ -152,7 +152,7 @@ JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const 
   JobStatus status = outcome ? outcome->status() : proposal.status();
   if (status.state() != JobStatus::COMMITTED) return UnlessOvertaken(ledger, *output, status);
   try {
-    // A clean-up may take the probe of a job that is in the log.
+    // Once a job is in the table's log, a clean-up may have deleted its probe.
     if (!sees_output && !(outcome && output->HasPublished())) throw UnseenOutputError(plan);
     return output->Publish(*outcome, options.now_us);
   } catch (const Error& error) {

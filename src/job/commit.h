@@ -9,7 +9,7 @@
 
 namespace nearjoin {
 
-// What the plan alone says.
+// The part of a job's status that follows from its plan.
 JobStatus StatusOf(const Plan& plan);
 
 Outcome Failed(JobStatus status, const Failure& failure);
@@ -31,9 +31,9 @@ struct CommitOptions {
   bool is_last_try = true;  // No other coordinator is likely to do better with the output.
 };
 
-// Competes for the job's outcome, then publishes whichever won. Returns the status to store as the ending.
-// An output that is out of sight or refuses for good fails the job on the last try. Before that, the status
-// is RUNNING and has the fault. It throws if the records cannot be written, or on a passing fault.
+// Proposes the job's outcome, then publishes whichever proposal won, and returns the status to store as the
+// ending. If the output cannot be seen or keeps refusing writes, the status is RUNNING and names the fault;
+// on the last try it is FAILED. Throws if the records cannot be written, or if the store is unavailable.
 JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const CommitOptions& options,
                  Pool& store_pool);
 

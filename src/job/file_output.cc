@@ -44,8 +44,8 @@ class FileOutput : public Output {
 
   void DeleteUnusedParts(const Outcome& /*outcome*/) const override { store_.DeleteFolder(PartRoot(plan_)); }
 
-  // Without a cluster they lie beside the file, where users expect to find nothing else. The file refers to
-  // no part, so a second outcome could do it no harm.
+  // Without a cluster the records lie beside the file, where users expect to find nothing else, so they are
+  // deleted. That is safe because the file refers to no part, and a second outcome could not harm it.
   bool KeepsRecords() const override { return plan_.state_url() != LocalStateUrl(plan_.spec()); }
 
  private:

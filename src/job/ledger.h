@@ -29,7 +29,7 @@ class Ledger {
   // All the receipts that were saved, and the latest report.
   Progress ReadProgress(const Plan& plan, Pool& store_pool) const;
 
-  // The first proposal of each wins, and is returned.
+  // The first outcome and the first ending to be stored win. Each method returns the winner.
   Outcome Decide(Outcome proposal) const;
   JobStatus End(const JobStatus& proposal) const;
   std::optional<Outcome> ReadOutcome(const std::string& job_id) const;

@@ -11,7 +11,7 @@
 namespace nearjoin {
 namespace {
 
-// The product that holds a carry has a seal of its own.
+// A carry is stored inside a product, which is sealed for the job, so any constant will do here.
 constexpr uint64_t kCarrySeal = 0;
 
 Batch InKeyOrder(const Batch& queries) {

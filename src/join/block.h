@@ -11,14 +11,15 @@
 namespace nearjoin {
 
 struct Block {
-  Rows queries;  // With their keys, in an order that every attempt and pass repeats.
+  Rows queries;  // They have their keys, and the same order in every attempt and pass.
   Candidates best;
-  std::vector<double> first_floors;  // See Journey.
+  std::vector<double> first_floors;  // See Journey::first_floors.
 };
 
-// The `inputs` are the queries, in any order; then their exclusions, if the step TakesExclusions; and then,
-// if it resumes, the rows of the block's CarryOf in the step before.
+// `inputs` begins with the block's queries, in any order. Their exclusions follow if the step
+// TakesExclusions. If the step resumes a block, the last input is that block's CarryOf from the step before.
 Block OpenBlock(const Plan& plan, const Step& step, const std::vector<Batch>& inputs);
+// What a block hands on to its next pass: its best rows so far, and its first floors.
 Product CarryOf(const Block& block);
 
 // The lowest merit that the step's searches want.

@@ -10,7 +10,7 @@
 namespace nearjoin {
 
 struct Candidates {
-  // The position and the id follow, at their places in Rows.
+  // The first column of `rows`. The position and the id follow, at the same indices as in Rows.
   static constexpr int kMerit = 0;
   // Further columns, which only some searches have.
   static constexpr const char* kList = "list";      // uint32
@@ -31,9 +31,10 @@ struct Candidates {
     return column < 0 ? std::span<const T>() : ValuesOf<T>(*rows, column);
   }
 
-  // Those of some consecutive queries.
+  // Returns the candidates of some consecutive queries.
   Candidates Slice(size_t first_query, size_t count) const;
-  // The same rows, if these queries are the `chosen` ones, which ascend, among `all`.
+  // Renumbers the queries: query i becomes `chosen[i]` of `all`, and the others get no candidates. `chosen`
+  // must ascend.
   Candidates SpreadOver(std::span<const uint32_t> chosen, size_t all) const;
 };
 
@@ -43,7 +44,7 @@ Candidates Concatenate(std::span<const Candidates> all);
 // The best k of the union. A row that is in several counts once, so merging twice changes nothing.
 Candidates Merge(std::vector<Candidates> all, uint32_t k);
 
-// Each query's k-th row, or else the threshold.
+// A query's floor is its k-th candidate, or the threshold if it has fewer than k.
 Floors FloorsOf(const Candidates& candidates, uint32_t k, double threshold);
 
 SealedCandidates SealCandidates(const Candidates& candidates, uint64_t identity);

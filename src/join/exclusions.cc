@@ -43,7 +43,7 @@ Batch KeyedById(arrow::ArrayVector columns) {
   return WithKeys(ToBatch(std::move(columns)), std::move(hashes));
 }
 
-// The runs of each address, and then those of ids that no query has.
+// Groups the runs by their query's row in `addresses`. One last group has the runs whose id no query has.
 Ragged<uint32_t> RunsByQuery(const arrow::RecordBatch& addresses, const arrow::RecordBatch& runs) {
   const Ids query_ids(*addresses.column(kAddressId));
   const Ids run_ids(*runs.column(kRunQueryId));
@@ -66,8 +66,8 @@ Ragged<uint32_t> RunsByQuery(const arrow::RecordBatch& addresses, const arrow::R
   return GroupBy(query_of_run, nobody + size_t{1});
 }
 
-// Each entry has a place among the ids as its low half, and Ids::Key as its high half. Appends the places in
-// the order of their ids, and each id once.
+// An entry's low half is an index into `ids`, and its high half is that id's Ids::Key. This appends the
+// indices to `places` in the order of their ids, leaving out repeated ids.
 void AppendInOrder(std::span<hwy::uint128_t> entries, const Ids& ids, std::vector<uint32_t>& places) {
   hwy::VQSort(entries.data(), entries.size(), hwy::SortAscending());
   for (auto first = entries.begin(), end = first; first != entries.end(); first = end) {

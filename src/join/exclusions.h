@@ -1,5 +1,6 @@
-// Brings the pairs of --exclude to their queries. Pairs and queries meet by the hash of the query's id, and
-// the pairs leave with the query's own key, so that a block selects them just as it selects its queries.
+// Brings the pairs of --exclude to their queries. First, pairs and queries are matched by the hash of the
+// query's id. Each pair then gets its query's key, so a block can select its pairs just as it selects its
+// queries.
 #pragma once
 
 #include "exchange/product.h"
@@ -11,12 +12,13 @@ namespace nearjoin {
 // Throws kUsage unless the pairs' ids can be compared with those of the two tables.
 void RequireComparableExclusions(const Snapshot& exclusions, const Snapshot& queries, const Snapshot& base);
 
-// Both have the hash of a query's id as their key. `queries` have their keys.
+// Both results are keyed by the hash of a query's id. A query's address is its position and its own key,
+// which `queries` must already have.
 Batch ExclusionsByQueryId(const Rows& pairs);
 Batch AddressesOf(const Rows& queries);
 
-// A row for each query that has a pair, in the tables and with the keys that the query itself has.
-// The arguments are the same share of all rows of AddressesOf and of ExclusionsByQueryId.
+// Returns a row of excluded base ids for each query that has any, under that query's own key. The arguments
+// must cover the same range of hashes, from AddressesOf and from ExclusionsByQueryId.
 Product RouteExclusions(const Plan& plan, const arrow::RecordBatch& addresses,
                         const arrow::RecordBatch& runs);
 

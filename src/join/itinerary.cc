@@ -13,7 +13,7 @@ namespace {
 
 constexpr uint32_t kWidthAfterHome = 8;
 
-// Every stripe of the step's pass.
+// Sends the party to every stripe of the pass.
 Round VisitAll(const Layout& layout, uint32_t pass, Party party) {
   Round round{.widens = true};
   const auto shared = std::make_shared<const Party>(std::move(party));
@@ -22,7 +22,7 @@ Round VisitAll(const Layout& layout, uint32_t pass, Party party) {
   return round;
 }
 
-// `parties` has one for each stripe.
+// Sends each stripe its own party, unless that is empty. `all` is the number of queries.
 Round VisitWith(std::vector<Party> parties, size_t all) {
   Round round;
   for (uint32_t stripe = 0; stripe < parties.size(); ++stripe) {
@@ -47,7 +47,8 @@ class Everywhere final : public Itinerary {
   uint32_t pass_;
 };
 
-// The stripe that holds a query's own list gives it nearly its final floor, for all the others.
+// Each query first visits its home, the stripe that holds its own list. That gives it nearly its final floor
+// before it visits all the other stripes.
 class HomeFirst final : public Itinerary {
  public:
   explicit HomeFirst(const Journey& journey)
@@ -62,7 +63,7 @@ class HomeFirst final : public Itinerary {
     std::vector<Party> parties = homes_;
     for (Party& party : parties) party.all_but = round > 0;
     Round visits = VisitWith(std::move(parties), queries_);
-    // On data without structure, a home is no better than any stripe.
+    // On data without clusters the home's floors are no better than any stripe's, so start with few visits.
     visits.widens = round > 0;
     visits.first_width = kWidthAfterHome;
     return visits;
@@ -95,7 +96,8 @@ class ByKey final : public Itinerary {
   Round round_;
 };
 
-// APPROX: the first probes at home, then those elsewhere, and then whatever their answers call for.
+// For APPROX. A query first probes its lists on its home stripe, and then its lists on other stripes. A last
+// round probes further wherever the answers so far call for it.
 class Probed final : public Itinerary {
  public:
   Probed(Journey journey, Pool& pool)
@@ -138,7 +140,8 @@ class Probed final : public Itinerary {
     ++party.probes.offsets.back();
   }
 
-  // No rule tells how far away the rows are that a short query may have, so it meets all of them.
+  // A query is short if it has fewer than k rows so far. Its allowed rows could be anywhere, so it meets
+  // every row.
   Round RoundFurther(std::span<const double> merits, Pool& pool) const {
     constexpr double kInfinity = std::numeric_limits<double>::infinity();
     Party short_ones;
@@ -146,7 +149,7 @@ class Probed final : public Itinerary {
     for (uint32_t query = 0; may_run_short_ && query < floors.size(); ++query) {
       if (may_probe_[query] && floors[query] > -kInfinity) continue;
       short_ones.queries.push_back(query);
-      floors[query] = kInfinity;  // The router then spares itself naming every list.
+      floors[query] = kInfinity;  // With this floor the router chooses no lists for the query.
     }
     Round round = Route(
         findings_.router->ProbeFurther(queries_.vectors(), first_, floors, findings_.probing->rule(), pool),
@@ -193,7 +196,8 @@ class Probed final : public Itinerary {
   std::shared_ptr<const Partition> partition_;
   bool may_run_short_;
   Rows queries_;
-  std::vector<bool> may_probe_;  // The others have small keys. They make only the last round, as short ones.
+  // False for a query with a small --match-on key. It takes part only in the last round, as a short query.
+  std::vector<bool> may_probe_;
   std::vector<double> first_floors_;
   ivf::FirstRound first_;
   std::vector<Stage> stages_;
@@ -226,7 +230,7 @@ std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool) {
   if (journey.queries.size() == 0 || kind == Step::FETCH_COLUMNS || (kind == Step::PROBE_FURTHER && !probes))
     return std::make_shared<Nowhere>();
   if (probes) return std::make_shared<Probed>(std::move(journey), pool);
-  // The sample's keys are hashes, and tell no list.
+  // The sample's keys are random, so they do not say which list a query is in.
   if (journey.partition->deal() == nullptr || kind == Step::ANSWER_SAMPLE)
     return std::make_shared<Everywhere>(journey);
   if (ListsAreKeys(journey.plan)) return std::make_shared<ByKey>(journey);

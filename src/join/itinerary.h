@@ -1,5 +1,6 @@
-// Says which queries must meet which stripes, in rounds. Each round begins with the floors of all before it.
-// Only APPROX's further probing depends on them; any other order of visits would find the same rows.
+// Says which queries must meet which stripes, in rounds. Each round starts from the floors that the earlier
+// rounds left. The order of visits changes only the speed, except that APPROX uses those floors to decide how
+// much further to probe.
 #pragma once
 
 #include <memory>
@@ -16,8 +17,8 @@ namespace nearjoin {
 // The queries that make a visit.
 struct Party {
   std::vector<uint32_t> queries;  // Ascending.
-  bool all_but = false;           // It is the others that go.
-  Ragged<uint32_t> probes;        // The lists of each that goes. Empty: it meets every row.
+  bool all_but = false;           // If set, the party is every query except those above.
+  Ragged<uint32_t> probes;        // The lists that each member probes. If empty, members meet every row.
 
   bool is_everyone() const { return all_but && queries.empty(); }
   size_t SizeAmong(size_t all) const { return all_but ? all - queries.size() : queries.size(); }
@@ -31,7 +32,8 @@ struct Visit {
 
 struct Round {
   std::vector<Visit> visits;
-  // Each visit may raise the floors for all others, so it pays to start with few.
+  // If set, the owner opens only `first_width` visits at first, and more as answers arrive. That pays where
+  // each answer may raise the floors for all other visits.
   bool widens = false;
   uint32_t first_width = 1;
 };
@@ -44,16 +46,19 @@ class Itinerary {
   virtual Round RoundAt(uint32_t round, const Floors& floors, Pool& pool) const = 0;
 };
 
+// All that an itinerary is made from.
 struct Journey {
   const Plan& plan;
   const Step& step;
   const Findings& findings;
   std::shared_ptr<const Partition> partition;
-  Rows queries;                      // With their keys.
-  std::vector<double> first_floors;  // For PROBE_FURTHER: as they were once the first probes had answered.
+  Rows queries;  // With their keys.
+  // For PROBE_FURTHER: the floors as they were when the first probes had answered.
+  std::vector<double> first_floors;
 };
 
-// Whether APPROX's first probes may hold fewer than k rows that a query is allowed.
+// Whether the job's options may leave a query with fewer than k allowed rows in the lists that APPROX probes
+// first.
 bool MayRunShort(const JobSpec& spec);
 
 // The plan outlives it.

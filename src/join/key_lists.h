@@ -1,5 +1,5 @@
-// The kernel's lists for a stripe under --match-on: one for each key, or, for a key in which APPROX probes,
-// one for each leaf of the base's tree that has some of its rows.
+// Under --match-on, the kernel's lists are a stripe's keys. A small key is one list. A large key, in which
+// APPROX probes, has a list for each leaf of the base's tree that holds some of its rows.
 #pragma once
 
 #include <span>
@@ -19,16 +19,18 @@ class KeyLists {
 
   uint32_t size() const { return first_lists_.back(); }
   std::span<const uint32_t> of_rows() const { return of_rows_; }
-  // The share of the rows that has a query's key, if queries have the keys that rows have.
+  // The expected share of the rows that have a query's key, if keys are as common among queries as among
+  // rows.
   double ShareOfOwnKey() const;
 
-  // The lists of each query's key: those in its `leaves`, or all of them if `leaves` is empty.
+  // For each query, the lists of its key that lie in its `leaves`. If `leaves` is empty, all the lists of its
+  // key.
   Ragged<uint32_t> ProbesOf(const JobSpec& spec, const Rows& tile_queries,
                             const Ragged<uint32_t>& leaves) const;
 
  private:
   KeyNumbers keys_;
-  std::vector<uint32_t> first_lists_{0};  // Of each key, and one more.
+  std::vector<uint32_t> first_lists_{0};  // Each key's first list, and then the number of lists.
   std::vector<uint32_t> leaf_of_list_;    // Ascending within each key.
   std::vector<uint32_t> of_rows_;
 };

@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kQueriesPerHeldOut = 4;
 // Fewer answers cannot vouch for a recall.
 constexpr size_t kFewestAnswers = 32;
-// Past this share of the base, meeting all of it is as quick.
+// If probing would meet more than this share of the base, meeting all of it is as quick.
 constexpr double kLargestShare = 0.6;
 constexpr double kUncalibratedSpreadWeight = 0.25;
 
@@ -94,7 +94,7 @@ Probing Calibrate(const JobSpec& spec, const StoredLists& stored, const Batch& a
   std::vector<uint32_t> seen;
   std::vector<uint32_t> held_out;
   for (const uint32_t query : OrderOf(KeysOf(*answers))) {
-    // Every row is as near to a query with no direction as any other.
+    // A query with no direction is equally near to every row, so it teaches nothing.
     if (OfQuery<uint32_t>(*answers, kNeighbourLists, query).empty() ||
         (metric != Metric::kL2 && Rows{answers}.vectors().Slice(query, 1).IsZero())) {
       continue;

@@ -8,7 +8,7 @@
 
 namespace nearjoin {
 
-// The sampled ones among `queries`. Their keys are random, and at most LastSampleKey.
+// Returns those of `queries` that are in the sample. Their keys are random, and at most LastSampleKey.
 Batch SampleOf(const Plan& plan, const Rows& queries);
 uint64_t LastSampleKey(const Plan& plan);
 uint64_t ExpectedSampleSize(const Plan& plan);

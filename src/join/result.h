@@ -1,4 +1,5 @@
-// The rows that a join writes. A block's are cut in slices of bounded size, each of which is one part.
+// Makes the rows that a join writes. A block's rows are cut into slices of bounded size, and each slice
+// becomes one part.
 #pragma once
 
 #include <arrow/type_fwd.h>
@@ -24,10 +25,10 @@ struct ResultSlice {
   };
   static constexpr uint32_t kUnmatched = UINT32_MAX;
 
-  // For each row.
+  // For each result row, its query and its index among the block's candidates, or kUnmatched.
   std::vector<uint32_t> queries;
   std::vector<uint32_t> candidates;
-  // The rows whose carried columns it needs, each once.
+  // The base rows whose carried columns must be fetched, each listed once.
   std::map<uint32_t, std::vector<uint64_t>> positions_by_stripe;
   Cursor next;  // Past the last query if this is the last slice.
 };
@@ -35,8 +36,8 @@ struct ResultSlice {
 // Carried columns come from the stripes in memory, so a job in passes writes each row in its base row's pass.
 ResultSlice CutSlice(const Plan& plan, const Step& step, const Block& block, ResultSlice::Cursor from);
 
-// The columns of `schema`, a ResultSchema, not yet cast to its types.
-// `carried` has Stripe::CarriedColumns for each of the slice's stripes.
+// Returns the columns of `schema`, which is a ResultSchema, but does not cast them to its types. `carried`
+// has the Stripe::CarriedColumns from each of the slice's stripes.
 Batch ResultRows(const JobSpec& spec, const Block& block, const ResultSlice& slice,
                  const std::vector<Batch>& carried, const arrow::Schema& schema);
 

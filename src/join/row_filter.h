@@ -1,4 +1,4 @@
-// Says which rows of a stripe --exclude-self, --differ-on and --exclude keep from each query of a tile.
+// Tells whether --exclude-self, --differ-on or --exclude rules out a row of a stripe for a query of a tile.
 #pragma once
 
 #include <optional>

@@ -9,13 +9,14 @@
 namespace nearjoin {
 namespace {
 
-// A span may have one probe for so many bytes of a worker's memory, or as many as this for each query.
+// A span may hold kProbesPlannedFor probes for each query that the layout plans for, and one more for every
+// kMemoryPerProbe bytes of the worker's memory.
 constexpr double kMemoryPerProbe = 1024;
 constexpr double kProbesPlannedFor = 64;
 
 double ProbesOfQuery(const Plan& plan, const Findings& findings) {
   if (findings.router) return findings.probing->mean_probes();
-  // To meet every row of a large key is to probe each of its lists.
+  // A query that meets every row of a large key probes each of that key's lists.
   return plan.approx().large_keys().empty() ? 0 : plan.approx().lists();
 }
 
@@ -32,7 +33,7 @@ size_t MostQueries(const Plan& plan, const Findings& findings) {
 Span::Span(const Plan& plan, const Step& step, const Findings& findings,
            std::shared_ptr<const Partition> partition, const Block& block, size_t first, Pool& pool)
     : neighbours_(NeighboursSought(plan.spec())), threshold_(ThresholdIn(plan.spec(), step)) {
-  // Even spans, so that the last is not a sliver.
+  // The remaining queries are cut into equal spans, so that the last is not tiny.
   const size_t left = block.queries.size() - first;
   const size_t count = left == 0 ? 0 : DivideUp(left, DivideUp(left, MostQueries(plan, findings)));
   const Batch keyed = block.queries.batch->Slice(static_cast<int64_t>(first), static_cast<int64_t>(count));

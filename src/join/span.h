@@ -27,7 +27,8 @@ class Span {
   const Candidates& best() const { return best_; }
 
   Span Merged(const std::vector<VisitResult>& results) const;
-  // The next round that has a visit, once all earlier visits are merged. It has none if the search is over.
+  // Returns the next round that has any visit, and the span that has begun it. All earlier visits must be
+  // merged first. A round with no visits means that the search is over.
   std::pair<Span, Round> NextRound(Pool& pool) const;
   TileInput TileFor(const Party& party) const;
 

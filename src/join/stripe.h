@@ -32,8 +32,8 @@ uint32_t NeighboursSought(const JobSpec& spec);
 
 class Stripe {
  public:
-  // `expected_share` is of the rows that one query meets. Like the number of queries, it changes only the
-  // speed.
+  // `expected_share` is the share of the rows that one query is expected to meet. It changes only the speed,
+  // as does the plan's number of queries.
   Stripe(const Plan& plan, uint32_t number, std::vector<Batch> slots, double expected_share, Pool& pool);
 
   const std::vector<Batch>& slots() const { return slots_; }
@@ -41,7 +41,8 @@ class Stripe {
   // The best rows of this stripe for each query, without those below its floor.
   Scored Score(const JobSpec& spec, Step::Kind kind, const TileInput& tile, Pool& pool) const;
 
-  // The position and then the carried columns of each of these rows, in any order. There is at least one.
+  // Returns the position and then the carried columns of each of these rows, in any order. `positions` must
+  // not be empty.
   Batch CarriedColumns(std::span<const uint64_t> positions) const;
 
  private:

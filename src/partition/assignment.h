@@ -6,7 +6,7 @@
 
 namespace nearjoin {
 
-// The rows, with the key of each one's list as a last column.
+// Returns the rows with one more column, which holds the ListKey of each.
 Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, const Findings& findings,
                    Pool& pool);
 

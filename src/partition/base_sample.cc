@@ -13,13 +13,14 @@
 namespace nearjoin {
 namespace {
 
-// The sample is read in runs, each of which costs at least a page.
+// The sample is read in runs of consecutive rows, because a read costs at least a page however short it is.
 constexpr uint64_t kListsPerRun = 32;
 constexpr uint64_t kFewestRuns = 64;
 constexpr uint64_t kShortestRun = 512;
-// A few runs show little of a sorted stretch. It gets this many times more, and each is thinned as much.
+// If the table is sorted by topic, a few runs miss most topics. It then gets this many times more runs, and
+// only one row in so many is kept from each.
 constexpr uint64_t kSortedStride = 16;
-// Runs that lie this close share a read, since each alone would fetch and decode about as much.
+// Runs within this many bytes share one read, because separate reads would fetch and decode about as much.
 constexpr uint64_t kSharedReadBytes = 4 * kMiB;
 constexpr uint64_t kRowsPerTask = 2048;
 constexpr uint64_t kMostTasks = 1024;
@@ -28,13 +29,13 @@ uint64_t RowBytes(const Snapshot& base) {
   return Matrix{nullptr, 0, std::max(base.dims(), 1U), base.is_double()}.row_bytes();
 }
 
-// Some of the rows that a filter may keep, numbered from 0 without gaps.
+// One task's share of the base. Its rows are numbered from 0, leaving out any that a filter has pruned.
 class Stretch {
  public:
   Stretch(Store& store, const Snapshot& base, uint64_t first, uint64_t end)
       : store_(store), base_(base), ranges_(PartsToRead(base)), first_(first), size_(end - first) {}
 
-  // Takes `wanted` rows, as every `stride`th of so many evenly spaced runs.
+  // Takes `wanted` rows from `runs` evenly spaced runs, keeping one row in `stride`.
   Rows Sample(uint64_t wanted, uint64_t runs, uint64_t stride) const {
     const uint64_t read = std::min(size_, wanted * stride);
     runs = std::min(runs, wanted);
@@ -75,8 +76,8 @@ class Stretch {
     return range->first() + row;
   }
 
-  // Reaching the middle of a row group can take a request for each page on the way, so a run moves on to
-  // where one begins, if that is within `reach`.
+  // Reaching the middle of a row group can take a request for each page on the way. So this returns the start
+  // of the next row group if that is within `reach` rows, and otherwise `row` itself.
   uint64_t NextCheapRow(uint64_t row, uint64_t reach) const {
     const uint64_t position = PositionOf(row);
     const DataFile& file = FileAt(base_, position);
@@ -129,14 +130,14 @@ Batch ReadBaseSample(Store& store, const Plan& plan, uint32_t task) {
   const uint64_t tasks = SampleTasks(plan);
   const uint64_t rows = RowsToRead(plan.base());
   const Stretch stretch(store, plan.base(), rows * task / tasks, rows * (task + 1) / tasks);
-  // Rows that a filter drops take up their share of each run.
+  // A filter drops some rows of each run, so the runs must be this many times longer.
   const double reach =
       static_cast<double>(rows) / static_cast<double>(std::max<uint64_t>(ExpectedMatches(plan.base()), 1));
   const uint64_t wanted = std::min(stretch.size(), DivideUp(SampledRows(plan), tasks));
   const auto stride = static_cast<uint64_t>(std::ceil(reach - 0.25));
   const uint64_t all_runs =
       std::max(kFewestRuns, std::min(ListsOf(plan) / kListsPerRun, SampledRows(plan) / kShortestRun));
-  // With one run, there would be no remote rows to compare neighbours with.
+  // NeighboursAreAlike compares adjacent rows with distant ones, which takes at least two runs.
   const uint64_t runs = std::max<uint64_t>(2, DivideUp(all_runs, tasks));
   Rows sample = stretch.Sample(wanted, runs, stride);
   if (wanted < stretch.size() && ivf::NeighboursAreAlike(sample.vectors()))

@@ -1,5 +1,5 @@
-// Rows from all over the base, to learn lists from. Which ones depends on the snapshot and the number of
-// lists alone. Each task reads one stretch of the base, so that the fleet reads them side by side.
+// Samples the base, so that lists can be learned from it. Which rows are sampled depends only on the snapshot
+// and the number of lists. Each task reads one stretch of the base, so the workers share the reading.
 #pragma once
 
 #include <cstdint>
@@ -15,7 +15,7 @@ ivf::Effort TrainingEffort(const Plan& plan);
 uint64_t SampledRows(const Plan& plan);
 uint32_t SampleTasks(const Plan& plan);
 
-// The columns of a sample. Keys number its rows in the order of the base.
+// The columns of a sample. Its keys are the rows' positions in the base.
 enum SampleColumn { kSampleVector, kSampleIdHash };
 Batch ReadBaseSample(Store& store, const Plan& plan, uint32_t task);
 

@@ -1,4 +1,4 @@
-// Where a join's own columns lie among the other columns of Rows.
+// Says where the carried columns and the key columns lie in a batch of Rows.
 #pragma once
 
 #include "exchange/batches.h"
@@ -15,8 +15,8 @@ struct ColumnRun {
   Batch Of(const Batch& batch) const { return KeepColumns(batch, first, count); }
 };
 
-// Under --exclude, the queries of a block have one more after these: see join/exclusions.h.
-// Rows that are exchanged, or are in lists, end with one more column: see exchange/keys.h.
+// Two more columns may follow these. Under --exclude, a block's queries have their excluded ids
+// (join/exclusions.h). Rows that are exchanged or sorted into lists end with their key (exchange/keys.h).
 struct Columns {
   ColumnRun carried;
   ColumnRun differ_keys;
@@ -29,7 +29,7 @@ struct Columns {
 
   static Columns OfQueries(const JobSpec& spec) { return {spec.queries().columns_size(), spec}; }
   static Columns OfBase(const JobSpec& spec) { return {spec.base().columns_size(), spec}; }
-  // A tile leaves the queries' carried columns behind.
+  // The queries in a tile have no carried columns, as the holder does not need them.
   static Columns OfTile(const JobSpec& spec) { return {0, spec}; }
 };
 

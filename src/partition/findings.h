@@ -1,4 +1,5 @@
-// What the single tasks of a job find out, and every worker then needs. Immutable, and cheap to copy.
+// The findings of a job so far: small results, such as the centroids, that one task makes and every worker
+// needs. They are immutable, and cheap to copy.
 #pragma once
 
 #include <map>
@@ -13,7 +14,7 @@
 namespace nearjoin {
 
 struct Findings {
-  // As the products of their steps hold them, to be passed on.
+  // Each finding in the form in which its step produced it, so that it can be passed on to other workers.
   std::map<Step::Kind, Batch> rows;
 
   std::shared_ptr<const TrainedLists> trained;
@@ -25,9 +26,9 @@ struct Findings {
 
   const Lists& lists() const { return trained->stored().lists(); }
 
-  // Findings come in the order of their steps.
+  // Returns these findings with one more. They must be added in the order of their steps.
   Findings With(const Plan& plan, Step::Kind kind, const Batch& found, Pool& pool) const;
-  // Those that stay true for as long as the plan's stripes do.
+  // Returns the findings that a later job can reuse together with this plan's stripes.
   Findings AboutStripes(const Plan& plan) const;
 };
 

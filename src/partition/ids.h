@@ -26,7 +26,7 @@ class Ids {
     }
   }
 
-  // The two columns' types are comparable: see table::AreComparableIds.
+  // The types of the two columns must satisfy table::AreComparableIds.
   std::strong_ordering Compare(size_t row, const Ids& other, size_t other_row) const {
     if (strings_ != nullptr) return Bytes(row) <=> other.Bytes(other_row);
     return Integer(row) <=> other.Integer(other_row);
@@ -46,14 +46,14 @@ class Ids {
     return key;
   }
 
-  // Equal for equal ids, even in columns of two comparable types.
+  // Equal ids have equal hashes, even in columns of two different but comparable types.
   uint64_t HashAt(size_t row) const {
     if (strings_ != nullptr) return Hash(Bytes(row));
     const __int128 number = Integer(row);
     return Hash(static_cast<uint64_t>(number), static_cast<uint64_t>(number >> 64));
   }
 
-  // Equal only for equal ids.
+  // Within one column, two rows have the same bytes only if they have the same id.
   std::string_view Bytes(size_t row) const {
     if (strings_ != nullptr) return strings_->GetView(static_cast<int64_t>(row));
     if (decimals_ != nullptr) return decimals_->GetView(static_cast<int64_t>(row));

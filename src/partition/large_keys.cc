@@ -22,7 +22,7 @@ struct KeyCount {
   uint32_t stretches = 0;
 };
 
-// The same rows with only their last `keys` columns, which are far quicker to read.
+// Returns a snapshot that reads only the table's last `keys` columns, which is far quicker.
 Snapshot KeysOnly(Snapshot table, int keys) {
   arrow::FieldVector fields = AttributeSchema(table)->fields();
   fields.erase(fields.begin(), fields.end() - keys);
@@ -34,7 +34,7 @@ Snapshot KeysOnly(Snapshot table, int keys) {
   return table;
 }
 
-// They are evenly spaced among the rows to read, and cover a small table.
+// Returns the ranges to sample. They are evenly spaced, and together cover all of a small table.
 std::vector<RowRange> Stretches(const Snapshot& table) {
   const uint64_t rows = RowsToRead(table);
   const std::vector<RowRange> parts = PartsToRead(table);

@@ -1,4 +1,5 @@
-// Under --match-on, APPROX probes only among the rows of large keys. Those of other keys are all met.
+// Under --match-on, APPROX probes lists only for queries whose key has many base rows. Any other query is
+// compared with every row of its key.
 #pragma once
 
 #include <vector>
@@ -10,11 +11,11 @@
 
 namespace nearjoin {
 
-// Estimates, from samples that depend only on the plan's snapshots.
+// These are estimates. The samples behind them depend only on the plan's snapshots.
 struct LargeKeys {
   std::vector<uint64_t> hashes;  // Of their MatchKeys, ascending.
-  uint64_t queries = 0;          // That have one of them.
-  uint64_t mean_rows = 0;        // Of such a query's key, in the base.
+  uint64_t queries = 0;          // How many queries have a large key.
+  uint64_t mean_rows = 0;        // How many base rows share such a query's key, on average.
 };
 
 LargeKeys FindLargeKeys(Store& store, const Plan& plan, uint64_t fewest_rows, Pool& store_pool);

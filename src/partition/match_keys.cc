@@ -19,7 +19,7 @@ bool IsText(const arrow::DataType& type) {
 std::shared_ptr<arrow::LargeBinaryArray> AsBytes(std::shared_ptr<arrow::Array> column) {
   const auto type = column->type();
   if (arrow::is_integer(type->id()) || type->id() == arrow::Type::BOOL) {
-    // Digits are the same for every width and sign of integer.
+    // Integers are compared as decimal text, so that their width and sign do not matter.
     column = Unwrap(arrow::compute::Cast(*column, arrow::large_utf8()));
   } else if (!IsText(*type)) {
     column = Unwrap(column->View(arrow::fixed_size_binary(type->byte_width())));

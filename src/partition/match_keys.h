@@ -1,5 +1,5 @@
-// Some --match-on or --differ-on columns of a row, as one string of bytes that is equal only for equal
-// values.
+// Encodes a row's --match-on or --differ-on values as one string of bytes. Two strings are equal only if all
+// the values are.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -9,8 +9,8 @@
 namespace nearjoin {
 namespace {
 
-// Each chunk goes to the lightest stripe so far. Neighbours then part, so that every stripe is a fair sample
-// even of a sorted base.
+// Each chunk goes to the stripe with the fewest rows so far. That separates neighbouring chunks, so every
+// stripe is a fair sample even of a sorted base.
 class ByChunks final : public Partition {
  public:
   explicit ByChunks(const Plan& plan) : slots_(plan.layout().passes() * plan.layout().stripes()) {
@@ -35,7 +35,8 @@ class ByChunks final : public Partition {
   std::vector<std::vector<SlotSource>> slots_;
 };
 
-// A slot has the stripe's lists from consecutive chunks, so the first slots fill while later chunks are read.
+// A stripe is some whole lists. Each slot takes them from a few consecutive chunks, so the first slots fill
+// while later chunks are still being read.
 class ByLists final : public Partition {
  public:
   ByLists(const Plan& plan, std::shared_ptr<const Deal> deal) : plan_(plan), deal_(std::move(deal)) {}

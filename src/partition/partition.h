@@ -20,22 +20,25 @@ class Partition {
  public:
   virtual ~Partition() = default;
 
-  // At least one.
+  // Every stripe has at least one slot.
   virtual std::vector<SlotSource> SlotsOf(uint32_t stripe) const = 0;
-  // Throws unless the slots' rows are those that the stripe should have, each once.
+  // Throws unless the slots hold exactly the rows that the stripe should have.
   virtual void RequireComplete(uint32_t stripe, std::span<const Batch> slots) const = 0;
 
-  // Null if every stripe has a share of every list.
+  // Says which stripes hold which lists. It is null if stripes are made of chunks, where any stripe may hold
+  // any list.
   virtual const Deal* deal() const = 0;
 };
 
-// For a plan whose StripesAreRuns. It has no checksums, and its counts are those of a sample.
+// The deal of a plan for which StripesAreRuns. It has no checksums, and its counts come from the training
+// sample.
 StoredDeal DealOfRuns(const Plan& plan, const Lists& lists);
-// Deals the base's lists to stripes. Without `counts`, it only has the sample's, and so tells only the cuts.
+// Deals the base's lists to stripes. If `counts` is null, the cuts are final but the counts are only the
+// training sample's.
 StoredDeal DealLists(const Layout& layout, const Findings& findings, const ListCounts* counts);
 
-// `findings` reach FindingToLoad. Only SlotsOf may be called unless they reach FindingForStripes.
-// The plan outlives the partition.
+// `findings` must include the one that FindingToLoad names. Until they also include that of
+// FindingForStripes, only SlotsOf may be called. The plan must outlive the partition.
 std::shared_ptr<const Partition> MakePartition(const Plan& plan, const Findings& findings);
 
 }  // namespace nearjoin

@@ -16,8 +16,8 @@ struct Resources {
   Pool& pool;
 };
 
-// Runs a write to the job's records. That a cluster's --state refuses it is no fault of the job, so the error
-// becomes one that is tried again.
+// Runs a write to the job's records. It is not the job's fault if a cluster's --state refuses the write, so
+// that error is turned into one that is tried again.
 void WriteToState(const Plan& plan, const std::function<void()>& write);
 
 // Reads a range, and lists the rows that it skips in the receipt and in the job's records.

@@ -11,8 +11,8 @@
 
 namespace nearjoin {
 
-// `sample` has the rows of every task of ReadBaseSample, in any order. It is null for an empty base.
-// `earlier` lists are kept if they still suit it.
+// `sample` has the rows of every task of ReadBaseSample, in any order, and is null for an empty base. The
+// `earlier` lists of an index are kept if they still fit the sample.
 TrainedLists Train(const Plan& plan, const Batch& sample, std::optional<StoredLists> earlier, Pool& pool);
 
 // The peak memory of the task that trains. Only the shape of `base` counts.

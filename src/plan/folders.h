@@ -14,16 +14,17 @@ std::string LocalStateUrl(const JobSpec& spec);
 
 std::string JobFile(const std::string& state_url, const std::string& job_id, const std::string& name);
 
-// Each generation of builds has its own, so that none reads what another worked out.
+// Each generation of builds has its own two folders, so that it never reads another generation's working
+// files.
 std::string ScratchFolder(const Plan& plan);
 std::string SkippedFolder(const Plan& plan);
 
-// Part paths are relative to the root; this job's own are in the folder, which is relative too.
-// The root is always on the output's store.
+// A part's path is relative to PartRoot, which is always on the output's store. This job's own parts are in
+// PartFolder, which is relative to the root too.
 std::string PartRoot(const Plan& plan);
 std::string PartFolder(const Plan& plan);
-// The plan's author wrote this file, which stays until the job has ended. A node that does not find it sees
-// some other store under the output's name, as when a share is not mounted.
+// The coordinator that made the plan wrote this file, and it stays until the job has ended. A node that
+// cannot find it is looking at some other folder with the output's name, as when a share is not mounted.
 std::string ProbeUrl(const Plan& plan);
 
 }  // namespace nearjoin

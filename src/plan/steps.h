@@ -1,4 +1,4 @@
-// What follows from a plan's steps.
+// Simple questions about a plan and its steps.
 #pragma once
 
 #include <cstdint>
@@ -28,7 +28,7 @@ inline std::optional<uint32_t> FindingForStripes(const Plan& plan) {
   return plan.has_approx() ? FindStep(plan, Step::TRAIN) : std::nullopt;
 }
 
-// The same, before they can begin to load.
+// The step whose finding stripes need before they can begin to load, if any.
 inline std::optional<uint32_t> FindingToLoad(const Plan& plan) {
   return plan.layout().deals_early() ? FindStep(plan, Step::TRAIN) : FindingForStripes(plan);
 }

@@ -39,11 +39,11 @@ struct Prediction {
 Prediction Predict(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
                    const Speeds& speeds = {});
 
-// The same if workers hold the stripes already. Empty if it does not fit.
+// Like Predict, for workers that hold the stripes already. Empty if the job does not fit.
 std::optional<Prediction> PredictWarm(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
                                       const Speeds& speeds);
 
-// The fleet's memory, less what makes no difference to the layout.
+// The memory of one worker, lowered in steps of a quarter for as long as that leads to the same layout.
 uint64_t MemoryThatMatters(const JobShape& shape, Fleet fleet, const Tuning& tuning, const Speeds& speeds,
                            const Layout& layout);
 

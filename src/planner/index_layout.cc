@@ -33,7 +33,8 @@ struct RunDeal {
   uint64_t most_rows = 0;
 };
 
-// Each run goes to the lightest stripe so far, which parts neighbours and so the lists that are hot together.
+// Each run goes to the stripe with the fewest rows so far. That separates neighbouring lists, which tend to
+// be busy at the same time.
 RunDeal DealRuns(const IndexInput& index, uint32_t stripes) {
   std::vector<uint64_t> rows(index.run_keys_size());
   for (int file = 0; file < index.run_of_file_size(); ++file)

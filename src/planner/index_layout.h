@@ -11,8 +11,9 @@ namespace nearjoin {
 // Throws kUsage if the build does not fit.
 Layout IndexLayout(const Plan& plan, const Fleet& fleet);
 
-// Makes the stripes of a join that has its layout out of its index's runs, if they come out even enough.
-// An exact join whose stripes are not whole lists has no use for its index, and loses it.
+// Builds a join's stripes from the runs of its index, if they come out even enough. The plan must have its
+// layout. An exact join whose stripes are not whole lists cannot use the index, which is then dropped from
+// the plan.
 void PlaceRuns(const JobShape& shape, Plan& plan);
 
 // The plan has an IndexOf.

@@ -47,12 +47,13 @@ constexpr uint64_t kMaxStripeRows = uint64_t{1} << 31;
 constexpr uint32_t kMaxPasses = 256;
 constexpr uint32_t kSpareToDealEarly = 3;
 
-// Lists that only arrange rows: under --match-on they are hashes of keys, and cost nothing to learn.
+// These size the lists of an exact join, which only arrange its rows. Under --match-on they are hashes of
+// keys, and need no training.
 constexpr uint32_t kKeyListsPerStripe = 256;
 constexpr uint64_t kRowsPerArrangingList = 6000;
 constexpr uint64_t kQueriesPerArrangingList = 2000;
 constexpr uint64_t kMostArrangingLists = 1 << 15;
-// Below these, sorting an exact join's queries costs more than purer groups save.
+// Below these sizes, sorting an exact join's queries by list costs more than it saves in the kernel.
 constexpr uint64_t kFewestGroupedQueries = 50'000;
 constexpr double kFewestGroupedPairs = 2e10;
 
@@ -193,7 +194,8 @@ uint64_t MemoryModel::StripesThatFit(const Layout& layout, uint32_t workers) con
 std::optional<Layout> MemoryModel::PlaceTables(const Arrangement& arrangement) const {
   if (working_bytes_ < kMinWorkingBytes) return std::nullopt;
   const auto [workers, copies, exchanges_base] = arrangement;
-  // Two stripes to a worker link all stripes in one graph, along which load evens out.
+  // With two stripes on each worker, a busy stripe's holders can leave their other stripes to other workers.
+  // Those do the same in turn, so the load evens out over the whole fleet.
   uint64_t stripes = tuning_.stripes() > 0 ? tuning_.stripes() : copies == workers ? 1 : 2 * workers / copies;
   stripes = std::clamp<uint64_t>(shape_.base_rows, 1, stripes);
   Layout layout;

@@ -43,7 +43,8 @@ class MemoryModel {
   uint64_t BuildingBytes(const Layout& layout) const;
   // What one of so many workers keeps of the rows that it read.
   uint64_t ProductBytes(const Layout& layout, uint32_t workers) const;
-  // How many stripes fit beside that. 0 if they are too few for so many workers to hold all.
+  // How many stripes fit on a worker beside its products. It is 0 if `workers` could not hold all stripes
+  // between them.
   uint64_t StripesThatFit(const Layout& layout, uint32_t workers) const;
   uint64_t BlockBytes(const Layout& layout) const;
 

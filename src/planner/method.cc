@@ -8,7 +8,7 @@
 namespace nearjoin {
 namespace {
 
-// A smaller key is met in full about as quickly as its rows are sorted into lists.
+// For a smaller key, scoring every row is about as quick as sorting the rows into lists.
 constexpr uint64_t kFewestRowsOfLargeKey = 100'000;
 // Only the queries of large keys are sampled, and a recall must rest on enough of them.
 constexpr uint64_t kMostQueriesPerProbingOne = 4;
@@ -18,7 +18,7 @@ bool MayApproximate(const Plan& plan) {
          ExpectedMatches(plan.base()) > 0 && plan.base().dims() > 0 && plan.queries().dims() > 0;
 }
 
-// So many queries each look among so many rows.
+// How many lists to train when `queries` each search among `rows`. It is 0 if an exact join is as quick.
 uint32_t ListsAmong(const JobSpec& spec, uint64_t queries, uint64_t rows) {
   const bool is_tuned = spec.nprobe() > 0 || spec.lists() > 0;
   if (!is_tuned && !ivf::WorthApproximating(queries, rows, spec.k())) return 0;

@@ -117,7 +117,8 @@ void CutTables(Plan& plan) {
   auto chunks = StripesAreRuns(plan)
                     ? CutFiles(index->table(), layout.chunk_rows())
                     : CutRanges(index != nullptr ? index->table() : plan.base(), layout.chunk_rows());
-  // An index's chunks each hold a few lists, in an order that dealing could fall in with.
+  // An index's chunks are in the order of its lists. They are shuffled, so that dealing them in turn cannot
+  // give one stripe the same lists again and again.
   if (index != nullptr && !StripesAreRuns(plan))
     std::ranges::sort(chunks, {}, [](const RowRange& chunk) { return Hash(chunk.first()); });
   plan.mutable_chunks()->Assign(chunks.begin(), chunks.end());
@@ -140,7 +141,8 @@ void CutTables(Plan& plan) {
   }
 }
 
-// Reading validates the base, unless its bad rows must be listed, or would be found late or never.
+// Loading the stripes validates the base too. A separate check is added only if bad rows must be listed, or
+// if loading would find them late or never.
 StepNumber AddBaseCheck(Plan& plan, StepList& steps, bool has_blocks) {
   uint32_t tasks = plan.chunks_size();
   if (IndexOf(plan) != nullptr) {
@@ -161,7 +163,8 @@ void AddBaseReading(const Plan& plan, StepList& steps) {
   const uint32_t reading = steps.AddReading(Step::READ_BASE, plan.chunks_size(), "reading the base",
                                             exchanges ? Step::IN_MEMORY : Step::NOTHING);
   if (!exchanges) {
-    // Holders read their own chunks. These tasks only tell a bad chunk from a bad holder.
+    // Holders read their own chunks. These tasks run only after an error, to tell a bad chunk from a bad
+    // holder.
     steps.last().set_urgency(Step::ON_DEMAND);
     if (StripesAreRuns(plan)) steps.AddFinding(Step::DEAL_BASE, "dealing the lists", std::nullopt);
     return;
@@ -173,7 +176,8 @@ void AddBaseReading(const Plan& plan, StepList& steps) {
   steps.AddFinding(Step::DEAL_BASE, "dealing the lists", reading);
 }
 
-// Each of the two waits for a step of the queries, whose working memory it takes over.
+// Adds the two steps of --exclude. Each waits for a step of the queries, because it uses the same working
+// memory.
 StepNumber AddExclusions(const Plan& plan, StepList& steps, uint32_t query_reading, uint32_t id_check) {
   if (plan.exclusion_ranges().empty()) return std::nullopt;
   const Step::Keeping keeping = plan.layout().stores_exclusions() ? Step::IN_STORE : Step::IN_MEMORY;

@@ -85,7 +85,8 @@ std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
     if (step.resumes()) needs.push_back({task.step() - 1, {task.index()}, SelectRange(Selection::ROWS)});
     return needs;
   }
-  // A worker that has the finding, perhaps from an earlier job, only has to supply it again.
+  // A worker that already has the step's finding, perhaps from an earlier job, needs no input to return it
+  // again.
   if (findings.rows.contains(step.kind()) && !plan_.has_index()) return {};
   const auto from = [&](Step::Kind kind, Selection selection) {
     const auto source = FindStep(plan_, kind);

@@ -10,7 +10,8 @@
 
 namespace nearjoin {
 
-// Without groups, each query range is cut into equal blocks. Gives the first of each range, then the total.
+// Where queries are not grouped by list, each query range is cut into equal blocks. This returns the number
+// of each range's first block, followed by the total number of blocks.
 std::vector<uint32_t> FirstBlocks(const Plan& plan);
 
 class Needs {
@@ -18,7 +19,8 @@ class Needs {
   // The plan outlives it.
   explicit Needs(const Plan& plan);
 
-  // The last step whose finding must have arrived before a task of `step` runs, or its product is made.
+  // FindingToRun names the last step whose finding a task of `step` needs before it runs. FindingToKeep names
+  // the one that it needs before its product can be made.
   std::optional<uint32_t> FindingToRun(uint32_t step) const { return last_findings_[step]; }
   std::optional<uint32_t> FindingToKeep(uint32_t step) const;
 
@@ -26,7 +28,7 @@ class Needs {
 
  private:
   Need AllOf(uint32_t step, Selection selection) const;
-  // From every chunk of the base that was read.
+  // Selects from every chunk of the base that the job reads.
   std::vector<Need> BaseRows(const Findings& findings, Selection selection) const;
   Need QueriesOf(const Step& step, uint32_t block, const Findings& findings) const;
 

@@ -51,7 +51,7 @@ ListCounts CountsIn(const Batch& counts) {
   return sums;
 }
 
-// A list's load is its rows times the queries that are at home in it.
+// Predicts each stripe's share of the work. A list costs its base rows times the queries that fall in it.
 void PredictLoads(const Deal& base, const Deal& queries, Receipt& receipt) {
   std::vector<double> loads(base.stored().parts());
   for (uint32_t list = 0; std::cmp_less(list, base.stored().rows_of_list_size()); ++list) {
@@ -83,7 +83,8 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
                     uint64_t attempt) const {
   const Step& step = StepAt(plan_, task.step());
   const Batch input = inputs.empty() ? nullptr : inputs.front();
-  // Its first receipt is the one that counts, but a kept deal still has to be weighed against new queries.
+  // A finding that this worker already has is returned as it is. The deal of the base is an exception: it may
+  // be from an earlier job, and its loads must be predicted for this job's queries.
   if (const auto known = findings.rows.find(step.kind());
       known != findings.rows.end() && !input && step.kind() != Step::DEAL_BASE && !plan_.has_index())
     return YieldOf(known->second);
@@ -107,7 +108,7 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
     case Step::ROUTE_EXCLUSIONS:
       return YieldOf(RouteExclusions(plan_, *inputs[0], *inputs[1]));
     case Step::READ_BASE:
-      // A refresh that keeps its runs has no use for the files that it knows.
+      // A refresh that keeps the earlier index's runs does not read the files that they already cover.
       if (plan_.has_index() && !IndexNeedsChunk(plan_, findings, task.index())) return YieldOf(Product());
       return ReadBase(step, task.index());
     case Step::CHECK_BASE: {
@@ -216,7 +217,7 @@ Yield Work::DealBase(const Findings& findings, const Batch& counts) const {
   const Deal deal = StripesAreRuns(plan_) ? Deal(DealOfRuns(plan_, findings.lists()))
                     : counts              ? Deal(DealLists(plan_.layout(), findings, &sums))
                                           : *findings.base_deal;
-  // An exact join takes every query to every stripe.
+  // In a plain exact join every query visits every stripe, so the loads are equal.
   if (plan_.has_approx() || !plan_.spec().match_on().empty())
     PredictLoads(deal, *findings.query_deal, receipt);
   return YieldOf(BytesProduct(deal.stored().SerializeAsString()), std::move(receipt));

@@ -17,10 +17,11 @@
 
 namespace nearjoin {
 
+// What a finished task hands back.
 struct Yield {
   Receipt receipt;
-  // Set if the step keeps its products in memory. It takes findings that reach Needs::FindingToKeep, so
-  // that reading need not wait for the lists.
+  // Set if the step keeps its products in memory. The caller runs it later, once it has the finding that
+  // Needs::FindingToKeep names, so that reading need not wait for the lists.
   std::function<Product(const Findings&)> make_product;
 };
 
@@ -31,24 +32,24 @@ class Work {
   const Plan& plan() const { return plan_; }
   const Needs& needs() const { return needs_; }
   Pool& pool() const { return resources_.pool; }
-  // Seals whatever this job ships.
+  // The value with which this job seals all rows that it sends.
   uint64_t identity() const { return identity_; }
 
-  // A task that is not a block. `inputs` has the rows of each of its needs.
-  // `attempt` is unique, and names the files that it writes.
+  // Runs any task but a block. `inputs` has the rows of each of its needs. `attempt` must be unique, as it
+  // names the files that the task writes.
   Yield Run(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
             uint64_t attempt) const;
   // Empty if the product's file is missing or damaged.
   std::optional<Batch> SelectStored(const Task& task, const Selection& selection) const;
 
-  // With the keys of their lists, if stripes need those.
+  // Reads a chunk of the base. Its rows get the keys of their lists if stripes need those.
   Batch ReadChunk(uint32_t chunk, const Findings& findings) const;
   std::shared_ptr<const Stripe> BuildStripe(const Partition& partition, uint32_t stripe,
                                             std::vector<Batch> slots) const;
 
   Part WriteSlice(const Task& task, const Block& block, const ResultSlice& slice,
                   const std::vector<Batch>& carried, uint64_t attempt) const;
-  // Once the block has met every stripe of its step, and written any slices.
+  // Ends a block's task, once the block has met every stripe of its step and has written any slices.
   Yield CloseBlock(const Task& task, const Block& block, const Findings& findings) const;
 
  private:

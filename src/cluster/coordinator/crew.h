@@ -1,8 +1,8 @@
 // Decides which workers take part in one job.
 //
-// An error is the reporting machine's until other machines meet it too, so that machine sits the job out.
-// One that restarts again and again, cannot exchange rows with its peers, or is alone in its trouble sits out
-// for a while.
+// An error is blamed on the machine that reports it until other machines meet it too, so that machine sits
+// the job out. A machine sits out for a while if it keeps restarting, cannot exchange rows with its peers, or
+// is the only one that cannot reach the store.
 #pragma once
 
 #include <functional>
@@ -30,20 +30,23 @@ class Crew {
   // Since when the worker's process is known to have run.
   double UpSince(const Address& worker) const { return records_.at(worker).up_since; }
 
-  // It has been unable to read the plan. It is to keep trying, and takes part once it has.
+  // Whether the worker has been unable to read the plan. It keeps trying, and takes part once it succeeds.
   bool IsOnProbation(const Address& worker) const;
 
   // Returns true if it was a member.
   bool NoteLost(const Address& worker) { return members_.erase(worker) > 0; }
-  // `is_of_a_task`: it came from the job's own work, and not from setting out on it.
+  // `is_of_a_task` is true if the failure came from a task, and false if it came while the worker was
+  // starting the job.
   void NoteFailure(const Address& worker, const Failure& failure, bool is_of_a_task = false);
   // A worker that was asked to stop has handed over its work.
   void Dismiss(const Address& worker) { records_.at(worker).dismissed = true; }
 
-  // `others_reach_the_store`: some worker has just had an answer from it, and it is not overloaded.
+  // Decides afresh who takes part. `others_reach_the_store` is true if some worker has just had an answer
+  // from the store, and the store is not overloaded.
   Changes Review(double now, bool others_reach_the_store);
 
-  // Set once so many machines have failed that the job is at fault, or cannot run on the rest.
+  // Returns the job's failure once so many machines have failed that the job must be at fault, or cannot run
+  // on the rest.
   std::optional<Failure> Verdict(double now) const;
   // Adds every worker that has sat out, unless the report names it already.
   void Describe(Report& report) const;
@@ -59,7 +62,7 @@ class Crew {
     bool failed_at_a_task = false;
     bool dismissed = false;
     bool on_probation = false;
-    std::set<Address> broken_links;  // All that it has had in this job.
+    std::set<Address> broken_links;  // Every peer that it has had a broken link with in this job.
     std::string cause;
   };
 

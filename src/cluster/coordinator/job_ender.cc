@@ -11,7 +11,8 @@ namespace {
 
 constexpr double kReliefSeconds = 10;  // For a standby to take over a stuck job.
 constexpr double kStuckRetrySeconds = 1;
-// How long to wait for writes that workers still have under way: with a client waiting, and without.
+// How long to wait for writes that workers still have under way. The short time applies while a client is
+// waiting.
 constexpr double kShortDrainSeconds = 5;
 constexpr double kLongDrainSeconds = 30;
 constexpr double kDrainPollSeconds = 0.05;
@@ -27,7 +28,8 @@ JobEnder::JobEnder(Runtime& runtime, JobQueue& queue, const Roster& roster, bool
       on_ended_(std::move(on_ended)),
       scope_(runtime) {}
 
-// A leader that has never seen the output is probably the one at fault, so it waits until told to cancel.
+// If this leader has never seen the output, its own mount is probably missing. So the job waits, and fails
+// only when a client cancels it.
 bool JobEnder::IsLastTry(const QueuedJob& job) const {
   return alone_ || ((job.has_seen_output || job.is_cancelled) && job.stuck_since &&
                     runtime_.Now() - *job.stuck_since > kReliefSeconds);
@@ -75,8 +77,8 @@ void JobEnder::TryAgain(QueuedJob& job, const Error& cause, std::function<void()
   scope_.After(kStuckRetrySeconds, std::move(step));
 }
 
-// Workers may still be writing: parts of a job that was cut short, or second copies of a committed one's.
-// Those would be left behind by a clean-up that came first.
+// Workers may still be writing parts of a job that was cut short, or second copies of a committed job's
+// parts. The clean-up waits for them, or it would leave those files behind.
 void JobEnder::Finish(const SharedPlan& plan, const JobStatus& ending) {
   const auto announce = [this, ending] {
     queue_.Close(ending);

@@ -1,5 +1,5 @@
-// Ends jobs: decides and publishes the outcome, stores the ending, tells of it, and deletes what is left.
-// Nobody hears an ending that is not stored, however long the store refuses it.
+// Ends jobs. It decides and publishes the outcome, stores the ending, tells the clients, and deletes what is
+// left. No client hears an ending before it is stored, however long the store refuses it.
 #pragma once
 
 #include <functional>

@@ -22,14 +22,14 @@ struct QueuedJob {
   }
 
   std::shared_ptr<const Plan> plan;
-  JobStatus figures;  // The last that are known, for when no scheduler has better.
+  JobStatus figures;  // The last known figures, which are reported while the job has no scheduler.
   bool is_new =
       false;  // This leader stored its plan and has not tried to start it, so nothing has been done.
   bool is_ending = false;
   bool is_cancelled = false;  // A client has asked for that.
   bool has_seen_output = false;
-  std::string store_fault;  // The latest to hold up its start or its ending.
-  // Set while a lasting fault does that. Other jobs then go first, and another coordinator may take over.
+  std::string store_fault;  // The latest fault that held up its start or its ending.
+  // Set while a lasting fault holds it up. Other jobs then go first, and another coordinator may take over.
   std::optional<double> stuck_since;
   double tried_at = 0;
 };

@@ -49,7 +49,7 @@ std::optional<uint32_t> Leases::FindLate(const Address& worker, double now) {
   const auto in_trouble = [&](const Address& other) { return in_trouble_.contains(other); };
   const bool sound = !in_trouble(worker);
   if (now < nothing_late_until_[sound]) return std::nullopt;
-  // A sound worker gets the first chance.
+  // A worker that is in trouble itself waits twice as long, so that a sound one gets the task first.
   const double limit =
       (sound ? 1 : 2) * (kLateSeconds + latency_.Late(kGuessSeconds + kGuessFactor * step_.task_seconds() *
                                                                           step_.tasks_per_worker()));

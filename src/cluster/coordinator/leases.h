@@ -42,7 +42,7 @@ class Leases {
   const std::set<uint32_t>& TasksOf(const Address& worker) const;
   bool IsOpen(uint32_t task) const { return open_.contains(task); }
   bool done() const { return open_.empty(); }
-  // Leases after a task's first.
+  // How often a task was leased again after its first lease.
   uint32_t repeats() const { return repeats_; }
 
  private:
@@ -57,8 +57,8 @@ class Leases {
 
   Step step_;
   std::map<uint32_t, Lease> open_;
-  std::set<uint32_t> fresh_;   // They have fewer workers than they want.
-  std::set<uint32_t> leased_;  // They have some.
+  std::set<uint32_t> fresh_;   // Tasks that have fewer workers than they want.
+  std::set<uint32_t> leased_;  // Tasks that have at least one worker.
   std::set<uint32_t> given_;
   std::map<Address, std::set<uint32_t>> tasks_of_;
   Latency latency_;

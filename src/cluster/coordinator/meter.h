@@ -30,7 +30,7 @@ class Meter {
   bool scoring() const { return scoring_at_.has_value(); }
 
   void FinishReading(double now) { read_at_ = now; }
-  // Tasks keep finishing, and at their pace the job will be over in so many seconds.
+  // Whether tasks are finishing, and at that pace the job will be over within `seconds`.
   bool EndsWithin(double seconds, double now) const;
 
   void Describe(JobStatus& status, double now) const;

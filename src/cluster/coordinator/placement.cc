@@ -99,7 +99,8 @@ void Placement::Drop(const Address& worker, uint32_t index) {
   ++version_;
 }
 
-// Takes the poorest stripes, and of those the ones that share the fewest holders with what it has.
+// Gives the worker the stripes that have the fewest copies. Among those it prefers stripes that share the
+// fewest holders with the ones that it has already.
 void Placement::Fill(const Address& worker, double now) {
   const std::set<uint32_t>& held = held_[worker];
   const uint64_t seed = Hash(worker, seed_);
@@ -149,7 +150,7 @@ bool Placement::AddCopy(uint32_t index, double now, const std::map<Address, doub
   return false;
 }
 
-// Each stripe's load moves, round by round, toward those of its holders that have less to do.
+// Models how claims even out the work: in each round, a stripe's load shifts toward its less busy holders.
 std::map<Address, double> Placement::Burdens() const {
   std::map<Address, double> burdens;
   std::vector<std::vector<std::pair<double*, double>>> shares(copies_.size());

@@ -22,13 +22,15 @@ class Placement {
   // The worker goes on serving its ready stripes, but others get copies as if it were gone.
   void Retire(const Address& worker);
   void NoteReady(const Address& worker, uint32_t stripe, double now);
-  // What the stripes load from is there. `loads` are their predicted shares of the work; none means equal.
+  // Call this once holders can begin to load. `loads` are the stripes' predicted shares of the work, which
+  // are equal if it is empty.
   void StartLoading(std::span<const float> loads, double now);
 
   // Gives new workers their stripes, and more copies to stripes that have too few for their load.
   void Repair(double now);
-  // Adds a copy of the stripe that an idle worker waits for, best on that worker, but only if its holders
-  // are the cause: each is `overworked`, or they take far longer to load it than others have.
+  // Adds a copy of the stripe that an idle worker waits for, preferably on that worker. It does so only if
+  // the stripe's holders are the cause: each is `overworked`, or is far slower to load it than others have
+  // been.
   bool Relieve(const Address& worker, uint32_t stripe, double now,
                const std::function<bool(const Address&)>& overworked);
 

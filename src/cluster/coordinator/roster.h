@@ -15,7 +15,7 @@ class Roster {
   struct Member {
     Heartbeat latest;
     double heard_at = 0;
-    double answered_at = 0;  // A ping.
+    double answered_at = 0;  // When it last answered a ping.
     bool alive = false;
   };
 
@@ -37,9 +37,9 @@ class Roster {
 
   const std::map<Address, Member>& members() const { return members_; }
   const std::map<Address, Outsider>& outsiders() const { return outsiders_; }
-  // So many workers may be on their way here. 0 says nothing.
+  // Notes that this many workers are expected to connect. 0 means unknown.
   void Expect(uint32_t workers) { expected_ = std::max(expected_, workers); }
-  // It has heard as many as it expects, or listened for so long that any other is lost.
+  // Whether it has heard from all expected workers, or has listened for so long that any others must be lost.
   bool complete() const { return (expected_ > 0 && alive_ >= expected_) || has_listened_; }
   // How many a successor should expect. 0 if it cannot tell yet.
   uint32_t expected() const { return has_listened_ ? alive_ : expected_; }
@@ -56,7 +56,8 @@ class Roster {
   std::map<Address, Outsider> outsiders_;
   uint32_t alive_ = 0;
   uint32_t expected_ = 0;
-  // The number of workers that sets the pace. It falls slowly, as workers need time to hear of a quicker one.
+  // The number of workers from which the heartbeat interval is worked out. It falls slowly, because workers
+  // need time to hear of a shorter interval.
   double paced_for_ = 0;
   bool has_listened_ = false;
   double checked_at_ = 0;

@@ -24,7 +24,9 @@ class Scheduler {
     std::function<void(const Address&)> send_orders;
     std::function<void(const std::string&)> note;  // An event for people.
     std::function<void()>
-        on_proposal;  // Only for one that no call of the scheduler led to. It may destroy it.
+        // Called when a proposal appears outside any call of the scheduler's methods. It may destroy the
+        // scheduler.
+        on_proposal;
   };
 
   // The plan and the roster outlive it. It sends no orders before its first Tick.
@@ -53,7 +55,7 @@ class Scheduler {
   bool MayLeave(const Address& worker) const;
   void HearFailure(const Address& worker, const Heartbeat& heartbeat);
   void Collect(const Address& worker, const FinishedTask& finished);
-  // With enough strikes the worker sits out, for that error.
+  // Counts `weight` against the worker. Once it has enough, it sits the job out with that error.
   void Strike(const Address& worker, uint32_t weight, const Error& error);
 
   void Dispatch();

@@ -20,7 +20,7 @@ class StateCheck {
   void OnAnswer(const Address& worker, const StateAnswer& answer);
   void Tick();
 
-  // The workers have had their say, and no other identity has more of them.
+  // Whether the workers have answered, and no other identity was found by more of them.
   bool passed() const { return has_polled_ && !fault_; }
   // Workers have found this folder, now or at some earlier time. Until then it may be the wrong one.
   bool confirmed() const { return confirmed_; }

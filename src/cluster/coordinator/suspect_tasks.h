@@ -25,8 +25,8 @@ class SuspectTasks {
   bool HasFailed(TaskId task) const { return failures_.contains(task); }
   void Clear(TaskId task);
 
-  // Set for a task that several have died on. It goes to a worker that has been up since before this time,
-  // if there is one, so that one crashing machine is not taken for many.
+  // Set for a task on which several workers have died. The task then goes to a worker that has been up since
+  // before this time, if there is one, so that one crashing machine is not mistaken for many.
   std::optional<double> FirstDeathAt(TaskId task) const;
 
  private:

@@ -8,7 +8,7 @@
 namespace nearjoin {
 namespace {
 
-// A want that is heard so soon after the file was written again is about the earlier one.
+// A report of a bad file that comes this soon after the file was written again must be about the old file.
 constexpr double kStaleWantSeconds = 3;
 
 }  // namespace
@@ -106,7 +106,7 @@ void TaskBoard::NoteProducts(const Address& worker,
   before = std::move(now);
   for (const TaskId task : changed) {
     if (keepers_[task].erase(worker) == 0) keepers_[task].insert(worker);
-    // Workers drop the sample once it has served, and nobody needs to hear of that.
+    // Workers drop the sample once the lists are trained, which does not count as a loss.
     const bool has_served =
         StepAt(plan_, task.step).kind() == Step::SAMPLE_BASE && IsSettled(*FindStep(plan_, Step::TRAIN));
     if (finished_[task.step] && !has_served) ++version_;
@@ -137,7 +137,7 @@ bool TaskBoard::NoteWant(const Want& want, double now) {
     if (KeeperOf({want.step(), index}) == nullptr) Reopen({want.step(), index});
   };
   std::ranges::for_each(want.tasks(), reopen_if_lost);
-  // Many workers want the same, and one look is enough until something moves.
+  // Many workers report the same loss, so the step is searched only once for each version of the board.
   if (want.tasks().empty() && (std::exchange(reopened_in_version_[want.step()], version_) != version_ ||
                                leases_[want.step()].done())) {
     for (uint32_t index = 0; index < step.tasks(); ++index) reopen_if_lost(index);
@@ -149,7 +149,7 @@ void TaskBoard::Reopen(TaskId task, size_t workers) {
   const bool was_done = leases_[task.step].done();
   leases_[task.step].Open(task.index, workers);
   if (!was_done) return;
-  // The routes may still show the sample, which is needed after all.
+  // Training needs the sample again, and the routes may still name workers that have dropped it.
   if (StepAt(plan_, task.step).kind() == Step::TRAIN) ++version_;
   Refresh();
 }

@@ -1,7 +1,8 @@
-// Questions to peers for rows in their memory, and the answers to theirs.
+// Asks peers for rows that they have in memory, and answers their questions in turn.
 //
-// A late answer is never asked for twice. The asker sends a small reminder, whose reply queues behind the
-// answer and tells whether the question is still known. So a slow network causes no further traffic.
+// A question whose answer is late is not repeated. The asker sends a small reminder instead. The reply to
+// that queues behind the answer, and says whether the peer still knows the question. So a slow network causes
+// no extra traffic.
 #pragma once
 
 #include <deque>
@@ -21,7 +22,7 @@ struct Reply {
   std::vector<uint32_t> tasks;  // See Answer.
 };
 
-// A question that awaits its answer. Dropping every copy refuses it.
+// A peer's question that has not been answered yet. It is refused when the last copy is destroyed.
 using Caller = std::shared_ptr<const std::pair<Address, uint64_t>>;
 
 class Calls {

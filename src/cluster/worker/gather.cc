@@ -27,7 +27,8 @@ Gather::Gather(RunContext& context, std::vector<Need> needs, std::function<void(
 
 void Gather::AskMore() {
   if (missing_ == 0) return Finish();
-  // Asking in waves keeps the work of grouping tasks by keeper in proportion to the questions.
+  // Grouping the tasks by the worker that keeps them takes a pass over all of them, so questions go out in
+  // batches.
   if (pausing_ || asking_ > kQuestionsAtOnce / 2) return;
   for (Collection& collection : collections_) {
     if (KeepsInMemory(StepAt(context_.plan(), collection.need.step))) {
@@ -61,7 +62,8 @@ void Gather::AskKeepers(Collection& collection) {
     if (asking_ < kQuestionsAtOnce) Ask(collection, keeper.second, tasks);
   }
   if (!some_are_lost) return;
-  // Whoever needs several of a step's products will need the rest too, and they are best made side by side.
+  // If several of a step's products are needed, the other lost ones will be too, so all are made again at
+  // once.
   const bool needs_one = need.tasks.size() == 1 && need.selection.table() == Selection::ROWS &&
                          !context_.layout().exchanges_base();
   context_.troubles.Want(need.step, needs_one ? std::optional(need.tasks.front()) : std::nullopt);

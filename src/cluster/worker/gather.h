@@ -1,5 +1,6 @@
-// Collects the rows of some needs, from the workers or the files that have the products.
-// Each product counts exactly once. One that is lost or damaged is asked of the leader, and waited for.
+// Collects the rows that a task or a stripe needs, from the workers or files that hold the products. Each
+// product counts exactly once. If one is lost or damaged, the gather asks the leader to have it made again,
+// and waits.
 #pragma once
 
 #include <functional>

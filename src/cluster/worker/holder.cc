@@ -8,9 +8,10 @@
 namespace nearjoin {
 namespace {
 
-// After this, or what claims take lately, a claim no longer keeps a place: its owner may be dead.
+// A claim whose tile has not come by this time stops taking room in the queue, as its owner may be dead. The
+// time is longer if claims have been slow lately.
 constexpr double kClaimSeconds = 0.3;
-// A holder that fails every tile at once would otherwise claim them all.
+// A holder pauses this long after an error. Otherwise one that fails quickly would claim every tile.
 constexpr double kRestSeconds = 0.5;
 constexpr double kLeastRoom = 1.0 / 16;
 constexpr double kIdleTicks = 12;
@@ -194,7 +195,7 @@ void Holder::Tick() {
   idle_share_ += ((IdleSeconds() > 0 ? 1 : 0) - idle_share_) / kIdleTicks;
   const double lapsed_before = context_.runtime.Now() - std::max(kClaimSeconds, claim_latency_.Late(0));
   std::erase_if(claimed_at_, [&](const auto& claim) { return claim.second < lapsed_before; });
-  // Owners repeat the offers that they still mean.
+  // Stale offers can be dropped, because owners repeat any offer that is still open.
   std::erase_if(offers_, [&](const Ticket& offer) {
     return !context_.routes().TakesPart(offer.owner) || !loaders_.contains(offer.stripe);
   });

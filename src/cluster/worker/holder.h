@@ -21,7 +21,7 @@ class Holder {
   // Finds a block's owner on this worker, or gives null.
   using OwnerOf = std::function<Owner*(const TileKey&)>;
 
-  // It takes up those of `kept` that its first holdings name.
+  // `kept` has the stripes of an earlier job. Those that the first call of Hold names are reused.
   Holder(RunContext& context, FindingsRelay& relay, StripesByNumber kept, OwnerOf owner_of)
       : context_(context), relay_(relay), kept_(std::move(kept)), owner_of_(std::move(owner_of)) {}
 
@@ -68,7 +68,7 @@ class Holder {
   std::shared_ptr<const Stripe> StripeAt(uint32_t number) const;
   // Since the last tile, or the last stripe became ready. 0 while there is work.
   double IdleSeconds() const;
-  // How much of one of the worker's places for tiles it takes.
+  // How much of the worker's queue the tile takes: 1 for a full tile, and less for a small one.
   double RoomFor(const Ticket& ticket) const;
   void ClaimMore();
   void Answer(const Ticket& ticket, std::optional<Outcome> outcome);
@@ -85,7 +85,7 @@ class Holder {
   std::map<Ticket, std::shared_ptr<std::atomic<bool>>> running_;
   double started_at_ = context_.runtime.Now();
   double idle_since_ = started_at_;
-  double lap_start_ = 0;  // The latest time at which a tile ended, or the first of a spell began.
+  double lap_start_ = 0;  // When the previous tile ended, or when work began again after a pause.
   double resting_until_ = 0;
   bool winds_down_ = false;
   double busy_seconds_ = 0;

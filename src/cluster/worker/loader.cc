@@ -151,7 +151,8 @@ void Loader::OnQuestion(const Caller& caller, uint32_t index) {
   }
   Slot& slot = slots_[index];
   slot.waiting.push_back(caller);
-  // The two disagree on whose share this is. Unless one goes to the source, each may wait for the other.
+  // The caller and this worker each think that the slot is the other's to fetch. One must go to the source,
+  // or they would wait for each other.
   if (!slot.peers.empty() && (!slot.asking || slot.peers.back() == caller->first)) {
     slot.peers.clear();
     StartMore();

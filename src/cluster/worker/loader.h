@@ -1,7 +1,8 @@
 // Brings one stripe into memory, and hands its slots to the other holders.
 //
-// Holders that start together each get a share of the slots from their sources, and the rest from each
-// other. A later holder copies all of them from peers. The source is the last resort for any slot.
+// Holders that start together each fetch a share of the slots from their sources, which are the store or the
+// workers that read it. They get the other slots from each other. A later holder copies every slot from its
+// peers, and goes to the source only if they fail.
 #pragma once
 
 #include <functional>
@@ -32,8 +33,9 @@ class Loader {
  private:
   struct Slot {
     SlotSource source;
-    std::vector<Address> peers;  // Left to try, the current one last. None: go to the source.
-    uint32_t refusals = 0;       // By the current one.
+    // The peers left to ask, with the current one last. If empty, the slot comes from its source.
+    std::vector<Address> peers;
+    uint32_t refusals = 0;  // How often the current peer has refused.
     bool asking = false;
     bool sourcing = false;
     std::unique_ptr<Gather> gather;
@@ -54,7 +56,7 @@ class Loader {
   std::vector<Address> ready_peers_;
   std::function<void()> on_ready_;
   std::vector<Slot> slots_;
-  std::vector<std::pair<Caller, uint32_t>> early_;  // From before the slots were known.
+  std::vector<std::pair<Caller, uint32_t>> early_;  // Questions that came before the slots were known.
   size_t missing_ = 0;
   size_t sourcing_ = 0;
   size_t asking_ = 0;

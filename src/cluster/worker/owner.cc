@@ -8,7 +8,8 @@
 namespace nearjoin {
 namespace {
 
-constexpr double kMergeGrowth = 0.25;  // New floors once the answers have grown by this share.
+// Answers are merged into new floors once their number has grown by this share.
+constexpr double kMergeGrowth = 0.25;
 constexpr double kStarvedSeconds = 1.5;
 constexpr double kCarryCost = 0.01;
 
@@ -59,7 +60,8 @@ void Owner::BeginRound(Span span, Round round) {
   span_ = std::make_shared<const Span>(std::move(span));
   round_ = std::move(round);
   opened_ = merged_ = 0;
-  // In random order, the stripes seen so far are a fair sample for the floors. The first is one held here.
+  // The stripes are visited in random order, so those seen so far are a fair sample for the floors. One that
+  // this worker holds goes first.
   std::vector<Visit>& visits = round_.visits;
   const uint64_t seed = context_.runtime.Random();
   std::ranges::sort(visits, {}, [&](const Visit& visit) { return Hash(visit.stripe, seed); });

@@ -50,7 +50,7 @@ class Owner {
   size_t finished_queries_ = 0;
 
   std::shared_ptr<const Span> span_;
-  Round round_;  // Its visits that are not open yet, the next one last.
+  Round round_;  // Holds the visits that are not open yet, with the next one last.
   Delivery delivery_;
   std::vector<VisitResult> unmerged_;
   size_t unmerged_rows_ = 0;

@@ -13,7 +13,7 @@ constexpr double kSilenceSeconds = 3;
 constexpr double kSilenceSecondsPerWorker = 0.012;
 constexpr double kOwnPauseSeconds = 1;
 constexpr int kWitnesses = 3;
-// One damaged message is only sent again. The report of more lasts for a few heartbeats.
+// A single damaged message is just sent again. Several in a row are reported, in the next few heartbeats.
 constexpr uint32_t kDamagedInARowToReport = 2;
 constexpr double kGarbledSeconds = 3;
 
@@ -70,7 +70,8 @@ bool Peers::IsLost(const Address& peer, double since) {
   return IsUnreachable(peer, contacts_[peer]);
 }
 
-// One broken link does not show which end is at fault. If these are silent too, it is this worker.
+// One broken link does not show which end is at fault, so a few other workers are pinged too. If they are
+// silent as well, the fault is this worker's.
 void Peers::PingWitnesses() {
   if (runtime_.Now() - witnesses_pinged_at_ < kPingSeconds / 2) return;
   witnesses_pinged_at_ = runtime_.Now();
@@ -84,7 +85,7 @@ bool Peers::PingIfQuiet(const Address& peer) {
   const double now = runtime_.Now();
   Contact& contact = contacts_[peer];
   if (SilenceOf(peer, contact) < kPingSeconds) return false;
-  // One wait soon after another continues it.
+  // A wait that follows soon after another counts as the same silence.
   if (now - contact.awaited_at > 3 * kPingSeconds) contact.unanswered_since = now;
   contact.awaited_at = now;
   Ping(peer, kPingSeconds);

@@ -14,10 +14,10 @@ class Troubles {
   Troubles(Runtime& runtime, std::function<void()> report_now)
       : runtime_(runtime), report_now_(std::move(report_now)) {}
 
-  // `task` is one that would meet the same error elsewhere, if the job is at fault.
+  // `task` names a task that another worker can run, to tell whether the job or this worker is at fault.
   void Note(const Error& error, std::optional<TaskId> task = {});
-  // A product is lost or damaged; with no task, any of the step's may be. It is to be repeated while it
-  // lasts.
+  // Reports that a task's product is lost or damaged. With no task, any product of the step may be. The
+  // report lapses unless the call is repeated.
   void Want(uint32_t step, std::optional<uint32_t> task);
 
   // For how long the worker has been trying something again and again.
