@@ -2,7 +2,7 @@
 
 import re
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Any
 
 import numpy as np
@@ -64,8 +64,11 @@ def read_frame(frame: Any, name: str, id_column: str, row_ids: bool) -> Iterator
     return iter([pa.Table.from_pandas(labels, preserve_index=False).append_column("vector", vectors)])
 
 
-def in_pieces(frame: Any) -> Iterator[pa.Table]:
+def in_pieces(frame: Any, only: Collection[str] = ()) -> Iterator[pa.Table]:
+    """A frame that lacks one of `only` keeps all its columns, for the error to name."""
     frame = _with_index(frame)
+    if only and set(only) <= set(frame.columns):
+        frame = frame[list(only)]
     names = [str(name) for name in frame.columns]
     slicers = [_slicer(column) for _, column in frame.items()]
     for first in range(0, max(len(frame), 1), BATCH_ROWS):

@@ -9,28 +9,37 @@ import pyarrow.compute as pc
 from nearjoin._errors import UsageError
 
 
+def as_stored(rows: pa.Table) -> pa.Table:
+    """With UUIDs as their bytes, since Arrow neither sorts nor hashes an extension type."""
+    return rows.cast(pa.schema(f.with_type(getattr(f.type, "storage_type", f.type)) for f in rows.schema))
+
+
 def find_groups(edges: pa.Table) -> pa.Table:
     from scipy.sparse import coo_matrix
     from scipy.sparse.csgraph import connected_components
 
-    ends = pa.concat_tables(
-        [pa.table({"id": edges[side]}) for side in ("query_id", "base_id")], promote_options="permissive"
-    )["id"]
+    sides = [as_stored(pa.table({"id": edges[side]})) for side in ("query_id", "base_id")]
+    ends = pa.concat_tables(sides, promote_options="permissive")["id"]
     ids = pc.unique(ends).sort()
     queries, neighbours = np.split(pc.index_in(ends, ids).to_numpy(), 2)
     links = coo_matrix((np.ones(len(queries), bool), (queries, neighbours)), shape=(len(ids), len(ids)))
     _, labels = connected_components(links, directed=False)
     _, firsts, sizes = np.unique(labels, return_index=True, return_counts=True)
     members = pa.table({"id": ids, "group": ids.take(firsts[labels])}).filter(sizes[labels] > 1)
-    return members.sort_by([("group", "ascending"), ("id", "ascending")])
+    members = members.sort_by([("group", "ascending"), ("id", "ascending")])
+    kind = edges["query_id"].type
+    return members.cast(pa.schema({"id": kind, "group": kind})) if kind == edges["base_id"].type else members
 
 
-def find_places(found: pa.ChunkedArray, ids: Any, count: int, name: str) -> tuple[np.ndarray, int]:
+def find_places(found: pa.ChunkedArray, ids: Any, count: int | None, name: str) -> tuple[np.ndarray, int]:
     """The place of each of `found` among `ids`, by default 0 to `count` - 1, and the number of places."""
     hint = f"pass {name}: each id once, in the order that the matrix should have"
     if ids is None and not pa.types.is_integer(found.type):
         raise UsageError(f"the result's {name} are not row numbers", hint)
-    known = pa.chunked_array([pa.array(np.arange(count) if ids is None else ids)])
+    if ids is None and count is None:
+        raise UsageError(f"the job left rows out, so the number of {name} is unknown", hint)
+    known = as_stored(pa.table({"id": np.arange(count or 0) if ids is None else ids}))["id"]
+    found = as_stored(pa.table({"id": found}))["id"]
     if pc.count_distinct(known, mode="all").as_py() < len(known):
         raise UsageError(f"{name} has an id twice", hint)
     places = pc.index_in(found, known)

@@ -1,5 +1,6 @@
 """Finds, for each of the caller's tables, a place where the program can read it."""
 
+import sys
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple, Protocol
@@ -39,11 +40,14 @@ TableLike = Locations | ArrowStream | HasSchema | Scan | ArrayLike | Sequence[Se
 
 PREFIXES = {"queries": "query_", "base": "base_"}  # Of the options that apply to one table.
 
+PAIR_COLUMNS = ("query_id", "base_id")
+
 
 class HandedOver(NamedTuple):
     arguments: dict[str, Any]  # With a place that the program can read for each table.
     copies: dict[str, str]  # The name of the argument that each file stands in for.
     ids_are_unrelated: bool  # Some are row numbers, and the tables are not known to be the same.
+    row_counts: dict[str, int]  # Of the tables that were copied.
 
 
 def hand_over(arguments: Mapping[str, Any], scratch: Scratch) -> HandedOver:
@@ -64,16 +68,22 @@ def hand_over(arguments: Mapping[str, Any], scratch: Scratch) -> HandedOver:
     if ids_are_unrelated and arguments.get("exclude_self"):
         _require_same_start(numbered, copies, scratch)
         ids_are_unrelated = False
+    if isinstance(arguments.get("exclude"), list | tuple) and is_stored(arguments["exclude"]):
+        raise UsageError("exclude is one table, not a list of paths", "pass their folder, or a glob")
     if (pairs := arguments.get("exclude")) is not None and not is_stored(pairs):
         with _reading("exclude"):
-            pieces = in_pieces(pairs) if is_pandas(pairs) else open_stream(pairs)
+            pieces = in_pieces(pairs, PAIR_COLUMNS) if is_pandas(pairs) else open_stream(pairs)
             if pieces is None:
                 raise InputError(
-                    f"exclude must be a table of query_id and base_id, not {type(pairs).__name__}"
+                    f"exclude must be a table of query_id and base_id, not {type(pairs).__name__}",
+                    'pass pandas.DataFrame(exclude, columns=["query_id", "base_id"])',
                 )
             copies["exclude"] = write_copy(pieces, "exclude", scratch)
     urls = {name: scratch.url(copy.file) for name, copy in copies.items()}
-    return HandedOver(arguments | urls, {url: name for name, url in urls.items()}, ids_are_unrelated)
+    row_counts = {name: copy.rows for name, copy in copies.items()}
+    return HandedOver(
+        arguments | urls, {url: name for name, url in urls.items()}, ids_are_unrelated, row_counts
+    )
 
 
 def locate_stored(arguments: Mapping[str, Any]) -> dict[str, Any]:
@@ -115,10 +125,14 @@ def _is_self_join(arguments: Mapping[str, Any]) -> bool:
 def _reading(name: str) -> Iterator[None]:
     try:
         yield
-    except (ValueError, TypeError, pa.ArrowException) as error:
+    except (ValueError, TypeError, pa.ArrowException, *_polars_errors()) as error:
         if isinstance(error, Error | _NotATableError):
             raise
         raise InputError(f"{name} cannot be read: {'; '.join(map(str, error.args))}") from error
+
+
+def _polars_errors() -> list[type[Exception]]:
+    return [sys.modules["polars"].exceptions.PolarsError] if "polars" in sys.modules else []
 
 
 class _NotATableError(TypeError):
@@ -132,18 +146,30 @@ def _read(table: Any, name: str, id_column: str, row_ids: bool) -> Iterator[pa.T
     if (pieces := open_stream(table)) is not None:
         return pieces
     if not (isinstance(table, list | tuple) or hasattr(table, "__array__")):
-        advice = f"; pass {name}.toarray()" if hasattr(table, "toarray") else "; write it as Parquet first"
+        advice = _advice(table, name)
         raise _NotATableError(
-            f"{name} must be a path, a matrix or a table, not {type(table).__name__}{advice}"
+            f"{name} must be a path, a matrix or a table, not {type(table).__name__}; {advice}"
         )
     # A masked value is a missing one, whatever lies under the mask.
     matrix = np.asarray(np.where(table.mask, np.nan, table.data) if np.ma.is_masked(table) else table)
+    if matrix.ndim == 3 and matrix.shape[1] == 1:  # Each row has kept its batch axis.
+        matrix = matrix[:, 0]
     if matrix.ndim != 2 or matrix.dtype.hasobject:
         raise InputError(
             f"{name} has shape {matrix.shape} and type {matrix.dtype}, not one vector in each row",
             "use numpy.stack for an array of arrays, and reshape(1, -1) for a single vector",
         )
     return matrix
+
+
+def _advice(table: object, name: str) -> str:
+    if hasattr(table, "toarray"):
+        return f"pass {name}.toarray()"
+    if isinstance(table, Mapping):
+        return f"pass pandas.DataFrame({name})"
+    if isinstance(table, Iterator):
+        return f"for Arrow batches, pass pyarrow.RecordBatchReader.from_batches(schema, {name})"
+    return "write it as Parquet first"
 
 
 def _require_same_start(numbered: list[str], copies: Mapping[str, Copy], scratch: Scratch) -> None:

@@ -5,11 +5,11 @@ from dataclasses import dataclass, field
 from typing import Unpack
 
 from nearjoin._errors import Error
-from nearjoin._inputs import HasSchema, TableLike, hand_over, locate_stored
+from nearjoin._inputs import PREFIXES, HasSchema, TableLike, hand_over, locate_stored
 from nearjoin._options import IndexOptions, JoinOptions, Location, Locations, refuse_unknown
 from nearjoin._output import Output
 from nearjoin._process import Report, run
-from nearjoin._result import Result
+from nearjoin._result import Inputs, Result
 from nearjoin._storage import temporary_folder
 
 
@@ -56,7 +56,7 @@ def join(
     tables = {"queries": queries, "base": base, "exclude": exclude}
     with temporary_folder(scratch) as folder:
         target = out if out is not None else folder.url("result.parquet" if cluster is None else "result")
-        arguments, copies, ids_are_unrelated = hand_over(
+        arguments, copies, ids_are_unrelated, row_counts = hand_over(
             {**tables, "out": target, "cluster": cluster, **options}, folder
         )
         try:
@@ -69,9 +69,12 @@ def join(
                     "Tables in memory go through a folder: pass a `scratch` that the cluster serves."
                 )
             raise
+        filtered = [name for name, prefix in PREFIXES.items() if arguments.get(prefix + "where")]
+        inputs = Inputs(ids_are_unrelated, dict.fromkeys(filtered) | row_counts)
         if out is None:
-            return Result(report | {"out": None, "version": None}, Output(report).read(), ids_are_unrelated)
-    return Result(report, ids_are_unrelated=ids_are_unrelated)
+            unstored = dict.fromkeys(["out", "version", "skipped_list"])
+            return Result(report | unstored, Output(report).read(), inputs)
+    return Result(report, inputs=inputs)
 
 
 def index(

@@ -1,5 +1,6 @@
 """A join's result, in the forms that other libraries read."""
 
+from collections.abc import Mapping
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import numpy as np
@@ -8,7 +9,7 @@ import pyarrow.compute as pc
 from numpy.typing import ArrayLike
 
 from nearjoin._errors import UsageError
-from nearjoin._graph import both_ways, find_groups, find_places, to_distances, to_sparse
+from nearjoin._graph import as_stored, both_ways, find_groups, find_places, to_distances, to_sparse
 from nearjoin._output import Output
 from nearjoin._process import LOGGER, Report
 
@@ -26,13 +27,20 @@ class Neighbours(NamedTuple):
     scores: np.ndarray
 
 
+class Inputs(NamedTuple):
+    """What the call knew of its tables, and the report does not say."""
+
+    ids_are_unrelated: bool = False
+    row_counts: Mapping[str, int | None] = {}  # Before any filter. None where that hides it.
+
+
 class Result:
     """The rows that one job committed: `query_id`, `rank`, `base_id`, `score` and any carried columns."""
 
-    def __init__(self, report: Report, rows: pa.Table | None = None, ids_are_unrelated: bool = False) -> None:
+    def __init__(self, report: Report, rows: pa.Table | None = None, inputs: Inputs | None = None) -> None:
         self.report = report
         """Timings, counts and the measured recall, as `nearjoin join --json` prints them."""
-        self._ids_are_unrelated = ids_are_unrelated
+        self._inputs = inputs or Inputs()
         self._rows = Output(report) if rows is None else rows
 
     @property
@@ -68,7 +76,7 @@ class Result:
 
     def to_numpy(self) -> Neighbours:
         """In order of query id. If some query has fewer neighbours than another, the matrices are masked."""
-        rows = self.to_arrow().select(["query_id", "rank", "base_id", "score"])
+        rows = as_stored(self.to_arrow().select(["query_id", "rank", "base_id", "score"]))
         query_ids = pc.unique(rows["query_id"]).sort()
         found = rows.drop_null()
         lines = pc.index_in(found["query_id"], query_ids).to_numpy()
@@ -112,8 +120,12 @@ class Result:
         if values not in ("distance", "score"):
             raise UsageError(f'values is "distance" or "score", not {values!r}')
         edges = self._edges()
-        rows, height = find_places(edges["query_id"], query_ids, self.report["queries"], "query_ids")
-        columns, width = find_places(edges["base_id"], base_ids, self.report["base_rows"], "base_ids")
+        rows, height = find_places(
+            edges["query_id"], query_ids, self._row_count("queries", "queries"), "query_ids"
+        )
+        columns, width = find_places(
+            edges["base_id"], base_ids, self._row_count("base", "base_rows"), "base_ids"
+        )
         scores = edges["score"].to_numpy()
         entries = scores if values == "score" else to_distances(scores, self.report["metric"])
         if symmetric:
@@ -123,11 +135,17 @@ class Result:
             rows, columns, entries = both_ways(rows, columns, entries, height)
         return to_sparse(rows, columns, entries, (height, width))
 
+    def _row_count(self, table: str, field: str) -> int | None:
+        """The report counts only the rows that were joined."""
+        return self._inputs.row_counts.get(
+            table, None if self.report.get("skipped_rows") else self.report[field]
+        )
+
     def _edges(self) -> pa.Table:
         return self.to_arrow().select(["query_id", "base_id", "score"]).drop_null()
 
     def _require_shared_ids(self) -> None:
-        if self._ids_are_unrelated:
+        if self._inputs.ids_are_unrelated:
             raise UsageError(
                 "the ids are row numbers of two tables, so one number may name two rows",
                 "pass one object as both queries and base, or give both tables ids",

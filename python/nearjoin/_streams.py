@@ -31,8 +31,10 @@ def delta_location(table: Any) -> str | None:
 def open_stream(table: Any) -> Iterator[pa.Table] | None:
     """Gives at least one piece, or None if `table` is not of a kind that streams."""
     if is_instance(table, "polars", "LazyFrame"):
-        return _scan_polars(table)
-    if is_instance(table, "deltalake", "DeltaTable"):
+        return _scan_polars(_with_arrow_types(table))
+    if is_instance(table, "polars", "DataFrame"):
+        table = _with_arrow_types(table)
+    elif is_instance(table, "deltalake", "DeltaTable"):
         table = table.to_pyarrow_dataset()
     elif is_instance(table, "pyiceberg.table", "Table"):
         table = table.scan()
@@ -84,6 +86,13 @@ def _scan_dataset(dataset: Any) -> Iterable[pa.RecordBatch]:
     return batches
 
 
+def _with_arrow_types(frame: Any) -> Any:
+    """Arrow has no integers of 128 bits. Those that a decimal cannot hold are refused, and never nulled."""
+    schema = frame.collect_schema()
+    wide = [name for name, kind in schema.items() if str(kind) in ("Int128", "UInt128")]
+    return frame.cast(dict.fromkeys(wide, sys.modules["polars"].Decimal(38, 0))) if wide else frame
+
+
 def _scan_polars(frame: Any) -> Iterator[pa.Table]:
     """Only a variable stops polars from decoding two row groups of Parquet for each core at once."""
     own_setting = os.environ.get(POLARS_READ_AHEAD)
@@ -91,6 +100,8 @@ def _scan_polars(frame: Any) -> Iterator[pa.Table]:
     try:
         reader = pa.RecordBatchReader.from_stream(frame.collect_batches(chunk_size=BATCH_ROWS))
         yield from _in_pieces(reader.schema, reader)
+    except OSError as error:  # Arrow's stream gives each of polars' errors this type.
+        raise ValueError(*error.args) from error
     finally:
         if own_setting is None:
             os.environ.pop(POLARS_READ_AHEAD, None)

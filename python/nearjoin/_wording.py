@@ -15,6 +15,7 @@ PHRASES = {
     "--invalid skip": 'invalid="skip"',
 }
 QUOTED = r""""[^"]*"|(?<!\w)'[^']*'|`[^`]*`"""  # Names and values from the data, and commands for a shell.
+COMMAND = r"(?<=: )nearjoin \w+ --.*"
 OPTION = r"(?<![^\s(])(?:--[a-z][a-z-]*|-k)(?![\w/-])"
 
 
@@ -23,6 +24,7 @@ def reword(text: str, arguments: Mapping[str, object], copies: Mapping[str, str]
     own = [os.fspath(value) for value in arguments.values() if isinstance(value, str | os.PathLike)]
     kept = {value: value for value in own if " -" in value}
     known = {**kept, **PHRASES, **copies}
+    known |= {f"the {table} in {file}": f"the {table}" for file in copies for table in ("queries", "base")}
 
     def replace(match: re.Match[str]) -> str:
         found = match[0]
@@ -34,4 +36,4 @@ def reword(text: str, arguments: Mapping[str, object], copies: Mapping[str, str]
         return f"{keyword}=True" if keyword in SWITCHES else keyword
 
     literals = map(re.escape, sorted(known, key=len, reverse=True))
-    return re.sub("|".join([*literals, QUOTED, OPTION]), replace, text)
+    return re.sub("|".join([*literals, COMMAND, QUOTED, OPTION]), replace, text)

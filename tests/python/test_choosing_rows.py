@@ -1,11 +1,12 @@
 """The options that choose rows, in the forms that Python gives them."""
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from neighbours import BASE, QUERIES, assert_nearest
-from oracle import make_table
+from oracle import make_table, read_table
 
 import nearjoin
 
@@ -45,3 +46,33 @@ def test_exclude(tmp_path, form):
     pq.write_table(pairs, path := tmp_path / "seen.parquet")
     seen = {"arrow": pairs, "pandas": pairs.to_pandas(), "path": path}[form]
     assert_nearest(nearjoin.join(QUERIES, BASE, exclude=seen), allowed=allowed)
+
+
+def test_other_columns_of_the_pairs_are_not_read():
+    seen = pd.DataFrame({"base_id": [5, 6], "note": [1, "a"]}, pd.Index([0, 0], name="query_id"))
+    allowed = (QUERY_IDS[:, None] != 0) | ~np.isin(BASE_IDS, [5, 6])
+    assert_nearest(nearjoin.join(QUERIES, BASE, len(BASE), exclude=seen), k=len(BASE), allowed=allowed)
+
+
+@pytest.mark.parametrize("method", [{}, {"approx": True, "lists": 8, "nprobe": 8}], ids=["exact", "approx"])
+@pytest.mark.parametrize("on_cluster", [False, True])
+def test_all_at_once(cluster, tmp_path, method, on_cluster):
+    unseen = np.random.default_rng(0).random((len(QUERIES), len(BASE))) < 0.5
+    for day in ("1", "2"):
+        result = nearjoin.join(
+            SHOP_QUERIES,
+            SHOP_BASE.append_column("maker", [BASE_IDS % 5]),
+            out=tmp_path / "out",
+            partition={"day": day},
+            query_where="id >= 10",
+            base_where="id < 800",
+            match_on={"shop": "country"},
+            differ_on={"shop": "maker"},
+            exclude=pa.table(list(np.nonzero(~unseen)), ["query_id", "base_id"]),
+            cluster=cluster if on_cluster else None,
+            **method,
+        )
+        shops = QUERY_IDS[:, None] % 3
+        passing = (QUERY_IDS[:, None] >= 10) & (BASE_IDS < 800)
+        assert_nearest(result, allowed=unseen & passing & (shops == BASE_IDS % 4) & (shops != BASE_IDS % 5))
+    assert len(read_table(tmp_path / "out")) == 2 * len(result)

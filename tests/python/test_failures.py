@@ -2,6 +2,7 @@ import json
 import os
 import pickle
 import re
+import shlex
 import signal
 import subprocess
 import sys
@@ -12,7 +13,7 @@ import numpy as np
 import psutil
 import pyarrow as pa
 import pytest
-from harness import wait_until
+from harness import BINARY, wait_until
 from neighbours import BASE, QUERIES
 
 import nearjoin
@@ -137,6 +138,8 @@ def test_bad_input_names_table_and_row(capsys):
     [
         (QUERIES * np.nan, {}, 'invalid="skip"'),
         (QUERIES, {"metric": "l2", "min_score": 1}, "min_score does not apply"),
+        (QUERIES[:, :2], {}, "the queries have 2 dimensions, and the base has 24"),
+        (QUERIES, {"exclude": ["a", "b"]}, "a glob"),
         (QUERIES, {"recall": 0.9}, "approx=True"),
         (QUERIES, {"k": 0}, "help(nearjoin.join)"),
         (pa.table({"sku": [1], "vector": [QUERIES[0]]}), {}, "row_ids=True"),
@@ -148,6 +151,15 @@ def test_errors_speak_of_the_call(queries, options, expected):
         nearjoin.join(queries, BASE, **options)
     assert expected in str(caught.value)
     assert not re.search(r"--|\.npy|\.arrow", str(caught.value))
+
+
+def test_a_command_in_a_hint_still_runs(tmp_path):
+    np.save(base := tmp_path / "base.npy", BASE)
+    options = {"metric": "l2", "approx": True, "index": nearjoin.index(base, tmp_path / "index")}
+    with pytest.raises(nearjoin.InputError) as caught:
+        nearjoin.join(QUERIES, base, **options)
+    subprocess.run([BINARY, *shlex.split(caught.value.hint.partition(": nearjoin ")[2])], check=True)
+    assert len(nearjoin.join(QUERIES, base, 1, **options)) == len(QUERIES)
 
 
 def test_errors_keep_the_callers_own_text(tmp_path):

@@ -1,4 +1,8 @@
+import uuid
+
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from neighbours import BASE, QUERIES
 from oracle import make_table
@@ -23,6 +27,26 @@ def test_groups_of_new_rows_and_old_ones():
     rows = make_table(POINTS, id=list("fedcba"))
     groups = nearjoin.join(rows.slice(4), rows, **NEAR).groups()
     assert groups.to_pydict() == {"id": list("acbdf"), "group": list("aabbb")}
+
+
+def test_uuids_serve_as_ids_in_every_form():
+    ids = [uuid.UUID(int=number) for number in range(len(POINTS))]
+    rows = make_table(POINTS, pa.array([each.bytes for each in ids], pa.uuid()))
+    result, numbered = (nearjoin.join(table, table, **NEAR) for table in (rows, POINTS))
+    assert result.groups()["group"].to_pylist() == [ids[row] for row in (0, 0, 0, 3, 3)]
+    assert list(result.to_numpy().query_ids) == [each.bytes for each in ids]
+    graph = result.to_scipy(query_ids=ids, base_ids=rows["id"])
+    np.testing.assert_array_equal(graph.toarray(), numbered.to_scipy().toarray())
+
+
+def test_rows_that_were_left_out_keep_their_place_in_the_graph(tmp_path):
+    rows = make_table(np.vstack([POINTS, [np.nan]]))
+    assert nearjoin.join(rows, rows, invalid="skip").to_scipy().shape == (7, 7)
+    assert nearjoin.join(POINTS, rows, base_where="id < 3").to_scipy().shape == (6, 7)
+    pq.write_table(rows, tmp_path / "rows")
+    for options in ({"base_where": "id < 3"}, {"invalid": "skip"}):
+        with pytest.raises(nearjoin.UsageError, match="pass base_ids"):
+            nearjoin.join(POINTS, tmp_path / "rows", **options).to_scipy()
 
 
 def test_no_duplicates_give_no_groups():

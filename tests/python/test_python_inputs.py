@@ -31,6 +31,7 @@ FORMS = {
     "numpy-fortran": np.asfortranarray,
     "numpy-strided": lambda vectors: np.repeat(vectors, 2, axis=1)[:, ::2],
     "numpy-big-endian": lambda vectors: vectors.astype(">f4"),
+    "numpy-batches-of-one": lambda vectors: vectors[:, None, :],
     "arrow": make_table,
     "arrow-chunks": in_chunks,
     "arrow-batch": lambda vectors: make_table(vectors).to_batches()[0],
@@ -45,6 +46,7 @@ FORMS = {
     "pandas-batches-of-one": lambda vectors: pandas_frame(vectors[:, None, :]),
     "polars": lambda vectors: pl.DataFrame(make_table(vectors)),
     "polars-lazy": lambda vectors: pl.DataFrame(make_table(vectors)).lazy(),
+    "polars-int128": lambda vectors: pl.DataFrame(make_table(vectors)).with_columns(n=pl.lit(1, pl.Int128)),
     "polars-series": pl.Series,
     "polars-lists": lambda vectors: pl.DataFrame({"id": range(len(vectors)), "embedding": vectors.tolist()}),
     "duckdb": lambda vectors: duckdb.connect().from_arrow(make_table(vectors)),
@@ -117,6 +119,17 @@ def test_an_empty_table_gives_no_rows(queries, base):
 def test_a_misshapen_table_is_explained(queries, cause):
     with pytest.raises(nearjoin.InputError, match=cause):
         nearjoin.join(queries, BASE)
+
+
+@pytest.mark.parametrize("form", [pl.DataFrame, pl.LazyFrame])
+@pytest.mark.parametrize("kind", [pl.Int128, pl.UInt128])
+def test_polars_ids_of_128_bits_keep_every_digit(form, kind):
+    def with_id(number):
+        return form({"id": pl.Series([number], dtype=kind), "vector": [[1.0]]})
+
+    assert nearjoin.join(with_id(10**38 - 1), [[1.0]]).to_arrow()["query_id"].to_pylist() == [10**38 - 1]
+    with pytest.raises(nearjoin.InputError, match="queries cannot be read"):
+        nearjoin.join(with_id(10**38), [[1.0]])
 
 
 def test_other_objects_are_refused():
