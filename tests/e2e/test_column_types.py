@@ -100,6 +100,16 @@ def test_a_repeated_binary_id_is_shown_in_hexadecimal(nearjoin, tmp_path):
     assert "ff01" in nearjoin.run(*write_inputs(tmp_path, queries, BASE), code=INPUT).stderr
 
 
+@pytest.mark.parametrize("write", [pl.DataFrame.write_parquet, pl.DataFrame.write_ipc])
+def test_the_hint_for_polars_wide_integers_works(nearjoin, tmp_path, write):
+    join = [*write_inputs(tmp_path, QUERIES, BASE), "-k", K]
+    write(pl.DataFrame(BASE).cast({"id": pl.Int128}), tmp_path / "base.parquet")
+    assert "Int128 to Decimal(38, 0)" in nearjoin.run(*join, code=INPUT).stderr
+    write(pl.DataFrame(BASE).cast({"id": pl.Decimal(38, 0)}), tmp_path / "base.parquet")
+    nearjoin.run(*join)
+    assert read_rows(tmp_path / "out") == brute_force(QUERIES, BASE, K)
+
+
 def test_exclude_self_needs_comparable_ids(join):
     whole = make_table(VECTORS, pa.array(map(decimal.Decimal, range(300)), pa.decimal128(38, 0)))
     assert join(whole, "pyarrow", "--exclude-self").rows == brute_force(QUERIES, whole, K, exclude_self=True)

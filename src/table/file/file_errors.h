@@ -19,9 +19,7 @@ inline void Expect(bool holds, const char* damage) {
 }
 
 // For an Arrow call that fails if the file's content is wrong.
-inline void Expect(const arrow::Status& status) {
-  if (!status.ok()) throw std::runtime_error(status.message());
-}
+void Expect(const arrow::Status& status);
 
 template <typename T>
 T Expect(arrow::Result<T> result) {
