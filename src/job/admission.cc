@@ -110,7 +110,7 @@ bool IsInterruptedTwin(const Ledger& ledger, const Plan& plan, const Plan& wante
          plan.worker_bytes() <= wanted.fleet().memory_bytes() && CanGoOn(ledger, plan.job_id());
 }
 
-Plan DraftPlan(const Submission& submission) {
+Plan BlankPlan(const Submission& submission) {
   Plan plan;
   const std::string nonce = std::format("{:016x}", submission.nonce);
   plan.set_job_id(submission.job_id.empty() ? nonce : submission.job_id);
@@ -133,8 +133,14 @@ std::optional<Admission> Readmit(Store& store, const std::string& state_url, con
 }
 
 std::optional<Admission> Admit(Store& store, const Submission& submission, Pool& store_pool) {
+  auto admission = Draft(store, submission, store_pool);
+  if (admission && admission->is_draft) return Accept(store, admission->plan, store_pool);
+  return admission;
+}
+
+std::optional<Admission> Draft(Store& store, const Submission& submission, Pool& store_pool) {
   const Ledger ledger(store, submission.state_url);
-  Plan plan = DraftPlan(submission);
+  Plan plan = BlankPlan(submission);
   const auto output = OpenOutput(store, plan, store_pool);
   const bool named = !submission.job_id.empty();
   if (named) {
@@ -162,15 +168,24 @@ std::optional<Admission> Admit(Store& store, const Submission& submission, Pool&
   // From now on the probe tells a clean-up to spare the pinned files, which a refresh keeps. Until now,
   // another build could replace them and a clean-up take them.
   if (plan.has_index() && output->Pin().version != plan.pinned_version()) {
-    output->DeleteUnusedParts({});
-    return Admit(store, submission, store_pool);
+    Discard(store, plan, store_pool);
+    return Draft(store, submission, store_pool);
   }
-  Plan accepted = ledger.Accept(plan);
-  if (accepted.run_id() == plan.run_id()) return Admission{.plan = std::move(accepted), .is_new = true};
-  // A clean-up would take the folder of a submit that lost the race for a job that never ends.
-  output->DeleteUnusedParts({});
-  RequireSameJob(accepted, plan.spec());
-  return Admission{.plan = std::move(accepted), .ending = ledger.ReadEnding(plan.job_id())};
+  return Admission{.plan = std::move(plan), .is_draft = true};
+}
+
+Admission Accept(Store& store, const Plan& draft, Pool& store_pool) {
+  const Ledger ledger(store, draft.state_url());
+  Plan accepted = ledger.Accept(draft);
+  if (accepted.run_id() == draft.run_id()) return {.plan = std::move(accepted), .is_new = true};
+  Discard(store, draft, store_pool);
+  RequireSameJob(accepted, draft.spec());
+  return {.plan = std::move(accepted), .ending = ledger.ReadEnding(draft.job_id())};
+}
+
+// A clean-up would take the draft's folder for that of a job that never ends.
+void Discard(Store& store, const Plan& draft, Pool& store_pool) {
+  OpenOutput(store, draft, store_pool)->DeleteUnusedParts({});
 }
 
 }  // namespace nearjoin

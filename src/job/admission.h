@@ -22,11 +22,17 @@ struct Admission {
   Plan plan;                        // The earlier one, if the job was submitted before.
   std::optional<JobStatus> ending;  // If that job has ended.
   bool is_new = false;              // This call stored the plan.
+  bool is_draft = false;            // The plan is not stored yet.
 };
 
 // Empty if the job is new, and there are no machines to plan it for. A job that is refused leaves nothing
 // behind.
 std::optional<Admission> Admit(Store& store, const Submission& submission, Pool& store_pool);
+
+// The two halves of Admit. A draft has written its probe into the output, and must be accepted or discarded.
+std::optional<Admission> Draft(Store& store, const Submission& submission, Pool& store_pool);
+Admission Accept(Store& store, const Plan& draft, Pool& store_pool);
+void Discard(Store& store, const Plan& draft, Pool& store_pool);
 
 // The job with this id, which is queued again unless it has ended: its submit may have stopped half way.
 std::optional<Admission> Readmit(Store& store, const std::string& state_url, const std::string& job_id);

@@ -37,6 +37,7 @@ class Client::Caller : public Node {
 
   void Begin(Request request) {
     request.set_number(request_.number() + 1);
+    if (request.has_submit()) request.mutable_submit()->set_has_standbys(options_.coordinators.size() > 1);
     request_ = std::move(request);
     outcome_.reset();
     retrying_.clear();

@@ -103,6 +103,46 @@ def test_a_coordinator_without_the_state_never_leads(nearjoin, cluster, join, tm
     assert not (own_disk / "state/leader.json").exists()
 
 
+@pytest.fixture
+def blind_leader(cluster, tmp_path):
+    """blind_leader(*shares) makes the lead pass to a coordinator that sees only these."""
+
+    def arrange(*shares):
+        leader, standby = leader_and_standby(cluster)
+        restart_with(cluster, standby, tmp_path, "state", *shares)
+        cluster.kill(leader)
+        wait_until(lambda: cluster.leader() is standby)
+        cluster.restart(leader)
+        time.sleep(2)  # For the sound one to be heard.
+        assert cluster.leader() is standby
+        return standby
+
+    return arrange
+
+
+@pytest.mark.parametrize("out", ["out", "out.parquet"])
+@pytest.mark.parametrize("share", ["rows.parquet", "results"], ids=["no-output", "no-input"])
+def test_a_leader_without_a_share_leaves_a_new_job_to_a_standby(
+    nearjoin, join, blind_leader, tmp_path, share, out
+):
+    (tmp_path / "results").mkdir()
+    blind_leader(share)
+    join[join.index("--out") + 1] = f"{HERE}/results/{out}"
+    nearjoin.run(*join)
+    assert read_rows(tmp_path / "results" / out) == brute_force(ROWS, ROWS, 3)
+    wait_until(
+        lambda: not list(tmp_path.glob("*/**/results/**/*.probe")) + list(tmp_path.glob("results/**/*.probe"))
+    )
+
+
+def test_a_job_that_no_coordinator_can_admit_is_refused_by_the_same_leader(nearjoin, cluster, join):
+    time.sleep(2)  # Coordinators that start together may both lead at first.
+    leader = cluster.leader()
+    join[join.index("--base") + 1] = f"{HERE}/misspelt.parquet"
+    assert "misspelt.parquet" in nearjoin.run(*join, code=INPUT).stderr
+    assert cluster.leader() is leader
+
+
 def waiting_jobs(cluster):
     return [job["activity"] for job in cluster.status()["jobs"] if job["state"] == "queued"]
 

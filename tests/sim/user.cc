@@ -33,6 +33,7 @@ void User::Ask() {
     auditor_.NoteSubmit(job_.id);
     request.mutable_submit()->set_job_id(job_.id);
     *request.mutable_submit()->mutable_spec() = job_.spec;
+    request.mutable_submit()->set_has_standbys(coordinators_.size() > 1);
   } else {
     request.mutable_watch()->set_job_id(job_.id);
     request.mutable_watch()->set_wait_ms(kRepeatMs);

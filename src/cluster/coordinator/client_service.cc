@@ -33,14 +33,22 @@ Error UnconfirmedError(const std::string& state_url) {
           "start workers, and give every node the same --state folder and access to it"};
 }
 
+// The fault is this machine's, so the client goes on asking: a standby may yet come up.
+Error UnsharedOutputError(const Plan& draft) {
+  return {ErrorKind::kUnavailable,
+          std::format("the workers do not see what the coordinator writes to {}", draft.spec().out()),
+          "give every node the same output folder: is it mounted on each machine?"};
+}
+
 }  // namespace
 
 ClientService::ClientService(Runtime& runtime, std::string state_url, JobQueue& queue, const Roster& roster,
-                             Hooks hooks)
+                             SecondOpinions& opinions, Hooks hooks)
     : runtime_(runtime),
       state_url_(std::move(state_url)),
       queue_(queue),
       roster_(roster),
+      opinions_(opinions),
       hooks_(std::move(hooks)),
       scope_(runtime) {}
 
@@ -116,15 +124,46 @@ void ClientService::Admit(const std::string& key) {
   scope_.Try(
       Scope::Lane::kStore, 0,
       [&store = runtime_.store(), &pool = runtime_.store_pool(), submission] {
-        return nearjoin::Admit(store, submission, pool);
+        return Draft(store, submission, pool);
       },
       [this, key](std::optional<Admission> admission) {
         if (!admission) return AwaitWorkers(key, runtime_.Now() + kWaitingAnswerSeconds);
-        const QueuedJob* job = Enqueue(*admission);
-        Settle(key, ResponseWith(job != nullptr ? hooks_.status_of(*job) : *admission->ending));
-        hooks_.on_queued();
+        if (!admission->is_draft) return OnAdmitted(key, std::move(*admission));
+        const Plan& draft = admission->plan;
+        if (!pending_.at(key).submit.has_standbys()) return Accept(key, draft);
+        opinions_.CheckOutput(draft, scope_, [=, this](bool is_seen) {
+          is_seen ? Accept(key, draft) : Refuse(key, UnsharedOutputError(draft));
+        });
       },
+      [this, key](const Error& error) {
+        error.kind() == ErrorKind::kUnavailable ? Settle(key, Refusal(error)) : Refuse(key, error);
+      });
+}
+
+void ClientService::Accept(const std::string& key, const Plan& draft) {
+  scope_.Try(
+      Scope::Lane::kStore, 0,
+      [&store = runtime_.store(), &pool = runtime_.store_pool(), draft] {
+        return nearjoin::Accept(store, draft, pool);
+      },
+      std::bind_front(&ClientService::OnAdmitted, this, key),
       [this, key](const Error& error) { Settle(key, Refusal(error)); });
+}
+
+void ClientService::OnAdmitted(const std::string& key, Admission admission) {
+  const QueuedJob* job = Enqueue(admission);
+  Settle(key, ResponseWith(job != nullptr ? hooks_.status_of(*job) : *admission.ending));
+  hooks_.on_queued();
+}
+
+void ClientService::Refuse(const std::string& key, const Error& error) {
+  const Request::Submit& submit = pending_.at(key).submit;
+  if (!submit.has_standbys()) return Settle(key, Refusal(error));
+  opinions_.AskStandbys(submit, scope_, [=, this](bool is_relieved) {
+    const Error delay(ErrorKind::kUnavailable,
+                      std::format("a standby is taking over, since for the leader {}", error.what()));
+    Settle(key, Refusal(is_relieved ? delay : error));
+  });
 }
 
 // The client is told about once a second, and asks again. Once it stops, the job is dropped.

@@ -8,6 +8,7 @@
 
 #include "cluster/coordinator/job_queue.h"
 #include "cluster/coordinator/roster.h"
+#include "cluster/coordinator/second_opinions.h"
 #include "cluster/scope.h"
 #include "job/admission.h"
 #include "planner/experience.h"
@@ -22,7 +23,8 @@ class ClientService {
     std::function<void()> on_queued;
   };
 
-  ClientService(Runtime& runtime, std::string state_url, JobQueue& queue, const Roster& roster, Hooks hooks);
+  ClientService(Runtime& runtime, std::string state_url, JobQueue& queue, const Roster& roster,
+                SecondOpinions& opinions, Hooks hooks);
 
   void OnRequest(const Address& client, const Request& request);
   // A leader whose state folder may be the wrong one accepts no job, and calls none unknown.
@@ -54,6 +56,9 @@ class ClientService {
 
   void Submit(const Caller& caller, const Request::Submit& submit);
   void Admit(const std::string& key);
+  void Accept(const std::string& key, const Plan& draft);
+  void OnAdmitted(const std::string& key, Admission admission);
+  void Refuse(const std::string& key, const Error& error);
   void AwaitWorkers(const std::string& key, double answer_at);
   void Settle(const std::string& key, const Response& response);
   // Why the job cannot be planned yet. Empty if it can.
@@ -71,6 +76,7 @@ class ClientService {
   const std::string state_url_;
   JobQueue& queue_;
   const Roster& roster_;
+  SecondOpinions& opinions_;
   Hooks hooks_;
   bool state_confirmed_ = true;
   std::map<std::string, Pending> pending_;  // By request.

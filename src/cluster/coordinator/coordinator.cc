@@ -51,7 +51,10 @@ void DescribeWorkers(const Roster& roster, const Report& latest_job, ClusterStat
 class Coordinator : public Node {
  public:
   Coordinator(Runtime& runtime, CoordinatorOptions options)
-      : runtime_(runtime), options_(std::move(options)), scope_(runtime) {}
+      : runtime_(runtime),
+        options_(std::move(options)),
+        opinions_(runtime, options_.state_url, roster_, [this] { return election_->Relieve(); }),
+        scope_(runtime) {}
 
   void Start() override {
     roster_.Expect(options_.expected_workers);
@@ -73,6 +76,7 @@ class Coordinator : public Node {
     if (message.has_pong()) roster_.HearPong(from, runtime_.Now());
     if (message.has_request()) Serve(from, message.request());
     if (!election_) return;
+    opinions_.Receive(from, message);
     if (message.has_state_answer()) state_check_->OnAnswer(from, message.state_answer());
     if (message.has_leader_question()) election_->OnQuestion(from);
     if (message.has_leader_answer()) election_->OnAnswer(from, message.leader_answer());
@@ -82,8 +86,11 @@ class Coordinator : public Node {
   void Lead(std::optional<uint64_t> epoch) {
     leader_.reset();
     Note(epoch ? std::format("leading, in epoch {}", *epoch) : "standing by");
-    if (epoch)
-      leader_.emplace(runtime_, options_, roster_, *epoch, [this](const std::string& text) { Note(text); });
+    if (epoch) {
+      opinions_.NoteLeading();
+      leader_.emplace(runtime_, options_, roster_, opinions_, *epoch,
+                      [this](const std::string& text) { Note(text); });
+    }
     InformLeader();
   }
 
@@ -180,6 +187,7 @@ class Coordinator : public Node {
   Runtime& runtime_;
   CoordinatorOptions options_;
   Roster roster_;
+  SecondOpinions opinions_;
   std::optional<StateCheck> state_check_;
   std::optional<Election> election_;
   std::optional<Leader> leader_;

@@ -38,6 +38,11 @@ Election::Election(Runtime& runtime, const std::string& state_url, Roster& roste
 
 bool Election::InDoubt() const { return runtime_.Now() - renewed_at_ > kTakeOverSeconds; }
 
+bool Election::Relieve() {
+  will_relieve_ = !epoch_ && hooks_.may_lead() && 2 * roster_.alive() >= seen_.workers();
+  return epoch_ || will_relieve_;
+}
+
 void Election::AskLeader() {
   if (!epoch_ && !seen_.address().empty() && seen_.address() != runtime_.address()) {
     Message message;
@@ -103,7 +108,8 @@ void Election::Consider(const Reading& reading, double read_from) {
       read_from - outnumbered_since_ > kTakeOverSeconds + kReadsToARenewal * slowest_read_seconds_;
   const bool relieves = reading.sees_wanted_probe && 2 * roster_.alive() >= record.workers();
   if (relieves) relieved_at_ = now;
-  if (mine || record.epoch() == 0 || LeaderIsGone(read_from) || outnumbers || relieves)
+  if (std::exchange(will_relieve_, false) || mine || record.epoch() == 0 || LeaderIsGone(read_from) ||
+      outnumbers || relieves)
     return Write(record.epoch() + 1);
   ReadSoon();
 }

@@ -27,6 +27,9 @@ class Election {
   void OnQuestion(const Address& standby);
   void OnAnswer(const Address& leader, const LeaderAnswer& answer);
 
+  // Takes the lead at its next look at the record. False if it hears too few workers for that.
+  bool Relieve();
+
   // This leader has not renewed its record for so long that another may have taken over.
   bool InDoubt() const;
   // What the latest round ran into, if anything.
@@ -59,6 +62,7 @@ class Election {
   int failed_rounds_ = 0;  // Since then.
   double outnumbered_since_ = runtime_.Now();
   std::optional<double> relieved_at_;  // When it last took over for the sake of a probe.
+  bool will_relieve_ = false;
   std::optional<Error> fault_;
   Scope scope_;
 };

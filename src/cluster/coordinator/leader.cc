@@ -11,15 +11,15 @@
 
 namespace nearjoin {
 
-Leader::Leader(Runtime& runtime, const CoordinatorOptions& options, const Roster& roster, uint64_t epoch,
-               std::function<void(const std::string&)> note)
+Leader::Leader(Runtime& runtime, const CoordinatorOptions& options, const Roster& roster,
+               SecondOpinions& opinions, uint64_t epoch, std::function<void(const std::string&)> note)
     : runtime_(runtime),
       roster_(roster),
       epoch_(epoch),
       note_(std::move(note)),
       queue_(runtime),
       ender_(runtime, queue_, roster, options.alone, std::bind_front(&Leader::OnEnded, this)),
-      clients_(runtime, options.state_url, queue_, roster,
+      clients_(runtime, options.state_url, queue_, roster, opinions,
                {.status_of = std::bind_front(&Leader::StatusOf, this),
                 .cancel = std::bind_front(&Leader::Cancel, this),
                 .on_queued = std::bind_front(&Leader::RunNext, this)}),

@@ -14,8 +14,8 @@ namespace nearjoin {
 
 class Leader {
  public:
-  Leader(Runtime& runtime, const CoordinatorOptions& options, const Roster& roster, uint64_t epoch,
-         std::function<void(const std::string&)> note);
+  Leader(Runtime& runtime, const CoordinatorOptions& options, const Roster& roster, SecondOpinions& opinions,
+         uint64_t epoch, std::function<void(const std::string&)> note);
 
   void OnRequest(const Address& client, const Request& request) { clients_.OnRequest(client, request); }
   void OnJoined(const Address& worker);

@@ -4,8 +4,8 @@
 #include <deque>
 #include <tuple>
 
+#include "cluster/answers.h"
 #include "cluster/nodes.h"
-#include "cluster/state_answer.h"
 #include "cluster/worker/job_run.h"
 #include "plan/build.h"
 
@@ -31,6 +31,8 @@ class Worker : public Node {
       Follow(from, std::move(*message.mutable_orders()));
     } else if (message.has_state_question()) {
       AnswerStateQuestion(runtime_, scope_, from, message.state_question());
+    } else if (message.has_opinion_question()) {
+      AnswerProbeQuestion(runtime_, scope_, from, message.opinion_question());
     } else if (message.has_ping()) {
       message.mutable_pong();
       runtime_.Send(from, std::move(message));

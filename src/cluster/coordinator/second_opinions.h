@@ -1,0 +1,58 @@
+// Keeps a leader that lacks a mount or a permission from refusing, or spoiling, a job that a standby could
+// admit.
+//
+// The workers say whether a job's output is the one that they see. Before the leader refuses a job, each
+// standby drafts it too, and one that succeeds takes over. Only a leader ever accepts a job.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+
+#include "cluster/coordinator/roster.h"
+#include "cluster/scope.h"
+#include "job/admission.h"
+
+namespace nearjoin {
+
+class SecondOpinions {
+ public:
+  // `take_over` says whether this standby will.
+  SecondOpinions(Runtime& runtime, std::string state_url, const Roster& roster,
+                 std::function<bool()> take_over);
+
+  void Receive(const Address& from, const Message& message);
+  void NoteLeading() { leading_since_ = runtime_.Now(); }
+
+  // `done` hears whether most workers see the draft's probe. If not, the draft is given up. Callbacks stop
+  // with `scope`.
+  void CheckOutput(const Plan& draft, Scope& scope, const std::function<void(bool)>& done);
+  // `done` hears whether one of them takes over.
+  void AskStandbys(const Request::Submit& submit, Scope& scope, std::function<void(bool)> done);
+
+ private:
+  struct Poll {
+    std::set<Address> awaited;
+    size_t yes_needed = 0;
+    std::function<void(bool)> done;
+  };
+
+  // The verdict is `if_silent` when too few have answered after `seconds`.
+  void Ask(OpinionQuestion question, Poll poll, double seconds, bool if_silent);
+  void Count(const Address& voter, const OpinionAnswer& answer);
+  void Close(uint64_t number, bool verdict);
+  void TryToAdmit(const Request::Submit& submit, const std::function<void(bool)>& answer);
+  void GiveUp(const Plan& draft, Scope& scope, const std::function<void()>& next);
+
+  Runtime& runtime_;
+  const std::string state_url_;
+  const Roster& roster_;
+  std::function<bool()> take_over_;
+  double leading_since_ = 0;
+  std::map<Address, double> standbys_;  // When each was last heard.
+  std::map<uint64_t, Poll> polls_;
+  Scope scope_;
+};
+
+}  // namespace nearjoin
