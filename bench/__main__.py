@@ -23,7 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     common = argparse.ArgumentParser(add_help=False)
     common.add_argument("--binary", type=Path, default="build/bin/nearjoin")
     common.add_argument(
-        "--release", type=Path, help="an earlier program, which exact, grid and approx also time"
+        "--release", type=Path, help="an earlier program, which exact, grid, approx and options also time"
     )
     common.add_argument("--data", type=Path, default="data/bench", help="where data sets are made and reused")
     common.add_argument("--cores", type=int, help="use the first N of the allowed cores (default: all)")

@@ -52,12 +52,17 @@ def time_filters(folder: Path, query_rows: int, base_rows: int, repeats: int) ->
 
     order = [("query_id", "ascending"), ("rank", "ascending")]
     expected = read_table(commands["alone"].out).sort_by(order)
-    table = Table(["base", "of those rows alone", "seconds"])
+    table = Table(["base", "of those rows alone", "seconds", "in CPU time"])
     for (name, command), timing in zip(commands.items(), timings, strict=True):
         compared = ["score"] if "--row-ids" in name else expected.column_names
         if read_table(command.out).sort_by(order).select(compared) != expected.select(compared):
             raise SystemExit(f"WRONG ANSWER: {name}")
-        table.add(name, f"{timing.median / timings[0].median:.2f}", timing)
+        table.add(
+            name,
+            f"{timing.median / timings[0].median:.2f}",
+            timing,
+            f"{timing.cpu_median / timings[0].cpu_median:.2f}",
+        )
     return table
 
 

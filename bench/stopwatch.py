@@ -1,4 +1,4 @@
-"""Runs a command on given cores, then prints its wall time and peak memory as a line of JSON.
+"""Runs a command on given cores, then prints its wall time, CPU time and peak memory as a line of JSON.
 
 It is a small process of its own because Linux starts a child's peak memory at its parent's.
 """
@@ -15,6 +15,7 @@ if __name__ == "__main__":
     start = time.perf_counter()
     status = subprocess.call(sys.argv[2:])
     seconds = time.perf_counter() - start
-    peak_bytes = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss * 1024
-    print(json.dumps({"seconds": seconds, "peak_bytes": peak_bytes}))
+    used = resource.getrusage(resource.RUSAGE_CHILDREN)
+    cpu_seconds, peak_bytes = used.ru_utime + used.ru_stime, used.ru_maxrss * 1024
+    print(json.dumps({"seconds": seconds, "cpu_seconds": cpu_seconds, "peak_bytes": peak_bytes}))
     sys.exit(status)

@@ -30,12 +30,17 @@ class Command:
 @dataclass
 class Timing:
     seconds: list[float] = field(default_factory=list)
+    cpu_seconds: list[float] = field(default_factory=list)
     peak_bytes: int = 0
     report: Report = field(default_factory=dict)
 
     @property
     def median(self) -> float:
         return statistics.median(self.seconds)
+
+    @property
+    def cpu_median(self) -> float:
+        return statistics.median(self.cpu_seconds)
 
     @property
     def gigabytes(self) -> str:
@@ -86,4 +91,5 @@ def _run(command: Command, cores: Sequence[int], timing: Timing) -> None:
     measured = json.loads(last_line)
     timing.report = json.loads(output)
     timing.seconds.append(command.charge(measured["seconds"], timing.report))
+    timing.cpu_seconds.append(timing.report.get("call_cpu_seconds", measured["cpu_seconds"]))
     timing.peak_bytes = max(timing.peak_bytes, measured["peak_bytes"])

@@ -1,5 +1,6 @@
 """What each join option, input format and interface costs, against the plain join of the same rows."""
 
+import json
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -10,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.feather as feather
+import pyarrow.parquet as pq
 
 from bench.data import catalogue, synthetic
 from bench.data.catalogue import DataSet
@@ -18,26 +20,36 @@ from bench.results import Table
 from bench.tables import as_table, read_vectors, write_table
 from bench.timing import Command
 
-SIZES = {"small": (1000, 10_000), "medium": (50_000, 1_000_000), "large": (200_000, 2_000_000)}
+Options = dict[str, object]
+
+SIZES = {"small": (1000, 10_000), "medium": (50_000, 1_000_000), "large": (320_000, 4_000_000)}
 DIMS = 64
-OPTIONS = {
-    "l2": ["--metric", "l2"],
-    "dot": ["--metric", "dot"],
-    "exclude-self": ["--exclude-self"],
-    "min-score": ["--min-score", "0.8"],
-    "max-distance": ["--metric", "l2", "--max-distance", "0.6"],
-    "keep-unmatched": ["--min-score", "0.8", "--keep-unmatched"],
-    "carry-columns": ["--query-columns", "label,group", "--base-columns", "label,group"],
-    "string-ids": ["--id-column", "label"],
-    "match-100-groups": ["--match-on", "group"],
-    "match-tiny-groups": ["--match-on", "tiny_group"],
-    "match-one-huge": ["--match-on", "lopsided_group"],
-    "invalid-skip": ["--invalid", "skip"],
-    "memory-512M": ["--memory", "512M"],
+SEEN_ITEMS = 100
+# As Python's keywords. A table to exclude is named within the data's folder.
+OPTIONS: dict[str, Options] = {
+    "l2": {"metric": "l2"},
+    "dot": {"metric": "dot"},
+    "exclude-self": {"exclude_self": True},
+    "exclude-random": {"exclude": "random"},
+    "exclude-shuffled": {"exclude": "shuffled"},
+    "exclude-nearest": {"exclude": "nearest"},
+    "differ-on": {"differ_on": "group"},
+    "where-half": {"base_where": '"group" < 50'},
+    "min-score": {"min_score": 0.8},
+    "max-distance": {"metric": "l2", "max_distance": 0.6},
+    "keep-unmatched": {"min_score": 0.8, "keep_unmatched": True},
+    "carry-columns": {"query_columns": "label,group", "base_columns": "label,group"},
+    "string-ids": {"id_column": "label"},
+    "match-100-groups": {"match_on": "group"},
+    "match-tiny-groups": {"match_on": "tiny_group"},
+    "match-one-huge": {"match_on": "lopsided_group"},
+    "invalid-skip": {"invalid": "skip"},
+    "memory-512M": {"memory": "512M"},
 }
 FORMATS = ("npy", "arrow")
 PYTHON_INPUTS = ("paths", "numpy", "arrow", "pandas", "polars")
 CLUSTER_WORKERS = 4
+VERIFIED_QUERIES = 20
 
 
 def _export(plain: DataSet, folder: Path) -> DataSet:
@@ -59,10 +71,28 @@ def _export(plain: DataSet, folder: Path) -> DataSet:
     return DataSet(folder)
 
 
-def _from_python(harness: Harness, data: DataSet, kind: str) -> Command:
+def _write_seen(harness: Harness, data: DataSet) -> None:
+    """Pairs to exclude: random ones, query by query or in no order, and the worst: each query's nearest."""
+    search = harness.nearjoin("join", *Job(data, SEEN_ITEMS).arguments(), out="nearest.parquet")
+    harness.run_once(search)
+    rng = np.random.default_rng(0)
+    nearest = pq.read_table(search.out, columns=["query_id", "base_id"])
+    base_ids = pq.read_table(data.base, columns=["id"])["id"].to_numpy()
+    random = nearest.set_column(1, "base_id", [rng.choice(base_ids, len(nearest))])
+    write_table(data.folder / "nearest", nearest)
+    write_table(data.folder / "random", random)
+    write_table(data.folder / "shuffled", random.take(rng.permutation(len(random))))
+
+
+def _as_words(options: Options) -> list[str]:
+    flags = {"--" + name.replace("_", "-"): value for name, value in options.items()}
+    return [flag if value is True else f"{flag}={value}" for flag, value in flags.items()]
+
+
+def _from_python(harness: Harness, data: DataSet, kind: str, options: Options) -> Command:
     """Charged for the call alone, from tables in memory to the result in memory."""
     return Command(
-        [sys.executable, "-m", "bench.python_join", kind, data.folder],
+        [sys.executable, "-m", "bench.python_join", kind, data.folder, json.dumps(options)],
         harness.scratch / "python",
         {"PYTHONPATH": str(Path(__file__).parents[2] / "python"), "NEARJOIN_BIN": str(harness.binary)},
         charge=lambda _, report: report["call_seconds"],
@@ -92,6 +122,13 @@ def _time_size(harness: Harness, size: str, table: Table) -> None:
     data = _export(job.data, harness.scratch)
     tables = ["--queries", data.queries, "--base", data.base]
 
+    _write_seen(harness, data)
+    variants = {
+        name: options
+        | ({"exclude": str(data.folder / str(options["exclude"]))} if "exclude" in options else {})
+        for name, options in OPTIONS.items()
+    }
+
     def join(name: str, *arguments: object) -> Command:
         return harness.nearjoin("join", *arguments, out=f"{name}.parquet")
 
@@ -99,10 +136,16 @@ def _time_size(harness: Harness, size: str, table: Table) -> None:
         same_answer = {
             "plain": join("plain", *tables),
             "delta-output": harness.nearjoin("join", *tables, out="delta"),
+            "partition": harness.nearjoin("join", *tables, "--partition", "day=1", out="nights"),
             "cluster": harness.nearjoin("join", *tables, "--cluster", cluster_file, out="from-cluster"),
-            **{f"python-{kind}": _from_python(harness, job.data, kind) for kind in PYTHON_INPUTS},
+            **{f"python-{kind}": _from_python(harness, job.data, kind, {}) for kind in PYTHON_INPUTS},
         }
-        commands = same_answer | {name: join(name, *tables, *options) for name, options in OPTIONS.items()}
+        if release := harness.programs().get("release"):
+            same_answer["release"] = release.nearjoin("join", *tables, out="release.parquet")
+        commands = dict(same_answer)
+        for name, options in variants.items():
+            commands[name] = join(name, *tables, *_as_words(options))
+            commands[f"python-{name}"] = _from_python(harness, data, "arrow", options)
         for suffix in FORMATS:
             commands[suffix] = join(
                 suffix, "--queries", f"{data.queries}.{suffix}", "--base", f"{data.base}.{suffix}"
@@ -113,18 +156,27 @@ def _time_size(harness: Harness, size: str, table: Table) -> None:
         timings = dict(zip(commands, harness.time(*commands.values()), strict=True))
 
     job.truth().require_exact(harness.scratch / "plain.parquet")
+    for name in variants.keys() & timings.keys():
+        words = _as_words({key: value for key, value in variants[name].items() if key != "memory"})
+        verify = [harness.binary, "verify", *tables, *words, "--out", commands[name].out]
+        harness.run_once(
+            Command([*verify, "--sample", VERIFIED_QUERIES, "--json"], harness.scratch / "verify")
+        )
     plain = timings["plain"]
     for name, timing in timings.items():
         rows = timing.report["result_rows"]
-        if name in same_answer and rows != plain.report["result_rows"]:
+        twin = plain if name in same_answer else timings.get(name.removeprefix("python-"), timing)
+        if rows != twin.report["result_rows"]:
             raise SystemExit(f"WRONG ANSWER: {name} gave {rows} rows")
         ratio = timing.median / plain.median
-        table.add(size, name, f"{ratio:.2f}", timing, merit=-ratio)
-    table.note(f"{size} is {job.data.size()}")
+        # A cluster's work is not done by the process that is timed.
+        cpu = "" if name == "cluster" else f"{timing.cpu_median / plain.cpu_median:.3g}"
+        table.add(size, name, f"{ratio:.3g}", timing, cpu, merit=-ratio)
+    table.note(f"{size} is {job.data.size()}; its plain join takes {plain.cpu_median:.3g} CPU-seconds")
 
 
 def run(harness: Harness, sizes: list[str]) -> Table:
-    table = Table(["size", "variant", "of plain", "seconds"])
+    table = Table(["size", "variant", "of plain", "seconds", "in CPU time"])
     for size in sizes:
         with harness.own_scratch() as for_size:
             _time_size(for_size, size, table)
