@@ -1,6 +1,7 @@
 #include "exchange/batches.h"
 
 #include <arrow/compute/api_vector.h>
+#include <arrow/compute/cast.h>
 #include <arrow/datum.h>
 #include <arrow/io/memory.h>
 #include <arrow/ipc/api.h>
@@ -65,6 +66,11 @@ void AddRowBytes(const arrow::Array& column, std::span<uint64_t> bytes) {
 }
 
 }  // namespace
+
+std::shared_ptr<arrow::Array> Cast(const std::shared_ptr<arrow::Array>& values,
+                                   const std::shared_ptr<arrow::DataType>& type) {
+  return Unwrap(arrow::compute::Cast(*values, type));
+}
 
 Batch ToBatch(arrow::ArrayVector columns) {
   arrow::FieldVector fields;

@@ -26,6 +26,10 @@ std::span<const T> ValuesOf(const arrow::RecordBatch& batch, int column) {
   return {batch.column_data(column)->GetValues<T>(1), static_cast<size_t>(batch.num_rows())};
 }
 
+// For a cast that cannot fail.
+std::shared_ptr<arrow::Array> Cast(const std::shared_ptr<arrow::Array>& values,
+                                   const std::shared_ptr<arrow::DataType>& type);
+
 // The columns must be equally long. Each is named by its index.
 Batch ToBatch(arrow::ArrayVector columns);
 // A null index gives a row of nulls.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <queue>
 #include <utility>
 
 namespace nearjoin {
@@ -48,6 +49,21 @@ StoredDeal Deal::Recount(StoredDeal deal, const ListCounts& counts) {
   deal.mutable_rows_of_list()->Assign(counts.rows.begin(), counts.rows.end());
   deal.mutable_checksum_of_list()->Assign(counts.checksums.begin(), counts.checksums.end());
   return deal;
+}
+
+LightestFirst::LightestFirst(std::span<const uint64_t> sizes, uint32_t parts) {
+  if (parts == 0) return;
+  using Load = std::pair<uint64_t, uint32_t>;
+  std::priority_queue<Load, std::vector<Load>, std::greater<>> lightest;
+  for (uint32_t part = 0; part < parts; ++part) lightest.emplace(0, part);
+  for (const uint64_t size : sizes) {
+    const auto [load, part] = lightest.top();
+    lightest.pop();
+    lightest.emplace(load + size, part);
+    part_of_item.push_back(part);
+    largest_part = std::max(largest_part, load + size);
+  }
+  smallest_part = lightest.top().first;
 }
 
 StoredDeal Deal::Make(const ListCounts& counts, uint32_t parts, uint32_t runs_per_part) {

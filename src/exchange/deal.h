@@ -11,6 +11,15 @@
 
 namespace nearjoin {
 
+// Deals items of the given sizes in order, each to the part that has the least so far.
+struct LightestFirst {
+  LightestFirst(std::span<const uint64_t> sizes, uint32_t parts);
+
+  std::vector<uint32_t> part_of_item;
+  uint64_t smallest_part = 0;
+  uint64_t largest_part = 0;
+};
+
 class Deal {
  public:
   // Gives each part about the same number of rows, in `runs_per_part` runs of consecutive lists that are

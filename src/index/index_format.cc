@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <arrow/compute/cast.h>
 #include <arrow/type.h>
 
 #include <algorithm>
@@ -12,7 +11,6 @@
 #include <set>
 #include <utility>
 
-#include "base/arrow_status.h"
 #include "base/error.h"
 #include "delta/layout.h"
 #include "delta/log.h"
@@ -172,11 +170,6 @@ Batch ReadStoredRows(Store& store, const IndexInput& index, const RowRange& rang
                              Cast(read[Rows::kOthers], arrow::uint64()), read[Rows::kVector]};
   columns.insert(columns.end(), read.begin() + Rows::kOthers + 2, read.end());
   return ToBatch(std::move(columns));
-}
-
-std::shared_ptr<arrow::Array> Cast(const std::shared_ptr<arrow::Array>& values,
-                                   const std::shared_ptr<arrow::DataType>& type) {
-  return Unwrap(arrow::compute::Cast(*values, type));
 }
 
 void WriteCompanion(Store& store, const Plan& plan, const std::string& name, const std::string& bytes,

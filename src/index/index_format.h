@@ -72,10 +72,6 @@ IndexInput OpenIndex(Store& store, const StoredIndex& index, const std::vector<s
 // Reads a range of that table, with its columns in the order of IndexColumn. Lists and source rows are
 // unsigned.
 Batch ReadStoredRows(Store& store, const IndexInput& index, const RowRange& range);
-// Delta has fewer types than Arrow, so a stored column must be given its own again.
-std::shared_ptr<arrow::Array> Cast(const std::shared_ptr<arrow::Array>& values,
-                                   const std::shared_ptr<arrow::DataType>& type);
-
 // Writes one of the job's companions, unless an earlier attempt has.
 void WriteCompanion(Store& store, const Plan& plan, const std::string& name, const std::string& bytes,
                     Receipt& receipt);

@@ -170,6 +170,7 @@ Rows IndexReader::Read(Store& store, const RowRange& range) const {
   const Batch rows = live.size() == source_rows.size() ? stored : Take(stored, ToArray(std::move(live)));
   const auto positions = ToArray(std::move(places));
 
+  // Delta has fewer types than Arrow, so each stored column is cast back to the type that the base gives.
   arrow::ArrayVector columns{rows->column(kIndexVector), positions};
   if (!plan_.base().has_ids()) columns.push_back(Unwrap(positions->View(arrow::int64())));
   for (int next = kIndexAttributes; const auto& field : WantedAttributes(plan_)) {

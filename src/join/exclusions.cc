@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <arrow/builder.h>
 #include <arrow/compute/api_vector.h>
-#include <arrow/compute/cast.h>
+#include <arrow/datum.h>
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
@@ -100,8 +100,7 @@ void RequireComparableExclusions(const Snapshot& exclusions, const Snapshot& que
 
 Batch ExclusionsByQueryId(const Rows& pairs) {
   const Batch whole = Unwrap(arrow::compute::DropNull(KeepColumns(pairs.batch, Rows::kId, 2))).record_batch();
-  const auto base_ids = Unwrap(
-      arrow::compute::Cast(*whole->column(1), table::HeldIdType(*whole->schema()->field(1), "--exclude")));
+  const auto base_ids = Cast(whole->column(1), table::HeldIdType(*whole->schema()->field(1), "--exclude"));
   const Ids query_ids(*whole->column(0));
   std::vector<uint32_t> firsts;
   for (uint32_t pair = 0; pair < whole->num_rows(); ++pair) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "plan/spec.h"
 
 namespace nearjoin {
 namespace {
@@ -37,7 +38,7 @@ Span::Span(const Plan& plan, const Step& step, const Findings& findings,
   const size_t left = block.queries.size() - first;
   const size_t count = left == 0 ? 0 : DivideUp(left, DivideUp(left, MostQueries(plan, findings)));
   const Batch keyed = block.queries.batch->Slice(static_cast<int64_t>(first), static_cast<int64_t>(count));
-  const ColumnRun carried = Columns::OfQueries(plan.spec()).carried;
+  const ColumnRange carried = Columns::OfQueries(plan.spec()).carried;
   queries_ = {DropColumns(DropColumns(keyed, keyed->num_columns() - 1, 1), carried.first, carried.count)};
   best_ = block.best.Slice(first, count);
   floors_ = FloorsOf(best_, neighbours_, threshold_);

@@ -49,10 +49,6 @@ void DropTiesThatLose(Hits& hits, const Floors& floors, const Ids& ids) {
 
 }  // namespace
 
-uint32_t NeighboursSought(const JobSpec& spec) {
-  return spec.k() + (spec.has_min_score() || spec.has_max_distance() ? 1 : 0);
-}
-
 Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<Batch> slots, double expected_share, Pool& pool)
     : number_(number),
       columns_(Columns::OfBase(plan.spec())),
@@ -88,7 +84,7 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<Batch> slots, doub
   }
   shard_ = std::make_unique<Shard>(input, pool);
   for (int column = columns_.differ_keys.first; column < columns_.differ_keys.end(); ++column)
-    differ_keys_.emplace_back(slots_, ColumnRun{column, 1}, pool);
+    differ_keys_.emplace_back(slots_, ColumnRange{column, 1}, pool);
   if (columns_.carried.count > 0) IndexCarriedColumns(pool);
 }
 

@@ -27,9 +27,6 @@ struct Scored {
   uint64_t pairs = 0;
 };
 
-// How many neighbours a join looks for. Under a threshold, one more than k shows that a query was cut off.
-uint32_t NeighboursSought(const JobSpec& spec);
-
 class Stripe {
  public:
   // `expected_share` is the share of the rows that one query is expected to meet. It changes only the speed,

@@ -7,7 +7,7 @@
 
 namespace nearjoin {
 
-struct ColumnRun {
+struct ColumnRange {
   int first = 0;
   int count = 0;
 
@@ -18,9 +18,9 @@ struct ColumnRun {
 // Two more columns may follow these. Under --exclude, a block's queries have their excluded ids
 // (join/exclusions.h). Rows that are exchanged or sorted into lists end with their key (exchange/keys.h).
 struct Columns {
-  ColumnRun carried;
-  ColumnRun differ_keys;
-  ColumnRun match_keys;
+  ColumnRange carried;
+  ColumnRange differ_keys;
+  ColumnRange match_keys;
 
   Columns(int carried_count, const JobSpec& spec)
       : carried{Rows::kOthers, carried_count},

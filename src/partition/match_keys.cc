@@ -1,7 +1,6 @@
 #include "partition/match_keys.h"
 
 #include <arrow/array.h>
-#include <arrow/compute/cast.h>
 #include <arrow/record_batch.h>
 
 #include <algorithm>
@@ -20,12 +19,11 @@ std::shared_ptr<arrow::LargeBinaryArray> AsBytes(std::shared_ptr<arrow::Array> c
   const auto type = column->type();
   if (arrow::is_integer(type->id()) || type->id() == arrow::Type::BOOL) {
     // Integers are compared as decimal text, so that their width and sign do not matter.
-    column = Unwrap(arrow::compute::Cast(*column, arrow::large_utf8()));
+    column = Cast(column, arrow::large_utf8());
   } else if (!IsText(*type)) {
     column = Unwrap(column->View(arrow::fixed_size_binary(type->byte_width())));
   }
-  return std::static_pointer_cast<arrow::LargeBinaryArray>(
-      Unwrap(arrow::compute::Cast(*column, arrow::large_binary())));
+  return std::static_pointer_cast<arrow::LargeBinaryArray>(Cast(column, arrow::large_binary()));
 }
 
 }  // namespace
@@ -43,7 +41,7 @@ void RequireComparableKeys(std::string_view option, const arrow::Field& query_co
               "keys are strings or integers on both sides, or the same boolean, date, time or decimal type");
 }
 
-MatchKeys::MatchKeys(const arrow::RecordBatch& batch, ColumnRun columns) {
+MatchKeys::MatchKeys(const arrow::RecordBatch& batch, ColumnRange columns) {
   std::vector<std::shared_ptr<arrow::LargeBinaryArray>> values;
   values.reserve(columns.count);
   for (int column = columns.first; column < columns.end(); ++column)
@@ -61,7 +59,7 @@ MatchKeys::MatchKeys(const arrow::RecordBatch& batch, ColumnRun columns) {
   }
 }
 
-KeyNumbers::KeyNumbers(const std::vector<Batch>& batches, ColumnRun columns, Pool& pool) {
+KeyNumbers::KeyNumbers(const std::vector<Batch>& batches, ColumnRange columns, Pool& pool) {
   std::vector<MatchKeys> keys(batches.size());
   pool.ParallelFor(batches.size(), [&](size_t batch) { keys[batch] = MatchKeys(*batches[batch], columns); });
   for (const MatchKeys& of_batch : keys) {
@@ -70,7 +68,7 @@ KeyNumbers::KeyNumbers(const std::vector<Batch>& batches, ColumnRun columns, Poo
   }
 }
 
-std::vector<uint32_t> KeyNumbers::OfQueries(const arrow::RecordBatch& queries, ColumnRun columns) const {
+std::vector<uint32_t> KeyNumbers::OfQueries(const arrow::RecordBatch& queries, ColumnRange columns) const {
   const MatchKeys keys(queries, columns);
   std::vector<uint32_t> numbers(keys.size(), kNone);
   for (size_t query = 0; query < keys.size(); ++query) {

@@ -21,7 +21,7 @@ void RequireComparableKeys(std::string_view option, const arrow::Field& query_co
 class MatchKeys {
  public:
   MatchKeys() = default;
-  MatchKeys(const arrow::RecordBatch& batch, ColumnRun columns);
+  MatchKeys(const arrow::RecordBatch& batch, ColumnRange columns);
 
   size_t size() const { return ends_.size(); }
   // Empty if any column is null: as in SQL, such a row matches nothing.
@@ -40,13 +40,13 @@ class KeyNumbers {
  public:
   static constexpr uint32_t kNone = UINT32_MAX;
 
-  KeyNumbers(const std::vector<Batch>& batches, ColumnRun columns, Pool& pool);
+  KeyNumbers(const std::vector<Batch>& batches, ColumnRange columns, Pool& pool);
 
   size_t distinct() const { return number_of_key_.size(); }
   const auto& number_of_key() const { return number_of_key_; }
   const std::vector<uint32_t>& of_rows() const { return of_rows_; }
   // kNone for a query whose key is null, or is no row's.
-  std::vector<uint32_t> OfQueries(const arrow::RecordBatch& queries, ColumnRun columns) const;
+  std::vector<uint32_t> OfQueries(const arrow::RecordBatch& queries, ColumnRange columns) const;
 
  private:
   absl::flat_hash_map<std::string, uint32_t> number_of_key_;

@@ -1,7 +1,6 @@
 #include "partition/partition.h"
 
 #include <algorithm>
-#include <queue>
 
 #include "base/error.h"
 #include "plan/steps.h"
@@ -14,15 +13,11 @@ namespace {
 class ByChunks final : public Partition {
  public:
   explicit ByChunks(const Plan& plan) : slots_(plan.layout().passes() * plan.layout().stripes()) {
-    using Load = std::pair<uint64_t, uint32_t>;
-    std::priority_queue<Load, std::vector<Load>, std::greater<>> lightest;
-    for (uint32_t stripe = 0; stripe < slots_.size(); ++stripe) lightest.emplace(0, stripe);
-    for (int chunk = 0; !slots_.empty() && chunk < plan.chunks_size(); ++chunk) {
-      const auto [rows, stripe] = lightest.top();
-      lightest.pop();
-      slots_[stripe].emplace_back(ChunkNumber(chunk));
-      lightest.emplace(rows + plan.chunks(chunk).count(), stripe);
-    }
+    std::vector<uint64_t> rows(plan.chunks_size());
+    std::ranges::transform(plan.chunks(), rows.begin(), &RowRange::count);
+    const LightestFirst deal(rows, slots_.size());
+    for (uint32_t chunk = 0; chunk < deal.part_of_item.size(); ++chunk)
+      slots_[deal.part_of_item[chunk]].emplace_back(ChunkNumber(chunk));
   }
 
   std::vector<SlotSource> SlotsOf(uint32_t stripe) const override { return slots_.at(stripe); }

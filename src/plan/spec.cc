@@ -142,4 +142,12 @@ double ThresholdOf(const JobSpec& spec) {
   return spec.has_min_score() ? spec.min_score() : -std::numeric_limits<double>::infinity();
 }
 
+double ExpectedProbes(const JobSpec& spec, uint32_t lists) {
+  return std::min<double>(lists, spec.nprobe() > 0 ? spec.nprobe() : std::sqrt(lists) / 4 + 4);
+}
+
+uint32_t NeighboursSought(const JobSpec& spec) {
+  return spec.k() + (spec.has_min_score() || spec.has_max_distance() ? 1 : 0);
+}
+
 }  // namespace nearjoin

@@ -1,9 +1,9 @@
 #include "planner/index_layout.h"
 
 #include <algorithm>
-#include <queue>
 
 #include "base/arithmetic.h"
+#include "exchange/deal.h"
 #include "index/index_planner.h"
 #include "partition/training.h"
 #include "plan/steps.h"
@@ -27,31 +27,13 @@ constexpr double kMostUnevenness = 1.75;
 // What the memory model allows for already.
 constexpr double kUsualUnevenness = 9.0 / 8;
 
-struct RunDeal {
-  std::vector<uint32_t> stripe_of_run;
-  uint64_t fewest_rows = 0;  // Of any stripe.
-  uint64_t most_rows = 0;
-};
-
 // Each run goes to the stripe with the fewest rows so far. That separates neighbouring lists, which tend to
 // be busy at the same time.
-RunDeal DealRuns(const IndexInput& index, uint32_t stripes) {
+LightestFirst DealRuns(const IndexInput& index, uint32_t stripes) {
   std::vector<uint64_t> rows(index.run_keys_size());
   for (int file = 0; file < index.run_of_file_size(); ++file)
     rows[index.run_of_file(file)] += index.table().files(file).rows();
-  using Load = std::pair<uint64_t, uint32_t>;
-  std::priority_queue<Load, std::vector<Load>, std::greater<>> lightest;
-  for (uint32_t stripe = 0; stripe < stripes; ++stripe) lightest.emplace(0, stripe);
-  RunDeal deal;
-  for (const uint64_t run_rows : rows) {
-    const auto [load, stripe] = lightest.top();
-    lightest.pop();
-    lightest.emplace(load + run_rows, stripe);
-    deal.stripe_of_run.push_back(stripe);
-    deal.most_rows = std::max(deal.most_rows, load + run_rows);
-  }
-  deal.fewest_rows = lightest.top().first;
-  return deal;
+  return {rows, stripes};
 }
 
 }  // namespace
@@ -101,9 +83,9 @@ void PlaceRuns(const JobShape& shape, Plan& plan) {
   IndexInput& index = MutableIndexOf(plan);
   if (plan.has_exact_index()) layout.set_arranging_lists(index.lists());
   index.clear_stripe_of_run();
-  const RunDeal deal = DealRuns(index, layout.stripes());
-  const double rows_if_even = static_cast<double>(deal.most_rows) * layout.stripes();
-  if (deal.fewest_rows == 0 || rows_if_even > kMostUnevenness * static_cast<double>(index.table().rows()))
+  const LightestFirst deal = DealRuns(index, layout.stripes());
+  const double rows_if_even = static_cast<double>(deal.largest_part) * layout.stripes();
+  if (deal.smallest_part == 0 || rows_if_even > kMostUnevenness * static_cast<double>(index.table().rows()))
     return;
 
   JobShape heaviest = shape;
@@ -119,7 +101,7 @@ void PlaceRuns(const JobShape& shape, Plan& plan) {
   layout.set_deals_early(true);
   layout.set_fewest_workers(fitted->fewest_workers());
   layout.set_max_stripes_per_worker(fitted->max_stripes_per_worker());
-  index.mutable_stripe_of_run()->Assign(deal.stripe_of_run.begin(), deal.stripe_of_run.end());
+  index.mutable_stripe_of_run()->Assign(deal.part_of_item.begin(), deal.part_of_item.end());
 }
 
 IndexInput& MutableIndexOf(Plan& plan) {

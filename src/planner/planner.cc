@@ -23,7 +23,6 @@
 #include "table/date_keys.h"
 #include "table/file/columns.h"
 #include "table/snapshot.h"
-#include "work/work.h"
 
 namespace nearjoin {
 namespace {

@@ -1,6 +1,5 @@
 #include "work/work.h"
 
-#include <cmath>
 #include <format>
 #include <numeric>
 #include <utility>
@@ -17,6 +16,7 @@
 #include "partition/large_keys.h"
 #include "partition/training.h"
 #include "plan/folders.h"
+#include "plan/spec.h"
 #include "plan/steps.h"
 #include "table/snapshot.h"
 
@@ -64,10 +64,6 @@ void PredictLoads(const Deal& base, const Deal& queries, Receipt& receipt) {
 }
 
 }  // namespace
-
-double ExpectedProbes(const JobSpec& spec, uint32_t lists) {
-  return std::min<double>(lists, spec.nprobe() > 0 ? spec.nprobe() : std::sqrt(lists) / 4 + 4);
-}
 
 Work::Work(Plan plan, const Resources& resources)
     : plan_(std::move(plan)), resources_(resources), identity_(Hash(plan_.run_id())), needs_(plan_) {

@@ -73,7 +73,4 @@ class Work {
   std::optional<IndexReader> index_;
 };
 
-// How many lists a query is expected to probe. Only the speed depends on it.
-double ExpectedProbes(const JobSpec& spec, uint32_t lists);
-
 }  // namespace nearjoin
