@@ -57,8 +57,9 @@ std::vector<Plan> ReadQueuedPlans(const Ledger& ledger, Pool& store_pool) {
   return plans;
 }
 
-// Of two jobs, the one with the later time owns the output, and clocks may disagree. So a job's time is
-// put after that of every earlier job, which is in the queue or else in the output as pinned after that.
+// Of two jobs, the one with the later time owns the output, and clocks may disagree. So a job's time is put
+// after that of every earlier job. The queue is read before the output is pinned, so an earlier job shows in
+// at least one of them.
 int64_t SubmitTime(int64_t now_us, const std::vector<Plan>& queued, const Output::Pinned& pinned) {
   int64_t latest = pinned.latest_submitted_us;
   for (const Plan& plan : queued) latest = std::max(latest, plan.submitted_us());
@@ -148,7 +149,8 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
       RequireSameJob(earlier->plan, plan.spec());
       return earlier;
     }
-    // A process that died while forgetting this id may have left its end, which would pass for this job's.
+    // A process that died while deleting an earlier job with this id may have left its outcome or ending,
+    // which would be taken for this job's.
     if (!output->KeepsRecords() && (ledger.ReadEnding(plan.job_id()) || ledger.ReadOutcome(plan.job_id())))
       ledger.Forget(plan.job_id());
   }
@@ -165,8 +167,9 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   LayOut(plan);
 
   RequirePutIfAbsent(store, PartRoot(plan) + "/" + PartFolder(plan));
-  // From now on the probe tells a clean-up to spare the pinned files, which a refresh keeps. Until now,
-  // another build could replace them and a clean-up take them.
+  // A refresh keeps files of the pinned version, and from now on its probe makes a clean-up spare them.
+  // Before the probe was written, another build could have replaced them, and a clean-up deleted them. So
+  // start again if the version has changed.
   if (plan.has_index() && output->Pin().version != plan.pinned_version()) {
     Discard(store, plan, store_pool);
     return Draft(store, submission, store_pool);

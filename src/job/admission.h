@@ -9,7 +9,8 @@
 namespace nearjoin {
 
 struct Submission {
-  std::string job_id;  // Empty: take up an interrupted job that is the same, or else start a new one.
+  // If empty, an interrupted job with the same options and inputs is resumed, or else a new one starts.
+  std::string job_id;
   JobSpec spec;
   std::string state_url;
   std::vector<Machine> machines;  // One for each live worker.
@@ -34,7 +35,8 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
 Admission Accept(Store& store, const Plan& draft, Pool& store_pool);
 void Discard(Store& store, const Plan& draft, Pool& store_pool);
 
-// The job with this id, which is queued again unless it has ended: its submit may have stopped half way.
+// Finds the job with this id. Unless it has ended, it is queued again, because its submit may have stopped
+// half way.
 std::optional<Admission> Readmit(Store& store, const std::string& state_url, const std::string& job_id);
 
 }  // namespace nearjoin

@@ -1,6 +1,6 @@
 // Picks one coordinator to lead, through a record in the store that the leader keeps changing.
 //
-// Nothing is safe because of this: for a moment there can be two leaders, and they only waste work.
+// Correctness does not depend on the election. For a moment there can be two leaders, which only wastes work.
 #pragma once
 
 #include <functional>

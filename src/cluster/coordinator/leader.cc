@@ -97,7 +97,7 @@ std::string Leader::WantedProbe() const {
 void Leader::CheckRunning() {
   if (!scheduler_ || !scheduler_->proposal()) return;
   Outcome proposal = *scheduler_->proposal();
-  // The scheduler never hears of these.
+  // The scheduler does not know of workers that run another version, so they are added to the report here.
   for (const auto& [worker, outsider] : roster_.outsiders()) {
     SatOut& entry = *proposal.mutable_status()->mutable_report()->add_sat_out();
     entry.set_worker(worker);
