@@ -2,7 +2,6 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
-#include <chrono>
 #include <filesystem>
 #include <iostream>
 #include <map>
@@ -13,6 +12,7 @@
 #include "base/hash.h"
 #include "base/ragged.h"
 #include "kernel/peak.h"
+#include "kernel/seconds.h"
 #include "kernel/shard.h"
 #include "kernel/target.h"
 #include "kmeans/tree.h"
@@ -40,13 +40,6 @@ struct Options {
   uint32_t probes = 10;
   std::string target = SupportedTargets().front();
 };
-
-template <typename Work>
-double Seconds(const Work& work) {
-  const auto start = std::chrono::steady_clock::now();
-  work();
-  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
-}
 
 Rows ReadFirstRows(const std::filesystem::path& folder, size_t most_rows, Pool& pool) {
   const auto store = OpenStore();

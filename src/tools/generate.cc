@@ -34,6 +34,11 @@ struct TableRecipe {
   bool has_repeats;
 };
 
+TableRecipe BaseRecipe(const GenerateOptions& options) { return {"base", options.base_rows, 0.08, true}; }
+TableRecipe QueryRecipe(const GenerateOptions& options) {
+  return {"queries", options.query_rows, 0.20, false};
+}
+
 // SplitMix64, since the standard library's distributions differ between implementations.
 class Random {
  public:
@@ -164,7 +169,7 @@ class World {
     return options_.sorted ? position - 1 : bits / 100 % table.rows;
   }
 
-  const GenerateOptions& options_;
+  GenerateOptions options_;
   uint32_t dims_;
   std::vector<float> centres_;
   std::vector<float> spreads_;
@@ -173,16 +178,20 @@ class World {
   std::vector<PlaneRotation> rotation_;
 };
 
-std::string EncodeFile(const World& world, const TableRecipe& table, uint32_t dims, uint64_t first,
-                       uint64_t rows, Pool& pool) {
+RowMaker MakerOf(const GenerateOptions& options, const TableRecipe& table) {
+  const World world(options);
+  return [world, table, shares = world.CumulativeShares(table)](uint64_t first, uint64_t count, float* out) {
+    world.MakeRows(table, shares, first, count, out);
+  };
+}
+
+std::string EncodeFile(const RowMaker& make, uint32_t dims, uint64_t first, uint64_t rows, Pool& pool) {
   std::vector<int64_t> ids(rows);
   // Multiplying by an odd number permutes the 48-bit integers.
   for (uint64_t row = 0; row < rows; ++row) ids[row] = (first + row) * 0x9E3779B97F4B % (uint64_t{1} << 48);
   const std::shared_ptr<arrow::Buffer> values = Unwrap(arrow::AllocateBuffer(rows * dims * sizeof(float)));
-  const std::vector<double> shares = world.CumulativeShares(table);
   pool.ParallelRanges(rows, 4096, [&](size_t begin, size_t end) {
-    world.MakeRows(table, shares, first + begin, end - begin,
-                   values->mutable_data_as<float>() + begin * dims);
+    make(first + begin, end - begin, values->mutable_data_as<float>() + begin * dims);
   });
   const auto vectors = Unwrap(
       arrow::FixedSizeListArray::FromArrays(std::make_shared<arrow::FloatArray>(rows * dims, values), dims));
@@ -231,15 +240,20 @@ void Generate(Store& store, const GenerateOptions& options, Pool& pool) {
   }
   if (options.rows_per_file == 0) throw Error(ErrorKind::kUsage, "a file must hold at least one row");
 
-  const TableRecipe base{"base", options.base_rows, 0.08, true};
-  const TableRecipe queries{"queries", options.query_rows, 0.20, false};
+  const TableRecipe base = BaseRecipe(options);
+  const TableRecipe queries = QueryRecipe(options);
   std::vector<FileRecipe> files = PlanFiles(store, options, base);
   std::ranges::move(PlanFiles(store, options, queries), std::back_inserter(files));
-  const World world(options);
+  const RowMaker make_base = MakerOf(options, base);
+  const RowMaker make_queries = MakerOf(options, queries);
   pool.ParallelFor(files.size(), [&](size_t i) {
     const FileRecipe& file = files[i];
-    store.Put(file.url, EncodeFile(world, *file.table, options.dims, file.first, file.rows, pool));
+    const RowMaker& make = file.table == &base ? make_base : make_queries;
+    store.Put(file.url, EncodeFile(make, options.dims, file.first, file.rows, pool));
   });
 }
+
+RowMaker BaseMaker(const GenerateOptions& options) { return MakerOf(options, BaseRecipe(options)); }
+RowMaker QueryMaker(const GenerateOptions& options) { return MakerOf(options, QueryRecipe(options)); }
 
 }  // namespace nearjoin

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "base/pool.h"
@@ -32,5 +33,12 @@ struct GenerateOptions {
 // The same options give the same rows. Throws kUsage if a table's folder holds files that these options
 // would not write.
 void Generate(Store& store, const GenerateOptions& options, Pool& pool);
+
+// Writes the vectors of `count` rows of a table, from position `first` on. Safe on any thread.
+using RowMaker = std::function<void(uint64_t first, uint64_t count, float* out)>;
+
+// The same rows in memory, for tables too large to store.
+RowMaker BaseMaker(const GenerateOptions& options);
+RowMaker QueryMaker(const GenerateOptions& options);
 
 }  // namespace nearjoin
