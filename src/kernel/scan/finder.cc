@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <numeric>
 #include <vector>
 
@@ -268,7 +269,10 @@ class Finder {
 
 Work FindBest(const PreparedShard& shard, const Search& search, HitRoom room, Pool& pool) {
   const size_t queries = search.queries.rows;
-  if (!search.probes.offsets.empty() || shard.packed.codes.size() > kMostCachedCodes ||
+  // With floors there are few candidates, and one search tells little about how the next will prune.
+  const bool whole =
+      MayGroup(shard, search) && !search.floors.empty() && std::isfinite(std::ranges::max(search.floors));
+  if (whole || !search.probes.offsets.empty() || shard.packed.codes.size() > kMostCachedCodes ||
       queries < pool.width() * kFewestSliceQueries) {
     return Finder(shard, search, MayGroup(shard, search), room, pool).Run();
   }

@@ -15,10 +15,41 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-// One thread's view of one band after another.
-class Band {
+struct Band {
+  Band() = default;
+  // The band that starts at a panel of a cell.
+  Band(const PreparedShard& shard, uint32_t number, uint32_t first_panel)
+      : cell_number(number), cell(&shard.packed.cells[number]), end_panel(first_panel) {
+    const PackedBase& packed = shard.packed;
+    scale = packed.scales[cell->first_panel + first_panel];
+    for (; end_panel < cell->panels() && packed.scales[cell->first_panel + end_panel] == scale; ++end_panel) {
+      radius = std::max(radius, packed.radii[cell->first_panel + end_panel]);
+      residual = std::max(residual, packed.residuals[cell->first_panel + end_panel]);
+    }
+    size = std::min(cell->slots, end_panel * kPanelRows) - first_panel * kPanelRows;
+    centre = &packed.centres[number * shard.space.stride()];
+    panels = &packed.codes[cell->first_code + first_panel * kPanelRows * packed.groups * kGroupBytes];
+    biases = &packed.biases[kCentre][cell->first_slot + first_panel * kPanelRows];
+    row_of_slot = &packed.row_of_slot[cell->first_slot + first_panel * kPanelRows];
+  }
+
+  uint32_t cell_number = 0;
+  const PackedCell* cell = nullptr;
+  uint32_t end_panel = 0;
+  const float* centre = nullptr;
+  uint32_t size = 0;
+  float scale = 0;
+  float radius = 0;    // The largest of any row.
+  float residual = 0;  // Likewise.
+  const uint8_t* panels = nullptr;
+  const float* biases = nullptr;
+  const uint32_t* row_of_slot = nullptr;
+};
+
+// One thread's copy of one band after another, row by row.
+class UnpackedBand : public Band {
  public:
-  Band(const PreparedShard& shard, std::span<const uint32_t> rungs)
+  UnpackedBand(const PreparedShard& shard, std::span<const uint32_t> rungs)
       : row_stride(RoundUp(shard.space.stride(), kCacheLine)),
         shard_(shard),
         rungs_(rungs),
@@ -26,30 +57,9 @@ class Band {
         rows_(most_rows_ * row_stride),
         tails_(rungs.size() * most_rows_) {}
 
-  // Moves to the band that starts at a panel of a cell, and returns the panel after it.
-  uint32_t Select(uint32_t number, uint32_t first_panel) {
-    const PackedBase& packed = shard_.packed;
-    cell_number = number;
-    cell = &packed.cells[number];
-    scale = packed.scales[cell->first_panel + first_panel];
-    radius = residual = 0;
-    uint32_t end = first_panel;
-    for (; end < cell->panels() && packed.scales[cell->first_panel + end] == scale; ++end) {
-      radius = std::max(radius, packed.radii[cell->first_panel + end]);
-      residual = std::max(residual, packed.residuals[cell->first_panel + end]);
-    }
-    size = std::min(cell->slots, end * kPanelRows) - first_panel * kPanelRows;
-    centre = &packed.centres[number * shard_.space.stride()];
-    panels = &packed.codes[cell->first_code + first_panel * kPanelRows * packed.groups * kGroupBytes];
-    biases = &packed.biases[kCentre][cell->first_slot + first_panel * kPanelRows];
-    row_of_slot = &packed.row_of_slot[cell->first_slot + first_panel * kPanelRows];
-    unpacked_ = false;
-    return end;
-  }
-
-  // Makes code(), tails() and mean_tails valid. Most bands of a far region never need it.
-  void Unpack() {
-    if (std::exchange(unpacked_, true)) return;
+  void Unpack(const Band& band) {
+    if (band.panels == panels) return;
+    Band::operator=(band);
     const size_t groups = shard_.packed.groups;
     const size_t stride = shard_.space.stride();
     for (size_t first = 0; first < size; first += kLanes) {
@@ -72,23 +82,12 @@ class Band {
   const float* tails(size_t rung) const { return &tails_[rung * most_rows_]; }
 
   const size_t row_stride;
-  uint32_t cell_number = 0;
-  const PackedCell* cell = nullptr;
-  const float* centre = nullptr;
-  uint32_t size = 0;
-  float scale = 0;
-  float radius = 0;    // The largest of any row.
-  float residual = 0;  // Likewise.
   float mean_tails[kMostRungs] = {};
-  const uint8_t* panels = nullptr;
-  const float* biases = nullptr;
-  const uint32_t* row_of_slot = nullptr;
 
  private:
   const PreparedShard& shard_;
   const std::span<const uint32_t> rungs_;
   const size_t most_rows_;
-  bool unpacked_ = false;
   Array<uint8_t> rows_;
   Array<float> tails_;
 };

@@ -15,12 +15,12 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-// It starts at the farthest queries and the shortest prefix, and takes a longer one whenever suspects cost
-// more.
+// The rows are cut into panels, and it starts at the farthest queries. Each panel has the shortest prefix at
+// first, and takes a longer one whenever its suspects cost more.
 template <typename Form>
 class Climber {
  public:
-  Climber(const QueryGroups& groups, const Steps<Form>& steps, const Band& band, TopKState& top_k,
+  Climber(const QueryGroups& groups, const Steps& steps, const UnpackedBand& band, TopKState& top_k,
           Collector& collector)
       : space_(top_k.shard().space),
         groups_(groups),
@@ -30,19 +30,35 @@ class Climber {
         // The odd lines spread the panels' prefixes over the cache.
         panel_bytes_(kPanelRows * stride_ + 9 * kCacheLine),
         most_suspects_(std::min(kMostSuspects, kTileQueries * (top_k.k() + 40))),
-        suspect_cost_(10 + static_cast<float>(stride_) / 32),
+        suspect_cost_(16 + stride_ / 32),
         suspects_(groups, steps, band, top_k, collector),
-        gathered_(DivideUp(MostCellRows(stride_), kPanelRows) * panel_bytes_) {}
+        gathered_(DivideUp(MostCellRows(stride_), kPanelRows) * panel_bytes_) {
+    for (size_t rung = 0; rung < groups.rungs.size(); ++rung) {
+      const bool last = rung + 1 == groups.rungs.size();
+      const uint32_t dims = groups.rungs[rung];
+      rungs_[rung] = {dims / kGroupBytes, last ? kNever : CostOfDims(groups.rungs[rung + 1] - dims),
+                      last ? kNever : CostOfDims(groups.rungs[rung + 1])};
+    }
+  }
 
   // `floors` are by slot of the group, and are raised.
   HWY_NOINLINE void Climb(const QueryGroup& group, float* floors) {
     group_ = &group;
     floors_ = floors;
-    gathered_rows_ = gathered_dims_ = 0;
-    SetRung(0);
+    ready_rungs_ = 0;
+    PrepareRung(0);
+    size_t open_rows = 0;
     for (size_t first = 0; first < steps_.query_count; first += kTileQueries) {
       const size_t reach = steps_.Reach(first + kTileQueries - 1);
-      for (size_t row = 0; row < reach;) row = Advance(first, row, reach);
+      for (; open_rows < reach; open_rows += kPanelRows) {
+        panels_[open_rows / kPanelRows] = {};
+        Gather(open_rows, 0);
+      }
+      for (size_t row = 0; row < reach;) row = Advance<true>(steps_.queries + first, row, reach);
+    }
+    unsorted_ = {};
+    for (size_t first = 0; first < steps_.nearest_count; first += kTileQueries) {
+      for (size_t row = 0; row < band_.size;) row = Advance<false>(steps_.nearest + first, row, band_.size);
     }
     if (suspects_.count > 0) suspects_.Decide(group, floors);
   }
@@ -56,77 +72,185 @@ class Climber {
   static constexpr int32_t kNoRow = -kHighestStart;
   static constexpr int32_t kNoQuery = 1 << 30;
 
-  // Costs are in cycles, roughly.
-  static constexpr float kDimCost = (Form::kShortSums ? 2.0F : 1.0F) * kTileQueries / (8 * kLanes);
-  static constexpr float kRungCost = 300;
-
-  // Takes a tile's queries past some more rows, or to a longer prefix. Returns the next row.
-  HWY_INLINE size_t Advance(size_t query, size_t first, size_t reach) {
-    if (reach > started_rows_) Gather(reach);
-    SuspectRows* const end_before = suspects_.end;
-    const size_t count_before = suspects_.count;
-    const size_t end = Screen(query, first, reach);
-    const size_t dims = groups_.rungs[rung_];
-    if (rung_ + 1 < groups_.rungs.size()) {
-      // The debt is what a longer prefix would have saved lately.
-      const size_t next_dims = groups_.rungs[rung_ + 1];
-      const float dim_cost = kDimCost * static_cast<float>(end - first);
-      const float cost = suspect_cost_ * static_cast<float>(suspects_.count - count_before);
-      debt_ = std::max(0.0F, debt_ + cost - dim_cost * static_cast<float>(next_dims - dims));
-      if (debt_ > kRungCost) {
-        SetRung(rung_ + 1);
-        if (cost > dim_cost * static_cast<float>(next_dims)) {
-          suspects_.end = end_before;
-          suspects_.count = count_before;
-          return first;
-        }
-      }
-    }
-    if (suspects_.count >= most_suspects_) {
-      suspects_.Decide(*group_, floors_);
-      for (size_t q = query; end < reach && q < std::min(query + kTileQueries, steps_.query_count); ++q) {
-        SetThresholds((steps_.queries[q] & kSlotMask) / kLanes * kLanes, 1);
-      }
-    }
-    return end;
+  // Costs are in cycles, roughly, for a tile's queries and one panel.
+  static constexpr int32_t kNever = 1 << 24;
+  static constexpr int32_t kRungCost = 250;
+  static int32_t CostOfDims(uint32_t dims) {
+    return (Form::kShortSums ? 2 : 1) * dims * kTileQueries * kPanelRows / (8 * kLanes);
   }
 
-  HWY_NOINLINE void SetRung(size_t rung) {
-    rung_ = rung;
-    debt_ = 0;
-    started_rows_ = 0;
+  struct Rung {
+    uint32_t groups;
+    int32_t extra_cost;  // Of the next rung over this one.
+    int32_t next_cost;
+  };
+
+  struct Panel {
+    uint32_t rung;
+    int32_t debt;  // What the next rung would have saved lately.
+  };
+
+  // Takes a tile's queries past some more panels. It stops at one that needs a longer prefix, and once
+  // suspects are many, so that they may raise the floors. Returns the next row.
+  template <bool kSorted>
+  HWY_INLINE size_t Advance(const uint32_t* queries, size_t row, size_t reach) {
+    const int8_t* codes[kTileQueries];
+    uint32_t places[kTileQueries];
+    int32_t thresholds[kMostRungs][kTileQueries];
+    const int8_t* group_codes = groups_.code(group_->first_slot);
+#pragma unroll
+    for (size_t q = 0; q < kTileQueries; ++q) {
+      const uint32_t slot = queries[q] & kSlotMask;
+      codes[q] = group_codes + slot % kNoQuerySlot * groups_.code_stride;
+      places[q] = slot << kSlotBits;
+      __builtin_prefetch(group_codes + (queries[kTileQueries + q] & kSlotMask) * groups_.code_stride);
+    }
+#pragma clang loop vectorize(disable) unroll(disable)
+    for (size_t rung = 0; rung < ready_rungs_; ++rung) {
+#pragma unroll
+      for (size_t q = 0; q < kTileQueries; ++q)
+        thresholds[rung][q] = thresholds_[rung][places[q] >> kSlotBits];
+    }
+
+    for (; row < reach; row += kPanelRows) {
+      Panel& panel = kSorted ? panels_[row / kPanelRows] : unsorted_;
+      const Rung& rung = rungs_[panel.rung];
+      SuspectRows* end = suspects_.end;
+      const size_t count =
+          Screen(codes, stride_, places, thresholds[panel.rung],
+                 kSorted ? SortedRows(row, panel.rung) : UnsortedRows(row, panel.rung), reach - row, end);
+      const int32_t cost = suspect_cost_ * static_cast<int32_t>(count);
+      panel.debt = std::max(0, panel.debt + cost - rung.extra_cost);
+      const bool longer = panel.debt > kRungCost;
+      if (HWY_UNLIKELY(longer)) {
+        panel = {panel.rung + 1, 0};
+        PrepareRung(panel.rung);
+        if (kSorted) Gather(row, panel.rung);
+        if (cost > rung.next_cost) return row;
+      }
+      suspects_.end = end;
+      suspects_.count += count;
+      if (HWY_UNLIKELY(suspects_.count >= most_suspects_)) {
+        Decide(queries);
+        return row + kPanelRows;
+      }
+      if (HWY_UNLIKELY(longer)) return row + kPanelRows;
+    }
+    return row;
+  }
+
+  struct PanelRows {
+    TileRows codes;
+    const int32_t* starts;
+    size_t place;  // In Steps::rows.
+  };
+
+  HWY_INLINE PanelRows SortedRows(size_t first, size_t rung) const {
+    return {{&gathered_[first / kPanelRows * panel_bytes_], kPanelRows, rungs_[rung].groups},
+            starts_ + first,
+            first};
+  }
+
+  HWY_INLINE PanelRows UnsortedRows(size_t first, size_t rung) const {
+    return {{band_.panels + first * groups_.rungs.back(), std::min<size_t>(kPanelRows, band_.size - first),
+             rungs_[rung].groups},
+            start_of_slot_[rung] + first,
+            kUnsortedRows + first};
+  }
+
+  // Lists the suspects of a tile's queries among a panel's first `reach` rows, and returns their number.
+  static HWY_INLINE size_t Screen(const int8_t* const* codes, size_t stride, const uint32_t* places,
+                                  const int32_t* thresholds, PanelRows rows, size_t reach,
+                                  SuspectRows*& next) {
+    size_t count = 0;
+    const auto multiply = [&]<size_t kVectors>(size_t row) HWY_ATTR __attribute__((always_inline)) {
+      const RegisterTile<kTileQueries, kVectors, Form> tile(
+          codes, stride, {rows.codes.codes + row * kGroupBytes, rows.codes.width, rows.codes.groups},
+          rows.starts + row, thresholds);
+#pragma unroll
+      for (size_t q = 0; q < kTileQueries; ++q) {
+        uint64_t bits = tile.NotNegative(q);
+        asm("" : "+r"(bits));  // Keeps the compiler from moving the six words back into a vector.
+        *next = {bits, static_cast<uint32_t>(places[q] + rows.place + row)};
+        next += bits != 0;
+        count += std::popcount(bits);
+      }
+    };
+    for (size_t row = 0; row < kPanelRows; row += kTileRows) {
+      if (row + kTileRows / 2 < reach) {
+        multiply.template operator()<kTileVectors>(row);
+      } else if (row < reach) {
+        multiply.template operator()<kTileVectors / 2>(row);
+      }
+    }
+    return count;
+  }
+
+  HWY_NOINLINE void Decide(const uint32_t* queries) {
+    suspects_.Decide(*group_, floors_);
+    for (size_t q = 0; q < kTileQueries && queries[q] != kNoQuerySlot; ++q) {
+      for (size_t rung = 0; rung < ready_rungs_; ++rung)
+        SetThresholds(rung, (queries[q] & kSlotMask) / kLanes * kLanes, 1);
+    }
+  }
+
+  // Lays out the dims that a rung adds to the panel at row `first`, and the sums that its rows start from.
+  HWY_NOINLINE void Gather(size_t first, size_t rung) {
+    const uint32_t* rows = steps_.rows + first;
+    for (size_t row = 0; rung == 0 && row < kPanelRows; row += kLanes) {
+      const auto slots = hn::And(hn::LoadU(Places(), rows + row), hn::Set(Places(), kSlotMask));
+      hn::Store(hn::Mul(slots, hn::Set(Places(), band_.row_stride)), Places(), code_places_ + first + row);
+    }
+    const int32_t* start_of_slot = start_of_slot_[rung];
+    int32_t* HWY_RESTRICT starts = starts_ + first;
+#pragma clang loop vectorize(disable) unroll_count(8)
+    for (size_t row = 0; row < kPanelRows; ++row) starts[row] = start_of_slot[rows[row] & kSlotMask];
+    if (first + kPanelRows > steps_.row_count)
+      std::fill(starts_ + steps_.row_count, starts + kPanelRows, kNoRow);
+
+    const size_t first_dim = rung == 0 ? 0 : RoundUp(groups_.rungs[rung - 1], kBlockBytes);
+    const size_t end_dim = groups_.rungs[rung];
+    const uint8_t* codes = band_.code(0);
+    for (size_t row = first; row < first + kPanelRows; row += kLanes)
+      ToPanel(codes, code_places_ + row, first_dim, end_dim, 0, ColumnOf(row));
+  }
+
+  HWY_NOINLINE void PrepareRung(size_t rung) {
+    if (rung < ready_rungs_) return;
+    ++ready_rungs_;
     // The product of two tails is at most a weighted mean of their squares, and nearest to it at these
     // weights.
     const float ratio = std::sqrt((band_.mean_tails[rung] + 1) / (group_->mean_tails[rung] + 1));
-    query_weight_ = 0.5F * (1 + space_.rounding()) * ratio;
+    query_weights_[rung] = 0.5F * (1 + space_.rounding()) * ratio;
 
     const Floats d;
     const float* tails = band_.tails(rung);
     const float* terms = steps_.row_terms;
     const auto weight = hn::Set(d, 0.5F * (1 + space_.rounding()) / ratio);
-    const auto largest = hn::Set(d, steps_.largest_row_term);
+    const auto largest = hn::Set(d, steps_.line->largest_row_term);
     const auto per_unit = hn::Set(d, 1 / (group_->scale * band_.scale));
     for (size_t i = 0, size = band_.size; i < size; i += kLanes) {
       const auto start = hn::MulAdd(hn::Load(d, tails + i), weight,
                                     hn::Mul(hn::Sub(hn::Load(d, terms + i), largest), per_unit));
       hn::Store(
           hn::ConvertInRangeTo(Ints(), hn::Clamp(start, hn::Set(d, kLowestStart), hn::Set(d, kHighestStart))),
-          Ints(), start_of_slot_ + i);
+          Ints(), start_of_slot_[rung] + i);
     }
-    SetThresholds(0, group_->size);
-    thresholds_[kNoQuerySlot] = kNoQuery;
+    std::fill_n(start_of_slot_[rung] + band_.size, kPanelRows, kNoRow);
+    SetThresholds(rung, 0, group_->size);
+    thresholds_[rung][kNoQuerySlot] = kNoQuery;
   }
 
   // Sets the sum that a row must reach, for whole vectors of queries.
-  HWY_INLINE void SetThresholds(size_t first, size_t count) {
+  HWY_INLINE void SetThresholds(size_t rung, size_t first, size_t count) {
     const Floats d;
     const Ints di;
-    const float* tails = &groups_.tails[rung_][group_->first_slot];
-    const int32_t* offsets = &groups_.offsets[rung_][group_->first_slot];
+    const float* tails = &groups_.tails[rung][group_->first_slot];
+    const int32_t* offsets = &groups_.offsets[rung][group_->first_slot];
     const float* terms = steps_.query_terms;
     const float* floors = floors_;
-    const auto weight = hn::Set(d, query_weight_);
-    const auto shared = hn::Set(d, steps_.shared + steps_.largest_row_term);
+    const auto weight = hn::Set(d, query_weights_[rung]);
+    const auto shared = hn::Set(d, steps_.line->shared + steps_.line->largest_row_term);
     const auto per_unit = hn::Set(d, 1 / (group_->scale * band_.scale));
     for (size_t i = first; i < first + count; i += kLanes) {
       const auto needed = hn::Sub(hn::Load(d, floors + i), hn::Add(hn::Load(d, terms + i), shared));
@@ -134,33 +258,8 @@ class Climber {
       const auto whole = hn::ConvertInRangeTo(
           di, hn::Clamp(sum, hn::Set(d, -kHighestThreshold), hn::Set(d, kHighestThreshold)));
       // Both conversions may have rounded the wrong way.
-      hn::Store(hn::Add(hn::Sub(whole, hn::Set(di, 2)), hn::Load(di, offsets + i)), di, thresholds_ + i);
-    }
-  }
-
-  // Lays out at least the first `count` rows of the steps in panels, with the sums that they start from.
-  HWY_NOINLINE void Gather(size_t count) {
-    count = RoundUp(count, kPanelRows);
-    for (size_t row = gathered_rows_; row < count; row += kLanes) {
-      const auto slots = hn::And(hn::LoadU(Places(), steps_.rows + row), hn::Set(Places(), kSlotMask));
-      hn::Store(hn::Mul(slots, hn::Set(Places(), band_.row_stride)), Places(), code_places_ + row);
-    }
-    const size_t dims = RoundUp(groups_.rungs[rung_], kBlockBytes);
-    if (dims > gathered_dims_) Transpose(0, gathered_rows_, std::exchange(gathered_dims_, dims), dims);
-    Transpose(gathered_rows_, count, 0, gathered_dims_);
-    gathered_rows_ = std::max(gathered_rows_, count);
-
-    const uint32_t* rows = steps_.rows;
-#pragma clang loop vectorize(disable) unroll_count(8)
-    for (size_t row = started_rows_; row < count; ++row) starts_[row] = start_of_slot_[rows[row] & kSlotMask];
-    if (count > steps_.row_count) std::fill(starts_ + steps_.row_count, starts_ + count, kNoRow);
-    started_rows_ = count;
-  }
-
-  HWY_INLINE void Transpose(size_t begin, size_t end, size_t first_dim, size_t end_dim) {
-    const uint8_t* codes = band_.code(0);
-    for (size_t row = begin; row < end; row += kLanes) {
-      ToPanel(codes, code_places_ + row, first_dim, end_dim, 0, ColumnOf(row));
+      hn::Store(hn::Add(hn::Sub(whole, hn::Set(di, 2)), hn::Load(di, offsets + i)), di,
+                thresholds_[rung] + i);
     }
   }
 
@@ -168,73 +267,31 @@ class Climber {
     return &gathered_[row / kPanelRows * panel_bytes_ + row % kPanelRows * kGroupBytes];
   }
 
-  // Lists the suspects of a tile's queries, from row `first` on. It stops early if there are many, so that
-  // they may raise the floors. Returns the next row.
-  HWY_INLINE size_t Screen(size_t query, size_t first, size_t reach) {
-    const int8_t* codes[kTileQueries];
-    int32_t thresholds[kTileQueries];
-    uint32_t places[kTileQueries];
-    const int8_t* group_codes = groups_.code(group_->first_slot);
-#pragma unroll
-    for (size_t q = 0; q < kTileQueries; ++q) {
-      const uint32_t slot = steps_.queries[query + q] & kSlotMask;
-      codes[q] = group_codes + slot % kNoQuerySlot * groups_.code_stride;
-      thresholds[q] = thresholds_[slot];
-      places[q] = slot << kSlotBits;
-      __builtin_prefetch(group_codes +
-                         (steps_.queries[query + kTileQueries + q] & kSlotMask) * groups_.code_stride);
-    }
-    const size_t groups = groups_.rungs[rung_] / kGroupBytes;
-    SuspectRows* next = suspects_.end;
-    size_t count = suspects_.count;
-    const auto multiply = [&]<size_t kVectors>(size_t row) HWY_ATTR __attribute__((always_inline)) {
-      const RegisterTile<kTileQueries, kVectors, Form> tile(
-          codes, stride_, {ColumnOf(row), kPanelRows, groups}, starts_ + row, thresholds);
-#pragma unroll
-      for (size_t q = 0; q < kTileQueries; ++q) {
-        uint64_t bits = tile.NotNegative(q);
-        asm("" : "+r"(bits));  // Keeps the compiler from moving the six words back into a vector.
-        *next = {bits, static_cast<uint32_t>(places[q] + row)};
-        next += bits != 0;
-        count += std::popcount(bits);
-      }
-      return row + kVectors * kLanes;
-    };
-    size_t row = first;
-    while (row + kTileRows / 2 < reach && count < most_suspects_)
-      row = multiply.template operator()<kTileVectors>(row);
-    if (row < reach && count < most_suspects_) row = multiply.template operator()<kTileVectors / 2>(row);
-    suspects_.count = count;
-    suspects_.end = next;
-    return row;
-  }
-
   const Space& space_;
   const QueryGroups& groups_;
-  const Steps<Form>& steps_;
-  const Band& band_;
+  const Steps& steps_;
+  const UnpackedBand& band_;
   const size_t stride_;
   const size_t panel_bytes_;
   const size_t most_suspects_;
-  const float suspect_cost_;
+  const int32_t suspect_cost_;
+  Rung rungs_[kMostRungs];
   Suspects<Form> suspects_;
 
   // Of the current staircase.
   const QueryGroup* group_ = nullptr;
   float* floors_ = nullptr;
   Array<uint8_t> gathered_;
-  size_t gathered_rows_ = 0;
-  size_t gathered_dims_ = 0;
+  Panel panels_[kMostCellRows / kPanelRows];
+  Panel unsorted_;  // Stands for all of the band's own.
   HWY_ALIGN uint32_t code_places_[kMostCellRows];
-
-  // Of the current rung.
-  size_t rung_ = 0;
-  float debt_ = 0;
-  float query_weight_ = 0;
-  size_t started_rows_ = 0;
-  HWY_ALIGN int32_t thresholds_[kNoQuerySlot + 1];
-  HWY_ALIGN int32_t start_of_slot_[kMostCellRows];
   HWY_ALIGN int32_t starts_[kMostCellRows];
+
+  // By rung, for those that any panel has reached.
+  size_t ready_rungs_ = 0;
+  float query_weights_[kMostRungs];
+  HWY_ALIGN int32_t thresholds_[kMostRungs][kNoQuerySlot + kLanes];
+  HWY_ALIGN int32_t start_of_slot_[kMostRungs][kMostCellRows + kPanelRows];
 };
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE

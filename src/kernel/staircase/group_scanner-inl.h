@@ -7,6 +7,7 @@
 #endif
 
 #include <algorithm>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -39,10 +40,16 @@ class GroupScanner {
         home_of_query_(home_of_query),
         collector_(top_k_),
         band_(shard_, groups_.rungs),
-        steps_(shard_.space, groups_),
+        steps_(groups_),
         climber_(groups_, steps_, band_, top_k_, collector_),
-        floors_(kBatchSlots + kMostGroupQueries),
-        homes_(floors_.size()) {
+        most_slots_(std::min(kBatchSlots + kMostGroupQueries, groups_.query_of_slot.size())),
+        floors_(most_slots_),
+        homes_(most_slots_),
+        needs_(most_slots_),
+        query_projections_(kLinesAtOnce * most_slots_),
+        lines_(kLinesAtOnce * std::min(most_slots_ / kPanelRows, groups_.groups.size())),
+        line_codes_(lines_.size() * 2 * groups_.stride),
+        scratch_(2 * groups_.stride) {
     Require(shard_.packed.target == HWY_TARGET, "the SIMD target that the shard was built for");
   }
 
@@ -60,6 +67,7 @@ class GroupScanner {
 
     const size_t cells = shard_.packed.cells.size();
     const size_t count = std::min(kMostSampledCells, DivideUp(cells, 8));
+    const auto dims = static_cast<float>(groups_.rungs.back());
     float cost = 0;
     float scanner_cost = 0;
     for (size_t i = 0; i < count; ++i) {
@@ -71,10 +79,9 @@ class GroupScanner {
         scanner_cost += visit.total;
         scanner_dims += visit.dims / kSampledQueries;
       }
-      for (uint32_t panel = 0; panel < shard_.packed.cells[cell].panels();) {
-        panel = band_.Select(cell, panel);
-        cost += CostOfBand(number, scanner_dims);
-      }
+      cost += 4 * dims * static_cast<float>(group.size + shard_.packed.cells[cell].slots);
+      ForEachStaircase({&cell, 1}, Skip::kNone,
+                       [&](const Entry&, const Band& band) { cost += CostOfSteps(band, scanner_dims); });
     }
     const float scale = static_cast<float>(cells) / static_cast<float>(count);
     return {scale * cost, scale * scanner_cost * static_cast<float>(group.size) / kSampledQueries};
@@ -82,36 +89,32 @@ class GroupScanner {
 
   // The nearest cells come first, for floors close to the final ones.
   void MeetNear(uint32_t group) {
-    const Entry entry = Load({&group, 1}).front();
-    for (const uint32_t cell : staircase_.NearCells(group)) Meet({&entry, 1}, cell);
+    Load({&group, 1});
+    Meet(staircase_.NearCells(group), Skip::kNone);
   }
 
   void MeetOthers(std::span<const uint32_t> batch, CellRange cells) {
-    const std::vector<Entry> entries = Load(batch);
-    std::vector<Entry> waiting;
-    for (uint32_t cell = cells.begin; cell < cells.end; ++cell) {
-      waiting.clear();
-      for (const Entry& entry : entries) {
-        if (std::ranges::count(staircase_.NearCells(entry.group), cell) == 0) waiting.push_back(entry);
-      }
-      Meet(waiting, cell);
-    }
+    Load(batch);
+    std::vector<uint32_t> numbers(cells.size());
+    std::iota(numbers.begin(), numbers.end(), cells.begin);
+    Meet(numbers, Skip::kNear);
   }
 
  private:
-  // A group of the current batch, with its floors and homes by slot.
+  enum class Skip { kNone, kNear };
+
+  // A group of the current batch, and its first slot in the batch's arrays.
   struct Entry {
     uint32_t group;
-    float* floors;
-    const uint32_t* homes;
+    size_t slot;
   };
 
   // Other threads may raise the floors later, which only costs this one some work.
-  std::vector<Entry> Load(std::span<const uint32_t> batch) {
-    std::vector<Entry> entries;
+  void Load(std::span<const uint32_t> batch) {
+    entries_.clear();
     size_t slot = 0;
     for (const uint32_t group : batch) {
-      entries.push_back({group, &floors_[slot], &homes_[slot]});
+      entries_.push_back({group, slot});
       for (const uint32_t query : groups_.MembersOf(groups_.groups[group])) {
         floors_[slot] = top_k_[query].Floor();
         homes_[slot++] = home_of_query_[query];
@@ -121,44 +124,120 @@ class GroupScanner {
         homes_[slot] = 0;
       }
     }
-    return entries;
   }
 
   // In the unit of VisitCost, for the only group of the batch.
-  float CostOfBand(uint32_t number, float scanner_dims) {
+  float CostOfSteps(const Band& band, float scanner_dims) const {
     const auto dims = static_cast<float>(groups_.rungs.back());
-    const float projecting = 4 * dims * static_cast<float>(groups_.groups[number].size + band_.size);
-    if (!steps_.Build(number, floors_.data(), homes_.data(), band_)) return projecting;
-    float cost = projecting + 1e5F + (1500 + 15 * dims) * static_cast<float>(steps_.row_count);
+    float cost = 1e5F + (1500 + 15 * dims) * static_cast<float>(steps_.row_count);
     // Only the nearest pairs are left, and they need longer prefixes than the usual one.
     const float per_pair = 0.35F * dims + 0.7F * scanner_dims + 10;
-    for (size_t i = 0; i < steps_.query_count; ++i) {
+    const auto add = [&](uint32_t query, size_t reach) {
       // Where one scale is too coarse for a query, a tenth or so of its pairs become suspects.
-      const bool coarse = steps_.IsCoarseFor(floors_[steps_.queries[i] & kSlotMask]);
-      cost += 3000 + static_cast<float>(steps_.Reach(i)) * (coarse ? 4 * dims + 500 : per_pair);
-    }
+      const bool coarse = steps_.line->IsCoarseFor(floors_[query & kSlotMask]);
+      cost += 3000 + static_cast<float>(reach) * (coarse ? 4 * dims + 500 : per_pair);
+    };
+    for (size_t i = 0; i < steps_.query_count; ++i) add(steps_.queries[i], steps_.Reach(i));
+    for (size_t i = 0; i < steps_.nearest_count; ++i) add(steps_.nearest[i], band.size);
     return cost;
   }
 
-  void Meet(std::span<const Entry> entries, uint32_t number) {
+  bool Skips(Skip skip, const Entry& entry, uint32_t cell) const {
+    return skip == Skip::kNear && std::ranges::count(staircase_.NearCells(entry.group), cell) > 0;
+  }
+
+  void Meet(std::span<const uint32_t> cells, Skip skip) {
+    for (const uint32_t cell : cells) {
+      if (!shard_.packed.cells[cell].filtered) MeetUnfiltered(cell, skip);
+    }
+    ForEachStaircase(cells, skip, [&](const Entry& entry, const Band& band) {
+      band_.Unpack(band);
+      climber_.Climb(groups_.groups[entry.group], &floors_[entry.slot]);
+    });
+  }
+
+  void MeetUnfiltered(uint32_t number, Skip skip) {
     const PackedCell& cell = shard_.packed.cells[number];
-    if (!cell.filtered) return MeetUnfiltered(entries, number);
-    for (uint32_t panel = 0; panel < cell.panels();) {
-      panel = band_.Select(number, panel);
-      for (const Entry& entry : entries) {
-        if (!steps_.Build(entry.group, entry.floors, entry.homes, band_)) continue;
-        band_.Unpack();
-        climber_.Climb(groups_.groups[entry.group], entry.floors);
+    for (const Entry& entry : entries_) {
+      if (Skips(skip, entry, number)) continue;
+      for (const uint32_t query : groups_.MembersOf(groups_.groups[entry.group])) {
+        if (home_of_query_[query] == number) continue;
+        collector_.OfferUnfiltered(query, shard_.packed.row_of_slot.Span(cell.first_slot, cell.slots));
       }
     }
   }
 
-  void MeetUnfiltered(std::span<const Entry> entries, uint32_t number) {
-    const PackedCell& cell = shard_.packed.cells[number];
-    for (const Entry& entry : entries) {
-      for (const uint32_t query : groups_.MembersOf(groups_.groups[entry.group])) {
-        if (home_of_query_[query] == number) continue;
-        collector_.OfferUnfiltered(query, shard_.packed.row_of_slot.Span(cell.first_slot, cell.slots));
+  // Builds the steps of each group and each band of the filtered cells, and calls take(entry, band) for
+  // those that have any pair.
+  template <typename Take>
+  void ForEachStaircase(std::span<const uint32_t> cells, Skip skip, const Take& take) {
+    Band bands[kLinesAtOnce];
+    size_t count = 0;
+    const auto flush = [&] {
+      for (size_t entry = 0; entry < entries_.size(); ++entry) ProjectQueries(entry, {bands, count});
+      for (size_t place = 0; place < count; ++place) MeetBand(bands[place], place, skip, take);
+      count = 0;
+    };
+    for (const uint32_t number : cells) {
+      const PackedCell& cell = shard_.packed.cells[number];
+      for (uint32_t panel = 0; cell.filtered && panel < cell.panels();) {
+        bands[count] = Band(shard_, number, panel);
+        panel = bands[count].end_panel;
+        if (++count == kLinesAtOnce) flush();
+      }
+    }
+    if (count > 0) flush();
+  }
+
+  // `place` is that of a band among those that the queries are projected for.
+  float* QueryProjections(const Entry& entry, size_t place) const {
+    return &query_projections_[place * most_slots_ + entry.slot];
+  }
+
+  void ProjectQueries(size_t index, std::span<const Band> bands) {
+    const Entry& entry = entries_[index];
+    const QueryGroup& group = groups_.groups[entry.group];
+    const size_t stride = groups_.stride;
+    Projection onto[kLinesAtOnce];
+    for (size_t place = 0; place < bands.size(); ++place) {
+      const size_t line = index * kLinesAtOnce + place;
+      lines_[line] = DrawLine(shard_.space, group, groups_.centre(entry.group), bands[place], scratch_.data(),
+                              &line_codes_[line * 2 * stride]);
+      onto[place] = {&lines_[line], QueryProjections(entry, place)};
+    }
+    Project<Form>(
+        {groups_.panels_of(group), RoundUp(group.size, kPanelRows), stride / kGroupBytes, group.scale},
+        stride, {onto, bands.size()});
+  }
+
+  template <typename Take>
+  void MeetBand(const Band& band, size_t place, Skip skip, const Take& take) {
+    for (size_t next = 0; next < entries_.size();) {
+      const Entry* entries[kLinesAtOnce];
+      Meeting meetings[kLinesAtOnce];
+      Projection onto[kLinesAtOnce];
+      size_t count = 0;
+      for (; next < entries_.size() && count < kLinesAtOnce; ++next) {
+        const Entry& entry = entries_[next];
+        if (Skips(skip, entry, band.cell_number)) continue;
+        const QueryGroup& group = groups_.groups[entry.group];
+        const Line& line = lines_[next * kLinesAtOnce + place];
+        float* projections = QueryProjections(entry, place);
+        float* needs = &needs_[entry.slot];
+        const float least =
+            SetNeeds(shard_.space, line, {group.size, projections, &floors_[entry.slot], &homes_[entry.slot]},
+                     band.cell_number, needs);
+        if (least > line.length * (band.radius + band.residual)) continue;
+        entries[count] = &entry;
+        meetings[count] = {&group, &line, projections, needs, least, row_projections_[count]};
+        onto[count] = {&line, row_projections_[count]};
+        ++count;
+      }
+      if (count == 0) return;
+      Project<Form>({band.panels, band.size, groups_.rungs.back() / kGroupBytes, band.scale}, groups_.stride,
+                    {onto, count});
+      for (size_t i = 0; i < count; ++i) {
+        if (steps_.Build(meetings[i], band)) take(*entries[i], band);
       }
     }
   }
@@ -169,11 +248,22 @@ class GroupScanner {
   TopKState& top_k_;
   const std::span<const uint32_t> home_of_query_;
   Collector collector_;
-  Band band_;
-  Steps<Form> steps_;
+  UnpackedBand band_;
+  Steps steps_;
   Climber<Form> climber_;
+
+  // Of the current batch. All but the entries and lines are by slot.
+  const size_t most_slots_;
+  std::vector<Entry> entries_;
   Array<float> floors_;
   Array<uint32_t> homes_;
+  Array<float> needs_;
+  Array<float> query_projections_;
+  Array<Line> lines_;
+  Array<int8_t> line_codes_;
+
+  Array<float> scratch_;
+  HWY_ALIGN float row_projections_[kLinesAtOnce][kMostCellRows + kPanelRows];
 };
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE

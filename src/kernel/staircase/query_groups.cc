@@ -175,9 +175,13 @@ QueryGroups::QueryGroups(const QueryPoints& queries, std::span<const uint32_t> m
   });
 }
 
+uint64_t QueryGroups::MostGroups(uint64_t queries) {
+  return queries / kGroupQueries + queries / kMostGroupQueries + 2;
+}
+
 uint64_t QueryGroups::BytesFor(uint64_t queries, uint32_t dims, size_t threads) {
   const uint64_t stride = RoundUp(dims, kWidestVector);
-  const uint64_t groups = queries / kGroupQueries + queries / kMostGroupQueries + 2;
+  const uint64_t groups = MostGroups(queries);
   const uint64_t per_slot = stride + RoundUp(2 * stride, kCacheLine) + 8 * kMostRungs + 24;
   const uint64_t per_group = kSampleQueriesPerGroup * (8 * stride + 64) + 64 * stride + 512;
   return (queries + groups * kPanelRows) * per_slot + groups * per_group + threads * 8 * stride;

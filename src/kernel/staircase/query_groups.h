@@ -38,6 +38,7 @@ struct QueryGroups {
   // Groups the `members`, which are all of kind kFiltered.
   QueryGroups(const QueryPoints& queries, std::span<const uint32_t> members, const Space& space, Pool& pool);
 
+  static uint64_t MostGroups(uint64_t queries);
   static uint64_t BytesFor(uint64_t queries, uint32_t dims, size_t threads);
 
   std::span<const uint32_t> MembersOf(const QueryGroup& group) const {

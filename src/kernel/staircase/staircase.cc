@@ -135,9 +135,14 @@ uint64_t Staircase::BytesFor(uint64_t queries, uint32_t dims, uint32_t k, size_t
   const uint64_t per_row = 2 * RoundUp(dims, kCacheLine) + 16 + kMostRungs * sizeof(float);
   const uint64_t found =
       EstimateLists::BytesFor(1, 2 * HWY_NAMESPACE::kMostSuspects + TopKState::MostWaiting(dims, k));
+  const uint64_t groups = QueryGroups::MostGroups(queries);
+  const uint64_t slots =
+      std::min(HWY_NAMESPACE::kBatchSlots + kMostGroupQueries, queries + groups * kPanelRows);
+  const uint64_t per_line = sizeof(HWY_NAMESPACE::Line) + 2 * RoundUp(dims, kWidestVector);
+  const uint64_t batch = (3 + HWY_NAMESPACE::kLinesAtOnce) * sizeof(float) * slots +
+                         HWY_NAMESPACE::kLinesAtOnce * per_line * std::min(groups, slots / kPanelRows);
   const uint64_t per_thread = sizeof(HWY_NAMESPACE::GroupScanner<HWY_NAMESPACE::Form<false, false>>) +
-                              RoundUp(MostCellRows(dims), kPanelRows) * per_row +
-                              8 * (HWY_NAMESPACE::kBatchSlots + kMostGroupQueries) + 16 * dims + found +
+                              RoundUp(MostCellRows(dims), kPanelRows) * per_row + batch + 24 * dims + found +
                               Collector::BytesFor(dims, k);
   return QueryGroups::BytesFor(queries, dims, threads) + 16 * queries + threads * per_thread;
 }

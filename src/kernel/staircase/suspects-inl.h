@@ -18,7 +18,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-// The most suspects that wait before a register tile adds its own.
+// The most suspects that wait before a panel adds its own.
 inline constexpr size_t kMostSuspects = 2048;
 
 // The suspect rows of one query in one register tile.
@@ -31,7 +31,7 @@ struct SuspectRows {
 template <typename Form>
 class Suspects {
  public:
-  Suspects(const QueryGroups& groups, const Steps<Form>& steps, const Band& band, TopKState& top_k,
+  Suspects(const QueryGroups& groups, const Steps& steps, const UnpackedBand& band, TopKState& top_k,
            Collector& collector)
       : space_(top_k.shard().space),
         groups_(groups),
@@ -70,7 +70,7 @@ class Suspects {
     }
   }
 
-  static constexpr size_t kCapacity = kMostSuspects + kTileQueries * kTileRows + kLanes;
+  static constexpr size_t kCapacity = kMostSuspects + kTileQueries * kPanelRows + kLanes;
 
   static_assert(kCapacity <= kMostOffered);
 
@@ -118,7 +118,7 @@ class Suspects {
       }
       const auto products = hn::ConvertTo(d, hn::Sub(FourProducts(rows, queries), hn::Load(di, starts)));
       const auto bounds =
-          hn::MulAdd(products, hn::Set(d, group.scale * band_.scale), hn::Set(d, steps_.shared));
+          hn::MulAdd(products, hn::Set(d, group.scale * band_.scale), hn::Set(d, steps_.line->shared));
       const auto keep = hn::And(hn::Ge(bounds, hn::Load(d, needs)), hn::FirstN(d, total - first));
       hn::StoreU(hn::Compress(hn::LoadU(du, pairs_ + first), hn::RebindMask(du, keep)), du, pairs_ + passed);
       passed += hn::CountTrue(d, keep);
@@ -202,8 +202,8 @@ class Suspects {
 
   const Space& space_;
   const QueryGroups& groups_;
-  const Steps<Form>& steps_;
-  const Band& band_;
+  const Steps& steps_;
+  const UnpackedBand& band_;
   TopKState& top_k_;
   Collector& collector_;
   const size_t stride_;

@@ -1,0 +1,154 @@
+// Draws the line between the centres of a group and a band, and projects both onto it. docs/kernel.md proves
+// the bounds. Compiled once for each target.
+#if defined(NEARJOIN_KERNEL_LINES_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEARJOIN_KERNEL_LINES_INL_H
+#undef NEARJOIN_KERNEL_LINES_INL_H
+#else
+#define NEARJOIN_KERNEL_LINES_INL_H
+#endif
+
+#include <algorithm>
+#include <limits>
+#include <span>
+
+#include "kernel/staircase/band-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearjoin::kernel::HWY_NAMESPACE {
+
+// Projecting onto one line waits for the cache, so codes are projected onto several at once.
+inline constexpr size_t kLinesAtOnce = 4;
+
+// From a cell's centre to a group's, rounded. Projections are not divided by its length.
+struct Line {
+  // Whether the codes' error is a large share of the values that a query with this floor wants.
+  bool IsCoarseFor(float floor) const { return product_error > 0.2F * (ceiling - floor); }
+
+  QueryCode code;
+  float length;
+  float gap;               // The projection of the line itself, less all errors.
+  float ceiling;           // A pair's value is at most this, less half its squared distance.
+  float product_error;     // Of a pair's codes.
+  float shared;            // What every pair's bound has, besides its query's, its row's and their product.
+  float largest_row_term;  // Or more.
+};
+
+// `scratch` has room for two points, and `codes` for 2 * stride bytes.
+HWY_INLINE Line DrawLine(const Space& space, const QueryGroup& group, const float* centre, const Band& band,
+                         float* scratch, int8_t* codes) {
+  const PackedCell& cell = *band.cell;
+  const size_t stride = space.stride();
+  float* exact = scratch;
+  float* rounded = scratch + stride;
+  Subtract(centre, band.centre, stride, exact);
+  const float squares = Product(exact, exact, stride);
+  const float distance = Length(squares);
+  const QueryCode code = RoundQuery(space, exact, distance, codes, rounded);
+  Subtract(exact, rounded, stride, rounded);
+  const float length = Length(Product(rounded, rounded, stride));
+
+  const bool dot = space.metric() == Metric::kDot;
+  const float rounding = 2 * space.rounding();
+  const float radii = group.radius + band.radius;
+  const float residuals = group.residual + band.residual;
+  const float drift = space.Drift(group.length) + cell.drift;
+  const float size = (dot ? group.centre_length + cell.centre_length : distance) + radii + residuals + drift;
+  const float slack = (drift + rounding * size) * size + rounding * cell.bias_size + group.score_error;
+  const float line_error = code.reach * residuals + code.residual * radii;
+  const float product_error = (group.radius + group.residual) * band.residual + group.residual * band.radius;
+  const float centres_value = dot ? Product(centre, band.centre, stride) : -0.5F * squares;
+  const float lengths = dot ? 0.5F * (group.length * group.length + cell.longest * cell.longest) : 0;
+  return {.code = code,
+          .length = length,
+          .gap = Product(exact, rounded, stride) - length * (residuals + rounding * size),
+          .ceiling = slack + lengths,
+          .product_error = product_error,
+          .shared = centres_value + slack + line_error + product_error,
+          .largest_row_term = cell.bias_size + length * (band.radius + band.residual)};
+}
+
+// The codes of a group or a band, with one scale.
+struct PanelledCodes {
+  const uint8_t* panels;
+  size_t count;
+  size_t groups;
+  float scale;
+};
+
+struct Projection {
+  const Line* line;
+  float* values;  // With room for whole panels.
+};
+
+template <size_t kLines, typename Form>
+HWY_NOINLINE void ProjectOnto(const PanelledCodes& codes, size_t stride, std::span<const Projection> onto) {
+  constexpr size_t kVectors = kLines == 1 ? 4 : kTileVectors;
+  const Floats d;
+  const int8_t* lines[kLines];
+  int32_t offsets[kLines];
+  float units[kLines];
+  float* values[kLines];
+  for (size_t i = 0; i < kLines; ++i) {
+    const Projection& projection = onto[std::min(i, onto.size() - 1)];
+    lines[i] = projection.line->code.values;
+    offsets[i] = projection.line->code.offset;
+    units[i] = projection.line->code.scale * codes.scale;
+    values[i] = projection.values;
+  }
+  const auto [panels, count, groups, scale] = codes;
+  for (size_t first = 0; first < count; first += kVectors * kLanes) {
+    const size_t start = first / kPanelRows * kPanelRows;
+    using Tile = RegisterTile<kLines, kVectors, Form>;
+    const Tile tile(lines, stride,
+                    {panels + (start * groups + first - start) * kGroupBytes,
+                     std::min<size_t>(kPanelRows, count - start), groups});
+    Tile::ForEach([&](size_t i, size_t v) {
+      const auto product = hn::ConvertTo(d, hn::Sub(tile.sums[i][v], hn::Set(Ints(), offsets[i])));
+      hn::Store(hn::Mul(product, hn::Set(d, units[i])), d, values[i] + first + v * kLanes);
+    });
+  }
+}
+
+// Onto one line or more, up to kLinesAtOnce.
+template <typename Form>
+HWY_INLINE void Project(const PanelledCodes& codes, size_t stride, std::span<const Projection> onto) {
+  if (onto.size() == 1) return ProjectOnto<1, Form>(codes, stride, onto);
+  if (onto.size() == 2) return ProjectOnto<2, Form>(codes, stride, onto);
+  ProjectOnto<kLinesAtOnce, Form>(codes, stride, onto);
+}
+
+// Some of a group's arrays, by slot. After the last query, floors are above every value.
+struct GroupSlots {
+  size_t size;
+  const float* projections;
+  const float* floors;
+  const uint32_t* homes;
+};
+
+// Writes the projection that a row of a cell must reach for each query, and returns the least. A query needs
+// no row of its home.
+HWY_INLINE float SetNeeds(const Space& space, const Line& line, GroupSlots queries, uint32_t cell,
+                          float* needs) {
+  const Floats d;
+  const auto infinity = hn::Set(d, std::numeric_limits<float>::infinity());
+  const auto length = hn::Set(d, line.length * std::sqrt(2.0F) * (1 + space.rounding()));
+  const auto ceiling = hn::Set(d, line.ceiling);
+  const auto gap = hn::Set(d, line.gap);
+  auto least = infinity;
+  for (size_t i = 0; i < queries.size; i += kLanes) {
+    const auto room = hn::Sub(ceiling, hn::Load(d, queries.floors + i));
+    const auto start = hn::Add(hn::Load(d, queries.projections + i), gap);
+    const auto at_home =
+        hn::RebindMask(d, hn::Eq(hn::Load(Places(), queries.homes + i), hn::Set(Places(), cell)));
+    const auto need = hn::IfThenElse(hn::Or(at_home, hn::Lt(room, hn::Zero(d))), infinity,
+                                     hn::NegMulAdd(length, hn::Sqrt(hn::Abs(room)), start));
+    hn::Store(need, d, needs + i);
+    least = hn::Min(least, need);
+  }
+  return hn::ReduceMin(d, least);
+}
+
+}  // namespace nearjoin::kernel::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
