@@ -23,7 +23,8 @@ constexpr std::chrono::seconds kStalledAfter{2};
 // Probes only free idle connections, so they are rare: a node may have a thousand.
 constexpr int kIdleProbeSeconds = 20;
 
-// A turn's worth of bytes stays in the cache, and lets other connections and timers have theirs.
+// The most that one connection writes in a turn of the loop. This much stays in the cache, and leaves time
+// for other connections and timers.
 constexpr size_t kWriteTurnBytes = size_t{112} << 10;
 constexpr size_t kReadTurnBytes = size_t{256} << 10;
 // Nothing can overtake the bytes in the kernel, and megabytes for each of many peers would exhaust its

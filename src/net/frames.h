@@ -74,7 +74,7 @@ class FrameWriter {
 
   Backlog& backlog_;
   std::array<Queue, 2> lanes_;
-  std::optional<Lane> slicing_;  // The lane whose slice has begun, until that is wrapped up.
+  std::optional<Lane> slicing_;  // The lane of the slice that is being written.
   size_t slice_left_ = 0;
 };
 

@@ -23,7 +23,7 @@ constexpr double kWarningSeconds = 5;
 constexpr double kSilenceSeconds = 2;
 constexpr double kFirstRetrySeconds = 0.01;
 constexpr double kLongestRetrySeconds = 0.5;
-// The number of the surveys that tell a leader busy with a long request from a dead one.
+// The request number of the surveys that a waiting client sends, to tell a busy leader from a dead one.
 constexpr uint64_t kPingNumber = 0;
 
 }  // namespace

@@ -51,9 +51,9 @@ std::optional<Error> Attempt(const std::function<void()>& work) {
 }  // namespace
 
 // One node's view of the host.
-class Host::Seat : public Runtime {
+class Host::NodeRuntime : public Runtime {
  public:
-  Seat(Host& host, Address address) : host_(host), address_(std::move(address)) {
+  NodeRuntime(Host& host, Address address) : host_(host), address_(std::move(address)) {
     std::random_device device;
     std::seed_seq seed{device(), device(), device(), device()};
     random_.seed(seed);
@@ -67,7 +67,7 @@ class Host::Seat : public Runtime {
   uint64_t Random() override { return random_(); }
 
   void Send(const Address& to, Message message) override {
-    if (host_.seats_.contains(to)) {
+    if (host_.runtimes_.contains(to)) {
       asio::post(host_.loop_, [this, to, message = std::move(message)]() mutable {
         host_.Deliver(address_, to, std::move(message));
       });
@@ -77,7 +77,7 @@ class Host::Seat : public Runtime {
   }
 
   double SilentFor(const Address& peer) override {
-    if (host_.seats_.contains(peer)) return 0;
+    if (host_.runtimes_.contains(peer)) return 0;
     return host_.network_ ? host_.network_->SilentFor(peer) : std::numeric_limits<double>::infinity();
   }
 
@@ -140,9 +140,9 @@ struct Host::Draining {
     signals.async_wait([this](const asio::error_code&, int) { is_over = true; });
     deadline.expires_after(patience);
     deadline.async_wait([this](const asio::error_code&) { is_over = true; });
-    busy_nodes = host.seats_.size();
-    for (const auto& [address, seat] : host.seats_)
-      seat->node->Drain([this] { is_over |= --busy_nodes == 0; });
+    busy_nodes = host.runtimes_.size();
+    for (const auto& [address, runtime] : host.runtimes_)
+      runtime->node->Drain([this] { is_over |= --busy_nodes == 0; });
   }
 };
 
@@ -167,11 +167,11 @@ Host::Host(const HostOptions& options)
 Host::~Host() = default;
 
 void Host::Add(const Address& address, const NodeFactory& make) {
-  const auto [entry, is_new] = seats_.emplace(address, std::make_unique<Seat>(*this, address));
+  const auto [entry, is_new] = runtimes_.emplace(address, std::make_unique<NodeRuntime>(*this, address));
   Require(is_new, "one node to an address");
-  Seat& seat = *entry->second;
-  seat.node = make(seat);
-  seat.node->Start();
+  NodeRuntime& runtime = *entry->second;
+  runtime.node = make(runtime);
+  runtime.node->Start();
 }
 
 void Host::InterruptOnCtrlC() { ctrl_c_ = std::make_unique<CtrlC>(loop_); }
@@ -192,7 +192,7 @@ void Host::RunUntilDrained() {
 }
 
 void Host::Deliver(const Address& from, const Address& to, Message message) {
-  seats_.at(to)->node->Receive(from, std::move(message));
+  runtimes_.at(to)->node->Receive(from, std::move(message));
 }
 
 }  // namespace nearjoin

@@ -52,7 +52,7 @@ class Host {
   void RunUntilDrained();
 
  private:
-  class Seat;
+  class NodeRuntime;
   struct CtrlC;
   struct Draining;
 
@@ -65,7 +65,7 @@ class Host {
   Transport::LossHandler on_loss_;
   std::unique_ptr<CtrlC> ctrl_c_;
   std::unique_ptr<Draining> draining_;
-  std::unordered_map<Address, std::unique_ptr<Seat>> seats_;
+  std::unordered_map<Address, std::unique_ptr<NodeRuntime>> runtimes_;
   Pool compute_pool_;
   Pool store_pool_;
   Pool lease_pool_;

@@ -77,7 +77,8 @@ class PortReservations {
       const tcp::endpoint endpoint(address_, ports_(random_));
       tcp::acceptor socket(loop_, endpoint.protocol());
       if (socket.bind(endpoint, error)) continue;
-      // Set only now, this lets in the node, which sets it too, but no other search like this one.
+      // Because this is set after binding, the node can take the port, but another search for free ports
+      // cannot.
       socket.set_option(tcp::acceptor::reuse_address(true));
       fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
       held_.push_back(std::move(socket));

@@ -56,8 +56,8 @@ void RaiseOpenFileLimit() {
 }
 
 void InterruptWhenParentEnds(pid_t parent) {
-  // Only once: a second Ctrl-C would leave without cancelling, and Linux signals for each thread of the
-  // parent.
+  // This acts only once. Linux signals once for each thread of the parent, and a second Ctrl-C would exit
+  // without cancelling the job.
   const auto interrupt = [](int) {
     static std::atomic_flag sent;
     if (!sent.test_and_set()) kill(getpid(), SIGINT);

@@ -1,5 +1,5 @@
-// The first part is the message, with one byte in place of each large field. If there are such fields, they
-// come next, and last their numbers in the order of ForEachBytesField.
+// A frame's first part is the message, with one byte in place of each large field. The large fields follow,
+// each as a part. A last part says which fields they are, counting in the order of ForEachBytesField.
 #include "node/message_frames.h"
 
 #include <cstring>
@@ -51,7 +51,8 @@ Frame ToFrame(Message message) {
       ++number;
     });
   }
-  // A reminder that overtook the rows that it is about would have them sent twice.
+  // A peer message always gets this last part, which puts it in the lane of large frames. Otherwise a
+  // reminder could overtake the rows that it asks about, and they would be sent twice.
   if (!numbers.empty() || message.has_peer()) frame.push_back(std::move(numbers));
   if (!message.SerializeToString(&frame.front())) throw Error(ErrorKind::kUsage, "a message is too large");
   return frame;

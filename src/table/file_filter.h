@@ -17,7 +17,8 @@ class FileFilter {
   // Whether each of these stored rows passes.
   std::shared_ptr<arrow::BooleanArray> Evaluate(uint64_t first, uint64_t count) const;
 
-  // The ascending parts in which the file's statistics leave no row that could pass. They count live rows.
+  // The ranges, in ascending order, in which the file's statistics show that no row can pass. Their row
+  // numbers leave out deleted rows.
   std::vector<RowRange> PartsRuledOut() const;
 
  private:

@@ -10,7 +10,8 @@ namespace nearjoin::table {
 
 struct FilterSample {
   uint64_t expected_matches = 0;
-  // Of rows that pass. It is empty if the first has `usual_dims`, as in any table of one model's vectors.
+  // The vector lengths of the rows that pass. It is left empty if the first has `usual_dims`, as in any table
+  // of one model's vectors.
   LengthCounts lengths;
 };
 

@@ -22,7 +22,8 @@ struct ListedFile {
 };
 
 struct Listing {
-  std::vector<ListedFile> files;  // Path by path, and for each in byte order of URL.
+  // In the order of the table's paths, and within each path in byte order of URL.
+  std::vector<ListedFile> files;
   arrow::FieldVector partition_columns;
   // Of a Delta table. Its schema includes the partition columns.
   std::optional<int64_t> delta_version;
@@ -32,8 +33,8 @@ struct Listing {
 
 Listing ListTable(Store& store, const TableSpec& spec, Pool& pool);
 
-// Finds the object versions of a Delta table's files, which its log lacks. Files that a filter rules out are
-// dropped before, and so cost no request.
+// Finds the object versions of a Delta table's files, which its log lacks. Drop the files that a filter rules
+// out first, so that they cost no request.
 void PinDeltaFiles(Store& store, Listing& listing, Pool& pool);
 
 // The file as a snapshot holds it, before it has been opened.

@@ -89,8 +89,8 @@ class SnapshotOpener {
  private:
   bool IsDelta() const { return listing_.delta_schema != nullptr; }
 
-  // Where rows have ids of their own, positions only order them, so files that are not wanted are never
-  // opened.
+  // Where rows have ids of their own, positions only serve to order them, so files that the filter rules out
+  // need never be opened.
   void FilterByPartition() {
     filter_ = ParseFilter(spec_.where());
     PartitionVerdict verdict = FilterPartitions(filter_, listing_, spec_.url());

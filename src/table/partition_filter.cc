@@ -49,8 +49,8 @@ PartitionVerdict FilterPartitions(const ParsedFilter& parsed, const Listing& lis
   for (size_t i = 0; i < values.size(); ++i) {
     if (const int place = FindColumn(partitions, parsed.columns[i], url); place >= 0) {
       const auto& listed = partitions.field(place);
-      // Folders have no declared type. As dates, they refuse a misspelt date, which as text would match
-      // nothing.
+      // Folder names have no declared type. Treating them as dates makes a misspelt date an error, where as
+      // text it would silently match nothing.
       const bool is_date = !listing.delta_schema && AreAllDates(listing, listed->name()) &&
                            listed->type()->id() == arrow::Type::STRING;
       const auto column = listed->WithType(is_date ? arrow::date32() : Filter::TypeFor(listed->type()));

@@ -28,19 +28,19 @@ Snapshot OpenSnapshotWithoutVectors(Store& store, const TableSpec& spec, Pool& p
 // The id column, then TableSpec::columns, with the names and types that they have in the table.
 std::shared_ptr<arrow::Schema> AttributeSchema(const Snapshot& snapshot);
 
-// The ascending parts in which a row may meet TableSpec::where, and their size. With no filter that is all
-// rows.
+// The ranges in which a row may meet TableSpec::where, in ascending order, and their total size. With no
+// filter they cover all rows.
 std::vector<RowRange> PartsToRead(const Snapshot& snapshot);
 uint64_t RowsToRead(const Snapshot& snapshot);
-// How many of those rows meet the filter, going by a sample that depends only on the snapshot. It is no
-// bound.
+// An estimate of how many of those rows meet the filter, from a sample that depends only on the snapshot. The
+// true number may be higher.
 uint64_t ExpectedMatches(const Snapshot& snapshot);
 
 // Covers PartsToRead in order with ranges of at most `max_rows`, cut where reading is cheapest.
 std::vector<RowRange> CutRanges(const Snapshot& snapshot, uint64_t max_rows);
 
-// Whether columns of one name are the same columns of the files in both. A Delta table can rename its
-// columns, or drop and add one, with no change to a file.
+// Whether each column name refers to the same column of the files in both snapshots. A Delta table can rename
+// a column, or drop one and add another, without changing any file.
 bool MapsColumnsAlike(const Snapshot& a, const Snapshot& b);
 
 const DataFile& FileAt(const Snapshot& snapshot, uint64_t position);

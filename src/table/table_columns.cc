@@ -13,8 +13,8 @@
 namespace nearjoin::table {
 namespace {
 
-// The files by number, with those first whose partitions the filter lets pass. Others may be of an older
-// shape.
+// Returns the files' indices, beginning with those whose partitions pass the filter. The others may have an
+// older schema.
 std::vector<size_t> WantedFirst(const TableSpec& spec, const Listing& listing) {
   std::vector<size_t> order(listing.files.size());
   std::iota(order.begin(), order.end(), 0);

@@ -1,5 +1,5 @@
-// Which of a table's columns a job reads. A Delta log declares them; in any other table, one file with rows
-// does.
+// Says which of a table's columns a job reads. A Delta table declares its columns in its log. For any other
+// table, they are taken from one file that has rows.
 #pragma once
 
 #include <arrow/type.h>
@@ -25,8 +25,8 @@ struct TableColumns {
   std::vector<std::string> attributes;  // The id column, if there is one, and then the other columns.
 };
 
-// Drops those of the listing's partition columns that the files hold too. Throws kInput, naming the choices,
-// where a column is missing.
+// Also drops from the listing any partition column that the files hold too. If a column is missing, it throws
+// kInput and names the columns that there are.
 TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing, bool wants_vectors);
 
 }  // namespace nearjoin::table

@@ -26,7 +26,7 @@ class TableFile {
   std::shared_ptr<arrow::Array> ReadAttribute(const arrow::Field& field, uint64_t first,
                                               uint64_t count) const;
 
-  // Between a row's number as stored, and how many rows before it are not deleted.
+  // These convert between a row's number as stored, and its number among the rows that are not deleted.
   uint64_t LiveRowsBefore(uint64_t stored_row) const;
   uint64_t StoredRow(uint64_t live_rows_before) const;
 

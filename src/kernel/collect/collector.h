@@ -1,4 +1,4 @@
-// One thread's way into the top-k state.
+// One thread's access to the top-k state.
 //
 // Candidates wait with their estimates, which give a floor. So most are dropped before they cost a float64
 // score and the cache misses that come with it.
@@ -35,8 +35,8 @@ class Collector {
   void OfferUnfiltered(uint32_t query, std::span<const uint32_t> rows);
   // As Ranker::AddZeros.
   void OfferZeros(uint32_t query, Support support, std::span<const uint32_t> rows);
-  // For a query that is crowded at one: scores those of some rows in row order that come before its k-th,
-  // since no other can beat it. Returns false, having done nothing, if they are too many.
+  // For a query that is crowded_at_one. `rows` are in row order, and only those before the query's k-th row
+  // can beat it, so only they are scored. If there are too many, it does nothing and returns false.
   bool OfferEarlier(uint32_t query, std::span<const uint32_t> rows);
 
   // Scores the candidates that still wait, and checks the guesses. No other thread may use these queries.

@@ -17,11 +17,12 @@ class Ranker {
 
   static uint64_t BytesFor(uint32_t k);
 
-  // Rows stand for their copies too.
+  // Adds each row together with its copies.
   void Add(const Rescoring& scored);
-  // Here and below, rows stand only for themselves.
+  // This and the methods below add a row without its copies.
   void AddSingly(const Rescoring& scored);
-  // Of some rows in row order, those outside the query's support. Their merit is 0.
+  // Adds those of `rows`, which are in row order, that share no non-zero dimension with the query. Their
+  // merit is 0.
   void AddZeros(uint32_t query, Support support, std::span<const uint32_t> rows);
 
  private:

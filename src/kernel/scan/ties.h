@@ -1,5 +1,5 @@
-// Meets a query and a cell without the filter where a mass of rows ties with the k-th best, which the filter
-// would all let through. Among ties only the first in row order matter, so it takes the rows in that order.
+// Handles a query and a cell in which a mass of rows ties with the k-th best, so that the filter would let
+// them all through. Among ties only the first in row order matter, so it takes the rows in that order.
 #pragma once
 
 #include <cstdint>
