@@ -55,4 +55,14 @@ inline void Prefetch(const void* start, size_t bytes) {
   if (bytes > 0) __builtin_prefetch(first + bytes - 1);
 }
 
+// Asks for a cache line that no other core has.
+inline void PrefetchToWrite(const void* address) {
+#ifdef __x86_64__
+  // The builtin only reads unless the whole file is compiled for CPUs that have this. Others ignore it.
+  asm("prefetchw %0" : : "m"(*static_cast<const char*>(address)));
+#else
+  __builtin_prefetch(address, 1);
+#endif
+}
+
 }  // namespace nearjoin::kernel

@@ -46,7 +46,7 @@ void Collector::Offer(uint32_t query, Estimates& found) {
     if (found.size > room - room / 8) ScoreBestFirst(query, found);
   }
   waiting.Append(found);
-  state.waiting = waiting.size;
+  state.waiting.store(waiting.size, std::memory_order_relaxed);
   found.size = 0;
 }
 
@@ -81,7 +81,7 @@ void Collector::Settle(std::span<const uint32_t> queries) {
     QueryState& state = top_k_[queries[i]];
     Estimates waiting = top_k_.Waiting(queries[i]);
     Narrow(state, waiting);
-    state.waiting = 0;
+    state.waiting.store(0, std::memory_order_relaxed);
     if (waiting.size > 0)
       settling_.push_back({queries[i], {waiting.rows, waiting.size}, top_k_.MeritsOverWaiting(queries[i])});
     total += waiting.size;

@@ -21,7 +21,7 @@ struct alignas(64) QueryState {
 
   std::mutex mutex;  // Guards the rest, and the query's waiting and best rows. Anyone may read the floor.
   std::atomic<float> floor = kNoFloor;  // Rows with a lower value are dropped. It may be a guess.
-  uint32_t waiting = 0;
+  std::atomic<uint32_t> waiting = 0;
   uint32_t kept : 31 = 0;
   uint32_t misled : 1 = 0;  // Known once the query is settled.
   uint8_t verdicts = 0;  // 1 once any exclusion was looked for, and one more for each of the first two found.
@@ -49,9 +49,17 @@ class TopKState {
   size_t most_waiting() const { return most_waiting_; }
 
   QueryState& operator[](size_t query) const { return states_[query]; }
-  Estimates Waiting(size_t query) const { return waiting_.View(query, states_[query].waiting); }
+  Estimates Waiting(size_t query) const { return waiting_.View(query, states_[query].waiting.load(std::memory_order_relaxed)); }
   // It needs no lock.
   void PrefetchWaiting(size_t query) const { waiting_.View(query, std::min(2 * k(), 64U)).Prefetch(); }
+  // Fetches the lines that an offer would write. It needs no lock either.
+  [[gnu::always_inline]] void PrefetchForOffer(size_t query) const {
+    const Estimates waiting = Waiting(query);
+    PrefetchToWrite(&states_[query]);
+    PrefetchToWrite(waiting.lows + waiting.size);
+    PrefetchToWrite(waiting.uppers + waiting.size);
+    PrefetchToWrite(waiting.rows + waiting.size);
+  }
   double* MeritsOverWaiting(size_t query) const { return waiting_.MeritsOver(query); }
   // Room for k, best first.
   double* BestMerits(size_t query) const { return room_.From(query).merits; }

@@ -174,6 +174,7 @@ class PanelScanner {
       codes[q] = tile_visits_[q]->code->values;
       found_[q] = found_lists_.View(q);
       if (q < count) {
+        if (run.panels > 1) top_k_.PrefetchForOffer(tile_visits_[q]->query);
         SetFullThresholds(run, *tile_visits_[q], thresholds_[q]);
       } else {
         std::fill_n(thresholds_[q], run.panels, INT32_MAX);
