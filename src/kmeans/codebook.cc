@@ -1,7 +1,5 @@
 #include "kmeans/codebook.h"
 
-#include <algorithm>
-
 namespace nearjoin::kmeans {
 
 Codebook::Codebook(const Selection& centres) : frame(Frame::Around(centres)) {
@@ -11,13 +9,7 @@ Codebook::Codebook(const Selection& centres) : frame(Frame::Around(centres)) {
 }
 
 void Codebook::Nearest(const Selection& rows, std::span<uint32_t> nearest) const {
-  constexpr size_t kBatch = 128;
-  Points points(std::min(kBatch, rows.size()), rows.matrix.dims);
-  for (size_t first = 0; first < rows.size(); first += kBatch) {
-    const size_t count = std::min(kBatch, rows.size() - first);
-    Place(rows.Slice(first, count), frame, points);
-    panel.Nearest(points, 0, nearest.subspan(first, count));
-  }
+  panel.Nearest(rows, frame, nearest);
 }
 
 }  // namespace nearjoin::kmeans

@@ -21,7 +21,7 @@ HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kmeans::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
-// Floating-point sums run in eight lanes on every target, so that they round alike.
+// Floating-point sums run in the same lanes on every target, so that they round alike.
 template <typename T>
 using Eight [[gnu::vector_size(8 * sizeof(T))]] = T;
 
@@ -37,18 +37,32 @@ HWY_INLINE void Store(const Eight<T>& v, T* to) {
   std::memcpy(to, &v, sizeof v);
 }
 
-HWY_INLINE double SumOfLanes(const Eight<double>& v) {
+template <typename T>
+HWY_INLINE T SumOfLanes(const Eight<T>& v) {
   return ((v[0] + v[4]) + (v[2] + v[6])) + ((v[1] + v[5]) + (v[3] + v[7]));
+}
+
+HWY_INLINE double SumOfSquares(std::span<const double> padded) {
+  Eight<double> sums = {};
+  for (size_t dim = 0; dim < padded.size(); dim += 8) {
+    const Eight<double> v = Load(&padded[dim]);
+    sums += v * v;
+  }
+  return SumOfLanes<double>(sums);
+}
+
+constexpr size_t kRowsAhead = 8;
+
+HWY_INLINE void Fetch(const Selection& rows, size_t index) {
+  if (index >= rows.size()) return;
+  const auto* row = static_cast<const char*>(rows.matrix.Slice(rows.rows[index], 1).data);
+  const size_t bytes = rows.matrix.row_bytes();
+  for (size_t byte = 0; byte < bytes; byte += 64) hwy::Prefetch(row + byte);
 }
 
 // Copies a row into `out`, whose padding is zero, and returns the factor that makes it count as it should.
 HWY_INLINE double LoadRow(const Selection& rows, size_t index, std::span<double> out) {
-  constexpr size_t kRowsAhead = 6;
   const size_t dims = rows.matrix.dims;
-  if (index + kRowsAhead < rows.size()) {
-    const auto* later = static_cast<const char*>(rows.matrix.Slice(rows.rows[index + kRowsAhead], 1).data);
-    for (size_t byte = 0; byte < rows.matrix.row_bytes(); byte += 64) hwy::Prefetch(later + byte);
-  }
   const void* row = rows.matrix.Slice(rows.rows[index], 1).data;
   if (rows.matrix.is_double) {
     std::memcpy(out.data(), row, dims * sizeof(double));
@@ -61,12 +75,7 @@ HWY_INLINE double LoadRow(const Selection& rows, size_t index, std::span<double>
     for (; dim < dims; ++dim) out[dim] = values[dim];
   }
   if (!rows.normalize) return 1;
-  Eight<double> sums = {};
-  for (size_t dim = 0; dim < out.size(); dim += 8) {
-    const Eight<double> v = Load(&out[dim]);
-    sums += v * v;
-  }
-  const double square = SumOfLanes(sums);
+  const double square = SumOfSquares(out);
   return square > 0 ? 1 / std::sqrt(square) : 0;
 }
 
@@ -74,50 +83,133 @@ void WidenRows(const Selection& rows, std::span<double> out) {
   const size_t dims = rows.matrix.dims;
   std::vector<double> row(RoundUp(dims, 8));
   for (size_t index = 0; index < rows.size(); ++index) {
+    Fetch(rows, index + kRowsAhead);
     const double factor = LoadRow(rows, index, row);
     for (size_t dim = 0; dim < dims; ++dim) out[index * dims + dim] = row[dim] * factor;
   }
 }
 
-void PlaceRows(const Selection& rows, const Frame& frame, Points& points, size_t first) {
-  // Each stage runs over several rows, so that their long chains of dependent steps overlap.
-  constexpr size_t kTogether = 4;
-  const size_t stride = points.stride;
-  hwy::AlignedVector<double> scratch((kTogether + 1) * stride);
-  double* origin = &scratch[kTogether * stride];
-  std::ranges::copy(frame.origin, origin);
-  for (size_t start = 0; start < rows.size(); start += kTogether) {
-    const size_t count = std::min(kTogether, rows.size() - start);
-    std::array<double, kTogether> factors;
-    for (size_t i = 0; i < count; ++i) factors[i] = LoadRow(rows, start + i, {&scratch[i * stride], stride});
-    for (size_t i = 0; i < count; ++i) {
-      Eight<double> sums = {};
-      for (size_t dim = 0; dim < stride; dim += 8) {
-        const Eight<double> v = Load(&scratch[i * stride + dim]) * factors[i] - Load(origin + dim);
-        Store(v, &scratch[i * stride + dim]);
-        sums += v * v;
-      }
-      const double square = SumOfLanes(sums);
-      int halvings = 0;
-      factors[i] = frame.scale;
-      if (square * frame.scale * frame.scale > kLatticeRadius * kLatticeRadius) [[unlikely]] {
-        const double fitting = kLatticeRadius / std::sqrt(square);
-        halvings = std::ilogb(frame.scale) - std::ilogb(fitting);
-        if (std::ldexp(frame.scale, -halvings) > fitting) ++halvings;
-        factors[i] = std::ldexp(frame.scale, -halvings);
-      }
-      points.halvings[first + start + i] = halvings;
-    }
-    for (size_t i = 0; i < count; ++i) {
-      // Adding this leaves the nearest integer in the low bits.
-      constexpr double kRounder = 0x1.8p52;
-      int16_t* point = points[first + start + i];
-      for (size_t dim = 0; dim < stride; dim += 8) {
-        const Eight<double> v = Load(&scratch[i * stride + dim]) * factors[i] + kRounder;
-        Store(__builtin_convertvector(__builtin_bit_cast(Eight<int64_t>, v), Eight<int16_t>), point + dim);
-      }
-    }
+// Places any row, in float64. `scratch` is as long as a point, and padded with zeros.
+HWY_NOINLINE void PlaceCarefully(const Selection& rows, size_t index, const Frame& frame,
+                                 std::span<double> scratch, int16_t* point, int& halvings) {
+  const double factor = LoadRow(rows, index, scratch);
+  const size_t dims = rows.matrix.dims;
+  for (size_t dim = 0; dim < dims; ++dim) scratch[dim] = scratch[dim] * factor - frame.origin[dim];
+  const double square = SumOfSquares(scratch);
+  halvings = 0;
+  double scale = frame.scale;
+  if (square * frame.scale * frame.scale > kLatticeRadius * kLatticeRadius) [[unlikely]] {
+    const double fitting = kLatticeRadius / std::sqrt(square);
+    halvings = std::ilogb(frame.scale) - std::ilogb(fitting);
+    if (std::ldexp(frame.scale, -halvings) > fitting) ++halvings;
+    scale = std::ldexp(frame.scale, -halvings);
   }
+  // Adding this leaves the nearest integer in the low bits.
+  constexpr double kRounder = 0x1.8p52;
+  for (size_t dim = 0; dim < scratch.size(); dim += 8) {
+    const Eight<double> v = Load(&scratch[dim]) * scale + kRounder;
+    Store(__builtin_convertvector(__builtin_bit_cast(Eight<int64_t>, v), Eight<int16_t>), point + dim);
+  }
+}
+
+// Places ordinary float32 rows in float32, which is three times as quick.
+class QuickPlacer {
+ public:
+  QuickPlacer(const Selection& rows, const Frame& frame)
+      : dims_(rows.matrix.dims), normalize_(rows.normalize), scale_(static_cast<float>(frame.scale)) {
+    if (rows.matrix.is_double || dims_ < kWidth || frame.scale < 0x1p-40 || frame.scale > 0x1p40) return;
+    // Rounding the origin to float32 must not move it by more than a step of the lattice.
+    const auto is_far = [&](double value) { return std::abs(value) * frame.scale > 0x1p23; };
+    if (std::ranges::any_of(frame.origin, is_far)) return;
+    origin_.assign(frame.origin.begin(), frame.origin.end());
+    for (size_t lane = 0; lane < kWidth; ++lane) fresh_in_last_[lane] = dims_ - kWidth + lane >= WholeDims();
+  }
+
+  bool suits_rows() const { return !origin_.empty(); }
+
+  // False if the row is too long or too short for this.
+  HWY_INLINE bool Place(const float* row, int16_t* point) const {
+    float factor = 1;
+    if (normalize_) {
+      const float square = SumOfSquares([&](size_t dim) HWY_ATTR { return LoadAt(row + dim); });
+      if (!(square > 0x1p-80F && square < 0x1p80F)) return false;
+      factor = 1 / std::sqrt(square);
+    }
+    // Adding this leaves the nearest integer in the low bits.
+    constexpr float kRounder = 0x1.8p23F;
+    const float square = SumOfSquares([&](size_t dim) HWY_ATTR {
+      const Wide<float> v = (LoadAt(row + dim) * factor - LoadAt(&origin_[dim])) * scale_;
+      const auto rounded =
+          __builtin_convertvector(__builtin_bit_cast(Wide<int32_t>, v + kRounder), Wide<int16_t>);
+      std::memcpy(point + dim, &rounded, sizeof rounded);
+      return v;
+    });
+    return square <= kLatticeRadius * kLatticeRadius;
+  }
+
+ private:
+  static constexpr size_t kWidth = 16;
+  template <typename T>
+  using Wide [[gnu::vector_size(kWidth * sizeof(T))]] = T;
+
+  static HWY_INLINE Wide<float> LoadAt(const float* from) {
+    Wide<float> v;
+    std::memcpy(&v, from, sizeof v);
+    return v;
+  }
+
+  size_t WholeDims() const { return dims_ / kWidth * kWidth; }
+
+  // The last vector overlaps the one before, so as not to pass the end of the row.
+  template <typename ValuesAt>
+  HWY_INLINE float SumOfSquares(const ValuesAt& values_at) const {
+    Wide<float> sums = {};
+    const size_t whole = WholeDims();
+    for (size_t dim = 0; dim < whole; dim += kWidth) {
+      const Wide<float> v = values_at(dim);
+      sums += v * v;
+    }
+    if (whole < dims_) {
+      const Wide<float> v = values_at(dims_ - kWidth);
+      sums += v * v * fresh_in_last_;
+    }
+    const Eight<float> halves = __builtin_shufflevector(sums, sums, 0, 1, 2, 3, 4, 5, 6, 7) +
+                                __builtin_shufflevector(sums, sums, 8, 9, 10, 11, 12, 13, 14, 15);
+    return SumOfLanes<float>(halves);
+  }
+
+  Wide<float> fresh_in_last_ = {};
+  size_t dims_;
+  bool normalize_;
+  float scale_;
+  std::vector<float> origin_;
+};
+
+class Placer {
+ public:
+  Placer(const Selection& rows, const Frame& frame)
+      : rows_(rows), frame_(frame), quick_(rows, frame), scratch_(RoundUp(rows.matrix.dims, 8)) {
+    for (size_t index = 0; index < kRowsAhead; ++index) Fetch(rows, index);
+  }
+
+  HWY_INLINE void Place(size_t index, Points& points, size_t point) {
+    Fetch(rows_, index + kRowsAhead);
+    points.halvings[point] = 0;
+    const auto* row = static_cast<const float*>(rows_.matrix.Slice(rows_.rows[index], 1).data);
+    if (!quick_.suits_rows() || !quick_.Place(row, points[point]))
+      PlaceCarefully(rows_, index, frame_, scratch_, points[point], points.halvings[point]);
+  }
+
+ private:
+  const Selection rows_;
+  const Frame& frame_;
+  const QuickPlacer quick_;
+  std::vector<double> scratch_;
+};
+
+void PlaceRows(const Selection& rows, const Frame& frame, Points& points, size_t first) {
+  Placer placer(rows, frame);
+  for (size_t index = 0; index < rows.size(); ++index) placer.Place(index, points, first + index);
 }
 
 using Sums = hn::CappedTag<int32_t, Panel::kGroup / 2>;
@@ -135,6 +227,7 @@ HWY_INLINE void CostTile(const int16_t* centres, const int32_t* biases, const Po
   for (size_t i = 0; i < kPoints; ++i)
     sums[i][0] = sums[i][1] = odd_sums[i][0] = odd_sums[i][1] = hn::Zero(d);
   const int16_t* values = points[first];
+  const int* halvings_of = &points.halvings[first];
   const size_t stride = points.stride;
   for (size_t dim = 0; dim < points.dims; dim += 2, centres += 2 * Panel::kGroup) {
     const auto left = hn::LoadU(pairs, centres);
@@ -150,7 +243,7 @@ HWY_INLINE void CostTile(const int16_t* centres, const int32_t* biases, const Po
   }
 #pragma unroll
   for (size_t i = 0; i < kPoints; ++i) {
-    const int halvings = std::min(points.halvings[first + i], 31);
+    const int halvings = std::min(halvings_of[i], 31);
     for (size_t half = 0; half < 2; ++half) {
       const auto bias = hn::ShiftRightSame(hn::LoadU(d, biases + half * lanes), halvings);
       const auto products = hn::RearrangeToOddPlusEven(sums[i][half], odd_sums[i][half]);
@@ -195,6 +288,20 @@ void FirstCheapest(const int32_t* costs, size_t width, std::span<uint32_t> cheap
   }
 }
 
+// A few rows at a time, so that the next ones arrive from memory during the multiply.
+void NearestToRows(const Panel& panel, const Selection& rows, const Frame& frame,
+                   std::span<uint32_t> nearest) {
+  Placer placer(rows, frame);
+  Points points(kRowsAhead, rows.matrix.dims);
+  hwy::AlignedVector<int32_t> costs(points.size() * panel.padded_size());
+  for (size_t first = 0; first < rows.size(); first += points.size()) {
+    const size_t count = std::min(points.size(), rows.size() - first);
+    for (size_t i = 0; i < count; ++i) placer.Place(first + i, points, i);
+    panel.Costs(points, 0, count, costs.data());
+    FirstCheapest(costs.data(), panel.padded_size(), nearest.subspan(first, count));
+  }
+}
+
 }  // namespace nearjoin::kmeans::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -205,6 +312,7 @@ HWY_EXPORT(WidenRows);
 HWY_EXPORT(PlaceRows);
 HWY_EXPORT(PanelCosts);
 HWY_EXPORT(FirstCheapest);
+HWY_EXPORT(NearestToRows);
 
 void Widen(const Selection& rows, std::span<double> out) { HWY_DYNAMIC_DISPATCH(WidenRows)(rows, out); }
 
@@ -288,6 +396,10 @@ void Panel::Nearest(const Points& points, size_t first, std::span<uint32_t> near
     Costs(points, first + start, count, costs.data());
     HWY_DYNAMIC_DISPATCH(FirstCheapest)(costs.data(), padded_size(), nearest.subspan(start, count));
   }
+}
+
+void Panel::Nearest(const Selection& rows, const Frame& frame, std::span<uint32_t> nearest) const {
+  HWY_DYNAMIC_DISPATCH(NearestToRows)(*this, rows, frame, nearest);
 }
 
 }  // namespace nearjoin::kmeans

@@ -88,6 +88,8 @@ class Panel {
 
   // The first of the cheapest centres, for as many points from `first` on as `nearest` holds.
   void Nearest(const Points& points, size_t first, std::span<uint32_t> nearest) const;
+  // The same for rows that are not yet placed.
+  void Nearest(const Selection& rows, const Frame& frame, std::span<uint32_t> nearest) const;
 
  private:
   size_t size_ = 0;

@@ -33,7 +33,8 @@ void CentroidTree::Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row, P
 void CentroidTree::Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row,
                           std::span<uint32_t> node_of_row, Pool& pool) const {
   // Enough rows for each node to meet many at once, and few enough to stay in the cache between levels.
-  const size_t grain = std::clamp<size_t>(64 * codebooks_.size(), 2048, 65536);
+  const size_t grain =
+      std::clamp<size_t>(std::min(256 * codebooks_.size(), rows.rows / pool.width() / 2), 2048, 65536);
   pool.ParallelRanges(rows.rows, grain, [&](size_t begin, size_t end) {
     const std::vector<uint32_t> all = kmeans::AllRows(end - begin);
     Descend(leaves() + codebooks_.size() - 1, {rows.Slice(begin, all.size()), all, stored_.normalize()},
