@@ -134,6 +134,8 @@ class Model {
         std::max(is_probed ? 1 << 15 : 1 << 13, 2048 * static_cast<int>(fleet_.threads()));
     // The more queries of a region one search has, the closer are the kernel's groups.
     const double grouped = layout.groups_queries() && !is_probed ? std::min(queries / 8, 1e5) : 0;
+    // APPROX is so quick that opening the first block and writing the last, on one thread each, would show.
+    if (workers == 1 && shape_.lists > 0) return std::clamp(queries / 8, 4096.0, efficient);
     if (workers == 1) return std::max(efficient, grouped);
     // Each worker should be able to choose among the tiles of several blocks.
     const double fewest_blocks = workers * std::max(1.0, 8.0 / layout.stripes());
