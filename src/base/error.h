@@ -37,13 +37,15 @@ class Error : public std::runtime_error {
   std::string hint_;
 };
 
+[[noreturn, gnu::cold, gnu::noinline]] inline void FailToHold(std::string_view what,
+                                                              std::source_location where) {
+  throw Error(ErrorKind::kInternal, std::format("{}:{}: expected {}", where.file_name(), where.line(), what));
+}
+
 // An invariant, checked in release builds too.
 inline void Require(bool holds, std::string_view what,
                     std::source_location where = std::source_location::current()) {
-  if (!holds) [[unlikely]] {
-    throw Error(ErrorKind::kInternal,
-                std::format("{}:{}: expected {}", where.file_name(), where.line(), what));
-  }
+  if (!holds) FailToHold(what, where);
 }
 
 }  // namespace nearjoin

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <cstdint>
+#include <vector>
 
 #include "base/arithmetic.h"
 
@@ -17,6 +18,13 @@ inline void AdviseHugePages(void* start, uint64_t bytes) {
   if (bytes < skipped + kHugePageBytes) return;
   madvise(static_cast<char*>(start) + skipped, (bytes - skipped) / kHugePageBytes * kHugePageBytes,
           MADV_HUGEPAGE);
+}
+
+template <typename T>
+void ResizeInHugePages(std::vector<T>& values, size_t size) {
+  values.reserve(size);
+  AdviseHugePages(values.data(), size * sizeof(T));
+  values.resize(size);
 }
 
 }  // namespace nearjoin

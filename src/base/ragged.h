@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/huge_pages.h"
 #include "base/pool.h"
 
 namespace nearjoin {
@@ -56,7 +57,7 @@ Ragged<uint32_t> GroupByKey(size_t sources, size_t keys, Pool& pool, const List&
     for (std::vector<uint32_t>& place : places) total += std::exchange(place[key], total);
     items.offsets[key + 1] = total;
   }
-  items.values.resize(total);
+  ResizeInHugePages(items.values, total);
   for_each_item([&](uint32_t place, uint32_t item) { items.values[place] = item; });
   return items;
 }

@@ -16,11 +16,27 @@ namespace {
 
 enum LabelColumn { kPositionLabel, kIdLabel, kLabelColumns };
 
-Batch LabelsOf(const std::vector<Batch>& slots) {
-  std::vector<Batch> labels;
-  labels.reserve(slots.size());
-  for (const Batch& slot : slots) labels.push_back(KeepColumns(slot, Rows::kPosition, kLabelColumns));
-  return Concatenate(labels);
+Batch LabelsOf(const std::vector<Batch>& slots, Pool& pool) {
+  arrow::ArrayVector columns(kLabelColumns);
+  pool.ParallelFor(columns.size(), [&](size_t label) {
+    std::vector<Batch> pieces;
+    pieces.reserve(slots.size());
+    for (const Batch& slot : slots)
+      pieces.push_back(KeepColumns(slot, Rows::kPosition + static_cast<int>(label), 1));
+    columns[label] = Concatenate(pieces)->column(0);
+  });
+  return ToBatch(std::move(columns));
+}
+
+std::vector<uint32_t> ListsOfRows(const std::vector<Batch>& slots, Pool& pool) {
+  std::vector<size_t> firsts{0};
+  for (const Batch& slot : slots) firsts.push_back(firsts.back() + slot->num_rows());
+  std::vector<uint32_t> lists;
+  ResizeInHugePages(lists, firsts.back());
+  pool.ParallelFor(slots.size(), [&](size_t slot) {
+    std::ranges::transform(KeysOf(*slots[slot]), lists.data() + firsts[slot], ListOfKey);
+  });
+  return lists;
 }
 
 template <typename T>
@@ -53,7 +69,7 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<Batch> slots, doub
     : number_(number),
       columns_(Columns::OfBase(plan.spec())),
       slots_(std::move(slots)),
-      labels_(LabelsOf(slots_)),
+      labels_(LabelsOf(slots_, pool)),
       ids_(*labels_->column(kIdLabel)) {
   if (labels_->num_rows() == 0) return;
   ShardInput input{.metric = MetricOf(plan.spec()),
@@ -70,9 +86,7 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<Batch> slots, doub
     return by_id != 0 ? by_id < 0 : positions[a] < positions[b];
   };
   if (StripesAreListed(plan) && !ListsAreKeys(plan)) {
-    list_of_row_.reserve(labels_->num_rows());
-    for (const Batch& slot : slots_)
-      std::ranges::transform(KeysOf(*slot), std::back_inserter(list_of_row_), ListOfKey);
+    list_of_row_ = ListsOfRows(slots_, pool);
     input.lists = ListsOf(plan);
     input.list_of_row = list_of_row_;
   }

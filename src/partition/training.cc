@@ -3,10 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "exchange/keys.h"
 #include "ivf/lists.h"
+#include "kernel/vectors.h"
 #include "partition/base_sample.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
@@ -25,19 +27,28 @@ uint32_t MostRepeats(std::span<const uint64_t> id_hashes) {
 }
 
 // Training holds out the last rows, so they must come from all over too.
-Batch InTrainingOrder(const Batch& sample) {
+kernel::Sample InTrainingOrder(const Batch& sample, Pool& pool) {
   std::vector<uint32_t> order = OrderOf(KeysOf(*sample));
   for (size_t moved = 0; moved < order.size() / ivf::kRowsPerUnseenRow; ++moved)
     std::swap(order[moved * (ivf::kRowsPerUnseenRow - 1)], order[order.size() - 1 - moved]);
-  return Take(sample, ToArray(std::move(order)));
+  const Matrix read = Rows{sample}.vectors();
+  const size_t row_bytes = read.row_bytes();
+  kernel::Sample ordered{kernel::Array<char>(order.size() * row_bytes), read};
+  ordered.matrix.data = ordered.bytes.data();
+  pool.ParallelRanges(order.size(), DivideUp(kHugePageBytes, row_bytes), [&](size_t begin, size_t end) {
+    for (size_t row = begin; row < end; ++row)
+      std::memcpy(&ordered.bytes[row * row_bytes], read.Slice(order[row], 1).data, row_bytes);
+  });
+  return ordered;
 }
 
 }  // namespace
 
 TrainedLists Train(const Plan& plan, const Batch& sample, std::optional<StoredLists> earlier, Pool& pool) {
   static_assert(int{kSampleVector} == int{Rows::kVector});
-  const Rows ordered{sample ? InTrainingOrder(sample) : nullptr};
-  const Matrix vectors = sample ? ordered.vectors() : NoVectors(plan.base());
+  const kernel::Sample ordered =
+      sample ? InTrainingOrder(sample, pool) : kernel::Sample{.matrix = NoVectors(plan.base())};
+  const Matrix& vectors = ordered.matrix;
   TrainedLists trained;
   StoredLists& stored = *trained.mutable_stored();
   trained.set_kept(earlier && ivf::Resample(*earlier->mutable_lists(), vectors, pool));

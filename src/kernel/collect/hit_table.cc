@@ -9,16 +9,6 @@
 #include "base/huge_pages.h"
 
 namespace nearjoin::kernel {
-namespace {
-
-template <typename T>
-void Enlarge(std::vector<T>& values, size_t size) {
-  values.reserve(size);
-  AdviseHugePages(values.data(), size * sizeof(T));
-  values.resize(size);
-}
-
-}  // namespace
 
 HitTable::HitTable(size_t queries, uint32_t k, Filling filling, Pool& pool)
     : hits_{std::vector<uint32_t>(queries + 1)} {
@@ -30,8 +20,8 @@ HitTable::HitTable(size_t queries, uint32_t k, Filling filling, Pool& pool)
     return;
   }
   pool.ParallelFor(2, [&](size_t column) {
-    if (column == 0) Enlarge(hits_.merits, queries * k);
-    if (column == 1) Enlarge(hits_.rows, queries * k);
+    if (column == 0) ResizeInHugePages(hits_.merits, queries * k);
+    if (column == 1) ResizeInHugePages(hits_.rows, queries * k);
   });
   room_ = {k, filling, hits_.merits.data(), hits_.rows.data(), &hits_.offsets[1]};
 }
@@ -44,8 +34,8 @@ Hits HitTable::Finish(uint64_t pairs) && {
   std::partial_sum(hits_.offsets.begin(), hits_.offsets.end(), hits_.offsets.begin());
   const uint32_t total = hits_.offsets.back();
   if (room_.filling == Filling::kSparse) {
-    Enlarge(hits_.merits, total);
-    Enlarge(hits_.rows, total);
+    ResizeInHugePages(hits_.merits, total);
+    ResizeInHugePages(hits_.rows, total);
   }
   for (size_t query = 0; query + 1 < hits_.offsets.size(); ++query) {
     const HitRoom found = room_.From(query);

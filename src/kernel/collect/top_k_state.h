@@ -49,7 +49,9 @@ class TopKState {
   size_t most_waiting() const { return most_waiting_; }
 
   QueryState& operator[](size_t query) const { return states_[query]; }
-  Estimates Waiting(size_t query) const { return waiting_.View(query, states_[query].waiting.load(std::memory_order_relaxed)); }
+  Estimates Waiting(size_t query) const {
+    return waiting_.View(query, states_[query].waiting.load(std::memory_order_relaxed));
+  }
   // It needs no lock.
   void PrefetchWaiting(size_t query) const { waiting_.View(query, std::min(2 * k(), 64U)).Prefetch(); }
   // Fetches the lines that an offer would write. It needs no lock either.

@@ -187,6 +187,8 @@ class Packer {
       const Rounded rounded =
           Round(space_, Point(indices[slot]), scale, ZeroPoint(space_), bytes_.data(), errors_.data());
       residual = std::max(residual, rounded.residual);
+      // A vector scatter is slower than this on Zen.
+#pragma clang loop vectorize(disable)
       for (size_t group = 0; group < groups; ++group) {
         std::memcpy(codes + (group * indices.size() + slot) * kGroupBytes, bytes + group * kGroupBytes,
                     kGroupBytes);
