@@ -11,6 +11,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "base/hash.h"
 
@@ -65,6 +66,45 @@ void AddRowBytes(const arrow::Array& column, std::span<uint64_t> bytes) {
   for (uint64_t& row : bytes) row += std::max(column.type()->byte_width(), 1);
 }
 
+// Rows in random order miss the cache, and Arrow's own Take waits for each in turn.
+template <typename Width>
+void Gather(const uint8_t* values, Width bytes, std::span<const uint32_t> rows, uint8_t* out) {
+  constexpr size_t kCacheLine = 64;
+  const size_t ahead = std::max<size_t>(1, 32 / DivideUp(bytes, kCacheLine));
+  for (size_t i = 0; i < rows.size(); ++i) {
+    for (size_t byte = 0; i + ahead < rows.size() && byte < std::min<size_t>(bytes, 32 * kCacheLine);
+         byte += kCacheLine)
+      __builtin_prefetch(values + size_t{rows[i + ahead]} * bytes + byte);
+    std::memcpy(out + i * bytes, values + size_t{rows[i]} * bytes, bytes);
+  }
+}
+
+// Null unless the column has only numbers or vectors of them, and no nulls.
+std::shared_ptr<arrow::ArrayData> TakeNumbers(const arrow::ArrayData& column,
+                                              std::span<const uint32_t> rows) {
+  const bool has_vectors = column.type->id() == arrow::Type::FIXED_SIZE_LIST;
+  const arrow::ArrayData& numbers = has_vectors ? *column.child_data.front() : column;
+  if (!arrow::is_numeric(numbers.type->id()) || column.MayHaveNulls() || numbers.MayHaveNulls())
+    return nullptr;
+  const int64_t width =
+      has_vectors ? static_cast<const arrow::FixedSizeListType&>(*column.type).list_size() : 1;
+  if (width == 0) return nullptr;
+  const int64_t first = numbers.offset + (has_vectors ? column.offset * width : 0);
+  const uint8_t* values = numbers.buffers[1]->data() + first * numbers.type->byte_width();
+  const int64_t bytes = width * numbers.type->byte_width();
+  const std::shared_ptr<arrow::Buffer> out = Unwrap(arrow::AllocateBuffer(std::ssize(rows) * bytes));
+  if (bytes == sizeof(uint64_t)) {
+    Gather(values, std::integral_constant<size_t, sizeof(uint64_t)>(), rows, out->mutable_data());
+  } else {
+    Gather(values, static_cast<size_t>(bytes), rows, out->mutable_data());
+  }
+  auto taken =
+      arrow::ArrayData::Make(numbers.type, std::ssize(rows) * width, {nullptr, out}, /*null_count=*/0);
+  if (!has_vectors) return taken;
+  return arrow::ArrayData::Make(column.type, std::ssize(rows), {nullptr}, {std::move(taken)},
+                                /*null_count=*/0);
+}
+
 }  // namespace
 
 std::shared_ptr<arrow::Array> Cast(const std::shared_ptr<arrow::Array>& values,
@@ -81,7 +121,16 @@ Batch ToBatch(arrow::ArrayVector columns) {
 }
 
 Batch Take(const Batch& batch, const std::shared_ptr<arrow::Array>& indices) {
-  return Unwrap(arrow::compute::Take(arrow::Datum(batch), arrow::Datum(indices))).record_batch();
+  std::span<const uint32_t> rows;
+  if (indices->type_id() == arrow::Type::UINT32 && indices->null_count() == 0)
+    rows = {indices->data()->GetValues<uint32_t>(1), static_cast<size_t>(indices->length())};
+  Require(rows.empty() || std::ranges::max(rows) < batch->num_rows(), "to take only rows that there are");
+  arrow::ArrayDataVector columns;
+  for (const auto& column : batch->column_data()) {
+    const auto taken = rows.empty() ? nullptr : TakeNumbers(*column, rows);
+    columns.push_back(taken ? taken : Unwrap(arrow::compute::Take(column, indices)).array());
+  }
+  return arrow::RecordBatch::Make(batch->schema(), indices->length(), std::move(columns));
 }
 
 Batch Concatenate(const std::vector<Batch>& batches) {

@@ -74,7 +74,11 @@ class Reader {
 void StoreProduct(Store& store, const std::string& url, const Product& product) {
   const uint64_t identity = Hash(url);
   PageDirectory directory;
+  // A string that grew would be copied several times. Each page has about a kilobyte of its own.
+  uint64_t bytes = kFirstReadBytes;
+  for (const auto& [table, rows] : product) bytes += rows.bytes() + rows.bytes() / 64;
   std::string file;
+  file.reserve(bytes);
   for (const auto& [table, rows] : product) {
     PageDirectory::Pages& pages = (*directory.mutable_tables())[table];
     const size_t page_rows = std::max<uint64_t>(1, kPageBytes * rows.size() / (rows.bytes() + 1));

@@ -1,0 +1,44 @@
+#include "exchange/batches.h"
+
+#include <arrow/compute/api_vector.h>
+#include <arrow/datum.h>
+#include <arrow/json/from_string.h>
+#include <gtest/gtest.h>
+
+#include "base/arrow_status.h"
+
+namespace nearjoin {
+namespace {
+
+TEST(Take, EqualsArrowsForSlicesOfAnyColumn) {
+  const auto column = [](const std::shared_ptr<arrow::DataType>& type, const char* values) {
+    return Unwrap(arrow::json::ArrayFromJSONString(type, values));
+  };
+  const auto pairs = arrow::fixed_size_list(arrow::float32(), 2);
+  const Batch whole = ToBatch({
+      column(arrow::int64(), "[1, 2, 3, 4]"),
+      column(arrow::uint8(), "[1, 2, 3, 4]"),
+      column(arrow::int32(), "[1, 2, null, 4]"),
+      column(arrow::boolean(), "[true, false, false, true]"),
+      column(arrow::large_utf8(), R"(["a", "", "ccc", "d"])"),
+      column(pairs, "[[1, 2], [3, 4], [5, 6], [7, 8]]"),
+      column(pairs, "[[1, 2], [3, null], [5, 6], [7, 8]]"),
+      column(pairs, "[[1, 2], [3, 4], null, [7, 8]]"),
+      Unwrap(arrow::FixedSizeListArray::FromArrays(
+          column(arrow::float64(), "[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12]")->Slice(1), 3)),
+  });
+  for (const Batch& batch : {whole, whole->Slice(1)}) {
+    for (const char* rows : {"[0]", "[0, 2, 0, 2, 1]", "[0, 1, null]"}) {
+      const auto indices = column(arrow::uint32(), rows)->Slice(1);
+      const Batch taken = Take(batch, indices);
+      Check(taken->ValidateFull());
+      EXPECT_TRUE(taken->Equals(
+          *Unwrap(arrow::compute::Take(arrow::Datum(batch), arrow::Datum(indices))).record_batch()))
+          << rows;
+    }
+  }
+  EXPECT_THROW(Take(whole, ToArray(std::vector<uint32_t>{4})), Error);
+}
+
+}  // namespace
+}  // namespace nearjoin
