@@ -8,6 +8,7 @@
 #include <ranges>
 #include <string_view>
 
+#include "base/hash.h"
 #include "index/index_format.h"
 #include "table/rows.h"
 
@@ -31,20 +32,23 @@ std::vector<uint32_t> MatchRows(const arrow::RecordBatch& incoming, const arrow:
                                 std::span<const uint32_t> vacant) {
   const Matrix incoming_vectors = VectorsOf(incoming);
   const Matrix stored_vectors = VectorsOf(stored);
-  // The rows of each vector are stored in reverse, so that the earliest can be taken off the end.
-  absl::flat_hash_map<std::string_view, absl::InlinedVector<uint32_t, 2>> rows_with_vector(vacant.size());
+  // The rows of each hash are stored in reverse, so that the earliest can be taken off the end.
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<uint32_t, 2>> rows_with_hash;
+  rows_with_hash.reserve(vacant.size());
   for (const uint32_t row : vacant | std::views::reverse)
-    rows_with_vector[BytesAt(stored_vectors, row)].push_back(row);
+    rows_with_hash[Hash(BytesAt(stored_vectors, row))].push_back(row);
 
   const auto bit_for_bit = arrow::EqualOptions::Defaults().nans_equal(true).signed_zeros_equal(false);
   const arrow::ArrayVector& incoming_columns = incoming.columns();
   const arrow::ArrayVector& stored_columns = stored.columns();
   std::vector<uint32_t> matches(incoming.num_rows(), kNoMatch);
   for (uint32_t row = 0; row < matches.size(); ++row) {
-    const auto found = rows_with_vector.find(BytesAt(incoming_vectors, row));
-    if (found == rows_with_vector.end()) continue;
-    const auto has_same_attributes = [&](uint32_t other) {
-      return std::ranges::all_of(std::views::iota(int{kIndexAttributes}, incoming.num_columns()),
+    const std::string_view vector = BytesAt(incoming_vectors, row);
+    const auto found = rows_with_hash.find(Hash(vector));
+    if (found == rows_with_hash.end()) continue;
+    const auto is_equal = [&](uint32_t other) {
+      return vector == BytesAt(stored_vectors, other) &&
+             std::ranges::all_of(std::views::iota(int{kIndexAttributes}, incoming.num_columns()),
                                  [&](int column) {
                                    return incoming_columns[column]->RangeEquals(
                                        row, row + 1, other, *stored_columns[column], bit_for_bit);
@@ -52,7 +56,7 @@ std::vector<uint32_t> MatchRows(const arrow::RecordBatch& incoming, const arrow:
     };
     auto& candidates = found->second;
     const auto end = candidates.rbegin() + std::min(kMostTries, std::ssize(candidates));
-    const auto match = std::find_if(candidates.rbegin(), end, has_same_attributes);
+    const auto match = std::find_if(candidates.rbegin(), end, is_equal);
     if (match == end) continue;
     matches[row] = *match;
     candidates.erase(std::prev(match.base()));

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/arrow_status.h"
+#include "base/ragged.h"
 #include "index/changes.h"
 #include "index/index_format.h"
 #include "index/index_planner.h"
@@ -116,9 +117,16 @@ class RunWriter {
   // By list and then source row, so that a file does not depend on the order in which its rows arrived.
   static Batch Sorted(const Batch& rows) {
     const auto lists = ValuesOf<uint32_t>(*rows, kIndexList);
-    std::vector<uint32_t> order = OrderOf(ValuesOf<uint64_t>(*rows, kIndexSourceRow));
-    std::ranges::stable_sort(order, {}, [&](uint32_t row) { return lists[row]; });
-    return std::ranges::is_sorted(order) ? rows : Take(rows, ToArray(std::move(order)));
+    const auto numbers = ValuesOf<uint64_t>(*rows, kIndexSourceRow);
+    const auto key_of = [&](size_t row) { return std::pair(lists[row], numbers[row]); };
+    if (std::ranges::is_sorted(std::views::iota(size_t{0}, lists.size()), {}, key_of)) return rows;
+    const std::vector<uint32_t> by_number = OrderOf(numbers);
+    const auto [lowest, highest] = std::ranges::minmax(lists);
+    Pool this_thread;
+    Ragged<uint32_t> by_list = GroupByKey(
+        by_number.size(), highest - lowest + 1, this_thread,
+        [&](size_t rank, const auto& emit) { emit(lists[by_number[rank]] - lowest, by_number[rank]); });
+    return Take(rows, ToArray(std::move(by_list.values)));
   }
 
   // In the types that the same rows have when they are read from the base.
