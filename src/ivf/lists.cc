@@ -35,8 +35,10 @@ std::vector<double> Distances(const CentroidTree& tree, const Matrix& sample,
   return distances;
 }
 
-// Fills in what the sample tells about each list. The distance is that of the rows from `first_unseen` on.
-Fit Describe(const CentroidTree& tree, const Matrix& sample, size_t first_unseen, Lists& lists, Pool& pool) {
+// Fills in what the sample tells about each list. The distance is that of the rows from `first_unseen` on in
+// the order.
+Fit Describe(const CentroidTree& tree, const Matrix& sample, std::span<const uint32_t> order,
+             size_t first_unseen, Lists& lists, Pool& pool) {
   std::vector<uint32_t> list_of_row(sample.rows);
   tree.Assign(sample, list_of_row, pool);
   const std::vector<double> distances = Distances(tree, sample, list_of_row, pool);
@@ -44,9 +46,9 @@ Fit Describe(const CentroidTree& tree, const Matrix& sample, size_t first_unseen
   for (const uint32_t list : list_of_row) ++sizes[list];
   std::vector<double> spreads(tree.leaves());
   double distance = 0;
-  for (size_t row = 0; row < sample.rows; ++row) {
+  for (size_t rank = 0; const uint32_t row : order) {
     spreads[list_of_row[row]] += distances[row] * distances[row] / sizes[list_of_row[row]];
-    if (row >= first_unseen) distance += distances[row] / (sample.rows - first_unseen);
+    if (rank++ >= first_unseen) distance += distances[row] / (sample.rows - first_unseen);
   }
   lists.mutable_sampled_rows()->Assign(sizes.begin(), sizes.end());
   lists.mutable_spreads()->Assign(spreads.begin(), spreads.end());
@@ -79,22 +81,23 @@ bool NeighboursAreAlike(const Matrix& rows) {
   return lead > kClearLead;
 }
 
-Lists TrainLists(const Matrix& sample, uint32_t count, uint32_t choices, Metric metric, uint64_t seed,
-                 Pool& pool) {
+Lists TrainLists(const Matrix& sample, std::span<const uint32_t> order, uint32_t count, uint32_t choices,
+                 Metric metric, uint64_t seed, Pool& pool) {
   // Rows lie nearer to centroids that were trained on them than later rows will.
   const size_t seen = sample.rows - sample.rows / kRowsPerUnseenRow;
   count = std::min<size_t>(count, DivideUp(seen, kFewestRowsPerList));
-  auto tree = CentroidTree::Train(sample.Slice(0, seen), count, metric == Metric::kCosine, seed, pool);
-  tree.Refine(sample.Slice(0, seen), choices, pool);
+  const kmeans::Selection rows{sample, order.first(seen), metric == Metric::kCosine};
+  auto tree = CentroidTree::Train(rows, count, seed, pool);
+  tree.Refine(rows, choices, pool);
   if (!sample.is_double) tree.Narrow(pool);
   Lists lists;
   *lists.mutable_tree() = tree.stored();
-  *lists.mutable_trained_fit() = Describe(tree, sample, seen, lists, pool);
+  *lists.mutable_trained_fit() = Describe(tree, sample, order, seen, lists, pool);
   return lists;
 }
 
-bool Resample(Lists& lists, const Matrix& sample, Pool& pool) {
-  const Fit fit = Describe(CentroidTree(lists.tree(), pool), sample, 0, lists, pool);
+bool Resample(Lists& lists, const Matrix& sample, std::span<const uint32_t> order, Pool& pool) {
+  const Fit fit = Describe(CentroidTree(lists.tree(), pool), sample, order, 0, lists, pool);
   return fit.distance() <= kFarther * lists.trained_fit().distance() &&
          fit.imbalance() <= kLessBalanced * lists.trained_fit().imbalance();
 }

@@ -22,7 +22,9 @@ void Widen(const kmeans::Codebook& leaves, const Matrix& centre, uint32_t choice
   for (const uint32_t own : node.children()) costs[own] = INT32_MIN;
   std::vector<uint32_t> nearest = kmeans::AllRows(leaves.panel.size());
   const auto end = nearest.begin() + std::clamp<size_t>(choices, node.children_size(), nearest.size());
-  std::ranges::partial_sort(nearest, end, {}, [&](uint32_t leaf) { return std::pair(costs[leaf], leaf); });
+  const auto key_of = [&](uint32_t leaf) { return int64_t{costs[leaf]} << 32 | leaf; };
+  std::ranges::nth_element(nearest, end, {}, key_of);
+  std::ranges::sort(nearest.begin(), end, {}, key_of);
   node.mutable_children()->Assign(nearest.begin(), end);
 }
 
@@ -58,7 +60,7 @@ void SetToMean(const kmeans::Selection& rows, std::span<double> centre) {
 
 }  // namespace
 
-void CentroidTree::Refine(const Matrix& sample, uint32_t choices, Pool& pool) {
+void CentroidTree::Refine(const kmeans::Selection& sample, uint32_t choices, Pool& pool) {
   const size_t dims = stored_.dims();
   const kmeans::Codebook all_leaves({centroids(), kmeans::AllRows(leaves())});
   std::vector<uint32_t> fewest_choices(codebooks_.size());
@@ -69,22 +71,27 @@ void CentroidTree::Refine(const Matrix& sample, uint32_t choices, Pool& pool) {
   });
   PackNodes(pool);
 
-  std::vector<uint32_t> leaf_of_row(sample.rows);
-  std::vector<uint32_t> node_of_row(sample.rows);
+  std::vector<uint32_t> leaf_of_row(sample.matrix.rows);
+  std::vector<uint32_t> node_of_row(sample.matrix.rows);
+  const auto group_by = [&](std::span<const uint32_t> key_of_row, size_t keys) {
+    return GroupByKey(sample.size(), keys, pool, [&](size_t index, const auto& emit) {
+      emit(key_of_row[sample.rows[index]], sample.rows[index]);
+    });
+  };
   double* const centres = stored_.mutable_centres()->mutable_data();
   for (int pass = 0; pass < kPasses; ++pass) {
-    Assign(sample, leaf_of_row, node_of_row, pool);
+    Assign(sample.matrix, leaf_of_row, node_of_row, pool);
     if (pass == 0 && !codebooks_.empty()) {
-      const Ragged<uint32_t> arrivals = GroupBy(node_of_row, codebooks_.size());
+      const Ragged<uint32_t> arrivals = group_by(node_of_row, codebooks_.size());
       pool.ParallelFor(arrivals.size(), [&](size_t number) {
         Trim(arrivals[number], leaf_of_row, fewest_choices[number], *stored_.mutable_nodes(number));
       });
     }
-    const Ragged<uint32_t> members = GroupBy(leaf_of_row, leaves());
+    const Ragged<uint32_t> members = group_by(leaf_of_row, leaves());
     pool.ParallelRanges(leaves(), 16, [&](size_t begin, size_t end) {
       for (size_t leaf = begin; leaf < end; ++leaf) {
         if (members[leaf].empty()) continue;
-        SetToMean({sample, members[leaf], stored_.normalize()}, {centres + leaf * dims, dims});
+        SetToMean({sample.matrix, members[leaf], stored_.normalize()}, {centres + leaf * dims, dims});
       }
     });
     PackNodes(pool);

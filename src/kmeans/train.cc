@@ -28,16 +28,17 @@ struct Branch {
 };
 
 // Copies of a row cannot be parted, so they must not earn leaves.
-std::vector<uint32_t> ShuffledDistinctRows(const Matrix& sample, uint64_t seed, Pool& pool) {
-  std::vector<uint64_t> hashes(sample.rows);
-  pool.ParallelRanges(sample.rows, kGrain, [&](size_t begin, size_t end) {
+std::vector<uint32_t> ShuffledDistinctRows(const Selection& sample, uint64_t seed, Pool& pool) {
+  const Matrix& matrix = sample.matrix;
+  std::vector<uint64_t> hashes(matrix.rows);
+  pool.ParallelRanges(matrix.rows, kGrain, [&](size_t begin, size_t end) {
     for (size_t row = begin; row < end; ++row) {
-      hashes[row] = Hash({static_cast<const char*>(sample.Slice(row, 1).data), sample.row_bytes()}) | 1;
+      hashes[row] = Hash({static_cast<const char*>(matrix.Slice(row, 1).data), matrix.row_bytes()}) | 1;
     }
   });
-  std::vector<uint64_t> seen(std::bit_ceil(2 * sample.rows));
+  std::vector<uint64_t> seen(std::bit_ceil(2 * sample.size()));
   std::vector<uint32_t> rows;
-  for (size_t row = 0; row < sample.rows; ++row) {
+  for (const uint32_t row : sample.rows) {
     size_t slot = hashes[row] >> 1 & (seen.size() - 1);
     while (seen[slot] != 0 && seen[slot] != hashes[row]) slot = (slot + 1) & (seen.size() - 1);
     if (std::exchange(seen[slot], hashes[row]) != 0) continue;
@@ -121,16 +122,15 @@ uint32_t Flatten(const Branch& branch, uint32_t& next_leaf, StoredTree& tree) {
 
 }  // namespace
 
-CentroidTree CentroidTree::Train(const Matrix& sample, uint32_t leaves, bool normalize, uint64_t seed,
-                                 Pool& pool) {
+CentroidTree CentroidTree::Train(const Selection& sample, uint32_t leaves, uint64_t seed, Pool& pool) {
   const std::vector<uint32_t> distinct = ShuffledDistinctRows(sample, seed, pool);
-  const Selection rows{sample, distinct, normalize};
+  const Selection rows{sample.matrix, distinct, sample.normalize};
   const Branch root{kmeans::Frame::Around(rows).origin, Grow(rows, leaves, pool)};
   StoredTree tree;
-  tree.set_dims(sample.dims);
-  tree.set_normalize(normalize);
+  tree.set_dims(sample.matrix.dims);
+  tree.set_normalize(sample.normalize);
   tree.set_leaves(root.Leaves());
-  tree.mutable_centres()->resize(tree.leaves() * sample.dims);
+  tree.mutable_centres()->resize(tree.leaves() * tree.dims());
   uint32_t next_leaf = 0;
   Flatten(root, next_leaf, tree);
   return {std::move(tree), pool};

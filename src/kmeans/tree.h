@@ -27,12 +27,19 @@ class CentroidTree {
  public:
   // From 1 to `leaves` leaves, each with a like share of the sample's distinct rows; 16 to 32 rows a leaf
   // are enough. Neighbours get adjacent numbers.
-  // With `normalize`, rows count by direction alone, here and in Assign.
-  static CentroidTree Train(const Matrix& sample, uint32_t leaves, bool normalize, uint64_t seed, Pool& pool);
+  // If the sample's rows count by direction alone, so do those in Assign.
+  static CentroidTree Train(const kmeans::Selection& sample, uint32_t leaves, uint64_t seed, Pool& pool);
+  static CentroidTree Train(const Matrix& sample, uint32_t leaves, bool normalize, uint64_t seed,
+                            Pool& pool) {
+    return Train({sample, kmeans::AllRows(sample.rows), normalize}, leaves, seed, pool);
+  }
 
   // Brings Assign closer to finding the nearest leaf: its last step then compares up to `choices` leaves.
   // Also moves each leaf to the middle of the sample's rows that it now gets.
-  void Refine(const Matrix& sample, uint32_t choices, Pool& pool);
+  void Refine(const kmeans::Selection& sample, uint32_t choices, Pool& pool);
+  void Refine(const Matrix& sample, uint32_t choices, Pool& pool) {
+    Refine({sample, kmeans::AllRows(sample.rows), stored_.normalize()}, choices, pool);
+  }
 
   // Rounds the centres to float32, which halves their size. The tree cannot be refined afterwards.
   void Narrow(Pool& pool);

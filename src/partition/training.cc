@@ -3,12 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 #include "exchange/keys.h"
 #include "ivf/lists.h"
-#include "kernel/vectors.h"
 #include "partition/base_sample.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
@@ -27,35 +25,26 @@ uint32_t MostRepeats(std::span<const uint64_t> id_hashes) {
 }
 
 // Training holds out the last rows, so they must come from all over too.
-kernel::Sample InTrainingOrder(const Batch& sample, Pool& pool) {
+std::vector<uint32_t> TrainingOrder(const Batch& sample) {
   std::vector<uint32_t> order = OrderOf(KeysOf(*sample));
   for (size_t moved = 0; moved < order.size() / ivf::kRowsPerUnseenRow; ++moved)
     std::swap(order[moved * (ivf::kRowsPerUnseenRow - 1)], order[order.size() - 1 - moved]);
-  const Matrix read = Rows{sample}.vectors();
-  const size_t row_bytes = read.row_bytes();
-  kernel::Sample ordered{kernel::Array<char>(order.size() * row_bytes), read};
-  ordered.matrix.data = ordered.bytes.data();
-  pool.ParallelRanges(order.size(), DivideUp(kHugePageBytes, row_bytes), [&](size_t begin, size_t end) {
-    for (size_t row = begin; row < end; ++row)
-      std::memcpy(&ordered.bytes[row * row_bytes], read.Slice(order[row], 1).data, row_bytes);
-  });
-  return ordered;
+  return order;
 }
 
 }  // namespace
 
 TrainedLists Train(const Plan& plan, const Batch& sample, std::optional<StoredLists> earlier, Pool& pool) {
   static_assert(int{kSampleVector} == int{Rows::kVector});
-  const kernel::Sample ordered =
-      sample ? InTrainingOrder(sample, pool) : kernel::Sample{.matrix = NoVectors(plan.base())};
-  const Matrix& vectors = ordered.matrix;
+  const Matrix vectors = sample ? Rows{sample}.vectors() : NoVectors(plan.base());
+  const std::vector<uint32_t> order = sample ? TrainingOrder(sample) : std::vector<uint32_t>();
   TrainedLists trained;
   StoredLists& stored = *trained.mutable_stored();
-  trained.set_kept(earlier && ivf::Resample(*earlier->mutable_lists(), vectors, pool));
+  trained.set_kept(earlier && ivf::Resample(*earlier->mutable_lists(), vectors, order, pool));
   if (trained.kept()) {
     stored = std::move(*earlier);
   } else {
-    *stored.mutable_lists() = ivf::TrainLists(vectors, ListsOf(plan), TrainingEffort(plan).choices,
+    *stored.mutable_lists() = ivf::TrainLists(vectors, order, ListsOf(plan), TrainingEffort(plan).choices,
                                               MetricOf(plan.spec()), plan.spec().seed(), pool);
   }
   const bool may_exclude_self = sample && (plan.spec().exclude_self() || plan.has_index());
@@ -64,11 +53,14 @@ TrainedLists Train(const Plan& plan, const Batch& sample, std::optional<StoredLi
 }
 
 uint64_t BytesToTrain(const Matrix& shape, uint32_t lists, ivf::Effort effort) {
-  constexpr uint64_t kCopiesOfSample = 3;  // As it was read, gathered, and put in order.
+  constexpr uint64_t kCopiesOfSample = 2;  // As it was read, and as it was gathered.
   constexpr uint64_t kBookkeepingPerRow = 128;
   constexpr uint64_t kCopiesOfCentroids = 6;
   const uint64_t rows = ivf::TrainingRows(lists, effort, shape.rows, shape.row_bytes());
-  return rows * (kCopiesOfSample * shape.row_bytes() + shape.dims * sizeof(int16_t) + kBookkeepingPerRow) +
+  // The pieces that it was gathered in are gone before the training starts.
+  const uint64_t passing =
+      std::max<uint64_t>(shape.row_bytes(), shape.dims * sizeof(int16_t) + kBookkeepingPerRow);
+  return rows * (kCopiesOfSample * shape.row_bytes() + passing) +
          kCopiesOfCentroids * std::min<uint64_t>(lists, rows) * shape.dims * sizeof(double);
 }
 

@@ -16,7 +16,7 @@ TEST(Calibration, ReachesTheRecallOnOtherQueriesAndOnHotOnesAlone) {
   const Vectors others = Clustered(1500, 5, 3);
   const Vectors hot = Clustered(800, 1, 4);
   for (const Metric metric : {Metric::kCosine, Metric::kDot, Metric::kL2}) {
-    const Lists lists = TrainLists(base.matrix().Slice(0, 8000), 240, 64, metric, 0, pool);
+    const Lists lists = TrainOnAll(base.matrix().Slice(0, 8000), 240, 64, metric, pool);
     const Joiner joiner(base, lists, metric);
     const Truth seen = joiner.Answer(sample), unseen = joiner.Answer(others), unseen_hot = joiner.Answer(hot);
     for (const double recall : {0.8, 0.95, 0.99}) {
@@ -40,9 +40,9 @@ void ExpectSecondRoundToServe(const Vectors& group, const Vectors& added_rows, M
   SCOPED_TRACE(testing::Message() << "metric " << static_cast<int>(metric));
   Vectors base = Blobs(12000, 100, 0.1, 0, 1);
   const Vectors sample = Blobs(400, 100, 0.1, 0, 2);
-  Lists lists = TrainLists(base.matrix(), 100, 1024, metric, 0, pool);
+  Lists lists = TrainOnAll(base.matrix(), 100, 1024, metric, pool);
   base.Append(added_rows);
-  Resample(lists, base.matrix(), pool);
+  ResampleAll(lists, base.matrix(), pool);
   const Joiner joiner(base, lists, metric);
   const Truth seen = joiner.Answer(sample), of_group = joiner.Answer(group);
   ProbeRule rule = Calibrate(lists, metric, seen, 0.95, {}, pool);
@@ -73,7 +73,7 @@ TEST(Calibration, LeavesOrdinaryQueriesToTheFirstRound) {
   Pool pool;
   const Vectors base = Blobs(16000, 1, 1, 0, 1), sample = Blobs(512, 1, 1, 0, 2);
   for (const Metric metric : {Metric::kCosine, Metric::kDot, Metric::kL2}) {
-    const Lists lists = TrainLists(base.matrix(), 240, 64, metric, 0, pool);
+    const Lists lists = TrainOnAll(base.matrix(), 240, 64, metric, pool);
     const Truth seen = Joiner(base, lists, metric).Answer(sample);
     ProbeRule rule = Calibrate(lists, metric, seen, 0.8, {}, pool);
     const Quality both = Evaluate(lists, metric, seen, rule, pool);
@@ -87,7 +87,7 @@ TEST(Calibration, ReachesTheRecallOnMatchesHoweverRareTheyAre) {
   Pool pool;
   const Vectors base = Blobs(16000, 40, 0.4, 0, 1), sample = Blobs(512, 40, 0.4, 0, 2),
                 others = Blobs(3000, 40, 0.4, 0, 3);
-  const Lists lists = TrainLists(base.matrix(), 240, 64, Metric::kL2, 0, pool);
+  const Lists lists = TrainOnAll(base.matrix(), 240, 64, Metric::kL2, pool);
   const Joiner joiner(base, lists, Metric::kL2);
   Truth seen = joiner.Answer(sample), unseen = joiner.Answer(others);
   const auto share = [&](const ProbeRule& rule) {
@@ -112,7 +112,7 @@ TEST(Lists, OfFloatsAreStoredAsFloatsAndPlaceRowsAsDoublesWould) {
   const Vectors rows = Clustered(4000, 10, 1);
   const std::vector<float> floats(rows.values.begin(), rows.values.end());
   const Matrix sample{floats.data(), rows.matrix().rows, Vectors::kDims};
-  const StoredTree narrow = TrainLists(sample, 150, 64, Metric::kL2, 0, pool).tree();
+  const StoredTree narrow = TrainOnAll(sample, 150, 64, Metric::kL2, pool).tree();
   EXPECT_TRUE(narrow.centres().empty());
   StoredTree wide = narrow;
   wide.mutable_centres()->Assign(narrow.float_centres().begin(), narrow.float_centres().end());
@@ -124,6 +124,19 @@ TEST(Lists, OfFloatsAreStoredAsFloatsAndPlaceRowsAsDoublesWould) {
   EXPECT_GT(std::set(by_narrow.begin(), by_narrow.end()).size(), 140);
 }
 
+TEST(Lists, DependOnlyOnTheRowsInTheirOrder) {
+  Pool pool(3);
+  const Vectors rows = Clustered(4000, 10, 1);
+  std::vector<uint32_t> order = kmeans::AllRows(4000);
+  std::ranges::shuffle(order, std::mt19937(1));
+  Vectors moved = rows;
+  for (size_t rank = 0; rank < order.size(); ++rank)
+    std::copy_n(&rows.values[rank * Vectors::kDims], Vectors::kDims,
+                &moved.values[order[rank] * Vectors::kDims]);
+  EXPECT_EQ(TrainLists(moved.matrix(), order, 150, 64, Metric::kCosine, 0, pool).SerializeAsString(),
+            TrainOnAll(rows.matrix(), 150, 64, Metric::kCosine, pool).SerializeAsString());
+}
+
 TEST(Lists, TellASortedTableFromAShuffledOne) {
   Vectors rows = Clustered(8000, 10, 1);
   EXPECT_FALSE(NeighboursAreAlike(rows.matrix()));
@@ -133,13 +146,13 @@ TEST(Lists, TellASortedTableFromAShuffledOne) {
 
 TEST(Lists, SuitFreshRowsOfTheSameKindButNotShiftedOnes) {
   Pool pool;
-  const Lists trained = TrainLists(Clustered(8000, 10, 1).matrix(), 240, 64, Metric::kL2, 0, pool);
+  const Lists trained = TrainOnAll(Clustered(8000, 10, 1).matrix(), 240, 64, Metric::kL2, pool);
   Vectors later = Clustered(8000, 10, 2);
   Lists lists = trained;
-  EXPECT_TRUE(Resample(lists, later.matrix(), pool));
+  EXPECT_TRUE(ResampleAll(lists, later.matrix(), pool));
   for (size_t i = 0; i < later.values.size() / 5; ++i) later.values[i] += 2;
-  EXPECT_FALSE(Resample(lists, later.matrix(), pool));
-  EXPECT_FALSE(Resample(lists, Clustered(8000, 2, 3).matrix(), pool));
+  EXPECT_FALSE(ResampleAll(lists, later.matrix(), pool));
+  EXPECT_FALSE(ResampleAll(lists, Clustered(8000, 2, 3).matrix(), pool));
 }
 
 }  // namespace

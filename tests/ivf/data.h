@@ -8,6 +8,7 @@
 
 #include "ivf/calibration.h"
 #include "ivf/lists.h"
+#include "kmeans/lattice.h"
 #include "kmeans/tree.h"
 
 namespace nearjoin::ivf {
@@ -136,5 +137,13 @@ class Joiner {
   Metric metric_;
   Ragged<uint32_t> rows_of_list_;
 };
+
+inline Lists TrainOnAll(const Matrix& rows, uint32_t count, uint32_t choices, Metric metric, Pool& pool) {
+  return TrainLists(rows, kmeans::AllRows(rows.rows), count, choices, metric, /*seed=*/0, pool);
+}
+
+inline bool ResampleAll(Lists& lists, const Matrix& rows, Pool& pool) {
+  return Resample(lists, rows, kmeans::AllRows(rows.rows), pool);
+}
 
 }  // namespace nearjoin::ivf

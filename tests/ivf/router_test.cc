@@ -50,7 +50,7 @@ class RouterTest : public testing::TestWithParam<Metric> {
   Pool pool_{2};
   Vectors base_ = Clustered(5000, 10, 1);
   Vectors queries_ = Clustered(301, 5, 2);
-  Lists lists_ = TrainLists(base_.matrix(), 150, 64, GetParam(), 0, pool_);
+  Lists lists_ = TrainOnAll(base_.matrix(), 150, 64, GetParam(), pool_);
 };
 
 TEST_P(RouterTest, RanksListsAsBruteForceDoes) {

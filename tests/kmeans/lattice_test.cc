@@ -1,0 +1,60 @@
+#include "kmeans/lattice.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include <cmath>
+#include <random>
+
+namespace nearjoin::kmeans {
+namespace {
+
+constexpr size_t kRows = 300;
+
+// The last rows are zero, tiny, far outside the lattice, and too long to square in float32.
+std::vector<float> RowsAround(float offset, float size, uint32_t dims) {
+  std::mt19937 random(dims);
+  std::normal_distribution<float> normal;
+  std::vector<float> values(kRows * dims);
+  for (float& value : values) value = size * (offset + normal(random));
+  for (size_t row = kRows; const float length : {0.0F, 1e-30F, 100 * size * (offset + 1), 1e30F}) {
+    --row;
+    for (size_t dim = 0; dim < dims; ++dim) values[row * dims + dim] = length * normal(random);
+  }
+  return values;
+}
+
+Points Placed(const Selection& rows, const Frame& frame) {
+  Points points(rows.size(), rows.matrix.dims);
+  Place(rows, frame, points);
+  return points;
+}
+
+TEST(Lattice, PlacesFloatsAsDoublesWithinTwoStepsAndAlikeOnEveryTarget) {
+  const std::vector<uint32_t> all = AllRows(kRows);
+  for (const uint32_t dims : {5, 16, 37, 300}) {
+    for (const auto& [offset, size] :
+         {std::pair(0.F, 1.F), {300.F, 1.F}, {1e5F, 1.F}, {1.F, 1e-20F}, {1.F, 1e20F}}) {
+      const std::vector<float> floats = RowsAround(offset, size, dims);
+      const std::vector<double> doubles(floats.begin(), floats.end());
+      for (const bool normalize : {false, true}) {
+        SCOPED_TRACE(testing::Message() << dims << " " << offset << " " << size << " " << normalize);
+        const Selection rows{{floats.data(), kRows, dims}, all, normalize};
+        const Frame frame = Frame::Around(rows);
+        const Points points = Placed(rows, frame);
+        const Points expected = Placed({{doubles.data(), kRows, dims, true}, all, normalize}, frame);
+        ASSERT_EQ(points.halvings, expected.halvings);
+        for (size_t i = 0; i < points.values.size(); ++i)
+          ASSERT_NEAR(points.values[i], expected.values[i], 2);
+        for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+          hwy::SetSupportedTargetsForTest(target);
+          EXPECT_EQ(Placed(rows, frame).values, points.values) << hwy::TargetName(target);
+        }
+        hwy::SetSupportedTargetsForTest(0);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace nearjoin::kmeans
