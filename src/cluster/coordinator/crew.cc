@@ -15,6 +15,7 @@ namespace {
 constexpr double kQuickRestartSeconds = 60;
 constexpr uint32_t kRestartsThatSuspend = 2;
 constexpr double kTroubleSeconds = 5;
+constexpr double kLatecomerSeconds = 15;
 // The others may be making no store calls, just because they wait for the few that are in trouble.
 constexpr double kLongTroubleSeconds = 15;
 // Each suspension lasts twice the one before, up to a share of the job's age.
@@ -199,12 +200,15 @@ std::optional<Failure> Crew::Verdict(double now) const {
   const Failure& likeliest = *std::ranges::max(failed, {}, [&](const Record* record) {
                                 return std::pair(alike[record->failure->message()], record->failed_at_a_task);
                               })->failure;
-  const size_t tolerated = std::max<size_t>(1, machines / 4);
+  // A quarter may be bad, and the job may have been planned while another quarter were away.
+  const size_t tolerated = std::max<size_t>(1, machines / 3);
   const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);
   const bool is_shared = alike[likeliest.message()] > tolerated;
   // Each may have met another bad row. Workers that are merely lost are waited for only if few have failed.
   const bool is_stuck = (failed.size() > tolerated ? working : machines - failed.size()) < fewest;
-  return is_shared || is_stuck ? std::optional(likeliest) : std::nullopt;
+  const bool more_may_come =
+      failed.size() <= tolerated && failed.size() < machines && now - started_at_ < kLatecomerSeconds;
+  return is_shared || (is_stuck && !more_may_come) ? std::optional(likeliest) : std::nullopt;
 }
 
 void Crew::Describe(Report& report) const {

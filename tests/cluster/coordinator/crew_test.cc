@@ -38,7 +38,7 @@ TEST_F(CrewTest, AWorkerThatFailsSitsOutUntilItRestarts) {
   EXPECT_THAT(MembersAt(2), SizeIs(4));
 }
 
-TEST_F(CrewTest, AnErrorThatOverAQuarterMeetIsTheJobs) {
+TEST_F(CrewTest, AnErrorThatOverAThirdMeetIsTheJobs) {
   crew.NoteFailure("a", FailureOf("no mount"));
   crew.NoteFailure("b", FailureOf("a bad row"), true);
   MembersAt(1);
@@ -46,6 +46,17 @@ TEST_F(CrewTest, AnErrorThatOverAQuarterMeetIsTheJobs) {
   crew.NoteFailure("c", FailureOf("a bad row"), true);
   MembersAt(2);
   EXPECT_EQ(crew.Verdict(2).value().message(), "a bad row");
+}
+
+TEST_F(CrewTest, TwoBadWorkersOfEightFailNoJobThatWasPlannedForSeven) {
+  plan.mutable_fleet()->set_workers(7);
+  for (const char* worker : {"a", "b"}) crew.NoteFailure(worker, FailureOf("no mount"));
+  MembersAt(1);
+  EXPECT_FALSE(crew.Verdict(1));
+  // If the others cannot hold it, the eighth has some time to come back.
+  plan.mutable_layout()->set_fewest_workers(6);
+  EXPECT_FALSE(crew.Verdict(1));
+  EXPECT_EQ(crew.Verdict(20).value().message(), "no mount");
 }
 
 TEST_F(CrewTest, DifferentErrorsFailTheJobOnceNobodyIsLeftToTry) {
