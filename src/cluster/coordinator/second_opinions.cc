@@ -9,7 +9,8 @@
 namespace nearjoin {
 namespace {
 
-constexpr double kWorkerAnswerSeconds = 1;
+constexpr double kWorkerAnswerSeconds = 8;  // Long enough for workers that were all restarted.
+constexpr double kRepeatSeconds = 1;
 constexpr double kStandbyAnswerSeconds = 10;
 // A standby finds a new leader within this time, and then speaks several times in it.
 constexpr double kStandbySilenceSeconds = 1.5;
@@ -74,9 +75,21 @@ void SecondOpinions::Ask(OpinionQuestion question, Poll poll, double seconds, bo
   question.set_number(number);
   Message message;
   *message.mutable_opinion_question() = std::move(question);
-  for (const Address& voter : poll.awaited) runtime_.Send(voter, message);
   polls_.emplace(number, std::move(poll));
-  scope_.After(seconds, [=, this] { Close(number, if_silent); });
+  SendQuestion(message);
+  scope_.After(seconds, [=, this] {
+    const auto open = polls_.find(number);
+    if (open != polls_.end()) Close(number, open->second.lead == 0 ? if_silent : open->second.lead > 0);
+  });
+}
+
+void SecondOpinions::SendQuestion(const Message& message) {
+  const auto open = polls_.find(message.opinion_question().number());
+  if (open == polls_.end()) return;
+  for (const Address& voter : open->second.awaited) runtime_.Send(voter, message);
+  // It may be lost. A standby's question is too much work to repeat.
+  if (message.opinion_question().has_probe_url())
+    scope_.After(kRepeatSeconds, [=, this] { SendQuestion(message); });
 }
 
 void SecondOpinions::Count(const Address& voter, const OpinionAnswer& answer) {
@@ -84,6 +97,7 @@ void SecondOpinions::Count(const Address& voter, const OpinionAnswer& answer) {
   if (found == polls_.end() || found->second.awaited.erase(voter) == 0) return;
   Poll& poll = found->second;
   if (answer.yes()) --poll.yes_needed;
+  poll.lead += answer.yes() ? 1 : -1;
   if (poll.yes_needed == 0 || poll.awaited.size() < poll.yes_needed)
     Close(answer.number(), poll.yes_needed == 0);
 }

@@ -35,11 +35,13 @@ class SecondOpinions {
   struct Poll {
     std::set<Address> awaited;
     size_t yes_needed = 0;
+    int lead = 0;  // Of yes over no.
     std::function<void(bool)> done;
   };
 
-  // The verdict is `if_silent` when too few have answered after `seconds`.
+  // After `seconds`, most of those that have answered decide. If they tie, the verdict is `if_silent`.
   void Ask(OpinionQuestion question, Poll poll, double seconds, bool if_silent);
+  void SendQuestion(const Message& message);
   void Count(const Address& voter, const OpinionAnswer& answer);
   void Close(uint64_t number, bool verdict);
   void TryToAdmit(const Request::Submit& submit, const std::function<void(bool)>& answer);
