@@ -1,7 +1,6 @@
 """Makes a node of a local cluster bad rather than dead."""
 
 import os
-import shlex
 import subprocess
 import threading
 from contextlib import contextmanager
@@ -34,10 +33,9 @@ def _mount_first(cluster, node, mount, folder):
     restart_with(cluster, node, launcher=[*OWN_MOUNTS, "sh", "-ec", f'{mount}; exec "$@"', str(folder)])
 
 
-def unmount(cluster, node, folder, own_disk=None):
+def unmount(cluster, node, folder):
     """As if a share had failed to mount: the folder is there, empty, and on the node's own disk."""
-    source = f"--bind {shlex.quote(str(own_disk))}" if own_disk else "-t tmpfs own-disk"
-    _mount_first(cluster, node, f'mount {source} "$0"', folder)
+    _mount_first(cluster, node, 'mount -t tmpfs own-disk "$0"', folder)
 
 
 def mount_read_only(cluster, node, folder):

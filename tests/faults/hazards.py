@@ -14,7 +14,7 @@ from tests.e2e import defects
 from tests.e2e.harness import Cluster, wait_until
 from tests.faults import storage
 from tests.faults.clients import Client, Site
-from tests.faults.record import STATE_READ_ONLY, STATE_WRITABLE, BadWorker, Fault, Strays, WholeFleet
+from tests.faults.record import STATE_READ_ONLY, STATE_WRITABLE, BadWorker, Fault, WholeFleet
 
 Node = dict[str, Any]
 
@@ -122,7 +122,7 @@ class Hazards:
             for node in nodes:
                 stack.callback(node.update, command=node["command"], env={}, launcher=[], program=None)
                 self._note(f"bad {node['role']}: {hazard}")
-                self._spoil(node, hazard, stack)
+                self._spoil(node, hazard.removeprefix("standby-"), stack)
                 if hazard in BAD_WORKERS and hazard not in PASSING_DEFECTS:
                     self.site.recorder.add(BadWorker(option(node, "--listen")))
             yield nodes
@@ -142,19 +142,8 @@ class Hazards:
             "too-small": lambda: defects.set_option(cluster, node, "--memory", "64M"),
             "failing-allocations": lambda: defects.starve(node),
             "other-build": lambda: defects.restart_with(cluster, node, program=OTHER_PROGRAM),
-            "standby-state-unmounted": lambda: defects.unmount(cluster, node, self.site.state),
-            "standby-output-unmounted": lambda: stack.enter_context(self._own_output_folder(node)),
         }
         spoilers[hazard]()
-
-    @contextmanager
-    def _own_output_folder(self, node: Node) -> Iterator[None]:
-        disk = self.cluster.folder / "own-disk"
-        disk.mkdir()
-        defects.unmount(self.cluster, node, f"{self.site.root}/out", disk)
-        yield
-        # A run is named by its job's id and a random suffix.
-        self.site.recorder.add(Strays([run.name.rpartition("-")[0] for run in disk.glob("*/_data/*")]))
 
     def mishap(self, hazard: str) -> Iterator[None]:
         """Does the harm, yields, and undoes it. The store must be up."""

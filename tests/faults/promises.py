@@ -23,7 +23,6 @@ from tests.faults.record import (
     Record,
     Reference,
     SecretSearch,
-    Strays,
     WholeFleet,
     digest_of_partitions,
     is_one_file,
@@ -45,7 +44,6 @@ class Evidence:
         self.histories = {history.out: history.jobs for history in record.all(History)}
         self.overwritten = {overwrite.job: overwrite.file for overwrite in record.all(Overwrite)}
         self.reads = record.all(Read)
-        self.strays = {job for strays in record.all(Strays) for job in strays.jobs}
         self.calls = sorted(record.all(Call), key=lambda call: call.end)
         self.calls_of: dict[str, list[Call]] = defaultdict(list)
         self.outcomes: dict[str, dict[str, Any]] = {}
@@ -212,7 +210,7 @@ def faults_only_delay_jobs(evidence: Evidence) -> Checks:
         allowed = {"committed", "superseded"}
         if any(call.words[0] == "cancel" for call in evidence.calls_of[job]):
             allowed.add("cancelled")
-        if job in evidence.overwritten or job in evidence.strays:
+        if job in evidence.overwritten:
             allowed.add("failed")
         yield reply.get("state") in allowed, f"{job} ended as {reply.get('state')}: {reply.get('failure')}"
 
@@ -224,7 +222,7 @@ def an_overwritten_input_is_named_or_unused(evidence: Evidence) -> Checks:
         error = reply.get("error", {})
         is_named = error.get("exit_code") == INPUT and file in error["message"]
         yield (
-            reply.get("state") != "failed" or is_named or job in evidence.strays,
+            reply.get("state") != "failed" or is_named,
             f"{job} failed with {error}",
         )
 

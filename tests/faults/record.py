@@ -117,13 +117,6 @@ class BadWorker:
 
 
 @dataclass
-class Strays:
-    """The jobs that a leader without the output's mount began on its own disk."""
-
-    jobs: list[str]
-
-
-@dataclass
 class WholeFleet:
     """So many workers were up when the job went to coordinators that had just restarted."""
 
@@ -154,7 +147,6 @@ Event = (
     | Overwrite
     | Fault
     | BadWorker
-    | Strays
     | WholeFleet
     | Crash
     | SecretSearch

@@ -33,7 +33,7 @@ def call(command, job, at, exit_code, state, **reply):
 def sound_events():
     """Job a is superseded, b and c commit, d is cancelled, and e loses its input.
 
-    Jobs p, q and r each replace a partition, s began on a leader's own disk, and x and y write one file.
+    Jobs p, q and r each replace a partition, and x and y write one file.
     """
     named = {"exit_code": 3, "message": "base/0.parquet was changed"}
     return {
@@ -73,9 +73,6 @@ def sound_events():
         "p read": record.Read(DAYS, False, 25, 26, 1, 20, "1:other rows,2:plain rows"),
         "r read": record.Read(DAYS, False, 25, 26, 2, 20, "1:plain rows,2:plain rows"),
         "days": record.History(DAYS, ["q", "p", "r"]),
-        "s": record.Job("s", "plain", OUT),
-        "s ends": call("join", "s", 27, 3, "failed"),
-        "strays": record.Strays(["s"]),
         **{job: record.Job(job, recipe, FILE) for job, recipe in (("x", "plain"), ("y", "options"))},
         "x ends": call("join", "x", 30, 0, "committed", version=None),
         "x read": record.Read(FILE, True, 32, 33, None, 10, "plain rows"),
@@ -141,7 +138,6 @@ DOCTORED = {
     "accepted_jobs_are_never_forgotten": [change("b again", exit_code=2, reply={})],
     "faults_only_delay_jobs": [
         drop("overwrite"),
-        drop("strays"),
         drop("a ends"),
         change("d cancel", words=["status"]),
     ],

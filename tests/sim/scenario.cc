@@ -28,6 +28,8 @@ constexpr double kRecoverySeconds = 300;  // For a healthy core to finish.
 constexpr double kWaitingSeconds = 200;   // Of those, beyond what the workers compute.
 constexpr uint64_t kSoloPeriod = 10;      // One seed in so many has no cluster.
 constexpr double kJoinedSeconds = 1.5;    // By then all workers of a calm run have joined.
+// A standby finds the leader within 3 s, which may then wait 10 s for one that has died.
+constexpr double kStandbyReadySeconds = 13;
 constexpr double kAnswerSeconds = 30;
 constexpr double kQuietSeconds = 15;  // Longer than anything is delayed.
 constexpr const char* kMainOutput = "/out/main";
@@ -145,22 +147,29 @@ class Scenario {
 
   // In these cases a bad node looks just like a job that is at fault, so the job may be refused or fail.
   void ExcuseWhatNoNodeCanKnow() {
-    // To a coordinator without the inputs, the job names tables that do not exist.
+    // To a coordinator without the inputs, the job names tables that do not exist, unless a standby is there.
     auditor_.AllowRefusals([this](const Address& from, const Failure& failure) {
-      return world_.at(from).defects.unmounted == kInputsUrl &&
+      const bool has_standby =
+          is_calm_ && std::ranges::any_of(cast_.Sound(cast_.coordinators), [this](const Address& node) {
+            return world_.at(node).process != nullptr &&
+                   world_.timeline.now() - world_.at(node).started_at > kStandbyReadySeconds;
+          });
+      return !has_standby && world_.at(from).defects.unmounted == kInputsUrl &&
              failure.message().find(kInputsUrl) != std::string::npos;
     });
-    // One without the output begins the job on its own disk, which no worker sees.
+    if (is_calm_) return;
+    // One without the output begins the job on its own disk, if a storm keeps every worker from telling it.
     auditor_.AllowFailures([this](const Plan& /*plan*/) {
       return world_.store.writer != nullptr && world_.store.writer->defects.unmounted == kOutputsUrl;
     });
-    if (is_calm_) return;
     // A storm can hide the sound workers from the leader just as it plans a job.
     auditor_.AllowRefusals([this](const Address& /*from*/, const Failure& failure) {
       return hazards_.contains(Hazard::kTooSmall) && failure.message().starts_with("the job does not fit");
     });
     const auto failing = std::ranges::count_if(cast_.bad | std::views::values, MakesTasksFail);
-    auditor_.AllowFailures([=](const Plan& plan) { return plan.fleet().workers() < 4 * failing; });
+    auditor_.AllowFailures([=](const Plan& plan) {
+      return plan.fleet().workers() < std::max(3 * failing, plan.layout().fewest_workers() + failing);
+    });
   }
 
   // The first join draws the tables. Any others find workers that still hold stripes of its base.

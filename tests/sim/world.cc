@@ -71,6 +71,7 @@ void World::Start(const Address& address) {
   Machine& machine = at(address);
   if (machine.process != nullptr) return;
   timeline.Trace("{} starts", address);
+  machine.started_at = timeline.now();
   machine.process = processes_.emplace_back(std::make_unique<Process>(*this, machine)).get();
 }
 

@@ -73,6 +73,7 @@ struct Machine {
   Defects defects;
 
   Process* process = nullptr;  // Null while it is down.
+  double started_at = 0;
   std::unique_ptr<Link> uplink;
   std::unique_ptr<Link> downlink;
   std::unique_ptr<MemoryStore> own_disk;
