@@ -127,8 +127,10 @@ Scored Stripe::Score(const JobSpec& spec, Step::Kind kind, const TileInput& tile
   const Ragged<uint32_t>& probes = by_key.size() > 0 ? by_key : tile.probes;
   if (probes.size() > 0) search.probes = {probes.offsets, probes.values};
   const RowFilter filter(spec, queries, ids_, differ_keys_);
-  if (filter.may_exclude())
+  if (filter.may_exclude()) {
     search.excluded = [&filter](uint32_t query, uint32_t row) { return filter.Excludes(query, row); };
+    search.prefetch_exclusions = std::bind_front(&RowFilter::Prefetch, &filter);
+  }
   Hits hits = shard_->Find(search, pool);
   DropTiesThatLose(hits, tile.floors, ids_);
   const uint64_t pairs = hits.pairs;

@@ -47,6 +47,8 @@ struct Search {
   Probes probes;                   // Optional: without, every query meets every row.
   std::function<bool(uint32_t query, uint32_t row)>
       excluded;  // Optional; safe on any thread. It may exclude any number of rows.
+  // Optional: hears of rows that `excluded` will soon be asked about, so that it can fetch what it needs.
+  std::function<void(std::span<const uint32_t> rows)> prefetch_exclusions;
 };
 
 // Each query's best k rows or fewer, by merit and then ShardInput::row_before.

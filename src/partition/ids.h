@@ -60,6 +60,12 @@ class Ids {
     return {reinterpret_cast<const char*>(integers_ + row), sizeof(uint64_t)};
   }
 
+  void Prefetch(size_t row) const {
+    // Where a string lies is itself in memory.
+    __builtin_prefetch(strings_ != nullptr ? static_cast<const void*>(strings_->raw_value_offsets() + row)
+                                           : Bytes(row).data());
+  }
+
  private:
   // A decimal's digits, without its point.
   __int128 Integer(size_t row) const {

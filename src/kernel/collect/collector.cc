@@ -97,14 +97,16 @@ void Collector::Settle(std::span<const uint32_t> queries) {
     Score(settling_);
   }
 
-  const Array<uint32_t>& next_copy = top_k_.shard().packed.next_copy;
   for (size_t i = 0; i < settling_.size(); ++i) {
-    if (i + 1 < settling_.size()) {
-      for (const uint32_t row : settling_[i + 1].rows) __builtin_prefetch(&next_copy[row]);
-    }
+    if (i + 1 < settling_.size()) PrefetchForRanking(settling_[i + 1].rows);
     ranker_.Add(settling_[i]);
   }
   for (const uint32_t query : queries) top_k_[query].misled = top_k_[query].Floor() > top_k_.SureFloor(query);
+}
+
+void Collector::PrefetchForRanking(std::span<const uint32_t> rows) const {
+  for (const uint32_t row : rows) __builtin_prefetch(&top_k_.shard().packed.next_copy[row]);
+  if (top_k_.search().prefetch_exclusions) top_k_.search().prefetch_exclusions(rows);
 }
 
 void Collector::Narrow(QueryState& state, Estimates& estimates) const {
@@ -140,6 +142,7 @@ void Collector::DropExcluded(uint32_t query, Estimates& found) {
   Estimates vetted = vetted_list_.View(0);
   size_t excluded = 0;
   TakeBestFirst(query, found, [&](const Estimates& batch) {
+    PrefetchForRanking({batch.rows, batch.size});
     for (size_t i = 0; i < batch.size; ++i) {
       if (IsExcludedWithCopies(query, batch.rows[i])) {
         ++excluded;

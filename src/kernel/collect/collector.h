@@ -47,6 +47,7 @@ class Collector {
   void TakeBestFirst(uint32_t query, Estimates& estimates, const Take& take);
   void DropExcluded(uint32_t query, Estimates& found);
   bool IsExcludedWithCopies(uint32_t query, uint32_t row) const;
+  void PrefetchForRanking(std::span<const uint32_t> rows) const;
   void Narrow(QueryState& state, Estimates& estimates) const;
   void ScoreBestFirst(uint32_t query, Estimates& estimates);
   void ScoreAndRank(uint32_t query, std::span<const uint32_t> rows);

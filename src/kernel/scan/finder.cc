@@ -35,6 +35,7 @@ Search SliceOf(const Search& search, size_t first, size_t count) {
       return search.excluded(first + query, row);
     };
   }
+  slice.prefetch_exclusions = search.prefetch_exclusions;
   return slice;
 }
 
