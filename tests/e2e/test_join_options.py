@@ -57,6 +57,7 @@ def test_options_equal_brute_force(nearjoin, cluster, tmp_path, names):
         "passes": ["--passes", 3, "--block-rows", 50],
         "chunks": [*spread, "chunks"],
         "lists": [*spread, "lists"],
+        "every-list-probed": [*spread, "lists", "--approx", "--lists", 8, "--nprobe", 8],
     }
     for out, layout in layouts.items():
         join = write_inputs(tmp_path, queries, base, out)
