@@ -217,7 +217,7 @@ Prediction LayOutJoin(Plan& plan, const Speeds& speeds) {
     if (auto warm = PredictWarm(shape, fleet, same, speeds); warm && warm->seconds() < cold.seconds()) {
       Plan kept = plan;
       warm->layout.set_most_workers(fleet.workers() < plan.fleet().workers() ? fleet.workers() : 0);
-      Adopt(kept, warm->layout, plan.fleet().memory_bytes());
+      Adopt(kept, warm->layout, MemoryThatMatters(shape, fleet, same, speeds, warm->layout));
       if (kept.stripes_name() == known.stripes_name()) {
         plan = std::move(kept);
         return *warm;

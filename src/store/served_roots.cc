@@ -33,7 +33,7 @@ void ServedRoots::CheckResolved(const std::string& url, const std::string& resol
   const auto holds_it = [&](const std::string& root) { return IsWithin(resolved, root); };
   if (!IsPlain(url) || std::ranges::none_of(roots_, holds_it)) {
     throw Error(ErrorKind::kUsage,
-                std::format("{} is outside the folders that this cluster serves", url.c_str()),
+                std::format("{} is outside the folders that this node serves", url.c_str()),
                 "move the data there, or have the cluster serve its folder too");
   }
 }

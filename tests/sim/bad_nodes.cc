@@ -44,7 +44,7 @@ void Spoil(World& world, Machine& machine, Hazard hazard) {
       defects.refusal = Error(ErrorKind::kInput, "access denied");
       break;
     case kWrongServe:
-      defects.refusal = Error(ErrorKind::kUsage, "outside the folders that this cluster serves");
+      defects.refusal = Error(ErrorKind::kUsage, "outside the folders that this node serves");
       break;
     case kCrashLoop:
       // A slow one never lives to finish a task.

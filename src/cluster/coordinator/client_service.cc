@@ -226,6 +226,11 @@ void ClientService::WithJob(const Caller& caller, const std::string& job_id,
   ValidateJobId(job_id);
   if (const JobStatus* ended = queue_.FindEnded(job_id)) return Send(caller, ResponseWith(*ended));
   if (QueuedJob* job = queue_.Find(job_id)) return action(*job);
+  for (const JobStatus& waiting : WaitingJobs()) {
+    if (waiting.job_id() != job_id) continue;
+    throw Error(ErrorKind::kUsage, std::format("job '{}' is not accepted yet: it is {}", job_id, waiting.activity()),
+                "to drop it, stop the command that submits it");
+  }
   scope_.Try(
       Scope::Lane::kStore, 0,
       [&store = runtime_.store(), state_url = state_url_, confirmed = state_confirmed_, job_id] {

@@ -28,7 +28,7 @@ bool Fits(const Heartbeat& worker, const Plan& plan) {
   return worker.memory_bytes() >= plan.worker_bytes() / 100 * 99;
 }
 
-// A worker describes its use of the store only once it has read the plan.
+// A worker describes its use of the store only once it has the plan and has seen the job's stores.
 bool HasBegun(const Heartbeat& worker, const Plan& plan) {
   return worker.run_id() == plan.run_id() && worker.has_store();
 }

@@ -36,6 +36,7 @@ bool RouteBook::Update(const std::set<Address>& crew, const TaskBoard& board,
     routes.add_workers(worker);
   }
   if (placement) placement->FillRoutes(routes);
+  routes.set_holders_version(Hash(routes.SerializeAsString()));
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     const bool is_wanted =
         board.IsFinished(step) || (is_filling && StepAt(plan_, step).kind() == Step::READ_BASE);
@@ -47,7 +48,27 @@ bool RouteBook::Update(const std::set<Address>& crew, const TaskBoard& board,
     }
   }
   routes.set_version(Hash(routes.SerializeAsString()));
-  return std::exchange(routes_, std::move(routes)).version() != routes_.version();
+  const Routes old = std::exchange(routes_, std::move(routes));
+  for (int step = 0; step < routes_.steps_size(); ++step) {
+    const auto& before = (step < old.steps_size() ? old.steps(step) : Routes::Keepers::default_instance());
+    // Holders gather the base without tasks.
+    const bool is_awaited = !before.worker_of_task().empty() || plan_.steps(step).kind() == Step::READ_BASE;
+    if (is_awaited && !std::ranges::equal(before.worker_of_task(), routes_.steps(step).worker_of_task()))
+      return true;
+  }
+  return old.holders_version() != routes_.holders_version();
+}
+
+void RouteBook::FillOrders(const Heartbeat& heartbeat, Orders& orders) const {
+  if (heartbeat.routes_version() == routes_.version()) return;
+  Routes& routes = *orders.mutable_routes();
+  if (heartbeat.holders_version() != routes_.holders_version()) {
+    routes = routes_;
+    return;
+  }
+  routes.set_version(routes_.version());
+  routes.set_holders_version(routes_.holders_version());
+  *routes.mutable_steps() = routes_.steps();
 }
 
 }  // namespace nearjoin

@@ -1,5 +1,4 @@
-// The Routes that workers are told. Every change goes to all of them, so a large fleet gets changes in
-// batches.
+// The Routes that workers are told. A large fleet gets changes in batches, since each goes to every worker.
 #pragma once
 
 #include <optional>
@@ -14,13 +13,15 @@ class RouteBook {
  public:
   explicit RouteBook(const Plan& plan) : plan_(plan) {}
 
-  const Routes& routes() const { return routes_; }
+  // Gives the worker what its heartbeat shows that it lacks.
+  void FillOrders(const Heartbeat& heartbeat, Orders& orders) const;
   // The next update is made at once, as when the crew or the pass has changed, or a step has finished.
   void Hurry() {
     due_at_ = 0;
     is_stale_ = true;
   }
-  // Returns true if the routes have changed.
+  // Returns true if every worker should hear of a change now. Where the products of a step that has just
+  // finished are is not such news, since those who need it get it with their tasks.
   bool Update(const std::set<Address>& crew, const TaskBoard& board,
               const std::optional<Placement>& placement, double now);
 

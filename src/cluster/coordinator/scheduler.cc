@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "cluster/relay_tree.h"
 #include "job/commit.h"
 #include "plan/status.h"
 #include "plan/steps.h"
@@ -316,12 +317,16 @@ void Scheduler::Dispatch() {
                   budget_.bound());
   }
   if (has_moved_on) routes_.Hurry();
-  if (routes_.Update(crew_.members(), board_, placement_, runtime_.Now()) || has_moved_on)
-    changed_.insert(crew_.members().begin(), crew_.members().end());
+  const std::set<Address>& crew = crew_.members();
+  if (routes_.Update(crew, board_, placement_, runtime_.Now())) changed_.insert(crew.begin(), crew.end());
+  // The roots of the relay tree fetch a finding for all the others.
+  if (has_moved_on) changed_.insert(crew.begin(), std::ranges::next(crew.begin(), kRelayWidth, crew.end()));
 
   // Tasks go round one at a time, so that a short step still spreads over all workers.
-  for (std::vector<Address> hungry(changed_.begin(), changed_.end()); !hungry.empty();) {
+  const std::set<Address>& candidates = has_moved_on ? crew : changed_;
+  for (std::vector<Address> hungry(candidates.begin(), candidates.end()); !hungry.empty();) {
     std::erase_if(hungry, [&](const Address& worker) { return !Grant(worker); });
+    changed_.insert(hungry.begin(), hungry.end());
   }
   for (Address& worker : budget_.HandOut()) changed_.insert(std::move(worker));
   for (const Address& worker : std::exchange(changed_, {})) hooks_.send_orders(worker);
@@ -388,8 +393,7 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   orders.set_store_slots(budget_.SlotsOf(worker));
   orders.set_store_is_busy(budget_.IsBusy(runtime_.Now()));
   if (placement_) placement_->FillOrders(worker, orders);
-  if (HeartbeatOf(worker).routes_version() != routes_.routes().version())
-    *orders.mutable_routes() = routes_.routes();
+  routes_.FillOrders(HeartbeatOf(worker), orders);
 }
 
 JobStatus Scheduler::Status() const {

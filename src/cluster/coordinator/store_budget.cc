@@ -8,9 +8,10 @@ namespace {
 
 constexpr double kLeastBound = 4;
 constexpr double kShrink = 0.7;
-// Growth is quick until the store has once said "slow down".
-constexpr double kFirstGrowth = 1.5;
-constexpr double kLaterGrowth = 1.05;
+// Growth is slow just after the store has said "slow down", and quickens for as long as it does not.
+constexpr double kLeastGrowth = 0.05;
+constexpr double kMostGrowth = 0.5;
+constexpr double kQuickening = 1.3;
 constexpr double kShortestPeriodSeconds = 0.5;
 // Any large store refuses a request now and then.
 constexpr uint64_t kCallsPerTolerableOverload = 50;
@@ -27,6 +28,7 @@ StoreBudget::StoreBudget(const Layout& layout, double now)
     : most_per_worker_(layout.reads_per_worker()),
       first_bound_(layout.reads_per_fleet()),
       bound_(first_bound_),
+      growth_(kMostGrowth),
       period_began_at_(now) {}
 
 void StoreBudget::Add(const Address& worker, const StoreUse& use) { accounts_[worker].use = use; }
@@ -107,7 +109,7 @@ void StoreBudget::Adjust(double now) {
   if (period.overloads() * kCallsPerTolerableOverload > period.calls()) {
     bound_ = std::max(kLeastBound, kShrink * std::clamp(demand, bound_ / 2, bound_));
     busy_until_ = now + kBusySeconds + latency_;
-    was_overloaded_ = true;
+    growth_ = kLeastGrowth;
     return;
   }
   best_latency_ = std::min(best_latency_.value_or(latency_), latency_);
@@ -115,8 +117,9 @@ void StoreBudget::Adjust(double now) {
   if (latency_ > kSlowFactor * quick) {
     bound_ = std::max(std::min(bound_, first_bound_), kShrink * bound_);
   } else if (demand >= kShrink * bound_ && (latency_ < quick || bound_ < first_bound_)) {
-    bound_ = std::min(bound_ * (was_overloaded_ ? kLaterGrowth : kFirstGrowth) + 1,
+    bound_ = std::min(bound_ * (1 + growth_) + 1,
                       std::max(first_bound_, static_cast<double>(accounts_.size()) * most_per_worker_));
+    growth_ = std::min(kMostGrowth, kQuickening * growth_);
   }
 }
 

@@ -52,6 +52,7 @@ class StoreBudget {
   uint32_t most_per_worker_;
   double first_bound_;
   double bound_;
+  double growth_;  // The share of the bound that its next rise adds.
   std::map<Address, Account> accounts_;
   std::deque<Address> waiting_;
   int64_t extras_ = 0;
@@ -61,7 +62,6 @@ class StoreBudget {
   double period_began_at_;
   std::optional<double> best_latency_;
   double latency_ = 0;
-  bool was_overloaded_ = false;
   double busy_until_ = 0;
   std::optional<double> answered_at_;
 };

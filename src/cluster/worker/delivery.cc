@@ -42,7 +42,7 @@ double Delivery::UsualSeconds() const {
 
 void Delivery::Open(Visit visit, size_t queries) {
   const uint64_t number = context_.runtime.Random();
-  if (open_.empty()) routes_version_ = context_.routes().version();
+  if (open_.empty()) holders_version_ = context_.routes().holders_version();
   Offer(number,
         open_[number] = {.visit = std::move(visit), .queries = queries, .opened_at = context_.runtime.Now()});
 }
@@ -141,7 +141,7 @@ void Delivery::Close(const Address& holder, uint64_t number) {
 void Delivery::Tick() {
   const double now = context_.runtime.Now();
   const bool rerouted =
-      std::exchange(routes_version_, context_.routes().version()) != context_.routes().version();
+      std::exchange(holders_version_, context_.routes().holders_version()) != context_.routes().holders_version();
   for (auto& [number, open] : open_) {
     if (open.packing) continue;
     const auto is_lost = [&, stripe = open.visit.stripe](const auto& entry) {

@@ -70,7 +70,7 @@ class Delivery {
   RunContext& context_;
   TaskId task_;
   std::map<uint64_t, OpenVisit> open_;
-  uint64_t routes_version_ = 0;  // That the offers went by.
+  uint64_t holders_version_ = 0;  // That the offers went by.
   uint64_t tiles_redone_ = 0;
   Scope scope_;
 };

@@ -6,13 +6,6 @@
 #include "plan/steps.h"
 
 namespace nearjoin {
-namespace {
-
-constexpr ptrdiff_t kChildren = 16;
-// A parent that takes longer may never have begun on the job.
-constexpr double kParentSeconds = 4;
-
-}  // namespace
 
 FindingsRelay::FindingsRelay(RunContext& context, Findings kept)
     : context_(context), findings_(std::move(kept)), scope_(context.runtime) {
@@ -58,18 +51,11 @@ void FindingsRelay::OnQuestion(const Caller& caller, uint32_t step) {
   });
 }
 
-std::optional<Address> FindingsRelay::Parent() const {
-  const auto& workers = context_.routes().workers();
-  const ptrdiff_t place = std::ranges::find(workers, context_.runtime.address()) - workers.begin();
-  if (place < kChildren || place == workers.size()) return std::nullopt;
-  return workers[static_cast<int>(place / kChildren - 1)];
-}
-
 // The parent is asked before there is a finding, so that it passes it on without delay.
 void FindingsRelay::Tick() {
   if (!next_ || adopting_) return;
-  const std::optional<Address> parent = Parent();
-  if (parent && asked_for_ != next_) {
+  const Address* parent = context_.routes().ParentOf(context_.runtime.address());
+  if (parent != nullptr && asked_for_ != next_) {
     asked_for_ = next_;
     Question question;
     question.set_finding(*next_);
@@ -81,7 +67,8 @@ void FindingsRelay::Tick() {
   }
   const auto made = made_at_.find(*next_);
   if (made == made_at_.end() || gather_) return;
-  if (parent && context_.runtime.Now() - std::max(made->second, awaited_since_) < kParentSeconds) return;
+  const double waited = context_.runtime.Now() - std::max(made->second, awaited_since_);
+  if (parent != nullptr && waited < kRelayPatienceSeconds) return;
   gather_.emplace(context_, std::vector{Need{*next_, {0}, SelectRange(Selection::ROWS)}},
                   [this, step = *next_](const std::vector<Batch>& found) { Adopt(step, found.front()); });
 }

@@ -1,6 +1,5 @@
-// Brings each finding to this worker, in the order of their steps. Only the first few workers get it from the
-// one that made it; each of the others gets it from its parent in a tree. The store has no part in this,
-// since it is at its slowest just then.
+// Brings each finding to this worker, in the order of their steps. The roots of the relay tree get it from
+// the worker that made it. The store has no part in this, since it is at its slowest just then.
 #pragma once
 
 #include <functional>
@@ -37,7 +36,6 @@ class FindingsRelay {
   };
 
   void MoveOn(uint32_t first_step);
-  std::optional<Address> Parent() const;
   void Adopt(uint32_t step, const Batch& found);
 
   RunContext& context_;

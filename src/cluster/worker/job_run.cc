@@ -1,33 +1,16 @@
 #include "cluster/worker/job_run.h"
 
-#include <format>
 #include <utility>
 
-#include "job/commit.h"
-#include "job/ledger.h"
 #include "plan/steps.h"
-#include "planner/planner.h"
 
 namespace nearjoin {
 namespace {
 
 constexpr double kTickSeconds = 0.1;
 constexpr uint32_t kStripesWarmedPerTick = 4;
-
-// A worker without the output's mount would write its parts to its own disk, where no reader finds them.
-Plan ReadProvenPlan(Store& store, const Orders& orders) {
-  auto plan = Ledger(store, orders.state_url()).ReadPlan(orders.job_id());
-  if (!plan || plan->run_id() != orders.run_id()) {
-    throw Error(ErrorKind::kInput, std::format("a worker finds no plan under {}", orders.state_url()),
-                "every node must see the same files under --state");
-  }
-  if (!store.Stat(ProbeUrl(*plan))) {
-    throw Error(ErrorKind::kInput,
-                std::format("a worker does not see the job's folder in {}", PartRoot(*plan)),
-                "every node must see the same files under --out");
-  }
-  return UpgradePlan(std::move(*plan));
-}
+// Workers that do not need the store yet check it at random times, so that it gets about this many checks.
+constexpr double kStoreChecksPerSecond = 250;
 
 }  // namespace
 
@@ -41,16 +24,19 @@ JobRun::JobRun(Runtime& runtime, const Orders& orders, KeptStripes kept, Hooks h
       hooks_(std::move(hooks)),
       kept_(std::move(kept)),
       scope_(runtime) {
-  scope_.Persist(
-      0,
-      [resources = Resources{runtime.store(), runtime.pool()}, orders] {
-        return std::make_shared<const Work>(ReadProvenPlan(resources.store, orders), resources);
-      },
-      [this](std::shared_ptr<const Work> work) { Begin(std::move(work)); }, context_.OnError());
+  if (orders.has_routes()) context_.peers.SetRoutes(orders.routes());
+  plan_fetch_.emplace(context_, orders, std::bind_front(&JobRun::Begin, this));
 }
 
-void JobRun::Begin(std::shared_ptr<const Work> work) {
+void JobRun::Begin(std::shared_ptr<const Work> work, bool sees_stores) {
+  plan_fetch_.reset();
   context_.work = std::move(work);
+  if (sees_stores) {
+    context_.store_gate.Open();
+  } else {
+    const double mean_seconds = context_.routes().workers().size() / kStoreChecksPerSecond;
+    scope_.After(scope_.Jittered(mean_seconds), [this] { CheckStores(); });
+  }
   if (kept_.name != context_.plan().stripes_name()) kept_ = {};
   relay_.emplace(context_, std::move(kept_.findings));
   shelf_.emplace(context_, *relay_);
@@ -59,6 +45,17 @@ void JobRun::Begin(std::shared_ptr<const Work> work) {
   Apply();
   hooks_.on_begun();
   Tick();
+}
+
+void JobRun::CheckStores() {
+  if (context_.store_gate.is_open() || std::exchange(checks_stores_, true)) return;
+  scope_.Persist(
+      0,
+      [&store = context_.runtime.store(), work = context_.work] {
+        RequireSharedStores(store, work->plan());
+        return true;
+      },
+      [this](bool /*passed*/) { context_.store_gate.Open(); }, context_.OnError());
 }
 
 KeptStripes JobRun::Kept() const {
@@ -89,6 +86,7 @@ void JobRun::Apply() {
   const auto training = FindStep(context_.plan(), Step::TRAIN);
   const auto sampling = FindStep(context_.plan(), Step::SAMPLE_BASE);
   if (sampling && std::ranges::count(orders_.findings(), *training) > 0) shelf_->DropStep(*sampling);
+  if (context_.store_gate.has_waiting()) CheckStores();
 }
 
 Owner* JobRun::OwnerOf(const TileKey& key) {
@@ -134,6 +132,8 @@ void JobRun::OnQuestion(const Address& from, const Question& question) {
   if (question.has_slot()) holder_->OnQuestion(caller, question.slot());
   if (question.has_columns()) holder_->OnQuestion(caller, question.columns());
   if (question.has_finding()) relay_->OnQuestion(caller, question.finding());
+  if (question.has_plan())
+    context_.calls.Give(caller, [work = context_.work] { return PlanAsReply(work->plan()); });
 }
 
 void JobRun::Tick() {
@@ -144,6 +144,7 @@ void JobRun::Tick() {
   for (auto& [task, assignment] : assignments_) {
     if (Owner* owner = assignment.owner()) owner->Tick();
   }
+  if (context_.store_gate.has_waiting()) CheckStores();
   if (!relay_->Has(FindingForStripes(context_.plan()))) WarmUp();
   scope_.After(kTickSeconds, [this] { Tick(); });
 }
@@ -162,12 +163,13 @@ void JobRun::WarmUp() {
 void JobRun::Describe(Heartbeat& heartbeat) const {
   heartbeat.set_run_id(run_id());
   heartbeat.set_routes_version(context_.routes().version());
+  heartbeat.set_holders_version(context_.routes().holders_version());
   context_.troubles.Describe(heartbeat);
   if (!has_begun()) return kept_.Describe(heartbeat);
   heartbeat.set_stripes_name(context_.plan().stripes_name());
   *heartbeat.mutable_counters() = context_.counters;
   heartbeat.mutable_counters()->set_bytes_shipped(context_.peers.bytes_shipped());
-  *heartbeat.mutable_store() = context_.store_gate.Describe();
+  if (context_.store_gate.is_open()) *heartbeat.mutable_store() = context_.store_gate.Describe();
   context_.peers.Describe(heartbeat);
   shelf_->Describe(heartbeat);
   holder_->Describe(heartbeat);

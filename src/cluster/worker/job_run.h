@@ -7,6 +7,7 @@
 
 #include "cluster/worker/assignment.h"
 #include "cluster/worker/holder.h"
+#include "cluster/worker/plan_fetch.h"
 
 namespace nearjoin {
 
@@ -29,20 +30,21 @@ class JobRun {
   JobRun(Runtime& runtime, const Orders& orders, KeptStripes kept, Hooks hooks);
 
   const std::string& run_id() const { return context_.peers.run_id(); }
-  // It has read the plan, and has proved that it sees the job's stores.
+  // It has the plan.
   bool has_begun() const { return context_.work != nullptr; }
   // All background work holds this, so it expires once the run and that work are over.
   std::weak_ptr<const Work> work() const { return context_.work; }
   KeptStripes Kept() const;
 
   void Follow(Orders orders);
-  // Only once it has begun.
+  // Until it has begun, only answers.
   void Receive(const Address& from, PeerMessage message);
   void NoteHeard(const Address& peer) { context_.peers.NoteHeard(peer); }
   void Describe(Heartbeat& heartbeat) const;
 
  private:
-  void Begin(std::shared_ptr<const Work> work);
+  void Begin(std::shared_ptr<const Work> work, bool sees_stores);
+  void CheckStores();
   void Apply();
   void OnQuestion(const Address& from, const Question& question);
   void Tick();
@@ -53,6 +55,8 @@ class JobRun {
   Hooks hooks_;
   KeptStripes kept_;  // Until it has begun.
   Orders orders_;
+  std::optional<PlanFetch> plan_fetch_;
+  bool checks_stores_ = false;
   std::optional<FindingsRelay> relay_;
   std::optional<Shelf> shelf_;
   std::optional<Holder> holder_;

@@ -14,7 +14,7 @@ class Peers {
 
   const std::string& run_id() const { return run_id_; }
   const RouteTable& routes() const { return routes_; }
-  void SetRoutes(Routes routes) { routes_ = RouteTable(std::move(routes)); }
+  void SetRoutes(Routes routes) { routes_.Update(std::move(routes)); }
   uint64_t bytes_shipped() const { return bytes_shipped_; }
 
   void Send(const Address& to, PeerMessage body);

@@ -6,20 +6,35 @@
 #include <set>
 #include <vector>
 
+#include "cluster/relay_tree.h"
 #include "cluster/runtime.h"
 
 namespace nearjoin {
 
 class RouteTable {
  public:
-  RouteTable() = default;
-  explicit RouteTable(Routes routes)
-      : routes_(std::move(routes)), members_(routes_.workers().begin(), routes_.workers().end()) {}
+  void Update(Routes routes) {
+    if (!routes.workers().empty()) {
+      routes_ = std::move(routes);
+      members_ = {routes_.workers().begin(), routes_.workers().end()};
+    } else if (routes.holders_version() == holders_version()) {
+      routes_.set_version(routes.version());
+      *routes_.mutable_steps() = std::move(*routes.mutable_steps());
+    }
+  }
 
   uint64_t version() const { return routes_.version(); }
+  uint64_t holders_version() const { return routes_.holders_version(); }
   // In the same order on every worker.
   const auto& workers() const { return routes_.workers(); }
   bool TakesPart(const Address& worker) const { return members_.contains(worker); }
+
+  // In the relay tree. Null for a root, and for a worker that takes no part.
+  const Address* ParentOf(const Address& worker) const {
+    const auto place = static_cast<int>(std::ranges::find(workers(), worker) - workers().begin());
+    const auto parent = RelayParentOf(place);
+    return parent && place < workers().size() ? &routes_.workers(*parent) : nullptr;
+  }
 
   // In the same order on every worker. Empty for a stripe of another pass.
   std::vector<Address> HoldersOf(uint32_t stripe) const {

@@ -24,8 +24,18 @@ class StoreGate {
                           Attempt(life, cost, work, done, failed, Scope::kFirstPause);
                         }});
     StartMore();
-    if (slots_ == 0 && waiting_.size() == 1) on_demand_change_();
+    if (is_open_ && slots_ == 0 && waiting_.size() == 1) on_demand_change_();
   }
+
+  // No call passes until the worker has shown that it sees the job's stores.
+  void Open() {
+    is_open_ = true;
+    overloads_before_ = runtime_.store().TimesOverloaded();
+    StartMore();
+    if (has_waiting()) on_demand_change_();
+  }
+  bool is_open() const { return is_open_; }
+  bool has_waiting() const { return !waiting_.empty(); }
 
   void SetSlots(uint32_t slots) {
     slots_ = slots;
@@ -78,7 +88,7 @@ class StoreGate {
 
   void StartMore() {
     std::erase_if(waiting_, [](const Waiting& waiting) { return !*waiting.life; });
-    for (; !waiting_.empty() && running_ < slots_; waiting_.pop_front()) {
+    for (; is_open_ && !waiting_.empty() && running_ < slots_; waiting_.pop_front()) {
       ++running_;
       waiting_.front().start();
     }
@@ -86,11 +96,12 @@ class StoreGate {
 
   Runtime& runtime_;
   std::function<void()> on_demand_change_;
+  bool is_open_ = false;
   uint32_t slots_ = 0;
   uint32_t running_ = 0;
   std::deque<Waiting> waiting_;
   StoreUse use_;
-  uint64_t overloads_before_ = runtime_.store().TimesOverloaded();
+  uint64_t overloads_before_ = 0;
   Scope scope_;
 };
 

@@ -52,7 +52,7 @@ class Worker : public Node {
 
  private:
   void Route(const Address& from, PeerMessage message) {
-    if (run_ && run_->run_id() == message.run_id() && run_->has_begun())
+    if (run_ && run_->run_id() == message.run_id() && (run_->has_begun() || message.has_answer()))
       return run_->Receive(from, std::move(message));
     // A peer may be quicker to begin on a job. Its first messages are small, and would be repeated only
     // later.

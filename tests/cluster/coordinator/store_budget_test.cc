@@ -70,5 +70,13 @@ TEST_F(BusyWorker, OneRefusalIsBorneButManyShrinkTheBound) {
   EXPECT_FALSE(budget.IsBusy(now + 60));
 }
 
+TEST_F(BusyWorker, TheBoundIsSoonBackAfterABurstOfRefusals) {
+  for (int period = 0; period < 6; ++period) BoundAfter(0.1, 30);
+  ASSERT_EQ(budget.bound(), 4);
+  EXPECT_EQ(BoundAfter(0.1), 5);
+  for (int period = 0; period < 11; ++period) BoundAfter(0.1);
+  EXPECT_GT(budget.bound(), 80);
+}
+
 }  // namespace
 }  // namespace nearjoin
