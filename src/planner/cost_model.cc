@@ -24,11 +24,11 @@ constexpr double kResultRow = 60e-9;
 constexpr double kAssignPerValue = 8e-9;  // To find a row's list.
 constexpr double kTrainPerValue = 2e-6;   // Of each centroid.
 constexpr double kPairsPerCentroid = 8;   // What it costs a query to weigh one.
-constexpr double kTileMessages = 400e-6;
-constexpr double kConnection = 1.5e-3;
+constexpr double kTileMessages = 1e-3;
+constexpr double kConnection = 3e-3;
 // On the clock, for each step that others wait for: leases, store round trips, and orders to every worker.
 constexpr double kStepSeconds = 0.03;
-constexpr double kStepSecondsPerWorker = 1e-4;
+constexpr double kStepSecondsPerWorker = 2e-4;
 constexpr double kResultRowBytes = 15;
 constexpr double kWriteCost = 1.5;       // Of a byte, against reading one.
 constexpr double kLastSlotsShare = 0.2;  // Of an early exchange, which is left once the last chunk is read.
@@ -41,10 +41,17 @@ constexpr double kStripeRegret = 0.15;
 constexpr double kPassRegret = 0.01;
 // With one copy, work cannot flow away from a slow worker, and each loss means reading again.
 constexpr double kOneCopyRegret = 0.5;
+// Machines share switches, so bytes have a price even where the model hides them behind other work.
+constexpr double kNetworkRegret = 0.5;
 
-// Probes crowd on neighbouring lists, so APPROX spreads them more widely than an exact join needs to.
-constexpr uint32_t kExactRunsPerStripe = 4;
-constexpr uint32_t kProbedRunsPerStripe = 16;
+// Probes crowd on neighbouring lists, so APPROX spreads them more widely than an exact join needs to, unless
+// many copies share the load.
+constexpr uint32_t kFewestRunsPerStripe = 4;
+constexpr uint32_t kMostRunsPerStripe = 16;
+constexpr uint32_t kProbedRunsInAllCopies = 32;
+// A block's few odd queries probe all over, so it sends most stripes a tile in each of its later rounds.
+constexpr double kProbedTilesPerStripe = 2.5;
+constexpr double kVisitsPerProbedTile = 40;
 constexpr uint32_t kTilesPerBlock = 32;
 constexpr double kLongTileSeconds = 0.75;
 constexpr uint32_t kFewestWorkersToThin = 32;
@@ -92,8 +99,10 @@ class Model {
     const double fragile = layout.copies() == 1 && fleet_.workers() > 1 ? kOneCopyRegret : 0;
     const double unpruned =
         tuning_.no_prune() || layout.exchanges_base() ? 0 : kStripeRegret * std::log(AllStripes(layout));
+    const double crowding =
+        kNetworkRegret * static_cast<double>(option.network_bytes) * kShipPerByte / fleet_.threads();
     return option.seconds() * (1 + fragile + kPassRegret * (layout.passes() - 1)) +
-           option.scoring_seconds * unpruned;
+           option.scoring_seconds * unpruned + crowding;
   }
 
   // The stripes that one query goes to.
@@ -101,6 +110,13 @@ class Model {
     if (!layout.exchanges_base() || (shape_.lists == 0 && !shape_.has_keys)) return AllStripes(layout);
     if (shape_.lists_are_keys()) return 1;
     return std::min(AllStripes(layout), 1 + (shape_.probes - 1) / 2);
+  }
+
+  double TilesOfBlock(const Layout& layout) const {
+    if (shape_.lists == 0 || !layout.exchanges_base())
+      return std::min(AllStripes(layout), 4 * Visits(layout));
+    return std::min(kProbedTilesPerStripe * layout.stripes(),
+                    layout.block_rows() * Visits(layout) / kVisitsPerProbedTile);
   }
 
   // Candidates that a query brings back over all its stripes, in units of k.
@@ -239,13 +255,14 @@ class Model {
     Prediction prediction{std::move(*placed)};
     Layout& layout = prediction.layout;
     layout.set_most_workers(workers < fleet_.workers() ? workers : 0);
-    layout.set_runs_per_stripe(shape_.lists > 0 ? kProbedRunsPerStripe : kExactRunsPerStripe);
+    layout.set_runs_per_stripe(std::clamp(shape_.lists > 0 ? kProbedRunsInAllCopies / layout.copies() : 0,
+                                          kFewestRunsPerStripe, kMostRunsPerStripe));
     layout.set_reads_per_fleet(std::max(kFirstReadsPerFleet, layout.reads_per_worker()));
     PredictLoading(workers, prediction);
 
     const auto queries = static_cast<double>(shape_.queries);
-    const double tiles = static_cast<double>(DivideUp(shape_.queries, layout.block_rows())) *
-                         std::min(AllStripes(layout), 4 * Visits(layout));
+    const double tiles =
+        static_cast<double>(DivideUp(shape_.queries, layout.block_rows())) * TilesOfBlock(layout);
     const double tile_bytes = queries * ShippedPerQuery(layout, workers) / workers;
     const double writing = queries * static_cast<double>(shape_.neighbours()) * kResultRowBytes * kWriteCost /
                            speeds_.store_bytes;

@@ -228,7 +228,8 @@ void ClientService::WithJob(const Caller& caller, const std::string& job_id,
   if (QueuedJob* job = queue_.Find(job_id)) return action(*job);
   for (const JobStatus& waiting : WaitingJobs()) {
     if (waiting.job_id() != job_id) continue;
-    throw Error(ErrorKind::kUsage, std::format("job '{}' is not accepted yet: it is {}", job_id, waiting.activity()),
+    throw Error(ErrorKind::kUsage,
+                std::format("job '{}' is not accepted yet: it is {}", job_id, waiting.activity()),
                 "to drop it, stop the command that submits it");
   }
   scope_.Try(

@@ -95,8 +95,10 @@ bool Delivery::OnClaim(const Address& holder, uint64_t number, const std::shared
 
   tiles_redone_ += open.sends > 0 ? 1 : 0;
   const double now = context_.runtime.Now();
-  const double late =
-      std::max(kMinLateSeconds, context_.tile_latency.Late(kGuessSeconds + kGuessFactor * UsualSeconds()));
+  // The latest tiles may have met idle holders, while this one waits behind a full queue.
+  const double full_queue = context_.tile_scoring.Late(0) * context_.layout().tiles_per_worker();
+  const double late = std::max({kMinLateSeconds, full_queue,
+                                context_.tile_latency.Late(kGuessSeconds + kGuessFactor * UsualSeconds())});
   open.sent_at[holder] = now;
   open.rounds = 0;
   open.late_at = now + late * (1 << std::min(open.sends++, 4U));
@@ -140,8 +142,8 @@ void Delivery::Close(const Address& holder, uint64_t number) {
 
 void Delivery::Tick() {
   const double now = context_.runtime.Now();
-  const bool rerouted =
-      std::exchange(holders_version_, context_.routes().holders_version()) != context_.routes().holders_version();
+  const bool rerouted = std::exchange(holders_version_, context_.routes().holders_version()) !=
+                        context_.routes().holders_version();
   for (auto& [number, open] : open_) {
     if (open.packing) continue;
     const auto is_lost = [&, stripe = open.visit.stripe](const auto& entry) {

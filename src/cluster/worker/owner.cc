@@ -140,6 +140,7 @@ void Owner::OnCandidates(const Address& holder, const TileResult& result, Candid
   counters_.set_tiles(counters_.tiles() + 1);
   counters_.set_pairs(counters_.pairs() + result.pairs());
   counters_.set_shuffled_candidates(counters_.shuffled_candidates() + candidates.size());
+  context_.tile_scoring.Add(result.seconds());
   tile_seconds_.push_back(result.seconds());
   unmerged_rows_ += candidates.size();
   unmerged_.push_back({std::move(party), std::move(candidates)});

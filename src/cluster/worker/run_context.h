@@ -33,6 +33,7 @@ struct RunContext {
   std::shared_ptr<const Work> work;
   Counters counters;
   Latency tile_latency;  // From sending a tile to its result.
+  Latency tile_scoring;  // The part of that in which its holder scored it.
 
   const Plan& plan() const { return work->plan(); }
   const Layout& layout() const { return plan().layout(); }
