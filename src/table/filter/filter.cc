@@ -6,13 +6,15 @@
 #include <arrow/compute/initialize.h>
 
 #include <algorithm>
-#include <mutex>
 
 #include "base/arrow_status.h"
 #include "table/filter/comparisons.h"
 
 namespace nearjoin::table {
 namespace {
+
+// Arrow looks its functions up without a lock, so they must be registered before any other thread starts.
+const arrow::Status kKernelsLoaded = arrow::compute::Initialize();
 
 namespace compute = arrow::compute;
 using compute::Expression;
@@ -52,8 +54,7 @@ void AddFacts(const arrow::Field& field, const ValueBounds& bounds, bool may_pas
 }  // namespace
 
 Filter::Filter(const ParsedFilter& parsed, const std::vector<TypePtr>& types) : types_(types) {
-  static std::once_flag kernels_loaded;
-  std::call_once(kernels_loaded, [] { Check(compute::Initialize()); });
+  Check(kKernelsLoaded);
   arrow::FieldVector fields;
   for (size_t i = 0; i < types.size(); ++i) {
     fields.push_back(arrow::field(parsed.columns[i], types[i] ? types[i] : arrow::null()));
