@@ -156,9 +156,15 @@ def test_runs_exactly_where_probing_would_save_nothing(nearjoin, tmp_path):
 
 def test_invalid_rows_fail_or_are_skipped_as_in_an_exact_join(nearjoin, tmp_path):
     queries, base = clustered(100, 0, seed=1)[0], clustered(800, 0, seed=2)[0]
+    # The tables are read side by side, so each gets its bad row in a job of its own.
+    for name, table, row in (("queries", queries, 3), ("base", base, 7)):
+        good, table[row, 2] = table[row, 2], np.nan
+        join = [*approx_join(tmp_path, queries, base), "--lists", 10, "--nprobe", 10]
+        assert f"{name}.parquet, row {row}:" in nearjoin.run(*join, code=3).stderr
+        table[row, 2] = good
+
     queries[3, 0], base[::50, 1], base[7, 2] = np.nan, np.inf, np.nan
     join = [*approx_join(tmp_path, queries, base), "--lists", 10, "--nprobe", 10]
-    assert "base.parquet, row 0" in nearjoin.run(*join, code=3).stderr
     assert nearjoin.json(*join, "--invalid", "skip")["skipped_rows"] == 18
     valid = [make_table(x).filter(np.isfinite(x).all(axis=1)) for x in (queries, base)]
     assert read_rows(tmp_path / "out") == brute_force(*valid, K)
