@@ -73,7 +73,7 @@ void RunVerify(VerifySettings& settings, Console& console) {
     return console.Fail(
         ExitCode::kWrongResult,
         std::format("the result is wrong; faults found: {}", FormatCount(verdict.fault_count)),
-        "give verify the same options as the join");
+        "give verify the same options as the join, and use the version of nearjoin that ran it");
   }
   console.Say(
       "Verified: the {} rows of all {} queries are well formed, and {} queries agree with brute force.",
