@@ -141,7 +141,7 @@ void AddTuningOptions(CLI::App& command, Tuning& tuning) {
       ->transform(AtLeastOne());
   group.Number("--block-rows", "Queries in a block", tuning, &Tuning::set_block_rows)
       ->transform(AtLeastOne());
-  group.Number("--passes", "Sweep the base in at least this many passes", tuning, &Tuning::set_passes)
+  group.Number("--passes", "Go through the base in at least this many passes", tuning, &Tuning::set_passes)
       ->transform(AtLeastOne());
   static const std::map<std::string, Tuning::StripeBy> kStripeBy = {{"chunks", Tuning::CHUNKS},
                                                                     {"lists", Tuning::LISTS}};

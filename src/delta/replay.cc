@@ -25,9 +25,9 @@ std::optional<int64_t> TakeNumber(std::string_view& text, size_t digits) {
 }
 
 // What the names in a log folder tell. _last_checkpoint is only a hint, which a full listing makes needless.
-class Listing {
+class LogFiles {
  public:
-  explicit Listing(const std::vector<std::string>& names) {
+  explicit LogFiles(const std::vector<std::string>& names) {
     for (const std::string& name : names) Add(name);
   }
 
@@ -105,7 +105,7 @@ std::deque<std::optional<std::string>> FetchEntries(Store& store, const std::str
   return entries;
 }
 
-Error MissingVersionError(const std::string& url, int64_t version, const Listing& listing) {
+Error MissingVersionError(const std::string& url, int64_t version, const LogFiles& listing) {
   const bool from_start = listing.entries.contains(0) || listing.checkpoints.empty();
   return {ErrorKind::kInput, std::format("the Delta table {} has no version {}", url, version),
           std::format("its log holds versions {} to {}", from_start ? 0 : listing.checkpoints.begin()->first,
@@ -140,7 +140,7 @@ void Advance(State& state, std::string_view entry) {
 std::optional<State> Replay(Store& store, const std::string& url, Detail detail,
                             std::optional<int64_t> version, Pool* pool) {
   const std::string log = std::format("{}/{}", url, kLogFolder);
-  const Listing listing(store.ListNames(log));
+  const LogFiles listing(store.ListNames(log));
   if (listing.latest() < 0) return std::nullopt;
   const int64_t target = version.value_or(listing.latest());
   if (target < 0 || target > listing.latest()) throw MissingVersionError(url, target, listing);

@@ -11,9 +11,9 @@
 namespace nearjoin {
 namespace {
 
-class Router final : public Store {
+class RoutingStore final : public Store {
  public:
-  explicit Router(const std::vector<std::string>& served) : served_(served) {}
+  explicit RoutingStore(const std::vector<std::string>& served) : served_(served) {}
 
   std::vector<ObjectInfo> List(const std::string& folder) override { return Reader(folder).List(folder); }
   std::vector<std::string> ListNames(const std::string& folder) override {
@@ -72,7 +72,7 @@ class Router final : public Store {
 }  // namespace
 
 std::unique_ptr<Store> OpenStore(const std::vector<std::string>& served) {
-  return std::make_unique<Router>(served);
+  return std::make_unique<RoutingStore>(served);
 }
 
 }  // namespace nearjoin

@@ -18,7 +18,7 @@ namespace {
 constexpr uint64_t kMostNpyHeaderBytes = 4096;
 constexpr const char* kDamagedHeader = "its NumPy header is damaged";
 
-struct Layout {
+struct MatrixLayout {
   enum Order { kByRow, kByColumn, kByRowAfterLength };
 
   TypePtr element;
@@ -30,7 +30,7 @@ struct Layout {
 
 class MatrixFile : public FileReader {
  public:
-  MatrixFile(FileBytes bytes, Layout layout)
+  MatrixFile(FileBytes bytes, MatrixLayout layout)
       : bytes_(std::move(bytes)),
         layout_(std::move(layout)),
         width_(layout_.element->byte_width()),
@@ -51,12 +51,13 @@ class MatrixFile : public FileReader {
     const uint64_t dims = layout_.dims;
     if (dims != sink.dims()) {
       for (uint64_t row = sink.first(); row < sink.end(); ++row) sink.RejectLength(row, dims);
-    } else if (layout_.order == Layout::kByRow) {
+    } else if (layout_.order == MatrixLayout::kByRow) {
       sink.WriteFromFile(sink.first() * dims, element, bytes_, layout_.offset + sink.first() * row_bytes_,
                          (sink.end() - sink.first()) * dims);
     } else {
       // By column, a block takes a read for each dim.
-      const uint64_t block_bytes = bytes_.best_read_bytes() * (layout_.order == Layout::kByColumn ? 16 : 1);
+      const uint64_t block_bytes =
+          bytes_.best_read_bytes() * (layout_.order == MatrixLayout::kByColumn ? 16 : 1);
       const uint64_t step = 1 + block_bytes / row_bytes_;
       for (uint64_t row = sink.first(); row < sink.end(); row += step) {
         const uint64_t count = std::min(step, sink.end() - row);
@@ -74,11 +75,11 @@ class MatrixFile : public FileReader {
 
  private:
   BufferPtr ReadByRow(uint64_t first, uint64_t count) const {
-    if (layout_.order == Layout::kByRow)
+    if (layout_.order == MatrixLayout::kByRow)
       return bytes_.Read(layout_.offset + first * row_bytes_, count * row_bytes_);
     BufferPtr rows = Expect(arrow::AllocateBuffer(count * row_bytes_));
     uint8_t* out = rows->mutable_data();
-    if (layout_.order == Layout::kByColumn) {
+    if (layout_.order == MatrixLayout::kByColumn) {
       for (uint64_t dim = 0; dim < layout_.dims; ++dim) {
         const BufferPtr column =
             bytes_.Read(layout_.offset + (dim * layout_.rows + first) * width_, count * width_);
@@ -99,7 +100,7 @@ class MatrixFile : public FileReader {
   }
 
   FileBytes bytes_;
-  Layout layout_;
+  MatrixLayout layout_;
   uint64_t width_;
   uint64_t row_bytes_;
   std::shared_ptr<arrow::Schema> schema_;
@@ -143,13 +144,13 @@ std::unique_ptr<FileReader> OpenNpyFile(FileBytes bytes) {
   // The magic, a major and a minor version, the header's length in 2 bytes (later 4), and the header.
   const std::string start = bytes.Read(0, std::min(bytes.size(), kMostNpyHeaderBytes))->ToString();
   Expect(start.size() >= 12, "it ends too soon");
-  Layout layout{.offset = start[6] == 1 ? 10 + uint64_t{LoadUnaligned<uint16_t>(&start[8])}
-                                        : 12 + uint64_t{LoadUnaligned<uint32_t>(&start[8])}};
+  MatrixLayout layout{.offset = start[6] == 1 ? 10 + uint64_t{LoadUnaligned<uint16_t>(&start[8])}
+                                              : 12 + uint64_t{LoadUnaligned<uint32_t>(&start[8])}};
   const std::string header = absl::StrReplaceAll(start.substr(0, layout.offset), {{" ", ""}, {"\"", "'"}});
   layout.element = NpyElement(ValueOf(header, "descr"), bytes.url());
   const std::string_view by_column = ValueOf(header, "fortran_order");
-  if (by_column.starts_with("True")) layout.order = Layout::kByColumn;
-  Expect(layout.order == Layout::kByColumn || by_column.starts_with("False"), kDamagedHeader);
+  if (by_column.starts_with("True")) layout.order = MatrixLayout::kByColumn;
+  Expect(layout.order == MatrixLayout::kByColumn || by_column.starts_with("False"), kDamagedHeader);
   const std::vector<uint64_t> shape = NpyShape(ValueOf(header, "shape"));
   if (shape != std::vector<uint64_t>{0}) {
     if (shape.size() != 2 || (shape[0] > 0 && shape[1] == 0)) {
@@ -167,7 +168,7 @@ std::unique_ptr<FileReader> OpenNpyFile(FileBytes bytes) {
 }
 
 std::unique_ptr<FileReader> OpenFvecsFile(FileBytes bytes) {
-  Layout layout{.element = arrow::float32(), .order = Layout::kByRowAfterLength};
+  MatrixLayout layout{.element = arrow::float32(), .order = MatrixLayout::kByRowAfterLength};
   if (bytes.size() > 0) {
     layout.dims = LoadUnaligned<uint32_t>(bytes.Read(0, sizeof(uint32_t))->data());
     const uint64_t stride = sizeof(uint32_t) + layout.dims * sizeof(float);

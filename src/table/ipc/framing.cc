@@ -35,19 +35,19 @@ const uint8_t* FindField(const void* table, Field field) {
 const uint8_t* Follow(const uint8_t* reference) { return reference + LoadUnaligned<uint32_t>(reference); }
 
 // How a footer describes a message.
-struct Block {
+struct FooterEntry {
   uint64_t offset;
   uint32_t metadata_bytes;
   uint64_t body_bytes;
 
-  bool operator==(const Block&) const = default;
+  bool operator==(const FooterEntry&) const = default;
 };
 
 struct Footer {
   uint64_t offset;
   std::shared_ptr<arrow::Schema> schema;
-  std::vector<Block> dictionaries;
-  std::vector<Block> batches;
+  std::vector<FooterEntry> dictionaries;
+  std::vector<FooterEntry> batches;
 };
 
 Footer ReadFooter(const FileBytes& bytes) {
@@ -61,9 +61,9 @@ Footer ReadFooter(const FileBytes& bytes) {
   const auto reader = Expect(arrow::ipc::RecordBatchFileReader::Open(&file));
   const auto blocks_of = [&](Field field) {
     const uint8_t* list = FindField(Follow(tail->data() + kPrefixBytes), field);
-    std::vector<Block> blocks(list == nullptr ? 0 : LoadUnaligned<uint32_t>(Follow(list)));
+    std::vector<FooterEntry> blocks(list == nullptr ? 0 : LoadUnaligned<uint32_t>(Follow(list)));
     for (size_t i = 0; i < blocks.size(); ++i) {
-      blocks[i] = LoadUnaligned<Block>(Follow(list) + sizeof(uint32_t) + i * sizeof(Block));
+      blocks[i] = LoadUnaligned<FooterEntry>(Follow(list) + sizeof(uint32_t) + i * sizeof(FooterEntry));
     }
     return blocks;
   };
@@ -163,8 +163,8 @@ std::vector<Frame> ReadAllFrames(const FileBytes& bytes) {
            "its footer leaves out some of its rows");
   }
   std::vector<Frame> frames = Walk(bytes, first, footer.offset);
-  std::vector<Block> dictionaries;
-  std::vector<Block> batches;
+  std::vector<FooterEntry> dictionaries;
+  std::vector<FooterEntry> batches;
   for (const Frame& frame : frames) {
     (frame.message->type() == MessageType::RECORD_BATCH ? batches : dictionaries)
         .emplace_back(frame.offset, frame.body_offset - frame.offset, frame.message->body_length());
