@@ -4,13 +4,15 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <arrow/array/util.h>
-#include <arrow/builder.h>
+#include <arrow/util/bit_util.h>
 
 #include <algorithm>
 #include <format>
+#include <numeric>
 #include <set>
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "delta/schema.h"
 #include "partition/columns.h"
@@ -28,16 +30,19 @@ Batch QueryLabels(const JobSpec& spec, const Batch& queries) {
 // `value_of(row, candidate)` for each row of the slice, and null where it has no candidate.
 template <typename T>
 std::shared_ptr<arrow::Array> OfEachMatch(const ResultSlice& slice, const auto& value_of) {
-  typename arrow::CTypeTraits<T>::BuilderType values;
-  Check(values.Reserve(std::ssize(slice.candidates)));
-  for (size_t row = 0; row < slice.candidates.size(); ++row) {
-    if (slice.candidates[row] == ResultSlice::kUnmatched) {
-      values.UnsafeAppendNull();
+  std::vector<T> values(slice.candidates.size());
+  std::vector<uint8_t> matched;
+  for (size_t row = 0; row < values.size(); ++row) {
+    if (slice.candidates[row] != ResultSlice::kUnmatched) {
+      values[row] = value_of(row, slice.candidates[row]);
     } else {
-      values.UnsafeAppend(value_of(row, slice.candidates[row]));
+      matched.resize(DivideUp(values.size(), 8), UINT8_MAX);
+      arrow::bit_util::ClearBit(matched.data(), static_cast<int64_t>(row));
     }
   }
-  return Unwrap(values.Finish());
+  return std::make_shared<typename arrow::CTypeTraits<T>::ArrayType>(
+      std::ssize(slice.candidates), arrow::Buffer::FromVector(std::move(values)),
+      matched.empty() ? nullptr : arrow::Buffer::FromVector(std::move(matched)));
 }
 
 // The rank, base id, score and carried base columns of each row. Some row has a candidate.
@@ -109,6 +114,15 @@ ResultSlice CutSlice(const Plan& plan, const Step& step, const Block& block, Res
   for (auto& [query, rank] = slice.next; query < best.queries(); ++query, rank = 0) {
     const uint32_t matches = std::min(best.offsets[query + 1] - best.offsets[query], spec.k());
     const bool is_kept = matches == 0 && spec.keep_unmatched() && step.kind() != Step::FETCH_COLUMNS;
+    // Most queries fit whole and fetch nothing, and a row at a time would take several times as long.
+    const uint64_t all_bytes = matches * (query_bytes[query] + match_bytes);
+    if (rank == 0 && matches > 0 && stripes.empty() && bytes + all_bytes <= plan.layout().part_bytes()) {
+      bytes += all_bytes;
+      slice.queries.insert(slice.queries.end(), matches, query);
+      slice.candidates.resize(slice.queries.size());
+      std::iota(slice.candidates.end() - matches, slice.candidates.end(), best.offsets[query]);
+      continue;
+    }
     for (; rank < (is_kept ? 1 : matches); ++rank) {
       const uint32_t candidate = is_kept ? ResultSlice::kUnmatched : best.offsets[query] + rank;
       const bool carries = !is_kept && !stripes.empty();

@@ -39,8 +39,8 @@ Rows ReadAndList(Store& store, const Plan& plan, const Snapshot& table, const Ro
 }
 
 Part WritePart(Store& store, const Plan& plan, const std::string& name, const arrow::RecordBatch& rows,
-               const std::shared_ptr<arrow::Schema>& schema, const std::string& recurring) {
-  const std::string bytes = EncodeParquet(rows, schema, recurring);
+               const std::shared_ptr<arrow::Schema>& schema, const std::string& recurring, Pool* pool) {
+  const std::string bytes = EncodeParquet(rows, schema, recurring, pool);
   Part part;
   part.set_path(std::format("{}/{}.pq", PartFolder(plan), name));
   part.set_size(bytes.size());

@@ -26,6 +26,7 @@ Rows ReadAndList(Store& store, const Plan& plan, const Snapshot& table, const Ro
 
 // `name` is unique to the attempt. See EncodeParquet for the rest.
 Part WritePart(Store& store, const Plan& plan, const std::string& name, const arrow::RecordBatch& rows,
-               const std::shared_ptr<arrow::Schema>& schema, const std::string& recurring = "");
+               const std::shared_ptr<arrow::Schema>& schema, const std::string& recurring = "",
+               Pool* pool = nullptr);
 
 }  // namespace nearjoin

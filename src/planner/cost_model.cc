@@ -152,7 +152,8 @@ class Model {
     const double grouped = layout.groups_queries() && !is_probed ? std::min(queries / 8, 1e5) : 0;
     // APPROX is so quick that opening the first block and writing the last, on one thread each, would show.
     if (workers == 1 && shape_.lists > 0) return std::clamp(queries / 8, 4096.0, efficient);
-    if (workers == 1) return std::max(efficient, grouped);
+    if (workers == 1 && is_probed) return efficient;
+    if (workers == 1) return std::min(std::max(efficient, grouped), RowsForShortEnd(layout));
     // Each worker should be able to choose among the tiles of several blocks.
     const double fewest_blocks = workers * std::max(1.0, 8.0 / layout.stripes());
     // Where tiles are long anyway, smaller blocks cost nothing.
@@ -163,6 +164,15 @@ class Model {
     return std::ceil(std::max(64.0, std::min({plenty, queries / fewest_blocks, 4 * efficient})));
   }
 
+  double WritingSeconds() const { return static_cast<double>(shape_.neighbours()) * kResultRow; }
+
+  // Most threads idle while the last block is written, so that should be a small part of the job.
+  double RowsForShortEnd(const Layout& layout) const {
+    constexpr double kFewestBlockRows = 1400;  // Fewer queries share too few of the rows that they score.
+    const double scoring = shape_.queries * QuerySeconds(layout, 1) / fleet_.threads();
+    return std::max(kFewestBlockRows, std::max(0.01, scoring / 32) / WritingSeconds());
+  }
+
   bool SizeBlocks(Layout& layout, uint32_t workers) const {
     const double stripes = layout.stripes();
     // This keeps the shuffle under 12 k a query for any number of stripes.
@@ -170,6 +180,9 @@ class Model {
     // A block that meets few stripes spends much of its time waiting: for rounds, and for its part to be
     // stored.
     layout.set_blocks_per_worker(layout.stripes() < 8 || shape_.lists > 0 || shape_.has_keys ? 4 : 2);
+    // One thread writes most of a part. Where that is much of the work, every thread needs a block.
+    if (workers == 1 && 8 * WritingSeconds() > QuerySeconds(layout, workers))
+      layout.set_blocks_per_worker(std::max(layout.blocks_per_worker(), fleet_.threads()));
     layout.set_tiles_per_worker(2);
     layout.set_tiles_per_block(kTilesPerBlock);
     if (!memory_.SizeBlocks(WantedBlockRows(layout, workers), layout)) return false;

@@ -232,7 +232,7 @@ void CopyPieces(std::span<const Piece> pieces, Upload& upload, Pool& pool) {
 }  // namespace
 
 std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& declared,
-                          const std::string& recurring) {
+                          const std::string& recurring, Pool* pool) {
   const bool has_null_fixed_list =
       std::ranges::any_of(batch.column_data(), [](const auto& column) { return HasNullFixedList(*column); });
   const auto schema = has_null_fixed_list ? WithoutFixedLists(*declared) : declared;
@@ -250,17 +250,25 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
     columns.push_back(batch.column(i));
     fields.push_back(schema->field(i));
   }
-  if (fields.size() == schema->fields().size())
+  Pool this_thread;
+  if (pool == nullptr) pool = &this_thread;
+  if (fields.size() == schema->fields().size() && std::min(groups.size(), pool->width()) <= 1)
     return EncodeWithArrow(columns, *schema, groups, expected_bytes, recurring);
 
-  // Arrow encodes the other columns as a file of their own, whose chunks are then set among the vectors.
-  const std::string others = EncodeWithArrow(columns, arrow::Schema(fields), groups, 0, recurring);
-  const auto others_footer = FooterOf(others);
+  // Arrow encodes a group's other columns as a file of their own, whose chunks are then set among the
+  // vectors.
+  std::vector<std::string> files(groups.size());
+  const uint64_t file_bytes = fields.size() == schema->fields().size() ? kRowGroupBytes : 0;
+  pool->ParallelFor(groups.size(), [&](size_t group) {
+    files[group] = EncodeWithArrow(columns, arrow::Schema(fields), {groups[group]}, file_bytes, recurring);
+  });
   NewFooter footer(*schema);
   const auto out = std::make_shared<StringOutput>(expected_bytes);
   out->bytes = kMagic;
   for (size_t group = 0; group < groups.size(); ++group) {
     const auto [first, rows] = groups[group];
+    const std::string others = std::move(files[group]);
+    const auto others_footer = FooterOf(others);
     footer.StartGroup(rows);
     for (int leaf = 0, other_leaf = 0; leaf < footer.schema().num_columns(); ++leaf) {
       const int field = footer.schema().group_node()->FieldIndex(*footer.schema().GetColumnRoot(leaf));
@@ -268,7 +276,7 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
         table::WriteDenseVectors(*batch.column(field)->Slice(first, rows), out, footer.NextChunk());
         continue;
       }
-      const auto chunk = others_footer->RowGroup(group)->ColumnChunk(other_leaf++);
+      const auto chunk = others_footer->RowGroup(0)->ColumnChunk(other_leaf++);
       footer.AddMoved(*chunk, out->bytes.size() - table::ChunkStart(*chunk));
       out->bytes.append(others, table::ChunkStart(*chunk), chunk->total_compressed_size());
     }

@@ -16,8 +16,9 @@ namespace nearjoin {
 // The bytes of one file with the `declared` schema. The batch's columns match its fields by place, and are
 // cast to them. If a fixed-size list is null, all such lists become ordinary ones, since pyarrow could not
 // read it. The column named `recurring`, if any, gets a dictionary for as long as it has few values.
+// With a pool, row groups are encoded side by side.
 std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& declared,
-                          const std::string& recurring = "");
+                          const std::string& recurring = "", Pool* pool = nullptr);
 
 // Replaces `url` atomically with the rows of `parts`, in order, in bounded memory.
 // The parts come from EncodeParquet with this schema; there may be none.

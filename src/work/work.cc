@@ -249,7 +249,7 @@ Part Work::WriteSlice(const Task& task, const Block& block, const ResultSlice& s
                       const std::vector<Batch>& carried, uint64_t attempt) const {
   const auto schema = ResultSchema(plan_);
   return WritePart(resources_.store, plan_, std::format("{:07}-{:016x}", task.index(), attempt),
-                   *ResultRows(plan_.spec(), block, slice, carried, *schema), schema, kBaseIdColumn);
+                   *ResultRows(plan_.spec(), block, slice, carried, *schema), schema, kBaseIdColumn, &pool());
 }
 
 Yield Work::CloseBlock(const Task& task, const Block& block, const Findings& findings) const {

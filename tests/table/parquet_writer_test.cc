@@ -90,6 +90,17 @@ TEST_F(ParquetWriter, WritesVectorsOverManyPagesAndRowGroups) {
   }
 }
 
+TEST_F(ParquetWriter, EncodesRowGroupsSideBySide) {
+  std::vector<int64_t> numbers(1'500'000);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  const auto values = std::make_shared<arrow::Int64Array>(numbers.size(), arrow::Buffer::Wrap(numbers));
+  const auto rows = BatchOf({{"id", values}, {"x", values}});
+  Pool threads(3);
+  const std::string file = EncodeParquet(*rows, rows->schema(), "id", &threads);
+  EXPECT_GT(ReaderOf(file)->num_row_groups(), 2);
+  EXPECT_TRUE(Decode(file)->Equals(*rows));
+}
+
 TEST_F(ParquetWriter, NoPartsMakeAnEmptyFile) {
   ConcatenateParquet(store, {}, schema, "/out", pool);
   ExpectRows(*Decode(*store.Get("/out")), *batch->Slice(0, 0));
