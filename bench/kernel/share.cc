@@ -175,8 +175,8 @@ class Share {
     pool_.ParallelRanges(rows, 4096, [&](size_t begin, size_t end) {
       make_base_(begin, end - begin, &sample[begin * dims_]);
     });
-    return ivf::TrainLists({sample.data(), rows, dims_}, layout_.arranging_lists(), ivf::kJoinEffort.choices,
-                           Metric::kCosine, /*seed=*/0, pool_);
+    return ivf::TrainLists({sample.data(), rows, dims_}, kmeans::AllRows(rows), layout_.arranging_lists(),
+                           ivf::kJoinEffort.choices, Metric::kCosine, /*seed=*/0, pool_);
   }
 
   // Calls take(row, key) for the first rows of a table, on many threads.
