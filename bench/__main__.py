@@ -9,7 +9,7 @@ from bench.harness import Harness
 from bench.peers.engine import APPROXIMATE
 from bench.peers.tuning import RECALLS
 from bench.results import Table
-from bench.suites import approx, exact, grid, options, scaling
+from bench.suites import approx, exact, grid, many, options, scaling
 
 
 def make_data(harness: Harness) -> Table:
@@ -50,6 +50,7 @@ def parse_arguments() -> argparse.Namespace:
         help="estimate Faiss from every N-th query, scaling only its search time",
     )
     add("grid", grid.__doc__, lambda harness, _: grid.run(harness))
+    add("many", many.__doc__, lambda harness, _: many.run(harness))
     add("scaling", scaling.__doc__, lambda harness, _: scaling.run(harness))
     suite = add(
         "approx",

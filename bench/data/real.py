@@ -1,5 +1,6 @@
 """Real embeddings, from public packages and a public model."""
 
+import gzip
 import json
 import os
 import re
@@ -20,6 +21,7 @@ from bench.tables import Floats, core_count, to_unit_length
 SENTENCE_MODEL = "Xenova/all-MiniLM-L6-v2"  # sentence-transformers' model, exported to ONNX.
 MAX_TOKENS = 32
 BATCH_SENTENCES = 64
+FASHION_FOLDER = Path("/usr/share/datasets/fashion-mnist")
 
 
 def word_vectors() -> Floats:
@@ -31,6 +33,15 @@ def word_vectors() -> Floats:
         subprocess.run([*create, "--prefix", str(prefix), *package], check=True)
         vectors: Floats = np.load(next(prefix.rglob("vocab/vectors")))
     return vectors
+
+
+def fashion_images() -> Floats:
+    """The 70,000 images of Zalando Research's Fashion-MNIST (MIT licence), as 784 pixels each."""
+    files = sorted(FASHION_FOLDER.glob("*-images-idx3-ubyte.gz"))
+    if not files:
+        raise SystemExit(f"{FASHION_FOLDER} has no images: install Debian's dataset-fashion-mnist")
+    pixels = [np.frombuffer(gzip.decompress(file.read_bytes()), np.uint8, offset=16) for file in files]
+    return np.concatenate(pixels).reshape(-1, 784).astype(np.float32)
 
 
 def _package_files(package: str, pattern: str) -> list[Path]:

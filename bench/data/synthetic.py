@@ -101,3 +101,20 @@ def sorted_by_cluster(queries: int, base: int, dims: int) -> tuple[Floats, Float
         _clustered(QUERY_STREAM, queries, dims, HOT_QUERY_SHARE, in_order=True),
         _clustered(BASE_STREAM, base, dims, HOT_BASE_SHARE, in_order=True),
     )
+
+
+def _on_sheets(stream: int, rows: int, dims: int) -> Floats:
+    count, sheet_dims = 300, 12
+    world, rng = np.random.default_rng(SHARED_STREAM), np.random.default_rng(stream)
+    sizes = rng.multinomial(rows, world.dirichlet(np.ones(count)))
+    values = _noise(stream, rows, dims)
+    values *= 0.15
+    for sheet in np.split(values, np.cumsum(sizes)[:-1]):
+        axes = world.standard_normal((sheet_dims, dims)) * world.uniform(0.1, 0.4)
+        sheet += world.standard_normal(dims) + rng.standard_t(4, (len(sheet), sheet_dims)) @ axes
+    return rng.permutation(values)
+
+
+def sheets(queries: int, base: int, dims: int) -> tuple[Floats, Floats]:
+    """Flat, heavy-tailed clusters that each spread in their own 12 directions, so no spectrum decays."""
+    return _on_sheets(QUERY_STREAM, queries, dims), _on_sheets(BASE_STREAM, base, dims)
