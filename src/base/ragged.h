@@ -32,11 +32,11 @@ struct Ragged {
   bool operator==(const Ragged&) const = default;
 };
 
-// A stable, parallel counting sort. It groups what list(source, emit) passes to emit(key, item), for each
-// source. `list` is called twice for each.
+// A stable, parallel counting sort. `list(source, emit)` must call emit(key, item) for each item of that
+// source, and is called twice for every source. The result has a row of items for each key.
 template <typename List>
 Ragged<uint32_t> GroupByKey(size_t sources, size_t keys, Pool& pool, const List& list) {
-  // Each part has its own counters, so there are only as many parts as the sources pay for.
+  // Each thread needs a counter for every key, so a small input uses fewer threads.
   const size_t parts = std::clamp<size_t>(sources / (keys + 4096), 1, pool.width());
   std::vector<std::vector<uint32_t>> places(parts);
   const auto for_each_item = [&](const auto& take) {

@@ -12,7 +12,8 @@
 
 namespace nearjoin::kernel {
 
-// Floats in the widest vector. Rows of floats are padded to it, and any array may be read this far too long.
+// How many floats the widest SIMD vector holds. Rows of floats are padded to a multiple of it, and any array
+// may be read this far past its end.
 inline constexpr size_t kWidestVector = 16;
 
 inline constexpr size_t kCacheLine = 64;

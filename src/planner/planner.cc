@@ -107,7 +107,7 @@ void Adopt(Plan& plan, const Layout& layout, uint64_t worker_bytes) {
   plan.set_stripes_name(NameOfStripes(plan));
 }
 
-// In any unit. Throws kUsage if the job does not fit.
+// A measure of the job's time, only for comparing fleets. Throws kUsage if the job does not fit.
 double TimeOn(const Plan& plan, const Fleet& fleet) {
   if (!plan.has_index()) return Predict(ShapeOf(plan), fleet, plan.spec().tuning()).seconds();
   IndexLayout(plan, fleet);

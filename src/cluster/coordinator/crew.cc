@@ -16,14 +16,15 @@ constexpr double kQuickRestartSeconds = 60;
 constexpr uint32_t kRestartsThatSuspend = 2;
 constexpr double kTroubleSeconds = 5;
 constexpr double kLatecomerSeconds = 15;
-// The others may be making no store calls, just because they wait for the few that are in trouble.
+// After this long, a few workers in trouble sit out even if nobody else is seen to reach the store. The
+// others may be making no calls only because they wait for these few.
 constexpr double kLongTroubleSeconds = 15;
 // Each suspension lasts twice the one before, up to a share of the job's age.
 constexpr double kFirstSuspensionSeconds = 4;
 constexpr double kLongestSuspensionSeconds = 20;
 constexpr double kLongestSuspensionShare = 0.25;
 
-// Like machines differ by a little.
+// Machines of one type report slightly different amounts of memory, so 1% less is accepted.
 bool Fits(const Heartbeat& worker, const Plan& plan) {
   return worker.memory_bytes() >= plan.worker_bytes() / 100 * 99;
 }
@@ -79,8 +80,8 @@ bool Crew::Examine(const Address& worker, const Heartbeat& latest, double now) {
          (!latest.draining() || members_.contains(worker));
 }
 
-// Takes out those with the most broken links until none is left. If that would be many, the network is at
-// fault.
+// Suspends the workers with the most broken links until no such link is left. If that would take more than
+// `most`, the network is at fault, and nobody is suspended.
 void Crew::SuspendBadlyLinked(double now, size_t most) {
   std::map<Address, std::set<Address>> broken;
   std::set<Address> garbling;
@@ -150,7 +151,7 @@ Crew::Changes Crew::Review(double now, bool others_reach_the_store) {
   if (able.size() > fewest)
     SuspendBadlyLinked(now, std::min(able.size() - fewest, std::max<size_t>(1, members_.size() / 3)));
 
-  // Where the job wants only some, it keeps those that have something of it.
+  // If the job needs only some of the workers, it prefers those that already hold its work or its stripes.
   std::vector<std::tuple<double, bool, bool, uint64_t, const Address*>> ranking;
   for (const Address* worker : able) {
     const Heartbeat& latest = roster_.members().at(*worker).latest;
@@ -204,7 +205,8 @@ std::optional<Failure> Crew::Verdict(double now) const {
   const size_t tolerated = std::max<size_t>(1, machines / 3);
   const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);
   const bool is_shared = alike[likeliest.message()] > tolerated;
-  // Each may have met another bad row. Workers that are merely lost are waited for only if few have failed.
+  // The job is also stuck if too few workers remain, even when their errors differ, as when each met another
+  // bad row. If few have failed, lost workers still count, since they may come back.
   const bool is_stuck = (failed.size() > tolerated ? working : machines - failed.size()) < fewest;
   const bool more_may_come =
       failed.size() <= tolerated && failed.size() < machines && now - started_at_ < kLatecomerSeconds;

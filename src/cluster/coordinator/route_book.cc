@@ -11,7 +11,8 @@ namespace nearjoin {
 namespace {
 
 constexpr double kRoutesSentPerSecond = 1500;
-// While stripes fill from a base that is still being read, its new chunks are announced at leisure.
+// While stripes fill from a base that is still being read, newly read chunks are announced at most this
+// often.
 constexpr double kShortestRefillSeconds = 0.3;
 constexpr double kRefillPatience = 3;
 

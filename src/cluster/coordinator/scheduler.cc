@@ -130,7 +130,7 @@ void Scheduler::OnHeartbeat(const Address& worker) {
   if (crew_.members().contains(worker)) {
     Hear(worker);
   } else if (crew_is_stale_) {
-    // Until the review says that it has no part in the job, it keeps what it has.
+    // It gets no orders before the next review, since empty orders would make it drop what it holds.
     return;
   }
   changed_.insert(worker);
@@ -287,7 +287,8 @@ bool Scheduler::Grant(const Address& worker) {
     const bool has_room = board_.HasRoomForProduct(worker, number);
     const auto may_take = [&](uint32_t index) {
       const TaskId task{number, index};
-      // No room is needed if only the receipt was lost, or if the task is likely to fail again.
+      // The worker needs no room for the product if it has it already, or if the task is likely to fail
+      // again.
       if (!has_room && !board_.Keeps(worker, task) && !suspects_.HasFailed(task)) return false;
       const auto first_death_at = suspects_.FirstDeathAt(task);
       const auto is_veteran = [&](const Address& member) { return crew_.UpSince(member) < *first_death_at; };

@@ -16,7 +16,8 @@ constexpr double kShortestPeriodSeconds = 0.5;
 // Any large store refuses a request now and then.
 constexpr uint64_t kCallsPerTolerableOverload = 50;
 constexpr double kBusySeconds = 5;
-// Past the store's bandwidth, more calls only make each slower. These are the marks for a call's time.
+// Once the store's bandwidth is used up, more calls only make each one slower. These say when a call counts
+// as quick or as slow.
 constexpr double kQuickSeconds = 1.5;
 constexpr double kQuickFactor = 1.5;  // Of the best so far.
 constexpr double kSlowFactor = 2.5;   // Of what is quick.

@@ -1,5 +1,6 @@
-// Brings each finding to this worker, in the order of their steps. The roots of the relay tree get it from
-// the worker that made it. The store has no part in this, since it is at its slowest just then.
+// Brings each finding to this worker, in the order of their steps. The first few workers get it from the one
+// that made it, and each of the others from its parent in a tree. Findings do not go through the store, which
+// is busiest with reading the inputs at that time.
 #pragma once
 
 #include <functional>
@@ -14,7 +15,7 @@ namespace nearjoin {
 
 class FindingsRelay {
  public:
-  // `kept` are from an earlier job with the same stripes.
+  // `kept` has the findings of an earlier job with the same stripes.
   FindingsRelay(RunContext& context, Findings kept);
 
   const Findings& findings() const { return findings_; }

@@ -82,7 +82,7 @@ void JobRun::Apply() {
   holder_->Hold(orders_.holdings());
   holder_->set_winds_down(orders_.winds_down());
   relay_->NoteMade(orders_.findings());
-  // The sample has served, and its memory is planned for the stripes.
+  // Once the lists are trained the sample is dropped, because the plan counts on its memory for the stripes.
   const auto training = FindStep(context_.plan(), Step::TRAIN);
   const auto sampling = FindStep(context_.plan(), Step::SAMPLE_BASE);
   if (sampling && std::ranges::count(orders_.findings(), *training) > 0) shelf_->DropStep(*sampling);

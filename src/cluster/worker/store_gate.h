@@ -16,7 +16,8 @@ class StoreGate {
   StoreGate(Runtime& runtime, std::function<void()> on_demand_change)
       : runtime_(runtime), on_demand_change_(std::move(on_demand_change)), scope_(runtime) {}
 
-  // As Scope::Persist, in its turn. Work that failed keeps its slot while it pauses, which eases the store.
+  // Like Scope::Persist, but waits for a free slot first. Work that failed keeps its slot during the pause
+  // before the next try, which lowers the load on the store.
   template <typename Work, typename Done>
   void Persist(const Scope& owner, double cost, const Work& work, const Done& done,
                const Scope::OnError& failed) {

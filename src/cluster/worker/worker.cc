@@ -54,8 +54,8 @@ class Worker : public Node {
   void Route(const Address& from, PeerMessage message) {
     if (run_ && run_->run_id() == message.run_id() && (run_->has_begun() || message.has_answer()))
       return run_->Receive(from, std::move(message));
-    // A peer may be quicker to begin on a job. Its first messages are small, and would be repeated only
-    // later.
+    // A peer may begin a job before this worker does. Its first offers and questions are kept, since they are
+    // small and it would repeat them only after a delay.
     if (!message.has_offer() && !message.has_question()) return;
     early_.emplace_back(from, std::move(message));
     if (early_.size() > kMaxEarlyMessages) early_.pop_front();
