@@ -1,5 +1,9 @@
 #include "table/file_filter.h"
 
+#include <arrow/array/concatenate.h>
+
+#include <algorithm>
+
 #include "table/file/file_errors.h"
 #include "table/partitions.h"
 #include "table/snapshot.h"
@@ -37,9 +41,27 @@ FileFilter::FileFilter(const ParsedFilter& parsed, const arrow::Schema& declared
     : file_(file), columns_(ColumnsOf(parsed, declared, file)), filter_(parsed, TypesOf(columns_)) {}
 
 std::shared_ptr<arrow::BooleanArray> FileFilter::Evaluate(uint64_t first, uint64_t count) const {
-  arrow::ArrayVector values;
-  for (const auto& column : columns_) values.push_back(file_.ReadAttribute(*column, first, count));
-  return filter_.Evaluate(values, count);
+  const uint64_t step = file_.file().filter_step_rows() > 0 ? file_.file().filter_step_rows() : count;
+  arrow::ArrayVector verdicts;
+  for (uint64_t done = 0; done < count; done += step) {
+    const uint64_t rows = std::min(step, count - done);
+    arrow::ArrayVector values;
+    for (const auto& column : columns_) values.push_back(file_.ReadAttribute(*column, first + done, rows));
+    verdicts.push_back(filter_.Evaluate(values, rows));
+  }
+  return std::static_pointer_cast<arrow::BooleanArray>(Expect(arrow::Concatenate(verdicts)));
+}
+
+uint32_t FileFilter::StepRows() const {
+  constexpr uint64_t kNarrowRowBytes = 64;
+  constexpr uint64_t kStepBytes = kUsualDecodingBytes / 2;
+  SurveyRequest request;
+  for (const auto& column : columns_) {
+    if (const int stored = file_.Find(column->name()); stored >= 0)
+      request.attribute_columns.push_back(stored);
+  }
+  const uint64_t row_bytes = file_.reader().TakeSurvey(request).attribute_bytes / file_.reader().rows();
+  return row_bytes <= kNarrowRowBytes ? 0 : DivideUp(kStepBytes, row_bytes);
 }
 
 std::vector<RowRange> FileFilter::PartsRuledOut() const {

@@ -14,8 +14,11 @@ class FileFilter {
  public:
   FileFilter(const Snapshot& snapshot, const TableFile& file);
 
-  // Whether each of these stored rows passes.
+  // Whether each of these stored rows passes. There is at least one.
   std::shared_ptr<arrow::BooleanArray> Evaluate(uint64_t first, uint64_t count) const;
+
+  // What DataFile::filter_step_rows should be, for a file that has rows.
+  uint32_t StepRows() const;
 
   // The ranges, in ascending order, in which the file's statistics show that no row can pass. Their row
   // numbers leave out deleted rows.

@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint64_t kStretches = 64;
 constexpr uint64_t kStretchRows = 4096;
+constexpr size_t kWideSamplesAtOnce = 4;
 
 struct Stretch {
   RowRange range;
@@ -72,9 +73,14 @@ LengthCounts LengthOfFirstMatch(Store& store, const Snapshot& snapshot, const St
 
 FilterSample SampleFilter(Store& store, const Snapshot& snapshot, uint64_t usual_dims, Pool& pool) {
   std::vector<Stretch> stretches = ChooseStretches(snapshot);
-  pool.ParallelFor(stretches.size(), [&](size_t i) {
-    WithFileOf(store, snapshot, stretches[i],
-               [&](const TableFile& file) { CountMatches(snapshot, file, stretches[i]); });
+  // The pool has many threads for the sake of a slow store. Wide columns on each would fill the memory.
+  const bool is_wide = std::ranges::any_of(snapshot.files(), &DataFile::filter_step_rows);
+  const size_t lanes = is_wide ? kWideSamplesAtOnce : stretches.size();
+  pool.ParallelFor(lanes, [&](size_t lane) {
+    for (size_t i = lane; i < stretches.size(); i += lanes) {
+      WithFileOf(store, snapshot, stretches[i],
+                 [&](const TableFile& file) { CountMatches(snapshot, file, stretches[i]); });
+    }
   });
   uint64_t tried = 0;
   uint64_t matches = 0;

@@ -174,6 +174,7 @@ class SnapshotOpener {
     surveys_.acquire();
     const absl::Cleanup release = [&] { surveys_.release(); };
     SurveyFile(opened, file, facts);
+    if (snapshot_.filters_rows()) file.set_filter_step_rows(FileFilter(snapshot_, opened).StepRows());
   }
 
   // A file that lacks a column which others hold takes its value from its folder too.

@@ -98,6 +98,20 @@ def test_dictionary_encoded_text_is_counted_as_decoded(nearjoin, tmp_path, write
     assert result["base_text"] == base["text"].take(result["base_id"])
 
 
+def test_a_filter_on_wide_text_reads_it_in_pieces(nearjoin, tmp_path):
+    vectors = np.random.default_rng(6).random((60_000, 8), np.float32)
+    picks = np.arange(len(vectors)) % 7
+    queries, base = make_table(vectors[:20]), make_table(vectors)
+    join = [*write_inputs(tmp_path, queries, base), "-k", 3, "--base-where", "text > '4'"]
+    texts = pa.array([str(number) * 4096 for number in range(7)])
+    pq.write_table(base.append_column("text", texts.take(picks)), tmp_path / "base.parquet")
+
+    _, peak = run_measured(nearjoin, *join, "--memory", f"{LIMIT_MIB}M", "--threads", 2)
+
+    assert peak <= LIMIT_MIB
+    assert read_rows(tmp_path / "out") == brute_force(queries, base.filter(picks >= 4), 3)
+
+
 @pytest.mark.parametrize("order", ["by query", "shuffled"])
 def test_excluded_pairs_larger_than_the_memory(nearjoin, tmp_path, order):
     rng = np.random.default_rng(5)
