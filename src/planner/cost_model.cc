@@ -24,7 +24,7 @@ constexpr double kResultRow = 60e-9;
 constexpr double kAssignPerValue = 8e-9;  // To find a row's list.
 constexpr double kTrainPerValue = 2e-6;   // Of each centroid.
 constexpr double kPairsPerCentroid = 8;   // What it costs a query to weigh one.
-constexpr double kTileMessages = 1e-3;
+constexpr double kTileMessages = 2.5e-3;
 constexpr double kConnection = 3e-3;
 // On the clock, for each step that others wait for: leases, store round trips, and orders to every worker.
 constexpr double kStepSeconds = 0.03;

@@ -7,6 +7,8 @@ namespace nearjoin {
 namespace {
 
 constexpr uint32_t kFirstOffers = 2;
+constexpr double kSmallShare = 1.0 / 16;
+constexpr size_t kSmallTilesPerPlace = 4;
 constexpr double kOfferAgainSeconds = 1;
 constexpr double kMinLateSeconds = 0.5;
 // Until a tile has come back, there is only the planner's guess.
@@ -36,15 +38,36 @@ std::vector<Address> PreferredHolders(const RunContext& context, uint32_t stripe
   return holders;
 }
 
+double ShareOfFullTile(const Layout& layout, size_t queries) {
+  return std::min(1.0, static_cast<double>(queries) / std::min(layout.block_rows(), layout.span_rows()));
+}
+
 double Delivery::UsualSeconds() const {
   return context_.tile_latency.Usual(context_.layout().tile_seconds() * context_.layout().tiles_per_worker());
 }
 
-void Delivery::Open(Visit visit, size_t queries) {
+void Delivery::Open(Visit visit, const std::shared_ptr<const Span>& span) {
   const uint64_t number = context_.runtime.Random();
+  const double now = context_.runtime.Now();
   if (open_.empty()) holders_version_ = context_.routes().holders_version();
-  Offer(number,
-        open_[number] = {.visit = std::move(visit), .queries = queries, .opened_at = context_.runtime.Now()});
+  const size_t queries = visit.party->SizeAmong(span->size());
+  OpenVisit& open = open_[number] = {.visit = std::move(visit),
+                                     .queries = queries,
+                                     .is_small = ShareOfFullTile(context_.layout(), queries) <= kSmallShare,
+                                     .opened_at = now};
+  if (!open.is_small) return Offer(number, open);
+  ++small_ones_;
+  for (const Address& holder :
+       PreferredHolders(context_, open.visit.stripe) | std::views::take(kFirstOffers)) {
+    if (context_.peers.HasDeclinedLately(holder)) continue;
+    open.is_unasked = true;
+    return Send(number, open, holder, span);
+  }
+  Offer(number, open);
+}
+
+bool Delivery::HasRoom() const {
+  return open_.size() - small_ones_ + small_ones_ / kSmallTilesPerPlace < context_.layout().tiles_per_block();
 }
 
 std::shared_ptr<const Party> Delivery::PartyOf(uint64_t visit) const {
@@ -92,7 +115,13 @@ bool Delivery::OnClaim(const Address& holder, uint64_t number, const std::shared
   // A withdrawal would cancel the tile that this holder has, or is about to get.
   if (open.packing || !open.offered_at.contains(holder)) return open.sent_at.contains(holder);
   Withdraw(number, open, holder);
+  open.is_unasked = false;
+  Send(number, open, holder, span);
+  return true;
+}
 
+void Delivery::Send(uint64_t number, OpenVisit& open, const Address& holder,
+                    const std::shared_ptr<const Span>& span) {
   tiles_redone_ += open.sends > 0 ? 1 : 0;
   const double now = context_.runtime.Now();
   // The latest tiles may have met idle holders, while this one waits behind a full queue.
@@ -104,12 +133,12 @@ bool Delivery::OnClaim(const Address& holder, uint64_t number, const std::shared
   open.late_at = now + late * (1 << std::min(open.sends++, 4U));
   open.offer_again_at = std::min(open.late_at, now + kOfferAgainSeconds + 2 * UsualSeconds());
 
-  const TileKey key = KeyOf(task_, open.visit.stripe, number);
+  TileKey key = KeyOf(task_, open.visit.stripe, number);
+  if (open.is_unasked) key.set_queries(open.queries);
   if (holder == context_.runtime.address()) {
     PeerMessage message;
     *message.mutable_tile()->mutable_key() = key;
-    context_.peers.Send(holder, std::move(message));
-    return true;
+    return context_.peers.Send(holder, std::move(message));
   }
   open.packing = true;
   scope_.Persist(
@@ -123,16 +152,19 @@ bool Delivery::OnClaim(const Address& holder, uint64_t number, const std::shared
         context_.peers.Send(holder, std::move(message));
       },
       context_.OnError(task_));
-  return true;
 }
 
 void Delivery::OnDecline(const Address& holder, uint64_t number) {
   const auto open = open_.find(number);
-  if (open != open_.end() && open->second.sent_at.erase(holder) > 0) Offer(number, open->second);
+  if (open == open_.end() || open->second.sent_at.erase(holder) == 0) return;
+  context_.peers.NoteDeclined(holder);
+  if (open->second.is_unasked) open->second.sends = 0;
+  Offer(number, open->second);
 }
 
 void Delivery::Close(const Address& holder, uint64_t number) {
   OpenVisit open = std::move(open_.extract(number).mapped());
+  if (open.is_small) --small_ones_;
   if (const auto sent = open.sent_at.find(holder); sent != open.sent_at.end())
     context_.tile_latency.Add(context_.runtime.Now() - sent->second);
   open.offered_at.merge(open.sent_at);

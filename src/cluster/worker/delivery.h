@@ -1,5 +1,5 @@
 // Gets a block's visits scored: it offers each to holders of its stripe, and sends it to the first to claim
-// it.
+// it. A small tile costs less than those messages, so it is sent unasked, and offered only if it is declined.
 //
 // A late tile is at first offered again only to the holder that has it, which claims it only if it was lost.
 // Another holder gets it once that one is lost or far later than usual, and then only one tile at a time.
@@ -27,16 +27,21 @@ inline TileKey KeyOf(TaskId task, uint32_t stripe, uint64_t visit) {
 // keeps the set of peers small, and their connections warm.
 std::vector<Address> PreferredHolders(const RunContext& context, uint32_t stripe);
 
+// The tile's queries, as a share of those of a full one.
+double ShareOfFullTile(const Layout& layout, size_t queries);
+
 class Delivery {
  public:
   Delivery(RunContext& context, TaskId task) : context_(context), task_(task), scope_(context.runtime) {}
 
-  void Open(Visit visit, size_t queries);
+  // `span` has the latest floors, here and below.
+  void Open(Visit visit, const std::shared_ptr<const Span>& span);
+  bool HasRoom() const;
   size_t open() const { return open_.size(); }
   // Null unless the visit is open.
   std::shared_ptr<const Party> PartyOf(uint64_t visit) const;
 
-  // False if the tile is no longer on offer. `span` has the latest floors.
+  // False if the tile is no longer on offer.
   bool OnClaim(const Address& holder, uint64_t visit, const std::shared_ptr<const Span>& span);
   void OnDecline(const Address& holder, uint64_t visit);
   // The visit must be open.
@@ -53,6 +58,8 @@ class Delivery {
     size_t queries = 0;
     std::map<Address, double> offered_at;  // Empty while the tile is with a holder that is not late.
     std::map<Address, double> sent_at;
+    bool is_small = false;
+    bool is_unasked = false;  // Its holder did not claim it.
     bool packing = false;
     bool is_hedged = false;
     uint32_t rounds = 0;  // Of offers.
@@ -63,6 +70,7 @@ class Delivery {
   };
 
   void Offer(uint64_t number, OpenVisit& open);
+  void Send(uint64_t number, OpenVisit& open, const Address& holder, const std::shared_ptr<const Span>& span);
   void Withdraw(uint64_t number, OpenVisit& open, const Address& except);
   bool MayHedge(const OpenVisit& open) const;
   double UsualSeconds() const;
@@ -70,6 +78,7 @@ class Delivery {
   RunContext& context_;
   TaskId task_;
   std::map<uint64_t, OpenVisit> open_;
+  size_t small_ones_ = 0;         // Of the open visits.
   uint64_t holders_version_ = 0;  // That the offers went by.
   uint64_t tiles_redone_ = 0;
   Scope scope_;

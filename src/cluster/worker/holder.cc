@@ -13,7 +13,9 @@ namespace {
 constexpr double kClaimSeconds = 0.3;
 // A holder pauses this long after an error. Otherwise one that fails quickly would claim every tile.
 constexpr double kRestSeconds = 0.5;
-constexpr double kLeastRoom = 1.0 / 16;
+constexpr double kLeastRoom = 1.0 / 64;
+// Claims keep the queue full, so small tiles that come unasked get this much room besides.
+constexpr double kUnaskedRoom = 2;
 constexpr double kIdleTicks = 12;
 constexpr double kUnderusedShare = 0.25;
 
@@ -92,18 +94,21 @@ void Holder::OnWithdraw(const Address& owner, const TileKey& key) {
 // Small tiles are scored sooner than a claim is answered, so many must be under way to keep the core busy.
 double Holder::RoomFor(const Ticket& ticket) const {
   if (ticket.queries == 0) return 1;
-  return std::clamp(static_cast<double>(ticket.queries) /
-                        std::min(context_.layout().block_rows(), context_.layout().span_rows()),
-                    kLeastRoom, 1.0);
+  return std::max(kLeastRoom, ShareOfFullTile(context_.layout(), ticket.queries));
 }
 
-void Holder::ClaimMore() {
-  if (winds_down_ || context_.runtime.Now() < resting_until_) return;
-  // A tile would wait behind the building of a stripe, seem late, and be scored by another holder too.
-  if (std::ranges::any_of(loaders_ | std::views::values, &Loader::is_building)) return;
+double Holder::RoomLeft() const {
   double room = context_.layout().tiles_per_worker();
   for (const auto& [ticket, claimed_at] : claimed_at_) room -= RoomFor(ticket);
   for (const auto& [ticket, wanted] : running_) room -= RoomFor(ticket);
+  return room;
+}
+
+bool Holder::TakesTiles() const { return !winds_down_ && context_.runtime.Now() >= resting_until_; }
+
+void Holder::ClaimMore() {
+  if (offers_.empty() || !TakesTiles()) return;
+  double room = RoomLeft();
   auto offer = offers_.begin();
   while (offer != offers_.end() && room > 0) {
     if (!StripeAt(offer->stripe)) {
@@ -121,13 +126,17 @@ void Holder::ClaimMore() {
 void Holder::OnTile(const Address& owner, Tile tile) {
   Ticket ticket(owner, tile.key());
   const double now = context_.runtime.Now();
-  // A tile that comes after its claim has lapsed took at least that long.
+  const bool is_unasked = ticket.queries > 0;
   const auto claim = claimed_at_.extract(ticket);
-  claim_latency_.Add(claim ? now - claim.mapped() : kClaimSeconds + claim_latency_.Usual(0));
+  // A tile that comes after its claim has lapsed took at least that long.
+  if (!is_unasked) claim_latency_.Add(claim ? now - claim.mapped() : kClaimSeconds + claim_latency_.Usual(0));
   if (claim) ticket.queries = claim.key().queries;
   offers_.erase(ticket);
+  if (running_.contains(ticket)) return ClaimMore();
   const auto stripe = StripeAt(ticket.stripe);
-  if (!stripe || running_.contains(ticket)) return ClaimMore();
+  if (is_unasked && !(stripe && TakesTiles() && RoomLeft() > -kUnaskedRoom))
+    return context_.peers.Send(owner, &PeerMessage::mutable_decline, ticket.key());
+  if (!stripe) return ClaimMore();
 
   std::function<TileInput()> own_input;
   if (owner == context_.runtime.address()) {

@@ -70,6 +70,8 @@ class Holder {
   double IdleSeconds() const;
   // How much of the worker's queue the tile takes: 1 for a full tile, and less for a small one.
   double RoomFor(const Ticket& ticket) const;
+  double RoomLeft() const;
+  bool TakesTiles() const;
   void ClaimMore();
   void Answer(const Ticket& ticket, std::optional<Outcome> outcome);
 

@@ -79,10 +79,8 @@ void Owner::Advance() {
     return !round_.widens || static_cast<double>(opened_) < std::max<double>(merged + round_.first_width,
                                                                              layout.round_growth() * merged);
   };
-  for (; !round_.visits.empty() && delivery_.open() < layout.tiles_per_block() && floors_allow_more();
-       ++opened_) {
-    const size_t queries = round_.visits.back().party->SizeAmong(span_->size());
-    delivery_.Open(std::move(round_.visits.back()), queries);
+  for (; !round_.visits.empty() && delivery_.HasRoom() && floors_allow_more(); ++opened_) {
+    delivery_.Open(std::move(round_.visits.back()), span_);
     round_.visits.pop_back();
   }
   if (merging_) return;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr double kPingSeconds = 1;
 constexpr double kWarmSeconds = 15;
+constexpr double kDeclinedSeconds = 1;
 // A peer is unreachable after so long without a byte. Large networks are slower to connect.
 constexpr double kSilenceSeconds = 3;
 constexpr double kSilenceSecondsPerWorker = 0.012;
@@ -44,6 +45,11 @@ void Peers::Ping(const Address& peer, double interval) {
 
 void Peers::KeepWarm(const Address& peer) {
   if (peer != runtime_.address()) Ping(peer, kWarmSeconds);
+}
+
+bool Peers::HasDeclinedLately(const Address& peer) const {
+  const auto contact = contacts_.find(peer);
+  return contact != contacts_.end() && runtime_.Now() - contact->second.declined_at < kDeclinedSeconds;
 }
 
 void Peers::NoteRows(const Address& peer, bool are_intact) {

@@ -24,6 +24,8 @@ class Peers {
   void KeepWarm(const Address& peer);
 
   void NoteHeard(const Address& peer) { contacts_[peer].heard_at = runtime_.Now(); }
+  void NoteDeclined(const Address& peer) { contacts_[peer].declined_at = runtime_.Now(); }
+  bool HasDeclinedLately(const Address& peer) const;
   // Rows from the peer have passed their checksum, or failed it.
   void NoteRows(const Address& peer, bool are_intact);
   // To be called again and again for a peer that has owed an answer from `since` on. It pings a quiet peer,
@@ -36,6 +38,7 @@ class Peers {
  private:
   struct Contact {
     double heard_at = kNever;
+    double declined_at = kNever;
     double pinged_at = kNever;
     double unanswered_since = kNever;
     double awaited_at = kNever;

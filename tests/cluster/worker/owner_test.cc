@@ -82,5 +82,34 @@ TEST_F(OwnerTest, ADamagedResultIsScoredAgainAndASecondOneIsReported) {
   EXPECT_EQ(FinalReceipt().queries(), 4);
 }
 
+// The block has far fewer queries than a full tile.
+class SmallTileTest : public Trio {
+ protected:
+  SmallTileTest() : Trio(1000) { holders = {"a"}; }
+};
+
+TEST_F(SmallTileTest, ItIsSentWithoutAnOffer) {
+  LoadStripe();
+  Order("owner", {Block(0)});
+  EXPECT_THAT(Mail(), ElementsAre("tile from owner to a"));
+  DeliverAll();
+  EXPECT_THAT(Mail(), ElementsAre("result from a to owner"));
+}
+
+TEST_F(SmallTileTest, AHolderThatIsNotReadyDeclinesItAndIsThenOfferedIt) {
+  store_slots = 0;
+  Order("a");
+  store_slots = 1;
+  Order("owner", {Block(0)});
+  Deliver(Take("tile from owner to a"));
+  Deliver(Take("decline from a to owner"));
+  EXPECT_THAT(Mail(), ElementsAre("offer from owner to a"));
+
+  LoadStripe();
+  const Receipt receipt = NextHeartbeatOf("owner").finished().at(0).receipt();
+  EXPECT_EQ(receipt.queries(), 8);
+  EXPECT_EQ(receipt.counters().tiles_redone(), 0);
+}
+
 }  // namespace
 }  // namespace nearjoin

@@ -27,7 +27,7 @@ class Trio : public testing::Test {
     Message message;
   };
 
-  Trio() {
+  explicit Trio(uint32_t block_rows = 4) : plan(AdmitJob(store, block_rows)) {
     spdlog::set_level(spdlog::level::off);
     for (const char* name : {"owner", "a", "b"}) {
       Actor& actor = actors_.try_emplace(name, name, store).first->second;
@@ -53,6 +53,7 @@ class Trio : public testing::Test {
     if (std::ranges::count(holders, worker) > 0) orders.add_holdings();
     Routes& routes = *orders.mutable_routes();
     routes.set_version(holders.size());
+    routes.set_holders_version(holders.size());
     routes.add_workers("owner");
     routes.add_steps()->add_worker_of_task(0);
     routes.add_stripes();
@@ -105,7 +106,7 @@ class Trio : public testing::Test {
   }
 
   MemoryStore store;
-  const Plan plan = AdmitJob(store);
+  const Plan plan;
   std::vector<Address> holders{"a", "b"};
   uint32_t store_slots = 1;
   std::vector<Letter> mail;
@@ -122,8 +123,8 @@ class Trio : public testing::Test {
     Heartbeat latest;
   };
 
-  // Two blocks of four queries, each of which has one neighbour.
-  static Plan AdmitJob(Store& store) {
+  // Eight queries, each of which has one neighbour.
+  static Plan AdmitJob(Store& store, uint32_t block_rows) {
     sim::Table table{.url = "/in/rows", .files = {{}}};
     for (int64_t id = 0; id < 8; ++id) table.files[0].push_back({id, {1, static_cast<double>(id)}});
     table.Write(store);
@@ -133,7 +134,7 @@ class Trio : public testing::Test {
     spec.set_out("/out");
     spec.set_k(1);
     spec.mutable_tuning()->set_stripes(1);
-    spec.mutable_tuning()->set_block_rows(4);
+    spec.mutable_tuning()->set_block_rows(block_rows);
     Pool pool;
     return Admit(store, {"job", spec, "/state", std::vector(3, Machine{1, kMemoryBytes})}, pool)->plan;
   }
