@@ -17,8 +17,8 @@ from bench.timing import Report, Timing
 from tests.e2e.harness import Cluster, Nearjoin, wait_until
 from tests.e2e.minio import Minio
 
-COLUMNS = ["options", "stripes x copies x passes, block", "seconds", "predicted", "loading", "scoring %"]
-COLUMNS += ["whole %", "shuffle/k", "longest/median tile", "coordinator core", "MB: coordinator, worker"]
+COLUMNS = ["options", "stripes x copies x passes, block", "seconds", "of one process", "predicted", "loading"]
+COLUMNS += ["again, warm", "shuffle/k", "coordinator core", "MB: coordinator, worker"]
 
 
 def peak_megabytes(pid: int) -> int:
@@ -28,10 +28,6 @@ def peak_megabytes(pid: int) -> int:
 
 def cpu_seconds(pid: int) -> float:
     return float(sum(psutil.Process(pid).cpu_times()[:2]))
-
-
-def scoring_speed(report: Report) -> float:
-    return float(report["pairs"] / report["scoring_seconds"])
 
 
 def move_to_another_site(cluster: Cluster, link: Link) -> None:
@@ -50,29 +46,32 @@ def move_to_another_site(cluster: Cluster, link: Link) -> None:
 @dataclass
 class Variant:
     options: list[str]
-    timing: Timing = field(default_factory=Timing)
+    cold: Timing = field(default_factory=Timing)
+    warm: Timing = field(default_factory=Timing)
+    predicted_seconds: float = 0
     coordinator_cores: list[float] = field(default_factory=list)
 
     def run(self, cluster: Cluster, job: list[str]) -> None:
+        job = [*job, *self.options, "--cluster", str(cluster.file), "--quiet"]
+        self.predicted_seconds = cluster.nearjoin.json("explain", *job)["seconds"]
         coordinator = cluster.coordinators[0]["pid"]
         before = cpu_seconds(coordinator)
-        report = cluster.nearjoin.json("join", *job, *self.options, "--cluster", cluster.file, "--quiet")
-        self.timing.report = report
-        self.timing.seconds.append(report["seconds"])
-        self.coordinator_cores.append((cpu_seconds(coordinator) - before) / report["seconds"])
+        self.cold.report = cluster.nearjoin.json("join", *job)
+        self.cold.seconds.append(self.cold.report["seconds"])
+        self.coordinator_cores.append((cpu_seconds(coordinator) - before) / self.cold.report["seconds"])
+        self.warm.seconds.append(cluster.nearjoin.json("join", *job)["seconds"])
 
-    def cells(self, cluster: Cluster, predicted: Report, own_speed: float) -> list[object]:
-        report = self.timing.report
+    def cells(self, cluster: Cluster, alone: Timing) -> list[object]:
+        report = self.cold.report
         return [
             " ".join(self.options) or "default",
             f"{report['stripes']}x{report['copies']}x{report['passes']}, {report['block_rows']}",
-            self.timing,
-            f"{predicted['seconds']:.3g}",
+            self.cold,
+            f"{alone.median / self.cold.median:.0%}",
+            f"{self.predicted_seconds:.3g}",
             f"{report['loading_seconds']:.2g}",
-            f"{scoring_speed(report) / own_speed:.0%}",
-            f"{report['pairs'] / self.timing.median / own_speed:.0%}",
+            self.warm,
             f"{report['shuffled_candidates'] / report['result_rows']:.1f}",
-            f"{report['tile_seconds']['max'] / report['tile_seconds']['median']:.1f}",
             f"{statistics.median(self.coordinator_cores):.2f}",
             f"{peak_megabytes(cluster.coordinators[0]['pid'])}, "
             f"{max(peak_megabytes(worker['pid']) for worker in cluster.workers)}",
@@ -82,23 +81,29 @@ class Variant:
 def measure(args: argparse.Namespace, stack: ExitStack) -> Table:
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.data))).resolve()
     nearjoin = stack.enter_context(closing(Nearjoin()))
-    root, cluster_env, speeds = str(folder), {}, []
+    root, cluster_env = str(folder), {}
     if args.s3 or args.store_rate:
         minio = stack.enter_context(Minio(folder / "minio"))
         root, nearjoin.env = minio.new_bucket(), minio.env
         if args.store_rate:
             endpoint = f"http://{Link(0.02, args.store_rate * 1e6).expose(minio.address)}"
             cluster_env = {"AWS_ENDPOINT_URL": endpoint, "AWS_ENDPOINT_URL_S3": endpoint}
-            speeds = ["--store-speed", f"{args.store_rate}M"]
 
     sizes = ["--query-rows", args.query_rows, "--base-rows", args.base_rows, "--dims", args.dims]
     nearjoin.run("generate", "--out", f"{root}/data", *sizes, *shlex.split(args.shape))
     job = ["--queries", f"{root}/data/queries", "--base", f"{root}/data/base", "--out", f"{root}/out"]
     job += shlex.split(args.join)
     cores = min(args.workers * args.threads, len(os.sched_getaffinity(0)))
-    alone = nearjoin.json("join", *job, "--threads", cores, "--quiet")
-    own_speed = scoring_speed(alone)
-    speeds += ["--core-speed", str(int(own_speed * 2 * args.dims / (args.workers * args.threads)))]
+    # Workers keep only the stripes of their latest job, so this one makes the next start cold.
+    nearjoin.run("generate", "--out", f"{root}/tiny", "--query-rows", 10, "--base-rows", 1000)
+    tiny_job = [
+        "--queries",
+        f"{root}/tiny/queries",
+        "--base",
+        f"{root}/tiny/base",
+        "--out",
+        f"{root}/tiny/out",
+    ]
 
     machines = ["--threads", args.threads, "--memory", args.memory, "--state", f"{root}/state"]
     cluster = Cluster(nearjoin, folder / "cluster", args.workers, *machines, env=cluster_env)
@@ -107,18 +112,19 @@ def measure(args: argparse.Namespace, stack: ExitStack) -> Table:
         move_to_another_site(cluster, Link(args.round_trip / 1000))
 
     variants = [Variant(shlex.split(options)) for options in args.variants]
+    alone = Timing()
     for repeat in range(args.repeats):
+        alone.seconds.append(nearjoin.json("join", *job, "--threads", cores, "--quiet")["seconds"])
         for variant in variants:
+            nearjoin.run("join", *tiny_job, "--cluster", cluster.file, "--quiet")
             variant.run(cluster, job)
             if repeat == 0:
                 nearjoin.run("verify", *job, "--sample", 50)
 
     table = Table(COLUMNS)
     for variant in variants:
-        predicted = nearjoin.json("explain", *job, *variant.options, "--cluster", cluster.file, *speeds)
-        table.add(*variant.cells(cluster, predicted, own_speed))
-    table.note(f"100% is one process scoring on {cores} cores: {own_speed / 1e9:.1f} Gpair/s")
-    table.note(f"its whole job took {alone['seconds']:.3g} s; every variant's result is verified")
+        table.add(*variant.cells(cluster, alone))
+    table.note(f"one process on {cores} cores: {alone} s; every variant's result is verified")
     return table
 
 
