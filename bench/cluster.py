@@ -13,7 +13,7 @@ import psutil
 
 from bench.relay import Link
 from bench.results import Table
-from bench.timing import Report, Timing
+from bench.timing import Timing
 from tests.e2e.harness import Cluster, Nearjoin, wait_until
 from tests.e2e.minio import Minio
 
