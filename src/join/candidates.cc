@@ -3,14 +3,59 @@
 #include <algorithm>
 #include <limits>
 #include <numeric>
-#include <ranges>
 #include <utility>
 
 #include "base/error.h"
+#include "base/ragged.h"
 #include "partition/ids.h"
 #include "table/rows.h"
 
 namespace nearjoin {
+namespace {
+
+// Consecutive candidates of one query.
+struct Run {
+  uint32_t first;
+  uint32_t end;
+};
+
+class RowRanking {
+ public:
+  explicit RowRanking(const arrow::RecordBatch& rows)
+      : merits_(ValuesOf<double>(rows, Candidates::kMerit)),
+        positions_(ValuesOf<uint64_t>(rows, Rows::kPosition)),
+        ids_(*rows.column(Rows::kId)) {}
+
+  // Writes the best of both, each once, as far as `out` has room. Returns how many.
+  size_t Unite(std::span<const uint32_t> best, Run run, std::span<uint32_t> out) const {
+    size_t count = 0;
+    size_t next = 0;
+    while (count < out.size() && next < best.size() && run.first < run.end) {
+      const uint32_t old = best[next];
+      bool takes_old = merits_[old] >= merits_[run.first];
+      bool takes_new = !takes_old;
+      if (merits_[old] == merits_[run.first]) [[unlikely]] {
+        const auto by_id = ids_.Compare(old, ids_, run.first);
+        const auto order = by_id != 0 ? by_id : positions_[old] <=> positions_[run.first];
+        takes_old = order <= 0;
+        takes_new = order >= 0;
+      }
+      out[count++] = __builtin_unpredictable(takes_old) ? old : run.first;
+      next += takes_old;
+      run.first += takes_new;
+    }
+    while (count < out.size() && next < best.size()) out[count++] = best[next++];
+    while (count < out.size() && run.first < run.end) out[count++] = run.first++;
+    return count;
+  }
+
+ private:
+  std::span<const double> merits_;
+  std::span<const uint64_t> positions_;
+  Ids ids_;
+};
+
+}  // namespace
 
 Candidates Candidates::Slice(size_t first_query, size_t count) const {
   Candidates slice = None(count);
@@ -18,15 +63,6 @@ Candidates Candidates::Slice(size_t first_query, size_t count) const {
     slice.offsets[query] = offsets[first_query + query] - offsets[first_query];
   if (slice.size() > 0) slice.rows = rows->Slice(offsets[first_query], static_cast<int64_t>(slice.size()));
   return slice;
-}
-
-Candidates Candidates::SpreadOver(std::span<const uint32_t> chosen, size_t all) const {
-  Require(chosen.size() == queries(), "candidates for each query of the tile");
-  Candidates spread{std::vector<uint32_t>(all + 1), rows};
-  for (size_t query = 0; query < chosen.size(); ++query)
-    spread.offsets[chosen[query] + 1] = offsets[query + 1] - offsets[query];
-  std::partial_sum(spread.offsets.begin(), spread.offsets.end(), spread.offsets.begin());
-  return spread;
 }
 
 Candidates Concatenate(std::span<const Candidates> all) {
@@ -41,46 +77,49 @@ Candidates Concatenate(std::span<const Candidates> all) {
   return joined;
 }
 
-Candidates Merge(std::vector<Candidates> all, uint32_t k) {
-  const size_t queries = all.front().queries();
-  std::erase_if(all, [](const Candidates& source) { return source.size() == 0; });
-  if (all.empty()) return Candidates::None(queries);
-  if (all.size() == 1) return std::move(all.front());
-
+Candidates Merge(const Candidates& known, std::span<const PartialCandidates> found, uint32_t k) {
   std::vector<Batch> batches;
-  for (const Candidates& source : all) {
-    Require(source.queries() == queries, "candidates for the same block");
-    batches.push_back(source.rows);
-  }
-  const Batch rows = Concatenate(batches);
-  const auto merits = ValuesOf<double>(*rows, Candidates::kMerit);
-  const auto positions = ValuesOf<uint64_t>(*rows, Rows::kPosition);
-  const Ids ids(*rows->column(Rows::kId));
-  const auto before = [&](uint32_t a, uint32_t b) {
-    if (merits[a] != merits[b]) return merits[a] > merits[b];
-    const auto by_id = ids.Compare(a, ids, b);
-    return by_id != 0 ? by_id < 0 : positions[a] < positions[b];
-  };
-
-  std::vector<uint32_t> offsets{0}, chosen, best, next;
-  offsets.reserve(queries + 1);
-  chosen.reserve(std::min(merits.size(), queries * k));
-  for (size_t query = 0; query < queries; ++query) {
-    best.clear();
-    uint32_t first = 0;
-    for (const Candidates& source : all) {
-      const auto more = std::views::iota(first + source.offsets[query], first + source.offsets[query + 1]);
-      first += source.size();
-      if (more.empty()) continue;
-      next.clear();
-      std::ranges::set_union(best, more, std::back_inserter(next), before);
-      next.resize(std::min<size_t>(next.size(), k));
-      best.swap(next);
+  if (known.size() > 0) batches.push_back(known.rows);
+  std::vector<Run> runs;
+  std::vector<uint32_t> query_of_run;
+  uint32_t first = known.size();
+  for (const auto& [queries, candidates] : found) {
+    Require(queries.size() == candidates.queries(), "candidates for each query of the tile");
+    if (candidates.size() == 0) continue;
+    batches.push_back(candidates.rows);
+    for (size_t i = 0; i < queries.size(); ++i) {
+      if (candidates.offsets[i] == candidates.offsets[i + 1]) continue;
+      runs.push_back({first + candidates.offsets[i], first + candidates.offsets[i + 1]});
+      query_of_run.push_back(queries[i]);
     }
-    chosen.insert(chosen.end(), best.begin(), best.end());
-    offsets.push_back(chosen.size());
+    first += candidates.size();
   }
-  return {std::move(offsets), Take(rows, ToArray(std::move(chosen)))};
+  if (runs.empty()) return known;
+
+  Candidates merged{std::vector<uint32_t>(known.queries() + 1), Concatenate(batches)};
+  if (batches.size() == 1) {
+    for (size_t run = 0; run < runs.size(); ++run)
+      merged.offsets[query_of_run[run] + 1] = runs[run].end - runs[run].first;
+    std::partial_sum(merged.offsets.begin(), merged.offsets.end(), merged.offsets.begin());
+    return merged;
+  }
+  const Ragged<uint32_t> runs_of_query = GroupBy(query_of_run, known.queries());
+  const RowRanking ranking(*merged.rows);
+  std::vector<uint32_t> chosen(std::min<size_t>(first, known.queries() * k));
+  std::vector<uint32_t> scratch(k);
+  for (size_t query = 0; query < known.queries(); ++query) {
+    uint32_t* best = chosen.data() + merged.offsets[query];
+    size_t count = known.offsets[query + 1] - known.offsets[query];
+    std::iota(best, best + count, known.offsets[query]);
+    for (const uint32_t run : runs_of_query[query]) {
+      count = ranking.Unite({best, count}, runs[run], scratch);
+      std::copy_n(scratch.data(), count, best);
+    }
+    merged.offsets[query + 1] = merged.offsets[query] + count;
+  }
+  chosen.resize(merged.size());
+  merged.rows = Take(merged.rows, ToArray(std::move(chosen)));
+  return merged;
 }
 
 Floors FloorsOf(const Candidates& candidates, uint32_t k, double threshold) {

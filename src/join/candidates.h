@@ -33,16 +33,19 @@ struct Candidates {
 
   // Returns the candidates of some consecutive queries.
   Candidates Slice(size_t first_query, size_t count) const;
-  // Renumbers the queries: query i becomes `chosen[i]` of `all`, and the others get no candidates. `chosen`
-  // must ascend.
-  Candidates SpreadOver(std::span<const uint32_t> chosen, size_t all) const;
 };
 
 // The candidates of consecutive sets of queries, as one.
 Candidates Concatenate(std::span<const Candidates> all);
 
+// Candidates for some of a block's queries.
+struct PartialCandidates {
+  std::vector<uint32_t> queries;  // The number in the block of each query of `candidates`.
+  Candidates candidates;
+};
+
 // The best k of the union. A row that is in several counts once, so merging twice changes nothing.
-Candidates Merge(std::vector<Candidates> all, uint32_t k);
+Candidates Merge(const Candidates& known, std::span<const PartialCandidates> found, uint32_t k);
 
 // A query's floor is its k-th candidate, or the threshold if it has fewer than k.
 Floors FloorsOf(const Candidates& candidates, uint32_t k, double threshold);

@@ -52,14 +52,13 @@ Span::Span(const Plan& plan, const Step& step, const Findings& findings,
 }
 
 Span Span::Merged(const std::vector<VisitResult>& results) const {
-  std::vector<Candidates> all{best_};
+  std::vector<PartialCandidates> found;
   for (const auto& [party, candidates] : results) {
-    if (candidates.size() == 0) continue;
-    all.push_back(party->is_everyone() ? candidates : candidates.SpreadOver(party->Members(size()), size()));
+    if (candidates.size() > 0) found.push_back({party->Members(size()), candidates});
   }
   Span merged = *this;
-  if (all.size() == 1) return merged;
-  merged.best_ = Merge(std::move(all), neighbours_);
+  if (found.empty()) return merged;
+  merged.best_ = Merge(best_, found, neighbours_);
   merged.floors_ = FloorsOf(merged.best_, neighbours_, threshold_);
   return merged;
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 #include <tuple>
+#include <utility>
 
 #include "support/errors.h"
 #include "table/rows.h"
@@ -53,22 +54,27 @@ TEST(Merge, IsTheBestKOfTheUnionWhateverRepeats) {
     while (base.size() < 12) base.emplace_back(random() % 3, static_cast<int>(random() % 4) - 2, base.size());
     std::ranges::sort(base);
 
-    std::vector<Candidates> sources;
-    Lists wanted(3);
+    Candidates known = Candidates::None(3);
+    std::vector<PartialCandidates> found;
+    Lists wanted(known.queries());
     for (size_t left = 1 + random() % 5; left > 0; --left) {
-      Lists lists(wanted.size());
-      for (size_t query = 0; query < lists.size(); ++query) {
-        std::ranges::sample(base, std::back_inserter(lists[query]), random() % (k + 1), random);
-        wanted[query].insert(wanted[query].end(), lists[query].begin(), lists[query].end());
+      std::vector<uint32_t> queries;
+      Lists lists;
+      for (uint32_t query = 0; query < wanted.size(); ++query) {
+        if (random() % 3 == 0) continue;
+        queries.push_back(query);
+        std::ranges::sample(base, std::back_inserter(lists.emplace_back()), random() % (k + 1), random);
+        wanted[query].insert(wanted[query].end(), lists.back().begin(), lists.back().end());
       }
-      sources.insert(sources.end(), 1 + random() % 2, ToCandidates(lists));
+      found.insert(found.end(), 1 + random() % 2, {queries, ToCandidates(lists)});
+      if (random() % 3 == 0) known = Merge(known, std::exchange(found, {}), k);
     }
     for (auto& list : wanted) {
       std::ranges::sort(list);
       list.erase(std::ranges::unique(list).begin(), list.end());
       list.resize(std::min(list.size(), k));
     }
-    ASSERT_EQ(ToLists(Merge(sources, k)), wanted) << trial;
+    ASSERT_EQ(ToLists(Merge(known, found, k)), wanted) << trial;
   }
 }
 
