@@ -1,5 +1,6 @@
 #include "exchange/batches.h"
 
+#include <arrow/array/concatenate.h>
 #include <arrow/compute/api_vector.h>
 #include <arrow/compute/cast.h>
 #include <arrow/datum.h>
@@ -10,6 +11,7 @@
 #include <algorithm>
 #include <cstring>
 #include <numeric>
+#include <optional>
 
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
@@ -79,30 +81,73 @@ void Gather(const uint8_t* values, Width bytes, std::span<const uint32_t> rows, 
   }
 }
 
-// Null unless the column has only numbers or vectors of them, and no nulls.
-std::shared_ptr<arrow::ArrayData> TakeNumbers(const arrow::ArrayData& column,
-                                              std::span<const uint32_t> rows) {
-  const bool has_vectors = column.type->id() == arrow::Type::FIXED_SIZE_LIST;
-  const arrow::ArrayData& numbers = has_vectors ? *column.child_data.front() : column;
-  if (!arrow::is_numeric(numbers.type->id()) || column.MayHaveNulls() || numbers.MayHaveNulls())
-    return nullptr;
-  const int64_t width =
-      has_vectors ? static_cast<const arrow::FixedSizeListType&>(*column.type).list_size() : 1;
-  if (width == 0) return nullptr;
-  const int64_t first = numbers.offset + (has_vectors ? column.offset * width : 0);
-  const uint8_t* values = numbers.buffers[1]->data() + first * numbers.type->byte_width();
-  const int64_t bytes = width * numbers.type->byte_width();
-  const std::shared_ptr<arrow::Buffer> out = Unwrap(arrow::AllocateBuffer(std::ssize(rows) * bytes));
-  if (bytes == sizeof(uint64_t)) {
-    Gather(values, std::integral_constant<size_t, sizeof(uint64_t)>(), rows, out->mutable_data());
-  } else {
-    Gather(values, static_cast<size_t>(bytes), rows, out->mutable_data());
+// The rows of a column that has only numbers or vectors of them, and no nulls.
+struct PlainRows {
+  static std::optional<PlainRows> Of(const arrow::ArrayData& column) {
+    const bool has_vectors = column.type->id() == arrow::Type::FIXED_SIZE_LIST;
+    const arrow::ArrayData& numbers = has_vectors ? *column.child_data.front() : column;
+    const int64_t width =
+        has_vectors ? static_cast<const arrow::FixedSizeListType&>(*column.type).list_size() : 1;
+    if (!arrow::is_numeric(numbers.type->id()) || column.MayHaveNulls() || numbers.MayHaveNulls() ||
+        width == 0)
+      return std::nullopt;
+    const int64_t first = numbers.offset + (has_vectors ? column.offset * width : 0);
+    const int64_t number_bytes = numbers.type->byte_width();
+    return PlainRows{numbers.GetValues<uint8_t>(1, first * number_bytes),
+                     static_cast<size_t>(width * number_bytes)};
   }
-  auto taken =
-      arrow::ArrayData::Make(numbers.type, std::ssize(rows) * width, {nullptr, out}, /*null_count=*/0);
-  if (!has_vectors) return taken;
-  return arrow::ArrayData::Make(column.type, std::ssize(rows), {nullptr}, {std::move(taken)},
-                                /*null_count=*/0);
+
+  const uint8_t* values;
+  size_t row_bytes;
+};
+
+std::shared_ptr<arrow::ArrayData> PlainColumn(const std::shared_ptr<arrow::DataType>& type, int64_t rows,
+                                              std::shared_ptr<arrow::Buffer> values) {
+  if (type->id() != arrow::Type::FIXED_SIZE_LIST)
+    return arrow::ArrayData::Make(type, rows, {nullptr, std::move(values)}, /*null_count=*/0);
+  const auto& vectors = static_cast<const arrow::FixedSizeListType&>(*type);
+  return arrow::ArrayData::Make(
+      type, rows, {nullptr},
+      {PlainColumn(vectors.value_type(), rows * vectors.list_size(), std::move(values))}, /*null_count=*/0);
+}
+
+std::shared_ptr<arrow::ArrayData> TakeColumn(const std::shared_ptr<arrow::ArrayData>& column,
+                                             const std::shared_ptr<arrow::Array>& indices,
+                                             std::span<const uint32_t> rows) {
+  const auto plain = rows.empty() ? std::nullopt : PlainRows::Of(*column);
+  if (!plain) return Unwrap(arrow::compute::Take(column, indices)).array();
+  const std::shared_ptr<arrow::Buffer> out =
+      Unwrap(arrow::AllocateBuffer(static_cast<int64_t>(rows.size() * plain->row_bytes)));
+  if (plain->row_bytes == sizeof(uint64_t)) {
+    Gather(plain->values, std::integral_constant<size_t, sizeof(uint64_t)>(), rows, out->mutable_data());
+  } else {
+    Gather(plain->values, plain->row_bytes, rows, out->mutable_data());
+  }
+  return PlainColumn(column->type, std::ssize(rows), out);
+}
+
+// Most of the time goes to touching fresh pages, which threads can do side by side.
+std::shared_ptr<arrow::ArrayData> ConcatenateColumn(const arrow::ArrayVector& pieces, Pool& pool) {
+  std::vector<std::span<const uint8_t>> sources;
+  std::vector<size_t> starts{0};
+  int64_t rows = 0;
+  for (const auto& piece : pieces) {
+    if (piece->length() == 0) continue;
+    const auto plain = PlainRows::Of(*piece->data());
+    if (!plain) return Unwrap(arrow::Concatenate(pieces))->data();
+    sources.emplace_back(plain->values, piece->length() * plain->row_bytes);
+    starts.push_back(starts.back() + sources.back().size());
+    rows += piece->length();
+  }
+  if (rows == 0) return pieces.front()->data();
+  const std::shared_ptr<arrow::Buffer> out =
+      Unwrap(arrow::AllocateBuffer(static_cast<int64_t>(starts.back())));
+  pool.ParallelRanges(sources.size(), DivideUp(2 * kMiB * sources.size(), starts.back()),
+                      [&](size_t begin, size_t end) {
+                        for (size_t i = begin; i < end; ++i)
+                          std::ranges::copy(sources[i], out->mutable_data() + starts[i]);
+                      });
+  return PlainColumn(pieces.front()->type(), rows, out);
 }
 
 }  // namespace
@@ -126,15 +171,29 @@ Batch Take(const Batch& batch, const std::shared_ptr<arrow::Array>& indices) {
     rows = {indices->data()->GetValues<uint32_t>(1), static_cast<size_t>(indices->length())};
   Require(rows.empty() || std::ranges::max(rows) < batch->num_rows(), "to take only rows that there are");
   arrow::ArrayDataVector columns;
-  for (const auto& column : batch->column_data()) {
-    const auto taken = rows.empty() ? nullptr : TakeNumbers(*column, rows);
-    columns.push_back(taken ? taken : Unwrap(arrow::compute::Take(column, indices)).array());
-  }
+  for (const auto& column : batch->column_data()) columns.push_back(TakeColumn(column, indices, rows));
   return arrow::RecordBatch::Make(batch->schema(), indices->length(), std::move(columns));
 }
 
 Batch Concatenate(const std::vector<Batch>& batches) {
   return batches.size() == 1 ? batches.front() : Unwrap(arrow::ConcatenateRecordBatches(batches));
+}
+
+Batch Concatenate(const std::vector<Batch>& batches, Pool& pool) {
+  const Batch& first = batches.front();
+  const auto is_alike = [&](const Batch& batch) { return batch->schema()->Equals(*first->schema()); };
+  if (batches.size() == 1 || pool.width() == 1 || !std::ranges::all_of(batches, is_alike))
+    return Concatenate(batches);
+  int64_t rows = 0;
+  for (const Batch& batch : batches) rows += batch->num_rows();
+  arrow::ArrayDataVector columns;
+  arrow::ArrayVector pieces(batches.size());
+  for (int column = 0; column < first->num_columns(); ++column) {
+    std::ranges::transform(batches, pieces.begin(),
+                           [&](const Batch& batch) { return batch->column(column); });
+    columns.push_back(ConcatenateColumn(pieces, pool));
+  }
+  return arrow::RecordBatch::Make(first->schema(), rows, std::move(columns));
 }
 
 Batch DropColumns(const Batch& batch, int first, int count) {

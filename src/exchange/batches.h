@@ -10,6 +10,8 @@
 #include <string>
 #include <vector>
 
+#include "base/pool.h"
+
 namespace nearjoin {
 
 using Batch = std::shared_ptr<arrow::RecordBatch>;
@@ -36,6 +38,7 @@ Batch ToBatch(arrow::ArrayVector columns);
 Batch Take(const Batch& batch, const std::shared_ptr<arrow::Array>& indices);
 // `batches` must not be empty.
 Batch Concatenate(const std::vector<Batch>& batches);
+Batch Concatenate(const std::vector<Batch>& batches, Pool& pool);
 Batch DropColumns(const Batch& batch, int first, int count);
 Batch KeepColumns(const Batch& batch, int first, int count);
 // The memory that the batch keeps alive, and the part of it that each row takes.

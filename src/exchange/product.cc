@@ -36,8 +36,8 @@ Batch KeyedRows::Slice(size_t first_rank, size_t count) const {
   return Pick({rows.begin(), rows.end()});
 }
 
-Batch Combine(const std::vector<Batch>& pieces, Selection::Table table) {
-  if (table != Selection::COUNTS || pieces.size() == 1) return Concatenate(pieces);
+Batch Combine(const std::vector<Batch>& pieces, Selection::Table table, Pool& pool) {
+  if (table != Selection::COUNTS || pieces.size() == 1) return Concatenate(pieces, pool);
   ListCounts counts;
   for (const Batch& piece : pieces) counts.AddBatch(*piece);
   return counts.ToBatch();

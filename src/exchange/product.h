@@ -43,7 +43,7 @@ struct Need {
 };
 
 // Joins the pieces that were selected from one table of several products.
-Batch Combine(const std::vector<Batch>& pieces, Selection::Table table);
+Batch Combine(const std::vector<Batch>& pieces, Selection::Table table, Pool& pool);
 
 // Wraps a string of bytes as a product. BytesIn gets the string back from that product's rows.
 Product BytesProduct(std::string bytes);

@@ -17,15 +17,10 @@ namespace {
 enum LabelColumn { kPositionLabel, kIdLabel, kLabelColumns };
 
 Batch LabelsOf(const std::vector<Batch>& slots, Pool& pool) {
-  arrow::ArrayVector columns(kLabelColumns);
-  pool.ParallelFor(columns.size(), [&](size_t label) {
-    std::vector<Batch> pieces;
-    pieces.reserve(slots.size());
-    for (const Batch& slot : slots)
-      pieces.push_back(KeepColumns(slot, Rows::kPosition + static_cast<int>(label), 1));
-    columns[label] = Concatenate(pieces)->column(0);
-  });
-  return ToBatch(std::move(columns));
+  std::vector<Batch> labels;
+  labels.reserve(slots.size());
+  for (const Batch& slot : slots) labels.push_back(KeepColumns(slot, Rows::kPosition, kLabelColumns));
+  return Concatenate(labels, pool);
 }
 
 std::vector<uint32_t> ListsOfRows(const std::vector<Batch>& slots, Pool& pool) {

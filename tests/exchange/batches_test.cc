@@ -10,12 +10,12 @@
 namespace nearjoin {
 namespace {
 
-TEST(Take, EqualsArrowsForSlicesOfAnyColumn) {
+Batch OfManyTypes() {
   const auto column = [](const std::shared_ptr<arrow::DataType>& type, const char* values) {
     return Unwrap(arrow::json::ArrayFromJSONString(type, values));
   };
   const auto pairs = arrow::fixed_size_list(arrow::float32(), 2);
-  const Batch whole = ToBatch({
+  return ToBatch({
       column(arrow::int64(), "[1, 2, 3, 4]"),
       column(arrow::uint8(), "[1, 2, 3, 4]"),
       column(arrow::int32(), "[1, 2, null, 4]"),
@@ -27,9 +27,22 @@ TEST(Take, EqualsArrowsForSlicesOfAnyColumn) {
       Unwrap(arrow::FixedSizeListArray::FromArrays(
           column(arrow::float64(), "[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12]")->Slice(1), 3)),
   });
+}
+
+TEST(Concatenate, IsTheSameOnManyThreads) {
+  Pool pool(3);
+  const Batch whole = OfManyTypes();
+  const std::vector pieces{whole->Slice(0, 0), whole->Slice(3), whole, whole->Slice(1, 1)};
+  const Batch joined = Concatenate(pieces, pool);
+  Check(joined->ValidateFull());
+  EXPECT_TRUE(joined->Equals(*Concatenate(pieces)));
+}
+
+TEST(Take, EqualsArrowsForSlicesOfAnyColumn) {
+  const Batch whole = OfManyTypes();
   for (const Batch& batch : {whole, whole->Slice(1)}) {
     for (const char* rows : {"[0]", "[0, 2, 0, 2, 1]", "[0, 1, null]"}) {
-      const auto indices = column(arrow::uint32(), rows)->Slice(1);
+      const auto indices = Unwrap(arrow::json::ArrayFromJSONString(arrow::uint32(), rows))->Slice(1);
       const Batch taken = Take(batch, indices);
       Check(taken->ValidateFull());
       EXPECT_TRUE(taken->Equals(

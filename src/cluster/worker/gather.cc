@@ -113,11 +113,11 @@ void Gather::Read(Collection& collection, uint32_t index) {
 void Gather::Finish() {
   scope_.Persist(
       0,
-      [collections = std::exchange(collections_, {})] {
+      [work = context_.work, collections = std::exchange(collections_, {})] {
         std::vector<Batch> batches;
         batches.reserve(collections.size());
         for (const Collection& each : collections)
-          batches.push_back(Combine(each.pieces, each.need.selection.table()));
+          batches.push_back(Combine(each.pieces, each.need.selection.table(), work->pool()));
         return batches;
       },
       [on_done = on_done_](std::vector<Batch> batches) { on_done(std::move(batches)); }, context_.OnError());

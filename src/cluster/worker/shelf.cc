@@ -10,17 +10,18 @@ namespace {
 // An answer takes no further product once it has this much.
 constexpr uint64_t kAnswerBytes = 4 * kMiB;
 
-Reply Select(const std::vector<std::pair<uint32_t, KeyedRows>>& tables, const Selection& selection) {
+Reply Select(const std::vector<std::pair<uint32_t, KeyedRows>>& tables, const Selection& selection,
+             uint64_t most_bytes, Pool& pool) {
   Reply reply;
   std::vector<Batch> pieces;
   uint64_t bytes = 0;
   for (const auto& [task, table] : tables) {
-    if (bytes >= kAnswerBytes && selection.table() != Selection::COUNTS) break;
+    if (bytes >= most_bytes && selection.table() != Selection::COUNTS) break;
     pieces.push_back(table.Select(selection));
     bytes += table.bytes() * pieces.back()->num_rows() / std::max<size_t>(table.size(), 1);
     reply.tasks.push_back(task);
   }
-  reply.rows = Combine(pieces, selection.table());
+  reply.rows = Combine(pieces, selection.table(), pool);
   return reply;
 }
 
@@ -57,8 +58,11 @@ void Shelf::OnQuestion(const Caller& caller, const Question::Products& question)
     tables.emplace_back(task, product->second->at(question.selection().table()));
   }
   if (tables.empty()) return;
-  context_.calls.Give(caller, [tables = std::move(tables), selection = question.selection()] {
-    return Select(tables, selection);
+  // An answer that crosses no network is best given whole, since pieces would be copied once more.
+  const uint64_t most_bytes = caller->first == context_.runtime.address() ? UINT64_MAX : kAnswerBytes;
+  context_.calls.Give(caller, [work = context_.work, most_bytes, tables = std::move(tables),
+                               selection = question.selection()] {
+    return Select(tables, selection, most_bytes, work->pool());
   });
 }
 
