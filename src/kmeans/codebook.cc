@@ -8,8 +8,8 @@ Codebook::Codebook(const Selection& centres) : frame(Frame::Around(centres)) {
   panel = Panel(points);
 }
 
-void Codebook::Nearest(const Selection& rows, std::span<uint32_t> nearest) const {
-  panel.Nearest(rows, frame, nearest);
+void Codebook::Nearest(const Selection& rows, std::span<uint32_t> nearest, size_t among) const {
+  panel.Nearest(rows, frame, DivideUp(among, Panel::kGroup), nearest);
 }
 
 }  // namespace nearjoin::kmeans

@@ -13,8 +13,8 @@ struct Codebook {
   Codebook() = default;
   explicit Codebook(const Selection& centres);
 
-  // For each row, its nearest centre's place in the selection.
-  void Nearest(const Selection& rows, std::span<uint32_t> nearest) const;
+  // For each row, its nearest centre's place in the selection. Only about the first `among` compete.
+  void Nearest(const Selection& rows, std::span<uint32_t> nearest, size_t among = UINT32_MAX) const;
 
   Frame frame;
   Panel panel;

@@ -289,16 +289,16 @@ void FirstCheapest(const int32_t* costs, size_t width, std::span<uint32_t> cheap
 }
 
 // A few rows at a time, so that the next ones arrive from memory during the multiply.
-void NearestToRows(const Panel& panel, const Selection& rows, const Frame& frame,
+void NearestToRows(const Panel& panel, size_t width, const Selection& rows, const Frame& frame,
                    std::span<uint32_t> nearest) {
   Placer placer(rows, frame);
   Points points(kRowsAhead, rows.matrix.dims);
-  hwy::AlignedVector<int32_t> costs(points.size() * panel.padded_size());
+  hwy::AlignedVector<int32_t> costs(points.size() * width);
   for (size_t first = 0; first < rows.size(); first += points.size()) {
     const size_t count = std::min(points.size(), rows.size() - first);
     for (size_t i = 0; i < count; ++i) placer.Place(first + i, points, i);
-    panel.Costs(points, 0, count, costs.data());
-    FirstCheapest(costs.data(), panel.padded_size(), nearest.subspan(first, count));
+    panel.FirstCosts(points, 0, count, width, costs.data());
+    FirstCheapest(costs.data(), width, nearest.subspan(first, count));
   }
 }
 
@@ -381,10 +381,11 @@ Panel::Panel(const Points& centres)
   }
 }
 
-void Panel::Costs(const Points& points, size_t first, size_t count, int32_t* costs) const {
-  HWY_DYNAMIC_DISPATCH(PanelCosts)(values_.data(), biases_, points, first, count, costs);
-  for (size_t i = 0; i < count; ++i, costs += padded_size()) {
-    std::fill(costs + size_, costs + padded_size(), std::numeric_limits<int32_t>::max());
+void Panel::FirstCosts(const Points& points, size_t first, size_t count, size_t width, int32_t* costs) const {
+  HWY_DYNAMIC_DISPATCH(PanelCosts)(values_.data(), std::span(biases_).first(width), points, first, count,
+                                   costs);
+  for (size_t i = 0; size_ < width && i < count; ++i, costs += width) {
+    std::fill(costs + size_, costs + width, std::numeric_limits<int32_t>::max());
   }
 }
 
@@ -398,8 +399,10 @@ void Panel::Nearest(const Points& points, size_t first, std::span<uint32_t> near
   }
 }
 
-void Panel::Nearest(const Selection& rows, const Frame& frame, std::span<uint32_t> nearest) const {
-  HWY_DYNAMIC_DISPATCH(NearestToRows)(*this, rows, frame, nearest);
+void Panel::Nearest(const Selection& rows, const Frame& frame, size_t groups,
+                    std::span<uint32_t> nearest) const {
+  HWY_DYNAMIC_DISPATCH(NearestToRows)(*this, std::min(groups, padded_size() / kGroup) * kGroup, rows, frame,
+                                      nearest);
 }
 
 }  // namespace nearjoin::kmeans

@@ -84,12 +84,17 @@ class Panel {
 
   // For points [first, first + count), a row of padded_size() costs each. A cost is the centre's bias,
   // halved as often as the point was, minus their product. Padding costs the most.
-  void Costs(const Points& points, size_t first, size_t count, int32_t* costs) const;
+  void Costs(const Points& points, size_t first, size_t count, int32_t* costs) const {
+    FirstCosts(points, first, count, padded_size(), costs);
+  }
 
   // The first of the cheapest centres, for as many points from `first` on as `nearest` holds.
   void Nearest(const Points& points, size_t first, std::span<uint32_t> nearest) const;
-  // The same for rows that are not yet placed.
-  void Nearest(const Selection& rows, const Frame& frame, std::span<uint32_t> nearest) const;
+  // The same for rows that are not yet placed, and among the first `groups` groups of centres.
+  void Nearest(const Selection& rows, const Frame& frame, size_t groups, std::span<uint32_t> nearest) const;
+
+  // As Costs, but for the first `width` centres, which are whole groups.
+  void FirstCosts(const Points& points, size_t first, size_t count, size_t width, int32_t* costs) const;
 
  private:
   size_t size_ = 0;

@@ -80,7 +80,7 @@ void CentroidTree::Refine(const kmeans::Selection& sample, uint32_t choices, Poo
   };
   double* const centres = stored_.mutable_centres()->mutable_data();
   for (int pass = 0; pass < kPasses; ++pass) {
-    Assign(sample.matrix, leaf_of_row, node_of_row, pool);
+    Descend(sample.matrix, {leaf_of_row, node_of_row}, pool);
     if (pass == 0 && !codebooks_.empty()) {
       const Ragged<uint32_t> arrivals = group_by(node_of_row, codebooks_.size());
       pool.ParallelFor(arrivals.size(), [&](size_t number) {

@@ -13,7 +13,6 @@ namespace {
 using kmeans::Selection;
 
 constexpr uint32_t kUsualChildren = 64;
-constexpr uint32_t kMostChildren = 128;
 constexpr size_t kGrain = 1024;
 
 struct Branch {
@@ -50,7 +49,7 @@ std::vector<uint32_t> ShuffledDistinctRows(const Selection& sample, uint64_t see
 
 // As many at each level, in the fewest levels.
 uint32_t ChildrenFor(uint32_t leaves) {
-  if (leaves <= kMostChildren) return leaves;
+  if (leaves <= CentroidTree::kMostChildren) return leaves;
   int levels = 0;
   for (uint64_t reach = 1; reach < leaves; reach *= kUsualChildren) ++levels;
   for (uint32_t children = 2;; ++children) {

@@ -1,6 +1,7 @@
 #include "kmeans/tree.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace nearjoin {
@@ -27,23 +28,26 @@ void CentroidTree::PackNodes(Pool& pool) {
 }
 
 void CentroidTree::Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row, Pool& pool) const {
-  Assign(rows, leaf_of_row, {}, pool);
+  Descend(rows, {leaf_of_row}, pool);
 }
 
-void CentroidTree::Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row,
-                          std::span<uint32_t> node_of_row, Pool& pool) const {
+void CentroidTree::AssignRoughly(const Matrix& rows, std::span<uint32_t> leaf_of_row, Pool& pool) const {
+  Descend(rows, {.leaf_of_row = leaf_of_row, .most_choices = kMostChildren}, pool);
+}
+
+void CentroidTree::Descend(const Matrix& rows, const Descent& descent, Pool& pool) const {
   // Enough rows for each node to meet many at once, and few enough to stay in the cache between levels.
   const size_t grain =
       std::clamp<size_t>(std::min(256 * codebooks_.size(), rows.rows / pool.width() / 2), 2048, 65536);
   pool.ParallelRanges(rows.rows, grain, [&](size_t begin, size_t end) {
-    const std::vector<uint32_t> all = kmeans::AllRows(end - begin);
-    Descend(leaves() + codebooks_.size() - 1, {rows.Slice(begin, all.size()), all, stored_.normalize()},
-            leaf_of_row.subspan(begin), node_of_row.empty() ? node_of_row : node_of_row.subspan(begin));
+    std::vector<uint32_t> some(end - begin);
+    std::iota(some.begin(), some.end(), begin);
+    Descend(leaves() + codebooks_.size() - 1, {rows, some, stored_.normalize()}, descent);
   });
 }
 
-void CentroidTree::Descend(uint32_t centre, const kmeans::Selection& rows, std::span<uint32_t> leaf_of_row,
-                           std::span<uint32_t> node_of_row) const {
+void CentroidTree::Descend(uint32_t centre, const kmeans::Selection& rows, const Descent& descent) const {
+  const auto& [leaf_of_row, node_of_row, most_choices] = descent;
   if (centre < leaves()) {
     for (const uint32_t row : rows.rows) leaf_of_row[row] = centre;
     return;
@@ -51,7 +55,7 @@ void CentroidTree::Descend(uint32_t centre, const kmeans::Selection& rows, std::
   const StoredTree::Node& node = stored_.nodes(centre - leaves());
   const auto& children = node.children();
   std::vector<uint32_t> nearest(rows.size());
-  codebooks_[centre - leaves()].Nearest(rows, nearest);
+  codebooks_[centre - leaves()].Nearest(rows, nearest, most_choices);
   if (!node_of_row.empty()) {
     for (const uint32_t row : rows.rows) node_of_row[row] = centre - leaves();
   }
@@ -62,7 +66,7 @@ void CentroidTree::Descend(uint32_t centre, const kmeans::Selection& rows, std::
   const Ragged<uint32_t> groups = rows.Split(nearest, children.size());
   for (size_t child = 0; child < groups.size(); ++child) {
     if (groups[child].empty()) continue;
-    Descend(children[child], {rows.matrix, groups[child], rows.normalize}, leaf_of_row, node_of_row);
+    Descend(children[child], {rows.matrix, groups[child], rows.normalize}, descent);
   }
 }
 

@@ -25,6 +25,8 @@ inline Matrix CentroidsOf(const StoredTree& tree) { return CentresOf(tree).Slice
 
 class CentroidTree {
  public:
+  static constexpr uint32_t kMostChildren = 128;  // Of a node, before Refine.
+
   // From 1 to `leaves` leaves, each with a like share of the sample's distinct rows; 16 to 32 rows a leaf
   // are enough. Neighbours get adjacent numbers.
   // If the sample's rows count by direction alone, so do those in Assign.
@@ -54,14 +56,21 @@ class CentroidTree {
   // Writes the leaf of each row, found by descending the tree. Equal rows get the same leaf.
   void Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row, Pool& pool) const;
 
+  // The same with little of what Refine added: quicker, and good enough to put near rows together.
+  void AssignRoughly(const Matrix& rows, std::span<uint32_t> leaf_of_row, Pool& pool) const;
+
  private:
+  // What a descent is to find.
+  struct Descent {
+    std::span<uint32_t> leaf_of_row;
+    std::span<uint32_t> node_of_row;  // The last on each row's way, if it is not empty.
+    size_t most_choices = UINT32_MAX;
+  };
+
   bool HasOnlyLeaves(const StoredTree::Node& node) const;
   void PackNodes(Pool& pool);
-  // Also writes the last node on each row's way, unless `node_of_row` is empty.
-  void Assign(const Matrix& rows, std::span<uint32_t> leaf_of_row, std::span<uint32_t> node_of_row,
-              Pool& pool) const;
-  void Descend(uint32_t centre, const kmeans::Selection& rows, std::span<uint32_t> leaf_of_row,
-               std::span<uint32_t> node_of_row) const;
+  void Descend(const Matrix& rows, const Descent& descent, Pool& pool) const;
+  void Descend(uint32_t centre, const kmeans::Selection& rows, const Descent& descent) const;
 
   StoredTree stored_;
   std::vector<kmeans::Codebook> codebooks_;  // By node.

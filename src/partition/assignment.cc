@@ -6,11 +6,13 @@
 namespace nearjoin {
 
 Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, const Findings& findings,
-                   Pool& pool) {
+                   Precision precision, Pool& pool) {
   std::vector<uint32_t> lists(rows.size());
   if (ListsAreKeys(plan)) {
     const MatchKeys keys(*rows.batch, columns.match_keys);
     for (size_t row = 0; row < lists.size(); ++row) lists[row] = Hash(keys[row]) % ListsOf(plan);
+  } else if (precision == Precision::kRough) {
+    findings.tree->AssignRoughly(rows.vectors(), lists, pool);
   } else {
     findings.tree->Assign(rows.vectors(), lists, pool);
   }

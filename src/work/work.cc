@@ -149,8 +149,9 @@ Yield Work::ReadQueries(uint32_t range) const {
   return {std::move(receipt), [this, queries](const Findings& findings) {
             Product product;
             if (plan_.layout().groups_queries()) {
-              product = WithCounts(
-                  WithListKeys(plan_, queries, Columns::OfQueries(plan_.spec()), findings, pool()));
+              product =
+                  WithCounts(WithListKeys(plan_, queries, Columns::OfQueries(plan_.spec()), findings,
+                                          plan_.has_approx() ? Precision::kRough : Precision::kBest, pool()));
             } else {
               const auto positions = queries.positions();
               product.emplace(Selection::ROWS, WithKeys(queries.batch, {positions.begin(), positions.end()}));
@@ -183,7 +184,7 @@ Rows Work::ReadUnlisted(uint32_t chunk) const {
 // An index's rows come with their lists.
 Batch Work::Listed(const Rows& chunk, const Findings& findings) const {
   if (index_ || !(StripesAreListed(plan_) || plan_.has_index())) return chunk.batch;
-  return WithListKeys(plan_, chunk, Columns::OfBase(plan_.spec()), findings, pool());
+  return WithListKeys(plan_, chunk, Columns::OfBase(plan_.spec()), findings, Precision::kBest, pool());
 }
 
 Batch Work::ReadChunk(uint32_t chunk, const Findings& findings) const {
