@@ -26,7 +26,7 @@ class RowStream {
   HWY_INLINE const void* Next() { return std::exchange(ahead_[taken_++ % kAhead], Request()); }
 
  private:
-  static constexpr size_t kAhead = 8;
+  static constexpr size_t kAhead = 16;
 
   HWY_INLINE const void* Request() {
     while (rows_.empty()) {
