@@ -101,6 +101,14 @@ Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32
   return chosen;
 }
 
+size_t Router::CountHolding(const View& view, uint64_t sampled_rows) const {
+  size_t count = 0;
+  for (uint64_t rows = 0; rows < sampled_rows && count < view.ranking.size(); ++count) {
+    rows += lists_.sampled_rows(view.ranking[count]);
+  }
+  return count;
+}
+
 size_t Router::CountFirstProbes(const View& view, const ProbeRule& rule) const {
   Ranking& ranking = view.ranking;
   size_t count = std::clamp<size_t>(rule.nprobe(), 1, ranking.size());
@@ -112,11 +120,7 @@ size_t Router::CountFirstProbes(const View& view, const ProbeRule& rule) const {
       ++count;
     }
   }
-  size_t needed = 0;
-  for (uint64_t rows = 0; rows < rule.sampled_rows() && needed < ranking.size(); ++needed) {
-    rows += lists_.sampled_rows(ranking[needed]);
-  }
-  return std::max(count, needed);
+  return std::max(count, CountHolding(view, rule.sampled_rows()));
 }
 
 Outlook Router::OutlookOf(const Matrix& query, const View& view, size_t probed) const {
@@ -172,6 +176,36 @@ Ragged<uint32_t> Router::ProbeFurther(const Matrix& queries, const FirstRound& f
     for (size_t rank = first.lists[view.query].size(); rank < view.ranking.size(); ++rank) {
       if (!is_in_reach(view.query, view.ExcessOf(view.ranking[rank]))) break;
       lists.push_back(view.ranking[rank]);
+    }
+  });
+}
+
+// The neighbours lie nearer than the average row of lists that hold many times k. A list whose excess is the
+// square of that distance has its border about half as far away, where a neighbour moves an eighth of its
+// distance in any one direction if the data fills 64 dimensions. In few dimensions it is far nearer instead.
+Ragged<uint32_t> Router::Surround(const Matrix& queries, std::span<const uint32_t> rows, uint64_t k,
+                                  uint64_t base_rows, Pool& pool) const {
+  constexpr uint64_t kManyTimes = 16;
+  const uint64_t sampled =
+      std::accumulate(lists_.sampled_rows().begin(), lists_.sampled_rows().end(), uint64_t{0});
+  const uint64_t sampled_rows = std::max(k, kManyTimes * k * sampled / std::max<uint64_t>(base_rows, 1));
+  // Rows that descent has misplaced are seldom further down the ranking.
+  const size_t fewest = std::max<size_t>(64, centroids_.rows / 32);
+  const auto most = static_cast<size_t>(kMostSurrounding * static_cast<double>(centroids_.rows));
+  if (metric_ == Metric::kDot || fewest > most) rows = {};
+  return ChooseFor(queries, rows, pool, [&](const View& view, auto& lists) {
+    Ranking& ranking = view.ranking;
+    double highest = view.ExcessOf(ranking[fewest - 1]);
+    for (size_t rank = CountHolding(view, sampled_rows); rank-- > 0;) {
+      const uint32_t list = ranking[rank];
+      highest = std::max(highest, view.unit * view.cost_step + view.ExcessOf(list) + lists_.spreads(list));
+    }
+    const size_t before = lists.size();
+    lists.push_back(ranking[0]);
+    for (uint32_t list = 0; list < ranking.size(); ++list) {
+      if (view.ExcessOf(list) > highest || list == lists[before]) continue;
+      if (lists.size() - before == most) return lists.resize(before);
+      lists.push_back(list);
     }
   });
 }

@@ -32,6 +32,8 @@ struct FirstRound {
 // False if Router::ProbeFurther returns no list under this rule.
 inline bool MayProbeFurther(const ProbeRule& rule) { return rule.reach() > 0; }
 
+inline constexpr double kMostSurrounding = 0.25;
+
 // How one query sees one list.
 struct Rating {
   double priority = 0;
@@ -50,6 +52,12 @@ class Router {
   Ragged<uint32_t> ProbeFurther(const Matrix& queries, const FirstRound& first,
                                 std::span<const double> floors, const ProbeRule& rule, Pool& pool) const;
 
+  // For the queries in `rows`, which rise: every list that could well hold one of its best k among
+  // `base_rows`, the nearest first. A query gets none if that would be over kMostSurrounding of the lists,
+  // and so does every query under dot.
+  Ragged<uint32_t> Surround(const Matrix& queries, std::span<const uint32_t> rows, uint64_t k,
+                            uint64_t base_rows, Pool& pool) const;
+
   // A rating for each of the lists given for each query.
   Ragged<Rating> Rate(const Matrix& queries, const Ragged<uint32_t>& lists, Pool& pool) const;
 
@@ -61,6 +69,7 @@ class Router {
   // Shows `choose` the queries in `rows`, which rise. The others get no list.
   Ragged<uint32_t> ChooseFor(const Matrix& queries, std::span<const uint32_t> rows, Pool& pool,
                              const Chooser& choose) const;
+  size_t CountHolding(const View& view, uint64_t sampled_rows) const;
   size_t CountFirstProbes(const View& view, const ProbeRule& rule) const;
   Outlook OutlookOf(const Matrix& query, const View& view, size_t probed) const;
 

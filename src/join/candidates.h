@@ -40,7 +40,7 @@ Candidates Concatenate(std::span<const Candidates> all);
 
 // Candidates for some of a block's queries.
 struct PartialCandidates {
-  std::vector<uint32_t> queries;  // The number in the block of each query of `candidates`.
+  std::vector<uint32_t> queries;  // Their numbers in the block, which rise.
   Candidates candidates;
 };
 

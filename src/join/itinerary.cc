@@ -5,8 +5,11 @@
 #include <ranges>
 #include <utility>
 
+#include "join/query_sample.h"
 #include "partition/large_keys.h"
+#include "plan/spec.h"
 #include "plan/steps.h"
+#include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
@@ -30,6 +33,55 @@ Round VisitWith(std::vector<Party> parties, size_t all) {
     if (party.queries.size() == (party.all_but ? all : 0)) continue;
     round.visits.push_back({stripe, std::make_shared<const Party>(std::move(party))});
   }
+  return round;
+}
+
+enum Stage { kFirst, kFirstAtHome, kFirstElsewhere, kFurther };
+
+void AddProbe(Party& party, uint32_t query, uint32_t list) {
+  if (party.queries.empty() || party.queries.back() != query) {
+    party.queries.push_back(query);
+    party.probes.offsets.push_back(party.probes.offsets.back());
+  }
+  party.probes.values.push_back(list);
+  ++party.probes.offsets.back();
+}
+
+// Takes the queries that may probe to the stripes with their lists.
+Round VisitLists(const Layout& layout, uint32_t pass, const Deal* deal, const Ragged<uint32_t>& probes,
+                 const std::vector<bool>& may_probe, Stage stage) {
+  const auto lists_of = [&](uint32_t query) {
+    return may_probe[query] ? probes[query] : std::span<const uint32_t>();
+  };
+  if (deal == nullptr) {
+    if (stage == kFirst && std::ranges::count(may_probe, false) == 0)
+      return VisitAll(layout, pass, {.all_but = true, .probes = probes});
+    Party party;
+    for (uint32_t query = 0; query < probes.size(); ++query) {
+      for (const uint32_t list : lists_of(query)) AddProbe(party, query, list);
+    }
+    return party.queries.empty() ? Round() : VisitAll(layout, pass, std::move(party));
+  }
+  std::vector<Party> parties(layout.stripes());
+  for (uint32_t query = 0; query < probes.size(); ++query) {
+    std::optional<uint32_t> home;
+    for (const uint32_t list : lists_of(query)) {
+      for (const uint32_t stripe : deal->PartsOf(list)) {
+        home = home.value_or(stripe);
+        if (stage == kFirst || stage == kFurther || (stripe == home) == (stage == kFirstAtHome))
+          AddProbe(parties[stripe], query, list);
+      }
+    }
+  }
+  return VisitWith(std::move(parties), probes.size());
+}
+
+// Adds a party that meets every row.
+Round WithEverywhere(Round round, const Layout& layout, uint32_t pass, Party party) {
+  if (party.queries.empty()) return round;
+  const Round everywhere = VisitAll(layout, pass, std::move(party));
+  round.visits.insert(round.visits.end(), everywhere.visits.begin(), everywhere.visits.end());
+  round.widens = true;
   return round;
 }
 
@@ -129,17 +181,6 @@ class Probed final : public Itinerary {
   }
 
  private:
-  enum Stage { kFirst, kFirstAtHome, kFirstElsewhere, kFurther };
-
-  static void AddProbe(Party& party, uint32_t query, uint32_t list) {
-    if (party.queries.empty() || party.queries.back() != query) {
-      party.queries.push_back(query);
-      party.probes.offsets.push_back(party.probes.offsets.back());
-    }
-    party.probes.values.push_back(list);
-    ++party.probes.offsets.back();
-  }
-
   // A query is short if it has fewer than k rows so far. Its allowed rows could be anywhere, so it meets
   // every row.
   Round RoundFurther(std::span<const double> merits, Pool& pool) const {
@@ -154,40 +195,11 @@ class Probed final : public Itinerary {
     Round round = Route(
         findings_.router->ProbeFurther(queries_.vectors(), first_, floors, findings_.probing->rule(), pool),
         kFurther);
-    if (short_ones.queries.empty()) return round;
-    const Round everywhere = VisitAll(layout_, pass_, std::move(short_ones));
-    round.visits.insert(round.visits.end(), everywhere.visits.begin(), everywhere.visits.end());
-    round.widens = true;
-    return round;
-  }
-
-  std::span<const uint32_t> ListsOf(const Ragged<uint32_t>& probes, uint32_t query) const {
-    return may_probe_[query] ? probes[query] : std::span<const uint32_t>();
+    return WithEverywhere(std::move(round), layout_, pass_, std::move(short_ones));
   }
 
   Round Route(const Ragged<uint32_t>& probes, Stage stage) const {
-    const Deal* deal = partition_->deal();
-    if (deal == nullptr) {
-      if (stage == kFirst && std::ranges::count(may_probe_, false) == 0)
-        return VisitAll(layout_, pass_, {.all_but = true, .probes = probes});
-      Party party;
-      for (uint32_t query = 0; query < probes.size(); ++query) {
-        for (const uint32_t list : ListsOf(probes, query)) AddProbe(party, query, list);
-      }
-      return party.queries.empty() ? Round() : VisitAll(layout_, pass_, std::move(party));
-    }
-    std::vector<Party> parties(layout_.stripes());
-    for (uint32_t query = 0; query < probes.size(); ++query) {
-      std::optional<uint32_t> home;
-      for (const uint32_t list : ListsOf(probes, query)) {
-        for (const uint32_t stripe : deal->PartsOf(list)) {
-          home = home.value_or(stripe);
-          if (stage == kFurther || (stripe == home) == (stage == kFirstAtHome))
-            AddProbe(parties[stripe], query, list);
-        }
-      }
-    }
-    return VisitWith(std::move(parties), probes.size());
+    return VisitLists(layout_, pass_, partition_->deal(), probes, may_probe_, stage);
   }
 
   const Layout& layout_;
@@ -201,6 +213,44 @@ class Probed final : public Itinerary {
   std::vector<double> first_floors_;
   ivf::FirstRound first_;
   std::vector<Stage> stages_;
+};
+
+// The sample's held-out queries meet every row. The others leave out the lists that lie far beyond any
+// neighbour, which on clustered data are nearly all.
+class Sampled final : public Itinerary {
+ public:
+  Sampled(const Journey& journey, Pool& pool) {
+    const JobSpec& spec = journey.plan.spec();
+    const StoredLists& stored = journey.findings.trained->stored();
+    const auto keys = KeysOf(*journey.queries.batch);
+    std::vector<uint32_t> calibrating;
+    for (uint32_t query = 0; query < keys.size(); ++query) {
+      if (!IsHeldOut(spec, keys[query])) calibrating.push_back(query);
+    }
+    const Ragged<uint32_t> probes =
+        ivf::Router(stored.lists(), MetricOf(spec), /*spread_weight=*/0)
+            .Surround(journey.queries.vectors(), calibrating, RowsToMeet(spec, stored),
+                      ExpectedMatches(journey.plan.base()), pool);
+    std::vector<bool> is_surrounded(keys.size());
+    Party others;
+    for (uint32_t query = 0; query < keys.size(); ++query) {
+      is_surrounded[query] = !probes[query].empty();
+      if (!is_surrounded[query]) others.queries.push_back(query);
+    }
+    const Layout& layout = journey.plan.layout();
+    const uint32_t pass = journey.step.pass();
+    round_ =
+        WithEverywhere(VisitLists(layout, pass, journey.partition->deal(), probes, is_surrounded, kFirst),
+                       layout, pass, std::move(others));
+  }
+
+  uint32_t rounds() const override { return 1; }
+  Round RoundAt(uint32_t /*round*/, const Floors& /*floors*/, Pool& /*pool*/) const override {
+    return round_;
+  }
+
+ private:
+  Round round_;
 };
 
 class Nowhere final : public Itinerary {
@@ -230,6 +280,8 @@ std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool) {
   if (journey.queries.size() == 0 || kind == Step::FETCH_COLUMNS || (kind == Step::PROBE_FURTHER && !probes))
     return std::make_shared<Nowhere>();
   if (probes) return std::make_shared<Probed>(std::move(journey), pool);
+  if (kind == Step::ANSWER_SAMPLE && !MayRunShort(journey.plan.spec()))
+    return std::make_shared<Sampled>(journey, pool);
   // The sample's keys are random, so they do not say which list a query is in.
   if (journey.partition->deal() == nullptr || kind == Step::ANSWER_SAMPLE)
     return std::make_shared<Everywhere>(journey);

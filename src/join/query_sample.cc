@@ -78,6 +78,14 @@ Batch SampleOf(const Plan& plan, const Rows& queries) {
   return WithKeys(Take(queries.batch, ToArray(std::move(picks))), std::move(keys));
 }
 
+bool IsHeldOut(const JobSpec& spec, uint64_t key) {
+  return spec.nprobe() > 0 || key % kQueriesPerHeldOut == 0;
+}
+
+uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored) {
+  return NeighboursSought(spec) + (spec.exclude_self() ? stored.most_repeats() : 0);
+}
+
 Batch AnswersOf(const Block& block) {
   const Candidates& best = block.best;
   const auto merits =
@@ -99,13 +107,12 @@ Probing Calibrate(const JobSpec& spec, const StoredLists& stored, const Batch& a
         (metric != Metric::kL2 && Rows{answers}.vectors().Slice(query, 1).IsZero())) {
       continue;
     }
-    const bool hold_out = spec.nprobe() > 0 || (seen.size() + held_out.size()) % kQueriesPerHeldOut == 0;
-    (hold_out ? held_out : seen).push_back(query);
+    (IsHeldOut(spec, KeysOf(*answers)[query]) ? held_out : seen).push_back(query);
   }
 
   const Lists& lists = stored.lists();
   ProbeRule rule;
-  rule.set_sampled_rows(NeighboursSought(spec) + (spec.exclude_self() ? stored.most_repeats() : 0));
+  rule.set_sampled_rows(RowsToMeet(spec, stored));
   recall = FullRecall();
   if (spec.nprobe() > 0) {
     rule.set_nprobe(spec.nprobe());

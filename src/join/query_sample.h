@@ -1,4 +1,4 @@
-// The queries that an APPROX join answers exactly first, to learn how far to probe.
+// The queries that an APPROX join answers in full first, to learn how far to probe.
 #pragma once
 
 #include <cstdint>
@@ -10,6 +10,11 @@ namespace nearjoin {
 
 // Returns those of `queries` that are in the sample. Their keys are random, and at most LastSampleKey.
 Batch SampleOf(const Plan& plan, const Rows& queries);
+// Whether the sampled query with this key measures the recall, and has no say in how far to probe.
+bool IsHeldOut(const JobSpec& spec, uint64_t key);
+
+// So many base rows give any query its neighbours, unless the job MayRunShort.
+uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored);
 uint64_t LastSampleKey(const Plan& plan);
 uint64_t ExpectedSampleSize(const Plan& plan);
 

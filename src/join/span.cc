@@ -15,18 +15,19 @@ namespace {
 constexpr double kMemoryPerProbe = 1024;
 constexpr double kProbesPlannedFor = 64;
 
-double ProbesOfQuery(const Plan& plan, const Findings& findings) {
+double ProbesOfQuery(const Plan& plan, const Step& step, const Findings& findings) {
   if (findings.router) return findings.probing->mean_probes();
   // A query that meets every row of a large key probes each of that key's lists.
-  return plan.approx().large_keys().empty() ? 0 : plan.approx().lists();
+  if (!plan.approx().large_keys().empty()) return plan.approx().lists();
+  return step.kind() == Step::ANSWER_SAMPLE ? ivf::kMostSurrounding * plan.approx().lists() : 0;
 }
 
-size_t MostQueries(const Plan& plan, const Findings& findings) {
+size_t MostQueries(const Plan& plan, const Step& step, const Findings& findings) {
   const double planned = plan.layout().span_rows();
   const double probes =
       planned * kProbesPlannedFor + static_cast<double>(plan.worker_bytes()) / kMemoryPerProbe;
   return static_cast<size_t>(
-      std::min(planned, std::ceil(probes / std::max(1.0, ProbesOfQuery(plan, findings)))));
+      std::min(planned, std::ceil(probes / std::max(1.0, ProbesOfQuery(plan, step, findings)))));
 }
 
 }  // namespace
@@ -36,7 +37,7 @@ Span::Span(const Plan& plan, const Step& step, const Findings& findings,
     : neighbours_(NeighboursSought(plan.spec())), threshold_(ThresholdIn(plan.spec(), step)) {
   // The remaining queries are cut into equal spans, so that the last is not tiny.
   const size_t left = block.queries.size() - first;
-  const size_t count = left == 0 ? 0 : DivideUp(left, DivideUp(left, MostQueries(plan, findings)));
+  const size_t count = left == 0 ? 0 : DivideUp(left, DivideUp(left, MostQueries(plan, step, findings)));
   const Batch keyed = block.queries.batch->Slice(static_cast<int64_t>(first), static_cast<int64_t>(count));
   const ColumnRange carried = Columns::OfQueries(plan.spec()).carried;
   queries_ = {DropColumns(DropColumns(keyed, keyed->num_columns() - 1, 1), carried.first, carried.count)};

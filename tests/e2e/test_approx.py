@@ -70,6 +70,13 @@ def test_a_rare_group_of_queries_gets_its_neighbours_in_every_layout(nearjoin, t
     assert read_rows(tmp_path / "out") == expected
 
 
+def test_most_of_the_sample_meets_only_the_lists_around_it(nearjoin, tmp_path):
+    queries, base, _ = skewed()
+    report = nearjoin.json(*approx_join(tmp_path, queries, base), "--metric", "l2", "--lists", 600)
+    assert report["pairs"] < 1024 * BASE_ROWS * 0.75
+    assert recalls(tmp_path / "out", queries, base, K, "l2").mean() >= 0.945
+
+
 def test_rare_matches_are_found_without_meeting_more_rows(nearjoin, tmp_path):
     queries, base, _ = skewed()
     queries[:8] = base[:8] + 1e-4
@@ -82,14 +89,16 @@ def test_rare_matches_are_found_without_meeting_more_rows(nearjoin, tmp_path):
     assert found["query_id"].to_pylist() == found["base_id"].to_pylist() == list(range(8))
 
 
-def test_rows_do_not_depend_on_how_the_job_runs(nearjoin, cluster, tmp_path):
+@pytest.mark.parametrize("lists", [[], ["--lists", 600]])
+def test_rows_do_not_depend_on_how_the_job_runs(nearjoin, cluster, tmp_path, lists):
     queries, base, _ = skewed()
     queries[5] = base[::97] = 0
-    join = approx_join(tmp_path, queries, base)
+    join = [*approx_join(tmp_path, queries, base), *lists]
     recall = nearjoin.json(*join, "--threads", 1)["recall"]
     expected = read_rows(tmp_path / "out")
     for options, env in [
         (["--threads", 3, "--block-rows", 100, "--stripes", 5], {}),
+        (["--stripes", 2, "--passes", 2], {}),
         (["--memory", "130M"], {"NEARJOIN_SIMD": "portable"}),
         (["--cluster", cluster.file, "--copies", 1], {}),
     ]:

@@ -107,6 +107,32 @@ TEST(Calibration, ReachesTheRecallOnMatchesHoweverRareTheyAre) {
   EXPECT_LE(share(Calibrate(lists, Metric::kL2, seen, 0.95, {}, pool)), plain_share);
 }
 
+TEST(Router, SurroundsTheNeighboursOfAnyQueryWithFewLists) {
+  Pool pool(2);
+  Vectors base = Clustered(20000, 10, 1);
+  base.Append(Blobs(300, 1, 2, 5, 6));
+  Vectors queries = Clustered(200, 5, 2);
+  queries.Append(Blobs(50, 1, 2, 5, 7));
+  const std::vector<uint32_t> all = kmeans::AllRows(queries.matrix().rows);
+  for (const Metric metric : {Metric::kL2, Metric::kCosine, Metric::kDot}) {
+    const Lists lists = TrainOnAll(base.matrix(), 600, 192, metric, pool);
+    const Truth truth = Joiner(base, lists, metric).Answer(queries);
+    const Ragged<uint32_t> around =
+        Router(lists, metric, 0)
+            .Surround(queries.matrix(), std::span(all).subspan(1), truth.k, base.matrix().rows, pool);
+    size_t surrounded = 0;
+    for (const uint32_t query : all) {
+      if (around[query].empty()) continue;
+      ++surrounded;
+      EXPECT_LE(around[query].size(), kMostSurrounding * 600);
+      for (const uint32_t list : truth.lists[query])
+        EXPECT_EQ(std::ranges::count(around[query], list), 1) << query;
+    }
+    EXPECT_TRUE(around[0].empty());
+    EXPECT_TRUE(metric == Metric::kDot ? surrounded == 0 : surrounded >= 150) << surrounded;
+  }
+}
+
 TEST(Lists, OfFloatsAreStoredAsFloatsAndPlaceRowsAsDoublesWould) {
   Pool pool;
   const Vectors rows = Clustered(4000, 10, 1);
