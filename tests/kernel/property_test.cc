@@ -116,6 +116,14 @@ TEST_P(EveryShape, SmallSearchesEqualBruteForce) {
   });
 }
 
+// With probes, long vectors meet their centres ahead of the scan.
+TEST_P(EveryShape, LongVectorsEqualBruteForce) {
+  CheckRandomSearches(9, [](std::mt19937_64& random) {
+    return Sizes{200 + random() % 600, 1 + random() % (random() % 3 == 0 ? 400 : 20),
+                 static_cast<uint32_t>(190 + random() % 40), static_cast<uint32_t>(1 + random() % 30)};
+  });
+}
+
 // These are long enough for the tree, the rotation and the screen.
 TEST_P(EveryShape, LongScansEqualBruteForce) {
   CheckRandomSearches(9, [](std::mt19937_64& random) {

@@ -20,6 +20,7 @@ namespace {
 constexpr uint32_t kNoHome = UINT32_MAX;
 constexpr size_t kTasksPerThread = 16;
 constexpr size_t kFewestTaskQueries = 24;
+constexpr size_t kLongPoint = 192;  // From here on, fetching a point is most of what a visit costs.
 constexpr size_t kMostCachedCodes = 16 * kMiB;
 constexpr size_t kFewestGroupedQueries = 64;
 constexpr size_t kFewestGroupedRows = 65536;  // With fewer, grouping costs more than it could save.
@@ -173,18 +174,52 @@ class Finder {
   void VisitProbedLists(std::span<const uint32_t> queries) {
     const Ragged<uint32_t> by_list =
         GroupByKey(queries.size(), cell_map_.cells().size(), pool_, [&](size_t i, const auto& emit) {
-          const uint32_t query = queries[i];
-          for (const uint32_t list : ProbesOf(query)) {
-            const CellRange cells = cell_map_.CellsOf(list);
-            if (cells.size() > (homes_[query] == cells.begin ? 1 : 0)) emit(cells.begin, query);
-          }
+          ForEachListToVisit(queries[i], [&](CellRange cells) { emit(cells.begin, queries[i]); });
         });
+    const Array<float> terms =
+        queries_.stride >= kLongPoint ? CentreTermsOf(queries, by_list) : Array<float>();
     std::vector<ScanTask> tasks;
     for (uint32_t cell = 0; cell < by_list.size(); ++cell) {
-      if (!by_list[cell].empty())
-        tasks.push_back({by_list[cell], cell_map_.CellsOf(cell_map_.cells()[cell].list)});
+      if (by_list[cell].empty()) continue;
+      tasks.push_back({by_list[cell], cell_map_.CellsOf(cell_map_.cells()[cell].list)});
+      if (terms.size() > 0 && tasks.back().cells.size() == 1)
+        tasks.back().centre_terms = terms.Span(by_list.offsets[cell], by_list[cell].size());
     }
     RunTasks(tasks, homes_);
+  }
+
+  void ForEachListToVisit(uint32_t query, const auto& take) const {
+    for (const uint32_t list : ProbesOf(query)) {
+      const CellRange cells = cell_map_.CellsOf(list);
+      if (cells.size() > (homes_[query] == cells.begin ? 1 : 0)) take(cells);
+    }
+  }
+
+  // One for each of the values of `by_list`, whose rows rise as the queries do.
+  Array<float> CentreTermsOf(std::span<const uint32_t> queries, const Ragged<uint32_t>& by_list) const {
+    Array<float> all(by_list.values.size());
+    pool_.ParallelRanges(queries.size(), std::max<size_t>(256, DivideUp(queries.size(), 2 * pool_.width())),
+                         [&](size_t begin, size_t end) {
+                           constexpr uint32_t kUnknown = UINT32_MAX;
+                           std::vector<uint32_t> next_place(by_list.size(), kUnknown);
+                           std::vector<uint32_t> cells;
+                           std::vector<float> terms;
+                           for (const uint32_t query : queries.subspan(begin, end - begin)) {
+                             cells.clear();
+                             ForEachListToVisit(query,
+                                                [&](CellRange range) { cells.push_back(range.begin); });
+                             terms.resize(cells.size());
+                             FindCentreTerms(shard_, queries_, query, cells, terms.data());
+                             for (size_t i = 0; i < cells.size(); ++i) {
+                               uint32_t& place = next_place[cells[i]];
+                               if (place == kUnknown)
+                                 place = std::to_address(std::ranges::lower_bound(by_list[cells[i]], query)) -
+                                         by_list.values.data();
+                               all[place++] = terms[i];
+                             }
+                           }
+                         });
+    return all;
   }
 
   uint64_t PairsIn(const ScanTask& task) const {
@@ -205,7 +240,11 @@ class Finder {
       const CellRange part{static_cast<uint32_t>(task.cells.begin + cells * range / ranges),
                            static_cast<uint32_t>(task.cells.begin + cells * (range + 1) / ranges)};
       for (uint64_t group = 0; group < groups; ++group) {
-        pieces.push_back({PartOf(task.queries, group, groups), part});
+        const std::span<const uint32_t> some = PartOf(task.queries, group, groups);
+        pieces.push_back({some, part});
+        if (!task.centre_terms.empty())
+          pieces.back().centre_terms =
+              task.centre_terms.subspan(some.data() - task.queries.data(), some.size());
       }
     }
   }
@@ -313,7 +352,7 @@ uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t thr
   const uint64_t tree_batch = 160 * (2 * dims + 1024);
   return QueryPoints::BytesFor(queries, dims, threads) + TopKState::BytesFor(queries, dims, k) +
          threads * std::max(Scanner::BytesFor(dims, k), tree_batch) +
-         Staircase::BytesFor(queries, dims, k, threads) + (8 * queries + probes) * sizeof(uint32_t) +
+         Staircase::BytesFor(queries, dims, k, threads) + (8 * queries + 2 * probes) * sizeof(uint32_t) +
          pieces * kTaskBytes + threads * 16384;
 }
 

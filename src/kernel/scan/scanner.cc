@@ -1,7 +1,6 @@
 #include "kernel/scan/scanner.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/error.h"
@@ -56,8 +55,9 @@ class CellScanner final : public Scanner {
     for (uint32_t cell = task.cells.begin; cell < task.cells.end; ++cell) {
       visit_count_ = 0;
       for (size_t i = 0; i < queries.size(); ++i) {
-        if (cell == task.cells.begin && i + kAhead < queries.size()) PrefetchQuery(queries[i + kAhead]);
-        if (homes_.empty() || homes_[queries[i]] != cell) Meet(queries[i], cell);
+        if (cell == task.cells.begin && i + kAhead < queries.size()) PrefetchQuery(task, i + kAhead);
+        if (homes_.empty() || homes_[queries[i]] != cell)
+          Meet(queries[i], cell, task.centre_terms.empty() ? nullptr : &task.centre_terms[i]);
       }
       ScanVisits(shard_.packed.cells[cell]);
     }
@@ -66,7 +66,7 @@ class CellScanner final : public Scanner {
   void PrefetchStart(const ScanTask& task) const {
     const PackedBase& packed = shard_.packed;
     const PackedCell& cell = packed.cells[task.cells.begin];
-    for (const uint32_t query : task.queries | std::views::take(kAhead)) PrefetchQuery(query);
+    for (size_t i = 0; i < std::min(kAhead, task.queries.size()); ++i) PrefetchQuery(task, i);
     Prefetch(&packed.centres[task.cells.begin * stride_], stride_ * sizeof(float));
     Prefetch(&packed.codes[cell.first_code], size_t{cell.slots} * packed.groups * kGroupBytes);
     const size_t first_panel_bytes = std::min(cell.slots, kPanelRows) * sizeof(float);
@@ -74,34 +74,37 @@ class CellScanner final : public Scanner {
     Prefetch(&packed.row_of_slot[cell.first_slot], first_panel_bytes);
   }
 
-  void PrefetchQuery(uint32_t query) const {
+  void PrefetchQuery(const ScanTask& task, size_t index) const {
+    const uint32_t query = task.queries[index];
     if (!homes_.empty()) __builtin_prefetch(&homes_[query]);
     if (prefixes_ > 0) Prefetch(&queries_.prefixes[query], sizeof(QueryPrefixes));
     __builtin_prefetch(&queries_.facts[query]);
     __builtin_prefetch(&top_k_[query]);
-    Prefetch(queries_.point(query), stride_ * sizeof(float));
+    if (task.centre_terms.empty()) Prefetch(queries_.point(query), stride_ * sizeof(float));
     Prefetch(queries_.code(query), Form::kWide || Form::kShortSums ? 2 * stride_ : stride_);
   }
 
-  HWY_INLINE void Meet(uint32_t query, uint32_t number) {
+  HWY_INLINE void Meet(uint32_t query, uint32_t number, const float* centre_term) {
     const PackedCell& cell = shard_.packed.cells[number];
     const QueryFacts::Kind kind = queries_.facts[query].kind;
     const bool may_tie = kind == QueryFacts::Kind::kZero || sparse_ || top_k_[query].crowded_at_one;
     if (HWY_UNLIKELY(may_tie) && ties_.Meet(query, number)) return;
     if (HWY_LIKELY(kind == QueryFacts::Kind::kFiltered && cell.filtered)) {
-      AddVisit(query, number);
+      AddVisit(query, number, centre_term);
     } else {
       collector_.OfferUnfiltered(query, shard_.packed.row_of_slot.Span(cell.first_slot, cell.slots));
     }
   }
 
   // Plans how the query meets the cell, unless no row of it can reach the floor.
-  HWY_INLINE void AddVisit(uint32_t index, uint32_t number) {
+  HWY_INLINE void AddVisit(uint32_t index, uint32_t number, const float* centre_term) {
     const PackedCell& cell = shard_.packed.cells[number];
     const QueryFacts& query = queries_.facts[index];
     const float* point = queries_.point(index);
     const float* centre = &shard_.packed.centres[number * stride_];
-    const Approach approach = ApproachOf(shard_.space, query, point, cell, centre);
+    const Approach approach =
+        ApproachOf(shard_.space, query, cell,
+                   centre_term != nullptr ? *centre_term : CentreTerm(shard_.space, query, point, centre));
     const float needed = top_k_[index].Floor() - approach.centre_value - approach.slacks[kOrigin];
     if (shard_.prune && IsOutOfReach(query, cell, needed)) return;
 
@@ -172,6 +175,14 @@ class CellScanner final : public Scanner {
   Array<float> centred_point_;
 };
 
+void FindCentreTerms(const PreparedShard& shard, const QueryPoints& queries, uint32_t query,
+                     std::span<const uint32_t> cells, float* terms) {
+  for (const uint32_t cell : cells) {
+    *terms++ = CentreTerm(shard.space, queries.facts[query], queries.point(query),
+                          &shard.packed.centres[cell * queries.stride]);
+  }
+}
+
 std::unique_ptr<Scanner> MakeScanner(const PreparedShard& shard, const QueryPoints& queries,
                                      TopKState& top_k) {
   const auto make = [&]<typename Form>(Form) -> std::unique_ptr<Scanner> {
@@ -187,7 +198,13 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace nearjoin::kernel {
 
+HWY_EXPORT(FindCentreTerms);
 HWY_EXPORT(MakeScanner);
+
+void FindCentreTerms(const PreparedShard& shard, const QueryPoints& queries, uint32_t query,
+                     std::span<const uint32_t> cells, float* terms) {
+  HWY_DYNAMIC_DISPATCH(FindCentreTerms)(shard, queries, query, cells, terms);
+}
 
 std::unique_ptr<Scanner> Scanner::Make(const PreparedShard& shard, const QueryPoints& queries,
                                        TopKState& top_k) {

@@ -20,14 +20,21 @@ struct Approach {
   float slacks[kAnchors];  // For floating point, as docs/kernel.md lists it.
 };
 
-HWY_INLINE Approach ApproachOf(const Space& space, const QueryFacts& query, const float* point,
-                               const PackedCell& cell, const float* centre) {
+// All that an approach needs of the two vectors.
+HWY_INLINE float CentreTerm(const Space& space, const QueryFacts& query, const float* point,
+                            const float* centre) {
+  return space.metric() == Metric::kDot || query.lift != 0 ? Product(point, centre, space.stride())
+                                                           : SquaredDistance(point, centre, space.stride());
+}
+
+HWY_INLINE Approach ApproachOf(const Space& space, const QueryFacts& query, const PackedCell& cell,
+                               float centre_term) {
   const float rounding = space.rounding();
   const bool dot = space.metric() == Metric::kDot;
   Approach approach;
   float slack = query.score_error;
   if (dot || query.lift != 0) {
-    approach.centre_value = Product(point, centre, space.stride());
+    approach.centre_value = centre_term;
     approach.squared_distance =
         query.length * query.length + cell.centre_length * cell.centre_length - 2 * approach.centre_value;
     const float longest = cell.centre_length + cell.radius + cell.drift;
@@ -37,7 +44,7 @@ HWY_INLINE Approach ApproachOf(const Space& space, const QueryFacts& query, cons
       slack += (cell.drift + 2 * rounding * longest) * longest;
     }
   } else {
-    approach.squared_distance = SquaredDistance(point, centre, space.stride());
+    approach.squared_distance = centre_term;
     approach.centre_value = -0.5F * approach.squared_distance;
     const float drift = query.drift + cell.drift;
     const float farthest = Length(approach.squared_distance) + cell.radius + drift;
@@ -48,6 +55,11 @@ HWY_INLINE Approach ApproachOf(const Space& space, const QueryFacts& query, cons
   approach.slacks[kOrigin] = dot ? slack : more;
   approach.slacks[kCentre] = dot ? more : slack;
   return approach;
+}
+
+HWY_INLINE Approach ApproachOf(const Space& space, const QueryFacts& query, const float* point,
+                               const PackedCell& cell, const float* centre) {
+  return ApproachOf(space, query, cell, CentreTerm(space, query, point, centre));
 }
 
 // `needed` is the floor, less the centre's value and the origin's slack.
