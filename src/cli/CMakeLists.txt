@@ -3,7 +3,8 @@ find_package(utf8proc REQUIRED)
 nearjoin_layer(cli nearjoin_monitor nearjoin_tools CLI11::CLI11 utf8proc::utf8proc)
 
 add_executable(nearjoin main.cc)
-target_link_libraries(nearjoin PRIVATE nearjoin_cli)
+# The loader looks for each symbol in one library after another, and this one has the most that are asked for.
+target_link_libraries(nearjoin PRIVATE stdc++ nearjoin_cli)
 target_compile_definitions(nearjoin PRIVATE NEARJOIN_VERSION="${PROJECT_VERSION}")
 
 include(${PROJECT_SOURCE_DIR}/cmake/install.cmake)
