@@ -243,13 +243,10 @@ class Share {
   }
 
   ShardInput InputOf(const Kept& rows) const {
-    return {rows.Pieces(dims_),
-            Metric::kCosine,
-            std::less<>(),
-            rows.lists(),
-            tree_.leaves(),
-            kNeighbours,
-            options_.tables.query_rows / layout_.copies()};
+    return {.pieces = rows.Pieces(dims_),
+            .row_before = std::less<>(),
+            .expected_k = kNeighbours,
+            .expected_queries = options_.tables.query_rows / layout_.copies()};
   }
 
   // Each thread stands for a worker of one thread, or all of them for a larger one.

@@ -80,7 +80,8 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<Batch> slots, doub
     const auto by_id = ids_.Compare(a, ids_, b);
     return by_id != 0 ? by_id < 0 : positions[a] < positions[b];
   };
-  if (StripesAreListed(plan) && !ListsAreKeys(plan)) {
+  // An exact join's lists only place its rows. The kernel prunes better with cells of its own.
+  if (plan.has_approx()) {
     list_of_row_ = ListsOfRows(slots_, pool);
     input.lists = ListsOf(plan);
     input.list_of_row = list_of_row_;

@@ -21,8 +21,8 @@ inline constexpr size_t kLinesAtOnce = 4;
 
 // From a cell's centre to a group's, rounded. Projections are not divided by its length.
 struct Line {
-  // Whether the codes' error is a large share of the values that a query with this floor wants.
-  bool IsCoarseFor(float floor) const { return product_error > 0.2F * (ceiling - floor); }
+  // Whether the codes' error is most of the range of the values that a query with this floor wants.
+  bool IsCoarseFor(float floor) const { return product_error > 0.7F * (ceiling - floor); }
 
   QueryCode code;
   float length;
