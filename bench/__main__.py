@@ -9,7 +9,7 @@ from bench.harness import Harness
 from bench.peers.engine import APPROXIMATE
 from bench.peers.tuning import RECALLS
 from bench.results import Table
-from bench.suites import approx, exact, grid, many, options, scaling
+from bench.suites import approx, exact, grid, lists, many, options, scaling
 
 
 def make_data(harness: Harness) -> Table:
@@ -22,9 +22,7 @@ def make_data(harness: Harness) -> Table:
 def parse_arguments() -> argparse.Namespace:
     common = argparse.ArgumentParser(add_help=False)
     common.add_argument("--binary", type=Path, default="build/bin/nearjoin")
-    common.add_argument(
-        "--release", type=Path, help="an earlier program, which exact, grid, approx and options also time"
-    )
+    common.add_argument("--release", type=Path, help="an earlier program, which most suites also time")
     common.add_argument("--data", type=Path, default="data/bench", help="where data sets are made and reused")
     common.add_argument("--cores", type=int, help="use the first N of the allowed cores (default: all)")
     common.add_argument("--repeats", type=int, default=3)
@@ -62,6 +60,7 @@ def parse_arguments() -> argparse.Namespace:
     suite.add_argument(
         "--peers", type=int, default=2, metavar="N", help="race the N that tuning found quickest"
     )
+    add("lists", lists.__doc__, lambda harness, _: lists.run(harness))
     suite = add("options", options.__doc__, lambda harness, args: options.run(harness, args.sizes))
     suite.add_argument("--sizes", nargs="+", choices=options.SIZES, default=["small", "medium"])
     suite = add(
