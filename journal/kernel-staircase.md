@@ -30,8 +30,8 @@ query. A prototype for unit vectors on VNNI had needed 4.7% of the pairs.
 | Groups of 1,200 | 278k | 166k | 2,093 | No quicker, and worse with few queries |
 | Groups of 800, and cells from a refined tree | 257k | 150k | 2,856 | **Kept** from 500,000 queries |
 | and the first 16 dims mixed, for finer codes | 254k | 148k | 2,845 | Dropped: visits lose their short prefixes |
-| Groups of 500, lists of 6,000 rows cut by position | 309k | 176k | 4,635 | What a cluster's stripes get |
-| and cut by k-means | 301k | 168k | 4,585 | Not worth its time in the build |
+| Groups of 500, lists of 6,000 rows cut by position | 309k | 176k | 4,635 | What a cluster's stripes got at first |
+| and cut by k-means | 301k | 168k | 4,585 | Dropped at first; see the second pass |
 | Groups of 500, prefixes of 12, 16, 24, 32, 40 and 48 dims | 269k | 145k | 4,363 | 12 changes of prefix a query, against 5 with 16, 32 and 48 (**kept**) |
 
 Blocks matter as much as any of these: on 2M queries, blocks of 100,000 took 264 CPU seconds and blocks of 20,480 took 282.
@@ -52,12 +52,40 @@ The first estimate counted the line's own rounding as a sign of coarse codes, an
 dims, where the staircase wins. Letting every group choose alone scattered a few groups to the other side, each of which
 then read the whole shard, so groups now part only for a clear gain.
 
+## The second pass: thin staircases
+
+`share_bench` times the tiles that a worker of the test job (4M x 50M x 64) really gets. I expected far tiles to be ruled
+by preparing and grouping their queries. They are not: that takes 0.3 µs a query, and a mean tile took 10, 4.8 and 2.2 µs
+on 50, 142 and 500 stripes. Counting by size showed the real waste. Staircases of under 131,000 pairs held 8% of the
+pairs and took 41% of the time, because a few queries reach most rows, and so whole bands were sorted and gathered.
+
+One program timed twice differed by a quarter. So old and new ran at once on one core, and their CPU times were
+compared, which repeats to 1 or 2%. Figures are times over that before this pass, and add up downwards.
+
+| Change | 3M x 1.5M x 64 | 1M x 1M x 256 | Stripes of 100k rows | Verdict |
+|---|---|---|---|---|
+| A prefix for each panel of sorted rows, not one for all | 0.98 | 0.94 | | **Kept** |
+| Projecting onto four lines at once | 0.98 | 0.91 | 0.98 | **Kept** |
+| Up to 24 queries meet the band unsorted | 0.93 | 0.89 | 0.95 | **Kept** |
+| A tile with floors always groups. One that declined had stopped the next eight | | | 0.81 | **Kept** |
+
+| Other options, each against the code of its time | Result | Verdict |
+|---|---|---|
+| An exact stripe ignores its lists and cuts its own cells | 0.96 on stripes of 1M rows, and 0.94 on 100k. On `sheets`, lists of 6,000 rows had cost 1.13x, and of 45,000 rows 1.78x | **Kept** |
+| A query counts as too coarse once the codes' error is 0.7 of its range of values, not 0.2 | 0.91 on `sheets`, and 0.75 on log-normal lengths under l2. At 3 the latter took 1.15x, and with no test 3x | **Kept** |
+| More prefixes: 16, 24, 32 and 48 dims, or eight at 256 | 1.03 | Dropped |
+| Batches of 16,384 or 32,768 queries | 1.00 and 1.06 | Dropped |
+| Cells of 1,100 to 3,000 rows, groups of 600 to 1,200, better k-means for either | Within 4% | Dropped |
+| Choosing the staircase more readily | 0.9 on noise with large dims, but 1.1 on words | Dropped |
+| A spin lock for each query | 0.98 to 1.00 | Not worth the risk where threads outnumber cores |
+
 ## What is left
 
-Of a whole join at 64 dims: the tiles 40%, at about 80% of the peak; projecting and sorting 17%; suspects 10%;
-gathering 9%. The work is 3.7% of a scan, and the ideal count 2.4%. Two ideas were estimated at 4% each and not built:
-letting a group's last few queries read the band unsorted, and a shorter prefix for the far rows of near queries.
-Searches with probes, and so large keys of `--match-on`, never take the staircase.
+Of a search at 64 dims: the tiles 45%, of which half is their multiplying loop; projecting and sorting 14%; gathering
+14%; suspects 11%. The ideal count is 2.4% of a scan, and the work was 3.7% before the second pass. Storing a tile's masks
+raw and listing them later was estimated at 3%, and not built. Searches with probes, and so large keys of `--match-on`,
+never take the staircase. No stripe is skipped by proof: the kernel would save 0.3 µs for each query and stripe, and the
+rest of the gain would be in shipping.
 
 ## Do the tests see a wrong bound?
 

@@ -1,0 +1,19 @@
+# Small jobs with large results
+
+Timed beside the release, a third of the grid's cells were 10 to 25% slower, with the same CPU time. A profile by time showed
+why. The new planner gave one process blocks of up to 16,384 queries, so a job of 14,434 queries at k=100 was one block,
+and one thread gathered and encoded its 1.4M rows for 200 ms of 570 while seven idled.
+
+Figures are speed-ups over the release on 8 busy cores, medians of 3 to 7 runs.
+
+| Option | 14k x 144k x 128, k=100 | 2k x 2M x 50, k=1,000 | 20k x 5k x 16, k=1,000 | Verdict |
+|---|---|---|---|---|
+| As it was | 0.82 | 0.75 | 0.79 | |
+| Blocks whose writing is a thirty-second of the job, down to 512 queries | 0.98 | 1.09 | 1.02 | At k=1,000 and 384 dims or more, 25 to 29% more CPU time |
+| and a block for each thread | 1.08 | 1.08 | 1.19 | |
+| Large blocks, a block for each thread, quicker rows, and row groups encoded side by side | 0.72 | 0.97 | 1.06 | Gathering ids and storing the part stay serial |
+| The last, with the small blocks, down to 1,400 queries | 1.07 | 1.05 | 1.00 | **Kept** |
+
+Two costs remain. Every query is now read and checked before any is scored, so a job with far more queries than base rows
+holds them all, and no longer reads while it scores. And the dynamic linker takes about 35 ms of every job, for 45,000 symbols
+in 140 libraries.
