@@ -23,6 +23,13 @@ counts, and a task for each run gathers and writes it. The base is read once, be
 So the build itself is no quicker, and in one process it is slower. The two builds also differ in their training, which
 was not timed apart. With ample memory the process now holds the whole base: 1.2 GB at its peak, against 0.4.
 
+A profile later showed that half of the build went to writing the runs. Each was merge-sorted twice, its rows were copied four
+times, and Arrow's `Take` waited for each row in turn. One counting sort and a prefetching gather took the user time of 4M x 64 on
+4 threads from 6.0 to 4.3-4.9 s, below the release's 4.8-6.4 s. What remains is the price of sorting the whole base: memory for all of
+it, or a second trip through the disk. The training's estimate of memory had also grown, so that the planner refused this build under
+270 MiB, which the release ran. It now needs about 245 MiB, and the release about 180. A refresh after a `MERGE` reads the base and the
+index, where the release read the base and wrote the index, and on a local disk writing is the cheaper.
+
 No file can be written until the last chunk is read, so a store that moves 450 MB/s needs 58 s for a base of 13 GB.
 Writing a file for each run and each wave of chunks would overlap the two, and need less memory. It was not built: it gains
 only where the store can read and write at full speed at once, and a small process would need dozens of waves.
