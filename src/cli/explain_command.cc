@@ -86,6 +86,9 @@ void Explain(ExplainSettings& settings, Console& console) {
               FormatCount(shape.base_rows), shape.dims, shape.k);
   console.Say("Workers:     {}, each with {} threads and {}", FormatCount(fleet.workers()), fleet.threads(),
               FormatBytes(fleet.memory_bytes()));
+  if (layout.most_workers() > 0)
+    console.Say("             {} of them take part, since more would slow the job",
+                FormatCount(layout.most_workers()));
   console.Say("Plan:        passes: {}, stripes: {}, copies of each: {}, queries in a block: {}",
               layout.passes(), layout.stripes(), layout.copies(), FormatCount(layout.block_rows()));
   console.Say("Each worker: needs {} of memory, reads {} from the store and {} from peers",
@@ -94,9 +97,15 @@ void Explain(ExplainSettings& settings, Console& console) {
   console.Say("Predicted:   {} (loading {}, scoring {}, committing {})", FormatSeconds(prediction.seconds()),
               FormatSeconds(prediction.loading_seconds), FormatSeconds(prediction.scoring_seconds),
               FormatSeconds(prediction.committing_seconds));
-  if (fleet.workers() < 4) return;
-  console.Say("             {} if a quarter of the workers die at the start",
-              FormatSeconds(prediction.seconds_with_loss()));
+  if (fleet.workers() >= 4) {
+    console.Say("             {} if a quarter of the workers die at the start",
+                FormatSeconds(prediction.seconds_with_loss()));
+  }
+  const bool may_prune = !settings.spec.approx() && !settings.spec.tuning().no_prune();
+  if (may_prune && FindSpeeds(settings, fleet).core_ops == Speeds().core_ops) {
+    console.Say("That assumes no pruning, and clustered data can score 30 times as fast. To count it, give");
+    console.Say("--core-speed, or the --cluster that has joined this base before.");
+  }
 }
 
 void AddSizeOptions(CLI::App& command, ExplainSettings& settings) {
