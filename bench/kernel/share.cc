@@ -11,6 +11,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/count_up.h"
 #include "base/error.h"
 #include "cli/options.h"
 #include "exchange/deal.h"
@@ -175,7 +176,7 @@ class Share {
     pool_.ParallelRanges(rows, 4096, [&](size_t begin, size_t end) {
       make_base_(begin, end - begin, &sample[begin * dims_]);
     });
-    return ivf::TrainLists({sample.data(), rows, dims_}, kmeans::AllRows(rows), layout_.arranging_lists(),
+    return ivf::TrainLists({sample.data(), rows, dims_}, CountUpTo(rows), layout_.arranging_lists(),
                            ivf::kJoinEffort.choices, Metric::kCosine, /*seed=*/0, pool_);
   }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/arrow_status.h"
+#include "base/count_up.h"
 #include "index/index_format.h"
 #include "index/index_planner.h"
 #include "partition/training.h"
@@ -19,7 +20,7 @@ std::string CentroidTable(const StoredTree& tree) {
   const auto values = CentroidsOf(tree).Visit([&](const auto* centres) {
     return ToArray(std::vector<double>(centres, centres + size_t{tree.leaves()} * tree.dims()));
   });
-  const Batch table = ToBatch({ToArray(kmeans::AllRows(tree.leaves())),
+  const Batch table = ToBatch({ToArray(CountUpTo(tree.leaves())),
                                Unwrap(arrow::FixedSizeListArray::FromArrays(values, tree.dims()))});
   return EncodeParquet(*table,
                        arrow::schema({arrow::field(kCentroidColumn, arrow::int32()),

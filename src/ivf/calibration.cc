@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/count_up.h"
 #include "ivf/limits.h"
 
 namespace nearjoin::ivf {
@@ -84,7 +85,7 @@ ProbeRule WithBestWeight(const Lists& lists, Metric metric, const Matches& sampl
     tried = rule;
     tried.set_spread_weight(kSpreadWeights[index]);
     tried.mutable_limits()->resize(lists.spreads_size(),
-                                   LimitFor(priorities, kmeans::AllRows(priorities.size()), recall));
+                                   LimitFor(priorities, CountUpTo(priorities.size()), recall));
     share = ShareOf(lists, router.Probe(sample.queries(), tried, pool).lists);
   });
   return std::ranges::min_element(trials, {}, [](const auto& trial) { return trial.first; })->second;

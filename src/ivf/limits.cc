@@ -4,6 +4,7 @@
 #include <cmath>
 #include <optional>
 
+#include "base/count_up.h"
 #include "kmeans/lattice.h"
 
 namespace nearjoin::ivf {
@@ -74,7 +75,7 @@ double LimitFor(const Ragged<double>& priorities, std::span<const uint32_t> quer
 
 std::vector<double> LimitsByList(const Lists& lists, const Ragged<double>& priorities,
                                  const Ragged<uint32_t>& probes, double common_limit, double recall) {
-  std::vector<uint32_t> rest = kmeans::AllRows(priorities.size());
+  std::vector<uint32_t> rest = CountUpTo(priorities.size());
   // Takes the queries of a stratum out of the rest and returns their limit, unless either would be too few.
   const auto set_apart = [&](const auto& belongs) -> std::optional<double> {
     const auto outside = [&](uint32_t query) { return !belongs(probes[query].front()); };
@@ -94,7 +95,7 @@ std::vector<double> LimitsByList(const Lists& lists, const Ragged<double>& prior
 
   // Queries that crowd together share their nearest list, whatever the base looks like there.
   std::vector<size_t> crowds(spreads.size());
-  for (const uint32_t query : kmeans::AllRows(probes.size())) ++crowds[probes[query].front()];
+  for (const uint32_t query : CountUpTo(probes.size())) ++crowds[probes[query].front()];
   const size_t crowd =
       std::max({kFewestQueries, priorities.size() / 50, 3 * priorities.size() / crowds.size()});
   const auto is_crowded = [&](uint32_t list) { return crowds[list] >= crowd; };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/count_up.h"
 #include "kernel/score.h"
 #include "kmeans/tree.h"
 
@@ -21,7 +22,7 @@ double Distance(const auto* a, const auto* b, uint32_t dims) {
 // Each row's distance to its centroid.
 std::vector<double> Distances(const CentroidTree& tree, const Matrix& sample,
                               std::span<const uint32_t> list_of_row, Pool& pool) {
-  const std::vector<uint32_t> all = kmeans::AllRows(sample.rows);
+  const std::vector<uint32_t> all = CountUpTo(sample.rows);
   std::vector<double> distances(sample.rows);
   pool.ParallelRanges(sample.rows, 64, [&](size_t begin, size_t end) {
     std::vector<double> rows((end - begin) * sample.dims);
@@ -86,7 +87,7 @@ Lists TrainLists(const Matrix& sample, std::span<const uint32_t> order, uint32_t
   // Rows lie nearer to centroids that were trained on them than later rows will.
   const size_t seen = sample.rows - sample.rows / kRowsPerUnseenRow;
   count = std::min<size_t>(count, DivideUp(seen, kFewestRowsPerList));
-  const kmeans::Selection rows{sample, order.first(seen), metric == Metric::kCosine};
+  const kmeans::PickedRows rows{sample, order.first(seen), metric == Metric::kCosine};
   auto tree = CentroidTree::Train(rows, count, seed, pool);
   tree.Refine(rows, choices, pool);
   if (!sample.is_double) tree.Narrow(pool);

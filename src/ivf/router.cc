@@ -6,6 +6,7 @@
 #include <limits>
 #include <numeric>
 
+#include "base/count_up.h"
 #include "ivf/ranking.h"
 #include "kernel/score.h"
 #include "kmeans/tree.h"
@@ -45,7 +46,7 @@ Router::Router(const Lists& lists, Metric metric, double spread_weight)
       metric_(metric),
       spread_weight_(spread_weight),
       centroids_(CentroidsOf(lists.tree())),
-      codebook_({centroids_, kmeans::AllRows(centroids_.rows)}),
+      codebook_({centroids_, CountUpTo(centroids_.rows)}),
       query_frame_(codebook_.frame) {
   const double scale = codebook_.frame.scale;
   const double tightest = std::ranges::min(lists.spreads());
@@ -153,7 +154,7 @@ Outlook Router::OutlookOf(const Matrix& query, const View& view, size_t probed) 
 
 FirstRound Router::Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool) const {
   FirstRound first{.outlooks = std::vector<Outlook>(MayProbeFurther(rule) ? queries.rows : 0)};
-  first.lists = ChooseFor(queries, kmeans::AllRows(queries.rows), pool, [&](const View& view, auto& lists) {
+  first.lists = ChooseFor(queries, CountUpTo(queries.rows), pool, [&](const View& view, auto& lists) {
     const size_t count = CountFirstProbes(view, rule);
     for (size_t rank = 0; rank < count; ++rank) lists.push_back(view.ranking[rank]);
     if (MayProbeFurther(rule))
@@ -212,7 +213,7 @@ Ragged<uint32_t> Router::Surround(const Matrix& queries, std::span<const uint32_
 
 Ragged<Rating> Router::Rate(const Matrix& queries, const Ragged<uint32_t>& lists, Pool& pool) const {
   Ragged<Rating> ratings{lists.offsets, std::vector<Rating>(lists.values.size())};
-  ChooseFor(queries, kmeans::AllRows(queries.rows), pool, [&](const View& view, auto& /*lists*/) {
+  ChooseFor(queries, CountUpTo(queries.rows), pool, [&](const View& view, auto& /*lists*/) {
     Rating* rating = ratings.values.data() + ratings.offsets[view.query];
     for (const uint32_t list : lists[view.query]) {
       *rating++ = {view.PriorityOf(list, view.ranking.CountCheaperThan(list)), view.ExcessOf(list)};

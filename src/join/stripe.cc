@@ -41,7 +41,8 @@ std::shared_ptr<arrow::Array> ValuesAt(const std::vector<T>& values, std::span<c
   return ToArray(std::move(picked));
 }
 
-// The kernel's floors know only merits. Without this, every stripe would return k copies of a common row.
+// The kernel compares floors by merit alone, so it keeps rows that tie with the floor but have a higher id.
+// If they were not dropped here, every stripe would return k copies of a common row.
 void DropTiesThatLose(Hits& hits, const Floors& floors, const Ids& ids) {
   uint32_t kept = 0;
   uint32_t hit = 0;

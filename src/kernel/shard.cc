@@ -22,7 +22,8 @@ bool FiltersPoorly(const kernel::PreparedShard& shard, uint32_t k) {
   const kernel::Sample sample = shard.base.Draw(kTrialQueries);
   kernel::HitTable table(sample.matrix.rows, std::min(k, shard.base.rows() - 1) + 1, kernel::Filling::kDense,
                          pool);
-  const kernel::Work work = kernel::FindBest(shard, {sample.matrix, table.room().k}, table.room(), pool);
+  const kernel::SearchCounts work =
+      kernel::FindBest(shard, {sample.matrix, table.room().k}, table.room(), pool);
   const uint64_t needed = sample.matrix.rows * table.room().k;
   return work.rescored > needed + work.pairs / kernel::kPairsPerRescoring;
 }
@@ -35,7 +36,7 @@ Hits FindEach(const kernel::PreparedShard& shard, const Search& search, Pool& po
       k >= kLargeK && !search.floors.empty() && std::isfinite(std::ranges::min(search.floors));
   kernel::HitTable table(search.queries.rows, k, sparse ? kernel::Filling::kSparse : kernel::Filling::kDense,
                          pool);
-  const kernel::Work work = kernel::FindBest(shard, search, table.room(), pool);
+  const kernel::SearchCounts work = kernel::FindBest(shard, search, table.room(), pool);
   return std::move(table).Finish(work.pairs);
 }
 

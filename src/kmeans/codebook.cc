@@ -2,13 +2,13 @@
 
 namespace nearjoin::kmeans {
 
-Codebook::Codebook(const Selection& centres) : frame(Frame::Around(centres)) {
+Codebook::Codebook(const PickedRows& centres) : frame(Frame::Around(centres)) {
   Points points(centres.size(), centres.matrix.dims);
   Place(centres, frame, points);
   panel = Panel(points);
 }
 
-void Codebook::Nearest(const Selection& rows, std::span<uint32_t> nearest, size_t among) const {
+void Codebook::Nearest(const PickedRows& rows, std::span<uint32_t> nearest, size_t among) const {
   panel.Nearest(rows, frame, DivideUp(among, Panel::kGroup), nearest);
 }
 

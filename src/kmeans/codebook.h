@@ -11,10 +11,10 @@ namespace nearjoin::kmeans {
 
 struct Codebook {
   Codebook() = default;
-  explicit Codebook(const Selection& centres);
+  explicit Codebook(const PickedRows& centres);
 
   // For each row, its nearest centre's place in the selection. Only about the first `among` compete.
-  void Nearest(const Selection& rows, std::span<uint32_t> nearest, size_t among = UINT32_MAX) const;
+  void Nearest(const PickedRows& rows, std::span<uint32_t> nearest, size_t among = UINT32_MAX) const;
 
   Frame frame;
   Panel panel;

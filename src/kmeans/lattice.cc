@@ -53,7 +53,7 @@ HWY_INLINE double SumOfSquares(std::span<const double> padded) {
 
 constexpr size_t kRowsAhead = 8;
 
-HWY_INLINE void Fetch(const Selection& rows, size_t index) {
+HWY_INLINE void Fetch(const PickedRows& rows, size_t index) {
   if (index >= rows.size()) return;
   const auto* row = static_cast<const char*>(rows.matrix.Slice(rows.rows[index], 1).data);
   const size_t bytes = rows.matrix.row_bytes();
@@ -61,7 +61,7 @@ HWY_INLINE void Fetch(const Selection& rows, size_t index) {
 }
 
 // Copies a row into `out`, whose padding is zero, and returns the factor that makes it count as it should.
-HWY_INLINE double LoadRow(const Selection& rows, size_t index, std::span<double> out) {
+HWY_INLINE double LoadRow(const PickedRows& rows, size_t index, std::span<double> out) {
   const size_t dims = rows.matrix.dims;
   const void* row = rows.matrix.Slice(rows.rows[index], 1).data;
   if (rows.matrix.is_double) {
@@ -79,7 +79,7 @@ HWY_INLINE double LoadRow(const Selection& rows, size_t index, std::span<double>
   return square > 0 ? 1 / std::sqrt(square) : 0;
 }
 
-void WidenRows(const Selection& rows, std::span<double> out) {
+void WidenRows(const PickedRows& rows, std::span<double> out) {
   const size_t dims = rows.matrix.dims;
   std::vector<double> row(RoundUp(dims, 8));
   for (size_t index = 0; index < rows.size(); ++index) {
@@ -90,7 +90,7 @@ void WidenRows(const Selection& rows, std::span<double> out) {
 }
 
 // Places any row, in float64. `scratch` is as long as a point, and padded with zeros.
-HWY_NOINLINE void PlaceCarefully(const Selection& rows, size_t index, const Frame& frame,
+HWY_NOINLINE void PlaceCarefully(const PickedRows& rows, size_t index, const Frame& frame,
                                  std::span<double> scratch, int16_t* point, int& halvings) {
   const double factor = LoadRow(rows, index, scratch);
   const size_t dims = rows.matrix.dims;
@@ -115,7 +115,7 @@ HWY_NOINLINE void PlaceCarefully(const Selection& rows, size_t index, const Fram
 // Places ordinary float32 rows in float32, which is three times as quick.
 class QuickPlacer {
  public:
-  QuickPlacer(const Selection& rows, const Frame& frame)
+  QuickPlacer(const PickedRows& rows, const Frame& frame)
       : dims_(rows.matrix.dims), normalize_(rows.normalize), scale_(static_cast<float>(frame.scale)) {
     if (rows.matrix.is_double || dims_ < kWidth || frame.scale < 0x1p-40 || frame.scale > 0x1p40) return;
     // Rounding the origin to float32 must not move it by more than a step of the lattice.
@@ -187,7 +187,7 @@ class QuickPlacer {
 
 class Placer {
  public:
-  Placer(const Selection& rows, const Frame& frame)
+  Placer(const PickedRows& rows, const Frame& frame)
       : rows_(rows), frame_(frame), quick_(rows, frame), scratch_(RoundUp(rows.matrix.dims, 8)) {
     for (size_t index = 0; index < kRowsAhead; ++index) Fetch(rows, index);
   }
@@ -201,13 +201,13 @@ class Placer {
   }
 
  private:
-  const Selection rows_;
+  const PickedRows rows_;
   const Frame& frame_;
   const QuickPlacer quick_;
   std::vector<double> scratch_;
 };
 
-void PlaceRows(const Selection& rows, const Frame& frame, Points& points, size_t first) {
+void PlaceRows(const PickedRows& rows, const Frame& frame, Points& points, size_t first) {
   Placer placer(rows, frame);
   for (size_t index = 0; index < rows.size(); ++index) placer.Place(index, points, first + index);
 }
@@ -289,7 +289,7 @@ void FirstCheapest(const int32_t* costs, size_t width, std::span<uint32_t> cheap
 }
 
 // A few rows at a time, so that the next ones arrive from memory during the multiply.
-void NearestToRows(const Panel& panel, size_t width, const Selection& rows, const Frame& frame,
+void NearestToRows(const Panel& panel, size_t width, const PickedRows& rows, const Frame& frame,
                    std::span<uint32_t> nearest) {
   Placer placer(rows, frame);
   Points points(kRowsAhead, rows.matrix.dims);
@@ -314,19 +314,13 @@ HWY_EXPORT(PanelCosts);
 HWY_EXPORT(FirstCheapest);
 HWY_EXPORT(NearestToRows);
 
-void Widen(const Selection& rows, std::span<double> out) { HWY_DYNAMIC_DISPATCH(WidenRows)(rows, out); }
+void Widen(const PickedRows& rows, std::span<double> out) { HWY_DYNAMIC_DISPATCH(WidenRows)(rows, out); }
 
-void Place(const Selection& rows, const Frame& frame, Points& points, size_t first) {
+void Place(const PickedRows& rows, const Frame& frame, Points& points, size_t first) {
   HWY_DYNAMIC_DISPATCH(PlaceRows)(rows, frame, points, first);
 }
 
-std::vector<uint32_t> AllRows(size_t count) {
-  std::vector<uint32_t> rows(count);
-  std::iota(rows.begin(), rows.end(), 0);
-  return rows;
-}
-
-Frame Frame::Around(const Selection& rows) {
+Frame Frame::Around(const PickedRows& rows) {
   constexpr size_t kMeasured = 128;
   constexpr size_t kVoters = 7;
   constexpr double kWidestOutlier = 32;  // In median distances.
@@ -399,7 +393,7 @@ void Panel::Nearest(const Points& points, size_t first, std::span<uint32_t> near
   }
 }
 
-void Panel::Nearest(const Selection& rows, const Frame& frame, size_t groups,
+void Panel::Nearest(const PickedRows& rows, const Frame& frame, size_t groups,
                     std::span<uint32_t> nearest) const {
   HWY_DYNAMIC_DISPATCH(NearestToRows)(*this, std::min(groups, padded_size() / kGroup) * kGroup, rows, frame,
                                       nearest);

@@ -17,13 +17,13 @@ namespace nearjoin::kmeans {
 inline constexpr double kLatticeRadius = 32000;
 
 // Some rows of a matrix.
-struct Selection {
+struct PickedRows {
   Matrix matrix;
   std::span<const uint32_t> rows;
   bool normalize = false;  // Scale each to length 1; zero stays zero.
 
   size_t size() const { return rows.size(); }
-  Selection Slice(size_t first, size_t count) const {
+  PickedRows Slice(size_t first, size_t count) const {
     return {matrix, rows.subspan(first, count), normalize};
   }
   // The matrix's rows by group, given the group of each selected row.
@@ -34,16 +34,13 @@ struct Selection {
   }
 };
 
-// 0, 1, .. count - 1.
-std::vector<uint32_t> AllRows(size_t count);
-
 // A vector v lies at (v - origin) * scale.
 struct Frame {
   std::vector<double> origin;
   double scale = 1;
 
   // Resolves the bulk of the rows finely, whatever their offset and however far their outliers lie.
-  static Frame Around(const Selection& rows);
+  static Frame Around(const PickedRows& rows);
 };
 
 struct Points {
@@ -63,10 +60,10 @@ struct Points {
 };
 
 // Rounds the rows into `points`, from point `first` on.
-void Place(const Selection& rows, const Frame& frame, Points& points, size_t first = 0);
+void Place(const PickedRows& rows, const Frame& frame, Points& points, size_t first = 0);
 
 // Writes the rows as they count, normalised or not, one after another.
-void Widen(const Selection& rows, std::span<double> out);
+void Widen(const PickedRows& rows, std::span<double> out);
 
 // Centres packed to be multiplied with many points.
 class Panel {
@@ -91,7 +88,7 @@ class Panel {
   // The first of the cheapest centres, for as many points from `first` on as `nearest` holds.
   void Nearest(const Points& points, size_t first, std::span<uint32_t> nearest) const;
   // The same for rows that are not yet placed, and among the first `groups` groups of centres.
-  void Nearest(const Selection& rows, const Frame& frame, size_t groups, std::span<uint32_t> nearest) const;
+  void Nearest(const PickedRows& rows, const Frame& frame, size_t groups, std::span<uint32_t> nearest) const;
 
   // As Costs, but for the first `width` centres, which are whole groups.
   void FirstCosts(const Points& points, size_t first, size_t count, size_t width, int32_t* costs) const;

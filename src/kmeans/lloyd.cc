@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/count_up.h"
 #include "kmeans/codebook.h"
 
 namespace nearjoin::kmeans {
@@ -27,7 +28,7 @@ void SetToMean(const Points& points, std::span<const uint32_t> members, int16_t*
 // Gives the centres of the smallest clusters to the largest, which are cut in two at random.
 void Rebalance(const Points& points, const Ragged<uint32_t>& members, Points& centres) {
   constexpr size_t kWorthMoving = 4;  // A ratio of sizes.
-  std::vector<uint32_t> by_size = AllRows(members.size());
+  std::vector<uint32_t> by_size = CountUpTo(members.size());
   std::ranges::stable_sort(by_size, {}, [&](uint32_t cluster) { return members[cluster].size(); });
   for (size_t small = 0, large = by_size.size() - 1; small < large; ++small, --large) {
     const auto crowd = members[by_size[large]];
@@ -51,7 +52,7 @@ void Chain(const Points& centres, std::vector<uint32_t>& clusters) {
 
 }  // namespace
 
-std::vector<double> FindCentres(const Selection& rows, uint32_t clusters, Pool& pool) {
+std::vector<double> FindCentres(const PickedRows& rows, uint32_t clusters, Pool& pool) {
   const uint32_t dims = rows.matrix.dims;
   const Frame frame = Frame::Around(rows);
   Points points(std::min(rows.size(), clusters * kRowsPerCluster), dims);
@@ -76,7 +77,7 @@ std::vector<double> FindCentres(const Selection& rows, uint32_t clusters, Pool& 
         if (!members[cluster].empty()) SetToMean(points, members[cluster], centres[cluster]);
       }
     });
-    used = AllRows(clusters);
+    used = CountUpTo(clusters);
     std::erase_if(used, [&](uint32_t cluster) { return members[cluster].empty(); });
     if (iteration + kSettlingIterations < kIterations) Rebalance(points, members, centres);
   }

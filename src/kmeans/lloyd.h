@@ -11,6 +11,6 @@ namespace nearjoin::kmeans {
 
 // At most `clusters` centres of like weight, one after another, each near the one before.
 // The rows must be in random order and no fewer than `clusters`.
-std::vector<double> FindCentres(const Selection& rows, uint32_t clusters, Pool& pool);
+std::vector<double> FindCentres(const PickedRows& rows, uint32_t clusters, Pool& pool);
 
 }  // namespace nearjoin::kmeans

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/count_up.h"
 #include "kmeans/tree.h"
 
 namespace nearjoin {
@@ -16,11 +17,11 @@ constexpr double kNeglectedShare = 0.004;
 // Adds the leaves nearest to a node's centre to its children, nearest first, until it has `choices`.
 void Widen(const kmeans::Codebook& leaves, const Matrix& centre, uint32_t choices, StoredTree::Node& node) {
   kmeans::Points point(1, centre.dims);
-  kmeans::Place({centre, kmeans::AllRows(1)}, leaves.frame, point);
+  kmeans::Place({centre, CountUpTo(1)}, leaves.frame, point);
   std::vector<int32_t> costs(leaves.panel.padded_size());
   leaves.panel.Costs(point, 0, 1, costs.data());
   for (const uint32_t own : node.children()) costs[own] = INT32_MIN;
-  std::vector<uint32_t> nearest = kmeans::AllRows(leaves.panel.size());
+  std::vector<uint32_t> nearest = CountUpTo(leaves.panel.size());
   const auto end = nearest.begin() + std::clamp<size_t>(choices, node.children_size(), nearest.size());
   const auto key_of = [&](uint32_t leaf) { return int64_t{costs[leaf]} << 32 | leaf; };
   std::ranges::nth_element(nearest, end, {}, key_of);
@@ -44,7 +45,7 @@ void Trim(std::span<const uint32_t> rows, std::span<const uint32_t> leaf_of_row,
   node.mutable_children()->Truncate(std::min(kept, node.children_size()));
 }
 
-void SetToMean(const kmeans::Selection& rows, std::span<double> centre) {
+void SetToMean(const kmeans::PickedRows& rows, std::span<double> centre) {
   constexpr size_t kBatch = 32;
   std::ranges::fill(centre, 0);
   std::vector<double> values(kBatch * centre.size());
@@ -60,9 +61,9 @@ void SetToMean(const kmeans::Selection& rows, std::span<double> centre) {
 
 }  // namespace
 
-void CentroidTree::Refine(const kmeans::Selection& sample, uint32_t choices, Pool& pool) {
+void CentroidTree::Refine(const kmeans::PickedRows& sample, uint32_t choices, Pool& pool) {
   const size_t dims = stored_.dims();
-  const kmeans::Codebook all_leaves({centroids(), kmeans::AllRows(leaves())});
+  const kmeans::Codebook all_leaves({centroids(), CountUpTo(leaves())});
   std::vector<uint32_t> fewest_choices(codebooks_.size());
   pool.ParallelFor(codebooks_.size(), [&](size_t number) {
     StoredTree::Node& node = *stored_.mutable_nodes(number);

@@ -3,6 +3,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/count_up.h"
 #include "base/hash.h"
 #include "kmeans/lloyd.h"
 #include "kmeans/tree.h"
@@ -10,7 +11,7 @@
 namespace nearjoin {
 namespace {
 
-using kmeans::Selection;
+using kmeans::PickedRows;
 
 constexpr uint32_t kUsualChildren = 64;
 constexpr size_t kGrain = 1024;
@@ -27,7 +28,7 @@ struct Branch {
 };
 
 // Copies of a row cannot be parted, so they must not earn leaves.
-std::vector<uint32_t> ShuffledDistinctRows(const Selection& sample, uint64_t seed, Pool& pool) {
+std::vector<uint32_t> ShuffledDistinctRows(const PickedRows& sample, uint64_t seed, Pool& pool) {
   const Matrix& matrix = sample.matrix;
   std::vector<uint64_t> hashes(matrix.rows);
   pool.ParallelRanges(matrix.rows, kGrain, [&](size_t begin, size_t end) {
@@ -81,12 +82,12 @@ std::vector<uint32_t> ShareOut(uint32_t leaves, const Ragged<uint32_t>& groups) 
   return shares;
 }
 
-std::vector<Branch> Grow(const Selection& rows, uint32_t leaves, Pool& pool) {
+std::vector<Branch> Grow(const PickedRows& rows, uint32_t leaves, Pool& pool) {
   leaves = std::min<size_t>(leaves, rows.size());
   if (leaves < 2) return {};
   const uint32_t dims = rows.matrix.dims;
   const std::vector<double> centres = kmeans::FindCentres(rows, ChildrenFor(leaves), pool);
-  const std::vector<uint32_t> clusters = kmeans::AllRows(centres.size() / dims);
+  const std::vector<uint32_t> clusters = CountUpTo(centres.size() / dims);
   const kmeans::Codebook codebook({{centres.data(), clusters.size(), dims, true}, clusters});
   std::vector<uint32_t> nearest(rows.size());
   pool.ParallelRanges(rows.size(), kGrain, [&](size_t begin, size_t end) {
@@ -121,9 +122,9 @@ uint32_t Flatten(const Branch& branch, uint32_t& next_leaf, StoredTree& tree) {
 
 }  // namespace
 
-CentroidTree CentroidTree::Train(const Selection& sample, uint32_t leaves, uint64_t seed, Pool& pool) {
+CentroidTree CentroidTree::Train(const PickedRows& sample, uint32_t leaves, uint64_t seed, Pool& pool) {
   const std::vector<uint32_t> distinct = ShuffledDistinctRows(sample, seed, pool);
-  const Selection rows{sample.matrix, distinct, sample.normalize};
+  const PickedRows rows{sample.matrix, distinct, sample.normalize};
   const Branch root{kmeans::Frame::Around(rows).origin, Grow(rows, leaves, pool)};
   StoredTree tree;
   tree.set_dims(sample.matrix.dims);

@@ -46,7 +46,7 @@ void CentroidTree::Descend(const Matrix& rows, const Descent& descent, Pool& poo
   });
 }
 
-void CentroidTree::Descend(uint32_t centre, const kmeans::Selection& rows, const Descent& descent) const {
+void CentroidTree::Descend(uint32_t centre, const kmeans::PickedRows& rows, const Descent& descent) const {
   const auto& [leaf_of_row, node_of_row, most_choices] = descent;
   if (centre < leaves()) {
     for (const uint32_t row : rows.rows) leaf_of_row[row] = centre;

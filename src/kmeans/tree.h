@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/count_up.h"
 #include "base/matrix.h"
 #include "base/pool.h"
 #include "kmeans/codebook.h"
@@ -30,17 +31,17 @@ class CentroidTree {
   // From 1 to `leaves` leaves, each with a like share of the sample's distinct rows; 16 to 32 rows a leaf
   // are enough. Neighbours get adjacent numbers.
   // If the sample's rows count by direction alone, so do those in Assign.
-  static CentroidTree Train(const kmeans::Selection& sample, uint32_t leaves, uint64_t seed, Pool& pool);
+  static CentroidTree Train(const kmeans::PickedRows& sample, uint32_t leaves, uint64_t seed, Pool& pool);
   static CentroidTree Train(const Matrix& sample, uint32_t leaves, bool normalize, uint64_t seed,
                             Pool& pool) {
-    return Train({sample, kmeans::AllRows(sample.rows), normalize}, leaves, seed, pool);
+    return Train({sample, CountUpTo(sample.rows), normalize}, leaves, seed, pool);
   }
 
   // Brings Assign closer to finding the nearest leaf: its last step then compares up to `choices` leaves.
   // Also moves each leaf to the middle of the sample's rows that it now gets.
-  void Refine(const kmeans::Selection& sample, uint32_t choices, Pool& pool);
+  void Refine(const kmeans::PickedRows& sample, uint32_t choices, Pool& pool);
   void Refine(const Matrix& sample, uint32_t choices, Pool& pool) {
-    Refine({sample, kmeans::AllRows(sample.rows), stored_.normalize()}, choices, pool);
+    Refine({sample, CountUpTo(sample.rows), stored_.normalize()}, choices, pool);
   }
 
   // Rounds the centres to float32, which halves their size. The tree cannot be refined afterwards.
@@ -70,7 +71,7 @@ class CentroidTree {
   bool HasOnlyLeaves(const StoredTree::Node& node) const;
   void PackNodes(Pool& pool);
   void Descend(const Matrix& rows, const Descent& descent, Pool& pool) const;
-  void Descend(uint32_t centre, const kmeans::Selection& rows, const Descent& descent) const;
+  void Descend(uint32_t centre, const kmeans::PickedRows& rows, const Descent& descent) const;
 
   StoredTree stored_;
   std::vector<kmeans::Codebook> codebooks_;  // By node.

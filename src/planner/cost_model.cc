@@ -30,11 +30,13 @@ constexpr double kConnection = 3e-3;
 constexpr double kStepSeconds = 0.03;
 constexpr double kStepSecondsPerWorker = 2e-4;
 constexpr double kResultRowBytes = 15;
-constexpr double kWriteCost = 1.5;       // Of a byte, against reading one.
-constexpr double kLastSlotsShare = 0.2;  // Of an early exchange, which is left once the last chunk is read.
+constexpr double kWriteCost = 1.5;  // Of a byte, against reading one.
+// The share of an early exchange that remains once the last chunk is read.
+constexpr double kLastSlotsShare = 0.2;
 
-// A stripe of chunks has coarser cells than the whole base, and lower early floors. As shares of the scan,
-// for each e-fold in the number of stripes: what that always costs, and what it may cost in lost pruning.
+// A stripe of chunks has coarser cells than the whole base, and gives lower floors at first. The next two are
+// shares of the scan, added each time that the number of stripes grows by a factor of e: the certain cost,
+// and the pruning that may be lost.
 constexpr double kStripeCost = 0.03;
 constexpr double kStripeRegret = 0.15;
 // Each further pass reloads every stripe at once, and stores every block's lists.
@@ -93,7 +95,7 @@ class Model {
     }
   }
 
-  // The predicted time, and what the prediction leaves out.
+  // The predicted time, plus penalties for the risks that the prediction leaves out. The lowest wins.
   double Regret(const Prediction& option) const {
     const Layout& layout = option.layout;
     const double fragile = layout.copies() == 1 && fleet_.workers() > 1 ? kOneCopyRegret : 0;

@@ -1,24 +1,15 @@
 #include "work/needs.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/arithmetic.h"
+#include "base/count_up.h"
 #include "index/index_planner.h"
 #include "join/exclusions.h"
 #include "join/query_sample.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
-namespace {
-
-std::vector<uint32_t> CountUpTo(uint32_t count) {
-  std::vector<uint32_t> numbers(count);
-  std::iota(numbers.begin(), numbers.end(), 0);
-  return numbers;
-}
-
-}  // namespace
 
 std::vector<uint32_t> FirstBlocks(const Plan& plan) {
   std::vector<uint32_t> firsts{0};

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/count_up.h"
 #include "ivf/data.h"
 
 namespace nearjoin::ivf {
@@ -113,7 +114,7 @@ TEST(Router, SurroundsNearlyAllNeighboursWithFewLists) {
   base.Append(Blobs(300, 1, 2, 5, 6));
   Vectors queries = Clustered(200, 5, 2);
   queries.Append(Blobs(50, 1, 2, 5, 7));
-  const std::vector<uint32_t> all = kmeans::AllRows(queries.matrix().rows);
+  const std::vector<uint32_t> all = CountUpTo(queries.matrix().rows);
   for (const Metric metric : {Metric::kL2, Metric::kCosine, Metric::kDot}) {
     const Lists lists = TrainOnAll(base.matrix(), 600, 192, metric, pool);
     const Truth truth = Joiner(base, lists, metric).Answer(queries);
@@ -156,7 +157,7 @@ TEST(Lists, OfFloatsAreStoredAsFloatsAndPlaceRowsAsDoublesWould) {
 TEST(Lists, DependOnlyOnTheRowsInTheirOrder) {
   Pool pool(3);
   const Vectors rows = Clustered(4000, 10, 1);
-  std::vector<uint32_t> order = kmeans::AllRows(4000);
+  std::vector<uint32_t> order = CountUpTo(4000);
   std::ranges::shuffle(order, std::mt19937(1));
   Vectors moved = rows;
   for (size_t rank = 0; rank < order.size(); ++rank)

@@ -6,6 +6,7 @@
 #include <random>
 #include <vector>
 
+#include "base/count_up.h"
 #include "ivf/calibration.h"
 #include "ivf/lists.h"
 #include "kmeans/lattice.h"
@@ -82,7 +83,7 @@ class Joiner {
     for (size_t query = 0; query < truth.queries.rows; ++query) {
       std::vector<uint32_t> lists;
       std::vector<double> merits;
-      for (const auto& [merit, list] : Best(queries[query], kmeans::AllRows(rows_of_list_.size()))) {
+      for (const auto& [merit, list] : Best(queries[query], CountUpTo(rows_of_list_.size()))) {
         lists.push_back(list);
         merits.push_back(merit);
       }
@@ -139,11 +140,11 @@ class Joiner {
 };
 
 inline Lists TrainOnAll(const Matrix& rows, uint32_t count, uint32_t choices, Metric metric, Pool& pool) {
-  return TrainLists(rows, kmeans::AllRows(rows.rows), count, choices, metric, /*seed=*/0, pool);
+  return TrainLists(rows, CountUpTo(rows.rows), count, choices, metric, /*seed=*/0, pool);
 }
 
 inline bool ResampleAll(Lists& lists, const Matrix& rows, Pool& pool) {
-  return Resample(lists, rows, kmeans::AllRows(rows.rows), pool);
+  return Resample(lists, rows, CountUpTo(rows.rows), pool);
 }
 
 }  // namespace nearjoin::ivf

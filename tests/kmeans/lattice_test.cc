@@ -6,6 +6,8 @@
 #include <cmath>
 #include <random>
 
+#include "base/count_up.h"
+
 namespace nearjoin::kmeans {
 namespace {
 
@@ -24,14 +26,14 @@ std::vector<float> RowsAround(float offset, float size, uint32_t dims) {
   return values;
 }
 
-Points Placed(const Selection& rows, const Frame& frame) {
+Points Placed(const PickedRows& rows, const Frame& frame) {
   Points points(rows.size(), rows.matrix.dims);
   Place(rows, frame, points);
   return points;
 }
 
 TEST(Lattice, PlacesFloatsAsDoublesWithinTwoStepsAndAlikeOnEveryTarget) {
-  const std::vector<uint32_t> all = AllRows(kRows);
+  const std::vector<uint32_t> all = CountUpTo(kRows);
   for (const uint32_t dims : {5, 16, 37, 300}) {
     for (const auto& [offset, size] :
          {std::pair(0.F, 1.F), {300.F, 1.F}, {1e5F, 1.F}, {1.F, 1e-20F}, {1.F, 1e20F}}) {
@@ -39,7 +41,7 @@ TEST(Lattice, PlacesFloatsAsDoublesWithinTwoStepsAndAlikeOnEveryTarget) {
       const std::vector<double> doubles(floats.begin(), floats.end());
       for (const bool normalize : {false, true}) {
         SCOPED_TRACE(testing::Message() << dims << " " << offset << " " << size << " " << normalize);
-        const Selection rows{{floats.data(), kRows, dims}, all, normalize};
+        const PickedRows rows{{floats.data(), kRows, dims}, all, normalize};
         const Frame frame = Frame::Around(rows);
         const Points points = Placed(rows, frame);
         const Points expected = Placed({{doubles.data(), kRows, dims, true}, all, normalize}, frame);

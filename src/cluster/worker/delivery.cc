@@ -183,7 +183,7 @@ void Delivery::Tick() {
              (rerouted && !context_.routes().Holds(entry.first, stripe));
     };
     const bool abandoned = std::erase_if(open.sent_at, is_lost) > 0 && open.sent_at.empty();
-    // Asking is what makes the worker ping a holder that never claims, and report it if it stays silent.
+    // Calling IsLost also pings a holder that never claims, and gets it reported if it stays silent.
     const bool some_are_lost = std::ranges::count_if(open.offered_at, is_lost) > 0;
     const bool has_new_holders = rerouted && open.sent_at.empty() &&
                                  (some_are_lost || open.rounds > 1 || open.offered_at.size() < kFirstOffers);

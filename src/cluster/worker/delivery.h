@@ -1,8 +1,9 @@
-// Gets a block's visits scored: it offers each to holders of its stripe, and sends it to the first to claim
-// it. A small tile costs less than those messages, so it is sent unasked, and offered only if it is declined.
+// Gets a block's visits scored. Each is offered to holders of its stripe, and sent to the first that claims
+// it.
 //
-// A late tile is at first offered again only to the holder that has it, which claims it only if it was lost.
-// Another holder gets it once that one is lost or far later than usual, and then only one tile at a time.
+// If a tile is late, it is first offered again to the holder that has it, which claims it only if the tile
+// never arrived. Another holder gets it only when the first is lost or far later than usual. A block has at
+// most one tile with two holders at a time.
 #pragma once
 
 #include <functional>
@@ -62,7 +63,7 @@ class Delivery {
     bool is_unasked = false;  // Its holder did not claim it.
     bool packing = false;
     bool is_hedged = false;
-    uint32_t rounds = 0;  // Of offers.
+    uint32_t rounds = 0;  // How often it has been offered.
     uint32_t sends = 0;
     double opened_at = 0;
     double offer_again_at = 0;
@@ -79,7 +80,7 @@ class Delivery {
   TaskId task_;
   std::map<uint64_t, OpenVisit> open_;
   size_t small_ones_ = 0;         // Of the open visits.
-  uint64_t holders_version_ = 0;  // That the offers went by.
+  uint64_t holders_version_ = 0;  // The version of the routes when the offers were made.
   uint64_t tiles_redone_ = 0;
   Scope scope_;
 };

@@ -28,8 +28,8 @@ class Peers {
   bool HasDeclinedLately(const Address& peer) const;
   // Rows from the peer have passed their checksum, or failed it.
   void NoteRows(const Address& peer, bool are_intact);
-  // To be called again and again for a peer that has owed an answer from `since` on. It pings a quiet peer,
-  // and returns true if the peer has left the job or stays silent.
+  // Call this repeatedly for a peer whose answer has been awaited from `since` on. It pings a quiet peer, and
+  // returns true if the peer has left the job or stays silent.
   bool IsLost(const Address& peer, double since);
 
   void Tick();

@@ -61,7 +61,7 @@ class Finder {
         top_k_(shard, search, queries_, room, pool),
         homes_(queries_.size(), kNoHome) {}
 
-  Work Run() {
+  SearchCounts Run() {
     std::vector<uint32_t> all(queries_.size());
     std::iota(all.begin(), all.end(), 0);
     size_t by_staircase = 0;
@@ -307,7 +307,7 @@ class Finder {
 
 }  // namespace
 
-Work FindBest(const PreparedShard& shard, const Search& search, HitRoom room, Pool& pool) {
+SearchCounts FindBest(const PreparedShard& shard, const Search& search, HitRoom room, Pool& pool) {
   const size_t queries = search.queries.rows;
   // With floors there are few candidates, and one search tells little about how the next will prune.
   const bool whole =
@@ -323,7 +323,7 @@ Work FindBest(const PreparedShard& shard, const Search& search, HitRoom room, Po
     return DivideUp(queries, RoundUp(DivideUp(queries, most), pool.width()));
   };
   std::atomic<size_t> next = 0;
-  std::vector<Work> works(pool.width());
+  std::vector<SearchCounts> works(pool.width());
   pool.ParallelFor(works.size(), [&](size_t thread) {
     Pool this_thread;
     while (true) {
@@ -332,7 +332,7 @@ Work FindBest(const PreparedShard& shard, const Search& search, HitRoom room, Po
       const size_t first = next.fetch_add(length);
       if (first >= queries) return;
       const Search slice = SliceOf(search, first, std::min(length, queries - first));
-      const Work work =
+      const SearchCounts work =
           Finder(shard, slice, grouped && MayGroup(shard, slice), room.From(first), this_thread).Run();
       works[thread] += work;
       if (!grouped) shard.queries_not_to_group -= slice.queries.rows;
@@ -340,8 +340,8 @@ Work FindBest(const PreparedShard& shard, const Search& search, HitRoom room, Po
         shard.queries_not_to_group += 8 * slice.queries.rows;
     }
   });
-  Work total;
-  for (const Work& work : works) total += work;
+  SearchCounts total;
+  for (const SearchCounts& work : works) total += work;
   return total;
 }
 

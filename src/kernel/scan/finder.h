@@ -10,12 +10,12 @@
 
 namespace nearjoin::kernel {
 
-struct Work {
+struct SearchCounts {
   uint64_t pairs = 0;         // As in Hits.
   uint64_t rescored = 0;      // Of those, the pairs that got a float64 score.
   uint64_t by_staircase = 0;  // Queries.
 
-  void operator+=(const Work& more) {
+  void operator+=(const SearchCounts& more) {
     pairs += more.pairs;
     rescored += more.rescored;
     by_staircase += more.by_staircase;
@@ -23,7 +23,7 @@ struct Work {
 };
 
 // The shard has rows, the search has queries, and the room's k is above 0.
-Work FindBest(const PreparedShard& shard, const Search& search, HitRoom room, Pool& pool);
+SearchCounts FindBest(const PreparedShard& shard, const Search& search, HitRoom room, Pool& pool);
 
 uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t threads, uint64_t probes);
 
