@@ -121,11 +121,8 @@ void ClientService::Admit(const std::string& key) {
                               .submitted_us = runtime_.WallMicros(),
                               .nonce = runtime_.Random(),
                               .experience = CurrentExperience()};
-  scope_.Try(
-      Scope::Lane::kStore, 0,
-      [&store = runtime_.store(), &pool = runtime_.store_pool(), submission] {
-        return Draft(store, submission, pool);
-      },
+  opinions_.MakeDraft(
+      submission, scope_,
       [this, key](std::optional<Admission> admission) {
         if (!admission) return AwaitWorkers(key, runtime_.Now() + kWaitingAnswerSeconds);
         if (!admission->is_draft) return OnAdmitted(key, std::move(*admission));

@@ -38,17 +38,35 @@ void SecondOpinions::Receive(const Address& from, const Message& message) {
     TryToAdmit(message.opinion_question().submit(), Answerer(runtime_, from, message.opinion_question()));
 }
 
-void SecondOpinions::CheckOutput(const Plan& draft, Scope& scope, const std::function<void(bool)>& done) {
+void SecondOpinions::MakeDraft(const Submission& submission, const Scope& scope,
+                               const std::function<void(std::optional<Admission>)>& done,
+                               const Scope::OnError& failed) {
+  const Scope::Life life = scope.life();
+  scope_.Try(
+      Scope::Lane::kStore, 0,
+      [&store = runtime_.store(), &pool = runtime_.store_pool(), submission, life] {
+        return *life ? Draft(store, submission, pool) : std::nullopt;
+      },
+      [=, this](std::optional<Admission> admission) {
+        if (*life) return done(std::move(admission));
+        if (admission && admission->is_draft) GiveUp(admission->plan, [] {});
+      },
+      [=](const Error& error) {
+        if (*life) failed(error);
+      });
+}
+
+void SecondOpinions::CheckOutput(const Plan& draft, const Scope& scope,
+                                 const std::function<void(bool)>& done) {
   // A bucket is no mount, and a request from each worker would be dear.
   if (IsS3(draft.spec().out()) || roster_.alive() == 0) return done(true);
   Poll poll{.yes_needed = (roster_.alive() + 1) / 2};
   for (const auto& [worker, member] : roster_.members()) {
     if (member.alive) poll.awaited.insert(worker);
   }
-  poll.done = [=, this, &scope, life = scope.life()](bool is_seen) {
-    if (!*life) return GiveUp(draft, scope_, [] {});
-    if (is_seen) return done(true);
-    GiveUp(draft, scope, [done] { done(false); });
+  poll.done = [=, this, life = scope.life(), done = While(scope, done)](bool is_seen) {
+    if (*life && is_seen) return done(true);
+    GiveUp(draft, [done] { done(false); });
   };
   OpinionQuestion question;
   question.set_probe_url(ProbeUrl(draft));
@@ -112,24 +130,21 @@ void SecondOpinions::TryToAdmit(const Request::Submit& submit, const std::functi
                               .state_url = state_url_,
                               .machines = roster_.Machines(),
                               .nonce = runtime_.Random()};
-  scope_.Try(
-      Scope::Lane::kStore, 0,
-      [&store = runtime_.store(), &pool = runtime_.store_pool(), submission] {
-        return Draft(store, submission, pool);
-      },
+  MakeDraft(
+      submission, scope_,
       [=, this](const std::optional<Admission>& admission) {
         if (!admission || !admission->is_draft) return answer(admission && take_over_());
         CheckOutput(admission->plan, scope_, [=, this](bool is_seen) {
           if (!is_seen) return answer(false);
-          GiveUp(admission->plan, scope_, [=, this] { answer(take_over_()); });
+          GiveUp(admission->plan, [=, this] { answer(take_over_()); });
         });
       },
       [answer](const Error& /*error*/) { answer(false); });
 }
 
-void SecondOpinions::GiveUp(const Plan& draft, Scope& scope, const std::function<void()>& next) {
+void SecondOpinions::GiveUp(const Plan& draft, const std::function<void()>& next) {
   const auto done = [next](const auto& /*result*/) { next(); };
-  scope.Try(
+  scope_.Try(
       Scope::Lane::kStore, 0,
       [&store = runtime_.store(), &pool = runtime_.store_pool(), draft] {
         Discard(store, draft, pool);

@@ -25,9 +25,12 @@ class SecondOpinions {
   void Receive(const Address& from, const Message& message);
   void NoteLeading() { leading_since_ = runtime_.Now(); }
 
+  // Drafts a job. If `scope` has ended meanwhile, as when the lead was lost, the draft is given up.
+  void MakeDraft(const Submission& submission, const Scope& scope,
+                 const std::function<void(std::optional<Admission>)>& done, const Scope::OnError& failed);
   // `done` hears whether most workers see the draft's probe. If not, the draft is given up. Callbacks stop
   // with `scope`.
-  void CheckOutput(const Plan& draft, Scope& scope, const std::function<void(bool)>& done);
+  void CheckOutput(const Plan& draft, const Scope& scope, const std::function<void(bool)>& done);
   // `done` hears whether one of them takes over.
   void AskStandbys(const Request::Submit& submit, Scope& scope, std::function<void(bool)> done);
 
@@ -45,7 +48,7 @@ class SecondOpinions {
   void Count(const Address& voter, const OpinionAnswer& answer);
   void Close(uint64_t number, bool verdict);
   void TryToAdmit(const Request::Submit& submit, const std::function<void(bool)>& answer);
-  void GiveUp(const Plan& draft, Scope& scope, const std::function<void()>& next);
+  void GiveUp(const Plan& draft, const std::function<void()>& next);
 
   Runtime& runtime_;
   const std::string state_url_;
