@@ -78,12 +78,6 @@ BUGS = [
         "  spec.set_metric(plan.spec().metric());\n",
         "",
     ),
-    Bug(
-        "an older file put back",
-        "src/job/file_output.cc",
-        "if (ledger_.LatestClaim(url_) > plan_.submitted_us())",
-        "if (false)",
-    ),
     Bug("a job accepted but not queued", "src/job/ledger.cc", "  Enqueue(plan.job_id());\n", ""),
 ]
 

@@ -5,6 +5,8 @@
 #include "cluster/nodes.h"
 #include "job/ledger.h"
 #include "sim/auditor.h"
+#include "sim/process.h"
+#include "sim/reference.h"
 #include "sim/user.h"
 #include "sim/workload.h"
 
@@ -86,6 +88,37 @@ TEST_F(CoordinatorTest, ALeaderThatAloneIsCutOffFromTheStoreIsReplaced) {
   Submit();
   EXPECT_TRUE(CommitsWithin(15));
   EXPECT_EQ(Lease().address(), "second");
+}
+
+TEST_F(CoordinatorTest, ALeaderThatIsPausedAsItWritesOneFilePutsNothingBack) {
+  const Table rows{.url = "/in/rows", .files = {{{.id = 1, .vector = {1, 2}}, {.id = 2, .vector = {2, 1}}}}};
+  rows.Write(world.store);
+  Job newer{.id = "newer"};
+  for (uint32_t k = 1; Job* each : {&job, &newer}) {
+    each->queries = each->base = rows;
+    each->spec.mutable_queries()->set_url(rows.url);
+    each->spec.mutable_base()->set_url(rows.url);
+    each->spec.set_out("/out/file.parquet");
+    each->spec.set_single_file(true);
+    each->spec.set_k(k++);
+    auditor.Expect(*each, RightAnswer(*each));
+    const auto make_user = [this, each](Runtime& runtime) {
+      return std::make_unique<User>(runtime, auditor, *each, coordinators, User::Habits());
+    };
+    world.Add({each->id, make_user}, each == &job ? 0 : 10);
+  }
+  Process& leader = *world.at("first").process;
+  world.around_write = [&](const Address& writer, const std::string& url) {
+    if (writer == "first" && url == job.spec.out() && !auditor.Published(job.id))
+      world.timeline.After(0, [&] { leader.Pause(); });
+  };
+  world.timeline.RunFor(30);
+  ASSERT_EQ(Lease().address(), "second");
+  ASSERT_TRUE(auditor.Published(newer.id));
+  leader.Resume();
+  world.timeline.RunFor(30);
+  EXPECT_EQ(ReadMatches(world.store.Get(job.spec.out()).value()).size(), 4);
+  world.CrashAll();  // They point to `newer`.
 }
 
 TEST_F(CoordinatorTest, AJobWaitsForTheWorkersThatHaveYetToReconnect) {
