@@ -30,6 +30,8 @@ constexpr uint64_t kSoloPeriod = 10;      // One seed in so many has no cluster.
 constexpr double kJoinedSeconds = 1.5;    // By then all workers of a calm run have joined.
 // A standby finds the leader within 3 s, which may then wait 10 s for one that has died.
 constexpr double kStandbyReadySeconds = 13;
+constexpr double kForcedWorkSeconds = 150;
+constexpr double kSlowestSpeed = 0.5;
 constexpr double kAnswerSeconds = 30;
 constexpr double kQuietSeconds = 15;  // Longer than anything is delayed.
 constexpr const char* kMainOutput = "/out/main";
@@ -60,6 +62,7 @@ class Scenario {
       AddJoinsOnOneBase(joins);
       left -= joins;
     }
+    KeepWorkFeasible();
     if (tests_retention || dice_.Chance(0.3)) AddJanitor(tests_retention || dice_.Chance(1.0 / 3));
     mishaps_.emplace(world_, auditor_, cast_, hazards_,
                      Mishaps::Timing{storm_seconds_, first_submit_seconds_, is_calm_});
@@ -140,7 +143,7 @@ class Scenario {
       AddMachine({.address = cast_.workers.emplace_back(std::format("w{}", left)),
                   .make_node = make_worker,
                   .threads = dice_.Pick({1U, 1U, 4U}),
-                  .speed = dice_.LogReal(0.5, 2)},
+                  .speed = dice_.LogReal(kSlowestSpeed, 2)},
                  dice_.Real(0, joins_late ? storm_seconds_ : 0.3));
     }
   }
@@ -209,6 +212,24 @@ class Scenario {
     if (count == 1 && dice_.Chance(0.1)) {
       world_.timeline.After(submit_at + dice_.LogReal(0.02, 5), [&] { Overwrite(job); });
     }
+  }
+
+  // Tuning may force so many tiles on a slow worker that no scheduler could meet the cap.
+  void KeepWorkFeasible() {
+    double tiles = 0;
+    for (const Job& job : jobs_) {
+      const Tuning& tuning = job.spec.tuning();
+      const uint64_t blocks =
+          tuning.block_rows() > 0 ? DivideUp(job.queries.Rows().size(), tuning.block_rows()) : 1;
+      // An approximate join may visit a stripe twice.
+      const int visits = job.spec.approx() ? 2 : 1;
+      tiles += static_cast<double>(blocks * std::max(tuning.stripes(), 1U) * std::max(tuning.passes(), 1U) *
+                                   visits);
+    }
+    const size_t survivors = cast_.workers.size() - cast_.workers.size() / 4;
+    const double longest =
+        kForcedWorkSeconds * kSlowestSpeed * static_cast<double>(survivors) / std::max(tiles, 1.0);
+    world_.weather.compute_seconds = std::min(world_.weather.compute_seconds, longest);
   }
 
   std::string NextJobId() const { return std::format("job{}", jobs_.size()); }
