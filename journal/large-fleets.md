@@ -1,0 +1,59 @@
+# Large fleets, and a store that cannot keep up
+
+Real figures are single runs of the test job (4M x 50M x 64) on one-core virtual machines, with MinIO on 16 more. Their
+traffic goes through tunnels that use the machine's own core, about 20 ns for each byte shipped. The hosts are shared:
+the same job differed by a factor of two from one hour to the next, so only runs of one hour are compared.
+
+## The problem
+
+Release 0.1.0 did not finish on 978 workers. It chose 91 copies of each stripe, and each worker that found a peer slow
+went to the store, which made the store slower and more peers late. Every remedy for a slow *worker* is more work, and
+so it is the wrong remedy for a slow *store*.
+
+## One bound for the whole fleet
+
+| Option | Verdict |
+|---|---|
+| Each worker backs off by itself | 1,000 workers with one request each are still 1,000 requests. Not built |
+| The leader hands out slots, and adapts their number to refusals and latency | Kept. It knows who waits, and a slot passes straight to the same worker's next read |
+
+While the store is busy, nothing is run twice and no copy is added.
+
+## A rehearsal with 600 workers on 100 machines
+
+Six processes to a machine cost a tenth of a large cluster, and showed what the simulator had not, because its messages
+take no CPU. APPROX took 154 s, and 54 s on a warm base, against 30 and 11 s with 100 workers.
+
+| Seen | Cause | Change |
+|---|---|---|
+| The bound fell from 128 to 5 in the first seconds of each job | Every worker read the plan and looked for the output's folder at once. Both are one object, so two MinIO servers got 1,200 requests, and refused them | The plan passes down the tree of the findings. A worker checks the folder before its first store call, or at a random time. Those refusals no longer count |
+| It was back at only 32 when the job ended, 50 s later | After one refusal it grew by 5% a period, for ever | Growth quickens for as long as the store refuses nothing |
+| The leader used a third of its core when idle | A heartbeat and its orders cost about 0.4 ms, and each finished step sent all routes to all workers | A finished step is told only to those who get a task. The lists of workers and holders are sent only when they change |
+| 940,000 tiles, where the planner expected 41,000 | A block's few odd queries probe all over, so it sends nearly every stripe a tile in each round | The model counts that, and so takes fewer stripes, or fewer workers |
+
+My first guess for the slow exchange was the network. It was the rehearsal: reads go to the first workers in order of
+address, so all six processes of 16 machines read the whole base. I did not confirm that, and one process to a machine did not show it.
+
+## 300 workers
+
+| Job | Stripes x copies | Tiles | Cold, s | Of that, scoring | Warm, s |
+|---|---|---|---|---|---|
+| APPROX | 300 x 2 | 542,000 | 49 | 12.2 | 16 |
+| APPROX | 200 x 3 | 366,000 | 39 | 9.0 | |
+| EXACT | 85 x 7 | 106,000 | 50 | 18.3 | 24 |
+
+The store needed 25 s to deliver the inputs once. A profile of one worker under APPROX showed 20% of the time in nearjoin's
+own code and about 45% in the network stack and the tunnel; the host took a further 18%. Half of the tiles were scored in under 0.5 ms, and each
+had cost six messages. So a tile with at most a sixteenth of a block's queries is now sent unasked, which takes two.
+A holder declines it if its queue is full, and is then only made offers for a second, so a slow holder still sheds load.
+
+The simulator also showed tiles being run twice only because they waited behind a full queue, while their owner's latest
+tiles had met idle holders. Lateness now allows for a full queue.
+
+## The planner's speeds
+
+The planner uses what the cluster's latest jobs showed: the store's bytes a second, and the cores' speed on that base,
+pruning included. Measuring the pruning on a sample at admission was not built. It would add seconds to every job on one core.
+And pruning grows with the size of both tables (a query costs 45, 108 and 390 µs on 1M, 4M and 20M rows), so a sample
+would be wrong by a factor that depends on the data. The layout hardly depends on it: 100 workers get 50 x 4 either way. Only `explain` needs it, and
+without a measured speed it says that it assumes no pruning.
