@@ -14,6 +14,9 @@ namespace {
 constexpr size_t kMaxSources = 8;
 constexpr double kLoadPatienceSeconds = 3;  // Besides three times what a load takes.
 constexpr double kTolerableBurden = 1.15;
+// Where all cores are busy, short waits are common and no copy cures them. So copies that only relieve busy
+// holders may take this share of the fleet's time, besides what it takes to replace lost copies.
+constexpr double kReliefShare = 0.01;
 constexpr int kEveningRounds = 40;
 constexpr int kEasingRounds = 6;
 
@@ -44,6 +47,7 @@ void Placement::Add(const Address& worker, const Heartbeat& heartbeat, double no
 
 void Placement::Remove(const Address& worker) {
   for (const uint32_t index : held_[worker]) copies_[index].erase(worker);
+  relief_seconds_ -= static_cast<double>(held_[worker].size()) * layout_.stripe_seconds();
   held_.erase(worker);
   retiring_.erase(worker);
   ++version_;
@@ -64,6 +68,7 @@ void Placement::StartLoading(std::span<const float> loads, double now) {
     for (Copy& copy : copies | std::views::values) copy.assigned_at = now;
   }
   is_loading_ = needs_repair_ = true;
+  loading_began_at_ = now;
 }
 
 void Placement::NoteReady(const Address& worker, uint32_t stripe, double now) {
@@ -223,6 +228,9 @@ bool Placement::Relieve(const Address& worker, uint32_t stripe, double now,
   // A few at a time show whether more copies help at all: 5 among 32 workers, and 23 among 1,000.
   const bool is_served = std::ranges::any_of(copies_[index] | std::views::values, &Copy::ready);
   if (is_served && 2 * loading * loading > held_.size()) return false;
+  const double affordable = kReliefShare * static_cast<double>(held_.size()) * (now - loading_began_at_);
+  if (is_served && relief_seconds_ > affordable) return false;
+  if (is_served) relief_seconds_ += layout_.stripe_seconds();
   if (!MakeRoom(worker, 1)) return AddCopy(index, now, Burdens());
   Assign(worker, index, now);
   return true;

@@ -77,6 +77,8 @@ class Placement {
   bool is_loading_ = false;
   bool placed_ = false;
   uint32_t reloads_ = 0;
+  double loading_began_at_ = 0;
+  double relief_seconds_ = 0;  // Predicted, for the copies that Relieve has added to ready ones.
   double load_seconds_;  // Of recent copies.
 };
 

@@ -104,7 +104,11 @@ double Holder::RoomLeft() const {
   return room;
 }
 
-bool Holder::TakesTiles() const { return !winds_down_ && context_.runtime.Now() >= resting_until_; }
+// A tile would wait behind a stripe that is being built, and seem late.
+bool Holder::TakesTiles() const {
+  return !winds_down_ && context_.runtime.Now() >= resting_until_ &&
+         std::ranges::none_of(loaders_ | std::views::values, &Loader::is_building);
+}
 
 void Holder::ClaimMore() {
   if (offers_.empty() || !TakesTiles()) return;
