@@ -57,3 +57,10 @@ pruning included. Measuring the pruning on a sample at admission was not built. 
 And pruning grows with the size of both tables (a query costs 45, 108 and 390 µs on 1M, 4M and 20M rows), so a sample
 would be wrong by a factor that depends on the data. The layout hardly depends on it: 100 workers get 50 x 4 either way. Only `explain` needs it, and
 without a measured speed it says that it assumes no pruning.
+
+## Copies that cure nothing
+
+A worker that idles while its block waits for busy holders gets a copy of that stripe. With no fault, 100 workers under EXACT
+made 120 such copies at first, and 27 to 33 with a limit on how many load at once. Nearly each was of another stripe, so no
+stripe was hot: every core was busy, and short waits were chance. These copies may now take 1% of the fleet's time. That alone took a
+simulated loss of a quarter from under 1.2x to 1.29x, so each lost copy adds one to the allowance.
