@@ -79,7 +79,7 @@ class Placement {
   uint32_t reloads_ = 0;
   double loading_began_at_ = 0;
   double relief_seconds_ = 0;  // Predicted, for the copies that Relieve has added to ready ones.
-  double load_seconds_;  // Of recent copies.
+  double load_seconds_;        // Of recent copies.
 };
 
 }  // namespace nearjoin
