@@ -41,6 +41,10 @@ class Disk:
         os.close(folder)
         meanwhile()
         self.unmount()
+        # Another test's mount namespace may keep the dead file system alive, and mounting the same image
+        # would then bring that one back.
+        copy = shutil.copy(self.image, self.image.with_suffix(".copy"))
+        os.replace(copy, self.image)
         self.mount()
         assert not (self.root / "control").exists() or (self.root / "control").read_text() == ""
 
