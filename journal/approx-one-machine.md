@@ -74,6 +74,13 @@ Neighbours that the sample lost, of about 15,000 at k=20 and 225,000 at k=300 (5
 The tighter bound would have saved another 7 to 24% of the pairs on `tallyway`, and hid up to 1.2% of the neighbours. The worst case
 seen with the rule as kept is in its unit test: 1 of 500, for queries in a thin cloud whose rows descent misplaces.
 
+## Many stripes
+
+With 128 stripes in one process, a query's scoring took 1.4 to 1.7 times that with one. Each answer used to be spread over all the
+block's queries before the merge, which cost queries times stripes; merging by query took that from 660 to about 420. The rest
+follows from lists being dealt almost singly. A query's home stripe then holds little more than its first list, so its floor is low
+and the other stripes return 43 candidates for it, against 0.1. Each is rescored, labelled and merged.
+
 ## What is left
 
 The multiply runs near the core's peak, and on `sentences` it alone takes nearly a fifth of SymphonyQG's whole run. So 5x
