@@ -149,8 +149,10 @@ def test_a_job_that_is_at_fault_still_fails_beside_a_bad_worker(nearjoin, start_
 def test_a_worker_whose_allocations_fail_only_delays_the_job(nearjoin, start_cluster, long_job):
     cluster = start_cluster(4, "--threads", 1)
     defects.starve(cluster.workers[0])
-    nearjoin.run(*long_job.on(cluster), "--stripes", 4, "--copies", 1)
+    report = nearjoin.json(*long_job.on(cluster), "--stripes", 4, "--copies", 1)
     long_job.assert_right()
+    # It may not even have the memory to say so.
+    assert "memory" in str(report["sat_out"]) or not cluster.is_running(cluster.workers[0])
 
 
 def test_a_worker_that_restarts_again_and_again_fails_no_job(nearjoin, start_cluster, endless_tables, job):

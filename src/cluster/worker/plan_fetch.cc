@@ -1,9 +1,12 @@
 #include "cluster/worker/plan_fetch.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <format>
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "job/commit.h"
 #include "job/ledger.h"
 #include "planner/planner.h"
@@ -25,6 +28,18 @@ void RequireSharedOutput(Store& store, const Plan& plan) {
   if (store.Stat(ProbeUrl(plan))) return;
   throw Error(ErrorKind::kInput, std::format("a worker does not see the job's folder in {}", PartRoot(plan)),
               "every node must see the same files under --out");
+}
+
+// A process that can get no more memory may still answer pings, while it drops its peers' connections.
+// The system is asked directly, since the allocator may have a little left.
+void RequireSpareMemory() {
+  constexpr size_t kBytes = 4 * kMiB;
+  void* memory = mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) {
+    throw Error(ErrorKind::kUsage, "a worker can get no more memory",
+                "check its limits, and set --memory to what the machine really has free");
+  }
+  munmap(memory, kBytes);
 }
 
 }  // namespace
@@ -66,6 +81,7 @@ void PlanFetch::Adopt(std::function<Plan(Store&)> get_plan, bool sees_stores) {
       0,
       [resources = Resources{context_.runtime.store(), context_.runtime.pool()},
        get_plan = std::move(get_plan)] {
+        RequireSpareMemory();
         return std::make_shared<const Work>(get_plan(resources.store), resources);
       },
       [on_done = on_done_, sees_stores](std::shared_ptr<const Work> work) {
