@@ -223,19 +223,21 @@ void ClientService::WithJob(const Caller& caller, const std::string& job_id,
   ValidateJobId(job_id);
   if (const JobStatus* ended = queue_.FindEnded(job_id)) return Send(caller, ResponseWith(*ended));
   if (QueuedJob* job = queue_.Find(job_id)) return action(*job);
+  Error unknown(ErrorKind::kUsage, std::format("there is no job '{}'", job_id),
+                "`nearjoin status` lists jobs");
   for (const JobStatus& waiting : WaitingJobs()) {
     if (waiting.job_id() != job_id) continue;
-    throw Error(ErrorKind::kUsage,
-                std::format("job '{}' is not accepted yet: it is {}", job_id, waiting.activity()),
-                "to drop it, stop the command that submits it");
+    unknown = Error(ErrorKind::kUsage,
+                    std::format("job '{}' is not accepted yet: it is {}", job_id, waiting.activity()),
+                    "to drop it, stop the command that submits it");
   }
+  // Even a job that waits here may have been accepted by another leader.
   scope_.Try(
       Scope::Lane::kStore, 0,
-      [&store = runtime_.store(), state_url = state_url_, confirmed = state_confirmed_, job_id] {
+      [&store = runtime_.store(), state_url = state_url_, confirmed = state_confirmed_, job_id, unknown] {
         if (auto admission = Readmit(store, state_url, job_id)) return *admission;
         if (!confirmed) throw UnconfirmedError(state_url);
-        throw Error(ErrorKind::kUsage, std::format("there is no job '{}'", job_id),
-                    "`nearjoin status` lists jobs");
+        throw Error(unknown);
       },
       [=, this](Admission admission) {
         QueuedJob* job = Enqueue(admission);
