@@ -170,15 +170,44 @@ queries for each block, and an answer counts by its rows. On 32 workers with 200
 
 An undisturbed run makes some further copies for its slower workers, so a slow store is held to that number, not to none.
 
+## Kept stripes, filters and the newer outputs
+
+A second independent check found that every simulated job had a base of its own and a whole table as its output. So no
+seed had ever met a kept stripe, a filter, a partition, one file on a cluster, a refresh of a changed base, or an exact join
+through an index. Seeds now draw series of joins on one base, with one thing changed between them.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 1577 | A worker crashed. A filter left an index with no rows, and the join dealt lists that nobody had counted | With no chunk to read, nothing is exchanged |
+| 8249 | A process that had written one file found the folder beside it empty, and deleted it. Another's job had just begun there, and failed | Only empty folders are removed |
+| 11980 | A build was refused: the index was replaced and cleaned while its footers were read | It pins again |
+| 69915 | A deposed leader still held a submit, and told a cancel that the job was "not accepted yet". Another leader had accepted it | It looks in the store first |
+
+Two failures were the simulator's own.
+
+- **It charged each tile the time that the planner predicted.** A second job on a base is planned with the speed that the first
+  showed, and a tile of two pairs that takes 0.2 s shows a very slow core. So tiles grew to 8 s (seed 2866 and four others).
+  Work now takes the seed's fixed time alone. Before, the prediction had added microseconds.
+- **It could draw more work than its cap allows.** Three joins that share a tuning of 12 stripes and blocks of two queries gave
+  one slow worker, busy 93% of the time, over 300 s of tiles (seed 36651). The caps stay. A seed whose forced tiles could take
+  the survivors over 150 s gets quicker tiles.
+
+Random storms did not reach one known gap in 8,000 seeds, even with the guard removed: a leader that is paused as it writes
+one file, while another finishes the next job. `coordinator_test.cc` stages that, and fails without the guard.
+
 ## Planted bugs
 
-`tests/sim/plant_bugs.py` caught all six:
+`tests/sim/plant_bugs.py` caught all ten, within 3,000 seeds:
 
 | Bug | Seed | Seen as |
 |---|---|---|
-| A reply counted twice | 4 | Wrong rows |
-| A stripe skipped once it has no holder | 242 | Wrong rows |
-| A tie dropped at the floor | 7 | The wrong one of two rows with one id |
-| A log entry without put-if-absent | 82 | A version overwritten |
-| An outcome without put-if-absent | 19 | A published result that changed later |
-| A job accepted but not queued | 48 | It never ends |
+| A reply counted twice | 211 | Wrong rows |
+| A stripe skipped once it has no holder | 1183 | Wrong rows |
+| A chunk counted twice | 23 | Wrong rows |
+| A chunk missed | 5 | The stripe's own check fails the job |
+| A tie dropped at the floor | 24 | The wrong one of two rows with one id |
+| A log entry without put-if-absent | 340 | A version overwritten |
+| An outcome without put-if-absent | 729 | A published result that changed later |
+| A kept stripe that ignores the base's version | 6 | Wrong rows |
+| A kept stripe that ignores the metric | 615 | Wrong rows |
+| A job accepted but not queued | 108 | It never ends |
