@@ -198,11 +198,14 @@ std::optional<Failure> Crew::Verdict(double now) const {
   }
   if (failed.empty()) return std::nullopt;
   machines = std::max<size_t>(machines, plan_.fleet().workers());
-  const Failure& likeliest = *std::ranges::max(failed, {}, [&](const Record* record) {
-                                return std::pair(alike[record->failure->message()], record->failed_at_a_task);
-                              })->failure;
   // A quarter may be bad, and the job may have been planned while another quarter were away.
   const size_t tolerated = std::max<size_t>(1, machines / 3);
+  // The few bad workers may all say the same, while the others each name another file of the job.
+  const auto likelihood = [&](const Record* record) {
+    const size_t count = alike[record->failure->message()];
+    return std::tuple(count > tolerated, record->failed_at_a_task, count);
+  };
+  const Failure& likeliest = *std::ranges::max(failed, {}, likelihood)->failure;
   const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);
   const bool is_shared = alike[likeliest.message()] > tolerated;
   // The job is also stuck if too few workers remain, even when their errors differ, as when each met another
