@@ -31,7 +31,9 @@ from tests.faults.record import (
 Checks = Iterator[tuple[bool, str]]
 """Whether each case holds, and what to say if it does not."""
 
-STORE_IS_DOWN = re.compile(r"error sending request|body error|503 Service Unavailable|NETWORK_CONNECTION")
+STORE_IS_DOWN = re.compile(
+    r"error sending request|body error|503 Service Unavailable|status 503|NETWORK_CONNECTION"
+)
 
 
 class Evidence:
