@@ -66,7 +66,15 @@ std::vector<Address> Roster::Expire(double now) {
       member.heard_at = std::min(now, member.heard_at + gap);
       member.answered_at = std::min(now, member.answered_at + gap);
     }
-    if (!member.alive || now - member.heard_at <= limit) continue;
+  }
+  const auto is_overdue = [&](const auto& entry) {
+    return entry.second.alive && now - entry.second.heard_at > limit;
+  };
+  // Workers that die together were last heard up to a heartbeat apart. Each batch of losses costs new routes
+  // for the whole fleet, so those that are nearly overdue go with the first.
+  const double longest = std::ranges::any_of(members_, is_overdue) ? limit - HeartbeatSeconds() : limit;
+  for (auto& [address, member] : members_) {
+    if (!member.alive || now - member.heard_at <= longest) continue;
     member.alive = false;
     --alive_;
     lost.push_back(address);

@@ -11,6 +11,9 @@ namespace nearjoin {
 namespace {
 
 constexpr double kRoutesSentPerSecond = 1500;
+// New holders mean sending every worker's address to every worker, which takes a small leader most of a
+// second among 1,000.
+constexpr double kAddressesSentPerSecond = 400'000;
 // While stripes fill from a base that is still being read, newly read chunks are announced at most this
 // often.
 constexpr double kShortestRefillSeconds = 0.3;
@@ -50,6 +53,11 @@ bool RouteBook::Update(const std::set<Address>& crew, const TaskBoard& board,
   }
   routes.set_version(Hash(routes.SerializeAsString()));
   const Routes old = std::exchange(routes_, std::move(routes));
+  if (old.holders_version() != routes_.holders_version()) {
+    const auto workers = static_cast<double>(crew.size());
+    due_at_ = std::max(due_at_, now + workers * workers / kAddressesSentPerSecond);
+    return true;
+  }
   for (int step = 0; step < routes_.steps_size(); ++step) {
     const auto& before = (step < old.steps_size() ? old.steps(step) : Routes::Keepers::default_instance());
     // Holders gather the base without tasks.
@@ -57,7 +65,7 @@ bool RouteBook::Update(const std::set<Address>& crew, const TaskBoard& board,
     if (is_awaited && !std::ranges::equal(before.worker_of_task(), routes_.steps(step).worker_of_task()))
       return true;
   }
-  return old.holders_version() != routes_.holders_version();
+  return false;
 }
 
 void RouteBook::FillOrders(const Heartbeat& heartbeat, Orders& orders) const {

@@ -15,7 +15,8 @@ class RouteBook {
 
   // Gives the worker what its heartbeat shows that it lacks.
   void FillOrders(const Heartbeat& heartbeat, Orders& orders) const;
-  // The next update is made at once, as when the crew or the pass has changed, or a step has finished.
+  void NoteCrewChanged() { is_stale_ = true; }
+  // The next update is made at once, as when the pass has changed or a step has finished.
   void Hurry() {
     due_at_ = 0;
     is_stale_ = true;

@@ -96,14 +96,14 @@ void Scheduler::Enlist(const Address& worker) {
   for (const FinishedTask& finished : heartbeat.finished()) Collect(worker, finished);
   for (const Task& task : heartbeat.running())
     board_.LeasesOf(task.step()).Adopt(worker, task.index(), runtime_.Now());
-  routes_.Hurry();
+  routes_.NoteCrewChanged();
   changed_.insert(worker);
 }
 
 std::vector<TaskId> Scheduler::Discharge(const Address& worker) {
   budget_.Remove(worker);
   if (placement_) placement_->Remove(worker);
-  routes_.Hurry();
+  routes_.NoteCrewChanged();
   saver_.NoteReportChanged();
   changed_.erase(worker);
   return board_.Remove(worker);

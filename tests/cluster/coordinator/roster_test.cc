@@ -41,6 +41,18 @@ TEST(Roster, NeverCountsAWorkerOfAnotherGeneration) {
   EXPECT_FALSE(roster.outsiders().contains("0"));
 }
 
+TEST(Roster, WorkersThatDieTogetherAreLostTogether) {
+  Roster roster;
+  roster.Hear("early", Beat(1, 1), 0);
+  roster.Hear("late", Beat(1, 1), 0.9 * roster.HeartbeatSeconds());
+  std::vector<Address> lost;
+  for (int tick = 1; lost.empty(); ++tick) {
+    roster.Hear("sound", Beat(1, tick), tick / 100.0);
+    lost = roster.Expire(tick / 100.0);
+  }
+  EXPECT_THAT(lost, testing::ElementsAre("early", "late"));
+}
+
 TEST(Roster, WorkersThatComeAndGoDoNotSlowTheNoticeOfALoss) {
   Roster roster;
   const double limit = roster.SilenceLimit();
