@@ -64,3 +64,32 @@ A worker that idles while its block waits for busy holders gets a copy of that s
 made 120 such copies at first, and 27 to 33 with a limit on how many load at once. Nearly each was of another stripe, so no
 stripe was hot: every core was busy, and short waits were chance. These copies may now take 1% of the fleet's time. That alone took a
 simulated loss of a quarter from under 1.2x to 1.29x, so each lost copy adds one to the allowance.
+
+## 978 workers
+
+Both joins finished at the first try, in 39 and 58 s, with the rows of one process. [Performance](../docs/performance.md#978-workers)
+has the table. The store needs 22 s, and the rest is a chain in which most workers have nothing to do: 3 to 4 s of admission through one
+MinIO server, 5 s of sampling, 2 s for APPROX's own sample, and 8 s of scoring for about 1 s of work on each core.
+
+The planner used every worker, and with measured speeds it took more copies, because its model hides their shipping behind the reading.
+That made APPROX slower: 130 x 15 took 43 s, and 293 x 5 took 39. The model also lacks admission, and the rounds of a block that
+is its owner's only one, so it predicted 14 s for a warm job of 23.
+
+**Losing a quarter late in a job went badly.** APPROX took 84 s, and EXACT had not finished after 108 s. The workers fell silent at one instant,
+yet the leader's log shows them lost in a trickle over 30 to 40 s, and its client could not reach it. It then suspended sound workers
+for their broken links to the silent ones. No profile was taken, so the cause is read from the log and the code:
+
+1. Losses are noticed over one heartbeat's interval, 1.2 s, and each tick with a loss sent every worker all routes: 20 MB from one core.
+2. A tick that comes half a second late counts as a pause of the leader itself, and is not held against silent workers.
+3. So each broadcast put off the next losses, which caused the next broadcast.
+
+Workers that are nearly overdue are now lost with the first, and new holders are announced at most every 2.4 s among 978. The simulator
+cannot show any of this, since its messages take no CPU. It has yet to be timed on real machines.
+
+A trial with the store capped at a tenth of its traffic told nothing. It came just after 878 machines were removed in mid-request, and
+MinIO had stopped answering before the cap was set. The job was refused at admission, with exit code 4.
+
+## Mistakes in measuring
+
+Keeping an idle cluster of one version on the machines while the other version ran got the release's workers killed for lack of memory.
+Those runs were dropped, except for the first two, which lost one worker each.
