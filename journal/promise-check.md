@@ -5,7 +5,74 @@ Delta reader. So the promises were listed afresh from the design and the manual,
 ([docs/guarantees.md](../docs/guarantees.md) is that list), and checked against a record of what clients and
 readers saw while nodes failed (`tests/faults/`).
 
-## The last run
+## The check of 0.2.0
+
+A model that wrote none of the product listed the promises again, with the new ones, and audited both harnesses. It then
+fixed what they found, so those fixes have had no independent check. The brute forces are `tests/e2e/oracle.py` (NumPy) and
+`tests/sim/oracle.cc`, and neither calls the product.
+
+### The last runs
+
+All ran side by side, on 16 cores with a load of 90 to 190.
+
+| Run | Commit | Outcome |
+|---|---|---|
+| `simulate search 100000` | `7f9f43c` | All passed. On `6d93b41` just before, seed 85104 had failed, and `7f9f43c` is its fix |
+| `python -m tests.faults run --seeds 200 --parallel 22 --partitions`, with `NEARJOIN_OTHER_BIN` | `6d93b41` | 198 passed, in 22 minutes. No wrong row, lost commit or crash |
+| `scripts/sanitize.sh`, with ASan and UBSan, and with TSan | `6d93b41` | No report. Each ran 148 end-to-end tests and four seeds |
+| The 47 cases of faults known in 0.1.0 | `7f9f43c` | All passed. At an earlier commit two had passed their limit of 45 s on a busy machine; here they took 38 and 27 s |
+
+The two commits differ only in which error a failed job reports. The two real seeds that failed:
+
+- **Seed 25 broke the limit of 180 s for a call.** A job of two passes with `--stripes 20` took 131 s on MinIO, with its workers idle
+  97% of the time, and a like job waited behind it. Run alone, the seed passed, and that job took 16 s. So the cause is probably
+  the starved store, but such jobs took only 1 to 28 s on a file system in the same run. Their requests were not counted, and nothing was changed.
+- **Seed 27 was the checker's fault.** A reader got a 503 from a restarting MinIO. That is allowed, but the checker knew only
+  deltalake's words for it, and not pyarrow's. The same record now passes.
+
+| What | Count |
+|---|---|
+| Jobs | 3,086: 2,792 committed, 96 cancelled, 100 superseded, 98 failed. Each failure named an overwritten input |
+| Committed | 607 with a base filter, 380 with `--exclude`, 216 with `--differ-on`, 222 with `--match-on`, 349 through an index, 804 told to exchange, 310 to a partition, 166 to one file, 976 on S3 |
+| Committed with repairs | 560 with a worker sitting out, 333 with lost workers, 256 with reloaded stripes. Of 451 plain joins, 28 ran on kept stripes |
+| Faults | 1,781, of which 1,628 came during a job; 79 bad workers and 14 bad coordinators besides |
+| Calls and reads | 8,728 and 16,825 |
+
+### What it found on real processes
+
+[simulator.md](simulator.md) has the simulator's findings.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| 4,000 rows in 20 stripes "do not fit" in 128 MiB (5 of the first 24 seeds) | The scratch space of a stripe's trial search was counted for every stripe | It counts once for each thread |
+| Two bad workers of eight failed sound jobs (seed 62) | One sound worker was restarting, so the jobs were planned for seven, and two were over a quarter. The simulator excused this | The threshold is a third, and a job that the rest cannot hold waits 15 s for more |
+| A worker that could get no memory cost every job 25 to 47 s (seed 20) | It answered pings, but dropped its peers' connections | Each worker maps 4 MiB as it begins a job, and sits out if it cannot |
+| By reading: a paused leader could put an older `.parquet` file back | It was a documented limit on S3. A slow `fsync` allowed it on a file system too | An upload fails if another has finished since it began |
+| In the simulator, with an excuse removed: a leader without the output accepted a doomed job | It took one second of silence as consent | It asks again for 8 s, and most of the answers decide |
+
+Refreshed indexes differed from their reference in 3 of those 24 seeds, but only in `source_row`. The clients drew `--runs` and
+the reference did not, and a rewritten run is numbered afresh, as the format says. The runs are now part of the recipe, and the digest
+is as before.
+
+ThreadSanitizer's reports were all of things that uninstrumented libraries do: static variables, cached fingerprints, an
+exception's shared message, and a raw `close`. Each has a line in `scripts/tsan-suppressions.txt`.
+
+### The excuses since 0.1.0
+
+| Change to a check | Judgement |
+|---|---|
+| The caps went from 1,800 and 600 s to 300 s, and an ending must be stored before it is heard | Stricter |
+| A job may be refused, or `clean` fail, while the state is read-only | Sound. Only new jobs, and only in that time |
+| A coordinator without the inputs may refuse; one without the output may fail its job | Too wide once standbys could step in. Now only in a storm or, for the inputs, with no standby up |
+| A job may fail if bad workers are over a quarter of its plan | It hid seed 62's fault. Now a third, or if the rest cannot hold the job |
+| In a storm, a small worker may get a new job refused | Sound: new jobs may be refused when capacity is short |
+| A damaging worker has 10 s to be named, not 1 s | Sound. One damaged message is not proof |
+| The fault run dropped `--round-growth` and `--no-peer-loading`, and exchanges no base of several passes | Those options are gone, and the planner refuses the last |
+
+Still not covered: the simulator reads no Delta input; only it damages rows between workers; the fault run has no standby
+without the inputs; and under slow links a sound worker may be told to sit out for a while (seed 7363, which waited 180 s of the 200 allowed).
+
+## The run for 0.1.0
 
 On `0ae5c16`, "Let workers stop before a cancelled or failed job is swept and announced", with
 `python -m tests.faults run --seeds 200 --parallel 30 --partitions --dir DIR`. All 200 seeds passed, in 6 minutes on 32 cores.

@@ -182,6 +182,7 @@ through an index. Seeds now draw series of joins on one base, with one thing cha
 | 8249 | A process that had written one file found the folder beside it empty, and deleted it. Another's job had just begun there, and failed | Only empty folders are removed |
 | 11980 | A build was refused: the index was replaced and cleaned while its footers were read | It pins again |
 | 69915 | A deposed leader still held a submit, and told a cancel that the job was "not accepted yet". Another leader had accepted it | It looks in the store first |
+| 85104 | A job whose index was cleaned failed with the error of its three bad workers, since each sound one named another file | An error at a task ranks above one that only a few share |
 
 Two failures were the simulator's own.
 
