@@ -272,8 +272,6 @@ class Model {
     layout.set_most_workers(workers < fleet_.workers() ? workers : 0);
     layout.set_runs_per_stripe(std::clamp(shape_.lists > 0 ? kProbedRunsInAllCopies / layout.copies() : 0,
                                           kFewestRunsPerStripe, kMostRunsPerStripe));
-    layout.set_runs_per_stripe(1);
-    layout.set_deals_early(false);
     layout.set_reads_per_fleet(std::max(kFirstReadsPerFleet, layout.reads_per_worker()));
     PredictLoading(workers, prediction);
 

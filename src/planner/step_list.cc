@@ -161,7 +161,7 @@ StepNumber AddBaseCheck(Plan& plan, StepList& steps, bool has_blocks) {
 void AddBaseReading(const Plan& plan, StepList& steps) {
   const bool exchanges = StripesAreGathered(plan);
   const uint32_t reading = steps.AddReading(Step::READ_BASE, plan.chunks_size(), "reading the base",
-                                            exchanges ? Step::IN_STORE : Step::NOTHING);
+                                            exchanges ? Step::IN_MEMORY : Step::NOTHING);
   if (!exchanges) {
     // Holders read their own chunks. These tasks run only after an error, to tell a bad chunk from a bad
     // holder.
@@ -171,7 +171,7 @@ void AddBaseReading(const Plan& plan, StepList& steps) {
   }
   const bool lists_skipped_rows = plan.base().spec().skip_invalid() && IndexOf(plan) == nullptr;
   // The sample's many small requests would queue behind the large ones, and all that follows waits for it.
-  if (const StepNumber training = FindStep(plan, Step::TRAIN)) steps.last().add_after(*training);
+  if (const StepNumber sampling = FindStep(plan, Step::SAMPLE_BASE)) steps.last().add_after(*sampling);
   if (!lists_skipped_rows) steps.last().set_urgency(Step::UNLESS_WARM);
   steps.AddFinding(Step::DEAL_BASE, "dealing the lists", reading);
 }
