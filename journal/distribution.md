@@ -1,5 +1,7 @@
 # How the work is spread
 
+This records the design of release 0.1.0. [exchange.md](exchange.md) and [large-fleets.md](large-fleets.md) say what replaced parts of it.
+
 All figures are from processes on one machine or from the simulator. Real machines were asked for twice on
 5 January 2027, 20 and then 16 of them, and neither time could any be started. Nothing here has met a real network.
 
