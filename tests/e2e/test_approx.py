@@ -172,7 +172,11 @@ def test_invalid_rows_fail_or_are_skipped_as_in_an_exact_join(nearjoin, tmp_path
         assert f"{name}.parquet, row {row}:" in nearjoin.run(*join, code=3).stderr
         table[row, 2] = good
 
-    queries[3, 0], base[::50, 1], base[7, 2] = np.nan, np.inf, np.nan
+    base[::50, 1], base[7, 2] = np.inf, np.nan
+    join = [*approx_join(tmp_path, queries, base), "--lists", 10, "--nprobe", 10]
+    assert "base.parquet, row 0:" in nearjoin.run(*join, code=3).stderr
+
+    queries[3, 0] = np.nan
     join = [*approx_join(tmp_path, queries, base), "--lists", 10, "--nprobe", 10]
     assert nearjoin.json(*join, "--invalid", "skip")["skipped_rows"] == 18
     valid = [make_table(x).filter(np.isfinite(x).all(axis=1)) for x in (queries, base)]

@@ -65,6 +65,18 @@ TEST(CostModel, ABaseLargerThanMemoryIsSweptInPasses) {
   EXPECT_GE(Predict(shape, FleetOf(1, 4, 1 << 10), {}).layout.passes(), 5);
 }
 
+// Queries that waited in the store would cost a request for each pair of a range and a block or id partition.
+TEST(CostModel, TheNightlyJobCallsTheStoreOnlyToReadItsInputsAndWriteItsParts) {
+  const JobShape shape{.queries = 120'000'000, .base_rows = 1'500'000'000, .dims = 256, .k = 20};
+  const Layout layout = Predict(shape, FleetOf(600, 32, 56 << 10), {}).layout;
+  EXPECT_FALSE(layout.stores_queries());
+  EXPECT_EQ(layout.passes(), 1);
+  const uint64_t tasks = shape.base_rows / layout.chunk_rows() + shape.queries / layout.range_rows() +
+                         shape.queries / layout.block_rows();
+  constexpr uint64_t kRequestsPerTask = 2;  // A footer, and the rows.
+  EXPECT_LT(tasks * kRequestsPerTask, 300'000);
+}
+
 TEST(CostModel, ARefusalSaysWhatThereIs) {
   const JobShape shape{.queries = 1000, .base_rows = 1'500'000'000, .dims = 256, .k = 20};
   EXPECT_THAT([&] { Predict(shape, FleetOf(2, 1, 256), {}); }, Fails(ErrorKind::kUsage, "they have 256 MiB"));
