@@ -3,7 +3,6 @@
 Every path goes through HERE, so a node that starts in an empty folder is like one that lacks its mounts.
 """
 
-import json
 import shutil
 import signal
 import time
@@ -18,25 +17,11 @@ HERE = "/proc/self/cwd"
 ROWS = make_table(np.random.default_rng(1).normal(size=(200, 8)))
 
 
-def wait_for_one_leader(record):
-    """Coordinators that start together may both lead, until one reads that the other wrote last."""
-    renewals = []
-
-    def has_settled():
-        if (latest := json.loads(record.read_text())) not in renewals:
-            renewals.append(latest)
-        return [renewal["address"] for renewal in renewals[-4:]] == 4 * [latest["address"]]
-
-    wait_until(has_settled)
-
-
 @pytest.fixture
 def cluster(start_cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     pq.write_table(ROWS, "rows.parquet")
-    started = start_cluster(1, "--standbys", 1, "--state", f"{HERE}/state")
-    wait_for_one_leader(tmp_path / "state/leader.json")
-    return started
+    return start_cluster(1, "--standbys", 1, "--state", f"{HERE}/state")
 
 
 @pytest.fixture
