@@ -1,5 +1,5 @@
 // Gets a block's visits scored. Each is offered to holders of its stripe, and sent to the first that claims
-// it.
+// it. A small tile costs less than those messages, so it is sent unasked, and offered only if it is declined.
 //
 // If a tile is late, it is first offered again to the holder that has it, which claims it only if the tile
 // never arrived. Another holder gets it only when the first is lost or far later than usual. A block has at
