@@ -9,7 +9,6 @@
 #include "base/hash.h"
 #include "ivf/ranking.h"
 #include "ivf/sizing.h"
-#include "ivf/spilling.h"
 #include "kernel/score.h"
 #include "kmeans/branches.h"
 
@@ -85,7 +84,7 @@ Tally TallyRows(const CentroidTree& tree, const Matrix& sample, std::span<const 
   tally.set_unseen_rows(order.size() - first_unseen);
   for (const uint32_t row : order.subspan(first_unseen))
     tally.set_distance(tally.distance() + distances[row] / tally.unseen_rows());
-  if (tally.unseen_rows() > 0 && sample.dims >= kFewestSievedDims && tree.leaves() <= kMostSpilledLists) {
+  if (tally.unseen_rows() > 0 && sample.dims >= kFewestSievedDims) {
     const auto unseen = order.subspan(first_unseen, std::min<size_t>(tally.unseen_rows(), kRowsForRivals));
     tally.set_rivals(MeanRivals(tree, {sample, unseen, tree.stored().normalize()}));
   }

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/arithmetic.h"
-#include "ivf/spilling.h"
 
 namespace nearjoin::ivf {
 
@@ -33,8 +32,6 @@ bool SievingPays(uint64_t base_rows, uint32_t lists, double rivals) {
   constexpr double kFewestPairs = 40'000;
   // Among clear clusters, most of a query's own cluster passes.
   constexpr double kFewestRivals = 12;
-  if (lists > kMostSpilledLists)
-    return base_rows >= kFewestPairs / kFewestRivals * lists;  // Rivals are not counted.
   const double rows = static_cast<double>(base_rows) / lists;
   return rows >= kFewestRowsOfList && rivals >= kFewestRivals && rows * rivals >= kFewestPairs;
 }
