@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/matrix.h"
+#include "planner/method.h"
 #include "planner/planner.h"
 
 namespace nearjoin {
@@ -28,6 +29,7 @@ Explanation ExplainSizes(const JobSpec& spec, uint64_t queries, uint64_t base_ro
   plan.mutable_queries()->set_dims(dims);
   plan.mutable_base()->set_rows(base_rows);
   plan.mutable_base()->set_dims(dims);
+  if (const uint32_t lists = ListsToTrain(plan); lists > 0) plan.mutable_approx()->set_lists(lists);
   const JobShape shape = ShapeOf(plan);
   return {shape, Predict(shape, fleet, spec.tuning(), speeds)};
 }

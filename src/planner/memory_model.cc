@@ -48,6 +48,8 @@ constexpr double kSlotBytesPerThread = 8 * kMiB;
 constexpr double kMaxSlotBytes = 32 * kMiB;
 
 constexpr double kBytesPerList = 96;
+constexpr double kBytesPerEmptyList = 32;   // In each stripe.
+constexpr uint64_t kMostListsPerMean = 32;  // In one stripe, if its lists are short.
 constexpr double kBytesPerCheckedId = 56;
 constexpr double kOrderBytes = 4;      // For each row of a product.
 constexpr double kHashedIdBytes = 12;  // Besides the position.
@@ -228,10 +230,14 @@ MemoryModel::Room MemoryModel::RoomOfStripe(const Layout& layout) const {
   const double extra = labels + key_numberings * (64 + 2 * shape_.base_attribute_bytes) +
                        (is_listed ? 4 * shape_.listings() : -8.0);
   const uint64_t lists = shape_.has_keys ? rows : is_listed ? shape_.lists + layout.arranging_lists() : 0;
+  // An exchanged stripe has rows of only a few lists, and the others take no cells.
+  const uint64_t stripes =
+      layout.exchanges_base() && !shape_.has_keys ? layout.stripes() * layout.passes() : 1;
+  const uint64_t own = std::min(lists, kMostListsPerMean * DivideUp(lists, stripes));
   const uint64_t values = rows * shape_.row_bytes();
   const uint64_t rest =
-      1 + rows * extra +
-      Shard::BytesToHold(rows, shape_.dims, fleet_.threads(), lists, shape_.neighbours(), shape_.may_sieve);
+      1 + rows * extra + (lists - own) * kBytesPerEmptyList +
+      Shard::BytesToHold(rows, shape_.dims, fleet_.threads(), own, shape_.neighbours(), shape_.may_sieve);
   if (!layout.values_on_scratch()) return {rest + values};
   return {rest + values / kScratchBytesPerByte, static_cast<uint64_t>(values * kScratchOverhead)};
 }

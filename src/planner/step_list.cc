@@ -29,6 +29,7 @@ constexpr double kBranchTasksInTraining = 32;
 constexpr double kRunSecondsPerByte = 3e-9;
 // A block of the sample meets every row of the base, which pays only for many queries at once.
 constexpr uint64_t kSampleBlockRows = 512;
+constexpr uint32_t kHoldersPerOwner = 16;
 
 // What one task may gather of the readers' counts.
 constexpr uint64_t kCountBytesPerTask = 8 * kMiB;
@@ -248,8 +249,9 @@ void AddCalibration(const Plan& plan, StepList& steps, std::initializer_list<Ste
   const uint64_t queries = MostSampledQueries(plan);
   const uint64_t rows = std::min<uint64_t>(
       layout.span_rows(), std::max(kSampleBlockRows * plan.fleet().threads() / 2, kSampleBlockRows));
-  const uint64_t blocks =
-      std::max(DivideUp(queries, rows), std::min<uint64_t>(2 * (layout.copies() - 1), queries / 64));
+  // An owner can keep only so many holders busy.
+  const uint64_t owners = std::max(2 * (layout.copies() - 1), plan.fleet().workers() / kHoldersPerOwner);
+  const uint64_t blocks = std::max(DivideUp(queries, rows), std::min(owners, queries / 64));
   const uint32_t answering = steps.AddSweep(Step::ANSWER_SAMPLE, blocks, "answering a sample", after);
   steps.last().set_keeping(layout.passes() > 1 ? Step::IN_STORE : Step::IN_MEMORY);
   steps.AddFinding(Step::CALIBRATE, "choosing how far to probe", answering);
