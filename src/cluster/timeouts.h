@@ -48,9 +48,9 @@ inline constexpr double kQuietSeconds = 2 * kBeatSeconds;
 inline constexpr double kPingSeconds = 2 * kQuietSeconds;
 // Longer than the silence limit, so that the leader loses a dead peer before anyone blames the link.
 inline double UnreachableSecondsAmong(double workers) { return 10 * HeartbeatSecondsAmong(workers); }
-// A parent in the relay tree that takes longer may never have begun on the job.
-inline constexpr double kRelayPatienceSeconds = 16 * kBeatSeconds;
-inline constexpr double kFirstReminderSeconds = 3 * kTickSeconds;
+// A peer may get its orders a little later than its caller, who asks again at once when it is refused.
+inline constexpr double kRefusalSeconds = 2.5 * kTickSeconds;
+inline constexpr double kReminderSeconds = 8 * kBeatSeconds;
 inline constexpr double kWantLastsSeconds = 6 * kBeatSeconds;
 
 // Late work. Each is besides what the like has taken, or is predicted to.

@@ -8,6 +8,7 @@
 
 #include "base/arithmetic.h"
 #include "job/commit.h"
+#include "partition/base_sample.h"
 #include "plan/status.h"
 #include "plan/steps.h"
 
@@ -39,7 +40,7 @@ Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, c
              AgeOf(plan, runtime.WallMicros()), runtime.Now()),
       crew_(plan, roster, runtime.Now(), hooks_.note),
       board_(plan, IsWarm(), ReceiptsIn(resumed)),
-      budget_(plan.layout(), runtime.Now()),
+      budget_(plan.layout(), runtime.Now(), plan.layout().chunk_rows() * SampledRowBytes(plan.base())),
       routes_(runtime),
       saver_(runtime, plan),
       scope_(runtime) {

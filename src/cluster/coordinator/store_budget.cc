@@ -19,13 +19,15 @@ constexpr uint64_t kCallsPerTolerableOverload = 50;
 // Once the store's bandwidth is used up, more calls only make each one slower. These say when a call counts
 // as quick or as slow.
 constexpr double kQuickSeconds = 1.5;
-constexpr double kQuickFactor = 1.5;  // Of the best so far.
-constexpr double kSlowFactor = 2.5;   // Of what is quick.
+constexpr double kQuickBytesPerSecond = 10e6;  // A call's time includes the work on its rows.
+constexpr double kQuickFactor = 1.5;           // Of the best so far.
+constexpr double kSlowFactor = 2.5;            // Of what is quick.
 
 }  // namespace
 
-StoreBudget::StoreBudget(const Layout& layout, double now)
+StoreBudget::StoreBudget(const Layout& layout, double now, uint64_t read_bytes)
     : most_per_worker_(layout.reads_per_worker()),
+      quick_seconds_(std::max(kQuickSeconds, static_cast<double>(read_bytes) / kQuickBytesPerSecond)),
       first_bound_(layout.reads_per_fleet()),
       bound_(first_bound_),
       growth_(kMostGrowth),
@@ -113,7 +115,7 @@ void StoreBudget::Adjust(double now) {
     return;
   }
   best_latency_ = std::min(best_latency_.value_or(latency_), latency_);
-  const double quick = std::max(kQuickSeconds, kQuickFactor * *best_latency_);
+  const double quick = std::max(quick_seconds_, kQuickFactor * *best_latency_);
   if (latency_ > kSlowFactor * quick) {
     bound_ = std::max(std::min(bound_, first_bound_), kShrink * bound_);
   } else if (demand >= kShrink * bound_ && (latency_ < quick || bound_ < first_bound_)) {

@@ -16,7 +16,8 @@ namespace nearjoin {
 
 class StoreBudget {
  public:
-  StoreBudget(const Layout& layout, double now);
+  // `read_bytes` is the size of the job's largest reads.
+  StoreBudget(const Layout& layout, double now, uint64_t read_bytes = 0);
 
   void Add(const Address& worker, const StoreUse& use);
   void Remove(const Address& worker);
@@ -50,6 +51,7 @@ class StoreBudget {
   uint32_t ExtraWanted(const Account& account) const;
 
   uint32_t most_per_worker_;
+  double quick_seconds_;
   double first_bound_;
   double bound_;
   double growth_;  // The share of the bound that its next rise adds.

@@ -18,7 +18,7 @@ Calls::Calls(Runtime& runtime, Peers& peers, Scope::OnError on_error)
 void Calls::Ask(const Scope& scope, const Address& peer, Question question, OnReply on_reply) {
   const double now = runtime_.Now();
   question.set_number(runtime_.Random());
-  asked_[question.number()] = {peer, scope.life(), std::move(on_reply), now, now + kFirstReminderSeconds};
+  asked_[question.number()] = {peer, scope.life(), std::move(on_reply), now, now + kReminderSeconds};
   PeerMessage message;
   *message.mutable_question() = std::move(question);
   peers_.Send(peer, std::move(message));
@@ -26,7 +26,7 @@ void Calls::Ask(const Scope& scope, const Address& peer, Question question, OnRe
 
 Caller Calls::OnQuestion(const Address& from, const Question& question) {
   Caller caller = std::make_shared<Caller::element_type>(from, question.number());
-  callers_[*caller] = caller;
+  callers_[*caller] = {caller, runtime_.Now()};
   return caller;
 }
 
@@ -55,6 +55,7 @@ void Calls::GiveMore() {
         [this, caller](std::variant<Reply, PeerMessage> prepared) {
           --giving_;
           GiveMore();
+          callers_.erase(*caller);
           if (auto* reply = std::get_if<Reply>(&prepared)) return Finish(caller->second, std::move(*reply));
           peers_.Send(caller->first, std::get<PeerMessage>(std::move(prepared)));
         },
@@ -67,18 +68,20 @@ void Calls::GiveMore() {
 }
 
 void Calls::OnReminder(const Address& from, uint64_t number) {
-  const auto caller = callers_.find({from, number});
+  if (!callers_.contains({from, number})) Refuse(from, number);
+}
+
+void Calls::Refuse(const Address& asker, uint64_t number) {
   PeerMessage message;
   message.mutable_answer()->set_number(number);
-  message.mutable_answer()->set_state(caller == callers_.end() || caller->second.expired() ? Answer::UNKNOWN
-                                                                                           : Answer::PENDING);
-  peers_.Send(from, std::move(message));
+  message.mutable_answer()->set_is_refusal(true);
+  peers_.Send(asker, std::move(message));
 }
 
 void Calls::OnAnswer(Answer answer) {
   const uint64_t number = answer.number();
-  if (answer.state() == Answer::PENDING || !asked_.contains(number)) return;
-  if (answer.state() == Answer::UNKNOWN) return Finish(number, std::nullopt);
+  if (!asked_.contains(number)) return;
+  if (answer.is_refusal()) return Finish(number, std::nullopt);
   std::optional<Reply> reply;
   try {
     reply = {UnsealBatch(std::move(*answer.mutable_rows()), identity_ + number),
@@ -97,13 +100,17 @@ void Calls::Finish(uint64_t number, std::optional<Reply> reply) {
 
 void Calls::Tick() {
   const double now = runtime_.Now();
-  std::erase_if(callers_, [](const auto& caller) { return caller.second.expired(); });
+  std::erase_if(callers_, [&](const auto& entry) {
+    const bool is_refused = entry.second.first.expired() && now - entry.second.second >= kRefusalSeconds;
+    if (is_refused) Refuse(entry.first.first, entry.first.second);
+    return is_refused;
+  });
   std::vector<uint64_t> failed;
   for (auto& [number, asked] : asked_) {
     if (!*asked.life || peers_.IsLost(asked.peer, asked.asked_at)) {
       failed.push_back(number);
     } else if (now >= asked.remind_at) {
-      asked.remind_at = now + std::min(now - asked.asked_at, kLongestRetrySeconds);
+      asked.remind_at = now + kReminderSeconds;
       PeerMessage message;
       message.set_reminder(number);
       peers_.Send(asked.peer, std::move(message));

@@ -1,8 +1,8 @@
 // Asks peers for rows that they have in memory, and answers their questions in turn.
 //
-// A question whose answer is late is not repeated. The asker sends a small reminder instead. The reply to
-// that queues behind the answer, and says whether the peer still knows the question. So a slow network causes
-// no extra traffic.
+// A question whose answer is late is not repeated. The asker sends a small reminder instead, and a peer that
+// does not know the question refuses it. That queues behind any answer, so a slow network causes no extra
+// traffic.
 #pragma once
 
 #include <deque>
@@ -53,6 +53,7 @@ class Calls {
   };
 
   void Finish(uint64_t number, std::optional<Reply> reply);
+  void Refuse(const Address& asker, uint64_t number);
   void GiveMore();
 
   Runtime& runtime_;
@@ -60,7 +61,7 @@ class Calls {
   Scope::OnError on_error_;
   uint64_t identity_;
   std::map<uint64_t, Asked> asked_;
-  std::map<std::pair<Address, uint64_t>, Caller::weak_type> callers_;
+  std::map<std::pair<Address, uint64_t>, std::pair<Caller::weak_type, double>> callers_;  // And since when.
   std::deque<std::pair<Caller, std::function<Reply()>>> to_give_;
   size_t giving_ = 0;
   Scope scope_;

@@ -33,21 +33,14 @@ void Relay::OnQuestion(const Caller& caller, uint32_t piece) {
 
 void Relay::Tick(bool is_made) {
   if (whole_) return;
-  const double now = context_.runtime.Now();
-  if (!is_made || !waiting_since_) waiting_since_ = now;
-  if (now - *waiting_since_ > kRelayPatienceSeconds) {
-    waiting_since_ = now;
-    ++passed_over_;
-  }
   const Address& self = context_.runtime.address();
   std::vector<Address> ancestors = context_.routes().AncestorsOf(self);
   std::erase_if(ancestors, [&](const Address& ancestor) { return context_.peers.IsSilent(ancestor); });
-  if (passed_over_ < ancestors.size()) {
-    if (asked_ != ancestors[passed_over_]) Ask(ancestors[passed_over_]);
-    return;
+  if (!ancestors.empty()) {
+    if (asked_ != ancestors.front()) Ask(ancestors.front());
+  } else if (is_made && context_.routes().TakesPart(self) && !std::exchange(went_to_source_, true)) {
+    hooks_.go_to_source();
   }
-  const bool knows_its_place = context_.routes().TakesPart(self) || passed_over_ > 0;
-  if (is_made && knows_its_place && !std::exchange(went_to_source_, true)) hooks_.go_to_source();
 }
 
 void Relay::Ask(const Address& ancestor) {
@@ -57,7 +50,6 @@ void Relay::Ask(const Address& ancestor) {
                      [this](std::optional<Reply> reply) {
                        const Address giver = std::exchange(asked_, {});
                        if (!reply || whole_) return;
-                       waiting_since_.reset();
                        pieces_.push_back(std::move(reply->rows));
                        AnswerWaiting();
                        if (BytesIn(*pieces_.back()).size() == kPieceBytes) return Ask(giver);

@@ -1,7 +1,7 @@
 // Brings this worker something that every worker needs, the plan or a finding, down the relay tree.
 //
 // It travels in pieces, which are passed on as they come. Only the roots go to its source. A worker passes
-// over an ancestor that is silent, or gives it nothing for too long.
+// over an ancestor that is silent, but not one that is slow, or a slow source would get ever more callers.
 #pragma once
 
 #include <functional>
@@ -39,8 +39,6 @@ class Relay {
   Batch whole_;
   std::vector<Batch> pieces_;  // Until it is whole.
   std::vector<std::pair<Caller, uint32_t>> waiting_;
-  std::optional<double> waiting_since_;
-  size_t passed_over_ = 0;
   bool went_to_source_ = false;
   Address asked_;
   std::optional<Scope> asking_;

@@ -7,11 +7,11 @@ namespace {
 
 using testing::ElementsAre;
 
-StoreBudget BudgetFor(const std::vector<Address>& workers, uint32_t first_bound) {
+StoreBudget BudgetFor(const std::vector<Address>& workers, uint32_t first_bound, uint64_t read_bytes = 0) {
   Layout layout;
   layout.set_reads_per_worker(100);
   layout.set_reads_per_fleet(first_bound);
-  StoreBudget budget(layout, 0);
+  StoreBudget budget(layout, 0, read_bytes);
   for (const Address& worker : workers) budget.Add(worker, {});
   return budget;
 }
@@ -60,6 +60,12 @@ TEST_F(BusyWorker, TheBoundGrowsWhileTheStoreKeepsUpAndFallsBackWhenItIsSlow) {
   EXPECT_GT(grown, 20);
   EXPECT_LT(BoundAfter(10), grown);
   EXPECT_FALSE(budget.IsBusy(now));
+}
+
+TEST_F(BusyWorker, LargeReadsAreNotTakenForASlowStore) {
+  budget = BudgetFor({"a"}, 20, 80'000'000);
+  const uint32_t after_sample = BoundAfter(0.1);
+  EXPECT_GT(BoundAfter(5), after_sample);
 }
 
 TEST_F(BusyWorker, OneRefusalIsBorneButManyShrinkTheBound) {

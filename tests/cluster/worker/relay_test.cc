@@ -25,7 +25,8 @@ class RelayTest : public testing::Test {
                 {.go_to_source =
                      [this, &test] {
                        test.went_to_source.push_back(runtime.address());
-                       relay.Have(RowsOfBytes(test.thing));
+                       runtime.After(test.source_seconds,
+                                     [this, &test] { relay.Have(RowsOfBytes(test.thing)); });
                      },
                  .on_arrival = [this](const Batch& rows) { arrived = BytesIn(*rows); }}) {}
 
@@ -102,6 +103,7 @@ class RelayTest : public testing::Test {
   std::map<Address, Member> members;
   std::set<Address> silent;
   std::string thing;
+  double source_seconds = 0;
   std::vector<Address> went_to_source;
 };
 
@@ -124,6 +126,13 @@ TEST_F(RelayTest, OnlyTheRootsGoToTheSourceAndASilentParentIsPassedOver) {
   silent = {"w04"};
   Wait(1.5);
   EXPECT_THAT(Those([&](const Member& member) { return member.arrived != thing; }), ElementsAre("w04"));
+  EXPECT_THAT(went_to_source, SizeIs(4));
+}
+
+TEST_F(RelayTest, ASlowSourceGetsNoMoreCallers) {
+  source_seconds = 30;
+  Wait(31);
+  EXPECT_THAT(Those([&](const Member& member) { return member.arrived == thing; }), SizeIs(30));
   EXPECT_THAT(went_to_source, SizeIs(4));
 }
 
