@@ -123,6 +123,7 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
 }
 
 std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::span<const Receipt> receipts) {
+  if (plan.has_opening()) return {};
   const std::string root = PartRoot(plan);
   const std::string folder = PartFolder(plan);
   const std::string companions = CompanionFolder(plan);

@@ -74,15 +74,18 @@ std::vector<std::string> Ledger::QueuedJobs() const {
 
 std::optional<Plan> Ledger::ReadPlan(const std::string& job_id) const {
   auto accepted = Read<Plan>(job_id, kPlan);
-  auto opened =
-      accepted && accepted->has_opening() ? Read<Plan>(job_id, OpenedName(*accepted).c_str()) : std::nullopt;
+  auto opened = accepted ? ReadOpened(*accepted) : std::nullopt;
   return std::move(opened ? opened : accepted);
+}
+
+std::optional<Plan> Ledger::ReadOpened(const Plan& accepted) const {
+  if (!accepted.has_opening()) return std::nullopt;
+  return Read<Plan>(accepted.job_id(), OpenedName(accepted).c_str());
 }
 
 Plan Ledger::ReadRun(const std::string& job_id, const std::string& run_id) const {
   auto plan = Read<Plan>(job_id, kPlan);
-  if (plan && plan->has_opening() && plan->run_id() != run_id)
-    plan = Read<Plan>(job_id, OpenedName(*plan).c_str());
+  if (plan && plan->run_id() != run_id) plan = ReadOpened(*plan);
   if (plan && plan->run_id() == run_id) return std::move(*plan);
   throw NoPlanError(state_url_);
 }

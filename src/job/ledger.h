@@ -23,6 +23,7 @@ class Ledger {
   std::vector<std::string> QueuedJobs() const;
   // If the job was accepted with an opening, this is its real plan once that is stored.
   std::optional<Plan> ReadPlan(const std::string& job_id) const;
+  std::optional<Plan> ReadOpened(const Plan& accepted) const;
   // For a worker. Throws kInput if there is no such run.
   Plan ReadRun(const std::string& job_id, const std::string& run_id) const;
   // Throws the same unless the job is there, which takes no reading of its plan.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <format>
+#include <functional>
 #include <utility>
 
 #include "base/arithmetic.h"
@@ -21,7 +22,7 @@ namespace {
 
 // The leader opens this many files in about the time that a run of their own would take.
 constexpr size_t kMostFilesForLeader = 48;
-// Each task opens one more file to learn the columns. With more, it would list a Delta table's folders.
+// With more files, a task would list a Delta table's folders.
 constexpr uint64_t kFewestFilesPerTask = 4;
 constexpr uint64_t kMostFilesPerTask = 32;
 // A task mostly waits for the store.
@@ -83,8 +84,6 @@ Product SurveyFiles(const Plan& plan, uint32_t task, Store& store) {
 
 void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Pool& store_pool) {
   const Ledger ledger(store, accepted.state_url());
-  // What it stores must reach the leader.
-  ledger.ReadRun(accepted.job_id(), accepted.run_id());
   const Opening opening = OpeningOf(accepted);
   Inputs inputs = InputsOf(accepted, opening);
   if (opening.has_index_version())
@@ -100,9 +99,12 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
   plan.clear_opening();
   plan.clear_layout();
   plan.clear_steps();
-  PinInputs(plan, inputs, store, store_pool);
   const auto output = OpenOutput(store, plan, store_pool);
-  output->Pin();
+  const std::function<void()> calls[] = {// What it stores must reach the leader.
+                                         [&] { ledger.ReadRun(accepted.job_id(), accepted.run_id()); },
+                                         [&] { PinInputs(plan, inputs, store, store_pool); },
+                                         [&] { output->Pin(); }};
+  store_pool.ParallelFor(std::size(calls), [&](size_t call) { calls[call](); });
   output->FitResult(plan);
   std::vector<Machine> machines;
   for (const Opening::Machine& machine : opening.machines())

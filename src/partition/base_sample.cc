@@ -29,8 +29,13 @@ constexpr uint64_t kMostTasks = 1024;
 // One task's share of the base. Its rows are numbered from 0, leaving out any that a filter has pruned.
 class Stretch {
  public:
-  Stretch(Store& store, const Snapshot& base, uint64_t first, uint64_t end)
-      : store_(store), base_(base), ranges_(PartsToRead(base)), first_(first), size_(end - first) {}
+  Stretch(Store& store, const Snapshot& base, bool with_ids, uint64_t first, uint64_t end)
+      : store_(store),
+        base_(base),
+        with_ids_(with_ids),
+        ranges_(PartsToRead(base)),
+        first_(first),
+        size_(end - first) {}
 
   // Takes `wanted` rows from `runs` evenly spaced runs, keeping one row in `stride`.
   Rows Sample(uint64_t wanted, uint64_t runs, uint64_t stride) const {
@@ -43,8 +48,7 @@ class Stretch {
     const auto end_of = [&](uint64_t run) {
       return first_of(run) + read * (run + 1) / runs - read * run / runs;
     };
-    // A read decodes the other columns too, although the sample keeps none of them.
-    const uint64_t row_bytes = SampledRowBytes(base_) + base_.attribute_bytes() / base_.rows();
+    const uint64_t row_bytes = SampledRowBytes(base_);
     const uint64_t runs_per_read = std::max<uint64_t>(1, kSharedReadBytes * runs / (size_ * row_bytes));
 
     // A filter can make runs long, so each is read as several short ones that follow on each other.
@@ -72,7 +76,7 @@ class Stretch {
           for (uint64_t pick = 0; pick < count; ++pick)
             picks.push_back(from - positions.begin() + pick * present / count);
         }
-        picked.push_back(Take(KeepColumns(rows.batch, 0, Rows::kOthers), ToArray(std::move(picks))));
+        picked.push_back(Take(rows.batch, ToArray(std::move(picks))));
       }
     }
     return {Concatenate(picked)};
@@ -88,14 +92,10 @@ class Stretch {
     return range->first() + row;
   }
 
-  // Reaching the middle of a row group can take a request for each page on the way. So this returns the start
-  // of the next row group if that is within `reach` rows, and otherwise `row` itself.
+  // The next cut if that is within `reach` rows, and otherwise `row` itself.
   uint64_t NextCheapRow(uint64_t row, uint64_t reach) const {
     const uint64_t position = PositionOf(row);
-    const DataFile& file = FileAt(base_, position);
-    const uint64_t within = position - file.first_position();
-    const auto cut = std::ranges::lower_bound(file.cuts(), within);
-    const uint64_t skipped = within == 0 ? 0 : (cut == file.cuts().end() ? file.rows() : *cut) - within;
+    const uint64_t skipped = RowsToNextCut(base_, position);
     return skipped <= reach && PositionOf(row + skipped) == position + skipped ? row + skipped : row;
   }
 
@@ -110,13 +110,14 @@ class Stretch {
       if (common_end <= common.first()) continue;
       common.set_count(common_end - common.first());
       std::vector<InvalidRow> listed_by_a_later_step;
-      batches.push_back(ReadRows(store_, base_, common, listed_by_a_later_step).batch);
+      batches.push_back(ReadRows(store_, base_, common, listed_by_a_later_step, with_ids_ ? 1 : 0).batch);
     }
     return {Concatenate(batches)};
   }
 
   Store& store_;
   const Snapshot& base_;
+  bool with_ids_;
   std::vector<RowRange> ranges_;
   uint64_t first_;
   uint64_t size_;
@@ -147,7 +148,9 @@ uint32_t SampleTasks(const Plan& plan) {
 Batch ReadBaseSample(Store& store, const Plan& plan, uint32_t task) {
   const uint64_t tasks = SampleTasks(plan);
   const uint64_t rows = RowsToRead(plan.base());
-  const Stretch stretch(store, plan.base(), rows * task / tasks, rows * (task + 1) / tasks);
+  // A row that is skipped for its null id must not count towards a list.
+  const bool with_ids = MayExcludeSelf(plan) || plan.base().spec().skip_invalid();
+  const Stretch stretch(store, plan.base(), with_ids, rows * task / tasks, rows * (task + 1) / tasks);
   // A filter drops some rows of each run, so the runs must be this many times longer.
   const double reach =
       static_cast<double>(rows) / static_cast<double>(std::max<uint64_t>(ExpectedMatches(plan.base()), 1));
@@ -161,9 +164,11 @@ Batch ReadBaseSample(Store& store, const Plan& plan, uint32_t task) {
   if (wanted < stretch.size() && ivf::NeighboursAreAlike(sample.vectors()))
     sample = stretch.Sample(wanted, runs * kSortedStride, stride * kSortedStride);
 
-  const Ids ids(*sample.batch->column(Rows::kId));
   std::vector<uint64_t> id_hashes(sample.size());
-  for (size_t row = 0; row < id_hashes.size(); ++row) id_hashes[row] = Hash(ids.Bytes(row));
+  if (with_ids) {
+    const Ids ids(*sample.batch->column(Rows::kId));
+    for (size_t row = 0; row < id_hashes.size(); ++row) id_hashes[row] = Hash(ids.Bytes(row));
+  }
   const auto positions = sample.positions();
   return WithKeys(ToBatch({sample.batch->column(Rows::kVector), ToArray(std::move(id_hashes))}),
                   {positions.begin(), positions.end()});

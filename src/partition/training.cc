@@ -66,8 +66,10 @@ uint64_t BytesToTrain(const Matrix& base, uint32_t lists, ivf::Effort effort, ui
   const uint32_t branches = BranchesFor(lists, sample);
   if (branches == 0) return sample + working + 6 * centroids;
   // The sample as it was read, unevenly, and as it was sorted. Then the pulls between the branches.
-  const uint64_t kept = std::min(sample, 2 * sample / workers) +
-                        (sample + 3 * centroids) / branches * DivideUp(branches, workers);
+  const uint64_t own_branches =
+      std::min<uint64_t>(branches, DivideUp(branches, workers) + kHeaviestBranch - 1);
+  const uint64_t kept =
+      std::min(sample, 2 * sample / workers) + (sample + 3 * centroids) / branches * own_branches;
   const uint32_t tasks = BranchTasksPerWorker(branches, threads);
   const double share = std::min(1.0, kHeaviestBranch * tasks / branches);
   return kept + static_cast<uint64_t>(share * static_cast<double>(working)) +

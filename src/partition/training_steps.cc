@@ -21,8 +21,9 @@ namespace {
 constexpr uint64_t kLargestWholeSampleBytes = 48 * kMiB;
 constexpr uint32_t kMostWholeLists = 4096;
 constexpr uint64_t kShareBytes = 16 * kMiB;  // Unless there would be more shares than branches.
-constexpr uint64_t kTopBytes = 16 * kMiB;
-constexpr uint64_t kFewestTopRows = 4096;
+// One worker gathers the rows for the top.
+constexpr uint64_t kTopBytes = 4 * kMiB;
+constexpr uint64_t kFewestTopRowsPerBranch = 128;
 constexpr uint64_t kMostTopRows = 16'384;
 
 Product NoMessages() { return MessagesProduct<Branch>({}, {}); }
@@ -31,8 +32,8 @@ Product NoMessages() { return MessagesProduct<Branch>({}, {}); }
 constexpr int kSamplePosition = kSampleIdHash + 1;
 uint64_t KeyOf(uint32_t branch, uint32_t within = 0) { return uint64_t{branch} << 32 | within; }
 constexpr uint32_t kNotForTraining = UINT32_MAX;
-Selection SelectBranch(uint32_t branch, uint32_t last = UINT32_MAX) {
-  return SelectRange(Selection::ROWS, KeyOf(branch), KeyOf(branch, last));
+Selection SelectBranch(uint32_t branch, Selection::Table table = Selection::ROWS) {
+  return SelectRange(table, KeyOf(branch), KeyOf(branch, UINT32_MAX));
 }
 
 bool IsUnseen(uint64_t position) { return Hash(position, 1) % ivf::kRowsPerUnseenRow == 0; }
@@ -45,6 +46,14 @@ class Sample {
         positions_(ValuesOf<uint64_t>(*rows, kSamplePosition)),
         order_(OrderOf(positions_)),
         normalize_(MetricOf(plan.spec()) == Metric::kCosine) {}
+
+  static Sample ToTrainBranch(const Plan& plan, const Batch& rows) {
+    Sample sample(plan, rows);
+    const auto keys = KeysOf(*rows);
+    std::erase_if(sample.order_,
+                  [&](uint32_t row) { return static_cast<uint32_t>(keys[row]) == kNotForTraining; });
+    return sample;
+  }
 
   kmeans::PickedRows rows() const { return {vectors_, order_, normalize_}; }
 
@@ -110,16 +119,18 @@ Product SortSample(const Plan& plan, const TreeTop& top, const Batch& rows, Pool
 }
 
 Product Grow(const Plan& plan, TreeTop top, uint32_t branch, const Batch& rows, Pool& pool) {
-  top.set_leaves(branch,
-                 std::min<uint64_t>(top.leaves(branch), DivideUp(rows->num_rows(), ivf::kFewestRowsPerList)));
-  return MessageProduct(kmeans::GrowBranch(top, branch, Sample(plan, rows).rows(),
-                                           TrainingEffort(plan).choices, plan.spec().seed(), pool),
-                        branch);
+  const Sample sample = Sample::ToTrainBranch(plan, rows);
+  top.set_leaves(branch, std::min<uint64_t>(top.leaves(branch),
+                                            DivideUp(sample.rows().size(), ivf::kFewestRowsPerList)));
+  return MessageProduct(
+      kmeans::GrowBranch(top, branch, sample.rows(), TrainingEffort(plan).choices, plan.spec().seed(), pool),
+      branch);
 }
 
 Product Link(const Plan& plan, const Batch& grown, uint32_t branch, const Batch& rows, Pool& pool) {
-  const std::vector<Pull> pulls = kmeans::LinkBranch(
-      MessagesIn<Branch>(grown), branch, Sample(plan, rows).rows(), TrainingEffort(plan).choices, pool);
+  const std::vector<Pull> pulls =
+      kmeans::LinkBranch(MessagesIn<Branch>(grown), branch, Sample::ToTrainBranch(plan, rows).rows(),
+                         TrainingEffort(plan).choices, pool);
   std::vector<uint64_t> keys(pulls.size());
   for (uint32_t other = 0; other < keys.size(); ++other) keys[other] = KeyOf(other, branch);
   return MessagesProduct<Pull>(pulls, std::move(keys));
@@ -140,8 +151,12 @@ std::vector<Step> BranchSteps(const Plan& plan) {
       std::max(plan.spec().tuning().branches(), BranchesFor(ListsOf(plan), sample_bytes));
   std::vector<Step> steps;
   if (branches == 0 || SampleTasks(plan) == 0) return steps;
-  const auto add = [&](Step::Kind kind, uint32_t tasks, const char* activity) {
+  // Between workers, the sample moves only once: to the worker that grows its branch.
+  const bool is_spread = plan.fleet().workers() > 1;
+  const auto add = [&](Step::Kind kind, uint32_t tasks, const char* activity,
+                       std::optional<Step::Kind> beside = {}) {
     Step& step = steps.emplace_back();
+    if (beside && is_spread) step.set_beside(*beside);
     step.set_kind(kind);
     step.set_tasks(tasks);
     step.set_activity(activity);
@@ -154,11 +169,12 @@ std::vector<Step> BranchSteps(const Plan& plan) {
     steps.back().set_tasks_per_worker(1);
   }
   add(Step::TRAIN_TOP, 1, "finding the regions of the base");
-  add(Step::SORT_SAMPLE, shares, "sorting the sample by region");
+  add(Step::SORT_SAMPLE, is_spread ? SampleTasks(plan) : shares, "sorting the sample by region",
+      Step::SAMPLE_BASE);
   add(Step::GROW_BRANCHES, branches, "clustering each region");
-  add(Step::LINK_BRANCHES, branches, "linking the regions");
+  add(Step::LINK_BRANCHES, branches, "linking the regions", Step::GROW_BRANCHES);
   add(Step::SETTLE_BRANCHES, branches, "settling the lists");
-  add(Step::DESCRIBE_LISTS, branches, "measuring the lists");
+  add(Step::DESCRIBE_LISTS, branches, "measuring the lists", Step::GROW_BRANCHES);
   return steps;
 }
 
@@ -170,6 +186,11 @@ std::vector<Need> TrainingNeeds(const Plan& plan, const Task& task) {
       needs.push_back({*step, CountUpTo(StepAt(plan, *step).tasks()), std::move(selection)});
   };
   const Step::Kind kind = StepAt(plan, task.step()).kind();
+  const auto add_own_rows = [&] {
+    if (!StepAt(plan, task.step()).has_beside()) return add(Step::SORT_SAMPLE, SelectBranch(task.index()));
+    add(Step::GROW_BRANCHES, SelectBranch(task.index(), Selection::SAMPLE));
+    needs.back().tasks = {task.index()};
+  };
   if (kind == Step::SAMPLE_BASE) return needs;
   if (kind != Step::CHECK_LISTS && kind != Step::TRAIN_TOP) add(Step::TRAIN_TOP);
   switch (kind) {
@@ -188,14 +209,14 @@ std::vector<Need> TrainingNeeds(const Plan& plan, const Task& task) {
       add(Step::GROW_BRANCHES);
       [[fallthrough]];
     case Step::GROW_BRANCHES:
-      add(Step::SORT_SAMPLE, SelectBranch(task.index(), kNotForTraining - 1));
+      add_own_rows();
       break;
     case Step::SETTLE_BRANCHES:
       add(Step::LINK_BRANCHES, SelectBranch(task.index()));
       break;
     case Step::DESCRIBE_LISTS:
       add(Step::SETTLE_BRANCHES);
-      add(Step::SORT_SAMPLE, SelectBranch(task.index()));
+      add_own_rows();
       break;
     default:
       if (needs.empty()) add(Step::SAMPLE_BASE);
@@ -209,7 +230,8 @@ std::vector<Need> TrainingNeeds(const Plan& plan, const Task& task) {
 Product SampleProduct(const Plan& plan, const Batch& sample) {
   Product product{{Selection::ROWS, KeyedRows(sample)}};
   if (!FindStep(plan, Step::TRAIN_TOP)) return product;
-  const uint64_t wanted = std::clamp(kTopBytes / SampledRowBytes(plan.base()), kFewestTopRows, kMostTopRows);
+  const uint64_t wanted = std::max(kFewestTopRowsPerBranch * BranchesOf(plan),
+                                   std::min(kTopBytes / SampledRowBytes(plan.base()), kMostTopRows));
   std::vector<uint32_t> for_top;
   for (uint32_t row = 0; const uint64_t position : KeysOf(*sample)) {
     if (Hash(position, 3) % SampledRows(plan) < wanted) for_top.push_back(row);
@@ -233,13 +255,18 @@ Product RunBranchStep(const Plan& plan, const Task& task, std::span<const Batch>
     return MessageProduct(found, 0);
   }
   const TreeTop top = MessagesIn<TrainingTop>(inputs[0])[0].top();
+  // The rows may have been too few, or too alike, for every branch.
+  const bool has_branch = task.index() < top.tree().leaves();
+  if (kind == Step::GROW_BRANCHES) {
+    Product grown = has_branch ? Grow(plan, top, task.index(), inputs[1], pool) : NoMessages();
+    if (StepAt(plan, task.step() + 1).has_beside()) grown.emplace(Selection::SAMPLE, inputs[1]);
+    return grown;
+  }
   if (!top.has_tree()) return NoMessages();
   if (kind == Step::SORT_SAMPLE) return SortSample(plan, top, inputs[1], pool);
   if (kind == Step::DESCRIBE_LISTS)
     return TallyProduct(plan, task, inputs[2], kmeans::Graft(MessagesIn<Branch>(inputs[1])), pool);
-  // The rows may have been too few, or too alike, for every branch.
-  if (task.index() >= top.tree().leaves()) return NoMessages();
-  if (kind == Step::GROW_BRANCHES) return Grow(plan, top, task.index(), inputs[1], pool);
+  if (!has_branch) return NoMessages();
   if (kind == Step::LINK_BRANCHES) return Link(plan, inputs[1], task.index(), inputs[2], pool);
   return MessageProduct(kmeans::SettleBranch(MessagesIn<Pull>(inputs[1])), task.index());
 }

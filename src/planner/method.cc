@@ -1,5 +1,7 @@
 #include "planner/method.h"
 
+#include <algorithm>
+
 #include "index/freshness.h"
 #include "index/index_input.h"
 #include "ivf/lists.h"
@@ -19,7 +21,8 @@ constexpr uint64_t kFewestRowsOfLargeKey = 100'000;
 constexpr uint64_t kMostQueriesPerProbingOne = 4;
 // A glance at the base takes about a tenth of a second.
 constexpr double kFewestPairsToGlance = 5e12;
-constexpr uint64_t kGlancedStretches = 16;
+constexpr uint64_t kGlancedStretches = 8;
+constexpr uint64_t kGlancedStretchRows = 512;
 constexpr size_t kFewestGlancedRows = 1024;
 
 bool MayApproximate(const Plan& plan) {
@@ -44,7 +47,11 @@ void GlanceAtBase(Store& store, Plan& plan, Pool& store_pool) {
   std::vector<Batch> pieces(stretches.size());
   store_pool.ParallelFor(pieces.size(), [&](size_t piece) {
     std::vector<InvalidRow> skipped;
-    pieces[piece] = KeepColumns(ReadRows(store, base, stretches[piece], skipped).batch, Rows::kVector, 1);
+    uint64_t first = stretches[piece].first();
+    if (const uint64_t to_cut = RowsToNextCut(base, first); 2 * to_cut * pieces.size() < RowsToRead(base))
+      first += to_cut;
+    const RowRange range = RangeOf(first, std::min(kGlancedStretchRows, base.rows() - first));
+    pieces[piece] = ReadRows(store, base, range, skipped, /*attributes=*/0).batch;
   });
   const Rows rows{Concatenate(pieces)};
   if (rows.size() < kFewestGlancedRows) return;

@@ -63,6 +63,8 @@ class StepList {
                       StepNumber after = {}) {
     const uint32_t number = Add(kind, tasks, activity, {after});
     last().set_reads_input(true);
+    if (kind != Step::SAMPLE_BASE && FindStep(plan_, Step::SAMPLE_BASE))
+      last().set_gives_way_to(Step::SAMPLE_BASE);
     KeepProducts(keeping);
     return number;
   }
@@ -120,6 +122,7 @@ class StepList {
       last().set_urgency(StepAt(plan_, *sampling).urgency());
       last().set_task_seconds(kReadSeconds + seconds / kBranchTasksInTraining);
       KeepProducts(Step::IN_MEMORY);
+      if (step.has_beside()) last().set_products_per_worker(0);
     }
     const uint32_t number = AddFinding(Step::TRAIN, "clustering a sample of the base", before);
     last().set_task_seconds(kReadSeconds + seconds / (before == sampling ? 1 : kBranchTasksInTraining));
@@ -220,8 +223,6 @@ void AddBaseReading(const Plan& plan, StepList& steps) {
     return;
   }
   const bool lists_skipped_rows = plan.base().spec().skip_invalid() && IndexOf(plan) == nullptr;
-  // The sample's many small requests would queue behind the large ones, and all that follows waits for it.
-  if (const StepNumber sampling = FindStep(plan, Step::SAMPLE_BASE)) steps.last().add_after(*sampling);
   if (!lists_skipped_rows) steps.last().set_urgency(Step::UNLESS_WARM);
   if (plan.layout().deals_early())
     steps.AddDeal(Step::DEAL_EARLY, "dealing the lists early", reading, RowsToRead(plan.base()));
@@ -316,6 +317,7 @@ void ListIndexSteps(Plan& plan) {
   }
   const uint32_t reading =
       steps.AddReading(Step::READ_BASE, chunks.size(), "reading the base", keeping, matching);
+  if (matching) steps.last().set_beside(Step::DIGEST_BASE);
   // Only training tells whether a refresh needs the files that it knows.
   if (plan.index().has_earlier()) steps.last().add_after(training);
   const uint32_t dealing =

@@ -36,6 +36,13 @@ struct Listing {
   std::optional<int64_t> delta_version;
   std::shared_ptr<arrow::Schema> delta_schema;
   delta::ColumnMapping column_mapping = delta::ColumnMapping::kNone;
+  // Of any other table, once LearnColumns has looked. `url` is empty if there is no file.
+  struct FirstFile {
+    std::string url;
+    std::shared_ptr<arrow::Schema> schema;
+    bool has_rows = false;
+  };
+  std::optional<FirstFile> first_file;
 };
 
 Listing ListTable(Store& store, const TableSpec& spec, Pool& pool);

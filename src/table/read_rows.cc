@@ -56,11 +56,11 @@ std::vector<RowRange> PiecesToRead(const Snapshot& snapshot, const RowRange& ran
 
 class RangeReader {
  public:
-  RangeReader(Store& store, const Snapshot& snapshot, const RowRange& range)
+  RangeReader(Store& store, const Snapshot& snapshot, const RowRange& range, size_t attributes)
       : store_(store),
         snapshot_(snapshot),
         attributes_(AttributeSchema(snapshot)->fields()),
-        attribute_pieces_(attributes_.size()),
+        attribute_pieces_(std::min(attributes, attributes_.size())),
         row_bytes_(Matrix{.dims = snapshot.dims(), .is_double = snapshot.is_double()}.row_bytes()) {
     for (auto& attribute : attributes_) attribute = attribute->WithType(HeldType(attribute->type()));
     attributes_[0] = attributes_[0]->WithType(HeldIdType(*attributes_[0], snapshot.spec().url()));
@@ -98,7 +98,7 @@ class RangeReader {
     arrow::FieldVector fields{arrow::field("vector", vector_type), arrow::field("position", arrow::uint64())};
     arrow::ArrayVector columns{
         std::make_shared<arrow::FixedSizeListArray>(vector_type, rows, arrow::MakeArray(values)), positions};
-    for (size_t i = 0; i < attributes_.size(); ++i) {
+    for (size_t i = 0; i < attribute_pieces_.size(); ++i) {
       fields.push_back(attributes_[i]);
       const bool by_position = i == 0 && !snapshot_.has_ids();
       columns.push_back(by_position ? Unwrap(positions->View(arrow::int64()))
@@ -144,12 +144,13 @@ class RangeReader {
   void ReadStored(const TableFile& file, uint64_t first, uint64_t count, const arrow::BooleanArray* passes) {
     char* const out = vectors_->mutable_data_as<char>() + positions_.size() * row_bytes_;
     std::map<uint64_t, std::string> invalid = ReadVectors(file, out, first, count);
-    arrow::ArrayVector columns(attributes_.size());
+    arrow::ArrayVector columns(attribute_pieces_.size());
     for (size_t i = snapshot_.has_ids() ? 0 : 1; i < columns.size(); ++i) {
       columns[i] = file.ReadAttribute(*attributes_[i], first, count);
     }
-    for (uint64_t i = 0; columns[0] && columns[0]->null_count() > 0 && i < count; ++i) {
-      if (columns[0]->IsNull(i)) invalid.try_emplace(first + i, "the id is null");
+    const ArrayPtr ids = columns.empty() ? nullptr : columns[0];
+    for (uint64_t i = 0; ids && ids->null_count() > 0 && i < count; ++i) {
+      if (ids->IsNull(i)) invalid.try_emplace(first + i, "the id is null");
     }
     const std::vector<uint64_t>& deleted = file.deleted();
     const auto is_filtered_out = [&](uint64_t i) { return passes != nullptr && !passes->Value(i); };
@@ -160,8 +161,8 @@ class RangeReader {
       ArrayPtr id;
       // A row of another length may lie outside the range whose reading it upset.
       if (snapshot_.has_ids())
-        id = row >= first && row < first + count ? columns[0]->Slice(row - first, 1)
-                                                 : file.ReadAttribute(*attributes_[0], row, 1);
+        id = ids && row >= first && row < first + count ? ids->Slice(row - first, 1)
+                                                        : file.ReadAttribute(*attributes_[0], row, 1);
       Skip(file.file(), row, cause, id);
     }
 
@@ -218,7 +219,7 @@ class RangeReader {
   Store& store_;
   const Snapshot& snapshot_;
   arrow::FieldVector attributes_;
-  std::vector<arrow::ArrayVector> attribute_pieces_;  // Of each attribute.
+  std::vector<arrow::ArrayVector> attribute_pieces_;  // Of each attribute that is read.
   uint64_t row_bytes_;
   uint64_t capacity_ = 0;
   BufferPtr vectors_;
@@ -234,9 +235,9 @@ std::string Describe(const InvalidRow& invalid) {
                      invalid.has_id() ? "; its id is " + table::Quote(invalid.id()) : "");
 }
 
-Rows ReadRows(Store& store, const Snapshot& snapshot, const RowRange& range,
-              std::vector<InvalidRow>& skipped) {
-  return table::RangeReader(store, snapshot, range).Finish(skipped);
+Rows ReadRows(Store& store, const Snapshot& snapshot, const RowRange& range, std::vector<InvalidRow>& skipped,
+              size_t attributes) {
+  return table::RangeReader(store, snapshot, range, attributes).Finish(skipped);
 }
 
 }  // namespace nearjoin

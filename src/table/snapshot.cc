@@ -128,4 +128,11 @@ const DataFile& FileAt(const Snapshot& snapshot, uint64_t position) {
   return snapshot.files(FileIndexAt(snapshot, position));
 }
 
+uint64_t RowsToNextCut(const Snapshot& snapshot, uint64_t position) {
+  const DataFile& file = FileAt(snapshot, position);
+  const uint64_t within = position - file.first_position();
+  const auto cut = std::ranges::lower_bound(file.cuts(), within);
+  return within == 0 ? 0 : (cut == file.cuts().end() ? file.rows() : *cut) - within;
+}
+
 }  // namespace nearjoin

@@ -52,13 +52,17 @@ bool MapsColumnsAlike(const Snapshot& a, const Snapshot& b);
 
 const DataFile& FileAt(const Snapshot& snapshot, uint64_t position);
 
+// How many rows lie between this position and the next at which a read can begin cheaply. Reaching the middle
+// of a row group can take a request for each page on the way.
+uint64_t RowsToNextCut(const Snapshot& snapshot, uint64_t position);
+
 // One line for a user.
 std::string Describe(const InvalidRow& invalid);
 
 // Reads and validates the rows of any range that meet the filter, on the calling thread. An invalid row
 // throws kInput, naming file, row and cause; under TableSpec::skip_invalid it is left out and appended to
-// `skipped`.
-Rows ReadRows(Store& store, const Snapshot& snapshot, const RowRange& range,
-              std::vector<InvalidRow>& skipped);
+// `skipped`. Only the first `attributes` columns of the AttributeSchema are read.
+Rows ReadRows(Store& store, const Snapshot& snapshot, const RowRange& range, std::vector<InvalidRow>& skipped,
+              size_t attributes = SIZE_MAX);
 
 }  // namespace nearjoin

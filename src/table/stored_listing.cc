@@ -25,6 +25,12 @@ StoredListing ToStored(const Listing& listing) {
   if (listing.delta_version) stored.set_delta_version(*listing.delta_version);
   if (listing.delta_schema) stored.set_delta_schema(SchemaToBytes(listing.delta_schema->fields()));
   stored.set_column_mapping(static_cast<uint32_t>(listing.column_mapping));
+  if (const auto& first = listing.first_file) {
+    stored.mutable_first_file()->set_url(first->url);
+    stored.mutable_first_file()->set_schema(
+        SchemaToBytes(first->schema->fields(), first->schema->metadata()));
+    stored.mutable_first_file()->set_has_rows(first->has_rows);
+  }
   return stored;
 }
 
@@ -43,6 +49,8 @@ Listing FromStored(const StoredListing& stored) {
   if (stored.has_delta_version()) listing.delta_version = stored.delta_version();
   if (!stored.delta_schema().empty()) listing.delta_schema = SchemaFromBytes(stored.delta_schema());
   listing.column_mapping = static_cast<delta::ColumnMapping>(stored.column_mapping());
+  if (const auto& first = stored.first_file(); stored.has_first_file())
+    listing.first_file = {first.url(), SchemaFromBytes(first.schema()), first.has_rows()};
   return listing;
 }
 

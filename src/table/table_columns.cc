@@ -33,30 +33,35 @@ std::vector<size_t> WantedFirst(const TableSpec& spec, const Listing& listing) {
   return order;
 }
 
-// Returns whether the table has rows. An empty file's types are often just a writer's guess.
-bool FindSchema(Store& store, const TableSpec& spec, Listing& listing, TableColumns& columns) {
-  bool has_rows = false;
-  for (const size_t number : WantedFirst(spec, listing)) {
-    const DataFile listed = Describe(listing.files[number]);
-    NamingFile(listed.url(), [&] {
-      DataFile file = listed;
-      const auto reader = IdentifyFile(store, file, spec.skip_invalid());
-      has_rows = reader->rows() > 0;
-      columns.schema = reader->schema();
-      columns.schema_url = file.url();
-    });
-    if (has_rows) break;
-  }
+// Returns whether the table has rows.
+bool TakeFirstFile(Listing& listing, TableColumns& columns) {
+  columns.schema = listing.first_file->schema;
+  if (!listing.first_file->url.empty()) columns.schema_url = listing.first_file->url;
   // Some writers keep a partition column in the files too, and with its true type.
   std::erase_if(listing.partition_columns,
                 [&](const FieldPtr& column) { return columns.Declared(column->name()) != nullptr; });
   for (const FieldPtr& column : listing.partition_columns) {
     columns.schema = Unwrap(columns.schema->AddField(columns.schema->num_fields(), column));
   }
-  return has_rows;
+  return listing.first_file->has_rows;
 }
 
 }  // namespace
+
+void LearnColumns(Store& store, const TableSpec& spec, Listing& listing) {
+  if (listing.delta_schema || listing.first_file) return;
+  listing.first_file = {.schema = arrow::schema(arrow::FieldVector{})};
+  for (const size_t number : WantedFirst(spec, listing)) {
+    const DataFile listed = Describe(listing.files[number]);
+    NamingFile(listed.url(), [&] {
+      DataFile file = listed;
+      const auto reader = IdentifyFile(store, file, spec.skip_invalid());
+      listing.first_file = {file.url(), reader->schema(), reader->rows() > 0};
+    });
+    // An empty file's types are often just a writer's guess.
+    if (listing.first_file->has_rows) break;
+  }
+}
 
 FieldPtr TableColumns::Declared(const std::string& name) const {
   const int column = FindColumn(*schema, name, schema_url);
@@ -73,11 +78,10 @@ FieldPtr TableColumns::FindInOtherFiles(Store& store, const std::string& name) c
 }
 
 TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing, bool wants_vectors) {
-  TableColumns columns{
-      .schema = listing.delta_schema ? listing.delta_schema : arrow::schema(arrow::FieldVector{}),
-      .schema_url = spec.url()};
+  LearnColumns(store, spec, listing);
+  TableColumns columns{.schema = listing.delta_schema, .schema_url = spec.url()};
   std::optional<std::string> id;
-  const bool has_schema = listing.delta_schema || FindSchema(store, spec, listing, columns);
+  const bool has_schema = listing.delta_schema || TakeFirstFile(listing, columns);
   if (has_schema && !wants_vectors) {
     const FieldPtr column = columns.Declared(spec.id_column());
     if (!column) RefuseMissingColumn(*columns.schema, spec.id_column(), columns.schema_url);

@@ -28,6 +28,10 @@ struct TableColumns {
   std::vector<ListedFile> other_files;
 };
 
+// Opens the file that gives the table its columns, unless the listing has them. Were every worker to do that,
+// the few servers that hold the file would keep them all waiting.
+void LearnColumns(Store& store, const TableSpec& spec, Listing& listing);
+
 // Also drops from the listing any partition column that the files hold too. If a column is missing, it throws
 // kInput and names the columns that there are.
 TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing, bool wants_vectors);

@@ -71,8 +71,9 @@ uint64_t TableFile::StoredRow(uint64_t live_rows_before) const {
   return live_rows_before + (passed - deleted_.begin());
 }
 
-std::string SchemaToBytes(const arrow::FieldVector& fields) {
-  return Unwrap(arrow::ipc::SerializeSchema(arrow::Schema(fields)))->ToString();
+std::string SchemaToBytes(const arrow::FieldVector& fields,
+                          std::shared_ptr<const arrow::KeyValueMetadata> metadata) {
+  return Unwrap(arrow::ipc::SerializeSchema(arrow::Schema(fields, std::move(metadata))))->ToString();
 }
 
 std::shared_ptr<arrow::Schema> SchemaFromBytes(const std::string& bytes) {

@@ -39,7 +39,8 @@ class TableFile {
 };
 
 // A schema as a Snapshot holds it.
-std::string SchemaToBytes(const arrow::FieldVector& fields);
+std::string SchemaToBytes(const arrow::FieldVector& fields,
+                          std::shared_ptr<const arrow::KeyValueMetadata> metadata = nullptr);
 std::shared_ptr<arrow::Schema> SchemaFromBytes(const std::string& bytes);
 
 }  // namespace nearjoin::table

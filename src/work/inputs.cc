@@ -14,6 +14,7 @@
 #include "table/filter_sample.h"
 #include "table/joined_tables.h"
 #include "table/snapshot.h"
+#include "table/table_columns.h"
 
 namespace nearjoin {
 namespace {
@@ -104,7 +105,9 @@ Inputs ListInputs(Store& store, const JobSpec& spec, Pool& store_pool) {
       if (inputs.index && BaseKeyColumns(spec).empty())
         input.recalled = RecallBase(store, *inputs.index, spec.base(), store_pool);
     }
-    if (!input.recalled) input.table.listing = table::ListTable(store, input.table.spec, store_pool);
+    if (input.recalled) return;
+    input.table.listing = table::ListTable(store, input.table.spec, store_pool);
+    NamingSide(input, [&] { table::LearnColumns(store, input.table.spec, input.table.listing); });
   });
   return inputs;
 }

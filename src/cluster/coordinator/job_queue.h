@@ -28,6 +28,7 @@ struct QueuedJob {
   JobStatus figures;  // The last known figures, which are reported while the job has no scheduler.
   bool is_new =
       false;  // This leader stored its plan and has not tried to start it, so nothing has been done.
+  bool is_just_opened = false;  // The same for the real plan, which its workers stored.
   bool is_ending = false;
   bool is_cancelled = false;  // A client has asked for that.
   bool has_seen_output = false;

@@ -56,12 +56,12 @@ void Leader::RunNext() {
   };
   scope_.Persist(
       0,
-      [&store = runtime_.store(), &pool = runtime_.store_pool(), known = next->plan] {
+      [&store = runtime_.store(), &pool = runtime_.store_pool(), known = next->plan,
+       is_just_opened = std::exchange(next->is_just_opened, false)] {
         const Ledger ledger(store, known->state_url());
-        const auto plan =
-            known->has_opening()
-                ? std::make_shared<const Plan>(ledger.ReadPlan(known->job_id()).value_or(*known))
-                : known;
+        auto opened = ledger.ReadOpened(*known);
+        const auto plan = opened ? std::make_shared<const Plan>(std::move(*opened)) : known;
+        if (opened && is_just_opened) return Saved{plan};
         // In this order, since the probe is deleted after the outcome is stored.
         return Saved{plan, SeesOutput(store, *plan), ledger.ReadOutcome(plan->job_id()),
                      ledger.ReadProgress(*plan, pool)};
@@ -118,6 +118,7 @@ void Leader::CheckRunning() {
   if (QueuedJob& job = *queue_.Find(running_);
       job.plan->has_opening() && proposal.status().state() == JobStatus::COMMITTED) {
     *job.figures.mutable_report() = AfterOpening(proposal.status().report());
+    job.is_just_opened = true;
     scheduler_.reset();
     running_.clear();
     return RunNext();

@@ -35,6 +35,11 @@ class Leases {
   const std::set<uint32_t>& TasksOf(const Address& worker) const;
   bool IsOpen(uint32_t task) const { return open_.contains(task); }
   bool done() const { return open_.empty(); }
+  bool nearly_done() const { return open_.size() <= step_.tasks() / 32; }
+  // The task that Grant gives next, unless it is one that is late.
+  std::optional<uint32_t> next() const {
+    return fresh_.empty() ? std::nullopt : std::optional(*fresh_.begin());
+  }
   // How often a task was leased again after its first lease.
   uint32_t repeats() const { return repeats_; }
 

@@ -284,15 +284,31 @@ bool Scheduler::Grant(const Address& worker) {
   for (const uint32_t number : board_.active()) {
     const Step& step = StepAt(plan_, number);
     if (step.reads_input() && (board_.IsStalled(number) || !budget_.CanHave(worker, reads + 1))) continue;
+    if (step.has_gives_way_to() && !board_.LeasesOf(*FindStep(plan_, step.gives_way_to())).nearly_done())
+      continue;
     // While many wait for the store, it is the likely cause of a late read.
     const bool may_hedge = !budget_.IsBusy(now) && !(step.reads_input() && budget_.IsCrowded());
-    if (!(board_.HasRoomForProduct(worker, number) ? board_.LeasesOf(number).Grant(worker, now, may_hedge)
-                                                   : GrantWithoutRoom(worker, number)))
-      continue;
+    if (!GrantInStep(worker, number, may_hedge)) continue;
     if (step.reads_input()) budget_.SetDemand(worker, std::max(demand, reads + 1));
     return true;
   }
   return false;
+}
+
+bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hedge) {
+  if (!board_.HasRoomForProduct(worker, number)) return GrantWithoutRoom(worker, number);
+  Leases& leases = board_.LeasesOf(number);
+  if (const Step& step = StepAt(plan_, number); step.has_beside() && leases.next()) {
+    const uint32_t source = *FindStep(plan_, step.beside());
+    for (const TaskId kept : board_.ProductsOf(worker)) {
+      if (kept.step == source && leases.GrantTask(worker, kept.index, runtime_.Now())) return true;
+    }
+    const Address* keeper = board_.KeeperOf({source, *leases.next()});
+    if (keeper != nullptr && !leases.TasksOf(*keeper).contains(*leases.next()) &&
+        board_.HasRoomForProduct(*keeper, number) && !roster_.members().at(*keeper).latest.draining())
+      return false;
+  }
+  return leases.Grant(worker, runtime_.Now(), may_hedge);
 }
 
 // The worker needs no room for a product that it has already, or for a task that is likely to fail again.

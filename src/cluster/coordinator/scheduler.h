@@ -65,6 +65,7 @@ class Scheduler {
   void Unblock();
   void AddToPlacement(const Address& worker);
   bool Grant(const Address& worker);
+  bool GrantInStep(const Address& worker, uint32_t number, bool may_hedge);
   bool GrantWithoutRoom(const Address& worker, uint32_t step);
   uint32_t ReadsOf(const Address& worker) const;
   void CheckParts();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "plan/folders.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -33,6 +34,7 @@ void JobRun::Begin(std::shared_ptr<const Work> work) {
   const double mean_seconds = static_cast<double>(context_.routes().workers().size()) / kStoreChecksPerSecond;
   context_.store_gate.OpenAfter([this] { CheckStores(); });
   scope_.After(scope_.Jittered(mean_seconds), [this] { context_.store_gate.Check(); });
+  if (kept_.checked_run == context_.plan().run_id()) context_.store_gate.Open();
   KeptStripes kept = UsesStripes() ? std::exchange(kept_, {}) : KeptStripes();
   if (kept.name != context_.plan().stripes_name()) kept = {};
   relay_.emplace(context_, std::move(kept.findings));
@@ -50,7 +52,11 @@ void JobRun::CheckStores() {
         RequireSharedStores(store, work->plan());
         return true;
       },
-      [this](bool /*passed*/) { context_.store_gate.Open(); }, context_.OnError());
+      [this](bool /*passed*/) {
+        if (context_.plan().has_opening()) kept_.checked_run = RunOf(context_.plan());
+        context_.store_gate.Open();
+      },
+      context_.OnError());
 }
 
 KeptStripes JobRun::Kept() const {

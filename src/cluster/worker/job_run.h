@@ -17,6 +17,7 @@ struct KeptStripes {
   uint64_t name = 0;  // See Plan::stripes_name.
   Findings findings;
   StripesByNumber stripes;
+  std::string checked_run;  // While it opened that run's files, it showed that it sees the stores.
 
   void Describe(Heartbeat& heartbeat) const;
 };

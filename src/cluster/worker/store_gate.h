@@ -34,6 +34,7 @@ class StoreGate {
   }
   void Open() {
     is_open_ = true;
+    check_ = nullptr;
     overloads_before_ = runtime_.store().TimesOverloaded();
     StartMore();
     if (has_waiting()) on_demand_change_();

@@ -4,6 +4,7 @@
 #include <parquet/page_index.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "table/file/file_errors.h"
 
@@ -14,6 +15,7 @@ constexpr uint64_t kUsualHeaderBytes = 1024;
 // Reading through a smaller page is quicker than making a request for the header after it.
 constexpr uint64_t kLeastJumpBytes = 128 << 10;
 constexpr uint64_t kLargePageBytes = 4 << 20;
+constexpr double kMostSpareBytes = 1 << 20;  // Read beyond the wanted rows, on a guess.
 // A dictionary, the pages that filled it, and one written without it.
 constexpr int kTellingPages = 4;
 
@@ -35,6 +37,9 @@ ColumnChunk::ColumnChunk(const FileBytes& file, const parquet::RowGroupMetaData&
   Expect(start_ <= end_ && end_ <= file.size(), "a column lies outside the file");
   if (assume_even && rows_ > 0 && chunk->num_values() % rows_ == 0)
     even_length_ = chunk->num_values() / rows_;
+  for (const parquet::PageEncodingStats& pages : chunk->encoding_stats()) {
+    if (pages.page_type != parquet::PageType::DICTIONARY_PAGE) data_pages_ += std::max(pages.count, 0);
+  }
 }
 
 BufferPtr ColumnChunk::Fetch(uint64_t offset, uint64_t count) {
@@ -218,12 +223,22 @@ void ColumnChunk::CheckCount() {
   }
 }
 
+// Where the page with the last of so many rows ends, if all pages but the last are alike. Stopping short of
+// that would cost another request.
+uint64_t ColumnChunk::LikelyEnd(uint64_t rows) const {
+  const auto bytes = static_cast<double>(end_ - start_);
+  const double share = static_cast<double>(rows) / rows_;
+  const auto pages = static_cast<double>(data_pages_);
+  const double whole_pages = std::ceil(share * pages) / std::max(pages - 1, 1.0);
+  return start_ + static_cast<uint64_t>(
+                      std::clamp(whole_pages * bytes, share * bytes, share * bytes + kMostSpareBytes));
+}
+
 void ColumnChunk::Seek(uint64_t first, uint64_t count, const SeekPoints* points) {
   const uint64_t scale = std::max<uint64_t>(even_length_, 1);
   const uint64_t target = first * scale;
   uint64_t offset = start_;
-  uint64_t stop =
-      start_ + static_cast<uint64_t>(static_cast<double>(first + count) / rows_ * (end_ - start_));
+  uint64_t stop = LikelyEnd(first + count);
   before_ = 0;
   points_ = points;
   if (points != nullptr) {

@@ -84,6 +84,7 @@ class ColumnChunk {
   Page PageAt(uint64_t offset);
   BufferPtr Load(const Page& page);
   bool MoveTo(uint64_t offset);
+  uint64_t LikelyEnd(uint64_t rows) const;
   uint64_t Extent();
   bool IsCountedByLevels() const { return even_length_ == 0 && column_->max_repetition_level() > 0; }
   bool CheckIfKnown(uint64_t offset, uint64_t before) const;
@@ -97,6 +98,7 @@ class ColumnChunk {
   uint64_t even_length_ = 0;
   uint64_t start_;
   uint64_t end_;
+  uint64_t data_pages_ = 0;  // If the footer says.
 
   const SeekPoints* points_ = nullptr;
   Page page_;
