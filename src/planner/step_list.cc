@@ -32,7 +32,7 @@ constexpr uint64_t kSampleBlockRows = 512;
 constexpr uint32_t kHoldersPerOwner = 16;
 
 // What one task may gather of the readers' counts.
-constexpr uint64_t kCountBytesPerTask = 8 * kMiB;
+constexpr uint64_t kCountBytesPerTask = 2 * kMiB;
 constexpr uint64_t kBytesPerCount = 12;
 
 Step::Keeping KeepingOf(bool on_scratch) { return on_scratch ? Step::ON_SCRATCH : Step::IN_MEMORY; }
