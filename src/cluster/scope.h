@@ -1,4 +1,4 @@
-// Timers and background work whose callbacks stop when their owner is destroyed.
+// Timers and background work whose callbacks and coroutines stop when their owner is destroyed.
 #pragma once
 
 #include <algorithm>
@@ -8,10 +8,21 @@
 #include <optional>
 #include <utility>
 
+#include "cluster/future.h"
 #include "cluster/runtime.h"
 #include "cluster/timeouts.h"
 
 namespace nearjoin {
+
+// Work that returns nothing returns true.
+template <typename Work>
+auto WithValue(Work work) {
+  if constexpr (std::is_void_v<decltype(work())>) {
+    return [work = std::move(work)] { return work(), true; };
+  } else {
+    return work;
+  }
+}
 
 class Scope {
  public:
@@ -23,8 +34,6 @@ class Scope {
   Scope(const Scope&) = delete;
   Scope& operator=(const Scope&) = delete;
 
-  // Turns false when the scope is destroyed. Any thread may read it.
-  using Life = std::shared_ptr<const std::atomic<bool>>;
   Life life() const { return open_; }
 
   void After(double seconds, std::function<void()> callback) {
@@ -67,6 +76,40 @@ class Scope {
               [=, this] { Retry(attempt, failed, std::min(2 * pause, kLongestRetrySeconds)); });
       failed(error);
     });
+  }
+
+  // The rest is for coroutines. `begin` gets the callback that ends the wait.
+  template <typename T = std::monostate>
+  Future<T> Expect(const std::function<void(const typename Future<T>::Promise&)>& begin) {
+    const Future<T> future;
+    begin(typename Future<T>::Promise(future));
+    return future.Within(open_);
+  }
+
+  Future<> Sleep(double seconds) {
+    return Expect([&](const auto& wake) { After(seconds, wake); });
+  }
+
+  // Throws what `work` throws.
+  template <typename Work>
+  auto Try(Work work, Lane lane = Lane::kStore) {
+    return Expect<decltype(work())>([&](const auto& done) {
+      Try(lane, 0, std::move(work), done,
+          [done](const Error& error) { done.Fail(std::make_exception_ptr(error)); });
+    });
+  }
+
+  Future<bool> Succeeds(std::function<void()> work) {
+    return Expect<bool>([&](const auto& done) {
+      Try(Lane::kStore, 0, WithValue(std::move(work)), done, [done](const Error& /*error*/) { done(false); });
+    });
+  }
+
+  // After an error that trying again cannot mend, the coroutine goes no further.
+  template <typename Work>
+  auto Persist(Work work, const OnError& failed = [](const Error& /*error*/) {}, double cost = 0) {
+    const auto valued = WithValue(std::move(work));
+    return Expect<decltype(valued())>([&](const auto& done) { Persist(cost, valued, done, failed); });
   }
 
   // Jitter keeps a fleet that failed together from trying again together.

@@ -11,94 +11,154 @@
 namespace nearjoin {
 namespace {
 
-Response ResponseWith(const JobStatus& status) {
-  Response response;
-  *response.mutable_job() = status;
-  return response;
-}
-
-Response Refusal(const Error& error) {
-  Response response;
-  *(error.kind() == ErrorKind::kUnavailable ? response.mutable_try_again() : response.mutable_failure()) =
-      ToFailure(error);
-  return response;
-}
-
+// A leader whose state folder may be the wrong one accepts no job, and calls none unknown.
 Error UnconfirmedError(const std::string& state_url) {
   return {ErrorKind::kUnavailable,
           std::format("no worker has found the coordinator's records in {}", state_url),
           "start workers, and give every node the same --state folder and access to it"};
 }
 
-// The fault is this machine's, so the client goes on asking: a standby may yet come up.
-Error UnsharedOutputError(const Plan& draft) {
-  return {ErrorKind::kUnavailable,
-          std::format("the workers do not see what the coordinator writes to {}", draft.spec().out()),
-          "give every node the same output folder: is it mounted on each machine?"};
+void Validate(const Request::Submit& submit, const std::string& state_url) {
+  ValidateSpec(submit.spec());
+  // That would let a client overwrite files that are not its job's.
+  if (IsWithin(submit.spec().out(), state_url))
+    throw Error(ErrorKind::kUsage, "a cluster's output must be outside its --state");
+  // Over a network, only an id keeps a repeated submit from starting a second job.
+  if (state_url != LocalStateUrl(submit.spec()) || !submit.job_id().empty()) ValidateJobId(submit.job_id());
+}
+
+JobStatus StatusOf(const Request::Submit& submit, int64_t submitted_us) {
+  JobStatus status;
+  status.set_job_id(submit.job_id());
+  status.set_out(submit.spec().out());
+  status.set_submitted_us(submitted_us);
+  return status;
 }
 
 }  // namespace
 
-ClientService::ClientService(Runtime& runtime, std::string state_url, JobQueue& queue, HistoryKeeper& history,
-                             const Roster& roster, SecondOpinions& opinions, Hooks hooks)
-    : runtime_(runtime),
-      state_url_(std::move(state_url)),
-      queue_(queue),
-      history_(history),
-      roster_(roster),
-      opinions_(opinions),
-      hooks_(std::move(hooks)),
-      scope_(runtime) {}
-
-void ClientService::OnRequest(const Address& client, const Request& request) {
-  const Caller caller{client, request.number()};
-  try {
-    if (request.has_submit()) {
-      Submit(caller, request.submit(), request.age_us());
-    } else if (request.has_watch()) {
-      const double seconds = request.watch().wait_ms() / 1000.0;
-      WithJob(caller, request.watch().job_id(), [=, this](QueuedJob& job) { Watch(caller, job, seconds); });
-    } else if (request.has_cancel()) {
-      WithJob(caller, request.cancel().job_id(), [=, this](QueuedJob& job) {
-        // If the outcome cannot be stored, the client hears why, and that the job has not ended.
-        Watch(caller, job, kWaitingAnswerSeconds);
-        hooks_.cancel(job);
-      });
-    }
-  } catch (const Error& error) {
-    if (request.has_submit()) NoteRefusal(request.submit(), ToFailure(error));
-    Send(caller, Refusal(error));
-  }
-}
-
-void ClientService::Send(const Caller& caller, Response response) {
-  response.set_number(caller.number);
-  Message message;
-  *message.mutable_response() = std::move(response);
-  runtime_.Send(caller.client, std::move(message));
-}
-
-void ClientService::Submit(const Caller& caller, Request::Submit submit, int64_t age_us) {
-  ValidateSpec(submit.spec());
-  // That would let a client overwrite files that are not its job's.
-  if (IsWithin(submit.spec().out(), state_url_))
-    throw Error(ErrorKind::kUsage, "a cluster's output must be outside its --state");
-  // Over a network, only an id keeps a repeated submit from starting a second job.
-  if (state_url_ != LocalStateUrl(submit.spec()) || !submit.job_id().empty()) ValidateJobId(submit.job_id());
+Detached ClientService::OnRequest(Address client, Request request) {
+  std::vector<Caller> callers{{client, request.number()}};
+  Request::Submit submit = request.submit();
   const auto turn = submit.has_turn() ? std::optional(submit.turn()) : std::nullopt;
   submit.clear_turn();
   const std::string key = submit.SerializeAsString();
-  const auto [pending, is_first] = pending_.try_emplace(key, submit, runtime_.WallMicros() - age_us, turn);
-  pending->second.callers.push_back(caller);
-  if (is_first) Admit(key);
+  Response response;
+  try {
+    if (request.has_submit()) {
+      const auto [pending, is_first] =
+          pending_.try_emplace(key, submit, runtime_.WallMicros() - request.age_us(), turn);
+      pending->second.callers.push_back(callers.front());
+      if (!is_first) co_return;
+      response = co_await Admit(pending->second);
+    } else if (request.has_cancel()) {
+      // If the outcome cannot be stored, the client hears why, and that the job has not ended.
+      *response.mutable_job() = co_await Watch(request.cancel().job_id(), kWaitingAnswerSeconds, true);
+    } else {
+      *response.mutable_job() =
+          co_await Watch(request.watch().job_id(), request.watch().wait_ms() / 1000.0, false);
+    }
+  } catch (const Error& error) {
+    *(error.kind() == ErrorKind::kUnavailable ? response.mutable_try_again() : response.mutable_failure()) =
+        ToFailure(error);
+  }
+  if (request.has_submit()) callers = pending_.extract(key).mapped().callers;
+  Send(callers, response);
+  if (!request.has_submit() || !response.has_failure()) co_return;
+  JobStatus refusal = StatusOf(submit, runtime_.WallMicros());
+  refusal.set_state(JobStatus::REFUSED);
+  *refusal.mutable_failure() = response.failure();
+  queue_.Remember(refusal);
 }
 
-int64_t ClientService::NextSubmitTime() const {
-  int64_t time = runtime_.WallMicros();
-  for (const Pending& pending : pending_ | std::views::values) {
-    if (pending.turn) time = std::max(time, pending.turn->submitted_us() + 1);
+void ClientService::Send(const std::vector<Caller>& callers, const Response& response) {
+  for (const auto& [client, number] : callers) {
+    Message message;
+    *message.mutable_response() = response;
+    message.mutable_response()->set_number(number);
+    runtime_.Send(client, std::move(message));
   }
-  return time;
+}
+
+Future<Response> ClientService::Admit(Pending& pending) {
+  const Request::Submit& submit = pending.submit;
+  Validate(submit, queue_.state_url());
+  std::optional<Admission> admission;
+  std::optional<Error> refusal;
+  try {
+    admission = co_await Draft(pending);
+  } catch (const Error& error) {
+    const bool is_passing =
+        error.kind() == ErrorKind::kUnavailable && !dynamic_cast<const UnsharedOutput*>(&error);
+    if (is_passing || !submit.has_standbys()) throw;
+    refusal = error;
+  }
+  if (refusal && co_await opinions_.AskStandbys(submit, scope_.life()).Within(scope_.life())) {
+    throw Error(ErrorKind::kUnavailable,
+                std::format("a standby is taking over, since for the leader {}", refusal->what()));
+  }
+  if (refusal) throw Error(*refusal);
+  if (!admission) co_return Waiting(pending);
+
+  if (Plan& draft = admission->plan; admission->is_draft) {
+    draft.set_asked_us(pending.asked_us);
+    draft.set_accepted_us(runtime_.WallMicros());
+    *draft.mutable_schedule() = submit.schedule();
+    admission = co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), draft] {
+      return Accept(store, draft, pool);
+    });
+  }
+  // A job without an id may take up an interrupted one, whose deadline no longer holds.
+  if (submit.job_id().empty()) *admission->plan.mutable_schedule() = submit.schedule();
+  const QueuedJob* job = Enqueue(*admission);
+  Response response;
+  *response.mutable_job() = job != nullptr ? hooks_.status_of(*job) : *admission->ending;
+  hooks_.on_queued();
+  co_return response;
+}
+
+Future<std::optional<Admission>> ClientService::Draft(Pending& pending) {
+  const Request::Submit& submit = pending.submit;
+  for (;;) {
+    Submission submission{.job_id = submit.job_id(),
+                          .spec = submit.spec(),
+                          .state_url = queue_.state_url(),
+                          .submitted_us = runtime_.WallMicros(),
+                          .nonce = runtime_.Random(),
+                          .experience = queue_.CurrentExperience(),
+                          .turn = pending.turn};
+    // With no machines it only looks for an earlier job with this id, which needs none.
+    if (opinions_.state_is_confirmed() && WhyWait(submit).empty()) submission.machines = roster_.Machines();
+    // A new job comes after any that waits, even if a clock was set back.
+    for (const Pending& other : pending_ | std::views::values) {
+      if (other.turn)
+        submission.submitted_us = std::max(submission.submitted_us, other.turn->submitted_us() + 1);
+    }
+    auto admission =
+        co_await opinions_.Draft(submission, submit.has_standbys(), scope_.life()).Within(scope_.life());
+    if (admission) co_return admission;
+
+    if (!pending.turn) {
+      pending.turn = co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(),
+                                          submission] { return TakeTurn(store, submission, pool); });
+    }
+    // The client is told about once a second, and asks again. Once it stops, the job is dropped.
+    pending.is_waiting = true;
+    for (double told_at = runtime_.Now(); pending.callers.empty() || !WhyWait(submit).empty();
+         co_await scope_.Sleep(kPollSoonSeconds)) {
+      if (runtime_.Now() - told_at < kWaitingAnswerSeconds) continue;
+      if (pending.callers.empty()) co_return std::nullopt;
+      Send(std::exchange(pending.callers, {}), Waiting(pending));
+      told_at = runtime_.Now();
+    }
+    pending.is_waiting = false;
+    if (roster_.alive() == 0) {
+      throw Error(
+          ErrorKind::kUnavailable, "the job needs a worker, and the cluster has none",
+          "start workers, and check that they can reach the coordinator; --min-workers waits for them");
+    }
+    if (!opinions_.state_is_confirmed()) throw UnconfirmedError(queue_.state_url());
+  }
 }
 
 std::string ClientService::WhyWait(const Request::Submit& submit) const {
@@ -108,147 +168,21 @@ std::string ClientService::WhyWait(const Request::Submit& submit) const {
   return roster_.complete() ? "" : "waiting for the workers to connect";
 }
 
-std::optional<Experience> ClientService::CurrentExperience() const {
-  if (!history_.history().has_experience()) return std::nullopt;
-  Experience current = history_.history().experience();
-  const auto holds_its_stripes = [&](const auto& entry) {
-    return entry.second.alive && entry.second.latest.stripes_name() == current.stripes_name();
-  };
-  if (std::ranges::none_of(roster_.members(), holds_its_stripes)) current.clear_stripes();
-  return current;
-}
-
-void ClientService::Admit(const std::string& key) {
-  Pending& pending = pending_.at(key);
-  pending.is_waiting = false;
-  // With no machines it only looks for an earlier job with this id, which needs none.
-  const Submission submission{.job_id = pending.submit.job_id(),
-                              .spec = pending.submit.spec(),
-                              .state_url = state_url_,
-                              .machines = state_confirmed_ && WhyWait(pending.submit).empty()
-                                              ? roster_.Machines()
-                                              : std::vector<Machine>(),
-                              .submitted_us = NextSubmitTime(),
-                              .nonce = runtime_.Random(),
-                              .experience = CurrentExperience(),
-                              .turn = pending.turn};
-  opinions_.MakeDraft(
-      submission, scope_,
-      [this, key, submission](std::optional<Admission> admission) {
-        if (!admission) return BeginWaiting(key, submission);
-        if (!admission->is_draft) return OnAdmitted(key, std::move(*admission));
-        const Plan& draft = admission->plan;
-        if (!pending_.at(key).submit.has_standbys()) return Accept(key, draft);
-        opinions_.CheckOutput(draft, scope_, [=, this](bool is_seen) {
-          is_seen ? Accept(key, draft) : Refuse(key, UnsharedOutputError(draft));
-        });
-      },
-      std::bind_front(&ClientService::OnAdmissionError, this, key));
-}
-
-void ClientService::BeginWaiting(const std::string& key, const Submission& submission) {
-  scope_.Try(
-      Scope::Lane::kStore, 0,
-      [&store = runtime_.store(), &pool = runtime_.store_pool(), submission] {
-        return submission.turn ? *submission.turn : TakeTurn(store, submission, pool);
-      },
-      [this, key](const Turn& turn) {
-        pending_.at(key).turn = turn;
-        AwaitWorkers(key, runtime_.Now() + kWaitingAnswerSeconds);
-      },
-      std::bind_front(&ClientService::OnAdmissionError, this, key));
-}
-
-void ClientService::OnAdmissionError(const std::string& key, const Error& error) {
-  error.kind() == ErrorKind::kUnavailable ? Settle(key, Refusal(error)) : Refuse(key, error);
-}
-
-void ClientService::Accept(const std::string& key, Plan draft) {
-  draft.set_asked_us(pending_.at(key).asked_us);
-  draft.set_accepted_us(runtime_.WallMicros());
-  *draft.mutable_schedule() = pending_.at(key).submit.schedule();
-  scope_.Try(
-      Scope::Lane::kStore, 0,
-      [&store = runtime_.store(), &pool = runtime_.store_pool(), draft] {
-        return nearjoin::Accept(store, draft, pool);
-      },
-      std::bind_front(&ClientService::OnAdmitted, this, key),
-      [this, key](const Error& error) { Settle(key, Refusal(error)); });
-}
-
-void ClientService::OnAdmitted(const std::string& key, Admission admission) {
-  // A job without an id may take up an interrupted one, whose deadline no longer holds.
-  if (const Request::Submit& submit = pending_.at(key).submit; submit.job_id().empty())
-    *admission.plan.mutable_schedule() = submit.schedule();
-  const QueuedJob* job = Enqueue(admission);
-  Settle(key, ResponseWith(job != nullptr ? hooks_.status_of(*job) : *admission.ending));
-  hooks_.on_queued();
-}
-
-void ClientService::Refuse(const std::string& key, const Error& error) {
-  const Request::Submit& submit = pending_.at(key).submit;
-  if (!submit.has_standbys()) return Settle(key, Refusal(error));
-  opinions_.AskStandbys(submit, scope_, [=, this](bool is_relieved) {
-    const Error delay(ErrorKind::kUnavailable,
-                      std::format("a standby is taking over, since for the leader {}", error.what()));
-    Settle(key, Refusal(is_relieved ? delay : error));
-  });
-}
-
-// The client is told about once a second, and asks again. Once it stops, the job is dropped.
-void ClientService::AwaitWorkers(const std::string& key, double answer_at) {
-  Pending& pending = pending_.at(key);
-  pending.is_waiting = true;
-  if (!pending.callers.empty() && WhyWait(pending.submit).empty()) {
-    if (roster_.alive() > 0)
-      return state_confirmed_ ? Admit(key) : Settle(key, Refusal(UnconfirmedError(state_url_)));
-    return Settle(key, Refusal({ErrorKind::kUnavailable, "the job needs a worker, and the cluster has none",
-                                "start workers, and check that they can reach the coordinator; "
-                                "--min-workers waits for them"}));
-  }
-  if (runtime_.Now() >= answer_at) {
-    Response response;
-    *response.mutable_waiting() = WaitingStatus(pending);
-    *response.mutable_turn() = *pending.turn;
-    if (pending.callers.empty()) return Settle(key, response);
-    for (const Caller& caller : std::exchange(pending.callers, {})) Send(caller, response);
-    answer_at = runtime_.Now() + kWaitingAnswerSeconds;
-  }
-  scope_.After(kPollSoonSeconds, [=, this] { AwaitWorkers(key, answer_at); });
-}
-
-void ClientService::NoteRefusal(const Request::Submit& submit, const Failure& cause) {
-  JobStatus status;
-  status.set_job_id(submit.job_id());
-  status.set_state(JobStatus::REFUSED);
-  status.set_out(submit.spec().out());
-  status.set_submitted_us(runtime_.WallMicros());
-  *status.mutable_failure() = cause;
-  history_.Remember(status);
-}
-
-void ClientService::Settle(const std::string& key, const Response& response) {
-  if (response.has_failure()) NoteRefusal(pending_.at(key).submit, response.failure());
-  for (const Caller& caller : pending_.at(key).callers) Send(caller, response);
-  pending_.erase(key);
-}
-
-JobStatus ClientService::WaitingStatus(const Pending& pending) const {
-  JobStatus status;
-  status.set_job_id(pending.submit.job_id());
-  status.set_out(pending.submit.spec().out());
-  status.set_submitted_us(pending.turn->submitted_us());
+Response ClientService::Waiting(const Pending& pending) const {
+  Response response;
+  *response.mutable_turn() = *pending.turn;
+  JobStatus& status = *response.mutable_waiting() = StatusOf(pending.submit, pending.turn->submitted_us());
   status.set_activity(WhyWait(pending.submit));
   status.set_waits_for("workers");
   SetSchedule(status, pending.submit.schedule());
   JudgeLateness(status, runtime_.WallMicros());
-  return status;
+  return response;
 }
 
 std::vector<JobStatus> ClientService::WaitingJobs() const {
   std::vector<JobStatus> jobs;
   for (const Pending& pending : pending_ | std::views::values) {
-    if (pending.is_waiting) jobs.push_back(WaitingStatus(pending));
+    if (pending.is_waiting) jobs.push_back(Waiting(pending).waiting());
   }
   return jobs;
 }
@@ -266,49 +200,37 @@ QueuedJob* ClientService::Enqueue(Admission& admission) {
   return &job;
 }
 
-// Answers by itself if the job has ended, or is unknown.
-void ClientService::WithJob(const Caller& caller, const std::string& job_id,
-                            const std::function<void(QueuedJob&)>& action) {
+// Answers when the job ends, or after `seconds`.
+Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, bool cancels) {
   ValidateJobId(job_id);
-  if (const JobStatus* ended = queue_.FindEnded(job_id)) return Send(caller, ResponseWith(*ended));
-  if (QueuedJob* job = queue_.Find(job_id)) return action(*job);
-  Error unknown(ErrorKind::kUsage, std::format("there is no job '{}'", job_id),
-                "`nearjoin status` lists jobs");
-  for (const JobStatus& waiting : WaitingJobs()) {
-    if (waiting.job_id() != job_id) continue;
-    unknown = Error(ErrorKind::kUsage,
-                    std::format("job '{}' is not accepted yet: it is {}", job_id, waiting.activity()),
-                    "to drop it, stop the command that submits it");
+  if (const JobStatus* ended = queue_.FindEnded(job_id)) co_return *ended;
+  QueuedJob* job = queue_.Find(job_id);
+  if (job == nullptr) {
+    const bool is_confirmed = opinions_.state_is_confirmed();
+    // Even a job that waits here may have been accepted by another leader.
+    auto admission = co_await scope_.Try([&store = runtime_.store(), state_url = queue_.state_url(), job_id] {
+      return Readmit(store, state_url, job_id);
+    });
+    if (!admission && !is_confirmed) throw UnconfirmedError(queue_.state_url());
+    for (const JobStatus& waiting : WaitingJobs()) {
+      if (admission || waiting.job_id() != job_id) continue;
+      throw Error(ErrorKind::kUsage,
+                  std::format("job '{}' is not accepted yet: it is {}", job_id, waiting.activity()),
+                  "to drop it, stop the command that submits it");
+    }
+    if (!admission)
+      throw Error(ErrorKind::kUsage, std::format("there is no job '{}'", job_id),
+                  "`nearjoin status` lists jobs");
+    job = Enqueue(*admission);
+    if (job == nullptr) co_return *admission->ending;
   }
-  // Even a job that waits here may have been accepted by another leader.
-  scope_.Try(
-      Scope::Lane::kStore, 0,
-      [&store = runtime_.store(), state_url = state_url_, confirmed = state_confirmed_, job_id, unknown] {
-        if (auto admission = Readmit(store, state_url, job_id)) return *admission;
-        if (!confirmed) throw UnconfirmedError(state_url);
-        throw Error(unknown);
-      },
-      [=, this](Admission admission) {
-        QueuedJob* job = Enqueue(admission);
-        job != nullptr ? action(*job) : Send(caller, ResponseWith(*admission.ending));
-      },
-      [this, caller](const Error& error) { Send(caller, Refusal(error)); });
-}
-
-void ClientService::Watch(const Caller& caller, const QueuedJob& job, double seconds) {
-  const uint64_t watcher = ++watchers_seen_;
-  watchers_[job.id()][watcher] = caller;
-  scope_.After(seconds, [this, caller, watcher, job_id = job.id()] {
-    const QueuedJob* job = queue_.Find(job_id);
-    if (job != nullptr && watchers_[job_id].erase(watcher) > 0)
-      Send(caller, ResponseWith(hooks_.status_of(*job)));
+  co_await scope_.Expect([&](const auto& wake) {
+    std::erase_if(job->watchers, std::mem_fn(&Future<>::Promise::is_kept));
+    scope_.After(seconds, job->watchers.emplace_back(wake));
+    if (cancels) hooks_.cancel(*job);
   });
-}
-
-void ClientService::OnEnded(const JobStatus& ending) {
-  for (const Caller& caller : watchers_[ending.job_id()] | std::views::values)
-    Send(caller, ResponseWith(ending));
-  watchers_.erase(ending.job_id());
+  const JobStatus* ended = queue_.FindEnded(job_id);
+  co_return ended != nullptr ? *ended : hooks_.status_of(*job);
 }
 
 }  // namespace nearjoin

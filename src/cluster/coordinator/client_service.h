@@ -6,12 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/coordinator/history_keeper.h"
 #include "cluster/coordinator/job_queue.h"
-#include "cluster/coordinator/roster.h"
 #include "cluster/coordinator/second_opinions.h"
-#include "cluster/scope.h"
-#include "job/admission.h"
 
 namespace nearjoin {
 
@@ -23,25 +19,16 @@ class ClientService {
     std::function<void()> on_queued;
   };
 
-  ClientService(Runtime& runtime, std::string state_url, JobQueue& queue, HistoryKeeper& history,
-                const Roster& roster, SecondOpinions& opinions, Hooks hooks);
+  ClientService(Runtime& runtime, JobQueue& queue, const Roster& roster, SecondOpinions& opinions,
+                Hooks hooks)
+      : runtime_(runtime), queue_(queue), roster_(roster), opinions_(opinions), hooks_(std::move(hooks)) {}
 
-  void OnRequest(const Address& client, const Request& request);
-  // A leader whose state folder may be the wrong one accepts no job, and calls none unknown.
-  void set_state_confirmed(bool confirmed) { state_confirmed_ = confirmed; }
-  // Tells those who watch the job.
-  void OnEnded(const JobStatus& ending);
+  Detached OnRequest(Address client, Request request);
   // The jobs that wait for workers before they are planned.
   std::vector<JobStatus> WaitingJobs() const;
 
-  // What new jobs are planned with.
-  std::optional<Experience> CurrentExperience() const;
-
  private:
-  struct Caller {
-    Address client;
-    uint64_t number = 0;
-  };
+  using Caller = std::pair<Address, uint64_t>;  // With the number of its request.
 
   // A submit that has not been accepted or refused. A client repeats one that takes long.
   struct Pending {
@@ -52,42 +39,24 @@ class ClientService {
     bool is_waiting = false;
   };
 
-  void Submit(const Caller& caller, Request::Submit submit, int64_t age_us);
-  // The time of a new job, which is after that of any that waits, even if a clock was set back.
-  int64_t NextSubmitTime() const;
-  void Admit(const std::string& key);
-  void BeginWaiting(const std::string& key, const Submission& submission);
-  void OnAdmissionError(const std::string& key, const Error& error);
-  void Accept(const std::string& key, Plan draft);
-  void OnAdmitted(const std::string& key, Admission admission);
-  void Refuse(const std::string& key, const Error& error);
-  void AwaitWorkers(const std::string& key, double answer_at);
-  void Settle(const std::string& key, const Response& response);
-  void NoteRefusal(const Request::Submit& submit, const Failure& cause);
+  Future<Response> Admit(Pending& pending);
+  // Nothing if the client has stopped waiting for workers.
+  Future<std::optional<Admission>> Draft(Pending& pending);
   // Why the job cannot be planned yet. Empty if it can.
   std::string WhyWait(const Request::Submit& submit) const;
-  JobStatus WaitingStatus(const Pending& pending) const;
+  Response Waiting(const Pending& pending) const;
   // The job in the queue, or nothing if it has ended.
   QueuedJob* Enqueue(Admission& admission);
-
-  void WithJob(const Caller& caller, const std::string& job_id,
-               const std::function<void(QueuedJob&)>& action);
-  void Watch(const Caller& caller, const QueuedJob& job, double seconds);
-  void Send(const Caller& caller, Response response);
+  Future<JobStatus> Watch(std::string job_id, double seconds, bool cancels);
+  void Send(const std::vector<Caller>& callers, const Response& response);
 
   Runtime& runtime_;
-  const std::string state_url_;
   JobQueue& queue_;
-  HistoryKeeper& history_;
   const Roster& roster_;
   SecondOpinions& opinions_;
   Hooks hooks_;
-  bool state_confirmed_ = true;
   std::map<std::string, Pending> pending_;  // By request.
-  std::map<std::string, std::map<uint64_t, Caller>>
-      watchers_;  // By job id, and then by a number of their own.
-  uint64_t watchers_seen_ = 0;
-  Scope scope_;
+  Scope scope_{runtime_};
 };
 
 }  // namespace nearjoin

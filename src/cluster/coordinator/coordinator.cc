@@ -5,7 +5,6 @@
 
 #include "cluster/coordinator/election.h"
 #include "cluster/coordinator/leader.h"
-#include "cluster/coordinator/state_check.h"
 #include "plan/status.h"
 
 namespace nearjoin {
@@ -50,22 +49,16 @@ void DescribeWorkers(const Roster& roster, const Report& latest_job, ClusterStat
 class Coordinator : public Node {
  public:
   Coordinator(Runtime& runtime, CoordinatorOptions options)
-      : runtime_(runtime),
-        options_(std::move(options)),
-        opinions_(runtime, options_.state_url, roster_, polls_, [this] { return election_->Relieve(); }),
-        scope_(runtime) {}
+      : runtime_(runtime), options_(std::move(options)) {}
 
   void Start() override {
     roster_.Expect(options_.expected_workers);
     if (options_.alone) {
       Lead(1);
     } else {
-      state_check_.emplace(runtime_, options_.state_url, polls_);
-      election_.emplace(
-          runtime_, options_.state_url, roster_,
-          Election::Hooks{.may_lead = [this] { return state_check_->passed(); },
-                          .on_change = [this](std::optional<uint64_t> epoch) { Lead(epoch); },
-                          .wanted_probe = [this] { return leader_ ? leader_->WantedProbe() : ""; }});
+      opinions_.CheckState();
+      election_.emplace(runtime_, options_.state_url, roster_, opinions_,
+                        std::bind_front(&Coordinator::Lead, this));
     }
     Tick();
   }
@@ -74,11 +67,11 @@ class Coordinator : public Node {
     if (message.has_heartbeat()) Hear(from, std::move(*message.mutable_heartbeat()));
     if (message.has_pong()) roster_.HearPong(from);
     if (message.has_request()) Serve(from, message.request());
-    if (message.has_routes() && leader_) leader_->OnRoutes(from, message.routes());
+    if (message.routes().asks() && leader_ && leader_->scheduler())
+      leader_->scheduler()->routes().Receive(from, message.routes());
     if (!election_) return;
     opinions_.Receive(from, message);
-    if (message.has_opinion_answer()) polls_.OnAnswer(from, message.opinion_answer());
-    if (message.has_ping()) election_->OnPing(from);
+    if (message.has_ping()) election_->OnPing(from, leader_ ? leader_->WantedProbe() : "");
     if (message.has_plea()) election_->OnPlea(from, message.plea());
   }
 
@@ -87,16 +80,10 @@ class Coordinator : public Node {
     leader_.reset();
     roster_.set_epoch(epoch.value_or(0));
     Note(epoch ? std::format("leading, in epoch {}", *epoch) : "standing by");
-    if (epoch) {
-      opinions_.NoteLeading();
-      leader_.emplace(runtime_, options_, roster_, opinions_, *epoch,
-                      [this](const std::string& text) { Note(text); });
-    }
-    InformLeader();
-  }
-
-  void InformLeader() {
-    if (leader_ && election_) leader_->set_state_confirmed(state_check_->confirmed());
+    if (!epoch) return;
+    opinions_.NoteLeading();
+    leader_.emplace(runtime_, options_, roster_, opinions_, *epoch,
+                    std::bind_front(&Coordinator::Note, this));
   }
 
   void Hear(const Address& worker, Heartbeat heartbeat) {
@@ -109,7 +96,7 @@ class Coordinator : public Node {
     if (news == Roster::News::kRestarted) Lose(worker, previous);
     if (news != Roster::News::kSame) {
       if (previous != 0) Note(std::format("worker {} is back", worker));
-      if (leader_) leader_->OnJoined(worker);
+      if (leader_ && leader_->scheduler()) leader_->scheduler()->OnJoined(worker);
     }
     if (leader_) leader_->OnHeartbeat(worker);
   }
@@ -120,28 +107,16 @@ class Coordinator : public Node {
   }
 
   void Tick() {
-    for (const Address& worker : roster_.Expire()) {
+    for (const Address& worker : roster_.Expire())
       Lose(worker, roster_.members().at(worker).latest.incarnation());
-    }
-    if (election_) {
-      const auto fault = StateFault();
-      const std::string text = fault ? fault->message() : "";
-      if (std::exchange(noted_fault_, text) != text && fault) Note(text);
-    }
-    InformLeader();
+    const std::string fault = election_ && election_->fault() ? ToFailure(*election_->fault()).message() : "";
+    if (std::exchange(noted_fault_, fault) != fault && !fault.empty()) Note(fault);
     if (leader_) leader_->Tick();
     scope_.After(kTickSeconds, [this] { Tick(); });
   }
 
-  // Why this coordinator cannot use the state folder just now, if that is so.
-  std::optional<Failure> StateFault() const {
-    if (!election_) return std::nullopt;
-    const std::optional<Error>& fault = state_check_->fault() ? state_check_->fault() : election_->fault();
-    return fault ? std::optional(ToFailure(*fault)) : std::nullopt;
-  }
-
   void Serve(const Address& client, const Request& request) {
-    if (leader_ && !request.has_survey()) return leader_->OnRequest(client, request);
+    if (leader_ && !request.has_survey()) return void(leader_->clients().OnRequest(client, request));
     Message message;
     Response& response = *message.mutable_response();
     response.set_number(request.number());
@@ -150,9 +125,10 @@ class Coordinator : public Node {
     } else {
       response.mutable_not_leader();
     }
-    if (const auto fault = StateFault(); fault && !leader_) {
+    if (!leader_ && election_->fault()) {
       *(request.has_survey() ? response.mutable_cluster()->mutable_unfit()
-                             : response.mutable_not_leader()->mutable_unfit()) = *fault;
+                             : response.mutable_not_leader()->mutable_unfit()) =
+          ToFailure(*election_->fault());
     }
     runtime_.Send(client, std::move(message));
   }
@@ -161,10 +137,9 @@ class Coordinator : public Node {
     ClusterStatus status;
     status.set_leading(leader_.has_value());
     status.set_page_url(options_.page_url);
-    *status.mutable_fleet() = roster_.Summarize();
+    if (roster_.alive() > 0) *status.mutable_fleet() = FleetOf(roster_.Machines());
     status.mutable_events()->Assign(events_.begin(), events_.end());
-    if (leader_) leader_->DescribeJobs(status);
-    DescribeWorkers(roster_, leader_ ? leader_->LatestReport() : Report(), status);
+    DescribeWorkers(roster_, leader_ ? leader_->DescribeJobs(status) : Report(), status);
     return status;
   }
 
@@ -180,14 +155,12 @@ class Coordinator : public Node {
   Runtime& runtime_;
   CoordinatorOptions options_;
   Roster roster_{runtime_};
-  Polls polls_{runtime_, roster_};
-  SecondOpinions opinions_;
-  std::optional<StateCheck> state_check_;
+  SecondOpinions opinions_{runtime_, options_.state_url, roster_, [this] { return election_->Relieve(); }};
   std::optional<Election> election_;
   std::optional<Leader> leader_;
   std::string noted_fault_;
   std::deque<Event> events_;
-  Scope scope_;
+  Scope scope_{runtime_};
 };
 
 }  // namespace

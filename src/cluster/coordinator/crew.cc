@@ -202,12 +202,14 @@ std::optional<Failure> Crew::Verdict(double now) const {
 }
 
 void Crew::Describe(Report& report) const {
-  for (const auto& [worker, record] : records_) {
-    if (record.cause.empty() || std::ranges::count(report.sat_out(), worker, &SatOut::worker) > 0) continue;
+  const auto add = [&](const Address& worker, const std::string& cause) {
+    if (cause.empty() || std::ranges::count(report.sat_out(), worker, &SatOut::worker) > 0) return;
     SatOut& sat_out = *report.add_sat_out();
     sat_out.set_worker(worker);
-    sat_out.set_cause(record.cause);
-  }
+    sat_out.set_cause(cause);
+  };
+  for (const auto& [worker, outsider] : roster_.outsiders()) add(worker, outsider.cause);
+  for (const auto& [worker, record] : records_) add(worker, record.cause);
 }
 
 }  // namespace nearjoin

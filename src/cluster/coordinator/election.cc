@@ -25,29 +25,21 @@ Leadership ReadLatest(Store& store, const std::string& state_url) {
   return record;
 }
 
-bool Claim(Store& store, const std::string& state_url, const Leadership& claim) {
-  const std::string url = ClaimUrl(state_url, claim.epoch());
-  return store.PutIfAbsent(url, ToJson(claim)) || store.Get(url) == ToJson(claim);
-}
-
-bool Sees(Store& store, const std::string& url) {
-  try {
-    return !url.empty() && store.Stat(url);
-  } catch (const Error&) {
-    return false;
-  }
-}
-
 }  // namespace
 
-Election::Election(Runtime& runtime, const std::string& state_url, Roster& roster, Hooks hooks)
-    : runtime_(runtime), state_url_(state_url), roster_(roster), hooks_(std::move(hooks)), scope_(runtime) {
-  Read();
+Election::Election(Runtime& runtime, const std::string& state_url, Roster& roster,
+                   const SecondOpinions& opinions, std::function<void(std::optional<uint64_t>)> on_change)
+    : runtime_(runtime),
+      state_url_(state_url),
+      roster_(roster),
+      opinions_(opinions),
+      on_change_(std::move(on_change)) {
+  Run();
   PingLeader();
 }
 
 bool Election::Relieve() {
-  will_relieve_ = !epoch_ && hooks_.may_lead() && 2 * roster_.alive() >= seen_.workers();
+  will_relieve_ = !epoch_ && opinions_.may_lead() && 2 * roster_.alive() >= seen_.workers();
   return epoch_ || will_relieve_;
 }
 
@@ -60,12 +52,12 @@ void Election::PingLeader() {
   scope_.After(kRenewSeconds, [this] { PingLeader(); });
 }
 
-void Election::OnPing(const Address& standby) {
+void Election::OnPing(const Address& standby, const std::string& wanted_probe) {
   const bool is_refused = fault_ && fault_->kind() != ErrorKind::kUnavailable;
-  const bool is_fit = hooks_.may_lead() && !is_refused && failed_rounds_ < kMostFailedRounds;
+  const bool is_fit = opinions_.may_lead() && !is_refused && failed_rounds_ < kMostFailedRounds;
   Message message;
-  message.mutable_plea()->set_probe_url(is_fit ? hooks_.wanted_probe() : "");
-  if (!is_fit || !message.plea().probe_url().empty()) runtime_.Send(standby, std::move(message));
+  message.mutable_plea()->set_probe_url(is_fit ? wanted_probe : "");
+  if (!is_fit || !wanted_probe.empty()) runtime_.Send(standby, std::move(message));
 }
 
 void Election::OnPlea(const Address& leader, const Plea& plea) {
@@ -74,63 +66,66 @@ void Election::OnPlea(const Address& leader, const Plea& plea) {
   if (wanted_probe_.empty()) unfit_until_ = runtime_.Now() + kTakeOverSeconds;
 }
 
-void Election::Read() {
-  if (!hooks_.may_lead()) {
-    if (epoch_) hooks_.on_change(epoch_ = std::nullopt);
-    outnumbered_since_ = runtime_.Now();
-    return scope_.After(kPollSoonSeconds, [this] { Read(); });
+void Election::Become(std::optional<uint64_t> epoch) {
+  if (std::exchange(epoch_, epoch) != epoch) on_change_(epoch);
+}
+
+Detached Election::Run() {
+  for (;; co_await scope_.Sleep(kRenewSeconds)) {
+    for (; !opinions_.may_lead(); co_await scope_.Sleep(kPollSoonSeconds)) {
+      Become(std::nullopt);
+      outnumbered_since_ = runtime_.Now();
+    }
+    const uint64_t overloads = runtime_.store().TimesOverloaded();
+    try {
+      if (const auto epoch = co_await Consider(); epoch && co_await Write(*epoch)) {
+        failed_rounds_ = 0;
+        Become(epoch);
+      }
+      fault_.reset();
+    } catch (const Error& error) {
+      // While the store is down nobody can renew, so the silence says nothing about the leader.
+      seen_at_ = runtime_.Now();
+      fault_ = error;
+      failed_rounds_ = runtime_.store().TimesOverloaded() > overloads ? 0 : failed_rounds_ + 1;
+    }
   }
-  overloads_ = runtime_.store().TimesOverloaded();
-  const bool may_relieve = !epoch_ && (!relieved_at_ || runtime_.Now() - *relieved_at_ > kReliefPauseSeconds);
-  scope_.Try(
-      Scope::Lane::kLease, 0,
-      [&store = runtime_.store(), state_url = state_url_, may_relieve,
-       probe = std::exchange(wanted_probe_, {})] {
-        return Reading{ReadLatest(store, state_url), may_relieve && Sees(store, probe)};
-      },
-      [this, read_from = runtime_.Now()](const Reading& reading) { Consider(reading, read_from); },
-      [this](const Error& error) { Failed(error); });
 }
 
-void Election::ReadSoon() {
-  fault_.reset();
-  scope_.After(kRenewSeconds, [this] { Read(); });
-}
+Future<std::optional<uint64_t>> Election::Consider() {
+  const std::string probe = std::exchange(wanted_probe_, {});
+  const auto look = [&store = runtime_.store(), probe] { Require(store.Stat(probe).has_value(), "a probe"); };
+  if (!probe.empty() && !epoch_ && runtime_.Now() >= may_relieve_at_ && co_await scope_.Succeeds(look) &&
+      Relieve())
+    may_relieve_at_ = runtime_.Now() + kReliefPauseSeconds;
 
-void Election::Consider(const Reading& reading, double read_from) {
-  const Leadership& record = reading.record;
+  const double read_from = runtime_.Now();
+  const Leadership record = co_await scope_.Try(
+      [&store = runtime_.store(), state_url = state_url_] { return ReadLatest(store, state_url); },
+      Scope::Lane::kLease);
   const double now = runtime_.Now();
-  if (record.beat() != seen_.beat()) {
+  if (std::exchange(seen_, record).beat() != record.beat()) {
     seen_at_ = now;
     slowest_read_seconds_ = 0;
   }
-  seen_ = record;
   slowest_read_seconds_ = std::max(slowest_read_seconds_, now - read_from);
-  const bool mine = record.address() == runtime_.address();
-  if (epoch_ && record.epoch() <= *epoch_) return Write(*epoch_);
-  if (epoch_) hooks_.on_change(epoch_ = std::nullopt);
+  if (epoch_ && record.epoch() <= *epoch_) co_return epoch_;
+  Become(std::nullopt);
   roster_.Expect(record.expected_workers());
+  if (std::exchange(will_relieve_, false) || record.epoch() == 0 || record.address() == runtime_.address())
+    co_return record.epoch() + 1;
 
   // A leader that reaches the store, but few of the workers, is of no use.
   if (roster_.alive() <= 2 * record.workers()) outnumbered_since_ = now;
-  const bool outnumbers =
-      read_from - outnumbered_since_ > kTakeOverSeconds + kReadsToARenewal * slowest_read_seconds_;
-  const bool relieves = reading.sees_wanted_probe && 2 * roster_.alive() >= record.workers();
-  if (relieves) relieved_at_ = now;
-  if (std::exchange(will_relieve_, false) || mine || record.epoch() == 0 || LeaderIsGone(read_from) ||
-      outnumbers || relieves)
-    return Write(record.epoch() + 1);
-  ReadSoon();
+  const double allowance = kReadsToARenewal * slowest_read_seconds_;
+  const bool outnumbers = read_from - outnumbered_since_ > kTakeOverSeconds + allowance;
+  const bool answers =
+      runtime_.SilentFor(record.address()) < kTakeOverSeconds - kRenewSeconds && now >= unfit_until_;
+  const bool is_gone = read_from - seen_at_ > (answers ? kBusyTakeOverSeconds + allowance : kTakeOverSeconds);
+  co_return is_gone || outnumbers ? std::optional(record.epoch() + 1) : std::nullopt;
 }
 
-bool Election::LeaderIsGone(double read_from) const {
-  const bool answers = runtime_.SilentFor(seen_.address()) < kTakeOverSeconds - kRenewSeconds &&
-                       runtime_.Now() >= unfit_until_;
-  return read_from - seen_at_ >
-         (answers ? kBusyTakeOverSeconds + kReadsToARenewal * slowest_read_seconds_ : kTakeOverSeconds);
-}
-
-void Election::Write(uint64_t epoch) {
+Future<bool> Election::Write(uint64_t epoch) {
   Leadership record;
   record.set_format_version(FormatVersionOf(record));
   record.set_epoch(epoch);
@@ -139,28 +134,15 @@ void Election::Write(uint64_t epoch) {
   record.set_workers(roster_.alive());
   record.set_expected_workers(roster_.expected());
   outnumbered_since_ = runtime_.Now();
-  scope_.Try(
-      Scope::Lane::kLease, 0,
-      [&store = runtime_.store(), state_url = state_url_, record, is_new = epoch_ != epoch] {
-        if (is_new && !Claim(store, state_url, record)) return false;
-        store.Put(RecordUrl(state_url), ToJson(record));
+  return scope_.Try(
+      [&store = runtime_.store(), state_url = state_url_, epoch, json = ToJson(record),
+       is_new = epoch_ != epoch] {
+        const std::string claim = ClaimUrl(state_url, epoch);
+        if (is_new && !store.PutIfAbsent(claim, json) && store.Get(claim) != json) return false;
+        store.Put(RecordUrl(state_url), json);
         return true;
       },
-      [this, epoch](bool leads) {
-        if (!leads) return ReadSoon();
-        failed_rounds_ = 0;
-        if (epoch_ != epoch) hooks_.on_change(epoch_ = epoch);
-        ReadSoon();
-      },
-      [this](const Error& error) { Failed(error); });
-}
-
-// While the store is down nobody can renew, so the silence says nothing about the leader.
-void Election::Failed(const Error& error) {
-  seen_at_ = runtime_.Now();
-  ReadSoon();
-  fault_ = error;
-  failed_rounds_ = runtime_.store().TimesOverloaded() > overloads_ ? 0 : failed_rounds_ + 1;
+      Scope::Lane::kLease);
 }
 
 }  // namespace nearjoin

@@ -3,10 +3,14 @@
 #include <ranges>
 #include <tuple>
 
+#include "job/bottleneck.h"
 #include "job/commit.h"
 #include "job/forecast.h"
+#include "job/history.h"
 #include "job/ledger.h"
+#include "job/timeline.h"
 #include "plan/status.h"
+#include "planner/experience.h"
 
 namespace nearjoin {
 namespace {
@@ -36,31 +40,42 @@ Found LookInStore(const Ledger& ledger, const std::set<std::string>& known, cons
 
 }  // namespace
 
-void JobQueue::Follow(std::string state_url, Hooks hooks) {
-  state_url_ = std::move(state_url);
-  hooks_ = std::move(hooks);
-  is_known_ = false;
-  Poll();
+void QueuedJob::NoteFault(const Error& fault, double now) {
+  store_fault = ToFailure(fault).message();
+  if (fault.kind() == ErrorKind::kUnavailable) return;
+  if (!stuck_since) stuck_since = now;
+  tried_at = now;
 }
 
-void JobQueue::Poll() {
-  std::set<std::string> known = closed_;
-  for (const std::string& job_id : jobs_ | std::views::keys) known.insert(job_id);
-  const auto again = [this] { scope_.After(kQueuePollSeconds, [this] { Poll(); }); };
-  scope_.Try(
-      Scope::Lane::kStore, 0,
-      std::bind_front(LookInStore, Ledger(runtime_.store(), state_url_), std::move(known), hooks_.running()),
-      [this, again](Found found) {
-        for (Plan& plan : found.plans) {
-          if (!closed_.contains(plan.job_id())) Add(std::move(plan));
-        }
-        for (const std::string& problem : found.problems) hooks_.note(problem);
-        if (QueuedJob* job = found.outcome ? Find(found.outcome->status().job_id()) : nullptr)
-          hooks_.on_decided(*job, *found.outcome);
-        is_known_ = true;
-        again();
-      },
-      [again](const Error& /*error*/) { again(); });
+JobQueue::JobQueue(Runtime& runtime, std::string state_url, const Roster& roster, bool alone, Hooks hooks)
+    : runtime_(runtime),
+      state_url_(std::move(state_url)),
+      roster_(roster),
+      alone_(alone),
+      hooks_(std::move(hooks)) {
+  if (alone) return;
+  KeepHistory();
+  FollowStore();
+}
+
+Detached JobQueue::FollowStore() {
+  for (const Ledger ledger(runtime_.store(), state_url_);; co_await scope_.Sleep(kQueuePollSeconds)) {
+    std::set<std::string> known = closed_;
+    for (const std::string& job_id : jobs_ | std::views::keys) known.insert(job_id);
+    Found found;
+    try {
+      found = co_await scope_.Try(std::bind_front(LookInStore, ledger, known, hooks_.running()));
+    } catch (const Error&) {
+      continue;
+    }
+    for (Plan& plan : found.plans) {
+      if (!closed_.contains(plan.job_id())) Add(std::move(plan));
+    }
+    for (const std::string& problem : found.problems) hooks_.note(problem);
+    if (QueuedJob* job = found.outcome ? Find(found.outcome->status().job_id()) : nullptr)
+      hooks_.on_decided(*job, *found.outcome);
+    is_known_ = true;
+  }
 }
 
 QueuedJob& JobQueue::Add(Plan plan) {
@@ -87,10 +102,16 @@ const JobStatus* JobQueue::FindEnded(const std::string& job_id) const {
   return ended == ended_.end() ? nullptr : &*ended;
 }
 
-QueuedJob* JobQueue::Next(const std::function<bool(const Plan&)>& is_under_way) {
+bool JobQueue::WorkersAreAt(const Plan& plan) const {
+  return roster_.Any([&](const Heartbeat& latest) {
+    return latest.run_id() == plan.run_id() || latest.leaving_run_id() == plan.run_id();
+  });
+}
+
+QueuedJob* JobQueue::Next() {
   const auto rank = [&](const QueuedJob& job) {
     return std::tuple(job.stuck_since.has_value(), job.stuck_since ? job.tried_at : 0,
-                      !is_under_way(*job.plan), job.place());
+                      !WorkersAreAt(*job.plan), job.place());
   };
   QueuedJob* next = nullptr;
   for (QueuedJob& job : jobs_ | std::views::values) {
@@ -100,11 +121,99 @@ QueuedJob* JobQueue::Next(const std::function<bool(const Plan&)>& is_under_way) 
   return next;
 }
 
+// If this leader has never seen the output, its own mount is probably missing. So the job waits, and fails
+// only when a client cancels it.
+bool JobQueue::IsLastTry(const QueuedJob& job) const {
+  return alone_ || ((job.has_seen_output || job.is_cancelled) && job.stuck_since &&
+                    runtime_.Now() - *job.stuck_since > kReliefSeconds);
+}
+
+Detached JobQueue::End(QueuedJob& job, Outcome proposal) {
+  Require(!std::exchange(job.is_ending, true), "a job to be ended once");
+  job.figures = proposal.status();
+  job.figures.clear_failure();
+  const std::shared_ptr<const Plan> plan = job.plan;
+  const JobStatus ending = co_await Commit(job, std::make_shared<const Outcome>(std::move(proposal)));
+
+  // Workers may still be writing parts of a job that was cut short, or second copies of a committed job's
+  // parts. The clean-up waits for them, or it would leave those files behind.
+  const bool is_committed = ending.state() == JobStatus::COMMITTED;
+  if (!alone_ && is_committed) Close(ending);
+  const double deadline = runtime_.Now() + (is_committed ? kLongDrainSeconds : kShortDrainSeconds);
+  while (!alone_ && runtime_.Now() <= deadline && WorkersAreAt(*plan))
+    co_await scope_.Sleep(kPollSoonSeconds);
+  if (!alone_ && !is_committed) Close(ending);
+  // If this fails, the job is still in the store's queue, and whoever finds it there ends it again.
+  co_await scope_.Succeeds([&store = runtime_.store(), &pool = runtime_.store_pool(), plan] {
+    DeleteLeftovers(store, *plan, pool);
+  });
+  if (alone_) Close(ending);
+  closed_.erase(ending.job_id());
+}
+
+Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal) {
+  const double began = runtime_.Now();
+  for (JobStatus status;; co_await scope_.Sleep(kStuckRetrySeconds)) {
+    try {
+      if (!HasEnded(status)) {
+        status =
+            co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan,
+                                 proposal, options = CommitOptions{runtime_.WallMicros(), IsLastTry(job)}] {
+              return nearjoin::Commit(store, *plan, *proposal, options, pool);
+            });
+        if (!HasEnded(status)) throw Error(ErrorKind::kInput, status.store_fault());
+        Report& report = *status.mutable_report();
+        // Only the wall clock counts the time between an earlier leader's outcome and this commit.
+        AddCommit(report, std::max(report.seconds() + runtime_.Now() - began,
+                                   AgeOf(*job.plan, runtime_.WallMicros())));
+        status.set_waits_for(WaitsFor(report));
+        status.clear_seconds_left();
+        JudgeLateness(status, runtime_.WallMicros());
+      }
+      co_return co_await scope_.Try(
+          [ledger = Ledger(runtime_.store(), job.plan->state_url()), status] { return ledger.End(status); });
+    } catch (const Error& error) {
+      job.NoteFault(error, runtime_.Now());
+    }
+  }
+}
+
 void JobQueue::Close(const JobStatus& ending) {
-  jobs_.erase(ending.job_id());
+  const auto job = jobs_.extract(ending.job_id());
   closed_.insert(ending.job_id());
   if (FindEnded(ending.job_id()) == nullptr) ended_.push_back(ending);
+  for (const auto& wake : job.mapped().watchers) wake();
   if (ended_.size() > kEndedJobsKept) ended_.pop_front();
+  Remember(ending);
+  hooks_.on_ended(ending);
+}
+
+Detached JobQueue::KeepHistory() {
+  const Ledger ledger(runtime_.store(), state_url_);
+  History saved = co_await scope_.Persist([ledger] { return ledger.ReadHistory(); });
+  history_ = Continue(saved, history_);
+  for (;; co_await scope_.Persist([ledger, saved] { ledger.SaveHistory(saved); })) {
+    if (history_.SerializeAsString() == saved.SerializeAsString())
+      co_await scope_.Expect([this](const auto& wake) { on_history_ = wake; });
+    saved = history_;
+  }
+}
+
+void JobQueue::Remember(const JobStatus& job) {
+  nearjoin::Remember(history_, job);
+  on_history_();
+}
+
+void JobQueue::Learn(const Plan& plan, const Report& report) {
+  *history_.mutable_experience() = nearjoin::Learn(history_.experience(), plan, report);
+}
+
+std::optional<Experience> JobQueue::CurrentExperience() const {
+  if (!history_.has_experience()) return std::nullopt;
+  Experience current = history_.experience();
+  if (!roster_.Any([&](const Heartbeat& latest) { return latest.stripes_name() == current.stripes_name(); }))
+    current.clear_stripes();
+  return current;
 }
 
 }  // namespace nearjoin

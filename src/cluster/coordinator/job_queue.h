@@ -1,4 +1,4 @@
-// The jobs that the leader knows of: those accepted and not ended, and the latest that have ended.
+// The jobs that the leader knows of, from their acceptance until they have ended and passed into the history.
 #pragma once
 
 #include <deque>
@@ -8,10 +8,9 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <utility>
 
+#include "cluster/coordinator/roster.h"
 #include "cluster/scope.h"
-#include "plan/plan.pb.h"
 
 namespace nearjoin {
 
@@ -19,16 +18,11 @@ struct QueuedJob {
   const std::string& id() const { return plan->job_id(); }
   // The lower goes first.
   auto place() const { return std::pair(-int64_t{plan->schedule().priority()}, plan->submitted_us()); }
-  void NoteLastingFault(double now) {
-    if (!stuck_since) stuck_since = now;
-    tried_at = now;
-  }
+  void NoteFault(const Error& fault, double now);
 
   std::shared_ptr<const Plan> plan;
-  JobStatus figures;  // The last known figures, which are reported while the job has no scheduler.
-  bool is_new =
-      false;  // This leader stored its plan and has not tried to start it, so nothing has been done.
-  bool is_just_opened = false;  // The same for the real plan, which its workers stored.
+  JobStatus figures;    // The last known figures, which are reported while the job has no scheduler.
+  bool is_new = false;  // This leader stored its plan and has not tried to start it, so nothing is done yet.
   bool is_ending = false;
   bool is_cancelled = false;  // A client has asked for that.
   bool has_seen_output = false;
@@ -36,46 +30,66 @@ struct QueuedJob {
   // Set while a lasting fault holds it up. Other jobs then go first, and another coordinator may take over.
   std::optional<double> stuck_since;
   double tried_at = 0;
+  std::vector<Future<>::Promise> watchers;  // Of its ending.
 };
 
 class JobQueue {
  public:
-  explicit JobQueue(Runtime& runtime) : runtime_(runtime), scope_(runtime) {}
-
   struct Hooks {
     std::function<std::string()> running;                        // The id of that job, if any.
     std::function<void(QueuedJob&, const Outcome&)> on_decided;  // By some other leader.
+    std::function<void(const JobStatus&)> on_ended;
     std::function<void(const std::string&)> note;
   };
-  // Keeps looking in the store for the jobs of earlier leaders, and for what a rival accepts or decides.
-  void Follow(std::string state_url, Hooks hooks);
-  // False until the first look has succeeded.
+
+  // A coordinator that is `alone` has no rival, nobody to hand a stuck job to, and exits when its job ends.
+  JobQueue(Runtime& runtime, std::string state_url, const Roster& roster, bool alone, Hooks hooks);
+
+  const std::string& state_url() const { return state_url_; }
+  // False until it has seen the store's queue.
   bool is_known() const { return is_known_; }
+  const std::map<std::string, QueuedJob>& jobs() const { return jobs_; }
 
   QueuedJob& Add(Plan plan);
   QueuedJob* Find(const std::string& job_id);
   const JobStatus* FindEnded(const std::string& job_id) const;
   // The first job in line that is not stuck, or else a stuck one that is due for another try. One that
-  // `is_under_way` goes on, whatever its priority.
-  QueuedJob* Next(const std::function<bool(const Plan&)>& is_under_way);
+  // workers are at goes on, whatever its priority.
+  QueuedJob* Next();
 
-  // Takes the job off the queue, once its ending is stored. The store's queue has it until `Forget`.
-  void Close(const JobStatus& ending);
-  void Forget(const std::string& job_id) { closed_.erase(job_id); }
+  // Decides and publishes the outcome, stores the ending, tells the watchers, and deletes what is left.
+  // Nobody hears an ending before it is stored, however long the store refuses it.
+  Detached End(QueuedJob& job, Outcome proposal);
+  // Whether a fault of the job's output should now fail it, rather than wait for another coordinator.
+  bool IsLastTry(const QueuedJob& job) const;
 
-  const std::map<std::string, QueuedJob>& jobs() const { return jobs_; }
+  // The history is kept in the store too, so that the next leader has it.
+  const History& history() const { return history_; }
+  void Remember(const JobStatus& job);
+  void Learn(const Plan& plan, const Report& report);
+  // What new jobs are planned with.
+  std::optional<Experience> CurrentExperience() const;
 
  private:
-  void Poll();
+  // Keeps looking for the jobs of earlier leaders, and for what a rival accepts or decides.
+  Detached FollowStore();
+  Detached KeepHistory();
+  Future<JobStatus> Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal);
+  void Close(const JobStatus& ending);
+  bool WorkersAreAt(const Plan& plan) const;
 
   Runtime& runtime_;
-  std::string state_url_;
+  const std::string state_url_;
+  const Roster& roster_;
+  const bool alone_;
   Hooks hooks_;
-  bool is_known_ = true;
+  bool is_known_ = alone_;
   std::map<std::string, QueuedJob> jobs_;
-  std::set<std::string> closed_;
+  std::set<std::string> closed_;  // They have ended, but the store's queue still has them.
   std::deque<JobStatus> ended_;
-  Scope scope_;
+  History history_;
+  Future<>::Promise on_history_;
+  Scope scope_{runtime_};
 };
 
 }  // namespace nearjoin

@@ -124,14 +124,9 @@ void Placement::Assign(const Address& worker, uint32_t index, double now) {
   reloads_ += placed_ ? 1 : 0;
 }
 
-void Placement::Drop(const Address& worker, uint32_t index) {
-  copies_[index].erase(worker);
-  held_[worker].erase(index);
-  ++version_;
-}
-
 // The heaviest of the stripes with the fewest copies goes to the lightest of the workers with the fewest
-// stripes, until each has its share. A stripe with no copy may also take a worker's room for repairs.
+// stripes, until each has its share. A stripe with no copy also takes a worker's room for repairs, or a
+// spare's.
 void Placement::Fill(double now) {
   using Taker = std::tuple<size_t, double, uint64_t, const Address*>;
   const auto taker = [&](const Address& worker) {
@@ -148,13 +143,15 @@ void Placement::Fill(double now) {
   for (const Address& worker : held_ | std::views::keys) takers.insert(taker(worker));
   std::set<decltype(need(0))> needs;
   for (uint32_t index = 0; index < copies_.size(); ++index) needs.insert(need(index));
-  while (!needs.empty()) {
+  for (lacks_room_ = false; !needs.empty() && !lacks_room_;) {
     const uint32_t index = std::get<uint32_t>(needs.extract(needs.begin()).value());
-    const auto best = std::ranges::find_if(
-        takers, [&](const Taker& each) { return !copies_[index].contains(*std::get<const Address*>(each)); });
-    const size_t most =
-        copies_[index].empty() ? layout_.max_stripes_per_worker() : layout_.stripes_per_worker();
-    if (best == takers.end() || std::get<0>(*best) >= most) continue;
+    const bool is_lost = copies_[index].empty();
+    const auto best = std::ranges::find_if(takers, [&](const Taker& each) {
+      const Address& worker = *std::get<const Address*>(each);
+      return is_lost ? MakeRoom(worker, 1) : !copies_[index].contains(worker);
+    });
+    lacks_room_ = is_lost && best == takers.end();
+    if (best == takers.end() || (!is_lost && std::get<0>(*best) >= layout_.stripes_per_worker())) continue;
     const Address& worker = *std::get<const Address*>(takers.extract(best).value());
     Assign(worker, index, now);
     takers.insert(taker(worker));
@@ -163,7 +160,7 @@ void Placement::Fill(double now) {
 }
 
 bool Placement::MakeRoom(const Address& worker, size_t spare) {
-  const std::set<uint32_t>& held = held_[worker];
+  std::set<uint32_t>& held = held_[worker];
   if (held.size() < layout_.max_stripes_per_worker()) return true;
   const auto others_ready = [&](uint32_t index) {
     return static_cast<size_t>(std::ranges::count_if(
@@ -171,7 +168,8 @@ bool Placement::MakeRoom(const Address& worker, size_t spare) {
   };
   const uint32_t richest = std::ranges::max(held, {}, others_ready);
   if (others_ready(richest) < spare) return false;
-  Drop(worker, richest);
+  copies_[richest].erase(worker);
+  held.erase(richest);
   return true;
 }
 
@@ -240,13 +238,8 @@ bool Placement::EaseBurdens(double now) {
 }
 
 void Placement::Repair(double now) {
-  if (!std::exchange(needs_repair_, false) || held_.empty() || copies_.empty()) return;
-  if (!is_loading_) return;
+  if (!std::exchange(needs_repair_, false) || held_.empty() || copies_.empty() || !is_loading_) return;
   Fill(now);
-  const std::map<Address, double> burdens = Burdens();
-  lacks_room_ = false;
-  for (uint32_t index = 0; index < copies_.size(); ++index)
-    lacks_room_ |= copies_[index].empty() && !AddCopy(index, now, burdens);
   for (int round = 0; round < kEasingRounds && !lacks_room_ && EaseBurdens(now);) ++round;
   placed_ = true;
 }

@@ -62,7 +62,6 @@ class Placement {
   };
 
   void Assign(const Address& worker, uint32_t index, double now);
-  void Drop(const Address& worker, uint32_t index);
   void Fill(double now);
   // On one of the workers that `burdens` names.
   bool AddCopy(uint32_t index, double now, const std::map<Address, double>& burdens);

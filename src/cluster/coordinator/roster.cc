@@ -29,24 +29,14 @@ Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat) {
   if (same_process && heartbeat.sequence() <= member.latest.sequence()) return News::kStale;
   if (!same_process) member.unanswered_pings = 0;
   member.heard_at = now;
-  const uint64_t since = heartbeat.products_since();
-  const bool has_gap = since != 0 && !(same_process && since == member.products_sequence);
-  if (has_gap || now >= member.ping_at) {
+  if (now >= member.ping_at) {
     Message message;
     message.mutable_ping()->set_epoch(epoch_);
-    message.mutable_ping()->set_lacks_products(has_gap);
     runtime_.Send(worker, std::move(message));
-  }
-  if (now >= member.ping_at) {
     ++member.unanswered_pings;
     member.ping_at = now + HeartbeatSeconds();
   }
-  if (has_gap || (!member.alive && !IsInTouch(worker, member))) return News::kStale;
-  if (since == 0) member.products.clear();
-  for (const Task& task : heartbeat.products()) {
-    if (member.products.erase(TaskId::Of(task)) == 0) member.products.insert(TaskId::Of(task));
-    member.products_sequence = heartbeat.sequence();
-  }
+  if (!member.alive && !IsInTouch(worker, member)) return News::kStale;
   const bool was_alive = std::exchange(member.alive, true);
   member.latest = std::move(heartbeat);
   if (was_alive) return same_process ? News::kSame : News::kRestarted;
@@ -99,9 +89,9 @@ std::vector<Machine> Roster::Machines() const {
   return machines;
 }
 
-Fleet Roster::Summarize() const {
-  const std::vector<Machine> machines = Machines();
-  return machines.empty() ? Fleet() : FleetOf(machines);
+bool Roster::Any(const std::function<bool(const Heartbeat&)>& holds) const {
+  return std::ranges::any_of(
+      members_, [&](const auto& each) { return each.second.alive && holds(each.second.latest); });
 }
 
 }  // namespace nearjoin

@@ -3,11 +3,9 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "cluster/runtime.h"
-#include "cluster/task_id.h"
 #include "cluster/timeouts.h"
 #include "planner/planner.h"
 
@@ -17,8 +15,6 @@ class Roster {
  public:
   struct Member {
     Heartbeat latest;
-    std::set<TaskId> products;
-    uint64_t products_sequence = 0;  // Of the last heartbeat that named any.
     double heard_at = 0;
     double ping_at = 0;
     uint32_t unanswered_pings = 0;
@@ -54,7 +50,8 @@ class Roster {
   uint32_t expected() const { return has_listened_ ? alive_ : expected_; }
   uint32_t alive() const { return alive_; }
   std::vector<Machine> Machines() const;
-  Fleet Summarize() const;
+  // Whether that holds for the latest heartbeat of any living worker.
+  bool Any(const std::function<bool(const Heartbeat&)>& holds) const;
 
   double HeartbeatSeconds() const { return HeartbeatSecondsAmong(paced_for_); }
   double SilenceLimit() const { return SilenceLimitAt(HeartbeatSeconds()); }

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/arithmetic.h"
-#include "job/commit.h"
+#include "job/ledger.h"
 #include "partition/base_sample.h"
 #include "plan/status.h"
 #include "plan/steps.h"
@@ -19,6 +19,7 @@ namespace {
 // the one that wants a working file.
 constexpr uint32_t kMostMissingParts = 2;
 constexpr uint32_t kMostMissingFiles = 4;
+constexpr double kUnsavedShareOfAge = 0.01;
 
 std::map<TaskId, Receipt> ReceiptsIn(const Progress& progress) {
   std::map<TaskId, Receipt> receipts;
@@ -42,13 +43,13 @@ Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, c
       board_(plan, IsWarm(), ReceiptsIn(resumed)),
       budget_(plan.layout(), runtime.Now(), plan.layout().chunk_rows() * SampledRowBytes(plan.base())),
       routes_(runtime),
-      saver_(runtime, plan),
       scope_(runtime) {
   for (const Receipt& receipt : board_.receipts() | std::views::values) meter_.CountResumed(receipt);
   ReviewCrew();
   // Some may have been lost while there was no leader to count them.
   while (resumed.has_report() && meter_.losses() + roster.alive() < plan.fleet().workers())
     meter_.CountLoss();
+  SaveProgress();
 }
 
 const Heartbeat& Scheduler::HeartbeatOf(const Address& worker) const {
@@ -91,7 +92,7 @@ void Scheduler::Enlist(const Address& worker) {
 std::vector<TaskId> Scheduler::Discharge(const Address& worker) {
   budget_.Remove(worker);
   if (placement_) placement_->Remove(worker);
-  saver_.NoteReportChanged();
+  unsaved_.mutable_report();
   changed_.erase(worker);
   return board_.Remove(worker);
 }
@@ -130,7 +131,12 @@ void Scheduler::OnHeartbeat(const Address& worker) {
 void Scheduler::Hear(const Address& worker) {
   const double now = runtime_.Now();
   const Heartbeat& heartbeat = HeartbeatOf(worker);
-  if (heartbeat.has_failure()) return HearFailure(worker, heartbeat);
+  if (heartbeat.has_failure()) {
+    crew_.NoteFailure(worker, heartbeat.failure(), heartbeat.has_failed_task());
+    const TaskId task = TaskId::Of(heartbeat.failed_task());
+    if (heartbeat.has_failed_task()) board_.Reopen(task, suspects_.NoteFailure(task));
+    return ReviewCrew();
+  }
   if (!heartbeat.run_id().empty()) meter_.CountHeartbeat(worker, heartbeat, now);
   budget_.NoteUse(worker, heartbeat.store(), now);
   if (!heartbeat.trouble().empty()) {
@@ -167,23 +173,14 @@ void Scheduler::Hear(const Address& worker) {
 }
 
 void Scheduler::HearProducts(const Address& worker) {
-  const Roster::Member& member = roster_.members().at(worker);
-  member.latest.run_id() == plan_.run_id() ? board_.NoteProducts(worker, member.products)
-                                           : board_.NoteProducts(worker, {});
+  std::vector<TaskId> products;
+  std::ranges::transform(HeartbeatOf(worker).products(), std::back_inserter(products), TaskId::Of);
+  board_.NoteProducts(worker, products);
 }
 
 bool Scheduler::MayLeave(const Address& worker) const {
   return roster_.members().at(worker).latest.draining() && board_.TasksOf(worker).empty() &&
          (!placement_ || placement_->Ready() || crew_.members().size() == 1);
-}
-
-void Scheduler::HearFailure(const Address& worker, const Heartbeat& heartbeat) {
-  crew_.NoteFailure(worker, heartbeat.failure(), heartbeat.has_failed_task());
-  if (heartbeat.has_failed_task()) {
-    const TaskId task = TaskId::Of(heartbeat.failed_task());
-    board_.Reopen(task, suspects_.NoteFailure(task));
-  }
-  ReviewCrew();
 }
 
 void Scheduler::Blame(const Address& worker, const Error& error) {
@@ -195,7 +192,7 @@ void Scheduler::Collect(const Address& worker, const FinishedTask& finished) {
   const TaskId task = TaskId::Of(finished.receipt().task());
   if (!board_.receipts().contains(task)) {
     meter_.CountFinished(finished);
-    saver_.Add(finished.receipt());
+    *unsaved_.add_receipts() = finished.receipt();
     if (!finished.receipt().parts().empty()) writers_[task] = worker;
   }
   suspects_.Clear(task);
@@ -224,7 +221,6 @@ void Scheduler::Tick() {
     if (Grant(worker)) changed_.insert(worker);
   }
   Dispatch();
-  saver_.Tick([this] { return Status().report(); });
 }
 
 // While the store is busy, it is the likely cause of a late load.
@@ -354,47 +350,57 @@ void Scheduler::Dispatch() {
   for (const Address& worker : std::exchange(changed_, {})) hooks_.send_orders(worker);
 }
 
-void Scheduler::CheckParts() {
-  if (std::exchange(checking_parts_, true)) return;
+// A job that is over at once needs no record, and progress that is never saved only costs the time to redo
+// it.
+Detached Scheduler::SaveProgress() {
+  unsaved_.mutable_report();
+  for (double pause = kBeatSeconds;;) {
+    co_await scope_.Sleep(pause);
+    if (!unsaved_.has_report() && unsaved_.receipts().empty()) continue;
+    *unsaved_.mutable_report() = Status().report();
+    pause =
+        std::clamp(kUnsavedShareOfAge * unsaved_.report().seconds(), kRenewSeconds, kLongestUnsavedSeconds);
+    co_await scope_.Persist(
+        [ledger = Ledger(runtime_.store(), plan_.state_url()), job_id = plan_.job_id(),
+         run_id = plan_.run_id(), name = runtime_.Random(),
+         progress = std::exchange(unsaved_, {})] { ledger.SaveProgress(job_id, run_id, name, progress); });
+  }
+}
+
+Detached Scheduler::CheckParts() {
+  if (std::exchange(checking_parts_, true)) co_return;
   const auto in_order = board_.receipts() | std::views::values;
   const auto receipts = std::make_shared<const std::vector<Receipt>>(in_order.begin(), in_order.end());
-  scope_.Persist(
-      0,
-      [&store = runtime_.store(), plan = std::make_shared<const Plan>(plan_), receipts] {
-        return TasksWithMissingParts(store, *plan, *receipts);
-      },
-      [this, receipts](const std::vector<Task>& missing) {
-        if (missing.empty()) return Propose(*receipts);
-        hooks_.note(
-            std::format("the parts of {} tasks are not in the store, and are written again", missing.size()));
-        for (const Task& task : missing) {
-          const auto writer = writers_.extract(TaskId::Of(task));
-          if (board_.Revoke(TaskId::Of(task)) < kMostMissingParts || !writer) continue;
-          Blame(writer.mapped(),
-                Error(ErrorKind::kInput,
-                      std::format("the parts that a worker writes do not appear in {}", plan_.spec().out()),
-                      "every node must see the same files under --out"));
-        }
-        checking_parts_ = false;
-      },
-      [this](const Error& error) {
-        if (error.kind() != ErrorKind::kUnavailable) return Fail(ToFailure(error));
-        trouble_ = ToFailure(error).message();
-        trouble_at_ = runtime_.Now();
-      });
-}
-
-void Scheduler::Propose(std::span<const Receipt> receipts) {
+  const std::vector<Task> missing =
+      co_await scope_.Persist([&store = runtime_.store(), plan = std::make_shared<const Plan>(plan_),
+                               receipts] { return TasksWithMissingParts(store, *plan, *receipts); },
+                              [this](const Error& error) {
+                                if (error.kind() != ErrorKind::kUnavailable) return Fail(ToFailure(error));
+                                trouble_ = ToFailure(error).message();
+                                trouble_at_ = runtime_.Now();
+                              });
   try {
-    if (!proposal_) proposal_ = Success(plan_, receipts, Status());
+    if (missing.empty()) co_return Propose(Success(plan_, *receipts, Status()));
   } catch (const Error& error) {
-    Fail(ToFailure(error));
+    co_return Fail(ToFailure(error));
   }
-  hooks_.on_proposal();
+  hooks_.note(
+      std::format("the parts of {} tasks are not in the store, and are written again", missing.size()));
+  for (const Task& task : missing) {
+    const auto writer = writers_.extract(TaskId::Of(task));
+    if (board_.Revoke(TaskId::Of(task)) < kMostMissingParts || !writer) continue;
+    Blame(writer.mapped(),
+          Error(ErrorKind::kInput,
+                std::format("the parts that a worker writes do not appear in {}", plan_.spec().out()),
+                "every node must see the same files under --out"));
+  }
+  checking_parts_ = false;
 }
 
-void Scheduler::Fail(const Failure& failure) {
-  if (!proposal_) proposal_ = Failed(Status(), failure);
+void Scheduler::Propose(Outcome outcome) {
+  if (proposal_) return;
+  proposal_ = std::move(outcome);
+  scope_.After(0, hooks_.on_proposal);
 }
 
 void Scheduler::FillOrders(const Address& worker, Orders& orders) {

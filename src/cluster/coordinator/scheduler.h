@@ -10,11 +10,12 @@
 #include "cluster/coordinator/crew.h"
 #include "cluster/coordinator/meter.h"
 #include "cluster/coordinator/placement.h"
-#include "cluster/coordinator/progress_saver.h"
 #include "cluster/coordinator/route_book.h"
 #include "cluster/coordinator/store_budget.h"
 #include "cluster/coordinator/suspect_tasks.h"
 #include "cluster/coordinator/task_board.h"
+#include "cluster/scope.h"
+#include "job/commit.h"
 
 namespace nearjoin {
 
@@ -23,10 +24,7 @@ class Scheduler {
   struct Hooks {
     std::function<void(const Address&)> send_orders;
     std::function<void(const std::string&)> note;  // An event for people.
-    std::function<void()>
-        // Called when a proposal appears outside any call of the scheduler's methods. It may destroy the
-        // scheduler.
-        on_proposal;
+    std::function<void()> on_proposal;             // It may destroy the scheduler.
   };
 
   // The plan and the roster outlive it. It sends no orders before its first Tick.
@@ -55,7 +53,6 @@ class Scheduler {
   void Hear(const Address& worker);
   // It was asked to stop, its tasks are done, and others hold its stripes.
   bool MayLeave(const Address& worker) const;
-  void HearFailure(const Address& worker, const Heartbeat& heartbeat);
   void Collect(const Address& worker, const FinishedTask& finished);
   void HearProducts(const Address& worker);
   void Blame(const Address& worker, const Error& error);
@@ -68,9 +65,11 @@ class Scheduler {
   bool GrantInStep(const Address& worker, uint32_t number, bool may_hedge);
   bool GrantWithoutRoom(const Address& worker, uint32_t step);
   uint32_t ReadsOf(const Address& worker) const;
-  void CheckParts();
-  void Propose(std::span<const Receipt> receipts);
-  void Fail(const Failure& failure);
+  // Stores the new receipts and the report every few seconds, for the leader that takes over.
+  Detached SaveProgress();
+  Detached CheckParts();
+  void Propose(Outcome outcome);
+  void Fail(const Failure& failure) { Propose(Failed(Status(), failure)); }
 
   Runtime& runtime_;
   const Plan& plan_;
@@ -83,7 +82,7 @@ class Scheduler {
   StoreBudget budget_;
   SuspectTasks suspects_;
   RouteBook routes_;
-  ProgressSaver saver_;
+  Progress unsaved_;
   std::optional<Placement> placement_;
   uint32_t next_to_weigh_ = 0;  // Of the steps whose receipts predict the loads, a later one knows better.
   std::set<Address> changed_;   // Their orders may differ from the last ones sent.

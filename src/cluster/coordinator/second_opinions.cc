@@ -1,112 +1,145 @@
 #include "cluster/coordinator/second_opinions.h"
 
 #include <algorithm>
-#include <set>
+#include <format>
 
 #include "plan/folders.h"
 #include "store/url.h"
 
 namespace nearjoin {
 
-SecondOpinions::SecondOpinions(Runtime& runtime, std::string state_url, const Roster& roster, Polls& polls,
-                               std::function<bool()> take_over)
-    : runtime_(runtime),
-      state_url_(std::move(state_url)),
-      roster_(roster),
-      polls_(polls),
-      take_over_(std::move(take_over)),
-      scope_(runtime) {}
-
 void SecondOpinions::Receive(const Address& from, const Message& message) {
   if (message.has_ping()) standbys_[from] = runtime_.Now();
-  if (!message.opinion_question().has_submit()) return;
-  TryToAdmit(message.opinion_question().submit(),
-             [this, from, number = message.opinion_question().number()](bool yes) {
-               Message answer;
-               answer.mutable_opinion_answer()->set_number(number);
-               if (yes) answer.mutable_opinion_answer()->set_found("");
-               runtime_.Send(from, std::move(answer));
-             });
+  if (message.opinion_question().has_submit()) TryToAdmit(from, message.opinion_question());
+  const OpinionAnswer& answer = message.opinion_answer();
+  const auto poll = polls_.find(answer.number());
+  if (poll == polls_.end() || !poll->second.answered.insert(from).second) return;
+  Tally& tally = poll->second;
+  if (answer.has_found())
+    ++(!tally.own_finding || answer.found() == tally.own_finding ? tally.same : tally.other);
+  tally.wake();
 }
 
-void SecondOpinions::MakeDraft(const Submission& submission, const Scope& scope,
-                               const std::function<void(std::optional<Admission>)>& done,
-                               const Scope::OnError& failed) {
-  const Scope::Life life = scope.life();
-  scope_.Try(
-      Scope::Lane::kStore, 0,
-      [&store = runtime_.store(), &pool = runtime_.store_pool(), submission, life] {
-        return *life ? Draft(store, submission, pool) : std::nullopt;
-      },
-      [=, this](std::optional<Admission> admission) {
-        if (*life) return done(std::move(admission));
-        if (admission && admission->is_draft) GiveUp(admission->plan, [] {});
-      },
-      [=](const Error& error) {
-        if (*life) failed(error);
-      });
-}
-
-void SecondOpinions::CheckOutput(const Plan& draft, const Scope& scope,
-                                 const std::function<void(bool)>& done) {
-  // A bucket is no mount, and a request from each worker would be dear.
-  if (IsS3(draft.spec().out()) || roster_.alive() == 0) return done(true);
-  OpinionQuestion question;
-  question.set_url(ProbeUrl(draft));
-  polls_.Ask(question, std::nullopt, kWorkerOpinionSeconds,
-             [=, this, life = scope.life()](const Polls::Tally& tally) {
-               if (*life && tally.same >= tally.nothing) return done(true);
-               GiveUp(draft, [=] {
-                 if (*life) done(false);
-               });
-             });
-}
-
-void SecondOpinions::AskStandbys(const Request::Submit& submit, Scope& scope,
-                                 std::function<void(bool)> done) {
-  const double pause = std::max(0.0, leading_since_ + kStandbySilenceSeconds - runtime_.Now());
-  scope.After(pause, [this, submit, life = scope.life(), done = std::move(done)] {
-    std::set<Address> standbys;
-    for (const auto& [standby, heard_at] : standbys_) {
-      if (runtime_.Now() - heard_at <= kStandbySilenceSeconds) standbys.insert(standby);
+Future<SecondOpinions::Tally> SecondOpinions::Poll(OpinionQuestion question,
+                                                   std::optional<std::string> own_finding, double seconds,
+                                                   std::set<Address> standbys) {
+  question.set_number(runtime_.Random());
+  Message message;
+  *message.mutable_opinion_question() = question;
+  Tally& tally = polls_[question.number()] = {std::move(own_finding)};
+  // A standby's question is too much work to repeat.
+  for (const Address& standby : standbys) runtime_.Send(standby, message);
+  std::map<Address, double> ask_at;
+  for (const double deadline = runtime_.Now() + seconds; runtime_.Now() < deadline;) {
+    for (const auto& [worker, member] : roster_.members()) {
+      if (!standbys.empty() || !member.alive || tally.answered.contains(worker) ||
+          runtime_.Now() < ask_at[worker])
+        continue;
+      ask_at[worker] = runtime_.Now() + roster_.SilenceLimit() / 2;
+      runtime_.Send(worker, message);
     }
-    if (standbys.empty()) return done(false);
-    OpinionQuestion question;
-    *question.mutable_submit() = submit;
-    const auto count = [=](const Polls::Tally& tally) {
-      if (*life) done(tally.same > 0);
+    const auto is_decided = [&] {
+      const size_t voters = standbys.empty() ? roster_.alive() : standbys.size();
+      return !tally.answered.empty() && (2 * tally.same >= voters || tally.answered.size() >= voters);
     };
-    polls_.Ask(question, std::nullopt, kStandbyOpinionSeconds, count, standbys);
-  });
+    co_await scope_.Expect([&](const auto& wake) {
+      tally.wake = [=] { is_decided() ? wake() : void(); };
+      scope_.After(kTickSeconds, wake);
+    });
+    if (is_decided()) break;
+  }
+  co_return std::move(polls_.extract(question.number()).mapped());
 }
 
-void SecondOpinions::TryToAdmit(const Request::Submit& submit, const std::function<void(bool)>& answer) {
-  const Submission submission{.job_id = submit.job_id(),
-                              .spec = submit.spec(),
+Detached SecondOpinions::CheckState() {
+  OpinionQuestion question;
+  question.set_url(state_url_ + "/identity");
+  // The note lets a later coordinator answer for the folder's jobs while no worker is up.
+  const std::string note_url = question.url() + ".confirmed";
+  std::string identity;
+  for (state_is_confirmed_ = false;; co_await scope_.Sleep(kRenewSeconds)) {
+    const auto read = [=, &store = runtime_.store(), state_url = state_url_, number = runtime_.Random()] {
+      RequirePutIfAbsent(store, state_url);
+      const std::string proposal = std::format("{:016x}\n", number);
+      if (store.PutIfAbsent(question.url(), proposal)) return std::pair(proposal, false);
+      return std::pair(store.Get(question.url()).value_or(""), store.Stat(note_url).has_value());
+    };
+    try {
+      if (!may_lead())
+        std::tie(identity, state_is_confirmed_) = co_await scope_.Try(read, Scope::Lane::kLease);
+    } catch (const Error& error) {
+      state_fault_ = error;
+      continue;
+    }
+    // A worker that finds nothing lacks the share itself, and says nothing about this coordinator.
+    const Tally tally = co_await Poll(question, identity, SilenceLimitAt(kBeatSeconds));
+    has_polled_ = true;
+    state_fault_.reset();
+    if (tally.same > tally.other) break;
+    if (tally.same == tally.other) continue;
+    state_fault_ =
+        Error(ErrorKind::kUsage,
+              std::format("the workers find other records in {} than this coordinator", state_url_),
+              "give every node the same --state folder: is it mounted on this machine?");
+  }
+  if (!std::exchange(state_is_confirmed_, true))
+    co_await scope_.Persist([&store = runtime_.store(), note_url] { store.Put(note_url, ""); });
+}
+
+Future<std::optional<Admission>> SecondOpinions::Draft(Submission submission, bool asks_workers, Life asker) {
+  auto admission =
+      co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), submission, asker] {
+        return *asker ? nearjoin::Draft(store, submission, pool) : std::nullopt;
+      });
+  if (!admission || !admission->is_draft) co_return admission;
+  Tally tally;
+  // A bucket is no mount, and a request from each worker would be dear.
+  if (*asker && asks_workers && !IsS3(submission.spec.out()) && roster_.alive() > 0) {
+    OpinionQuestion question;
+    question.set_url(ProbeUrl(admission->plan));
+    tally = co_await Poll(question, std::nullopt, kWorkerOpinionSeconds);
+  }
+  if (*asker && 2 * tally.same >= tally.answered.size()) co_return admission;
+  co_await GiveUp(admission->plan);
+  throw UnsharedOutput(
+      ErrorKind::kUnavailable,
+      std::format("the workers do not see what the coordinator writes to {}", submission.spec.out()),
+      "give every node the same output folder: is it mounted on each machine?");
+}
+
+Future<bool> SecondOpinions::GiveUp(const Plan& draft) {
+  return scope_.Succeeds(
+      [&store = runtime_.store(), &pool = runtime_.store_pool(), draft] { Discard(store, draft, pool); });
+}
+
+Future<bool> SecondOpinions::AskStandbys(Request::Submit submit, Life asker) {
+  co_await scope_.Sleep(std::max(0.0, leading_since_ + kStandbySilenceSeconds - runtime_.Now()));
+  std::set<Address> standbys;
+  for (const auto& [standby, heard_at] : standbys_) {
+    if (runtime_.Now() - heard_at <= kStandbySilenceSeconds) standbys.insert(standby);
+  }
+  if (standbys.empty() || !*asker) co_return false;
+  OpinionQuestion question;
+  *question.mutable_submit() = std::move(submit);
+  co_return (co_await Poll(question, std::nullopt, kStandbyOpinionSeconds, standbys)).same > 0;
+}
+
+Detached SecondOpinions::TryToAdmit(Address leader, OpinionQuestion question) {
+  const Submission submission{.job_id = question.submit().job_id(),
+                              .spec = question.submit().spec(),
                               .state_url = state_url_,
                               .machines = roster_.Machines(),
                               .nonce = runtime_.Random()};
-  MakeDraft(
-      submission, scope_,
-      [=, this](const std::optional<Admission>& admission) {
-        if (!admission || !admission->is_draft) return answer(admission && take_over_());
-        CheckOutput(admission->plan, scope_, [=, this](bool is_seen) {
-          if (!is_seen) return answer(false);
-          GiveUp(admission->plan, [=, this] { answer(take_over_()); });
-        });
-      },
-      [answer](const Error& /*error*/) { answer(false); });
-}
-
-void SecondOpinions::GiveUp(const Plan& draft, const std::function<void()>& next) {
-  const auto done = [next](const auto& /*result*/) { next(); };
-  scope_.Try(
-      Scope::Lane::kStore, 0,
-      [&store = runtime_.store(), &pool = runtime_.store_pool(), draft] {
-        Discard(store, draft, pool);
-        return true;
-      },
-      done, done);
+  Message answer;
+  answer.mutable_opinion_answer()->set_number(question.number());
+  try {
+    const auto admission = co_await Draft(submission, true, scope_.life());
+    if (admission && admission->is_draft) co_await GiveUp(admission->plan);
+    if (admission && take_over_()) answer.mutable_opinion_answer()->set_found("");
+  } catch (const Error&) {
+    answer.mutable_opinion_answer()->clear_found();
+  }
+  runtime_.Send(leader, std::move(answer));
 }
 
 }  // namespace nearjoin

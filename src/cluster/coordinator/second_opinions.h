@@ -1,49 +1,79 @@
-// Keeps a leader that lacks a mount or a permission from refusing, or spoiling, a job that a standby could
-// admit.
+// Asks other nodes what they find in the store, since a coordinator alone cannot tell that it lacks a mount.
 //
-// The workers say whether a job's output is the one that they see. Before the leader refuses a job, each
-// standby drafts it too, and one that succeeds takes over. Only a leader ever accepts a job.
+// One whose share is not mounted finds an empty folder on its own disk. So the state folder gets a random
+// identity, and the workers say which one they find. They also say whether they see a new job's output.
+// Before the leader refuses a job, each standby drafts it too, and one that succeeds takes over.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 
-#include "cluster/coordinator/polls.h"
+#include "cluster/coordinator/roster.h"
+#include "cluster/scope.h"
 #include "job/admission.h"
 
 namespace nearjoin {
 
+// The fault is this machine's, so the client goes on asking: a standby may yet come up.
+struct UnsharedOutput : Error {
+  using Error::Error;
+};
+
 class SecondOpinions {
  public:
   // `take_over` says whether this standby will.
-  SecondOpinions(Runtime& runtime, std::string state_url, const Roster& roster, Polls& polls,
-                 std::function<bool()> take_over);
+  SecondOpinions(Runtime& runtime, std::string state_url, const Roster& roster,
+                 std::function<bool()> take_over)
+      : runtime_(runtime),
+        state_url_(std::move(state_url)),
+        roster_(roster),
+        take_over_(std::move(take_over)) {}
 
   void Receive(const Address& from, const Message& message);
   void NoteLeading() { leading_since_ = runtime_.Now(); }
 
-  // Drafts a job. If `scope` has ended meanwhile, as when the lead was lost, the draft is given up.
-  void MakeDraft(const Submission& submission, const Scope& scope,
-                 const std::function<void(std::optional<Admission>)>& done, const Scope::OnError& failed);
-  // `done` hears whether most workers see the draft's probe. If not, the draft is given up. Callbacks stop
-  // with `scope`.
-  void CheckOutput(const Plan& draft, const Scope& scope, const std::function<void(bool)>& done);
-  // `done` hears whether one of them takes over.
-  void AskStandbys(const Request::Submit& submit, Scope& scope, std::function<void(bool)> done);
+  // Unless this is called, the state folder is trusted.
+  Detached CheckState();
+  // The workers have answered, and no other identity was found by more of them.
+  bool may_lead() const { return has_polled_ && !state_fault_; }
+  // Workers have found this folder, now or at some earlier time. Until then it may be the wrong one.
+  bool state_is_confirmed() const { return state_is_confirmed_; }
+  const std::optional<Error>& state_fault() const { return state_fault_; }
+
+  // The draft is given up if `asker` has ended meanwhile, or if the workers are asked and most do not see it.
+  Future<std::optional<Admission>> Draft(Submission submission, bool asks_workers, Life asker);
+  // Whether one of them takes over.
+  Future<bool> AskStandbys(Request::Submit submit, Life asker);
 
  private:
-  void TryToAdmit(const Request::Submit& submit, const std::function<void(bool)>& answer);
-  void GiveUp(const Plan& draft, const std::function<void()>& next);
+  struct Tally {
+    std::optional<std::string> own_finding;  // Nothing: any will do.
+    std::set<Address> answered;
+    size_t same = 0;
+    size_t other = 0;
+    std::function<void()> wake;
+  };
+
+  // Ends when half of the voters have found the same as this node, or all have answered, or after `seconds`.
+  // The voters are the living workers, unless `standbys` are given.
+  Future<Tally> Poll(OpinionQuestion question, std::optional<std::string> own_finding, double seconds,
+                     std::set<Address> standbys = {});
+  Detached TryToAdmit(Address leader, OpinionQuestion question);
+  Future<bool> GiveUp(const Plan& draft);
 
   Runtime& runtime_;
   const std::string state_url_;
   const Roster& roster_;
-  Polls& polls_;
   std::function<bool()> take_over_;
+  bool has_polled_ = false;
+  bool state_is_confirmed_ = true;
+  std::optional<Error> state_fault_;
   double leading_since_ = 0;
   std::map<Address, double> standbys_;  // When each was last heard.
-  Scope scope_;
+  std::map<uint64_t, Tally> polls_;
+  Scope scope_{runtime_};
 };
 
 }  // namespace nearjoin

@@ -90,7 +90,7 @@ std::vector<Address> TaskBoard::Finish(const Address& worker, const Receipt& rec
   return workers;
 }
 
-void TaskBoard::NoteProducts(const Address& worker, const std::set<TaskId>& products) {
+void TaskBoard::NoteProducts(const Address& worker, const std::vector<TaskId>& products) {
   std::set<TaskId>& known = products_of_[worker];
   std::vector<TaskId> changed;
   std::ranges::set_symmetric_difference(known, products, std::back_inserter(changed));

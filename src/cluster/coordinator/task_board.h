@@ -45,7 +45,7 @@ class TaskBoard {
 
   // Returns the workers that had the task. A task's first receipt is the one that counts.
   std::vector<Address> Finish(const Address& worker, const Receipt& receipt, double now);
-  void NoteProducts(const Address& worker, const std::set<TaskId>& products);
+  void NoteProducts(const Address& worker, const std::vector<TaskId>& products);  // In order.
   // Returns the tasks that the worker had.
   std::vector<TaskId> Remove(const Address& worker);
 

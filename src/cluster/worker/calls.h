@@ -46,7 +46,7 @@ class Calls {
  private:
   struct Asked {
     Address peer;
-    Scope::Life life;
+    Life life;
     OnReply on_reply;
     double asked_at = 0;
     double remind_at = 0;

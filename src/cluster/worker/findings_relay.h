@@ -34,7 +34,7 @@ class FindingsRelay {
  private:
   struct Waiter {
     uint32_t step;
-    Scope::Life life;
+    Life life;
     std::function<void()> callback;
   };
 

@@ -61,7 +61,7 @@ class StoreGate {
   struct Line {
     uint32_t slots = 0;
     uint32_t running = 0;
-    std::deque<std::pair<Scope::Life, std::function<void()>>> waiting;
+    std::deque<std::pair<Life, std::function<void()>>> waiting;
   };
 
   template <typename Work, typename Done>

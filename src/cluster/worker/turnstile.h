@@ -37,7 +37,7 @@ class Turnstile {
   }
 
   size_t free_;
-  std::deque<std::pair<Scope::Life, std::function<void(Turn)>>> waiting_;
+  std::deque<std::pair<Life, std::function<void(Turn)>>> waiting_;
   Scope scope_;
 };
 

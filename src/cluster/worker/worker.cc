@@ -1,7 +1,6 @@
 // A worker reports to every coordinator, and follows the one with the highest epoch that it hears.
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <deque>
 #include <tuple>
 
@@ -30,7 +29,8 @@ class Worker : public Node {
     } else if (message.has_opinion_question()) {
       Look(from, message.opinion_question());
     } else if (message.has_ping()) {
-      OnPing(from, message.ping());
+      if (message.ping().epoch() == std::get<0>(followed_) && from == std::get<Address>(followed_))
+        followed_at_ = runtime_.Now();
     } else if (message.has_peer() || message.has_routes()) {
       Route(from, std::move(message));
     }
@@ -44,12 +44,6 @@ class Worker : public Node {
   }
 
  private:
-  // What a coordinator has been told of the products.
-  struct Told {
-    std::vector<TaskId> products;
-    uint64_t sequence = 0;
-  };
-
   void Look(const Address& coordinator, const OpinionQuestion& question) {
     const auto answer = [this, coordinator,
                          number = question.number()](const std::optional<std::string>& found) {
@@ -64,12 +58,6 @@ class Worker : public Node {
         [answer](const Error& error) {
           if (error.kind() != ErrorKind::kUnavailable) answer(std::nullopt);
         });
-  }
-
-  void OnPing(const Address& from, const Ping& ping) {
-    if (ping.epoch() == std::get<0>(followed_) && from == std::get<Address>(followed_))
-      followed_at_ = runtime_.Now();
-    if (ping.lacks_products() && told_.erase(from) > 0) Report(from);
   }
 
   void Route(const Address& from, Message message) {
@@ -132,21 +120,7 @@ class Worker : public Node {
     } else {
       kept_.Describe(heartbeat);
     }
-    KeepChangedProducts(heartbeat, told_[coordinator]);
     runtime_.Send(coordinator, std::move(message));
-  }
-
-  static void KeepChangedProducts(Heartbeat& heartbeat, Told& told) {
-    std::vector<TaskId> products(heartbeat.products_size());
-    std::ranges::transform(heartbeat.products(), products.begin(), TaskId::Of);
-    std::ranges::sort(products);
-    if (products.empty()) told.products.clear();
-    std::vector<TaskId> changed;
-    std::ranges::set_symmetric_difference(told.products, products, std::back_inserter(changed));
-    heartbeat.clear_products();
-    for (const TaskId task : changed) *heartbeat.add_products() = task.ToProto();
-    if (!told.products.empty()) heartbeat.set_products_since(told.sequence);
-    if (!changed.empty()) told = {std::move(products), heartbeat.sequence()};
   }
 
   void Beat() {
@@ -170,7 +144,6 @@ class Worker : public Node {
   std::tuple<uint64_t, Address, uint64_t> followed_;  // Epoch, leader and sequence of the latest orders.
   double followed_at_ = 0;
   uint64_t orders_digest_ = 0;
-  std::map<Address, Told> told_;
   bool report_due_ = false;
   std::optional<JobRun> run_;
   KeptStripes kept_;  // Between jobs.

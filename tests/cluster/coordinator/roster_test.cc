@@ -50,27 +50,6 @@ TEST_F(RosterTest, NeverCountsAWorkerOfAnotherGeneration) {
   EXPECT_FALSE(roster.outsiders().contains("0"));
 }
 
-TEST_F(RosterTest, AddsUpChangesToProductsAndAsksForAllAfterAGap) {
-  const auto hear = [&](uint64_t sequence, uint64_t since, uint32_t product) {
-    Heartbeat heartbeat;
-    heartbeat.set_build_generation(kBuildGeneration);
-    heartbeat.set_incarnation(1);
-    heartbeat.set_sequence(sequence);
-    heartbeat.set_products_since(since);
-    heartbeat.add_products()->set_index(product);
-    runtime.Hear("w");
-    return roster.Hear("w", heartbeat);
-  };
-  hear(1, 0, 7);
-  hear(5, 1, 8);
-  hear(6, 5, 7);
-  EXPECT_THAT(roster.members().at("w").products, ElementsAre(TaskId{0, 8}));
-  EXPECT_EQ(hear(9, 8, 3), News::kStale);
-  EXPECT_TRUE(runtime.TakeSent().back().message.ping().lacks_products());
-  hear(10, 0, 3);
-  EXPECT_THAT(roster.members().at("w").products, ElementsAre(TaskId{0, 3}));
-}
-
 TEST_F(RosterTest, AClosedConnectionIsALossAtOnce) {
   for (const char* worker : {"killed", "sound"}) Hear(worker, 1, 1);
   runtime.Close("killed");
