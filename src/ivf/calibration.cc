@@ -24,7 +24,7 @@ constexpr double kOrdinaryAddedShare = 0.05;
 constexpr double kCutFactor = 0.85;
 constexpr int kMostCuts = 8;
 // Of the neighbours that the recall lets go, the sieve may lose this share. Probing is to lose the rest.
-constexpr double kSievedShare = 0.08;
+constexpr double kSievedShare = 0.15;
 // Where rows spill, the misses crowd on fewer queries. With this share of them, the worst tenth loses
 // nothing.
 constexpr double kMissesIfSpilled = 0.75;

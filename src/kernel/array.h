@@ -56,6 +56,12 @@ inline void Prefetch(const void* start, size_t bytes) {
   if (bytes > 0) __builtin_prefetch(first + bytes - 1);
 }
 
+// Asks for whole cache lines that are not needed at once, and so are kept out of the first level.
+inline void PrefetchFar(const void* start, size_t bytes) {
+  for (size_t offset = 0; offset < bytes; offset += kCacheLine)
+    __builtin_prefetch(static_cast<const char*>(start) + offset, 0, 2);
+}
+
 // Asks for a cache line that no other core has.
 inline void PrefetchToWrite(const void* address) {
 #ifdef __x86_64__

@@ -60,12 +60,4 @@ void ForceTarget(std::string_view name) {
 
 bool UsesVnni() { return (forced != nullptr ? *forced : Detected().front()).vnni; }
 
-bool UsesBitalg() {
-#if HWY_ARCH_X86
-  return UsesVnni() && __builtin_cpu_supports("avx512bitalg");
-#else
-  return false;
-#endif
-}
-
 }  // namespace nearjoin

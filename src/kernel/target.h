@@ -15,7 +15,5 @@ void ForceTarget(std::string_view name);
 
 // Whether the kernel now multiplies with AVX-512 VNNI.
 bool UsesVnni();
-// Whether it also counts the bits of bytes with AVX-512 BITALG, which Cascade Lake lacks.
-bool UsesBitalg();
 
 }  // namespace nearjoin

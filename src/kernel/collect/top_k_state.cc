@@ -75,12 +75,7 @@ bool TopKState::MeetsTwinFirst(size_t query, uint32_t row) const {
   const uint32_t slot = shard_.packed.signs.slot_of_row[row];
   const Twin twin = shard_.packed.signs.twins[slot];
   if (search_.probes.offsets.empty()) return twin.is_original;
-  const uint32_t own_list = shard_.cell_map.cells()[shard_.packed.CellOfSlot(slot)].list;
-  for (const uint32_t list : ProbesOf(query)) {
-    if (list == own_list) break;
-    if ((list & ~Probes::kMet) == twin.list) return true;
-  }
-  return false;
+  return ProbesEarlier(query, twin.list, shard_.cell_map.cells()[shard_.packed.CellOfSlot(slot)].list);
 }
 
 float TopKState::ValueOf(size_t query, double merit) const {

@@ -1,6 +1,7 @@
 // What the threads of one search know about each query: its floor, its waiting candidates and its best rows.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <mutex>
@@ -86,7 +87,13 @@ class TopKState {
     const Probes& probes = search_.probes;
     return probes.lists.subspan(probes.offsets[query], probes.offsets[query + 1] - probes.offsets[query]);
   }
-  // Whether the query is to get the row's twin in its place. A sieve has a quicker test of its own.
+  // Whether the query probes a list before `own`, which it probes too.
+  bool ProbesEarlier(size_t query, uint32_t list, uint32_t own) const {
+    return *std::ranges::find_if(ProbesOf(query), [&](uint32_t probed) {
+      return probed == own || (probed & ~Probes::kMet) == list;
+    }) != own;
+  }
+  // Whether the query is to get the row's twin in its place. A sieve has asked that already.
   bool PrefersTwin(size_t query, uint32_t row) const {
     return shard_.packed.signs.twins.size() > 0 && !IsSieved(query) && MeetsTwinFirst(query, row);
   }

@@ -15,7 +15,6 @@
 #include <hwy/foreach_target.h>
 // After foreach_target.h, which compiles this file once for each target.
 #include "kernel/prepare/rounding-inl.h"
-#include "kernel/prepare/signs-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
@@ -235,29 +234,39 @@ class Packer {
 
   void PackSigns() {
     PackedSigns& signs = out_.signs;
-    const size_t row_bytes = signs.row_bytes;
-    for (uint32_t panel = 0; panel < cell_->panels(); ++panel) {
-      uint8_t* HWY_RESTRICT column = &signs.bytes[(cell_->first_panel + panel) * kPanelRows * row_bytes];
-      std::fill_n(column, kPanelRows * row_bytes, 0);
-      for (uint32_t slot = cell_->first_slot + panel * kPanelRows; const uint64_t index : IndicesOf(panel)) {
-        const float* signed_part = Point(index) + stride_ - 8 * row_bytes;
-        for (size_t word = 0; word < row_bytes / 8; ++word) {
-          const uint64_t below = BitsWhere(signed_part + 64 * word, IsNegative);
-#pragma clang loop vectorize(disable) unroll(full)
-          for (size_t byte = 0; byte < 8; ++byte) column[(8 * word + byte) * kPanelRows] = below >> 8 * byte;
-        }
-        // A row too long for float32 gets an infinite cap.
-        const Measures& row = measures_[index];
-        const bool fits = row.radius < kLongestPoint && cell_->centre_length < kLongestPoint;
-        signs.radii[slot] = fits ? row.radius : 0;
-        out_.biases[kCentre][slot] = fits ? row.biases[kCentre] : kNoCap;
-        if (!twins_.empty()) signs.twins[slot] = twins_[rows_[index]];
-        for (uint32_t copy = out_.row_of_slot[slot]; copy != kNoCopy; copy = out_.next_copy[copy])
-          signs.slot_of_row[copy] = slot;
-        ++column;
-        ++slot;
+    for (uint32_t first = 0; first < cell_->panels() * kPanelRows; first += kWordRows) PackWordOfSigns(first);
+    for (uint32_t within = 0; within < cell_->slots; ++within) {
+      const uint32_t slot = cell_->first_slot + within;
+      // A row too long for float32 gets an infinite cap.
+      const Measures& row = measures_[order_[within]];
+      const bool fits = row.radius < kLongestPoint && cell_->centre_length < kLongestPoint;
+      signs.radii[slot] = fits ? row.radius : 0;
+      for (const Anchor anchor : {kOrigin, kCentre})
+        out_.biases[anchor][slot] = fits ? row.biases[anchor] : kNoCap;
+      if (!twins_.empty()) signs.twins[slot] = twins_[rows_[order_[within]]];
+      for (uint32_t copy = out_.row_of_slot[slot]; copy != kNoCopy; copy = out_.next_copy[copy])
+        signs.slot_of_row[copy] = slot;
+    }
+  }
+
+  // Each lane shifts in the signs of one dimension, from the last row to the first.
+  void PackWordOfSigns(uint32_t first) {
+    const hn::RebindToUnsigned<Floats> d;
+    const size_t dims = out_.signs.dims;
+    HWY_ALIGN uint32_t words[kMostSignedDims];
+    std::fill_n(words, dims, 0);
+    for (uint32_t slot = std::min<uint32_t>(first + kWordRows, cell_->slots); slot-- > first;) {
+      const float* signed_part = Point(order_[slot]) + stride_ - dims;
+      for (size_t dim = 0; dim < dims; dim += kLanes) {
+        const auto signs = hn::ShiftRight<31>(hn::BitCast(d, hn::Load(Floats(), signed_part + dim)));
+        hn::Store(hn::Or(hn::ShiftLeft<1>(hn::Load(d, words + dim)), signs), d, words + dim);
       }
     }
+    const uint32_t block = first / kBlockRows * kBlockRows;
+    const size_t width = cell_->WordsOfBlock(block);
+    uint32_t* column = out_.signs.OfBlock(*cell_, block) + (first - block) / kWordRows;
+#pragma clang loop vectorize(disable)
+    for (size_t dim = 0; dim < dims; ++dim) column[dim * width] = words[dim];
   }
 
   void SplitAtPrefixes(CellPrefixes& usual) const {
@@ -351,8 +360,8 @@ PackedBase::PackedBase(const Vectors& base, const ShardInput& input, const CellM
   }
   codes = Array<uint8_t>(next.first_code + (space.sieves() ? kPanelRows * space.stride() : kOverrun));
   if (space.sieves()) {
-    signs.row_bytes = PackedSigns::BytesOfRow(space.stride());
-    signs.bytes = Array<uint8_t>(next.first_panel * kPanelRows * signs.row_bytes);
+    signs.dims = SignedDims(space.stride());
+    signs.words = Array<uint32_t>(next.first_panel * (kPanelRows / kWordRows) * signs.dims);
     signs.radii = Array<float>(next.first_slot);
     signs.twins = Array<Twin>(input.twins.empty() ? 0 : next.first_slot);
     signs.slot_of_row = Array<uint32_t>(base.rows());
@@ -377,7 +386,7 @@ PackedBase::PackedBase(const Vectors& base, const ShardInput& input, const CellM
 }
 
 uint64_t PackedSigns::BytesFor(uint64_t rows, uint64_t cells, size_t stride) {
-  return (rows + cells * kPanelRows) * BytesOfRow(stride) + 12 * rows + kPanelRows * stride;
+  return (rows + cells * kPanelRows) * SignedDims(stride) / 8 + 12 * rows + kPanelRows * stride;
 }
 
 uint64_t PackedBase::BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, uint32_t k, size_t threads) {

@@ -23,6 +23,20 @@ inline constexpr uint32_t kPanelRows = 64;
 inline constexpr uint32_t kGroupBytes = 4;
 inline constexpr uint32_t kNoCopy = UINT32_MAX;
 
+// For a sieve, each 512 slots of a cell form a block, whose last may be narrower. A plane has one bit of
+// each.
+inline constexpr uint32_t kBlockRows = 512;
+inline constexpr uint32_t kBlockPanels = kBlockRows / kPanelRows;
+inline constexpr uint32_t kPlaneBytes = kBlockRows / 8;
+inline constexpr size_t kWordRows = 32;
+
+// With more, a block would outgrow the first-level cache, and a count could pass 255.
+inline constexpr size_t kMostSignedDims = 640;
+constexpr size_t SignedDims(size_t stride) { return std::min(stride, kMostSignedDims); }
+// How many of them a query compares, in steps of so many from each half.
+inline constexpr size_t kPicksPerStep = 8;
+constexpr size_t PicksOf(size_t stride) { return RoundUp(3 * SignedDims(stride) / 8, 2 * kPicksPerStep); }
+
 // What is subtracted from a query before it is rounded. A row has a bias for each.
 enum Anchor : uint8_t { kOrigin, kCentre, kAnchors };
 
@@ -42,6 +56,10 @@ struct PackedCell {
   float usual_bias = 0;  // The mean over panels of the largest kOrigin bias.
 
   uint32_t panels() const { return DivideUp(slots, kPanelRows); }
+  // In each plane of the block that starts at this slot.
+  size_t WordsOfBlock(uint32_t first) const {
+    return RoundUp(std::min(slots - first, kBlockRows), kPanelRows) / kWordRows;
+  }
 };
 
 // For guessing which prefix will rule out a cell's panels; no bound depends on it.
@@ -53,18 +71,17 @@ struct alignas(64) CellPrefixes {
 // The largest of something over the rows of each panel, by panel.
 using PanelMaxima = Array<float>;
 
-// What a sieve reads. All of it has the same bits in every shard and on every CPU, as have the kCentre
-// biases.
+// What a sieve reads. All of it has the same bits in every shard and on every CPU, as have the biases.
 struct PackedSigns {
-  // Further signs would gain little, and a count of those that differ could pass 255.
-  static size_t BytesOfRow(size_t stride) { return std::min<size_t>(stride, 768) / 8; }
   static uint64_t BytesFor(uint64_t rows, uint64_t cells, size_t stride);
 
-  const uint8_t* OfPanel(size_t panel) const { return &bytes[panel * kPanelRows * row_bytes]; }
+  uint32_t* OfBlock(const PackedCell& cell, uint32_t first) const {
+    return &words[(size_t{cell.first_panel} * kPanelRows + first) / kWordRows * dims];
+  }
 
-  size_t row_bytes = 0;
-  Array<uint8_t> bytes;  // By panel, byte, slot. A bit is set where the row is below the centre.
-  Array<float> radii;    // By slot.
+  size_t dims = 0;
+  Array<uint32_t> words;  // By block, dimension, slot. A bit is set where the row is below the centre.
+  Array<float> radii;     // By slot.
   Array<uint32_t> slot_of_row;
   Array<Twin> twins;  // By slot, if the rows have any.
 };

@@ -7,7 +7,7 @@
 #define HWY_TARGET_INCLUDE "kernel/prepare/query_points.cc"
 #include <hwy/foreach_target.h>
 // After foreach_target.h, which compiles this file once for each target.
-#include "kernel/prepare/rounding-inl.h"
+#include "kernel/prepare/picking-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
@@ -26,11 +26,11 @@ void SplitQuery(const float* point, const float* errors, const int8_t* codes, co
 
 // Signs tell too little about a query far beyond the centroids. A sparse one ties with many rows, and needs
 // Ties.
-bool IsSievable(const Matrix& stored, const float* point, size_t stride) {
+bool IsSievable(const Matrix& stored, float length) {
   constexpr float kFarthest = 1024;
   const size_t zeros =
       stored.Visit([&](const auto* values) HWY_ATTR { return std::count(values, values + stored.dims, 0); });
-  return 8 * zeros < 7 * stored.dims && SteadyProduct(point, point, stride) < kFarthest * kFarthest;
+  return 8 * zeros < 7 * stored.dims && length < kFarthest;
 }
 
 void Describe(const Space& space, float longest_row, std::span<const uint32_t> indices, const double* squares,
@@ -38,7 +38,9 @@ void Describe(const Space& space, float longest_row, std::span<const uint32_t> i
   for (size_t i = 0; i < indices.size(); ++i) {
     float* point = queries.point(indices[i]);
     QueryFacts& query = queries.facts[indices[i]];
-    query = {.squares = squares[i], .length = Length(Product(point, point, space.stride()))};
+    query = {.squares = squares[i],
+             .length = Length(space.sieves() ? SteadyProduct(point, point, space.stride())
+                                             : Product(point, point, space.stride()))};
     if (query.squares == 0) {
       query.kind = QueryFacts::Kind::kZero;
     } else if (!(query.length < kLongestPoint)) {
@@ -46,8 +48,7 @@ void Describe(const Space& space, float longest_row, std::span<const uint32_t> i
       std::fill_n(point, space.stride(), 0.0F);  // Infinities would mislead the grouping.
     } else {
       query.drift = space.Drift(query.length);
-      query.sievable =
-          space.sieves() && IsSievable(queries.stored.Slice(indices[i], 1), point, space.stride());
+      query.sievable = space.sieves() && IsSievable(queries.stored.Slice(indices[i], 1), query.length);
       constexpr float kFar = 16;
       if (space.metric() == Metric::kL2 && !query.sievable && query.length > kFar * longest_row) {
         query.lift = space.HalfSquaredLength(queries.stored.Slice(indices[i], 1));
@@ -63,6 +64,9 @@ void EncodeSome(const Space& space, std::span<const uint32_t> indices, QueryPoin
     QueryFacts& query = queries.facts[index];
     if (query.kind != QueryFacts::Kind::kFiltered || query.code.values != nullptr) continue;
     query.code = RoundQuery(space, queries.point(index), query.length, queries.code(index), errors.data());
+    if (query.sievable)
+      query.picked =
+          PickCoordinates(queries.point(index), query.length, space.stride(), queries.picks_of(index));
     if (space.prefixes().empty()) continue;
     SplitQuery(queries.point(index), errors.data(), query.code.values, space, queries.prefixes[index]);
   }
@@ -82,10 +86,11 @@ constexpr size_t kBatch = 96;
 QueryPoints::QueryPoints(const Matrix& stored, const Space& space, float longest_row, bool encode, Pool& pool)
     : stored(stored),
       stride(space.stride()),
-
+      picks_stride(space.sieves() ? RoundUp(PicksOf(stride), kCacheLine / sizeof(uint16_t)) : 0),
       facts(size()),
       points(size() * stride),
       codes(size() * code_stride()),
+      picks(size() * picks_stride),
       prefixes(space.prefixes().empty() ? 0 : size()) {
   const Vectors vectors({&stored, 1});
   pool.ParallelRanges(size(), kBatch, [&](size_t begin, size_t end) {

@@ -38,7 +38,8 @@ struct alignas(64) QueryFacts {
   float drift;
   float score_error;
   Kind kind;
-  bool sievable;  // It depends on the query and the centroids alone.
+  bool sievable;    // It depends on the query and the centroids alone.
+  uint16_t picked;  // If it is, and encoded: as PickCoordinates returns.
 };
 
 // A query at each of Space::prefixes().
@@ -61,15 +62,18 @@ struct QueryPoints {
   size_t size() const { return stored.rows; }
   float* point(size_t query) const { return &points[query * stride]; }
   int8_t* code(size_t query) const { return &codes[query * code_stride()]; }
+  uint16_t* picks_of(size_t query) const { return &picks[query * picks_stride]; }
   // Room for any form of code. An odd number of cache lines spreads the codes' prefixes over the cache.
   size_t code_stride() const { return (DivideUp(2 * stride, kCacheLine) | 1) * kCacheLine; }
 
   Matrix stored;
   size_t stride;
+  size_t picks_stride;  // 0 if there is no sieve.
 
   Array<QueryFacts> facts;
   Array<float> points;
   Array<int8_t> codes;
+  Array<uint16_t> picks;
   Array<QueryPrefixes> prefixes;  // Empty if nothing is screened.
 };
 

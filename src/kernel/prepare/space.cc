@@ -57,7 +57,7 @@ uint64_t Space::BytesToFit(uint64_t rows, uint32_t dims) {
 }
 
 // The median row gets a length near 1. The origin moves to the mean only if that is large, since rows of
-// one length have one bias around zero, which the register tile's test likes best.
+// one length have one bias around zero, which the register tile's test likes best, and a sieve more so.
 void Space::FitScaleAndOrigin(const Matrix& sample) {
   sample.Visit([&](const auto* values) {
     std::vector<double> norms(sample.rows);
@@ -84,7 +84,7 @@ void Space::FitScaleAndOrigin(const Matrix& sample) {
       for (uint32_t dim = 0; dim < sample.dims; ++dim) sum[dim] += values[row * sample.dims + dim] * factor;
       ++count;
     }
-    if (Norm(sum.data(), sample.dims) < 0.3 * typical_length_ * count) return;
+    if (Norm(sum.data(), sample.dims) < (sieves_ ? 0.95 : 0.3) * typical_length_ * count) return;
     for (uint32_t dim = 0; dim < sample.dims; ++dim) origin_[dim] = sum[dim] / count;
   });
 }

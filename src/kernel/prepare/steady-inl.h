@@ -21,13 +21,18 @@ using Sixteen [[gnu::vector_size(kWidestVector * sizeof(float)), gnu::may_alias]
 HWY_INLINE Sixteen* AsSixteens(float* point) { return reinterpret_cast<Sixteen*>(point); }
 HWY_INLINE const Sixteen* AsSixteens(const float* point) { return reinterpret_cast<const Sixteen*>(point); }
 
-// The stride is a multiple of 32.
+// Of the products or, if kApart, of the squared differences. The stride is a multiple of 32.
+template <bool kApart = false>
 HWY_INLINE float SteadyProduct(const float* a, const float* b, size_t stride) {
   Sixteen even = {};
   Sixteen odd = {};
+  const auto add = [&](size_t i, Sixteen& sums) HWY_ATTR {
+    const Sixteen difference = AsSixteens(a)[i] - AsSixteens(b)[i];
+    sums += kApart ? difference * difference : AsSixteens(a)[i] * AsSixteens(b)[i];
+  };
   for (size_t i = 0; i < stride / kWidestVector; i += 2) {
-    even += AsSixteens(a)[i] * AsSixteens(b)[i];
-    odd += AsSixteens(a)[i + 1] * AsSixteens(b)[i + 1];
+    add(i, even);
+    add(i + 1, odd);
   }
   const Sixteen all = even + odd;
   const auto eight = __builtin_shufflevector(all, all, 0, 1, 2, 3, 4, 5, 6, 7) +

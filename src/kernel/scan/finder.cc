@@ -179,36 +179,42 @@ class Finder {
     RunTasks(tasks, {});
   }
 
-  // Each list meets all its queries at once. A list goes by the number of its first cell.
   void VisitProbedLists(std::span<const uint32_t> queries) {
-    const Ragged<uint32_t> by_list =
-        GroupByKey(queries.size(), cell_map_.cells().size(), pool_, [&](size_t i, const auto& emit) {
-          ForEachListToVisit(queries[i], [&](CellRange cells) { emit(cells.begin, queries[i]); });
-        });
-    const Array<float> terms =
-        queries_.stride >= kLongPoint ? CentreTermsOf(queries, by_list) : Array<float>();
-    std::vector<ScanTask> tasks = TasksOf(by_list);
-    for (ScanTask& task : tasks) {
-      if (terms.size() > 0 && task.cells.size() == 1)
-        task.centre_terms = terms.Span(by_list.offsets[task.cells.begin], task.queries.size());
-    }
-    RunTasks(tasks, homes_);
+    VisitByList(queries, /*sieve=*/false, [&](uint32_t query, const auto& take) {
+      for (const uint32_t list : ProbesOf(query)) {
+        const CellRange cells = cell_map_.CellsOf(list);
+        if (cells.size() > (homes_[query] == cells.begin ? 1 : 0)) take(cells.begin);
+      }
+    });
   }
 
   // A sieve gains so much from higher floors that the nearer lists go first, in a few tiers.
   void SieveProbedLists(std::span<const uint32_t> queries) {
     for (size_t tier = 0; tier + 1 < kTierRanks.size(); ++tier) {
-      const Ragged<uint32_t> by_list =
-          GroupByKey(queries.size(), cell_map_.cells().size(), pool_, [&](size_t i, const auto& emit) {
-            const std::span<const uint32_t> lists = ProbesOf(queries[i]);
-            for (size_t rank = kTierRanks[tier]; rank < std::min(lists.size(), kTierRanks[tier + 1]);
-                 ++rank) {
-              const CellRange cells = cell_map_.CellsOf(lists[rank]);
-              if (cells.size() > 0) emit(cells.begin, queries[i]);
-            }
-          });
-      RunTasks(TasksOf(by_list), {}, MakeSieve);
+      VisitByList(queries, /*sieve=*/true, [&](uint32_t query, const auto& take) {
+        const std::span<const uint32_t> lists = ProbesOf(query);
+        for (size_t rank = kTierRanks[tier]; rank < std::min(lists.size(), kTierRanks[tier + 1]); ++rank) {
+          const CellRange cells = cell_map_.CellsOf(lists[rank]);
+          if (cells.size() > 0) take(cells.begin);
+        }
+      });
     }
+  }
+
+  // Each list meets all its queries at once. lists_of(query, take) names lists by their first cells.
+  void VisitByList(std::span<const uint32_t> queries, bool sieve, const auto& lists_of) {
+    const Ragged<uint32_t> by_list =
+        GroupByKey(queries.size(), cell_map_.cells().size(), pool_, [&](size_t i, const auto& emit) {
+          lists_of(queries[i], [&](uint32_t cell) { emit(cell, queries[i]); });
+        });
+    const Array<float> terms =
+        sieve || queries_.stride >= kLongPoint ? CentreTermsOf(queries, by_list, lists_of) : Array<float>();
+    std::vector<ScanTask> tasks = TasksOf(by_list);
+    for (ScanTask& task : tasks) {
+      if (terms.size() > 0 && (sieve || task.cells.size() == 1))
+        task.centre_terms = terms.Span(by_list.offsets[task.cells.begin], task.queries.size());
+    }
+    RunTasks(tasks, homes_, sieve ? MakeSieve : Scanner::Make);
   }
 
   std::vector<ScanTask> TasksOf(const Ragged<uint32_t>& by_list) const {
@@ -220,35 +226,29 @@ class Finder {
     return tasks;
   }
 
-  void ForEachListToVisit(uint32_t query, const auto& take) const {
-    for (const uint32_t list : ProbesOf(query)) {
-      const CellRange cells = cell_map_.CellsOf(list);
-      if (cells.size() > (homes_[query] == cells.begin ? 1 : 0)) take(cells);
-    }
-  }
-
   // One for each of the values of `by_list`, whose rows rise as the queries do.
-  Array<float> CentreTermsOf(std::span<const uint32_t> queries, const Ragged<uint32_t>& by_list) const {
+  Array<float> CentreTermsOf(std::span<const uint32_t> queries, const Ragged<uint32_t>& by_list,
+                             const auto& lists_of) const {
     Array<float> all(by_list.values.size());
     pool_.ParallelRanges(queries.size(), std::max<size_t>(256, DivideUp(queries.size(), 2 * pool_.width())),
                          [&](size_t begin, size_t end) {
                            constexpr uint32_t kUnknown = UINT32_MAX;
                            std::vector<uint32_t> next_place(by_list.size(), kUnknown);
                            std::vector<uint32_t> cells;
-                           std::vector<float> terms;
+                           std::vector<float*> places;
                            for (const uint32_t query : queries.subspan(begin, end - begin)) {
                              cells.clear();
-                             ForEachListToVisit(query,
-                                                [&](CellRange range) { cells.push_back(range.begin); });
-                             terms.resize(cells.size());
-                             FindCentreTerms(shard_, queries_, query, cells, terms.data());
-                             for (size_t i = 0; i < cells.size(); ++i) {
-                               uint32_t& place = next_place[cells[i]];
+                             lists_of(query, [&](uint32_t cell) { cells.push_back(cell); });
+                             places.clear();
+                             for (const uint32_t cell : cells) {
+                               uint32_t& place = next_place[cell];
                                if (place == kUnknown)
-                                 place = std::to_address(std::ranges::lower_bound(by_list[cells[i]], query)) -
+                                 place = std::to_address(std::ranges::lower_bound(by_list[cell], query)) -
                                          by_list.values.data();
-                               all[place++] = terms[i];
+                               places.push_back(&all[place++]);
+                               PrefetchToWrite(places.back());
                              }
+                             FindCentreTerms(shard_, queries_, query, cells, places.data());
                            }
                          });
     return all;
@@ -386,6 +386,7 @@ uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t thr
   const uint64_t tree_batch = 160 * (2 * dims + 1024);
   return QueryPoints::BytesFor(queries, dims, threads) + TopKState::BytesFor(queries, dims, k, sieves) +
          threads * (std::max(Scanner::BytesFor(dims, k), tree_batch) + (sieves ? BytesToSieve(dims) : 0)) +
+         (sieves ? queries * (PicksOf(dims) * sizeof(uint16_t) + kCacheLine) : 0) +
          Staircase::BytesFor(queries, dims, k, threads) + (8 * queries + 2 * probes) * sizeof(uint32_t) +
          pieces * kTaskBytes + threads * 16384;
 }

@@ -177,10 +177,10 @@ class CellScanner final : public Scanner {
 };
 
 void FindCentreTerms(const PreparedShard& shard, const QueryPoints& queries, uint32_t query,
-                     std::span<const uint32_t> cells, float* terms) {
+                     std::span<const uint32_t> cells, float* const* terms) {
   for (const uint32_t cell : cells) {
-    *terms++ = CentreTerm(shard.space, queries.facts[query], queries.point(query),
-                          &shard.packed.centres[cell * queries.stride]);
+    **terms++ = CentreTerm(shard.space, queries.facts[query], queries.point(query),
+                           &shard.packed.centres[cell * queries.stride]);
   }
 }
 
@@ -203,7 +203,7 @@ HWY_EXPORT(FindCentreTerms);
 HWY_EXPORT(MakeScanner);
 
 void FindCentreTerms(const PreparedShard& shard, const QueryPoints& queries, uint32_t query,
-                     std::span<const uint32_t> cells, float* terms) {
+                     std::span<const uint32_t> cells, float* const* terms) {
   HWY_DYNAMIC_DISPATCH(FindCentreTerms)(shard, queries, query, cells, terms);
 }
 

@@ -31,13 +31,13 @@ inline size_t FoundCapacity(size_t most_waiting) {
 struct ScanTask {
   std::span<const uint32_t> queries;
   CellRange cells;
-  std::span<const float> centre_terms;  // Optional, if there is one cell: from FindCentreTerms, by query.
+  std::span<const float> centre_terms;  // Optional, if there is one centre: from FindCentreTerms, by query.
 };
 
 // Does the part of some visits that needs the query's point. With long points, it is quicker to do that for
 // all of a query's cells at once than to fetch the point for each.
 void FindCentreTerms(const PreparedShard& shard, const QueryPoints& queries, uint32_t query,
-                     std::span<const uint32_t> cells, float* terms);
+                     std::span<const uint32_t> cells, float* const* terms);
 
 class Scanner {
  public:

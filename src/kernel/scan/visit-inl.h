@@ -23,8 +23,11 @@ struct Approach {
 // All that an approach needs of the two vectors.
 HWY_INLINE float CentreTerm(const Space& space, const QueryFacts& query, const float* point,
                             const float* centre) {
-  return space.metric() == Metric::kDot || query.lift != 0 ? Product(point, centre, space.stride())
-                                                           : SquaredDistance(point, centre, space.stride());
+  const size_t stride = space.stride();
+  const bool is_product = space.metric() == Metric::kDot || query.lift != 0;
+  if (space.sieves())
+    return is_product ? SteadyProduct(point, centre, stride) : SteadyProduct<true>(point, centre, stride);
+  return is_product ? Product(point, centre, stride) : SquaredDistance(point, centre, stride);
 }
 
 HWY_INLINE Approach ApproachOf(const Space& space, const QueryFacts& query, const PackedCell& cell,

@@ -1,4 +1,4 @@
-// How the signs of a query and a row, both around a centroid, cap their value. docs/kernel.md derives it.
+// How the signs of a query and a row cap their value. docs/kernel.md derives it.
 // Everything here has the same bits on every target. Compiled once for each.
 #if defined(NEARJOIN_KERNEL_CAPS_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef NEARJOIN_KERNEL_CAPS_INL_H
@@ -7,45 +7,57 @@
 #define NEARJOIN_KERNEL_CAPS_INL_H
 #endif
 
-#include <bit>
+#include <algorithm>
 #include <cmath>
 
+#include "kernel/prepare/picking-inl.h"
 #include "kernel/prepare/prepared_shard.h"
-#include "kernel/prepare/signs-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-inline constexpr size_t kMostSignWords = 12;
-// A query leaves out its coordinates below this share of their root mean square. They are 45% of all, and
-// their signs would add more noise than they tell.
-inline constexpr float kLeastCoordinate = 0.6F;
+// The error of a guess shrinks with the query's length. But picking its coordinates anew, around the centre,
+// pays only if that leaves less than this share of its square.
+inline constexpr float kCentredShare = 0.6F;
+
+// `centre_term` is from CentreTerm.
+HWY_INLINE float SquaredDistanceOf(const Space& space, const QueryFacts& query, const PackedCell& cell,
+                                   float centre_term) {
+  if (space.metric() != Metric::kDot) return centre_term;
+  return query.length * query.length + cell.centre_length * cell.centre_length - 2 * centre_term;
+}
+
+HWY_INLINE Anchor AnchorOfSigns(const Space& space, const QueryFacts& query, const PackedCell& cell,
+                                float centre_term) {
+  // Under l2, the biases at the origin may vary too much within a panel.
+  return space.metric() == Metric::kL2 || SquaredDistanceOf(space, query, cell, centre_term) <
+                                              kCentredShare * query.length * query.length
+             ? kCentre
+             : kOrigin;
+}
 
 // A query, as it is seen from a cell's centre.
 struct Bearing {
-  // Also writes the query's point, less the centre, to `offset`.
-  HWY_INLINE void Take(const PreparedShard& shard, const float* point, uint32_t cell, float* offset) {
+  // At the centre's anchor, it writes the query's point less the centre to `offset`, and its picks to `room`.
+  HWY_INLINE void Take(const PreparedShard& shard, const QueryPoints& queries, uint32_t index, uint32_t cell,
+                       float centre_term, float* offset, uint16_t* room) {
     const Space& space = shard.space;
     const size_t stride = space.stride();
-    const float* centre = &shard.packed.centres[cell * stride];
-    Subtract(point, centre, stride, offset);
-    const float squares = SteadyProduct(offset, offset, stride);
+    const QueryFacts& query = queries.facts[index];
     const bool dot = space.metric() == Metric::kDot;
-    centre_term = dot ? SteadyProduct(point, centre, stride) : squares;
-    distance = std::sqrt(squares);
-
-    const size_t words = shard.packed.signs.row_bytes / 8;
-    const float* signed_part = offset + stride - 64 * words;
-    const auto least =
-        hn::Set(Floats(), distance * (kLeastCoordinate / std::sqrt(static_cast<float>(stride))));
-    const auto counts = [&](hn::Vec<Floats> values) HWY_ATTR { return hn::Gt(hn::Abs(values), least); };
-    int count = 0;
-    for (size_t word = 0; word < words; ++word) {
-      below[word] = BitsWhere(signed_part + 64 * word, IsNegative);
-      counted[word] = BitsWhere(signed_part + 64 * word, counts);
-      count += std::popcount(counted[word]);
+    anchor = AnchorOfSigns(space, query, shard.packed.cells[cell], centre_term);
+    float squares = SquaredDistanceOf(space, query, shard.packed.cells[cell], centre_term);
+    float length = query.length;
+    uint32_t picked = query.picked;
+    picks = queries.picks_of(index);
+    if (anchor == kCentre) {
+      Subtract(queries.point(index), &shard.packed.centres[cell * stride], stride, offset);
+      if (dot) squares = SteadyProduct(offset, offset, stride);
+      length = std::sqrt(squares);
+      picked = PickCoordinates(offset, length, stride, room);
+      picks = room;
     }
-    const float share = 1 / static_cast<float>(std::max(count, 1));
+    distance = std::sqrt(squares);
 
     // Where rounding blurs the points, caps must not part them.
     const float centre_length = shard.packed.cells[cell].centre_length;
@@ -53,29 +65,36 @@ struct Bearing {
         2 * space.Drift(distance + centre_length) + (dot ? space.rounding() * centre_length : 0);
     base = (dot ? centre_term + blur * centre_length : -0.5F * squares) +
            (blur + space.rounding() * distance) * (distance + blur);
-    reach = distance + blur;
-    step = 2 * distance * share;
-    deviation = distance * std::sqrt(share);
+    // Signs overstate a small product, by more the larger the picked coordinates are.
+    constexpr float kSlope = 0.89F;
+    const float share = 1 / static_cast<float>(std::max(picked, 1U));
+    whole = length + blur;
+    reach = kSlope * length + blur;
+    step = 2 * kSlope * length * share;
+    deviation = kSlope * length * std::sqrt(share);
     if (!(distance < kLongestPoint)) {
       base = kNoCap;
-      reach = step = deviation = 0;
+      whole = reach = step = deviation = 0;
     }
+    inverse_step = 1 / step;
   }
 
-  // `differing` counts the signs that differ. If it has wrapped around, the cap is only higher.
-  HWY_INLINE float CapOf(float margin, float bias, float radius, uint8_t differing) const {
-    return (base + bias) + radius * ((reach + margin * deviation) - step * static_cast<float>(differing));
+  // `differing` counts the signs that differ.
+  HWY_INLINE float CapOf(float margin, const PackedBase& packed, size_t slot, uint32_t differing) const {
+    const float likely = differing == 0 ? whole : reach - step * static_cast<float>(differing);
+    return (base + packed.biases[anchor][slot]) + packed.signs.radii[slot] * (likely + margin * deviation);
   }
 
-  uint64_t below[kMostSignWords];
-  uint64_t counted[kMostSignWords];
-  float centre_term;  // As CentreTerm.
+  const uint16_t* picks;
+  Anchor anchor;
   float distance;
   float base;
-  // For a row at distance 1 from the centre: the product if no sign differs, what each takes off, and its
-  // error.
+  // For a row at distance 1 from the centre: the product if no sign differs, and otherwise what it starts
+  // from, what each takes off, and its error.
+  float whole;
   float reach;
   float step;
+  float inverse_step;
   float deviation;
 };
 

@@ -1,7 +1,6 @@
 #include "kernel/sieve/guesses.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "base/error.h"
 #include "kernel/prepare/query_points.h"
@@ -10,6 +9,7 @@
 #define HWY_TARGET_INCLUDE "kernel/sieve/guesses.cc"
 #include <hwy/foreach_target.h>
 // After foreach_target.h, which compiles this file once for each target.
+#include "kernel/scan/visit-inl.h"
 #include "kernel/sieve/caps-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -22,22 +22,23 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
   const uint32_t slot = packed.signs.slot_of_row[row];
   const uint32_t number = packed.CellOfSlot(slot);
   const PackedCell* cell = &packed.cells[number];
+  uint16_t picks[PicksOf(kMostSignedDims)];
   Bearing bearing;
-  bearing.Take(shard, queries.point(query), number, scratch);
-  const uint32_t within = slot - cell->first_slot;
-  const uint8_t* column = packed.signs.OfPanel(cell->first_panel + within / kPanelRows) + within % kPanelRows;
-  uint8_t differing = 0;
-  for (size_t byte = 0; byte < packed.signs.row_bytes; ++byte) {
-    const auto byte_of = [&](const uint64_t* words) {
-      return static_cast<uint8_t>(words[byte / 8] >> byte % 8 * 8);
-    };
-    differing += std::popcount<uint8_t>((column[byte * kPanelRows] ^ byte_of(bearing.below)) &
-                                        byte_of(bearing.counted));
+  bearing.Take(shard, queries, query, number,
+               CentreTerm(shard.space, queries.facts[query], queries.point(query),
+                          &packed.centres[number * queries.stride]),
+               scratch, picks);
+  const uint32_t within = (slot - cell->first_slot) % kBlockRows;
+  const uint32_t first = slot - cell->first_slot - within;
+  const uint32_t* column = packed.signs.OfBlock(*cell, first) + within / kWordRows;
+  uint32_t differing = 0;
+  for (size_t i = 0, all = PicksOf(queries.stride); i < all; ++i) {
+    const size_t dim = bearing.picks[i] / kPlaneBytes;
+    if (dim < packed.signs.dims)
+      differing += (column[dim * cell->WordsOfBlock(first)] >> within % kWordRows & 1) != (i >= all / 2);
   }
   const auto level_at = [&](float margin) HWY_ATTR {
-    return shard.space.LevelAt(
-        bearing.CapOf(margin, packed.biases[kCentre][slot], packed.signs.radii[slot], differing),
-        queries.facts[query].squares);
+    return shard.space.LevelAt(bearing.CapOf(margin, packed, slot, differing), queries.facts[query].squares);
   };
   const double estimate = level_at(0);
   return {estimate, std::isfinite(estimate) ? level_at(1) - estimate : 0};
@@ -54,7 +55,7 @@ HWY_EXPORT(GuessAt);
 std::vector<Guess> GuessesAt(const PreparedShard& shard, const Matrix& queries, const Hits& hits,
                              Pool& pool) {
   Require(shard.space.sieves(), "centroids to sieve by");
-  const QueryPoints points(queries, shard.space, shard.packed.longest, /*encode=*/false, pool);
+  const QueryPoints points(queries, shard.space, shard.packed.longest, /*encode=*/true, pool);
   std::vector<Guess> guesses(hits.rows.size());
   pool.ParallelRanges(queries.rows, 16, [&](size_t begin, size_t end) {
     const Array<float> scratch(points.stride);

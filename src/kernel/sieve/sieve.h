@@ -8,7 +8,7 @@
 
 namespace nearjoin::kernel {
 
-// For sievable queries, which have no home.
+// For sievable queries, which have no home. Each task is within one list, and has centre terms.
 std::unique_ptr<Scanner> MakeSieve(const PreparedShard& shard, const QueryPoints& queries, TopKState& top_k);
 
 // What a thread may need on top of Scanner::BytesFor, in a shard that sieves.

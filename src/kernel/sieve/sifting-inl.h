@@ -1,4 +1,4 @@
-// From the counts of differing signs to the rows whose caps reach a floor. Compiled once for each target.
+// From the counts of differing signs to the rows whose caps may reach a floor. Compiled once for each target.
 #if defined(NEARJOIN_KERNEL_SIFTING_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef NEARJOIN_KERNEL_SIFTING_INL_H
 #undef NEARJOIN_KERNEL_SIFTING_INL_H
@@ -7,158 +7,121 @@
 #endif
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <span>
+#include <utility>
 
+#include "kernel/sieve/caps-inl.h"
 #include "kernel/sieve/counting-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-inline constexpr size_t kRunPanels = 16;
-inline constexpr size_t kRunRows = kRunPanels * kPanelRows;
-
-// Some of a cell's slots, from the start of a panel on.
-struct SlotRun {
-  const PackedCell* cell;
-  uint32_t first;
-  uint32_t size;
-};
-
-// The rows of one run that a query's signs do not rule out.
-struct Suspects {
-  // Takes those whose caps are in a range. `from` may be this.
-  HWY_INLINE void CopyFrom(const Suspects& from, float least, float most) {
-    const Floats d;
-    const hn::RebindToUnsigned<Floats> du;
-    const size_t all = from.size;
-    size = 0;
-    for (size_t i = 0; i < all; i += kLanes) {
-      const auto some = hn::LoadU(d, from.caps + i);
-      const auto keep = hn::And(hn::And(hn::Ge(some, hn::Set(d, least)), hn::Le(some, hn::Set(d, most))),
-                                hn::FirstN(d, all - i));
-      Append(hn::LoadU(du, from.slots + i), some, keep);
-    }
-  }
-
-  HWY_INLINE void Append(hn::Vec<hn::RebindToUnsigned<Floats>> more_slots, hn::Vec<Floats> more_caps,
-                         hn::Mask<Floats> keep) {
-    const hn::RebindToUnsigned<Floats> du;
-    hn::StoreU(hn::Compress(more_slots, hn::RebindMask(du, keep)), du, slots + size);
-    hn::StoreU(hn::Compress(more_caps, keep), Floats(), caps + size);
-    size += hn::CountTrue(Floats(), keep);
-  }
-
-  size_t size = 0;
-  uint32_t slots[kRunRows + kWidestVector];  // Within the cell.
-  float caps[kRunRows + kWidestVector];
-};
-
+// Judges the rows of one block by the largest bias and radius of their panels.
 class Sifter {
  public:
-  Sifter(const PackedBase& packed, float margin) : packed_(packed), margin_(margin) {}
+  explicit Sifter(float margin) : margin_(margin) {}
 
-  // No branch depends on a single row.
-  HWY_NOINLINE void Sift(const Bearing& bearing, float needed, const SlotRun& run, const uint8_t* counts,
-                         Suspects& suspects) {
-    const float* biases = &packed_.biases[kCentre][run.cell->first_slot + run.first];
-    const float* radii = &packed_.signs.radii[run.cell->first_slot + run.first];
-    const auto [panels, rows] = QueuePanels(bearing, needed, run, counts);
-    suspects.size = 0;
-    if (rows > 2 * DivideUp(run.size, kLanes)) {
-      const Floats d;
-      for (size_t first = 0; first < run.size; first += kLanes) {
-        HWY_ALIGN float caps[kLanes];
-        for (size_t i = 0; i < kLanes; ++i)
-          caps[i] = bearing.CapOf(margin_, biases[first + i], radii[first + i], counts[first + i]);
-        suspects.Append(
-            hn::Iota(hn::RebindToUnsigned<Floats>(), run.first + first), hn::Load(d, caps),
-            hn::And(hn::Ge(hn::Load(d, caps), hn::Set(d, needed)), hn::FirstN(d, run.size - first)));
-      }
-      return;
+  // `first` is as in SignBlock::Take.
+  HWY_INLINE void Take(const PackedBase& packed, const PackedCell& cell, uint32_t first) {
+    for (size_t word = 0; word < kBlockWords; ++word) {
+      const size_t slot = std::min<size_t>(first + word * kWordRows, cell.slots);
+      const size_t panel = cell.first_panel + std::min<size_t>(slot, cell.slots - 1) / kPanelRows;
+      rows_.words[word] = (uint64_t{1} << std::min(kWordRows, cell.slots - slot)) - 1;
+      inverse_radii_[word] = 1 / packed.radii[panel];
+      for (const Anchor anchor : {kOrigin, kCentre})
+        biases_[anchor][word] = packed.panel_biases[anchor][panel];
     }
-    // Each entry gives up one bit, and queues again if it has more.
-    size_t size = 0;
-    for (size_t i = 0, queued = panels; i < rows; ++i) {
-      const auto [bits, first] = queue_[i];
-      const size_t slot = first + std::countr_zero(bits);
-      queue_[queued] = {bits & (bits - 1), first};
-      queued += (bits & (bits - 1)) != 0;
-      const float cap = bearing.CapOf(margin_, biases[slot], radii[slot], counts[slot]);
-      suspects.slots[size] = run.first + slot;
-      suspects.caps[size] = cap;
-      size += cap >= needed;
-    }
-    suspects.size = size;
   }
 
-  // Drops the rows whose twins are in one of these lists.
-  HWY_INLINE void DropTwinsOf(std::span<const uint32_t> lists, const PackedCell& cell,
-                              Suspects& suspects) const {
-    const hn::RebindToUnsigned<Ints> d;
-    const Twin* twins = &packed_.signs.twins[cell.first_slot];
-    const size_t whole = (lists.size() - 1) / kLanes * kLanes;
-    const auto last = hn::LoadNOr(hn::Set(d, lists[0]), d, &lists[whole], lists.size() - whole);
-    size_t kept = 0;
-    for (size_t i = 0; i < suspects.size; ++i) {
-      // Shifting drops the mark of a list that was met.
-      const auto twin = hn::Set(d, uint32_t{twins[suspects.slots[i]].list} << 1);
-      auto met = hn::Eq(hn::ShiftLeft<1>(last), twin);
-      for (size_t first = 0; first < whole; first += kLanes)
-        met = hn::Or(met, hn::Eq(hn::ShiftLeft<1>(hn::LoadU(d, &lists[first])), twin));
-      suspects.slots[kept] = suspects.slots[i];
-      suspects.caps[kept] = suspects.caps[i];
-      kept += hn::AllFalse(d, met);
+  // Of one vector of rows, from `word` on, those whose caps may reach `needed`.
+  HWY_INLINE WordVector Passing(const Bearing& bearing, float needed, size_t word,
+                                const CountVectors& digits) const {
+    const Floats d;
+    const auto lack = hn::Sub(hn::Set(d, needed - bearing.base), hn::Load(d, biases_[bearing.anchor] + word));
+    const auto spare = hn::NegMulAdd(lack, hn::Load(d, inverse_radii_ + word),
+                                     hn::Set(d, bearing.reach + margin_ * bearing.deviation));
+    const auto most = hn::MulAdd(spare, hn::Set(d, bearing.inverse_step), hn::Set(d, 0.01F));
+    const auto binds = hn::And(hn::Gt(lack, hn::Zero(d)), hn::Lt(most, hn::Set(d, 255)));
+    const auto limits =
+        hn::ConvertInRangeTo(Ints(), hn::IfThenElse(binds, hn::ZeroIfNegative(most), hn::Set(d, 255)));
+    WordVector beyond = digits.back();
+#pragma unroll
+    for (size_t digit = 0; digit < kCountDigits; ++digit) {
+      const auto limit = hn::BitCast(Words(), hn::BroadcastSignBit(hn::ShiftLeftSame(limits, 31 - digit)));
+      beyond = hn::Or(hn::And(beyond, digits[digit]), hn::AndNot(limit, hn::Or(beyond, digits[digit])));
     }
-    suspects.size = kept;
+    return hn::AndNot(beyond, hn::Load(Words(), rows_.words + word));
   }
 
  private:
-  // For each panel, the most signs in which a row could differ whose cap reaches `needed`.
-  HWY_INLINE void SetLimits(const Bearing& bearing, float needed, size_t first_panel, int32_t* limits) const {
-    const Floats d;
-    for (size_t panel = 0; panel < kRunPanels; panel += kLanes) {
-      const auto lack = hn::Sub(hn::Set(d, needed - bearing.base),
-                                hn::LoadU(d, &packed_.panel_biases[kCentre][first_panel + panel]));
-      const auto spare = hn::Sub(hn::Set(d, bearing.reach + margin_ * bearing.deviation),
-                                 hn::Div(lack, hn::LoadU(d, &packed_.radii[first_panel + panel])));
-      const auto most = hn::Add(hn::Div(spare, hn::Set(d, bearing.step)), hn::Set(d, 0.01F));
-      const auto binds = hn::And(hn::Gt(lack, hn::Zero(d)), hn::Lt(most, hn::Set(d, 255)));
-      hn::Store(
-          hn::ConvertInRangeTo(Ints(), hn::IfThenElse(binds, hn::ZeroIfNegative(most), hn::Set(d, 255))),
-          Ints(), limits + panel);
+  Plane rows_;
+  HWY_ALIGN float biases_[kAnchors][kBlockWords];
+  HWY_ALIGN float inverse_radii_[kBlockWords];
+  float margin_;
+};
+
+using PanelsOfBits = std::array<uint64_t, kBlockPanels>;
+
+HWY_INLINE size_t RowsIn(const Plane& plane) {
+  size_t rows = 0;
+  for (const uint64_t bits : std::bit_cast<PanelsOfBits>(plane)) rows += std::popcount(bits);
+  return rows;
+}
+
+// The `wanted` of some rows that have the lowest counts, give or take one, and those that tie with them.
+HWY_INLINE Plane FewestDiffering(const Counts& counts, Plane tied, size_t wanted) {
+  Plane chosen = {};
+  for (size_t digit = kCountDigits; digit-- > 0;) {
+    Plane low;
+    for (size_t i = 0; i < kBlockWords; ++i) low.words[i] = tied.words[i] & ~counts.planes[digit].words[i];
+    const size_t rows = RowsIn(low);
+    const uint32_t too_few = rows < wanted ? ~0U : 0;
+    wanted -= rows & too_few;
+    for (size_t i = 0; i < kBlockWords; ++i) {
+      chosen.words[i] |= low.words[i] & too_few;
+      tied.words[i] = low.words[i] ^ (tied.words[i] & too_few);
     }
   }
+  for (size_t i = 0; i < kBlockWords; ++i) chosen.words[i] |= tied.words[i];
+  return chosen;
+}
 
-  // Queues a word for each panel, with a bit for each row that may pass, unless there is none. Returns the
-  // numbers of both.
-  HWY_INLINE std::pair<size_t, size_t> QueuePanels(const Bearing& bearing, float needed, const SlotRun& run,
-                                                   const uint8_t* counts) {
-    const Bytes d;
-    HWY_ALIGN int32_t limits[kRunPanels];
-    SetLimits(bearing, needed, run.cell->first_panel + run.first / kPanelRows, limits);
-    size_t panels = 0;
-    size_t rows = 0;
-    for (size_t first = 0; first < run.size; first += kPanelRows) {
-      const auto limit = hn::Set(d, limits[first / kPanelRows]);
-      uint64_t bits = 0;
-#pragma unroll
-      for (size_t i = 0; i < kPanelRows; i += kByteLanes)
-        bits |= hn::BitsFromMask(d, hn::Le(hn::Load(d, counts + first + i), limit)) << i;
-      bits &= ~uint64_t{0} >> (kPanelRows - std::min<size_t>(kPanelRows, run.size - first));
-      queue_[panels] = {bits, first};
-      panels += bits != 0;
-      rows += std::popcount(bits);
-    }
-    return {panels, rows};
+// Pairs of a few queries with the rows of one block. No branch depends on a single pair.
+template <size_t kQueries>
+class Suspects {
+ public:
+  // Queries come in rising order.
+  HWY_INLINE void Add(size_t query, size_t word, WordVector rows) {
+    const Words d;
+    const auto any = hn::Ne(rows, hn::Zero(d));
+    const auto firsts = hn::ShiftLeft<std::countr_zero(kWordRows)>(hn::Iota(d, query * kBlockWords + word));
+    hn::StoreU(hn::Compress(rows, any), d, bits_ + words_);
+    hn::StoreU(hn::Compress(firsts, any), d, firsts_ + words_);
+    hn::Store(hn::Or(hn::Load(d, rows_.words + word), rows), d, rows_.words + word);
+    words_ += hn::CountTrue(d, any);
   }
 
-  const PackedBase& packed_;
-  const float margin_;
-  struct {
-    uint64_t bits;
-    size_t first;
-  } queue_[kRunRows + 1];
+  // Empties itself into take(pair), in order. A pair is its query times kBlockRows, plus its row.
+  // Returns the rows that are in any.
+  HWY_INLINE Plane Drain(const auto& take) {
+    const size_t words = std::exchange(words_, 0);
+    uint32_t bits = bits_[0];
+    for (size_t i = 0; i < words;) {
+      take(firsts_[i] + std::countr_zero(bits));
+      bits &= bits - 1;
+      const bool is_spent = bits == 0;
+      bits |= bits_[i + 1] & -uint32_t{is_spent};
+      i += is_spent;
+    }
+    return std::exchange(rows_, {});
+  }
+
+ private:
+  Plane rows_ = {};
+  uint32_t bits_[(kQueries + 1) * kBlockWords] = {};
+  uint32_t firsts_[(kQueries + 1) * kBlockWords];
+  size_t words_ = 0;
 };
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE
