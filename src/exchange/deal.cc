@@ -99,23 +99,27 @@ StoredDeal Deal::Make(const ListCounts& counts, uint32_t parts, uint32_t runs_pe
 
 Deal::Deal(StoredDeal stored, ListCounts tallies) : stored_(std::move(stored)), tallies_(std::move(tallies)) {
   pieces_.set_table(Selection::TALLIES);
-  std::vector<uint32_t> parts;
-  for (uint64_t list = 0; std::cmp_less(list, stored_.rows_of_list_size()); ++list) {
-    parts.clear();
-    if (stored_.rows_of_list(static_cast<int>(list)) > 0) {
-      const auto runs = stored_.part_of_run().begin();
-      parts.assign(runs + RunOf(list << 32), runs + RunOf(list << 32 | UINT32_MAX) + 1);
-      std::ranges::sort(parts);
-      parts.erase(std::ranges::unique(parts).begin(), parts.end());
-    }
+  for (uint32_t list = 0; std::cmp_less(list, stored_.rows_of_list_size()); ++list) {
+    const std::vector<Piece> pieces = PiecesOf(list);
+    std::vector<uint32_t> parts(pieces.size());
+    std::ranges::transform(pieces, parts.begin(), &Piece::part);
+    std::ranges::sort(parts);
+    parts.erase(std::ranges::unique(parts).begin(), parts.end());
     parts_of_list_.Append(parts);
-    for (uint64_t first = list << 32; parts.size() > 1 && ListOfKey(first) == list;) {
-      Selection::Range& piece = *pieces_.add_ranges();
-      piece.set_first(first);
-      piece.set_last(std::min(first | UINT32_MAX, LastKeyOf(RunOf(first))));
-      first = piece.last() + 1;
-    }
+    if (parts.size() <= 1) continue;
+    for (const Piece& piece : pieces)
+      pieces_.MergeFrom(SelectRange(Selection::TALLIES, piece.first, piece.last));
   }
+}
+
+std::vector<Deal::Piece> Deal::PiecesOf(uint32_t list) const {
+  std::vector<Piece> pieces;
+  for (uint64_t first = uint64_t{list} << 32; RowsOf(list) > 0 && ListOfKey(first) == list;
+       first = pieces.back().last + 1) {
+    const int run = RunOf(first);
+    pieces.push_back({first, std::min(first | UINT32_MAX, LastKeyOf(run)), stored_.part_of_run(run)});
+  }
+  return pieces;
 }
 
 int Deal::RunOf(uint64_t key) const {
@@ -126,15 +130,10 @@ int Deal::RunOf(uint64_t key) const {
 
 std::vector<double> Deal::RowsOfParts(const std::function<double(uint32_t)>& weight) const {
   std::vector<double> rows(stored_.parts());
-  for (uint64_t list = 0; list < parts_of_list_.size(); ++list) {
+  for (uint32_t list = 0; list < parts_of_list_.size(); ++list) {
     const double all = static_cast<double>(RowsOf(list)) * (weight ? weight(list) : 1);
-    const uint64_t last = list << 32 | UINT32_MAX;
-    for (int run = RunOf(list << 32); run < stored_.first_keys_size() && stored_.first_keys(run) <= last;
-         ++run) {
-      const uint64_t keys =
-          std::min(last, LastKeyOf(run)) - std::max(list << 32, stored_.first_keys(run)) + 1;
-      rows[stored_.part_of_run(run)] += all * static_cast<double>(keys) / 0x1p32;
-    }
+    for (const auto& [first, last, part] : PiecesOf(list))
+      rows[part] += all * static_cast<double>(last - first + 1) / 0x1p32;
   }
   return rows;
 }

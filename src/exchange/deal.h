@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/ragged.h"
@@ -37,7 +38,8 @@ class Deal {
 
   const StoredDeal& stored() const { return stored_; }
   uint64_t RowsOf(uint32_t list) const {
-    return list < parts_of_list_.size() ? stored_.rows_of_list(static_cast<int>(list)) : 0;
+    return std::cmp_less(list, stored_.rows_of_list_size()) ? stored_.rows_of_list(static_cast<int>(list))
+                                                            : 0;
   }
   // The rows of each part, or those of each list times its weight. A split list counts in equal shares of its
   // keys.
@@ -56,6 +58,15 @@ class Deal {
   bool IsComplete(uint32_t part, std::span<const std::span<const uint64_t>> keys) const;
 
  private:
+  // The keys of one list that lie in one run.
+  struct Piece {
+    uint64_t first;
+    uint64_t last;
+    uint32_t part;
+  };
+
+  // There are none if the list is empty.
+  std::vector<Piece> PiecesOf(uint32_t list) const;
   int RunOf(uint64_t key) const;
   uint64_t LastKeyOf(int run) const;
 

@@ -4,6 +4,7 @@
 #include <arrow/scalar.h>
 
 #include <algorithm>
+#include <array>
 #include <format>
 #include <utility>
 
@@ -16,8 +17,8 @@ KeyedRows::KeyedRows(Batch rows)
     : rows_(std::move(rows)),
       order_(std::make_shared<const std::vector<uint32_t>>(OrderOf(KeysOf(*rows_)))) {}
 
-KeyedRows KeyedRows::OnScratch(Scratch& scratch) const {
-  return KeyedRows(std::make_shared<const ScratchRows>(scratch, rows_, *order_));
+KeyedRows KeyedRows::OnScratch(Scratch& scratch, Caching caching) const {
+  return KeyedRows(std::make_shared<const ScratchRows>(scratch, rows_, *order_, caching));
 }
 
 std::optional<uint32_t> RangeOf(const Selection& selection, uint64_t key) {
@@ -27,7 +28,7 @@ std::optional<uint32_t> RangeOf(const Selection& selection, uint64_t key) {
 }
 
 Batch KeyedRows::Tally(const Selection& selection) const {
-  const Batch keyed = on_scratch_ ? on_scratch_->Select(selection, false) : rows_;
+  const Batch keyed = on_scratch_ ? on_scratch_->Find(selection).others : rows_;
   ListCounts tallies;
   for (const uint64_t key : KeysOf(*keyed)) {
     if (const auto range = RangeOf(selection, key)) tallies.Add(*range, 1, static_cast<uint32_t>(key));
@@ -37,7 +38,7 @@ Batch KeyedRows::Tally(const Selection& selection) const {
 
 Batch KeyedRows::Select(const Selection& selection) const {
   if (selection.table() == Selection::TALLIES) return Tally(selection);
-  if (on_scratch_) return on_scratch_->Select(selection);
+  if (on_scratch_) return ScratchRows::Complete(std::array{on_scratch_->Find(selection)});
   const auto key_of = [keys = KeysOf(*rows_)](uint32_t row) { return keys[row]; };
   std::vector<uint32_t> rows;
   for (const Selection::Range& range : selection.ranges()) {
@@ -45,6 +46,28 @@ Batch KeyedRows::Select(const Selection& selection) const {
     rows.insert(rows.end(), first, std::ranges::upper_bound(first, order_->end(), range.last(), {}, key_of));
   }
   return Pick(rows_, std::move(rows));
+}
+
+std::pair<Batch, size_t> KeyedRows::SelectFrom(std::span<const KeyedRows> tables, const Selection& selection,
+                                               uint64_t most_bytes, Pool& pool) {
+  const bool is_added_up = IsAddedUp(selection.table());
+  std::vector<Batch> pieces;
+  std::vector<ScratchRows::Found> found;
+  for (uint64_t bytes = 0; const KeyedRows& table : tables) {
+    if (bytes >= most_bytes && !is_added_up) break;
+    if (table.on_scratch_ && !is_added_up) {
+      // The disk works on all pieces at once, and the vectors are copied only once.
+      found.push_back(table.on_scratch_->Find(selection));
+      found.back().Prefetch();
+      pieces.push_back(found.back().others);
+    } else {
+      pieces.push_back(table.Select(selection));
+    }
+    bytes += selection.has_most_bytes() ? BytesToCopy(pieces.back())
+                                        : table.BytesOfRows(pieces.back()->num_rows());
+  }
+  return {found.empty() ? Combine(pieces, selection.table(), pool) : ScratchRows::Complete(found),
+          pieces.size()};
 }
 
 Error DoesNotFit(std::string_view description, uint64_t most_bytes) {

@@ -2,11 +2,14 @@
 // A product is immutable, and cheap to copy.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/error.h"
@@ -21,7 +24,7 @@ class KeyedRows {
   explicit KeyedRows(Batch rows);
 
   // The same rows, on scratch.
-  KeyedRows OnScratch(Scratch& scratch) const;
+  KeyedRows OnScratch(Scratch& scratch, Caching caching = Caching::kCached) const;
 
   // In their original order. They must be in memory.
   const Batch& rows() const { return rows_; }
@@ -29,9 +32,14 @@ class KeyedRows {
   uint64_t bytes() const { return rows_ ? BytesOf(rows_) : on_scratch_->bytes(); }
 
   Batch Select(const Selection& selection) const;
+  // Selects from the first tables, until it has `most_bytes`. Returns their rows, and how many tables it
+  // took.
+  static std::pair<Batch, size_t> SelectFrom(std::span<const KeyedRows> tables, const Selection& selection,
+                                             uint64_t most_bytes, Pool& pool);
 
  private:
   explicit KeyedRows(std::shared_ptr<const ScratchRows> on_scratch) : on_scratch_(std::move(on_scratch)) {}
+  uint64_t BytesOfRows(size_t count) const { return bytes() * count / std::max<size_t>(size(), 1); }
   Batch Tally(const Selection& selection) const;
 
   Batch rows_;

@@ -20,10 +20,19 @@ const arrow::Buffer& NumbersOf(const arrow::ArrayData& vectors) {
   return *vectors.child_data.front()->buffers[1];
 }
 
+// Calls back with each stretch of consecutive rows: where in `rows` it begins, and how many it has.
+void ForEachStretch(std::span<const uint32_t> rows, const auto& take) {
+  for (size_t first = 0, end = 1; first < rows.size(); first = end++) {
+    while (end < rows.size() && rows[end] == rows[end - 1] + 1) ++end;
+    take(first, end - first);
+  }
+}
+
 }  // namespace
 
-ScratchRows::ScratchRows(Scratch& scratch, const Batch& rows, std::span<const uint32_t> order)
-    : file_(scratch) {
+ScratchRows::ScratchRows(Scratch& scratch, const Batch& rows, std::span<const uint32_t> order,
+                         Caching caching)
+    : file_(scratch, caching) {
   const auto& first = rows->schema()->field(0);
   if (first->type()->id() == arrow::Type::FIXED_SIZE_LIST) {
     const auto& type = static_cast<const arrow::FixedSizeListType&>(*first->type());
@@ -91,20 +100,37 @@ Batch ScratchRows::PickFrom(const Pages& pages, std::span<const uint32_t> rows) 
 
 void ScratchRows::ReadVectors(std::span<const uint32_t> rows, char* out) const {
   std::vector<ScratchFile::Extent> extents;
-  for (size_t first = 0, end = 1; first < rows.size(); first = end++) {
-    while (end < rows.size() && rows[end] == rows[end - 1] + 1) ++end;
-    extents.push_back(
-        {rows[first] * vector_bytes_, {out + first * vector_bytes_, out + end * vector_bytes_}});
-  }
+  ForEachStretch(rows, [&](size_t first, size_t count) {
+    extents.push_back({rows[first] * vector_bytes_, {out + first * vector_bytes_, count * vector_bytes_}});
+  });
   file_.Read(extents);
 }
 
-Batch ScratchRows::WithVectors(const Batch& others, std::span<const uint32_t> rows) const {
-  if (!vector_field_) return others;
-  const std::shared_ptr<arrow::Buffer> numbers = table::AllocateLarge(rows.size() * vector_bytes_);
-  ReadVectors(rows, numbers->mutable_data_as<char>());
-  const auto vectors = arrow::MakeArray(PlainColumn(vector_field_->type(), std::ssize(rows), numbers));
-  return Unwrap(others->AddColumn(0, vector_field_, vectors));
+void ScratchRows::Found::Prefetch() const {
+  const uint64_t width = source->vector_bytes_;
+  ForEachStretch(
+      rows, [&](size_t first, size_t count) { source->file_.Prefetch(rows[first] * width, count * width); });
+}
+
+Batch ScratchRows::Complete(std::span<const Found> pieces) {
+  std::vector<Batch> others;
+  uint64_t bytes = 0;
+  for (const Found& piece : pieces) {
+    others.push_back(piece.others);
+    bytes += piece.rows.size() * piece.source->vector_bytes_;
+  }
+  Batch joined = Concatenate(others);
+  const auto& field = pieces.front().source->vector_field_;
+  if (!field) return joined;
+  Require(bytes == joined->num_rows() * pieces.front().source->vector_bytes_, "vectors of one size");
+  const std::shared_ptr<arrow::Buffer> numbers = table::AllocateLarge(bytes);
+  char* out = numbers->mutable_data_as<char>();
+  for (const Found& piece : pieces) {
+    piece.source->ReadVectors(piece.rows, out);
+    out += piece.rows.size() * piece.source->vector_bytes_;
+  }
+  return Unwrap(
+      joined->AddColumn(0, field, arrow::MakeArray(PlainColumn(field->type(), joined->num_rows(), numbers))));
 }
 
 Batch ScratchRows::ReadWithoutVectors(std::span<const uint32_t> rows) const {
@@ -118,10 +144,11 @@ Batch ScratchRows::ReadWithoutVectors(std::span<const uint32_t> rows) const {
 }
 
 Batch ScratchRows::Read(std::span<const uint32_t> rows) const {
-  return WithVectors(ReadWithoutVectors(rows), rows);
+  const Found found{this, {rows.begin(), rows.end()}, ReadWithoutVectors(rows)};
+  return Complete({&found, 1});
 }
 
-Batch ScratchRows::Select(const Selection& selection, bool with_vectors) const {
+ScratchRows::Found ScratchRows::Find(const Selection& selection) const {
   const auto pages_of = [&](const Selection::Range& range) {
     const uint32_t first = std::ranges::lower_bound(last_keys_, range.first()) - last_keys_.begin();
     const uint32_t end = std::ranges::upper_bound(first_keys_, range.last()) - first_keys_.begin();
@@ -141,8 +168,8 @@ Batch ScratchRows::Select(const Selection& selection, bool with_vectors) const {
         rows.push_back(first_rows_[page] + (key - keys.begin()));
     }
   }
-  const Batch others = PickFrom(pages, rows);
-  return with_vectors ? WithVectors(others, rows) : others;
+  Batch others = PickFrom(pages, rows);
+  return {this, std::move(rows), std::move(others)};
 }
 
 }  // namespace nearjoin

@@ -18,7 +18,8 @@ namespace nearjoin {
 class ScratchRows {
  public:
   // Writes the rows that `order` names, which are then numbered in that order.
-  ScratchRows(Scratch& scratch, const Batch& rows, std::span<const uint32_t> order);
+  ScratchRows(Scratch& scratch, const Batch& rows, std::span<const uint32_t> order,
+              Caching caching = Caching::kCached);
 
   uint32_t size() const { return first_rows_.back(); }
   uint64_t bytes() const { return file_.size(); }
@@ -28,8 +29,19 @@ class ScratchRows {
   Batch ReadWithoutVectors(std::span<const uint32_t> rows) const;
   void ReadVectors(std::span<const uint32_t> rows, char* out) const;
 
+  // Some of the rows, with all but their vectors read.
+  struct Found {
+    const ScratchRows* source;
+    std::vector<uint32_t> rows;
+    Batch others;
+
+    // Starts the disk on the vectors.
+    void Prefetch() const;
+  };
   // For rows that were written in the order of their keys.
-  Batch Select(const Selection& selection, bool with_vectors = true) const;
+  Found Find(const Selection& selection) const;
+  // Joins the pieces, and reads each vector straight into its place.
+  static Batch Complete(std::span<const Found> pieces);
 
  private:
   using Pages = std::map<uint32_t, Batch>;
@@ -39,7 +51,6 @@ class ScratchRows {
   uint32_t PageOf(uint32_t row) const;
   void Fill(Pages& pages) const;
   Batch PickFrom(const Pages& pages, std::span<const uint32_t> rows) const;
-  Batch WithVectors(const Batch& others, std::span<const uint32_t> rows) const;
 
   ScratchFile file_;
   std::shared_ptr<arrow::Field> vector_field_;  // Null if there are no vectors.

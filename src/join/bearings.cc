@@ -5,6 +5,19 @@
 #include "base/arrow_status.h"
 
 namespace nearjoin {
+namespace {
+
+std::shared_ptr<arrow::Array> ToColumn(const Ragged<uint32_t>& lists) {
+  return ToLists({lists.offsets.begin(), lists.offsets.end()}, *ToArray(lists.values));
+}
+
+Ragged<uint32_t> FromColumn(const arrow::Array& column) {
+  auto [offsets, values] = FromLists(column);
+  const uint32_t* lists = values->data()->GetValues<uint32_t>(1);
+  return {std::move(offsets), {lists, lists + values->length()}};
+}
+
+}  // namespace
 
 Bearings::Bearings(const arrow::RecordBatch& carry) {
   for (int column = 0; column < kColumns; ++column) columns_[column] = carry.GetColumnByName(kNames[column]);
@@ -12,8 +25,7 @@ Bearings::Bearings(const arrow::RecordBatch& carry) {
 
 Bearings Bearings::WithFirstRound(const ivf::FirstRound& first) const {
   Bearings more = *this;
-  more.columns_[kLists] =
-      ToLists({first.lists.offsets.begin(), first.lists.offsets.end()}, *ToArray(first.lists.values));
+  more.columns_[kLists] = ToColumn(first.lists);
   if (first.outlooks.empty()) return more;
   const auto bytes = std::as_bytes(std::span(first.outlooks));
   more.columns_[kOutlooks] = std::make_shared<arrow::FixedSizeBinaryArray>(
@@ -28,11 +40,19 @@ Bearings Bearings::WithFirstFloors(std::span<const double> floors) const {
   return more;
 }
 
+Bearings Bearings::WithFurther(const Ragged<uint32_t>& lists) const {
+  Bearings more = *this;
+  more.columns_[kFurther] = ToColumn(lists);
+  return more;
+}
+
+std::optional<Ragged<uint32_t>> Bearings::further() const {
+  return columns_[kFurther] ? std::optional(FromColumn(*columns_[kFurther])) : std::nullopt;
+}
+
 std::optional<ivf::FirstRound> Bearings::first_round() const {
   if (!columns_[kLists]) return std::nullopt;
-  auto [offsets, values] = FromLists(*columns_[kLists]);
-  const uint32_t* lists = values->data()->GetValues<uint32_t>(1);
-  ivf::FirstRound first{{std::move(offsets), {lists, lists + values->length()}}};
+  ivf::FirstRound first{FromColumn(*columns_[kLists])};
   if (const auto* outlooks = static_cast<const arrow::FixedSizeBinaryArray*>(columns_[kOutlooks].get())) {
     first.outlooks.resize(outlooks->length());
     std::memcpy(first.outlooks.data(), outlooks->raw_values(), std::span(first.outlooks).size_bytes());

@@ -21,7 +21,8 @@ namespace {
 constexpr double kMemoryPerProbe = 1024;
 constexpr double kProbesPlannedFor = 64;
 
-// A carry has a row for each query, keyed by its number in the whole block. Any column may be missing.
+// A carry has a row for each query, keyed by its number in the whole block. Only the step that narrows
+// a block stores its queries, so that later ones write no more than the answers.
 constexpr const char* kCarriedBest = "best";
 constexpr const char* kCarriedQueries = "queries";
 
@@ -43,33 +44,44 @@ Batch ColumnsOf(const std::shared_ptr<arrow::Array>& structs) {
   return Unwrap(arrow::RecordBatch::FromStructArray(structs));
 }
 
-Batch CarriedRows(const Block& block) {
+Batch AnswersCarried(const Block& block) {
   std::vector<uint64_t> numbers(block.queries.size());
   std::iota(numbers.begin(), numbers.end(), 0);
   if (block.members) std::ranges::copy(*block.members, numbers.begin());
-  Batch carry = block.bearings.AddTo(ToBatch({ToArray(std::move(numbers))}));
-  if (block.best.size() > 0) {
-    const auto best = ToLists({block.best.offsets.begin(), block.best.offsets.end()},
-                              *Unwrap(block.best.rows->ToStructArray()));
-    carry = Unwrap(carry->AddColumn(0, kCarriedBest, best));
-  }
-  if (!block.members) return carry;
-  return Unwrap(carry->AddColumn(0, kCarriedQueries, Unwrap(block.queries.batch->ToStructArray())));
+  Batch carry = ToBatch({ToArray(std::move(numbers))});
+  if (block.best.size() == 0) return carry;
+  const auto best = ToLists({block.best.offsets.begin(), block.best.offsets.end()},
+                            *Unwrap(block.best.rows->ToStructArray()));
+  return Unwrap(carry->AddColumn(0, kCarriedBest, best));
 }
 
-// Only a narrowed block has its queries.
-Block FromCarry(const arrow::RecordBatch& carry) {
-  Block block{.best = Candidates::None(carry.num_rows()), .bearings = Bearings(carry)};
-  if (carry.num_rows() == 0) block.bearings = {};
-  if (const auto best = carry.GetColumnByName(kCarriedBest); best && carry.num_rows() > 0) {
-    auto [offsets, rows] = FromLists(*best);
-    block.best = {std::move(offsets), ColumnsOf(rows)};
-  }
-  if (const auto queries = carry.GetColumnByName(kCarriedQueries)) {
-    block.queries = {ColumnsOf(queries)};
-    block.members.emplace(KeysOf(carry).begin(), KeysOf(carry).end());
-  }
-  return block;
+Batch AllCarried(const Block& block) {
+  return Unwrap(block.bearings.AddTo(AnswersCarried(block))
+                    ->AddColumn(0, kCarriedQueries, Unwrap(block.queries.batch->ToStructArray())));
+}
+
+Candidates BestIn(const arrow::RecordBatch& carry) {
+  const auto best = carry.GetColumnByName(kCarriedBest);
+  if (!best || carry.num_rows() == 0) return Candidates::None(carry.num_rows());
+  auto [offsets, rows] = FromLists(*best);
+  return {std::move(offsets), ColumnsOf(rows)};
+}
+
+Bearings BearingsIn(const arrow::RecordBatch& carry) {
+  return carry.num_rows() > 0 ? Bearings(carry) : Bearings();
+}
+
+std::vector<uint32_t> MembersIn(const arrow::RecordBatch& carry) {
+  return {KeysOf(carry).begin(), KeysOf(carry).end()};
+}
+
+// `latest` has the members' answers, and perhaps those of the rest of the block.
+Block NarrowedBlock(const arrow::RecordBatch& all, const Batch& latest) {
+  std::vector<uint32_t> members = MembersIn(all);
+  return {{ColumnsOf(all.GetColumnByName(kCarriedQueries))},
+          BestIn(*(latest->num_rows() == all.num_rows() ? latest : Take(latest, ToArray(members)))),
+          BearingsIn(all),
+          std::move(members)};
 }
 
 // Those that may have a list in reach, or be short of rows.
@@ -101,47 +113,74 @@ std::vector<uint32_t> ThoseThatLeaveHome(const Plan& plan, const Findings& findi
   return queries;
 }
 
-Block Narrowed(Block block, std::vector<uint32_t> members) {
-  block.members = CountUpTo(block.queries.size());
-  return FromCarry(*Take(CarriedRows(block), ToArray(std::move(members))));
+Role::Share ShareIn(const Plan& plan, const Step& step, const Findings& findings, const HomePasses& home) {
+  if (plan.layout().passes() <= 1 || step.writes_result() || step.kind() == Step::ANSWER_SAMPLE)
+    return Role::kWhole;
+  if (step.kind() == Step::PROBE_FURTHER) return findings.router ? Role::kNarrowed : Role::kWhole;
+  if (home.Has(step.pass())) return Role::kWhole;
+  // Without probes, the first sweep takes each query only to its own list.
+  if (!plan.has_approx()) return Role::kNone;
+  // With many probes most queries leave home, and their rows would only swell the carry.
+  const bool few_leave = findings.router && findings.probing->mean_probes() <= kProbesPlannedFor;
+  // The first pass routes all queries.
+  return few_leave && step.resumes() ? Role::kNarrowed : Role::kWhole;
+}
+
+// A pass is a region of whole lists.
+HomePasses HomeOf(const Plan& plan, const Findings& findings, const Selection& queries) {
+  const auto& ranges = queries.ranges();
+  if (plan.layout().passes() <= 1 || ranges.empty()) return {};
+  const auto pass_of = [&](uint64_t key) {
+    return findings.base_deal->PartOf(key) / plan.layout().stripes();
+  };
+  return {pass_of(ranges.begin()->first() >> 32 << 32), pass_of(ranges.rbegin()->last() | UINT32_MAX) + 1};
 }
 
 }  // namespace
 
 Role RoleOf(const Plan& plan, uint32_t number, const Findings& findings, const Selection& queries) {
-  const Step& step = StepAt(plan, number);
-  if (plan.layout().passes() <= 1 || step.writes_result() || step.kind() == Step::ANSWER_SAMPLE) return {};
-  if (step.kind() == Step::PROBE_FURTHER) return {findings.router ? Role::kNarrowed : Role::kWhole};
-  // A pass is a region of whole lists.
-  const auto pass_of = [&](uint64_t key) {
-    return findings.base_deal->PartOf(key) / plan.layout().stripes();
-  };
-  HomePasses home;
-  if (const auto& ranges = queries.ranges(); !ranges.empty())
-    home = {pass_of(ranges.begin()->first() >> 32 << 32), pass_of(ranges.rbegin()->last() | UINT32_MAX) + 1};
-  if (home.Has(step.pass())) return {};
-  // Without probes, the first sweep takes each query only to its own list.
-  if (!plan.has_approx()) return {Role::kNone};
-  // With many probes most queries leave home, and their rows would only swell the carry.
-  const bool few_leave = findings.router && findings.probing->mean_probes() <= kProbesPlannedFor;
-  // The first pass routes all queries, and the last gathers all their answers.
-  const bool is_between = step.resumes() && StepAt(plan, number + 1).kind() == Step::SCORE;
-  return {few_leave && is_between ? Role::kNarrowed : Role::kWhole, home};
+  Role role{.home = HomeOf(plan, findings, queries)};
+  const auto share_in = [&](uint32_t step) { return ShareIn(plan, StepAt(plan, step), findings, role.home); };
+  const auto kind_of = [&](uint32_t step) { return StepAt(plan, step).kind(); };
+  role.share = share_in(number);
+  if (role.share == Role::kNarrowed) {
+    for (uint32_t step = number - 1; kind_of(step) == kind_of(number); --step) {
+      if (share_in(step) == Role::kNarrowed) role.carries = {step};
+    }
+    role.is_narrowed_already = !role.carries.empty();
+    if (role.is_narrowed_already && role.carries.front() != number - 1) role.carries.push_back(number - 1);
+    if (role.is_narrowed_already) return role;
+  }
+  // The last whole carry, and then the last narrowed one of each sweep.
+  for (uint32_t step = number; StepAt(plan, step).resumes();) {
+    const Role::Share share = share_in(--step);
+    const bool is_last = role.carries.empty() || kind_of(role.carries.front()) != kind_of(step);
+    if (share == Role::kWhole || (share == Role::kNarrowed && is_last))
+      role.carries.insert(role.carries.begin(), step);
+    if (share == Role::kWhole) break;
+  }
+  return role;
 }
 
 Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Findings& findings,
                 const std::vector<Batch>& inputs, Pool& pool) {
-  if (role.share == Role::kNarrowed && inputs.size() == 1) return FromCarry(*inputs.front());
+  if (role.is_narrowed_already) return NarrowedBlock(*inputs.front(), inputs.back());
   const size_t size = inputs.front()->num_rows();
-  Block block{.best = Candidates::None(size)};
-  Block narrowed;
-  for (const Batch& carry : std::span(inputs).subspan(TakesExclusions(plan, step) ? 2 : 1))
-    (carry->GetColumnByName(kCarriedQueries) ? narrowed : block) = FromCarry(*carry);
-  Require(block.best.queries() == size, "a block to keep its queries from pass to pass");
-  block.queries = {InKeyOrder(inputs.front())};
+  const auto carries = std::span(inputs).last(role.carries.size());
+  Block block{{InKeyOrder(inputs.front())}, Candidates::None(size)};
   if (TakesExclusions(plan, step)) block.queries = WithExclusions(block.queries, inputs[1]);
+  if (!carries.empty()) block = {block.queries, BestIn(*carries.front()), BearingsIn(*carries.front())};
+  Require(block.best.queries() == size, "a block to keep its queries from pass to pass");
 
   const uint32_t k = NeighboursSought(plan.spec());
+  const auto merge_those_of = [&](Step::Kind sweep) {
+    for (size_t carry = 1; carry < carries.size(); ++carry) {
+      if (StepAt(plan, role.carries[carry]).kind() != sweep) continue;
+      const PartialCandidates found{MembersIn(*carries[carry]), BestIn(*carries[carry])};
+      block.best = Merge(block.best, {&found, 1}, k);
+    }
+  };
+  merge_those_of(Step::SCORE);
   if (findings.router && plan.layout().passes() > 1 && size > 0) {
     if (step.kind() == Step::PROBE_FURTHER) {
       block.bearings =
@@ -152,16 +191,28 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
           findings.router->Probe(block.queries.vectors(), findings.probing->rule(), pool));
     }
   }
-  if (narrowed.members) {
-    const PartialCandidates found{*std::move(narrowed.members), std::move(narrowed.best)};
-    block.best = Merge(block.best, {&found, 1}, k);
-  }
+  merge_those_of(Step::PROBE_FURTHER);
   if (role.share != Role::kNarrowed) return block;
-  return Narrowed(block, step.kind() == Step::SCORE ? ThoseThatLeaveHome(plan, findings, role.home, block)
-                                                    : ThoseThatGoFurther(plan, findings, block));
+  const Batch narrowed =
+      Take(AllCarried(block),
+           ToArray(step.kind() == Step::SCORE ? ThoseThatLeaveHome(plan, findings, role.home, block)
+                                              : ThoseThatGoFurther(plan, findings, block)));
+  block = NarrowedBlock(*narrowed, narrowed);
+  // The lists are chosen once for all passes, unless only a span of the queries has room for them.
+  if (const auto first = block.bearings.first_round();
+      first && step.kind() == Step::PROBE_FURTHER && block.queries.size() <= plan.layout().span_rows()) {
+    block.bearings = block.bearings.WithFurther(
+        FurtherLists(plan, findings, block.queries, *first, block.bearings.first_floors(), pool));
+  }
+  return block;
 }
 
-Product CarryOf(const Block& block) { return {{Selection::ROWS, KeyedRows(CarriedRows(block))}}; }
+Product CarryOf(const Block& block, const Role& role) {
+  const Batch carry = role.share == Role::kWhole ? block.bearings.AddTo(AnswersCarried(block))
+                      : role.is_narrowed_already ? AnswersCarried(block)
+                                                 : AllCarried(block);
+  return {{Selection::ROWS, KeyedRows(carry)}};
+}
 
 double MostProbes(const Plan& plan) {
   return plan.layout().span_rows() * kProbesPlannedFor +

@@ -29,29 +29,31 @@ struct HomePasses {
   bool Has(uint32_t pass) const { return first <= pass && pass < end; }
 };
 
-// How much of a block takes part in a step.
+// How much of a block takes part in a step, and what it takes from earlier ones.
 struct Role {
   enum Share {
     kNone,
-    // Only the queries that probe away from home, or further. Their rows go along in the carry, while the
-    // others' answers wait in the last whole one.
+    // Only the queries that probe away from home, or further. The others' answers wait in the last whole
+    // carry.
     kNarrowed,
     kWhole,
   };
   Share share = kWhole;
   HomePasses home;
+  // An earlier step of the sweep has narrowed the block, and its carry has those queries.
+  bool is_narrowed_already = false;
+  std::vector<uint32_t> carries;  // The steps whose carries it takes, in order.
 };
 
 // `queries` selects the block's queries.
 Role RoleOf(const Plan& plan, uint32_t step, const Findings& findings, const Selection& queries);
 
-// `inputs` begins with the block's queries, in any order. Their exclusions follow if the step
-// TakesExclusions, then the block's last whole CarryOf, if any, and then any narrowed one that came after it.
-// A block that is narrowed and stays so has only its carry.
+// `inputs` ends with the role's carries. Unless the block is narrowed already, it begins with the block's
+// queries, in any order, and their exclusions if the step TakesExclusions.
 Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Findings& findings,
                 const std::vector<Batch>& inputs, Pool& pool);
 // What a block hands on to its next pass.
-Product CarryOf(const Block& block);
+Product CarryOf(const Block& block, const Role& role);
 
 // How many probes one search, or one block, may hold.
 double MostProbes(const Plan& plan);

@@ -203,7 +203,8 @@ class ByKey final : public Itinerary {
 class Probed final : public Itinerary {
  public:
   Probed(Journey journey, Pool& pool)
-      : layout_(journey.plan.layout()),
+      : plan_(journey.plan),
+        layout_(journey.plan.layout()),
         pass_(journey.step.pass()),
         findings_(journey.findings),
         partition_(std::move(journey.partition)),
@@ -233,16 +234,13 @@ class Probed final : public Itinerary {
 
  private:
   Round RoundFurther(std::span<const double> merits, Pool& pool) const {
-    constexpr double kInfinity = std::numeric_limits<double>::infinity();
     Party short_ones;
-    std::vector<double> floors(merits.begin(), merits.end());
-    for (uint32_t query = 0; may_run_short_ && query < floors.size(); ++query) {
-      if (!IsShort(may_probe_[query], floors[query])) continue;
-      short_ones.queries.push_back(query);
-      floors[query] = kInfinity;  // With this floor the router chooses no lists for the query.
+    for (uint32_t query = 0; may_run_short_ && query < merits.size(); ++query) {
+      if (IsShort(may_probe_[query], merits[query])) short_ones.queries.push_back(query);
     }
+    auto known = bearings_.further();
     const Ragged<uint32_t> further =
-        findings_.router->ProbeFurther(queries_.vectors(), first_, floors, findings_.probing->rule(), pool);
+        known ? *std::move(known) : FurtherLists(plan_, findings_, queries_, first_, merits, pool);
     Round round = Route(findings_.spiller ? AfterThoseMet(first_.lists, further) : further, kFurther);
     return WithEverywhere(std::move(round), layout_, pass_, std::move(short_ones));
   }
@@ -252,6 +250,7 @@ class Probed final : public Itinerary {
                       findings_.spiller != nullptr);
   }
 
+  const Plan& plan_;
   const Layout& layout_;
   uint32_t pass_;
   Findings findings_;
@@ -322,6 +321,20 @@ std::vector<uint32_t> Party::Members(size_t all) const {
 
 bool MayRunShort(const JobSpec& spec) {
   return !spec.match_on().empty() || !spec.differ_on().empty() || !spec.exclude().empty();
+}
+
+Ragged<uint32_t> FurtherLists(const Plan& plan, const Findings& findings, const Rows& queries,
+                              const ivf::FirstRound& first, std::span<const double> first_floors,
+                              Pool& pool) {
+  std::vector<double> floors(first_floors.begin(), first_floors.end());
+  if (MayRunShort(plan.spec())) {
+    const std::vector<bool> may_probe = WhichQueriesProbe(plan, queries);
+    for (size_t query = 0; query < floors.size(); ++query) {
+      // With this floor the router chooses no lists.
+      if (IsShort(may_probe[query], floors[query])) floors[query] = std::numeric_limits<double>::infinity();
+    }
+  }
+  return findings.router->ProbeFurther(queries.vectors(), first, floors, findings.probing->rule(), pool);
 }
 
 std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool) {

@@ -5,6 +5,7 @@
 
 #include <limits>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/ragged.h"
@@ -67,6 +68,10 @@ bool MayRunShort(const JobSpec& spec);
 inline bool IsShort(bool has_probed, double first_floor) {
   return !has_probed || first_floor == -std::numeric_limits<double>::infinity();
 }
+
+// The lists of APPROX's last round. A short query has none.
+Ragged<uint32_t> FurtherLists(const Plan& plan, const Findings& findings, const Rows& queries,
+                              const ivf::FirstRound& first, std::span<const double> first_floors, Pool& pool);
 
 // The plan outlives it.
 std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool);

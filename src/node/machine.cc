@@ -17,6 +17,7 @@
 
 #include "base/arithmetic.h"
 #include "base/error.h"
+#include "base/page_run.h"
 #include "node/cgroup.h"
 #include "store/disk.h"
 
@@ -68,6 +69,8 @@ void TuneAllocators(uint64_t memory_bytes, uint32_t threads) {
   // Before glibc 2.38, aligned blocks leave holes that are never used again, and only a trim returns them.
   std::thread([memory_bytes] {
     for (size_t resident = 0, lowest = 0; uv_resident_set_memory(&resident) == 0;) {
+      // Long enough for the next pass to take over a stripe's pages.
+      PageRun::ReleaseIdle(std::chrono::milliseconds(resident > memory_bytes / 8 * 7 ? 0 : 300));
       // Only growth calls for another trim, but a pass can load in a tenth of a second.
       lowest = std::min(lowest, resident);
       if (resident > std::max(memory_bytes / 4 * 3, lowest + memory_bytes / 32)) {

@@ -37,9 +37,8 @@ Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, P
                                                         more.probing->rule().spread_weight());
     }
   } else if (kind == Step::TALLY_BASE) {
-    const auto pieces = Parse<StoredDeal>(found);
-    ListCounts tallies{{pieces.rows_of_list().begin(), pieces.rows_of_list().end()},
-                       {pieces.checksum_of_list().begin(), pieces.checksum_of_list().end()}};
+    ListCounts tallies;
+    tallies.AddBatch(*found);
     more.base_deal = std::make_shared<const Deal>(base_deal->stored(), std::move(tallies));
   } else if (kind == Step::DEAL_EARLY) {
     if (auto deal = Parse<StoredDeal>(found); deal.parts() > 0)

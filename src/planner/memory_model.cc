@@ -431,10 +431,10 @@ bool MemoryModel::SizeBlocks(uint64_t wanted_rows, Layout& layout) const {
   }
   // Each block costs a task in every pass, so there large blocks gain more than a second search.
   if (fleet_.workers() == 1 && layout.passes() > 1) {
-    // An exact search also prunes far better with many queries, and is long enough to keep all threads busy.
-    const bool meets_all = shape_.lists == 0 && !shape_.has_keys;
-    if (meets_all || 8 * search_bytes > working_bytes_) layout.set_tiles_per_worker(1);
-    if (meets_all) layout.set_blocks_per_worker(2);
+    layout.set_tiles_per_worker(1);
+    // An exact search is long enough for one other block to be opened and closed meanwhile.
+    layout.set_blocks_per_worker(
+        std::min(layout.blocks_per_worker(), shape_.lists == 0 && !shape_.has_keys ? 2U : 3U));
   }
   // Some blocks have more excluded pairs or longer ids than others.
   const uint64_t room = shape_.excluded_pairs > 0 || shape_.base_attribute_bytes > kIntegerIdBytes

@@ -47,6 +47,9 @@ class LocalFile final : public Disk::File {
     posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
   }
 
+  // Only a hint, which some file systems refuse.
+  void BypassCache() override { fcntl(descriptor_, F_SETFL, O_DIRECT); }
+
  private:
   [[noreturn]] void Fail(std::string_view action, int code) const {
     throw Error(ErrorKind::kInput,

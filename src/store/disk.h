@@ -22,6 +22,8 @@ class Disk {
     virtual void Read(uint64_t offset, std::span<char> bytes) const = 0;
     // Starts a read that will follow, so that the disk works on many at once.
     virtual void Prefetch(uint64_t /*offset*/, uint64_t /*size*/) const {}
+    // From now on, all offsets, sizes and addresses are multiples of 4,096, so they can skip the page cache.
+    virtual void BypassCache() {}
   };
 
   virtual ~Disk() = default;

@@ -229,13 +229,17 @@ class FileUpload final : public Upload {
   ~FileUpload() override { unlink(temporary_.c_str()); }
 
   void Append(std::string_view bytes) override {
+    Write(bytes);
+    // Only a hint: the disk starts on these bytes while the next are copied.
+    sync_file_range(file_.fd(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  }
+
+  void Write(std::string_view bytes) {
     while (!bytes.empty()) {
       const ssize_t count = TEMP_FAILURE_RETRY(write(file_.fd(), bytes.data(), bytes.size()));
       if (count < 0) Fail("write", path_);
       bytes.remove_prefix(count);
     }
-    // Only a hint: the disk starts on these bytes while the next are copied.
-    sync_file_range(file_.fd(), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
 
   void Finish() override {
@@ -247,8 +251,12 @@ class FileUpload final : public Upload {
 
   void Replace() {
     Sync();
-    if (rename(temporary_.c_str(), path_.c_str()) != 0) Fail("write", path_);
+    Rename();
     SyncFolder(path_.parent_path());
+  }
+
+  void Rename() {
+    if (rename(temporary_.c_str(), path_.c_str()) != 0) Fail("write", path_);
   }
 
   bool PlaceIfAbsent() {
@@ -315,6 +323,8 @@ class FileStore final : public Store {
 
   void Put(const std::string& url, std::string_view bytes) override { Stage(url, bytes)->Replace(); }
 
+  void PutUnsynced(const std::string& url, std::string_view bytes) override { Stage(url, bytes)->Rename(); }
+
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
     return Stage(url, bytes)->PlaceIfAbsent();
   }
@@ -347,7 +357,7 @@ class FileStore final : public Store {
   std::unique_ptr<FileUpload> Stage(const std::string& path, std::string_view bytes) {
     folders_.Make(fs::path(path).parent_path());
     auto upload = std::make_unique<FileUpload>(path);
-    upload->Append(bytes);
+    upload->Write(bytes);
     return upload;
   }
 

@@ -26,6 +26,9 @@ class RoutingStore final : public Store {
   }
 
   void Put(const std::string& url, std::string_view bytes) override { Writer(url).Put(url, bytes); }
+  void PutUnsynced(const std::string& url, std::string_view bytes) override {
+    Writer(url).PutUnsynced(url, bytes);
+  }
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
     return Writer(url).PutIfAbsent(url, bytes);
   }

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cstring>
 #include <format>
+#include <utility>
 
 #include "base/arithmetic.h"
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/huge_pages.h"
 
 namespace nearjoin {
 namespace {
@@ -15,6 +17,7 @@ constexpr uint64_t kBlockBytes = sizeof(uint32_t) * Scratch::kBytesPerChecksumBy
 // A call of this size keeps its bytes in the second-level cache until they are checked and copied.
 constexpr uint64_t kCallBytes = 256 << 10;
 constexpr uint64_t kPrefetchedBytes = 16 * kMiB;
+constexpr uint64_t kPrefetchCallBytes = kMiB;  // Linux ignores what passes the disk's largest request.
 constexpr uint64_t kSeekBytes = 64 << 10;
 
 uint32_t ChecksumOf(std::string_view block) { return static_cast<uint32_t>(Hash(block)); }
@@ -34,7 +37,8 @@ struct Stretch {
   uint64_t end = 0;
 };
 
-std::vector<Stretch> StretchesFor(std::span<const ScratchFile::Extent> extents, uint64_t file_size) {
+std::vector<Stretch> StretchesFor(std::span<const ScratchFile::Extent> extents, uint64_t file_size,
+                                  uint64_t call_bytes) {
   std::vector<Stretch> stretches;
   for (const auto& [offset, bytes] : extents) {
     Require(offset + bytes.size() <= file_size, "to read only what was written");
@@ -42,9 +46,9 @@ std::vector<Stretch> StretchesFor(std::span<const ScratchFile::Extent> extents, 
     uint64_t next =
         std::max(offset / kBlockBytes * kBlockBytes, stretches.empty() ? 0 : stretches.back().end);
     for (; next < end; next = stretches.back().end) {
-      if (stretches.empty() || stretches.back().end < next || next - stretches.back().begin == kCallBytes)
+      if (stretches.empty() || stretches.back().end < next || next - stretches.back().begin == call_bytes)
         stretches.push_back({next});
-      stretches.back().end = std::min(end, stretches.back().begin + kCallBytes);
+      stretches.back().end = std::min(end, stretches.back().begin + call_bytes);
     }
   }
   return stretches;
@@ -54,32 +58,48 @@ std::vector<Stretch> StretchesFor(std::span<const ScratchFile::Extent> extents, 
 
 void Scratch::CountCall(uint64_t bytes) { effort_bytes_ += std::max(bytes, kSeekBytes); }
 
-ScratchFile::ScratchFile(Scratch& scratch) : scratch_(scratch) {
+ScratchFile::CallBuffer::CallBuffer(Caching caching, uint64_t bytes) {
+  if (caching == Caching::kUncached) {
+    pages_.emplace(kHugePageBytes);
+  } else {
+    heap_ = std::make_unique_for_overwrite<char[]>(bytes);
+  }
+}
+
+ScratchFile::ScratchFile(Scratch& scratch, Caching caching)
+    : scratch_(scratch), caching_(caching), pending_(std::in_place, caching, CallBytes()) {
   const Call call(scratch_.calls_);
   file_ = scratch_.disk_->Create();
+  if (caching == Caching::kUncached) file_->BypassCache();
   scratch_.CountCall(0);
+}
+
+uint64_t ScratchFile::CallBytes() const {
+  return caching_ == Caching::kUncached ? kHugePageBytes : kCallBytes;
+}
+
+uint64_t ScratchFile::Padded(uint64_t bytes) const {
+  return caching_ == Caching::kUncached ? RoundUp(bytes, kBlockBytes) : bytes;
 }
 
 void ScratchFile::Append(std::string_view bytes) {
   while (!bytes.empty()) {
-    const std::string_view some = bytes.substr(0, kCallBytes - pending_.size());
-    bytes.remove_prefix(some.size());
-    if (some.size() == kCallBytes) {
-      Write(some);
-    } else if (pending_.append(some).size() == kCallBytes) {
-      Write(pending_);
-      pending_.clear();
-    }
+    const size_t count = bytes.copy(pending_->data() + pending_bytes_, CallBytes() - pending_bytes_);
+    bytes.remove_prefix(count);
+    pending_bytes_ += count;
+    if (pending_bytes_ == CallBytes()) WritePending();
   }
 }
 
 void ScratchFile::Finish() {
-  if (!pending_.empty()) Write(pending_);
-  std::string().swap(pending_);
+  if (pending_bytes_ > 0) WritePending();
+  pending_.reset();
   checksums_.shrink_to_fit();
 }
 
-void ScratchFile::Write(std::string_view bytes) {
+void ScratchFile::WritePending() {
+  const std::string_view bytes(pending_->data(), std::exchange(pending_bytes_, 0));
+  std::fill(pending_->data() + bytes.size(), pending_->data() + Padded(bytes.size()), '\0');
   written_ += bytes.size();
   const uint64_t held = scratch_.held_bytes_ += bytes.size();
   if (held > scratch_.most_bytes_) {
@@ -91,14 +111,14 @@ void ScratchFile::Write(std::string_view bytes) {
   for (size_t first = 0; first < bytes.size(); first += kBlockBytes)
     checksums_.push_back(ChecksumOf(bytes.substr(first, kBlockBytes)));
   const Call call(scratch_.calls_);
-  file_->Append(bytes);
+  file_->Append({bytes.data(), Padded(bytes.size())});
   scratch_.CountCall(bytes.size());
 }
 
-void ScratchFile::ReadBlocks(uint64_t offset, std::span<char> bytes) const {
-  file_->Read(offset, bytes);
-  scratch_.CountCall(bytes.size());
-  const std::string_view read(bytes.data(), bytes.size());
+void ScratchFile::ReadBlocks(uint64_t offset, uint64_t size, char* out) const {
+  file_->Read(offset, {out, Padded(size)});
+  scratch_.CountCall(size);
+  const std::string_view read(out, size);
   for (size_t first = 0; first < read.size(); first += kBlockBytes) {
     if (ChecksumOf(read.substr(first, kBlockBytes)) == checksums_[(offset + first) / kBlockBytes]) continue;
     throw Error(ErrorKind::kInput, std::format("a scratch file in {} fails its checksum", scratch_.name()),
@@ -106,23 +126,30 @@ void ScratchFile::ReadBlocks(uint64_t offset, std::span<char> bytes) const {
   }
 }
 
+void ScratchFile::Prefetch(uint64_t offset, uint64_t size) const {
+  if (caching_ == Caching::kUncached) return;
+  const Call call(scratch_.calls_);
+  for (uint64_t done = 0; done < size; done += kPrefetchCallBytes) {
+    file_->Prefetch(offset + done, std::min(size - done, kPrefetchCallBytes));
+    scratch_.CountCall(0);  // It waits while the disk's queue is full.
+  }
+}
+
 void ScratchFile::Read(std::span<const Extent> extents) const {
-  const std::vector<Stretch> stretches = StretchesFor(extents, written_);
+  const std::vector<Stretch> stretches = StretchesFor(extents, written_, CallBytes());
   const auto size_of = [](const Stretch& stretch) { return stretch.end - stretch.begin; };
   if (stretches.empty()) return;
-  const auto buffer =
-      std::make_unique_for_overwrite<char[]>(size_of(std::ranges::max(stretches, {}, size_of)));
+  const CallBuffer owned(caching_, size_of(std::ranges::max(stretches, {}, size_of)));
+  char* buffer = owned.data();
   const Call call(scratch_.calls_);
   auto unfetched = stretches.begin();
   uint64_t ahead = 0;
   for (const Stretch& stretch : stretches) {
     for (; unfetched != stretches.end() && ahead < kPrefetchedBytes; ahead += size_of(*unfetched++)) {
-      if (stretches.size() == 1) continue;
-      file_->Prefetch(unfetched->begin, size_of(*unfetched));
-      scratch_.CountCall(0);  // It waits while the disk's queue is full.
+      if (stretches.size() > 1) Prefetch(unfetched->begin, size_of(*unfetched));
     }
     ahead -= size_of(stretch);
-    ReadBlocks(stretch.begin, {buffer.get(), size_of(stretch)});
+    ReadBlocks(stretch.begin, size_of(stretch), buffer);
     for (; !extents.empty() && extents.front().offset < stretch.end; extents = extents.subspan(1)) {
       const auto& [offset, bytes] = extents.front();
       const uint64_t begin = std::max(offset, stretch.begin);

@@ -7,11 +7,13 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/page_run.h"
 #include "store/disk.h"
 
 namespace nearjoin {
@@ -44,6 +46,9 @@ class Scratch {
   std::atomic<uint32_t> calls_ = 0;
 };
 
+// The page cache only costs time for bytes that it must drop before they are read again.
+enum class Caching { kCached, kUncached };
+
 // One thread appends to it and finishes it. From then on any thread may read it.
 class ScratchFile {
  public:
@@ -53,24 +58,42 @@ class ScratchFile {
   };
 
   // The scratch outlives it.
-  explicit ScratchFile(Scratch& scratch);
+  explicit ScratchFile(Scratch& scratch, Caching caching = Caching::kCached);
   ~ScratchFile() { scratch_.held_bytes_ -= written_; }
 
-  uint64_t size() const { return written_ + pending_.size(); }
+  uint64_t size() const { return written_ + pending_bytes_; }
   void Append(std::string_view bytes);
   void Finish();
 
   // The extents must rise. Those that lie close together share a read.
   void Read(std::span<const Extent> extents) const;
+  // Starts the disk on bytes that will be read soon.
+  void Prefetch(uint64_t offset, uint64_t size) const;
 
  private:
-  void Write(std::string_view bytes);
-  void ReadBlocks(uint64_t offset, std::span<char> bytes) const;
+  // The bytes of one call. A disk that skips the cache needs them aligned, and is quicker with one huge page.
+  class CallBuffer {
+   public:
+    CallBuffer(Caching caching, uint64_t bytes);
+    char* data() const { return pages_ ? pages_->data() : heap_.get(); }
+
+   private:
+    std::optional<PageRun> pages_;
+    std::unique_ptr<char[]> heap_;
+  };
+
+  uint64_t CallBytes() const;
+  // How many bytes the disk moves for so many, which begin at a block.
+  uint64_t Padded(uint64_t bytes) const;
+  void WritePending();
+  void ReadBlocks(uint64_t offset, uint64_t size, char* out) const;
 
   Scratch& scratch_;
+  Caching caching_;
   std::unique_ptr<Disk::File> file_;
   uint64_t written_ = 0;
-  std::string pending_;
+  std::optional<CallBuffer> pending_;
+  uint64_t pending_bytes_ = 0;
   std::vector<uint32_t> checksums_;  // By block.
 };
 

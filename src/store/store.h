@@ -53,6 +53,8 @@ class Store {
   virtual void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) = 0;
 
   virtual void Put(const std::string& url, std::string_view bytes) = 0;
+  // For bytes that have a checksum and can be made again: after a power loss they may be missing or damaged.
+  virtual void PutUnsynced(const std::string& url, std::string_view bytes) { Put(url, bytes); }
   // False if the object exists, in which case it is durable too. After a retry inside the call it may be
   // the caller's own write, so a caller that needs the winner reads it back.
   virtual bool PutIfAbsent(const std::string& url, std::string_view bytes) = 0;

@@ -77,26 +77,15 @@ Role Needs::RoleOf(const Task& task, const Findings& findings) const {
 std::vector<Need> Needs::OfBlock(const Task& task, const Findings& findings) const {
   const Step& step = StepAt(plan_, task.step());
   const Need queries = QueriesOf(step, task.index(), findings);
-  const auto share_in = [&](uint32_t number) {
-    return nearjoin::RoleOf(plan_, number, findings, queries.selection).share;
-  };
-  if (share_in(task.step()) == Role::kNone) return {};
-  const auto carry_of = [&](uint32_t from) {
-    return Need{from, {task.index()}, SelectRange(Selection::ROWS)};
-  };
-  const bool was_narrowed = step.resumes() && share_in(task.step() - 1) == Role::kNarrowed;
-  if (was_narrowed && share_in(task.step()) == Role::kNarrowed) return {carry_of(task.step() - 1)};
-
-  std::vector needs{queries};
-  if (TakesExclusions(plan_, step))
+  const Role role = nearjoin::RoleOf(plan_, task.step(), findings, queries.selection);
+  std::vector<Need> needs;
+  if (role.share == Role::kNone) return needs;
+  if (!role.is_narrowed_already) needs.push_back(queries);
+  if (!role.is_narrowed_already && TakesExclusions(plan_, step))
     needs.push_back(
         Exclusions(Step::ROUTE_EXCLUSIONS, queries.selection, plan_.bounds().block_exclusion_bytes()));
-  for (uint32_t number = task.step(); StepAt(plan_, number).resumes();) {
-    if (share_in(--number) != Role::kWhole) continue;
-    needs.push_back(carry_of(number));
-    break;
-  }
-  if (was_narrowed) needs.push_back(carry_of(task.step() - 1));
+  for (const uint32_t from : role.carries)
+    needs.push_back({from, {task.index()}, SelectRange(Selection::ROWS)});
   return needs;
 }
 

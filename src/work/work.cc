@@ -101,8 +101,7 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
     case Step::ADD_COUNTS:
       return YieldOf(Product{{Selection::COUNTS, KeyedRows(input ? input : ListCounts().ToBatch())}});
     case Step::TALLY_BASE:
-      return YieldOf(
-          BytesProduct(Deal::Recount({}, input ? CountsIn(input) : ListCounts()).SerializeAsString()));
+      return YieldOf(Product{{Selection::ROWS, KeyedRows(input ? input : ListCounts().ToBatch())}});
     case Step::DEAL_QUERIES: {
       const uint32_t blocks = StepAt(plan_, *FindStep(plan_, Step::SCORE)).tasks();
       return YieldOf(BytesProduct(Deal::Make(CountsIn(input), blocks, 1).SerializeAsString()));
@@ -277,10 +276,14 @@ Yield Work::Keep(const Task& task, Yield yield, const Findings& findings) const 
   if (keeping == Step::IN_STORE) {
     const std::string url = UrlOf(task);
     const std::string sealed = SealBatch(yield.make_product(findings).at(Selection::ROWS).rows(), Hash(url));
-    WriteToState(plan_, [&] { resources_.store.Put(url, sealed); });
+    WriteToState(plan_, [&] { resources_.store.PutUnsynced(url, sealed); });
   } else if (keeping == Step::ON_SCRATCH) {
     Product product = yield.make_product(findings);
-    for (auto& [table, rows] : product) rows = rows.OnScratch(resources_.scratch);
+    // In a sweep, each pass would push the others out of the page cache.
+    const bool is_swept = StepAt(plan_, task.step()).kind() == Step::READ_BASE && plan_.layout().passes() > 1;
+    for (auto& [table, rows] : product)
+      rows = rows.OnScratch(resources_.scratch,
+                            is_swept && table == Selection::ROWS ? Caching::kUncached : Caching::kCached);
     return YieldOf(std::move(product), std::move(yield.receipt));
   }
   if (!StaysOnItsWorker(StepAt(plan_, task.step()))) yield.make_product = nullptr;
@@ -324,7 +327,7 @@ Yield Work::CloseBlock(const Task& task, const Block& block, const Findings& fin
   const Step& step = StepAt(plan_, task.step());
   Yield yield;
   if (std::cmp_less(task.step() + 1, plan_.steps_size()) && StepAt(plan_, task.step() + 1).resumes()) {
-    yield = YieldOf(CarryOf(block));
+    yield = YieldOf(CarryOf(block, needs_.RoleOf(task, findings)));
   } else if (step.kind() == Step::ANSWER_SAMPLE) {
     yield = YieldOf(AnswersOf(block));
   }

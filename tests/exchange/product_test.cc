@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 #include <random>
 
@@ -113,7 +114,30 @@ TEST(ScratchRows, GiveBackAnyRowsWithAllTheirColumns) {
       std::erase_if(picks, [&](uint32_t /*row*/) { return random() % one_in != 0; });
       EXPECT_TRUE(written.Read(picks)->Equals(*Take(sorted, ToArray(picks))));
       const Selection selection = RandomSelection(random, 1000);
-      EXPECT_TRUE(written.Select(selection)->Equals(*KeyedRows(rows).Select(selection)));
+      EXPECT_TRUE(ScratchRows::Complete(std::array{written.Find(selection)})
+                      ->Equals(*KeyedRows(rows).Select(selection)));
+    }
+  }
+}
+
+TEST(Product, SelectsFromTheFirstTablesUntilItHasEnough) {
+  std::mt19937_64 random(3);
+  Scratch scratch(std::make_unique<MemoryDisk>(), UINT64_MAX);
+  Pool pool;
+  const Selection selection = SelectRange(Selection::ROWS, 100, 700);
+  std::vector<KeyedRows> in_memory;
+  std::vector<KeyedRows> on_scratch;
+  std::vector<Batch> pieces;
+  for (const uint32_t count : {0, 900, 1, 2000}) {
+    in_memory.emplace_back(MixedRows(random, count, 7));
+    on_scratch.push_back(in_memory.back().OnScratch(scratch, Caching::kUncached));
+    pieces.push_back(in_memory.back().Select(selection));
+  }
+  for (const auto& tables : {in_memory, on_scratch}) {
+    for (const auto& [most_bytes, wanted] : {std::pair<uint64_t, int>(1, 2), {UINT64_MAX, 4}}) {
+      const auto [rows, taken] = KeyedRows::SelectFrom(tables, selection, most_bytes, pool);
+      EXPECT_EQ(taken, wanted);
+      EXPECT_TRUE(rows->Equals(*Concatenate({pieces.begin(), pieces.begin() + wanted})));
     }
   }
 }

@@ -19,12 +19,12 @@ std::string RandomBytes(std::mt19937_64& random, size_t count) {
   return bytes;
 }
 
-TEST(Scratch, GivesBackAnyExtentsOfWhatWasWritten) {
+void ExpectAnyExtentsBack(Caching caching) {
   const TemporaryFolder folder;
   Scratch scratch(OpenDisk(folder.path()), 64 * kMiB);
   std::mt19937_64 random(1);
   for (const size_t most_piece : {1, 100, 5000, 700'000}) {
-    ScratchFile file(scratch);
+    ScratchFile file(scratch, caching);
     std::string all;
     for (int piece = 0; piece < 8; ++piece) {
       const std::string bytes = RandomBytes(random, random() % (most_piece + 1));
@@ -46,6 +46,11 @@ TEST(Scratch, GivesBackAnyExtentsOfWhatWasWritten) {
       EXPECT_TRUE(found == expected) << most_piece << " " << stride;
     }
   }
+}
+
+TEST(Scratch, GivesBackAnyExtentsOfWhatWasWritten) {
+  ExpectAnyExtentsBack(Caching::kCached);
+  ExpectAnyExtentsBack(Caching::kUncached);
 }
 
 TEST(Scratch, ItsFilesHaveNoNameAndGiveTheirRoomBack) {
