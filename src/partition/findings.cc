@@ -38,7 +38,7 @@ Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, P
     }
   } else if (kind == Step::TALLY_BASE) {
     ListCounts tallies;
-    tallies.AddBatch(*found);
+    tallies.AddBatch(*UnsealBatch(std::string(BytesIn(*found)), /*identity=*/0));
     more.base_deal = std::make_shared<const Deal>(base_deal->stored(), std::move(tallies));
   } else if (kind == Step::DEAL_EARLY) {
     if (auto deal = Parse<StoredDeal>(found); deal.parts() > 0)

@@ -101,7 +101,7 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
     case Step::ADD_COUNTS:
       return YieldOf(Product{{Selection::COUNTS, KeyedRows(input ? input : ListCounts().ToBatch())}});
     case Step::TALLY_BASE:
-      return YieldOf(Product{{Selection::ROWS, KeyedRows(input ? input : ListCounts().ToBatch())}});
+      return YieldOf(BytesProduct(SealBatch(input ? input : ListCounts().ToBatch(), /*identity=*/0)));
     case Step::DEAL_QUERIES: {
       const uint32_t blocks = StepAt(plan_, *FindStep(plan_, Step::SCORE)).tasks();
       return YieldOf(BytesProduct(Deal::Make(CountsIn(input), blocks, 1).SerializeAsString()));

@@ -1,12 +1,11 @@
 #include "table/file/file_bytes.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "base/huge_pages.h"
+#include "base/page_run.h"
 #include "store/url.h"
 #include "table/file/file_errors.h"
 
@@ -16,29 +15,20 @@ namespace {
 constexpr uint64_t kSmallFileBytes = 128 << 10;
 constexpr uint64_t kMostKeptBytes = 40 * kMiB;
 
-// Straight from the kernel, so that freeing it gives the memory back at once.
-class HugePageBuffer : public arrow::MutableBuffer {
+class LargeBuffer : public arrow::MutableBuffer {
  public:
-  explicit HugePageBuffer(uint64_t bytes)
-      : MutableBuffer(nullptr, bytes),
-        mapping_(mmap(nullptr, bytes + kHugePageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS,
-                      -1, 0)) {
-    if (mapping_ == MAP_FAILED) throw std::bad_alloc();
-    const auto address = reinterpret_cast<uintptr_t>(mapping_);
-    uint8_t* start = static_cast<uint8_t*>(mapping_) + (RoundUp(address, kHugePageBytes) - address);
-    AdviseHugePages(start, bytes);
-    data_ = start;
+  explicit LargeBuffer(uint64_t bytes) : MutableBuffer(nullptr, static_cast<int64_t>(bytes)), pages_(bytes) {
+    data_ = reinterpret_cast<uint8_t*>(pages_.data());
   }
-  ~HugePageBuffer() override { munmap(mapping_, size_ + kHugePageBytes); }
 
  private:
-  void* mapping_;
+  PageRun pages_;
 };
 
 }  // namespace
 
 BufferPtr AllocateLarge(uint64_t bytes) {
-  if (bytes >= kHugePageBytes) return std::make_shared<HugePageBuffer>(bytes);
+  if (bytes >= kHugePageBytes) return std::make_shared<LargeBuffer>(bytes);
   return Unwrap(arrow::AllocateBuffer(bytes));
 }
 
