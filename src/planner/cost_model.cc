@@ -10,7 +10,8 @@
 #include "base/error.h"
 #include "ivf/sizing.h"
 #include "partition/training_steps.h"
-#include "planner/memory_model.h"
+#include "planner/block_sizing.h"
+#include "planner/table_placing.h"
 
 namespace nearjoin {
 namespace {
@@ -219,13 +220,13 @@ class Model {
       layout.set_blocks_per_worker(std::max(layout.blocks_per_worker(), fleet_.threads()));
     layout.set_tiles_per_worker(2);
     layout.set_tiles_per_block(kTilesPerBlock);
-    if (!memory_.SizeBlocks(WantedBlockRows(layout, workers), layout)) return false;
+    if (!nearjoin::SizeBlocks(memory_, WantedBlockRows(layout, workers), layout)) return false;
     const double rows = std::min<double>(layout.block_rows(), shape_.queries);
     layout.set_tile_seconds(QuerySeconds(layout, workers) / fleet_.threads() * rows / AllStripes(layout));
     // Short tiles need a longer queue to hide the round trip of a claim. Pruning may make them far shorter.
     const double shortest = layout.tile_seconds() / (shape_.lists > 0 || tuning_.no_prune() ? 1 : 16);
     while (workers > 1 && layout.tiles_per_worker() < 6 &&
-           (layout.tiles_per_worker() - 1) * shortest < 0.05 && memory_.DeepenQueue(layout)) {
+           (layout.tiles_per_worker() - 1) * shortest < 0.05 && DeepenQueue(memory_, layout)) {
     }
     return true;
   }
@@ -313,7 +314,7 @@ class Model {
 
   std::optional<Prediction> With(const Arrangement& arrangement) const {
     const uint32_t workers = arrangement.workers;
-    auto placed = memory_.PlaceTables(arrangement);
+    auto placed = PlaceTables(memory_, arrangement);
     if (!placed || !SizeBlocks(*placed, workers)) return std::nullopt;
     Prediction prediction{std::move(*placed)};
     Layout& layout = prediction.layout;
@@ -333,8 +334,8 @@ class Model {
              tile_bytes / speeds_.network_bytes, writing}) +
         layout.passes() * (StepSeconds(workers) + (workers > 1 ? layout.tile_seconds() / 2 : 0));
     prediction.committing_seconds = kStepSeconds;
-    prediction.memory_bytes = memory_.PeakBytes(layout, workers);
-    prediction.scratch_bytes = memory_.ScratchBytes(layout, workers);
+    prediction.memory_bytes = PeakBytes(memory_, layout, workers);
+    prediction.scratch_bytes = ScratchBytes(memory_, layout, workers);
     prediction.network_bytes += tile_bytes;
     return prediction;
   }
@@ -344,7 +345,7 @@ class Model {
   const Tuning& tuning_;
   const Speeds& speeds_;
   bool is_warm_;
-  MemoryModel memory_;
+  MemoryBudget memory_;
 };
 
 }  // namespace

@@ -10,7 +10,7 @@
 #include "partition/training.h"
 #include "plan/steps.h"
 #include "planner/cost_model.h"
-#include "planner/memory_model.h"
+#include "planner/table_placing.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -47,7 +47,8 @@ uint64_t IndexScratchBytes(const Plan& plan, const Layout& layout, uint32_t work
 }
 
 Layout IndexLayout(const Plan& plan, const Fleet& fleet) {
-  const uint64_t training = BytesToTrain(plan, fleet.workers() - fleet.workers() / 4, fleet.threads());
+  const uint32_t survivors = Survivors(fleet.workers());
+  const uint64_t training = BytesToTrain(plan, survivors, fleet.threads());
   const uint64_t run = BytesToWriteRun(plan);
   const uint64_t row_bytes = IndexRowBytes(plan.base());
   const uint64_t all = RowsToRead(plan.base()) * row_bytes;
@@ -64,7 +65,6 @@ Layout IndexLayout(const Plan& plan, const Fleet& fleet) {
   const uint64_t holding = usable - std::min(usable, working + chunk);
   const uint64_t fewest_workers = holding > 0 ? DivideUp(BytesThatWait(plan) + 1, holding) : UINT64_MAX;
   Layout layout;
-  const uint32_t survivors = fleet.workers() - fleet.workers() / 4;
   layout.set_base_on_scratch(fewest_workers > survivors || plan.spec().tuning().force_scratch());
   if (layout.base_on_scratch()) {
     working = usable;
@@ -117,8 +117,8 @@ void PlaceRuns(const JobShape& shape, Plan& plan) {
   fleet.set_memory_bytes(plan.worker_bytes());
   Tuning tuning = plan.spec().tuning();
   tuning.set_stripes(layout.stripes());
-  const auto fitted = MemoryModel(heaviest, fleet, tuning)
-                          .PlaceTables({workers, layout.copies(), true, layout.values_on_scratch()});
+  const auto fitted =
+      PlaceTables({heaviest, fleet, tuning}, {workers, layout.copies(), true, layout.values_on_scratch()});
   if (!fitted || fitted->passes() > 1 || fitted->queries_on_scratch() != layout.queries_on_scratch() ||
       fitted->exclusions_on_scratch() != layout.exclusions_on_scratch())
     return;

@@ -13,9 +13,9 @@
 #include "plan/build.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
+#include "planner/block_sizing.h"
 #include "planner/experience.h"
 #include "planner/index_layout.h"
-#include "planner/memory_model.h"
 #include "planner/method.h"
 #include "planner/step_list.h"
 #include "table/snapshot.h"
@@ -71,7 +71,7 @@ void Adopt(Plan& plan, const Prediction& prediction, uint64_t worker_bytes) {
   plan.set_worker_scratch_bytes(prediction.scratch_bytes);
   plan.set_worker_bytes(worker_bytes);
   const JobShape shape = ShapeOf(plan);
-  *plan.mutable_bounds() = MemoryModel(shape, plan.fleet(), plan.spec().tuning()).BoundsOf(plan.layout());
+  *plan.mutable_bounds() = BoundsOf({shape, plan.fleet(), plan.spec().tuning()}, plan.layout());
   PlaceRuns(shape, plan);
   ListJoinSteps(plan);
   plan.set_stripes_name(NameOfStripes(plan));
@@ -159,8 +159,7 @@ void LayOut(Plan& plan) {
   if (plan.has_index()) {
     plan.set_worker_bytes(plan.fleet().memory_bytes());
     *plan.mutable_layout() = IndexLayout(plan, plan.fleet());
-    plan.set_worker_scratch_bytes(
-        IndexScratchBytes(plan, plan.layout(), plan.fleet().workers() - plan.fleet().workers() / 4));
+    plan.set_worker_scratch_bytes(IndexScratchBytes(plan, plan.layout(), Survivors(plan.fleet().workers())));
     return ListIndexSteps(plan);
   }
   LayOutJoin(plan, SpeedsOf(plan.fleet(), plan.spec()));

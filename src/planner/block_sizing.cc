@@ -1,0 +1,126 @@
+#include "planner/block_sizing.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "kernel/shard.h"
+#include "planner/table_placing.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr double kCopiesWhileRouting = 4;
+constexpr double kCandidateBytes = 24;
+constexpr double kIntegerIdBytes = 9;  // With what marks the nulls.
+constexpr uint64_t kMaxBlockCandidates = 1 << 30;
+constexpr uint64_t kMaxPartBytes = 2048 * kMiB;
+constexpr uint64_t kMaxCarryingPartBytes = 32 * kMiB;
+
+// Where pairs far outnumber the queries, most may be other queries'. So a block of one query is always
+// planned.
+double ExclusionBytes(const MemoryBudget& budget) {
+  return std::min(budget.shape.exclusion_bytes(), budget.working_bytes / 64.0);
+}
+
+uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
+  const JobShape& shape = budget.shape;
+  const auto neighbours = static_cast<double>(shape.neighbours());
+  const double id_bytes = shape.carries_base_columns ? 12 + std::min(shape.base_attribute_bytes, 64.0)
+                                                     : shape.base_attribute_bytes;
+  const double candidates = neighbours * (kCandidateBytes - 8 + id_bytes);
+  // A deal leaves some blocks larger than planned.
+  const double rows = layout.block_rows() * (layout.groups_queries() ? 1.25 : 1);
+  const double span = std::min<double>(rows, layout.span_rows());
+  const double result = rows * (candidates + neighbours * shape.query_attribute_bytes);
+  const double part =
+      shape.carries_base_columns ? layout.part_bytes() : std::min<double>(result, layout.part_bytes());
+  const double searching = span * (candidates * (layout.stripes() > 1 ? 6 : 3) + 16 * shape.probes);
+  const double owned =
+      rows * (2 * shape.query_bytes() + 3 * ExclusionBytes(budget) + candidates * (rows > span ? 2 : 1)) +
+      std::max(searching, 3 * part);
+
+  const double probes = span * (shape.lists_are_keys() ? 1 : shape.probes);
+  const double shipped = shape.query_bytes() + ExclusionBytes(budget);
+  const double tile = span * (shipped + 2 * candidates) + 8 * probes +
+                      Shard::BytesToFind(span, shape.dims, shape.neighbours(), budget.fleet.threads(), probes,
+                                         shape.may_sieve);
+  // Tiles that several holders have claimed at once wait to be sent.
+  const double sending =
+      budget.fleet.workers() > 1
+          ? std::min<uint32_t>(layout.tiles_per_block(), layout.stripes()) / 2.0 * span * shipped
+          : 0;
+  return layout.blocks_per_worker() * owned + layout.tiles_per_worker() * tile + sending;
+}
+
+}  // namespace
+
+bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout) {
+  const uint64_t neighbours = budget.shape.neighbours();
+  uint64_t rows = std::min(wanted_rows, kMaxSpanCandidates / neighbours);
+  if (budget.tuning.block_rows() == 0) rows = std::max(rows, DivideUp(budget.shape.queries, kMaxBlocks));
+  rows = std::min(rows, kMaxBlockCandidates / neighbours);
+  if (!layout.groups_queries())
+    rows = std::min(
+        rows, std::max<uint64_t>(layout.range_rows(), kUsualReadBytes / 4 / budget.shape.query_bytes()));
+  layout.set_part_bytes(std::min(budget.shape.carries_base_columns ? kMaxCarryingPartBytes : kMaxPartBytes,
+                                 std::bit_floor(budget.working_bytes / (6 * layout.blocks_per_worker()))));
+  // At a large k, the scratch space of two searches would leave no room for their queries.
+  const uint64_t search_bytes = Shard::BytesToFind(0, budget.shape.dims, neighbours, budget.fleet.threads());
+  if (4 * search_bytes > budget.working_bytes) {
+    layout.set_tiles_per_worker(1);
+    layout.set_blocks_per_worker(2);
+  }
+  // Each block costs a task in every pass, so there large blocks gain more than a second search.
+  if (budget.fleet.workers() == 1 && layout.passes() > 1) {
+    layout.set_tiles_per_worker(1);
+    // An exact search is long enough for one other block to be opened and closed meanwhile.
+    layout.set_blocks_per_worker(
+        std::min(layout.blocks_per_worker(), budget.shape.lists == 0 && !budget.shape.has_keys ? 2U : 3U));
+  }
+  // Some blocks have more excluded pairs or longer ids than others.
+  const uint64_t room = budget.shape.excluded_pairs > 0 || budget.shape.base_attribute_bytes > kIntegerIdBytes
+                            ? budget.working_bytes / 4 * 3
+                            : budget.working_bytes;
+  for (; rows > 0; rows = rows * 7 / 8) {
+    layout.set_block_rows(rows);
+    layout.set_span_rows(std::min(rows + rows / 4, kMaxSpanCandidates * 5 / 4 / neighbours));
+    if (BlockBytes(budget, layout) <= (rows > 1 ? room : budget.working_bytes)) break;
+  }
+  // A range that is not sorted is cut into whole blocks.
+  if (!layout.groups_queries()) layout.set_range_rows(std::max(layout.range_rows(), rows));
+  return rows > 0;
+}
+
+bool DeepenQueue(const MemoryBudget& budget, Layout& layout) {
+  if (2 * BlockBytes(budget, layout) > budget.working_bytes) return false;
+  layout.set_tiles_per_worker(layout.tiles_per_worker() + 1);
+  return true;
+}
+
+uint64_t PeakBytes(const MemoryBudget& budget, const Layout& layout, uint32_t workers) {
+  return kProcessBytes + TableBytes(budget, layout, workers) + BlockBytes(budget, layout);
+}
+
+Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {
+  const uint32_t workers = layout.most_workers() > 0 ? layout.most_workers() : budget.fleet.workers();
+  const double spare = budget.fleet.memory_bytes() -
+                       std::min(budget.fleet.memory_bytes(), PeakBytes(budget, layout, Survivors(workers)));
+  const double blocks = layout.blocks_per_worker();
+  const double tiles = layout.tiles_per_worker();
+  Bounds bounds;
+  // A row of the exchange has a position, a key and an offset. All blocks are seldom at their peaks at once.
+  bounds.set_block_exclusion_bytes(2 * layout.block_rows() * (ExclusionBytes(budget) + 24) +
+                                   spare / (2 * blocks + tiles));
+  bounds.set_span_id_bytes(2 * layout.span_rows() * budget.shape.neighbours() *
+                               (kCandidateBytes + budget.shape.base_attribute_bytes) +
+                           spare / (6 * blocks + 2 * tiles));
+  // A partition has all the pairs of each of its queries, and now and then a few such queries.
+  const double routing = (spare + BlockBytes(budget, layout)) / kCopiesWhileRouting;
+  bounds.set_partitions_per_worker(
+      std::clamp<double>(routing / (1 + 8 * budget.shape.exclusion_bytes()), 1, budget.reads));
+  bounds.set_partition_exclusion_bytes(routing / bounds.partitions_per_worker());
+  bounds.set_reads_beside_blocks(spare >= budget.working_bytes);
+  return bounds;
+}
+
+}  // namespace nearjoin

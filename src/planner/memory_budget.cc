@@ -1,0 +1,51 @@
+#include "planner/memory_budget.h"
+
+#include <algorithm>
+#include <format>
+
+#include "base/error.h"
+
+namespace nearjoin {
+
+MemoryBudget::MemoryBudget(const JobShape& shape, const Fleet& fleet, const Tuning& tuning)
+    : shape(shape), fleet(fleet), tuning(tuning) {
+  // In a cluster, two stripes load at once.
+  const uint64_t fixed = kProcessBytes + shape.decoding_bytes * std::min(fleet.workers(), 2U);
+  const uint64_t usable = fleet.memory_bytes() - std::min(fleet.memory_bytes(), fixed);
+  // A huge result needs large blocks, or it would have too many parts.
+  const bool has_huge_result = shape.queries * shape.neighbours() / kMaxBlocks > kMaxSpanCandidates;
+  // A sieve waits for memory unless many queries meet each list at once.
+  const uint64_t wanted = (256 + 128 * uint64_t{fleet.threads()}) * kMiB;
+  working_bytes = std::min(usable / 3, has_huge_result   ? usable
+                                       : shape.may_sieve ? std::max(wanted, std::min(4 * wanted, usable / 16))
+                                                         : wanted);
+  holding_bytes = usable - working_bytes;
+  reads = std::clamp<uint64_t>(working_bytes / (16 * kMiB + shape.decoding_bytes), 1, fleet.threads() + 1);
+}
+
+void RefuseScratch(uint64_t needed_bytes, const Fleet& fleet) {
+  throw Error(
+      ErrorKind::kUsage,
+      std::format(
+          "the job does not fit: beside their {} MiB of memory, it needs {} MiB of scratch on each of {} "
+          "worker(s), and they have {} MiB",
+          fleet.memory_bytes() / kMiB, DivideUp(needed_bytes, kMiB), fleet.workers(),
+          fleet.scratch_bytes() / kMiB),
+      "give --scratch a folder on a disk with more room, raise --memory, or add workers");
+}
+
+void RefuseToFit(uint64_t needed_bytes, const Fleet& fleet) {
+  throw Error(
+      ErrorKind::kUsage,
+      std::format("the job does not fit: it needs {} MiB on each of {} worker(s), and they have {} MiB",
+                  needed_bytes / kMiB, fleet.workers(), fleet.memory_bytes() / kMiB),
+      "raise --memory, lower --threads, or add workers");
+}
+
+uint64_t TasksThatFit(uint64_t task_bytes, const Fleet& fleet) {
+  const uint64_t needed = RoundUp(kProcessBytes + task_bytes, kMiB);
+  if (fleet.memory_bytes() < needed) RefuseToFit(needed, fleet);
+  return (fleet.memory_bytes() - kProcessBytes) / std::max<uint64_t>(task_bytes, 1);
+}
+
+}  // namespace nearjoin

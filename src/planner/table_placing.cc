@@ -1,0 +1,370 @@
+#include "planner/table_placing.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "ivf/sizing.h"
+#include "kernel/shard.h"
+#include "kernel/vectors.h"
+#include "partition/training.h"
+#include "store/scratch.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr uint64_t kMinWorkingBytes = 16 * kMiB;
+
+constexpr double kMinReadBytes = kMiB;
+constexpr double kMaxReadBytes = 256 * kMiB;
+// Every reader is asked for a piece by every stripe or block, so rows that are exchanged come in large reads.
+constexpr double kMinExchangedReadBytes = 16 * kMiB;
+constexpr double kMostChunks = 1 << 13;
+constexpr double kCopiesWhileStoring = 4;  // Decoded, with keys, in pages, and as a file.
+// A run's share of a chunk on scratch should be worth a read, and a reader's share of a slot worth a message.
+constexpr double kPieceBytes = 32 << 10;
+constexpr double kAnswerBytes = 32 << 10;
+// Chunks and slots that are larger than usual each get this share of the memory for holding.
+constexpr double kMovingShare = 1.0 / 6;
+constexpr double kCopiesWhileMoving = 3;
+// A stripe's values are all in memory while it is built.
+constexpr double kBuildingShare = 1.0 / 8;
+// With so many stripes each, the workers still have equal shares once a quarter of them are lost.
+constexpr uint32_t kStripesOfLoneCopies = 3;
+// Covers the pages' headers, the counts, and spare products of tasks that ran twice.
+constexpr double kScratchOverhead = 9.0 / 8;
+// The checksums, and where the pages are.
+constexpr uint64_t kScratchBytesPerByte = Scratch::kBytesPerChecksumByte / 2;
+// A query that probes is shipped to each stripe with one of its lists, so there a stripe is one region, and
+// copies follow the load. Other joins even out their load with several runs.
+constexpr uint32_t kRunsPerWorker = 8;
+constexpr double kSlotBytesPerThread = 8 * kMiB;
+constexpr double kMaxSlotBytes = 32 * kMiB;
+
+constexpr double kBytesPerList = 96;
+constexpr double kBytesPerEmptyList = 32;   // In each stripe.
+constexpr uint64_t kMostListsPerMean = 32;  // In one stripe, if its lists are short.
+constexpr double kBytesPerCheckedId = 56;
+constexpr double kOrderBytes = 4;      // For each row of a product.
+constexpr double kHashedIdBytes = 12;  // Besides the position.
+constexpr double kAddressBytes = 20;   // The same, for --exclude.
+constexpr double kPairBytes = 16;      // Besides the ids, if no two pairs in a row are one query's.
+constexpr double kPairsWorthATask = 1 << 18;
+
+constexpr uint64_t kMaxStripeRows = uint64_t{1} << 31;
+constexpr uint64_t kMaxStripes = 1 << 15;
+constexpr uint32_t kMaxPasses = 256;
+
+// These size the lists of an exact join, which only arrange its rows. Under --match-on they are hashes of
+// keys, and need no training.
+constexpr uint32_t kKeyListsPerStripe = 256;
+constexpr uint64_t kRowsPerArrangingList = 6000;
+constexpr uint64_t kQueriesPerArrangingList = 2000;
+constexpr uint64_t kMostArrangingLists = 1 << 15;
+// Below these sizes, sorting an exact join's queries by list costs more than it saves in the kernel.
+constexpr uint64_t kFewestGroupedQueries = 50'000;
+constexpr double kFewestGroupedPairs = 2e10;
+
+// The most that one of so many workers must be able to hold.
+uint64_t StripesAfterLoss(const Layout& layout, uint32_t workers) {
+  return std::min<uint64_t>(layout.stripes(), std::max<uint64_t>(layout.stripes_per_worker() + 1,
+                                                                 DivideUp(layout.stripes(), workers)));
+}
+
+Matrix BaseOf(const JobShape& shape) {
+  return {nullptr, shape.base_rows, shape.dims, shape.value_bytes == sizeof(double)};
+}
+
+// How much of what the readers keep goes to scratch. Each level includes those before it.
+enum Overflow { kNone, kExclusions, kBase, kQueries };
+
+struct Room {
+  uint64_t memory = 0;
+  uint64_t scratch = 0;
+};
+
+struct Placer : MemoryBudget {
+  // These two fit in the working memory.
+  double SmallChunkBytes() const {
+    return std::min(std::clamp(shape.all_base_bytes() / kMostChunks, kUsualReadBytes, kMaxReadBytes),
+                    working_bytes / (8.0 * reads));
+  }
+
+  double SmallSlotBytes() const {
+    return std::min({kSlotBytesPerThread * fleet.threads(), kMaxSlotBytes, working_bytes / 32.0});
+  }
+
+  uint64_t ChunkRows(const Layout& layout, uint32_t workers) const {
+    const double readers = static_cast<double>(workers) * fleet.threads() * (fleet.threads() > 1 ? 4 : 1);
+    double largest = SmallChunkBytes();
+    if (layout.base_on_scratch()) {
+      const double runs = static_cast<double>(layout.passes()) * layout.stripes() * layout.runs_per_stripe();
+      const double wanted = std::clamp(runs * kPieceBytes, kUsualReadBytes, kMaxReadBytes);
+      const double room = holding_bytes * (workers > 1 ? kMovingShare : 0.5) / (kCopiesWhileMoving * reads);
+      largest = std::max(largest, std::min(wanted, room));
+    }
+    const double smallest = layout.exchanges_base()
+                                ? std::min(kMinExchangedReadBytes, shape.all_base_bytes() / readers / 4 +
+                                                                       shape.all_base_bytes() / 256)
+                                : kMinReadBytes;
+    // Several chunks each keep the readers even.
+    const double share = shape.all_base_bytes() / readers / (layout.base_on_scratch() ? 8 : 1);
+    double rows = std::min(largest, std::max(smallest, share)) / shape.row_bytes();
+    // Stripes of chunks are even only if each has several.
+    if (!layout.exchanges_base() && layout.stripes() > 1)
+      rows = std::min(rows, std::ceil(shape.base_rows / (4.0 * layout.stripes())));
+    return std::max(1.0, rows);
+  }
+
+  uint64_t ReadingBytes(const Layout& layout) const {
+    const double chunk_bytes = layout.chunk_rows() * shape.row_bytes();
+    return layout.base_on_scratch() && chunk_bytes > SmallChunkBytes()
+               ? kCopiesWhileMoving * reads * chunk_bytes
+               : 0;
+  }
+
+  void CutSlots(uint32_t workers, Layout& layout) const {
+    layout.set_loads_per_worker(reads);
+    if (!layout.exchanges_base()) return;
+    layout.set_loads_per_worker(
+        std::max(layout.values_on_scratch() ? 2 : 2 * layout.stripes_per_worker(), std::min(reads, 8U)));
+    const double room = holding_bytes * kMovingShare / (kCopiesWhileMoving * layout.loads_per_worker());
+    const double bytes =
+        std::max(SmallSlotBytes(), layout.values_on_scratch() ? std::min(workers * kAnswerBytes, room) : 0);
+    layout.set_slots_per_stripe(
+        RoundUp(1 + shape.all_base_bytes() / layout.passes() / layout.stripes() / bytes, layout.copies()));
+  }
+
+  uint64_t RangeRows(const Layout& layout, uint32_t workers) const {
+    const double largest =
+        std::min(std::clamp(shape.all_query_bytes() / kMostChunks, kUsualReadBytes, kMaxReadBytes),
+                 working_bytes / (2.0 * reads * kCopiesWhileStoring));
+    const double smallest = layout.groups_queries()
+                                ? std::min(kMinExchangedReadBytes, shape.all_query_bytes() / 32)
+                                : kMinReadBytes;
+    const double share = shape.all_query_bytes() / workers / fleet.threads();
+    return std::max(1.0, std::ceil(std::min(largest, std::max(smallest, share)) / shape.query_bytes()));
+  }
+
+  void CutExclusions(Layout& layout, uint32_t workers) const {
+    if (shape.excluded_pairs == 0) return;
+    const auto pairs = static_cast<double>(shape.excluded_pairs);
+    const double pair_bytes = shape.pair_id_bytes + kPairBytes;
+    const double task_bytes = working_bytes / (2.0 * reads * kCopiesWhileStoring);
+    const double quick_tasks = std::min(pairs / kPairsWorthATask, 2.0 * workers * fleet.threads());
+    const double ranges = std::ceil(std::max(quick_tasks, pairs * pair_bytes / task_bytes));
+    layout.set_exclusion_range_rows(std::ceil(pairs / ranges));
+    const double address_bytes = shape.queries * (shape.pair_id_bytes + kAddressBytes);
+    layout.set_exclusion_partitions(
+        std::ceil(std::max(quick_tasks, (pairs * pair_bytes + address_bytes) / task_bytes)));
+  }
+
+  uint32_t ArrangingLists(const Arrangement& arrangement, uint64_t stripes) const {
+    if (shape.lists > 0) return 0;
+    if (shape.has_keys) return kKeyListsPerStripe * std::max<uint64_t>(stripes, 16);
+    const uint64_t wanted = arrangement.exchanges_base
+                                ? std::max(4 * stripes, shape.base_rows / kRowsPerArrangingList)
+                                : std::min(shape.queries / kQueriesPerArrangingList, shape.base_rows / 1000);
+    return std::clamp<uint64_t>(wanted, 1, kMostArrangingLists);
+  }
+
+  uint64_t ListBytes(const Layout& layout) const {
+    const uint32_t lists = shape.lists + layout.arranging_lists();
+    const ivf::Effort effort = shape.has_index ? ivf::kIndexEffort : ivf::kJoinEffort;
+    return lists * kBytesPerList +
+           (shape.lists_are_keys() ? 0 : BytesToKeepLists(BaseOf(shape), lists, effort, fleet));
+  }
+
+  uint64_t TrainingBytes(const Layout& layout, uint32_t workers) const {
+    const uint32_t lists = shape.lists + layout.arranging_lists();
+    if (lists == 0 || shape.lists_are_keys() || shape.has_index) return 0;
+    return BytesToTrain(BaseOf(shape), lists, ivf::kJoinEffort, workers, fleet.threads());
+  }
+
+  // A deal of lists is even within an eighth, and one of chunks within a chunk.
+  uint64_t StripeRows(const Layout& layout) const {
+    if (shape.queries == 0) return 0;
+    const uint64_t stripes = uint64_t{layout.stripes()} * layout.passes();
+    const uint64_t mean = DivideUp(shape.base_rows, stripes);
+    return shape.listings() * (mean + (stripes == 1              ? 0
+                                       : layout.exchanges_base() ? mean / 8
+                                                                 : layout.chunk_rows()));
+  }
+
+  Room RoomOfStripe(const Layout& layout) const {
+    const uint64_t rows = StripeRows(layout);
+    if (rows > kMaxStripeRows) return {UINT64_MAX};
+    const bool is_listed = shape.lists > 0 || layout.exchanges_base();
+    const double labels = 8 + (shape.carries_base_columns ? 12 + std::min(shape.base_attribute_bytes, 64.0)
+                                                          : shape.base_attribute_bytes);
+    const uint32_t key_numberings = shape.differ_columns + (shape.has_keys ? 1 : 0);
+    const double extra = labels + key_numberings * (64 + 2 * shape.base_attribute_bytes) +
+                         (is_listed ? 4 * shape.listings() : -8.0);
+    const uint64_t lists = shape.has_keys ? rows : is_listed ? shape.lists + layout.arranging_lists() : 0;
+    // An exchanged stripe has rows of only a few lists, and the others take no cells.
+    const uint64_t stripes =
+        layout.exchanges_base() && !shape.has_keys ? layout.stripes() * layout.passes() : 1;
+    const uint64_t own = std::min(lists, kMostListsPerMean * DivideUp(lists, stripes));
+    const uint64_t values = rows * shape.row_bytes();
+    const uint64_t rest =
+        1 + rows * extra + (lists - own) * kBytesPerEmptyList +
+        Shard::BytesToHold(rows, shape.dims, fleet.threads(), own, shape.neighbours(), shape.may_sieve);
+    if (!layout.values_on_scratch()) return {rest + values};
+    return {rest + values / kScratchBytesPerByte, static_cast<uint64_t>(values * kScratchOverhead)};
+  }
+
+  // A thread builds one stripe at a time, and so does a worker whose values are on scratch.
+  uint64_t BuildingBytes(const Layout& layout) const {
+    const uint64_t rows = shape.base_rows / (uint64_t{layout.stripes()} * layout.passes());
+    const uint64_t trial = Shard::BytesForTrial(rows, shape.dims, shape.neighbours());
+    if (!layout.values_on_scratch()) return std::min(fleet.threads(), layout.stripes()) * trial;
+    const double values = StripeRows(layout) * shape.row_bytes();
+    const double slot = layout.exchanges_base() ? values / layout.slots_per_stripe() : 0;
+    return trial + values + fleet.threads() * kernel::Vectors::kMostFetchedBytes +
+           (slot > 2 * SmallSlotBytes() ? kCopiesWhileMoving * layout.loads_per_worker() * slot : 0);
+  }
+
+  // What one of so many workers keeps of the rows that it read.
+  Room RoomOfProducts(const Layout& layout, uint32_t workers) const {
+    Room room;
+    const auto add = [&](bool on_scratch, uint64_t rows, uint64_t task_rows, double row_bytes) {
+      const double bytes = static_cast<double>(std::min(rows, DivideUp(rows, workers) + task_rows)) *
+                           (row_bytes + kOrderBytes);
+      room.memory += on_scratch ? bytes / kScratchBytesPerByte : bytes;
+      room.scratch += on_scratch ? bytes * kScratchOverhead : 0;
+    };
+    // As they were read, and as they were routed.
+    add(layout.exclusions_on_scratch(), shape.excluded_pairs, layout.exclusion_range_rows(),
+        shape.pair_id_bytes + kPairBytes + shape.excluded_id_bytes());
+    if (layout.exchanges_base())
+      add(layout.base_on_scratch(), shape.base_rows, layout.chunk_rows(),
+          shape.listings() * shape.row_bytes());
+    add(layout.queries_on_scratch(), shape.queries, layout.range_rows(),
+        shape.query_bytes() + kHashedIdBytes + (shape.excluded_pairs > 0 ? kAddressBytes : 0));
+    return room;
+  }
+
+  // How many stripes fit on a worker beside its products. It is 0 if `workers` could not hold all between
+  // them.
+  uint64_t StripesThatFit(const Layout& layout, uint32_t workers) const {
+    const Room products = RoomOfProducts(layout, workers);
+    const uint64_t taken = ListBytes(layout) + products.memory;
+    // Training is over before any stripe that needs its lists is loaded, but others load meanwhile. In a
+    // cluster, the chunks of lost workers are read again beside the stripes.
+    uint64_t training = TrainingBytes(layout, workers);
+    // Rows that go to scratch are not read before the training ends, so it can have the working memory too.
+    if (fleet.workers() == 1 && layout.base_on_scratch() && layout.queries_on_scratch())
+      training -= std::min(training / 3, working_bytes);
+    const uint64_t reading = ReadingBytes(layout);
+    const uint64_t beside = BuildingBytes(layout) +
+                            (shape.lists > 0 || layout.exchanges_base() ? 0 : training) +
+                            (fleet.workers() > 1 ? reading : 0);
+    if (taken + std::max({training, reading, beside}) > holding_bytes ||
+        products.scratch > fleet.scratch_bytes())
+      return 0;
+    const Room stripe = RoomOfStripe(layout);
+    uint64_t fit = std::min<uint64_t>((holding_bytes - taken - beside) / stripe.memory, layout.stripes());
+    if (stripe.scratch > 0) fit = std::min(fit, (fleet.scratch_bytes() - products.scratch) / stripe.scratch);
+    return fit >= StripesAfterLoss(layout, workers) ? fit : 0;
+  }
+
+  // With two stripes on each worker, a busy stripe's holders can leave their other stripes to other workers.
+  // Those do the same in turn, so the load evens out over the whole fleet.
+  uint64_t StripesOf(const Arrangement& arrangement, uint32_t passes) const {
+    if (tuning.stripes() > 0) return tuning.stripes();
+    const auto [workers, copies, exchanges_base, values_on_scratch] = arrangement;
+    const uint64_t step =
+        copies == workers ? 1 : (exchanges_base && copies == 1 ? kStripesOfLoneCopies : 2) * workers / copies;
+    if (!values_on_scratch) return step;
+    return RoundUp(1 + shape.all_base_bytes() / passes / (holding_bytes * kBuildingShare), step);
+  }
+
+  void Arrange(const Arrangement& arrangement, uint32_t passes, bool groups_queries, Overflow overflow,
+               Layout& layout) const {
+    const uint32_t workers = arrangement.workers;
+    const uint64_t stripes = std::clamp<uint64_t>(DivideUp(shape.base_rows, passes), 1,
+                                                  std::min(StripesOf(arrangement, passes), kMaxStripes));
+    layout.set_passes(passes);
+    layout.set_stripes(stripes);
+    layout.set_stripes_per_worker(std::min(stripes, DivideUp(stripes * layout.copies(), workers)));
+    layout.set_runs_per_stripe(workers > 1 && shape.lists == 0
+                                   ? DivideUp(kRunsPerWorker, std::max(2U, layout.stripes_per_worker()))
+                                   : 1);
+    layout.set_groups_queries(groups_queries);
+    layout.set_exclusions_on_scratch(overflow >= kExclusions && shape.excluded_pairs > 0);
+    layout.set_base_on_scratch(overflow >= kBase && arrangement.exchanges_base);
+    layout.set_queries_on_scratch(overflow >= kQueries);
+    layout.set_chunk_rows(ChunkRows(layout, workers));
+    layout.set_range_rows(RangeRows(layout, workers));
+    layout.set_arranging_lists(groups_queries ? ArrangingLists(arrangement, stripes * passes) : 0);
+    CutSlots(workers, layout);
+  }
+
+  std::optional<Layout> Place(const Arrangement& arrangement) const {
+    if (working_bytes < kMinWorkingBytes) return std::nullopt;
+    const auto [workers, copies, exchanges_base, values_on_scratch] = arrangement;
+    Layout layout;
+    layout.set_exchanges_base(exchanges_base);
+    layout.set_values_on_scratch(values_on_scratch);
+    layout.set_copies(copies);
+    layout.set_reads_per_worker(reads);
+    const double check_bytes = working_bytes / (2.0 * reads);
+    const double quick_checks =
+        std::min({shape.queries / 1e5, static_cast<double>(workers) * fleet.threads(), 16.0});
+    layout.set_id_partitions(
+        std::ceil(std::max(quick_checks, shape.queries * kBytesPerCheckedId / check_bytes)));
+    CutExclusions(layout, workers);
+
+    const auto fits = [&](uint32_t passes, bool groups_queries) {
+      for (const Overflow overflow : {kNone, kExclusions, kBase, kQueries}) {
+        if (tuning.force_scratch() && overflow != kQueries) continue;
+        Arrange(arrangement, passes, groups_queries, overflow, layout);
+        if (StripesThatFit(layout, Survivors(workers)) > 0) return true;
+      }
+      return false;
+    };
+    const bool is_worth_grouping =
+        shape.queries >= kFewestGroupedQueries &&
+        (shape.lists > 0 || shape.has_keys ||
+         (!tuning.no_prune() && static_cast<double>(shape.queries) * shape.base_rows >= kFewestGroupedPairs));
+    bool found = !exchanges_base && ((is_worth_grouping && fits(1, true)) || fits(1, false));
+    // More copies are never worth another pass.
+    const uint32_t fewest_passes = std::clamp(tuning.passes(), 1U, kMaxPasses);
+    const uint32_t most_passes = copies == 1 || tuning.copies() > 0 ? kMaxPasses : fewest_passes;
+    for (uint32_t passes = fewest_passes; !found && exchanges_base && passes <= most_passes;
+         passes += 1 + passes / 16)
+      found = fits(passes, true);
+    if (!found) return std::nullopt;
+
+    const auto counts = std::views::iota(1U, Survivors(workers));
+    layout.set_fewest_workers(*std::ranges::partition_point(
+        counts, [&](uint32_t count) { return StripesThatFit(layout, count) == 0; }));
+    layout.set_max_stripes_per_worker(StripesThatFit(layout, layout.fewest_workers()));
+    layout.set_most_stripe_rows(StripeRows(layout));
+    // Keys have no sample by which to tell whether the first chunks are like the rest.
+    layout.set_deals_early(exchanges_base && !shape.lists_are_keys() && workers > 1);
+    return layout;
+  }
+};
+
+}  // namespace
+
+std::optional<Layout> PlaceTables(const MemoryBudget& budget, const Arrangement& arrangement) {
+  return Placer{budget}.Place(arrangement);
+}
+
+uint64_t TableBytes(const MemoryBudget& budget, const Layout& layout, uint32_t workers) {
+  const Placer placer{budget};
+  const uint64_t stripes =
+      placer.BuildingBytes(layout) + layout.stripes_per_worker() * placer.RoomOfStripe(layout).memory;
+  return placer.ListBytes(layout) + placer.RoomOfProducts(layout, workers).memory +
+         std::max(placer.ReadingBytes(layout), stripes);
+}
+
+uint64_t ScratchBytes(const MemoryBudget& budget, const Layout& layout, uint32_t workers) {
+  const Placer placer{budget};
+  return placer.RoomOfProducts(layout, Survivors(workers)).scratch +
+         StripesAfterLoss(layout, Survivors(workers)) * placer.RoomOfStripe(layout).scratch;
+}
+
+}  // namespace nearjoin
