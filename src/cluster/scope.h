@@ -36,10 +36,11 @@ class Scope {
 
   Life life() const { return open_; }
 
+  std::function<void()> WhileOpen(std::function<void()> callback) const {
+    return [open = open_, callback = std::move(callback)] { *open ? callback() : void(); };
+  }
   void After(double seconds, std::function<void()> callback) {
-    runtime_.After(seconds, [open = open_, callback = std::move(callback)] {
-      if (*open) callback();
-    });
+    runtime_.After(seconds, WhileOpen(std::move(callback)));
   }
 
   // Calls `done` with what `work` returns, or `failed` with what it throws. The work may outlive the
@@ -107,9 +108,9 @@ class Scope {
 
   // After an error that trying again cannot mend, the coroutine goes no further.
   template <typename Work>
-  auto Persist(Work work, const OnError& failed = [](const Error& /*error*/) {}, double cost = 0) {
+  auto Persist(Work work, const OnError& failed = [](const Error& /*error*/) {}) {
     const auto valued = WithValue(std::move(work));
-    return Expect<decltype(valued())>([&](const auto& done) { Persist(cost, valued, done, failed); });
+    return Expect<decltype(valued())>([&](const auto& done) { Persist(0, valued, done, failed); });
   }
 
   // Jitter keeps a fleet that failed together from trying again together.

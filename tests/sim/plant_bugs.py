@@ -105,8 +105,8 @@ BUGS = [
     Bug(
         "a keeper that hides that it cannot read its scratch",
         "src/cluster/worker/calls.cc",
-        "on_error_(error);",
-        "(void)error;",
+        "send, on_error_);",
+        "send, [](const Error&) {});",
         "scratch-gone",
     ),
     Bug(

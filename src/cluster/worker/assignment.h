@@ -11,20 +11,17 @@ namespace nearjoin {
 
 class Assignment {
  public:
-  Assignment(RunContext& context, FindingsRelay& relay, Shelf& shelf, TaskId task);
+  Assignment(RunContext& context, FindingsRelay& relay, Shelf& shelf, TaskId task) : scope_(context.runtime) {
+    Run(context, relay, shelf, task);
+  }
 
   // Null unless the task is a block that has its queries.
   Owner* owner() { return owner_ ? &*owner_ : nullptr; }
-  void Describe(Heartbeat& heartbeat) const;
+  const std::optional<FinishedTask>& finished() const { return finished_; }
 
  private:
-  void Run(std::vector<Batch> inputs);
-  void Finish(Yield yield, const std::vector<float>& tile_seconds);
+  Detached Run(RunContext& context, FindingsRelay& relay, Shelf& shelf, TaskId id);
 
-  RunContext& context_;
-  FindingsRelay& relay_;
-  Shelf& shelf_;
-  TaskId task_;
   std::optional<Gather> gather_;
   std::optional<Owner> owner_;
   std::optional<FinishedTask> finished_;

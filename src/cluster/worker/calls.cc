@@ -1,19 +1,9 @@
 #include "cluster/worker/calls.h"
 
-#include <algorithm>
 #include <utility>
 #include <variant>
 
-#include "base/hash.h"
-
 namespace nearjoin {
-
-Calls::Calls(Runtime& runtime, Peers& peers, Scope::OnError on_error)
-    : runtime_(runtime),
-      peers_(peers),
-      on_error_(std::move(on_error)),
-      identity_(Hash(peers.run_id())),
-      scope_(runtime) {}
 
 void Calls::Ask(const Scope& scope, const Address& peer, Question question, OnReply on_reply) {
   const double now = runtime_.Now();
@@ -30,41 +20,26 @@ Caller Calls::OnQuestion(const Address& from, const Question& question) {
   return caller;
 }
 
-void Calls::Give(Caller caller, std::function<Reply()> prepare) {
-  to_give_.emplace_back(std::move(caller), std::move(prepare));
-  GiveMore();
-}
-
-void Calls::GiveMore() {
-  for (; !to_give_.empty() && giving_ <= runtime_.pool().width(); to_give_.pop_front()) {
-    ++giving_;
-    auto& [caller, prepare] = to_give_.front();
-    scope_.Try(
-        Scope::Lane::kStore, 0,
-        [prepare = std::move(prepare), is_own = caller->first == runtime_.address(), number = caller->second,
-         identity = identity_]() -> std::variant<Reply, PeerMessage> {
-          Reply reply = prepare();
-          if (is_own) return reply;
-          PeerMessage message;
-          Answer& answer = *message.mutable_answer();
-          answer.set_number(number);
-          answer.set_rows(SealBatch(reply.rows, identity + number));
-          answer.mutable_tasks()->Assign(reply.tasks.begin(), reply.tasks.end());
-          return message;
-        },
-        [this, caller](std::variant<Reply, PeerMessage> prepared) {
-          --giving_;
-          GiveMore();
-          callers_.erase(*caller);
-          if (auto* reply = std::get_if<Reply>(&prepared)) return Finish(caller->second, std::move(*reply));
-          peers_.Send(caller->first, std::get<PeerMessage>(std::move(prepared)));
-        },
-        [this](const Error& error) {
-          --giving_;
-          GiveMore();
-          on_error_(error);
-        });
-  }
+void Calls::Give(const Caller& caller, std::function<Reply()> prepare) {
+  auto seal = [prepare = std::move(prepare), is_own = caller->first == runtime_.address(),
+               number = caller->second, identity = identity_]() -> std::variant<Reply, PeerMessage> {
+    Reply reply = prepare();
+    if (is_own) return reply;
+    PeerMessage message;
+    Answer& answer = *message.mutable_answer();
+    answer.set_number(number);
+    answer.set_rows(SealBatch(reply.rows, identity + number));
+    answer.mutable_tasks()->Assign(reply.tasks.begin(), reply.tasks.end());
+    return message;
+  };
+  giving_.Enter(scope_, [this, caller, seal = std::move(seal)](const Turnstile::Turn& turn) {
+    const auto send = [this, caller, turn](std::variant<Reply, PeerMessage> prepared) {
+      callers_.erase(*caller);
+      if (auto* reply = std::get_if<Reply>(&prepared)) return Finish(caller->second, std::move(*reply));
+      peers_.Send(caller->first, std::get<PeerMessage>(std::move(prepared)));
+    };
+    scope_.Try(Scope::Lane::kStore, 0, seal, send, on_error_);
+  });
 }
 
 void Calls::OnReminder(const Address& from, uint64_t number) {

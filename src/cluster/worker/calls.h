@@ -5,14 +5,14 @@
 // traffic.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 
-#include "cluster/scope.h"
+#include "base/hash.h"
 #include "cluster/worker/peers.h"
+#include "cluster/worker/turnstile.h"
 #include "exchange/batches.h"
 
 namespace nearjoin {
@@ -30,14 +30,15 @@ class Calls {
   // It gets nothing if the peer refused, is lost, or sent damaged rows.
   using OnReply = std::function<void(std::optional<Reply>)>;
 
-  Calls(Runtime& runtime, Peers& peers, Scope::OnError on_error);
+  Calls(Runtime& runtime, Peers& peers, Scope::OnError on_error)
+      : runtime_(runtime), peers_(peers), on_error_(std::move(on_error)) {}
 
   // Calls back once, unless `scope` is destroyed first. The peer may be this worker.
   void Ask(const Scope& scope, const Address& peer, Question question, OnReply on_reply);
 
   Caller OnQuestion(const Address& from, const Question& question);
   // Runs `prepare` off the loop, a few at a time, since each makes a copy of its rows.
-  void Give(Caller caller, std::function<Reply()> prepare);
+  void Give(const Caller& caller, std::function<Reply()> prepare);
 
   void OnReminder(const Address& from, uint64_t number);
   void OnAnswer(Answer answer);
@@ -54,17 +55,15 @@ class Calls {
 
   void Finish(uint64_t number, std::optional<Reply> reply);
   void Refuse(const Address& asker, uint64_t number);
-  void GiveMore();
 
   Runtime& runtime_;
   Peers& peers_;
   Scope::OnError on_error_;
-  uint64_t identity_;
+  uint64_t identity_ = Hash(peers_.run_id());
   std::map<uint64_t, Asked> asked_;
   std::map<std::pair<Address, uint64_t>, std::pair<Caller::weak_type, double>> callers_;  // And since when.
-  std::deque<std::pair<Caller, std::function<Reply()>>> to_give_;
-  size_t giving_ = 0;
-  Scope scope_;
+  Turnstile giving_{runtime_, runtime_.pool().width() + 1};
+  Scope scope_{runtime_};
 };
 
 }  // namespace nearjoin

@@ -20,30 +20,39 @@ FindingsRelay::FindingsRelay(RunContext& context, Findings kept)
           [this, step](const std::vector<Batch>& found) { relays_.at(step).Have(found.front()); });
     };
     relays_.try_emplace(step, context, question,
-                        Relay::Hooks{go_to_source, std::bind_front(&FindingsRelay::Adopt, this, step)});
+                        Relay::Hooks{go_to_source, [this](const Batch& found) { on_arrival_(found); }});
     if (findings_.rows.contains(each.kind())) relays_.at(step).Have(findings_.rows.at(each.kind()));
   }
-  MoveOn(0);
+  Follow();
 }
 
-void FindingsRelay::MoveOn(uint32_t first_step) {
-  next_.reset();
-  for (auto each = relays_.lower_bound(first_step); !next_ && each != relays_.end(); ++each) {
-    if (!findings_.rows.contains(StepAt(context_.plan(), each->first).kind())) next_ = each->first;
+Detached FindingsRelay::Follow() {
+  for (auto& [step, relay] : relays_) {
+    const Step::Kind kind = StepAt(context_.plan(), step).kind();
+    if (findings_.rows.contains(kind)) continue;
+    const Batch found = co_await scope_.Expect<Batch>([&](const auto& done) {
+      on_arrival_ = done;
+      Await(step);
+    });
+    Findings more =
+        co_await scope_.Persist([work = context_.work, findings = findings_, kind,
+                                 found] { return findings.With(work->plan(), kind, found, work->pool()); },
+                                context_.OnError());
+    gather_.reset();
+    if (more.base_deal != findings_.base_deal) partition_.reset();
+    findings_ = std::move(more);
   }
-  for (Waiter& waiter : std::exchange(waiters_, {})) {
-    if (!*waiter.life) continue;
-    if (Has(waiter.step)) {
-      waiter.callback();
-    } else {
-      waiters_.push_back(std::move(waiter));
-    }
-  }
+  Await(std::nullopt);
+}
+
+void FindingsRelay::Await(std::optional<uint32_t> step) {
+  next_ = step;
+  while (!waiters_.empty() && Has(waiters_.begin()->first)) waiters_.extract(waiters_.begin()).mapped()();
+  Tick();
 }
 
 void FindingsRelay::When(std::optional<uint32_t> step, const Scope& scope, std::function<void()> callback) {
-  if (Has(step)) return callback();
-  waiters_.push_back({*step, scope.life(), std::move(callback)});
+  Has(step) ? callback() : void(waiters_.emplace(*step, scope.WhileOpen(std::move(callback))));
 }
 
 const std::shared_ptr<const Partition>& FindingsRelay::partition() {
@@ -58,23 +67,6 @@ void FindingsRelay::NoteMade(const google::protobuf::RepeatedField<uint32_t>& ma
 
 void FindingsRelay::Tick() {
   if (next_) relays_.at(*next_).Tick(std::ranges::count(made_, *next_) > 0);
-}
-
-void FindingsRelay::Adopt(uint32_t step, const Batch& found) {
-  if (next_ != step) return;
-  scope_.Persist(
-      0,
-      [work = context_.work, findings = findings_, step, found] {
-        return findings.With(work->plan(), StepAt(work->plan(), step).kind(), found, work->pool());
-      },
-      [this, step](Findings more) {
-        gather_.reset();
-        if (more.base_deal != findings_.base_deal) partition_.reset();
-        findings_ = std::move(more);
-        MoveOn(step + 1);
-        Tick();
-      },
-      context_.OnError());
 }
 
 }  // namespace nearjoin

@@ -32,14 +32,8 @@ class FindingsRelay {
   void Tick();
 
  private:
-  struct Waiter {
-    uint32_t step;
-    Life life;
-    std::function<void()> callback;
-  };
-
-  void MoveOn(uint32_t first_step);
-  void Adopt(uint32_t step, const Batch& found);
+  Detached Follow();
+  void Await(std::optional<uint32_t> step);
 
   RunContext& context_;
   Findings findings_;
@@ -48,7 +42,8 @@ class FindingsRelay {
   std::map<uint32_t, Relay> relays_;
   std::vector<uint32_t> made_;
   std::optional<Gather> gather_;
-  std::vector<Waiter> waiters_;
+  Future<Batch>::Promise on_arrival_;
+  std::multimap<uint32_t, std::function<void()>> waiters_;
   Scope scope_;
 };
 

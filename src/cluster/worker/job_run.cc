@@ -1,10 +1,16 @@
 #include "cluster/worker/job_run.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
+#include <format>
 #include <utility>
 
+#include "job/ledger.h"
 #include "plan/folders.h"
 #include "plan/steps.h"
+#include "planner/planner.h"
+#include "table/packed_files.h"
 
 namespace nearjoin {
 namespace {
@@ -12,6 +18,28 @@ namespace {
 constexpr uint32_t kPeersWarmedPerTick = 8;
 // Workers that do not need the store yet check it at random times, so that it gets about this many checks.
 constexpr double kStoreChecksPerSecond = 250;
+
+bool IsForThePlan(const Question& question) { return question.body_case() == Question::BODY_NOT_SET; }
+
+// A process that can get no more memory may still answer pings, while it drops its peers' connections.
+// The system is asked directly, since the allocator may have a little left.
+void RequireSpareMemory() {
+  constexpr size_t kBytes = 4 * kMiB;
+  void* memory = mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) {
+    throw Error(ErrorKind::kUsage, "a worker can get no more memory",
+                "check its limits, and set --memory to what the machine really has free");
+  }
+  munmap(memory, kBytes);
+}
+
+// Without the job's mounts, a worker would write to its own disk, where no reader finds the files.
+void RequireSharedStores(Store& store, const Plan& plan) {
+  Ledger(store, plan.state_url()).RequireJob(plan.job_id());
+  if (store.Stat(ProbeUrl(plan))) return;
+  throw Error(ErrorKind::kInput, std::format("a worker does not see the job's folder in {}", PartRoot(plan)),
+              "every node must see the same files under --out");
+}
 
 }  // namespace
 
@@ -24,17 +52,35 @@ JobRun::JobRun(Runtime& runtime, const Orders& orders, KeptStripes kept, Hooks h
     : context_(runtime, orders.run_id(), hooks.report_now),
       hooks_(std::move(hooks)),
       kept_(std::move(kept)),
-      plan_fetch_(context_, orders, std::bind_front(&JobRun::Begin, this)),
+      orders_(orders),
+      plan_relay_(context_, {}, {[this] { ReadPlan(); }, std::bind_front(&JobRun::Begin, this)}),
       scope_(runtime) {
   Tick();
 }
 
-void JobRun::Begin(std::shared_ptr<const Work> work) {
-  context_.work = std::move(work);
-  const double mean_seconds = static_cast<double>(context_.routes().workers().size()) / kStoreChecksPerSecond;
-  context_.store_gate.OpenAfter([this] { CheckStores(); });
-  scope_.After(scope_.Jittered(mean_seconds), [this] { context_.store_gate.Check(); });
-  if (kept_.checked_run == context_.plan().run_id()) context_.store_gate.Open();
+void JobRun::ReadPlan() {
+  const auto read = [&store = context_.runtime.store(), orders = orders_] {
+    RequireSpareMemory();
+    Plan plan = Ledger(store, orders.state_url()).ReadRun(orders.job_id(), orders.run_id());
+    return RowsOfBytes(Pack(UpgradePlan(std::move(plan))).SerializeAsString());
+  };
+  scope_.Persist(0, read, std::bind_front(&Relay::Have, &plan_relay_), context_.OnError());
+}
+
+Detached JobRun::Begin(Batch packed_plan) {
+  Runtime& runtime = context_.runtime;
+  const auto unpack = [resources = Resources{runtime.store(), runtime.pool(), runtime.scratch()},
+                       packed_plan] {
+    RequireSpareMemory();
+    Plan plan;
+    PackedFiles packed;
+    Require(packed.ParseFromString(BytesIn(*packed_plan)) && Unpack(std::move(packed), plan),
+            "a plan from a peer");
+    return std::make_shared<const Work>(std::move(plan), resources);
+  };
+  context_.work = co_await scope_.Persist(unpack, context_.OnError());
+  seconds_to_begin_ = runtime.Now() - started_at_;
+  kept_.checked_run == run_id() ? context_.store_gate.Open() : void(CheckStores());
   KeptStripes kept = UsesStripes() ? std::exchange(kept_, {}) : KeptStripes();
   if (kept.name != context_.plan().stripes_name()) kept = {};
   relay_.emplace(context_, std::move(kept.findings));
@@ -45,18 +91,18 @@ void JobRun::Begin(std::shared_ptr<const Work> work) {
   hooks_.on_begun();
 }
 
-void JobRun::CheckStores() {
-  scope_.Persist(
-      0,
-      [&store = context_.runtime.store(), work = context_.work] {
-        RequireSharedStores(store, work->plan());
-        return true;
-      },
-      [this](bool /*passed*/) {
-        if (context_.plan().has_opening()) kept_.checked_run = RunOf(context_.plan());
-        context_.store_gate.Open();
-      },
+Detached JobRun::CheckStores() {
+  co_await scope_.Expect([&](const auto& go_on) {
+    context_.store_gate.OpenAfter(go_on);
+    scope_.After(
+        scope_.Jittered(static_cast<double>(context_.routes().workers().size()) / kStoreChecksPerSecond),
+        go_on);
+  });
+  co_await scope_.Persist(
+      [&store = context_.runtime.store(), work = context_.work] { RequireSharedStores(store, work->plan()); },
       context_.OnError());
+  if (context_.plan().has_opening()) kept_.checked_run = RunOf(context_.plan());
+  context_.store_gate.Open();
 }
 
 KeptStripes JobRun::Kept() const {
@@ -97,13 +143,14 @@ Owner* JobRun::OwnerOf(const TileKey& key) {
 bool JobRun::Takes(const Message& message) const {
   if (message.has_routes()) return message.routes().name() == orders_.routes_name();
   const PeerMessage& peer = message.peer();
-  return peer.run_id() == run_id() && (has_begun() || peer.has_answer() || peer.question().has_plan());
+  return peer.run_id() == run_id() &&
+         (has_begun() || peer.has_answer() || (peer.has_question() && IsForThePlan(peer.question())));
 }
 
 void JobRun::Receive(const Address& from, Message message) {
   if (message.has_peer()) return OnPeerMessage(from, std::move(*message.mutable_peer()));
   context_.peers.route_log().Receive(from, std::move(*message.mutable_routes()));
-  plan_fetch_.relay().Tick(true);
+  plan_relay_.Tick(true);
 }
 
 void JobRun::OnPeerMessage(const Address& from, PeerMessage message) {
@@ -143,14 +190,14 @@ void JobRun::OnQuestion(const Address& from, const Question& question) {
   if (question.has_slot()) holder_->OnQuestion(caller, question.slot());
   if (question.has_columns()) holder_->OnQuestion(caller, question.columns());
   if (question.has_finding()) relay_->OnQuestion(caller, question.finding(), question.piece());
-  if (question.has_plan()) plan_fetch_.relay().OnQuestion(caller, question.piece());
+  if (IsForThePlan(question)) plan_relay_.OnQuestion(caller, question.piece());
 }
 
 void JobRun::Tick() {
   scope_.After(kTickSeconds, [this] { Tick(); });
   context_.peers.Tick();
   context_.calls.Tick();
-  plan_fetch_.relay().Tick(true);
+  plan_relay_.Tick(true);
   if (!has_begun()) return;
   scratch_watch_.Tick();
   relay_->Tick();
@@ -195,7 +242,10 @@ void JobRun::Describe(Heartbeat& heartbeat) const {
   if (context_.store_gate.is_open()) *heartbeat.mutable_store() = context_.store_gate.Describe();
   shelf_->Describe(heartbeat);
   holder_->Describe(heartbeat);
-  for (const auto& [task, assignment] : assignments_) assignment.Describe(heartbeat);
+  for (const auto& [task, assignment] : assignments_) {
+    if (assignment.finished()) *heartbeat.add_finished() = *assignment.finished();
+    if (!assignment.finished()) *heartbeat.add_running() = task.ToProto();
+  }
 }
 
 }  // namespace nearjoin

@@ -7,7 +7,6 @@
 
 #include "cluster/worker/assignment.h"
 #include "cluster/worker/holder.h"
-#include "cluster/worker/plan_fetch.h"
 #include "cluster/worker/scratch_watch.h"
 
 namespace nearjoin {
@@ -47,8 +46,9 @@ class JobRun {
  private:
   // While a job's files are opened, the stripes of an earlier job stay, since they may serve it.
   bool UsesStripes() const { return has_begun() && !context_.plan().has_opening(); }
-  void Begin(std::shared_ptr<const Work> work);
-  void CheckStores();
+  void ReadPlan();
+  Detached Begin(Batch packed_plan);
+  Detached CheckStores();
   void Apply();
   void OnPeerMessage(const Address& from, PeerMessage message);
   void OnQuestion(const Address& from, const Question& question);
@@ -65,7 +65,7 @@ class JobRun {
   const Runtime::CpuSeconds cpu_at_start_ = context_.runtime.Cpu();
   KeptStripes kept_;  // Until it has begun.
   Orders orders_;
-  PlanFetch plan_fetch_;
+  Relay plan_relay_;  // A thousand requests for the plan would overload the store.
   std::optional<FindingsRelay> relay_;
   std::optional<Shelf> shelf_;
   std::optional<Holder> holder_;

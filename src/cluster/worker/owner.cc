@@ -10,56 +10,49 @@ namespace {
 
 // Answers are merged into new floors once their number has grown by this share.
 constexpr double kMergeGrowth = 0.25;
-constexpr double kCarryCost = 0.01;
+constexpr double kWriteCost = 0.01;
 
 }  // namespace
 
-Owner::Owner(RunContext& context, FindingsRelay& relay, TaskId task, std::vector<Batch> inputs,
-             OnDone on_done)
-    : context_(context),
-      relay_(relay),
-      task_(task),
-      on_done_(std::move(on_done)),
-      delivery_(context, task),
-      scope_(context.runtime) {
-  scope_.Persist(
-      0,
-      [work = context.work, task, findings = relay.findings(), inputs = std::move(inputs)] {
-        return std::make_shared<const Block>(OpenBlock(work->plan(), StepAt(work->plan(), task.step),
-                                                       work->needs().RoleOf(task.ToProto(), findings),
-                                                       findings, inputs, work->pool()));
-      },
-      [this](std::shared_ptr<const Block> block) {
-        block_ = std::move(block);
-        BeginSpan();
-      },
-      context.OnError(task));
-}
+Future<Yield> Owner::Run(std::vector<Batch> inputs) {
+  const std::shared_ptr<const Work> work = context_.work;
+  const Step& step = StepAt(work->plan(), task_.step);
+  const Task task = task_.ToProto();
+  const Findings findings = relay_.findings();
+  auto block = co_await Compute([=, &step, inputs = std::move(inputs)] {
+    const Role role = work->needs().RoleOf(task, findings);
+    return std::make_shared<const Block>(OpenBlock(work->plan(), step, role, findings, inputs, work->pool()));
+  });
 
-void Owner::BeginSpan() {
-  if (finished_queries_ == block_->queries.size()) return Finish();
-  scope_.Persist(
-      0,
-      [work = context_.work, step = task_.step, findings = relay_.findings(), partition = relay_.partition(),
-       block = block_, first = finished_queries_] {
-        const Span span(work->plan(), StepAt(work->plan(), step), findings, partition, *block, first,
-                        work->pool());
-        return span.NextRound(work->pool());
-      },
-      [this](std::pair<Span, Round> begun) { BeginRound(std::move(begun.first), std::move(begun.second)); },
-      context_.OnError(task_));
-}
-
-void Owner::BeginRound(Span span, Round round) {
-  if (round.visits.empty()) {
-    finished_spans_.push_back(span.best());
-    finished_queries_ += span.size();
-    span_.reset();
-    return BeginSpan();
+  std::vector<Candidates> best;
+  for (size_t first = 0; first < block->queries.size(); first += std::exchange(span_, nullptr)->size()) {
+    auto [span, round] = co_await Compute([=, &step, partition = relay_.partition()] {
+      return Span(work->plan(), step, findings, partition, *block, first, work->pool())
+          .NextRound(work->pool());
+    });
+    span_ = std::make_shared<const Span>(std::move(span));
+    for (round_ = std::move(round); !round_.visits.empty();) round_ = co_await Travel();
+    best.push_back(span_->best());
   }
-  span_ = std::make_shared<const Span>(std::move(span));
-  round_ = std::move(round);
-  opened_ = merged_ = 0;
+  block = co_await Compute([block, best = std::move(best)] {
+    return std::make_shared<const Block>(block->queries, Concatenate(best), block->bearings, block->members);
+  });
+
+  std::vector<Part> parts;
+  if (step.writes_result()) parts = co_await Write(block);
+  Yield yield = co_await scope_.Expect<Yield>([&](const auto& done) {
+    const auto close = [=] { return work->CloseBlock(task, *block, findings); };
+    step.keeping() == Step::IN_STORE
+        ? context_.store_gate.Write(scope_, kWriteCost, close, done, context_.OnError(task_))
+        : scope_.Persist(0, close, done, context_.OnError(task_));
+  });
+  counters_.set_tiles_redone(delivery_.tiles_redone());
+  *yield.receipt.mutable_counters() = counters_;
+  yield.receipt.mutable_parts()->Assign(parts.begin(), parts.end());
+  co_return yield;
+}
+
+Future<Round> Owner::Travel() {
   // The stripes are visited in random order, so those seen so far are a fair sample for the floors. One that
   // this worker holds goes first.
   std::vector<Visit>& visits = round_.visits;
@@ -69,10 +62,27 @@ void Owner::BeginRound(Span span, Round round) {
     return context_.routes().Holds(context_.runtime.address(), visit.stripe);
   });
   if (own != visits.end()) std::swap(*own, visits.back());
-  Advance();
+
+  for (opened_ = merged_ = 0;;) {
+    OpenVisits();
+    const bool ends_round = visits.empty() && delivery_.open() == 0;
+    if (!ends_round && !ShouldMerge()) {
+      co_await scope_.Expect([this](const auto& wake) { on_result_ = wake; });
+      continue;
+    }
+    unmerged_rows_ = 0;
+    const auto results = std::make_shared<const std::vector<VisitResult>>(std::exchange(unmerged_, {}));
+    auto [span, next] = co_await Compute([work = context_.work, span = span_, ends_round, results] {
+      const Span merged = span->Merged(*results);
+      return ends_round ? merged.NextRound(work->pool()) : std::pair(merged, Round());
+    });
+    span_ = std::make_shared<const Span>(std::move(span));
+    if (ends_round) co_return std::move(next);
+    merged_ += results->size();
+  }
 }
 
-void Owner::Advance() {
+void Owner::OpenVisits() {
   const Layout& layout = context_.layout();
   const auto merged = static_cast<double>(merged_);
   const auto floors_allow_more = [&] {
@@ -83,34 +93,14 @@ void Owner::Advance() {
     delivery_.Open(std::move(round_.visits.back()), span_);
     round_.visits.pop_back();
   }
-  if (merging_) return;
-  if (round_.visits.empty() && delivery_.open() == 0) return Merge(true);
-  if (unmerged_.empty()) return;
-  const bool floors_are_stale =
-      round_.widens && !round_.visits.empty() &&
-      (delivery_.open() == 0 || static_cast<double>(unmerged_.size()) >= kMergeGrowth * merged);
-  if (floors_are_stale || unmerged_rows_ >= 2 * span_->size() * context_.plan().spec().k()) Merge(false);
 }
 
-void Owner::Merge(bool ends_round) {
-  merging_ = true;
-  unmerged_rows_ = 0;
-  const size_t results = unmerged_.size();
-  scope_.Persist(
-      0,
-      [work = context_.work, span = span_, ends_round,
-       unmerged = std::make_shared<const std::vector<VisitResult>>(std::exchange(unmerged_, {}))] {
-        const Span merged = span->Merged(*unmerged);
-        return ends_round ? merged.NextRound(work->pool()) : std::pair(merged, Round());
-      },
-      [this, ends_round, results](std::pair<Span, Round> next) {
-        merging_ = false;
-        if (ends_round) return BeginRound(std::move(next.first), std::move(next.second));
-        span_ = std::make_shared<const Span>(std::move(next.first));
-        merged_ += results;
-        Advance();
-      },
-      context_.OnError(task_));
+bool Owner::ShouldMerge() const {
+  const bool has_grown = static_cast<double>(unmerged_.size()) >= kMergeGrowth * static_cast<double>(merged_);
+  const bool floors_are_stale =
+      round_.widens && !round_.visits.empty() && (delivery_.open() == 0 || has_grown);
+  return !unmerged_.empty() &&
+         (floors_are_stale || unmerged_rows_ >= 2 * span_->size() * context_.plan().spec().k());
 }
 
 std::function<TileInput()> Owner::InputOf(uint64_t visit) const {
@@ -142,40 +132,46 @@ void Owner::OnCandidates(const Address& holder, const TileResult& result, Candid
   tile_seconds_.push_back(result.seconds());
   unmerged_rows_ += candidates.size();
   unmerged_.push_back({std::move(party), std::move(candidates)});
-  Advance();
+  OpenVisits();
+  on_result_();
 }
 
-void Owner::Finish() {
-  scope_.Persist(
-      0,
-      [block = std::exchange(block_, nullptr), spans = std::exchange(finished_spans_, {})] {
-        return std::make_shared<const Block>(block->queries, Concatenate(spans), block->bearings,
-                                             block->members);
-      },
-      [this](std::shared_ptr<const Block> block) {
-        block_ = std::move(block);
-        if (!StepAt(context_.plan(), task_.step).writes_result()) return Close({});
-        writer_.emplace(context_, task_, block_, [this](const std::vector<Part>& parts) { Close(parts); });
-      },
-      context_.OnError(task_));
+Future<std::vector<Part>> Owner::Write(std::shared_ptr<const Block> block) {
+  std::vector<Part> parts;
+  for (ResultSlice::Cursor from; from.query < block->queries.size();) {
+    const auto slice = co_await Compute([work = context_.work, step = task_.step, block, from] {
+      return std::make_shared<const ResultSlice>(
+          CutSlice(work->plan(), StepAt(work->plan(), step), *block, from));
+    });
+    if (slice->queries.empty()) break;
+    std::vector<Future<Batch>> fetches;
+    for (const auto& [stripe, positions] : slice->positions_by_stripe)
+      fetches.push_back(FetchColumns(stripe, positions));
+    std::vector<Batch> carried;
+    for (const Future<Batch>& fetch : fetches) carried.push_back(co_await fetch);
+    parts.push_back(co_await scope_.Expect<Part>([&](const auto& done) {
+      const auto write = [=, work = context_.work, task = task_.ToProto(),
+                          attempt = context_.runtime.Random()] {
+        return work->WriteSlice(task, *block, *slice, carried, attempt);
+      };
+      context_.store_gate.Write(scope_, kWriteCost, write, done, context_.OnError(task_));
+    }));
+    from = slice->next;
+  }
+  co_return parts;
 }
 
-void Owner::Close(const std::vector<Part>& parts) {
-  const auto close = [work = context_.work, task = task_, block = std::exchange(block_, nullptr),
-                      findings = relay_.findings()] {
-    return work->CloseBlock(task.ToProto(), *block, findings);
-  };
-  const auto done = [this, parts](Yield yield) {
-    writer_.reset();
-    counters_.set_tiles_redone(delivery_.tiles_redone());
-    *yield.receipt.mutable_counters() = counters_;
-    yield.receipt.mutable_parts()->Assign(parts.begin(), parts.end());
-    on_done_(std::move(yield), tile_seconds_);
-  };
-  if (StepAt(context_.plan(), task_.step).keeping() == Step::IN_STORE) {
-    context_.store_gate.Write(scope_, kCarryCost, close, done, context_.OnError(task_));
-  } else {
-    scope_.Persist(0, close, done, context_.OnError(task_));
+Future<Batch> Owner::FetchColumns(uint32_t stripe, std::vector<uint64_t> positions) {
+  Question question;
+  question.mutable_columns()->set_stripe(stripe);
+  question.mutable_columns()->mutable_positions()->Assign(positions.begin(), positions.end());
+  for (size_t turn = 0;; co_await scope_.Sleep(kTickSeconds)) {
+    const std::vector<Address> holders = PreferredHolders(context_, stripe);
+    if (holders.empty()) continue;
+    const auto reply = co_await scope_.Expect<std::optional<Reply>>([&](const auto& done) {
+      context_.calls.Ask(scope_, holders[turn++ % holders.size()], question, done);
+    });
+    if (reply) co_return reply->rows;
   }
 }
 

@@ -1,4 +1,4 @@
-// Takes one block of queries along its itinerary, span by span, and merges what comes back.
+// Takes one block of queries along its itinerary, span by span, merges what comes back, and writes it.
 //
 // A round is over only when each of its visits has been answered; a second answer to one is ignored.
 // Everything that grows with the block happens off the loop.
@@ -6,21 +6,21 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "cluster/worker/delivery.h"
 #include "cluster/worker/findings_relay.h"
-#include "cluster/worker/result_writer.h"
 
 namespace nearjoin {
 
 class Owner {
  public:
-  using OnDone = std::function<void(Yield, const std::vector<float>& tile_seconds)>;
+  Owner(RunContext& context, FindingsRelay& relay, TaskId task)
+      : context_(context), relay_(relay), task_(task) {}
 
-  // `inputs` has the rows of the block's needs. `on_done` must not destroy the owner.
-  Owner(RunContext& context, FindingsRelay& relay, TaskId task, std::vector<Batch> inputs, OnDone on_done);
+  // `inputs` has the rows of the block's needs.
+  Future<Yield> Run(std::vector<Batch> inputs);
+  const std::vector<float>& tile_seconds() const { return tile_seconds_; }
 
   // False if the tile is no longer on offer.
   bool OnClaim(const Address& holder, uint64_t visit) { return delivery_.OnClaim(holder, visit, span_); }
@@ -32,34 +32,34 @@ class Owner {
   void Tick() { delivery_.Tick(); }
 
  private:
-  void BeginSpan();
-  void BeginRound(Span span, Round round);
-  void Advance();
-  void Merge(bool ends_round);
-  void Finish();
-  void Close(const std::vector<Part>& parts);
+  template <typename Work>
+  auto Compute(Work work) {
+    return scope_.Persist(std::move(work), context_.OnError(task_));
+  }
+  // Gets all of `round_` answered, and returns the next.
+  Future<Round> Travel();
+  void OpenVisits();
+  bool ShouldMerge() const;
+  // Writes slice by slice, with the carried columns that it fetches for the winners.
+  Future<std::vector<Part>> Write(std::shared_ptr<const Block> block);
+  Future<Batch> FetchColumns(uint32_t stripe, std::vector<uint64_t> positions);
 
   RunContext& context_;
   FindingsRelay& relay_;
   TaskId task_;
-  OnDone on_done_;
-  std::shared_ptr<const Block> block_;
-  std::vector<Candidates> finished_spans_;
-  size_t finished_queries_ = 0;
 
   std::shared_ptr<const Span> span_;
   Round round_;  // Holds the visits that are not open yet, with the next one last.
-  Delivery delivery_;
+  Delivery delivery_{context_, task_};
   std::vector<VisitResult> unmerged_;
   size_t unmerged_rows_ = 0;
   size_t opened_ = 0;  // In this round.
   size_t merged_ = 0;
-  bool merging_ = false;
+  Future<>::Promise on_result_;
 
-  std::optional<ResultWriter> writer_;
   Counters counters_;
   std::vector<float> tile_seconds_;
-  Scope scope_;
+  Scope scope_{context_.runtime};
 };
 
 }  // namespace nearjoin

@@ -27,16 +27,14 @@ void Troubles::Want(uint32_t step, std::optional<uint32_t> task) {
   if (wanted_at_.insert_or_assign({step, task}, now).second) report_now_();
 }
 
-double Troubles::seconds() const {
-  return runtime_.Now() - last_trouble_at_ < kTroubleSeconds ? last_trouble_at_ - first_trouble_at_ : 0;
-}
-
 void Troubles::Describe(Heartbeat& heartbeat) const {
   const double now = runtime_.Now();
   if (failure_) *heartbeat.mutable_failure() = *failure_;
   if (failed_task_) *heartbeat.mutable_failed_task() = failed_task_->ToProto();
-  if (now - last_trouble_at_ < kTroubleSeconds) heartbeat.set_trouble(trouble_);
-  heartbeat.set_trouble_seconds(seconds());
+  if (now - last_trouble_at_ < kTroubleSeconds) {
+    heartbeat.set_trouble(trouble_);
+    heartbeat.set_trouble_seconds(last_trouble_at_ - first_trouble_at_);
+  }
   for (const auto& [wanted, at] : wanted_at_) {
     if (now - at > kWantLastsSeconds) continue;
     nearjoin::Want& want = *heartbeat.add_wants();

@@ -20,8 +20,6 @@ class Troubles {
   // report lapses unless the call is repeated.
   void Want(uint32_t step, std::optional<uint32_t> task);
 
-  // For how long the worker has been trying something again and again.
-  double seconds() const;
   void Describe(Heartbeat& heartbeat) const;
 
  private:
