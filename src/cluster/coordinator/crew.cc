@@ -182,7 +182,8 @@ std::optional<Failure> Crew::Verdict(double now) const {
     ++alike[record.failure->message()];
   }
   if (failed.empty()) return std::nullopt;
-  machines = std::max<size_t>(machines, plan_.fleet().workers());
+  const bool some_are_away = machines < planned();
+  machines = std::max<size_t>(machines, planned());
   // A quarter may be bad, and the job may have been planned while another quarter were away.
   const size_t tolerated = std::max<size_t>(1, machines / 3);
   // The few bad workers may all say the same, while the others each name another file of the job.
@@ -196,8 +197,9 @@ std::optional<Failure> Crew::Verdict(double now) const {
   // The job is also stuck if too few workers remain, even when their errors differ, as when each met another
   // bad row. If few have failed, lost workers still count, since they may come back.
   const bool is_stuck = (failed.size() > tolerated ? working : machines - failed.size()) < fewest;
-  const bool more_may_come =
-      failed.size() <= tolerated && failed.size() < machines && now - started_at_ < kLatecomerSeconds;
+  // Those that are away may yet tell which of the errors is the job's.
+  const bool more_may_come = (failed.size() <= tolerated || some_are_away) && failed.size() < machines &&
+                             now - started_at_ < kLatecomerSeconds;
   return is_shared || (is_stuck && !more_may_come) ? std::optional(likeliest) : std::nullopt;
 }
 

@@ -68,6 +68,17 @@ TEST_F(CrewTest, DifferentErrorsFailTheJobOnceNobodyIsLeftToTry) {
   EXPECT_THAT(crew.Verdict(1).value().message(), HasSubstr("is bad"));
 }
 
+TEST_F(CrewTest, ErrorsThatDifferWaitForTheWorkersThatAreAway) {
+  for (const char* worker : {"c", "d"}) runtime.Close(worker);
+  for (const Address& worker : roster.Expire()) crew.NoteLost(worker);
+  crew.NoteFailure("a", FailureOf("no space"), true);
+  crew.NoteFailure("b", FailureOf("a bad row"), true);
+  EXPECT_FALSE(crew.Verdict(1));
+  MembersAt(2);
+  crew.NoteFailure("c", FailureOf("a bad row"), true);
+  EXPECT_EQ(crew.Verdict(3).value().message(), "a bad row");
+}
+
 TEST_F(CrewTest, ASmallWorkerSitsOut) {
   says["b"].set_memory_bytes(plan.worker_bytes() / 2);
   EXPECT_THAT(MembersAt(1), ElementsAre("a", "c", "d"));
