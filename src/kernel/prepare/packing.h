@@ -30,12 +30,9 @@ inline constexpr uint32_t kBlockPanels = kBlockRows / kPanelRows;
 inline constexpr uint32_t kPlaneBytes = kBlockRows / 8;
 inline constexpr size_t kWordRows = 32;
 
-// With more, a block would outgrow the first-level cache, and a count could pass 255.
+// With more, a block would outgrow the first-level cache.
 inline constexpr size_t kMostSignedDims = 640;
 constexpr size_t SignedDims(size_t stride) { return std::min(stride, kMostSignedDims); }
-// How many of them a query compares, in steps of so many from each half.
-inline constexpr size_t kPicksPerStep = 8;
-constexpr size_t PicksOf(size_t stride) { return RoundUp(3 * SignedDims(stride) / 8, 2 * kPicksPerStep); }
 
 // What is subtracted from a query before it is rounded. A row has a bias for each.
 enum Anchor : uint8_t { kOrigin, kCentre, kAnchors };

@@ -65,8 +65,8 @@ void EncodeSome(const Space& space, std::span<const uint32_t> indices, QueryPoin
     if (query.kind != QueryFacts::Kind::kFiltered || query.code.values != nullptr) continue;
     query.code = RoundQuery(space, queries.point(index), query.length, queries.code(index), errors.data());
     if (query.sievable)
-      query.picked =
-          PickCoordinates(queries.point(index), query.length, space.stride(), queries.picks_of(index));
+      query.picked = PickCoordinates(kFarPicking, queries.point(index), query.length, space.stride(),
+                                     queries.picks_of(index));
     if (space.prefixes().empty()) continue;
     SplitQuery(queries.point(index), errors.data(), query.code.values, space, queries.prefixes[index]);
   }
@@ -86,7 +86,7 @@ constexpr size_t kBatch = 96;
 QueryPoints::QueryPoints(const Matrix& stored, const Space& space, float longest_row, bool encode, Pool& pool)
     : stored(stored),
       stride(space.stride()),
-      picks_stride(space.sieves() ? RoundUp(PicksOf(stride), kCacheLine / sizeof(uint16_t)) : 0),
+      picks_stride(space.sieves() ? RoundUp(kFarPicking.PicksOf(stride), kCacheLine / sizeof(uint16_t)) : 0),
       facts(size()),
       points(size() * stride),
       codes(size() * code_stride()),

@@ -1,6 +1,7 @@
 // The queries of one search, as the filter needs them.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 
@@ -22,6 +23,9 @@ struct QueryCode {
   int32_t sum;     // Of the values.
 };
 
+// How many of its coordinates count once in a sieve, and how many twice.
+using Picked = std::array<uint8_t, 2>;
+
 struct alignas(64) QueryFacts {
   enum class Kind : uint8_t {
     kFiltered,
@@ -38,8 +42,8 @@ struct alignas(64) QueryFacts {
   float drift;
   float score_error;
   Kind kind;
-  bool sievable;    // It depends on the query and the centroids alone.
-  uint16_t picked;  // If it is, and encoded: as PickCoordinates returns.
+  bool sievable;  // It depends on the query and the centroids alone.
+  Picked picked;  // By kFarPicking, if it is sievable and encoded.
 };
 
 // A query at each of Space::prefixes().

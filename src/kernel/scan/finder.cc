@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/ragged.h"
 #include "kernel/collect/collector.h"
+#include "kernel/prepare/picking.h"
 #include "kernel/prepare/query_points.h"
 #include "kernel/scan/scanner.h"
 #include "kernel/sieve/sieve.h"
@@ -130,11 +131,14 @@ class Finder {
     return {std::ranges::find_if(lists, [](uint32_t list) { return list < Probes::kMet; }), lists.end()};
   }
 
+  // Then they come from a threshold, which may be far below the k-th best.
+  bool AreFloorsEqual() const {
+    return search_.floors.size() > 1 && std::ranges::min(search_.floors) == std::ranges::max(search_.floors);
+  }
+
   // A query with no floor of its own first meets its most promising cell alone, its home, to get one.
   void ChooseHomes() {
-    // Floors that are all equal come from a threshold, which may be far below the k-th best.
-    const bool threshold = search_.floors.size() > 1 && !probed_ &&
-                           std::ranges::min(search_.floors) == std::ranges::max(search_.floors);
+    const bool threshold = !probed_ && AreFloorsEqual();
     const auto has_floor = [&](size_t query) { return !threshold && top_k_[query].Floor() > kNoFloor; };
     for (size_t query = 0; grouped_ && query < homes_.size(); ++query) {
       if (has_floor(query)) homes_[query] = kNoHome;
@@ -188,12 +192,17 @@ class Finder {
     });
   }
 
-  // A sieve gains so much from higher floors that the nearer lists go first, in a few tiers.
+  // A sieve gains so much from higher floors that the nearer lists go first, in a few tiers. But each tier
+  // reads the lists from memory, so a query that brings a floor waits for the last.
   void SieveProbedLists(std::span<const uint32_t> queries) {
+    const bool has_floors = !search_.floors.empty() && !AreFloorsEqual();
     for (size_t tier = 0; tier + 1 < kTierRanks.size(); ++tier) {
       VisitByList(queries, /*sieve=*/true, [&](uint32_t query, const auto& take) {
         const std::span<const uint32_t> lists = ProbesOf(query);
-        for (size_t rank = kTierRanks[tier]; rank < std::min(lists.size(), kTierRanks[tier + 1]); ++rank) {
+        const bool waits = has_floors && std::isfinite(search_.floors[query]);
+        if (waits && kTierRanks[tier + 1] < SIZE_MAX) return;
+        for (size_t rank = waits ? 0 : kTierRanks[tier]; rank < std::min(lists.size(), kTierRanks[tier + 1]);
+             ++rank) {
           const CellRange cells = cell_map_.CellsOf(lists[rank]);
           if (cells.size() > 0) take(cells.begin);
         }
@@ -386,7 +395,7 @@ uint64_t BytesToFindBest(uint64_t queries, uint32_t dims, uint32_t k, size_t thr
   const uint64_t tree_batch = 160 * (2 * dims + 1024);
   return QueryPoints::BytesFor(queries, dims, threads) + TopKState::BytesFor(queries, dims, k, sieves) +
          threads * (std::max(Scanner::BytesFor(dims, k), tree_batch) + (sieves ? BytesToSieve(dims) : 0)) +
-         (sieves ? queries * (PicksOf(dims) * sizeof(uint16_t) + kCacheLine) : 0) +
+         (sieves ? queries * (kFarPicking.PicksOf(dims) * sizeof(uint16_t) + kCacheLine) : 0) +
          Staircase::BytesFor(queries, dims, k, threads) + (8 * queries + 2 * probes) * sizeof(uint32_t) +
          pieces * kTaskBytes + threads * 16384;
 }

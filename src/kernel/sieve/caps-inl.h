@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
 #include "kernel/prepare/picking-inl.h"
 #include "kernel/prepare/prepared_shard.h"
@@ -18,7 +19,7 @@ namespace nearjoin::kernel::HWY_NAMESPACE {
 
 // The error of a guess shrinks with the query's length. But picking its coordinates anew, around the centre,
 // pays only if that leaves less than this share of its square.
-inline constexpr float kCentredShare = 0.6F;
+inline constexpr float kNearShare = 0.6F;
 
 // `centre_term` is from CentreTerm.
 HWY_INLINE float SquaredDistanceOf(const Space& space, const QueryFacts& query, const PackedCell& cell,
@@ -27,11 +28,14 @@ HWY_INLINE float SquaredDistanceOf(const Space& space, const QueryFacts& query, 
   return query.length * query.length + cell.centre_length * cell.centre_length - 2 * centre_term;
 }
 
+HWY_INLINE bool IsNear(const QueryFacts& query, float squared_distance) {
+  return squared_distance < kNearShare * query.length * query.length;
+}
+
+// Under l2, the biases at the origin may vary too much within a panel.
 HWY_INLINE Anchor AnchorOfSigns(const Space& space, const QueryFacts& query, const PackedCell& cell,
                                 float centre_term) {
-  // Under l2, the biases at the origin may vary too much within a panel.
-  return space.metric() == Metric::kL2 || SquaredDistanceOf(space, query, cell, centre_term) <
-                                              kCentredShare * query.length * query.length
+  return space.metric() == Metric::kL2 || IsNear(query, SquaredDistanceOf(space, query, cell, centre_term))
              ? kCentre
              : kOrigin;
 }
@@ -48,15 +52,17 @@ struct Bearing {
     anchor = AnchorOfSigns(space, query, shard.packed.cells[cell], centre_term);
     float squares = SquaredDistanceOf(space, query, shard.packed.cells[cell], centre_term);
     float length = query.length;
-    uint32_t picked = query.picked;
-    picks = queries.picks_of(index);
+    const Picking& picking = IsNear(query, squares) ? kNearPicking : kFarPicking;
+    Picked picked = query.picked;
     if (anchor == kCentre) {
       Subtract(queries.point(index), &shard.packed.centres[cell * stride], stride, offset);
       if (dot) squares = SteadyProduct(offset, offset, stride);
       length = std::sqrt(squares);
-      picked = PickCoordinates(offset, length, stride, room);
-      picks = room;
+      picked = PickCoordinates(picking, offset, length, stride, room);
     }
+    picks = anchor == kCentre ? room : queries.picks_of(index);
+    first_twice = picking.PicksOf(stride, 0);
+    end_of_picks = picking.PicksOf(stride);
     distance = std::sqrt(squares);
 
     // Where rounding blurs the points, caps must not part them.
@@ -65,13 +71,12 @@ struct Bearing {
         2 * space.Drift(distance + centre_length) + (dot ? space.rounding() * centre_length : 0);
     base = (dot ? centre_term + blur * centre_length : -0.5F * squares) +
            (blur + space.rounding() * distance) * (distance + blur);
-    // Signs overstate a small product, by more the larger the picked coordinates are.
-    constexpr float kSlope = 0.89F;
-    const float share = 1 / static_cast<float>(std::max(picked, 1U));
+    const float slope = picking.slope * length;
+    const float share = slope / static_cast<float>(std::max(picked[0] + 2 * picked[1], 1));
     whole = length + blur;
-    reach = kSlope * length + blur;
-    step = 2 * kSlope * length * share;
-    deviation = kSlope * length * std::sqrt(share);
+    reach = slope + blur;
+    step = 2 * share;
+    deviation = share * std::sqrt(static_cast<float>(std::max(picked[0] + 4 * picked[1], 1)));
     if (!(distance < kLongestPoint)) {
       base = kNoCap;
       whole = reach = step = deviation = 0;
@@ -85,7 +90,12 @@ struct Bearing {
     return (base + packed.biases[anchor][slot]) + packed.signs.radii[slot] * (likely + margin * deviation);
   }
 
+  std::span<const uint16_t> once() const { return {picks, first_twice}; }
+  std::span<const uint16_t> twice() const { return {picks + first_twice, picks + end_of_picks}; }
+
   const uint16_t* picks;
+  uint16_t first_twice;
+  uint16_t end_of_picks;
   Anchor anchor;
   float distance;
   float base;

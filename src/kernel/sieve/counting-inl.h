@@ -12,7 +12,7 @@
 #include <span>
 #include <utility>
 
-#include "kernel/prepare/packing.h"
+#include "kernel/prepare/picking.h"
 #include "kernel/prepare/rounding-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -22,7 +22,10 @@ using Words = hn::RebindToUnsigned<Ints>;
 using WordVector = hn::Vec<Words>;
 
 inline constexpr size_t kBlockWords = kBlockRows / kWordRows;
-inline constexpr size_t kCountDigits = 8;
+inline constexpr size_t kCountDigits = 9;
+static_assert(kNearPicking.PicksOf(kMostSignedDims, 0) < 256 &&
+              kNearPicking.PicksOf(kMostSignedDims) + kNearPicking.PicksOf(kMostSignedDims, 1) <
+                  1 << kCountDigits);
 
 // One bit for each row of a block.
 struct alignas(kPlaneBytes) Plane {
@@ -74,40 +77,46 @@ class SignBlock {
     std::ranges::fill(planes_[signs.dims + 1].words, ~0U);
   }
 
-  // Counts for one vector of rows, from `word` on. `picks` are from PickCoordinates.
-  HWY_INLINE CountVectors Count(std::span<const uint16_t> picks, size_t word) const {
-    const Words d;
-    const auto* planes = reinterpret_cast<const char*>(planes_[0].words + word);
-    const auto plane = [&](uint16_t place) HWY_ATTR {
-      return hn::Load(d, reinterpret_cast<const uint32_t*>(planes + place));
-    };
+  // Counts for one vector of rows, from `word` on. The picks are from PickCoordinates.
+  HWY_INLINE CountVectors Count(std::span<const uint16_t> once, std::span<const uint16_t> twice,
+                                size_t word) const {
     CountVectors digits;
-    digits.fill(hn::Zero(d));
+    digits.fill(hn::Zero(Words()));
     // With one sum for the lowest digit, each adder would wait for the one before.
-    WordVector& more_ones = digits.back();
-    const size_t half = picks.size() / 2;
-    HWY_ASSUME(half > 0);
-#pragma nounroll
-    for (const uint16_t* step = picks.data(); step < picks.data() + half; step += kPicksPerStep) {
-      const auto fours = [&](size_t i) HWY_ATTR {
-        const WordVector twos = AddBits<true>(digits[0], plane(step[i]), plane(step[half + i]));
-        return AddBits(digits[1], twos,
-                       AddBits<true>(more_ones, plane(step[i + 1]), plane(step[half + i + 1])));
-      };
-      const auto eights = [&](size_t i) HWY_ATTR {
-        const WordVector first = fours(i);
-        return AddBits(digits[2], first, fours(i + 2));
-      };
-      const WordVector first = eights(0);
-      WordVector carry = AddBits(digits[3], first, eights(4));
-#pragma unroll
-      for (size_t digit = 4; digit < kCountDigits; ++digit)
-        carry = hn::And(carry, std::exchange(digits[digit], hn::Xor(digits[digit], carry)));
-    }
+    Add<0>(once, word, digits, digits.back());
+    Add<1>(twice, word, digits, digits[1]);
     return digits;
   }
 
  private:
+  template <size_t kLowest>
+  HWY_INLINE void Add(std::span<const uint16_t> picks, size_t word, CountVectors& digits,
+                      WordVector& also_lowest) const {
+    const auto* planes = reinterpret_cast<const char*>(planes_[0].words + word);
+    const uint16_t* step = picks.data();
+    const auto twos = [&](WordVector& sum, size_t i) HWY_ATTR {
+      return AddBits<true>(
+          sum, hn::Load(Words(), reinterpret_cast<const uint32_t*>(planes + step[i])),
+          hn::Load(Words(), reinterpret_cast<const uint32_t*>(planes + step[kHalfStep + i])));
+    };
+    const auto fours = [&](size_t i) HWY_ATTR {
+      const WordVector first = twos(digits[kLowest], i);
+      return AddBits(digits[kLowest + 1], first, twos(also_lowest, i + 1));
+    };
+    const auto eights = [&](size_t i) HWY_ATTR {
+      const WordVector first = fours(i);
+      return AddBits(digits[kLowest + 2], first, fours(i + 2));
+    };
+#pragma nounroll
+    for (; step < picks.data() + picks.size(); step += kStepPicks) {
+      const WordVector first = eights(0);
+      WordVector carry = AddBits(digits[kLowest + 3], first, eights(4));
+#pragma unroll
+      for (size_t digit = kLowest + 4; digit < kLowest + 8; ++digit)
+        carry = hn::And(carry, std::exchange(digits[digit], hn::Xor(digits[digit], carry)));
+    }
+  }
+
   Plane planes_[kMostSignedDims + 2];
 };
 

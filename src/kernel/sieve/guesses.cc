@@ -22,7 +22,7 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
   const uint32_t slot = packed.signs.slot_of_row[row];
   const uint32_t number = packed.CellOfSlot(slot);
   const PackedCell* cell = &packed.cells[number];
-  uint16_t picks[PicksOf(kMostSignedDims)];
+  uint16_t picks[kNearPicking.PicksOf(kMostSignedDims)];
   Bearing bearing;
   bearing.Take(shard, queries, query, number,
                CentreTerm(shard.space, queries.facts[query], queries.point(query),
@@ -32,10 +32,11 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
   const uint32_t first = slot - cell->first_slot - within;
   const uint32_t* column = packed.signs.OfBlock(*cell, first) + within / kWordRows;
   uint32_t differing = 0;
-  for (size_t i = 0, all = PicksOf(queries.stride); i < all; ++i) {
+  for (size_t i = 0; i < bearing.end_of_picks; ++i) {
     const size_t dim = bearing.picks[i] / kPlaneBytes;
-    if (dim < packed.signs.dims)
-      differing += (column[dim * cell->WordsOfBlock(first)] >> within % kWordRows & 1) != (i >= all / 2);
+    if (dim < packed.signs.dims &&
+        (column[dim * cell->WordsOfBlock(first)] >> within % kWordRows & 1) != i / kHalfStep % 2)
+      differing += i < bearing.first_twice ? 1 : 2;
   }
   const auto level_at = [&](float margin) HWY_ATTR {
     return shard.space.LevelAt(bearing.CapOf(margin, packed, slot, differing), queries.facts[query].squares);

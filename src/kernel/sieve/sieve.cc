@@ -1,7 +1,10 @@
 #include "kernel/sieve/sieve.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/error.h"
 #include "kernel/workers.h"
@@ -18,9 +21,30 @@ HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
 // A batch of queries takes each block of a list in turn, so that its codes stay in the second-level cache.
-inline constexpr size_t kBatchQueries = 256;
+inline constexpr size_t kBatchQueries = 512;
 // So many are counted before their suspects are decided.
 inline constexpr size_t kGroupQueries = 64;
+
+// Bytes that will soon be needed. They are asked for in steps, since all at once they would stall the core.
+class Forecast {
+ public:
+  // Of so many values from `first` on, as far as the array goes.
+  template <typename T>
+  HWY_INLINE void Set(const Array<T>& array, size_t first, size_t count, size_t steps) {
+    rest_ = std::as_bytes(array.Span(first, std::min(count, array.size() - first)));
+    step_ = RoundUp(DivideUp(rest_.size(), steps), kCacheLine);
+  }
+
+  HWY_INLINE void Step() {
+    const size_t bytes = std::min(step_, rest_.size());
+    PrefetchFar(rest_.data(), bytes);
+    rest_ = rest_.subspan(bytes);
+  }
+
+ private:
+  std::span<const std::byte> rest_;
+  size_t step_ = 0;
+};
 
 template <bool kVnni>
 class Sieve final : public Scanner {
@@ -31,12 +55,11 @@ class Sieve final : public Scanner {
         queries_(queries),
         top_k_(top_k),
         stride_(queries.stride),
-        picks_(PicksOf(stride_)),
         margin_(*top_k.search().margin),
         collector_(top_k),
         offset_(stride_),
-        centred_values_(kBatchQueries * 2 * stride_),
-        centred_picks_(kBatchQueries * picks_),
+        centred_values_(kBatchQueries * queries.code_stride()),
+        centred_picks_(kBatchQueries * kNearPicking.PicksOf(stride_)),
         sifter_(margin_),
         found_list_(1, kBlockRows + top_k.most_waiting() + kWidestVector, /*capped=*/true) {
     Require(shard.packed.target == HWY_TARGET, "the SIMD target that the shard was built for");
@@ -75,21 +98,20 @@ class Sieve final : public Scanner {
     float floor;  // As of its last offer.
   };
 
+  // It sorts as hwy::K32V32 does.
+  struct alignas(8) Promising {
+    int32_t product;
+    uint32_t pair;
+  };
+
   HWY_INLINE void ExpectQuery() {
     if (expected_queries_.empty()) return;
     const uint32_t query = expected_queries_.front();
     expected_queries_ = expected_queries_.subspan(1);
     PrefetchFar(&queries_.facts[query], 1);
     PrefetchFar(&top_k_[query], 1);
-    PrefetchFar(queries_.picks_of(query), picks_ * sizeof(uint16_t));
+    PrefetchFar(queries_.picks_of(query), queries_.picks_stride * sizeof(uint16_t));
     PrefetchFar(queries_.code(query), stride_);
-  }
-
-  HWY_INLINE void ExpectSigns() {
-    constexpr size_t kWords = 4 * kBlockWords;
-    if (expected_signs_.size() < kWords) return;
-    PrefetchFar(expected_signs_.data(), kWords * sizeof(uint32_t));
-    expected_signs_ = expected_signs_.subspan(kWords);
   }
 
   HWY_NOINLINE void Plan(std::span<const uint32_t> queries, const float* centre_terms, uint32_t number) {
@@ -107,12 +129,13 @@ class Sieve final : public Scanner {
       visit.query = queries[q];
       visit.centre_term = centre_terms[q];
       visit.bearing.Take(shard_, queries_, visit.query, number, visit.centre_term, offset_.data(),
-                         &centred_picks_[q * picks_]);
+                         &centred_picks_[q * kNearPicking.PicksOf(stride_)]);
       const float squares = visit.bearing.distance * visit.bearing.distance;
       visit.anchor = IsClose(query, {.squared_distance = squares}) ? visit.bearing.anchor : kOrigin;
-      visit.code = visit.anchor == kOrigin ? query.code
-                                           : RoundQuery(shard_.space, offset_.data(), Length(squares),
-                                                        &centred_values_[q * 2 * stride_], offset_.data());
+      visit.code = visit.anchor == kOrigin
+                       ? query.code
+                       : RoundQuery(shard_.space, offset_.data(), Length(squares),
+                                    &centred_values_[q * queries_.code_stride()], offset_.data());
     }
   }
 
@@ -132,16 +155,26 @@ class Sieve final : public Scanner {
     for (first_ = 0; within_reach > 0 && first_ < cell.slots; first_ += kBlockRows) {
       signs_.Take(packed_.signs, cell, first_);
       sifter_.Take(packed_, cell, first_);
-      fetched_ = {};
-      PrefetchFar(&packed_.biases[meeting_[0]->anchor][cell.first_slot + first_], kBlockRows * sizeof(float));
-      const size_t dims = packed_.signs.dims;
-      const uint32_t* next_block = packed_.signs.OfBlock(cell, first_) + cell.WordsOfBlock(first_) * dims;
-      expected_signs_ = {
-          next_block, std::min<size_t>(kBlockWords * dims,
-                                       packed_.signs.words.data() + packed_.signs.words.size() - next_block)};
+      ExpectNextBlock(within_reach);
       for (size_t first = 0; first < within_reach; first += kGroupQueries)
         Sift({meeting_ + first, std::min(kGroupQueries, within_reach - first)});
     }
+  }
+
+  // Blocks lie one after another. If the last had more suspects than rows, the next will need most of its
+  // codes.
+  HWY_INLINE void ExpectNextBlock(size_t visits) {
+    const PackedSigns& signs = packed_.signs;
+    next_signs_.Set(
+        signs.words,
+        signs.OfBlock(*cell_, first_) - signs.words.data() + cell_->WordsOfBlock(first_) * signs.dims,
+        kBlockWords * signs.dims, visits);
+    fetched_.fill(fetches_whole_blocks_ ? UINT64_MAX : 0);
+    fetches_whole_blocks_ =
+        std::exchange(suspects_of_block_, 0) > kBlockRows && first_ + kBlockRows < cell_->slots;
+    if (fetches_whole_blocks_)
+      next_codes_.Set(packed_.codes, cell_->first_code + (first_ + kBlockRows) * stride_,
+                      kBlockRows * stride_, visits);
   }
 
   HWY_INLINE float LeastCap(const Visit& visit) const {
@@ -154,17 +187,19 @@ class Sieve final : public Scanner {
     const size_t words = RoundUp(cell_->WordsOfBlock(first_), kLanes);
     const size_t likeliest = 3 * top_k_.k() / 2 + 8;
     const size_t crowded_words = std::max<size_t>(cell_->WordsOfBlock(first_) - 1, 3);
-    size_t crowded = 0;
+    uint64_t crowded = 0;
     for (size_t q = 0; q < group.size(); ++q) {
       ExpectQuery();
-      ExpectSigns();
+      next_signs_.Step();
+      next_codes_.Step();
       const Bearing& bearing = group[q]->bearing;
       const float needed = LeastCap(*group[q]);
-      Prefetch(group[std::min(q + 1, group.size() - 1)]->bearing.picks, picks_ * sizeof(uint16_t));
-      Plane passing = {};
+      const Bearing& next = group[std::min(q + 1, group.size() - 1)]->bearing;
+      Prefetch(next.picks, next.end_of_picks * sizeof(uint16_t));
+      Plane& passing = suspects_[q] = {};
       size_t busy_words = 0;
       for (size_t word = 0; word < words; word += kLanes) {
-        const CountVectors counts = signs_.Count({bearing.picks, picks_}, word);
+        const CountVectors counts = signs_.Count(bearing.once(), bearing.twice(), word);
         for (size_t i = 0; i < kCountPlanes; ++i) hn::Store(counts[i], d, counts_[q].planes[i].words + word);
         const WordVector rows = sifter_.Passing(bearing, needed, word, counts);
         hn::Store(rows, d, passing.words + word);
@@ -172,49 +207,59 @@ class Sieve final : public Scanner {
       }
       if (busy_words >= crowded_words && RowsIn(passing) > 2 * likeliest) [[unlikely]] {
         passing = FewestDiffering(counts_[q], passing, likeliest);
-        crowded_[crowded++] = {passing, q};
+        crowded |= uint64_t{1} << q;
       }
-      for (size_t word = 0; word < words; word += kLanes)
-        suspects_.Add(q, word, hn::Load(d, passing.words + word));
     }
     Decide(group);
     if (crowded == 0) return;
-    for (const auto& [decided, q] : std::span(crowded_, crowded)) {
-      for (size_t word = 0; word < words; word += kLanes) {
-        CountVectors digits;
-        for (size_t i = 0; i < kCountPlanes; ++i) digits[i] = hn::Load(d, counts_[q].planes[i].words + word);
-        suspects_.Add(q, word,
-                      hn::AndNot(hn::Load(d, decided.words + word),
-                                 sifter_.Passing(group[q]->bearing, LeastCap(*group[q]), word, digits)));
+    for (size_t q = 0; q < group.size(); ++q) {
+      const Plane decided = std::exchange(suspects_[q], {});
+      for (size_t word = 0; (crowded >> q & 1) != 0 && word < words; word += kLanes) {
+        CountVectors counts;
+        for (size_t i = 0; i < kCountPlanes; ++i) counts[i] = hn::Load(d, counts_[q].planes[i].words + word);
+        const WordVector rows = sifter_.Passing(group[q]->bearing, LeastCap(*group[q]), word, counts);
+        hn::Store(hn::AndNot(hn::Load(d, decided.words + word), rows), d, suspects_[q].words + word);
       }
     }
     Decide(group);
-  }
-
-  // Asks for the codes that no query of the batch has needed yet.
-  HWY_INLINE void FetchCodes(const Plane& wanted) {
-    const uint8_t* codes = &packed_.codes[cell_->first_code + first_ * stride_];
-    const auto rows = std::bit_cast<PanelsOfBits>(wanted);
-    for (size_t panel = 0; panel < kBlockPanels; ++panel) {
-      for (uint64_t bits = rows[panel] & ~fetched_[panel]; bits != 0; bits &= bits - 1)
-        PrefetchFar(codes + (panel * kPanelRows + std::countr_zero(bits)) * stride_, stride_);
-      fetched_[panel] |= rows[panel];
-    }
   }
 
   // Multiplies the suspects' codes, and offers those that may still reach the floor.
   HWY_NOINLINE void Decide(std::span<Visit* const> group) {
-    size_t pairs = 0;
-    const Plane rows = suspects_.Drain([&](uint32_t pair) { pairs_[pairs++] = pair; });
-    FetchCodes(rows);
-    if (cell_->filtered && pairs > 0) pairs = KeepPromising(group, pairs);
-    Offer(group, pairs);
+    const PanelsOfBits before = fetched_;
+    const size_t pairs = lister_.List({suspects_, group.size()}, fetched_, pairs_) - pairs_;
+    if (pairs == 0) return;
+    suspects_of_block_ += pairs;
+    const uint8_t* codes = &packed_.codes[cell_->first_code + first_ * stride_];
+    for (size_t panel = 0; panel < kBlockPanels; ++panel) {
+      for (uint64_t bits = fetched_[panel] & ~before[panel]; bits != 0; bits &= bits - 1)
+        PrefetchFar(codes + (panel * kPanelRows + std::countr_zero(bits)) * stride_, stride_);
+    }
+    size_t kept = 0;
+    if (cell_->filtered) {
+      kept = Multiply(group, codes, pairs);
+    } else {
+      for (; kept < pairs; ++kept) promising_[kept] = {.pair = pairs_[kept]};
+    }
+    hwy::VQSort(reinterpret_cast<hwy::K32V32*>(promising_), kept, hwy::SortAscending());
+    Offer(group, {promising_, kept});
   }
 
-  // Leaves the pairs whose products may reach the floor, with their upper bounds. Returns how many.
-  HWY_NOINLINE size_t KeepPromising(std::span<Visit* const> group, size_t pairs) {
+  // Notes the pairs whose products may reach the floor. Returns how many.
+  HWY_NOINLINE size_t Multiply(std::span<Visit* const> group, const uint8_t* codes, size_t pairs) {
     const size_t stride = stride_;
-    const uint8_t* codes = &packed_.codes[cell_->first_code + first_ * stride];
+    const int zero_point = ZeroPoint(shard_.space);
+    const int8_t* values_of[kGroupQueries];
+    HWY_ALIGN float least_products[kGroupQueries * kBlockWords];
+    for (size_t q = 0; q < group.size(); ++q) {
+      const Visit& visit = *group[q];
+      values_of[q] = visit.code.values;
+      for (size_t word = 0; word < kBlockWords; word += kLanes) {
+        hn::Store(sifter_.LeastProducts(visit.code, visit.anchor, zero_point,
+                                        visit.floor - visit.centre_value - visit.slack, word),
+                  Floats(), least_products + q * kBlockWords + word);
+      }
+    }
     std::fill_n(pairs_ + pairs, 4, pairs_[pairs - 1]);
     for (size_t first = 0; first < pairs; first += 4) {
       IntVector sums[4] = {hn::Zero(Ints()), hn::Zero(Ints()), hn::Zero(Ints()), hn::Zero(Ints())};
@@ -222,7 +267,7 @@ class Sieve final : public Scanner {
       const int8_t* values[4];
       for (size_t i = 0; i < 4; ++i) {
         rows[i] = codes + pairs_[first + i] % kBlockRows * stride;
-        values[i] = group[pairs_[first + i] / kBlockRows]->code.values;
+        values[i] = values_of[pairs_[first + i] / kBlockRows];
       }
       HWY_ASSUME(stride > 0);
 #pragma nounroll
@@ -235,62 +280,51 @@ class Sieve final : public Scanner {
       }
       hn::Store(TotalsOf(sums), hn::FixedTag<int32_t, 4>(), products_ + first);
     }
-
-    const int32_t zero_point = ZeroPoint(shard_.space);
-    const float* biases[kAnchors] = {&packed_.biases[kOrigin][cell_->first_slot + first_],
-                                     &packed_.biases[kCentre][cell_->first_slot + first_]};
-    const size_t first_panel = cell_->first_panel + first_ / kPanelRows;
     size_t kept = 0;
     for (size_t i = 0; i < pairs; ++i) {
-      const uint16_t pair = pairs_[i];
-      const Visit& visit = *group[pair / kBlockRows];
-      const size_t panel = first_panel + pair % kBlockRows / kPanelRows;
-      const float upper = static_cast<float>(products_[i] - zero_point * visit.code.sum) *
-                              (visit.code.scale * packed_.scales[panel]) +
-                          (biases[visit.anchor][pair % kBlockRows] +
-                           (visit.centre_value + visit.slack + ErrorOf(visit.code, panel)));
-      pairs_[kept] = pair;
-      uppers_[kept] = upper;
-      kept += upper >= visit.floor;
+      promising_[kept] = {products_[i], pairs_[i]};
+      kept += static_cast<float>(products_[i]) >= least_products[pairs_[i] / kWordRows];
     }
     return kept;
   }
 
-  HWY_INLINE float ErrorOf(const QueryCode& code, size_t panel) const {
-    return code.reach * packed_.residuals[panel] + code.residual * packed_.radii[panel];
-  }
-
-  HWY_NOINLINE void Offer(std::span<Visit* const> group, size_t pairs) {
+  HWY_NOINLINE void Offer(std::span<Visit* const> group, std::span<const Promising> pairs) {
     const size_t first_slot = cell_->first_slot + first_;
     const bool spills = packed_.signs.twins.size() > 0;
-    for (size_t i = 0; i < pairs; ++i) {
-      if (i > 0 && pairs_[i] / kBlockRows == pairs_[i - 1] / kBlockRows) continue;
-      const uint32_t query = group[pairs_[i] / kBlockRows]->query;
+    for (size_t i = 0; i < pairs.size(); ++i) {
+      __builtin_prefetch(&packed_.row_of_slot[first_slot + pairs[i].pair % kBlockRows]);
+      if (i > 0 && pairs[i].pair / kBlockRows == pairs[i - 1].pair / kBlockRows) continue;
+      const uint32_t query = group[pairs[i].pair / kBlockRows]->query;
       top_k_.PrefetchForOffer(query);
       if (spills) __builtin_prefetch(top_k_.ProbesOf(query).data());
     }
     const float spread = 1 + top_k_.error_share();
-    for (size_t i = 0; i < pairs;) {
-      const size_t q = pairs_[i] / kBlockRows;
+    for (size_t i = 0; i < pairs.size();) {
+      const size_t q = pairs[i].pair / kBlockRows;
       Visit& visit = *group[q];
-      const float least_cap = LeastCap(visit);
+      const QueryCode& code = visit.code;
+      const int32_t offset = ZeroPoint(shard_.space) * code.sum;
       Estimates found = found_list_.View(0);
-      for (; i < pairs && pairs_[i] / kBlockRows == q; ++i) {
-        const size_t row = pairs_[i] % kBlockRows;
-        if (spills && top_k_.ProbesEarlier(visit.query, packed_.signs.twins[first_slot + row].list, list_))
-          continue;
-        const float cap = visit.bearing.CapOf(margin_, packed_, first_slot + row, counts_[q].Of(row));
-        found.lows[found.size] = kNoFloor;
-        found.uppers[found.size] = kNoCap;
+      for (; i < pairs.size() && pairs[i].pair / kBlockRows == q; ++i) {
+        const size_t row = pairs[i].pair % kBlockRows;
+        const size_t slot = first_slot + row;
+        if (spills && top_k_.ProbesEarlier(visit.query, packed_.signs.twins[slot].list, list_)) continue;
+        const float cap = visit.bearing.CapOf(margin_, packed_, slot, counts_[q].Of(row));
+        float low = kNoFloor;
+        float upper = kNoCap;
         if (cell_->filtered) {
-          const float error = ErrorOf(visit.code, cell_->first_panel + (first_ + row) / kPanelRows);
-          found.lows[found.size] =
-              std::min(uppers_[i] - (spread * error + 2 * visit.slack), cap - visit.slack);
-          found.uppers[found.size] = std::min(uppers_[i], cap + visit.slack);
+          const size_t panel = cell_->first_panel + (first_ + row) / kPanelRows;
+          const float error = code.reach * packed_.residuals[panel] + code.residual * packed_.radii[panel];
+          upper = static_cast<float>(pairs[i].product - offset) * (code.scale * packed_.scales[panel]) +
+                  (packed_.biases[visit.anchor][slot] + (visit.centre_value + visit.slack + error));
+          low = std::min(upper - (spread * error + 2 * visit.slack), cap - visit.slack);
+          upper = std::min(upper, cap + visit.slack);
         }
-        found.rows[found.size] = packed_.row_of_slot[first_slot + row];
+        found.lows[found.size] = low;
+        found.uppers[found.size] = upper;
+        found.rows[found.size] = packed_.row_of_slot[slot];
         found.caps[found.size] = cap;
-        found.size += cap >= least_cap;
+        found.size += upper >= visit.floor;
       }
       if (found.size > 0) collector_.Offer(visit.query, found);
       visit.floor = top_k_[visit.query].Floor();
@@ -302,13 +336,14 @@ class Sieve final : public Scanner {
   const QueryPoints& queries_;
   TopKState& top_k_;
   const size_t stride_;
-  const size_t picks_;
   const float margin_;
   Collector collector_;
   Array<float> offset_;
   // What the next batch and the next block need, and has yet to be fetched.
   std::span<const uint32_t> expected_queries_;
-  std::span<const uint32_t> expected_signs_;
+  Forecast next_signs_;
+  Forecast next_codes_;
+  bool fetches_whole_blocks_ = false;
 
   // The batch.
   uint32_t list_ = 0;
@@ -322,15 +357,16 @@ class Sieve final : public Scanner {
   uint32_t first_ = 0;
   SignBlock signs_;
   Sifter sifter_;
-  PanelsOfBits fetched_ = {};
+  PanelsOfBits fetched_ = {};  // The rows whose codes the batch has asked for.
+  size_t suspects_of_block_ = 0;
 
   // The group.
   Counts counts_[kGroupQueries] = {};
-  std::pair<Plane, size_t> crowded_[kGroupQueries];
-  Suspects<kGroupQueries> suspects_;
+  Plane suspects_[kGroupQueries];
+  PairLister<kGroupQueries> lister_;
   uint16_t pairs_[(kGroupQueries + 1) * kBlockRows];
   HWY_ALIGN int32_t products_[kGroupQueries * kBlockRows];
-  float uppers_[kGroupQueries * kBlockRows];
+  Promising promising_[kGroupQueries * kBlockRows];
   EstimateLists found_list_;
 };
 
@@ -355,7 +391,7 @@ std::unique_ptr<Scanner> MakeSieve(const PreparedShard& shard, const QueryPoints
 
 // The other scanner puts a run in panels.
 uint64_t BytesToSieve(uint32_t stride) {
-  return std::max(sizeof(HWY_NAMESPACE::Sieve<false>) + HWY_NAMESPACE::kBatchQueries * 3 * stride,
+  return std::max(sizeof(HWY_NAMESPACE::Sieve<false>) + HWY_NAMESPACE::kBatchQueries * 4 * stride,
                   RunPanels(stride) * kPanelRows * stride);
 }
 

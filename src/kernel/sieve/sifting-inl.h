@@ -9,7 +9,8 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <utility>
+#include <cstring>
+#include <span>
 
 #include "kernel/sieve/caps-inl.h"
 #include "kernel/sieve/counting-inl.h"
@@ -28,7 +29,10 @@ class Sifter {
       const size_t slot = std::min<size_t>(first + word * kWordRows, cell.slots);
       const size_t panel = cell.first_panel + std::min<size_t>(slot, cell.slots - 1) / kPanelRows;
       rows_.words[word] = (uint64_t{1} << std::min(kWordRows, cell.slots - slot)) - 1;
-      inverse_radii_[word] = 1 / packed.radii[panel];
+      radii_[word] = packed.radii[panel];
+      inverse_radii_[word] = 1 / radii_[word];
+      residuals_[word] = packed.residuals[panel];
+      inverse_scales_[word] = packed.inverse_scales[panel];
       for (const Anchor anchor : {kOrigin, kCentre})
         biases_[anchor][word] = packed.panel_biases[anchor][panel];
     }
@@ -42,9 +46,10 @@ class Sifter {
     const auto spare = hn::NegMulAdd(lack, hn::Load(d, inverse_radii_ + word),
                                      hn::Set(d, bearing.reach + margin_ * bearing.deviation));
     const auto most = hn::MulAdd(spare, hn::Set(d, bearing.inverse_step), hn::Set(d, 0.01F));
-    const auto binds = hn::And(hn::Gt(lack, hn::Zero(d)), hn::Lt(most, hn::Set(d, 255)));
+    const auto highest = hn::Set(d, (1 << kCountDigits) - 1);
+    const auto binds = hn::And(hn::Gt(lack, hn::Zero(d)), hn::Lt(most, highest));
     const auto limits =
-        hn::ConvertInRangeTo(Ints(), hn::IfThenElse(binds, hn::ZeroIfNegative(most), hn::Set(d, 255)));
+        hn::ConvertInRangeTo(Ints(), hn::IfThenElse(binds, hn::ZeroIfNegative(most), highest));
     WordVector beyond = digits.back();
 #pragma unroll
     for (size_t digit = 0; digit < kCountDigits; ++digit) {
@@ -54,10 +59,24 @@ class Sifter {
     return hn::AndNot(beyond, hn::Load(Words(), rows_.words + word));
   }
 
+  // For the same words: the least product of two codes whose upper bound may reach `needed`.
+  HWY_INLINE hn::Vec<Floats> LeastProducts(const QueryCode& code, Anchor anchor, int zero_point, float needed,
+                                           size_t word) const {
+    const Floats d;
+    auto lack = hn::Sub(hn::Set(d, needed), hn::Load(d, biases_[anchor] + word));
+    lack = hn::NegMulAdd(hn::Set(d, code.reach), hn::Load(d, residuals_ + word), lack);
+    lack = hn::NegMulAdd(hn::Set(d, code.residual), hn::Load(d, radii_ + word), lack);
+    return hn::MulAdd(hn::Mul(lack, hn::Load(d, inverse_scales_ + word)), hn::Set(d, code.inverse_scale),
+                      hn::Set(d, static_cast<float>(zero_point * code.sum - 1)));
+  }
+
  private:
   Plane rows_;
   HWY_ALIGN float biases_[kAnchors][kBlockWords];
+  HWY_ALIGN float radii_[kBlockWords];
   HWY_ALIGN float inverse_radii_[kBlockWords];
+  HWY_ALIGN float residuals_[kBlockWords];
+  HWY_ALIGN float inverse_scales_[kBlockWords];
   float margin_;
 };
 
@@ -87,41 +106,46 @@ HWY_INLINE Plane FewestDiffering(const Counts& counts, Plane tied, size_t wanted
   return chosen;
 }
 
-// Pairs of a few queries with the rows of one block. No branch depends on a single pair.
+// Lists the pairs of some queries with their rows, panel by panel, so that the codes of both stay in the
+// first-level cache.
 template <size_t kQueries>
-class Suspects {
+class PairLister {
  public:
-  // Queries come in rising order.
-  HWY_INLINE void Add(size_t query, size_t word, WordVector rows) {
-    const Words d;
-    const auto any = hn::Ne(rows, hn::Zero(d));
-    const auto firsts = hn::ShiftLeft<std::countr_zero(kWordRows)>(hn::Iota(d, query * kBlockWords + word));
-    hn::StoreU(hn::Compress(rows, any), d, bits_ + words_);
-    hn::StoreU(hn::Compress(firsts, any), d, firsts_ + words_);
-    hn::Store(hn::Or(hn::Load(d, rows_.words + word), rows), d, rows_.words + word);
-    words_ += hn::CountTrue(d, any);
-  }
+  // Pairs are written so many at a time, which spares most branches.
+  static constexpr size_t kOverrun = 4;
 
-  // Empties itself into take(pair), in order. A pair is its query times kBlockRows, plus its row.
-  // Returns the rows that are in any.
-  HWY_INLINE Plane Drain(const auto& take) {
-    const size_t words = std::exchange(words_, 0);
-    uint32_t bits = bits_[0];
-    for (size_t i = 0; i < words;) {
-      take(firsts_[i] + std::countr_zero(bits));
-      bits &= bits - 1;
-      const bool is_spent = bits == 0;
-      bits |= bits_[i + 1] & -uint32_t{is_spent};
-      i += is_spent;
+  // A pair is its query times kBlockRows, plus its row. Adds the rows to `all`, and returns the end of the
+  // pairs.
+  HWY_INLINE uint16_t* List(std::span<const Plane> rows_of_query, PanelsOfBits& all, uint16_t* pairs) {
+    size_t words = 0;
+    for (size_t panel = 0; panel < kBlockPanels; ++panel) {
+      uint64_t any = 0;
+      for (size_t query = 0; query < rows_of_query.size(); ++query) {
+        uint64_t bits = 0;
+        std::memcpy(&bits, rows_of_query[query].words + panel * kPanelRows / kWordRows, sizeof bits);
+        bits_[words] = bits;
+        firsts_[words] = query * kBlockRows + panel * kPanelRows;
+        words += bits != 0;
+        any |= bits;
+      }
+      all[panel] |= any;
     }
-    return std::exchange(rows_, {});
+    for (size_t i = 0; i < words; ++i) {
+      uint64_t bits = bits_[i];
+      uint16_t* const end = pairs + std::popcount(bits);
+      do {
+#pragma unroll
+        for (size_t step = 0; step < kOverrun; ++step, bits &= bits - 1)
+          *pairs++ = firsts_[i] + std::countr_zero(bits);
+      } while (bits != 0);
+      pairs = end;
+    }
+    return pairs;
   }
 
  private:
-  Plane rows_ = {};
-  uint32_t bits_[(kQueries + 1) * kBlockWords] = {};
-  uint32_t firsts_[(kQueries + 1) * kBlockWords];
-  size_t words_ = 0;
+  uint64_t bits_[kQueries * kBlockPanels];
+  uint32_t firsts_[kQueries * kBlockPanels];
 };
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE
