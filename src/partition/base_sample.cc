@@ -25,6 +25,8 @@ constexpr uint64_t kSharedReadBytes = 4 * kMiB;
 constexpr uint64_t kLongestReadBytes = 16 * kMiB;
 constexpr uint64_t kRowsPerTask = 2048;
 constexpr uint64_t kMostTasks = 1024;
+// NeighboursAreAlike compares adjacent rows with distant ones.
+constexpr uint64_t kFewestRunsPerTask = 2;
 
 // One task's share of the base. Its rows are numbered from 0, leaving out any that a filter has pruned.
 class Stretch {
@@ -123,6 +125,11 @@ class Stretch {
   uint64_t size_;
 };
 
+uint64_t AllRuns(const Plan& plan) {
+  const uint64_t runs = std::min(ListsOf(plan) / kListsPerRun, SampledRows(plan) / kShortestRun);
+  return std::max(kFewestRuns, runs - runs % kFewestRunsPerTask);
+}
+
 }  // namespace
 
 ivf::Effort TrainingEffort(const Plan& plan) {
@@ -142,7 +149,9 @@ uint64_t SampledRows(const Plan& plan) {
 
 uint32_t SampleTasks(const Plan& plan) {
   const uint64_t rows = SampledRows(plan);
-  return rows == 0 ? 0 : std::clamp<uint64_t>(rows / kRowsPerTask, 1, kMostTasks);
+  return rows == 0 ? 0
+                   : std::clamp<uint64_t>(rows / kRowsPerTask, 1,
+                                          std::min(AllRuns(plan) / kFewestRunsPerTask, kMostTasks));
 }
 
 Batch ReadBaseSample(Store& store, const Plan& plan, uint32_t task) {
@@ -156,10 +165,7 @@ Batch ReadBaseSample(Store& store, const Plan& plan, uint32_t task) {
       static_cast<double>(rows) / static_cast<double>(std::max<uint64_t>(ExpectedMatches(plan.base()), 1));
   const uint64_t wanted = std::min(stretch.size(), DivideUp(SampledRows(plan), tasks));
   const auto stride = static_cast<uint64_t>(std::ceil(reach - 0.25));
-  const uint64_t all_runs =
-      std::max(kFewestRuns, std::min(ListsOf(plan) / kListsPerRun, SampledRows(plan) / kShortestRun));
-  // NeighboursAreAlike compares adjacent rows with distant ones, which takes at least two runs.
-  const uint64_t runs = std::max<uint64_t>(2, DivideUp(all_runs, tasks));
+  const uint64_t runs = std::max(kFewestRunsPerTask, DivideUp(AllRuns(plan), tasks));
   Rows sample = stretch.Sample(wanted, runs, stride);
   if (wanted < stretch.size() && ivf::NeighboursAreAlike(sample.vectors()))
     sample = stretch.Sample(wanted, runs * kSortedStride, stride * kSortedStride);
