@@ -60,6 +60,7 @@ class RunWriter {
         source_rows_(plan.base(), plan.index().manifest().first_source_rows()) {}
 
   void Add(const Rows& gathered) {
+    Account(gathered.positions());
     std::vector<uint32_t> lists(gathered.size());
     std::ranges::transform(KeysOf(*gathered.batch), lists.begin(), ListOfKey);
     std::vector<uint64_t> numbers(gathered.size());
@@ -104,13 +105,18 @@ class RunWriter {
   }
 
  private:
+  void Account(std::span<const uint64_t> positions) {
+    receipt_.set_balance(receipt_.balance() - SumOfPositions(positions));
+  }
+
   // A stored row whose base file is gone either has moved, or is removed.
-  void ApplyVerdicts(const arrow::RecordBatch& moved_rows, std::vector<uint64_t>& present) const {
+  void ApplyVerdicts(const arrow::RecordBatch& moved_rows, std::vector<uint64_t>& present) {
     for (uint64_t& number : present) {
       if (!source_rows_.PositionOf(number)) number = kRemoved;
     }
     const auto rows = ValuesOf<uint32_t>(moved_rows, kVerdictRow);
     const auto positions = ValuesOf<uint64_t>(moved_rows, kVerdictPosition);
+    Account(positions);
     for (size_t verdict = 0; verdict < rows.size(); ++verdict)
       present.at(rows[verdict]) = source_rows_.At(positions[verdict]);
   }

@@ -97,7 +97,7 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
   for (const Receipt& receipt : receipts) {
     answered += receipt.queries();
     read += receipt.queries_read();
-    balance += receipt.query_balance();
+    balance += receipt.balance();
     if (report.has_queries_cut_off())
       report.set_queries_cut_off(report.queries_cut_off() + receipt.queries_cut_off());
     if (receipt.has_recall()) {
@@ -113,7 +113,7 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
       report.set_result_rows(report.result_rows() + part.rows());
     }
   }
-  Require(answered == read && balance == 0, "the parts to cover each query once");
+  Require(answered == read && balance == 0, "the parts to cover each row that was read once");
   report.set_queries(answered);
   if (report.skipped_rows() > 0) report.set_skipped_list(SkippedFolder(plan));
   status.set_state(JobStatus::COMMITTED);

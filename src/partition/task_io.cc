@@ -3,6 +3,7 @@
 #include <format>
 
 #include "base/arrow_status.h"
+#include "base/hash.h"
 #include "exchange/batches.h"
 #include "plan/folders.h"
 #include "plan/records.h"
@@ -21,11 +22,18 @@ void WriteToState(const Plan& plan, const std::function<void()>& write) {
   }
 }
 
+uint64_t SumOfPositions(std::span<const uint64_t> positions) {
+  uint64_t sum = 0;
+  for (const uint64_t position : positions) sum += Hash(position);
+  return sum;
+}
+
 Rows ReadAndList(Store& store, const Plan& plan, const Snapshot& table, const RowRange& range,
                  Receipt& receipt) {
   std::vector<InvalidRow> skipped;
   Rows rows = ReadRows(store, table, range, skipped);
   receipt.mutable_counters()->set_bytes_read(receipt.counters().bytes_read() + BytesOf(rows.batch));
+  if (plan.has_index() || &table == &plan.queries()) receipt.set_balance(SumOfPositions(rows.positions()));
   if (skipped.empty()) return rows;
   std::string lines;
   for (const InvalidRow& row : skipped) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "base/pool.h"
 #include "plan/plan.pb.h"
@@ -22,7 +23,11 @@ struct Resources {
 // that error is turned into one that is tried again.
 void WriteToState(const Plan& plan, const std::function<void()>& write);
 
-// Reads a range, and lists the rows that it skips in the receipt and in the job's records.
+// See Receipt::balance.
+uint64_t SumOfPositions(std::span<const uint64_t> positions);
+
+// Reads a range, and lists the rows that it skips in the receipt and in the job's records. The rows that the
+// output must account for go into the receipt's balance.
 Rows ReadAndList(Store& store, const Plan& plan, const Snapshot& table, const RowRange& range,
                  Receipt& receipt);
 

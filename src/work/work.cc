@@ -53,12 +53,6 @@ ListCounts CountsIn(const Batch& counts) {
   return sums;
 }
 
-uint64_t SumOfPositions(const Rows& queries) {
-  uint64_t sum = 0;
-  for (const uint64_t position : queries.positions()) sum += Hash(position);
-  return sum;
-}
-
 void SetLoads(const std::vector<float>& loads, Receipt& receipt) {
   receipt.mutable_stripe_loads()->Assign(loads.begin(), loads.end());
 }
@@ -165,7 +159,6 @@ Yield Work::ReadQueries(uint32_t range) const {
   const Rows queries = ReadAndList(resources_.store, plan_, plan_.queries(),
                                    plan_.query_ranges(static_cast<int>(range)), receipt);
   receipt.set_queries_read(queries.size());
-  receipt.set_query_balance(SumOfPositions(queries));
   return {std::move(receipt), [this, queries](const Findings& findings) {
             Product product;
             if (plan_.layout().groups_queries()) {
@@ -333,7 +326,7 @@ Yield Work::CloseBlock(const Task& task, const Block& block, const Findings& fin
   }
   if (step.writes_result() && step.kind() != Step::FETCH_COLUMNS) {
     yield.receipt.set_queries(block.queries.size());
-    yield.receipt.set_query_balance(-SumOfPositions(block.queries));
+    yield.receipt.set_balance(-SumOfPositions(block.queries.positions()));
     yield.receipt.set_queries_cut_off(QueriesCutOff(plan_.spec(), block));
   }
   return Keep(task, std::move(yield), findings);

@@ -3,6 +3,7 @@
 #include "job/clean.h"
 #include "job/commit.h"
 #include "job/ledger.h"
+#include "partition/task_io.h"
 #include "support/tables.h"
 
 namespace nearjoin {
@@ -132,6 +133,18 @@ TEST_F(LifecycleTest, TasksWhosePartsAreMissingOrShortAreNamed) {
   store.Put(PartRoot(plan) + "/" + receipts[1].parts(0).path(), "row");
   EXPECT_THAT(TasksWithMissingParts(store, plan, receipts),
               testing::ElementsAre(testing::Property(&Task::index, 1), testing::Property(&Task::index, 2)));
+}
+
+TEST_F(LifecycleTest, NothingIsCommittedUnlessEachRowThatWasReadIsAccountedForOnce) {
+  const auto commit = [plan = Submit()](const std::vector<uint64_t>& written) {
+    std::vector<Receipt> receipts(2);
+    receipts[0].set_balance(SumOfPositions(std::vector<uint64_t>{1, 2, 3, 4}));
+    receipts[1].set_balance(-SumOfPositions(written));
+    return Success(plan, receipts, {}).status().state();
+  };
+  EXPECT_EQ(commit({4, 2, 1, 3}), JobStatus::COMMITTED);
+  EXPECT_THROW(commit({1, 2, 3}), Error);
+  EXPECT_THROW(commit({1, 1, 4, 4}), Error);
 }
 
 TEST_F(LifecycleTest, CleanFreesTheWorkingFilesOfAJobAbandonedBeforePublishing) {
