@@ -6,6 +6,7 @@
 #include <mutex>
 #include <new>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/arithmetic.h"
@@ -28,11 +29,14 @@ struct Idle {
 std::mutex& mutex = *new std::mutex;
 std::vector<Idle>* idle_runs = nullptr;
 
+// Changing a mapping stalls every thread, so a little waste is better.
+bool Suits(const Idle& run, uint64_t bytes) { return bytes <= run.bytes && run.bytes <= bytes + bytes / 16; }
+
 std::optional<Idle> TakeNearest(uint64_t bytes) {
   const std::lock_guard lock(mutex);
   if (idle_runs == nullptr || idle_runs->empty()) return std::nullopt;
   const auto nearest = std::ranges::min_element(*idle_runs, {}, [&](const Idle& run) {
-    return std::max(run.bytes, bytes) - std::min(run.bytes, bytes);
+    return std::pair(!Suits(run, bytes), std::max(run.bytes, bytes) - std::min(run.bytes, bytes));
   });
   const Idle run = *nearest;
   idle_runs->erase(nearest);
@@ -57,9 +61,13 @@ char* MapAligned(uint64_t bytes) {
 // Any idle pages are taken before fresh ones, so that waiting adds nothing to the buffers' peak.
 PageRun::PageRun(uint64_t bytes) : bytes_(RoundUp(std::max<uint64_t>(bytes, 1), kLargestPageBytes)) {
   const std::optional<Idle> run = TakeNearest(bytes_);
-  data_ = run && run->bytes == bytes_ ? run->data : MapAligned(bytes_);
-  if (!run || run->data == data_) return;
-  if (mremap(run->data, run->bytes, bytes_, MREMAP_MAYMOVE | MREMAP_FIXED, data_) == MAP_FAILED)
+  if (run && Suits(*run, bytes_)) {
+    data_ = run->data;
+    bytes_ = run->bytes;
+    return;
+  }
+  data_ = MapAligned(bytes_);
+  if (run && mremap(run->data, run->bytes, bytes_, MREMAP_MAYMOVE | MREMAP_FIXED, data_) == MAP_FAILED)
     throw std::bad_alloc();
 }
 

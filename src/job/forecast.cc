@@ -39,7 +39,7 @@ Forecast::Forecast(const Plan& plan)
       steps_(plan.steps_size()),
       workers_(plan.layout().most_workers() > 0 ? plan.layout().most_workers() : plan.fleet().workers()) {
   for (uint32_t step = 0; step < steps_.size(); ++step) {
-    if (StepAt(plan, step).urgency() == Step::ON_DEMAND) Skip(step);
+    if (StepAt(plan, step).urgency() >= Step::ON_DEMAND) Skip(step);
   }
   if (plan.spec().match_on().empty() && !plan.has_approx()) probed_share_ = 1;
 }

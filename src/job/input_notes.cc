@@ -25,7 +25,7 @@ json DescribeInput(const Snapshot& input) {
 json DescribeInputs(const Plan& plan) {
   json inputs = {{"base", DescribeInput(plan.base())}};
   if (plan.has_queries()) inputs["queries"] = DescribeInput(plan.queries());
-  if (const IndexInput* index = IndexOf(plan)) inputs["index"] = DescribeInput(index->table());
+  if (const IndexInput* index = IndexWithLists(plan)) inputs["index"] = DescribeInput(index->table());
   if (plan.has_exclusions()) inputs["exclude"] = DescribeInput(plan.exclusions());
   return inputs;
 }

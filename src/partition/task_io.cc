@@ -2,9 +2,10 @@
 
 #include <format>
 
+#include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "base/hash.h"
-#include "exchange/batches.h"
+#include "exchange/product.h"
 #include "plan/folders.h"
 #include "plan/records.h"
 #include "plan/status.h"
@@ -12,6 +13,23 @@
 #include "table/snapshot.h"
 
 namespace nearjoin {
+namespace {
+
+// Reads are sized by the table's average row, and later steps copy them.
+void RequireRoom(const Plan& plan, const Snapshot& table, const RowRange& range, const Rows& rows) {
+  if (!plan.bounds().has_surplus_read_bytes() || rows.size() == 0) return;
+  const uint64_t usual = DivideUp(table.attribute_bytes(), table.rows()) * range.count();
+  const uint64_t most = 2 * usual + plan.bounds().surplus_read_bytes();
+  if (BytesToCopy(DropColumns(rows.batch, 0, Rows::kId)) <= most) return;
+  throw Error(ErrorKind::kUsage,
+              DoesNotFit(std::format("the long ids or columns of adjacent rows in {}",
+                                     FileAt(table, range.first()).url()),
+                         most)
+                  .what(),
+              "raise --memory, or spread the long values over the table");
+}
+
+}  // namespace
 
 void WriteToState(const Plan& plan, const std::function<void()>& write) {
   try {
@@ -34,6 +52,7 @@ Rows ReadAndList(Store& store, const Plan& plan, const Snapshot& table, const Ro
   Rows rows = ReadRows(store, table, range, skipped);
   receipt.mutable_counters()->set_bytes_read(receipt.counters().bytes_read() + BytesOf(rows.batch));
   if (plan.has_index() || &table == &plan.queries()) receipt.set_balance(SumOfPositions(rows.positions()));
+  RequireRoom(plan, table, range, rows);
   if (skipped.empty()) return rows;
   std::string lines;
   for (const InvalidRow& row : skipped) {

@@ -30,10 +30,17 @@ inline std::optional<uint32_t> FindingForStripes(const Plan& plan) {
   return plan.has_approx() ? FindStep(plan, Step::TRAIN) : std::nullopt;
 }
 
-// The index that a join reads in place of its base, or null.
-inline const IndexInput* IndexOf(const Plan& plan) {
+// The index whose lists a join uses, or null.
+inline const IndexInput* IndexWithLists(const Plan& plan) {
   if (plan.has_exact_index()) return &plan.exact_index();
   return plan.approx().has_index() ? &plan.approx().index() : nullptr;
+}
+
+// The index that a join reads in place of its base, or null. Only the base can tell which rows are invalid.
+inline const IndexInput* IndexOf(const Plan& plan) {
+  const IndexInput* index = IndexWithLists(plan);
+  return index == nullptr || index->may_lack_invalid_rows() || !index->base_ranges().empty() ? nullptr
+                                                                                             : index;
 }
 
 // Whether each stripe is some runs of that index, so that whole lists come straight from the store.

@@ -119,6 +119,7 @@ Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {
   bounds.set_partitions_per_worker(
       std::clamp<double>(routing / (1 + 8 * budget.shape.exclusion_bytes()), 1, budget.reads));
   bounds.set_partition_exclusion_bytes(routing / bounds.partitions_per_worker());
+  bounds.set_surplus_read_bytes((spare + BlockBytes(budget, layout)) / (2 * budget.reads));
   bounds.set_reads_beside_blocks(spare >= budget.working_bytes);
   return bounds;
 }

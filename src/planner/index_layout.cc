@@ -98,12 +98,13 @@ Layout IndexLayout(const Plan& plan, const Fleet& fleet) {
 void PlaceRuns(const JobShape& shape, Plan& plan) {
   Layout& layout = *plan.mutable_layout();
   if (!layout.exchanges_base()) return plan.clear_exact_index();
-  if (IndexOf(plan) == nullptr) return;
-  IndexInput& index = MutableIndexOf(plan);
+  if (IndexWithLists(plan) == nullptr) return;
+  IndexInput& index =
+      plan.has_exact_index() ? *plan.mutable_exact_index() : *plan.mutable_approx()->mutable_index();
   if (plan.has_exact_index()) layout.set_arranging_lists(index.lists());
   index.clear_stripe_of_run();
   // The store is read once, however many passes there are.
-  if (layout.passes() > 1) return;
+  if (layout.passes() > 1 || IndexOf(plan) == nullptr) return;
   const LightestFirst deal = DealRuns(index, layout.stripes());
   const double rows_if_even = static_cast<double>(deal.largest_part) * layout.stripes();
   if (deal.smallest_part == 0 || rows_if_even > kMostUnevenness * static_cast<double>(index.table().rows()))
@@ -126,10 +127,6 @@ void PlaceRuns(const JobShape& shape, Plan& plan) {
   layout.set_fewest_workers(fitted->fewest_workers());
   layout.set_max_stripes_per_worker(fitted->max_stripes_per_worker());
   index.mutable_stripe_of_run()->Assign(deal.part_of_item.begin(), deal.part_of_item.end());
-}
-
-IndexInput& MutableIndexOf(Plan& plan) {
-  return plan.has_exact_index() ? *plan.mutable_exact_index() : *plan.mutable_approx()->mutable_index();
 }
 
 std::vector<RowRange> CutFiles(const Snapshot& table, uint64_t max_rows) {

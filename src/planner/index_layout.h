@@ -20,7 +20,6 @@ uint64_t IndexScratchBytes(const Plan& plan, const Layout& layout, uint32_t work
 void PlaceRuns(const JobShape& shape, Plan& plan);
 
 // The plan has an IndexOf.
-IndexInput& MutableIndexOf(Plan& plan);
 // Covers the table in order with ranges of at most `max_rows`, each within one file.
 std::vector<RowRange> CutFiles(const Snapshot& table, uint64_t max_rows);
 

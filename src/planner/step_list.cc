@@ -107,7 +107,7 @@ class StepList {
 
   uint32_t AddTraining() {
     StepNumber sampling;
-    if (IndexOf(plan_) == nullptr) {
+    if (IndexWithLists(plan_) == nullptr) {
       sampling = AddReading(Step::SAMPLE_BASE, SampleTasks(plan_), "sampling the base", Step::IN_MEMORY);
       last().set_products_per_worker(0);
       if (StripesAreListed(plan_)) last().set_urgency(Step::UNLESS_WARM);
@@ -194,35 +194,18 @@ void CutTables(Plan& plan) {
   }
 }
 
-// Loading the stripes validates the base too. A separate check is added only if no task reads the base, and
-// its bad rows must be listed or would never be found.
-StepNumber AddBaseCheck(Plan& plan, StepList& steps, bool has_blocks) {
-  uint32_t tasks = plan.chunks_size();
-  if (IndexOf(plan) != nullptr) {
-    IndexInput& index = MutableIndexOf(plan);
-    if (!index.may_lack_invalid_rows() && index.base_ranges().empty()) return std::nullopt;
-    const auto ranges = CutRanges(plan.base(), plan.layout().chunk_rows());
-    index.mutable_base_ranges()->Assign(ranges.begin(), ranges.end());
-    tasks = ranges.size();
-  } else if (has_blocks && (plan.layout().exchanges_base() || !plan.base().spec().skip_invalid())) {
-    return std::nullopt;
-  }
-  return steps.AddReading(Step::CHECK_BASE, tasks, "checking the base", Step::NOTHING);
-}
-
 void AddBaseReading(const Plan& plan, StepList& steps) {
   const bool exchanges = StripesAreGathered(plan);
   const uint32_t reading =
       steps.AddReading(Step::READ_BASE, plan.chunks_size(), "reading the base",
                        exchanges ? KeepingOf(plan.layout().base_on_scratch()) : Step::NOTHING);
+  const bool lists_skipped_rows = plan.base().spec().skip_invalid() && IndexOf(plan) == nullptr;
   if (!exchanges) {
-    // Holders read their own chunks. These tasks run only after an error, to tell a bad chunk from a bad
-    // holder.
-    steps.last().set_urgency(Step::ON_DEMAND);
+    // Holders read their own chunks. These tasks run after an error, to tell a bad chunk from a bad holder.
+    steps.last().set_urgency(lists_skipped_rows ? Step::UNLESS_REPORTED : Step::ON_DEMAND);
     if (StripesAreRuns(plan)) steps.AddFinding(Step::DEAL_BASE, "dealing the lists", std::nullopt);
     return;
   }
-  const bool lists_skipped_rows = plan.base().spec().skip_invalid() && IndexOf(plan) == nullptr;
   if (!lists_skipped_rows) steps.last().set_urgency(Step::UNLESS_WARM);
   if (plan.layout().deals_early())
     steps.AddDeal(Step::DEAL_EARLY, "dealing the lists early", reading, RowsToRead(plan.base()));
@@ -268,11 +251,13 @@ void ListJoinSteps(Plan& plan) {
                               ? DivideUp(MostMatches(plan.queries()) + 1, layout.block_rows() + 1)
                               : FirstBlocks(plan).back();
   StepList steps(plan);
-  const bool has_blocks = !plan.query_ranges().empty();
-  if (has_blocks && ListsOf(plan) > 0 && !ListsAreKeys(plan)) steps.AddTraining();
-  const StepNumber base_check = AddBaseCheck(plan, steps, has_blocks);
-  if (!has_blocks) return;
-
+  if (plan.query_ranges().empty()) {
+    // The base's invalid rows count even so.
+    if (IndexOf(plan) == nullptr)
+      steps.AddReading(Step::READ_BASE, plan.chunks_size(), "reading the base", Step::NOTHING);
+    return;
+  }
+  if (ListsOf(plan) > 0 && !ListsAreKeys(plan)) steps.AddTraining();
   const uint32_t reading = steps.AddReading(Step::READ_QUERIES, plan.query_ranges_size(),
                                             "reading the queries", KeepingOf(layout.queries_on_scratch()));
   if (layout.groups_queries())
@@ -282,12 +267,12 @@ void ListJoinSteps(Plan& plan) {
   AddBaseReading(plan, steps);
   const StepNumber exclusions = AddExclusions(plan, steps, reading, id_check);
 
-  if (plan.has_approx()) AddCalibration(plan, steps, {reading, exclusions, base_check, steps.last_finding()});
+  if (plan.has_approx()) AddCalibration(plan, steps, {reading, exclusions, steps.last_finding()});
   // A lone worker scores a range of queries as soon as it is read. The commit waits for the check of the ids.
   const bool streams = plan.fleet().workers() == 1 && !layout.groups_queries() &&
                        !layout.queries_on_scratch() && plan.bounds().reads_beside_blocks();
   steps.AddSweep(Step::SCORE, blocks, "scoring",
-                 {streams ? StepNumber() : id_check, exclusions, base_check, steps.last_finding()});
+                 {streams ? StepNumber() : id_check, exclusions, steps.last_finding()});
   const bool has_last_round =
       plan.has_approx() ? spec.nprobe() == 0 || MayRunShort(spec) : !ListsAreKeys(plan);
   if (has_last_round && layout.passes() > 1)

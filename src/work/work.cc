@@ -110,7 +110,7 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
     case Step::READ_BASE:
       // A refresh that keeps the earlier index's runs does not read the files that they already cover.
       if (plan_.has_index() && !IndexNeedsChunk(plan_, findings, task.index())) return YieldOf(Product());
-      return ReadBase(step, task.index(), inputs);
+      return ReadBase(task.index(), inputs);
     case Step::DIGEST_BASE:
       return DigestBase(task.index());
     case Step::DIGEST_RUN: {
@@ -121,11 +121,6 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
       const Verdicts verdicts = MatchDigests(plan_, input, inputs.size() > 1 ? inputs[1] : nullptr);
       return YieldOf(Product{{Selection::NEW_ROWS, KeyedRows(verdicts.new_rows)},
                              {Selection::MOVED_ROWS, KeyedRows(verdicts.moved_rows)}});
-    }
-    case Step::CHECK_BASE: {
-      const auto& ranges = index_ ? IndexOf(plan_)->base_ranges() : plan_.chunks();
-      ReadAndList(resources_.store, plan_, plan_.base(), ranges[static_cast<int>(task.index())], receipt);
-      break;
     }
     case Step::DEAL_EARLY:
     case Step::DEAL_BASE:
@@ -146,8 +141,8 @@ Yield Work::LearnLists(std::span<const Batch> inputs) const {
   TrainedLists trained;
   if (plan_.has_index()) {
     trained = WriteCompanions(plan_, inputs, resources_, receipt);
-  } else if (index_) {
-    *trained.mutable_stored() = ReadLists(resources_.store, IndexOf(plan_)->lists_url());
+  } else if (const IndexInput* index = IndexWithLists(plan_)) {
+    *trained.mutable_stored() = ReadLists(resources_.store, index->lists_url());
   } else {
     trained = Train(plan_, inputs, std::nullopt, pool());
   }
@@ -187,11 +182,12 @@ Yield Work::ReadExclusions(uint32_t range) const {
   return yield;
 }
 
-Rows Work::ReadUnlisted(uint32_t chunk) const {
+Rows Work::RowsOfChunk(uint32_t chunk, Receipt& receipt) const {
   const RowRange& range = plan_.chunks(static_cast<int>(chunk));
-  std::vector<InvalidRow> listed_by_a_task;
-  return index_ ? index_->Read(resources_.store, range)
-                : ReadRows(resources_.store, plan_.base(), range, listed_by_a_task);
+  if (!index_) return ReadAndList(resources_.store, plan_, plan_.base(), range, receipt);
+  Rows rows = index_->Read(resources_.store, range);
+  receipt.mutable_counters()->set_bytes_read(BytesOf(rows.batch));
+  return rows;
 }
 
 // An index's rows come with their lists.
@@ -200,31 +196,36 @@ Batch Work::Listed(const Rows& chunk, const Findings& findings) const {
   return BaseWithListKeys(plan_, chunk, findings, pool());
 }
 
-Batch Work::ReadChunk(uint32_t chunk, const Findings& findings) const {
-  return Listed(ReadUnlisted(chunk), findings);
+std::pair<Batch, Receipt> Work::ReadChunk(const Task& task, const Findings& findings) const {
+  Receipt receipt;
+  *receipt.mutable_task() = task;
+  Batch rows = Listed(RowsOfChunk(task.index(), receipt), findings);
+  receipt.clear_counters();  // The holder counts its own reads.
+  return {std::move(rows), std::move(receipt)};
 }
 
 Yield Work::DigestBase(uint32_t chunk) const {
   if (!IsNewChunk(plan_, chunk)) return YieldOf(Product());
   Receipt receipt;
-  const Rows rows =
-      ReadAndList(resources_.store, plan_, plan_.base(), plan_.chunks(static_cast<int>(chunk)), receipt);
+  const Rows rows = RowsOfChunk(chunk, receipt);
   Product product{{Selection::DIGESTS, KeyedRows(DigestsOfChunk(plan_, chunk, rows))}};
   product.emplace(Selection::ROWS, WithKeys(rows.batch, std::vector<uint64_t>(rows.size())));
   return YieldOf(std::move(product), std::move(receipt));
 }
 
-Yield Work::ReadBase(const Step& step, uint32_t chunk, const std::vector<Batch>& inputs) const {
+Yield Work::ReadBase(uint32_t chunk, const std::vector<Batch>& inputs) const {
   Receipt receipt;
   Rows rows;
-  const bool is_digested = MatchPartitions(plan_) > 0 && IsNewChunk(plan_, chunk);
   if (inputs.size() > 1) {
     rows = {DropColumns(inputs[1], inputs[1]->num_columns() - 1, 1)};
-  } else if (index_ || step.keeping() == Step::NOTHING || is_digested) {
-    rows = ReadUnlisted(chunk);
-    receipt.mutable_counters()->set_bytes_read(BytesOf(rows.batch));
   } else {
-    rows = ReadAndList(resources_.store, plan_, plan_.base(), plan_.chunks(static_cast<int>(chunk)), receipt);
+    rows = RowsOfChunk(chunk, receipt);
+  }
+  // DigestBase has counted them.
+  if (MatchPartitions(plan_) > 0 && IsNewChunk(plan_, chunk)) {
+    receipt.clear_balance();
+    receipt.clear_skipped();
+    receipt.clear_skipped_rows();
   }
   if (!inputs.empty()) rows = NewRows(rows, *inputs.front());
   return {std::move(receipt),

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "index/index_input.h"
@@ -42,8 +43,8 @@ class Work {
   // Empty if the product's file is missing or damaged.
   std::optional<Batch> SelectStored(const Task& task, const Selection& selection) const;
 
-  // Reads a chunk of the base. Its rows get the keys of their lists if stripes need those.
-  Batch ReadChunk(uint32_t chunk, const Findings& findings) const;
+  // A task of READ_BASE, for a holder. The rows get the keys of their lists if stripes need those.
+  std::pair<Batch, Receipt> ReadChunk(const Task& task, const Findings& findings) const;
   // For a slot of a stripe whose values are on scratch.
   HeldRows PutOnScratch(const Batch& slot) const;
   std::shared_ptr<const Stripe> BuildStripe(const Partition& partition, const Findings& findings,
@@ -59,12 +60,12 @@ class Work {
                 uint64_t attempt) const;
   Yield ReadQueries(uint32_t range) const;
   Yield ReadExclusions(uint32_t range) const;
-  Yield ReadBase(const Step& step, uint32_t chunk, const std::vector<Batch>& inputs) const;
+  Yield ReadBase(uint32_t chunk, const std::vector<Batch>& inputs) const;
   Yield DigestBase(uint32_t chunk) const;
   Yield LearnLists(std::span<const Batch> inputs) const;
   Yield DealBase(Step::Kind kind, const Findings& findings, const Batch& counts) const;
   Yield ChooseProbes(const Findings& findings, const Batch& answers) const;
-  Rows ReadUnlisted(uint32_t chunk) const;
+  Rows RowsOfChunk(uint32_t chunk, Receipt& receipt) const;
   Batch Listed(const Rows& chunk, const Findings& findings) const;
   // Puts the product in the store or on scratch, if that is where its step keeps it.
   Yield Keep(const Task& task, Yield yield, const Findings& findings) const;

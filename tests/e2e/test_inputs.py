@@ -19,7 +19,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from harness import INPUT, USAGE
-from oracle import brute_force, make_table, read_rows, read_table
+from oracle import brute_force, make_table, read_rows, read_table, write_inputs
 
 RNG = np.random.default_rng(5)
 # Small integers, which every element type holds.
@@ -290,6 +290,16 @@ def test_skipped_rows_are_listed_with_their_ids(join, tmp_path):
     ]
     for rows in (report["skipped"], listed):
         assert [(row["row"], row.get("id")) for row in rows] == [(7, "é7"), (9, None)]
+
+
+def test_skipping_reads_the_base_once_and_a_warm_job_lists_the_rows_too(nearjoin, cluster, tmp_path):
+    vectors = np.random.default_rng(5).standard_normal((40_000, 16), dtype=np.float32)
+    vectors[[3, 39_000], 0] = np.nan
+    join = [*write_inputs(tmp_path, make_table(vectors[10:20]), make_table(vectors)), "--invalid", "skip"]
+    alone = nearjoin.json(*join)
+    assert alone["bytes_read"] < 1.5 * vectors.nbytes
+    for report in (alone, *(nearjoin.json(*join, "--cluster", cluster.file) for _ in range(2))):
+        assert (report["skipped_rows"], sorted(row["row"] for row in report["skipped"])) == (2, [3, 39_000])
 
 
 @pytest.mark.parametrize("replace", [os.replace, shutil.copy2], ids=["renamed", "rewritten"])

@@ -166,6 +166,24 @@ def test_pairs_that_crowd_on_one_block_are_refused_where_they_do_not_fit(nearjoi
     assert pc.min(rows.filter(pc.field("query_id") < 400)["base_id"]).as_py() >= 20_000
 
 
+def test_long_ids_that_crowd_in_one_read_are_refused_where_they_do_not_fit(nearjoin, tmp_path):
+    ids = [f"{row:0{30_000 if row < 2000 else 1}}" for row in range(400_000)]
+    base = make_table(np.random.default_rng(1).standard_normal((len(ids), 64), np.float32), pa.array(ids))
+    join = [
+        *write_inputs(tmp_path, base.slice(5000, 10), base, row_group_size=10_000),
+        "-k",
+        1,
+        "--threads",
+        2,
+    ]
+
+    error = nearjoin.run(*join, "--memory", f"{LIMIT_MIB}M", code=USAGE).stderr
+    assert "the long ids or columns of adjacent rows in" in error
+
+    nearjoin.run(*join, "--memory", "2G")
+    assert sorted(read_table(tmp_path / "out")["base_id"].to_pylist()) == ids[5000:5010]
+
+
 def test_a_long_id_that_every_query_finds_is_refused_where_it_does_not_fit(nearjoin, tmp_path):
     ids = ["x" * 100_000, *map(str, range(1, 50_000))]
     base = make_table(np.where(np.arange(len(ids))[:, None] == 0, 1.0, -1.0) * np.ones(4), pa.array(ids))

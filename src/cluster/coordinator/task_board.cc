@@ -49,6 +49,16 @@ void TaskBoard::Refresh() {
   }
   // After the last block the stripes stay, for the next job.
   if (pass) pass_ = pass;
+  if (!done()) return;
+  for (uint32_t number = 0; number < leases_.size(); ++number) {
+    const Step& step = StepAt(plan_, number);
+    for (uint32_t index = 0; step.urgency() == Step::UNLESS_REPORTED && index < step.tasks(); ++index) {
+      if (receipts_.contains({number, index})) continue;
+      leases_[number].Open(index);
+      finished_[number] = false;
+    }
+  }
+  if (!done()) Refresh();
 }
 
 uint32_t TaskBoard::repeats() const {

@@ -221,9 +221,7 @@ double Holder::IdleSeconds() const {
 }
 
 void Holder::Describe(Heartbeat& heartbeat) const {
-  for (const auto& [stripe, loader] : loaders_) {
-    (loader.stripe() ? heartbeat.mutable_ready_stripes() : heartbeat.mutable_loading_stripes())->Add(stripe);
-  }
+  for (const auto& [stripe, loader] : loaders_) loader.Describe(heartbeat);
   heartbeat.set_wound_down(winds_down_ && claimed_at_.empty() && running_.empty());
   heartbeat.set_busy_seconds(busy_seconds_);
   heartbeat.set_run_seconds(context_.runtime.Now() - started_at_);

@@ -127,17 +127,26 @@ void Loader::GoToSource(uint32_t index) {
         context_, std::vector{*need}, [arrive](std::vector<Batch> rows) { arrive(std::move(rows.front())); });
     return;
   }
-  const uint32_t chunk = std::get<ChunkNumber>(slot.source).chunk;
+  const TaskId task{*FindStep(context_.plan(), Step::READ_BASE), std::get<ChunkNumber>(slot.source).chunk};
   context_.store_gate.Persist(
       scope_, kChunkCost,
-      [work = context_.work, findings = relay_.findings(), chunk] {
-        return work->ReadChunk(chunk, findings);
+      [work = context_.work, findings = relay_.findings(), task] {
+        return work->ReadChunk(task.ToProto(), findings);
       },
-      [this, arrive](Batch rows) {
-        context_.counters.set_bytes_read(context_.counters.bytes_read() + BytesOf(rows));
-        arrive(std::move(rows));
+      [this, arrive, task](std::pair<Batch, Receipt> read) {
+        context_.counters.set_bytes_read(context_.counters.bytes_read() + BytesOf(read.first));
+        if (StepAt(context_.plan(), task.step).urgency() == Step::UNLESS_REPORTED) {
+          receipts_.push_back(std::move(read.second));
+          scope_.After(kReportedSeconds, [this] { receipts_.pop_front(); });
+        }
+        arrive(std::move(read.first));
       },
-      context_.OnError(TaskId{*FindStep(context_.plan(), Step::READ_BASE), chunk}));
+      context_.OnError(task));
+}
+
+void Loader::Describe(Heartbeat& heartbeat) const {
+  (stripe_ ? heartbeat.mutable_ready_stripes() : heartbeat.mutable_loading_stripes())->Add(number_);
+  for (const Receipt& receipt : receipts_) *heartbeat.add_finished()->mutable_receipt() = receipt;
 }
 
 void Loader::Arrive(uint32_t index, Batch rows) {

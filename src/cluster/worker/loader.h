@@ -6,6 +6,7 @@
 // begin again.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -44,6 +45,7 @@ class Loader {
 
   void OnQuestion(const Caller& caller, const Question::Slot& question);
   void Tick();
+  void Describe(Heartbeat& heartbeat) const;
 
  private:
   struct Slot {
@@ -80,6 +82,7 @@ class Loader {
   std::function<void()> on_ready_;
   std::vector<Slot> slots_;
   std::vector<std::pair<Caller, Question::Slot>> early_;  // Questions that came before the slots were known.
+  std::deque<Receipt> receipts_;  // Of the chunks that it has read lately, if the leader wants them.
   uint64_t cuts_ = 0;
   bool has_final_cuts_ = false;
   uint64_t rows_ = 0;
