@@ -17,8 +17,8 @@
 namespace nearjoin {
 namespace {
 
-// One task is as quick up to either of these.
-constexpr uint64_t kLargestWholeSampleBytes = 48 * kMiB;
+// Up to these, one task is quicker on one machine, and costs a fleet a few seconds at most.
+constexpr uint64_t kLargestWholeSampleBytes = 128 * kMiB;
 constexpr uint32_t kMostWholeLists = 4096;
 constexpr uint64_t kShareBytes = 16 * kMiB;  // Unless there would be more shares than branches.
 // One worker gathers the rows for the top.
