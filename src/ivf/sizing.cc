@@ -38,7 +38,7 @@ bool SievingPays(uint64_t base_rows, uint32_t lists, double rivals) {
 
 bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t lists, double rivals, double recall) {
   // Costs for each base row, in pairs sieved. The queries that meet it fall by about this share.
-  constexpr double kSavedShare = 0.9;
+  constexpr double kSavedShare = 0.5;
   constexpr double kWeighList = 4;
   constexpr double kSecondCopy = 8000;
   // With a larger base, all the time goes to moving it.

@@ -224,6 +224,46 @@ TEST(Sieve, GivesEachSpilledRowOnceAndFromTheListThatIsProbedFirst) {
   }
 }
 
+// Rows of unit length. Each query has a few dozen near copies, which are too few for a list of their own.
+void PlantNearCopies(Listed& listed) {
+  const Matrix base = listed.base.matrix();
+  std::vector<double> values;
+  for (uint32_t row = 0; row < base.rows; ++row) {
+    std::vector<double> copy = brute_force::Row(base, row);
+    const std::vector<double> original = brute_force::Row(base, row < 90 ? row % 3 : row);
+    for (uint32_t dim = 0; dim < base.dims; ++dim) copy[dim] = original[dim] + 0.1 * copy[dim];
+    const double length = std::sqrt(std::inner_product(copy.begin(), copy.end(), copy.begin(), 0.0));
+    for (const double value : copy) values.push_back(value / length);
+  }
+  listed.base = Table(values, base.dims, false);
+  values.resize(size_t{listed.probes.size()} * base.dims);
+  listed.queries = Table(values, base.dims, false);
+  listed.input.pieces = {listed.base.matrix()};
+}
+
+TEST(Sieve, KeepsNearCopiesInTheirOrderEvenWithNoMargin) {
+  for (const Metric metric : cases::kMetrics) {
+    SCOPED_TRACE(testing::Message() << "metric " << static_cast<int>(metric));
+    Listed listed(Shape::kNoise, 3000, 384, metric);
+    PlantNearCopies(listed);
+    listed.tree = CentroidTree::Train(listed.base.matrix().Slice(90, 2910), kLists, metric == Metric::kCosine,
+                                      /*seed=*/0, listed.pool);
+    listed.tree.Assign(listed.base.matrix(), listed.list_of_row, listed.pool);
+    listed.input.centroids = listed.tree.centroids();
+    ExpectSameEverywhere(listed, listed.SearchFor(10, kMargin));
+    const Shard shard(listed.input, listed.pool);
+    const Hits sieved = shard.Find(listed.SearchFor(10, 0), listed.pool);
+    const Hits exact = brute_force::Find(listed.input, listed.SearchFor(10, std::nullopt));
+    size_t copies = 0;
+    for (size_t hit = 0; hit < exact.rows.size(); ++hit) {
+      if (exact.rows[hit / 10 * 10 + 9] >= 90) continue;  // The query does not probe their list.
+      EXPECT_EQ(sieved.rows[hit], exact.rows[hit]);
+      ++copies;
+    }
+    EXPECT_GT(copies, 300);
+  }
+}
+
 TEST(Sieve, LeavesOtherSearchesExact) {
   for (const Shape shape : {Shape::kClusters, Shape::kAllMagnitudes, Shape::kSparse, Shape::kLargeOffset}) {
     for (const Metric metric : cases::kMetrics) {

@@ -122,15 +122,18 @@ class Packer {
       bias_variation += std::abs(measures_[index].biases[kOrigin] - measures_[index - 1].biases[kOrigin]);
       radius_variation += std::abs(measures_[index].radius - measures_[index - 1].radius);
     }
-    const bool by_bias = bias_variation > 0.25F * (cell_->centre_length + cell_->radius) * radius_variation;
     const bool sieves = space_.sieves();
+    // Most queries sieve a wide cell at the origin, where dot has no bias.
+    const bool by_bias =
+        sieves ? space_.metric() != Metric::kDot || cell_->radius < cell_->centre_length
+               : bias_variation > 0.25F * (cell_->centre_length + cell_->radius) * radius_variation;
     float best_bias = sieves ? kNoFloor : cell_->best_bias;
     for (size_t index = 0; sieves && index < rows_.size(); ++index)
       best_bias = std::max(best_bias, measures_[index].biases[kCentre]);
     for (size_t index = 0; index < rows_.size(); ++index) {
       const Measures& measures = measures_[index];
-      const float rank = by_bias || sieves ? best_bias - measures.biases[sieves ? kCentre : kOrigin]
-                                           : cell_->radius - measures.radius;
+      const float rank =
+          by_bias ? best_bias - measures.biases[sieves ? kCentre : kOrigin] : cell_->radius - measures.radius;
       const uint32_t fingerprint = std::bit_cast<uint32_t>(measures.scale) * kMostCellRows;
       order_[index] = uint64_t{IsSpare(index)} << 63 | uint64_t{std::bit_cast<uint32_t>(rank)} << 32 |
                       fingerprint | index;

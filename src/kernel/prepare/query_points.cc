@@ -1,6 +1,7 @@
 #include "kernel/prepare/query_points.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #undef HWY_TARGET_INCLUDE
@@ -49,6 +50,9 @@ void Describe(const Space& space, float longest_row, std::span<const uint32_t> i
     } else {
       query.drift = space.Drift(query.length);
       query.sievable = space.sieves() && IsSievable(queries.stored.Slice(indices[i], 1), query.length);
+      // Under l2, the biases at the origin vary too much within a panel, unless vectors have unit length.
+      query.always_centred =
+          space.metric() == Metric::kL2 && std::abs(space.LevelAt(query.length * query.length, 1) - 1) > 0.01;
       constexpr float kFar = 16;
       if (space.metric() == Metric::kL2 && !query.sievable && query.length > kFar * longest_row) {
         query.lift = space.HalfSquaredLength(queries.stored.Slice(indices[i], 1));

@@ -42,8 +42,9 @@ struct alignas(64) QueryFacts {
   float drift;
   float score_error;
   Kind kind;
-  bool sievable;  // It depends on the query and the centroids alone.
-  Picked picked;  // By kFarPicking, if it is sievable and encoded.
+  bool always_centred : 1;  // Then a sieve picks its coordinates anew for each list.
+  bool sievable : 1;        // It depends on the query and the centroids alone.
+  Picked picked;            // By kFarPicking, if it is sievable and encoded.
 };
 
 // A query at each of Space::prefixes().

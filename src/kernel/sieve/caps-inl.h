@@ -21,6 +21,9 @@ namespace nearjoin::kernel::HWY_NAMESPACE {
 // pays only if that leaves less than this share of its square.
 inline constexpr float kNearShare = 0.6F;
 
+// If no more than this share of the signs differ, the two may well be parallel.
+inline constexpr float kFewShare = 0.04F;
+
 // `centre_term` is from CentreTerm.
 HWY_INLINE float SquaredDistanceOf(const Space& space, const QueryFacts& query, const PackedCell& cell,
                                    float centre_term) {
@@ -32,12 +35,10 @@ HWY_INLINE bool IsNear(const QueryFacts& query, float squared_distance) {
   return squared_distance < kNearShare * query.length * query.length;
 }
 
-// Under l2, the biases at the origin may vary too much within a panel.
 HWY_INLINE Anchor AnchorOfSigns(const Space& space, const QueryFacts& query, const PackedCell& cell,
                                 float centre_term) {
-  return space.metric() == Metric::kL2 || IsNear(query, SquaredDistanceOf(space, query, cell, centre_term))
-             ? kCentre
-             : kOrigin;
+  return query.always_centred || IsNear(query, SquaredDistanceOf(space, query, cell, centre_term)) ? kCentre
+                                                                                                   : kOrigin;
 }
 
 // A query, as it is seen from a cell's centre.
@@ -72,7 +73,9 @@ struct Bearing {
     base = (dot ? centre_term + blur * centre_length : -0.5F * squares) +
            (blur + space.rounding() * distance) * (distance + blur);
     const float slope = picking.slope * length;
-    const float share = slope / static_cast<float>(std::max(picked[0] + 2 * picked[1], 1));
+    const auto weight = static_cast<float>(std::max(picked[0] + 2 * picked[1], 1));
+    const float share = slope / weight;
+    few = kFewShare * weight;
     whole = length + blur;
     reach = slope + blur;
     step = 2 * share;
@@ -85,8 +88,8 @@ struct Bearing {
   }
 
   // `differing` counts the signs that differ.
-  HWY_INLINE float CapOf(float margin, const PackedBase& packed, size_t slot, uint32_t differing) const {
-    const float likely = differing == 0 ? whole : reach - step * static_cast<float>(differing);
+  HWY_INLINE float CapOf(float margin, const PackedBase& packed, size_t slot, float differing) const {
+    const float likely = differing <= few ? whole : reach - step * differing;
     return (base + packed.biases[anchor][slot]) + packed.signs.radii[slot] * (likely + margin * deviation);
   }
 
@@ -99,7 +102,8 @@ struct Bearing {
   Anchor anchor;
   float distance;
   float base;
-  // For a row at distance 1 from the centre: the product if no sign differs, and otherwise what it starts
+  float few;
+  // For a row at distance 1 from the centre: the product if so few signs differ, and otherwise what it starts
   // from, what each takes off, and its error.
   float whole;
   float reach;

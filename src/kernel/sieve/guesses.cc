@@ -31,7 +31,7 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
   const uint32_t within = (slot - cell->first_slot) % kBlockRows;
   const uint32_t first = slot - cell->first_slot - within;
   const uint32_t* column = packed.signs.OfBlock(*cell, first) + within / kWordRows;
-  uint32_t differing = 0;
+  float differing = 0;
   for (size_t i = 0; i < bearing.end_of_picks; ++i) {
     const size_t dim = bearing.picks[i] / kPlaneBytes;
     if (dim < packed.signs.dims &&

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <bitset>
 #include <utility>
 
 #include "base/error.h"
@@ -153,6 +154,7 @@ class Sieve final : public Scanner {
     }
     cell_ = &cell;
     for (first_ = 0; within_reach > 0 && first_ < cell.slots; first_ += kBlockRows) {
+      words_ = cell.WordsOfBlock(first_);
       signs_.Take(packed_.signs, cell, first_);
       sifter_.Take(packed_, cell, first_);
       ExpectNextBlock(within_reach);
@@ -165,10 +167,8 @@ class Sieve final : public Scanner {
   // codes.
   HWY_INLINE void ExpectNextBlock(size_t visits) {
     const PackedSigns& signs = packed_.signs;
-    next_signs_.Set(
-        signs.words,
-        signs.OfBlock(*cell_, first_) - signs.words.data() + cell_->WordsOfBlock(first_) * signs.dims,
-        kBlockWords * signs.dims, visits);
+    next_signs_.Set(signs.words, signs.OfBlock(*cell_, first_) - signs.words.data() + words_ * signs.dims,
+                    kBlockWords * signs.dims, visits);
     fetched_.fill(fetches_whole_blocks_ ? UINT64_MAX : 0);
     fetches_whole_blocks_ =
         std::exchange(suspects_of_block_, 0) > kBlockRows && first_ + kBlockRows < cell_->slots;
@@ -177,49 +177,53 @@ class Sieve final : public Scanner {
                       kBlockRows * stride_, visits);
   }
 
-  HWY_INLINE float LeastCap(const Visit& visit) const {
-    return cell_->filtered ? visit.floor - visit.slack : -kNoCap;
+  // Counts are needed again so seldom that it is quicker not to keep them.
+  HWY_NOINLINE Counts CountsOf(const Bearing& bearing) const {
+    Counts all;
+    for (size_t word = 0; word < kBlockWords; word += kLanes) {
+      const CountVectors counts = signs_.Count(bearing.once(), bearing.twice(), word);
+      for (size_t i = 0; i < kCountPlanes; ++i) hn::Store(counts[i], Words(), all.planes[i].words + word);
+    }
+    return all;
+  }
+
+  // Sets the rows of the block whose caps may reach the floor. True if nearly every word has some.
+  HWY_INLINE bool Pass(const Visit& visit, Plane& passing) const {
+    const Words d;
+    const Bearing& bearing = visit.bearing;
+    const float needed = cell_->filtered ? visit.floor - visit.slack : -kNoCap;
+    passing = {};
+    size_t busy_words = 0;
+    for (size_t word = 0; word < words_; word += kLanes) {
+      const WordVector rows =
+          sifter_.Passing(bearing, needed, word, signs_.Count(bearing.once(), bearing.twice(), word));
+      hn::Store(rows, d, passing.words + word);
+      busy_words += hn::CountTrue(d, hn::Ne(rows, hn::Zero(d)));
+    }
+    return busy_words + 1 >= words_;
   }
 
   // Where many rows pass, the floor that the likeliest give rules out most of the others.
   HWY_NOINLINE void Sift(std::span<Visit* const> group) {
-    const Words d;
-    const size_t words = RoundUp(cell_->WordsOfBlock(first_), kLanes);
     const size_t likeliest = 3 * top_k_.k() / 2 + 8;
-    const size_t crowded_words = std::max<size_t>(cell_->WordsOfBlock(first_) - 1, 3);
-    uint64_t crowded = 0;
+    std::bitset<kGroupQueries> crowded;
     for (size_t q = 0; q < group.size(); ++q) {
       ExpectQuery();
       next_signs_.Step();
       next_codes_.Step();
-      const Bearing& bearing = group[q]->bearing;
-      const float needed = LeastCap(*group[q]);
       const Bearing& next = group[std::min(q + 1, group.size() - 1)]->bearing;
       Prefetch(next.picks, next.end_of_picks * sizeof(uint16_t));
-      Plane& passing = suspects_[q] = {};
-      size_t busy_words = 0;
-      for (size_t word = 0; word < words; word += kLanes) {
-        const CountVectors counts = signs_.Count(bearing.once(), bearing.twice(), word);
-        for (size_t i = 0; i < kCountPlanes; ++i) hn::Store(counts[i], d, counts_[q].planes[i].words + word);
-        const WordVector rows = sifter_.Passing(bearing, needed, word, counts);
-        hn::Store(rows, d, passing.words + word);
-        busy_words += hn::CountTrue(d, hn::Ne(rows, hn::Zero(d)));
-      }
-      if (busy_words >= crowded_words && RowsIn(passing) > 2 * likeliest) [[unlikely]] {
-        passing = FewestDiffering(counts_[q], passing, likeliest);
-        crowded |= uint64_t{1} << q;
+      if (Pass(*group[q], suspects_[q]) && RowsIn(suspects_[q]) > 2 * likeliest) [[unlikely]] {
+        suspects_[q] = FewestDiffering(CountsOf(group[q]->bearing), suspects_[q], likeliest);
+        crowded.set(q);
       }
     }
     Decide(group);
-    if (crowded == 0) return;
+    if (crowded.none()) return;
     for (size_t q = 0; q < group.size(); ++q) {
       const Plane decided = std::exchange(suspects_[q], {});
-      for (size_t word = 0; (crowded >> q & 1) != 0 && word < words; word += kLanes) {
-        CountVectors counts;
-        for (size_t i = 0; i < kCountPlanes; ++i) counts[i] = hn::Load(d, counts_[q].planes[i].words + word);
-        const WordVector rows = sifter_.Passing(group[q]->bearing, LeastCap(*group[q]), word, counts);
-        hn::Store(hn::AndNot(hn::Load(d, decided.words + word), rows), d, suspects_[q].words + word);
-      }
+      if (crowded[q]) Pass(*group[q], suspects_[q]);
+      for (size_t word = 0; word < kBlockWords; ++word) suspects_[q].words[word] &= ~decided.words[word];
     }
     Decide(group);
   }
@@ -296,6 +300,7 @@ class Sieve final : public Scanner {
       if (i > 0 && pairs[i].pair / kBlockRows == pairs[i - 1].pair / kBlockRows) continue;
       const uint32_t query = group[pairs[i].pair / kBlockRows]->query;
       top_k_.PrefetchForOffer(query);
+      top_k_.Waiting(query).Prefetch();
       if (spills) __builtin_prefetch(top_k_.ProbesOf(query).data());
     }
     const float spread = 1 + top_k_.error_share();
@@ -304,12 +309,13 @@ class Sieve final : public Scanner {
       Visit& visit = *group[q];
       const QueryCode& code = visit.code;
       const int32_t offset = ZeroPoint(shard_.space) * code.sum;
+      const Counts counts = CountsOf(visit.bearing);
       Estimates found = found_list_.View(0);
       for (; i < pairs.size() && pairs[i].pair / kBlockRows == q; ++i) {
         const size_t row = pairs[i].pair % kBlockRows;
         const size_t slot = first_slot + row;
         if (spills && top_k_.ProbesEarlier(visit.query, packed_.signs.twins[slot].list, list_)) continue;
-        const float cap = visit.bearing.CapOf(margin_, packed_, slot, counts_[q].Of(row));
+        const float cap = visit.bearing.CapOf(margin_, packed_, slot, static_cast<float>(counts.Of(row)));
         float low = kNoFloor;
         float upper = kNoCap;
         if (cell_->filtered) {
@@ -355,13 +361,13 @@ class Sieve final : public Scanner {
   // The block.
   const PackedCell* cell_ = nullptr;
   uint32_t first_ = 0;
+  size_t words_ = 0;
   SignBlock signs_;
   Sifter sifter_;
   PanelsOfBits fetched_ = {};  // The rows whose codes the batch has asked for.
   size_t suspects_of_block_ = 0;
 
   // The group.
-  Counts counts_[kGroupQueries] = {};
   Plane suspects_[kGroupQueries];
   PairLister<kGroupQueries> lister_;
   uint16_t pairs_[(kGroupQueries + 1) * kBlockRows];

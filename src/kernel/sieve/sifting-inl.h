@@ -49,7 +49,7 @@ class Sifter {
     const auto highest = hn::Set(d, (1 << kCountDigits) - 1);
     const auto binds = hn::And(hn::Gt(lack, hn::Zero(d)), hn::Lt(most, highest));
     const auto limits =
-        hn::ConvertInRangeTo(Ints(), hn::IfThenElse(binds, hn::ZeroIfNegative(most), highest));
+        hn::ConvertInRangeTo(Ints(), hn::IfThenElse(binds, hn::Max(most, hn::Set(d, bearing.few)), highest));
     WordVector beyond = digits.back();
 #pragma unroll
     for (size_t digit = 0; digit < kCountDigits; ++digit) {
