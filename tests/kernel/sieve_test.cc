@@ -102,6 +102,12 @@ HitsByQuery InShards(const Listed& listed, Search search, uint32_t shards, Pool&
       if (!listed.input.twins.empty()) twins.push_back(listed.input.twins[row]);
     }
     input.twins = twins;
+    if (shards > 1 && shard % 2 == 0) {
+      input.fetch = [&](std::span<const uint32_t> wanted, char* out) {
+        for (const uint32_t row : wanted)
+          out = std::copy_n(static_cast<const char*>(base.Slice(rows[row], 1).data), base.row_bytes(), out);
+      };
+    }
     input.list_of_row = lists;
     input.row_before = [&](uint32_t a, uint32_t b) { return listed.input.row_before(rows[a], rows[b]); };
     Search within = search;

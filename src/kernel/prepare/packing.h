@@ -93,6 +93,11 @@ struct PackedBase {
     return std::ranges::upper_bound(cells, slot, {}, &PackedCell::first_slot) - cells.begin() - 1;
   }
 
+  // In a shard that sieves.
+  const uint8_t* CodeOf(const PackedCell& cell, uint32_t slot) const {
+    return &codes[cell.first_code + size_t{slot - cell.first_slot} * groups * kGroupBytes];
+  }
+
   // The peak, given at most `cells` cells.
   static uint64_t BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, uint32_t k, size_t threads);
 

@@ -14,6 +14,7 @@
 #include "kernel/prepare/query_points.h"
 #include "kernel/scan/scanner.h"
 #include "kernel/sieve/sieve.h"
+#include "kernel/sieve/tightening.h"
 #include "kernel/staircase/staircase.h"
 #include "kernel/workers.h"
 
@@ -329,6 +330,7 @@ class Finder {
                 collector.OfferUnfiltered(query, cell_map_.RowsOf(list));
             }
           }
+          if (!shard_.base.is_in_memory()) TightenWaiting(top_k_, some);
           collector.Settle(some);
           probed_pairs += pairs;
         });

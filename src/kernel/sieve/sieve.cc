@@ -234,7 +234,7 @@ class Sieve final : public Scanner {
     const size_t pairs = lister_.List({suspects_, group.size()}, fetched_, pairs_) - pairs_;
     if (pairs == 0) return;
     suspects_of_block_ += pairs;
-    const uint8_t* codes = &packed_.codes[cell_->first_code + first_ * stride_];
+    const uint8_t* codes = packed_.CodeOf(*cell_, cell_->first_slot + first_);
     for (size_t panel = 0; panel < kBlockPanels; ++panel) {
       for (uint64_t bits = fetched_[panel] & ~before[panel]; bits != 0; bits &= bits - 1)
         PrefetchFar(codes + (panel * kPanelRows + std::countr_zero(bits)) * stride_, stride_);
