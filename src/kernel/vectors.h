@@ -25,7 +25,7 @@ class Vectors {
   using Fetch = std::function<void(std::span<const uint32_t> rows, char* out)>;
 
   // What one thread holds of fetched rows.
-  static constexpr size_t kMostFetchedBytes = 2 << 20;
+  static constexpr size_t kMostFetchedBytes = 4 << 20;
 
   explicit Vectors(std::span<const Matrix> pieces);
 

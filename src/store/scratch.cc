@@ -14,10 +14,12 @@ namespace nearjoin {
 namespace {
 
 constexpr uint64_t kBlockBytes = sizeof(uint32_t) * Scratch::kBytesPerChecksumByte;
+constexpr uint64_t kSectorBytes = 4096;  // Calls that skip the cache take whole ones.
 // A call of this size keeps its bytes in the second-level cache until they are checked and copied.
 constexpr uint64_t kCallBytes = 256 << 10;
 constexpr uint64_t kPrefetchedBytes = 16 * kMiB;
-constexpr uint64_t kPrefetchCallBytes = kMiB;  // Linux ignores what passes the disk's largest request.
+constexpr uint64_t kPrefetchCallBytes = kMiB;   // Linux ignores what passes the disk's largest request.
+constexpr uint64_t kBytesWorthACall = 2 << 10;  // To copy and check, from the page cache.
 constexpr uint64_t kSeekBytes = 64 << 10;
 
 uint32_t ChecksumOf(std::string_view block) { return static_cast<uint32_t>(Hash(block)); }
@@ -31,24 +33,30 @@ class Call {
   std::atomic<uint32_t>& calls_;
 };
 
-// Whole blocks that one call reads.
+// Whole blocks that one call takes.
 struct Stretch {
   uint64_t begin = 0;
   uint64_t end = 0;
 };
 
+struct Calls {
+  uint64_t unit;  // Their bytes begin and end at its multiples.
+  uint64_t most_bytes;
+  uint64_t most_gap;  // Of unwanted bytes that they go across.
+};
+
 std::vector<Stretch> StretchesFor(std::span<const ScratchFile::Extent> extents, uint64_t file_size,
-                                  uint64_t call_bytes) {
+                                  Calls calls) {
   std::vector<Stretch> stretches;
   for (const auto& [offset, bytes] : extents) {
     Require(offset + bytes.size() <= file_size, "to read only what was written");
-    const uint64_t end = std::min(file_size, RoundUp(offset + bytes.size(), kBlockBytes));
-    uint64_t next =
-        std::max(offset / kBlockBytes * kBlockBytes, stretches.empty() ? 0 : stretches.back().end);
+    const uint64_t end = std::min(file_size, RoundUp(offset + bytes.size(), calls.unit));
+    uint64_t next = std::max(offset / calls.unit * calls.unit, stretches.empty() ? 0 : stretches.back().end);
     for (; next < end; next = stretches.back().end) {
-      if (stretches.empty() || stretches.back().end < next || next - stretches.back().begin == call_bytes)
+      if (stretches.empty() || stretches.back().end + calls.most_gap < next ||
+          next - stretches.back().begin >= calls.most_bytes)
         stretches.push_back({next});
-      stretches.back().end = std::min(end, stretches.back().begin + call_bytes);
+      stretches.back().end = std::min(end, stretches.back().begin + calls.most_bytes);
     }
   }
   return stretches;
@@ -79,7 +87,7 @@ uint64_t ScratchFile::CallBytes() const {
 }
 
 uint64_t ScratchFile::Padded(uint64_t bytes) const {
-  return caching_ == Caching::kUncached ? RoundUp(bytes, kBlockBytes) : bytes;
+  return caching_ == Caching::kUncached ? RoundUp(bytes, kSectorBytes) : bytes;
 }
 
 void ScratchFile::Append(std::string_view bytes) {
@@ -136,19 +144,20 @@ void ScratchFile::Prefetch(uint64_t offset, uint64_t size) const {
 }
 
 void ScratchFile::Read(std::span<const Extent> extents) const {
-  const std::vector<Stretch> stretches = StretchesFor(extents, written_, CallBytes());
+  const std::vector<Stretch> stretches =
+      StretchesFor(extents, written_, {Padded(kBlockBytes), CallBytes(), kBytesWorthACall});
   const auto size_of = [](const Stretch& stretch) { return stretch.end - stretch.begin; };
   if (stretches.empty()) return;
   const CallBuffer owned(caching_, size_of(std::ranges::max(stretches, {}, size_of)));
   char* buffer = owned.data();
   const Call call(scratch_.calls_);
-  auto unfetched = stretches.begin();
-  uint64_t ahead = 0;
+  // The disk reads across longer gaps than are worth copying.
+  const std::vector<Stretch> fetches =
+      StretchesFor(extents, written_, {kSectorBytes, kCallBytes, kSeekBytes / 4});
+  auto unfetched = stretches.size() > 1 ? fetches.begin() : fetches.end();
   for (const Stretch& stretch : stretches) {
-    for (; unfetched != stretches.end() && ahead < kPrefetchedBytes; ahead += size_of(*unfetched++)) {
-      if (stretches.size() > 1) Prefetch(unfetched->begin, size_of(*unfetched));
-    }
-    ahead -= size_of(stretch);
+    for (; unfetched != fetches.end() && unfetched->begin < stretch.begin + kPrefetchedBytes; ++unfetched)
+      Prefetch(unfetched->begin, size_of(*unfetched));
     ReadBlocks(stretch.begin, size_of(stretch), buffer);
     for (; !extents.empty() && extents.front().offset < stretch.end; extents = extents.subspan(1)) {
       const auto& [offset, bytes] = extents.front();

@@ -21,7 +21,7 @@ namespace nearjoin {
 class Scratch {
  public:
   // One byte of memory holds the checksums of so many on disk.
-  static constexpr uint64_t kBytesPerChecksumByte = 1024;
+  static constexpr uint64_t kBytesPerChecksumByte = 256;
 
   Scratch(std::unique_ptr<Disk> disk, uint64_t most_bytes)
       : disk_(std::move(disk)), most_bytes_(most_bytes) {}

@@ -93,7 +93,8 @@ void Collector::Settle(std::span<const uint32_t> queries) {
   const Vectors& base = top_k_.shard().base;
   const size_t stretch_rows =
       std::max(kStretchBytes / base.row_bytes(), 8 * base.rows() * queries.size() / (total + 1));
-  if (!top_k_.capped() && total >= 2 * size_t{base.rows()} && base.rows() >= 4 * stretch_rows) {
+  if (!top_k_.capped() && base.is_in_memory() && total >= 2 * size_t{base.rows()} &&
+      base.rows() >= 4 * stretch_rows) {
     ScoreByStretch(settling_, stretch_rows);
   } else {
     Score(settling_);

@@ -15,8 +15,9 @@
 
 namespace nearjoin::kernel {
 
-// The most queries for one Collector::Settle.
+// The most queries for one Collector::Settle. Where rows must be fetched, more queries share more reads.
 inline constexpr size_t kMostSettled = 512;
+inline constexpr size_t kMostSettledByFetching = 8192;
 
 // The most estimates in one Collector::Offer.
 inline constexpr size_t kMostOffered = 2560;

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/count_up.h"
 #include "kernel/score.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -99,28 +100,43 @@ HWY_EXPORT(Rescore);
 
 namespace {
 
-constexpr size_t kBytesPerPair = 96;  // To sort it, and to ask for its row.
+// Half of the room is for the pairs that are sorted together, and half for those that are scored together.
+constexpr size_t kMostSortedPairs = Vectors::kMostFetchedBytes / 2 / (sizeof(uint64_t) + sizeof(uint32_t));
+constexpr size_t kBytesPerScoredPair = 96;  // Besides its row.
 
-// Each row is fetched once and in order, however many of the queries want it.
+// Goes through the rows in order, so that each is fetched once, and near ones in one read.
 void RescoreFetched(Metric metric, const QueryPoints& queries, const Vectors& base,
-                    std::span<Rescoring> list) {
+                    std::span<const Rescoring> list, size_t count) {
   std::vector<uint64_t> pairs;  // A row, and its place among those of the whole list.
+  std::vector<uint32_t> item_of_place;
+  std::vector<uint32_t> first_places;
+  pairs.reserve(count);
+  item_of_place.reserve(count);
   for (const Rescoring& item : list) {
+    item_of_place.insert(item_of_place.end(), item.rows.size(), first_places.size());
+    first_places.push_back(pairs.size());
     for (const uint64_t row : item.rows) pairs.push_back(row << 32 | pairs.size());
   }
   hwy::VQSort(pairs.data(), pairs.size(), hwy::SortAscending());
+
+  const size_t step =
+      std::min(count, Vectors::kMostFetchedBytes / 2 / (base.row_bytes() + kBytesPerScoredPair));
+  const std::vector<uint32_t> copied_rows = CountUpTo(step);
   std::vector<uint32_t> distinct;
-  std::vector<uint32_t> copied_rows(pairs.size());
-  for (const uint64_t pair : pairs) {
-    if (distinct.empty() || distinct.back() != pair >> 32) distinct.push_back(pair >> 32);
-    copied_rows[static_cast<uint32_t>(pair)] = distinct.size() - 1;
+  std::vector<Rescoring> singles;
+  for (size_t first = 0; first < count; first += step) {
+    distinct.clear();
+    singles.clear();
+    for (const uint64_t pair : std::span(pairs).subspan(first, std::min(step, count - first))) {
+      if (distinct.empty() || distinct.back() != pair >> 32) distinct.push_back(pair >> 32);
+      const auto place = static_cast<uint32_t>(pair);
+      const uint32_t item = item_of_place[place];
+      singles.push_back({list[item].query, std::span(copied_rows).subspan(distinct.size() - 1, 1),
+                         list[item].merits + (place - first_places[item])});
+    }
+    const Sample copy = base.Copy(distinct);
+    HWY_DYNAMIC_DISPATCH(Rescore)(metric, queries, Vectors({&copy.matrix, 1}), singles);
   }
-  for (size_t first = 0; Rescoring& item : list) {
-    item.rows = std::span(copied_rows).subspan(first, item.rows.size());
-    first += item.rows.size();
-  }
-  const Sample copy = base.Copy(distinct);
-  HWY_DYNAMIC_DISPATCH(Rescore)(metric, queries, Vectors({&copy.matrix, 1}), list);
 }
 
 }  // namespace
@@ -128,22 +144,15 @@ void RescoreFetched(Metric metric, const QueryPoints& queries, const Vectors& ba
 void Rescore(Metric metric, const QueryPoints& queries, const Vectors& base,
              std::span<const Rescoring> list) {
   if (base.is_in_memory()) return HWY_DYNAMIC_DISPATCH(Rescore)(metric, queries, base, list);
-  const size_t most_rows = Vectors::kMostFetchedBytes / (base.row_bytes() + kBytesPerPair);
-  std::vector<Rescoring> some;
-  size_t rows = 0;
-  for (Rescoring rest : list) {
-    while (!rest.rows.empty()) {
-      const size_t count = std::min(rest.rows.size(), most_rows - rows);
-      some.push_back({rest.query, rest.rows.first(count), rest.merits});
-      rest = {rest.query, rest.rows.subspan(count), rest.merits + count};
-      rows += count;
-      if (rows < most_rows) continue;
-      RescoreFetched(metric, queries, base, some);
-      some.clear();
-      rows = 0;
-    }
+  while (!list.empty()) {
+    size_t items = 0;
+    size_t count = 0;
+    do {
+      count += list[items++].rows.size();
+    } while (items < list.size() && count + list[items].rows.size() <= kMostSortedPairs);
+    RescoreFetched(metric, queries, base, list.first(items), count);
+    list = list.subspan(items);
   }
-  if (rows > 0) RescoreFetched(metric, queries, base, some);
 }
 
 }  // namespace nearjoin::kernel

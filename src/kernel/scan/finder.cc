@@ -316,8 +316,8 @@ class Finder {
     }
     std::atomic<uint64_t> probed_pairs = 0;
 
-    const size_t parts =
-        std::min(queries.size(), RoundUp(DivideUp(queries.size(), kMostSettled), pool_.width()));
+    const size_t most = shard_.base.is_in_memory() ? kMostSettled : kMostSettledByFetching;
+    const size_t parts = std::min(queries.size(), RoundUp(DivideUp(queries.size(), most), pool_.width()));
     ShareOut(
         parts, pool_, [&] { return Collector(top_k_); },
         [&](Collector& collector, size_t task) {
