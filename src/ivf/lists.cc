@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "base/count_up.h"
@@ -19,6 +20,7 @@ namespace {
 constexpr double kFarther = 1.08;
 constexpr double kLessBalanced = 1.5;
 constexpr size_t kRowsForRivals = 256;
+constexpr double kRivalExcess = 0.4;  // Of a squared distance.
 
 double Distance(const auto* a, const auto* b, uint32_t dims) {
   return -Merits<Metric::kL2>(a, 0, std::array{b}, dims)[0];
@@ -41,16 +43,19 @@ std::vector<double> Distances(const CentroidTree& tree, const Matrix& sample,
   return distances;
 }
 
+double CountWithin(const Ranking& ranking, double excess) {
+  return std::ranges::count_if(std::views::iota(0U, static_cast<uint32_t>(ranking.size())),
+                               [&](uint32_t list) { return ranking.ExcessOf(list) <= excess; });
+}
+
 // Queries like these rows probe about so many lists for a recall of 0.95: from 0.4 to 1.5 times as many, on
 // five sets whose probes ranged from 5 to 130.
 double MeanRivals(const CentroidTree& tree, const kmeans::PickedRows& rows) {
-  constexpr double kRivalExcess = 0.4;
   const kmeans::Codebook all({tree.centroids(), CountUpTo(tree.leaves())});
   double rivals = 0;
   RankLists(all.panel, rows, all.frame,
             [&](size_t /*row*/, const kmeans::Points& points, size_t point, Ranking& ranking) {
-              const double most = kRivalExcess * CostOfDistance(points, point, ranking);
-              for (uint32_t list = 0; list < ranking.size(); ++list) rivals += ranking.ExcessOf(list) <= most;
+              rivals += CountWithin(ranking, kRivalExcess * CostOfDistance(points, point, ranking));
             });
   return rivals / static_cast<double>(rows.size());
 }
@@ -168,6 +173,30 @@ double LikelyProbes(const Matrix& rows, uint32_t lists, Metric metric, Pool& poo
   const Lists few = TrainLists(rows, order, std::min(lists, kFewLists), kFewLists, metric, /*seed=*/0, pool);
   // Among text embeddings, probes grow as the cube root of the lists. Rounding hides the root's last bits.
   return std::round(few.rivals() * std::cbrt(static_cast<double>(lists) / few.spreads_size()));
+}
+
+std::vector<double> RelativeProbes(const Lists& lists, Pool& pool) {
+  constexpr size_t kMostMeasured = 2048;
+  // A query probes all of a small cluster, and a tenth of one with thousands of lists.
+  constexpr double kGrowth = 2.0 / 3;
+  const Matrix centroids = CentroidsOf(lists.tree());
+  const kmeans::Codebook all({centroids, CountUpTo(centroids.rows)});
+  // Lists with adjacent numbers are neighbours, so one can stand for the next few.
+  const size_t stride = DivideUp(centroids.rows, kMostMeasured);
+  std::vector<uint32_t> measured = CountUpTo(DivideUp(centroids.rows, stride));
+  for (uint32_t& list : measured) list *= stride;
+  std::vector<double> probes(centroids.rows);
+  pool.ParallelRanges(measured.size(), 128, [&](size_t begin, size_t end) {
+    const auto some = std::span(measured).subspan(begin, end - begin);
+    RankLists(all.panel, {centroids, some}, all.frame,
+              [&](size_t index, const kmeans::Points& /*points*/, size_t /*point*/, Ranking& ranking) {
+                const uint32_t own = some[index];
+                const double most = kRivalExcess * lists.spreads(own) * all.frame.scale * all.frame.scale / 2;
+                std::fill_n(&probes[own], std::min(stride, probes.size() - own),
+                            std::pow(CountWithin(ranking, most), kGrowth));
+              });
+  });
+  return probes;
 }
 
 bool Resample(Lists& lists, std::span<const Tally> tallies) {

@@ -57,9 +57,10 @@ StoredDeal DealFinally(const Plan& plan, const Findings& findings, const ListCou
   return DealBy(plan.layout(), counts);
 }
 
-std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries) {
-  return AsMultiplesOfMean(
-      base.RowsOfParts([&](uint32_t list) { return static_cast<double>(queries.RowsOf(list)); }));
+std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries, std::span<const double> probes) {
+  return AsMultiplesOfMean(base.RowsOfParts([&](uint32_t list) {
+    return static_cast<double>(queries.RowsOf(list)) * (probes.empty() ? 1 : probes[list]);
+  }));
 }
 
 std::vector<float> LoadsByProbes(const Deal& base, const Deal& queries, const Ragged<uint32_t>& probes) {

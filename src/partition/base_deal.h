@@ -15,8 +15,9 @@ StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCount
 // Keeps the cuts of any early deal, unless a stripe has come out too large.
 StoredDeal DealFinally(const Plan& plan, const Findings& findings, const ListCounts& counts);
 
-// Both give multiples of the mean. At first, a list costs its base rows times the queries that fall in it.
-std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries);
+// Both give multiples of the mean. At first, a list costs its base rows times the queries that fall in it,
+// times any guess at their probes. A list is probed about as often as its own queries probe others.
+std::vector<float> LoadsByCounts(const Deal& base, const Deal& queries, std::span<const double> probes = {});
 // That is corrected where the lists that a sample of the queries probe say more.
 std::vector<float> LoadsByProbes(const Deal& base, const Deal& queries, const Ragged<uint32_t>& probes);
 

@@ -8,6 +8,7 @@
 #include "index/index_writer.h"
 #include "index/row_matching.h"
 #include "index/run_writer.h"
+#include "ivf/lists.h"
 #include "join/exclusions.h"
 #include "join/id_check.h"
 #include "join/query_sample.h"
@@ -244,8 +245,14 @@ Yield Work::DealBase(Step::Kind kind, const Findings& findings, const Batch& cou
                           : counts                   ? DealFinally(plan_, findings, sums)
                                                      : findings.base_deal->stored();
   // In a plain exact join every query visits every stripe, so the loads are equal.
-  if (deal.parts() > 0 && (plan_.has_approx() || !plan_.spec().match_on().empty()))
-    SetLoads(LoadsByCounts(Deal(deal), *findings.query_deal), receipt);
+  const bool is_uneven = plan_.has_approx() || !plan_.spec().match_on().empty();
+  const bool is_weighed =
+      counts && findings.early_deal && findings.early_deal->NameOfCuts() == Deal(deal).NameOfCuts();
+  if (deal.parts() > 0 && is_uneven && !is_weighed && plan_.fleet().workers() > 1) {
+    const auto probes =
+        plan_.has_approx() ? ivf::RelativeProbes(findings.lists(), pool()) : std::vector<double>();
+    SetLoads(LoadsByCounts(Deal(deal), *findings.query_deal, probes), receipt);
+  }
   return YieldOf(BytesProduct(deal.SerializeAsString()), std::move(receipt));
 }
 

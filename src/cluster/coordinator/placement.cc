@@ -13,11 +13,24 @@ namespace nearjoin {
 namespace {
 
 constexpr size_t kMaxSources = 8;
+// A stripe with more than so many times the mean load gets more copies, so that claims can even out what no
+// model foresees. They are bounded, since each takes time to load and crowds the page cache.
+constexpr double kMostLoadOfCopy = 2;
+constexpr double kMostCopiesOfMean = 4.0 / 3;
 constexpr double kTolerableBurden = 1.15;
 // Of the mean speed. One measure of a worker at half the speed can be as low as a quarter.
 constexpr double kSlowShare = 1.0 / 6;
 constexpr int kEveningRounds = 40;
 constexpr int kEasingRounds = 6;
+
+double MostLoadOfCopy(std::span<const double> loads) {
+  const auto stripes = static_cast<double>(loads.size());
+  for (double most = kMostLoadOfCopy * std::reduce(loads.begin(), loads.end()) / stripes;; most *= 1.05) {
+    double copies = 0;
+    for (const double load : loads) copies += std::ceil(load / most);
+    if (copies <= kMostCopiesOfMean * stripes) return most;
+  }
+}
 
 }  // namespace
 
@@ -129,10 +142,12 @@ void Placement::Assign(const Address& worker, uint32_t index, double now) {
 // spare's.
 void Placement::Fill(double now) {
   using Taker = std::tuple<size_t, double, uint64_t, const Address*>;
+  const double most_load = MostLoadOfCopy(loads_);
+  const auto wanted = [&](uint32_t index) { return std::ceil(loads_[index] / most_load); };
   const auto taker = [&](const Address& worker) {
     const std::set<uint32_t>& held = held_[worker];
     double load = 0;
-    for (const uint32_t index : held) load += loads_[index];
+    for (const uint32_t index : held) load += loads_[index] / wanted(index);
     return Taker(held.size(), load, Hash(worker, seed_ + held.size()), &worker);
   };
   const auto need = [&](uint32_t index) {
@@ -151,7 +166,9 @@ void Placement::Fill(double now) {
       return is_lost ? MakeRoom(worker, 1) : !copies_[index].contains(worker);
     });
     lacks_room_ = is_lost && best == takers.end();
-    if (best == takers.end() || (!is_lost && std::get<0>(*best) >= layout_.stripes_per_worker())) continue;
+    const bool is_short = static_cast<double>(copies_[index].size()) < wanted(index);
+    const size_t most = is_short ? layout_.max_stripes_per_worker() : layout_.stripes_per_worker();
+    if (best == takers.end() || (!is_lost && std::get<0>(*best) >= most)) continue;
     const Address& worker = *std::get<const Address*>(takers.extract(best).value());
     Assign(worker, index, now);
     takers.insert(taker(worker));

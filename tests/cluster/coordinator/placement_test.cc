@@ -105,6 +105,17 @@ TEST(Placement, ThousandsOfUnequalStripesGiveEqualLoads) {
   EXPECT_THAT(Copies(placement), Each(1));
 }
 
+TEST(Placement, HeavyStripesGetCopiesFromTheStartButOnlyAThirdMoreInAll) {
+  std::vector<float> loads(600, 1);
+  std::fill_n(loads.begin(), 50, 30);
+  Placement placement(LayoutOf(loads.size(), 6, 12), 0, 1);
+  AddWorkers(placement, 100, loads);
+  const std::vector<size_t> copies = Copies(placement);
+  EXPECT_THAT(std::span(copies).first(50), Each(5));
+  EXPECT_THAT(std::span(copies).subspan(50), Each(1));
+  EXPECT_EQ(placement.reloads(), 0);
+}
+
 TEST(Placement, TheStripeOfAWorkerThatFallsFarBehindGetsMoreCopies) {
   Placement placement(LayoutOf(4, 1, 2), 0, 1);
   const std::vector<Address> workers = AddWorkers(placement, 4);
