@@ -84,13 +84,17 @@ void Ranking::SortFurther() {
   hwy::VQSort(sorted_.data() + known, sorted_.size() - known, hwy::SortAscending());
 }
 
+// Many rows share each reading of the centroids, which outgrow the second-level cache. Their costs must not,
+// unless that leaves so few rows that the reading is most of the work.
+size_t RowsRankedTogether(size_t lists) {
+  const size_t cached = kMiB / 2 / sizeof(int32_t) / std::max<size_t>(lists, 1) / 8 * 8;
+  return cached < 16 ? 40 : std::min<size_t>(cached, 64);
+}
+
 void RankLists(const kmeans::Panel& lists, const kmeans::PickedRows& rows, const kmeans::Frame& frame,
                const std::function<void(size_t, const kmeans::Points&, size_t, Ranking&)>& take) {
   const size_t width = lists.padded_size();
-  // Many rows share each reading of the centroids, which outgrow the second-level cache. Their costs must
-  // not.
-  const size_t batch =
-      std::min(rows.size(), std::clamp<size_t>(kMiB / 2 / sizeof(int32_t) / width / 8, 2, 8) * 8);
+  const size_t batch = std::min(rows.size(), RowsRankedTogether(width));
   kmeans::Points points(batch, rows.matrix.dims);
   hwy::AlignedVector<int32_t> costs(batch * width);
   Ranking ranking(lists.size());

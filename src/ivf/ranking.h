@@ -49,6 +49,9 @@ inline double CostOfDistance(const kmeans::Points& points, size_t point, const R
          std::ldexp(points.SquaredLength(point), std::min(points.halvings[point], 31) - 1);
 }
 
+// RankLists holds a cost for each list and each of so many rows.
+size_t RowsRankedTogether(size_t lists);
+
 // Calls take(index, points, point, ranking) for each of the rows, with its place on the lattice.
 void RankLists(const kmeans::Panel& lists, const kmeans::PickedRows& rows, const kmeans::Frame& frame,
                const std::function<void(size_t, const kmeans::Points&, size_t, Ranking&)>& take);

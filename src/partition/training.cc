@@ -6,6 +6,7 @@
 
 #include "exchange/keys.h"
 #include "ivf/lists.h"
+#include "ivf/ranking.h"
 #include "partition/base_sample.h"
 #include "partition/training_steps.h"
 #include "plan/spec.h"
@@ -89,8 +90,9 @@ uint64_t BytesToKeepLists(const Matrix& base, uint32_t lists, ivf::Effort effort
   const uint64_t sample = ivf::TrainingRows(lists, effort, base.rows, base.row_bytes()) * base.row_bytes();
   const uint64_t as_sent = BranchesFor(lists, sample) > 0 ? lattice * 3 / 4 : centroids;
   const uint64_t packed = std::min(lattice * effort.choices / kLeavesPerNode, MostPackedBytes(fleet));
+  const uint64_t costs = lists * sizeof(int32_t) * ivf::RowsRankedTogether(lists) * fleet.threads();
   // The tree has nodes too, and the router has every leaf on one lattice.
-  return as_sent + centroids + centroids / kLeavesPerNode + packed + lattice;
+  return as_sent + centroids + centroids / kLeavesPerNode + packed + lattice + costs;
 }
 
 }  // namespace nearjoin
