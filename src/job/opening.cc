@@ -144,7 +144,7 @@ void LayOutOpening(Plan& plan, const Inputs& inputs, std::span<const Machine> ma
   Layout& layout = *plan.mutable_layout();
   layout.set_fewest_workers(1);
   layout.set_reads_per_worker(plan.fleet().threads() + kSpareTasksPerWorker);
-  layout.set_reads_per_fleet(std::max(kFirstReadsPerFleet, layout.reads_per_worker()));
+  layout.set_reads_per_fleet(FirstReadsOf(plan.fleet(), layout));
   const uint64_t slots =
       std::min(layout.reads_per_fleet(), plan.fleet().workers() * layout.reads_per_worker());
   const uint64_t files_per_task =

@@ -70,17 +70,23 @@ std::pair<Span, Round> Span::NextRound(Pool& pool) const {
 }
 
 TileInput Span::TileFor(const Party& party) const {
+  TileInput tile = UntakenTileFor(party);
+  if (party.SizeAmong(size()) < size())
+    tile.queries.batch = Take(queries_.batch, ToArray(party.Members(size())));
+  return tile;
+}
+
+TileInput Span::UntakenTileFor(const Party& party) const {
   TileInput tile{queries_, party.probes, party.is_everyone() ? floors_ : Floors()};
   if (margin_ && party.probes.size() > 0) tile.floors.set_margin(*margin_);
   if (party.is_everyone()) return tile;
-  std::vector<uint32_t> members = party.Members(size());
+  const std::vector<uint32_t> members = party.Members(size());
   tile.floors.mutable_merits()->Reserve(static_cast<int>(members.size()));
   tile.floors.mutable_id_keys()->Reserve(static_cast<int>(members.size()));
   for (const uint32_t query : members) {
     tile.floors.add_merits(floors_.merits(static_cast<int>(query)));
     tile.floors.add_id_keys(floors_.id_keys(static_cast<int>(query)));
   }
-  if (members.size() < size()) tile.queries.batch = Take(queries_.batch, ToArray(std::move(members)));
   return tile;
 }
 

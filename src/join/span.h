@@ -33,6 +33,8 @@ class Span {
   // merged first. A round with no visits means that the search is over.
   std::pair<Span, Round> NextRound(Pool& pool) const;
   TileInput TileFor(const Party& party) const;
+  // The same, but with all the span's queries, of which the party's members are yet to be taken.
+  TileInput UntakenTileFor(const Party& party) const;
 
  private:
   uint32_t neighbours_;

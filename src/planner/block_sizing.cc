@@ -39,16 +39,21 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
       rows * (2 * shape.query_bytes() + 3 * ExclusionBytes(budget) + candidates * (rows > span ? 2 : 1)) +
       std::max(searching, 3 * part);
 
-  const double probes = span * (shape.lists_are_keys() ? 1 : shape.probes);
+  // A stripe hears only of its own lists, unless rows spill.
+  const double own_lists = layout.exchanges_base() && !shape.may_spill
+                               ? 2.0 * shape.lists / (layout.stripes() * layout.passes()) + 1
+                               : shape.probes;
+  const double probes = span * (shape.lists_are_keys() ? 1 : std::min(shape.probes, own_lists));
   const double shipped = shape.query_bytes() + ExclusionBytes(budget);
   const double tile = span * (shipped + 2 * candidates) + 8 * probes +
                       Shard::BytesToFind(span, shape.dims, shape.neighbours(), budget.fleet.threads(), probes,
                                          shape.may_sieve);
-  // Tiles that several holders have claimed at once wait to be sent.
-  const double sending =
-      budget.fleet.workers() > 1
-          ? std::min<uint32_t>(layout.tiles_per_block(), layout.stripes()) / 2.0 * span * shipped
-          : 0;
+  // Tiles that several holders have claimed at once wait to be sent, and a holder keeps the latest spans.
+  const double sending = budget.fleet.workers() > 1
+                             ? (std::min<uint32_t>(layout.tiles_per_block(), layout.stripes()) / 2.0 +
+                                layout.tiles_per_worker()) *
+                                   span * shipped
+                             : 0;
   return layout.blocks_per_worker() * owned + layout.tiles_per_worker() * tile + sending;
 }
 

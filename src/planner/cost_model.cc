@@ -61,7 +61,7 @@ constexpr double kNetworkRegret = 0.5;
 // A block's queries are neighbours, so together they visit only some times more stripes than one of them.
 constexpr double kProbedTilesPerStripe = 2.5;
 constexpr double kProbedTilesPerVisit = 10;
-constexpr uint32_t kTilesPerBlock = 32;
+constexpr uint32_t kTilesInFlight = 64;  // Of all of an owner's blocks.
 constexpr double kLongTileSeconds = 0.75;
 constexpr uint32_t kFewestWorkersToThin = 32;
 
@@ -156,7 +156,12 @@ class Model {
 
   double ShippedPerQuery(const Layout& layout, uint32_t workers) const {
     const double remote = 1 - static_cast<double>(layout.copies()) / workers;
-    return remote * Visits(layout) * (shape_.query_bytes() + shape_.exclusion_bytes() + 16);
+    // Where a query meets every stripe, it goes to a holder once. Other holders take some of the tiles.
+    const double holders = Visits(layout) < AllStripes(layout) ? Visits(layout)
+                           : layout.copies() == 1              ? layout.passes() * workers
+                                                               : Visits(layout) * 2 / 3;
+    return remote * (std::min(holders, Visits(layout)) * (shape_.query_bytes() + shape_.exclusion_bytes()) +
+                     Visits(layout) * 16);
   }
 
   double QuerySeconds(const Layout& layout, uint32_t workers) const {
@@ -219,7 +224,7 @@ class Model {
     if (workers == 1 && layout.passes() == 1 && 8 * WritingSeconds() > QuerySeconds(layout, workers))
       layout.set_blocks_per_worker(std::max(layout.blocks_per_worker(), fleet_.threads()));
     layout.set_tiles_per_worker(2);
-    layout.set_tiles_per_block(kTilesPerBlock);
+    layout.set_tiles_per_block(std::max(kTilesInFlight / layout.blocks_per_worker(), 16U));
     if (!nearjoin::SizeBlocks(memory_, WantedBlockRows(layout, workers), layout)) return false;
     const double rows = std::min<double>(layout.block_rows(), shape_.queries);
     layout.set_tile_seconds(QuerySeconds(layout, workers) / fleet_.threads() * rows / AllStripes(layout));
@@ -319,7 +324,7 @@ class Model {
     Prediction prediction{std::move(*placed)};
     Layout& layout = prediction.layout;
     layout.set_most_workers(workers < fleet_.workers() ? workers : 0);
-    layout.set_reads_per_fleet(std::max(kFirstReadsPerFleet, layout.reads_per_worker()));
+    layout.set_reads_per_fleet(FirstReadsOf(fleet_, layout));
     PredictLoading(workers, prediction);
 
     const auto queries = static_cast<double>(shape_.queries);

@@ -1,6 +1,7 @@
 // Chooses a job's layout, and predicts what it costs. The planner and `explain` both use this.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -10,7 +11,9 @@
 namespace nearjoin {
 
 // Store calls that a fleet starts with. Few stores are overloaded by these, and most are kept busy.
-inline constexpr uint32_t kFirstReadsPerFleet = 128;
+inline uint32_t FirstReadsOf(const Fleet& fleet, const Layout& layout) {
+  return std::max({128U, fleet.workers(), layout.reads_per_worker()});
+}
 
 // The defaults are those of a current server. See SpeedsOf for what replaces them.
 struct Speeds {

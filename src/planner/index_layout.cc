@@ -89,7 +89,7 @@ Layout IndexLayout(const Plan& plan, const Fleet& fleet) {
   }
   layout.set_reads_per_worker(
       tasks_in(working - (layout.base_on_scratch() ? 0 : training), read, most_tasks));
-  layout.set_reads_per_fleet(std::max(kFirstReadsPerFleet, layout.reads_per_worker()));
+  layout.set_reads_per_fleet(FirstReadsOf(fleet, layout));
   // A run's task spends about half of its time waiting for the store to take its files.
   layout.set_blocks_per_worker(tasks_in(working, run, 2 * most_tasks));
   return layout;

@@ -16,9 +16,11 @@ MemoryBudget::MemoryBudget(const JobShape& shape, const Fleet& fleet, const Tuni
   const bool has_huge_result = shape.queries * shape.neighbours() / kMaxBlocks > kMaxSpanCandidates;
   // A sieve waits for memory unless many queries meet each list at once.
   const uint64_t wanted = (256 + 128 * uint64_t{fleet.threads()}) * kMiB;
-  working_bytes = std::min(usable / 3, has_huge_result   ? usable
-                                       : shape.may_sieve ? std::max(wanted, std::min(4 * wanted, usable / 16))
-                                                         : wanted);
+  working_bytes = std::min(
+      usable / 3, has_huge_result ? usable
+                  : shape.may_sieve
+                      ? std::max(wanted, std::min(4 * wanted, usable / (fleet.workers() > 1 ? 6 : 16)))
+                      : wanted);
   holding_bytes = usable - working_bytes;
   reads = std::clamp<uint64_t>(working_bytes / (16 * kMiB + shape.decoding_bytes), 1, fleet.threads() + 1);
 }

@@ -109,6 +109,17 @@ def test_floors_bound_the_shuffle_even_when_all_rows_tie(nearjoin, cluster, tmp_
     assert report["shuffled_candidates"] <= 200 * 12 * 20
 
 
+def test_a_block_goes_to_a_holder_once_for_several_of_its_stripes(nearjoin, cluster, tmp_path):
+    rng = np.random.default_rng(8)
+    queries = make_table(rng.standard_normal((600, 512), np.float32))
+    base = make_table(rng.standard_normal((600, 512), np.float32))
+    join = [*write_inputs(tmp_path, queries, base), "-k", 1, "--cluster", cluster.file]
+    report = nearjoin.json(*join, "--stripes", 60, "--copies", 1, "--stripe-by", "chunks")
+    assert read_rows(tmp_path / "out") == brute_force(queries, base, 1)
+    once_for_each_remote_stripe = 40 * 600 * 512 * 4
+    assert report["bytes_shipped"] < once_for_each_remote_stripe / 2
+
+
 def test_polars_reads_only_the_latest_version(nearjoin, tmp_path):
     join = write_inputs(tmp_path, *tied_tables(6))
     for k in (3, 2):

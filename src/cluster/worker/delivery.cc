@@ -15,11 +15,19 @@ constexpr double kMinLateSeconds = 0.5;
 constexpr double kGuessFactor = 10;
 constexpr double kGuessSeconds = 5;
 
-PeerMessage Pack(const TileKey& key, TileInput input, uint64_t identity) {
+// A tile with this share of its span's queries brings them all, for the holder's other stripes.
+constexpr double kWholeShare = 7.0 / 8;
+
+// `named` has its key, and perhaps the span's name.
+PeerMessage Pack(Tile named, const Span& span, const Party& party, bool holder_has_span, uint64_t identity) {
   PeerMessage message;
-  Tile& tile = *message.mutable_tile();
-  *tile.mutable_key() = key;
-  tile.set_queries(SealBatch(input.queries.batch, identity));
+  Tile& tile = *message.mutable_tile() = std::move(named);
+  TileInput input = tile.span() != 0 ? span.UntakenTileFor(party) : span.TileFor(party);
+  if (tile.span() != 0 && party.SizeAmong(span.size()) < span.size()) {
+    const std::vector<uint32_t> members = party.Members(span.size());
+    tile.mutable_members()->Assign(members.begin(), members.end());
+  }
+  if (!holder_has_span) tile.set_queries(SealBatch(input.queries.batch, identity + tile.span()));
   if (input.probes.size() > 0)
     tile.mutable_probe_offsets()->Assign(input.probes.offsets.begin(), input.probes.offsets.end());
   tile.mutable_probe_lists()->Assign(input.probes.values.begin(), input.probes.values.end());
@@ -32,7 +40,7 @@ PeerMessage Pack(const TileKey& key, TileInput input, uint64_t identity) {
 std::vector<Address> PreferredHolders(const RunContext& context, uint32_t stripe) {
   const Address& self = context.runtime.address();
   std::vector<Address> holders = context.routes().HoldersOf(stripe);
-  const uint64_t seed = Hash(self, stripe);
+  const uint64_t seed = Hash(self);
   std::ranges::sort(holders, {}, [&](const Address& holder) {
     return std::tuple(context.peers.IsSilent(holder), holder != self, Hash(holder, seed));
   });
@@ -49,11 +57,16 @@ double Delivery::UsualSeconds() const {
 
 void Delivery::Open(Visit visit, const std::shared_ptr<const Span>& span) {
   const uint64_t number = context_.runtime.Random();
-  if (open_.empty()) holders_version_ = context_.routes().holders_version();
+  if (open_.empty()) {
+    holders_version_ = context_.routes().holders_version();
+    span_name_ = number | 1;
+  }
   const size_t queries = visit.party->SizeAmong(span->size());
-  OpenVisit& open = open_[number] = {.visit = std::move(visit),
-                                     .queries = queries,
-                                     .is_small = ShareOfFullTile(context_.layout(), queries) <= kSmallShare};
+  OpenVisit& open = open_[number] = {
+      .visit = std::move(visit),
+      .queries = queries,
+      .is_small = ShareOfFullTile(context_.layout(), queries) <= kSmallShare,
+      .is_whole = static_cast<double>(queries) >= kWholeShare * static_cast<double>(span->size())};
   if (!open.is_small) return Offer(number, open);
   ++small_ones_;
   for (const Address& holder :
@@ -67,6 +80,11 @@ void Delivery::Open(Visit visit, const std::shared_ptr<const Span>& span) {
 
 bool Delivery::HasRoom() const {
   return open_.size() - small_ones_ + small_ones_ / kSmallTilesPerPlace < context_.layout().tiles_per_block();
+}
+
+bool Delivery::HasUnsent() const {
+  return std::ranges::any_of(open_ | std::views::values,
+                             [](const OpenVisit& open) { return !open.is_small && open.sent_at.empty(); });
 }
 
 std::shared_ptr<const Party> Delivery::PartyOf(uint64_t visit) const {
@@ -137,18 +155,22 @@ void Delivery::Send(uint64_t number, OpenVisit& open, const Address& holder,
   open.late_at = now + late * (1 << std::min(open.sends++, 4U));
   open.offer_again_at = std::min(open.late_at, now + kOfferAgainSeconds + 2 * UsualSeconds());
 
-  TileKey key = KeyOf(task_, open.visit.stripe, number);
-  if (open.is_unasked) key.set_queries(open.queries);
-  if (holder == context_.runtime.address()) {
-    PeerMessage message;
-    *message.mutable_tile()->mutable_key() = key;
-    return context_.peers.Send(holder, std::move(message));
-  }
+  PeerMessage message;
+  Tile& tile = *message.mutable_tile();
+  *tile.mutable_key() = KeyOf(task_, open.visit.stripe, number);
+  if (open.is_unasked) tile.mutable_key()->set_queries(open.queries);
+  if (holder == context_.runtime.address()) return context_.peers.Send(holder, std::move(message));
   open.packing = true;
+  if (open.is_whole) tile.set_span(span_name_);
+  // A tile that is sent again may have found the span gone.
+  const bool holder_has_span = open.is_whole && !std::exchange(open.was_packed, true) &&
+                               std::ranges::any_of(open_ | std::views::values, [&](const OpenVisit& other) {
+                                 return other.is_whole && !other.packing && other.sent_at.contains(holder);
+                               });
   scope_.Persist(
       0,
-      [work = context_.work, span, party = open.visit.party, key] {
-        return Pack(key, span->TileFor(*party), work->identity());
+      [work = context_.work, span, party = open.visit.party, tile, holder_has_span] {
+        return Pack(tile, *span, *party, holder_has_span, work->identity());
       },
       [this, holder, number](PeerMessage message) {
         if (!open_.contains(number)) return;

@@ -24,8 +24,8 @@ inline TileKey KeyOf(TaskId task, uint32_t stripe, uint64_t visit) {
   return key;
 }
 
-// The holders of a stripe, in the order in which this worker turns to them. The same order for every block
-// keeps the set of peers small, and their connections warm. Those that have fallen silent come last.
+// The holders of a stripe, in the order in which this worker turns to them. The same order for every stripe
+// keeps the set of peers small, so each needs the queries only once. Those that have fallen silent come last.
 std::vector<Address> PreferredHolders(const RunContext& context, uint32_t stripe);
 
 // The tile's queries, as a share of those of a full one.
@@ -38,6 +38,8 @@ class Delivery {
   // `span` has the latest floors, here and below.
   void Open(Visit visit, const std::shared_ptr<const Span>& span);
   bool HasRoom() const;
+  // Whether a visit that is worth an offer still waits for a claim.
+  bool HasUnsent() const;
   size_t open() const { return open_.size(); }
   // Null unless the visit is open.
   std::shared_ptr<const Party> PartyOf(uint64_t visit) const;
@@ -58,6 +60,8 @@ class Delivery {
     std::map<Address, double> offered_at;  // Empty while the tile is with a holder that is not late.
     std::map<Address, double> sent_at;
     bool is_small = false;
+    bool is_whole = false;  // It ships the whole span.
+    bool was_packed = false;
     bool is_unasked = false;  // Its holder did not claim it.
     bool packing = false;
     bool is_hedged = false;
@@ -80,6 +84,7 @@ class Delivery {
   std::map<uint64_t, OpenVisit> open_;
   size_t small_ones_ = 0;         // Of the open visits.
   uint64_t holders_version_ = 0;  // The version of the routes when the offers were made.
+  uint64_t span_name_ = 0;        // The open visits are all of one span.
   uint64_t tiles_redone_ = 0;
   Scope scope_;
 };

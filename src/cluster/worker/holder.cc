@@ -20,13 +20,13 @@ constexpr double kIdleTicks = 12;
 constexpr double kUnderusedShare = 0.25;
 
 // Empty if it is damaged.
-std::optional<TileInput> Unpack(Tile tile, uint64_t identity) {
-  TileInput input{.floors = std::move(*tile.mutable_floors())};
-  try {
-    input.queries = {UnsealBatch(std::move(*tile.mutable_queries()), identity)};
-  } catch (const Error&) {
-    return std::nullopt;
-  }
+std::optional<TileInput> Unpack(Tile tile, ShippedQueries& shipped, uint64_t identity) {
+  TileInput input{.queries = {shipped.Unseal(identity + tile.span())},
+                  .floors = std::move(*tile.mutable_floors())};
+  if (!input.queries.batch) return std::nullopt;
+  if (!tile.members().empty())
+    input.queries = {
+        Take(input.queries.batch, ToArray(std::vector(tile.members().begin(), tile.members().end())))};
   if (!tile.probe_offsets().empty())
     input.probes.offsets.assign(tile.probe_offsets().begin(), tile.probe_offsets().end());
   input.probes.values.assign(tile.probe_lists().begin(), tile.probe_lists().end());
@@ -78,8 +78,9 @@ void Holder::OnQuestion(const Caller& caller, const Question::Columns& question)
 }
 
 void Holder::OnOffer(const Address& owner, const TileKey& key) {
-  const Ticket ticket(owner, key);
+  Ticket ticket(owner, key);
   if (running_.contains(ticket) || claimed_at_.contains(ticket)) return;
+  ticket.is_shared = context_.routes().HoldersOf(ticket.stripe).size() > 1;
   offers_.insert(ticket);
   ClaimMore();
 }
@@ -113,17 +114,19 @@ bool Holder::TakesTiles() const {
 void Holder::ClaimMore() {
   if (offers_.empty() || !TakesTiles()) return;
   double room = RoomLeft();
-  auto offer = offers_.begin();
-  while (offer != offers_.end() && room > 0) {
-    if (!StripeAt(offer->stripe)) {
-      ++offer;
-      continue;
+  // Tiles that no other worker could score go first.
+  for (const bool shared : {false, true}) {
+    for (auto offer = offers_.begin(); offer != offers_.end() && room > 0;) {
+      if (offer->is_shared != shared || !StripeAt(offer->stripe)) {
+        ++offer;
+        continue;
+      }
+      room -= RoomFor(*offer);
+      if (room < 0) return;
+      context_.peers.Send(offer->owner, &PeerMessage::mutable_claim, offer->key());
+      claimed_at_[*offer] = context_.runtime.Now();
+      offer = offers_.erase(offer);
     }
-    room -= RoomFor(*offer);
-    if (room < 0) break;
-    context_.peers.Send(offer->owner, &PeerMessage::mutable_claim, offer->key());
-    claimed_at_[*offer] = context_.runtime.Now();
-    offer = offers_.erase(offer);
   }
 }
 
@@ -136,6 +139,7 @@ void Holder::OnTile(const Address& owner, Tile tile) {
   if (!is_unasked) claim_latency_.Add(claim ? now - claim.mapped() : kClaimSeconds + claim_latency_.Usual(0));
   if (claim) ticket.queries = claim.key().queries;
   offers_.erase(ticket);
+  const auto shipped = spans_.QueriesOf(tile, context_.layout().tiles_per_worker());
   if (running_.contains(ticket)) return ClaimMore();
   const auto stripe = StripeAt(ticket.stripe);
   if (is_unasked && !(stripe && TakesTiles() && RoomLeft() > -kUnaskedRoom))
@@ -143,6 +147,7 @@ void Holder::OnTile(const Address& owner, Tile tile) {
   if (!stripe) return ClaimMore();
 
   std::function<TileInput()> own_input;
+  if (!shipped) return context_.peers.Send(owner, &PeerMessage::mutable_decline, ticket.key());
   if (owner == context_.runtime.address()) {
     const Owner* own = owner_of_(tile.key());
     if (own != nullptr) own_input = own->InputOf(ticket.visit);
@@ -154,10 +159,10 @@ void Holder::OnTile(const Address& owner, Tile tile) {
   const Step& step = StepAt(context_.plan(), ticket.task.step);
   scope_.Try(
       Scope::Lane::kCompute, context_.Cost(step.task_seconds() / context_.layout().stripes()),
-      [work = context_.work, kind = step.kind(), stripe, tile = std::move(tile), own_input,
+      [work = context_.work, kind = step.kind(), stripe, tile = std::move(tile), shipped, own_input,
        wanted]() mutable -> std::optional<Outcome> {
         if (!*wanted) return std::nullopt;
-        const auto input = own_input ? own_input() : Unpack(std::move(tile), work->identity());
+        const auto input = own_input ? own_input() : Unpack(std::move(tile), *shipped, work->identity());
         if (!input) return std::nullopt;
         Scored scored = stripe->Score(work->plan(), kind, *input, work->pool());
         Outcome outcome;

@@ -11,6 +11,7 @@
 
 #include "cluster/worker/loader.h"
 #include "cluster/worker/owner.h"
+#include "cluster/worker/shipped_queries.h"
 
 namespace nearjoin {
 
@@ -51,7 +52,8 @@ class Holder {
     uint64_t visit;
     uint32_t stripe;
     Address owner;
-    uint32_t queries;  // 0 if the key does not say.
+    uint32_t queries;        // 0 if the key does not say.
+    bool is_shared = false;  // Other workers hold its stripe too.
 
     TileKey key() const { return KeyOf(task, stripe, visit); }
     bool operator<(const Ticket& other) const {
@@ -84,6 +86,7 @@ class Holder {
   std::set<Ticket> offers_;
   std::map<Ticket, double> claimed_at_;
   Latency claim_latency_;
+  RecentSpans spans_;
   // A tile that is withdrawn before it starts is skipped.
   std::map<Ticket, std::shared_ptr<std::atomic<bool>>> running_;
   double started_at_ = context_.runtime.Now();

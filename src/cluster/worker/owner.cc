@@ -1,6 +1,7 @@
 #include "cluster/worker/owner.h"
 
 #include <cmath>
+#include <map>
 #include <utility>
 
 #include "plan/steps.h"
@@ -10,6 +11,9 @@ namespace {
 
 // Answers are merged into new floors once their number has grown by this share.
 constexpr double kMergeGrowth = 0.25;
+// Or once they have so many rows, as multiples of k for each query.
+constexpr double kWorthwhileRows = 0.2;
+constexpr double kMostUnmergedRows = 2;
 constexpr double kWriteCost = 0.01;
 
 }  // namespace
@@ -53,15 +57,18 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
 }
 
 Future<Round> Owner::Travel() {
-  // The stripes are visited in random order, so those seen so far are a fair sample for the floors. One that
-  // this worker holds goes first.
   std::vector<Visit>& visits = round_.visits;
+  // The holders are visited in random order, so the stripes seen so far are a fair sample for the floors.
+  // This worker goes first.
   const uint64_t seed = context_.runtime.Random();
-  std::ranges::sort(visits, {}, [&](const Visit& visit) { return Hash(visit.stripe, seed); });
-  const auto own = std::ranges::find_if(visits, [&](const Visit& visit) {
-    return context_.routes().Holds(context_.runtime.address(), visit.stripe);
-  });
-  if (own != visits.end()) std::swap(*own, visits.back());
+  std::map<uint32_t, std::pair<uint64_t, uint64_t>> places;
+  for (const Visit& visit : visits) {
+    const std::vector<Address> holders = PreferredHolders(context_, visit.stripe);
+    const bool is_own = !holders.empty() && holders.front() == context_.runtime.address();
+    places[visit.stripe] = {is_own ? UINT64_MAX : Hash(holders.empty() ? Address() : holders.front(), seed),
+                            Hash(visit.stripe, seed)};
+  }
+  std::ranges::sort(visits, {}, [&](const Visit& visit) { return places.at(visit.stripe); });
 
   for (opened_ = merged_ = 0;;) {
     OpenVisits();
@@ -99,8 +106,11 @@ bool Owner::ShouldMerge() const {
   const bool has_grown = static_cast<double>(unmerged_.size()) >= kMergeGrowth * static_cast<double>(merged_);
   const bool floors_are_stale =
       round_.widens && !round_.visits.empty() && (delivery_.open() == 0 || has_grown);
-  return !unmerged_.empty() &&
-         (floors_are_stale || unmerged_rows_ >= 2 * span_->size() * context_.plan().spec().k());
+  // A tile that is yet to be sent gets higher floors, and so has far fewer rows to score and return.
+  const double worthwhile =
+      !round_.visits.empty() || delivery_.HasUnsent() ? kWorthwhileRows : kMostUnmergedRows;
+  const auto full = static_cast<double>(span_->size() * context_.plan().spec().k());
+  return !unmerged_.empty() && (floors_are_stale || static_cast<double>(unmerged_rows_) >= worthwhile * full);
 }
 
 std::function<TileInput()> Owner::InputOf(uint64_t visit) const {
