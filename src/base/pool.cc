@@ -1,12 +1,15 @@
 #include "base/pool.h"
 
 #include <algorithm>
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
 #include <asio/post.hpp>
-#include <asio/thread_pool.hpp>
 #include <atomic>
 #include <exception>
 #include <latch>
 #include <mutex>
+#include <thread>
+#include <vector>
 
 #include "base/arithmetic.h"
 
@@ -51,27 +54,38 @@ class Loop {
 
 }  // namespace
 
-struct Pool::Threads : asio::thread_pool {
-  using asio::thread_pool::thread_pool;
+// Threads start only when all others are busy, since a small job would spend longer starting than using them.
+struct Pool::Threads {
+  asio::io_context queue;
+  asio::executor_work_guard<asio::io_context::executor_type> keep_waiting{queue.get_executor()};
+  std::atomic<size_t> unfinished = 0;
+  std::mutex mutex;
+  std::vector<std::thread> started;
 };
 
 Pool::Pool(size_t threads)
-    : width_(std::max<size_t>(threads, 1)),
-      threads_(threads > 0 ? std::make_unique<Threads>(threads) : nullptr) {}
+    : width_(std::max<size_t>(threads, 1)), threads_(threads > 0 ? std::make_unique<Threads>() : nullptr) {}
 
 Pool::~Pool() {
   if (!threads_) return;
-  // Running tasks may still post, so the threads end before the pointer to them does.
-  threads_->stop();
-  threads_->join();
+  // Running tasks may still post, but they start no more threads.
+  std::unique_lock lock(threads_->mutex);
+  threads_->queue.stop();
+  lock.unlock();
+  for (std::thread& thread : threads_->started) thread.join();
 }
 
 void Pool::Post(std::function<void()> task) {
-  if (threads_) {
-    asio::post(threads_->get_executor(), std::move(task));
-  } else {
+  if (!threads_) return task();
+  Threads& threads = *threads_;
+  const size_t wanted = std::min(++threads.unfinished, width_);
+  asio::post(threads.queue, [&threads, task = std::move(task)] {
     task();
-  }
+    --threads.unfinished;
+  });
+  const std::lock_guard lock(threads.mutex);
+  while (threads.started.size() < wanted && !threads.queue.stopped())
+    threads.started.emplace_back([&threads] { threads.queue.run(); });
 }
 
 void Pool::ParallelFor(size_t count, const std::function<void(size_t)>& body) {

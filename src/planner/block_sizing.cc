@@ -66,7 +66,8 @@ bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout
   rows = std::min(rows, kMaxBlockCandidates / neighbours);
   if (!layout.groups_queries())
     rows = std::min(
-        rows, std::max<uint64_t>(layout.range_rows(), kUsualReadBytes / 4 / budget.shape.query_bytes()));
+        rows, std::max<uint64_t>(layout.range_rows(), kUsualReadBytes / (budget.fleet.workers() > 1 ? 4 : 1) /
+                                                          budget.shape.query_bytes()));
   layout.set_part_bytes(std::min(budget.shape.carries_base_columns ? kMaxCarryingPartBytes : kMaxPartBytes,
                                  std::bit_floor(budget.working_bytes / (6 * layout.blocks_per_worker()))));
   // At a large k, the scratch space of two searches would leave no room for their queries.
@@ -75,12 +76,12 @@ bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout
     layout.set_tiles_per_worker(1);
     layout.set_blocks_per_worker(2);
   }
-  // Each block costs a task in every pass, so there large blocks gain more than a second search.
+  // Each block costs a task in every pass, so fewer and larger ones pay. An exact search has serial
+  // stretches, which a second one fills.
   if (budget.fleet.workers() == 1 && layout.passes() > 1) {
-    layout.set_tiles_per_worker(1);
-    // An exact search is long enough for one other block to be opened and closed meanwhile.
-    layout.set_blocks_per_worker(
-        std::min(layout.blocks_per_worker(), budget.shape.lists == 0 && !budget.shape.has_keys ? 2U : 3U));
+    layout.set_blocks_per_worker(std::min(layout.blocks_per_worker(), 3U));
+    if (budget.shape.lists > 0 || budget.shape.has_keys || 8 * search_bytes > budget.working_bytes)
+      layout.set_tiles_per_worker(1);
   }
   // Some blocks have more excluded pairs or longer ids than others.
   const uint64_t room = budget.shape.excluded_pairs > 0 || budget.shape.base_attribute_bytes > kIntegerIdBytes
@@ -91,8 +92,9 @@ bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout
     layout.set_span_rows(std::min(rows + rows / 4, kMaxSpanCandidates * 5 / 4 / neighbours));
     if (BlockBytes(budget, layout) <= (rows > 1 ? room : budget.working_bytes)) break;
   }
-  // A range that is not sorted is cut into whole blocks.
-  if (!layout.groups_queries()) layout.set_range_rows(std::max(layout.range_rows(), rows));
+  // A range that is not sorted is cut into equal blocks, which a remainder would shrink.
+  if (!layout.groups_queries() && rows > 0)
+    layout.set_range_rows(std::max(layout.range_rows() / rows * rows, rows));
   return rows > 0;
 }
 

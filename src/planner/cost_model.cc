@@ -193,7 +193,7 @@ class Model {
     // APPROX is so quick that opening the first block and writing the last, on one thread each, would show.
     if (workers == 1 && shape_.lists > 0) return std::clamp(queries / 8, 4096.0, efficient);
     if (workers == 1 && is_probed) return efficient;
-    if (workers == 1) return std::min(std::max(efficient, grouped), RowsForShortEnd(layout));
+    if (workers == 1) return std::min(std::max(3 * efficient, grouped), RowsForShortEnd(layout));
     // Each worker should be able to choose among the tiles of several blocks.
     const double fewest_blocks = workers * std::max(1.0, 8.0 / layout.stripes());
     // Where tiles are long anyway, smaller blocks cost nothing.
