@@ -166,7 +166,9 @@ void Placement::Fill(double now) {
       return is_lost ? MakeRoom(worker, 1) : !copies_[index].contains(worker);
     });
     lacks_room_ = is_lost && best == takers.end();
-    const bool is_short = static_cast<double>(copies_[index].size()) < wanted(index);
+    // With one copy, claims could not move its work away from a slow holder.
+    const double fewest = std::max<double>(wanted(index), std::min(2U, layout_.copies()));
+    const bool is_short = static_cast<double>(copies_[index].size()) < fewest;
     const size_t most = is_short ? layout_.max_stripes_per_worker() : layout_.stripes_per_worker();
     if (best == takers.end() || (!is_lost && std::get<0>(*best) >= most)) continue;
     const Address& worker = *std::get<const Address*>(takers.extract(best).value());

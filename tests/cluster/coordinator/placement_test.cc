@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <format>
 #include <random>
+#include <ranges>
 
 namespace nearjoin {
 namespace {
@@ -129,6 +130,15 @@ TEST(Placement, TheStripeOfAWorkerThatFallsFarBehindGetsMoreCopies) {
   EXPECT_EQ(copies_after(0, 0), 1);
   EXPECT_EQ(copies_after(1, 50), 1);
   EXPECT_GT(copies_after(2, 60), 1);
+}
+
+TEST(Placement, AfterALossNoStripeThatWasPlannedWithTwoCopiesKeepsJustOne) {
+  Layout layout = LayoutOf(32, 2, 3);
+  layout.set_copies(2);
+  Placement placement(layout, 0, 1);
+  for (const Address& worker : AddWorkers(placement, 32) | std::views::take(8)) placement.Remove(worker);
+  placement.Repair(1);
+  EXPECT_THAT(Copies(placement), Each(testing::Ge(2)));
 }
 
 TEST(Placement, AStripeIsCopiedOnlyIfMostWorkersIdleForLongAndItsHoldersDoNot) {
