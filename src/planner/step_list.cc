@@ -262,6 +262,13 @@ void ListJoinSteps(Plan& plan) {
                                             "reading the queries", KeepingOf(layout.queries_on_scratch()));
   if (layout.groups_queries())
     steps.AddDeal(Step::DEAL_QUERIES, "grouping the queries", reading, RowsToRead(plan.queries()));
+  StepNumber bundling;
+  if (layout.query_bundles() > 0 && blocks > 2 * layout.query_bundles()) {
+    bundling = steps.Add(Step::BUNDLE_QUERIES, layout.query_bundles(), "bundling the queries",
+                         {steps.last_finding()});
+    steps.last().set_tasks_per_worker(1);
+    steps.KeepProducts(Step::ON_SCRATCH);
+  }
   const uint32_t id_check =
       steps.Add(Step::CHECK_IDS, layout.id_partitions(), "checking the query ids", {reading});
   AddBaseReading(plan, steps);
@@ -272,7 +279,7 @@ void ListJoinSteps(Plan& plan) {
   const bool streams = plan.fleet().workers() == 1 && !layout.groups_queries() &&
                        !layout.queries_on_scratch() && plan.bounds().reads_beside_blocks();
   steps.AddSweep(Step::SCORE, blocks, "scoring",
-                 {streams ? StepNumber() : id_check, exclusions, steps.last_finding()});
+                 {streams ? StepNumber() : id_check, exclusions, bundling, steps.last_finding()});
   const bool has_last_round =
       plan.has_approx() ? spec.nprobe() == 0 || MayRunShort(spec) : !ListsAreKeys(plan);
   if (has_last_round && layout.passes() > 1)

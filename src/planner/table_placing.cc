@@ -38,6 +38,9 @@ constexpr uint64_t kScratchBytesPerByte = Scratch::kBytesPerChecksumByte / 2;
 // A query that probes is shipped to each stripe with one of its lists, so there a stripe is one region, and
 // copies follow the load. Other joins even out their load with several runs.
 constexpr uint32_t kRunsPerWorker = 8;
+// With fewer readers, a block's questions cost less than shipping its queries twice.
+constexpr uint32_t kFewestBundlingWorkers = 64;
+constexpr uint64_t kRangesPerBundle = 2;
 constexpr double kSlotBytesPerThread = 8 * kMiB;
 constexpr double kMaxSlotBytes = 32 * kMiB;
 
@@ -241,6 +244,8 @@ struct Placer : MemoryBudget {
           shape.listings() * shape.row_bytes());
     add(layout.queries_on_scratch(), shape.queries, layout.range_rows(),
         shape.query_bytes() + kHashedIdBytes + (shape.excluded_pairs > 0 ? kAddressBytes : 0));
+    if (layout.query_bundles() > 0)
+      add(true, shape.queries, kRangesPerBundle * layout.range_rows(), shape.query_bytes());
     return room;
   }
 
@@ -296,6 +301,9 @@ struct Placer : MemoryBudget {
     layout.set_queries_on_scratch(overflow >= kQueries);
     layout.set_chunk_rows(ChunkRows(layout, workers));
     layout.set_range_rows(RangeRows(layout, workers));
+    const bool bundles =
+        layout.base_on_scratch() && workers >= (tuning.force_scratch() ? 2 : kFewestBundlingWorkers);
+    layout.set_query_bundles(bundles ? DivideUp(shape.queries, kRangesPerBundle * layout.range_rows()) : 0);
     layout.set_arranging_lists(groups_queries ? ArrangingLists(arrangement, stripes * passes) : 0);
     CutSlots(workers, layout);
   }

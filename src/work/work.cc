@@ -93,6 +93,8 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
       return LearnLists(inputs);
     case Step::READ_QUERIES:
       return ReadQueries(task.index());
+    case Step::BUNDLE_QUERIES:
+      return YieldOf(input);
     case Step::ADD_COUNTS:
       return YieldOf(Product{{Selection::COUNTS, KeyedRows(input ? input : ListCounts().ToBatch())}});
     case Step::TALLY_BASE:

@@ -120,9 +120,9 @@ double StandIn::AnswerBytes(const Question& question, double tiny_rows, double t
   if (table == Selection::IDS) return tiny_rows * query_ratio_ * kHashedIdBytes;
   const Step::Kind kind = kinds_.at(question.products().step());
   return tiny_rows * kRowBytes *
-         (kind == Step::READ_BASE      ? base_ratio_
-          : kind == Step::READ_QUERIES ? query_ratio_
-                                       : sample_ratio_);
+         (kind == Step::READ_BASE                                      ? base_ratio_
+          : kind == Step::READ_QUERIES || kind == Step::BUNDLE_QUERIES ? query_ratio_
+                                                                       : sample_ratio_);
 }
 
 double StandIn::PayloadBytes(const PeerMessage& message, double tiny_bytes) const {

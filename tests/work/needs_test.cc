@@ -42,5 +42,40 @@ TEST(Needs, ConsecutiveBlocksCoverEachQueryOnce) {
   EXPECT_EQ(selected, all);
 }
 
+TEST(Needs, EachBlockFindsAllItsQueriesInOneBundle) {
+  constexpr uint32_t kBlocks = 23;
+  Plan plan;
+  plan.mutable_layout()->set_block_rows(1);
+  plan.mutable_layout()->set_groups_queries(true);
+  plan.mutable_layout()->set_query_bundles(5);
+  for (const auto& [kind, tasks] :
+       {std::pair{Step::READ_QUERIES, 3U}, {Step::BUNDLE_QUERIES, 5U}, {Step::SCORE, kBlocks}}) {
+    plan.add_steps()->set_kind(kind);
+    plan.mutable_steps()->rbegin()->set_tasks(tasks);
+  }
+  plan.mutable_steps(2)->set_pass(0);
+  plan.mutable_steps(2)->set_writes_result(true);
+  Findings findings;
+  findings.query_deal =
+      std::make_shared<const Deal>(Deal::Make({{500, 3, 0, 70, 900, 41}, {0, 0, 0, 0, 0, 0}}, kBlocks, 1));
+
+  const Needs needs(plan);
+  const auto need_of = [&](uint32_t step, uint32_t index) {
+    Task task;
+    task.set_step(step);
+    task.set_index(index);
+    return needs.Of(task, findings).at(0);
+  };
+  for (uint32_t block = 0; block < kBlocks; ++block) {
+    const Need queries = need_of(2, block);
+    ASSERT_EQ(queries.step, 1);
+    ASSERT_EQ(queries.tasks.size(), 1);
+    const Need bundle = need_of(1, queries.tasks[0]);
+    EXPECT_EQ(bundle.tasks.size(), 3);
+    EXPECT_LE(bundle.selection.ranges(0).first(), queries.selection.ranges(0).first());
+    EXPECT_GE(bundle.selection.ranges(0).last(), queries.selection.ranges(0).last());
+  }
+}
+
 }  // namespace
 }  // namespace nearjoin

@@ -186,13 +186,18 @@ JobStatus Leader::StatusOf(const QueuedJob& job) const {
   JobStatus status = job.figures;
   if (job.id() == running_ && scheduler_) {
     status = scheduler_->Status();
-    if (job.plan->has_opening()) status.clear_progress();
   } else if (job.id() == running_ || job.stuck_since) {
     status.set_state(JobStatus::RUNNING);
     status.set_activity(job.is_ending ? "committing" : "starting");
     status.set_waits_for(kWaitsForStore);
   } else {
     status = StatusInQueue(job);
+  }
+  // Until its files are opened, nobody knows how long it will take.
+  if (job.plan->has_opening() && job.id() == running_) {
+    status.clear_progress();
+    status.clear_seconds_left();
+    if (status.activity().empty()) status.set_activity("planning");
   }
   if (!job.store_fault.empty()) SetWaitingForStore(status, job.store_fault);
   JudgeLateness(status, runtime_.WallMicros());
