@@ -23,11 +23,9 @@ double ExclusionBytes(const MemoryBudget& budget) {
 }
 
 uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
-  const JobShape& shape = budget.shape;
+  const auto& [shape, fleet, tuning, working_bytes, holding_bytes, reads] = budget;
   const auto neighbours = static_cast<double>(shape.neighbours());
-  const double id_bytes = shape.carries_base_columns ? 12 + std::min(shape.base_attribute_bytes, 64.0)
-                                                     : shape.base_attribute_bytes;
-  const double candidates = neighbours * (kCandidateBytes - 8 + id_bytes);
+  const double candidates = neighbours * (kCandidateBytes - 8 + shape.label_bytes());
   // A deal leaves some blocks larger than planned.
   const double rows = layout.block_rows() * (layout.groups_queries() ? 1.25 : 1);
   const double span = std::min<double>(rows, layout.span_rows());
@@ -45,11 +43,11 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
                                : shape.probes;
   const double probes = span * (shape.lists_are_keys() ? 1 : std::min(shape.probes, own_lists));
   const double shipped = shape.query_bytes() + ExclusionBytes(budget);
-  const double tile = span * (shipped + 2 * candidates) + 8 * probes +
-                      Shard::BytesToFind(span, shape.dims, shape.neighbours(), budget.fleet.threads(), probes,
-                                         shape.may_sieve);
+  const double tile =
+      span * (shipped + 2 * candidates) + 8 * probes +
+      Shard::BytesToFind(span, shape.dims, shape.neighbours(), fleet.threads(), probes, shape.may_sieve);
   // Tiles that several holders have claimed at once wait to be sent, and a holder keeps the latest spans.
-  const double sending = budget.fleet.workers() > 1
+  const double sending = fleet.workers() > 1
                              ? (std::min<uint32_t>(layout.tiles_per_block(), layout.stripes()) / 2.0 +
                                 layout.tiles_per_worker()) *
                                    span * shipped
@@ -60,37 +58,37 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
 }  // namespace
 
 bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout) {
-  const uint64_t neighbours = budget.shape.neighbours();
+  const auto& [shape, fleet, tuning, working_bytes, holding_bytes, reads] = budget;
+  const uint64_t neighbours = shape.neighbours();
   uint64_t rows = std::min(wanted_rows, kMaxSpanCandidates / neighbours);
-  if (budget.tuning.block_rows() == 0) rows = std::max(rows, DivideUp(budget.shape.queries, kMaxBlocks));
+  if (tuning.block_rows() == 0) rows = std::max(rows, DivideUp(shape.queries, kMaxBlocks));
   rows = std::min(rows, kMaxBlockCandidates / neighbours);
   if (!layout.groups_queries())
     rows = std::min(
-        rows, std::max<uint64_t>(layout.range_rows(), kUsualReadBytes / (budget.fleet.workers() > 1 ? 4 : 1) /
-                                                          budget.shape.query_bytes()));
-  layout.set_part_bytes(std::min(budget.shape.carries_base_columns ? kMaxCarryingPartBytes : kMaxPartBytes,
-                                 std::bit_floor(budget.working_bytes / (6 * layout.blocks_per_worker()))));
+        rows, std::max<uint64_t>(layout.range_rows(),
+                                 kUsualReadBytes / (fleet.workers() > 1 ? 4 : 1) / shape.query_bytes()));
+  layout.set_part_bytes(std::min(shape.carries_base_columns ? kMaxCarryingPartBytes : kMaxPartBytes,
+                                 std::bit_floor(working_bytes / (6 * layout.blocks_per_worker()))));
   // At a large k, the scratch space of two searches would leave no room for their queries.
-  const uint64_t search_bytes = Shard::BytesToFind(0, budget.shape.dims, neighbours, budget.fleet.threads());
-  if (4 * search_bytes > budget.working_bytes) {
+  const uint64_t search_bytes = Shard::BytesToFind(0, shape.dims, neighbours, fleet.threads());
+  if (4 * search_bytes > working_bytes) {
     layout.set_tiles_per_worker(1);
     layout.set_blocks_per_worker(2);
   }
   // Each block costs a task in every pass, so fewer and larger ones pay. An exact search has serial
   // stretches, which a second one fills.
-  if (budget.fleet.workers() == 1 && layout.passes() > 1) {
+  if (fleet.workers() == 1 && layout.passes() > 1) {
     layout.set_blocks_per_worker(std::min(layout.blocks_per_worker(), 3U));
-    if (budget.shape.lists > 0 || budget.shape.has_keys || 8 * search_bytes > budget.working_bytes)
-      layout.set_tiles_per_worker(1);
+    if (shape.lists > 0 || shape.has_keys || 8 * search_bytes > working_bytes) layout.set_tiles_per_worker(1);
   }
   // Some blocks have more excluded pairs or longer ids than others.
-  const uint64_t room = budget.shape.excluded_pairs > 0 || budget.shape.base_attribute_bytes > kIntegerIdBytes
-                            ? budget.working_bytes / 4 * 3
-                            : budget.working_bytes;
+  const uint64_t room = shape.excluded_pairs > 0 || shape.base_attribute_bytes > kIntegerIdBytes
+                            ? working_bytes / 4 * 3
+                            : working_bytes;
   for (; rows > 0; rows = rows * 7 / 8) {
     layout.set_block_rows(rows);
     layout.set_span_rows(std::min(rows + rows / 4, kMaxSpanCandidates * 5 / 4 / neighbours));
-    if (BlockBytes(budget, layout) <= (rows > 1 ? room : budget.working_bytes)) break;
+    if (BlockBytes(budget, layout) <= (rows > 1 ? room : working_bytes)) break;
   }
   // A range that is not sorted is cut into equal blocks, which a remainder would shrink.
   if (!layout.groups_queries() && rows > 0)
@@ -109,25 +107,25 @@ uint64_t PeakBytes(const MemoryBudget& budget, const Layout& layout, uint32_t wo
 }
 
 Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {
-  const uint32_t workers = layout.most_workers() > 0 ? layout.most_workers() : budget.fleet.workers();
-  const double spare = budget.fleet.memory_bytes() -
-                       std::min(budget.fleet.memory_bytes(), PeakBytes(budget, layout, Survivors(workers)));
+  const auto& [shape, fleet, tuning, working_bytes, holding_bytes, reads] = budget;
+  const uint32_t workers = layout.most_workers() > 0 ? layout.most_workers() : fleet.workers();
+  const double spare =
+      fleet.memory_bytes() - std::min(fleet.memory_bytes(), PeakBytes(budget, layout, Survivors(workers)));
   const double blocks = layout.blocks_per_worker();
   const double tiles = layout.tiles_per_worker();
   Bounds bounds;
   // A row of the exchange has a position, a key and an offset. All blocks are seldom at their peaks at once.
   bounds.set_block_exclusion_bytes(2 * layout.block_rows() * (ExclusionBytes(budget) + 24) +
                                    spare / (2 * blocks + tiles));
-  bounds.set_span_id_bytes(2 * layout.span_rows() * budget.shape.neighbours() *
-                               (kCandidateBytes + budget.shape.base_attribute_bytes) +
+  bounds.set_span_id_bytes(2 * layout.span_rows() * shape.neighbours() *
+                               (kCandidateBytes + shape.base_attribute_bytes) +
                            spare / (6 * blocks + 2 * tiles));
   // A partition has all the pairs of each of its queries, and now and then a few such queries.
   const double routing = (spare + BlockBytes(budget, layout)) / kCopiesWhileRouting;
-  bounds.set_partitions_per_worker(
-      std::clamp<double>(routing / (1 + 8 * budget.shape.exclusion_bytes()), 1, budget.reads));
+  bounds.set_partitions_per_worker(std::clamp<double>(routing / (1 + 8 * shape.exclusion_bytes()), 1, reads));
   bounds.set_partition_exclusion_bytes(routing / bounds.partitions_per_worker());
-  bounds.set_surplus_read_bytes((spare + BlockBytes(budget, layout)) / (2 * budget.reads));
-  bounds.set_reads_beside_blocks(spare >= budget.working_bytes);
+  bounds.set_surplus_read_bytes((spare + BlockBytes(budget, layout)) / (2 * reads));
+  bounds.set_reads_beside_blocks(spare >= working_bytes);
   return bounds;
 }
 

@@ -33,6 +33,10 @@ struct JobShape {
   // In memory, with the position and the key.
   double query_bytes() const { return dims * value_bytes + 16 + query_attribute_bytes; }
   double row_bytes() const { return dims * value_bytes + 16 + base_attribute_bytes; }
+  // Of a row, without any columns that are fetched only for the winners.
+  double label_bytes() const {
+    return carries_base_columns ? 12 + std::min(base_attribute_bytes, 64.0) : base_attribute_bytes;
+  }
   double all_query_bytes() const { return static_cast<double>(queries) * query_bytes(); }
   double all_base_bytes() const { return static_cast<double>(base_rows) * row_bytes(); }
   double excluded_id_bytes() const {

@@ -74,10 +74,6 @@ uint64_t StripesAfterLoss(const Layout& layout, uint32_t workers) {
                                                                  DivideUp(layout.stripes(), workers)));
 }
 
-Matrix BaseOf(const JobShape& shape) {
-  return {nullptr, shape.base_rows, shape.dims, shape.value_bytes == sizeof(double)};
-}
-
 // How much of what the readers keep goes to scratch. Each level includes those before it.
 enum Overflow { kNone, kExclusions, kBase, kQueries };
 
@@ -87,19 +83,20 @@ struct Room {
 };
 
 struct Placer : MemoryBudget {
-  // These two fit in the working memory.
-  double SmallChunkBytes() const {
-    return std::min(std::clamp(shape.all_base_bytes() / kMostChunks, kUsualReadBytes, kMaxReadBytes),
-                    working_bytes / (8.0 * reads));
-  }
+  Matrix base{nullptr, shape.base_rows, shape.dims, shape.value_bytes == sizeof(double)};
 
+  // These fit in the working memory.
+  double MostTaskBytes() const { return working_bytes / (2.0 * reads * kCopiesWhileStoring); }
+  double SmallReadBytes(double table_bytes) const {
+    return std::min(std::clamp(table_bytes / kMostChunks, kUsualReadBytes, kMaxReadBytes), MostTaskBytes());
+  }
   double SmallSlotBytes() const {
     return std::min({kSlotBytesPerThread * fleet.threads(), kMaxSlotBytes, working_bytes / 32.0});
   }
 
   uint64_t ChunkRows(const Layout& layout, uint32_t workers) const {
     const double readers = static_cast<double>(workers) * fleet.threads() * (fleet.threads() > 1 ? 4 : 1);
-    double largest = SmallChunkBytes();
+    double largest = SmallReadBytes(shape.all_base_bytes());
     if (layout.base_on_scratch()) {
       const double runs = static_cast<double>(layout.passes()) * layout.stripes() * layout.runs_per_stripe();
       const double wanted = std::clamp(runs * kPieceBytes, kUsualReadBytes, kMaxReadBytes);
@@ -121,7 +118,7 @@ struct Placer : MemoryBudget {
 
   uint64_t ReadingBytes(const Layout& layout) const {
     const double chunk_bytes = layout.chunk_rows() * shape.row_bytes();
-    return layout.base_on_scratch() && chunk_bytes > SmallChunkBytes()
+    return layout.base_on_scratch() && chunk_bytes > SmallReadBytes(shape.all_base_bytes())
                ? kCopiesWhileMoving * reads * chunk_bytes
                : 0;
   }
@@ -139,9 +136,7 @@ struct Placer : MemoryBudget {
   }
 
   uint64_t RangeRows(const Layout& layout, uint32_t workers) const {
-    const double largest =
-        std::min(std::clamp(shape.all_query_bytes() / kMostChunks, kUsualReadBytes, kMaxReadBytes),
-                 working_bytes / (2.0 * reads * kCopiesWhileStoring));
+    const double largest = SmallReadBytes(shape.all_query_bytes());
     const double smallest = layout.groups_queries()
                                 ? std::min(kMinExchangedReadBytes, shape.all_query_bytes() / 32)
                                 : kMinReadBytes;
@@ -153,13 +148,12 @@ struct Placer : MemoryBudget {
     if (shape.excluded_pairs == 0) return;
     const auto pairs = static_cast<double>(shape.excluded_pairs);
     const double pair_bytes = shape.pair_id_bytes + kPairBytes;
-    const double task_bytes = working_bytes / (2.0 * reads * kCopiesWhileStoring);
     const double quick_tasks = std::min(pairs / kPairsWorthATask, 2.0 * workers * fleet.threads());
-    const double ranges = std::ceil(std::max(quick_tasks, pairs * pair_bytes / task_bytes));
+    const double ranges = std::ceil(std::max(quick_tasks, pairs * pair_bytes / MostTaskBytes()));
     layout.set_exclusion_range_rows(std::ceil(pairs / ranges));
     const double address_bytes = shape.queries * (shape.pair_id_bytes + kAddressBytes);
     layout.set_exclusion_partitions(
-        std::ceil(std::max(quick_tasks, (pairs * pair_bytes + address_bytes) / task_bytes)));
+        std::ceil(std::max(quick_tasks, (pairs * pair_bytes + address_bytes) / MostTaskBytes())));
   }
 
   uint32_t ArrangingLists(const Arrangement& arrangement, uint64_t stripes) const {
@@ -175,13 +169,13 @@ struct Placer : MemoryBudget {
     const uint32_t lists = shape.lists + layout.arranging_lists();
     const ivf::Effort effort = shape.has_index ? ivf::kIndexEffort : ivf::kJoinEffort;
     return lists * kBytesPerList +
-           (shape.lists_are_keys() ? 0 : BytesToKeepLists(BaseOf(shape), lists, effort, fleet));
+           (shape.lists_are_keys() ? 0 : BytesToKeepLists(base, lists, effort, fleet));
   }
 
   uint64_t TrainingBytes(const Layout& layout, uint32_t workers) const {
     const uint32_t lists = shape.lists + layout.arranging_lists();
     if (lists == 0 || shape.lists_are_keys() || shape.has_index) return 0;
-    return BytesToTrain(BaseOf(shape), lists, ivf::kJoinEffort, workers, fleet.threads());
+    return BytesToTrain(base, lists, ivf::kJoinEffort, workers, fleet.threads());
   }
 
   // A deal of lists is even within an eighth, and one of chunks within a chunk.
@@ -198,10 +192,8 @@ struct Placer : MemoryBudget {
     const uint64_t rows = StripeRows(layout);
     if (rows > kMaxStripeRows) return {UINT64_MAX};
     const bool is_listed = shape.lists > 0 || layout.exchanges_base();
-    const double labels = 8 + (shape.carries_base_columns ? 12 + std::min(shape.base_attribute_bytes, 64.0)
-                                                          : shape.base_attribute_bytes);
     const uint32_t key_numberings = shape.differ_columns + (shape.has_keys ? 1 : 0);
-    const double extra = labels + key_numberings * (64 + 2 * shape.base_attribute_bytes) +
+    const double extra = 8 + shape.label_bytes() + key_numberings * (64 + 2 * shape.base_attribute_bytes) +
                          (is_listed ? 4 * shape.listings() : -8.0);
     const uint64_t lists = shape.has_keys ? rows : is_listed ? shape.lists + layout.arranging_lists() : 0;
     // An exchanged stripe has rows of only a few lists, and the others take no cells.

@@ -282,8 +282,10 @@ Yield Work::Keep(const Task& task, Yield yield, const Findings& findings) const 
     WriteToState(plan_, [&] { resources_.store.PutUnsynced(url, sealed); });
   } else if (keeping == Step::ON_SCRATCH) {
     Product product = yield.make_product(findings);
-    // In a sweep, each pass would push the others out of the page cache.
-    const bool is_swept = StepAt(plan_, task.step()).kind() == Step::READ_BASE && plan_.layout().passes() > 1;
+    // In a sweep, each pass would push the others out of the page cache. On a cluster, many small reads share
+    // its pages.
+    const bool is_swept = StepAt(plan_, task.step()).kind() == Step::READ_BASE &&
+                          plan_.layout().passes() > 1 && plan_.fleet().workers() == 1;
     for (auto& [table, rows] : product)
       rows = rows.OnScratch(resources_.scratch,
                             is_swept && table == Selection::ROWS ? Caching::kUncached : Caching::kCached);
