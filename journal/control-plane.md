@@ -72,6 +72,56 @@ to a standby.
 The aim was to take 1,200 lines out of `cluster`. The log, the relay's pieces and the products' changes took about as
 many as the merges gave.
 
+## Coroutines
+
+Most of what was left was not mechanism but its plumbing: each wait was a callback, with a method and some members of its own.
+
+| Change | Lines |
+|---|---|
+| `Future`, and the waits of `Scope` | +150 |
+| Admission, the election, the checks of mounts and a job's ending as coroutines, in four classes where there were nine. Heartbeats name all products, since the changes saved 200 bytes and the leader compared the whole sets anyway | -510 |
+| A task, a block and the plan's arrival as coroutines. One turnstile in place of three queues | -290 |
+
+| Who owns a waiting coroutine | Verdict |
+|---|---|
+| The object whose method it is | Not built. A hook that destroys the object would destroy a running frame |
+| The callbacks that can resume it | Kept. It lives exactly as long as the callback did that it replaces |
+
+`cluster` and `planner` were to end under 9,530 lines, and have about 10,000. The mechanisms that remain are each held by a
+promise or by a measured gain. Deleting the request for missed routes, for one, would leave the workers below a silent
+quarter to the leader.
+
+## Quicker repair
+
+A killed quarter, as a multiple of the calm run, in `simulate scale --store 5e9` with four seeds. It falls as scoring begins, so
+losing nothing but the cores would cost about 1.24 in the first two jobs.
+
+| Workers, queries, base | Calm, s | Copies follow the burden | **And no lone copy where two were planned** | And all planned copies |
+|---|---|---|---|---|
+| 32, 100k, 2M | 6.9 | 1.27 to 1.60 | 1.25 to 1.31 | The same |
+| 100, 200k, 5M | 9.1 | 1.56 to 1.61 | 1.31 to 1.36 | 1.28 to 1.35, with five times the copies |
+| 32, 12k, 20M, planned with one copy | 14.7 | 1.16 to 1.49 | The same | The same |
+
+A lone copy on a weak worker set the pace, and so short a job has measured no speeds. A first measure after 0.2 s gained nothing.
+
+One worker of 32 at a tenth of its speed, with 200,000 queries and twelve seeds. The calm run takes 165 s, give or take 7%.
+
+| Option | Mean, s | Worst, s |
+|---|---|---|
+| **A repair by measured speeds** | 168.0 | 181 |
+| And the routes leave it out | 167.7 | 195 |
+| The same, from a quarter of the mean speed | 174.8 | 199 |
+| Copies from a burden of 1.05, not 1.15 | 166.1 | 181 |
+| The same, with speeds that have no noise, as only the simulator can | 163.2 | 175 |
+| All of that, by queries scored in place of pairs | 164.0 | 203 |
+
+None was kept. The fleet is back at its full rate within 20 s. What varies is the end of the job, calm or not, where a backlog
+at the weakest holders drains.
+
+Speeds are still not weighed where queries probe. A worker's predicted load over its busy time would serve with one copy, but
+claims even out busy time where there are more. Pairs a second would call a worker with cold stripes slow. The simulator's
+tiles all take equally long, so it cannot judge either.
+
 ## What the simulator found
 
 - A read that waits for lost lists held the slot that the sample needed. Now a step holds no slots while its inputs are
@@ -80,5 +130,7 @@ many as the merges gave.
   existed, since workers drop their products at once. They now close when the lists are made.
 - A worker without the state folder wrote its list of skipped rows to its own disk, if it had the plan from a peer. Only
   the narrow tree put such workers in small clusters.
+- With half of the workers away, a bad worker's error tied with the job's own, and was reported in its place. Errors that differ
+  now wait for the absent.
 - With one queue for all of a core's messages, 13 sound workers of 1,000 were lost behind the rows that they were
   sending. That was the model's fault: the transport lets small frames overtake.

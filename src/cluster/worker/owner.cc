@@ -158,6 +158,7 @@ Future<std::vector<Part>> Owner::Write(std::shared_ptr<const Block> block) {
     for (const auto& [stripe, positions] : slice->positions_by_stripe)
       fetches.push_back(FetchColumns(stripe, positions));
     std::vector<Batch> carried;
+    carried.reserve(fetches.size());
     for (const Future<Batch>& fetch : fetches) carried.push_back(co_await fetch);
     parts.push_back(co_await scope_.Expect<Part>([&](const auto& done) {
       const auto write = [=, work = context_.work, task = task_.ToProto(),

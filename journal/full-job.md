@@ -1,0 +1,42 @@
+# What only the full job shows
+
+## The problem
+
+The full job (120M x 1.5B x 256, 820 workers of one core and 3.2 GiB) can be run once. A rehearsal has a tenth of the rows
+and of the workers, so it hides whatever grows with the product of two sizes. The real planner was given snapshots of
+15,000 and 1,200 files, and the real scheduler a scripted fleet. The rest is arithmetic on that plan, and was not timed.
+
+## Found and changed
+
+| Cause | Before | After |
+|---|---|---|
+| Each sieving stripe was charged cells for all 53,027 lists, though it has about 11. `explain` with stated sizes left out the sieve, and so showed one pass | 1,005 bytes a row: 3 passes, or 2 with values on scratch | 1 pass, of 4,920 stripes |
+| A worker passed over a parent in the relay tree after 4 s. The roots need about that long for 54 MB of lists, and each level that gives up slows their keeper further | Up to 820 callers, or 44 GB through one core | 4 callers |
+| A read counted as slow after 1.5 s, and cut the fleet's bound after 3.75 s. Chunks have 82 MB, against 32 in a rehearsal, and their time includes sorting them | The bound could not grow, and could fall to 128 | Slow means under 10 MB/s |
+| A question that waited 0.3 s got a reminder and a reply, so a queue lengthened itself | Two more messages for each doubling of the wait | One after 2 s. A refusal is sent unasked |
+| Each of 27,791 blocks asked each of 820 readers for 5 queries | 23 million questions | 2 million, for 2,499 bundles, while the base is read. That takes 0.3 GB more scratch |
+| 16 owners shipped APPROX's sample to all stripes | 16 owners | 51 |
+
+## Found to be sound
+
+| What | Figure |
+|---|---|
+| The plan | 2.3 MB, 0.5 MB packed, and 0.06 s to lay out |
+| The leader, without sockets and TLS, for 62,000 tasks | 11 to 19% of a core, and 21% just after 205 workers fell silent. Its longest call took 0.11 s. With the scripted fleet and the store, the process had 181 MB |
+| Routes | Under 1 MB in all, to the four roots together |
+| A takeover's reading of 47,000 receipts | 0.44 s of CPU |
+| The outcome, of 27,791 parts | 5.6 MB, and 0.16 s to write |
+| The steps that one worker does alone, at 53,027 lists on six real workers | 0.1 s or less, but for choosing the probes: 1.3 s for 1,024 queries, so about 10 s for 8,192 |
+
+## Left as it is
+
+Each stripe has 12 slots, and each slot asks nearly every reader. So a worker asks and answers 54,000 questions of 33 kB,
+against 19,000 in a rehearsal. Both remedies lengthen the part of the exchange that follows the reading, which is the
+wrong trade if the store is the limit.
+
+| Option | Questions for each worker | Price |
+|---|---|---|
+| Slots of twice the size | 27,000 | 160 MB of memory |
+| Lease six consecutive chunks to one reader | 20,000 | The early deal comes after a quarter of the base, not an eighth |
+
+The commit lists 27,791 parts in 28 requests, one after another.
