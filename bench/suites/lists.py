@@ -31,10 +31,10 @@ def _write_changed(source: Path, folder: Path) -> None:
 
 
 def _from_copy(command: Command, earlier: Path) -> Command:
-    """Runs the command on a copy of an earlier index. Only the job's own seconds count."""
+    """Runs the command on a copy of an earlier index, whose files are only linked."""
     copy = shlex.join(["cp", "--archive", "--link", str(earlier), str(command.out)])
     argv = ["sh", "-c", f'{copy} && exec "$@"', "sh", *command.argv]
-    return replace(command, argv=argv, charge=lambda _, report: report["seconds"])
+    return replace(command, argv=argv)
 
 
 def _refreshes(harness: Harness, source: Path) -> list[Command]:
