@@ -4,6 +4,7 @@
 #include "support/tables.h"
 #include "table/open_snapshot.h"
 #include "table/stored_listing.h"
+#include "table/table_columns.h"
 
 namespace nearjoin {
 namespace {
@@ -266,6 +267,18 @@ TEST_F(TableTest, SharesThatAreSurveyedApartGiveTheSameSnapshot) {
       surveyed.MergeFrom(table::SurveyShare(store, listed, share, 3, pool));
     EXPECT_EQ(table::OpenListed(store, listed, pool, &surveyed).DebugString(), Open().DebugString()) << where;
   }
+}
+
+TEST_F(TableTest, AShareOpensNoFileButItsOwnOnceTheColumnsAreKnown) {
+  for (const char* name : {"a.parquet", "b.parquet"})
+    Put(name, {{"id", Ids("[1, 2]")}, {"vector", Floats("[[1, 2], [3, 4]]")}});
+  table::Listing listing = table::ListTable(store, spec, pool);
+  table::LearnColumns(store, spec, listing);
+  const table::ListedTable listed{spec, table::FromStored(table::ToStored(listing))};
+  store.reads = 0;
+  const SurveyedFiles surveyed = table::SurveyShare(store, listed, 1, 2, pool);
+  EXPECT_EQ(store.reads, 1);
+  EXPECT_EQ(surveyed.files(0).file().rows(), 2);
 }
 
 TEST_F(TableTest, APreviewGuessesTheSizeFromAFewFiles) {

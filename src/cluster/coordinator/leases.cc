@@ -59,10 +59,13 @@ std::optional<uint32_t> Leases::FindLate(const Address& worker, double now) {
 }
 
 bool Leases::Grant(const Address& worker, double now, bool may_hedge) {
-  const std::set<uint32_t>& own = TasksOf(worker);
-  if (own.size() >= step_.tasks_per_worker()) return false;
-  const auto fresh = std::ranges::find_if(fresh_, [&](uint32_t task) { return !own.contains(task); });
-  const auto task = fresh != fresh_.end() ? *fresh : may_hedge ? FindLate(worker, now) : std::nullopt;
+  const auto fresh =
+      std::ranges::find_if(fresh_, [&own = TasksOf(worker)](uint32_t task) { return !own.contains(task); });
+  return fresh != fresh_.end() ? GrantTask(worker, *fresh, now) : may_hedge && GrantLate(worker, now);
+}
+
+bool Leases::GrantLate(const Address& worker, double now) {
+  const auto task = TasksOf(worker).size() < step_.tasks_per_worker() ? FindLate(worker, now) : std::nullopt;
   if (task) Give(worker, *task, now);
   return task.has_value();
 }

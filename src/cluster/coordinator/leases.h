@@ -21,6 +21,7 @@ class Leases {
   void Adopt(const Address& worker, uint32_t task, double now);
   // Gives the worker one more task, if it has room: a fresh one, or else one that is late elsewhere.
   bool Grant(const Address& worker, double now, bool may_hedge = true);
+  bool GrantLate(const Address& worker, double now);
   // The same for just this task, if it is fresh.
   bool GrantTask(const Address& worker, uint32_t task, double now);
   // The tasks are waiting for something that they all need, so none is late so far.

@@ -302,7 +302,7 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
     const Address* keeper = board_.KeeperOf({source, *leases.next()});
     if (keeper != nullptr && !leases.TasksOf(*keeper).contains(*leases.next()) &&
         board_.HasRoomForProduct(*keeper, number) && !roster_.members().at(*keeper).latest.draining())
-      return false;
+      return may_hedge && leases.GrantLate(worker, runtime_.Now());
   }
   return leases.Grant(worker, runtime_.Now(), may_hedge);
 }

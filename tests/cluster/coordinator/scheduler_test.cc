@@ -90,6 +90,38 @@ TEST_F(SchedulerTest, BlocksFollowTheReadsAndTheirPartsAreProposed) {
   EXPECT_THAT(scheduler->proposal().value().parts(), SizeIs(2));
 }
 
+TEST_F(SchedulerTest, TasksWaitForTheKeeperOfTheirRowsUnlessItIsLateOrLost) {
+  plan.mutable_steps(kScoring)->set_beside(Step::READ_QUERIES);
+  Progress read;
+  for (const uint32_t range : {0, 1})
+    *says["c"].add_products() = *read.add_receipts()->mutable_task() = TaskId{kReading, range}.ToProto();
+  says["a"].add_ready_stripes(0);
+  Lead(read);
+  EXPECT_THAT(WhoHas({kScoring, 0}), ElementsAre("c"));
+  EXPECT_THAT(WhoHas({kScoring, 1}), IsEmpty());
+
+  for (int tick = 0; tick < 200 && WhoHas({kScoring, 0}).size() == 1; ++tick) Beat();
+  EXPECT_THAT(WhoHas({kScoring, 0}), SizeIs(2));
+  EXPECT_THAT(WhoHas({kScoring, 1}), IsEmpty());
+
+  says.erase("c");
+  runtime.Close("c");
+  Beat();
+  EXPECT_THAT(WhoHas({kScoring, 1}), SizeIs(1));
+}
+
+TEST_F(SchedulerTest, AStepThatGivesWayDoesNotWaitForTheLastStraggler) {
+  plan.mutable_steps(kReading)->set_tasks(32);
+  plan.mutable_steps(kScoring)->clear_after();
+  plan.mutable_steps(kScoring)->set_gives_way_to(Step::READ_QUERIES);
+  Lead({});
+  for (uint32_t range = 1; range < 32; ++range) {
+    EXPECT_THAT(WhoHas({kScoring, 0}), IsEmpty());
+    Finish({kReading, range});
+  }
+  EXPECT_THAT(WhoHas({kScoring, 0}), SizeIs(1));
+}
+
 TEST_F(SchedulerTest, AKilledWorkersTaskGoesToAnotherWithinATick) {
   const Address lost = WhoHas({kReading, 0}).at(0);
   says.erase(lost);

@@ -217,6 +217,25 @@ TEST_F(ParquetLayout, RowGroupsOfLittleButVectorsOnS3TakeOneRequest) {
   EXPECT_LT(store.bytes_read, 2 * kMiB);
 }
 
+TEST_F(ParquetLayout, TheFirstVectorsOfARowGroupOnS3TakeOneRequest) {
+  const Model model(16'000, 256);
+  spec.set_url("s3://bucket/t");
+  store.Put(
+      spec.url(),
+      ParquetOf(
+          model.ToColumns(arrow::float32()), 8000,
+          parquet::WriterProperties::Builder().disable_dictionary()->data_pagesize(256 << 10)->build()));
+  Open();
+  for (const uint64_t rows : {1, 300, 1100}) {
+    store.reads = store.bytes_read = 0;
+    const Rows read = ReadRows(store, snapshot, RangeOf(8000, rows), skipped, /*attributes=*/0);
+    EXPECT_EQ(store.reads, 2) << rows;  // With the footer.
+    EXPECT_LT(store.bytes_read, rows * 1024 + kMiB / 2);
+    EXPECT_TRUE(
+        read.batch->Equals(*Unwrap(Read(8000, rows).batch->SelectColumns({Rows::kVector, Rows::kPosition}))));
+  }
+}
+
 // Spark's legacy format and Hive give lists two levels, and Protocol Buffers' writer only one.
 TEST_F(ParquetLayout, LegacyLists) {
   using parquet::Repetition;
