@@ -59,10 +59,25 @@ The aim was half of a build. In one process it is missed. Five alternating runs,
 
 What is left is flat: reading the base 16%, reading the index's numbers 11%, matching 11%, hashing 7%, and three small synced files for each run.
 A refresh writes 30 MB where a build writes 1,106, and of the index it reads 32 bytes a row. So where the store is the bound, it moves about 0.57 of a
-build's bytes, nearly all of them reads. That was not timed on a cluster.
+build's bytes, nearly all of them reads. 
+
+A second look gave 0.64 to 0.73 in one process. The benchmark had charged a refresh only the job's own seconds, and a build its whole process, which is
+0.3 s more. Of 1.6 s, reading the base and the digests takes 0.6, matching 0.15, writing 384 small files 0.45, and starting and ending the process 0.3.
+Reading each chunk again was tried once more, now that buffers are reused: 1.1 GB at the peak in place of 1.8, and 0.68 of a build against 0.63.
+
+On [the slow cluster](job-start.md#the-rig), a chunk's second task ran on any worker, so the refresh shipped the base after all. It now runs where the rows are. With 24 workers,
+and a store that sends 150 MB/s, it reads 1.2 GB and ships 0.4, where a build reads 1.1, ships 1.2 and writes 1.2:
+
+| The store takes | Build, s | Refresh, s | Ratio |
+|---|---|---|---|
+| 100 MB/s, of which the writers got about half | 33.0, 36.7 | 16.6, 18.2 | 0.50 |
+| As much as the workers can send, and the sample has twice the runs | 21.6 | 18.8 | 0.87 |
+
+So half of a build is reached only where writing costs more than reading. Doing better means not reading the base, and so knowing from the table's log which rows changed.
 
 Not built:
 
+- Small deletion vectors inside the log, which would spare a third of the files, and by the profile under a tenth of the time.
 - Letting each reader decide alone, from all stored digests or a Bloom filter of them. That needs memory that grows with the job.
 - Sending whole rows to the partitions. It saves a step, but shuffles the base.
 - Comparing each new file with the old one that it replaces. A MERGE may shuffle rows between files.

@@ -37,6 +37,21 @@ only where the store can read and write at full speed at once, and a small proce
 Rows that wait in the store cost a few requests for each pair of a chunk and a run. That is why they wait in memory whenever three
 quarters of the workers can hold them, and why stored chunks are as large as memory allows.
 
+With training in branches and digests, the build took 1.13 times as long as that of 0.2.0. Its profile is flat, and up to a third of it is the
+first touch of pages, which on this virtual machine costs from 0.1 to 2 s a GB. So seven alternating runs are the least that tell anything.
+
+| 4M x 64, six busy cores | Against 0.2.0 |
+|---|---|
+| Every large buffer mapped afresh | 1.10 |
+| Large buffers from malloc, which reuses them. Dropped for `base/page_run`, which does that under any `--memory` | 0.95 |
+| `base/page_run`, with the machine at a load of 40 | 1.13 and 1.17 |
+| And a sample of this size trained in one task | 0.87 and 0.94 |
+
+Writing past the page cache would spare up to a quarter of the CPU, but the next join would then read from the disk. It was not tried.
+
+The exchange is checked by the sum over positions that a join has for its queries. Readers add each row, and a run's task subtracts those that it
+writes or finds stored. A stripe's check by counts and checksums would have needed a step to tally the split lists, and would not cover a refresh's verdicts.
+
 ## Joining
 
 A stripe is some whole runs, dealt to the lightest stripe in turn, so its holders read it from the store and only share it
@@ -50,6 +65,11 @@ exchanged as from any table. The same goes for format 1, and for an index that a
 | The same, 1 copy | 1.3 | 207 |
 | EXACT on regions, 2 copies, no index (one run) | 3.9 | 2,030 |
 | The same with the index (one run; equal rows) | 2.6 | 1,250 |
+
+On [the slow cluster](job-start.md#the-rig) of 24 workers, whose store sends 150 MB/s and takes 30 ms a call, APPROX of `tallyway64` took 14.9 to 16.5 s with the index and 21.3
+to 26.8 s without, in six pairs. It ships 1.7 GB instead of 2.9.
+
+An index does not spill rows into a second list. On `phrases` a join with it took 9.9 and 10.8 s, against 17.0 and 17.8 s for one that spilled, and its scoring was no slower.
 
 Cutting stripes inside runs would serve fleets with more workers than runs. It needs each list's place in each file, kept
 through refreshes, so `--runs` stands in for it.

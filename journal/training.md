@@ -18,7 +18,7 @@ Figures are from a shared Zen 5 at twice its capacity, so counts are steady and 
 | Describe | The same | Its rows, and the final tree |
 | Join | 1 | The branches and their tallies |
 
-They are ordinary steps with products in memory, so the cluster needed no new mechanism. A sample of up to 48 MiB and 4,096
+They are ordinary steps with products in memory, so the cluster needed no new mechanism. A sample of up to 48 MiB (later [128](job-start.md#what-is-left)) and 4,096
 lists is still one task. No branch trains on more than three times the mean's rows, however skewed the base is; the heaviest
 measured was 2.1 times. That bound let the largest bases have their full 34 rows a list, where 1 GiB had left them 16.
 

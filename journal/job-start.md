@@ -1,0 +1,55 @@
+# From the submit to the lists
+
+On 100 real machines the large job spent 4 s opening its files, 4 to 5 s planning on one worker, and about 18 s sampling, before training began.
+No row can be sorted or exchanged until the lists are known.
+
+## The rig
+
+Each worker is a process in a network namespace of its own, behind a token bucket of 18 MB/s each way. One MinIO has a bucket too, and a preloaded
+library delays each call to it and logs it. The large job's tables are hard links to 25 files, and the job is stopped once it has its lists. All ran on 16 cores
+at two to three times their capacity, so counts are steady, and times are single runs. The rig is not in the tree.
+
+It lacks two things that real machines have: a store whose servers each hold a few of the files, and tunnels that take long to wake.
+
+## What the log of calls showed
+
+| Seen | Change | Alone |
+|---|---|---|
+| Every survey task opened the table's first file, to learn the columns | The listing carries them | One file is opened 3 times, not 214 |
+| The planner's glance read 16 stretches, ids and all, in about 100 requests from one worker | 8 stretches that begin at row groups, and vectors alone | 16 requests |
+| A short read stopped inside its last page, and asked again | It reads to the likely end of that page, by the footer's count of pages | A run of the sample takes 3 requests, not 5 |
+| The sample read ids and carried columns | It reads ids only if it must know them | 2 requests |
+| The last sample tasks queued behind the queries' reads of 22 MB | Other reads give way until all but a 32nd of the sample is read | Not timed apart |
+| Between the two runs the leader made 7 calls in a row, and every worker checked the stores again | One call, and no second check | 0.47 s to 0.08 s, and 200 fewer requests for two objects |
+| A task takes two runs, so 2,048 rows a task gave short rows more runs than were wanted | Fewer tasks | An index's sample of `tallyway64`: 4.6 s to 2.2 s at 150 MB/s |
+
+The leader once needed 33 ms for each footer of 16 kB. That suggests that MinIO moves a whole erasure block of 1 MiB for any request, and then 214 requests
+for one file would explain the 4 s, and the glance the other 4. This was not confirmed.
+
+## The sample crosses the network once
+
+It was gathered to be sorted, and then again by each of the three steps that use a branch's rows. A step can now be `beside` another: its task waits for
+the worker that keeps the rows, unless that one is lost, leaving or full. So a share is sorted where it was read, and a branch's rows stay where it was grown.
+
+The top is found from 4 MiB, not 16. With 5,000 lists, 24 probes and three seeds, the recall was 0.942 to 0.944 on `patches` either way, and on `words` 0.696 to 0.698 against 0.693 to 0.696.
+
+| 100 workers, 60 ms a call, 750 MB/s; seconds | Before | After |
+|---|---|---|
+| Admission | 1.1 | 1.4 |
+| Opening the files | 1.7 | 0.9 |
+| Planning, and starting again | 3.0 | 1.0 |
+| Sampling | 4.8 | 1.5 |
+| The top | 1.8 | 0.4 |
+| Sorting | 2.3 | 0.4 |
+| Growing | 2.0 | 2.3 |
+| Linking and settling | 2.9 | 0.8 |
+| Describing and joining | 2.5 | 1.5 |
+| In all | 22.1 | 10.3 |
+
+## What is left
+
+- The lists' 4.5 MB take 3 s more to reach every worker, since each passes them to four others. A narrower tree would have twice the levels for every small finding too.
+- The heaviest branch gathers 24 MB, while its worker also reads chunks.
+- A sample of up to 128 MiB trains in one task, because branches cost one process half a second, and the lists must not depend on the fleet. Here 82 MB took 5.6 s that way and 2.1 s in branches.
+- A table whose neighbouring rows are alike is sampled from 16 times the runs, and most of their bytes are dropped. That is 7% of the large job's base, and 2% of the full job's.
+- The full job was not run. By its bytes at 18 MB/s it needs about 35 s: 7 to open and plan, 3 to sample, 4 to hand out the top, 6 to grow, 6 to link, describe and join, and 9 to relay.
