@@ -1,7 +1,5 @@
 #include "sim/scale.h"
 
-#include <ranges>
-
 #include "cluster/nodes.h"
 #include "cluster/task_id.h"
 #include "job/ledger.h"
@@ -18,8 +16,7 @@ namespace {
 constexpr double kSubmitSeconds = 10;  // When all workers have joined.
 constexpr double kSlowStoreFactor = 10;
 
-// Those that it strikes come first in `workers`.
-void Strike(World& world, Blow blow, std::vector<Address>& workers) {
+void Strike(World& world, Blow blow, std::vector<Address> workers) {
   world.dice.Shuffle(workers);
   switch (blow) {
     case Blow::kNone:
@@ -103,14 +100,7 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
     scoring = *FindStep(plan, Step::SCORE);
   });
   std::map<TaskId, std::set<Address>> owners;
-  std::map<uint64_t, Address> holder_of_visit;
-  std::multiset<Address> passed_over;  // Once for each tile that it had, and that was sent again.
   world.on_delivery = [&](const Machine& to, const Message& message) {
-    if (message.peer().has_decline()) holder_of_visit.erase(message.peer().decline().visit());
-    if (message.peer().has_tile()) {
-      const Address earlier = std::exchange(holder_of_visit[message.peer().tile().key().visit()], to.address);
-      if (!earlier.empty()) passed_over.insert(earlier);
-    }
     if (message.peer().has_question()) stand_in.NoteQuestion(message.peer().question());
     for (const Task& task : message.orders().tasks()) {
       if (task.step() >= scoring) owners[TaskId::Of(task)].insert(to.address);
@@ -145,8 +135,6 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
   figures.shuffled_per_k = static_cast<double>(figures.counters.shuffled_candidates()) /
                            static_cast<double>(job.queries.Rows().size()) / StandIn::kK;
   for (const auto& [block, its_owners] : owners) figures.blocks_redone += its_owners.size() - 1;
-  for (const Address& struck : workers | std::views::take(workers.size() / 4))
-    figures.tiles_of_quarter_redone += passed_over.count(struck);
   figures.leader_messages_per_second = static_cast<double>(world.at("leader").messages) / figures.seconds;
   figures.leader_busy_share = world.at("leader").message_core_seconds / figures.seconds;
   figures.takeovers = world.store.List(std::string(kStateUrl) + "/epochs").size() - 1;
@@ -171,7 +159,7 @@ std::string CheckLostQuarter(const Scale& scale, const Figures& figures) {
 std::string CheckGracefulStop(const Figures& stopped) {
   if (!stopped.failure.empty()) return stopped.failure;
   if (stopped.blocks_redone > 0) return "a graceful stop loses blocks";
-  return stopped.tiles_of_quarter_redone > 0 ? "a graceful stop loses tiles" : "";
+  return stopped.counters.tiles_redone() > 0 ? "a graceful stop loses tiles" : "";
 }
 
 }  // namespace nearjoin::sim

@@ -53,8 +53,7 @@ struct Figures {
   double shipped_bytes = 0;  // Between machines, at their real sizes.
   double store_bytes = 0;
   uint64_t slow_downs = 0;
-  uint64_t blocks_redone = 0;            // The counters include reads that were redone.
-  uint64_t tiles_of_quarter_redone = 0;  // The counters include those of workers that were merely late.
+  uint64_t blocks_redone = 0;  // The counters include reads that were redone.
   int sat_out = 0;
   Counters counters;
 };

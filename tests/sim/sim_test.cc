@@ -93,7 +93,6 @@ TEST_F(Simulator, ASlowStoreAndAGracefulStopCauseNoMoreScoring) {
                     .store_requests = 4800};
   EXPECT_EQ(CheckSlowStore(RunAtScale(scale), RunAtScale(scale, Blow::kSlowStore)), "");
   EXPECT_EQ(CheckGracefulStop(RunAtScale(scale, Blow::kStopQuarter, 0.5)), "");
-  EXPECT_GT(RunAtScale(scale, Blow::kKillQuarter, 0.5).tiles_of_quarter_redone, 0);
 }
 
 }  // namespace
