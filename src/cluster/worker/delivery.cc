@@ -146,8 +146,9 @@ void Delivery::Send(uint64_t number, OpenVisit& open, const Address& holder,
                     const std::shared_ptr<const Span>& span) {
   tiles_redone_ += open.sends > 0 ? 1 : 0;
   const double now = context_.runtime.Now();
-  // The latest tiles may have met idle holders, while this one waits behind a full queue.
-  const double full_queue = context_.tile_scoring.Late(0) * context_.layout().tiles_per_worker();
+  // The latest tiles may have met idle holders, while this one waits behind a full queue, and small tiles
+  // besides.
+  const double full_queue = context_.tile_scoring.Late(0) * (context_.layout().tiles_per_worker() + 1);
   const double late = std::max({kMinLateSeconds, full_queue,
                                 context_.tile_latency.Late(kGuessSeconds + kGuessFactor * UsualSeconds())});
   open.sent_at[holder] = now;
