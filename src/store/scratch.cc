@@ -119,7 +119,7 @@ void ScratchFile::WritePending() {
   for (size_t first = 0; first < bytes.size(); first += kBlockBytes)
     checksums_.push_back(ChecksumOf(bytes.substr(first, kBlockBytes)));
   const Call call(scratch_.calls_);
-  file_->Append({bytes.data(), Padded(bytes.size())});
+  file_->Append({pending_->data(), Padded(bytes.size())});
   scratch_.CountCall(bytes.size());
 }
 
