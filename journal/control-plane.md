@@ -80,7 +80,7 @@ Most of what was left was not mechanism but its plumbing: each wait was a callba
 |---|---|
 | `Future`, and the waits of `Scope` | +150 |
 | Admission, the election, the checks of mounts and a job's ending as coroutines, in four classes where there were nine. Heartbeats name all products, since the changes saved 200 bytes and the leader compared the whole sets anyway | -510 |
-| A task, a block and the plan's arrival as coroutines. One turnstile in place of three queues | -290 |
+| A task, a block and the plan's arrival as coroutines. One turnstile in place of three queues | -270 |
 
 | Who owns a waiting coroutine | Verdict |
 |---|---|
@@ -103,6 +103,9 @@ losing nothing but the cores would cost about 1.24 in the first two jobs.
 | 32, 12k, 20M, planned with one copy | 14.7 | 1.16 to 1.49 | The same | The same |
 
 A lone copy on a weak worker set the pace, and so short a job has measured no speeds. A first measure after 0.2 s gained nothing.
+
+A graceful stop once ran a tile twice. I took that for a flaw of its check, wrongly: a stopping worker at half speed had a full
+queue, and missed the limit of lateness by 0.3 s. The limit now allows for one more tile.
 
 One worker of 32 at a tenth of its speed, with 200,000 queries and twelve seeds. The calm run takes 165 s, give or take 7%.
 

@@ -19,13 +19,15 @@ and of the workers, so it hides whatever grows with the product of two sizes. Th
 
 ## Found to be sound
 
+By then blocks had grown, and there were 16,289.
+
 | What | Figure |
 |---|---|
 | The plan | 2.3 MB, 0.5 MB packed, and 0.06 s to lay out |
-| The leader, without sockets and TLS, for 62,000 tasks | 11 to 19% of a core, and 21% just after 205 workers fell silent. Its longest call took 0.11 s. With the scripted fleet and the store, the process had 181 MB |
+| The leader, without sockets and TLS, for about 47,000 tasks | 11 to 19% of a core, and 21% just after 205 workers fell silent. Its longest call took 0.11 s. With the scripted fleet and the store, the process had 181 MB |
 | Routes | Under 1 MB in all, to the four roots together |
 | A takeover's reading of 47,000 receipts | 0.44 s of CPU |
-| The outcome, of 27,791 parts | 5.6 MB, and 0.16 s to write |
+| The outcome, with a part for each block | 5.6 MB, and 0.16 s to write |
 | The steps that one worker does alone, at 53,027 lists on six real workers | 0.1 s or less, but for choosing the probes: 1.3 s for 1,024 queries, so about 10 s for 8,192 |
 
 ## Left as it is
@@ -39,4 +41,4 @@ wrong trade if the store is the limit.
 | Slots of twice the size | 27,000 | 160 MB of memory |
 | Lease six consecutive chunks to one reader | 20,000 | The early deal comes after a quarter of the base, not an eighth |
 
-The commit lists 27,791 parts in 28 requests, one after another.
+The commit lists the parts in 17 requests, one after another.
