@@ -25,9 +25,6 @@ constexpr double kCutFactor = 0.85;
 constexpr int kMostCuts = 8;
 // Of the neighbours that the recall lets go, the sieve may lose this share. Probing is to lose the rest.
 constexpr double kSievedShare = 0.15;
-// Where rows spill, the misses crowd on fewer queries. With this share of them, the worst tenth loses
-// nothing.
-constexpr double kMissesIfSpilled = 0.75;
 constexpr double kWidestMargin = 6;
 constexpr double kNever = std::numeric_limits<double>::infinity();
 
@@ -131,6 +128,10 @@ double DeviationsFor(double recall) {
   return std::max(1.0, std::round(-30 * std::log(1 - recall))) / 64;
 }
 
+// Where rows spill, the misses crowd on fewer queries. With this share of them, the worst tenth loses
+// nothing.
+double MissesIfSpilled(double recall) { return recall > 0.98 ? 0.55 : 0.75; }
+
 // It is never below the deviations that would keep the recall for a query whose neighbours all tie.
 float MarginFor(std::vector<double> margins, double recall) {
   const auto kept = margins.end() - 1 - static_cast<size_t>(kSievedShare * (1 - recall) * margins.size());
@@ -168,7 +169,7 @@ bool BurdensOrdinaryQueries(const Ragged<uint32_t>& first, const Ragged<uint32_t
 
 ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
                     Pool& pool) {
-  if (truth.twin_lists.size() > 0) recall = 1 - kMissesIfSpilled * (1 - recall);
+  if (truth.twin_lists.size() > 0) recall = 1 - MissesIfSpilled(recall) * (1 - recall);
   const size_t half = truth.lists.size() / 2;
   const Matches sample(truth, metric, half);
   if (!sample.margins.empty()) rule.set_margin(MarginFor(sample.margins, recall));

@@ -25,7 +25,7 @@ PreparedShard::PreparedShard(const ShardInput& input, Pool& pool)
   });
   packed = PackedBase(base, input, cell_map, space, pool);
   originals = base.rows() - std::ranges::count_if(input.twins, [](Twin twin) { return twin.is_original; });
-  supports = Supports(base, input.metric, cell_map.cells().size());
+  supports = Supports(base, input.metric, cell_map.cells().size(), pool);
   sorted_ = std::vector<std::once_flag>(cell_map.cells().size());
 }
 

@@ -7,6 +7,7 @@ namespace nearjoin::kernel {
 namespace {
 
 constexpr size_t kSampleRows = 64;
+constexpr size_t kGrain = 8192;
 constexpr ptrdiff_t kFairShare = 16;  // One in so many.
 
 uint32_t RunLength(uint32_t dims) { return DivideUp(dims, 64); }
@@ -27,7 +28,7 @@ Support SupportOf(const Matrix& vectors) {
   });
 }
 
-Supports::Supports(const Vectors& base, Metric metric, size_t cells) {
+Supports::Supports(const Vectors& base, Metric metric, size_t cells, Pool& pool) {
   if (metric == Metric::kL2) return;
   const Sample sample = base.Draw(kSampleRows);
   for (size_t row = 0; row < sample.matrix.rows; ++row)
@@ -39,7 +40,9 @@ Supports::Supports(const Vectors& base, Metric metric, size_t cells) {
   if (kFairShare * std::ranges::count_if(sample_, has_gaps) < std::ssize(sample_)) sample_.clear();
   if (!sparse()) return;
   by_row_ = Array<Support>(base.rows());
-  for (uint32_t row = 0; row < base.rows(); ++row) by_row_[row] = SupportOf(base.Row(row));
+  base.ForEachSlice(kGrain, pool, [&](const Matrix& slice, uint32_t first) {
+    for (size_t row = 0; row < slice.rows; ++row) by_row_[first + row] = SupportOf(slice.Slice(row, 1));
+  });
   by_slot_ = Array<Support>(base.rows());
   found_ = std::vector<std::once_flag>(cells);
 }

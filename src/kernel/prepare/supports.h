@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/matrix.h"
+#include "base/pool.h"
 #include "kernel/array.h"
 #include "kernel/metric.h"
 #include "kernel/vectors.h"
@@ -24,7 +25,7 @@ Support SupportOf(const Matrix& vectors);
 class Supports {
  public:
   Supports() = default;
-  Supports(const Vectors& base, Metric metric, size_t cells);
+  Supports(const Vectors& base, Metric metric, size_t cells, Pool& pool);
 
   // False if no vector but zero would tie with many rows. Nothing else may be asked then.
   bool sparse() const { return !sample_.empty(); }
