@@ -46,10 +46,19 @@ The top is found from 4 MiB, not 16. With 5,000 lists, 24 probes and three seeds
 | Describing and joining | 2.5 | 1.5 |
 | In all | 22.1 | 10.3 |
 
+## The full job's start, on 100 workers
+
+With 24,700 files and 65,536 lists, each branch asked 100 workers at once for 47 MB in all. The rig's queues hold 2 MB, TCP backed off for seconds, and 25 sound workers sat out
+as unreachable. Their products were made again, which repeated it, and the training had not ended after 60 s. With queues of 36 MB nobody sat out. A branch now has about 4 MiB on its way at once, which
+cures it with the short queues too. Other gathers are still bounded only by their number of questions.
+
+The steps from the sample to the lists then took 27 s: 7 to sample, 3 for the top and the sorting, 6 to grow, 6 to link and settle, and 6 to describe and join. Opening took 15 to 35 s,
+as the 100 workers shared a few cores; each task spends about 0.1 s on the listing.
+
 ## What is left
 
 - The lists' 4.5 MB take 3 s more to reach every worker, since each passes them to four others. A narrower tree would have twice the levels for every small finding too.
 - The heaviest branch gathers 24 MB, while its worker also reads chunks.
 - A sample of up to 128 MiB trains in one task, because branches cost one process half a second, and the lists must not depend on the fleet. Here 82 MB took 5.6 s that way and 2.1 s in branches.
 - A table whose neighbouring rows are alike is sampled from 16 times the runs, and most of their bytes are dropped. That is 7% of the large job's base, and 2% of the full job's.
-- The full job was not run. By its bytes at 18 MB/s it needs about 35 s: 7 to open and plan, 3 to sample, 4 to hand out the top, 6 to grow, 6 to link, describe and join, and 9 to relay.
+- The full job was not run on a fleet of its size. Its 16,200 files would take 8 s to open, at 128 calls of 60 ms at once, and its lists about 9 s to relay.

@@ -66,6 +66,7 @@ struct Need {
   std::vector<uint32_t> tasks;  // At least one.
   Selection selection;
   const char* description = "rows";  // For the refusal, if they pass the selection's bound.
+  uint64_t likely_bytes = 0;         // In all, if they are many.
 };
 
 // For rows that are so much larger than the average that they pass a worker's room for them.

@@ -205,10 +205,12 @@ std::vector<Need> TrainingNeeds(const Plan& plan, const Task& task) {
         return each * StepAt(plan, task.step()).tasks() / tasks != task.index();
       });
       break;
+    case Step::GROW_BRANCHES:
+      add_own_rows();
+      needs.back().likely_bytes = SampledRows(plan) * SampledRowBytes(plan.base()) / BranchesOf(plan);
+      break;
     case Step::LINK_BRANCHES:
       add(Step::GROW_BRANCHES);
-      [[fallthrough]];
-    case Step::GROW_BRANCHES:
       add_own_rows();
       break;
     case Step::SETTLE_BRANCHES:

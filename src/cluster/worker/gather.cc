@@ -4,12 +4,15 @@
 #include <map>
 #include <utility>
 
+#include "base/arithmetic.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
 
 constexpr size_t kQuestionsAtOnce = 128;
+// More answers at once overflow the link's queue, and peers whose packets are dropped then seem unreachable.
+constexpr uint64_t kBytesAtOnce = 4 * kMiB;
 constexpr double kFirstPauseSeconds = 0.001;
 constexpr double kPeerPauseSeconds = 0.1;
 constexpr double kStorePauseSeconds = 1;
@@ -17,9 +20,15 @@ constexpr double kStorePauseSeconds = 1;
 }  // namespace
 
 Gather::Gather(RunContext& context, std::vector<Need> needs, std::function<void(std::vector<Batch>)> on_done)
-    : context_(context), on_done_(std::move(on_done)), scope_(context.runtime) {
+    : context_(context),
+      on_done_(std::move(on_done)),
+      most_asking_(kQuestionsAtOnce),
+      scope_(context.runtime) {
   for (Need& need : needs) {
     missing_ += need.tasks.size();
+    const size_t keepers = std::min(need.tasks.size(), context.routes().workers().size());
+    most_asking_ =
+        std::min(most_asking_, 1 + kBytesAtOnce * std::max<size_t>(keepers, 1) / (need.likely_bytes + 1));
     std::set<uint32_t> tasks(need.tasks.begin(), need.tasks.end());
     collections_.push_back({std::move(need), std::move(tasks)});
   }
@@ -30,7 +39,7 @@ void Gather::AskMore() {
   if (missing_ == 0) return Finish();
   // Grouping the tasks by the worker that keeps them takes a pass over all of them, so questions go out in
   // batches.
-  if (pausing_ || asking_ > kQuestionsAtOnce / 2) return;
+  if (pausing_ || asking_ > most_asking_ / 2) return;
   for (Collection& collection : collections_) {
     if (StaysOnItsWorker(StepAt(context_.plan(), collection.need.step))) {
       AskKeepers(collection);
@@ -60,7 +69,7 @@ void Gather::AskKeepers(Collection& collection) {
     some_are_lost |= keeper == nullptr;
   }
   for (const auto& [keeper, tasks] : tasks_by_keeper) {
-    if (asking_ < kQuestionsAtOnce) Ask(collection, keeper.second, tasks);
+    if (asking_ < most_asking_) Ask(collection, keeper.second, tasks);
   }
   if (!some_are_lost) return;
   // If several of a step's products are needed, the other lost ones will be too, so all are made again at

@@ -37,6 +37,7 @@ class Gather {
   std::vector<Collection> collections_;
   std::function<void(std::vector<Batch>)> on_done_;
   size_t missing_ = 0;  // Products.
+  size_t most_asking_;
   size_t asking_ = 0;
   uint32_t pauses_ = 0;
   bool pausing_ = false;
