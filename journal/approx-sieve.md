@@ -2,13 +2,13 @@
 
 Figures are for k=20, cosine and recall 0.95, on 6 cores of a shared Zen 5 whose other cores were compiling. The same run varied by a
 quarter from one minute to the next. Counts are steady. Everything was tuned on `phrases` (350k x 2M x 384).
-[Spilling](approx-spilling.md) is the other half of this work.
+[Spilling](approx-spilling.md) is the other half of this work. [Bit planes](approx-bit-planes.md) later replaced the estimate and the counting described here.
 
 ## The problem
 
 On `phrases`, release 0.2.0 meets 148,000 rows in 124 lists for each query, and nearly all of its time is the int8 multiply. A prototype
 that compared signs first was 2.6 times as quick, and 4.6 times with spilling. The targets were 4x in scoring and 2.5x in all.
-**Both were missed**: [performance.md](../docs/performance.md#real-embeddings) has the result.
+**Both were missed**, at 1.6x and 1.1x.
 
 ## The same rows in every layout
 

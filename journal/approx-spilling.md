@@ -42,6 +42,9 @@ So a spilled job allows three quarters of the misses. In a join that takes the p
 Alone, on top of the sieve, spilling takes scoring from 13.5 to 14.0 s down to 11 or 12, and adds about 3 s of loading: 7 µs a row to weigh every centroid, and a second
 packing. So at 350,000 queries it only breaks even, and it pays from there on. At recall 0.8 it made the join 1.8 times slower, so the choice now allows for the recall.
 
+[Bit planes](approx-bit-planes.md) made pairs cheaper, but not suspects, of which twins make more. Spilling then saved 25 µs a query for 7 µs a row, so `phrases` now spills only from
+about 600,000 queries on, or at a higher recall. At 0.99, nearly all misses fall in the worst tenth. It got 0.924 with three quarters of them, 0.928 with 65% and 0.942 with 55%, against 0.932 with 0.2.0.
+
 Not built, with what each would gain on `phrases`:
 
 | Idea | Gain |

@@ -18,7 +18,7 @@ Figures are from a shared Zen 5 at twice its capacity, so counts are steady and 
 | Describe | The same | Its rows, and the final tree |
 | Join | 1 | The branches and their tallies |
 
-They are ordinary steps with products in memory, so the cluster needed no new mechanism. A sample of up to 48 MiB (later [128](job-start.md#what-is-left)) and 4,096
+They are ordinary steps with products in memory, so the cluster needed no new mechanism. A sample of up to 128 MiB (later [128](job-start.md#what-is-left)) and 4,096
 lists is still one task. No branch trains on more than three times the mean's rows, however skewed the base is; the heaviest
 measured was 2.1 times. That bound let the largest bases have their full 34 rows a list, where 1 GiB had left them 16.
 
@@ -60,8 +60,10 @@ Branches repeat some work, and each step ends in a wait. Seconds from the sample
 | 2,000 | 0.5 to 0.7 | 1.2 to 1.5 | 0.9 to 1.1 |
 | 8,000 | 1.7 to 2.1 | 2.4 to 2.8 | 2.2 to 2.3 |
 
-So this is a miss of about half a second, in joins of 7 to 15 s whose runs differ by more. Eleven at once raised the least
-memory for that join from under 1,200 to 1,528 MiB, so a worker runs an eighth of the branches at once.
+Eleven at once raised the least memory for that join from under 1,200 to 1,528 MiB, so a worker runs an eighth of the branches at once.
+
+Branches first began at 48 MiB, which caught most jobs on one machine. Index builds of `tallyway64` took 2.7 to 3.2 s, against 2.25 s in one task, and those of `tallyway256` 3.5 against
+2.2 to 2.5. The limit cannot follow the fleet, since the lists must not, so it rose to 128 MiB. That should cost a fleet of one-core machines a few seconds on bases of a few GB, which was not measured.
 
 ## What failed
 
