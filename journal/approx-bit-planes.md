@@ -58,7 +58,7 @@ to 0.952 on 5,000 known answers, letting the worst tenth fall to 0.72-0.75. Keep
 
 | Try | Result |
 |---|---|
-| Spilling into 4,096 lists | 78,000 pairs in 72 lists, but twice the suspects, and 35 core-seconds with the centroids |
+| Spilling into 4,096 lists | 78,000 pairs in 72 lists, but half as many suspects again, and 35 core-seconds with the centroids |
 | 1,024 lists with 120 training rows each, and the truly nearest for every row | A fifth fewer blocks, which only repaid the assignment |
 | The sieve may lose 20% of the misses | A quarter fewer suspects, and a tenth more pairs |
 | Three tiers in place of four | The same |
@@ -66,7 +66,7 @@ to 0.952 on 5,000 known answers, letting the worst tenth fall to 0.72-0.75. Keep
 | Groups of 32 or 128 queries; batches of 128 to 1,024 | Equal, or up to 11% slower |
 | Fetching suspects' codes between counts, or 4 to 12 pairs ahead | Equal, or up to 7% slower |
 | Multiplying panel by panel, to stay in the first-level cache | No gain that showed. It stayed, since its lister needs no compress |
-| Two or four picks in one load; loads fused into the adders; 1,024 rows a block | Equal; 13% slower; a third or more slower a row |
+| Two or four picks in one load; loads fused into the adders; 1,024 rows a block | Equal; 13% slower; a fifth or more slower a row |
 | Fetching whole rows for their float64 scores | The same |
 
 The wrong guess was that 400 operations would take 30 ns. They take 46 alone, and 60 to 70 beside other threads.
