@@ -56,11 +56,15 @@ void Forecast::CountFinished(const Receipt& receipt, bool resumed) {
 }
 
 std::optional<double> Forecast::PairsOfTask(uint32_t step) const {
-  if (steps_[step].finished_pairs > 0) return steps_[step].finished_pairs / steps_[step].finished;
-  if (StepAt(plan_, step).kind() != Step::SCORE || has_two_sweeps_ || !probed_share_) return std::nullopt;
-  return *probed_share_ * static_cast<double>(ExpectedMatches(plan_.queries())) *
-         static_cast<double>(ExpectedMatches(plan_.base())) / plan_.layout().passes() /
-         StepAt(plan_, step).tasks();
+  const StepState& state = steps_[step];
+  const uint32_t tasks = StepAt(plan_, step).tasks();
+  if (StepAt(plan_, step).kind() != Step::SCORE || has_two_sweeps_ || !probed_share_)
+    return state.finished > 0 ? std::optional(state.finished_pairs / state.finished) : std::nullopt;
+  const double predicted = *probed_share_ * static_cast<double>(ExpectedMatches(plan_.queries())) *
+                           static_cast<double>(ExpectedMatches(plan_.base())) / plan_.layout().passes() /
+                           tasks;
+  // The lightest blocks finish first, so the prediction counts as one block from each worker.
+  return (state.finished_pairs + workers_ * predicted) / (state.finished + workers_);
 }
 
 void Forecast::CountPairs(uint64_t pairs) {
