@@ -230,6 +230,7 @@ void Scheduler::Unblock() {
   for (const Address& worker : crew_.members()) {
     if (HeartbeatOf(worker).underused() && !budget_.IsBusy(runtime_.Now())) idle.insert(worker);
   }
+  are_most_idle_ = 2 * idle.size() >= crew_.members().size();
   for (const uint32_t stripe : placement_->Unblock(idle, runtime_.Now()))
     hooks_.note(std::format("the workers wait for stripe {}, which gets another copy", stripe));
 }
@@ -282,8 +283,9 @@ bool Scheduler::Grant(const Address& worker) {
     if (step.reads_input() && (board_.IsStalled(number) || !budget_.CanHave(worker, reads + 1))) continue;
     if (step.has_gives_way_to() && !board_.LeasesOf(*FindStep(plan_, step.gives_way_to())).nearly_done())
       continue;
-    // While many wait for the store, it is the likely cause of a late read.
-    const bool may_hedge = !budget_.IsBusy(now) && !(step.reads_input() && budget_.IsCrowded());
+    // While many wait for the store, it is the likely cause of a late read. A block may wait behind others.
+    const bool may_hedge = !budget_.IsBusy(now) && !(step.reads_input() && budget_.IsCrowded()) &&
+                           (!step.has_pass() || are_most_idle_);
     if (!GrantInStep(worker, number, may_hedge)) continue;
     if (step.reads_input()) budget_.SetDemand(worker, std::max(demand, reads + 1));
     return true;

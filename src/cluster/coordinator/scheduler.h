@@ -88,6 +88,7 @@ class Scheduler {
   std::set<Address> changed_;   // Their orders may differ from the last ones sent.
   std::map<TaskId, Address> writers_;
   bool crew_is_stale_ = false;
+  bool are_most_idle_ = false;
   std::set<uint32_t> announced_steps_;
   std::string trouble_;
   double trouble_at_ = 0;
