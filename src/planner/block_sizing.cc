@@ -46,7 +46,7 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
   const double tile =
       span * (shipped + 2 * candidates) + 8 * probes +
       Shard::BytesToFind(span, shape.dims, shape.neighbours(), fleet.threads(), probes, shape.may_sieve);
-  // Tiles that several holders have claimed at once wait to be sent, and a holder keeps the latest spans.
+  // Tiles that several holders have claimed at once wait to be sent, and a holder keeps the latest queries.
   const double sending = fleet.workers() > 1
                              ? (std::min<uint32_t>(layout.tiles_per_block(), layout.stripes()) / 2.0 +
                                 layout.tiles_per_worker()) *

@@ -101,9 +101,8 @@ class Model {
     if (!is_allowed) return;
     arrangement.values_on_scratch |= tuning_.force_scratch();
     const uint32_t forced = std::min(tuning_.copies(), workers);
-    const uint32_t most = forced > 0                      ? forced
-                          : arrangement.values_on_scratch ? std::min(2U, workers)
-                                                          : workers;
+    // On scratch, a second copy of every stripe crowds the first out of the page cache.
+    const uint32_t most = forced > 0 ? forced : arrangement.values_on_scratch ? 1 : workers;
     for (uint32_t copies = std::max(forced, 1U); copies <= most;
          copies = std::min(std::max(copies + 1, copies * 9 / 8), std::max(workers, copies + 1))) {
       arrangement.copies = copies;

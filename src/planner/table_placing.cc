@@ -127,7 +127,8 @@ struct Placer : MemoryBudget {
     layout.set_loads_per_worker(reads);
     if (!layout.exchanges_base()) return;
     layout.set_loads_per_worker(
-        std::max(layout.values_on_scratch() ? 2 : 2 * layout.stripes_per_worker(), std::min(reads, 8U)));
+        std::max(layout.values_on_scratch() ? (workers > 1 ? 4 : 2) : 2 * layout.stripes_per_worker(),
+                 std::min(reads, 8U)));
     const double room = holding_bytes * kMovingShare / (kCopiesWhileMoving * layout.loads_per_worker());
     const double bytes =
         std::max(SmallSlotBytes(), layout.values_on_scratch() ? std::min(workers * kAnswerBytes, room) : 0);
