@@ -20,7 +20,9 @@ constexpr uint32_t kWidthAfterHome = 5;
 
 // Sends the party to every stripe of the pass.
 Round VisitAll(const Layout& layout, uint32_t pass, Party party) {
-  Round round{.widens = true};
+  // Starting with one of thousands would take dozens of round trips.
+  Round round{.widens = true, .first_width = 1 + layout.stripes() / 128};
+  party.goes_everywhere = true;
   const auto shared = std::make_shared<const Party>(std::move(party));
   for (uint32_t index = 0; index < layout.stripes(); ++index)
     round.visits.push_back({pass * layout.stripes() + index, shared});
@@ -125,6 +127,7 @@ Round WithEverywhere(Round round, const Layout& layout, uint32_t pass, Party par
   const Round everywhere = VisitAll(layout, pass, std::move(party));
   round.visits.insert(round.visits.end(), everywhere.visits.begin(), everywhere.visits.end());
   round.widens = true;
+  round.first_width = everywhere.first_width;
   return round;
 }
 

@@ -22,6 +22,7 @@ struct Party {
   std::vector<uint32_t> queries;  // Ascending.
   bool all_but = false;           // If set, the party is every query except those above.
   Ragged<uint32_t> probes;        // The lists that each member probes. If empty, members meet every row.
+  bool goes_everywhere = false;   // Every stripe of the pass gets the same party.
 
   bool is_everyone() const { return all_but && queries.empty(); }
   size_t SizeAmong(size_t all) const { return all_but ? all - queries.size() : queries.size(); }

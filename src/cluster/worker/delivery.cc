@@ -18,16 +18,30 @@ constexpr double kGuessSeconds = 5;
 // A tile with this share of its span's queries brings them all, for the holder's other stripes.
 constexpr double kWholeShare = 7.0 / 8;
 
-// `named` has its key, and perhaps the span's name.
-PeerMessage Pack(Tile named, const Span& span, const Party& party, bool holder_has_span, uint64_t identity) {
+bool IsNearlyAll(const Party& party, const Span& span) {
+  return static_cast<double>(party.SizeAmong(span.size())) >= kWholeShare * static_cast<double>(span.size());
+}
+
+// Of the queries that are shipped for the party. 0 if no other stripe needs the same.
+uint64_t NameOfQueries(const Party& party, const Span& span, uint64_t span_name) {
+  if (IsNearlyAll(party, span)) return span_name;
+  if (!party.goes_everywhere) return 0;
+  const std::vector<uint32_t> members = party.Members(span.size());
+  return Hash({reinterpret_cast<const char*>(members.data()), std::span(members).size_bytes()}, span_name) |
+         1;
+}
+
+PeerMessage Pack(Tile named, const Span& span, const Party& party, bool holder_has_queries,
+                 uint64_t identity) {
   PeerMessage message;
   Tile& tile = *message.mutable_tile() = std::move(named);
-  TileInput input = tile.span() != 0 ? span.UntakenTileFor(party) : span.TileFor(party);
-  if (tile.span() != 0 && party.SizeAmong(span.size()) < span.size()) {
+  const bool is_whole = IsNearlyAll(party, span);
+  TileInput input = is_whole || holder_has_queries ? span.UntakenTileFor(party) : span.TileFor(party);
+  if (is_whole && party.SizeAmong(span.size()) < span.size()) {
     const std::vector<uint32_t> members = party.Members(span.size());
     tile.mutable_members()->Assign(members.begin(), members.end());
   }
-  if (!holder_has_span) tile.set_queries(SealBatch(input.queries.batch, identity + tile.span()));
+  if (!holder_has_queries) tile.set_queries(SealBatch(input.queries.batch, identity + tile.queries_name()));
   if (input.probes.size() > 0)
     tile.mutable_probe_offsets()->Assign(input.probes.offsets.begin(), input.probes.offsets.end());
   tile.mutable_probe_lists()->Assign(input.probes.values.begin(), input.probes.values.end());
@@ -62,11 +76,11 @@ void Delivery::Open(Visit visit, const std::shared_ptr<const Span>& span) {
     span_name_ = number | 1;
   }
   const size_t queries = visit.party->SizeAmong(span->size());
-  OpenVisit& open = open_[number] = {
-      .visit = std::move(visit),
-      .queries = queries,
-      .is_small = ShareOfFullTile(context_.layout(), queries) <= kSmallShare,
-      .is_whole = static_cast<double>(queries) >= kWholeShare * static_cast<double>(span->size())};
+  const uint64_t name = NameOfQueries(*visit.party, *span, span_name_);
+  OpenVisit& open = open_[number] = {.visit = std::move(visit),
+                                     .queries = queries,
+                                     .queries_name = name,
+                                     .is_small = ShareOfFullTile(context_.layout(), queries) <= kSmallShare};
   if (!open.is_small) return Offer(number, open);
   ++small_ones_;
   for (const Address& holder :
@@ -162,23 +176,33 @@ void Delivery::Send(uint64_t number, OpenVisit& open, const Address& holder,
   if (open.is_unasked) tile.mutable_key()->set_queries(open.queries);
   if (holder == context_.runtime.address()) return context_.peers.Send(holder, std::move(message));
   open.packing = true;
-  if (open.is_whole) tile.set_span(span_name_);
-  // A tile that is sent again may have found the span gone.
-  const bool holder_has_span = open.is_whole && !std::exchange(open.was_packed, true) &&
-                               std::ranges::any_of(open_ | std::views::values, [&](const OpenVisit& other) {
-                                 return other.is_whole && !other.packing && other.sent_at.contains(holder);
-                               });
+  tile.set_queries_name(open.queries_name);
+  const auto brings_the_same = [&](const OpenVisit& other) {
+    return &other != &open && other.queries_name == open.queries_name && other.sent_at.contains(holder);
+  };
+  // A tile that is sent again may have found its queries gone.
+  const bool holder_has_queries = open.queries_name != 0 && !std::exchange(open.was_packed, true) &&
+                                  std::ranges::any_of(open_ | std::views::values, brings_the_same);
+  const auto place = outgoing_.emplace(outgoing_.end(), holder, number);
   scope_.Persist(
       0,
-      [work = context_.work, span, party = open.visit.party, tile, holder_has_span] {
-        return Pack(tile, *span, *party, holder_has_span, work->identity());
+      [work = context_.work, span, party = open.visit.party, tile, holder_has_queries] {
+        return Pack(tile, *span, *party, holder_has_queries, work->identity());
       },
-      [this, holder, number](PeerMessage message) {
-        if (!open_.contains(number)) return;
-        open_[number].packing = false;
-        context_.peers.Send(holder, std::move(message));
+      [this, place](PeerMessage packed) {
+        place->message = std::move(packed);
+        SendPacked();
       },
       context_.OnError(task_));
+}
+
+void Delivery::SendPacked() {
+  for (; !outgoing_.empty() && outgoing_.front().message; outgoing_.pop_front()) {
+    auto& [holder, visit, message] = outgoing_.front();
+    if (!open_.contains(visit)) continue;
+    open_[visit].packing = false;
+    context_.peers.Send(holder, *std::move(message));
+  }
 }
 
 void Delivery::OnDecline(const Address& holder, uint64_t number) {

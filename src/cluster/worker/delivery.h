@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
@@ -57,10 +58,10 @@ class Delivery {
   struct OpenVisit {
     Visit visit;
     size_t queries = 0;
+    uint64_t queries_name = 0;
     std::map<Address, double> offered_at;  // Empty while the tile is with a holder that is not late.
     std::map<Address, double> sent_at;
     bool is_small = false;
-    bool is_whole = false;  // It ships the whole span.
     bool was_packed = false;
     bool is_unasked = false;  // Its holder did not claim it.
     bool packing = false;
@@ -71,8 +72,15 @@ class Delivery {
     double late_at = 0;
   };
 
+  struct Outgoing {
+    Address holder;
+    uint64_t visit = 0;
+    std::optional<PeerMessage> message;  // Once it is packed.
+  };
+
   void Offer(uint64_t number, OpenVisit& open);
   void Send(uint64_t number, OpenVisit& open, const Address& holder, const std::shared_ptr<const Span>& span);
+  void SendPacked();
   void Withdraw(uint64_t number, OpenVisit& open, const Address& except);
   // Also if no holder has it.
   bool IsWithSilentOnes(const OpenVisit& open) const;
@@ -82,6 +90,8 @@ class Delivery {
   RunContext& context_;
   TaskId task_;
   std::map<uint64_t, OpenVisit> open_;
+  // Tiles leave in order, since one may count on the queries of an earlier one.
+  std::list<Outgoing> outgoing_;
   size_t small_ones_ = 0;         // Of the open visits.
   uint64_t holders_version_ = 0;  // The version of the routes when the offers were made.
   uint64_t span_name_ = 0;        // The open visits are all of one span.

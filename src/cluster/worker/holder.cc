@@ -21,7 +21,7 @@ constexpr double kUnderusedShare = 0.25;
 
 // Empty if it is damaged.
 std::optional<TileInput> Unpack(Tile tile, ShippedQueries& shipped, uint64_t identity) {
-  TileInput input{.queries = {shipped.Unseal(identity + tile.span())},
+  TileInput input{.queries = {shipped.Unseal(identity + tile.queries_name())},
                   .floors = std::move(*tile.mutable_floors())};
   if (!input.queries.batch) return std::nullopt;
   if (!tile.members().empty())
@@ -139,7 +139,7 @@ void Holder::OnTile(const Address& owner, Tile tile) {
   if (!is_unasked) claim_latency_.Add(claim ? now - claim.mapped() : kClaimSeconds + claim_latency_.Usual(0));
   if (claim) ticket.queries = claim.key().queries;
   offers_.erase(ticket);
-  const auto shipped = spans_.QueriesOf(tile, context_.layout().tiles_per_worker());
+  const auto shipped = recent_queries_.Of(tile, context_.layout().tiles_per_worker());
   if (running_.contains(ticket)) return ClaimMore();
   const auto stripe = StripeAt(ticket.stripe);
   if (is_unasked && !(stripe && TakesTiles() && RoomLeft() > -kUnaskedRoom))

@@ -86,7 +86,7 @@ class Holder {
   std::set<Ticket> offers_;
   std::map<Ticket, double> claimed_at_;
   Latency claim_latency_;
-  RecentSpans spans_;
+  RecentQueries recent_queries_;
   // A tile that is withdrawn before it starts is skipped.
   std::map<Ticket, std::shared_ptr<std::atomic<bool>>> running_;
   double started_at_ = context_.runtime.Now();

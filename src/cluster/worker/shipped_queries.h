@@ -36,26 +36,28 @@ class ShippedQueries {
   Batch rows_;
 };
 
-class RecentSpans {
+class RecentQueries {
  public:
-  // Takes the tile's queries, or finds them among the latest `most` spans. Null if they are no longer there.
-  std::shared_ptr<ShippedQueries> QueriesOf(Tile& tile, size_t most) {
+  // Takes the tile's queries, or finds them among the latest `most` with names. Null if they are no longer
+  // there.
+  std::shared_ptr<ShippedQueries> Of(Tile& tile, size_t most) {
     std::shared_ptr<ShippedQueries> queries;
-    if (const auto known = std::ranges::find(spans_, tile.span(), &Span::first); known != spans_.end()) {
+    if (const auto known = std::ranges::find(named_, tile.queries_name(), &Named::first);
+        known != named_.end()) {
       queries = std::move(known->second);
-      spans_.erase(known);
+      named_.erase(known);
     }
-    if (tile.span() == 0 || !tile.queries().empty())
+    if (tile.queries_name() == 0 || !tile.queries().empty())
       queries = std::make_shared<ShippedQueries>(std::move(*tile.mutable_queries()));
-    if (tile.span() != 0 && queries) spans_.emplace_back(tile.span(), queries);
-    if (spans_.size() > most) spans_.pop_front();
+    if (tile.queries_name() != 0 && queries) named_.emplace_back(tile.queries_name(), queries);
+    if (named_.size() > most) named_.pop_front();
     return queries;
   }
 
  private:
-  using Span = std::pair<uint64_t, std::shared_ptr<ShippedQueries>>;
+  using Named = std::pair<uint64_t, std::shared_ptr<ShippedQueries>>;
 
-  std::deque<Span> spans_;  // The latest is last.
+  std::deque<Named> named_;  // The latest is last.
 };
 
 }  // namespace nearjoin
