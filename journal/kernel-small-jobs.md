@@ -31,3 +31,20 @@ at k=10 on 6 shared cores, where single runs differ by a third. 0.1.0 was not ti
 
 So the guess above was wrong. Reading from memory keeps every core busy, and overlapping it gains nothing. It is kept for stores that
 make the cores wait. What remains to try is holding only a few ranges at a time, so that their memory is reused while it is in the cache.
+
+## Against 0.1.0 again
+
+The whole grid ran in turn with 0.1.0 and 0.2.0, on 6 cores of a busy machine. Figures are times as multiples of 0.1.0's. On this virtual machine, pages that
+the host must supply add up to a second of system time at random, so one cell's median can be wrong by a fifth.
+
+| Change | Where it shows | Before | After |
+|---|---|---|---|
+| A range of queries is a whole number of blocks. One of 1,515 had become two blocks of 757, which rescored 2.4 times as long | 9k x 91k x 384, k=1,000 | 1.31 | 1.06 |
+| One process's blocks may have 32 MB of queries, so 1,364 long ones scan the base once | 1.4k x 163k x 1,536 | 1.30 | 1.19 |
+| Blocks of 27,000 queries in place of 12,288. The planner now allows 36,864 on 6 threads | Three cells of 323k queries or more | 1.15 to 1.16 | 1.05 to 1.18 |
+| A pool starts its threads when it needs them | Starting threads, in a tiny job | 9.4 ms | 3.7 ms |
+| All of these | The grid's median | 1.09 | 1.03, and 1.04 in a second set of runs |
+
+The first median is about 0.01 too high, since that build's command line was not optimised. **14 cells still miss** the aim of 1.05, and the worst took 1.24. Against 0.2.0 the
+median is 0.99 and 0.96. Four or five cells were over 1.05 there, but only two in both sets, each with k=1,000 and few queries. What remains is spread
+thinly: about 17 ms more to start, queries that are all held at once, and up to a third more rescoring.
