@@ -51,6 +51,7 @@ inline double UnreachableSecondsAmong(double workers) { return 10 * HeartbeatSec
 // A peer may get its orders a little later than its caller, who asks again at once when it is refused.
 inline constexpr double kRefusalSeconds = 2.5 * kTickSeconds;
 inline constexpr double kReminderSeconds = 8 * kBeatSeconds;
+inline constexpr double kLongQueueSeconds = 6 * kBeatSeconds;  // For a question to wait at its keeper.
 inline constexpr double kWantLastsSeconds = 6 * kBeatSeconds;
 
 // Late work. Each is besides what the like has taken, or is predicted to.

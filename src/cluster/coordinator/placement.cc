@@ -20,6 +20,7 @@ constexpr double kMostCopiesOfMean = 4.0 / 3;
 constexpr double kTolerableBurden = 1.15;
 // Of the mean speed. One measure of a worker at half the speed can be as low as a quarter.
 constexpr double kSlowShare = 1.0 / 6;
+constexpr size_t kFewLoading = 16;  // One worker in so many.
 constexpr int kEveningRounds = 40;
 constexpr int kEasingRounds = 6;
 
@@ -119,7 +120,7 @@ void Placement::NoteScored(const Address& worker, uint64_t pairs, double busy_se
 }
 
 void Placement::Assign(const Address& worker, uint32_t index, double now) {
-  Copy copy{now};
+  Copy copy{.assigned_at = now, .is_repair = placed_};
   for (const auto& [holder, other] : copies_[index]) {
     if (other.ready) copy.sources.push_back(holder);
   }
@@ -266,16 +267,50 @@ void Placement::Repair(double now) {
 std::vector<uint32_t> Placement::Unblock(const std::set<Address>& idle, double now) {
   std::map<Address, double> takers;
   for (const Address& worker : idle) takers[worker] = 0;
+  // A holder that is busy with a load does not hold up the stripes that it has. If it counted as doing so,
+  // each copy would cause several more.
+  std::set<Address> loading;
+  for (const auto& [holder, copy] : copies_ | std::views::join) {
+    if (!copy.ready) loading.insert(holder);
+  }
   std::vector<uint32_t> copied;
   for (uint32_t index = 0; index < copies_.size(); ++index) {
-    const auto is_idle = [&](const auto& copy) { return idle.contains(copy.first); };
-    if (!is_loading_ || 2 * idle.size() <= held_.size() || std::ranges::any_of(copies_[index], is_idle))
+    const auto could_serve = [&](const auto& copy) {
+      return idle.contains(copy.first) || (copy.second.ready && loading.contains(copy.first));
+    };
+    if (!is_loading_ || 2 * idle.size() <= held_.size() || std::ranges::any_of(copies_[index], could_serve))
       blocking_since_[index] = now;
-    const bool is_loaded = std::ranges::all_of(copies_[index] | std::views::values, &Copy::ready);
-    const double load_seconds = is_loaded ? layout_.stripe_seconds() : load_seconds_;
+    // The first loads last as long as the reading, so only the last few of them can be called late.
+    const auto needs_time = [&](const Copy& copy) {
+      return !copy.ready && (copy.is_repair || kFewLoading * loading.size() > held_.size());
+    };
+    const bool is_patient = std::ranges::any_of(copies_[index] | std::views::values, needs_time);
+    const double load_seconds = is_patient ? load_seconds_ : layout_.stripe_seconds();
     if (now - blocking_since_[index] < kLoadPatienceSeconds + 3 * load_seconds) continue;
     blocking_since_[index] = now;
     if (AddCopy(index, now, takers)) copied.push_back(first_stripe_ + index);
+  }
+  return copied;
+}
+
+std::vector<uint32_t> Placement::Relieve(const std::map<Address, double>& backlogs, double now) {
+  if (backlogs.empty()) return {};
+  const auto values = backlogs | std::views::values;
+  std::vector<double> seconds(values.begin(), values.end());
+  const auto usual = seconds.begin() + std::ssize(seconds) * 3 / 4;
+  std::ranges::nth_element(seconds, usual);
+  const double tolerable = kLoadPatienceSeconds + 2 * layout_.stripe_seconds() + 3 * *usual;
+  std::vector<uint32_t> copied;
+  for (const auto& [worker, backlog] : backlogs) {
+    if (backlog <= tolerable || !held_.contains(worker)) continue;
+    std::map<Address, double> takers = backlogs;
+    std::erase_if(takers, [&](const auto& taker) { return taker.second > *usual; });
+    for (const uint32_t index : held_.at(worker)) {
+      if (copies_[index].size() > 1 || !AddCopy(index, now, takers)) continue;
+      // The slow worker must not be the only source.
+      for (Copy& copy : copies_[index] | std::views::values) copy.sources.clear();
+      copied.push_back(first_stripe_ + index);
+    }
   }
   return copied;
 }

@@ -39,6 +39,10 @@ class Placement {
   // most workers have been idle, and none of its holders. Returns those stripes.
   std::vector<uint32_t> Unblock(const std::set<Address>& idle, double now);
 
+  // Takes each worker's Heartbeat::backlog_seconds. The stripes that only one worker holds get a second copy
+  // if it is far behind the others. Returns those stripes.
+  std::vector<uint32_t> Relieve(const std::map<Address, double>& backlogs, double now);
+
   void FillOrders(const Address& worker, Orders& orders) const;
   // The workers that have gained or dropped a copy since the last call.
   std::set<Address> TakeChanged() { return std::exchange(changed_, {}); }
@@ -58,6 +62,7 @@ class Placement {
   struct Copy {
     double assigned_at = 0;
     bool ready = false;
+    bool is_repair = false;  // Made after the first placement.
     std::vector<Address> sources;
   };
 

@@ -227,11 +227,15 @@ void Scheduler::Tick() {
 void Scheduler::Unblock() {
   if (!placement_) return;
   std::set<Address> idle;
+  std::map<Address, double> backlogs;
   for (const Address& worker : crew_.members()) {
     if (HeartbeatOf(worker).underused() && !budget_.IsBusy(runtime_.Now())) idle.insert(worker);
+    backlogs[worker] = HeartbeatOf(worker).backlog_seconds();
   }
   are_most_idle_ = 2 * idle.size() >= crew_.members().size();
-  for (const uint32_t stripe : placement_->Unblock(idle, runtime_.Now()))
+  std::vector<uint32_t> copied = placement_->Unblock(idle, runtime_.Now());
+  std::ranges::copy(placement_->Relieve(backlogs, runtime_.Now()), std::back_inserter(copied));
+  for (const uint32_t stripe : copied)
     hooks_.note(std::format("the workers wait for stripe {}, which gets another copy", stripe));
 }
 
@@ -281,6 +285,8 @@ bool Scheduler::Grant(const Address& worker) {
   for (const uint32_t number : board_.active()) {
     const Step& step = StepAt(plan_, number);
     if (step.reads_input() && (board_.IsStalled(number) || !budget_.CanHave(worker, reads + 1))) continue;
+    // Every stripe needs rows of every reader, so the slowest would set the pace of the whole exchange.
+    if (step.reads_input() && HeartbeatOf(worker).is_swamped()) continue;
     if (step.has_gives_way_to() && !board_.LeasesOf(*FindStep(plan_, step.gives_way_to())).nearly_done())
       continue;
     // While many wait for the store, it is the likely cause of a late read. A block may wait behind others.

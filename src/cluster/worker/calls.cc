@@ -32,14 +32,17 @@ void Calls::Give(const Caller& caller, std::function<Reply()> prepare) {
     answer.mutable_tasks()->Assign(reply.tasks.begin(), reply.tasks.end());
     return message;
   };
-  giving_.Enter(scope_, [this, caller, seal = std::move(seal)](const Turnstile::Turn& turn) {
-    const auto send = [this, caller, turn](std::variant<Reply, PeerMessage> prepared) {
-      callers_.erase(*caller);
-      if (auto* reply = std::get_if<Reply>(&prepared)) return Finish(caller->second, std::move(*reply));
-      peers_.Send(caller->first, std::get<PeerMessage>(std::move(prepared)));
-    };
-    scope_.Try(Scope::Lane::kStore, 0, seal, send, on_error_);
-  });
+  giving_.Enter(
+      scope_, [this, caller, seal = std::move(seal), asked_at = runtime_.Now()](const Turnstile::Turn& turn) {
+        if (runtime_.Now() - asked_at > kLongQueueSeconds)
+          swamped_until_ = runtime_.Now() + kLongQueueSeconds;
+        const auto send = [this, caller, turn](std::variant<Reply, PeerMessage> prepared) {
+          callers_.erase(*caller);
+          if (auto* reply = std::get_if<Reply>(&prepared)) return Finish(caller->second, std::move(*reply));
+          peers_.Send(caller->first, std::get<PeerMessage>(std::move(prepared)));
+        };
+        scope_.Try(Scope::Lane::kStore, 0, seal, send, on_error_);
+      });
 }
 
 void Calls::OnReminder(const Address& from, uint64_t number) {

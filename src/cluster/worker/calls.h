@@ -42,6 +42,8 @@ class Calls {
 
   void OnReminder(const Address& from, uint64_t number);
   void OnAnswer(Answer answer);
+  bool is_swamped() const { return runtime_.Now() < swamped_until_; }
+
   void Tick();
 
  private:
@@ -62,6 +64,7 @@ class Calls {
   uint64_t identity_ = Hash(peers_.run_id());
   std::map<uint64_t, Asked> asked_;
   std::map<std::pair<Address, uint64_t>, std::pair<Caller::weak_type, double>> callers_;  // And since when.
+  double swamped_until_ = 0;
   Turnstile giving_{runtime_, runtime_.pool().width() + 1};
   Scope scope_{runtime_};
 };

@@ -45,7 +45,7 @@ void Holder::Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings) {
     loaders_.try_emplace(holding.stripe(), context_, relay_, turns_, holding,
                          std::move(kept[holding.stripe()]), [this] {
                            // Tiles that waited for the stripe to be built were not running meanwhile.
-                           lap_start_ = idle_since_ = context_.runtime.Now();
+                           lap_start_ = idle_since_ = built_at_ = context_.runtime.Now();
                            context_.report_now();
                            ClaimMore();
                          });
@@ -81,6 +81,7 @@ void Holder::OnOffer(const Address& owner, const TileKey& key) {
   Ticket ticket(owner, key);
   if (running_.contains(ticket) || claimed_at_.contains(ticket)) return;
   ticket.is_shared = context_.routes().HoldersOf(ticket.stripe).size() > 1;
+  ticket.offered_at = context_.runtime.Now();
   offers_.insert(ticket);
   ClaimMore();
 }
@@ -231,6 +232,12 @@ void Holder::Describe(Heartbeat& heartbeat) const {
   heartbeat.set_busy_seconds(busy_seconds_);
   heartbeat.set_run_seconds(context_.runtime.Now() - started_at_);
   heartbeat.set_idle_for_seconds(IdleSeconds());
+  double oldest = context_.runtime.Now();
+  for (const Ticket& offer : offers_) {
+    if (!offer.is_shared && StripeAt(offer.stripe))
+      oldest = std::min(oldest, std::max(offer.offered_at, built_at_));
+  }
+  heartbeat.set_backlog_seconds(static_cast<float>(context_.runtime.Now() - oldest));
   heartbeat.set_underused(idle_share_ > kUnderusedShare);
 }
 

@@ -54,6 +54,7 @@ class Holder {
     Address owner;
     uint32_t queries;        // 0 if the key does not say.
     bool is_shared = false;  // Other workers hold its stripe too.
+    double offered_at = 0;
 
     TileKey key() const { return KeyOf(task, stripe, visit); }
     bool operator<(const Ticket& other) const {
@@ -92,6 +93,7 @@ class Holder {
   double started_at_ = context_.runtime.Now();
   double idle_since_ = started_at_;
   double lap_start_ = 0;  // When the previous tile ended, or when work began again after a pause.
+  double built_at_ = 0;   // Its latest stripe.
   double resting_until_ = 0;
   bool winds_down_ = false;
   double busy_seconds_ = 0;

@@ -240,6 +240,7 @@ void JobRun::Describe(Heartbeat& heartbeat) const {
   *heartbeat.mutable_counters() = context_.counters;
   heartbeat.mutable_counters()->set_bytes_shipped(context_.peers.bytes_shipped());
   if (context_.store_gate.is_open()) *heartbeat.mutable_store() = context_.store_gate.Describe();
+  heartbeat.set_is_swamped(context_.calls.is_swamped());
   shelf_->Describe(heartbeat);
   holder_->Describe(heartbeat);
   for (const auto& [task, assignment] : assignments_) {

@@ -153,6 +153,39 @@ TEST(Placement, AStripeIsCopiedOnlyIfMostWorkersIdleForLongAndItsHoldersDoNot) {
   EXPECT_THAT(StripesOf(placement, "roomy"), ElementsAre(2, 3));
 }
 
+TEST(Placement, TheStripesOfAWorkerThatLoadsACopyAreNotCopiedInTurn) {
+  Placement placement(LayoutOf(5, 1, 3), 0, 1);
+  for (uint32_t stripe = 0; stripe < 5; ++stripe)
+    placement.Add(std::format("w{}", stripe), Holding({stripe}), 0);
+  placement.StartLoading(0);
+  std::set<Address> idle{"w1", "w2", "w3", "w4"};
+  EXPECT_THAT(placement.Unblock(idle, 100), ElementsAre(0));
+  const std::vector<Address> holders = placement.Holders().at(0);
+  for (const Address& holder : holders) idle.erase(holder);
+  EXPECT_THAT(placement.Unblock(idle, 200), Each(0));
+}
+
+TEST(Placement, TheLastOfTheFirstLoadsIsLateHoweverLongTheReadingTook) {
+  Placement placement(LayoutOf(32, 1, 2), 0, 1);
+  const std::vector<Address> workers = AddWorkers(placement, 32);
+  const std::set<Address> idle(workers.begin() + 1, workers.end());
+  EXPECT_THAT(placement.Unblock({}, 200), IsEmpty());
+  for (const Address& worker : idle) placement.NoteReady(worker, StripesOf(placement, worker).at(0), 200);
+  EXPECT_EQ(placement.Unblock(idle, 210), StripesOf(placement, workers.front()));
+  EXPECT_THAT(placement.Unblock(idle, 220), IsEmpty());
+}
+
+TEST(Placement, TheLoneStripesOfAWorkerThatIsFarBehindGetASecondCopyWhileAllAreBusy) {
+  Placement placement(LayoutOf(16, 2, 3), 0, 1);
+  std::map<Address, double> backlogs;
+  for (const Address& worker : AddWorkers(placement, 8)) backlogs[worker] = 10;
+  backlogs["w3"] = 25;
+  EXPECT_THAT(placement.Relieve(backlogs, 100), IsEmpty());
+  backlogs["w3"] = 40;
+  EXPECT_EQ(placement.Relieve(backlogs, 115), StripesOf(placement, "w3"));
+  EXPECT_THAT(placement.Relieve(backlogs, 130), IsEmpty());
+}
+
 TEST(Placement, AFullWorkerNeverDropsTheLastCopyToUnblockAnother) {
   Placement placement(LayoutOf(3, 1, 1), 0, 1);
   placement.Add("a", Holding({0}), 0);

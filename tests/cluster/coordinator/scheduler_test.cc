@@ -100,7 +100,11 @@ TEST_F(SchedulerTest, TasksWaitForTheKeeperOfTheirRowsUnlessItIsLateOrLost) {
   EXPECT_THAT(WhoHas({kScoring, 0}), ElementsAre("c"));
   EXPECT_THAT(WhoHas({kScoring, 1}), IsEmpty());
 
-  for (int tick = 0; tick < 200 && WhoHas({kScoring, 0}).size() == 1; ++tick) Beat();
+  // While the workers are busy, a late block may only be waiting its turn.
+  for (int tick = 0; tick < 200; ++tick) Beat();
+  EXPECT_THAT(WhoHas({kScoring, 0}), ElementsAre("c"));
+  for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_underused(true);
+  Beat();
   EXPECT_THAT(WhoHas({kScoring, 0}), SizeIs(2));
   EXPECT_THAT(WhoHas({kScoring, 1}), IsEmpty());
 
@@ -120,6 +124,16 @@ TEST_F(SchedulerTest, AStepThatGivesWayDoesNotWaitForTheLastStraggler) {
     Finish({kReading, range});
   }
   EXPECT_THAT(WhoHas({kScoring, 0}), SizeIs(1));
+}
+
+TEST_F(SchedulerTest, ASwampedWorkerReadsNoMoreUntilItHasCaughtUp) {
+  plan.mutable_steps(kReading)->set_reads_input(true);
+  for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_is_swamped(true);
+  Lead({});
+  EXPECT_THAT(WhoHas({kReading, 0}), IsEmpty());
+  says["b"].set_is_swamped(false);
+  Beat();
+  EXPECT_THAT(WhoHas({kReading, 0}), ElementsAre("b"));
 }
 
 TEST_F(SchedulerTest, AKilledWorkersTaskGoesToAnotherWithinATick) {
