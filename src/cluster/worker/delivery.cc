@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint32_t kFirstOffers = 2;
 constexpr double kSmallShare = 1.0 / 16;
-constexpr size_t kSmallTilesPerPlace = 4;
+constexpr size_t kSmallTilesPerPlace = 16;
 constexpr double kOfferAgainSeconds = 1;
 constexpr double kMinLateSeconds = 0.5;
 // Until a tile has come back, there is only the planner's guess.
