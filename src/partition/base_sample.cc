@@ -44,8 +44,11 @@ class Stretch {
     const uint64_t read = std::min(size_, wanted * stride);
     runs = std::min(runs, wanted);
     const uint64_t gap = (size_ - read) / runs;
+    // A filter may drop the same part of every file, such as its first hours, so its runs start anywhere.
+    const bool is_filtered = ExpectedMatches(base_) < RowsToRead(base_);
     const auto first_of = [&](uint64_t run) {
-      return NextCheapRow(read * run / runs + (size_ - read) * run / runs, gap);
+      const uint64_t row = read * run / runs + (size_ - read) * run / runs;
+      return is_filtered ? row + Hash(row, first_) % (gap + 1) : NextCheapRow(row, gap);
     };
     const auto end_of = [&](uint64_t run) {
       return first_of(run) + read * (run + 1) / runs - read * run / runs;

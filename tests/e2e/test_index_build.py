@@ -45,6 +45,15 @@ def test_is_an_ordinary_table_clustered_by_centroid(work):
     assert len(pl.read_delta(str(work.index)).filter(pl.col("centroid") == 7)) == (lists == 7).sum()
 
 
+def test_gets_its_lists_where_a_filter_drops_the_start_of_every_file(work):
+    files, rows = 64, 2000
+    vectors = clustered(files * rows, 0.08, seed=1)[0]
+    for ids in np.split(np.arange(files * rows), files):
+        work.add(f"{ids[0]:06}", make_table(vectors[ids], ids, hour=np.arange(rows) * 24 // rows))
+    work.build("--lists", 20, "--base-where", "hour >= 12")
+    assert len(read_table(work.index)["centroid"].unique()) == 20
+
+
 @pytest.mark.parametrize("metric", ["cosine", "l2", "dot"])
 def test_a_join_meets_its_recall_and_exact_stays_exact(work, metric):
     queries, hot = clustered(3000, 0.2, seed=1)
