@@ -42,7 +42,7 @@ Codes only do not pay for saving one pass of three: each load writes the values 
 prices a fetched row as if the page cache held it, and so chooses the second row over the first.
 
 On 44 workers, each has the share that it has of 120M x 1.5B on 820. Scoring there computed for twice as long as with whole stripes, 3,100
-core-seconds against 1,560, and workers waited for half of the time. Neither has been profiled.
+core-seconds against 1,560, and workers waited for half of the time. [scoring-at-scale.md](scoring-at-scale.md) takes that up.
 
 ## The roofline, on 100 workers
 
@@ -71,7 +71,11 @@ the same run's time until scoring, plus the 35 s of an undisturbed scoring.
 ## EXACT
 
 Every query visits all 300 stripes, and is shipped to each, although a worker holds six of them. That is 2 TB, and the workers computed for 23% of
-the time. Sending a block to each holder once is the next thing to try.
+the time.
+
+Tiles that a holder has at the same time now share their queries. With three stripes on each of 99 workers that should ship 0.65 TB, but it shipped
+1.76 TB, against 1.98 TB for no sharing. The likely cause, not yet tested, is that an owner opens its visits one by one, so a holder has answered
+one before it claims the next. Opening a holder's visits together is the next thing to try.
 
 ## Checking split lists
 
