@@ -71,3 +71,9 @@ Branches first began at 48 MiB, which caught most jobs on one machine. Index bui
   which took as long as growing and linking together.
 - The top was first a tree like any other. On tight clusters it has two levels, the branches were put under one root all the
   same, and rows reached other branches than they had trained. A test of balance at a tightness of 1e-7 found that.
+
+## Filters that follow the files
+
+The sample's runs were evenly spaced, and moved to the next cut of a file. With 64 runs and 64 files in order of hour, a filter on the hour
+dropped every row of them, and the base got one list. Under a filter, each run now starts at a hashed place in its gap. Without one, runs
+still start at cuts, which are cheaper to read.

@@ -1,4 +1,4 @@
-// The queries that come with tiles. A block sends them to a holder once for all of its stripes.
+// The queries that come with tiles. Tiles of one block that a holder has at the same time share them.
 #pragma once
 
 #include <algorithm>
