@@ -15,3 +15,5 @@ install(TARGETS nearjoin
   RUNTIME DESTINATION bin
   LIBRARY DESTINATION lib)
 install(FILES ${environment}/ssl/cacert.pem DESTINATION share/nearjoin)
+install(CODE "set(environment [==[${environment}]==])")
+install(SCRIPT ${CMAKE_CURRENT_LIST_DIR}/forget_environment.cmake)
