@@ -2,24 +2,30 @@
 
 #include <arrow/array.h>
 #include <arrow/record_batch.h>
+#include <arrow/util/key_value_metadata.h>
+#include <parquet/file_reader.h>
 
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cmath>
 #include <format>
+#include <map>
 #include <numbers>
 #include <numeric>
-#include <set>
 
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "base/hash.h"
 #include "base/matrix.h"
+#include "store/arrow_file.h"
 #include "table/parquet_writer.h"
 
 namespace nearjoin {
 namespace {
+
+// A key in the metadata of each generated file.
+constexpr const char* kMark = "nearjoin.generated";
 
 constexpr uint32_t kTopics = 64;
 constexpr uint32_t kClusters = 4096;
@@ -195,7 +201,8 @@ std::string EncodeFile(const RowMaker& make, uint32_t dims, uint64_t first, uint
   });
   const auto vectors = Unwrap(
       arrow::FixedSizeListArray::FromArrays(std::make_shared<arrow::FloatArray>(rows * dims, values), dims));
-  const auto schema = arrow::schema({{"id", arrow::int64()}, {"vector", vectors->type()}});
+  const auto schema = arrow::schema({{"id", arrow::int64()}, {"vector", vectors->type()}},
+                                    arrow::key_value_metadata({kMark}, {"1"}));
   const auto id_column = std::make_shared<arrow::Int64Array>(rows, arrow::Buffer::FromVector(std::move(ids)));
   return EncodeParquet(*arrow::RecordBatch::Make(schema, rows, {id_column, vectors}), schema);
 }
@@ -207,24 +214,38 @@ struct FileRecipe {
   uint64_t rows;
 };
 
+// Other programs keep a file's metadata when they add columns to it.
+bool WasGenerated(Store& store, const ObjectInfo& object) {
+  const auto file = std::make_shared<ArrowFile>(store, object);
+  const auto footer = file->Guard([&] { return parquet::ReadMetaData(file); });
+  return footer->num_columns() == 2 && footer->key_value_metadata() &&
+         footer->key_value_metadata()->Contains(kMark);
+}
+
 // This part's files of a table. An empty table has one, for its columns.
 std::vector<FileRecipe> PlanFiles(Store& store, const GenerateOptions& options, const TableRecipe& table) {
   const uint64_t file_rows = std::min(options.rows_per_file, kMostFileBytes / (options.dims * sizeof(float)));
   const std::string folder = options.folder + "/" + table.name;
-  std::set<std::string> strangers;
+  std::map<std::string, ObjectInfo> strangers;
   for (const ObjectInfo& object : store.List(folder)) {
-    if (object.url[folder.size() + 1] != '.') strangers.insert(object.url);  // Hidden: being written.
+    if (object.url[folder.size() + 1] != '.') strangers[object.url] = object;  // Hidden: being written.
   }
   std::vector<FileRecipe> files;
   for (uint64_t number = 0; number == 0 || number * file_rows < table.rows; ++number) {
     const uint64_t first = number * file_rows;
     FileRecipe file{&table, std::format("{}/part-{:05}.parquet", folder, number), first,
                     std::min(file_rows, table.rows - first)};
-    strangers.erase(file.url);
-    if (options.share.Has(number)) files.push_back(std::move(file));
+    const auto existing = strangers.extract(file.url);
+    if (!options.share.Has(number)) continue;
+    if (existing && !WasGenerated(store, existing.mapped())) {
+      throw Error(ErrorKind::kUsage, std::format("{} would be replaced, and was not generated", file.url),
+                  "generate into an empty folder");
+    }
+    files.push_back(std::move(file));
   }
   if (strangers.empty()) return files;
-  throw Error(ErrorKind::kUsage, std::format("{} would end up in the generated table", *strangers.begin()),
+  throw Error(ErrorKind::kUsage,
+              std::format("{} would end up in the generated table", strangers.begin()->first),
               "generate into an empty folder");
 }
 
