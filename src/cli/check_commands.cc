@@ -219,7 +219,7 @@ void AddQueryOptions(CLI::App& digest, JobSpec& spec) {
   CLI::Option* k =
       digest.add_option_function<uint32_t>(
                 "-k", [&spec](uint32_t k) { spec.set_k(k); }, "The join's k")
-          ->check(CLI::Range(uint32_t{1}, uint32_t{kMaxK}).description(""))
+          ->transform(WholeNumber(1, kMaxK))
           ->type_name("N")
           ->needs(queries);
   queries->needs(k);

@@ -74,7 +74,7 @@ void AddClusterCommands(CLI::App& app, Console& console) {
       AddCommand(cluster, "up", "Start a process for each node, and return once all are ready", console, Up);
   LocalClusterOptions& options = up.settings.cluster;
   up.app.add_option("--workers", options.workers, "How many workers")
-      ->check(CLI::Range(1U, kMaxLocalWorkers).description(""))
+      ->transform(WholeNumber(1, kMaxLocalWorkers))
       ->type_name("N")
       ->required();
   up.app.add_option("--dir", options.folder, "For cluster.json, the credentials and the nodes' logs")
@@ -82,7 +82,7 @@ void AddClusterCommands(CLI::App& app, Console& console) {
       ->required();
   up.app
       .add_option("--standbys", options.standbys, "Further coordinators, to take over if the leader is lost")
-      ->check(CLI::Range(0U, kMaxStandbys).description(""))
+      ->transform(WholeNumber(0, kMaxStandbys))
       ->type_name("N");
   up.app.add_option("--state", options.state_url, "Where job records are kept (default: DIR/state)")
       ->transform(Url())

@@ -59,7 +59,10 @@ void Console::Fail(const Error& error) {
 
 void Console::Exit() {
   if (json) std::cout << JsonText(result_) << '\n';
-  std::cout.flush();
+  if (!std::cout.flush() && exit_code_ == ExitCode::kSuccess) {
+    Fail(ExitCode::kInput, "the command did its work, but could not write all of its standard output",
+         "check the disk or the program that the output goes to");
+  }
   std::_Exit(static_cast<int>(exit_code_));
 }
 

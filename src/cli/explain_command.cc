@@ -126,7 +126,7 @@ void AddSizeOptions(CLI::App& command, ExplainSettings& settings) {
 
 void AddFleetOptions(CLI::App& command, ExplainSettings& settings) {
   command.add_option("--workers", settings.workers, "How many workers (default: 1)")
-      ->check(CLI::Range(1U, kMaxWorkers).description(""))
+      ->transform(WholeNumber(1, kMaxWorkers))
       ->type_name("N")
       ->group("Running");
   AddMachineOptions(command, settings.machine, "of each worker");

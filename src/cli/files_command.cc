@@ -29,6 +29,7 @@ void ListFiles(FilesSettings& settings, Console& console) {
     files = {settings.out};
   }
   console.Record({{"files", files}});
+  console.quiet = false;  // The list is no summary.
   for (const std::string& file : files) console.Say("{}", file);
 }
 
@@ -42,6 +43,7 @@ void AddFilesCommand(CLI::App& app, Console& console) {
       ->type_name("PATH")
       ->required();
   files.app.add_option("--version", files.settings.version, "Of this version (default: the latest)")
+      ->transform(WholeNumber())
       ->type_name("N");
   AddPartitionChoice(files.app, files.settings.partition);
 }

@@ -186,7 +186,7 @@ void AddRunningOptions(CLI::App& command, JobSettings& settings) {
   command
       .add_option("--min-workers", settings.min_workers,
                   "Wait, for as long as it takes, until so many workers are up")
-      ->check(AtLeastOne())
+      ->transform(AtLeastOne())
       ->needs(cluster)
       ->type_name("N")
       ->group("Running");
@@ -204,6 +204,7 @@ void AddRunningOptions(CLI::App& command, JobSettings& settings) {
       .add_option_function<int32_t>(
           "--priority", [&settings](int32_t priority) { settings.schedule.set_priority(priority); },
           "Of the queued jobs, the highest starts first (default: 0)")
+      ->transform(WholeNumber(INT32_MIN, INT32_MAX))
       ->needs(cluster)
       ->type_name("N")
       ->group("Running");

@@ -9,6 +9,7 @@
 
 #include "cli/commands.h"
 #include "cli/examples.h"
+#include "cli/options.h"
 #include "kernel/target.h"
 #include "node/host.h"
 #include "node/machine.h"
@@ -58,7 +59,7 @@ void Run(std::span<char*> arguments, Console& console) {
   AddNodeCommands(app);
   AddExamples(app);
   try {
-    app.parse(static_cast<int>(arguments.size()), arguments.data());
+    ParseArguments(app, arguments.subspan(1));
     if (app.get_subcommands().empty()) throw CLI::RequiredError("a command");
   } catch (const CLI::Success& request) {
     console.json = false;

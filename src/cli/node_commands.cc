@@ -201,6 +201,7 @@ void AddNodeCommands(CLI::App& app) {
   coordinator.app
       .add_option("--expect-workers", coordinator.settings.expected_workers,
                   "After its start, plan jobs once so many have connected, and do not listen 2 s for more")
+      ->transform(WholeNumber())
       ->type_name("N");
   coordinator.app
       .add_option("--page", coordinator.settings.page,

@@ -1,13 +1,33 @@
 #include "cli/options.h"
 
-#include <absl/strings/ascii.h>
+#include <absl/numeric/int128.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
 
-#include <algorithm>
+#include <ranges>
 
 namespace nearjoin {
 namespace {
 
 constexpr uint32_t kMaxThreads = 4096;
+constexpr const char* kEmptyValue = "the value is empty";
+
+void RefuseEmptyValues(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    // A transform goes before the option's own.
+    option->transform(
+        CLI::Validator([](const std::string& text) { return text.empty() ? kEmptyValue : ""; }, ""));
+  }
+  for (CLI::App* inner : command.get_subcommands({})) RefuseEmptyValues(*inner);
+}
+
+// CLI11 reads [a,b] as a list, and takes such a value as it is only if each character is doubled.
+std::string Escaped(std::string_view value) {
+  if (!value.starts_with('[') || !value.ends_with(']')) return std::string(value);
+  std::string doubled;
+  for (const char character : value) doubled.append(2, character);
+  return doubled;
+}
 
 CLI::Validator Quantity(uint64_t (*parse)(std::string_view)) {
   return {[parse](std::string& text) -> std::string {
@@ -35,7 +55,6 @@ void AddOutputOptions(CLI::App& command, Console& console) {
 
 CLI::Validator Url() {
   return {[](std::string& path) -> std::string {
-            if (path.empty()) return "the path is empty";
             path = NormalizeUrl(path);
             return {};
           },
@@ -46,24 +65,38 @@ CLI::Validator ByteSize() { return Quantity(ParseBytes); }
 CLI::Validator Count() { return Quantity(ParseCount); }
 CLI::Validator Duration() { return Quantity(ParseSeconds); }
 
-CLI::Validator AtLeastOne() {
-  return {[](std::string& text) -> std::string {
-            const size_t first = text.find_first_not_of('0');
-            if (first == std::string::npos || !std::ranges::all_of(text, absl::ascii_isdigit)) {
-              return std::format("'{}' is not a whole number of at least 1", text);
+CLI::Validator WholeNumber(int64_t least, uint64_t most) {
+  return {[least, most](std::string& text) -> std::string {
+            absl::int128 number = 0;
+            if (!absl::SimpleAtoi(text, &number) || number < least || number > most) {
+              return most == UINT64_MAX
+                         ? std::format("'{}' is not a whole number of at least {}", text, least)
+                         : std::format("'{}' is not a whole number from {} to {}", text, least, most);
             }
-            // CLI11 would read 020 as octal.
-            text.erase(0, first);
+            text = absl::StrCat(number);
             return {};
           },
           ""};
+}
+
+void ParseArguments(CLI::App& app, std::span<char* const> arguments) {
+  RefuseEmptyValues(app);
+  std::vector<std::string> reversed;
+  for (const std::string_view argument : arguments | std::views::reverse) {
+    const size_t value = argument.starts_with("--") ? argument.find('=') + 1 : 0;
+    // CLI11 would take the next argument for its value.
+    if (value > 0 && value == argument.size())
+      throw CLI::ValidationError(std::string(argument.substr(0, value - 1)), kEmptyValue);
+    reversed.push_back(std::string(argument.substr(0, value)) + Escaped(argument.substr(value)));
+  }
+  app.parse(std::move(reversed));
 }
 
 void AddThreadsOption(CLI::App& command, MachineSettings& settings, const std::string& whose) {
   command
       .add_option("--threads", settings.threads,
                   std::format("Threads {} (default: one for each core)", whose))
-      ->check(CLI::Range(1U, kMaxThreads).description(""))
+      ->transform(WholeNumber(1, kMaxThreads))
       ->type_name("N")
       ->group("Running");
 }
@@ -95,7 +128,6 @@ CLI::Option* AddClusterOptions(CLI::App& command, ClusterSettings& settings) {
           .add_option(
               "--cluster", settings.cluster,
               "The coordinators as HOST:PORT,..., a cluster.json, or a credentials file with an address")
-          ->check([](const std::string& text) { return text.empty() ? "the address is empty" : ""; })
           ->type_name("ADDRESS")
           ->group("Running");
   AddCredentialsOption(command, settings.credentials);

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -41,8 +42,13 @@ CLI::Validator Url();
 CLI::Validator ByteSize();
 CLI::Validator Count();
 CLI::Validator Duration();
-// A whole number of at least 1.
-CLI::Validator AtLeastOne();
+// Every option that takes a whole number is transformed by one of these. CLI11 would read 010 as octal.
+CLI::Validator WholeNumber(int64_t least = 0, uint64_t most = UINT64_MAX);
+inline CLI::Validator AtLeastOne() { return WholeNumber(1); }
+
+// Parses the command line, after the program's name. Each value reaches its option as it was typed, and an
+// empty one is refused: an unset shell variable must not choose a default.
+void ParseArguments(CLI::App& app, std::span<char* const> arguments);
 
 struct MachineSettings {
   uint32_t threads = 0;       // 0: not given.

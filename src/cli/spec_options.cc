@@ -1,6 +1,7 @@
 #include "cli/spec_options.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <map>
 #include <string>
@@ -29,9 +30,9 @@ class Group {
   }
 
   template <typename Message, typename Value>
-  CLI::Option* Number(const std::string& name, const std::string& help, Message& message,
-                      void (Message::*set)(Value)) {
-    return Option<Value>(name, "N", help, std::bind_front(set, &message));
+  void Number(const std::string& name, const std::string& help, Message& message, void (Message::*set)(Value),
+              int64_t least = 1, uint64_t most = UINT64_MAX) {
+    Option<Value>(name, "N", help, std::bind_front(set, &message))->transform(WholeNumber(least, most));
   }
 
   // CLI11 rounds twice, by way of long double, and a threshold must equal a printed score to the last bit.
@@ -59,10 +60,14 @@ class Group {
 
   void Columns(const std::string& name, const std::string& help,
                google::protobuf::RepeatedPtrField<std::string>& field) {
-    Option<Names>(name, "COLUMN,...", help,
-                  [&field](const Names& names) { field.Assign(names.begin(), names.end()); })
-        ->delimiter(',')
-        ->allow_extra_args(false);
+    Option<Names>(name, "COLUMN,...", help, [name, &field](const Names& lists) {
+      for (const std::string& list : lists) {
+        for (const std::string_view column : absl::StrSplit(list, ',')) {
+          if (column.empty()) throw CLI::ValidationError(name, std::format("'{}' has an empty name", list));
+          field.Add(std::string(column));
+        }
+      }
+    })->allow_extra_args(false);
   }
 
   CLI::Option* Flag(const std::string& name, const std::string& help, std::function<void()> apply) {
@@ -94,13 +99,16 @@ void AddInputOptions(CLI::App& command, const std::vector<std::pair<std::string,
       for (const auto& [side, table] : tables) apply(*table, value...);
     };
   };
-  inputs.Option<std::string>("--id-column", "COLUMN", "The column of ids (default: id)",
-                             each([](TableSpec& table, const auto& name) { table.set_id_column(name); }));
+  CLI::Option* id_column =
+      inputs.Option<std::string>("--id-column", "COLUMN", "The column of ids (default: id)",
+                                 each([](TableSpec& table, const auto& name) { table.set_id_column(name); }));
   inputs.Option<std::string>("--vector-column", "COLUMN",
                              "The column of vectors (default: vector, or the only one)",
                              each([](TableSpec& table, const auto& name) { table.set_vector_column(name); }));
-  inputs.Flag("--row-ids", "Use each row's position as its id",
-              each([](TableSpec& table) { table.set_row_ids(true); }));
+  inputs
+      .Flag("--row-ids", "Use each row's position as its id",
+            each([](TableSpec& table) { table.set_row_ids(true); }))
+      ->excludes(id_column);
   inputs
       .Option<std::string>(
           "--invalid", "fail|skip", "What to do about a null, NaN or misshapen row (default: fail)",
@@ -110,41 +118,37 @@ void AddInputOptions(CLI::App& command, const std::vector<std::pair<std::string,
     const auto only = [&side](const char* option) {
       return std::format("{} for the {} table only", option, side);
     };
-    inputs.Text("--" + side + "-id-column", "COLUMN", only("--id-column"), *table->mutable_id_column());
+    CLI::Option* own_id_column = inputs.Option<std::string>(
+        "--" + side + "-id-column", "COLUMN", only("--id-column"), [table](const std::string& name) {
+          table->set_id_column(name);
+          table->set_row_ids(false);
+        });
     inputs.Text("--" + side + "-vector-column", "COLUMN", only("--vector-column"),
                 *table->mutable_vector_column());
-    inputs.Flag("--" + side + "-row-ids", only("--row-ids"), [table] { table->set_row_ids(true); });
+    inputs.Flag("--" + side + "-row-ids", only("--row-ids"), [table] { table->set_row_ids(true); })
+        ->excludes(own_id_column);
     inputs.Number("--" + side + "-version", "Read this version of a Delta table (default: the latest)",
-                  *table, &TableSpec::set_version);
-    inputs
-        .Text("--" + side + "-where", "CONDITION",
-              "Read only rows that meet this SQL condition, such as \"lang = 'en' AND dt >= '2027-01-01'\"",
-              *table->mutable_where())
-        // An unset shell variable must not turn a filter into none.
-        ->check([](const std::string& text) { return text.empty() ? "the condition is empty" : ""; });
+                  *table, &TableSpec::set_version, 0);
+    inputs.Text("--" + side + "-where", "CONDITION",
+                "Read only rows that meet this SQL condition, such as \"lang = 'en' AND dt >= '2027-01-01'\"",
+                *table->mutable_where());
     inputs.Columns("--" + side + "-columns", "Carry these columns into the output",
                    *table->mutable_columns());
   }
 }
 
 void AddListOptions(Group& group, JobSpec& spec) {
-  group
-      .Number("--lists", "How many lists the base is clustered in (default: sized to the job)", spec,
-              &JobSpec::set_lists)
-      ->transform(AtLeastOne());
-  group.Number("--seed", "Seeds the clustering and its samples (default: 0)", spec, &JobSpec::set_seed);
+  group.Number("--lists", "How many lists the base is clustered in (default: sized to the job)", spec,
+               &JobSpec::set_lists);
+  group.Number("--seed", "Seeds the clustering and its samples (default: 0)", spec, &JobSpec::set_seed, 0);
 }
 
 void AddTuningOptions(CLI::App& command, Tuning& tuning) {
   Group group(command, "Advanced (these change the speed, never the result)");
-  group.Number("--stripes", "Cut the base in this many stripes", tuning, &Tuning::set_stripes)
-      ->transform(AtLeastOne());
-  group.Number("--copies", "Hold each stripe on this many workers", tuning, &Tuning::set_copies)
-      ->transform(AtLeastOne());
-  group.Number("--block-rows", "Queries in a block", tuning, &Tuning::set_block_rows)
-      ->transform(AtLeastOne());
-  group.Number("--passes", "Go through the base in at least this many passes", tuning, &Tuning::set_passes)
-      ->transform(AtLeastOne());
+  group.Number("--stripes", "Cut the base in this many stripes", tuning, &Tuning::set_stripes);
+  group.Number("--copies", "Hold each stripe on this many workers", tuning, &Tuning::set_copies);
+  group.Number("--block-rows", "Queries in a block", tuning, &Tuning::set_block_rows);
+  group.Number("--passes", "Go through the base in at least this many passes", tuning, &Tuning::set_passes);
   static const std::map<std::string, Tuning::StripeBy> kStripeBy = {{"chunks", Tuning::CHUNKS},
                                                                     {"lists", Tuning::LISTS}};
   group
@@ -165,8 +169,7 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   job.Paths("--queries", "The rows to find neighbours for, in any form that --base takes",
             *spec.mutable_queries());
   AddBaseOutputAndMetric(job, spec, "The result: a Delta table, or one file if it ends in .parquet");
-  job.Number("-k", std::format("Neighbours for each query (default: {})", kDefaultK), spec, &JobSpec::set_k)
-      ->transform(AtLeastOne());
+  job.Number("-k", std::format("Neighbours for each query (default: {})", kDefaultK), spec, &JobSpec::set_k);
   job.Option<std::string>(
       "--partition", "KEY=VALUE", "The result is this partition of --out; the others stay as they are",
       [&spec](const std::string& text) { *spec.mutable_partition() = ParsePartition(text); });
@@ -223,8 +226,7 @@ void AddIndexOptions(CLI::App& command, JobSpec& spec) {
   AddBaseOutputAndMetric(job, spec, "The index, a Delta table; an existing one is refreshed");
   AddListOptions(job, spec);
   job.Number("--runs", "Store the lists in this many runs (default: about one for each 32 MiB)",
-             *spec.mutable_tuning(), &Tuning::set_stripes)
-      ->check(CLI::Range(1, 1 << 16).description(""));
+             *spec.mutable_tuning(), &Tuning::set_stripes, 1, 1 << 16);
   job.Flag("--compact", "Write every file afresh, leaving no removed row behind",
            [&spec] { spec.set_compact(true); });
   AddInputOptions(command, {{"base", spec.mutable_base()}});
@@ -243,16 +245,16 @@ void AddShareOptions(CLI::App& command, Share& share) {
       ->transform(AtLeastOne())
       ->type_name("N");
   command
-      .add_option_function<std::vector<uint32_t>>(
+      .add_option_function<std::string>(
           "--part",
-          [&share](const std::vector<uint32_t>& numbers) {
-            share = {numbers[0], numbers.size() > 1 ? numbers[1] : share.parts};
+          [&share](const std::string& text) {
+            const Names numbers = absl::StrSplit(text, absl::MaxSplits('/', 1));
+            if (!absl::SimpleAtoi(numbers[0], &share.part) ||
+                (numbers.size() > 1 && !absl::SimpleAtoi(numbers[1], &share.parts)))
+              throw CLI::ValidationError("--part", std::format("'{}' is not a number I, or I/N", text));
             share.Validate();
           },
           "Which of them this is, from 0; I/N gives both numbers")
-      ->delimiter('/')
-      ->expected(1, 2)
-      ->allow_extra_args(false)
       ->type_name("I[/N]");
 }
 

@@ -98,6 +98,10 @@ uint64_t ParseCount(std::string_view text) {
 }
 
 uint64_t ParseSeconds(std::string_view text) {
+  if (text.find('M') != std::string_view::npos) {
+    throw Error(ErrorKind::kUsage,
+                std::format("'{}' could be minutes or months; write m for minutes, or d for days", text));
+  }
   const Units units = {{"", 1}, {"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
   return Expect(ParseWithUnit(absl::AsciiStrToLower(text), units), text,
                 "a duration, such as 30m, 12h or 7d");

@@ -18,6 +18,6 @@ std::string FormatSeconds(double seconds);  // 0.25 s, 3 min 20 s, 2 h 05 min
 // These throw kUsage. Case does not matter, and a number may have a fraction.
 uint64_t ParseBytes(std::string_view text);    // 4G, 4GB and 4GiB are all 4 x 2^30. At least 1.
 uint64_t ParseCount(std::string_view text);    // 320k, 120M, 1.5B or 1.5G
-uint64_t ParseSeconds(std::string_view text);  // 90, 90s, 30m, 12h, 7d
+uint64_t ParseSeconds(std::string_view text);  // 90, 90s, 30m, 12h, 7d. 6M is refused.
 
 }  // namespace nearjoin
