@@ -12,6 +12,8 @@
 #include <map>
 #include <set>
 
+#include "index/coverage.h"
+#include "plan/records.h"
 #include "table/listing.h"
 #include "table/snapshot.h"
 #include "table/stored_listing.h"
@@ -19,9 +21,6 @@
 
 namespace nearjoin {
 namespace {
-
-// Earlier manifests leave out where the base's files can be cut.
-constexpr uint32_t kFirstRecallableFormat = 3;
 
 std::string NameOf(JobSpec::Metric metric) { return absl::AsciiStrToLower(JobSpec::Metric_Name(metric)); }
 
@@ -52,8 +51,11 @@ std::string CommandFor(const IndexManifest& wanted, const Plan& plan, const std:
   add("--out", out);
   if (wanted.metric() != JobSpec::COSINE) add("--metric", NameOf(wanted.metric()));
   if (base.has_version()) add("--base-version", std::to_string(base.version()));
-  if (table.row_ids()) command += " --row-ids";
-  add("--id-column", table.id_column());
+  if (table.row_ids()) {
+    command += " --row-ids";
+  } else {
+    add("--id-column", table.id_column());
+  }
   add("--vector-column", table.vector_column());
   std::vector<std::string> columns(table.columns().begin(), table.columns().end());
   for (const auto& field : WantedAttributes(plan)) {
@@ -101,12 +103,11 @@ std::string FindOtherPurpose(const IndexManifest& manifest, const Plan& plan) {
 
 // Empty if they have the same files.
 std::string FindChangedFile(const Snapshot& indexed, const Snapshot& base) {
-  std::map<std::string, const DataFile*> unmatched;
-  for (const DataFile& file : indexed.files()) unmatched[file.url()] = &file;
-  for (const DataFile& file : base.files()) {
-    const auto match = unmatched.extract(file.url());
-    if (!match) return file.url() + " is not in it";
-    if (!IsSameFile(file, *match.mapped())) return file.url() + " has changed";
+  std::map<std::string, int> unmatched = FilesThatGiveRows(indexed);
+  for (const auto& [url, number] : FilesThatGiveRows(base)) {
+    const auto match = unmatched.extract(url);
+    if (!match) return url + " is not in it";
+    if (!IsSameFile(base.files(number), indexed.files(match.mapped()))) return url + " has changed";
   }
   return unmatched.empty() ? "" : unmatched.begin()->first + " is no longer in the base";
 }
@@ -148,7 +149,7 @@ arrow::FieldVector WantedAttributes(const Plan& plan) {
 std::optional<Snapshot> RecallBase(Store& store, const StoredIndex& index, const TableSpec& spec,
                                    Pool& pool) {
   const Snapshot& indexed = index.manifest.base();
-  if (index.manifest.format_version() < kFirstRecallableFormat || indexed.files().empty() ||
+  if (index.manifest.format_version() < kIndexVersion || indexed.files().empty() ||
       !ReadsAlike(indexed.spec(), spec)) {
     return std::nullopt;
   }
@@ -195,12 +196,21 @@ void RequireFresh(const std::optional<StoredIndex>& index, const Plan& plan) {
     if (is_earlier || UrlsOf(base.spec()) != UrlsOf(indexed.spec())) ask_for_another(problem);
     AskForRefresh(manifest, plan, problem);
   }
+  if (base.dims() > 0 && !HaveAlikeVectors(base, indexed))
+    AskForRefresh(manifest, plan, "has vectors of another length or type than the base");
   if (!MapsColumnsAlike(base, indexed))
     AskForRefresh(manifest, plan, "is from before the base's columns were renamed or replaced");
   for (const auto& field : WantedAttributes(plan)) {
     if (!Carried(indexed, field->name()))
       AskForRefresh(manifest, plan, std::format("does not carry the column '{}'", field->name()));
   }
+}
+
+bool HoldsRowsOf(const Snapshot& indexed, const Plan& plan) {
+  return KeepSameRows(indexed, plan.base()) &&
+         std::ranges::all_of(WantedAttributes(plan), [&](const auto& field) {
+           return Carried(indexed, field->name())->type()->Equals(field->type());
+         });
 }
 
 void AskForRefresh(const IndexManifest& manifest, const Plan& plan, const std::string& problem) {

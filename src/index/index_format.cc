@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "delta/layout.h"
 #include "delta/schema.h"
 #include "plan/folders.h"
@@ -25,33 +26,27 @@ namespace nearjoin {
 namespace {
 
 constexpr uint64_t kListsSeal = 1;
+// What nearjoin last left in the table. Formats 1 and 2 have neither property, and format 3 has the first.
+constexpr const char* kRowsProperty = "nearjoin.rows";
+constexpr const char* kFilesProperty = "nearjoin.files";
 
 std::vector<std::string> WordsOfName(const std::string& path) {
   return absl::StrSplit(path.substr(path.rfind('/') + 1), absl::ByAnyChar("-."));
 }
 
-// Empty unless every file is as nearjoin wrote it for one of the runs.
-std::vector<uint32_t> RunsOfFiles(const IndexInput& index) {
-  std::vector<uint32_t> runs;
-  for (const DataFile& file : index.table().files()) {
-    const auto name = IndexFileName::Parse(file.url());
-    if (!name || std::cmp_greater_equal(name->run, index.run_keys_size())) return {};
-    runs.push_back(name->run);
-  }
-  return runs;
+// Summed over a table's files. A path is left out, so that an index can be moved.
+uint64_t MarkOf(const std::string& path, uint64_t live_rows) {
+  return Hash(std::string_view(path).substr(path.rfind('/') + 1), live_rows);
 }
 
-// From the log and the files' names alone. Empty unless the table is as format 3 wrote it.
-std::optional<Snapshot> OpenByNames(Store& store, const StoredIndex& index, const TableSpec& spec,
-                                    Pool& pool) {
-  if (!HasDigests(index.table) || index.table.column_mapping != delta::ColumnMapping::kNone)
-    return std::nullopt;
-  arrow::FieldVector columns;
-  for (const std::string& name : spec.columns()) {
-    const auto column = index.table.schema->GetFieldByName(name);
-    if (!column) return std::nullopt;
-    columns.push_back(arrow::field(name, table::PlainType(column->type())));
-  }
+// From the log and the files' names alone.
+Snapshot OpenByNames(Store& store, const StoredIndex& index, const std::vector<std::string>& attributes,
+                     Pool& pool) {
+  arrow::FieldVector columns{arrow::field(kSourceRowColumn, arrow::int64()),
+                             arrow::field(kCentroidColumn, arrow::int32())};
+  const auto schema = IndexSchema(index.manifest.base());
+  for (const std::string& name : attributes)
+    columns.push_back(arrow::field(name, table::PlainType(schema->GetFieldByName(name)->type())));
   table::Listing listing{.delta_version = index.table.version};
   for (const delta::File& file : index.table.files)
     listing.files.push_back(
@@ -71,6 +66,14 @@ std::optional<Snapshot> OpenByNames(Store& store, const StoredIndex& index, cons
     AppendFile(table, std::move(file));
   }
   return table;
+}
+
+Snapshot OpenByFooters(Store& store, const StoredIndex& index, Pool& pool) {
+  TableSpec spec;
+  spec.set_url(index.url);
+  spec.set_version(index.table.version);
+  spec.set_id_column(kSourceRowColumn);
+  return OpenSnapshotWithoutVectors(store, spec, pool);
 }
 
 }  // namespace
@@ -113,11 +116,9 @@ std::string IndexFileName::Format(uint64_t unique) const {
 std::optional<IndexFileName> IndexFileName::Parse(const std::string& path) {
   const std::vector<std::string> words = WordsOfName(path);
   IndexFileName name;
-  const bool is_sized = words.size() == 11 && absl::SimpleAtoi(words[6], &name.rows) &&
-                        absl::SimpleAtoi(words[8], &name.rows_per_group);
-  if ((is_sized || words.size() == 7) && words[0] == "lists" &&
-      absl::SimpleAtoi(words[1], &name.first_list) && absl::SimpleAtoi(words[2], &name.last_list) &&
-      words[3] == "run" && absl::SimpleAtoi(words[4], &name.run)) {
+  if (words.size() == 11 && words[0] == "lists" && absl::SimpleAtoi(words[1], &name.first_list) &&
+      absl::SimpleAtoi(words[2], &name.last_list) && absl::SimpleAtoi(words[4], &name.run) &&
+      absl::SimpleAtoi(words[6], &name.rows) && absl::SimpleAtoi(words[8], &name.rows_per_group)) {
     return name;
   }
   return std::nullopt;
@@ -128,11 +129,7 @@ std::string MovesFileName::Format() const { return std::format("_moves-run-{}.pa
 std::optional<MovesFileName> MovesFileName::Parse(const std::string& path) {
   const std::vector<std::string> words = WordsOfName(path);
   MovesFileName name;
-  const bool is_of_format_2 =
-      words.size() == 6 && words[0] == "_changes" && absl::SimpleAtoi(words[4], &name.removed_rows);
-  if ((is_of_format_2 || (words.size() == 4 && words[0] == "_moves")) &&
-      absl::SimpleAtoi(words[2], &name.run))
-    return name;
+  if (words.size() == 4 && words[0] == "_moves" && absl::SimpleAtoi(words[2], &name.run)) return name;
   return std::nullopt;
 }
 
@@ -144,11 +141,24 @@ std::string IndexFileName::Stats() const {
   return stats.dump();
 }
 
-bool HasDigests(const delta::Table& table) {
-  return std::ranges::all_of(table.files, [](const delta::File& file) {
+std::map<std::string, std::string> IndexProperties(const Outcome& outcome) {
+  uint64_t marks = 0;
+  for (const Part& part : outcome.parts())
+    marks += part.is_companion() ? 0 : MarkOf(part.path(), part.rows());
+  return {{kRowsProperty, std::to_string(outcome.status().report().result_rows())},
+          {kFilesProperty, std::to_string(marks)}};
+}
+
+bool IsIntact(const StoredIndex& index) {
+  uint64_t marks = 0;
+  for (const delta::File& file : index.table.files) {
     const auto name = IndexFileName::Parse(file.url);
-    return name && name->rows_per_group > 0 && file.deleted_rows <= name->rows;
-  });
+    if (!name || std::cmp_greater_equal(name->run, index.manifest.run_keys_size())) return false;
+    marks += MarkOf(file.url, name->rows - file.deleted_rows);
+  }
+  const auto left = index.table.properties.find(kFilesProperty);
+  return index.manifest.format_version() == kIndexVersion && left != index.table.properties.end() &&
+         left->second == std::to_string(marks);
 }
 
 std::optional<StoredIndex> FindIndex(Store& store, const std::string& url, std::optional<int64_t> version) {
@@ -181,41 +191,33 @@ StoredLists ReadLists(Store& store, const std::string& url) {
 
 IndexInput OpenIndex(Store& store, const StoredIndex& index, const std::vector<std::string>& attributes,
                      Pool& pool) {
-  TableSpec spec;
-  spec.set_url(index.url);
-  spec.set_version(index.table.version);
-  spec.set_vector_column(kIndexVectorColumn);
-  spec.set_row_ids(true);
-  spec.add_columns(kSourceRowColumn);
-  spec.add_columns(kCentroidColumn);
-  spec.mutable_columns()->Add(attributes.begin(), attributes.end());
   IndexInput input;
-  std::optional<Snapshot> named = OpenByNames(store, index, spec, pool);
-  input.set_has_digests(named.has_value());
-  *input.mutable_table() = named ? std::move(*named) : OpenSnapshot(store, spec, pool);
+  input.set_gives_rows(IsIntact(index));
+  *input.mutable_table() =
+      input.gives_rows() ? OpenByNames(store, index, attributes, pool) : OpenByFooters(store, index, pool);
   input.set_lists(index.manifest.lists());
   input.set_lists_url(index.companions + "/" + kListsFile);
-  *input.mutable_first_source_rows() = index.manifest.first_source_rows();
-  *input.mutable_run_keys() = index.manifest.run_keys();
-  const std::vector<uint32_t> runs = RunsOfFiles(input);
-  input.mutable_run_of_file()->Assign(runs.begin(), runs.end());
+  if (!input.gives_rows()) return input;
 
+  *input.mutable_run_keys() = index.manifest.run_keys();
+  for (const DataFile& file : input.table().files())
+    input.add_run_of_file(IndexFileName::Parse(file.url()).value().run);
   std::vector<std::string> moves(input.run_keys_size());
-  uint64_t removed = 0;
   for (const ObjectInfo& file : store.List(index.companions)) {
     const auto name = MovesFileName::Parse(file.url);
-    if (!name || name->run >= moves.size()) continue;
-    moves[name->run] = file.url;
-    removed += name->removed_rows;
+    if (name && name->run < moves.size()) moves[name->run] = file.url;
   }
   input.mutable_moves_urls()->Assign(moves.begin(), moves.end());
-  input.set_live_rows(input.table().rows() - std::min(input.table().rows(), removed));
   return input;
 }
 
 bool HasOtherRows(const StoredIndex& index, const IndexInput& opened) {
   const auto rows = index.table.properties.find(kRowsProperty);
   return rows != index.table.properties.end() && rows->second != std::to_string(opened.table().rows());
+}
+
+bool MayLackInvalidRows(const Snapshot& indexed, const IndexInput& opened) {
+  return indexed.spec().skip_invalid() && opened.table().rows() < RowsToRead(indexed);
 }
 
 Batch ReadStoredRows(Store& store, const Snapshot& table, const RowRange& range) {
@@ -253,15 +255,6 @@ void WriteCompanion(Store& store, const Plan& plan, const std::string& name, con
   part.set_size(bytes.size());
   part.set_is_companion(true);
   store.PutIfAbsent(PartRoot(plan) + "/" + part.path(), bytes);
-}
-
-bool IsSameFile(const DataFile& a, const DataFile& b) {
-  const auto agrees = [&](const auto& entry) {
-    const auto other = b.partition_values().find(entry.first);
-    return other == b.partition_values().end() || other->second == entry.second;
-  };
-  return HaveSameBytes(a, b) && a.rows() == b.rows() && a.deletion_vector() == b.deletion_vector() &&
-         std::ranges::all_of(a.partition_values(), agrees);
 }
 
 }  // namespace nearjoin

@@ -3,6 +3,7 @@
 
 #include <arrow/type_fwd.h>
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -23,9 +24,6 @@ inline constexpr const char* kIndexVectorColumn = "vector";
 inline constexpr const char* kHighColumn = "digest_high";
 inline constexpr const char* kLowColumn = "digest_low";
 
-// A table property: how many rows the table had when nearjoin last wrote it. Earlier formats lack it.
-inline constexpr const char* kRowsProperty = "nearjoin.rows";
-
 // These lie in the data folder that the table's delta::kCompanionsProperty names.
 inline constexpr const char* kManifestFile = "_manifest.json";
 inline constexpr const char* kListsFile = "_lists.bin";
@@ -43,12 +41,12 @@ struct IndexFileName {
   uint32_t run = 0;
   uint32_t first_list = 0;
   uint32_t last_list = 0;
-  uint64_t rows = 0;  // With any that are hidden. Format 2 gives neither this nor the next.
+  uint64_t rows = 0;  // With any that are hidden.
   uint64_t rows_per_group = 0;
 
   // Without the extension. `unique` tells apart files that are otherwise alike.
   std::string Format(uint64_t unique) const;
-  // Empty for a file of format 1, or one that another tool wrote.
+  // Empty for a file of format 1 or 2, or one that another tool wrote.
   static std::optional<IndexFileName> Parse(const std::string& path);
   // Delta's statistics, by which readers skip the file.
   std::string Stats() const;
@@ -57,7 +55,6 @@ struct IndexFileName {
 // The fields in the name of the companion file that holds a run's moves.
 struct MovesFileName {
   uint32_t run = 0;
-  uint64_t removed_rows = 0;  // Only in format 2.
 
   std::string Format() const;
   static std::optional<MovesFileName> Parse(const std::string& path);
@@ -70,19 +67,25 @@ struct StoredIndex {
   std::string companions;  // The URL of their folder.
 };
 
-// Whether each of the table's files is one that format 3 wrote.
-bool HasDigests(const delta::Table& table);
+// The table properties by which a later job tells whether another tool has touched the files that `outcome`
+// publishes.
+std::map<std::string, std::string> IndexProperties(const Outcome& outcome);
+// Whether the index has today's format, and just the files that nearjoin left in it. No other index's rows
+// are used, since earlier formats may hold wrong ones.
+bool IsIntact(const StoredIndex& index);
 
 // Empty if `url` is not an index. Throws kInput if it is a damaged one.
 std::optional<StoredIndex> FindIndex(Store& store, const std::string& url,
                                      std::optional<int64_t> version = {});
 
-// Opens an index of any format. The table's other columns are the source row, the list and then
-// `attributes`.
+// Opens an index of any format. It gives rows if it is intact, and the table's other columns are then the
+// source row, the list and `attributes`.
 IndexInput OpenIndex(Store& store, const StoredIndex& index, const std::vector<std::string>& attributes,
                      Pool& pool);
 // Whether another tool is known to have added or deleted rows.
 bool HasOtherRows(const StoredIndex& index, const IndexInput& opened);
+// Whether its build may have left out rows of `indexed`, the manifest's base, as invalid.
+bool MayLackInvalidRows(const Snapshot& indexed, const IndexInput& opened);
 // Reads a range of that table, with its columns in the order of IndexColumn. Lists and source rows are
 // unsigned.
 Batch ReadStoredRows(Store& store, const Snapshot& table, const RowRange& range);
@@ -98,8 +101,5 @@ void WriteCompanion(Store& store, const Plan& plan, const std::string& name, con
 // The content of kListsFile. Reading throws kInput if it is missing or damaged.
 std::string SealLists(const StoredLists& lists);
 StoredLists ReadLists(Store& store, const std::string& url);
-
-// Whether reading the two files gives the same rows.
-bool IsSameFile(const DataFile& a, const DataFile& b);
 
 }  // namespace nearjoin

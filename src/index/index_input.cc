@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <format>
+#include <map>
 #include <set>
+#include <utility>
 
 #include "base/arrow_status.h"
 #include "exchange/keys.h"
+#include "index/coverage.h"
 #include "index/freshness.h"
 #include "index/moves.h"
 #include "plan/steps.h"
@@ -38,21 +41,29 @@ MovedTo MovesOfLists(Store& store, const IndexInput& index, std::span<const uint
   return moved_to;
 }
 
+// The join may name the base's paths in another order than the build did.
+void NumberFiles(const IndexManifest& manifest, const Snapshot& base, IndexInput& input) {
+  const std::map<std::string, int> indexed = FilesThatGiveRows(manifest.base());
+  uint64_t unused = manifest.next_source_row();
+  for (const DataFile& file : base.files()) {
+    const auto match = indexed.find(file.url());
+    input.add_first_source_rows(match != indexed.end() ? manifest.first_source_rows(match->second)
+                                                       : std::exchange(unused, unused + file.rows()));
+  }
+}
+
 }  // namespace
 
 IndexInput OpenIndexInput(Store& store, const Plan& plan, const StoredIndex& index, Pool& store_pool) {
   std::vector<std::string> attributes;
   for (const auto& field : WantedAttributes(plan)) attributes.push_back(field->name());
   IndexInput input = OpenIndex(store, index, attributes, store_pool);
-  const uint64_t rows = RowsToRead(plan.base());
-  input.set_may_lack_invalid_rows(input.live_rows() < rows && index.manifest.base().spec().skip_invalid());
-  if (input.live_rows() > rows ||
-      (input.live_rows() < rows && !input.may_lack_invalid_rows() && !plan.base().filters_rows())) {
-    AskForRefresh(index.manifest, plan,
-                  std::format("has {} rows, but its base has {}", input.live_rows(), rows));
-  }
   if (HasOtherRows(index, input))
     AskForRefresh(index.manifest, plan, "has had rows added or deleted by another tool");
+  const Snapshot& indexed = index.manifest.base();
+  // Only the base can tell which rows are invalid.
+  if (MayLackInvalidRows(indexed, input) || !HoldsRowsOf(indexed, plan)) input.set_gives_rows(false);
+  NumberFiles(index.manifest, plan.base(), input);
   return input;
 }
 
@@ -64,7 +75,6 @@ Rows IndexReader::Read(Store& store, const RowRange& range) const {
   const auto source_rows = ValuesOf<uint64_t>(*stored, kIndexSourceRow);
   const auto lists = ValuesOf<uint32_t>(*stored, kIndexList);
   std::optional<MovedTo> moves;
-  std::vector<uint32_t> live;
   std::vector<uint64_t> places;
   std::vector<uint64_t> keys;
   for (uint32_t row = 0; row < source_rows.size(); ++row) {
@@ -72,7 +82,6 @@ Rows IndexReader::Read(Store& store, const RowRange& range) const {
     if (!position) {
       if (!moves) moves = MovesOfLists(store, index_, lists);
       if (const auto move = moves->find(source_rows[row]); move != moves->end()) {
-        if (move->second == kRemoved) continue;
         position = source_rows_.PositionOf(move->second);
       }
       if (!position) {
@@ -81,20 +90,18 @@ Rows IndexReader::Read(Store& store, const RowRange& range) const {
                     "run `nearjoin index` again, with --compact");
       }
     }
-    live.push_back(row);
     places.push_back(*position);
     keys.push_back(ListKey(lists[row], *position));
   }
-  const Batch rows = live.size() == source_rows.size() ? stored : Take(stored, ToArray(std::move(live)));
   const auto positions = ToArray(std::move(places));
 
   // Delta has fewer types than Arrow, so each stored column is cast back to the type that the base gives.
-  arrow::ArrayVector columns{rows->column(kIndexVector), positions};
+  arrow::ArrayVector columns{stored->column(kIndexVector), positions};
   if (!plan_.base().has_ids()) columns.push_back(Unwrap(positions->View(arrow::int64())));
   for (int next = kIndexAttributes; const auto& field : WantedAttributes(plan_)) {
     const bool is_id = columns.size() == Rows::kId;
-    columns.push_back(Cast(rows->column(next++), is_id ? table::HeldIdType(*field, plan_.spec().index())
-                                                       : table::HeldType(field->type())));
+    columns.push_back(Cast(stored->column(next++), is_id ? table::HeldIdType(*field, plan_.spec().index())
+                                                         : table::HeldType(field->type())));
   }
   return {WithKeys(ToBatch(std::move(columns)), std::move(keys))};
 }

@@ -1,13 +1,17 @@
 #include "index/index_planner.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <map>
 
 #include "base/arithmetic.h"
 #include "base/matrix.h"
 #include "delta/deletion_vector.h"
+#include "index/coverage.h"
 #include "index/index_format.h"
 #include "ivf/sizing.h"
+#include "plan/records.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -23,8 +27,6 @@ constexpr uint64_t kManyRuns = 4096;
 // Runs are cut afresh once they have grown or shrunk so many times.
 constexpr uint64_t kMostGrowth = 2;
 constexpr uint64_t kMostShrinkage = 4;
-// Rewriting an index of this size takes a fraction of a second.
-constexpr uint64_t kSmallIndexBytes = 64 * kMiB;
 constexpr uint64_t kRunsPerPartition = 4;
 // The memory of one row's digest and verdict, and of its matching.
 constexpr uint64_t kDigestBytes = 48;
@@ -47,36 +49,28 @@ uint64_t RowsOfLargestRun(const IndexInput& index) {
 }
 
 bool CanKeepLists(const IndexManifest& earlier, const IndexManifest& wanted, const Snapshot& base) {
-  const Snapshot& was = earlier.base();
   const uint64_t slack = wanted.chosen_lists() > 0 ? 1 : 2;
   return earlier.metric() == wanted.metric() && earlier.seed() == wanted.seed() &&
          earlier.lists() <= slack * wanted.lists() && wanted.lists() <= slack * earlier.lists() &&
-         was.vector_column() == base.vector_column() && was.dims() == base.dims() &&
-         was.is_double() == base.is_double();
+         HaveAlikeVectors(earlier.base(), base);
 }
 
 // Whether the earlier index has just the rows that its base files would give now. Without --invalid skip, a
 // file in which it skipped rows must fail the job.
-bool CoversItsFiles(const Snapshot& base, const StoredIndex& stored, const IndexInput& opened) {
-  const Snapshot& was = stored.manifest.base();
-  const bool may_have_skipped = was.spec().skip_invalid() && opened.live_rows() < RowsToRead(was);
-  return was.spec().where() == base.spec().where() && MapsColumnsAlike(was, base) &&
-         !HasOtherRows(stored, opened) && (base.spec().skip_invalid() || !may_have_skipped);
+bool CoversItsFiles(const Snapshot& base, const Snapshot& was, const IndexInput& opened) {
+  return KeepSameRows(was, base) && (base.spec().skip_invalid() || !MayLackInvalidRows(was, opened));
 }
 
-// Deletion vectors shut some readers out for good, so an index gets them only where they save much. One whose
-// runs are chosen is laid out for a cluster.
-bool ShouldHideRows(const Plan& plan, const delta::Table& table) {
+// Deletion vectors shut some readers out for good, so only the table's owner can ask for them.
+bool AllowsDeletionVectors(const delta::Table& table) {
   const auto chosen = table.properties.find(delta::kDeletionVectorsProperty);
-  if (chosen != table.properties.end()) return chosen->second == "true";
-  return plan.spec().tuning().stripes() > 0 ||
-         RowsToRead(plan.base()) * IndexRowBytes(plan.base()) > kSmallIndexBytes;
+  return chosen != table.properties.end() && absl::EqualsIgnoreCase(chosen->second, "true");
 }
 
 bool CanKeepRuns(const Plan& plan, const IndexInput& earlier) {
   const uint64_t room = earlier.run_keys_size() * RunRows(plan);
   const uint64_t rows = RowsToRead(plan.base());
-  return earlier.has_digests() && !earlier.run_of_file().empty() && rows <= kMostGrowth * room &&
+  return !earlier.run_of_file().empty() && rows <= kMostGrowth * room &&
          RowsOfLargestRun(earlier) <= 2 * kMostGrowth * RunRows(plan) &&
          room <= kMostShrinkage * std::max(rows, RunRows(plan));
 }
@@ -85,16 +79,12 @@ bool CanKeepRuns(const Plan& plan, const IndexInput& earlier) {
 void NumberFiles(const IndexManifest& earlier, bool covers_its_files, const Snapshot& base,
                  IndexPlan& index) {
   IndexManifest& manifest = *index.mutable_manifest();
-  std::map<std::string, int> known;
+  std::map<std::string, int> known = FilesThatGiveRows(earlier.base());
+  const std::map<std::string, int> wanted = FilesThatGiveRows(base);
   uint64_t next = earlier.next_source_row();
-  for (int number = 0; number < earlier.base().files_size(); ++number) {
-    const DataFile& file = earlier.base().files(number);
-    next = std::max(next, earlier.first_source_rows(number) + file.rows());
-    if (file.rows() > 0) known[file.url()] = number;
-  }
   index.set_first_new_source_row(next);
   for (const DataFile& file : base.files()) {
-    const auto found = known.find(file.url());
+    const auto found = wanted.contains(file.url()) ? known.find(file.url()) : known.end();
     if (covers_its_files && found != known.end() && IsSameFile(file, earlier.base().files(found->second))) {
       manifest.add_first_source_rows(earlier.first_source_rows(found->second));
       known.erase(found);
@@ -122,6 +112,7 @@ IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool) {
   const std::vector<std::string> columns = IndexSchema(plan.base())->field_names();
   IndexPlan index;
   IndexManifest& manifest = *index.mutable_manifest();
+  manifest.set_format_version(kIndexVersion);
   manifest.set_metric(spec.metric());
   manifest.set_seed(spec.seed());
   const uint64_t rows = ExpectedMatches(plan.base());
@@ -135,14 +126,14 @@ IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool) {
     manifest.set_lists(earlier->manifest.lists());
     index.set_earlier_lists_url(earlier->companions + "/" + kListsFile);
     const Snapshot& was = earlier->manifest.base();
-    if (!spec.compact() && HasDigests(earlier->table) && was.has_ids() == plan.base().has_ids() &&
+    if (!spec.compact() && IsIntact(*earlier) && was.has_ids() == plan.base().has_ids() &&
         was.attribute_schema() == plan.base().attribute_schema()) {
       IndexInput opened =
           OpenIndex(store, *earlier, {columns.begin() + kIndexAttributes, columns.end() - 2}, store_pool);
       if (CanKeepRuns(plan, opened)) {
-        NumberFiles(earlier->manifest, CoversItsFiles(plan.base(), *earlier, opened), plan.base(), index);
+        NumberFiles(earlier->manifest, CoversItsFiles(plan.base(), was, opened), plan.base(), index);
         *index.mutable_earlier() = std::move(opened);
-        index.set_hides_rows(ShouldHideRows(plan, earlier->table));
+        index.set_hides_rows(AllowsDeletionVectors(earlier->table));
         return index;
       }
     }
@@ -174,7 +165,7 @@ uint64_t BytesToWriteRun(const Plan& plan) {
 }
 
 uint32_t MatchPartitions(const Plan& plan) {
-  const bool matches = plan.index().earlier().has_digests() && plan.index().drops_files();
+  const bool matches = plan.index().earlier().gives_rows() && plan.index().drops_files();
   return matches ? DivideUp(RunsOf(plan), kRunsPerPartition) : 0;
 }
 
@@ -207,7 +198,7 @@ bool IsNewChunk(const Plan& plan, uint32_t chunk) {
 }
 
 bool KeepsRuns(const Plan& plan, const Findings& findings) {
-  return plan.index().earlier().has_digests() && findings.trained->kept();
+  return plan.index().earlier().gives_rows() && findings.trained->kept();
 }
 
 bool MatchesRows(const Plan& plan, const Findings& findings) {

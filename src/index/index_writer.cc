@@ -62,7 +62,8 @@ StoredDeal CutRuns(const Plan& plan, const Findings& findings, const Batch& coun
   StoredDeal deal = Deal::Make(sums, StepAt(plan, *FindStep(plan, Step::WRITE_RUN)).tasks(), 1);
 
   IndexManifest manifest = plan.index().manifest();
-  manifest.set_format_version(kIndexVersion);
+  // Joins must not rely on a snapshot that an earlier generation took.
+  if (manifest.format_version() == 0) manifest.set_format_version(kIndexVersion - 1);
   *manifest.mutable_base() = plan.base();
   *manifest.mutable_run_keys() =
       KeepsRuns(plan, findings) ? plan.index().earlier().run_keys() : deal.first_keys();

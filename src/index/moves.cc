@@ -60,12 +60,7 @@ Moves ReadMoves(Store& store, const std::string& url) {
   }
   const auto stored = ValuesOf<uint64_t>(**rows, 0);
   const auto moved_to = ValuesOf<uint64_t>(**rows, 1);
-  const auto nulls = (*rows)->column(1);
-  Moves moves{{stored.begin(), stored.end()}, {moved_to.begin(), moved_to.end()}};
-  for (int64_t row = 0; nulls->null_count() > 0 && row < nulls->length(); ++row) {
-    if (nulls->IsNull(row)) moves.to[row] = kRemoved;
-  }
-  return moves;
+  return {{stored.begin(), stored.end()}, {moved_to.begin(), moved_to.end()}};
 }
 
 }  // namespace nearjoin

@@ -9,12 +9,12 @@
 
 namespace nearjoin {
 
-// Pairs of a row's source row, as stored, and the one that it has now. Format 2 had no deletion vectors, and
-// moves a row that the base has lost to kRemoved.
+// Pairs of a row's source row, as stored, and the one that it has now.
 struct Moves {
   std::vector<uint64_t> from;
   std::vector<uint64_t> to;
 };
+// In place of the source row of a stored row that the base has lost.
 inline constexpr uint64_t kRemoved = UINT64_MAX;
 
 // As a Parquet file.

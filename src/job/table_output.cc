@@ -70,8 +70,7 @@ class TableOutput : public Output {
                          {"nearjoinReport", ToJson(status.report())}};
     if (status.report().has_empty_input())
       publication.refusal_to_replace = EmptyInputError(plan_, status.report());
-    if (plan_.has_index())
-      publication.properties[kRowsProperty] = std::to_string(status.report().result_rows());
+    if (plan_.has_index()) publication.properties = IndexProperties(outcome);
     for (const Part& part : outcome.parts()) {
       if (part.is_companion()) {
         publication.properties[delta::kCompanionsProperty] = CompanionFolder(plan_);

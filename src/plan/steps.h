@@ -36,11 +36,10 @@ inline const IndexInput* IndexWithLists(const Plan& plan) {
   return plan.approx().has_index() ? &plan.approx().index() : nullptr;
 }
 
-// The index that a join reads in place of its base, or null. Only the base can tell which rows are invalid.
+// The index that a join reads in place of its base, or null.
 inline const IndexInput* IndexOf(const Plan& plan) {
   const IndexInput* index = IndexWithLists(plan);
-  return index == nullptr || index->may_lack_invalid_rows() || !index->base_ranges().empty() ? nullptr
-                                                                                             : index;
+  return index != nullptr && index->gives_rows() ? index : nullptr;
 }
 
 // Whether each stripe is some runs of that index, so that whole lists come straight from the store.

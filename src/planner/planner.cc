@@ -25,6 +25,8 @@ namespace {
 
 // Smaller workers are left out only if that is predicted to save this share of the time.
 constexpr double kWorthLeavingOut = 0.05;
+// A snapshot of an earlier generation may lack files that its filter keeps, so it cannot be mended.
+constexpr uint32_t kFirstWithTrueFilters = 3;
 
 // A hash of all that decides the rows of each stripe and slot, and the effort spent on preparing them.
 uint64_t NameOfStripes(const Plan& plan) {
@@ -195,6 +197,13 @@ Prediction LayOutJoin(Plan& plan, const Speeds& speeds) {
 
 Plan UpgradePlan(Plan plan) {
   if (plan.format_version() == kBuildGeneration) return plan;
+  if (plan.format_version() < kFirstWithTrueFilters &&
+      !(plan.queries().spec().where().empty() && plan.base().spec().where().empty())) {
+    throw Error(
+        ErrorKind::kInput,
+        "the job was accepted by nearjoin 0.2.0 or earlier, whose filters could choose the wrong files",
+        "submit it again, with a new --job-id");
+  }
   // Every node must come to the same layout, and earlier plans do not say what scratch there is.
   plan.mutable_fleet()->set_scratch_bytes(UINT64_MAX);
   plan.set_format_version(kBuildGeneration);

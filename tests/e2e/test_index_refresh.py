@@ -63,6 +63,8 @@ def test_a_refresh_keeps_the_rows_that_a_rewrite_only_moved(work, row_ids):
         if night:
             assert before < work.files()
             assert work.rows_in(work.files() - before) <= 250
+        else:
+            work.allow_deletion_vectors()
         work.assert_exact_with_all_lists(*carrying, base_columns=["tag"])
 
     work.add("b", work.base_table().slice(0, 7).drop_columns(["id"] if row_ids else []))
@@ -99,6 +101,9 @@ def test_any_series_of_changes_leaves_an_index_of_the_base(work, cluster, where)
             work.queries, base, K, base_columns=["tags", "kind", "serial"]
         )
         serials_by_version.append(sorted(base["serial"].to_pylist()))
+        if night == 2:
+            work.allow_deletion_vectors()
+            serials_by_version.append(serials_by_version[-1])
     for version, serials in enumerate(serials_by_version):
         assert sorted(live_rows(DeltaTable(work.index, version))["serial"].to_pylist()) == serials
 
@@ -110,6 +115,7 @@ def test_small_files_and_removed_rows_do_not_pile_up(work):
         work.add_rows(name, 200)
         work.build(*options)
         assert len(work.files()) <= 2 * 5
+    work.allow_deletion_vectors()
     for name in "bcdefghijklmnop":
         (work.base / f"{name}.parquet").unlink()
         work.build(*options)
@@ -122,6 +128,7 @@ def test_compact_leaves_no_removed_row_in_any_file(work):
     work.add_rows("a", 5000)
     work.add_rows("b", 50)
     work.build("--lists", 10, "--runs", 2)
+    work.allow_deletion_vectors()
     (work.base / "b.parquet").unlink()
     work.build("--lists", 10, "--runs", 2)
     assert (work.rows_in(work.files()), len(live_rows(DeltaTable(work.index)))) == (5050, 5000)
@@ -130,8 +137,8 @@ def test_compact_leaves_no_removed_row_in_any_file(work):
     work.assert_exact_with_all_lists()
 
 
-@pytest.mark.parametrize(("options", "forbids"), [([], False), (["--runs", 2], True)])
-def test_an_index_that_is_small_or_forbids_deletion_vectors_gets_none(work, options, forbids):
+@pytest.mark.parametrize(("options", "forbids"), [([], False), (["--runs", 2], False), (["--runs", 2], True)])
+def test_an_index_gets_no_deletion_vectors_unless_its_owner_asks(work, options, forbids):
     work.add_rows("a", 5000)
     work.add_rows("b", 50)
     work.build(*options)
@@ -151,6 +158,8 @@ def test_a_refresh_is_the_same_where_memory_cannot_hold_the_base(work):
         work.add("a", make_table(vectors))
         for memory, work.index in indexes.items():
             work.build("--lists", 50, "--threads", 2, "--memory", memory)
+            if night == 0:
+                work.allow_deletion_vectors()
     first, second = (live_rows(DeltaTable(index)).sort_by("id") for index in indexes.values())
     assert first == second
     assert (first["vector"].combine_chunks().flatten().to_numpy() == vectors.ravel()).all()
@@ -161,6 +170,7 @@ def test_a_refresh_is_right_for_a_base_that_repeats_one_row(work):
     for rows in (6000, 5990):
         work.add("a", make_table(np.ones((rows, 16), dtype="float32")).drop_columns("id"))
         work.build("--lists", 4, "--runs", 12)
+        work.allow_deletion_vectors()
     work.assert_live_rows_are_the_bases()
     work.assert_exact_with_all_lists()
 
@@ -212,10 +222,12 @@ def test_a_refresh_that_takes_in_one_more_row_writes_only_that(work, options):
 def test_a_refresh_mends_what_a_compaction_made_of_its_deletion_vectors(work):
     """deltalake 1.5 brings the hidden rows back, and keeps the files that it has compacted."""
     vectors = clustered(2000, 0, seed=1)[0]
-    for _ in range(2):
+    for night in range(2):
         vectors[:10] *= -1
         work.add("a", make_table(vectors))
         work.build("--runs", 1)
+        if night == 0:
+            work.allow_deletion_vectors()
     DeltaTable(work.index).optimize.compact()
     if len(live_rows(DeltaTable(work.index))) != 2000:
         work.follow_hint(*ALL_LISTS)

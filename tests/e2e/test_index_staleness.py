@@ -101,7 +101,7 @@ def test_survives_compaction_but_not_deletion_by_another_tool(work):
     assert DeltaTable(work.index).optimize.compact()["numFilesRemoved"] == 2
     work.assert_exact_with_all_lists()
     DeltaTable(work.index).delete("source_row = 5")
-    assert "has 1199 rows, but its base has 1200" in work.join(*ALL_LISTS, code=INPUT).stderr
+    assert "deleted by another tool" in work.join(*ALL_LISTS, code=INPUT).stderr
     work.build("--lists", 4)
     work.assert_exact_with_all_lists()
 

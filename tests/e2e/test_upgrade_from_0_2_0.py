@@ -12,19 +12,23 @@ decided              a self-join that was killed between storing its outcome and
 decided_refresh      that refresh, killed at the same point
 unfinished           a self-join that was killed when it had written some of its parts
 unfinished_approx    the same with APPROX and the index
+unfinished_filtered  a self-join with `--base-where "id > 5"`, killed just before its outcome
 unfinished_passes    a join with items/, killed in the second of its two passes
 unfinished_index     a build that was killed just before its outcome
 unfinished_refresh   that refresh, killed at the same point
 """
 
 import json
+import os
 from pathlib import Path
 
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
+from harness import INPUT
 from oracle import brute_force, read_rows, read_table
-from test_upgrade import APPROX, HERE, INDEX, JOIN, lay_out_samples
+from test_upgrade import APPROX, HERE, INDEX, JOIN, WRITTEN, lay_out_samples
 
 JOIN_ITEMS = ["join", "--queries", f"{HERE}/rows.parquet", "--base", f"{HERE}/items", "-k", 3]
 INDEX_ITEMS = ["index", "--base", f"{HERE}/items", "--lists", 4, "--runs", 2]
@@ -82,6 +86,16 @@ def test_an_index_serves_a_join_and_can_be_refreshed(nearjoin):
         nearjoin.run(*INDEX, "--out", f"{HERE}/index")
 
 
+def test_an_index_serves_no_rows_of_a_file_that_one_of_the_same_size_and_time_replaced(nearjoin):
+    before = expected()
+    path = Path("rows.parquet")
+    value = np.float32(pq.read_table(path)["vector"][0][0].as_py())
+    path.write_bytes(path.read_bytes().replace(value.tobytes(), (-value).tobytes()))
+    os.utime(path, (WRITTEN, WRITTEN))
+    nearjoin.run(*JOIN, "--out", "out", *APPROX, f"{HERE}/index")
+    assert read_rows(Path("out")) == expected() != before
+
+
 @pytest.mark.parametrize("changes_again", [False, True])
 def test_a_refreshed_index_serves_a_join_and_can_be_refreshed(nearjoin, changes_again):
     assert DeltaTable("refreshed").count() == 123
@@ -117,6 +131,12 @@ def test_an_unfinished_join_finishes(nearjoin, start_cluster, out, base, command
     else:
         nearjoin.run(*command, "--out", f"{HERE}/{out}", *NIGHT)
     assert read_rows(Path(out)) == expected(base)
+
+
+def test_an_unfinished_join_with_a_filter_fails_with_the_cause(nearjoin):
+    command = [*JOIN, "--base-where", "id > 5", "--out", f"{HERE}/unfinished_filtered"]
+    assert "submit it again" in nearjoin.run(*command, *NIGHT, code=INPUT).stderr
+    assert nearjoin.json(*command, "--job-id", "again")["version"] == 0
 
 
 def test_an_unfinished_index_is_finished_and_serves(nearjoin):

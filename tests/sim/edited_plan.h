@@ -33,4 +33,8 @@ inline void AcceptEdited(World& world, const Job& job, uint32_t workers,
   world.store.Put(std::format("{}/jobs/{}/plan.json", kStateUrl, job.id), ToJson(plan));
 }
 
+inline void AcceptWithDeletionVectors(World& world, const Job& refresh, uint32_t workers) {
+  AcceptEdited(world, refresh, workers, [](Plan& plan) { plan.mutable_index()->set_hides_rows(true); });
+}
+
 }  // namespace nearjoin::sim

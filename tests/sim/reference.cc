@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cluster/nodes.h"
+#include "sim/edited_plan.h"
 #include "sim/oracle.h"
 #include "sim/user.h"
 
@@ -22,7 +23,7 @@ Auditor::Answer RunUndisturbed(const Job& wanted) {
   wanted.queries.Write(world.store);
   jobs.front().base.Write(world.store);
   world.Add({"c", [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }}, 0);
-  world.Add({"w", [](Runtime& runtime) { return MakeWorker(runtime, {{"c"}, 1, uint64_t{1} << 30}); }}, 0);
+  world.Add({"w", [](Runtime& runtime) { return MakeWorker(runtime, {{"c"}, 1, kWorkerBytes}); }}, 0);
   Auditor::Answer rows;
   for (Job& job : jobs) {
     // What a refresh keeps depends on the index's runs.
@@ -33,6 +34,10 @@ Auditor::Answer RunUndisturbed(const Job& wanted) {
     job.spec.set_allow_empty(true);
     if (refreshes && &job == &jobs[1]) job.base.WriteChanges(world.store, jobs.front().base);
     auditor.ExpectAnything(job);
+    if (job.hides_rows && &job != &jobs.front()) {
+      auditor.NoteSubmit(job.id);
+      AcceptWithDeletionVectors(world, job, 1);
+    }
     const auto make_user = [&](Runtime& runtime) {
       return std::make_unique<User>(runtime, auditor, job, std::vector<Address>{"c"}, User::Habits());
     };

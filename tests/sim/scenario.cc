@@ -248,6 +248,12 @@ class Scenario {
   void SubmitOnChangedBase(const Job& job, const Job& before) {
     after_version_.emplace(before.id, [this, &job, &before, answer = RightAnswer(job)] {
       job.base.WriteChanges(world_.store, before.base);
+      if (job.hides_rows) {
+        world_.timeline.After(0, [&] {
+          auditor_.NoteSubmit(job.id);
+          AcceptWithDeletionVectors(world_, job, cast_.workers.size());
+        });
+      }
       Submit(job, answer, dice_.LogReal(0.01, 3));
     });
   }
@@ -287,11 +293,12 @@ class Scenario {
   // The joins wait for the index. Later builds race with them, and keep what files they can.
   void SubmitWithIndex(const std::vector<Job*>& joins, double seconds) {
     const Job& join = *joins.front();
-    const Job& build = jobs_.emplace_back(IndexJobFor(join, join.id + "index"));
+    Job& build = jobs_.emplace_back(IndexJobFor(join, join.id + "index"));
     const Auditor::Answer index = RightAnswer(build);
     if (build.earlier_base) {
       const Job& first = jobs_.emplace_back(FirstBuildFor(build, join.id + "first"));
       Submit(first, RightAnswer(first), seconds);
+      build.hides_rows = index && !is_calm_ && join.spec.tuning().stripes() % 3 != 0;
       SubmitOnChangedBase(build, first);
     } else {
       if (index && dice_.Chance(0.5) && !is_calm_)

@@ -17,6 +17,7 @@ struct Job {
   Table queries;
   Table base;
   std::optional<Table> earlier_base;  // The index is first built from this, and then refreshed.
+  bool hides_rows = false;            // A refresh of an index whose owner has asked for deletion vectors.
 };
 
 Job DrawJob(Dice& dice, const std::string& id, const std::string& out);

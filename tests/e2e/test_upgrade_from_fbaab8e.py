@@ -1,0 +1,61 @@
+"""What commit fbaab8e stored still opens whole, and a job that it left unfinished finishes.
+
+That commit wrote release_fbaab8e/, with paths and times as in test_upgrade.py. A copy cannot keep a file's
+change time, so those were taken out of the records. Each join has `-k 3`, rows.parquet as its queries and
+items/ as its base. items/ began as a copy of those rows. Then its second file was rewritten in reverse, with
+three rows removed.
+
+finished             a join with `--job-id done`
+refreshed            an index of items/, refreshed after the rewrite, with deletion vectors
+decided_refresh      that refresh, killed between storing its outcome and publishing it
+unfinished_refresh   that refresh, killed just before its outcome, as were those below
+unfinished           a join
+unfinished_approx    the same with APPROX and the index
+"""
+
+from pathlib import Path
+
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable
+from oracle import live_rows, read_rows
+from test_upgrade import APPROX, HERE, lay_out_samples
+from test_upgrade_from_0_2_0 import INDEX_ITEMS, JOIN_ITEMS, NIGHT, assert_serves_items, expected
+
+
+@pytest.fixture(autouse=True)
+def samples(tmp_path, monkeypatch):
+    lay_out_samples("release_fbaab8e", tmp_path)
+    monkeypatch.chdir(tmp_path)
+
+
+def test_a_finished_job_keeps_its_result_and_its_id(nearjoin):
+    report = nearjoin.json(*JOIN_ITEMS, "--out", f"{HERE}/finished", "--job-id", "done")
+    assert (report["state"], report["version"], report["result_rows"]) == ("committed", 0, 360)
+    assert read_rows(Path("finished")) == expected("items")
+    assert nearjoin.json(*JOIN_ITEMS, "--out", "finished")["version"] == 1
+
+
+@pytest.mark.parametrize("index", ["refreshed", "decided_refresh", "unfinished_refresh"])
+def test_an_index_serves_a_join_and_its_next_refresh_keeps_only_its_lists(nearjoin, index):
+    if index != "refreshed":
+        assert nearjoin.json(*INDEX_ITEMS, "--out", f"{HERE}/{index}", *NIGHT)["version"] == 1
+    old_files = set(DeltaTable(index).file_uris())
+    assert_serves_items(nearjoin, index)
+    nearjoin.run(*INDEX_ITEMS, "--out", f"{HERE}/{index}")
+    assert not old_files & set(DeltaTable(index).file_uris())
+    assert_serves_items(nearjoin, index)
+    ids = sorted(pq.read_table("items")["id"].to_pylist())
+    assert sorted(live_rows(DeltaTable(index))["id"].to_pylist()) == ids
+
+
+@pytest.mark.parametrize(
+    ("out", "options"),
+    [("unfinished", ["--block-rows", 30]), ("unfinished_approx", [*APPROX, f"{HERE}/refreshed"])],
+)
+def test_an_unfinished_join_does_all_its_work_again(nearjoin, out, options):
+    old_parts = list(Path(out).glob("data/*/*.pq"))
+    assert old_parts
+    assert nearjoin.json(*JOIN_ITEMS, "--out", f"{HERE}/{out}", *options, *NIGHT)["resumed_tasks"] == 0
+    assert not any(part.exists() for part in old_parts)
+    assert read_rows(Path(out)) == expected("items")
