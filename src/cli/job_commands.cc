@@ -103,10 +103,24 @@ JobStatus CancelAndWait(Client& client, const std::string& job_id, const Console
 void RunInProcess(const JobSettings& settings, Console& console) {
   Client client =
       StartInProcess(LocalStateUrl(settings.spec), settings.machine, settings.cluster.patience_seconds);
+  const char* hint = "run the same command again to go on from here";
+  std::optional<JobStatus> status;
   try {
-    Follow(client, Submit(client, settings.job_id, settings, console), console, StorePatience(settings));
+    status = Submit(client, settings.job_id, settings, console);
+    return Follow(client, *status, console, StorePatience(settings));
   } catch (const Interrupted&) {
-    console.Fail(ExitCode::kInterrupted, "interrupted", "run the same command again to go on from here");
+    if (!status) return console.Fail(ExitCode::kInterrupted, "interrupted", hint);
+  }
+  // This exit code says that the output is as it was, so a job that has begun to commit is seen to its end.
+  try {
+    status = client.Halt(status->job_id());
+    if (status->state() == JobStatus::QUEUED)
+      return console.Fail(ExitCode::kInterrupted, "interrupted", hint);
+    if (!HasEnded(*status))
+      spdlog::warn("the job is already ending; press Ctrl-C again to leave without waiting");
+    Follow(client, *status, console, StorePatience(settings));
+  } catch (const Interrupted&) {
+    console.Fail(ExitCode::kInterrupted, "interrupted again, so the job may have committed", hint);
   }
 }
 

@@ -106,11 +106,25 @@ class Scope {
     });
   }
 
-  // After an error that trying again cannot mend, the coroutine goes no further.
+  // After an error that trying again cannot mend, the coroutine goes no further, and `failed` must see to
+  // that.
   template <typename Work>
-  auto Persist(Work work, const OnError& failed = [](const Error& /*error*/) {}) {
+  auto Persist(Work work, const OnError& failed) {
     const auto valued = WithValue(std::move(work));
     return Expect<decltype(valued())>([&](const auto& done) { Persist(0, valued, done, failed); });
+  }
+
+  // Tries again whatever the error, since someone may mend even a lasting one.
+  template <typename Work>
+  auto Insist(Work work, const OnError& failed = [](const Error& /*error*/) {}) {
+    const auto attempt = [work = std::move(work)] {
+      try {
+        return work();
+      } catch (const std::exception& exception) {
+        throw Error(ErrorKind::kUnavailable, exception.what(), Error::From(exception).hint());
+      }
+    };
+    return Persist(attempt, failed);
   }
 
   // Jitter keeps a fleet that failed together from trying again together.

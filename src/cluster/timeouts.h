@@ -65,6 +65,8 @@ inline constexpr double kTroubleSeconds = 2.5 * kLongestRetrySeconds;
 // After this long, a few workers in trouble sit out even if nobody else is seen to reach the store. The
 // others may be making no calls only because they wait for these few.
 inline constexpr double kLongTroubleSeconds = 3 * kTroubleSeconds;
+inline constexpr double kSilentStoreSeconds =
+    40 * kBeatSeconds;  // Until a client hears of a call that waits.
 inline constexpr double kBudgetPeriodSeconds = 2 * kBeatSeconds;
 inline constexpr double kLongestUnsavedSeconds = 16 * kBeatSeconds;
 

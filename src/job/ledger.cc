@@ -160,15 +160,9 @@ int64_t Ledger::LatestClaim(const std::string& out) const {
   return latest;
 }
 
-bool Ledger::SaveHistory(History history) const {
+void Ledger::SaveHistory(History history) const {
   history.set_format_version(FormatVersionOf(history));
-  try {
-    store_.Put(state_url_ + kHistory, ToJson(history));
-    return true;
-  } catch (const Error& error) {
-    if (error.kind() == ErrorKind::kUnavailable) throw;
-    return false;
-  }
+  store_.Put(state_url_ + kHistory, ToJson(history));
 }
 
 History Ledger::ReadHistory() const {

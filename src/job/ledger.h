@@ -47,9 +47,8 @@ class Ledger {
   // 0 if there is none.
   int64_t LatestClaim(const std::string& out) const;
 
-  // A history only informs, so one that is damaged counts as empty, and a lasting fault only makes this
-  // false.
-  bool SaveHistory(History history) const;
+  // A history only informs, so one that is damaged counts as empty.
+  void SaveHistory(History history) const;
   History ReadHistory() const;
 
   // Deletes the working files of a job that has ended, and takes it off the queue.

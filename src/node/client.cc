@@ -21,6 +21,7 @@ constexpr double kWatchSeconds = 300;
 
 constexpr double kWarningSeconds = 5;
 constexpr double kSilenceSeconds = 2;
+constexpr double kClockSeconds = 0.25;
 constexpr double kFirstRetrySeconds = 0.01;
 constexpr double kLongestRetrySeconds = 0.5;
 // The request number of the surveys that a waiting client sends, to tell a busy leader from a dead one.
@@ -33,7 +34,13 @@ class Client::Caller : public Node {
  public:
   Caller(Runtime& runtime, ClientOptions options) : runtime_(runtime), options_(std::move(options)) {}
 
-  void Start() override {}
+  // It counts ticks, since a client that was paused itself has not been listening.
+  void Start() override {
+    runtime_.After(kClockSeconds, [this] {
+      waited_ += kClockSeconds;
+      Start();
+    });
+  }
 
   void Begin(Request request) {
     request.set_number(request_.number() + 1);
@@ -45,11 +52,12 @@ class Client::Caller : public Node {
     unfit_.clear();
     obstacle_ = Unreachable("no coordinator answers");
     deferred_ = false;
+    store_is_silent_ = false;
     warned_ = false;
-    waiting_since_ = runtime_.Now();
+    waited_ = 0;
     retry_seconds_ = kFirstRetrySeconds;
     for (const Address& coordinator : options_.coordinators) Send(coordinator, request_);
-    if (!options_.in_process) RepeatAfterSilence();
+    RepeatAfterSilence();
   }
 
   const std::optional<std::variant<Response, Error>>& outcome() const { return outcome_; }
@@ -58,9 +66,7 @@ class Client::Caller : public Node {
     const Response& response = message.response();
     contacted_ = true;
     refusing_.erase(from);
-    if (response.number() == kPingNumber && response.cluster().leading() && !deferred_) {
-      waiting_since_ = runtime_.Now();
-    }
+    if (response.number() == kPingNumber && response.cluster().leading() && !deferred_) OnPong(response);
     if (outcome_ || response.number() != request_.number()) return;
     const bool is_standby =
         response.has_not_leader() || (response.has_cluster() && !response.cluster().leading());
@@ -84,7 +90,8 @@ class Client::Caller : public Node {
       outcome_ = Error(cause.kind(), std::format("{}: {}", coordinator, cause.what()), cause.hint());
       return;
     }
-    if (!deferred_) obstacle_ = Unreachable(std::format("{}: {}", coordinator, cause.what()));
+    if (!deferred_ && !store_is_silent_)
+      obstacle_ = Unreachable(std::format("{}: {}", coordinator, cause.what()));
     Retry(coordinator);
   }
 
@@ -92,6 +99,17 @@ class Client::Caller : public Node {
   static Error Unreachable(std::string_view cause) {
     return {ErrorKind::kUnavailable, std::format("cannot reach the cluster: {}", cause),
             "check that a coordinator is running at the address given to --cluster"};
+  }
+
+  // The leader is at work on the request, unless the store keeps it waiting.
+  void OnPong(const Response& pong) {
+    const bool is_waiting = !pong.store_silence().empty();
+    store_is_silent_ = is_waiting && !pong.is_listing() && request_.has_submit();
+    if (!store_is_silent_) waited_ = 0;
+    if (!is_waiting || outcome_) return;
+    if (store_is_silent_)
+      obstacle_ = Error(ErrorKind::kUnavailable, pong.store_silence(), "try again once the store answers");
+    if (!std::exchange(warned_, true)) spdlog::warn("{}", pong.store_silence());
   }
 
   // One standby's trouble with the store says nothing about the leader, or about a job.
@@ -103,7 +121,7 @@ class Client::Caller : public Node {
       outcome_ = ToError(unfit);
       return;
     }
-    if (!deferred_) {
+    if (!deferred_ && !store_is_silent_) {
       obstacle_ = unfit.kind() == 0 ? Unreachable("no coordinator is leading")
                                     : Error(ErrorKind::kUnavailable,
                                             "no coordinator is leading: " + unfit.message(), unfit.hint());
@@ -127,12 +145,13 @@ class Client::Caller : public Node {
   void Later(double seconds, std::function<void()> step) {
     runtime_.After(seconds, [this, number = request_.number(), step = std::move(step)] {
       if (outcome_ || number != request_.number()) return;
-      const double waited = runtime_.Now() - waiting_since_;
-      if (waited >= Patience()) {
+      // A coordinator in this process is never out of reach.
+      const bool is_at_work = options_.in_process && !deferred_ && !store_is_silent_;
+      if (!is_at_work && waited_ >= Patience()) {
         outcome_ = obstacle_;
         return;
       }
-      if (waited >= kWarningSeconds && !std::exchange(warned_, true)) {
+      if (!is_at_work && waited_ >= kWarningSeconds && !std::exchange(warned_, true)) {
         spdlog::warn("{}; trying for up to {} s", obstacle_.what(), Patience());
       }
       step();
@@ -151,9 +170,9 @@ class Client::Caller : public Node {
   void RepeatAfterSilence() {
     Later(kSilenceSeconds, [this] {
       Request ping;
-      ping.mutable_survey();
+      ping.mutable_survey()->set_is_ping(true);
       for (const Address& coordinator : options_.coordinators) {
-        Send(coordinator, request_);
+        if (!options_.in_process) Send(coordinator, request_);
         Send(coordinator, ping);
       }
       RepeatAfterSilence();
@@ -172,8 +191,9 @@ class Client::Caller : public Node {
   std::set<Address> unfit_;           // Coordinators that cannot use their state folder.
   Error obstacle_ = Unreachable("");  // What to report if patience runs out.
   bool deferred_ = false;             // The leader answers, but says to try again.
+  bool store_is_silent_ = false;
   bool warned_ = false;
-  double waiting_since_ = 0;
+  double waited_ = 0;  // Since the request began, or a leader last showed that it is at work on it.
   double retry_seconds_ = 0;
 };
 
@@ -216,6 +236,13 @@ JobStatus Client::Watch(const std::string& job_id, std::chrono::milliseconds wai
   Request request;
   request.mutable_watch()->set_job_id(job_id);
   request.mutable_watch()->set_wait_ms(wait.count());
+  return Call(std::move(request)).job();
+}
+
+JobStatus Client::Halt(const std::string& job_id) {
+  Request request;
+  request.mutable_watch()->set_job_id(job_id);
+  request.mutable_watch()->set_halts(true);
   return Call(std::move(request)).job();
 }
 

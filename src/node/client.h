@@ -34,6 +34,8 @@ class Client {
                                   const Schedule& schedule = {});
   // Returns when the job has ended, or after `wait`.
   JobStatus Watch(const std::string& job_id, std::chrono::milliseconds wait);
+  // Stops the job in this process where it is, and it shows as queued. One that is already ending goes on.
+  JobStatus Halt(const std::string& job_id);
   // Returns when the job has ended, as cancelled or otherwise.
   JobStatus Cancel(const std::string& job_id, const std::function<void(const JobStatus&)>& on_progress);
   ClusterStatus Survey();

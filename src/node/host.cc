@@ -134,7 +134,8 @@ struct Host::CtrlC {
 
   void Await() {
     signals.async_wait([this](const asio::error_code&, int) {
-      Await();
+      // A second one would leave without cancelling the job. A parent that wants that kills this process.
+      if (!FollowsParent()) Await();
       throw Interrupted();
     });
   }

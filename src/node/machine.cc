@@ -7,7 +7,6 @@
 #include <uv.h>
 
 #include <algorithm>
-#include <atomic>
 #include <chrono>
 #include <csignal>
 #include <cstdlib>
@@ -22,6 +21,11 @@
 #include "store/disk.h"
 
 namespace nearjoin {
+namespace {
+
+bool follows_parent = false;
+
+}  // namespace
 
 uint32_t AvailableCores() { return std::min<uint64_t>(uv_available_parallelism(), ReadCgroupLimits().cores); }
 
@@ -89,13 +93,11 @@ void RaiseOpenFileLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+bool FollowsParent() { return follows_parent; }
+
 void InterruptWhenParentEnds(pid_t parent) {
-  // This acts only once. Linux signals once for each thread of the parent, and a second Ctrl-C would exit
-  // without cancelling the job.
-  const auto interrupt = [](int) {
-    static std::atomic_flag sent;
-    if (!sent.test_and_set()) kill(getpid(), SIGINT);
-  };
+  follows_parent = true;
+  const auto interrupt = [](int) { kill(getpid(), SIGINT); };
   std::signal(SIGINT, SIG_DFL);  // A shell starts its background jobs with this one ignored.
   std::signal(SIGTERM, interrupt);
   if (std::signal(SIGHUP, interrupt) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // As under nohup.

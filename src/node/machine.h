@@ -34,5 +34,7 @@ void RaiseOpenFileLimit();
 
 // The end of `parent`, or a signal that would end both, acts as Ctrl-C, so that no job outlives its caller.
 void InterruptWhenParentEnds(pid_t parent);
+// Then one Ctrl-C may come twice, from the terminal and from the parent.
+bool FollowsParent();
 
 }  // namespace nearjoin

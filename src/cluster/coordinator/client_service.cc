@@ -62,12 +62,16 @@ Detached ClientService::OnRequest(Address client, Request request) {
     *(error.kind() == ErrorKind::kUnavailable ? response.mutable_try_again() : response.mutable_failure()) =
         ToFailure(error);
   }
+  // A refusal is final, and a later leader may have accepted the job meanwhile.
+  if (response.has_failure() && !co_await scope_.Succeeds(hooks_.prove_lead)) response.mutable_not_leader();
   if (request.has_submit()) callers = pending_.extract(key).mapped().callers;
   Send(callers, response);
-  if (!request.has_submit() || !response.has_failure()) co_return;
+  // A client that is told to try again may give up. If the job is accepted after all, that hides this entry.
+  if (!request.has_submit() || !(response.has_failure() || response.has_try_again())) co_return;
+  if (response.has_try_again() && queue_.Knows(submit.job_id())) co_return;
   JobStatus refusal = StatusOf(submit, runtime_.WallMicros());
   refusal.set_state(JobStatus::REFUSED);
-  *refusal.mutable_failure() = response.failure();
+  *refusal.mutable_failure() = response.has_failure() ? response.failure() : response.try_again();
   queue_.Remember(refusal);
 }
 

@@ -17,6 +17,7 @@ class ClientService {
     std::function<JobStatus(const QueuedJob&)> status_of;
     std::function<void(QueuedJob&)> cancel;
     std::function<void()> on_queued;
+    std::function<void()> prove_lead;  // Asks the store, off the loop, and throws if it cannot.
   };
 
   ClientService(Runtime& runtime, JobQueue& queue, const Roster& roster, SecondOpinions& opinions,

@@ -46,10 +46,19 @@ void DescribeWorkers(const Roster& roster, const Report& latest_job, ClusterStat
   }
 }
 
+void DescribeSilence(const GuardedStore& store, Response& response) {
+  for (const GuardedStore::Call& call : store.CallsOlderThan(kSilentStoreSeconds)) {
+    response.set_store_silence(
+        std::format("the store has not answered for {:.0f} s about {}", call.seconds, call.url));
+    response.set_is_listing(call.is_listing);
+    if (!call.is_listing) return;
+  }
+}
+
 class Coordinator : public Node {
  public:
   Coordinator(Runtime& runtime, CoordinatorOptions options)
-      : runtime_(runtime), options_(std::move(options)) {}
+      : runtime_(runtime, options.state_url), options_(std::move(options)) {}
 
   void Start() override {
     roster_.Expect(options_.expected_workers);
@@ -71,7 +80,7 @@ class Coordinator : public Node {
       leader_->scheduler()->routes().Receive(from, message.routes());
     if (!election_) return;
     opinions_.Receive(from, message);
-    if (message.has_ping()) election_->OnPing(from, leader_ ? leader_->WantedProbe() : "");
+    if (message.has_ping()) election_->OnPing(from, message.ping(), leader_ ? leader_->WantedProbe() : "");
     if (message.has_plea()) election_->OnPlea(from, message.plea());
   }
 
@@ -107,6 +116,7 @@ class Coordinator : public Node {
   }
 
   void Tick() {
+    runtime_.store().Age(kTickSeconds);
     for (const Address& worker : roster_.Expire())
       Lose(worker, roster_.members().at(worker).latest.incarnation());
     const std::string fault = election_ && election_->fault() ? ToFailure(*election_->fault()).message() : "";
@@ -116,11 +126,15 @@ class Coordinator : public Node {
   }
 
   void Serve(const Address& client, const Request& request) {
+    if (options_.alone && request.watch().halts()) leader_->Halt();
     if (leader_ && !request.has_survey()) return void(leader_->clients().OnRequest(client, request));
     Message message;
     Response& response = *message.mutable_response();
     response.set_number(request.number());
-    if (request.has_survey()) {
+    if (request.survey().is_ping()) {
+      response.mutable_cluster()->set_leading(leader_.has_value());
+      DescribeSilence(runtime_.store(), response);
+    } else if (request.has_survey()) {
       *response.mutable_cluster() = Survey();
     } else {
       response.mutable_not_leader();
@@ -152,7 +166,7 @@ class Coordinator : public Node {
     if (events_.size() > kEventsKept) events_.pop_front();
   }
 
-  Runtime& runtime_;
+  GuardedRuntime runtime_;
   CoordinatorOptions options_;
   Roster roster_{runtime_};
   SecondOpinions opinions_{runtime_, options_.state_url, roster_, [this] { return election_->Relieve(); }};

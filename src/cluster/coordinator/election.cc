@@ -18,24 +18,36 @@ std::string ClaimUrl(const std::string& state_url, uint64_t epoch) {
 }
 
 // A claim outranks the record, which its author may not have written yet, or a deposed leader has put back.
-Leadership ReadLatest(Store& store, const std::string& state_url) {
+Leadership ReadLatest(GuardedStore& guarded, const std::string& state_url,
+                      std::optional<uint64_t> own_epoch) {
+  Store& store = guarded.unguarded();
   Leadership record;
-  ReadRecord(store, RecordUrl(state_url), record);
+  try {
+    ReadRecord(store, RecordUrl(state_url), record);
+  } catch (const Error& error) {
+    if (!own_epoch || error.kind() == ErrorKind::kUnavailable) throw;
+    record.set_epoch(*own_epoch);  // A leader writes a damaged record anew.
+  }
   for (Leadership claim; ReadRecord(store, ClaimUrl(state_url, record.epoch() + 1), claim);) record = claim;
+  guarded.CheckIdentity();
   return record;
 }
 
 }  // namespace
 
-Election::Election(Runtime& runtime, const std::string& state_url, Roster& roster,
-                   const SecondOpinions& opinions, std::function<void(std::optional<uint64_t>)> on_change)
+bool IsLatestEpoch(Store& store, const std::string& state_url, uint64_t epoch) {
+  return !store.Stat(ClaimUrl(state_url, epoch + 1));
+}
+
+Election::Election(GuardedRuntime& runtime, const std::string& state_url, Roster& roster,
+                   SecondOpinions& opinions, std::function<void(std::optional<uint64_t>)> on_change)
     : runtime_(runtime),
       state_url_(state_url),
       roster_(roster),
       opinions_(opinions),
       on_change_(std::move(on_change)) {
   Run();
-  PingLeader();
+  PingRival();
 }
 
 bool Election::Relieve() {
@@ -43,27 +55,41 @@ bool Election::Relieve() {
   return epoch_ || will_relieve_;
 }
 
-void Election::PingLeader() {
-  if (!epoch_ && !seen_.address().empty() && seen_.address() != runtime_.address()) {
+void Election::PingRival() {
+  const Address& rival = epoch_ ? predecessor_ : seen_.address();
+  if (!rival.empty() && rival != runtime_.address()) {
     Message message;
-    message.mutable_ping();
-    runtime_.Send(seen_.address(), std::move(message));
+    message.mutable_ping()->set_epoch(epoch_.value_or(0));
+    runtime_.Send(rival, std::move(message));
   }
-  scope_.After(kRenewSeconds, [this] { PingLeader(); });
+  scope_.After(kRenewSeconds, [this] { PingRival(); });
 }
 
-void Election::OnPing(const Address& standby, const std::string& wanted_probe) {
+void Election::OnPing(const Address& from, const Ping& ping, const std::string& wanted_probe) {
+  if (epoch_ && ping.epoch() > *epoch_) Become(std::nullopt);
+  if (ping.epoch() > 0) return;
   const bool is_refused = fault_ && fault_->kind() != ErrorKind::kUnavailable;
   const bool is_fit = opinions_.may_lead() && !is_refused && failed_rounds_ < kMostFailedRounds;
   Message message;
   message.mutable_plea()->set_probe_url(is_fit ? wanted_probe : "");
-  if (!is_fit || !wanted_probe.empty()) runtime_.Send(standby, std::move(message));
+  if (!is_fit || !wanted_probe.empty()) runtime_.Send(from, std::move(message));
 }
 
 void Election::OnPlea(const Address& leader, const Plea& plea) {
   if (leader != seen_.address()) return;
-  wanted_probe_ = plea.probe_url();
-  if (wanted_probe_.empty()) unfit_until_ = runtime_.Now() + kTakeOverSeconds;
+  if (plea.probe_url().empty()) {
+    unfit_until_ = runtime_.Now() + kTakeOverSeconds;
+  } else if (!epoch_ && !is_looking_ && runtime_.Now() >= may_relieve_at_) {
+    LookForProbe(plea.probe_url());
+  }
+}
+
+// The output may hang here too, which must not hold up the election.
+Detached Election::LookForProbe(std::string probe) {
+  is_looking_ = true;
+  const auto look = [&store = runtime_.store(), probe] { Require(store.Stat(probe).has_value(), "a probe"); };
+  if (co_await scope_.Succeeds(look) && Relieve()) may_relieve_at_ = runtime_.Now() + kReliefPauseSeconds;
+  is_looking_ = false;
 }
 
 void Election::Become(std::optional<uint64_t> epoch) {
@@ -93,16 +119,21 @@ Detached Election::Run() {
 }
 
 Future<std::optional<uint64_t>> Election::Consider() {
-  const std::string probe = std::exchange(wanted_probe_, {});
-  const auto look = [&store = runtime_.store(), probe] { Require(store.Stat(probe).has_value(), "a probe"); };
-  if (!probe.empty() && !epoch_ && runtime_.Now() >= may_relieve_at_ && co_await scope_.Succeeds(look) &&
-      Relieve())
-    may_relieve_at_ = runtime_.Now() + kReliefPauseSeconds;
-
   const double read_from = runtime_.Now();
-  const Leadership record = co_await scope_.Try(
-      [&store = runtime_.store(), state_url = state_url_] { return ReadLatest(store, state_url); },
-      Scope::Lane::kLease);
+  Leadership record;
+  try {
+    record = co_await scope_.Try([&store = runtime_.store(), state_url = state_url_,
+                                  epoch = epoch_] { return ReadLatest(store, state_url, epoch); },
+                                 Scope::Lane::kLease);
+  } catch (const Error& error) {
+    // Its answers would rest on another folder, or on none. One that can read but not write still knows the
+    // truth, and stays to tell why jobs wait.
+    if (error.kind() != ErrorKind::kUnavailable) {
+      Become(std::nullopt);
+      opinions_.DoubtState(error);
+    }
+    throw;
+  }
   const double now = runtime_.Now();
   if (std::exchange(seen_, record).beat() != record.beat()) {
     seen_at_ = now;
@@ -112,6 +143,7 @@ Future<std::optional<uint64_t>> Election::Consider() {
   if (epoch_ && record.epoch() <= *epoch_) co_return epoch_;
   Become(std::nullopt);
   roster_.Expect(record.expected_workers());
+  if (record.address() != runtime_.address()) predecessor_ = record.address();
   if (std::exchange(will_relieve_, false) || record.epoch() == 0 || record.address() == runtime_.address())
     co_return record.epoch() + 1;
 
@@ -139,7 +171,7 @@ Future<bool> Election::Write(uint64_t epoch) {
        is_new = epoch_ != epoch] {
         const std::string claim = ClaimUrl(state_url, epoch);
         if (is_new && !store.PutIfAbsent(claim, json) && store.Get(claim) != json) return false;
-        store.Put(RecordUrl(state_url), json);
+        store.unguarded().Put(RecordUrl(state_url), json);
         return true;
       },
       Scope::Lane::kLease);

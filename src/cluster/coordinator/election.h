@@ -1,7 +1,8 @@
 // Picks one coordinator to lead, through a record in the store that the leader keeps changing.
 //
 // Each epoch is claimed with put-if-absent, so it has one leader. The leader of an earlier one may go on
-// until it next reads the store, which only wastes work.
+// until it next reads the store or hears from its successor, which only wastes work. One that finds another
+// state folder, or may no longer read its own, steps down.
 #pragma once
 
 #include <functional>
@@ -11,16 +12,20 @@
 
 namespace nearjoin {
 
+// False once a later epoch has been claimed.
+bool IsLatestEpoch(Store& store, const std::string& state_url, uint64_t epoch);
+
 class Election {
  public:
   // It tells the roster how many workers to expect. `on_change` gets the epoch on gaining the lead, and
   // nothing on losing it.
-  Election(Runtime& runtime, const std::string& state_url, Roster& roster, const SecondOpinions& opinions,
+  Election(GuardedRuntime& runtime, const std::string& state_url, Roster& roster, SecondOpinions& opinions,
            std::function<void(std::optional<uint64_t>)> on_change);
 
   // Standbys ping the leader, since a busy store may hold up the record that shows it to be alive.
   // `wanted_probe` is that of a job which this leader cannot get on with. A standby that sees it takes over.
-  void OnPing(const Address& standby, const std::string& wanted_probe);
+  // A leader pings the one before it, with its epoch, since that one may be cut off from the store.
+  void OnPing(const Address& from, const Ping& ping, const std::string& wanted_probe);
   void OnPlea(const Address& leader, const Plea& plea);
 
   // Takes the lead at its next look at the record. False if it hears too few workers for that.
@@ -38,20 +43,22 @@ class Election {
   // False if another has claimed the epoch.
   Future<bool> Write(uint64_t epoch);
   void Become(std::optional<uint64_t> epoch);
-  void PingLeader();
+  void PingRival();
+  Detached LookForProbe(std::string probe);
 
-  Runtime& runtime_;
+  GuardedRuntime& runtime_;
   std::string state_url_;
   Roster& roster_;
-  const SecondOpinions& opinions_;
+  SecondOpinions& opinions_;
   std::function<void(std::optional<uint64_t>)> on_change_;
   std::optional<uint64_t> epoch_;  // While leading.
   Leadership seen_;
   double seen_at_ = 0;               // When the record last changed.
   double slowest_read_seconds_ = 0;  // Since then.
   double unfit_until_ = 0;           // By the leader's own word.
-  std::string wanted_probe_;
-  int failed_rounds_ = 0;  // In a row.
+  Address predecessor_;
+  bool is_looking_ = false;  // For a probe.
+  int failed_rounds_ = 0;    // In a row.
   double outnumbered_since_ = runtime_.Now();
   double may_relieve_at_ = 0;  // For the sake of a probe.
   bool will_relieve_ = false;

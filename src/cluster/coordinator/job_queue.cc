@@ -65,7 +65,8 @@ Detached JobQueue::FollowStore() {
     Found found;
     try {
       found = co_await scope_.Try(std::bind_front(LookInStore, ledger, known, hooks_.running()));
-    } catch (const Error&) {
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kUnavailable) hooks_.note(ToFailure(error).message());
       continue;
     }
     for (Plan& plan : found.plans) {
@@ -100,6 +101,12 @@ const JobStatus* JobQueue::FindEnded(const std::string& job_id) const {
   const auto ended =
       std::ranges::find_if(ended_, [&](const JobStatus& status) { return status.job_id() == job_id; });
   return ended == ended_.end() ? nullptr : &*ended;
+}
+
+bool JobQueue::Knows(const std::string& job_id) const {
+  return jobs_.contains(job_id) || std::ranges::any_of(history_.jobs(), [&](const JobStatus& past) {
+           return past.job_id() == job_id && past.state() != JobStatus::REFUSED;
+         });
 }
 
 bool JobQueue::WorkersAreAt(const Plan& plan) const {
@@ -190,9 +197,9 @@ void JobQueue::Close(const JobStatus& ending) {
 
 Detached JobQueue::KeepHistory() {
   const Ledger ledger(runtime_.store(), state_url_);
-  History saved = co_await scope_.Persist([ledger] { return ledger.ReadHistory(); });
+  History saved = co_await scope_.Insist([ledger] { return ledger.ReadHistory(); });
   history_ = Continue(saved, history_);
-  for (;; co_await scope_.Persist([ledger, saved] { ledger.SaveHistory(saved); })) {
+  for (;; co_await scope_.Insist([ledger, saved] { ledger.SaveHistory(saved); })) {
     if (history_.SerializeAsString() == saved.SerializeAsString())
       co_await scope_.Expect([this](const auto& wake) { on_history_ = wake; });
     saved = history_;

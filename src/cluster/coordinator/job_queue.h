@@ -53,6 +53,8 @@ class JobQueue {
   QueuedJob& Add(Plan plan);
   QueuedJob* Find(const std::string& job_id);
   const JobStatus* FindEnded(const std::string& job_id) const;
+  // Whether a job with this id is in the queue, or has lately ended.
+  bool Knows(const std::string& job_id) const;
   // The first job in line that is not stuck, or else a stuck one that is due for another try. One that
   // workers are at goes on, whatever its priority.
   QueuedJob* Next();

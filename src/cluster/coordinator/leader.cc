@@ -4,12 +4,15 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "cluster/coordinator/election.h"
 #include "job/commit.h"
 #include "job/ledger.h"
 #include "job/timeline.h"
 #include "plan/build.h"
+#include "plan/folders.h"
 #include "plan/status.h"
 #include "planner/planner.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -35,7 +38,7 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
 
 }  // namespace
 
-Leader::Leader(Runtime& runtime, const CoordinatorOptions& options, const Roster& roster,
+Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const Roster& roster,
                SecondOpinions& opinions, uint64_t epoch, std::function<void(const std::string&)> note)
     : runtime_(runtime),
       roster_(roster),
@@ -49,9 +52,13 @@ Leader::Leader(Runtime& runtime, const CoordinatorOptions& options, const Roster
       clients_(runtime, queue_, roster, opinions,
                {.status_of = std::bind_front(&Leader::StatusOf, this),
                 .cancel = std::bind_front(&Leader::Cancel, this),
-                .on_queued = std::bind_front(&Leader::RunNext, this)}) {}
+                .on_queued = std::bind_front(&Leader::RunNext, this),
+                .prove_lead = [&store = runtime.store(), options, epoch] {
+                  Require(options.alone || IsLatestEpoch(store, options.state_url, epoch), "no later leader");
+                }}) {}
 
 void Leader::RunNext() {
+  if (is_halted_) return;
   // A job that cannot end must not hold up the others.
   if (const QueuedJob* job = queue_.Find(running_); job != nullptr && job->is_ending && job->stuck_since)
     running_.clear();
@@ -91,7 +98,7 @@ Detached Leader::Start(QueuedJob& job, bool is_just_opened) {
   note_(std::format("job {} {}", running_, saved.progress.receipts().empty() ? "starts" : "goes on"));
   scheduler_.emplace(runtime_, *job.plan, roster_, saved.progress,
                      Scheduler::Hooks{[this](const Address& worker) { SendOrders(worker); }, note_,
-                                      [this] { OnProposal(); }});
+                                      [this] { OnProposal(); }, [this] { OnUnseenOutput(); }});
   Tick();
 }
 
@@ -101,9 +108,30 @@ void Leader::SetAside(QueuedJob& job, const Error& cause) {
   running_.clear();
 }
 
+void Leader::OnUnseenOutput() {
+  QueuedJob& job = *queue_.Find(running_);
+  job.figures = scheduler_->Status();
+  scheduler_.reset();
+  SetAside(job, UnseenOutputError(*job.plan));
+}
+
+void Leader::Halt() {
+  is_halted_ = true;
+  starting_.reset();
+  scheduler_.reset();
+  if (const QueuedJob* job = queue_.Find(running_); job != nullptr && !job->is_ending) running_.clear();
+}
+
 std::string Leader::WantedProbe() const {
-  for (const QueuedJob& job : queue_.jobs() | std::views::values) {
-    if (job.stuck_since) return ProbeUrl(*job.plan);
+  // A request to a bucket has a time limit, and may rightly be put off again and again.
+  std::vector<GuardedStore::Call> hung = runtime_.store().CallsOlderThan(kBusyTakeOverSeconds);
+  std::erase_if(hung, [](const auto& call) { return IsS3(call.url); });
+  for (const auto& [job_id, job] : queue_.jobs()) {
+    const auto is_in_output = [&](const auto& call) {
+      return IsWithin(call.url, job.plan->spec().out()) || IsWithin(call.url, PartRoot(*job.plan));
+    };
+    if (job.stuck_since || (job_id == running_ && std::ranges::any_of(hung, is_in_output)))
+      return ProbeUrl(*job.plan);
   }
   return "";
 }
@@ -182,7 +210,21 @@ void Leader::SendOrders(const Address& worker) {
   runtime_.Send(worker, std::move(message));
 }
 
+void Leader::Count(const QueuedJob& job, Ahead& ahead) const {
+  ++ahead.jobs;
+  ahead.seconds +=
+      job.id() == running_ && scheduler_ ? scheduler_->SecondsLeft() : job.figures.seconds_left();
+}
+
 JobStatus Leader::StatusOf(const QueuedJob& job) const {
+  Ahead ahead;
+  for (const auto& [job_id, other] : queue_.jobs()) {
+    if (job_id == running_ || (!other.is_ending && other.place() < job.place())) Count(other, ahead);
+  }
+  return StatusBehind(ahead, job);
+}
+
+JobStatus Leader::StatusBehind(const Ahead& ahead, const QueuedJob& job) const {
   JobStatus status = job.figures;
   if (job.id() == running_ && scheduler_) {
     status = scheduler_->Status();
@@ -191,7 +233,11 @@ JobStatus Leader::StatusOf(const QueuedJob& job) const {
     status.set_activity(job.is_ending ? "committing" : "starting");
     status.set_waits_for(kWaitsForStore);
   } else {
-    status = StatusInQueue(job);
+    status.set_state(JobStatus::QUEUED);
+    if (ahead.jobs > 0) {
+      status.set_seconds_left(status.seconds_left() + ahead.seconds);
+      status.set_waits_for(std::format("the queue, with {} ahead", ahead.jobs));
+    }
   }
   // Until its files are opened, nobody knows how long it will take.
   if (job.plan->has_opening() && job.id() == running_) {
@@ -204,22 +250,6 @@ JobStatus Leader::StatusOf(const QueuedJob& job) const {
   return status;
 }
 
-JobStatus Leader::StatusInQueue(const QueuedJob& job) const {
-  JobStatus status = job.figures;
-  status.set_state(JobStatus::QUEUED);
-  int ahead = 0;
-  for (const auto& [job_id, other] : queue_.jobs()) {
-    const bool is_running = job_id == running_;
-    if (!is_running && (other.is_ending || other.place() >= job.place())) continue;
-    ++ahead;
-    status.set_seconds_left(status.seconds_left() + (is_running && scheduler_
-                                                         ? scheduler_->SecondsLeft()
-                                                         : other.figures.seconds_left()));
-  }
-  if (ahead > 0) status.set_waits_for(std::format("the queue, with {} ahead", ahead));
-  return status;
-}
-
 Report Leader::DescribeJobs(ClusterStatus& status) const {
   if (const auto known = queue_.CurrentExperience()) *status.mutable_fleet()->mutable_experience() = *known;
   Report latest;
@@ -228,10 +258,15 @@ Report Leader::DescribeJobs(ClusterStatus& status) const {
       *status.add_jobs() = past;
     if (past.has_report()) latest = past.report();
   }
-  for (const auto& [job_id, job] : queue_.jobs()) {
-    const JobStatus current = StatusOf(job);
-    if (queue_.FindEnded(job_id) == nullptr) *status.add_jobs() = current;
-    if (job_id == running_) latest = current.report();
+  std::vector<const QueuedJob*> line;
+  for (const QueuedJob& job : queue_.jobs() | std::views::values) line.push_back(&job);
+  std::ranges::sort(line, {},
+                    [&](const QueuedJob* job) { return std::pair(job->id() != running_, job->place()); });
+  for (Ahead ahead; const QueuedJob* job : line) {
+    const JobStatus current = StatusBehind(ahead, *job);
+    if (queue_.FindEnded(job->id()) == nullptr) *status.add_jobs() = current;
+    if (job->id() == running_) latest = current.report();
+    if (job->id() == running_ || !job->is_ending) Count(*job, ahead);
   }
   for (JobStatus& waiting : clients_.WaitingJobs()) *status.add_jobs() = std::move(waiting);
   std::ranges::sort(*status.mutable_jobs(), {}, &JobStatus::submitted_us);

@@ -12,14 +12,16 @@ namespace nearjoin {
 
 class Leader {
  public:
-  Leader(Runtime& runtime, const CoordinatorOptions& options, const Roster& roster, SecondOpinions& opinions,
-         uint64_t epoch, std::function<void(const std::string&)> note);
+  Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const Roster& roster,
+         SecondOpinions& opinions, uint64_t epoch, std::function<void(const std::string&)> note);
 
   ClientService& clients() { return clients_; }
   std::optional<Scheduler>& scheduler() { return scheduler_; }
   void OnLost(const Address& worker, uint64_t incarnation);
   void OnHeartbeat(const Address& worker);
   void Tick();
+  // From now on no job runs, or begins to end. One that is ending goes on.
+  void Halt();
 
   // The probe of a job that is stuck on this coordinator, or nothing.
   std::string WantedProbe() const;
@@ -31,19 +33,28 @@ class Leader {
   Detached Start(QueuedJob& job, bool is_just_opened);
   void SetAside(QueuedJob& job, const Error& cause);
   void OnProposal();
+  void OnUnseenOutput();
   void Cancel(QueuedJob& job);
   void End(QueuedJob& job, Outcome proposal);
   void OnEnded(const JobStatus& ending);
   void SendOrders(const Address& worker);
-  JobStatus StatusOf(const QueuedJob& job) const;
-  JobStatus StatusInQueue(const QueuedJob& job) const;
 
-  Runtime& runtime_;
+  // The jobs that go before one in the queue.
+  struct Ahead {
+    int jobs = 0;
+    double seconds = 0;
+  };
+  void Count(const QueuedJob& job, Ahead& ahead) const;
+  JobStatus StatusOf(const QueuedJob& job) const;
+  JobStatus StatusBehind(const Ahead& ahead, const QueuedJob& job) const;
+
+  GuardedRuntime& runtime_;
   const Roster& roster_;
   uint64_t epoch_;
   std::function<void(const std::string&)> note_;
 
   std::string running_;  // The job that is starting, scoring or ending. Empty between jobs.
+  bool is_halted_ = false;
   JobQueue queue_;
   ClientService clients_;
   std::optional<Scope> starting_;

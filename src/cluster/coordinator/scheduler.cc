@@ -28,6 +28,18 @@ std::map<TaskId, Receipt> ReceiptsIn(const Progress& progress) {
   return receipts;
 }
 
+// Nothing if it is this coordinator that has lost the output, for which no worker is to blame.
+std::optional<std::vector<Task>> FindMissingParts(Store& store, const Plan& plan,
+                                                  std::span<const Receipt> receipts) {
+  try {
+    std::vector<Task> missing = TasksWithMissingParts(store, plan, receipts);
+    if (missing.empty() || SeesOutput(store, plan)) return missing;
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable || SeesOutput(store, plan)) throw;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, const Progress& resumed,
@@ -368,10 +380,14 @@ Detached Scheduler::SaveProgress() {
     *unsaved_.mutable_report() = Status().report();
     pause =
         std::clamp(kUnsavedShareOfAge * unsaved_.report().seconds(), kRenewSeconds, kLongestUnsavedSeconds);
-    co_await scope_.Persist(
+    co_await scope_.Insist(
         [ledger = Ledger(runtime_.store(), plan_.state_url()), job_id = plan_.job_id(),
          run_id = plan_.run_id(), name = runtime_.Random(),
-         progress = std::exchange(unsaved_, {})] { ledger.SaveProgress(job_id, run_id, name, progress); });
+         progress = std::exchange(unsaved_, {})] { ledger.SaveProgress(job_id, run_id, name, progress); },
+        [this, is_noted = std::make_shared<bool>()](const Error& error) {
+          if (!std::exchange(*is_noted, true))
+            hooks_.note(std::format("the progress of job {} is not saved: {}", plan_.job_id(), error.what()));
+        });
   }
 }
 
@@ -379,14 +395,16 @@ Detached Scheduler::CheckParts() {
   if (std::exchange(checking_parts_, true)) co_return;
   const auto in_order = board_.receipts() | std::views::values;
   const auto receipts = std::make_shared<const std::vector<Receipt>>(in_order.begin(), in_order.end());
-  const std::vector<Task> missing =
+  const auto found =
       co_await scope_.Persist([&store = runtime_.store(), plan = std::make_shared<const Plan>(plan_),
-                               receipts] { return TasksWithMissingParts(store, *plan, *receipts); },
+                               receipts] { return FindMissingParts(store, *plan, *receipts); },
                               [this](const Error& error) {
                                 if (error.kind() != ErrorKind::kUnavailable) return Fail(ToFailure(error));
                                 trouble_ = ToFailure(error).message();
                                 trouble_at_ = runtime_.Now();
                               });
+  if (!found) co_return scope_.After(0, hooks_.on_unseen_output);
+  const std::vector<Task>& missing = *found;
   try {
     if (missing.empty()) co_return Propose(Success(plan_, *receipts, Status()));
   } catch (const Error& error) {

@@ -24,7 +24,9 @@ class Scheduler {
   struct Hooks {
     std::function<void(const Address&)> send_orders;
     std::function<void(const std::string&)> note;  // An event for people.
-    std::function<void()> on_proposal;             // It may destroy the scheduler.
+    // Each of these may destroy the scheduler.
+    std::function<void()> on_proposal;
+    std::function<void()> on_unseen_output;
   };
 
   // The plan and the roster outlive it. It sends no orders before its first Tick.

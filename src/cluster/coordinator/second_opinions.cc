@@ -53,20 +53,24 @@ Future<SecondOpinions::Tally> SecondOpinions::Poll(OpinionQuestion question,
 
 Detached SecondOpinions::CheckState() {
   OpinionQuestion question;
-  question.set_url(state_url_ + "/identity");
+  question.set_url(IdentityUrl(state_url_));
   // The note lets a later coordinator answer for the folder's jobs while no worker is up.
   const std::string note_url = question.url() + ".confirmed";
   std::string identity;
   for (state_is_confirmed_ = false;; co_await scope_.Sleep(kRenewSeconds)) {
-    const auto read = [=, &store = runtime_.store(), state_url = state_url_, number = runtime_.Random()] {
+    const auto read = [=, &store = runtime_.store().unguarded(), state_url = state_url_,
+                       number = runtime_.Random()] {
       RequirePutIfAbsent(store, state_url);
       const std::string proposal = std::format("{:016x}\n", number);
       if (store.PutIfAbsent(question.url(), proposal)) return std::pair(proposal, false);
       return std::pair(store.Get(question.url()).value_or(""), store.Stat(note_url).has_value());
     };
     try {
-      if (!may_lead())
+      if (!may_lead()) {
         std::tie(identity, state_is_confirmed_) = co_await scope_.Try(read, Scope::Lane::kLease);
+        runtime_.store().Expect(identity);
+        has_polled_ = is_doubted_ = false;
+      }
     } catch (const Error& error) {
       state_fault_ = error;
       continue;
@@ -82,8 +86,13 @@ Detached SecondOpinions::CheckState() {
               std::format("the workers find other records in {} than this coordinator", state_url_),
               "give every node the same --state folder: is it mounted on this machine?");
   }
+  is_doubted_ = false;
   if (!std::exchange(state_is_confirmed_, true))
-    co_await scope_.Persist([&store = runtime_.store(), note_url] { store.Put(note_url, ""); });
+    co_await scope_.Insist([&store = runtime_.store(), note_url] { store.Put(note_url, ""); });
+}
+
+void SecondOpinions::DoubtState(const Error& cause) {
+  is_doubted_ = !state_is_confirmed_ && cause.kind() == ErrorKind::kUsage;
 }
 
 Future<std::optional<Admission>> SecondOpinions::Draft(Submission submission, bool asks_workers, Life asker) {

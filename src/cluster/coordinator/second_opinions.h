@@ -10,6 +10,7 @@
 #include <set>
 #include <string>
 
+#include "cluster/coordinator/guarded_runtime.h"
 #include "cluster/coordinator/roster.h"
 #include "cluster/scope.h"
 #include "job/admission.h"
@@ -24,7 +25,7 @@ struct UnsharedOutput : Error {
 class SecondOpinions {
  public:
   // `take_over` says whether this standby will.
-  SecondOpinions(Runtime& runtime, std::string state_url, const Roster& roster,
+  SecondOpinions(GuardedRuntime& runtime, std::string state_url, const Roster& roster,
                  std::function<bool()> take_over)
       : runtime_(runtime),
         state_url_(std::move(state_url)),
@@ -36,8 +37,11 @@ class SecondOpinions {
 
   // Unless this is called, the state folder is trusted.
   Detached CheckState();
+  // The folder has failed its check. One that workers have found is waited for. Any other may have been the
+  // bare mount point, so what is there now gets its chance.
+  void DoubtState(const Error& cause);
   // The workers have answered, and no other identity was found by more of them.
-  bool may_lead() const { return has_polled_ && !state_fault_; }
+  bool may_lead() const { return has_polled_ && !is_doubted_ && !state_fault_; }
   // Workers have found this folder, now or at some earlier time. Until then it may be the wrong one.
   bool state_is_confirmed() const { return state_is_confirmed_; }
   const std::optional<Error>& state_fault() const { return state_fault_; }
@@ -63,11 +67,12 @@ class SecondOpinions {
   Detached TryToAdmit(Address leader, OpinionQuestion question);
   Future<bool> GiveUp(const Plan& draft);
 
-  Runtime& runtime_;
+  GuardedRuntime& runtime_;
   const std::string state_url_;
   const Roster& roster_;
   std::function<bool()> take_over_;
   bool has_polled_ = false;
+  bool is_doubted_ = false;
   bool state_is_confirmed_ = true;
   std::optional<Error> state_fault_;
   double leading_since_ = 0;

@@ -15,12 +15,16 @@ using testing::SizeIs;
 
 class SchedulerTest : public FourWorkers {
  protected:
-  SchedulerTest() { Lead({}); }
+  SchedulerTest() {
+    store.Put(ProbeUrl(plan), "");
+    Lead({});
+  }
 
   void Lead(const Progress& resumed) {
     HearAll();
     scheduler.emplace(runtime, plan, roster, resumed,
-                      Scheduler::Hooks{[](const Address&) {}, [](const std::string&) {}, [] {}});
+                      Scheduler::Hooks{[](const Address&) {}, [](const std::string&) {}, [] {},
+                                       [this] { misses_output = true; }});
     scheduler->Tick();
   }
 
@@ -73,6 +77,7 @@ class SchedulerTest : public FourWorkers {
     for (const uint32_t range : {0, 1}) Finish({kReading, range});
   }
 
+  bool misses_output = false;
   std::optional<Scheduler> scheduler;
   Address without_output;
 };
@@ -224,6 +229,17 @@ TEST_F(SchedulerTest, ABlockWhosePartIsNotInTheStoreIsScoredAgain) {
   EXPECT_FALSE(scheduler->proposal());
   Beat();
   EXPECT_THAT(WhoHas({kScoring, 0}), SizeIs(1));
+  EXPECT_THAT(WhoHas({kScoring, 1}), IsEmpty());
+}
+
+TEST_F(SchedulerTest, ALeaderThatHasLostTheOutputScoresNothingAgain) {
+  ReadQueries();
+  Finish({kScoring, 1});
+  store.DeleteFolder("/out");
+  Finish({kScoring, 0});
+  Beat();
+  EXPECT_TRUE(misses_output);
+  EXPECT_FALSE(scheduler->proposal());
   EXPECT_THAT(WhoHas({kScoring, 1}), IsEmpty());
 }
 

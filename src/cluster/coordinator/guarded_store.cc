@@ -1,0 +1,129 @@
+#include "cluster/coordinator/guarded_store.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <format>
+
+#include "store/url.h"
+
+namespace nearjoin {
+
+std::string IdentityUrl(const std::string& state_url) { return state_url + "/identity"; }
+
+void GuardedStore::Expect(std::string identity) {
+  const std::lock_guard lock(mutex_);
+  identity_ = std::move(identity);
+}
+
+void GuardedStore::CheckIdentity() {
+  const auto expected = [this] {
+    const std::lock_guard lock(mutex_);
+    return identity_;
+  }();
+  if (!expected || store_.Get(IdentityUrl(state_url_)) == expected) return;
+  throw Error(ErrorKind::kUsage, std::format("the coordinator no longer finds its records in {}", state_url_),
+              "mount that folder again; if it was emptied or replaced on purpose, restart the coordinator");
+}
+
+void GuardedStore::Age(double seconds) {
+  const std::lock_guard lock(mutex_);
+  for (Call& call : calls_) call.seconds += seconds;
+}
+
+std::vector<GuardedStore::Call> GuardedStore::CallsOlderThan(double seconds) const {
+  const std::lock_guard lock(mutex_);
+  return {calls_.begin(),
+          std::ranges::find_if(calls_, [&](const Call& call) { return call.seconds <= seconds; })};
+}
+
+// A bucket is no mount, so the election's check is enough for one.
+bool GuardedStore::IsGuarded(const std::string& url) const {
+  const std::lock_guard lock(mutex_);
+  return identity_ && !IsS3(url) && IsWithin(url, state_url_);
+}
+
+void GuardedStore::Prove(const std::string& url) {
+  try {
+    if (IsGuarded(url)) CheckIdentity();
+  } catch (const Error& error) {
+    throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
+  }
+}
+
+template <typename Function>
+auto GuardedStore::Guard(Call call, Function function) {
+  const auto entry = [&] {
+    const std::lock_guard lock(mutex_);
+    return calls_.insert(calls_.end(), std::move(call));
+  }();
+  const absl::Cleanup forget = [&] {
+    const std::lock_guard lock(mutex_);
+    calls_.erase(entry);
+  };
+  Prove(entry->url);
+  std::optional<decltype(function())> result;
+  std::optional<Error> failure;
+  try {
+    result.emplace(function());
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    failure = error;  // It may be that of the bare mount point.
+  }
+  Prove(entry->url);
+  if (failure) throw Error(*failure);
+  return std::move(*result);
+}
+
+std::vector<ObjectInfo> GuardedStore::List(const std::string& folder) {
+  return Guard({folder, true}, [&] { return store_.List(folder); });
+}
+
+std::vector<std::string> GuardedStore::ListNames(const std::string& folder) {
+  return Guard({folder, true}, [&] { return store_.ListNames(folder); });
+}
+
+std::optional<ObjectInfo> GuardedStore::Stat(const std::string& url) {
+  return Guard({url}, [&] { return store_.Stat(url); });
+}
+
+std::optional<std::string> GuardedStore::Get(const std::string& url) {
+  return Guard({url}, [&] { return store_.Get(url); });
+}
+
+void GuardedStore::Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) {
+  Guard({object.url}, [&] { return store_.Read(object, offset, out), true; });
+}
+
+void GuardedStore::Put(const std::string& url, std::string_view bytes) {
+  Guard({url}, [&] { return store_.Put(url, bytes), true; });
+}
+
+void GuardedStore::PutUnsynced(const std::string& url, std::string_view bytes) {
+  Guard({url}, [&] { return store_.PutUnsynced(url, bytes), true; });
+}
+
+bool GuardedStore::PutIfAbsent(const std::string& url, std::string_view bytes) {
+  const bool is_new = Guard({url}, [&] { return store_.PutIfAbsent(url, bytes); });
+  // This write decides something, and the share may have gone and come back between the two checks.
+  if (is_new && IsGuarded(url) && store_.Get(url) != bytes)
+    throw Error(ErrorKind::kUnavailable, std::format("the record {} was written, yet is not there", url));
+  return is_new;
+}
+
+std::unique_ptr<Upload> GuardedStore::StartUpload(const std::string& url) {
+  return Guard({url}, [&] { return store_.StartUpload(url); });
+}
+
+void GuardedStore::Delete(const std::string& url) {
+  Guard({url}, [&] { return store_.Delete(url), true; });
+}
+
+void GuardedStore::DeleteFolder(const std::string& folder) {
+  Guard({folder, true}, [&] { return store_.DeleteFolder(folder), true; });
+}
+
+void GuardedStore::DeleteEmptyFolders(const std::string& folder) {
+  Guard({folder, true}, [&] { return store_.DeleteEmptyFolders(folder), true; });
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,68 @@
+// The store as a coordinator uses it.
+//
+// A share that is unmounted leaves an empty folder, where records seem absent and writes seem to succeed. So
+// a call under the state folder counts only if that folder has the expected identity before and after it. A
+// share that hangs gives no error at all, so it also knows which calls are under way.
+#pragma once
+
+#include <list>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "store/store.h"
+
+namespace nearjoin {
+
+std::string IdentityUrl(const std::string& state_url);
+
+class GuardedStore final : public Store {
+ public:
+  struct Call {
+    std::string url;
+    bool is_listing = false;  // A large one takes long on a sound store too.
+    double seconds = 0;
+  };
+
+  GuardedStore(Store& store, std::string state_url) : store_(store), state_url_(std::move(state_url)) {}
+
+  // Until this is called, the state folder is trusted.
+  void Expect(std::string identity);
+  // Throws kUsage if the state folder is another one now, and otherwise what the store throws.
+  void CheckIdentity();
+  Store& unguarded() { return store_; }
+
+  // The owner counts the time, so that a pause of the process is not laid to the store.
+  void Age(double seconds);
+  // Oldest first.
+  std::vector<Call> CallsOlderThan(double seconds) const;
+
+  // Under a state folder that fails its check, these throw kUnavailable: another coordinator may do better.
+  std::vector<ObjectInfo> List(const std::string& folder) override;
+  std::vector<std::string> ListNames(const std::string& folder) override;
+  std::optional<ObjectInfo> Stat(const std::string& url) override;
+  std::optional<std::string> Get(const std::string& url) override;
+  void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override;
+  void Put(const std::string& url, std::string_view bytes) override;
+  void PutUnsynced(const std::string& url, std::string_view bytes) override;
+  bool PutIfAbsent(const std::string& url, std::string_view bytes) override;
+  std::unique_ptr<Upload> StartUpload(const std::string& url) override;
+  void Delete(const std::string& url) override;
+  void DeleteFolder(const std::string& folder) override;
+  void DeleteEmptyFolders(const std::string& folder) override;
+  uint64_t TimesOverloaded() const override { return store_.TimesOverloaded(); }
+
+ private:
+  bool IsGuarded(const std::string& url) const;
+  void Prove(const std::string& url);
+  template <typename Function>
+  auto Guard(Call call, Function function);
+
+  Store& store_;
+  const std::string state_url_;
+  mutable std::mutex mutex_;
+  std::optional<std::string> identity_;
+  std::list<Call> calls_;
+};
+
+}  // namespace nearjoin
