@@ -331,10 +331,18 @@ bool WouldReplaceRows(Store& store, const std::string& url, const Publication& p
 std::map<std::string, std::string> LatestNotes(Store& store, const std::string& url,
                                                const std::string& partition_value) {
   return Parsing(url, [&] {
+    const State state = Replay(store, url, Detail::kFiles).value_or(State());
     std::optional<int64_t> version;
-    for (const JobTag& tag : JobTags(Replay(store, url, Detail::kMetadata).value_or(State()))) {
-      if (tag.partition_value == partition_value) version = tag.version;
+    std::optional<int64_t> of_live_files;
+    for (const JobTag& tag : JobTags(state)) {
+      if (tag.partition_value != partition_value) continue;
+      version = tag.version;
+      const std::string folder = DataFolder(tag.job_id) + "/";
+      const auto file = state.files.lower_bound({folder, ""});
+      if (file != state.files.end() && file->first.first.starts_with(folder)) of_live_files = tag.version;
     }
+    // A RESTORE brings an earlier job's files back.
+    if (of_live_files) version = of_live_files;
     std::map<std::string, std::string> notes;
     const std::string entry = version ? store.Get(LogFileUrl(url, *version)).value_or("") : "";
     // A job's entry begins with its commit information.

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <format>
 
+#include "job/input_notes.h"
 #include "job/ledger.h"
 #include "job/output.h"
 #include "join/result.h"
@@ -48,7 +49,7 @@ class FileOutput : public Output {
     };
     std::vector<std::string> parts;
     for (const Part& part : outcome.parts()) parts.push_back(PartRoot(plan_) + "/" + part.path());
-    ConcatenateParquet(store_, parts, ResultSchema(plan_), url_, pool_, is_still_wanted);
+    ConcatenateParquet(store_, parts, ResultSchema(plan_), url_, pool_, is_still_wanted, NotesOf(plan_));
     return status;
   }
 

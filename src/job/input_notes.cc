@@ -3,6 +3,7 @@
 #include <format>
 
 #include "base/hash.h"
+#include "plan/records.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -22,12 +23,12 @@ json DescribeInput(const Snapshot& input) {
   return described;
 }
 
-json DescribeInputs(const Plan& plan) {
+std::map<std::string, std::string> NotesOf(const Plan& plan) {
   json inputs = {{"base", DescribeInput(plan.base())}};
   if (plan.has_queries()) inputs["queries"] = DescribeInput(plan.queries());
   if (const IndexInput* index = IndexWithLists(plan)) inputs["index"] = DescribeInput(index->table());
   if (plan.has_exclusions()) inputs["exclude"] = DescribeInput(plan.exclusions());
-  return inputs;
+  return {{kInputsNote, inputs.dump()}, {kOptionsNote, ToJson(plan.spec())}};
 }
 
 }  // namespace nearjoin

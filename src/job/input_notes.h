@@ -1,7 +1,9 @@
 // What a commit says about its job's inputs. docs/formats.md gives the fields.
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
+#include <string>
 
 #include "plan/plan.pb.h"
 
@@ -11,7 +13,7 @@ inline constexpr const char* kInputsNote = "nearjoinInputs";
 inline constexpr const char* kOptionsNote = "nearjoinOptions";
 
 nlohmann::json DescribeInput(const Snapshot& input);
-// By the name of the option that gave each.
-nlohmann::json DescribeInputs(const Plan& plan);
+// Both notes, as JSON. The inputs go by the name of the option that gave each.
+std::map<std::string, std::string> NotesOf(const Plan& plan);
 
 }  // namespace nearjoin

@@ -65,9 +65,8 @@ class TableOutput : public Output {
     JobStatus status = outcome.status();
     delta::Publication publication = EmptyPublication();
     publication.now_ms = now_us / 1000;
-    publication.notes = {{kInputsNote, DescribeInputs(plan_).dump()},
-                         {kOptionsNote, ToJson(plan_.spec())},
-                         {"nearjoinReport", ToJson(status.report())}};
+    publication.notes = NotesOf(plan_);
+    publication.notes["nearjoinReport"] = ToJson(status.report());
     if (status.report().has_empty_input())
       publication.refusal_to_replace = EmptyInputError(plan_, status.report());
     if (plan_.has_index()) publication.properties = IndexProperties(outcome);

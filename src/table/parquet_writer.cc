@@ -177,10 +177,12 @@ class NewFooter {
                  chunk.total_uncompressed_size(), has_dictionary, false, dictionary_pages, data_pages);
   }
 
-  std::string Finish() {
+  std::string Finish(const std::map<std::string, std::string>& notes = {}) {
     FinishGroup();
+    const auto metadata = types_->Copy();
+    for (const auto& [key, value] : notes) metadata->Append(key, value);
     StringOutput out(0);
-    parquet::WriteFileMetaData(*builder_->Finish(types_), &out);
+    parquet::WriteFileMetaData(*builder_->Finish(metadata), &out);
     return std::move(out.bytes);
   }
 
@@ -295,7 +297,8 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
 
 void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
                         const std::shared_ptr<arrow::Schema>& schema, const std::string& url, Pool& pool,
-                        const std::function<bool()>& is_still_wanted) {
+                        const std::function<bool()>& is_still_wanted,
+                        const std::map<std::string, std::string>& notes) {
   NewFooter footer(*schema);
   const auto upload = store.StartUpload(url);
   upload->Append(kMagic);
@@ -320,7 +323,7 @@ void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
     }
     CopyPieces(pieces, *upload, pool);
   }
-  upload->Append(footer.Finish());
+  upload->Append(footer.Finish(notes));
   if (!is_still_wanted || is_still_wanted()) upload->Finish();
 }
 

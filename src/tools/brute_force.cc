@@ -28,10 +28,10 @@ BruteForce::BruteForce(const JobSpec& job, const std::vector<SampledQuery>& quer
 }
 
 bool BruteForce::MayMatch(size_t query, const BaseRows& base, size_t row) const {
-  if (queries_[query].key == kNullKey || queries_[query].key != base.keys[row]) return false;
-  for (size_t column = 0; column < base.differ_keys.size(); ++column) {
+  if (queries_[query].key == kNullKey || queries_[query].key != base.keys.match[row]) return false;
+  for (size_t column = 0; column < base.keys.differ.size(); ++column) {
     const uint64_t own = queries_[query].differ_keys[column];
-    if (own != kNullKey && own == base.differ_keys[column][row]) return false;
+    if (own != kNullKey && own == base.keys.differ[column][row]) return false;
   }
   const Id id = Id::At(*base.rows.batch->column(Rows::kId), row);
   return !queries_[query].excluded.contains(id) && (!job_.exclude_self() || queries_[query].id != id);

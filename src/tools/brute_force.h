@@ -6,6 +6,7 @@
 #include <set>
 
 #include "tools/labels.h"
+#include "tools/pair_rules.h"
 #include "tools/plain_scores.h"
 
 namespace nearjoin::tools {
@@ -42,9 +43,8 @@ struct SampledQuery {
 
 struct BaseRows {
   Rows rows;
-  std::vector<uint64_t> keys;
+  RowKeys keys;
   arrow::ArrayVector carried;
-  std::vector<std::vector<uint64_t>> differ_keys;  // By column, and then by row.
 };
 
 class BruteForce {

@@ -4,7 +4,7 @@
 #include <arrow/array.h>
 #include <arrow/compute/cast.h>
 
-#include <bit>
+#include <cstring>
 #include <mutex>
 #include <numeric>
 #include <span>
@@ -13,27 +13,44 @@
 #include "base/arrow_status.h"
 #include "base/hash.h"
 #include "table/snapshot.h"
+#include "tools/labels.h"
 #include "tools/recorded_inputs.h"
 #include "tools/table_scan.h"
 
 namespace nearjoin::tools {
 namespace {
 
+// A decimal that an integer could hold counts as that integer, since Delta stores the widest ones so.
+uint64_t BitsOfDecimal(const arrow::Array& decimals, int64_t row) {
+  const Id id = Id::At(decimals, row).Reduced();
+  const bool is_integer = id.scale == 0 && id.number >= INT64_MIN && id.number <= UINT64_MAX;
+  return is_integer ? static_cast<uint64_t>(id.number) : id.Fingerprint();
+}
+
 // A Delta table and a single file store some ids in different types, so each kind is hashed in one type.
 void MixIn(const arrow::Array& column, std::span<uint64_t> hashes) {
-  const auto mix = [&]<typename Type>(const Type& /*type*/, const auto& hash) {
-    const auto cast = Unwrap(arrow::compute::Cast(column, arrow::TypeTraits<Type>::type_singleton(),
-                                                  arrow::compute::CastOptions::Unsafe()));
-    const auto& values = static_cast<const arrow::TypeTraits<Type>::ArrayType&>(*cast);
-    for (size_t row = 0; row < hashes.size(); ++row) hashes[row] = hash(values.GetView(row), hashes[row]);
+  // `value_at` gives bytes or 64 bits. What lies under a null is arbitrary.
+  const auto mix = [&](const std::shared_ptr<arrow::DataType>& type, const auto& value_at) {
+    const auto cast = Unwrap(arrow::compute::Cast(column, type, arrow::compute::CastOptions::Unsafe()));
+    for (size_t row = 0; row < hashes.size(); ++row)
+      hashes[row] = cast->IsNull(row) ? ~hashes[row] : Hash(value_at(*cast, row), hashes[row]);
   };
-  const auto hash_bits = [](auto value, uint64_t seed) { return Hash(std::bit_cast<uint64_t>(value), seed); };
+  const auto bits_at = [](const arrow::Array& values, int64_t row) {
+    uint64_t bits = 0;
+    std::memcpy(&bits, values.data()->GetValues<int64_t>(1) + row, sizeof bits);
+    return bits;
+  };
   if (arrow::is_floating(*column.type())) {
-    mix(arrow::DoubleType(), hash_bits);
-  } else if (arrow::is_integer(*column.type()) || arrow::is_decimal(*column.type())) {
-    mix(arrow::Int64Type(), hash_bits);
+    mix(arrow::float64(), bits_at);
+  } else if (arrow::is_integer(*column.type())) {
+    mix(arrow::int64(), bits_at);
+  } else if (arrow::is_decimal(*column.type())) {
+    const int32_t scale = static_cast<const arrow::DecimalType&>(*column.type()).scale();
+    mix(arrow::decimal128(arrow::Decimal128Type::kMaxPrecision, scale), BitsOfDecimal);
   } else {
-    mix(arrow::LargeBinaryType(), [](std::string_view value, uint64_t seed) { return Hash(value, seed); });
+    mix(arrow::large_binary(), [](const arrow::Array& values, int64_t row) {
+      return static_cast<const arrow::LargeBinaryArray&>(values).GetView(row);
+    });
   }
 }
 

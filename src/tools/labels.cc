@@ -42,6 +42,18 @@ uint64_t Id::TagAt(const arrow::Array& ids, int64_t row) {
                                                     : Hash(Hash(low) + static_cast<uint64_t>(number >> 64));
 }
 
+Id Id::Reduced() const {
+  Id id = *this;
+  for (; id.scale > 0 && id.number % 10 == 0; --id.scale) id.number /= 10;
+  return id;
+}
+
+uint64_t Id::Fingerprint() const {
+  if (text) return Hash(*text);
+  const Id id = Reduced();
+  return Hash(static_cast<uint64_t>(id.number), Hash(static_cast<uint64_t>(id.number >> 64), id.scale));
+}
+
 std::string Id::ToString() const {
   if (text) return is_binary ? arrow::HexEncode(*text) : table::Quote(*text);
   return arrow::Decimal128(static_cast<int64_t>(number >> 64), static_cast<uint64_t>(number)).ToString(scale);

@@ -25,6 +25,10 @@ struct Id {
   // Stands in for an id where there are too many to keep. Integers of one column never share a tag.
   static uint64_t TagAt(const arrow::Array& ids, int64_t row);
 
+  // Without the zeros that end a fraction.
+  Id Reduced() const;
+  // Equal for equal ids, also in columns of different types.
+  uint64_t Fingerprint() const;
   std::string ToString() const;
   auto operator<=>(const Id&) const = default;
 };

@@ -1,31 +1,49 @@
 #include "tools/recorded_inputs.h"
 
+#include <arrow/util/key_value_metadata.h>
+#include <parquet/file_reader.h>
+
 #include <algorithm>
 #include <format>
 
 #include "delta/publish.h"
 #include "job/input_notes.h"
+#include "store/arrow_file.h"
+#include "store/url.h"
 #include "table/listing.h"
 
 namespace nearjoin::tools {
 
 using nlohmann::json;
 
+namespace {
+
+std::map<std::string, std::string> NotesInFooter(Store& store, const ObjectInfo& object) {
+  const auto file = std::make_shared<ArrowFile>(store, object);
+  const auto metadata = file->Guard([&] { return parquet::ReadMetaData(file)->key_value_metadata(); });
+  if (!metadata) return {};
+  const auto notes = metadata->sorted_pairs();
+  return {notes.begin(), notes.end()};
+}
+
+}  // namespace
+
 RecordedInputs::RecordedInputs(Store& store, const JobSpec& job)
     : store_(store), job_(job), file_(store.Stat(job.out())) {
-  if (file_) return;
-  auto notes = delta::LatestNotes(store, job.out(), job.partition().value());
+  auto notes =
+      file_ ? NotesInFooter(store, *file_) : delta::LatestNotes(store, job.out(), job.partition().value());
   if (!notes.contains(kInputsNote) || !notes.contains(kOptionsNote)) return;
   inputs_ = json::parse(notes[kInputsNote]);
   options_ = json::parse(notes[kOptionsNote]);
 }
 
-json RecordedInputs::Find(const std::string& name, const TableSpec& input) const {
-  return inputs_.contains(name) && inputs_[name].value("url", "") == input.url() ? inputs_[name] : json();
-}
-
 TableSpec RecordedInputs::AsJoined(const std::string& name, TableSpec input) const {
-  const json recorded = Find(name, input);
+  if (!inputs_.contains(name)) return input;
+  const json& recorded = inputs_[name];
+  const std::string url = recorded.value("url", "");
+  const std::string target = FollowLinks(url);
+  if (url != input.url() && (target.empty() || target != FollowLinks(input.url()))) return input;
+  input.set_url(url);
   if (!input.has_version() && recorded.contains("version")) input.set_version(recorded["version"]);
   return input;
 }
@@ -41,18 +59,19 @@ bool RecordedInputs::IsNewerThanFile(const Snapshot& input, Pool& pool) const {
 }
 
 void RecordedInputs::RequireUnchanged(const std::string& name, const Snapshot& input, Pool& pool) const {
-  const json recorded = Find(name, input.spec());
   // A filter drops files, so under another one the fingerprints differ anyway.
-  const bool has_other_files =
-      !recorded.is_null() && recorded.value("fingerprint", json()) != DescribeInput(input)["fingerprint"] &&
-      options_.value(json::json_pointer(std::format("/{}/where", name)), "") == input.spec().where();
-  if (!has_other_files && !(file_ && IsNewerThanFile(input, pool))) return;
+  const bool has_changed =
+      inputs_.contains(name)
+          ? inputs_[name].value("fingerprint", json()) != DescribeInput(input)["fingerprint"] &&
+                options_.value(json::json_pointer(std::format("/{}/where", name)), "") == input.spec().where()
+          : file_ && IsNewerThanFile(input, pool);
+  if (!has_changed) return;
   throw Error(
       ErrorKind::kInput,
       std::format("{} is not as it was when {} was written, so the result cannot be checked against it",
                   input.spec().url(), job_.out()),
-      "give a Delta table's version of that time as --query-version or --base-version, or run the join "
-      "again");
+      "name it by the path that the join used, give a Delta table's version of that time as --query-version "
+      "or --base-version, or run the join again");
 }
 
 }  // namespace nearjoin::tools

@@ -17,19 +17,19 @@ class RecordedInputs {
   // The arguments outlive this.
   RecordedInputs(Store& store, const JobSpec& job);
 
-  // With the version of a Delta table that the result's commit records, unless it names one.
+  // If it is the table that the result records: by the join's path for it, and at the join's version unless
+  // it names one.
   TableSpec AsJoined(const std::string& name, TableSpec input) const;
   // Throws kInput if the input is known to have changed since the join.
   void RequireUnchanged(const std::string& name, const Snapshot& input, Pool& pool) const;
 
  private:
-  // Null if the commit records no such input at that place.
-  nlohmann::json Find(const std::string& name, const TableSpec& input) const;
+  // For a file that has no record, as from an earlier version.
   bool IsNewerThanFile(const Snapshot& input, Pool& pool) const;
 
   Store& store_;
   const JobSpec& job_;
-  std::optional<ObjectInfo> file_;  // If the result is one, which has no record.
+  std::optional<ObjectInfo> file_;  // If the result is one.
   nlohmann::json inputs_;
   nlohmann::json options_;
 };

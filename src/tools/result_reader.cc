@@ -97,6 +97,19 @@ ResultReader::ResultReader(Store& store, const std::string& url, const OutputPar
 
 void ResultReader::ForEachBatch(const std::vector<std::string>& columns, Pool& pool,
                                 const std::function<void(const arrow::RecordBatch&)>& visit) const {
+  ForEachGroup(columns, share_, pool, [&](const GroupReader& read) { visit(*read(columns.size())); });
+}
+
+void ResultReader::ForEachWantedBatch(const std::vector<std::string>& columns, Pool& pool,
+                                      const std::function<bool(const arrow::Array&)>& is_wanted,
+                                      const std::function<void(const arrow::RecordBatch&)>& visit) const {
+  ForEachGroup(columns, {}, pool, [&](const GroupReader& read) {
+    if (is_wanted(*read(1)->column(0))) visit(*read(columns.size()));
+  });
+}
+
+void ResultReader::ForEachGroup(const std::vector<std::string>& columns, Share share, Pool& pool,
+                                const std::function<void(const GroupReader&)>& visit) const {
   arrow::FieldVector wanted;
   for (const std::string& name : columns) {
     wanted.push_back(schema_->GetFieldByName(name));
@@ -105,15 +118,19 @@ void ResultReader::ForEachBatch(const std::vector<std::string>& columns, Pool& p
                 "give the --out of a finished join");
   }
   // With too few files to go round, the parts share their row groups.
-  const bool shares_files = files_.size() >= share_.parts;
+  const bool shares_files = files_.size() >= share.parts;
   pool.ParallelFor(files_.size(), [&](size_t file) {
-    if (shares_files && !share_.Has(file)) return;
+    if (shares_files && !share.Has(file)) return;
     const ObjectInfo object = Pin(store_, files_[file]);
     const auto footer =
         WithReader(store_, object, nullptr, [](auto& reader) { return reader.parquet_reader()->metadata(); });
     pool.ParallelFor(footer->num_row_groups(), [&](int group) {
-      if (!shares_files && !share_.Has(file + group)) return;
-      WithReader(store_, object, footer, [&](auto& reader) { visit(*ReadColumns(reader, group, wanted)); });
+      if (!shares_files && !share.Has(file + group)) return;
+      WithReader(store_, object, footer, [&](auto& reader) {
+        visit([&](size_t count) {
+          return ReadColumns(reader, group, {wanted.begin(), wanted.begin() + count});
+        });
+      });
     });
   });
 }

@@ -34,8 +34,16 @@ class ResultReader {
   // only other partitions have is null.
   void ForEachBatch(const std::vector<std::string>& columns, Pool& pool,
                     const std::function<void(const arrow::RecordBatch&)>& visit) const;
+  // The same for the row groups of any share whose first column is wanted. No more is read of the others.
+  void ForEachWantedBatch(const std::vector<std::string>& columns, Pool& pool,
+                          const std::function<bool(const arrow::Array&)>& is_wanted,
+                          const std::function<void(const arrow::RecordBatch&)>& visit) const;
 
  private:
+  using GroupReader = std::function<std::shared_ptr<arrow::RecordBatch>(size_t columns)>;
+  void ForEachGroup(const std::vector<std::string>& columns, Share share, Pool& pool,
+                    const std::function<void(const GroupReader&)>& visit) const;
+
   Store& store_;
   std::string url_;
   Share share_;

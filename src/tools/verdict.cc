@@ -44,31 +44,17 @@ uint64_t JudgeApproximate(const JobSpec& job, const Answer& answer, Verdict& ver
                      std::format("has {} matches, not {}", answer.matches.size(), answer.truth.size()));
   }
   uint64_t found = 0;
+  std::map<std::tuple<double, Id, std::string>, uint64_t> copies;
   for (const auto& [rank, match] : answer.matches) {
-    if (!answer.confirmed.contains(rank)) {
+    const auto confirmed = answer.confirmed.find(rank);
+    if (confirmed == answer.confirmed.end() ||
+        ++copies[{match.score, match.id, match.carried}] > confirmed->second) {
       verdict.AddFault(answer.query, std::format("has {}, which is no match of it", Describe(match)));
     } else if (!answer.truth.empty() && !before.IsBetter(answer.truth.back().score, match.score)) {
       ++found;  // A tie with the k-th neighbour is as good as it.
     }
   }
   return found;
-}
-
-// The parts knew no matches but those in their own shares. So a match counts as confirmed if it is a true
-// neighbour, or comes after the last of k.
-void Confirm(const JobSpec& job, Answer& answer) {
-  const Before before{job.metric() == JobSpec::L2};
-  std::vector<Match> unclaimed = answer.truth;
-  for (const auto& [rank, match] : answer.matches) {
-    const auto same =
-        std::ranges::find_if(unclaimed, [&](const Match& truth) { return IsSame(truth, match); });
-    if (same != unclaimed.end()) {
-      unclaimed.erase(same);
-    } else if (answer.truth.size() < job.k() || !before(answer.truth.back(), match)) {
-      continue;
-    }
-    answer.confirmed.insert(rank);
-  }
 }
 
 // Ids and values may be any bytes, and scores must keep their bits.
@@ -136,8 +122,11 @@ json FindingsToJson(const Findings& findings) {
       if (file == files.size()) files.push_back(match.file);
       truth.push_back({file, MatchToJson(match)});
     }
-    answers.push_back(
-        {{"query", IdToJson(answer.query)}, {"rows", answer.rows}, {"matches", matches}, {"truth", truth}});
+    answers.push_back({{"query", IdToJson(answer.query)},
+                       {"rows", answer.rows},
+                       {"matches", matches},
+                       {"confirmed", answer.confirmed},
+                       {"truth", truth}});
   }
   const Verdict& verdict = findings.verdict;
   return {{"base_rows", verdict.base_rows},
@@ -163,6 +152,7 @@ void Jury::Hear(const json& findings) {
     answer.query = ToId(heard.at("query"));
     answer.rows += heard.at("rows").get<uint64_t>();
     for (const json& row : heard.at("matches")) answer.matches[row.at(0)] = ToMatch(row.at(1));
+    for (const json& row : heard.at("confirmed")) answer.confirmed[row.at(0)] += row.at(1).get<uint64_t>();
     for (const json& row : heard.at("truth"))
       answer.truth.emplace_back(ToMatch(row.at(1))).file = findings.at("files").at(row.at(0).get<size_t>());
     std::ranges::sort(answer.truth, Before{job_.metric() == JobSpec::L2});
@@ -171,14 +161,18 @@ void Jury::Hear(const json& findings) {
 }
 
 Verdict Jury::Decide() {
-  for (Answer& answer : all_.answers) {
+  for (const Answer& answer : all_.answers) {
     const auto& matches = answer.matches;
     const uint64_t rows = std::max<uint64_t>(matches.size(), job_.keep_unmatched() ? 1 : 0);
     const bool is_ranked = matches.empty() || (matches.begin()->first == 1 &&
                                                std::cmp_equal(matches.rbegin()->first, matches.size()));
     if (answer.rows != rows || !is_ranked || matches.size() > job_.k())
       all_.verdict.AddFault(answer.query, std::format("has {} rows, whose ranks are wrong", answer.rows));
-    Confirm(job_, answer);
+    const auto is_misordered = [&](const auto& earlier, const auto& later) {
+      return Before{job_.metric() == JobSpec::L2}(later.second, earlier.second);
+    };
+    if (std::ranges::adjacent_find(matches, is_misordered) != matches.end())
+      all_.verdict.AddFault(answer.query, "has ranks out of order");
   }
   Judge(job_, all_.answers, all_.verdict);
   return all_.verdict;

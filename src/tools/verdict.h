@@ -5,7 +5,6 @@
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -33,10 +32,10 @@ struct Verdict {
 // What the result and brute force say of a sampled query.
 struct Answer {
   Id query;
-  uint64_t rows = 0;                 // In the result.
-  std::map<int32_t, Match> matches;  // Those rows by rank.
-  std::set<int32_t> confirmed;       // Ranks for which the base has a row with that id, score and values.
-  std::vector<Match> truth;          // Best first.
+  uint64_t rows = 0;                      // In the result.
+  std::map<int32_t, Match> matches;       // Those rows by rank.
+  std::map<int32_t, uint64_t> confirmed;  // By rank: how many base rows have that id, score and values.
+  std::vector<Match> truth;               // Best first.
 };
 
 bool IsSame(const Match& a, const Match& b);

@@ -1,12 +1,14 @@
 // Three passes, each in pieces: the queries, the result, the base. Between them a query costs 48 bytes.
+// Under options that forbid pairs, a fourth reads the result's ids again.
 #include "tools/verify.h"
 
-#include <arrow/array/util.h>
 #include <arrow/compute/cast.h>
 
 #include <algorithm>
 #include <cmath>
 #include <format>
+#include <ranges>
+#include <set>
 #include <unordered_map>
 
 #include "base/arrow_status.h"
@@ -17,7 +19,9 @@
 #include "table/listing.h"
 #include "tools/brute_force.h"
 #include "tools/recorded_inputs.h"
+#include "tools/result_columns.h"
 #include "tools/result_reader.h"
+#include "tools/seams.h"
 #include "tools/table_scan.h"
 
 namespace nearjoin {
@@ -25,8 +29,6 @@ namespace tools {
 namespace {
 
 constexpr size_t kSampledFiles = 16;
-
-enum ResultColumn { kQueryId, kRank, kBaseId, kScore, kCarried };
 
 // What is known of each query. The counts are added to by many threads.
 struct Tally {
@@ -51,8 +53,10 @@ class Verifier {
         recorded_(store, job) {}
 
   Verdict CheckWhole(uint64_t sample_size) {
+    if (SkipsRows() || !job_.match_on().empty()) rules_.emplace();
     const std::vector<Answer> answers = Gather(sample_size);
     CheckCounts();
+    if (rules_) CheckPairs();
     Judge(job_, answers, verdict_);
     if (verdict_.ok()) return std::move(verdict_);
     recorded_.RequireUnchanged("queries", queries_, pool_);
@@ -73,24 +77,30 @@ class Verifier {
 
  private:
   std::vector<Answer> Gather(uint64_t sample_size) {
-    base_ = OpenWithKeys(store_, ShareOf(recorded_.AsJoined("base", job_.base()), share_), "base",
-                         BaseKeyColumns(job_), pool_);
+    const TableSpec base = recorded_.AsJoined("base", job_.base());
+    base_ = OpenWithKeys(store_, ShareOf(base, share_), "base", BaseKeyColumns(job_), pool_);
+    if (const auto dims = DimsOfWhole(base)) base_.set_dims(*dims);
     OpenQueries(sample_size);
-    query_id_type_ = Read(queries_, 0, 0).batch->column(Rows::kId)->type();
-    base_id_type_ = Read(base_, 0, 0).batch->column(Rows::kId)->type();
     SettlePartitionKeys(queries_, base_, job_.differ_on_size() + job_.match_on_size());
     if (queries_.dims() != base_.dims() && queries_.dims() > 0 && base_.dims() > 0) {
       throw Error(ErrorKind::kInput, std::format("the queries have {} dims, and the base has {}",
                                                  queries_.dims(), base_.dims()));
     }
-    ChooseColumns();
+    columns_.emplace(job_, result_.schema(), queries_, base_);
     ReadQueries();
     if (!job_.exclude().empty()) ReadExclusions();
-    result_.ForEachBatch(columns_->field_names(), pool_,
-                         [&](const arrow::RecordBatch& batch) { CheckRows(batch); });
+    result_.ForEachBatch(columns_->names(), pool_,
+                         [&](const arrow::RecordBatch& batch) { CheckRows(columns_->Decode(batch)); });
+    if (job_.approx() && !share_.is_whole()) ReadOtherShares();
     BruteForce brute_force(job_, sample_, std::max(queries_.dims(), base_.dims()));
     ReadBase(brute_force);
     return TakeAnswers(brute_force);
+  }
+
+  // Which rows the join skipped depends on the length of the whole table's vectors.
+  std::optional<uint32_t> DimsOfWhole(const TableSpec& table) const {
+    if (share_.is_whole() || !table.skip_invalid()) return std::nullopt;
+    return OpenSnapshot(store_, table, pool_).dims();
   }
 
   // A part draws its sample from a few files spread over the table, or from more if those have too few
@@ -99,10 +109,12 @@ class Verifier {
     const TableSpec spec = recorded_.AsJoined("queries", job_.queries());
     uint32_t stride =
         share_.is_whole() ? 1 : table::ListTable(store_, spec, pool_).files.size() / kSampledFiles;
+    const auto dims = DimsOfWhole(spec);
     do {
       stride = std::max(stride, 1U);
       queries_ = OpenWithKeys(store_, ShareOf(spec, {static_cast<uint32_t>(job_.seed() % stride), stride}),
                               "query", QueryKeyColumns(job_), pool_);
+      if (dims) queries_.set_dims(*dims);
       ChooseSample(sample_size);
     } while (sample_positions_.size() < sample_size && (stride /= 2) > 0);
   }
@@ -122,64 +134,15 @@ class Verifier {
     Fault(shown ? Id::At(*Read(queries_, query.position, 1).batch->column(Rows::kId), 0) : Id{}, what);
   }
 
-  void ChooseColumns() {
-    std::vector<std::string> names{"query_id", "rank", "base_id", "score"};
-    for (int i = 1; i <= job_.queries().columns_size(); ++i) {
-      names.push_back("query_" + AttributeSchema(queries_)->field(i)->name());
-    }
-    for (int i = 1; i <= job_.base().columns_size(); ++i) {
-      names.push_back("base_" + AttributeSchema(base_)->field(i)->name());
-    }
-    arrow::FieldVector fields = result_.schema().fields();
-    if (job_.has_partition()) {
-      // Other partitions may have more columns, or have brought them in another order.
-      fields.clear();
-      for (const std::string& name : names) {
-        if (const auto field = result_.schema().GetFieldByName(name)) fields.push_back(field);
-      }
-    }
-    columns_ = arrow::schema(fields);
-    const arrow::Schema& schema = *columns_;
-    // Delta holds the widest unsigned integers as decimals.
-    const auto ids_agree = [&](ResultColumn column, const Snapshot& table) {
-      return table::CanBeId(schema.field(column)->type()) &&
-             (table.rows() == 0 ||
-              table::AreComparableIds(*schema.field(column), *AttributeSchema(table)->field(0)));
-    };
-    if (schema.field_names() == names && schema.field(kRank)->type()->Equals(arrow::int32()) &&
-        schema.field(kScore)->type()->Equals(arrow::float64()) && ids_agree(kQueryId, queries_) &&
-        ids_agree(kBaseId, base_)) {
-      return;
-    }
-    throw Error(ErrorKind::kInput,
-                std::format("{} does not have the columns of this join's result", job_.out()),
-                "give verify the same options as the join, also its carried columns and --partition");
-  }
-
-  // A table's carried columns, in the types that the result stores them in.
-  arrow::ArrayVector Carried(const Rows& rows, int result_column, int count) const {
-    arrow::ArrayVector columns(count);
-    for (int i = 0; i < count; ++i) {
-      const auto type = table::HeldType(columns_->field(result_column + i)->type());
-      const auto values = rows.batch->column(Rows::kOthers + i);
-      columns[i] =
-          Unwrap(values->null_count() == values->length() ? arrow::MakeArrayOfNull(type, values->length())
-                                                          : arrow::compute::Cast(*values, type));
-    }
-    return columns;
-  }
-
-  std::vector<std::vector<uint64_t>> DifferKeysOf(const Rows& rows) const {
-    std::vector<std::vector<uint64_t>> keys;
+  RowKeys AllKeysOf(const Rows& rows) const {
+    RowKeys keys{KeysOf(rows, job_.match_on_size())};
     for (int later = job_.differ_on_size() - 1; later >= 0; --later)
-      keys.push_back(KeysOf(rows, 1, later + job_.match_on_size()));
+      keys.differ.push_back(KeysOf(rows, 1, later + job_.match_on_size()));
     return keys;
   }
 
   // Only for sampled queries is it then known how many rows they may have.
   bool SkipsRows() const { return !job_.differ_on().empty() || !job_.exclude().empty(); }
-
-  int FirstBaseColumn() const { return kCarried + job_.queries().columns_size(); }
 
   // Under a filter, the sample is drawn from the queries that pass it.
   void ChooseSample(uint64_t wanted) {
@@ -210,16 +173,16 @@ class Verifier {
     tallies_.resize(share_.is_whole() ? queries_.rows() : sample_positions_.size());
     const auto take = [&](const Rows& rows) {
       const auto ids = rows.batch->column(Rows::kId);
-      const std::vector<uint64_t> keys = KeysOf(rows, job_.match_on_size());
-      const auto differ_keys = DifferKeysOf(rows);
-      const arrow::ArrayVector carried = Carried(rows, kCarried, job_.queries().columns_size());
+      const RowKeys keys = AllKeysOf(rows);
+      if (rules_) rules_->AddQueries(*ids, keys);
+      const arrow::ArrayVector carried = columns_->CarriedByQueries(rows);
       for (size_t row = 0; row < rows.size(); ++row) {
         const uint64_t position = rows.positions()[row];
         const auto sampled = SampleAt(position);
-        tallies_[share_.is_whole() ? position : *sampled] = {Id::TagAt(*ids, row), position, keys[row]};
+        tallies_[share_.is_whole() ? position : *sampled] = {Id::TagAt(*ids, row), position, keys.match[row]};
         if (sampled) {
-          sample_[*sampled] = {Id::At(*ids, row), keys[row], Widened(rows.vectors().Slice(row, 1))};
-          for (const auto& column : differ_keys) sample_[*sampled].differ_keys.push_back(column[row]);
+          sample_[*sampled] = {Id::At(*ids, row), keys.match[row], Widened(rows.vectors().Slice(row, 1))};
+          for (const auto& column : keys.differ) sample_[*sampled].differ_keys.push_back(column[row]);
           carried_[*sampled] = ValuesAt(carried, row);
         }
       }
@@ -245,6 +208,7 @@ class Verifier {
       const auto base_ids = Unwrap(
           arrow::compute::Cast(*rows.batch->column(Rows::kOthers),
                                table::HeldIdType(*AttributeSchema(exclusions_)->field(1), job_.exclude())));
+      if (rules_) rules_->Exclude(*query_ids, *base_ids);
       for (int64_t row = 0; row < base_ids->length(); ++row) {
         const Tally* query = Find(Id::TagAt(*query_ids, row));
         const auto sampled = query != nullptr ? SampleAt(query->position) : std::nullopt;
@@ -266,23 +230,45 @@ class Verifier {
     return found != tallies_.end() && found->tag == tag ? &*found : nullptr;
   }
 
-  void CheckRows(const arrow::RecordBatch& batch) {
-    Increase<uint64_t>(verdict_.result_rows, batch.num_rows());
-    const auto query_ids = Unwrap(arrow::compute::Cast(*batch.column(kQueryId), query_id_type_));
-    const auto base_ids = Unwrap(arrow::compute::Cast(*batch.column(kBaseId), base_id_type_));
-    const auto ranks = std::static_pointer_cast<arrow::Int32Array>(batch.column(kRank));
-    const auto scores = std::static_pointer_cast<arrow::DoubleArray>(batch.column(kScore));
-    arrow::ArrayVector columns = batch.columns();
-    for (auto& column : std::span(columns).subspan(kCarried))
-      column = table::Conform(*column, table::HeldType(column->type()));
-    const arrow::ArrayVector query_values(columns.begin() + kCarried, columns.begin() + FirstBaseColumn());
-    const arrow::ArrayVector base_values(columns.begin() + FirstBaseColumn(), columns.end());
+  void Claim(size_t sampled, int32_t rank, uint64_t base_tag, Match match) {
+    const std::lock_guard lock(mutex_);
+    claims_[base_tag].ranks.emplace(sampled, rank);
+    answers_[sampled].matches[rank] = std::move(match);
+  }
+
+  // The base row behind an approximate match may be in any part's share, so each part needs all the matches.
+  void ReadOtherShares() {
+    const auto has_sampled_query = [&](const arrow::Array& stored) {
+      const auto ids = columns_->QueryIds(stored);
+      return std::ranges::any_of(std::views::iota(int64_t{0}, ids->length()),
+                                 [&](int64_t row) { return Find(Id::TagAt(*ids, row)) != nullptr; });
+    };
+    result_.ForEachWantedBatch(columns_->names(), pool_, has_sampled_query, [&](const auto& batch) {
+      const ResultRows rows = columns_->Decode(batch);
+      for (int64_t row = 0; row < rows.size(); ++row) {
+        const Tally* query = Find(Id::TagAt(*rows.query_ids, row));
+        if (query == nullptr || rows.NullsAt(row) > 0) continue;
+        Claim(SampleAt(query->position).value(), rows.ranks->Value(row), Id::TagAt(*rows.base_ids, row),
+              {rows.scores->Value(row), Id::At(*rows.base_ids, row), 0, ValuesAt(rows.base_values, row)});
+      }
+    });
+  }
+
+  void CheckRows(const ResultRows& rows) {
+    Increase<uint64_t>(verdict_.result_rows, rows.size());
+    const auto& [query_ids, ranks, base_ids, scores, query_values, base_values] = rows;
+    // Whether the row has the match that comes after the row before it.
+    const auto follows = [&](int64_t row) {
+      return row > 0 && row < rows.size() && ranks->IsValid(row - 1) && ranks->IsValid(row) &&
+             ranks->Value(row - 1) + int64_t{1} == ranks->Value(row) &&
+             Id::TagAt(*query_ids, row - 1) == Id::TagAt(*query_ids, row);
+    };
 
     Tally* query = nullptr;
     std::optional<size_t> sampled;
     std::optional<Match> previous;
     uint64_t copies = 0;
-    for (int64_t row = 0; row < batch.num_rows(); ++row) {
+    for (int64_t row = 0; row < rows.size(); ++row) {
       const auto fault = [&](const std::string& what) { Fault(Id::At(*query_ids, row), what); };
       if (const uint64_t tag = Id::TagAt(*query_ids, row); query == nullptr || query->tag != tag) {
         query = Find(tag);
@@ -297,7 +283,7 @@ class Verifier {
       if (sampled && ValuesAt(query_values, row) != carried_[*sampled]) {
         fault(std::format("carries {}, not {}", ValuesAt(query_values, row), carried_[*sampled]));
       }
-      if (const int nulls = ranks->IsNull(row) + base_ids->IsNull(row) + scores->IsNull(row); nulls > 0) {
+      if (const int nulls = rows.NullsAt(row); nulls > 0) {
         Increase(query->null_rows);
         if (nulls < 3) fault("has a row that is partly null");
         previous.reset();
@@ -311,35 +297,46 @@ class Verifier {
         fault(std::format("has the score {}, which the job does not admit", match.score));
       }
       if (job_.exclude_self() && match.id == Id::At(*query_ids, row)) fault("is matched with itself");
-      const bool follows = previous && ranks->Value(row - 1) + int64_t{1} == rank;
-      if (follows && before_(match, *previous)) fault(std::format("has rank {} out of order", rank));
-      copies = follows && !before_(*previous, match) ? copies + 1 : 1;
+      const uint64_t base_tag = Id::TagAt(*base_ids, row);
+      const auto compare = [&](const Match& earlier, const Match& later, int64_t later_rank,
+                               uint64_t copies_so_far) {
+        if (before_(later, earlier)) fault(std::format("has rank {} out of order", later_rank));
+        if (before_(earlier, later) || before_(later, earlier)) return uint64_t{1};
+        const std::lock_guard lock(mutex_);
+        Claims& claims = claims_[base_tag];
+        if (copies_so_far >= claims.copies)
+          std::tie(claims.copies, claims.query) = std::pair(copies_so_far + 1, query);
+        return copies_so_far + 1;
+      };
+      const auto meet = [&](int64_t seam, bool is_after) {
+        if (seam < 1 || std::cmp_greater_equal(seam, job_.k())) return;
+        if (const auto both = seams_.Meet(query->tag, seam, match, is_after))
+          compare(both->first, both->second, seam + 1, 1);
+      };
+      copies = previous && follows(row) ? compare(*previous, match, rank, copies) : 1;
+      if (!follows(row)) meet(rank - int64_t{1}, /*is_after=*/true);
+      if (!follows(row + 1)) meet(rank, /*is_after=*/false);
       previous = match;
-      if (copies == 1 && !sampled) continue;
-
-      match.carried = ValuesAt(base_values, row);
-      const std::lock_guard lock(mutex_);
-      Claims& claims = claims_[Id::TagAt(*base_ids, row)];
-      if (copies > claims.copies) std::tie(claims.copies, claims.query) = std::pair(copies, query);
       if (!sampled) continue;
-      claims.ranks.emplace_back(*sampled, rank);
-      answers_[*sampled].matches[rank] = std::move(match);
+      match.carried = ValuesAt(base_values, row);
+      Claim(*sampled, rank, base_tag, std::move(match));
     }
   }
 
   void ReadBase(BruteForce& brute_force) {
     ForEachRange(store_, base_, pool_, [&](const Rows& rows) {
       Increase<uint64_t>(verdict_.base_rows, rows.size());
-      const BaseRows base{rows, KeysOf(rows, job_.match_on_size()),
-                          Carried(rows, FirstBaseColumn(), job_.base().columns_size()), DifferKeysOf(rows)};
+      const BaseRows base{rows, AllKeysOf(rows), columns_->CarriedByBase(rows)};
       brute_force.Add(base);
       const auto ids = rows.batch->column(Rows::kId);
+      if (rules_) rules_->AddBase(*ids, base.keys);
       std::unordered_map<uint64_t, uint64_t> groups;
       for (size_t row = 0; row < rows.size(); ++row) {
-        ++groups[base.keys[row]];
+        ++groups[base.keys.match[row]];
         const uint64_t tag = Id::TagAt(*ids, row);
         Tally* self = job_.exclude_self() ? Find(tag) : nullptr;
-        if (self != nullptr && self->key == base.keys[row] && self->key != kNullKey) Increase(self->selves);
+        if (self != nullptr && self->key == base.keys.match[row] && self->key != kNullKey)
+          Increase(self->selves);
         const auto claims = claims_.find(tag);
         if (claims == claims_.end()) continue;
         Increase(claims->second.base_rows);
@@ -348,12 +345,27 @@ class Verifier {
           if (!score) continue;
           const Match match{*score, Id::At(*ids, row), 0, ValuesAt(base.carried, row)};
           const std::lock_guard lock(mutex_);
-          if (IsSame(match, answers_[query].matches[rank])) answers_[query].confirmed.insert(rank);
+          if (IsSame(match, answers_[query].matches[rank])) ++answers_[query].confirmed[rank];
         }
       }
       for (const auto& [key, count] : groups) {
         if (const auto group = group_rows_.find(key); group != group_rows_.end())
           Increase(group->second, count);
+      }
+    });
+  }
+
+  void CheckPairs() {
+    rules_->Seal();
+    result_.ForEachBatch({"query_id", "base_id"}, pool_, [&](const arrow::RecordBatch& batch) {
+      const auto query_ids = columns_->QueryIds(*batch.column(0));
+      const auto base_ids = columns_->BaseIds(*batch.column(1));
+      for (int64_t row = 0; row < batch.num_rows(); ++row) {
+        if (query_ids->IsNull(row) || base_ids->IsNull(row)) continue;
+        const Id query = Id::At(*query_ids, row);
+        const Id base = Id::At(*base_ids, row);
+        if (!rules_->Allows(query, base))
+          Fault(query, std::format("has base id {}, which the options do not allow", base.ToString()));
       }
     });
   }
@@ -395,8 +407,8 @@ class Verifier {
 
   // What the result says of one base id, to be checked when the base is read.
   struct Claims {
-    std::vector<std::pair<size_t, int32_t>> ranks;  // In the sample's answers.
-    uint64_t copies = 0;                            // The most that one query has of it, all with one score.
+    std::set<std::pair<size_t, int32_t>> ranks;  // In the sample's answers.
+    uint64_t copies = 0;                         // The most that one query has of it, all with one score.
     const Tally* query = nullptr;
     uint64_t base_rows = 0;
   };
@@ -411,15 +423,16 @@ class Verifier {
   Snapshot queries_;
   Snapshot base_;
   Snapshot exclusions_;
-  std::shared_ptr<arrow::Schema> columns_;  // This join's, as the result stores them.
-  std::shared_ptr<arrow::DataType> query_id_type_;
-  std::shared_ptr<arrow::DataType> base_id_type_;
+  std::optional<ResultColumns> columns_;
 
   std::vector<Tally> tallies_;                         // In order of tag.
   std::unordered_map<uint64_t, uint64_t> group_rows_;  // The base rows for each key that a query has.
   std::vector<uint64_t> sample_positions_;
   std::vector<SampledQuery> sample_;
   std::vector<std::string> carried_;  // Of each sampled query, as ValuesAt gives them.
+
+  std::optional<PairRules> rules_;  // Only for the whole result.
+  Seams seams_;
 
   std::mutex mutex_;  // Guards what follows.
   std::vector<Answer> answers_;

@@ -211,7 +211,7 @@ def test_a_uuid_is_written_as_text(nearjoin, tmp_path):
 @pytest.mark.parametrize(
     ("condition", "code", "cause"),
     [
-        ("", USAGE, "the condition is empty"),
+        ("", USAGE, "the value is empty"),
         ("lang LIKE 'e%'", USAGE, "LIKE"),
         ("lang = en", INPUT, 'no column "en"'),
         ("stock = 'few'", USAGE, 'compares the column "stock"'),

@@ -224,7 +224,7 @@ def test_verify_does_not_blame_a_result_for_a_changed_base(nearjoin, tmp_path, o
     write(BASE)
     nearjoin.run("join", *options)
     write(BASE.slice(20))
-    if (out, base) == ("out", "base"):
+    if base == "base":
         nearjoin.run("verify", *options)
     else:
         assert "is not as it was" in nearjoin.run("verify", *options, code=INPUT).stderr

@@ -1,0 +1,150 @@
+"""`verify`, `digest` and `recall` pass every right result, and no wrong one."""
+
+import shutil
+from decimal import Decimal
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+from harness import INPUT, WRONG_RESULT
+from oracle import make_table
+
+K = 4
+VECTORS = np.random.default_rng(1).normal(size=(300, 8))
+QUERIES = make_table(np.random.default_rng(2).normal(size=(200, 8)), shop=np.arange(200) % 2)
+BASE = make_table(VECTORS, shop=np.arange(300) % 2)
+JOB = ["--queries", "queries.parquet", "--base", "base", "-k", K]
+
+
+@pytest.fixture(autouse=True)
+def queries(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    pq.write_table(QUERIES, "queries.parquet")
+
+
+def write_base(*files):
+    Path("base").mkdir(exist_ok=True)
+    for number, rows in enumerate(files):
+        pq.write_table(rows, f"base/{number}.parquet")
+
+
+def joined(nearjoin, *options):
+    nearjoin.run("join", *JOB, "--out", "out.parquet", *options)
+    return pq.read_table("out.parquet").sort_by([("query_id", "ascending"), ("rank", "ascending")])
+
+
+def replaced(rows, name, changes):
+    values = rows[name].to_numpy().copy()
+    values[list(changes)] = list(changes.values())
+    return rows.set_column(rows.column_names.index(name), name, pa.array(values))
+
+
+def verify(nearjoin, rows, *options, parts=1, **how):
+    pq.write_table(rows, "checked.parquet", row_group_size=37)
+    command = ["verify", *JOB, "--out", "checked.parquet", *options]
+    if parts == 1:
+        return nearjoin.json(*command, **how)
+    for part in range(parts):
+        Path(f"{part}.json").write_text(nearjoin.run(*command, "--part", f"{part}/{parts}").stdout)
+    return nearjoin.json("combine", *(f"{part}.json" for part in range(parts)), **how)
+
+
+@pytest.mark.parametrize("ids", [None, [f"item {row}" for row in range(300)]])
+def test_rows_of_nulls_have_one_digest(nearjoin, ids):
+    write_base(make_table(VECTORS, ids))
+    digests = set()
+    for out, block_rows in [("a.parquet", 200), ("b.parquet", 7), ("c", 33)]:
+        options = ["--min-score", 0.85, "--keep-unmatched", "--block-rows", block_rows]
+        nearjoin.run("join", *JOB, "--out", out, *options)
+        digests.add(nearjoin.json("digest", out)["digest"])
+    assert pq.read_table("a.parquet")["rank"].null_count > 0
+    assert len(digests) == 1
+
+
+@pytest.mark.parametrize(("step", "scale"), [(Decimal("0.001"), 3), (Decimal(2**64), 0)])
+def test_decimal_ids_count_in_full(nearjoin, step, scale):
+    for name, first in [("a.parquet", 0), ("b.parquet", 300)]:
+        write_base(
+            make_table(VECTORS, pa.array([(first + n) * step for n in range(300)], pa.decimal128(30, scale)))
+        )
+        nearjoin.run("join", *JOB, "--out", name)
+    assert nearjoin.json("digest", "a.parquet")["digest"] != nearjoin.json("digest", "b.parquet")["digest"]
+    recalls = [
+        nearjoin.json("recall", name, "--exact", "a.parquet")["recall"] for name in ("a.parquet", "b.parquet")
+    ]
+    assert recalls == [1, 0]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_order_of_ranks_is_checked_in_any_order_of_rows(nearjoin, seed):
+    random = np.random.default_rng(seed)
+    write_base(BASE)
+    rows = joined(nearjoin)
+    order = random.permutation(len(rows))
+    assert verify(nearjoin, rows.take(order), "--sample", 0)["ok"]
+    rank = random.integers(1, K)
+    row = random.integers(len(QUERIES)) * K + rank
+    swapped = replaced(rows, "rank", {row - 1: rank + 1, row: rank}).take(order)
+    assert "out of order" in verify(nearjoin, swapped, "--sample", 0, code=WRONG_RESULT)["faults"][0]
+
+
+@pytest.mark.parametrize(
+    ("options", "forbidden"),
+    [(["--match-on", "shop"], 1), (["--differ-on", "shop"], 0), (["--exclude", "pairs.parquet"], 0)],
+)
+def test_a_forbidden_neighbour_is_found_without_a_sample(nearjoin, options, forbidden):
+    write_base(BASE)
+    pq.write_table(pa.table({"query_id": [100, 3], "base_id": [0, None]}), "pairs.parquet")
+    rows = joined(nearjoin, *options)
+    assert verify(nearjoin, rows, *options, "--sample", 0)["ok"]
+    wrong = replaced(rows, "base_id", {100 * K: forbidden})
+    faults = verify(nearjoin, wrong, *options, "--sample", 0, code=WRONG_RESULT)["faults"]
+    assert faults == [f"query 100 has base id {forbidden}, which the options do not allow"]
+
+
+def test_parts_confirm_each_approximate_match_in_the_base(nearjoin):
+    """Each base row comes twice, with another carried value."""
+    write_base(*(make_table(VECTORS, copy=np.full(300, copy)) for copy in range(2)))
+    options = ["--approx", "--nprobe", 1, "--lists", 16, "--base-columns", "copy"]
+    rows = joined(nearjoin, *options)
+    whole = verify(nearjoin, rows, *options)
+    assert verify(nearjoin, rows, *options, parts=2)["recall"] == whole["recall"] < 1
+    made_up = replaced(replaced(rows, "base_id", {K - 1: 999}), "score", {K - 1: -0.99})
+    assert "no match of it" in verify(nearjoin, made_up, *options, parts=2, code=WRONG_RESULT)["faults"][0]
+
+
+def test_parts_skip_a_file_of_vectors_of_another_length(nearjoin):
+    write_base(make_table(VECTORS), make_table(VECTORS[:5, :6], np.arange(300, 305)))
+    rows = joined(nearjoin, "--invalid", "skip")
+    assert verify(nearjoin, rows, "--invalid", "skip", parts=2)["base_rows"] == 300
+
+
+def test_a_partition_whose_ids_were_converted_is_right(nearjoin):
+    for day, kind in enumerate([pa.decimal128(14, 2), pa.decimal128(12, 0)]):
+        write_base(make_table(VECTORS, pa.array(range(300), kind)))
+        nearjoin.run("join", *JOB, "--out", "out", "--partition", f"day={day}")
+    assert nearjoin.json("verify", *JOB, "--out", "out", "--partition", "day=1")["ok"]
+
+
+def test_a_result_is_held_to_the_version_that_it_was_joined_with(nearjoin):
+    for rows in (BASE[:100], BASE[100:]):
+        write_deltalake("base", rows, mode="append")
+        nearjoin.run("join", *JOB, "--out", "out")
+    DeltaTable("out").restore(0)
+    Path("link").symlink_to("base")
+    shutil.copytree("base", "copy")
+    command = ["verify", "--queries", "queries.parquet", "-k", K, "--out", "out", "--base"]
+    for base in ("base", "link"):
+        assert nearjoin.json(*command, base)["base_rows"] == 100
+    assert "is not as it was" in nearjoin.run(*command, "copy", code=INPUT).stderr
+    nearjoin.run(*command, "copy", "--base-version", 0)
+
+
+def test_one_file_is_not_blamed_for_an_input_file_that_has_gone(nearjoin):
+    write_base(BASE[:100], BASE[100:])
+    joined(nearjoin)
+    Path("base/1.parquet").unlink()
+    assert "is not as it was" in nearjoin.run("verify", *JOB, "--out", "out.parquet", code=INPUT).stderr
