@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <new>
 #include <span>
@@ -15,6 +16,11 @@ namespace nearjoin::kernel {
 // How many floats the widest SIMD vector holds. Rows of floats are padded to a multiple of it, and any array
 // may be read this far past its end.
 inline constexpr size_t kWidestVector = 16;
+
+// Floats from one point to the next. A sieve's transforms need whole runs of 64.
+inline uint32_t StrideOf(uint32_t dims, bool sieves = false) {
+  return RoundUp(dims, sieves ? 64 : kWidestVector);
+}
 
 inline constexpr size_t kCacheLine = 64;
 

@@ -96,6 +96,7 @@ void Collector::Settle(std::span<const uint32_t> queries) {
   if (!top_k_.capped() && base.is_in_memory() && total >= 2 * size_t{base.rows()} &&
       base.rows() >= 4 * stretch_rows) {
     ScoreByStretch(settling_, stretch_rows);
+    top_k_.by_stretch += settling_.size();
   } else {
     Score(settling_);
   }

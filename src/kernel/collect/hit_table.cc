@@ -1,6 +1,7 @@
 #include "kernel/collect/hit_table.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <utility>
 #include <vector>
@@ -9,6 +10,12 @@
 #include "base/huge_pages.h"
 
 namespace nearjoin::kernel {
+
+Filling FillingFor(uint32_t k, std::span<const double> floors) {
+  constexpr uint32_t kLargeK = 200;
+  const bool sparse = k >= kLargeK && !floors.empty() && std::isfinite(std::ranges::min(floors));
+  return sparse ? Filling::kSparse : Filling::kDense;
+}
 
 HitTable::HitTable(size_t queries, uint32_t k, Filling filling, bool capped, Pool& pool)
     : hits_{std::vector<uint32_t>(queries + 1)} {

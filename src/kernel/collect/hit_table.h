@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "base/pool.h"
 #include "kernel/array.h"
@@ -27,6 +28,9 @@ struct HitRoom {
   uint32_t* counts;
   double* uncapped;  // Null unless the search sieves.
 };
+
+// Where floors may leave most of a large k unused, time should follow the hits.
+Filling FillingFor(uint32_t k, std::span<const double> floors);
 
 class HitTable {
  public:

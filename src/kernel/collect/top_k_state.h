@@ -115,6 +115,8 @@ class TopKState {
 
   // Pairs that got a float64 score.
   std::atomic<uint64_t> rescored = 0;
+  // Queries whose last candidates were scored a stretch of the base at a time.
+  std::atomic<uint64_t> by_stretch = 0;
 
  private:
   void SetGuessing(bool guessing);

@@ -89,7 +89,7 @@ Basis Basis::Fit(const float* points, size_t count, uint32_t dims, size_t stride
 }
 
 uint64_t Basis::BytesToFit(size_t count, uint32_t dims) {
-  const uint64_t stride = RoundUp(dims, kWidestVector);
+  const uint64_t stride = StrideOf(dims);
   return 2 * count * stride * sizeof(float) + 6 * stride * stride * sizeof(double);
 }
 

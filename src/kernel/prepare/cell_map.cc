@@ -23,8 +23,8 @@ size_t SampleRows(uint64_t leaves, bool refine) {
 }
 
 // Appends a run of rows as the fewest cells of equal length.
-void AppendEvenly(const Cell& run, uint32_t dims, std::vector<Cell>& cells) {
-  const uint64_t parts = DivideUp(run.rows, MostCellRows(dims));
+void AppendEvenly(const Cell& run, size_t stride, std::vector<Cell>& cells) {
+  const uint64_t parts = DivideUp(run.rows, MostCellRows(stride));
   for (uint64_t part = 0; part < parts; ++part) {
     const uint32_t begin = run.rows * part / parts;
     const uint32_t end = run.rows * (part + 1) / parts;
@@ -34,9 +34,7 @@ void AppendEvenly(const Cell& run, uint32_t dims, std::vector<Cell>& cells) {
 
 }  // namespace
 
-uint32_t MostCellRows(uint32_t dims) {
-  return std::clamp<uint32_t>(2 * kMiB / RoundUp(dims, kWidestVector), 256, kMostCellRows);
-}
+uint32_t MostCellRows(size_t stride) { return std::clamp<size_t>(2 * kMiB / stride, 256, kMostCellRows); }
 
 CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation& preparation, Pool& pool) {
   const bool listed = !input.list_of_row.empty();
@@ -47,6 +45,7 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation
     emit(list, row);
   });
 
+  const size_t stride = StrideOf(base.dims(), preparation.sieve);
   const Array<uint32_t> leaf_of_row =
       preparation.cluster ? TrainAndAssign(input, base, preparation.refine, pool) : Array<uint32_t>();
   const Array<uint8_t> class_of_row =
@@ -56,9 +55,8 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation
     if (RowsOf(list).size() > kShortestCutList) long_lists.push_back(list);
   }
   std::vector<std::vector<Cell>> cuts(long_lists.size());
-  pool.ParallelFor(cuts.size(), [&](size_t i) {
-    cuts[i] = Cut(long_lists[i], leaf_of_row, class_of_row, base.dims(), pool);
-  });
+  pool.ParallelFor(cuts.size(),
+                   [&](size_t i) { cuts[i] = Cut(long_lists[i], leaf_of_row, class_of_row, stride, pool); });
 
   first_cell_.resize(lists() + 1);
   size_t next_long = 0;
@@ -68,15 +66,16 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation
       cells_.insert(cells_.end(), cuts[next_long].begin(), cuts[next_long].end());
       ++next_long;
     } else if (rows >= kFewestCellRows || preparation.sieve) {
-      AppendEvenly({list, by_list_.offsets[list], rows}, base.dims(), cells_);
+      AppendEvenly({list, by_list_.offsets[list], rows}, stride, cells_);
     }
     first_cell_[list + 1] = cells_.size();
   }
 }
 
 uint64_t CellMap::MostCells(uint64_t rows, uint32_t dims, uint64_t lists, bool sieves) {
-  if (sieves) return std::min(lists, rows) + rows / MostCellRows(dims);
-  return std::min(lists + 1, rows / kFewestCellRows) + rows / kShortestLeafCell + rows / MostCellRows(dims) +
+  const uint32_t most_rows = MostCellRows(StrideOf(dims, sieves));
+  if (sieves) return std::min(lists, rows) + rows / most_rows;
+  return std::min(lists + 1, rows / kFewestCellRows) + rows / kShortestLeafCell + rows / most_rows +
          kOutlierClasses * std::min(lists + 1, rows / kShortestCutList);
 }
 
@@ -123,13 +122,13 @@ Array<uint32_t> CellMap::TrainAndAssign(const ShardInput& input, const Vectors& 
 // Orders the list by leaf, or else by length, with the outliers last and in cells of their own. Neighbouring
 // leaves have adjacent numbers, so short ones join the next.
 std::vector<Cell> CellMap::Cut(uint32_t list, const Array<uint32_t>& leaf_of_row,
-                               const Array<uint8_t>& class_of_row, uint32_t dims, Pool& pool) {
+                               const Array<uint8_t>& class_of_row, size_t stride, Pool& pool) {
   const std::span<uint32_t> rows = RowsOf(list);
   const bool by_leaf = tree_ && rows.size() > kLongList;
   std::vector<Cell> cells;
   Cell run{list, by_list_.offsets[list]};
   if (!by_leaf && class_of_row.size() == 0) {
-    AppendEvenly({list, run.first, static_cast<uint32_t>(rows.size())}, dims, cells);
+    AppendEvenly({list, run.first, static_cast<uint32_t>(rows.size())}, stride, cells);
     return cells;
   }
 
@@ -150,7 +149,7 @@ std::vector<Cell> CellMap::Cut(uint32_t list, const Array<uint32_t>& leaf_of_row
       const uint32_t rest = by_key.offsets[ordinary] - by_key.offsets[key + 1];
       if (!by_leaf || (rest > 0 && std::min(run.rows, rest) < kShortestLeafCell)) continue;
     }
-    AppendEvenly(run, dims, cells);
+    AppendEvenly(run, stride, cells);
     run = {list, run.first + run.rows, 0, by_leaf ? key + 1 : 0};
   }
   return cells;

@@ -20,7 +20,7 @@ inline constexpr uint32_t kFewestCellRows = 16;
 inline constexpr uint32_t kMostCellRows = 4096;
 
 // Fewer than kMostCellRows where the vectors are long.
-uint32_t MostCellRows(uint32_t dims);
+uint32_t MostCellRows(size_t stride);
 
 struct Cell {
   uint32_t list = 0;
@@ -62,7 +62,7 @@ class CellMap {
  private:
   Array<uint32_t> TrainAndAssign(const ShardInput& input, const Vectors& base, bool refine, Pool& pool);
   std::vector<Cell> Cut(uint32_t list, const Array<uint32_t>& leaf_of_row, const Array<uint8_t>& class_of_row,
-                        uint32_t dims, Pool& pool);
+                        size_t stride, Pool& pool);
 
   mutable Ragged<uint32_t> by_list_;  // Its user may reorder a cell's rows.
   std::vector<uint32_t> first_cell_;  // By list, and one more.

@@ -393,12 +393,12 @@ uint64_t PackedSigns::BytesFor(uint64_t rows, uint64_t cells, size_t stride) {
 }
 
 uint64_t PackedBase::BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, uint32_t k, size_t threads) {
-  const uint64_t stride = RoundUp(dims, kWidestVector);
+  const uint64_t stride = StrideOf(dims);
   const uint64_t per_row = RoundUp(dims, kGroupBytes) + 16;
   const uint64_t per_cell = sizeof(PackedCell) + sizeof(CellPrefixes) + kCacheLine + stride * sizeof(float);
   const uint64_t per_panel = (6 + 2 * kMostPrefixes) * sizeof(float);
   const uint64_t per_thread =
-      (std::min<uint64_t>(rows, MostCellRows(dims)) + 16) * (stride * sizeof(float) + 48);
+      (std::min<uint64_t>(rows, MostCellRows(stride)) + 16) * (stride * sizeof(float) + 48);
   const uint64_t if_wide = std::min(rows, Preparation::MostWideRows(dims, k)) * RoundUp(dims, kGroupBytes);
   return rows * per_row + if_wide + cells * per_cell + (rows / kPanelRows + cells) * per_panel +
          std::min<uint64_t>(threads, cells) * per_thread;

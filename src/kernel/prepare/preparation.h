@@ -20,6 +20,11 @@ struct Preparation {
   // Whether any number of queries could repay a rotation.
   static bool CanRotate(double rows_per_query, uint32_t dims);
 
+  // The same cells, with wide codes.
+  Preparation Widened() const {
+    return {.hits = hits, .wide = true, .cluster = cluster, .refine = refine, .by_length = by_length};
+  }
+
   uint32_t hits = 0;       // How many a query is likely to have.
   bool sieve = false;      // Keep each row's signs around its list's centroid, and do none of the following.
   bool wide = false;       // Codes of 16 bits: half the speed, but hardly a needless float64 score.

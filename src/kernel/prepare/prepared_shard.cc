@@ -7,13 +7,13 @@
 
 namespace nearjoin::kernel {
 
-PreparedShard::PreparedShard(const ShardInput& input, Pool& pool)
+PreparedShard::PreparedShard(const ShardInput& input, Pool& pool, const std::optional<Preparation>& chosen)
     : base(input.pieces),
       row_before(input.row_before),
       prune(input.prune),
       force_staircase(input.force_staircase) {
   if (base.rows() == 0) return;
-  preparation = Preparation::For(input, base, pool.width());
+  preparation = chosen ? *chosen : Preparation::For(input, base, pool.width());
   Require(input.twins.empty() || (preparation.sieve && input.twins.size() == base.rows()),
           "centroids and a twin for each row");
   const Vectors centroids({&input.centroids, 1});
@@ -27,14 +27,6 @@ PreparedShard::PreparedShard(const ShardInput& input, Pool& pool)
   originals = base.rows() - std::ranges::count_if(input.twins, [](Twin twin) { return twin.is_original; });
   supports = Supports(base, input.metric, cell_map.cells().size(), pool);
   sorted_ = std::vector<std::once_flag>(cell_map.cells().size());
-}
-
-void PreparedShard::Widen(Pool& pool) {
-  preparation = {.wide = true};
-  packed = {};
-  space = Space(base, space.metric(), preparation);
-  packed = PackedBase(base, {.row_before = row_before}, cell_map, space, pool);
-  guesses_hold = true;
 }
 
 std::span<const uint32_t> PreparedShard::RowsInOrder(uint32_t cell) const {

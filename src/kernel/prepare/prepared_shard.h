@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -17,10 +18,8 @@ namespace nearjoin::kernel {
 
 class PreparedShard {
  public:
-  PreparedShard(const ShardInput& input, Pool& pool);
-
-  // Packs the rows again, in wide codes. No search may be running.
-  void Widen(Pool& pool);
+  // Unless a preparation is chosen, it follows from the sizes.
+  PreparedShard(const ShardInput& input, Pool& pool, const std::optional<Preparation>& chosen = std::nullopt);
 
   // Sorted on first use, since only masses of ties need them so.
   std::span<const uint32_t> RowsInOrder(uint32_t cell) const;

@@ -115,7 +115,7 @@ void QueryPoints::Encode(const Space& space, std::span<const uint32_t> queries, 
 }
 
 uint64_t QueryPoints::BytesFor(uint64_t queries, uint32_t dims, size_t threads) {
-  const uint64_t stride = RoundUp(dims, kWidestVector);
+  const uint64_t stride = StrideOf(dims);
   return queries * (sizeof(QueryFacts) + sizeof(QueryPrefixes) + 6 * stride + 128) + threads * 64 * stride;
 }
 

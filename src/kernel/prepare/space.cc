@@ -19,7 +19,7 @@ size_t BasisSampleRows(uint32_t dims) { return 2048 + 4 * dims; }
 
 Space::Space(const Vectors& base, Metric metric, const Preparation& preparation)
     : metric_(metric),
-      stride_(preparation.sieve ? SievedStride(base.dims()) : RoundUp(base.dims(), kWidestVector)),
+      stride_(StrideOf(base.dims(), preparation.sieve)),
       wide_(preparation.wide),
       vnni_(UsesVnni()),
       sieves_(preparation.sieve),
@@ -38,14 +38,14 @@ Space::Space(const Vectors& base, Metric metric, const Preparation& preparation)
 
   // docs/kernel.md derives these.
   const auto dims = static_cast<float>(stride_);
-  relative_drift_ = basis_.rotation.size() > 0 ? (dims + 8) * std::sqrt(dims) * 0x1.1p-24F : 0x1p-23F;
+  relative_drift_ = rotates() ? (dims + 8) * std::sqrt(dims) * 0x1.1p-24F : 0x1p-23F;
   if (sieves_) relative_drift_ = 40 * 0x1p-24F;
   absolute_drift_ = metric == Metric::kCosine ? 0x1p-40F : 0x1p-60F;
   rounding_ = (dims / 4 + 32) * 0x1p-23F;
 }
 
 uint64_t Space::BytesToHold(uint64_t rows, uint32_t dims) {
-  const uint64_t stride = RoundUp(dims, kWidestVector);
+  const uint64_t stride = StrideOf(dims);
   return stride * sizeof(double) + (Preparation::CanRotate(rows, dims) ? stride * stride * sizeof(float) : 0);
 }
 
@@ -100,7 +100,7 @@ void Space::Place(const Vectors& vectors, std::span<const uint32_t> rows, Side s
   const bool normalize =
       side == Side::kQuery ? metric_ != Metric::kL2 : side == Side::kBase && metric_ == Metric::kCosine;
   Narrow(vectors, rows, {normalize, Factor(side, 1), origin_.data()}, points, stride_, squares);
-  if (basis_.rotation.size() > 0) Rotate(basis_.rotation.data(), stride_, points, rows.size());
+  if (rotates()) Rotate(basis_.rotation.data(), stride_, points, rows.size());
   if (sieves_) Scramble(stride_, points, rows.size());
 }
 

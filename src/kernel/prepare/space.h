@@ -22,8 +22,6 @@ inline constexpr float kLongestPoint = 0x1p30F;
 
 enum class Side { kBase, kQuery, kCentroid };
 
-inline uint32_t SievedStride(uint32_t dims) { return RoundUp(dims, 64); }
-
 class Space {
  public:
   Space() = default;
@@ -41,6 +39,7 @@ class Space {
   bool vnni() const { return vnni_; }
   // Whether points are scrambled for a sieve. They then have the same bits in every shard and on every CPU.
   bool sieves() const { return sieves_; }
+  bool rotates() const { return basis_.rotation.size() > 0; }
   size_t code_stride() const { return wide_ ? 2 * stride_ : stride_; }
   // Empty if nothing is screened. Otherwise the first has no dimensions, and bounds by lengths alone.
   const std::vector<Prefix>& prefixes() const { return basis_.prefixes; }

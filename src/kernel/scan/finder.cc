@@ -84,8 +84,12 @@ class Finder {
       VisitRest(misled);
       Settle(misled);
     }
-    for (const uint32_t query : all) room_.counts[query] = top_k_[query].kept;
-    return {pairs, top_k_.rescored, by_staircase};
+    SearchCounts counts{pairs, top_k_.rescored, by_staircase, top_k_.by_stretch, misled.size()};
+    for (const uint32_t query : all) {
+      room_.counts[query] = top_k_[query].kept;
+      counts.crowded_at_one += top_k_[query].crowded_at_one.load(std::memory_order_relaxed) ? 1 : 0;
+    }
+    return counts;
   }
 
  private:
@@ -275,7 +279,7 @@ class Finder {
     const uint64_t queries = task.queries.size();
     const uint64_t cells = task.cells.size();
     const uint64_t wanted = DivideUp(PairsIn(task), task_pairs);
-    uint64_t groups = DivideUp(queries, Scanner::MostQueries(shard_.base.dims()));
+    uint64_t groups = DivideUp(queries, Scanner::MostQueries(shard_.space.stride()));
     const uint64_t ranges = std::min(cells, DivideUp(wanted, groups));
     groups = std::max(groups, std::min(wanted / ranges, queries / kFewestTaskQueries));
     for (uint64_t range = 0; range < ranges; ++range) {

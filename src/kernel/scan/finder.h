@@ -11,14 +11,21 @@
 namespace nearjoin::kernel {
 
 struct SearchCounts {
-  uint64_t pairs = 0;         // As in Hits.
-  uint64_t rescored = 0;      // Of those, the pairs that got a float64 score.
-  uint64_t by_staircase = 0;  // Queries.
+  uint64_t pairs = 0;     // As in Hits.
+  uint64_t rescored = 0;  // Of those, the pairs that got a float64 score.
+  // The rest count queries.
+  uint64_t by_staircase = 0;
+  uint64_t by_stretch = 0;
+  uint64_t searched_again = 0;
+  uint64_t crowded_at_one = 0;
 
   void operator+=(const SearchCounts& more) {
     pairs += more.pairs;
     rescored += more.rescored;
     by_staircase += more.by_staircase;
+    by_stretch += more.by_stretch;
+    searched_again += more.searched_again;
+    crowded_at_one += more.crowded_at_one;
   }
 };
 

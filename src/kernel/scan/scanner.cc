@@ -30,7 +30,8 @@ class CellScanner final : public Scanner {
         collector_(top_k),
         ties_(top_k, collector_),
         panels_(shard, queries, top_k, collector_),
-        centred_values_(MostQueries(stride_) * 2 * stride_),
+        most_queries_(MostQueries(stride_)),
+        centred_values_(most_queries_ * 2 * stride_),
         centred_point_(stride_) {
     Require(shard.packed.target == HWY_TARGET, "the SIMD target that the shard was built for");
   }
@@ -49,6 +50,7 @@ class CellScanner final : public Scanner {
 
   void Run(const ScanTask& task) {
     const std::span<const uint32_t> queries = task.queries;
+    Require(queries.size() <= most_queries_, "no more queries in a task than there is room for");
     for (uint32_t cell = task.cells.begin; cell < task.cells.end; ++cell) {
       visit_count_ = 0;
       for (size_t i = 0; i < queries.size(); ++i) {
@@ -172,6 +174,7 @@ class CellScanner final : public Scanner {
   Visit visits_[kMostVisits];
   uint16_t order_[kMostVisits + kTileQueries] = {};
   QueryCode centred_codes_[kMostVisits];
+  const size_t most_queries_;
   Array<int8_t> centred_values_;
   Array<float> centred_point_;
 };
@@ -212,15 +215,14 @@ std::unique_ptr<Scanner> Scanner::Make(const PreparedShard& shard, const QueryPo
   return HWY_DYNAMIC_DISPATCH(MakeScanner)(shard, queries, top_k);
 }
 
-size_t Scanner::MostQueries(uint32_t dims) {
-  return std::clamp<size_t>(kMiB / 4 / RoundUp(dims, kWidestVector), 192, kMostVisits);
-}
+size_t Scanner::MostQueries(size_t stride) { return std::clamp<size_t>(kMiB / 4 / stride, 192, kMostVisits); }
 
 uint64_t Scanner::BytesFor(uint32_t dims, uint32_t k) {
   using HWY_NAMESPACE::kTileQueries;
+  const size_t stride = StrideOf(dims);
   const uint64_t suspects = 2 * kMostRunPanels * kMostVisits * sizeof(uint16_t);
   return sizeof(HWY_NAMESPACE::CellScanner<HWY_NAMESPACE::Form<false, false>>) + suspects +
-         2 * kMostCellRows * sizeof(uint32_t) + (2 * MostQueries(dims) + 8) * RoundUp(dims, kWidestVector) +
+         2 * kMostCellRows * sizeof(uint32_t) + (2 * MostQueries(stride) + 8) * stride +
          EstimateLists::BytesFor(kTileQueries, FoundCapacity(TopKState::MostWaiting(dims, k))) +
          Collector::BytesFor(dims, k);
 }

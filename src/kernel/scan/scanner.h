@@ -47,7 +47,7 @@ class Scanner {
 
   static uint64_t BytesFor(uint32_t dims, uint32_t k);
   // The most queries for one task: their codes should stay in the cache.
-  static size_t MostQueries(uint32_t dims);
+  static size_t MostQueries(size_t stride);
 
   // A query skips the cell that `home_of_query` names for it, if that is not empty.
   virtual void Scan(std::span<const ScanTask> tasks, std::span<const uint32_t> home_of_query) = 0;

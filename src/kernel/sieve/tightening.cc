@@ -37,7 +37,7 @@ void TightenWaiting(const TopKState& top_k, std::span<const uint32_t> queries) {
   for (size_t q = 0; q < queries.size(); ++q) {
     const uint32_t query = queries[q];
     if (q + 2 < queries.size()) top_k.PrefetchWaiting(queries[q + 2]);
-    if (q + 1 < queries.size()) {
+    if (q + 1 < queries.size() && top_k.IsSieved(queries[q + 1])) {
       const Estimates next = top_k.Waiting(queries[q + 1]);
       for (size_t i = 0; i < next.size; ++i) __builtin_prefetch(&packed.signs.slot_of_row[next.rows[i]]);
     }

@@ -53,7 +53,7 @@ class UnpackedBand : public Band {
       : row_stride(RoundUp(shard.space.stride(), kCacheLine)),
         shard_(shard),
         rungs_(rungs),
-        most_rows_(RoundUp(MostCellRows(shard.base.dims()), kPanelRows)),
+        most_rows_(RoundUp(MostCellRows(shard.space.stride()), kPanelRows)),
         rows_(most_rows_ * row_stride),
         tails_(rungs.size() * most_rows_) {}
 

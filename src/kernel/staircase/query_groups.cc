@@ -180,7 +180,7 @@ uint64_t QueryGroups::MostGroups(uint64_t queries) {
 }
 
 uint64_t QueryGroups::BytesFor(uint64_t queries, uint32_t dims, size_t threads) {
-  const uint64_t stride = RoundUp(dims, kWidestVector);
+  const uint64_t stride = StrideOf(dims);
   const uint64_t groups = MostGroups(queries);
   const uint64_t per_slot = stride + RoundUp(2 * stride, kCacheLine) + 8 * kMostRungs + 24;
   const uint64_t per_group = kSampleQueriesPerGroup * (8 * stride + 64) + 64 * stride + 512;

@@ -138,12 +138,12 @@ uint64_t Staircase::BytesFor(uint64_t queries, uint32_t dims, uint32_t k, size_t
   const uint64_t groups = QueryGroups::MostGroups(queries);
   const uint64_t slots =
       std::min(HWY_NAMESPACE::kBatchSlots + kMostGroupQueries, queries + groups * kPanelRows);
-  const uint64_t per_line = sizeof(HWY_NAMESPACE::Line) + 2 * RoundUp(dims, kWidestVector);
+  const uint64_t per_line = sizeof(HWY_NAMESPACE::Line) + 2 * StrideOf(dims);
   const uint64_t batch = (3 + HWY_NAMESPACE::kLinesAtOnce) * sizeof(float) * slots +
                          HWY_NAMESPACE::kLinesAtOnce * per_line * std::min(groups, slots / kPanelRows);
   const uint64_t per_thread = sizeof(HWY_NAMESPACE::GroupScanner<HWY_NAMESPACE::Form<false, false>>) +
-                              RoundUp(MostCellRows(dims), kPanelRows) * per_row + batch + 24 * dims + found +
-                              Collector::BytesFor(dims, k);
+                              RoundUp(MostCellRows(StrideOf(dims)), kPanelRows) * per_row + batch +
+                              24 * dims + found + Collector::BytesFor(dims, k);
   return QueryGroups::BytesFor(queries, dims, threads) + 16 * queries + threads * per_thread;
 }
 

@@ -1,0 +1,35 @@
+#include "kernel/trial.h"
+
+#include <algorithm>
+
+#include "kernel/scan/finder.h"
+
+namespace nearjoin::kernel {
+namespace {
+
+// Searches for a few of the shard's own rows, to see how many pairs the 8-bit filter leaves.
+bool FiltersPoorly(const PreparedShard& shard) {
+  Pool pool;
+  const Sample sample = shard.base.Draw(kTrialQueries);
+  HitTable table(sample.matrix.rows, std::min(shard.preparation.hits, shard.base.rows() - 1) + 1,
+                 Filling::kDense, /*capped=*/false, pool);
+  const SearchCounts work = FindBest(shard, {sample.matrix, table.room().k}, table.room(), pool);
+  const uint64_t needed = sample.matrix.rows * table.room().k;
+  return work.rescored > needed + work.pairs / kPairsPerRescoring;
+}
+
+}  // namespace
+
+std::unique_ptr<PreparedShard> Prepare(const ShardInput& input, Pool& pool) {
+  auto shard = std::make_unique<PreparedShard>(input, pool);
+  if (shard->preparation.trial && FiltersPoorly(*shard)) {
+    // Searches leave caches that go by slot, and wide codes have other slots, so nothing is kept.
+    const Preparation wide = shard->preparation.Widened();
+    shard.reset();
+    shard = std::make_unique<PreparedShard>(input, pool, wide);
+  }
+  if (input.fetch) shard->base.FetchWith(input.fetch);
+  return shard;
+}
+
+}  // namespace nearjoin::kernel
