@@ -1,8 +1,6 @@
 #include "exchange/batches.h"
 
 #include <arrow/array/concatenate.h>
-#include <arrow/compute/api_vector.h>
-#include <arrow/compute/cast.h>
 #include <arrow/datum.h>
 #include <arrow/io/memory.h>
 #include <arrow/ipc/api.h>
@@ -14,6 +12,7 @@
 #include <optional>
 
 #include "base/arithmetic.h"
+#include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "base/hash.h"
 #include "table/file/file_bytes.h"
@@ -106,7 +105,7 @@ std::shared_ptr<arrow::ArrayData> TakeColumn(const std::shared_ptr<arrow::ArrayD
                                              const std::shared_ptr<arrow::Array>& indices,
                                              std::span<const uint32_t> rows) {
   const auto plain = rows.empty() ? std::nullopt : PlainRows::Of(*column);
-  if (!plain) return Unwrap(arrow::compute::Take(column, indices)).array();
+  if (!plain) return Unwrap(TakeValues(*arrow::MakeArray(column), *indices))->data();
   const std::shared_ptr<arrow::Buffer> out = table::AllocateLarge(rows.size() * plain->row_bytes);
   if (plain->row_bytes == sizeof(uint64_t)) {
     Gather(plain->values, std::integral_constant<size_t, sizeof(uint64_t)>(), rows, out->mutable_data());
@@ -143,7 +142,7 @@ std::shared_ptr<arrow::ArrayData> ConcatenateColumn(const arrow::ArrayVector& pi
 
 std::shared_ptr<arrow::Array> Cast(const std::shared_ptr<arrow::Array>& values,
                                    const std::shared_ptr<arrow::DataType>& type) {
-  return Unwrap(arrow::compute::Cast(*values, type));
+  return Unwrap(CastValues(*values, type));
 }
 
 std::shared_ptr<arrow::ArrayData> PlainColumn(const std::shared_ptr<arrow::DataType>& type, int64_t rows,

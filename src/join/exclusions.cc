@@ -10,6 +10,7 @@
 #include <format>
 #include <utility>
 
+#include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "base/ragged.h"
 #include "join/query_sample.h"
@@ -28,7 +29,7 @@ constexpr int kRoutedBaseIds = Rows::kVector;
 
 std::shared_ptr<arrow::Array> ValuesAt(const std::shared_ptr<arrow::Array>& column,
                                        std::vector<uint32_t> rows) {
-  return Unwrap(arrow::compute::Take(*column, *ToArray(std::move(rows))));
+  return Unwrap(TakeValues(*column, *ToArray(std::move(rows))));
 }
 
 // The first column has the ids.
@@ -154,7 +155,7 @@ Rows WithExclusions(const Rows& queries, const Batch& routed) {
     const auto found = row_of_position.find(position);
     Check(found == row_of_position.end() ? rows.AppendNull() : rows.Append(found->second));
   }
-  const auto lists = Unwrap(arrow::compute::Take(*routed->column(kRoutedBaseIds), *Unwrap(rows.Finish())));
+  const auto lists = Unwrap(TakeValues(*routed->column(kRoutedBaseIds), *Unwrap(rows.Finish())));
   return {Unwrap(queries.batch->AddColumn(queries.batch->num_columns() - 1, "excluded", lists))};
 }
 

@@ -2,7 +2,6 @@
 
 #include <arrow/array/concatenate.h>
 #include <arrow/array/util.h>
-#include <arrow/compute/cast.h>
 #include <arrow/io/memory.h>
 #include <arrow/record_batch.h>
 #include <arrow/util/byte_size.h>
@@ -16,6 +15,7 @@
 #include <format>
 
 #include "base/arithmetic.h"
+#include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "base/huge_pages.h"
 #include "table/file/file_errors.h"
@@ -91,7 +91,7 @@ std::shared_ptr<arrow::Array> Narrow(std::shared_ptr<arrow::Array> values, const
     return Unwrap(arrow::MakeArrayOfNull(field.type(), values->length()));
   // Arrow narrows offsets as they stand, so a slice is first copied to begin at zero.
   if (!arrow::is_fixed_width(values->type_id())) values = Unwrap(arrow::Concatenate({values}));
-  auto narrow = arrow::compute::Cast(*values, field.type());
+  auto narrow = CastValues(*values, field.type());
   if (!narrow.status().IsInvalid()) return Unwrap(std::move(narrow));
   throw Error(ErrorKind::kInput,
               std::format("cannot write column '{}': {}", field.name(), narrow.status().message()),

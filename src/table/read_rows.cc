@@ -3,12 +3,12 @@
 #include <arrow/array.h>
 #include <arrow/array/concatenate.h>
 #include <arrow/array/util.h>
-#include <arrow/compute/api_vector.h>
 
 #include <algorithm>
 #include <format>
 
 #include "base/arithmetic.h"
+#include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
@@ -186,8 +186,7 @@ class RangeReader {
         ++position;
       }
       const ArrayPtr indices = ArrayOf<arrow::UInt64Array>(std::move(kept));
-      for (ArrayPtr& column : columns)
-        column = column ? Expect(arrow::compute::Take(*column, *indices)) : nullptr;
+      for (ArrayPtr& column : columns) column = column ? Expect(TakeValues(*column, *indices)) : nullptr;
     }
     for (size_t i = 0; i < columns.size(); ++i) attribute_pieces_[i].push_back(columns[i]);
   }

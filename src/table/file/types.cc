@@ -1,13 +1,13 @@
 #include "table/file/types.h"
 
 #include <arrow/array.h>
-#include <arrow/compute/cast.h>
 #include <arrow/extension/uuid.h>
 
 #include <algorithm>
 #include <array>
 #include <functional>
 
+#include "base/arrow_kernels.h"
 #include "table/file/file_errors.h"
 
 namespace nearjoin::table {
@@ -86,8 +86,8 @@ TypePtr WithoutFixedLists(const TypePtr& type) {
 std::shared_ptr<arrow::Array> Conform(const arrow::Array& stored, const TypePtr& type) {
   Expect(stored.ValidateFull());
   // A dictionary is widened first, since Arrow cannot decode one of views, or a narrow one past 2 GiB.
-  const auto wide = Expect(arrow::compute::Cast(stored, Rewrite(stored.type(), Widened)));
-  return Expect(arrow::compute::Cast(*wide, type));
+  const auto wide = Expect(CastValues(stored, Rewrite(stored.type(), Widened)));
+  return Expect(CastValues(*wide, type));
 }
 
 bool IsSparkVector(const arrow::DataType& type) {

@@ -136,7 +136,8 @@ arrow::ArrayVector ReadField(const FileBytes& file, const std::shared_ptr<parque
                              int row_group, const std::vector<int>& leaves, const SeekPoints* points,
                              uint64_t first, uint64_t count) {
   const uint64_t end = first + count;
-  Chunks chunks{.end_row = end};
+  // The last batch may reach past `end`, and the leaves of one field must all give it as many rows.
+  Chunks chunks{.end_row = leaves.size() == 1 ? end : UINT64_MAX};
   uint64_t row = 0;
   for (const int leaf : leaves) {
     ColumnChunk& chunk =

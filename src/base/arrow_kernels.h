@@ -1,0 +1,22 @@
+// The one way to Arrow's Take and Cast for arrays. Both go wrong on some nested types, so nothing else calls
+// them with a column that may be nested.
+#pragma once
+
+#include <arrow/array.h>
+#include <arrow/compute/cast.h>
+#include <arrow/result.h>
+
+#include <memory>
+
+namespace nearjoin {
+
+// A null index gives a null.
+arrow::Result<std::shared_ptr<arrow::Array>> TakeValues(const arrow::Array& values,
+                                                        const arrow::Array& indices);
+
+// A struct's fields go by name, and one that `values` lacks is null.
+arrow::Result<std::shared_ptr<arrow::Array>> CastValues(
+    const arrow::Array& values, const std::shared_ptr<arrow::DataType>& type,
+    const arrow::compute::CastOptions& options = arrow::compute::CastOptions::Safe());
+
+}  // namespace nearjoin
