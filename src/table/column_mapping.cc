@@ -72,6 +72,9 @@ class MappedFile : public FileReader {
   Survey TakeSurvey(const SurveyRequest& request) override { return file_->TakeSurvey(request); }
   std::vector<ValueBounds> BoundsOf(int column) const override { return file_->BoundsOf(column); }
   void ReadVectors(int column, VectorSink& sink) override { file_->ReadVectors(column, sink); }
+  Lengths ReadLengths(int column, uint64_t first, uint64_t count) override {
+    return file_->ReadLengths(column, first, count);
+  }
 
   arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) override {
     arrow::ArrayVector pieces = file_->ReadColumn(column, first, count);

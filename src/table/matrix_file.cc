@@ -66,6 +66,11 @@ class MatrixFile : public FileReader {
     }
   }
 
+  Lengths ReadLengths(int /*column*/, uint64_t /*first*/, uint64_t count) override {
+    Lengths lengths(count, layout_.dims);
+    return lengths;
+  }
+
   arrow::ArrayVector ReadColumn(int /*column*/, uint64_t first, uint64_t count) override {
     const auto values =
         arrow::ArrayData::Make(layout_.element, count * layout_.dims, {nullptr, ReadByRow(first, count)}, 0);

@@ -11,6 +11,7 @@
 #include "base/count_up.h"
 #include "delta/schema.h"
 #include "store/url.h"
+#include "table/dims.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
 #include "table/file_filter.h"
@@ -19,6 +20,7 @@
 #include "table/partition_filter.h"
 #include "table/snapshot.h"
 #include "table/stored_listing.h"
+#include "table/stretches.h"
 #include "table/table_columns.h"
 
 namespace nearjoin {
@@ -34,16 +36,6 @@ constexpr size_t kFooterThreads = 128;
 constexpr size_t kFilesWorthThreads = 4 * kFooterThreads;
 
 constexpr size_t kPreviewedFiles = 4;
-
-// The commonest length is the table's, so that one odd row is the invalid one wherever it stands.
-uint64_t CommonestLength(const LengthCounts& lengths) {
-  uint64_t dims = 0;
-  uint64_t most = 0;
-  for (const auto& [length, rows] : lengths) {
-    if (length > 0 && rows >= most) std::tie(dims, most) = std::pair(length, rows);
-  }
-  return dims;
-}
 
 class SnapshotOpener {
  public:
@@ -83,7 +75,7 @@ class SnapshotOpener {
       for (const FileFacts& facts : surveyed->files()) facts_.at(facts.number()) = facts;
     }
     SettleColumns();
-    SettleVectors(/*knows_matches=*/surveyed != nullptr);
+    SettleVectors(surveyed != nullptr ? Counting::kDone : Counting::kToDo);
     return std::move(snapshot_);
   }
 
@@ -93,12 +85,16 @@ class SnapshotOpener {
     SurveyFiles(numbers);
     SurveyedFiles surveyed;
     for (FileFacts& facts : facts_) {
-      if (snapshot_.filters_rows() && facts.is_wanted()) {
+      if ((snapshot_.filters_rows() || SkipsByLength()) && facts.is_wanted()) {
         Snapshot alone = snapshot_;
         *alone.add_files() = facts.file();
         alone.set_rows(facts.file().rows());
         *alone.mutable_pruned() = facts.ruled_out();
-        facts.set_matches(CountAllMatches(store_, alone, pool_));
+        if (snapshot_.filters_rows()) facts.set_matches(CountAllMatches(store_, alone, pool_));
+        if (SkipsByLength()) {
+          const LengthCounts lengths = CountAllLengths(store_, alone, pool_);
+          facts.mutable_counted_lengths()->insert(lengths.begin(), lengths.end());
+        }
       }
       *surveyed.add_files() = std::move(facts);
     }
@@ -114,7 +110,7 @@ class SnapshotOpener {
       numbers[i] = wanted[i * (wanted.size() - 1) / std::max<size_t>(numbers.size() - 1, 1)];
     SurveyFiles(numbers);
     SettleColumns();
-    if (!snapshot_.filters_rows()) SettleVectors(/*knows_matches=*/false);
+    if (!snapshot_.filters_rows()) SettleVectors(Counting::kNone);
     const double scale = static_cast<double>(all_bytes) / std::max<double>(WantedBytes(), 1);
     snapshot_.set_rows(snapshot_.rows() * scale);
     snapshot_.set_attribute_bytes(snapshot_.attribute_bytes() * scale);
@@ -122,7 +118,12 @@ class SnapshotOpener {
   }
 
  private:
+  // Of matches and lengths: SurveyShare has done it, and a preview needs none.
+  enum class Counting { kToDo, kDone, kNone };
+
   bool IsDelta() const { return listing_.delta_schema != nullptr; }
+  // The dims then decide which rows the job leaves out, so no sample may choose them.
+  bool SkipsByLength() const { return spec_.skip_invalid() && !columns_.vector.empty(); }
 
   void KeepShare() {
     if (!columns_.has_ids) {
@@ -377,20 +378,28 @@ class SnapshotOpener {
     snapshot_.set_attribute_bytes(bytes + (columns_.has_ids ? 0 : snapshot_.rows() * sizeof(int64_t)));
   }
 
-  void SettleVectors(bool knows_matches) {
+  void SettleVectors(Counting counting) {
+    LengthCounts hints;
     LengthCounts lengths;
     for (const FileFacts& facts : facts_) {
       snapshot_.set_is_double(snapshot_.is_double() || facts.is_double());
-      for (const auto& [length, rows] : facts.lengths()) lengths[length] += rows;
+      for (const auto& [length, rows] : facts.lengths()) hints[length] += rows;
+      for (const auto& [length, rows] : facts.counted_lengths()) lengths[length] += rows;
     }
-    uint64_t dims = CommonestLength(lengths);
+    FilterSample sample;
     if (snapshot_.filters_rows()) {
-      const FilterSample sample = SampleFilter(
-          store_, snapshot_, dims, knows_matches ? matches_of_file_ : std::span<uint64_t>(), pool_);
+      sample = SampleFilter(store_, snapshot_,
+                            counting == Counting::kDone ? matches_of_file_ : std::span<uint64_t>(), pool_);
       snapshot_.set_expected_matches(sample.expected_matches);
       snapshot_.set_counted_matches(sample.is_counted);
-      if (!sample.lengths.empty()) dims = CommonestLength(sample.lengths);
     }
+    if (SkipsByLength() && counting != Counting::kNone) {
+      if (counting == Counting::kToDo) lengths = CountEnoughLengths(store_, snapshot_, pool_);
+    } else if (!columns_.vector.empty()) {
+      lengths = SampleLengths(store_, snapshot_, hints,
+                              snapshot_.filters_rows() ? sample.matching : SomeStretches(snapshot_), pool_);
+    }
+    const uint64_t dims = CommonestLength(lengths.empty() ? hints : lengths);
     if (dims > kMaxDims) {
       throw Error(
           ErrorKind::kUsage,

@@ -35,6 +35,9 @@ class IndexedFile : public FileReader {
   }
 
   void ReadVectors(int column, VectorSink& sink) override { file_->ReadVectors(column, sink); }
+  Lengths ReadLengths(int column, uint64_t first, uint64_t count) override {
+    return file_->ReadLengths(column, first, count);
+  }
 
   arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) override {
     if (column != index_column_) return file_->ReadColumn(column, first, count);

@@ -15,8 +15,10 @@
 
 namespace nearjoin::table {
 
-// How many rows have each vector length. It may be scaled up from a sample.
+// How many rows have each vector length.
 using LengthCounts = std::map<uint64_t, uint64_t>;
+// Each row's vector length, which is 0 if it is null.
+using Lengths = std::vector<uint64_t>;
 
 // The planner allows every read this much for decoding.
 inline constexpr uint64_t kUsualDecodingBytes = 8 * kMiB;
@@ -28,7 +30,8 @@ struct SurveyRequest {
 };
 
 struct Survey {
-  LengthCounts lengths;
+  LengthCounts
+      lengths;  // A hint, from the footer or a few rows. Rows whose lengths differ may count under 0.
   std::vector<uint64_t> cuts;
   std::vector<SeekPoints> seek_points;
   uint64_t attribute_bytes = 0;  // In memory, estimated from above.
@@ -59,6 +62,7 @@ class FileReader {
 
   // Writes or rejects each of the sink's rows.
   virtual void ReadVectors(int column, VectorSink& sink) = 0;
+  virtual Lengths ReadLengths(int column, uint64_t first, uint64_t count) = 0;
   virtual arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) = 0;
 };
 

@@ -33,7 +33,7 @@ Run RunAt(const arrow::Array& lists, int64_t row) {
                 ? of(static_cast<const arrow::FixedSizeListArray&>(lists))
                 : of(static_cast<const arrow::LargeListArray&>(lists));
   const arrow::Array& values = ValuesOf(lists);
-  if (values.null_count() > 0 &&
+  if (values.null_bitmap_data() != nullptr && values.null_count() > 0 &&
       arrow::internal::CountSetBits(values.null_bitmap_data(), values.offset() + run.first, run.count) !=
           run.count) {
     run.fault = kNullValue;
@@ -56,7 +56,7 @@ class Vectors {
     const arrow::ArrayData& values = *ValuesOf(*lists_).data();
     element_ = values.type->id();
     width_ = values.type->byte_width();
-    bytes_ = values.GetValues<uint8_t>(1, values.offset * width_);
+    bytes_ = element_ == arrow::Type::NA ? nullptr : values.GetValues<uint8_t>(1, values.offset * width_);
   }
 
   bool IsSparse(int64_t row) const { return kinds_ && kinds_->IsValid(row) && kinds_->Value(row) == 0; }
@@ -131,12 +131,9 @@ void WriteVectors(const arrow::Array& vectors, uint64_t first_row, VectorSink& s
   rows.WriteDense(waiting, waiting_row, sink);
 }
 
-void CountLengths(const arrow::Array& vectors, LengthCounts& lengths) {
+void AppendLengths(const arrow::Array& vectors, Lengths& lengths) {
   const Vectors rows(vectors);
-  for (int64_t i = 0; i < vectors.length(); ++i) {
-    const Run run = rows.At(i);
-    if (const int64_t length = rows.Length(i, run); run.fault == nullptr && length > 0) ++lengths[length];
-  }
+  for (int64_t i = 0; i < vectors.length(); ++i) lengths.push_back(rows.Length(i, rows.At(i)));
 }
 
 }  // namespace nearjoin::table

@@ -10,7 +10,7 @@ namespace nearjoin::table {
 // Writes or rejects each row of the array, whose first is `first_row` in the sink.
 void WriteVectors(const arrow::Array& vectors, uint64_t first_row, VectorSink& sink);
 
-// Counts the lengths of the vectors that are neither null nor empty.
-void CountLengths(const arrow::Array& vectors, LengthCounts& lengths);
+// The values within the lists may be of the null type.
+void AppendLengths(const arrow::Array& vectors, Lengths& lengths);
 
 }  // namespace nearjoin::table

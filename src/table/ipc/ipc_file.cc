@@ -12,6 +12,7 @@
 #include "base/arithmetic.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
+#include "table/file/types.h"
 #include "table/file/vector_arrays.h"
 #include "table/ipc/batch_body.h"
 #include "table/ipc/framing.h"
@@ -45,6 +46,16 @@ class MessageQueue : public arrow::ipc::MessageReader {
   std::deque<std::unique_ptr<Message>> messages_;
 };
 
+// Flat lists with nulls for their values, so that only their offsets get read. Null for other shapes.
+std::shared_ptr<arrow::ArrayData> WithoutValues(const arrow::ArrayData& vectors) {
+  if (!arrow::is_list(vectors.type->id()) || !arrow::is_numeric(vectors.child_data[0]->type->id()))
+    return nullptr;
+  auto shapes = vectors.Copy();
+  shapes->type = WithChildren(vectors.type, {arrow::null()});
+  shapes->child_data[0] = arrow::NullArray(vectors.child_data[0]->length).data();
+  return shapes;
+}
+
 // A file holds a stream, so both are read by going from message to message.
 class IpcFile : public FileReader {
  public:
@@ -77,7 +88,7 @@ class IpcFile : public FileReader {
       kept.add_before(all.before(i));
     }
     if (request.vector_column >= 0) {
-      survey.lengths = CountLengths(request.vector_column);
+      survey.lengths = SampleLengths(request.vector_column);
       survey.decoding_bytes = DecodingBytes(request.vector_column, survey.lengths);
     }
     for (const int column : request.attribute_columns) survey.attribute_bytes += MemoryOf(column);
@@ -98,6 +109,21 @@ class IpcFile : public FileReader {
         WriteVectors(*arrow::MakeArray(block), piece.first_in_file + done, sink);
       }
     });
+  }
+
+  Lengths ReadLengths(int column, uint64_t first, uint64_t count) override {
+    Lengths lengths;
+    ForEachBatch(column, first, first + count, [&](const Piece& piece) {
+      const auto shapes = WithoutValues(piece.array);
+      const uint64_t step = shapes ? piece.count : kSampledVectors;
+      for (uint64_t done = 0; done < piece.count; done += step) {
+        const auto block = piece.body.Cut(shapes ? *shapes : piece.array, piece.first + done,
+                                          std::min(step, piece.count - done));
+        AppendLengths(*arrow::MakeArray(block), lengths);
+      }
+      bodies_.clear();
+    });
+    return lengths;
   }
 
   arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) override {
@@ -200,14 +226,16 @@ class IpcFile : public FileReader {
     }
   }
 
-  LengthCounts CountLengths(int column) {
+  LengthCounts SampleLengths(int column) {
     LengthCounts lengths;
-    for (uint64_t row = 0; row < rows() && lengths.empty(); row += kSampledVectors) {
-      for (const auto& piece : ReadColumn(column, row, std::min(rows() - row, kSampledVectors))) {
-        table::CountLengths(*piece, lengths);
+    const auto sample = [&](uint64_t first) {
+      for (const uint64_t length : ReadLengths(column, first, std::min(rows() - first, kSampledVectors))) {
+        if (length > 0) ++lengths[length];
       }
-      bodies_.clear();
-    }
+    };
+    for (uint64_t row = 0; row < rows() && lengths.empty(); row += kSampledVectors) sample(row);
+    if (rows() > kSampledVectors && schema_->field(column)->type()->id() != arrow::Type::FIXED_SIZE_LIST)
+      sample(rows() - kSampledVectors);
     return lengths;
   }
 

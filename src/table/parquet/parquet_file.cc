@@ -25,8 +25,6 @@ constexpr uint64_t kTrailerBytes = 8;
 constexpr std::string_view kArrowSchemaKey = "ARROW:schema";
 // In a smaller row group, a reader finds its place by going from page header to page header.
 constexpr uint64_t kLargeGroupBytes = 32 * kMiB;
-// With this many rows, values that divide evenly among them do not do so by chance.
-constexpr uint64_t kTellingRows = 1000;
 constexpr uint64_t kSampledRows = 256;
 
 class ParquetFile : public FileReader {
@@ -64,7 +62,7 @@ class ParquetFile : public FileReader {
     for (const int column : request.attribute_columns) survey.attribute_bytes += MemoryOf(column);
     if (request.vector_column < 0) return survey;
     const int leaf = VectorLeaf(request.vector_column);
-    survey.lengths = CountLengths(request.vector_column);
+    survey.lengths = GuessLengths(request.vector_column);
     uint64_t since_cut = 0;
     std::pair<uint64_t, int> largest_group;
     ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t /*count*/) {
@@ -105,6 +103,26 @@ class ParquetFile : public FileReader {
       if (!even) RejectFirstUneven(chunk, group_starts_[group], sink);
     });
     if (!even) sink.Abandon();
+  }
+
+  Lengths ReadLengths(int column, uint64_t first, uint64_t count) override {
+    const int leaf = VectorLeaf(column);
+    const bool is_fixed = schema_->field(column)->type()->id() == arrow::Type::FIXED_SIZE_LIST;
+    Lengths lengths;
+    ForEachGroup(first, first + count, [&](int group, uint64_t from, uint64_t rows) {
+      if (!HasFlatVectors(column, group)) return AppendShapedLengths(column, group, from, rows, lengths);
+      if (const uint64_t mean = WholeMeanLength(group, leaf);
+          is_fixed && mean > 0 &&
+          std::cmp_equal(
+              mean,
+              static_cast<const arrow::FixedSizeListType&>(*schema_->field(column)->type()).list_size())) {
+        return lengths.resize(lengths.size() + rows, mean);
+      }
+      ColumnChunk chunk = Chunk(group, leaf, false);
+      const SeekPoints* points = PointsOf(group, leaf);
+      DecodeLengths(chunk, points && points->counts_rows() ? points : nullptr, from, rows, lengths);
+    });
+    return lengths;
   }
 
   arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) override {
@@ -244,28 +262,36 @@ class ParquetFile : public FileReader {
     }
   }
 
-  LengthCounts CountLengths(int column) const {
-    const int leaf = VectorLeaf(column);
+  // 0 if a row group's values do not divide evenly among its rows, or if they could all be nulls.
+  uint64_t WholeMeanLength(int group, int leaf) const {
+    const uint64_t values = metadata_->RowGroup(group)->ColumnChunk(leaf)->num_values();
+    const uint64_t rows = group_starts_[group + 1] - group_starts_[group];
+    return values % rows == 0 && values > rows ? values / rows : 0;
+  }
+
+  // These are decoded whole, so only some at a time.
+  void AppendShapedLengths(int column, int group, uint64_t first, uint64_t count, Lengths& lengths) const {
+    const auto metadata = metadata_->RowGroup(group);
+    const uint64_t row_bytes =
+        sizeof(double) * (1 + metadata->ColumnChunk(VectorLeaf(column))->num_values() / metadata->num_rows());
+    const uint64_t step = DivideUp(kUsualDecodingBytes, row_bytes);
+    for (uint64_t done = 0; done < count; done += step) {
+      for (const auto& piece : ReadShapedVectors(column, group, first + done, std::min(step, count - done)))
+        AppendLengths(*piece, lengths);
+    }
+  }
+
+  LengthCounts GuessLengths(int column) const {
     LengthCounts lengths;
-    bool sampled = false;
+    Lengths sampled;
     ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t count) {
-      const uint64_t values = metadata_->RowGroup(group)->ColumnChunk(leaf)->num_values();
-      if (!HasFlatVectors(column, group)) {
-        for (uint64_t row = 0; row < count && !sampled; row = 2 * row + kSampledRows) {
-          for (const auto& piece :
-               ReadShapedVectors(column, group, row, std::min(count - row, row + kSampledRows))) {
-            table::CountLengths(*piece, lengths);
-          }
-          sampled = !lengths.empty();
-        }
-      } else if (count >= kTellingRows && values % count == 0 && values > count) {
-        lengths[values / count] += count;
-      } else if (!sampled) {
-        ColumnChunk chunk = Chunk(group, leaf, true);
-        for (const auto& [length, found] : SampleLengths(chunk)) lengths[length] += found;
-        sampled = !lengths.empty();
+      if (HasFlatVectors(column, group)) {
+        lengths[WholeMeanLength(group, VectorLeaf(column))] += count;
+      } else if (sampled.empty()) {
+        AppendShapedLengths(column, group, 0, std::min(count, kSampledRows), sampled);
       }
     });
+    for (const uint64_t length : sampled) ++lengths[length];
     return lengths;
   }
 

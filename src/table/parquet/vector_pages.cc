@@ -11,8 +11,6 @@
 namespace nearjoin::table {
 namespace {
 
-constexpr uint64_t kSampledRows = 256;
-
 struct RowShape {
   uint64_t length = 0;          // In values that are present.
   const char* fault = nullptr;  // Set if the list, or a value in it, is null.
@@ -109,14 +107,15 @@ void Reject(uint64_t row, const RowShape& shape, VectorSink& sink) {
   sink.RejectLength(row, shape.length);
 }
 
-// Calls finished(row, shape) from the chunk's start, page by page, until `enough`.
+// Calls finished(row, shape) page by page, from the page of row `first` until row `end` or `enough`.
 template <typename Finished, typename Enough>
-void ScanShapes(ColumnChunk& chunk, const Finished& finished, const Enough& enough) {
-  chunk.Seek(0, 0, nullptr);
-  RowSplitter splitter(chunk, 0);
+void ScanShapes(ColumnChunk& chunk, const SeekPoints* points, uint64_t first, uint64_t end,
+                const Finished& finished, const Enough& enough) {
+  chunk.Seek(first, end - first, points);
+  RowSplitter splitter(chunk, chunk.before());
   do {
     splitter.StartPage();
-    if (splitter.Split(chunk.rows(), [](auto...) {}, finished) || enough()) return;
+    if (splitter.Split(end, [](auto...) {}, finished) || enough()) return;
   } while (chunk.Next());
   splitter.Close(finished);
 }
@@ -179,20 +178,18 @@ void RejectFirstUneven(ColumnChunk& chunk, uint64_t chunk_first, VectorSink& sin
     Reject(chunk_first + row, shape, sink);
     found = true;
   };
-  ScanShapes(chunk, finished, [&] { return found; });
+  ScanShapes(chunk, nullptr, 0, chunk.rows(), finished, [&] { return found; });
   Expect(found, "a column's pages disagree with the footer");
 }
 
-LengthCounts SampleLengths(ColumnChunk& chunk) {
-  LengthCounts lengths;
-  uint64_t sampled = 0;
-  const auto finished = [&](uint64_t /*row*/, const RowShape& shape) {
-    if (shape.fault != nullptr || shape.length == 0) return;
-    ++lengths[shape.length];
-    ++sampled;
+void DecodeLengths(ColumnChunk& chunk, const SeekPoints* points, uint64_t first, uint64_t count,
+                   Lengths& lengths) {
+  const size_t wanted = lengths.size() + count;
+  const auto finished = [&](uint64_t row, const RowShape& shape) {
+    if (row >= first) lengths.push_back(shape.lacks_list ? 0 : shape.levels);
   };
-  ScanShapes(chunk, finished, [&] { return sampled >= kSampledRows; });
-  return lengths;
+  ScanShapes(chunk, points, first, first + count, finished, [] { return false; });
+  Expect(lengths.size() == wanted, "a column has fewer rows than the footer says");
 }
 
 }  // namespace nearjoin::table

@@ -13,7 +13,8 @@ bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_
 // Rejects the first row of the chunk, among the sink's or not, that is null or of the wrong length.
 void RejectFirstUneven(ColumnChunk& chunk, uint64_t chunk_first, VectorSink& sink);
 
-// The lengths of the chunk's first few vectors that are neither null nor empty.
-LengthCounts SampleLengths(ColumnChunk& chunk);
+// Appends the lengths of rows [first, first + count) of a chunk that is measured in rows.
+void DecodeLengths(ColumnChunk& chunk, const SeekPoints* points, uint64_t first, uint64_t count,
+                   Lengths& lengths);
 
 }  // namespace nearjoin::table
