@@ -3,19 +3,14 @@
 
 #include "cli/commands.h"
 #include "cli/options.h"
-#include "delta/clean.h"
 #include "job/clean.h"
-#include "job/ledger.h"
 
 namespace nearjoin {
 namespace {
 
 constexpr size_t kFilesShown = 10;
+constexpr size_t kCallsAtOnce = 16;
 constexpr uint64_t kMaxRetentionSeconds = uint64_t{1} << 40;
-
-// A job's records make its id safe to retry, and tell a paused coordinator how it ended. A short --retention
-// must not undo that.
-constexpr int64_t kLeastRecordAgeMs = int64_t{7} * 24 * 3600 * 1000;
 
 struct CleanSettings {
   std::string out;
@@ -28,39 +23,12 @@ delta::Cleaning FindAndDelete(Store& store, const CleanSettings& settings) {
   const int64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
   const auto retention_ms =
       static_cast<int64_t>(std::min(settings.retention_seconds, kMaxRetentionSeconds) * 1000);
-  const bool dry_run = !settings.really_delete;
-  JobSpec job;
-  job.set_out(settings.out);
-  job.set_single_file(settings.out.ends_with(".parquet") && store.List(settings.out).empty());
-
-  std::vector<StateCleaning> states;
-  if (!settings.state_url.empty()) states.push_back({settings.state_url, 0, dry_run});
-  if (!settings.out.empty()) states.push_back({LocalStateUrl(job), now_ms - retention_ms, dry_run});
-  // Working files come first, since the jobs that this gives up leave data files to delete.
-  std::vector<ObjectInfo> working_files;
-  for (const StateCleaning& state : states)
-    std::ranges::move(CleanState(store, state), std::back_inserter(working_files));
-
-  const auto has_ended = [&](const std::string& run_id) {
-    return std::ranges::any_of(
-        states, [&](const StateCleaning& state) { return RunHasEnded(store, state.state_url, run_id); });
-  };
-  delta::Cleaning cleaning;
-  if (!settings.out.empty() && !job.single_file()) {
-    cleaning = delta::Clean(
-        store, settings.out,
-        {.retention_ms = retention_ms, .now_ms = now_ms, .dry_run = dry_run, .has_ended = has_ended});
-  }
-  std::ranges::move(working_files, std::back_inserter(cleaning.deleted));
-  for (const StateCleaning& state : states) {
-    std::ranges::move(
-        ExpireRecords(store, state.state_url, std::max(retention_ms, kLeastRecordAgeMs), dry_run),
-        std::back_inserter(cleaning.deleted));
-  }
-  return cleaning;
+  Pool store_pool(kCallsAtOnce);
+  return Clean(store, {settings.out, settings.state_url, retention_ms, now_ms, !settings.really_delete},
+               store_pool);
 }
 
-void Clean(CleanSettings& settings, Console& console) {
+void RunClean(CleanSettings& settings, Console& console) {
   if (settings.out.empty() && settings.state_url.empty()) {
     throw Error(ErrorKind::kUsage, "there is nothing to clean", "give --out, --state or both");
   }
@@ -89,8 +57,8 @@ void Clean(CleanSettings& settings, Console& console) {
 }  // namespace
 
 void AddCleanCommand(CLI::App& app, Console& console) {
-  const auto clean =
-      AddCommand(app, "clean", "List, or delete, old versions' files and old jobs' records", console, Clean);
+  const auto clean = AddCommand(app, "clean", "List, or delete, old versions' files and old jobs' records",
+                                console, RunClean);
   clean.app.add_option("--out", clean.settings.out, "The output of joins, or an index")
       ->transform(Url())
       ->type_name("PATH");

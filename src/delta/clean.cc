@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <limits>
 #include <ranges>
+#include <regex>
 #include <set>
 
+#include "delta/attempts.h"
 #include "delta/deletion_vector.h"
 #include "delta/doomed.h"
+#include "delta/needs.h"
 #include "delta/ownership.h"
 #include "delta/publish.h"
 #include "delta/replay.h"
@@ -15,141 +18,240 @@
 namespace nearjoin::delta {
 namespace {
 
-// The files in each job's folders, by job id.
-using Folders = std::map<std::string, std::vector<ObjectInfo>>;
+using Files = std::vector<ObjectInfo>;
 
-Folders ListFolders(Store& store, const std::string& url) {
-  const std::string doomed = std::format("{}/{}", url, kDoomedFolder);
-  Folders folders;
+enum class Kind { kData, kVector, kCompanion, kMarker, kForeign };
+
+std::string NameOf(const ObjectInfo& file) { return file.url.substr(file.url.rfind('/') + 1); }
+
+// These are all the names that any release has written in a job's folders.
+Kind KindOf(const ObjectInfo& file) {
+  static const std::regex data(R"((lists|\d+)[-0-9a-z]*\.pq)");
+  static const std::regex companion(
+      R"(_manifest\.json|_lists\.bin|_(centroids|(moves|changes)-run-[-0-9a-z]+)\.parquet)");
+  static const std::regex attempt(std::format("{}\\d+", kAttemptPrefix));
+  const std::string name = NameOf(file);
+  if (std::regex_match(name, data)) return Kind::kData;
+  if (name.starts_with(kDeletionVectorPrefix) && name.ends_with(".bin")) return Kind::kVector;
+  if (std::regex_match(name, companion)) return Kind::kCompanion;
+  if (name == kProbeName || name == kRevivalMarker || std::regex_match(name, attempt)) return Kind::kMarker;
+  return Kind::kForeign;
+}
+
+Files ListOwn(Store& store, const std::string& url, const std::string& folder) {
+  Files files = store.List(std::format("{}/{}", url, folder));
+  std::erase_if(files, [](const ObjectInfo& file) { return KindOf(file) == Kind::kForeign; });
+  return files;
+}
+
+// A shallow copy links to the original's folders, and its log cannot speak for them.
+bool IsBorrowed(Store& store, const std::string& url, const std::string& folder) {
+  const std::string real = FollowLinks(std::format("{}/{}", url, folder));
+  const std::string owner = real.substr(0, real.rfind('/', real.rfind('/') - 1));
+  return owner != FollowLinks(url) && !store.ListNames(std::format("{}/{}", owner, kLogFolder)).empty();
+}
+
+// The files in each job's folders, by job id.
+std::map<std::string, Files> ListJobs(Store& store, const std::string& url) {
+  std::map<std::string, Files> jobs;
   // A job writes its probe before any part, so in this order the probe is there for each part of a running
   // job.
-  for (const char* name : {kDataRoot, kCompanionRoot}) {
-    const std::string root = std::format("{}/{}", url, name);
-    for (ObjectInfo& file : store.List(root)) {
-      const size_t start = root.size() + 1;
+  for (const char* root : {kDataRoot, kCompanionRoot}) {
+    const size_t start = std::format("{}/{}/", url, root).size();
+    for (ObjectInfo& file : ListOwn(store, url, root)) {
       const size_t slash = file.url.find('/', start);
-      if (slash == std::string::npos || IsWithin(file.url, doomed)) continue;
-      std::vector<ObjectInfo>& files = folders[file.url.substr(start, slash - start)];
+      if (slash == std::string::npos) continue;
+      Files& files = jobs[file.url.substr(start, slash - start)];
       files.push_back(std::move(file));
     }
   }
-  return folders;
+  std::erase_if(jobs, [&](const auto& job) {
+    return IsBorrowed(store, url, DataFolder(job.first)) ||
+           IsBorrowed(store, url, CompanionFolder(job.first));
+  });
+  return jobs;
 }
 
-// What the versions within the retention period need.
-struct Needs {
-  std::set<std::string> files;      // By URL.
-  std::set<std::string> folders;    // Those whose companion files they need, as CompanionFolder gives them.
-  std::set<std::string> published;  // Every job in the log.
+// The log's word on files that were listed before it was read.
+class Judge {
+ public:
+  Judge(Store& store, const std::string& url)
+      : store_(store), state_(Replay(store, url, Detail::kFiles).value_or(State{.url = url})) {
+    for (const JobTag& tag : JobTags(state_)) versions_.try_emplace(tag.job_id, tag.version);
+  }
+
+  int64_t version() const { return state_.version; }
+  std::optional<int64_t> VersionOf(const std::string& job_id) const {
+    const auto found = versions_.find(job_id);
+    return found == versions_.end() ? std::nullopt : std::optional(found->second);
+  }
+  bool EntryMayLand(const std::string& job_id, const Files& files) const {
+    return !VersionOf(job_id) && LatestAttempt(files) > version();
+  }
+
+  void Retain(int64_t oldest) {
+    if (version() >= 0) needs_ = ReadNeeds(store_, state_, std::max<int64_t>(oldest, 0));
+  }
+  bool IsNeeded(const std::string& job_id, const ObjectInfo& file) const {
+    const Kind kind = KindOf(file);
+    return needs_.files.contains(file.url.substr(state_.url.size() + 1)) ||
+           (kind == Kind::kVector && needs_.vectors.contains(NameOf(file))) ||
+           (kind == Kind::kCompanion && needs_.folders.contains(CompanionFolder(job_id)));
+  }
+
+ private:
+  Store& store_;
+  State state_;
+  std::map<std::string, int64_t> versions_;
+  Needs needs_;
 };
 
-Needs ReadNeeds(Store& store, const std::string& url, int64_t cutoff_ms) {
-  Needs needs;
-  const auto state = Replay(store, url, Detail::kFiles);
-  if (!state) return needs;
-  RequireOurs(*state, url);
-  for (const auto& [key, add] : state->files) needs.files.insert(ResolvePath(url, add.at("path")));
-  needs.folders.insert(state->Properties()[kCompanionsProperty]);
+void Delete(Store& store, const Files& files, Pool& pool) {
+  pool.ParallelFor(files.size(), [&](size_t file) { store.Delete(files[file].url); });
+}
 
-  // A version was replaced when the next entry was written, and it had the files that later ones removed.
-  int64_t oldest_retained = state->version;
-  for (const auto& [version, entry] : ListEntries(store, url)) {
-    if (entry.modified_ms > cutoff_ms) oldest_retained = std::min(oldest_retained, version - 1);
-    if (version <= oldest_retained) continue;
-    ParseActions(store.Get(entry.url).value_or(""), [&](const std::string& kind, const Json& fields) {
-      if (kind == "remove") needs.files.insert(ResolvePath(url, fields.at("path")));
-    });
-  }
-  const std::vector<JobTag> tags = JobTags(*state);
-  for (size_t i = 0; i < tags.size(); ++i) {
-    needs.published.insert(tags[i].job_id);
-    if (i + 1 == tags.size() || tags[i + 1].version > oldest_retained)
-      needs.folders.insert(CompanionFolder(tags[i].job_id));
-  }
-  return needs;
+void DeleteEmptyFolders(Store& store, const std::string& url, const std::string& job_id) {
+  for (const std::string& folder : {DataFolder(job_id), CompanionFolder(job_id)})
+    store.DeleteEmptyFolders(std::format("{}/{}", url, folder));
 }
 
 // A running job may keep files of the version that it pinned, all of which are older than its own.
-int64_t NewestFileItMayKeep(const std::vector<ObjectInfo>& own_files) {
-  const auto is_marker = [](const ObjectInfo& file) { return file.url.ends_with(kRevivalMarker); };
-  if (std::ranges::any_of(own_files, is_marker)) return std::numeric_limits<int64_t>::max();
+int64_t NewestFileItMayKeep(const Files& own_files) {
+  const auto revives = [](const ObjectInfo& file) { return NameOf(file) == kRevivalMarker; };
+  if (std::ranges::any_of(own_files, revives)) return std::numeric_limits<int64_t>::max();
+  if (std::ranges::none_of(own_files, IsProbe) && LatestAttempt(own_files) < 0)
+    return std::numeric_limits<int64_t>::min();
   return std::ranges::min(own_files, {}, &ObjectInfo::modified_ms).modified_ms;
 }
 
-Cleaning FindGarbage(Store& store, const std::string& url, const CleanOptions& options) {
-  // In this order, whatever a job did before it ended is in the log by the time that is read.
-  const Folders folders = ListFolders(store, url);
-  std::set<std::string> ended;
-  for (const auto& [job_id, files] : folders) {
-    if (options.has_ended && options.has_ended(job_id)) ended.insert(job_id);
-  }
-  const Needs needs = ReadNeeds(store, url, options.now_ms - options.retention_ms);
+class Cleaner {
+ public:
+  Cleaner(Store& store, const std::string& url, const CleanOptions& options, Pool& pool)
+      : store_(store), url_(url), options_(options), pool_(pool) {}
 
-  Cleaning garbage;
-  int64_t keepable_until_ms = std::numeric_limits<int64_t>::min();
-  for (const auto& [job_id, files] : folders) {
-    if (needs.published.contains(job_id) || ended.contains(job_id)) continue;
-    garbage.unfinished_jobs.push_back(job_id);
-    keepable_until_ms = std::max(keepable_until_ms, NewestFileItMayKeep(files));
-  }
-  for (const auto& [job_id, files] : folders) {
-    const bool is_published = needs.published.contains(job_id);
-    if (!is_published && !ended.contains(job_id)) continue;
-    const bool keeps_companions = needs.folders.contains(CompanionFolder(job_id));
-    for (const ObjectInfo& file : files) {
-      const std::string name = file.url.substr(file.url.rfind('/') + 1);
-      const bool is_companion = name.starts_with('_') || name.starts_with(kDeletionVectorPrefix);
-      const bool is_needed = needs.files.contains(file.url) || (is_companion && keeps_companions);
-      const bool may_be_kept = is_published && file.modified_ms <= keepable_until_ms;
-      if (!is_needed && !may_be_kept) garbage.deleted.push_back(file);
+  Cleaning Run() {
+    // In this order, whatever a job did before it ended is in the log by the time that is read.
+    const auto jobs = ListJobs(store_, url_);
+    for (const auto& [job_id, files] : jobs) {
+      if (const auto version = options_.has_ended ? options_.has_ended(job_id, files) : std::nullopt)
+        ended_[job_id] = {*version, std::ranges::any_of(files, IsProbe)};
     }
+    Cleaning found = FindGarbage(jobs, options_.now_ms);
+    if (options_.dry_run) return found;
+    if (!found.deleted.empty()) {
+      found = DeleteIfStillGarbage(found.deleted);
+      for (const auto& [job_id, files] : jobs) {
+        const auto is_gone = [&](const ObjectInfo& file) { return Has(found.deleted, file); };
+        if (std::ranges::any_of(files, is_gone)) DeleteEmptyFolders(store_, url_, job_id);
+      }
+    }
+    ForgetDoomed(store_, url_);
+    return found;
   }
-  std::ranges::sort(garbage.deleted, {}, &ObjectInfo::url);
-  return garbage;
-}
 
-void DeleteFiles(Store& store, const std::string& url, const std::vector<ObjectInfo>& garbage) {
-  const auto is_garbage = [&](const ObjectInfo& file) {
-    return std::ranges::binary_search(garbage, file.url, {}, &ObjectInfo::url);
+ private:
+  struct Ended {
+    int64_t version = 0;
+    bool had_probe = false;
   };
-  for (const auto& [job_id, files] : ListFolders(store, url)) {
-    for (const std::string& name : {DataFolder(job_id), CompanionFolder(job_id)}) {
-      const std::string folder = std::format("{}/{}", url, name);
-      auto within =
-          files | std::views::filter([&](const ObjectInfo& file) { return IsWithin(file.url, folder); });
-      if (!within.empty() && std::ranges::all_of(within, is_garbage)) {
-        store.DeleteFolder(folder);
+
+  static bool Has(const Files& sorted, const ObjectInfo& file) {
+    return std::ranges::binary_search(sorted, file.url, {}, &ObjectInfo::url);
+  }
+
+  // A publisher either finds its probe gone and its kept files doomed, or shows in the second look.
+  Cleaning DeleteIfStillGarbage(const Files& announced) {
+    // The log's times are the store's, and this machine's clock may be ahead of that.
+    const int64_t now_ms =
+        std::min(options_.now_ms, AnnounceDoomed(store_, url_, announced).value_or(options_.now_ms));
+    Files probes;
+    std::ranges::copy_if(announced, std::back_inserter(probes), IsProbe);
+    Delete(store_, probes, pool_);
+    const auto jobs = ListJobs(store_, url_);
+    for (const auto& [job_id, files] : jobs) {
+      if (std::ranges::any_of(files, IsProbe)) ended_.erase(job_id);
+    }
+    Cleaning cleaning = FindGarbage(jobs, now_ms);
+    std::erase_if(cleaning.deleted, [&](const ObjectInfo& file) { return !Has(announced, file); });
+    Delete(store_, cleaning.deleted, pool_);
+    std::ranges::copy(probes, std::back_inserter(cleaning.deleted));
+    std::ranges::sort(cleaning.deleted, {}, &ObjectInfo::url);
+    return cleaning;
+  }
+
+  // A version was replaced when the next entry was written.
+  int64_t OldestRetained(int64_t latest, int64_t cutoff_ms) const {
+    int64_t oldest = options_.oldest_in_use ? options_.oldest_in_use().value_or(latest) : latest;
+    for (const auto& [version, entry] : ListEntries(store_, url_)) {
+      if (entry.modified_ms > cutoff_ms) oldest = std::min(oldest, version - 1);
+    }
+    return std::min(oldest, latest);
+  }
+
+  Cleaning FindGarbage(const std::map<std::string, Files>& jobs, int64_t now_ms) const {
+    const int64_t cutoff_ms = now_ms - options_.retention_ms;
+    Judge judge(store_, url_);
+    judge.Retain(OldestRetained(judge.version(), cutoff_ms));
+
+    Cleaning garbage;
+    int64_t keepable_until_ms = std::numeric_limits<int64_t>::min();
+    for (const auto& [job_id, files] : jobs) {
+      const auto ended = ended_.find(job_id);
+      if (judge.VersionOf(job_id) || (ended != ended_.end() && ended->second.version <= judge.version() &&
+                                      !judge.EntryMayLand(job_id, files)))
         continue;
-      }
-      for (const ObjectInfo& file : within) {
-        if (is_garbage(file)) store.Delete(file.url);
+      garbage.unfinished_jobs.push_back(job_id);
+      keepable_until_ms = std::max(keepable_until_ms, NewestFileItMayKeep(files));
+    }
+    for (const auto& [job_id, files] : jobs) {
+      if (std::ranges::binary_search(garbage.unfinished_jobs, job_id)) continue;
+      // Only a probe shows that the job was never published. Other new files may be those of a restore.
+      const bool was_never_published = !judge.VersionOf(job_id) && ended_.at(job_id).had_probe;
+      for (const ObjectInfo& file : files) {
+        const bool is_old = file.modified_ms <= cutoff_ms && file.modified_ms > keepable_until_ms;
+        if ((was_never_published || is_old) && !judge.IsNeeded(job_id, file)) garbage.deleted.push_back(file);
       }
     }
+    std::ranges::sort(garbage.deleted, {}, &ObjectInfo::url);
+    return garbage;
   }
-}
+
+  Store& store_;
+  const std::string& url_;
+  const CleanOptions& options_;
+  Pool& pool_;
+  std::map<std::string, Ended> ended_;
+};
 
 }  // namespace
 
-Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options) {
+bool IsProbe(const ObjectInfo& file) { return NameOf(file) == kProbeName; }
+
+Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options, Pool& pool) {
   PinOutput(store, url);
-  return Parsing(url, [&] {
-    Cleaning cleaning = FindGarbage(store, url, options);
-    if (options.dry_run) return cleaning;
-    if (!cleaning.deleted.empty()) {
-      const std::vector<ObjectInfo> announced = std::move(cleaning.deleted);
-      // The log's times are the store's, and this machine's clock may be ahead of that.
-      CleanOptions checked = options;
-      checked.now_ms =
-          std::min(options.now_ms, AnnounceDoomed(store, url, announced).value_or(options.now_ms));
-      cleaning = FindGarbage(store, url, checked);
-      std::erase_if(cleaning.deleted, [&](const ObjectInfo& file) {
-        return !std::ranges::binary_search(announced, file.url, {}, &ObjectInfo::url);
+  return Parsing(url, [&] { return Cleaner(store, url, options, pool).Run(); });
+}
+
+void DeleteLeftovers(Store& store, const std::string& url, const std::string& job_id, int64_t pinned_version,
+                     Pool& pool) {
+  Files probes = ListOwn(store, url, CompanionFolder(job_id));
+  std::erase_if(probes, std::not_fn(IsProbe));
+  Delete(store, probes, pool);
+  Files files = ListOwn(store, url, DataFolder(job_id));
+  std::ranges::move(ListOwn(store, url, CompanionFolder(job_id)), std::back_inserter(files));
+  const bool may_delete =
+      files.empty() || Parsing(url, [&] {
+        Judge judge(store, url);
+        const auto version = judge.VersionOf(job_id);
+        // Without its probe, the job may have been published in a log that is not all here.
+        if ((!version && probes.empty()) || judge.EntryMayLand(job_id, files)) return false;
+        judge.Retain(version.value_or(pinned_version + 1));
+        std::erase_if(files, [&](const ObjectInfo& file) { return judge.IsNeeded(job_id, file); });
+        return true;
       });
-      DeleteFiles(store, url, cleaning.deleted);
-    }
-    ForgetDoomed(store, url);
-    return cleaning;
-  });
+  if (!may_delete) return;
+  Delete(store, files, pool);
+  DeleteEmptyFolders(store, url, job_id);
 }
 
 }  // namespace nearjoin::delta

@@ -1,11 +1,15 @@
-// Deletes the data files of a nearjoin table that nothing needs any more.
+// Every deletion of a table's files. The log is the judge: whatever a caller believes of a job, a file stays
+// if a retained version names it, if it may still be published, or if no job would have written it.
 #pragma once
 
 #include <cstdint>
 #include <functional>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "base/pool.h"
 #include "store/store.h"
 
 namespace nearjoin::delta {
@@ -14,9 +18,12 @@ struct CleanOptions {
   int64_t retention_ms = 0;  // A version stays readable for this long after it was replaced.
   int64_t now_ms = 0;
   bool dry_run = false;
-  // True only if the job with this DataFolder will never publish, or has. Without it,
-  // every job that is not in the log counts as still running.
-  std::function<bool(const std::string& job_id)> has_ended;
+  // If the job with these files has ended, a version that the log must have reached in order to show whether
+  // it was published. Without it, every job that is not in the log counts as still running.
+  std::function<std::optional<int64_t>(const std::string& job_id, std::span<const ObjectInfo> files)>
+      has_ended;
+  // The oldest version that some unfinished job reads.
+  std::function<std::optional<int64_t>()> oldest_in_use;
 };
 
 struct Cleaning {
@@ -27,6 +34,14 @@ struct Cleaning {
 
 // Safe to repeat, and to race with publishers and other clean-ups. It leaves the log and other tools'
 // files alone. Throws kUsage where PinOutput does.
-Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options);
+Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options, Pool& pool);
+
+// Keeps a job that began at `pinned_version` from writing any new log entry, and deletes those of its files
+// that no version has or can get. Any that are in doubt are left to Clean.
+void DeleteLeftovers(Store& store, const std::string& url, const std::string& job_id, int64_t pinned_version,
+                     Pool& pool);
+
+// Whether it is a job's probe, without which the job cannot publish.
+bool IsProbe(const ObjectInfo& file);
 
 }  // namespace nearjoin::delta

@@ -147,6 +147,15 @@ DeletionVector EncodeDeletionVector(std::span<const uint64_t> rows, const std::s
           kFileVersion + big_endian(bytes.size()) + bytes + big_endian(ChecksumOf(bytes)), descriptor.dump()};
 }
 
+std::string DeletionVectorFileName(const std::string& descriptor) {
+  const Json fields = ParseJson(descriptor);
+  if (fields.at("storageType") == "i") return "";
+  const std::string location = fields.at("pathOrInlineDv");
+  const std::string path =
+      fields.at("storageType") == "u" ? RelativeFileUrl("", location) : DecodePath(location);
+  return path.substr(path.rfind('/') + 1);
+}
+
 std::vector<uint64_t> ReadDeletedRows(Store& store, const std::string& table_url,
                                       const std::string& descriptor) {
   if (descriptor.empty()) return {};

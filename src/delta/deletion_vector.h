@@ -23,4 +23,7 @@ struct DeletionVector {
 DeletionVector EncodeDeletionVector(std::span<const uint64_t> rows, const std::string& folder,
                                     uint64_t unique);
 
+// The name of the file that a descriptor points to. Empty if the vector is within the log.
+std::string DeletionVectorFileName(const std::string& descriptor);
+
 }  // namespace nearjoin::delta

@@ -379,6 +379,7 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
       const std::string entry = NextEntry(url, state, publication);
       PutNotice(store, url);
       taken = state.version + 1;
+      if (publication.before_entry) publication.before_entry(taken);
       if (store.PutIfAbsent(LogFileUrl(url, taken), entry)) {
         CheckpointIfDue(store, url, state, entry, publication.now_ms);
         return taken;

@@ -4,6 +4,7 @@
 #include <arrow/type_fwd.h>
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -51,6 +52,8 @@ struct Publication {
   // a string that the files lack.
   std::string partition_key;
   std::string partition_value;
+  // Called just before each write of a log entry, with its version. It may throw to prevent that.
+  std::function<void(int64_t version)> before_entry;
 };
 
 // Throws kUsage if the publication would drop or spoil partitions that are not its own.

@@ -6,6 +6,7 @@
 #include <format>
 
 #include "base/error.h"
+#include "job/commit.h"
 #include "job/ledger.h"
 #include "job/opening.h"
 #include "job/output.h"
@@ -166,15 +167,12 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   Plan plan = BlankPlan(submission);
   const auto output = OpenOutput(store, plan, store_pool);
   const bool named = !submission.job_id.empty();
+  FinishEndedJobs(store, plan, store_pool);
   if (named) {
     if (auto earlier = Readmit(store, plan.state_url(), plan.job_id())) {
       RequireSameJob(earlier->plan, plan.spec());
       return earlier;
     }
-    // A process that died while deleting an earlier job with this id may have left its outcome or ending,
-    // which would be taken for this job's.
-    if (!output->KeepsRecords() && (ledger.ReadEnding(plan.job_id()) || ledger.ReadOutcome(plan.job_id())))
-      ledger.Forget(plan.job_id());
   }
   if (submission.machines.empty()) return std::nullopt;
 
@@ -194,6 +192,8 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   }
   plan.has_opening() ? LayOutOpening(plan, inputs, submission.machines) : LayOut(plan);
 
+  // By this a clean-up knows where the plan should be, if the draft is never accepted.
+  store.PutIfAbsent(ProbeUrl(plan), plan.state_url());
   RequirePutIfAbsent(store, PartRoot(plan) + "/" + CompanionFolder(plan));
   // A refresh keeps files of the pinned version, and from now on its probe makes a clean-up spare them.
   // Before the probe was written, another build could have replaced them, and a clean-up deleted them. So

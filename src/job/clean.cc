@@ -2,17 +2,29 @@
 
 #include <algorithm>
 #include <format>
+#include <list>
 #include <map>
+#include <ranges>
 
+#include "delta/layout.h"
 #include "job/commit.h"
 #include "job/ledger.h"
+#include "job/output.h"
+#include "plan/steps.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
 
+using Files = std::vector<ObjectInfo>;
+
+// A job's records make its id safe to retry, and tell a paused coordinator how it ended. A short --retention
+// must not undo that.
+constexpr int64_t kLeastRecordAgeMs = int64_t{7} * 24 * 3600 * 1000;
+
 struct JobFiles {
-  std::vector<ObjectInfo> working;
-  std::vector<ObjectInfo> records;
+  Files working;
+  Files records;
   int64_t modified_ms = 0;
 };
 
@@ -31,13 +43,164 @@ std::map<std::string, JobFiles> ListJobs(Store& store, const std::string& state_
   return jobs;
 }
 
-void GiveUp(const Ledger& ledger, const Plan& plan) {
-  Outcome proposal;
-  *proposal.mutable_status() = StatusOf(plan);
-  proposal.mutable_status()->set_state(JobStatus::CANCELLED);
-  const JobStatus decided = ledger.Decide(proposal).status();
-  // A job whose outcome is a commit gets no ending here, since a paused process may still publish it.
-  if (decided.state() != JobStatus::COMMITTED) ledger.End(decided);
+bool IsSamePlace(const std::string& one, const std::string& other) {
+  return !one.empty() && !other.empty() && !FollowLinks(one).empty() &&
+         FollowLinks(one) == FollowLinks(other);
+}
+
+// A plan that has not opened the table yet counts as reading its first version.
+std::optional<int64_t> OldestVersionRead(const Plan& plan, const std::string& table_url) {
+  const IndexInput* index = IndexWithLists(plan);
+  const std::pair<std::string, int64_t> inputs[] = {
+      {plan.spec().queries().url(), plan.queries().delta_version()},
+      {plan.spec().base().url(), plan.base().delta_version()},
+      {plan.spec().exclude(), plan.exclusions().delta_version()},
+      {plan.spec().index(), index == nullptr ? 0 : index->table().delta_version()}};
+  std::optional<int64_t> oldest;
+  for (const auto& [url, version] : inputs) {
+    if (IsSamePlace(url, table_url)) oldest = std::min(oldest.value_or(version), version);
+  }
+  return oldest;
+}
+
+JobStatus Cancelled(const Plan& plan) {
+  JobStatus status = StatusOf(plan);
+  status.set_state(JobStatus::CANCELLED);
+  return status;
+}
+
+// The records under one state URL.
+class Records {
+ public:
+  Records(Store& store, const CleanRequest& request, std::string url, Pool& pool)
+      : store_(store), request_(request), url_(std::move(url)), ledger_(store, url_), pool_(pool) {}
+
+  const std::string& url() const { return url_; }
+
+  // Returns the working files of jobs that have ended or are given up.
+  Files Survey() {
+    Files working;
+    for (const auto& [job_id, files] : ListJobs(store_, url_)) {
+      const auto has_ended = [&] { return !files.working.empty() && ledger_.ReadEnding(job_id); };
+      if (!(is_local() && GivesUp(job_id, files)) && !has_ended()) continue;
+      retired_.push_back(job_id);
+      working.insert(working.end(), files.working.begin(), files.working.end());
+    }
+    return working;
+  }
+
+  // As delta::CleanOptions::has_ended.
+  std::optional<int64_t> HasEnded(const std::string& run_id, std::span<const ObjectInfo> files) {
+    const auto plan = ledger_.ReadPlan(run_id.substr(0, run_id.rfind('-')));
+    if (!plan || RunOf(*plan) != run_id)
+      return IsDeadDraft(files, plan.has_value()) ? std::optional(-1) : std::nullopt;
+    if (!is_local() && !IsSamePlace(plan->spec().out(), request_.out)) return std::nullopt;
+    const auto ending = ledger_.ReadEnding(*plan);
+    if (ending && ending->state() == JobStatus::COMMITTED) return ending->report().version();
+    if (!ending && !given_up_.contains(run_id)) return std::nullopt;
+    return std::ranges::any_of(files, delta::IsProbe) ? -1 : std::max<int64_t>(plan->pinned_version(), 0);
+  }
+
+  std::optional<int64_t> OldestInUse() const {
+    std::optional<int64_t> oldest;
+    for (const std::string& job_id : ledger_.QueuedJobs()) {
+      const auto plan = ledger_.ReadPlan(job_id);
+      const auto version = plan ? OldestVersionRead(*plan, request_.out) : std::nullopt;
+      if (version && !ledger_.ReadEnding(*plan)) oldest = std::min(oldest.value_or(*version), *version);
+    }
+    return oldest;
+  }
+
+  // After the output is cleaned, which takes the probes of the jobs that are given up.
+  void Finish() const {
+    for (const Plan& plan : given_up_ | std::views::values) {
+      const auto output = OpenOutput(store_, plan, pool_);
+      const auto outcome = ledger_.ReadOutcome(plan);
+      const bool is_cut_short = outcome && outcome->status().state() != JobStatus::COMMITTED;
+      if (output->HasOpenAttempt() || (!is_cut_short && SeesOutput(store_, plan))) continue;
+      ledger_.End(output->FindPublished().value_or(is_cut_short ? outcome->status() : Cancelled(plan)));
+    }
+    for (const std::string& job_id : retired_) ledger_.Retire(job_id);
+  }
+
+ private:
+  bool is_local() const { return url_ != request_.state_url; }
+
+  // This machine's clock may be ahead of the store's, which only a write can tell.
+  bool IsOlder(int64_t modified_ms, int64_t age_ms) {
+    if (modified_ms >= request_.now_ms - age_ms) return false;
+    if (request_.dry_run) return true;
+    if (!store_now_ms_) {
+      const std::string clock = url_ + "/clock";
+      store_.Put(clock, "");
+      store_now_ms_ = store_.Stat(clock).value_or(ObjectInfo()).modified_ms;
+      store_.Delete(clock);
+    }
+    return modified_ms < *store_now_ms_ - age_ms;
+  }
+
+  bool GivesUp(const std::string& job_id, const JobFiles& files) {
+    if (ledger_.ReadEnding(job_id)) return false;
+    auto plan = ledger_.ReadPlan(job_id);
+    if (!plan) return !files.working.empty() && IsOlder(files.modified_ms, request_.retention_ms);
+    // These records lie in the output, and go with it wherever it is copied.
+    plan->mutable_spec()->set_out(request_.out);
+    if (const auto outcome = ledger_.ReadOutcome(*plan);
+        !outcome || outcome->status().state() == JobStatus::COMMITTED) {
+      // Without its probe, the job may have ended long ago.
+      if (!SeesOutput(store_, *plan) || !IsOlder(files.modified_ms, request_.retention_ms)) return false;
+      Outcome proposal;
+      *proposal.mutable_status() = Cancelled(*plan);
+      if (!request_.dry_run) ledger_.Decide(proposal);
+    }
+    given_up_.emplace(RunOf(*plan), *plan);
+    return true;
+  }
+
+  // A probe alone, of a plan that was to be stored here. Another run has taken its id, or it is long overdue.
+  bool IsDeadDraft(std::span<const ObjectInfo> files, bool id_is_taken) {
+    if (files.size() != 1 || !delta::IsProbe(files[0])) return false;
+    const std::string state_url = store_.Get(files[0].url).value_or("");
+    if (!(state_url.starts_with('/') || IsS3(state_url)) || !IsSamePlace(state_url, url_)) return false;
+    return id_is_taken ||
+           IsOlder(files[0].modified_ms, std::max(request_.retention_ms, is_local() ? 0 : kLeastRecordAgeMs));
+  }
+
+  Store& store_;
+  const CleanRequest& request_;
+  const std::string url_;
+  const Ledger ledger_;
+  Pool& pool_;
+  std::optional<int64_t> store_now_ms_;
+  std::map<std::string, Plan> given_up_;  // By run.
+  std::vector<std::string> retired_;
+};
+
+// The folders beside one file, in which a cluster's jobs write their parts. No reader needs them.
+delta::Cleaning CleanSideFolders(Store& store, const JobSpec& spec, const delta::CleanOptions& options) {
+  const std::string stem = LocalStateUrl(spec) + "-";
+  const size_t slash = stem.rfind('/');
+  delta::Cleaning cleaning;
+  for (const std::string& name : store.ListNames(stem.substr(0, std::max<size_t>(slash, 1)))) {
+    const std::string folder = stem.substr(0, slash + 1) + name;
+    if (!folder.starts_with(stem)) continue;
+    const std::string run_id = folder.substr(stem.size());
+    const std::string parts = std::format("{}/{}", folder, delta::DataFolder(run_id));
+    const std::string companions = std::format("{}/{}", folder, delta::CompanionFolder(run_id));
+    Files files = store.List(parts);
+    std::ranges::move(store.List(companions), std::back_inserter(files));
+    if (files.empty()) continue;
+    if (std::ranges::any_of(files, delta::IsProbe) && !options.has_ended(run_id, files)) {
+      cleaning.unfinished_jobs.push_back(run_id);
+      continue;
+    }
+    std::ranges::move(files, std::back_inserter(cleaning.deleted));
+    if (options.dry_run) continue;
+    store.DeleteFolder(parts);
+    store.DeleteFolder(companions);
+    store.DeleteEmptyFolders(folder);
+  }
+  return cleaning;
 }
 
 bool MayHaveLeftParts(Store& store, const Ledger& ledger, const std::string& job_id) {
@@ -48,7 +211,9 @@ bool MayHaveLeftParts(Store& store, const Ledger& ledger, const std::string& job
     const auto has_files = [&](const std::string& folder) {
       return !store.List(std::format("{}/{}", PartRoot(*plan), folder)).empty();
     };
-    return plan && (has_files(PartFolder(*plan)) || has_files(CompanionFolder(*plan)));
+    Pool one_call_at_a_time;
+    return plan && (has_files(PartFolder(*plan)) || has_files(CompanionFolder(*plan))) &&
+           !OpenOutput(store, *plan, one_call_at_a_time)->FindPublished();
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kUnavailable) throw;
     return true;
@@ -57,27 +222,39 @@ bool MayHaveLeftParts(Store& store, const Ledger& ledger, const std::string& job
 
 }  // namespace
 
-bool RunHasEnded(Store& store, const std::string& state_url, const std::string& run_id) {
-  const Ledger ledger(store, state_url);
-  const std::string job_id = run_id.substr(0, run_id.rfind('-'));
-  const auto plan = ledger.ReadPlan(job_id);
-  return plan && RunOf(*plan) == run_id && ledger.ReadEnding(job_id);
-}
+delta::Cleaning Clean(Store& store, const CleanRequest& request, Pool& store_pool) {
+  JobSpec spec;
+  spec.set_out(request.out);
+  spec.set_single_file(request.out.ends_with(".parquet") && store.List(request.out).empty());
+  std::list<Records> states;
+  if (!request.state_url.empty()) states.emplace_back(store, request, request.state_url, store_pool);
+  if (!request.out.empty() && LocalStateUrl(spec) != request.state_url)
+    states.emplace_back(store, request, LocalStateUrl(spec), store_pool);
+  Files working_files;
+  for (Records& records : states) std::ranges::move(records.Survey(), std::back_inserter(working_files));
 
-std::vector<ObjectInfo> CleanState(Store& store, const StateCleaning& cleaning) {
-  const Ledger ledger(store, cleaning.state_url);
-  std::vector<ObjectInfo> deleted;
-  for (const auto& [job_id, files] : ListJobs(store, cleaning.state_url)) {
-    if (files.working.empty()) continue;
-    if (!ledger.ReadEnding(job_id)) {
-      const auto plan = ledger.ReadPlan(job_id);
-      if (!plan || files.modified_ms >= cleaning.abandoned_before_ms) continue;
-      if (!cleaning.dry_run) GiveUp(ledger, *plan);
-    }
-    if (!cleaning.dry_run) ledger.Retire(job_id);
-    deleted.insert(deleted.end(), files.working.begin(), files.working.end());
+  delta::CleanOptions options{
+      .retention_ms = request.retention_ms, .now_ms = request.now_ms, .dry_run = request.dry_run};
+  options.has_ended = [&](const std::string& run_id, std::span<const ObjectInfo> files) {
+    std::optional<int64_t> version;
+    for (Records& records : states) version = std::max(version, records.HasEnded(run_id, files));
+    return version;
+  };
+  // A job without a cluster cannot read its own output.
+  if (!request.state_url.empty()) options.oldest_in_use = [&] { return states.front().OldestInUse(); };
+  delta::Cleaning cleaning;
+  if (!request.out.empty()) {
+    cleaning = spec.single_file() ? CleanSideFolders(store, spec, options)
+                                  : delta::Clean(store, request.out, options, store_pool);
   }
-  return deleted;
+  std::ranges::move(working_files, std::back_inserter(cleaning.deleted));
+  for (const Records& records : states) {
+    if (!request.dry_run) records.Finish();
+    std::ranges::move(ExpireRecords(store, records.url(), std::max(request.retention_ms, kLeastRecordAgeMs),
+                                    request.dry_run),
+                      std::back_inserter(cleaning.deleted));
+  }
+  return cleaning;
 }
 
 std::vector<ObjectInfo> ExpireRecords(Store& store, const std::string& state_url, int64_t age_ms,

@@ -19,9 +19,10 @@ namespace {
 
 // The same command, run twice at once, is one job, and the first to end it deletes its working files.
 // That makes the second fail, whose own error would only mislead.
-JobStatus UnlessOvertaken(const Ledger& ledger, const Output& output, const JobStatus& status) {
+JobStatus UnlessOvertaken(const Ledger& ledger, const Plan& plan, const Output& output,
+                          const JobStatus& status) {
   if (status.state() != JobStatus::FAILED) return status;
-  if (auto ended = ledger.ReadEnding(status.job_id())) return *ended;
+  if (auto ended = ledger.ReadEnding(plan)) return *ended;
   if (output.KeepsRecords() || ledger.ReadPlan(status.job_id())) return status;
   const Error overtaken(ErrorKind::kUnavailable, "another process ran the same job, and ended it first",
                         "see that process's result, or run the command again");
@@ -54,11 +55,43 @@ Outcome UnlessItErases(Store& store, const Plan& plan, const Output& output, Out
   }
 }
 
+// Returns the lasting fault, if any. A passing one is thrown.
+std::optional<Error> FaultOf(const std::function<void()>& call) {
+  try {
+    call();
+    return std::nullopt;
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    return error;
+  }
+}
+
+JobStatus Waiting(JobStatus status, const Error& fault) {
+  status.set_state(JobStatus::RUNNING);
+  status.clear_failure();
+  status.set_store_fault(ToFailure(fault).message());
+  return status;
+}
+
+// For a job that somebody may be publishing. It gets `ending` only once that cannot happen any more.
+JobStatus Withdraw(const Output& output, const JobStatus& ending, const std::optional<Error>& cause,
+                   int64_t now_us) {
+  std::optional<JobStatus> published;
+  const auto fault = FaultOf([&] {
+    published = output.FindPublished();
+    if (published) return;
+    output.Withdraw(now_us);
+    published = output.FindPublished();
+  });
+  return fault ? Waiting(ending, cause.value_or(*fault)) : published.value_or(ending);
+}
+
 }  // namespace
 
 JobStatus StatusOf(const Plan& plan) {
   JobStatus status;
   status.set_job_id(plan.job_id());
+  status.set_run_id(RunOf(plan));
   status.set_out(plan.spec().out());
   status.set_submitted_us(plan.submitted_us());
   SetSchedule(status, plan.schedule());
@@ -122,24 +155,35 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
   return outcome;
 }
 
-std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::span<const Receipt> receipts) {
-  if (plan.has_opening()) return {};
+std::set<std::string> MissingParts(Store& store, const Plan& plan,
+                                   const google::protobuf::RepeatedPtrField<Part>& parts) {
   const std::string root = PartRoot(plan);
   const std::string folder = PartFolder(plan);
   const std::string companions = CompanionFolder(plan);
   std::map<std::string, uint64_t> sizes;
   for (const std::string& own : {folder, companions}) {
-    if (own == companions && !plan.has_index()) continue;
+    if (std::ranges::none_of(parts, [&](const Part& part) { return IsWithin(part.path(), own); })) continue;
     for (const ObjectInfo& file : store.List(std::format("{}/{}", root, own)))
       sizes[file.url.substr(root.size() + 1)] = file.size;
   }
-  const auto is_missing = [&](const Part& part) {
+  std::set<std::string> missing;
+  for (const Part& part : parts) {
     // An index refresh keeps files of earlier jobs, which no task could write again.
-    if (!IsWithin(part.path(), folder) && !IsWithin(part.path(), companions)) return false;
+    if (!IsWithin(part.path(), folder) && !IsWithin(part.path(), companions)) continue;
     const auto found = sizes.find(part.path());
     // Receipts give no size for companions, which carry their own checks.
-    return found == sizes.end() || (!part.is_companion() && found->second != part.size());
-  };
+    if (found == sizes.end() || (!part.is_companion() && found->second != part.size()))
+      missing.insert(part.path());
+  }
+  return missing;
+}
+
+std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::span<const Receipt> receipts) {
+  if (plan.has_opening()) return {};
+  google::protobuf::RepeatedPtrField<Part> parts;
+  for (const Receipt& receipt : receipts) parts.MergeFrom(receipt.parts());
+  const std::set<std::string> missing = MissingParts(store, plan, parts);
+  const auto is_missing = [&](const Part& part) { return missing.contains(part.path()); };
   std::vector<Task> tasks;
   for (const Receipt& receipt : receipts) {
     if (std::ranges::any_of(receipt.parts(), is_missing)) tasks.push_back(receipt.task());
@@ -162,61 +206,91 @@ Error UnseenOutputError(const Plan& plan) {
           "give every node the same output folder, and do not delete it while a job runs"};
 }
 
+std::optional<Outcome> FindOutcome(Store& store, const Plan& plan, Pool& store_pool) {
+  auto outcome = Ledger(store, plan.state_url()).ReadOutcome(plan);
+  if (outcome) return outcome;
+  FaultOf([&] {
+    if (const auto published = OpenOutput(store, plan, store_pool)->FindPublished())
+      *outcome.emplace().mutable_status() = *published;
+  });
+  return outcome;
+}
+
 JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const CommitOptions& options,
                  Pool& store_pool) {
+  // Only a job that was found in its output has a version already. It has no parts to decide on.
+  if (proposal.status().state() == JobStatus::COMMITTED && proposal.status().report().has_version())
+    return proposal.status();
   const Ledger ledger(store, plan.state_url());
   const auto output = OpenOutput(store, plan, store_pool);
-  // The probe comes first, as it is deleted once the ending is stored.
-  const bool sees_output = SeesOutput(store, plan);
-  const bool may_decide = sees_output || proposal.status().state() != JobStatus::COMMITTED;
-  std::optional<Outcome> outcome;
+  // The probe comes first, as it is deleted once the job is published and its ending stored.
+  std::optional<Error> fault;
+  if (!SeesOutput(store, plan)) fault = UnseenOutputError(plan);
+  std::optional<JobStatus> published;
   std::optional<JobStatus> ending;
   store_pool.ParallelFor(2, [&](size_t step) {
-    if (step == 0) {
-      outcome = may_decide ? ledger.Decide(UnlessItErases(store, plan, *output, proposal, store_pool))
-                           : ledger.ReadOutcome(plan.job_id());
-    }
-    if (step == 1) ending = ledger.ReadEnding(plan.job_id());
+    if (step == 1) ending = ledger.ReadEnding(plan);
+    if (const auto unread = step == 0 ? FaultOf([&] { published = output->FindPublished(); }) : std::nullopt)
+      fault = fault.value_or(*unread);
   });
   if (ending) return *ending;
-  JobStatus status = outcome ? outcome->status() : proposal.status();
-  if (status.state() != JobStatus::COMMITTED) return UnlessOvertaken(ledger, *output, status);
+  if (published) return *published;
+
+  Outcome wanted = proposal;
+  if (!fault) {
+    wanted = UnlessItErases(store, plan, *output, proposal, store_pool);
+  } else if (proposal.status().state() == JobStatus::COMMITTED) {
+    if (!options.is_last_try) {
+      const auto stored = ledger.ReadOutcome(plan);
+      if (!stored || stored->status().state() == JobStatus::COMMITTED)
+        return Waiting(proposal.status(), *fault);
+    }
+    wanted = Failed(proposal.status(), ToFailure(*fault));
+  }
+  wanted.mutable_status()->set_run_id(RunOf(plan));
+  const Outcome outcome = ledger.Decide(wanted);
+  JobStatus status = outcome.status();
+  if (status.state() != JobStatus::COMMITTED) {
+    // Records that were restored or copied may lack an earlier decision to commit.
+    bool was_attempted = false;
+    FaultOf([&] { was_attempted = output->HasOpenAttempt() || output->FindPublished(); });
+    if (was_attempted) status = Withdraw(*output, status, std::nullopt, options.now_us);
+    return UnlessOvertaken(ledger, plan, *output, status);
+  }
   // Another leader has run the job since this one read its plan.
   if (plan.has_opening())
     return Commit(store, ledger.ReadRun(plan.job_id(), RunOf(plan)), proposal, options, store_pool);
-  try {
-    // Once a job is in the table's log, a clean-up may have deleted its probe.
-    if (!sees_output && !(outcome && output->HasPublished())) throw UnseenOutputError(plan);
-    return output->Publish(*outcome, options.now_us);
-  } catch (const Error& error) {
-    if (error.kind() == ErrorKind::kUnavailable) throw;
-    if (!options.is_last_try) {
-      status.set_state(JobStatus::RUNNING);
-      status.set_store_fault(ToFailure(error).message());
-      return status;
-    }
-    const Outcome failed = Failed(status, ToFailure(error));
-    const JobStatus decided = ledger.Decide(failed).status();
-    return UnlessOvertaken(ledger, *output,
-                           decided.state() == JobStatus::COMMITTED ? failed.status() : decided);
-  }
+  if (!fault) fault = FaultOf([&] { status = output->Publish(outcome, options.now_us); });
+  if (!fault) return status;
+  if (!options.is_last_try) return Waiting(status, *fault);
+  status = Withdraw(*output, Failed(status, ToFailure(*fault)).status(), fault, options.now_us);
+  return UnlessOvertaken(ledger, plan, *output, status);
 }
 
 void DeleteLeftovers(Store& store, const Plan& plan, Pool& store_pool) {
   const Ledger ledger(store, plan.state_url());
   const auto output = OpenOutput(store, plan, store_pool);
-  if (const auto outcome = ledger.ReadOutcome(plan.job_id())) {
-    try {
-      output->DeleteUnusedParts(*outcome);
-    } catch (const Error& error) {
-      // Parts that this node may not delete are left to a clean-up.
-      if (error.kind() == ErrorKind::kUnavailable) throw;
-    }
-    ledger.Retire(plan.job_id());
-  } else if (ledger.ReadPlan(plan.job_id())) {
-    return;  // Another process ended the same job and forgot it, and its id is in use again.
-  }
+  // Parts that this node may not delete are left to a clean-up.
+  FaultOf([&] { output->DeleteUnusedParts({}); });
+  // Another process may have ended the same job and forgotten it, and its id may be in use again.
+  if (const auto stored = ledger.ReadPlan(plan.job_id()); stored && RunOf(*stored) != RunOf(plan)) return;
+  ledger.Retire(plan.job_id());
   if (!output->KeepsRecords()) ledger.Forget(plan.job_id());
+}
+
+void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool) {
+  if (next.state_url() != LocalStateUrl(next.spec())) return;
+  const Ledger ledger(store, next.state_url());
+  for (const std::string& job_id :
+       next.spec().single_file() ? store.ListNames(next.state_url() + "/jobs") : ledger.QueuedJobs()) {
+    FaultOf([&] {
+      auto plan = ledger.ReadPlan(job_id);
+      if (!plan || !ledger.ReadEnding(*plan)) return;
+      // These records go with the output wherever it is copied.
+      plan->mutable_spec()->set_out(next.spec().out());
+      DeleteLeftovers(store, *plan, store_pool);
+    });
+  }
 }
 
 }  // namespace nearjoin

@@ -1,7 +1,10 @@
 // How a job ends. Any number of coordinators may run any of this at once, and at any later time.
 #pragma once
 
+#include <optional>
+#include <set>
 #include <span>
+#include <string>
 
 #include "base/pool.h"
 #include "plan/plan.pb.h"
@@ -17,8 +20,10 @@ Outcome Failed(JobStatus status, const Failure& failure);
 // A proposal to commit, from one receipt for each task, in order. It adds their rows to the report.
 Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus status);
 
-// The tasks that report a part which the store does not show at that size, found with one listing.
-// They must be done again before anyone proposes to commit.
+// The paths of those of the job's own parts that the store does not show at their size.
+std::set<std::string> MissingParts(Store& store, const Plan& plan,
+                                   const google::protobuf::RepeatedPtrField<Part>& parts);
+// The tasks that report such a part. They must be done again before anyone proposes to commit.
 std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::span<const Receipt> receipts);
 
 // Whether this node finds the probe that the plan's author left in the output. If not, it must neither run
@@ -31,13 +36,21 @@ struct CommitOptions {
   bool is_last_try = true;  // No other coordinator is likely to do better with the output.
 };
 
+// What is settled about a job that may have run before: its stored outcome or, if that is lost, the word of
+// its output. Either can be proposed to Commit.
+std::optional<Outcome> FindOutcome(Store& store, const Plan& plan, Pool& store_pool);
+
 // Proposes the job's outcome, then publishes whichever proposal won, and returns the status to store as the
-// ending. If the output cannot be seen or keeps refusing writes, the status is RUNNING and names the fault;
-// on the last try it is FAILED. Throws if the records cannot be written, or if the store is unavailable.
+// ending. A job that the output shows is COMMITTED, whatever is proposed or recorded.
+// If the output cannot be seen or keeps refusing writes, the status is RUNNING and names the fault. On the
+// last try it is FAILED, but only if the job can no longer be published. Throws if the records cannot be
+// written, or if the store is unavailable.
 JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const CommitOptions& options,
                  Pool& store_pool);
 
-// Deletes the parts outside the outcome of a job that has ended, and its working files.
+// Deletes the unused parts of a job that has ended, and its working files.
 void DeleteLeftovers(Store& store, const Plan& plan, Pool& store_pool);
+// The same for each earlier job without a cluster that ended and did not get that far. No leader would.
+void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool);
 
 }  // namespace nearjoin

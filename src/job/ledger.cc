@@ -14,13 +14,24 @@ namespace {
 
 constexpr const char* kPlan = "plan.json";
 constexpr const char* kOpened = "opened";
-constexpr const char* kOutcome = "outcome.json";
-constexpr const char* kEnding = "ending.json";
+constexpr const char* kOutcome = "outcome";
+constexpr const char* kEnding = "ending";
 constexpr const char* kProgress = "progress";
 constexpr const char* kHistory = "/history.json";
 
 // A late write may outlast its job, whose id may be used again.
 std::string OpenedName(const Plan& plan) { return std::format("{}/{}.json", kOpened, RunOf(plan)); }
+
+// A run takes the first of these names that holds no other run's record.
+std::string RecordName(const char* stem, int number) {
+  return number == 1 ? std::format("{}.json", stem) : std::format("{}.{}.json", stem, number);
+}
+
+// A record of format 1 has only the time of its run.
+bool IsOfRun(const JobStatus& status, const std::string& run_id, int64_t submitted_us) {
+  return status.run_id().empty() || run_id.empty() ? status.submitted_us() == submitted_us
+                                                   : status.run_id() == run_id;
+}
 
 Error NoPlanError(const std::string& state_url) {
   return {ErrorKind::kInput, std::format("a worker finds no plan under {}", state_url),
@@ -35,6 +46,8 @@ std::optional<Record> Ledger::Read(const std::string& job_id, const char* name) 
   const std::string url = JobFile(state_url_, job_id, name);
   if (!ReadRecord(store_, url, record)) return std::nullopt;
   if (!UnpackFiles(record)) throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url));
+  // The records may have been moved since it was written.
+  if constexpr (std::is_same_v<Record, Plan>) record.set_state_url(state_url_);
   return record;
 }
 
@@ -47,6 +60,27 @@ Record Ledger::WriteOnce(const std::string& job_id, const char* name, Record rec
   if (store_.PutIfAbsent(url, ToJson(packed))) return record;
   if (auto first = Read<Record>(job_id, name)) return *first;
   throw Error(ErrorKind::kUnavailable, std::format("the record {} exists, yet cannot be read", url));
+}
+
+template <typename Record>
+std::optional<Record> Ledger::ReadOfRun(const std::string& job_id, const char* stem, const Plan* plan) const {
+  std::optional<Plan> stored;
+  for (int number = 1;; ++number) {
+    auto record = Read<Record>(job_id, RecordName(stem, number).c_str());
+    if (record && plan == nullptr) stored = Read<Plan>(job_id, kPlan);
+    if (stored) plan = &*stored;
+    if (!record || plan == nullptr || IsOfRun(record->status(), RunOf(*plan), plan->submitted_us()))
+      return record;
+  }
+}
+
+template <typename Record>
+Record Ledger::WriteOnceForRun(const char* stem, const Record& record) const {
+  const JobStatus& own = record.status();
+  for (int number = 1;; ++number) {
+    Record first = WriteOnce(own.job_id(), RecordName(stem, number).c_str(), record);
+    if (IsOfRun(first.status(), own.run_id(), own.submitted_us())) return first;
+  }
 }
 
 Plan Ledger::Accept(const Plan& plan) const {
@@ -124,23 +158,29 @@ Progress Ledger::ReadProgress(const Plan& plan, Pool& store_pool) const {
   return all;
 }
 
-Outcome Ledger::Decide(Outcome proposal) const {
-  const std::string job_id = proposal.status().job_id();
-  return WriteOnce(job_id, kOutcome, std::move(proposal));
-}
+Outcome Ledger::Decide(const Outcome& proposal) const { return WriteOnceForRun(kOutcome, proposal); }
 
 JobStatus Ledger::End(const JobStatus& proposal) const {
   Ending ending;
   *ending.mutable_status() = proposal;
-  return WriteOnce(proposal.job_id(), kEnding, ending).status();
+  return WriteOnceForRun(kEnding, ending).status();
+}
+
+std::optional<Outcome> Ledger::ReadOutcome(const Plan& plan) const {
+  return ReadOfRun<Outcome>(plan.job_id(), kOutcome, &plan);
+}
+
+std::optional<JobStatus> Ledger::ReadEnding(const Plan& plan) const {
+  const auto ending = ReadOfRun<Ending>(plan.job_id(), kEnding, &plan);
+  return ending ? std::optional(ending->status()) : std::nullopt;
 }
 
 std::optional<Outcome> Ledger::ReadOutcome(const std::string& job_id) const {
-  return Read<Outcome>(job_id, kOutcome);
+  return ReadOfRun<Outcome>(job_id, kOutcome, nullptr);
 }
 
 std::optional<JobStatus> Ledger::ReadEnding(const std::string& job_id) const {
-  const auto ending = Read<Ending>(job_id, kEnding);
+  const auto ending = ReadOfRun<Ending>(job_id, kEnding, nullptr);
   return ending ? std::optional(ending->status()) : std::nullopt;
 }
 
@@ -177,9 +217,15 @@ History Ledger::ReadHistory() const {
 }
 
 void Ledger::Expire(const std::string& job_id) const {
-  store_.DeleteFolder(JobFile(state_url_, job_id, kOpened));
-  for (const char* name : {kOutcome, kEnding, kPlan}) store_.Delete(JobFile(state_url_, job_id, name));
-  store_.DeleteEmptyFolders(std::format("{}/jobs/{}", state_url_, job_id));
+  const std::string folder = std::format("{}/jobs/{}", state_url_, job_id);
+  const std::vector<std::string> names = store_.ListNames(folder);
+  if (std::ranges::count(names, kPlan) > 0) store_.Delete(JobFile(state_url_, job_id, kPlan));
+  for (const std::string& name : names) {
+    if (name == kOpened) store_.DeleteFolder(JobFile(state_url_, job_id, name));
+    if (name.starts_with(kOutcome) || name.starts_with(kEnding))
+      store_.Delete(JobFile(state_url_, job_id, name));
+  }
+  store_.DeleteEmptyFolders(folder);
 }
 
 void Ledger::Retire(const std::string& job_id) const {
@@ -189,8 +235,7 @@ void Ledger::Retire(const std::string& job_id) const {
 }
 
 void Ledger::Forget(const std::string& job_id) const {
-  store_.DeleteFolder(JobFile(state_url_, job_id, kOpened));
-  for (const char* name : {kPlan, kOutcome, kEnding}) store_.Delete(JobFile(state_url_, job_id, name));
+  Expire(job_id);
   // Another process may be starting a job here just now.
   if (store_.List(state_url_).empty()) store_.DeleteEmptyFolders(state_url_);
 }

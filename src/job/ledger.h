@@ -36,9 +36,13 @@ class Ledger {
   // All the receipts that were saved, and the latest report.
   Progress ReadProgress(const Plan& plan, Pool& store_pool) const;
 
-  // The first outcome and the first ending to be stored win. Each method returns the winner.
-  Outcome Decide(Outcome proposal) const;
+  // The first outcome and the first ending to be stored for a run win. Each method returns the winner.
+  // Those that another run left under the same id do not count.
+  Outcome Decide(const Outcome& proposal) const;
   JobStatus End(const JobStatus& proposal) const;
+  std::optional<Outcome> ReadOutcome(const Plan& plan) const;
+  std::optional<JobStatus> ReadEnding(const Plan& plan) const;
+  // Of the run whose plan is stored under this id or, if there is none, of any.
   std::optional<Outcome> ReadOutcome(const std::string& job_id) const;
   std::optional<JobStatus> ReadEnding(const std::string& job_id) const;
 
@@ -55,7 +59,7 @@ class Ledger {
   void Retire(const std::string& job_id) const;
   // Deletes the records too, but for the list of skipped rows.
   void Forget(const std::string& job_id) const;
-  // The same for a job that ended long ago. Its id is taken until the rest is gone.
+  // The same for a job that ended long ago. The plan goes first, since alone it is a job that has not ended.
   void Expire(const std::string& job_id) const;
 
  private:
@@ -64,6 +68,10 @@ class Ledger {
   std::optional<Record> Read(const std::string& job_id, const char* name) const;
   template <typename Record>
   Record WriteOnce(const std::string& job_id, const char* name, Record record) const;
+  template <typename Record>
+  std::optional<Record> ReadOfRun(const std::string& job_id, const char* stem, const Plan* plan) const;
+  template <typename Record>
+  Record WriteOnceForRun(const char* stem, const Record& record) const;
 
   Store& store_;
   std::string state_url_;

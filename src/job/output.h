@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/pool.h"
 #include "plan/plan.pb.h"
@@ -30,9 +31,13 @@ class Output {
   virtual bool HasRows() const = 0;
   // Shows the outcome's parts to readers. Returns its status, or that as SUPERSEDED. Safe to repeat and race.
   virtual JobStatus Publish(const Outcome& outcome, int64_t now_us) const = 0;
-  // Whether the output itself proves that the job was published there.
-  virtual bool HasPublished() const { return false; }
-  // Deletes every file in the job's folders that readers of this outcome do not need.
+  // The job's ending, if the output itself proves that the job was published there.
+  virtual std::optional<JobStatus> FindPublished() const { return std::nullopt; }
+  // Whether a write that would publish the job has begun, and may still land.
+  virtual bool HasOpenAttempt() const { return false; }
+  // Makes sure that, unless the job has been published by now, it never will be. Throws if it cannot.
+  virtual void Withdraw(int64_t /*now_us*/) const {}
+  // Of a job that has ended, or a draft. Deletes those files in its folders that no reader can need.
   virtual void DeleteUnusedParts(const Outcome& outcome) const = 0;
   // If not, the job's records are deleted when it ends, and its id may be used again.
   virtual bool KeepsRecords() const { return true; }

@@ -1,15 +1,19 @@
 // An output that is a Delta table. Parts are written inside it, and a log entry makes them a version.
 #include <arrow/type.h>
+#include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
 #include <cstring>
-#include <set>
+#include <format>
 
 #include "delta/actions.h"
+#include "delta/attempts.h"
+#include "delta/clean.h"
 #include "delta/columns.h"
 #include "delta/publish.h"
 #include "delta/schema.h"
 #include "index/index_format.h"
+#include "job/commit.h"
 #include "job/empty_input.h"
 #include "job/input_notes.h"
 #include "job/output.h"
@@ -19,6 +23,8 @@
 
 namespace nearjoin {
 namespace {
+
+constexpr const char* kReportNote = "nearjoinReport";
 
 // Gives the null type to those columns of the result that have none of their own: columns of nothing but
 // nulls, and all that come from a table with no rows.
@@ -66,7 +72,7 @@ class TableOutput : public Output {
     delta::Publication publication = EmptyPublication();
     publication.now_ms = now_us / 1000;
     publication.notes = NotesOf(plan_);
-    publication.notes["nearjoinReport"] = ToJson(status.report());
+    publication.notes[kReportNote] = ToJson(status.report());
     if (status.report().has_empty_input())
       publication.refusal_to_replace = EmptyInputError(plan_, status.report());
     if (plan_.has_index()) publication.properties = IndexProperties(outcome);
@@ -78,6 +84,16 @@ class TableOutput : public Output {
             {part.path(), part.size(), part.rows(), part.stats(), part.deletion_vector()});
       }
     }
+    publication.before_entry = [&](int64_t version) {
+      // The decision may be old, and another tool's vacuum may have come since.
+      if (const auto missing = MissingParts(store_, plan_, outcome.parts()); !missing.empty()) {
+        throw Error(ErrorKind::kInput,
+                    std::format("{}/{} was deleted before the job could commit it", url_, *missing.begin()),
+                    "run the job again, and give VACUUM a retention that is longer than any job");
+      }
+      delta::NoteAttempt(store_, url_, RunOf(plan_), version);
+      if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
+    };
     if (const auto version = delta::Publish(store_, url_, publication, &pool_)) {
       status.mutable_report()->set_version(*version);
     } else {
@@ -86,29 +102,53 @@ class TableOutput : public Output {
     return status;
   }
 
-  bool HasPublished() const override {
-    return delta::FindPublished(store_, url_, EmptyPublication()).has_value();
+  std::optional<JobStatus> FindPublished() const override {
+    const auto version = delta::FindPublished(store_, url_, EmptyPublication());
+    if (!version) return std::nullopt;
+    JobStatus status = StatusOf(plan_);
+    delta::Parsing(url_, [&] {
+      const std::string entry = store_.Get(delta::LogFileUrl(url_, *version)).value_or("");
+      delta::ParseActions(entry.substr(0, entry.find('\n')),
+                          [&](const std::string&, const delta::Json& info) {
+                            Report report;
+                            if (info.contains(kReportNote) &&
+                                google::protobuf::util::JsonStringToMessage(info[kReportNote].dump(), &report,
+                                                                            {.ignore_unknown_fields = true})
+                                    .ok())
+                              *status.mutable_report() = std::move(report);
+                          });
+    });
+    status.set_state(JobStatus::COMMITTED);
+    status.set_progress(1);
+    status.mutable_report()->set_version(*version);
+    return status;
   }
 
-  void DeleteUnusedParts(const Outcome& outcome) const override {
-    std::set<std::string> used;
-    for (const Part& part : outcome.parts()) used.insert(url_ + "/" + part.path());
-    DeleteAllBut(used, url_ + "/" + delta::DataFolder(RunOf(plan_)));
-    DeleteAllBut(used, url_ + "/" + delta::CompanionFolder(RunOf(plan_)));
+  bool HasOpenAttempt() const override { return delta::HasOpenAttempt(store_, url_, RunOf(plan_)); }
+
+  void Withdraw(int64_t now_us) const override {
+    // A bare mount point says nothing of what others can still write.
+    if (!SeesOutput(store_, plan_) && !store_.Stat(std::format("{}/{}", url_, delta::kNoticeName)) &&
+        store_.ListNames(std::format("{}/{}", url_, delta::kLogFolder)).empty())
+      throw UnseenOutputError(plan_);
+    const auto close_attempt = [&] {
+      delta::ForestallAttempt(store_, url_, RunOf(plan_), now_us / 1000);
+      if (HasOpenAttempt())
+        throw Error(ErrorKind::kInput, std::format("the job's entry may still reach the log of {}", url_));
+    };
+    // The job keeps its probe, and so its chance, while the store refuses to settle the matter.
+    close_attempt();
+    DeleteUnusedParts({});
+    close_attempt();
+  }
+
+  void DeleteUnusedParts(const Outcome& /*outcome*/) const override {
+    delta::DeleteLeftovers(store_, url_, RunOf(plan_), plan_.pinned_version(), pool_);
   }
 
  private:
-  void DeleteAllBut(const std::set<std::string>& used, const std::string& folder) const {
-    const auto first = used.lower_bound(folder + "/");
-    if (first == used.end() || !first->starts_with(folder + "/")) return store_.DeleteFolder(folder);
-    const std::vector<ObjectInfo> files = store_.List(folder);
-    pool_.ParallelFor(files.size(), [&](size_t i) {
-      if (!used.contains(files[i].url)) store_.Delete(files[i].url);
-    });
-  }
-
   delta::Publication EmptyPublication() const {
-    return {.job_id = plan_.run_id(),
+    return {.job_id = RunOf(plan_),
             .submitted_us = plan_.submitted_us(),
             .pinned_version = plan_.pinned_version(),
             .turn_version = plan_.has_turn_version() ? std::optional(plan_.turn_version()) : std::nullopt,

@@ -12,7 +12,8 @@ namespace nearjoin {
 
 // The format of each kind of record that has had only one.
 inline constexpr uint32_t kRecordVersion = 1;
-inline constexpr uint32_t kIndexVersion = 4;  // Of an index's manifest, and so of its lists.
+inline constexpr uint32_t kEndingVersion = 2;  // Of an outcome and an ending.
+inline constexpr uint32_t kIndexVersion = 4;   // Of an index's manifest, and so of its lists.
 
 // The format in which this build writes that kind of record.
 uint32_t FormatVersionOf(const google::protobuf::Message& record);

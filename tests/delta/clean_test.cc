@@ -1,5 +1,6 @@
 #include "delta/clean.h"
 
+#include "delta/attempts.h"
 #include "delta/deletion_vector.h"
 #include "delta/tables.h"
 #include "support/errors.h"
@@ -29,7 +30,7 @@ class InterruptedStore : public MemoryStore {
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
     return Step().MemoryStore::PutIfAbsent(url, bytes);
   }
-  void DeleteFolder(const std::string& folder) override { Step().MemoryStore::DeleteFolder(folder); }
+  void Delete(const std::string& url) override { Step().MemoryStore::Delete(url); }
 
  private:
   MemoryStore& Step() {
@@ -42,9 +43,18 @@ class InterruptedStore : public MemoryStore {
   std::function<void()> interruption_;
 };
 
+Cleaning Clean(Store& store, const CleanOptions& options) {
+  Pool pool;
+  return Clean(store, kTable, options, pool);
+}
+
+std::string ProbeOf(const std::string& id) {
+  return std::format("{}/{}/{}", kTable, CompanionFolder(id), kProbeName);
+}
+
 std::vector<std::string> CleanAt(Store& store, const CleanOptions& options) {
   std::vector<std::string> paths;
-  for (const ObjectInfo& file : Clean(store, kTable, options).deleted) {
+  for (const ObjectInfo& file : Clean(store, options).deleted) {
     EXPECT_EQ(store.Stat(file.url).has_value(), options.dry_run);
     paths.push_back(file.url.substr(kTable.size() + 1));
   }
@@ -62,18 +72,18 @@ void PublishAt(MemoryStore& store, int64_t now_ms, const std::string& id,
 TEST(Clean, KeepsEachVersionForTheRetentionAfterItWasReplaced) {
   MemoryStore store;
   PublishAt(store, 100, "a");
-  store.Put(kTable + "/_data/a/_companion", "");
+  store.Put(kTable + "/_data/a/_manifest.json", "");
   PublishAt(store, 200, "b");
   PublishAt(store, 300, "c", {"data/b/0.pq"});
   PublishAt(store, 400, "d", {"data/b/0.pq"});
-  store.Put(kTable + "/_data/d/_companion", "");
+  store.Put(kTable + "/_data/d/_manifest.json", "");
   store.Put(kTable + "/part-of-another-tool.parquet", "");
 
   store.now_ms = 1000;
   EXPECT_THAT(CleanAt(store, {.retention_ms = 801, .now_ms = 1000}), IsEmpty());
   for (const bool dry_run : {true, false}) {
     EXPECT_THAT(CleanAt(store, {.retention_ms = 700, .now_ms = 1000, .dry_run = dry_run}),
-                ElementsAre("_data/a/_companion", "data/a/0.pq"));
+                ElementsAre("_data/a/_manifest.json", "data/a/0.pq"));
   }
   EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), ElementsAre("data/c/0.pq"));
   EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), IsEmpty());
@@ -108,15 +118,17 @@ TEST(Clean, KeepsWhatAnUnfinishedJobWroteOrMayKeep) {
   MemoryStore store;
   PublishAt(store, 100, "pinned");
   store.now_ms = 150;
+  store.Put(ProbeOf("unfinished"), "");
   Job(store, "unfinished", 1, 1);
   PublishAt(store, 200, "b");
   PublishAt(store, 300, "c");
-  store.Put(kTable + "/data/c/lost-attempt.pq", "");
+  store.Put(kTable + "/data/c/7-lost.pq", "");
 
-  EXPECT_THAT(Clean(store, kTable, {.dry_run = true}).unfinished_jobs, ElementsAre("unfinished"));
-  EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), ElementsAre("data/b/0.pq", "data/c/lost-attempt.pq"));
-  EXPECT_THAT(CleanAt(store, {.now_ms = 1000, .has_ended = [](const std::string&) { return true; }}),
-              ElementsAre("data/pinned/0.pq", "data/unfinished/0.pq"));
+  EXPECT_THAT(Clean(store, {.dry_run = true}).unfinished_jobs, ElementsAre("unfinished"));
+  EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), ElementsAre("data/b/0.pq", "data/c/7-lost.pq"));
+  EXPECT_THAT(
+      CleanAt(store, {.now_ms = 1000, .has_ended = [](auto&&...) { return -1; }}),
+      ElementsAre("_data/unfinished/_put_if_absent.probe", "data/pinned/0.pq", "data/unfinished/0.pq"));
 }
 
 TEST(Clean, AClockThatIsAheadOfTheStoresShortensNoRetention) {
@@ -129,10 +141,58 @@ TEST(Clean, AClockThatIsAheadOfTheStoresShortensNoRetention) {
   EXPECT_THAT(CleanAt(store, {.retention_ms = 500, .now_ms = 9000}), ElementsAre("data/a/0.pq"));
 }
 
+TEST(Clean, KeepsWhatNoJobWrote) {
+  MemoryStore store;
+  PublishAt(store, 100, "a");
+  PublishAt(store, 200, "b");
+  for (const char* name : {"data/a/0.pq.sha256", "data/b/copy-of-0.pq", "_data/a/_SUCCESS"})
+    store.Put(kTable + "/" + name, "");
+  store.now_ms = 1000;
+  EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), ElementsAre("data/a/0.pq"));
+  Pool pool;
+  DeleteLeftovers(store, kTable, "b", 0, pool);
+  EXPECT_THAT(store.ListNames(kTable + "/data/a"), ElementsAre("0.pq.sha256"));
+  EXPECT_THAT(store.ListNames(kTable + "/data/b"), ElementsAre("0.pq", "copy-of-0.pq"));
+}
+
+TEST(Clean, KeepsTheVersionsThatAJobReads) {
+  MemoryStore store;
+  for (const char* id : {"a", "b", "c"}) PublishAt(store, 100, id);
+  EXPECT_THAT(CleanAt(store, {.now_ms = 1000, .oldest_in_use = [] { return 1; }}),
+              ElementsAre("data/a/0.pq"));
+}
+
+TEST(Clean, AJobThatHasEndedKeepsItsFilesWhileItsEntryMayLand) {
+  MemoryStore store;
+  PublishAt(store, 100, "a");
+  store.Put(ProbeOf("late"), "");
+  Job(store, "late", 1, 1);
+  NoteAttempt(store, kTable, "late", 1);
+  const CleanOptions options{.now_ms = 1000, .has_ended = [](auto&&...) { return -1; }};
+  Pool pool;
+  DeleteLeftovers(store, kTable, "late", 0, pool);
+  EXPECT_THAT(CleanAt(store, options), IsEmpty());
+  PublishAt(store, 200, "b");
+  EXPECT_THAT(CleanAt(store, options), testing::Contains("data/late/0.pq"));
+}
+
+TEST(Clean, TheEndOfAJobSparesEveryVersionThatHasItsFiles) {
+  MemoryStore store;
+  for (const char* id : {"a", "b", "c"}) PublishAt(store, 100, id);
+  Pool pool;
+  for (const std::string id : {"a", "b", "c"}) {
+    store.Put(ProbeOf(id), "");
+    store.Put(std::format("{}/data/{}/7-lost.pq", kTable, id), "");
+    DeleteLeftovers(store, kTable, id, /*pinned_version=*/9, pool);
+    EXPECT_THAT(store.ListNames(std::format("{}/data/{}", kTable, id)), ElementsAre("0.pq"));
+  }
+  EXPECT_THAT(store.List(kTable + "/_data"), IsEmpty());
+}
+
 TEST(Clean, RefusesSomeoneElsesFolder) {
   MemoryStore store;
   store.Put(kTable + "/photo.jpg", "");
-  EXPECT_THAT([&] { Clean(store, kTable, {}); }, Fails(ErrorKind::kUsage, "photo.jpg"));
+  EXPECT_THAT([&] { Clean(store, {}); }, Fails(ErrorKind::kUsage, "photo.jpg"));
 }
 
 // A refresh that pinned version 0 keeps its file, which version 1 dropped. The clean-up has seen no file of
@@ -148,7 +208,7 @@ TEST(Clean, NeverDeletesAFileThatARacingJobRevives) {
       refresh.files.push_back({.path = "data/a/0.pq"});
       PublishAt(store, 200, "b");
 
-      const std::function<void()> clean = [&] { Clean(store, kTable, {.now_ms = 9000}); };
+      const std::function<void()> clean = [&] { Clean(store, {.now_ms = 9000}); };
       const std::function<void()> publish = [&] {
         try {
           commits += Publish(store, kTable, refresh) == 2;

@@ -227,7 +227,8 @@ TEST_F(Log, SurvivesMutations) {
         EXPECT_EQ(ReadDeletedRows(store, kTable, file.deletion_vector).size(), file.deleted_rows);
       }
       Publish(store, kTable, job);
-      Clean(store, kTable, {.dry_run = true});
+      Pool pool;
+      Clean(store, kTable, {.dry_run = true}, pool);
     } catch (const Error& error) {
       ++refused;
       EXPECT_THAT(error.kind(), testing::AnyOf(ErrorKind::kInput, ErrorKind::kUsage))

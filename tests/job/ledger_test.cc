@@ -12,6 +12,7 @@ class LedgerTest : public testing::Test {
     Plan plan;
     plan.set_job_id("job");
     plan.set_run_id(run_id);
+    plan.set_state_url("/state");
     return plan;
   }
 

@@ -91,6 +91,32 @@ TEST_F(LifecycleTest, AReusedIdDoesNotInheritTheEndOfAHalfForgottenRun) {
   EXPECT_THAT(ledger.QueuedJobs(), SizeIs(1));
 }
 
+TEST_F(LifecycleTest, AReusedIdIgnoresTheOutcomeAndEndingThatTheEarlierRunStoresLate) {
+  const Plan first = Submit("job");
+  RunToEnd(first);
+  const Plan second = Submit("job");
+  ledger.End(Decide(first, JobStatus::COMMITTED));
+  DeleteLeftovers(store, first, pool);
+  EXPECT_FALSE(ledger.ReadOutcome("job"));
+  EXPECT_FALSE(ledger.ReadEnding("job"));
+  EXPECT_TRUE(SeesOutput(store, second));
+  EXPECT_EQ(ledger.End(Decide(second, JobStatus::FAILED)).state(), JobStatus::FAILED);
+  EXPECT_EQ(Decide(second, JobStatus::CANCELLED).state(), JobStatus::FAILED);
+  DeleteLeftovers(store, second, pool);
+  EXPECT_THAT(store.List(state_url), IsEmpty());
+}
+
+TEST_F(LifecycleTest, TheNextJobDeletesWhatOneThatEndedHasLeft) {
+  for (const std::string job_id : {"job", ""}) {
+    const Plan first = Submit(job_id);
+    ledger.End(Decide(first, JobStatus::COMMITTED));
+    const Plan second = Submit(job_id);
+    EXPECT_NE(second.run_id(), first.run_id());
+    RunToEnd(second);
+    EXPECT_THAT(store.List(state_url), IsEmpty());
+  }
+}
+
 TEST_F(LifecycleTest, ARerunTakesUpAJobThatOnlyLacksPublishing) {
   const Plan first = Submit();
   const JobStatus status = Decide(first, JobStatus::COMMITTED);
@@ -151,9 +177,10 @@ TEST_F(LifecycleTest, CleanFreesTheWorkingFilesOfAJobAbandonedBeforePublishing) 
   const Plan plan = Submit();
   store.Put(ScratchFolder(plan) + "/queries-0", "rows");
   Decide(plan, JobStatus::COMMITTED);
-  CleanState(store, {.state_url = state_url, .abandoned_before_ms = 1, .dry_run = false});
+  store.now_ms = 2;
+  Clean(store, {.out = Spec().out(), .now_ms = 2, .dry_run = false}, pool);
   EXPECT_THAT(store.List(ScratchFolder(plan)), IsEmpty());
-  EXPECT_FALSE(RunHasEnded(store, state_url, plan.run_id()));
+  EXPECT_FALSE(ledger.ReadEnding(plan));
 }
 
 }  // namespace

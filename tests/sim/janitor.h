@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "cluster/runtime.h"
-#include "delta/clean.h"
 #include "job/clean.h"
 
 namespace nearjoin::sim {
@@ -25,12 +24,9 @@ class Janitor : public Node {
   void Start() override {
     const auto clean = [&store = runtime_.store(), chores = chores_, now_ms = runtime_.WallMicros() / 1000,
                         out = chores_.outputs[runtime_.Random() % chores_.outputs.size()]] {
-      CleanState(store, {.state_url = chores.state_url, .dry_run = false});
-      const auto has_ended = [&](const std::string& run) {
-        return RunHasEnded(store, chores.state_url, run);
-      };
-      delta::Clean(store, out,
-                   {.retention_ms = chores.retention_ms, .now_ms = now_ms, .has_ended = has_ended});
+      Pool one_call_at_a_time;
+      Clean(store, {out, chores.state_url, chores.retention_ms, now_ms, /*dry_run=*/false},
+            one_call_at_a_time);
     };
     runtime_.Spawn(Runtime::Lane::kStore, 0, clean, [this](const std::optional<Error>& error) {
       const bool is_passing = !error || error->kind() == ErrorKind::kUnavailable ||

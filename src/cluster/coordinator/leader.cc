@@ -32,7 +32,7 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
     if (is_just_opened) return {plan};
   }
   // In this order, since the probe is deleted after the outcome is stored.
-  return {plan, SeesOutput(store, *plan), ledger.ReadOutcome(plan->job_id()),
+  return {plan, SeesOutput(store, *plan), FindOutcome(store, *plan, store_pool),
           ledger.ReadProgress(*plan, store_pool)};
 }
 

@@ -1,0 +1,57 @@
+#include "delta/attempts.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "delta/layout.h"
+#include "delta/replay.h"
+
+namespace nearjoin::delta {
+namespace {
+
+struct Attempt {
+  int64_t version = -1;
+  int64_t log_version = -1;
+};
+
+Attempt ReadAttempt(Store& store, const std::string& url, const std::string& job_id) {
+  const int64_t version = LatestAttempt(store.List(std::format("{}/{}", url, CompanionFolder(job_id))));
+  if (version < 0) return {};
+  return {version,
+          Parsing(url, [&] { return Replay(store, url, Detail::kMetadata).value_or(State()).version; })};
+}
+
+}  // namespace
+
+void NoteAttempt(Store& store, const std::string& url, const std::string& job_id, int64_t version) {
+  store.Put(std::format("{}/{}/{}{}", url, CompanionFolder(job_id), kAttemptPrefix, version), "");
+}
+
+int64_t LatestAttempt(std::span<const ObjectInfo> files) {
+  int64_t latest = -1;
+  for (const ObjectInfo& file : files) {
+    const std::string name = file.url.substr(file.url.rfind('/') + 1);
+    int64_t version = 0;
+    if (name.starts_with(kAttemptPrefix) && absl::SimpleAtoi(name.substr(kAttemptPrefix.size()), &version))
+      latest = std::max(latest, version);
+  }
+  return latest;
+}
+
+bool HasOpenAttempt(Store& store, const std::string& url, const std::string& job_id) {
+  const Attempt attempt = ReadAttempt(store, url, job_id);
+  return attempt.version > attempt.log_version;
+}
+
+void ForestallAttempt(Store& store, const std::string& url, const std::string& job_id, int64_t now_ms) {
+  const Attempt attempt = ReadAttempt(store, url, job_id);
+  if (attempt.log_version < 0 || attempt.version != attempt.log_version + 1) return;
+  store.PutIfAbsent(LogFileUrl(url, attempt.version),
+                    FormatAction("commitInfo", {{"timestamp", now_ms},
+                                                {"operation", "WITHDRAW"},
+                                                {"operationParameters", {{"job", job_id}}},
+                                                {"engineInfo", "nearjoin"}}));
+}
+
+}  // namespace nearjoin::delta

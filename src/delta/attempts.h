@@ -1,0 +1,30 @@
+// Tells, from the table alone, whether a job's log entry may still be written.
+//
+// A job may write an entry only while its probe is there. It notes the version in its folder first, and looks
+// for the probe next. Whoever gives the job up deletes the probe first, and looks for notes next. So in any
+// race one sees the other. A write may land however late, but not once the log has that version.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "store/store.h"
+
+namespace nearjoin::delta {
+
+// The version follows.
+inline constexpr std::string_view kAttemptPrefix = "_writes_version_";
+
+void NoteAttempt(Store& store, const std::string& url, const std::string& job_id, int64_t version);
+
+// The latest version that is noted among a job's files, or -1.
+int64_t LatestAttempt(std::span<const ObjectInfo> files);
+
+// Whether the job has noted a version that the log does not have yet.
+bool HasOpenAttempt(Store& store, const std::string& url, const std::string& job_id);
+
+// Takes that version, if it is the next of a table that exists, with an entry that changes nothing.
+void ForestallAttempt(Store& store, const std::string& url, const std::string& job_id, int64_t now_ms);
+
+}  // namespace nearjoin::delta

@@ -1,0 +1,121 @@
+"""Follows docs/backup.md, and loses or restores records in the ways that it says cost no result."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+from deltalake import DeltaTable
+from harness import REPOSITORY, USAGE, wait_until
+from oracle import read_rows
+
+BACK_UP, RESTORE_TABLE, RESTORE_STATE = re.findall(
+    r"```sh no-run\n(.*?)```", (REPOSITORY / "docs/backup.md").read_text(), re.DOTALL
+)
+
+
+def shell(commands, table="nights"):
+    subprocess.run(["bash", "-euo", "pipefail", "-c", commands.replace("nights", table)], check=True)
+
+
+@pytest.fixture
+def own_cluster(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return start_cluster(1, "--state", tmp_path / "state")
+
+
+@pytest.fixture
+def night(small_tables, own_cluster):
+    def command(day):
+        names = ["--job-id", f"night-{day}", "--partition", f"day={day}"]
+        return ["join", *small_tables, "--out", "nights", *names, "--cluster", own_cluster.file]
+
+    return command
+
+
+def stop(cluster):
+    for node in cluster.nodes:
+        cluster.kill(node)
+
+
+def start(cluster):
+    for node in cluster.nodes:
+        cluster.restart(node)
+
+
+def wait_for_empty_queue(folder):
+    wait_until(lambda: not list(folder.glob("state/queue/*")))
+
+
+@pytest.mark.parametrize("lost", [["state"], ["state", "nights"]], ids=["records", "all"])
+def test_a_backup_from_the_middle_of_a_job_is_restored(nearjoin, own_cluster, night, tmp_path, lost):
+    nearjoin.run(*night(1))
+    wait_for_empty_queue(tmp_path)
+    # The second night is stored, and cannot end before the backup is complete.
+    blocker = tmp_path / "state/jobs/night-2/outcome.json"
+    blocker.mkdir(parents=True)
+    nearjoin.run(*night(2), "--detach")
+    stop(own_cluster)
+    blocker.rmdir()
+    shell(BACK_UP)
+    start(own_cluster)
+    nearjoin.run(*night(2))
+    wait_for_empty_queue(tmp_path)
+    digest = nearjoin.json("digest", "nights")["digest"]
+
+    stop(own_cluster)
+    for folder in lost:
+        shutil.rmtree(folder)
+    shell(RESTORE_STATE)
+    if "nights" in lost:
+        shell(RESTORE_TABLE)
+        assert DeltaTable("nights").to_pyarrow_table().num_rows == 50 * 20
+    start(own_cluster)
+
+    for day in (1, 2):
+        report = nearjoin.json("wait", f"night-{day}", "--cluster", own_cluster.file)
+        assert (report["version"], report["result_rows"]) == (day - 1, 50 * 20)
+    wait_for_empty_queue(tmp_path)
+    nearjoin.run("clean", "--out", "nights", "--state", "state", "--retention", "0s", "--delete")
+    assert nearjoin.json("digest", "nights")["digest"] == digest
+
+
+def test_a_restored_index_serves_joins_and_is_refreshed(nearjoin, small_tables, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "state").mkdir()
+    build = ["index", *small_tables[2:], "--out", "index", "--lists", 8]
+    join = ["join", *small_tables, "--index", "index", "--approx", "--nprobe", 2, "--out"]
+    nearjoin.run(*build)
+    nearjoin.run(*join, "before")
+    shell(BACK_UP, "index")
+    shutil.rmtree("index")
+    shell(RESTORE_TABLE, "index")
+
+    nearjoin.run(*join, "after")
+    assert read_rows(tmp_path / "after") == read_rows(tmp_path / "before")
+    assert nearjoin.json(*build)["version"] == 1
+
+
+@pytest.mark.parametrize("is_moved", [False, True], ids=["in-place", "moved"])
+def test_cancel_is_too_late_for_a_job_that_only_the_log_knows_as_committed(
+    nearjoin, own_cluster, night, tmp_path, is_moved
+):
+    nearjoin.run(*night(1))
+    wait_for_empty_queue(tmp_path)
+    digest = nearjoin.json("digest", "nights")["digest"]
+    stop(own_cluster)
+    for name in ("outcome.json", "ending.json"):
+        (tmp_path / "state/jobs/night-1" / name).unlink()
+    state = tmp_path / "state"
+    if is_moved:
+        state = state.rename(tmp_path / "moved")
+        command = own_cluster.coordinators[0]["command"]
+        command[command.index("--state") + 1] = str(state)
+    start(own_cluster)
+
+    assert (
+        nearjoin.json("cancel", "night-1", "--cluster", own_cluster.file, code=USAGE)["state"] == "committed"
+    )
+    wait_until(lambda: not list(state.glob("queue/*")))
+    assert (state / "jobs/night-1/ending.json").exists()
+    assert nearjoin.json("digest", "nights")["digest"] == digest

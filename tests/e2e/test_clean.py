@@ -1,0 +1,80 @@
+"""`clean`, on tables that are copied, restored, in use, or left behind by a killed job."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from deltalake import DeltaTable
+from harness import CANCELLED, wait_until
+
+AT_ONCE = ["--retention", "0s", "--delete"]
+
+
+@pytest.fixture(autouse=True)
+def in_own_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def rows_in(table, version=None):
+    return DeltaTable(table, version=version).to_pyarrow_table().num_rows
+
+
+@pytest.mark.parametrize("entries", [0, 1])
+def test_a_table_whose_log_is_still_being_restored_keeps_its_files(nearjoin, small_tables, entries):
+    for k in (1, 2):
+        nearjoin.run("join", *small_tables, "--out", "out", "-k", k)
+    late = sorted(Path("out/_delta_log").iterdir())[entries:]
+    for entry in late:
+        entry.rename(entry.name)
+    assert nearjoin.json("clean", "--out", "out", *AT_ONCE)["files"] == []
+    for entry in late:
+        Path(entry.name).rename(entry)
+    assert [rows_in("out", version) for version in (0, 1)] == [50, 100]
+
+
+def test_a_shallow_copy_does_not_speak_for_the_original(nearjoin, small_tables, start_cluster):
+    cluster = start_cluster(1)
+    join = ["join", *small_tables, "--cluster", cluster.file, "--out"]
+    nearjoin.run(*join, "out", "-k", 1)
+    shutil.copytree("out/_delta_log", "copy/_delta_log")
+    Path("copy/data").symlink_to("../out/data")
+    nearjoin.run(*join, "out", "-k", 2)
+    nearjoin.run(*join, "copy", "-k", 3)
+    nearjoin.run("clean", "--out", "copy", "--state", cluster.folder / "state", *AT_ONCE)
+    assert [rows_in("out", version) for version in (0, 1)] == [50, 100]
+
+
+def test_a_queued_join_keeps_its_version_of_an_index(nearjoin, small_tables, endless_tables, start_cluster):
+    cluster = start_cluster(1, "--threads", 1)
+    client = ["--cluster", cluster.file]
+    build = ["index", *small_tables[2:], "--out", "index", "--lists", 8]
+    nearjoin.run(*build)
+    nearjoin.run("join", *endless_tables, "--out", "endless", "--job-id", "endless", "--detach", *client)
+    through_index = ["--index", "index", "--approx", "--nprobe", 2]
+    nearjoin.run(
+        "join", *small_tables, *through_index, "--out", "out", "--job-id", "queued", "--detach", *client
+    )
+    nearjoin.run(*build, "--seed", 5)
+    clean = ["clean", "--out", "index", "--state", cluster.folder / "state", *AT_ONCE]
+
+    assert nearjoin.json(*clean)["files"] == []
+    nearjoin.run("cancel", "endless", *client)
+    assert nearjoin.json("wait", "queued", *client)["result_rows"] == 50 * 20
+    assert any(file.endswith("_lists.bin") for file in nearjoin.json(*clean)["files"])
+
+
+@pytest.mark.parametrize("killed_at", ["_nearjoin/jobs/*/plan.json", "data/killed-*/*.pq"])
+def test_a_killed_job_is_given_up_just_as_listed(nearjoin, small_tables, endless_tables, killed_at):
+    join = ["join", *endless_tables, "--out", "out", "--job-id", "killed", "--block-rows", 100]
+    killed = nearjoin.start(*join)
+    wait_until(lambda: list(Path("out").glob(killed_at)))
+    killed.kill()
+    killed.wait()
+    for _ in range(2):
+        nearjoin.run("join", *small_tables, "--out", "out")
+
+    listed = nearjoin.json("clean", "--out", "out", "--retention", "0s")
+    deleted = nearjoin.json("clean", "--out", "out", *AT_ONCE)
+    assert (deleted["files"], deleted["unfinished_jobs"]) == (listed["files"], [])
+    assert sorted(map(str, Path.cwd().glob("out/data/*/*"))) == nearjoin.json("files", "out")["files"]
+    nearjoin.run(*join, code=CANCELLED)
