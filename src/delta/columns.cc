@@ -1,6 +1,7 @@
 #include "delta/columns.h"
 
 #include <absl/strings/match.h>
+#include <arrow/extension_type.h>
 #include <arrow/type.h>
 #include <arrow/type_traits.h>
 
@@ -14,6 +15,8 @@ namespace {
 
 // In the metadata of a column that no file has yet.
 constexpr const char* kUnwrittenKey = "nearjoin.unwritten";
+// In that of a column with durations.
+constexpr const char* kUnitsKey = "nearjoin.units";
 
 Json FieldsOf(const std::string& schema) {
   return schema.empty() ? Json::array() : ParseJson(schema).at("fields");
@@ -43,6 +46,20 @@ bool IsNull(const arrow::Field& column) { return column.type()->id() == arrow::T
 // Delta's own notes on a column, such as an invariant, bind every writer.
 bool IsRule(const std::string& key) { return key.starts_with("delta."); }
 
+std::string UnitsIn(const arrow::DataType& type) {
+  if (type.id() == arrow::Type::DURATION) return type.ToString();
+  if (type.id() == arrow::Type::DICTIONARY)
+    return UnitsIn(*static_cast<const arrow::DictionaryType&>(type).value_type());
+  if (type.id() == arrow::Type::EXTENSION)
+    return UnitsIn(*static_cast<const arrow::ExtensionType&>(type).storage_type());
+  std::string units;
+  for (const auto& field : type.fields()) {
+    if (const std::string inner = UnitsIn(*field->type()); !inner.empty())
+      units += (units.empty() ? "" : ", ") + inner;
+  }
+  return units;
+}
+
 // An integer or a decimal that turns out too large fails the job when it is written.
 bool CanHold(const arrow::DataType& stored, const std::shared_ptr<arrow::Field>& column) {
   if (IsNull(*column)) return true;
@@ -57,19 +74,57 @@ bool CanHold(const arrow::DataType& stored, const std::shared_ptr<arrow::Field>&
     if (arrow::is_decimal(type)) return static_cast<const arrow::DecimalType&>(type).scale();
     return arrow::is_integer(type) ? 0 : -1;
   };
-  return scale_of(*own) >= 0 && scale_of(*own) <= scale_of(stored);
+  return UnitsIn(*column->type()).empty() && scale_of(*own) >= 0 && scale_of(*own) <= scale_of(stored);
 }
 
-void RequireNoRules(const Json& field, const std::string& url) {
-  std::string rule = field.value("nullable", true) ? "" : "NOT NULL";
-  for (const Json metadata = MetadataOf(field); const auto& note : metadata.items()) {
-    if (IsRule(note.key())) rule = note.key();
+// The keys under which an array or a map has its inner types.
+constexpr const char* kInnerTypes[] = {"elementType", "keyType", "valueType"};
+
+// The first rule on a field, or within a type. Empty if there is none.
+std::string RuleIn(const Json& node) {
+  if (!node.is_object()) return "";
+  for (const char* key : {"nullable", "containsNull", "valueContainsNull"}) {
+    if (!node.value(key, true)) return "NOT NULL";
   }
-  if (rule.empty()) return;
-  throw Error(ErrorKind::kUsage,
-              std::format("column '{}' of {} uses {}, under which nearjoin cannot write",
-                          field.at("name").get<std::string>(), url, rule),
-              "remove it from the table, or choose another output");
+  for (const Json metadata = MetadataOf(node); const auto& note : metadata.items()) {
+    if (IsRule(note.key())) return note.key();
+  }
+  Json inner = node.value("fields", Json::array());
+  inner.push_back(node.at("type"));
+  for (const char* key : kInnerTypes) inner.push_back(node.value(key, Json()));
+  for (const Json& each : inner) {
+    if (std::string rule = RuleIn(each); !rule.empty()) return rule;
+  }
+  return "";
+}
+
+// Gives each field within `type` the comment and the like of its namesake within `earlier`.
+void CopyNotes(const Json& earlier, Json& type) {
+  if (!earlier.is_object() || !type.is_object()) return;
+  for (const char* key : kInnerTypes) {
+    if (earlier.contains(key) && type.contains(key)) CopyNotes(earlier[key], type[key]);
+  }
+  if (!earlier.contains("fields") || !type.contains("fields")) return;
+  Json namesakes = earlier["fields"];
+  for (Json& field : type["fields"]) {
+    const auto same = Find(namesakes, field.at("name"));
+    if (same == namesakes.end()) continue;
+    field["metadata"] = MetadataOf(*same);
+    CopyNotes(same->at("type"), field["type"]);
+  }
+}
+
+Error MisfitError(const std::string& own, const std::string& stored, const std::string& url) {
+  return {ErrorKind::kUsage,
+          std::format("the result has the column '{}', and the partitions in {} have '{}'", own, url, stored),
+          "cast the column in the input, or name a new folder as --out"};
+}
+
+void NoteUnits(Json& field, const std::string& units, const std::string& url) {
+  const std::string name = field.at("name");
+  if (const std::string stored = MetadataOf(field).value(kUnitsKey, units); stored != units)
+    throw MisfitError(name + ": " + units, name + ": " + stored, url);
+  field["metadata"][kUnitsKey] = units;
 }
 
 }  // namespace
@@ -88,10 +143,28 @@ std::shared_ptr<arrow::Schema> FitColumns(const arrow::Schema& columns, const st
   return arrow::schema(fitted);
 }
 
-std::string AddColumns(const std::string& table_schema, const arrow::Schema& columns, Joining joining,
+Units UnitsOf(const arrow::Schema& columns) {
+  Units units;
+  for (const auto& column : columns.fields()) {
+    if (std::string own = UnitsIn(*column->type()); !own.empty()) units[column->name()] = std::move(own);
+  }
+  return units;
+}
+
+void RequireNoRules(const std::string& table_schema, const std::string& url) {
+  for (const Json& field : FieldsOf(table_schema)) {
+    const std::string rule = RuleIn(field);
+    if (rule.empty()) continue;
+    throw Error(ErrorKind::kUsage,
+                std::format("column '{}' of {} uses {}, under which nearjoin cannot write",
+                            field.at("name").get<std::string>(), url, rule),
+                "remove it from the table, or choose another output");
+  }
+}
+
+std::string AddColumns(const std::string& table_schema, const arrow::Schema& columns, const Joining& joining,
                        const std::string& url) {
   Json table = FieldsOf(table_schema);
-  for (const Json& field : table) RequireNoRules(field, url);
   for (const auto& column : columns.fields()) {
     auto stored = Find(table, column->name());
     if (stored == table.end()) {
@@ -99,31 +172,25 @@ std::string AddColumns(const std::string& table_schema, const arrow::Schema& col
       (*stored)["metadata"][kUnwrittenKey] = true;
     } else if (joining.has_files && !IsNull(*column) && !ToField(*stored)->Equals(column)) {
       if (!IsUnwritten(*stored) || joining.types_are_fixed || stored->at("name") != column->name()) {
-        throw Error(ErrorKind::kUsage,
-                    std::format("the result has the column '{}', and the partitions in {} have '{}'",
-                                column->ToString(), url, ToField(*stored)->ToString()),
-                    "cast the column in the input, or name a new folder as --out");
+        throw MisfitError(column->ToString(), ToField(*stored)->ToString(), url);
       }
       (*stored)["type"] = ToJson(column).at("type");
     }
     if (joining.has_files && !IsNull(*column) && IsUnwritten(*stored))
       (*stored)["metadata"].erase(kUnwrittenKey);
   }
+  for (const auto& [name, units] : joining.units) {
+    const auto stored = Find(table, name);
+    if (joining.has_files && stored != table.end() && !IsUnwritten(*stored)) NoteUnits(*stored, units, url);
+  }
   // Another tool's spelling stays, so that an unchanged schema is no change of the table.
   return table == FieldsOf(table_schema) ? table_schema : SchemaOf(table);
 }
 
 std::string ReplaceColumns(const std::string& table_schema, const arrow::Schema& columns) {
-  Json earlier = FieldsOf(table_schema);
-  Json fields = FieldsOf(FormatSchema(columns));
-  for (Json& field : fields) {
-    const auto same = Find(earlier, field.at("name"));
-    if (same == earlier.end()) continue;
-    for (const Json metadata = MetadataOf(*same); const auto& note : metadata.items()) {
-      if (!IsRule(note.key())) field["metadata"][note.key()] = note.value();
-    }
-  }
-  return SchemaOf(fields);
+  Json schema = ParseJson(FormatSchema(columns));
+  CopyNotes({{"fields", FieldsOf(table_schema)}}, schema);
+  return schema.dump();
 }
 
 }  // namespace nearjoin::delta

@@ -4,6 +4,7 @@
 
 #include <arrow/type_fwd.h>
 
+#include <map>
 #include <memory>
 #include <string>
 
@@ -14,13 +15,21 @@ namespace nearjoin::delta {
 // must leave it out.
 std::shared_ptr<arrow::Schema> FitColumns(const arrow::Schema& columns, const std::string& table_schema);
 
+// Delta holds a duration as a bare number. These are the units of those within each column, by its name.
+using Units = std::map<std::string, std::string>;
+Units UnitsOf(const arrow::Schema& columns);
+
+// Throws kUsage if a column, at any depth, has a rule that binds writers, such as NOT NULL.
+void RequireNoRules(const std::string& table_schema, const std::string& url);
+
 // The table's schema once a partition with these columns has joined it. Until some file has a column, a later
 // partition may give it another type, unless `types_are_fixed`. Throws kUsage if they do not fit.
 struct Joining {
   bool has_files = true;
   bool types_are_fixed = false;
+  Units units;
 };
-std::string AddColumns(const std::string& table_schema, const arrow::Schema& columns, Joining joining,
+std::string AddColumns(const std::string& table_schema, const arrow::Schema& columns, const Joining& joining,
                        const std::string& url);
 
 // The schema of a table whose rows are all replaced. A column that stays keeps its comment and the like.

@@ -9,6 +9,9 @@ namespace nearjoin::delta {
 namespace {
 
 constexpr std::string_view kTagPrefix = "nearjoin:";
+// A table's retention for transactions counts from this time, in the year 3000. A tag that expired would let
+// an earlier job replace this one, or this one commit twice.
+constexpr int64_t kNeverExpiresMs = 32'503'680'000'000;
 
 }  // namespace
 
@@ -27,10 +30,10 @@ void RequireOurs(const State& state, const std::string& url) {
   RequireWritable(state, url);
 }
 
-Json FormatTag(const JobTag& tag, int64_t now_ms) {
+Json FormatTag(const JobTag& tag) {
   std::string application = std::format("{}{}:{}", kTagPrefix, tag.submitted_us, tag.job_id);
   if (!tag.partition_value.empty()) application += "/" + tag.partition_value;
-  return {{"appId", application}, {"version", tag.version}, {"lastUpdated", now_ms}};
+  return {{"appId", application}, {"version", tag.version}, {"lastUpdated", kNeverExpiresMs}};
 }
 
 std::vector<JobTag> JobTags(const State& state) {
@@ -49,6 +52,14 @@ std::vector<JobTag> JobTags(const State& state) {
   }
   std::ranges::stable_sort(tags, {}, &JobTag::version);
   return tags;
+}
+
+std::optional<JobTag> LatestTag(const State& state, const std::string& partition_value) {
+  std::optional<JobTag> latest;
+  for (JobTag& tag : JobTags(state)) {
+    if (tag.partition_value == partition_value) latest = std::move(tag);
+  }
+  return latest;
 }
 
 }  // namespace nearjoin::delta

@@ -2,6 +2,7 @@
 // checkpoints and its removal of old log entries.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,8 +34,10 @@ struct JobTag {
 };
 
 // The fields of the transaction action that records it.
-Json FormatTag(const JobTag& tag, int64_t now_ms);
+Json FormatTag(const JobTag& tag);
 // In order of version.
 std::vector<JobTag> JobTags(const State& state);
+// Of the last job that wrote this partition, or the whole table.
+std::optional<JobTag> LatestTag(const State& state, const std::string& partition_value);
 
 }  // namespace nearjoin::delta

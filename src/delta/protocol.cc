@@ -94,7 +94,8 @@ void RequireWritable(const State& state, const std::string& url) {
     if (!CanWrite(feature, state)) refuse(feature);
   }
   for (const auto& [name, value] : state.Properties()) {
-    if (name.starts_with("delta.constraints.") || (name == "delta.appendOnly" && value == "true"))
+    if (name.starts_with("delta.constraints.") ||
+        (name == "delta.appendOnly" && absl::AsciiStrToLower(value) == "true"))
       refuse(name);
   }
 }

@@ -11,7 +11,6 @@
 #include "base/arithmetic.h"
 #include "base/hash.h"
 #include "delta/checkpoint.h"
-#include "delta/columns.h"
 #include "delta/deletion_vector.h"
 #include "delta/doomed.h"
 #include "delta/ownership.h"
@@ -48,6 +47,8 @@ std::optional<std::string> FindStranger(Store& store, const std::string& url) {
   for (const std::string& name : store.ListNames(url)) {
     const std::string path = std::format("{}/{}", url, name);
     if (name == kNoticeName || name == kProbeName) continue;
+    // A versioned bucket may list a folder whose objects are all deleted.
+    if (IsS3(url) && !store.Stat(path) && store.List(path).empty()) continue;
     if (name == kDataRoot && !store.Stat(path) && HoldsOnlyParts(store, url)) continue;
     if ((name != kCompanionRoot && name != kStateFolder && name != kLogFolder) || store.Stat(path))
       return name;
@@ -70,10 +71,11 @@ std::string TableId(const std::string& url, const Publication& publication) {
 
 PinnedOutput Describe(const State& state) {
   PinnedOutput output{.version = state.version};
-  if (state.version < 0 || !IsPartitionedLayout(state.Properties()[kLayoutProperty])) return output;
+  if (state.version < 0) return output;
+  output.schema = state.metadata.at("schemaString");
+  if (!IsPartitionedLayout(state.Properties()[kLayoutProperty])) return output;
   for (const Json& column : state.metadata.at("partitionColumns"))
     output.partition_key += (output.partition_key.empty() ? "" : ", ") + column.get<std::string>();
-  output.schema = state.metadata.at("schemaString");
   return output;
 }
 
@@ -85,9 +87,10 @@ std::string NextSchema(const std::string& url, const State& state, const Publica
   // Another tool writes every column into its files.
   const bool has_strangers = std::ranges::any_of(
       state.files, [](const auto& file) { return !IsWithin(file.first.first, kDataRoot); });
-  const std::string joined =
-      AddColumns(schema, *publication.schema,
-                 {.has_files = !publication.files.empty(), .types_are_fixed = has_strangers}, url);
+  const std::string joined = AddColumns(
+      schema, *publication.schema,
+      {.has_files = !publication.files.empty(), .types_are_fixed = has_strangers, .units = publication.units},
+      url);
   return AddColumns(joined, arrow::Schema({arrow::field(publication.partition_key, arrow::utf8())}), {}, url);
 }
 
@@ -116,7 +119,6 @@ Json NextMetadata(const std::string& url, const State& state, const Publication&
   Json metadata = state.metadata;
   std::map<std::string, std::string> properties = publication.properties;
   properties[kLayoutProperty] = IsPartitioned(publication) ? kPartitionedLayout : kPlainLayout;
-  if (HidesRows(publication)) properties[kDeletionVectorsProperty] = "true";
   if (state.version < 0) {
     metadata = {{"id", TableId(url, publication)},
                 {"format", {{"provider", "parquet"}, {"options", Json::object()}}},
@@ -191,8 +193,7 @@ std::string NextEntry(const std::string& url, const State& state, const Publicat
   const Json metadata = NextMetadata(url, state, publication);
   if (metadata != state.metadata) entry += FormatAction("metaData", metadata);
   entry += FormatAction("txn", FormatTag({publication.job_id, publication.submitted_us, state.version + 1,
-                                          publication.partition_value},
-                                         publication.now_ms));
+                                          publication.partition_value}));
 
   // A file whose deletion vector is new is removed, and added again.
   std::set<std::string> paths;
@@ -250,27 +251,47 @@ void CheckpointIfDue(Store& store, const std::string& url, State& state, const s
   }
 }
 
+// An entry's writer may have died before it was durable, or whole on every drive. A refused put-if-absent of
+// the same bytes ensures both.
+void SecureEntry(Store& store, const std::string& url, const State& state, int64_t version) {
+  if (version <= state.checkpoint_version) return;
+  if (const auto entry = GetListedEntry(store, url, version))
+    store.PutIfAbsent(LogFileUrl(url, version), *entry);
+}
+
+// The next version must not rest on half an entry. A job that has ended has no probe left.
+void SecureLastEntry(Store& store, const std::string& url, const State& state) {
+  const std::vector<JobTag> tags = JobTags(state);
+  if (tags.empty() || tags.back().version != state.version) return;
+  const auto is_probe = [](const ObjectInfo& file) { return file.url.ends_with(kProbeName); };
+  if (std::ranges::any_of(store.List(std::format("{}/{}", url, CompanionFolder(tags.back().job_id))),
+                          is_probe))
+    SecureEntry(store, url, state, state.version);
+}
+
 std::optional<int64_t> VersionInLog(Store& store, const std::string& url, const State& state,
                                     const Publication& publication) {
   for (const JobTag& tag : JobTags(state)) {
     if (tag.job_id != publication.job_id) continue;
     if (tag.version <= publication.pinned_version && tag.submitted_us != publication.submitted_us) continue;
-    // Its writer may have died before the entry was durable, which a refused put-if-absent ensures.
-    const std::string entry_url = LogFileUrl(url, tag.version);
-    if (tag.version > state.checkpoint_version) {
-      if (const auto entry = store.Get(entry_url)) store.PutIfAbsent(entry_url, *entry);
-    }
+    SecureEntry(store, url, state, tag.version);
     return tag.version;
   }
   return std::nullopt;
 }
 
 bool IsSuperseded(const State& state, const Publication& publication) {
-  const int64_t last_earlier = publication.turn_version.value_or(publication.pinned_version);
-  return std::ranges::any_of(JobTags(state), [&](const JobTag& tag) {
-    return tag.version > last_earlier && tag.submitted_us > publication.submitted_us &&
-           tag.partition_value == publication.partition_value;
-  });
+  const auto latest = LatestTag(state, publication.partition_value);
+  return latest && latest->submitted_us > publication.submitted_us &&
+         latest->version > publication.turn_version.value_or(publication.pinned_version);
+}
+
+// Once a checkpoint has let others remove an entry, its name is free again, but no reader looks there.
+bool MayBeBehindCheckpoint(Store& store, const std::string& url, int64_t version) {
+  return std::ranges::any_of(
+      store.ListNames(std::format("{}/{}", url, kLogFolder)), [&](const std::string& name) {
+        return name.find(".checkpoint.") != std::string::npos && name >= std::format("{:020}", version);
+      });
 }
 
 }  // namespace
@@ -294,7 +315,9 @@ PinnedOutput PinOutput(Store& store, const std::string& url, Pool* pool) {
       }
     }
     RequireOurs(*state, url);
-    return Describe(*state);
+    PinnedOutput output = Describe(*state);
+    for (const JobTag& tag : JobTags(*state)) output.submitted_us[tag.partition_value] = tag.submitted_us;
+    return output;
   });
 }
 
@@ -315,7 +338,9 @@ void RequireFits(const PinnedOutput& output, const std::string& url, const Publi
         ErrorKind::kUsage, std::format("{} is partitioned by {}", url, output.partition_key),
         std::format("give --partition {}=VALUE, or name a new folder as --out", output.partition_key));
   }
-  if (IsPartitioned(publication)) AddColumns(output.schema, *publication.schema, {}, url);
+  RequireNoRules(output.schema, url);
+  if (IsPartitioned(publication))
+    AddColumns(output.schema, *publication.schema, {.units = publication.units}, url);
 }
 
 void PutNotice(Store& store, const std::string& url) {
@@ -378,9 +403,10 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
       SecureRevival(store, url, publication.job_id, RevivedFiles(state, publication));
       const std::string entry = NextEntry(url, state, publication);
       PutNotice(store, url);
+      SecureLastEntry(store, url, state);
       taken = state.version + 1;
       if (publication.before_entry) publication.before_entry(taken);
-      if (store.PutIfAbsent(LogFileUrl(url, taken), entry)) {
+      if (store.PutIfAbsent(LogFileUrl(url, taken), entry) && !MayBeBehindCheckpoint(store, url, taken)) {
         CheckpointIfDue(store, url, state, entry, publication.now_ms);
         return taken;
       }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/pool.h"
+#include "delta/columns.h"
 #include "delta/layout.h"
 #include "store/store.h"
 
@@ -19,9 +20,10 @@ namespace nearjoin::delta {
 
 // What an output table is like at its latest version.
 struct PinnedOutput {
-  int64_t version = -1;       // -1: there is no table yet.
-  std::string partition_key;  // Empty unless jobs replace one partition each.
-  std::string schema;         // Only of a table with a partition key, as its log has it.
+  int64_t version = -1;                         // -1: there is no table yet.
+  std::string partition_key;                    // Empty unless jobs replace one partition each.
+  std::string schema;                           // As its log has it.
+  std::map<std::string, int64_t> submitted_us;  // Of the last job to write each partition value, or "".
 };
 
 // Writes nothing. Throws kUsage if `url` holds anything but a table that nearjoin began, or an unfinished
@@ -40,10 +42,12 @@ struct Publication {
   std::string job_id;
   int64_t submitted_us = 0;  // Orders the jobs that write one table.
   int64_t pinned_version = -1;
-  std::optional<int64_t> turn_version;  // When the job was submitted, if that was before it pinned one.
+  std::optional<int64_t>
+      turn_version;  // Jobs up to it are earlier, whatever their times. By default the pinned one.
   int64_t now_ms = 0;
   std::shared_ptr<arrow::Schema> schema;          // A StorableSchema, or one from FitColumns.
   std::map<std::string, std::string> properties;  // They replace the table's nearjoin.* ones.
+  Units units;                                    // Of the columns before they were made storable.
   std::vector<NewFile> files;
   // If set, it is thrown instead of replacing any rows.
   std::optional<Error> refusal_to_replace;

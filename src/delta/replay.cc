@@ -125,6 +125,19 @@ std::map<int64_t, ObjectInfo> ListEntries(Store& store, const std::string& url) 
   return entries;
 }
 
+// A put that was cut short can leave MinIO with an object on one drive of two. It is listed, and blocks other
+// puts, but only a read that hears from that drive first finds it.
+std::optional<std::string> GetListedEntry(Store& store, const std::string& url, int64_t version) {
+  constexpr int kMostReads = 500;
+  for (int read = 0; read < kMostReads; ++read) {
+    if (auto entry = store.Get(LogFileUrl(url, version))) return entry;
+    if (read == 0 &&
+        !LogFiles(store.ListNames(std::format("{}/{}", url, kLogFolder))).entries.contains(version))
+      break;
+  }
+  return std::nullopt;
+}
+
 void Advance(State& state, std::string_view entry) {
   ++state.version;
   state.bytes_since_checkpoint += entry.size();
@@ -155,6 +168,8 @@ std::optional<State> Replay(Store& store, const std::string& url, Detail detail,
   for (std::deque<std::optional<std::string>> fetched; state.version < target; fetched.pop_front()) {
     if (fetched.empty()) fetched = FetchEntries(store, url, state.version + 1, target, pool);
     const std::string entry_url = LogFileUrl(url, state.version + 1);
+    if (!fetched.front() && listing.entries.contains(state.version + 1))
+      fetched.front() = GetListedEntry(store, url, state.version + 1);
     if (const auto& entry = fetched.front()) {
       Advance(state, *entry);
     } else if (listing.entries.contains(state.version + 1) && !listing.checkpoints.empty()) {

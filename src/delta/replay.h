@@ -18,6 +18,9 @@ std::optional<State> Replay(Store& store, const std::string& url, Detail detail,
 // The log entries that have not been removed, by version.
 std::map<int64_t, ObjectInfo> ListEntries(Store& store, const std::string& url);
 
+// The text of an entry that a listing has shown. Empty if it is gone since.
+std::optional<std::string> GetListedEntry(Store& store, const std::string& url, int64_t version);
+
 // Moves `state` on by one version, given the text of its log entry.
 void Advance(State& state, std::string_view entry);
 

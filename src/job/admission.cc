@@ -9,11 +9,11 @@
 #include "job/commit.h"
 #include "job/ledger.h"
 #include "job/opening.h"
+#include "job/order.h"
 #include "job/output.h"
+#include "job/output_guards.h"
 #include "plan/folders.h"
 #include "planner/planner.h"
-#include "store/url.h"
-#include "table/listing.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -28,23 +28,6 @@ void RequireSameJob(const Plan& earlier, const JobSpec& spec) {
               "give this job its own --job-id");
 }
 
-// Such an output would replace an input file, or spoil the table for its next reader.
-void RequireOutsideInputs(const JobSpec& spec) {
-  std::vector<std::string> inputs = UrlsOf(spec.queries());
-  std::ranges::copy(UrlsOf(spec.base()), std::back_inserter(inputs));
-  inputs.push_back(spec.index());
-  inputs.push_back(spec.exclude());
-  for (const std::string& input : inputs) {
-    if (input.empty()) continue;
-    const std::string target = FollowLinks(input);
-    if (table::WouldTakeIn(input, spec.out()) ||
-        (!target.empty() && table::WouldTakeIn(target, FollowLinks(spec.out())))) {
-      throw Error(ErrorKind::kUsage, std::format("--out {} is within the input {}", spec.out(), input),
-                  "write the result somewhere else");
-    }
-  }
-}
-
 // A job whose plan is damaged will never run, and must not keep others from running.
 std::vector<Plan> ReadQueuedPlans(const Ledger& ledger, Pool& store_pool) {
   const std::vector<std::string> queued = ledger.QueuedJobs();
@@ -57,30 +40,24 @@ std::vector<Plan> ReadQueuedPlans(const Ledger& ledger, Pool& store_pool) {
     }
   });
   std::erase_if(plans, [](const Plan& plan) { return plan.run_id().empty(); });
+  std::ranges::sort(plans, {}, &Plan::submitted_us);
   return plans;
-}
-
-// Of two jobs, the one with the later time owns the output, and clocks may disagree. So a job's time is put
-// after that of every earlier job. The queue is read before the output is pinned, so an earlier job shows in
-// at least one of them.
-int64_t SubmitTime(int64_t now_us, const std::vector<Plan>& queued, const Output::Pinned& pinned) {
-  int64_t latest = pinned.latest_submitted_us;
-  for (const Plan& plan : queued) latest = std::max(latest, plan.submitted_us());
-  return std::max(now_us, latest + 1);
 }
 
 struct Pinned {
   std::vector<Plan> queued;
+  Output::Pinned output;
   Inputs inputs;
 };
 
 // Fills in all that the plan takes from the store.
 Pinned PinEverything(Plan& plan, Output& output, bool may_defer, Store& store, Pool& store_pool) {
   Pinned pinned;
-  Output::Pinned of_output;
+  Output::Pinned& of_output = pinned.output;
   Plan opened = plan;
   const std::function<void()> steps[] = {
       [&] {
+        // In this order, an earlier job shows in at least one of them.
         pinned.queued = ReadQueuedPlans(Ledger(store, plan.state_url()), store_pool);
         of_output = output.Pin();
       },
@@ -105,7 +82,6 @@ Pinned PinEverything(Plan& plan, Output& output, bool may_defer, Store& store, P
   }
   plan = std::move(opened);
   plan.set_pinned_version(of_output.version);
-  plan.set_submitted_us(SubmitTime(plan.submitted_us(), pinned.queued, of_output));
   return pinned;
 }
 
@@ -115,12 +91,22 @@ bool CanGoOn(const Ledger& ledger, const std::string& job_id) {
   return !outcome || (outcome->status().state() == JobStatus::COMMITTED && !ledger.ReadEnding(job_id));
 }
 
-// Its layout must still fit in memory, and no other job may have written the output since.
+const IndexInput& IndexOf(const Plan& plan) {
+  if (plan.has_index()) return plan.index().earlier();
+  return plan.has_exact_index() ? plan.exact_index() : plan.approx().index();
+}
+
+// Its inputs and its index must be the same, its layout must still fit, and no other job may have written the
+// output since.
 bool IsInterruptedTwin(const Ledger& ledger, const Plan& plan, const Plan& wanted) {
+  const bool is_its_file = plan.spec().single_file() && plan.submitted_us() == wanted.pinned_version();
   return MessageDifferencer::Equivalent(plan.spec(), wanted.spec()) &&
          IsSameSnapshot(plan.queries(), wanted.queries()) && IsSameSnapshot(plan.base(), wanted.base()) &&
          IsSameSnapshot(plan.exclusions(), wanted.exclusions()) && plan.state_url() == wanted.state_url() &&
-         plan.pinned_version() == wanted.pinned_version() &&
+         IsSameSnapshot(IndexOf(plan).table(), IndexOf(wanted).table()) &&
+         IndexOf(plan).lists_url() == IndexOf(wanted).lists_url() &&
+         plan.worker_scratch_bytes() <= wanted.fleet().scratch_bytes() &&
+         (plan.pinned_version() == wanted.pinned_version() || is_its_file) &&
          plan.worker_bytes() <= wanted.fleet().memory_bytes() && CanGoOn(ledger, plan.job_id());
 }
 
@@ -137,14 +123,9 @@ Plan BlankPlan(const Submission& submission) {
 
 }  // namespace
 
-Turn TakeTurn(Store& store, const Submission& submission, Pool& store_pool) {
+void CheckOutput(Store& store, const Submission& submission, Pool& store_pool) {
   const Plan plan = BlankPlan(submission);
-  const std::vector<Plan> queued = ReadQueuedPlans(Ledger(store, plan.state_url()), store_pool);
-  const Output::Pinned pinned = OpenOutput(store, plan, store_pool)->Pin();
-  Turn turn;
-  turn.set_submitted_us(SubmitTime(plan.submitted_us(), queued, pinned));
-  turn.set_output_version(pinned.version);
-  return turn;
+  OpenOutput(store, plan, store_pool)->Pin();
 }
 
 std::optional<Admission> Readmit(Store& store, const std::string& state_url, const std::string& job_id) {
@@ -174,17 +155,14 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
       return earlier;
     }
   }
+  RequireOutsideState(plan);
   if (submission.machines.empty()) return std::nullopt;
 
   // In one process, the leader has the worker's cores.
   const bool may_defer = !submission.opens_at_once && plan.state_url() != LocalStateUrl(plan.spec());
-  const auto [queued, inputs] = PinEverything(plan, *output, may_defer, store, store_pool);
-  if (submission.turn) {
-    plan.set_submitted_us(submission.turn->submitted_us());
-    plan.set_turn_version(submission.turn->output_version());
-  }
-  RequireOutsideInputs(plan.spec());
-  output->FitResult(plan);
+  const auto [queued, of_output, inputs] = PinEverything(plan, *output, may_defer, store, store_pool);
+  RequireOutsideInputs(plan.spec(), inputs, store_pool);
+  output->FitResult(plan, queued);
   *plan.mutable_fleet() = ChooseFleet(plan, submission.machines);
   if (submission.experience) *plan.mutable_fleet()->mutable_experience() = *submission.experience;
   for (const Plan& earlier : queued) {
@@ -192,8 +170,7 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   }
   plan.has_opening() ? LayOutOpening(plan, inputs, submission.machines) : LayOut(plan);
 
-  // By this a clean-up knows where the plan should be, if the draft is never accepted.
-  store.PutIfAbsent(ProbeUrl(plan), plan.state_url());
+  TakePlace(store, plan, submission.age_us, queued, of_output);
   RequirePutIfAbsent(store, PartRoot(plan) + "/" + CompanionFolder(plan));
   // A refresh keeps files of the pinned version, and from now on its probe makes a clean-up spare them.
   // Before the probe was written, another build could have replaced them, and a clean-up deleted them. So

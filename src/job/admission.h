@@ -1,6 +1,8 @@
 // Accepts a job: once this returns, the store remembers it.
 #pragma once
 
+#include <functional>
+
 #include "base/pool.h"
 #include "plan/plan.pb.h"
 #include "planner/planner.h"
@@ -14,15 +16,15 @@ struct Submission {
   JobSpec spec;
   std::string state_url;
   std::vector<Machine> machines;  // One for each live worker.
-  int64_t submitted_us = 0;
-  uint64_t nonce = 0;  // Random.
+  int64_t submitted_us = 0;       // When the client first asked, by this node's clock.
+  uint64_t nonce = 0;             // Random.
   std::optional<Experience> experience;
-  bool opens_at_once = false;  // However many files there are.
-  std::optional<Turn> turn;    // If the job has waited for workers.
+  bool opens_at_once = false;       // However many files there are.
+  std::function<int64_t()> age_us;  // How long ago the client first asked. See TakePlace.
 };
 
-// For a job that has to wait before it can be planned. Writes nothing.
-Turn TakeTurn(Store& store, const Submission& submission, Pool& store_pool);
+// Refuses at once a job that would wait for workers in vain. Writes nothing.
+void CheckOutput(Store& store, const Submission& submission, Pool& store_pool);
 
 struct Admission {
   Plan plan;                        // The earlier one, if the job was submitted before.

@@ -1,18 +1,39 @@
 // An output that is one Parquet file. Parts are written beside it, and then joined into its replacement.
+// A file has no log, so its footer says which jobs have written it.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <arrow/util/key_value_metadata.h>
+#include <google/protobuf/util/json_util.h>
 #include <parquet/file_reader.h>
 
 #include <algorithm>
 #include <format>
 
+#include "job/commit.h"
+#include "job/empty_input.h"
 #include "job/input_notes.h"
 #include "job/ledger.h"
 #include "job/output.h"
 #include "join/result.h"
 #include "store/arrow_file.h"
+#include "store/url.h"
 #include "table/parquet_writer.h"
 
 namespace nearjoin {
 namespace {
+
+constexpr const char* kJobsKey = "nearjoinJobs";
+constexpr const char* kReportKey = "nearjoinReport";
+// A job whose leader died just after the swap finds itself there, although others have written the file
+// since.
+constexpr size_t kJobsKept = 100;
+
+struct Footer {
+  std::vector<std::string> jobs;  // Each is SUBMITTED:RUN, and the first wrote this file.
+  std::string report;             // Of that one.
+  int64_t submitted_us = 0;       // Likewise.
+};
 
 class FileOutput : public Output {
  public:
@@ -28,28 +49,59 @@ class FileOutput : public Output {
       throw Error(ErrorKind::kUsage, std::format("{} is a folder that holds other files", url_),
                   "an --out that ends in .parquet is written as one file; a Delta table needs another name");
     }
-    return {.latest_submitted_us = ledger_.LatestClaim(url_)};
+    if (IsLinkToNothing(url_))
+      throw Error(ErrorKind::kUsage, std::format("{} is a link to nothing", url_),
+                  "repair or remove the link");
+    const int64_t submitted_us = ReadFooter().submitted_us;
+    return {.version = submitted_us, .latest_submitted_us = submitted_us};
   }
 
   bool HasRows() const override {
     const auto object = store_.Stat(url_);
-    if (!object || object->size == 0) return false;
-    const auto file = std::make_shared<ArrowFile>(store_, *object);
-    return file->Guard([&] { return parquet::ReadMetaData(file)->num_rows() > 0; });
+    return object && object->size > 0 && MetadataOf(*object)->num_rows() > 0;
   }
 
-  // A file has no log to order its writers, so a cluster's records do that. They are read once the upload has
-  // begun, since from then on it fails if a later job writes the file first.
+  // The old file is read once the upload has begun, since from then on that fails if another job comes first.
   JobStatus Publish(const Outcome& outcome, int64_t /*now_us*/) const override {
-    if (KeepsRecords()) ledger_.Claim(url_, plan_.submitted_us());
     JobStatus status = outcome.status();
-    const auto is_still_wanted = [&] {
-      if (ledger_.LatestClaim(url_) > plan_.submitted_us()) status.set_state(JobStatus::SUPERSEDED);
-      return status.state() == JobStatus::COMMITTED;
-    };
+    const auto upload = store_.StartUpload(url_);
+    Footer old = ReadFooter();
+    if (std::ranges::count(old.jobs, Tag()) > 0) {
+      SyncFile();
+      return status;
+    }
+    if (old.submitted_us > plan_.submitted_us() && old.submitted_us != plan_.turn_version()) {
+      status.set_state(JobStatus::SUPERSEDED);
+      return status;
+    }
+    if (status.report().has_empty_input() && HasRows()) throw EmptyInputError(plan_, status.report());
+
+    old.jobs.insert(old.jobs.begin(), Tag());
+    old.jobs.resize(std::min(old.jobs.size(), kJobsKept));
     std::vector<std::string> parts;
     for (const Part& part : outcome.parts()) parts.push_back(PartRoot(plan_) + "/" + part.path());
-    ConcatenateParquet(store_, parts, ResultSchema(plan_), url_, pool_, is_still_wanted, NotesOf(plan_));
+    auto notes = NotesOf(plan_);
+    notes[kJobsKey] = absl::StrJoin(old.jobs, " ");
+    notes[kReportKey] = ToJson(status.report());
+    ConcatenateParquet(store_, parts, ResultSchema(plan_), *upload, pool_, notes);
+    upload->Finish();
+    return status;
+  }
+
+  std::optional<JobStatus> FindPublished() const override {
+    const Footer footer = ReadFooter();
+    if (std::ranges::count(footer.jobs, Tag()) == 0) return std::nullopt;
+    SyncFile();
+    const auto outcome = ledger_.ReadOutcome(plan_);
+    if (outcome && outcome->status().state() == JobStatus::COMMITTED) return outcome->status();
+    JobStatus status = StatusOf(plan_);
+    status.set_state(JobStatus::COMMITTED);
+    status.set_progress(1);
+    if (Report report;
+        footer.jobs.front() == Tag() &&
+        google::protobuf::util::JsonStringToMessage(footer.report, &report, {.ignore_unknown_fields = true})
+            .ok())
+      *status.mutable_report() = std::move(report);
     return status;
   }
 
@@ -60,6 +112,49 @@ class FileOutput : public Output {
   bool KeepsRecords() const override { return plan_.state_url() != LocalStateUrl(plan_.spec()); }
 
  private:
+  std::string Tag() const { return std::format("{}:{}", plan_.submitted_us(), RunOf(plan_)); }
+
+  std::shared_ptr<parquet::FileMetaData> MetadataOf(const ObjectInfo& object) const {
+    const auto file = std::make_shared<ArrowFile>(store_, object);
+    return file->Guard([&] { return parquet::ReadMetaData(file); });
+  }
+
+  // A file that cannot be read names no job, and may be replaced.
+  std::shared_ptr<const arrow::KeyValueMetadata> ReadNotes() const {
+    for (auto object = store_.Stat(url_); object;) {
+      try {
+        return MetadataOf(*object)->key_value_metadata();
+      } catch (const Error& error) {
+        if (error.kind() != ErrorKind::kInput) throw;
+      }
+      const std::string version = std::exchange(object, store_.Stat(url_))->version;
+      if (object && object->version == version) break;
+    }
+    return nullptr;
+  }
+
+  Footer ReadFooter() const {
+    const auto notes = ReadNotes();
+    // Earlier releases left no such notes, but a cluster's records have their claims.
+    if (!notes || !notes->Contains(kJobsKey))
+      return {.submitted_us = notes && KeepsRecords() ? ledger_.LatestClaim(url_) : 0};
+    Footer footer{.jobs = absl::StrSplit(*notes->Get(kJobsKey), ' '),
+                  .report = notes->Get(kReportKey).ValueOr("")};
+    const std::string& latest = footer.jobs.front();
+    if (!absl::SimpleAtoi(latest.substr(0, latest.find(':')), &footer.submitted_us)) return {};
+    return footer;
+  }
+
+  // The file's writer may have died before its new name was durable. Any write beside it ensures that.
+  void SyncFile() const {
+    if (IsS3(url_)) return;
+    JobSpec target = plan_.spec();
+    target.set_out(FollowLinks(url_));
+    const std::string beside = LocalStateUrl(target) + ".sync";
+    store_.Put(beside, "");
+    store_.Delete(beside);
+  }
+
   Store& store_;
   const Plan& plan_;
   const std::string url_;

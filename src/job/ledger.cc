@@ -184,17 +184,9 @@ std::optional<JobStatus> Ledger::ReadEnding(const std::string& job_id) const {
   return ending ? std::optional(ending->status()) : std::nullopt;
 }
 
-std::string Ledger::ClaimFolder(const std::string& out) const {
-  return std::format("{}/claims/{:016x}", state_url_, Hash(out));
-}
-
-void Ledger::Claim(const std::string& out, int64_t submitted_us) const {
-  store_.Put(std::format("{}/{}", ClaimFolder(out), submitted_us), out);
-}
-
 int64_t Ledger::LatestClaim(const std::string& out) const {
   int64_t latest = 0;
-  for (const std::string& name : store_.ListNames(ClaimFolder(out))) {
+  for (const std::string& name : store_.ListNames(std::format("{}/claims/{:016x}", state_url_, Hash(out)))) {
     if (int64_t time = 0; absl::SimpleAtoi(name, &time)) latest = std::max(latest, time);
   }
   return latest;

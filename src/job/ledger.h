@@ -46,9 +46,7 @@ class Ledger {
   std::optional<Outcome> ReadOutcome(const std::string& job_id) const;
   std::optional<JobStatus> ReadEnding(const std::string& job_id) const;
 
-  // Notes that the job submitted at this time is about to replace an output that is one file.
-  void Claim(const std::string& out, int64_t submitted_us) const;
-  // 0 if there is none.
+  // When the last job was submitted that an earlier release let replace this .parquet output. 0 if none was.
   int64_t LatestClaim(const std::string& out) const;
 
   // A history only informs, so one that is damaged counts as empty.
@@ -63,7 +61,6 @@ class Ledger {
   void Expire(const std::string& job_id) const;
 
  private:
-  std::string ClaimFolder(const std::string& out) const;
   template <typename Record>
   std::optional<Record> Read(const std::string& job_id, const char* name) const;
   template <typename Record>

@@ -105,7 +105,7 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
                                          [&] { PinInputs(plan, inputs, store, store_pool); },
                                          [&] { output->Pin(); }};
   store_pool.ParallelFor(std::size(calls), [&](size_t call) { calls[call](); });
-  output->FitResult(plan);
+  output->FitResult(plan, {});
   std::vector<Machine> machines;
   for (const Opening::Machine& machine : opening.machines())
     machines.push_back({machine.threads(), machine.memory_bytes(), machine.scratch_bytes()});

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "base/pool.h"
 #include "plan/plan.pb.h"
@@ -13,8 +14,8 @@ namespace nearjoin {
 class Output {
  public:
   struct Pinned {
-    int64_t version = 0;              // Where the output has versions. They order the jobs that wrote them.
-    int64_t latest_submitted_us = 0;  // Where it has none: of the last job that wrote it.
+    int64_t version = 0;              // It changes with each job. One file has its job's time for that.
+    int64_t latest_submitted_us = 0;  // Of the last job that wrote the rows that this one replaces.
   };
 
   virtual ~Output() = default;
@@ -23,7 +24,8 @@ class Output {
   virtual Pinned Pin() = 0;
   // After Pin, once `plan`, which the output was opened with, has its inputs. Notes in it how the result's
   // columns are stored, or throws kUsage if they cannot go there.
-  virtual void FitResult(Plan& /*plan*/) const {}
+  // `queued` are the unfinished jobs, oldest first.
+  virtual void FitResult(Plan& /*plan*/, std::span<const Plan> /*queued*/) const {}
   // Before any part is written.
   virtual void Prepare() const {}
 

@@ -20,6 +20,7 @@
 #include "join/result.h"
 #include "plan/folders.h"
 #include "plan/records.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -49,15 +50,17 @@ class TableOutput : public Output {
 
   Pinned Pin() override {
     pinned_ = delta::PinOutput(store_, url_, &pool_);
-    return {.version = pinned_.version};
+    return {.version = pinned_.version,
+            .latest_submitted_us = pinned_.submitted_us[plan_.spec().partition().value()]};
   }
 
-  void FitResult(Plan& plan) const override {
+  void FitResult(Plan& plan, std::span<const Plan> queued) const override {
     delta::Parsing(url_, [&] {
       if (plan.spec().has_partition()) {
-        const auto stored = pinned_.schema.empty() ? arrow::schema({}) : delta::ParseSchema(pinned_.schema);
+        const std::string schema = ComingSchema(queued);
+        const auto stored = schema.empty() ? arrow::schema({}) : delta::ParseSchema(schema);
         plan.set_partition_schema(
-            delta::FormatSchema(*delta::FitColumns(*WithoutStandInTypes(plan, *stored), pinned_.schema)));
+            delta::FormatSchema(*delta::FitColumns(*WithoutStandInTypes(plan, *stored), schema)));
       }
       delta::RequireFits(pinned_, url_, EmptyPublication());
     });
@@ -147,12 +150,27 @@ class TableOutput : public Output {
   }
 
  private:
+  // The table's schema once the jobs that were submitted before this one have committed.
+  std::string ComingSchema(std::span<const Plan> queued) const {
+    std::string schema = pinned_.schema;
+    for (const Plan& other : queued) {
+      if (other.partition_schema().empty() || FollowLinks(other.spec().out()) != FollowLinks(url_)) continue;
+      try {
+        schema = delta::AddColumns(schema, *ResultSchema(other), {}, url_);
+      } catch (const Error& error) {
+        if (error.kind() != ErrorKind::kUsage) throw;  // Otherwise that job will fail.
+      }
+    }
+    return schema;
+  }
+
   delta::Publication EmptyPublication() const {
     return {.job_id = RunOf(plan_),
             .submitted_us = plan_.submitted_us(),
             .pinned_version = plan_.pinned_version(),
             .turn_version = plan_.has_turn_version() ? std::optional(plan_.turn_version()) : std::nullopt,
             .schema = plan_.has_index() ? IndexSchema(plan_.base()) : ResultSchema(plan_),
+            .units = plan_.has_index() ? delta::Units() : delta::UnitsOf(*ResultColumns(plan_)),
             .partition_key = plan_.spec().partition().key(),
             .partition_value = plan_.spec().partition().value()};
   }

@@ -49,6 +49,7 @@ class Client::Caller : public Node {
     request_ = std::move(request);
     outcome_.reset();
     retrying_.clear();
+    pinged_.clear();
     unfit_.clear();
     obstacle_ = Unreachable("no coordinator answers");
     deferred_ = false;
@@ -56,7 +57,7 @@ class Client::Caller : public Node {
     warned_ = false;
     waited_ = 0;
     retry_seconds_ = kFirstRetrySeconds;
-    for (const Address& coordinator : options_.coordinators) Send(coordinator, request_);
+    for (const Address& coordinator : options_.coordinators) Ask(coordinator);
     RepeatAfterSilence();
   }
 
@@ -67,6 +68,7 @@ class Client::Caller : public Node {
     contacted_ = true;
     refusing_.erase(from);
     if (response.number() == kPingNumber && response.cluster().leading() && !deferred_) OnPong(response);
+    if (response.number() == kPingNumber && pinged_.erase(from) > 0 && !outcome_) Send(from, request_);
     if (outcome_ || response.number() != request_.number()) return;
     const bool is_standby =
         response.has_not_leader() || (response.has_cluster() && !response.cluster().leading());
@@ -136,6 +138,20 @@ class Client::Caller : public Node {
     runtime_.Send(coordinator, std::move(message));
   }
 
+  void Ping(const Address& coordinator) {
+    Request ping;
+    ping.mutable_survey()->set_is_ping(true);
+    Send(coordinator, ping);
+  }
+
+  // A submit's age gives the job its place in the order, and would grow stale on its way to a coordinator
+  // that is paused. So it is sent only once that has answered a ping.
+  void Ask(const Address& coordinator) {
+    if (!request_.has_submit() || options_.in_process) return Send(coordinator, request_);
+    pinged_.insert(coordinator);
+    Ping(coordinator);
+  }
+
   double Patience() const {
     const double usual = request_.has_watch() ? kWatchSeconds : kRequestSeconds;
     return options_.patience_seconds.value_or(contacted_ ? usual : kFirstContactSeconds);
@@ -162,18 +178,16 @@ class Client::Caller : public Node {
     if (!retrying_.insert(coordinator).second) return;
     Later(retry_seconds_, [this, coordinator] {
       retrying_.erase(coordinator);
-      Send(coordinator, request_);
+      Ask(coordinator);
     });
     retry_seconds_ = std::min(retry_seconds_ * 1.5, kLongestRetrySeconds);
   }
 
   void RepeatAfterSilence() {
     Later(kSilenceSeconds, [this] {
-      Request ping;
-      ping.mutable_survey()->set_is_ping(true);
       for (const Address& coordinator : options_.coordinators) {
-        if (!options_.in_process) Send(coordinator, request_);
-        Send(coordinator, ping);
+        if (!options_.in_process) Ask(coordinator);
+        if (!pinged_.contains(coordinator)) Ping(coordinator);
       }
       RepeatAfterSilence();
     });
@@ -188,6 +202,7 @@ class Client::Caller : public Node {
   double asked_at_ = 0;  // A submit that is repeated keeps its first time.
   std::optional<std::variant<Response, Error>> outcome_;
   std::set<Address> retrying_;
+  std::set<Address> pinged_;          // They get the request when they answer.
   std::set<Address> unfit_;           // Coordinators that cannot use their state folder.
   Error obstacle_ = Unreachable("");  // What to report if patience runs out.
   bool deferred_ = false;             // The leader answers, but says to try again.
@@ -228,7 +243,6 @@ std::optional<JobStatus> Client::Submit(const std::string& job_id, const JobSpec
     const Response response = Call(request);
     if (!response.has_waiting()) return response.job();
     if (!keep_waiting(response.waiting())) return std::nullopt;
-    *request.mutable_submit()->mutable_turn() = response.turn();
   }
 }
 

@@ -1,7 +1,9 @@
 #include "store/file_store.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +14,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -70,8 +73,8 @@ std::optional<struct stat> StatusOf(const std::string& path) {
 class Descriptor {
  public:
   // Without O_NONBLOCK, opening a named pipe would hang.
-  Descriptor(const std::string& path, int flags)
-      : fd_(open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0666)) {}
+  Descriptor(const std::string& path, int flags, mode_t mode = 0666)
+      : fd_(open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, mode)) {}
   Descriptor(const Descriptor&) = delete;
   ~Descriptor() {
     if (is_open()) close(fd_);
@@ -165,11 +168,13 @@ class Walk {
   std::set<std::pair<dev_t, ino_t>> ancestors_;
 };
 
+// A path may lead through folders that we cannot open, or on a file system with nothing to sync.
 void SyncFolder(const std::string& folder) {
   const Descriptor file(folder, O_RDONLY | O_DIRECTORY);
   if (file.is_open() && fsync(file.fd()) == 0) return;
-  // A path may lead through folders that we cannot open, or on a file system with nothing to sync.
-  if (errno != EACCES && errno != EINVAL && errno != EROFS) Fail("sync", folder);
+  if (errno == EACCES || errno == EINVAL) return;
+  // A disk that has turned read-only after an error will lose what was not synced.
+  Fail("sync", folder, errno);
 }
 
 // Makes folders, and remembers which ones have a durable entry in their parent. One that exists already
@@ -182,7 +187,8 @@ class Folders {
     Make(folder.parent_path());
     if (!exists && mkdir(folder.c_str(), 0777) != 0 && (errno != EEXIST || !StatusOf(folder)))
       Fail("create", folder);
-    SyncFolder(folder.parent_path());
+    // A read-only file system above the mount that we write has nothing of ours to sync.
+    if (!exists || !IsReadOnly(folder.parent_path())) SyncFolder(folder.parent_path());
     const std::lock_guard lock(mutex_);
     if (durable_.size() >= kMaxRemembered) durable_.clear();
     durable_.insert(folder);
@@ -190,6 +196,10 @@ class Folders {
 
  private:
   static constexpr size_t kMaxRemembered = 4096;
+
+  static bool IsReadOnly(const fs::path& folder) {
+    return access(folder.c_str(), W_OK) != 0 && errno == EROFS;
+  }
 
   bool IsDurable(const std::string& folder) {
     const std::lock_guard lock(mutex_);
@@ -222,9 +232,13 @@ void RemoveOtherTemporaries(const fs::path& path, const std::string& own) {
 
 class FileUpload final : public Upload {
  public:
-  explicit FileUpload(const std::string& path)
-      : path_(path), temporary_(NewTemporary(path)), file_(temporary_, O_WRONLY | O_CREAT | O_EXCL) {
+  explicit FileUpload(const std::string& path, const std::optional<struct stat>& replaced = {})
+      : path_(path),
+        temporary_(NewTemporary(path)),
+        replaced_version_(VersionOf(replaced)),
+        file_(temporary_, O_WRONLY | O_CREAT | O_EXCL, replaced ? 0600 : 0666) {
     if (!file_.is_open()) Fail("write", path_);
+    if (replaced) CopyAccess(*replaced);
   }
   ~FileUpload() override { unlink(temporary_.c_str()); }
 
@@ -243,10 +257,17 @@ class FileUpload final : public Upload {
   }
 
   void Finish() override {
+    Sync();
     // One that another upload has removed must not remove that one's in turn.
     if (!StatusOf(temporary_)) Fail("write", path_, ENOENT);
+    // An upload that began before this step has finished by its end, or never will. One that begins later
+    // does the same to this one.
     RemoveOtherTemporaries(path_, temporary_);
-    Replace();
+    if (VersionOf(StatusOf(path_)) != replaced_version_)
+      throw Error(ErrorKind::kUnavailable,
+                  std::format("cannot write {}: it was replaced meanwhile", path_.native()));
+    Rename();
+    SyncFolder(path_.parent_path());
   }
 
   void Replace() {
@@ -270,6 +291,24 @@ class FileUpload final : public Upload {
   }
 
  private:
+  static std::string VersionOf(const std::optional<struct stat>& status) {
+    return status ? Describe("", *status).version : "";
+  }
+
+  // Nobody may read the new file who could not read the old one. So a step that is refused leaves it closed.
+  void CopyAccess(const struct stat& replaced) {
+    constexpr const char* kAccessList = "system.posix_acl_access";
+    const int fd = file_.fd();
+    const bool has_group =
+        fchown(fd, replaced.st_uid, replaced.st_gid) == 0 || fchown(fd, -1, replaced.st_gid) == 0;
+    std::string list(XATTR_SIZE_MAX, '\0');
+    const ssize_t size = getxattr(path_.c_str(), kAccessList, list.data(), list.size());
+    if (size <= 0) fremovexattr(fd, kAccessList);
+    if (size > 0 && has_group && fsetxattr(fd, kAccessList, list.data(), size, 0) == 0) return;
+    const mode_t mode = replaced.st_mode & 0777;
+    fchmod(fd, has_group && size <= 0 ? mode : (mode & 0707) | (mode & (mode << 3) & 0070));
+  }
+
   void Sync() {
     // The kernel's own stamps are milliseconds apart, so two quick writes could share a version.
     timespec times[2] = {{.tv_nsec = UTIME_OMIT}, {}};
@@ -280,6 +319,7 @@ class FileUpload final : public Upload {
 
   fs::path path_;
   std::string temporary_;
+  std::string replaced_version_;
   Descriptor file_;
 };
 
@@ -329,7 +369,11 @@ class FileStore final : public Store {
     return Stage(url, bytes)->PlaceIfAbsent();
   }
 
-  std::unique_ptr<Upload> StartUpload(const std::string& url) override { return Stage(url, {}); }
+  std::unique_ptr<Upload> StartUpload(const std::string& url) override {
+    const auto replaced = StatusOf(url);
+    if (!replaced || !S_ISREG(replaced->st_mode)) return Stage(url, {});
+    return std::make_unique<FileUpload>(FollowLinks(url), replaced);
+  }
 
   void Delete(const std::string& url) override {
     if (unlink(url.c_str()) != 0 && !IsMissing(errno)) Fail("delete", url);

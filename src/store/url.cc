@@ -57,6 +57,26 @@ std::string FollowLinks(const std::string& url) {
   return IsS3(url) ? url : fs::weakly_canonical(url, unreadable).string();
 }
 
+bool IsLinkToNothing(const std::string& url) {
+  std::error_code unreadable;
+  return !IsS3(url) && fs::is_symlink(url, unreadable) && !fs::exists(url, unreadable);
+}
+
+std::optional<std::string> SpellThrough(const std::string& folder, const std::string& url) {
+  if (IsWithin(url, folder)) return url;
+  if (IsS3(folder) || IsS3(url)) return std::nullopt;
+  const std::string target = FollowLinks(url);
+  const std::string real_folder = FollowLinks(folder);
+  std::error_code unreadable;
+  for (fs::path above = target; above.has_relative_path(); above = above.parent_path()) {
+    // A hard link to a file is no matter, since a file is replaced and never changed.
+    if (above == real_folder ||
+        (fs::equivalent(above, folder, unreadable) && fs::is_directory(above, unreadable)))
+      return folder + target.substr(above.native().size());
+  }
+  return std::nullopt;
+}
+
 bool HasScheme(std::string_view text) {
   const size_t colon = text.find(':');
   return colon != std::string_view::npos && arrow::util::IsValidUriScheme(text.substr(0, colon)) &&

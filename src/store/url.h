@@ -1,6 +1,7 @@
 // Takes store URLs apart.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -15,6 +16,11 @@ bool IsWithin(std::string_view url, std::string_view folder);
 
 // Where `url` leads by way of symbolic links. Empty if the path cannot be followed.
 std::string FollowLinks(const std::string& url);
+
+bool IsLinkToNothing(const std::string& url);
+
+// If what `url` names is `folder` or lies below it, by whatever links or mounts: its path by way of `folder`.
+std::optional<std::string> SpellThrough(const std::string& folder, const std::string& url);
 
 // Whether `text` starts with a scheme, as in s3://bucket or file:/path.
 bool HasScheme(std::string_view text);

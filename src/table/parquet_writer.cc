@@ -85,6 +85,15 @@ void CutRowGroups(const arrow::RecordBatch& batch, RowGroup whole, uint64_t most
   }
 }
 
+// Arrow casts integers only to a decimal that holds all of their type. From this one it goes by the values.
+std::shared_ptr<arrow::DataType> WithWidestDecimals(const std::shared_ptr<arrow::DataType>& type) {
+  if (type->id() == arrow::Type::LIST)
+    return arrow::list(type->field(0)->WithType(WithWidestDecimals(type->field(0)->type())));
+  if (!arrow::is_decimal(*type)) return type;
+  return arrow::decimal256(arrow::Decimal256Type::kMaxPrecision,
+                           static_cast<const arrow::DecimalType&>(*type).scale());
+}
+
 std::shared_ptr<arrow::Array> Narrow(std::shared_ptr<arrow::Array> values, const arrow::Field& field) {
   if (values->type()->Equals(field.type())) return values;
   if (values->null_count() == values->length())
@@ -92,6 +101,10 @@ std::shared_ptr<arrow::Array> Narrow(std::shared_ptr<arrow::Array> values, const
   // Arrow narrows offsets as they stand, so a slice is first copied to begin at zero.
   if (!arrow::is_fixed_width(values->type_id())) values = Unwrap(arrow::Concatenate({values}));
   auto narrow = CastValues(*values, field.type());
+  if (narrow.status().IsInvalid()) {
+    const auto wide = CastValues(*values, WithWidestDecimals(field.type()));
+    if (wide.ok()) narrow = CastValues(**wide, field.type());
+  }
   if (!narrow.status().IsInvalid()) return Unwrap(std::move(narrow));
   throw Error(ErrorKind::kInput,
               std::format("cannot write column '{}': {}", field.name(), narrow.status().message()),
@@ -296,12 +309,10 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
 }
 
 void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
-                        const std::shared_ptr<arrow::Schema>& schema, const std::string& url, Pool& pool,
-                        const std::function<bool()>& is_still_wanted,
+                        const std::shared_ptr<arrow::Schema>& schema, Upload& upload, Pool& pool,
                         const std::map<std::string, std::string>& notes) {
   NewFooter footer(*schema);
-  const auto upload = store.StartUpload(url);
-  upload->Append(kMagic);
+  upload.Append(kMagic);
   uint64_t shift = 0;
   for (size_t first = 0; first < parts.size(); first += kOpenParts) {
     std::vector<std::optional<PartFile>> open(std::min(kOpenParts, parts.size() - first));
@@ -321,10 +332,9 @@ void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
       }
       shift += part->data_end - kMagic.size();
     }
-    CopyPieces(pieces, *upload, pool);
+    CopyPieces(pieces, upload, pool);
   }
-  upload->Append(footer.Finish(notes));
-  if (!is_still_wanted || is_still_wanted()) upload->Finish();
+  upload.Append(footer.Finish(notes));
 }
 
 }  // namespace nearjoin

@@ -3,7 +3,6 @@
 
 #include <arrow/type_fwd.h>
 
-#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -25,13 +24,10 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
 // again.
 uint64_t RowsPerGroup(const arrow::RecordBatch& batch);
 
-// Replaces `url` atomically with the rows of `parts`, in order, in bounded memory.
-// The parts come from EncodeParquet with this schema; there may be none.
-// `is_still_wanted` is asked just before the last step, and can call the replacement off.
-// `notes` go in the file's key-value metadata.
+// Appends to `upload` one file with the rows of `parts`, in order, in bounded memory. Its footer gets
+// `notes`. The parts come from EncodeParquet with this schema; there may be none.
 void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
-                        const std::shared_ptr<arrow::Schema>& schema, const std::string& url, Pool& pool,
-                        const std::function<bool()>& is_still_wanted = {},
+                        const std::shared_ptr<arrow::Schema>& schema, Upload& upload, Pool& pool,
                         const std::map<std::string, std::string>& notes = {});
 
 }  // namespace nearjoin

@@ -68,28 +68,6 @@ TEST_F(CommitTest, ALateLeaderDoesNotReplaceANewerFile) {
   EXPECT_EQ(store.Stat("/out.parquet")->version, version);
 }
 
-TEST_F(CommitTest, AJobThatWaitedKeepsItsTurn) {
-  for (const std::string name : {"table", "file.parquet"}) {
-    const auto end = [&](const Plan& plan) {
-      const JobStatus ending = ledger.End(TryCommit(plan));
-      DeleteLeftovers(store, plan, pool);
-      return ending.state();
-    };
-    const auto wait = [&](const std::string& job_id, int64_t now_us) {
-      Submission submission = SubmissionOf(job_id + name, "/" + name, now_us);
-      submission.turn = TakeTurn(store, submission, pool);
-      return submission;
-    };
-    ASSERT_EQ(end(Submit("fast-clock" + name, "/" + name, 900)), JobStatus::COMMITTED);
-    EXPECT_EQ(end(Admit(store, wait("alone", 100), pool)->plan), JobStatus::COMMITTED);
-
-    const Submission overtaken = wait("overtaken", 1000);
-    const Plan later = Submit("later" + name, "/" + name, 2000);
-    EXPECT_EQ(end(later), JobStatus::COMMITTED);
-    EXPECT_EQ(end(Admit(store, overtaken, pool)->plan), JobStatus::SUPERSEDED);
-  }
-}
-
 TEST_F(CommitTest, ASlowClockDoesNotKeepALaterJobFromReplacingAFile) {
   const Plan first = Submit("first", "/out.parquet", 500);
   ledger.End(TryCommit(first));

@@ -47,11 +47,18 @@ TEST_F(ParquetWriter, CastsColumnsByPlace) {
   ExpectRows(*Decode(EncodeParquet(*batch->Slice(0, 0), schema)), *batch->Slice(0, 0));
 }
 
+void Concatenate(Store& store, const std::vector<std::string>& parts,
+                 const std::shared_ptr<arrow::Schema>& schema, Pool& pool) {
+  const auto upload = store.StartUpload("/out");
+  ConcatenateParquet(store, parts, schema, *upload, pool);
+  upload->Finish();
+}
+
 TEST_F(ParquetWriter, ConcatenatesPartsInOrderWithTheirStatistics) {
   store.Put("/2", EncodeParquet(*batch->Slice(0, 3), schema));
   store.Put("/1", EncodeParquet(*batch->Slice(3, 0), schema));
   store.Put("/0", EncodeParquet(*batch->Slice(3, 1), schema));
-  ConcatenateParquet(store, {"/2", "/1", "/0"}, schema, "/out", pool);
+  Concatenate(store, {"/2", "/1", "/0"}, schema, pool);
   ExpectRows(*Decode(*store.Get("/out")), *batch);
 
   const auto metadata = ReaderOf(*store.Get("/out"))->parquet_reader()->metadata();
@@ -67,7 +74,7 @@ TEST_F(ParquetWriter, ADictionarySurvivesConcatenationAndGivesWayToManyValues) {
       BatchOf({{"id", std::make_shared<arrow::Int64Array>(ids.size(), arrow::Buffer::Wrap(ids))}});
   store.Put("/few", EncodeParquet(*rows->Slice(0, 100'000), rows->schema(), "id"));
   store.Put("/many", EncodeParquet(*rows->Slice(100'000), rows->schema(), "id"));
-  ConcatenateParquet(store, {"/few", "/many"}, rows->schema(), "/out", pool);
+  Concatenate(store, {"/few", "/many"}, rows->schema(), pool);
   EXPECT_TRUE(Decode(*store.Get("/out"))->Equals(*rows));
   EXPECT_TRUE(ReaderOf(*store.Get("/out"))
                   ->parquet_reader()
@@ -102,14 +109,13 @@ TEST_F(ParquetWriter, EncodesRowGroupsSideBySide) {
 }
 
 TEST_F(ParquetWriter, NoPartsMakeAnEmptyFile) {
-  ConcatenateParquet(store, {}, schema, "/out", pool);
+  Concatenate(store, {}, schema, pool);
   ExpectRows(*Decode(*store.Get("/out")), *batch->Slice(0, 0));
 }
 
 TEST_F(ParquetWriter, AMissingPartLeavesTheOldFile) {
   store.Put("/out", "old");
-  EXPECT_THAT(Refusal([&] { ConcatenateParquet(store, {"/gone"}, schema, "/out", pool); }),
-              testing::HasSubstr("/gone"));
+  EXPECT_THAT(Refusal([&] { Concatenate(store, {"/gone"}, schema, pool); }), testing::HasSubstr("/gone"));
   EXPECT_EQ(store.Get("/out"), "old");
 }
 

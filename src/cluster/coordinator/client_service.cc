@@ -6,7 +6,6 @@
 #include "plan/folders.h"
 #include "plan/spec.h"
 #include "plan/status.h"
-#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -20,9 +19,6 @@ Error UnconfirmedError(const std::string& state_url) {
 
 void Validate(const Request::Submit& submit, const std::string& state_url) {
   ValidateSpec(submit.spec());
-  // That would let a client overwrite files that are not its job's.
-  if (IsWithin(submit.spec().out(), state_url))
-    throw Error(ErrorKind::kUsage, "a cluster's output must be outside its --state");
   // Over a network, only an id keeps a repeated submit from starting a second job.
   if (state_url != LocalStateUrl(submit.spec()) || !submit.job_id().empty()) ValidateJobId(submit.job_id());
 }
@@ -40,14 +36,14 @@ JobStatus StatusOf(const Request::Submit& submit, int64_t submitted_us) {
 Detached ClientService::OnRequest(Address client, Request request) {
   std::vector<Caller> callers{{client, request.number()}};
   Request::Submit submit = request.submit();
-  const auto turn = submit.has_turn() ? std::optional(submit.turn()) : std::nullopt;
   submit.clear_turn();
   const std::string key = submit.SerializeAsString();
   Response response;
   try {
     if (request.has_submit()) {
       const auto [pending, is_first] =
-          pending_.try_emplace(key, submit, runtime_.WallMicros() - request.age_us(), turn);
+          pending_.try_emplace(key, submit, runtime_.WallMicros() - request.age_us(),
+                               runtime_.Now() - static_cast<double>(request.age_us()) / 1e6);
       pending->second.callers.push_back(callers.front());
       if (!is_first) co_return;
       response = co_await Admit(pending->second);
@@ -127,25 +123,22 @@ Future<std::optional<Admission>> ClientService::Draft(Pending& pending) {
     Submission submission{.job_id = submit.job_id(),
                           .spec = submit.spec(),
                           .state_url = queue_.state_url(),
-                          .submitted_us = runtime_.WallMicros(),
+                          .submitted_us = pending.asked_us,
                           .nonce = runtime_.Random(),
                           .experience = queue_.CurrentExperience(),
-                          .turn = pending.turn};
+                          .age_us = [&runtime = runtime_, asked_at = pending.asked_at] {
+                            return static_cast<int64_t>((runtime.Now() - asked_at) * 1e6);
+                          }};
     // With no machines it only looks for an earlier job with this id, which needs none.
     if (opinions_.state_is_confirmed() && WhyWait(submit).empty()) submission.machines = roster_.Machines();
-    // A new job comes after any that waits, even if a clock was set back.
-    for (const Pending& other : pending_ | std::views::values) {
-      if (other.turn)
-        submission.submitted_us = std::max(submission.submitted_us, other.turn->submitted_us() + 1);
-    }
     auto admission =
         co_await opinions_.Draft(submission, submit.has_standbys(), scope_.life()).Within(scope_.life());
     if (admission) co_return admission;
 
-    if (!pending.turn) {
-      pending.turn = co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(),
-                                          submission] { return TakeTurn(store, submission, pool); });
-    }
+    co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), submission] {
+      CheckOutput(store, submission, pool);
+      return std::monostate();
+    });
     // The client is told about once a second, and asks again. Once it stops, the job is dropped.
     pending.is_waiting = true;
     for (double told_at = runtime_.Now(); pending.callers.empty() || !WhyWait(submit).empty();
@@ -174,8 +167,7 @@ std::string ClientService::WhyWait(const Request::Submit& submit) const {
 
 Response ClientService::Waiting(const Pending& pending) const {
   Response response;
-  *response.mutable_turn() = *pending.turn;
-  JobStatus& status = *response.mutable_waiting() = StatusOf(pending.submit, pending.turn->submitted_us());
+  JobStatus& status = *response.mutable_waiting() = StatusOf(pending.submit, pending.asked_us);
   status.set_activity(WhyWait(pending.submit));
   status.set_waits_for("workers");
   SetSchedule(status, pending.submit.schedule());

@@ -34,8 +34,9 @@ class ClientService {
   // A submit that has not been accepted or refused. A client repeats one that takes long.
   struct Pending {
     Request::Submit submit;
+    // When the client first asked any coordinator, by the wall clock and by the steady one.
     int64_t asked_us = 0;
-    std::optional<Turn> turn;  // Once it has had to wait.
+    double asked_at = 0;
     std::vector<Caller> callers;
     bool is_waiting = false;
   };

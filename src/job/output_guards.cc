@@ -1,0 +1,65 @@
+#include "job/output_guards.h"
+
+#include <algorithm>
+#include <format>
+#include <set>
+
+#include "plan/folders.h"
+#include "store/url.h"
+#include "table/listing.h"
+#include "table/snapshot.h"
+
+namespace nearjoin {
+namespace {
+
+void Refuse(const JobSpec& spec, const std::string& input) {
+  throw Error(ErrorKind::kUsage, std::format("--out {} is within the input {}", spec.out(), input),
+              "write the result somewhere else");
+}
+
+void AddFoldersOf(const std::string& url, std::set<std::string>& folders) {
+  for (size_t end = url.rfind('/'); end != 0 && end != std::string::npos; end = url.rfind('/', end - 1)) {
+    if (!folders.insert(url.substr(0, end)).second) return;
+  }
+}
+
+}  // namespace
+
+void RequireOutsideState(const Plan& plan) {
+  if (SpellThrough(plan.state_url(), plan.spec().out()))
+    throw Error(ErrorKind::kUsage, "a cluster's output must be outside its --state");
+}
+
+void RequireOutsideInputs(const JobSpec& spec, const Inputs& inputs, Pool& store_pool) {
+  std::vector<std::string> paths = UrlsOf(spec.queries());
+  std::ranges::copy(UrlsOf(spec.base()), std::back_inserter(paths));
+  paths.push_back(spec.index());
+  paths.push_back(spec.exclude());
+  std::erase(paths, "");
+
+  // Any folder or file of an input may be a link that leads to the output.
+  std::set<std::string> ways(paths.begin(), paths.end());
+  std::set<std::string> folders;
+  std::vector<std::string> files;
+  for (const std::string& path : paths) AddFoldersOf(path, folders);
+  for (const Input& input : inputs.tables) {
+    for (const table::ListedFile& file : input.table.listing.files) files.push_back(file.object.url);
+    if (!input.recalled) continue;
+    for (const DataFile& file : input.recalled->files()) files.push_back(file.url());
+  }
+  for (const std::string& file : files) AddFoldersOf(file, folders);
+  ways.merge(folders);
+
+  std::set<std::string> spellings{spec.out()};
+  for (const std::string& way : ways) spellings.insert(SpellThrough(way, spec.out()).value_or(spec.out()));
+  for (const std::string& path : paths) {
+    if (std::ranges::any_of(spellings, std::bind_front(table::WouldTakeIn, path))) Refuse(spec, path);
+  }
+  if (!spec.single_file()) return;
+  const std::string out = FollowLinks(spec.out());
+  store_pool.ParallelFor(files.size(), [&](size_t file) {
+    if (!out.empty() && FollowLinks(files[file]) == out) Refuse(spec, files[file]);
+  });
+}
+
+}  // namespace nearjoin

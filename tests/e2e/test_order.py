@@ -1,0 +1,95 @@
+"""Of two jobs for one output, the one that was submitted later keeps it."""
+
+import json
+import shutil
+import signal
+import time
+
+import psutil
+import pytest
+from deltalake import DeltaTable
+from harness import SUPERSEDED, wait_until
+from oracle import read_table
+
+QUERIES = 50
+PAIRS = 6
+
+
+def k_of(out):
+    return read_table(out).num_rows // QUERIES
+
+
+def has_socket(process):
+    """The client opens one as it first asks."""
+    return bool(psutil.Process(process.pid).net_connections())
+
+
+def end_of(process):
+    _, stderr = process.communicate(timeout=120)
+    assert process.returncode in (0, SUPERSEDED), stderr
+    return process.returncode
+
+
+def test_jobs_that_wait_for_a_paused_coordinator_keep_their_order(
+    nearjoin, start_cluster, small_tables, tmp_path
+):
+    cluster = start_cluster(1)
+    [coordinator] = cluster.coordinators
+    outs = [tmp_path / f"out{number}{'.parquet' * (number % 2)}" for number in range(PAIRS)]
+    cluster.pause(coordinator)
+    jobs = {}
+    for k in 1, 2:
+        join = ["join", *small_tables, "-k", k, "--cluster", cluster.file, "--patience", 100]
+        jobs[k] = [nearjoin.start(*join, "--out", out) for out in outs]
+        wait_until(lambda k=k: all(map(has_socket, jobs[k])))
+        time.sleep(1)
+    cluster.resume(coordinator)
+
+    assert [end_of(job) for job in jobs[2]] == [0] * PAIRS
+    for job in jobs[1]:
+        end_of(job)
+    assert [k_of(out) for out in outs] == [2] * PAIRS
+
+
+@pytest.mark.parametrize("meanwhile", ["drop", "checkpoint", "link to folder", "link to file", "own process"])
+def test_a_waiting_job_is_superseded(nearjoin, start_cluster, small_tables, tmp_path, meanwhile):
+    cluster = start_cluster(1)
+    join = ["join", *small_tables, "--cluster", cluster.file]
+    out = spelling = tmp_path / "results" / ("out" if meanwhile in ("drop", "checkpoint") else "out.parquet")
+    nearjoin.run(*join, "-k", 1, "--out", out)
+    if meanwhile == "checkpoint":
+        retention = {"delta.setTransactionRetentionDuration": "interval 1 milliseconds"}
+        DeltaTable(out).alter.set_table_properties(retention)
+    if meanwhile == "link to folder":
+        (tmp_path / "current").symlink_to(out.parent)
+        spelling = tmp_path / "current" / out.name
+    if meanwhile == "link to file":
+        spelling = tmp_path / "latest.parquet"
+        spelling.symlink_to(out)
+
+    earlier = nearjoin.start(*join, "-k", 2, "--out", spelling, "--min-workers", 2)
+    wait_until(lambda: any(job["state"] == "queued" for job in cluster.status()["jobs"]))
+    if meanwhile == "drop":
+        shutil.rmtree(out)
+    nearjoin.run(*(join[:-2] if meanwhile == "own process" else join), "-k", 3, "--out", out)
+    if meanwhile == "checkpoint":
+        DeltaTable(out).create_checkpoint()
+    cluster.add_worker()
+
+    assert (end_of(earlier), k_of(out), k_of(spelling)) == (SUPERSEDED, 3, 3)
+
+
+def test_the_slower_of_two_equal_commands_succeeds_too(nearjoin, tmp_path):
+    nearjoin.run("generate", "--out", tmp_path, "--query-rows", "20k", "--base-rows", "100k", "--dims", 16)
+    out = tmp_path / "out.parquet"
+    join = ["join", "--queries", tmp_path / "queries", "--base", tmp_path / "base", "-k", 5, "--out", out]
+    join += ["--threads", 1, "--no-prune", "--json"]
+    slower = nearjoin.start(*join)
+    wait_until(lambda: list(tmp_path.glob(".out.parquet.nearjoin/queue/[!.]*")))
+    slower.send_signal(signal.SIGSTOP)
+    faster = json.loads(nearjoin.run(*join).stdout)
+    slower.send_signal(signal.SIGCONT)
+
+    stdout, stderr = slower.communicate(timeout=120)
+    assert slower.returncode == 0, stderr
+    assert json.loads(stdout)["result_rows"] == faster["result_rows"] == read_table(out).num_rows == 100_000

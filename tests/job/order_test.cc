@@ -1,0 +1,136 @@
+// Which of two jobs keeps an output, when they reach it late and their nodes' clocks are wrong.
+#include "job/order.h"
+
+#include "job/admission.h"
+#include "job/commit.h"
+#include "job/ledger.h"
+#include "support/tables.h"
+
+namespace nearjoin {
+namespace {
+
+constexpr int64_t kSecond = 1'000'000;
+constexpr int64_t kHour = 3600 * kSecond;
+
+// Each plain write takes a while, and is stamped to `tick_ms`.
+class TickingStore : public MemoryStore {
+ public:
+  void Put(const std::string& url, std::string_view bytes) override {
+    Pass(write_us);
+    MemoryStore::Put(url, bytes);
+  }
+  void Pass(int64_t us) {
+    now_us += us;
+    now_ms = now_us / 1000 / tick_ms * tick_ms;
+  }
+
+  int64_t now_us = 1000 * kHour + 1000;
+  int64_t write_us = 2000;
+  int64_t tick_ms = 1;
+};
+
+class OrderTest : public testing::TestWithParam<const char*> {
+ protected:
+  OrderTest() { store.Put("/t.parquet", ParquetOf({{"id", Ids("[1]")}, {"vector", Floats("[[1, 2]]")}})); }
+
+  // Each job has a cluster of its own, so only the output can order them.
+  Submission Ask(const std::string& job_id, int64_t skew_us = 0) {
+    Submission submission{.job_id = job_id,
+                          .state_url = "/state/" + job_id,
+                          .machines = {{.threads = 1, .memory_bytes = uint64_t{1} << 30}},
+                          .submitted_us = store.now_us + skew_us,
+                          .age_us = [this, asked_us = store.now_us] { return store.now_us - asked_us; }};
+    submission.spec.mutable_queries()->set_url("/t.parquet");
+    submission.spec.mutable_base()->set_url("/t.parquet");
+    submission.spec.set_out(GetParam());
+    submission.spec.set_single_file(submission.spec.out().ends_with(".parquet"));
+    submission.spec.set_k(1);
+    submission.spec.set_allow_empty(true);
+    return submission;
+  }
+
+  Plan Admitted(const Submission& submission) { return Admit(store, submission, pool)->plan; }
+
+  JobStatus::State End(const Plan& plan) {
+    Outcome proposal;
+    *proposal.mutable_status() = StatusOf(plan);
+    proposal.mutable_status()->set_state(JobStatus::COMMITTED);
+    return Commit(store, plan, proposal, {}, pool).state();
+  }
+  JobStatus::State Run(const Submission& submission) { return End(Admitted(submission)); }
+
+  TickingStore store;
+  Pool pool;
+};
+
+TEST_P(OrderTest, AJobThatIsAdmittedLateIsStillTheEarlier) {
+  for (int number = 0; const int64_t skew_us : {int64_t{0}, kHour, -kHour}) {
+    const Submission earlier = Ask(std::format("earlier{}", ++number), skew_us);
+    store.Pass(kSecond / 10);
+    ASSERT_EQ(Run(Ask(std::format("later{}", number), -skew_us)), JobStatus::COMMITTED);
+    store.Pass(kHour / 2);
+    EXPECT_EQ(Run(earlier), JobStatus::SUPERSEDED) << skew_us;
+  }
+}
+
+TEST_P(OrderTest, AFastClockDoesNotLetTheEarlierJobWin) {
+  const Plan earlier = Admitted(Ask("earlier", kHour));
+  EXPECT_EQ(Run(Ask("later")), JobStatus::COMMITTED);
+  EXPECT_EQ(End(earlier), JobStatus::SUPERSEDED);
+}
+
+TEST_P(OrderTest, JobsInARowAllCommitWhateverTheClocks) {
+  int number = 0;
+  for (const int64_t tick_ms : {1, 1000}) {
+    store.tick_ms = tick_ms;
+    store.write_us = tick_ms * 370;
+    for (const int64_t skew_us : {kHour, -kHour, kSecond / 2, -kSecond / 2, int64_t{0}})
+      EXPECT_EQ(Run(Ask(std::format("job{}", ++number), skew_us)), JobStatus::COMMITTED) << number;
+  }
+}
+
+TEST_P(OrderTest, AStoreWhoseClockStandsStillLeavesItToTheNodes) {
+  store.tick_ms = 24 * kHour / 1000;
+  ASSERT_EQ(Run(Ask("first")), JobStatus::COMMITTED);
+  const Submission second = Ask("second");
+  store.Pass(kHour);
+  EXPECT_EQ(Run(second), JobStatus::COMMITTED);
+}
+
+TEST_P(OrderTest, ATimeThatIsYetToComeHoldsUpNoJobAndSpoilsNoOrder) {
+  Submission unchecked = Ask("unchecked", kHour);
+  unchecked.age_us = nullptr;
+  ASSERT_EQ(Run(unchecked), JobStatus::COMMITTED);
+  const Submission earlier = Ask("earlier");
+  store.Pass(kSecond);
+  EXPECT_EQ(Run(Ask("later")), JobStatus::COMMITTED);
+  EXPECT_EQ(Run(earlier), JobStatus::SUPERSEDED);
+}
+
+TEST_P(OrderTest, AJobThatReadersHaveSeenIsCommittedAlsoAfterItWasReplaced) {
+  const Plan first = Admitted(Ask("first"));
+  ASSERT_EQ(End(first), JobStatus::COMMITTED);
+  ASSERT_EQ(Run(Ask("second")), JobStatus::COMMITTED);
+  const auto before = store.Get(GetParam());
+  EXPECT_EQ(End(first), JobStatus::COMMITTED);
+  EXPECT_EQ(store.Get(GetParam()), before);
+}
+
+TEST_P(OrderTest, ALaterJobThatFailsAtItsCommitSupersedesNone) {
+  const Plan earlier = Admitted(Ask("earlier"));
+  Submission submission = Ask("later");
+  submission.state_url = earlier.state_url();
+  const Plan later = Admitted(submission);
+  Outcome proposal;
+  *proposal.mutable_status() = StatusOf(later);
+  proposal.mutable_status()->set_state(JobStatus::COMMITTED);
+  // No output takes one missing part twice.
+  for (int copy = 0; copy < 2; ++copy) proposal.add_parts()->set_path(PartFolder(later) + "/missing.pq");
+  ASSERT_EQ(Commit(store, later, proposal, {}, pool).state(), JobStatus::FAILED);
+  EXPECT_EQ(End(earlier), JobStatus::COMMITTED);
+}
+
+INSTANTIATE_TEST_SUITE_P(Outputs, OrderTest, testing::Values("/out", "/out.parquet"));
+
+}  // namespace
+}  // namespace nearjoin
