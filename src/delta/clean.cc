@@ -40,7 +40,11 @@ Kind KindOf(const ObjectInfo& file) {
 
 Files ListOwn(Store& store, const std::string& url, const std::string& folder) {
   Files files = store.List(std::format("{}/{}", url, folder));
-  std::erase_if(files, [](const ObjectInfo& file) { return KindOf(file) == Kind::kForeign; });
+  // A job's files lie in its own folders, or in their one for a partition.
+  static const std::regex place(R"([^/]+/[^/]+/([^/]+=[^/]+/)?[^/]+)");
+  std::erase_if(files, [&](const ObjectInfo& file) {
+    return KindOf(file) == Kind::kForeign || !std::regex_match(file.url.substr(url.size() + 1), place);
+  });
   return files;
 }
 
@@ -60,7 +64,6 @@ std::map<std::string, Files> ListJobs(Store& store, const std::string& url) {
     const size_t start = std::format("{}/{}/", url, root).size();
     for (ObjectInfo& file : ListOwn(store, url, root)) {
       const size_t slash = file.url.find('/', start);
-      if (slash == std::string::npos) continue;
       Files& files = jobs[file.url.substr(start, slash - start)];
       files.push_back(std::move(file));
     }

@@ -55,13 +55,13 @@ Outcome UnlessItErases(Store& store, const Plan& plan, const Output& output, Out
   }
 }
 
-// Returns the lasting fault, if any. A passing one is thrown.
-std::optional<Error> FaultOf(const std::function<void()>& call) {
+// Returns the fault, if any. A passing one is thrown, unless the caller `gives_up`.
+std::optional<Error> FaultOf(const std::function<void()>& call, bool gives_up = false) {
   try {
     call();
     return std::nullopt;
   } catch (const Error& error) {
-    if (error.kind() == ErrorKind::kUnavailable) throw;
+    if (error.kind() == ErrorKind::kUnavailable && !gives_up) throw;
     return error;
   }
 }
@@ -71,6 +71,15 @@ JobStatus Waiting(JobStatus status, const Error& fault) {
   status.clear_failure();
   status.set_store_fault(ToFailure(fault).message());
   return status;
+}
+
+Outcome GivenUp(const JobStatus& status, const Error& fault, const CommitOptions& options) {
+  Outcome outcome = Failed(status, ToFailure(fault));
+  if (options.gives_up) {
+    outcome.mutable_status()->set_state(JobStatus::CANCELLED);
+    outcome.mutable_status()->clear_failure();
+  }
+  return outcome;
 }
 
 // For a job that somebody may be publishing. It gets `ending` only once that cannot happen any more.
@@ -223,47 +232,49 @@ JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const 
     return proposal.status();
   const Ledger ledger(store, plan.state_url());
   const auto output = OpenOutput(store, plan, store_pool);
+  const auto decide = [&](Outcome wanted) {
+    wanted.mutable_status()->set_run_id(RunOf(plan));
+    return ledger.Decide(wanted);
+  };
+  // A cancel must hold under the next leader too, however long the output is away.
+  std::optional<Outcome> outcome;
+  if (proposal.status().state() != JobStatus::COMMITTED) outcome = decide(proposal);
   // The probe comes first, as it is deleted once the job is published and its ending stored.
-  std::optional<Error> fault;
-  if (!SeesOutput(store, plan)) fault = UnseenOutputError(plan);
+  bool sees_output = false;
   std::optional<JobStatus> published;
-  std::optional<JobStatus> ending;
-  store_pool.ParallelFor(2, [&](size_t step) {
-    if (step == 1) ending = ledger.ReadEnding(plan);
-    if (const auto unread = step == 0 ? FaultOf([&] { published = output->FindPublished(); }) : std::nullopt)
-      fault = fault.value_or(*unread);
-  });
-  if (ending) return *ending;
+  std::optional<Error> fault = FaultOf(
+      [&] {
+        sees_output = SeesOutput(store, plan);
+        published = output->FindPublished();
+      },
+      options.gives_up);
+  if (auto ending = ledger.ReadEnding(plan)) return *ending;
   if (published) return *published;
+  if (!sees_output && !fault) fault = UnseenOutputError(plan);
 
-  Outcome wanted = proposal;
-  if (!fault) {
-    wanted = UnlessItErases(store, plan, *output, proposal, store_pool);
-  } else if (proposal.status().state() == JobStatus::COMMITTED) {
-    if (!options.is_last_try) {
-      const auto stored = ledger.ReadOutcome(plan);
-      if (!stored || stored->status().state() == JobStatus::COMMITTED)
-        return Waiting(proposal.status(), *fault);
-    }
-    wanted = Failed(proposal.status(), ToFailure(*fault));
-  }
-  wanted.mutable_status()->set_run_id(RunOf(plan));
-  const Outcome outcome = ledger.Decide(wanted);
-  JobStatus status = outcome.status();
+  if (!outcome && !fault) outcome = decide(UnlessItErases(store, plan, *output, proposal, store_pool));
+  if (!outcome && (options.is_last_try || options.gives_up))
+    outcome = decide(GivenUp(proposal.status(), *fault, options));
+  if (!outcome) outcome = ledger.ReadOutcome(plan);
+  if (!outcome) return Waiting(proposal.status(), *fault);
+  JobStatus status = outcome->status();
   if (status.state() != JobStatus::COMMITTED) {
     // Records that were restored or copied may lack an earlier decision to commit.
     bool was_attempted = false;
-    FaultOf([&] { was_attempted = output->HasOpenAttempt() || output->FindPublished(); });
+    FaultOf([&] { was_attempted = output->HasOpenAttempt() || output->FindPublished(); }, options.gives_up);
     if (was_attempted) status = Withdraw(*output, status, std::nullopt, options.now_us);
     return UnlessOvertaken(ledger, plan, *output, status);
   }
   // Another leader has run the job since this one read its plan.
   if (plan.has_opening())
     return Commit(store, ledger.ReadRun(plan.job_id(), RunOf(plan)), proposal, options, store_pool);
-  if (!fault) fault = FaultOf([&] { status = output->Publish(outcome, options.now_us); });
+  if (!fault) fault = FaultOf([&] { status = output->Publish(*outcome, options.now_us); }, options.gives_up);
   if (!fault) return status;
-  if (!options.is_last_try) return Waiting(status, *fault);
-  status = Withdraw(*output, Failed(status, ToFailure(*fault)).status(), fault, options.now_us);
+  // After a passing fault, a write that has begun is likely to land, or to succeed when it is repeated.
+  const auto must_wait = [&] { return fault->kind() == ErrorKind::kUnavailable && output->HasOpenAttempt(); };
+  if (!(options.is_last_try || options.gives_up) || must_wait()) return Waiting(status, *fault);
+  status = Withdraw(*output, GivenUp(status, *fault, options).status(), fault, options.now_us);
+  if (status.state() != JobStatus::COMMITTED && must_wait()) return Waiting(status, *fault);
   return UnlessOvertaken(ledger, plan, *output, status);
 }
 

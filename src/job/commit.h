@@ -34,6 +34,9 @@ Error UnseenOutputError(const Plan& plan);
 struct CommitOptions {
   int64_t now_us = 0;
   bool is_last_try = true;  // No other coordinator is likely to do better with the output.
+  // A client has cancelled the job, which this leader has seen unpublished, and the output's faults go on.
+  // Then even passing ones are not waited out.
+  bool gives_up = false;
 };
 
 // What is settled about a job that may have run before: its stored outcome or, if that is lost, the word of

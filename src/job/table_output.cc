@@ -98,6 +98,8 @@ class TableOutput : public Output {
       if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
     };
     if (const auto version = delta::Publish(store_, url_, publication, &pool_)) {
+      // The share may have gone just before the write, which then went to this node's own disk.
+      if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
       status.mutable_report()->set_version(*version);
     } else {
       status.set_state(JobStatus::SUPERSEDED);
@@ -108,6 +110,8 @@ class TableOutput : public Output {
   std::optional<JobStatus> FindPublished() const override {
     const auto version = delta::FindPublished(store_, url_, EmptyPublication());
     if (!version) return std::nullopt;
+    // A first entry with nothing beside it was written to a bare mount point.
+    if (*version == 0 && store_.ListNames(url_).size() == 1) return std::nullopt;
     JobStatus status = StatusOf(plan_);
     delta::Parsing(url_, [&] {
       const std::string entry = store_.Get(delta::LogFileUrl(url_, *version)).value_or("");
@@ -131,8 +135,7 @@ class TableOutput : public Output {
 
   void Withdraw(int64_t now_us) const override {
     // A bare mount point says nothing of what others can still write.
-    if (!SeesOutput(store_, plan_) && !store_.Stat(std::format("{}/{}", url_, delta::kNoticeName)) &&
-        store_.ListNames(std::format("{}/{}", url_, delta::kLogFolder)).empty())
+    if (!SeesOutput(store_, plan_) && store_.ListNames(std::format("{}/{}", url_, delta::kLogFolder)).empty())
       throw UnseenOutputError(plan_);
     const auto close_attempt = [&] {
       delta::ForestallAttempt(store_, url_, RunOf(plan_), now_us / 1000);

@@ -145,13 +145,14 @@ TEST(Clean, KeepsWhatNoJobWrote) {
   MemoryStore store;
   PublishAt(store, 100, "a");
   PublishAt(store, 200, "b");
-  for (const char* name : {"data/a/0.pq.sha256", "data/b/copy-of-0.pq", "_data/a/_SUCCESS"})
+  for (const char* name :
+       {"data/a/0.pq.sha256", "data/a/saved/0.pq", "data/b/copy-of-0.pq", "_data/a/_SUCCESS"})
     store.Put(kTable + "/" + name, "");
   store.now_ms = 1000;
   EXPECT_THAT(CleanAt(store, {.now_ms = 1000}), ElementsAre("data/a/0.pq"));
   Pool pool;
   DeleteLeftovers(store, kTable, "b", 0, pool);
-  EXPECT_THAT(store.ListNames(kTable + "/data/a"), ElementsAre("0.pq.sha256"));
+  EXPECT_THAT(store.ListNames(kTable + "/data/a"), ElementsAre("0.pq.sha256", "saved"));
   EXPECT_THAT(store.ListNames(kTable + "/data/b"), ElementsAre("0.pq", "copy-of-0.pq"));
 }
 

@@ -18,7 +18,17 @@ constexpr int64_t kDayMs = 86'400'000;
 
 class UnreliableStore : public MemoryStore {
  public:
+  std::optional<ObjectInfo> Stat(const std::string& url) override {
+    if (output_is_down && url.starts_with("/out/")) throw Error(ErrorKind::kUnavailable, "no answer");
+    return MemoryStore::Stat(url);
+  }
+  void Put(const std::string& url, std::string_view bytes) override {
+    if (output_is_full && url.starts_with("/out/")) throw Error(ErrorKind::kUnavailable, "no space");
+    MemoryStore::Put(url, bytes);
+  }
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
+    if (unmounts_at_entry && url.find(delta::kLogFolder) != std::string::npos)
+      DeleteFolder(url.substr(0, url.find("/_delta_log")));
     if (!refuses_entries || url.find(delta::kLogFolder) == std::string::npos)
       return MemoryStore::PutIfAbsent(url, bytes);
     if (!land)
@@ -30,6 +40,9 @@ class UnreliableStore : public MemoryStore {
     MemoryStore::Delete(url);
   }
 
+  bool output_is_down = false;
+  bool output_is_full = false;
+  bool unmounts_at_entry = false;
   bool refuses_entries = false;
   std::function<bool()> land;  // The first entry that was refused, which is still on its way.
   int deletes_left = -1;
@@ -64,7 +77,7 @@ class WithdrawalTest : public testing::Test {
     return plan;
   }
 
-  JobStatus Propose(const Plan& plan, JobStatus::State state) {
+  JobStatus Propose(const Plan& plan, JobStatus::State state, const CommitOptions& options = {}) {
     Outcome proposal;
     *proposal.mutable_status() = StatusOf(plan);
     proposal.mutable_status()->set_state(state);
@@ -75,7 +88,7 @@ class WithdrawalTest : public testing::Test {
       part.set_path(PartFolder(plan) + "/0.pq");
       part.set_size(4);
     }
-    return Commit(store, plan, proposal, {}, pool);
+    return Commit(store, plan, proposal, options, pool);
   }
 
   JobStatus End(const Plan& plan, JobStatus::State state) {
@@ -162,6 +175,32 @@ TEST_F(WithdrawalTest, ADecidedJobDoesNotFailWhereItsTableCannotBeSeen) {
   EXPECT_EQ(Propose(plan, JobStatus::CANCELLED).state(), JobStatus::RUNNING);
   End(Submit("next"), JobStatus::COMMITTED);
   EXPECT_EQ(Propose(plan, JobStatus::CANCELLED).state(), JobStatus::FAILED);
+}
+
+TEST_F(WithdrawalTest, AnEntryOnABareMountPointIsNoCommit) {
+  store.unmounts_at_entry = true;
+  for (const Plan& plan : {Submit("job"), Submit("new", "/new")}) {
+    for (int tries = 0; tries < 2; ++tries)
+      EXPECT_EQ(Propose(plan, JobStatus::COMMITTED, {.is_last_try = false}).state(), JobStatus::RUNNING);
+  }
+}
+
+TEST_F(WithdrawalTest, ACancelIsStoredAndEndsTheJobWhileItsOutputIsDown) {
+  const Plan plan = Submit("job");
+  store.output_is_down = true;
+  EXPECT_THROW(Propose(plan, JobStatus::CANCELLED), Error);
+  EXPECT_EQ(ledger.ReadOutcome(plan).value().status().state(), JobStatus::CANCELLED);
+  EXPECT_EQ(Propose(plan, JobStatus::CANCELLED, {.gives_up = true}).state(), JobStatus::CANCELLED);
+}
+
+TEST_F(WithdrawalTest, ACancelWithdrawsADecidedJobWhoseDiskIsFull) {
+  const Plan plan = Submit("job");
+  store.output_is_full = true;
+  EXPECT_THROW(Propose(plan, JobStatus::COMMITTED), Error);
+  EXPECT_EQ(Propose(plan, JobStatus::COMMITTED, {.gives_up = true}).state(), JobStatus::CANCELLED);
+  EXPECT_FALSE(store.Stat(PartUrl(plan)));
+  store.output_is_full = false;
+  EXPECT_NE(Propose(plan, JobStatus::COMMITTED).state(), JobStatus::COMMITTED);
 }
 
 TEST_F(WithdrawalTest, CleanLeavesNoPlanAloneWhereverItIsKilled) {
