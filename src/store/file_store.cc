@@ -9,48 +9,28 @@
 #include <algorithm>
 #include <cerrno>
 #include <filesystem>
+#include <map>
 #include <mutex>
 #include <random>
 #include <set>
 
 #include "base/hash.h"
+#include "store/posix_files.h"
 #include "store/url.h"
 
 namespace nearjoin {
 namespace {
 
 namespace fs = std::filesystem;
+using posix::CheckOpened;
+using posix::Descriptor;
+using posix::Entry;
+using posix::Fail;
+using posix::IsMissing;
+using posix::StatusOf;
 
 // A leading dot hides a file from globs and from Parquet and Delta readers.
 constexpr std::string_view kTemporaryPrefix = ".nearjoin-tmp-";
-
-bool IsMissing(int code) { return code == ENOENT || code == ENOTDIR; }
-
-[[noreturn]] void Fail(std::string_view action, const std::string& path, int code = errno) {
-  const std::string message =
-      std::format("cannot {} {}: {}", action, path, std::generic_category().message(code));
-  switch (code) {
-    case EACCES:
-    case EPERM:
-    case EROFS:
-      throw Error(ErrorKind::kInput, message, "check the permissions of the path and of its folders");
-    case EEXIST:
-    case EFBIG:
-    case EINVAL:
-    case EISDIR:
-    case ELOOP:
-    case ENAMETOOLONG:
-    case ENOSYS:
-    case ENOTDIR:
-    case ENOTSUP:
-      throw Error(ErrorKind::kInput, message, "check the path, and that its file system is a POSIX one");
-    case EDQUOT:
-    case ENOSPC:
-      throw Error(ErrorKind::kUnavailable, message, "free some space there");
-    default:
-      throw Error(ErrorKind::kUnavailable, message, "try again once the file system is healthy");
-  }
-}
 
 // Inode and device numbers differ between the machines that mount a shared file system, and the change
 // time moves with our own links and renames, so neither is part of the version.
@@ -63,34 +43,11 @@ ObjectInfo Describe(const std::string& path, const struct stat& status) {
       .modified_ms = status.st_ctim.tv_sec * 1000 + status.st_ctim.tv_nsec / 1'000'000};
 }
 
-std::optional<struct stat> StatusOf(const std::string& path) {
-  struct stat status{};
-  if (stat(path.c_str(), &status) == 0) return status;
-  if (!IsMissing(errno)) Fail("read", path);
-  return std::nullopt;
-}
-
-class Descriptor {
- public:
-  // Without O_NONBLOCK, opening a named pipe would hang.
-  Descriptor(const std::string& path, int flags, mode_t mode = 0666)
-      : fd_(open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, mode)) {}
-  Descriptor(const Descriptor&) = delete;
-  ~Descriptor() {
-    if (is_open()) close(fd_);
-  }
-
-  bool is_open() const { return fd_ >= 0; }
-  int fd() const { return fd_; }
-
- private:
-  int fd_;
-};
-
 class InputFile {
  public:
-  explicit InputFile(const std::string& path) : path_(path), file_(path, O_RDONLY) {
+  InputFile(const ServedRoots& served, const std::string& path) : path_(path), file_(path, O_RDONLY) {
     if (!file_.is_open() && !IsMissing(errno)) Fail("read", path);
+    if (file_.is_open()) CheckOpened(served, path, file_);
   }
 
   // Empty unless it is a regular file.
@@ -124,12 +81,19 @@ class InputFile {
   Descriptor file_;
 };
 
-// The visible entries of a folder, which may vanish at any time.
-std::vector<fs::directory_entry> Entries(const std::string& folder) {
-  std::vector<fs::directory_entry> entries;
+// The names of the visible entries of a folder, which may vanish at any time, each with whether it is a link.
+std::map<std::string, bool> Entries(const ServedRoots& served, const std::string& folder) {
+  const Descriptor opened(folder, O_PATH | O_DIRECTORY);
+  if (!opened.is_open() && IsMissing(errno)) return {};
+  if (!opened.is_open()) Fail("list", folder);
+  CheckOpened(served, folder, opened);
+  std::map<std::string, bool> entries;
   std::error_code error;
-  for (fs::directory_iterator it(folder, error), end; !error && it != end; it.increment(error)) {
-    if (!it->path().filename().native().starts_with(kTemporaryPrefix)) entries.push_back(*it);
+  std::error_code vanished;
+  for (fs::directory_iterator it(served.serves_all() ? fs::path(folder) : opened.handle(), error), end;
+       !error && it != end; it.increment(error)) {
+    const std::string name = it->path().filename();
+    if (!name.starts_with(kTemporaryPrefix)) entries[name] = it->is_symlink(vanished);
   }
   if (error && !IsMissing(error.value())) Fail("list", folder, error.value());
   return entries;
@@ -153,11 +117,8 @@ class Walk {
     if (S_ISREG(status->st_mode) && !ancestors_.empty()) objects.push_back(Describe(path, *status));
     const std::pair identity(status->st_dev, status->st_ino);
     if (!S_ISDIR(status->st_mode) || !ancestors_.insert(identity).second) return;
-    for (const fs::directory_entry& entry : Entries(path)) {
-      const char first = entry.path().filename().native().front();
-      std::error_code vanished;
-      Visit(entry.path(), entry.is_symlink(vanished), hidden || first == '.' || first == '_');
-    }
+    for (const auto& [name, is_inner_link] : Entries(served_, path))
+      Visit(fs::path(path) / name, is_inner_link, hidden || name.front() == '.' || name.front() == '_');
     ancestors_.erase(identity);
   }
 
@@ -181,12 +142,17 @@ void SyncFolder(const std::string& folder) {
 // may have been made a moment ago by a process that has not synced it, so it is synced once too.
 class Folders {
  public:
-  void Make(const fs::path& folder) {
+  void Make(const ServedRoots& served, const fs::path& folder) {
     const bool exists = StatusOf(folder).has_value();
     if (!folder.has_relative_path() || (exists && IsDurable(folder))) return;
-    Make(folder.parent_path());
-    if (!exists && mkdir(folder.c_str(), 0777) != 0 && (errno != EEXIST || !StatusOf(folder)))
-      Fail("create", folder);
+    Make(served, folder.parent_path());
+    if (!exists) {
+      // A root may lack the folders above it.
+      const ServedRoots all({});
+      const Entry entry(served.IsAboveRoot(folder) ? all : served, folder);
+      if (mkdir(entry.path().c_str(), 0777) != 0 && (errno != EEXIST || !StatusOf(folder)))
+        Fail("create", folder);
+    }
     // A read-only file system above the mount that we write has nothing of ours to sync.
     if (!exists || !IsReadOnly(folder.parent_path())) SyncFolder(folder.parent_path());
     const std::lock_guard lock(mutex_);
@@ -232,9 +198,11 @@ void RemoveOtherTemporaries(const fs::path& path, const std::string& own) {
 
 class FileUpload final : public Upload {
  public:
-  explicit FileUpload(const std::string& path, const std::optional<struct stat>& replaced = {})
+  FileUpload(const ServedRoots& served, const std::string& path,
+             const std::optional<struct stat>& replaced = {})
       : path_(path),
-        temporary_(NewTemporary(path)),
+        entry_(served, path),
+        temporary_(NewTemporary(entry_.path())),
         replaced_version_(VersionOf(replaced)),
         file_(temporary_, O_WRONLY | O_CREAT | O_EXCL, replaced ? 0600 : 0666) {
     if (!file_.is_open()) Fail("write", path_);
@@ -262,7 +230,7 @@ class FileUpload final : public Upload {
     if (!StatusOf(temporary_)) Fail("write", path_, ENOENT);
     // An upload that began before this step has finished by its end, or never will. One that begins later
     // does the same to this one.
-    RemoveOtherTemporaries(path_, temporary_);
+    RemoveOtherTemporaries(entry_.path(), temporary_);
     if (VersionOf(StatusOf(path_)) != replaced_version_)
       throw Error(ErrorKind::kUnavailable,
                   std::format("cannot write {}: it was replaced meanwhile", path_.native()));
@@ -277,12 +245,12 @@ class FileUpload final : public Upload {
   }
 
   void Rename() {
-    if (rename(temporary_.c_str(), path_.c_str()) != 0) Fail("write", path_);
+    if (rename(temporary_.c_str(), entry_.path().c_str()) != 0) Fail("write", path_);
   }
 
   bool PlaceIfAbsent() {
     Sync();
-    const bool won = link(temporary_.c_str(), path_.c_str()) == 0;
+    const bool won = link(temporary_.c_str(), entry_.path().c_str()) == 0;
     if (!won && errno != EEXIST) Fail("link", path_);
     unlink(temporary_.c_str());
     // The loser syncs too: the winner may have died before it did.
@@ -318,6 +286,7 @@ class FileUpload final : public Upload {
   }
 
   fs::path path_;
+  Entry entry_;
   std::string temporary_;
   std::string replaced_version_;
   Descriptor file_;
@@ -336,8 +305,7 @@ class FileStore final : public Store {
 
   std::vector<std::string> ListNames(const std::string& folder) override {
     std::vector<std::string> names;
-    for (const fs::directory_entry& entry : Entries(folder)) names.push_back(entry.path().filename());
-    std::ranges::sort(names);
+    for (const auto& entry : Entries(served_, folder)) names.push_back(entry.first);
     return names;
   }
 
@@ -347,7 +315,7 @@ class FileStore final : public Store {
   }
 
   std::optional<std::string> Get(const std::string& url) override {
-    const InputFile file(url);
+    const InputFile file(served_, url);
     const auto info = file.Info();
     if (!info) return std::nullopt;
     std::string bytes(info->size, '\0');
@@ -356,7 +324,7 @@ class FileStore final : public Store {
   }
 
   void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {
-    const InputFile file(object.url);
+    const InputFile file(served_, object.url);
     // A write moves the time stamp before the data, so one check after the read covers all of it.
     if (!file.Info() || !file.Fill(offset, out) || !file.IsStill(object)) throw ChangedError(object);
   }
@@ -372,18 +340,20 @@ class FileStore final : public Store {
   std::unique_ptr<Upload> StartUpload(const std::string& url) override {
     const auto replaced = StatusOf(url);
     if (!replaced || !S_ISREG(replaced->st_mode)) return Stage(url, {});
-    return std::make_unique<FileUpload>(FollowLinks(url), replaced);
+    return std::make_unique<FileUpload>(served_, FollowLinks(url), replaced);
   }
 
   void Delete(const std::string& url) override {
-    if (unlink(url.c_str()) != 0 && !IsMissing(errno)) Fail("delete", url);
+    const Entry entry(served_, url);
+    if (unlink(entry.path().c_str()) != 0 && !IsMissing(errno)) Fail("delete", url);
   }
 
   void DeleteFolder(const std::string& folder) override {
     if (Stat(folder)) return;
+    const Entry entry(served_, folder);
     std::error_code error;
     do {
-      fs::remove_all(folder, error);
+      fs::remove_all(entry.path(), error);
     } while (error.value() == ENOENT);  // Someone else is deleting it too.
     if (error && !IsMissing(error.value())) Fail("delete", folder, error.value());
   }
@@ -391,16 +361,17 @@ class FileStore final : public Store {
   void DeleteEmptyFolders(const std::string& folder) override {
     std::error_code ignored;
     for (fs::directory_iterator it(folder, ignored), end; it != end; it.increment(ignored)) {
-      if (it->path().filename().native().starts_with(kTemporaryPrefix)) unlink(it->path().c_str());
+      if (it->path().filename().native().starts_with(kTemporaryPrefix))
+        unlink(Entry(served_, it->path()).path().c_str());
       if (it->is_directory(ignored) && !it->is_symlink(ignored)) DeleteEmptyFolders(it->path());
     }
-    rmdir(folder.c_str());
+    rmdir(Entry(served_, folder).path().c_str());
   }
 
  private:
   std::unique_ptr<FileUpload> Stage(const std::string& path, std::string_view bytes) {
-    folders_.Make(fs::path(path).parent_path());
-    auto upload = std::make_unique<FileUpload>(path);
+    folders_.Make(served_, fs::path(path).parent_path());
+    auto upload = std::make_unique<FileUpload>(served_, path);
     upload->Write(bytes);
     return upload;
   }

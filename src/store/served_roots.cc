@@ -38,6 +38,11 @@ void ServedRoots::CheckResolved(const std::string& url, const std::string& resol
   }
 }
 
+bool ServedRoots::IsAboveRoot(const std::string& folder) const {
+  const std::string resolved = FollowLinks(folder);
+  return std::ranges::any_of(roots_, [&](const std::string& root) { return IsWithin(root, resolved); });
+}
+
 void ServedRoots::CheckRead(const std::string& url) const {
   if (!roots_.empty()) CheckResolved(url, FollowLinks(url));
 }

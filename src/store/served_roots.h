@@ -14,10 +14,13 @@ class ServedRoots {
   // Both throw kUsage. A read follows a link at the end of the path; a write replaces or removes it.
   void CheckRead(const std::string& url) const;
   void CheckWrite(const std::string& url) const;
-
- private:
+  // For a caller that knows where the URL has led.
   void CheckResolved(const std::string& url, const std::string& resolved) const;
 
+  bool IsAboveRoot(const std::string& folder) const;
+  bool serves_all() const { return roots_.empty(); }
+
+ private:
   std::vector<std::string> roots_;  // With links resolved.
 };
 

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "store/file_store.h"
 #include "store/store.h"
 #include "store/temporary_folder.h"
 #include "support/errors.h"
@@ -76,6 +77,32 @@ TEST_F(Replacing, AnUploadKeepsTheModeAndTheLinkThatLeadsToTheFile) {
     EXPECT_EQ(fs::status(file).permissions(), mode);
     EXPECT_EQ(store->Get(file), "new");
   }
+}
+
+// The file store gets a path after the check, and so is where a swapped link would take effect.
+TEST_F(Replacing, ALinkThatIsSwappedAfterTheCheckDoesNotLeadOutOfTheServedRoots) {
+  const std::string root = file + "/served";
+  const std::string outside = file + "/outside";
+  const ServedRoots served({root});
+  const auto confined = OpenFileStore(served);
+  confined->Put(root + "/way/rows", "own");
+  store->Put(outside + "/rows", "other");
+  const auto upload = confined->StartUpload(root + "/way/new");
+  fs::rename(root + "/way", root + "/moved");
+  fs::create_symlink(outside, root + "/way");
+
+  upload->Finish();
+  const auto is_refused = Fails(ErrorKind::kUsage, "outside the folders");
+  EXPECT_THAT([&] { confined->Get(root + "/way/rows"); }, is_refused);
+  EXPECT_THAT([&] { confined->List(root + "/way"); }, is_refused);
+  EXPECT_THAT([&] { confined->Put(root + "/way/rows", ""); }, is_refused);
+  EXPECT_THAT([&] { confined->Put(root + "/way/inner/rows", ""); }, is_refused);
+  EXPECT_THAT([&] { confined->StartUpload(root + "/way/rows"); }, is_refused);
+  EXPECT_THAT([&] { confined->Delete(root + "/way/rows"); }, is_refused);
+  EXPECT_THAT([&] { confined->DeleteFolder(root + "/way/inner"); }, is_refused);
+  EXPECT_THAT(store->ListNames(outside), testing::ElementsAre("rows"));
+  EXPECT_EQ(store->Get(outside + "/rows"), "other");
+  EXPECT_THAT(confined->ListNames(root + "/moved"), testing::ElementsAre("new", "rows"));
 }
 
 }  // namespace
