@@ -84,13 +84,11 @@ void Connection::Connect(const HostPort& target) {
   const auto start = [this](const auto&...) { StartSession(); };
   asio::error_code is_name;
   const auto numeric = asio::ip::make_address(target.host, is_name);
-  // Names share one resolver thread, where a slow one would hold up numeric addresses too.
   if (!is_name) return socket_.async_connect({numeric, target.port}, Then(start));
-  const auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
-  resolver->async_resolve(target.host, std::to_string(target.port), tcp::resolver::numeric_service,
-                          Then([this, resolver, start](const tcp::resolver::results_type& endpoints) {
-                            asio::async_connect(socket_, endpoints, Then(start));
-                          }));
+  shared_.names.Resolve(socket_.get_executor(), target,
+                        Then([this, start](const tcp::resolver::results_type& endpoints) {
+                          asio::async_connect(socket_, endpoints, Then(start));
+                        }));
 }
 
 void Connection::StartSession() {

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "net/address.h"
 #include "net/frames.h"
+#include "net/name_lookups.h"
 #include "net/tls.h"
 
 namespace nearjoin {
@@ -34,6 +35,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     Backlog backlog{};
     // Empty between turns. One buffer for all stays in the cache.
     std::string ciphertext;
+    NameLookups names{};  // Last, since its waiters hold connections, which point to the rest.
   };
 
   Connection(asio::ip::tcp::socket socket, Shared& shared);
