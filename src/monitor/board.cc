@@ -7,6 +7,8 @@ namespace nearjoin {
 namespace {
 
 constexpr size_t kRateReadings = 6;
+constexpr std::chrono::seconds kFreshFor{1};
+constexpr std::chrono::seconds kLongestWait{3};
 
 class Surveyor : public Node {
  public:
@@ -66,11 +68,19 @@ void Board::Post(ClusterStatus status, int64_t time_ms) {
   view_.status = std::move(status);
   view_.minutes.Add(sample);
   view_.hours.Add(sample);
+  fresh_until_ = std::chrono::steady_clock::now() + kFreshFor;
+  on_post_.notify_all();
 }
 
 Board::View Board::Read() const {
   const std::lock_guard lock(mutex_);
   return view_;
+}
+
+std::optional<Board::View> Board::ReadFresh() const {
+  std::unique_lock lock(mutex_);
+  const auto is_fresh = [this] { return std::chrono::steady_clock::now() < fresh_until_; };
+  return on_post_.wait_for(lock, kLongestWait, is_fresh) ? std::optional(view_) : std::nullopt;
 }
 
 std::unique_ptr<Node> MakeSurveyor(Runtime& runtime, Address coordinator, Board& board) {

@@ -2,10 +2,13 @@
 // page's threads read it, so a reader can never hold up the coordinator.
 #pragma once
 
+#include <chrono>
+#include <condition_variable>
 #include <cstdint>
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "cluster/runtime.h"
@@ -43,6 +46,8 @@ class Board {
 
   void Post(ClusterStatus status, int64_t time_ms);
   View Read() const;
+  // A view that is at most a second old. Nothing if the loop is stuck, and none comes soon.
+  std::optional<View> ReadFresh() const;
 
  private:
   struct Reading {
@@ -54,6 +59,8 @@ class Board {
 
   std::deque<Reading> readings_;
   mutable std::mutex mutex_;
+  mutable std::condition_variable on_post_;
+  std::chrono::steady_clock::time_point fresh_until_;
   View view_;
 };
 

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <format>
+#include <map>
 
 #include "plan/status.h"
 
@@ -84,8 +85,16 @@ std::string FormatMetrics(const ClusterStatus& status) {
                   std::ranges::count(status.jobs(), state, &JobStatus::state),
                   {{"state", absl::AsciiStrToLower(JobStatus::State_Name(state))}});
   }
+  std::map<JobStatus::State, double> latest_endings;
   for (const JobStatus& job : status.jobs()) {
     if (job.state() != JobStatus::REFUSED) AddJob(job, metrics);
+    if (!HasEnded(job)) continue;
+    double& latest = latest_endings[job.state()];
+    latest = std::max(latest, static_cast<double>(job.submitted_us()) / 1e6 + job.report().seconds());
+  }
+  for (const auto& [state, seconds] : latest_endings) {
+    metrics.Gauge("last_ending_timestamp_seconds", "When a job last ended in this state.", seconds,
+                  {{"state", absl::AsciiStrToLower(JobStatus::State_Name(state))}});
   }
   return metrics.Text();
 }

@@ -48,13 +48,15 @@ void ServeFile(httplib::Server& server, const char* path, std::span<const unsign
 }
 
 void ServeData(httplib::Server& server, const char* path, const std::string& token, const char* type,
-               const std::function<std::string()>& make) {
-  server.Get(path, [expected = "Bearer " + token, type, make](const httplib::Request& request,
-                                                              httplib::Response& response) {
+               const Board& board, const std::function<std::string(const Board::View&)>& make) {
+  server.Get(path, [expected = "Bearer " + token, type, &board, make](const httplib::Request& request,
+                                                                      httplib::Response& response) {
     const std::string offered = request.get_header_value("Authorization");
     if (offered.size() == expected.size() &&
         CRYPTO_memcmp(offered.data(), expected.data(), expected.size()) == 0) {
-      return response.set_content(make(), type);
+      if (const auto view = board.ReadFresh()) return response.set_content(make(*view), type);
+      response.status = httplib::ServiceUnavailable_503;
+      return response.set_content("stuck\n", "text/plain");
     }
     response.status = httplib::Unauthorized_401;
     response.set_header("WWW-Authenticate", "Bearer");
@@ -87,10 +89,9 @@ PageServer::PageServer(const PageOptions& options, const Pulse& pulse, const Boa
   ServeFile(server, "/", kHtml, "text/html; charset=utf-8");
   ServeFile(server, "/style.css", kStyle, "text/css; charset=utf-8");
   ServeFile(server, "/script.js", kScript, "text/javascript; charset=utf-8");
-  ServeData(server, "/status.json", options.token, "application/json",
-            [&board] { return PageData(board.Read()); });
-  ServeData(server, "/metrics", options.token, "text/plain; version=0.0.4; charset=utf-8",
-            [&board] { return FormatMetrics(board.Read().status); });
+  ServeData(server, "/status.json", options.token, "application/json", board, PageData);
+  ServeData(server, "/metrics", options.token, "text/plain; version=0.0.4; charset=utf-8", board,
+            [](const Board::View& view) { return FormatMetrics(view.status); });
   if (!Listen(pulse)) {
     throw Error(ErrorKind::kUnavailable,
                 std::format("cannot serve the status page on {}", address_.ToString()),

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
 #include <vector>
 
 namespace nearjoin {
@@ -30,6 +31,13 @@ TEST(Board, ShowsNoSpikeForResumedWorkAndNoDipBelowZeroBetweenJobs) {
     board.Post(status, time_ms += 1000);
   }
   EXPECT_THAT(Rates(board.Read().minutes), testing::ElementsAre(0, 0, 10, 10, 0, 20));
+}
+
+TEST(Board, HasNoFreshViewOnceTheLoopStopsPosting) {
+  Board board;
+  board.Post({}, 0);
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  EXPECT_FALSE(board.ReadFresh());
 }
 
 }  // namespace
