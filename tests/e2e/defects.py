@@ -123,6 +123,18 @@ def slow_scratch(cluster, node, folder, seconds):
 
 
 @contextmanager
+def unmounted_meanwhile(pid, folder):
+    """For a process that has mounts of its own. During the block, it finds the folder empty."""
+    assert os.readlink(f"/proc/{pid}/ns/mnt") != os.readlink("/proc/self/ns/mnt")
+    inside = ["nsenter", "-t", str(pid), "-m"]
+    subprocess.run([*inside, "mount", "-t", "tmpfs", "own-disk", folder], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run([*inside, "umount", "--lazy", folder], check=True)
+
+
+@contextmanager
 def read_only_meanwhile(pids, folder):
     """For processes that have mounts of their own. The folder takes writes again after the block."""
 

@@ -39,10 +39,12 @@ PASSING_DEFECTS = ["crash-loop", "failing-allocations", "scratch-slow"]
 BAD_STANDBYS = ["standby-state-unmounted", "standby-output-unmounted"]
 NEED_OWN_MOUNTS = ["state-read-only", "scratch-full"]
 MISHAPS = ["state-read-only", "working-file-deleted", "working-file-damaged"]
+LOST_MOUNTS = ["coordinator-loses-state", "coordinator-loses-shares"]
 HAZARDS = [
     *BAD_WORKERS,
     *BAD_STANDBYS,
     *MISHAPS,
+    *LOST_MOUNTS,
     "graceful-stop",
     "slow-writer-clock",
     "slow-store",
@@ -61,7 +63,7 @@ def option(node: Node, name: str) -> str:
 
 
 def is_possible(hazard: str, on_s3: bool) -> bool:
-    if hazard.endswith(("unmounted", "read-only")):
+    if hazard.endswith(("unmounted", "read-only")) or hazard in LOST_MOUNTS:
         return defects.CAN_MOUNT and not on_s3
     if hazard in ("wrong-keys", "slow-store"):
         return on_s3
@@ -127,6 +129,9 @@ class Hazards:
             nodes = self.rng.sample(cluster.workers, len(cluster.workers) // 4)
         elif hazard in BAD_STANDBYS:
             nodes = [self.rng.choice(cluster.coordinators)]
+        elif hazard in LOST_MOUNTS:
+            for node in cluster.coordinators:
+                defects.restart_with(cluster, node, launcher=defects.OWN_MOUNTS)
         with ExitStack() as stack:
             for node in nodes:
                 stack.callback(node.update, command=node["command"], env={}, launcher=[], program=None)
@@ -178,6 +183,14 @@ class Hazards:
             self._note(STATE_WRITABLE)
         else:
             self._spoil_working_file(deletes=hazard == "working-file-deleted")
+
+    def lose_mounts(self, node: Node, hazard: str) -> Iterator[None]:
+        """Takes them from a running coordinator, yields, and gives them back."""
+        folder = self.site.state if hazard == "coordinator-loses-state" else str(Path(self.site.state).parent)
+        # It has its own mounts by the time that it listens.
+        wait_until(lambda: psutil.Process(node["pid"]).net_connections())
+        with defects.unmounted_meanwhile(node["pid"], folder):
+            yield
 
     def _note(self, name: str, target: str = "") -> None:
         self.site.recorder.add(Fault(name, target, time.time()))

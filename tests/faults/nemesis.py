@@ -14,7 +14,7 @@ from tests.e2e.harness import Cluster
 from tests.e2e.minio import Minio
 from tests.faults import network
 from tests.faults.clients import Site
-from tests.faults.hazards import MISHAPS, Hazards, Node, option
+from tests.faults.hazards import LOST_MOUNTS, MISHAPS, Hazards, Node, option
 from tests.faults.record import KILL_STORE, PAUSE_STORE, STORE_RETURNS, Crash, Fault
 
 Harm = Generator[None]
@@ -107,6 +107,9 @@ class Nemesis:
             self._store_is_down = True
             yield from self._hazards.mishap(self._hazard)
             self._store_is_down = False
+        elif self._hazard in LOST_MOUNTS and rng.random() < 0.5:
+            if nodes := self._unharmed(cluster.coordinators):
+                yield from self._lose_mounts(rng.choice(nodes))
         elif chance < 0.08:
             self._note("restart cluster")
             yield from self._kill_all(self._unharmed(cluster.nodes))
@@ -191,6 +194,12 @@ class Nemesis:
         self._harmed.add(folder_of(node))
         with network.cut(node["pid"], outgoing_too=self._rng.random() < 0.5):
             yield
+        self._harmed.remove(folder_of(node))
+
+    def _lose_mounts(self, node: Node) -> Harm:
+        self._note(self._hazard.replace("-", " "), node)
+        self._harmed.add(folder_of(node))
+        yield from self._hazards.lose_mounts(node, self._hazard)
         self._harmed.remove(folder_of(node))
 
     def _add_worker(self) -> None:

@@ -31,7 +31,10 @@ const std::map<Hazard, std::string>& HazardNames() {
                                                        {kWorkingFileDamaged, "working-file-damaged"},
                                                        {kGracefulStop, "graceful-stop"},
                                                        {kSlowStore, "slow-store"},
-                                                       {kSlowLinks, "slow-links"}};
+                                                       {kSlowLinks, "slow-links"},
+                                                       {kCoordinatorLosesState, "coordinator-loses-state"},
+                                                       {kCoordinatorLosesShares, "coordinator-loses-shares"},
+                                                       {kCoordinatorLosesKeys, "coordinator-loses-keys"}};
   return kNames;
 }
 

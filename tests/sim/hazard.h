@@ -44,6 +44,10 @@ enum class Hazard : uint8_t {
   kGracefulStop,
   kSlowStore,
   kSlowLinks,
+  // A running coordinator, most often the leader, loses this for a while.
+  kCoordinatorLosesState,
+  kCoordinatorLosesShares,
+  kCoordinatorLosesKeys,
 };
 
 inline bool IsBadWorker(Hazard hazard) { return hazard < Hazard::kStandbyOutputUnmounted; }

@@ -1,5 +1,6 @@
 #include "sim/mishaps.h"
 
+#include "plan/records.h"
 #include "sim/process.h"
 
 namespace nearjoin::sim {
@@ -57,6 +58,10 @@ void Mishaps::Arrange(Hazard hazard) {
       };
       weather.link_bytes_per_second = dice_.LogReal(3e6, 1e8);
       return;
+    case kCoordinatorLosesState:
+    case kCoordinatorLosesShares:
+    case kCoordinatorLosesKeys:
+      return world_.timeline.After(AnyMoment(), [this, hazard] { TakeFromCoordinator(hazard); });
     default:
       return;
   }
@@ -95,6 +100,25 @@ void Mishaps::MakeStateReadOnly() {
   auditor_.AllowRefusals([this, start, until = end + (timing_.is_calm ? 1 : 60)](const Address& /*from*/,
                                                                                  const Failure& /*failure*/) {
     return start <= world_.timeline.now() && world_.timeline.now() <= until;
+  });
+}
+
+void Mishaps::TakeFromCoordinator(Hazard hazard) {
+  Leadership lead;
+  const bool has_leader = ReadRecord(world_.store, std::string(kStateUrl) + "/leader.json", lead);
+  const Address node = has_leader && dice_.Chance(0.7) ? lead.address() : dice_.Pick(cast_.coordinators);
+  Defects& defects = world_.at(node).defects;
+  if (!defects.unmounted.empty() || defects.refusal) return;
+  world_.timeline.Trace("{} meets {}", node, HazardNames().at(hazard));
+  if (hazard == kCoordinatorLosesKeys) {
+    defects.refusal = Error(ErrorKind::kInput, "access denied");
+  } else {
+    defects.unmounted = hazard == kCoordinatorLosesState ? kStateUrl : "/";
+  }
+  world_.timeline.After(dice_.LogReal(0.05, 60), [this, node, &defects] {
+    world_.timeline.Trace("{} has it back", node);
+    defects.unmounted.clear();
+    defects.refusal.reset();
   });
 }
 

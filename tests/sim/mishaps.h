@@ -23,6 +23,7 @@ class Mishaps {
   void Arrange(Hazard hazard);
   void MakeStandbyLead();
   void MakeStateReadOnly();
+  void TakeFromCoordinator(Hazard hazard);
   void SlowWritersClocks();
   void RestartCoordinatorsBeforeSubmit();
   void SpoilWorkingFiles(bool deletes);

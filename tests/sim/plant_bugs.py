@@ -116,6 +116,27 @@ BUGS = [
         "",
         "scratch-slow",
     ),
+    Bug(
+        "a state folder that is checked only at the start",
+        "src/cluster/coordinator/guarded_store.cc",
+        "if (!expected || store_.Get(",
+        "if (!expected || !state_url_.empty() || store_.Get(",
+        "coordinator-loses-state",
+    ),
+    Bug(
+        "a state folder that only the election checks",
+        "src/cluster/coordinator/guarded_store.cc",
+        "      return CheckIdentity();",
+        "      return;",
+        "coordinator-loses-state",
+    ),
+    Bug(
+        "a refusal with no proof of the lead",
+        "src/cluster/coordinator/leader.cc",
+        "Require(options.alone || IsLatestEpoch(",
+        "Require(epoch > 0 || IsLatestEpoch(",
+        "coordinator-loses-keys",
+    ),
 ]
 
 
