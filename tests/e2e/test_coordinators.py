@@ -10,7 +10,7 @@ import time
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from harness import INPUT, INTERRUPTED, SUPERSEDED, wait_until
+from harness import CANCELLED, INPUT, INTERRUPTED, SUPERSEDED, wait_until
 from oracle import brute_force, make_table, read_rows
 
 HERE = "/proc/self/cwd"
@@ -101,6 +101,27 @@ def test_a_coordinator_without_the_state_never_leads(nearjoin, cluster, join, tm
         assert nearjoin.json(*join)["version"] == version
     assert read_rows(tmp_path / "out") == brute_force(ROWS, ROWS, 3)
     assert not (own_disk / "state/leader.json").exists()
+
+
+def test_a_job_that_is_cancelled_as_the_leader_loses_the_state_stays_cancelled(
+    nearjoin, cluster, join, tmp_path
+):
+    first, leader = leader_and_standby(cluster)
+    own_disk = restart_with(cluster, leader, tmp_path, "state", "rows.parquet")
+    (tmp_path / "out").mkdir()
+    (own_disk / "out").symlink_to(tmp_path / "out")
+    cluster.kill(first)
+    wait_until(lambda: cluster.leader() is leader)
+    cluster.restart(first)
+    nearjoin.run(*join)
+    accept_without_running(nearjoin, cluster, join)
+
+    (own_disk / "state").unlink()
+    assert nearjoin.json("cancel", "night", "--cluster", cluster.file)["state"] == "cancelled"
+    cluster.kill(leader)
+    cluster.resume(cluster.workers[0])
+    nearjoin.run("wait", "night", "--cluster", cluster.file, code=CANCELLED)
+    assert not (own_disk / "state/jobs").exists()
 
 
 @pytest.fixture

@@ -7,6 +7,12 @@
 #include "store/url.h"
 
 namespace nearjoin {
+namespace {
+
+// With one try, the proofs would triple the chance that a passing fault spoils a call.
+constexpr int kTriesOfAProof = 3;
+
+}  // namespace
 
 std::string IdentityUrl(const std::string& state_url) { return state_url + "/identity"; }
 
@@ -36,17 +42,20 @@ std::vector<GuardedStore::Call> GuardedStore::CallsOlderThan(double seconds) con
           std::ranges::find_if(calls_, [&](const Call& call) { return call.seconds <= seconds; })};
 }
 
-// A bucket is no mount, so the election's check is enough for one.
+// Inputs and outputs often go with the same share. A bucket is no mount, so the election's check is enough.
 bool GuardedStore::IsGuarded(const std::string& url) const {
   const std::lock_guard lock(mutex_);
-  return identity_ && !IsS3(url) && IsWithin(url, state_url_);
+  return identity_ && !IsS3(url) && !IsS3(state_url_);
 }
 
 void GuardedStore::Prove(const std::string& url) {
-  try {
-    if (IsGuarded(url)) CheckIdentity();
-  } catch (const Error& error) {
-    throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
+  for (int tries = 1; IsGuarded(url); ++tries) {
+    try {
+      return CheckIdentity();
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kUnavailable || tries == kTriesOfAProof)
+        throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
+    }
   }
 }
 

@@ -1,8 +1,8 @@
 // The store as a coordinator uses it.
 //
-// A share that is unmounted leaves an empty folder, where records seem absent and writes seem to succeed. So
-// a call under the state folder counts only if that folder has the expected identity before and after it. A
-// share that hangs gives no error at all, so it also knows which calls are under way.
+// A share that is unmounted leaves an empty folder, where files seem absent and writes seem to succeed. So a
+// call to a file system counts only if the state folder has the expected identity before and after it.
+// A share that hangs gives no error at all, so this also knows which calls are under way.
 #pragma once
 
 #include <list>
@@ -37,7 +37,7 @@ class GuardedStore final : public Store {
   // Oldest first.
   std::vector<Call> CallsOlderThan(double seconds) const;
 
-  // Under a state folder that fails its check, these throw kUnavailable: another coordinator may do better.
+  // While the state folder fails its check, these throw kUnavailable: another coordinator may do better.
   std::vector<ObjectInfo> List(const std::string& folder) override;
   std::vector<std::string> ListNames(const std::string& folder) override;
   std::optional<ObjectInfo> Stat(const std::string& url) override;

@@ -62,6 +62,39 @@ class CoordinatorTest : public testing::Test {
                                    [&] { return auditor.Published(job.id).has_value(); });
   }
 
+  // The answer of one coordinator.
+  Response Ask(const Address& coordinator, const Request& request, double seconds = 1) {
+    struct Asker : Node {
+      void Start() override {}
+      void Receive(const Address& /*from*/, Message message) override { *heard = message.response(); }
+      std::shared_ptr<Response> heard;
+    };
+    const auto heard = std::make_shared<Response>();
+    world.Add({std::format("asker{}", ++askers),
+               [=](Runtime& runtime) {
+                 Message message;
+                 *message.mutable_request() = request;
+                 runtime.After(0, [=, &runtime] { runtime.Send(coordinator, message); });
+                 auto asker = std::make_unique<Asker>();
+                 asker->heard = heard;
+                 return asker;
+               }},
+              0);
+    world.timeline.RunFor(seconds);
+    return *heard;
+  }
+
+  ClusterStatus Survey(const Address& coordinator) {
+    Request request;
+    request.mutable_survey();
+    return Ask(coordinator, request).cluster();
+  }
+
+  void RunUntilAccepted() {
+    ASSERT_TRUE(world.timeline.RunUntil(world.timeline.now() + 5, [&] { return auditor.Accepted(job.id); }));
+  }
+
+  int askers = 0;
   World world{1, nullptr};
   Auditor auditor{world};
   Job job{.id = "job"};
@@ -133,6 +166,113 @@ TEST_F(CoordinatorTest, ALeaderThatAloneIsCutOffFromTheStoreIsReplaced) {
   Submit();
   EXPECT_TRUE(CommitsWithin(15));
   EXPECT_EQ(Lease().address(), "second");
+}
+
+TEST_F(CoordinatorTest, ALeaderThatIsCutOffFromTheStoreHearsOfItsSuccessor) {
+  ++world.at("first").store_cuts;
+  world.timeline.RunFor(15);
+  EXPECT_TRUE(Survey("second").leading());
+  EXPECT_FALSE(Survey("first").leading());
+}
+
+TEST_F(CoordinatorTest, ALeaderThatLosesItsStateDecidesNothingOnItsOwnDisk) {
+  Submit();
+  RunUntilAccepted();
+  world.at("first").defects.unmounted = kStateUrl;
+  EXPECT_TRUE(CommitsWithin(15));
+  EXPECT_EQ(Lease().address(), "second");
+  EXPECT_THAT(world.at("first").own_disk->List(std::string(kStateUrl) + "/jobs"), testing::IsEmpty());
+  EXPECT_THAT(Survey("first").unfit().message(), testing::HasSubstr("no longer finds its records"));
+}
+
+TEST_F(CoordinatorTest, ALoneLeaderGoesOnOnceItsStateIsBack) {
+  world.Crash("second");
+  Submit();
+  RunUntilAccepted();
+  world.at("first").defects.unmounted = kStateUrl;
+  EXPECT_FALSE(CommitsWithin(60));
+  world.at("first").defects.unmounted.clear();
+  EXPECT_TRUE(CommitsWithin(10));
+}
+
+TEST_F(CoordinatorTest, AStandbyThatLosesItsStateDoesNotLead) {
+  world.at("second").defects.unmounted = kStateUrl;
+  world.timeline.RunFor(10);
+  EXPECT_FALSE(Survey("second").leading());
+  EXPECT_THAT(world.at("second").own_disk->List(kStateUrl), testing::IsEmpty());
+}
+
+TEST_F(CoordinatorTest, ALeaderThatIsDeniedTheStoreRefusesNothingAndStepsDown) {
+  world.Crash("second");
+  world.at("first").defects.refusal = Error(ErrorKind::kInput, "access denied");
+  Request request;
+  request.mutable_watch()->set_job_id("job");
+  EXPECT_TRUE(Ask("first", request).has_try_again());
+  EXPECT_FALSE(Survey("first").leading());
+}
+
+TEST_F(CoordinatorTest, ALeaderThatHasYetToLearnOfItsSuccessorRefusesNothing) {
+  Request request;
+  request.mutable_watch()->set_job_id("unknown");
+  ASSERT_TRUE(Ask("first", request).has_failure());
+  // The claim lands just after the leader has renewed its record.
+  const uint64_t beat = Lease().beat();
+  world.timeline.RunUntil(world.timeline.now() + 1, [&] { return Lease().beat() != beat; });
+  Leadership claim = Lease();
+  claim.set_epoch(2);
+  claim.set_address("second");
+  world.store.Put(std::string(kStateUrl) + "/epochs/2.json", ToJson(claim));
+  EXPECT_TRUE(Ask("first", request).has_not_leader());
+}
+
+TEST_F(CoordinatorTest, ALeaderWritesADamagedRecordAnew) {
+  world.store.Put(std::string(kStateUrl) + "/leader.json", "{");
+  world.timeline.RunFor(10);
+  EXPECT_EQ(Lease().epoch(), 1);
+}
+
+TEST_F(CoordinatorTest, ALeaderThatLosesTheOutputYieldsAndBlamesNoWorker) {
+  Submit();
+  RunUntilAccepted();
+  world.at("first").defects.unmounted = "/out";
+  EXPECT_TRUE(CommitsWithin(10));
+  EXPECT_EQ(Lease().address(), "second");
+}
+
+TEST_F(CoordinatorTest, ALeaderWhoseOutputHangsYields) {
+  Submit();
+  RunUntilAccepted();
+  world.around_write = [this](const Address& writer, const std::string& url) {
+    if (writer == "first" && url.starts_with("/out/")) world.at("first").process->Sleep(1e6);
+  };
+  EXPECT_TRUE(CommitsWithin(40));
+  EXPECT_EQ(Lease().address(), "second");
+}
+
+TEST_F(CoordinatorTest, ProgressAndTheHistoryAreSavedAfterRefusedWrites) {
+  world.weather.compute_seconds = 5;
+  Submit();
+  RunUntilAccepted();
+  world.read_only = kStateUrl;
+  Request request;
+  request.mutable_submit()->set_job_id("without-options");
+  ASSERT_TRUE(Ask("first", request, 2).has_failure());
+  world.read_only.clear();
+  world.timeline.RunFor(3);
+  ASSERT_FALSE(auditor.Published(job.id));
+  EXPECT_THAT(world.store.List(std::string(kStateUrl) + "/jobs/job/progress"),
+              testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(Ledger(world.store, kStateUrl).ReadHistory().jobs_size(), 1);
+}
+
+TEST_F(CoordinatorTest, TheAnswerToAPingListsNothing) {
+  Submit();
+  RunUntilAccepted();
+  Request request;
+  request.mutable_survey()->set_is_ping(true);
+  ClusterStatus leading;
+  leading.set_leading(true);
+  EXPECT_EQ(Ask("first", request).cluster().SerializeAsString(), leading.SerializeAsString());
 }
 
 TEST_F(CoordinatorTest, ALeaderThatIsPausedAsItWritesOneFilePutsNothingBack) {
