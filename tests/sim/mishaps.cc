@@ -115,7 +115,8 @@ void Mishaps::TakeFromCoordinator(Hazard hazard) {
   } else {
     defects.unmounted = hazard == kCoordinatorLosesState ? kStateUrl : "/";
   }
-  world_.timeline.After(dice_.LogReal(0.05, 60), [this, node, &defects] {
+  const double storm_left = std::max(0.0, timing_.storm_seconds - world_.timeline.now());
+  world_.timeline.After(std::min(dice_.LogReal(0.05, 60), storm_left), [this, node, &defects] {
     world_.timeline.Trace("{} has it back", node);
     defects.unmounted.clear();
     defects.refusal.reset();

@@ -126,8 +126,8 @@ BUGS = [
     Bug(
         "a state folder that only the election checks",
         "src/cluster/coordinator/guarded_store.cc",
-        "      return CheckIdentity();",
-        "      return;",
+        "if (IsGuarded()) RunProof(",
+        "if (state_url_.empty()) RunProof(",
         "coordinator-loses-state",
     ),
     Bug(

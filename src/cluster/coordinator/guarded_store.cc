@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <format>
+#include <functional>
 
 #include "store/url.h"
 
@@ -11,6 +12,17 @@ namespace {
 
 // With one try, the proofs would triple the chance that a passing fault spoils a call.
 constexpr int kTriesOfAProof = 3;
+
+void RunProof(const std::function<void()>& proof) {
+  for (int tries = 1;; ++tries) {
+    try {
+      return proof();
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kUnavailable || tries == kTriesOfAProof)
+        throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
+    }
+  }
+}
 
 }  // namespace
 
@@ -42,25 +54,18 @@ std::vector<GuardedStore::Call> GuardedStore::CallsOlderThan(double seconds) con
           std::ranges::find_if(calls_, [&](const Call& call) { return call.seconds <= seconds; })};
 }
 
-// Inputs and outputs often go with the same share. A bucket is no mount, so the election's check is enough.
-bool GuardedStore::IsGuarded(const std::string& url) const {
+// A bucket is no mount, so the election's check is enough for one.
+bool GuardedStore::IsGuarded() const {
   const std::lock_guard lock(mutex_);
-  return identity_ && !IsS3(url) && !IsS3(state_url_);
+  return identity_ && !IsS3(state_url_);
 }
 
-void GuardedStore::Prove(const std::string& url) {
-  for (int tries = 1; IsGuarded(url); ++tries) {
-    try {
-      return CheckIdentity();
-    } catch (const Error& error) {
-      if (error.kind() != ErrorKind::kUnavailable || tries == kTriesOfAProof)
-        throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
-    }
-  }
+void GuardedStore::Prove() {
+  if (IsGuarded()) RunProof([this] { CheckIdentity(); });
 }
 
 template <typename Function>
-auto GuardedStore::Guard(Call call, Function function) {
+std::invoke_result_t<Function> GuardedStore::Guard(Call call, Function function) {
   const auto entry = [&] {
     const std::lock_guard lock(mutex_);
     return calls_.insert(calls_.end(), std::move(call));
@@ -69,7 +74,8 @@ auto GuardedStore::Guard(Call call, Function function) {
     const std::lock_guard lock(mutex_);
     calls_.erase(entry);
   };
-  Prove(entry->url);
+  if (!IsWithin(entry->url, state_url_)) return function();
+  Prove();
   std::optional<decltype(function())> result;
   std::optional<Error> failure;
   try {
@@ -78,7 +84,7 @@ auto GuardedStore::Guard(Call call, Function function) {
     if (error.kind() == ErrorKind::kUnavailable) throw;
     failure = error;  // It may be that of the bare mount point.
   }
-  Prove(entry->url);
+  Prove();
   if (failure) throw Error(*failure);
   return std::move(*result);
 }
@@ -113,10 +119,15 @@ void GuardedStore::PutUnsynced(const std::string& url, std::string_view bytes) {
 
 bool GuardedStore::PutIfAbsent(const std::string& url, std::string_view bytes) {
   const bool is_new = Guard({url}, [&] { return store_.PutIfAbsent(url, bytes); });
-  // This write decides something, and the share may have gone and come back between the two checks.
-  if (is_new && IsGuarded(url) && store_.Get(url) != bytes)
-    throw Error(ErrorKind::kUnavailable, std::format("the record {} was written, yet is not there", url));
-  return is_new;
+  if (!is_new || IsS3(url) || !IsGuarded()) return is_new;
+  // This write decides something. An output may have gone with the same share, and a share may have gone and
+  // come back since the first check.
+  if (!IsWithin(url, state_url_)) Prove();
+  RunProof([&] {
+    if (store_.Get(url) != bytes)
+      throw Error(ErrorKind::kInput, std::format("{} was written, yet is not there", url));
+  });
+  return true;
 }
 
 std::unique_ptr<Upload> GuardedStore::StartUpload(const std::string& url) {

@@ -1,7 +1,7 @@
 // The store as a coordinator uses it.
 //
 // A share that is unmounted leaves an empty folder, where files seem absent and writes seem to succeed. So a
-// call to a file system counts only if the state folder has the expected identity before and after it.
+// call under the state folder counts only if that has the expected identity before and after it.
 // A share that hangs gives no error at all, so this also knows which calls are under way.
 #pragma once
 
@@ -30,6 +30,18 @@ class GuardedStore final : public Store {
   void Expect(std::string identity);
   // Throws kUsage if the state folder is another one now, and otherwise what the store throws.
   void CheckIdentity();
+  // For work outside the state folder, which often goes with the same share. A lasting error counts only if
+  // it comes again after a check of that folder.
+  template <typename Work>
+  auto Confirm(const Work& work) {
+    try {
+      return work();
+    } catch (const Error& error) {
+      if (error.kind() == ErrorKind::kUnavailable || !IsGuarded()) throw;
+    }
+    Prove();
+    return work();
+  }
   Store& unguarded() { return store_; }
 
   // The owner counts the time, so that a pause of the process is not laid to the store.
@@ -37,7 +49,7 @@ class GuardedStore final : public Store {
   // Oldest first.
   std::vector<Call> CallsOlderThan(double seconds) const;
 
-  // While the state folder fails its check, these throw kUnavailable: another coordinator may do better.
+  // Under a state folder that fails its check, these throw kUnavailable: another coordinator may do better.
   std::vector<ObjectInfo> List(const std::string& folder) override;
   std::vector<std::string> ListNames(const std::string& folder) override;
   std::optional<ObjectInfo> Stat(const std::string& url) override;
@@ -53,10 +65,10 @@ class GuardedStore final : public Store {
   uint64_t TimesOverloaded() const override { return store_.TimesOverloaded(); }
 
  private:
-  bool IsGuarded(const std::string& url) const;
-  void Prove(const std::string& url);
+  bool IsGuarded() const;
+  void Prove();
   template <typename Function>
-  auto Guard(Call call, Function function);
+  std::invoke_result_t<Function> Guard(Call call, Function function);
 
   Store& store_;
   const std::string state_url_;

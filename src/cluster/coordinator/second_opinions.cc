@@ -96,10 +96,10 @@ void SecondOpinions::DoubtState(const Error& cause) {
 }
 
 Future<std::optional<Admission>> SecondOpinions::Draft(Submission submission, bool asks_workers, Life asker) {
-  auto admission =
-      co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), submission, asker] {
-        return *asker ? nearjoin::Draft(store, submission, pool) : std::nullopt;
-      });
+  auto admission = co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), submission,
+                                        asker] {
+    return store.Confirm([&] { return *asker ? nearjoin::Draft(store, submission, pool) : std::nullopt; });
+  });
   if (!admission || !admission->is_draft) co_return admission;
   Tally tally;
   // A bucket is no mount, and a request from each worker would be dear.
