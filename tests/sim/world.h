@@ -62,6 +62,7 @@ struct RealSizes {
 struct Defects {
   std::string unmounted;  // Below this folder it sees its own disk, which starts empty.
   std::string read_only;
+  std::string down;                      // Calls below this folder meet a passing fault.
   std::optional<Error> refusal;          // Of every store call.
   std::optional<Error> compute_error;    // Of all work on the compute lane.
   std::function<void(Message&)> tamper;  // With each message that it sends to another machine.

@@ -18,7 +18,7 @@ namespace {
 constexpr size_t kEndedJobsKept = 50;
 
 struct Found {
-  std::vector<Plan> plans;
+  std::vector<std::pair<Plan, std::optional<JobStatus>>> jobs;  // With their endings.
   std::optional<Outcome> outcome;
   std::vector<std::string> problems;
 };
@@ -28,7 +28,10 @@ Found LookInStore(const Ledger& ledger, const std::set<std::string>& known, cons
   for (const std::string& job_id : ledger.QueuedJobs()) {
     try {
       if (known.contains(job_id)) continue;
-      if (auto plan = ledger.ReadPlan(job_id)) found.plans.push_back(std::move(*plan));
+      auto plan = ledger.ReadPlan(job_id);
+      if (!plan) continue;
+      found.jobs.emplace_back(std::move(*plan), std::nullopt);
+      found.jobs.back().second = ledger.ReadEnding(found.jobs.back().first);
     } catch (const Error& error) {
       if (error.kind() == ErrorKind::kUnavailable) throw;
       found.problems.push_back(ToFailure(error).message());
@@ -40,11 +43,11 @@ Found LookInStore(const Ledger& ledger, const std::set<std::string>& known, cons
 
 }  // namespace
 
-void QueuedJob::NoteFault(const Error& fault, double now) {
-  store_fault = ToFailure(fault).message();
-  if (fault.kind() == ErrorKind::kUnavailable) return;
-  if (!stuck_since) stuck_since = now;
-  tried_at = now;
+void QueuedJob::ForgetFaults() {
+  store_fault.clear();
+  stuck_since.reset();
+  faulty_since.reset();
+  is_held_up = false;
 }
 
 JobQueue::JobQueue(Runtime& runtime, std::string state_url, const Roster& roster, bool alone, Hooks hooks)
@@ -69,8 +72,13 @@ Detached JobQueue::FollowStore() {
       if (error.kind() != ErrorKind::kUnavailable) hooks_.note(ToFailure(error).message());
       continue;
     }
-    for (Plan& plan : found.plans) {
-      if (!closed_.contains(plan.job_id())) Add(std::move(plan));
+    state_answered_at_ = runtime_.Now();
+    for (auto& [plan, ending] : found.jobs) {
+      if (closed_.contains(plan.job_id()) || jobs_.contains(plan.job_id())) continue;
+      QueuedJob& job = Add(std::move(plan));
+      // Only its clean-up is left, which must not take a turn.
+      job.is_ending = ending.has_value();
+      if (ending) Finish(job.plan, *ending);
     }
     for (const std::string& problem : found.problems) hooks_.note(problem);
     if (QueuedJob* job = found.outcome ? Find(found.outcome->status().job_id()) : nullptr)
@@ -117,15 +125,36 @@ bool JobQueue::WorkersAreAt(const Plan& plan) const {
 
 QueuedJob* JobQueue::Next() {
   const auto rank = [&](const QueuedJob& job) {
-    return std::tuple(job.stuck_since.has_value(), job.stuck_since ? job.tried_at : 0,
-                      !WorkersAreAt(*job.plan), job.place());
+    return std::tuple(job.gives_way(), job.gives_way() ? job.tried_at : 0, !WorkersAreAt(*job.plan),
+                      job.place());
   };
+  std::vector<const QueuedJob*> held_up;
+  for (const QueuedJob& job : jobs_ | std::views::values) {
+    if (job.is_held_up) held_up.push_back(&job);
+  }
   QueuedJob* next = nullptr;
   for (QueuedJob& job : jobs_ | std::views::values) {
-    if (job.is_ending || (job.stuck_since && runtime_.Now() - job.tried_at < kStuckRetrySeconds)) continue;
+    if (job.is_ending || (job.gives_way() && runtime_.Now() - job.tried_at < kStuckRetrySeconds)) continue;
+    const auto goes_before = [&](const QueuedJob* other) {
+      return other->plan->spec().out() == job.plan->spec().out() &&
+             (other->is_ending || other->place() < job.place());
+    };
+    if (std::ranges::any_of(held_up, goes_before)) continue;
     if (next == nullptr || rank(job) < rank(*next)) next = &job;
   }
   return next;
+}
+
+void JobQueue::NoteFault(QueuedJob& job, const Error& fault) {
+  const double now = runtime_.Now();
+  job.store_fault = ToFailure(fault).message();
+  job.tried_at = now;
+  job.faulty_since = job.faulty_since.value_or(now);
+  if (fault.kind() != ErrorKind::kUnavailable) {
+    job.stuck_since = job.stuck_since.value_or(now);
+  } else if (now - *job.faulty_since > kReliefSeconds && now - state_answered_at_ < 2 * kQueuePollSeconds) {
+    job.is_held_up = true;
+  }
 }
 
 // If this leader has never seen the output, its own mount is probably missing. So the job waits, and fails
@@ -140,8 +169,10 @@ Detached JobQueue::End(QueuedJob& job, Outcome proposal) {
   job.figures = proposal.status();
   job.figures.clear_failure();
   const std::shared_ptr<const Plan> plan = job.plan;
-  const JobStatus ending = co_await Commit(job, std::make_shared<const Outcome>(std::move(proposal)));
+  Finish(plan, co_await Commit(job, std::make_shared<const Outcome>(std::move(proposal))));
+}
 
+Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending) {
   // Workers may still be writing parts of a job that was cut short, or second copies of a committed job's
   // parts. The clean-up waits for them, or it would leave those files behind.
   const bool is_committed = ending.state() == JobStatus::COMMITTED;
@@ -175,12 +206,14 @@ Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome
                                    AgeOf(*job.plan, runtime_.WallMicros())));
         status.set_waits_for(WaitsFor(report));
         status.clear_seconds_left();
+        if (status.has_store_fault()) status.clear_activity();
+        status.clear_store_fault();
         JudgeLateness(status, runtime_.WallMicros());
       }
       co_return co_await scope_.Try(
           [ledger = Ledger(runtime_.store(), job.plan->state_url()), status] { return ledger.End(status); });
     } catch (const Error& error) {
-      job.NoteFault(error, runtime_.Now());
+      NoteFault(job, error);
     }
   }
 }

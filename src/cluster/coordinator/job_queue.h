@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <limits>
 #include <map>
 #include <memory>
 #include <optional>
@@ -18,7 +19,8 @@ struct QueuedJob {
   const std::string& id() const { return plan->job_id(); }
   // The lower goes first.
   auto place() const { return std::pair(-int64_t{plan->schedule().priority()}, plan->submitted_us()); }
-  void NoteFault(const Error& fault, double now);
+  bool gives_way() const { return stuck_since || is_held_up; }
+  void ForgetFaults();
 
   std::shared_ptr<const Plan> plan;
   JobStatus figures;    // The last known figures, which are reported while the job has no scheduler.
@@ -29,6 +31,9 @@ struct QueuedJob {
   std::string store_fault;  // The latest fault that held up its start or its ending.
   // Set while a lasting fault holds it up. Other jobs then go first, and another coordinator may take over.
   std::optional<double> stuck_since;
+  std::optional<double> faulty_since;
+  // Its passing faults go on although the state folder answers. Jobs for other outputs then go first.
+  bool is_held_up = false;
   double tried_at = 0;
   std::vector<Future<>::Promise> watchers;  // Of its ending.
 };
@@ -62,6 +67,8 @@ class JobQueue {
   // Decides and publishes the outcome, stores the ending, tells the watchers, and deletes what is left.
   // Nobody hears an ending before it is stored, however long the store refuses it.
   Detached End(QueuedJob& job, Outcome proposal);
+  // Of its start or its ending.
+  void NoteFault(QueuedJob& job, const Error& fault);
   // Whether a fault of the job's output should now fail it, rather than wait for another coordinator.
   bool IsLastTry(const QueuedJob& job) const;
 
@@ -77,6 +84,7 @@ class JobQueue {
   Detached FollowStore();
   Detached KeepHistory();
   Future<JobStatus> Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal);
+  Detached Finish(std::shared_ptr<const Plan> plan, JobStatus ending);
   void Close(const JobStatus& ending);
   bool WorkersAreAt(const Plan& plan) const;
 
@@ -86,6 +94,7 @@ class JobQueue {
   const bool alone_;
   Hooks hooks_;
   bool is_known_ = alone_;
+  double state_answered_at_ = -std::numeric_limits<double>::infinity();
   std::map<std::string, QueuedJob> jobs_;
   std::set<std::string> closed_;  // They have ended, but the store's queue still has them.
   std::deque<JobStatus> ended_;

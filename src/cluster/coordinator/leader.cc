@@ -60,7 +60,7 @@ Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const
 void Leader::RunNext() {
   if (is_halted_) return;
   // A job that cannot end must not hold up the others.
-  if (const QueuedJob* job = queue_.Find(running_); job != nullptr && job->is_ending && job->stuck_since)
+  if (const QueuedJob* job = queue_.Find(running_); job != nullptr && job->is_ending && job->gives_way())
     running_.clear();
   QueuedJob* next = running_.empty() && queue_.is_known() ? queue_.Next() : nullptr;
   if (next == nullptr) return;
@@ -78,7 +78,11 @@ Detached Leader::Start(QueuedJob& job, bool is_just_opened) {
           return ReadSaved(store, pool, plan, is_just_opened);
         },
         [this, &job](const Error& error) {
-          if (error.kind() != ErrorKind::kUnavailable) SetAside(job, error);
+          if (error.kind() != ErrorKind::kUnavailable) return SetAside(job, error);
+          queue_.NoteFault(job, error);
+          if (!job.is_held_up) return;
+          starting_.reset();
+          running_.clear();
         });
   }
   if (std::exchange(job.plan, saved.plan) != saved.plan) {
@@ -93,8 +97,7 @@ Detached Leader::Start(QueuedJob& job, bool is_just_opened) {
   } catch (const Error& error) {
     co_return End(job, Failed(job.figures, ToFailure(error)));
   }
-  job.stuck_since.reset();
-  job.store_fault.clear();
+  job.ForgetFaults();
   note_(std::format("job {} {}", running_, saved.progress.receipts().empty() ? "starts" : "goes on"));
   scheduler_.emplace(runtime_, *job.plan, roster_, saved.progress,
                      Scheduler::Hooks{[this](const Address& worker) { SendOrders(worker); }, note_,
@@ -103,7 +106,7 @@ Detached Leader::Start(QueuedJob& job, bool is_just_opened) {
 }
 
 void Leader::SetAside(QueuedJob& job, const Error& cause) {
-  job.NoteFault(cause, runtime_.Now());
+  queue_.NoteFault(job, cause);
   if (queue_.IsLastTry(job)) return End(job, Failed(job.figures, ToFailure(cause)));
   running_.clear();
 }
@@ -228,7 +231,7 @@ JobStatus Leader::StatusBehind(const Ahead& ahead, const QueuedJob& job) const {
   JobStatus status = job.figures;
   if (job.id() == running_ && scheduler_) {
     status = scheduler_->Status();
-  } else if (job.id() == running_ || job.stuck_since) {
+  } else if (job.id() == running_ || job.gives_way()) {
     status.set_state(JobStatus::RUNNING);
     status.set_activity(job.is_ending ? "committing" : "starting");
     status.set_waits_for(kWaitsForStore);

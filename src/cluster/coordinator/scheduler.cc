@@ -380,6 +380,11 @@ Detached Scheduler::SaveProgress() {
     *unsaved_.mutable_report() = Status().report();
     pause =
         std::clamp(kUnsavedShareOfAge * unsaved_.report().seconds(), kRenewSeconds, kLongestUnsavedSeconds);
+    // A leader that hears nobody may be the one that is lost, so its count of losses is worth nothing.
+    const auto is_heard = [this](const Roster::Member& member) {
+      return member.alive && runtime_.Now() - member.heard_at < roster_.SilenceLimit() / 2;
+    };
+    if (std::ranges::none_of(roster_.members() | std::views::values, is_heard)) unsaved_.clear_report();
     co_await scope_.Insist(
         [ledger = Ledger(runtime_.store(), plan_.state_url()), job_id = plan_.job_id(),
          run_id = plan_.run_id(), name = runtime_.Random(),

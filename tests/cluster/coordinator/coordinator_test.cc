@@ -42,16 +42,18 @@ class CoordinatorTest : public testing::Test {
     return record;
   }
 
-  void Submit() {
+  void Submit() { Submit(job, "/out"); }
+
+  void Submit(Job& job, const std::string& out) {
     job.queries = job.base = {.url = "/in/rows", .files = {{{.id = 1, .vector = {1, 2}}}}};
-    job.base.Write(world.store);
+    if (world.store.List(job.base.url).empty()) job.base.Write(world.store);
     job.spec.mutable_queries()->set_url(job.base.url);
     job.spec.mutable_base()->set_url(job.base.url);
-    job.spec.set_out("/out");
+    job.spec.set_out(out);
     job.spec.set_k(1);
     auditor.ExpectAnything(job);
-    world.Add({"user",
-               [this](Runtime& runtime) {
+    world.Add({"user of " + job.id,
+               [this, &job](Runtime& runtime) {
                  return std::make_unique<User>(runtime, auditor, job, coordinators, User::Habits());
                }},
               0);
@@ -98,6 +100,7 @@ class CoordinatorTest : public testing::Test {
   World world{1, nullptr};
   Auditor auditor{world};
   Job job{.id = "job"};
+  Job later{.id = "later"};
   const std::vector<Address> coordinators{"first", "second"};
   std::set<Address> workers;
 };
@@ -247,6 +250,50 @@ TEST_F(CoordinatorTest, ALeaderWhoseOutputHangsYields) {
   };
   EXPECT_TRUE(CommitsWithin(40));
   EXPECT_EQ(Lease().address(), "second");
+}
+
+// The record with which the first job's output goes down, and whether the leader then restarts.
+class OutputOutageTest : public CoordinatorTest,
+                         public testing::WithParamInterface<std::pair<std::string, bool>> {};
+
+TEST_P(OutputOutageTest, HoldsUpNoJobForAnotherOutput) {
+  const auto& [record, restarts] = GetParam();
+  world.Crash("second");
+  world.store.watchers.emplace_back([this, record](const std::string& url, WatchedStore::Change change) {
+    if (url.ends_with(record) && change == WatchedStore::Change::kCreated)
+      world.at("first").defects.down = "/out";
+  });
+  Submit();
+  world.timeline.RunFor(5);
+  ASSERT_EQ(world.at("first").defects.down, "/out");
+  if (restarts) world.Crash("first");
+  world.Start("first");
+  world.timeline.RunFor(3);
+  Submit(later, "/other");
+  world.timeline.RunFor(15);
+  EXPECT_TRUE(auditor.Published(later.id));
+
+  world.at("first").defects.down.clear();
+  world.timeline.RunFor(10);
+  EXPECT_TRUE(auditor.Published(job.id));
+  EXPECT_FALSE(Ledger(world.store, kStateUrl).ReadEnding(job.id).value().has_store_fault());
+  auditor.CheckNothingIsLeft();
+}
+
+INSTANTIATE_TEST_SUITE_P(At, OutputOutageTest,
+                         testing::Values(std::pair("/queue/job", true), std::pair("/job/outcome.json", false),
+                                         std::pair("/job/ending.json", false)));
+
+TEST_F(CoordinatorTest, ALeaderThatIsCutOffLeavesNoCountOfLosses) {
+  world.weather.compute_seconds = 5;
+  Submit();
+  RunUntilAccepted();
+  world.timeline.RunFor(1);
+  world.cuts.push_back({workers, {"first"}});
+  ASSERT_TRUE(CommitsWithin(300));
+  world.timeline.RunFor(1);
+  ASSERT_EQ(Lease().address(), "second");
+  EXPECT_EQ(Ledger(world.store, kStateUrl).ReadEnding(job.id).value().report().counters().workers_lost(), 0);
 }
 
 TEST_F(CoordinatorTest, ProgressAndTheHistoryAreSavedAfterRefusedWrites) {
