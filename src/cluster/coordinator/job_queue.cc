@@ -164,6 +164,11 @@ bool JobQueue::IsLastTry(const QueuedJob& job) const {
                     runtime_.Now() - *job.stuck_since > kReliefSeconds);
 }
 
+bool JobQueue::GivesUp(const QueuedJob& job) const {
+  return job.is_cancelled && job.has_seen_output && job.faulty_since &&
+         runtime_.Now() - *job.faulty_since > kReliefSeconds;
+}
+
 Detached JobQueue::End(QueuedJob& job, Outcome proposal) {
   Require(!std::exchange(job.is_ending, true), "a job to be ended once");
   job.figures = proposal.status();
@@ -194,9 +199,9 @@ Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome
   for (JobStatus status;; co_await scope_.Sleep(kStuckRetrySeconds)) {
     try {
       if (!HasEnded(status)) {
-        status =
-            co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan,
-                                 proposal, options = CommitOptions{runtime_.WallMicros(), IsLastTry(job)}] {
+        status = co_await scope_.Try(
+            [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan, proposal,
+             options = CommitOptions{runtime_.WallMicros(), IsLastTry(job), GivesUp(job)}] {
               return nearjoin::Commit(store, *plan, *proposal, options, pool);
             });
         if (!HasEnded(status)) throw Error(ErrorKind::kInput, status.store_fault());

@@ -85,6 +85,8 @@ class JobQueue {
   Detached KeepHistory();
   Future<JobStatus> Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal);
   Detached Finish(std::shared_ptr<const Plan> plan, JobStatus ending);
+  // Whether a cancel should no longer wait for the output.
+  bool GivesUp(const QueuedJob& job) const;
   void Close(const JobStatus& ending);
   bool WorkersAreAt(const Plan& plan) const;
 

@@ -284,6 +284,19 @@ INSTANTIATE_TEST_SUITE_P(At, OutputOutageTest,
                          testing::Values(std::pair("/queue/job", true), std::pair("/job/outcome.json", false),
                                          std::pair("/job/ending.json", false)));
 
+TEST_F(CoordinatorTest, AJobWhoseOutputIsDownCanBeCancelled) {
+  world.Crash("second");
+  world.weather.compute_seconds = 5;
+  Submit();
+  RunUntilAccepted();
+  world.at("first").defects.down = "/out";
+  auditor.NoteCancel(job.id);
+  Request request;
+  request.mutable_cancel()->set_job_id(job.id);
+  Ask("first", request, 20);
+  EXPECT_EQ(Ask("first", request).job().state(), JobStatus::CANCELLED);
+}
+
 TEST_F(CoordinatorTest, ALeaderThatIsCutOffLeavesNoCountOfLosses) {
   world.weather.compute_seconds = 5;
   Submit();
