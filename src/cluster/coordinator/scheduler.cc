@@ -444,6 +444,7 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   orders.set_stands_by(!takes_part);
   if (!takes_part) return;
   for (const TaskId task : board_.TasksOf(worker)) *orders.add_tasks() = task.ToProto();
+  for (const TaskId task : board_.SparesOf(worker)) *orders.add_spares() = task.ToProto();
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     if (StepAt(plan_, step).keeping() == Step::FINDING && board_.IsSettled(step)) orders.add_findings(step);
   }

@@ -75,12 +75,12 @@ std::vector<TaskId> TaskBoard::TasksOf(const Address& worker) const {
   return tasks;
 }
 
-// Spare copies, from tasks that ran twice, do not count: they could use up the room of the whole fleet.
+// A spare copy takes up room too, until the worker has dropped it.
 bool TaskBoard::HasRoomForProduct(const Address& worker, uint32_t step) const {
   const uint32_t most = StepAt(plan_, step).products_per_worker();
-  const auto kept = first_copies_.find({step, worker});
+  const auto kept = copies_.find({step, worker});
   return most == 0 ||
-         leases_[step].TasksOf(worker).size() + (kept == first_copies_.end() ? 0 : kept->second) < most;
+         leases_[step].TasksOf(worker).size() + (kept == copies_.end() ? 0 : kept->second) < most;
 }
 
 const Address* TaskBoard::KeeperOf(TaskId task) const {
@@ -107,15 +107,18 @@ void TaskBoard::NoteProducts(const Address& worker, const std::vector<TaskId>& p
   for (const TaskId task : changed) {
     moved_.insert(task);
     std::vector<Address>& keepers = keepers_[task];
-    if (!keepers.empty()) --first_copies_[{task.step, keepers.front()}];
     if (known.erase(task) > 0) {
+      --copies_[{task.step, worker}];
+      spares_of_[worker].erase(task);
       std::erase(keepers, worker);
     } else {
+      ++copies_[{task.step, worker}];
+      if (StepAt(plan_, task.step).products_per_worker() > 0) spares_of_[worker].insert(task);
       known.insert(task);
       keepers.push_back(worker);
     }
     if (!keepers.empty()) {
-      ++first_copies_[{task.step, keepers.front()}];
+      spares_of_[keepers.front()].erase(task);
       continue;
     }
     perhaps_lost_[task.step].insert(task.index);

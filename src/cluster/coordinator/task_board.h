@@ -38,6 +38,8 @@ class TaskBoard {
   std::vector<TaskId> TasksOf(const Address& worker) const;
   bool HasRoomForProduct(const Address& worker, uint32_t step) const;
   const std::set<TaskId>& ProductsOf(const Address& worker) { return products_of_[worker]; }
+  // Those that another worker had first, in steps where they take up room. Nobody is sent to fetch them.
+  const std::set<TaskId>& SparesOf(const Address& worker) { return spares_of_[worker]; }
   // Null if nobody has it in memory.
   const Address* KeeperOf(TaskId task) const;
   // The tasks whose keepers have changed since the last call.
@@ -69,7 +71,8 @@ class TaskBoard {
   std::optional<uint32_t> pass_;
   std::map<TaskId, std::vector<Address>> keepers_;  // Any but the first have spare copies.
   std::map<Address, std::set<TaskId>> products_of_;
-  std::map<std::pair<uint32_t, Address>, uint32_t> first_copies_;  // By step and keeper.
+  std::map<Address, std::set<TaskId>> spares_of_;
+  std::map<std::pair<uint32_t, Address>, uint32_t> copies_;  // By step and keeper.
   std::set<TaskId> moved_;
   std::map<uint32_t, std::set<uint32_t>> perhaps_lost_;  // By step: closed tasks that may have no keeper.
   std::map<TaskId, double> stored_at_;

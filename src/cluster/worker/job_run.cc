@@ -64,10 +64,12 @@ void JobRun::ReadPlan() {
     Plan plan = Ledger(store, orders.state_url()).ReadRun(orders.job_id(), orders.run_id());
     return RowsOfBytes(Pack(UpgradePlan(std::move(plan))).SerializeAsString());
   };
+  awaits_store_since_ = context_.runtime.Now();
   scope_.Persist(0, read, std::bind_front(&Relay::Have, &plan_relay_), context_.OnError());
 }
 
 Detached JobRun::Begin(Batch packed_plan) {
+  awaits_store_since_.reset();
   Runtime& runtime = context_.runtime;
   const auto unpack = [resources = Resources{runtime.store(), runtime.pool(), runtime.scratch()},
                        packed_plan] {
@@ -98,9 +100,11 @@ Detached JobRun::CheckStores() {
         scope_.Jittered(static_cast<double>(context_.routes().workers().size()) / kStoreChecksPerSecond),
         go_on);
   });
+  awaits_store_since_ = context_.runtime.Now();
   co_await scope_.Persist(
       [&store = context_.runtime.store(), work = context_.work] { RequireSharedStores(store, work->plan()); },
       context_.OnError());
+  awaits_store_since_.reset();
   if (context_.plan().has_opening()) kept_.checked_run = RunOf(context_.plan());
   context_.store_gate.Open();
 }
@@ -123,6 +127,7 @@ void JobRun::Apply() {
     return std::ranges::none_of(orders_.tasks(),
                                 [&](const Task& task) { return TaskId::Of(task) == assigned.first; });
   });
+  for (const Task& task : orders_.spares()) shelf_->Drop(TaskId::Of(task));
   for (const Task& task : orders_.tasks())
     assignments_.try_emplace(TaskId::Of(task), context_, *relay_, *shelf_, TaskId::Of(task));
   if (!orders_.stands_by()) holder_->Hold(orders_.holdings());
@@ -198,6 +203,7 @@ void JobRun::Tick() {
   context_.peers.Tick();
   context_.calls.Tick();
   plan_relay_.Tick(true);
+  NoteSilentStore();
   if (!has_begun()) return;
   scratch_watch_.Tick();
   relay_->Tick();
@@ -206,6 +212,13 @@ void JobRun::Tick() {
     if (Owner* owner = assignment.owner()) owner->Tick();
   }
   if (!relay_->Has(FindingForStripes(context_.plan()))) WarmUp();
+}
+
+// A call to a share may neither fail nor return, and one to a bucket fails only after minutes. Until the
+// leader hears of it, this worker is given work, and those below it in the relay tree wait for the plan.
+void JobRun::NoteSilentStore() {
+  const double now = context_.runtime.Now();
+  if (now - awaits_store_since_.value_or(now) > kSilentStoreSeconds) context_.troubles.NoteSilence();
 }
 
 // While the fleet reads, cores and network are idle, so this is the time to connect to the peers.

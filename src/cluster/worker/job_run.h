@@ -53,6 +53,7 @@ class JobRun {
   void OnPeerMessage(const Address& from, PeerMessage message);
   void OnQuestion(const Address& from, const Question& question);
   void Tick();
+  void NoteSilentStore();
   void WarmUp();
   Owner* OwnerOf(const TileKey& key);
   Clocks ReadClocks() const;
@@ -62,6 +63,7 @@ class JobRun {
   ScratchWatch scratch_watch_{context_.runtime.scratch(), context_.troubles};
   const double started_at_ = context_.runtime.Now();
   double seconds_to_begin_ = 0;
+  std::optional<double> awaits_store_since_;  // For the plan, or for the check of the stores.
   const Runtime::CpuSeconds cpu_at_start_ = context_.runtime.Cpu();
   KeptStripes kept_;  // Until it has begun.
   Orders orders_;

@@ -24,11 +24,20 @@ void Shelf::Put(TaskId task, std::function<Product(const Findings&)> make_produc
                     },
                     [this, task](Product product) {
                       if (products_.contains(task)) products_[task] = std::move(product);
-                      for (const auto& [caller, question] : std::exchange(waiting_, {}))
-                        OnQuestion(caller, question);
+                      AnswerWaiting();
                     },
                     context_.OnError(task));
               });
+}
+
+void Shelf::AnswerWaiting() {
+  for (const auto& [caller, question] : std::exchange(waiting_, {})) OnQuestion(caller, question);
+}
+
+void Shelf::Drop(TaskId task) {
+  if (products_.erase(task) == 0) return;
+  AnswerWaiting();
+  context_.report_now();
 }
 
 void Shelf::DropStep(uint32_t step) {

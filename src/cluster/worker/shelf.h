@@ -15,11 +15,14 @@ class Shelf {
       : context_(context), relay_(relay), scope_(context.runtime) {}
 
   void Put(TaskId task, std::function<Product(const Findings&)> make_product);
+  void Drop(TaskId task);
   void DropStep(uint32_t step);
   void OnQuestion(const Caller& caller, const Question::Products& question);
   void Describe(Heartbeat& heartbeat) const;
 
  private:
+  void AnswerWaiting();
+
   RunContext& context_;
   FindingsRelay& relay_;
   std::map<TaskId, std::optional<Product>> products_;  // Empty while it is being made.

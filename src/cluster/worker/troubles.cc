@@ -21,6 +21,16 @@ void Troubles::Note(const Error& error, std::optional<TaskId> task) {
   }
 }
 
+void Troubles::NoteSilence() {
+  if (failure_) return;
+  if (!trouble_.empty() && runtime_.Now() - last_trouble_at_ <= kTroubleSeconds) {
+    last_trouble_at_ = runtime_.Now();
+  } else {
+    Note(Error(ErrorKind::kUnavailable,
+               "the store does not answer a worker: check its mounts and its network"));
+  }
+}
+
 void Troubles::Want(uint32_t step, std::optional<uint32_t> task) {
   const double now = runtime_.Now();
   std::erase_if(wanted_at_, [&](const auto& want) { return now - want.second > kWantLastsSeconds; });

@@ -57,6 +57,23 @@ TEST(TaskBoard, AProductThatIsLostLaterIsMadeAgainOnlyIfWanted) {
   EXPECT_THAT(board.active(), ElementsAre(kReading, kScoring));
 }
 
+TEST(TaskBoard, ASpareTakesUpRoomUntilItIsDropped) {
+  Plan plan = SmallPlan(2);
+  plan.mutable_steps(kReading)->set_products_per_worker(1);
+  TaskBoard board(plan, false, {});
+  Read(board, "a", 0);
+  Read(board, "b", 0);
+  EXPECT_THAT(board.SparesOf("a"), IsEmpty());
+  EXPECT_THAT(board.SparesOf("b"), ElementsAre(TaskId{kReading, 0}));
+  EXPECT_FALSE(board.HasRoomForProduct("b", kReading));
+  board.NoteProducts("b", {});
+  EXPECT_TRUE(board.HasRoomForProduct("b", kReading));
+
+  Read(board, "b", 0);
+  board.Remove("a");
+  EXPECT_THAT(board.SparesOf("b"), IsEmpty());
+}
+
 TEST(TaskBoard, NothingIsMadeAgainForAStepThatHasNoMoreUseForIt) {
   Plan plan = SmallPlan(2);
   plan.mutable_steps(kReading)->set_needed_until(kScoring);
