@@ -139,7 +139,11 @@ void RunRecall(ResultSettings& settings, Console& console) {
   Pool pool(ClaimMachine(settings.machine).threads);
   const auto store = OpenStore();
   const tools::ResultReader result(*store, spec.out(), spec.partition(), settings.share);
-  const tools::ResultReader exact(*store, settings.exact, {});
+  // The exact result may be of that one partition, or have others too.
+  const auto table = store->Stat(settings.exact) ? std::nullopt : delta::ReadTable(*store, settings.exact);
+  const bool has_partitions = table && !table->partition_columns.empty();
+  const tools::ResultReader exact(*store, settings.exact,
+                                  has_partitions ? spec.partition() : OutputPartition());
   const tools::Overlap overlap = tools::CountOverlap(result, exact, pool);
   const Sums sums{{"exact_rows", settings.share.part == 0 ? overlap.exact_rows : 0},
                   {"found_rows", overlap.found_rows}};

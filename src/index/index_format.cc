@@ -166,10 +166,10 @@ std::optional<StoredIndex> FindIndex(Store& store, const std::string& url, std::
   if (!table || !table->properties.contains(delta::kCompanionsProperty)) return std::nullopt;
   const std::string folder = NormalizeUrl(url + "/" + table->properties.at(delta::kCompanionsProperty));
   StoredIndex index{.url = url, .table = std::move(*table), .companions = folder};
-  if (!ReadRecord(store, folder + "/" + kManifestFile, index.manifest) ||
-      index.manifest.first_source_rows_size() != index.manifest.base().files_size()) {
-    throw Error(ErrorKind::kInput,
-                std::format("the index's {}/{} is missing or damaged", folder, kManifestFile),
+  // A RESTORE can bring back a version whose companions have been cleaned up.
+  if (!ReadRecord(store, folder + "/" + kManifestFile, index.manifest)) return std::nullopt;
+  if (index.manifest.first_source_rows_size() != index.manifest.base().files_size()) {
+    throw Error(ErrorKind::kInput, std::format("the index's {}/{} is damaged", folder, kManifestFile),
                 "build the index again, in a new folder");
   }
   return index;

@@ -74,7 +74,7 @@ std::map<std::string, std::string> IndexProperties(const Outcome& outcome);
 // are used, since earlier formats may hold wrong ones.
 bool IsIntact(const StoredIndex& index);
 
-// Empty if `url` is not an index. Throws kInput if it is a damaged one.
+// Empty if `url` is not an index, or has lost its manifest. Throws kInput if it is a damaged one.
 std::optional<StoredIndex> FindIndex(Store& store, const std::string& url,
                                      std::optional<int64_t> version = {});
 

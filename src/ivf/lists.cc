@@ -89,6 +89,10 @@ Tally TallyRows(const CentroidTree& tree, const Matrix& sample, std::span<const 
   tally.set_unseen_rows(order.size() - first_unseen);
   for (const uint32_t row : order.subspan(first_unseen))
     tally.set_distance(tally.distance() + distances[row] / tally.unseen_rows());
+  // The few unseen rows may miss the outliers, and a refresh would take those for drift.
+  double of_all = 0;
+  for (const uint32_t row : order) of_all += distances[row] / static_cast<double>(order.size());
+  tally.set_distance(std::max(tally.distance(), of_all));
   if (tally.unseen_rows() > 0 && sample.dims >= kFewestSievedDims) {
     const auto unseen = order.subspan(first_unseen, std::min<size_t>(tally.unseen_rows(), kRowsForRivals));
     tally.set_rivals(MeanRivals(tree, {sample, unseen, tree.stored().normalize()}));

@@ -20,9 +20,7 @@ uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows) {
   constexpr double kFewestRows = 256;
   const auto rows = static_cast<double>(base_rows);
   const double cheapest = std::sqrt(kUsualProbes * rows * queries / (kTrainList + kRouteToList * queries));
-  // The fleet waits for the training, and every worker gets every centroid.
-  constexpr double kMostLists = 65'536;
-  const double trainable = std::min(2 * std::sqrt(rows), kMostLists);
+  const double trainable = std::min<double>(2 * std::sqrt(rows), kMostLists);
   return static_cast<uint32_t>(std::max(1.0, std::min({cheapest, trainable, rows / kFewestRows})));
 }
 

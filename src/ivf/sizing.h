@@ -5,6 +5,9 @@
 
 namespace nearjoin::ivf {
 
+// The fleet waits for the training, and every worker gets every centroid.
+inline constexpr uint32_t kMostLists = 65'536;
+
 // False where an exact join takes no longer than learning how to approximate it.
 bool WorthApproximating(uint64_t queries, uint64_t base_rows, uint32_t k);
 

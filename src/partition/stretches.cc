@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+
 namespace nearjoin {
 
 std::vector<RowRange> Stretches(const Snapshot& table, uint64_t most) {
@@ -12,9 +14,11 @@ std::vector<RowRange> Stretches(const Snapshot& table, uint64_t most) {
   auto part = parts.begin();
   uint64_t before = 0;
   for (uint64_t stretch = 0; stretch < most; ++stretch) {
-    const uint64_t first = rows * stretch / most;
-    const uint64_t count = std::min(kStretchRows, rows * (stretch + 1) / most - first);
+    const uint64_t room = rows * (stretch + 1) / most - rows * stretch / most;
+    const uint64_t count = std::min(kStretchRows, room);
     if (count == 0) continue;
+    // Even steps could fall in step with equal files that are each sorted.
+    const uint64_t first = rows * stretch / most + Hash(stretch) % (room - count + 1);
     while (before + part->count() <= first) before += part++->count();
     stretches.push_back(
         RangeOf(part->first() + first - before, std::min(count, before + part->count() - first)));

@@ -8,7 +8,8 @@
 
 namespace nearjoin {
 
-// At most so many short ranges. They are evenly spaced, and together cover all of a small table.
+// At most so many short ranges. Each lies anywhere in its equal share of the rows, and together they cover
+// all of a small table.
 std::vector<RowRange> Stretches(const Snapshot& table, uint64_t most);
 
 }  // namespace nearjoin

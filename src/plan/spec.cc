@@ -6,6 +6,7 @@
 #include <format>
 #include <limits>
 
+#include "ivf/sizing.h"
 #include "table/filter/syntax.h"
 
 namespace nearjoin {
@@ -72,6 +73,8 @@ void ValidatePartition(const OutputPartition& partition) {
 }  // namespace
 
 void ValidateSpec(const JobSpec& spec) {
+  Refuse(spec.lists() > ivf::kMostLists,
+         std::format("--lists must be at most {}, not {}", ivf::kMostLists, spec.lists()));
   Refuse(!JobSpec::Kind_IsValid(spec.kind()) || !JobSpec::Metric_IsValid(spec.metric()),
          "the job's kind or metric is unknown", "use a client of the cluster's version");
   Refuse(spec.base().url().empty() || spec.out().empty(), "a job needs --base and --out");

@@ -75,3 +75,14 @@ def test_only_large_keys_are_approximated_unasked(nearjoin, tmp_path, key_rows, 
     options = ["--match-on", "shop", "--approx"]
     assert nearjoin.json(*join, *options)["method"] == method
     assert nearjoin.json("verify", *join[1:], *options)["recall"] >= 0.93
+
+
+def test_a_small_key_at_the_start_of_every_file_is_answered_exactly(nearjoin, tmp_path):
+    queries = make_table(clustered(6000, 0.8, seed=1)[0], shop=(np.arange(6000) >= 100).astype(int))
+    base = make_table(clustered(192_000, 0.8, seed=2)[0], shop=(np.arange(192_000) % 3000 >= 150).astype(int))
+    join = write_inputs(tmp_path, queries, base, row_group_size=3000)
+    assert (
+        nearjoin.json(*join, "-k", K, "--match-on", "shop", "--approx", "--recall", 0.8)["method"] == "approx"
+    )
+    small = base.filter(base["shop"].to_numpy() == 0)
+    assert read_rows(tmp_path / "out")[: 100 * K] == brute_force(queries[:100], small, K)

@@ -109,3 +109,9 @@ def test_generate_replaces_only_its_own_files(nearjoin):
         before = file.read_bytes()
         assert str(file) in nearjoin.run(*generate, code=USAGE).stderr
         assert file.read_bytes() == before
+
+
+def test_more_lists_than_the_limit_are_refused(nearjoin):
+    index = ["index", "--base", "queries.parquet", "--out", "index", "--lists"]
+    assert "at most 65536" in nearjoin.run(*index, 65_537, code=USAGE).stderr
+    nearjoin.run(*index, 65_536)

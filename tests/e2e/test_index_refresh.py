@@ -233,3 +233,27 @@ def test_a_refresh_mends_what_a_compaction_made_of_its_deletion_vectors(work):
         work.follow_hint(*ALL_LISTS)
     work.assert_live_rows_are_the_bases()
     work.assert_exact_with_all_lists()
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_outliers_in_an_unchanged_base_are_no_drift(work, seed):
+    random = np.random.default_rng(seed)
+    centres = 2 * random.standard_normal((50, 32), "float32")
+    vectors = random.choice(centres, 50_000) + random.standard_normal((50_000, 32), "float32")
+    vectors *= np.exp(3 * random.standard_normal((50_000, 1), "float32"))
+    work.add("a", make_table(vectors))
+    work.build("--metric", "l2")
+    first = work.files()
+    work.build("--metric", "l2")
+    assert work.files() == first
+
+
+def test_a_restored_index_whose_companions_were_cleaned_up_is_built_again(work):
+    work.add_rows("a", 1000)
+    for _ in range(2):
+        work.build()
+    work.nearjoin.run("clean", "--out", work.index, "--retention", "0s", "--delete")
+    DeltaTable(work.index).restore(0)
+    assert not work.companion("_manifest.json").exists()
+    assert work.follow_hint(*ALL_LISTS)[1] == work.index
+    work.assert_exact_with_all_lists()

@@ -148,3 +148,12 @@ def test_one_file_is_not_blamed_for_an_input_file_that_has_gone(nearjoin):
     joined(nearjoin)
     Path("base/1.parquet").unlink()
     assert "is not as it was" in nearjoin.run("verify", *JOB, "--out", "out.parquet", code=INPUT).stderr
+
+
+def test_the_recall_of_one_partition_goes_by_that_partition_of_the_exact_result(nearjoin):
+    for day, rows in enumerate([BASE[:150], BASE[150:]]):
+        write_base(rows)
+        nearjoin.run("join", *JOB, "--out", "out", "--partition", f"day={day}")
+    nearjoin.run("join", *JOB, "--out", "alone")
+    for exact in ("out", "alone"):
+        assert nearjoin.json("recall", "out", "--exact", exact, "--partition", "day=1")["recall"] == 1
