@@ -231,6 +231,7 @@ void AddQueryOptions(CLI::App& digest, JobSpec& spec) {
       ->type_name("COLUMN")
       ->needs(queries);
   digest.add_option("--query-where", *table.mutable_where(), "The join's condition on them")
+      ->transform(Condition())
       ->type_name("CONDITION")
       ->needs(queries);
 }

@@ -1,10 +1,15 @@
 #include "cli/options.h"
 
 #include <absl/numeric/int128.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/strip.h>
+#include <arrow/util/utf8.h>
 
+#include <fstream>
 #include <ranges>
+#include <sstream>
 
 namespace nearjoin {
 namespace {
@@ -57,6 +62,19 @@ CLI::Validator Url() {
   return {[](std::string& path) -> std::string {
             path = NormalizeUrl(path);
             return {};
+          },
+          ""};
+}
+
+CLI::Validator Condition() {
+  return {[](std::string& text) -> std::string {
+            if (!text.starts_with('@')) return {};
+            const std::string path = text.substr(1);
+            std::ostringstream content;
+            content << std::ifstream(path).rdbuf();
+            text = absl::StripAsciiWhitespace(absl::StripPrefix(content.view(), "\xEF\xBB\xBF"));
+            if (text.empty()) return std::format("the file '{}' is empty, or cannot be read", path);
+            return arrow::util::ValidateUTF8(text) ? "" : std::format("the file '{}' is not UTF-8", path);
           },
           ""};
 }

@@ -129,9 +129,11 @@ void AddInputOptions(CLI::App& command, const std::vector<std::pair<std::string,
         ->excludes(own_id_column);
     inputs.Number("--" + side + "-version", "Read this version of a Delta table (default: the latest)",
                   *table, &TableSpec::set_version, 0);
-    inputs.Text("--" + side + "-where", "CONDITION",
-                "Read only rows that meet this SQL condition, such as \"lang = 'en' AND dt >= '2027-01-01'\"",
-                *table->mutable_where());
+    inputs
+        .Text("--" + side + "-where", "CONDITION",
+              "Read only rows that meet this SQL condition, such as \"lang = 'en' AND dt >= '2027-01-01'\"",
+              *table->mutable_where())
+        ->transform(Condition());
     inputs.Columns("--" + side + "-columns", "Carry these columns into the output",
                    *table->mutable_columns());
   }

@@ -17,6 +17,7 @@
 #include "delta/schema.h"
 #include "partition/columns.h"
 #include "plan/spec.h"
+#include "table/parquet_writer.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -101,8 +102,10 @@ std::shared_ptr<arrow::Schema> ResultColumns(const Plan& plan) {
 
 std::shared_ptr<arrow::Schema> ResultSchema(const Plan& plan) {
   if (!plan.partition_schema().empty()) return delta::ParseSchema(plan.partition_schema());
-  const auto schema = ResultColumns(plan);
-  return plan.spec().single_file() ? schema : delta::StorableSchema(*schema);
+  auto schema = ResultColumns(plan);
+  if (!plan.spec().single_file()) return delta::StorableSchema(*schema);
+  RequireParquetTypes(*schema);
+  return schema;
 }
 
 ResultSlice CutSlice(const Plan& plan, const Step& step, const Block& block, ResultSlice::Cursor from) {

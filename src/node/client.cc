@@ -236,8 +236,8 @@ std::optional<JobStatus> Client::Submit(const std::string& job_id, const JobSpec
   *request.mutable_submit()->mutable_spec() = spec;
   request.mutable_submit()->set_min_workers(min_workers);
   *request.mutable_submit()->mutable_schedule() = schedule;
-  if (request.ByteSizeLong() > kMaxClientFrameBytes / 2) {
-    throw Error(ErrorKind::kUsage, "the job's options are longer than 512 KiB");
+  if (request.ByteSizeLong() > kMaxClientFrameBytes / 1024 * 1000) {
+    throw Error(ErrorKind::kUsage, "the job's options are longer than 1,000 KiB");
   }
   for (;;) {
     const Response response = Call(request);

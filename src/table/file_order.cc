@@ -1,7 +1,10 @@
 #include "table/file_order.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <format>
+#include <optional>
 
 #include "table/paths.h"
 
@@ -36,21 +39,41 @@ bool IsBackwards(const NumberedPath& earlier, const NumberedPath& later) {
   return first != earlier.numbers.end() && first->size() > second->size() && !first->starts_with('0');
 }
 
+// Whether the two are alike up to the first number in which they differ, and that ends a word in both. What
+// follows may then be anything, such as a random suffix.
+bool BeginAlike(const NumberedPath& one, const NumberedPath& other) {
+  const auto [first, second] = std::ranges::mismatch(one.numbers, other.numbers);
+  if (first == one.numbers.end() || second == other.numbers.end()) return false;
+  const auto start = [](std::string_view url, std::string_view number) {
+    return url.substr(0, number.data() - url.data());
+  };
+  const auto ends_word = [](std::string_view url, std::string_view number) {
+    return number.end() == url.end() || !absl::ascii_isalpha(*number.end());
+  };
+  return start(one.url, *first) == start(other.url, *second) && ends_word(one.url, *first) &&
+         ends_word(other.url, *second);
+}
+
+void RequireInOrder(const NumberedPath& earlier, const NumberedPath& later) {
+  if (!IsBackwards(earlier, later)) return;
+  throw Error(ErrorKind::kInput,
+              std::format("ids are positions here, and in the order of names {} comes before {}", earlier.url,
+                          later.url),
+              "pad the numbers with zeros, or name the files in the order of their numbers, as a shell does "
+              "for part_{0..11}.npy");
+}
+
 }  // namespace
 
 void RequireClearOrder(const Listing& listing) {
   std::map<std::string, NumberedPath> latest_by_text;
+  std::optional<NumberedPath> previous;
   for (const ListedFile& file : listing.files) {
     const NumberedPath path(file.object.url);
     NumberedPath& latest = latest_by_text.try_emplace(path.text, path).first->second;
-    if (IsBackwards(latest, path)) {
-      throw Error(
-          ErrorKind::kInput,
-          std::format("ids are positions here, and in the order of names {} comes before {}", latest.url,
-                      path.url),
-          "pad the numbers with zeros, or name the files in the order of their numbers, as a shell does "
-          "for part_{0..11}.npy");
-    }
+    RequireInOrder(latest, path);
+    if (previous && BeginAlike(*previous, path)) RequireInOrder(*previous, path);
+    previous = path;
     latest = path;
   }
 }

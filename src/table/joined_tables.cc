@@ -1,10 +1,12 @@
 #include "table/joined_tables.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <optional>
 
+#include "table/file/file_errors.h"
 #include "table/filter_sample.h"
 #include "table/partitions.h"
 #include "table/snapshot.h"
@@ -15,9 +17,9 @@ namespace {
 
 using Texts = std::optional<std::set<std::string>>;
 
-// The values of a partition column of text. Nothing for any other column.
+// The values of a partition column whose type is not declared, or is text. Nothing for any other column.
 Texts FolderTexts(const Snapshot& snapshot, const arrow::Field& column) {
-  if (!arrow::is_string(column.type()->id()) ||
+  if ((snapshot.has_delta_version() && !arrow::is_string(column.type()->id())) ||
       std::ranges::count(snapshot.partition_columns(), column.name()) == 0)
     return std::nullopt;
   std::set<std::string> texts;
@@ -28,9 +30,31 @@ Texts FolderTexts(const Snapshot& snapshot, const arrow::Field& column) {
   return texts;
 }
 
+// One side's code=7 and the other's code=007 could be one number or two codes, unless a side has both.
+void RequireOneSpelling(const std::string& name, const std::set<std::string>& plain,
+                        const std::set<std::string>& texts) {
+  for (const std::string& text : texts) {
+    int64_t number = 0;
+    if (!absl::SimpleAtoi(text, &number)) continue;
+    const std::string other = std::to_string(number);
+    if (!plain.contains(other) || texts.contains(other)) continue;
+    throw Error(ErrorKind::kUsage,
+                std::format("the folders of column {} have {} in one table and {} in the other, which may or "
+                            "may not be one value",
+                            table::Quote(name), other, table::Quote(text)),
+                "spell the folders of both tables alike");
+  }
+}
+
 // The type that one column of a pair should take from the other, if any.
-table::TypePtr TypeToAdopt(Texts texts, const Texts& other_texts, const table::TypePtr& other_type) {
+table::TypePtr TypeToAdopt(const arrow::Field& column, Texts texts, const Texts& other_texts,
+                           const table::TypePtr& other_type) {
   if (!texts) return nullptr;
+  if (arrow::is_integer(column.type()->id())) {
+    if (!other_texts || !arrow::is_string(other_type->id())) return nullptr;
+    RequireOneSpelling(column.name(), *texts, *other_texts);
+    return other_type;
+  }
   if (!other_texts) {
     const auto type = arrow::is_integer(other_type->id()) ? arrow::int64() : other_type;
     return !arrow::is_base_binary_like(type->id()) && table::AllSpell(*texts, type) ? type : nullptr;
@@ -80,9 +104,9 @@ void SettlePartitionKeys(Snapshot& queries, Snapshot& base, int keys) {
     auto& base_key = base_columns[base_columns.size() - from_end];
     const Texts query_texts = FolderTexts(queries, *query_key);
     const Texts base_texts = FolderTexts(base, *base_key);
-    if (const auto type = TypeToAdopt(query_texts, base_texts, base_key->type()))
+    if (const auto type = TypeToAdopt(*query_key, query_texts, base_texts, base_key->type()))
       query_key = query_key->WithType(type);
-    if (const auto type = TypeToAdopt(base_texts, query_texts, query_key->type()))
+    if (const auto type = TypeToAdopt(*base_key, base_texts, query_texts, query_key->type()))
       base_key = base_key->WithType(type);
   }
   queries.set_attribute_schema(table::SchemaToBytes(query_columns));

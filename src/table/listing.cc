@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <format>
+#include <map>
 #include <set>
 #include <span>
 
@@ -25,10 +26,23 @@ constexpr size_t kFilesWorthAListing = 64;
 
 // A pattern that matches a folder matches everything in it.
 bool Matches(std::span<const std::string_view> pattern, std::span<const std::string_view> path) {
-  if (pattern.empty() || path.empty()) return pattern.empty();
-  if (pattern[0] == "**") return Matches(pattern.subspan(1), path) || Matches(pattern, path.subspan(1));
-  return fnmatch(std::string(pattern[0]).c_str(), std::string(path[0]).c_str(), 0) == 0 &&
-         Matches(pattern.subspan(1), path.subspan(1));
+  // Only the latest ** need ever take more names, since it can take whatever an earlier one could.
+  std::optional<std::pair<size_t, size_t>> after_stars;
+  for (size_t part = 0, name = 0; part < pattern.size();) {
+    if (name == path.size()) return false;
+    if (pattern[part] == "**") {
+      after_stars = {++part, name};
+    } else if (fnmatch(std::string(pattern[part]).c_str(), std::string(path[name]).c_str(), 0) == 0) {
+      ++part;
+      ++name;
+    } else if (after_stars) {
+      part = after_stars->first;
+      name = ++after_stars->second;
+    } else {
+      return false;
+    }
+  }
+  return true;
 }
 
 std::vector<ObjectInfo> ListGlob(Store& store, const std::string& root, const std::string& glob, Pool& pool) {
@@ -115,12 +129,19 @@ Listing ListDelta(delta::Table table) {
   return listing;
 }
 
+[[noreturn]] void RefuseSecondName(std::string_view first, std::string_view second) {
+  throw Error(ErrorKind::kUsage,
+              first == second ? std::format("{} is in more than one of the table's paths", first)
+                              : std::format("{} and {} are one file, by way of a link", first, second),
+              first == second ? "name each file once" : "name each file once, with a glob or several paths");
+}
+
 Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const std::vector<Found>& found,
                        Pool& pool) {
   Listing listing;
   std::string common_root = found[0].root;
   std::set<std::string> checked;
-  std::set<std::string_view> taken;
+  std::map<std::string, std::string_view> taken;  // The name under which each real file came.
   for (size_t i = 0; i < urls.size(); ++i) {
     if (found[i].delta_table) {
       throw Error(ErrorKind::kUsage,
@@ -129,18 +150,31 @@ Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const
     }
     // A file with a hidden name is no table's data, wherever it lies.
     const bool is_hidden_file = found[i].root != urls[i] && IsHidden(NameOf(urls[i]));
-    if (!is_hidden_file && checked.insert(found[i].root).second) {
-      RequireOutsideManagedTables(store, urls[i], found[i].root, pool);
+    std::vector<std::string> folders;
+    const auto check = [&](const std::string& folder) {
+      if (checked.insert(folder).second) folders.push_back(folder);
+    };
+    const std::string real_root = FollowLinks(found[i].root);
+    if (!is_hidden_file) {
+      check(found[i].root);
+      check(real_root);
     }
+    const std::vector<ObjectInfo>& files = found[i].files;
+    std::vector<std::string> real(files.size());
+    pool.ParallelFor(files.size(), [&](size_t file) { real[file] = FollowLinks(files[file].url); });
+    for (size_t file = 0; file < files.size(); ++file) {
+      const bool is_linked = real[file] != real_root + files[file].url.substr(found[i].root.size());
+      if (is_linked && !real[file].empty() && !IsHidden(NameOf(real[file]))) check(FolderOf(real[file]));
+    }
+    RequireOutsideManagedTables(store, urls[i], folders, pool);
     while (!common_root.empty() && !IsWithin(found[i].root, common_root)) {
       common_root = common_root.find('/') == std::string::npos ? "" : FolderOf(common_root);
     }
-    for (const ObjectInfo& file : found[i].files) {
-      if (!taken.insert(file.url).second) {
-        throw Error(ErrorKind::kUsage, std::format("{} is in more than one of the table's paths", file.url),
-                    "name each file once");
-      }
-      listing.files.push_back({.object = file});
+    for (size_t file = 0; file < files.size(); ++file) {
+      const std::string& url = files[file].url;
+      if (const auto [first, is_new] = taken.emplace(real[file].empty() ? url : real[file], url); !is_new)
+        RefuseSecondName(first->second, url);
+      listing.files.push_back({.object = files[file]});
     }
   }
   AddHivePartitions(common_root, listing);

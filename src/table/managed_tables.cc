@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 #include <map>
+#include <set>
 
 #include "delta/layout.h"
 #include "store/url.h"
@@ -63,14 +64,14 @@ bool IsTable(Store& store, const std::string& folder, const TableFormat& format)
 
 }  // namespace
 
-void RequireOutsideManagedTables(Store& store, const std::string& input, const std::string& root,
+void RequireOutsideManagedTables(Store& store, const std::string& input, std::span<const std::string> sources,
                                  Pool& pool) {
   std::vector<std::string> folders;
-  for (const std::string& start : {root, FollowLinks(root)}) {
+  std::set<std::string> seen;
+  for (const std::string& start : sources) {
     const size_t top = IsS3(start) ? kS3Scheme.size() : 1;
     for (std::string folder = start; folder.size() > top; folder = FolderOf(folder)) {
-      if (MayHoldTableData(folder, start) && std::ranges::count(folders, folder) == 0)
-        folders.push_back(folder);
+      if (MayHoldTableData(folder, start) && seen.insert(folder).second) folders.push_back(folder);
     }
   }
   constexpr size_t kCount = std::size(kFormats);

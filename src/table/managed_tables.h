@@ -10,9 +10,9 @@
 
 namespace nearjoin::table {
 
-// Throws kInput if `input`, which names the file or folder `root` or is a glob below it, lies in such a
-// table.
-void RequireOutsideManagedTables(Store& store, const std::string& input, const std::string& root, Pool& pool);
+// Throws kInput if one of the folders from which `input` takes files lies in such a table.
+void RequireOutsideManagedTables(Store& store, const std::string& input, std::span<const std::string> sources,
+                                 Pool& pool);
 
 // Throws kInput if one of `files`, which `input` takes in, lies in such a table whose metadata is among
 // `seen`.

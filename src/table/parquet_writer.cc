@@ -6,6 +6,7 @@
 #include <arrow/record_batch.h>
 #include <arrow/util/byte_size.h>
 #include <arrow/util/key_value_metadata.h>
+#include <parquet/arrow/schema.h>
 #include <parquet/arrow/writer.h>
 #include <parquet/file_reader.h>
 #include <parquet/file_writer.h>
@@ -249,6 +250,19 @@ void CopyPieces(std::span<const Piece> pieces, Upload& upload, Pool& pool) {
 }
 
 }  // namespace
+
+void RequireParquetTypes(const arrow::Schema& schema) {
+  for (const auto& field : schema.fields()) {
+    const arrow::Schema alone({field});
+    std::shared_ptr<parquet::SchemaDescriptor> stored;
+    if (parquet::arrow::ToParquetSchema(&alone, *parquet::default_writer_properties(), &stored).ok())
+      continue;
+    throw Error(ErrorKind::kUsage,
+                std::format("column '{}' has type {}, which Parquet cannot hold", field->name(),
+                            field->type()->ToString()),
+                "leave the column out, or cast it in the input");
+  }
+}
 
 uint64_t RowsPerGroup(const arrow::RecordBatch& batch) {
   return DivideUp(batch.num_rows(), 1 + Unwrap(arrow::util::ReferencedBufferSize(batch)) / kRowGroupBytes);

@@ -20,6 +20,9 @@ namespace nearjoin {
 std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& declared,
                           const std::string& recurring = "", Pool* pool = nullptr);
 
+// Throws kUsage for a column of a type that Parquet lacks.
+void RequireParquetTypes(const arrow::Schema& schema);
+
 // How many rows EncodeParquet puts in a row group. Where they differ widely in size, it cuts some groups
 // again.
 uint64_t RowsPerGroup(const arrow::RecordBatch& batch);

@@ -1,7 +1,10 @@
 #include "table/partitions.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/strip.h>
 #include <arrow/compute/cast.h>
+#include <arrow/util/decimal.h>
 #include <arrow/util/uri.h>
 
 #include <algorithm>
@@ -20,6 +23,19 @@ bool IsInteger(const std::string& text) {
   int64_t value = 0;
   std::from_chars(text.data(), text.data() + text.size(), value);
   return std::to_string(value) == text;
+}
+
+// deltalake writes every byte of a binary value as \u00XX. Spark writes the bytes.
+std::string WithoutByteEscapes(const std::string& text) {
+  std::string bytes;
+  for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(2)) {
+    std::string byte;
+    if (!absl::ConsumePrefix(&rest, "\\u00") || rest.size() < 2 ||
+        !absl::HexStringToBytes(rest.substr(0, 2), &byte))
+      return text;
+    bytes += byte;
+  }
+  return bytes;
 }
 
 // The text as a filter would take it, with or without quotes.
@@ -63,7 +79,16 @@ void AddHivePartitions(const std::string& root, Listing& listing) {
 }
 
 std::shared_ptr<arrow::Scalar> ParsePartitionValue(const std::string& text, const TypePtr& type) {
-  if (auto value = Spelled(text, type)) return value;
+  if (auto value = Spelled(arrow::is_binary(type->id()) ? WithoutByteEscapes(text) : text, type))
+    return value;
+  if (arrow::is_decimal(type->id())) {
+    // Arrow's cast looks the scale up in a table, unchecked.
+    arrow::Decimal256 number;
+    int32_t scale = 0;
+    Expect(arrow::Decimal256::FromString(text, &number, nullptr, &scale).ok() &&
+               scale <= arrow::Decimal128Type::kMaxPrecision,
+           "a partition value does not fit its decimal column");
+  }
   const auto parse = [&](const std::string& spelling) {
     return arrow::compute::Cast(std::make_shared<arrow::StringScalar>(spelling), type);
   };

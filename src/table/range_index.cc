@@ -1,11 +1,9 @@
 #include "table/range_index.h"
 
 #include <arrow/array.h>
-#include <arrow/util/key_value_metadata.h>
-
-#include <nlohmann/json.hpp>
 
 #include "table/file/file_errors.h"
+#include "table/file/pandas_note.h"
 
 namespace nearjoin::table {
 namespace {
@@ -57,20 +55,14 @@ class IndexedFile : public FileReader {
 }  // namespace
 
 std::unique_ptr<FileReader> WithRangeIndex(std::unique_ptr<FileReader> file) {
-  const auto& metadata = file->schema()->metadata();
-  if (!metadata || !metadata->Contains("pandas")) return file;
-  const auto note = nlohmann::json::parse(*metadata->Get("pandas"), nullptr, /*allow_exceptions=*/false);
-  const nlohmann::json::json_pointer name("/index_columns/0/name");
-  if (!note.contains(name) || !note[name].is_string()) return file;
-  const nlohmann::json& index = note[name.parent_pointer()];
-  const int64_t start = index.at("start");
-  const int64_t stop = index.at("stop");
-  const int64_t step = index.at("step");
+  const std::optional<RangeIndex> index = NamedRangeIndex(*file->schema());
+  if (!index) return file;
+  const auto& [name, start, stop, step] = *index;
   // Other tools copy the note along when they filter or split a table, and then it no longer holds.
   const __int128 last = start + __int128{step} * (file->rows() - 1);
   const bool fits = step > 0 ? last < stop && last + step >= stop : last > stop && last + step <= stop;
-  if (!fits || file->schema()->GetFieldIndex(note[name].get<std::string>()) >= 0) return file;
-  return std::make_unique<IndexedFile>(std::move(file), note[name], start, step);
+  if (!fits || file->schema()->GetFieldIndex(name) >= 0) return file;
+  return std::make_unique<IndexedFile>(std::move(file), name, start, step);
 }
 
 }  // namespace nearjoin::table

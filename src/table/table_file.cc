@@ -45,7 +45,9 @@ TableFile::TableFile(Store& store, const Snapshot& snapshot, const DataFile& fil
 }
 
 int TableFile::Find(const std::string& name) const {
-  return FindColumn(*reader_->schema(), name, file_.url());
+  const int column = FindColumn(*reader_->schema(), name, file_.url());
+  if (column >= 0) RequireWithinLimits(*reader_->schema()->field(column));
+  return column;
 }
 
 std::shared_ptr<arrow::Array> TableFile::ReadAttribute(const arrow::Field& field, uint64_t first,

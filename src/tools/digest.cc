@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <arrow/array.h>
-#include <arrow/compute/cast.h>
 
 #include <cstring>
 #include <mutex>
@@ -10,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "base/hash.h"
 #include "table/snapshot.h"
@@ -31,7 +31,7 @@ uint64_t BitsOfDecimal(const arrow::Array& decimals, int64_t row) {
 void MixIn(const arrow::Array& column, std::span<uint64_t> hashes) {
   // `value_at` gives bytes or 64 bits. What lies under a null is arbitrary.
   const auto mix = [&](const std::shared_ptr<arrow::DataType>& type, const auto& value_at) {
-    const auto cast = Unwrap(arrow::compute::Cast(column, type, arrow::compute::CastOptions::Unsafe()));
+    const auto cast = Unwrap(CastValues(column, type, arrow::compute::CastOptions::Unsafe()));
     for (size_t row = 0; row < hashes.size(); ++row)
       hashes[row] = cast->IsNull(row) ? ~hashes[row] : Hash(value_at(*cast, row), hashes[row]);
   };

@@ -1,10 +1,10 @@
 #include "tools/labels.h"
 
-#include <arrow/compute/cast.h>
 #include <arrow/scalar.h>
 #include <arrow/util/decimal.h>
 #include <arrow/util/string.h>
 
+#include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "base/hash.h"
 #include "table/file/file_errors.h"
@@ -68,9 +68,9 @@ std::vector<uint64_t> KeysOf(const Rows& rows, int columns, int after) {
       column = Unwrap(column->View(arrow::fixed_size_binary(column->type()->byte_width())));
     } else if (!arrow::is_base_binary_like(column->type_id()) &&
                column->type_id() != arrow::Type::FIXED_SIZE_BINARY) {
-      column = Unwrap(arrow::compute::Cast(*column, arrow::large_utf8()));
+      column = Unwrap(CastValues(*column, arrow::large_utf8()));
     }
-    column = Unwrap(arrow::compute::Cast(*column, arrow::large_binary()));
+    column = Unwrap(CastValues(*column, arrow::large_binary()));
     const auto& values = static_cast<const arrow::LargeBinaryArray&>(*column);
     for (size_t row = 0; row < keys.size(); ++row) {
       keys[row] =

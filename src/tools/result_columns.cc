@@ -1,10 +1,10 @@
 #include "tools/result_columns.h"
 
 #include <arrow/array/util.h>
-#include <arrow/compute/cast.h>
 
 #include <format>
 
+#include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "table/file/columns.h"
 #include "table/snapshot.h"
@@ -103,14 +103,14 @@ arrow::ArrayVector ResultColumns::Carried(const Rows& rows, int result_column, i
     const auto values = rows.batch->column(Rows::kOthers + i);
     columns[i] =
         Unwrap(values->null_count() == values->length() ? arrow::MakeArrayOfNull(type, values->length())
-                                                        : arrow::compute::Cast(*values, type));
+                                                        : CastValues(*values, type));
   }
   return columns;
 }
 
 std::shared_ptr<arrow::Array> ResultColumns::AsIds(const arrow::Array& stored,
                                                    const table::TypePtr& type) const {
-  const auto ids = arrow::compute::Cast(stored, type);
+  const auto ids = CastValues(stored, type);
   if (ids.ok()) return *ids;
   throw Error(ErrorKind::kInput,
               std::format("{} has ids that its inputs cannot have: {}", job_.out(), ids.status().message()),

@@ -2,8 +2,6 @@
 // Under options that forbid pairs, a fourth reads the result's ids again.
 #include "tools/verify.h"
 
-#include <arrow/compute/cast.h>
-
 #include <algorithm>
 #include <cmath>
 #include <format>
@@ -11,6 +9,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "base/hash.h"
 #include "plan/spec.h"
@@ -205,9 +204,9 @@ class Verifier {
         OpenSnapshotWithoutVectors(store_, recorded_.AsJoined("exclude", ExclusionsSpec(job_)), pool_);
     ForEachRange(store_, exclusions_, pool_, [&](const Rows& rows) {
       const auto query_ids = rows.batch->column(Rows::kId);
-      const auto base_ids = Unwrap(
-          arrow::compute::Cast(*rows.batch->column(Rows::kOthers),
-                               table::HeldIdType(*AttributeSchema(exclusions_)->field(1), job_.exclude())));
+      const auto base_ids =
+          Unwrap(CastValues(*rows.batch->column(Rows::kOthers),
+                            table::HeldIdType(*AttributeSchema(exclusions_)->field(1), job_.exclude())));
       if (rules_) rules_->Exclude(*query_ids, *base_ids);
       for (int64_t row = 0; row < base_ids->length(); ++row) {
         const Tally* query = Find(Id::TagAt(*query_ids, row));

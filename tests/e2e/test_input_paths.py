@@ -1,6 +1,8 @@
 """Which files a table's paths take in, and which of its columns are read."""
 
 import numpy as np
+import pandas as pd
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
@@ -57,3 +59,80 @@ def test_the_columns_that_were_read_are_named(nearjoin, join, tmp_path):
     report = nearjoin.json(*join)
     assert (report["query_vector_column"], report["base_vector_column"]) == ("vector", "embedding")
     assert nearjoin.json("verify", *join[1:])["ok"]
+
+
+def test_links_below_a_folder_lead_into_no_delta_table(nearjoin, join, tmp_path):
+    write_deltalake(tmp_path / "items", BASE, partition_by="shop")
+    folder = tmp_path / "items/shop=1"
+    for name, target in {"to_folder": folder, "to_file": next(folder.iterdir())}.items():
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "link").symlink_to(target)
+        for base in (tmp_path / name, tmp_path / name / "link"):
+            assert f"the Delta table {tmp_path / 'items'}," in nearjoin.run(*join, base, code=INPUT).stderr
+
+
+def test_a_link_brings_no_file_in_twice(nearjoin, join, tmp_path):
+    night, latest = tmp_path / "items/monday", tmp_path / "items/latest"
+    night.mkdir(parents=True)
+    pq.write_table(BASE, night / "rows.parquet")
+    latest.symlink_to("monday")
+    for paths in ([night.parent], [night, latest], [night.parent / "*/*"]):
+        assert "are one file" in nearjoin.run(*join, *paths, code=USAGE).stderr
+    nearjoin.run(*join, latest)
+    assert read_rows(tmp_path / "out") == brute_force(QUERIES, BASE, 3)
+
+
+def test_a_glob_may_have_many_double_stars(nearjoin, join, tmp_path):
+    folder = tmp_path.joinpath(*"abcdefghij")
+    folder.mkdir(parents=True)
+    pq.write_table(BASE, folder / "rows.parquet")
+    (folder / "README").write_text("not a table")
+    nearjoin.run(*join, f"{tmp_path}/a/{'**/' * 60}e/{'**/' * 60}*.parquet")
+    assert read_rows(tmp_path / "out") == brute_force(QUERIES, BASE, 3)
+
+
+def test_unpadded_numbers_are_refused_whatever_follows_them(nearjoin, join, tmp_path):
+    for digits in (1, 2):
+        (folder := tmp_path / f"digits{digits}").mkdir()
+        for number, rows in enumerate(np.split(VECTORS, 12)):
+            np.save(folder / f"part_{number:0{digits}}_{'abcdefghijkl'[number]}7.npy", rows)
+    assert "part_11_l7.npy comes before" in nearjoin.run(*join, tmp_path / "digits1", code=INPUT).stderr
+    nearjoin.run(*join, tmp_path / "digits2")
+    assert read_rows(tmp_path / "out") == brute_force(QUERIES, BASE, 3)
+
+
+def test_folders_of_codes_match_by_their_spelling(nearjoin, tmp_path):
+    def join_on(query_codes, base_codes, code=0):
+        paths = []
+        for side, codes in {"queries": query_codes, "base": base_codes}.items():
+            paths += [f"--{side}", tmp_path / f"{side}{len(codes)}"]
+            for each in codes:
+                (folder := paths[-1] / f"code={each}").mkdir(parents=True, exist_ok=True)
+                pq.write_table(make_table(VECTORS[:1], [each]), folder / "rows.parquet")
+        return nearjoin.run("join", *paths, "--match-on", "code", "--out", tmp_path / "out", code=code)
+
+    join_on(["7"], ["007", "07", "7"])
+    assert [row[2] for row in read_rows(tmp_path / "out")] == ["7"]
+    assert "may or may not be one value" in join_on(["7"], ["007", "8"], USAGE).stderr
+
+
+def test_a_pandas_index_that_was_lost_is_not_replaced_by_positions(nearjoin, join, tmp_path):
+    frame = pd.DataFrame({"vector": list(VECTORS)}, index=pd.RangeIndex(1, 61, name="id"))
+    pq.write_table(pa.Table.from_pandas(frame).slice(10), tmp_path / "base")
+    assert 'lost its pandas index "id"' in nearjoin.run(*join, tmp_path / "base", code=INPUT).stderr
+    nearjoin.run(*join, tmp_path / "base", "--base-row-ids")
+
+
+def test_a_delta_table_partitioned_by_bytes(nearjoin, join, tmp_path):
+    keys = [b"ab", b"\x00\xff"] * 30
+    write_deltalake(tmp_path / "items", make_table(VECTORS, key=keys), partition_by="key")
+    nearjoin.run(*join, tmp_path / "items", "--base-where", "key <> 'ab'", "--base-columns", "key")
+    assert {(row[2] % 2, row[4]) for row in read_rows(tmp_path / "out")} == {(1, keys[1])}
+
+
+def test_a_tensor_of_several_vectors_is_refused(nearjoin, join, tmp_path):
+    for shape, code in {(60, 1, 4): 0, (60, 2, 2): INPUT}.items():
+        tensors = pa.FixedShapeTensorArray.from_numpy_ndarray(VECTORS.reshape(shape))
+        pq.write_table(pa.table({"vector": tensors}), tmp_path / "base")
+        error = nearjoin.run(*join, tmp_path / "base", code=code).stderr
+    assert "several vectors" in error

@@ -1,6 +1,7 @@
 #include "table/file/columns.h"
 
 #include <arrow/array.h>
+#include <arrow/extension/fixed_shape_tensor.h>
 #include <arrow/scalar.h>
 #include <arrow/util/string.h>
 
@@ -9,6 +10,7 @@
 #include <regex>
 
 #include "table/file/file_errors.h"
+#include "table/file/pandas_note.h"
 #include "table/file/vector_sink.h"
 
 namespace nearjoin::table {
@@ -104,6 +106,13 @@ Error WrongType(const arrow::Field& column, const std::string& url, std::string_
           hint};
 }
 
+// Arrow stores a tensor as one flat list, whatever its shape.
+bool HoldsMatrices(const arrow::DataType& type) {
+  if (const auto* tensor = dynamic_cast<const arrow::extension::FixedShapeTensorType*>(&type))
+    return std::ranges::count_if(tensor->shape(), [](int64_t size) { return size > 1; }) > 1;
+  return arrow::is_list(type.id()) && HoldsMatrices(*type.field(0)->type());
+}
+
 Error NoColumn(const std::string& name, const std::string& url, const std::string& hint) {
   return {ErrorKind::kInput, std::format("{} has no column {}", url, Quote(name)), hint};
 }
@@ -125,6 +134,10 @@ int FindColumn(const arrow::Schema& schema, const std::string& name, const std::
 }
 
 Type::type VectorElement(const arrow::Field& column, const std::string& url) {
+  if (HoldsMatrices(*column.type())) {
+    throw WrongType(column, url, "that shape holds several vectors in a row",
+                    "give each vector a row of its own, or pool or flatten them into one");
+  }
   if (const auto type = VectorTypeOf(column)) return type->element;
   throw WrongType(column, url, "a vector is a list of floats, or of integers other than uint32 and uint64",
                   arrow::is_base_binary_like(PlainType(column.type())->id())
@@ -193,7 +206,14 @@ std::optional<std::string> ChooseIdColumn(const arrow::Schema& schema, const Tab
   const bool named = !spec.id_column().empty();
   const std::string name = named ? spec.id_column() : "id";
   if (const int column = FindColumn(schema, name, url); column >= 0) return schema.field(column)->name();
-  if (schema.num_fields() == 1 && !named) return std::nullopt;
+  if (schema.num_fields() == 1 && !named) {
+    const std::optional<RangeIndex> lost = NamedRangeIndex(schema);
+    if (!lost || lost->name == schema.field(0)->name()) return std::nullopt;
+    throw Error(ErrorKind::kInput,
+                std::format("{} has lost its pandas index {}, which was only a note on more or fewer rows",
+                            url, Quote(lost->name)),
+                "write the frame after reset_index(), or pass --row-ids to number the rows");
+  }
   arrow::FieldVector likely =
       Select(schema, [](const arrow::Field& column) { return CanBeId(column.type()); });
   std::ranges::stable_partition(likely, [](const auto& column) {

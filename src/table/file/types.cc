@@ -41,6 +41,12 @@ TypePtr Widened(const TypePtr& type) {
   return type->id() == Type::LIST ? arrow::large_list(type->field(0)->type()) : type;
 }
 
+int DepthOf(const arrow::DataType& type) {
+  int depth = 0;
+  for (const auto& child : type.fields()) depth = std::max(depth, 1 + DepthOf(*child->type()));
+  return depth;
+}
+
 }  // namespace
 
 TypePtr WithChildren(const TypePtr& type, const arrow::DataTypeVector& children) {
@@ -88,6 +94,22 @@ std::shared_ptr<arrow::Array> Conform(const arrow::Array& stored, const TypePtr&
   // A dictionary is widened first, since Arrow cannot decode one of views, or a narrow one past 2 GiB.
   const auto wide = Expect(CastValues(stored, Rewrite(stored.type(), Widened)));
   return Expect(CastValues(*wide, type));
+}
+
+void RequireWithinLimits(const arrow::Field& column) {
+  constexpr int kMostDepth = 60;
+  constexpr int kMostScale = arrow::Decimal128Type::kMaxPrecision;
+  const TypePtr plain = Rewrite(PlainType(column.type()), [&](const TypePtr& part) {
+    if (!arrow::is_decimal(part->id())) return part;
+    const auto& decimal = static_cast<const arrow::DecimalType&>(*part);
+    if (decimal.scale() >= -kMostScale && decimal.scale() <= std::max(kMostScale, decimal.precision()))
+      return part;
+    throw Unusable(std::format("column {} has decimals of scale {}", Quote(column.name()), decimal.scale()),
+                   "the file may be damaged; write it again, with a scale of -38 to 38");
+  });
+  if (DepthOf(*plain) <= kMostDepth) return;
+  throw Unusable(std::format("column {} is nested more than {} deep", Quote(column.name()), kMostDepth),
+                 "leave the column out, and join it to the result by id afterwards");
 }
 
 bool IsSparkVector(const arrow::DataType& type) {

@@ -24,6 +24,10 @@ TypePtr WithoutFixedLists(const TypePtr& type);
 // Checks an array from a file, and gives its values in `type`, which is plain or held.
 std::shared_ptr<arrow::Array> Conform(const arrow::Array& stored, const TypePtr& type);
 
+// Throws Unusable for a column that is nested too deeply for Arrow's messages, or has a decimal whose scale
+// would overrun Arrow's tables.
+void RequireWithinLimits(const arrow::Field& column);
+
 // Whether this is the struct in which Spark ML stores a vector.
 bool IsSparkVector(const arrow::DataType& type);
 

@@ -6,6 +6,7 @@
 #include <arrow/compute/initialize.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/arrow_status.h"
 #include "table/filter/comparisons.h"
@@ -18,6 +19,8 @@ const arrow::Status kKernelsLoaded = arrow::compute::Initialize();
 
 namespace compute = arrow::compute;
 using compute::Expression;
+
+constexpr size_t kFewestForSet = 16;
 
 Expression Null() { return compute::literal(arrow::MakeNullScalar(arrow::boolean())); }
 
@@ -51,6 +54,33 @@ void AddFacts(const arrow::Field& field, const ValueBounds& bounds, bool may_pas
   add("less_equal", *greatest);
 }
 
+// Arrow gets one comparison at a time. It would turn a series into a chain, and recurse once for each part.
+bool MayHold(const Expression& condition, bool is_negated, const Expression& guarantee,
+             const arrow::Schema& schema) {
+  const Expression::Call* call = condition.call();
+  const std::string_view function = call != nullptr ? call->function_name : std::string_view();
+  if (function == "invert") return MayHold(call->arguments[0], !is_negated, guarantee, schema);
+  if (function == "and_kleene" || function == "or_kleene") {
+    const auto may_hold = [&](const Expression& part) {
+      return MayHold(part, is_negated, guarantee, schema);
+    };
+    return (function == "and_kleene") != is_negated ? std::ranges::all_of(call->arguments, may_hold)
+                                                    : std::ranges::any_of(call->arguments, may_hold);
+  }
+  // Arrow fails on a bound that the other side's type would round.
+  const auto simplified = compute::SimplifyWithGuarantee(
+      is_negated ? Unwrap(compute::not_(condition).Bind(schema)) : condition, guarantee);
+  return !simplified.ok() || simplified->IsSatisfiable();
+}
+
+// The operands of `part`, if it is only `column = value`.
+const std::vector<Operand>* EqualityIn(const Condition& part) {
+  if (part.kind == Condition::kAnd && part.parts.size() == 1) return EqualityIn(part.parts[0]);
+  const bool is_one = part.kind == Condition::kCompare && part.comparison == "equal" &&
+                      part.operands[0].kind == Operand::kColumn;
+  return is_one ? &part.operands : nullptr;
+}
+
 }  // namespace
 
 Filter::Filter(const ParsedFilter& parsed, const std::vector<TypePtr>& types) : types_(types) {
@@ -81,9 +111,7 @@ bool Filter::MayPass(std::span<const ValueBounds> bounds) const {
   std::vector<Expression> facts;
   for (size_t i = 0; i < bounds.size(); ++i) AddFacts(*schema_->field(i), bounds[i], may_pass_nan_, facts);
   const Expression guarantee = Unwrap(compute::and_(facts).Bind(*schema_));
-  // Arrow fails on a bound that the other side's type would round.
-  const auto simplified = compute::SimplifyWithGuarantee(expression_, guarantee);
-  return !simplified.ok() || simplified->IsSatisfiable();
+  return MayHold(expression_, /*is_negated=*/false, guarantee, *schema_);
 }
 
 // `is_negated` is true under an odd number of NOTs, where a row passes by making the condition false.
@@ -104,7 +132,17 @@ Expression Filter::Translate(const Condition& condition, bool is_negated) {
     default:
       std::vector<Expression> parts;
       parts.reserve(condition.parts.size());
-      for (const Condition& part : condition.parts) parts.push_back(Translate(part, is_negated));
+      // A long `id = 1 OR id = 2 OR ...` is looked up in a set, as IN is.
+      std::map<size_t, std::vector<Operand>> lists;
+      for (const Condition& part : condition.parts) {
+        const bool is_long = condition.kind == Condition::kOr && condition.parts.size() >= kFewestForSet;
+        if (const auto* sides = is_long ? EqualityIn(part) : nullptr) {
+          lists.try_emplace(sides->front().column, 1, sides->front()).first->second.push_back(sides->back());
+        } else {
+          parts.push_back(Translate(part, is_negated));
+        }
+      }
+      for (const auto& [column, list] : lists) parts.push_back(TranslateIn(list, is_negated));
       return Combine(condition.kind == Condition::kAnd ? "and_kleene" : "or_kleene", parts);
   }
 }
@@ -113,13 +151,17 @@ Expression Filter::Translate(const Condition& condition, bool is_negated) {
 Expression Filter::TranslateIn(const std::vector<Operand>& operands, bool is_negated) {
   const Operand& subject = operands[0];
   const TypePtr type = TypeOf(subject);
-  // A set tells 0.0 from -0.0.
-  const bool takes_set = type && !IsNull(subject) && !arrow::is_floating(type->id());
+  const bool takes_set = type && !IsNull(subject);
+  arrow::ScalarVector zeros;
+  if (takes_set && arrow::is_floating(type->id()))
+    zeros = {LiteralAs({Operand::kNumber, "0"}, type), LiteralAs({Operand::kNumber, "-0.0"}, type)};
   arrow::ScalarVector values;
   std::vector<Expression> parts;
   for (const Operand& item : std::span(operands).subspan(1)) {
     const bool is_value = takes_set && item.kind != Operand::kColumn && item.kind != Operand::kNull;
-    if (auto value = is_value ? LiteralAs(item, type) : nullptr) {
+    auto value = is_value ? LiteralAs(item, type) : nullptr;
+    // A set tells 0.0 from -0.0.
+    if (value && !std::ranges::any_of(zeros, [&](const auto& zero) { return value->Equals(*zero); })) {
       values.push_back(std::move(value));
     } else {
       parts.push_back(TranslateComparison(subject, "equal", item, is_negated));
@@ -128,11 +170,18 @@ Expression Filter::TranslateIn(const std::vector<Operand>& operands, bool is_neg
   if (!values.empty()) {
     const auto set = Unwrap(arrow::MakeBuilder(type));
     Check(set->AppendScalars(values));
+    Expression column = compute::field_ref(subject.text);
+    arrow::Datum items = Unwrap(set->Finish());
+    // Arrow looks up no half floats.
+    if (type->id() == arrow::Type::HALF_FLOAT) {
+      column = compute::call("cast", {column}, compute::CastOptions::Safe(arrow::float32()));
+      items = Unwrap(compute::Cast(items, arrow::float32()));
+    }
+    may_pass_nan_ |= is_negated;
     // Outside a NOT, false serves as well as null, and lets Arrow rule out row groups that hold nulls.
     using Options = compute::SetLookupOptions;
     parts.push_back(
-        compute::call("is_in", {compute::field_ref(subject.text)},
-                      Options(Unwrap(set->Finish()), is_negated ? Options::EMIT_NULL : Options::SKIP)));
+        compute::call("is_in", {column}, Options(items, is_negated ? Options::EMIT_NULL : Options::SKIP)));
   }
   return Combine("or_kleene", parts);
 }

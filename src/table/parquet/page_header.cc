@@ -4,17 +4,12 @@
 #include <bitset>
 
 #include "table/file/file_errors.h"
-#include "table/parquet/byte_cursor.h"
+#include "table/parquet/thrift.h"
 
 namespace nearjoin::table {
 namespace {
 
 constexpr const char* kDamaged = "a page header is damaged";
-
-// The types of Thrift's compact protocol that page headers use.
-enum ThriftType { kStop = 0, kTrue = 1, kFalse = 2, kI16 = 4, kI32 = 5, kI64 = 6, kBinary = 8, kStruct = 12 };
-
-int64_t Signed(uint64_t zigzag) { return static_cast<int64_t>((zigzag >> 1) ^ (0 - (zigzag & 1))); }
 
 uint32_t Count(int64_t value) {
   Expect(value >= 0 && value <= INT32_MAX, kDamaged);
@@ -67,7 +62,7 @@ void ParseStruct(ByteCursor& in, uint32_t parent, PageHeader& header, Paths& fou
   Expect(parent <= 0xFFFF, kDamaged);
   uint64_t field = 0;
   for (uint8_t tag = in.Byte(); tag != kStop; tag = in.Byte()) {
-    field = tag >> 4 != 0 ? field + (tag >> 4) : Signed(in.Varint());
+    field = NextField(in, tag, field);
     const uint32_t path = parent << 4 | (field >= 1 && field < 0xF ? field : 0xF);
     if ((tag & 0xF) == kI32 && path < found.size()) found.set(path);
     switch (tag & 0xF) {

@@ -15,6 +15,7 @@
 #include "table/file/file_errors.h"
 #include "table/file/vector_arrays.h"
 #include "table/parquet/attribute_pages.h"
+#include "table/parquet/schema_depth.h"
 #include "table/parquet/statistics.h"
 #include "table/parquet/vector_pages.h"
 
@@ -335,7 +336,9 @@ uint64_t FooterBytes(const FileBytes& bytes) {
 std::shared_ptr<parquet::FileMetaData> ReadFooter(const FileBytes& bytes) {
   const uint64_t footer_bytes = FooterBytes(bytes);
   uint32_t length = footer_bytes - kTrailerBytes;
-  return parquet::FileMetaData::Make(bytes.Read(bytes.size() - footer_bytes, length)->data(), &length);
+  const BufferPtr footer = bytes.Read(bytes.size() - footer_bytes, length);
+  RequireShallowSchema(footer->span_as<uint8_t>());
+  return parquet::FileMetaData::Make(footer->data(), &length);
 }
 
 std::unique_ptr<FileReader> OpenParquetFile(FileBytes bytes, const DataFile& file, bool skip_invalid) {
