@@ -1,8 +1,9 @@
 """Reads pandas' frames and series, whose labels mean something to their user."""
 
+import datetime
 import re
 import sys
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -12,6 +13,7 @@ from nearjoin._copies import BATCH_ROWS
 from nearjoin._errors import InputError
 
 NAME_OF_AN_ID = re.compile(r"(?i:(.*[ _.-])?(id|key|index))|.*[a-z](Id|ID)|Unnamed: 0")
+NUMBER = re.compile(r"[-+]?[\d.]+")
 CONVERSION_ERRORS = (ValueError, TypeError, OverflowError, pa.ArrowException)
 
 
@@ -29,13 +31,17 @@ def align_dims(queries: Any, base: Any) -> Any:
     """Gives the queries with their dims in the base's order, if both name theirs."""
     if not (is_wide(queries) and is_wide(base)) or queries.columns.equals(base.columns):
         return queries
-    if set(queries.columns) == set(base.columns) and queries.columns.is_unique and base.columns.is_unique:
-        return queries[base.columns]
-    if _is_numbered(queries.columns) or _is_numbered(base.columns):
-        return queries
+    # A trip through CSV or Parquet turns numbers into text.
+    query_names, base_names = (frame.columns.map(str) for frame in (queries, base))
+    if set(query_names) == set(base_names) and query_names.is_unique and base_names.is_unique:
+        return queries.iloc[:, query_names.get_indexer(base_names)]
+    # 0, 1, 2, ... are pandas' way to give no names, unless the other frame has numbers for names too.
+    for numbered, named in ((queries.columns, base_names), (base.columns, query_names)):
+        if _is_numbered(numbered) and (len(numbered) != len(named) or not any(map(NUMBER.fullmatch, named))):
+            return queries
     raise InputError(
         "the columns of queries and base have other names, so the order of the dims is unknown: "
-        f"{list(queries.columns.symmetric_difference(base.columns, sort=False)[:8])} are not in both",
+        f"{list(query_names.symmetric_difference(base_names, sort=False)[:8])} are not in both",
         "give both the same names, or pass queries.to_numpy() to match the dims by position",
     )
 
@@ -81,12 +87,24 @@ def _pieces(frame: Any, options: str) -> Iterator[pa.Table]:
         try:
             slicers.append(_slicer(column))
         except CONVERSION_ERRORS:
-            is_named = re.search(rf"(?<!\w){re.escape(name)}(?!\w)", options, re.IGNORECASE)
-            if is_named or ("vector" not in names and any(map(_is_vector, column))):
+            if may_be_read(name, names, column, options):
                 raise
             slicers.append(pa.nulls(len(frame)).__getitem__)
     for first in range(0, max(len(frame), 1), BATCH_ROWS):
         yield pa.table([cut(slice(first, first + BATCH_ROWS)) for cut in slicers], names=names)
+
+
+def may_be_read(name: str, names: Collection[str], cells: Iterable[object], options: str) -> bool:
+    """Whether the job's `options` name this one of a table's columns, or it could be that of the vectors."""
+    is_named = re.search(rf"(?<!\w){re.escape(name)}(?!\w)", options, re.IGNORECASE)
+    return bool(is_named) or ("vector" not in names and any(map(_is_vector, cells)))
+
+
+def unmasked(values: Any) -> Any:
+    """A masked value is a missing one, whatever lies under the mask."""
+    if not isinstance(values, np.ma.MaskedArray):
+        return values
+    return np.where(values.mask, np.nan, values.data) if np.ma.is_masked(values) else values.data
 
 
 def _is_vector(cell: object) -> bool:
@@ -119,7 +137,10 @@ def _refuse_ids_among_dims(frame: Any, name: str, id_column: str) -> None:
 
 def _slicer(column: Any) -> Callable[[slice], pa.Array | pa.ChunkedArray]:
     """Gives a pandas column's rows in Arrow's form."""
-    if column.dtype == object and set(map(type, cells := column.to_numpy())) == {np.ndarray}:
+    kinds = set(map(type, cells := column.to_numpy())) if column.dtype == object else set()
+    if np.ma.MaskedArray in kinds:
+        return _slicer(column.map(unmasked))
+    if kinds == {np.ndarray}:
         kind, *other_kinds = {(cell.dtype, cell.ndim) for cell in cells}
         dtype, axes = kind
         if dtype.kind == "f" and not other_kinds:
@@ -130,4 +151,22 @@ def _slicer(column: Any) -> Callable[[slice], pa.Array | pa.ChunkedArray]:
             if all(cell.shape[:-1] == (1,) for cell in cells):  # As a model returns a batch of one.
                 return lambda rows: pa.array([cell[0] for cell in cells[rows]], vector)
     whole = pa.Table.from_pandas(column.to_frame(), preserve_index=False).column(0)
+    if kinds and pa.types.is_temporal(whole.type):
+        _refuse_cut_times(column.name, cells, whole.type)
     return lambda rows: whole[rows]
+
+
+def _refuse_cut_times(name: object, cells: Iterable[object], kind: pa.DataType) -> None:
+    """Arrow takes a column's type from its first object, and cuts the others to fit it."""
+    for cell in cells:
+        if cell is sys.modules["pandas"].NaT:
+            continue
+        if (
+            (isinstance(cell, datetime.datetime) and pa.types.is_date(kind))
+            or (isinstance(cell, datetime.time) and cell.tzinfo is not None)
+            or (getattr(cell, "nanosecond", 0) or getattr(cell, "nanoseconds", 0))
+            * (getattr(kind, "unit", "") != "ns")
+        ):
+            raise ValueError(
+                f"column {name!r} becomes {kind}, which cannot hold {cell!r}; use pandas.to_datetime"
+            )

@@ -8,10 +8,11 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 import pyarrow as pa
 
-from nearjoin._copies import Copy, have_same_start, write_copy
+from nearjoin._copies import Copy, write_copy
 from nearjoin._errors import Error, InputError, UsageError
-from nearjoin._frames import CONVERSION_ERRORS, align_dims, in_pieces, is_pandas, read_frame
+from nearjoin._frames import CONVERSION_ERRORS, align_dims, in_pieces, is_pandas, read_frame, unmasked
 from nearjoin._options import Locations, as_arguments, is_stored
+from nearjoin._row_numbers import has_only_vectors, have_same_start
 from nearjoin._storage import Scratch
 from nearjoin._streams import delta_location, is_instance, open_stream, select_from_delta
 
@@ -46,7 +47,7 @@ PAIR_COLUMNS = ("query_id", "base_id")
 class HandedOver(NamedTuple):
     arguments: dict[str, Any]  # With a place that the program can read for each table.
     copies: dict[str, str]  # The name of the argument that each file stands in for.
-    ids_are_unrelated: bool  # Some are row numbers, and the tables are not known to be the same.
+    share_rows: bool  # The two tables are known to have the same rows under the same row numbers.
     row_counts: dict[str, int]  # Of the tables that were copied.
 
 
@@ -61,29 +62,27 @@ def hand_over(arguments: Mapping[str, Any], scratch: Scratch) -> HandedOver:
         elif not is_stored(arguments[name]):
             with _reading(name):
                 copies[name] = write_copy(_read(arguments, name), name, scratch)
-    numbered = [name for name in copies if copies[name].has_only_vectors or _id_rule(arguments, name)[1]]
-    ids_are_unrelated = bool(numbered) and copies.get("queries") is not copies.get("base")
-    if ids_are_unrelated and arguments.get("exclude_self"):
-        _require_same_start(numbered, copies, scratch)
-        ids_are_unrelated = False
+    share_rows = _require_shared_ids(arguments, copies)
     if isinstance(arguments.get("exclude"), list | tuple) and is_stored(arguments["exclude"]):
         raise UsageError("exclude is one table, not a list of paths", "pass their folder, or a glob")
     if (pairs := arguments.get("exclude")) is not None and not is_stored(pairs):
         with _reading("exclude"):
             if is_instance(pairs, "deltalake", "DeltaTable"):
                 pairs = select_from_delta(pairs, PAIR_COLUMNS)
-            pieces = in_pieces(pairs, PAIR_COLUMNS) if is_pandas(pairs) else open_stream(pairs)
+            pieces = (
+                in_pieces(pairs, PAIR_COLUMNS)
+                if is_pandas(pairs)
+                else open_stream(pairs, " ".join(PAIR_COLUMNS))
+            )
             if pieces is None:
                 raise InputError(
                     f"exclude must be a table of query_id and base_id, not {type(pairs).__name__}",
                     'pass pandas.DataFrame(exclude, columns=["query_id", "base_id"])',
                 )
             copies["exclude"] = write_copy(pieces, "exclude", scratch)
-    urls = {name: scratch.url(copy.file) for name, copy in copies.items()}
+    urls = {name: copy.url for name, copy in copies.items()}
     row_counts = {name: copy.rows for name, copy in copies.items()}
-    return HandedOver(
-        arguments | urls, {url: name for name, url in urls.items()}, ids_are_unrelated, row_counts
-    )
+    return HandedOver(arguments | urls, {url: name for name, url in urls.items()}, share_rows, row_counts)
 
 
 def locate_stored(arguments: Mapping[str, Any]) -> dict[str, Any]:
@@ -94,6 +93,7 @@ def locate_stored(arguments: Mapping[str, Any]) -> dict[str, Any]:
     for name in ("queries", "base", "exclude"):
         if located.get(name) is not None and not is_stored(located[name]):
             raise TypeError(f"{name} must be a stored table here, not {type(located[name]).__name__}")
+    _require_shared_ids(located, {})
     return located
 
 
@@ -110,10 +110,9 @@ def _locate_delta_table(arguments: Mapping[str, Any], name: str) -> dict[str, ob
 
 def _id_rule(arguments: Mapping[str, Any], name: str) -> tuple[str, bool]:
     """The id column, and whether row numbers take its place."""
-    id_column, row_ids = (
-        arguments.get(PREFIXES[name] + key) or arguments.get(key) for key in ("id_column", "row_ids")
-    )
-    return id_column or "id", bool(row_ids)
+    own_column = arguments.get(PREFIXES[name] + "id_column")
+    row_ids = arguments.get(PREFIXES[name] + "row_ids") or (arguments.get("row_ids") and not own_column)
+    return own_column or arguments.get("id_column") or "id", bool(row_ids)
 
 
 def _column_options(arguments: Mapping[str, Any]) -> str:
@@ -152,15 +151,14 @@ def _read(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.nd
     table = arguments[name]
     if is_pandas(table):
         return read_frame(table, name, *_id_rule(arguments, name), _column_options(arguments))
-    if (pieces := open_stream(table)) is not None:
+    if (pieces := open_stream(table, _column_options(arguments))) is not None:
         return pieces
     if not (isinstance(table, list | tuple) or hasattr(table, "__array__")):
         advice = _advice(table, name)
         raise _NotATableError(
             f"{name} must be a path, a matrix or a table, not {type(table).__name__}; {advice}"
         )
-    # A masked value is a missing one, whatever lies under the mask.
-    matrix = np.asarray(np.where(table.mask, np.nan, table.data) if np.ma.is_masked(table) else table)
+    matrix = np.asarray(list(map(unmasked, table)) if isinstance(table, list | tuple) else unmasked(table))
     if matrix.ndim == 3 and matrix.shape[1] == 1:  # Each row has kept its batch axis.
         matrix = matrix[:, 0]
     if matrix.ndim != 2 or matrix.dtype.hasobject:
@@ -181,12 +179,20 @@ def _advice(table: object, name: str) -> str:
     return "write it as Parquet first"
 
 
-def _require_same_start(numbered: list[str], copies: Mapping[str, Copy], scratch: Scratch) -> None:
-    """Row numbers name the same rows in two tables only if one table is the start of the other."""
-    if len(numbered) < 2 or not have_same_start(copies["queries"], copies["base"], scratch):
+def _require_shared_ids(arguments: Mapping[str, Any], copies: Mapping[str, Copy]) -> bool:
+    """Refuses exclude_self on row numbers of unrelated tables. True if they are known to be related."""
+    if "queries" in copies and copies["queries"] is copies.get("base"):
+        return True
+    if not arguments.get("exclude_self"):
+        return False
+    tables = {name: copies.get(name) or arguments[name] for name in PREFIXES}
+    numbered = [name for name in tables if _id_rule(arguments, name)[1] or has_only_vectors(tables[name])]
+    is_one_version = arguments.get("query_version") == arguments.get("base_version")
+    if numbered and not (len(numbered) == 2 and is_one_version and have_same_start(*tables.values())):
         raise UsageError(
             f"exclude_self compares ids, but those of {numbered[0]} are its row numbers, "
             "which may name other rows in the other table",
             'give both tables ids: with rows = pandas.DataFrame(matrix).rename_axis("id"), '
             "join rows.iloc[100:200] with rows",
         )
+    return bool(numbered)

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import Unpack
 
 from nearjoin._errors import Error
-from nearjoin._inputs import PREFIXES, HasSchema, TableLike, hand_over, locate_stored
+from nearjoin._inputs import HasSchema, TableLike, hand_over, locate_stored
 from nearjoin._options import IndexOptions, JoinOptions, Location, Locations, refuse_unknown
 from nearjoin._output import Output
 from nearjoin._process import Report, run
@@ -57,8 +57,8 @@ def join(
     with temporary_folder(scratch) as folder:
         if cluster is None and scratch is not None and can_be_scratch(folder, options.get("scratch_size")):
             options["scratch"] = scratch
-        target = out if out is not None else folder.url("result.parquet" if cluster is None else "result")
-        arguments, copies, ids_are_unrelated, row_counts = hand_over(
+        target = out if out is not None else folder.url("result.parquet")
+        arguments, copies, share_rows, row_counts = hand_over(
             {**tables, "out": target, "cluster": cluster, **options}, folder
         )
         try:
@@ -71,8 +71,7 @@ def join(
                     "Tables in memory go through a folder: pass a `scratch` that the cluster serves."
                 )
             raise
-        filtered = [name for name, prefix in PREFIXES.items() if arguments.get(prefix + "where")]
-        inputs = Inputs(ids_are_unrelated, dict.fromkeys(filtered) | row_counts)
+        inputs = Inputs(share_rows, row_counts)
         if out is None:
             unstored = dict.fromkeys(["out", "version", "skipped_list"])
             return Result(report | unstored, Output(report).read(), inputs)

@@ -1,11 +1,24 @@
 """Cleans up after a Python that was ended by a signal, and so ran no `finally`."""
 
+import os
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
+from typing import IO
 
 # The pipe closes when Python ends. The pause lets the program, which stops at that moment, finish writing.
 WAIT_THEN_RUN = 'read -r nothing; sleep 1; exec "$@"'
+
+_PIPES: set[IO[bytes]] = set()
+
+
+def _close_pipes() -> None:
+    """A forked child, such as a pool's worker, would keep them open after this process has ended."""
+    while _PIPES:
+        _PIPES.pop().close()
+
+
+os.register_at_fork(after_in_child=_close_pipes)
 
 
 @contextmanager
@@ -18,7 +31,10 @@ def if_python_ends(*command: str) -> Iterator[None]:
         stderr=subprocess.DEVNULL,
         start_new_session=True,  # Out of reach of a signal to Python's whole group.
     ) as guard:
+        assert guard.stdin is not None
+        _PIPES.add(guard.stdin)
         try:
             yield
         finally:
+            _PIPES.discard(guard.stdin)
             guard.kill()

@@ -114,13 +114,27 @@ def as_arguments(options: Mapping[str, object]) -> list[str]:
 
 def _words(name: str, value: object) -> list[str]:
     if isinstance(value, datetime.timedelta):
-        return [f"{round(value.total_seconds())}s"]
+        seconds = round(value.total_seconds())
+        return [f"{seconds}s" if seconds > 0 else str(datetime.datetime.now(datetime.UTC) + value)]
+    if isinstance(value, datetime.time) and value.tzinfo is not None and value.utcoffset() is None:
+        # A zone's offset depends on the day, so a time alone prints without it.
+        now = datetime.datetime.now(value.tzinfo)
+        today = datetime.datetime.combine(now.date(), value)
+        return [str(today if today > now else today + datetime.timedelta(days=1))]
     if isinstance(value, Mapping):
         if any(item is None or "=" in str(key) for key, item in value.items()):
             raise UsageError(f"{name} cannot have None as a value, or '=' in a key: {dict(value)!r}")
         return [f"{key}={item}" for key, item in value.items()]
     items = value if isinstance(value, Iterable) and not isinstance(value, str | os.PathLike) else [value]
-    words = [os.fspath(item) if isinstance(item, os.PathLike) else str(item) for item in items]
+    words = list(map(_word, items))
+    if items is value and name.endswith(("_columns", "_on")) and any("," in word for word in words):
+        raise UsageError(f"{name} cannot name a column that has a comma in its name: {words!r}")
     if "" in words:
         raise UsageError(f"{name} is an empty string", "pass None to leave an option at its default")
     return words
+
+
+def _word(item: object) -> str:
+    if isinstance(item, np.floating):
+        return str(float(item))  # The few digits that tell a float32 stand for another double.
+    return os.fspath(item) if isinstance(item, os.PathLike) else str(item)

@@ -8,7 +8,8 @@ import subprocess
 import sys
 import tempfile
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Any
 
@@ -21,8 +22,8 @@ Report = dict[str, Any]
 """What the command prints with --json."""
 
 LOGGER = logging.getLogger("nearjoin")
-SIGNAL_GRACE_SECONDS = 1
 KEPT_LINES = 10
+LONGEST_FILTER = 30_000  # In characters, which take up to four bytes.
 
 
 def run(
@@ -34,8 +35,8 @@ def run(
     """`copies` has the caller's name for each file that stands in for a table."""
     in_python = partial(reword, arguments=options, copies=copies or {})
     environment = os.environ | {"NEARJOIN_PARENT": str(os.getpid())}  # The program stops if this one ends.
-    argv = [str(nearjoin_engine.program()), *command, *as_arguments(options), "--json"]
-    with tempfile.TemporaryFile() as output:
+    with tempfile.TemporaryFile() as output, _long_filters_in_files(options) as (passed, files):
+        argv = [str(nearjoin_engine.program()), *command, *as_arguments(passed), "--json"]
         process = subprocess.Popen(
             argv,
             stdin=subprocess.DEVNULL,
@@ -43,12 +44,16 @@ def run(
             stderr=subprocess.PIPE,
             errors="replace",
             env=environment,
+            pass_fds=files,
         )
         with process:
             try:
                 last_lines = _relay(map(in_python, process.stderr or ()), progress)
-            except BaseException:
+            except BaseException as interruption:
                 _stop(process)
+                if process.returncode == 0 and command[0] in ("join", "index"):
+                    interruption.add_note(late := "it was too late to stop the job")
+                    LOGGER.warning(late)
                 raise
         output.seek(0)
         text = output.read()
@@ -60,6 +65,21 @@ def run(
             in_python(error["message"]), in_python(error["hint"]), report.get("job_id")
         )
     return report
+
+
+@contextmanager
+def _long_filters_in_files(options: Mapping[str, object]) -> Iterator[tuple[dict[str, object], list[int]]]:
+    """The system bounds one argument. Gives the options, and the open files that they name."""
+    passed, files = dict(options), []
+    with ExitStack() as stack:
+        for name, text in options.items():
+            if name.endswith("_where") and isinstance(text, str) and len(text) > LONGEST_FILTER:
+                file = stack.enter_context(tempfile.TemporaryFile())
+                file.write(text.encode())
+                file.flush()
+                files.append(file.fileno())
+                passed[name] = f"@/dev/fd/{file.fileno()}"
+        yield passed, files
 
 
 def _relay(lines: Iterable[str], progress: bool) -> str:
@@ -78,12 +98,8 @@ def _relay(lines: Iterable[str], progress: bool) -> str:
 def _stop(process: subprocess.Popen[str]) -> None:
     """Has the program cancel its job, and waits until it has. A second Ctrl-C ends the wait."""
     try:
-        try:
-            # A terminal signals the program too, and a second signal would stop it before it has cancelled.
-            process.wait(SIGNAL_GRACE_SECONDS)
-        except subprocess.TimeoutExpired:
-            process.terminate()
-            process.wait()
+        process.terminate()  # A terminal has signalled it too, but only the first signal counts.
+        process.wait()
     finally:
         process.kill()
         process.wait()

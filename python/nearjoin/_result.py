@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike
 
 from nearjoin._errors import UsageError
 from nearjoin._graph import as_stored, both_ways, find_groups, find_places, to_distances, to_sparse
-from nearjoin._output import Output
+from nearjoin._output import Notes, Output
 from nearjoin._process import LOGGER, Report
 
 if TYPE_CHECKING:
@@ -30,18 +30,20 @@ class Neighbours(NamedTuple):
 class Inputs(NamedTuple):
     """What the call knew of its tables, and the report does not say."""
 
-    ids_are_unrelated: bool = False
-    row_counts: Mapping[str, int | None] = {}  # Before any filter. None where that hides it.
+    share_rows: bool = False  # They have the same rows under the same row numbers.
+    row_counts: Mapping[str, int] = {}  # Before any filter.
 
 
 class Result:
     """The rows that one job committed: `query_id`, `rank`, `base_id`, `score` and any carried columns."""
 
-    def __init__(self, report: Report, rows: pa.Table | None = None, inputs: Inputs | None = None) -> None:
+    def __init__(
+        self, report: Report, stored: tuple[pa.Table, Notes] | None = None, inputs: Inputs | None = None
+    ) -> None:
         self.report = report
         """Timings, counts and the measured recall, as `nearjoin join --json` prints them."""
         self._inputs = inputs or Inputs()
-        self._rows = Output(report) if rows is None else rows
+        self._stored = stored or Output(report)
 
     @property
     def out(self) -> str | None:
@@ -55,16 +57,14 @@ class Result:
 
     def to_arrow(self) -> pa.Table:
         """The rows, in no particular order."""
-        if isinstance(self._rows, Output):
-            self._rows = self._rows.read()
-        return self._rows
+        return self._read()[0]
 
     def to_pandas(self) -> "pd.DataFrame":
-        """Integer columns with nulls become nullable ones, since floats would round large ids."""
+        """A column in which an integer is null keeps Arrow's type, since floats would round large ids."""
         import pandas as pd
 
         rows = self.to_arrow()
-        with_nulls = {c.type for c in rows.columns if c.null_count and pa.types.is_integer(c.type)}
+        with_nulls = {c.type for c in rows.columns if any(map(_has_null_integer, c.chunks))}
         return rows.to_pandas(
             types_mapper=lambda type_: pd.ArrowDtype(type_) if type_ in with_nulls else None
         )
@@ -137,15 +137,26 @@ class Result:
 
     def _row_count(self, table: str, field: str) -> int | None:
         """The report counts only the rows that were joined."""
-        return self._inputs.row_counts.get(
-            table, None if self.report.get("skipped_rows") else self.report[field]
-        )
+        has_filter = "where" in self._read()[1].get("nearjoinOptions", {}).get(table, {})
+        is_hidden = has_filter or self.report.get("skipped_rows")
+        return self._inputs.row_counts.get(table, None if is_hidden else self.report[field])
+
+    def _read(self) -> tuple[pa.Table, Notes]:
+        if isinstance(self._stored, Output):
+            self._stored = self._stored.read()
+        return self._stored
 
     def _edges(self) -> pa.Table:
         return self.to_arrow().select(["query_id", "base_id", "score"]).drop_null()
 
     def _require_shared_ids(self) -> None:
-        if self._inputs.ids_are_unrelated:
+        if self._inputs.share_rows or None not in (
+            self.report["query_id_column"],
+            self.report["base_id_column"],
+        ):
+            return
+        queries, base = map(self._read()[1].get("nearjoinOptions", {}).get, ("queries", "base"), [{}, {}])
+        if any(queries.get(field) != base.get(field) for field in ("url", "more_urls", "version")):
             raise UsageError(
                 "the ids are row numbers of two tables, so one number may name two rows",
                 "pass one object as both queries and base, or give both tables ids",
@@ -159,3 +170,11 @@ class Result:
 
     def __repr__(self) -> str:
         return f"<nearjoin.Result: {len(self):,} rows for {self.report['queries']:,} queries>"
+
+
+def _has_null_integer(values: pa.Array) -> bool:
+    if pa.types.is_struct(values.type):
+        return any(map(_has_null_integer, values.flatten()))
+    if pa.types.is_nested(values.type):
+        return _has_null_integer(values.values)
+    return pa.types.is_integer(values.type) and bool(values.null_count)

@@ -35,9 +35,6 @@ class Scratch:
     def url(self, name: str) -> str:
         return f"{self.scheme}{self.folder}/{name}"
 
-    def open(self, name: str) -> pa.NativeFile:
-        return self.filesystem.open_input_file(f"{self.folder}/{name}")
-
     def create(self, name: str) -> pa.NativeFile:
         return self.filesystem.open_output_stream(f"{self.folder}/{name}")
 

@@ -1,6 +1,7 @@
 """Reads other libraries' tables a piece at a time, so that one larger than memory can be handed over."""
 
 import os
+import re
 import sys
 from collections.abc import Collection, Iterable, Iterator
 from typing import Any
@@ -10,8 +11,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from nearjoin._copies import BATCH_ROWS
+from nearjoin._frames import may_be_read
 
 READ_BUFFER_BYTES = 1 << 20
+DUCKDB_WIDE_INTEGER = re.compile(r"\bU?HUGEINT(?=$|[\[,)])")
 POLARS_READ_AHEAD = "POLARS_ROW_GROUP_PREFETCH_SIZE"
 
 
@@ -33,33 +36,56 @@ def select_from_delta(table: Any, columns: Collection[str]) -> Any:
     from deltalake import QueryBuilder
 
     found = [f'"{field.name}"' for field in table.schema().fields if field.name.lower() in columns]
-    chosen = ", ".join(found) if len(found) == len(columns) else "*"  # The program names what is missing.
-    return QueryBuilder().register("rows_", table).execute(f"SELECT {chosen} FROM rows_")
+    chosen = (
+        ", ".join(found) if found and len(found) == len(columns) else "*"
+    )  # The program names what is missing.
+    query = QueryBuilder().register("rows_", table)
+    # On several threads, deltalake 1.5 can apply a deletion vector to the wrong rows of its file.
+    query.execute("SET datafusion.execution.target_partitions = 1").read_all()
+    return query.execute(f"SELECT {chosen} FROM rows_")
 
 
-def open_stream(table: Any) -> Iterator[pa.Table] | None:
-    """Gives at least one piece, or None if `table` is not of a kind that streams."""
+def _open_delta(table: Any) -> Any:
+    from deltalake.exceptions import DeltaProtocolError
+
+    try:
+        return table.to_pyarrow_dataset()
+    except DeltaProtocolError as error:
+        if table.metadata().configuration.get("delta.columnMapping.mode", "none") != "none":
+            raise ValueError(
+                "it maps its columns, so pass its path, with the keys in the environment"
+            ) from error
+        return select_from_delta(table, ())
+
+
+def open_stream(table: Any, options: str) -> Iterator[pa.Table] | None:
+    """Gives at least one piece, or None if `table` is not of a kind that streams.
+
+    A column that Arrow cannot hold is left empty, unless the job may read it, as `options` tell.
+    """
     if is_instance(table, "polars", "LazyFrame"):
-        return _scan_polars(_with_arrow_types(table))
+        return _scan_polars(_with_arrow_types(table, options))
     if is_instance(table, "polars", "DataFrame"):
-        table = _with_arrow_types(table)
+        table = _with_arrow_types(table, options)
     elif is_instance(table, "deltalake", "DeltaTable"):
-        table = table.to_pyarrow_dataset()
+        table = _open_delta(table)
+    elif isinstance(table, pa.Array):
+        table = pa.chunked_array([table])
     elif is_instance(table, "pyiceberg.table", "Table"):
         table = table.scan()
 
     if is_instance(table, "lance", "LanceDataset"):  # It is an Arrow dataset too, with other settings.
-        starts = range(0, max(table.count_rows(), 1), BATCH_ROWS)
-        return (table.to_table(offset=start, limit=BATCH_ROWS) for start in starts)
+        return _scan_lance(table)
     if is_instance(table, "pyarrow.dataset", "Dataset"):
         return _in_pieces(table.schema, _scan_dataset(table))
     if is_instance(table, "pyiceberg.table", "DataScan"):
         return _in_pieces(table.projection().as_arrow(), _scan_iceberg(table))
 
+    if is_instance(table, "duckdb", "DuckDBPyRelation"):
+        return _scan_duckdb(table, options)
+
     if is_instance(table, "pyarrow.dataset", "Scanner"):
         table = table.to_reader()
-    elif is_instance(table, "duckdb", "DuckDBPyRelation") and hasattr(table, "to_arrow_reader"):
-        table = table.to_arrow_reader(BATCH_ROWS)  # Its own batches have a million rows.
     if not hasattr(table, "__arrow_c_stream__"):
         return None
     try:
@@ -72,34 +98,137 @@ def open_stream(table: Any) -> Iterator[pa.Table] | None:
 
 def _in_pieces(schema: pa.Schema, batches: Iterable[pa.RecordBatch]) -> Iterator[pa.Table]:
     yield pa.Table.from_batches([], schema)
-    for batch in batches:
-        yield pa.Table.from_batches([batch if batch.schema == schema else batch.cast(schema)])
+    try:
+        for batch in batches:
+            yield pa.Table.from_batches([batch if batch.schema == schema else batch.cast(schema)])
+    except OSError as error:  # Arrow gives this type to a damaged page, and to each error of a stream.
+        raise ValueError(*error.args) from error
 
 
-def _scan_dataset(dataset: Any) -> Iterable[pa.RecordBatch]:
+def _scan_lance(dataset: Any) -> Iterator[pa.Table]:
+    own = dataset._default_scan_options or {}
+    start, left = own.get("offset") or 0, sys.maxsize if own.get("limit") is None else own["limit"]
+    yield (piece := dataset.to_table(offset=start, limit=min(BATCH_ROWS, left)))
+    while len(piece) == BATCH_ROWS and (left := left - BATCH_ROWS) > 0:
+        yield (piece := dataset.to_table(offset=(start := start + BATCH_ROWS), limit=min(BATCH_ROWS, left)))
+
+
+def _scan_dataset(dataset: Any) -> Iterator[pa.RecordBatch]:
     """By default Arrow reads ahead of its consumer, until it holds the whole table."""
     from pyarrow.dataset import ParquetFileFormat, ParquetFragmentScanOptions
 
     options = None
     if isinstance(getattr(dataset, "format", None), ParquetFileFormat):
+        own = dataset.format.default_fragment_scan_options
         options = ParquetFragmentScanOptions(
-            pre_buffer=False, use_buffered_stream=True, buffer_size=READ_BUFFER_BYTES
+            pre_buffer=False,
+            use_buffered_stream=True,
+            buffer_size=READ_BUFFER_BYTES,
+            page_checksum_verification=True,
+            thrift_string_size_limit=own.thrift_string_size_limit,
+            thrift_container_size_limit=own.thrift_container_size_limit,
+            arrow_extensions_enabled=own.arrow_extensions_enabled,
+            decryption_config=own.parquet_decryption_config,
+            decryption_properties=own.decryption_properties,
         )
-    batches: Iterable[pa.RecordBatch] = dataset.to_batches(
-        batch_size=BATCH_ROWS,
-        batch_readahead=0,
-        fragment_readahead=0,
-        use_threads=False,
-        fragment_scan_options=options,
+    slowly = {
+        "batch_size": BATCH_ROWS,
+        "batch_readahead": 0,
+        "fragment_readahead": 0,
+        "use_threads": False,
+        "fragment_scan_options": options,
+    }
+    try:
+        is_plain = options is not None and not (own.parquet_decryption_config or own.decryption_properties)
+        fragments = list(dataset.get_fragments()) if is_plain else None
+    except ValueError:  # It has a filter.
+        fragments = None
+    if fragments is None:
+        yield from dataset.to_batches(**slowly)
+    for fragment in fragments or ():
+        with fragment.open() as source:
+            batches = _read_fragment(fragment, source, dataset.schema)
+            yield from batches or fragment.to_batches(schema=dataset.schema, **slowly)
+
+
+def _read_fragment(fragment: Any, source: Any, schema: pa.Schema) -> Iterator[pa.RecordBatch] | None:
+    """A dataset decodes a whole row group at once, and a file does not. None if a column needs converting."""
+    from pyarrow.dataset import get_partition_keys
+
+    file = pq.ParquetFile(
+        source, buffer_size=READ_BUFFER_BYTES, pre_buffer=False, page_checksum_verification=True
     )
-    return batches
+    stored, keys = file.schema_arrow, get_partition_keys(fragment.partition_expression)
+    read = [field.name for field in schema if field in stored]
+    if len(set(stored.names)) < len(stored) or any(
+        name not in read and (name in stored.names or name not in keys) for name in schema.names
+    ):
+        return None
+    values = {
+        field.name: pa.scalar(keys[field.name], field.type) for field in schema if field.name not in read
+    }
+    return (
+        pa.record_batch(
+            [batch[name] if name in read else pa.repeat(values[name], len(batch)) for name in schema.names],
+            schema,
+        )
+        for batch in file.iter_batches(BATCH_ROWS, [group.id for group in fragment.row_groups], read)
+    )
 
 
-def _with_arrow_types(frame: Any) -> Any:
-    """Arrow has no integers of 128 bits. Those that a decimal cannot hold are refused, and never nulled."""
+def _with_arrow_types(frame: Any, options: str) -> Any:
+    """Arrow has no integers of 128 bits, and would get the addresses of Python's objects."""
+    polars = sys.modules["polars"]
     schema = frame.collect_schema()
-    wide = [name for name, kind in schema.items() if str(kind) in ("Int128", "UInt128")]
-    return frame.cast(dict.fromkeys(wide, sys.modules["polars"].Decimal(38, 0))) if wide else frame
+    changed = []
+    for name, kind in schema.items():
+        if kind == polars.Object:
+            cells = (
+                frame.lazy().select(polars.nth(schema.names().index(name))).head(BATCH_ROWS).collect()[:, 0]
+            )
+            if may_be_read(name, schema.names(), cells, options):
+                raise ValueError(
+                    f"column {name!r} holds Python objects; turn them into strings, bytes or lists"
+                )
+        elif (held := _without_wide_integers(kind)) == kind:
+            continue
+        elif may_be_read(name, schema.names(), (), options):
+            # Those that a decimal cannot hold are refused, and never nulled.
+            changed.append(polars.nth(schema.names().index(name)).cast(held))
+            continue
+        changed.append(polars.lit(None).alias(name))
+    return frame.with_columns(changed)
+
+
+def _without_wide_integers(kind: Any) -> Any:
+    polars = sys.modules["polars"]
+    if isinstance(kind, polars.Struct):
+        return polars.Struct({field.name: _without_wide_integers(field.dtype) for field in kind.fields})
+    if isinstance(kind, polars.Array):
+        return polars.Array(_without_wide_integers(kind.inner), kind.size)
+    if isinstance(kind, polars.List):
+        return polars.List(_without_wide_integers(kind.inner))
+    return polars.Decimal(38, 0) if str(kind) in ("Int128", "UInt128") else kind
+
+
+def _scan_duckdb(relation: Any, options: str) -> Iterator[pa.Table]:
+    """DuckDB exports its integers of 128 bits as decimals unchecked, which turns large ones negative."""
+    casts = []
+    for name, kind in zip(relation.columns, map(str, relation.types), strict=True):
+        if (held := DUCKDB_WIDE_INTEGER.sub("DECIMAL(38, 0)", kind)) != kind and may_be_read(
+            name, relation.columns, (), options
+        ):
+            column = '"' + name.replace('"', '""') + '"'
+            casts.append(f"CAST({column} AS {held}) AS {column}")
+    try:
+        # A relation of its own, since the caller's would go on after any rows that it has fetched.
+        relation = relation.project(f"* REPLACE ({', '.join(casts)})" if casts else "*")
+        if hasattr(relation, "to_arrow_reader"):
+            relation = relation.to_arrow_reader(BATCH_ROWS)  # Its own batches have a million rows.
+        reader = pa.RecordBatchReader.from_stream(relation)
+        yield from _in_pieces(reader.schema, reader)
+    except (OSError, sys.modules["duckdb"].ConversionException) as error:  # Arrow's stream gives the first.
+        raise ValueError(*error.args) from error
 
 
 def _scan_polars(frame: Any) -> Iterator[pa.Table]:

@@ -118,6 +118,20 @@ def test_a_local_cluster_ends_with_python(temporary_folder):
     wait_until(lambda: not any(temporary_folder.iterdir()))
 
 
+def test_a_local_cluster_ends_with_python_though_a_fork_lives_on(temporary_folder):
+    script = """
+import os, signal, sys, nearjoin
+with nearjoin.local_cluster(1, threads=1):
+    if os.fork() == 0:
+        sys.stdin.read()
+        os._exit(0)
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
+    with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE) as python:
+        assert python.wait() == -signal.SIGKILL
+        wait_until(lambda: not any(temporary_folder.iterdir()))
+
+
 def test_a_killed_program_is_an_error(start_long_job):
     script, program = start_long_job(threads=1)
     program.kill()

@@ -1,4 +1,5 @@
 import pytest
+from deltalake import DeltaTable, write_deltalake
 from minio import Minio
 from neighbours import BASE, QUERIES, assert_nearest
 from oracle import make_table
@@ -14,9 +15,16 @@ def server(tmp_path_factory):
         yield minio
 
 
-@pytest.mark.parametrize("name", ["table", "result.parquet"])
+@pytest.mark.parametrize("name", ["table", "result.parquet", "run%201", "run#1"])
 def test_a_result_is_read_from_s3(server, name):
     assert_nearest(nearjoin.join(QUERIES, BASE, out=f"{server.new_bucket()}/{name}"))
+
+
+def test_a_delta_table_with_its_own_keys_may_allow_deletion_vectors(server):
+    url, keys = f"{server.new_bucket()}/items", {**server.env, "allow_http": "true"}
+    allowed = {"delta.enableDeletionVectors": "true"}
+    write_deltalake(url, make_table(BASE), storage_options=keys, configuration=allowed)
+    assert_nearest(nearjoin.join(QUERIES, DeltaTable(url, storage_options=keys)))
 
 
 def test_tables_reach_a_cluster_through_s3(server):

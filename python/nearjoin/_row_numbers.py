@@ -1,0 +1,119 @@
+"""Row numbers serve as ids, but name the same rows in two tables only if one is the start of the other."""
+
+import glob
+import os
+import zlib
+from collections import defaultdict
+from collections.abc import Iterator
+from operator import ne
+from typing import TypeAlias
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+from pyarrow import fs
+
+from nearjoin._copies import BATCH_ROWS, Copy, in_batches
+from nearjoin._options import Locations
+from nearjoin._storage import open_url
+
+Batch: TypeAlias = pa.RecordBatch | np.ndarray
+NOT_READABLE = (OSError, ValueError, pa.ArrowException)  # The program names the cause, or reads it after all.
+
+
+def has_only_vectors(table: Copy | Locations) -> bool:
+    if isinstance(table, Copy):
+        return table.has_only_vectors
+    if (path := _paths(table)[0]).endswith((".npy", ".fvecs")):
+        return True
+    try:
+        file = _files(path)[0]
+        if "=" in file.removeprefix(os.path.commonprefix([file, path])):
+            return False  # Its folders are columns too.
+        batch = next(_read_file(file))
+    except (*NOT_READABLE, IndexError, StopIteration):
+        return False
+    return isinstance(batch, np.ndarray) or batch.num_columns == 1
+
+
+def have_same_start(one: Copy | Locations, other: Copy | Locations) -> bool:
+    """Whether the vectors of the shorter are known to be the first ones of the longer."""
+    if not (isinstance(one, Copy) or isinstance(other, Copy) or any(map(ne, _paths(one), _paths(other)))):
+        return True
+    try:
+        rows = min(sum(map(len, _read(table))) for table in (one, other))
+        first, second = (_checksums(_read(table), rows) for table in (one, other))
+    except NOT_READABLE:
+        return False
+    return rows == 0 or (bool(first) and first == second)
+
+
+def _paths(table: Locations) -> list[str]:
+    places = [table] if isinstance(table, str | os.PathLike) else table
+    return [path if "://" in path else os.path.realpath(path) for path in map(os.fsdecode, places)]
+
+
+def _files(path: str) -> list[str]:
+    """The files of a plain table, in the order in which the program numbers their rows."""
+    files = []
+    for url in [path] if "://" in path or os.path.exists(path) else glob.glob(path, recursive=True):
+        filesystem, inner = open_url(url)
+        if filesystem.get_file_info(inner).is_file:
+            files.append(url)
+            continue
+        for file in filesystem.get_file_info(fs.FileSelector(inner, recursive=True)):
+            below = file.path.removeprefix(inner)
+            if "/_delta_log/" in below:
+                raise ValueError("only the log tells a Delta table's rows")
+            if file.is_file and "/_" not in below and "/." not in below:
+                files.append(url + below)
+    if not files:
+        raise FileNotFoundError(path)
+    return sorted(set(files))
+
+
+def _read(table: Copy | Locations) -> Iterator[Batch]:
+    if isinstance(table, Copy):
+        yield from _read_file(table.url) if table.matrix is None else in_batches(table.matrix)
+        return
+    for path in _paths(table):
+        for file in _files(path):
+            yield from _read_file(file)
+
+
+def _read_file(url: str) -> Iterator[Batch]:
+    filesystem, path = open_url(url)
+    with filesystem.open_input_file(path) as source:
+        magic = source.read(4)
+        if url.endswith(".fvecs"):
+            yield from in_batches(
+                np.memmap(path, "<f4", "r").reshape(-1, 1 + int.from_bytes(magic, "little"))[:, 1:]
+            )
+        elif magic == b"\x93NUM":
+            yield from in_batches(np.load(path, mmap_mode="r"))
+        elif magic == b"PAR1":
+            yield from pq.ParquetFile(source, buffer_size=1 << 20, pre_buffer=False).iter_batches(BATCH_ROWS)
+        else:
+            source.seek(8 if magic == b"ARRO" else 0)  # A file holds a stream.
+            yield from pa.ipc.open_stream(source)
+
+
+def _checksums(batches: Iterator[Batch], rows: int) -> dict[int, int]:
+    """One for each column of vectors, over its first `rows` rows."""
+    checksums: dict[int, int] = defaultdict(int)
+    for batch in batches:
+        if rows <= 0:
+            break
+        for place, values in enumerate(_vectors(batch[:rows])):
+            checksums[place] = zlib.crc32(np.ascontiguousarray(values, np.float64).data, checksums[place])
+        rows -= len(batch)
+    return checksums
+
+
+def _vectors(batch: Batch) -> list[np.ndarray]:
+    if isinstance(batch, np.ndarray):
+        return [batch]
+    columns = [getattr(column, "storage", column) for column in batch.columns]
+    values = [pc.list_flatten(each, recursive=True) for each in columns if hasattr(each.type, "value_field")]
+    return [flat.to_numpy(zero_copy_only=False) for flat in values if pa.types.is_primitive(flat.type)]

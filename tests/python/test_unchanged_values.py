@@ -1,0 +1,147 @@
+"""A value reaches the job as it is, or the call is refused."""
+
+import datetime
+import uuid
+from zoneinfo import ZoneInfo
+
+import duckdb
+import lance
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.dataset as ds
+import pyarrow.parquet as pq
+import pytest
+from neighbours import BASE, QUERIES, assert_nearest
+from oracle import make_table
+
+import nearjoin
+
+ROWS = len(BASE)
+
+
+@pytest.mark.parametrize("lazy", [False, True])
+@pytest.mark.parametrize(
+    "column",
+    [
+        pl.Series([uuid.UUID(int=row) for row in range(ROWS)]),
+        pl.Series([2**127 - 1] * ROWS, dtype=pl.Int128),
+        pl.Series([[2**127 - 1]] * ROWS, dtype=pl.List(pl.Int128)),
+    ],
+    ids=["objects", "wide", "wide in lists"],
+)
+def test_a_polars_column_that_arrow_cannot_hold_fails_only_a_job_that_reads_it(column, lazy):
+    frame = pl.DataFrame(make_table(BASE)).with_columns(extra=column)
+    frame = frame.lazy() if lazy else frame
+    assert_nearest(nearjoin.join(QUERIES, frame))
+    with pytest.raises(nearjoin.InputError, match="extra"):
+        nearjoin.join(QUERIES, frame, base_columns="extra")
+
+
+def test_nested_nulls_beside_views_are_carried():
+    cells = [{"name": f"item {row}", "none": [None] * 3} for row in range(ROWS)]
+    frame = pl.DataFrame(make_table(BASE)).with_columns(extra=pl.Series(cells), nones=[None, None])
+    rows = nearjoin.join(QUERIES, frame.slice(5), base_columns=["extra", "nones"]).to_arrow().to_pydict()
+    assert rows["base_extra"] == [cells[row] for row in rows["base_id"]]
+    assert rows["base_nones"] == [[None, None]] * len(rows["base_id"])
+
+
+def test_duckdb_ids_of_128_bits():
+    def with_ids_from(first):
+        return duckdb.from_arrow(make_table(BASE)).project(
+            f"'{first}'::UHUGEINT + id::UHUGEINT AS id, vector"
+        )
+
+    assert nearjoin.join(BASE[:1], with_ids_from(10**37), 1).to_arrow()["base_id"].to_pylist() == [10**37]
+    with pytest.raises(nearjoin.InputError, match="DECIMAL"):
+        nearjoin.join(QUERIES, with_ids_from(2**128 - ROWS))
+
+
+def test_a_duckdb_relation_that_has_fetched_a_row_is_read_whole():
+    relation = duckdb.from_arrow(make_table(BASE))
+    relation.fetchone()
+    assert_nearest(nearjoin.join(QUERIES, relation))
+
+
+def test_a_lance_dataset_keeps_its_own_offset_and_limit(tmp_path):
+    lance.write_dataset(make_table(BASE), tmp_path)
+    some = lance.dataset(tmp_path, default_scan_options={"offset": 7, "limit": 100})
+    assert_nearest(nearjoin.join(QUERIES, some), allowed=np.isin(np.arange(ROWS), range(7, 107)))
+
+
+@pytest.mark.parametrize("filtered", [False, True])
+def test_a_dataset_checks_its_pages(tmp_path, filtered):
+    path = tmp_path / "base"
+    pq.write_table(make_table(BASE), path, write_page_checksum=True, compression=None, use_dictionary=False)
+    path.write_bytes(path.read_bytes().replace(BASE[9].tobytes(), BASE[8].tobytes()))
+    dataset = ds.dataset(path, format=ds.ParquetFileFormat(page_checksum_verification=True))
+    with pytest.raises(nearjoin.InputError, match="checksum"):
+        nearjoin.join(QUERIES, dataset.filter(ds.field("id") > 0) if filtered else dataset)
+
+
+def test_a_dataset_keeps_its_partitions_and_its_types(tmp_path):
+    for shop, rows in enumerate([slice(0, 400), slice(400, None)]):
+        (tmp_path / f"shop={shop}").mkdir()
+        ids = np.arange(ROWS, dtype=[np.int64, np.int32][shop])[rows]
+        pq.write_table(make_table(BASE[rows], ids), tmp_path / f"shop={shop}/rows.parquet")
+    result = nearjoin.join(QUERIES, ds.dataset(tmp_path, partitioning="hive"), base_columns="shop")
+    assert_nearest(result)
+    rows = result.to_arrow().to_pydict()
+    assert rows["base_shop"] == [row >= 400 for row in rows["base_id"]]
+
+
+def test_numbered_dims_are_matched_by_name():
+    base, queries = pd.DataFrame(BASE), pd.DataFrame(QUERIES)
+    assert_nearest(nearjoin.join(queries.rename(columns=str).sort_index(axis=1), base))
+    with pytest.raises(nearjoin.InputError, match="other names"):
+        nearjoin.join(queries.rename(columns=lambda dim: dim + 1), base)
+
+
+@pytest.mark.parametrize("form", [list, lambda rows: pd.Series(list(rows))])
+def test_a_masked_value_in_a_row_is_missing(form):
+    masked = np.ma.masked_equal(BASE, BASE[5, 2])
+    with pytest.raises(nearjoin.InputError, match="row 5"):
+        nearjoin.join(QUERIES, form(masked))
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        [datetime.date(2027, 1, 1), datetime.datetime(2027, 1, 1, 13, 5)],
+        [datetime.datetime(2027, 1, 1), pd.Timestamp("2027-01-01 00:00:00.000000001")],
+        [datetime.time(7), datetime.time(7, tzinfo=datetime.UTC)],
+    ],
+)
+def test_times_among_objects_are_not_cut(cells):
+    frame = pd.DataFrame({"id": [0, 1], "vector": list(BASE[:2]), "seen": pd.Series(cells, dtype=object)})
+    assert_nearest(nearjoin.join(QUERIES, frame), base=BASE[:2])
+    with pytest.raises(nearjoin.InputError, match="seen"):
+        nearjoin.join(QUERIES, frame, base_columns="seen")
+
+
+def test_an_arrow_array_is_a_matrix():
+    assert_nearest(nearjoin.join(QUERIES, make_table(BASE)["vector"].chunk(0)))
+
+
+def test_a_float32_threshold_keeps_the_row_at_it():
+    limit = np.float32(0.1)
+    assert len(nearjoin.join([[0.0]], np.array([[limit]]), metric="l2", max_distance=limit)) == 1
+
+
+def test_a_name_with_a_comma_is_not_split():
+    base = make_table(BASE, **dict.fromkeys(["a", "b", "a,b"], pa.nulls(ROWS)))
+    with pytest.raises(nearjoin.UsageError, match="comma"):
+        nearjoin.join(QUERIES, base, base_columns=["a,b"])
+
+
+def test_a_filter_may_list_100_000_values():
+    listed = ", ".join(map(str, range(0, 300_000, 3)))
+    result = nearjoin.join(QUERIES, make_table(BASE), base_where=f"id IN ({listed})")
+    assert_nearest(result, allowed=np.arange(ROWS) % 3 == 0)
+
+
+def test_a_deadline_keeps_its_zone_and_may_have_passed():
+    report = nearjoin.join(QUERIES, BASE, deadline=datetime.time(7, tzinfo=ZoneInfo("Asia/Tokyo"))).report
+    assert datetime.datetime.fromtimestamp(report["deadline_us"] / 1e6, datetime.UTC).hour == 22
+    assert nearjoin.join(QUERIES, BASE, deadline=datetime.timedelta(minutes=-5)).report["late"]
