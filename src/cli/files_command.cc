@@ -13,11 +13,22 @@ struct FilesSettings {
   OutputPartition partition;
 };
 
+// The log keeps a version for longer than a clean-up keeps its files.
+void RequireFiles(Store& store, const std::vector<std::string>& files, int64_t version) {
+  constexpr size_t kThreads = 16;
+  Pool(kThreads).ParallelFor(files.size(), [&](size_t file) {
+    if (store.Stat(files[file])) return;
+    throw Error(ErrorKind::kInput, std::format("{} of version {} has been deleted", files[file], version),
+                "a replaced version can be read only for the retention of `clean` or VACUUM");
+  });
+}
+
 void ListFiles(FilesSettings& settings, Console& console) {
   const auto store = OpenStore();
   std::vector<std::string> files;
   if (const auto table = delta::ReadTable(*store, settings.out, settings.version)) {
     files = tools::FilesOf(*table, settings.out, settings.partition);
+    if (settings.version) RequireFiles(*store, files, table->version);
     console.Record({{"version", table->version}});
   } else if (!store->Stat(settings.out)) {
     throw Error(ErrorKind::kInput, std::format("there is no result at {}", settings.out),

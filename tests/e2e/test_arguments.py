@@ -115,3 +115,12 @@ def test_more_lists_than_the_limit_are_refused(nearjoin):
     index = ["index", "--base", "queries.parquet", "--out", "index", "--lists"]
     assert "at most 65536" in nearjoin.run(*index, 65_537, code=USAGE).stderr
     nearjoin.run(*index, 65_536)
+
+
+def test_the_files_of_a_cleaned_version_are_not_listed(nearjoin):
+    for _ in range(2):
+        nearjoin.run("join", "--queries", "queries.parquet", "--base", "queries.parquet", "--out", "out")
+    nearjoin.run("files", "out", "--version", 0)
+    nearjoin.run("clean", "--out", "out", "--retention", "0s", "--delete")
+    assert "has been deleted" in nearjoin.run("files", "out", "--version", 0, code=INPUT).stderr
+    nearjoin.run("files", "out", "--version", 1)
