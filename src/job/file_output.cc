@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <format>
 
+#include "delta/attempts.h"
 #include "job/commit.h"
 #include "job/empty_input.h"
 #include "job/input_notes.h"
@@ -84,6 +85,9 @@ class FileOutput : public Output {
     notes[kJobsKey] = absl::StrJoin(old.jobs, " ");
     notes[kReportKey] = ToJson(status.report());
     ConcatenateParquet(store_, parts, ResultSchema(plan_), *upload, pool_, notes);
+    // As in delta/attempts.h, with the side folder for a table.
+    delta::NoteAttempt(store_, PartRoot(plan_), RunOf(plan_), 0);
+    if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
     upload->Finish();
     return status;
   }
@@ -103,6 +107,17 @@ class FileOutput : public Output {
             .ok())
       *status.mutable_report() = std::move(report);
     return status;
+  }
+
+  bool HasOpenAttempt() const override {
+    return delta::LatestAttempt(store_.List(PartRoot(plan_) + "/" + CompanionFolder(plan_))) >= 0;
+  }
+
+  void Withdraw(int64_t /*now_us*/) const override {
+    // A bare mount point says nothing of what others have written, or can still write.
+    if (KeepsRecords() && store_.ListNames(PartRoot(plan_)).empty() && !store_.Stat(url_))
+      throw UnseenOutputError(plan_);
+    store_.Delete(ProbeUrl(plan_));
   }
 
   void DeleteUnusedParts(const Outcome& /*outcome*/) const override { store_.DeleteFolder(PartRoot(plan_)); }

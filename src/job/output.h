@@ -34,11 +34,12 @@ class Output {
   // Shows the outcome's parts to readers. Returns its status, or that as SUPERSEDED. Safe to repeat and race.
   virtual JobStatus Publish(const Outcome& outcome, int64_t now_us) const = 0;
   // The job's ending, if the output itself proves that the job was published there.
-  virtual std::optional<JobStatus> FindPublished() const { return std::nullopt; }
+  virtual std::optional<JobStatus> FindPublished() const = 0;
   // Whether a write that would publish the job has begun, and may still land.
-  virtual bool HasOpenAttempt() const { return false; }
+  virtual bool HasOpenAttempt() const = 0;
   // Makes sure that, unless the job has been published by now, it never will be. Throws if it cannot.
-  virtual void Withdraw(int64_t /*now_us*/) const {}
+  // One file has no way to stop an attempt that is open.
+  virtual void Withdraw(int64_t now_us) const = 0;
   // Of a job that has ended, or a draft. Deletes those files in its folders that no reader can need.
   virtual void DeleteUnusedParts(const Outcome& outcome) const = 0;
   // If not, the job's records are deleted when it ends, and its id may be used again.

@@ -40,6 +40,13 @@ class UnreliableStore : public MemoryStore {
     MemoryStore::Delete(url);
   }
 
+  std::unique_ptr<Upload> StartUpload(const std::string& url) override {
+    if (output_is_full) throw Error(ErrorKind::kUnavailable, "no space");
+    if (!loses_uploads) return MemoryStore::StartUpload(url);
+    return std::make_unique<BufferedUpload>(url, [](const std::string&) { return false; });
+  }
+
+  bool loses_uploads = false;
   bool output_is_down = false;
   bool output_is_full = false;
   bool unmounts_at_entry = false;
@@ -201,6 +208,21 @@ TEST_F(WithdrawalTest, ACancelWithdrawsADecidedJobWhoseDiskIsFull) {
   EXPECT_FALSE(store.Stat(PartUrl(plan)));
   store.output_is_full = false;
   EXPECT_NE(Propose(plan, JobStatus::COMMITTED).state(), JobStatus::COMMITTED);
+}
+
+TEST_F(WithdrawalTest, ACancelWithdrawsAFileOnlyBeforeItsSwapHasBegun) {
+  const auto cancel = [&](const std::string& job_id, bool& fault) {
+    const Plan plan = Submit(job_id, "/files/out.parquet");
+    Outcome proposal;
+    *proposal.mutable_status() = StatusOf(plan);
+    proposal.mutable_status()->set_state(JobStatus::COMMITTED);
+    fault = true;
+    const auto told = Commit(store, plan, proposal, {.gives_up = true}, pool).state();
+    fault = false;
+    return std::pair(told, Commit(store, plan, proposal, {}, pool).state() == JobStatus::COMMITTED);
+  };
+  EXPECT_EQ(cancel("full", store.output_is_full), std::pair(JobStatus::CANCELLED, false));
+  EXPECT_EQ(cancel("swapping", store.loses_uploads), std::pair(JobStatus::RUNNING, true));
 }
 
 TEST_F(WithdrawalTest, CleanLeavesNoPlanAloneWhereverItIsKilled) {
