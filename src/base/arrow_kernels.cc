@@ -4,6 +4,7 @@
 #include <arrow/array/util.h>
 #include <arrow/compute/api_vector.h>
 #include <arrow/extension_type.h>
+#include <arrow/scalar.h>
 #include <arrow/util/bitmap_ops.h>
 
 #include <algorithm>
@@ -130,16 +131,30 @@ arrow::Result<DataPtr> CastLists(const arrow::ArrayData& data, const TypePtr& ty
   return lists;
 }
 
+// Arrow casts a time of day to text, as which a Delta table holds it, but not back.
+arrow::Result<DataPtr> ParseTimes(const DataPtr& data, const TypePtr& type) {
+  ARROW_ASSIGN_OR_RAISE(const arrow::Datum wide, arrow::compute::Cast(data, arrow::large_utf8()));
+  ARROW_ASSIGN_OR_RAISE(const auto times, arrow::MakeBuilder(type));
+  for (const arrow::LargeStringArray texts(wide.array()); const auto text : texts) {
+    ARROW_ASSIGN_OR_RAISE(const auto time,
+                          text ? arrow::Scalar::Parse(type, *text) : arrow::MakeNullScalar(type));
+    ARROW_RETURN_NOT_OK(times->AppendScalar(*time));
+  }
+  ARROW_ASSIGN_OR_RAISE(const auto parsed, times->Finish());
+  return parsed->data();
+}
+
 // Arrow's Cast gives a child of the null type the length of the outermost array, so it gets only flat arrays.
 arrow::Result<DataPtr> CastUnsliced(const DataPtr& data, const TypePtr& type, const CastOptions& options) {
   const Type::type from = data->type->id();
   if (from == Type::EXTENSION && IsContainer(type->id())) {
     return CastUnsliced(Unsliced(arrow::ExtensionArray(data).storage()->data()), type, options);
   }
-  if (from == Type::NA) {
+  if (from == Type::NA || (type->id() == Type::NA && data->GetNullCount() == data->length)) {
     ARROW_ASSIGN_OR_RAISE(const auto nulls, arrow::MakeArrayOfNull(type, data->length));
     return nulls->data();
   }
+  if (arrow::is_string(from) && arrow::is_time(type->id())) return ParseTimes(data, type);
   if (from == Type::STRUCT && type->id() == Type::STRUCT) return CastStruct(*data, type, false, options);
   if (arrow::is_list_like(from) && arrow::is_list_like(type->id())) return CastLists(*data, type, options);
   ARROW_ASSIGN_OR_RAISE(const arrow::Datum cast, arrow::compute::Cast(data, type, options));

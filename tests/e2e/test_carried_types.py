@@ -1,5 +1,6 @@
 """Carried columns of random nested types come back with their own rows' values, wherever a read cuts them."""
 
+import datetime
 import random
 
 import numpy as np
@@ -16,14 +17,16 @@ LEAVES = {
     pa.bool_(): lambda rng: rng.random() < 0.5,
     pa.string(): lambda rng: "x" * rng.randrange(4) + str(rng.randrange(1000)),
     pa.null(): lambda rng: None,
+    pa.time32("ms"): lambda rng: datetime.time(rng.randrange(24), 59, 1, 1000 * rng.randrange(1000)),
+    pa.time64("us"): lambda rng: datetime.time(rng.randrange(24), 0, 59, rng.randrange(10**6)),
 }
 
 
-def random_type(rng, depth, leaves):
+def random_type(rng, depth):
     if depth == 0:
-        return rng.choice(leaves)
-    inner = random_type(rng, depth - 1, leaves)
-    others = [(name, random_type(rng, rng.randrange(depth), leaves)) for name in "bc"[: rng.randrange(3)]]
+        return rng.choice(list(LEAVES))
+    inner = random_type(rng, depth - 1)
+    others = [(name, random_type(rng, rng.randrange(depth))) for name in "bc"[: rng.randrange(3)]]
     fixed = pa.list_(inner, rng.randrange(1, 4))
     kinds = [pa.list_(inner), pa.large_list(inner), pa.struct([("a", inner), *others])]
     return rng.choice([fixed, fixed, fixed, pa.map_(pa.string(), inner), *kinds])
@@ -42,9 +45,9 @@ def random_value(rng, type_, null_share):
     return LEAVES[type_](rng)
 
 
-def random_table(rng, rows, leaves):
+def random_table(rng, rows):
     """Returns the table, and the values of its carried columns as they were drawn."""
-    types = [random_type(rng, rng.randrange(1, 4), leaves) for _ in range(COLUMNS - 1)]
+    types = [random_type(rng, rng.randrange(1, 4)) for _ in range(COLUMNS - 1)]
     types.append(pa.list_(pa.list_(pa.int32(), 2), 3))
     values, arrays = {}, {}
     for number, type_ in enumerate(types):
@@ -68,11 +71,9 @@ def write(rng, table, path):
 @pytest.mark.parametrize("seed", range(7))
 def test_random_nested_columns(nearjoin, tmp_path, seed, way):
     rng = random.Random(f"{way} {seed}")
-    # An index is a Delta table, which has no null type.
-    leaves = [leaf for leaf in LEAVES if way != "index" or leaf != pa.null()]
     drawn, options = {}, []
     for side, name, rows in [("query", "queries", 300), ("base", "base", 700)]:
-        table, drawn[side] = random_table(rng, rows, leaves)
+        table, drawn[side] = random_table(rng, rows)
         write(rng, table, tmp_path / name)
         options += [f"--{name}", tmp_path / name, f"--{side}-columns", ",".join(drawn[side])]
         if way != "blocks":
@@ -105,3 +106,17 @@ def test_struct_that_is_read_up_to_the_end_of_a_page(nearjoin, tmp_path):
     options = ["--base-where", f"id > 10 AND id < {page}", "--metric", "l2", "-k", 1]
     nearjoin.run("join", *inputs, *options, "--out", tmp_path / "out.parquet")
     assert pq.read_table(tmp_path / "out.parquet")["base_pair"].to_pylist() == [pair[page - 1].as_py()]
+
+
+def test_refresh_of_an_index_with_types_that_delta_holds_as_text(nearjoin, tmp_path):
+    times = [datetime.time(row % 24, 30, 0, row) for row in range(100)]
+    vectors = np.random.default_rng(0).standard_normal((100, 8), np.float32)
+    base = make_table(vectors, opens=times, tags=[[]] * 100)
+    inputs = ["--base", tmp_path / "base", "--base-columns", "opens,tags"]
+    for rows in (base, base.slice(1)):
+        pq.write_table(rows, tmp_path / "base")
+        nearjoin.run("index", *inputs, "--out", tmp_path / "index")
+    inputs += ["--queries", tmp_path / "base", "--index", tmp_path / "index"]
+    nearjoin.run("join", *inputs, "-k", 1, "--out", tmp_path / "out.parquet")
+    result = pq.read_table(tmp_path / "out.parquet").sort_by("base_id").to_pydict()
+    assert (result["base_opens"], result["base_tags"]) == (times[1:], [[]] * 99)
