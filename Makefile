@@ -14,14 +14,14 @@ override ENV_DIR := $(abspath $(ENV_DIR))
 export PATH := $(ENV_DIR)/bin:$(PATH)
 export AWS_EC2_METADATA_DISABLED := true
 
-.PHONY: all configure demo dist wheel bench test sanitize lint format
+.PHONY: all configure demo dist wheel bench test sanitize sanitize-kernel lint format always
 
 all: configure
 	cmake --build $(BUILD_DIR) --target nearjoin
 
-$(ENV_DIR)/.ready: environment.yml
-	$(if $(CONDA),,$(error nearjoin needs micromamba, mamba or conda on the PATH))
-	scripts/create-environment.sh '$(CONDA)' '$(ENV_DIR)' $(PACKAGES)
+# The script compares contents, since a fresh clone's environment.yml is newer than any environment.
+$(ENV_DIR)/.ready: always
+	@scripts/create-environment.sh '$(CONDA)' '$(ENV_DIR)' $(PACKAGES)
 
 configure: $(BUILD_DIR)/build.ninja
 
@@ -59,12 +59,18 @@ test: configure
 	ctest --test-dir $(BUILD_DIR) --output-on-failure --parallel
 	NEARJOIN_BIN=$(abspath $(BUILD_DIR))/bin/nearjoin pytest -q --numprocesses auto --maxprocesses 8 --dist worksteal
 
-sanitize:
+SANITIZED_TESTS = $(patsubst %,tests/e2e/test_%.py,join join_options approx index_build index_refresh recovery) faults
+
+sanitize-kernel:
 	$(MAKE) configure BUILD_DIR=build-asan SANITIZE=address,undefined
-	cmake --build build-asan --target nearjoin kernel_test ivf_test job_test
-	scripts/sanitize.sh build-asan kernel_test ivf_test job_test
+	cmake --build build-asan --target nearjoin kernel_test
+	scripts/sanitize.sh build-asan kernel_test tests/e2e/test_kernel_paths.py
+
+sanitize: sanitize-kernel
+	cmake --build build-asan --target ivf_test job_test
+	scripts/sanitize.sh build-asan ivf_test job_test $(SANITIZED_TESTS)
 	$(MAKE) BUILD_DIR=build-tsan SANITIZE=thread
-	scripts/sanitize.sh build-tsan
+	scripts/sanitize.sh build-tsan $(SANITIZED_TESTS)
 
 CXX_FILES = $(shell find src tests bench -name '*.cc' -o -name '*.h')
 

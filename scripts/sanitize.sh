@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Runs the end-to-end tests and some seeds of the fault run on a build with sanitizers.
-# Usage: sanitize.sh BUILD_DIR [UNIT_TEST...]
+# Runs tests on a build with sanitizers, and fails if any process left a report.
+# Usage: sanitize.sh BUILD_DIR TEST...
+# A test is a unit test's program, a file of end-to-end tests, or `faults` for some seeds of the fault run.
 set -uo pipefail
 
 build=$(realpath "$1")
@@ -18,12 +19,15 @@ export TSAN_OPTIONS=$to_files:suppressions=$PWD/scripts/tsan-suppressions.txt
 export NEARJOIN_BIN=$build/bin/nearjoin
 
 status=0
-for unit_test in "$@"; do
-  "$build/bin/$unit_test" --gtest_brief=1 || status=1
+cores=$(nproc)
+for test in "$@"; do
+  case $test in
+    faults) python -m tests.faults run --seeds 4 --dir "$work/faults" ;;
+    *.py) pytest -q --numprocesses auto --maxprocesses 8 --basetemp "$work/pytest" "$test" ;;
+    *) seq 0 $((cores - 1)) | GTEST_TOTAL_SHARDS=$cores xargs -P "$cores" -I{} \
+      env GTEST_SHARD_INDEX={} "$build/bin/$test" --gtest_brief=1 ;;
+  esac || status=1
 done
-pytest -q --numprocesses auto --maxprocesses 8 --basetemp "$work/pytest" \
-  tests/e2e/test_{join,join_options,approx,index,recovery}.py || status=1
-python -m tests.faults run --seeds 4 --dir "$work/faults" || status=1
 
 for report in "$work"/reports/*; do
   [[ -e $report ]] && cat "$report" && status=1

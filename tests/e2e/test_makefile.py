@@ -25,7 +25,7 @@ def make_environment(tmp_path):
     conda.chmod(0o755)
 
     def make(folder, *settings, **variables):
-        command = ["make", "--always-make", f"CONDA={conda}", f"ENV_DIR={folder}", *settings]
+        command = ["make", f"CONDA={conda}", f"ENV_DIR={folder}", *settings]
         environment = {"PATH": os.defpath, **variables}
         return subprocess.run(
             [*command, f"{folder}/.ready"], cwd=checkout, env=environment, capture_output=True, text=True
@@ -54,15 +54,40 @@ def test_a_path_with_a_space_is_not_taken_for_two(make_environment, tmp_path):
     assert kept.exists()
 
 
-def test_its_own_environment_is_replaced(make_environment, tmp_path):
+def test_its_own_environment_is_replaced_when_it_lacks_packages(make_environment, tmp_path):
     (folder := tmp_path / "environment").mkdir()
     assert make_environment(folder, CONDA_FAILS="1").returncode != 0
-    assert make_environment(folder).returncode == 0
-    assert "pytest" in (folder / "packages").read_text()
-    (folder / "stale").touch()
-
     assert make_environment(folder, "PACKAGES=program").returncode == 0
-    assert not (folder / "stale").exists()
     packages = (folder / "packages").read_text()
     assert "libarrow" in packages
     assert "pytest" not in packages
+    (folder / "stale").touch()
+
+    assert make_environment(folder).returncode == 0
+    assert not (folder / "stale").exists()
+    assert "pytest" in (folder / "packages").read_text()
+
+    with (tmp_path / "checkout/environment.yml").open("a") as listing:
+        listing.write("  - one-more\n")
+    assert make_environment(folder).returncode == 0
+    assert "one-more" in (folder / "packages").read_text()
+
+
+@pytest.mark.parametrize("packages", ["all", "program"])
+@pytest.mark.parametrize("has_list", [True, False])
+def test_a_fresh_clone_keeps_an_older_environment(make_environment, tmp_path, packages, has_list):
+    folder = tmp_path / "environment"
+    assert make_environment(folder).returncode == 0
+    if not has_list:
+        (folder / ".ready").write_text("")
+    os.utime(folder / ".ready", (0, 0))
+    assert make_environment(folder, f"PACKAGES={packages}", CONDA_FAILS="1").returncode == 0
+    assert (folder / ".ready").stat().st_mtime == 0
+
+
+def test_the_test_files_that_the_makefile_names_exist():
+    command = ["make", "--just-print", "sanitize", "MAKE=true"]
+    commands = subprocess.run(command, cwd=REPOSITORY, capture_output=True, text=True, check=True).stdout
+    files = [word for word in commands.split() if word.endswith(".py")]
+    assert files
+    assert [file for file in files if not (REPOSITORY / file).exists()] == []
