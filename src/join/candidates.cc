@@ -167,7 +167,7 @@ void RequireRoomForIds(uint64_t bytes, uint64_t most_bytes) {
   if (bytes > most_bytes) throw DoesNotFit("the long base ids among one block's neighbours", most_bytes);
 }
 
-Floors FloorsOf(const Candidates& candidates, uint32_t k, double threshold) {
+Floors FloorsOf(const Candidates& candidates, uint32_t k, double threshold, uint32_t spare) {
   const auto queries = static_cast<int>(candidates.queries());
   Floors floors;
   floors.mutable_merits()->resize(queries, threshold);
@@ -178,8 +178,8 @@ Floors FloorsOf(const Candidates& candidates, uint32_t k, double threshold) {
   for (int query = 0; query < queries; ++query) {
     const uint32_t kth = candidates.offsets[query] + k - 1;
     if (kth >= candidates.offsets[query + 1]) continue;
-    floors.set_merits(query, merits[kth]);
-    floors.set_id_keys(query, ids.Key(kth));
+    floors.set_merits(query, merits[kth - spare]);
+    floors.set_id_keys(query, ids.Key(kth - spare));
   }
   return floors;
 }

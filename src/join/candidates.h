@@ -58,8 +58,9 @@ Candidates Uncapped(const Candidates& candidates);
 // kUsage.
 void RequireRoomForIds(uint64_t bytes, uint64_t most_bytes);
 
-// A query's floor is its k-th candidate, or the threshold if it has fewer than k.
-Floors FloorsOf(const Candidates& candidates, uint32_t k, double threshold);
+// A query's floor is its k-th candidate, or the threshold if it has fewer than k. The last `spare` of the
+// k only have to exist, so once they do, the floor is the candidate before them.
+Floors FloorsOf(const Candidates& candidates, uint32_t k, double threshold, uint32_t spare = 0);
 
 SealedCandidates SealCandidates(const Candidates& candidates, uint64_t identity);
 Candidates UnsealCandidates(SealedCandidates sealed, uint64_t identity);

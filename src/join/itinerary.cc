@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/hash.h"
 #include "join/query_sample.h"
 #include "kernel/search.h"
 #include "partition/large_keys.h"
@@ -17,6 +18,8 @@ namespace {
 
 // Without clusters, each of these first visits brings back nearly k rows, of the 12 k that a query may take.
 constexpr uint32_t kWidthAfterHome = 5;
+// A small key's list may lie across the end of a stripe.
+constexpr size_t kFirstWidthByKey = 2;
 
 // Sends the party to every stripe of the pass.
 Round VisitAll(const Layout& layout, uint32_t pass, Party party) {
@@ -179,26 +182,41 @@ class HomeFirst final : public Itinerary {
   bool has_been_home_;
 };
 
-// Under --match-on, only the stripes that hold the list of a query's key can have a row with that key.
+// Under --match-on, only the stripes that hold the list of a query's key can have a row with that key. If
+// they are many, it meets more of them in each round, so that its floor bounds what they send back.
 class ByKey final : public Itinerary {
  public:
   explicit ByKey(const Journey& journey) {
-    Parties parties(journey.plan.layout(), journey.step.pass());
+    const Layout& layout = journey.plan.layout();
+    const uint32_t pass = journey.step.pass();
     const auto keys = KeysOf(*journey.queries.batch);
+    // Blocks start at different stripes, so that all holders have work.
+    const uint64_t start = Hash(journey.queries.positions().front()) % layout.stripes();
+    std::vector<Parties> rounds;
+    std::vector<uint32_t> stripes;
     for (uint32_t query = 0; query < keys.size(); ++query) {
-      for (const uint32_t stripe : journey.partition->deal()->PartsOf(ListOfKey(keys[query])))
-        parties.Add(stripe, query);
+      stripes.clear();
+      std::ranges::copy_if(journey.partition->deal()->PartsOf(ListOfKey(keys[query])),
+                           std::back_inserter(stripes),
+                           [&](uint32_t stripe) { return stripe / layout.stripes() == pass; });
+      for (size_t round = 0, met = 0; met < stripes.size(); ++round) {
+        if (round == rounds.size()) rounds.emplace_back(layout, pass);
+        const size_t end = std::max(met + (round == 0 ? kFirstWidthByKey : 1),
+                                    static_cast<size_t>(layout.round_growth() * static_cast<double>(met)));
+        for (; met < std::min(end, stripes.size()); ++met)
+          rounds[round].Add(stripes[(start + met) % stripes.size()], query);
+      }
     }
-    round_ = std::move(parties).ToRound(keys.size());
+    for (Parties& parties : rounds) rounds_.push_back(std::move(parties).ToRound(keys.size()));
   }
 
-  uint32_t rounds() const override { return 1; }
-  Round RoundAt(uint32_t /*round*/, const Floors& /*floors*/, Pool& /*pool*/) const override {
-    return round_;
+  uint32_t rounds() const override { return rounds_.size(); }
+  Round RoundAt(uint32_t round, const Floors& /*floors*/, Pool& /*pool*/) const override {
+    return rounds_[round];
   }
 
  private:
-  Round round_;
+  std::vector<Round> rounds_;
 };
 
 // For APPROX. A query first probes its lists on its home stripe, and then its lists on other stripes. A last

@@ -30,6 +30,8 @@ Span::Span(const Plan& plan, const Step& step, const Findings& findings,
            std::shared_ptr<const Partition> partition, const Block& block, size_t first, Pool& pool)
     : neighbours_(NeighboursSought(plan.spec())),
       threshold_(ThresholdIn(plan.spec(), step)),
+      // Under APPROX the last neighbour steers the probes, so it must not depend on the order of the answers.
+      spare_(findings.router || step.kind() == Step::ANSWER_SAMPLE ? 0 : neighbours_ - plan.spec().k()),
       most_id_bytes_(plan.bounds().span_id_bytes()),
       is_last_search_(step.writes_result()) {
   if (findings.router && findings.probing->rule().has_margin() && step.kind() != Step::ANSWER_SAMPLE)
@@ -41,7 +43,7 @@ Span::Span(const Plan& plan, const Step& step, const Findings& findings,
   const ColumnRange carried = Columns::OfQueries(plan.spec()).carried;
   queries_ = {DropColumns(DropColumns(keyed, keyed->num_columns() - 1, 1), carried.first, carried.count)};
   best_ = block.best.Slice(first, count);
-  floors_ = FloorsOf(best_, neighbours_, threshold_);
+  floors_ = FloorsOf(best_, neighbours_, threshold_, spare_);
 
   itinerary_ = MakeItinerary(
       {plan, step, findings, std::move(partition), {keyed}, block.bearings.Slice(first, count)}, pool);
@@ -58,7 +60,7 @@ Span Span::Merged(const std::vector<VisitResult>& results) const {
   if (const auto* strings =
           dynamic_cast<const arrow::LargeBinaryArray*>(merged.best_.rows->column(Rows::kId).get()))
     RequireRoomForIds(strings->total_values_length(), most_id_bytes_);
-  merged.floors_ = FloorsOf(merged.best_, neighbours_, threshold_);
+  merged.floors_ = FloorsOf(merged.best_, neighbours_, threshold_, spare_);
   return merged;
 }
 
