@@ -7,6 +7,8 @@
 #include <numeric>
 
 #include "base/count_up.h"
+#include "ivf/clusters.h"
+#include "ivf/far_reach.h"
 #include "ivf/limits.h"
 
 namespace nearjoin::ivf {
@@ -14,9 +16,6 @@ namespace {
 
 constexpr std::array kSpreadWeights{0.0, 0.25, 0.5};
 constexpr size_t kQueriesToChooseWeight = 768;
-constexpr size_t kFewestMeasured = 32;
-// The share of the queries that may go on to the second round for no other reason than that it is cheap.
-constexpr double kDoubtedShare = 0.04;
 // Embeddings fill fewer dimensions than they have, but seldom fewer than this.
 constexpr double kFewestFilledDims = 64;
 // The second round may add one list, and this share of the first round's, for an ordinary query.
@@ -28,24 +27,22 @@ constexpr double kSievedShare = 0.15;
 constexpr double kWidestMargin = 6;
 constexpr double kNever = std::numeric_limits<double>::infinity();
 
-// The queries of a truth that have a match, and only their matches.
+// At most `most` of the queries that have a match, evenly spaced.
+std::vector<uint32_t> MatchedQueries(const Truth& truth, size_t most = SIZE_MAX) {
+  const size_t stride = truth.CountMatched() / most + 1;
+  std::vector<uint32_t> queries;
+  for (uint32_t query = 0, seen = 0; query < truth.merits.size(); ++query) {
+    if (truth.MatchesOf(query) > 0 && seen++ % stride == 0) queries.push_back(query);
+  }
+  return queries;
+}
+
+// Some queries of a truth, and only their matches.
 class Matches {
  public:
-  // Lowers the threshold until at least `fewest` queries have a match, and then keeps `most` at most.
-  Matches(const Truth& truth, Metric metric, size_t fewest, size_t most = SIZE_MAX)
+  Matches(const Truth& truth, Metric metric, std::span<const uint32_t> queries)
       : shape_(truth.queries), metric_(metric) {
-    std::vector<double> bests(truth.merits.size());
-    for (size_t query = 0; query < bests.size(); ++query) bests[query] = truth.merits[query].front();
-    std::ranges::sort(bests, std::greater());
-    const double threshold =
-        std::min(truth.threshold, bests[std::clamp<size_t>(fewest, 1, bests.size()) - 1]);
-    const size_t matched = std::ranges::count_if(bests, [&](double best) { return best >= threshold; });
-    const size_t stride = matched / most + 1;
-    for (size_t query = 0, seen = 0; query < bests.size(); ++query) {
-      const std::span<const double> merits = truth.merits[query];
-      const size_t count = std::ranges::count_if(merits, [&](double merit) { return merit >= threshold; });
-      if (count > 0 && seen++ % stride == 0) Add(truth, query, count, threshold);
-    }
+    for (const uint32_t query : queries) Add(truth, query, truth.MatchesOf(query), truth.threshold);
   }
 
   Matrix queries() const { return {values_.data(), lists.size(), shape_.dims, shape_.is_double}; }
@@ -144,10 +141,8 @@ float MarginFor(std::vector<double> margins, double recall) {
 // affected.
 double ReachFor(const Matches& sample, const FirstRound& first, Metric metric, double recall) {
   std::vector<double> reaches(first.outlooks.size());
-  for (size_t query = 0; query < reaches.size(); ++query) {
-    const Outlook& outlook = first.outlooks[query];
-    reaches[query] = outlook.ReachOf(outlook.next_excess, sample.floors[query], metric);
-  }
+  for (size_t query = 0; query < reaches.size(); ++query)
+    reaches[query] = first.outlooks[query].NextReach(sample.floors[query], metric);
   std::ranges::sort(reaches);
   const double dims = sample.queries().dims;
   return std::clamp(reaches[static_cast<size_t>(kDoubtedShare * reaches.size())],
@@ -165,16 +160,41 @@ bool BurdensOrdinaryQueries(const Ragged<uint32_t>& first, const Ragged<uint32_t
   return added > 1 + kOrdinaryAddedShare * first.values.size() / first.size();
 }
 
+SecondRound SecondRoundOf(const Matches& sample, const FirstRound& first, const Ragged<Rating>& ratings,
+                          Metric metric) {
+  SecondRound second{.needed = {ratings.offsets, std::vector<double>(ratings.values.size())}};
+  for (size_t query = 0; query < ratings.size(); ++query) {
+    const Outlook& outlook = first.outlooks[query];
+    second.next_reaches.push_back(outlook.NextReach(sample.floors[query], metric));
+    for (size_t i = ratings.offsets[query]; i < ratings.offsets[query + 1]; ++i) {
+      const double excess = ratings.values[i].excess;
+      if (excess >= outlook.next_excess)
+        second.needed.values[i] = outlook.ReachOf(excess, sample.floors[query], metric);
+    }
+  }
+  return second;
+}
+
 }  // namespace
+
+size_t Truth::MatchesOf(size_t query) const {
+  return std::min<size_t>(
+      most_matches, std::ranges::count_if(merits[query], [&](double merit) { return merit >= threshold; }));
+}
+
+size_t Truth::CountMatched() const {
+  return std::ranges::count_if(CountUpTo(merits.size()),
+                               [&](uint32_t query) { return MatchesOf(query) > 0; });
+}
 
 ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
                     Pool& pool) {
   if (truth.twin_lists.size() > 0) recall = 1 - MissesIfSpilled(recall) * (1 - recall);
-  const size_t half = truth.lists.size() / 2;
-  const Matches sample(truth, metric, half);
+  const Matches sample(truth, metric, MatchedQueries(truth));
   if (!sample.margins.empty()) rule.set_margin(MarginFor(sample.margins, recall));
-  rule = WithBestWeight(lists, metric, Matches(truth, metric, half, kQueriesToChooseWeight + 1), recall, rule,
-                        pool);
+  rule =
+      WithBestWeight(lists, metric, Matches(truth, metric, MatchedQueries(truth, kQueriesToChooseWeight + 1)),
+                     recall, rule, pool);
   const Router router(lists, metric, rule.spread_weight());
   rule.set_reach(1);  // Any reach makes the first round note its outlooks.
   const FirstRound first = router.Probe(sample.queries(), rule, pool);
@@ -196,18 +216,35 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
       if (outlook.ReachOf(excess, sample.floors[query], metric) <= rule.reach()) priorities.values[i] = 0;
     }
   }
-  const std::vector<double> limits = LimitsByList(lists, priorities, first.lists, rule.limits(0), recall);
+  std::vector<double> limits = LimitsByList(lists, priorities, first.lists, rule.limits(0), recall);
+  rule.mutable_limits()->Assign(limits.begin(), limits.end());
+
+  const SecondRound second =
+      SecondRoundOf(sample, router.Probe(sample.queries(), rule, pool), ratings, metric);
+  ServeTheDoubtful(second, recall, rule);
+  if (metric == Metric::kDot) ServeTheAbandoned(second, recall, rule);
+  for (size_t query = 0; query < ratings.size(); ++query) {
+    for (size_t i = ratings.offsets[query]; i < ratings.offsets[query + 1]; ++i) {
+      const double needed = second.needed.values[i];
+      if (needed > 0 && needed <= ReachUnder(rule, second.next_reaches[query])) priorities.values[i] = 0;
+    }
+  }
+
+  // This comes last: it favours the very lists of the sample's queries, and would hide a scattered group's
+  // misses.
+  RaiseLimitsForClusters(lists, priorities, sample.lists, first.lists, recall, limits);
   rule.mutable_limits()->Assign(limits.begin(), limits.end());
   return rule;
 }
 
 Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const ProbeRule& rule, Pool& pool) {
-  const Matches sample(truth, metric, kFewestMeasured);
+  const Matches sample(truth, metric, CountUpTo(truth.merits.size()));
   const Router router(lists, metric, rule.spread_weight());
   const FirstRound first = router.Probe(sample.queries(), rule, pool);
   const Ragged<uint32_t> further = router.ProbeFurther(sample.queries(), first, sample.floors, rule, pool);
   std::vector<double> recalls;
   for (size_t query = 0; query < further.size(); ++query) {
+    if (sample.lists[query].empty()) continue;
     const auto is_probed = [&](uint32_t list) {
       return std::ranges::count(first.lists[query], list) + std::ranges::count(further[query], list) > 0;
     };
@@ -219,16 +256,22 @@ Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const Pr
     }
     recalls.push_back(found / static_cast<double>(sample.lists[query].size()));
   }
+  Quality quality{
+      .queries = recalls.size(),
+      .mean_probes = static_cast<double>(first.lists.values.size() + further.values.size()) / further.size(),
+      .share = ShareOf(lists, first.lists) + ShareOf(lists, further)};
+  if (recalls.empty()) return quality;
   std::ranges::sort(recalls);
   const auto mean_of_worst = [&](size_t count) {
     return std::accumulate(recalls.begin(), recalls.begin() + count, 0.0) / count;
   };
-  return {
-      .mean_recall = mean_of_worst(recalls.size()),
-      .worst_tenth_recall = mean_of_worst(DivideUp(recalls.size(), 10)),
-      .queries = recalls.size(),
-      .mean_probes = static_cast<double>(first.lists.values.size() + further.values.size()) / recalls.size(),
-      .share = ShareOf(lists, first.lists) + ShareOf(lists, further)};
+  quality.mean_recall = mean_of_worst(recalls.size());
+  quality.worst_tenth_recall = mean_of_worst(DivideUp(recalls.size(), 10));
+  double squares = 0;
+  for (const double recall : recalls)
+    squares += (recall - quality.mean_recall) * (recall - quality.mean_recall);
+  quality.standard_error = std::sqrt(squares) / recalls.size();
+  return quality;
 }
 
 }  // namespace nearjoin::ivf

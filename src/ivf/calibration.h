@@ -20,22 +20,27 @@ struct Truth {
   Ragged<Guess> guesses;        // If the lists are to be sieved.
   uint32_t k = 0;
   double threshold = -std::numeric_limits<double>::infinity();  // The lowest merit that the job allows.
+  uint32_t most_matches = UINT32_MAX;  // Any further neighbour is sought only to tell a cut-off.
+
+  // How many of the query's neighbours an exact join would give it.
+  size_t MatchesOf(size_t query) const;
+  size_t CountMatched() const;
 };
 
 struct Quality {
-  double mean_recall = 1;
-  double worst_tenth_recall = 1;
-  size_t queries = 0;  // Those that the recall was measured on.
+  size_t queries = 0;  // Those that have a match. The recalls are theirs, and unknown if there is none.
+  double mean_recall = 0;
+  double standard_error = 0;
+  double worst_tenth_recall = 0;
   double mean_probes = 0;
   double share = 0;  // Of the base that a query meets.
 };
 
 // Returns `rule` with the spread weight, limits, reach and margin that reach `recall` most cheaply for
-// queries like these.
+// queries like these. At least FewestToVouch of them have a match.
 ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
                     Pool& pool);
 
-// Where the threshold leaves too few of the queries a match, their nearest misses count too.
 Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const ProbeRule& rule, Pool& pool);
 
 }  // namespace nearjoin::ivf

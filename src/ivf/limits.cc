@@ -13,14 +13,8 @@ namespace {
 // The true recall may fall short by the tolerance only if the sample is off by this many standard errors.
 constexpr double kTolerance = 0.005;
 constexpr double kStandardErrors = 3;
-constexpr size_t kFewestQueries = 16;  // In a stratum.
 constexpr double kTightSpread = 0.25;  // Of the median list's.
 constexpr double kSignificant = 2.5;   // Standard errors.
-
-double RecallOf(std::span<const double> priorities, double limit) {
-  return std::ranges::count_if(priorities, [&](double priority) { return priority <= limit; }) /
-         static_cast<double>(priorities.size());
-}
 
 // The least heat of the hot queries: those whose recall falls short of the others' most clearly, if any do.
 std::optional<uint32_t> HotFrom(std::vector<std::pair<uint32_t, double>> heats_and_recalls) {
@@ -36,11 +30,11 @@ std::optional<uint32_t> HotFrom(std::vector<std::pair<uint32_t, double>> heats_a
   std::optional<uint32_t> from;
   double clearest = kSignificant;
   double shortfall = 0;
-  for (size_t hot = 1; hot + kFewestQueries <= heats_and_recalls.size(); ++hot) {
+  for (size_t hot = 1; hot + kFewestInGroup <= heats_and_recalls.size(); ++hot) {
     const auto [heat, recall] = heats_and_recalls[hot - 1];
     shortfall += mean - recall;
     const double standard_errors = shortfall / std::sqrt(variance * hot * (count - hot) / count);
-    if (hot < kFewestQueries || heats_and_recalls[hot].first == heat || standard_errors <= clearest) continue;
+    if (hot < kFewestInGroup || heats_and_recalls[hot].first == heat || standard_errors <= clearest) continue;
     clearest = standard_errors;
     from = heat;
   }
@@ -48,6 +42,21 @@ std::optional<uint32_t> HotFrom(std::vector<std::pair<uint32_t, double>> heats_a
 }
 
 }  // namespace
+
+double RecallOf(std::span<const double> priorities, double limit) {
+  return std::ranges::count_if(priorities, [&](double priority) { return priority <= limit; }) /
+         static_cast<double>(priorities.size());
+}
+
+size_t FewestToVouch(double recall) {
+  // Minus the logarithm of the chance to be off by kStandardErrors.
+  constexpr double kSurprise = 6.6;
+  return std::max(2 * kFewestInGroup, static_cast<size_t>(kSurprise / (1 - recall + kTolerance)));
+}
+
+bool FallsShort(double measured, double error, double recall) {
+  return measured + kStandardErrors * error < recall - kTolerance;
+}
 
 double LimitFor(const Ragged<double>& priorities, std::span<const uint32_t> queries, double recall) {
   std::vector<std::pair<double, uint32_t>> neighbours;
@@ -74,6 +83,15 @@ double LimitFor(const Ragged<double>& priorities, std::span<const uint32_t> quer
   return std::isinf(neighbours.back().first) ? 0 : neighbours.back().first;
 }
 
+std::vector<bool> TightLists(const Lists& lists) {
+  std::vector spreads(lists.spreads().begin(), lists.spreads().end());
+  std::ranges::sort(spreads);
+  std::vector<bool> tight;
+  for (const double spread : lists.spreads())
+    tight.push_back(spread < kTightSpread * spreads[spreads.size() / 2]);
+  return tight;
+}
+
 std::vector<double> LimitsByList(const Lists& lists, const Ragged<double>& priorities,
                                  const Ragged<uint32_t>& probes, double common_limit, double recall) {
   std::vector<uint32_t> rest = CountUpTo(priorities.size());
@@ -81,29 +99,26 @@ std::vector<double> LimitsByList(const Lists& lists, const Ragged<double>& prior
   const auto set_apart = [&](const auto& belongs) -> std::optional<double> {
     const auto outside = [&](uint32_t query) { return !belongs(probes[query].front()); };
     const std::span<uint32_t> members = std::ranges::stable_partition(rest, outside);
-    if (std::min(members.size(), rest.size() - members.size()) < kFewestQueries) return std::nullopt;
+    if (std::min(members.size(), rest.size() - members.size()) < kFewestInGroup) return std::nullopt;
     const double limit = LimitFor(priorities, members, recall);
     rest.resize(rest.size() - members.size());
     return limit;
   };
 
-  std::vector spreads(lists.spreads().begin(), lists.spreads().end());
-  std::ranges::sort(spreads);
-  const auto is_tight = [&](uint32_t list) {
-    return lists.spreads(list) < kTightSpread * spreads[spreads.size() / 2];
-  };
+  const std::vector<bool> tight = TightLists(lists);
+  const auto is_tight = [&](uint32_t list) { return tight[list]; };
   const auto tight_limit = set_apart(is_tight);
 
   // Queries that crowd together share their nearest list, whatever the base looks like there.
-  std::vector<size_t> crowds(spreads.size());
+  std::vector<size_t> crowds(tight.size());
   for (const uint32_t query : CountUpTo(probes.size())) ++crowds[probes[query].front()];
   const size_t crowd =
-      std::max({kFewestQueries, priorities.size() / 50, 3 * priorities.size() / crowds.size()});
+      std::max({kFewestInGroup, priorities.size() / 50, 3 * priorities.size() / crowds.size()});
   const auto is_crowded = [&](uint32_t list) { return crowds[list] >= crowd; };
   const auto crowded_limit = set_apart(is_crowded);
 
   // A list's heat is how many sampled queries probe it. A query's own visit does not count for itself.
-  std::vector<uint32_t> heats(spreads.size());
+  std::vector<uint32_t> heats(tight.size());
   for (const uint32_t list : probes.values) ++heats[list];
   std::vector<std::pair<uint32_t, double>> heats_and_recalls;
   heats_and_recalls.reserve(rest.size());

@@ -10,9 +10,24 @@
 
 namespace nearjoin::ivf {
 
+// The share of a query's neighbours that lie within the limit.
+double RecallOf(std::span<const double> priorities, double limit);
+
+// With fewer queries, a sample could find all its neighbours although the recall falls short.
+size_t FewestToVouch(double recall);
+
+// Whether a measurement with this standard error shows that the recall falls short.
+bool FallsShort(double measured, double error, double recall);
+
+// A group of queries is brought to the recall on its own once the sample has this many of them.
+inline constexpr size_t kFewestInGroup = 16;
+
 // The lowest limit at which the given queries show, with a margin, that others like them reach the recall.
 // `priorities` has, for each query, those of its true neighbours' lists.
 double LimitFor(const Ragged<double>& priorities, std::span<const uint32_t> queries, double recall);
+
+// By list, whether its rows lie far closer together than most lists'.
+std::vector<bool> TightLists(const Lists& lists);
 
 // A limit for each nearest list. The queries near tight lists, crowded lists and hot lists each reach the
 // recall on their own, as do the rest. `probes` are those under `common_limit`.

@@ -22,6 +22,8 @@ struct Outlook {
 
   // The reach of a list that costs `excess` more than the nearest. It rises with the excess.
   double ReachOf(double excess, double floor, Metric metric) const;
+  // That of the first list not probed. The lower it is, the more the query's answer is in doubt.
+  double NextReach(double floor, Metric metric) const { return ReachOf(next_excess, floor, metric); }
 };
 
 }  // namespace nearjoin::ivf

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/count_up.h"
+#include "ivf/far_reach.h"
 #include "ivf/ranking.h"
 #include "kernel/score.h"
 #include "kmeans/tree.h"
@@ -46,7 +47,9 @@ Router::Router(const Lists& lists, Metric metric, double spread_weight)
       spread_weight_(spread_weight),
       centroids_(CentroidsOf(lists.tree())),
       codebook_({centroids_, CountUpTo(centroids_.rows)}),
-      query_frame_(codebook_.frame) {
+      query_frame_(codebook_.frame),
+      mean_spread_(std::accumulate(lists.spreads().begin(), lists.spreads().end(), 0.0) /
+                   lists.spreads_size()) {
   const double scale = codebook_.frame.scale;
   const double tightest = std::ranges::min(lists.spreads());
   const std::span<int32_t> biases = codebook_.panel.biases();
@@ -128,7 +131,10 @@ Outlook Router::OutlookOf(const Matrix& query, const View& view, size_t probed) 
       const T* next = centroids + size_t{ranking[probed]} * dims;
       outlook.centre = query.Visit([&](const auto* values) { return Product(values, next, dims); });
       outlook.length = query.Visit([&](const auto* values) { return Norm(values, dims); });
-      outlook.spacing = std::sqrt(lists_.spreads(ranking[probed]));
+      // A list that was trained on one long row shows no spread, and would end the search. So each counts as
+      // having one more row, of the mean spread.
+      const double rows = lists_.sampled_rows(ranking[probed]);
+      outlook.spacing = std::sqrt((rows * lists_.spreads(ranking[probed]) + mean_spread_) / (rows + 1));
       return;
     }
     outlook.centre =
@@ -159,9 +165,8 @@ std::vector<uint32_t> Router::Doubtful(const FirstRound& first, std::span<const 
                                        const ProbeRule& rule) const {
   std::vector<uint32_t> doubtful;
   for (uint32_t query = 0; query < first.outlooks.size(); ++query) {
-    const Outlook& outlook = first.outlooks[query];
-    if (outlook.ReachOf(outlook.next_excess, floors[query], metric_) <= rule.reach())
-      doubtful.push_back(query);
+    const double next_reach = first.outlooks[query].NextReach(floors[query], metric_);
+    if (next_reach <= ReachUnder(rule, next_reach)) doubtful.push_back(query);
   }
   return doubtful;
 }
@@ -170,9 +175,11 @@ Ragged<uint32_t> Router::ProbeFurther(const Matrix& queries, const FirstRound& f
                                       std::span<const double> floors, const ProbeRule& rule,
                                       Pool& pool) const {
   return ChooseFor(queries, Doubtful(first, floors, rule), pool, [&](const View& view, auto& lists) {
+    const Outlook& outlook = first.outlooks[view.query];
+    const double reach = ReachUnder(rule, outlook.NextReach(floors[view.query], metric_));
     for (size_t rank = first.lists[view.query].size(); rank < view.ranking.size(); ++rank) {
       const double excess = view.ExcessOf(view.ranking[rank]);
-      if (!(first.outlooks[view.query].ReachOf(excess, floors[view.query], metric_) <= rule.reach())) break;
+      if (!(outlook.ReachOf(excess, floors[view.query], metric_) <= reach)) break;
       lists.push_back(view.ranking[rank]);
     }
   });

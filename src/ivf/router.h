@@ -83,6 +83,7 @@ class Router {
   Matrix centroids_;
   kmeans::Codebook codebook_;
   kmeans::Frame query_frame_;
+  double mean_spread_;
   double common_cost_ = 0;  // What the panel's biases leave out.
 };
 

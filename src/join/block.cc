@@ -219,7 +219,7 @@ double MostProbes(const Plan& plan) {
          static_cast<double>(plan.worker_bytes()) / kMemoryPerProbe;
 }
 
-// The sample ignores the threshold, so that a job with rare matches still has answers to learn from.
+// The sample ignores the threshold, so that queries without a match still show how far they would probe.
 double ThresholdIn(const JobSpec& spec, const Step& step) {
   return step.kind() == Step::ANSWER_SAMPLE ? -std::numeric_limits<double>::infinity() : ThresholdOf(spec);
 }

@@ -1,10 +1,12 @@
 #include "join/query_sample.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/arrow_status.h"
 #include "ivf/calibration.h"
+#include "ivf/limits.h"
 #include "ivf/sizing.h"
 #include "join/stripe.h"
 #include "plan/spec.h"
@@ -14,11 +16,8 @@ namespace nearjoin {
 namespace {
 
 constexpr size_t kQueriesPerHeldOut = 4;
-// Fewer answers cannot vouch for a recall.
-constexpr size_t kFewestAnswers = 32;
 // If probing would meet more than this share of the base, meeting all of it is as quick.
 constexpr double kLargestShare = 0.6;
-constexpr double kUncalibratedSpreadWeight = 0.25;
 
 enum AnswerColumn {
   kQueryVector = Rows::kVector,
@@ -49,7 +48,10 @@ std::span<const T> OfQuery(const arrow::RecordBatch& answers, AnswerColumn colum
 struct Answered {
   Answered(const JobSpec& spec, const Batch& answers, const std::vector<uint32_t>& chosen)
       : rows{Take(answers, ToArray(chosen))},
-        truth{.queries = rows.vectors(), .k = NeighboursSought(spec), .threshold = ThresholdOf(spec)} {
+        truth{.queries = rows.vectors(),
+              .k = NeighboursSought(spec),
+              .threshold = ThresholdOf(spec),
+              .most_matches = spec.k()} {
     for (const uint32_t query : chosen) {
       truth.lists.Append(OfQuery<uint32_t>(*answers, kNeighbourLists, query));
       truth.merits.Append(OfQuery<double>(*answers, kNeighbourMerits, query));
@@ -68,7 +70,10 @@ struct Answered {
 };
 
 uint64_t ExpectedSampleSize(const Plan& plan) {
-  return ivf::SampledQueries(ExpectedMatches(plan.queries()), plan.spec().k());
+  const uint64_t queries = ExpectedMatches(plan.queries());
+  // A quarter is held out, and the sample's size is a matter of chance.
+  const uint64_t to_vouch = ivf::FewestToVouch(plan.spec().recall()) * 3 / 2;
+  return std::max(ivf::SampledQueries(queries, plan.spec().k()), std::min(queries, to_vouch));
 }
 
 }  // namespace
@@ -138,24 +143,29 @@ Probing Calibrate(const JobSpec& spec, const StoredLists& stored, const Batch& a
   ProbeRule rule;
   rule.set_sampled_rows(RowsToMeet(spec, stored));
   recall = FullRecall();
+  const Answered measuring(spec, answers, held_out);
   if (spec.nprobe() > 0) {
     rule.set_nprobe(spec.nprobe());
-    rule.set_spread_weight(kUncalibratedSpreadWeight);
   } else {
-    if (seen.size() < kFewestAnswers) return {};
-    rule = ivf::Calibrate(lists, metric, Answered(spec, answers, seen).truth, spec.recall(), rule, pool);
+    // Queries without a match say nothing about where the others' matches lie.
+    const Answered calibrating(spec, answers, seen);
+    if (calibrating.truth.CountMatched() < ivf::FewestToVouch(spec.recall())) return {};
+    rule = ivf::Calibrate(lists, metric, calibrating.truth, spec.recall(), rule, pool);
   }
+  const ivf::Quality quality =
+      held_out.empty() ? ivf::Quality() : ivf::Evaluate(lists, metric, measuring.truth, rule, pool);
+  if (spec.nprobe() == 0 && (quality.share > kLargestShare ||
+                             ivf::FallsShort(quality.mean_recall, quality.standard_error, spec.recall()))) {
+    return {};
+  }
+  // With no match to measure it on, the recall is unknown, unless every list is probed.
+  const double unmeasured = spec.nprobe() >= lists.tree().leaves() ? 1 : NAN;
+  recall.set_mean(quality.queries > 0 ? quality.mean_recall : unmeasured);
+  recall.set_worst_tenth(quality.queries > 0 ? quality.worst_tenth_recall : unmeasured);
+  recall.set_sample_queries(quality.queries);
+  recall.set_mean_probes(quality.mean_probes);
   Probing probing;
-  if (!held_out.empty()) {
-    const ivf::Quality quality =
-        ivf::Evaluate(lists, metric, Answered(spec, answers, held_out).truth, rule, pool);
-    if (spec.nprobe() == 0 && quality.share > kLargestShare) return {};
-    recall.set_mean(quality.mean_recall);
-    recall.set_worst_tenth(quality.worst_tenth_recall);
-    recall.set_sample_queries(quality.queries);
-    recall.set_mean_probes(quality.mean_probes);
-    probing.set_mean_probes(quality.mean_probes);
-  }
+  probing.set_mean_probes(quality.mean_probes);
   recall.set_lists(lists.tree().leaves());
   *probing.mutable_rule() = std::move(rule);
   return probing;

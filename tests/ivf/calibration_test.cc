@@ -2,10 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <set>
 
 #include "base/count_up.h"
 #include "ivf/data.h"
+#include "ivf/limits.h"
 
 namespace nearjoin::ivf {
 namespace {
@@ -84,7 +86,7 @@ TEST(Calibration, LeavesOrdinaryQueriesToTheFirstRound) {
   }
 }
 
-TEST(Calibration, ReachesTheRecallOnMatchesHoweverRareTheyAre) {
+TEST(Calibration, ReachesTheRecallOnTheMatchesOfAThreshold) {
   Pool pool;
   const Vectors base = Blobs(16000, 40, 0.4, 0, 1), sample = Blobs(512, 40, 0.4, 0, 2),
                 others = Blobs(3000, 40, 0.4, 0, 3);
@@ -98,14 +100,49 @@ TEST(Calibration, ReachesTheRecallOnMatchesHoweverRareTheyAre) {
   std::vector<double> bests(unseen.merits.size());
   for (size_t query = 0; query < bests.size(); ++query) bests[query] = unseen.merits[query].front();
   std::ranges::sort(bests, std::greater());
-  for (const size_t matched : {2500, 600, 100}) {
+  for (const size_t matched : {2500, 1500, 900}) {
     seen.threshold = unseen.threshold = bests[matched];
+    ASSERT_GE(seen.CountMatched(), FewestToVouch(0.95));
     const ProbeRule rule = Calibrate(lists, Metric::kL2, seen, 0.95, {}, pool);
     EXPECT_GE(joiner.RecallOf(unseen, rule), 0.945) << matched;
     EXPECT_LE(share(rule), 1.25 * plain_share) << matched;
   }
-  seen.threshold = unseen.threshold = 0;
-  EXPECT_LE(share(Calibrate(lists, Metric::kL2, seen, 0.95, {}, pool)), plain_share);
+}
+
+TEST(Calibration, MeasuresOnlyTheRowsThatTheJobAsksFor) {
+  Pool pool;
+  const Vectors base = Blobs(4000, 1, 1, 0, 1), queries = Blobs(300, 1, 1, 0, 2);
+  const Lists lists = TrainOnAll(base.matrix(), 60, 64, Metric::kL2, pool);
+  const Joiner joiner(base, lists, Metric::kL2);
+  Truth truth = joiner.Answer(queries);
+  ProbeRule rule;
+  rule.set_nprobe(2);
+  const Quality all = Evaluate(lists, Metric::kL2, truth, rule, pool);
+  truth.most_matches = 1;
+  EXPECT_GT(Evaluate(lists, Metric::kL2, truth, rule, pool).mean_recall, all.mean_recall + 0.05);
+
+  truth.most_matches = truth.k;
+  std::vector<double> bests(truth.merits.size());
+  for (size_t query = 0; query < bests.size(); ++query) bests[query] = truth.merits[query].front();
+  std::ranges::sort(bests, std::greater());
+  truth.threshold = bests[9];
+  const Quality rare = Evaluate(lists, Metric::kL2, truth, rule, pool);
+  EXPECT_EQ(rare.queries, 10);
+  EXPECT_DOUBLE_EQ(rare.mean_recall, joiner.RecallOf(truth, rule));
+  EXPECT_EQ(rare.mean_probes, all.mean_probes);
+}
+
+TEST(Router, GoesFurtherUnderDotEvenIfTheNextListShowsNoSpread) {
+  Pool pool;
+  const Vectors queries = Blobs(50, 1, 1, 0, 2);
+  Lists lists = TrainOnAll(Blobs(4000, 1, 1, 0, 1).matrix(), 60, 64, Metric::kDot, pool);
+  for (int list = 0; list < lists.spreads_size(); list += 2) lists.set_spreads(list, 0);
+  ProbeRule rule;
+  rule.set_nprobe(1);
+  rule.set_reach(1);
+  const FirstRound first = Router(lists, Metric::kDot, 0).Probe(queries.matrix(), rule, pool);
+  for (const Outlook& outlook : first.outlooks)
+    EXPECT_TRUE(std::isfinite(outlook.NextReach(outlook.centre + 1, Metric::kDot)));
 }
 
 TEST(Router, SurroundsNearlyAllNeighboursWithFewLists) {

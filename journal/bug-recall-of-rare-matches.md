@@ -1,0 +1,20 @@
+# APPROX missed rare matches, and reported a high recall
+
+**Found by** an independent test of indexes.
+
+**How it showed.** With a threshold that 1% of the queries met, the job found 1 to 24% of the matches under dot, and 78 to 92% under
+l2 and cosine. It reported 0.93 or more.
+
+**Cause.** Where matches were rare, the calibration and the measurement both lowered the threshold until enough sampled queries had
+a "match". Those stand-ins were ordinary, easy queries, and outnumbered the true ones by up to 50 to 1. Both also counted the extra
+neighbour that a threshold's job seeks only to tell a cut-off.
+
+**Fix.** There are no stand-ins, and only the k rows asked for count. The join is exact if too few calibrating queries have a match to vouch for
+the recall: n queries can all be lucky with a chance of (recall - 0.005)^n, which must be as small as that of three standard errors.
+It is exact too if the held-out queries clearly fall short. Under `--nprobe`, a recall that nothing measured is null.
+
+**Tests.** `test_the_recall_under_a_threshold_is_that_of_the_matches`, `test_nprobe_claims_no_recall_where_the_sample_has_no_match` and
+`Calibration.MeasuresOnlyTheRowsThatTheJobAsksFor`.
+
+**Cost.** Such a job takes the time of an exact join with its threshold, after a training and a sample that were in vain. So does one with
+`--lists` and under 160 queries, at 0.95. Above a recall of 0.995 the smallest sample grows, to at most 1,980 queries.

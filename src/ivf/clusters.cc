@@ -1,0 +1,94 @@
+#include "ivf/clusters.h"
+
+#include <algorithm>
+#include <functional>
+#include <span>
+
+#include "base/count_up.h"
+#include "ivf/limits.h"
+
+namespace nearjoin::ivf {
+namespace {
+
+// A busy list is probed this many times as often as the mean one.
+constexpr double kBusyHeat = 3;
+
+using ListTest = std::function<bool(uint32_t list)>;
+
+// The queries whose nearest list passes the test, by cluster. Two such lists are in one cluster if a query
+// near one has a neighbour in the other.
+Ragged<uint32_t> ClustersAmong(const ListTest& passes, uint32_t lists, const Ragged<uint32_t>& homes,
+                               const Ragged<uint32_t>& probes) {
+  std::vector<uint32_t> parents = CountUpTo(lists);
+  const auto root_of = [&](uint32_t list) {
+    while (parents[list] != list) list = parents[list] = parents[parents[list]];
+    return list;
+  };
+  std::vector<uint32_t> queries = CountUpTo(probes.size());
+  std::erase_if(queries, [&](uint32_t query) { return !passes(probes[query].front()); });
+  for (const uint32_t query : queries) {
+    for (const uint32_t list : homes[query]) {
+      if (passes(list)) parents[root_of(list)] = root_of(probes[query].front());
+    }
+  }
+  std::vector<uint32_t> roots(queries.size());
+  std::ranges::transform(queries, roots.begin(),
+                         [&](uint32_t query) { return root_of(probes[query].front()); });
+  Ragged<uint32_t> clusters = GroupBy(roots, lists);
+  for (uint32_t& member : clusters.values) member = queries[member];
+  return clusters;
+}
+
+// Each cluster that falls short gets higher limits, in all the lists that pass the test and that its queries
+// touch. Returns the highest limit that it set.
+double RaiseAmong(const ListTest& passes, const Ragged<double>& priorities, const Ragged<uint32_t>& homes,
+                  const Ragged<uint32_t>& probes, double recall, std::vector<double>& limits) {
+  Ragged<double> lacks = priorities;
+  for (size_t query = 0; query < lacks.size(); ++query) {
+    for (double& lack : lacks.Mutable(query)) lack -= limits[probes[query].front()];
+  }
+  const std::vector<double> before = limits;
+  const Ragged<uint32_t> clusters = ClustersAmong(passes, limits.size(), homes, probes);
+  double highest = 0;
+  for (size_t cluster = 0; cluster < clusters.size(); ++cluster) {
+    if (clusters[cluster].size() < kFewestInGroup) continue;
+    const double lack = LimitFor(lacks, clusters[cluster], recall);
+    if (lack <= 0) continue;
+    for (const uint32_t query : clusters[cluster]) {
+      for (const std::span<const uint32_t> touched : {homes[query], probes[query]}) {
+        for (const uint32_t list : touched) {
+          if (!passes(list)) continue;
+          limits[list] = std::max(limits[list], before[list] + lack);
+          highest = std::max(highest, limits[list]);
+        }
+      }
+    }
+  }
+  return highest;
+}
+
+}  // namespace
+
+// Clusters are sought among tight lists and among busy ones too, since ordinary lists may link them all.
+void RaiseLimitsForClusters(const Lists& lists, const Ragged<double>& priorities,
+                            const Ragged<uint32_t>& homes, const Ragged<uint32_t>& probes, double recall,
+                            std::vector<double>& limits) {
+  const auto raise_among = [&](const ListTest& passes) {
+    return RaiseAmong(passes, priorities, homes, probes, recall, limits);
+  };
+  const std::vector<bool> tight = TightLists(lists);
+  const double highest = raise_among([&](uint32_t list) { return tight[list]; });
+  // The sample may have touched only some lists of a large cluster, and a high limit costs an easy one
+  // little.
+  for (uint32_t list = 0; list < limits.size(); ++list) {
+    if (tight[list]) limits[list] = std::max(limits[list], highest);
+  }
+
+  std::vector<uint32_t> heats(limits.size());
+  for (const uint32_t list : probes.values) ++heats[list];
+  const double busy_heat = kBusyHeat * probes.values.size() / heats.size();
+  raise_among([&](uint32_t list) { return heats[list] > busy_heat; });
+  raise_among([](uint32_t /*list*/) { return true; });
+}
+
+}  // namespace nearjoin::ivf

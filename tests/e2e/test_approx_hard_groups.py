@@ -1,0 +1,135 @@
+"""join --approx where the queries that matter are few, or harder than the rest."""
+
+import numpy as np
+import pytest
+from oracle import make_table, read_rows, read_table, write_inputs
+from vectors import neighbours_in, recalls
+
+QUERIES, BASE_ROWS, K = 10_000, 100_000, 10
+GROUP = np.arange(0, QUERIES, 50)
+
+
+def noise(rows, seed, dims=64):
+    return np.random.default_rng(seed).standard_normal((rows, dims), np.float32)
+
+
+def around(centres, rows, width, seed):
+    picks = np.random.default_rng(seed).integers(len(centres), size=rows)
+    return centres[picks] + np.float32(width) * noise(rows, seed + 100, centres.shape[1])
+
+
+def unit(vectors):
+    return vectors / np.linalg.norm(vectors, axis=1, keepdims=True)
+
+
+def in_clusters(width=0.35, dims=64):
+    centres = noise(300, seed=0, dims=dims)
+    return around(centres, QUERIES, width, seed=1), around(centres, BASE_ROWS, width, seed=2)
+
+
+def join_of(folder, queries, base, metric):
+    tables = make_table(queries), make_table(base)
+    return [*write_inputs(folder, *tables, row_group_size=5000), "-k", K, "--metric", metric]
+
+
+def recall_of_group(out, queries, base, group, metric):
+    merits = queries[group].astype(np.float64) @ base.T
+    if metric == "l2":
+        merits -= (base.astype(np.float64) ** 2).sum(axis=1) / 2
+    found = np.take_along_axis(merits, neighbours_in(out, K)[0][group], 1)
+    return (found >= np.partition(merits, -K, axis=1)[:, -K, None] - 1e-9).mean()
+
+
+def matches_in(out):
+    matches = {}
+    for row in read_table(out).to_pylist():
+        matches.setdefault(row["query_id"], set()).add(row["base_id"])
+    return matches
+
+
+def near_copies_outside_the_clusters(every):
+    queries, base = in_clusters(0.7, dims=128)
+    count = len(queries[::every])
+    base[:count] = noise(count, seed=3, dims=128)
+    queries[::every] = base[:count] + 0.2 * noise(count, seed=4, dims=128)
+    return unit(queries), unit(base), "dot", ["--min-score", 0.95]
+
+
+def one_dense_cloud(every):
+    queries, base = in_clusters()
+    centre = noise(1, seed=3)
+    base[::10] = around(centre, len(base[::10]), 0.1, seed=4)
+    queries[::every] = around(centre, len(queries[::every]), 0.1, seed=5)
+    return queries, base, "l2", ["--max-distance", 0.9]
+
+
+@pytest.mark.parametrize("every", [100, 12, 4])
+@pytest.mark.parametrize("make", [near_copies_outside_the_clusters, one_dense_cloud])
+def test_the_recall_under_a_threshold_is_that_of_the_matches(nearjoin, tmp_path, make, every):
+    queries, base, metric, threshold = make(every)
+    join = [*join_of(tmp_path, queries, base, metric), *threshold]
+    nearjoin.run(*join)
+    exact = matches_in(tmp_path / "out")
+    report = nearjoin.json(*join, "--approx")
+    found = matches_in(tmp_path / "out")
+    recall = np.mean([len(rows & found.get(query, set())) / len(rows) for query, rows in exact.items()])
+    assert recall >= 0.945
+    assert report["recall"]["mean"] == pytest.approx(recall, abs=0.04)
+    assert report["recall"]["sample_queries"] <= 1.5 * 256 / every
+    assert report["method"] == ("approx" if every == 4 else "exact")
+
+
+def test_nprobe_claims_no_recall_where_the_sample_has_no_match(nearjoin, tmp_path):
+    join = [*join_of(tmp_path, noise(200, seed=1), noise(2000, seed=2), "l2"), "--max-distance", 0.01]
+    recall = nearjoin.json(*join, "--approx", "--lists", 20, "--nprobe", 1)["recall"]
+    assert (recall["mean"], recall["worst_tenth"], recall["sample_queries"]) == (None, None, 0)
+    assert read_rows(tmp_path / "out") == []
+
+
+def test_a_hard_cluster_is_not_averaged_with_easy_ones(nearjoin, tmp_path):
+    queries, base = in_clusters()
+    easy, hard = noise(60, seed=3), noise(1, seed=4)
+    base[1::5], queries[1::2] = around(easy, BASE_ROWS // 5, 0.1, 5), around(easy, QUERIES // 2, 0.1, 6)
+    group = np.arange(0, QUERIES, 20)
+    base[::10], queries[group] = around(hard, BASE_ROWS // 10, 0.1, 7), around(hard, len(group), 0.1, 8)
+    join = [*join_of(tmp_path, queries, base, "l2"), "--approx"]
+    for seed in range(3):
+        assert nearjoin.json(*join, "--seed", seed)["pairs"] < QUERIES * BASE_ROWS / 4
+        assert recall_of_group(tmp_path / "out", queries, base, group, "l2") >= 0.945
+
+
+def test_queries_whose_neighbours_are_long_rows_under_dot(nearjoin, tmp_path):
+    queries, base = map(unit, in_clusters(dims=128))
+    base[:1000], queries[GROUP] = 2 * unit(noise(1000, 3, dims=128)), unit(noise(len(GROUP), 4, dims=128))
+    join = [*join_of(tmp_path, queries, base, "dot"), "--approx"]
+    for seed in range(3):
+        nearjoin.run(*join, "--seed", seed)
+        assert recall_of_group(tmp_path / "out", queries, base, GROUP, "dot") >= 0.945
+
+
+def test_queries_in_a_cloud_of_noise_beside_tight_clusters(nearjoin, tmp_path):
+    queries, base = (2 * vectors for vectors in in_clusters(0.05))
+    centre = 3 * noise(1, seed=3)
+    base[:20_000], queries[GROUP] = around(centre, 20_000, 1, seed=4), around(centre, len(GROUP), 1, seed=5)
+    assert (
+        nearjoin.json(*join_of(tmp_path, queries, base, "l2"), "--approx")["pairs"] < QUERIES * BASE_ROWS / 4
+    )
+    assert recall_of_group(tmp_path / "out", queries, base, GROUP, "l2") >= 0.945
+
+
+def test_the_sample_grows_to_vouch_for_a_high_recall(nearjoin, tmp_path):
+    queries, base = in_clusters()
+    report = nearjoin.json(*join_of(tmp_path, queries, base, "l2"), "--approx", "--recall", 0.999)
+    assert report["method"] == "approx"
+    assert report["recall"]["sample_queries"] > 350
+    assert recalls(tmp_path / "out", queries, base, K, "l2").mean() >= 0.994
+
+
+def test_nprobe_goes_by_the_distance_to_the_centroids_alone(nearjoin, tmp_path):
+    """Each query's copy is in its nearest list, although a tighter list may be nearly as near."""
+    centres = 1.5 * noise(40, seed=0, dims=16)
+    base = np.vstack([around(centres[:20], 10_000, 1, seed=1), around(centres[20:], 10_000, 0.1, seed=2)])
+    join = [*join_of(tmp_path, base[:3000], base, "l2"), "--approx", "--lists", 64, "--nprobe", 1]
+    nearjoin.run(*join)
+    # Rounding may put a row on the other side of a border that it nearly touches.
+    assert (neighbours_in(tmp_path / "out", K)[0][:, 0] != np.arange(3000)).sum() <= 3
