@@ -12,4 +12,4 @@ under AddressSanitizer and UndefinedBehaviorSanitizer.
 
 **Tests.** `test_the_test_files_that_the_makefile_names_exist`. On the old program with sanitizers, 9 of the 10 joins of `test_kernel_paths.py` fail.
 
-**Cost.** About an hour of one core to build, of which the longest file takes two minutes, and a quarter of an hour to run.
+**Cost.** About an hour of one core to build, of which the longest file takes two minutes, and nine minutes of one core to run.
