@@ -3,7 +3,7 @@
 **Found by** an independent test of indexes.
 
 **How it showed.** With a threshold that 1% of the queries met, the job found 1 to 24% of the matches under dot, and 78 to 92% under
-l2 and cosine. It reported 0.93 or more.
+l2 and cosine. It reported 0.93 or more. A later test saw 0.975 reported as 1, at `--recall 0.99`, where invalid rows had left 60 queries in the sample.
 
 **Cause.** Where matches were rare, the calibration and the measurement both lowered the threshold until enough sampled queries had
 a "match". Those stand-ins were ordinary, easy queries, and outnumbered the true ones by up to 50 to 1. Both also counted the extra
@@ -13,7 +13,8 @@ neighbour that a threshold's job seeks only to tell a cut-off.
 the recall: n queries can all be lucky with a chance of (recall - 0.005)^n, which must be as small as that of three standard errors.
 It is exact too if the held-out queries clearly fall short. Under `--nprobe`, a recall that nothing measured is null.
 
-**Tests.** `test_the_recall_under_a_threshold_is_that_of_the_matches`, `test_nprobe_claims_no_recall_where_the_sample_has_no_match` and
+**Tests.** `test_the_recall_under_a_threshold_is_that_of_the_matches`, `test_nprobe_claims_no_recall_where_the_sample_has_no_match`,
+`test_a_sample_that_invalid_rows_have_thinned_vouches_for_nothing` and
 `Calibration.MeasuresOnlyTheRowsThatTheJobAsksFor`.
 
 **Cost.** Such a job takes the time of an exact join with its threshold, after a training and a sample that were in vain. So does one with

@@ -125,6 +125,13 @@ def test_the_sample_grows_to_vouch_for_a_high_recall(nearjoin, tmp_path):
     assert recalls(tmp_path / "out", queries, base, K, "l2").mean() >= 0.994
 
 
+def test_a_sample_that_invalid_rows_have_thinned_vouches_for_nothing(nearjoin, tmp_path):
+    queries, base = in_clusters()
+    queries[np.arange(QUERIES) % 16 > 0] = np.nan
+    join = [*join_of(tmp_path, queries, base, "l2"), "--invalid", "skip", "--approx", "--recall", 0.99]
+    assert nearjoin.json(*join)["method"] == "exact"
+
+
 def test_nprobe_goes_by_the_distance_to_the_centroids_alone(nearjoin, tmp_path):
     """Each query's copy is in its nearest list, although a tighter list may be nearly as near."""
     centres = 1.5 * noise(40, seed=0, dims=16)
