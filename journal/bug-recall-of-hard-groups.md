@@ -28,6 +28,8 @@ checked against the queries that it was for. Under dot, a list that was trained 
 | Generated rows, 80,000 queries, no group | | | 1,153 to 1,262 | 1,401 to 1,483 |
 | Dot, loose clusters with a decaying spectrum, no group | | | 1,204 to 1,331 | 1,248 to 1,415 |
 
+In three alternate runs on a busy machine, the generated rows took 2.99, 3.09 and 4.29 CPU-seconds before, and 3.09, 3.12 and 3.27 after.
+
 **What failed.** With the clusters' limits raised first, the long rows still got 0.21 on one seed. The raise favours the very lists that the sample's
 queries are near, so the sample no longer showed a miss. It now comes last. Serving only the most doubtful queries gave 0.49 to 0.97, since
 under dot they need not look doubtful.

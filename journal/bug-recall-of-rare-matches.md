@@ -19,3 +19,5 @@ It is exact too if the held-out queries clearly fall short. Under `--nprobe`, a 
 
 **Cost.** Such a job takes the time of an exact join with its threshold, after a training and a sample that were in vain. So does one with
 `--lists` and under 160 queries, at 0.95. Above a recall of 0.995 the smallest sample grows, to at most 1,980 queries.
+CPU-seconds of three alternate runs on a busy machine: 10,000 x 100,000 with 1% of matches took 0.34 to 0.39 before and 0.57 to 0.63 after.
+80,000 x 1,000,000 with a threshold that nothing meets took 1.9 to 2.7 before and 12.7 to 13.5 after.

@@ -16,3 +16,5 @@ the repacking too, though they could change no answer.
 `tests/kernel/paths_test.cc` now holds each special path to brute force at its own size, and asserts that it was taken.
 
 **Cost.** A shard of at most 32,768 rows whose trial fails has its cells cut twice.
+CPU-seconds of three alternate runs on a busy machine: 5,000 x 32,000 clumped rows took 0.36 to 0.38 before and 0.38 to 0.42 after,
+and the sparse join above 0.53 to 0.60 before and 0.55 to 0.57 after.

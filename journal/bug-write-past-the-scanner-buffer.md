@@ -15,3 +15,4 @@ anything. The cell's limit had the same mistake, which only made a bound on memo
 Without a sanitizer the old program fails the latter only now and then, so CI runs both under AddressSanitizer.
 
 **Cost.** Up to a sixth fewer queries in a task at those dims.
+It could not be timed against the old program, which crashed in all three runs.
