@@ -186,8 +186,11 @@ def _require_shared_ids(arguments: Mapping[str, Any], copies: Mapping[str, Copy]
     if not arguments.get("exclude_self"):
         return False
     tables = {name: copies.get(name) or arguments[name] for name in PREFIXES}
-    numbered = [name for name in tables if _id_rule(arguments, name)[1] or has_only_vectors(tables[name])]
     is_one_version = arguments.get("query_version") == arguments.get("base_version")
+    is_read_alike = _id_rule(arguments, "queries") == _id_rule(arguments, "base")
+    if is_one_version and is_read_alike and not copies and tables["queries"] == tables["base"]:
+        return True
+    numbered = [name for name in tables if _id_rule(arguments, name)[1] or has_only_vectors(tables[name])]
     if numbered and not (len(numbered) == 2 and is_one_version and have_same_start(*tables.values())):
         raise UsageError(
             f"exclude_self compares ids, but those of {numbered[0]} are its row numbers, "

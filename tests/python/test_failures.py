@@ -70,6 +70,23 @@ def test_ctrl_c_cancels_a_job_on_a_cluster(start_long_job, cluster):
         nearjoin.wait("interrupted", cluster)
 
 
+def test_ctrl_c_cancels_a_job_whose_leader_is_slow_to_answer(start_long_job):
+    with nearjoin.local_cluster(1, threads=1) as cluster:
+        nodes = json.loads(cluster.read_text())["nodes"]
+        (leader,) = (node["pid"] for node in nodes if node["role"] == "coordinator")
+        script, _ = start_long_job(cluster=str(cluster), job_id="interrupted")
+        os.kill(leader, signal.SIGSTOP)
+        try:
+            os.killpg(script.pid, signal.SIGINT)
+            with pytest.raises(subprocess.TimeoutExpired):
+                script.wait(3)
+        finally:
+            os.kill(leader, signal.SIGCONT)
+        assert script.communicate(timeout=60)[0].startswith("KeyboardInterrupt")
+        with pytest.raises(nearjoin.CancelledError):
+            nearjoin.wait("interrupted", cluster)
+
+
 def has_ended(process):
     with suppress(psutil.NoSuchProcess):
         return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
