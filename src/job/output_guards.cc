@@ -4,6 +4,7 @@
 #include <format>
 #include <set>
 
+#include "job/input_paths.h"
 #include "plan/folders.h"
 #include "store/url.h"
 #include "table/listing.h"
@@ -31,11 +32,7 @@ void RequireOutsideState(const Plan& plan) {
 }
 
 void RequireOutsideInputs(const JobSpec& spec, const Inputs& inputs, Pool& store_pool) {
-  std::vector<std::string> paths = UrlsOf(spec.queries());
-  std::ranges::copy(UrlsOf(spec.base()), std::back_inserter(paths));
-  paths.push_back(spec.index());
-  paths.push_back(spec.exclude());
-  std::erase(paths, "");
+  const std::vector<std::string> paths = InputPaths(spec);
 
   // Any folder or file of an input may be a link that leads to the output.
   std::set<std::string> ways(paths.begin(), paths.end());

@@ -249,6 +249,10 @@ std::string RequireUtf8(const std::string& name, const std::string& url) {
               "rename it");
 }
 
+bool FindsAnythingAt(Store& store, const std::string& url) {
+  return store.Stat(url) || !store.ListNames(GlobRoot(url).value_or(url)).empty();
+}
+
 bool WouldTakeIn(const std::string& table_url, const std::string& url) {
   if (url == table_url) return true;
   const auto is_visible_in = [&](const std::string& root) {

@@ -57,6 +57,10 @@ DataFile Describe(const ListedFile& listed);
 // Returns the name, which was found at `url`. Throws kInput unless it is UTF-8, as records must be.
 std::string RequireUtf8(const std::string& name, const std::string& url);
 
+// Whether that is a file or a folder with anything in it. For a glob, it looks at the folder above the
+// wildcards.
+bool FindsAnythingAt(Store& store, const std::string& url);
+
 // Whether a file or folder written at `url` would be part of the table at `table_url`, or replace a part.
 bool WouldTakeIn(const std::string& table_url, const std::string& url);
 

@@ -7,7 +7,7 @@ from harness import Cluster, Nearjoin
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport():
     report = yield
-    if report.skipped and os.environ.get("NEARJOIN_FORBID_SKIPS"):
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("NEARJOIN_FORBID_SKIPS"):
         report.outcome, report.longrepr = "failed", f"this test may not be skipped: {report.longrepr[-1]}"
     return report
 

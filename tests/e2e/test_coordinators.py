@@ -10,7 +10,7 @@ import time
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from harness import CANCELLED, INPUT, INTERRUPTED, SUPERSEDED, wait_until
+from harness import CANCELLED, INPUT, INTERRUPTED, SUPERSEDED, UNAVAILABLE, wait_until
 from oracle import brute_force, make_table, read_rows
 
 HERE = "/proc/self/cwd"
@@ -156,6 +156,19 @@ def test_a_leader_without_a_share_leaves_a_new_job_to_a_standby(
     )
 
 
+def test_a_leader_without_the_input_refuses_nothing_while_its_standby_is_away(
+    nearjoin, cluster, join, blind_leader, tmp_path
+):
+    (tmp_path / "out").mkdir()
+    leader = blind_leader("out")
+    standby = next(node for node in cluster.coordinators if node is not leader)
+    cluster.kill(standby)
+    assert "the coordinator does not" in nearjoin.run(*join, "--patience", 15, code=UNAVAILABLE).stderr
+    client = nearjoin.start(*join)
+    cluster.restart(standby)
+    assert client.wait(60) == 0
+
+
 def test_a_job_that_no_coordinator_can_admit_is_refused_by_the_same_leader(nearjoin, cluster, join):
     leader = cluster.leader()
     join[join.index("--base") + 1] = f"{HERE}/misspelt.parquet"
@@ -190,6 +203,23 @@ def test_a_job_that_waited_does_not_replace_a_later_one(nearjoin, cluster, join,
         cluster.kill(cluster.leader())
     cluster.add_worker()
     assert earlier.wait(60) == SUPERSEDED
+
+
+def test_a_job_that_waits_for_workers_can_be_followed(nearjoin, cluster, join):
+    nearjoin.start(*join, "--min-workers", 2, "--job-id", "night")
+    wait_until(lambda: waiting_jobs(cluster))
+    assert activity(nearjoin, cluster) == "waiting for 2 workers, of which 1 are up"
+    follower = nearjoin.start("wait", "night", "--cluster", cluster.file)
+    assert "waiting for 2 workers" in follower.stderr.readline()
+    cluster.add_worker()
+    assert follower.wait(60) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="such a job is not stored, so no record could hold its cancel")
+def test_a_job_that_waits_for_workers_can_be_cancelled(nearjoin, cluster, join):
+    nearjoin.start(*join, "--min-workers", 2, "--job-id", "night")
+    wait_until(lambda: waiting_jobs(cluster))
+    nearjoin.run("cancel", "night", "--cluster", cluster.file)
 
 
 def test_ctrl_c_drops_a_job_that_waits_for_workers(nearjoin, cluster, join, tmp_path):

@@ -89,7 +89,7 @@ Future<Response> ClientService::Admit(Pending& pending) {
     admission = co_await Draft(pending);
   } catch (const Error& error) {
     const bool is_passing =
-        error.kind() == ErrorKind::kUnavailable && !dynamic_cast<const UnsharedOutput*>(&error);
+        error.kind() == ErrorKind::kUnavailable && !dynamic_cast<const UnsharedFolder*>(&error);
     if (is_passing || !submit.has_standbys()) throw;
     refusal = error;
   }
@@ -207,13 +207,22 @@ Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, bool 
     auto admission = co_await scope_.Try([&store = runtime_.store(), state_url = queue_.state_url(), job_id] {
       return Readmit(store, state_url, job_id);
     });
-    if (!admission && !is_confirmed) throw UnconfirmedError(queue_.state_url());
-    for (const JobStatus& waiting : WaitingJobs()) {
-      if (admission || waiting.job_id() != job_id) continue;
-      throw Error(ErrorKind::kUsage,
-                  std::format("job '{}' is not accepted yet: it is {}", job_id, waiting.activity()),
-                  "to drop it, stop the command that submits it");
+    for (const Pending& pending : pending_ | std::views::values) {
+      if (admission || pending.submit.job_id() != job_id || (cancels && !pending.is_waiting)) continue;
+      const JobStatus waiting = Waiting(pending).waiting();
+      // With no record to hold a cancel, its client could submit it to the next leader.
+      if (cancels) {
+        throw Error(ErrorKind::kUsage,
+                    std::format("job '{}' is not accepted yet: it is {}", job_id, waiting.activity()),
+                    "to drop it, stop the command that submits it");
+      }
+      co_await scope_.Sleep(seconds);
+      co_return waiting;
     }
+    // It may have been accepted here while the store was being read.
+    if (!admission && (queue_.Find(job_id) != nullptr || queue_.FindEnded(job_id) != nullptr))
+      co_return co_await Watch(job_id, seconds, cancels);
+    if (!admission && !is_confirmed) throw UnconfirmedError(queue_.state_url());
     if (!admission)
       throw Error(ErrorKind::kUsage, std::format("there is no job '{}'", job_id),
                   "`nearjoin status` lists jobs");

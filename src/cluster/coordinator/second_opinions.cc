@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <format>
 
+#include "job/input_paths.h"
 #include "plan/folders.h"
 #include "store/url.h"
 
@@ -96,10 +97,21 @@ void SecondOpinions::DoubtState(const Error& cause) {
 }
 
 Future<std::optional<Admission>> SecondOpinions::Draft(Submission submission, bool asks_workers, Life asker) {
-  auto admission = co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), submission,
-                                        asker] {
-    return store.Confirm([&] { return *asker ? nearjoin::Draft(store, submission, pool) : std::nullopt; });
-  });
+  std::optional<Admission> admission;
+  std::optional<Error> refusal;
+  try {
+    admission = co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), submission,
+                                     asker] {
+      return store.Confirm([&] { return *asker ? nearjoin::Draft(store, submission, pool) : std::nullopt; });
+    });
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable || !asks_workers) throw;
+    refusal = error;
+  }
+  if (refusal) {
+    co_await RequireSharedInputs(submission.spec);
+    throw Error(*refusal);
+  }
   if (!admission || !admission->is_draft) co_return admission;
   Tally tally;
   // A bucket is no mount, and a request from each worker would be dear.
@@ -110,10 +122,23 @@ Future<std::optional<Admission>> SecondOpinions::Draft(Submission submission, bo
   }
   if (*asker && 2 * tally.same >= tally.answered.size()) co_return admission;
   co_await GiveUp(admission->plan);
-  throw UnsharedOutput(
+  throw UnsharedFolder(
       ErrorKind::kUnavailable,
       std::format("the workers do not see what the coordinator writes to {}", submission.spec.out()),
       "give every node the same output folder: is it mounted on each machine?");
+}
+
+Future<> SecondOpinions::RequireSharedInputs(JobSpec spec) {
+  const auto unseen =
+      co_await scope_.Try([&store = runtime_.store(), spec] { return FindUnseenInput(store, spec); });
+  if (!unseen || roster_.alive() == 0) co_return {};
+  OpinionQuestion question;
+  *question.mutable_submit()->mutable_spec() = std::move(spec);
+  const Tally tally = co_await Poll(question, std::nullopt, roster_.SilenceLimit());
+  if (tally.same == 0 || 2 * tally.same < tally.answered.size()) co_return {};
+  throw UnsharedFolder(ErrorKind::kUnavailable,
+                       std::format("the workers find {}, and the coordinator does not", *unseen),
+                       "give every node the same inputs: are they mounted on each machine?");
 }
 
 Future<bool> SecondOpinions::GiveUp(const Plan& draft) {

@@ -1,7 +1,8 @@
 // Asks other nodes what they find in the store, since a coordinator alone cannot tell that it lacks a mount.
 //
 // One whose share is not mounted finds an empty folder on its own disk. So the state folder gets a random
-// identity, and the workers say which one they find. They also say whether they see a new job's output.
+// identity, and the workers say which one they find. They also say whether they see a new job's output,
+// and any input that the coordinator does not.
 // Before the leader refuses a job, each standby drafts it too, and one that succeeds takes over.
 #pragma once
 
@@ -18,7 +19,7 @@
 namespace nearjoin {
 
 // The fault is this machine's, so the client goes on asking: a standby may yet come up.
-struct UnsharedOutput : Error {
+struct UnsharedFolder : Error {
   using Error::Error;
 };
 
@@ -64,6 +65,8 @@ class SecondOpinions {
   // The voters are the living workers, unless `standbys` are given.
   Future<Tally> Poll(OpinionQuestion question, std::optional<std::string> own_finding, double seconds,
                      std::set<Address> standbys = {});
+  // Throws UnsharedFolder if most workers find an input that this coordinator does not.
+  Future<> RequireSharedInputs(JobSpec spec);
   Detached TryToAdmit(Address leader, OpinionQuestion question);
   Future<bool> GiveUp(const Plan& draft);
 

@@ -6,6 +6,7 @@
 
 #include "cluster/nodes.h"
 #include "cluster/worker/job_run.h"
+#include "job/input_paths.h"
 #include "plan/build.h"
 
 namespace nearjoin {
@@ -52,12 +53,14 @@ class Worker : public Node {
       if (found) message.mutable_opinion_answer()->set_found(*found);
       runtime_.Send(coordinator, std::move(message));
     };
-    scope_.Try(
-        Scope::Lane::kStore, 0, [&store = runtime_.store(), url = question.url()] { return store.Get(url); },
-        answer,
-        [answer](const Error& error) {
-          if (error.kind() != ErrorKind::kUnavailable) answer(std::nullopt);
-        });
+    const auto look = [&store = runtime_.store(), question]() -> std::optional<std::string> {
+      if (!question.has_submit()) return store.Get(question.url());
+      if (FindUnseenInput(store, question.submit().spec())) return std::nullopt;
+      return "";
+    };
+    scope_.Try(Scope::Lane::kStore, 0, look, answer, [answer](const Error& error) {
+      if (error.kind() != ErrorKind::kUnavailable) answer(std::nullopt);
+    });
   }
 
   void Route(const Address& from, Message message) {
