@@ -12,4 +12,4 @@ A check in the election alone leaves half a second in which a cancel is stored o
 
 **Test.** `CoordinatorTest`, `test_a_job_that_is_cancelled_as_the_leader_loses_the_state_stays_cancelled`, and the hazards `coordinator-loses-*` of the simulator and the fault run.
 
-**Cost.** Two reads of a small file for each call under `--state` on a file system, and one for each round of the election. A refusal takes two drafts. No row takes that path. A coordinator must be restarted after its `--state` was emptied on purpose.
+**Cost.** Two reads of a small file for each call under `--state` on a file system, and one for each round of the election. A refusal takes two drafts. No row takes that path. A tiny job on a busy machine took 144, 149 and 152 ms, against 134, 132 and 142 ms before, with the same digest; that includes the other fixes of commits. A coordinator must be restarted after its `--state` was emptied on purpose.
