@@ -1,0 +1,167 @@
+"""A job should keep within the memory, scratch and open files that it was accepted with."""
+
+import re
+import sys
+
+import numpy as np
+import psutil
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+from harness import INPUT, USAGE, peak_mib, wait_until
+from open_bugs import (
+    NIGHT,
+    known_issue,
+    noise,
+    npy_tables,
+    restart_workers,
+    setting_up,
+    status_after,
+)
+from oracle import make_table
+
+# The kernel's own count misses no peak. It includes the parent's pages, so the parent is a small one.
+PRINT_PEAK = """
+import resource, subprocess, sys
+code = subprocess.run(sys.argv[1:], stdout=subprocess.DEVNULL, timeout=240).returncode
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss // 1024)
+sys.exit(code)
+"""
+
+
+def texts(widths):
+    """Each differs from the others. The widths are multiples of 10."""
+    numbers = pc.utf8_lpad(pa.array(np.arange(len(widths))).cast(pa.string()), 10, "0")
+    return pc.binary_repeat(numbers, pa.array(widths // 10))
+
+
+def write_join(folder, queries, base, **options):
+    """Returns the start of the join's arguments."""
+    options = {"compression": "zstd", "use_dictionary": False, "row_group_size": 5000} | options
+    for name, table in [("queries", queries), ("base", base)]:
+        pq.write_table(table, folder / f"{name}.parquet", **options)
+    tables = ["--queries", folder / "queries.parquet", "--base", folder / "base.parquet"]
+    return ["join", *tables, "--threads", 2]
+
+
+@pytest.fixture
+def peak_under(nearjoin, tmp_path):
+    """peak_under(MiB of --memory, *arguments) gives the peak in MiB of a join that commits or is refused."""
+
+    def measure(memory, *arguments, out="out"):
+        options = ["--memory", f"{memory}M", "--out", tmp_path / out, "--quiet"]
+        with setting_up():
+            join = nearjoin.run(*arguments, *options, code=None, launcher=[sys.executable, "-c", PRINT_PEAK])
+            assert join.returncode in (0, USAGE, INPUT), join.stderr
+        return int(join.stdout)
+
+    return measure
+
+
+@pytest.fixture
+def few_queries():
+    return make_table(noise(100, 8, seed=1))
+
+
+@known_issue("the leader keeps a record for every block of every pass, and nothing bounds their number")
+def test_tiny_blocks_in_many_passes_do_not_exhaust_the_leader(nearjoin, start_cluster, tmp_path, trigger):
+    with setting_up():
+        cluster = start_cluster(2, "--threads", 1, "--memory", "1G")
+        (leader,) = cluster.coordinators
+        # The test ends the leader at 1 GiB. This protects the machine if the test is too slow for that.
+        psutil.Process(leader["pid"]).rlimit(psutil.RLIMIT_DATA, (8 << 30, 8 << 30))
+        job = ["join", *npy_tables(tmp_path, 1_000_000, 300, 4), "-k", 1, "--out", tmp_path / "out", *NIGHT]
+        layout = ["--block-rows", 1 if trigger else 100_000, "--passes", 64]
+        client = nearjoin.start(*job, *layout, "--cluster", cluster.file, "--quiet")
+        wait_until(lambda: peak_mib(leader["pid"]) > 1024 or client.poll() is not None, 120)
+        peak = peak_mib(leader["pid"])
+        cluster.kill(leader)
+    assert peak <= 1024
+
+
+@known_issue("stripes are sized by the table's average row")
+def test_memory_holds_when_the_rows_with_long_text_are_similar(tmp_path, peak_under, trigger):
+    random = np.random.default_rng(0)
+    centres, topic = 5 * noise(20, 32, seed=2), random.integers(20, size=200_000)
+    is_long = (topic if trigger else random.permutation(topic)) == 0
+    base = make_table(centres[topic] + noise(len(topic), 32), text=texts(np.where(is_long, 40_000, 10)))
+    queries = make_table(centres[topic[:500]] + noise(500, 32, seed=1))
+    assert peak_under(200, *write_join(tmp_path, queries, base), "--base-columns", "text", "-k", 2) <= 200
+
+
+@known_issue("beside a carried column, an id is taken to have at most 64 bytes")
+def test_memory_holds_with_long_base_ids_and_a_carried_column(tmp_path, peak_under, trigger):
+    base = make_table(noise(300_000, 16), texts(np.full(300_000, 1000)), price=np.arange(300_000))
+    join = write_join(tmp_path, make_table(noise(10_000, 16, seed=1)), base)
+    assert peak_under(300, *join, *(["--base-columns", "price"] if trigger else [])) <= 300
+
+
+@known_issue("the average row includes the row groups that the filter rules out")
+def test_memory_holds_when_a_filter_keeps_the_longer_rows(tmp_path, peak_under, few_queries, trigger):
+    is_kept = np.arange(1_000_000 if trigger else 100_000) < 100_000
+    columns = {"text": texts(np.where(is_kept, 3000, 10)), "kind": is_kept.astype(np.int64)}
+    join = write_join(tmp_path, few_queries, make_table(noise(len(is_kept), 8), **columns))
+    assert peak_under(200, *join, "--base-columns", "text", "--base-where", "kind = 1", "-k", 3) <= 200
+
+
+@known_issue("a range of rows is read whole before its size is checked")
+def test_memory_holds_when_the_rows_with_long_text_are_adjacent(tmp_path, peak_under, few_queries, trigger):
+    rows = np.arange(1_000_000)
+    is_long = rows < 2000 if trigger else rows % 500 == 0
+    base = make_table(noise(len(rows), 8), text=texts(np.where(is_long, 100_000, 10)))
+    join = write_join(tmp_path, few_queries, base, row_group_size=10_000, write_batch_size=8)
+    assert peak_under(200, *join, "--base-columns", "text", "-k", 3) <= 200
+
+
+@known_issue("the plan counts nothing for Parquet footers")
+def test_memory_holds_with_a_large_footer(tmp_path, peak_under, few_queries, trigger):
+    unread = {f"c{number}": np.zeros(100_000, np.int8) for number in range(300)}
+    base = make_table(noise(100_000, 8), **unread)
+    join = write_join(tmp_path, few_queries, base, row_group_size=140 if trigger else 100_000)
+    assert peak_under(200, *join) <= 200
+
+
+@known_issue("the plan counts nothing for the footer of the file that the parts become")
+def test_memory_holds_while_many_parts_become_one_file(tmp_path, peak_under, trigger):
+    columns = {f"c{number}": np.arange(1000, dtype=np.int32) for number in range(300)}
+    join = write_join(tmp_path, make_table(noise(3000, 8, seed=1)), make_table(noise(1000, 8), **columns))
+    options = ["--base-columns", ",".join(columns), "--block-rows", 5, "-k", 1]
+    assert peak_under(200, *join, *options, out="out.parquet" if trigger else "out") <= 200
+
+
+@known_issue("all queries with one id are gathered in one place to be checked")
+def test_memory_holds_while_often_repeated_query_ids_are_refused(tmp_path, peak_under, trigger):
+    rows = 12_000_000
+    queries = make_table(noise(rows, 2), np.arange(rows) % (2 if trigger else rows - 1))
+    join = write_join(
+        tmp_path, queries, make_table(noise(100, 2)), compression="none", row_group_size=1 << 20
+    )
+    assert peak_under(200, *join, "-k", 1) <= 200
+
+
+@known_issue("each page on scratch repeats the schema, and the plan allows only an eighth for that")
+def test_the_scratch_that_a_refusal_asks_for_is_enough_for_many_columns(nearjoin, tmp_path, trigger):
+    with setting_up():
+        count = 100 if trigger else 10
+        rows = 15_000_000 // (count + 10)
+        columns = {f"c{number}": np.arange(rows) for number in range(count)}
+        join = write_join(tmp_path, make_table(noise(20, 16, seed=1)), make_table(noise(rows, 16), **columns))
+        join += ["--base-columns", ",".join(columns), "-k", 2, "--memory", "200M", "--out", tmp_path / "out"]
+        refusal = nearjoin.run(*join, "--scratch-size", "1M", code=None)
+        asked = re.search(r"needs (\d+) MiB of scratch", refusal.stderr)[1]
+        again = nearjoin.run(*join, "--scratch-size", f"{asked}M", code=None)
+    assert again.returncode == 0, again.stderr
+
+
+@known_issue("every file on scratch stays open, and the plan does not count them")
+def test_an_accepted_job_keeps_within_the_limit_on_open_files(nearjoin, start_cluster, tmp_path, trigger):
+    with setting_up():
+        cluster = start_cluster(1, "--threads", 1, "--memory", "200M")
+        restart_workers(cluster, cluster.workers, launcher=["prlimit", f"--nofile={64 if trigger else 1024}"])
+        job = ["join", *npy_tables(tmp_path, 100, 1_500_000, 64), "--out", tmp_path / "out", *NIGHT]
+        submission = nearjoin.run(*job, "--cluster", cluster.file, "--detach", code=None)
+        if "open files" in submission.stderr:
+            return
+        status = status_after(cluster)
+    assert status["state"] == "committed", (status["activity"], status["failure"], status["sat_out"])
