@@ -56,6 +56,12 @@ bool HasStatus(const Outcome& outcome, int status) {
   return !outcome.IsSuccess() && StatusOf(outcome.GetError()) == status;
 }
 
+// Status 404 is not enough: a proxy may send it while the server behind it is away.
+template <typename Outcome>
+bool IsMissing(const Outcome& outcome) {
+  return HasStatus(outcome, 404) && outcome.GetError().GetExceptionName() == "NoSuchKey";
+}
+
 // Status 200 proves little. A proxy may send it, and S3 sends it before it has completed an upload.
 // Only an ETag shows that there is an object.
 template <typename Outcome>

@@ -43,6 +43,8 @@ std::string HintFor(const S3Error& error) {
 bool IsPassing(const S3Error& error) {
   const int status = StatusOf(error);
   if (IsCertificateFault(error) || status == 501) return false;
+  // Such as a proxy's own page, while the server behind it is away.
+  if (status == 404 && error.GetExceptionName().empty()) return true;
   // The first three are bodies that were damaged on the way. NoSuchUpload follows a completion whose reply
   // was lost.
   static const std::set<std::string> kPassingCodes = {"BadDigest", "IncompleteBody",

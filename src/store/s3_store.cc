@@ -29,11 +29,6 @@ constexpr int kRounds = 3;
 // A server takes about a second over each page of keys.
 constexpr size_t kDeletesAtOnce = 8;
 
-template <typename Outcome>
-bool IsMissing(const Outcome& outcome) {
-  return HasStatus(outcome, 404) && outcome.GetError().GetExceptionName() != "NoSuchBucket";
-}
-
 // The SDK takes any XML for a listing, such as a proxy's page, and finds no keys in it.
 model::ListObjectsV2Outcome RequireListing(model::ListObjectsV2Outcome outcome) {
   if (!outcome.IsSuccess()) return outcome;
@@ -205,10 +200,11 @@ class S3Store final : public Store {
     return retries_.Run([&] { return RequireListing(client_.ListObjectsV2(request)); });
   }
 
-  // The reply to a HEAD has no body, so wrong keys and an expired token look alike. A GET tells them apart.
+  // The reply to a HEAD has no body, so wrong keys and an expired token look alike, as do a missing object
+  // and a proxy's 404 page. A GET tells them apart.
   model::HeadObjectOutcome Head(const std::string& url) {
     auto head = RequireETag(client_.HeadObject(RequestFor<model::HeadObjectRequest>(url)));
-    if (!HasStatus(head, 400) && !HasStatus(head, 403)) return head;
+    if (!HasStatus(head, 400) && !HasStatus(head, 403) && !HasStatus(head, 404)) return head;
     const auto get = client_.GetObject(RequestFor<model::GetObjectRequest>(url).WithRange("bytes=0-0"));
     if (get.IsSuccess() || HasStatus(get, 416))
       return UnconvincingReply("a HEAD was refused, and a GET was not");
@@ -221,11 +217,7 @@ class S3Store final : public Store {
     request.SetHeadersReceivedEventHandler(
         [&](const Aws::Http::HttpRequest*, const HttpResponse* reply) { on_headers(*reply); });
     request.SetResponseStreamFactory([&] { return Aws::New<ReplyBody>("nearjoin", on_bytes); });
-    auto outcome = RequireETag(client_.GetObject(request));
-    // Such as a proxy's own page, while the server behind it is away.
-    if (HasStatus(outcome, 404) && outcome.GetError().GetExceptionName().empty())
-      return UnconvincingReply("status 404 came with no S3 error");
-    return outcome;
+    return RequireETag(client_.GetObject(request));
   }
 
   // Asks for the part of `out` after the first `done` bytes, and adds what arrives to `done`.

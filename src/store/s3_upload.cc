@@ -116,7 +116,7 @@ class MultipartUpload final : public Upload {
   template <typename Attempt>
   void Replace(const Attempt& attempt) {
     auto outcome = session_.retries.Run(attempt);
-    if (replaced_etag_ && (HasStatus(outcome, 412) || HasStatus(outcome, 404))) throw Overtaken();
+    if (replaced_etag_ && (HasStatus(outcome, 412) || IsMissing(outcome))) throw Overtaken();
     ResultOf(std::move(outcome), "write", url_);
   }
 
@@ -176,7 +176,7 @@ bool PutS3Object(S3Session& session, const std::string& url, std::string_view by
   // reads find. If it has our very bytes, writing them over it changes nothing, and makes it whole.
   if (const auto etag = ETagIfSame(outcome.GetError(), bytes)) {
     outcome = put([&](auto& request) { request.SetIfMatch(*etag); });
-    if (!HasStatus(outcome, 412) && !HasStatus(outcome, 404)) ResultOf(std::move(outcome), "write", url);
+    if (!HasStatus(outcome, 412) && !IsMissing(outcome)) ResultOf(std::move(outcome), "write", url);
   }
   return false;
 }

@@ -30,6 +30,13 @@ Handler Answer(const std::string& body, const std::string& etag = "\"v1\"") {
   };
 }
 
+Handler ProxyPage(int status, const std::string& text = "Back soon") {
+  return [=](const httplib::Request&, httplib::Response& response) {
+    response.status = status;
+    response.set_content(text, "text/html");
+  };
+}
+
 // A server on loopback that gives the scripted replies in turn, and then repeats the last.
 class S3Faults : public testing::Test {
  protected:
@@ -76,10 +83,10 @@ TEST_F(S3Faults, AConflictIsRetriedUntilSomeoneWins) {
 }
 
 TEST_F(S3Faults, ARefusalForAWriteThatThenFailedIsNotAnObject) {
-  script = {Refuse(500, "InternalError"), Refuse(412, "PreconditionFailed"), Refuse(404, "NoSuchKey"),
-            Answer("")};
+  script = {Refuse(500, "InternalError"), Refuse(412, "PreconditionFailed"), Refuse(404, ""),
+            Refuse(404, "NoSuchKey"), Answer("")};
   EXPECT_TRUE(store->PutIfAbsent(url, "mine"));
-  EXPECT_EQ(requests, 4);
+  EXPECT_EQ(requests, 5);
 }
 
 TEST_F(S3Faults, HalfAnObjectIsWrittenAgainOnlyIfItHasTheSameBytes) {
@@ -111,15 +118,15 @@ TEST_F(S3Faults, AnUploadQuotesTheETagThatItReplaces) {
 }
 
 TEST_F(S3Faults, AnOverloadedStoreMustSayTwiceThatAnObjectIsMissing) {
-  script = {Refuse(404, "NoSuchKey"), Refuse(429, "TooManyRequests"),
-            Answer("there"),          Refuse(404, "NoSuchKey"),
-            Answer("there"),          Refuse(404, "NoSuchKey")};
+  script = {Refuse(404, ""), Refuse(404, "NoSuchKey"), Refuse(429, "TooManyRequests"),
+            Answer("there"), Refuse(404, ""),          Refuse(404, "NoSuchKey"),
+            Answer("there"), Refuse(404, "NoSuchKey")};
   EXPECT_FALSE(store->Stat(url));
-  EXPECT_EQ(requests, 1);
+  EXPECT_EQ(requests, 2);
   EXPECT_EQ(store->Get(url), "there");
   EXPECT_TRUE(store->Stat(url));
   EXPECT_FALSE(store->Get(url));
-  EXPECT_EQ(requests, 7);
+  EXPECT_EQ(requests, 9);
 }
 
 TEST_F(S3Faults, OneFalseAbsenceIsNotAChangedInput) {
@@ -147,19 +154,37 @@ TEST_F(S3Faults, ARefusedHeadIsJudgedByAGet) {
 }
 
 TEST_F(S3Faults, AProxysPageIsNeitherAnObjectNorItsAbsence) {
-  const auto page = [](int status) -> Handler {
-    return [=](const httplib::Request&, httplib::Response& response) {
-      response.status = status;
-      response.set_content("Back soon", "text/plain");
-    };
-  };
-  script = {page(200), Answer(""),           page(200), page(404),     Answer("record"),
-            page(200), Answer("0123456789"), page(200), Answer("four")};
+  script = {ProxyPage(200), Answer(""),           ProxyPage(200), ProxyPage(404), Answer("record"),
+            ProxyPage(200), Answer("0123456789"), ProxyPage(200), Answer("four")};
   store->Put(url, "mine");
   EXPECT_EQ(requests, 2);
   EXPECT_EQ(store->Get(url), "record");
   EXPECT_EQ(Read(), "2345");
   EXPECT_EQ(store->Stat(url)->size, 4);
+}
+
+TEST_F(S3Faults, A404ToAHeadIsJudgedByAGet) {
+  script = {ProxyPage(404), Answer("four")};
+  EXPECT_THAT(store->Stat(url), testing::Optional(Field(&ObjectInfo::size, 4)));
+  script = {Refuse(404, "NoSuchKey")};
+  EXPECT_FALSE(store->Stat(url));
+  script = {Refuse(404, "NoSuchBucket")};
+  EXPECT_THAT([&] { store->Stat(url); }, Fails(ErrorKind::kInput, "NoSuchBucket"));
+}
+
+TEST_F(S3Faults, AProxys404IsAPassingFaultOfEveryCall) {
+  script = {ProxyPage(404, "<html><body>No such page</body></html>")};
+  const auto passes = Fails(ErrorKind::kUnavailable, "HTTP status 404");
+  EXPECT_THAT([&] { store->Stat(url); }, passes);
+  EXPECT_THAT([&] { store->Get(url); }, passes);
+  EXPECT_THAT([&] { Read(); }, passes);
+  EXPECT_THAT([&] { store->List(url); }, passes);
+  EXPECT_THAT([&] { store->Put(url, "mine"); }, passes);
+  EXPECT_THAT([&] { store->PutIfAbsent(url, "mine"); }, passes);
+  EXPECT_THAT([&] { store->Delete(url); }, passes);
+  requests = 0;
+  script.insert(script.begin(), Answer("old"));
+  EXPECT_THAT([&] { store->StartUpload(url)->Finish(); }, passes);
 }
 
 TEST_F(S3Faults, AWriteCarriesItsChecksum) {
@@ -260,7 +285,8 @@ TEST_F(S3Faults, AKeyWithTwoSlashesIsListedAndAskedForAsItIs) {
 }
 
 TEST_F(S3Faults, AnUploadIsCompleteOnlyOnceTheStoreNamesTheObject) {
-  script = {Refuse(404, "NoSuchKey"),
+  script = {Refuse(404, ""),
+            Refuse(404, "NoSuchKey"),
             Answer(""),
             Answer("<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>"),
             Answer(""),
