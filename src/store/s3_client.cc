@@ -5,6 +5,7 @@
 #include <aws/core/config/EndpointResolver.h>
 #include <aws/core/http/curl/CurlHttpClient.h>
 #include <aws/core/http/standard/StandardHttpRequest.h>
+#include <aws/core/http/standard/StandardHttpResponse.h>
 #include <aws/crt/io/Bootstrap.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -13,6 +14,8 @@
 #include <csignal>
 #include <filesystem>
 #include <mutex>
+
+#include "store/s3_keys.h"
 
 namespace nearjoin {
 namespace {
@@ -28,6 +31,18 @@ constexpr long kReceiveBytes = 256 << 10;
 class HttpClient final : public Aws::Http::CurlHttpClient {
  public:
   using CurlHttpClient::CurlHttpClient;
+
+  // Without keys the SDK sends a request unsigned, and the store's refusal would look like a lasting one.
+  std::shared_ptr<Aws::Http::HttpResponse> MakeRequest(
+      const std::shared_ptr<Aws::Http::HttpRequest>& request,
+      Aws::Utils::RateLimits::RateLimiterInterface* read_limiter,
+      Aws::Utils::RateLimits::RateLimiterInterface* write_limiter) const override {
+    if (!S3Keys::FailedThisThread()) return CurlHttpClient::MakeRequest(request, read_limiter, write_limiter);
+    auto unsent = std::make_shared<Aws::Http::Standard::StandardHttpResponse>(request);
+    unsent->SetClientErrorType(Aws::Client::CoreErrors::MISSING_AUTHENTICATION_TOKEN);
+    unsent->SetClientErrorMessage("the source of the AWS credentials gave none");
+    return unsent;
+  }
 
  private:
   // Curl sees no progress in bytes that wait in the kernel. With megabytes there, a slow upload would be
@@ -117,7 +132,8 @@ std::unique_ptr<Aws::S3::S3Client> MakeS3Client() {
   config.payloadSigningPolicy = Aws::Client::AWSAuthV4Signer::PayloadSigningPolicy::Never;
   config.checksumConfig.requestChecksumCalculation = Aws::Client::RequestChecksumCalculation::WHEN_REQUIRED;
   config.checksumConfig.responseChecksumValidation = Aws::Client::ResponseChecksumValidation::WHEN_REQUIRED;
-  return std::make_unique<Aws::S3::S3Client>(config);
+  return std::make_unique<Aws::S3::S3Client>(std::make_shared<S3Keys>(config), /*endpointProvider=*/nullptr,
+                                             config);
 }
 
 }  // namespace nearjoin

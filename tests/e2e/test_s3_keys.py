@@ -1,0 +1,107 @@
+"""Short-lived S3 keys whose source is away, against a real MinIO."""
+
+import json
+import os
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+from harness import INPUT, UNAVAILABLE
+from minio import Minio
+from oracle import brute_force, make_table, read_rows, write_inputs
+
+QUERIES = make_table(np.random.default_rng(0).normal(size=(20, 8)).astype(np.float32))
+BASE = make_table(np.random.default_rng(1).normal(size=(300, 8)).astype(np.float32))
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with Minio(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+@pytest.fixture
+def bucket(minio):
+    name = minio.new_bucket().removeprefix("s3://")
+    pq.write_table(BASE, f"{name}/base.parquet", filesystem=minio.filesystem)
+    return name
+
+
+@pytest.fixture
+def join(bucket, tmp_path):
+    """Reads the base from the bucket, and writes to the last argument."""
+    arguments = write_inputs(tmp_path, QUERIES, BASE)
+    arguments[arguments.index("--base") + 1] = f"s3://{bucket}/base.parquet"
+    return [arguments[0], "-k", 5, *arguments[1:]]
+
+
+def without_keys(minio):
+    return minio.env | {"AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": ""}
+
+
+def keys_from_a_process(minio, folder, first_failure, last_failure):
+    """The keys are always about to expire, so each request asks for new ones. The calls count from 1."""
+    keys = {"Version": 1, "AccessKeyId": minio.access_key, "SecretAccessKey": minio.secret_key}
+    (folder / "keys.json").write_text(json.dumps(keys | {"Expiration": "SOON"}))
+    (folder / "keys.sh").write_text(f"""
+        cd "$(dirname "$0")"
+        echo >> calls
+        call=$(wc -l < calls)
+        [ $call -ge {first_failure} ] && [ $call -le {last_failure} ] && exit 1
+        sed "s/SOON/$(date -u -d +4sec +%FT%TZ)/" keys.json
+    """)
+    (folder / "config").write_text(f"[default]\ncredential_process = /bin/sh {folder}/keys.sh\n")
+    return without_keys(minio) | {"AWS_CONFIG_FILE": str(folder / "config")}
+
+
+@pytest.fixture
+def another_identity():
+    """The variable that offers keys which the store does not know, after every other source."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            keys = {"AccessKeyId": "other", "SecretAccessKey": "other", "Token": "other"}
+            body = json.dumps(keys | {"Expiration": "2099-01-01T00:00:00Z"}).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield {"AWS_CONTAINER_CREDENTIALS_FULL_URI": f"http://127.0.0.1:{server.server_port}/"}
+        server.shutdown()
+
+
+@pytest.mark.parametrize("first_failure", [1, 2, 4])
+def test_a_job_waits_for_its_keys(nearjoin, minio, join, tmp_path, first_failure):
+    nearjoin.run(*join, env=keys_from_a_process(minio, tmp_path, first_failure, 12))
+    assert read_rows(join[-1]) == brute_force(QUERIES, BASE, 5)
+    assert os.path.getsize(tmp_path / "calls") > 12
+
+
+def test_a_failed_renewal_does_not_change_the_identity(nearjoin, minio, join, tmp_path, another_identity):
+    nearjoin.run(*join, env=keys_from_a_process(minio, tmp_path, 2, 6) | another_identity)
+    assert read_rows(join[-1]) == brute_force(QUERIES, BASE, 5)
+
+
+def test_a_source_that_stays_away_is_named(nearjoin, minio, bucket, tmp_path):
+    env = keys_from_a_process(minio, tmp_path, 1, 10**9)
+    refusal = nearjoin.run("digest", f"s3://{bucket}/out.parquet", env=env, code=UNAVAILABLE).stderr
+    assert "the source of the AWS credentials gave none" in refusal
+
+
+def test_with_no_source_only_a_public_bucket_is_read(nearjoin, minio, bucket, join):
+    assert "AccessDenied" in nearjoin.run(*join, env=without_keys(minio), code=INPUT).stderr
+    anyone_reads = {
+        "Effect": "Allow",
+        "Principal": {"AWS": ["*"]},
+        "Action": ["s3:GetObject", "s3:ListBucket"],
+        "Resource": [f"arn:aws:s3:::{bucket}", f"arn:aws:s3:::{bucket}/*"],
+    }
+    policy = {"Version": "2012-10-17", "Statement": [anyone_reads]}
+    minio.client.put_bucket_policy(Bucket=bucket, Policy=json.dumps(policy))
+    nearjoin.run(*join, env=without_keys(minio))
+    assert read_rows(join[-1]) == brute_force(QUERIES, BASE, 5)
