@@ -1,6 +1,7 @@
 #include "node/local_cluster.h"
 
 #include <spdlog/fmt/ranges.h>
+#include <sys/file.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -16,6 +17,7 @@
 #include "node/cluster_access.h"
 #include "node/machine.h"
 #include "node/processes.h"
+#include "store/posix_files.h"
 
 namespace nearjoin {
 namespace {
@@ -36,27 +38,81 @@ struct LocalNode {
 struct LocalCluster {
   std::string address;
   std::vector<LocalNode> nodes;
-
-  std::vector<pid_t> RunningProcesses() const {
-    std::vector<Command> commands;
-    commands.reserve(nodes.size());
-    for (const LocalNode& node : nodes) commands.push_back(node.command);
-    return FindProcesses(commands);
-  }
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, role, pid, command)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalCluster, address, nodes)
 
+bool IsNodeCommand(const Command& command) {
+  return command.size() > 3 && (command[1] == "coordinator" || command[1] == "worker") &&
+         command[2] == "--dir";
+}
+
+fs::path NodeFolder(const LocalNode& node) { return node.command[3]; }
+
+// The folder that the cluster was started in.
+fs::path HomeOf(const LocalCluster& cluster) { return NodeFolder(cluster.nodes.front()).parent_path(); }
+
 std::optional<LocalCluster> ReadCluster(const fs::path& folder) {
   const fs::path file = folder / kClusterFileName;
   if (!fs::exists(file)) return std::nullopt;
+  const auto foreign = [&] {
+    return Error(ErrorKind::kUsage, std::format("{} is not from `nearjoin cluster up`", file.string()),
+                 "choose another --dir");
+  };
   try {
-    return nlohmann::json::parse(std::ifstream(file)).get<LocalCluster>();
+    auto cluster = nlohmann::json::parse(std::ifstream(file)).get<LocalCluster>();
+    if (cluster.nodes.empty() || !std::ranges::all_of(cluster.nodes, IsNodeCommand, &LocalNode::command))
+      throw foreign();
+    return cluster;
   } catch (const nlohmann::json::exception&) {
-    throw Error(ErrorKind::kUsage, std::format("{} is not from `nearjoin cluster up`", file.string()),
-                "choose another --dir");
+    throw foreign();
   }
+}
+
+// Whether the cluster that `folder` describes is still another folder's. A folder that was moved takes its
+// cluster along.
+bool IsCopy(const LocalCluster& cluster, const fs::path& folder) {
+  if (std::error_code gone; fs::equivalent(HomeOf(cluster), folder, gone)) return false;
+  try {
+    const std::optional<LocalCluster> original = ReadCluster(HomeOf(cluster));
+    return original && original->address == cluster.address;
+  } catch (const std::exception&) {
+    return true;  // Such as another user's, which we may not read.
+  }
+}
+
+std::vector<pid_t> RunningProcesses(const LocalCluster& cluster, const fs::path& folder) {
+  std::vector<Command> commands;
+  commands.reserve(cluster.nodes.size());
+  for (const LocalNode& node : cluster.nodes) commands.push_back(node.command);
+  const auto file = posix::StatusOf(folder / kClusterFileName);
+  return FindProcesses(commands, file ? file->st_uid : geteuid());
+}
+
+// Makes starts and stops in one folder take turns, so that cluster.json names every node that runs.
+class FolderLock {
+ public:
+  explicit FolderLock(const fs::path& folder) : folder_(folder, O_RDONLY) {
+    if (!folder_.is_open() || flock(folder_.fd(), LOCK_EX) != 0) posix::Fail("lock", folder);
+  }
+
+ private:
+  const posix::Descriptor folder_;
+};
+
+size_t StopNodes(const LocalCluster& cluster, const fs::path& folder) {
+  const std::vector<pid_t> processes = RunningProcesses(cluster, folder);
+  if (!processes.empty() && IsCopy(cluster, folder)) {
+    throw Error(ErrorKind::kUsage,
+                std::format("{} is a copy: the nodes that it names belong to {}", folder.string(),
+                            HomeOf(cluster).string()),
+                "to stop them, give that folder as --dir");
+  }
+  KillProcesses(processes);
+  for (const Address& coordinator : ParseAddresses(cluster.address))
+    ForgetCredentials(coordinator, HomeOf(cluster) / kCredentialsFolderName);
+  return processes.size();
 }
 
 // Free ports, kept from other programs until the nodes listen on them. They lie below the range that
@@ -95,8 +151,6 @@ class PortReservations {
   std::uniform_int_distribution<uint16_t> ports_{20000, 32000};
   std::vector<tcp::acceptor> held_;
 };
-
-fs::path NodeFolder(const LocalNode& node) { return *std::next(std::ranges::find(node.command, "--dir")); }
 
 LocalCluster LayOutNodes(const LocalClusterOptions& options, PortReservations& ports) {
   LocalCluster cluster;
@@ -178,16 +232,18 @@ ClusterStatus StartLocalCluster(LocalClusterOptions options) {
   options.scratch = WithDefaults(options.scratch, options.workers);
   if (options.state_url.empty()) options.state_url = options.folder / "state";
   if (!options.served.empty()) options.served.push_back(options.state_url);
-  if (const auto earlier = ReadCluster(options.folder); earlier && !earlier->RunningProcesses().empty()) {
-    throw Error(ErrorKind::kUsage, std::format("a cluster is already running in {}", options.folder.string()),
-                "stop it with `nearjoin cluster down`, or choose another --dir");
-  }
-
   RaiseOpenFileLimit();
   PortReservations ports(options.host);
   LocalCluster cluster = LayOutNodes(options, ports);
   const fs::path credentials = options.folder / kCredentialsFolderName;
   fs::create_directories(options.folder);
+  const FolderLock lock(options.folder);
+  if (const auto earlier = ReadCluster(options.folder);
+      earlier && !IsCopy(*earlier, options.folder) && !RunningProcesses(*earlier, options.folder).empty()) {
+    throw Error(ErrorKind::kUsage, std::format("a cluster is already running in {}", options.folder.string()),
+                "stop it with `nearjoin cluster down`, or choose another --dir");
+  }
+
   if (!fs::exists(credentials)) CreateCredentials(credentials, {});
   const auto save = [&] {
     OpenStore()->Put(options.folder / kClusterFileName, nlohmann::json(cluster).dump(2) + "\n");
@@ -204,23 +260,18 @@ ClusterStatus StartLocalCluster(LocalClusterOptions options) {
       RememberCredentials(coordinator, credentials);
     return AwaitWorkers(cluster, options);
   } catch (...) {
-    StopLocalCluster(options.folder);
+    StopNodes(cluster, options.folder);
     throw;
   }
 }
 
 size_t StopLocalCluster(const fs::path& folder) {
-  const std::optional<LocalCluster> cluster = ReadCluster(folder);
-  if (!cluster) {
-    throw Error(ErrorKind::kUsage, std::format("{} has no {}", folder.string(), kClusterFileName),
-                "give --dir the same folder as for `nearjoin cluster up`");
+  if (fs::is_directory(folder)) {
+    const FolderLock lock(folder);
+    if (const auto cluster = ReadCluster(folder)) return StopNodes(*cluster, folder);
   }
-  const std::vector<pid_t> processes = cluster->RunningProcesses();
-  KillProcesses(processes);
-  for (const Address& coordinator : ParseAddresses(cluster->address)) {
-    ForgetCredentials(coordinator, fs::canonical(folder) / kCredentialsFolderName);
-  }
-  return processes.size();
+  throw Error(ErrorKind::kUsage, std::format("{} has no {}", folder.string(), kClusterFileName),
+              "give --dir the same folder as for `nearjoin cluster up`");
 }
 
 }  // namespace nearjoin

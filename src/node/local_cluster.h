@@ -29,7 +29,7 @@ struct LocalClusterOptions {
 // The jobs and the credentials of an earlier cluster in the same folder carry over.
 ClusterStatus StartLocalCluster(LocalClusterOptions options);
 
-// Returns how many processes it stopped.
+// Returns how many processes it stopped. It first waits for any start that is under way in the folder.
 size_t StopLocalCluster(const std::filesystem::path& folder);
 
 }  // namespace nearjoin

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <chrono>
 #include <csignal>
 #include <format>
@@ -66,13 +67,14 @@ pid_t StartDetached(const Command& command, const fs::path& log) {
   return process;
 }
 
-std::vector<pid_t> FindProcesses(const std::vector<Command>& commands) {
+std::vector<pid_t> FindProcesses(const std::vector<Command>& commands, uid_t owner) {
   std::vector<pid_t> found;
   for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
     const fs::path& process = entry.path();
     const pid_t id = static_cast<pid_t>(std::strtol(process.filename().c_str(), nullptr, 10));
-    struct stat owner{};
-    if (id <= 0 || stat(process.c_str(), &owner) != 0 || owner.st_uid != geteuid()) continue;
+    struct stat about{};
+    if (id <= 0 || stat(process.c_str(), &about) != 0) continue;
+    if (about.st_uid != owner && about.st_uid != geteuid() && about.st_uid != 0) continue;
     const Command running = CommandOf(process);
     const auto is_running = [&](const Command& command) {
       // The program may have been named by another path.
@@ -85,6 +87,12 @@ std::vector<pid_t> FindProcesses(const std::vector<Command>& commands) {
 }
 
 void KillProcesses(const std::vector<pid_t>& processes) {
+  for (const pid_t process : processes) {
+    if (kill(process, 0) != 0 && errno == EPERM) {
+      throw Error(ErrorKind::kUsage, std::format("cannot stop process {}: it is another user's", process),
+                  "run the command as that user, or as root");
+    }
+  }
   for (const pid_t process : processes) kill(process, SIGKILL);
   const auto deadline = std::chrono::steady_clock::now() + kExitTimeout;
   for (const pid_t process : processes) {
