@@ -35,8 +35,7 @@ JobStatus StatusOf(const Request::Submit& submit, int64_t submitted_us) {
 
 Detached ClientService::OnRequest(Address client, Request request) {
   std::vector<Caller> callers{{client, request.number()}};
-  Request::Submit submit = request.submit();
-  submit.clear_turn();
+  const Request::Submit& submit = request.submit();
   const std::string key = submit.SerializeAsString();
   Response response;
   try {
