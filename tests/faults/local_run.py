@@ -11,7 +11,7 @@ import psutil
 
 from tests.e2e.harness import Cluster, Nearjoin
 from tests.e2e.minio import Minio
-from tests.faults import hazards, load, network
+from tests.faults import hazards, load, network, takeover
 from tests.faults.nemesis import Nemesis
 from tests.faults.recipes import WORKER_MEMORY
 from tests.faults.record import RECORD_NAME, STORE_IS_SLOW, Fault, Recorder, SecretSearch
@@ -77,6 +77,7 @@ def run_seed(seed: int, folder: Path, partitions: bool, hazard: str | None) -> N
         nemesis.restart_cluster()
         if hazard == "submit-during-restart":
             hazards.submit_during_restart(cluster, site, seed)
+        takeover.submit_during_takeover(cluster, site, seed)
         load.audit(site)
         for node in cluster.nodes:
             cluster.pause(node)

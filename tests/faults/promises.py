@@ -21,6 +21,7 @@ from tests.faults.record import (
     Crash,
     Fault,
     History,
+    InOrder,
     Job,
     Overwrite,
     Read,
@@ -197,6 +198,9 @@ def an_older_job_never_replaces_a_newer(evidence: Evidence) -> Checks:
             yield older <= newer, f"in {job.out}, a job of {newer} replaced one of {older}"
     for job, reply in evidence.ended("superseded"):
         yield max(evidence.submitted(job), default=0) > reply["submitted_us"], f"nothing superseded {job.id}"
+    for pair in evidence.record.all(InOrder):
+        writers = evidence.histories.get(evidence.jobs[pair.later].out, [])
+        yield writers[-1:] == [pair.later], f"{pair.later} came after {pair.earlier}, yet {writers} wrote"
 
 
 def one_id_is_one_job_with_one_outcome(evidence: Evidence) -> Checks:

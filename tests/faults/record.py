@@ -127,6 +127,14 @@ class WholeFleet:
 
 
 @dataclass
+class InOrder:
+    """By the clients' own clock, the later job was submitted after the other, and last for their table."""
+
+    earlier: str
+    later: str
+
+
+@dataclass
 class Crash:
     """A node ended, and no fault had killed it."""
 
@@ -150,6 +158,7 @@ Event = (
     | Fault
     | BadWorker
     | WholeFleet
+    | InOrder
     | Crash
     | SecretSearch
 )

@@ -82,6 +82,7 @@ def sound_events():
         "y read": record.Read(FILE, True, 36, 37, None, 10, "other rows"),
         "bad worker": record.BadWorker("w"),
         "fleet": record.WholeFleet("q", 4),
+        "order": record.InOrder("b", "c"),
         "secrets": record.SecretSearch(5, []),
     }
 
@@ -132,6 +133,7 @@ DOCTORED = {
         answer("c ends", submitted_us=1),
         answer("a ends", submitted_us=1000),
         answer("r ends", submitted_us=1),
+        change("order", earlier="c", later="b"),
     ],
     "one_id_is_one_job_with_one_outcome": [
         answer("b again", submitted_us=1),

@@ -27,6 +27,10 @@ class Auditor {
   void Expect(const Job& job, Answer answer);
   void ExpectAnything(const Job& job);
   void NoteSubmit(const std::string& job_id);
+  // The one is submitted before the other, though it may not have been acknowledged by then.
+  void NoteOrder(const std::string& earlier, const std::string& later) {
+    jobs_.at(later).earlier.insert(earlier);
+  }
   void NoteCancel(const std::string& job_id) { jobs_.at(job_id).cancel_sent = true; }
   void AllowReplacedFilesToGo() { replaced_files_stay_ = false; }
   void NoteWorkerCrash() { ++worker_crashes_; }

@@ -27,6 +27,7 @@ const std::map<Hazard, std::string>& HazardNames() {
                                                        {kSlowWriterClock, "slow-writer-clock"},
                                                        {kFastCleanerClock, "fast-cleaner-clock"},
                                                        {kSubmitDuringRestart, "submit-during-restart"},
+                                                       {kSubmitDuringTakeover, "submit-during-takeover"},
                                                        {kWorkingFileDeleted, "working-file-deleted"},
                                                        {kWorkingFileDamaged, "working-file-damaged"},
                                                        {kGracefulStop, "graceful-stop"},

@@ -39,6 +39,7 @@ enum class Hazard : uint8_t {
   kSlowWriterClock,
   kFastCleanerClock,
   kSubmitDuringRestart,
+  kSubmitDuringTakeover,
   kWorkingFileDeleted,
   kWorkingFileDamaged,
   kGracefulStop,

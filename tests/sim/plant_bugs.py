@@ -57,8 +57,8 @@ BUGS = [
     Bug(
         "a log entry without put-if-absent",
         "src/delta/publish.cc",
-        "if (store.PutIfAbsent(LogFileUrl(url, taken), entry))",
-        "if (store.Put(LogFileUrl(url, taken), entry); true)",
+        "if (store.PutIfAbsent(LogFileUrl(url, taken), entry) &&",
+        "if (store.Put(LogFileUrl(url, taken), entry);",
     ),
     Bug(
         "an outcome without put-if-absent",
@@ -115,6 +115,20 @@ BUGS = [
         "  scratch_watch_.Tick();\n",
         "",
         "scratch-slow",
+    ),
+    Bug(
+        "a job that gets its place at the try that gets through",
+        "src/cluster/coordinator/client_service.cc",
+        "  std::vector<Caller> callers{{client,",
+        "  request.clear_age_us();\n  std::vector<Caller> callers{{client,",
+        "submit-during-takeover",
+    ),
+    Bug(
+        "a job that is compared only with the versions after its pin",
+        "src/job/order.cc",
+        "output.latest_submitted_us > now_us ?",
+        "output.latest_submitted_us > 0 ?",
+        "submit-during-takeover",
     ),
     Bug(
         "a state folder that is checked only at the start",

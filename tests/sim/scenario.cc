@@ -64,6 +64,7 @@ class Scenario {
       AddJoinsOnOneBase(joins);
       left -= joins;
     }
+    if (hazards_.contains(Hazard::kSubmitDuringTakeover)) AddJoinsDuringTakeover();
     KeepWorkFeasible();
     if (tests_retention || dice_.Chance(0.3)) AddJanitor(tests_retention || dice_.Chance(1.0 / 3));
     mishaps_.emplace(world_, auditor_, cast_, hazards_,
@@ -214,6 +215,39 @@ class Scenario {
     if (count == 1 && dice_.Chance(0.1)) {
       world_.timeline.After(submit_at + dice_.LogReal(0.02, 5), [&] { Overwrite(job); });
     }
+  }
+
+  // Their requests reach the next leader in either order. In a storm they may be held up on their way, and
+  // then nobody can know which was the first.
+  void AddJoinsDuringTakeover() {
+    Job& earlier = jobs_.emplace_back(DrawJob(dice_, NextJobId(), "/out/taken-over"));
+    earlier.spec.clear_index();
+    if (dice_.Chance(0.3)) {
+      earlier.spec.set_out("/out/taken-over.parquet");
+      earlier.spec.set_single_file(true);
+    }
+    earlier.queries.Write(world_.store);
+    earlier.base.Write(world_.store);
+    const Job& later = AddVariant(earlier, false);
+    const double lost_at = kJoinedSeconds + dice_.Real(0, storm_seconds_ - kJoinedSeconds);
+    world_.timeline.After(lost_at, [this] {
+      Leadership lease;
+      if (!ReadRecord(world_.store, std::string(kStateUrl) + "/leader.json", lease)) return;
+      world_.Crash(lease.address());
+      world_.timeline.After(dice_.Real(1, 4), [this, node = lease.address()] { world_.Start(node); });
+    });
+    const size_t first_client = cast_.clients.size();
+    double submit_at = lost_at;
+    for (const Job* job : {&std::as_const(earlier), &later}) {
+      submit_at += dice_.Real(0.3, 1);
+      auditor_.Expect(*job, RightAnswer(*job));
+      AddUser(*job, submit_at);
+    }
+    if (!is_calm_) return;
+    auditor_.NoteOrder(earlier.id, later.id);
+    // Real clocks keep their rate far better than these, and a job's age rests on that.
+    for (const Address& node : cast_.coordinators) world_.at(node).clock_rate = 1;
+    for (const Address& node : cast_.clients | std::views::drop(first_client)) world_.at(node).clock_rate = 1;
   }
 
   // Tuning may force so many tiles on a slow worker that no scheduler could meet the cap.

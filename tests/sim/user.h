@@ -34,6 +34,7 @@ class User : public Node {
   const Job& job_;
   std::vector<Address> coordinators_;
   Habits habits_;
+  const double began_at_ = runtime_.Now();
   bool asking_ = true;
   bool acknowledged_ = false;
   bool cancelling_ = false;
