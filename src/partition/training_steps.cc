@@ -45,7 +45,10 @@ class Sample {
       : vectors_(Rows{rows}.vectors()),
         positions_(ValuesOf<uint64_t>(*rows, kSamplePosition)),
         order_(OrderOf(positions_)),
-        normalize_(MetricOf(plan.spec()) == Metric::kCosine) {}
+        normalize_(MetricOf(plan.spec()) == Metric::kCosine) {
+    // A base with no valid row has no dims, yet the queries must fit the tree.
+    if (vectors_.rows == 0) vectors_.dims = std::max({plan.base().dims(), plan.queries().dims(), 1U});
+  }
 
   static Sample ToTrainBranch(const Plan& plan, const Batch& rows) {
     Sample sample(plan, rows);

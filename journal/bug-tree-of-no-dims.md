@@ -1,0 +1,14 @@
+# A base with no valid row crashed a worker that sorted queries into lists
+
+**Found by** the simulator, once new hazards had shifted its seeds.
+
+**How it showed.** A segmentation fault in `kmeans/lattice.cc`, in a job whose lists were grown in branches.
+
+**Cause.** Such a base has no dims, so neither had the tree that was made of its empty sample. A tree in branches always has
+a root, against which each query was then measured.
+
+**Fix.** An empty sample takes the dims of the queries.
+
+**Test.** `tests/partition/training_steps_test.cc`.
+
+**Cost.** None.
