@@ -6,8 +6,9 @@
 
 **Cause.** It took any file with a name that it would write for its own.
 
-**Fix.** A generated file has a mark in its metadata. Only a file with that mark and no further column is replaced. Every file is checked before any is written.
+**Fix.** A generated file has a hash of its rows in its metadata, and is replaced only while it has those rows and no further column. A file without the hash is replaced only by
+equal rows. Every file is checked before any is written. A plain mark came first, and an independent test showed that pyarrow keeps it on a file with other vectors.
 
 **Test.** `test_generate_replaces_only_its_own_files`.
 
-**Cost.** A footer is read for each file that is replaced. Files that an earlier version generated have no mark, so they must be deleted by hand.
+**Cost.** Each file that is replaced is read first. To generate other rows over an earlier version's, delete them by hand.

@@ -10,7 +10,8 @@
 | In parts, `--invalid skip` ended with exit 3 | A part took the dims from its own files | It takes those of the whole table |
 | A partition with converted ids was refused | Scales had to be equal | Any numbers may stand for numbers in a partition |
 | A base that was named by a link, or copied, gave exit 7 after an append | The record was ignored unless the path's text matched | Links are followed, and faults under any other path give exit 3 |
-| A result that `RESTORE` had brought back gave exit 7 | The latest job's record was used | That of the job whose files are live is used |
+| A result that `RESTORE` had brought back gave exit 7 | The latest job's record was used | That of the job whose files the log added last is used. Going by the live files failed after an `OPTIMIZE` |
+| In parts, a changed input gave exit 7 | Only the whole check asked | `combine` asks too |
 | A `.parquet` result gave exit 7 once an input file was deleted | It had no record | Its footer now has the notes that a commit has |
 
 **Tests.** `tests/e2e/test_verdicts.py`.

@@ -12,6 +12,7 @@
 #include "plan/records.h"
 #include "plan/spec.h"
 #include "tools/digest.h"
+#include "tools/recorded_inputs.h"
 #include "tools/verify.h"
 
 namespace nearjoin {
@@ -157,10 +158,9 @@ class Combiner {
     if (output.contains("error")) Refuse(std::format("{} is from a part that failed", url));
     if (check_.is_null()) {
       check_ = output.at("check");
-      JobSpec spec;
-      if (!google::protobuf::util::JsonStringToMessage(check_.at("options").get<std::string>(), &spec).ok())
+      if (!google::protobuf::util::JsonStringToMessage(check_.at("options").get<std::string>(), &spec_).ok())
         Refuse(std::format("{} is from another version of nearjoin", url));
-      jury_.emplace(spec);
+      jury_.emplace(spec_);
     }
     if (output.at("check") != check_)
       Refuse(std::format("{} is a part of another check, or of another result", url));
@@ -170,12 +170,19 @@ class Combiner {
     for (const auto& [name, sum] : output.at("findings").get<Sums>()) sums_[name] += sum;
   }
 
-  void Report(Console& console) {
+  void Report(Store& store, Console& console) {
     for (uint32_t part = 0; part < check_.at("parts"); ++part) {
       if (!parts_.contains(part))
         Refuse(std::format("part {} of {} is missing", part, check_.at("parts").dump()));
     }
-    if (check_.at("command") == "verify") return ReportVerdict(jury_->Decide(), /*is_whole=*/false, console);
+    if (check_.at("command") == "verify") {
+      const tools::Verdict verdict = jury_->Decide();
+      if (!verdict.ok()) {
+        Pool pool(ClaimMachine({}).threads);
+        tools::RecordedInputs(store, spec_).RequireUnchanged(pool);
+      }
+      return ReportVerdict(verdict, /*is_whole=*/false, console);
+    }
     check_.at("command") == "digest" ? ReportDigest(sums_, console) : ReportRecall(sums_, console);
   }
 
@@ -185,6 +192,7 @@ class Combiner {
 
  private:
   nlohmann::json check_;
+  JobSpec spec_;
   std::set<uint32_t> parts_;
   Sums sums_;
   std::optional<tools::Jury> jury_;
@@ -200,7 +208,7 @@ void RunCombine(CombineSettings& settings, Console& console) {
       Combiner::Refuse(std::format("{} is not the output of a part", url));
     }
   }
-  combiner.Report(console);
+  combiner.Report(*store, console);
 }
 
 void AddResultOptions(const Subcommand<ResultSettings>& command) {

@@ -100,7 +100,7 @@ const IndexInput& IndexOf(const Plan& plan) {
 // output since.
 bool IsInterruptedTwin(const Ledger& ledger, const Plan& plan, const Plan& wanted) {
   const bool is_its_file = plan.spec().single_file() && plan.submitted_us() == wanted.pinned_version();
-  return MessageDifferencer::Equivalent(plan.spec(), wanted.spec()) &&
+  return MessageDifferencer::Equivalent(plan.spec(), wanted.spec()) && DoubtAboutSnapshots(plan).empty() &&
          IsSameSnapshot(plan.queries(), wanted.queries()) && IsSameSnapshot(plan.base(), wanted.base()) &&
          IsSameSnapshot(plan.exclusions(), wanted.exclusions()) && plan.state_url() == wanted.state_url() &&
          IsSameSnapshot(IndexOf(plan).table(), IndexOf(wanted).table()) &&

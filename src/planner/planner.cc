@@ -25,8 +25,10 @@ namespace {
 
 // Smaller workers are left out only if that is predicted to save this share of the time.
 constexpr double kWorthLeavingOut = 0.05;
-// A snapshot of an earlier generation may lack files that its filter keeps, so it cannot be mended.
+// Generations of plans.
+constexpr uint32_t kFirstWithScratch = 3;
 constexpr uint32_t kFirstWithTrueFilters = 3;
+constexpr uint32_t kFirstWithCountedDims = 4;
 
 // A hash of all that decides the rows of each stripe and slot, and the effort spent on preparing them.
 uint64_t NameOfStripes(const Plan& plan) {
@@ -195,18 +197,27 @@ Prediction LayOutJoin(Plan& plan, const Speeds& speeds) {
   return cold;
 }
 
+std::string DoubtAboutSnapshots(const Plan& plan) {
+  for (const TableSpec* table : {&plan.spec().queries(), &plan.spec().base()}) {
+    if (plan.format_version() < kFirstWithTrueFilters && !table->where().empty())
+      return "whose filters could choose the wrong files";
+    if (plan.format_version() < kFirstWithCountedDims && table->skip_invalid())
+      return "whose --invalid skip could take the valid rows for the invalid ones";
+  }
+  return "";
+}
+
 Plan UpgradePlan(Plan plan) {
   if (plan.format_version() == kBuildGeneration) return plan;
-  if (plan.format_version() < kFirstWithTrueFilters &&
-      !(plan.queries().spec().where().empty() && plan.base().spec().where().empty())) {
-    throw Error(
-        ErrorKind::kInput,
-        "the job was accepted by nearjoin 0.2.0 or earlier, whose filters could choose the wrong files",
-        "submit it again, with a new --job-id");
+  if (const std::string doubt = DoubtAboutSnapshots(plan); !doubt.empty()) {
+    throw Error(ErrorKind::kInput, "the job was accepted by an earlier nearjoin, " + doubt,
+                "submit it again, with a new --job-id");
   }
-  // Every node must come to the same layout, and earlier plans do not say what scratch there is.
-  plan.mutable_fleet()->set_scratch_bytes(UINT64_MAX);
+  // Every node must come to the same layout, and such plans do not say what scratch there is.
+  if (plan.format_version() < kFirstWithScratch) plan.mutable_fleet()->set_scratch_bytes(UINT64_MAX);
   plan.set_format_version(kBuildGeneration);
+  // Its files are yet to be opened, and its steps then make the real plan.
+  if (plan.has_opening()) return plan;
   plan.clear_steps();
   LayOut(plan);
   return plan;

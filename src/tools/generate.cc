@@ -20,11 +20,13 @@
 #include "base/matrix.h"
 #include "store/arrow_file.h"
 #include "table/parquet_writer.h"
+#include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
 
-// A key in the metadata of each generated file.
+// A key in each generated file's metadata. Its value is a hash of the rows, since other programs keep the
+// metadata when they change those.
 constexpr const char* kMark = "nearjoin.generated";
 
 constexpr uint32_t kTopics = 64;
@@ -191,7 +193,14 @@ RowMaker MakerOf(const GenerateOptions& options, const TableRecipe& table) {
   };
 }
 
-std::string EncodeFile(const RowMaker& make, uint32_t dims, uint64_t first, uint64_t rows, Pool& pool) {
+std::string MarkOf(const arrow::Array& ids, const void* values, size_t bytes) {
+  const uint64_t of_ids =
+      Hash({ids.data()->GetValues<char>(1), static_cast<size_t>(ids.length()) * sizeof(int64_t)});
+  return std::to_string(Hash({static_cast<const char*>(values), bytes}, of_ids));
+}
+
+std::shared_ptr<arrow::RecordBatch> MakeFile(const RowMaker& make, uint32_t dims, uint64_t first,
+                                             uint64_t rows, Pool& pool) {
   std::vector<int64_t> ids(rows);
   // Multiplying by an odd number permutes the 48-bit integers.
   for (uint64_t row = 0; row < rows; ++row) ids[row] = (first + row) * 0x9E3779B97F4B % (uint64_t{1} << 48);
@@ -201,10 +210,10 @@ std::string EncodeFile(const RowMaker& make, uint32_t dims, uint64_t first, uint
   });
   const auto vectors = Unwrap(
       arrow::FixedSizeListArray::FromArrays(std::make_shared<arrow::FloatArray>(rows * dims, values), dims));
-  const auto schema = arrow::schema({{"id", arrow::int64()}, {"vector", vectors->type()}},
-                                    arrow::key_value_metadata({kMark}, {"1"}));
   const auto id_column = std::make_shared<arrow::Int64Array>(rows, arrow::Buffer::FromVector(std::move(ids)));
-  return EncodeParquet(*arrow::RecordBatch::Make(schema, rows, {id_column, vectors}), schema);
+  const auto mark = arrow::key_value_metadata({kMark}, {MarkOf(*id_column, values->data(), values->size())});
+  return arrow::RecordBatch::Make(arrow::schema({{"id", arrow::int64()}, {"vector", vectors->type()}}, mark),
+                                  rows, {id_column, vectors});
 }
 
 struct FileRecipe {
@@ -212,14 +221,29 @@ struct FileRecipe {
   std::string url;
   uint64_t first;
   uint64_t rows;
+  std::optional<ObjectInfo> existing;
 };
 
-// Other programs keep a file's metadata when they add columns to it.
-bool WasGenerated(Store& store, const ObjectInfo& object) {
+// Whether the file has just the rows that it was generated with. One without a mark must have those
+// `to_come`.
+bool WasGenerated(Store& store, const ObjectInfo& object, const std::function<std::string()>& to_come,
+                  Pool& pool) {
   const auto file = std::make_shared<ArrowFile>(store, object);
   const auto footer = file->Guard([&] { return parquet::ReadMetaData(file); });
-  return footer->num_columns() == 2 && footer->key_value_metadata() &&
-         footer->key_value_metadata()->Contains(kMark);
+  if (footer->num_columns() != 2 || footer->schema()->Column(0)->name() != "id" ||
+      footer->schema()->Column(0)->physical_type() != parquet::Type::INT64)
+    return false;
+  if (footer->num_rows() == 0) return true;
+  TableSpec spec;
+  spec.set_url(object.url);
+  const Snapshot table = OpenSnapshot(store, spec, pool);
+  if (table.rows() * table.dims() * sizeof(float) > kMostFileBytes) return false;
+  std::vector<InvalidRow> none;
+  const Rows rows = ReadRows(store, table, RangeOf(0, table.rows()), none);
+  const auto notes = footer->key_value_metadata();
+  return MarkOf(*rows.batch->column(Rows::kId), rows.vectors().data,
+                rows.size() * rows.vectors().row_bytes()) ==
+         (notes && notes->Contains(kMark) ? Unwrap(notes->Get(kMark)) : to_come());
 }
 
 // This part's files of a table. An empty table has one, for its columns.
@@ -237,10 +261,7 @@ std::vector<FileRecipe> PlanFiles(Store& store, const GenerateOptions& options, 
                     std::min(file_rows, table.rows - first)};
     const auto existing = strangers.extract(file.url);
     if (!options.share.Has(number)) continue;
-    if (existing && !WasGenerated(store, existing.mapped())) {
-      throw Error(ErrorKind::kUsage, std::format("{} would be replaced, and was not generated", file.url),
-                  "generate into an empty folder");
-    }
+    if (existing) file.existing = existing.mapped();
     files.push_back(std::move(file));
   }
   if (strangers.empty()) return files;
@@ -264,10 +285,19 @@ void Generate(Store& store, const GenerateOptions& options, Pool& pool) {
   std::ranges::move(PlanFiles(store, options, queries), std::back_inserter(files));
   const RowMaker make_base = MakerOf(options, base);
   const RowMaker make_queries = MakerOf(options, queries);
+  const auto rows_of = [&](const FileRecipe& file) {
+    return MakeFile(file.table == &base ? make_base : make_queries, options.dims, file.first, file.rows,
+                    pool);
+  };
   pool.ParallelFor(files.size(), [&](size_t i) {
-    const FileRecipe& file = files[i];
-    const RowMaker& make = file.table == &base ? make_base : make_queries;
-    store.Put(file.url, EncodeFile(make, options.dims, file.first, file.rows, pool));
+    const auto to_come = [&] { return rows_of(files[i])->schema()->metadata()->value(0); };
+    if (!files[i].existing || WasGenerated(store, *files[i].existing, to_come, pool)) return;
+    throw Error(ErrorKind::kUsage, std::format("{} has rows that would be lost", files[i].url),
+                "generate into an empty folder");
+  });
+  pool.ParallelFor(files.size(), [&](size_t i) {
+    const auto rows = rows_of(files[i]);
+    store.Put(files[i].url, EncodeParquet(*rows, rows->schema()));
   });
 }
 

@@ -8,9 +8,11 @@
 
 #include "delta/publish.h"
 #include "job/input_notes.h"
+#include "plan/spec.h"
 #include "store/arrow_file.h"
 #include "store/url.h"
 #include "table/listing.h"
+#include "table/snapshot.h"
 
 namespace nearjoin::tools {
 
@@ -56,6 +58,14 @@ bool RecordedInputs::IsNewerThanFile(const Snapshot& input, Pool& pool) const {
   }
   return std::ranges::any_of(table::ListTable(store_, input.spec(), pool).files, is_newer,
                              &table::ListedFile::object);
+}
+
+void RecordedInputs::RequireUnchanged(Pool& pool) const {
+  RequireUnchanged("queries", OpenSnapshot(store_, AsJoined("queries", job_.queries()), pool), pool);
+  RequireUnchanged("base", OpenSnapshot(store_, AsJoined("base", job_.base()), pool), pool);
+  if (job_.exclude().empty()) return;
+  RequireUnchanged("exclude",
+                   OpenSnapshotWithoutVectors(store_, AsJoined("exclude", ExclusionsSpec(job_)), pool), pool);
 }
 
 void RecordedInputs::RequireUnchanged(const std::string& name, const Snapshot& input, Pool& pool) const {

@@ -20,10 +20,11 @@ class RecordedInputs {
   // If it is the table that the result records: by the join's path for it, and at the join's version unless
   // it names one.
   TableSpec AsJoined(const std::string& name, TableSpec input) const;
-  // Throws kInput if the input is known to have changed since the join.
-  void RequireUnchanged(const std::string& name, const Snapshot& input, Pool& pool) const;
+  // Opens the inputs, and throws kInput if one is known to have changed since the join.
+  void RequireUnchanged(Pool& pool) const;
 
  private:
+  void RequireUnchanged(const std::string& name, const Snapshot& input, Pool& pool) const;
   // For a file that has no record, as from an earlier version.
   bool IsNewerThanFile(const Snapshot& input, Pool& pool) const;
 

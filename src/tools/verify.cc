@@ -57,10 +57,7 @@ class Verifier {
     CheckCounts();
     if (rules_) CheckPairs();
     Judge(job_, answers, verdict_);
-    if (verdict_.ok()) return std::move(verdict_);
-    recorded_.RequireUnchanged("queries", queries_, pool_);
-    recorded_.RequireUnchanged("base", base_, pool_);
-    if (!job_.exclude().empty()) recorded_.RequireUnchanged("exclude", exclusions_, pool_);
+    if (!verdict_.ok()) recorded_.RequireUnchanged(pool_);
     return std::move(verdict_);
   }
 

@@ -104,7 +104,12 @@ def test_generate_replaces_only_its_own_files(nearjoin):
     for seed in (1, 2):
         nearjoin.run(*generate, "--seed", seed)
     file = Path("data/base/part-00000.parquet")
-    for mine in (pq.read_table(file).append_column("title", [NUMBERS[:10]]), QUERIES):
+    generated = pq.read_table(file)
+    # As earlier versions wrote it, with no mark.
+    pq.write_table(generated.replace_schema_metadata(), file)
+    nearjoin.run(*generate, "--seed", 2)
+    edited = generated.set_column(1, "vector", generated["vector"].take(NUMBERS[9::-1]))
+    for mine in (generated.append_column("title", [NUMBERS[:10]]), edited, QUERIES):
         pq.write_table(mine, file)
         before = file.read_bytes()
         assert str(file) in nearjoin.run(*generate, code=USAGE).stderr

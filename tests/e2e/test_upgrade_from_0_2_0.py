@@ -139,6 +139,11 @@ def test_an_unfinished_join_with_a_filter_fails_with_the_cause(nearjoin):
     assert nearjoin.json(*command, "--job-id", "again")["version"] == 0
 
 
+def test_the_same_command_without_an_id_passes_over_such_a_join(nearjoin):
+    command = [*JOIN, "--base-where", "id > 5", "--out", f"{HERE}/unfinished_filtered"]
+    assert nearjoin.json(*command)["job_id"] != "night"
+
+
 def test_an_unfinished_index_is_finished_and_serves(nearjoin):
     index = f"{HERE}/unfinished_index"
     nearjoin.run(*INDEX, "--out", index, *NIGHT)

@@ -13,11 +13,13 @@ unfinished           a join
 unfinished_approx    the same with APPROX and the index
 """
 
+import json
 from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
+from harness import INPUT
 from oracle import live_rows, read_rows
 from test_upgrade import APPROX, HERE, lay_out_samples
 from test_upgrade_from_0_2_0 import INDEX_ITEMS, JOIN_ITEMS, NIGHT, assert_serves_items, expected
@@ -59,3 +61,33 @@ def test_an_unfinished_join_does_all_its_work_again(nearjoin, out, options):
     assert nearjoin.json(*JOIN_ITEMS, "--out", f"{HERE}/{out}", *options, *NIGHT)["resumed_tasks"] == 0
     assert not any(part.exists() for part in old_parts)
     assert read_rows(Path(out)) == expected("items")
+
+
+def test_queued_jobs_of_that_generation(nearjoin, start_cluster, endless_tables, tmp_path):
+    """A plan that waits for its files to be opened packs their change times, so it cannot be a sample."""
+    rows = pq.read_table("rows.parquet")
+    Path("many").mkdir()
+    for file in range(60):
+        pq.write_table(rows[2 * file : 2 * file + 2], f"many/{file:02}.parquet")
+    state = ["--threads", 1, "--state", tmp_path / "state"]
+    cluster = start_cluster(1, *state)
+    join = ["--queries", "rows.parquet", "-k", 3, "--base"]
+    jobs = {
+        "ahead": endless_tables,
+        "opening": [*join, "many"],
+        "skipping": [*join, "items", "--invalid", "skip"],
+    }
+    for job, options in jobs.items():
+        nearjoin.run("join", *options, "--out", job, "--job-id", job, "--detach", "--cluster", cluster.file)
+    cluster.down()
+    for job in ("opening", "skipping"):
+        file = tmp_path / "state/jobs" / job / "plan.json"
+        plan = json.loads(file.read_text())
+        assert ("opening" in plan) == (job == "opening")
+        file.write_text(json.dumps(plan | {"format_version": 3}))
+
+    client = ["--cluster", start_cluster(1, *state).file]
+    nearjoin.run("cancel", "ahead", *client)
+    nearjoin.run("wait", "opening", *client)
+    assert read_rows(Path("opening")) == expected()
+    assert "submit it again" in nearjoin.run("wait", "skipping", *client, code=INPUT).stderr

@@ -44,7 +44,11 @@ def replaced(rows, name, changes):
 
 def verify(nearjoin, rows, *options, parts=1, **how):
     pq.write_table(rows, "checked.parquet", row_group_size=37)
-    command = ["verify", *JOB, "--out", "checked.parquet", *options]
+    return verify_file(nearjoin, "checked.parquet", *options, parts=parts, **how)
+
+
+def verify_file(nearjoin, out, *options, parts, **how):
+    command = ["verify", *JOB, "--out", out, *options]
     if parts == 1:
         return nearjoin.json(*command, **how)
     for part in range(parts):
@@ -132,7 +136,7 @@ def test_a_partition_whose_ids_were_converted_is_right(nearjoin):
 def test_a_result_is_held_to_the_version_that_it_was_joined_with(nearjoin):
     for rows in (BASE[:100], BASE[100:]):
         write_deltalake("base", rows, mode="append")
-        nearjoin.run("join", *JOB, "--out", "out")
+        nearjoin.run("join", *JOB, "--out", "out", "--block-rows", 50)
     DeltaTable("out").restore(0)
     Path("link").symlink_to("base")
     shutil.copytree("base", "copy")
@@ -141,6 +145,8 @@ def test_a_result_is_held_to_the_version_that_it_was_joined_with(nearjoin):
         assert nearjoin.json(*command, base)["base_rows"] == 100
     assert "is not as it was" in nearjoin.run(*command, "copy", code=INPUT).stderr
     nearjoin.run(*command, "copy", "--base-version", 0)
+    assert DeltaTable("out").optimize.compact()["numFilesAdded"] == 1
+    assert nearjoin.json(*command, "base")["base_rows"] == 100
 
 
 def test_one_file_is_not_blamed_for_an_input_file_that_has_gone(nearjoin):
@@ -157,3 +163,10 @@ def test_the_recall_of_one_partition_goes_by_that_partition_of_the_exact_result(
     nearjoin.run("join", *JOB, "--out", "alone")
     for exact in ("out", "alone"):
         assert nearjoin.json("recall", "out", "--exact", exact, "--partition", "day=1")["recall"] == 1
+
+
+def test_parts_do_not_blame_a_result_for_a_changed_base(nearjoin):
+    write_base(BASE[:100])
+    joined(nearjoin)
+    pq.write_table(BASE[100:], "base/more.parquet")
+    assert "is not as it was" in verify_file(nearjoin, "out.parquet", parts=2, code=INPUT)["error"]["message"]
