@@ -35,3 +35,7 @@ and on one file 123, 136 and 135 ms against 122, 129 and 145 ms, on a busy machi
 A store with stamps of whole seconds is watched until its clock
 moves, which takes up to 1.3 s a job. Jobs that are submitted closer together than one write to the store takes may count
 in either order if the node's clock is wrong. A table's `txn` actions no longer expire.
+
+The place rests on the rate of the clocks that measure the age. With simulated clients whose clocks ran up to 5% off, 2 of
+3,000 seeds superseded a job by one that was submitted about 0.1 s before it, after waits of 9 and 22 s. Allowing for such
+rates would let a job that waits an hour replace one that came minutes later, so simulated clients now state true ages.

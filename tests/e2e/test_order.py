@@ -30,8 +30,9 @@ def end_of(process):
     return process.returncode
 
 
-def test_jobs_that_wait_for_a_paused_coordinator_keep_their_order(
-    nearjoin, start_cluster, small_tables, tmp_path
+@pytest.mark.parametrize("fault", ["pause", "restart"])
+def test_jobs_that_wait_for_a_coordinator_keep_their_order(
+    fault, nearjoin, start_cluster, small_tables, tmp_path
 ):
     cluster = start_cluster(1)
     [coordinator] = cluster.coordinators
@@ -43,7 +44,11 @@ def test_jobs_that_wait_for_a_paused_coordinator_keep_their_order(
         jobs[k] = [nearjoin.start(*join, "--out", out) for out in outs]
         wait_until(lambda k=k: all(map(has_socket, jobs[k])))
         time.sleep(1)
-    cluster.resume(coordinator)
+    if fault == "pause":
+        cluster.resume(coordinator)
+    else:
+        cluster.kill(coordinator)
+        cluster.restart(coordinator)
 
     assert [end_of(job) for job in jobs[2]] == [0] * PAIRS
     for job in jobs[1]:

@@ -34,7 +34,7 @@ class User : public Node {
   const Job& job_;
   std::vector<Address> coordinators_;
   Habits habits_;
-  const double began_at_ = runtime_.Now();
+  const double began_at_ = auditor_.TrueSeconds();
   bool asking_ = true;
   bool acknowledged_ = false;
   bool cancelling_ = false;
