@@ -5,6 +5,7 @@ import math
 import random
 import subprocess
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
 import pyarrow as pa
@@ -34,6 +35,7 @@ class Site:
     recipes: dict[str, Recipe]
     scratch_share: float = 0.25
     """Of the joins, those that use scratch even if they fit in memory."""
+    kills_clean: bool = False
     stop_at: float = math.inf
     jobs: list[tuple[Job, list[str]]] = field(default_factory=list)
     """Each with the command that submits it."""
@@ -77,8 +79,14 @@ class Site:
                 return call
             time.sleep(0.2)
 
-    def clean(self, out: str, retention: str) -> None:
-        self.insist("", ["clean", "--out", out, "--state", self.state, "--retention", retention, "--delete"])
+    def clean(self, out: str, retention: str, kill_after: Sequence[float] = ()) -> None:
+        """It is first killed after each of those times. The latest version is read after every try."""
+        words = ["clean", "--out", out, "--state", self.state, "--retention", retention, "--delete"]
+        for seconds in kill_after:
+            self.call("", words, kill_after=seconds)
+            self.read_back(out, None)
+        self.insist("", words)
+        self.read_back(out, None)
 
     def read_back(self, out: str, version: int | None) -> None:
         while True:
@@ -197,7 +205,7 @@ class Client:
         self._detach(job, words)
         for out, retention in [(self._own_out, "0s"), (site.shared_out, "1d"), (self._own_out, "0s")]:
             time.sleep(self._rng.uniform(0, 0.3))
-            site.clean(out, retention)
+            site.clean(out, retention, [self._rng.uniform(0.01, 0.08) for _ in range(4 * site.kills_clean)])
         self._finish(job)
 
     def _overwrite_an_input(self) -> None:

@@ -16,7 +16,7 @@ from tests.e2e import defects
 from tests.e2e.harness import Cluster, wait_until
 from tests.faults import storage
 from tests.faults.clients import Client, Site
-from tests.faults.record import STATE_READ_ONLY, STATE_WRITABLE, BadWorker, Fault, WholeFleet
+from tests.faults.record import STATE_READ_ONLY, STATE_WRITABLE, BadWorker, Fault, WholeFleet, is_one_file
 
 Node = dict[str, Any]
 
@@ -48,6 +48,8 @@ HAZARDS = [
     "graceful-stop",
     "slow-writer-clock",
     "slow-store",
+    "records-lost",
+    "killed-clean",
     "submit-during-restart",
 ]
 SLOW_STORE = {"MINIO_API_REQUESTS_MAX": "6"}
@@ -96,6 +98,30 @@ def clean_after_a_slow_writer(site: Site) -> None:
     for entry in Path(site.shared_out).glob("_delta_log/*.json"):
         os.utime(entry, (time.time() - 2 * DAY_SECONDS,) * 2)
     site.clean(site.shared_out, retention="1d")
+
+
+def lose_records(cluster: Cluster, site: Site, seed: int) -> None:
+    """Jobs in a table's log lose their outcome and ending, and some are queued again.
+
+    Each is then cancelled, as an operator would cancel a job that seems to hang.
+    """
+    rng = random.Random(f"{seed} records")
+    outs = {job.out for job, _ in site.jobs if not is_one_file(job.out)}
+    published = {job_id for out in outs for job_id in storage.jobs_by_version(out)}
+    jobs = [job for job, _ in site.jobs if job.on_cluster and job.id in published]
+    for node in cluster.coordinators:
+        cluster.kill(node)
+    for job in jobs:
+        site.recorder.add(Fault("lose records", job.id, time.time()))
+        for name in ("outcome.json", "ending.json"):
+            storage.delete(f"{site.state}/jobs/{job.id}/{name}")
+        if rng.random() < 0.5:
+            storage.put(f"{site.state}/queue/{job.id}", b"")
+    for node in cluster.coordinators:
+        cluster.restart(node)
+    for job in jobs:
+        site.insist(job.id, ["cancel", job.id, *site.cluster_words])
+    wait_until(lambda: not storage.files_below(f"{site.state}/queue"))
 
 
 def submit_during_restart(cluster: Cluster, site: Site, seed: int) -> None:

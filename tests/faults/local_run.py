@@ -59,6 +59,7 @@ def run_seed(seed: int, folder: Path, partitions: bool, hazard: str | None) -> N
         site = load.prepare(nearjoin, recorder, seed, cluster_file, f"{store}/seed{seed}", state)
         if hazard in hazards.BAD_SCRATCH:
             site.scratch_share = 0.8
+        site.kills_clean = hazard == "killed-clean"
 
         # On a loopback address of its own, no other cluster can take the port of a killed node.
         host = "127." + ".".join(map(str, (os.getpid() + (1 << 16)).to_bytes(3)))
@@ -75,6 +76,8 @@ def run_seed(seed: int, folder: Path, partitions: bool, hazard: str | None) -> N
             hazards.clean_after_a_slow_writer(site)
         # What the audit hears can then come from the store alone.
         nemesis.restart_cluster()
+        if hazard == "records-lost":
+            hazards.lose_records(cluster, site, seed)
         if hazard == "submit-during-restart":
             hazards.submit_during_restart(cluster, site, seed)
         takeover.submit_during_takeover(cluster, site, seed)

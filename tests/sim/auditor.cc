@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "delta/deletion_vector.h"
 #include "delta/log.h"
 #include "job/ledger.h"
 #include "sim/oracle.h"
@@ -118,11 +119,16 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
     }
     if (action.contains("commitInfo")) job_id = action["commitInfo"]["nearjoinJobId"];
   }
-  // An index's lists and manifest belong to the version too.
+  // An index's lists, manifest and deletion vectors belong to the version too.
   std::erase_if(output.live_files, [](const auto& file) { return !file.first.ends_with(".pq"); });
   for (const ObjectInfo& file : world_.store.List(std::format("{}/_data/{}", out, job_id))) {
     if (file.url.ends_with("/_lists.bin") || file.url.ends_with("/_manifest.json"))
       output.live_files.try_emplace(file.url);
+  }
+  for (const auto& [url, descriptor] : output.deletion_vectors) {
+    if (descriptor.empty() || !output.live_files.contains(url)) continue;
+    output.live_files.try_emplace(
+        std::format("{}/_data/{}/{}", out, job_id, delta::DeletionVectorFileName(descriptor)));
   }
   job_id.resize(job_id.rfind('-'));
 

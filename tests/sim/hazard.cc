@@ -33,6 +33,8 @@ const std::map<Hazard, std::string>& HazardNames() {
                                                        {kGracefulStop, "graceful-stop"},
                                                        {kSlowStore, "slow-store"},
                                                        {kSlowLinks, "slow-links"},
+                                                       {kRecordsLost, "records-lost"},
+                                                       {kKilledClean, "killed-clean"},
                                                        {kCoordinatorLosesState, "coordinator-loses-state"},
                                                        {kCoordinatorLosesShares, "coordinator-loses-shares"},
                                                        {kCoordinatorLosesKeys, "coordinator-loses-keys"}};

@@ -45,6 +45,8 @@ enum class Hazard : uint8_t {
   kGracefulStop,
   kSlowStore,
   kSlowLinks,
+  kRecordsLost,
+  kKilledClean,
   // A running coordinator, most often the leader, loses this for a while.
   kCoordinatorLosesState,
   kCoordinatorLosesShares,

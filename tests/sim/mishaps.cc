@@ -1,5 +1,8 @@
 #include "sim/mishaps.h"
 
+#include <filesystem>
+
+#include "job/ledger.h"
 #include "plan/records.h"
 #include "sim/process.h"
 
@@ -48,6 +51,10 @@ void Mishaps::Arrange(Hazard hazard) {
         world_.timeline.After(AnyMoment(), [this, node] { StopGracefully(node); });
       }
       return;
+    case kRecordsLost:
+      return LoseRecords();
+    case kKilledClean:
+      return KillJanitorAtWrites();
     case kSlowStore:
       weather.store_bytes_per_second = dice_.LogReal(5e4, 1e6);
       weather.store_requests = dice_.Int(3, 12);
@@ -162,6 +169,36 @@ void Mishaps::SpoilWorkingFiles(bool deletes) {
         --left;
         world_.timeline.After(dice_.LogReal(0.001, 1), [spoil, url] { spoil(url); });
       });
+}
+
+// The records of a job that is in its table's log go back to before its outcome. A backup from that time has
+// its place in the queue too, and records that are half deleted do not.
+void Mishaps::LoseRecords() {
+  const auto lose = [this](const std::string& job_id, bool is_restored) {
+    world_.timeline.Trace("the records of {} are {}", job_id, is_restored ? "restored" : "half deleted");
+    for (const char* name : {"outcome.json", "ending.json"})
+      world_.store.Delete(JobFile(kStateUrl, job_id, name));
+    if (is_restored) Ledger(world_.store, kStateUrl).Enqueue(job_id);
+    if (timing_.is_calm || world_.timeline.now() > timing_.storm_seconds) return;
+    for (const Address& node : cast_.coordinators) RestartAfter(node, 0);
+  };
+  world_.store.watchers.emplace_back(
+      [this, lose, left = dice_.Int(1, 3)](const std::string& url, WatchedStore::Change change) mutable {
+        if (left == 0 || change != WatchedStore::Change::kCreated || !url.ends_with("/ending.json")) return;
+        const std::string job_id = std::filesystem::path(url).parent_path().filename();
+        const auto ending = Ledger(world_.store, kStateUrl).ReadEnding(job_id);
+        if (!ending || !ending->report().has_version()) return;
+        --left;
+        world_.timeline.After(dice_.LogReal(0.001, 3), std::bind_front(lose, job_id, dice_.Chance(0.7)));
+      });
+}
+
+void Mishaps::KillJanitorAtWrites() {
+  world_.store.watchers.emplace_back([this](const std::string& /*url*/, WatchedStore::Change /*change*/) {
+    if (world_.store.writer == nullptr || world_.store.writer->address != kJanitor || !dice_.Chance(0.3))
+      return;
+    world_.timeline.After(0, [this] { RestartAfter(kJanitor, dice_.LogReal(0.1, 3)); });
+  });
 }
 
 void Mishaps::StopGracefully(const Address& node) {

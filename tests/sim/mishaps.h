@@ -27,6 +27,8 @@ class Mishaps {
   void SlowWritersClocks();
   void RestartCoordinatorsBeforeSubmit();
   void SpoilWorkingFiles(bool deletes);
+  void LoseRecords();
+  void KillJanitorAtWrites();
   void StopGracefully(const Address& node);
   void RestartAfter(const Address& node, double seconds);
   // Often during the first job.

@@ -86,6 +86,20 @@ BUGS = [
         "return stalled_[earlier] || !leases_[earlier].done();",
         "return stalled_[earlier];",
     ),
+    Bug(
+        "leftovers deleted without the word of the log",
+        "src/delta/clean.cc",
+        "    judge.Retain(version.value_or(pinned_version + 1));\n",
+        "    if (!probes.empty()) judge.Retain(version.value_or(pinned_version + 1));\n",
+        "records-lost",
+    ),
+    Bug(
+        "a job in the log that is committed only if its records say so",
+        "src/job/table_output.cc",
+        "    if (!version) return std::nullopt;\n",
+        "    if (!version || !SeesOutput(store_, plan_)) return std::nullopt;\n",
+        "records-lost",
+    ),
     Bug("a job accepted but not queued", "src/job/ledger.cc", "  Enqueue(plan.job_id());\n", ""),
     Bug(
         "scratch read without its checksums",
