@@ -84,7 +84,9 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
   std::vector<Address> workers;
   double total_speed = 0;
   for (uint32_t number = 0; number < scale.workers; ++number) {
-    const double speed = world.dice.Real(2.0 / 3, 4.0 / 3) / (world.dice.Chance(0.02) ? 2 : 1);
+    const double drawn = world.dice.Real(2.0 / 3, 4.0 / 3) / (world.dice.Chance(0.02) ? 2 : 1);
+    // Slow holders rightly get help, so only among equal workers is an extra copy the store's doing.
+    const double speed = blow == Blow::kSlowStore ? 1 : drawn;
     total_speed += speed;
     world.Add(
         {.address = workers.emplace_back(std::format("w{}", number)),

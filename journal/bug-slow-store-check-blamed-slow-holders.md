@@ -1,0 +1,11 @@
+# The simulator blamed a slow store for copies that slow workers needed
+
+**Found by** the simulator's own test, after other fixes had shifted its random numbers.
+
+**How it showed.** `ASlowStoreAndAGracefulStopCauseNoMoreScoring` failed with "a slow store causes extra copies".
+
+**Cause.** The check was wrong. It forbade any extra copy, among workers whose speeds differ up to fourfold. With that seed the undisturbed run made two as well.
+In each run that made some, 28 or more of 32 workers were idle, and the stripe's holders were ready, scoring, and had no store call: the rule for slow holders, working as meant.
+Two of six seeds had such a pair of holders, and the test's seed had happened not to.
+
+**Fix.** The run with the slow store has workers of equal speed, so nothing but the store can cause a copy. It still forbids every one, with the same seed and limits.
