@@ -5,6 +5,7 @@ import pytest
 from tests.e2e.conftest import (  # noqa: F401
     endless_tables,
     nearjoin,
+    pytest_runtest_makereport,
     small_tables,
     start_cluster,
 )

@@ -11,6 +11,8 @@ from harness import wait_until
 
 HANG_SECONDS = 15
 """A job that needs a second or two, and has not ended by then, counts as hung."""
+ATTEMPTS = 3
+"""Where lucky timing could hide a bug, its test has to pass that many times."""
 SLOW = {"NEARJOIN_SIMD": "portable"}
 NIGHT = ["--job-id", "night"]
 

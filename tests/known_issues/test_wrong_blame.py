@@ -4,6 +4,7 @@ import subprocess
 
 import defects
 from open_bugs import (
+    ATTEMPTS,
     NIGHT,
     known_issue,
     needs_mounts,
@@ -15,9 +16,6 @@ from open_bugs import (
     submit,
     value_of,
 )
-
-# Who is blamed can turn on the order of events, so a test that depends on that has to pass each time.
-ATTEMPTS = 3
 
 
 @needs_mounts
@@ -60,3 +58,20 @@ def test_no_worker_sits_out_when_all_have_equally_slow_scratch(start_cluster, tm
             for node in cluster.nodes:
                 cluster.kill(node)
         assert status["sat_out"] == []
+
+
+@known_issue("a worker is judged by the store's silence only while it takes up the job")
+def test_a_worker_whose_reads_of_the_input_never_return_is_named(start_cluster, tmp_path, trigger):
+    with setting_up():
+        inputs = tmp_path / "inputs"
+        inputs.mkdir()
+        job = ["join", *npy_tables(inputs, 2000, 400_000, 64), "--out", tmp_path / "out", "--min-workers", 4]
+        cluster = start_cluster(4, "--threads", 1, "--memory", "1G")
+        bad = cluster.workers[:1] if trigger else []
+        for worker in bad:
+            defects.slow_scratch(cluster, worker, inputs, 600)
+        submit(cluster, *job, "--stripes", 4, "--copies", 1, *NIGHT)
+        status = status_after(cluster, seconds=60)
+        for worker in bad:
+            cluster.kill(worker)
+    assert [each["worker"] for each in status["sat_out"]] == [value_of(node, "--listen") for node in bad]
