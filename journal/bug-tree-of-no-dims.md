@@ -12,3 +12,6 @@ a root, against which each query was then measured.
 **Test.** `tests/partition/training_steps_test.cc`.
 
 **Cost.** None.
+
+The simulator then found the same mistake where lists are trained in one task: an index of such a base ended with exit 1. Both ways now take their vectors from
+`VectorsOfSample`, and `test_a_base_with_no_valid_row_gives_an_empty_index` shows it.

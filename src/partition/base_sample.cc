@@ -183,4 +183,10 @@ Batch ReadBaseSample(Store& store, const Plan& plan, uint32_t task) {
                   {positions.begin(), positions.end()});
 }
 
+Matrix VectorsOfSample(const Plan& plan, const Batch& sample) {
+  static_assert(int{kSampleVector} == int{Rows::kVector});
+  if (sample && sample->num_rows() > 0) return Rows{sample}.vectors();
+  return {nullptr, 0, std::max({plan.base().dims(), plan.queries().dims(), 1U}), plan.base().is_double()};
+}
+
 }  // namespace nearjoin

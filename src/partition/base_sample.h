@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "base/matrix.h"
 #include "exchange/batches.h"
 #include "ivf/sizing.h"
 #include "plan/plan.pb.h"
@@ -21,5 +22,9 @@ uint32_t SampleTasks(const Plan& plan);
 // The columns of a sample. Its keys are the rows' positions in the base.
 enum SampleColumn { kSampleVector, kSampleIdHash };
 Batch ReadBaseSample(Store& store, const Plan& plan, uint32_t task);
+
+// The sample may be null, or empty. A base with no valid row has no dims, yet a tree needs those of the
+// queries.
+Matrix VectorsOfSample(const Plan& plan, const Batch& sample);
 
 }  // namespace nearjoin

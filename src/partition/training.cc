@@ -16,8 +16,6 @@
 namespace nearjoin {
 namespace {
 
-Matrix NoVectors(const Snapshot& base) { return {nullptr, 0, std::max(base.dims(), 1U), base.is_double()}; }
-
 // Training holds out the last rows, so they must come from all over too.
 std::vector<uint32_t> TrainingOrder(const Batch& sample) {
   std::vector<uint32_t> order = OrderOf(KeysOf(*sample));
@@ -32,8 +30,7 @@ TrainedLists Train(const Plan& plan, std::span<const Batch> inputs, std::optiona
                    Pool& pool) {
   if (FindStep(plan, Step::TRAIN_TOP)) return JoinBranches(inputs, std::move(earlier));
   const Batch sample = inputs.empty() ? nullptr : inputs.front();
-  static_assert(int{kSampleVector} == int{Rows::kVector});
-  const Matrix vectors = sample ? Rows{sample}.vectors() : NoVectors(plan.base());
+  const Matrix vectors = VectorsOfSample(plan, sample);
   const std::vector<uint32_t> order = sample ? TrainingOrder(sample) : std::vector<uint32_t>();
   TrainedLists trained;
   StoredLists& stored = *trained.mutable_stored();
@@ -78,7 +75,7 @@ uint64_t BytesToTrain(const Matrix& base, uint32_t lists, ivf::Effort effort, ui
 }
 
 uint64_t BytesToTrain(const Plan& plan, uint32_t workers, uint32_t threads) {
-  Matrix base = NoVectors(plan.base());
+  Matrix base = VectorsOfSample(plan, nullptr);
   base.rows = RowsToRead(plan.base());
   return BytesToTrain(base, ListsOf(plan), TrainingEffort(plan), workers, threads);
 }

@@ -42,13 +42,10 @@ bool IsUnseen(uint64_t position) { return Hash(position, 1) % ivf::kRowsPerUnsee
 class Sample {
  public:
   Sample(const Plan& plan, const Batch& rows)
-      : vectors_(Rows{rows}.vectors()),
+      : vectors_(VectorsOfSample(plan, rows)),
         positions_(ValuesOf<uint64_t>(*rows, kSamplePosition)),
         order_(OrderOf(positions_)),
-        normalize_(MetricOf(plan.spec()) == Metric::kCosine) {
-    // A base with no valid row has no dims, yet the queries must fit the tree.
-    if (vectors_.rows == 0) vectors_.dims = std::max({plan.base().dims(), plan.queries().dims(), 1U});
-  }
+        normalize_(MetricOf(plan.spec()) == Metric::kCosine) {}
 
   static Sample ToTrainBranch(const Plan& plan, const Batch& rows) {
     Sample sample(plan, rows);

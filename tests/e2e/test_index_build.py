@@ -149,3 +149,9 @@ def test_an_empty_base_has_an_empty_index(work):
     work.build()
     assert len(read_table(work.index)) == 0
     work.assert_exact_with_all_lists()
+
+
+def test_a_base_with_no_valid_row_gives_an_empty_index(work):
+    work.add("a", pa.table({"id": [1, 2], "vector": pa.array([None, []], pa.list_(pa.float32()))}))
+    work.build("--invalid", "skip")
+    assert len(read_table(work.index)) == 0
