@@ -1,0 +1,14 @@
+# What the fixes cost together
+
+Commit `c7f1126` against `fbaab8e`, alternately, in one process with `--threads 8` on an otherwise idle AMD EPYC. The tables are from `generate`, k is 20, and the output is a
+Delta table. Each result passed `verify --sample 50`, and each job had one digest in all its runs. The exact join's digest is the same in both versions.
+
+| Job | `fbaab8e`, seconds | Now | Ratio of the medians | Reported recall |
+|---|---|---|---|---|
+| EXACT, 640k x 8M x 64 | 50.8, 41.8, 43.0 | 49.5, 41.0, 42.0 | 0.98 | |
+| APPROX, the same tables | 6.56, 4.71, 4.97 | 5.24, 5.85, 5.31 | 1.07 | 0.958, now 0.965 |
+| The same with `--invalid skip` | 5.02, 4.87, 4.92 | 5.45, 5.91, 5.51 | 1.12 | The same |
+| APPROX, 200k x 2M x 256 | 2.55, 2.29, 2.54 | 2.60, 2.70, 2.67 | 1.05 | 0.958, now 0.971 |
+
+APPROX scores 20% more pairs at 64 dims, and 27% more at 256, since more groups of queries must reach the recall. The inputs were in the page cache, which hides
+the count of lengths under `--invalid skip`. No cluster and no slow store was timed. Each `bug-*.md` has its own fix's cost.
