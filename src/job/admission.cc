@@ -152,6 +152,12 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   if (named) {
     if (auto earlier = Readmit(store, plan.state_url(), plan.job_id())) {
       RequireSameJob(earlier->plan, plan.spec());
+      if (earlier->ending || plan.state_url() != LocalStateUrl(plan.spec()) ||
+          ledger.ReadOutcome(earlier->plan))
+        return earlier;
+      // No other worker can come to this process. A refusal leaves the job for one with more room.
+      if (submission.machines.empty()) return std::nullopt;
+      if (!CanRunOn(earlier->plan, submission.machines)) RevisePlan(earlier->plan, submission.machines);
       return earlier;
     }
   }
@@ -163,7 +169,7 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   const auto [queued, of_output, inputs] = PinEverything(plan, *output, may_defer, store, store_pool);
   RequireOutsideInputs(plan.spec(), inputs, store_pool);
   output->FitResult(plan, queued);
-  *plan.mutable_fleet() = ChooseFleet(plan, submission.machines);
+  *plan.mutable_fleet() = (plan.has_opening() ? ChooseFleet : ChooseLastingFleet)(plan, submission.machines);
   if (submission.experience) *plan.mutable_fleet()->mutable_experience() = *submission.experience;
   for (const Plan& earlier : queued) {
     if (!named && IsInterruptedTwin(ledger, earlier, plan)) return Admission{.plan = earlier};

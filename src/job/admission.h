@@ -33,8 +33,8 @@ struct Admission {
   bool is_draft = false;            // The plan is not stored yet.
 };
 
-// Empty if the job is new, and there are no machines to plan it for. A job that is refused leaves nothing
-// behind.
+// Empty if there are no machines, and the job is new or goes on without a cluster. A job that is refused
+// leaves nothing behind.
 std::optional<Admission> Admit(Store& store, const Submission& submission, Pool& store_pool);
 
 // The two halves of Admit. A draft has written its probe into the output, and must be accepted or discarded.

@@ -20,7 +20,7 @@ constexpr const char* kProgress = "progress";
 constexpr const char* kHistory = "/history.json";
 
 // A late write may outlast its job, whose id may be used again.
-std::string OpenedName(const Plan& plan) { return std::format("{}/{}.json", kOpened, RunOf(plan)); }
+std::string OpenedName(const std::string& run_id) { return std::format("{}/{}.json", kOpened, run_id); }
 
 // A run takes the first of these names that holds no other run's record.
 std::string RecordName(const char* stem, int number) {
@@ -114,12 +114,20 @@ std::optional<Plan> Ledger::ReadPlan(const std::string& job_id) const {
 
 std::optional<Plan> Ledger::ReadOpened(const Plan& accepted) const {
   if (!accepted.has_opening()) return std::nullopt;
-  return Read<Plan>(accepted.job_id(), OpenedName(accepted).c_str());
+  return Read<Plan>(accepted.job_id(), OpenedName(RunOf(accepted)).c_str());
+}
+
+std::optional<Plan> Ledger::ReadRevised(const Plan& plan) const {
+  std::optional<Plan> latest;
+  while (auto next =
+             Read<Plan>(plan.job_id(), OpenedName(NextRevisionRunOf(latest ? *latest : plan)).c_str()))
+    latest = std::move(next);
+  return latest;
 }
 
 Plan Ledger::ReadRun(const std::string& job_id, const std::string& run_id) const {
   auto plan = Read<Plan>(job_id, kPlan);
-  if (plan && plan->run_id() != run_id) plan = ReadOpened(*plan);
+  if (plan && plan->run_id() != run_id) plan = Read<Plan>(job_id, OpenedName(run_id).c_str());
   if (plan && plan->run_id() == run_id) return std::move(*plan);
   throw NoPlanError(state_url_);
 }
@@ -128,7 +136,9 @@ void Ledger::RequireJob(const std::string& job_id) const {
   if (!store_.Stat(JobFile(state_url_, job_id, kPlan))) throw NoPlanError(state_url_);
 }
 
-void Ledger::StoreOpened(const Plan& plan) const { WriteOnce(plan.job_id(), OpenedName(plan).c_str(), plan); }
+void Ledger::StoreOpened(const Plan& plan) const {
+  WriteOnce(plan.job_id(), OpenedName(plan.run_id()).c_str(), plan);
+}
 
 void Ledger::SaveProgress(const std::string& job_id, const std::string& run_id, uint64_t name,
                           Progress progress) const {

@@ -24,10 +24,13 @@ class Ledger {
   // If the job was accepted with an opening, this is its real plan once that is stored.
   std::optional<Plan> ReadPlan(const std::string& job_id) const;
   std::optional<Plan> ReadOpened(const Plan& accepted) const;
+  // The last of the plans that have followed this one, if any has.
+  std::optional<Plan> ReadRevised(const Plan& plan) const;
   // For a worker. Throws kInput if there is no such run.
   Plan ReadRun(const std::string& job_id, const std::string& run_id) const;
   // Throws the same unless the job is there, which takes no reading of its plan.
   void RequireJob(const std::string& job_id) const;
+  // Of a real plan or a revision. The first to be stored for its run counts.
   void StoreOpened(const Plan& plan) const;
 
   // `name` is unique to the call.

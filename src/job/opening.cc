@@ -109,7 +109,7 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
   std::vector<Machine> machines;
   for (const Opening::Machine& machine : opening.machines())
     machines.push_back({machine.threads(), machine.memory_bytes(), machine.scratch_bytes()});
-  *plan.mutable_fleet() = ChooseFleet(plan, machines);
+  *plan.mutable_fleet() = ChooseLastingFleet(plan, machines);
   if (accepted.fleet().has_experience())
     *plan.mutable_fleet()->mutable_experience() = accepted.fleet().experience();
   LayOut(plan);

@@ -9,10 +9,13 @@
 namespace nearjoin {
 namespace {
 
-constexpr std::string_view kOpeningSuffix = "+opening";
-
 std::string RunFolder(const Plan& plan, const char* name) {
   return JobFile(plan.state_url(), plan.job_id(), name) + "/" + RunOf(plan);
+}
+
+std::string RevisionFolder(const Plan& plan, const char* name) {
+  const std::string folder = std::format("{}.{}", RunFolder(plan, name), kBuildGeneration);
+  return plan.revision() == 0 ? folder : std::format("{}+{}", folder, plan.revision());
 }
 
 // Some readers take a partition's value from the path, and not from the log.
@@ -24,9 +27,13 @@ std::string InPartition(const Plan& plan, const std::string& folder) {
 
 }  // namespace
 
-std::string OpeningRunOf(const Plan& plan) { return RunOf(plan).append(kOpeningSuffix); }
+std::string OpeningRunOf(const Plan& plan) { return RunOf(plan) + "+opening"; }
 
-std::string RunOf(const Plan& plan) { return plan.run_id().substr(0, plan.run_id().rfind(kOpeningSuffix)); }
+std::string NextRevisionRunOf(const Plan& plan) {
+  return std::format("{}+{}", RunOf(plan), plan.revision() + 1);
+}
+
+std::string RunOf(const std::string& run_id) { return run_id.substr(0, run_id.find('+')); }
 
 std::string LocalStateUrl(const JobSpec& spec) {
   if (!spec.single_file()) return spec.out() + "/" + delta::kStateFolder;
@@ -38,13 +45,9 @@ std::string JobFile(const std::string& state_url, const std::string& job_id, con
   return std::format("{}/jobs/{}/{}", state_url, job_id, name);
 }
 
-std::string ScratchFolder(const Plan& plan) {
-  return std::format("{}.{}", RunFolder(plan, kScratch), kBuildGeneration);
-}
+std::string ScratchFolder(const Plan& plan) { return RevisionFolder(plan, kScratch); }
 
-std::string SkippedFolder(const Plan& plan) {
-  return std::format("{}.{}", RunFolder(plan, "skipped"), kBuildGeneration);
-}
+std::string SkippedFolder(const Plan& plan) { return RevisionFolder(plan, "skipped"); }
 
 std::string PartRoot(const Plan& plan) {
   if (!plan.spec().single_file()) return plan.spec().out();

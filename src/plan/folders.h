@@ -7,9 +7,12 @@
 
 namespace nearjoin {
 
-// A job whose inputs the workers open has two runs. The id of the second names the folders of both.
+// To the cluster, a job's opening and each revision of its plan are runs of their own. Their ids add a suffix
+// to the one that names the job's folders and its commit, which RunOf gives.
 std::string OpeningRunOf(const Plan& plan);
-std::string RunOf(const Plan& plan);
+std::string NextRevisionRunOf(const Plan& plan);
+std::string RunOf(const std::string& run_id);
+inline std::string RunOf(const Plan& plan) { return RunOf(plan.run_id()); }
 
 inline constexpr const char* kScratch = "scratch";
 
@@ -18,8 +21,8 @@ std::string LocalStateUrl(const JobSpec& spec);
 
 std::string JobFile(const std::string& state_url, const std::string& job_id, const std::string& name);
 
-// Each generation of builds has its own two folders, so that it never reads another generation's working
-// files.
+// Each generation of builds and each revision of the plan has its own two folders, since it cuts the work in
+// its own way.
 std::string ScratchFolder(const Plan& plan);
 std::string SkippedFolder(const Plan& plan);
 

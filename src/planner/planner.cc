@@ -11,11 +11,13 @@
 #include "index/index_planner.h"
 #include "partition/assignment.h"
 #include "plan/build.h"
+#include "plan/folders.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
 #include "planner/block_sizing.h"
 #include "planner/experience.h"
 #include "planner/index_layout.h"
+#include "planner/memory_budget.h"
 #include "planner/method.h"
 #include "planner/step_list.h"
 #include "table/snapshot.h"
@@ -25,6 +27,9 @@ namespace {
 
 // Smaller workers are left out only if that is predicted to save this share of the time.
 constexpr double kWorthLeavingOut = 0.05;
+// The leader keeps a receipt for each. The planner's own blocks are so many only for about a billion queries.
+constexpr uint64_t kMostTasks = 50'000'000;
+constexpr uint64_t kMostTasksOfChosenBlocks = 2'000'000;
 // Generations of plans.
 constexpr uint32_t kFirstWithScratch = 3;
 constexpr uint32_t kFirstWithTrueFilters = 3;
@@ -70,6 +75,14 @@ uint64_t NameOfStripes(const Plan& plan) {
   return Hash(bytes);
 }
 
+void RequireFewTasks(const Plan& plan, uint64_t tasks) {
+  const uint64_t most = plan.spec().tuning().block_rows() > 0 ? kMostTasksOfChosenBlocks : kMostTasks;
+  if (tasks <= most) return;
+  throw Error(ErrorKind::kUsage,
+              std::format("the job would have {} tasks or more, and the limit is {}", tasks, most),
+              "leave out --block-rows and --passes, raise --memory, or split the queries");
+}
+
 void Adopt(Plan& plan, const Prediction& prediction, uint64_t worker_bytes) {
   *plan.mutable_layout() = prediction.layout;
   plan.set_worker_scratch_bytes(prediction.scratch_bytes);
@@ -77,7 +90,12 @@ void Adopt(Plan& plan, const Prediction& prediction, uint64_t worker_bytes) {
   const JobShape shape = ShapeOf(plan);
   *plan.mutable_bounds() = BoundsOf({shape, plan.fleet(), plan.spec().tuning()}, plan.layout());
   PlaceRuns(shape, plan);
+  // Steps count their tasks in 32 bits.
+  RequireFewTasks(plan, MostMatches(plan.queries()) / plan.layout().block_rows());
   ListJoinSteps(plan);
+  uint64_t tasks = 0;
+  for (const Step& step : plan.steps()) tasks += step.tasks();
+  RequireFewTasks(plan, tasks);
   plan.set_stripes_name(NameOfStripes(plan));
 }
 
@@ -87,6 +105,15 @@ double TimeOn(const Plan& plan, const Fleet& fleet) {
   IndexLayout(plan, fleet);
   return 1.0 / fleet.workers();
 }
+
+std::vector<Machine> LargestFirst(std::span<const Machine> machines) {
+  std::vector<Machine> sorted(machines.begin(), machines.end());
+  std::ranges::sort(sorted, std::greater(), &Machine::memory_bytes);
+  return sorted;
+}
+
+// A job bears bad workers in a third of its fleet, and must bear them in a quarter of all.
+bool LeavesOutFew(const Fleet& fleet, size_t machines) { return machines / 4 <= fleet.workers() / 3; }
 
 }  // namespace
 
@@ -137,8 +164,7 @@ Fleet FleetOf(std::span<const Machine> machines) {
 }
 
 Fleet ChooseFleet(const Plan& plan, std::span<const Machine> machines) {
-  std::vector<Machine> by_memory(machines.begin(), machines.end());
-  std::ranges::sort(by_memory, std::greater(), &Machine::memory_bytes);
+  const std::vector<Machine> by_memory = LargestFirst(machines);
   Fleet best = FleetOf(by_memory);
   std::optional<double> best_time;
   for (std::span<const Machine> kept = by_memory; !kept.empty();) {
@@ -146,6 +172,7 @@ Fleet ChooseFleet(const Plan& plan, std::span<const Machine> machines) {
     kept = kept.first(std::ranges::count_if(
         kept, [&](const Machine& machine) { return machine.memory_bytes > fleet.memory_bytes() / 4 * 5; }));
     if (kept.empty() && fleet.workers() == machines.size()) break;
+    if (best_time && !LeavesOutFew(fleet, machines.size())) break;
     try {
       const double time = TimeOn(plan, fleet);
       if (best_time && time > *best_time * (1 - kWorthLeavingOut)) continue;
@@ -157,6 +184,31 @@ Fleet ChooseFleet(const Plan& plan, std::span<const Machine> machines) {
     best = fleet;
   }
   return best;
+}
+
+Fleet ChooseLastingFleet(const Plan& plan, std::span<const Machine> machines) {
+  Fleet fleet = ChooseFleet(plan, machines);
+  if (LeavesOutFew(fleet, machines.size())) return fleet;
+  const std::vector<Machine> by_memory = LargestFirst(machines);
+  try {
+    TimeOn(plan, ChooseFleet(plan, std::span(by_memory).last(Survivors(by_memory.size()))));
+  } catch (const Error& error) {
+    throw Error(error.kind(), std::format("{}, if the largest quarter of the workers is lost", error.what()),
+                "give the workers the same --memory, or stop the small ones");
+  }
+  return fleet;
+}
+
+// Machines of one type report slightly different amounts of memory, so 1% less is accepted.
+bool HasMemoryFor(const Plan& plan, uint64_t memory_bytes) {
+  return memory_bytes >= plan.worker_bytes() / 100 * 99;
+}
+
+bool CanRunOn(const Plan& plan, std::span<const Machine> machines) {
+  const auto fits = [&](const Machine& machine) {
+    return HasMemoryFor(plan, machine.memory_bytes) && machine.scratch_bytes >= plan.worker_scratch_bytes();
+  };
+  return std::ranges::count_if(machines, fits) >= std::max(plan.layout().fewest_workers(), 1U);
 }
 
 void LayOut(Plan& plan) {
@@ -218,6 +270,15 @@ Plan UpgradePlan(Plan plan) {
   plan.set_format_version(kBuildGeneration);
   // Its files are yet to be opened, and its steps then make the real plan.
   if (plan.has_opening()) return plan;
+  plan.clear_steps();
+  LayOut(plan);
+  return plan;
+}
+
+Plan RevisePlan(Plan plan, std::span<const Machine> machines) {
+  plan.set_run_id(NextRevisionRunOf(plan));
+  plan.set_revision(plan.revision() + 1);
+  *plan.mutable_fleet() = ChooseFleet(plan, machines);
   plan.clear_steps();
   LayOut(plan);
   return plan;

@@ -27,11 +27,18 @@ struct Machine {
 Fleet FleetOf(std::span<const Machine> machines);
 // The workers to plan for, out of at least one machine. The plan has its inputs.
 Fleet ChooseFleet(const Plan& plan, std::span<const Machine> machines);
+// The same for a new job. Throws kUsage if that would not fit once the largest quarter of them is lost.
+Fleet ChooseLastingFleet(const Plan& plan, std::span<const Machine> machines);
+
+bool HasMemoryFor(const Plan& plan, uint64_t memory_bytes);
+// Whether enough of the machines have the memory and the scratch that its layout needs.
+bool CanRunOn(const Plan& plan, std::span<const Machine> machines);
 
 // Throws kUsage as LayOut would, given only the sizes of the inputs.
 void RequireFit(const Plan& plan);
 
-// Adds the layout and the steps to a plan that has its inputs and its fleet.
+// Adds the layout and the steps to a plan that has its inputs and its fleet. Throws kUsage if it does not
+// fit.
 void LayOut(Plan& plan);
 // The same for a join, with what it is predicted to take.
 Prediction LayOutJoin(Plan& plan, const Speeds& speeds);
@@ -41,5 +48,7 @@ std::string DoubtAboutSnapshots(const Plan& plan);
 // Lays out anew a plan whose steps are of an earlier format. The job, its run and its inputs stay.
 // Throws kInput if there is such a doubt.
 Plan UpgradePlan(Plan plan);
+// The next revision of a plan that has its inputs, laid out for these machines. Throws as LayOut does.
+Plan RevisePlan(Plan plan, std::span<const Machine> machines);
 
 }  // namespace nearjoin

@@ -4,12 +4,11 @@ import re
 import sys
 
 import numpy as np
-import psutil
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
-from harness import INPUT, USAGE, peak_mib, wait_until
+from harness import INPUT, USAGE
 from open_bugs import (
     NIGHT,
     known_issue,
@@ -62,22 +61,6 @@ def peak_under(nearjoin, tmp_path):
 @pytest.fixture
 def few_queries():
     return make_table(noise(100, 8, seed=1))
-
-
-@known_issue("the leader keeps a record for every block of every pass, and nothing bounds their number")
-def test_tiny_blocks_in_many_passes_do_not_exhaust_the_leader(nearjoin, start_cluster, tmp_path, trigger):
-    with setting_up():
-        cluster = start_cluster(2, "--threads", 1, "--memory", "1G")
-        (leader,) = cluster.coordinators
-        # The test ends the leader at 1 GiB. This protects the machine if the test is too slow for that.
-        psutil.Process(leader["pid"]).rlimit(psutil.RLIMIT_DATA, (8 << 30, 8 << 30))
-        job = ["join", *npy_tables(tmp_path, 1_000_000, 300, 4), "-k", 1, "--out", tmp_path / "out", *NIGHT]
-        layout = ["--block-rows", 1 if trigger else 100_000, "--passes", 64]
-        client = nearjoin.start(*job, *layout, "--cluster", cluster.file, "--quiet")
-        wait_until(lambda: peak_mib(leader["pid"]) > 1024 or client.poll() is not None, 120)
-        peak = peak_mib(leader["pid"])
-        cluster.kill(leader)
-    assert peak <= 1024
 
 
 @known_issue("stripes are sized by the table's average row")

@@ -8,6 +8,7 @@
 
 #include "base/arithmetic.h"
 #include "base/hash.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
@@ -17,10 +18,7 @@ constexpr double kLongestSuspensionShare = 0.25;
 constexpr const char* kGarbles = "the rows that it sends arrive damaged: check its memory";
 constexpr const char* kIsCutOff = "it and other workers cannot exchange rows: check the network between them";
 
-// Machines of one type report slightly different amounts of memory, so 1% less is accepted.
-bool Fits(const Heartbeat& worker, const Plan& plan) {
-  return worker.memory_bytes() >= plan.worker_bytes() / 100 * 99;
-}
+bool Fits(const Heartbeat& worker, const Plan& plan) { return HasMemoryFor(plan, worker.memory_bytes()); }
 
 // A worker describes its use of the store only once it has the plan and has seen the job's stores.
 bool HasBegun(const Heartbeat& worker, const Plan& plan) {
@@ -47,10 +45,31 @@ void Crew::Suspend(const Address& worker, const std::string& cause, double now) 
   SitOut(worker, now + std::min(longest, seconds), cause);
 }
 
-void Crew::NoteFailure(const Address& worker, const Failure& failure, bool is_of_a_task) {
-  records_.at(worker).failure = failure;
-  records_.at(worker).failed_at_a_task = is_of_a_task;
+void Crew::NoteFailure(const Address& worker, const Failure& failure, std::optional<uint32_t> step) {
+  Record& record = records_.at(worker);
+  // If the step needs the worker's room, it is no use without its tasks.
+  record.may_be_recalled = !record.failure && step && StepAt(plan_, *step).products_per_worker() == 0;
+  record.failure = failure;
+  record.failed_step = step;
   SitOut(worker, kUntilItRestarts, failure.message());
+}
+
+// Only other workers can tell whose fault a task's error is, and they may need this one's memory to try it.
+void Crew::Recall(size_t wanted) {
+  for (const auto& [worker, member] : roster_.members()) {
+    // Its error goes with the run that it drops.
+    if (!member.alive || member.latest.draining() || member.latest.run_id() == plan_.run_id()) continue;
+    Record& record = records_.at(worker);
+    if (wanted == 0 || !std::exchange(record.may_be_recalled, false)) continue;
+    record.out_until = 0;
+    --wanted;
+  }
+}
+
+bool Crew::IsShort() const {
+  return members_.size() < plan_.layout().fewest_workers() ||
+         std::ranges::all_of(
+             members_, [&](const Address& each) { return records_.at(each).failure.has_value(); });
 }
 
 void Crew::Examine(const Address& worker, const Heartbeat& latest, double now) {
@@ -61,6 +80,8 @@ void Crew::Examine(const Address& worker, const Heartbeat& latest, double now) {
     record.incarnation = latest.incarnation();
     record.up_since = now;
     record.failure.reset();
+    record.failed_step.reset();
+    record.may_be_recalled = false;
     if (record.out_until == kUntilItRestarts) record.out_until = 0;
     if (record.quick_restarts >= kRestartsThatSuspend) Suspend(worker, "it restarts again and again", now);
   }
@@ -133,6 +154,7 @@ Crew::Changes Crew::Review(double now, bool others_reach_the_store) {
     }
   }
   const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);
+  if (!able.empty() && able.size() < fewest) Recall(fewest - able.size());
   if (able.size() > fewest)
     SuspendBadlyLinked(now, std::min(able.size() - fewest, std::max<size_t>(1, members_.size() / 3)));
 
@@ -176,7 +198,7 @@ std::optional<Failure> Crew::Verdict(double now) const {
     const auto member = roster_.members().find(worker);
     if (member == roster_.members().end() || !member->second.alive) continue;
     if (Fits(member->second.latest, plan_)) ++machines;
-    if (IsWorking(worker, now)) ++working;
+    if (IsWorking(worker, now) && !record.failure) ++working;
     if (!record.failure) continue;
     failed.push_back(&record);
     ++alike[record.failure->message()];
@@ -189,7 +211,7 @@ std::optional<Failure> Crew::Verdict(double now) const {
   // The few bad workers may all say the same, while the others each name another file of the job.
   const auto likelihood = [&](const Record* record) {
     const size_t count = alike[record->failure->message()];
-    return std::tuple(count > tolerated, record->failed_at_a_task, count);
+    return std::tuple(count > tolerated, record->failed_step.has_value(), count);
   };
   const Failure& likeliest = *std::ranges::max(failed, {}, likelihood)->failure;
   const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);

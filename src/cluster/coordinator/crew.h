@@ -35,11 +35,17 @@ class Crew {
   // It is no member, but may soon be one again.
   bool StandsBy(const Address& worker) const;
 
+  // Whether the members are too few to finish the job.
+  bool IsShort() const;
+  // A worker that was called back after it failed at a task leaves that step to the others.
+  bool MayWorkAt(const Address& worker, uint32_t step) const {
+    return records_.at(worker).failed_step != step;
+  }
+
   // Returns true if it was a member.
   bool NoteLost(const Address& worker) { return members_.erase(worker) > 0; }
-  // `is_of_a_task` is true if the failure came from a task, and false if it came while the worker was
-  // starting the job.
-  void NoteFailure(const Address& worker, const Failure& failure, bool is_of_a_task = false);
+  // `step` is that of the task which failed, and nothing if the worker failed to start the job.
+  void NoteFailure(const Address& worker, const Failure& failure, std::optional<uint32_t> step = {});
   // A worker that was asked to stop has handed over its work.
   void Dismiss(const Address& worker) { records_.at(worker).out_until = kUntilItRestarts; }
 
@@ -64,13 +70,15 @@ class Crew {
     double out_until = 0;
     std::string cause;
     std::optional<Failure> failure;
-    bool failed_at_a_task = false;
+    std::optional<uint32_t> failed_step;
+    bool may_be_recalled = false;
     std::set<Address> broken_links;  // Every peer that it has had a broken link with in this job.
   };
 
   void Examine(const Address& worker, const Heartbeat& latest, double now);
   void SitOut(const Address& worker, double until, const std::string& cause);
   void Suspend(const Address& worker, const std::string& cause, double now);
+  void Recall(size_t wanted);
   void SuspendBadlyLinked(double now, size_t most);
   // It takes part, and nothing is known to hold it up.
   bool IsWorking(const Address& worker, double now) const;

@@ -118,15 +118,16 @@ bool JobQueue::Knows(const std::string& job_id) const {
 }
 
 bool JobQueue::WorkersAreAt(const Plan& plan) const {
+  const std::string run = RunOf(plan);
   return roster_.Any([&](const Heartbeat& latest) {
-    return latest.run_id() == plan.run_id() || latest.leaving_run_id() == plan.run_id();
+    return RunOf(latest.run_id()) == run || RunOf(latest.leaving_run_id()) == run;
   });
 }
 
 QueuedJob* JobQueue::Next() {
   const auto rank = [&](const QueuedJob& job) {
-    return std::tuple(job.gives_way(), job.gives_way() ? job.tried_at : 0, !WorkersAreAt(*job.plan),
-                      job.place());
+    return std::tuple(job.shortage.has_value(), job.gives_way(), job.gives_way() ? job.tried_at : 0,
+                      !WorkersAreAt(*job.plan), job.place());
   };
   std::vector<const QueuedJob*> held_up;
   for (const QueuedJob& job : jobs_ | std::views::values) {
@@ -171,6 +172,7 @@ bool JobQueue::GivesUp(const QueuedJob& job) const {
 
 Detached JobQueue::End(QueuedJob& job, Outcome proposal) {
   Require(!std::exchange(job.is_ending, true), "a job to be ended once");
+  job.shortage.reset();
   job.figures = proposal.status();
   job.figures.clear_failure();
   const std::shared_ptr<const Plan> plan = job.plan;

@@ -15,6 +15,15 @@
 
 namespace nearjoin {
 
+// A job's wait for workers that can run its plan.
+struct Shortage {
+  double since = 0;
+  double progress = 0;
+  // Of the latest look at whether to plan the job again.
+  double looked_at = 0;
+  uint32_t workers = 0;
+};
+
 struct QueuedJob {
   const std::string& id() const { return plan->job_id(); }
   // The lower goes first.
@@ -35,6 +44,8 @@ struct QueuedJob {
   // Its passing faults go on although the state folder answers. Jobs for other outputs then go first.
   bool is_held_up = false;
   double tried_at = 0;
+  double asked_workers_at = 0;              // Whether they see its output.
+  std::optional<Shortage> shortage;         // All other jobs go first.
   std::vector<Future<>::Promise> watchers;  // Of its ending.
 };
 
@@ -54,14 +65,15 @@ class JobQueue {
   // False until it has seen the store's queue.
   bool is_known() const { return is_known_; }
   const std::map<std::string, QueuedJob>& jobs() const { return jobs_; }
+  std::map<std::string, QueuedJob>& jobs() { return jobs_; }
 
   QueuedJob& Add(Plan plan);
   QueuedJob* Find(const std::string& job_id);
   const JobStatus* FindEnded(const std::string& job_id) const;
   // Whether a job with this id is in the queue, or has lately ended.
   bool Knows(const std::string& job_id) const;
-  // The first job in line that is not stuck, or else a stuck one that is due for another try. One that
-  // workers are at goes on, whatever its priority.
+  // The first job in line that is not stuck, or else a stuck one that is due for another try, or else one
+  // that lacks workers. One that workers are at goes on, whatever its priority.
   QueuedJob* Next();
 
   // Decides and publishes the outcome, stores the ending, tells the watchers, and deletes what is left.

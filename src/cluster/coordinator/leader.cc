@@ -1,12 +1,14 @@
 #include "cluster/coordinator/leader.h"
 
 #include <format>
+#include <limits>
 #include <ranges>
 
 #include "base/hash.h"
 #include "cluster/coordinator/election.h"
 #include "job/commit.h"
 #include "job/ledger.h"
+#include "job/replanning.h"
 #include "job/timeline.h"
 #include "plan/build.h"
 #include "plan/folders.h"
@@ -31,6 +33,7 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
     plan = std::make_shared<const Plan>(std::move(*opened));
     if (is_just_opened) return {plan};
   }
+  if (auto revised = ledger.ReadRevised(*plan)) plan = std::make_shared<const Plan>(std::move(*revised));
   // In this order, since the probe is deleted after the outcome is stored.
   return {plan, SeesOutput(store, *plan), FindOutcome(store, *plan, store_pool),
           ledger.ReadProgress(*plan, store_pool)};
@@ -42,6 +45,8 @@ Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const
                SecondOpinions& opinions, uint64_t epoch, std::function<void(const std::string&)> note)
     : runtime_(runtime),
       roster_(roster),
+      opinions_(opinions),
+      alone_(options.alone),
       epoch_(epoch),
       note_(std::move(note)),
       queue_(runtime, options.state_url, roster, options.alone,
@@ -86,11 +91,21 @@ Detached Leader::Start(QueuedJob& job, bool is_just_opened) {
         });
   }
   if (std::exchange(job.plan, saved.plan) != saved.plan) {
+    if (saved.plan->revision() > 0) job.figures.mutable_report()->clear_timeline();
     if (!saved.progress.has_report()) *saved.progress.mutable_report() = job.figures.report();
+    job.shortage.reset();
     job.figures = nearjoin::StatusOf(*job.plan);
   }
   job.has_seen_output |= saved.sees_output;
   if (saved.outcome) co_return End(job, *saved.outcome);
+  if (!saved.sees_output && job.stuck_since &&
+      runtime_.Now() - std::max(*job.stuck_since, job.asked_workers_at) > kReliefSeconds) {
+    job.asked_workers_at = runtime_.Now();
+    // It has been deleted, and is not just a mount that this coordinator and some bad workers lack.
+    const size_t witnesses = job.plan->fleet().workers() / 3 + 1;
+    if (co_await opinions_.NoWorkerFinds(ProbeUrl(*job.plan), witnesses).Within(starting_->life()))
+      co_return End(job, Failed(job.figures, ToFailure(UnseenOutputError(*job.plan))));
+  }
   if (!saved.sees_output) co_return SetAside(job, UnseenOutputError(*job.plan));
   try {
     job.plan = std::make_shared<const Plan>(UpgradePlan(*job.plan));
@@ -102,13 +117,73 @@ Detached Leader::Start(QueuedJob& job, bool is_just_opened) {
   scheduler_.emplace(runtime_, *job.plan, roster_, saved.progress,
                      Scheduler::Hooks{[this](const Address& worker) { SendOrders(worker); }, note_,
                                       [this] { OnProposal(); }, [this] { OnUnseenOutput(); }});
-  Tick();
+  scheduler_->Tick();
 }
 
 void Leader::SetAside(QueuedJob& job, const Error& cause) {
   queue_.NoteFault(job, cause);
   if (queue_.IsLastTry(job)) return End(job, Failed(job.figures, ToFailure(cause)));
   running_.clear();
+}
+
+void Leader::Interrupt(QueuedJob& job) {
+  if (job.id() != running_) return;
+  if (scheduler_) job.figures = scheduler_->Status();
+  job.figures.clear_activity();
+  job.figures.clear_waits_for();
+  starting_.reset();
+  scheduler_.reset();
+  running_.clear();
+}
+
+void Leader::WatchShortage(QueuedJob& job) {
+  const double now = runtime_.Now();
+  const bool runs = job.id() == running_ && scheduler_;
+  if (runs ? !scheduler_->LacksWorkers() : !job.shortage || CanRunOn(*job.plan, roster_.Machines()))
+    return job.shortage.reset();
+  const double progress = runs ? scheduler_->Status().progress() : job.figures.progress();
+  if (!job.shortage || progress > job.shortage->progress)
+    job.shortage = {.since = now, .progress = progress, .looked_at = now, .workers = roster_.alive()};
+  if (alone_ || now - job.shortage->looked_at >= kShortageSeconds) Replan(job);
+  // Its first look comes before it gives way.
+  if (!runs || roster_.alive() == 0 || now - job.shortage->since < kShortageSeconds + kWaitingAnswerSeconds)
+    return;
+  if (const QueuedJob* next = queue_.Next(); next == nullptr || next->shortage) return;
+  note_(std::format("job {} lacks workers, and lets others go first", job.id()));
+  Interrupt(job);
+}
+
+Detached Leader::Replan(QueuedJob& job) {
+  if (is_replanning_) co_return;
+  Shortage& shortage = *job.shortage;
+  shortage.looked_at = runtime_.Now();
+  // While workers are arriving, a plan for the first few would leave the rest idle.
+  const bool are_arriving = std::exchange(shortage.workers, roster_.alive()) < roster_.alive();
+  const std::vector<Machine> machines = roster_.Machines();
+  if (are_arriving || machines.empty() || CanRunOn(*job.plan, machines)) co_return;
+  const std::shared_ptr<const Plan> plan = job.plan;
+  const double waited = alone_ ? std::numeric_limits<double>::infinity() : runtime_.Now() - shortage.since;
+  is_replanning_ = true;
+  bool is_revised = false;
+  std::optional<Error> error;
+  try {
+    is_revised = co_await scope_.Try([=, &store = runtime_.store(), progress = shortage.progress] {
+      return nearjoin::Replan(store, *plan, machines, progress, waited);
+    });
+  } catch (const Error& caught) {
+    error = caught;
+  }
+  is_replanning_ = false;
+  // It may have ended meanwhile.
+  QueuedJob* waiting = queue_.Find(plan->job_id());
+  if (waiting == nullptr || waiting->is_ending || waiting->plan != plan || is_halted_) co_return;
+  if (error && alone_) co_return End(*waiting, Failed(StatusOf(*waiting), ToFailure(*error)));
+  if (error) note_(std::format("job {} cannot be planned again: {}", plan->job_id(), error->what()));
+  if (!is_revised) co_return;
+  note_(std::format("job {} is planned again, for the workers that there are", plan->job_id()));
+  Interrupt(*waiting);
+  waiting->shortage.reset();
+  waiting->figures.mutable_report()->clear_sat_out();
 }
 
 void Leader::OnUnseenOutput() {
@@ -192,6 +267,7 @@ void Leader::OnHeartbeat(const Address& worker) {
 }
 
 void Leader::Tick() {
+  for (QueuedJob& job : queue_.jobs() | std::views::values) WatchShortage(job);
   RunNext();
   if (scheduler_) scheduler_->Tick();
 }
@@ -222,7 +298,8 @@ void Leader::Count(const QueuedJob& job, Ahead& ahead) const {
 JobStatus Leader::StatusOf(const QueuedJob& job) const {
   Ahead ahead;
   for (const auto& [job_id, other] : queue_.jobs()) {
-    if (job_id == running_ || (!other.is_ending && other.place() < job.place())) Count(other, ahead);
+    if (job_id == running_ || (!other.is_ending && !other.shortage && other.place() < job.place()))
+      Count(other, ahead);
   }
   return StatusBehind(ahead, job);
 }
@@ -231,6 +308,8 @@ JobStatus Leader::StatusBehind(const Ahead& ahead, const QueuedJob& job) const {
   JobStatus status = job.figures;
   if (job.id() == running_ && scheduler_) {
     status = scheduler_->Status();
+  } else if (job.shortage) {
+    SetWaitingForWorkers(status, *job.plan);
   } else if (job.id() == running_ || job.gives_way()) {
     status.set_state(JobStatus::RUNNING);
     status.set_activity(job.is_ending ? "committing" : "starting");
@@ -269,7 +348,7 @@ Report Leader::DescribeJobs(ClusterStatus& status) const {
     const JobStatus current = StatusBehind(ahead, *job);
     if (queue_.FindEnded(job->id()) == nullptr) *status.add_jobs() = current;
     if (job->id() == running_) latest = current.report();
-    if (job->id() == running_ || !job->is_ending) Count(*job, ahead);
+    if (job->id() == running_ || !(job->is_ending || job->shortage)) Count(*job, ahead);
   }
   for (JobStatus& waiting : clients_.WaitingJobs()) *status.add_jobs() = std::move(waiting);
   std::ranges::sort(*status.mutable_jobs(), {}, &JobStatus::submitted_us);

@@ -32,6 +32,10 @@ class Leader {
   void RunNext();
   Detached Start(QueuedJob& job, bool is_just_opened);
   void SetAside(QueuedJob& job, const Error& cause);
+  // Takes the job off the workers, which keep what they hold until another one starts.
+  void Interrupt(QueuedJob& job);
+  void WatchShortage(QueuedJob& job);
+  Detached Replan(QueuedJob& job);
   void OnProposal();
   void OnUnseenOutput();
   void Cancel(QueuedJob& job);
@@ -50,6 +54,8 @@ class Leader {
 
   GuardedRuntime& runtime_;
   const Roster& roster_;
+  SecondOpinions& opinions_;
+  const bool alone_;
   uint64_t epoch_;
   std::function<void(const std::string&)> note_;
 
@@ -58,9 +64,11 @@ class Leader {
   JobQueue queue_;
   ClientService clients_;
   std::optional<Scope> starting_;
+  bool is_replanning_ = false;
   std::optional<Scheduler> scheduler_;
   uint64_t sequence_ = 0;                                // Of orders.
   std::map<Address, std::pair<uint64_t, double>> sent_;  // The digest of each worker's last orders, and when.
+  Scope scope_{runtime_};
 };
 
 }  // namespace nearjoin

@@ -8,6 +8,7 @@
 
 #include "base/arithmetic.h"
 #include "job/ledger.h"
+#include "job/replanning.h"
 #include "partition/base_sample.h"
 #include "plan/status.h"
 #include "plan/steps.h"
@@ -144,8 +145,9 @@ void Scheduler::Hear(const Address& worker) {
   const double now = runtime_.Now();
   const Heartbeat& heartbeat = HeartbeatOf(worker);
   if (heartbeat.has_failure()) {
-    crew_.NoteFailure(worker, heartbeat.failure(), heartbeat.has_failed_task());
     const TaskId task = TaskId::Of(heartbeat.failed_task());
+    crew_.NoteFailure(worker, heartbeat.failure(),
+                      heartbeat.has_failed_task() ? std::optional(task.step) : std::nullopt);
     if (heartbeat.has_failed_task()) board_.Reopen(task, suspects_.NoteFailure(task));
     return ReviewCrew();
   }
@@ -296,6 +298,7 @@ bool Scheduler::Grant(const Address& worker) {
   if (roster_.members().at(worker).latest.draining()) return false;
   for (const uint32_t number : board_.active()) {
     const Step& step = StepAt(plan_, number);
+    if (!crew_.MayWorkAt(worker, number)) continue;
     if (step.reads_input() && (board_.IsStalled(number) || !budget_.CanHave(worker, reads + 1))) continue;
     // Every stripe needs rows of every reader, so the slowest would set the pace of the whole exchange.
     if (step.reads_input() && HeartbeatOf(worker).is_swamped()) continue;
@@ -467,9 +470,8 @@ JobStatus Scheduler::Status() const {
   counters.set_tasks_redone(counters.tasks_redone() + board_.repeats());
   if (!trouble_.empty() && now - trouble_at_ < kReportedSeconds) {
     SetWaitingForStore(status, trouble_);
-  } else if (crew_.members().empty()) {
-    status.set_activity(std::format("waiting for workers with {} MiB", plan_.worker_bytes() / kMiB));
-    status.set_waits_for("workers");
+  } else if (LacksWorkers()) {
+    SetWaitingForWorkers(status, plan_);
   } else if (status.activity().empty() && !board_.active().empty()) {
     const Step& step = StepAt(plan_, board_.active().front());
     status.set_activity(step.has_pass() && !(placement_ && placement_->Ready()) ? "loading the base"

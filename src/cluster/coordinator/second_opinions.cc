@@ -141,6 +141,14 @@ Future<> SecondOpinions::RequireSharedInputs(JobSpec spec) {
                        "give every node the same inputs: are they mounted on each machine?");
 }
 
+Future<bool> SecondOpinions::NoWorkerFinds(std::string url, size_t fewest) {
+  if (roster_.alive() < fewest) co_return false;
+  OpinionQuestion question;
+  question.set_url(std::move(url));
+  const Tally tally = co_await Poll(question, std::nullopt, roster_.SilenceLimit());
+  co_return tally.same == 0 && tally.answered.size() >= std::max<size_t>(fewest, roster_.alive());
+}
+
 Future<bool> SecondOpinions::GiveUp(const Plan& draft) {
   return scope_.Succeeds(
       [&store = runtime_.store(), &pool = runtime_.store_pool(), draft] { Discard(store, draft, pool); });

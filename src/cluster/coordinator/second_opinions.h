@@ -49,6 +49,8 @@ class SecondOpinions {
 
   // The draft is given up if `asker` has ended meanwhile, or if the workers are asked and most do not see it.
   Future<std::optional<Admission>> Draft(Submission submission, bool asks_workers, Life asker);
+  // Whether all living workers, and at least `fewest`, say that the object is not there.
+  Future<bool> NoWorkerFinds(std::string url, size_t fewest);
   // Whether one of them takes over.
   Future<bool> AskStandbys(Request::Submit submit, Life asker);
 

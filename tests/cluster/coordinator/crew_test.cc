@@ -40,10 +40,10 @@ TEST_F(CrewTest, AWorkerThatFailsSitsOutUntilItRestarts) {
 
 TEST_F(CrewTest, AnErrorThatOverAThirdMeetIsTheJobs) {
   crew.NoteFailure("a", FailureOf("no mount"));
-  crew.NoteFailure("b", FailureOf("a bad row"), true);
+  crew.NoteFailure("b", FailureOf("a bad row"), kScoring);
   MembersAt(1);
   EXPECT_FALSE(crew.Verdict(1));
-  crew.NoteFailure("c", FailureOf("a bad row"), true);
+  crew.NoteFailure("c", FailureOf("a bad row"), kScoring);
   MembersAt(2);
   EXPECT_EQ(crew.Verdict(2).value().message(), "a bad row");
 }
@@ -61,8 +61,8 @@ TEST_F(CrewTest, TwoBadWorkersOfEightFailNoJobThatWasPlannedForSeven) {
 
 TEST_F(CrewTest, DifferentErrorsFailTheJobOnceNobodyIsLeftToTry) {
   crew.NoteFailure("a", FailureOf("no mount"));
-  crew.NoteFailure("b", FailureOf("row 1 is bad"), true);
-  crew.NoteFailure("c", FailureOf("row 2 is bad"), true);
+  crew.NoteFailure("b", FailureOf("row 1 is bad"), kScoring);
+  crew.NoteFailure("c", FailureOf("row 2 is bad"), kScoring);
   says["d"].set_trouble_seconds(10);
   MembersAt(1, false);
   EXPECT_THAT(crew.Verdict(1).value().message(), HasSubstr("is bad"));
@@ -71,11 +71,11 @@ TEST_F(CrewTest, DifferentErrorsFailTheJobOnceNobodyIsLeftToTry) {
 TEST_F(CrewTest, ErrorsThatDifferWaitForTheWorkersThatAreAway) {
   for (const char* worker : {"c", "d"}) runtime.Close(worker);
   for (const Address& worker : roster.Expire()) crew.NoteLost(worker);
-  crew.NoteFailure("a", FailureOf("no space"), true);
-  crew.NoteFailure("b", FailureOf("a bad row"), true);
+  crew.NoteFailure("a", FailureOf("no space"), kScoring);
+  crew.NoteFailure("b", FailureOf("a bad row"), kScoring);
   EXPECT_FALSE(crew.Verdict(1));
   MembersAt(2);
-  crew.NoteFailure("c", FailureOf("a bad row"), true);
+  crew.NoteFailure("c", FailureOf("a bad row"), kScoring);
   EXPECT_EQ(crew.Verdict(3).value().message(), "a bad row");
 }
 

@@ -1,0 +1,30 @@
+#include "job/replanning.h"
+
+#include <algorithm>
+#include <format>
+
+#include "base/arithmetic.h"
+#include "job/forecast.h"
+#include "job/ledger.h"
+
+namespace nearjoin {
+
+bool Replan(Store& store, const Plan& plan, std::span<const Machine> machines, double progress,
+            double waited_seconds) {
+  const Plan revised = RevisePlan(plan, machines);
+  const double setback = Forecast(revised).SecondsLeft() - (1 - progress) * Forecast(plan).SecondsLeft();
+  if (waited_seconds < setback) return false;
+  Ledger(store, plan.state_url()).StoreOpened(revised);
+  return true;
+}
+
+void SetWaitingForWorkers(JobStatus& status, const Plan& plan) {
+  const uint64_t scratch = DivideUp(plan.worker_scratch_bytes(), kMiB);
+  status.set_activity(std::format("waiting for workers with {} MiB{}: it needs {}",
+                                  plan.worker_bytes() / kMiB,
+                                  scratch > 0 ? std::format(" and {} MiB of scratch", scratch) : "",
+                                  std::max(plan.layout().fewest_workers(), 1U)));
+  status.set_waits_for("workers");
+}
+
+}  // namespace nearjoin

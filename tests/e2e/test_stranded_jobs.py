@@ -1,0 +1,216 @@
+"""A job that cannot go on as it was planned is planned again, or ends with its cause, or lets others pass."""
+
+import json
+import os
+import shutil
+from contextlib import contextmanager
+from pathlib import Path
+
+import defects
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness import INPUT, USAGE, wait_until
+from oracle import make_table, read_rows
+from test_bad_nodes import SLOW, Job, address_of, wait_until_scoring
+from test_upgrade import HERE, WRITTEN
+
+# Such a job is planned for all the memory that its workers have, however small its tables are.
+# It probes every list, so its answer is the exact one.
+APPROX = ["--approx", "--lists", 4, "--nprobe", 4]
+NIGHT = ["--job-id", "night"]
+NO_SCRATCH = ["--threads", 1, "--memory", "300M", "--scratch-size", 0]
+
+
+def noise(rows, dims, seed=0):
+    return np.random.default_rng(seed).standard_normal((rows, dims), dtype=np.float32)
+
+
+def npy_tables(folder, query_rows, base_rows, dims):
+    np.save(folder / "queries.npy", noise(query_rows, dims, seed=1))
+    np.save(folder / "base.npy", noise(base_rows, dims))
+    return ["--queries", folder / "queries.npy", "--base", folder / "base.npy"]
+
+
+def status_of(cluster, job="night"):
+    return cluster.nearjoin.json("status", job, "--cluster", cluster.file)
+
+
+def ending_of(cluster, job="night"):
+    wait_until(lambda: status_of(cluster, job)["state"] not in ("queued", "running"), 90)
+    return status_of(cluster, job)
+
+
+def submit(cluster, *command):
+    cluster.nearjoin.run(*command, "--cluster", cluster.file, "--detach")
+
+
+@contextmanager
+def queue_held(cluster, endless_tables, folder):
+    """A job that is accepted in the block starts only after it, so a fault there never comes too late."""
+    submit(cluster, "join", *endless_tables, "--out", folder / "ahead", "--job-id", "ahead")
+    wait_until(lambda: status_of(cluster, "ahead")["state"] == "running")
+    yield
+    cluster.nearjoin.run("cancel", "ahead", "--cluster", cluster.file)
+
+
+def wait_for_workers(cluster):
+    """Until the leader counts just those that are running."""
+    running = {address_of(node) for node in cluster.workers if cluster.is_running(node)}
+    wait_until(lambda: {each["address"] for each in cluster.status()["workers"] if each["alive"]} == running)
+
+
+def lose(cluster, workers):
+    for worker in workers:
+        cluster.kill(worker)
+    wait_for_workers(cluster)
+
+
+def resize(cluster, workers, **options):
+    lose(cluster, workers)
+    for worker in workers:
+        for option, value in options.items():
+            worker["command"][worker["command"].index(f"--{option}") + 1] = str(value)
+        cluster.restart(worker)
+    wait_for_workers(cluster)
+
+
+def test_losing_the_largest_of_four_workers_only_delays_a_job(
+    nearjoin, start_cluster, endless_tables, tmp_path
+):
+    job = Job(tmp_path, 5000, 200_000, 64)
+    cluster = start_cluster(4, "--threads", 1, "--memory", "400M")
+    resize(cluster, cluster.workers[:1], threads=8, memory="2G")
+    with queue_held(cluster, endless_tables, tmp_path):
+        nearjoin.run(*job.on(cluster), *NIGHT, "--detach")
+        lose(cluster, cluster.workers[:1])
+    ending = ending_of(cluster)
+    assert (ending["state"], ending["workers"]) == ("committed", 4)
+    job.assert_right()
+
+
+def test_a_job_that_fits_only_on_the_largest_of_four_workers_is_refused(nearjoin, start_cluster, tmp_path):
+    cluster = start_cluster(4, "--threads", 1, "--memory", "150M", "--scratch-size", 0)
+    resize(cluster, cluster.workers[:1], memory="2G")
+    job = ["join", *npy_tables(tmp_path, 100, 1_000_000, 64), *APPROX, "--out", tmp_path / "out"]
+    assert "largest quarter" in nearjoin.run(*job, "--cluster", cluster.file, code=USAGE).stderr
+
+
+def test_a_job_is_planned_again_for_workers_that_come_back_smaller(nearjoin, start_cluster, tmp_path):
+    """Blocks and lists of skipped rows that the first plan has written count for nothing."""
+    job = Job(tmp_path, 20_000, 60_000, 64)
+    invalid = make_table(np.full((1, 64), np.nan, np.float32)).set_column(0, "id", pa.array([-1]))
+    pq.write_table(pa.concat_tables([job.base, invalid]), job.inputs / "base.parquet", row_group_size=6000)
+    cluster = start_cluster(2, "--threads", 1, "--memory", "1G", env=SLOW)
+    options = [*APPROX, "--no-prune", "--block-rows", 100, "--passes", 2, "--invalid", "skip"]
+    nearjoin.run(*job.on(cluster), *options, *NIGHT, "--detach")
+    wait_until_scoring(nearjoin, cluster)
+    wait_until(lambda: list(job.out.glob("data/*/*.pq")))
+    resize(cluster, cluster.workers, memory="400M")
+    wait_until(lambda: "planned again" in cluster.logs(), 90)
+    defects.restart_with(cluster, cluster.coordinators[0])
+    ending = ending_of(cluster)
+    assert (ending["state"], ending["sat_out"]) == ("committed", [])
+    job.assert_right()
+    assert len("".join(file.read_text() for file in Path(ending["skipped_list"]).iterdir()).splitlines()) == 1
+
+
+def test_an_index_is_built_by_workers_that_come_back_smaller(
+    nearjoin, start_cluster, endless_tables, tmp_path
+):
+    job = Job(tmp_path, 400, 4000, 8)
+    cluster = start_cluster(2, "--threads", 1, "--memory", "1G")
+    index = tmp_path / "index"
+    with queue_held(cluster, endless_tables, tmp_path):
+        submit(cluster, "index", "--base", job.inputs / "base.parquet", "--out", index, *NIGHT)
+        resize(cluster, cluster.workers, memory="400M")
+    assert ending_of(cluster)["state"] == "committed"
+    nearjoin.run(*job.on(cluster), "--index", index)
+    job.assert_right()
+
+
+@pytest.mark.parametrize("next_out", ["other", "out"])
+def test_a_job_that_lacks_workers_lets_others_pass_and_keeps_its_place_for_its_output(
+    nearjoin, start_cluster, small_tables, endless_tables, tmp_path, next_out
+):
+    cluster = start_cluster(4, *NO_SCRATCH)
+    large = npy_tables(tmp_path, 100, 1_000_000, 64)
+    with queue_held(cluster, endless_tables, tmp_path):
+        submit(cluster, "join", *large, "-k", 1, "--out", tmp_path / "out", *NIGHT)
+        lose(cluster, cluster.workers[1:])
+        submit(cluster, "join", *small_tables, "-k", 1, "--out", tmp_path / next_out, "--job-id", "next")
+    assert ending_of(cluster, "next")["state"] == "committed"
+    wait_until(lambda: status_of(cluster)["waits_for"] == "workers")
+    assert status_of(cluster)["activity"].endswith("it needs 3")
+    for worker in cluster.workers[1:]:
+        cluster.restart(worker)
+    expected = ("superseded", 50) if next_out == "out" else ("committed", 100)
+    assert (ending_of(cluster)["state"], len(read_rows(tmp_path / "out"))) == expected
+
+
+def test_a_job_that_is_at_fault_fails_after_one_of_four_workers_is_lost(
+    start_cluster, endless_tables, tmp_path
+):
+    # Delta cannot keep the nanosecond, and the base needs the memory of three workers.
+    times = pa.array((np.arange(2000) == 300).astype(np.int64), pa.timestamp("ns", "UTC"))
+    pq.write_table(make_table(noise(2000, 64, seed=1), at=times), tmp_path / "queries.parquet")
+    np.save(tmp_path / "base.npy", noise(1_000_000, 64))
+    tables = ["--queries", tmp_path / "queries.parquet", "--base", tmp_path / "base.npy"]
+    cluster = start_cluster(4, *NO_SCRATCH)
+    job = ["join", *tables, "--query-columns", "at", "--out", tmp_path / "out", "--min-workers", 4]
+    with queue_held(cluster, endless_tables, tmp_path):
+        # While other blocks wait, none is given to two workers, which would both meet the error.
+        submit(cluster, *job, "--block-rows", 10, *NIGHT)
+        lose(cluster, cluster.workers[:1])
+    ending = ending_of(cluster)
+    assert ending["state"] == "failed"
+    assert "query_at" in json.dumps(ending["failure"])
+
+
+def test_a_killed_local_job_goes_on_with_less_memory_and_outlasts_too_little(nearjoin, tmp_path):
+    job = Job(tmp_path, 20_000, 100_000, 32)
+    tables = ["--queries", job.inputs / "queries.parquet", "--base", job.inputs / "base.parquet"]
+    command = ["join", *tables, "-k", 3, *APPROX, "--no-prune", "--out", job.out, *NIGHT]
+    first = nearjoin.start(*command, "--threads", 1, "--memory", "2G", env=SLOW)
+    wait_until(lambda: list(job.out.glob("_nearjoin/queue/*")))
+    first.kill()
+    assert first.wait() < 0
+    too_little = nearjoin.start(*command, "--threads", 1, "--memory", "100M", "--scratch-size", 0)
+    assert "does not fit" in too_little.communicate(timeout=60)[1]
+    assert too_little.returncode == USAGE
+    assert nearjoin.start(*command, "--threads", 2, "--memory", "400M").wait(90) == 0
+    job.assert_right()
+
+
+def test_a_job_that_0_2_0_accepted_finishes_without_scratch(nearjoin, tmp_path, monkeypatch):
+    """That release wrote the sample, with this command on these tables, and was killed at its start."""
+    shutil.copytree(Path(__file__).with_name("release_0_2_0") / "accepted", tmp_path, dirs_exist_ok=True)
+    npy_tables(tmp_path, 3000, 500_000, 64)
+    for table in tmp_path.glob("*.npy"):
+        os.utime(table, (WRITTEN, WRITTEN))
+    monkeypatch.chdir(tmp_path)
+    job = ["join", "--queries", f"{HERE}/queries.npy", "--base", f"{HERE}/base.npy", "-k", 3]
+    assert nearjoin.start(*job, *NIGHT, "--out", f"{HERE}/out", *NO_SCRATCH).wait(90) == 0
+    nearjoin.run(*job, "--out", "fresh")
+    assert read_rows(tmp_path / "out") == read_rows(tmp_path / "fresh")
+
+
+def test_a_job_whose_output_is_deleted_while_the_leader_is_down_fails(
+    nearjoin, start_cluster, small_tables, endless_tables, tmp_path
+):
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
+    with queue_held(cluster, endless_tables, tmp_path):
+        submit(cluster, "join", *small_tables, "--out", tmp_path / "out", *NIGHT)
+        (leader,) = cluster.coordinators
+        cluster.kill(leader)
+        shutil.rmtree(tmp_path / "out")
+        cluster.restart(leader)
+    assert ending_of(cluster)["state"] == "failed"
+    assert "do not delete it" in nearjoin.run("wait", "night", "--cluster", cluster.file, code=INPUT).stderr
+
+
+def test_a_job_of_too_many_tasks_is_refused(nearjoin, tmp_path):
+    job = ["explain", *npy_tables(tmp_path, 1_000_000, 300, 4), "-k", 1, "--passes", 64]
+    assert "the limit is 2000000" in nearjoin.run(*job, "--block-rows", 1, code=USAGE).stderr
+    nearjoin.run(*job, "--block-rows", 1000)
