@@ -15,6 +15,7 @@ from nearjoin._frames import may_be_read
 
 READ_BUFFER_BYTES = 1 << 20
 DUCKDB_WIDE_INTEGER = re.compile(r"\bU?HUGEINT(?=$|[\[,)])")
+DUCKDB_ZONED_TIME = re.compile(r"\bTIME WITH TIME ZONE(?=$|[\[,)])")
 POLARS_READ_AHEAD = "POLARS_ROW_GROUP_PREFETCH_SIZE"
 
 
@@ -212,12 +213,14 @@ def _without_wide_integers(kind: Any) -> Any:
 
 
 def _scan_duckdb(relation: Any, options: str) -> Iterator[pa.Table]:
-    """DuckDB exports its integers of 128 bits as decimals unchecked, which turns large ones negative."""
+    """DuckDB's export drops the zones of times, and turns large integers of 128 bits negative."""
     casts = []
     for name, kind in zip(relation.columns, map(str, relation.types), strict=True):
-        if (held := DUCKDB_WIDE_INTEGER.sub("DECIMAL(38, 0)", kind)) != kind and may_be_read(
-            name, relation.columns, (), options
-        ):
+        if not may_be_read(name, relation.columns, (), options):
+            continue
+        if DUCKDB_ZONED_TIME.search(kind):
+            raise ValueError(f"column {name!r} holds times of day with a zone; cast them to TIME or VARCHAR")
+        if (held := DUCKDB_WIDE_INTEGER.sub("DECIMAL(38, 0)", kind)) != kind:
             column = '"' + name.replace('"', '""') + '"'
             casts.append(f"CAST({column} AS {held}) AS {column}")
     try:

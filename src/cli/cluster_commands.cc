@@ -85,7 +85,7 @@ void AddClusterCommands(CLI::App& app, Console& console) {
       ->transform(WholeNumber(0, kMaxStandbys))
       ->type_name("N");
   up.app.add_option("--state", options.state_url, "Where job records are kept (default: DIR/state)")
-      ->transform(Url())
+      ->transform(RecordedUrl())
       ->type_name("URL");
   up.app.add_option("--host", options.host, "The address that the nodes listen on")
       ->type_name("HOST")

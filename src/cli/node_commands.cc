@@ -195,7 +195,7 @@ void AddNodeCommands(CLI::App& app) {
   coordinator.app
       .add_option("--state", coordinator.settings.state_url,
                   "Where job records are kept, in the shared store")
-      ->transform(Url())
+      ->transform(RecordedUrl())
       ->type_name("URL")
       ->required();
   coordinator.app

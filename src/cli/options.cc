@@ -66,6 +66,15 @@ CLI::Validator Url() {
           ""};
 }
 
+CLI::Validator RecordedUrl() {
+  return {[](std::string& path) -> std::string {
+            path = NormalizeUrl(path);
+            return arrow::util::ValidateUTF8(path) ? ""
+                                                   : std::format("the full path '{}' is not UTF-8", path);
+          },
+          ""};
+}
+
 CLI::Validator Condition() {
   return {[](std::string& text) -> std::string {
             if (!text.starts_with('@')) return {};

@@ -38,6 +38,8 @@ Subcommand<Settings> AddCommand(CLI::App& parent, const std::string& name, const
 
 // A path or an s3:// URL, which arrives in the form that the store takes.
 CLI::Validator Url();
+// The same for a path that goes into records and messages, which hold only UTF-8.
+CLI::Validator RecordedUrl();
 // A filter, or @ and the file that holds it, since the system bounds one argument at 128 KiB.
 CLI::Validator Condition();
 // Numbers with a unit, as cli/text.h reads them.

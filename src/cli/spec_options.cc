@@ -55,7 +55,7 @@ class Group {
     Option<Names>(name, "PATH", help, [&table](const Names& urls) {
       table.set_url(urls.front());
       table.mutable_more_urls()->Assign(urls.begin() + 1, urls.end());
-    })->transform(Url());
+    })->transform(RecordedUrl());
   }
 
   void Columns(const std::string& name, const std::string& help,
@@ -83,7 +83,7 @@ void AddBaseOutputAndMetric(Group& job, JobSpec& spec, const std::string& output
   static const std::map<std::string, JobSpec::Metric> kMetrics = {
       {"cosine", JobSpec::COSINE}, {"dot", JobSpec::DOT}, {"l2", JobSpec::L2}};
   job.Paths("--base", "The rows to search: files, folders and globs, or a Delta table", *spec.mutable_base());
-  job.Text("--out", "PATH", output_help, *spec.mutable_out())->transform(Url());
+  job.Text("--out", "PATH", output_help, *spec.mutable_out())->transform(RecordedUrl());
   job.Flag("--allow-empty", "Replace the output's rows even if an input has none",
            [&spec] { spec.set_allow_empty(true); });
   job.Option<std::string>("--metric", "cosine|l2|dot", "How vectors are compared (default: cosine)",
@@ -187,7 +187,7 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   matching
       .Text("--exclude", "TABLE", "Skip the pairs that this table has as query_id and base_id",
             *spec.mutable_exclude())
-      ->transform(Url());
+      ->transform(RecordedUrl());
   matching.Flag("--exclude-self", "Skip base rows whose id equals the query's",
                 [&spec] { spec.set_exclude_self(true); });
   matching.Real("--min-score", "Drop neighbours that score below this (cosine, dot)", spec,
@@ -217,7 +217,7 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
       ->needs(approx)
       ->excludes(recall);
   approximate.Text("--index", "INDEX", "An index of the base, from `nearjoin index`", *spec.mutable_index())
-      ->transform(Url());
+      ->transform(RecordedUrl());
   AddListOptions(approximate, spec);
   AddTuningOptions(command, *spec.mutable_tuning());
 }

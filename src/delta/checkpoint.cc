@@ -11,6 +11,7 @@
 #include "base/arrow_status.h"
 #include "delta/layout.h"
 #include "store/arrow_file.h"
+#include "store/parquet/footer.h"
 
 namespace nearjoin::delta {
 namespace {
@@ -150,7 +151,8 @@ std::vector<int> WantedLeaves(const parquet::SchemaDescriptor& leaves, Detail de
 }
 
 void ReadParquetActions(const std::shared_ptr<ArrowFile>& file, Detail detail, const ActionSink& sink) {
-  auto parquet_reader = parquet::ParquetFileReader::Open(file);
+  auto parquet_reader =
+      parquet::ParquetFileReader::Open(file, parquet::default_reader_properties(), ReadFooter(*file));
   const std::vector<int> leaves = WantedLeaves(*parquet_reader->metadata()->schema(), detail);
   parquet::ArrowReaderProperties properties;
   properties.set_pre_buffer(false);

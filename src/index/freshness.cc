@@ -17,6 +17,7 @@
 #include "table/listing.h"
 #include "table/snapshot.h"
 #include "table/stored_listing.h"
+#include "table/table_columns.h"
 #include "table/table_file.h"
 
 namespace nearjoin {
@@ -176,7 +177,7 @@ std::optional<Snapshot> RecallBase(Store& store, const StoredIndex& index, const
   return base;
 }
 
-void RequireFresh(const std::optional<StoredIndex>& index, const Plan& plan) {
+void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const Plan& plan, Pool& pool) {
   const std::string& url = plan.spec().index();
   if (!index)
     Refuse(plan, "does not exist, or is not an index", "build it with: " + CommandForNewIndex(plan, url));
@@ -186,6 +187,9 @@ void RequireFresh(const std::optional<StoredIndex>& index, const Plan& plan) {
                CommandForNewIndex(plan, url + "-2"));
   };
   const IndexManifest& manifest = index->manifest;
+  const auto ask_for_refresh = [&](const std::string& problem) {
+    AskForRefresh(store, manifest, plan, problem, pool);
+  };
   const Snapshot& indexed = manifest.base();
   const Snapshot& base = plan.base();
   if (const std::string purpose = FindOtherPurpose(manifest, plan); !purpose.empty())
@@ -194,15 +198,15 @@ void RequireFresh(const std::optional<StoredIndex>& index, const Plan& plan) {
     const std::string problem = "is of another snapshot of the base: " + change;
     const bool is_earlier = base.spec().has_version() && base.delta_version() < indexed.delta_version();
     if (is_earlier || UrlsOf(base.spec()) != UrlsOf(indexed.spec())) ask_for_another(problem);
-    AskForRefresh(manifest, plan, problem);
+    ask_for_refresh(problem);
   }
   if (base.dims() > 0 && !HaveAlikeVectors(base, indexed))
-    AskForRefresh(manifest, plan, "has vectors of another length or type than the base");
+    ask_for_refresh("has vectors of another length or type than the base");
   if (!MapsColumnsAlike(base, indexed))
-    AskForRefresh(manifest, plan, "is from before the base's columns were renamed or replaced");
+    ask_for_refresh("is from before the base's columns were renamed or replaced");
   for (const auto& field : WantedAttributes(plan)) {
     if (!Carried(indexed, field->name()))
-      AskForRefresh(manifest, plan, std::format("does not carry the column '{}'", field->name()));
+      ask_for_refresh(std::format("does not carry the column '{}'", field->name()));
   }
 }
 
@@ -213,7 +217,17 @@ bool HoldsRowsOf(const Snapshot& indexed, const Plan& plan) {
          });
 }
 
-void AskForRefresh(const IndexManifest& manifest, const Plan& plan, const std::string& problem) {
+void AskForRefresh(Store& store, IndexManifest manifest, const Plan& plan, const std::string& problem,
+                   Pool& pool) {
+  // The index can no longer carry a column that the base has lost.
+  table::Listing listing = table::ListTable(store, plan.spec().base(), pool);
+  const table::TableColumns base =
+      table::ChooseColumns(store, plan.spec().base(), listing, /*wants_vectors=*/true);
+  auto& carried = *manifest.mutable_base()->mutable_spec()->mutable_columns();
+  const auto lost = std::ranges::remove_if(carried, [&](const std::string& name) {
+    return !base.Declared(name) && !base.FindInOtherFiles(store, name);
+  });
+  carried.erase(lost.begin(), lost.end());
   Refuse(plan, problem, "refresh it with: " + CommandFor(manifest, plan, plan.spec().index()));
 }
 

@@ -20,10 +20,11 @@ std::optional<Snapshot> RecallBase(Store& store, const StoredIndex& index, const
 
 // `index` is what the plan's spec names. Throws kInput unless it is of the plan's base snapshot, metric,
 // filter and columns. The hint is a command that leaves the index fit for the joins that it serves now.
-void RequireFresh(const std::optional<StoredIndex>& index, const Plan& plan);
+void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const Plan& plan, Pool& pool);
 // Whether a fresh index was filled with the very rows and values that the plan's base gives now.
 bool HoldsRowsOf(const Snapshot& indexed, const Plan& plan);
 // Throws RequireFresh's error for another problem that a refresh mends.
-[[noreturn]] void AskForRefresh(const IndexManifest& manifest, const Plan& plan, const std::string& problem);
+[[noreturn]] void AskForRefresh(Store& store, IndexManifest manifest, const Plan& plan,
+                                const std::string& problem, Pool& pool);
 
 }  // namespace nearjoin

@@ -59,7 +59,7 @@ IndexInput OpenIndexInput(Store& store, const Plan& plan, const StoredIndex& ind
   for (const auto& field : WantedAttributes(plan)) attributes.push_back(field->name());
   IndexInput input = OpenIndex(store, index, attributes, store_pool);
   if (HasOtherRows(index, input))
-    AskForRefresh(index.manifest, plan, "has had rows added or deleted by another tool");
+    AskForRefresh(store, index.manifest, plan, "has had rows added or deleted by another tool", store_pool);
   const Snapshot& indexed = index.manifest.base();
   // Only the base can tell which rows are invalid.
   if (MayLackInvalidRows(indexed, input) || !HoldsRowsOf(indexed, plan)) input.set_gives_rows(false);

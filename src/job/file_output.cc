@@ -18,6 +18,7 @@
 #include "job/output.h"
 #include "join/result.h"
 #include "store/arrow_file.h"
+#include "store/parquet/footer.h"
 #include "store/url.h"
 #include "table/parquet_writer.h"
 
@@ -130,8 +131,8 @@ class FileOutput : public Output {
   std::string Tag() const { return std::format("{}:{}", plan_.submitted_us(), RunOf(plan_)); }
 
   std::shared_ptr<parquet::FileMetaData> MetadataOf(const ObjectInfo& object) const {
-    const auto file = std::make_shared<ArrowFile>(store_, object);
-    return file->Guard([&] { return parquet::ReadMetaData(file); });
+    ArrowFile file(store_, object);
+    return nearjoin::ReadFooter(file);
   }
 
   // A file that cannot be read names no job, and may be replaced.

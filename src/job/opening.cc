@@ -126,7 +126,7 @@ bool DeferOpening(Plan& plan, const Inputs& inputs, Store& store, Pool& store_po
     PreviewInputs(guessed, inputs, store, store_pool);
     if (plan.spec().kind() == JobSpec::INDEX)
       *guessed.mutable_index() = PlanIndex(store, guessed, store_pool);
-    if (!plan.spec().index().empty()) RequireFresh(inputs.index, guessed);
+    if (!plan.spec().index().empty()) RequireFresh(store, inputs.index, guessed, store_pool);
   } catch (const Error& error) {
     // Other files may have what these lack. If not, opening them all gives the true cause.
     if (error.kind() == ErrorKind::kUnavailable) throw;

@@ -80,7 +80,7 @@ uint32_t ListsToTrain(const Plan& plan) {
 }
 
 void ChooseMethod(Store& store, Plan& plan, const std::optional<StoredIndex>& index, Pool& store_pool) {
-  if (!plan.spec().index().empty()) RequireFresh(index, plan);
+  if (!plan.spec().index().empty()) RequireFresh(store, index, plan, store_pool);
   if (!plan.spec().match_on().empty()) return ChooseWithinKeys(store, plan, store_pool);
   if (const uint32_t lists = ListsToTrain(plan); lists > 0) {
     plan.mutable_approx()->set_lists(index ? index->manifest.lists() : lists);

@@ -14,7 +14,7 @@ namespace nearjoin {
 
 // Arrow turns every failure into a status, so make the calls that read this file inside Guard:
 //   auto file = std::make_shared<ArrowFile>(store, object);
-//   auto reader = file->Guard([&] { return parquet::ParquetFileReader::Open(file); });
+//   auto bytes = file->Guard([&] { return Unwrap(file->ReadAt(0, 4)); });
 // Turn Parquet's pre-buffering off: it would call the store from Arrow's own threads.
 class ArrowFile final : public arrow::io::RandomAccessFile {
  public:

@@ -96,7 +96,7 @@ TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing
              column && CanBeId(column->type()) && !spec.row_ids()) {
     id = column->name();
   }
-  const size_t files = listing.delta_schema || spec.where().empty() ? 0 : listing.files.size();
+  const size_t files = listing.delta_schema ? 0 : listing.files.size();
   for (size_t i = 0; i < files; i += DivideUp(files, kMostOtherFiles))
     columns.other_files.push_back(listing.files[files - 1 - i]);
   columns.has_ids = id.has_value();

@@ -46,7 +46,7 @@ TableFile::TableFile(Store& store, const Snapshot& snapshot, const DataFile& fil
 
 int TableFile::Find(const std::string& name) const {
   const int column = FindColumn(*reader_->schema(), name, file_.url());
-  if (column >= 0) RequireWithinLimits(*reader_->schema()->field(column));
+  if (column >= 0) RequireUsable(*reader_->schema()->field(column));
   return column;
 }
 

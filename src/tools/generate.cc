@@ -19,6 +19,7 @@
 #include "base/hash.h"
 #include "base/matrix.h"
 #include "store/arrow_file.h"
+#include "store/parquet/footer.h"
 #include "table/parquet_writer.h"
 #include "table/snapshot.h"
 
@@ -229,7 +230,7 @@ struct FileRecipe {
 bool WasGenerated(Store& store, const ObjectInfo& object, const std::function<std::string()>& to_come,
                   Pool& pool) {
   const auto file = std::make_shared<ArrowFile>(store, object);
-  const auto footer = file->Guard([&] { return parquet::ReadMetaData(file); });
+  const auto footer = ReadFooter(*file);
   if (footer->num_columns() != 2 || footer->schema()->Column(0)->name() != "id" ||
       footer->schema()->Column(0)->physical_type() != parquet::Type::INT64)
     return false;

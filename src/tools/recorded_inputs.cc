@@ -10,6 +10,7 @@
 #include "job/input_notes.h"
 #include "plan/spec.h"
 #include "store/arrow_file.h"
+#include "store/parquet/footer.h"
 #include "store/url.h"
 #include "table/listing.h"
 #include "table/snapshot.h"
@@ -21,8 +22,8 @@ using nlohmann::json;
 namespace {
 
 std::map<std::string, std::string> NotesInFooter(Store& store, const ObjectInfo& object) {
-  const auto file = std::make_shared<ArrowFile>(store, object);
-  const auto metadata = file->Guard([&] { return parquet::ReadMetaData(file)->key_value_metadata(); });
+  ArrowFile file(store, object);
+  const auto metadata = ReadFooter(file)->key_value_metadata();
   if (!metadata) return {};
   const auto notes = metadata->sorted_pairs();
   return {notes.begin(), notes.end()};

@@ -10,6 +10,7 @@
 #include "base/arrow_status.h"
 #include "base/hash.h"
 #include "store/arrow_file.h"
+#include "store/parquet/footer.h"
 
 namespace nearjoin::tools {
 namespace {
@@ -34,7 +35,9 @@ auto WithReader(Store& store, const ObjectInfo& object, const std::shared_ptr<pa
     properties.set_pre_buffer(false);
     return read(*Unwrap(parquet::arrow::FileReader::Make(
         arrow::default_memory_pool(),
-        parquet::ParquetFileReader::Open(file, parquet::default_reader_properties(), footer), properties)));
+        parquet::ParquetFileReader::Open(file, parquet::default_reader_properties(),
+                                         footer ? footer : ReadFooter(*file)),
+        properties)));
   });
 }
 

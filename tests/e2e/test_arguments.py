@@ -129,3 +129,20 @@ def test_the_files_of_a_cleaned_version_are_not_listed(nearjoin):
     nearjoin.run("clean", "--out", "out", "--retention", "0s", "--delete")
     assert "has been deleted" in nearjoin.run("files", "out", "--version", 0, code=INPUT).stderr
     nearjoin.run("files", "out", "--version", 1)
+
+
+def test_a_relative_path_in_a_folder_whose_name_is_not_utf8_is_refused(nearjoin, start_cluster, tmp_path):
+    folder = tmp_path / "café".encode("latin-1").decode(errors="surrogateescape")
+    folder.mkdir()
+    queries = tmp_path / "queries.parquet"
+    job = [
+        "join",
+        "--queries",
+        queries,
+        "--base",
+        queries,
+        "--cluster",
+        start_cluster(1, "--threads", 1).file,
+    ]
+    assert "is not UTF-8" in nearjoin.run(*job, "--out", "out", cwd=folder, code=USAGE).stderr
+    nearjoin.run(*job, "--out", tmp_path / "out", cwd=folder)

@@ -1,5 +1,6 @@
 """Joins refuse an index that no longer fits their base or their options, and say how to mend it."""
 
+import shlex
 from pathlib import Path
 
 import numpy as np
@@ -8,7 +9,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 from harness import INPUT
 from index_workspace import ALL_LISTS, K, Workspace
-from oracle import brute_force, make_table, read_rows, read_table
+from oracle import brute_force, make_table, read_rows, read_table, write_inputs
 from vectors import clustered
 
 
@@ -127,3 +128,15 @@ def test_follows_a_delta_base(work):
     assert read_rows(work.out) == brute_force(
         work.queries, read_table(work.base), K, base_columns=["country"]
     )
+
+
+def test_the_hint_mends_an_index_whose_base_has_lost_a_carried_column(nearjoin, tmp_path):
+    numbers = np.arange(2000)
+    base = make_table(np.random.default_rng(0).normal(size=(2000, 8)), lost=numbers, kept=numbers)
+    join = [*write_inputs(tmp_path, base[:10], base), "--index", tmp_path / "index"]
+    build = ["index", "--base", tmp_path / "base.parquet", "--base-columns", "lost,kept"]
+    nearjoin.run(*build, "--out", tmp_path / "index")
+    pq.write_table(base.drop_columns("lost"), tmp_path / "base.parquet")
+    hint = nearjoin.json(*join, code=INPUT)["error"]["hint"]
+    nearjoin.run(*shlex.split(hint.split("nearjoin ", 1)[1]))
+    nearjoin.run(*join, "--base-columns", "kept")

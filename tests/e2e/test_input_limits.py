@@ -1,9 +1,11 @@
 """Long filters work, and a file past a limit is refused by name."""
 
+import re
 import struct
 from decimal import Decimal
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -66,14 +68,52 @@ def test_the_file_of_a_filter_must_be_there(join, tmp_path):
     assert "cannot be read" in join("--base-where", f"@{tmp_path / 'none'}", code=USAGE).stderr
 
 
-def test_a_deep_parquet_schema_is_refused(join, tmp_path):
+def deep_parquet():
     groups = 30_000
     # In Thrift's compact protocol: optional groups "g" of one child each, and then an optional int32 "x".
     elements = b"\x35\x02\x18\x01g\x15\x02\x00" * groups + b"\x15\x02\x25\x02\x18\x01x\x00"
     count = bytes([(groups + 1) & 0x7F | 0x80, (groups + 1) >> 7 & 0x7F | 0x80, (groups + 1) >> 14])
     footer = b"\x15\x02\x19\xfc" + count + elements + b"\x16\x00\x19\x0c\x00"
-    (tmp_path / "base").write_bytes(b"PAR1" + footer + struct.pack("<I", len(footer)) + b"PAR1")
-    assert "base: its schema is nested more than 500 deep" in join(code=INPUT).stderr
+    return b"PAR1" + footer + struct.pack("<I", len(footer)) + b"PAR1"
+
+
+def test_a_deep_parquet_schema_is_refused(join, tmp_path):
+    (tmp_path / "base").write_bytes(deep_parquet())
+    assert re.search("base: .*its schema is nested more than 500 deep", join(code=INPUT).stderr)
+
+
+def test_a_deep_schema_in_a_checkpoint_is_refused(join, tmp_path):
+    (tmp_path / "base/_delta_log").mkdir(parents=True)
+    (tmp_path / f"base/_delta_log/{0:020}.checkpoint.parquet").write_bytes(deep_parquet())
+    assert "its schema is nested more than 500 deep" in join(code=INPUT).stderr
+
+
+def test_a_deep_schema_in_a_result_is_refused_and_can_be_replaced(nearjoin, join, tmp_path):
+    (tmp_path / "out.parquet").write_bytes(deep_parquet())
+    assert "nested more than 500 deep" in nearjoin.run("digest", tmp_path / "out.parquet", code=INPUT).stderr
+    pq.write_table(make_table(VECTORS), tmp_path / "base")
+    join()
+    assert "base_id" in pq.read_schema(tmp_path / "out.parquet").names
+
+
+@pytest.mark.parametrize("kind", ["fixed_shape_tensor", "variable_shape_tensor", "opaque"])
+def test_a_deep_description_of_an_extension_type_is_no_obstacle(join, tmp_path, kind):
+    description = {
+        "ARROW:extension:name": f"arrow.{kind}",
+        "ARROW:extension:metadata": '{"shape":' + "[" * 300_000 + "]" * 300_000 + "}",
+    }
+    rows = make_table(VECTORS)
+    schema = rows.schema.set(1, rows.schema.field("vector").with_metadata(description))
+    pq.write_table(pa.table(rows.columns, schema=schema), tmp_path / "base")
+    join()
+
+
+@pytest.mark.parametrize("use", [("--base-columns", "month"), ("--base-where", "month >= 202702")])
+def test_pandas_periods_are_refused_if_they_are_read(join, tmp_path, use):
+    months = pa.array(pd.period_range("2027-01", periods=ROWS, freq="M").array)
+    pq.write_table(make_table(VECTORS, month=months), tmp_path / "base")
+    join()
+    assert "holds pandas periods" in join(*use, code=INPUT).stderr
 
 
 @pytest.mark.parametrize(("depth", "code"), [(60, 0), (61, INPUT)])

@@ -381,3 +381,10 @@ def test_large_row_groups_and_pages_are_read_in_pieces(nearjoin, tmp_path, write
     inputs = ["--queries", tmp_path / "queries.npy", "--base", tmp_path / "base", "--out", tmp_path / "out"]
     nearjoin.run("join", *inputs, "-k", 1, "--metric", "l2", "--stripes", 5)
     assert read_rows(tmp_path / "out") == [(i, 1, f"row {97 * i}", 0) for i in range(len(vectors[::97]))]
+
+
+def test_the_list_of_skipped_rows_numbers_the_first_row_of_a_file(nearjoin, tmp_path):
+    vectors = np.random.default_rng(0).normal(size=(10, 8))
+    join = write_inputs(tmp_path, make_table(np.vstack([[np.nan] * 8, vectors])), make_table(vectors))
+    (listing,) = Path(nearjoin.json(*join, "--invalid", "skip")["skipped_list"]).iterdir()
+    assert json.loads(listing.read_text())["row"] == 0

@@ -58,6 +58,21 @@ def test_duckdb_ids_of_128_bits():
         nearjoin.join(QUERIES, with_ids_from(2**128 - ROWS))
 
 
+@pytest.mark.parametrize("value", ["'13:05:00+02'::TIMETZ", "[{'at': '13:05:00+02'::TIMETZ}]"])
+def test_duckdb_times_with_a_zone_are_refused_if_they_are_read(value):
+    relation = duckdb.from_arrow(make_table(BASE)).project(f"*, {value} AS opens")
+    assert_nearest(nearjoin.join(QUERIES, relation))
+    with pytest.raises(nearjoin.InputError, match="'opens' holds times of day with a zone"):
+        nearjoin.join(QUERIES, relation, base_columns=["opens"])
+
+
+def test_pandas_periods_are_refused_if_they_are_read():
+    frame = pd.DataFrame({"vector": list(BASE), "month": pd.Period("2027-01", "M")}).reset_index(names="id")
+    assert_nearest(nearjoin.join(QUERIES, frame))
+    with pytest.raises(nearjoin.InputError, match="holds pandas periods"):
+        nearjoin.join(QUERIES, frame, base_columns=["month"])
+
+
 def test_a_duckdb_relation_that_has_fetched_a_row_is_read_whole():
     relation = duckdb.from_arrow(make_table(BASE))
     relation.fetchone()

@@ -1,12 +1,13 @@
 #include "table/file/columns.h"
 
 #include <arrow/array.h>
-#include <arrow/extension/fixed_shape_tensor.h>
 #include <arrow/scalar.h>
+#include <arrow/util/key_value_metadata.h>
 #include <arrow/util/string.h>
 
 #include <algorithm>
 #include <format>
+#include <nlohmann/json.hpp>
 #include <regex>
 
 #include "table/file/file_errors.h"
@@ -107,10 +108,14 @@ Error WrongType(const arrow::Field& column, const std::string& url, std::string_
 }
 
 // Arrow stores a tensor as one flat list, whatever its shape.
-bool HoldsMatrices(const arrow::DataType& type) {
-  if (const auto* tensor = dynamic_cast<const arrow::extension::FixedShapeTensorType*>(&type))
-    return std::ranges::count_if(tensor->shape(), [](int64_t size) { return size > 1; }) > 1;
-  return arrow::is_list(type.id()) && HoldsMatrices(*type.field(0)->type());
+bool HoldsMatrices(const arrow::Field& column) {
+  if (ExtensionOf(column) == kTensorExtension) {
+    const auto description =
+        nlohmann::json::parse(column.metadata()->Get("ARROW:extension:metadata").ValueOr(""), nullptr, false);
+    return description.contains("shape") &&
+           std::ranges::count_if(description["shape"], [](const auto& size) { return size != 1; }) > 1;
+  }
+  return arrow::is_list(column.type()->id()) && HoldsMatrices(*column.type()->field(0));
 }
 
 Error NoColumn(const std::string& name, const std::string& url, const std::string& hint) {
@@ -134,7 +139,7 @@ int FindColumn(const arrow::Schema& schema, const std::string& name, const std::
 }
 
 Type::type VectorElement(const arrow::Field& column, const std::string& url) {
-  if (HoldsMatrices(*column.type())) {
+  if (HoldsMatrices(column)) {
     throw WrongType(column, url, "that shape holds several vectors in a row",
                     "give each vector a row of its own, or pool or flatten them into one");
   }

@@ -2,6 +2,7 @@
 
 #include <arrow/array.h>
 #include <arrow/extension/uuid.h>
+#include <arrow/util/key_value_metadata.h>
 
 #include <algorithm>
 #include <array>
@@ -14,6 +15,12 @@ namespace nearjoin::table {
 namespace {
 
 using arrow::Type;
+
+// Arrow parses the descriptions of these types by recursion, however deep they are. Once it does not know
+// them, it gives their storage, and leaves the description in the column's metadata.
+const arrow::Status kExtensionsForgotten = arrow::UnregisterExtensionType(kTensorExtension) &
+                                           arrow::UnregisterExtensionType("arrow.variable_shape_tensor") &
+                                           arrow::UnregisterExtensionType("arrow.opaque");
 
 // Applies `change` to every type within `type`, from the inside out. Extensions give way to their storage.
 TypePtr Rewrite(const TypePtr& type, const std::function<TypePtr(const TypePtr&)>& change) {
@@ -45,6 +52,11 @@ int DepthOf(const arrow::DataType& type) {
   int depth = 0;
   for (const auto& child : type.fields()) depth = std::max(depth, 1 + DepthOf(*child->type()));
   return depth;
+}
+
+bool HoldsPeriods(const arrow::Field& column) {
+  return ExtensionOf(column) == "pandas.period" ||
+         std::ranges::any_of(column.type()->fields(), [](const auto& child) { return HoldsPeriods(*child); });
 }
 
 }  // namespace
@@ -96,7 +108,16 @@ std::shared_ptr<arrow::Array> Conform(const arrow::Array& stored, const TypePtr&
   return Expect(CastValues(*wide, type));
 }
 
-void RequireWithinLimits(const arrow::Field& column) {
+std::string ExtensionOf(const arrow::Field& column) {
+  return column.metadata() ? column.metadata()->Get("ARROW:extension:name").ValueOr("") : "";
+}
+
+void RequireUsable(const arrow::Field& column) {
+  if (HoldsPeriods(column)) {
+    throw Unusable(
+        std::format("column {} holds pandas periods, which are stored as bare numbers", Quote(column.name())),
+        "convert them with .dt.to_timestamp() or .astype(str)");
+  }
   constexpr int kMostDepth = 60;
   constexpr int kMostScale = arrow::Decimal128Type::kMaxPrecision;
   const TypePtr plain = Rewrite(PlainType(column.type()), [&](const TypePtr& part) {

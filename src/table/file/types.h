@@ -4,6 +4,7 @@
 #include <arrow/type.h>
 
 #include <memory>
+#include <string>
 
 namespace nearjoin::table {
 
@@ -24,9 +25,13 @@ TypePtr WithoutFixedLists(const TypePtr& type);
 // Checks an array from a file, and gives its values in `type`, which is plain or held.
 std::shared_ptr<arrow::Array> Conform(const arrow::Array& stored, const TypePtr& type);
 
-// Throws Unusable for a column that is nested too deeply for Arrow's messages, or has a decimal whose scale
-// would overrun Arrow's tables.
-void RequireWithinLimits(const arrow::Field& column);
+// The name of the column's extension type, if Arrow does not know it. Otherwise empty.
+std::string ExtensionOf(const arrow::Field& column);
+inline constexpr const char* kTensorExtension = "arrow.fixed_shape_tensor";
+
+// Throws Unusable for a column that is nested too deeply for Arrow's messages, has a decimal whose scale
+// would overrun Arrow's tables, or would lose its meaning as plain values.
+void RequireUsable(const arrow::Field& column);
 
 // Whether this is the struct in which Spark ML stores a vector.
 bool IsSparkVector(const arrow::DataType& type);

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/arithmetic.h"
+#include "store/parquet/byte_cursor.h"
+#include "store/parquet/varint.h"
 #include "table/file/file_errors.h"
-#include "table/parquet/byte_cursor.h"
-#include "table/parquet/varint.h"
 
 namespace nearjoin::table {
 namespace {

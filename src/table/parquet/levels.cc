@@ -5,8 +5,8 @@
 #include <cstring>
 
 #include "base/arithmetic.h"
+#include "store/parquet/byte_cursor.h"
 #include "table/file/file_errors.h"
-#include "table/parquet/byte_cursor.h"
 
 namespace nearjoin::table {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <bitset>
 
+#include "store/parquet/thrift.h"
 #include "table/file/file_errors.h"
-#include "table/parquet/thrift.h"
 
 namespace nearjoin::table {
 namespace {

@@ -10,12 +10,12 @@
 #include <set>
 
 #include "base/arithmetic.h"
+#include "store/parquet/footer.h"
 #include "store/url.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
 #include "table/file/vector_arrays.h"
 #include "table/parquet/attribute_pages.h"
-#include "table/parquet/schema_depth.h"
 #include "table/parquet/statistics.h"
 #include "table/parquet/vector_pages.h"
 
@@ -335,10 +335,8 @@ uint64_t FooterBytes(const FileBytes& bytes) {
 
 std::shared_ptr<parquet::FileMetaData> ReadFooter(const FileBytes& bytes) {
   const uint64_t footer_bytes = FooterBytes(bytes);
-  uint32_t length = footer_bytes - kTrailerBytes;
-  const BufferPtr footer = bytes.Read(bytes.size() - footer_bytes, length);
-  RequireShallowSchema(footer->span_as<uint8_t>());
-  return parquet::FileMetaData::Make(footer->data(), &length);
+  const BufferPtr footer = bytes.Read(bytes.size() - footer_bytes, footer_bytes - kTrailerBytes);
+  return ParseFooter(footer->span_as<uint8_t>());
 }
 
 std::unique_ptr<FileReader> OpenParquetFile(FileBytes bytes, const DataFile& file, bool skip_invalid) {

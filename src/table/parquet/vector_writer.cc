@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "base/arrow_status.h"
-#include "table/parquet/varint.h"
+#include "store/parquet/varint.h"
 
 namespace nearjoin::table {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <cstdint>
 
-#include "table/parquet/byte_cursor.h"
+#include "store/parquet/byte_cursor.h"
 
-namespace nearjoin::table {
+namespace nearjoin {
 
 enum ThriftType { kStop, kTrue, kFalse, kI8, kI16, kI32, kI64, kDouble, kBinary, kList, kSet, kMap, kStruct };
 
@@ -16,4 +16,4 @@ inline uint64_t NextField(ByteCursor& in, uint8_t tag, uint64_t previous) {
   return tag >> 4 != 0 ? previous + (tag >> 4) : Signed(in.Varint());
 }
 
-}  // namespace nearjoin::table
+}  // namespace nearjoin

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-namespace nearjoin::table {
+namespace nearjoin {
 
 // The form that ByteCursor::Varint reads: seven bits to a byte, the lowest first.
 inline std::string Varint(uint64_t value) {
@@ -12,4 +12,4 @@ inline std::string Varint(uint64_t value) {
   return bytes + static_cast<char>(value);
 }
 
-}  // namespace nearjoin::table
+}  // namespace nearjoin

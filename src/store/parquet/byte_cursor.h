@@ -5,7 +5,7 @@
 #include <span>
 #include <utility>
 
-namespace nearjoin::table {
+namespace nearjoin {
 
 // Reads through untrusted bytes. Past their end it gives zeros, and says so in overran().
 class ByteCursor {
@@ -45,4 +45,4 @@ class ByteCursor {
   bool overran_ = false;
 };
 
-}  // namespace nearjoin::table
+}  // namespace nearjoin

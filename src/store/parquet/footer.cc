@@ -1,13 +1,18 @@
-#include "table/parquet/schema_depth.h"
+#include "store/parquet/footer.h"
+
+#include <arrow/buffer.h>
+#include <arrow/util/ubsan.h>
+#include <parquet/metadata.h>
 
 #include <format>
+#include <stdexcept>
 #include <utility>
 #include <vector>
 
-#include "table/file/file_errors.h"
-#include "table/parquet/thrift.h"
+#include "base/arrow_status.h"
+#include "store/parquet/thrift.h"
 
-namespace nearjoin::table {
+namespace nearjoin {
 namespace {
 
 constexpr size_t kMostGroups = 500;
@@ -34,8 +39,8 @@ void ForEachField(ByteCursor& in, const Visit& visit) {
 }
 
 void Skip(ByteCursor& in, int type, int depth = 0) {
-  Expect(depth < kMostThriftDepth && type != kStop && type != kMap && type <= kStruct,
-         "its footer is damaged");
+  if (depth >= kMostThriftDepth || type == kStop || type == kMap || type > kStruct)
+    throw std::runtime_error("its footer is damaged");
   if (type == kStruct) {
     ForEachField(in, [&](uint64_t /*field*/, int inner) {
       Skip(in, inner, depth + 1);
@@ -69,21 +74,38 @@ void CheckElements(ByteCursor& in) {
     if (!children_to_come.empty()) --children_to_come.back();
     if (children > 0) children_to_come.push_back(children);
     if (children_to_come.size() > kMostGroups) {
-      throw Unusable(std::format("its schema is nested more than {} deep", kMostGroups),
-                     "write it without that column");
+      throw std::runtime_error(std::format("its schema is nested more than {} deep", kMostGroups));
     }
   }
 }
 
 }  // namespace
 
-void RequireShallowSchema(std::span<const uint8_t> footer) {
+std::shared_ptr<parquet::FileMetaData> ParseFooter(std::span<const uint8_t> footer) {
   ByteCursor in(footer);
   ForEachField(in, [&](uint64_t field, int type) {
     const bool is_schema = field == kSchemaField && type == kList;
     is_schema ? CheckElements(in) : Skip(in, type);
     return !is_schema;
   });
+  auto length = static_cast<uint32_t>(footer.size());
+  return parquet::FileMetaData::Make(footer.data(), &length);
 }
 
-}  // namespace nearjoin::table
+std::shared_ptr<parquet::FileMetaData> ReadFooter(ArrowFile& file) {
+  constexpr int64_t kTrailerBytes = 8;
+  constexpr int64_t kUsualBytes = 64 << 10;  // One read then fetches the footer with its length.
+  const auto size = static_cast<int64_t>(file.object().size);
+  return file.Guard([&] {
+    auto tail = Unwrap(file.ReadAt(std::max<int64_t>(size - kUsualBytes, 0), kUsualBytes));
+    if (size < kTrailerBytes || !std::string_view(*tail).ends_with("PAR1"))
+      throw std::runtime_error("it does not end as a Parquet file does");
+    const int64_t length = arrow::util::SafeLoadAs<uint32_t>(tail->data() + tail->size() - kTrailerBytes);
+    const int64_t bytes = length + kTrailerBytes;
+    if (bytes > size) throw std::runtime_error("its footer is damaged");
+    if (bytes > tail->size()) tail = Unwrap(file.ReadAt(size - bytes, bytes));
+    return ParseFooter(tail->span_as<uint8_t>().last(bytes).first(length));
+  });
+}
+
+}  // namespace nearjoin
