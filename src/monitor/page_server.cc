@@ -22,7 +22,9 @@ constexpr unsigned char kScript[] = {
 #embed "page/script.js"
 };
 
-// A thread serves one connection at a time, and a browser keeps several open.
+// A thread serves one connection at a time, so a connection gets one only once its request comes, and is
+// closed after the answer. Until then it waits in the kernel, for this long at least.
+constexpr int kIdleConnectionSeconds = 24 * 3600;
 constexpr size_t kIdleThreads = 2;
 constexpr size_t kMaxThreads = 64;
 constexpr size_t kMaxWaitingConnections = 64;
@@ -114,8 +116,11 @@ bool PageServer::Listen(const Pulse& pulse) {
     return new httplib::ThreadPool(kIdleThreads, kMaxThreads, kMaxWaitingConnections);
   };
   // The library's default, SO_REUSEPORT, would let two coordinators share a port unnoticed.
-  server.set_socket_options(
-      [](socket_t socket) { httplib::set_socket_opt(socket, SOL_SOCKET, SO_REUSEADDR, 1); });
+  server.set_socket_options([](socket_t socket) {
+    httplib::set_socket_opt(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+    httplib::set_socket_opt(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, kIdleConnectionSeconds);
+  });
+  server.set_keep_alive_max_count(1);
   server.set_payload_max_length(1024);
   server.Get("/healthz", [&pulse](const httplib::Request&, httplib::Response& response) {
     const bool is_alive = pulse.IsAlive();

@@ -1,29 +1,8 @@
 """Open bugs that share no cause with another."""
 
 import shutil
-import socket
-import time
-from contextlib import ExitStack, suppress
-from urllib.parse import urlsplit
-from urllib.request import ProxyHandler, build_opener
 
-from open_bugs import ATTEMPTS, known_issue, setting_up
-
-
-@known_issue("each connection to the page's port takes one of 64 threads, also while it is idle")
-def test_the_health_check_answers_beside_idle_connections(start_cluster, trigger):
-    with setting_up():
-        page = urlsplit(start_cluster(1, "--threads", 1).status()["page_url"])
-    for _ in range(ATTEMPTS):
-        with ExitStack() as idle:
-            for _ in range(200 if trigger else 5):
-                idle.enter_context(socket.create_connection((page.hostname, page.port)))
-                time.sleep(0.002)  # A burst would overflow the port's backlog.
-            status = None
-            check = f"http://{page.netloc}/healthz"
-            with suppress(OSError), build_opener(ProxyHandler({})).open(check, timeout=1) as response:
-                status = response.status
-        assert status == 200
+from open_bugs import known_issue, setting_up
 
 
 @known_issue("any entry beyond a gap in the log makes the table count as damaged")
