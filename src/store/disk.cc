@@ -5,50 +5,70 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <format>
+#include <mutex>
+#include <set>
+#include <utility>
+#include <vector>
 
+#include "base/arithmetic.h"
 #include "base/error.h"
 
 namespace nearjoin {
 namespace {
 
-class LocalFile final : public Disk::File {
+constexpr uint64_t kCellBytes = 2 * kMiB;
+// The system lets one thread at a time write to a file.
+constexpr size_t kVolumes = 8;
+
+// A nameless, sparse file of the system, which lends its cells to any number of scratch files.
+class Volume {
  public:
-  explicit LocalFile(const std::filesystem::path& folder) : folder_(folder) {
+  Volume(const std::filesystem::path& folder, bool bypasses_cache) : folder_(folder) {
     std::string path = folder / "nearjoin-XXXXXX";
     descriptor_ = mkostemp(path.data(), O_CLOEXEC);
     if (descriptor_ < 0) Fail("make", errno);
     unlink(path.c_str());
     // Readers name every byte that they want.
     posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM);
+    // Only a hint, which some file systems refuse.
+    if (bypasses_cache) fcntl(descriptor_, F_SETFL, O_DIRECT);
   }
-  ~LocalFile() override { close(descriptor_); }
+  ~Volume() { close(descriptor_); }
 
-  void Append(std::string_view bytes) override {
-    while (!bytes.empty()) {
-      const ssize_t written = TEMP_FAILURE_RETRY(write(descriptor_, bytes.data(), bytes.size()));
-      if (written < 0) Fail("write", errno);
-      bytes.remove_prefix(written);
-    }
-  }
-
-  void Read(uint64_t offset, std::span<char> bytes) const override {
-    while (!bytes.empty()) {
-      const ssize_t read =
-          TEMP_FAILURE_RETRY(pread(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
-      if (read <= 0) Fail("read", read < 0 ? errno : EIO);
-      bytes = bytes.subspan(read);
-      offset += read;
-    }
+  // Returns its offset.
+  off_t TakeCell() {
+    const std::scoped_lock lock(mutex_);
+    if (!free_cells_.empty()) return free_cells_.extract(free_cells_.begin()).value();
+    return std::exchange(end_, end_ + static_cast<off_t>(kCellBytes));
   }
 
-  void Prefetch(uint64_t offset, uint64_t size) const override {
-    posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
+  // A file system that makes no holes keeps the cell's room for its next taker.
+  void FreeCell(off_t cell) {
+    fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, cell, kCellBytes);
+    const std::scoped_lock lock(mutex_);
+    free_cells_.insert(cell);
   }
 
-  // Only a hint, which some file systems refuse.
-  void BypassCache() override { fcntl(descriptor_, F_SETFL, O_DIRECT); }
+  // These two return how many of the bytes they moved.
+  size_t Write(off_t offset, std::string_view bytes) {
+    const ssize_t written = TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), bytes.size(), offset));
+    if (written < 0) Fail("write", errno);
+    return written;
+  }
+
+  size_t Read(off_t offset, std::span<char> bytes) const {
+    const ssize_t read = TEMP_FAILURE_RETRY(pread(descriptor_, bytes.data(), bytes.size(), offset));
+    if (read <= 0) Fail("read", read < 0 ? errno : EIO);
+    return read;
+  }
+
+  void Prefetch(off_t offset, uint64_t size) const {
+    posix_fadvise(descriptor_, offset, static_cast<off_t>(size), POSIX_FADV_WILLNEED);
+  }
 
  private:
   [[noreturn]] void Fail(std::string_view action, int code) const {
@@ -60,18 +80,85 @@ class LocalFile final : public Disk::File {
 
   std::filesystem::path folder_;
   int descriptor_;
+  std::mutex mutex_;
+  std::set<off_t> free_cells_;
+  off_t end_ = 0;
 };
 
+// A job may have thousands of scratch files, and a process only so many open ones. So they share a few
+// volumes, each of which is open while some file uses it.
 class LocalDisk final : public Disk {
  public:
   explicit LocalDisk(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   std::string name() const override { return folder_; }
-  std::unique_ptr<File> Create() override { return std::make_unique<LocalFile>(folder_); }
+  std::unique_ptr<File> Create() override;
+
+  std::shared_ptr<Volume> LeastUsedVolume(bool bypasses_cache) {
+    const std::scoped_lock lock(mutex_);
+    std::weak_ptr<Volume>& least = *std::ranges::min_element(bypasses_cache ? uncached_ : cached_, {},
+                                                             &std::weak_ptr<Volume>::use_count);
+    std::shared_ptr<Volume> volume = least.lock();
+    if (!volume) least = volume = std::make_shared<Volume>(folder_, bypasses_cache);
+    return volume;
+  }
 
  private:
   std::filesystem::path folder_;
+  std::mutex mutex_;
+  std::array<std::weak_ptr<Volume>, kVolumes> cached_;
+  std::array<std::weak_ptr<Volume>, kVolumes> uncached_;
 };
+
+class LocalFile final : public Disk::File {
+ public:
+  explicit LocalFile(LocalDisk& disk) : disk_(disk), volume_(disk.LeastUsedVolume(false)) {}
+  ~LocalFile() override {
+    for (const off_t cell : cells_) volume_->FreeCell(cell);
+  }
+
+  void Append(std::string_view bytes) override {
+    while (!bytes.empty()) {
+      if (size_ == cells_.size() * kCellBytes) cells_.push_back(volume_->TakeCell());
+      const size_t written = volume_->Write(PlaceOf(size_), bytes.substr(0, InOneCell(size_, bytes.size())));
+      bytes.remove_prefix(written);
+      size_ += written;
+    }
+  }
+
+  void Read(uint64_t offset, std::span<char> bytes) const override {
+    while (!bytes.empty()) {
+      const size_t read = volume_->Read(PlaceOf(offset), bytes.first(InOneCell(offset, bytes.size())));
+      bytes = bytes.subspan(read);
+      offset += read;
+    }
+  }
+
+  void Prefetch(uint64_t offset, uint64_t size) const override {
+    for (const uint64_t end = offset + size; offset < end; offset += InOneCell(offset, end - offset))
+      volume_->Prefetch(PlaceOf(offset), InOneCell(offset, end - offset));
+  }
+
+  void BypassCache() override {
+    Require(cells_.empty(), "a file to bypass the cache from its start");
+    volume_ = disk_.LeastUsedVolume(true);
+  }
+
+ private:
+  off_t PlaceOf(uint64_t offset) const {
+    return cells_.at(offset / kCellBytes) + static_cast<off_t>(offset % kCellBytes);
+  }
+  static uint64_t InOneCell(uint64_t offset, uint64_t size) {
+    return std::min(size, kCellBytes - offset % kCellBytes);
+  }
+
+  LocalDisk& disk_;
+  std::shared_ptr<Volume> volume_;
+  std::vector<off_t> cells_;
+  uint64_t size_ = 0;
+};
+
+std::unique_ptr<Disk::File> LocalDisk::Create() { return std::make_unique<LocalFile>(*this); }
 
 }  // namespace
 

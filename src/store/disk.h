@@ -22,7 +22,8 @@ class Disk {
     virtual void Read(uint64_t offset, std::span<char> bytes) const = 0;
     // Starts a read that will follow, so that the disk works on many at once.
     virtual void Prefetch(uint64_t /*offset*/, uint64_t /*size*/) const {}
-    // From now on, all offsets, sizes and addresses are multiples of 4,096, so they can skip the page cache.
+    // Before the first write. All offsets, sizes and addresses are then multiples of 4,096, and skip the
+    // cache.
     virtual void BypassCache() {}
   };
 

@@ -96,7 +96,9 @@ def damaging_scratch(node, folder):
                     path = Path(f"/proc/self/fd/{pinned}")
                     if path.readlink().parent == folder and path.stat().st_size > 0:
                         with path.open("r+b") as file:
-                            file.write(b"\xa5")
+                            # Scratch files share the system's files, in cells of this size.
+                            for cell in range(0, path.stat().st_size, 2 << 20):
+                                os.pwrite(file.fileno(), b"\xa5", cell)
                 finally:
                     os.close(pinned)
 

@@ -21,6 +21,11 @@ extern "C" ssize_t write(int descriptor, const void* bytes, size_t size) {
   return syscall(SYS_write, descriptor, bytes, size);
 }
 
+extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  WaitIfSlow(descriptor);
+  return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+}
+
 extern "C" ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
   WaitIfSlow(descriptor);
   return syscall(SYS_pread64, descriptor, bytes, size, offset);

@@ -1,6 +1,7 @@
 #include "store/scratch.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <random>
@@ -65,6 +66,42 @@ TEST(Scratch, ItsFilesHaveNoNameAndGiveTheirRoomBack) {
                 Fails(ErrorKind::kInput, "are full"));
   }
   EXPECT_EQ(scratch.held_bytes(), 0);
+}
+
+// The system's files that this process has open in the folder.
+std::vector<struct stat> OpenIn(const std::filesystem::path& folder) {
+  std::vector<struct stat> files;
+  for (const auto& link : std::filesystem::directory_iterator("/proc/self/fd")) {
+    if (std::filesystem::read_symlink(link).parent_path() == std::filesystem::canonical(folder))
+      stat(link.path().c_str(), &files.emplace_back());
+  }
+  return files;
+}
+
+TEST(Scratch, ManyFilesTakeFewDescriptorsAndOnlyTheRoomOfThoseThatLive) {
+  const TemporaryFolder folder;
+  Scratch scratch(OpenDisk(folder.path()), 1024 * kMiB);
+  std::mt19937_64 random(3);
+  std::vector<std::pair<std::unique_ptr<ScratchFile>, std::string>> files(100);
+  for (int round = 0; round < 400; ++round) {
+    auto& [file, bytes] = files[random() % files.size()];
+    bytes = RandomBytes(random, random() % (round % 20 == 0 ? 5 * kMiB : 20'000));
+    file = std::make_unique<ScratchFile>(scratch, round % 3 == 0 ? Caching::kUncached : Caching::kCached);
+    file->Append(bytes);
+    file->Finish();
+  }
+  for (const auto& [file, bytes] : files) {
+    std::string found(bytes.size(), '?');
+    const ScratchFile::Extent whole{0, found};
+    if (file) file->Read({&whole, 1});
+    EXPECT_TRUE(found == bytes);
+  }
+  EXPECT_LE(OpenIn(folder.path()).size(), 16);
+  uint64_t taken = 0;
+  for (const struct stat& file : OpenIn(folder.path())) taken += file.st_blocks * 512;
+  EXPECT_LE(taken, scratch.held_bytes() + kMiB);
+  files.clear();
+  EXPECT_EQ(OpenIn(folder.path()).size(), 0);
 }
 
 TEST(Scratch, NoticesAnyFlippedBit) {
