@@ -14,6 +14,8 @@ namespace {
 
 // A page costs about as much to decode as so many bytes to read.
 constexpr uint64_t kPageBytes = 16 << 10;
+// Each page repeats a header for each column, and the plan allows only a little room for those.
+constexpr uint64_t kPageBytesPerHeaderByte = 16;
 constexpr uint64_t kSortedBytes = 256 << 10;
 
 const arrow::Buffer& NumbersOf(const arrow::ArrayData& vectors) {
@@ -57,9 +59,10 @@ void ScratchRows::WritePages(const Batch& rows) {
   no_rows_ = Unwrap(arrow::RecordBatch::MakeEmpty(rows->schema()));
   const bool has_keys = rows->schema()->fields().back()->type()->id() == arrow::Type::UINT64;
   const std::vector<uint64_t> bytes = BytesOfEachRow(*rows);
+  const uint64_t page_bytes = std::max(kPageBytes, kPageBytesPerHeaderByte * SealBatch(no_rows_, 0).size());
   offsets_.push_back(file_.size());
   for (uint32_t first = 0, end = 0; first < bytes.size(); first = end) {
-    for (uint64_t taken = 0; end < bytes.size() && taken < kPageBytes;) taken += bytes[end++];
+    for (uint64_t taken = 0; end < bytes.size() && taken < page_bytes;) taken += bytes[end++];
     file_.Append(SealBatch(rows->Slice(first, end - first), first));
     first_rows_.push_back(end);
     offsets_.push_back(file_.size());

@@ -91,6 +91,26 @@ def test_a_job_that_fits_nowhere_is_refused_with_both_figures(nearjoin, tmp_path
     assert nearjoin.json("join", *tables, "--out", tmp_path / "out", *room, "-k", 1)["result_rows"] == 10
 
 
+def test_the_scratch_that_a_refusal_asks_for_is_enough_for_many_columns(nearjoin, tmp_path):
+    vectors = np.random.default_rng(1).standard_normal((140_000, 16), np.float32)
+    columns = {f"c{number}": np.arange(len(vectors)) + number for number in range(100)}
+    tables = make_table(vectors[::7000]), make_table(vectors, **columns)
+    join = [*write_inputs(tmp_path, *tables, row_group_size=5000), "--base-columns", ",".join(columns)]
+    join += ["-k", 1, "--threads", 2, "--memory", "200M"]
+    refusal = nearjoin.run(*join, "--scratch-size", "1M", code=USAGE).stderr
+
+    nearjoin.run(*join, "--scratch-size", re.search(r"needs (\d+) MiB of scratch", refusal)[1] + "M")
+
+    expected = [(row, *range(row, row + 100)) for row in range(0, len(vectors), 7000)]
+    assert [(row[2], *row[4:]) for row in read_rows(tmp_path / "out")] == expected
+
+
+def test_more_pieces_on_scratch_than_the_process_may_open(nearjoin, tmp_path, join):
+    pieces = ["--force-scratch", "--stripes", 200]
+    nearjoin.run(*join, *pieces, launcher=["prlimit", "--nofile=64"])
+    assert read_rows(tmp_path / "out") == brute_force(QUERIES, BASE, 4)
+
+
 def test_a_folder_that_is_missing_is_named(nearjoin, tmp_path, scratch, join):
     nearjoin.run(*join)
     scratch.rmdir()
