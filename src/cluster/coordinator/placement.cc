@@ -48,9 +48,14 @@ Placement::Placement(const Layout& layout, uint32_t pass, uint64_t seed)
 void Placement::Add(const Address& worker, const Heartbeat& heartbeat, double now) {
   std::set<uint32_t>& held = held_[worker];
   for (const bool ready : {true, false}) {
+    std::set<std::pair<size_t, uint32_t>> rarest_first;
     for (const uint32_t stripe : ready ? heartbeat.ready_stripes() : heartbeat.loading_stripes()) {
       const uint32_t index = stripe - first_stripe_;
-      if (index >= copies_.size()) continue;
+      if (index < copies_.size()) rarest_first.emplace(copies_[index].size(), index);
+    }
+    for (const uint32_t index : rarest_first | std::views::values) {
+      // An earlier job may have had room for more than this one has.
+      if (held.size() >= layout_.max_stripes_per_worker()) break;
       held.insert(index);
       copies_[index][worker] = {now, ready};
     }

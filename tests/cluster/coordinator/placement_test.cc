@@ -60,6 +60,15 @@ TEST(Placement, CopiesAreEven) {
   EXPECT_EQ(placement.reloads(), 0);
 }
 
+TEST(Placement, KeepsNoMoreOfAnEarlierJobsStripesThanFit) {
+  Placement placement(LayoutOf(6, 2, 3), 0, 1);
+  placement.Add("a", Holding({0, 1, 2, 3, 4, 5}), 0);
+  placement.Add("b", Holding({0, 1, 2, 3, 4, 5}), 0);
+  EXPECT_THAT(StripesOf(placement, "a"), ElementsAre(0, 1, 2));
+  EXPECT_THAT(StripesOf(placement, "b"), ElementsAre(3, 4, 5));
+  EXPECT_TRUE(placement.Ready());
+}
+
 TEST(Placement, EveryStripeIsHeldWithinMemoryAfterLosingAQuarter) {
   std::mt19937 random(0);
   for (uint32_t seed = 0; seed < 300; ++seed) {
