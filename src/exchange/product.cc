@@ -13,9 +13,10 @@
 
 namespace nearjoin {
 
-KeyedRows::KeyedRows(Batch rows)
-    : rows_(std::move(rows)),
-      order_(std::make_shared<const std::vector<uint32_t>>(OrderOf(KeysOf(*rows_)))) {}
+KeyedRows::KeyedRows(const Batch& rows) : KeyedRows(rows, OrderOf(KeysOf(*rows))) {}
+
+KeyedRows::KeyedRows(Batch rows, std::vector<uint32_t> order)
+    : rows_(std::move(rows)), order_(std::make_shared<const std::vector<uint32_t>>(std::move(order))) {}
 
 KeyedRows KeyedRows::OnScratch(Scratch& scratch, Caching caching) const {
   return KeyedRows(std::make_shared<const ScratchRows>(scratch, rows_, *order_, caching));

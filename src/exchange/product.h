@@ -21,7 +21,9 @@ namespace nearjoin {
 // Rows in the order of their keys, in memory or on scratch. Those with equal keys keep their original order.
 class KeyedRows {
  public:
-  explicit KeyedRows(Batch rows);
+  explicit KeyedRows(const Batch& rows);
+  // Only the rows that `order` names, which is part of the OrderOf their keys.
+  KeyedRows(Batch rows, std::vector<uint32_t> order);
 
   // The same rows, on scratch.
   KeyedRows OnScratch(Scratch& scratch, Caching caching = Caching::kCached) const;

@@ -33,11 +33,20 @@ void RequireDifferentIds(Store& store, const Snapshot& queries, std::vector<uint
 
 }  // namespace
 
-Batch HashedIds(const Rows& queries) {
+KeyedRows HashedIds(const Rows& queries) {
   const Ids ids(*queries.batch->column(Rows::kId));
   std::vector<uint64_t> hashes(queries.size());
   for (size_t row = 0; row < hashes.size(); ++row) hashes[row] = Hash(ids.Bytes(row));
-  return WithKeys(ToBatch({queries.batch->column(Rows::kPosition)}), std::move(hashes));
+  std::vector<uint32_t> order = OrderOf(hashes);
+  const auto is_same = [&](uint32_t a, uint32_t b) {
+    return hashes[a] == hashes[b] && ids.Compare(a, ids, b) == 0;
+  };
+  size_t kept = 0;
+  for (const uint32_t row : order) {
+    if (kept < 2 || !is_same(row, order[kept - 1]) || !is_same(row, order[kept - 2])) order[kept++] = row;
+  }
+  order.resize(kept);
+  return {WithKeys(ToBatch({queries.batch->column(Rows::kPosition)}), std::move(hashes)), std::move(order)};
 }
 
 void RequireUniqueIds(Store& store, const Snapshot& queries, const arrow::RecordBatch& hashed_ids) {

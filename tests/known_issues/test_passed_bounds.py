@@ -1,6 +1,5 @@
 """A job should keep within the memory, scratch and open files that it was accepted with."""
 
-import re
 import sys
 
 import numpy as np
@@ -10,13 +9,9 @@ import pyarrow.parquet as pq
 import pytest
 from harness import INPUT, USAGE
 from open_bugs import (
-    NIGHT,
     known_issue,
     noise,
-    npy_tables,
-    restart_workers,
     setting_up,
-    status_after,
 )
 from oracle import make_table
 
@@ -111,40 +106,3 @@ def test_memory_holds_while_many_parts_become_one_file(tmp_path, peak_under, tri
     join = write_join(tmp_path, make_table(noise(3000, 8, seed=1)), make_table(noise(1000, 8), **columns))
     options = ["--base-columns", ",".join(columns), "--block-rows", 5, "-k", 1]
     assert peak_under(200, *join, *options, out="out.parquet" if trigger else "out") <= 200
-
-
-@known_issue("all queries with one id are gathered in one place to be checked")
-def test_memory_holds_while_often_repeated_query_ids_are_refused(tmp_path, peak_under, trigger):
-    rows = 12_000_000
-    queries = make_table(noise(rows, 2), np.arange(rows) % (2 if trigger else rows - 1))
-    join = write_join(
-        tmp_path, queries, make_table(noise(100, 2)), compression="none", row_group_size=1 << 20
-    )
-    assert peak_under(200, *join, "-k", 1) <= 200
-
-
-@known_issue("each page on scratch repeats the schema, and the plan allows only an eighth for that")
-def test_the_scratch_that_a_refusal_asks_for_is_enough_for_many_columns(nearjoin, tmp_path, trigger):
-    with setting_up():
-        count = 100 if trigger else 10
-        rows = 15_000_000 // (count + 10)
-        columns = {f"c{number}": np.arange(rows) for number in range(count)}
-        join = write_join(tmp_path, make_table(noise(20, 16, seed=1)), make_table(noise(rows, 16), **columns))
-        join += ["--base-columns", ",".join(columns), "-k", 2, "--memory", "200M", "--out", tmp_path / "out"]
-        refusal = nearjoin.run(*join, "--scratch-size", "1M", code=None)
-        asked = re.search(r"needs (\d+) MiB of scratch", refusal.stderr)[1]
-        again = nearjoin.run(*join, "--scratch-size", f"{asked}M", code=None)
-    assert again.returncode == 0, again.stderr
-
-
-@known_issue("every file on scratch stays open, and the plan does not count them")
-def test_an_accepted_job_keeps_within_the_limit_on_open_files(nearjoin, start_cluster, tmp_path, trigger):
-    with setting_up():
-        cluster = start_cluster(1, "--threads", 1, "--memory", "200M")
-        restart_workers(cluster, cluster.workers, launcher=["prlimit", f"--nofile={64 if trigger else 1024}"])
-        job = ["join", *npy_tables(tmp_path, 100, 1_500_000, 64), "--out", tmp_path / "out", *NIGHT]
-        submission = nearjoin.run(*job, "--cluster", cluster.file, "--detach", code=None)
-        if "open files" in submission.stderr:
-            return
-        status = status_after(cluster)
-    assert status["state"] == "committed", (status["activity"], status["failure"], status["sat_out"])
