@@ -13,3 +13,6 @@
 **Tests.** One for each, in `tests/e2e/test_input_paths.py`.
 
 **Cost.** None on the path of rows. Jobs that relied on one of these guesses are now refused, with the remedy.
+
+An independent test of that fix found that folders `store=7` and `store=7.0` then never matched, with exit code 0. Any
+spelling of a whole number now counts, also where both tables have fractions. The test is `test_folders_of_codes_match_by_their_spelling`.

@@ -6,8 +6,11 @@
 |---|---|---|
 | Five seconds were 5 in one partition and 5,000,000 in the next | Types were compared after a duration had lost its unit | The column's metadata has its units, and others are refused |
 | A duration after an `int32` night ended with exit code 1 | It was taken for an integer, which Arrow cannot cast it as | It is refused at admission |
-| A queued `int32` night failed at its commit, after an `int64` one | Types were fitted only to what the table had at admission | They are fitted to the queued jobs' too |
+| A queued `int32` night failed at its commit, after an `int64` one | Types were fitted only to what the table had at admission | Behind a job with other types, the real plan is made when the job's turn comes |
 | `int64` values of 0 to 6 did not fit `decimal(12,2)` | Arrow's cast goes by the type's width | It goes by way of the widest decimal, and so by the values |
+
+The first fix for queued nights took the types of the jobs in the queue. An independent test of commits showed that a
+job which was then cancelled, interrupted or empty still decided them, so that sound jobs failed. Only the table counts now.
 
 **Test.** `tests/e2e/test_output_guards.py`.
 

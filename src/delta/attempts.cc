@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "delta/layout.h"
+#include "delta/ownership.h"
+#include "delta/protocol.h"
 #include "delta/replay.h"
 
 namespace nearjoin::delta {
@@ -46,12 +48,15 @@ bool HasOpenAttempt(Store& store, const std::string& url, const std::string& job
 
 void ForestallAttempt(Store& store, const std::string& url, const std::string& job_id, int64_t now_ms) {
   const Attempt attempt = ReadAttempt(store, url, job_id);
-  if (attempt.log_version < 0 || attempt.version != attempt.log_version + 1) return;
-  store.PutIfAbsent(LogFileUrl(url, attempt.version),
-                    FormatAction("commitInfo", {{"timestamp", now_ms},
-                                                {"operation", "WITHDRAW"},
-                                                {"operationParameters", {{"job", job_id}}},
-                                                {"engineInfo", "nearjoin"}}));
+  if (attempt.version != attempt.log_version + 1) return;
+  std::string entry = FormatAction("commitInfo", {{"timestamp", now_ms},
+                                                  {"operation", "WITHDRAW"},
+                                                  {"operationParameters", {{"job", job_id}}},
+                                                  {"engineInfo", "nearjoin"}});
+  if (attempt.version == 0)
+    entry += FormatAction("protocol", PlainProtocol()) +
+             FormatAction("metaData", FirstMetadata(url, job_id, now_ms));
+  store.PutIfAbsent(LogFileUrl(url, attempt.version), entry);
 }
 
 }  // namespace nearjoin::delta

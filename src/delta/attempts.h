@@ -24,7 +24,7 @@ int64_t LatestAttempt(std::span<const ObjectInfo> files);
 // Whether the job has noted a version that the log does not have yet.
 bool HasOpenAttempt(Store& store, const std::string& url, const std::string& job_id);
 
-// Takes that version, if it is the next of a table that exists, with an entry that changes nothing.
+// Takes that version, if it is the table's next, with an entry that changes no rows.
 void ForestallAttempt(Store& store, const std::string& url, const std::string& job_id, int64_t now_ms);
 
 }  // namespace nearjoin::delta

@@ -1,9 +1,13 @@
 #include "delta/ownership.h"
 
+#include <arrow/type.h>
+
 #include <algorithm>
 #include <charconv>
 
+#include "base/hash.h"
 #include "delta/protocol.h"
+#include "delta/schema.h"
 
 namespace nearjoin::delta {
 namespace {
@@ -15,6 +19,24 @@ constexpr int64_t kNeverExpiresMs = 32'503'680'000'000;
 
 }  // namespace
 
+bool IsBlank(const State& state) {
+  return state.version < 0 || state.Properties()[kLayoutProperty] == kBlankLayout;
+}
+
+Json FirstMetadata(const std::string& url, const std::string& job_id, int64_t now_ms) {
+  // A version 4 UUID in form, but drawn from the first job so that publishing stays deterministic.
+  const uint64_t high = Hash(job_id, Hash(url));
+  const uint64_t low = Hash(high);
+  return {{"id", std::format("{:08x}-{:04x}-4{:03x}-8{:03x}-{:012x}", high >> 32, (high >> 16) & 0xffff,
+                             high & 0xfff, low >> 52, low & 0xffff'ffff'ffff)},
+          {"format", {{"provider", "parquet"}, {"options", Json::object()}}},
+          {"createdTime", now_ms},
+          // With none of a result's columns, no reader can take it for an empty result.
+          {"schemaString", FormatSchema(arrow::Schema({arrow::field("no_result_yet", arrow::boolean())}))},
+          {"partitionColumns", Json::array()},
+          {"configuration", {{kLayoutProperty, kBlankLayout}}}};
+}
+
 void RequireOurs(const State& state, const std::string& url) {
   const auto properties = state.Properties();
   const auto layout = properties.find(kLayoutProperty);
@@ -22,7 +44,7 @@ void RequireOurs(const State& state, const std::string& url) {
     throw Error(ErrorKind::kUsage, std::format("{} is a Delta table that nearjoin did not create", url),
                 "a job replaces its output's rows, so name a new or empty folder");
   }
-  if (!IsPlainLayout(layout->second) && !IsPartitionedLayout(layout->second)) {
+  if (!IsBlank(state) && !IsPlainLayout(layout->second) && !IsPartitionedLayout(layout->second)) {
     throw Error(ErrorKind::kUsage,
                 std::format("{} has layout {}, which this nearjoin does not know", url, layout->second),
                 "upgrade nearjoin, or choose another output");

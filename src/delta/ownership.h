@@ -15,12 +15,19 @@ inline constexpr const char* kLayoutProperty = "nearjoin.layout";
 inline constexpr const char* kPlainLayout = "3";
 // Each job replaces one partition.
 inline constexpr const char* kPartitionedLayout = "4";
+// The table has only the entry that withdrew its first job, so the next may give it any form.
+inline constexpr const char* kBlankLayout = "5";
 
 // Layouts 1 and 2 are like 3 and 4, but have their data files among the companions.
 inline bool IsPlainLayout(const std::string& layout) { return layout == "1" || layout == kPlainLayout; }
 inline bool IsPartitionedLayout(const std::string& layout) {
   return layout == "2" || layout == kPartitionedLayout;
 }
+
+// Whether no job has given the table a schema yet, or there is no table.
+bool IsBlank(const State& state);
+// The metadata of a table that is blank.
+Json FirstMetadata(const std::string& url, const std::string& job_id, int64_t now_ms);
 
 // Throws kUsage unless nearjoin began the table and may still write it.
 void RequireOurs(const State& state, const std::string& url);

@@ -7,10 +7,10 @@
 
 #include <algorithm>
 #include <ranges>
+#include <regex>
 #include <set>
 
 #include "base/arithmetic.h"
-#include "base/hash.h"
 #include "delta/checkpoint.h"
 #include "delta/deletion_vector.h"
 #include "delta/doomed.h"
@@ -34,13 +34,21 @@ constexpr std::string_view kNotice =
     "This folder is a Delta table that nearjoin writes. Its files hold several versions of the result,\n"
     "so read it with a Delta reader, such as polars.read_delta(path) or deltalake.DeltaTable(path).\n";
 
-// Anyone may have a folder with the data root's name. A job writes there after the notice, and after its
-// probe.
+// Anyone may have a folder with the data root's name. A job writes there after the notice and its probe, but
+// goes on for a moment if the output is deleted. Its run id, which ends in a nonce, then tells whose the
+// folder is.
 bool HoldsOnlyParts(Store& store, const std::string& url) {
-  const auto jobs_in = [&](const char* root) { return store.ListNames(std::format("{}/{}", url, root)); };
-  const std::vector<std::string> with_parts = jobs_in(kDataRoot);
-  return store.Stat(std::format("{}/{}", url, kNoticeName)) ||
-         std::ranges::includes(jobs_in(kCompanionRoot), with_parts);
+  if (store.Stat(std::format("{}/{}", url, kNoticeName))) return true;
+  static const std::regex part(R"((.+-)?[0-9a-f]{16}/.+\.pq)");
+  const std::string data = std::format("{}/{}", url, kDataRoot);
+  const auto is_part = [&](const ObjectInfo& file) {
+    return std::regex_match(file.url.substr(data.size() + 1), part);
+  };
+  const std::vector<std::string> with_parts = store.ListNames(data);
+  if (std::ranges::includes(store.ListNames(std::format("{}/{}", url, kCompanionRoot)), with_parts))
+    return true;
+  const std::vector<ObjectInfo> files = store.List(data);
+  return !files.empty() && std::ranges::all_of(files, is_part);
 }
 
 // The name of something in `url` that no unfinished first job would have left there.
@@ -62,17 +70,9 @@ std::optional<std::string> FindStranger(Store& store, const std::string& url) {
   return std::nullopt;
 }
 
-// A version 4 UUID in form, but drawn from the first job so that publishing stays deterministic.
-std::string TableId(const std::string& url, const Publication& publication) {
-  const uint64_t high = Hash(publication.job_id, Hash(url, publication.submitted_us));
-  const uint64_t low = Hash(high);
-  return std::format("{:08x}-{:04x}-4{:03x}-8{:03x}-{:012x}", high >> 32, (high >> 16) & 0xffff, high & 0xfff,
-                     low >> 52, low & 0xffff'ffff'ffff);
-}
-
 PinnedOutput Describe(const State& state) {
   PinnedOutput output{.version = state.version};
-  if (state.version < 0) return output;
+  if (IsBlank(state)) return output;
   output.schema = state.metadata.at("schemaString");
   if (!IsPartitionedLayout(state.Properties()[kLayoutProperty])) return output;
   for (const Json& column : state.metadata.at("partitionColumns"))
@@ -83,7 +83,7 @@ PinnedOutput Describe(const State& state) {
 bool IsPartitioned(const Publication& publication) { return !publication.partition_key.empty(); }
 
 std::string NextSchema(const std::string& url, const State& state, const Publication& publication) {
-  const std::string schema = state.version < 0 ? "" : state.metadata.at("schemaString");
+  const std::string schema = Describe(state).schema;
   if (!IsPartitioned(publication)) return ReplaceColumns(schema, *publication.schema);
   // Another tool writes every column into its files.
   const bool has_strangers = std::ranges::any_of(
@@ -121,9 +121,7 @@ Json NextMetadata(const std::string& url, const State& state, const Publication&
   std::map<std::string, std::string> properties = publication.properties;
   properties[kLayoutProperty] = IsPartitioned(publication) ? kPartitionedLayout : kPlainLayout;
   if (state.version < 0) {
-    metadata = {{"id", TableId(url, publication)},
-                {"format", {{"provider", "parquet"}, {"options", Json::object()}}},
-                {"createdTime", publication.now_ms}};
+    metadata = FirstMetadata(url, publication.job_id, publication.now_ms);
   } else {
     for (const auto& property : state.Properties()) {
       if (!property.first.starts_with("nearjoin.")) properties.insert(property);
@@ -347,7 +345,7 @@ void RequireFits(const PinnedOutput& output, const std::string& url, const Publi
     throw Error(ErrorKind::kUsage, std::format("the result already has a column named '{}'", field->name()),
                 "give --partition another key");
   }
-  if (output.version < 0) return;
+  if (output.schema.empty()) return;
   if (output.partition_key.empty() && IsPartitioned(publication)) {
     throw Error(ErrorKind::kUsage, std::format("{} has no partitions", url),
                 "name a new folder as --out, or leave out --partition to replace all of its rows");

@@ -22,7 +22,7 @@ namespace nearjoin::delta {
 struct PinnedOutput {
   int64_t version = -1;                         // -1: there is no table yet.
   std::string partition_key;                    // Empty unless jobs replace one partition each.
-  std::string schema;                           // As its log has it.
+  std::string schema;                           // As its log has it. Empty until a job has committed.
   std::map<std::string, int64_t> submitted_us;  // Of the last job to write each partition value, or "".
 };
 

@@ -105,7 +105,7 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
                                          [&] { PinInputs(plan, inputs, store, store_pool); },
                                          [&] { output->Pin(); }};
   store_pool.ParallelFor(std::size(calls), [&](size_t call) { calls[call](); });
-  output->FitResult(plan, {});
+  output->FitResult(plan);
   std::vector<Machine> machines;
   for (const Opening::Machine& machine : opening.machines())
     machines.push_back({machine.threads(), machine.memory_bytes(), machine.scratch_bytes()});
@@ -118,9 +118,9 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
 
 }  // namespace
 
-bool DeferOpening(Plan& plan, const Inputs& inputs, Store& store, Pool& store_pool) {
-  const size_t files = FilesIn(inputs);
-  if (files <= (plan.spec().tuning().opens_on_workers() ? 0 : kMostFilesForLeader)) return false;
+bool DeferOpening(Plan& plan, const Inputs& inputs, Deferral when, Store& store, Pool& store_pool) {
+  const bool is_asked = when == Deferral::kAlways || plan.spec().tuning().opens_on_workers();
+  if (when == Deferral::kNever || FilesIn(inputs) <= (is_asked ? 0 : kMostFilesForLeader)) return false;
   Plan guessed = plan;
   try {
     PreviewInputs(guessed, inputs, store, store_pool);

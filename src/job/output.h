@@ -3,7 +3,6 @@
 
 #include <memory>
 #include <optional>
-#include <span>
 
 #include "base/pool.h"
 #include "plan/plan.pb.h"
@@ -24,8 +23,7 @@ class Output {
   virtual Pinned Pin() = 0;
   // After Pin, once `plan`, which the output was opened with, has its inputs. Notes in it how the result's
   // columns are stored, or throws kUsage if they cannot go there.
-  // `queued` are the unfinished jobs, oldest first.
-  virtual void FitResult(Plan& /*plan*/, std::span<const Plan> /*queued*/) const {}
+  virtual void FitResult(Plan& /*plan*/) const {}
   // Before any part is written.
   virtual void Prepare() const {}
 

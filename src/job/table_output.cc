@@ -20,7 +20,6 @@
 #include "join/result.h"
 #include "plan/folders.h"
 #include "plan/records.h"
-#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -54,10 +53,10 @@ class TableOutput : public Output {
             .latest_submitted_us = pinned_.submitted_us[plan_.spec().partition().value()]};
   }
 
-  void FitResult(Plan& plan, std::span<const Plan> queued) const override {
+  void FitResult(Plan& plan) const override {
     delta::Parsing(url_, [&] {
       if (plan.spec().has_partition()) {
-        const std::string schema = ComingSchema(queued);
+        const std::string& schema = pinned_.schema;
         const auto stored = schema.empty() ? arrow::schema({}) : delta::ParseSchema(schema);
         plan.set_partition_schema(
             delta::FormatSchema(*delta::FitColumns(*WithoutStandInTypes(plan, *stored), schema)));
@@ -153,20 +152,6 @@ class TableOutput : public Output {
   }
 
  private:
-  // The table's schema once the jobs that were submitted before this one have committed.
-  std::string ComingSchema(std::span<const Plan> queued) const {
-    std::string schema = pinned_.schema;
-    for (const Plan& other : queued) {
-      if (other.partition_schema().empty() || FollowLinks(other.spec().out()) != FollowLinks(url_)) continue;
-      try {
-        schema = delta::AddColumns(schema, *ResultSchema(other), {}, url_);
-      } catch (const Error& error) {
-        if (error.kind() != ErrorKind::kUsage) throw;  // Otherwise that job will fail.
-      }
-    }
-    return schema;
-  }
-
   delta::Publication EmptyPublication() const {
     return {.job_id = RunOf(plan_),
             .submitted_us = plan_.submitted_us(),

@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 
 #include "table/file/file_errors.h"
@@ -30,13 +31,18 @@ Texts FolderTexts(const Snapshot& snapshot, const arrow::Field& column) {
   return texts;
 }
 
+// Gives "7" for 007, +7, 7.0 or 7e0, and any text that spells no integer as it is.
+std::string AsPlainInteger(const std::string& text) {
+  if (int64_t whole = 0; absl::SimpleAtoi(text, &whole)) return std::to_string(whole);
+  double real = 0;
+  return absl::SimpleAtod(text, &real) && std::trunc(real) == real ? std::format("{:.0f}", real + 0.0) : text;
+}
+
 // One side's code=7 and the other's code=007 could be one number or two codes, unless a side has both.
 void RequireOneSpelling(const std::string& name, const std::set<std::string>& plain,
                         const std::set<std::string>& texts) {
   for (const std::string& text : texts) {
-    int64_t number = 0;
-    if (!absl::SimpleAtoi(text, &number)) continue;
-    const std::string other = std::to_string(number);
+    const std::string other = AsPlainInteger(text);
     if (!plain.contains(other) || texts.contains(other)) continue;
     throw Error(ErrorKind::kUsage,
                 std::format("the folders of column {} have {} in one table and {} in the other, which may or "
@@ -59,6 +65,12 @@ table::TypePtr TypeToAdopt(const arrow::Field& column, Texts texts, const Texts&
     const auto type = arrow::is_integer(other_type->id()) ? arrow::int64() : other_type;
     return !arrow::is_base_binary_like(type->id()) && table::AllSpell(*texts, type) ? type : nullptr;
   }
+  // Beside 7.5, one writer has 7 and another 7.0.
+  std::set<std::string> fractions = *other_texts;
+  std::erase_if(fractions, [&](const std::string& text) {
+    return text.find('.') == std::string::npos || other_texts->contains(AsPlainInteger(text));
+  });
+  RequireOneSpelling(column.name(), *texts, fractions);
   // Writers spell one time or boolean in several ways, but 07 and 007 may well be two codes.
   texts->insert(other_texts->begin(), other_texts->end());
   const table::TypePtr type = table::TypeSpelledBy(*texts);

@@ -80,6 +80,45 @@ def test_a_backup_from_the_middle_of_a_job_is_restored(nearjoin, own_cluster, ni
     assert nearjoin.json("digest", "nights")["digest"] == digest
 
 
+def test_a_backup_has_no_hint_of_a_checkpoint_that_it_lacks(nearjoin, small_tables, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "state").mkdir()
+    nearjoin.run("join", *small_tables, "--out", "nights")
+    # As a copy sees it when a checkpoint is written after the folder was listed.
+    (tmp_path / "nights/_delta_log/_last_checkpoint").write_text('{"version": 10, "size": 5}')
+    shell(BACK_UP)
+    shutil.rmtree("nights")
+    shell(RESTORE_TABLE)
+    assert DeltaTable("nights").to_pyarrow_table().num_rows == 50 * 20
+
+
+def test_a_job_that_commits_during_the_backup_goes_on_after_the_restore(
+    nearjoin, own_cluster, night, tmp_path
+):
+    nearjoin.run(*night(1))
+    wait_for_empty_queue(tmp_path)
+    blocker = tmp_path / "state/jobs/night-2/outcome.json"
+    blocker.mkdir(parents=True)
+    nearjoin.run(*night(2), "--detach")
+    stop(own_cluster)
+    blocker.rmdir()
+    *first_steps, longest_step = BACK_UP.strip().splitlines()
+    shell("\n".join(first_steps))
+    start(own_cluster)
+    nearjoin.run(*night(2))
+    wait_for_empty_queue(tmp_path)
+    shell(longest_step)
+    digest = nearjoin.json("digest", "nights")["digest"]
+
+    stop(own_cluster)
+    for folder in "state", "nights":
+        shutil.rmtree(folder)
+    shell(RESTORE_STATE + RESTORE_TABLE)
+    start(own_cluster)
+    nearjoin.run("wait", "night-2", "--cluster", own_cluster.file)
+    assert nearjoin.json("digest", "nights")["digest"] == digest
+
+
 def test_a_restored_index_serves_joins_and_is_refreshed(nearjoin, small_tables, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "state").mkdir()

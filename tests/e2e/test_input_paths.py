@@ -105,7 +105,7 @@ def test_folders_of_codes_match_by_their_spelling(nearjoin, tmp_path):
     def join_on(query_codes, base_codes, code=0):
         paths = []
         for side, codes in {"queries": query_codes, "base": base_codes}.items():
-            paths += [f"--{side}", tmp_path / f"{side}{len(codes)}"]
+            paths += [f"--{side}", tmp_path / f"{side}-{'-'.join(codes)}"]
             for each in codes:
                 (folder := paths[-1] / f"code={each}").mkdir(parents=True, exist_ok=True)
                 pq.write_table(make_table(VECTORS[:1], [each]), folder / "rows.parquet")
@@ -114,6 +114,8 @@ def test_folders_of_codes_match_by_their_spelling(nearjoin, tmp_path):
     join_on(["7"], ["007", "07", "7"])
     assert [row[2] for row in read_rows(tmp_path / "out")] == ["7"]
     assert "may or may not be one value" in join_on(["7"], ["007", "8"], USAGE).stderr
+    for one, other in (["7"], ["7.0"]), (["1e+06"], ["1000000"]), (["7", "7.5"], ["7.0", "7.5"]):
+        assert "may or may not be one value" in join_on(one, other, USAGE).stderr
 
 
 def test_a_pandas_index_that_was_lost_is_not_replaced_by_positions(nearjoin, join, tmp_path):

@@ -1,6 +1,7 @@
 """What a job must not replace, however the paths are spelt, and what it must keep of what it replaces."""
 
 import json
+import shutil
 import signal
 from datetime import timedelta
 from decimal import Decimal
@@ -128,6 +129,33 @@ def test_queued_nights_take_the_types_of_the_first(nearjoin, night, start_cluste
     assert sorted(read_table(tmp_path / "out")["query_value"].to_pylist()) == sorted([*range(4)] * 2)
 
 
+def test_a_cancelled_night_decides_no_type(nearjoin, night, start_cluster, endless_tables, tmp_path):
+    on_cluster = ["--cluster", start_cluster(1).file]
+    nearjoin.run(
+        "join", *endless_tables, *on_cluster, "--out", tmp_path / "other", "--job-id", "ahead", "--detach"
+    )
+    night(0, pa.array(range(4), pa.int32()), *on_cluster, "--job-id", "wrong", "--detach")
+    night(1, pa.array([2**40] * 4), *on_cluster, "--job-id", "right", "--detach")
+    for job in "wrong", "ahead":
+        nearjoin.run("cancel", job, *on_cluster)
+    nearjoin.run("wait", "right", *on_cluster)
+    assert read_table(tmp_path / "out")["query_value"].to_pylist() == [2**40] * 4
+
+
+def test_an_interrupted_night_decides_no_type(nearjoin, night, tmp_path):
+    slow = make_table(np.random.default_rng(0).normal(size=(100_000, 32)), value=np.zeros(100_000, np.int32))
+    pq.write_table(slow, tmp_path / "slow")
+    tables = ["--queries", tmp_path / "slow", "--base", tmp_path / "slow", "--query-columns", "value"]
+    killed = nearjoin.start(
+        "join", *tables, "--out", tmp_path / "out", "--partition", "day=1", "--threads", 1
+    )
+    wait_until(lambda: list(tmp_path.glob("out/_nearjoin/queue/[!.]*")))
+    killed.kill()
+    assert killed.wait() == -signal.SIGKILL
+    night(1, pa.array([2**40] * 4))
+    assert read_table(tmp_path / "out")["query_value"].to_pylist() == [2**40] * 4
+
+
 def test_a_killed_join_does_not_go_on_with_an_index_that_was_built_anew(nearjoin, tmp_path):
     nearjoin.run("generate", "--out", tmp_path, "--query-rows", "100k", "--base-rows", "50k", "--dims", 16)
     build = ["index", "--base", tmp_path / "base", "--out", tmp_path / "index", "--lists"]
@@ -147,3 +175,36 @@ def test_a_column_of_nulls_gets_its_type_after_a_compaction(night, tmp_path):
     night(1, pa.nulls(4), "--block-rows", 2)
     assert DeltaTable(tmp_path / "out").optimize.compact()["numFilesAdded"] == 1
     night(2, pa.array(range(4)))
+
+
+def test_parts_that_were_written_after_the_output_was_deleted_are_no_strangers(
+    nearjoin, small_tables, tmp_path
+):
+    join = ["join", *small_tables, "--out", tmp_path / "out"]
+    nearjoin.run(*join, "--job-id", "dropped")
+    for entry in (tmp_path / "out").iterdir():
+        if entry.name != "data":
+            shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+    (own := tmp_path / "out/data/2027/0.pq").parent.mkdir()
+    own.touch()
+    assert "which nearjoin did not write" in nearjoin.run(*join, code=USAGE).stderr
+    shutil.rmtree(own.parent)
+    nearjoin.run(*join)
+    assert read_table(tmp_path / "out").num_rows == 50 * 20
+
+
+@pytest.mark.parametrize("then", [[], ["--partition", "day=1"]], ids=["whole", "partition"])
+def test_a_first_job_that_began_its_entry_can_be_cancelled(
+    nearjoin, start_cluster, endless_tables, small_tables, tmp_path, then
+):
+    on_cluster = ["--cluster", start_cluster(1).file]
+    out = tmp_path / "out"
+    nearjoin.run("join", *endless_tables, *on_cluster, "--out", out, "--job-id", "first", "--detach")
+    (companions,) = out.glob("_data/first-*")
+    (companions / "_writes_version_0").touch()
+    nearjoin.run("cancel", "first", *on_cluster)
+    assert DeltaTable(out).to_pyarrow_table().column_names == ["no_result_yet"]
+
+    assert nearjoin.json("join", *small_tables, *on_cluster, "--out", out, *then)["version"] == 1
+    table = DeltaTable(out).to_pyarrow_table()
+    assert (table.num_rows, table.column_names[0]) == (50 * 20, "query_id")
