@@ -17,3 +17,7 @@
 
 **Cost.** Admission looks up each input file's real path. Under `--serve`, each call to a file system makes up to three more
 system calls.
+
+An independent test of that fix passed the guard through a link to a folder that was still empty, since only the folders of
+listed files were followed. An input's folders without files are now followed too, at the cost of one more listing of
+each folder on a file system. The test is `test_an_output_is_not_in_an_empty_folder_that_an_input_links_to`.

@@ -96,7 +96,9 @@ def _pieces(frame: Any, options: str) -> Iterator[pa.Table]:
 
 def may_be_read(name: str, names: Collection[str], cells: Iterable[object], options: str) -> bool:
     """Whether the job's `options` name this one of a table's columns, or it could be that of the vectors."""
-    is_named = re.search(rf"(?<!\w){re.escape(name)}(?!\w)", options, re.IGNORECASE)
+    # A filter doubles the quotes within a name.
+    pattern = re.sub('["`]', r"\g<0>{1,2}", re.escape(name))
+    is_named = re.search(rf"(?<!\w){pattern}(?!\w)", options, re.IGNORECASE)
     return bool(is_named) or ("vector" not in names and any(map(_is_vector, cells)))
 
 
@@ -151,18 +153,26 @@ def _slicer(column: Any) -> Callable[[slice], pa.Array | pa.ChunkedArray]:
             if all(cell.shape[:-1] == (1,) for cell in cells):  # As a model returns a batch of one.
                 return lambda rows: pa.array([cell[0] for cell in cells[rows]], vector)
     whole = pa.Table.from_pandas(column.to_frame(), preserve_index=False).column(0)
-    if kinds and pa.types.is_temporal(whole.type):
+    if kinds:
         _refuse_cut_times(column.name, cells, whole.type)
     return lambda rows: whole[rows]
 
 
-def _refuse_cut_times(name: object, cells: Iterable[object], kind: pa.DataType) -> None:
+def _refuse_cut_times(name: object, cells: Iterable[Any], kind: pa.DataType) -> None:
     """Arrow takes a column's type from its first object, and cuts the others to fit it."""
-    for cell in cells:
+    if pa.types.is_list(kind):
+        items = (item for cell in cells if isinstance(cell, Iterable) for item in cell)
+        _refuse_cut_times(name, items, kind.value_type)
+    elif pa.types.is_struct(kind):
+        cells = [cell for cell in cells if isinstance(cell, dict)]
+        for field in kind:
+            _refuse_cut_times(name, [cell.get(field.name) for cell in cells], field.type)
+    for cell in cells if pa.types.is_temporal(kind) else ():
         if cell is sys.modules["pandas"].NaT:
             continue
         if (
             (isinstance(cell, datetime.datetime) and pa.types.is_date(kind))
+            or (isinstance(cell, datetime.datetime) and (cell.tzinfo is None) != (kind.tz is None))
             or (isinstance(cell, datetime.time) and cell.tzinfo is not None)
             or (getattr(cell, "nanosecond", 0) or getattr(cell, "nanoseconds", 0))
             * (getattr(kind, "unit", "") != "ns")

@@ -2,7 +2,8 @@
 
 import sys
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -12,7 +13,7 @@ from nearjoin._copies import Copy, write_copy
 from nearjoin._errors import Error, InputError, UsageError
 from nearjoin._frames import CONVERSION_ERRORS, align_dims, in_pieces, is_pandas, read_frame, unmasked
 from nearjoin._options import Locations, as_arguments, is_stored
-from nearjoin._row_numbers import has_only_vectors, have_same_start
+from nearjoin._row_numbers import find_numbering, have_same_start
 from nearjoin._storage import Scratch
 from nearjoin._streams import delta_location, is_instance, open_stream, select_from_delta
 
@@ -54,7 +55,7 @@ class HandedOver(NamedTuple):
 def hand_over(arguments: Mapping[str, Any], scratch: Scratch) -> HandedOver:
     arguments = {**arguments, "queries": align_dims(arguments["queries"], arguments["base"])}
     for name in PREFIXES:
-        arguments |= _locate_delta_table(arguments, name)
+        arguments |= _locate_delta_table(arguments, name) | _read_filter(arguments, name)
     copies: dict[str, Copy] = {}
     for name in PREFIXES:
         if name == "base" and copies and _is_self_join(arguments):
@@ -106,6 +107,15 @@ def _locate_delta_table(arguments: Mapping[str, Any], name: str) -> dict[str, ob
         raise UsageError(f"{name} is at version {table.version()}, but {version} is {arguments[version]}")
     place = delta_location(table)
     return {version: None} if place is None else {name: place, version: table.version()}
+
+
+def _read_filter(arguments: Mapping[str, Any], name: str) -> dict[str, object]:
+    """Only the text of a filter in a file tells which columns the job reads."""
+    where = arguments.get(option := PREFIXES[name] + "where")
+    if isinstance(where, str) and where.startswith("@"):
+        with suppress(OSError, ValueError):  # The program names the cause.
+            return {option: Path(where[1:]).read_bytes().decode("utf-8-sig").strip() or where}
+    return {}
 
 
 def _id_rule(arguments: Mapping[str, Any], name: str) -> tuple[str, bool]:
@@ -190,7 +200,9 @@ def _require_shared_ids(arguments: Mapping[str, Any], copies: Mapping[str, Copy]
     is_read_alike = _id_rule(arguments, "queries") == _id_rule(arguments, "base")
     if is_one_version and is_read_alike and not copies and tables["queries"] == tables["base"]:
         return True
-    numbered = [name for name in tables if _id_rule(arguments, name)[1] or has_only_vectors(tables[name])]
+    found = dict(zip(tables, find_numbering(tables, arguments), strict=True))
+    numbered = [name for name in tables if _id_rule(arguments, name)[1] or found[name].by_position]
+    is_one_version = found["queries"].version == found["base"].version
     if numbered and not (len(numbered) == 2 and is_one_version and have_same_start(*tables.values())):
         raise UsageError(
             f"exclude_self compares ids, but those of {numbered[0]} are its row numbers, "

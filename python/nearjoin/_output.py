@@ -1,6 +1,7 @@
 """Reads back the rows that one job stored, when they are first asked for, and never another job's."""
 
 import json
+import re
 import tempfile
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
@@ -21,6 +22,7 @@ KEPT_FILE_BYTES = 16 << 20
 
 Notes = Mapping[str, Any]
 """What a job records with its result, by the names in docs/formats.md."""
+NOTES = ("nearjoinOptions", "nearjoinInputs")
 
 
 class Output:
@@ -58,7 +60,7 @@ class Output:
             raise self._gone() from error
         latest_job = stored.get(b"nearjoinJobs", b"").decode(errors="replace").partition(" ")[0]
         self._require_own(latest_job.partition(":")[2])
-        return {"nearjoinOptions": json.loads(stored[b"nearjoinOptions"])}
+        return {name: json.loads(stored[name.encode()]) for name in NOTES}
 
     def _read_version(self) -> tuple[pa.Table, Notes]:
         import deltalake  # Slow to import, and a job with no `out` does not need it.
@@ -112,8 +114,8 @@ class Output:
 
 @contextmanager
 def _log_url(out: str) -> Iterator[str]:
-    """Where deltalake finds the table's log. No spelling makes it keep a %, so it then gets a copy."""
-    if "%" not in out:
+    """Where deltalake finds the table's log. No spelling makes it keep some signs, so it then gets a copy."""
+    if not re.search(r"[%\\\x00-\x1f\x7f]", out):
         yield (
             S3_SCHEME + quote(out.removeprefix(S3_SCHEME))
             if out.startswith(S3_SCHEME)

@@ -10,8 +10,9 @@ from numpy.typing import ArrayLike
 
 from nearjoin._errors import UsageError
 from nearjoin._graph import as_stored, both_ways, find_groups, find_places, to_distances, to_sparse
-from nearjoin._output import Notes, Output
+from nearjoin._output import NOTES, Notes, Output
 from nearjoin._process import LOGGER, Report
+from nearjoin._row_numbers import are_same_paths
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -155,8 +156,12 @@ class Result:
             self.report["base_id_column"],
         ):
             return
-        queries, base = map(self._read()[1].get("nearjoinOptions", {}).get, ("queries", "base"), [{}, {}])
-        if any(queries.get(field) != base.get(field) for field in ("url", "more_urls", "version")):
+        notes = self._read()[1]
+        specs, read = (
+            [notes.get(note, {}).get(table, {}) for table in ("queries", "base")] for note in NOTES
+        )
+        paths = ([spec["url"], *spec.get("more_urls", ())] if spec else [] for spec in specs)
+        if not are_same_paths(*paths) or read[0].get("version") != read[1].get("version"):
             raise UsageError(
                 "the ids are row numbers of two tables, so one number may name two rows",
                 "pass one object as both queries and base, or give both tables ids",

@@ -2,11 +2,13 @@
 
 import glob
 import os
+import re
 import zlib
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from operator import ne
-from typing import TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 import pyarrow as pa
@@ -15,26 +17,47 @@ import pyarrow.parquet as pq
 from pyarrow import fs
 
 from nearjoin._copies import BATCH_ROWS, Copy, in_batches
+from nearjoin._errors import Error
 from nearjoin._options import Locations
+from nearjoin._process import run
 from nearjoin._storage import open_url
 
 Batch: TypeAlias = pa.RecordBatch | np.ndarray
 NOT_READABLE = (OSError, ValueError, pa.ArrowException)  # The program names the cause, or reads it after all.
+READING_OPTION = re.compile(r"(query_|base_)?(id_column|vector_column|row_ids|version|where|invalid)")
+ROOM_FOR_ANY_JOB = {"workers": 1000, "memory": "1T", "scratch_size": 0}
 
 
-def has_only_vectors(table: Copy | Locations) -> bool:
-    if isinstance(table, Copy):
-        return table.has_only_vectors
-    if (path := _paths(table)[0]).endswith((".npy", ".fvecs")):
-        return True
-    try:
-        file = _files(path)[0]
-        if "=" in file.removeprefix(os.path.commonprefix([file, path])):
-            return False  # Its folders are columns too.
-        batch = next(_read_file(file))
-    except (*NOT_READABLE, IndexError, StopIteration):
-        return False
-    return isinstance(batch, np.ndarray) or batch.num_columns == 1
+class Numbering(NamedTuple):
+    by_position: bool
+    version: int | None  # Of a Delta table.
+
+
+def find_numbering(tables: Mapping[str, Copy | Locations], options: Mapping[str, Any]) -> list[Numbering]:
+    """Of the queries and the base, as the program finds them with the `options` of a join."""
+    places = {name: table.url if isinstance(table, Copy) else table for name, table in tables.items()}
+    reading = {key: value for key, value in options.items() if READING_OPTION.fullmatch(key)}
+    if not all(isinstance(table, Copy) for table in tables.values()):
+        # The job itself names the cause, unless its cluster reaches what this machine cannot.
+        with suppress(Error):
+            found = run(["explain"], {**places, **reading, **ROOM_FOR_ANY_JOB})
+            return [
+                Numbering(not each["has_ids"], each["version"])
+                for each in (found["query_table"], found["base_table"])
+            ]
+    return [
+        Numbering(
+            table.has_only_vectors
+            if isinstance(table, Copy)
+            else _paths(table)[0].endswith((".npy", ".fvecs")),
+            options.get(version),
+        )
+        for table, version in zip(tables.values(), ("query_version", "base_version"), strict=True)
+    ]
+
+
+def are_same_paths(one: Locations, other: Locations) -> bool:
+    return _paths(one) == _paths(other)
 
 
 def have_same_start(one: Copy | Locations, other: Copy | Locations) -> bool:

@@ -160,10 +160,8 @@ def _read_fragment(fragment: Any, source: Any, schema: pa.Schema) -> Iterator[pa
         source, buffer_size=READ_BUFFER_BYTES, pre_buffer=False, page_checksum_verification=True
     )
     stored, keys = file.schema_arrow, get_partition_keys(fragment.partition_expression)
-    read = [field.name for field in schema if field in stored]
-    if len(set(stored.names)) < len(stored) or any(
-        name not in read and (name in stored.names or name not in keys) for name in schema.names
-    ):
+    read = [field.name for field in schema if field in stored and field.name not in keys]
+    if len(set(stored.names)) < len(stored) or not set(schema.names) <= {*read, *keys}:
         return None
     values = {
         field.name: pa.scalar(keys[field.name], field.type) for field in schema if field.name not in read
@@ -173,7 +171,9 @@ def _read_fragment(fragment: Any, source: Any, schema: pa.Schema) -> Iterator[pa
             [batch[name] if name in read else pa.repeat(values[name], len(batch)) for name in schema.names],
             schema,
         )
-        for batch in file.iter_batches(BATCH_ROWS, [group.id for group in fragment.row_groups], read)
+        # Arrow cannot give one batch the nested dictionaries of two row groups.
+        for group in fragment.row_groups
+        for batch in file.iter_batches(BATCH_ROWS, [group.id], read)
     )
 
 

@@ -65,14 +65,21 @@ Fleet FindFleet(const ExplainSettings& settings) {
   return fleet;
 }
 
+Json TableJson(const Snapshot& table) {
+  return {{"has_ids", table.has_ids()},
+          {"version", table.has_delta_version() ? Json(table.delta_version()) : Json()}};
+}
+
 void Explain(ExplainSettings& settings, Console& console) {
   const Fleet fleet = FindFleet(settings);
-  const auto [shape, prediction] = FindExplanation(settings, fleet);
+  const auto [shape, prediction, plan] = FindExplanation(settings, fleet);
   const Layout& layout = prediction.layout;
   console.Record({{"queries", shape.queries},
                   {"base_rows", shape.base_rows},
                   {"dims", shape.dims},
                   {"k", shape.k},
+                  {"query_table", TableJson(plan.queries())},
+                  {"base_table", TableJson(plan.base())},
                   {"seconds", prediction.seconds()},
                   {"seconds_with_loss", prediction.seconds_with_loss()},
                   {"loading_seconds", prediction.loading_seconds},

@@ -91,7 +91,7 @@ Pinned PinEverything(Plan& plan, Output& output, Deferral when, Store& store, Po
 Pinned PinAndFit(Plan& plan, Output& output, Deferral when, Store& store, Pool& store_pool) {
   const Plan blank = plan;
   Pinned pinned = PinEverything(plan, output, when, store, store_pool);
-  RequireOutsideInputs(plan.spec(), pinned.inputs, store_pool);
+  RequireOutsideInputs(store, plan.spec(), pinned.inputs, store_pool);
   output.FitResult(plan);
   const auto has_other_types = [&](const Plan& other) {
     return other.partition_schema() != plan.partition_schema() &&

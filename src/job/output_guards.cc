@@ -31,7 +31,7 @@ void RequireOutsideState(const Plan& plan) {
     throw Error(ErrorKind::kUsage, "a cluster's output must be outside its --state");
 }
 
-void RequireOutsideInputs(const JobSpec& spec, const Inputs& inputs, Pool& store_pool) {
+void RequireOutsideInputs(Store& store, const JobSpec& spec, const Inputs& inputs, Pool& store_pool) {
   const std::vector<std::string> paths = InputPaths(spec);
 
   // Any folder or file of an input may be a link that leads to the output.
@@ -45,6 +45,11 @@ void RequireOutsideInputs(const JobSpec& spec, const Inputs& inputs, Pool& store
     for (const DataFile& file : input.recalled->files()) files.push_back(file.url());
   }
   for (const std::string& file : files) AddFoldersOf(file, folders);
+  for (const Input& input : inputs.tables) {
+    if (input.table.listing.delta_version) continue;
+    for (const std::string& path : UrlsOf(input.table.spec))
+      std::ranges::copy(table::FoldersWithoutFiles(store, path, folders), std::inserter(ways, ways.end()));
+  }
   ways.merge(folders);
 
   std::set<std::string> spellings{spec.out()};

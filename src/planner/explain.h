@@ -10,6 +10,7 @@ namespace nearjoin {
 struct Explanation {
   JobShape shape;
   Prediction prediction;
+  Plan plan;
 };
 
 // For real tables. It reads their footers, and writes nothing.

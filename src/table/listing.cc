@@ -253,6 +253,29 @@ bool FindsAnythingAt(Store& store, const std::string& url) {
   return store.Stat(url) || !store.ListNames(GlobRoot(url).value_or(url)).empty();
 }
 
+std::vector<std::string> FoldersWithoutFiles(Store& store, const std::string& table_url,
+                                             const std::set<std::string>& known) {
+  if (IsS3(table_url)) return {};
+  const std::string root = GlobRoot(table_url).value_or(table_url);
+  std::vector<std::string> to_list{root};
+  std::ranges::copy_if(known, std::back_inserter(to_list),
+                       [&](const std::string& url) { return url != root && IsWithin(url, root); });
+  std::vector<std::string> found;
+  std::set<std::string> listed;  // Links may form a circle.
+  while (!to_list.empty()) {
+    const std::string folder = std::move(to_list.back());
+    to_list.pop_back();
+    if (!listed.insert(FollowLinks(folder)).second) continue;
+    for (const std::string& name : store.ListNames(folder)) {
+      const std::string url = std::format("{}/{}", folder, name);
+      if (known.contains(url) || !WouldTakeIn(table_url, url) || store.Stat(url)) continue;
+      found.push_back(url);
+      to_list.push_back(url);
+    }
+  }
+  return found;
+}
+
 bool WouldTakeIn(const std::string& table_url, const std::string& url) {
   if (url == table_url) return true;
   const auto is_visible_in = [&](const std::string& root) {

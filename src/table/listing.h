@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -60,6 +61,10 @@ std::string RequireUtf8(const std::string& name, const std::string& url);
 // Whether that is a file or a folder with anything in it. For a glob, it looks at the folder above the
 // wildcards.
 bool FindsAnythingAt(Store& store, const std::string& url);
+
+// The folders of a table on a file system that are not among the `known` ones, which lead to its files.
+std::vector<std::string> FoldersWithoutFiles(Store& store, const std::string& table_url,
+                                             const std::set<std::string>& known);
 
 // Whether a file or folder written at `url` would be part of the table at `table_url`, or replace a part.
 bool WouldTakeIn(const std::string& table_url, const std::string& url);

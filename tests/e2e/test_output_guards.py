@@ -34,6 +34,17 @@ def test_an_output_is_no_file_that_an_input_links_to(nearjoin, tmp_path, link):
     nearjoin.run(*join, "--out", file.with_name("new.parquet"), code=0 if target == file else USAGE)
 
 
+@pytest.mark.parametrize("path", ["orders", "orders/*"])
+def test_an_output_is_not_in_an_empty_folder_that_an_input_links_to(nearjoin, tmp_path, path):
+    for folder in "orders/later", "elsewhere":
+        (tmp_path / folder).mkdir(parents=True)
+    pq.write_table(ROWS, tmp_path / "orders/rows.parquet")
+    (tmp_path / "orders/later/more").symlink_to(tmp_path / "elsewhere")
+    join = ["join", "--queries", tmp_path / path, "--base", tmp_path / path, "--out"]
+    assert "is within the input" in nearjoin.run(*join, tmp_path / "elsewhere/out", code=USAGE).stderr
+    nearjoin.run(*join, tmp_path / "out")
+
+
 def test_an_output_is_not_in_the_state_folder_by_a_link(nearjoin, start_cluster, small_tables, tmp_path):
     cluster = start_cluster(1, "--state", tmp_path / "state")
     (tmp_path / "alias").symlink_to(tmp_path / "state")

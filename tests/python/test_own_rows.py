@@ -44,7 +44,7 @@ def test_a_table_that_was_made_anew_under_the_same_job_id(tmp_path):
     assert_nearest(second, k=3)
 
 
-@pytest.mark.parametrize("name", ["run%201", "run#1", "run?1"])
+@pytest.mark.parametrize("name", ["run%201", "run#1", "run?1", "run\\1", "run\t1"])
 def test_a_table_with_signs_in_its_name(tmp_path, name):
     assert_nearest(nearjoin.join(QUERIES, BASE, out=tmp_path / name))
 

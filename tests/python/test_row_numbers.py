@@ -1,9 +1,11 @@
 """Row numbers of two tables are compared only if one table is the start of the other."""
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import DeltaTable, write_deltalake
 from neighbours import BASE, assert_nearest
 from oracle import make_table
 
@@ -50,3 +52,50 @@ def test_one_tables_id_column_overrides_row_ids():
     base = make_table(BASE, sku=np.arange(len(BASE)) + 500)
     with pytest.raises(nearjoin.UsageError, match="row numbers"):
         nearjoin.join(BASE[:10], base, row_ids=True, base_id_column="sku", exclude_self=True)
+
+
+def test_a_pandas_index_of_consecutive_ids_is_no_row_number(tmp_path):
+    frame = pd.DataFrame({"vector": list(BASE)}, pd.RangeIndex(1000, 1000 + len(BASE), name="id"))
+    frame.to_parquet(tmp_path / "base")
+    frame.iloc[30:33].to_parquet(tmp_path / "part")
+    rows = nearjoin.join(tmp_path / "part", tmp_path / "base", len(BASE), exclude_self=True).to_pandas()
+    assert len(rows) == 3 * (len(BASE) - 1)
+    assert not (rows["query_id"] == rows["base_id"]).any()
+
+
+def as_delta(matrix, path):
+    write_deltalake(path, pa.table({"vector": matrix.tolist()}))
+    return path
+
+
+def with_an_empty_first_file(matrix, path):
+    as_folder(matrix, path)
+    pq.write_table(pq.read_table(path).slice(0, 0), path / "-.parquet")
+    return path
+
+
+@pytest.mark.parametrize("form", [as_delta, with_an_empty_first_file])
+def test_row_numbers_are_noticed_in_any_stored_table(tmp_path, form):
+    with pytest.raises(nearjoin.UsageError, match="row numbers"):
+        nearjoin.join(form(BASE[30:40], tmp_path / "part"), form(BASE, tmp_path / "base"), exclude_self=True)
+
+
+def test_a_delta_table_and_a_link_to_it_are_one_table_until_it_changes(tmp_path):
+    table = DeltaTable(as_delta(BASE[[0, 1, 0]], tmp_path / "table"))
+    (link := tmp_path / "link").symlink_to(tmp_path / "table")
+    assert len(nearjoin.join(table, link, exclude_self=True)) == 6
+    assert nearjoin.join(table, link, min_score=0.99).groups().to_pydict() == {"id": [0, 2], "group": [0, 0]}
+    write_deltalake(link, pa.table({"vector": BASE[:2].tolist()}), mode="overwrite")
+    with pytest.raises(nearjoin.UsageError, match="row numbers"):
+        nearjoin.join(table, link, exclude_self=True)
+    with pytest.raises(nearjoin.UsageError, match="two tables"):
+        nearjoin.join(table, link).groups()
+
+
+def test_python_reads_no_row_of_stored_tables_that_have_ids(tmp_path, monkeypatch):
+    for name in "one", "other":
+        pq.write_table(make_table(BASE), tmp_path / name)
+    monkeypatch.delattr(pq, "ParquetFile")
+    assert len(
+        nearjoin.join(tmp_path / "one", tmp_path / "other", 1, exclude_self=True, out=tmp_path / "out")
+    ) == len(BASE)

@@ -160,3 +160,49 @@ def test_a_deadline_keeps_its_zone_and_may_have_passed():
     report = nearjoin.join(QUERIES, BASE, deadline=datetime.time(7, tzinfo=ZoneInfo("Asia/Tokyo"))).report
     assert datetime.datetime.fromtimestamp(report["deadline_us"] / 1e6, datetime.UTC).hour == 22
     assert nearjoin.join(QUERIES, BASE, deadline=datetime.timedelta(minutes=-5)).report["late"]
+
+
+@pytest.mark.parametrize("name", ["big", 'a"b'])
+@pytest.mark.parametrize("is_in_a_file", [False, True])
+def test_a_filter_sees_the_wide_integers_that_it_names(tmp_path, name, is_in_a_file):
+    frame = pl.from_arrow(make_table(BASE)).with_columns(pl.col("id").cast(pl.Int128).alias(name))
+    where = '"{}" < 3'.format(name.replace('"', '""'))
+    (file := tmp_path / "filter").write_text(where, "utf-8-sig")
+    result = nearjoin.join(QUERIES[:1], frame, base_where=f"@{file}" if is_in_a_file else where)
+    assert sorted(result.to_arrow()["base_id"].to_pylist()) == [0, 1, 2]
+
+
+def test_a_dataset_has_nested_categories_in_several_row_groups(tmp_path):
+    tags = pl.Series("tags", [[f"tag{row}"] for row in range(ROWS)], pl.List(pl.Categorical))
+    pl.from_arrow(make_table(BASE)).with_columns(tags).write_parquet(
+        tmp_path / "rows", row_group_size=ROWS // 3
+    )
+    rows = nearjoin.join(QUERIES, ds.dataset(tmp_path / "rows"), base_columns=["tags"]).to_arrow().to_pydict()
+    assert rows["base_tags"] == [[f"tag{row}"] for row in rows["base_id"]]
+
+
+def test_a_datasets_folder_overrides_its_files_value(tmp_path):
+    (tmp_path / "rows/shop=1").mkdir(parents=True)
+    pq.write_table(make_table(BASE, shop=np.full(ROWS, 9, np.int32)), tmp_path / "rows/shop=1/0.parquet")
+    dataset = ds.dataset(tmp_path / "rows", partitioning="hive")
+    result = nearjoin.join(QUERIES, dataset, base_columns=["shop"]).to_arrow()
+    assert set(result["base_shop"].to_pylist()) == set(dataset.to_table()["shop"].to_pylist()) == {1}
+
+
+NOON = datetime.datetime(2027, 1, 1, 12)
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        [[NOON.date()], [NOON]],
+        [{"at": NOON.date()}, {"at": NOON}],
+        [NOON.replace(tzinfo=datetime.UTC), NOON],
+        [NOON, NOON.replace(tzinfo=datetime.UTC)],
+    ],
+    ids=["lists", "dicts", "zoned first", "naive first"],
+)
+def test_mixed_times_are_refused_at_any_depth(cells):
+    frame = pd.DataFrame({"id": [0, 1], "vector": list(BASE[:2]), "at": pd.Series(cells, dtype=object)})
+    with pytest.raises(nearjoin.InputError, match="cannot hold"):
+        nearjoin.join(QUERIES, frame, base_columns=["at"])
