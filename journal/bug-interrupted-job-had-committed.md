@@ -11,3 +11,6 @@
 **Test.** `test_ctrl_c_after_the_commit_reports_the_commit`, `test_a_ctrl_c_that_the_parent_passes_on_counts_once`.
 
 **Cost.** Ctrl-C during a commit waits for it. A second one leaves at once, and says that the job may have committed.
+
+A checker of clients' records then found that Python said nothing when the cancel could not reach the cluster. It now warns
+that the job may still commit. The test is `test_a_ctrl_c_that_cannot_reach_the_cluster_says_so`.

@@ -23,6 +23,11 @@ Report = dict[str, Any]
 
 LOGGER = logging.getLogger("nearjoin")
 KEPT_LINES = 10
+NOTE_OF_EXIT = {
+    0: "it was too late to stop the job",
+    4: "the cluster or the store could not be reached, so the job was not cancelled, and may still commit",
+}
+"""Of a program that was told to stop its job."""
 LONGEST_FILTER = 30_000  # In characters, which take up to four bytes.
 
 
@@ -51,9 +56,9 @@ def run(
                 last_lines = _relay(map(in_python, process.stderr or ()), progress)
             except BaseException as interruption:
                 _stop(process)
-                if process.returncode == 0 and command[0] in ("join", "index"):
-                    interruption.add_note(late := "it was too late to stop the job")
-                    LOGGER.warning(late)
+                if command[0] in ("join", "index") and (note := NOTE_OF_EXIT.get(process.returncode)):
+                    interruption.add_note(note)
+                    LOGGER.warning(note)
                 raise
         output.seek(0)
         text = output.read()

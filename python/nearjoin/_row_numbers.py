@@ -1,6 +1,7 @@
 """Row numbers serve as ids, but name the same rows in two tables only if one is the start of the other."""
 
 import glob
+import math
 import os
 import re
 import zlib
@@ -9,21 +10,24 @@ from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from operator import ne
 from typing import Any, NamedTuple, TypeAlias
+from urllib.parse import unquote, urlsplit
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
+from numpy.lib import format as npy
 from pyarrow import fs
 
 from nearjoin._copies import BATCH_ROWS, Copy, in_batches
 from nearjoin._errors import Error
 from nearjoin._options import Locations
 from nearjoin._process import run
-from nearjoin._storage import open_url
+from nearjoin._storage import S3_SCHEME, open_url
 
 Batch: TypeAlias = pa.RecordBatch | np.ndarray
 NOT_READABLE = (OSError, ValueError, pa.ArrowException)  # The program names the cause, or reads it after all.
+OTHER_S3_SCHEMES = re.compile(r"^s3[an]://")
 READING_OPTION = re.compile(r"(query_|base_)?(id_column|vector_column|row_ids|version|where|invalid)")
 ROOM_FOR_ANY_JOB = {"workers": 1000, "memory": "1T", "scratch_size": 0}
 
@@ -74,7 +78,9 @@ def have_same_start(one: Copy | Locations, other: Copy | Locations) -> bool:
 
 def _paths(table: Locations) -> list[str]:
     places = [table] if isinstance(table, str | os.PathLike) else table
-    return [path if "://" in path else os.path.realpath(path) for path in map(os.fsdecode, places)]
+    urls = (OTHER_S3_SCHEMES.sub(S3_SCHEME, os.fsdecode(place)) for place in places)
+    paths = (unquote(urlsplit(url).path) if url.startswith("file:/") else url for url in urls)
+    return [path if "://" in path else os.path.realpath(path) for path in paths]
 
 
 def _files(path: str) -> list[str]:
@@ -110,16 +116,34 @@ def _read_file(url: str) -> Iterator[Batch]:
     with filesystem.open_input_file(path) as source:
         magic = source.read(4)
         if url.endswith(".fvecs"):
-            yield from in_batches(
-                np.memmap(path, "<f4", "r").reshape(-1, 1 + int.from_bytes(magic, "little"))[:, 1:]
-            )
+            width = 1 + int.from_bytes(magic, "little")
+            shape = (source.size() // (4 * width), width)
+            yield from (rows[:, 1:] for rows in _read_matrix(source, 0, shape, False, np.dtype("<f4")))
         elif magic == b"\x93NUM":
-            yield from in_batches(np.load(path, mmap_mode="r"))
+            source.seek(0)
+            is_first_version = npy.read_magic(source) == (1, 0)
+            header = (npy.read_array_header_1_0 if is_first_version else npy.read_array_header_2_0)(source)
+            yield from _read_matrix(source, source.tell(), *header)
         elif magic == b"PAR1":
             yield from pq.ParquetFile(source, buffer_size=1 << 20, pre_buffer=False).iter_batches(BATCH_ROWS)
         else:
             source.seek(8 if magic == b"ARRO" else 0)  # A file holds a stream.
             yield from pa.ipc.open_stream(source)
+
+
+def _read_matrix(
+    source: pa.NativeFile, start: int, shape: tuple[int, ...], is_by_column: bool, kind: np.dtype[Any]
+) -> Iterator[np.ndarray]:
+    def values(first: int, count: int) -> np.ndarray:
+        return np.frombuffer(source.read_at(count * kind.itemsize, start + first * kind.itemsize), kind)
+
+    rows, width = shape[0], math.prod(shape[1:])
+    for first in range(0, rows, BATCH_ROWS):
+        count = min(BATCH_ROWS, rows - first)
+        if is_by_column:
+            yield np.stack([values(dim * rows + first, count) for dim in range(width)], axis=1)
+        else:
+            yield values(first * width, count * width).reshape(count, width)
 
 
 def _checksums(batches: Iterator[Batch], rows: int) -> dict[int, int]:

@@ -17,6 +17,16 @@ def as_npy(matrix, path):
     return path.with_suffix(".npy")
 
 
+def as_url_of_columns(matrix, path):
+    return as_npy(np.asfortranarray(matrix), path).as_uri()
+
+
+def as_fvecs(matrix, path):
+    lengths = np.full((len(matrix), 1), matrix.shape[1], "<i4").view("<f4")
+    np.hstack([lengths, matrix.astype("<f4")]).tofile(path := path.with_suffix(".fvecs"))
+    return path
+
+
 def as_folder(matrix, path):
     path.mkdir()
     for number, part in enumerate(np.array_split(matrix, 2)):
@@ -28,7 +38,7 @@ def as_tensors(matrix, path):
     return pa.table({"vector": pa.FixedShapeTensorArray.from_numpy_ndarray(matrix)})
 
 
-@pytest.mark.parametrize("form", [as_npy, as_folder, as_tensors])
+@pytest.mark.parametrize("form", [as_npy, as_url_of_columns, as_fvecs, as_folder, as_tensors])
 def test_exclude_self_needs_the_same_start(tmp_path, form):
     base = form(BASE, tmp_path / "base")
     for queries in (form(BASE[30:40], tmp_path / "middle"), BASE[30:40]):

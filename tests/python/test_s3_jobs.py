@@ -1,3 +1,6 @@
+import io
+
+import numpy as np
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from minio import Minio
@@ -36,3 +39,16 @@ def test_tables_reach_a_cluster_through_s3(server):
 
 def test_handing_over_through_s3_leaves_the_job_its_default_scratch(server):
     assert_nearest(nearjoin.join(QUERIES, BASE, scratch=server.new_bucket(), force_scratch=True))
+
+
+@pytest.mark.parametrize("scheme", ["s3", "s3a"])
+def test_row_numbers_of_matrices_on_s3_are_compared(server, scheme):
+    bucket = server.new_bucket().removeprefix("s3://")
+    for name, matrix in {"base": BASE, "start": BASE[:10], "middle": BASE[30:40]}.items():
+        np.save(content := io.BytesIO(), matrix)
+        server.client.put_object(Bucket=bucket, Key=f"{name}.npy", Body=content.getvalue())
+    base, start, middle = (f"{scheme}://{bucket}/{name}.npy" for name in ("base", "start", "middle"))
+    result = nearjoin.join(start, base, exclude_self=True)
+    assert_nearest(result, BASE[:10], allowed=~np.eye(10, len(BASE), dtype=bool))
+    with pytest.raises(nearjoin.UsageError, match="row numbers"):
+        nearjoin.join(middle, base, exclude_self=True)
