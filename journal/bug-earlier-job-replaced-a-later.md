@@ -38,4 +38,6 @@ in either order if the node's clock is wrong. A table's `txn` actions no longer 
 
 The place rests on the rate of the clocks that measure the age. With simulated clients whose clocks ran up to 5% off, 2 of
 3,000 seeds superseded a job by one that was submitted about 0.1 s before it, after waits of 9 and 22 s. Allowing for such
-rates would let a job that waits an hour replace one that came minutes later, so simulated clients now state true ages.
+rates would let a job that waits an hour replace one that came minutes later, so simulated clients state ages that are off by up to
+500 parts in a million, which is the most that NTP corrects. An independent check of that change chose the figure. No fix
+can do without clocks: when no leader is up, nothing else tells a job that was accepted before a request from one that came after.

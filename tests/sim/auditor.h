@@ -45,8 +45,6 @@ class Auditor {
   // `was_accepted` says whether the job had been acknowledged when the request was sent.
   void Hear(const Address& from, const std::string& job_id, const Response& response, bool was_accepted);
 
-  // A job's age rests on the rate of its client's clock. Real ones are off by millionths, and not by the
-  // percents with which the simulator shakes up timers.
   double TrueSeconds() const { return world_.timeline.now(); }
 
   bool Accepted(const std::string& job_id) const { return jobs_.at(job_id).accepted; }

@@ -31,7 +31,7 @@ void User::Ask() {
     request.mutable_cancel()->set_job_id(job_.id);
   } else if (!acknowledged_ || habits_.resubmits) {
     auditor_.NoteSubmit(job_.id);
-    request.set_age_us(static_cast<int64_t>((auditor_.TrueSeconds() - began_at_) * 1e6));
+    request.set_age_us(static_cast<int64_t>((AgeClock() - began_at_) * 1e6));
     request.mutable_submit()->set_job_id(job_.id);
     *request.mutable_submit()->mutable_spec() = job_.spec;
     request.mutable_submit()->set_has_standbys(coordinators_.size() > 1);

@@ -28,13 +28,15 @@ class User : public Node {
 
  private:
   void Ask();
+  // Timers run up to 5% off, to shake up races. A real clock is off by at most a hundredth of that.
+  double AgeClock() const { return 0.99 * auditor_.TrueSeconds() + 0.01 * runtime_.Now(); }
 
   Runtime& runtime_;
   Auditor& auditor_;
   const Job& job_;
   std::vector<Address> coordinators_;
   Habits habits_;
-  const double began_at_ = auditor_.TrueSeconds();
+  const double began_at_ = AgeClock();
   bool asking_ = true;
   bool acknowledged_ = false;
   bool cancelling_ = false;
