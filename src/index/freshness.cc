@@ -102,13 +102,20 @@ std::string FindOtherPurpose(const IndexManifest& manifest, const Plan& plan) {
   return "";
 }
 
+// A file's change time alone moves with a hard link or a chmod, but also with other content under old times.
+bool MayBeSameFile(const DataFile& file, DataFile indexed) {
+  indexed.set_changed_ms(file.changed_ms());
+  return IsSameFile(file, indexed);
+}
+
 // Empty if they have the same files.
-std::string FindChangedFile(const Snapshot& indexed, const Snapshot& base) {
+template <typename Same>
+std::string FindChangedFile(const Snapshot& indexed, const Snapshot& base, const Same& is_same) {
   std::map<std::string, int> unmatched = FilesThatGiveRows(indexed);
   for (const auto& [url, number] : FilesThatGiveRows(base)) {
     const auto match = unmatched.extract(url);
     if (!match) return url + " is not in it";
-    if (!IsSameFile(base.files(number), indexed.files(match.mapped()))) return url + " has changed";
+    if (!is_same(base.files(number), indexed.files(match.mapped()))) return url + " has changed";
   }
   return unmatched.empty() ? "" : unmatched.begin()->first + " is no longer in the base";
 }
@@ -194,7 +201,7 @@ void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const P
   const Snapshot& base = plan.base();
   if (const std::string purpose = FindOtherPurpose(manifest, plan); !purpose.empty())
     ask_for_another(purpose);
-  if (const std::string change = FindChangedFile(indexed, base); !change.empty()) {
+  if (const std::string change = FindChangedFile(indexed, base, MayBeSameFile); !change.empty()) {
     const std::string problem = "is of another snapshot of the base: " + change;
     const bool is_earlier = base.spec().has_version() && base.delta_version() < indexed.delta_version();
     if (is_earlier || UrlsOf(base.spec()) != UrlsOf(indexed.spec())) ask_for_another(problem);
@@ -211,7 +218,7 @@ void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const P
 }
 
 bool HoldsRowsOf(const Snapshot& indexed, const Plan& plan) {
-  return KeepSameRows(indexed, plan.base()) &&
+  return FindChangedFile(indexed, plan.base(), IsSameFile).empty() && KeepSameRows(indexed, plan.base()) &&
          std::ranges::all_of(WantedAttributes(plan), [&](const auto& field) {
            return Carried(indexed, field->name())->type()->Equals(field->type());
          });

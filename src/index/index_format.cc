@@ -57,6 +57,8 @@ Snapshot OpenByNames(Store& store, const StoredIndex& index, const std::vector<s
   table.set_delta_version(index.table.version);
   for (size_t number = 0; number < listing.files.size(); ++number) {
     DataFile file = table::Describe(listing.files[number]);
+    // No job writes such a name twice, so a backup's hard link need not count as a change.
+    file.clear_changed_ms();
     const IndexFileName name = IndexFileName::Parse(file.url()).value();
     file.set_rows(name.rows - index.table.files[number].deleted_rows);
     // Which rows are hidden is not known here, so such a file's cuts only lie near the ends of its row

@@ -4,10 +4,12 @@ import re
 import shutil
 import subprocess
 
+import numpy as np
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
 from harness import REPOSITORY, USAGE, wait_until
-from oracle import read_rows
+from oracle import make_table, read_rows
 
 BACK_UP, RESTORE_TABLE, RESTORE_STATE = re.findall(
     r"```sh no-run\n(.*?)```", (REPOSITORY / "docs/backup.md").read_text(), re.DOTALL
@@ -158,3 +160,41 @@ def test_cancel_is_too_late_for_a_job_that_only_the_log_knows_as_committed(
     wait_until(lambda: not list(state.glob("queue/*")))
     assert (state / "jobs/night-1/ending.json").exists()
     assert nearjoin.json("digest", "nights")["digest"] == digest
+
+
+@pytest.mark.parametrize("backup", ["cp -al base copy", "chmod -R go-r base"])
+def test_a_link_or_a_chmod_leaves_an_index_usable(nearjoin, small_tables, tmp_path, monkeypatch, backup):
+    monkeypatch.chdir(tmp_path)
+    shell(f"cp -r {small_tables[3]} base")
+    join = [
+        "join",
+        *small_tables[:2],
+        "--base",
+        "base",
+        "--index",
+        "index",
+        "--approx",
+        "--nprobe",
+        2,
+        "--out",
+    ]
+    nearjoin.run("index", "--base", "base", "--out", "index", "--lists", 8)
+    nearjoin.run(*join, "before")
+    shell(backup)
+    nearjoin.run(*join, "after")
+    assert read_rows(tmp_path / "after") == read_rows(tmp_path / "before")
+
+
+def test_hard_links_to_an_index_fail_no_queued_job(nearjoin, own_cluster, endless_tables, tmp_path):
+    on_cluster = ["--cluster", own_cluster.file]
+    base = make_table(np.random.default_rng(0).normal(size=(2000, 8)))
+    (tmp_path / "base").mkdir()
+    pq.write_table(base[:1900], tmp_path / "base/0.parquet")
+    build = ["index", "--base", "base", "--out", "index", *on_cluster]
+    nearjoin.run(*build)
+    pq.write_table(base[1900:], tmp_path / "base/1.parquet")
+    nearjoin.run("join", *endless_tables, *on_cluster, "--out", "other", "--job-id", "ahead", "--detach")
+    nearjoin.run(*build, "--job-id", "refresh", "--detach")
+    shell("cp -al index copy")
+    nearjoin.run("cancel", "ahead", *on_cluster)
+    assert nearjoin.json("wait", "refresh", *on_cluster)["result_rows"] == len(base)

@@ -315,7 +315,7 @@ def test_another_file_of_the_same_size_and_time_is_noticed(nearjoin, cluster, jo
     replace(other, base)
     rows = brute_force(QUERIES, make_table(VECTORS[::-1]), K)
     assert join(base, "--cluster", cluster.file).rows == rows
-    assert "has changed" in join(base, *indexed, code=INPUT).stderr
+    assert join(base, *indexed).rows == rows
     nearjoin.run(*build)
     assert join(base, *indexed).rows == rows
 

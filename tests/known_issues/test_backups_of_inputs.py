@@ -23,13 +23,3 @@ def test_a_hard_link_to_the_base_fails_no_accepted_job(start_cluster, endless_ta
             back_up()
         status = status_after(cluster)
     assert status["state"] == "committed", status["failure"]
-
-
-@known_issue(CHANGE_TIME)
-def test_a_hard_link_to_the_base_outdates_no_index(nearjoin, tmp_path, back_up):
-    with setting_up():
-        tables, index = npy_tables(tmp_path, 50, 2000, 8), tmp_path / "index"
-        nearjoin.run("index", "--base", tmp_path / "base.npy", "--out", index)
-        back_up()
-        join = nearjoin.run("join", *tables, "--index", index, "--out", tmp_path / "out", code=None)
-    assert join.returncode == 0, join.stderr
