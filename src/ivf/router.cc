@@ -20,6 +20,8 @@ constexpr double kDirectionLength = kmeans::kLatticeRadius / 2;
 // What the lattice leaves free of 32 bits.
 constexpr double kLargestExtraBias = 6e8;
 constexpr size_t kListsForSpacing = 4;
+// For each dim. Nearer to a centroid than that, rounding moves a cost by more than a hundredth or two.
+constexpr double kLeastSharpCost = 256;
 
 template <typename T>
 double Product(const T* query, const auto* other, uint32_t dims) {
@@ -97,6 +99,27 @@ Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32
   return chosen;
 }
 
+// Each list's place by its centroid alone, without the lattice, in the form of a panel's costs.
+std::vector<int32_t> Router::TrueRanks(const Matrix& queries, uint32_t query) const {
+  const uint32_t dims = queries.dims;
+  std::vector<double> values(dims);
+  kmeans::Widen({queries, std::span(&query, 1), metric_ != Metric::kL2}, values);
+  std::vector<double> merits(centroids_.rows);
+  centroids_.Visit([&](const auto* centroids) {
+    for (size_t list = 0; list < merits.size(); ++list) {
+      const auto* centroid = centroids + list * dims;
+      merits[list] = metric_ == Metric::kDot
+                         ? Product(values.data(), centroid, dims)
+                         : Merits<Metric::kL2>(values.data(), 0, std::array{centroid}, dims)[0];
+    }
+  });
+  std::vector<uint32_t> order = CountUpTo(merits.size());
+  std::ranges::stable_sort(order, std::greater(), [&](uint32_t list) { return merits[list]; });
+  std::vector<int32_t> ranks(codebook_.panel.padded_size(), std::numeric_limits<int32_t>::max());
+  for (int32_t rank = 0; const uint32_t list : order) ranks[list] = rank++;
+  return ranks;
+}
+
 size_t Router::CountHolding(const View& view, uint64_t sampled_rows) const {
   size_t count = 0;
   for (uint64_t rows = 0; rows < sampled_rows && count < view.ranking.size(); ++count) {
@@ -153,6 +176,11 @@ Outlook Router::OutlookOf(const Matrix& query, const View& view, size_t probed) 
 FirstRound Router::Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool) const {
   FirstRound first{.outlooks = std::vector<Outlook>(MayProbeFurther(rule) ? queries.rows : 0)};
   first.lists = ChooseFor(queries, CountUpTo(queries.rows), pool, [&](const View& view, auto& lists) {
+    // A calibrated rule makes up for what the lattice gets wrong, and a fixed number of lists cannot.
+    std::vector<int32_t> ranks;
+    const bool is_blurred = metric_ != Metric::kDot && view.unit < kLeastSharpCost * queries.dims;
+    if (rule.nprobe() > 0 && (codebook_.has_outliers || is_blurred))
+      view.ranking.Reset(ranks = TrueRanks(queries, view.query));
     const size_t count = CountFirstProbes(view, rule);
     for (size_t rank = 0; rank < count; ++rank) lists.push_back(view.ranking[rank]);
     if (MayProbeFurther(rule))

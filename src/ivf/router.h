@@ -73,6 +73,7 @@ class Router {
   // Shows `choose` the queries in `rows`, which rise. The others get no list.
   Ragged<uint32_t> ChooseFor(const Matrix& queries, std::span<const uint32_t> rows, Pool& pool,
                              const Chooser& choose) const;
+  std::vector<int32_t> TrueRanks(const Matrix& queries, uint32_t query) const;
   size_t CountHolding(const View& view, uint64_t sampled_rows) const;
   size_t CountFirstProbes(const View& view, const ProbeRule& rule) const;
   Outlook OutlookOf(const Matrix& query, const View& view, size_t probed) const;

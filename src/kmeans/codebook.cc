@@ -1,5 +1,7 @@
 #include "kmeans/codebook.h"
 
+#include <algorithm>
+
 namespace nearjoin::kmeans {
 
 Codebook::Codebook(const PickedRows& centres) : frame(Frame::Around(centres)) { Pack(centres); }
@@ -8,6 +10,7 @@ void Codebook::Pack(const PickedRows& centres) {
   Points points(centres.size(), centres.matrix.dims);
   Place(centres, frame, points);
   panel = Panel(points);
+  has_outliers = std::ranges::any_of(points.halvings, [](int halvings) { return halvings > 0; });
 }
 
 void Codebook::Nearest(const PickedRows& rows, std::span<uint32_t> nearest, size_t among) const {

@@ -1,6 +1,7 @@
 """join --approx where the queries that matter are few, or harder than the rest."""
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 from oracle import make_table, read_rows, read_table, write_inputs
 from vectors import neighbours_in, recalls
@@ -140,3 +141,30 @@ def test_nprobe_goes_by_the_distance_to_the_centroids_alone(nearjoin, tmp_path):
     nearjoin.run(*join)
     # Rounding may put a row on the other side of a border that it nearly touches.
     assert (neighbours_in(tmp_path / "out", K)[0][:, 0] != np.arange(3000)).sum() <= 3
+
+
+@pytest.mark.parametrize(("copies", "spread", "asks_for_copies"), [(36_000, 1e-3, False), (8000, 1e-4, True)])
+def test_nprobe_finds_the_nearest_list_beside_and_among_near_copies(
+    nearjoin, tmp_path, copies, spread, asks_for_copies
+):
+    parts = [
+        around(noise(40, seed=0, dims=4), 40_000 - copies, 0.3, seed=1),
+        around(noise(1, seed=2, dims=4), copies, spread, seed=3),
+    ]
+    base = np.vstack(parts[::-1] if asks_for_copies else parts)
+    queries, index = base[:4000], tmp_path / "index"
+    join = [*join_of(tmp_path, queries, base, "l2"), "--index", index, "--approx", "--nprobe", 1]
+    nearjoin.run(
+        "index", "--base", tmp_path / "base.parquet", "--metric", "l2", "--lists", 200, "--out", index
+    )
+    nearjoin.run(*join)
+
+    (file,) = index.glob("_data/*/_centroids.parquet")
+    centroids = np.stack(pq.read_table(file)["vector"].to_numpy())
+    distances = np.linalg.norm(queries[:, None].astype(np.float64) - centroids, axis=2)
+    own_lists = read_table(index).sort_by("id")["centroid"].to_numpy()[: len(queries)]
+    nearest, second = np.sort(distances, axis=1)[:, :2].T
+    is_in_the_nearest = (distances.argmin(axis=1) == own_lists) & (second > 1.1 * nearest)
+    found = neighbours_in(tmp_path / "out", K)[0][:, 0]
+    assert is_in_the_nearest.sum() > 1000
+    assert (found == np.arange(len(queries)))[is_in_the_nearest].all()
