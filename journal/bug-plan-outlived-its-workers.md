@@ -20,6 +20,8 @@ small workers to save 5%.
 - Starting over can cost hours. So the job first waits for as long as the forecast says it would lose, which is never
   worse than twice the better choice. A fixed wait would throw away a nearly finished job in a slow restart.
 - Until then, or if it does not fit, other jobs go first. It does not fail, since workers may return.
+- The simulator then showed two more ways to hang: the few workers that still fit had failed, or had lost the store,
+  while many smaller ones idled. So a revision is made for the sound workers alone.
 - The planner leaves out at most about a quarter of the workers for speed. A job that needs more left out is refused
   unless it also fits without the largest quarter.
 - A local rerun that cannot fit is refused before it touches the job, so its progress and its id are not lost.

@@ -31,6 +31,7 @@ const std::map<Hazard, std::string>& HazardNames() {
                                                        {kWorkingFileDeleted, "working-file-deleted"},
                                                        {kWorkingFileDamaged, "working-file-damaged"},
                                                        {kGracefulStop, "graceful-stop"},
+                                                       {kWorkersShrink, "workers-shrink"},
                                                        {kSlowStore, "slow-store"},
                                                        {kSlowLinks, "slow-links"},
                                                        {kRecordsLost, "records-lost"},

@@ -43,6 +43,7 @@ enum class Hazard : uint8_t {
   kWorkingFileDeleted,
   kWorkingFileDamaged,
   kGracefulStop,
+  kWorkersShrink,
   kSlowStore,
   kSlowLinks,
   kRecordsLost,

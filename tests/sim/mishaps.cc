@@ -12,7 +12,8 @@ namespace {
 using enum Hazard;
 
 constexpr double kDaySeconds = 86'400;
-constexpr double kGraceSeconds = 30;    // From asking a process to stop until it is killed.
+constexpr uint64_t kEnoughBytes = uint64_t{600} << 20;  // Any job fits in 70% of it.
+constexpr double kGraceSeconds = 30;                    // From asking a process to stop until it is killed.
 constexpr double kRedialSeconds = 0.8;  // A worker's usual pause between two tries to connect.
 
 }  // namespace
@@ -51,6 +52,8 @@ void Mishaps::Arrange(Hazard hazard) {
         world_.timeline.After(AnyMoment(), [this, node] { StopGracefully(node); });
       }
       return;
+    case kWorkersShrink:
+      return ShrinkWorkers();
     case kRecordsLost:
       return LoseRecords();
     case kKilledClean:
@@ -168,6 +171,27 @@ void Mishaps::SpoilWorkingFiles(bool deletes) {
         if (!is_new || left == 0 || !dice_.Chance(chance)) return;
         --left;
         world_.timeline.After(dice_.LogReal(0.001, 1), [spoil, url] { spoil(url); });
+      });
+}
+
+// Soon after a plan is stored, most workers or all restart with less memory than it asks for.
+void Mishaps::ShrinkWorkers() {
+  const auto shrink = [this](const std::string& url) {
+    Plan plan;
+    if (!ReadRecord(world_.store, url, plan) || plan.worker_bytes() < kEnoughBytes) return;
+    const double share = dice_.Pick({0.7, 1.0, 1.0});
+    for (const Address& worker : cast_.Sound(cast_.workers)) {
+      if (!dice_.Chance(share)) continue;
+      world_.at(worker).memory_bytes = plan.worker_bytes() / 100 * dice_.Int(70, 90);
+      world_.timeline.Trace("{} shrinks to {} bytes", worker, world_.at(worker).memory_bytes);
+      RestartAfter(worker, dice_.LogReal(0.1, 8));
+    }
+  };
+  world_.store.watchers.emplace_back(
+      [this, shrink, left = dice_.Int(1, 3)](const std::string& url, WatchedStore::Change change) mutable {
+        const bool is_plan = url.ends_with("/plan.json") || url.find("/opened/") != std::string::npos;
+        if (change == WatchedStore::Change::kCreated && is_plan && left-- > 0)
+          world_.timeline.After(dice_.LogReal(0.01, 3), std::bind_front(shrink, url));
       });
 }
 

@@ -27,6 +27,7 @@ class Mishaps {
   void SlowWritersClocks();
   void RestartCoordinatorsBeforeSubmit();
   void SpoilWorkingFiles(bool deletes);
+  void ShrinkWorkers();
   void LoseRecords();
   void KillJanitorAtWrites();
   void StopGracefully(const Address& node);

@@ -307,6 +307,8 @@ class Scenario {
       Layout& layout = *plan.mutable_layout();
       layout.set_max_stripes_per_worker(std::max<uint32_t>(
           layout.stripes_per_worker() + 1, DivideUp(layout.stripes(), workers - workers / 4)));
+      layout.set_fewest_workers(std::max<uint32_t>(
+          layout.fewest_workers(), DivideUp(layout.stripes(), layout.max_stripes_per_worker())));
     });
   }
 

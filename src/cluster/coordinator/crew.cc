@@ -66,10 +66,28 @@ void Crew::Recall(size_t wanted) {
   }
 }
 
-bool Crew::IsShort() const {
-  return members_.size() < plan_.layout().fewest_workers() ||
-         std::ranges::all_of(
-             members_, [&](const Address& each) { return records_.at(each).failure.has_value(); });
+std::vector<Machine> Crew::SoundMachines(double now) const {
+  return roster_.Machines([&](const Address& worker) {
+    const auto record = records_.find(worker);
+    if (record == records_.end()) return true;
+    return !record->second.failure &&
+           (members_.contains(worker) ? IsWorking(worker, now) : !StandsBy(worker));
+  });
+}
+
+bool Crew::IsShort(double now) const {
+  const auto has_failed = [&](const Address& worker) { return records_.at(worker).failure.has_value(); };
+  if (members_.size() < plan_.layout().fewest_workers() || std::ranges::all_of(members_, has_failed))
+    return true;
+  // Members in trouble are waited for, unless another plan could use the many workers that this one leaves
+  // out.
+  const auto is_left_out = [&](const auto& entry) {
+    const Heartbeat& latest = entry.second.latest;
+    return entry.second.alive &&
+           (!Fits(latest, plan_) || latest.scratch_bytes() < plan_.worker_scratch_bytes());
+  };
+  return std::ranges::count_if(roster_.members(), is_left_out) > roster_.alive() / 4 &&
+         !CanRunOn(plan_, SoundMachines(now));
 }
 
 void Crew::Examine(const Address& worker, const Heartbeat& latest, double now) {

@@ -36,7 +36,9 @@ class Crew {
   bool StandsBy(const Address& worker) const;
 
   // Whether the members are too few to finish the job.
-  bool IsShort() const;
+  bool IsShort(double now) const;
+  // The living workers that have neither failed nor are in trouble, however small they are.
+  std::vector<Machine> SoundMachines(double now) const;
   // A worker that was called back after it failed at a task leaves that step to the others.
   bool MayWorkAt(const Address& worker, uint32_t step) const {
     return records_.at(worker).failed_step != step;

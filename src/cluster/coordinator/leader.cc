@@ -159,7 +159,8 @@ Detached Leader::Replan(QueuedJob& job) {
   shortage.looked_at = runtime_.Now();
   // While workers are arriving, a plan for the first few would leave the rest idle.
   const bool are_arriving = std::exchange(shortage.workers, roster_.alive()) < roster_.alive();
-  const std::vector<Machine> machines = roster_.Machines();
+  const std::vector<Machine> machines =
+      job.id() == running_ && scheduler_ ? scheduler_->SoundMachines() : roster_.Machines();
   if (are_arriving || machines.empty() || CanRunOn(*job.plan, machines)) co_return;
   const std::shared_ptr<const Plan> plan = job.plan;
   const double waited = alone_ ? std::numeric_limits<double>::infinity() : runtime_.Now() - shortage.since;

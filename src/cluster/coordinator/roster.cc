@@ -79,10 +79,10 @@ std::vector<Address> Roster::Expire() {
   return lost;
 }
 
-std::vector<Machine> Roster::Machines() const {
+std::vector<Machine> Roster::Machines(const std::function<bool(const Address&)>& counts) const {
   std::vector<Machine> machines;
   for (const auto& [address, member] : members_) {
-    if (member.alive)
+    if (member.alive && (!counts || counts(address)))
       machines.push_back(
           {member.latest.threads(), member.latest.memory_bytes(), member.latest.scratch_bytes()});
   }

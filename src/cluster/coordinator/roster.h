@@ -49,7 +49,7 @@ class Roster {
   // How many a successor should expect. 0 if it cannot tell yet.
   uint32_t expected() const { return has_listened_ ? alive_ : expected_; }
   uint32_t alive() const { return alive_; }
-  std::vector<Machine> Machines() const;
+  std::vector<Machine> Machines(const std::function<bool(const Address&)>& counts = {}) const;
   // Whether that holds for the latest heartbeat of any living worker.
   bool Any(const std::function<bool(const Heartbeat&)>& holds) const;
 

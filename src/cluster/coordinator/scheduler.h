@@ -41,7 +41,8 @@ class Scheduler {
   void FillOrders(const Address& worker, Orders& orders);
   JobStatus Status() const;
   double SecondsLeft() const { return meter_.SecondsLeft(); }
-  bool LacksWorkers() const { return !proposal_ && !board_.done() && crew_.IsShort(); }
+  bool LacksWorkers() const { return !proposal_ && !board_.done() && crew_.IsShort(runtime_.Now()); }
+  std::vector<Machine> SoundMachines() const { return crew_.SoundMachines(runtime_.Now()); }
   // Set once every task has a receipt whose parts are in the store, or the job has failed.
   const std::optional<Outcome>& proposal() const { return proposal_; }
 
