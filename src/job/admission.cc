@@ -115,18 +115,18 @@ const IndexInput& IndexOf(const Plan& plan) {
   return plan.has_exact_index() ? plan.exact_index() : plan.approx().index();
 }
 
-// Its inputs and its index must be the same, its layout must still fit, and no other job may have written the
-// output since.
+// Its options, its inputs and its index must be the same.
 bool IsInterruptedTwin(const Ledger& ledger, const Plan& plan, const Plan& wanted) {
-  const bool is_its_file = plan.spec().single_file() && plan.submitted_us() == wanted.pinned_version();
   return MessageDifferencer::Equivalent(plan.spec(), wanted.spec()) && DoubtAboutSnapshots(plan).empty() &&
          IsSameSnapshot(plan.queries(), wanted.queries()) && IsSameSnapshot(plan.base(), wanted.base()) &&
          IsSameSnapshot(plan.exclusions(), wanted.exclusions()) && plan.state_url() == wanted.state_url() &&
          IsSameSnapshot(IndexOf(plan).table(), IndexOf(wanted).table()) &&
-         IndexOf(plan).lists_url() == IndexOf(wanted).lists_url() &&
-         plan.worker_scratch_bytes() <= wanted.fleet().scratch_bytes() &&
-         (plan.pinned_version() == wanted.pinned_version() || is_its_file) &&
-         plan.worker_bytes() <= wanted.fleet().memory_bytes() && CanGoOn(ledger, plan.job_id());
+         IndexOf(plan).lists_url() == IndexOf(wanted).lists_url() && CanGoOn(ledger, plan.job_id());
+}
+
+// No other worker can come to this process. A refusal leaves the job for one with more room.
+void RequireRoomToGoOn(const Ledger& ledger, const Plan& plan, std::span<const Machine> machines) {
+  if (!CanRunOn(plan, machines) && !ledger.ReadOutcome(plan)) RevisePlan(plan, machines);
 }
 
 Plan BlankPlan(const Submission& submission) {
@@ -171,12 +171,9 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   if (named) {
     if (auto earlier = Readmit(store, plan.state_url(), plan.job_id())) {
       RequireSameJob(earlier->plan, plan.spec());
-      if (earlier->ending || plan.state_url() != LocalStateUrl(plan.spec()) ||
-          ledger.ReadOutcome(earlier->plan))
-        return earlier;
-      // No other worker can come to this process. A refusal leaves the job for one with more room.
+      if (earlier->ending || plan.state_url() != LocalStateUrl(plan.spec())) return earlier;
       if (submission.machines.empty()) return std::nullopt;
-      if (!CanRunOn(earlier->plan, submission.machines)) RevisePlan(earlier->plan, submission.machines);
+      RequireRoomToGoOn(ledger, earlier->plan, submission.machines);
       return earlier;
     }
   }
@@ -190,7 +187,18 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   *plan.mutable_fleet() = (plan.has_opening() ? ChooseFleet : ChooseLastingFleet)(plan, submission.machines);
   if (submission.experience) *plan.mutable_fleet()->mutable_experience() = *submission.experience;
   for (const Plan& earlier : queued) {
-    if (!named && IsInterruptedTwin(ledger, earlier, plan)) return Admission{.plan = earlier};
+    if (named || !IsInterruptedTwin(ledger, earlier, plan)) continue;
+    // It goes on unless another job has written the output since.
+    const bool is_file = plan.spec().single_file();
+    if (earlier.pinned_version() == of_output.version ||
+        (is_file && earlier.submitted_us() == of_output.version)) {
+      RequireRoomToGoOn(ledger, earlier, submission.machines);
+      return Admission{.plan = earlier};
+    }
+    // It can no longer replace the file, and nobody else would delete what it left beside that.
+    if (is_file && earlier.submitted_us() < of_output.latest_submitted_us &&
+        earlier.turn_version() != of_output.version)
+      DeleteLeftovers(store, earlier, store_pool);
   }
   plan.has_opening() ? LayOutOpening(plan, inputs, submission.machines) : LayOut(plan);
 

@@ -8,8 +8,10 @@
 #include <parquet/file_reader.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <format>
 
+#include "base/arithmetic.h"
 #include "delta/attempts.h"
 #include "job/commit.h"
 #include "job/empty_input.h"
@@ -64,9 +66,10 @@ class FileOutput : public Output {
   }
 
   // The old file is read once the upload has begun, since from then on that fails if another job comes first.
-  JobStatus Publish(const Outcome& outcome, int64_t /*now_us*/) const override {
+  JobStatus Publish(const Outcome& outcome, int64_t now_us) const override {
     JobStatus status = outcome.status();
-    const auto upload = store_.StartUpload(url_);
+    auto upload = store_.StartUpload(url_);
+    const std::string replaced = Version();
     Footer old = ReadFooter();
     if (std::ranges::count(old.jobs, Tag()) > 0) {
       SyncFile();
@@ -85,11 +88,14 @@ class FileOutput : public Output {
     auto notes = NotesOf(plan_);
     notes[kJobsKey] = absl::StrJoin(old.jobs, " ");
     notes[kReportKey] = ToJson(status.report());
-    ConcatenateParquet(store_, parts, ResultSchema(plan_), *upload, pool_, notes);
-    // As in delta/attempts.h, with the side folder for a table.
-    delta::NoteAttempt(store_, PartRoot(plan_), RunOf(plan_), 0);
-    if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
-    upload->Finish();
+    try {
+      ConcatenateParquet(store_, parts, ResultSchema(plan_), *upload, pool_, notes);
+    } catch (const Error& error) {
+      upload.reset();
+      if (error.kind() == ErrorKind::kUnavailable) RequireRoom(outcome, error);
+      throw;
+    }
+    Swap(*upload, replaced, now_us);
     return status;
   }
 
@@ -111,14 +117,23 @@ class FileOutput : public Output {
   }
 
   bool HasOpenAttempt() const override {
-    return delta::LatestAttempt(store_.List(PartRoot(plan_) + "/" + CompanionFolder(plan_))) >= 0;
+    return std::ranges::any_of(store_.List(Companions()), [&](const ObjectInfo& file) {
+      return delta::LatestAttempt({&file, 1}) >= 0 && store_.Get(file.url) == Version();
+    });
   }
 
   void Withdraw(int64_t /*now_us*/) const override {
     // A bare mount point says nothing of what others have written, or can still write.
     if (KeepsRecords() && store_.ListNames(PartRoot(plan_)).empty() && !store_.Stat(url_))
       throw UnseenOutputError(plan_);
+    const auto require_settled = [&] {
+      if (HasOpenAttempt())
+        throw Error(ErrorKind::kInput, std::format("the job's file may still reach {}", url_));
+    };
+    // The job keeps its probe, and so its chance, while the matter is open.
+    require_settled();
     store_.Delete(ProbeUrl(plan_));
+    require_settled();
   }
 
   void DeleteUnusedParts(const Outcome& /*outcome*/) const override { store_.DeleteFolder(PartRoot(plan_)); }
@@ -129,6 +144,41 @@ class FileOutput : public Output {
 
  private:
   std::string Tag() const { return std::format("{}:{}", plan_.submitted_us(), RunOf(plan_)); }
+
+  std::string Companions() const { return PartRoot(plan_) + "/" + CompanionFolder(plan_); }
+  std::string Version() const { return store_.Stat(url_).value_or(ObjectInfo()).version; }
+
+  // As in delta/attempts.h, with the side folder for a table. Each attempt notes the version that it
+  // replaces. It may land for as long as the file has that version, unless the store has turned it down.
+  void Swap(Upload& upload, const std::string& replaced, int64_t now_us) const {
+    const int64_t number = std::max(now_us, delta::LatestAttempt(store_.List(Companions())) + 1);
+    const std::string note = std::format("{}/{}{}", Companions(), delta::kAttemptPrefix, number);
+    store_.Put(note, replaced);
+    try {
+      if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
+      upload.Finish();
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::kUnavailable) store_.Delete(note);
+      throw;
+    }
+  }
+
+  // A full disk is worth waiting for, unless it is too small for the old file, the parts and the new file.
+  void RequireRoom(const Outcome& outcome, const Error& fault) const {
+    uint64_t bytes = 0;
+    for (const Part& part : outcome.parts()) bytes += part.size();
+    if (IsS3(url_)) return;
+    std::error_code error;
+    const auto room = std::filesystem::space(std::filesystem::path(FollowLinks(url_)).parent_path(), error);
+    if (error || room.capacity == 0 || room.available >= bytes) return;
+    const bool has_parts = !std::filesystem::is_symlink(url_, error);  // Or else it may be on another disk.
+    const uint64_t taken = (has_parts ? bytes : 0) + store_.Stat(url_).value_or(ObjectInfo()).size;
+    throw Error(
+        room.capacity < taken + bytes ? ErrorKind::kInput : ErrorKind::kUnavailable,
+        std::format("{}; the file needs {} MiB beside its parts, and its disk of {} MiB has {} MiB free",
+                    fault.what(), DivideUp(bytes, kMiB), room.capacity / kMiB, room.available / kMiB),
+        "give it room for the result twice, or write a Delta table, which needs it once");
+  }
 
   std::shared_ptr<parquet::FileMetaData> MetadataOf(const ObjectInfo& object) const {
     ArrowFile file(store_, object);

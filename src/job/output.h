@@ -36,7 +36,7 @@ class Output {
   // Whether a write that would publish the job has begun, and may still land.
   virtual bool HasOpenAttempt() const = 0;
   // Makes sure that, unless the job has been published by now, it never will be. Throws if it cannot.
-  // One file has no way to stop an attempt that is open.
+  // One file has no way to stop an attempt that is open, until another job replaces it.
   virtual void Withdraw(int64_t now_us) const = 0;
   // Of a job that has ended, or a draft. Deletes those files in its folders that no reader can need.
   virtual void DeleteUnusedParts(const Outcome& outcome) const = 0;

@@ -48,6 +48,19 @@ std::optional<std::string> ETagIfSame(const S3Error& refusal, std::string_view b
   return etag->second;
 }
 
+// An attempt that met a passing fault may still land, so a denial of the next one is no lasting answer.
+template <typename Attempt>
+auto RunWrite(S3Session& session, const Attempt& attempt) {
+  std::optional<S3Error> doubt;
+  auto outcome = session.retries.Run([&] {
+    auto latest = attempt();
+    if (!latest.IsSuccess() && IsPassing(latest.GetError())) doubt = latest.GetError();
+    return latest;
+  });
+  if (doubt && !outcome.IsSuccess() && !HasStatus(outcome, 412) && !IsMissing(outcome)) outcome = *doubt;
+  return outcome;
+}
+
 class MultipartUpload final : public Upload {
  public:
   MultipartUpload(S3Session& session, std::string url, std::optional<std::string> replaced_etag)
@@ -115,7 +128,7 @@ class MultipartUpload final : public Upload {
 
   template <typename Attempt>
   void Replace(const Attempt& attempt) {
-    auto outcome = session_.retries.Run(attempt);
+    auto outcome = RunWrite(session_, attempt);
     if (replaced_etag_ && (HasStatus(outcome, 412) || IsMissing(outcome))) throw Overtaken();
     ResultOf(std::move(outcome), "write", url_);
   }
@@ -159,7 +172,7 @@ class MultipartUpload final : public Upload {
 bool PutS3Object(S3Session& session, const std::string& url, std::string_view bytes, IfExists if_exists) {
   const std::string checksum = ChecksumOf(bytes);
   const auto put = [&](const auto& set_condition) {
-    return session.retries.Run([&] {
+    return RunWrite(session, [&] {
       auto request = RequestToWrite<model::PutObjectRequest>(url, bytes, checksum);
       set_condition(request);
       return RequireETag(session.client->PutObject(request));

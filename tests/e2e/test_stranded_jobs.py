@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 from harness import INPUT, USAGE, wait_until
 from oracle import make_table, read_rows
-from test_bad_nodes import SLOW, Job, address_of, wait_until_scoring
+from test_bad_nodes import SLOW, Job, address_of, needs_mounts, wait_until_scoring
 from test_upgrade import HERE, WRITTEN
 
 # Such a job is planned for all the memory that its workers have, however small its tables are.
@@ -208,6 +208,82 @@ def test_a_job_whose_output_is_deleted_while_the_leader_is_down_fails(
         cluster.restart(leader)
     assert ending_of(cluster)["state"] == "failed"
     assert "do not delete it" in nearjoin.run("wait", "night", "--cluster", cluster.file, code=INPUT).stderr
+
+
+def on_small_disk(cluster, disk, mebibytes):
+    """Only the cluster's nodes see it. Returns its path from outside."""
+    disk.mkdir()
+    (leader,) = cluster.coordinators
+    mount = f'mount -t tmpfs -o size={mebibytes}m small-disk "$0"; exec "$@"'
+    defects.restart_with(cluster, leader, launcher=[*defects.OWN_MOUNTS, "sh", "-ec", mount, str(disk)])
+    cluster.status()
+    for worker in cluster.workers:
+        worker["launcher"] = ["nsenter", "-t", str(leader["pid"]), "-m"]
+    resize(cluster, cluster.workers)
+    inside = Path(f"/proc/{leader['pid']}/root{disk}")
+    assert shutil.disk_usage(inside).total == mebibytes << 20
+    return inside
+
+
+@needs_mounts
+def test_a_parquet_file_whose_disk_is_too_small_for_it_twice_fails(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
+    inside = on_small_disk(cluster, tmp_path / "disk", 15)
+    # The result has about 10 MB.
+    job = ["join", *npy_tables(tmp_path, 10_000, 2000, 8), "-k", 100, "--out", tmp_path / "disk/out.parquet"]
+    submit(cluster, *job, *NIGHT)
+    ending = ending_of(cluster)
+    assert ending["state"] == "failed"
+    assert "its disk of 15 MiB" in json.dumps(ending["failure"])
+    wait_until(lambda: not list(inside.iterdir()))
+
+
+@needs_mounts
+def test_a_parquet_file_waits_for_room_that_can_be_freed(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
+    filler = on_small_disk(cluster, tmp_path / "disk", 40) / "filler"
+    filler.write_bytes(bytes(25 << 20))
+    job = ["join", *npy_tables(tmp_path, 10_000, 2000, 8), "-k", 100, "--out", tmp_path / "disk/out.parquet"]
+    submit(cluster, *job, *NIGHT)
+    wait_until(lambda: "beside its parts" in (status_of(cluster)["activity"] or ""))
+    filler.unlink()
+    assert ending_of(cluster)["state"] == "committed"
+
+
+@pytest.mark.parametrize("meanwhile", ["another job", "less memory"])
+def test_the_rerun_of_a_killed_job_leaves_nothing_beside_its_file(
+    nearjoin, small_tables, tmp_path, meanwhile
+):
+    job = Job(tmp_path, 20_000, 100_000, 32)
+    job.out = job.outputs / "out.parquet"
+    tables = ["--queries", job.inputs / "queries.parquet", "--base", job.inputs / "base.parquet"]
+    command = ["join", *tables, "-k", 3, *APPROX, "--no-prune", "--out", job.out, "--threads", 2]
+    first = nearjoin.start(*command, "--memory", "2G", env=SLOW)
+    wait_until(lambda: list(job.outputs.glob(".*/queue/*")))
+    first.kill()
+    assert first.wait() < 0
+    if meanwhile == "another job":
+        nearjoin.run("join", *small_tables, "--out", job.out)
+    nearjoin.run(*command, "--memory", "400M" if meanwhile == "less memory" else "2G")
+    job.assert_right()
+    assert list(job.outputs.iterdir()) == [job.out]
+
+
+@needs_mounts
+def test_a_job_whose_log_is_read_only_says_so_and_lets_others_pass(
+    nearjoin, start_cluster, small_tables, tmp_path
+):
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
+    join = ["join", *small_tables, "--cluster", cluster.file, "--out"]
+    nearjoin.run(*join, tmp_path / "out")
+    (leader,) = cluster.coordinators
+    defects.mount_read_only(cluster, leader, tmp_path / "out/_delta_log")
+    nearjoin.run(*join, tmp_path / "out", *NIGHT, "--detach")
+    wait_until(lambda: "Read-only file system" in (status_of(cluster)["activity"] or ""))
+    nearjoin.run(*join, tmp_path / "other")
+    defects.restart_with(cluster, leader, launcher=[])
+    ending = ending_of(cluster)
+    assert (ending["state"], ending["version"]) == ("committed", 1)
 
 
 def test_a_job_of_too_many_tasks_is_refused(nearjoin, tmp_path):

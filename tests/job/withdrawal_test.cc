@@ -42,16 +42,23 @@ class UnreliableStore : public MemoryStore {
 
   std::unique_ptr<Upload> StartUpload(const std::string& url) override {
     if (output_is_full) throw Error(ErrorKind::kUnavailable, "no space");
+    if (upload_fault) {
+      return std::make_unique<BufferedUpload>(url, [this, url](const std::string& bytes) -> bool {
+        if (!land) land = [this, url, bytes] { return Put(url, bytes), true; };
+        throw Error(*upload_fault, "no upload");
+      });
+    }
     if (!loses_uploads) return MemoryStore::StartUpload(url);
     return std::make_unique<BufferedUpload>(url, [](const std::string&) { return false; });
   }
 
+  std::optional<ErrorKind> upload_fault;
   bool loses_uploads = false;
   bool output_is_down = false;
   bool output_is_full = false;
   bool unmounts_at_entry = false;
   bool refuses_entries = false;
-  std::function<bool()> land;  // The first entry that was refused, which is still on its way.
+  std::function<bool()> land;  // The first entry or upload that was refused, which is still on its way.
   int deletes_left = -1;
 };
 
@@ -223,6 +230,37 @@ TEST_F(WithdrawalTest, ACancelWithdrawsAFileOnlyBeforeItsSwapHasBegun) {
   };
   EXPECT_EQ(cancel("full", store.output_is_full), std::pair(JobStatus::CANCELLED, false));
   EXPECT_EQ(cancel("swapping", store.loses_uploads), std::pair(JobStatus::RUNNING, true));
+}
+
+TEST_F(WithdrawalTest, AFileThatIsDeniedFailsItsJobOnlyOnceNoEarlierUploadCanLand) {
+  const auto commit = [&](const Plan& plan, std::optional<ErrorKind> fault) {
+    Outcome proposal;
+    *proposal.mutable_status() = StatusOf(plan);
+    proposal.mutable_status()->set_state(JobStatus::COMMITTED);
+    store.upload_fault = fault;
+    return Commit(store, plan, proposal, {}, pool).state();
+  };
+  const auto delayed_and_denied = [&](const std::string& job_id, const std::string& out) {
+    Submission submission = SubmissionOf(job_id, out);
+    submission.spec.set_allow_empty(true);
+    Plan plan = Admit(store, submission, pool)->plan;
+    if (job_id != "denied") {
+      EXPECT_THROW(commit(plan, ErrorKind::kUnavailable), Error);
+    }
+    EXPECT_EQ(commit(plan, ErrorKind::kInput), job_id == "denied" ? JobStatus::FAILED : JobStatus::RUNNING);
+    return plan;
+  };
+  const Plan late = delayed_and_denied("late", "/files/late.parquet");
+  store.land();
+  EXPECT_EQ(commit(late, ErrorKind::kInput), JobStatus::COMMITTED);
+
+  const Plan overtaken = delayed_and_denied("overtaken", "/files/overtaken.parquet");
+  store.Put("/files/overtaken.parquet", "another's");
+  EXPECT_EQ(commit(overtaken, ErrorKind::kInput), JobStatus::FAILED);
+
+  EXPECT_EQ(commit(delayed_and_denied("mended", "/files/mended.parquet"), std::nullopt),
+            JobStatus::COMMITTED);
+  delayed_and_denied("denied", "/files/denied.parquet");
 }
 
 TEST_F(WithdrawalTest, CleanLeavesNoPlanAloneWhereverItIsKilled) {

@@ -187,6 +187,20 @@ TEST_F(S3Faults, AProxys404IsAPassingFaultOfEveryCall) {
   EXPECT_THAT([&] { store->StartUpload(url)->Finish(); }, passes);
 }
 
+TEST_F(S3Faults, ADenialIsLastingOnlyIfNoEarlierAttemptMayLand) {
+  const auto finish_after = [&](std::vector<Handler> replies) {
+    requests = 0;
+    script = std::move(replies);
+    store->StartUpload(url)->Finish();
+  };
+  const Handler denial = Refuse(403, "AccessDenied");
+  const Handler missing = Refuse(404, "NoSuchKey");
+  const auto passes = Fails(ErrorKind::kUnavailable, "502");
+  EXPECT_THAT([&] { finish_after({Answer("old"), denial}); }, Fails(ErrorKind::kInput, "AccessDenied"));
+  EXPECT_THAT([&] { finish_after({Answer("old"), ProxyPage(502), denial}); }, passes);
+  EXPECT_THAT([&] { finish_after({missing, missing, ProxyPage(502), denial}); }, passes);
+}
+
 TEST_F(S3Faults, AWriteCarriesItsChecksum) {
   std::string checksum;
   script = {[&](const httplib::Request& request, httplib::Response& response) {
