@@ -48,8 +48,7 @@ Rows ReadFirstRows(const std::filesystem::path& folder, size_t most_rows, Pool& 
   const Snapshot snapshot = OpenSnapshot(*store, spec, pool);
   RowRange range;
   range.set_count(std::min<uint64_t>(most_rows, snapshot.rows()));
-  std::vector<InvalidRow> skipped;
-  return ReadRows(*store, snapshot, range, skipped);
+  return ReadRows(*store, snapshot, range);
 }
 
 // An inverted file: k-means lists, and each query's nearest ones.

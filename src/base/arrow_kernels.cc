@@ -3,6 +3,7 @@
 #include <arrow/array/builder_primitive.h>
 #include <arrow/array/util.h>
 #include <arrow/compute/api_vector.h>
+#include <arrow/compute/exec.h>
 #include <arrow/extension_type.h>
 #include <arrow/scalar.h>
 #include <arrow/util/bitmap_ops.h>
@@ -13,6 +14,7 @@
 #include <vector>
 
 #include "base/arrow_status.h"
+#include "base/reading_room.h"
 
 namespace nearjoin {
 namespace {
@@ -21,6 +23,11 @@ using arrow::Type;
 using arrow::compute::CastOptions;
 using DataPtr = std::shared_ptr<arrow::ArrayData>;
 using TypePtr = std::shared_ptr<arrow::DataType>;
+
+arrow::compute::ExecContext* Counted() {
+  static auto* const context = new arrow::compute::ExecContext(CountedPool());
+  return context;
+}
 
 bool IsContainer(Type::type type) { return type == Type::STRUCT || arrow::is_list_like(type); }
 
@@ -157,7 +164,7 @@ arrow::Result<DataPtr> CastUnsliced(const DataPtr& data, const TypePtr& type, co
   if (arrow::is_string(from) && arrow::is_time(type->id())) return ParseTimes(data, type);
   if (from == Type::STRUCT && type->id() == Type::STRUCT) return CastStruct(*data, type, false, options);
   if (arrow::is_list_like(from) && arrow::is_list_like(type->id())) return CastLists(*data, type, options);
-  ARROW_ASSIGN_OR_RAISE(const arrow::Datum cast, arrow::compute::Cast(data, type, options));
+  ARROW_ASSIGN_OR_RAISE(const arrow::Datum cast, arrow::compute::Cast(data, type, options, Counted()));
   return cast.array();
 }
 
@@ -165,7 +172,8 @@ arrow::Result<DataPtr> CastUnsliced(const DataPtr& data, const TypePtr& type, co
 
 arrow::Result<std::shared_ptr<arrow::Array>> TakeValues(const arrow::Array& values,
                                                         const arrow::Array& indices) {
-  return arrow::compute::Take(*arrow::MakeArray(Unsliced(values.data())), indices);
+  return arrow::compute::Take(*arrow::MakeArray(Unsliced(values.data())), indices,
+                              arrow::compute::TakeOptions::Defaults(), Counted());
 }
 
 arrow::Result<std::shared_ptr<arrow::Array>> CastValues(const arrow::Array& values, const TypePtr& type,

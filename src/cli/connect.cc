@@ -1,5 +1,6 @@
 #include "cli/connect.h"
 
+#include "base/reading_room.h"
 #include "cluster/nodes.h"
 #include "node/machine.h"
 
@@ -21,6 +22,7 @@ MachineSettings WithDefaults(MachineSettings settings) {
 MachineSettings ClaimMachine(MachineSettings settings) {
   settings = WithDefaults(settings);
   TuneAllocators(settings.memory_bytes, settings.threads);
+  ReadingRoom::SizeForPlanning(settings.memory_bytes);
   RaiseOpenFileLimit();
   return settings;
 }

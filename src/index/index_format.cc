@@ -223,8 +223,7 @@ bool MayLackInvalidRows(const Snapshot& indexed, const IndexInput& opened) {
 }
 
 Batch ReadStoredRows(Store& store, const Snapshot& table, const RowRange& range) {
-  std::vector<InvalidRow> none;
-  const arrow::ArrayVector read = ReadRows(store, table, range, none).batch->columns();
+  const arrow::ArrayVector read = ReadRows(store, table, range).batch->columns();
   arrow::ArrayVector columns{Cast(read[Rows::kOthers + 1], arrow::uint32()),
                              Cast(read[Rows::kOthers], arrow::uint64()), read[Rows::kVector]};
   columns.insert(columns.end(), read.begin() + Rows::kOthers + 2, read.end());

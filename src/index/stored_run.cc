@@ -66,8 +66,7 @@ Batch StoredRun::ReadNumbers(const std::vector<std::string>& columns) const {
   for (const std::string& name : columns) fields.push_back(arrow::field(name, arrow::int64()));
   Snapshot numbers = BlankIndexTable(plan_.spec().out(), fields, nullptr);
   for (const DataFile& file : files()) AppendFile(numbers, file);
-  std::vector<InvalidRow> none;
-  const Rows rows = ReadRows(store_, numbers, RangeOf(0, numbers.rows()), none);
+  const Rows rows = ReadRows(store_, numbers, RangeOf(0, numbers.rows()));
   return Counted(DropColumns(rows.batch, 0, Rows::kOthers));
 }
 

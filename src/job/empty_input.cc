@@ -5,6 +5,7 @@
 #include <format>
 
 #include "base/arithmetic.h"
+#include "base/reading_room.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -22,8 +23,8 @@ bool HasRow(Store& store, const Snapshot& table, Pool& pool) {
   std::atomic<size_t> next = 0;
   pool.ParallelFor(std::min(kReadsAtOnce, ranges.size()), [&](size_t /*reader*/) {
     for (size_t range = 0; !is_found && (range = next++) < ranges.size();) {
-      std::vector<InvalidRow> skipped;
-      if (ReadRows(store, table, ranges[range], skipped).size() > 0) is_found = true;
+      const Reading reading(ReadingRoom::ForPlanning(), table.spec().url());
+      if (ReadRows(store, table, ranges[range]).size() > 0) is_found = true;
     }
   });
   return is_found;

@@ -114,8 +114,7 @@ class Stretch {
       const uint64_t common_end = std::min(end, range.first() + range.count());
       if (common_end <= common.first()) continue;
       common.set_count(common_end - common.first());
-      std::vector<InvalidRow> listed_by_a_later_step;
-      batches.push_back(ReadRows(store_, base_, common, listed_by_a_later_step, with_ids_ ? 1 : 0).batch);
+      batches.push_back(ReadRows(store_, base_, common, with_ids_ ? 1 : 0).batch);
     }
     return {Concatenate(batches)};
   }

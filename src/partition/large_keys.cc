@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "base/reading_room.h"
 #include "partition/match_keys.h"
 #include "partition/stretches.h"
 #include "table/snapshot.h"
@@ -39,8 +40,8 @@ std::map<uint64_t, KeyCount> CountKeys(Store& store, const Snapshot& whole, int 
   const std::vector<RowRange> stretches = Stretches(table, kStretches);
   std::vector<std::map<uint64_t, uint32_t>> found(stretches.size());
   pool.ParallelFor(stretches.size(), [&](size_t stretch) {
-    std::vector<InvalidRow> none;
-    const MatchKeys keys(*ReadRows(store, table, stretches[stretch], none).batch, {Rows::kOthers, columns});
+    const Reading reading(ReadingRoom::ForPlanning(), table.spec().url());
+    const MatchKeys keys(*ReadRows(store, table, stretches[stretch]).batch, {Rows::kOthers, columns});
     for (size_t row = 0; row < keys.size(); ++row) {
       if (!keys[row].empty()) ++found[stretch][Hash(keys[row])];
     }

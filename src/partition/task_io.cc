@@ -9,23 +9,40 @@
 #include "plan/folders.h"
 #include "plan/records.h"
 #include "plan/status.h"
+#include "store/url.h"
+#include "table/file/file_reader.h"
 #include "table/parquet_writer.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
 
+constexpr uint64_t kMostListBytes = 2 * kMiB;  // In one file of skipped rows.
+// The bytes that a column reads ahead from S3, and those that replace them.
+constexpr uint64_t kReadAheadBytes = 32 * kMiB;
+
+std::string DescribeRows(const Snapshot& table, const RowRange& range) {
+  return std::format("the long ids or columns of adjacent rows in {}", FileAt(table, range.first()).url());
+}
+
+uint64_t UsualAttributeBytes(const Snapshot& table, const RowRange& range) {
+  return DivideUp(table.attribute_bytes(), table.rows()) * range.count();
+}
+
+// What the plan gives a read of usual rows. Each is held as it is stored or decoded, and as it is kept.
+uint64_t PlannedBytes(const Snapshot& table, const RowRange& range) {
+  const Matrix vectors{.dims = table.dims(), .is_double = table.is_double()};
+  return 2 * (range.count() * vectors.row_bytes() + 2 * UsualAttributeBytes(table, range)) +
+         table::kUsualDecodingBytes + table.decoding_bytes() +
+         (IsS3(FileAt(table, range.first()).url()) ? kReadAheadBytes : 0);
+}
+
 // Reads are sized by the table's average row, and later steps copy them.
 void RequireRoom(const Plan& plan, const Snapshot& table, const RowRange& range, const Rows& rows) {
   if (!plan.bounds().has_surplus_read_bytes() || rows.size() == 0) return;
-  const uint64_t usual = DivideUp(table.attribute_bytes(), table.rows()) * range.count();
-  const uint64_t most = 2 * usual + plan.bounds().surplus_read_bytes();
+  const uint64_t most = 2 * UsualAttributeBytes(table, range) + plan.bounds().surplus_read_bytes();
   if (BytesToCopy(DropColumns(rows.batch, 0, Rows::kId)) <= most) return;
-  throw Error(ErrorKind::kUsage,
-              DoesNotFit(std::format("the long ids or columns of adjacent rows in {}",
-                                     FileAt(table, range.first()).url()),
-                         most)
-                  .what(),
+  throw Error(ErrorKind::kUsage, DoesNotFit(DescribeRows(table, range), most).what(),
               "raise --memory, or spread the long values over the table");
 }
 
@@ -46,23 +63,40 @@ uint64_t SumOfPositions(std::span<const uint64_t> positions) {
   return sum;
 }
 
-Rows ReadAndList(Store& store, const Plan& plan, const Snapshot& table, const RowRange& range,
-                 Receipt& receipt) {
-  std::vector<InvalidRow> skipped;
-  Rows rows = ReadRows(store, table, range, skipped);
+ReadingRoom RoomForReads(const Plan& plan) {
+  if (!plan.bounds().has_surplus_read_bytes())
+    return {0, plan.fleet().memory_bytes() - std::min(plan.fleet().memory_bytes(), kProcessBytes)};
+  // Each read may hold its surplus twice. One may use the second halves of all the others.
+  const uint64_t reads = std::max(plan.layout().reads_per_worker(), 1U);
+  return {(reads - 1) * plan.bounds().surplus_read_bytes(), (reads + 1) * plan.bounds().surplus_read_bytes()};
+}
+
+Rows ReadAndList(Store& store, ReadingRoom& room, const Plan& plan, const Snapshot& table,
+                 const RowRange& range, Receipt& receipt) {
+  std::string lines;
+  uint64_t skipped = 0;
+  uint64_t stored = 0;
+  const auto store_lines = [&] {
+    // The numbers are those of the range's own positions, so the files are in the order of the rows.
+    const std::string url =
+        std::format("{}/{}-{:012}.jsonl", SkippedFolder(plan), &table == &plan.queries() ? "queries" : "base",
+                    range.first() + stored);
+    WriteToState(plan, [&] { store.Put(url, lines); });
+    lines.clear();
+    stored = skipped;
+  };
+  const Reading reading(room, DescribeRows(table, range), PlannedBytes(table, range));
+  Rows rows = ReadRows(store, table, range, SIZE_MAX, [&](const InvalidRow& row) {
+    lines += ToJson(row) + "\n";
+    ++skipped;
+    if (receipt.skipped_size() < kSkippedRowsShown) *receipt.add_skipped() = row;
+    if (lines.size() >= kMostListBytes) store_lines();
+  });
   receipt.mutable_counters()->set_bytes_read(receipt.counters().bytes_read() + BytesOf(rows.batch));
   if (plan.has_index() || &table == &plan.queries()) receipt.set_balance(SumOfPositions(rows.positions()));
   RequireRoom(plan, table, range, rows);
-  if (skipped.empty()) return rows;
-  std::string lines;
-  for (const InvalidRow& row : skipped) {
-    lines += ToJson(row) + "\n";
-    if (receipt.skipped_size() < kSkippedRowsShown) *receipt.add_skipped() = row;
-  }
-  receipt.set_skipped_rows(receipt.skipped_rows() + skipped.size());
-  const char* side = &table == &plan.queries() ? "queries" : "base";
-  const std::string url = std::format("{}/{}-{:012}.jsonl", SkippedFolder(plan), side, range.first());
-  WriteToState(plan, [&] { store.Put(url, lines); });
+  receipt.set_skipped_rows(receipt.skipped_rows() + skipped);
+  if (!lines.empty()) store_lines();
   return rows;
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/pool.h"
+#include "base/reading_room.h"
 #include "plan/plan.pb.h"
 #include "store/scratch.h"
 #include "store/store.h"
@@ -26,10 +27,13 @@ void WriteToState(const Plan& plan, const std::function<void()>& write);
 // See Receipt::balance.
 uint64_t SumOfPositions(std::span<const uint64_t> positions);
 
+// What a worker's reads for this plan may take beyond their usual sizes.
+ReadingRoom RoomForReads(const Plan& plan);
+
 // Reads a range, and lists the rows that it skips in the receipt and in the job's records. The rows that the
 // output must account for go into the receipt's balance.
-Rows ReadAndList(Store& store, const Plan& plan, const Snapshot& table, const RowRange& range,
-                 Receipt& receipt);
+Rows ReadAndList(Store& store, ReadingRoom& room, const Plan& plan, const Snapshot& table,
+                 const RowRange& range, Receipt& receipt);
 
 // `name` is unique to the attempt. See EncodeParquet for the rest.
 Part WritePart(Store& store, const Plan& plan, const std::string& name, const arrow::RecordBatch& rows,

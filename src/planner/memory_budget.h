@@ -4,12 +4,12 @@
 #include <cstdint>
 
 #include "base/arithmetic.h"
+#include "base/reading_room.h"
 #include "plan/plan.pb.h"
 #include "planner/job_shape.h"
 
 namespace nearjoin {
 
-inline constexpr uint64_t kProcessBytes = 72 * kMiB;  // Code, libraries and thread stacks.
 inline constexpr double kUsualReadBytes = 32 * kMiB;
 inline constexpr uint64_t kMaxSpanCandidates = 1 << 21;
 inline constexpr uint64_t kMaxBlocks = 1 << 15;

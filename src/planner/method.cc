@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/reading_room.h"
 #include "index/freshness.h"
 #include "index/index_input.h"
 #include "ivf/lists.h"
@@ -46,12 +47,12 @@ void GlanceAtBase(Store& store, Plan& plan, Pool& store_pool) {
   const std::vector<RowRange> stretches = Stretches(base, kGlancedStretches);
   std::vector<Batch> pieces(stretches.size());
   store_pool.ParallelFor(pieces.size(), [&](size_t piece) {
-    std::vector<InvalidRow> skipped;
     uint64_t first = stretches[piece].first();
     if (const uint64_t to_cut = RowsToNextCut(base, first); 2 * to_cut * pieces.size() < RowsToRead(base))
       first += to_cut;
     const RowRange range = RangeOf(first, std::min(kGlancedStretchRows, base.rows() - first));
-    pieces[piece] = ReadRows(store, base, range, skipped, /*attributes=*/0).batch;
+    const Reading reading(ReadingRoom::ForPlanning(), base.spec().url());
+    pieces[piece] = ReadRows(store, base, range, /*attributes=*/0).batch;
   });
   const Rows rows{Concatenate(pieces)};
   if (rows.size() < kFewestGlancedRows) return;

@@ -71,6 +71,7 @@ class MappedFile : public FileReader {
   uint64_t rows() const override { return file_->rows(); }
   Survey TakeSurvey(const SurveyRequest& request) override { return file_->TakeSurvey(request); }
   std::vector<ValueBounds> BoundsOf(int column) const override { return file_->BoundsOf(column); }
+  uint64_t RowsTogether(uint64_t first) const override { return file_->RowsTogether(first); }
   void ReadVectors(int column, VectorSink& sink) override { file_->ReadVectors(column, sink); }
   Lengths ReadLengths(int column, uint64_t first, uint64_t count) override {
     return file_->ReadLengths(column, first, count);

@@ -2,13 +2,11 @@
 // the columns' types.
 #include "table/open_snapshot.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <format>
-#include <semaphore>
 
 #include "base/count_up.h"
+#include "base/reading_room.h"
 #include "delta/schema.h"
 #include "store/url.h"
 #include "table/dims.h"
@@ -46,7 +44,6 @@ class SnapshotOpener {
         listing_(table.listing),
         columns_(ChooseColumns(store, spec_, listing_, table.wants_vectors)),
         has_files_(!listing_.files.empty()),
-        surveys_(pool.width()),
         may_pass_(listing_.files.size(), true) {
     *snapshot_.mutable_spec() = spec_;
     snapshot_.set_vector_column(columns_.vector);
@@ -224,6 +221,7 @@ class SnapshotOpener {
   void OpenFile(size_t index) {
     FileFacts& facts = facts_[index];
     DataFile& file = *facts.mutable_file();
+    const Reading reading(ReadingRoom::ForPlanning(), file.url());
     const TableFile opened = TableFile::Identify(store_, snapshot_, file);
     file.set_rows(opened.reader().rows() - opened.deleted().size());
     if (opened.reader().rows() == 0 || !facts.is_wanted()) return;
@@ -236,9 +234,6 @@ class SnapshotOpener {
       facts.set_is_wanted(facts.ruled_out().empty() || facts.ruled_out(0).count() < file.rows());
     }
     if (!facts.is_wanted()) return;
-    // A survey may read whole pages, so no more run at once than the caller has room for.
-    surveys_.acquire();
-    const absl::Cleanup release = [&] { surveys_.release(); };
     SurveyFile(opened, file, facts);
     if (snapshot_.filters_rows()) file.set_filter_step_rows(FileFilter(snapshot_, opened).StepRows());
   }
@@ -263,7 +258,7 @@ class SnapshotOpener {
 
   void SurveyFile(const TableFile& opened, DataFile& file, FileFacts& facts) const {
     const arrow::Schema& schema = *opened.reader().schema();
-    const uint64_t rows = opened.reader().rows();
+    uint64_t rows = opened.reader().rows();
     SurveyRequest request{.vector_column = columns_.vector.empty() ? -1 : FindNeeded(opened, columns_.vector),
                           .spacing_bytes = spacing_bytes_};
     if (request.vector_column >= 0) {
@@ -271,6 +266,11 @@ class SnapshotOpener {
     }
     if (!columns_.has_ids && !IsDelta() && ChooseIdColumn(schema, spec_, file.url())) {
       RefuseMissingColumn(*columns_.schema, "id", columns_.schema_url);
+    }
+    for (const RowRange& part : facts.ruled_out()) {
+      const uint64_t first = opened.StoredRow(part.first());
+      request.unread.push_back(RangeOf(first, opened.StoredRow(part.first() + part.count()) - first));
+      rows -= part.count();
     }
     uint64_t attribute_bytes = 0;
     for (const std::string& name : columns_.attributes) {
@@ -356,7 +356,6 @@ class SnapshotOpener {
 
   void NumberRows() {
     std::vector<RowRange> pruned;
-    uint64_t wanted_rows = 0;
     uint64_t bytes = 0;
     for (FileFacts& facts : facts_) {
       if (columns_.has_ids && !facts.is_wanted()) continue;
@@ -368,13 +367,13 @@ class SnapshotOpener {
       for (const RowRange& part : facts.ruled_out()) {
         if (facts.is_wanted()) AppendRange(pruned, file.first_position() + part.first(), part.count());
       }
-      wanted_rows += facts.is_wanted() ? file.rows() : 0;
       bytes += facts.attribute_bytes();
       snapshot_.set_decoding_bytes(std::max(snapshot_.decoding_bytes(), facts.decoding_bytes()));
     }
     snapshot_.mutable_pruned()->Assign(pruned.begin(), pruned.end());
-    // Files that were not surveyed count like the others, which keeps the mean for a row true.
-    if (wanted_rows > 0) bytes = __uint128_t{bytes} * snapshot_.rows() / wanted_rows;
+    // Rows that are ruled out count like the others, so that the mean is that of a row that is read.
+    if (const uint64_t read = RowsToRead(snapshot_); read > 0)
+      bytes = __uint128_t{bytes} * snapshot_.rows() / read;
     snapshot_.set_attribute_bytes(bytes + (columns_.has_ids ? 0 : snapshot_.rows() * sizeof(int64_t)));
   }
 
@@ -418,7 +417,6 @@ class SnapshotOpener {
   ParsedFilter filter_;
   arrow::FieldVector declared_for_filter_;
   uint64_t spacing_bytes_ = 0;
-  std::counting_semaphore<> surveys_;
   std::vector<bool> may_pass_;  // By listed file, as far as its partition tells.
   std::vector<FileFacts> facts_;
   std::vector<uint64_t> matches_of_file_;  // Of the snapshot.

@@ -13,12 +13,15 @@
 #include <parquet/statistics.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <format>
 
 #include "base/arithmetic.h"
 #include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "base/huge_pages.h"
+#include "store/parquet/footer.h"
 #include "table/file/file_errors.h"
 #include "table/file/types.h"
 #include "table/parquet/column_chunk.h"
@@ -32,6 +35,8 @@ constexpr std::string_view kMagic = "PAR1";
 constexpr uint64_t kRowGroupBytes = 8 * kMiB;
 constexpr uint64_t kDictionaryBytes = kMiB / 8;
 constexpr size_t kOpenParts = 64;
+constexpr size_t kOpenChunks = 2048;  // In the first row groups of the open parts.
+constexpr uint64_t kHeldFooterBytes = 2 * kMiB;
 constexpr size_t kPiecesAtOnce = 8;
 constexpr uint64_t kMostPieceBytes = 2 * kMiB;
 
@@ -158,7 +163,8 @@ class NewFooter {
   explicit NewFooter(const arrow::Schema& schema)
       : blank_(FooterOf(EncodeWithArrow({}, schema, {}, 0))),
         types_(blank_->key_value_metadata()),
-        builder_(parquet::FileMetaDataBuilder::Make(blank_->schema(), Properties(schema))) {}
+        properties_(Properties(schema)),
+        builder_(parquet::FileMetaDataBuilder::Make(blank_->schema(), properties_)) {}
 
   const parquet::SchemaDescriptor& schema() const { return *blank_->schema(); }
 
@@ -191,12 +197,15 @@ class NewFooter {
                  chunk.total_uncompressed_size(), has_dictionary, false, dictionary_pages, data_pages);
   }
 
+  // Leaves it with no row groups.
   std::string Finish(const std::map<std::string, std::string>& notes = {}) {
     FinishGroup();
     const auto metadata = types_->Copy();
     for (const auto& [key, value] : notes) metadata->Append(key, value);
     StringOutput out(0);
     parquet::WriteFileMetaData(*builder_->Finish(metadata), &out);
+    builder_ = parquet::FileMetaDataBuilder::Make(blank_->schema(), properties_);
+    group_ = nullptr;
     return std::move(out.bytes);
   }
 
@@ -207,6 +216,7 @@ class NewFooter {
 
   std::shared_ptr<parquet::FileMetaData> blank_;
   std::shared_ptr<const arrow::KeyValueMetadata> types_;
+  std::shared_ptr<parquet::WriterProperties> properties_;
   std::unique_ptr<parquet::FileMetaDataBuilder> builder_;
   parquet::RowGroupMetaDataBuilder* group_ = nullptr;
 };
@@ -225,6 +235,35 @@ PartFile OpenPart(Store& store, const std::string& url) {
     bytes.KeepEnd(table::kUsualFooterBytes);
     return PartFile{bytes, table::ReadFooter(bytes), bytes.size() - table::FooterBytes(bytes)};
   });
+}
+
+using OpenParts = std::vector<std::optional<PartFile>>;
+
+// The frame of what NewFooter::Finish gives, and the bytes of its row groups.
+std::pair<FooterFrame, std::string> Split(const std::string& finished) {
+  const auto bytes = std::make_shared<arrow::Buffer>(finished);
+  std::string groups;
+  FooterFrame frame(
+      finished.size() - sizeof(uint32_t) - kMagic.size(),
+      [&](int64_t offset, int64_t count) { return arrow::SliceBuffer(bytes, offset, count); },
+      [&](const FooterFrame::Group& group) {
+        groups.append(finished, group.offset, group.end - group.offset);
+      });
+  return {std::move(frame), std::move(groups)};
+}
+
+// The footer's bytes for the parts' row groups. It adds their data to `shift`, the bytes of the parts before.
+std::string DescribeGroups(const OpenParts& parts, NewFooter& footer, uint64_t& shift) {
+  for (const auto& part : parts) {
+    for (int index = 0; index < part->footer->num_row_groups(); ++index) {
+      const auto group = part->footer->RowGroup(index);
+      footer.StartGroup(group->num_rows());
+      for (int leaf = 0; leaf < group->num_columns(); ++leaf)
+        footer.AddMoved(*group->ColumnChunk(leaf), shift);
+    }
+    shift += part->data_end - kMagic.size();
+  }
+  return Split(footer.Finish()).second;
 }
 
 struct Piece {
@@ -326,29 +365,55 @@ void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
                         const std::shared_ptr<arrow::Schema>& schema, Upload& upload, Pool& pool,
                         const std::map<std::string, std::string>& notes) {
   NewFooter footer(*schema);
-  upload.Append(kMagic);
-  uint64_t shift = 0;
-  for (size_t first = 0; first < parts.size(); first += kOpenParts) {
-    std::vector<std::optional<PartFile>> open(std::min(kOpenParts, parts.size() - first));
+  const size_t at_once = std::clamp<size_t>(kOpenChunks / footer.schema().num_columns(), 1, kOpenParts);
+  const auto open_from = [&](size_t first) {
+    OpenParts open(std::min(at_once, parts.size() - first));
     pool.ParallelFor(open.size(), [&](size_t i) { open[i] = OpenPart(store, parts[first + i]); });
+    return open;
+  };
+  // The footer comes last, and may be larger than the memory. So only its start is held until then, and the
+  // other parts are opened again.
+  std::string described;
+  size_t described_parts = 0;
+  uint64_t described_bytes = 0;
+  uint64_t groups = 0;
+  uint64_t rows = 0;
+  upload.Append(kMagic);
+  for (size_t first = 0; first < parts.size(); first += at_once) {
+    const OpenParts open = open_from(first);
+    if (described.size() < kHeldFooterBytes) {
+      described += DescribeGroups(open, footer, described_bytes);
+      described_parts += open.size();
+    }
     std::vector<Piece> pieces;
     for (const auto& part : open) {
       footer.AdoptTypesOf(*part->footer);
-      for (int index = 0; index < part->footer->num_row_groups(); ++index) {
-        const auto group = part->footer->RowGroup(index);
-        footer.StartGroup(group->num_rows());
-        for (int leaf = 0; leaf < group->num_columns(); ++leaf)
-          footer.AddMoved(*group->ColumnChunk(leaf), shift);
-      }
+      groups += part->footer->num_row_groups();
+      rows += part->footer->num_rows();
       const uint64_t step = std::min(part->bytes.best_read_bytes(), kMostPieceBytes);
       for (uint64_t at = kMagic.size(); at < part->data_end; at += step) {
         pieces.emplace_back(&part->bytes, at, std::min(step, part->data_end - at));
       }
-      shift += part->data_end - kMagic.size();
     }
     CopyPieces(pieces, upload, pool);
   }
-  upload.Append(footer.Finish(notes));
+
+  const FooterFrame frame = Split(footer.Finish(notes)).first;
+  uint64_t length = 0;
+  const auto append = [&](std::string_view bytes) {
+    upload.Append(bytes);
+    length += bytes.size();
+    if (length <= INT32_MAX) return;
+    throw Error(ErrorKind::kUsage, "the result has too many row groups and columns for one Parquet file",
+                "write a Delta table, or raise --memory");
+  };
+  append(frame.Head(groups, rows));
+  append(described);
+  for (size_t first = described_parts; first < parts.size(); first += at_once)
+    append(DescribeGroups(open_from(first), footer, described_bytes));
+  append(frame.tail());
+  const auto stored_length = std::bit_cast<std::array<char, 4>>(static_cast<uint32_t>(length));
+  upload.Append(std::string(stored_length.data(), stored_length.size()).append(kMagic));
 }
 
 }  // namespace nearjoin

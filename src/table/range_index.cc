@@ -32,6 +32,7 @@ class IndexedFile : public FileReader {
     return column == index_column_ ? std::vector<ValueBounds>() : file_->BoundsOf(column);
   }
 
+  uint64_t RowsTogether(uint64_t first) const override { return file_->RowsTogether(first); }
   void ReadVectors(int column, VectorSink& sink) override { file_->ReadVectors(column, sink); }
   Lengths ReadLengths(int column, uint64_t first, uint64_t count) override {
     return file_->ReadLengths(column, first, count);

@@ -6,10 +6,12 @@
 
 #include <algorithm>
 #include <format>
+#include <ranges>
 
 #include "base/arithmetic.h"
 #include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
+#include "base/reading_room.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
 #include "table/file_filter.h"
@@ -20,6 +22,7 @@ namespace table {
 namespace {
 
 using ArrayPtr = std::shared_ptr<arrow::Array>;
+using OnSkipped = std::function<void(const InvalidRow&)>;
 
 // Room for deleted rows, which are read with their neighbours.
 constexpr uint64_t kSpareBytes = 4 * kMiB;
@@ -32,7 +35,7 @@ ArrayPtr ArrayOf(std::vector<T> values) {
 
 ArrayPtr Join(const arrow::ArrayVector& pieces, const TypePtr& type) {
   if (pieces.empty()) return Unwrap(arrow::MakeEmptyArray(type));
-  return Expect(arrow::Concatenate(pieces));
+  return Expect(arrow::Concatenate(pieces, CountedPool()));
 }
 
 // The parts of the range that the filter has not ruled out, each within one file.
@@ -56,9 +59,11 @@ std::vector<RowRange> PiecesToRead(const Snapshot& snapshot, const RowRange& ran
 
 class RangeReader {
  public:
-  RangeReader(Store& store, const Snapshot& snapshot, const RowRange& range, size_t attributes)
+  RangeReader(Store& store, const Snapshot& snapshot, const RowRange& range, size_t attributes,
+              const OnSkipped& on_skipped)
       : store_(store),
         snapshot_(snapshot),
+        on_skipped_(on_skipped),
         attributes_(AttributeSchema(snapshot)->fields()),
         attribute_pieces_(std::min(attributes, attributes_.size())),
         row_bytes_(Matrix{.dims = snapshot.dims(), .is_double = snapshot.is_double()}.row_bytes()) {
@@ -82,7 +87,7 @@ class RangeReader {
     }
   }
 
-  Rows Finish(std::vector<InvalidRow>& skipped) {
+  Rows Finish() {
     const int64_t rows = positions_.size();
     // The rows may be kept for long, and must not hold on to the room of those that were filtered out.
     if (snapshot_.filters_rows() && positions_.size() < capacity_ - capacity_ / 8) {
@@ -104,7 +109,6 @@ class RangeReader {
       columns.push_back(by_position ? Unwrap(positions->View(arrow::int64()))
                                     : Join(attribute_pieces_[i], attributes_[i]->type()));
     }
-    std::ranges::move(skipped_, std::back_inserter(skipped));
     return {arrow::RecordBatch::Make(arrow::schema(std::move(fields)), rows, std::move(columns))};
   }
 
@@ -116,13 +120,23 @@ class RangeReader {
     for (const RowRange& piece : pieces) {
       const uint64_t live = piece.first() - file.first_position();
       const uint64_t end = opened.StoredRow(live + piece.count() - 1) + 1;
+      uint64_t step = end;
       for (uint64_t first = opened.StoredRow(live); first < end;) {
-        const uint64_t count = std::min(end - first, capacity_ - positions_.size());
-        if (filter) {
-          ReadPassing(opened, filter->Evaluate(first, count), first);
-        } else {
-          ReadStored(opened, first, count, nullptr);
+        const uint64_t count =
+            std::min({step, end - first, capacity_ - positions_.size(), opened.reader().RowsTogether(first)});
+        try {
+          if (filter) {
+            ReadPassing(opened, filter->Evaluate(first, count), first);
+          } else {
+            ReadStored(opened, first, count, nullptr);
+          }
+        } catch (const NoRoom&) {
+          // Decoding takes more than the rows that are kept, so fewer at a time may fit.
+          if (count == 1) throw;
+          step = count / 2;
+          continue;
         }
+        step = std::max(step, 2 * count);
         first = opened.StoredRow(opened.LiveRowsBefore(first + count));
       }
     }
@@ -140,90 +154,99 @@ class RangeReader {
     ReadStored(file, first + begin, end - begin, between.false_count() == 0 ? nullptr : &between);
   }
 
-  // Reads stored rows [first, first + count). With no `passes`, all of them pass.
+  // Reads stored rows [first, first + count). With no `passes`, all of them pass. If it throws NoRoom, it has
+  // changed nothing.
   void ReadStored(const TableFile& file, uint64_t first, uint64_t count, const arrow::BooleanArray* passes) {
     char* const out = vectors_->mutable_data_as<char>() + positions_.size() * row_bytes_;
-    std::map<uint64_t, std::string> invalid = ReadVectors(file, out, first, count);
+    VectorSink sink(out, first, count, snapshot_.dims(), snapshot_.is_double());
+    ReadVectors(file, sink);
     arrow::ArrayVector columns(attribute_pieces_.size());
     for (size_t i = snapshot_.has_ids() ? 0 : 1; i < columns.size(); ++i) {
       columns[i] = file.ReadAttribute(*attributes_[i], first, count);
     }
     const ArrayPtr ids = columns.empty() ? nullptr : columns[0];
-    for (uint64_t i = 0; ids && ids->null_count() > 0 && i < count; ++i) {
-      if (ids->IsNull(i)) invalid.try_emplace(first + i, "the id is null");
-    }
-    const std::vector<uint64_t>& deleted = file.deleted();
-    const auto is_filtered_out = [&](uint64_t i) { return passes != nullptr && !passes->Value(i); };
-    std::erase_if(invalid, [&](const auto& entry) {
-      return is_filtered_out(entry.first - first) || std::ranges::binary_search(deleted, entry.first);
-    });
-    for (const auto& [row, cause] : invalid) {
+    const auto skip = [&](uint64_t row, const std::string& cause) {
       ArrayPtr id;
-      // A row of another length may lie outside the range whose reading it upset.
-      if (snapshot_.has_ids())
+      if (snapshot_.has_ids() && (on_skipped_ || !snapshot_.spec().skip_invalid()))
         id = ids && row >= first && row < first + count ? ids->Slice(row - first, 1)
                                                         : file.ReadAttribute(*attributes_[0], row, 1);
       Skip(file.file(), row, cause, id);
+    };
+    if (const auto& outside = sink.rejected_outside()) skip(outside->first, outside->second);
+
+    const std::vector<uint64_t>& deleted = file.deleted();
+    const auto deleted_here = std::ranges::subrange(std::ranges::lower_bound(deleted, first),
+                                                    std::ranges::lower_bound(deleted, first + count));
+    uint64_t position = file.file().first_position() + file.LiveRowsBefore(first);
+    const bool has_null_ids = ids && ids->null_count() > 0;
+    if (passes == nullptr && sink.IsClean() && !has_null_ids && deleted_here.empty()) {
+      for (uint64_t i = 0; i < count; ++i) positions_.push_back(position++);
+      return AddPieces(columns);
     }
 
-    uint64_t position = file.file().first_position() + file.LiveRowsBefore(first);
-    auto next_deleted = std::ranges::lower_bound(deleted, first);
-    if (passes == nullptr && invalid.empty() &&
-        (next_deleted == deleted.end() || *next_deleted >= first + count)) {
-      for (uint64_t i = 0; i < count; ++i) positions_.push_back(position++);
-    } else {
-      std::vector<uint64_t> kept;
-      for (uint64_t i = 0; i < count; ++i) {
-        if (next_deleted != deleted.end() && *next_deleted == first + i) {
-          ++next_deleted;
-          continue;
-        }
-        if (!is_filtered_out(i) && !invalid.contains(first + i)) {
-          std::memmove(out + kept.size() * row_bytes_, out + i * row_bytes_, row_bytes_);
-          kept.push_back(i);
-          positions_.push_back(position);
-        }
-        ++position;
+    enum Fate : uint8_t { kKept, kDeleted, kFilteredOut, kInvalid };
+    std::vector<Fate> fates(count, kKept);
+    for (const uint64_t row : deleted_here) fates[row - first] = kDeleted;
+    std::vector<uint64_t> kept;
+    for (uint64_t i = 0; i < count; ++i) {
+      if (fates[i] == kDeleted) continue;
+      if (passes != nullptr && !passes->Value(i)) {
+        fates[i] = kFilteredOut;
+      } else if ((has_null_ids && ids->IsNull(i)) || (!sink.IsClean() && sink.CauseOf(first + i))) {
+        fates[i] = kInvalid;
+      } else {
+        kept.push_back(i);
       }
-      const ArrayPtr indices = ArrayOf<arrow::UInt64Array>(std::move(kept));
-      for (ArrayPtr& column : columns) column = column ? Expect(TakeValues(*column, *indices)) : nullptr;
     }
+    const ArrayPtr indices = ArrayOf<arrow::UInt64Array>(std::move(kept));
+    for (ArrayPtr& column : columns) column = column ? Expect(TakeValues(*column, *indices)) : nullptr;
+    for (uint64_t i = 0, place = 0; i < count; ++i) {
+      if (fates[i] == kInvalid) skip(first + i, sink.CauseOf(first + i).value_or("the id is null"));
+      if (fates[i] == kKept) {
+        std::memmove(out + place++ * row_bytes_, out + i * row_bytes_, row_bytes_);
+        positions_.push_back(position);
+      }
+      if (fates[i] != kDeleted) ++position;
+    }
+    AddPieces(columns);
+  }
+
+  void AddPieces(const arrow::ArrayVector& columns) {
     for (size_t i = 0; i < columns.size(); ++i) attribute_pieces_[i].push_back(columns[i]);
   }
 
-  std::map<uint64_t, std::string> ReadVectors(const TableFile& file, char* out, uint64_t first,
-                                              uint64_t count) const {
-    if (snapshot_.vector_column().empty()) return {};
-    VectorSink sink(out, first, count, snapshot_.dims(), snapshot_.is_double());
+  void ReadVectors(const TableFile& file, VectorSink& sink) const {
+    if (snapshot_.vector_column().empty()) return;
     if (const int column = file.Find(snapshot_.vector_column()); column >= 0) {
       file.reader().ReadVectors(column, sink);
     } else {
-      for (uint64_t row = first; row < first + count; ++row) sink.Reject(row, kNullVector);
+      for (uint64_t row = sink.first(); row < sink.end(); ++row) sink.Reject(row, kNullVector);
     }
-    return sink.Finish();
   }
 
   // `id` has one value, or is null where ids are positions.
-  void Skip(const DataFile& file, uint64_t row, const std::string& cause, const ArrayPtr& id) {
-    InvalidRow& invalid = skipped_.emplace_back();
+  void Skip(const DataFile& file, uint64_t row, const std::string& cause, const ArrayPtr& id) const {
+    InvalidRow invalid;
     invalid.set_file(file.url());
     invalid.set_row(row);
     invalid.set_cause(cause);
     if (id && id->IsValid(0)) invalid.set_id(IdText(*id, 0));
-    if (snapshot_.spec().skip_invalid()) return;
-    throw Error(ErrorKind::kInput, nearjoin::Describe(invalid),
-                "mend the row (they count from 0), or pass --invalid skip to leave such rows out");
+    if (!snapshot_.spec().skip_invalid()) {
+      throw Error(ErrorKind::kInput, nearjoin::Describe(invalid),
+                  "mend the row (they count from 0), or pass --invalid skip to leave such rows out");
+    }
+    if (on_skipped_) on_skipped_(invalid);
   }
 
   Store& store_;
   const Snapshot& snapshot_;
+  const OnSkipped& on_skipped_;
   arrow::FieldVector attributes_;
   std::vector<arrow::ArrayVector> attribute_pieces_;  // Of each attribute that is read.
   uint64_t row_bytes_;
   uint64_t capacity_ = 0;
   BufferPtr vectors_;
   std::vector<uint64_t> positions_;
-  std::vector<InvalidRow> skipped_;
 };
 
 }  // namespace
@@ -234,9 +257,9 @@ std::string Describe(const InvalidRow& invalid) {
                      invalid.has_id() ? "; its id is " + table::Quote(invalid.id()) : "");
 }
 
-Rows ReadRows(Store& store, const Snapshot& snapshot, const RowRange& range, std::vector<InvalidRow>& skipped,
-              size_t attributes) {
-  return table::RangeReader(store, snapshot, range, attributes).Finish(skipped);
+Rows ReadRows(Store& store, const Snapshot& snapshot, const RowRange& range, size_t attributes,
+              const std::function<void(const InvalidRow&)>& on_skipped) {
+  return table::RangeReader(store, snapshot, range, attributes, on_skipped).Finish();
 }
 
 }  // namespace nearjoin

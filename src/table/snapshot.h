@@ -3,6 +3,7 @@
 
 #include <arrow/type_fwd.h>
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -60,9 +61,9 @@ uint64_t RowsToNextCut(const Snapshot& snapshot, uint64_t position);
 std::string Describe(const InvalidRow& invalid);
 
 // Reads and validates the rows of any range that meet the filter, on the calling thread. An invalid row
-// throws kInput, naming file, row and cause; under TableSpec::skip_invalid it is left out and appended to
-// `skipped`. Only the first `attributes` columns of the AttributeSchema are read.
-Rows ReadRows(Store& store, const Snapshot& snapshot, const RowRange& range, std::vector<InvalidRow>& skipped,
-              size_t attributes = SIZE_MAX);
+// throws kInput, naming file, row and cause; under TableSpec::skip_invalid it is left out, and shown to
+// `on_skipped`. Only the first `attributes` columns of the AttributeSchema are read.
+Rows ReadRows(Store& store, const Snapshot& snapshot, const RowRange& range, size_t attributes = SIZE_MAX,
+              const std::function<void(const InvalidRow&)>& on_skipped = nullptr);
 
 }  // namespace nearjoin

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/reading_room.h"
 #include "table/file/file_errors.h"
 #include "table/file_filter.h"
 #include "table/snapshot.h"
@@ -64,6 +65,7 @@ void VisitStretches(Store& store, const Snapshot& snapshot, std::span<const RowR
     for (size_t i = lane; i < stretches.size(); i += lanes) {
       const DataFile& file = FileAt(snapshot, stretches[i].first());
       NamingFile(file.url(), [&] {
+        const Reading reading(ReadingRoom::ForPlanning(), file.url());
         const TableFile opened(store, snapshot, file);
         visit(i, FindMatches(snapshot, opened, stretches[i]));
       });

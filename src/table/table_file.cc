@@ -10,6 +10,7 @@
 #include <algorithm>
 
 #include "base/arrow_status.h"
+#include "base/reading_room.h"
 #include "table/column_mapping.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
@@ -60,7 +61,7 @@ std::shared_ptr<arrow::Array> TableFile::ReadAttribute(const arrow::Field& field
   if (column < 0) return Unwrap(arrow::MakeArrayOfNull(field.type(), count));
   arrow::ArrayVector pieces = reader_->ReadColumn(column, first, count);
   for (auto& piece : pieces) piece = Conform(*piece, field.type());
-  return pieces.size() == 1 ? pieces[0] : Expect(arrow::Concatenate(pieces));
+  return pieces.size() == 1 ? pieces[0] : Expect(arrow::Concatenate(pieces, CountedPool()));
 }
 
 uint64_t TableFile::LiveRowsBefore(uint64_t stored_row) const {

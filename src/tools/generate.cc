@@ -239,8 +239,7 @@ bool WasGenerated(Store& store, const ObjectInfo& object, const std::function<st
   spec.set_url(object.url);
   const Snapshot table = OpenSnapshot(store, spec, pool);
   if (table.rows() * table.dims() * sizeof(float) > kMostFileBytes) return false;
-  std::vector<InvalidRow> none;
-  const Rows rows = ReadRows(store, table, RangeOf(0, table.rows()), none);
+  const Rows rows = ReadRows(store, table, RangeOf(0, table.rows()));
   const auto notes = footer->key_value_metadata();
   return MarkOf(*rows.batch->column(Rows::kId), rows.vectors().data,
                 rows.size() * rows.vectors().row_bytes()) ==

@@ -23,7 +23,7 @@ namespace {
 
 std::map<std::string, std::string> NotesInFooter(Store& store, const ObjectInfo& object) {
   ArrowFile file(store, object);
-  const auto metadata = ReadFooter(file)->key_value_metadata();
+  const auto metadata = ReadNotesOfFooter(file)->key_value_metadata();
   if (!metadata) return {};
   const auto notes = metadata->sorted_pairs();
   return {notes.begin(), notes.end()};

@@ -17,8 +17,7 @@ inline TableSpec ShareOf(TableSpec table, Share share) {
 }
 
 inline Rows ReadRange(Store& store, const Snapshot& table, const RowRange& range) {
-  std::vector<InvalidRow> skipped;
-  return ReadRows(store, table, range, skipped);
+  return ReadRows(store, table, range);
 }
 
 inline void ForEachRange(Store& store, const Snapshot& table, Pool& pool,

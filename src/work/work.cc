@@ -61,7 +61,11 @@ void SetLoads(const std::vector<float>& loads, Receipt& receipt) {
 }  // namespace
 
 Work::Work(Plan plan, const Resources& resources)
-    : plan_(std::move(plan)), resources_(resources), identity_(Hash(plan_.run_id())), needs_(plan_) {
+    : plan_(std::move(plan)),
+      resources_(resources),
+      identity_(Hash(plan_.run_id())),
+      needs_(plan_),
+      room_(RoomForReads(plan_)) {
   if (IndexOf(plan_) != nullptr) index_.emplace(plan_);
 }
 
@@ -154,7 +158,7 @@ Yield Work::LearnLists(std::span<const Batch> inputs) const {
 
 Yield Work::ReadQueries(uint32_t range) const {
   Receipt receipt;
-  const Rows queries = ReadAndList(resources_.store, plan_, plan_.queries(),
+  const Rows queries = ReadAndList(resources_.store, room_, plan_, plan_.queries(),
                                    plan_.query_ranges(static_cast<int>(range)), receipt);
   receipt.set_queries_read(queries.size());
   return {std::move(receipt), [this, queries](const Findings& findings) {
@@ -177,9 +181,8 @@ Yield Work::ReadQueries(uint32_t range) const {
 }
 
 Yield Work::ReadExclusions(uint32_t range) const {
-  std::vector<InvalidRow> without_id;
-  const Rows pairs = ReadRows(resources_.store, plan_.exclusions(),
-                              plan_.exclusion_ranges(static_cast<int>(range)), without_id);
+  const Rows pairs =
+      ReadRows(resources_.store, plan_.exclusions(), plan_.exclusion_ranges(static_cast<int>(range)));
   Yield yield = YieldOf(ExclusionsByQueryId(pairs));
   yield.receipt.mutable_counters()->set_bytes_read(BytesOf(pairs.batch));
   return yield;
@@ -187,7 +190,7 @@ Yield Work::ReadExclusions(uint32_t range) const {
 
 Rows Work::RowsOfChunk(uint32_t chunk, Receipt& receipt) const {
   const RowRange& range = plan_.chunks(static_cast<int>(chunk));
-  if (!index_) return ReadAndList(resources_.store, plan_, plan_.base(), range, receipt);
+  if (!index_) return ReadAndList(resources_.store, room_, plan_, plan_.base(), range, receipt);
   Rows rows = index_->Read(resources_.store, range);
   receipt.mutable_counters()->set_bytes_read(BytesOf(rows.batch));
   return rows;

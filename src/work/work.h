@@ -75,6 +75,7 @@ class Work {
   Resources resources_;
   uint64_t identity_;
   Needs needs_;
+  mutable ReadingRoom room_;
   std::optional<IndexReader> index_;
 };
 

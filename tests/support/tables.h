@@ -95,7 +95,8 @@ class TableTest : public testing::Test {
     RowRange range;
     range.set_first(first);
     range.set_count(count);
-    Rows rows = ReadRows(store, snapshot, range, skipped);
+    Rows rows =
+        ReadRows(store, snapshot, range, SIZE_MAX, [&](const InvalidRow& row) { skipped.push_back(row); });
     Check(rows.batch->ValidateFull());
     return rows;
   }

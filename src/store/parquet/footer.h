@@ -1,11 +1,17 @@
-// Arrow recurses once for each level of a Parquet schema, with no bound, so a footer is looked at first.
+// Arrow parses a Parquet footer whole, into many times its size, and recurses with no bound for each level of
+// its schema. So a footer is looked at first.
 #pragma once
 
 #include <parquet/type_fwd.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <span>
+#include <string>
+#include <string_view>
+#include <utility>
 
 #include "store/arrow_file.h"
 
@@ -16,5 +22,32 @@ std::shared_ptr<parquet::FileMetaData> ParseFooter(std::span<const uint8_t> foot
 
 // The same for a whole file. Throws as ArrowFile::Guard does.
 std::shared_ptr<parquet::FileMetaData> ReadFooter(ArrowFile& file);
+
+// Without its row groups, so it takes little memory however many they are.
+std::shared_ptr<parquet::FileMetaData> ReadNotesOfFooter(ArrowFile& file);
+
+// A footer's bytes before and after its row groups. Any row groups between them make a footer again.
+class FooterFrame {
+ public:
+  using Fetch = std::function<std::shared_ptr<arrow::Buffer>(uint64_t offset, uint64_t count)>;
+  struct Group {
+    uint64_t offset;  // In the footer.
+    uint64_t end;
+    int64_t rows;
+  };
+
+  // Fetches the footer piece by piece, and visits each row group. Throws std::exception if it is damaged.
+  FooterFrame(uint64_t footer_bytes, const Fetch& fetch, const std::function<void(const Group&)>& visit);
+
+  // The bytes before so many row groups. With `rows`, they give that as the file's number of rows.
+  std::string Head(uint64_t groups, std::optional<uint64_t> rows = std::nullopt) const;
+  const std::string& tail() const { return tail_; }
+  std::shared_ptr<parquet::FileMetaData> Parse(uint64_t groups, std::string_view their_bytes) const;
+
+ private:
+  std::string head_;
+  std::pair<size_t, size_t> rows_in_head_;  // An offset and a length.
+  std::string tail_;
+};
 
 }  // namespace nearjoin

@@ -6,6 +6,7 @@
 #include "base/arrow_status.h"
 #include "base/huge_pages.h"
 #include "base/page_run.h"
+#include "base/reading_room.h"
 #include "store/url.h"
 #include "table/file/file_errors.h"
 
@@ -17,11 +18,13 @@ constexpr uint64_t kMostKeptBytes = 40 * kMiB;
 
 class LargeBuffer : public arrow::MutableBuffer {
  public:
-  explicit LargeBuffer(uint64_t bytes) : MutableBuffer(nullptr, static_cast<int64_t>(bytes)), pages_(bytes) {
+  explicit LargeBuffer(uint64_t bytes)
+      : MutableBuffer(nullptr, static_cast<int64_t>(bytes)), counted_(bytes), pages_(bytes) {
     data_ = reinterpret_cast<uint8_t*>(pages_.data());
   }
 
  private:
+  CountedBytes counted_;
   PageRun pages_;
 };
 
@@ -29,7 +32,7 @@ class LargeBuffer : public arrow::MutableBuffer {
 
 BufferPtr AllocateLarge(uint64_t bytes) {
   if (bytes >= kHugePageBytes) return std::make_shared<LargeBuffer>(bytes);
-  return Unwrap(arrow::AllocateBuffer(bytes));
+  return Unwrap(arrow::AllocateBuffer(bytes, CountedPool()));
 }
 
 uint64_t FileBytes::best_read_bytes() const { return IsS3(url()) ? 16 * kMiB : kMiB / 4; }

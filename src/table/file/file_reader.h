@@ -26,7 +26,8 @@ inline constexpr uint64_t kUsualDecodingBytes = 8 * kMiB;
 struct SurveyRequest {
   int vector_column = -1;  // -1: the file has none.
   std::vector<int> attribute_columns;
-  uint64_t spacing_bytes = 0;  // The least distance between cuts or seek points, which keeps a plan small.
+  std::vector<RowRange> unread;  // Ascending. The groups of BoundsOf that begin in these take no memory.
+  uint64_t spacing_bytes = 0;    // The least distance between cuts or seek points, which keeps a plan small.
 };
 
 struct Survey {
@@ -59,6 +60,9 @@ class FileReader {
 
   // For groups of rows that cover the file in order, the same for every column. Empty without statistics.
   virtual std::vector<ValueBounds> BoundsOf(int /*column*/) const { return {}; }
+
+  // How many rows from this one on are best read in all their columns before any later ones.
+  virtual uint64_t RowsTogether(uint64_t first) const { return rows() - first; }
 
   // Writes or rejects each of the sink's rows.
   virtual void ReadVectors(int column, VectorSink& sink) = 0;

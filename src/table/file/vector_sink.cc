@@ -139,15 +139,21 @@ void VectorSink::RejectLength(uint64_t row, uint64_t length) {
                           : std::format("the vector has {} values, where others have {}", length, dims_));
 }
 
-std::map<uint64_t, std::string> VectorSink::Finish() {
-  for (uint64_t row = first_; suspect_ && row < end(); ++row) {
-    if (rejected_.contains(row)) continue;
-    const char* vector = Place(row * dims_, dims_);
-    const auto fault = is_double_ ? FindFault(reinterpret_cast<const double*>(vector), dims_)
-                                  : FindFault(reinterpret_cast<const float*>(vector), dims_);
-    if (fault) Reject(row, *fault);
+void VectorSink::Reject(uint64_t row, const std::string& cause) {
+  if (row < first_ || row >= end()) {
+    if (!outside_) outside_.emplace(row, cause);
+    return;
   }
-  return std::move(rejected_);
+  cause_of_row_.resize(count_);
+  if (cause_of_row_[row - first_] == nullptr) cause_of_row_[row - first_] = &*causes_.insert(cause).first;
+}
+
+std::optional<std::string> VectorSink::CauseOf(uint64_t row) const {
+  if (!cause_of_row_.empty() && cause_of_row_[row - first_] != nullptr) return *cause_of_row_[row - first_];
+  if (!suspect_) return std::nullopt;
+  const char* vector = Place(row * dims_, dims_);
+  return is_double_ ? FindFault(reinterpret_cast<const double*>(vector), dims_)
+                    : FindFault(reinterpret_cast<const float*>(vector), dims_);
 }
 
 }  // namespace nearjoin::table

@@ -5,8 +5,11 @@
 #include <arrow/type_traits.h>
 
 #include <cstdint>
-#include <map>
+#include <optional>
+#include <set>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "table/file/file_bytes.h"
 
@@ -37,13 +40,16 @@ class VectorSink {
                      uint64_t count);
 
   // A row that is not rejected must be written whole. The first cause given for a row stays.
-  void Reject(uint64_t row, const std::string& cause) { rejected_.try_emplace(row, cause); }
+  void Reject(uint64_t row, const std::string& cause);
   void RejectLength(uint64_t row, uint64_t length);
   // For a reader that stops at a rejected row, as it will fail the job, and leaves others unwritten.
   void Abandon() { suspect_ = false; }
 
-  // The cause for each invalid row.
-  std::map<uint64_t, std::string> Finish();
+  // Whether every row is sure to be valid. If not, CauseOf says why one is invalid, once all are written.
+  bool IsClean() const { return !suspect_ && cause_of_row_.empty(); }
+  std::optional<std::string> CauseOf(uint64_t row) const;
+  // A row of another length may lie outside the range whose reading it upset.
+  const std::optional<std::pair<uint64_t, std::string>>& rejected_outside() const { return outside_; }
 
  private:
   char* Place(uint64_t value, uint64_t count) const;
@@ -55,7 +61,10 @@ class VectorSink {
   uint32_t dims_;
   bool is_double_;
   bool suspect_ = false;  // Some value is extreme enough that rows must be checked one by one.
-  std::map<uint64_t, std::string> rejected_;
+  // Any number of rows may be invalid, so they share their causes.
+  std::set<std::string> causes_;
+  std::vector<const std::string*> cause_of_row_;  // Empty until one is rejected.
+  std::optional<std::pair<uint64_t, std::string>> outside_;
 };
 
 }  // namespace nearjoin::table

@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "base/arithmetic.h"
+#include "base/reading_room.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
 #include "table/file/types.h"
@@ -181,7 +182,8 @@ class IpcFile : public FileReader {
       messages->Push(*dictionary.message, BodyOf(dictionary).buffer());
     }
     if (batch != nullptr) messages->Push(*batch->message, BodyOf(*batch).buffer());
-    const arrow::ipc::IpcReadOptions options{.included_fields = {column}, .use_threads = false};
+    const arrow::ipc::IpcReadOptions options{
+        .memory_pool = CountedPool(), .included_fields = {column}, .use_threads = false};
     return Expect(Expect(arrow::ipc::RecordBatchStreamReader::Open(std::move(messages), options))->Next());
   }
 
@@ -216,6 +218,13 @@ class IpcFile : public FileReader {
   void ForEachBatch(int column, uint64_t begin, uint64_t end, const Visit& visit) {
     const SeekPoints& points = points_[kBatches];
     const int point = PointAt(begin);
+    // Bodies wait for the other columns of the same rows, and no longer.
+    const uint64_t stop =
+        points.offsets(std::ranges::lower_bound(points.before(), end) - points.before().begin());
+    std::erase_if(bodies_, [&](const auto& body) {
+      return (body.first < points.offsets(point) || body.first >= stop) &&
+             FrameAt(body.first).message->type() == MessageType::RECORD_BATCH;
+    });
     for (uint64_t offset = points.offsets(point), row = points.before(point); row < end;) {
       const Frame& frame = FrameAt(offset);
       if (const uint64_t from = std::max(row, begin), to = std::min(row + frame.rows, end); from < to) {

@@ -14,6 +14,7 @@
 #include <map>
 
 #include "base/arithmetic.h"
+#include "base/reading_room.h"
 #include "table/file/file_errors.h"
 
 namespace nearjoin::table {
@@ -165,8 +166,7 @@ arrow::ArrayVector ReadField(const FileBytes& file, const std::shared_ptr<parque
 
   auto pages = std::make_unique<parquet::ParquetFileReader>();
   pages->Open(std::make_unique<CursorFile>(metadata, chunks));
-  const auto reader =
-      Expect(parquet::arrow::FileReader::Make(arrow::default_memory_pool(), std::move(pages), properties));
+  const auto reader = Expect(parquet::arrow::FileReader::Make(CountedPool(), std::move(pages), properties));
   const auto batches = Expect(reader->GetRecordBatchReader({row_group}, leaves));
   arrow::ArrayVector pieces;
   while (row < end) {
@@ -197,8 +197,8 @@ uint64_t TextBytes(const FileBytes& file, const parquet::RowGroupMetaData& group
   // The lengths are added up without copying any text. A writer that gives up its dictionary stays so.
   ColumnChunk chunk(file, group, leaf, false);
   chunk.Seek(0, chunk.rows(), nullptr);
-  const auto reader = std::static_pointer_cast<parquet::ByteArrayReader>(
-      parquet::ColumnReader::Make(&chunk.column(), std::make_unique<CursorPages>(chunk, chunk.rows())));
+  const auto reader = std::static_pointer_cast<parquet::ByteArrayReader>(parquet::ColumnReader::Make(
+      &chunk.column(), std::make_unique<CursorPages>(chunk, chunk.rows()), CountedPool()));
   std::array<parquet::ByteArray, 1024> values;
   std::array<int16_t, values.size()> definitions;
   std::array<int16_t, values.size()> repetitions;

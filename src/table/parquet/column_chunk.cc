@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/reading_room.h"
 #include "table/file/file_errors.h"
 
 namespace nearjoin::table {
@@ -26,6 +27,14 @@ uint64_t ChunkStart(const parquet::ColumnChunkMetaData& chunk) {
   return dictionary > 0 ? std::min(dictionary, chunk.data_page_offset()) : chunk.data_page_offset();
 }
 
+uint64_t DataPages(const parquet::ColumnChunkMetaData& chunk) {
+  uint64_t count = 0;
+  for (const parquet::PageEncodingStats& pages : chunk.encoding_stats()) {
+    if (pages.page_type != parquet::PageType::DICTIONARY_PAGE) count += std::max(pages.count, 0);
+  }
+  return count;
+}
+
 ColumnChunk::ColumnChunk(const FileBytes& file, const parquet::RowGroupMetaData& group, int leaf,
                          bool assume_even)
     : file_(file), column_(group.schema()->Column(leaf)), rows_(group.num_rows()) {
@@ -37,9 +46,7 @@ ColumnChunk::ColumnChunk(const FileBytes& file, const parquet::RowGroupMetaData&
   Expect(start_ <= end_ && end_ <= file.size(), "a column lies outside the file");
   if (assume_even && rows_ > 0 && chunk->num_values() % rows_ == 0)
     even_length_ = chunk->num_values() / rows_;
-  for (const parquet::PageEncodingStats& pages : chunk->encoding_stats()) {
-    if (pages.page_type != parquet::PageType::DICTIONARY_PAGE) data_pages_ += std::max(pages.count, 0);
-  }
+  data_pages_ = DataPages(*chunk);
 }
 
 BufferPtr ColumnChunk::Fetch(uint64_t offset, uint64_t count) {
@@ -78,7 +85,7 @@ BufferPtr ColumnChunk::Load(const Page& page) {
          "a page does not match its checksum");
   if (!IsCompressed(header)) return stored;
 
-  BufferPtr plain = Expect(arrow::AllocateBuffer(header.plain_bytes));
+  BufferPtr plain = Expect(arrow::AllocateBuffer(header.plain_bytes, CountedPool()));
   const int64_t levels = header.repetition_bytes + header.definition_bytes;
   std::memcpy(plain->mutable_data(), stored->data(), levels);
   if (const int64_t expected = plain->size() - levels; expected > 0) {

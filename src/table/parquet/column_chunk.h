@@ -17,6 +17,8 @@ namespace nearjoin::table {
 
 // Where a chunk's pages begin in its file.
 uint64_t ChunkStart(const parquet::ColumnChunkMetaData& chunk);
+// 0 if the footer does not say.
+uint64_t DataPages(const parquet::ColumnChunkMetaData& chunk);
 
 class ColumnChunk {
  public:

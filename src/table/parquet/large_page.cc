@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/arithmetic.h"
+#include "base/reading_room.h"
 #include "store/parquet/byte_cursor.h"
 #include "store/parquet/varint.h"
 #include "table/file/file_errors.h"
@@ -77,7 +78,7 @@ BufferPtr LargePage::Part(uint64_t offset, uint64_t count) {
   // A stream of its own: the length as a varint, then the tags.
   const BufferPtr stream =
       Expect(arrow::ConcatenateBuffers({arrow::Buffer::FromString(Varint(end - begin)), tags}));
-  const BufferPtr plain = Expect(arrow::AllocateBuffer(end - begin));
+  const BufferPtr plain = Expect(arrow::AllocateBuffer(end - begin, CountedPool()));
   const auto done = snappy_->Decompress(stream->size(), stream->data(), plain->size(), plain->mutable_data());
   if (!done.ok()) return nullptr;
   last_ = plain;

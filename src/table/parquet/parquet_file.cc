@@ -2,7 +2,6 @@
 
 #include <arrow/array.h>
 #include <arrow/array/concatenate.h>
-#include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/schema.h>
 #include <parquet/statistics.h>
 
@@ -16,6 +15,7 @@
 #include "table/file/file_errors.h"
 #include "table/file/vector_arrays.h"
 #include "table/parquet/attribute_pages.h"
+#include "table/parquet/footer_windows.h"
 #include "table/parquet/statistics.h"
 #include "table/parquet/vector_pages.h"
 
@@ -23,10 +23,14 @@ namespace nearjoin::table {
 namespace {
 
 constexpr uint64_t kTrailerBytes = 8;
-constexpr std::string_view kArrowSchemaKey = "ARROW:schema";
 // In a smaller row group, a reader finds its place by going from page header to page header.
 constexpr uint64_t kLargeGroupBytes = 32 * kMiB;
 constexpr uint64_t kSampledRows = 256;
+
+BufferPtr BytesOfFooter(const FileBytes& bytes) {
+  const uint64_t footer_bytes = FooterBytes(bytes);
+  return bytes.Read(bytes.size() - footer_bytes, footer_bytes - kTrailerBytes);
+}
 
 class ParquetFile : public FileReader {
  public:
@@ -34,56 +38,69 @@ class ParquetFile : public FileReader {
       : bytes_(std::move(bytes)),
         file_(file),
         assume_even_(!skip_invalid && file.deletion_vector().empty()),
-        metadata_(ReadFooter(bytes_)) {
-    Expect(parquet::arrow::SchemaManifest::Make(metadata_->schema(), metadata_->key_value_metadata(),
-                                                TypeProperties(), &manifest_));
+        footer_(BytesOfFooter(bytes_)) {
+    Expect(parquet::arrow::SchemaManifest::Make(footer_.first().schema(), footer_.notes(), TypeProperties(),
+                                                &manifest_));
     arrow::FieldVector fields;
     for (const auto& field : manifest_.schema_fields) {
       fields.push_back(manifest_.origin_schema ? field.field : field.field->WithType(WithInstants(field)));
     }
-    schema_ = arrow::schema(std::move(fields), metadata_->key_value_metadata());
-    // From now on the writer's Arrow schema would only impose 32-bit offsets, and fixed-size lists in which
-    // Arrow cannot read a null.
-    const auto notes = std::const_pointer_cast<arrow::KeyValueMetadata>(metadata_->key_value_metadata());
-    while (notes && notes->Contains(kArrowSchemaKey)) Expect(notes->Delete(kArrowSchemaKey));
-    for (int group = 0; group < metadata_->num_row_groups(); ++group) {
-      const int64_t rows = metadata_->RowGroup(group)->num_rows();
-      Expect(rows >= 0 && rows < int64_t{1} << 40, "a row group has an impossible number of rows");
-      group_starts_.push_back(group_starts_.back() + rows);
-    }
-    Expect(group_starts_.back() == static_cast<uint64_t>(metadata_->num_rows()),
-           "its row groups do not add up to its rows");
+    schema_ = arrow::schema(std::move(fields), footer_.notes());
   }
 
   const std::shared_ptr<arrow::Schema>& schema() const override { return schema_; }
   uint64_t rows() const override { return group_starts_.back(); }
 
   Survey TakeSurvey(const SurveyRequest& request) override {
-    Survey survey;
-    for (const int column : request.attribute_columns) survey.attribute_bytes += MemoryOf(column);
+    Survey survey{.decoding_bytes = footer_.unusual_bytes()};
+    auto unread = request.unread.begin();
+    ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t /*count*/) {
+      const uint64_t start = group_starts_[group];
+      while (unread != request.unread.end() && unread->first() + unread->count() <= start) ++unread;
+      if (unread != request.unread.end() && unread->first() <= start) return;
+      for (const int column : request.attribute_columns) survey.attribute_bytes += MemoryOf(column, group);
+    });
     if (request.vector_column < 0) return survey;
     const int leaf = VectorLeaf(request.vector_column);
     survey.lengths = GuessLengths(request.vector_column);
     uint64_t since_cut = 0;
     std::pair<uint64_t, int> largest_group;
+    std::pair<uint64_t, int> largest_pages;
     ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t /*count*/) {
       if (since_cut >= request.spacing_bytes) {
         survey.cuts.push_back(group_starts_[group]);
         since_cut = 0;
       }
-      const uint64_t bytes = metadata_->RowGroup(group)->ColumnChunk(leaf)->total_uncompressed_size();
+      const auto chunk = Group(group)->ColumnChunk(leaf);
+      const uint64_t bytes = chunk->total_uncompressed_size();
       since_cut += bytes;
       largest_group = std::max(largest_group, std::pair(bytes, group));
+      largest_pages =
+          std::max(largest_pages, std::pair(bytes / std::max<uint64_t>(DataPages(*chunk), 1), group));
       if (bytes > kLargeGroupBytes) SurveyLargeGroup(group, request, survey);
     });
-    if (const auto [bytes, group] = largest_group; bytes > kUsualDecodingBytes) {
-      survey.decoding_bytes = Chunk(group, leaf, false).DecodingBytes();
+    uint64_t page_bytes = 0;
+    for (const auto& [bytes, group] : {largest_group, largest_pages}) {
+      if (bytes > kUsualDecodingBytes)
+        page_bytes = std::max(page_bytes, Chunk(group, leaf, false).DecodingBytes());
+      if (largest_group.second == largest_pages.second) break;
     }
+    survey.decoding_bytes += page_bytes;
     return survey;
   }
 
   std::vector<ValueBounds> BoundsOf(int column) const override {
-    return BoundsOfGroups(*metadata_, manifest_.schema_fields[column]);
+    std::vector<ValueBounds> bounds;
+    while (bounds.size() + 1 < group_starts_.size()) {
+      const auto& window = footer_.Around(static_cast<int>(bounds.size()));
+      std::ranges::move(BoundsOfGroups(*window.metadata, manifest_.schema_fields[column]),
+                        std::back_inserter(bounds));
+    }
+    return bounds;
+  }
+
+  uint64_t RowsTogether(uint64_t first) const override {
+    return group_starts_[footer_.EndOfWindow(GroupAt(first))] - first;
   }
 
   void ReadVectors(int column, VectorSink& sink) override {
@@ -140,11 +157,21 @@ class ParquetFile : public FileReader {
   }
 
  private:
+  int GroupAt(uint64_t row) const {
+    return std::ranges::upper_bound(group_starts_, row) - group_starts_.begin() - 1;
+  }
+
+  // It, and all that is made of it, last until another group is asked for.
+  std::unique_ptr<parquet::RowGroupMetaData> Group(int group) const {
+    const auto& window = footer_.Around(group);
+    return window.metadata->RowGroup(group - window.first_group);
+  }
+
   // Calls visit(group, first, count) for the part of each row group that lies in rows [begin, end).
   template <typename Visit>
   void ForEachGroup(uint64_t begin, uint64_t end, const Visit& visit) const {
     for (uint64_t row = begin; row < end;) {
-      const int group = std::ranges::upper_bound(group_starts_, row) - group_starts_.begin() - 1;
+      const int group = GroupAt(row);
       const uint64_t count = std::min(end, group_starts_[group + 1]) - row;
       visit(group, row - group_starts_[group], count);
       row += count;
@@ -152,14 +179,14 @@ class ParquetFile : public FileReader {
   }
 
   ColumnChunk Chunk(int group, int leaf, bool assume_even) const {
-    return {bytes_, *metadata_->RowGroup(group), leaf, assume_even};
+    return {bytes_, *Group(group), leaf, assume_even};
   }
 
   // Spark, Hive and Impala store instants as INT96, which Arrow takes for timestamps with no zone.
   TypePtr WithInstants(const parquet::arrow::SchemaField& field) const {
     if (field.is_leaf()) {
       const bool is_int96 =
-          metadata_->schema()->Column(field.column_index)->physical_type() == parquet::Type::INT96;
+          footer_.first().schema()->Column(field.column_index)->physical_type() == parquet::Type::INT96;
       return is_int96 ? arrow::timestamp(arrow::TimeUnit::MICRO, "UTC") : field.field->type();
     }
     arrow::DataTypeVector children;
@@ -175,8 +202,9 @@ class ParquetFile : public FileReader {
   arrow::ArrayVector ReadLeaves(int group, const std::vector<int>& leaves, uint64_t first,
                                 uint64_t count) const {
     const SeekPoints* points = PointsOf(group, leaves[0]);
-    return ReadField(bytes_, metadata_, group, leaves, points && points->counts_rows() ? points : nullptr,
-                     first, count);
+    const auto& window = footer_.Around(group);
+    return ReadField(bytes_, window.metadata, group - window.first_group, leaves,
+                     points && points->counts_rows() ? points : nullptr, first, count);
   }
 
   // Reads the rows' groups in one request, ids and all, if they hold little but the vectors that are wanted.
@@ -185,7 +213,7 @@ class ParquetFile : public FileReader {
     uint64_t stop = 0;
     double wanted = 0;
     ForEachGroup(begin, end, [&](int index, uint64_t /*first*/, uint64_t count) {
-      const auto group = metadata_->RowGroup(index);
+      const auto group = Group(index);
       for (int leaf = 0; leaf < group->num_columns(); ++leaf) {
         const auto chunk = group->ColumnChunk(leaf);
         const uint64_t bytes = chunk->total_compressed_size();
@@ -202,11 +230,11 @@ class ParquetFile : public FileReader {
 
   // Whether each vector is one list of all its values, so that its pages can be decoded straight into place.
   bool HasFlatVectors(int column, int group) const {
-    if (metadata_->schema()->Column(VectorLeaf(column))->max_repetition_level() != 1) return false;
+    if (footer_.first().schema()->Column(VectorLeaf(column))->max_repetition_level() != 1) return false;
     if (!IsSparkVector(*schema_->field(column)->type())) return true;
     const int kind_leaf = LeavesOf(manifest_.schema_fields[column])[0];
     const auto kinds = std::static_pointer_cast<parquet::Int32Statistics>(
-        metadata_->RowGroup(group)->ColumnChunk(kind_leaf)->statistics());
+        Group(group)->ColumnChunk(kind_leaf)->statistics());
     return kinds && kinds->HasMinMax() && kinds->min() == 1;  // Spark marks a sparse row with 0.
   }
 
@@ -265,14 +293,14 @@ class ParquetFile : public FileReader {
 
   // 0 if a row group's values do not divide evenly among its rows, or if they could all be nulls.
   uint64_t WholeMeanLength(int group, int leaf) const {
-    const uint64_t values = metadata_->RowGroup(group)->ColumnChunk(leaf)->num_values();
+    const uint64_t values = Group(group)->ColumnChunk(leaf)->num_values();
     const uint64_t rows = group_starts_[group + 1] - group_starts_[group];
     return values % rows == 0 && values > rows ? values / rows : 0;
   }
 
   // These are decoded whole, so only some at a time.
   void AppendShapedLengths(int column, int group, uint64_t first, uint64_t count, Lengths& lengths) const {
-    const auto metadata = metadata_->RowGroup(group);
+    const auto metadata = Group(group);
     const uint64_t row_bytes =
         sizeof(double) * (1 + metadata->ColumnChunk(VectorLeaf(column))->num_values() / metadata->num_rows());
     const uint64_t step = DivideUp(kUsualDecodingBytes, row_bytes);
@@ -296,24 +324,22 @@ class ParquetFile : public FileReader {
     return lengths;
   }
 
-  uint64_t MemoryOf(int column) const {
+  uint64_t MemoryOf(int column, int group) const {
+    const uint64_t count = group_starts_[group + 1] - group_starts_[group];
     uint64_t bytes = 0;
     for (const int leaf : LeavesOf(manifest_.schema_fields[column])) {
-      ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t count) {
-        const auto chunk = metadata_->RowGroup(group)->ColumnChunk(leaf);
-        const uint64_t values = chunk->num_values();
-        const parquet::ColumnDescriptor& stored = *metadata_->schema()->Column(leaf);
-        // A decimal may be wider in memory than in the file.
-        const bool is_fixed = chunk->type() == parquet::Type::FIXED_LEN_BYTE_ARRAY;
-        const int width =
-            std::max(is_fixed ? stored.type_length() + 8 : 8, stored.logical_type()->is_decimal() ? 32 : 0);
-        bytes += values * width + values / 4;
-        if (stored.max_repetition_level() > 0) bytes += count * sizeof(int64_t);
-        if (stored.max_repetition_level() > 1)
-          bytes += values * sizeof(int64_t) * (stored.max_repetition_level() - 1);
-        if (chunk->type() == parquet::Type::BYTE_ARRAY)
-          bytes += TextBytes(bytes_, *metadata_->RowGroup(group), leaf);
-      });
+      const auto chunk = Group(group)->ColumnChunk(leaf);
+      const uint64_t values = chunk->num_values();
+      const parquet::ColumnDescriptor& stored = *footer_.first().schema()->Column(leaf);
+      // A decimal may be wider in memory than in the file.
+      const bool is_fixed = chunk->type() == parquet::Type::FIXED_LEN_BYTE_ARRAY;
+      const int width =
+          std::max(is_fixed ? stored.type_length() + 8 : 8, stored.logical_type()->is_decimal() ? 32 : 0);
+      bytes += values * width + values / 4;
+      if (stored.max_repetition_level() > 0) bytes += count * sizeof(int64_t);
+      if (stored.max_repetition_level() > 1)
+        bytes += values * sizeof(int64_t) * (stored.max_repetition_level() - 1);
+      if (chunk->type() == parquet::Type::BYTE_ARRAY) bytes += TextBytes(bytes_, *Group(group), leaf);
     }
     return bytes;
   }
@@ -321,10 +347,10 @@ class ParquetFile : public FileReader {
   FileBytes bytes_;
   const DataFile& file_;
   bool assume_even_;  // Sound only where an uneven row fails the job.
-  std::shared_ptr<parquet::FileMetaData> metadata_;
+  FooterWindows footer_;
   parquet::arrow::SchemaManifest manifest_;
   std::shared_ptr<arrow::Schema> schema_;
-  std::vector<uint64_t> group_starts_{0};
+  const std::vector<uint64_t>& group_starts_ = footer_.group_starts();
 };
 
 }  // namespace
@@ -334,9 +360,7 @@ uint64_t FooterBytes(const FileBytes& bytes) {
 }
 
 std::shared_ptr<parquet::FileMetaData> ReadFooter(const FileBytes& bytes) {
-  const uint64_t footer_bytes = FooterBytes(bytes);
-  const BufferPtr footer = bytes.Read(bytes.size() - footer_bytes, footer_bytes - kTrailerBytes);
-  return ParseFooter(footer->span_as<uint8_t>());
+  return ParseFooter(BytesOfFooter(bytes)->span_as<uint8_t>());
 }
 
 std::unique_ptr<FileReader> OpenParquetFile(FileBytes bytes, const DataFile& file, bool skip_invalid) {

@@ -228,7 +228,7 @@ TEST_F(ParquetLayout, TheFirstVectorsOfARowGroupOnS3TakeOneRequest) {
   Open();
   for (const uint64_t rows : {1, 300, 1100}) {
     store.reads = store.bytes_read = 0;
-    const Rows read = ReadRows(store, snapshot, RangeOf(8000, rows), skipped, /*attributes=*/0);
+    const Rows read = ReadRows(store, snapshot, RangeOf(8000, rows), /*attributes=*/0);
     EXPECT_EQ(store.reads, 2) << rows;  // With the footer.
     EXPECT_LT(store.bytes_read, rows * 1024 + kMiB / 2);
     EXPECT_TRUE(
