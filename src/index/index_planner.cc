@@ -153,12 +153,21 @@ uint32_t RunsOf(const Plan& plan) {
                              static_cast<uint64_t>(plan.index().earlier().run_keys_size())});
 }
 
+uint64_t MostRowsToGather(const Plan& plan) { return std::min(RowsToRead(plan.base()), RunRows(plan) * 9 / 8); }
+
+uint32_t SpareWriters(const Plan& plan) {
+  if (!plan.index().earlier().gives_rows()) return 0;
+  uint64_t new_rows = 0;
+  for (const RowRange& chunk : plan.chunks()) new_rows += IsNewAt(plan, chunk.first()) ? chunk.count() : 0;
+  return new_rows / RunRows(plan);
+}
+
 uint64_t BytesToWriteRun(const Plan& plan) {
   // New rows are held three times: as gathered, sorted and encoded. So are stored rows: as read, as kept, and
   // joined with the new ones.
   constexpr uint64_t kCopies = 3;
   const uint64_t stored = RowsOfLargestRun(plan.index().earlier());
-  const uint64_t gathered = std::min(RowsToRead(plan.base()), RunRows(plan) * 9 / 8);
+  const uint64_t gathered = MostRowsToGather(plan);
   const uint64_t matched = MatchPartitions(plan) > 0 ? kRunsPerPartition * (gathered + stored) : 0;
   return std::max(kCopies * (gathered + stored) * IndexRowBytes(plan.base()) + stored * kMatchingBytes,
                   matched * kMatchingBytes);

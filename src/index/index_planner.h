@@ -16,6 +16,10 @@ IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool);
 // The memory of one of the base's rows, while it waits for its run.
 uint64_t IndexRowBytes(const Snapshot& base);
 uint32_t RunsOf(const Plan& plan);
+// A refresh keeps its runs, however many new rows fall into one. A task takes no more of them than this, and
+// spare tasks write the rest as further files of that run.
+uint64_t MostRowsToGather(const Plan& plan);
+uint32_t SpareWriters(const Plan& plan);
 // The peak memory of a task that writes a run, or matches digests.
 uint64_t BytesToWriteRun(const Plan& plan);
 // In how many partitions a refresh matches rows by their digests. It is 0 if no stored row can have moved.

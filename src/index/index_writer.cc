@@ -1,6 +1,8 @@
 #include "index/index_writer.h"
 
+#include <algorithm>
 #include <format>
+#include <map>
 #include <utility>
 
 #include "base/arrow_status.h"
@@ -32,6 +34,27 @@ std::string CompanionUrl(const Plan& plan, const char* name) {
   return std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), name);
 }
 
+// A crowded run is cut where an even deal of all the new rows would be. Each further piece gets a spare task.
+StoredDeal WithCrowdedRunsSplit(const Plan& plan, const StoredDeal& runs, const ListCounts& counts, uint32_t spare) {
+  const Deal whole(runs);
+  const std::vector<double> rows = whole.RowsOfParts();
+  std::map<uint64_t, uint32_t> part_of_key;
+  for (int run = 0; run < runs.first_keys_size(); ++run) part_of_key[runs.first_keys(run)] = run;
+  StoredDeal split = runs;
+  const StoredDeal even = Deal::Make(counts, spare + 1, 1);
+  for (const uint64_t cut : even.first_keys()) {
+    const bool is_crowded = rows.at(whole.PartOf(cut)) > static_cast<double>(MostRowsToGather(plan));
+    if (is_crowded && part_of_key.try_emplace(cut, split.parts()).second) split.set_parts(split.parts() + 1);
+  }
+  split.clear_first_keys();
+  split.clear_part_of_run();
+  for (const auto& [key, part] : part_of_key) {
+    split.add_first_keys(key);
+    split.add_part_of_run(part);
+  }
+  return split;
+}
+
 }  // namespace
 
 TrainedLists WriteCompanions(const Plan& plan, std::span<const Batch> inputs, const Resources& resources,
@@ -59,7 +82,8 @@ StoredDeal CutRuns(const Plan& plan, const Findings& findings, const Batch& coun
                    Receipt& receipt) {
   ListCounts sums;
   if (counts) sums.AddBatch(*counts);
-  StoredDeal deal = Deal::Make(sums, StepAt(plan, *FindStep(plan, Step::WRITE_RUN)).tasks(), 1);
+  const uint32_t tasks = StepAt(plan, *FindStep(plan, Step::WRITE_RUN)).tasks();
+  StoredDeal deal = Deal::Make(sums, std::min(tasks, RunsOf(plan)), 1);
 
   IndexManifest manifest = plan.index().manifest();
   // Joins must not rely on a snapshot that an earlier generation took.
@@ -74,7 +98,7 @@ StoredDeal CutRuns(const Plan& plan, const Findings& findings, const Batch& coun
   *deal.mutable_first_keys() = first.run_keys().empty() ? manifest.run_keys() : first.run_keys();
   deal.clear_part_of_run();
   for (int run = 0; run < deal.first_keys_size(); ++run) deal.add_part_of_run(run);
-  return deal;
+  return tasks > deal.parts() ? WithCrowdedRunsSplit(plan, deal, sums, tasks - deal.parts()) : deal;
 }
 
 }  // namespace nearjoin

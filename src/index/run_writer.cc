@@ -186,16 +186,25 @@ class RunWriter {
   std::vector<Batch> unwritten_;  // Any rows from the base come first.
 };
 
+// A spare task's keys follow those of its run's own task.
+uint32_t RunOfSpare(const Plan& plan, const StoredDeal& deal, uint32_t task) {
+  auto part = std::ranges::find(deal.part_of_run(), task);
+  while (*part >= RunsOf(plan)) --part;
+  return *part;
+}
+
 }  // namespace
 
-void WriteRun(const Plan& plan, uint32_t run, const Findings& findings, std::span<const Batch> inputs,
+void WriteRun(const Plan& plan, uint32_t task, const Findings& findings, std::span<const Batch> inputs,
               uint64_t attempt, Store& store, Receipt& receipt) {
-  const Batch moved_rows = MatchesRows(plan, findings) ? inputs.front() : nullptr;
-  RunWriter writer(plan, run, attempt, store, receipt);
+  const bool is_spare = task >= RunsOf(plan);
+  if (is_spare && inputs.empty()) return;
+  const Batch moved_rows = !is_spare && MatchesRows(plan, findings) ? inputs.front() : nullptr;
+  RunWriter writer(plan, is_spare ? RunOfSpare(plan, findings.base_deal->stored(), task) : task, attempt, store, receipt);
   for (const Batch& gathered : inputs.subspan(moved_rows ? 1 : 0)) {
     if (gathered->num_rows() > 0) writer.Add({gathered});
   }
-  if (KeepsRuns(plan, findings)) writer.Refresh(moved_rows);
+  if (!is_spare && KeepsRuns(plan, findings)) writer.Refresh(moved_rows);
   writer.Finish();
 }
 

@@ -20,8 +20,7 @@ void RequireDifferentIds(Store& store, const Snapshot& queries, std::vector<uint
     RowRange row;
     row.set_first(position);
     row.set_count(1);
-    std::vector<InvalidRow> skipped;
-    const std::string id = table::IdText(*ReadRows(store, queries, row, skipped).batch->column(Rows::kId), 0);
+    const std::string id = table::IdText(*ReadRows(store, queries, row).batch->column(Rows::kId), 0);
     const auto [first, is_new] = position_of_id.try_emplace(id, position);
     if (is_new) continue;
     throw Error(ErrorKind::kInput,

@@ -314,7 +314,7 @@ void ListIndexSteps(Plan& plan) {
   if (plan.index().has_earlier()) steps.last().add_after(training);
   const uint32_t dealing =
       steps.AddDeal(Step::DEAL_BASE, "cutting the lists into runs", reading, RowsToRead(plan.base()));
-  steps.Add(Step::WRITE_RUN, RunsOf(plan), "writing the index", {dealing});
+  steps.Add(Step::WRITE_RUN, RunsOf(plan) + SpareWriters(plan), "writing the index", {dealing});
   steps.last().set_tasks_per_worker(plan.layout().blocks_per_worker());
   steps.last().set_task_seconds(kReadSeconds +
                                 BytesToWriteRun(plan) * kRunSecondsPerByte / plan.fleet().threads());

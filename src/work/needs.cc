@@ -177,7 +177,9 @@ std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
               {*FindStep(plan_, Step::DIGEST_BASE), {task.index()}, SelectRange(Selection::ROWS)}};
     }
     case Step::WRITE_RUN: {
-      std::vector<Need> needs = BaseRows(findings, findings.base_deal->SelectPart(task.index()));
+      const Selection keys = findings.base_deal->SelectPart(task.index());
+      std::vector<Need> needs = BaseRows(findings, keys);
+      if (task.index() >= RunsOf(plan_)) return keys.ranges().empty() ? std::vector<Need>() : needs;
       if (MatchesRows(plan_, findings)) needs.insert(needs.begin(), verdicts(Selection::MOVED_ROWS));
       return needs;
     }
