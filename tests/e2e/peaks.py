@@ -1,0 +1,34 @@
+"""For the tests that hold a command's peak to its --memory."""
+
+import sys
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+# The kernel's own count misses no peak. It includes the parent's pages, so the parent is a small one.
+PRINT_PEAK = """
+import resource, subprocess, sys
+code = subprocess.run(sys.argv[1:]).returncode
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss // 1024)
+sys.exit(code)
+"""
+
+
+def noise(rows, dims, seed=0):
+    return np.random.default_rng(seed).standard_normal((rows, dims), dtype=np.float32)
+
+
+def texts(widths):
+    """Each differs from the others. The widths are multiples of 10."""
+    numbers = pc.utf8_lpad(pa.array(np.arange(len(widths))).cast(pa.string()), 10, "0")
+    return pc.binary_repeat(numbers, pa.array(widths // 10))
+
+
+def run_within(nearjoin, mebibytes, *command, code=0):
+    """Returns the finished process, whose `stdout` is the command's own."""
+    launcher = [sys.executable, "-c", PRINT_PEAK]
+    run = nearjoin.run(*command, "--memory", f"{mebibytes}M", "--quiet", code=code, launcher=launcher)
+    run.stdout, _, peak = run.stdout.rstrip().rpartition("\n")
+    assert int(peak) <= mebibytes
+    return run
