@@ -153,7 +153,9 @@ uint32_t RunsOf(const Plan& plan) {
                              static_cast<uint64_t>(plan.index().earlier().run_keys_size())});
 }
 
-uint64_t MostRowsToGather(const Plan& plan) { return std::min(RowsToRead(plan.base()), RunRows(plan) * 9 / 8); }
+uint64_t MostRowsToGather(const Plan& plan) {
+  return std::min(RowsToRead(plan.base()), RunRows(plan) * 9 / 8);
+}
 
 uint32_t SpareWriters(const Plan& plan) {
   if (!plan.index().earlier().gives_rows()) return 0;

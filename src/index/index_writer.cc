@@ -35,7 +35,8 @@ std::string CompanionUrl(const Plan& plan, const char* name) {
 }
 
 // A crowded run is cut where an even deal of all the new rows would be. Each further piece gets a spare task.
-StoredDeal WithCrowdedRunsSplit(const Plan& plan, const StoredDeal& runs, const ListCounts& counts, uint32_t spare) {
+StoredDeal WithCrowdedRunsSplit(const Plan& plan, const StoredDeal& runs, const ListCounts& counts,
+                                uint32_t spare) {
   const Deal whole(runs);
   const std::vector<double> rows = whole.RowsOfParts();
   std::map<uint64_t, uint32_t> part_of_key;

@@ -200,7 +200,8 @@ void WriteRun(const Plan& plan, uint32_t task, const Findings& findings, std::sp
   const bool is_spare = task >= RunsOf(plan);
   if (is_spare && inputs.empty()) return;
   const Batch moved_rows = !is_spare && MatchesRows(plan, findings) ? inputs.front() : nullptr;
-  RunWriter writer(plan, is_spare ? RunOfSpare(plan, findings.base_deal->stored(), task) : task, attempt, store, receipt);
+  RunWriter writer(plan, is_spare ? RunOfSpare(plan, findings.base_deal->stored(), task) : task, attempt,
+                   store, receipt);
   for (const Batch& gathered : inputs.subspan(moved_rows ? 1 : 0)) {
     if (gathered->num_rows() > 0) writer.Add({gathered});
   }

@@ -10,7 +10,7 @@ namespace nearjoin {
 
 // `inputs` has the verdicts on the run's stored rows if the job MatchesRows. Then come the run's new rows,
 // with their keys, if any chunk was read. `attempt` is unique, and names the files. The receipt gets all of
-// the run's files, old and new.
+// the run's files, old and new. A task beyond the runs is one of the SpareWriters, and has only new rows.
 void WriteRun(const Plan& plan, uint32_t task, const Findings& findings, std::span<const Batch> inputs,
               uint64_t attempt, Store& store, Receipt& receipt);
 

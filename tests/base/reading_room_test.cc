@@ -16,8 +16,9 @@ TEST(ReadingRoom, RefusesWithBothFiguresAndThenGoesOn) {
   ReadingRoom room(0, 3 * kMiB);
   const Reading reading(room, "the file", kMiB);
   auto held = Unwrap(arrow::AllocateBuffer(3 * kMiB, CountedPool()));
-  EXPECT_THAT([] { const CountedBytes more(2 * kMiB); },
-              testing::ThrowsMessage<NoRoom>(testing::HasSubstr("5 MiB or more to read the file, and has 4 MiB")));
+  EXPECT_THAT(
+      [] { const CountedBytes more(2 * kMiB); },
+      testing::ThrowsMessage<NoRoom>(testing::HasSubstr("5 MiB or more to read the file, and has 4 MiB")));
   held.reset();
   EXPECT_NO_THROW(const CountedBytes all(4 * kMiB));
 }

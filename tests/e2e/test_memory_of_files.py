@@ -141,11 +141,23 @@ def test_a_refresh_whose_new_rows_all_fall_into_one_run(nearjoin, tmp_path):
 
     def add(file, vectors):
         table = make_table(vectors, np.arange(len(vectors)) + file * rows)
-        pq.write_table(table, tmp_path / "base" / f"{file:02}.parquet", row_group_size=10_000, use_dictionary=False)
+        pq.write_table(
+            table, tmp_path / "base" / f"{file:02}.parquet", row_group_size=10_000, use_dictionary=False
+        )
 
     for file in range(10):
         add(file, centres[np.arange(rows) % len(centres)] + noise(rows, 128, file) / 2)
-    index = ["index", "--base", tmp_path / "base", "--out", tmp_path / "index", "--lists", 500, "--threads", 2]
+    index = [
+        "index",
+        "--base",
+        tmp_path / "base",
+        "--out",
+        tmp_path / "index",
+        "--lists",
+        500,
+        "--threads",
+        2,
+    ]
     run_within(nearjoin, 150, *index)
     before = sorted(DeltaTable(tmp_path / "index").file_uris())
     run = pq.ParquetFile(before[40]).read()["vector"].combine_chunks().flatten().to_numpy().reshape(-1, 128)
@@ -161,4 +173,6 @@ def test_a_refresh_whose_new_rows_all_fall_into_one_run(nearjoin, tmp_path):
     assert np.array_equal(np.sort(ids), np.arange(10 * rows + len(added)))
     join = join_of(tmp_path, "base", make_table(added[::1000]), k=1)
     nearjoin.run(*join, "--index", tmp_path / "index", "--approx", "--nprobe", 20)
-    assert [row[2] for row in read_rows(tmp_path / "out")] == list(range(10 * rows, 10 * rows + len(added), 1000))
+    assert [row[2] for row in read_rows(tmp_path / "out")] == list(
+        range(10 * rows, 10 * rows + len(added), 1000)
+    )

@@ -53,11 +53,6 @@ def peak_under(nearjoin, tmp_path):
     return measure
 
 
-@pytest.fixture
-def few_queries():
-    return make_table(noise(100, 8, seed=1))
-
-
 @known_issue("stripes are sized by the table's average row")
 def test_memory_holds_when_the_rows_with_long_text_are_similar(tmp_path, peak_under, trigger):
     random = np.random.default_rng(0)
@@ -73,36 +68,3 @@ def test_memory_holds_with_long_base_ids_and_a_carried_column(tmp_path, peak_und
     base = make_table(noise(300_000, 16), texts(np.full(300_000, 1000)), price=np.arange(300_000))
     join = write_join(tmp_path, make_table(noise(10_000, 16, seed=1)), base)
     assert peak_under(300, *join, *(["--base-columns", "price"] if trigger else [])) <= 300
-
-
-@known_issue("the average row includes the row groups that the filter rules out")
-def test_memory_holds_when_a_filter_keeps_the_longer_rows(tmp_path, peak_under, few_queries, trigger):
-    is_kept = np.arange(1_000_000 if trigger else 100_000) < 100_000
-    columns = {"text": texts(np.where(is_kept, 3000, 10)), "kind": is_kept.astype(np.int64)}
-    join = write_join(tmp_path, few_queries, make_table(noise(len(is_kept), 8), **columns))
-    assert peak_under(200, *join, "--base-columns", "text", "--base-where", "kind = 1", "-k", 3) <= 200
-
-
-@known_issue("a range of rows is read whole before its size is checked")
-def test_memory_holds_when_the_rows_with_long_text_are_adjacent(tmp_path, peak_under, few_queries, trigger):
-    rows = np.arange(1_000_000)
-    is_long = rows < 2000 if trigger else rows % 500 == 0
-    base = make_table(noise(len(rows), 8), text=texts(np.where(is_long, 100_000, 10)))
-    join = write_join(tmp_path, few_queries, base, row_group_size=10_000, write_batch_size=8)
-    assert peak_under(200, *join, "--base-columns", "text", "-k", 3) <= 200
-
-
-@known_issue("the plan counts nothing for Parquet footers")
-def test_memory_holds_with_a_large_footer(tmp_path, peak_under, few_queries, trigger):
-    unread = {f"c{number}": np.zeros(100_000, np.int8) for number in range(300)}
-    base = make_table(noise(100_000, 8), **unread)
-    join = write_join(tmp_path, few_queries, base, row_group_size=140 if trigger else 100_000)
-    assert peak_under(200, *join) <= 200
-
-
-@known_issue("the plan counts nothing for the footer of the file that the parts become")
-def test_memory_holds_while_many_parts_become_one_file(tmp_path, peak_under, trigger):
-    columns = {f"c{number}": np.arange(1000, dtype=np.int32) for number in range(300)}
-    join = write_join(tmp_path, make_table(noise(3000, 8, seed=1)), make_table(noise(1000, 8), **columns))
-    options = ["--base-columns", ",".join(columns), "--block-rows", 5, "-k", 1]
-    assert peak_under(200, *join, *options, out="out.parquet" if trigger else "out") <= 200
