@@ -39,6 +39,8 @@ Reading::~Reading() {
   current = nullptr;
 }
 
+Reading* Reading::Exchange(Reading* other) { return std::exchange(current, other); }
+
 void Reading::Take(uint64_t bytes) {
   if (current == nullptr) return;
   const uint64_t wanted = current->held_bytes_ + bytes;

@@ -53,6 +53,9 @@ class Reading {
   ~Reading();
   Reading(const Reading&) = delete;
 
+  // Replaces the thread's reading, and returns it. A fiber must take its own along.
+  static Reading* Exchange(Reading* other);
+
  private:
   friend class CountedBytes;
   friend class CountingPool;

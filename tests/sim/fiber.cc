@@ -48,18 +48,19 @@ void Fiber::Enter() {
   setcontext(&fiber.caller_);
 }
 
-void Fiber::SwapExceptions() {
+void Fiber::SwapThreadState() {
   std::swap(exceptions_, *reinterpret_cast<Exceptions*>(abi::__cxa_get_globals()));
+  reading_ = Reading::Exchange(reading_);
 }
 
 void Fiber::Resume() {
   entering = this;
-  SwapExceptions();
+  SwapThreadState();
   void* saved = nullptr;
   Leaving(&saved, stack_.get(), kStackBytes);
   swapcontext(&caller_, &context_);
   Arrived(saved, nullptr, nullptr);
-  SwapExceptions();
+  SwapThreadState();
 }
 
 void Fiber::Yield() {

@@ -6,6 +6,8 @@
 #include <functional>
 #include <memory>
 
+#include "base/reading_room.h"
+
 namespace nearjoin::sim {
 
 class Fiber {
@@ -31,7 +33,7 @@ class Fiber {
   };
 
   static void Enter();
-  void SwapExceptions();
+  void SwapThreadState();
 
   std::function<void()> body_;
   std::unique_ptr<char[]> stack_;
@@ -40,6 +42,7 @@ class Fiber {
   const void* caller_stack_ = nullptr;
   size_t caller_stack_bytes_ = 0;
   Exceptions exceptions_;
+  Reading* reading_ = nullptr;
   bool finished_ = false;
 };
 
