@@ -182,7 +182,7 @@ class FileOutput : public Output {
 
   std::shared_ptr<parquet::FileMetaData> MetadataOf(const ObjectInfo& object) const {
     ArrowFile file(store_, object);
-    return nearjoin::ReadFooter(file);
+    return ReadNotesOfFooter(file);
   }
 
   // A file that cannot be read names no job, and may be replaced.

@@ -131,6 +131,9 @@ def test_many_wide_parts_become_one_file_and_replace_another(nearjoin, tmp_path)
     for number in range(300):
         assert np.array_equal(result[f"base_c{number}"], result["base_id"].to_numpy() + number)
 
+    run_within(nearjoin, 160, *join)
+    assert read_table(tmp_path / "out.parquet")["base_id"].sort() == result["base_id"].sort()
+
 
 def test_a_refresh_whose_new_rows_all_fall_into_one_run(nearjoin, tmp_path):
     centres, rows = noise(3000, 128, seed=5), 200_000
