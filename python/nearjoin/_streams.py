@@ -14,6 +14,8 @@ from nearjoin._copies import BATCH_ROWS
 from nearjoin._frames import may_be_read
 
 READ_BUFFER_BYTES = 1 << 20
+BATCH_BYTES = 8 << 20
+QUERY_BATCH_ROWS = 1024  # Only running a query tells how wide its rows are, and it may not run twice.
 DUCKDB_WIDE_INTEGER = re.compile(r"\bU?HUGEINT(?=$|[\[,)])")
 DUCKDB_ZONED_TIME = re.compile(r"\bTIME WITH TIME ZONE(?=$|[\[,)])")
 POLARS_READ_AHEAD = "POLARS_ROW_GROUP_PREFETCH_SIZE"
@@ -106,12 +108,30 @@ def _in_pieces(schema: pa.Schema, batches: Iterable[pa.RecordBatch]) -> Iterator
         raise ValueError(*error.args) from error
 
 
+def _rows_in_a_batch(size: int, rows: int) -> int:
+    """Given the bytes of some rows."""
+    return max(1, min(BATCH_ROWS, BATCH_BYTES * rows // max(size, 1)))
+
+
+def _read_groups(file: pq.ParquetFile, groups: Iterable[int], columns: list[str]) -> Iterator[pa.RecordBatch]:
+    # Arrow cannot give one batch the nested dictionaries of two row groups.
+    for number in groups:
+        group = file.metadata.row_group(number)
+        values = sum(group.column(leaf).num_values for leaf in range(group.num_columns))
+        size = max(group.total_byte_size, 4 * values)  # A dictionary hides the size of numbers.
+        yield from file.iter_batches(_rows_in_a_batch(size, group.num_rows), [number], columns)
+
+
 def _scan_lance(dataset: Any) -> Iterator[pa.Table]:
     own = dataset._default_scan_options or {}
     start, left = own.get("offset") or 0, sys.maxsize if own.get("limit") is None else own["limit"]
-    yield (piece := dataset.to_table(offset=start, limit=min(BATCH_ROWS, left)))
-    while len(piece) == BATCH_ROWS and (left := left - BATCH_ROWS) > 0:
-        yield (piece := dataset.to_table(offset=(start := start + BATCH_ROWS), limit=min(BATCH_ROWS, left)))
+    rows = 1  # The first tells how wide they are.
+    while True:
+        yield (piece := dataset.to_table(offset=start, limit=min(rows, left)))
+        start, left = start + rows, left - rows
+        if len(piece) < rows or left <= 0:
+            return
+        rows = min(_rows_in_a_batch(piece.nbytes, rows), 16 * rows)
 
 
 def _scan_dataset(dataset: Any) -> Iterator[pa.RecordBatch]:
@@ -171,9 +191,7 @@ def _read_fragment(fragment: Any, source: Any, schema: pa.Schema) -> Iterator[pa
             [batch[name] if name in read else pa.repeat(values[name], len(batch)) for name in schema.names],
             schema,
         )
-        # Arrow cannot give one batch the nested dictionaries of two row groups.
-        for group in fragment.row_groups
-        for batch in file.iter_batches(BATCH_ROWS, [group.id], read)
+        for batch in _read_groups(file, (group.id for group in fragment.row_groups), read)
     )
 
 
@@ -227,7 +245,7 @@ def _scan_duckdb(relation: Any, options: str) -> Iterator[pa.Table]:
         # A relation of its own, since the caller's would go on after any rows that it has fetched.
         relation = relation.project(f"* REPLACE ({', '.join(casts)})" if casts else "*")
         if hasattr(relation, "to_arrow_reader"):
-            relation = relation.to_arrow_reader(BATCH_ROWS)  # Its own batches have a million rows.
+            relation = relation.to_arrow_reader(QUERY_BATCH_ROWS)  # Its own batches have a million rows.
         reader = pa.RecordBatchReader.from_stream(relation)
         yield from _in_pieces(reader.schema, reader)
     except (OSError, sys.modules["duckdb"].ConversionException) as error:  # Arrow's stream gives the first.
@@ -239,7 +257,7 @@ def _scan_polars(frame: Any) -> Iterator[pa.Table]:
     own_setting = os.environ.get(POLARS_READ_AHEAD)
     os.environ[POLARS_READ_AHEAD] = own_setting or "1"
     try:
-        reader = pa.RecordBatchReader.from_stream(frame.collect_batches(chunk_size=BATCH_ROWS))
+        reader = pa.RecordBatchReader.from_stream(frame.collect_batches(chunk_size=QUERY_BATCH_ROWS))
         yield from _in_pieces(reader.schema, reader)
     except OSError as error:  # Arrow's stream gives each of polars' errors this type.
         raise ValueError(*error.args) from error
@@ -262,7 +280,9 @@ def _scan_iceberg(scan: Any) -> Iterator[pa.RecordBatch]:
                 yield from reader.to_record_batches([task])
                 continue
             names = [field.name for field in scan.projection().fields]
-            yield from (batch.select(names) for batch in file.iter_batches(BATCH_ROWS, columns=names))
+            yield from (
+                batch.select(names) for batch in _read_groups(file, range(file.num_row_groups), names)
+            )
 
 
 def _open_if_plain(scan: Any, task: Any, source: Any) -> pq.ParquetFile | None:

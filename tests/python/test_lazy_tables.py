@@ -112,12 +112,14 @@ def test_only_join_takes_tables_in_memory(tmp_path):
 
 
 # Each table has 512 MB of vectors.
-LARGE_ROWS, LARGE_DIMS, FILE_ROWS = 1_000_000, 128, 10_000
+LARGE_VALUES, PIECES = 128_000_000, 100
 OPENERS = {
     "stream": "file = pq.ParquetFile('rows/0.parquet', pre_buffer=False)\n"
-    "base = pa.RecordBatchReader.from_batches(file.schema_arrow, file.iter_batches(4000))",
+    "base = pa.RecordBatchReader.from_batches(file.schema_arrow, file.iter_batches(400))",
     "dataset": "import pyarrow.dataset\nbase = pa.dataset.dataset('rows')",
     "polars": "import polars\nbase = polars.scan_parquet('rows')",
+    # DuckDB holds a row group on each of its threads.
+    "duckdb": "import duckdb\nbase = duckdb.connect(config={'threads': 1}).read_parquet('rows/0.parquet')",
     "lance": "import lance\nbase = lance.dataset('lance')",
     "iceberg": "from pyiceberg.catalog.sql import SqlCatalog\n"
     "base = SqlCatalog('test', uri='sqlite:///catalog.db').load_table('shop.items')",
@@ -125,35 +127,42 @@ OPENERS = {
 PRINT_GROWTH = """
 peak = lambda: int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) // 1024
 before = peak()
-rows = nearjoin.join(numpy.ones((1, {dims})), base, memory="300M", threads=2).report["base_rows"]
+rows = nearjoin.join(numpy.ones((1, {dims})), base, memory="500M", threads=2).report["base_rows"]
 print(rows, peak() - before)
 """
 
 
+@pytest.fixture(scope="module", params=[128, 3072])
+def dims(request):
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def large_tables(tmp_path_factory):
+def large_tables(tmp_path_factory, dims):
     folder = tmp_path_factory.mktemp("large")
-    piece = make_table(np.random.default_rng(0).random((FILE_ROWS, LARGE_DIMS), "float32"))
-    pieces = LARGE_ROWS // FILE_ROWS
-    lance.write_dataset(pa.concat_tables([piece] * pieces), folder / "lance")
+    piece = make_table(np.random.default_rng(0).random((LARGE_VALUES // PIECES // dims, dims), "float32"))
+    lance.write_dataset(pa.concat_tables([piece] * PIECES), folder / "lance")
     piece = piece.cast(pa.schema({"id": pa.int64(), "vector": pa.list_(pa.float32())}))
     (folder / "rows").mkdir()
     pq.write_table(
-        pa.concat_tables([piece] * pieces), file := folder / "rows/0.parquet", FILE_ROWS, use_dictionary=False
+        pa.concat_tables([piece] * PIECES),
+        file := folder / "rows/0.parquet",
+        len(piece),
+        use_dictionary=False,
     )
     iceberg_table(folder, piece.schema).add_files([str(file)])
     yield folder
     shutil.rmtree(folder)
 
 
-def test_large_tables_stay_within_memory(large_tables):
+def test_large_tables_stay_within_memory(large_tables, dims):
     growth = {}
     for kind, opener in OPENERS.items():
         imports = "import numpy, nearjoin, pyarrow as pa, pyarrow.parquet as pq"
-        script = "\n".join([imports, opener, PRINT_GROWTH.format(dims=LARGE_DIMS)])
+        script = "\n".join([imports, opener, PRINT_GROWTH.format(dims=dims)])
         printed = subprocess.check_output([sys.executable, "-c", script], cwd=large_tables)
-        rows, growth[kind] = map(int, printed.split())
-        assert rows == LARGE_ROWS
+        rows, growth[kind] = map(int, printed.split()[-2:])  # After any progress bar of DuckDB's.
+        assert rows == LARGE_VALUES // PIECES // dims * PIECES
     # polars maps its file, whose pages count as resident, though the system can drop them at any time.
     growth["polars"] -= (large_tables / "rows/0.parquet").stat().st_size >> 20
     assert max(growth.values()) <= 300, growth
