@@ -6,8 +6,8 @@
 
 **Cause.** Such a job has no plan, and so no record.
 
-**Fix.** The leader answers from the submit that it holds. `cancel` still refuses, and the job still needs its client: a cancel that lived only in one leader's memory could be followed by a commit under the next. That needs a stored record of a job without a plan.
+**Fix.** The leader answers from the submit that it holds. [The cancel](bug-waiting-job-could-not-be-cancelled.md) came later.
 
-**Test.** `test_a_job_that_waits_for_workers_can_be_followed`. `test_a_job_that_waits_for_workers_can_be_cancelled` is expected to fail.
+**Test.** `test_a_job_that_waits_for_workers_can_be_followed`.
 
 **Cost.** None.

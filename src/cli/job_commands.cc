@@ -93,11 +93,13 @@ JobStatus Submit(Client& client, const std::string& job_id, const JobSettings& s
   return status;
 }
 
-JobStatus CancelAndWait(Client& client, const std::string& job_id, const Console& console) {
+JobStatus CancelAndWait(Client& client, const std::string& job_id, const Console& console,
+                        const JobSpec* submitted = nullptr) {
   ProgressLine progress;
-  return client.Cancel(job_id, [&](const JobStatus& latest) {
+  const auto show = [&](const JobStatus& latest) {
     if (!console.quiet) progress.Show(latest);
-  });
+  };
+  return client.Cancel(job_id, show, submitted);
 }
 
 void RunInProcess(const JobSettings& settings, Console& console) {
@@ -143,12 +145,12 @@ void RunOnCluster(const JobSettings& settings, Console& console) {
     console.Say("{}", job_id);
   } catch (const Interrupted&) {
     spdlog::warn("cancelling job {}; press Ctrl-C again to leave without waiting", job_id);
-    // A cancel that overtook the submit would find nothing, and the job would run.
-    if (!accepted && !client.Submit(
-                         job_id, settings.spec, settings.min_workers, [](const JobStatus&) { return false; },
-                         settings.schedule))
-      return console.Fail(ExitCode::kInterrupted, std::format("interrupted; job {} never started", job_id));
-    const JobStatus outcome = CancelAndWait(client, job_id, console);
+    // If the id is another job's, the submit is refused, and that job is left alone.
+    if (!accepted)
+      client.Submit(
+          job_id, settings.spec, settings.min_workers, [](const JobStatus&) { return false; },
+          settings.schedule);
+    const JobStatus outcome = CancelAndWait(client, job_id, console, accepted ? nullptr : &settings.spec);
     if (outcome.state() != JobStatus::CANCELLED) return ReportOutcome(outcome, console);
     console.Record(JobToJson(outcome));
     console.Fail(ExitCode::kInterrupted, std::format("interrupted; job {} was cancelled", job_id));

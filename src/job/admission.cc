@@ -156,6 +156,16 @@ std::optional<Admission> Readmit(Store& store, const std::string& state_url, con
   return admission;
 }
 
+Admission Forestall(Store& store, const Submission& submission) {
+  const Plan plan = BlankPlan(submission);
+  JobStatus ending = StatusOf(plan);
+  ending.set_state(JobStatus::CANCELLED);
+  Ledger(store, plan.state_url()).AcceptEnded(plan, ending);
+  if (auto winner = Readmit(store, plan.state_url(), plan.job_id())) return std::move(*winner);
+  throw Error(ErrorKind::kUnavailable,
+              std::format("the plan of job {} is stored, yet not found", plan.job_id()));
+}
+
 std::optional<Admission> Admit(Store& store, const Submission& submission, Pool& store_pool) {
   auto admission = Draft(store, submission, store_pool);
   if (admission && admission->is_draft) return Accept(store, admission->plan, store_pool);

@@ -42,6 +42,10 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
 Admission Accept(Store& store, const Plan& draft, Pool& store_pool);
 void Discard(Store& store, const Plan& draft, Pool& store_pool);
 
+// Ends a job as cancelled before it is accepted, by taking its id with a plan that has nothing to run. If an
+// acceptance comes first, this returns that job.
+Admission Forestall(Store& store, const Submission& submission);
+
 // Finds the job with this id. Unless it has ended, it is queued again, because its submit may have stopped
 // half way.
 std::optional<Admission> Readmit(Store& store, const std::string& state_url, const std::string& job_id);

@@ -89,6 +89,12 @@ Plan Ledger::Accept(const Plan& plan) const {
   return accepted;
 }
 
+// The ending goes first, since alone it counts for no other run, and the plan alone would be a job.
+void Ledger::AcceptEnded(const Plan& plan, const JobStatus& ending) const {
+  End(ending);
+  WriteOnce(plan.job_id(), kPlan, plan);
+}
+
 void Ledger::Enqueue(const std::string& job_id) const {
   try {
     store_.PutIfAbsent(state_url_ + "/queue/" + job_id, "");

@@ -19,6 +19,8 @@ class Ledger {
 
   // Stores and queues the plan, unless its job id has one already. Returns the one that counts.
   Plan Accept(const Plan& plan) const;
+  // Stores the plan in the same way, as that of a job which has ended.
+  void AcceptEnded(const Plan& plan, const JobStatus& ending) const;
   void Enqueue(const std::string& job_id) const;
   std::vector<std::string> QueuedJobs() const;
   // If the job was accepted with an opening, this is its real plan once that is stored.

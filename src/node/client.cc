@@ -260,10 +260,11 @@ JobStatus Client::Halt(const std::string& job_id) {
   return Call(std::move(request)).job();
 }
 
-JobStatus Client::Cancel(const std::string& job_id,
-                         const std::function<void(const JobStatus&)>& on_progress) {
+JobStatus Client::Cancel(const std::string& job_id, const std::function<void(const JobStatus&)>& on_progress,
+                         const JobSpec* submitted) {
   Request request;
   request.mutable_cancel()->set_job_id(job_id);
+  if (submitted != nullptr) *request.mutable_cancel()->mutable_spec() = *submitted;
   // A leader may be lost before it has stored the outcome, so the next one must be asked too.
   for (;;) {
     JobStatus status = Call(request).job();

@@ -37,7 +37,9 @@ class Client {
   // Stops the job in this process where it is, and it shows as queued. One that is already ending goes on.
   JobStatus Halt(const std::string& job_id);
   // Returns when the job has ended, as cancelled or otherwise.
-  JobStatus Cancel(const std::string& job_id, const std::function<void(const JobStatus&)>& on_progress);
+  // With the options that this client has `submitted`, that holds even for a job that is not accepted yet.
+  JobStatus Cancel(const std::string& job_id, const std::function<void(const JobStatus&)>& on_progress,
+                   const JobSpec* submitted = nullptr);
   ClusterStatus Survey();
 
   // Watches until the job has ended, telling `on_progress` about once a second.

@@ -6,6 +6,7 @@ Every path goes through HERE, so a node that starts in an empty folder is like o
 import shutil
 import signal
 import time
+from contextlib import suppress
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -215,17 +216,38 @@ def test_a_job_that_waits_for_workers_can_be_followed(nearjoin, cluster, join):
     assert follower.wait(60) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="such a job is not stored, so no record could hold its cancel")
-def test_a_job_that_waits_for_workers_can_be_cancelled(nearjoin, cluster, join):
-    nearjoin.start(*join, "--min-workers", 2, "--job-id", "night")
+def test_a_job_that_waits_for_workers_can_be_cancelled(nearjoin, cluster, join, tmp_path):
+    client = nearjoin.start(*join, "--min-workers", 2, "--job-id", "night")
     wait_until(lambda: waiting_jobs(cluster))
     nearjoin.run("cancel", "night", "--cluster", cluster.file)
+    assert client.wait(60) == CANCELLED
+    cluster.kill(cluster.leader())
+    cluster.add_worker()
+    nearjoin.run(*join, "--min-workers", 2, "--job-id", "night", code=CANCELLED)
+    assert not (tmp_path / "out").exists()
 
 
-def test_ctrl_c_drops_a_job_that_waits_for_workers(nearjoin, cluster, join, tmp_path):
-    client = nearjoin.start(*join, "--min-workers", 2)
+@pytest.mark.xfail(strict=True, reason="such a job is not stored, so it is dropped with its client")
+def test_a_job_that_waits_for_workers_goes_on_without_its_client(nearjoin, cluster, join):
+    client = nearjoin.start(*join, "--min-workers", 2, "--job-id", "night", "--detach")
+    wait_until(lambda: waiting_jobs(cluster))
+    client.kill()
+    with suppress(AssertionError):
+        wait_until(lambda: not waiting_jobs(cluster), 20)
+    cluster.add_worker()
+    nearjoin.run("wait", "night", "--cluster", cluster.file)
+
+
+def test_ctrl_c_cancels_a_job_that_waits_for_workers_for_good(nearjoin, cluster, join, tmp_path):
+    client = nearjoin.start(*join, "--min-workers", 2, "--job-id", "night")
     wait_until(lambda: waiting_jobs(cluster))
     client.send_signal(signal.SIGINT)
     assert client.wait(60) == INTERRUPTED
-    wait_until(lambda: not cluster.status()["jobs"])
+    wait_until(lambda: [job["state"] for job in cluster.status()["jobs"]] == ["cancelled"])
+    # A deposed leader that was accepting it finds the id taken, and leaves only this marker.
+    marker = next(tmp_path.rglob("leader.json")).parent / "queue/night"
+    marker.parent.mkdir(exist_ok=True)
+    marker.touch()
+    wait_until(lambda: not marker.exists())
+    nearjoin.run(*join, "--job-id", "night", code=CANCELLED)
     assert not (tmp_path / "out").exists()

@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from harness import INPUT, USAGE, wait_until
+from minio import Minio
 from oracle import make_table, read_rows
 from test_bad_nodes import SLOW, Job, address_of, needs_mounts, wait_until_scoring
 from test_upgrade import HERE, WRITTEN
@@ -284,6 +285,23 @@ def test_a_job_whose_log_is_read_only_says_so_and_lets_others_pass(
     defects.restart_with(cluster, leader, launcher=[])
     ending = ending_of(cluster)
     assert (ending["state"], ending["version"]) == ("committed", 1)
+
+
+def test_a_job_whose_output_is_silent_can_be_cancelled(
+    nearjoin, start_cluster, small_tables, endless_tables, tmp_path
+):
+    with Minio(tmp_path / "minio") as minio:
+        cluster = start_cluster(1, "--threads", 1, "--memory", "1G", env=minio.env)
+        submit(cluster, "join", *endless_tables, "--out", f"{minio.new_bucket()}/out", *NIGHT)
+        wait_until_scoring(nearjoin, cluster)
+        submit(cluster, "join", *small_tables, "--out", tmp_path / "next", "--job-id", "next")
+        minio.pause()
+        try:
+            cancel = nearjoin.start("cancel", "night", "--cluster", cluster.file)
+            assert cancel.wait(90) == 0
+            assert ending_of(cluster, "next")["state"] == "committed"
+        finally:
+            minio.resume()
 
 
 def test_a_job_of_too_many_tasks_is_refused(nearjoin, tmp_path):

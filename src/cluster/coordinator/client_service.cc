@@ -47,8 +47,7 @@ Detached ClientService::OnRequest(Address client, Request request) {
       if (!is_first) co_return;
       response = co_await Admit(pending->second);
     } else if (request.has_cancel()) {
-      // If the outcome cannot be stored, the client hears why, and that the job has not ended.
-      *response.mutable_job() = co_await Watch(request.cancel().job_id(), kWaitingAnswerSeconds, true);
+      *response.mutable_job() = co_await Cancel(request.cancel());
     } else {
       *response.mutable_job() =
           co_await Watch(request.watch().job_id(), request.watch().wait_ms() / 1000.0, false);
@@ -140,7 +139,8 @@ Future<std::optional<Admission>> ClientService::Draft(Pending& pending) {
     });
     // The client is told about once a second, and asks again. Once it stops, the job is dropped.
     pending.is_waiting = true;
-    for (double told_at = runtime_.Now(); pending.callers.empty() || !WhyWait(submit).empty();
+    for (double told_at = runtime_.Now();
+         pending.callers.empty() || !(pending.is_overtaken || WhyWait(submit).empty());
          co_await scope_.Sleep(kPollSoonSeconds)) {
       if (runtime_.Now() - told_at < kWaitingAnswerSeconds) continue;
       if (pending.callers.empty()) co_return std::nullopt;
@@ -148,6 +148,7 @@ Future<std::optional<Admission>> ClientService::Draft(Pending& pending) {
       told_at = runtime_.Now();
     }
     pending.is_waiting = false;
+    if (std::exchange(pending.is_overtaken, false)) continue;
     if (roster_.alive() == 0) {
       throw Error(
           ErrorKind::kUnavailable, "the job needs a worker, and the cluster has none",
@@ -177,7 +178,7 @@ Response ClientService::Waiting(const Pending& pending) const {
 std::vector<JobStatus> ClientService::WaitingJobs() const {
   std::vector<JobStatus> jobs;
   for (const Pending& pending : pending_ | std::views::values) {
-    if (pending.is_waiting) jobs.push_back(Waiting(pending).waiting());
+    if (pending.is_waiting && !pending.is_overtaken) jobs.push_back(Waiting(pending).waiting());
   }
   return jobs;
 }
@@ -195,6 +196,30 @@ QueuedJob* ClientService::Enqueue(Admission& admission) {
   return &job;
 }
 
+Future<JobStatus> ClientService::Cancel(Request::Cancel cancel) {
+  const std::string& job_id = cancel.job_id();
+  ValidateJobId(job_id);
+  for (const Pending& pending : pending_ | std::views::values) {
+    if (pending.is_waiting && pending.submit.job_id() == job_id && opinions_.state_is_confirmed())
+      *cancel.mutable_spec() = pending.submit.spec();
+  }
+  // Its client may ask the next leader, and an earlier one may be storing its plan. Only a record stops both.
+  if (cancel.has_spec() && queue_.Find(job_id) == nullptr && queue_.FindEnded(job_id) == nullptr) {
+    const Submission submission{.job_id = job_id,
+                                .spec = cancel.spec(),
+                                .state_url = queue_.state_url(),
+                                .submitted_us = runtime_.WallMicros(),
+                                .nonce = runtime_.Random()};
+    const Admission winner =
+        co_await scope_.Try([&store = runtime_.store(), submission] { return Forestall(store, submission); });
+    for (Pending& pending : pending_ | std::views::values)
+      pending.is_overtaken |= pending.submit.job_id() == job_id;
+    if (winner.ending && !queue_.Knows(job_id)) queue_.Remember(*winner.ending);
+  }
+  // If the outcome cannot be stored, the client hears why, and that the job has not ended.
+  co_return co_await Watch(job_id, kWaitingAnswerSeconds, true);
+}
+
 // Answers when the job ends, or after `seconds`.
 Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, bool cancels) {
   ValidateJobId(job_id);
@@ -209,7 +234,7 @@ Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, bool 
     for (const Pending& pending : pending_ | std::views::values) {
       if (admission || pending.submit.job_id() != job_id || (cancels && !pending.is_waiting)) continue;
       const JobStatus waiting = Waiting(pending).waiting();
-      // With no record to hold a cancel, its client could submit it to the next leader.
+      // No worker has confirmed the state folder, so a cancel there might not reach the next leader.
       if (cancels) {
         throw Error(ErrorKind::kUsage,
                     std::format("job '{}' is not accepted yet: it is {}", job_id, waiting.activity()),

@@ -39,6 +39,7 @@ class ClientService {
     double asked_at = 0;
     std::vector<Caller> callers;
     bool is_waiting = false;
+    bool is_overtaken = false;  // A cancel has given its id a plan.
   };
 
   Future<Response> Admit(Pending& pending);
@@ -49,6 +50,7 @@ class ClientService {
   Response Waiting(const Pending& pending) const;
   // The job in the queue, or nothing if it has ended.
   QueuedJob* Enqueue(Admission& admission);
+  Future<JobStatus> Cancel(Request::Cancel cancel);
   Future<JobStatus> Watch(std::string job_id, double seconds, bool cancels);
   void Send(const std::vector<Caller>& callers, const Response& response);
 

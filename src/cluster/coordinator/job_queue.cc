@@ -158,6 +158,22 @@ void JobQueue::NoteFault(QueuedJob& job, const Error& fault) {
   }
 }
 
+Detached JobQueue::NoteSilence(QueuedJob& job, const Error& silence) {
+  NoteFault(job, silence);
+  if (!GivesUp(job) || !job.commit) co_return;
+  const auto done = *job.commit;
+  const auto read = [ledger = Ledger(runtime_.store(), job.plan->state_url()), plan = job.plan] {
+    return ledger.ReadOutcome(*plan);
+  };
+  std::optional<Outcome> outcome;
+  try {
+    outcome = co_await scope_.Try(read);
+  } catch (const Error&) {
+    co_return;  // The silence is noted again.
+  }
+  if (outcome && outcome->status().state() == JobStatus::CANCELLED) done(outcome->status());
+}
+
 // If this leader has never seen the output, its own mount is probably missing. So the job waits, and fails
 // only when a client cancels it.
 bool JobQueue::IsLastTry(const QueuedJob& job) const {
@@ -201,11 +217,15 @@ Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome
   for (JobStatus status;; co_await scope_.Sleep(kStuckRetrySeconds)) {
     try {
       if (!HasEnded(status)) {
-        status = co_await scope_.Try(
-            [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan, proposal,
-             options = CommitOptions{runtime_.WallMicros(), IsLastTry(job), GivesUp(job)}] {
-              return nearjoin::Commit(store, *plan, *proposal, options, pool);
-            });
+        const auto commit = [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan,
+                             proposal,
+                             options = CommitOptions{runtime_.WallMicros(), IsLastTry(job), GivesUp(job)}] {
+          return nearjoin::Commit(store, *plan, *proposal, options, pool);
+        };
+        status = co_await scope_.Expect<JobStatus>([&](const auto& done) {
+          scope_.Try(Scope::Lane::kStore, 0, commit, job.commit.emplace(done),
+                     [done](const Error& error) { done.Fail(std::make_exception_ptr(error)); });
+        });
         if (!HasEnded(status)) throw Error(ErrorKind::kInput, status.store_fault());
         Report& report = *status.mutable_report();
         // Only the wall clock counts the time between an earlier leader's outcome and this commit.

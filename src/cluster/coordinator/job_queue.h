@@ -44,9 +44,10 @@ struct QueuedJob {
   // Its passing faults go on although the state folder answers. Jobs for other outputs then go first.
   bool is_held_up = false;
   double tried_at = 0;
-  double asked_workers_at = 0;              // Whether they see its output.
-  std::optional<Shortage> shortage;         // All other jobs go first.
-  std::vector<Future<>::Promise> watchers;  // Of its ending.
+  double asked_workers_at = 0;                       // Whether they see its output.
+  std::optional<Shortage> shortage;                  // All other jobs go first.
+  std::optional<Future<JobStatus>::Promise> commit;  // Ends the wait for its latest try at ending.
+  std::vector<Future<>::Promise> watchers;           // Of its ending.
 };
 
 class JobQueue {
@@ -81,6 +82,8 @@ class JobQueue {
   Detached End(QueuedJob& job, Outcome proposal);
   // Of its start or its ending.
   void NoteFault(QueuedJob& job, const Error& fault);
+  // A call to the output of a job that is ending has not returned. A cancel does not wait for it for long.
+  Detached NoteSilence(QueuedJob& job, const Error& silence);
   // Whether a fault of the job's output should now fail it, rather than wait for another coordinator.
   bool IsLastTry(const QueuedJob& job) const;
 

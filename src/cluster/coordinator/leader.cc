@@ -39,6 +39,10 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
           ledger.ReadProgress(*plan, store_pool)};
 }
 
+bool IsInOutput(const std::string& url, const Plan& plan) {
+  return IsWithin(url, plan.spec().out()) || IsWithin(url, PartRoot(plan));
+}
+
 }  // namespace
 
 Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const Roster& roster,
@@ -136,6 +140,16 @@ void Leader::Interrupt(QueuedJob& job) {
   running_.clear();
 }
 
+void Leader::WatchSilence(QueuedJob& job) {
+  if (alone_ || !job.is_ending || runtime_.Now() - job.tried_at < kStuckRetrySeconds) return;
+  for (const GuardedStore::Call& call : runtime_.store().CallsOlderThan(kSilentStoreSeconds)) {
+    if (!IsInOutput(call.url, *job.plan)) continue;
+    queue_.NoteSilence(
+        job, Error(ErrorKind::kUnavailable, std::format("the store does not answer about {}", call.url)));
+    return;
+  }
+}
+
 void Leader::WatchShortage(QueuedJob& job) {
   const double now = runtime_.Now();
   const bool runs = job.id() == running_ && scheduler_;
@@ -206,9 +220,7 @@ std::string Leader::WantedProbe() const {
   std::vector<GuardedStore::Call> hung = runtime_.store().CallsOlderThan(kBusyTakeOverSeconds);
   std::erase_if(hung, [](const auto& call) { return IsS3(call.url); });
   for (const auto& [job_id, job] : queue_.jobs()) {
-    const auto is_in_output = [&](const auto& call) {
-      return IsWithin(call.url, job.plan->spec().out()) || IsWithin(call.url, PartRoot(*job.plan));
-    };
+    const auto is_in_output = [&](const auto& call) { return IsInOutput(call.url, *job.plan); };
     if (job.stuck_since || (job_id == running_ && std::ranges::any_of(hung, is_in_output)))
       return ProbeUrl(*job.plan);
   }
@@ -268,7 +280,10 @@ void Leader::OnHeartbeat(const Address& worker) {
 }
 
 void Leader::Tick() {
-  for (QueuedJob& job : queue_.jobs() | std::views::values) WatchShortage(job);
+  for (QueuedJob& job : queue_.jobs() | std::views::values) {
+    WatchShortage(job);
+    WatchSilence(job);
+  }
   RunNext();
   if (scheduler_) scheduler_->Tick();
 }

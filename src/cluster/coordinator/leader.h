@@ -34,6 +34,7 @@ class Leader {
   void SetAside(QueuedJob& job, const Error& cause);
   // Takes the job off the workers, which keep what they hold until another one starts.
   void Interrupt(QueuedJob& job);
+  void WatchSilence(QueuedJob& job);
   void WatchShortage(QueuedJob& job);
   Detached Replan(QueuedJob& job);
   void OnProposal();
