@@ -18,7 +18,6 @@ gave every worker of 150 seeds a disk that the rule condemns, and counted those 
 | 0.3 | 10 | 18 |
 | 1 | 44 | 80 |
 
-A fleet whose disks are all that slow still pays this. Comparing each disk with the others' at the leader would spare
-it, and was not built: no sound disk is that slow.
+The leader now compares each disk with the others', which spares such a fleet (`bug-equally-slow-disks-took-turns.md`).
 
 Making a file counts as a call too, since a disk that hangs is likely to hang there first.

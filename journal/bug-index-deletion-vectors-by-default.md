@@ -11,7 +11,7 @@ Its other reader gave hidden rows in a third of its reads. A small index of a la
 An index that has them keeps the property, and works as before.
 
 **Tests.** `test_an_index_gets_no_deletion_vectors_unless_its_owner_asks`. The other tests of refreshes now set the property where they need vectors, and two
-thirds of the simulator's refreshes under faults have them. The fault run's indexes no longer get any.
+thirds of the simulator's refreshes under faults have them. So do half of the fault run's seeds.
 
 **Cost.** Removed rows lie in every run, so by default such a refresh rewrites the whole index. A base of 2M x 64 lost 2,000 rows of one file. On three cores, alternately:
 

@@ -8,4 +8,4 @@
 In each run that made some, 28 or more of 32 workers were idle, and the stripe's holders were ready, scoring, and had no store call: the rule for slow holders, working as meant.
 Two of six seeds had such a pair of holders, and the test's seed had happened not to.
 
-**Fix.** The run with the slow store has workers of equal speed, so nothing but the store can cause a copy. It still forbids every one, with the same seed and limits.
+**Fix.** The run with the slow store, and the undisturbed one that sets its time limit, have workers of equal speed, so nothing but the store can cause a copy. It still forbids every one, with the same seed and factor.

@@ -10,7 +10,7 @@ those of S3 come too far apart to count as one.
 **Fix.** A worker that has waited 10 s for the plan, or for its check of the stores, reports that as a trouble. The rule that benches a worker which has not
 begun then applies, and the tree forms without it.
 
-**Still open.** A share that hangs later in the job. Other workers take over the late tasks, but nobody names that worker.
+For a share that hangs later in the job, see `bug-hung-share-was-not-named.md`.
 
 **Test.** `test_the_first_worker_gets_no_answer_from_the_store`.
 

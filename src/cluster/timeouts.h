@@ -50,6 +50,11 @@ inline constexpr double kQuietSeconds = 2 * kBeatSeconds;
 inline constexpr double kPingSeconds = 2 * kQuietSeconds;
 // Longer than the silence limit, so that the leader loses a dead peer before anyone blames the link.
 inline double UnreachableSecondsAmong(double workers) { return 10 * HeartbeatSecondsAmong(workers); }
+// The ends of a broken link ping other peers for this long. Answers may queue for seconds behind rows.
+inline constexpr double kLinkCheckSeconds = 20 * kBeatSeconds;
+// For a link whose ends both reach most others. It may only be congested, so TCP first gets the time to give
+// up on its connection and to make another.
+inline constexpr double kBrokenLinkSeconds = 80 * kBeatSeconds;
 // A peer may get its orders a little later than its caller, who asks again at once when it is refused.
 inline constexpr double kRefusalSeconds = 2.5 * kTickSeconds;
 inline constexpr double kReminderSeconds = 8 * kBeatSeconds;

@@ -22,6 +22,12 @@ std::string FirstDifference(const std::vector<Match>& found, const std::vector<M
                      want == wanted.end() ? "nothing" : want->ToString());
 }
 
+// It has no other action, so it changes no rows.
+bool IsWithdrawal(const std::string& entry) {
+  auto action = nlohmann::json::parse(entry, nullptr, false);
+  return action.is_object() && action.size() == 1 && action["commitInfo"]["operation"] == "WITHDRAW";
+}
+
 }  // namespace
 
 Auditor::Auditor(World& world) : world_(world) {
@@ -54,6 +60,7 @@ void Auditor::ExpectAnything(const Job& job) {
 void Auditor::NoteSubmit(const std::string& job_id) {
   Record& job = jobs_.at(job_id);
   if (std::exchange(job.submitted, true)) return;
+  job.crashes_before = worker_crashes_;
   for (const auto& [other_id, other] : jobs_) {
     if (other.accepted) job.earlier.insert(other_id);
   }
@@ -102,7 +109,9 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
   std::string job_id;
   std::set<std::string> changed_partitions;
   bool removes_rows = false;
-  std::istringstream lines(world_.store.Get(entry_url).value());
+  const std::string entry = world_.store.Get(entry_url).value();
+  if (IsWithdrawal(entry)) return output.publishers.push_back("");
+  std::istringstream lines(entry);
   for (std::string line; std::getline(lines, line);) {
     const auto action = nlohmann::json::parse(line);
     const auto file = [&](const char* kind) { return out + "/" + action[kind]["path"].get<std::string>(); };
@@ -145,7 +154,8 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
   if (job.version) world_.Fail(std::format("{} has a second version", job_id));
   if (job.ending) world_.Fail(std::format("{} is published after its end was reported", job_id));
   for (const std::string& replaced : output.publishers) {
-    if (jobs_.at(replaced).partition == job.partition && jobs_.at(replaced).earlier.contains(job_id)) {
+    if (!replaced.empty() && jobs_.at(replaced).partition == job.partition &&
+        jobs_.at(replaced).earlier.contains(job_id)) {
       world_.Fail(
           std::format("{} replaces the result of {}, which was submitted after it", job_id, replaced));
     }
@@ -225,7 +235,8 @@ bool Auditor::Excuses(const Record& job, const Failure& failure) const {
       return failure.message().find("/in/") != std::string::npos &&
              (job.answers.size() != 1 || !job.answers.front());
     case ErrorKind::kUnavailable:
-      return worker_crashes_ >= kCrashesThatFailAJob;
+      return failure.message().find("workers died while") != std::string::npos &&
+             worker_crashes_ - job.crashes_before >= kCrashesThatFailAJob;
     default:
       return false;
   }

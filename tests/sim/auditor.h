@@ -70,6 +70,7 @@ class Auditor {
     size_t empty_inputs = 0;  // Of those answers, how many come from an empty input that it does not allow.
     Answer published;
     bool submitted = false;
+    int crashes_before = 0;         // Of workers, when it was first sent.
     std::set<std::string> earlier;  // Jobs that were acknowledged before this one was first sent.
     bool accepted = false;
     bool refused = false;
@@ -83,7 +84,7 @@ class Auditor {
 
   struct Output {
     bool is_one_file = false;
-    std::vector<std::string> publishers;                  // By version.
+    std::vector<std::string> publishers;                  // By version. Empty: a withdrawal.
     std::map<std::string, std::string> live_files;        // Each with its partition.
     std::map<std::string, std::string> deletion_vectors;  // The latest of each file.
     std::set<std::string> published_files;

@@ -41,6 +41,20 @@ void SpoilScratch(World& world, Machine& machine, Hazard hazard) {
   };
 }
 
+void SpoilStore(World& world, Machine& machine, Hazard hazard) {
+  int sound_calls = world.dice.Chance(0.2) ? 0 : static_cast<int>(world.dice.LogReal(1, 60));
+  machine.defects.on_store = [=, &world, &machine](Process& process) mutable {
+    if (sound_calls-- > 0) return;
+    world.timeline.Trace("{} meets {}", machine.address, HazardNames().at(hazard));
+    if (hazard == kStateLost) {
+      machine.defects.unmounted = kStateUrl;
+    } else {
+      world.on_defect(machine);
+      process.Await([](const auto& /*wake*/) {});
+    }
+  };
+}
+
 void Spoil(World& world, Machine& machine, Hazard hazard) {
   Dice& dice = world.dice;
   Defects& defects = machine.defects;
@@ -90,6 +104,9 @@ void Spoil(World& world, Machine& machine, Hazard hazard) {
         if (is_damaged && chance == 1) world.on_defect(machine);
       };
       break;
+    case kStoreHangs:
+    case kStateLost:
+      return SpoilStore(world, machine, hazard);
     default:
       Require(IsBadScratch(hazard), "the hazard of a bad node");
       SpoilScratch(world, machine, hazard);

@@ -1,5 +1,7 @@
 #include "sim/calm_auditor.h"
 
+#include "store/url.h"
+
 namespace nearjoin::sim {
 namespace {
 
@@ -9,8 +11,8 @@ constexpr double kPromptSeconds = 30;  // Beyond what the workers compute.
 
 // How long a job may go on after a worker has met this defect, and still end without having noticed.
 double SecondsToNotice(Hazard hazard) {
-  if (hazard == kScratchSlow) return 25;
-  return hazard == kFailingAllocations || hazard == kDamagingWorker ? 10 : 1;
+  if (hazard == kStoreHangs || hazard == kStateLost) return kPromptSeconds;
+  return hazard == kFailingAllocations || hazard == kDamagingWorker || hazard == kScratchSlow ? 10 : 1;
 }
 
 }  // namespace
@@ -42,6 +44,10 @@ void CalmAuditor::NoteDefect(const Address& worker, const std::string& job_id) {
 
 void CalmAuditor::CheckPlan(const Plan& plan) {
   waited_before_ = world_.WaitedSeconds();
+  // An index may lie among the inputs. A worker then meets its bad output only when asked about another job.
+  if ((hazard_ == kOutputUnmounted || hazard_ == kOutputReadOnly) &&
+      !IsWithin(plan.spec().out(), kOutputsUrl))
+    unaffected_jobs_.insert(plan.job_id());
   if (hazard_ != kSubmitDuringRestart || plan.fleet().workers() >= cast_.workers.size()) return;
   world_.Fail(std::format("{} is planned for {} of {} workers", plan.job_id(), plan.fleet().workers(),
                           cast_.workers.size()));
@@ -54,7 +60,7 @@ void CalmAuditor::CheckEnding(const JobStatus& status) {
   if (status.state() == JobStatus::FAILED && waited > kPromptSeconds) {
     world_.Fail(std::format("{} waits {:.0f} s before it fails", job_id, waited));
   }
-  if (status.state() != JobStatus::COMMITTED) return;
+  if (status.state() != JobStatus::COMMITTED || unaffected_jobs_.contains(job_id)) return;
   for (const auto& [worker, met_at] : defect_met_at_[job_id]) {
     const auto names_it = [&](const auto& entry) {
       return entry.worker() == worker && !entry.cause().empty();

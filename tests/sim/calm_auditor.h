@@ -30,6 +30,7 @@ class CalmAuditor {
   // For each job: when each bad worker first met its defect, and when the leader last gave orders.
   std::map<std::string, std::map<Address, double>> defect_met_at_;
   std::map<std::string, double> last_orders_at_;
+  std::set<std::string> unaffected_jobs_;
   double waited_before_ = 0;  // World::WaitedSeconds when a job was last accepted or ended.
 };
 

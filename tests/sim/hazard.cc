@@ -15,6 +15,8 @@ const std::map<Hazard, std::string>& HazardNames() {
                                                        {kFailingAllocations, "failing-allocations"},
                                                        {kOtherBuild, "other-build"},
                                                        {kDamagingWorker, "damaging-worker"},
+                                                       {kStoreHangs, "store-hangs"},
+                                                       {kStateLost, "state-lost"},
                                                        {kScratchFull, "scratch-full"},
                                                        {kScratchDamaged, "scratch-damaged"},
                                                        {kScratchSlow, "scratch-slow"},

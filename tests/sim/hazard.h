@@ -24,6 +24,9 @@ enum class Hazard : uint8_t {
   kFailingAllocations,
   kOtherBuild,
   kDamagingWorker,
+  // From some call to the store on.
+  kStoreHangs,
+  kStateLost,
   // Its scratch is bad from the start, or from some call on.
   kScratchFull,
   kScratchDamaged,

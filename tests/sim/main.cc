@@ -50,15 +50,15 @@ int Measure(const Scale& scale, const std::string& only) {
            std::string_view(trial.name).find(only) == std::string::npos;
   });
   Pool(trials.size()).ParallelFor(trials.size(), [&](size_t index) {
-    trials[index].figures = RunAtScale(scale, trials[index].blow, trials[index].share);
+    auto& [name, blow, share, run] = trials[index];
+    run = blow == Blow::kSlowStore ? RunWithSlowStore(scale) : RunAtScale(scale, blow, share);
   });
 
   const Figures& calm = trials.front().figures;
   for (auto& [name, blow, share, run] : trials) {
-    if (blow == Blow::kSlowStore) run.failure = CheckSlowStore(calm, run);
     if (blow == Blow::kKillQuarter || blow == Blow::kSilenceQuarter)
       run.failure = CheckLostQuarter(scale, run);
-    if (blow == Blow::kStopQuarter) run.failure = CheckGracefulStop(run);
+    if (blow == Blow::kStopQuarter) run.failure = CheckGracefulStop(scale, run);
   }
   std::cout << std::format(
       "{} stripes of {} in {} copies, blocks of {}, tiles of {:.0f} ms\n"

@@ -108,8 +108,9 @@ void Mishaps::MakeStateReadOnly() {
   });
   // A new job cannot be stored meanwhile. In a storm, the news of that may be long on its way.
   auditor_.AllowRefusals([this, start, until = end + (timing_.is_calm ? 1 : 60)](const Address& /*from*/,
-                                                                                 const Failure& /*failure*/) {
-    return start <= world_.timeline.now() && world_.timeline.now() <= until;
+                                                                                 const Failure& failure) {
+    return failure.message().find("Read-only file system") != std::string::npos &&
+           start <= world_.timeline.now() && world_.timeline.now() <= until;
   });
 }
 

@@ -124,6 +124,13 @@ BUGS = [
         "scratch-gone",
     ),
     Bug(
+        "a worker that waits for its plan without a word",
+        "src/cluster/worker/job_run.cc",
+        "  NoteSilentStore();\n",
+        "",
+        "store-hangs",
+    ),
+    Bug(
         "a stuck scratch that nobody watches",
         "src/cluster/worker/job_run.cc",
         "  scratch_watch_.Tick();\n",
@@ -146,14 +153,14 @@ BUGS = [
     ),
     Bug(
         "a state folder that is checked only at the start",
-        "src/cluster/coordinator/guarded_store.cc",
+        "src/cluster/guarded_store.cc",
         "if (!expected || store_.Get(",
         "if (!expected || !state_url_.empty() || store_.Get(",
         "coordinator-loses-state",
     ),
     Bug(
         "a state folder that only the election checks",
-        "src/cluster/coordinator/guarded_store.cc",
+        "src/cluster/guarded_store.cc",
         "if (IsGuarded()) RunProof(",
         "if (state_url_.empty()) RunProof(",
         "coordinator-loses-state",

@@ -85,8 +85,7 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
   double total_speed = 0;
   for (uint32_t number = 0; number < scale.workers; ++number) {
     const double drawn = world.dice.Real(2.0 / 3, 4.0 / 3) / (world.dice.Chance(0.02) ? 2 : 1);
-    // Slow holders rightly get help, so only among equal workers is an extra copy the store's doing.
-    const double speed = blow == Blow::kSlowStore ? 1 : drawn;
+    const double speed = scale.has_equal_workers ? 1 : drawn;
     total_speed += speed;
     world.Add(
         {.address = workers.emplace_back(std::format("w{}", number)),
@@ -102,7 +101,12 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
     scoring = *FindStep(plan, Step::SCORE);
   });
   std::map<TaskId, std::set<Address>> owners;
+  std::map<uint64_t, std::set<Address>> holders;  // Those that got each tile.
   world.on_delivery = [&](const Machine& to, const Message& message) {
+    if (message.peer().has_tile()) holders[message.peer().tile().key().visit()].insert(to.address);
+    // An owner withdraws a tile from a holder only if that still has it when another has answered.
+    if (const auto tile = holders.find(message.peer().withdraw().visit()); tile != holders.end())
+      figures.tiles_overtaken += tile->second.size() > 1 && tile->second.erase(to.address) > 0 ? 1 : 0;
     if (message.peer().has_question()) stand_in.NoteQuestion(message.peer().question());
     for (const Task& task : message.orders().tasks()) {
       if (task.step() >= scoring) owners[TaskId::Of(task)].insert(to.address);
@@ -144,11 +148,20 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
   return figures;
 }
 
-std::string CheckSlowStore(const Figures& calm, const Figures& slow) {
-  if (!slow.failure.empty()) return slow.failure;
-  if (slow.seconds > kSlowStoreFactor * calm.seconds) return "a slow store costs more than its share";
-  if (slow.counters.tasks_redone() > 0) return "a slow store causes tasks to be redone";
-  return slow.counters.stripes_reloaded() > 0 ? "a slow store causes extra copies" : "";
+Figures RunWithSlowStore(Scale scale) {
+  // Slow holders rightly get help, so only among equal workers is an extra copy the store's doing.
+  scale.has_equal_workers = true;
+  const Figures calm = RunAtScale(scale);
+  Figures slow = RunAtScale(scale, Blow::kSlowStore);
+  if (!slow.failure.empty()) return slow;
+  if (slow.seconds > kSlowStoreFactor * calm.seconds) {
+    slow.failure = "a slow store costs more than its share";
+  } else if (slow.counters.tasks_redone() > 0) {
+    slow.failure = "a slow store causes tasks to be redone";
+  } else if (slow.counters.stripes_reloaded() > 0) {
+    slow.failure = "a slow store causes extra copies";
+  }
+  return slow;
 }
 
 std::string CheckLostQuarter(const Scale& scale, const Figures& figures) {
@@ -158,10 +171,12 @@ std::string CheckLostQuarter(const Scale& scale, const Figures& figures) {
   return figures.counters.workers_lost() > scale.workers / 4 ? "a sound worker is lost" : "";
 }
 
-std::string CheckGracefulStop(const Figures& stopped) {
+std::string CheckGracefulStop(const Scale& scale, const Figures& stopped) {
   if (!stopped.failure.empty()) return stopped.failure;
   if (stopped.blocks_redone > 0) return "a graceful stop loses blocks";
-  return stopped.counters.tiles_redone() > 0 ? "a graceful stop loses tiles" : "";
+  if (stopped.counters.tiles_redone() > stopped.tiles_overtaken) return "a graceful stop loses tiles";
+  // The others have more to do, so a tile may be late by chance, but not one for each worker that stops.
+  return stopped.tiles_overtaken >= std::max(2U, scale.workers / 4) ? "a graceful stop holds up tiles" : "";
 }
 
 }  // namespace nearjoin::sim

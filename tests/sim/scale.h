@@ -17,6 +17,7 @@ struct Scale {
   bool sorted = false;  // The base, by cluster.
   // Otherwise each block asks one reader for its queries and not all, which is far quicker to simulate.
   bool may_group_queries = true;
+  bool has_equal_workers = false;  // Otherwise their speeds differ up to fourfold.
   uint64_t seed = 0;
   double link_bytes_per_second = kUnlimited;
   double store_bytes_per_second = kUnlimited;
@@ -53,7 +54,8 @@ struct Figures {
   double shipped_bytes = 0;  // Between machines, at their real sizes.
   double store_bytes = 0;
   uint64_t slow_downs = 0;
-  uint64_t blocks_redone = 0;  // The counters include reads that were redone.
+  uint64_t blocks_redone = 0;    // The counters include reads that were redone.
+  uint64_t tiles_overtaken = 0;  // Sent again for being late, while the first holder still had them.
   int sat_out = 0;
   Counters counters;
 };
@@ -61,11 +63,11 @@ struct Figures {
 // The blow falls at `share` of the ideal time. The result is checked against brute force.
 Figures RunAtScale(const Scale& scale, Blow blow = Blow::kNone, double share = 0);
 
-// Empty if the run with a tenth of the store's speed took at most ten times as long, and did no more work.
-std::string CheckSlowStore(const Figures& calm, const Figures& slow);
+// With a tenth of the store's speed. It fails if that takes over ten times as long, or makes more work.
+Figures RunWithSlowStore(Scale scale);
 // Empty if the leader stayed, lost just that quarter, and had no other worker sit out.
 std::string CheckLostQuarter(const Scale& scale, const Figures& figures);
 // Empty if workers that were asked to stop left no scoring to be done again.
-std::string CheckGracefulStop(const Figures& stopped);
+std::string CheckGracefulStop(const Scale& scale, const Figures& stopped);
 
 }  // namespace nearjoin::sim

@@ -40,7 +40,7 @@ constexpr const char* kMainOutput = "/out/main";
 bool MakesTasksFail(Hazard hazard) {
   using enum Hazard;
   return IsBadWorker(hazard) && hazard != kTooSmall && hazard != kOtherBuild && hazard != kDamagingWorker &&
-         hazard != kScratchSlow;
+         hazard != kScratchSlow && hazard != kStoreHangs;
 }
 
 class Scenario {

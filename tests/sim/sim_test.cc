@@ -1,9 +1,11 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include <numeric>
 #include <sstream>
 #include <thread>
 
+#include "base/pool.h"
 #include "cluster/timeouts.h"
 #include "sim/scale.h"
 #include "sim/scenario.h"
@@ -52,16 +54,22 @@ TEST_F(Simulator, FloorsKeepTheShuffleSmallOnASortedBase) {
 
 TEST_F(Simulator, LossesCostLittleMoreThanTheirShare) {
   const Scale scale{.workers = 32, .queries = 200'000};
-  const Figures calm = RunAtScale(scale);
-  ASSERT_EQ(calm.failure, "");
+  // One run's time depends by a tenth on which workers get the last blocks, so this is the mean of several.
   const auto seconds_after = [&](Blow blow, double share) {
-    const Figures figures = RunAtScale(scale, blow, share);
-    EXPECT_EQ(figures.failure, "");
-    return figures.seconds;
+    std::vector<double> seconds(8);
+    Pool(std::thread::hardware_concurrency()).ParallelFor(seconds.size(), [&](size_t seed) {
+      Scale seeded = scale;
+      seeded.seed = seed;
+      const Figures figures = RunAtScale(seeded, blow, share);
+      EXPECT_EQ(figures.failure, "");
+      seconds[seed] = figures.seconds;
+    });
+    return std::reduce(seconds.begin(), seconds.end()) / static_cast<double>(seconds.size());
   };
-  const double without_one = calm.seconds * scale.workers / (scale.workers - 1);
-  EXPECT_LE(seconds_after(Blow::kKillQuarter, 0.75), 1.2 * calm.seconds);
-  EXPECT_LE(seconds_after(Blow::kKillLeader, 0.5), calm.seconds + 10);
+  const double calm = seconds_after(Blow::kNone, 0);
+  const double without_one = calm * scale.workers / (scale.workers - 1);
+  EXPECT_LE(seconds_after(Blow::kKillQuarter, 0.75), 1.2 * calm);
+  EXPECT_LE(seconds_after(Blow::kKillLeader, 0.5), calm + 10);
   EXPECT_LE(seconds_after(Blow::kPauseWorker, 0.25), 1.1 * without_one);
   EXPECT_LE(seconds_after(Blow::kSlowWorker, 0.25), 1.1 * without_one);
 }
@@ -91,8 +99,8 @@ TEST_F(Simulator, ASlowStoreAndAGracefulStopCauseNoMoreScoring) {
                     .link_bytes_per_second = 200e6,
                     .store_bytes_per_second = 450e6,
                     .store_requests = 4800};
-  EXPECT_EQ(CheckSlowStore(RunAtScale(scale), RunAtScale(scale, Blow::kSlowStore)), "");
-  EXPECT_EQ(CheckGracefulStop(RunAtScale(scale, Blow::kStopQuarter, 0.5)), "");
+  EXPECT_EQ(RunWithSlowStore(scale).failure, "");
+  EXPECT_EQ(CheckGracefulStop(scale, RunAtScale(scale, Blow::kStopQuarter, 0.5)), "");
 }
 
 }  // namespace

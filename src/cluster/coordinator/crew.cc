@@ -15,10 +15,13 @@ namespace {
 
 constexpr uint32_t kRestartsThatSuspend = 2;
 constexpr double kLongestSuspensionShare = 0.25;
+constexpr double kFarSlower = 4;
 constexpr const char* kGarbles = "the rows that it sends arrive damaged: check its memory";
 constexpr const char* kIsCutOff = "it and other workers cannot exchange rows: check the network between them";
 
 bool Fits(const Heartbeat& worker, const Plan& plan) { return HasMemoryFor(plan, worker.memory_bytes()); }
+
+size_t FewOf(size_t workers) { return workers < 2 ? 0 : std::max<size_t>(1, workers / 3); }
 
 // A worker describes its use of the store only once it has the plan and has seen the job's stores.
 bool HasBegun(const Heartbeat& worker, const Plan& plan) {
@@ -116,35 +119,127 @@ void Crew::Examine(const Address& worker, const Heartbeat& latest, double now) {
   if (latest.draining() && !members_.contains(worker)) Dismiss(worker);
 }
 
-// Blames each broken link on the end that has had more of them. A peer that the leader has not heard lately
-// either is about to be lost, and says nothing about those that wait for it.
+const Heartbeat& Crew::HeartbeatOf(const Address& worker) const {
+  const Heartbeat& latest = roster_.members().at(worker).latest;
+  return latest.run_id() == plan_.run_id() ? latest : Heartbeat::default_instance();
+}
+
+// Nobody, if many wait: then the store is at fault.
+std::set<Address> Crew::Unanswered() const {
+  std::map<Address, double> waiting;
+  double longest_seconds = 0;
+  for (const auto& [worker, member] : roster_.members()) {
+    if (!member.alive) continue;
+    const Slowness& store = HeartbeatOf(worker).store_wait();
+    if (!store.complaint().empty()) waiting[worker] = store.seconds();
+    longest_seconds = std::max(longest_seconds, store.longest_ended_seconds());
+  }
+  std::set<Address> unanswered;
+  for (const auto& [worker, seconds] : waiting) {
+    if (waiting.size() <= FewOf(roster_.alive()) && seconds > kFarSlower * longest_seconds)
+      unanswered.insert(worker);
+  }
+  return unanswered;
+}
+
+void Crew::NoteAllDone() {
+  for (const Address& worker : Unanswered()) {
+    if (records_.contains(worker)) SitOut(worker, 0, HeartbeatOf(worker).store_wait().complaint());
+  }
+}
+
+// A fleet's disks are alike. If many are slow, sitting out in turn only adds to the delay.
+void Crew::SuspendSlow(const std::vector<const Address*>& able, double now) {
+  std::vector<double> stalls;
+  for (const Address* worker : able) {
+    const Heartbeat& latest = HeartbeatOf(*worker);
+    if (latest.has_scratch_wait()) stalls.push_back(latest.scratch_wait().seconds());
+  }
+  const std::set<Address> unanswered = Unanswered();
+  // Workers that are too small for this plan count too, since another plan could use their disks.
+  const size_t few = FewOf(roster_.alive());
+  // Any more workers than those few have disks that are no slower than this.
+  std::ranges::sort(stalls, std::greater());
+  const double usual_stall_seconds = stalls.size() > few ? stalls[few] : 0;
+  for (const Address* worker : able) {
+    if (records_.at(*worker).out_until > now) continue;
+    const Slowness& scratch = HeartbeatOf(*worker).scratch_wait();
+    const Slowness& store = HeartbeatOf(*worker).store_wait();
+    // The others may be making no calls only because they wait for this one.
+    const bool store_works = now - store_answered_at_ + kTroubleSeconds < store.seconds() ||
+                             store.seconds() > kSilentStoreSeconds + kLongTroubleSeconds;
+    if (!scratch.complaint().empty() && scratch.seconds() > kFarSlower * usual_stall_seconds) {
+      Suspend(*worker, scratch.complaint(), now);
+    } else if (unanswered.contains(*worker) && store.seconds() > kSilentStoreSeconds && store_works) {
+      Suspend(*worker, store.complaint(), now);
+    }
+  }
+}
+
+void Crew::NoteBrokenLinks(double now) {
+  const std::map<Link, double> before = std::exchange(broken_since_, {});
+  link_ends_.clear();
+  for (const Address& worker : members_) {
+    for (const Address& peer : HeartbeatOf(worker).unreachable()) {
+      if (!members_.contains(peer)) continue;
+      const auto known = before.find({worker, peer});
+      broken_since_[{worker, peer}] = known == before.end() ? now : known->second;
+      link_ends_.insert({worker, peer});
+    }
+  }
+}
+
+// Who complains says little, since a sound worker that waits for many has many broken links. What tells is
+// whom else each end reaches.
+const Address* Crew::CutOffEnd(const Link& link, double seconds) const {
+  const auto& [worker, peer] = link;
+  const auto signs = [&](const Address& end) {
+    return std::pair(HeartbeatOf(end).silent_share(), records_.at(end).broken_links.size());
+  };
+  if (records_.at(worker).was_cut_off != records_.at(peer).was_cut_off)
+    return records_.at(worker).was_cut_off ? &worker : &peer;
+  const bool is_clear = HeartbeatOf(worker).has_silent_share() && HeartbeatOf(peer).has_silent_share() &&
+                        (signs(worker).first > 0.5) != (signs(peer).first > 0.5);
+  if (!is_clear && seconds < kBrokenLinkSeconds) return nullptr;
+  return signs(worker) > signs(peer) ? &worker : &peer;
+}
+
+// A peer that the leader has not heard lately either is about to be lost, and says nothing about those that
+// wait for it.
 void Crew::SuspendBadlyLinked(double now, size_t most) {
   const auto is_heard = [&](const Address& worker) {
     return members_.contains(worker) && records_.at(worker).out_until <= now &&
            now - roster_.members().at(worker).heard_at < 2 * roster_.HeartbeatSeconds();
   };
-  std::vector<std::tuple<Address, Address, const char*>> links;
+  std::vector<std::pair<Link, const char*>> links;
   for (const Address& worker : members_) {
-    const Heartbeat& latest = roster_.members().at(worker).latest;
     const auto note = [&](const Address& peer, const char* cause) {
-      if (latest.run_id() != plan_.run_id() || !is_heard(worker) || !is_heard(peer)) return;
-      links.emplace_back(worker, peer, cause);
+      if (!is_heard(worker) || !is_heard(peer)) return;
+      links.emplace_back(Link(worker, peer), cause);
       records_.at(worker).broken_links.insert(peer);
       records_.at(peer).broken_links.insert(worker);
     };
-    for (const Address& peer : latest.garbled()) note(peer, kGarbles);
-    for (const Address& peer : latest.unreachable()) note(peer, kIsCutOff);
+    for (const Address& peer : HeartbeatOf(worker).garbled()) note(peer, kGarbles);
+    for (const Address& peer : HeartbeatOf(worker).unreachable()) note(peer, kIsCutOff);
   }
   const auto blame = [&](const Address& worker) { return records_.at(worker).broken_links.size(); };
   std::map<Address, const char*> culprits;
-  for (const auto& [worker, peer, cause] : links) {
+  for (const auto& [link, cause] : links) {
+    const auto& [worker, peer] = link;
     if (culprits.contains(worker) || culprits.contains(peer)) continue;
-    blame(worker) > blame(peer) ? culprits.emplace(worker, kIsCutOff) : culprits.emplace(peer, cause);
+    if (cause == kGarbles) {
+      blame(worker) > blame(peer) ? culprits.emplace(worker, kIsCutOff) : culprits.emplace(peer, cause);
+    } else if (const Address* end = CutOffEnd(link, now - broken_since_.at(link))) {
+      culprits.emplace(*end, cause);
+    }
   }
   // Many links that have no end in common are the network's fault.
   if (culprits.size() > most)
     std::erase_if(culprits, [&](const auto& each) { return blame(each.first) < 2; });
-  for (const auto& [worker, cause] : culprits | std::views::take(most)) Suspend(worker, cause, now);
+  for (const auto& [worker, cause] : culprits | std::views::take(most)) {
+    Suspend(worker, cause, now);
+    records_.at(worker).was_cut_off |= HeartbeatOf(worker).silent_share() > 0;
+  }
 }
 
 Crew::Changes Crew::Review(double now, bool others_reach_the_store) {
@@ -171,6 +266,9 @@ Crew::Changes Crew::Review(double now, bool others_reach_the_store) {
       Suspend(*worker, latest.trouble(), now);
     }
   }
+  if (others_reach_the_store) store_answered_at_ = now;
+  SuspendSlow(able, now);
+  NoteBrokenLinks(now);
   const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);
   if (!able.empty() && able.size() < fewest) Recall(fewest - able.size());
   if (able.size() > fewest)

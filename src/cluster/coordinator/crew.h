@@ -2,7 +2,8 @@
 //
 // A bad worker is out until some time, with a cause. An error is blamed on the machine that reports it until
 // other machines meet it too, so that machine is out until it restarts. It is out for a while if it keeps
-// restarting, cannot exchange rows with its peers, or is the only one that cannot reach the store.
+// restarting, cannot exchange rows with its peers, or fares far worse than the others with the store or its
+// scratch.
 #pragma once
 
 #include <functional>
@@ -35,6 +36,9 @@ class Crew {
   // It is no member, but may soon be one again.
   bool StandsBy(const Address& worker) const;
 
+  // It is one end of a broken link, so it should find out whom else it reaches.
+  bool ChecksLinks(const Address& worker) const { return link_ends_.contains(worker); }
+
   // Whether the members are too few to finish the job.
   bool IsShort(double now) const;
   // The living workers that have neither failed nor are in trouble, however small they are.
@@ -48,6 +52,8 @@ class Crew {
   bool NoteLost(const Address& worker) { return members_.erase(worker) > 0; }
   // `step` is that of the task which failed, and nothing if the worker failed to start the job.
   void NoteFailure(const Address& worker, const Failure& failure, std::optional<uint32_t> step = {});
+  // Every task is finished. A worker that still waits for the store has left its share to the others.
+  void NoteAllDone();
   // A worker that was asked to stop has handed over its work.
   void Dismiss(const Address& worker) { records_.at(worker).out_until = kUntilItRestarts; }
 
@@ -64,6 +70,8 @@ class Crew {
  private:
   static constexpr double kUntilItRestarts = std::numeric_limits<double>::infinity();
 
+  using Link = std::pair<Address, Address>;  // A worker, and a peer that does not answer it.
+
   struct Record {
     uint64_t incarnation = 0;
     double up_since = 0;
@@ -75,12 +83,20 @@ class Crew {
     std::optional<uint32_t> failed_step;
     bool may_be_recalled = false;
     std::set<Address> broken_links;  // Every peer that it has had a broken link with in this job.
+    bool was_cut_off = false;
   };
 
   void Examine(const Address& worker, const Heartbeat& latest, double now);
   void SitOut(const Address& worker, double until, const std::string& cause);
   void Suspend(const Address& worker, const std::string& cause, double now);
   void Recall(size_t wanted);
+  const Heartbeat& HeartbeatOf(const Address& worker) const;
+  // Those with a call to the store that is far older than any that has ended.
+  std::set<Address> Unanswered() const;
+  void SuspendSlow(const std::vector<const Address*>& able, double now);
+  void NoteBrokenLinks(double now);
+  // Nothing while that is not known.
+  const Address* CutOffEnd(const Link& link, double seconds) const;
   void SuspendBadlyLinked(double now, size_t most);
   // It takes part, and nothing is known to hold it up.
   bool IsWorking(const Address& worker, double now) const;
@@ -91,6 +107,9 @@ class Crew {
   std::function<void(const std::string&)> note_;
   std::map<Address, Record> records_;
   std::set<Address> members_;
+  std::map<Link, double> broken_since_;
+  std::set<Address> link_ends_;
+  double store_answered_at_ = 0;
 };
 
 }  // namespace nearjoin

@@ -1,7 +1,7 @@
 // The runtime that all parts of a coordinator get, so that none can reach the store past its guard.
 #pragma once
 
-#include "cluster/coordinator/guarded_store.h"
+#include "cluster/guarded_store.h"
 #include "cluster/runtime.h"
 
 namespace nearjoin {

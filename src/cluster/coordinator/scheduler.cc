@@ -153,9 +153,11 @@ void Scheduler::Hear(const Address& worker) {
   }
   if (!heartbeat.run_id().empty()) meter_.CountHeartbeat(worker, heartbeat, now);
   budget_.NoteUse(worker, heartbeat.store(), now);
-  if (!heartbeat.trouble().empty()) {
-    if (now - trouble_at_ > kReportedSeconds) hooks_.note(std::format("{}: {}", worker, heartbeat.trouble()));
-    trouble_ = heartbeat.trouble();
+  const std::string& trouble =
+      heartbeat.trouble().empty() ? heartbeat.scratch_wait().complaint() : heartbeat.trouble();
+  if (!trouble.empty()) {
+    if (now - trouble_at_ > kReportedSeconds) hooks_.note(std::format("{}: {}", worker, trouble));
+    trouble_ = trouble;
     trouble_at_ = now;
   }
 
@@ -401,6 +403,7 @@ Detached Scheduler::SaveProgress() {
 
 Detached Scheduler::CheckParts() {
   if (std::exchange(checking_parts_, true)) co_return;
+  crew_.NoteAllDone();
   const auto in_order = board_.receipts() | std::views::values;
   const auto receipts = std::make_shared<const std::vector<Receipt>>(in_order.begin(), in_order.end());
   const auto found =
@@ -451,6 +454,7 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     if (StepAt(plan_, step).keeping() == Step::FINDING && board_.IsSettled(step)) orders.add_findings(step);
   }
+  orders.set_checks_links(crew_.ChecksLinks(worker));
   orders.set_winds_down(MayLeave(worker));
   orders.set_store_slots(budget_.SlotsOf(worker));
   orders.set_store_is_busy(budget_.IsBusy(runtime_.Now()));

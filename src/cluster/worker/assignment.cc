@@ -22,9 +22,9 @@ Detached Assignment::Run(RunContext& context, FindingsRelay& relay, Shelf& shelf
   if (!step.has_pass()) {
     yield = co_await scope_.Expect<Yield>([&](const auto& done) {
       const auto run = [work = context.work, task, findings = relay.findings(), inputs = std::move(inputs),
-                        attempt = context.runtime.Random(), &store = context.runtime.store(),
+                        attempt = context.runtime.Random(), store = context.store,
                         &pool = context.runtime.store_pool()] {
-        if (work->plan().has_opening()) return RunOpeningTask(work->plan(), task, inputs, store, pool);
+        if (work->plan().has_opening()) return RunOpeningTask(work->plan(), task, inputs, *store, pool);
         return work->Run(task, findings, inputs, attempt);
       };
       step.reads_input()

@@ -10,6 +10,7 @@
 #include "plan/folders.h"
 #include "plan/steps.h"
 #include "planner/planner.h"
+#include "store/url.h"
 #include "table/packed_files.h"
 
 namespace nearjoin {
@@ -55,6 +56,8 @@ JobRun::JobRun(Runtime& runtime, const Orders& orders, KeptStripes kept, Hooks h
       orders_(orders),
       plan_relay_(context_, {}, {[this] { ReadPlan(); }, std::bind_front(&JobRun::Begin, this)}),
       scope_(runtime) {
+  context_.store =
+      std::make_shared<GuardedStore>(runtime.store(), orders.state_url(), GuardedStore::Role::kWorker);
   Tick();
 }
 
@@ -71,18 +74,20 @@ void JobRun::ReadPlan() {
 Detached JobRun::Begin(Batch packed_plan) {
   awaits_store_since_.reset();
   Runtime& runtime = context_.runtime;
-  const auto unpack = [resources = Resources{runtime.store(), runtime.pool(), runtime.scratch()},
-                       packed_plan] {
+  const auto unpack = [resources = Resources{*context_.store, runtime.pool(), runtime.scratch()},
+                       store = context_.store, packed_plan] {
     RequireSpareMemory();
     Plan plan;
     PackedFiles packed;
     Require(packed.ParseFromString(BytesIn(*packed_plan)) && Unpack(std::move(packed), plan),
             "a plan from a peer");
-    return std::make_shared<const Work>(std::move(plan), resources);
+    const auto both = std::make_shared<const std::pair<std::shared_ptr<Store>, Work>>(
+        std::piecewise_construct, std::tie(store), std::forward_as_tuple(std::move(plan), resources));
+    return std::shared_ptr<const Work>(both, &both->second);
   };
   context_.work = co_await scope_.Persist(unpack, context_.OnError());
   seconds_to_begin_ = runtime.Now() - started_at_;
-  kept_.checked_run == run_id() ? context_.store_gate.Open() : void(CheckStores());
+  kept_.checked_run == run_id() ? OpenGate(kept_.state_identity) : void(CheckStores());
   KeptStripes kept = UsesStripes() ? std::exchange(kept_, {}) : KeptStripes();
   if (kept.name != context_.plan().stripes_name()) kept = {};
   relay_.emplace(context_, std::move(kept.findings));
@@ -101,22 +106,41 @@ Detached JobRun::CheckStores() {
         go_on);
   });
   awaits_store_since_ = context_.runtime.Now();
-  co_await scope_.Persist(
-      [&store = context_.runtime.store(), work = context_.work] { RequireSharedStores(store, work->plan()); },
-      context_.OnError());
+  const auto check = [&store = context_.runtime.store(), work = context_.work] {
+    const std::string& state_url = work->plan().state_url();
+    auto identity = IsS3(state_url) ? std::nullopt : store.Get(IdentityUrl(state_url));
+    RequireSharedStores(store, work->plan());
+    return identity;
+  };
+  const auto identity = co_await scope_.Persist(check, context_.OnError());
   awaits_store_since_.reset();
-  if (context_.plan().has_opening()) kept_.checked_run = RunOf(context_.plan());
+  if (context_.plan().has_opening()) {
+    kept_.checked_run = RunOf(context_.plan());
+    kept_.state_identity = identity;
+  }
+  OpenGate(identity);
+}
+
+// A worker that loses the share later must neither report working files as missing, nor write them to its own
+// disk.
+void JobRun::OpenGate(const std::optional<std::string>& state_identity) {
+  if (state_identity) context_.store->Expect(*state_identity);
   context_.store_gate.Open();
 }
 
 KeptStripes JobRun::Kept() const {
-  if (!UsesStripes()) return kept_;
-  return {context_.plan().stripes_name(), relay_->findings().AboutStripes(context_.plan()),
-          holder_->ReadyStripes()};
+  KeptStripes kept = kept_;
+  if (UsesStripes())
+    kept = {context_.plan().stripes_name(), relay_->findings().AboutStripes(context_.plan()),
+            holder_->ReadyStripes()};
+  kept.store_was_silent = store_watch_.is_waiting() || SecondsAwaitingStore() > kLateTaskSeconds ||
+                          (store_was_silent_ && !context_.store_gate.is_open());
+  return kept;
 }
 
 void JobRun::Follow(Orders orders) {
   orders_ = std::move(orders);
+  context_.peers.CheckLinks(orders_.checks_links());
   if (has_begun()) Apply();
 }
 
@@ -206,6 +230,7 @@ void JobRun::Tick() {
   NoteSilentStore();
   if (!has_begun()) return;
   scratch_watch_.Tick();
+  store_watch_.Tick(*context_.store);
   relay_->Tick();
   holder_->Tick();
   for (auto& [task, assignment] : assignments_) {
@@ -214,11 +239,19 @@ void JobRun::Tick() {
   if (!relay_->Has(FindingForStripes(context_.plan()))) WarmUp();
 }
 
+double JobRun::SecondsAwaitingStore() const {
+  return awaits_store_since_ ? context_.runtime.Now() - *awaits_store_since_ : 0;
+}
+
 // A call to a share may neither fail nor return, and one to a bucket fails only after minutes. Until the
 // leader hears of it, this worker is given work, and those below it in the relay tree wait for the plan.
 void JobRun::NoteSilentStore() {
-  const double now = context_.runtime.Now();
-  if (now - awaits_store_since_.value_or(now) > kSilentStoreSeconds) context_.troubles.NoteSilence();
+  // Otherwise every job would wait as long for the same worker.
+  if (store_was_silent_ && SecondsAwaitingStore() > kLateTaskSeconds) {
+    context_.troubles.NoteSilence(kSilentStoreSeconds);
+  } else if (SecondsAwaitingStore() > kSilentStoreSeconds) {
+    context_.troubles.NoteSilence(0);
+  }
 }
 
 // While the fleet reads, cores and network are idle, so this is the time to connect to the peers.
@@ -254,6 +287,8 @@ void JobRun::Describe(Heartbeat& heartbeat) const {
   heartbeat.mutable_counters()->set_bytes_shipped(context_.peers.bytes_shipped());
   if (context_.store_gate.is_open()) *heartbeat.mutable_store() = context_.store_gate.Describe();
   heartbeat.set_is_swamped(context_.calls.is_swamped());
+  scratch_watch_.Describe(heartbeat);
+  store_watch_.Describe(heartbeat);
   shelf_->Describe(heartbeat);
   holder_->Describe(heartbeat);
   for (const auto& [task, assignment] : assignments_) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/hash.h"
 #include "cluster/timeouts.h"
 
 namespace nearjoin {
@@ -10,6 +11,8 @@ namespace {
 
 // A single damaged message is just sent again. Several in a row are reported, in the next few heartbeats.
 constexpr uint32_t kDamagedInARowToReport = 2;
+// Enough that a sample all but never takes a quarter of the workers for most of them.
+constexpr size_t kMostWitnesses = 64;
 
 }  // namespace
 
@@ -67,13 +70,38 @@ bool Peers::IsLost(const Address& peer, double since) {
   return IsUnreachable(peer);
 }
 
+void Peers::NotePong(const Address& peer) {
+  Contact& contact = contacts_[peer];
+  contact.ponged_at = runtime_.Now();
+  contact.is_reported = false;
+}
+
+void Peers::CheckLinks(bool is_on) {
+  if (!is_on) return witnesses_.clear();
+  if (!witnesses_.empty()) return;
+  checked_seconds_ = 0;
+  witnesses_ = routes().workers();
+  std::erase(witnesses_, runtime_.address());
+  std::ranges::sort(witnesses_, {},
+                    [seed = Hash(runtime_.address())](const Address& peer) { return Hash(peer, seed); });
+  witnesses_.resize(std::min(witnesses_.size(), kMostWitnesses));
+}
+
 void Peers::Tick() {
+  checked_seconds_ += kTickSeconds;
+  std::erase_if(witnesses_, [&](const Address& peer) { return !routes().TakesPart(peer); });
+  for (const Address& peer : witnesses_) Ping(peer);
   std::erase_if(quiet_ticks_, [&](const auto& quiet) {
     return runtime_.SilentFor(quiet.first) < kQuietSeconds || !routes().TakesPart(quiet.first);
   });
   for (auto& [peer, ticks] : quiet_ticks_) {
     ++ticks;
     Ping(peer);
+    contacts_[peer].is_reported |= IsUnreachable(peer);
+  }
+  for (auto& [peer, contact] : contacts_) {
+    if (contact.is_reported && !routes().TakesPart(peer)) contact.is_reported = false;
+    if (contact.is_reported) Ping(peer);
   }
 }
 
@@ -81,9 +109,14 @@ void Peers::Describe(Heartbeat& heartbeat) const {
   heartbeat.set_routes_name(log_.name());
   heartbeat.set_route_changes(log_.size());
   for (const auto& [peer, contact] : contacts_) {
-    if (IsUnreachable(peer)) heartbeat.add_unreachable(peer);
+    if (contact.is_reported) heartbeat.add_unreachable(peer);
     if (runtime_.Now() - contact.garbled_at < kReportedSeconds) heartbeat.add_garbled(peer);
   }
+  if (witnesses_.empty() || checked_seconds_ < kLinkCheckSeconds) return;
+  const auto silent = std::ranges::count_if(witnesses_, [&](const Address& peer) {
+    return runtime_.Now() - contacts_.at(peer).ponged_at >= kLinkCheckSeconds;
+  });
+  heartbeat.set_silent_share(static_cast<float>(silent) / static_cast<float>(witnesses_.size()));
 }
 
 }  // namespace nearjoin

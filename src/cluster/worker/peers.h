@@ -3,6 +3,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "cluster/route_log.h"
 
@@ -33,6 +34,9 @@ class Peers {
   // The peer was awaited, and has sent nothing for a second or more, in spite of a ping. Others are the
   // better choice until it answers one.
   bool IsSilent(const Address& peer) const;
+  void NotePong(const Address& peer);
+  // While this is on, it pings a sample of its peers, and reports how many stay silent.
+  void CheckLinks(bool is_on);
 
   void Tick();
   void Describe(Heartbeat& heartbeat) const;
@@ -42,6 +46,8 @@ class Peers {
   struct Contact {
     double declined_at = kNever;
     double pinged_at = kNever;
+    double ponged_at = kNever;
+    bool is_reported = false;  // As unreachable. Only a pong ends that, since a link may be cut one way.
     uint32_t damaged_in_a_row = 0;
     double garbled_at = kNever;
   };
@@ -56,6 +62,8 @@ class Peers {
   RouteLog log_{runtime_};
   std::map<Address, Contact> contacts_;
   std::map<Address, int> quiet_ticks_;  // Ticks leave out the worker's own pauses.
+  std::vector<Address> witnesses_;      // That sample.
+  double checked_seconds_ = 0;
   uint64_t bytes_shipped_ = 0;
 };
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <memory>
 
+#include "cluster/guarded_store.h"
 #include "cluster/latency.h"
 #include "cluster/worker/calls.h"
 #include "cluster/worker/store_gate.h"
@@ -29,7 +30,8 @@ struct RunContext {
   StoreGate store_gate;
   bool store_is_busy = false;
 
-  // All background work holds on to this, and so to the plan.
+  std::shared_ptr<GuardedStore> store;
+  // All background work holds on to this, and so to the plan and the store.
   std::shared_ptr<const Work> work;
   Counters counters;
   Latency tile_latency;  // From sending a tile to its result.

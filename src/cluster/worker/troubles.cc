@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "cluster/timeouts.h"
 #include "plan/status.h"
 
@@ -21,7 +23,7 @@ void Troubles::Note(const Error& error, std::optional<TaskId> task) {
   }
 }
 
-void Troubles::NoteSilence() {
+void Troubles::NoteSilence(double seconds) {
   if (failure_) return;
   if (!trouble_.empty() && runtime_.Now() - last_trouble_at_ <= kTroubleSeconds) {
     last_trouble_at_ = runtime_.Now();
@@ -29,6 +31,7 @@ void Troubles::NoteSilence() {
     Note(Error(ErrorKind::kUnavailable,
                "the store does not answer a worker: check its mounts and its network"));
   }
+  first_trouble_at_ = std::min(first_trouble_at_, runtime_.Now() - seconds);
 }
 
 void Troubles::Want(uint32_t step, std::optional<uint32_t> task) {

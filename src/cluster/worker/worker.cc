@@ -32,6 +32,8 @@ class Worker : public Node {
     } else if (message.has_ping()) {
       if (message.ping().epoch() == std::get<0>(followed_) && from == std::get<Address>(followed_))
         followed_at_ = runtime_.Now();
+    } else if (message.has_pong()) {
+      if (run_) run_->NotePong(from);
     } else if (message.has_peer() || message.has_routes()) {
       Route(from, std::move(message));
     }

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/crew.h"
 
+#include <ranges>
+
 #include "cluster/coordinator/small_job.h"
 
 namespace nearjoin {
@@ -121,20 +123,78 @@ TEST_F(CrewTest, AWorkerThatCannotReadThePlanSitsOutUntilItHas) {
 TEST_F(CrewTest, TheWorkerThatBrokenLinksShareSitsOut) {
   says["a"].add_unreachable("b");
   says["c"].add_unreachable("b");
-  EXPECT_THAT(MembersAt(1), ElementsAre("a", "c", "d"));
+  EXPECT_THAT(MembersAt(1), SizeIs(4));
+  EXPECT_THAT(MembersAt(1 + kBrokenLinkSeconds), ElementsAre("a", "c", "d"));
 }
 
 TEST_F(CrewTest, NobodySitsOutForANetworkThatIsBrokenAllOver) {
   says["a"].add_unreachable("b");
   says["c"].add_unreachable("d");
+  for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_silent_share(1);
   EXPECT_THAT(MembersAt(1), SizeIs(4));
+  EXPECT_THAT(MembersAt(100), SizeIs(4));
 }
 
 TEST_F(CrewTest, AWorkerThatBlamesOnePeerAfterAnotherSitsOutItself) {
   says["a"].add_unreachable("b");
-  EXPECT_THAT(MembersAt(1), ElementsAre("a", "c", "d"));
+  MembersAt(1);
+  EXPECT_THAT(MembersAt(30), ElementsAre("a", "c", "d"));
   says["a"].set_unreachable(0, "c");
+  MembersAt(40);
+  EXPECT_THAT(MembersAt(70), ElementsAre("b", "c", "d"));
+}
+
+TEST_F(CrewTest, TheEndThatReachesFewOthersSitsOutWhoeverComplains) {
+  says["a"].add_unreachable("b");
+  says["a"].add_unreachable("c");
+  EXPECT_THAT(MembersAt(1), SizeIs(4));
+  EXPECT_TRUE(crew.ChecksLinks("a") && crew.ChecksLinks("b") && !crew.ChecksLinks("d"));
+  says["a"].set_silent_share(0.25);
+  EXPECT_THAT(MembersAt(6), SizeIs(4));
+  says["b"].set_silent_share(0.75);
+  EXPECT_THAT(MembersAt(7), ElementsAre("a", "c", "d"));
+
+  // On its return it needs no second check.
+  for (const char* worker : {"a", "b"}) says[worker].clear_silent_share();
+  EXPECT_THAT(MembersAt(12), SizeIs(4));
+  EXPECT_THAT(MembersAt(13), ElementsAre("a", "c", "d"));
+}
+
+TEST_F(CrewTest, NobodySitsOutForLinksThatAreCongestedNowAndThen) {
+  for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_silent_share(0.25);
+  for (int now = 1; now < 100; ++now) {
+    if (now % 10 == 1) says["a"].add_unreachable("b");
+    if (now % 10 == 0) says["a"].clear_unreachable();
+    ASSERT_THAT(MembersAt(now), SizeIs(4));
+  }
+}
+
+TEST_F(CrewTest, ASlowScratchIsAWorkersOwnOnlyIfTheOthersAreFarQuicker) {
+  for (Heartbeat& heartbeat : says | std::views::values) {
+    heartbeat.mutable_scratch_wait()->set_seconds(1);
+    heartbeat.mutable_scratch_wait()->set_complaint("slow");
+  }
+  EXPECT_THAT(MembersAt(1), SizeIs(4));
+  says["b"].mutable_scratch_wait()->set_seconds(10);
+  EXPECT_THAT(MembersAt(2), ElementsAre("a", "c", "d"));
+  for (const char* worker : {"b", "c", "d"}) says[worker].clear_scratch_wait();
   EXPECT_THAT(MembersAt(10), ElementsAre("b", "c", "d"));
+}
+
+TEST_F(CrewTest, AnUnansweredCallIsAWorkersOwnOnlyIfTheOthersGetFarQuickerAnswers) {
+  const auto waits = [&](const char* worker) {
+    says[worker].mutable_store_wait()->set_seconds(12);
+    says[worker].mutable_store_wait()->set_complaint("no answer");
+  };
+  waits("d");
+  EXPECT_THAT(MembersAt(100, false), SizeIs(4));
+  waits("c");
+  EXPECT_THAT(MembersAt(101), SizeIs(4));
+  says["c"].clear_store_wait();
+  says["c"].mutable_store_wait()->set_longest_ended_seconds(8);
+  EXPECT_THAT(MembersAt(102), SizeIs(4));
+  says["c"].clear_store_wait();
+  EXPECT_THAT(MembersAt(103), ElementsAre("a", "b", "c"));
 }
 
 TEST_F(CrewTest, TheSenderOfDamagedRowsSitsOut) {

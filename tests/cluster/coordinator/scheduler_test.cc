@@ -178,9 +178,9 @@ TEST_F(SchedulerTest, ASilentQuarterCostsOneChangeToTheRoutesAndNoSoundWorker) {
 TEST_F(SchedulerTest, ASuspendedWorkerStandsByAndItsProductsServeAgainOnItsReturn) {
   ReadQueries();
   const Address keeper = *Routes().KeeperOf(kReading, 0);
-  says["d"].add_unreachable(keeper);
+  says["d"].add_garbled(keeper);
   Beat();
-  says["d"].clear_unreachable();
+  says["d"].clear_garbled();
   EXPECT_TRUE(OrdersFor(keeper).stands_by());
   EXPECT_EQ(OrdersFor(keeper).run_id(), plan.run_id());
   EXPECT_EQ(Routes().KeeperOf(kReading, 0), nullptr);

@@ -10,13 +10,10 @@ namespace {
 
 // What a worker reports after a minute of small reads, each of which takes so long.
 std::string TroubleWithReadsOf(double read_seconds) {
-  MemoryStore store;
-  ScriptedRuntime runtime("worker", store);
-  Troubles troubles(runtime, [] {});
   auto owned = std::make_unique<MemoryDisk>();
   MemoryDisk& disk = *owned;
   Scratch scratch(std::move(owned), kMiB);
-  ScratchWatch watch(scratch, troubles);
+  ScratchWatch watch(scratch);
   std::string bytes(100, 'a');
   ScratchFile file(scratch);
   file.Append(bytes);
@@ -29,11 +26,10 @@ std::string TroubleWithReadsOf(double read_seconds) {
   const ScratchFile::Extent whole{0, bytes};
   while (seconds < 60) file.Read({&whole, 1});
   Heartbeat heartbeat;
-  troubles.Describe(heartbeat);
-  return heartbeat.trouble();
+  watch.Describe(heartbeat);
+  return heartbeat.scratch_wait().complaint();
 }
 
-// A fleet of such disks would take turns at sitting out.
 TEST(ScratchWatch, ASpinningDiskThatSeeksForEveryRowIsSound) { EXPECT_EQ(TroubleWithReadsOf(0.02), ""); }
 
 TEST(ScratchWatch, ADiskThatHasAllButStoppedIsNamed) {

@@ -1,4 +1,4 @@
-// The store as a coordinator uses it.
+// The store as the nodes of a cluster use it.
 //
 // A share that is unmounted leaves an empty folder, where files seem absent and writes seem to succeed. So a
 // call under the state folder counts only if that has the expected identity before and after it.
@@ -24,7 +24,10 @@ class GuardedStore final : public Store {
     double seconds = 0;
   };
 
-  GuardedStore(Store& store, std::string state_url) : store_(store), state_url_(std::move(state_url)) {}
+  enum class Role : uint8_t { kCoordinator, kWorker };
+
+  GuardedStore(Store& store, std::string state_url, Role role = Role::kCoordinator)
+      : store_(store), state_url_(std::move(state_url)), role_(role) {}
 
   // Until this is called, the state folder is trusted.
   void Expect(std::string identity);
@@ -49,7 +52,7 @@ class GuardedStore final : public Store {
   // Oldest first.
   std::vector<Call> CallsOlderThan(double seconds) const;
 
-  // Under a state folder that fails its check, these throw kUnavailable: another coordinator may do better.
+  // Under a state folder that fails its check, these throw kUnavailable: another node may do better.
   std::vector<ObjectInfo> List(const std::string& folder) override;
   std::vector<std::string> ListNames(const std::string& folder) override;
   std::optional<ObjectInfo> Stat(const std::string& url) override;
@@ -72,6 +75,7 @@ class GuardedStore final : public Store {
 
   Store& store_;
   const std::string state_url_;
+  const Role role_;
   mutable std::mutex mutex_;
   std::optional<std::string> identity_;
   std::list<Call> calls_;

@@ -1,4 +1,4 @@
-#include "cluster/coordinator/guarded_store.h"
+#include "cluster/guarded_store.h"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -39,6 +39,11 @@ void GuardedStore::CheckIdentity() {
     return identity_;
   }();
   if (!expected || store_.Get(IdentityUrl(state_url_)) == expected) return;
+  if (role_ == Role::kWorker) {
+    throw Error(ErrorKind::kUsage,
+                std::format("a worker no longer finds the job's records in {}", state_url_),
+                "mount that folder again");
+  }
   throw Error(ErrorKind::kUsage, std::format("the coordinator no longer finds its records in {}", state_url_),
               "mount that folder again; if it was emptied or replaced on purpose, restart the coordinator");
 }
@@ -119,7 +124,8 @@ void GuardedStore::PutUnsynced(const std::string& url, std::string_view bytes) {
 
 bool GuardedStore::PutIfAbsent(const std::string& url, std::string_view bytes) {
   const bool is_new = Guard({url}, [&] { return store_.PutIfAbsent(url, bytes); });
-  if (!is_new || IsS3(url) || !IsGuarded()) return is_new;
+  // The leader looks for a worker's parts itself.
+  if (!is_new || IsS3(url) || !IsGuarded() || role_ == Role::kWorker) return is_new;
   // This write decides something. An output may have gone with the same share, and a share may have gone and
   // come back since the first check.
   if (!IsWithin(url, state_url_)) Prove();
