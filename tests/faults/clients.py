@@ -231,6 +231,8 @@ class Client:
         recipes = self._site.recipes
         index = f"{self._site.root}/out/index-{self._name}-{self._count}"
         for recipe in (recipes[name].with_index(index) for name in INDEX_STORY):
+            if recipe.hides_rows:
+                storage.once_reachable(lambda: storage.allow_deletion_vectors(index), FINISH_SECONDS)
             if recipe.command == "join":
                 self._finish(*self._new_job(recipe))
             elif not self._finish(*self._new_job(recipe, index)):

@@ -10,6 +10,7 @@ from typing import Any
 from tests.e2e.harness import CANCELLED, INPUT, SUPERSEDED, UNAVAILABLE, USAGE
 from tests.faults.record import (
     KILL_STORE,
+    NO_JOB,
     PATIENCE_SECONDS,
     PAUSE_STORE,
     STATE_READ_ONLY,
@@ -39,6 +40,7 @@ Checks = Iterator[tuple[bool, str]]
 STORE_IS_DOWN = re.compile(
     r"error sending request|body error|503 Service Unavailable|status 503|NETWORK_CONNECTION"
 )
+FILE_IS_GONE = re.compile(r"FileNotFoundError|not found|NoSuchKey|No such file", re.IGNORECASE)
 
 
 class Evidence:
@@ -75,17 +77,20 @@ class Evidence:
     def state_was_read_only(self, call: Call) -> bool:
         return self.overlaps(call, [STATE_READ_ONLY], STATE_WRITABLE)
 
-    def store_failed(self, read: Read) -> bool:
+    def store_was_unavailable(self, event: Call | Read) -> bool:
+        """A slow store turns requests away for the whole run."""
         is_slow = any(fault.name == STORE_IS_SLOW for fault in self.record.all(Fault))
-        is_down = self.overlaps(read, [KILL_STORE, PAUSE_STORE], STORE_RETURNS)
-        return (is_slow or is_down) and bool(STORE_IS_DOWN.search(read.error))
+        return is_slow or self.overlaps(event, [KILL_STORE, PAUSE_STORE], STORE_RETURNS)
+
+    def store_failed(self, read: Read) -> bool:
+        return self.store_was_unavailable(read) and bool(STORE_IS_DOWN.search(read.error))
 
     def expected(self, out: str, version: int) -> tuple[int, str] | None:
         """The rows and the digest of a version, in which each partition is that of its latest writer."""
         writers = self.histories.get(out, [])
-        if version >= len(writers) or not set(writers) <= set(self.jobs):
+        if version >= len(writers) or not set(writers) <= {*self.jobs, NO_JOB}:
             return None
-        jobs = (self.jobs[writer] for writer in writers[: version + 1])
+        jobs = (self.jobs[writer] for writer in writers[: version + 1] if writer != NO_JOB)
         latest = {job.partition: self.references[job.recipe] for job in jobs}
         digests = {partition: reference.digest for partition, reference in latest.items()}
         return sum(reference.rows for reference in latest.values()), digest_of_partitions(digests)
@@ -123,8 +128,7 @@ def finished_jobs_equal_the_undisturbed(evidence: Evidence) -> Checks:
 def reports_are_true(evidence: Evidence) -> Checks:
     for job, reply in evidence.ended("committed"):
         reference = evidence.references[job.recipe]
-        methods = {reference.method, "exact"} if reference.method == "approx" else {reference.method}
-        holds = reply["result_rows"] == reference.rows and reply["method"] in methods
+        holds = reply["result_rows"] == reference.rows and reply["method"] == reference.method
         yield holds, f"{job.id} reports {reply['result_rows']} rows by {reply['method']}"
 
 
@@ -136,7 +140,7 @@ def readers_see_whole_versions(evidence: Evidence) -> Checks:
             evidence.histories.get(read.out, [])
         )
         overlaps = any("0s" in c.words and c.start < read.end and read.start < c.end for c in cleans)
-        return read.latest and is_replaced and overlaps
+        return read.latest and is_replaced and overlaps and bool(FILE_IS_GONE.search(read.error))
 
     for read in evidence.reads:
         if read.error:
@@ -189,7 +193,10 @@ def each_committed_job_is_one_version(evidence: Evidence) -> Checks:
         found = [n for n, writer in enumerate(evidence.histories.get(job.out, [])) if writer == job.id]
         yield found == expected, f"{job.id} is {reply.get('state')} as {expected}, and wrote versions {found}"
     for out, writers in evidence.histories.items():
-        yield set(writers) <= set(evidence.jobs), f"{out} has versions that no client asked for: {writers}"
+        yield (
+            set(writers) <= {*evidence.jobs, NO_JOB},
+            f"{out} has versions that no client asked for: {writers}",
+        )
 
 
 def an_older_job_never_replaces_a_newer(evidence: Evidence) -> Checks:
@@ -199,7 +206,7 @@ def an_older_job_never_replaces_a_newer(evidence: Evidence) -> Checks:
     for job, reply in evidence.ended("superseded"):
         yield max(evidence.submitted(job), default=0) > reply["submitted_us"], f"nothing superseded {job.id}"
     for pair in evidence.record.all(InOrder):
-        writers = evidence.histories.get(evidence.jobs[pair.later].out, [])
+        writers = [w for w in evidence.histories.get(evidence.jobs[pair.later].out, []) if w != NO_JOB]
         yield writers[-1:] == [pair.later], f"{pair.later} came after {pair.earlier}, yet {writers} wrote"
 
 
@@ -254,7 +261,8 @@ def clients_ride_through_faults(evidence: Evidence) -> Checks:
             holds = evidence.state_was_read_only(call)
         elif call.exit_code == UNAVAILABLE and not state:
             # Without a cluster, the client itself needs the store.
-            holds = "--cluster" not in call.words or call.end - call.start >= PATIENCE_SECONDS
+            had_no_store = "--cluster" not in call.words and evidence.store_was_unavailable(call)
+            holds = had_no_store or call.end - call.start >= PATIENCE_SECONDS
         elif command == "cancel":
             holds = call.has_outcome and call.exit_code == (0 if state == "cancelled" else USAGE)
         elif command in ("status", "clean"):

@@ -40,6 +40,8 @@ class Recipe:
     queries: str = "queries.parquet"
     oracle: dict[str, Any] = field(default_factory=dict)
     """The same options, as `brute_force` takes them."""
+    hides_rows: bool = False
+    """The index's owner allows deletion vectors before this refresh."""
 
     @property
     def method(self) -> str:
@@ -212,7 +214,7 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
         index("index", 0),
         index("index-refresh", 1),
         join("approx-indexed", "delta", 5, version(1), probing),
-        index("index-after-delete", 2),
+        replace(index("index-after-delete", 2), hides_rows=seed % 4 >= 2),
         join("exact-indexed", "delta", 5, version(2)),
     ]
     return {recipe.name: recipe for recipe in recipes}

@@ -9,6 +9,8 @@ from typing import Any, TypeVar
 FORMAT_VERSION = 1
 RECORD_NAME = "record.jsonl"
 PATIENCE_SECONDS = 60
+NO_JOB = ""
+"""In a history, a version that must change no rows: a failed job's withdrawal, or a new table property."""
 """How long each client is told to wait for a leader."""
 KILL_STORE, PAUSE_STORE, STORE_RETURNS = "kill store", "pause store", "store returns"
 STORE_IS_SLOW = "slow store"

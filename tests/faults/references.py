@@ -66,10 +66,12 @@ def make_references(nearjoin: Nearjoin, tables: Tables, recipes: dict[str, Recip
         index = f"{folder}/index"
         for name, recipe in recipes.items():
             out = index if recipe.method == "index" else f"{folder}/{name}"
+            if recipe.hides_rows:
+                storage.allow_deletion_vectors(out)
             report = nearjoin.json(*recipe.with_index(index).arguments(out), "--threads", 1)
             result = storage.rows_of(storage.open_table(out))
             flaws = list(FIND_FLAWS[recipe.method](recipe, *tables.of(recipe), result))
             digest = storage.digest(result)
             yield Reference(
-                name, recipe.method, result.num_rows, digest, flaws[:FLAWS_KEPT], report["bytes_read"]
+                name, report["method"], result.num_rows, digest, flaws[:FLAWS_KEPT], report["bytes_read"]
             )

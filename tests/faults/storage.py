@@ -14,10 +14,10 @@ import pyarrow.compute as pc
 import pyarrow.fs
 import pyarrow.parquet as pq
 from deltalake import DeltaTable
-from deltalake.exceptions import TableNotFoundError
+from deltalake.exceptions import DeltaError, TableNotFoundError
 
 from tests.e2e.oracle import live_rows
-from tests.faults.record import Read, digest_of_partitions, is_one_file
+from tests.faults.record import NO_JOB, Read, digest_of_partitions, is_one_file
 
 Row = tuple[Any, ...]
 Result = TypeVar("Result")
@@ -68,7 +68,7 @@ def once_reachable(action: Callable[[], Result], seconds: float) -> Result:
     while True:
         try:
             return action()
-        except OSError:
+        except (OSError, DeltaError):
             if time.time() > deadline:
                 raise
             time.sleep(0.2)
@@ -76,6 +76,10 @@ def once_reachable(action: Callable[[], Result], seconds: float) -> Result:
 
 def open_table(url: str, version: int | None = None) -> DeltaTable:
     return DeltaTable(url, version=version, storage_options=delta_options(url))
+
+
+def allow_deletion_vectors(url: str) -> None:
+    open_table(url).alter.set_table_properties({"delta.enableDeletionVectors": "true"})
 
 
 def rows_of(delta: DeltaTable) -> pa.Table:
@@ -151,4 +155,9 @@ def jobs_by_version(url: str) -> list[str]:
     except TableNotFoundError:
         return []
     # The log names a job by its id and a random suffix.
-    return [commit["nearjoinJobId"].rpartition("-")[0] for commit in commits]
+    return [
+        NO_JOB
+        if commit["operation"] in ("WITHDRAW", "SET TBLPROPERTIES")
+        else commit["nearjoinJobId"].rpartition("-")[0]
+        for commit in commits
+    ]
