@@ -155,15 +155,35 @@ std::span<const uint32_t> Deal::PartsOf(uint32_t list) const {
   return list < parts_of_list_.size() ? parts_of_list_[list] : std::span<const uint32_t>();
 }
 
+std::pair<uint32_t, uint32_t> Deal::PartsBetween(uint64_t first, uint64_t last) const {
+  const auto parts = stored_.part_of_run().begin();
+  const auto [lowest, highest] = std::minmax_element(parts + RunOf(first), parts + RunOf(last) + 1);
+  return {*lowest, *highest};
+}
+
 Selection Deal::SelectPart(uint32_t part) const {
+  return SelectParts([&](uint32_t other) { return other == part; });
+}
+
+Selection Deal::SelectParts(const std::function<bool(uint32_t)>& is_wanted) const {
   Selection selection;
   for (int run = 0; run < stored_.first_keys_size(); ++run) {
-    if (stored_.part_of_run(run) != part) continue;
-    Selection::Range& range = *selection.add_ranges();
-    range.set_first(stored_.first_keys(run));
-    range.set_last(LastKeyOf(run));
+    if (!is_wanted(stored_.part_of_run(run))) continue;
+    if (run == 0 || !is_wanted(stored_.part_of_run(run - 1)))
+      selection.add_ranges()->set_first(stored_.first_keys(run));
+    selection.mutable_ranges()->rbegin()->set_last(LastKeyOf(run));
   }
   return selection;
+}
+
+std::vector<uint32_t> Deal::Bundle(uint32_t bundles) const {
+  std::vector<uint32_t> bundle_of_part(stored_.parts());
+  std::vector<bool> is_bundled(stored_.parts());
+  for (uint64_t bundled = 0; const uint32_t part : stored_.part_of_run()) {
+    if (!is_bundled[part]) bundle_of_part[part] = bundled++ * bundles / stored_.parts();
+    is_bundled[part] = true;
+  }
+  return bundle_of_part;
 }
 
 bool Deal::IsComplete(uint32_t part, std::span<const std::span<const uint64_t>> keys) const {

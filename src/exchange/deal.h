@@ -49,7 +49,12 @@ class Deal {
   uint32_t PartOf(uint64_t key) const;
   // The parts that hold some of the list's rows. There are none if the list is empty.
   std::span<const uint32_t> PartsOf(uint32_t list) const;
+  // The lowest and the highest part that has any of these keys.
+  std::pair<uint32_t, uint32_t> PartsBetween(uint64_t first, uint64_t last) const;
   Selection SelectPart(uint32_t part) const;
+  Selection SelectParts(const std::function<bool(uint32_t part)>& is_wanted) const;
+  // Shares out the parts evenly, in the order of their first keys. Returns the bundle of each.
+  std::vector<uint32_t> Bundle(uint32_t bundles) const;
 
   // The tallies of the pieces into which lists are split.
   const Selection& SelectPieces() const { return pieces_; }

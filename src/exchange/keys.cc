@@ -56,24 +56,46 @@ void ListCounts::AddKeys(std::span<const uint64_t> keys) {
   for (const uint64_t key : keys) Add(ListOfKey(key), 1, static_cast<uint32_t>(key));
 }
 
-// In a batch of counts, a key holds the list and its checksum.
+ListCounts ListCounts::OfRows(const Batch& listed) {
+  ListCounts counts;
+  const auto keys = KeysOf(*listed);
+  counts.AddKeys(keys);
+  const Batch others = DropColumns(listed, 0, 1);
+  const auto has_one_size = [](const auto& field) { return arrow::is_fixed_width(field->type()->id()); };
+  if (keys.empty() || std::ranges::all_of(others->schema()->fields(), has_one_size)) return counts;
+  const uint64_t vector_bytes = BytesOfEachRow(*KeepColumns(listed, 0, 1)->Slice(0, 1)).front();
+  counts.bytes.resize(counts.rows.size());
+  for (size_t row = 0; const uint64_t bytes : BytesOfEachRow(*others))
+    counts.bytes[ListOfKey(keys[row++])] += vector_bytes + bytes;
+  return counts;
+}
+
+// A batch of counts has the rows, any bytes, and a key that holds the list and its checksum.
 void ListCounts::AddBatch(const arrow::RecordBatch& counts) {
   const auto sizes = ValuesOf<uint32_t>(counts, 0);
   const auto keys = KeysOf(counts);
   for (size_t row = 0; row < keys.size(); ++row)
     Add(ListOfKey(keys[row]), sizes[row], static_cast<uint32_t>(keys[row]));
+  if (counts.num_columns() == 2) return;
+  bytes.resize(rows.size());
+  for (size_t row = 0; const uint64_t of_list : ValuesOf<uint64_t>(counts, 1))
+    bytes[ListOfKey(keys[row++])] += of_list;
 }
 
 Batch ListCounts::ToBatch() const {
   std::vector<uint32_t> sizes;
+  std::vector<uint64_t> weights;
   std::vector<uint64_t> keys;
   for (uint64_t list = 0; list < rows.size(); ++list) {
     if (rows[list] == 0) continue;
     Require(rows[list] <= UINT32_MAX, "one worker to have under 2^32 rows of a list");
     sizes.push_back(rows[list]);
+    weights.push_back(BytesOf(list));
     keys.push_back(list << 32 | checksums[list]);
   }
-  return WithKeys(nearjoin::ToBatch({ToArray(std::move(sizes))}), std::move(keys));
+  arrow::ArrayVector columns{ToArray(std::move(sizes))};
+  if (!bytes.empty()) columns.push_back(ToArray(std::move(weights)));
+  return WithKeys(nearjoin::ToBatch(std::move(columns)), std::move(keys));
 }
 
 }  // namespace nearjoin

@@ -34,6 +34,10 @@ Selection SelectShare(Selection::Table table, uint32_t part, uint32_t parts, uin
 struct ListCounts {
   std::vector<uint64_t> rows;
   std::vector<uint32_t> checksums;
+  std::vector<uint64_t> bytes;  // Empty where all rows have one size.
+
+  // Their first column has the vectors.
+  static ListCounts OfRows(const Batch& listed);
 
   void AddKeys(std::span<const uint64_t> keys);
   void AddBatch(const arrow::RecordBatch& counts);
@@ -42,6 +46,7 @@ struct ListCounts {
   void Add(uint32_t list, uint64_t count, uint32_t checksum);
   // The rows and the checksum.
   std::pair<uint64_t, uint32_t> Of(uint32_t list) const;
+  uint64_t BytesOf(uint32_t list) const { return list < bytes.size() ? bytes[list] : 0; }
 };
 
 }  // namespace nearjoin

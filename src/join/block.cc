@@ -126,14 +126,13 @@ Role::Share ShareIn(const Plan& plan, const Step& step, const Findings& findings
   return few_leave && step.resumes() ? Role::kNarrowed : Role::kWhole;
 }
 
-// A pass is a region of whole lists.
+// The passes that hold the queries' own lists, and any between those.
 HomePasses HomeOf(const Plan& plan, const Findings& findings, const Selection& queries) {
   const auto& ranges = queries.ranges();
   if (plan.layout().passes() <= 1 || ranges.empty()) return {};
-  const auto pass_of = [&](uint64_t key) {
-    return findings.base_deal->PartOf(key) / plan.layout().stripes();
-  };
-  return {pass_of(ranges.begin()->first() >> 32 << 32), pass_of(ranges.rbegin()->last() | UINT32_MAX) + 1};
+  const auto [first, last] = findings.base_deal->PartsBetween(ranges.begin()->first() >> 32 << 32,
+                                                              ranges.rbegin()->last() | UINT32_MAX);
+  return {first / plan.layout().stripes(), last / plan.layout().stripes() + 1};
 }
 
 }  // namespace

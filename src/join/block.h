@@ -13,6 +13,9 @@
 
 namespace nearjoin {
 
+// A deal leaves some blocks so many times larger than the mean.
+inline constexpr double kLargestBlock = 1.25;
+
 struct Block {
   Rows queries;  // They have their keys, and the same order in every attempt and pass.
   Candidates best;

@@ -6,11 +6,15 @@
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "exchange/even_bytes.h"
 
 namespace nearjoin {
 namespace {
 
 constexpr uint32_t kChunksPerEarlyOne = 8;
+// In bytes, as multiples of the mean. The plan has room for the first. An early deal needs some to spare.
+constexpr double kLargestStripe = 9.0 / 8;
+constexpr double kLargestStripeDealt = 1.1;
 // A list is under-counted if it has so many times more of the sample than of the first chunks.
 constexpr double kUndercounted = 3;
 // Shipping a query to a stripe costs about as much as so many pairs.
@@ -19,7 +23,9 @@ constexpr double kPairsPerVisit = 30'000;
 constexpr double kVisitsWorthTheCounts = 30;
 
 StoredDeal DealBy(const Layout& layout, const ListCounts& counts) {
-  return Deal::Make(counts, layout.stripes() * layout.passes(), layout.runs_per_stripe(), layout.passes());
+  return WithEvenBytes(
+      Deal::Make(counts, layout.stripes() * layout.passes(), layout.runs_per_stripe(), layout.passes()),
+      counts, kLargestStripeDealt);
 }
 
 std::vector<float> AsMultiplesOfMean(const std::vector<double>& loads) {
@@ -51,7 +57,8 @@ StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCount
 StoredDeal DealFinally(const Plan& plan, const Findings& findings, const ListCounts& counts) {
   if (findings.early_deal) {
     StoredDeal kept = Deal::Recount(findings.early_deal->stored(), counts);
-    if (std::ranges::max(Deal(kept).RowsOfParts()) <= static_cast<double>(plan.layout().most_stripe_rows()))
+    if (std::ranges::max(Deal(kept).RowsOfParts()) <= static_cast<double>(plan.layout().most_stripe_rows()) &&
+        BytesOfLargestPart(kept, counts) <= kLargestStripe)
       return kept;
   }
   return DealBy(plan.layout(), counts);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "join/block.h"
 #include "kernel/shard.h"
 #include "planner/table_placing.h"
 
@@ -26,8 +27,7 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
   const auto& [shape, fleet, tuning, working_bytes, holding_bytes, reads] = budget;
   const auto neighbours = static_cast<double>(shape.neighbours());
   const double candidates = neighbours * (kCandidateBytes - 8 + shape.label_bytes());
-  // A deal leaves some blocks larger than planned.
-  const double rows = layout.block_rows() * (layout.groups_queries() ? 1.25 : 1);
+  const double rows = layout.block_rows() * (layout.groups_queries() ? kLargestBlock : 1);
   const double span = std::min<double>(rows, layout.span_rows());
   const double result = rows * (candidates + neighbours * shape.query_attribute_bytes);
   const double part =

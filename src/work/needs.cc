@@ -58,10 +58,8 @@ Need Needs::QueriesOf(const Step& step, uint32_t block, const Findings& findings
   if (step.kind() == Step::ANSWER_SAMPLE)
     return AllOf(reading, SelectShare(Selection::SAMPLE, block, step.tasks(), LastSampleKey(plan_)));
   if (const auto bundling = FindStep(plan_, Step::BUNDLE_QUERIES)) {
-    // A block is one run of the deal, or none. A bundle is some consecutive runs.
-    const auto& groups = findings.query_deal->stored().part_of_run();
-    const uint64_t run = std::ranges::find(groups, group_of_block_[block]) - groups.begin();
-    const auto bundle = static_cast<uint32_t>(run * plan_.layout().query_bundles() / group_of_block_.size());
+    const uint32_t bundle =
+        findings.query_deal->Bundle(StepAt(plan_, *bundling).tasks())[group_of_block_[block]];
     return {*bundling, {bundle}, findings.query_deal->SelectPart(group_of_block_[block])};
   }
   if (plan_.layout().groups_queries())
@@ -137,17 +135,9 @@ std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
     case Step::DEAL_EARLY:
       return CountsFor(task, findings);
     case Step::BUNDLE_QUERIES: {
-      const auto& first_keys = findings.query_deal->stored().first_keys();
-      const auto first_run = [&](uint64_t bundle) {
-        return static_cast<int>(DivideUp(bundle * group_of_block_.size(), step.tasks()));
-      };
-      const int first = first_run(task.index());
-      const int end = first_run(task.index() + 1);
-      // The deal may have fewer runs than there are blocks.
-      if (first >= first_keys.size()) return from(Step::READ_QUERIES, Selection());
-      return from(Step::READ_QUERIES,
-                  SelectRange(Selection::ROWS, first_keys[first],
-                              end < first_keys.size() ? first_keys[end] - 1 : UINT64_MAX));
+      const std::vector<uint32_t> bundles = findings.query_deal->Bundle(step.tasks());
+      return from(Step::READ_QUERIES, findings.query_deal->SelectParts(
+                                          [&](uint32_t group) { return bundles[group] == task.index(); }));
     }
     case Step::CHECK_IDS:
       return from(Step::READ_QUERIES, SelectShare(Selection::IDS, task.index(), step.tasks()));

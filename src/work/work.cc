@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "exchange/even_bytes.h"
 #include "index/index_planner.h"
 #include "index/index_writer.h"
 #include "index/row_matching.h"
@@ -34,8 +35,7 @@ Yield YieldOf(Product product, Receipt receipt = {}) {
 Yield YieldOf(const Batch& rows) { return YieldOf(Product{{Selection::ROWS, KeyedRows(rows)}}); }
 
 Product WithCounts(const Batch& listed) {
-  ListCounts counts;
-  counts.AddKeys(KeysOf(*listed));
+  const ListCounts counts = ListCounts::OfRows(listed);
   return {{Selection::ROWS, KeyedRows(listed)}, {Selection::COUNTS, KeyedRows(counts.ToBatch())}};
 }
 
@@ -105,7 +105,9 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
       return YieldOf(BytesProduct(SealBatch(input ? input : ListCounts().ToBatch(), /*identity=*/0)));
     case Step::DEAL_QUERIES: {
       const uint32_t blocks = StepAt(plan_, *FindStep(plan_, Step::SCORE)).tasks();
-      return YieldOf(BytesProduct(Deal::Make(CountsIn(input), blocks, 1).SerializeAsString()));
+      const ListCounts counts = CountsIn(input);
+      const StoredDeal deal = WithEvenBytes(Deal::Make(counts, blocks, 1), counts, kLargestBlock);
+      return YieldOf(BytesProduct(deal.SerializeAsString()));
     }
     case Step::CHECK_IDS:
       RequireUniqueIds(resources_.store, plan_.queries(), *input);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "exchange/even_bytes.h"
 #include "exchange/product.h"
 
 namespace nearjoin {
@@ -41,6 +42,35 @@ TEST(LightestFirst, GivesEachItemToThePartWithTheLeast) {
   EXPECT_EQ(deal.smallest_part, 4);
   EXPECT_EQ(deal.largest_part, 9);
   EXPECT_EQ(LightestFirst(sizes, 6).smallest_part, 0);
+}
+
+TEST(Deal, EvensOutBytesAndRowsWhereSomeListsHaveLongRows) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const std::vector<uint64_t> keys = SkewedKeys(random, 10'000);
+    ListCounts counts = CountsOf(keys);
+    for (const uint64_t rows : counts.rows)
+      counts.bytes.push_back(rows * (random() % 5 == 0 ? 100 << random() % 10 : 100));
+    const uint32_t parts = 1 + random() % 40;
+    const StoredDeal by_rows = Deal::Make(counts, parts, 1);
+    const StoredDeal stored = WithEvenBytes(by_rows, counts, 1.1);
+    const Deal deal = Tallied(stored, keys);
+    if (BytesOfLargestPart(by_rows, counts) <= 1.1) {
+      EXPECT_EQ(deal.NameOfCuts(), Deal(by_rows).NameOfCuts());
+      continue;
+    }
+    EXPECT_NEAR(BytesOfLargestPart(stored, counts), 1, 1e-3);
+    EXPECT_NEAR(std::ranges::max(deal.RowsOfParts()) * parts, std::ssize(keys), 1);
+    const KeyedRows rows(ToBatch({ToArray(keys)}));
+    int64_t dealt = 0;
+    for (uint32_t part = 0; part < parts; ++part) {
+      const Batch share = rows.Select(deal.SelectPart(part));
+      EXPECT_TRUE(IsComplete(deal, part, KeysOf(*share)));
+      dealt += share->num_rows();
+    }
+    EXPECT_EQ(dealt, keys.size());
+  }
 }
 
 TEST(Deal, IsEvenAndGivesEachKeyToOnePart) {
