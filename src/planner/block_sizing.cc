@@ -16,6 +16,10 @@ constexpr double kIntegerIdBytes = 9;  // With what marks the nulls.
 constexpr uint64_t kMaxBlockCandidates = 1 << 30;
 constexpr uint64_t kMaxPartBytes = 2048 * kMiB;
 constexpr uint64_t kMaxCarryingPartBytes = 32 * kMiB;
+// What the leader keeps of a block until the commit, and of each pass of it. Both are measured.
+constexpr uint64_t kRecordBytes = 4096;
+constexpr uint64_t kRecordBytesPerPass = 256;
+constexpr uint64_t kRecordsInProcessBytes = 1024;
 
 // Where pairs far outnumber the queries, most may be other queries'. So a block of one query is always
 // planned.
@@ -55,6 +59,29 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
   return layout.blocks_per_worker() * owned + layout.tiles_per_worker() * tile + sending;
 }
 
+// A lone worker usually shares its process with the leader.
+uint64_t RecordBytes(const MemoryBudget& budget, const Layout& layout) {
+  if (budget.fleet.workers() > 1 || budget.tuning.block_rows() > 0) return 0;
+  const uint64_t blocks = DivideUp(budget.shape.queries, layout.block_rows());
+  return (blocks - std::min(blocks, kRecordsInProcessBytes)) *
+         (kRecordBytes + layout.passes() * kRecordBytesPerPass);
+}
+
+void SetBlockRows(const JobShape& shape, uint64_t rows, Layout& layout) {
+  layout.set_block_rows(rows);
+  layout.set_span_rows(std::min(rows + rows / 4, kMaxSpanCandidates * 5 / 4 / shape.neighbours()));
+}
+
+// Blocks that just fit may be so many that their records do not. Larger ones then take less in all.
+void GrowBlocks(const MemoryBudget& budget, uint64_t most_rows, Layout& layout) {
+  const auto bytes = [&](const Layout& of) { return BlockBytes(budget, of) + RecordBytes(budget, of); };
+  for (Layout larger = layout;; layout = larger) {
+    SetBlockRows(budget.shape,
+                 std::min<uint64_t>(most_rows, layout.block_rows() + layout.block_rows() / 8 + 1), larger);
+    if (bytes(larger) >= bytes(layout)) return;
+  }
+}
+
 }  // namespace
 
 bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout) {
@@ -85,15 +112,23 @@ bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout
   const uint64_t room = shape.excluded_pairs > 0 || shape.base_attribute_bytes > kIntegerIdBytes
                             ? working_bytes / 4 * 3
                             : working_bytes;
+  const uint64_t most_rows = rows;
   for (; rows > 0; rows = rows * 7 / 8) {
-    layout.set_block_rows(rows);
-    layout.set_span_rows(std::min(rows + rows / 4, kMaxSpanCandidates * 5 / 4 / neighbours));
+    SetBlockRows(shape, rows, layout);
     if (BlockBytes(budget, layout) <= (rows > 1 ? room : working_bytes)) break;
   }
+  if (rows == 0) return false;
+  if (LackingBytes(budget, layout) > 0) GrowBlocks(budget, most_rows, layout);
+  rows = layout.block_rows();
   // A range that is not sorted is cut into equal blocks, which a remainder would shrink.
-  if (!layout.groups_queries() && rows > 0)
-    layout.set_range_rows(std::max(layout.range_rows() / rows * rows, rows));
-  return rows > 0;
+  if (!layout.groups_queries()) layout.set_range_rows(std::max(layout.range_rows() / rows * rows, rows));
+  return true;
+}
+
+uint64_t LackingBytes(const MemoryBudget& budget, const Layout& layout) {
+  if (RecordBytes(budget, layout) == 0) return 0;
+  const uint64_t peak = PeakBytes(budget, layout, 1);
+  return peak - std::min(peak, kProcessBytes + budget.working_bytes + budget.holding_bytes);
 }
 
 bool DeepenQueue(const MemoryBudget& budget, Layout& layout) {
@@ -103,7 +138,8 @@ bool DeepenQueue(const MemoryBudget& budget, Layout& layout) {
 }
 
 uint64_t PeakBytes(const MemoryBudget& budget, const Layout& layout, uint32_t workers) {
-  return kProcessBytes + TableBytes(budget, layout, workers) + BlockBytes(budget, layout);
+  return kProcessBytes + TableBytes(budget, layout, workers) + BlockBytes(budget, layout) +
+         RecordBytes(budget, layout);
 }
 
 Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {

@@ -7,6 +7,8 @@ namespace nearjoin {
 
 // Gives the layout blocks of at most so many queries. False if none fit.
 bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout);
+// By how much the leader's records of the blocks pass the memory that the rest leaves.
+uint64_t LackingBytes(const MemoryBudget& budget, const Layout& layout);
 // Lets a holder claim one more tile ahead, if that fits.
 bool DeepenQueue(const MemoryBudget& budget, Layout& layout);
 // While all `workers` are up.

@@ -316,10 +316,25 @@ class Model {
 
   static double StepSeconds(uint32_t workers) { return kStepSeconds + workers * kStepSecondsPerWorker; }
 
+  // The tables give way if the blocks' records need their room.
+  std::optional<Layout> Fit(const Arrangement& arrangement) const {
+    for (MemoryBudget for_tables = memory_;;) {
+      auto placed = PlaceTables(for_tables, arrangement);
+      if (!placed || !SizeBlocks(*placed, arrangement.workers)) return std::nullopt;
+      const uint64_t lacking = LackingBytes(memory_, *placed);
+      if (lacking == 0) return placed;
+      const uint64_t held =
+          std::min(for_tables.holding_bytes, TableBytes(for_tables, *placed, arrangement.workers));
+      const uint64_t less = std::max(lacking, held / 64);
+      if (held <= less) return std::nullopt;
+      for_tables.holding_bytes = held - less;
+    }
+  }
+
   std::optional<Prediction> With(const Arrangement& arrangement) const {
     const uint32_t workers = arrangement.workers;
-    auto placed = PlaceTables(memory_, arrangement);
-    if (!placed || !SizeBlocks(*placed, workers)) return std::nullopt;
+    auto placed = Fit(arrangement);
+    if (!placed) return std::nullopt;
     Prediction prediction{std::move(*placed)};
     Layout& layout = prediction.layout;
     layout.set_most_workers(workers < fleet_.workers() ? workers : 0);

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/arithmetic.h"
+#include "planner/memory_budget.h"
 #include "support/errors.h"
 
 namespace nearjoin {
@@ -99,6 +100,24 @@ TEST(CostModel, TheNightlyJobCallsTheStoreOnlyToReadItsInputsAndWriteItsParts) {
                          shape.queries / layout.block_rows();
   constexpr uint64_t kRequestsPerTask = 2;  // A footer, and the rows.
   EXPECT_LT(tasks * kRequestsPerTask, 300'000);
+}
+
+TEST(CostModel, ALoneWorkerHasRoomForTheRecordsOfItsBlocks) {
+  const JobShape shape{.queries = 1'500'000, .base_rows = 2000, .dims = 64, .k = 20};
+  constexpr uint64_t kMeasuredBytesPerBlock = 4000;
+  for (uint32_t threads = 8; threads <= 16; ++threads) {
+    int fitting = 0;
+    for (uint64_t mebibytes = 110; fitting < 5; ++mebibytes) {
+      try {
+        const Layout layout = Predict(shape, FleetOf(1, threads, mebibytes), {}).layout;
+        EXPECT_LE(kProcessBytes + shape.queries / layout.block_rows() * kMeasuredBytesPerBlock,
+                  mebibytes * kMiB);
+        ++fitting;
+      } catch (const Error& error) {
+        ASSERT_LT(mebibytes, 200) << error.what();
+      }
+    }
+  }
 }
 
 TEST(CostModel, ARefusalSaysWhatThereIs) {
