@@ -153,9 +153,11 @@ Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {
   // A row of the exchange has a position, a key and an offset. All blocks are seldom at their peaks at once.
   bounds.set_block_exclusion_bytes(2 * layout.block_rows() * (ExclusionBytes(budget) + 24) +
                                    spare / (2 * blocks + tiles));
-  bounds.set_span_id_bytes(2 * layout.span_rows() * shape.neighbours() *
-                               (kCandidateBytes + shape.base_attribute_bytes) +
-                           spare / (6 * blocks + 2 * tiles));
+  const double candidates = 2.0 * layout.span_rows() * shape.neighbours();
+  // The plan has no room for ids as long as the carried columns, and each is held at least twice.
+  bounds.set_span_id_bytes(
+      std::min(candidates * (kCandidateBytes + shape.base_attribute_bytes) + spare / (6 * blocks + 2 * tiles),
+               candidates * (kCandidateBytes + shape.label_bytes()) + spare / 2));
   // A partition has all the pairs of each of its queries, and now and then a few such queries.
   const double routing = (spare + BlockBytes(budget, layout)) / kCopiesWhileRouting;
   bounds.set_partitions_per_worker(std::clamp<double>(routing / (1 + 8 * shape.exclusion_bytes()), 1, reads));

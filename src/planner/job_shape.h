@@ -14,6 +14,7 @@ struct JobShape {
   uint32_t value_bytes = sizeof(float);
   double query_attribute_bytes = 8;  // For each row: the id and other columns.
   double base_attribute_bytes = 8;
+  double base_id_bytes = 0;     // Of those, if it is known.
   uint64_t decoding_bytes = 0;  // For a read of each table at once, if their pages are huge.
   bool carries_base_columns = false;
   bool has_keys = false;
@@ -35,7 +36,8 @@ struct JobShape {
   double row_bytes() const { return dims * value_bytes + 16 + base_attribute_bytes; }
   // Of a row, without any columns that are fetched only for the winners.
   double label_bytes() const {
-    return carries_base_columns ? 12 + std::min(base_attribute_bytes, 64.0) : base_attribute_bytes;
+    return carries_base_columns ? 12 + std::min(base_attribute_bytes, std::max(base_id_bytes, 64.0))
+                                : base_attribute_bytes;
   }
   double all_query_bytes() const { return static_cast<double>(queries) * query_bytes(); }
   double all_base_bytes() const { return static_cast<double>(base_rows) * row_bytes(); }

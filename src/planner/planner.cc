@@ -137,6 +137,7 @@ JobShape ShapeOf(const Plan& plan) {
           .value_bytes = plan.base().is_double() || plan.queries().is_double() ? 8U : 4U,
           .query_attribute_bytes = attribute_bytes(plan.queries()),
           .base_attribute_bytes = attribute_bytes(plan.base()),
+          .base_id_bytes = static_cast<double>(plan.base().mean_id_bytes()),
           .decoding_bytes = plan.queries().decoding_bytes() + plan.base().decoding_bytes(),
           .carries_base_columns = !plan.spec().base().columns().empty(),
           .has_keys = !plan.spec().match_on().empty(),

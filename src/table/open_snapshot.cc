@@ -284,6 +284,7 @@ class SnapshotOpener {
       facts.add_attributes(
           column < 0 ? "" : SchemaToBytes({arrow::field(name, PlainType(schema.field(column)->type()))}));
       if (column >= 0) request.attribute_columns.push_back(column);
+      if (is_id) request.id_column = column;
       if (column < 0) attribute_bytes += rows * (sizeof(int64_t) + 1);
       if (column >= 0 && is_id && !columns_.vector.empty()) HeldIdType(*schema.field(column), file.url());
     }
@@ -291,6 +292,7 @@ class SnapshotOpener {
     const Survey survey = opened.reader().TakeSurvey(request);
     facts.mutable_lengths()->insert(survey.lengths.begin(), survey.lengths.end());
     facts.set_attribute_bytes(attribute_bytes + survey.attribute_bytes);
+    facts.set_id_bytes(survey.id_bytes);
     if (survey.decoding_bytes > kUsualDecodingBytes) facts.set_decoding_bytes(survey.decoding_bytes);
     file.mutable_seek_points()->Assign(survey.seek_points.begin(), survey.seek_points.end());
     for (const uint64_t cut : survey.cuts) file.add_cuts(opened.LiveRowsBefore(cut));
@@ -357,6 +359,7 @@ class SnapshotOpener {
   void NumberRows() {
     std::vector<RowRange> pruned;
     uint64_t bytes = 0;
+    uint64_t id_bytes = 0;
     for (FileFacts& facts : facts_) {
       if (columns_.has_ids && !facts.is_wanted()) continue;
       DataFile& file = *snapshot_.add_files() = std::move(*facts.mutable_file());
@@ -368,12 +371,15 @@ class SnapshotOpener {
         if (facts.is_wanted()) AppendRange(pruned, file.first_position() + part.first(), part.count());
       }
       bytes += facts.attribute_bytes();
+      id_bytes += facts.id_bytes();
       snapshot_.set_decoding_bytes(std::max(snapshot_.decoding_bytes(), facts.decoding_bytes()));
     }
     snapshot_.mutable_pruned()->Assign(pruned.begin(), pruned.end());
     // Rows that are ruled out count like the others, so that the mean is that of a row that is read.
-    if (const uint64_t read = RowsToRead(snapshot_); read > 0)
+    if (const uint64_t read = RowsToRead(snapshot_); read > 0) {
       bytes = __uint128_t{bytes} * snapshot_.rows() / read;
+      snapshot_.set_mean_id_bytes(id_bytes / read);
+    }
     snapshot_.set_attribute_bytes(bytes + (columns_.has_ids ? 0 : snapshot_.rows() * sizeof(int64_t)));
   }
 

@@ -1,32 +1,11 @@
 """A join keeps within --memory where its rows are far from the average that the plan goes by."""
 
-import sys
-
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
-from harness import INPUT
+from harness import INPUT, USAGE
 from oracle import brute_force, make_table, read_rows, read_table
-
-# The kernel's own count misses no peak. It includes the parent's pages, so the parent is a small one.
-PRINT_PEAK = """
-import resource, subprocess, sys
-code = subprocess.run(sys.argv[1:], stdout=subprocess.DEVNULL).returncode
-print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss // 1024)
-sys.exit(code)
-"""
-
-
-def noise(rows, dims, seed=0):
-    return np.random.default_rng(seed).standard_normal((rows, dims), dtype=np.float32)
-
-
-def texts(widths):
-    """Each begins with its row's number. The widths are multiples of 10."""
-    numbers = pc.utf8_lpad(pa.array(np.arange(len(widths))).cast(pa.string()), 10, "0")
-    return pc.binary_repeat(numbers.cast(pa.large_string()), pa.array(widths // 10))
+from peaks import noise, run_within, texts
 
 
 def by_topic(rows, long_bytes, seed, long_topics=1):
@@ -44,19 +23,11 @@ def write_join(folder, queries, base, row_group_size=5000, compression="zstd"):
     return ["join", *tables, "--out", folder / "out", "--threads", 2]
 
 
-def run_within(nearjoin, mebibytes, *join, code=0):
-    """Returns what the join said."""
-    launcher = [sys.executable, "-c", PRINT_PEAK]
-    run = nearjoin.run(*join, "--memory", f"{mebibytes}M", "--quiet", code=code, launcher=launcher)
-    assert int(run.stdout) <= mebibytes
-    return run.stderr
-
-
 def test_millions_of_queries_with_one_id_are_refused(nearjoin, tmp_path):
     rows = 12_000_000
     queries = make_table(noise(rows, 2), np.arange(rows) % 2)
     join = write_join(tmp_path, queries, make_table(noise(100, 2)), 1 << 20, "none")
-    assert "is repeated" in run_within(nearjoin, 200, *join, "-k", 1, code=INPUT)
+    assert "is repeated" in run_within(nearjoin, 200, *join, "-k", 1, code=INPUT).stderr
 
 
 @pytest.mark.parametrize(
@@ -70,7 +41,7 @@ def test_similar_rows_have_long_text(nearjoin, tmp_path, side, method):
 
     result = read_table(tmp_path / "out")
     assert result.num_rows == (short if side == "base" else long).num_rows
-    assert result[f"{side}_text"].cast(pa.large_string()) == long["text"].take(result[f"{side}_id"])
+    assert result[f"{side}_text"] == long["text"].take(result[f"{side}_id"])
 
 
 @pytest.mark.parametrize("method", [[], ["--approx", "--lists", 40, "--nprobe", 40]], ids=["exact", "approx"])
@@ -94,3 +65,27 @@ def test_a_deal_by_bytes_changes_no_row(nearjoin, start_cluster, tmp_path, metho
 
     expected = brute_force(queries, base, 3, query_columns=["text"], base_columns=["text"])
     assert read_rows(tmp_path / "out") == expected
+
+
+def test_long_base_ids_beside_a_carried_column(nearjoin, tmp_path):
+    base = make_table(noise(300_000, 16), texts(np.full(300_000, 1000)), price=np.arange(300_000))
+    join = write_join(tmp_path, make_table(noise(10_000, 16, seed=1)), base)
+
+    run_within(nearjoin, 300, *join, "--base-columns", "price")
+
+    result = read_table(tmp_path / "out")
+    assert result.num_rows == 200_000
+    assert result["base_id"] == base["id"].take(result["base_price"])
+
+
+def test_a_long_id_that_every_query_finds_beside_long_carried_text(nearjoin, tmp_path):
+    rows = np.arange(1000)
+    vectors = np.where(rows[:, None] == 0, 1.0, -1.0) * np.ones(4)
+    base = make_table(
+        vectors, texts(np.where(rows == 0, 20_000, 10)), text=texts(np.where(rows == 0, 10, 20_000))
+    )
+    join = write_join(tmp_path, make_table(np.ones((20_000, 4))), base)
+
+    refusal = run_within(nearjoin, 250, *join, "--base-columns", "text", "-k", 1, code=USAGE)
+
+    assert "the long base ids among one block's neighbours take more than" in refusal.stderr

@@ -26,6 +26,7 @@ inline constexpr uint64_t kUsualDecodingBytes = 8 * kMiB;
 struct SurveyRequest {
   int vector_column = -1;  // -1: the file has none.
   std::vector<int> attribute_columns;
+  int id_column = -1;            // Any one of those.
   std::vector<RowRange> unread;  // Ascending. The groups of BoundsOf that begin in these take no memory.
   uint64_t spacing_bytes = 0;    // The least distance between cuts or seek points, which keeps a plan small.
 };
@@ -36,7 +37,15 @@ struct Survey {
   std::vector<uint64_t> cuts;
   std::vector<SeekPoints> seek_points;
   uint64_t attribute_bytes = 0;  // In memory, estimated from above.
+  uint64_t id_bytes = 0;         // Of those.
   uint64_t decoding_bytes = 0;   // To read even one vector: a page or batch that only decompresses whole.
+
+  void AddAttribute(const SurveyRequest& request, int column, uint64_t bytes) {
+    attribute_bytes += bytes;
+    // The ids may be carried too.
+    if (column == request.id_column)
+      id_bytes += bytes / std::ranges::count(request.attribute_columns, column);
+  }
 };
 
 // What a file's statistics promise of one column in one group of rows.

@@ -92,7 +92,7 @@ class IpcFile : public FileReader {
       survey.lengths = SampleLengths(request.vector_column);
       survey.decoding_bytes = DecodingBytes(request.vector_column, survey.lengths);
     }
-    for (const int column : request.attribute_columns) survey.attribute_bytes += MemoryOf(column);
+    for (const int column : request.attribute_columns) survey.AddAttribute(request, column, MemoryOf(column));
     return survey;
   }
 

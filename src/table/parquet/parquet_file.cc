@@ -58,7 +58,8 @@ class ParquetFile : public FileReader {
       const uint64_t start = group_starts_[group];
       while (unread != request.unread.end() && unread->first() + unread->count() <= start) ++unread;
       if (unread != request.unread.end() && unread->first() <= start) return;
-      for (const int column : request.attribute_columns) survey.attribute_bytes += MemoryOf(column, group);
+      for (const int column : request.attribute_columns)
+        survey.AddAttribute(request, column, MemoryOf(column, group));
     });
     if (request.vector_column < 0) return survey;
     const int leaf = VectorLeaf(request.vector_column);
