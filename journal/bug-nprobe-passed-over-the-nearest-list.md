@@ -14,5 +14,5 @@
 
 An independent test of that fix found a second cause. Lists are ranked on a lattice of 16-bit integers, whose frame follows the
 bulk of the centroids. Where most rows were near-copies, the other centroids were halved to fit, and up to 827 of 1,086 queries
-missed their nearest list. Where few were, their centroids rounded to one point. In both cases `--nprobe` now ranks in float64,
-which only such data pays for. The test is `test_nprobe_finds_the_nearest_list_beside_and_among_near_copies`.
+missed their nearest list. Where few were, their centroids rounded to one point. So `--nprobe` now ranks in float64,
+among the lists that the lattice [cannot rule out](bug-far-rows-in-the-wrong-lists.md). The test is `test_nprobe_finds_the_nearest_list_beside_and_among_near_copies`.

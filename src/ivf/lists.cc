@@ -55,7 +55,8 @@ double MeanRivals(const CentroidTree& tree, const kmeans::PickedRows& rows) {
   double rivals = 0;
   RankLists(all.panel, rows, all.frame,
             [&](size_t /*row*/, const kmeans::Points& points, size_t point, Ranking& ranking) {
-              rivals += CountWithin(ranking, kRivalExcess * CostOfDistance(points, point, ranking));
+              rivals +=
+                  CountWithin(ranking, kRivalExcess * CostOfDistance(all.panel, points, point, ranking));
             });
   return rivals / static_cast<double>(rows.size());
 }

@@ -44,9 +44,10 @@ class Ranking {
 
 // Half the squared distance to the cheapest list, if costs have no other part. It is halved as often as they
 // are.
-inline double CostOfDistance(const kmeans::Points& points, size_t point, const Ranking& ranking) {
-  return ranking.least_cost() +
-         std::ldexp(points.SquaredLength(point), std::min(points.halvings[point], 31) - 1);
+inline double CostOfDistance(const kmeans::Panel& lists, const kmeans::Points& points, size_t point,
+                             const Ranking& ranking) {
+  const int doublings = 2 * points.halvings[point] - lists.HalvingsOfCosts(points.halvings[point]);
+  return ranking.least_cost() + std::ldexp(points.SquaredLength(point), std::min(doublings, 31) - 1);
 }
 
 // RankLists holds a cost for each list and each of so many rows.

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <iterator>
 #include <limits>
 #include <numeric>
+#include <queue>
 
 #include "base/count_up.h"
 #include "ivf/far_reach.h"
@@ -20,8 +22,6 @@ constexpr double kDirectionLength = kmeans::kLatticeRadius / 2;
 // What the lattice leaves free of 32 bits.
 constexpr double kLargestExtraBias = 6e8;
 constexpr size_t kListsForSpacing = 4;
-// For each dim. Nearer to a centroid than that, rounding moves a cost by more than a hundredth or two.
-constexpr double kLeastSharpCost = 256;
 
 template <typename T>
 double Product(const T* query, const auto* other, uint32_t dims) {
@@ -36,6 +36,7 @@ struct Router::View {
   Ranking& ranking;
   double unit;       // The excess that counts as 1 in a priority, on the lattice.
   double cost_step;  // What 1 on the lattice costs in the vectors' own units.
+  double step;       // How far apart the points lie that the query is rounded to, in those units too.
 
   double PriorityOf(uint32_t list, size_t cheaper_lists) const {
     return ranking.ExcessOf(list) / unit * std::sqrt(cheaper_lists);
@@ -61,14 +62,19 @@ Router::Router(const Lists& lists, Metric metric, double spread_weight)
       const double bonus =
           spread_weight * (std::sqrt(spread) - std::sqrt(tightest)) * scale * kDirectionLength;
       biases[list] = -static_cast<int32_t>(std::min(bonus, kLargestExtraBias));
+      if (codebook_.panel.StretchOf(list) > 1) halved_lists_.push_back(list);
     } else {
-      const double extra = spread_weight * (spread - tightest) * scale * scale / 2;
+      const double stretch = codebook_.panel.StretchOf(list);
+      const double extra = spread_weight * (spread - tightest) * scale * scale / 2 / stretch / stretch;
       biases[list] += static_cast<int32_t>(std::min(extra, kLargestExtraBias));
     }
   }
   common_cost_ = std::min(spread_weight * tightest * scale * scale / 2, kLargestExtraBias);
+  if (metric != Metric::kDot) return;
   // Moving the origin adds the same to all of a query's products.
-  if (metric == Metric::kDot) query_frame_ = {std::vector<double>(centroids_.dims), kDirectionLength};
+  query_frame_ = {std::vector<double>(centroids_.dims), kDirectionLength};
+  // The products with the longest centroids would leave no bits for the others.
+  codebook_.panel.DropStretches();
 }
 
 Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32_t> rows, Pool& pool,
@@ -79,11 +85,13 @@ Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32
   pool.ParallelRanges(rows.size(), kGrain, [&](size_t begin, size_t end) {
     std::vector<uint32_t> lists;
     const auto show = [&](size_t index, const kmeans::Points& points, size_t i, Ranking& ranking) {
-      View view{rows[begin + index], ranking, 1, 1 / scale / kDirectionLength};
+      View view{rows[begin + index], ranking, 1, 1 / scale / kDirectionLength, 1 / scale};
       if (metric_ != Metric::kDot) {
-        const int halvings = std::min(points.halvings[i], 31);
-        view.unit = std::max(1.0, CostOfDistance(points, i, ranking) + std::ldexp(common_cost_, -halvings));
-        view.cost_step = std::ldexp(1 / scale, points.halvings[i] + 1) / scale;
+        const int halvings = codebook_.panel.HalvingsOfCosts(points.halvings[i]);
+        view.unit = std::max(
+            1.0, CostOfDistance(codebook_.panel, points, i, ranking) + std::ldexp(common_cost_, -halvings));
+        view.cost_step = std::ldexp(1 / scale, halvings + 1) / scale;
+        view.step = std::ldexp(1 / scale, points.halvings[i]);
       }
       const size_t before = lists.size();
       choose(view, lists);
@@ -99,25 +107,50 @@ Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32
   return chosen;
 }
 
-// Each list's place by its centroid alone, without the lattice, in the form of a panel's costs.
-std::vector<int32_t> Router::TrueRanks(const Matrix& queries, uint32_t query) const {
+// The first round of a rule with `nprobe`, by the centroids in float64. The lattice only rules out those that
+// are too far down its ranking for rounding to explain it.
+std::vector<uint32_t> Router::NearestLists(const Matrix& queries, const View& view,
+                                           const ProbeRule& rule) const {
   const uint32_t dims = queries.dims;
-  std::vector<double> values(dims);
-  kmeans::Widen({queries, std::span(&query, 1), metric_ != Metric::kL2}, values);
-  std::vector<double> merits(centroids_.rows);
-  centroids_.Visit([&](const auto* centroids) {
-    for (size_t list = 0; list < merits.size(); ++list) {
-      const auto* centroid = centroids + list * dims;
-      merits[list] = metric_ == Metric::kDot
-                         ? Product(values.data(), centroid, dims)
-                         : Merits<Metric::kL2>(values.data(), 0, std::array{centroid}, dims)[0];
-    }
-  });
-  std::vector<uint32_t> order = CountUpTo(merits.size());
-  std::ranges::stable_sort(order, std::greater(), [&](uint32_t list) { return merits[list]; });
-  std::vector<int32_t> ranks(codebook_.panel.padded_size(), std::numeric_limits<int32_t>::max());
-  for (int32_t rank = 0; const uint32_t list : order) ranks[list] = rank++;
-  return ranks;
+  const bool is_dot = metric_ == Metric::kDot;
+  std::vector<double> query(dims);
+  kmeans::Widen({queries, std::span(&view.query, 1), metric_ != Metric::kL2}, query);
+
+  std::priority_queue<std::pair<double, uint32_t>> nearest;  // By distance, or by minus the product.
+  uint64_t rows = 0;
+  const auto suffice = [&](size_t lists, uint64_t their_rows) {
+    return lists >= rule.nprobe() && their_rows >= rule.sampled_rows();
+  };
+  const auto measure = [&](uint32_t list) {
+    const double farness = centroids_.Slice(list, 1).Visit([&](const auto* centroid) {
+      return is_dot ? -Product(query.data(), centroid, dims)
+                    : -Merits<Metric::kL2>(query.data(), 0, std::array{centroid}, dims)[0];
+    });
+    nearest.emplace(farness, list);
+    rows += lists_.sampled_rows(list);
+    for (; suffice(nearest.size() - 1, rows - lists_.sampled_rows(nearest.top().second)); nearest.pop())
+      rows -= lists_.sampled_rows(nearest.top().second);
+  };
+
+  // Rounding moves each value by half a step. A centroid's own step is at most two of the query's, and more
+  // only in proportion to its distance. The costs are cut to whole numbers too.
+  const double blur = std::sqrt(dims) / 2;
+  const double of_origin = is_dot ? Product(query.data(), codebook_.frame.origin.data(), dims) : 0;
+  const auto least_farness = [&](uint32_t list) {
+    const double first = is_dot ? view.ranking.least_cost() : view.unit;
+    const double cost = (first + view.ranking.ExcessOf(list) - 3) * view.cost_step;
+    if (is_dot) return cost - of_origin - 3 * blur * view.step;
+    return std::sqrt(std::max(cost, 0.0)) * (1 - 2 * blur / kmeans::kLatticeRadius) - 3 * blur * view.step;
+  };
+  for (const uint32_t list : halved_lists_) measure(list);
+  for (size_t rank = 0; rank < view.ranking.size(); ++rank) {
+    const uint32_t list = view.ranking[rank];
+    if (suffice(nearest.size(), rows) && least_farness(list) > nearest.top().first) break;
+    if (!std::ranges::binary_search(halved_lists_, list)) measure(list);
+  }
+  std::vector<uint32_t> lists(nearest.size());
+  for (; !nearest.empty(); nearest.pop()) lists[nearest.size() - 1] = nearest.top().second;
+  return lists;
 }
 
 size_t Router::CountHolding(const View& view, uint64_t sampled_rows) const {
@@ -130,14 +163,12 @@ size_t Router::CountHolding(const View& view, uint64_t sampled_rows) const {
 
 size_t Router::CountFirstProbes(const View& view, const ProbeRule& rule) const {
   Ranking& ranking = view.ranking;
-  size_t count = std::clamp<size_t>(rule.nprobe(), 1, ranking.size());
-  if (rule.nprobe() == 0) {
-    const double limit = rule.limits(ranking[0]);
-    while (count < ranking.size() &&
-           (view.PriorityOf(ranking[count], count) <= limit ||
-            ranking.ExcessOf(ranking[count]) == ranking.ExcessOf(ranking[count - 1]))) {
-      ++count;
-    }
+  size_t count = 1;
+  const double limit = rule.limits(ranking[0]);
+  while (count < ranking.size() &&
+         (view.PriorityOf(ranking[count], count) <= limit ||
+          ranking.ExcessOf(ranking[count]) == ranking.ExcessOf(ranking[count - 1]))) {
+    ++count;
   }
   return std::max(count, CountHolding(view, rule.sampled_rows()));
 }
@@ -177,10 +208,10 @@ FirstRound Router::Probe(const Matrix& queries, const ProbeRule& rule, Pool& poo
   FirstRound first{.outlooks = std::vector<Outlook>(MayProbeFurther(rule) ? queries.rows : 0)};
   first.lists = ChooseFor(queries, CountUpTo(queries.rows), pool, [&](const View& view, auto& lists) {
     // A calibrated rule makes up for what the lattice gets wrong, and a fixed number of lists cannot.
-    std::vector<int32_t> ranks;
-    const bool is_blurred = metric_ != Metric::kDot && view.unit < kLeastSharpCost * queries.dims;
-    if (rule.nprobe() > 0 && (codebook_.has_outliers || is_blurred))
-      view.ranking.Reset(ranks = TrueRanks(queries, view.query));
+    if (rule.nprobe() > 0) {
+      std::ranges::copy(NearestLists(queries, view, rule), std::back_inserter(lists));
+      return;
+    }
     const size_t count = CountFirstProbes(view, rule);
     for (size_t rank = 0; rank < count; ++rank) lists.push_back(view.ranking[rank]);
     if (MayProbeFurther(rule))

@@ -7,6 +7,8 @@
 //
 // The first round goes by priority: the excess times the root of how many lists cost less. Except under dot,
 // the excess is taken as a share of the nearest list's cost. The second round goes by reach; see Outlook.
+//
+// A rule with `nprobe` has one round, and needs a weight of 0.
 #pragma once
 
 #include <cstdint>
@@ -73,7 +75,7 @@ class Router {
   // Shows `choose` the queries in `rows`, which rise. The others get no list.
   Ragged<uint32_t> ChooseFor(const Matrix& queries, std::span<const uint32_t> rows, Pool& pool,
                              const Chooser& choose) const;
-  std::vector<int32_t> TrueRanks(const Matrix& queries, uint32_t query) const;
+  std::vector<uint32_t> NearestLists(const Matrix& queries, const View& view, const ProbeRule& rule) const;
   size_t CountHolding(const View& view, uint64_t sampled_rows) const;
   size_t CountFirstProbes(const View& view, const ProbeRule& rule) const;
   Outlook OutlookOf(const Matrix& query, const View& view, size_t probed) const;
@@ -84,6 +86,7 @@ class Router {
   Matrix centroids_;
   kmeans::Codebook codebook_;
   kmeans::Frame query_frame_;
+  std::vector<uint32_t> halved_lists_;  // Under dot, those that are ranked as if they lay inside the frame.
   double mean_spread_;
   double common_cost_ = 0;  // What the panel's biases leave out.
 };

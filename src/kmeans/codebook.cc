@@ -1,7 +1,5 @@
 #include "kmeans/codebook.h"
 
-#include <algorithm>
-
 namespace nearjoin::kmeans {
 
 Codebook::Codebook(const PickedRows& centres) : frame(Frame::Around(centres)) { Pack(centres); }
@@ -10,7 +8,6 @@ void Codebook::Pack(const PickedRows& centres) {
   Points points(centres.size(), centres.matrix.dims);
   Place(centres, frame, points);
   panel = Panel(points);
-  has_outliers = std::ranges::any_of(points.halvings, [](int halvings) { return halvings > 0; });
 }
 
 void Codebook::Nearest(const PickedRows& rows, std::span<uint32_t> nearest, size_t among) const {

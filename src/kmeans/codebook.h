@@ -21,7 +21,6 @@ struct Codebook {
 
   Frame frame;
   Panel panel;
-  bool has_outliers = false;  // Some centres lay beyond the frame, and count as nearer than they are.
 };
 
 }  // namespace nearjoin::kmeans

@@ -278,6 +278,22 @@ void PanelCosts(const int16_t* centres, std::span<const int32_t> biases, const P
   }
 }
 
+// Turns a point's costs for the halved centres into those for their own places. All factors are powers of
+// two, so every CPU rounds alike.
+void StretchCosts(std::span<const double> stretches, const int32_t* HWY_RESTRICT biases, int halvings,
+                  int halvings_of_costs, int32_t* HWY_RESTRICT costs) {
+  constexpr double kHighest = std::numeric_limits<int32_t>::max() - 1;
+  const int shift = std::min(halvings, 31);
+  const double for_biases = std::ldexp(1, -halvings_of_costs);
+  const double for_products = std::ldexp(1, halvings - halvings_of_costs);
+  for (size_t centre = 0; centre < stretches.size(); ++centre) {
+    const double stretch = stretches[centre];
+    const double product = (biases[centre] >> shift) - costs[centre];
+    const double cost = stretch * (stretch * for_biases * biases[centre] - for_products * product);
+    costs[centre] = static_cast<int32_t>(std::min(cost, kHighest));
+  }
+}
+
 void FirstCheapest(const int32_t* costs, size_t width, std::span<uint32_t> cheapest) {
   const Sums d;
   for (uint32_t& result : cheapest) {
@@ -319,6 +335,7 @@ HWY_EXPORT(WidenRows);
 HWY_EXPORT(PlaceRows);
 HWY_EXPORT(ProductOf);
 HWY_EXPORT(PanelCosts);
+HWY_EXPORT(StretchCosts);
 HWY_EXPORT(FirstCheapest);
 HWY_EXPORT(NearestToRows);
 
@@ -380,11 +397,21 @@ Panel::Panel(const Points& centres)
     }
     biases_[centre] = centres.SquaredLength(centre) / 2;
   }
+  if (std::ranges::all_of(centres.halvings, [](int halvings) { return halvings == 0; })) return;
+  constexpr int kMostHalvings = 200;  // A stretch's fourth power stays finite.
+  most_halvings_ = std::min(std::ranges::max(centres.halvings), kMostHalvings);
+  for (const int halvings : centres.halvings)
+    stretches_.push_back(std::ldexp(1, std::min(halvings, kMostHalvings)));
 }
 
 void Panel::FirstCosts(const Points& points, size_t first, size_t count, size_t width, int32_t* costs) const {
   HWY_DYNAMIC_DISPATCH(PanelCosts)(values_.data(), std::span(biases_).first(width), points, first, count,
                                    costs);
+  for (size_t i = 0; !stretches_.empty() && i < count; ++i) {
+    const int halvings = points.halvings[first + i];
+    HWY_DYNAMIC_DISPATCH(StretchCosts)(std::span(stretches_).first(std::min(size_, width)), biases_.data(),
+                                       halvings, HalvingsOfCosts(halvings), costs + i * width);
+  }
   for (size_t i = 0; size_ < width && i < count; ++i, costs += width) {
     std::fill(costs + size_, costs + width, std::numeric_limits<int32_t>::max());
   }

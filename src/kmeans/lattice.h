@@ -3,6 +3,7 @@
 
 #include <hwy/aligned_allocator.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -77,11 +78,24 @@ class Panel {
   size_t size() const { return size_; }
   size_t padded_size() const { return biases_.size(); }
 
-  // By centre. They start as half its squared length, so that costs grow with the distance.
+  // What brings a centre that was halved back to its own place. It is 1 for those inside the frame.
+  double StretchOf(size_t centre) const { return stretches_.empty() ? 1 : stretches_[centre]; }
+  // From now on, such centres count as lying where they were halved to.
+  void DropStretches() {
+    stretches_.clear();
+    most_halvings_ = 0;
+  }
+
+  // How often the costs of a point with so many halvings are halved, to fit in 32 bits.
+  int HalvingsOfCosts(int halvings) const { return halvings + std::min(halvings, most_halvings_); }
+
+  // By centre, before it is stretched. They start as half its squared length, so that costs grow with the
+  // distance.
   std::span<int32_t> biases() { return {biases_.data(), size_}; }
 
-  // For points [first, first + count), a row of padded_size() costs each. A cost is the centre's bias,
-  // halved as often as the point was, minus their product. Padding costs the most.
+  // For points [first, first + count), a row of padded_size() costs each. A cost is the centre's bias minus
+  // their product, as if neither had been halved, and then halved by HalvingsOfCosts. Centres that lie over
+  // twice as far out as the point and the frame may all cost alike. Padding costs the most.
   void Costs(const Points& points, size_t first, size_t count, int32_t* costs) const {
     FirstCosts(points, first, count, padded_size(), costs);
   }
@@ -98,6 +112,8 @@ class Panel {
   size_t size_ = 0;
   hwy::AlignedVector<int16_t> values_;  // By group, pair of dimensions, centre.
   hwy::AlignedVector<int32_t> biases_;
+  std::vector<double> stretches_;  // Empty if no centre was halved.
+  int most_halvings_ = 0;
 };
 
 }  // namespace nearjoin::kmeans

@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/count_up.h"
-#include "kmeans/codebook.h"
+#include "kmeans/tree.h"
 
 namespace nearjoin::kmeans {
 namespace {
@@ -59,19 +60,20 @@ std::vector<double> FindCentres(const PickedRows& rows, uint32_t clusters, Pool&
   pool.ParallelRanges(points.size(), kGrain, [&](size_t begin, size_t end) {
     Place(rows.Slice(begin, end - begin), frame, points, begin);
   });
-  // Outliers stay where they were pulled in to.
-  std::ranges::fill(points.halvings, 0);
+  // Outliers stay where they were pulled in to, until the clusters are found.
+  const std::vector<int> halvings = std::exchange(points.halvings, std::vector<int>(points.size()));
 
   Points centres(clusters, dims);
   std::copy_n(points[0], centres.values.size(), centres[0]);
   std::vector<uint32_t> nearest(points.size());
+  Ragged<uint32_t> members;
   std::vector<uint32_t> used;
   for (int iteration = 0; iteration < kIterations; ++iteration) {
     const Panel panel(centres);
     pool.ParallelRanges(points.size(), kGrain, [&](size_t begin, size_t end) {
       panel.Nearest(points, begin, std::span(nearest).subspan(begin, end - begin));
     });
-    const Ragged<uint32_t> members = GroupBy(nearest, clusters);
+    members = GroupBy(nearest, clusters);
     pool.ParallelRanges(clusters, kClustersPerTask, [&](size_t begin, size_t end) {
       for (size_t cluster = begin; cluster < end; ++cluster) {
         if (!members[cluster].empty()) SetToMean(points, members[cluster], centres[cluster]);
@@ -89,6 +91,14 @@ std::vector<double> FindCentres(const PickedRows& rows, uint32_t clusters, Pool&
     for (size_t dim = 0; dim < dims; ++dim) {
       result.push_back(frame.origin[dim] + centres[cluster][dim] / frame.scale);
     }
+    // A cluster of outliers goes back out to them. Otherwise any leaf that gets there would take all its
+    // rows.
+    std::vector<uint32_t> outliers;
+    for (const uint32_t member : members[cluster]) {
+      if (halvings[member] > 0) outliers.push_back(rows.rows[member]);
+    }
+    if (2 * outliers.size() > members[cluster].size())
+      kmeans::SetToMean({rows.matrix, outliers, rows.normalize}, std::span(result).last(dims));
   }
   return result;
 }

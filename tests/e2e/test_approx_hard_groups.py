@@ -162,9 +162,33 @@ def test_nprobe_finds_the_nearest_list_beside_and_among_near_copies(
     (file,) = index.glob("_data/*/_centroids.parquet")
     centroids = np.stack(pq.read_table(file)["vector"].to_numpy())
     distances = np.linalg.norm(queries[:, None].astype(np.float64) - centroids, axis=2)
-    own_lists = read_table(index).sort_by("id")["centroid"].to_numpy()[: len(queries)]
-    nearest, second = np.sort(distances, axis=1)[:, :2].T
-    is_in_the_nearest = (distances.argmin(axis=1) == own_lists) & (second > 1.1 * nearest)
+    lists = read_table(index).sort_by("id")["centroid"].to_numpy()
     found = neighbours_in(tmp_path / "out", K)[0][:, 0]
-    assert is_in_the_nearest.sum() > 1000
-    assert (found == np.arange(len(queries)))[is_in_the_nearest].all()
+    for query, nearest, row in zip(queries.astype(np.float64), distances.argmin(axis=1), found, strict=True):
+        best = np.linalg.norm(base[lists == nearest] - query, axis=1).min(initial=np.inf)
+        assert np.linalg.norm(base[row] - query) <= best * (1 + 1e-9)
+
+
+@pytest.mark.parametrize("factor", [100, 1000])
+def test_nprobe_finds_the_copies_of_rows_far_longer_than_the_rest(nearjoin, tmp_path, factor):
+    base = around(noise(40, seed=0, dims=32), 40_000, 0.3, seed=1)
+    base[:400] *= factor
+    nearjoin.run(*join_of(tmp_path, base[:400], base, "l2"), "--approx", "--lists", 200, "--nprobe", 4)
+    # Rows find their lists by descending a tree, which misplaces a few.
+    assert (neighbours_in(tmp_path / "out", K)[0][:, 0] == np.arange(400)).mean() >= 0.97
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_rows_beside_many_near_copies_are_in_their_nearest_lists(nearjoin, tmp_path, seed):
+    others = around(noise(40, seed=seed, dims=32), 8000, 0.3, seed=10)
+    base = np.vstack([others, around(noise(1, seed=11, dims=32), 32_000, 1e-3, seed=12)])
+    pq.write_table(make_table(base), tmp_path / "base.parquet")
+    index = tmp_path / "index"
+    nearjoin.run(
+        "index", "--base", tmp_path / "base.parquet", "--metric", "l2", "--lists", 200, "--out", index
+    )
+
+    (file,) = index.glob("_data/*/_centroids.parquet")
+    centroids = np.stack(pq.read_table(file)["vector"].to_numpy())
+    own_lists = read_table(index).sort_by("id")["centroid"].to_numpy()[:2000]
+    assert (np.linalg.norm(others[:2000, None] - centroids, axis=2).argmin(axis=1) == own_lists).mean() > 0.9

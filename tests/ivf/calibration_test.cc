@@ -138,7 +138,7 @@ TEST(Router, GoesFurtherUnderDotEvenIfTheNextListShowsNoSpread) {
   Lists lists = TrainOnAll(Blobs(4000, 1, 1, 0, 1).matrix(), 60, 64, Metric::kDot, pool);
   for (int list = 0; list < lists.spreads_size(); list += 2) lists.set_spreads(list, 0);
   ProbeRule rule;
-  rule.set_nprobe(1);
+  rule.mutable_limits()->resize(lists.spreads_size(), 0);
   rule.set_reach(1);
   const FirstRound first = Router(lists, Metric::kDot, 0).Probe(queries.matrix(), rule, pool);
   for (const Outlook& outlook : first.outlooks)

@@ -54,7 +54,7 @@ class RouterTest : public testing::TestWithParam<Metric> {
 };
 
 TEST_P(RouterTest, RanksListsAsBruteForceDoes) {
-  const Ragged<uint32_t> probes = Probe(WithProbes(1000), 0);
+  const Ragged<uint32_t> probes = Probe(WithLimit(1e300), 0);
   const double* centroids = lists_.tree().centres().data();
   for (size_t query = 0; query < probes.size(); ++query) {
     ASSERT_EQ(std::set(probes[query].begin(), probes[query].end()).size(), lists_.tree().leaves());
@@ -71,8 +71,34 @@ TEST_P(RouterTest, RanksListsAsBruteForceDoes) {
   }
 }
 
+TEST_P(RouterTest, AFixedNumberOfListsAreTheNearestWhateverTheLengthsOfTheRows) {
+  const Metric ranked_by = GetParam() == Metric::kDot ? Metric::kDot : Metric::kL2;
+  for (const auto& [every, factor] : {std::pair(1, 1.0), {50, 1e3}, {3, 1e2}, {3, 1e-5}, {20, 1e30}}) {
+    Vectors rows = base_;
+    for (size_t i = 0; i < rows.values.size(); ++i)
+      rows.values[i] *= i / Vectors::kDims % every == 0 ? factor : 1;
+    const Lists lists = TrainOnAll(rows.matrix(), 150, 64, GetParam(), pool_);
+    const Matrix queries = rows.matrix().Slice(0, 300);
+    const Ragged<uint32_t> probes = Router(lists, GetParam(), 0).Probe(queries, WithProbes(3), pool_).lists;
+    for (size_t query = 0; query < queries.rows; ++query) {
+      std::vector<double> vector(rows[query], rows[query] + Vectors::kDims);
+      const double length = std::sqrt(std::inner_product(vector.begin(), vector.end(), vector.begin(), 0.0));
+      for (double& value : vector) value /= GetParam() == Metric::kL2 ? 1 : length;
+      std::vector<double> merits(lists.tree().leaves());
+      for (size_t list = 0; list < merits.size(); ++list)
+        merits[list] = Merit(ranked_by, vector.data(), lists.tree().centres().data() + list * Vectors::kDims);
+      std::vector<double> best = merits;
+      std::ranges::sort(best, std::greater());
+      ASSERT_EQ(probes[query].size(), 3);
+      for (size_t rank = 0; rank < 3; ++rank)
+        ASSERT_NEAR(merits[probes[query][rank]], best[rank], 1e-9 * std::abs(best[rank])) << factor;
+    }
+  }
+}
+
 TEST_P(RouterTest, ProbesExactlyTheListsWithinTheLimit) {
-  const Ragged<uint32_t> all = Probe(WithProbes(1000));
+  const Ragged<uint32_t> all = Probe(WithLimit(1e300));
+  ASSERT_EQ(all.values.size(), all.size() * lists_.tree().leaves());
   const auto ratings = Router(lists_, GetParam(), 0.25).Rate(queries_.matrix(), all, pool_);
   for (const double limit : {0.0, UsualLimit() / 10, UsualLimit(), 1e300}) {
     const Ragged<uint32_t> probes = Probe(WithLimit(limit));
@@ -85,11 +111,11 @@ TEST_P(RouterTest, ProbesExactlyTheListsWithinTheLimit) {
 }
 
 TEST_P(RouterTest, WidensJustUntilTheListsHoldEnoughRows) {
-  const Ragged<uint32_t> all = Probe(WithProbes(1000));
+  const Ragged<uint32_t> all = Probe(WithProbes(1000), 0);
   for (const uint64_t rows : {1, 50, 700, 5000, 5001}) {
     ProbeRule rule = WithProbes(2);
     rule.set_sampled_rows(rows);
-    const Ragged<uint32_t> probes = Probe(rule);
+    const Ragged<uint32_t> probes = Probe(rule, 0);
     for (size_t query = 0; query < all.size(); ++query) {
       size_t needed = 0;
       for (uint64_t held = 0; needed < all[query].size() && (needed < 2 || held < rows); ++needed) {
@@ -101,7 +127,7 @@ TEST_P(RouterTest, WidensJustUntilTheListsHoldEnoughRows) {
 }
 
 TEST_P(RouterTest, GoesOnDownTheRankingAsFarAsTheFloorCallsFor) {
-  const Ragged<uint32_t> all = Probe(WithProbes(1000));
+  const Ragged<uint32_t> all = Probe(WithLimit(1e300));
   const Ragged<uint32_t> some = ProbeTwice(queries_.matrix(), UsualFloor());
   for (size_t query = 0; query < all.size(); ++query) {
     ASSERT_TRUE(std::ranges::equal(some[query], all[query].first(some[query].size())));

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
+#include <algorithm>
 #include <cmath>
 #include <random>
 
@@ -56,6 +57,41 @@ TEST(Lattice, PlacesFloatsAsDoublesWithinTwoStepsAndAlikeOnEveryTarget) {
       }
     }
   }
+}
+
+TEST(Lattice, FindsTheNearestCentreFarOutsideTheFrameAndAlikeOnEveryTarget) {
+  constexpr uint32_t kDims = 16;
+  constexpr size_t kCentres = 100;
+  std::mt19937 random(0);
+  std::normal_distribution<double> normal;
+  std::vector<double> values(20 * kCentres * kDims);
+  for (size_t i = 0; i < values.size(); ++i) {
+    const size_t row = i / kDims;
+    values[i] = normal(random) * (row % 4 == 3 ? std::pow(3, row % 9) * 30 : 1);
+  }
+  const Matrix matrix{values.data(), values.size() / kDims, kDims, true};
+  const std::vector<uint32_t> all = CountUpTo(matrix.rows);
+  const PickedRows rows{matrix, all};
+  const Frame frame = Frame::Around(rows.Slice(0, kCentres));
+  const Panel panel(Placed(rows.Slice(0, kCentres), frame));
+  const auto find_nearest = [&] {
+    std::vector<uint32_t> nearest(matrix.rows);
+    panel.Nearest(Placed(rows, frame), 0, nearest);
+    return nearest;
+  };
+
+  const std::vector<uint32_t> nearest = find_nearest();
+  for (size_t row = 0; row < matrix.rows; ++row) {
+    std::vector<double> squares(kCentres);
+    for (size_t i = 0; i < kCentres * kDims; ++i)
+      squares[i / kDims] += std::pow(values[i] - values[row * kDims + i % kDims], 2);
+    ASSERT_LE(squares[nearest[row]], 1.02 * std::ranges::min(squares)) << row;
+  }
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    EXPECT_EQ(find_nearest(), nearest) << hwy::TargetName(target);
+  }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 }  // namespace
