@@ -204,6 +204,13 @@ Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending) {
   while (!alone_ && runtime_.Now() <= deadline && WorkersAreAt(*plan))
     co_await scope_.Sleep(kPollSoonSeconds);
   if (!alone_ && !is_committed) Close(ending);
+  // Until the stored history has the job, only its place in the store's queue shows it to the next leader.
+  if (!alone_) {
+    co_await scope_.Expect([this](const auto& wake) {
+      on_history_saved_.push_back(wake);
+      on_history_();
+    });
+  }
   // If this fails, the job is still in the store's queue, and whoever finds it there ends it again.
   co_await scope_.Succeeds([&store = runtime_.store(), &pool = runtime_.store_pool(), plan] {
     DeleteLeftovers(store, *plan, pool);
@@ -259,10 +266,15 @@ Detached JobQueue::KeepHistory() {
   const Ledger ledger(runtime_.store(), state_url_);
   History saved = co_await scope_.Insist([ledger] { return ledger.ReadHistory(); });
   history_ = Continue(saved, history_);
-  for (;; co_await scope_.Insist([ledger, saved] { ledger.SaveHistory(saved); })) {
-    if (history_.SerializeAsString() == saved.SerializeAsString())
+  for (;;) {
+    const auto waiting = std::exchange(on_history_saved_, {});
+    if (history_.SerializeAsString() != saved.SerializeAsString()) {
+      saved = history_;
+      co_await scope_.Insist([ledger, saved] { ledger.SaveHistory(saved); });
+    } else if (waiting.empty()) {
       co_await scope_.Expect([this](const auto& wake) { on_history_ = wake; });
-    saved = history_;
+    }
+    for (const auto& wake : waiting) wake();
   }
 }
 

@@ -44,8 +44,8 @@ struct QueuedJob {
   // Its passing faults go on although the state folder answers. Jobs for other outputs then go first.
   bool is_held_up = false;
   double tried_at = 0;
-  double asked_workers_at = 0;                       // Whether they see its output.
-  std::optional<Shortage> shortage;                  // All other jobs go first.
+  double asked_workers_at = 0;       // Whether they see its output.
+  std::optional<Shortage> shortage;  // All other jobs go first.
   std::optional<Future<JobStatus>::Promise> commit;  // Ends the wait for its latest try at ending.
   std::vector<Future<>::Promise> watchers;           // Of its ending.
 };
@@ -117,6 +117,7 @@ class JobQueue {
   std::deque<JobStatus> ended_;
   History history_;
   Future<>::Promise on_history_;
+  std::vector<Future<>::Promise> on_history_saved_;
   Scope scope_{runtime_};
 };
 
