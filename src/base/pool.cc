@@ -8,6 +8,7 @@
 #include <exception>
 #include <latch>
 #include <mutex>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -61,6 +62,11 @@ struct Pool::Threads {
   std::atomic<size_t> unfinished = 0;
   std::mutex mutex;
   std::vector<std::thread> started;
+
+  void StartUpTo(size_t wanted) {
+    const std::lock_guard lock(mutex);
+    while (started.size() < wanted && !queue.stopped()) started.emplace_back([this] { queue.run(); });
+  }
 };
 
 Pool::Pool(size_t threads)
@@ -83,9 +89,15 @@ void Pool::Post(std::function<void()> task) {
     task();
     --threads.unfinished;
   });
-  const std::lock_guard lock(threads.mutex);
-  while (threads.started.size() < wanted && !threads.queue.stopped())
-    threads.started.emplace_back([&threads] { threads.queue.run(); });
+  threads.StartUpTo(wanted);
+}
+
+void Pool::Unblock(size_t most) {
+  try {
+    if (threads_) threads_->StartUpTo(std::min(threads_->unfinished.load(), most));
+  } catch (const std::system_error&) {
+    return;  // The system allows no more threads, so the tasks go on waiting.
+  }
 }
 
 void Pool::ParallelFor(size_t count, const std::function<void(size_t)>& body) {

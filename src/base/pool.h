@@ -1,4 +1,4 @@
-// A fixed set of threads. Any thread may call any method, also from inside a task.
+// A bounded set of threads. Any thread may call any method, also from inside a task.
 #pragma once
 
 #include <cstddef>
@@ -18,6 +18,9 @@ class Pool {
   size_t width() const { return width_; }
 
   void Post(std::function<void()> task);
+
+  // For when running tasks may never end: gives each task that waits a thread, up to `most` in all.
+  void Unblock(size_t most);
 
   // Runs body(0) .. body(count - 1), started in that order, with the caller taking part.
   // If some throw, the rest are skipped and the exception of the lowest index is rethrown.

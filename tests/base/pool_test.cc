@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <latch>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -30,6 +31,15 @@ TEST(Pool, RethrowsTheLowestFailure) {
   };
   EXPECT_THAT([&] { pool.ParallelFor(1000, fail_from_17); },
               testing::ThrowsMessage<std::runtime_error>(testing::StrEq("17")));
+}
+
+TEST(Pool, UnblockStartsTasksBehindThoseThatHang) {
+  std::latch all_run(4);
+  Pool pool(1);
+  for (int task = 0; task < 3; ++task) pool.Post([&] { all_run.arrive_and_wait(); });
+  pool.Unblock(3);
+  all_run.arrive_and_wait();
+  EXPECT_EQ(pool.width(), 1);
 }
 
 }  // namespace

@@ -3,9 +3,11 @@
 #include <format>
 #include <ranges>
 
+#include "cluster/coordinator/sounding.h"
 #include "plan/folders.h"
 #include "plan/spec.h"
 #include "plan/status.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -81,6 +83,8 @@ void ClientService::Send(const std::vector<Caller>& callers, const Response& res
 Future<Response> ClientService::Admit(Pending& pending) {
   const Request::Submit& submit = pending.submit;
   Validate(submit, queue_.state_url());
+  const Scope admitting(runtime_);
+  if (submit.has_standbys()) WatchForHang(pending, admitting.life());
   std::optional<Admission> admission;
   std::optional<Error> refusal;
   try {
@@ -102,6 +106,7 @@ Future<Response> ClientService::Admit(Pending& pending) {
     draft.set_asked_us(pending.asked_us);
     draft.set_accepted_us(runtime_.WallMicros());
     *draft.mutable_schedule() = submit.schedule();
+    const Sounding sounding(runtime_, submit.spec().out());
     admission = co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), draft] {
       return Accept(store, draft, pool);
     });
@@ -115,9 +120,26 @@ Future<Response> ClientService::Admit(Pending& pending) {
   co_return response;
 }
 
+Detached ClientService::WatchForHang(const Pending& pending, Life admitting) {
+  double since = runtime_.Now();
+  for (size_t callers = 0;;) {
+    co_await scope_.Sleep(kStuckRetrySeconds);
+    if (!*admitting) co_return;
+    if (pending.is_waiting) since = runtime_.Now();
+    // A bucket is the same for all, and the election sees to the state folder.
+    std::vector<GuardedStore::Call> hung = SilentCalls(runtime_, since);
+    std::erase_if(hung,
+                  [&](const auto& call) { return IsS3(call.url) || IsWithin(call.url, queue_.state_url()); });
+    // A client that still waits keeps repeating its request.
+    if (hung.empty() || std::exchange(callers, pending.callers.size()) == pending.callers.size()) continue;
+    co_await opinions_.AskStandbys(pending.submit, admitting, hung.front().seconds).Within(scope_.life());
+  }
+}
+
 Future<std::optional<Admission>> ClientService::Draft(Pending& pending) {
   const Request::Submit& submit = pending.submit;
   for (;;) {
+    std::optional<Sounding> sounding(std::in_place, runtime_, submit.spec().out());
     Submission submission{.job_id = submit.job_id(),
                           .spec = submit.spec(),
                           .state_url = queue_.state_url(),
@@ -137,6 +159,7 @@ Future<std::optional<Admission>> ClientService::Draft(Pending& pending) {
       CheckOutput(store, submission, pool);
       return std::monostate();
     });
+    sounding.reset();
     // The client is told about once a second, and asks again. Once it stops, the job is dropped.
     pending.is_waiting = true;
     for (double told_at = runtime_.Now();

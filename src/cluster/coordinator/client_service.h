@@ -20,7 +20,7 @@ class ClientService {
     std::function<void()> prove_lead;  // Asks the store, off the loop, and throws if it cannot.
   };
 
-  ClientService(Runtime& runtime, JobQueue& queue, const Roster& roster, SecondOpinions& opinions,
+  ClientService(GuardedRuntime& runtime, JobQueue& queue, const Roster& roster, SecondOpinions& opinions,
                 Hooks hooks)
       : runtime_(runtime), queue_(queue), roster_(roster), opinions_(opinions), hooks_(std::move(hooks)) {}
 
@@ -43,6 +43,8 @@ class ClientService {
   };
 
   Future<Response> Admit(Pending& pending);
+  // While `admitting` lasts, offers the job to the standbys if a share hangs on this leader.
+  Detached WatchForHang(const Pending& pending, Life admitting);
   // Nothing if the client has stopped waiting for workers.
   Future<std::optional<Admission>> Draft(Pending& pending);
   // Why the job cannot be planned yet. Empty if it can.
@@ -54,7 +56,7 @@ class ClientService {
   Future<JobStatus> Watch(std::string job_id, double seconds, bool cancels);
   void Send(const std::vector<Caller>& callers, const Response& response);
 
-  Runtime& runtime_;
+  GuardedRuntime& runtime_;
   JobQueue& queue_;
   const Roster& roster_;
   SecondOpinions& opinions_;

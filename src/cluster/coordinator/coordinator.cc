@@ -11,6 +11,7 @@ namespace nearjoin {
 namespace {
 
 constexpr size_t kEventsKept = 200;
+constexpr size_t kMostStoreThreads = 2000;
 constexpr double kStragglerShare = 0.5;  // Of the median speed.
 
 void DescribeWorkers(const Roster& roster, const Report& latest_job, ClusterStatus& status) {
@@ -117,6 +118,9 @@ class Coordinator : public Node {
 
   void Tick() {
     runtime_.store().Age(kTickSeconds);
+    // A call to a share that hangs keeps its thread, and nothing can take that back.
+    if (!options_.alone && !runtime_.store().CallsOlderThan(kSilentStoreSeconds).empty())
+      runtime_.store_pool().Unblock(kMostStoreThreads);
     for (const Address& worker : roster_.Expire())
       Lose(worker, roster_.members().at(worker).latest.incarnation());
     const std::string fault = election_ && election_->fault() ? ToFailure(*election_->fault()).message() : "";

@@ -3,7 +3,8 @@
 // One whose share is not mounted finds an empty folder on its own disk. So the state folder gets a random
 // identity, and the workers say which one they find. They also say whether they see a new job's output,
 // and any input that the coordinator does not.
-// Before the leader refuses a job, each standby drafts it too, and one that succeeds takes over.
+// Before the leader refuses a job, or when it hangs on one, each standby drafts it too. One that succeeds
+// takes over.
 #pragma once
 
 #include <functional>
@@ -51,8 +52,8 @@ class SecondOpinions {
   Future<std::optional<Admission>> Draft(Submission submission, bool asks_workers, Life asker);
   // Whether all living workers, and at least `fewest`, say that the object is not there.
   Future<bool> NoWorkerFinds(std::string url, size_t fewest);
-  // Whether one of them takes over.
-  Future<bool> AskStandbys(Request::Submit submit, Life asker);
+  // Whether one of them takes over. With `silent_seconds`, only one that admits the job in less time does.
+  Future<bool> AskStandbys(Request::Submit submit, Life asker, std::optional<double> silent_seconds = {});
 
  private:
   struct Tally {
@@ -83,6 +84,7 @@ class SecondOpinions {
   double leading_since_ = 0;
   std::map<Address, double> standbys_;  // When each was last heard.
   std::map<uint64_t, Tally> polls_;
+  std::set<std::string> racing_;  // The submits that hang on the leader, and that this standby is drafting.
   Scope scope_{runtime_};
 };
 

@@ -252,6 +252,41 @@ TEST_F(CoordinatorTest, ALeaderWhoseOutputHangsYields) {
   EXPECT_EQ(Lease().address(), "second");
 }
 
+class HungShareTest : public CoordinatorTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(HungShareTest, OfTheLeaderAloneMakesItYieldAtASubmit) {
+  world.at("first").defects.hung = GetParam();
+  Submit();
+  EXPECT_TRUE(CommitsWithin(20));
+  EXPECT_EQ(Lease().address(), "second");
+}
+
+TEST_P(HungShareTest, OfAllCoordinatorsKeepsTheLeader) {
+  for (const Address& coordinator : coordinators) world.at(coordinator).defects.hung = GetParam();
+  Submit();
+  EXPECT_FALSE(CommitsWithin(100));
+  for (const Address& coordinator : coordinators) world.at(coordinator).defects.hung.clear();
+  EXPECT_TRUE(CommitsWithin(10));
+  world.timeline.RunFor(10);
+  EXPECT_EQ(Lease().epoch(), 1);
+  auditor.CheckNothingIsLeft();
+}
+
+INSTANTIATE_TEST_SUITE_P(At, HungShareTest, testing::Values("/in", "/out"));
+
+TEST_F(CoordinatorTest, AnEndedJobIsListedAfterALeaderIsLostBeforeItSavesTheHistory) {
+  world.at("first").defects.hung = std::string(kStateUrl) + "/history.json";
+  Submit();
+  ASSERT_TRUE(CommitsWithin(10));
+  world.timeline.RunFor(5);
+  world.Crash("first");
+  world.timeline.RunFor(10);
+  const ClusterStatus status = Survey("second");
+  ASSERT_EQ(status.jobs_size(), 1);
+  EXPECT_EQ(status.jobs(0).state(), JobStatus::COMMITTED);
+  auditor.CheckNothingIsLeft();
+}
+
 // The record with which the first job's output goes down, and whether the leader then restarts.
 class OutputOutageTest : public CoordinatorTest,
                          public testing::WithParamInterface<std::pair<std::string, bool>> {};
