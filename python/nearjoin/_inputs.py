@@ -201,6 +201,8 @@ def _require_shared_ids(arguments: Mapping[str, Any], copies: Mapping[str, Copy]
     if is_one_version and is_read_alike and not copies and tables["queries"] == tables["base"]:
         return True
     found = dict(zip(tables, find_numbering(tables, arguments), strict=True))
+    if any(each.is_empty for each in found.values()):
+        return False
     numbered = [name for name in tables if _id_rule(arguments, name)[1] or found[name].by_position]
     is_one_version = found["queries"].version == found["base"].version
     if numbered and not (len(numbered) == 2 and is_one_version and have_same_start(*tables.values())):

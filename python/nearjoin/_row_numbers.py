@@ -10,7 +10,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from operator import ne
 from typing import Any, NamedTuple, TypeAlias
-from urllib.parse import unquote, urlsplit
+from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
@@ -28,6 +28,7 @@ from nearjoin._storage import S3_SCHEME, open_url
 Batch: TypeAlias = pa.RecordBatch | np.ndarray
 NOT_READABLE = (OSError, ValueError, pa.ArrowException)  # The program names the cause, or reads it after all.
 OTHER_S3_SCHEMES = re.compile(r"^s3[an]://")
+FILE_SCHEME = re.compile(r"^file:(//(localhost)?)?(?=/)", re.IGNORECASE)
 READING_OPTION = re.compile(r"(query_|base_)?(id_column|vector_column|row_ids|version|where|invalid)")
 ROOM_FOR_ANY_JOB = {"workers": 1000, "memory": "1T", "scratch_size": 0}
 
@@ -35,6 +36,7 @@ ROOM_FOR_ANY_JOB = {"workers": 1000, "memory": "1T", "scratch_size": 0}
 class Numbering(NamedTuple):
     by_position: bool
     version: int | None  # Of a Delta table.
+    is_empty: bool = False
 
 
 def find_numbering(tables: Mapping[str, Copy | Locations], options: Mapping[str, Any]) -> list[Numbering]:
@@ -46,7 +48,7 @@ def find_numbering(tables: Mapping[str, Copy | Locations], options: Mapping[str,
         with suppress(Error):
             found = run(["explain"], {**places, **reading, **ROOM_FOR_ANY_JOB})
             return [
-                Numbering(not each["has_ids"], each["version"])
+                Numbering(not each["has_ids"], each["version"], each["is_empty"])
                 for each in (found["query_table"], found["base_table"])
             ]
     return [
@@ -79,7 +81,7 @@ def have_same_start(one: Copy | Locations, other: Copy | Locations) -> bool:
 def _paths(table: Locations) -> list[str]:
     places = [table] if isinstance(table, str | os.PathLike) else table
     urls = (OTHER_S3_SCHEMES.sub(S3_SCHEME, os.fsdecode(place)) for place in places)
-    paths = (unquote(urlsplit(url).path) if url.startswith("file:/") else url for url in urls)
+    paths = (unquote(FILE_SCHEME.sub("", url)) if FILE_SCHEME.match(url) else url for url in urls)
     return [path if "://" in path else os.path.realpath(path) for path in paths]
 
 

@@ -66,7 +66,8 @@ Fleet FindFleet(const ExplainSettings& settings) {
 }
 
 Json TableJson(const Snapshot& table) {
-  return {{"has_ids", table.has_ids()},
+  return {{"is_empty", table.rows() == 0},
+          {"has_ids", table.has_ids()},
           {"version", table.has_delta_version() ? Json(table.delta_version()) : Json()}};
 }
 

@@ -14,7 +14,6 @@
 #include "job/output_guards.h"
 #include "plan/folders.h"
 #include "planner/planner.h"
-#include "store/url.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -52,21 +51,21 @@ struct Pinned {
 };
 
 // Fills in all that the plan takes from the store.
-Pinned PinEverything(Plan& plan, Output& output, Deferral when, Store& store, Pool& store_pool) {
+Pinned PinEverything(Plan& plan, Output& output, bool may_defer, Store& store, Pool& store_pool) {
   Pinned pinned;
   Output::Pinned& of_output = pinned.output;
   Plan opened = plan;
-  const std::function<void()> steps[] = {[&] {
-                                           // In this order, an earlier job shows in at least one of them.
-                                           pinned.queued =
-                                               ReadQueuedPlans(Ledger(store, plan.state_url()), store_pool);
-                                           of_output = output.Pin();
-                                         },
-                                         [&] {
-                                           pinned.inputs = ListInputs(store, plan.spec(), store_pool);
-                                           if (!DeferOpening(opened, pinned.inputs, when, store, store_pool))
-                                             PinInputs(opened, pinned.inputs, store, store_pool);
-                                         }};
+  const std::function<void()> steps[] = {
+      [&] {
+        // In this order, an earlier job shows in at least one of them.
+        pinned.queued = ReadQueuedPlans(Ledger(store, plan.state_url()), store_pool);
+        of_output = output.Pin();
+      },
+      [&] {
+        pinned.inputs = ListInputs(store, plan.spec(), store_pool);
+        if (!may_defer || !DeferOpening(opened, pinned.inputs, store, store_pool))
+          PinInputs(opened, pinned.inputs, store, store_pool);
+      }};
   if (plan.spec().kind() == JobSpec::INDEX) {
     // A refresh reads the version of the output that it pinned.
     steps[0]();
@@ -76,7 +75,7 @@ Pinned PinEverything(Plan& plan, Output& output, Deferral when, Store& store, Po
     } catch (const Error&) {
       // Another build may have replaced that version, and a clean-up taken its files.
       if (output.Pin().version == of_output.version) throw;
-      return PinEverything(plan, output, when, store, store_pool);
+      return PinEverything(plan, output, may_defer, store, store_pool);
     }
   } else {
     store_pool.ParallelFor(2, [&](size_t step) { steps[step](); });
@@ -84,24 +83,6 @@ Pinned PinEverything(Plan& plan, Output& output, Deferral when, Store& store, Po
   plan = std::move(opened);
   plan.set_pinned_version(of_output.version);
   return pinned;
-}
-
-// Pins everything, and fits the result to the output. Whichever job first commits a column decides its type.
-// So behind a job with other types, the real plan is left until it is known whether that one has committed.
-Pinned PinAndFit(Plan& plan, Output& output, Deferral when, Store& store, Pool& store_pool) {
-  const Plan blank = plan;
-  Pinned pinned = PinEverything(plan, output, when, store, store_pool);
-  RequireOutsideInputs(store, plan.spec(), pinned.inputs, store_pool);
-  output.FitResult(plan);
-  const auto has_other_types = [&](const Plan& other) {
-    return other.partition_schema() != plan.partition_schema() &&
-           FollowLinks(other.spec().out()) == FollowLinks(plan.spec().out());
-  };
-  if (when != Deferral::kWithManyFiles || plan.has_opening() ||
-      std::ranges::none_of(pinned.queued, has_other_types))
-    return pinned;
-  plan = blank;
-  return PinAndFit(plan, output, Deferral::kAlways, store, store_pool);
 }
 
 // It was neither cancelled nor failed, and has scoring or publishing left to do.
@@ -192,8 +173,9 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
 
   // In one process, the leader has the worker's cores.
   const bool may_defer = !submission.opens_at_once && plan.state_url() != LocalStateUrl(plan.spec());
-  const auto [queued, of_output, inputs] =
-      PinAndFit(plan, *output, may_defer ? Deferral::kWithManyFiles : Deferral::kNever, store, store_pool);
+  const auto [queued, of_output, inputs] = PinEverything(plan, *output, may_defer, store, store_pool);
+  RequireOutsideInputs(store, plan.spec(), inputs, store_pool);
+  output->FitResult(plan);
   *plan.mutable_fleet() = (plan.has_opening() ? ChooseFleet : ChooseLastingFleet)(plan, submission.machines);
   if (submission.experience) *plan.mutable_fleet()->mutable_experience() = *submission.experience;
   for (const Plan& earlier : queued) {

@@ -160,6 +160,7 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
   if (report.skipped_rows() > 0) report.set_skipped_list(SkippedFolder(plan));
   status.set_state(JobStatus::COMMITTED);
   status.set_progress(1);
+  outcome.set_partition_schema(plan.partition_schema());
   *outcome.mutable_status() = std::move(status);
   return outcome;
 }

@@ -97,6 +97,7 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
   Plan plan = accepted;
   plan.set_run_id(RunOf(accepted));
   plan.clear_opening();
+  plan.clear_partition_schema();
   plan.clear_layout();
   plan.clear_steps();
   const auto output = OpenOutput(store, plan, store_pool);
@@ -118,9 +119,8 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
 
 }  // namespace
 
-bool DeferOpening(Plan& plan, const Inputs& inputs, Deferral when, Store& store, Pool& store_pool) {
-  const bool is_asked = when == Deferral::kAlways || plan.spec().tuning().opens_on_workers();
-  if (when == Deferral::kNever || FilesIn(inputs) <= (is_asked ? 0 : kMostFilesForLeader)) return false;
+bool DeferOpening(Plan& plan, const Inputs& inputs, Store& store, Pool& store_pool) {
+  if (FilesIn(inputs) <= (plan.spec().tuning().opens_on_workers() ? 0 : kMostFilesForLeader)) return false;
   Plan guessed = plan;
   try {
     PreviewInputs(guessed, inputs, store, store_pool);

@@ -10,11 +10,9 @@
 
 namespace nearjoin {
 
-enum class Deferral { kNever, kWithManyFiles, kAlways };
-
-// Gives the plan guesses in place of snapshots, and returns true, if the inputs are to be opened on workers
+// Gives the plan guesses in place of snapshots, and returns true, if the inputs are worth opening on workers
 // and a few of their files suit the job.
-bool DeferOpening(Plan& plan, const Inputs& inputs, Deferral when, Store& store, Pool& store_pool);
+bool DeferOpening(Plan& plan, const Inputs& inputs, Store& store, Pool& store_pool);
 
 // In place of LayOut for such a plan. It refuses a job that is far too large for its fleet.
 void LayOutOpening(Plan& plan, const Inputs& inputs, std::span<const Machine> machines);

@@ -22,7 +22,8 @@ class Output {
   // Needs only the plan's spec and state URL. Throws kUsage if something else is in the output's place.
   virtual Pinned Pin() = 0;
   // After Pin, once `plan`, which the output was opened with, has its inputs. Notes in it how the result's
-  // columns are stored, or throws kUsage if they cannot go there.
+  // columns are stored, or throws kUsage if they cannot go there. Types that it has noted stay while they
+  // fit.
   virtual void FitResult(Plan& /*plan*/) const {}
   // Before any part is written.
   virtual void Prepare() const {}

@@ -6,6 +6,8 @@
 #include "base/arithmetic.h"
 #include "job/forecast.h"
 #include "job/ledger.h"
+#include "job/output.h"
+#include "plan/folders.h"
 
 namespace nearjoin {
 
@@ -14,6 +16,23 @@ bool Replan(Store& store, const Plan& plan, std::span<const Machine> machines, d
   const Plan revised = RevisePlan(plan, machines);
   const double setback = Forecast(revised).SecondsLeft() - (1 - progress) * Forecast(plan).SecondsLeft();
   if (waited_seconds < setback) return false;
+  Ledger(store, plan.state_url()).StoreOpened(revised);
+  return true;
+}
+
+bool Refit(Store& store, const Plan& plan, Pool& store_pool) {
+  if (plan.partition_schema().empty() || plan.has_opening()) return false;
+  Plan revised = plan;
+  const auto output = OpenOutput(store, revised, store_pool);
+  try {
+    output->Pin();
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    return false;  // The commit judges whatever else has happened to the table.
+  }
+  output->FitResult(revised);
+  if (revised.partition_schema() == plan.partition_schema()) return false;
+  BeginRevision(revised);
   Ledger(store, plan.state_url()).StoreOpened(revised);
   return true;
 }

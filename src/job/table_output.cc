@@ -20,6 +20,7 @@
 #include "join/result.h"
 #include "plan/folders.h"
 #include "plan/records.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -55,7 +56,7 @@ class TableOutput : public Output {
 
   void FitResult(Plan& plan) const override {
     delta::Parsing(url_, [&] {
-      if (plan.spec().has_partition()) {
+      if (plan.spec().has_partition() && !HasTypesThatFit()) {
         const std::string& schema = pinned_.schema;
         const auto stored = schema.empty() ? arrow::schema({}) : delta::ParseSchema(schema);
         plan.set_partition_schema(
@@ -72,6 +73,9 @@ class TableOutput : public Output {
   JobStatus Publish(const Outcome& outcome, int64_t now_us) const override {
     JobStatus status = outcome.status();
     delta::Publication publication = EmptyPublication();
+    // A deposed leader may have decided on the parts of an earlier revision of the plan.
+    if (!outcome.partition_schema().empty())
+      publication.schema = delta::ParseSchema(outcome.partition_schema());
     publication.now_ms = now_us / 1000;
     publication.notes = NotesOf(plan_);
     publication.notes[kReportNote] = ToJson(status.report());
@@ -134,7 +138,8 @@ class TableOutput : public Output {
 
   void Withdraw(int64_t now_us) const override {
     // A bare mount point says nothing of what others can still write.
-    if (!SeesOutput(store_, plan_) && store_.ListNames(std::format("{}/{}", url_, delta::kLogFolder)).empty())
+    if (!IsS3(url_) && !SeesOutput(store_, plan_) &&
+        store_.ListNames(std::format("{}/{}", url_, delta::kLogFolder)).empty())
       throw UnseenOutputError(plan_);
     const auto close_attempt = [&] {
       delta::ForestallAttempt(store_, url_, RunOf(plan_), now_us / 1000);
@@ -152,6 +157,16 @@ class TableOutput : public Output {
   }
 
  private:
+  bool HasTypesThatFit() const {
+    if (plan_.partition_schema().empty()) return false;
+    try {
+      delta::RequireFits(pinned_, url_, EmptyPublication());
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  }
+
   delta::Publication EmptyPublication() const {
     return {.job_id = RunOf(plan_),
             .submitted_us = plan_.submitted_us(),

@@ -33,6 +33,11 @@ std::string NextRevisionRunOf(const Plan& plan) {
   return std::format("{}+{}", RunOf(plan), plan.revision() + 1);
 }
 
+void BeginRevision(Plan& plan) {
+  plan.set_run_id(NextRevisionRunOf(plan));
+  plan.set_revision(plan.revision() + 1);
+}
+
 std::string RunOf(const std::string& run_id) { return run_id.substr(0, run_id.find('+')); }
 
 std::string LocalStateUrl(const JobSpec& spec) {

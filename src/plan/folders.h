@@ -11,6 +11,7 @@ namespace nearjoin {
 // to the one that names the job's folders and its commit, which RunOf gives.
 std::string OpeningRunOf(const Plan& plan);
 std::string NextRevisionRunOf(const Plan& plan);
+void BeginRevision(Plan& plan);
 std::string RunOf(const std::string& run_id);
 inline std::string RunOf(const Plan& plan) { return RunOf(plan.run_id()); }
 

@@ -277,8 +277,7 @@ Plan UpgradePlan(Plan plan) {
 }
 
 Plan RevisePlan(Plan plan, std::span<const Machine> machines) {
-  plan.set_run_id(NextRevisionRunOf(plan));
-  plan.set_revision(plan.revision() + 1);
+  BeginRevision(plan);
   *plan.mutable_fleet() = ChooseFleet(plan, machines);
   plan.clear_steps();
   LayOut(plan);

@@ -25,11 +25,13 @@ namespace {
 constexpr size_t kFilesWorthAListing = 64;
 
 // A pattern that matches a folder matches everything in it.
-bool Matches(std::span<const std::string_view> pattern, std::span<const std::string_view> path) {
+// With `or_leads_on`, a folder in which something may match counts too.
+bool Matches(std::span<const std::string_view> pattern, std::span<const std::string_view> path,
+             bool or_leads_on = false) {
   // Only the latest ** need ever take more names, since it can take whatever an earlier one could.
   std::optional<std::pair<size_t, size_t>> after_stars;
   for (size_t part = 0, name = 0; part < pattern.size();) {
-    if (name == path.size()) return false;
+    if (name == path.size()) return or_leads_on;
     if (pattern[part] == "**") {
       after_stars = {++part, name};
     } else if (fnmatch(std::string(pattern[part]).c_str(), std::string(path[name]).c_str(), 0) == 0) {
@@ -268,7 +270,9 @@ std::vector<std::string> FoldersWithoutFiles(Store& store, const std::string& ta
     if (!listed.insert(FollowLinks(folder)).second) continue;
     for (const std::string& name : store.ListNames(folder)) {
       const std::string url = std::format("{}/{}", folder, name);
-      if (known.contains(url) || !WouldTakeIn(table_url, url) || store.Stat(url)) continue;
+      const bool is_read =
+          IsWithin(url, table_url) || Matches(SegmentsBelow(root, table_url), SegmentsBelow(root, url), true);
+      if (known.contains(url) || IsHidden(name) || !is_read || store.Stat(url)) continue;
       found.push_back(url);
       to_list.push_back(url);
     }

@@ -110,6 +110,7 @@ bool IsSameSnapshot(const Snapshot& stored, Snapshot current) {
     current.mutable_files(i)->set_changed_ms(stored.files(i).changed_ms());
   current.set_expected_matches(stored.expected_matches());
   current.set_counted_matches(stored.counted_matches());
+  current.set_mean_id_bytes(stored.mean_id_bytes());
   return google::protobuf::util::MessageDifferencer::Equivalent(stored, current);
 }
 

@@ -34,14 +34,15 @@ def test_an_output_is_no_file_that_an_input_links_to(nearjoin, tmp_path, link):
     nearjoin.run(*join, "--out", file.with_name("new.parquet"), code=0 if target == file else USAGE)
 
 
-@pytest.mark.parametrize("path", ["orders", "orders/*"])
+@pytest.mark.parametrize("path", ["orders", "orders/*", "orders/*/*/*.parquet"])
 def test_an_output_is_not_in_an_empty_folder_that_an_input_links_to(nearjoin, tmp_path, path):
-    for folder in "orders/later", "elsewhere":
+    for folder in "orders/first/some", "orders/later", "elsewhere":
         (tmp_path / folder).mkdir(parents=True)
-    pq.write_table(ROWS, tmp_path / "orders/rows.parquet")
+    pq.write_table(ROWS, tmp_path / "orders/first/some/rows.parquet")
     (tmp_path / "orders/later/more").symlink_to(tmp_path / "elsewhere")
     join = ["join", "--queries", tmp_path / path, "--base", tmp_path / path, "--out"]
-    assert "is within the input" in nearjoin.run(*join, tmp_path / "elsewhere/out", code=USAGE).stderr
+    refused = nearjoin.run(*join, tmp_path / "elsewhere/out.parquet", code=USAGE)
+    assert "is within the input" in refused.stderr
     nearjoin.run(*join, tmp_path / "out")
 
 
@@ -138,6 +139,39 @@ def test_queued_nights_take_the_types_of_the_first(nearjoin, night, start_cluste
     for day in 0, 1:
         nearjoin.run("wait", f"night{day}", *on_cluster)
     assert sorted(read_table(tmp_path / "out")["query_value"].to_pylist()) == sorted([*range(4)] * 2)
+
+
+@pytest.mark.parametrize(("kind", "code"), [(pa.int32(), 0), (pa.string(), USAGE)], ids=str)
+def test_a_night_takes_the_types_of_one_that_passed_it(
+    nearjoin, night, start_cluster, endless_tables, tmp_path, kind, code
+):
+    on_cluster = ["--cluster", start_cluster(1).file]
+    nearjoin.run(
+        "join", *endless_tables, *on_cluster, "--out", tmp_path / "other", "--job-id", "ahead", "--detach"
+    )
+    night(0, pa.array(range(4)).cast(kind), *on_cluster, "--job-id", "passed", "--detach")
+    night(1, pa.array([2**40] * 4), *on_cluster, "--job-id", "urgent", "--priority", 5, "--detach")
+    nearjoin.run("cancel", "ahead", *on_cluster)
+    nearjoin.run("wait", "passed", *on_cluster, code=code)
+    values = sorted(read_table(tmp_path / "out")["query_value"].to_pylist())
+    assert values == [*range(0 if code else 4), *[2**40] * 4]
+
+
+def test_an_interrupted_night_goes_on_in_the_types_of_a_later_one(nearjoin, night, tmp_path):
+    slow = make_table(np.random.default_rng(0).normal(size=(40_000, 32)), value=np.ones(40_000, np.int32))
+    pq.write_table(slow, tmp_path / "slow")
+    tables = ["--queries", tmp_path / "slow", "--base", tmp_path / "slow", "--query-columns", "value"]
+    join = ["join", *tables, "--out", tmp_path / "out", "--partition", "day=1", "--job-id", "first"]
+    join += ["-k", 1, "--threads", 1, "--block-rows", 1000]
+    killed = nearjoin.start(*join, env={"NEARJOIN_SIMD": "portable"})
+    wait_until(lambda: list(tmp_path.glob("out/data/first-*/*/*.pq")))
+    killed.kill()
+    assert killed.wait() == -signal.SIGKILL
+    night(2, pa.array([2**40] * 4))
+    nearjoin.run(*join)
+    assert sorted(read_table(tmp_path / "out")["query_value"].to_pylist()) == [1] * 40_000 + [2**40] * 4
+    parts = tmp_path.glob("out/data/*/*/*.pq")
+    assert {pq.read_schema(part).field("query_value").type for part in parts} == {pa.int64()}
 
 
 def test_a_cancelled_night_decides_no_type(nearjoin, night, start_cluster, endless_tables, tmp_path):

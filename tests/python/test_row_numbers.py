@@ -49,6 +49,19 @@ def test_exclude_self_needs_the_same_start(tmp_path, form):
     assert_nearest(result, BASE[:10], allowed=~np.eye(10, len(BASE), dtype=bool))
 
 
+def test_file_urls_that_differ_after_a_hash_are_two_tables(tmp_path):
+    part, base = as_npy(BASE[30:40], tmp_path / "run#1"), as_npy(BASE, tmp_path / "run#2")
+    with pytest.raises(nearjoin.UsageError, match="row numbers"):
+        nearjoin.join(f"file://{part}", f"file://{base}", exclude_self=True)
+
+
+def test_an_empty_night_has_no_row_numbers(tmp_path):
+    (tmp_path / "night").mkdir()
+    (tmp_path / "night/_SUCCESS").touch()
+    pq.write_table(make_table(BASE), tmp_path / "base")
+    assert len(nearjoin.join(tmp_path / "night", tmp_path / "base", exclude_self=True)) == 0
+
+
 def test_groups_need_one_table(cluster, tmp_path):
     part, base = as_npy(BASE[30:40], tmp_path / "part"), as_npy(BASE[[0, 1, 0]], tmp_path / "base")
     job = nearjoin.submit(part, base, out=tmp_path / "out", cluster=cluster)

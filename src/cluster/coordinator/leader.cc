@@ -35,8 +35,19 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
   }
   if (auto revised = ledger.ReadRevised(*plan)) plan = std::make_shared<const Plan>(std::move(*revised));
   // In this order, since the probe is deleted after the outcome is stored.
-  return {plan, SeesOutput(store, *plan), FindOutcome(store, *plan, store_pool),
-          ledger.ReadProgress(*plan, store_pool)};
+  Saved saved{plan, SeesOutput(store, *plan), FindOutcome(store, *plan, store_pool),
+              ledger.ReadProgress(*plan, store_pool)};
+  if (!saved.sees_output || saved.outcome) return saved;
+  try {
+    if (!Refit(store, *plan, store_pool)) return saved;
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kUsage) throw;
+    saved.outcome = Failed(StatusOf(*plan), ToFailure(error));
+    return saved;
+  }
+  return ReadSaved(store, store_pool,
+                   std::make_shared<const Plan>(ledger.ReadRun(plan->job_id(), NextRevisionRunOf(*plan))),
+                   false);
 }
 
 bool IsInOutput(const std::string& url, const Plan& plan) {
@@ -81,7 +92,8 @@ void Leader::RunNext() {
 
 Detached Leader::Start(QueuedJob& job, bool is_just_opened) {
   Saved saved{job.plan};
-  if (!std::exchange(job.is_new, false)) {
+  // Another job may have given the table its types since this one was accepted.
+  if (!std::exchange(job.is_new, false) || job.plan->spec().has_partition()) {
     saved = co_await starting_.emplace(runtime_).Persist(
         [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan, is_just_opened] {
           return ReadSaved(store, pool, plan, is_just_opened);
