@@ -12,7 +12,10 @@ within one call to S3, and between two tries of the commit.
 the version that it replaces, which is removed if the store turns it down. While a note names the file's present version,
 the job neither fails nor is cancelled. It shows the cause, and lets others pass.
 
-**Test.** `ADenialIsLastingOnlyIfNoEarlierAttemptMayLand` in `tests/store/s3_faults_test.cc`, and
+An independent test of that fix showed a third way: curl sends a request again by itself when a kept connection is cut. Such
+sendings are now counted, and a denial of the second is a passing fault.
+
+**Test.** `ADenialIsLastingOnlyIfNoEarlierAttemptMayLand` and `ADenialAfterAKeptConnectionWasCutIsNotLasting` in `tests/store/s3_faults_test.cc`, and
 `AFileThatIsDeniedFailsItsJobOnlyOnceNoEarlierUploadCanLand` in `tests/job/withdrawal_test.cc`.
 
 **Cost.** Two more calls to the store in such a commit. After a lost attempt, the job waits until the file can be written, or

@@ -6,7 +6,7 @@
 
 | How it showed | State |
 |---|---|
-| An index was called stale | Fixed. Where only a change time differs, the join takes the index's lists and reads the base, so its rows are right whichever happened |
+| An index was called stale | Fixed. Where only a change time differs, the join reads the base and trains its own lists, so its rows are right whichever happened |
 | A backup of an index failed a queued refresh | Fixed. An index's own files have names that are never written twice, so their change times are not pinned |
 | An accepted job fails if that happens to its input | Open |
 
@@ -24,4 +24,4 @@ So the job fails and names the file, which costs a rerun and never a row.
 `test_another_file_of_the_same_size_and_time_is_noticed` now asks for the new file's rows through the index, where it asked
 for a refusal. The open part is in `tests/known_issues`.
 
-**Cost.** Until its next refresh, such an index saves only the training.
+**Cost.** Until its next refresh, such an index saves nothing.

@@ -94,6 +94,8 @@ void ReportVerdict(const tools::Verdict& verdict, bool is_whole, Console& consol
   if (verdict.recall) console.Say("Their recall is {:.3f}.", *verdict.recall);
 }
 
+bool WantsPart(const Share& share) { return share.is_named || !share.is_whole(); }
+
 // `subject` stands for all that the parts must have seen alike.
 void PrintPart(const char* command, const JobSpec& spec, uint64_t subject, Share share, const Json& findings,
                Console& console) {
@@ -111,7 +113,7 @@ void RunVerify(VerifySettings& settings, Console& console) {
   ValidateSpec(settings.spec);
   Pool pool(ClaimMachine(settings.machine).threads);
   const auto store = OpenStore();
-  if (settings.share.is_whole())
+  if (!WantsPart(settings.share))
     return ReportVerdict(Verify(*store, settings.spec, settings.sample, pool), /*is_whole=*/true, console);
   const auto [findings, subject] = VerifyPart(*store, settings.spec, settings.sample, settings.share, pool);
   PrintPart("verify", settings.spec, subject, settings.share, tools::FindingsToJson(findings), console);
@@ -131,7 +133,7 @@ void RunDigest(ResultSettings& settings, Console& console) {
     const tools::Digest full = tools::DigestOfFullResult(*store, spec, settings.share, pool);
     sums.insert({{"queries", full.rows / spec.k()}, {"full_rows", full.rows}, {"full_ranks", full.of_ranks}});
   }
-  if (settings.share.is_whole()) return ReportDigest(sums, console);
+  if (!WantsPart(settings.share)) return ReportDigest(sums, console);
   PrintPart("digest", spec, result.identity(), settings.share, sums, console);
 }
 
@@ -148,7 +150,7 @@ void RunRecall(ResultSettings& settings, Console& console) {
   const tools::Overlap overlap = tools::CountOverlap(result, exact, pool);
   const Sums sums{{"exact_rows", settings.share.part == 0 ? overlap.exact_rows : 0},
                   {"found_rows", overlap.found_rows}};
-  if (settings.share.is_whole()) return ReportRecall(sums, console);
+  if (!WantsPart(settings.share)) return ReportRecall(sums, console);
   PrintPart("recall", spec, Hash(result.identity(), exact.identity()), settings.share, sums, console);
 }
 

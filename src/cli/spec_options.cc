@@ -254,6 +254,7 @@ void AddShareOptions(CLI::App& command, Share& share) {
             if (!absl::SimpleAtoi(numbers[0], &share.part) ||
                 (numbers.size() > 1 && !absl::SimpleAtoi(numbers[1], &share.parts)))
               throw CLI::ValidationError("--part", std::format("'{}' is not a number I, or I/N", text));
+            share.is_named = true;
             share.Validate();
           },
           "Which of them this is, from 0; I/N gives both numbers")

@@ -23,6 +23,8 @@
 namespace nearjoin {
 namespace {
 
+constexpr uint32_t kFirstWithChangeTimes = 3;
+
 std::string NameOf(JobSpec::Metric metric) { return absl::AsciiStrToLower(JobSpec::Metric_Name(metric)); }
 
 std::string ForShell(const std::string& word) {
@@ -118,6 +120,10 @@ std::string FindChangedFile(const Snapshot& indexed, const Snapshot& base, const
     if (!is_same(base.files(number), indexed.files(match.mapped()))) return url + " has changed";
   }
   return unmatched.empty() ? "" : unmatched.begin()->first + " is no longer in the base";
+}
+
+bool HaveSameRows(const Snapshot& indexed, const Snapshot& base) {
+  return FindChangedFile(indexed, base, IsSameFile).empty() && KeepSameRows(indexed, base);
 }
 
 bool ReadsAlike(TableSpec a, TableSpec b) {
@@ -217,8 +223,13 @@ void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const P
   }
 }
 
+bool CountsRowsOf(const IndexManifest& manifest, const Snapshot& base) {
+  // Earlier formats did not notice every change of a file, and their filters could keep other rows.
+  return manifest.format_version() >= kFirstWithChangeTimes && HaveSameRows(manifest.base(), base);
+}
+
 bool HoldsRowsOf(const Snapshot& indexed, const Plan& plan) {
-  return FindChangedFile(indexed, plan.base(), IsSameFile).empty() && KeepSameRows(indexed, plan.base()) &&
+  return HaveSameRows(indexed, plan.base()) &&
          std::ranges::all_of(WantedAttributes(plan), [&](const auto& field) {
            return Carried(indexed, field->name())->type()->Equals(field->type());
          });

@@ -21,6 +21,9 @@ std::optional<Snapshot> RecallBase(Store& store, const StoredIndex& index, const
 // `index` is what the plan's spec names. Throws kInput unless it is of the plan's base snapshot, metric,
 // filter and columns. The hint is a command that leaves the index fit for the joins that it serves now.
 void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const Plan& plan, Pool& pool);
+// Whether the rows that a fresh index has counted in its lists are sure to be the base's. A query probes by
+// those counts until it has met k rows.
+bool CountsRowsOf(const IndexManifest& manifest, const Snapshot& base);
 // Whether a fresh index was filled with the very rows and values that the plan's base gives now.
 bool HoldsRowsOf(const Snapshot& indexed, const Plan& plan);
 // Throws RequireFresh's error for another problem that a refresh mends.

@@ -49,20 +49,27 @@ class FileOutput : public Output {
         pool_(store_pool) {}
 
   Pinned Pin() override {
-    if (!store_.List(url_).empty()) {
-      throw Error(ErrorKind::kUsage, std::format("{} is a folder that holds other files", url_),
+    if (std::error_code unseen;
+        !store_.List(url_).empty() || (!IsS3(url_) && std::filesystem::is_directory(url_, unseen))) {
+      throw Error(ErrorKind::kUsage, std::format("{} is a folder", url_),
                   "an --out that ends in .parquet is written as one file; a Delta table needs another name");
     }
     if (IsLinkToNothing(url_))
       throw Error(ErrorKind::kUsage, std::format("{} is a link to nothing", url_),
                   "repair or remove the link");
+    if (IsMountedFile(url_)) {
+      throw Error(ErrorKind::kUsage, std::format("{} is a mount point, which no file can replace", url_),
+                  "mount the folder that holds it instead");
+    }
     const int64_t submitted_us = ReadFooter().submitted_us;
     return {.version = submitted_us, .latest_submitted_us = submitted_us};
   }
 
   bool HasRows() const override {
     const auto object = store_.Stat(url_);
-    return object && object->size > 0 && MetadataOf(*object)->num_rows() > 0;
+    if (!object || object->size == 0) return false;
+    ArrowFile file(store_, *object);
+    return ReadNotesOfFooter(file)->num_rows() > 0;
   }
 
   // The old file is read once the upload has begun, since from then on that fails if another job comes first.
@@ -164,6 +171,7 @@ class FileOutput : public Output {
   }
 
   // A full disk is worth waiting for, unless it is too small for the old file, the parts and the new file.
+  // A job without a cluster holds up no queue, and keeps its parts for a run with more room.
   void RequireRoom(const Outcome& outcome, const Error& fault) const {
     uint64_t bytes = 0;
     for (const Part& part : outcome.parts()) bytes += part.size();
@@ -174,27 +182,25 @@ class FileOutput : public Output {
     const bool has_parts = !std::filesystem::is_symlink(url_, error);  // Or else it may be on another disk.
     const uint64_t taken = (has_parts ? bytes : 0) + store_.Stat(url_).value_or(ObjectInfo()).size;
     throw Error(
-        room.capacity < taken + bytes ? ErrorKind::kInput : ErrorKind::kUnavailable,
+        KeepsRecords() && room.capacity < taken + bytes ? ErrorKind::kInput : ErrorKind::kUnavailable,
         std::format("{}; the file needs {} MiB beside its parts, and its disk of {} MiB has {} MiB free",
                     fault.what(), DivideUp(bytes, kMiB), room.capacity / kMiB, room.available / kMiB),
         "give it room for the result twice, or write a Delta table, which needs it once");
   }
 
-  std::shared_ptr<parquet::FileMetaData> MetadataOf(const ObjectInfo& object) const {
-    ArrowFile file(store_, object);
-    return ReadNotesOfFooter(file);
-  }
-
-  // A file that cannot be read names no job, and may be replaced.
+  // A damaged file names no job, and may be replaced. One that the store withholds may be a later job's.
   std::shared_ptr<const arrow::KeyValueMetadata> ReadNotes() const {
     for (auto object = store_.Stat(url_); object;) {
+      ArrowFile file(store_, *object);
       try {
-        return MetadataOf(*object)->key_value_metadata();
+        return ReadNotesOfFooter(file)->key_value_metadata();
       } catch (const Error& error) {
         if (error.kind() != ErrorKind::kInput) throw;
+        object = store_.Stat(url_);
+        if (!object || object->version != file.object().version) continue;
+        if (file.HasStoreFailed()) throw;
+        break;
       }
-      const std::string version = std::exchange(object, store_.Stat(url_))->version;
-      if (object && object->version == version) break;
     }
     return nullptr;
   }

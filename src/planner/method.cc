@@ -86,6 +86,8 @@ void ChooseMethod(Store& store, Plan& plan, const std::optional<StoredIndex>& in
   if (const uint32_t lists = ListsToTrain(plan); lists > 0) {
     plan.mutable_approx()->set_lists(index ? index->manifest.lists() : lists);
     if (index) *plan.mutable_approx()->mutable_index() = OpenIndexInput(store, plan, *index, store_pool);
+    // The join then trains as many lists itself.
+    if (index && !CountsRowsOf(index->manifest, plan.base())) plan.mutable_approx()->clear_index();
     GlanceAtBase(store, plan, store_pool);
   } else if (index && !index->manifest.run_keys().empty()) {
     *plan.mutable_exact_index() = OpenIndexInput(store, plan, *index, store_pool);

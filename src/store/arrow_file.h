@@ -32,6 +32,11 @@ class ArrowFile final : public arrow::io::RandomAccessFile {
   }
 
   const ObjectInfo& object() const { return object_; }
+  // If so, an error of Guard says nothing of the file's content.
+  bool HasStoreFailed() {
+    const std::lock_guard lock(mutex_);
+    return store_failure_ != nullptr;
+  }
 
   using RandomAccessFile::ReadAt;
   arrow::Result<int64_t> ReadAt(int64_t position, int64_t bytes, void* out) override;

@@ -211,7 +211,13 @@ class FileUpload final : public Upload {
   ~FileUpload() override { unlink(temporary_.c_str()); }
 
   void Append(std::string_view bytes) override {
-    Write(bytes);
+    try {
+      Write(bytes);
+    } catch (const Error&) {
+      // The next try may need their room.
+      RemoveOtherTemporaries(entry_.path(), temporary_);
+      throw;
+    }
     // Only a hint: the disk starts on these bytes while the next are copied.
     sync_file_range(file_.fd(), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
@@ -339,7 +345,8 @@ class FileStore final : public Store {
 
   std::unique_ptr<Upload> StartUpload(const std::string& url) override {
     const auto replaced = StatusOf(url);
-    if (!replaced || !S_ISREG(replaced->st_mode)) return Stage(url, {});
+    if (!replaced) return Stage(url, {});
+    if (!S_ISREG(replaced->st_mode)) Fail("write", url, S_ISDIR(replaced->st_mode) ? EISDIR : EEXIST);
     return std::make_unique<FileUpload>(served_, FollowLinks(url), replaced);
   }
 

@@ -28,6 +28,8 @@ constexpr unsigned kMaxConnections = 256;
 // By default curl makes a system call for every 16 KiB. This much still stays in the CPU's cache.
 constexpr long kReceiveBytes = 256 << 10;
 
+thread_local int times_sent = 0;  // Of this thread's latest request.
+
 class HttpClient final : public Aws::Http::CurlHttpClient {
  public:
   using CurlHttpClient::CurlHttpClient;
@@ -37,7 +39,10 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
       const std::shared_ptr<Aws::Http::HttpRequest>& request,
       Aws::Utils::RateLimits::RateLimiterInterface* read_limiter,
       Aws::Utils::RateLimits::RateLimiterInterface* write_limiter) const override {
-    if (!S3Keys::FailedThisThread()) return CurlHttpClient::MakeRequest(request, read_limiter, write_limiter);
+    if (!S3Keys::FailedThisThread()) {
+      times_sent = 0;
+      return DoubtingResent(CurlHttpClient::MakeRequest(request, read_limiter, write_limiter));
+    }
     auto unsent = std::make_shared<Aws::Http::Standard::StandardHttpResponse>(request);
     unsent->SetClientErrorType(Aws::Client::CoreErrors::MISSING_AUTHENTICATION_TOKEN);
     unsent->SetClientErrorMessage("the source of the AWS credentials gave none");
@@ -45,6 +50,26 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
   }
 
  private:
+  // Curl sends a request again by itself if a connection that it had used before is cut. The first may still
+  // arrive, so a denial of the second must not pass for proof that nothing was written.
+  static std::shared_ptr<Aws::Http::HttpResponse> DoubtingResent(
+      std::shared_ptr<Aws::Http::HttpResponse> reply) {
+    const int status = static_cast<int>(reply->GetResponseCode());
+    if (times_sent > 1 && status >= 400 && status <= 403) {
+      reply->SetResponseCode(Aws::Http::HttpResponseCode::REQUEST_NOT_MADE);
+      reply->SetClientErrorType(Aws::Client::CoreErrors::NETWORK_CONNECTION);
+      reply->SetClientErrorMessage(
+          std::format("the connection was cut, and the store then answered {}", status));
+    }
+    return reply;
+  }
+
+  static int CountSending(void* /*context*/, char* /*peer*/, char* /*own*/, int /*peer_port*/,
+                          int /*own_port*/) {
+    ++times_sent;
+    return CURL_PREREQFUNC_OK;
+  }
+
   // Curl sees no progress in bytes that wait in the kernel. With megabytes there, a slow upload would be
   // taken for a silent one.
   static int LimitUnsentBytes(void* /*context*/, curl_socket_t socket, curlsocktype /*purpose*/) {
@@ -55,6 +80,7 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
 
   void OverrideOptionsOnConnectionHandle(CURL* handle) const override {
     curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, LimitUnsentBytes);
+    curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, CountSending);
     curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kReceiveBytes);
   }
 };

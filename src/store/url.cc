@@ -2,6 +2,8 @@
 
 #include <arrow/util/string.h>
 #include <arrow/util/uri.h>
+#include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cctype>
@@ -60,6 +62,13 @@ std::string FollowLinks(const std::string& url) {
 bool IsLinkToNothing(const std::string& url) {
   std::error_code unreadable;
   return !IsS3(url) && fs::is_symlink(url, unreadable) && !fs::exists(url, unreadable);
+}
+
+bool IsMountedFile(const std::string& url) {
+  constexpr uint64_t kMountRoot = 0x2000;  // STATX_ATTR_MOUNT_ROOT, which our headers are too old for.
+  struct statx status{};
+  return !IsS3(url) && statx(AT_FDCWD, url.c_str(), 0, STATX_TYPE, &status) == 0 &&
+         S_ISREG(status.stx_mode) && (status.stx_attributes & kMountRoot) != 0;
 }
 
 std::optional<std::string> SpellThrough(const std::string& folder, const std::string& url) {

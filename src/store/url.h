@@ -18,6 +18,8 @@ bool IsWithin(std::string_view url, std::string_view folder);
 std::string FollowLinks(const std::string& url);
 
 bool IsLinkToNothing(const std::string& url);
+// As a container has it after `-v result.parquet:/result.parquet`.
+bool IsMountedFile(const std::string& url);
 
 // If what `url` names is `folder` or lies below it, by whatever links or mounts: its path by way of `folder`.
 std::optional<std::string> SpellThrough(const std::string& folder, const std::string& url);

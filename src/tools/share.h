@@ -11,6 +11,7 @@ namespace nearjoin {
 struct Share {
   uint32_t part = 0;
   uint32_t parts = 1;
+  bool is_named = false;  // The user asked for a part, even if it is the only one.
 
   bool is_whole() const { return parts == 1; }
   // Whether the thing with this number is this part's.

@@ -95,6 +95,20 @@ def test_a_full_disk_ends_a_one_process_join_that_can_then_go_on(nearjoin, tmp_p
     assert [path.name for path in small_disk.iterdir()] == ["out.parquet"]
 
 
+def test_an_empty_folder_is_refused_in_the_place_of_a_file(nearjoin, small_tables, tmp_path):
+    (out := tmp_path / "out.parquet").mkdir()
+    join = ["join", *small_tables, "--out", out, "--patience", 1]
+    assert "is a folder" in nearjoin.run(*join, code=USAGE).stderr
+
+
+def test_a_mounted_file_is_refused_as_the_output(nearjoin, small_tables, tmp_path, small_disk):
+    for file in (on_host := tmp_path / "host.parquet"), (out := small_disk / "out.parquet"):
+        file.touch()
+    subprocess.run(["mount", "--bind", on_host, out], check=True)
+    join = ["join", *small_tables, "--out", out, "--patience", 1]
+    assert "is a mount point" in nearjoin.run(*join, code=USAGE).stderr
+
+
 @pytest.mark.parametrize("metric", ["cosine", "dot", "l2"])
 @pytest.mark.parametrize("dims", [1, 40, 8192])
 def test_the_limits_of_dims_and_of_magnitude(nearjoin, tmp_path, metric, dims):

@@ -147,3 +147,10 @@ def test_combine_takes_each_part_of_one_check_once(nearjoin, result, in_parts, t
     third.write_text(nearjoin.run("digest", result(ROWS[1:]), "--part", "2/3").stdout)
     assert "another result" in refusal(first, second, third)
     assert "no part 3 of 3" in nearjoin.run("digest", first, "--part", "3/3", code=USAGE).stderr
+
+
+def test_the_only_part_is_combined_too(nearjoin, tables, result, in_parts):
+    out = result(ROWS)
+    assert in_parts("digest", out, parts=1) == nearjoin.json("digest", out)
+    assert in_parts("verify", *tables, "--out", out, parts=1)["ok"]
+    assert not in_parts("verify", *tables, "--out", result(ROWS[1:]), parts=1, code=WRONG_RESULT)["ok"]

@@ -1,5 +1,6 @@
 """Joins refuse an index that no longer fits their base or their options, and say how to mend it."""
 
+import os
 import shlex
 from pathlib import Path
 
@@ -140,3 +141,22 @@ def test_the_hint_mends_an_index_whose_base_has_lost_a_carried_column(nearjoin, 
     hint = nearjoin.json(*join, code=INPUT)["error"]["hint"]
     nearjoin.run(*shlex.split(hint.split("nearjoin ", 1)[1]))
     nearjoin.run(*join, "--base-columns", "kept")
+
+
+def test_every_query_gets_k_rows_after_other_rows_came_under_the_old_times(nearjoin, tmp_path):
+    random = np.random.default_rng(1)
+    topics = 4 * random.normal(size=(100, 16))
+
+    def save(name, rows, first_topic):
+        np.save(
+            tmp_path / name, topics[random.integers(first_topic, 100, rows)] + random.normal(size=(rows, 16))
+        )
+        os.utime(tmp_path / name, (0, 0))
+
+    save("queries.npy", 500, 0)
+    save("base.npy", 20_000, 0)
+    nearjoin.run("index", "--base", "base.npy", "--out", "index", "--lists", 100, cwd=tmp_path)
+    save("base.npy", 20_000, 50)
+    join = ["join", "--queries", "queries.npy", "--base", "base.npy", "--out", "out", "-k", K]
+    nearjoin.run(*join, "--index", "index", "--approx", "--nprobe", 1, cwd=tmp_path)
+    assert read_table(tmp_path / "out").num_rows == 500 * K

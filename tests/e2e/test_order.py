@@ -1,6 +1,7 @@
 """Of two jobs for one output, the one that was submitted later keeps it."""
 
 import json
+import os
 import shutil
 import signal
 import time
@@ -8,7 +9,7 @@ import time
 import psutil
 import pytest
 from deltalake import DeltaTable
-from harness import SUPERSEDED, wait_until
+from harness import INPUT, SUPERSEDED, wait_until
 from oracle import read_table
 
 QUERIES = 50
@@ -98,3 +99,22 @@ def test_the_slower_of_two_equal_commands_succeeds_too(nearjoin, tmp_path):
     stdout, stderr = slower.communicate(timeout=120)
     assert slower.returncode == 0, stderr
     assert json.loads(stdout)["result_rows"] == faster["result_rows"] == read_table(out).num_rows == 100_000
+
+
+def test_a_job_replaces_no_file_that_it_cannot_read(nearjoin, tmp_path):
+    nearjoin.run("generate", "--out", tmp_path, "--query-rows", "20k", "--base-rows", "100k", "--dims", 16)
+    out = tmp_path / "out.parquet"
+    join = ["join", "--queries", tmp_path / "queries", "--base", tmp_path / "base", "--out", out]
+    under_permissions = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.geteuid() == 0)
+    earlier = nearjoin.start(*join, "-k", 1, "--threads", 1, "--no-prune", launcher=under_permissions)
+    wait_until(lambda: list(tmp_path.glob(".out.parquet.nearjoin/queue/[!.]*")))
+    earlier.send_signal(signal.SIGSTOP)
+    nearjoin.run(*join, "-k", 2)
+    out.chmod(0)
+    earlier.send_signal(signal.SIGCONT)
+
+    _, stderr = earlier.communicate(timeout=120)
+    out.chmod(0o600)
+    assert read_table(out).num_rows == 2 * 20_000
+    assert earlier.returncode == INPUT
+    assert "Permission denied" in stderr

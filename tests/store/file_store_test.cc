@@ -1,5 +1,7 @@
+#include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <thread>
@@ -97,11 +99,24 @@ TEST_F(Files, AnUploadRemovesWhatAKilledOneLeft) {
   EXPECT_THAT([&] { stalled->Finish(); }, Fails(ErrorKind::kUnavailable));
 }
 
+TEST_F(Files, AnUploadWithoutRoomFreesWhatAKilledOneLeft) {
+  const auto stalled = store->StartUpload(root + "/a");
+  rlimit before{};
+  getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit no_room{1, before.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &no_room);
+  EXPECT_ANY_THROW(store->StartUpload(root + "/a")->Append("too long"));
+  setrlimit(RLIMIT_FSIZE, &before);
+  EXPECT_TRUE(fs::is_empty(root));
+}
+
 TEST_F(Files, AWrongPathIsALastingFault) {
   store->Put(root + "/folder/file", "");
   EXPECT_THAT([&] { store->Put(root + "/folder/file/x/y", ""); },
               Fails(ErrorKind::kInput, "Not a directory"));
   EXPECT_THAT([&] { store->Put(root + "/folder", ""); }, Fails(ErrorKind::kInput, "Is a directory"));
+  EXPECT_THAT([&] { store->StartUpload(root + "/folder"); }, Fails(ErrorKind::kInput, "Is a directory"));
   EXPECT_THAT([&] { store->Get("relative"); }, Fails(ErrorKind::kUsage, "not an absolute path"));
 }
 

@@ -37,6 +37,16 @@ Handler ProxyPage(int status, const std::string& text = "Back soon") {
   };
 }
 
+void HangUp(const httplib::Request& request, httplib::Response& /*response*/) {
+  for (int socket = 0; socket < FD_SETSIZE; ++socket) {
+    sockaddr_in peer{};
+    socklen_t size = sizeof peer;
+    if (getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) == 0 &&
+        ntohs(peer.sin_port) == request.remote_port)
+      shutdown(socket, SHUT_RDWR);
+  }
+}
+
 // A server on loopback that gives the scripted replies in turn, and then repeats the last.
 class S3Faults : public testing::Test {
  protected:
@@ -58,6 +68,8 @@ class S3Faults : public testing::Test {
     setenv("AWS_SECRET_ACCESS_KEY", "test", 1);
   }
   ~S3Faults() override { server_.stop(); }
+
+  void KeepConnections() { server_.set_keep_alive_max_count(100); }
 
   std::string Read() {
     std::string bytes(4, '\0');
@@ -199,6 +211,12 @@ TEST_F(S3Faults, ADenialIsLastingOnlyIfNoEarlierAttemptMayLand) {
   EXPECT_THAT([&] { finish_after({Answer("old"), denial}); }, Fails(ErrorKind::kInput, "AccessDenied"));
   EXPECT_THAT([&] { finish_after({Answer("old"), ProxyPage(502), denial}); }, passes);
   EXPECT_THAT([&] { finish_after({missing, missing, ProxyPage(502), denial}); }, passes);
+}
+
+TEST_F(S3Faults, ADenialAfterAKeptConnectionWasCutIsNotLasting) {
+  KeepConnections();
+  script = {Answer("old"), HangUp, Refuse(403, "AccessDenied")};
+  EXPECT_THAT([&] { store->StartUpload(url)->Finish(); }, Fails(ErrorKind::kUnavailable));
 }
 
 TEST_F(S3Faults, AWriteCarriesItsChecksum) {
