@@ -9,6 +9,7 @@
 #include "base/arithmetic.h"
 #include "base/hash.h"
 #include "plan/steps.h"
+#include "planner/memory_budget.h"
 
 namespace nearjoin {
 namespace {
@@ -69,12 +70,27 @@ void Crew::Recall(size_t wanted) {
   }
 }
 
+size_t Crew::LeftOut() const {
+  return std::ranges::count_if(roster_.members() | std::views::values, [&](const Roster::Member& member) {
+    return member.alive &&
+           (!Fits(member.latest, plan_) || member.latest.scratch_bytes() < plan_.worker_scratch_bytes());
+  });
+}
+
+// A worker that waits only for suspended peers is sound itself.
 std::vector<Machine> Crew::SoundMachines(double now) const {
+  const auto is_out = [&](const Address& worker) {
+    const auto record = records_.find(worker);
+    return record != records_.end() && record->second.out_until > now;
+  };
   return roster_.Machines([&](const Address& worker) {
     const auto record = records_.find(worker);
     if (record == records_.end()) return true;
-    return !record->second.failure &&
-           (members_.contains(worker) ? IsWorking(worker, now) : !StandsBy(worker));
+    if (record->second.failure) return false;
+    if (!members_.contains(worker)) return !StandsBy(worker);
+    const Heartbeat& latest = roster_.members().at(worker).latest;
+    return !is_out(worker) && latest.trouble_seconds() <= kTroubleSeconds &&
+           std::ranges::all_of(latest.unreachable(), is_out);
   });
 }
 
@@ -82,15 +98,13 @@ bool Crew::IsShort(double now) const {
   const auto has_failed = [&](const Address& worker) { return records_.at(worker).failure.has_value(); };
   if (members_.size() < plan_.layout().fewest_workers() || std::ranges::all_of(members_, has_failed))
     return true;
-  // Members in trouble are waited for, unless another plan could use the many workers that this one leaves
-  // out.
-  const auto is_left_out = [&](const auto& entry) {
-    const Heartbeat& latest = entry.second.latest;
-    return entry.second.alive &&
-           (!Fits(latest, plan_) || latest.scratch_bytes() < plan_.worker_scratch_bytes());
-  };
-  return std::ranges::count_if(roster_.members(), is_left_out) > roster_.alive() / 4 &&
-         !CanRunOn(plan_, SoundMachines(now));
+  // Members in trouble are waited for, unless another plan could use the workers that this one leaves out.
+  // If those are few, so must be the ones in trouble: otherwise all have one fault, which a plan cannot mend.
+  const size_t left_out = LeftOut();
+  if (left_out == 0) return false;
+  const std::vector<Machine> sound = SoundMachines(now);
+  return (left_out > roster_.alive() / 4 || sound.size() >= Survivors(roster_.alive())) &&
+         !CanRunOn(plan_, sound);
 }
 
 void Crew::Examine(const Address& worker, const Heartbeat& latest, double now) {
@@ -106,6 +120,7 @@ void Crew::Examine(const Address& worker, const Heartbeat& latest, double now) {
     if (record.out_until == kUntilItRestarts) record.out_until = 0;
     if (record.quick_restarts >= kRestartsThatSuspend) Suspend(worker, "it restarts again and again", now);
   }
+  if (!record.failure) record.sound_at = now;
   const auto lacks = [&](const char* what, uint64_t has, uint64_t needs) {
     SitOut(worker, kUntilItRestarts,
            std::format("it has {} MiB of {}, and the job needs {} MiB", has / kMiB, what,
@@ -271,8 +286,9 @@ Crew::Changes Crew::Review(double now, bool others_reach_the_store) {
   NoteBrokenLinks(now);
   const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);
   if (!able.empty() && able.size() < fewest) Recall(fewest - able.size());
-  if (able.size() > fewest)
-    SuspendBadlyLinked(now, std::min(able.size() - fewest, std::max<size_t>(1, members_.size() / 3)));
+  // Another plan could put those that this one leaves out in the place of the suspended.
+  if (const size_t usable = able.size() + LeftOut(); usable > fewest)
+    SuspendBadlyLinked(now, std::min(usable - fewest, std::max<size_t>(1, members_.size() / 3)));
 
   // If the job needs only some of the workers, it prefers those that already hold its work or its stripes.
   std::vector<std::tuple<double, bool, bool, uint64_t, const Address*>> ranking;
@@ -338,7 +354,10 @@ std::optional<Failure> Crew::Verdict(double now) const {
   // Those that are away may yet tell which of the errors is the job's.
   const bool more_may_come = (failed.size() <= tolerated || some_are_away) && failed.size() < machines &&
                              now - started_at_ < kLatecomerSeconds;
-  return is_shared || (is_stuck && !more_may_come) ? std::optional(likeliest) : std::nullopt;
+  // So may those that are at work, which try the same tasks.
+  const double failed_at = std::ranges::max(failed, {}, &Record::sound_at)->sound_at;
+  const bool others_try = alike.size() > 1 && working > 0 && now - failed_at < kLatecomerSeconds;
+  return is_shared || (is_stuck && !more_may_come && !others_try) ? std::optional(likeliest) : std::nullopt;
 }
 
 void Crew::Describe(Report& report) const {

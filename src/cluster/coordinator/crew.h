@@ -80,6 +80,7 @@ class Crew {
     double out_until = 0;
     std::string cause;
     std::optional<Failure> failure;
+    double sound_at = 0;  // When it was last seen without one.
     std::optional<uint32_t> failed_step;
     bool may_be_recalled = false;
     std::set<Address> broken_links;  // Every peer that it has had a broken link with in this job.
@@ -89,6 +90,8 @@ class Crew {
   void Examine(const Address& worker, const Heartbeat& latest, double now);
   void SitOut(const Address& worker, double until, const std::string& cause);
   void Suspend(const Address& worker, const std::string& cause, double now);
+  // How many living workers are too small for the plan.
+  size_t LeftOut() const;
   void Recall(size_t wanted);
   const Heartbeat& HeartbeatOf(const Address& worker) const;
   // Those with a call to the store that is far older than any that has ended.

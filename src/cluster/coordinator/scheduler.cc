@@ -332,14 +332,17 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
   return leases.Grant(worker, runtime_.Now(), may_hedge);
 }
 
-// The worker needs no room for a product that it has already, or for a task that is likely to fail again.
+// The worker needs no room for a product that it has already. A crew that is too small may have no room for a
+// task that failed, and only another try can tell whether the job is at fault.
 bool Scheduler::GrantWithoutRoom(const Address& worker, uint32_t step) {
   const auto grant = [&](TaskId task) {
     return task.step == step && board_.LeasesOf(step).GrantTask(worker, task.index, runtime_.Now());
   };
-  return std::ranges::any_of(board_.ProductsOf(worker), grant) ||
-         std::ranges::any_of(suspects_.tasks(),
-                             [&](const auto& each) { return each.second.failures > 0 && grant(each.first); });
+  if (std::ranges::any_of(board_.ProductsOf(worker), grant)) return true;
+  return crew_.members().size() < plan_.layout().fewest_workers() &&
+         std::ranges::any_of(
+             suspects_.tasks(),
+             [&](const auto& each) { return each.second.failures > 0 && grant(each.first); });
 }
 
 void Scheduler::Dispatch() {

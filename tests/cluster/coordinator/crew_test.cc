@@ -61,6 +61,49 @@ TEST_F(CrewTest, TwoBadWorkersOfEightFailNoJobThatWasPlannedForSeven) {
   EXPECT_EQ(crew.Verdict(20).value().message(), "no mount");
 }
 
+TEST_F(CrewTest, TheOthersTellWhichOfTwoErrorsIsTheJobs) {
+  plan.mutable_layout()->set_fewest_workers(3);
+  MembersAt(100);
+  crew.NoteFailure("a", FailureOf("a full scratch"), kReading);
+  crew.NoteFailure("b", FailureOf("a changed file"), kReading);
+  MembersAt(101);
+  EXPECT_FALSE(crew.Verdict(101));
+  EXPECT_TRUE(crew.Verdict(101 + kLatecomerSeconds));
+  crew.NoteFailure("c", FailureOf("a changed file"), kReading);
+  MembersAt(102);
+  EXPECT_EQ(crew.Verdict(102).value().message(), "a changed file");
+}
+
+// The plan needs all of the three workers that are large enough for it.
+class UnevenCrewTest : public CrewTest {
+ protected:
+  UnevenCrewTest() {
+    plan.mutable_layout()->set_fewest_workers(3);
+    says["d"].set_memory_bytes(plan.worker_bytes() / 2);
+    EXPECT_THAT(MembersAt(1), ElementsAre("a", "b", "c"));
+    EXPECT_FALSE(crew.IsShort(1));
+  }
+};
+
+TEST_F(UnevenCrewTest, IsShortIfOneLosesTheStoreButNotIfAllDo) {
+  says["a"].set_trouble_seconds(60);
+  MembersAt(2, false);
+  EXPECT_TRUE(crew.IsShort(2));
+  EXPECT_THAT(crew.SoundMachines(2), SizeIs(3));
+  for (const char* worker : {"b", "c"}) says[worker].set_trouble_seconds(60);
+  MembersAt(3, false);
+  EXPECT_FALSE(crew.IsShort(3));
+}
+
+TEST_F(UnevenCrewTest, IsShortIfOneIsCutOffFromItsPeers) {
+  for (const char* worker : {"a", "c"}) says[worker].add_unreachable("b");
+  MembersAt(2);
+  EXPECT_FALSE(crew.IsShort(2));
+  MembersAt(2 + kBrokenLinkSeconds);
+  EXPECT_TRUE(crew.IsShort(2 + kBrokenLinkSeconds));
+  EXPECT_THAT(crew.SoundMachines(2 + kBrokenLinkSeconds), SizeIs(3));
+}
+
 TEST_F(CrewTest, DifferentErrorsFailTheJobOnceNobodyIsLeftToTry) {
   crew.NoteFailure("a", FailureOf("no mount"));
   crew.NoteFailure("b", FailureOf("row 1 is bad"), kScoring);

@@ -261,6 +261,19 @@ TEST_F(SchedulerTest, AFullWorkerMayStillMakeAgainAProductWhoseReceiptWasLost) {
   EXPECT_THAT(WhoHas({kReading, 1}), ElementsAre("d"));
 }
 
+TEST_F(SchedulerTest, AFullWorkerTriesAFailedTaskOnlyIfTheCrewIsTooSmall) {
+  plan.mutable_steps(kReading)->set_products_per_worker(1);
+  plan.mutable_layout()->set_fewest_workers(2);
+  says["d"].set_memory_bytes(0);
+  Lead({});
+  const Address full = Finish({kReading, 1});
+  Fail(WhoHas({kReading, 0}).at(0), {kReading, 0});
+  ASSERT_THAT(WhoHas({kReading, 0}), ElementsAre(testing::Ne(full)));
+  says[WhoHas({kReading, 0}).front()].set_memory_bytes(0);
+  Beat();
+  EXPECT_THAT(WhoHas({kReading, 0}), ElementsAre(full));
+}
+
 TEST_F(SchedulerTest, AReadThatWaitsForALostProductLeavesItsSlotToTheReadThatMakesIt) {
   plan.mutable_layout()->set_reads_per_fleet(1);
   for (Step& step : *plan.mutable_steps()) step.set_reads_input(true);
