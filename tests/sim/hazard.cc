@@ -34,6 +34,8 @@ const std::map<Hazard, std::string>& HazardNames() {
                                                        {kWorkingFileDamaged, "working-file-damaged"},
                                                        {kGracefulStop, "graceful-stop"},
                                                        {kWorkersShrink, "workers-shrink"},
+                                                       {kUnevenWorkers, "uneven-workers"},
+                                                       {kTightPlan, "tight-plan"},
                                                        {kSlowStore, "slow-store"},
                                                        {kSlowLinks, "slow-links"},
                                                        {kRecordsLost, "records-lost"},

@@ -47,6 +47,8 @@ enum class Hazard : uint8_t {
   kWorkingFileDamaged,
   kGracefulStop,
   kWorkersShrink,
+  kUnevenWorkers,
+  kTightPlan,
   kSlowStore,
   kSlowLinks,
   kRecordsLost,

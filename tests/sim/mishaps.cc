@@ -54,6 +54,10 @@ void Mishaps::Arrange(Hazard hazard) {
       return;
     case kWorkersShrink:
       return ShrinkWorkers();
+    case kUnevenWorkers:
+      return MakeWorkersUneven();
+    case kTightPlan:
+      return HaveRowsReadTwice();
     case kRecordsLost:
       return LoseRecords();
     case kKilledClean:
@@ -193,6 +197,53 @@ void Mishaps::ShrinkWorkers() {
         const bool is_plan = url.ends_with("/plan.json") || url.find("/opened/") != std::string::npos;
         if (change == WatchedStore::Change::kCreated && is_plan && left-- > 0)
           world_.timeline.After(dice_.LogReal(0.01, 3), std::bind_front(shrink, url));
+      });
+}
+
+// The storm's end picks its own quarter, so it brings these back, and none is lost after it.
+void Mishaps::LoseQuarter(std::vector<Address> workers) {
+  if (!timing_.is_calm && world_.timeline.now() >= timing_.storm_seconds) return;
+  workers.resize(workers.size() / 4);
+  for (const Address& worker : workers) world_.Crash(worker);
+}
+
+// The largest are lost once a job has been planned for them.
+void Mishaps::MakeWorkersUneven() {
+  for (const Address& worker : cast_.Sound(cast_.workers))
+    world_.at(worker).memory_bytes = static_cast<uint64_t>(kEnoughBytes * dice_.LogReal(1, 64));
+  std::vector<Address> largest_first = cast_.workers;
+  std::ranges::stable_sort(largest_first, std::greater(),
+                           [&](const Address& worker) { return world_.at(worker).memory_bytes; });
+  world_.store.watchers.emplace_back([this, largest_first](const std::string& url,
+                                                           WatchedStore::Change /*change*/) {
+    if (url.ends_with("/plan.json"))
+      world_.timeline.After(dice_.LogReal(0.01, 3), [this, largest_first] { LoseQuarter(largest_first); });
+  });
+}
+
+// A worker that keeps rows is paused until others have read them again, or the leader dies while they are
+// read. After that, a quarter is lost.
+void Mishaps::HaveRowsReadTwice() {
+  std::vector<Address> victims = cast_.workers;
+  dice_.Shuffle(victims);
+  const auto strike = [this, victims](const Address& keeper) {
+    const double seconds = dice_.Real(3, 12);
+    Leadership lead;
+    if (dice_.Chance(0.4) && ReadRecord(world_.store, std::string(kStateUrl) + "/leader.json", lead))
+      RestartAfter(lead.address(), seconds);
+    if (Process* process = world_.at(keeper).process; process != nullptr && dice_.Chance(0.8)) {
+      world_.timeline.Trace("{} is paused for {:.1f} s", keeper, seconds);
+      process->Pause();
+      world_.timeline.After(seconds, [process] { process->Resume(); });
+    }
+    world_.timeline.After(seconds * dice_.Real(0, 1.5), [this, victims] { LoseQuarter(victims); });
+  };
+  world_.send_watchers.emplace_back(
+      [this, strike, left = dice_.Int(1, 3)](const Machine& from, const Message& message) mutable {
+        if (left == 0 || message.heartbeat().products().empty() || !dice_.Chance(0.03)) return;
+        if (!timing_.is_calm && world_.timeline.now() >= timing_.storm_seconds) return;
+        --left;
+        world_.timeline.After(0, std::bind_front(strike, from.address));
       });
 }
 

@@ -28,6 +28,9 @@ class Mishaps {
   void RestartCoordinatorsBeforeSubmit();
   void SpoilWorkingFiles(bool deletes);
   void ShrinkWorkers();
+  void LoseQuarter(std::vector<Address> workers);  // The first, for good.
+  void MakeWorkersUneven();
+  void HaveRowsReadTwice();
   void LoseRecords();
   void KillJanitorAtWrites();
   void StopGracefully(const Address& node);

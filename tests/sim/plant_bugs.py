@@ -1,17 +1,23 @@
-"""Shows that the simulator catches bugs, by planting each in a copy of the tree.
+"""Shows that the simulator and the fault run catch bugs, by planting each in a copy of the tree.
 
 Run it in the build environment: python tests/sim/plant_bugs.py
 """
 
 import argparse
 import os
+import re
 import shutil
 import subprocess
 import sys
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parents[2]
+
+Finding = str | None
+"""The first line about a seed that failed."""
 
 
 class Bug(NamedTuple):
@@ -21,6 +27,8 @@ class Bug(NamedTuple):
     wrong: str
     hazard: str = ""
     """If given, only seeds with this one may find it."""
+    in_fault_run: bool = False
+    """Real processes must show it too."""
 
 
 BUGS = [
@@ -92,6 +100,7 @@ BUGS = [
         "    judge.Retain(version.value_or(pinned_version + 1));\n",
         "    if (!probes.empty()) judge.Retain(version.value_or(pinned_version + 1));\n",
         "records-lost",
+        in_fault_run=True,
     ),
     Bug(
         "a job in the log that is committed only if its records say so",
@@ -99,6 +108,7 @@ BUGS = [
         "    if (!version) return std::nullopt;\n",
         "    if (!version || !SeesOutput(store_, plan_)) return std::nullopt;\n",
         "records-lost",
+        in_fault_run=True,
     ),
     Bug("a job accepted but not queued", "src/job/ledger.cc", "  Enqueue(plan.job_id());\n", ""),
     Bug(
@@ -131,6 +141,34 @@ BUGS = [
         "store-hangs",
     ),
     Bug(
+        "spare products that take no room",
+        "src/cluster/coordinator/task_board.cc",
+        "      if (StepAt(plan_, task.step).products_per_worker() > 0) spares_of_[worker].insert(task);\n",
+        "      if (!keepers.empty()) --copies_[{task.step, worker}];\n",
+        "tight-plan",
+    ),
+    Bug(
+        "spare products that are never dropped",
+        "src/cluster/worker/job_run.cc",
+        "  for (const Task& task : orders_.spares()) shelf_->Drop(TaskId::Of(task));\n",
+        "",
+        "tight-plan",
+    ),
+    Bug(
+        "a plan that outlives its workers",
+        "src/job/replanning.cc",
+        "if (waited_seconds < setback)",
+        "if (waited_seconds < setback || !machines.empty())",
+        "uneven-workers",
+    ),
+    Bug(
+        "a failed worker that is never called back for a second witness",
+        "src/cluster/coordinator/crew.cc",
+        "Recall(fewest - able.size());",
+        "Recall(0);",
+        "tight-plan",
+    ),
+    Bug(
         "a stuck scratch that nobody watches",
         "src/cluster/worker/job_run.cc",
         "  scratch_watch_.Tick();\n",
@@ -143,6 +181,7 @@ BUGS = [
         "  std::vector<Caller> callers{{client,",
         "  request.clear_age_us();\n  std::vector<Caller> callers{{client,",
         "submit-during-takeover",
+        in_fault_run=True,
     ),
     Bug(
         "a job that is compared only with the versions after its pin",
@@ -150,6 +189,7 @@ BUGS = [
         "output.latest_submitted_us > now_us ?",
         "output.latest_submitted_us > 0 ?",
         "submit-during-takeover",
+        in_fault_run=True,
     ),
     Bug(
         "a state folder that is checked only at the start",
@@ -157,6 +197,7 @@ BUGS = [
         "if (!expected || store_.Get(",
         "if (!expected || !state_url_.empty() || store_.Get(",
         "coordinator-loses-state",
+        in_fault_run=True,
     ),
     Bug(
         "a state folder that only the election checks",
@@ -183,48 +224,73 @@ def configure(tree: Path) -> None:
     subprocess.run(["cmake", "-B", "build", "-G", "Ninja", *options], cwd=tree, check=True, stdout=sys.stderr)
 
 
-def search(tree: Path, seeds: int, hazard: str = "") -> subprocess.CompletedProcess[str]:
-    subprocess.run(
-        ["cmake", "--build", "build", "--target", "simulate"], cwd=tree, check=True, stdout=sys.stderr
-    )
+def build(tree: Path, target: str) -> None:
+    subprocess.run(["cmake", "--build", "build", "--target", target], cwd=tree, check=True, stdout=sys.stderr)
+
+
+def simulate(tree: Path, seeds: int, hazard: str) -> Finding:
+    build(tree, "simulate")
     command = ["build/bin/simulate", "search", str(seeds), "--failures", "1"]
     command += ["--hazard", hazard] if hazard else []
-    return subprocess.run(command, cwd=tree, check=False, capture_output=True, text=True)
+    result = subprocess.run(command, cwd=tree, check=False, capture_output=True, text=True)
+    return (result.stdout + result.stderr).splitlines()[0] if result.returncode != 0 else None
 
 
-def is_caught(tree: Path, bug: Bug, seeds: int) -> bool:
+def run_faults(tree: Path, seeds: int, hazard: str) -> Finding:
+    """Even seeds use a file system, which alone has mounts. Each seed submits jobs during a takeover."""
+    build(tree, "nearjoin")
+    folder = tree.resolve() / "build/faults"
+    for seed in range(0, 2 * seeds, 2):
+        shutil.rmtree(folder, ignore_errors=True)
+        command = [sys.executable, "-m", "tests.faults", "run", "--first", str(seed), "--seeds", "1"]
+        command += ["--dir", str(folder)]
+        command += ["--hazard", hazard] if hazard not in ("", "submit-during-takeover") else []
+        environment = os.environ | {"NEARJOIN_BIN": str(tree.resolve() / "build/bin/nearjoin")}
+        result = subprocess.run(
+            command, cwd=tree, env=environment, check=False, capture_output=True, text=True
+        )
+        if result.returncode != 0:
+            return (result.stdout + result.stderr).splitlines()[0]
+    return None
+
+
+def is_caught(tree: Path, bug: Bug, search: Callable[[str], Finding]) -> bool:
     source = tree / bug.path
     original = source.read_text()
-    if original.count(bug.right) != 1:
-        sys.exit(f"{bug.path} has changed: find the new place for '{bug.name}'")
     source.write_text(original.replace(bug.right, bug.wrong))
     try:
-        result = search(tree, seeds, bug.hazard)
+        finding = search(bug.hazard)
     finally:
         source.write_text(original)
-    caught = result.returncode != 0
-    print(
-        f"{bug.name}: {(result.stdout + result.stderr).splitlines()[0] if caught else 'MISSED'}", flush=True
-    )
-    return caught
+    print(f"{bug.name}: {finding or 'MISSED'}", flush=True)
+    return finding is not None
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=int, default=2000, help="the most to try for each bug")
+    parser.add_argument("--fault-run", action="store_true", help="in place of the simulator; needs root")
+    parser.add_argument("--seeds", type=int, help="the most for each bug: 2,000, or 8 of the fault run")
     parser.add_argument("--tree", type=Path, default=ROOT / "build/planted", help="where the copy goes")
-    parser.add_argument("--only", default="", help="just the bugs with this in their name")
+    parser.add_argument("--only", default="", help="just the bugs whose names match this pattern")
     options = parser.parse_args()
+    for bug in BUGS:
+        if (ROOT / bug.path).read_text().count(bug.right) != 1:
+            sys.exit(f"{bug.path} has changed: find the new place for '{bug.name}'")
 
     tracked = subprocess.check_output(["git", "ls-files", "-z"], cwd=ROOT, text=True)
     for name in tracked.split("\0")[:-1]:
         (options.tree / name).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy2(ROOT / name, options.tree / name)
     configure(options.tree)
-    if (clean := search(options.tree, options.seeds)).returncode != 0:
-        sys.exit(f"the simulator fails with no bug planted:\n{clean.stdout}")
-    chosen = [bug for bug in BUGS if options.only in bug.name]
-    missed = [bug for bug in chosen if not is_caught(options.tree, bug, options.seeds)]
+    chosen = [bug for bug in BUGS if re.search(options.only, bug.name)]
+    if options.fault_run:
+        search = partial(run_faults, options.tree, options.seeds or 8)
+        chosen = [bug for bug in chosen if bug.in_fault_run]
+    else:
+        search = partial(simulate, options.tree, options.seeds or 2000)
+    if finding := search(""):
+        sys.exit(f"with no bug planted: {finding}")
+    missed = [bug for bug in chosen if not is_caught(options.tree, bug, search)]
     sys.exit(1 if missed else 0)
 
 

@@ -91,6 +91,7 @@ void Process::Crash() {
 
 void Process::Spawn(Lane lane, double cost, std::function<void()> work,
                     std::function<void(const std::optional<Error>&)> done) {
+  ++unreported_;
   Work spawned{lane, cost, std::move(work), std::move(done)};
   if (lane == Lane::kCompute && std::exchange(computing_, true)) {
     compute_queue_.push_back(std::move(spawned));
@@ -121,7 +122,10 @@ void Process::Execute(Work& work) {
   }
   const double seconds = work.cost / machine_.speed;
   const double hand_over = kHandOverSeconds * world_.dice.Real(0, 1);
-  auto report = [done = std::move(work.done), error] { done(error); };
+  auto report = [this, done = std::move(work.done), error] {
+    done(error);
+    --unreported_;
+  };
   // A read that fails has no rows to decode.
   if (work.lane != Lane::kCompute) return Post((error ? 0 : seconds) + hand_over, std::move(report));
   // The planner's predictions give only the proportions, since it learns them from the job before.

@@ -28,6 +28,8 @@ class Process final : public Runtime {
   // Asks the node to hand over its work, as on SIGTERM.
   void Drain(std::function<void()> done);
   bool draining() const { return draining_; }
+  // Some spawned work has yet to report.
+  bool has_work() const { return unreported_ > 0; }
 
   // From spawned work: these let virtual time pass, and throw if the process dies meanwhile.
   void Sleep(double seconds);
@@ -80,6 +82,7 @@ class Process final : public Runtime {
   bool dead_ = false;
   bool draining_ = false;
   int pauses_ = 0;
+  int unreported_ = 0;
   std::vector<std::function<void()>> backlog_;  // Due during a pause.
   std::list<Fiber> fibers_;
   Fiber* running_ = nullptr;

@@ -19,6 +19,7 @@
 #include "sim/mishaps.h"
 #include "sim/nemesis.h"
 #include "sim/reference.h"
+#include "sim/room_auditor.h"
 #include "sim/solo.h"
 #include "sim/user.h"
 
@@ -136,7 +137,10 @@ class Scenario {
                   .make_node = [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }},
                  dice_.Pick({0.0, dice_.Real(0, 1)}));
     }
-    const int fewest_workers = 4 * static_cast<int>(std::ranges::count_if(hazards_, IsBadWorker));
+    const int fewest_workers =
+        4 * static_cast<int>(std::ranges::count_if(hazards_, [](Hazard hazard) {
+          return IsBadWorker(hazard) || hazard == Hazard::kUnevenWorkers || hazard == Hazard::kTightPlan;
+        }));
     const auto make_worker = [this](Runtime& runtime) {
       const Machine& machine = world_.at(runtime.address());
       return MakeWorker(runtime, {cast_.coordinators, machine.threads, machine.memory_bytes});
@@ -181,6 +185,8 @@ class Scenario {
   void AddJoinsOnOneBase(int count) {
     Job& job = jobs_.emplace_back(DrawJob(dice_, NextJobId(), kMainOutput));
     if (std::ranges::any_of(hazards_, IsBadScratch)) job.spec.mutable_tuning()->set_force_scratch(true);
+    const bool is_tight = hazards_.contains(Hazard::kTightPlan);
+    if (is_tight) job.spec.mutable_tuning()->set_stripe_by(Tuning::LISTS);
     if (dice_.Chance(0.2)) job.spec.set_out("/out/other");
     if (dice_.Chance(count > 1 ? 0.25 : 0.05)) {
       job.spec.set_out("/out/days-" + job.id);
@@ -201,7 +207,7 @@ class Scenario {
     if (!job.spec.index().empty()) return SubmitWithIndex(joins, submit_at / 2);
 
     const Auditor::Answer answer = RightAnswer(job);
-    if (answer && dice_.Chance(0.3) && !is_calm_)
+    if (answer && (is_tight || (dice_.Chance(0.3) && !is_calm_)))
       world_.timeline.After(submit_at, [&] { AcceptWithNoSpareMemory(job); });
     Submit(job, answer, submit_at);
     for (int number = 1; number < count; ++number) {
@@ -307,8 +313,11 @@ class Scenario {
       Layout& layout = *plan.mutable_layout();
       layout.set_max_stripes_per_worker(std::max<uint32_t>(
           layout.stripes_per_worker() + 1, DivideUp(layout.stripes(), workers - workers / 4)));
-      layout.set_fewest_workers(std::max<uint32_t>(
-          layout.fewest_workers(), DivideUp(layout.stripes(), layout.max_stripes_per_worker())));
+      layout.set_fewest_workers(workers - workers / 4);
+      for (Step& step : *plan.mutable_steps()) {
+        if (step.products_per_worker() > 0)
+          step.set_products_per_worker(DivideUp(step.tasks(), layout.fewest_workers()));
+      }
     });
   }
 
@@ -400,6 +409,7 @@ class Scenario {
   double storm_seconds_ = dice_.LogReal(2, 40);
   double first_submit_seconds_ = storm_seconds_;
   Auditor auditor_;
+  RoomAuditor room_auditor_{world_};
   Cast cast_;
   std::deque<Job> jobs_;
   std::multimap<std::string, std::function<void()>> after_version_;  // By the job that must publish first.

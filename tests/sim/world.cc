@@ -93,6 +93,7 @@ bool World::IsCut(const Address& from, const Address& to) const {
 }
 
 void World::Send(Machine& from, const Address& to, Message message) {
+  for (const auto& watcher : send_watchers) watcher(from, message);
   Machine& receiver = at(to);
   Connection& connection = connections_.try_emplace({&from, &receiver}, from, receiver).first->second;
   if (&receiver == &from) return Carry(connection, std::move(message), 0);

@@ -160,6 +160,7 @@ class World {
   double store_bytes = 0;
   double shipped_bytes = 0;
 
+  std::vector<std::function<void(const Machine& from, const Message&)>> send_watchers;
   std::function<void(const Machine& to, const Message&)> on_delivery = [](auto&&...) {};
   // Called when a machine meets one of its defects.
   std::function<void(const Machine&)> on_defect = [](auto&&...) {};
