@@ -233,7 +233,9 @@ std::string Leader::WantedProbe() const {
   std::erase_if(hung, [](const auto& call) { return IsS3(call.url); });
   for (const auto& [job_id, job] : queue_.jobs()) {
     const auto is_in_output = [&](const auto& call) { return IsInOutput(call.url, *job.plan); };
-    if (job.stuck_since || (job_id == running_ && std::ranges::any_of(hung, is_in_output)))
+    // One that has let others pass still waits for its output.
+    if (job.stuck_since ||
+        ((job_id == running_ || job.is_held_up) && std::ranges::any_of(hung, is_in_output)))
       return ProbeUrl(*job.plan);
   }
   return "";
