@@ -22,11 +22,15 @@ small workers to save 5%.
 - Until then, or if it does not fit, other jobs go first. It does not fail, since workers may return.
 - The simulator then showed two more ways to hang: the few workers that still fit had failed, or had lost the store,
   while many smaller ones idled. So a revision is made for the sound workers alone.
+- An independent test of these fixes found two faults in them. Two jobs that were short through their own errors gave way to
+  each other for ever, since the roster showed enough workers for each. A job that has given way now stays behind until
+  another worker process comes, or no other job can run. And an outage of the store made a job start over on the workers
+  that were too small for it, which alone made no calls. Members in trouble now count as lost only while they are few.
 - The planner leaves out at most about a quarter of the workers for speed. A job that needs more left out is refused
   unless it also fits without the largest quarter.
 - A local rerun that cannot fit is refused before it touches the job, so its progress and its id are not lost.
 
-**Test.** `tests/e2e/test_stranded_jobs.py`, and the simulator's `workers-shrink`.
+**Test.** `tests/e2e/test_stranded_jobs.py`, `UnevenCrewTest`, and the simulator's `workers-shrink`.
 
 **Cost.** One more read of `--state` when a stored job starts. On very uneven workers, a job is planned for the small
 ones' memory, which can be slower. Equal workers get the same plans as before. A revision keeps no finished blocks.

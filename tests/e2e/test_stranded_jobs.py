@@ -169,6 +169,29 @@ def test_a_job_that_is_at_fault_fails_after_one_of_four_workers_is_lost(
     assert "query_at" in json.dumps(ending["failure"])
 
 
+def test_two_jobs_that_are_at_fault_do_not_give_way_to_each_other_for_ever(
+    start_cluster, small_tables, endless_tables, tmp_path
+):
+    """Each worker meets another bad row, so the verdict waits a while for the one that is lost."""
+    (tmp_path / "bad").mkdir()
+    vectors = noise(10_000, 64)
+    vectors[5000, 0] = np.nan
+    for file in range(40):
+        pq.write_table(
+            make_table(vectors, np.arange(10_000) + 10_000 * file), tmp_path / f"bad/{file}.parquet"
+        )
+    np.save(tmp_path / "queries.npy", noise(20_000, 64))
+    cluster = start_cluster(4, "--threads", 1, "--memory", "1G")
+    faulty = ["join", "--queries", tmp_path / "queries.npy", "--base", tmp_path / "bad", "--approx"]
+    with queue_held(cluster, endless_tables, tmp_path):
+        for job in "one", "two":
+            submit(cluster, *faulty, "--out", tmp_path / job, "--job-id", job)
+        submit(cluster, "join", *small_tables, "--out", tmp_path / "out", *NIGHT)
+        lose(cluster, cluster.workers[:1])
+    endings = [ending_of(cluster, job)["state"] for job in ("night", "one", "two")]
+    assert endings == ["committed", "failed", "failed"]
+
+
 def test_a_killed_local_job_goes_on_with_less_memory_and_outlasts_too_little(nearjoin, tmp_path):
     job = Job(tmp_path, 20_000, 100_000, 32)
     tables = ["--queries", job.inputs / "queries.parquet", "--base", job.inputs / "base.parquet"]

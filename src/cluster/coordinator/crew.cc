@@ -99,12 +99,10 @@ bool Crew::IsShort(double now) const {
   if (members_.size() < plan_.layout().fewest_workers() || std::ranges::all_of(members_, has_failed))
     return true;
   // Members in trouble are waited for, unless another plan could use the workers that this one leaves out.
-  // If those are few, so must be the ones in trouble: otherwise all have one fault, which a plan cannot mend.
-  const size_t left_out = LeftOut();
-  if (left_out == 0) return false;
+  // If many are in trouble, all have one fault, which a plan cannot mend.
+  if (LeftOut() == 0) return false;
   const std::vector<Machine> sound = SoundMachines(now);
-  return (left_out > roster_.alive() / 4 || sound.size() >= Survivors(roster_.alive())) &&
-         !CanRunOn(plan_, sound);
+  return sound.size() + FewOf(roster_.alive()) >= roster_.alive() && !CanRunOn(plan_, sound);
 }
 
 void Crew::Examine(const Address& worker, const Heartbeat& latest, double now) {

@@ -22,6 +22,8 @@ struct Shortage {
   // Of the latest look at whether to plan the job again.
   double looked_at = 0;
   uint32_t workers = 0;
+  // Those among which it gave way. Only its crew knew which of them were of no use to it.
+  std::set<uint64_t> incarnations;
 };
 
 struct QueuedJob {
@@ -44,8 +46,8 @@ struct QueuedJob {
   // Its passing faults go on although the state folder answers. Jobs for other outputs then go first.
   bool is_held_up = false;
   double tried_at = 0;
-  double asked_workers_at = 0;       // Whether they see its output.
-  std::optional<Shortage> shortage;  // All other jobs go first.
+  double asked_workers_at = 0;                       // Whether they see its output.
+  std::optional<Shortage> shortage;                  // All other jobs go first.
   std::optional<Future<JobStatus>::Promise> commit;  // Ends the wait for its latest try at ending.
   std::vector<Future<>::Promise> watchers;           // Of its ending.
 };

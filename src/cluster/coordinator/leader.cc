@@ -165,8 +165,12 @@ void Leader::WatchSilence(QueuedJob& job) {
 void Leader::WatchShortage(QueuedJob& job) {
   const double now = runtime_.Now();
   const bool runs = job.id() == running_ && scheduler_;
-  if (runs ? !scheduler_->LacksWorkers() : !job.shortage || CanRunOn(*job.plan, roster_.Machines()))
-    return job.shortage.reset();
+  const auto help_has_come = [&] {
+    return roster_.Any([&](const Heartbeat& latest) {
+      return !job.shortage->incarnations.contains(latest.incarnation());
+    }) && CanRunOn(*job.plan, roster_.Machines());
+  };
+  if (runs ? !scheduler_->LacksWorkers() : !job.shortage || help_has_come()) return job.shortage.reset();
   const double progress = runs ? scheduler_->Status().progress() : job.figures.progress();
   if (!job.shortage || progress > job.shortage->progress)
     job.shortage = {.since = now, .progress = progress, .looked_at = now, .workers = roster_.alive()};
@@ -176,6 +180,9 @@ void Leader::WatchShortage(QueuedJob& job) {
     return;
   if (const QueuedJob* next = queue_.Next(); next == nullptr || next->shortage) return;
   note_(std::format("job {} lacks workers, and lets others go first", job.id()));
+  for (const Roster::Member& member : roster_.members() | std::views::values) {
+    if (member.alive) job.shortage->incarnations.insert(member.latest.incarnation());
+  }
   Interrupt(job);
 }
 

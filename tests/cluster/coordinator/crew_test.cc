@@ -95,6 +95,14 @@ TEST_F(UnevenCrewTest, IsShortIfOneLosesTheStoreButNotIfAllDo) {
   EXPECT_FALSE(crew.IsShort(3));
 }
 
+TEST_F(UnevenCrewTest, IsNotShortInAnOutageOfTheStoreHoweverManyAreLeftOut) {
+  plan.mutable_layout()->set_fewest_workers(2);
+  says["c"].set_memory_bytes(plan.worker_bytes() / 2);
+  for (const char* worker : {"a", "b"}) says[worker].set_trouble_seconds(60);
+  EXPECT_THAT(MembersAt(2, false), ElementsAre("a", "b"));
+  EXPECT_FALSE(crew.IsShort(2));
+}
+
 TEST_F(UnevenCrewTest, IsShortIfOneIsCutOffFromItsPeers) {
   for (const char* worker : {"a", "c"}) says[worker].add_unreachable("b");
   MembersAt(2);
