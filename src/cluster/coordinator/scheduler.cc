@@ -446,6 +446,7 @@ void Scheduler::Propose(Outcome outcome) {
 void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   const bool takes_part = crew_.members().contains(worker);
   if (!takes_part && !crew_.StandsBy(worker)) return;
+  orders.set_incarnation(roster_.members().at(worker).latest.incarnation());
   orders.set_run_id(plan_.run_id());
   orders.set_job_id(plan_.job_id());
   orders.set_state_url(plan_.state_url());

@@ -82,6 +82,7 @@ class Worker : public Node {
 
   void Follow(const Address& leader, Orders orders) {
     if (orders.build_generation() != kBuildGeneration) return;
+    if (orders.has_incarnation() && orders.incarnation() != incarnation_) return;
     const auto rank = std::tuple(orders.epoch(), leader, orders.sequence());
     // Epochs begin again with a new state folder. A leader pings about once in a silence limit.
     if (rank <= followed_ && runtime_.Now() - followed_at_ < 2 * SilenceLimitAt(heartbeat_seconds_)) return;
