@@ -26,6 +26,28 @@ void RunProof(const std::function<void()>& proof) {
 
 }  // namespace
 
+class GuardedStore::ListedUpload final : public Upload {
+ public:
+  ListedUpload(GuardedStore& store, const std::string& url, std::unique_ptr<Upload> upload)
+      : store_(store), upload_(std::move(upload)) {
+    const std::lock_guard lock(store_.mutex_);
+    entry_ = store_.uploads_.insert(store_.uploads_.end(), {url});
+  }
+  ~ListedUpload() override {
+    upload_.reset();  // Dropping one calls the store too.
+    const std::lock_guard lock(store_.mutex_);
+    store_.uploads_.erase(entry_);
+  }
+
+  void Append(std::string_view bytes) override { upload_->Append(bytes); }
+  void Finish() override { upload_->Finish(); }
+
+ private:
+  GuardedStore& store_;
+  std::unique_ptr<Upload> upload_;
+  std::list<Call>::iterator entry_;
+};
+
 std::string IdentityUrl(const std::string& state_url) { return state_url + "/identity"; }
 
 void GuardedStore::Expect(std::string identity) {
@@ -51,12 +73,24 @@ void GuardedStore::CheckIdentity() {
 void GuardedStore::Age(double seconds) {
   const std::lock_guard lock(mutex_);
   for (Call& call : calls_) call.seconds += seconds;
+  for (Call& upload : uploads_) upload.seconds += seconds;
 }
 
 std::vector<GuardedStore::Call> GuardedStore::CallsOlderThan(double seconds) const {
   const std::lock_guard lock(mutex_);
   return {calls_.begin(),
           std::ranges::find_if(calls_, [&](const Call& call) { return call.seconds <= seconds; })};
+}
+
+std::set<std::string> GuardedStore::UrlsInUseFor(double seconds) const {
+  const std::lock_guard lock(mutex_);
+  std::set<std::string> urls;
+  for (const auto* list : {&calls_, &uploads_}) {
+    for (const Call& call : *list) {
+      if (call.seconds > seconds) urls.insert(call.url);
+    }
+  }
+  return urls;
 }
 
 // A bucket is no mount, so the election's check is enough for one.
@@ -128,16 +162,17 @@ bool GuardedStore::PutIfAbsent(const std::string& url, std::string_view bytes) {
   if (!is_new || IsS3(url) || !IsGuarded() || role_ == Role::kWorker) return is_new;
   // This write decides something. An output may have gone with the same share, and a share may have gone and
   // come back since the first check.
-  if (!IsWithin(url, state_url_)) Prove();
+  const bool is_record = IsWithin(url, state_url_);
+  if (!is_record) Prove();
   RunProof([&] {
-    if (store_.Get(url) != bytes)
+    if ((is_record ? store_.Get(url) : Get(url)) != bytes)
       throw Error(ErrorKind::kInput, std::format("{} was written, yet is not there", url));
   });
   return true;
 }
 
 std::unique_ptr<Upload> GuardedStore::StartUpload(const std::string& url) {
-  return Guard({url}, [&] { return store_.StartUpload(url); });
+  return std::make_unique<ListedUpload>(*this, url, Guard({url}, [&] { return store_.StartUpload(url); }));
 }
 
 void GuardedStore::Delete(const std::string& url) {

@@ -8,6 +8,7 @@
 #include <list>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "store/store.h"
@@ -51,6 +52,8 @@ class GuardedStore final : public Store {
   void Age(double seconds);
   // Oldest first.
   std::vector<Call> CallsOlderThan(double seconds) const;
+  // Those of such calls, and of the uploads that have been open for as long.
+  std::set<std::string> UrlsInUseFor(double seconds) const;
 
   // Under a state folder that fails its check, these throw kUnavailable: another node may do better.
   std::vector<ObjectInfo> List(const std::string& folder) override;
@@ -68,6 +71,8 @@ class GuardedStore final : public Store {
   uint64_t TimesOverloaded() const override { return store_.TimesOverloaded(); }
 
  private:
+  class ListedUpload;
+
   bool IsGuarded() const;
   void Prove();
   template <typename Function>
@@ -79,6 +84,7 @@ class GuardedStore final : public Store {
   mutable std::mutex mutex_;
   std::optional<std::string> identity_;
   std::list<Call> calls_;
+  std::list<Call> uploads_;
 };
 
 }  // namespace nearjoin

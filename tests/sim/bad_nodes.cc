@@ -2,6 +2,7 @@
 
 #include "sim/payloads.h"
 #include "sim/process.h"
+#include "store/url.h"
 
 namespace nearjoin::sim {
 namespace {
@@ -43,9 +44,12 @@ void SpoilScratch(World& world, Machine& machine, Hazard hazard) {
 
 void SpoilStore(World& world, Machine& machine, Hazard hazard) {
   int sound_calls = world.dice.Chance(0.2) ? 0 : static_cast<int>(world.dice.LogReal(1, 60));
-  machine.defects.on_store = [=, &world, &machine](Process& process) mutable {
-    if (sound_calls-- > 0) return;
-    world.timeline.Trace("{} meets {}", machine.address, HazardNames().at(hazard));
+  const std::string folder = hazard == kStandbyStoreHangs
+                                 ? world.dice.Pick({kOutputsUrl, kOutputsUrl, kInputsUrl, kStateUrl, "/"})
+                                 : "/";
+  machine.defects.on_store = [=, &world, &machine](Process& process, const std::string& url) mutable {
+    if (!IsWithin(url, folder) || sound_calls-- > 0) return;
+    world.timeline.Trace("{} meets {} at {}", machine.address, HazardNames().at(hazard), url);
     if (hazard == kStateLost) {
       machine.defects.unmounted = kStateUrl;
     } else {
@@ -105,6 +109,7 @@ void Spoil(World& world, Machine& machine, Hazard hazard) {
       };
       break;
     case kStoreHangs:
+    case kStandbyStoreHangs:
     case kStateLost:
       return SpoilStore(world, machine, hazard);
     default:

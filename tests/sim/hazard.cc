@@ -24,6 +24,7 @@ const std::map<Hazard, std::string>& HazardNames() {
                                                        {kStandbyOutputUnmounted, "standby-output-unmounted"},
                                                        {kStandbyInputUnmounted, "standby-input-unmounted"},
                                                        {kStandbyStateUnmounted, "standby-state-unmounted"},
+                                                       {kStandbyStoreHangs, "standby-store-hangs"},
                                                        {kDamagingNetwork, "damaging-network"},
                                                        {kStateReadOnly, "state-read-only"},
                                                        {kSlowWriterClock, "slow-writer-clock"},

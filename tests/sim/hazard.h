@@ -36,6 +36,7 @@ enum class Hazard : uint8_t {
   kStandbyOutputUnmounted,
   kStandbyInputUnmounted,
   kStandbyStateUnmounted,
+  kStandbyStoreHangs,
   // No node is to blame for the rest.
   kDamagingNetwork,
   kStateReadOnly,

@@ -30,6 +30,7 @@ void Mishaps::Arrange(Hazard hazard) {
     case kStandbyOutputUnmounted:
     case kStandbyInputUnmounted:
     case kStandbyStateUnmounted:
+    case kStandbyStoreHangs:
       return MakeStandbyLead();
     case kDamagingNetwork:
       world_.damage = dice_.LogReal(0.01, 0.3);

@@ -141,11 +141,18 @@ BUGS = [
         "store-hangs",
     ),
     Bug(
-        "spare products that take no room",
-        "src/cluster/coordinator/task_board.cc",
-        "      if (StepAt(plan_, task.step).products_per_worker() > 0) spares_of_[worker].insert(task);\n",
-        "      if (!keepers.empty()) --copies_[{task.step, worker}];\n",
+        "a worker that takes more products than it has room for",
+        "src/cluster/worker/job_run.cc",
+        "if (most == 0 ||",
+        "if (most < UINT32_MAX ||",
         "tight-plan",
+    ),
+    Bug(
+        "a leader that keeps quiet about a share that hangs",
+        "src/cluster/coordinator/election.cc",
+        "if (is_fit && epoch_) plea",
+        "if (is_fit && epoch_ == 0U) plea",
+        "standby-store-hangs",
     ),
     Bug(
         "spare products that are never dropped",

@@ -69,7 +69,7 @@ double StoreLink::RealBytes(const std::string& url, uint64_t bytes, uint64_t siz
 
 template <typename Function>
 auto StoreLink::Query(std::string_view verb, const std::string& url, double bytes, Function function) {
-  machine_.defects.on_store(process_);
+  machine_.defects.on_store(process_, url);
   Travel(verb, url);
   Serve(verb, url, *machine_.downlink, bytes);
   world_.timeline.Digest(Hash(url));
@@ -81,7 +81,7 @@ auto StoreLink::Query(std::string_view verb, const std::string& url, double byte
 
 bool StoreLink::Change(std::string_view verb, const std::string& url, uint64_t size,
                        const std::function<bool(Store&)>& effect) {
-  machine_.defects.on_store(process_);
+  machine_.defects.on_store(process_, url);
   world_.around_write(machine_.address, url);
   Travel(verb, url);
   Serve(verb, url, *machine_.uplink, RealBytes(url, size, size));

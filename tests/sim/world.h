@@ -67,7 +67,8 @@ struct Defects {
   std::optional<Error> refusal;          // Of every store call.
   std::optional<Error> compute_error;    // Of all work on the compute lane.
   std::function<void(Message&)> tamper;  // With each message that it sends to another machine.
-  std::function<void(Process&)> on_store = [](Process&) {};  // Before each call to the store.
+  // Before each call to the store.
+  std::function<void(Process&, const std::string& url)> on_store = [](auto&&...) {};
   // With each call to its scratch, and the bytes that were read. A write has none.
   std::function<void(Process&, std::span<char> read)> on_scratch = [](auto&&...) {};
 };

@@ -70,6 +70,12 @@ void Crew::Recall(size_t wanted) {
   }
 }
 
+size_t Crew::CountFitting() const {
+  return std::ranges::count_if(roster_.members() | std::views::values, [&](const Roster::Member& member) {
+    return member.alive && Fits(member.latest, plan_);
+  });
+}
+
 size_t Crew::LeftOut() const {
   return std::ranges::count_if(roster_.members() | std::views::values, [&](const Roster::Member& member) {
     return member.alive &&
@@ -279,6 +285,11 @@ Crew::Changes Crew::Review(double now, bool others_reach_the_store) {
       Suspend(*worker, latest.trouble(), now);
     }
   }
+  if (const size_t fitting = CountFitting();
+      fitting >= most_fitting_ || now - most_fitting_at_ > kLatecomerSeconds) {
+    most_fitting_ = fitting;
+    most_fitting_at_ = now;
+  }
   if (others_reach_the_store) store_answered_at_ = now;
   SuspendSlow(able, now);
   NoteBrokenLinks(now);
@@ -319,7 +330,7 @@ bool Crew::IsWorking(const Address& worker, double now) const {
 }
 
 std::optional<Failure> Crew::Verdict(double now) const {
-  size_t machines = 0;
+  size_t machines = CountFitting();
   size_t working = 0;
   std::vector<const Record*> failed;
   std::map<std::string_view, size_t> alike;
@@ -327,7 +338,6 @@ std::optional<Failure> Crew::Verdict(double now) const {
     // A process that comes back under a new address is not another machine.
     const auto member = roster_.members().find(worker);
     if (member == roster_.members().end() || !member->second.alive) continue;
-    if (Fits(member->second.latest, plan_)) ++machines;
     if (IsWorking(worker, now) && !record.failure) ++working;
     if (!record.failure) continue;
     failed.push_back(&record);
@@ -336,8 +346,9 @@ std::optional<Failure> Crew::Verdict(double now) const {
   if (failed.empty()) return std::nullopt;
   const bool some_are_away = machines < planned();
   machines = std::max<size_t>(machines, planned());
-  // A quarter may be bad, and the job may have been planned while another quarter were away.
-  const size_t tolerated = std::max<size_t>(1, machines / 3);
+  // A quarter may be bad, and the job may have been planned while another quarter were away. A leader that is
+  // cut off loses its workers one by one, which must not make the few bad ones seem many.
+  const size_t tolerated = std::max<size_t>(1, std::max(machines, most_fitting_) / 3);
   // The few bad workers may all say the same, while the others each name another file of the job.
   const auto likelihood = [&](const Record* record) {
     const size_t count = alike[record->failure->message()];
@@ -355,6 +366,10 @@ std::optional<Failure> Crew::Verdict(double now) const {
   // So may those that are at work, which try the same tasks.
   const double failed_at = std::ranges::max(failed, {}, &Record::sound_at)->sound_at;
   const bool others_try = alike.size() > 1 && working > 0 && now - failed_at < kLatecomerSeconds;
+  // A plan for a few large workers may have just the bad ones. The rest get the time to have one of their
+  // own.
+  if (LeftOut() > 0 && failed.size() <= FewOf(roster_.alive()) && now - failed_at < kLatecomerSeconds)
+    return std::nullopt;
   return is_shared || (is_stuck && !more_may_come && !others_try) ? std::optional(likeliest) : std::nullopt;
 }
 

@@ -90,7 +90,8 @@ class Crew {
   void Examine(const Address& worker, const Heartbeat& latest, double now);
   void SitOut(const Address& worker, double until, const std::string& cause);
   void Suspend(const Address& worker, const std::string& cause, double now);
-  // How many living workers are too small for the plan.
+  // How many living workers have the memory for the plan, and how many lack that or the scratch.
+  size_t CountFitting() const;
   size_t LeftOut() const;
   void Recall(size_t wanted);
   const Heartbeat& HeartbeatOf(const Address& worker) const;
@@ -110,6 +111,8 @@ class Crew {
   std::function<void(const std::string&)> note_;
   std::map<Address, Record> records_;
   std::set<Address> members_;
+  size_t most_fitting_ = 0;  // Lately.
+  double most_fitting_at_ = 0;
   std::map<Link, double> broken_since_;
   std::set<Address> link_ends_;
   double store_answered_at_ = 0;

@@ -17,6 +17,8 @@ std::string ClaimUrl(const std::string& state_url, uint64_t epoch) {
   return std::format("{}/epochs/{}.json", state_url, epoch);
 }
 
+bool NamesUrl(const Plea& plea) { return !plea.probe_url().empty() || !plea.silent_url().empty(); }
+
 // A claim outranks the record, which its author may not have written yet, or a deposed leader has put back.
 Leadership ReadLatest(GuardedStore& guarded, const std::string& state_url,
                       std::optional<uint64_t> own_epoch) {
@@ -71,24 +73,32 @@ void Election::OnPing(const Address& from, const Ping& ping, const std::string& 
   const bool is_refused = fault_ && fault_->kind() != ErrorKind::kUnavailable;
   const bool is_fit = opinions_.may_lead() && !is_refused && failed_rounds_ < kMostFailedRounds;
   Message message;
-  message.mutable_plea()->set_probe_url(is_fit ? wanted_probe : "");
-  if (!is_fit || !wanted_probe.empty()) runtime_.Send(from, std::move(message));
+  Plea& plea = *message.mutable_plea();
+  if (is_fit) plea.set_probe_url(wanted_probe);
+  if (is_fit && epoch_) plea.set_silent_url(share_watch_.SilentUrl());
+  if (!is_fit || NamesUrl(plea)) runtime_.Send(from, std::move(message));
 }
 
 void Election::OnPlea(const Address& leader, const Plea& plea) {
   if (leader != seen_.address()) return;
-  if (plea.probe_url().empty()) {
+  if (!NamesUrl(plea)) {
     unfit_until_ = runtime_.Now() + kTakeOverSeconds;
   } else if (!epoch_ && !is_looking_ && runtime_.Now() >= may_relieve_at_) {
-    LookForProbe(plea.probe_url());
+    LookInto(plea);
   }
 }
 
-// The output may hang here too, which must not hold up the election.
-Detached Election::LookForProbe(std::string probe) {
+// The share may hang here too, which must not hold up the election. A late answer then reaches the leader
+// too.
+Detached Election::LookInto(Plea plea) {
   is_looking_ = true;
-  const auto look = [&store = runtime_.store(), probe] { Require(store.Stat(probe).has_value(), "a probe"); };
-  if (co_await scope_.Succeeds(look) && Relieve()) may_relieve_at_ = runtime_.Now() + kReliefPauseSeconds;
+  const auto look = [&store = runtime_.store(), plea] {
+    if (plea.probe_url().empty()) return void(store.Stat(plea.silent_url()));
+    Require(store.Stat(plea.probe_url()).has_value(), "a probe");
+  };
+  const double deadline = runtime_.Now() + kSilentStoreSeconds;
+  if (co_await scope_.Succeeds(look) && (!plea.probe_url().empty() || runtime_.Now() < deadline) && Relieve())
+    may_relieve_at_ = runtime_.Now() + kReliefPauseSeconds;
   is_looking_ = false;
 }
 

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "cluster/coordinator/second_opinions.h"
+#include "cluster/coordinator/share_watch.h"
 
 namespace nearjoin {
 
@@ -24,6 +25,7 @@ class Election {
 
   // Standbys ping the leader, since a busy store may hold up the record that shows it to be alive.
   // `wanted_probe` is that of a job which this leader cannot get on with. A standby that sees it takes over.
+  // So does one that gets an answer from a share which hangs for the leader.
   // A leader pings the one before it, with its epoch, since that one may be cut off from the store.
   void OnPing(const Address& from, const Ping& ping, const std::string& wanted_probe);
   void OnPlea(const Address& leader, const Plea& plea);
@@ -44,7 +46,7 @@ class Election {
   Future<bool> Write(uint64_t epoch);
   void Become(std::optional<uint64_t> epoch);
   void PingRival();
-  Detached LookForProbe(std::string probe);
+  Detached LookInto(Plea plea);
 
   GuardedRuntime& runtime_;
   std::string state_url_;
@@ -57,12 +59,13 @@ class Election {
   double slowest_read_seconds_ = 0;  // Since then.
   double unfit_until_ = 0;           // By the leader's own word.
   Address predecessor_;
-  bool is_looking_ = false;  // For a probe.
+  bool is_looking_ = false;  // Into a plea.
   int failed_rounds_ = 0;    // In a row.
   double outnumbered_since_ = runtime_.Now();
-  double may_relieve_at_ = 0;  // For the sake of a probe.
+  double may_relieve_at_ = 0;  // For the sake of a plea.
   bool will_relieve_ = false;
   std::optional<Error> fault_;
+  ShareWatch share_watch_{runtime_};
   Scope scope_{runtime_};
 };
 

@@ -96,13 +96,16 @@ std::set<uint32_t> Leases::CloseAll() {
 
 std::set<uint32_t> Leases::Release(const Address& worker) {
   std::set<uint32_t> tasks = TasksOf(worker);
+  for (const uint32_t task : tasks) Release(worker, task);
   tasks_of_.erase(worker);
-  for (const uint32_t task : tasks) {
-    open_.at(task).workers.erase(worker);
-    if (open_.at(task).workers.empty()) leased_.erase(task);
-    Open(task);
-  }
   return tasks;
+}
+
+void Leases::Release(const Address& worker, uint32_t task) {
+  if (tasks_of_[worker].erase(task) == 0) return;
+  open_.at(task).workers.erase(worker);
+  if (open_.at(task).workers.empty()) leased_.erase(task);
+  Open(task);
 }
 
 const std::set<uint32_t>& Leases::TasksOf(const Address& worker) const {

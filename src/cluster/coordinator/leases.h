@@ -32,6 +32,8 @@ class Leases {
   std::set<uint32_t> CloseAll();
   // Returns the tasks that the worker had.
   std::set<uint32_t> Release(const Address& worker);
+  // Does nothing unless the worker has the task.
+  void Release(const Address& worker, uint32_t task);
 
   const std::set<uint32_t>& TasksOf(const Address& worker) const;
   bool IsOpen(uint32_t task) const { return open_.contains(task); }

@@ -164,6 +164,7 @@ void Scheduler::Hear(const Address& worker) {
   HearProducts(worker);
   routes_.Mend(worker, heartbeat, roster_.HeartbeatSeconds() / 2);
   for (const FinishedTask& finished : heartbeat.finished()) Collect(worker, finished);
+  for (const Task& task : heartbeat.declined()) board_.LeasesOf(task.step()).Release(worker, task.index());
   for (const Want& want : heartbeat.wants()) {
     const uint32_t times_missing = board_.NoteWant(want, now);
     if (times_missing == 0) continue;
@@ -332,17 +333,23 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
   return leases.Grant(worker, runtime_.Now(), may_hedge);
 }
 
-// The worker needs no room for a product that it has already. A crew that is too small may have no room for a
-// task that failed, and only another try can tell whether the job is at fault.
+// A crew that is too small may have no room for a task that failed, and only another try can tell whether the
+// job is at fault.
+std::vector<TaskId> Scheduler::Trials() const {
+  std::vector<TaskId> tasks;
+  if (crew_.members().size() >= plan_.layout().fewest_workers()) return tasks;
+  for (const auto& [task, setbacks] : suspects_.tasks()) {
+    if (setbacks.failures > 0) tasks.push_back(task);
+  }
+  return tasks;
+}
+
+// The worker needs no room for a product that it has already.
 bool Scheduler::GrantWithoutRoom(const Address& worker, uint32_t step) {
   const auto grant = [&](TaskId task) {
     return task.step == step && board_.LeasesOf(step).GrantTask(worker, task.index, runtime_.Now());
   };
-  if (std::ranges::any_of(board_.ProductsOf(worker), grant)) return true;
-  return crew_.members().size() < plan_.layout().fewest_workers() &&
-         std::ranges::any_of(
-             suspects_.tasks(),
-             [&](const auto& each) { return each.second.failures > 0 && grant(each.first); });
+  return std::ranges::any_of(board_.ProductsOf(worker), grant) || std::ranges::any_of(Trials(), grant);
 }
 
 void Scheduler::Dispatch() {
@@ -454,6 +461,7 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   orders.set_stands_by(!takes_part);
   if (!takes_part) return;
   for (const TaskId task : board_.TasksOf(worker)) *orders.add_tasks() = task.ToProto();
+  for (const TaskId task : Trials()) *orders.add_trials() = task.ToProto();
   for (const TaskId task : board_.SparesOf(worker)) *orders.add_spares() = task.ToProto();
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     if (StepAt(plan_, step).keeping() == Step::FINDING && board_.IsSettled(step)) orders.add_findings(step);

@@ -67,6 +67,7 @@ class Scheduler {
   void AddToPlacement(const Address& worker);
   bool Grant(const Address& worker);
   bool GrantInStep(const Address& worker, uint32_t number, bool may_hedge);
+  std::vector<TaskId> Trials() const;
   bool GrantWithoutRoom(const Address& worker, uint32_t step);
   uint32_t ReadsOf(const Address& worker) const;
   // Stores the new receipts and the report every few seconds, for the leader that takes over.

@@ -152,8 +152,13 @@ void JobRun::Apply() {
                                 [&](const Task& task) { return TaskId::Of(task) == assigned.first; });
   });
   for (const Task& task : orders_.spares()) shelf_->Drop(TaskId::Of(task));
-  for (const Task& task : orders_.tasks())
-    assignments_.try_emplace(TaskId::Of(task), context_, *relay_, *shelf_, TaskId::Of(task));
+  declined_.clear();
+  for (const Task& task : orders_.tasks()) {
+    const TaskId id = TaskId::Of(task);
+    if (assignments_.contains(id)) continue;
+    HasRoomFor(id) ? void(assignments_.try_emplace(id, context_, *relay_, *shelf_, id))
+                   : declined_.push_back(id);
+  }
   if (!orders_.stands_by()) holder_->Hold(orders_.holdings());
   holder_->set_winds_down(orders_.winds_down());
   relay_->NoteMade(orders_.findings());
@@ -162,6 +167,17 @@ void JobRun::Apply() {
       shelf_->DropStep(number);
     ++number;
   }
+}
+
+// The leader counts too, but by a heartbeat that may be old.
+bool JobRun::HasRoomFor(TaskId task) const {
+  const uint32_t most = StepAt(context_.plan(), task.step).products_per_worker();
+  if (most == 0 || std::ranges::count(orders_.trials(), task, TaskId::Of) > 0) return true;
+  std::set<uint32_t> held = shelf_->TasksOf(task.step);
+  for (const auto& [other, assignment] : assignments_) {
+    if (other.step == task.step) held.insert(other.index);
+  }
+  return held.contains(task.index) || held.size() < most;
 }
 
 Owner* JobRun::OwnerOf(const TileKey& key) {
@@ -291,6 +307,7 @@ void JobRun::Describe(Heartbeat& heartbeat) const {
   store_watch_.Describe(heartbeat);
   shelf_->Describe(heartbeat);
   holder_->Describe(heartbeat);
+  for (const TaskId task : declined_) *heartbeat.add_declined() = task.ToProto();
   for (const auto& [task, assignment] : assignments_) {
     if (assignment.finished()) *heartbeat.add_finished() = *assignment.finished();
     if (!assignment.finished()) *heartbeat.add_running() = task.ToProto();

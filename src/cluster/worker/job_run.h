@@ -55,6 +55,7 @@ class JobRun {
   Detached CheckStores();
   void OpenGate(const std::optional<std::string>& state_identity);
   void Apply();
+  bool HasRoomFor(TaskId task) const;
   void OnPeerMessage(const Address& from, PeerMessage message);
   void OnQuestion(const Address& from, const Question& question);
   void Tick();
@@ -80,6 +81,7 @@ class JobRun {
   std::optional<Shelf> shelf_;
   std::optional<Holder> holder_;
   std::map<TaskId, Assignment> assignments_;
+  std::vector<TaskId> declined_;
   size_t peers_warmed_ = 0;
   Scope scope_;
 };

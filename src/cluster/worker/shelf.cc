@@ -44,6 +44,14 @@ void Shelf::DropStep(uint32_t step) {
   products_.erase(products_.lower_bound({step, 0}), products_.lower_bound({step + 1, 0}));
 }
 
+std::set<uint32_t> Shelf::TasksOf(uint32_t step) const {
+  std::set<uint32_t> tasks;
+  for (auto kept = products_.lower_bound({step, 0}); kept != products_.end() && kept->first.step == step;
+       ++kept)
+    tasks.insert(kept->first.index);
+  return tasks;
+}
+
 void Shelf::OnQuestion(const Caller& caller, const Question::Products& question) {
   std::vector<uint32_t> tasks;
   std::vector<KeyedRows> tables;

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cluster/worker/findings_relay.h"
@@ -17,6 +18,7 @@ class Shelf {
   void Put(TaskId task, std::function<Product(const Findings&)> make_product);
   void Drop(TaskId task);
   void DropStep(uint32_t step);
+  std::set<uint32_t> TasksOf(uint32_t step) const;
   void OnQuestion(const Caller& caller, const Question::Products& question);
   void Describe(Heartbeat& heartbeat) const;
 

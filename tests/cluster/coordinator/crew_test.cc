@@ -61,6 +61,29 @@ TEST_F(CrewTest, TwoBadWorkersOfEightFailNoJobThatWasPlannedForSeven) {
   EXPECT_EQ(crew.Verdict(20).value().message(), "no mount");
 }
 
+TEST_F(CrewTest, BadWorkersDoNotBecomeTheMajorityAsSoundOnesAreLost) {
+  for (const char* worker : {"e", "f", "g", "h"}) says[worker] = says["a"];
+  MembersAt(1);
+  for (const char* worker : {"a", "b"}) crew.NoteFailure(worker, FailureOf("no mount"));
+  for (const char* worker : {"f", "g", "h"}) says.erase(worker);
+  runtime.Advance(5);
+  HearAll();
+  for (const Address& worker : roster.Expire()) crew.NoteLost(worker);
+  ASSERT_THAT(MembersAt(6), SizeIs(3));
+  EXPECT_FALSE(crew.Verdict(6));
+}
+
+TEST_F(CrewTest, TheOnlyLargeWorkersErrorIsNotAtOnceTheJobs) {
+  plan.mutable_fleet()->set_workers(1);
+  for (const char* worker : {"b", "c", "d"}) says[worker].set_memory_bytes(plan.worker_bytes() / 2);
+  MembersAt(100);
+  crew.NoteFailure("a", FailureOf("a full scratch"));
+  MembersAt(101);
+  EXPECT_TRUE(crew.IsShort(101));
+  EXPECT_FALSE(crew.Verdict(101));
+  EXPECT_TRUE(crew.Verdict(101 + kLatecomerSeconds));
+}
+
 TEST_F(CrewTest, TheOthersTellWhichOfTwoErrorsIsTheJobs) {
   plan.mutable_layout()->set_fewest_workers(3);
   MembersAt(100);

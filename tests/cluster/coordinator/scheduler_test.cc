@@ -272,6 +272,17 @@ TEST_F(SchedulerTest, AFullWorkerTriesAFailedTaskOnlyIfTheCrewIsTooSmall) {
   says[WhoHas({kReading, 0}).front()].set_memory_bytes(0);
   Beat();
   EXPECT_THAT(WhoHas({kReading, 0}), ElementsAre(full));
+  EXPECT_THAT(OrdersFor(full).trials(), SizeIs(1));
+}
+
+TEST_F(SchedulerTest, ATaskThatAFullWorkerDeclinesGoesToAnother) {
+  plan.mutable_steps(kReading)->set_products_per_worker(1);
+  Lead({});
+  const Address full = WhoHas({kReading, 0}).at(0);
+  *says[full].add_products() = TaskId{kReading, 1}.ToProto();
+  *says[full].add_declined() = TaskId{kReading, 0}.ToProto();
+  Beat();
+  EXPECT_THAT(WhoHas({kReading, 0}), ElementsAre(testing::Ne(full)));
 }
 
 TEST_F(SchedulerTest, AReadThatWaitsForALostProductLeavesItsSlotToTheReadThatMakesIt) {
