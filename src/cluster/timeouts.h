@@ -73,7 +73,10 @@ inline constexpr double kTroubleSeconds = 2.5 * kLongestRetrySeconds;
 // others may be making no calls only because they wait for these few.
 inline constexpr double kLongTroubleSeconds = 3 * kTroubleSeconds;
 inline constexpr double kSilentStoreSeconds =
-    40 * kBeatSeconds;                                        // Until a client hears of a call that waits.
+    40 * kBeatSeconds;  // Until a client hears of a call that waits.
+// Until the store counts as a running job's fault. With kReliefSeconds, it outlasts the wait for a bad
+// worker.
+inline constexpr double kStalledSeconds = 2 * kLongTroubleSeconds;
 inline constexpr double kSoundingSeconds = 8 * kBeatSeconds;  // Between two looks at a store that may hang.
 inline constexpr double kBudgetPeriodSeconds = 2 * kBeatSeconds;
 inline constexpr double kLongestUnsavedSeconds = 16 * kBeatSeconds;

@@ -136,6 +136,7 @@ QueuedJob* JobQueue::Next() {
   QueuedJob* next = nullptr;
   for (QueuedJob& job : jobs_ | std::views::values) {
     if (job.is_ending || (job.gives_way() && runtime_.Now() - job.tried_at < kStuckRetrySeconds)) continue;
+    if (runtime_.Now() < job.rests_until) continue;
     const auto goes_before = [&](const QueuedJob* other) {
       return other->plan->spec().out() == job.plan->spec().out() &&
              (other->is_ending || other->place() < job.place());

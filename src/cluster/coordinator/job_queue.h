@@ -39,15 +39,16 @@ struct QueuedJob {
   bool is_ending = false;
   bool is_cancelled = false;  // A client has asked for that.
   bool has_seen_output = false;
-  std::string store_fault;  // The latest fault that held up its start or its ending.
+  std::string store_fault;  // The latest fault that held it up.
   // Set while a lasting fault holds it up. Other jobs then go first, and another coordinator may take over.
   std::optional<double> stuck_since;
   std::optional<double> faulty_since;
   // Its passing faults go on although the state folder answers. Jobs for other outputs then go first.
   bool is_held_up = false;
   double tried_at = 0;
-  double asked_workers_at = 0;                       // Whether they see its output.
-  std::optional<Shortage> shortage;                  // All other jobs go first.
+  double rests_until = 0;            // While a call to its output hangs, since each try would cost a thread.
+  double asked_workers_at = 0;       // Whether they see its output.
+  std::optional<Shortage> shortage;  // All other jobs go first.
   std::optional<Future<JobStatus>::Promise> commit;  // Ends the wait for its latest try at ending.
   std::vector<Future<>::Promise> watchers;           // Of its ending.
 };
@@ -82,7 +83,6 @@ class JobQueue {
   // Decides and publishes the outcome, stores the ending, tells the watchers, and deletes what is left.
   // Nobody hears an ending before it is stored, however long the store refuses it.
   Detached End(QueuedJob& job, Outcome proposal);
-  // Of its start or its ending.
   void NoteFault(QueuedJob& job, const Error& fault);
   // A call to the output of a job that is ending has not returned. A cancel does not wait for it for long.
   Detached NoteSilence(QueuedJob& job, const Error& silence);

@@ -54,6 +54,17 @@ bool IsInOutput(const std::string& url, const Plan& plan) {
   return IsWithin(url, plan.spec().out()) || IsWithin(url, PartRoot(plan));
 }
 
+// Oldest first.
+std::vector<GuardedStore::Call> SilentCallsTo(const GuardedStore& store, const Plan& plan) {
+  std::vector<GuardedStore::Call> calls = store.CallsOlderThan(kSilentStoreSeconds);
+  std::erase_if(calls, [&](const auto& call) { return !IsInOutput(call.url, plan); });
+  return calls;
+}
+
+std::string SilenceOf(const GuardedStore::Call& call) {
+  return std::format("the store does not answer about {}", call.url);
+}
+
 }  // namespace
 
 Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const Roster& roster,
@@ -91,6 +102,8 @@ void Leader::RunNext() {
 }
 
 Detached Leader::Start(QueuedJob& job, bool is_just_opened) {
+  started_at_ = runtime_.Now();
+  stall_ = {};
   Saved saved{job.plan};
   // Another job may have given the table its types since this one was accepted.
   if (!std::exchange(job.is_new, false) || job.plan->spec().has_partition()) {
@@ -154,12 +167,45 @@ void Leader::Interrupt(QueuedJob& job) {
 
 void Leader::WatchSilence(QueuedJob& job) {
   if (alone_ || !job.is_ending || runtime_.Now() - job.tried_at < kStuckRetrySeconds) return;
-  for (const GuardedStore::Call& call : runtime_.store().CallsOlderThan(kSilentStoreSeconds)) {
-    if (!IsInOutput(call.url, *job.plan)) continue;
-    queue_.NoteSilence(
-        job, Error(ErrorKind::kUnavailable, std::format("the store does not answer about {}", call.url)));
-    return;
+  if (const auto silent = SilentCallsTo(runtime_.store(), *job.plan); !silent.empty())
+    queue_.NoteSilence(job, Error(ErrorKind::kUnavailable, SilenceOf(silent.front())));
+}
+
+void Leader::WatchStall(QueuedJob& job) {
+  if (alone_ || job.is_ending || (job.id() != running_ && !job.is_held_up)) return;
+  const double now = runtime_.Now();
+  const auto silent = SilentCallsTo(runtime_.store(), *job.plan);
+  if (silent.empty()) job.rests_until = 0;
+  if (job.id() != running_) return;
+  // A call of an earlier try may hang for ever, although the share has been mounted anew.
+  const bool hangs = !silent.empty() && silent.back().seconds <= now - started_at_ + kTickSeconds;
+  std::string cause = hangs ? SilenceOf(silent.back()) : "";
+  if (scheduler_) cause = CauseOfStall(job, cause);
+  if (cause.empty()) return;
+  queue_.NoteFault(job, Error(ErrorKind::kUnavailable, cause));
+  if (!job.is_held_up || queue_.Next() == nullptr) return;
+  note_(std::format("job {} waits for the store, and lets others go first", job.id()));
+  if (hangs) job.rests_until = now + silent.front().seconds;
+  Interrupt(job);
+}
+
+std::string Leader::CauseOfStall(QueuedJob& job, const std::string& own_silence) {
+  std::string cause = own_silence;
+  const bool is_any_at_work = roster_.Any([&](const Heartbeat& latest) {
+    if (latest.run_id() != job.plan->run_id() || latest.running().empty()) return false;
+    const std::string& wait = latest.store_wait().complaint();
+    if (wait.empty() && latest.trouble().empty()) return true;
+    cause = wait.empty() ? latest.trouble() : wait;
+    return false;
+  });
+  if (is_any_at_work) cause.clear();
+  if (cause.empty() && stall_.seconds == 0) return "";
+  if (const double progress = scheduler_->Status().progress(); progress > stall_.progress) {
+    stall_ = {.progress = progress};
+    job.ForgetFaults();
   }
+  if (!cause.empty()) stall_.seconds += kTickSeconds;
+  return stall_.seconds > kStalledSeconds ? cause : "";
 }
 
 void Leader::WatchShortage(QueuedJob& job) {
@@ -304,6 +350,7 @@ void Leader::Tick() {
   for (QueuedJob& job : queue_.jobs() | std::views::values) {
     WatchShortage(job);
     WatchSilence(job);
+    WatchStall(job);
   }
   RunNext();
   if (scheduler_) scheduler_->Tick();

@@ -35,6 +35,10 @@ class Leader {
   // Takes the job off the workers, which keep what they hold until another one starts.
   void Interrupt(QueuedJob& job);
   void WatchSilence(QueuedJob& job);
+  // Lets others pass a job that is starting or running, and that the store keeps from getting on.
+  void WatchStall(QueuedJob& job);
+  // Why the running job has long made no progress, if the store is the cause. Call it once a tick.
+  std::string CauseOfStall(QueuedJob& job, const std::string& own_silence);
   void WatchShortage(QueuedJob& job);
   Detached Replan(QueuedJob& job);
   void OnProposal();
@@ -65,6 +69,13 @@ class Leader {
   JobQueue queue_;
   ClientService clients_;
   std::optional<Scope> starting_;
+  double started_at_ = 0;
+  // For how long the running job has waited for the store alone, since its progress was at that value.
+  struct Stall {
+    double seconds = 0;
+    double progress = 0;
+  };
+  Stall stall_;
   bool is_replanning_ = false;
   std::optional<Scheduler> scheduler_;
   uint64_t sequence_ = 0;                                // Of orders.

@@ -4,6 +4,7 @@
 
 #include "cluster/nodes.h"
 #include "job/ledger.h"
+#include "plan/folders.h"
 #include "sim/auditor.h"
 #include "sim/process.h"
 #include "sim/reference.h"
@@ -273,6 +274,70 @@ TEST_P(HungShareTest, OfAllCoordinatorsKeepsTheLeader) {
 }
 
 INSTANTIATE_TEST_SUITE_P(At, HungShareTest, testing::Values("/in", "/out"));
+
+// Whether the leader restarts, so that the job is at its start and not running.
+class SilentOutputTest : public CoordinatorTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(SilentOutputTest, HoldsUpNoJobForAnotherOutput) {
+  world.Crash("second");
+  world.weather.compute_seconds = 1;
+  Submit();
+  RunUntilAccepted();
+  const auto hang = [&](const std::string& folder) {
+    world.at("first").defects.hung = folder;
+    for (const Address& worker : workers) world.at(worker).defects.hung = folder;
+  };
+  hang("/out");
+  if (GetParam()) world.Crash("first");
+  world.Start("first");
+  world.timeline.RunFor(3);
+  Submit(later, "/other");
+  world.timeline.RunFor(60);
+  EXPECT_TRUE(auditor.Published(later.id));
+  Request request;
+  request.mutable_watch()->set_job_id(job.id);
+  EXPECT_THAT(Ask("first", request).job().store_fault(), testing::HasSubstr("about /out"));
+
+  hang("");
+  EXPECT_TRUE(CommitsWithin(30));
+  world.timeline.RunFor(10);
+  EXPECT_FALSE(Ledger(world.store, kStateUrl).ReadEnding(job.id).value().has_store_fault());
+}
+
+INSTANTIATE_TEST_SUITE_P(Restart, SilentOutputTest, testing::Bool());
+
+TEST_F(CoordinatorTest, AJobWhosePartsCannotBeWrittenLetsOthersPass) {
+  world.weather.compute_seconds = 1;
+  Submit();
+  RunUntilAccepted();
+  // As on a full disk, the probe can be seen, and the parts cannot be written.
+  const Plan plan = Ledger(world.store, kStateUrl).ReadPlan(job.id).value();
+  for (const Address& worker : workers)
+    world.at(worker).defects.down = PartRoot(plan) + "/" + PartFolder(plan);
+  Submit(later, "/other");
+  world.timeline.RunFor(90);
+  EXPECT_TRUE(auditor.Published(later.id));
+  EXPECT_FALSE(auditor.Published(job.id));
+  for (const Address& worker : workers) world.at(worker).defects.down.clear();
+  EXPECT_TRUE(CommitsWithin(40));
+}
+
+TEST_F(CoordinatorTest, AJobKeepsItsTurnWhenOnlyItsFirstWorkerHangs) {
+  world.weather.compute_seconds = 1;
+  Submit();
+  RunUntilAccepted();
+  const std::string folder = PartFolder(Ledger(world.store, kStateUrl).ReadPlan(job.id).value());
+  Address bad;
+  world.around_write = [&](const Address& writer, const std::string& url) {
+    if (bad.empty() && workers.contains(writer) && url.find(folder) != std::string::npos)
+      world.at(bad = writer).defects.hung = "/out";
+  };
+  Submit(later, "/other");
+  EXPECT_TRUE(CommitsWithin(90));
+  EXPECT_NE(bad, "");
+  EXPECT_FALSE(auditor.Published(later.id));
+  world.CrashAll();  // They point to `bad`.
+}
 
 TEST_F(CoordinatorTest, AnEndedJobIsListedAfterALeaderIsLostBeforeItSavesTheHistory) {
   world.at("first").defects.hung = std::string(kStateUrl) + "/history.json";

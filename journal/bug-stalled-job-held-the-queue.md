@@ -1,0 +1,18 @@
+# A job that was starting or running held up the queue while its output was silent or full
+
+**Found by** the project's own records, and an independent test of full disks.
+
+**How it showed.** A job waited at its start for a share that hung, or at 98% for a disk with no room for its parts. Jobs for other outputs never ran.
+
+**Cause.** A job gave way only at its end, or after an error of the leader's own. Nothing timed a start, and the workers' troubles only showed in the status.
+
+**Fix.** A silent call at the start counts as a passing fault. A running job has one once, for 30 s without progress, every worker with a task has been waiting for the store.
+After 10 s more it is taken off the workers, but only if another job can go and `--state` answers. 40 s outlasts the wait for a single bad worker.
+While the leader's call hangs, the job's tries come ever further apart, since each costs a thread.
+
+**Tests.** `SilentOutputTest`, `AJobWhosePartsCannotBeWrittenLetsOthersPass` and `AJobKeepsItsTurnWhenOnlyItsFirstWorkerHangs`
+in `tests/cluster/coordinator/coordinator_test.cc`.
+
+**Cost.** A job that gives way does its unfinished blocks again. Each time it is back on the workers, a new job may wait 40 s behind it.
+
+**Still open.** A job whose parts can never fit waits for room or a cancel. It does not fail with the figures, as one does whose parts fit and whose `.parquet` file does not.
