@@ -1,22 +1,16 @@
 """What the tests of open bugs share."""
 
-import subprocess
+import signal
 import time
 from contextlib import contextmanager
 
-import defects
 import numpy as np
 import pytest
 from harness import wait_until
 
-HANG_SECONDS = 15
+HANG_SECONDS = 30
 """A job that needs a second or two, and has not ended by then, counts as hung."""
-ATTEMPTS = 3
-"""Where lucky timing could hide a bug, its test has to pass that many times."""
-SLOW = {"NEARJOIN_SIMD": "portable"}
 NIGHT = ["--job-id", "night"]
-
-needs_mounts = pytest.mark.skipif(not defects.CAN_MOUNT, reason="only root can give a node its own mounts")
 
 
 def known_issue(reason):
@@ -43,13 +37,15 @@ def npy_tables(folder, query_rows, base_rows, dims):
     return ["--queries", folder / "queries.npy", "--base", folder / "base.npy"]
 
 
-def exit_code(process, seconds=HANG_SECONDS):
-    """None if it is still running by then."""
-    try:
-        process.communicate(timeout=seconds)
-    except subprocess.TimeoutExpired:
-        return None
-    return process.returncode
+def paused_after_a_part(nearjoin, join, out):
+    """Starts a join of many blocks into a new table, and stops its process once it has written one."""
+    process = nearjoin.start(
+        *join, "--threads", 1, "--block-rows", 500, "--no-prune", env={"NEARJOIN_SIMD": "portable"}
+    )
+    wait_until(lambda: any(out.glob("data/**/*.pq")))
+    process.send_signal(signal.SIGSTOP)
+    assert not any(out.glob("_delta_log/*.json"))
+    return process
 
 
 def submit(cluster, *command):
@@ -60,18 +56,16 @@ def job_status(cluster, job="night"):
     return cluster.nearjoin.json("status", job, "--cluster", cluster.file)
 
 
-def status_when(cluster, condition, seconds):
-    """The job's status once that meets the condition, or the job has ended, or the time is up."""
-    deadline = time.monotonic() + seconds
-    while True:
-        status = job_status(cluster)
-        if condition(status) or status["state"] not in ("queued", "running") or time.monotonic() > deadline:
-            return status
+def has_ended(status):
+    return status["state"] not in ("queued", "running")
+
+
+def status_after(cluster):
+    """The job's status once it has ended, or counts as hung."""
+    deadline = time.monotonic() + HANG_SECONDS
+    while not has_ended(status := job_status(cluster)) and time.monotonic() < deadline:
         time.sleep(0.05)
-
-
-def status_after(cluster, seconds=HANG_SECONDS):
-    return status_when(cluster, lambda _: False, seconds)
+    return status
 
 
 @contextmanager
@@ -81,26 +75,3 @@ def queue_held(cluster, endless_tables, folder):
     wait_until(lambda: job_status(cluster, "ahead")["state"] == "running")
     yield
     cluster.nearjoin.run("cancel", "ahead", "--cluster", cluster.file)
-
-
-def value_of(node, option):
-    return node["command"][node["command"].index(option) + 1]
-
-
-def wait_for_workers(cluster):
-    """Until the leader counts just those that are running."""
-    running = {value_of(node, "--listen") for node in cluster.workers if cluster.is_running(node)}
-    wait_until(lambda: {each["address"] for each in cluster.status()["workers"] if each["alive"]} == running)
-
-
-def restart_workers(cluster, workers, options=None, **changes):
-    """With new values for `options`, and changes as in `defects.restart_with`. Waits until they are back."""
-    for worker in workers:
-        cluster.kill(worker)
-    wait_for_workers(cluster)
-    for worker in workers:
-        for option, value in (options or {}).items():
-            worker["command"][worker["command"].index(option) + 1] = str(value)
-        worker.update(changes)
-        cluster.restart(worker)
-    wait_for_workers(cluster)

@@ -1,0 +1,13 @@
+# On a file system, a job that has decided to commit cannot end once its table is deleted (open)
+
+**Found by** an independent test of the fixes to commits.
+
+**How it shows.** The table's log refuses the job's entry, and the operator deletes the whole table. The job says that the
+coordinator cannot see its probe, and it and its `cancel` wait until a table is there again. Other jobs pass.
+
+**Cause.** A job that may have written its entry ends only as its table's log says.
+
+**Why it is open.** A deleted folder cannot be told from a bare mount point, behind which the job may have committed. Ending it
+could report a failure for rows that readers see. S3 has no mount points, so [there the job ends](bug-dropped-table-held-a-decided-job.md).
+
+**Test.** `test_a_job_that_decided_to_commit_ends_once_its_folder_is_deleted`, in `tests/known_issues`.
