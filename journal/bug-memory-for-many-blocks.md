@@ -14,4 +14,7 @@ all, and then the tables give way. That job now gets blocks of 818 queries, and 
 
 **Cost.** A plan changes only if it has over 1,024 blocks and no room for their records.
 
-**Left.** Records are not counted under `--block-rows`.
+An independent test then found that a cluster's only worker was refused for those records, which another process keeps. They now
+count only without a cluster. The test is `test_a_clusters_only_worker_needs_no_room_for_the_leaders_records`.
+
+**Left.** Records are not counted under `--block-rows`: 30,000 such blocks took 143 MiB under `--memory 130M`.

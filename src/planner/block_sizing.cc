@@ -59,9 +59,10 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
   return layout.blocks_per_worker() * owned + layout.tiles_per_worker() * tile + sending;
 }
 
-// A lone worker usually shares its process with the leader.
+// Without a cluster, the worker shares its process with the leader.
 uint64_t RecordBytes(const MemoryBudget& budget, const Layout& layout) {
-  if (budget.fleet.workers() > 1 || budget.tuning.block_rows() > 0) return 0;
+  if (budget.fleet.workers() > 1 || budget.shape.has_separate_leader || budget.tuning.block_rows() > 0)
+    return 0;
   const uint64_t blocks = DivideUp(budget.shape.queries, layout.block_rows());
   return (blocks - std::min(blocks, kRecordsInProcessBytes)) *
          (kRecordBytes + layout.passes() * kRecordBytesPerPass);
@@ -154,9 +155,10 @@ Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {
   bounds.set_block_exclusion_bytes(2 * layout.block_rows() * (ExclusionBytes(budget) + 24) +
                                    spare / (2 * blocks + tiles));
   const double candidates = 2.0 * layout.span_rows() * shape.neighbours();
+  const double spans = std::clamp<double>(DivideUp(shape.queries, layout.block_rows()), 1, blocks);
   // The plan has no room for ids as long as the carried columns, and each is held at least twice.
   bounds.set_span_id_bytes(
-      std::min(candidates * (kCandidateBytes + shape.base_attribute_bytes) + spare / (6 * blocks + 2 * tiles),
+      std::min(candidates * (kCandidateBytes + shape.base_attribute_bytes) + spare / (6 * spans + 2 * tiles),
                candidates * (kCandidateBytes + shape.label_bytes()) + spare / 2));
   // A partition has all the pairs of each of its queries, and now and then a few such queries.
   const double routing = (spare + BlockBytes(budget, layout)) / kCopiesWhileRouting;

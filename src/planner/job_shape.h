@@ -14,8 +14,9 @@ struct JobShape {
   uint32_t value_bytes = sizeof(float);
   double query_attribute_bytes = 8;  // For each row: the id and other columns.
   double base_attribute_bytes = 8;
-  double base_id_bytes = 0;     // Of those, if it is known.
-  uint64_t decoding_bytes = 0;  // For a read of each table at once, if their pages are huge.
+  double base_id_bytes = 0;        // Of those, if it is known.
+  uint64_t decoding_bytes = 0;     // For a read of each table at once, if their pages are huge.
+  uint64_t column_page_bytes = 0;  // For a page of either table's ids or other columns, if it is huge.
   bool carries_base_columns = false;
   bool has_keys = false;
   uint32_t differ_columns = 0;
@@ -27,6 +28,7 @@ struct JobShape {
   bool has_index = false;
   bool may_sieve = false;
   bool may_spill = false;
+  bool has_separate_leader = false;  // It runs in no worker's process.
 
   // How often a base row may come, once it has its list.
   uint32_t listings() const { return may_spill ? 2 : 1; }

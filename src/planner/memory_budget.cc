@@ -22,7 +22,11 @@ MemoryBudget::MemoryBudget(const JobShape& shape, const Fleet& fleet, const Tuni
                       ? std::max(wanted, std::min(4 * wanted, usable / (fleet.workers() > 1 ? 6 : 16)))
                       : wanted);
   holding_bytes = usable - working_bytes;
-  reads = std::clamp<uint64_t>(working_bytes / (16 * kMiB + shape.decoding_bytes), 1, fleet.threads() + 1);
+  // The tables give way to a page that the working memory cannot hold, but only so far: the estimate is high.
+  holding_bytes -=
+      std::min(holding_bytes / 2, std::max(shape.column_page_bytes, working_bytes) - working_bytes);
+  const uint64_t read_bytes = 16 * kMiB + shape.decoding_bytes + shape.column_page_bytes;
+  reads = std::clamp<uint64_t>(working_bytes / read_bytes, 1, fleet.threads() + 1);
 }
 
 void RefuseScratch(uint64_t needed_bytes, const Fleet& fleet) {

@@ -139,6 +139,7 @@ JobShape ShapeOf(const Plan& plan) {
           .base_attribute_bytes = attribute_bytes(plan.base()),
           .base_id_bytes = static_cast<double>(plan.base().mean_id_bytes()),
           .decoding_bytes = plan.queries().decoding_bytes() + plan.base().decoding_bytes(),
+          .column_page_bytes = std::max(plan.queries().column_page_bytes(), plan.base().column_page_bytes()),
           .carries_base_columns = !plan.spec().base().columns().empty(),
           .has_keys = !plan.spec().match_on().empty(),
           .differ_columns = static_cast<uint32_t>(plan.spec().differ_on_size()),
@@ -148,7 +149,8 @@ JobShape ShapeOf(const Plan& plan) {
           .probes = ExpectedProbes(plan.spec(), lists, plan.approx().likely_probes()),
           .has_index = plan.approx().has_index(),
           .may_sieve = MaySieve(plan),
-          .may_spill = MaySpill(plan)};
+          .may_spill = MaySpill(plan),
+          .has_separate_leader = !plan.state_url().empty() && plan.state_url() != LocalStateUrl(plan.spec())};
 }
 
 Fleet FleetOf(std::span<const Machine> machines) {

@@ -294,6 +294,7 @@ class SnapshotOpener {
     facts.set_attribute_bytes(attribute_bytes + survey.attribute_bytes);
     facts.set_id_bytes(survey.id_bytes);
     if (survey.decoding_bytes > kUsualDecodingBytes) facts.set_decoding_bytes(survey.decoding_bytes);
+    if (survey.column_page_bytes > kUsualDecodingBytes) facts.set_column_page_bytes(survey.column_page_bytes);
     file.mutable_seek_points()->Assign(survey.seek_points.begin(), survey.seek_points.end());
     for (const uint64_t cut : survey.cuts) file.add_cuts(opened.LiveRowsBefore(cut));
   }
@@ -373,6 +374,7 @@ class SnapshotOpener {
       bytes += facts.attribute_bytes();
       id_bytes += facts.id_bytes();
       snapshot_.set_decoding_bytes(std::max(snapshot_.decoding_bytes(), facts.decoding_bytes()));
+      snapshot_.set_column_page_bytes(std::max(snapshot_.column_page_bytes(), facts.column_page_bytes()));
     }
     snapshot_.mutable_pruned()->Assign(pruned.begin(), pruned.end());
     // Rows that are ruled out count like the others, so that the mean is that of a row that is read.

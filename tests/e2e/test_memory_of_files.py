@@ -5,6 +5,7 @@ import re
 from collections import Counter
 from pathlib import Path
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -54,6 +55,38 @@ def test_long_text_in_adjacent_rows_fails_the_job_before_it_is_held(nearjoin, tm
     pq.write_table(base, tmp_path / "base.parquet", row_group_size=10_000, **options)
     error = run_within(nearjoin, 200, *join_of(tmp_path), "--base-columns", "text", code=USAGE).stderr
     assert re.search(r"does not fit: .*adjacent rows in .*base.parquet.* \d+ MiB", error)
+
+
+@pytest.mark.parametrize("mebibytes", [200, 330])
+def test_duckdbs_pages_of_evenly_long_text(nearjoin, tmp_path, mebibytes):
+    base = make_table(noise(200_000, 8), text=texts(np.full(200_000, 500)))
+    duckdb.connect(config={"threads": 1}).from_arrow(base).write_parquet(str(tmp_path / "base.parquet"))
+    run_within(nearjoin, mebibytes, *join_of(tmp_path), "--base-columns", "text")
+    assert_exact(tmp_path, base)
+    result = read_table(tmp_path / "out")
+    assert result["base_text"] == base["text"].take(result["base_id"])
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+@pytest.mark.parametrize("compression", ["none", "zstd"])
+def test_large_pages_of_text_are_read_in_parts_with_their_nulls(nearjoin, tmp_path, version, compression):
+    rows = np.arange(30_000)
+    random = np.random.default_rng(0)
+    full = texts(10 * random.integers(100, size=len(rows)))
+    text = full.take(pa.array(rows, mask=(random.random(len(rows)) < 0.2) | (rows % 7000 < 900)))
+    pair = pa.StructArray.from_arrays([text, full], ["a", "b"], mask=pa.array(rows % 11 == 0))
+    queries = make_table(noise(len(rows), 8), text=text, pair=pair)
+    queries = queries.append_column(pa.field("full", full.type, nullable=False), full)
+    pq.write_table(QUERIES, tmp_path / "base.parquet")
+    join = join_of(tmp_path, k=1)
+    pages = {"data_page_size": 6 << 20, "data_page_version": version, "use_dictionary": False}
+    pq.write_table(queries, tmp_path / "queries.parquet", compression=compression, **pages)
+
+    run_within(nearjoin, 160, *join, "--query-columns", "text,pair,full")
+
+    result = read_table(tmp_path / "out").sort_by("query_id")
+    for column in ["text", "pair", "full"]:
+        assert result[f"query_{column}"].to_pylist() == queries[column].to_pylist()
 
 
 def test_long_text_in_adjacent_rows_that_a_filter_drops(nearjoin, tmp_path):

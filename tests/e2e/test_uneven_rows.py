@@ -89,3 +89,25 @@ def test_a_long_id_that_every_query_finds_beside_long_carried_text(nearjoin, tmp
     refusal = run_within(nearjoin, 250, *join, "--base-columns", "text", "-k", 1, code=USAGE)
 
     assert "the long base ids among one block's neighbours take more than" in refusal.stderr
+
+
+def test_one_block_has_all_the_room_for_long_ids(nearjoin, tmp_path):
+    is_popular = np.arange(50_000) % 50 == 0
+    vectors = noise(len(is_popular), 8) + np.float32(5) * is_popular[:, None]
+    base = make_table(vectors, texts(np.where(is_popular, 3500, 20)), text=texts(np.full(len(vectors), 500)))
+    join = write_join(tmp_path, make_table(noise(50, 8, seed=1) + 5), base, row_group_size=2000)
+
+    run_within(
+        nearjoin, 200, *join[:-2], "--threads", 4, "--base-columns", "text", "--metric", "l2", "-k", 50
+    )
+
+    assert read_table(tmp_path / "out").num_rows == 2500
+
+
+def test_a_clusters_only_worker_needs_no_room_for_the_leaders_records(nearjoin, start_cluster, tmp_path):
+    join = write_join(tmp_path, make_table(noise(4_000_000, 8)), make_table(noise(300, 8)), 50_000, "none")
+    cluster = start_cluster(1, "--threads", 2, "--memory", "130M")
+
+    nearjoin.run(*join[:-2], "-k", 100, "--cluster", cluster.file, "--job-id", "many", "--detach")
+
+    assert nearjoin.json("status", "many", "--cluster", cluster.file)["state"] in ("queued", "running")

@@ -36,9 +36,10 @@ struct Survey {
       lengths;  // A hint, from the footer or a few rows. Rows whose lengths differ may count under 0.
   std::vector<uint64_t> cuts;
   std::vector<SeekPoints> seek_points;
-  uint64_t attribute_bytes = 0;  // In memory, estimated from above.
-  uint64_t id_bytes = 0;         // Of those.
-  uint64_t decoding_bytes = 0;   // To read even one vector: a page or batch that only decompresses whole.
+  uint64_t attribute_bytes = 0;    // In memory, estimated from above.
+  uint64_t id_bytes = 0;           // Of those.
+  uint64_t decoding_bytes = 0;     // To read even one vector: a page or batch that only decompresses whole.
+  uint64_t column_page_bytes = 0;  // The same for the ids or another column.
 
   void AddAttribute(const SurveyRequest& request, int column, uint64_t bytes) {
     attribute_bytes += bytes;

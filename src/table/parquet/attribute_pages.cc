@@ -16,6 +16,7 @@
 #include "base/arithmetic.h"
 #include "base/reading_room.h"
 #include "table/file/file_errors.h"
+#include "table/parquet/text_page.h"
 
 namespace nearjoin::table {
 namespace {
@@ -26,14 +27,17 @@ constexpr uint64_t kMostSkippedRows = 1024;
 
 struct Chunks {
   std::map<int, ColumnChunk> of_leaf;
+  uint64_t first_row;
   uint64_t end_row;
 };
 
 // Hands Arrow a chunk's pages from the cursor on, and the dictionary only if one of them needs it.
 class CursorPages : public parquet::PageReader {
  public:
-  // Of a column that is not in a list, it gives no page that begins at or after `end_row`.
-  CursorPages(ColumnChunk& chunk, uint64_t end_row) : chunk_(chunk), end_row_(end_row) {}
+  // Of a column that is not in a list, it gives no page that begins at or after `end_row`. Values outside the
+  // rows may be emptied.
+  CursorPages(ColumnChunk& chunk, uint64_t first_row, uint64_t end_row)
+      : chunk_(chunk), first_row_(first_row), end_row_(end_row) {}
 
   std::shared_ptr<parquet::Page> NextPage() override {
     if (gave_page_ && !at_end_) {
@@ -49,12 +53,13 @@ class CursorPages : public parquet::PageReader {
       Expect(page.values <= page.body->size() * 8, "a dictionary is cut short");
       return std::make_shared<parquet::DictionaryPage>(page.body, page.values, parquet::Encoding::PLAIN);
     }
+    const BufferPtr body = BodyForRows(chunk_, first_row_, end_row_);
     if (header.is_v2()) {
-      return std::make_shared<parquet::DataPageV2>(chunk_.Body(), header.values, header.nulls, header.rows,
+      return std::make_shared<parquet::DataPageV2>(body, header.values, header.nulls, header.rows,
                                                    header.encoding, header.definition_bytes,
                                                    header.repetition_bytes, header.plain_bytes);
     }
-    return std::make_shared<parquet::DataPageV1>(chunk_.Body(), header.values, header.encoding,
+    return std::make_shared<parquet::DataPageV1>(body, header.values, header.encoding,
                                                  header.definition_encoding, header.repetition_encoding,
                                                  header.plain_bytes);
   }
@@ -63,6 +68,7 @@ class CursorPages : public parquet::PageReader {
 
  private:
   ColumnChunk& chunk_;
+  uint64_t first_row_;
   uint64_t end_row_;
   bool gave_page_ = false;
   bool gave_dictionary_ = false;
@@ -75,7 +81,7 @@ class CursorRowGroup : public parquet::RowGroupReader::Contents {
       : metadata_(std::move(metadata)), chunks_(chunks) {}
 
   std::unique_ptr<parquet::PageReader> GetColumnPageReader(int leaf) override {
-    return std::make_unique<CursorPages>(chunks_.of_leaf.at(leaf), chunks_.end_row);
+    return std::make_unique<CursorPages>(chunks_.of_leaf.at(leaf), chunks_.first_row, chunks_.end_row);
   }
   const parquet::RowGroupMetaData* metadata() const override { return metadata_.get(); }
   const parquet::ReaderProperties* properties() const override { return &properties_; }
@@ -138,7 +144,7 @@ arrow::ArrayVector ReadField(const FileBytes& file, const std::shared_ptr<parque
                              uint64_t first, uint64_t count) {
   const uint64_t end = first + count;
   // The last batch may reach past `end`, and the leaves of one field must all give it as many rows.
-  Chunks chunks{.end_row = leaves.size() == 1 ? end : UINT64_MAX};
+  Chunks chunks{.first_row = first, .end_row = leaves.size() == 1 ? end : UINT64_MAX};
   uint64_t row = 0;
   for (const int leaf : leaves) {
     ColumnChunk& chunk =
@@ -198,7 +204,7 @@ uint64_t TextBytes(const FileBytes& file, const parquet::RowGroupMetaData& group
   ColumnChunk chunk(file, group, leaf, false);
   chunk.Seek(0, chunk.rows(), nullptr);
   const auto reader = std::static_pointer_cast<parquet::ByteArrayReader>(parquet::ColumnReader::Make(
-      &chunk.column(), std::make_unique<CursorPages>(chunk, chunk.rows()), CountedPool()));
+      &chunk.column(), std::make_unique<CursorPages>(chunk, 0, chunk.rows()), CountedPool()));
   std::array<parquet::ByteArray, 1024> values;
   std::array<int16_t, values.size()> definitions;
   std::array<int16_t, values.size()> repetitions;

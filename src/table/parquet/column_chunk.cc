@@ -145,7 +145,7 @@ ColumnChunk::Dictionary ColumnChunk::ReadDictionary() {
   return dictionary;
 }
 
-uint64_t ColumnChunk::DecodingBytes() {
+uint64_t ColumnChunk::DecodingBytes(bool is_vector) {
   uint64_t dictionary = 0;
   uint64_t most = 0;
   uint64_t offset = start_;
@@ -158,7 +158,7 @@ uint64_t ColumnChunk::DecodingBytes() {
     } else if (header.encoding != parquet::Encoding::PLAIN) {
       const uint64_t width = std::max(parquet::GetTypeByteSize(column_->physical_type()), 4);
       most = std::max(most, whole + header.values * width);
-    } else if (!IsReadInParts(header)) {
+    } else if (!is_vector || !IsReadInParts(header)) {
       most = std::max(most, whole);
     }
     offset = page.end();

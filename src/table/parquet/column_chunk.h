@@ -65,8 +65,8 @@ class ColumnChunk {
     BufferPtr body;
   };
   Dictionary ReadDictionary();
-  // The memory to decode a page of numbers, judged by the first few headers.
-  uint64_t DecodingBytes();
+  // The memory to decode a page, judged by the first few headers. Only vectors are read in parts.
+  uint64_t DecodingBytes(bool is_vector);
 
   // The chunk's pages, at least `spacing_bytes` apart: from its page index, or else by visiting them.
   SeekPoints FindSeekPoints(uint64_t spacing_bytes);

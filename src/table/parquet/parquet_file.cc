@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 
 #include "base/arithmetic.h"
 #include "store/parquet/footer.h"
@@ -54,13 +55,20 @@ class ParquetFile : public FileReader {
   Survey TakeSurvey(const SurveyRequest& request) override {
     Survey survey{.decoding_bytes = footer_.unusual_bytes()};
     auto unread = request.unread.begin();
+    std::tuple<uint64_t, int, int> largest_column_pages;
     ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t /*count*/) {
       const uint64_t start = group_starts_[group];
       while (unread != request.unread.end() && unread->first() + unread->count() <= start) ++unread;
       if (unread != request.unread.end() && unread->first() <= start) return;
-      for (const int column : request.attribute_columns)
+      for (const int column : request.attribute_columns) {
         survey.AddAttribute(request, column, MemoryOf(column, group));
+        for (const int leaf : LeavesOf(manifest_.schema_fields[column]))
+          largest_column_pages =
+              std::max(largest_column_pages, std::tuple(MeanPageBytes(group, leaf), group, leaf));
+      }
     });
+    if (const auto [bytes, group, leaf] = largest_column_pages; bytes > kUsualDecodingBytes)
+      survey.column_page_bytes = Chunk(group, leaf, false).DecodingBytes(/*is_vector=*/false);
     if (request.vector_column < 0) return survey;
     const int leaf = VectorLeaf(request.vector_column);
     survey.lengths = GuessLengths(request.vector_column);
@@ -76,14 +84,13 @@ class ParquetFile : public FileReader {
       const uint64_t bytes = chunk->total_uncompressed_size();
       since_cut += bytes;
       largest_group = std::max(largest_group, std::pair(bytes, group));
-      largest_pages =
-          std::max(largest_pages, std::pair(bytes / std::max<uint64_t>(DataPages(*chunk), 1), group));
+      largest_pages = std::max(largest_pages, std::pair(MeanPageBytes(group, leaf), group));
       if (bytes > kLargeGroupBytes) SurveyLargeGroup(group, request, survey);
     });
     uint64_t page_bytes = 0;
     for (const auto& [bytes, group] : {largest_group, largest_pages}) {
       if (bytes > kUsualDecodingBytes)
-        page_bytes = std::max(page_bytes, Chunk(group, leaf, false).DecodingBytes());
+        page_bytes = std::max(page_bytes, Chunk(group, leaf, false).DecodingBytes(/*is_vector=*/true));
       if (largest_group.second == largest_pages.second) break;
     }
     survey.decoding_bytes += page_bytes;
@@ -181,6 +188,12 @@ class ParquetFile : public FileReader {
 
   ColumnChunk Chunk(int group, int leaf, bool assume_even) const {
     return {bytes_, *Group(group), leaf, assume_even};
+  }
+
+  // The whole chunk's, if the footer does not count its pages.
+  uint64_t MeanPageBytes(int group, int leaf) const {
+    const auto chunk = Group(group)->ColumnChunk(leaf);
+    return chunk->total_uncompressed_size() / std::max<uint64_t>(DataPages(*chunk), 1);
   }
 
   // Spark, Hive and Impala store instants as INT96, which Arrow takes for timestamps with no zone.

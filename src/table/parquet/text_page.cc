@@ -1,0 +1,71 @@
+#include "table/parquet/text_page.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/arithmetic.h"
+#include "base/reading_room.h"
+#include "table/file/file_errors.h"
+
+namespace nearjoin::table {
+namespace {
+
+constexpr uint64_t kLengthBytes = sizeof(uint32_t);
+
+bool IsLargePageOfText(const ColumnChunk& chunk) {
+  const PageHeader& header = chunk.header();
+  return chunk.body_bytes() > 2 * kMiB && header.encoding == parquet::Encoding::PLAIN &&
+         chunk.column().physical_type() == parquet::Type::BYTE_ARRAY &&
+         !chunk.column().logical_type()->is_decimal() && chunk.column().max_repetition_level() == 0 &&
+         (header.is_v2() || header.definition_encoding == parquet::Encoding::RLE);
+}
+
+uint64_t ValuesBefore(uint64_t row, const std::vector<LevelRun>& nulls) {
+  uint64_t values = row;
+  for (const LevelRun& run : nulls)
+    values -= std::min<uint64_t>(run.count, row - std::min<uint64_t>(row, run.first));
+  return values;
+}
+
+uint64_t OffsetAfter(const arrow::Buffer& body, uint64_t offset, uint64_t values) {
+  const uint64_t size = body.size();
+  for (; values > 0; --values) {
+    Expect(offset + kLengthBytes <= size, "a page has too few values");
+    offset += kLengthBytes + LoadUnaligned<uint32_t>(body.data() + offset);
+  }
+  Expect(offset <= size, "a value runs past the end of its page");
+  return offset;
+}
+
+}  // namespace
+
+BufferPtr BodyForRows(ColumnChunk& chunk, uint64_t first, uint64_t end) {
+  // Arrow keeps a page until it has the next. It gets only a view, so that the two are not held at once.
+  BufferPtr body = std::make_shared<arrow::Buffer>(chunk.Body()->data(), chunk.Body()->size());
+  if (!IsLargePageOfText(chunk)) return body;
+
+  const uint64_t rows = chunk.header().values;
+  const ColumnChunk::Sections sections = chunk.Split();
+  std::vector<LevelRun> nulls;
+  if (const int level = chunk.column().max_definition_level(); level > 0)
+    FindLowLevels(sections.definition->span_as<uint8_t>(), level, rows, nulls);
+  const auto values_before = [&](uint64_t row) {
+    return ValuesBefore(std::clamp(row, chunk.before(), chunk.before() + rows) - chunk.before(), nulls);
+  };
+  const uint64_t skipped = values_before(first);
+  const uint64_t wanted = values_before(end) - skipped;
+  const uint64_t from = OffsetAfter(*body, sections.values_offset, skipped);
+  const uint64_t to = OffsetAfter(*body, from, wanted);
+  const uint64_t empty = ValuesBefore(rows, nulls) - wanted;
+  const uint64_t size = sections.values_offset + empty * kLengthBytes + to - from;
+  if (2 * size > chunk.body_bytes()) return body;
+
+  BufferPtr copy = Expect(arrow::AllocateBuffer(size, CountedPool()));
+  uint8_t* out = std::copy_n(body->data(), sections.values_offset, copy->mutable_data());
+  out = std::fill_n(out, skipped * kLengthBytes, 0);
+  out = std::copy_n(body->data() + from, to - from, out);
+  std::fill_n(out, (empty - skipped) * kLengthBytes, 0);
+  return copy;
+}
+
+}  // namespace nearjoin::table
