@@ -18,6 +18,11 @@ BATCH_BYTES = 8 << 20
 QUERY_BATCH_ROWS = 1024  # Only running a query tells how wide its rows are, and it may not run twice.
 DUCKDB_WIDE_INTEGER = re.compile(r"\bU?HUGEINT(?=$|[\[,)])")
 DUCKDB_ZONED_TIME = re.compile(r"\bTIME WITH TIME ZONE(?=$|[\[,)])")
+LANCE_SAMPLE_ROWS = 16  # They tell how wide the rows are.
+LANCE_BATCHES_HELD = 8  # Or more, whatever its settings say.
+# Searches fetch their rows late anyway, a fast one needs its index, and deleted rows cannot be fetched.
+LANCE_OWN_WAYS = {"nearest", "full_text_search", "minhash_search", "fast_search", "include_deleted_rows"}
+LANCE_LEGACY_FORMAT = "0.1"  # Its pages are small, and it cannot filter by row id.
 POLARS_READ_AHEAD = "POLARS_ROW_GROUP_PREFETCH_SIZE"
 
 
@@ -123,21 +128,40 @@ def _read_groups(file: pq.ParquetFile, groups: Iterable[int], columns: list[str]
 
 
 def _scan_lance(dataset: Any) -> Iterator[pa.Table]:
-    own = dataset._default_scan_options or {}
-    start, left = own.get("offset") or 0, sys.maxsize if own.get("limit") is None else own["limit"]
-    rows = 1  # The first tells how wide they are.
-    while True:
-        yield (piece := dataset.to_table(offset=start, limit=min(rows, left)))
-        start, left = start + rows, left - rows
-        if len(piece) < rows or left <= 0:
-            return
-        rows = min(_rows_in_a_batch(piece.nbytes, rows), 16 * rows)
+    """In one scan, since two may not agree on the order of the rows, or on which they find."""
+    late = _fetching_late(dataset)
+    sample = dataset.to_table(limit=LANCE_SAMPLE_ROWS, **late)
+    rows = _rows_in_a_batch(LANCE_BATCHES_HELD * sample.nbytes, len(sample))
+    reader = dataset.scanner(
+        batch_size=min(rows, QUERY_BATCH_ROWS),
+        batch_readahead=1,
+        fragment_readahead=1,
+        io_buffer_size=2 * BATCH_BYTES,
+        **late,
+    ).to_reader()
+    return _in_pieces(reader.schema, reader)
+
+
+def _fetching_late(dataset: Any) -> dict[str, object]:
+    """Lance holds whole pages, which may be whole files, unless it picks the rows before it fetches."""
+    options = dataset._default_scan_options or {}
+    own = {name for name, value in options.items() if value is not None and value is not False}
+    if own & LANCE_OWN_WAYS or dataset.data_storage_version == LANCE_LEGACY_FORMAT:
+        return {}
+    # It does that only for a filter that no index answers.
+    picking = {"use_scalar_index": False} if "filter" in own else {"filter": "_rowid IS NOT NULL"}
+    return {"late_materialization": True, **picking}
 
 
 def _scan_dataset(dataset: Any) -> Iterator[pa.RecordBatch]:
     """By default Arrow reads ahead of its consumer, until it holds the whole table."""
-    from pyarrow.dataset import ParquetFileFormat, ParquetFragmentScanOptions
+    from pyarrow.dataset import ParquetFileFormat, ParquetFragmentScanOptions, UnionDataset
 
+    if isinstance(dataset, UnionDataset):  # Its parts have its schema, but not its filter.
+        wanted = dataset._scan_options.get("filter")
+        for part in dataset.children:
+            yield from _scan_dataset(part if wanted is None else part.filter(wanted))
+        return
     options = None
     if isinstance(getattr(dataset, "format", None), ParquetFileFormat):
         own = dataset.format.default_fragment_scan_options

@@ -106,6 +106,45 @@ def test_a_lance_table_after_deletes(tmp_path):
     assert result.report["base_rows"] == table.count_rows()
 
 
+LANCE_SCANS = [
+    {},
+    {"order_by": ["shop"]},
+    {"order_by": ["shop"], "filter": "shop > 0"},
+    {"filter": pc.field("shop") > 0, "offset": 10, "limit": 2000},
+    {"filter": "shop > 0", "fast_search": True},
+    {"nearest": {"column": "vector", "q": QUERIES[0], "k": 3000}},
+    {"include_deleted_rows": True, "with_row_id": True},
+]
+
+
+@pytest.mark.parametrize("storage", ["stable", "legacy"])
+def test_a_lance_dataset_gives_each_row_of_its_default_scan_once(tmp_path, storage):
+    random = np.random.default_rng(4)
+    vectors = random.standard_normal((5000, BASE.shape[1]), "float32")
+    rows = make_table(vectors).append_column("shop", [random.permutation(len(vectors)) % 3])
+    written = lance.write_dataset(rows[:4000], tmp_path, max_rows_per_file=1000, data_storage_version=storage)
+    written.create_scalar_index("shop", "BTREE")
+    lance.write_dataset(rows[4000:], tmp_path, mode="append").delete("id % 7 = 0")
+    for options in LANCE_SCANS:
+        dataset = lance.dataset(tmp_path, default_scan_options=options)
+        found = nearjoin.join(dataset, BASE, k=1).to_numpy().query_ids
+        assert found.tolist() == sorted(dataset.to_table()["id"].to_pylist()), options
+
+
+def test_a_union_of_datasets_keeps_its_filter_and_all_columns(tmp_path):
+    pq.write_to_dataset(ROWS[:300], tmp_path / "shops", partition_cols=["shop"])
+    pq.write_table(ROWS[300:600].drop_columns("shop"), tmp_path / "no_shop.parquet")
+    shops = ds.dataset(
+        tmp_path / "shops", partitioning=ds.partitioning(pa.schema([ROWS.field("shop")]), flavor="hive")
+    )
+    union = ds.dataset(
+        [ds.dataset([shops, ds.dataset(tmp_path / "no_shop.parquet")]), ds.dataset(ROWS[600:])]
+    )
+    assert_nearest(nearjoin.join(QUERIES, union))
+    some = union.filter(pc.field("shop") == 1).filter(pc.field("id") > 50)
+    assert_nearest(nearjoin.join(QUERIES, some), allowed=(IDS % 3 == 1) & (IDS > 50) & (IDS // 300 != 1))
+
+
 def test_only_join_takes_tables_in_memory(tmp_path):
     with pytest.raises(TypeError, match="base must be a stored table"):
         nearjoin.index(ROWS, tmp_path / "index")
@@ -117,10 +156,12 @@ OPENERS = {
     "stream": "file = pq.ParquetFile('rows/0.parquet', pre_buffer=False)\n"
     "base = pa.RecordBatchReader.from_batches(file.schema_arrow, file.iter_batches(400))",
     "dataset": "import pyarrow.dataset\nbase = pa.dataset.dataset('rows')",
+    "union": "import pyarrow.dataset\nbase = pa.dataset.dataset([pa.dataset.dataset('rows')])",
     "polars": "import polars\nbase = polars.scan_parquet('rows')",
     # DuckDB holds a row group on each of its threads.
     "duckdb": "import duckdb\nbase = duckdb.connect(config={'threads': 1}).read_parquet('rows/0.parquet')",
     "lance": "import lance\nbase = lance.dataset('lance')",
+    "sorted lance": "import lance\nbase = lance.dataset('lance', default_scan_options={'order_by': ['id']})",
     "iceberg": "from pyiceberg.catalog.sql import SqlCatalog\n"
     "base = SqlCatalog('test', uri='sqlite:///catalog.db').load_table('shop.items')",
 }
@@ -155,14 +196,36 @@ def large_tables(tmp_path_factory, dims):
     shutil.rmtree(folder)
 
 
+def growth_in_a_join(folder, opener, dims):
+    """Of Python's memory, in MB."""
+    imports = "import numpy, nearjoin, pyarrow as pa, pyarrow.parquet as pq"
+    script = "\n".join([imports, opener, PRINT_GROWTH.format(dims=dims)])
+    printed = subprocess.check_output([sys.executable, "-c", script], cwd=folder)
+    rows, growth = map(int, printed.split()[-2:])  # After any progress bar of DuckDB's.
+    if rows != LARGE_VALUES // PIECES // dims * PIECES:
+        raise RuntimeError(f"the base had {rows} rows")  # No expected failure may hide this.
+    return growth
+
+
 def test_large_tables_stay_within_memory(large_tables, dims):
-    growth = {}
-    for kind, opener in OPENERS.items():
-        imports = "import numpy, nearjoin, pyarrow as pa, pyarrow.parquet as pq"
-        script = "\n".join([imports, opener, PRINT_GROWTH.format(dims=dims)])
-        printed = subprocess.check_output([sys.executable, "-c", script], cwd=large_tables)
-        rows, growth[kind] = map(int, printed.split()[-2:])  # After any progress bar of DuckDB's.
-        assert rows == LARGE_VALUES // PIECES // dims * PIECES
+    growth = {kind: growth_in_a_join(large_tables, opener, dims) for kind, opener in OPENERS.items()}
     # polars maps its file, whose pages count as resident, though the system can drop them at any time.
     growth["polars"] -= (large_tables / "rows/0.parquet").stat().st_size >> 20
     assert max(growth.values()) <= 300, growth
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Arrow cannot limit a scanner that is made")
+def test_a_scanner_stays_within_memory(large_tables, dims):
+    opener = "import pyarrow.dataset\nbase = pa.dataset.dataset('rows').scanner()"
+    assert growth_in_a_join(large_tables, opener, dims) <= 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lance holds the pages that its filter reads")
+def test_a_lance_filter_on_the_vectors_stays_within_memory(tmp_path):
+    rows = make_table(np.random.default_rng(0).random((LARGE_VALUES // 128, 128), "float32"))
+    lance.write_dataset(rows, tmp_path / "lance")  # In one piece, which becomes one page.
+    options = {"filter": "vector IS NOT NULL"}
+    opener = f"import lance\nbase = lance.dataset('lance', default_scan_options={options})"
+    growth = growth_in_a_join(tmp_path, opener, 128)
+    shutil.rmtree(tmp_path / "lance")
+    assert growth <= 300
