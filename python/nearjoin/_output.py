@@ -4,10 +4,9 @@ import json
 import re
 import tempfile
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
-from urllib.parse import quote
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -16,9 +15,11 @@ from pyarrow import fs
 
 from nearjoin._errors import InputError
 from nearjoin._process import Report
-from nearjoin._storage import S3_SCHEME, open_url
+from nearjoin._storage import S3_SCHEME, open_url, store_error
 
 KEPT_FILE_BYTES = 16 << 20
+MISREAD_SIGNS = re.compile(r"[%\\\x00-\x1f\x7f]")  # No spelling makes deltalake keep these in a path.
+LOG_FILE = re.compile(r"\d{20}\.(json|checkpoint\.[\w.-]+)")
 
 Notes = Mapping[str, Any]
 """What a job records with its result, by the names in docs/formats.md."""
@@ -32,17 +33,17 @@ class Output:
         self._report = report
         self._content: bytes | None = None
         if report["version"] is None:
-            try:
-                with self._open() as file:
-                    self._content = file.read() if file.size() <= KEPT_FILE_BYTES else None
-            except FileNotFoundError:
-                pass  # The job did commit. Only a read of its rows fails.
+            # The job did commit. Only a read of its rows may fail.
+            with suppress(OSError), self._open() as file:
+                self._content = file.read() if file.size() <= KEPT_FILE_BYTES else None
 
     def read(self) -> tuple[pa.Table, Notes]:
         try:
             return self._read_file() if self._report["version"] is None else self._read_version()
         except FileNotFoundError as error:
             raise self._gone() from error
+        except OSError as error:
+            raise store_error(f"read {self._report['out']}", error, self._report.get("job_id")) from error
 
     def _read_file(self) -> tuple[pa.Table, Notes]:
         with self._open() as source:
@@ -67,8 +68,11 @@ class Output:
 
         out = self._report["out"]
         self._own_commit()
-        with _log_url(out) as url:
-            table = deltalake.DeltaTable(url, self._report["version"], storage_options={"allow_http": "true"})
+        with _local_log(out, self._report["version"]) as url:
+            try:
+                table = deltalake.DeltaTable(url, self._report["version"])
+            except deltalake.exceptions.DeltaError as error:  # Earlier entries have been cleaned away.
+                raise self._gone() from error
             notes = self._own_commit()  # The table may have been made anew meanwhile.
             # deltalake's own file system is written in Python. Arrow's threads may still use it while Python
             # exits, which aborts the process.
@@ -113,17 +117,21 @@ class Output:
 
 
 @contextmanager
-def _log_url(out: str) -> Iterator[str]:
-    """Where deltalake finds the table's log. No spelling makes it keep some signs, so it then gets a copy."""
-    if not re.search(r"[%\\\x00-\x1f\x7f]", out):
-        yield (
-            S3_SCHEME + quote(out.removeprefix(S3_SCHEME))
-            if out.startswith(S3_SCHEME)
-            else Path(out).as_uri()
-        )
+def _local_log(out: str, version: int) -> Iterator[str]:
+    """Where deltalake finds the log. It reads the AWS settings its own way, so from S3 it gets a copy."""
+    if not (out.startswith(S3_SCHEME) or MISREAD_SIGNS.search(out)):
+        yield Path(out).as_uri()
         return
     filesystem, path = open_url(out)
-    with tempfile.TemporaryDirectory(prefix="nearjoin-") as folder:
+    names = [file.base_name for file in filesystem.get_file_info(fs.FileSelector(f"{path}/_delta_log"))]
+    versions = {
+        name: int(name[:20]) for name in names if LOG_FILE.fullmatch(name) and int(name[:20]) <= version
+    }
+    start = max((at for name, at in versions.items() if name.endswith(".checkpoint.parquet")), default=0)
+    parent = "/tmp" if MISREAD_SIGNS.search(tempfile.gettempdir()) else None
+    with tempfile.TemporaryDirectory(prefix="nearjoin-", dir=parent) as folder:
         (log := Path(folder, "_delta_log")).mkdir()
-        fs.copy_files(f"{path}/_delta_log", str(log), filesystem, fs.LocalFileSystem())
-        yield folder
+        for name in (name for name, at in versions.items() if at >= start):
+            with filesystem.open_input_stream(f"{path}/_delta_log/{name}") as file:
+                (log / name).write_bytes(file.read())
+        yield Path(folder).as_uri()

@@ -1,29 +1,75 @@
 """Reaches the job's storage from this process: its output, and a temporary folder that both can use."""
 
+import configparser
 import os
+import re
 import subprocess
 import tempfile
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 import pyarrow as pa
 from pyarrow import fs
 
+from nearjoin._errors import Error, InputError, UnavailableError
 from nearjoin._lifetime import if_python_ends
 from nearjoin._options import Location
+from nearjoin._process import LOGGER
 
 S3_SCHEME = "s3://"
+# Curl's codes 60 and 77 are about certificates.
+PASSING_FAULT = re.compile(
+    r"AWS Error (NETWORK_CONNECTION(?!.*curlCode: (60|77),)|INTERNAL_FAILURE|REQUEST_TIMEOUT"
+    r"|SERVICE_UNAVAILABLE|SLOW_DOWN|THROTTLING|UNKNOWN \(HTTP status (408|429|5))"
+)
 
 
 def open_url(url: str) -> tuple[fs.FileSystem, str]:
-    """The file system and the path in it. S3 is found through the same variables as in the program."""
+    """The file system and the path in it. S3 is found through the same settings as in the program."""
     if not url.startswith(S3_SCHEME):
         return fs.LocalFileSystem(), url
-    endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
-    bucket = fs.S3FileSystem(endpoint_override=endpoint, tls_ca_file_path=os.environ.get("AWS_CA_BUNDLE"))
-    return bucket, url.removeprefix(S3_SCHEME)
+    return fs.S3FileSystem(**s3_settings()), url.removeprefix(S3_SCHEME)
+
+
+def s3_settings() -> dict[str, str | None]:
+    """Those that Arrow does not look up, as it does the keys and the region."""
+    variable = os.environ.get
+    config = configparser.ConfigParser(strict=False, interpolation=None, inline_comment_prefixes=("#", ";"))
+    with suppress(OSError, configparser.Error):  # It keeps the lines that make sense.
+        file = Path(variable("AWS_CONFIG_FILE") or os.path.expanduser("~/.aws/config"))
+        # Lines before the first section would end the reading.
+        config.read_string("[none]\n" + file.read_text("utf-8-sig", "surrogateescape"))
+    sections = {" ".join(title.split()): dict(config[title]) for title in config}
+    name = variable("AWS_DEFAULT_PROFILE") or variable("AWS_PROFILE") or "default"
+    profile = {
+        **sections.get("default" if name == "default" else "", {}),
+        **sections.get(f"profile {name}", {}),
+    }
+    for_s3 = sections.get(f"services {profile.get('services')}", {}).get("s3", "")
+    endpoints = [
+        variable("AWS_ENDPOINT_URL_S3"),
+        variable("AWS_ENDPOINT_URL"),
+        *re.findall(r"endpoint_url\s*=\s*(\S+)", for_s3),
+        profile.get("endpoint_url"),
+    ]
+    switches = (
+        variable("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"),
+        profile.get("ignore_configured_endpoint_urls"),
+    )
+    are_ignored = any(str(switch).lower() == "true" for switch in switches)
+    return {
+        "endpoint_override": None if are_ignored else next(filter(None, endpoints), None),
+        "tls_ca_file_path": variable("AWS_CA_BUNDLE") or profile.get("ca_bundle"),
+    }
+
+
+def store_error(action: str, error: OSError, job_id: str | None = None) -> Error:
+    """Arrow gives one type to all that can go wrong in a store."""
+    kind = UnavailableError if PASSING_FAULT.search(str(error)) else InputError
+    return kind(f"Python cannot {action}: {error}", job_id=job_id)
 
 
 @dataclass(frozen=True)
@@ -35,8 +81,15 @@ class Scratch:
     def url(self, name: str) -> str:
         return f"{self.scheme}{self.folder}/{name}"
 
-    def create(self, name: str) -> pa.NativeFile:
-        return self.filesystem.open_output_stream(f"{self.folder}/{name}")
+    @contextmanager
+    def create(self, name: str) -> Iterator[pa.NativeFile]:
+        try:
+            with self.filesystem.open_output_stream(f"{self.folder}/{name}") as sink:
+                yield sink
+        except OSError as error:
+            if not self.scheme or "AWS Error" not in str(error):
+                raise
+            raise store_error(f"write {self.url(name)}", error) from error
 
 
 def can_be_scratch(hand_over: Scratch, size: int | str | None) -> bool:
@@ -63,5 +116,8 @@ def temporary_folder(parent: Location | None) -> Iterator[Scratch]:
     try:
         yield Scratch(bucket, folder, S3_SCHEME)
     finally:
-        with suppress(FileNotFoundError):
-            bucket.delete_dir(folder)
+        try:
+            with suppress(FileNotFoundError):
+                bucket.delete_dir(folder)
+        except OSError as error:  # It must not hide how the job ended.
+            LOGGER.warning("cannot remove %s%s: %s", S3_SCHEME, folder, error)

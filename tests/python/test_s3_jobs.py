@@ -1,13 +1,15 @@
 import io
+import subprocess
 
 import numpy as np
 import pytest
 from deltalake import DeltaTable, write_deltalake
-from minio import Minio
+from minio import Minio, free_port
 from neighbours import BASE, QUERIES, assert_nearest
 from oracle import make_table
 
 import nearjoin
+from nearjoin._storage import s3_settings
 
 
 @pytest.fixture(scope="module")
@@ -52,3 +54,92 @@ def test_row_numbers_of_matrices_on_s3_are_compared(server, scheme):
     assert_nearest(result, BASE[:10], allowed=~np.eye(10, len(BASE), dtype=bool))
     with pytest.raises(nearjoin.UsageError, match="row numbers"):
         nearjoin.join(middle, base, exclude_self=True)
+
+
+@pytest.fixture(scope="module")
+def private_server(tmp_path_factory):
+    """Its certificate comes from no known authority."""
+    (certs := (folder := tmp_path_factory.mktemp("private")) / "certs").mkdir()
+    request = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run([*request.split(), "-keyout", "private.key", "-out", "public.crt"], cwd=certs, check=True)
+    with Minio(folder) as minio:
+        yield minio
+
+
+@pytest.mark.parametrize("name", ["table", "result.parquet"])
+@pytest.mark.parametrize("place", ["variable", "file"])
+def test_a_private_authority(private_server, monkeypatch, tmp_path, name, place):
+    (config := tmp_path / "config").write_text(f"[profile night]\nca_bundle = {private_server.certificate}\n")
+    settings = {
+        "variable": {"AWS_CA_BUNDLE": private_server.certificate},
+        "file": {"AWS_CA_BUNDLE": "", "AWS_CONFIG_FILE": config, "AWS_PROFILE": "night"},
+    }
+    for variable, value in (private_server.env | settings[place]).items():
+        monkeypatch.setenv(variable, str(value))
+    bucket = private_server.new_bucket()
+    assert_nearest(nearjoin.join(QUERIES, BASE, out=f"{bucket}/{name}", scratch=bucket))
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        "[default]\nendpoint_url = URL\n[profile other]\nendpoint_url = WRONG",
+        "stray\n[ profile  default ]\n# Ours\nstray\nendpoint_url=URL # 100%\ns3 =\n  endpoint_url = WRONG",
+        "[default]\nendpoint_url = WRONG\nservices = ours\n[services ours]\ns3 =\n  endpoint_url = URL",
+    ],
+)
+def test_an_endpoint_in_the_config_file(server, monkeypatch, tmp_path, config):
+    text = config.replace("URL", server.endpoint).replace("WRONG", f"http://127.0.0.1:{free_port()}")
+    (tmp_path / "config").write_text(text)
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    result = nearjoin.join(QUERIES, BASE, out=f"{server.new_bucket()}/table")
+    monkeypatch.delenv("AWS_ENDPOINT_URL")
+    monkeypatch.delenv("AWS_ENDPOINT_URL_S3")
+    assert s3_settings()["endpoint_override"] == server.endpoint  # Before any request could go elsewhere.
+    assert_nearest(result)
+
+
+def test_proxy_variables_are_not_used(server, monkeypatch):
+    for variable in ("HTTP_PROXY", "http_proxy"):
+        monkeypatch.setenv(variable, f"http://127.0.0.1:{free_port()}")
+    for variable in ("NO_PROXY", "no_proxy"):
+        monkeypatch.delenv(variable, raising=False)
+    assert_nearest(nearjoin.join(QUERIES, BASE, out=f"{server.new_bucket()}/table"))
+
+
+def test_each_version_is_read_around_a_checkpoint(server, monkeypatch, tmp_path):
+    bucket = server.new_bucket()
+    results = [nearjoin.join(QUERIES, BASE, k, out=f"{bucket}/table") for k in range(1, 14)]
+    (odd := tmp_path / "50%20").mkdir()
+    monkeypatch.setattr("tempfile.tempdir", str(odd))
+    for version in (0, 9, 12):
+        assert_nearest(results[version], k=version + 1)
+    for version in range(8):  # As other tools clean a log.
+        server.client.delete_object(
+            Bucket=bucket.removeprefix("s3://"), Key=f"table/_delta_log/{version:020}.json"
+        )
+    for version in (10, 11):
+        assert_nearest(results[version], k=version + 1)
+    with pytest.raises(nearjoin.InputError, match="replaced or removed"):
+        results[8].to_arrow()
+
+
+@pytest.mark.parametrize(
+    ("variable", "kind"),
+    [("AWS_SECRET_ACCESS_KEY", nearjoin.InputError), ("AWS_ENDPOINT_URL_S3", nearjoin.UnavailableError)],
+)
+def test_a_store_that_only_the_cluster_can_use(server, monkeypatch, tmp_path, variable, kind):
+    bucket = server.new_bucket()
+    with nearjoin.local_cluster(1, threads=1) as cluster, monkeypatch.context() as patch:
+        patch.setenv(variable, f"http://127.0.0.1:{free_port()}")  # Neither a key nor a server.
+        results = [
+            nearjoin.join(QUERIES, BASE, out=f"{bucket}/{name}", cluster=cluster)
+            for name in ("t", "r.parquet")
+        ]
+        for result in results:
+            with pytest.raises(kind, match=f"cannot read {result.out}"):
+                result.to_arrow()
+        with pytest.raises(kind, match=f"cannot write {bucket}"):
+            nearjoin.join(QUERIES, BASE, scratch=bucket, cluster=cluster)
+    for result in results:
+        assert_nearest(result)
