@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
 from harness import USAGE
+from minio import Minio
 from oracle import brute_force, make_table, read_rows, read_table
 from peaks import noise, run_within, texts
 
@@ -87,6 +88,23 @@ def test_large_pages_of_text_are_read_in_parts_with_their_nulls(nearjoin, tmp_pa
     result = read_table(tmp_path / "out").sort_by("query_id")
     for column in ["text", "pair", "full"]:
         assert result[f"query_{column}"].to_pylist() == queries[column].to_pylist()
+
+
+def test_a_carried_struct_on_s3(nearjoin, tmp_path, monkeypatch):
+    rows, dims = 40_000, 768
+    fields = [texts(np.full(rows, 420))] * 6
+    base = make_table(noise(rows, dims), parts=pa.StructArray.from_arrays(fields, list("abcdef")))
+    pq.write_table(make_table(noise(5, dims, seed=1)), tmp_path / "queries.parquet")
+    with Minio(tmp_path / "minio") as minio:
+        for name, value in minio.env.items():
+            monkeypatch.setenv(name, value)
+        url = f"{minio.new_bucket()}/base.parquet"
+        pq.write_table(base, url.removeprefix("s3://"), filesystem=minio.filesystem, compression="none")
+        tables = ["--queries", tmp_path / "queries.parquet", "--base", url, "--out", tmp_path / "out"]
+        run_within(nearjoin, 200, "join", *tables, "--base-columns", "parts", "--threads", 1)
+    result = read_table(tmp_path / "out")
+    assert result.num_rows == 100
+    assert result["base_parts"].to_pylist() == base["parts"].take(result["base_id"]).to_pylist()
 
 
 def test_long_text_in_adjacent_rows_that_a_filter_drops(nearjoin, tmp_path):

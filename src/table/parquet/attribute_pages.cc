@@ -149,6 +149,7 @@ arrow::ArrayVector ReadField(const FileBytes& file, const std::shared_ptr<parque
   for (const int leaf : leaves) {
     ColumnChunk& chunk =
         chunks.of_leaf.try_emplace(leaf, file, *metadata->RowGroup(row_group), leaf, false).first->second;
+    chunk.ShareReadAhead(leaves.size());
     if (leaves.size() == 1) chunk.Seek(first, count, points);
     if (leaves.size() > 1 || !chunk.BeginsWithRow()) chunk.Seek(0, end, nullptr);
     row = chunk.before();

@@ -53,7 +53,7 @@ BufferPtr ColumnChunk::Fetch(uint64_t offset, uint64_t count) {
   Expect(offset <= end_ && count <= end_ - offset, "a page runs past the end of its column");
   const uint64_t window_end = window_ ? window_offset_ + window_->size() : 0;
   if (!window_ || offset < window_offset_ || offset + count > window_end) {
-    const uint64_t ahead = std::min(read_ahead_end_, offset + file_.best_read_bytes());
+    const uint64_t ahead = std::min(read_ahead_end_, offset + read_ahead_bytes_);
     const uint64_t stop = std::min(end_, std::max(offset + count + kUsualHeaderBytes, ahead));
     const uint64_t held = offset >= window_offset_ && offset < window_end ? window_end - offset : 0;
     BufferPtr window;

@@ -33,6 +33,9 @@ class ColumnChunk {
   // The values in each row if the chunk is measured in values, or else 0.
   uint64_t even_length() const { return even_length_; }
 
+  // So many chunks are read side by side. Together they read ahead as far as one would.
+  void ShareReadAhead(uint64_t chunks) { read_ahead_bytes_ /= chunks; }
+
   // Moves to the page on which row `first` begins, expecting to read on for `count` rows.
   void Seek(uint64_t first, uint64_t count, const SeekPoints* points);
   // Moves to the next page. False at the end of the chunk.
@@ -112,6 +115,7 @@ class ColumnChunk {
   BufferPtr window_;  // The bytes last read.
   uint64_t window_offset_ = 0;
   uint64_t read_ahead_end_ = 0;
+  uint64_t read_ahead_bytes_ = file_.best_read_bytes();
 };
 
 }  // namespace nearjoin::table
