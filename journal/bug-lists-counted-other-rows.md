@@ -6,10 +6,13 @@
 had no row, and the exit code was 0.
 
 **Cause.** The join read the base, but took the index's lists. Those say how many rows each has at least, and a query probes
-until it has met k by that count. The same held where a filter's types had changed, or an early release had filled the index.
+until it has met k by that count. The same held where a filter's types had changed, or an earlier version had filled the index.
 
 **Fix.** In all three cases APPROX trains as many lists itself. An exact join uses the counts only to share out work.
 
-**Test.** `test_every_query_gets_k_rows_after_other_rows_came_under_the_old_times`.
+The first fix still trusted the counts of format 3. An independent test of APPROX showed queries with no row through such an index
+of near-copies, since this version puts those in other lists. An unfinished job of an earlier version drops its index too.
+
+**Tests.** `test_every_query_gets_k_rows_after_other_rows_came_under_the_old_times` and `test_approx_needs_no_lists_of_that_version`.
 
 **Cost.** The training, in those joins, until the index is refreshed.

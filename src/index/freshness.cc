@@ -23,8 +23,6 @@
 namespace nearjoin {
 namespace {
 
-constexpr uint32_t kFirstWithChangeTimes = 3;
-
 std::string NameOf(JobSpec::Metric metric) { return absl::AsciiStrToLower(JobSpec::Metric_Name(metric)); }
 
 std::string ForShell(const std::string& word) {
@@ -224,8 +222,8 @@ void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const P
 }
 
 bool CountsRowsOf(const IndexManifest& manifest, const Snapshot& base) {
-  // Earlier formats did not notice every change of a file, and their filters could keep other rows.
-  return manifest.format_version() >= kFirstWithChangeTimes && HaveSameRows(manifest.base(), base);
+  // Earlier versions put some rows in other lists, and did not notice every change of the base.
+  return manifest.format_version() >= kIndexVersion && HaveSameRows(manifest.base(), base);
 }
 
 bool HoldsRowsOf(const Snapshot& indexed, const Plan& plan) {

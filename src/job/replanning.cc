@@ -7,6 +7,7 @@
 #include "job/forecast.h"
 #include "job/ledger.h"
 #include "job/output.h"
+#include "plan/build.h"
 #include "plan/folders.h"
 
 namespace nearjoin {
@@ -22,6 +23,8 @@ bool Replan(Store& store, const Plan& plan, std::span<const Machine> machines, d
 
 bool Refit(Store& store, const Plan& plan, Pool& store_pool) {
   if (plan.partition_schema().empty() || plan.has_opening()) return false;
+  // A revision would pass for a plan of this version, and so escape the upgrade.
+  if (plan.format_version() != kBuildGeneration) return false;
   Plan revised = plan;
   const auto output = OpenOutput(store, revised, store_pool);
   try {

@@ -270,6 +270,8 @@ Plan UpgradePlan(Plan plan) {
   }
   // Every node must come to the same layout, and such plans do not say what scratch there is.
   if (plan.format_version() < kFirstWithScratch) plan.mutable_fleet()->set_scratch_bytes(UINT64_MAX);
+  // The lists of its index have counted their rows as that version placed them.
+  if (plan.has_approx()) plan.mutable_approx()->clear_index();
   plan.set_format_version(kBuildGeneration);
   // Its files are yet to be opened, and its steps then make the real plan.
   if (plan.has_opening()) return plan;

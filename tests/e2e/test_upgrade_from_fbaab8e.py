@@ -63,6 +63,39 @@ def test_an_unfinished_join_does_all_its_work_again(nearjoin, out, options):
     assert read_rows(Path(out)) == expected("items")
 
 
+@pytest.mark.parametrize(("out", "job"), [("fresh", []), ("unfinished_approx", NIGHT)])
+def test_approx_needs_no_lists_of_that_version(nearjoin, out, job):
+    """Their counts of rows do not hold for the lists that this version puts the rows in."""
+    lists = list(Path("refreshed").glob("_data/*/*lists*"))
+    assert lists
+    for file in lists:
+        file.unlink()
+    nearjoin.run(*JOIN_ITEMS, "--out", f"{HERE}/{out}", *APPROX, f"{HERE}/refreshed", *job)
+    assert read_rows(Path(out)) == expected("items")
+
+
+def test_other_types_let_no_job_escape_the_upgrade(nearjoin, start_cluster, endless_tables, tmp_path):
+    rows = pq.read_table("rows.parquet")
+    pq.write_table(rows.set_column(0, "id", rows["id"].cast("int32")), "narrow.parquet")
+    state = ["--threads", 1, "--state", tmp_path / "state"]
+    cluster = start_cluster(1, *state)
+    nearjoin.run(
+        "join", *endless_tables, "--out", "ahead", "--job-id", "ahead", "--detach", "--cluster", cluster.file
+    )
+    night = ["join", "--base", "items", "--out", "nights", "--invalid", "skip", "--queries"]
+    nearjoin.run(
+        *night, "narrow.parquet", "--partition", "day=1", *NIGHT, "--detach", "--cluster", cluster.file
+    )
+    cluster.down()
+    file = tmp_path / "state/jobs/night/plan.json"
+    file.write_text(json.dumps(json.loads(file.read_text()) | {"format_version": 3}))
+    nearjoin.run(*night, "rows.parquet", "--partition", "day=2")
+
+    client = ["--cluster", start_cluster(1, *state).file]
+    nearjoin.run("cancel", "ahead", *client)
+    assert "submit it again" in nearjoin.run("wait", "night", *client, code=INPUT).stderr
+
+
 def test_queued_jobs_of_that_generation(nearjoin, start_cluster, endless_tables, tmp_path):
     """A plan that waits for its files to be opened packs their change times, so it cannot be a sample."""
     rows = pq.read_table("rows.parquet")
