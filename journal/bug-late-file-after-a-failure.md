@@ -13,7 +13,7 @@ the version that it replaces, which is removed if the store turns it down. While
 the job neither fails nor is cancelled. It shows the cause, and lets others pass.
 
 An independent test of that fix showed a third way: curl sends a request again by itself when a kept connection is cut. Such
-sendings are now counted, and a denial of the second is a passing fault.
+sendings are now counted, and a refusal of the second is a passing fault.
 
 **Test.** `ADenialIsLastingOnlyIfNoEarlierAttemptMayLand` and `ADenialAfterAKeptConnectionWasCutIsNotLasting` in `tests/store/s3_faults_test.cc`, and
 `AFileThatIsDeniedFailsItsJobOnlyOnceNoEarlierUploadCanLand` in `tests/job/withdrawal_test.cc`.

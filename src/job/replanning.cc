@@ -28,7 +28,8 @@ bool Refit(Store& store, const Plan& plan, Pool& store_pool) {
   Plan revised = plan;
   const auto output = OpenOutput(store, revised, store_pool);
   try {
-    output->Pin();
+    // Its commit will find that it is superseded, whatever its types.
+    if (output->Pin().latest_submitted_us > plan.submitted_us()) return false;
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kUnavailable) throw;
     return false;  // The commit judges whatever else has happened to the table.

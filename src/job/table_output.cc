@@ -20,7 +20,6 @@
 #include "join/result.h"
 #include "plan/folders.h"
 #include "plan/records.h"
-#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -137,9 +136,8 @@ class TableOutput : public Output {
   bool HasOpenAttempt() const override { return delta::HasOpenAttempt(store_, url_, RunOf(plan_)); }
 
   void Withdraw(int64_t now_us) const override {
-    // A bare mount point says nothing of what others can still write.
-    if (!IsS3(url_) && !SeesOutput(store_, plan_) &&
-        store_.ListNames(std::format("{}/{}", url_, delta::kLogFolder)).empty())
+    // A bare mount point, or a wrong endpoint, says nothing of what others can still write.
+    if (!SeesOutput(store_, plan_) && store_.ListNames(std::format("{}/{}", url_, delta::kLogFolder)).empty())
       throw UnseenOutputError(plan_);
     const auto close_attempt = [&] {
       delta::ForestallAttempt(store_, url_, RunOf(plan_), now_us / 1000);

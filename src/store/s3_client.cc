@@ -51,11 +51,15 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
 
  private:
   // Curl sends a request again by itself if a connection that it had used before is cut. The first may still
-  // arrive, so a denial of the second must not pass for proof that nothing was written.
+  // arrive, so a refusal of the second must not pass for proof that nothing was written.
   static std::shared_ptr<Aws::Http::HttpResponse> DoubtingResent(
       std::shared_ptr<Aws::Http::HttpResponse> reply) {
     const int status = static_cast<int>(reply->GetResponseCode());
-    if (times_sent > 1 && status >= 400 && status <= 403) {
+    const auto method = reply->GetOriginatingRequest().GetMethod();
+    const bool is_write =
+        method == Aws::Http::HttpMethod::HTTP_PUT || method == Aws::Http::HttpMethod::HTTP_POST;
+    // A condition that has failed stops the first one too.
+    if (times_sent > 1 && is_write && status >= 300 && status != 412) {
       reply->SetResponseCode(Aws::Http::HttpResponseCode::REQUEST_NOT_MADE);
       reply->SetClientErrorType(Aws::Client::CoreErrors::NETWORK_CONNECTION);
       reply->SetClientErrorMessage(

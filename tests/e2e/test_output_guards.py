@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
-from harness import INPUT, USAGE, wait_until
+from harness import INPUT, SUPERSEDED, USAGE, wait_until
 from oracle import make_table, read_table, write_inputs
 
 VECTORS = np.random.default_rng(1).normal(size=(4, 8))
@@ -155,6 +155,22 @@ def test_a_night_takes_the_types_of_one_that_passed_it(
     nearjoin.run("wait", "passed", *on_cluster, code=code)
     values = sorted(read_table(tmp_path / "out")["query_value"].to_pylist())
     assert values == [*range(0 if code else 4), *[2**40] * 4]
+
+
+def test_a_night_is_superseded_by_one_of_other_types(
+    nearjoin, night, start_cluster, endless_tables, tmp_path
+):
+    on_cluster = ["--cluster", start_cluster(1).file]
+    nearjoin.run(
+        "join", *endless_tables, *on_cluster, "--out", tmp_path / "other", "--job-id", "ahead", "--detach"
+    )
+    pq.write_table(make_table(VECTORS, value=pa.array("abcd")), tmp_path / "text")
+    tables = ["--queries", tmp_path / "text", "--base", tmp_path / "text", "--query-columns", "value"]
+    out = ["--out", tmp_path / "out", "--partition", "day=1"]
+    nearjoin.run("join", *tables, *out, *on_cluster, "--job-id", "passed", "--detach")
+    night(1, pa.array(range(4)), *on_cluster, "--job-id", "urgent", "--priority", 5, "--detach")
+    nearjoin.run("cancel", "ahead", *on_cluster)
+    nearjoin.run("wait", "passed", *on_cluster, code=SUPERSEDED)
 
 
 def test_an_interrupted_night_goes_on_in_the_types_of_a_later_one(nearjoin, night, tmp_path):

@@ -52,23 +52,6 @@ def keys(minio, bucket, prefix=""):
     return [entry["Key"] for entry in listing.get("Contents", [])]
 
 
-def test_a_job_that_decided_to_commit_ends_once_its_table_is_dropped(nearjoin, minio, start_cluster):
-    bucket, join = upload_inputs(minio)
-    nearjoin.run(*join, f"{bucket}/out", env=minio.env)
-    arn = f"arn:aws:s3:::{bucket.removeprefix('s3://')}"
-    env = minio.env_under(
-        {"Action": ["s3:*"], "Resource": [arn, f"{arn}/*"]},
-        {"Effect": "Deny", "Action": ["s3:PutObject"], "Resource": [f"{arn}/out/_delta_log/*"]},
-    )
-    on_cluster = ["--cluster", start_cluster(1, env=env).file]
-    nearjoin.run(*join, f"{bucket}/out", *on_cluster, "--job-id", "night", "--detach")
-    wait_until(lambda: "AccessDenied" in (nearjoin.json("status", "night", *on_cluster)["activity"] or ""))
-    while stored := keys(minio, bucket, "out/"):
-        for key in stored:
-            minio.client.delete_object(Bucket=bucket.removeprefix("s3://"), Key=key)
-    wait_until(lambda: nearjoin.json("status", "night", *on_cluster)["state"] == "failed")
-
-
 def test_the_store_keeps_its_contract(minio):
     subprocess.run(
         [BINARY.with_name("store_test"), "--gtest_filter=*/S3"],

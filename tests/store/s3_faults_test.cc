@@ -215,8 +215,11 @@ TEST_F(S3Faults, ADenialIsLastingOnlyIfNoEarlierAttemptMayLand) {
 
 TEST_F(S3Faults, ADenialAfterAKeptConnectionWasCutIsNotLasting) {
   KeepConnections();
-  script = {Answer("old"), HangUp, Refuse(403, "AccessDenied")};
-  EXPECT_THAT([&] { store->StartUpload(url)->Finish(); }, Fails(ErrorKind::kUnavailable));
+  for (const Handler& refusal : {Refuse(403, "AccessDenied"), Refuse(405, "MethodNotAllowed")}) {
+    requests = 0;
+    script = {Answer("old"), HangUp, refusal};
+    EXPECT_THAT([&] { store->StartUpload(url)->Finish(); }, Fails(ErrorKind::kUnavailable));
+  }
 }
 
 TEST_F(S3Faults, AWriteCarriesItsChecksum) {
