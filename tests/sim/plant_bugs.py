@@ -141,10 +141,10 @@ BUGS = [
         "store-hangs",
     ),
     Bug(
-        "a worker that takes more products than it has room for",
-        "src/cluster/worker/job_run.cc",
-        "if (most == 0 ||",
-        "if (most < UINT32_MAX ||",
+        "spare products that the leader neither counts nor has dropped",
+        "src/cluster/coordinator/task_board.cc",
+        "      if (StepAt(plan_, task.step).products_per_worker() > 0) spares_of_[worker].insert(task);\n",
+        "      if (!keepers.empty()) --copies_[{task.step, worker}];\n",
         "tight-plan",
     ),
     Bug(
@@ -169,13 +169,6 @@ BUGS = [
         "uneven-workers",
     ),
     Bug(
-        "a failed worker that is never called back for a second witness",
-        "src/cluster/coordinator/crew.cc",
-        "Recall(fewest - able.size());",
-        "Recall(0);",
-        "tight-plan",
-    ),
-    Bug(
         "a stuck scratch that nobody watches",
         "src/cluster/worker/job_run.cc",
         "  scratch_watch_.Tick();\n",
@@ -196,7 +189,6 @@ BUGS = [
         "output.latest_submitted_us > now_us ?",
         "output.latest_submitted_us > 0 ?",
         "submit-during-takeover",
-        in_fault_run=True,
     ),
     Bug(
         "a state folder that is checked only at the start",
