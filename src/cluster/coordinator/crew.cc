@@ -290,6 +290,7 @@ Crew::Changes Crew::Review(double now, bool others_reach_the_store) {
     most_fitting_ = fitting;
     most_fitting_at_ = now;
   }
+  if (LeftOut() > 0) few_of_all_ = std::max(few_of_all_, FewOf(roster_.alive()));
   if (others_reach_the_store) store_answered_at_ = now;
   SuspendSlow(able, now);
   NoteBrokenLinks(now);
@@ -332,6 +333,7 @@ bool Crew::IsWorking(const Address& worker, double now) const {
 std::optional<Failure> Crew::Verdict(double now) const {
   size_t machines = CountFitting();
   size_t working = 0;
+  bool some_can_try = false;  // One that is suspended takes part again if it is needed.
   std::vector<const Record*> failed;
   std::map<std::string_view, size_t> alike;
   for (const auto& [worker, record] : records_) {
@@ -339,6 +341,8 @@ std::optional<Failure> Crew::Verdict(double now) const {
     const auto member = roster_.members().find(worker);
     if (member == roster_.members().end() || !member->second.alive) continue;
     if (IsWorking(worker, now) && !record.failure) ++working;
+    some_can_try |= !record.failure && record.out_until != kUntilItRestarts &&
+                    member->second.latest.trouble_seconds() <= kTroubleSeconds;
     if (!record.failure) continue;
     failed.push_back(&record);
     ++alike[record.failure->message()];
@@ -363,13 +367,12 @@ std::optional<Failure> Crew::Verdict(double now) const {
   // Those that are away may yet tell which of the errors is the job's.
   const bool more_may_come = (failed.size() <= tolerated || some_are_away) && failed.size() < machines &&
                              now - started_at_ < kLatecomerSeconds;
-  // So may those that are at work, which try the same tasks.
+  // So may those that are left, which try the same tasks.
   const double failed_at = std::ranges::max(failed, {}, &Record::sound_at)->sound_at;
-  const bool others_try = alike.size() > 1 && working > 0 && now - failed_at < kLatecomerSeconds;
+  const bool others_try = alike.size() > 1 && some_can_try && now - failed_at < kLatecomerSeconds;
   // A plan for a few large workers may have just the bad ones. The rest get the time to have one of their
   // own.
-  if (LeftOut() > 0 && failed.size() <= FewOf(roster_.alive()) && now - failed_at < kLatecomerSeconds)
-    return std::nullopt;
+  if (failed.size() <= few_of_all_ && now - failed_at < kLatecomerSeconds) return std::nullopt;
   return is_shared || (is_stuck && !more_may_come && !others_try) ? std::optional(likeliest) : std::nullopt;
 }
 

@@ -113,6 +113,7 @@ class Crew {
   std::set<Address> members_;
   size_t most_fitting_ = 0;  // Lately.
   double most_fitting_at_ = 0;
+  size_t few_of_all_ = 0;  // Set once some are left out. It stays, since they may only be restarting.
   std::map<Link, double> broken_since_;
   std::set<Address> link_ends_;
   double store_answered_at_ = 0;

@@ -81,7 +81,25 @@ TEST_F(CrewTest, TheOnlyLargeWorkersErrorIsNotAtOnceTheJobs) {
   MembersAt(101);
   EXPECT_TRUE(crew.IsShort(101));
   EXPECT_FALSE(crew.Verdict(101));
+  for (const char* worker : {"b", "c", "d"}) says.erase(worker);
+  runtime.Advance(5);
+  HearAll();
+  ASSERT_THAT(roster.Expire(), SizeIs(3));
+  MembersAt(106);
+  EXPECT_FALSE(crew.Verdict(106));
   EXPECT_TRUE(crew.Verdict(101 + kLatecomerSeconds));
+}
+
+TEST_F(CrewTest, SuspendedWorkersAlsoGetToTellWhichErrorIsTheJobs) {
+  for (int life = 2; life <= 3; ++life) {
+    for (const char* worker : {"c", "d"}) says[worker].set_incarnation(life);
+    MembersAt(life);
+  }
+  crew.NoteFailure("a", FailureOf("a full scratch"), kReading);
+  crew.NoteFailure("b", FailureOf("a changed file"), kReading);
+  MembersAt(4);
+  ASSERT_THAT(CauseOf("c"), HasSubstr("restarts"));
+  EXPECT_FALSE(crew.Verdict(4));
 }
 
 TEST_F(CrewTest, TheOthersTellWhichOfTwoErrorsIsTheJobs) {
