@@ -222,10 +222,6 @@ QueuedJob* ClientService::Enqueue(Admission& admission) {
 Future<JobStatus> ClientService::Cancel(Request::Cancel cancel) {
   const std::string& job_id = cancel.job_id();
   ValidateJobId(job_id);
-  for (const Pending& pending : pending_ | std::views::values) {
-    if (pending.is_waiting && pending.submit.job_id() == job_id && opinions_.state_is_confirmed())
-      *cancel.mutable_spec() = pending.submit.spec();
-  }
   // Its client may ask the next leader, and an earlier one may be storing its plan. Only a record stops both.
   if (cancel.has_spec() && queue_.Find(job_id) == nullptr && queue_.FindEnded(job_id) == nullptr) {
     const Submission submission{.job_id = job_id,
@@ -255,7 +251,14 @@ Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, bool 
       return Readmit(store, state_url, job_id);
     });
     for (const Pending& pending : pending_ | std::views::values) {
-      if (admission || pending.submit.job_id() != job_id || (cancels && !pending.is_waiting)) continue;
+      if (admission || pending.submit.job_id() != job_id) continue;
+      if (cancels && opinions_.state_is_confirmed()) {
+        Request::Cancel cancel;
+        cancel.set_job_id(job_id);
+        *cancel.mutable_spec() = pending.submit.spec();
+        co_return co_await Cancel(std::move(cancel));
+      }
+      if (cancels && !pending.is_waiting) continue;
       const JobStatus waiting = Waiting(pending).waiting();
       // No worker has confirmed the state folder, so a cancel there might not reach the next leader.
       if (cancels) {
@@ -270,6 +273,10 @@ Future<JobStatus> ClientService::Watch(std::string job_id, double seconds, bool 
     if (!admission && (queue_.Find(job_id) != nullptr || queue_.FindEnded(job_id) != nullptr))
       co_return co_await Watch(job_id, seconds, cancels);
     if (!admission && !is_confirmed) throw UnconfirmedError(queue_.state_url());
+    if (!admission && runtime_.Now() < knows_submits_at_) {
+      co_await scope_.Sleep(kBeatSeconds);
+      co_return co_await Watch(job_id, seconds, cancels);
+    }
     if (!admission)
       throw Error(ErrorKind::kUsage, std::format("there is no job '{}'", job_id),
                   "`nearjoin status` lists jobs");

@@ -21,8 +21,13 @@ class ClientService {
   };
 
   ClientService(GuardedRuntime& runtime, JobQueue& queue, const Roster& roster, SecondOpinions& opinions,
-                Hooks hooks)
-      : runtime_(runtime), queue_(queue), roster_(roster), opinions_(opinions), hooks_(std::move(hooks)) {}
+                bool has_predecessor, Hooks hooks)
+      : runtime_(runtime),
+        queue_(queue),
+        roster_(roster),
+        opinions_(opinions),
+        hooks_(std::move(hooks)),
+        knows_submits_at_(runtime.Now() + (has_predecessor ? kResubmitSeconds : 0)) {}
 
   Detached OnRequest(Address client, Request request);
   // The jobs that wait for workers before they are planned.
@@ -61,6 +66,7 @@ class ClientService {
   const Roster& roster_;
   SecondOpinions& opinions_;
   Hooks hooks_;
+  const double knows_submits_at_;  // Those that waited on the leader before it have been repeated by then.
   std::map<std::string, Pending> pending_;  // By request.
   Scope scope_{runtime_};
 };

@@ -161,18 +161,22 @@ void JobQueue::NoteFault(QueuedJob& job, const Error& fault) {
 
 Detached JobQueue::NoteSilence(QueuedJob& job, const Error& silence) {
   NoteFault(job, silence);
-  if (!GivesUp(job) || !job.commit) co_return;
+  if (!GivesUp(job) || !job.commit || job.commit->is_kept()) co_return;
   const auto done = *job.commit;
-  const auto read = [ledger = Ledger(runtime_.store(), job.plan->state_url()), plan = job.plan] {
-    return ledger.ReadOutcome(*plan);
+  // The call may hang before anything is decided. Then the cancel is still in time.
+  Outcome outcome;
+  *outcome.mutable_status() = job.figures;
+  outcome.mutable_status()->set_state(JobStatus::CANCELLED);
+  outcome.mutable_status()->set_run_id(RunOf(*job.plan));
+  const auto decide = [ledger = Ledger(runtime_.store(), job.plan->state_url()), outcome] {
+    return ledger.Decide(outcome);
   };
-  std::optional<Outcome> outcome;
   try {
-    outcome = co_await scope_.Try(read);
+    outcome = co_await scope_.Try(decide);
   } catch (const Error&) {
     co_return;  // The silence is noted again.
   }
-  if (outcome && outcome->status().state() == JobStatus::CANCELLED) done(outcome->status());
+  if (outcome.status().state() == JobStatus::CANCELLED) done(outcome.status());
 }
 
 // If this leader has never seen the output, its own mount is probably missing. So the job waits, and fails
@@ -182,8 +186,22 @@ bool JobQueue::IsLastTry(const QueuedJob& job) const {
                     runtime_.Now() - *job.stuck_since > kReliefSeconds);
 }
 
+bool JobQueue::HasWholeRecords(const QueuedJob& job) const {
+  // Only a job that was found in its output has a version, and it has no stored outcome.
+  if (job.figures.report().has_version()) return false;
+  return job.has_seen_output || inherited_.contains(RunOf(*job.plan));
+}
+
+WholeRuns JobQueue::whole_runs() const {
+  WholeRuns runs;
+  for (const QueuedJob& job : jobs_ | std::views::values) {
+    if (HasWholeRecords(job)) runs.add_run_ids(RunOf(*job.plan));
+  }
+  return runs;
+}
+
 bool JobQueue::GivesUp(const QueuedJob& job) const {
-  return job.is_cancelled && job.has_seen_output && job.faulty_since &&
+  return job.is_cancelled && HasWholeRecords(job) && job.faulty_since &&
          runtime_.Now() - *job.faulty_since > kReliefSeconds;
 }
 

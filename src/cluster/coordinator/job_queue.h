@@ -35,7 +35,7 @@ struct QueuedJob {
 
   std::shared_ptr<const Plan> plan;
   JobStatus figures;    // The last known figures, which are reported while the job has no scheduler.
-  bool is_new = false;  // This leader stored its plan and has not tried to start it, so nothing is done yet.
+  bool is_new = false;  // This leader has only just stored its plan, so there is nothing to read first.
   bool is_ending = false;
   bool is_cancelled = false;  // A client has asked for that.
   bool has_seen_output = false;
@@ -89,6 +89,11 @@ class JobQueue {
   // Whether a fault of the job's output should now fail it, rather than wait for another coordinator.
   bool IsLastTry(const QueuedJob& job) const;
 
+  // The jobs whose output this leader has seen, or one before it that told it so. Their records were not
+  // restored since, so a cancel that is stored there has not come after a commit.
+  WholeRuns whole_runs() const;
+  void Inherit(const WholeRuns& runs) { inherited_.insert(runs.run_ids().begin(), runs.run_ids().end()); }
+
   // The history is kept in the store too, so that the next leader has it.
   const History& history() const { return history_; }
   void Remember(const JobStatus& job);
@@ -104,6 +109,7 @@ class JobQueue {
   Detached Finish(std::shared_ptr<const Plan> plan, JobStatus ending);
   // Whether a cancel should no longer wait for the output.
   bool GivesUp(const QueuedJob& job) const;
+  bool HasWholeRecords(const QueuedJob& job) const;
   void Close(const JobStatus& ending);
   bool WorkersAreAt(const Plan& plan) const;
 
@@ -116,6 +122,7 @@ class JobQueue {
   double state_answered_at_ = -std::numeric_limits<double>::infinity();
   std::map<std::string, QueuedJob> jobs_;
   std::set<std::string> closed_;  // They have ended, but the store's queue still has them.
+  std::set<std::string> inherited_;
   std::deque<JobStatus> ended_;
   History history_;
   Future<>::Promise on_history_;

@@ -80,7 +80,7 @@ Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const
               .on_decided = std::bind_front(&Leader::End, this),
               .on_ended = std::bind_front(&Leader::OnEnded, this),
               .note = note_}),
-      clients_(runtime, queue_, roster, opinions,
+      clients_(runtime, queue_, roster, opinions, epoch > 1,
                {.status_of = std::bind_front(&Leader::StatusOf, this),
                 .cancel = std::bind_front(&Leader::Cancel, this),
                 .on_queued = std::bind_front(&Leader::RunNext, this),
@@ -348,6 +348,7 @@ void Leader::OnHeartbeat(const Address& worker) {
 
 void Leader::Tick() {
   for (QueuedJob& job : queue_.jobs() | std::views::values) {
+    job.is_new = false;  // Its output may go down while it waits.
     WatchShortage(job);
     WatchSilence(job);
     WatchStall(job);

@@ -16,6 +16,7 @@ class Leader {
          SecondOpinions& opinions, uint64_t epoch, std::function<void(const std::string&)> note);
 
   ClientService& clients() { return clients_; }
+  JobQueue& queue() { return queue_; }
   std::optional<Scheduler>& scheduler() { return scheduler_; }
   void OnLost(const Address& worker, uint64_t incarnation);
   void OnHeartbeat(const Address& worker);

@@ -397,6 +397,97 @@ TEST_F(CoordinatorTest, AJobWhoseOutputIsDownCanBeCancelled) {
   EXPECT_EQ(Ask("first", request).job().state(), JobStatus::CANCELLED);
 }
 
+class CancelTest : public CoordinatorTest {
+ protected:
+  // As a client does, it asks until the job has ended.
+  JobStatus::State Cancel(const Address& leader) {
+    auditor.NoteCancel(job.id);
+    Request request;
+    request.mutable_cancel()->set_job_id(job.id);
+    Ask(leader, request, 30);
+    return Ask(leader, request, 2).job().state();
+  }
+};
+
+class CancelAfterTakeoverTest : public CancelTest,
+                                public testing::WithParamInterface<std::string Defects::*> {};
+
+TEST_P(CancelAfterTakeoverTest, NeedsNoOutput) {
+  world.weather.compute_seconds = 5;
+  Submit();
+  RunUntilAccepted();
+  world.timeline.RunFor(1);
+  world.at("second").defects.*GetParam() = "/out";
+  world.Crash("first");
+  world.timeline.RunFor(5);
+  EXPECT_EQ(Cancel("second"), JobStatus::CANCELLED);
+}
+
+INSTANTIATE_TEST_SUITE_P(DownOrHung, CancelAfterTakeoverTest,
+                         testing::Values(&Defects::down, &Defects::hung));
+
+TEST_F(CancelTest, IsInTimeIfTheOutputHangsBeforeTheOutcome) {
+  world.Crash("second");
+  world.weather.compute_seconds = 1;
+  Submit();
+  RunUntilAccepted();
+  world.timeline.RunFor(0.2);
+  world.at("first").defects.hung = ProbeUrl(Ledger(world.store, kStateUrl).ReadPlan(job.id).value());
+  world.timeline.RunFor(20);
+  Request request;
+  request.mutable_watch()->set_job_id(job.id);
+  ASSERT_THAT(Ask("first", request).job().store_fault(), testing::HasSubstr("does not answer about /out"));
+  ASSERT_EQ(Ask("first", request).job().progress(), 1);
+  EXPECT_EQ(Cancel("first"), JobStatus::CANCELLED);
+  world.at("first").defects.hung.clear();
+  EXPECT_FALSE(CommitsWithin(30));
+  auditor.CheckNothingIsLeft();
+}
+
+TEST_F(CancelTest, EndsAJobThatIsBeingPlanned) {
+  world.at("first").defects.hung = "/in";
+  Submit();
+  world.timeline.RunFor(2);
+  world.Crash("second");
+  EXPECT_EQ(Cancel("first"), JobStatus::CANCELLED);
+  world.at("first").defects.hung.clear();
+  EXPECT_FALSE(CommitsWithin(30));
+  auditor.CheckNothingIsLeft();
+}
+
+TEST_F(CancelTest, MayReachANewLeaderBeforeTheRepeatedSubmit) {
+  world.Crash("first");
+  ASSERT_TRUE(
+      world.timeline.RunUntil(world.timeline.now() + 5, [&] { return Lease().address() == "second"; }));
+  world.at("second").defects.hung = "/in";
+  world.timeline.RunFor(0.2);
+  Request request;
+  request.mutable_cancel()->set_job_id(job.id);
+  EXPECT_FALSE(Ask("second", request, 1).has_failure());
+  Submit();
+  auditor.NoteCancel(job.id);
+  world.timeline.RunFor(5);
+  world.at("second").defects.hung.clear();
+  EXPECT_FALSE(CommitsWithin(30));
+  EXPECT_EQ(Ledger(world.store, kStateUrl).ReadEnding(job.id).value().state(), JobStatus::CANCELLED);
+}
+
+TEST_F(CoordinatorTest, AQueuedJobWhoseOutputIsDownAtItsTurnLetsOthersPass) {
+  world.weather.compute_seconds = 1;
+  Job ahead{.id = "ahead"};
+  for (const auto& [each, out] : {std::pair(&ahead, "/ahead"), {&job, "/out"}, {&later, "/other"}}) {
+    Submit(*each, out);
+    ASSERT_TRUE(
+        world.timeline.RunUntil(world.timeline.now() + 5, [&] { return auditor.Accepted(each->id); }));
+  }
+  ASSERT_FALSE(auditor.Published(ahead.id));
+  for (const Address& node : coordinators) world.at(node).defects.down = "/out";
+  for (const Address& node : workers) world.at(node).defects.down = "/out";
+  world.timeline.RunFor(30);
+  EXPECT_TRUE(auditor.Published(later.id));
+  world.CrashAll();  // They point to `ahead`.
+}
+
 TEST_F(CoordinatorTest, ALeaderThatIsCutOffLeavesNoCountOfLosses) {
   world.weather.compute_seconds = 5;
   Submit();
