@@ -145,7 +145,9 @@ std::vector<uint32_t> Router::NearestLists(const Matrix& queries, const View& vi
   for (const uint32_t list : halved_lists_) measure(list);
   for (size_t rank = 0; rank < view.ranking.size(); ++rank) {
     const uint32_t list = view.ranking[rank];
-    if (suffice(nearest.size(), rows) && least_farness(list) > nearest.top().first) break;
+    if (codebook_.panel.StretchesAll() && suffice(nearest.size(), rows) &&
+        least_farness(list) > nearest.top().first)
+      break;
     if (!std::ranges::binary_search(halved_lists_, list)) measure(list);
   }
   std::vector<uint32_t> lists(nearest.size());

@@ -398,7 +398,6 @@ Panel::Panel(const Points& centres)
     biases_[centre] = centres.SquaredLength(centre) / 2;
   }
   if (std::ranges::all_of(centres.halvings, [](int halvings) { return halvings == 0; })) return;
-  constexpr int kMostHalvings = 200;  // A stretch's fourth power stays finite.
   most_halvings_ = std::min(std::ranges::max(centres.halvings), kMostHalvings);
   for (const int halvings : centres.halvings)
     stretches_.push_back(std::ldexp(1, std::min(halvings, kMostHalvings)));

@@ -88,6 +88,8 @@ class Panel {
 
   // How often the costs of a point with so many halvings are halved, to fit in 32 bits.
   int HalvingsOfCosts(int halvings) const { return halvings + std::min(halvings, most_halvings_); }
+  // If not, some centre lies too far out for its costs to mean anything.
+  bool StretchesAll() const { return most_halvings_ < kMostHalvings; }
 
   // By centre, before it is stretched. They start as half its squared length, so that costs grow with the
   // distance.
@@ -112,7 +114,8 @@ class Panel {
   size_t size_ = 0;
   hwy::AlignedVector<int16_t> values_;  // By group, pair of dimensions, centre.
   hwy::AlignedVector<int32_t> biases_;
-  std::vector<double> stretches_;  // Empty if no centre was halved.
+  std::vector<double> stretches_;            // Empty if no centre was halved.
+  static constexpr int kMostHalvings = 200;  // A stretch's fourth power stays finite.
   int most_halvings_ = 0;
 };
 

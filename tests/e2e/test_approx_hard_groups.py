@@ -152,6 +152,19 @@ def test_nprobe_finds_the_nearest_list_beside_and_among_near_copies(
         around(noise(1, seed=2, dims=4), copies, spread, seed=3),
     ]
     base = np.vstack(parts[::-1] if asks_for_copies else parts)
+    assert_nearest_lists_are_probed(nearjoin, tmp_path, base)
+
+
+@pytest.mark.parametrize("seed", [2, 3])
+def test_nprobe_finds_the_nearest_list_beside_rows_of_huge_magnitude(nearjoin, tmp_path, seed):
+    base = around(noise(40, seed=seed, dims=8), 20_000, 0.3, seed=1).astype(np.float64)
+    for group, centre in enumerate(noise(3, seed=seed + 10, dims=8)):
+        rows = slice(1000 * group, 1000 * group + 1000)
+        base[rows] = (centre + 0.01 * base[rows]) * 10.0 ** (66 + 3 * group)
+    assert_nearest_lists_are_probed(nearjoin, tmp_path, base)
+
+
+def assert_nearest_lists_are_probed(nearjoin, tmp_path, base):
     queries, index = base[:4000], tmp_path / "index"
     join = [*join_of(tmp_path, queries, base, "l2"), "--index", index, "--approx", "--nprobe", 1]
     nearjoin.run(
