@@ -6,10 +6,12 @@
 
 **Cause.** The job left the stored queue while the history was still being saved, so for a moment neither had it.
 
-**Fix.** The clean-up, which ends with leaving the queue, waits for the history. The next leader finds the job in one or the other.
+**Fix.** The job leaves the queue only once the history is saved. The next leader finds it in one or the other.
 
-**Test.** `CoordinatorTest.AnEndedJobIsListedAfterALeaderIsLostBeforeItSavesTheHistory`.
+At first the whole clean-up waited. An independent test of that fix showed that a cancelled job then kept a disk full, since the history needed the room. Its files now go first.
 
-**Cost.** The clean-up begins one small write later. Clients do not wait for it.
+**Tests.** `AnEndedJobIsListedAfterALeaderIsLostBeforeItSavesTheHistory` and `AnEndedJobFreesItsRoomWhileTheHistoryCannotBeSaved`, of `CoordinatorTest`.
+
+**Cost.** One more read of the plan as a job ends.
 
 **Limit.** A refusal, and the cancel of a job that was never accepted, have no place in the queue. They can still miss the list in that moment.

@@ -95,6 +95,12 @@ JobStatus Withdraw(const Output& output, const JobStatus& ending, const std::opt
   return fault ? Waiting(ending, cause.value_or(*fault)) : published.value_or(ending);
 }
 
+// Another process may have ended the same job and forgotten it.
+bool IsIdInUseAgain(const Ledger& ledger, const Plan& plan) {
+  const auto stored = ledger.ReadPlan(plan.job_id());
+  return stored && RunOf(*stored) != RunOf(plan);
+}
+
 }  // namespace
 
 JobStatus StatusOf(const Plan& plan) {
@@ -280,14 +286,23 @@ JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const 
 }
 
 void DeleteLeftovers(Store& store, const Plan& plan, Pool& store_pool) {
+  FreeRoom(store, plan, store_pool);
+  Dequeue(store, plan, store_pool);
+}
+
+void FreeRoom(Store& store, const Plan& plan, Pool& store_pool) {
   const Ledger ledger(store, plan.state_url());
   const auto output = OpenOutput(store, plan, store_pool);
   // Parts that this node may not delete are left to a clean-up.
   FaultOf([&] { output->DeleteUnusedParts({}); });
-  // Another process may have ended the same job and forgotten it, and its id may be in use again.
-  if (const auto stored = ledger.ReadPlan(plan.job_id()); stored && RunOf(*stored) != RunOf(plan)) return;
-  ledger.Retire(plan.job_id());
-  if (!output->KeepsRecords()) ledger.Forget(plan.job_id());
+  if (!IsIdInUseAgain(ledger, plan)) ledger.DeleteWorkingFiles(plan.job_id());
+}
+
+void Dequeue(Store& store, const Plan& plan, Pool& store_pool) {
+  const Ledger ledger(store, plan.state_url());
+  if (IsIdInUseAgain(ledger, plan)) return;
+  ledger.Dequeue(plan.job_id());
+  if (!OpenOutput(store, plan, store_pool)->KeepsRecords()) ledger.Forget(plan.job_id());
 }
 
 void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool) {

@@ -53,7 +53,11 @@ JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const 
 
 // Deletes the unused parts of a job that has ended, and its working files.
 void DeleteLeftovers(Store& store, const Plan& plan, Pool& store_pool);
-// The same for each earlier job without a cluster that ended and did not get that far. No leader would.
+// Its two halves. The second takes the job off the queue.
+void FreeRoom(Store& store, const Plan& plan, Pool& store_pool);
+void Dequeue(Store& store, const Plan& plan, Pool& store_pool);
+// DeleteLeftovers for each earlier job without a cluster that ended and did not get that far. No leader
+// would.
 void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool);
 
 }  // namespace nearjoin

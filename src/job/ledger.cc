@@ -237,10 +237,16 @@ void Ledger::Expire(const std::string& job_id) const {
 }
 
 void Ledger::Retire(const std::string& job_id) const {
+  DeleteWorkingFiles(job_id);
+  Dequeue(job_id);
+}
+
+void Ledger::DeleteWorkingFiles(const std::string& job_id) const {
   store_.DeleteFolder(JobFile(state_url_, job_id, kProgress));
   store_.DeleteFolder(JobFile(state_url_, job_id, kScratch));
-  store_.Delete(state_url_ + "/queue/" + job_id);
 }
+
+void Ledger::Dequeue(const std::string& job_id) const { store_.Delete(state_url_ + "/queue/" + job_id); }
 
 void Ledger::Forget(const std::string& job_id) const {
   Expire(job_id);

@@ -58,8 +58,10 @@ class Ledger {
   void SaveHistory(History history) const;
   History ReadHistory() const;
 
-  // Deletes the working files of a job that has ended, and takes it off the queue.
+  // Of a job that has ended. Retire does both of the others.
   void Retire(const std::string& job_id) const;
+  void DeleteWorkingFiles(const std::string& job_id) const;
+  void Dequeue(const std::string& job_id) const;
   // Deletes the records too, but for the list of skipped rows.
   void Forget(const std::string& job_id) const;
   // The same for a job that ended long ago. The plan goes first, since alone it is a job that has not ended.

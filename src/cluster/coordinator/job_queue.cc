@@ -223,17 +223,21 @@ Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending) {
   while (!alone_ && runtime_.Now() <= deadline && WorkersAreAt(*plan))
     co_await scope_.Sleep(kPollSoonSeconds);
   if (!alone_ && !is_committed) Close(ending);
+  // If a step fails, the job is still in the store's queue, and whoever finds it there ends it again.
+  const auto step = [&](auto* function) {
+    return scope_.Succeeds(
+        [=, &store = runtime_.store(), &pool = runtime_.store_pool()] { function(store, *plan, pool); });
+  };
+  // This comes first, since the history may need the room.
+  const bool is_freed = co_await step(FreeRoom);
   // Until the stored history has the job, only its place in the store's queue shows it to the next leader.
-  if (!alone_) {
+  if (!alone_ && is_freed) {
     co_await scope_.Expect([this](const auto& wake) {
       on_history_saved_.push_back(wake);
       on_history_();
     });
   }
-  // If this fails, the job is still in the store's queue, and whoever finds it there ends it again.
-  co_await scope_.Succeeds([&store = runtime_.store(), &pool = runtime_.store_pool(), plan] {
-    DeleteLeftovers(store, *plan, pool);
-  });
+  if (is_freed) co_await step(Dequeue);
   if (alone_) Close(ending);
   closed_.erase(ending.job_id());
 }
@@ -289,7 +293,8 @@ Detached JobQueue::KeepHistory() {
     const auto waiting = std::exchange(on_history_saved_, {});
     if (history_.SerializeAsString() != saved.SerializeAsString()) {
       saved = history_;
-      co_await scope_.Insist([ledger, saved] { ledger.SaveHistory(saved); });
+      co_await scope_.Insist([ledger, saved] { ledger.SaveHistory(saved); },
+                             [this](const Error& error) { hooks_.note(error.what()); });
     } else if (waiting.empty()) {
       co_await scope_.Expect([this](const auto& wake) { on_history_ = wake; });
     }

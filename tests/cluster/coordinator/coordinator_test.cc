@@ -339,6 +339,25 @@ TEST_F(CoordinatorTest, AJobKeepsItsTurnWhenOnlyItsFirstWorkerHangs) {
   world.CrashAll();  // They point to `bad`.
 }
 
+TEST_F(CoordinatorTest, AnEndedJobFreesItsRoomWhileTheHistoryCannotBeSaved) {
+  world.read_only = std::string(kStateUrl) + "/history.json";
+  world.weather.compute_seconds = 1;
+  Submit();
+  RunUntilAccepted();
+  const Plan plan = Ledger(world.store, kStateUrl).ReadPlan(job.id).value();
+  const std::string unused_part =
+      std::format("{}/{}/0000009-0123456789abcdef.pq", PartRoot(plan), PartFolder(plan));
+  const std::string working_file = ScratchFolder(plan) + "/rows";
+  for (const std::string& url : {unused_part, working_file}) world.store.Put(url, "rows");
+  ASSERT_TRUE(CommitsWithin(20));
+  world.timeline.RunFor(5);
+  EXPECT_FALSE(world.store.Stat(unused_part));
+  EXPECT_FALSE(world.store.Stat(working_file));
+  world.read_only.clear();
+  world.timeline.RunFor(5);
+  auditor.CheckNothingIsLeft();
+}
+
 TEST_F(CoordinatorTest, AnEndedJobIsListedAfterALeaderIsLostBeforeItSavesTheHistory) {
   world.at("first").defects.hung = std::string(kStateUrl) + "/history.json";
   Submit();
