@@ -93,11 +93,12 @@ void Election::OnPlea(const Address& leader, const Plea& plea) {
 Detached Election::LookInto(Plea plea) {
   is_looking_ = true;
   const auto look = [&store = runtime_.store(), plea] {
-    if (plea.probe_url().empty()) return void(store.Stat(plea.silent_url()));
+    // The probe may be gone by now, which must not hide a share that hangs.
+    if (!plea.silent_url().empty()) return void(store.Stat(plea.silent_url()));
     Require(store.Stat(plea.probe_url()).has_value(), "a probe");
   };
   const double deadline = runtime_.Now() + kSilentStoreSeconds;
-  if (co_await scope_.Succeeds(look) && (!plea.probe_url().empty() || runtime_.Now() < deadline) && Relieve())
+  if (co_await scope_.Succeeds(look) && (plea.silent_url().empty() || runtime_.Now() < deadline) && Relieve())
     may_relieve_at_ = runtime_.Now() + kReliefPauseSeconds;
   is_looking_ = false;
 }
