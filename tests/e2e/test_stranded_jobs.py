@@ -197,7 +197,7 @@ def test_a_killed_local_job_goes_on_with_less_memory_and_outlasts_too_little(nea
     tables = ["--queries", job.inputs / "queries.parquet", "--base", job.inputs / "base.parquet"]
     command = ["join", *tables, "-k", 3, *APPROX, "--no-prune", "--out", job.out, *NIGHT]
     first = nearjoin.start(*command, "--threads", 1, "--memory", "2G", env=SLOW)
-    wait_until(lambda: list(job.out.glob("_nearjoin/queue/*")))
+    wait_until(lambda: list(job.out.glob("_nearjoin/queue/[!.]*")))
     first.kill()
     assert first.wait() < 0
     too_little = nearjoin.start(*command, "--threads", 1, "--memory", "100M", "--scratch-size", 0)
@@ -283,7 +283,7 @@ def test_the_rerun_of_a_killed_job_leaves_nothing_beside_its_file(
     tables = ["--queries", job.inputs / "queries.parquet", "--base", job.inputs / "base.parquet"]
     command = ["join", *tables, "-k", 3, *APPROX, "--no-prune", "--out", job.out, "--threads", 2]
     first = nearjoin.start(*command, "--memory", "2G", env=SLOW)
-    wait_until(lambda: list(job.outputs.glob(".*/queue/*")))
+    wait_until(lambda: list(job.outputs.glob(".*/queue/[!.]*")))
     first.kill()
     assert first.wait() < 0
     if meanwhile == "another job":

@@ -47,7 +47,10 @@ class Roster {
   // Whether it has heard from all expected workers, or has listened for so long that any others must be lost.
   bool complete() const { return (expected_ > 0 && alive_ >= expected_) || has_listened_; }
   // How many a successor should expect. 0 if it cannot tell yet.
-  uint32_t expected() const { return has_listened_ ? alive_ : expected_; }
+  uint32_t expected() const {
+    if (has_listened_) return alive_;
+    return expected_ > 0 ? std::max(expected_, alive_) : 0;
+  }
   uint32_t alive() const { return alive_; }
   std::vector<Machine> Machines(const std::function<bool(const Address&)>& counts = {}) const;
   // Whether that holds for the latest heartbeat of any living worker.

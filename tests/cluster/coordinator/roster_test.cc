@@ -38,6 +38,14 @@ TEST_F(RosterTest, TellsRepeatsFromRestarts) {
   EXPECT_EQ(roster.alive(), 1);
 }
 
+TEST_F(RosterTest, PassesOnNoFewerWorkersThanItHasHeard) {
+  Hear("a", 1, 1);
+  EXPECT_EQ(roster.expected(), 0);
+  roster.Expect(1);
+  Hear("b", 1, 1);
+  EXPECT_EQ(roster.expected(), 2);
+}
+
 TEST_F(RosterTest, NeverCountsAWorkerOfAnotherGeneration) {
   for (const uint32_t generation : {0U, kBuildGeneration + 1}) {
     const Address worker = std::to_string(generation);
