@@ -15,7 +15,7 @@ job which was then cancelled, interrupted or empty still decided them, so that s
 The second fix put off the planning of a job that was submitted behind one with other types. An independent test of that
 fix showed that a job still failed if a later one passed it, by priority or while it was interrupted. The revision took the
 place of that mechanism. A deposed leader may still decide on the parts of the earlier revision, so an outcome names the
-types of its parts. A job of an earlier version keeps its types: a further test showed that its revision escaped the upgrade's checks.
+types of its parts. An earlier version's plan is upgraded first: a further test showed that its revision escaped the upgrade's checks.
 
 **Test.** `tests/e2e/test_output_guards.py`.
 

@@ -1,6 +1,5 @@
 """Reaches the job's storage from this process: its output, and a temporary folder that both can use."""
 
-import configparser
 import os
 import re
 import subprocess
@@ -34,25 +33,35 @@ def open_url(url: str) -> tuple[fs.FileSystem, str]:
     return fs.S3FileSystem(**s3_settings()), url.removeprefix(S3_SCHEME)
 
 
+def _read_config(file: Path) -> dict[str, dict[str, str]]:
+    """As the program's SDK reads it. Unlike configparser, that ignores indentation and minds the case."""
+    sections: dict[str, dict[str, str]] = {}
+    title = service = ""
+    with suppress(OSError):
+        for line in file.read_text("utf-8-sig", "surrogateescape").splitlines():
+            if heading := re.match(r"\s*\[([^]]*)]", line):
+                title, service = " ".join(heading[1].split()), ""
+            elif setting := re.fullmatch(r"\s*(\w+)\s*=\s*(.*?)(?:\s+[#;].*|\s*)", line):
+                key, value = setting.groups()
+                if title.startswith("services ") and not value:
+                    service = f"{key}."
+                sections.setdefault(title, {})[service + key] = value
+    return sections
+
+
 def s3_settings() -> dict[str, str | None]:
     """Those that Arrow does not look up, as it does the keys and the region."""
     variable = os.environ.get
-    config = configparser.ConfigParser(strict=False, interpolation=None, inline_comment_prefixes=("#", ";"))
-    with suppress(OSError, configparser.Error):  # It keeps the lines that make sense.
-        file = Path(variable("AWS_CONFIG_FILE") or os.path.expanduser("~/.aws/config"))
-        # Lines before the first section would end the reading.
-        config.read_string("[none]\n" + file.read_text("utf-8-sig", "surrogateescape"))
-    sections = {" ".join(title.split()): dict(config[title]) for title in config}
+    sections = _read_config(Path(variable("AWS_CONFIG_FILE") or os.path.expanduser("~/.aws/config")))
     name = variable("AWS_DEFAULT_PROFILE") or variable("AWS_PROFILE") or "default"
     profile = {
         **sections.get("default" if name == "default" else "", {}),
         **sections.get(f"profile {name}", {}),
     }
-    for_s3 = sections.get(f"services {profile.get('services')}", {}).get("s3", "")
     endpoints = [
         variable("AWS_ENDPOINT_URL_S3"),
         variable("AWS_ENDPOINT_URL"),
-        *re.findall(r"endpoint_url\s*=\s*(\S+)", for_s3),
+        sections.get(f"services {profile.get('services')}", {}).get("s3.endpoint_url"),
         profile.get("endpoint_url"),
     ]
     switches = (

@@ -7,7 +7,6 @@
 #include "job/forecast.h"
 #include "job/ledger.h"
 #include "job/output.h"
-#include "plan/build.h"
 #include "plan/folders.h"
 
 namespace nearjoin {
@@ -23,16 +22,16 @@ bool Replan(Store& store, const Plan& plan, std::span<const Machine> machines, d
 
 bool Refit(Store& store, const Plan& plan, Pool& store_pool) {
   if (plan.partition_schema().empty() || plan.has_opening()) return false;
-  // A revision would pass for a plan of this version, and so escape the upgrade.
-  if (plan.format_version() != kBuildGeneration) return false;
   Plan revised = plan;
   const auto output = OpenOutput(store, revised, store_pool);
   try {
+    // Once stored, a revision passes for a plan of this version.
+    revised = UpgradePlan(plan);
     // Its commit will find that it is superseded, whatever its types.
     if (output->Pin().latest_submitted_us > plan.submitted_us()) return false;
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kUnavailable) throw;
-    return false;  // The commit judges whatever else has happened to the table.
+    return false;  // The start or the commit judges whatever else is wrong.
   }
   output->FitResult(revised);
   if (revised.partition_schema() == plan.partition_schema()) return false;

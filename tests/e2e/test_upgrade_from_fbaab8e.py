@@ -74,7 +74,10 @@ def test_approx_needs_no_lists_of_that_version(nearjoin, out, job):
     assert read_rows(Path(out)) == expected("items")
 
 
-def test_other_types_let_no_job_escape_the_upgrade(nearjoin, start_cluster, endless_tables, tmp_path):
+@pytest.mark.parametrize("invalid", ["skip", "fail"])
+def test_a_night_gets_other_types_and_does_not_escape_the_upgrade(
+    nearjoin, start_cluster, endless_tables, tmp_path, invalid
+):
     rows = pq.read_table("rows.parquet")
     pq.write_table(rows.set_column(0, "id", rows["id"].cast("int32")), "narrow.parquet")
     state = ["--threads", 1, "--state", tmp_path / "state"]
@@ -82,7 +85,7 @@ def test_other_types_let_no_job_escape_the_upgrade(nearjoin, start_cluster, endl
     nearjoin.run(
         "join", *endless_tables, "--out", "ahead", "--job-id", "ahead", "--detach", "--cluster", cluster.file
     )
-    night = ["join", "--base", "items", "--out", "nights", "--invalid", "skip", "--queries"]
+    night = ["join", "--base", "items", "--out", "nights", "--invalid", invalid, "--queries"]
     nearjoin.run(
         *night, "narrow.parquet", "--partition", "day=1", *NIGHT, "--detach", "--cluster", cluster.file
     )
@@ -93,7 +96,10 @@ def test_other_types_let_no_job_escape_the_upgrade(nearjoin, start_cluster, endl
 
     client = ["--cluster", start_cluster(1, *state).file]
     nearjoin.run("cancel", "ahead", *client)
-    assert "submit it again" in nearjoin.run("wait", "night", *client, code=INPUT).stderr
+    if invalid == "skip":
+        assert "submit it again" in nearjoin.run("wait", "night", *client, code=INPUT).stderr
+    else:
+        assert nearjoin.json("wait", "night", *client)["result_rows"] == 20 * len(rows)
 
 
 def test_queued_jobs_of_that_generation(nearjoin, start_cluster, endless_tables, tmp_path):

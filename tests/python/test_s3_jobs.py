@@ -84,19 +84,21 @@ def test_a_private_authority(private_server, monkeypatch, tmp_path, name, place)
     "config",
     [
         "[default]\nendpoint_url = URL\n[profile other]\nendpoint_url = WRONG",
-        "stray\n[ profile  default ]\n# Ours\nstray\nendpoint_url=URL # 100%\ns3 =\n  endpoint_url = WRONG",
-        "[default]\nendpoint_url = WRONG\nservices = ours\n[services ours]\ns3 =\n  endpoint_url = URL",
+        "[default]\n# Ours\nendpoint_url=URL # 100%\nENDPOINT_url = WRONG",
+        "[default]\nendpoint_url = WRONG\ns3 =\n  endpoint_url = URL\n    output = json",
+        "[default]\nendpoint_url = WRONG\nservices = ours\n"
+        "[services ours]\ns3 =\n  endpoint_url = URL\nsqs =\n  endpoint_url = WRONG",
     ],
 )
 def test_an_endpoint_in_the_config_file(server, monkeypatch, tmp_path, config):
     text = config.replace("URL", server.endpoint).replace("WRONG", f"http://127.0.0.1:{free_port()}")
     (tmp_path / "config").write_text(text)
     monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
-    result = nearjoin.join(QUERIES, BASE, out=f"{server.new_bucket()}/table")
+    bucket = server.new_bucket()
     monkeypatch.delenv("AWS_ENDPOINT_URL")
     monkeypatch.delenv("AWS_ENDPOINT_URL_S3")
     assert s3_settings()["endpoint_override"] == server.endpoint  # Before any request could go elsewhere.
-    assert_nearest(result)
+    assert_nearest(nearjoin.join(QUERIES, BASE, out=f"{bucket}/table"))
 
 
 def test_proxy_variables_are_not_used(server, monkeypatch):
