@@ -10,9 +10,14 @@
 After 10 s more it is taken off the workers, but only if another job can go and `--state` answers. 40 s outlasts the wait for a single bad worker.
 While the leader's call hangs, the job's tries come ever further apart, since each costs a thread.
 
-**Tests.** `SilentOutputTest`, `AJobWhosePartsCannotBeWrittenLetsOthersPass` and `AJobKeepsItsTurnWhenOnlyItsFirstWorkerHangs`
+An independent test of this fix showed three faults. Two jobs on a slow, sound store gave way to each other for ever. A job that had given way
+was never tried again while others kept coming. And the leader's own failing list of the parts did not count. Now a job's patience doubles each time it is
+taken off the workers, it does not give way to one that has just done so, and it regains its place after a while.
+
+**Tests.** `TwoJobsOnASlowStoreDoNotGiveWayToEachOtherForEver`, `AJobThatGaveWayGetsItsTurnAgainBeforeTheQueueIsEmpty`,
+`AJobWhosePartsCannotBeListedLetsOthersPass`, `SilentOutputTest`, `AJobWhosePartsCannotBeWrittenLetsOthersPass` and `AJobKeepsItsTurnWhenOnlyItsFirstWorkerHangs`
 in `tests/cluster/coordinator/coordinator_test.cc`.
 
-**Cost.** A job that gives way does its unfinished blocks again. Each time it is back on the workers, a new job may wait 40 s behind it.
+**Cost.** A job that gives way does its unfinished blocks again. Each time it is back on the workers, a new job may wait behind it: 40 s at first, and about twice as long each time.
 
 **Still open.** A job whose parts can never fit waits for room or a cancel. It does not fail with the figures, as one does whose parts fit and whose `.parquet` file does not.

@@ -126,7 +126,8 @@ bool JobQueue::WorkersAreAt(const Plan& plan) const {
 
 QueuedJob* JobQueue::Next() {
   const auto rank = [&](const QueuedJob& job) {
-    return std::tuple(job.shortage.has_value(), job.gives_way(), job.gives_way() ? job.tried_at : 0,
+    const bool is_behind = job.is_behind(runtime_.Now());
+    return std::tuple(job.shortage.has_value(), is_behind, is_behind ? job.tried_at : 0,
                       !WorkersAreAt(*job.plan), job.place());
   };
   std::vector<const QueuedJob*> held_up;

@@ -31,6 +31,7 @@ struct QueuedJob {
   // The lower goes first.
   auto place() const { return std::pair(-int64_t{plan->schedule().priority()}, plan->submitted_us()); }
   bool gives_way() const { return stuck_since || is_held_up; }
+  bool is_behind(double now) const { return gives_way() && now - tried_at < patience * kBehindSeconds; }
   void ForgetFaults();
 
   std::shared_ptr<const Plan> plan;
@@ -46,6 +47,8 @@ struct QueuedJob {
   // Its passing faults go on although the state folder answers. Jobs for other outputs then go first.
   bool is_held_up = false;
   double tried_at = 0;
+  // Doubles whenever it is taken off the workers for the store, which may only be slow. So it ends some time.
+  double patience = 1;
   double rests_until = 0;            // While a call to its output hangs, since each try would cost a thread.
   double asked_workers_at = 0;       // Whether they see its output.
   std::optional<Shortage> shortage;  // All other jobs go first.

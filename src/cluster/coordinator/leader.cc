@@ -183,14 +183,16 @@ void Leader::WatchStall(QueuedJob& job) {
   if (scheduler_) cause = CauseOfStall(job, cause);
   if (cause.empty()) return;
   queue_.NoteFault(job, Error(ErrorKind::kUnavailable, cause));
-  if (!job.is_held_up || queue_.Next() == nullptr) return;
+  if (!job.is_held_up) return;
+  if (const QueuedJob* next = queue_.Next(); next == nullptr || (scheduler_ && next->is_behind(now))) return;
+  if (scheduler_) job.patience *= 2;
   note_(std::format("job {} waits for the store, and lets others go first", job.id()));
   if (hangs) job.rests_until = now + silent.front().seconds;
   Interrupt(job);
 }
 
 std::string Leader::CauseOfStall(QueuedJob& job, const std::string& own_silence) {
-  std::string cause = own_silence;
+  std::string cause = own_silence.empty() ? scheduler_->RecentTrouble() : own_silence;
   const bool is_any_at_work = roster_.Any([&](const Heartbeat& latest) {
     if (latest.run_id() != job.plan->run_id() || latest.running().empty()) return false;
     const std::string& wait = latest.store_wait().complaint();
@@ -205,7 +207,7 @@ std::string Leader::CauseOfStall(QueuedJob& job, const std::string& own_silence)
     job.ForgetFaults();
   }
   if (!cause.empty()) stall_.seconds += kTickSeconds;
-  return stall_.seconds > kStalledSeconds ? cause : "";
+  return stall_.seconds > job.patience * kStalledSeconds ? cause : "";
 }
 
 void Leader::WatchShortage(QueuedJob& job) {

@@ -484,7 +484,7 @@ JobStatus Scheduler::Status() const {
   Counters& counters = *report.mutable_counters();
   if (placement_) counters.set_stripes_reloaded(counters.stripes_reloaded() + placement_->reloads());
   counters.set_tasks_redone(counters.tasks_redone() + board_.repeats());
-  if (!trouble_.empty() && now - trouble_at_ < kReportedSeconds) {
+  if (!RecentTrouble().empty()) {
     SetWaitingForStore(status, trouble_);
   } else if (LacksWorkers()) {
     SetWaitingForWorkers(status, plan_);

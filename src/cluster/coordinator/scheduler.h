@@ -40,6 +40,10 @@ class Scheduler {
   RouteLog& routes() { return routes_.log(); }
   void FillOrders(const Address& worker, Orders& orders);
   JobStatus Status() const;
+  // Its own or a worker's, with the store. Empty if there is none.
+  std::string RecentTrouble() const {
+    return runtime_.Now() - trouble_at_ < kReportedSeconds ? trouble_ : "";
+  }
   double SecondsLeft() const { return meter_.SecondsLeft(); }
   bool LacksWorkers() const { return !proposal_ && !board_.done() && crew_.IsShort(runtime_.Now()); }
   std::vector<Machine> SoundMachines() const { return crew_.SoundMachines(runtime_.Now()); }

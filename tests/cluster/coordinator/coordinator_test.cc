@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include <deque>
+
 #include "cluster/nodes.h"
 #include "job/ledger.h"
 #include "plan/folders.h"
@@ -319,6 +321,54 @@ TEST_F(CoordinatorTest, AJobWhosePartsCannotBeWrittenLetsOthersPass) {
   EXPECT_TRUE(auditor.Published(later.id));
   EXPECT_FALSE(auditor.Published(job.id));
   for (const Address& worker : workers) world.at(worker).defects.down.clear();
+  EXPECT_TRUE(CommitsWithin(40));
+}
+
+TEST_F(CoordinatorTest, TwoJobsOnASlowStoreDoNotGiveWayToEachOtherForEver) {
+  world.around_write = [this](const Address& writer, const std::string& url) {
+    if (workers.contains(writer) && url.ends_with(".pq")) world.at(writer).process->Sleep(100);
+  };
+  Submit();
+  Submit(later, "/other");
+  world.timeline.RunFor(900);
+  EXPECT_TRUE(auditor.Published(job.id));
+  EXPECT_TRUE(auditor.Published(later.id));
+}
+
+TEST_F(CoordinatorTest, AJobThatGaveWayGetsItsTurnAgainBeforeTheQueueIsEmpty) {
+  world.weather.compute_seconds = 5;
+  Submit();
+  RunUntilAccepted();
+  const Plan plan = Ledger(world.store, kStateUrl).ReadPlan(job.id).value();
+  for (const Address& worker : workers)
+    world.at(worker).defects.down = PartRoot(plan) + "/" + PartFolder(plan);
+  std::deque<Job> others;
+  for (int number = 0; number < 40; ++number) {
+    others.push_back({.id = std::format("other{}", number)});
+    Submit(others.back(), "/" + others.back().id);
+  }
+  const auto published = [&] {
+    return std::ranges::count_if(others,
+                                 [&](const Job& other) { return auditor.Published(other.id).has_value(); });
+  };
+  EXPECT_TRUE(world.timeline.RunUntil(world.timeline.now() + 200, [&] { return published() > 0; }));
+  for (const Address& worker : workers) world.at(worker).defects.down.clear();
+  EXPECT_TRUE(CommitsWithin(3000));
+  EXPECT_LT(published(), std::ssize(others));
+  world.CrashAll();  // They point to `others`.
+}
+
+TEST_F(CoordinatorTest, AJobWhosePartsCannotBeListedLetsOthersPass) {
+  world.Crash("second");
+  world.weather.compute_seconds = 1;
+  Submit();
+  RunUntilAccepted();
+  const Plan plan = Ledger(world.store, kStateUrl).ReadPlan(job.id).value();
+  world.at("first").defects.down = PartRoot(plan) + "/" + PartFolder(plan);
+  Submit(later, "/other");
+  world.timeline.RunFor(90);
+  EXPECT_TRUE(auditor.Published(later.id));
+  world.at("first").defects.down.clear();
   EXPECT_TRUE(CommitsWithin(40));
 }
 
