@@ -288,6 +288,10 @@ class SnapshotOpener {
       if (column < 0) attribute_bytes += rows * (sizeof(int64_t) + 1);
       if (column >= 0 && is_id && !columns_.vector.empty()) HeldIdType(*schema.field(column), file.url());
     }
+    for (const std::string& name : filter_.columns) {
+      if (const int column = snapshot_.filters_rows() ? opened.Find(name) : -1; column >= 0)
+        request.filter_columns.push_back(column);
+    }
 
     const Survey survey = opened.reader().TakeSurvey(request);
     facts.mutable_lengths()->insert(survey.lengths.begin(), survey.lengths.end());

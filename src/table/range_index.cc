@@ -23,6 +23,7 @@ class IndexedFile : public FileReader {
   Survey TakeSurvey(const SurveyRequest& request) override {
     SurveyRequest stored = request;
     const uint64_t uses = std::erase(stored.attribute_columns, index_column_);
+    std::erase(stored.filter_columns, index_column_);
     Survey survey = file_->TakeSurvey(stored);
     survey.attribute_bytes += uses * rows() * sizeof(int64_t);
     return survey;

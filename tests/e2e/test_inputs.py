@@ -139,6 +139,9 @@ def test_pandas_indexes(join, tmp_path):
     frame.to_parquet(tmp_path / "base")
     assert pq.read_schema(tmp_path / "base").names == ["vector"]
     assert join(tmp_path / "base").rows == brute_force(QUERIES, BASE, K)
+    assert join(tmp_path / "base", "--base-where", "id >= 1300").rows == brute_force(
+        QUERIES, BASE.slice(100), K
+    )
 
     frame.set_axis(NAMED["id"].to_pylist()).to_parquet(tmp_path / "base")
     assert "__index_level_0__" in join(tmp_path / "base", code=INPUT).stderr

@@ -68,6 +68,14 @@ def test_duckdbs_pages_of_evenly_long_text(nearjoin, tmp_path, mebibytes):
     assert result["base_text"] == base["text"].take(result["base_id"])
 
 
+def test_duckdbs_pages_of_text_that_only_the_filter_reads(nearjoin, tmp_path):
+    base = make_table(noise(200_000, 64), text=texts(np.full(200_000, 500)))
+    duckdb.connect(config={"threads": 1}).from_arrow(base).write_parquet(str(tmp_path / "base.parquet"))
+    queries = make_table(noise(5, 64, seed=1))
+    run_within(nearjoin, 210, *join_of(tmp_path, queries=queries), "--base-where", "text >= '000001'")
+    assert_exact(tmp_path, base.slice(10_000), queries)
+
+
 @pytest.mark.parametrize("version", ["1.0", "2.0"])
 @pytest.mark.parametrize("compression", ["none", "zstd"])
 def test_large_pages_of_text_are_read_in_parts_with_their_nulls(nearjoin, tmp_path, version, compression):

@@ -26,9 +26,10 @@ inline constexpr uint64_t kUsualDecodingBytes = 8 * kMiB;
 struct SurveyRequest {
   int vector_column = -1;  // -1: the file has none.
   std::vector<int> attribute_columns;
-  int id_column = -1;            // Any one of those.
-  std::vector<RowRange> unread;  // Ascending. The groups of BoundsOf that begin in these take no memory.
-  uint64_t spacing_bytes = 0;    // The least distance between cuts or seek points, which keeps a plan small.
+  int id_column = -1;               // Any one of those.
+  std::vector<int> filter_columns;  // Their values are not kept, so only their pages count.
+  std::vector<RowRange> unread;     // Ascending. The groups of BoundsOf that begin in these take no memory.
+  uint64_t spacing_bytes = 0;  // The least distance between cuts or seek points, which keeps a plan small.
 };
 
 struct Survey {

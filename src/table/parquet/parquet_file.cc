@@ -56,16 +56,20 @@ class ParquetFile : public FileReader {
     Survey survey{.decoding_bytes = footer_.unusual_bytes()};
     auto unread = request.unread.begin();
     std::tuple<uint64_t, int, int> largest_column_pages;
+    const auto note_pages = [&](int column, int group) {
+      for (const int leaf : LeavesOf(manifest_.schema_fields[column]))
+        largest_column_pages =
+            std::max(largest_column_pages, std::tuple(MeanPageBytes(group, leaf), group, leaf));
+    };
     ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t /*count*/) {
       const uint64_t start = group_starts_[group];
       while (unread != request.unread.end() && unread->first() + unread->count() <= start) ++unread;
       if (unread != request.unread.end() && unread->first() <= start) return;
       for (const int column : request.attribute_columns) {
         survey.AddAttribute(request, column, MemoryOf(column, group));
-        for (const int leaf : LeavesOf(manifest_.schema_fields[column]))
-          largest_column_pages =
-              std::max(largest_column_pages, std::tuple(MeanPageBytes(group, leaf), group, leaf));
+        note_pages(column, group);
       }
+      for (const int column : request.filter_columns) note_pages(column, group);
     });
     if (const auto [bytes, group, leaf] = largest_column_pages; bytes > kUsualDecodingBytes)
       survey.column_page_bytes = Chunk(group, leaf, false).DecodingBytes(/*is_vector=*/false);
