@@ -8,6 +8,8 @@ import pytest
 from harness import wait_until
 
 needs_mounts = pytest.mark.skipif(not defects.CAN_MOUNT, reason="only root can give a node its own mounts")
+# Who is blamed depends on the order of events, so one attempt may miss a mistake.
+three_times = pytest.mark.parametrize("attempt", range(3))
 
 
 def npy_tables(folder, query_rows, base_rows):
@@ -43,7 +45,8 @@ def named(status):
 
 
 @needs_mounts
-def test_a_worker_that_loses_the_state_folder_between_passes_fails_no_job(start_cluster, tmp_path):
+@three_times
+def test_a_worker_that_loses_the_state_folder_between_passes_fails_no_job(start_cluster, tmp_path, attempt):
     cluster = start_cluster(4, "--threads", 1, "--memory", "1G")
     # Single tasks go to the lowest address.
     bad = min(cluster.workers, key=address_of)
@@ -57,7 +60,8 @@ def test_a_worker_that_loses_the_state_folder_between_passes_fails_no_job(start_
     assert set(named(status)) <= {address_of(bad)}
 
 
-def test_no_worker_sits_out_when_all_have_equally_slow_scratch(start_cluster, tmp_path):
+@three_times
+def test_no_worker_sits_out_when_all_have_equally_slow_scratch(start_cluster, tmp_path, attempt):
     scratch = tmp_path / "scratch"
     scratch.mkdir()
     cluster = start_cluster(4, "--threads", 1, "--memory", "300M", "--scratch", scratch)
