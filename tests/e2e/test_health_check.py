@@ -28,5 +28,5 @@ def test_the_health_check_answers_beside_idle_connections(start_cluster, idle_si
         idle = [connect() for _ in range(200 if idle_since == "it connected" else 0)]
         for _ in range(200 - len(idle)):
             assert health(connect()) == 200
-        assert health(connect()) == 200
+        assert [health(connect()) for _ in range(3)] == [200] * 3
         assert all(health(connection) == 200 for connection in idle)
