@@ -327,7 +327,11 @@ def test_a_job_whose_output_is_silent_can_be_cancelled(
             minio.resume()
 
 
-def test_a_job_of_too_many_tasks_is_refused(nearjoin, tmp_path):
-    job = ["explain", *npy_tables(tmp_path, 1_000_000, 300, 4), "-k", 1, "--passes", 64]
-    assert "the limit is 2000000" in nearjoin.run(*job, "--block-rows", 1, code=USAGE).stderr
-    nearjoin.run(*job, "--block-rows", 1000)
+def test_a_job_of_too_many_tasks_is_refused(nearjoin, start_cluster, tmp_path):
+    job = [*npy_tables(tmp_path, 1_000_000, 300, 4), "-k", 1, "--passes", 64]
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G")
+    submission = ["join", *job, "--out", tmp_path / "out", *NIGHT, "--cluster", cluster.file, "--detach"]
+    for command in (["explain", *job], submission):
+        assert "the limit is 2000000" in nearjoin.run(*command, "--block-rows", 1, code=USAGE).stderr
+    nearjoin.run("status", "night", "--cluster", cluster.file, code=USAGE)
+    nearjoin.run("explain", *job, "--block-rows", 1000)
