@@ -152,9 +152,11 @@ def test_only_join_takes_tables_in_memory(tmp_path):
 
 # Each table has 512 MB of vectors.
 LARGE_VALUES, PIECES = 128_000_000, 100
+# By dims: the join's memory, and the rows in each batch of a stream.
+SIZES = {128: ("300M", 4000), 3072: ("500M", 400)}
 OPENERS = {
     "stream": "file = pq.ParquetFile('rows/0.parquet', pre_buffer=False)\n"
-    "base = pa.RecordBatchReader.from_batches(file.schema_arrow, file.iter_batches(400))",
+    "base = pa.RecordBatchReader.from_batches(file.schema_arrow, file.iter_batches(batch_rows))",
     "dataset": "import pyarrow.dataset\nbase = pa.dataset.dataset('rows')",
     "union": "import pyarrow.dataset\nbase = pa.dataset.dataset([pa.dataset.dataset('rows')])",
     "polars": "import polars\nbase = polars.scan_parquet('rows')",
@@ -168,12 +170,12 @@ OPENERS = {
 PRINT_GROWTH = """
 peak = lambda: int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) // 1024
 before = peak()
-rows = nearjoin.join(numpy.ones((1, {dims})), base, memory="500M", threads=2).report["base_rows"]
+rows = nearjoin.join(numpy.ones((1, {dims})), base, memory=memory, threads=2).report["base_rows"]
 print(rows, peak() - before)
 """
 
 
-@pytest.fixture(scope="module", params=[128, 3072])
+@pytest.fixture(scope="module", params=SIZES)
 def dims(request):
     return request.param
 
@@ -199,7 +201,8 @@ def large_tables(tmp_path_factory, dims):
 def growth_in_a_join(folder, opener, dims):
     """Of Python's memory, in MB."""
     imports = "import numpy, nearjoin, pyarrow as pa, pyarrow.parquet as pq"
-    script = "\n".join([imports, opener, PRINT_GROWTH.format(dims=dims)])
+    sizes = f"memory, batch_rows = {SIZES[dims]}"
+    script = "\n".join([imports, sizes, opener, PRINT_GROWTH.format(dims=dims)])
     printed = subprocess.check_output([sys.executable, "-c", script], cwd=folder)
     rows, growth = map(int, printed.split()[-2:])  # After any progress bar of DuckDB's.
     if rows != LARGE_VALUES // PIECES // dims * PIECES:
