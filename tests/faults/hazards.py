@@ -107,7 +107,7 @@ def lose_records(cluster: Cluster, site: Site, seed: int) -> None:
     """
     rng = random.Random(f"{seed} records")
     outs = {job.out for job, _ in site.jobs if not is_one_file(job.out)}
-    published = {job_id for out in outs for job_id in storage.jobs_by_version(out)}
+    published = {job_id for out in outs for job_id in storage.history_of(out).jobs}
     jobs = [job for job, _ in site.jobs if job.on_cluster and job.id in published]
     for node in cluster.coordinators:
         cluster.kill(node)

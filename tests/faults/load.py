@@ -12,7 +12,7 @@ from tests.e2e.harness import Nearjoin
 from tests.faults import storage
 from tests.faults.clients import FINISH_SECONDS, Client, Site
 from tests.faults.recipes import Tables, make_recipes
-from tests.faults.record import History, Recorder, is_one_file
+from tests.faults.record import Recorder, is_one_file
 from tests.faults.references import make_references
 
 CLIENTS, READERS = 4, 2
@@ -63,7 +63,7 @@ def audit(site: Site) -> None:
         site.read_back(out, None)
         if is_one_file(out):
             continue
-        history = History(out, storage.once_reachable(partial(storage.jobs_by_version, out), FINISH_SECONDS))
+        history = storage.once_reachable(partial(storage.history_of, out), FINISH_SECONDS)
         site.recorder.add(history)
         if out in (site.shared_out, site.partitioned_out):
             for version in range(len(history.jobs)):

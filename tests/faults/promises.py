@@ -199,6 +199,18 @@ def each_committed_job_is_one_version(evidence: Evidence) -> Checks:
         )
 
 
+def each_version_without_a_job_has_a_cause(evidence: Evidence) -> Checks:
+    """A job that did not commit may be withdrawn once. Each refresh that hides rows needs one property."""
+    committed = {job.id for job, _ in evidence.ended("committed")}
+    for history in evidence.record.all(History):
+        jobs = [job for job in evidence.jobs.values() if job.out == history.out]
+        unexplained = Counter(history.withdrawn) - Counter({job.id for job in jobs} - committed)
+        yield not unexplained, f"{history.out} withdraws {list(unexplained)} without cause"
+        changes = history.jobs.count(NO_JOB) - len(history.withdrawn)
+        allowed = sum(evidence.references[job.recipe].hides_rows for job in jobs)
+        yield changes <= allowed, f"{history.out} has {changes} changes of properties, not {allowed}"
+
+
 def an_older_job_never_replaces_a_newer(evidence: Evidence) -> Checks:
     for job in {(job.out, job.partition): job for job in evidence.jobs.values()}.values():
         for older, newer in pairwise([] if is_one_file(job.out) else evidence.submitted(job)):
@@ -310,6 +322,7 @@ PROMISES: list[Callable[[Evidence], Checks]] = [
     one_file_is_whole_and_never_older,
     commits_are_visible_and_last,
     each_committed_job_is_one_version,
+    each_version_without_a_job_has_a_cause,
     an_older_job_never_replaces_a_newer,
     one_id_is_one_job_with_one_outcome,
     accepted_jobs_are_never_forgotten,

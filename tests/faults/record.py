@@ -9,9 +9,9 @@ from typing import Any, TypeVar
 FORMAT_VERSION = 1
 RECORD_NAME = "record.jsonl"
 PATIENCE_SECONDS = 60
+"""How long each client is told to wait for a leader."""
 NO_JOB = ""
 """In a history, a version that must change no rows: a failed job's withdrawal, or a new table property."""
-"""How long each client is told to wait for a leader."""
 KILL_STORE, PAUSE_STORE, STORE_RETURNS = "kill store", "pause store", "store returns"
 STORE_IS_SLOW = "slow store"
 STATE_READ_ONLY, STATE_WRITABLE = "state turns read-only", "state takes writes again"
@@ -37,6 +37,7 @@ class Reference:
     digest: str
     flaws: list[str]
     bytes_read: int = 0
+    hides_rows: bool = False
 
 
 @dataclass
@@ -94,6 +95,8 @@ class History:
 
     out: str
     jobs: list[str]
+    withdrawn: list[str] = field(default_factory=list)
+    """The job that each withdrawal names. The other versions without a job set a table property."""
 
 
 @dataclass

@@ -71,7 +71,16 @@ def make_references(nearjoin: Nearjoin, tables: Tables, recipes: dict[str, Recip
             report = nearjoin.json(*recipe.with_index(index).arguments(out), "--threads", 1)
             result = storage.rows_of(storage.open_table(out))
             flaws = list(FIND_FLAWS[recipe.method](recipe, *tables.of(recipe), result))
+            # Only --approx leaves the program a choice: it joins exactly where that is quicker.
+            if recipe.method != "approx" and report["method"] != recipe.method:
+                flaws.insert(0, f"the method is {report['method']}, not {recipe.method}")
             digest = storage.digest(result)
             yield Reference(
-                name, report["method"], result.num_rows, digest, flaws[:FLAWS_KEPT], report["bytes_read"]
+                name,
+                report["method"],
+                result.num_rows,
+                digest,
+                flaws[:FLAWS_KEPT],
+                report["bytes_read"],
+                recipe.hides_rows,
             )

@@ -17,7 +17,7 @@ from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError, TableNotFoundError
 
 from tests.e2e.oracle import live_rows
-from tests.faults.record import NO_JOB, Read, digest_of_partitions, is_one_file
+from tests.faults.record import NO_JOB, History, Read, digest_of_partitions, is_one_file
 
 Row = tuple[Any, ...]
 Result = TypeVar("Result")
@@ -79,7 +79,10 @@ def open_table(url: str, version: int | None = None) -> DeltaTable:
 
 
 def allow_deletion_vectors(url: str) -> None:
-    open_table(url).alter.set_table_properties({"delta.enableDeletionVectors": "true"})
+    """Adds one version, even if it is repeated because the store's answer was lost."""
+    table, name = open_table(url), "delta.enableDeletionVectors"
+    if table.metadata().configuration.get(name) != "true":
+        table.alter.set_table_properties({name: "true"})
 
 
 def rows_of(delta: DeltaTable) -> pa.Table:
@@ -149,15 +152,20 @@ def _read(url: str, version: int | None) -> Read:
     return result
 
 
-def jobs_by_version(url: str) -> list[str]:
+def history_of(url: str) -> History:
+    def job_of(run: str) -> str:
+        """The log names a job by its id and a random suffix."""
+        return run.rpartition("-")[0]
+
     try:
         commits = sorted(open_table(url).history(), key=lambda commit: commit["version"])
     except TableNotFoundError:
-        return []
-    # The log names a job by its id and a random suffix.
-    return [
+        commits = []
+    jobs = [
         NO_JOB
         if commit["operation"] in ("WITHDRAW", "SET TBLPROPERTIES")
-        else commit["nearjoinJobId"].rpartition("-")[0]
+        else job_of(commit["nearjoinJobId"])
         for commit in commits
     ]
+    withdrawals = (commit for commit in commits if commit["operation"] == "WITHDRAW")
+    return History(url, jobs, [job_of(commit["operationParameters"]["job"]) for commit in withdrawals])

@@ -33,7 +33,7 @@ def call(command, job, at, exit_code, state, **reply):
 def sound_events():
     """Job a is superseded, b and c commit, d is cancelled, and e loses its input.
 
-    Jobs p, q and r each replace a partition, and x and y write one file.
+    Jobs p, q and r each replace a partition, s is withdrawn, and x and y write one file.
     """
     named = {"exit_code": 3, "message": "base/0.parquet was changed"}
     return {
@@ -77,7 +77,9 @@ def sound_events():
         "p read": record.Read(DAYS, False, 25, 26, 1, 20, "1:other rows,2:plain rows"),
         "r read": record.Read(DAYS, False, 25, 26, 2, 20, "1:plain rows,2:plain rows"),
         "withdrawal read": record.Read(DAYS, False, 25, 26, 3, 20, "1:plain rows,2:plain rows"),
-        "days": record.History(DAYS, ["q", "p", "r", record.NO_JOB]),
+        "s": record.Job("s", "plain", DAYS, partition="1"),
+        "s cancel": call("cancel", "s", 24, 0, "cancelled"),
+        "days": record.History(DAYS, ["q", "p", "r", record.NO_JOB], ["s"]),
         **{job: record.Job(job, recipe, FILE) for job, recipe in (("x", "plain"), ("y", "options"))},
         "x ends": call("join", "x", 30, 0, "committed", version=None),
         "x read": record.Read(FILE, True, 32, 33, None, 10, "plain rows"),
@@ -133,6 +135,12 @@ DOCTORED = {
     ],
     "each_committed_job_is_one_version": [
         change("history", jobs=jobs) for jobs in (["b"], ["b", "c", "c"], ["b", "c", "d"], ["b", "c", "z"])
+    ],
+    "each_version_without_a_job_has_a_cause": [
+        change("days", withdrawn=["r"]),
+        change("days", withdrawn=["d"]),
+        change("days", withdrawn=[]),
+        change("days", jobs=["q", "p", "r", record.NO_JOB, record.NO_JOB], withdrawn=["s", "s"]),
     ],
     "an_older_job_never_replaces_a_newer": [
         answer("c ends", submitted_us=1),

@@ -22,10 +22,13 @@ std::string FirstDifference(const std::vector<Match>& found, const std::vector<M
                      want == wanted.end() ? "nothing" : want->ToString());
 }
 
-// It has no other action, so it changes no rows.
-bool IsWithdrawal(const std::string& entry) {
+// The job that an entry withdraws. Such an entry has no other action, so it changes no rows.
+std::optional<std::string> WithdrawnJob(const std::string& entry) {
   auto action = nlohmann::json::parse(entry, nullptr, false);
-  return action.is_object() && action.size() == 1 && action["commitInfo"]["operation"] == "WITHDRAW";
+  if (!action.is_object() || action.size() != 1 || action["commitInfo"]["operation"] != "WITHDRAW")
+    return std::nullopt;
+  const std::string run_id = action["commitInfo"]["operationParameters"]["job"];
+  return run_id.substr(0, run_id.rfind('-'));
 }
 
 }  // namespace
@@ -110,7 +113,13 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
   std::set<std::string> changed_partitions;
   bool removes_rows = false;
   const std::string entry = world_.store.Get(entry_url).value();
-  if (IsWithdrawal(entry)) return output.publishers.push_back("");
+  if (const auto withdrawn = WithdrawnJob(entry)) {
+    Record& job = jobs_.at(*withdrawn);
+    if (job.out != out) world_.Fail(std::format("{} is withdrawn from another's output", *withdrawn));
+    if (job.version) world_.Fail(std::format("{} is withdrawn after it was published", *withdrawn));
+    if (std::exchange(job.withdrawn, true)) world_.Fail(std::format("{} is withdrawn twice", *withdrawn));
+    return output.publishers.push_back("");
+  }
   std::istringstream lines(entry);
   for (std::string line; std::getline(lines, line);) {
     const auto action = nlohmann::json::parse(line);
@@ -152,6 +161,7 @@ void Auditor::CheckVersion(const std::string& out, const std::string& entry_url)
   if (removes_rows && job.empty_inputs > 0 && job.empty_inputs == job.answers.size())
     world_.Fail(std::format("{} replaces rows, although an input is empty", job_id));
   if (job.version) world_.Fail(std::format("{} has a second version", job_id));
+  if (job.withdrawn) world_.Fail(std::format("{} is published after it was withdrawn", job_id));
   if (job.ending) world_.Fail(std::format("{} is published after its end was reported", job_id));
   for (const std::string& replaced : output.publishers) {
     if (!replaced.empty() && jobs_.at(replaced).partition == job.partition &&

@@ -75,6 +75,7 @@ class Auditor {
     bool accepted = false;
     bool refused = false;
     bool cancel_sent = false;
+    bool withdrawn = false;
     bool may_fail = false;
     bool has_ending = false;
     std::set<JobStatus::State> stored_states;  // Those of its outcome and its ending.
