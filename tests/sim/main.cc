@@ -58,7 +58,7 @@ int Measure(const Scale& scale, const std::string& only) {
   for (auto& [name, blow, share, run] : trials) {
     if (blow == Blow::kKillQuarter || blow == Blow::kSilenceQuarter)
       run.failure = CheckLostQuarter(scale, run);
-    if (blow == Blow::kStopQuarter) run.failure = CheckGracefulStop(scale, run);
+    if (blow == Blow::kStopQuarter) run.failure = CheckGracefulStop(run);
   }
   std::cout << std::format(
       "{} stripes of {} in {} copies, blocks of {}, tiles of {:.0f} ms\n"

@@ -101,12 +101,7 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
     scoring = *FindStep(plan, Step::SCORE);
   });
   std::map<TaskId, std::set<Address>> owners;
-  std::map<uint64_t, std::set<Address>> holders;  // Those that got each tile.
   world.on_delivery = [&](const Machine& to, const Message& message) {
-    if (message.peer().has_tile()) holders[message.peer().tile().key().visit()].insert(to.address);
-    // An owner withdraws a tile from a holder only if that still has it when another has answered.
-    if (const auto tile = holders.find(message.peer().withdraw().visit()); tile != holders.end())
-      figures.tiles_overtaken += tile->second.size() > 1 && tile->second.erase(to.address) > 0 ? 1 : 0;
     if (message.peer().has_question()) stand_in.NoteQuestion(message.peer().question());
     for (const Task& task : message.orders().tasks()) {
       if (task.step() >= scoring) owners[TaskId::Of(task)].insert(to.address);
@@ -171,12 +166,10 @@ std::string CheckLostQuarter(const Scale& scale, const Figures& figures) {
   return figures.counters.workers_lost() > scale.workers / 4 ? "a sound worker is lost" : "";
 }
 
-std::string CheckGracefulStop(const Scale& scale, const Figures& stopped) {
+std::string CheckGracefulStop(const Figures& stopped) {
   if (!stopped.failure.empty()) return stopped.failure;
   if (stopped.blocks_redone > 0) return "a graceful stop loses blocks";
-  if (stopped.counters.tiles_redone() > stopped.tiles_overtaken) return "a graceful stop loses tiles";
-  // The others have more to do, so a tile may be late by chance, but not one for each worker that stops.
-  return stopped.tiles_overtaken >= std::max(2U, scale.workers / 4) ? "a graceful stop holds up tiles" : "";
+  return stopped.counters.tiles_redone() > 0 ? "a graceful stop loses tiles" : "";
 }
 
 }  // namespace nearjoin::sim

@@ -54,8 +54,7 @@ struct Figures {
   double shipped_bytes = 0;  // Between machines, at their real sizes.
   double store_bytes = 0;
   uint64_t slow_downs = 0;
-  uint64_t blocks_redone = 0;    // The counters include reads that were redone.
-  uint64_t tiles_overtaken = 0;  // Sent again for being late, while the first holder still had them.
+  uint64_t blocks_redone = 0;  // The counters include reads that were redone.
   int sat_out = 0;
   Counters counters;
 };
@@ -68,6 +67,6 @@ Figures RunWithSlowStore(Scale scale);
 // Empty if the leader stayed, lost just that quarter, and had no other worker sit out.
 std::string CheckLostQuarter(const Scale& scale, const Figures& figures);
 // Empty if workers that were asked to stop left no scoring to be done again.
-std::string CheckGracefulStop(const Scale& scale, const Figures& stopped);
+std::string CheckGracefulStop(const Figures& stopped);
 
 }  // namespace nearjoin::sim

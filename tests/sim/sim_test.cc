@@ -100,7 +100,7 @@ TEST_F(Simulator, ASlowStoreAndAGracefulStopCauseNoMoreScoring) {
                     .store_bytes_per_second = 450e6,
                     .store_requests = 4800};
   EXPECT_EQ(RunWithSlowStore(scale).failure, "");
-  EXPECT_EQ(CheckGracefulStop(scale, RunAtScale(scale, Blow::kStopQuarter, 0.5)), "");
+  EXPECT_EQ(CheckGracefulStop(RunAtScale(scale, Blow::kStopQuarter, 0.5)), "");
 }
 
 }  // namespace
