@@ -77,7 +77,11 @@ void Peers::NotePong(const Address& peer) {
 }
 
 void Peers::CheckLinks(bool is_on) {
-  if (!is_on) return witnesses_.clear();
+  checks_links_ = is_on;
+  is_on ? ChooseWitnesses() : witnesses_.clear();
+}
+
+void Peers::ChooseWitnesses() {
   if (!witnesses_.empty()) return;
   checked_seconds_ = 0;
   witnesses_ = routes().workers();
@@ -90,6 +94,8 @@ void Peers::CheckLinks(bool is_on) {
 void Peers::Tick() {
   checked_seconds_ += kTickSeconds;
   std::erase_if(witnesses_, [&](const Address& peer) { return !routes().TakesPart(peer); });
+  // A new leader's routes may come after its orders, which it does not repeat.
+  if (checks_links_) ChooseWitnesses();
   for (const Address& peer : witnesses_) Ping(peer);
   std::erase_if(quiet_ticks_, [&](const auto& quiet) {
     return runtime_.SilentFor(quiet.first) < kQuietSeconds || !routes().TakesPart(quiet.first);

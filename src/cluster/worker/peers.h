@@ -53,6 +53,8 @@ class Peers {
   };
 
   void Ping(const Address& peer);
+  // Begins a check of the links, unless one is under way.
+  void ChooseWitnesses();
   // Since the first ping that the peer has left unanswered. 0 if there is none.
   double UnansweredSeconds(const Address& peer) const;
   bool IsUnreachable(const Address& peer) const;
@@ -63,6 +65,7 @@ class Peers {
   std::map<Address, Contact> contacts_;
   std::map<Address, int> quiet_ticks_;  // Ticks leave out the worker's own pauses.
   std::vector<Address> witnesses_;      // That sample.
+  bool checks_links_ = false;
   double checked_seconds_ = 0;
   uint64_t bytes_shipped_ = 0;
 };
