@@ -39,6 +39,8 @@ class Crew {
   // It is one end of a broken link, so it should find out whom else it reaches.
   bool ChecksLinks(const Address& worker) const { return link_ends_.contains(worker); }
 
+  // It takes part, and nothing is known to hold it up.
+  bool IsWorking(const Address& worker, double now) const;
   // Whether the members are too few to finish the job.
   bool IsShort(double now) const;
   // The living workers that have neither failed nor are in trouble, however small they are.
@@ -102,8 +104,6 @@ class Crew {
   // Nothing while that is not known.
   const Address* CutOffEnd(const Link& link, double seconds) const;
   void SuspendBadlyLinked(double now, size_t most);
-  // It takes part, and nothing is known to hold it up.
-  bool IsWorking(const Address& worker, double now) const;
 
   const Plan& plan_;
   const Roster& roster_;

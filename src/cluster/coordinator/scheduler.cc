@@ -334,13 +334,16 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
 }
 
 // A crew that is too small may have no room for a task that failed, and only another try can tell whether the
-// job is at fault.
+// job is at fault. The room of a member that is held up is of no use for that.
 std::vector<TaskId> Scheduler::Trials() const {
   std::vector<TaskId> tasks;
-  if (crew_.members().size() >= plan_.layout().fewest_workers()) return tasks;
   for (const auto& [task, setbacks] : suspects_.tasks()) {
     if (setbacks.failures > 0) tasks.push_back(task);
   }
+  if (tasks.empty()) return tasks;
+  const auto working = std::ranges::count_if(
+      crew_.members(), [&](const Address& worker) { return crew_.IsWorking(worker, runtime_.Now()); });
+  if (std::cmp_greater_equal(working, plan_.layout().fewest_workers())) tasks.clear();
   return tasks;
 }
 

@@ -275,6 +275,38 @@ TEST_F(SchedulerTest, AFullWorkerTriesAFailedTaskOnlyIfTheCrewIsTooSmall) {
   EXPECT_THAT(OrdersFor(full).trials(), SizeIs(1));
 }
 
+// The crew has just enough workers, so the one that gets the failed task stays in it whatever ails it.
+class TightSchedulerTest : public SchedulerTest {
+ protected:
+  TightSchedulerTest() {
+    plan.mutable_steps(kReading)->set_products_per_worker(1);
+    plan.mutable_layout()->set_fewest_workers(2);
+    says["d"].set_memory_bytes(0);
+    Lead({});
+    full = Finish({kReading, 1});
+    Fail(WhoHas({kReading, 0}).at(0), {kReading, 0});
+    stuck = WhoHas({kReading, 0}).at(0);
+    EXPECT_THAT(OrdersFor(full).trials(), IsEmpty());
+  }
+
+  Address full;
+  Address stuck;
+};
+
+TEST_F(TightSchedulerTest, AFullWorkerTriesAFailedTaskWhoseWorkerIsCutOff) {
+  says[stuck].add_unreachable(full);
+  Beat();
+  EXPECT_THAT(WhoHas({kReading, 0}), testing::Contains(full));
+  EXPECT_THAT(OrdersFor(full).trials(), SizeIs(1));
+}
+
+TEST_F(TightSchedulerTest, AFullWorkerTriesAFailedTaskWhoseWorkerHasLostTheStore) {
+  says[stuck].set_trouble_seconds(2 * kTroubleSeconds);
+  Beat();
+  EXPECT_THAT(WhoHas({kReading, 0}), testing::Contains(full));
+  EXPECT_THAT(OrdersFor(full).trials(), SizeIs(1));
+}
+
 TEST_F(SchedulerTest, ATaskThatAFullWorkerDeclinesGoesToAnother) {
   plan.mutable_steps(kReading)->set_products_per_worker(1);
   Lead({});
