@@ -32,7 +32,7 @@ MemoryStore& StoreLink::Reach(std::string_view verb, const std::string& url, boo
   if (const auto& refusal = defects.refusal) {
     throw Error(refusal->kind(), std::format("cannot {} {}: {}", verb, url, refusal->what()));
   }
-  while (is_in(defects.hung)) process_.Sleep(1);
+  while (is_in(defects.hung)) process_.Sleep(defects.hangs_for_good ? 1e6 : 1);
   if (is_in(defects.down)) throw NoAnswer(verb, url);
   if (is_in(defects.unmounted)) return *machine_.own_disk;
   if (writes && (is_in(defects.read_only) || is_in(world_.read_only))) {

@@ -64,6 +64,7 @@ struct Defects {
   std::string read_only;
   std::string down;                      // Calls below this folder meet a passing fault.
   std::string hung;                      // Calls below this folder wait for as long as it is named here.
+  bool hangs_for_good = false;           // They wait even then, as when a share is mounted anew.
   std::optional<Error> refusal;          // Of every store call.
   std::optional<Error> compute_error;    // Of all work on the compute lane.
   std::function<void(Message&)> tamper;  // With each message that it sends to another machine.

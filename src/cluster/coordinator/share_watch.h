@@ -28,10 +28,20 @@ class ShareWatch {
         if (IsS3(url)) continue;
         asked_url_ = url;
         asked_at_ = runtime_.Now();
-        co_await scope_.Succeeds([&store = runtime_.store(), url] { store.Stat(url); });
+        co_await scope_.Expect([&](const auto& answered) { Ask(url, answered, kReliefPauseSeconds); });
         asked_url_.clear();
       }
     }
+  }
+
+  // A call may hang for ever, although its share has been mounted anew. Each costs a thread, so the pauses
+  // grow.
+  void Ask(const std::string& url, const Future<>::Promise& answered, double pause) {
+    if (answered.is_kept()) return;
+    const auto done = [answered](const auto& /*result*/) { answered(); };
+    scope_.Try(
+        Scope::Lane::kStore, 0, [&store = runtime_.store(), url] { return store.Stat(url); }, done, done);
+    scope_.After(pause, [=, this] { Ask(url, answered, 2 * pause); });
   }
 
   GuardedRuntime& runtime_;

@@ -324,6 +324,24 @@ TEST_F(CoordinatorTest, AJobWhosePartsCannotBeWrittenLetsOthersPass) {
   EXPECT_TRUE(CommitsWithin(40));
 }
 
+TEST_F(CoordinatorTest, SharesThatAreMountedAnewCostNoMoreTakeovers) {
+  world.weather.compute_seconds = 1;
+  for (Job* next : {&job, &later}) {
+    Submit(*next, "/out");
+    world.timeline.RunUntil(world.timeline.now() + 60, [&] { return auditor.Accepted(next->id); });
+    auto& defects = world.at(Lease().address()).defects;
+    defects.hung = "/out";
+    defects.hangs_for_good = true;
+    EXPECT_TRUE(world.timeline.RunUntil(world.timeline.now() + 120,
+                                        [&] { return auditor.Published(next->id).has_value(); }));
+    defects.hung.clear();
+    world.timeline.RunFor(120);
+  }
+  const uint64_t epoch = Lease().epoch();
+  world.timeline.RunFor(200);
+  EXPECT_EQ(Lease().epoch(), epoch);
+}
+
 TEST_F(CoordinatorTest, TwoJobsOnASlowStoreDoNotGiveWayToEachOtherForEver) {
   world.around_write = [this](const Address& writer, const std::string& url) {
     if (workers.contains(writer) && url.ends_with(".pq")) world.at(writer).process->Sleep(100);
