@@ -34,6 +34,8 @@ class GuardedStore final : public Store {
   void Expect(std::string identity);
   // Throws kUsage if the state folder is another one now, and otherwise what the store throws.
   void CheckIdentity();
+  // Throws kUnavailable if the state folder is a mount, and fails that check.
+  void Prove();
   // For work outside the state folder, which often goes with the same share. A lasting error counts only if
   // it comes again after a check of that folder.
   template <typename Work>
@@ -74,7 +76,6 @@ class GuardedStore final : public Store {
   class ListedUpload;
 
   bool IsGuarded() const;
-  void Prove();
   template <typename Function>
   std::invoke_result_t<Function> Guard(Call call, Function function);
 

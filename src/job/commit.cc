@@ -43,16 +43,11 @@ Outcome UnlessItErases(Store& store, const Plan& plan, const Output& output, Out
                        Pool& store_pool) {
   JobStatus& status = *proposal.mutable_status();
   if (status.state() != JobStatus::COMMITTED || plan.spec().allow_empty()) return proposal;
-  try {
-    const auto empty = FindEmptyInput(store, plan, status.report(), store_pool);
-    if (!empty) return proposal;
-    status.mutable_report()->set_empty_input(*empty);
-    if (*empty == "base") status.mutable_report()->set_base_rows(0);
-    return output.HasRows() ? Failed(status, ToFailure(EmptyInputError(plan, status.report()))) : proposal;
-  } catch (const Error& error) {
-    if (error.kind() == ErrorKind::kUnavailable) throw;
-    return Failed(status, ToFailure(error));
-  }
+  const auto empty = FindEmptyInput(store, plan, status.report(), store_pool);
+  if (!empty) return proposal;
+  status.mutable_report()->set_empty_input(*empty);
+  if (*empty == "base") status.mutable_report()->set_base_rows(0);
+  return output.HasRows() ? Failed(status, ToFailure(EmptyInputError(plan, status.report()))) : proposal;
 }
 
 // Returns the fault, if any. A passing one is thrown, unless the caller `gives_up`.
@@ -259,11 +254,22 @@ JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const 
   if (published) return *published;
   if (!sees_output && !fault) fault = UnseenOutputError(plan);
 
-  if (!outcome && !fault) outcome = decide(UnlessItErases(store, plan, *output, proposal, store_pool));
+  // A leader that cannot read the base may only lack its mount. It can still publish what another decided.
+  std::optional<Error> obstacle = fault;
+  if (!outcome && !fault) {
+    Outcome checked;
+    obstacle = FaultOf([&] { checked = UnlessItErases(store, plan, *output, proposal, store_pool); });
+    if (!obstacle) outcome = decide(checked);
+  }
   if (!outcome && (options.is_last_try || options.gives_up))
-    outcome = decide(GivenUp(proposal.status(), *fault, options));
+    outcome = decide(GivenUp(proposal.status(), *obstacle, options));
   if (!outcome) outcome = ledger.ReadOutcome(plan);
-  if (!outcome) return Waiting(proposal.status(), *fault);
+  if (!outcome && fault) return Waiting(proposal.status(), *fault);
+  if (!outcome) {
+    return Waiting(proposal.status(),
+                   Error(obstacle->kind(), std::format("the coordinator cannot check for an empty input: {}",
+                                                       ToFailure(*obstacle).message())));
+  }
   JobStatus status = outcome->status();
   if (status.state() != JobStatus::COMMITTED) {
     // Records that were restored or copied may lack an earlier decision to commit.

@@ -45,9 +45,9 @@ std::optional<Outcome> FindOutcome(Store& store, const Plan& plan, Pool& store_p
 
 // Proposes the job's outcome, then publishes whichever proposal won, and returns the status to store as the
 // ending. A job that the output shows is COMMITTED, whatever is proposed or recorded.
-// If the output cannot be seen or keeps refusing writes, the status is RUNNING and names the fault. On the
-// last try it is FAILED, but only if the job can no longer be published. Throws if the records cannot be
-// written, or if the store is unavailable.
+// If the output cannot be seen or keeps refusing writes, or a base that may be empty cannot be read, the
+// status is RUNNING and names the fault. On the last try it is FAILED, but only if the job can no longer be
+// published. Throws if the records cannot be written, or if the store is unavailable.
 JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const CommitOptions& options,
                  Pool& store_pool);
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cluster/coordinator/sounding.h"
+#include "job/commit.h"
 #include "plan/folders.h"
 #include "plan/spec.h"
 #include "plan/status.h"
@@ -23,6 +24,14 @@ void Validate(const Request::Submit& submit, const std::string& state_url) {
   ValidateSpec(submit.spec());
   // Over a network, only an id keeps a repeated submit from starting a second job.
   if (state_url != LocalStateUrl(submit.spec()) || !submit.job_id().empty()) ValidateJobId(submit.job_id());
+}
+
+// If the share was gone for a moment, the probe lies under its mount point, where no node would find it.
+void RequireProbe(GuardedStore& store, const Plan& draft) {
+  if (IsS3(draft.spec().out())) return;
+  store.Prove();
+  if (SeesOutput(store, draft)) return;
+  throw Error(ErrorKind::kUnavailable, std::format("{} was written, yet is not there", ProbeUrl(draft)));
 }
 
 JobStatus StatusOf(const Request::Submit& submit, int64_t submitted_us) {
@@ -108,6 +117,7 @@ Future<Response> ClientService::Admit(Pending& pending) {
     *draft.mutable_schedule() = submit.schedule();
     const Sounding sounding(runtime_, submit.spec().out());
     admission = co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), draft] {
+      RequireProbe(store, draft);
       return Accept(store, draft, pool);
     });
   }
@@ -156,7 +166,7 @@ Future<std::optional<Admission>> ClientService::Draft(Pending& pending) {
     if (admission) co_return admission;
 
     co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), submission] {
-      CheckOutput(store, submission, pool);
+      store.Confirm([&] { CheckOutput(store, submission, pool); });
       return std::monostate();
     });
     sounding.reset();

@@ -248,9 +248,16 @@ Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome
   for (JobStatus status;; co_await scope_.Sleep(kStuckRetrySeconds)) {
     try {
       if (!HasEnded(status)) {
+        bool is_last_try = IsLastTry(job);
+        try {
+          if (is_last_try && !alone_ && !job.is_cancelled)
+            co_await hooks_.require_inputs(job.plan->spec()).Within(scope_.life());
+        } catch (const Error&) {
+          is_last_try = false;  // The fault may be this machine's, so a standby may do better.
+        }
         const auto commit = [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan,
                              proposal,
-                             options = CommitOptions{runtime_.WallMicros(), IsLastTry(job), GivesUp(job)}] {
+                             options = CommitOptions{runtime_.WallMicros(), is_last_try, GivesUp(job)}] {
           return nearjoin::Commit(store, *plan, *proposal, options, pool);
         };
         status = co_await scope_.Expect<JobStatus>([&](const auto& done) {

@@ -63,6 +63,8 @@ class JobQueue {
     std::function<void(QueuedJob&, const Outcome&)> on_decided;  // By some other leader.
     std::function<void(const JobStatus&)> on_ended;
     std::function<void(const std::string&)> note;
+    std::function<Future<>(JobSpec)>
+        require_inputs;  // Throws if this coordinator lacks one that workers find.
   };
 
   // A coordinator that is `alone` has no rival, nobody to hand a stuck job to, and exits when its job ends.

@@ -104,7 +104,7 @@ class CoordinatorTest : public testing::Test {
   Auditor auditor{world};
   Job job{.id = "job"};
   Job later{.id = "later"};
-  const std::vector<Address> coordinators{"first", "second"};
+  std::vector<Address> coordinators{"first", "second"};
   std::set<Address> workers;
 };
 
@@ -243,6 +243,88 @@ TEST_F(CoordinatorTest, ALeaderThatLosesTheOutputYieldsAndBlamesNoWorker) {
   world.at("first").defects.unmounted = "/out";
   EXPECT_TRUE(CommitsWithin(10));
   EXPECT_EQ(Lease().address(), "second");
+}
+
+// No pair is scored, so the leader itself reads the base, to see whether it has rows.
+class NoBaseRowTest : public CoordinatorTest {
+ protected:
+  NoBaseRowTest() {
+    // The file's statistics do not rule this filter out.
+    Table{.url = "/in/rows", .files = {{{.id = 1, .vector = {1, 2}}, {.id = 3, .vector = {2, 1}}}}}.Write(
+        world.store);
+    job.spec.mutable_base()->set_where("id = 2");
+    world.weather.compute_seconds = 1;
+    Submit();
+    RunUntilAccepted();
+  }
+
+  std::optional<JobStatus> Ending() { return Ledger(world.store, kStateUrl).ReadEnding(job.id); }
+};
+
+TEST_F(NoBaseRowTest, ALeaderWithoutTheInputsYields) {
+  world.at("first").defects.unmounted = "/in";
+  world.timeline.RunFor(60);
+  EXPECT_EQ(Ending().value().state(), JobStatus::COMMITTED);
+  EXPECT_EQ(Ending().value().report().empty_input(), "base");
+  EXPECT_EQ(Lease().address(), "second");
+}
+
+TEST_F(NoBaseRowTest, ALeaderWithoutTheInputsWaitsForAStandby) {
+  world.Crash("second");
+  world.at("first").defects.unmounted = "/in";
+  world.timeline.RunFor(100);
+  EXPECT_FALSE(Ending());
+  world.Start("second");
+  EXPECT_TRUE(CommitsWithin(60));
+}
+
+TEST_F(NoBaseRowTest, ABaseThatNobodyFindsFailsTheJob) {
+  world.Crash("second");
+  world.at("first").defects.unmounted = "/in";
+  world.timeline.RunFor(100);
+  world.Crash("user of job");
+  world.store.DeleteFolder("/in");
+  world.timeline.RunFor(5);
+  EXPECT_THAT(Ending().value().failure().message(), testing::HasSubstr("was changed or deleted"));
+}
+
+TEST_F(CoordinatorTest, AJobWhoseProbeWentToTheBareMountPointIsDraftedAgain) {
+  world.Crash("second");
+  coordinators.pop_back();
+  Defects& defects = world.at("first").defects;
+  int probe_calls = 0;
+  // The share is gone just while the probe is written, listed and written again.
+  defects.on_store = [&](Process& /*process*/, const std::string& url) {
+    if (!url.starts_with("/out/_data/job-")) {
+      if (probe_calls >= 3) defects.unmounted.clear();
+    } else if (probe_calls++ == 0) {
+      defects.unmounted = "/out";
+    }
+  };
+  Submit();
+  EXPECT_TRUE(CommitsWithin(10));
+  EXPECT_THAT(world.at("first").own_disk->List("/out"), testing::Not(testing::IsEmpty()));
+  world.CrashAll();  // It points to `probe_calls`.
+}
+
+TEST_F(CoordinatorTest, ALeaderThatIsDeniedTheStoreForAMomentRefusesNoWaitingJob) {
+  Defects& defects = world.at("first").defects;
+  bool was_denied = false;
+  defects.on_store = [&](Process& /*process*/, const std::string& url) {
+    if (url.starts_with("/out") && !std::exchange(was_denied, true))
+      throw Error(ErrorKind::kInput, "access denied");
+  };
+  Request request;
+  request.mutable_submit()->set_job_id(job.id);
+  request.mutable_submit()->set_min_workers(kWorkers + 1);
+  JobSpec& spec = *request.mutable_submit()->mutable_spec();
+  spec.mutable_queries()->set_url("/in/rows");
+  spec.mutable_base()->set_url("/in/rows");
+  spec.set_out("/out");
+  spec.set_k(1);
+  EXPECT_TRUE(Ask("first", request, 2).has_waiting());
+  EXPECT_TRUE(was_denied);
+  world.CrashAll();  // It points to `was_denied`.
 }
 
 TEST_F(CoordinatorTest, ALeaderWhoseOutputHangsYields) {
