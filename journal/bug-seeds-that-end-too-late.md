@@ -12,3 +12,5 @@
 | 99570 | 532 s | The only worker computes nearly all the time, for three jobs of many forced tiles. The simulator's estimate of that work seems too low: it leaves out the sample that APPROX answers first | Mend the estimate, in the simulator |
 
 **What was tried.** No fix. The first three would change how every job is scheduled, for speed alone. They have no test of their own: `build/bin/simulate replay SEED` shows them.
+
+**One more.** Since a leader looks for a job's probe before it accepts the job, seeds take other courses, and `replay 49 --hazard standby-input-unmounted` misses the limit too. It looks like 99570: three jobs of many forced tiles run in a row, and in the last the workers compute for 63% to 95% of the time. It was not run with longer limits.
