@@ -12,3 +12,15 @@ Delta table. Each result passed `verify --sample 50`, and each job had one diges
 
 APPROX scores 20% more pairs at 64 dims, and 27% more at 256, since more groups of queries must reach the recall. The inputs were in the page cache, which hides
 the count of lengths under `--invalid skip`. No cluster and no slow store was timed. Each `bug-*.md` has its own fix's cost.
+
+## After the fixes to memory and lists
+
+Commit `4950b33` against `fbaab8e`, alternately, on the first tables above, with all 32 virtual cores of a shared AMD EPYC host. Each result passed
+`verify --sample 20`, and the exact digests were equal. The warm-up is in brackets.
+
+| Job | `fbaab8e`, seconds | Now | Ratio of the medians |
+|---|---|---|---|
+| EXACT | (15.3), 17.6, 19.2, 13.9 | (17.0), 14.0, 14.5, 14.7 | 0.83 |
+| APPROX | (3.16), 2.99, 3.65, 2.96 | (3.76), 3.28, 3.06, 3.55 | 1.10 |
+
+Both medians lie within `fbaab8e`'s range. Its two slow exact runs waited for the host's cores, so 0.83 is no gain: the quietest runs took 13.9 and 14.0 s.
