@@ -5,6 +5,23 @@ Delta reader. So the promises were listed afresh from the design and the manual,
 ([docs/guarantees.md](../docs/guarantees.md) is that list), and checked against a record of what clients and
 readers saw while nodes failed (`tests/faults/`).
 
+## The check after the fixes to `fbaab8e`
+
+| Run | Commit | Outcome |
+|---|---|---|
+| `python -m tests.faults run --seeds 200 --partitions` | `c2220a7` | All passed, with 3,026 faults |
+| `simulate search 100000` | `c703876` | 11 failed, and none for a wrong row |
+| `make sanitize` | `4950b33` | Failed. ASan and UBSan passed. TSan gave 34 reports, which are not settled |
+| The 624 cases of known faults | `c703876` | 618 passed. Five fail for known issues. That of a worker which restarts again and again passed its 45 s, and is not settled |
+
+The simulator's failures:
+
+- 18307, 40873, 86048, 91237 and 95566 supersede the later of two jobs. In those that were read, the two came within 0.2 s and one waited seconds to be accepted.
+  The likely cause is the simulated coordinator's clock, whose rate is up to 5% off. The manual states that limit.
+- 17935, 29256, 48568 and 99570 do not end in time. [The last three are slow](bug-seeds-that-end-too-late.md), and the first was not read.
+- 28276 fails a sound job with [most workers bad or lost](replanned-among-bad-workers.md).
+- 59260 loses a committed job's records. The job is submitted again, and is reported as superseded although it has a version.
+
 ## The check of 0.2.0
 
 A model that wrote none of the product listed the promises again, with the new ones, and audited both harnesses. It then
