@@ -13,6 +13,8 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 # Without contraction, a score has the same bits on CPUs with and without fused multiply-add.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off -gline-tables-only)
+# ccache can reuse a precompiled header only if it holds no times.
+add_compile_options("SHELL:-Xclang -fno-pch-timestamp")
 add_link_options(LINKER:--as-needed)
 if(NEARJOIN_SANITIZE)
   add_compile_options(-fsanitize=${NEARJOIN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)

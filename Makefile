@@ -12,6 +12,7 @@ endif
 override ENV_DIR := $(abspath $(ENV_DIR))
 
 export PATH := $(ENV_DIR)/bin:$(PATH)
+export CCACHE_SLOPPINESS := pch_defines,time_macros
 export AWS_EC2_METADATA_DISABLED := true
 
 .PHONY: all configure demo dist wheel bench test sanitize sanitize-kernel lint format always

@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(utf8proc REQUIRED)
 nearjoin_layer(cli nearjoin_monitor nearjoin_tools absl::time CLI11::CLI11 utf8proc::utf8proc)
+target_compile_definitions(nearjoin_cli PUBLIC CLI11_COMPILE)
 
 add_executable(nearjoin main.cc)
 # The loader looks for each symbol in one library after another, and this one has the most that are asked for.

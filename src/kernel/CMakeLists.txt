@@ -7,3 +7,4 @@ target_compile_definitions(nearjoin_kernel PRIVATE
   "HWY_DISABLED_TARGETS=(~(HWY_AVX3|HWY_AVX2|HWY_SSE2|HWY_NEON_WITHOUT_AES|HWY_EMU128|HWY_SCALAR))")
 # No code here reads errno, and without it a square root is one instruction.
 target_compile_options(nearjoin_kernel PRIVATE -fno-math-errno)
+set_target_properties(nearjoin_kernel PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)

@@ -4,6 +4,7 @@ list(FILTER sources EXCLUDE REGEX "/(main|sim_test)\\.cc$")
 add_library(nearjoin_sim STATIC ${sources})
 target_include_directories(nearjoin_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(nearjoin_sim PUBLIC nearjoin_cluster)
+target_precompile_headers(nearjoin_sim REUSE_FROM library_headers)
 
 add_executable(simulate main.cc)
 target_link_libraries(simulate PRIVATE nearjoin_sim CLI11::CLI11)
