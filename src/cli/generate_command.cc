@@ -42,6 +42,7 @@ void AddGenerateOptions(CLI::App& command, GenerateOptions& data) {
   add("--base-rows", data.base_rows, "Such as 50M")->transform(Count());
   add("--query-rows", data.query_rows, "Such as 320k")->transform(Count());
   add("--dims", data.dims, "Of the float32 vectors")->transform(AtLeastOne());
+  add("--clusters", data.clusters, "Fewer give a small table the density of a large one")->transform(Count());
   add("--seed", data.seed, "The same seed gives the same rows")->transform(WholeNumber());
   add("--rows-per-file", data.rows_per_file, "The most rows in one file")
       ->transform(Count())

@@ -31,8 +31,8 @@ namespace {
 constexpr const char* kMark = "nearjoin.generated";
 
 constexpr uint32_t kTopics = 64;
-constexpr uint32_t kClusters = 4096;
 constexpr uint32_t kHotClusters = 5;
+constexpr uint32_t kMostClusters = 65536;
 constexpr uint64_t kMostFileBytes = 64 * kMiB;
 constexpr size_t kGroupRows = 16;  // Made side by side, so that the rotation vectorises.
 
@@ -76,7 +76,7 @@ class World {
     Random random(Hash("world", options.seed));
     std::vector<float> topics(kTopics * dims_);
     std::ranges::generate(topics, [&] { return random.Normal(); });
-    for (uint32_t cluster = 0; cluster < kClusters; ++cluster) {
+    for (uint32_t cluster = 0; cluster < options.clusters; ++cluster) {
       const float* topic = &topics[random.Bits() % kTopics * dims_];
       for (uint32_t dim = 0; dim < dims_; ++dim) centres_.push_back(topic[dim] + 0.7F * random.Normal());
       spreads_.push_back(options.skew && cluster < kHotClusters ? 0.1 : 0.7 + 0.6 * random.Uniform());
@@ -91,7 +91,7 @@ class World {
 
   // The share of a table's rows that lie in each cluster or one before it.
   std::vector<double> CumulativeShares(const TableRecipe& table) const {
-    std::vector<double> shares(kClusters, 1.0 / kClusters);
+    std::vector<double> shares(options_.clusters, 1.0 / options_.clusters);
     if (options_.skew) {
       const auto ordinary = std::span(shares).subspan(kHotClusters);
       for (size_t i = 0; i < ordinary.size(); ++i) ordinary[i] = std::pow(i + 1, -0.6);
@@ -275,6 +275,10 @@ std::vector<FileRecipe> PlanFiles(Store& store, const GenerateOptions& options, 
 void Generate(Store& store, const GenerateOptions& options, Pool& pool) {
   if (options.dims < 1 || options.dims > kMaxDims) {
     throw Error(ErrorKind::kUsage, std::format("dims must be from 1 to {}, not {}", kMaxDims, options.dims));
+  }
+  if (options.clusters <= kHotClusters || options.clusters > kMostClusters) {
+    throw Error(ErrorKind::kUsage, std::format("clusters must be from {} to {}, not {}", kHotClusters + 1,
+                                               kMostClusters, options.clusters));
   }
   options.share.Validate();
   if (options.rows_per_file == 0) throw Error(ErrorKind::kUsage, "a file must hold at least one row");

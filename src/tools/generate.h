@@ -1,6 +1,6 @@
 // Generates the reference workload: merchant embeddings, and one night's transactions to join with them.
 //
-// 4,096 overlapping clusters with Zipf sizes lie around 64 topics, with a decaying, rotated spectrum as
+// Overlapping clusters with Zipf sizes lie around 64 topics, with a decaying, rotated spectrum as
 // learned embeddings have. Five tight clusters hold 8% of the base and draw 20% of the queries. One base row
 // in a hundred repeats another exactly, and ids are in no useful order.
 #pragma once
@@ -21,6 +21,7 @@ struct GenerateOptions {
   uint64_t query_rows = 320'000;
   uint32_t dims = 64;
   uint64_t seed = 1;
+  uint64_t clusters = 4096;
 
   Share share;  // Of the files.
 

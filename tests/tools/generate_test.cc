@@ -54,6 +54,21 @@ TEST_F(Generator, OtherShapes) {
   EXPECT_EQ(TightShare(VectorsOf(Table("/a/queries"))), 0);
 }
 
+TEST_F(Generator, FewerClustersAreDenser) {
+  options.skew = false;
+  const auto near_pairs = [&](uint64_t clusters) {
+    options.clusters = clusters;
+    Generate(store, options, pool);
+    const Vectors rows = VectorsOf(Table("/a/queries"));
+    int64_t pairs = 0;
+    for (auto a = rows.begin(); a != rows.end(); ++a)
+      pairs += std::count_if(rows.begin(), a, [&](const auto& b) { return Dot(*a, b) > 0.85; });
+    return pairs;
+  };
+  EXPECT_GT(near_pairs(10), 5 * near_pairs(4096));
+  EXPECT_THAT(Refusal([&] { near_pairs(5); }, ErrorKind::kUsage), testing::HasSubstr("from 6"));
+}
+
 TEST_F(Generator, PartsAndFileSizesLeaveTheRowsAsTheyAre) {
   Generate(store, options, pool);
   options.folder = "/b";
