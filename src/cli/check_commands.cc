@@ -14,6 +14,7 @@
 #include "tools/digest.h"
 #include "tools/recorded_inputs.h"
 #include "tools/verify.h"
+#include "tools/verify_steps.h"
 
 namespace nearjoin {
 namespace {
@@ -21,6 +22,8 @@ namespace {
 struct VerifySettings {
   JobSpec spec;
   uint64_t sample = 200;
+  std::string step;
+  std::string findings;
   Share share;
   MachineSettings machine;
 };
@@ -40,6 +43,17 @@ struct CombineSettings {
 // What `digest` or `recall` has added up, modulo 2^64.
 using Sums = std::map<std::string, uint64_t>;
 
+Sums SumsOf(const tools::Digest& digest) {
+  return {{"rows", digest.rows},
+          {"ranks", digest.of_ranks},
+          {"without_scores", digest.without_scores},
+          {"with_scores", digest.with_scores}};
+}
+
+void SayRanksAreFull(uint64_t queries, Console& console) {
+  console.Say("Each of the {} queries has each rank from 1 to k once.", FormatCount(queries));
+}
+
 void ReportDigest(const Sums& sums, Console& console) {
   const uint64_t rows = sums.at("rows");
   const std::string whole = std::format("{:016x}", sums.at("with_scores"));
@@ -50,12 +64,8 @@ void ReportDigest(const Sums& sums, Console& console) {
   if (!sums.contains("queries")) return;
   const bool ok = sums.at("full_rows") == rows && sums.at("full_ranks") == sums.at("ranks");
   console.Record({{"ok", ok}, {"queries", sums.at("queries")}});
-  if (ok)
-    return console.Say("Each of the {} queries has each rank from 1 to k once.",
-                       FormatCount(sums.at("queries")));
-  console.Fail(ExitCode::kWrongResult,
-               std::format("the result's {} rows are not the {} that give each query the ranks from 1 to k",
-                           rows, sums.at("full_rows")),
+  if (ok) return SayRanksAreFull(sums.at("queries"), console);
+  console.Fail(ExitCode::kWrongResult, tools::DescribeWrongRanks(rows, sums.at("full_rows")),
                "give the join's queries and k; `nearjoin verify` names the queries that are wrong");
 }
 
@@ -69,7 +79,7 @@ void ReportRecall(const Sums& sums, Console& console) {
 
 void ReportVerdict(const tools::Verdict& verdict, bool is_whole, Console& console) {
   console.Record({{"ok", verdict.ok()},
-                  {"queries", is_whole ? Json(verdict.queries) : Json()},
+                  {"queries", verdict.queries ? Json(*verdict.queries) : Json()},
                   {"base_rows", verdict.base_rows},
                   {"result_rows", verdict.result_rows},
                   {"sampled_queries", verdict.sampled_queries},
@@ -86,10 +96,12 @@ void ReportVerdict(const tools::Verdict& verdict, bool is_whole, Console& consol
   if (is_whole) {
     console.Say(
         "Verified: the {} rows of all {} queries are well formed, and {} queries agree with brute force.",
-        FormatCount(verdict.result_rows), FormatCount(verdict.queries), FormatCount(verdict.sampled_queries));
+        FormatCount(verdict.result_rows), FormatCount(*verdict.queries),
+        FormatCount(verdict.sampled_queries));
   } else {
     console.Say("Verified: {} queries agree with brute force on {} base rows.",
                 FormatCount(verdict.sampled_queries), FormatCount(verdict.base_rows));
+    if (verdict.queries) SayRanksAreFull(*verdict.queries, console);
   }
   if (verdict.recall) console.Say("Their recall is {:.3f}.", *verdict.recall);
 }
@@ -109,26 +121,42 @@ void PrintPart(const char* command, const JobSpec& spec, uint64_t subject, Share
                   {"findings", findings}});
 }
 
+void RunStep(const VerifySettings& settings, const tools::VerifySteps& steps, Console& console) {
+  const auto& [spec, sample, step, findings, share, machine] = settings;
+  share.Validate();
+  if ((step == "sample" || step == "gather") && share.part > 0) {
+    throw Error(ErrorKind::kUsage, std::format("the step {} is done once, for all parts", step),
+                "give it only --parts");
+  }
+  if (step == "sample") steps.Sample(spec, sample, share.parts);
+  if (step == "result") steps.ReadResult(spec, share);
+  if (step == "gather") ReportDigest(SumsOf(steps.Gather(spec, share.parts)), console);
+  if (step == "base") steps.ReadBase(spec, share);
+  console.Record({{"step", step}});
+  console.Say(
+      "Stored what the step {} found in {}. `nearjoin combine` gives the verdict after the last step.", step,
+      findings);
+}
+
 void RunVerify(VerifySettings& settings, Console& console) {
   ValidateSpec(settings.spec);
   Pool pool(ClaimMachine(settings.machine).threads);
   const auto store = OpenStore();
+  if (!settings.step.empty()) return RunStep(settings, {*store, settings.findings, pool}, console);
   if (!WantsPart(settings.share))
     return ReportVerdict(Verify(*store, settings.spec, settings.sample, pool), /*is_whole=*/true, console);
   const auto [findings, subject] = VerifyPart(*store, settings.spec, settings.sample, settings.share, pool);
-  PrintPart("verify", settings.spec, subject, settings.share, tools::FindingsToJson(findings), console);
+  PrintPart("verify", settings.spec, subject, settings.share,
+            tools::FindingsToJson(findings, settings.share.part == 0), console);
 }
 
 void RunDigest(ResultSettings& settings, Console& console) {
   const JobSpec& spec = settings.spec;
   Pool pool(ClaimMachine(settings.machine).threads);
   const auto store = OpenStore();
-  const tools::ResultReader result(*store, spec.out(), spec.partition(), settings.share);
-  const tools::Digest digest = tools::DigestResult(result, pool);
-  Sums sums{{"rows", digest.rows},
-            {"ranks", digest.of_ranks},
-            {"without_scores", digest.without_scores},
-            {"with_scores", digest.with_scores}};
+  const tools::ResultReader result(*store, tools::PinResult(*store, spec.out(), spec.partition()),
+                                   settings.share);
+  Sums sums = SumsOf(tools::DigestResult(result, pool));
   if (!spec.queries().url().empty()) {
     const tools::Digest full = tools::DigestOfFullResult(*store, spec, settings.share, pool);
     sums.insert({{"queries", full.rows / spec.k()}, {"full_rows", full.rows}, {"full_ranks", full.of_ranks}});
@@ -141,12 +169,14 @@ void RunRecall(ResultSettings& settings, Console& console) {
   const JobSpec& spec = settings.spec;
   Pool pool(ClaimMachine(settings.machine).threads);
   const auto store = OpenStore();
-  const tools::ResultReader result(*store, spec.out(), spec.partition(), settings.share);
+  const tools::ResultReader result(*store, tools::PinResult(*store, spec.out(), spec.partition()),
+                                   settings.share);
   // The exact result may be of that one partition, or have others too.
   const auto table = store->Stat(settings.exact) ? std::nullopt : delta::ReadTable(*store, settings.exact);
   const bool has_partitions = table && !table->partition_columns.empty();
-  const tools::ResultReader exact(*store, settings.exact,
-                                  has_partitions ? spec.partition() : OutputPartition());
+  const tools::ResultReader exact(
+      *store,
+      tools::PinResult(*store, settings.exact, has_partitions ? spec.partition() : OutputPartition()));
   const tools::Overlap overlap = tools::CountOverlap(result, exact, pool);
   const Sums sums{{"exact_rows", settings.share.part == 0 ? overlap.exact_rows : 0},
                   {"found_rows", overlap.found_rows}};
@@ -202,6 +232,12 @@ class Combiner {
 
 void RunCombine(CombineSettings& settings, Console& console) {
   const auto store = OpenStore();
+  if (settings.urls.size() == 1 && !store->Stat(settings.urls[0])) {
+    constexpr size_t kRequests = 16;
+    Pool pool(std::max<size_t>(ClaimMachine({}).threads, kRequests));
+    return ReportVerdict(tools::VerifySteps(*store, settings.urls[0], pool).Decide(), /*is_whole=*/false,
+                         console);
+  }
   Combiner combiner;
   for (const std::string& url : settings.urls) {
     try {
@@ -259,6 +295,15 @@ void AddCheckCommands(CLI::App& app, Console& console) {
       ->capture_default_str()
       ->group("Job");
   AddShareOptions(verify.app, verify.settings.share);
+  CLI::Option* findings =
+      verify.app.add_option("--findings", verify.settings.findings, "The folder that the steps share")
+          ->transform(Url())
+          ->type_name("PATH");
+  findings->needs(
+      verify.app.add_option("--step", verify.settings.step, "One step of a check on many machines")
+          ->check(CLI::IsMember({"sample", "result", "gather", "base"}))
+          ->type_name("STEP")
+          ->needs(findings));
   AddThreadsOption(verify.app, verify.settings.machine, "to use");
 
   const auto digest =
@@ -276,7 +321,9 @@ void AddCheckCommands(CLI::App& app, Console& console) {
 
   const auto combine =
       AddCommand(app, "combine", "Put together the parts of a verify, digest or recall", console, RunCombine);
-  combine.app.add_option("files", combine.settings.urls, "What each part printed")
+  combine.app
+      .add_option("files", combine.settings.urls,
+                  "What each part printed, or the --findings of verify's steps")
       ->transform(Url())
       ->type_name("PATH")
       ->required();

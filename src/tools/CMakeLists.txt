@@ -1,1 +1,2 @@
 nearjoin_layer(tools nearjoin_job)
+set_source_files_properties(screen.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON)

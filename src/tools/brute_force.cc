@@ -2,12 +2,10 @@
 
 #include <cmath>
 
-#include "base/arithmetic.h"
-
 namespace nearjoin::tools {
 namespace {
 
-constexpr size_t kBlockRows = 64;  // Each tile of queries meets this many while it is in the cache.
+constexpr size_t kBlockRows = 96;  // Each tile of queries meets this many while it is in the cache.
 
 }  // namespace
 
@@ -20,9 +18,9 @@ BruteForce::BruteForce(const JobSpec& job, const std::vector<SampledQuery>& quer
     : job_(job),
       queries_(queries),
       before_{job.metric() == JobSpec::L2},
-      tiles_(DivideUp(queries.size(), QueryTile::kQueries), QueryTile(job.metric(), dims)) {
+      screen_(job.metric(), queries.size(), dims) {
   for (size_t query = 0; query < queries.size(); ++query) {
-    tiles_[query / QueryTile::kQueries].Set(query % QueryTile::kQueries, queries[query].vector);
+    screen_.Set(query, queries[query].vector);
     best_.emplace_back(before_);
   }
 }
@@ -39,8 +37,7 @@ bool BruteForce::MayMatch(size_t query, const BaseRows& base, size_t row) const 
 
 std::optional<double> BruteForce::Score(size_t query, const BaseRows& base, size_t row) const {
   if (!MayMatch(query, base, row)) return std::nullopt;
-  const std::vector<double> vector = Widened(base.rows.vectors().Slice(row, 1));
-  return tiles_[query / QueryTile::kQueries].Scores(vector, SquaresOf(vector))[query % QueryTile::kQueries];
+  return PlainScore(job_.metric(), queries_[query].vector, Widened(base.rows.vectors().Slice(row, 1)));
 }
 
 std::optional<Match> BruteForce::Offer(size_t query, Match match) {
@@ -57,8 +54,14 @@ void BruteForce::Add(const BaseRows& base) {
   // What each query's k-th match was when this thread last looked.
   std::vector<std::optional<Match>> last(queries_.size());
   std::vector<double> worst(queries_.size(), WorstScore(job_));
-  const auto consider = [&](size_t query, size_t row, double score) {
+  for (size_t query = 0; query < worst.size(); ++query) {
+    const auto& wanted = queries_[query].worst_wanted;
+    if (wanted && before_.IsBetter(*wanted, worst[query])) worst[query] = *wanted;
+  }
+  const auto consider = [&](size_t query, size_t row, std::span<const double> vector) {
     if (!MayMatch(query, base, row)) return;
+    const double score = PlainScore(job_.metric(), queries_[query].vector, vector);
+    if (before_.IsBetter(worst[query], score)) return;
     Match match{score, Id::At(*ids, row), base.rows.positions()[row]};
     if (last[query] && !before_(match, *last[query])) return;
     match.carried = ValuesAt(base.carried, row);
@@ -69,22 +72,9 @@ void BruteForce::Add(const BaseRows& base) {
   for (size_t first = 0; first < vectors.rows; first += kBlockRows) {
     const size_t rows = std::min(kBlockRows, vectors.rows - first);
     const std::vector<double> block = Widened(vectors.Slice(first, rows));
-    const auto vector = [&](size_t row) {
-      return std::span(block).subspan(row * vectors.dims, vectors.dims);
-    };
-    std::array<Squares, kBlockRows> squares;
-    for (size_t row = 0; row < rows; ++row) squares[row] = SquaresOf(vector(row));
-    for (size_t tile = 0; tile < tiles_.size(); ++tile) {
-      const size_t first_query = tile * QueryTile::kQueries;
-      const size_t queries = std::min(QueryTile::kQueries, queries_.size() - first_query);
-      for (size_t row = 0; row < rows; ++row) {
-        const QueryTile::Values scores = tiles_[tile].Scores(vector(row), squares[row]);
-        for (size_t i = 0; i < queries; ++i) {
-          if (!before_.IsBetter(worst[first_query + i], scores[i]))
-            consider(first_query + i, first + row, scores[i]);
-        }
-      }
-    }
+    screen_.ForEachCandidate(block, worst, [&](size_t query, size_t row) {
+      consider(query, first + row, std::span(block).subspan(row * vectors.dims, vectors.dims));
+    });
   }
 }
 

@@ -8,6 +8,7 @@
 #include "tools/labels.h"
 #include "tools/pair_rules.h"
 #include "tools/plain_scores.h"
+#include "tools/screen.h"
 
 namespace nearjoin::tools {
 
@@ -39,6 +40,7 @@ struct SampledQuery {
   std::vector<double> vector;
   std::vector<uint64_t> differ_keys;  // By column.
   std::set<Id> excluded;
+  std::optional<double> worst_wanted;  // Rows with a worse score are of no interest.
 };
 
 struct BaseRows {
@@ -74,7 +76,7 @@ class BruteForce {
   const JobSpec& job_;
   const std::vector<SampledQuery>& queries_;
   Before before_;
-  std::vector<QueryTile> tiles_;
+  Screen screen_;
   std::deque<Best> best_;
 };
 

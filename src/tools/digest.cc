@@ -4,6 +4,7 @@
 #include <arrow/array.h>
 
 #include <cstring>
+#include <format>
 #include <mutex>
 #include <numeric>
 #include <span>
@@ -73,39 +74,55 @@ void ForEachPair(const ResultReader& result, Pool& pool,
 
 }  // namespace
 
+void Digest::Add(const Digest& more) {
+  for (const auto sum : {&Digest::rows, &Digest::of_ranks, &Digest::without_scores, &Digest::with_scores})
+    Increase(this->*sum, more.*sum);
+}
+
+Digest DigestBatch(const arrow::RecordBatch& batch) {
+  std::vector<uint64_t> hashes(batch.num_rows());
+  const auto sum_with = [&](int column) {
+    MixIn(*batch.column(column), hashes);
+    return Sum(hashes);
+  };
+  sum_with(0);
+  return {hashes.size(), sum_with(1), sum_with(2), sum_with(3)};
+}
+
 Digest DigestResult(const ResultReader& result, Pool& pool) {
   Digest digest;
-  result.ForEachBatch({"query_id", "rank", "base_id", "score"}, pool, [&](const arrow::RecordBatch& batch) {
-    std::vector<uint64_t> hashes(batch.num_rows());
-    const auto sum_with = [&](int column) {
-      MixIn(*batch.column(column), hashes);
-      return Sum(hashes);
-    };
-    sum_with(0);
-    Increase(digest.of_ranks, sum_with(1));
-    Increase(digest.without_scores, sum_with(2));
-    Increase(digest.with_scores, sum_with(3));
-    Increase<uint64_t>(digest.rows, hashes.size());
-  });
+  result.ForEachBatch({"query_id", "rank", "base_id", "score"}, pool,
+                      [&](const arrow::RecordBatch& batch) { digest.Add(DigestBatch(batch)); });
   return digest;
 }
 
 Digest DigestOfFullResult(Store& store, const JobSpec& job, Share share, Pool& pool) {
-  TableSpec spec = ShareOf(RecordedInputs(store, job).AsJoined("queries", job.queries()), share);
-  if (spec.id_column().empty()) spec.set_id_column("id");
-  const Snapshot queries = OpenSnapshotWithoutVectors(store, spec, pool);
+  const TableSpec spec = RecordedInputs(store, job).AsJoined("queries", job.queries());
+  return DigestOfFullResult(store, {ShareOf(spec, share), table::ListTable(store, spec, pool)}, job.k(),
+                            pool);
+}
+
+Digest DigestOfFullResult(Store& store, table::ListedTable queries, uint32_t k, Pool& pool) {
+  if (queries.spec.id_column().empty()) queries.spec.set_id_column("id");
+  queries.spec.clear_columns();
+  queries.wants_vectors = false;
   Digest digest;
-  ForEachRange(store, queries, pool, [&](const Rows& rows) {
+  ForEachRange(store, table::OpenListed(store, queries, pool), pool, [&](const Rows& rows) {
     std::vector<uint64_t> hashes(rows.size());
     MixIn(*rows.batch->column(Rows::kId), hashes);
     uint64_t sum = 0;
     for (const uint64_t of_id : hashes) {
-      for (uint64_t rank = 1; rank <= job.k(); ++rank) sum += Hash(rank, of_id);
+      for (uint64_t rank = 1; rank <= k; ++rank) sum += Hash(rank, of_id);
     }
     Increase(digest.of_ranks, sum);
-    Increase<uint64_t>(digest.rows, rows.size() * job.k());
+    Increase<uint64_t>(digest.rows, rows.size() * k);
   });
   return digest;
+}
+
+std::string DescribeWrongRanks(uint64_t rows, uint64_t full_rows) {
+  return std::format("the result's {} rows are not the {} that give each query the ranks from 1 to k", rows,
+                     full_rows);
 }
 
 Overlap CountOverlap(const ResultReader& result, const ResultReader& exact, Pool& pool) {

@@ -34,9 +34,13 @@ Id Id::At(const arrow::Array& ids, int64_t row) {
 
 uint64_t Id::TagAt(const arrow::Array& ids, int64_t row) {
   if (const auto text = TextAt(ids, row)) return Hash(*text);
-  if (ids.type_id() != arrow::Type::DECIMAL128) return ids.data()->GetValues<uint64_t>(1)[row];
+  if (ids.type_id() == arrow::Type::INT64) return ids.data()->GetValues<uint64_t>(1)[row];
+  return At(ids, row).Tag();
+}
+
+uint64_t Id::Tag() const {
+  if (text) return Hash(*text);
   // A decimal that an integer could hold has that integer's tag.
-  const __int128 number = At(ids, row).number;
   const auto low = static_cast<uint64_t>(number);
   return number >= INT64_MIN && number <= INT64_MAX ? low
                                                     : Hash(Hash(low) + static_cast<uint64_t>(number >> 64));

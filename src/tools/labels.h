@@ -22,8 +22,9 @@ struct Id {
 
   // `ids` has a type of Rows::kId.
   static Id At(const arrow::Array& ids, int64_t row);
-  // Stands in for an id where there are too many to keep. Integers of one column never share a tag.
+  // Stands in for an id where there are too many to keep. Those that int64 holds never share a tag.
   static uint64_t TagAt(const arrow::Array& ids, int64_t row);
+  uint64_t Tag() const;
 
   // Without the zeros that end a fraction.
   Id Reduced() const;

@@ -11,11 +11,12 @@
 #include "base/hash.h"
 #include "store/arrow_file.h"
 #include "store/parquet/footer.h"
+#include "table/table_file.h"
 
 namespace nearjoin::tools {
 namespace {
 
-ObjectInfo Pin(Store& store, const std::string& url) {
+ObjectInfo StatResult(Store& store, const std::string& url) {
   if (const auto object = store.Stat(url)) return *object;
   throw Error(ErrorKind::kInput, std::format("there is no result at {}", url),
               "give the --out of a finished join");
@@ -79,61 +80,57 @@ std::vector<std::string> FilesOf(const delta::Table& table, const std::string& u
   return files;
 }
 
-ResultReader::ResultReader(Store& store, const std::string& url, const OutputPartition& partition,
-                           Share share)
-    : store_(store), url_(url), share_(share) {
-  share.Validate();
+PinnedResult PinResult(Store& store, const std::string& url, const OutputPartition& partition) {
+  PinnedResult result;
+  result.set_url(url);
+  std::shared_ptr<arrow::Schema> schema;
   if (const auto table = store.Stat(url) ? std::nullopt : delta::ReadTable(store, url)) {
-    files_ = FilesOf(*table, url, partition);
-    for (const std::string& file : files_) identity_ = Hash(file, identity_);
-    schema_ = table->schema;
+    for (const std::string& file : FilesOf(*table, url, partition)) {
+      result.add_files(file);
+      result.set_identity(Hash(file, result.identity()));
+    }
+    schema = table->schema;
     if (!partition.key().empty())
-      schema_ = Unwrap(schema_->RemoveField(schema_->GetFieldIndex(partition.key())));
-    return;
+      schema = Unwrap(schema->RemoveField(schema->GetFieldIndex(partition.key())));
+  } else {
+    result.add_files(url);
+    const ObjectInfo object = StatResult(store, url);
+    result.set_identity(Hash(object.version));
+    WithReader(store, object, nullptr, [&](auto& reader) { Check(reader.GetSchema(&schema)); });
+    if (!partition.key().empty()) throw NotPartitioned(url, partition);
   }
-  files_ = {url};
-  const ObjectInfo object = Pin(store, url);
-  identity_ = Hash(object.version);
-  WithReader(store, object, nullptr, [&](auto& reader) { Check(reader.GetSchema(&schema_)); });
-  if (!partition.key().empty()) throw NotPartitioned(url, partition);
+  result.set_schema(table::SchemaToBytes(schema->fields()));
+  return result;
+}
+
+ResultReader::ResultReader(Store& store, PinnedResult result, Share share)
+    : store_(store),
+      result_(std::move(result)),
+      share_(share),
+      schema_(table::SchemaFromBytes(result_.schema())) {
+  share.Validate();
 }
 
 void ResultReader::ForEachBatch(const std::vector<std::string>& columns, Pool& pool,
                                 const std::function<void(const arrow::RecordBatch&)>& visit) const {
-  ForEachGroup(columns, share_, pool, [&](const GroupReader& read) { visit(*read(columns.size())); });
-}
-
-void ResultReader::ForEachWantedBatch(const std::vector<std::string>& columns, Pool& pool,
-                                      const std::function<bool(const arrow::Array&)>& is_wanted,
-                                      const std::function<void(const arrow::RecordBatch&)>& visit) const {
-  ForEachGroup(columns, {}, pool, [&](const GroupReader& read) {
-    if (is_wanted(*read(1)->column(0))) visit(*read(columns.size()));
-  });
-}
-
-void ResultReader::ForEachGroup(const std::vector<std::string>& columns, Share share, Pool& pool,
-                                const std::function<void(const GroupReader&)>& visit) const {
   arrow::FieldVector wanted;
   for (const std::string& name : columns) {
     wanted.push_back(schema_->GetFieldByName(name));
     if (wanted.back() != nullptr) continue;
-    throw Error(ErrorKind::kInput, std::format("{} has no column {}", url_, name),
+    throw Error(ErrorKind::kInput, std::format("{} has no column {}", result_.url(), name),
                 "give the --out of a finished join");
   }
   // With too few files to go round, the parts share their row groups.
-  const bool shares_files = files_.size() >= share.parts;
-  pool.ParallelFor(files_.size(), [&](size_t file) {
-    if (shares_files && !share.Has(file)) return;
-    const ObjectInfo object = Pin(store_, files_[file]);
+  const size_t files = result_.files_size();
+  const bool shares_files = files >= share_.parts;
+  pool.ParallelFor(files, [&](size_t file) {
+    if (shares_files && !share_.Has(file)) return;
+    const ObjectInfo object = StatResult(store_, result_.files(file));
     const auto footer =
         WithReader(store_, object, nullptr, [](auto& reader) { return reader.parquet_reader()->metadata(); });
     pool.ParallelFor(footer->num_row_groups(), [&](int group) {
-      if (!shares_files && !share.Has(file + group)) return;
-      WithReader(store_, object, footer, [&](auto& reader) {
-        visit([&](size_t count) {
-          return ReadColumns(reader, group, {wanted.begin(), wanted.begin() + count});
-        });
-      });
+      if (!shares_files && !share_.Has(file + group)) return;
+      WithReader(store_, object, footer, [&](auto& reader) { visit(*ReadColumns(reader, group, wanted)); });
     });
   });
 }

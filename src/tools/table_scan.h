@@ -16,10 +16,6 @@ inline TableSpec ShareOf(TableSpec table, Share share) {
   return table;
 }
 
-inline Rows ReadRange(Store& store, const Snapshot& table, const RowRange& range) {
-  return ReadRows(store, table, range);
-}
-
 inline void ForEachRange(Store& store, const Snapshot& table, Pool& pool,
                          const std::function<void(const Rows&)>& visit) {
   constexpr uint64_t kRangeBytes = uint64_t{16} << 20;
@@ -27,7 +23,7 @@ inline void ForEachRange(Store& store, const Snapshot& table, Pool& pool,
       (table.dims() + 1) * sizeof(float) + table.attribute_bytes() / (table.rows() + 1);
   const auto ranges =
       CutRanges(table, std::min(1 + kRangeBytes / row_bytes, 1000 + table.rows() / pool.width()));
-  pool.ParallelFor(ranges.size(), [&](size_t i) { visit(ReadRange(store, table, ranges[i])); });
+  pool.ParallelFor(ranges.size(), [&](size_t i) { visit(ReadRows(store, table, ranges[i])); });
 }
 
 // For counts that those threads add to.

@@ -31,7 +31,7 @@ void JudgeExact(const Answer& answer, Verdict& verdict) {
                                   Describe(expected)));
   }
   if (answer.matches.size() > answer.truth.size()) {
-    verdict.AddFault(answer.query, std::format("has {} matches, where brute force has {}",
+    verdict.AddFault(answer.query, std::format("has {} matches, where brute force has {} that are as good",
                                                answer.matches.size(), answer.truth.size()));
   }
 }
@@ -86,8 +86,14 @@ Match ToMatch(const json& match) {
 
 }  // namespace
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Digest, rows, of_ranks, without_scores, with_scores)
+
 void Verdict::AddFault(const Id& query, const std::string& what) {
-  if (++fault_count <= kFaultsShown) faults.push_back(std::format("query {} {}", query.ToString(), what));
+  AddFault(std::format("query {} {}", query.ToString(), what));
+}
+
+void Verdict::AddFault(std::string sentence) {
+  if (++fault_count <= kFaultsShown) faults.push_back(std::move(sentence));
 }
 
 bool IsSame(const Match& a, const Match& b) {
@@ -110,10 +116,14 @@ void Judge(const JobSpec& job, std::span<const Answer> answers, Verdict& verdict
   if (job.approx()) verdict.recall = wanted == 0 ? 1 : static_cast<double>(found) / wanted;
 }
 
-json FindingsToJson(const Findings& findings) {
+json FindingsToJson(const Findings& findings, bool names_all) {
   json answers = json::array();
   std::vector<std::string> files;  // Their names would be most of the text if each match had one.
   for (const Answer& answer : findings.answers) {
+    if (!names_all && answer.rows == 0 && answer.confirmed.empty() && answer.truth.empty()) {
+      answers.push_back(nullptr);
+      continue;
+    }
     json matches = json::array();
     for (const auto& [rank, match] : answer.matches) matches.push_back({rank, MatchToJson(match)});
     json truth = json::array();
@@ -133,6 +143,8 @@ json FindingsToJson(const Findings& findings) {
           {"result_rows", verdict.result_rows},
           {"fault_count", verdict.fault_count},
           {"faults", verdict.faults},
+          {"digest", findings.digest},
+          {"full", findings.full ? json(*findings.full) : json()},
           {"files", files},
           {"answers", answers}};
 }
@@ -145,9 +157,13 @@ void Jury::Hear(const json& findings) {
   for (const json& fault : findings.at("faults")) {
     if (verdict.faults.size() < Verdict::kFaultsShown) verdict.faults.push_back(fault);
   }
+  all_.digest.Add(findings.at("digest"));
+  if (const json& full = findings.at("full"); !full.is_null())
+    (all_.full ? *all_.full : all_.full.emplace()).Add(full);
   all_.answers.resize(findings.at("answers").size());
   for (size_t query = 0; query < all_.answers.size(); ++query) {
     const json& heard = findings.at("answers").at(query);
+    if (heard.is_null()) continue;
     Answer& answer = all_.answers[query];
     answer.query = ToId(heard.at("query"));
     answer.rows += heard.at("rows").get<uint64_t>();
@@ -161,6 +177,11 @@ void Jury::Hear(const json& findings) {
 }
 
 Verdict Jury::Decide() {
+  if (const auto& full = all_.full; full && all_.verdict.base_rows >= job_.k()) {
+    all_.verdict.queries = full->rows / job_.k();
+    if (full->rows != all_.digest.rows || full->of_ranks != all_.digest.of_ranks)
+      all_.verdict.AddFault(DescribeWrongRanks(all_.digest.rows, full->rows));
+  }
   for (const Answer& answer : all_.answers) {
     const auto& matches = answer.matches;
     const uint64_t rows = std::max<uint64_t>(matches.size(), job_.keep_unmatched() ? 1 : 0);

@@ -10,23 +10,25 @@
 #include <vector>
 
 #include "tools/brute_force.h"
+#include "tools/digest.h"
 
 namespace nearjoin::tools {
 
 struct Verdict {
   static constexpr size_t kFaultsShown = 10;
 
-  uint64_t queries = 0;  // 0 in parts, which see only the sample.
+  std::optional<uint64_t> queries;  // Set if the ranks of all were checked.
   uint64_t base_rows = 0;
   uint64_t result_rows = 0;
   uint64_t sampled_queries = 0;
   std::optional<double> recall;  // Of the sample, for an approximate join.
 
   uint64_t fault_count = 0;
-  std::vector<std::string> faults;  // The first few, each a sentence that names its query.
+  std::vector<std::string> faults;  // The first few, each a sentence.
 
   bool ok() const { return fault_count == 0; }
   void AddFault(const Id& query, const std::string& what);
+  void AddFault(std::string sentence);
 };
 
 // What the result and brute force say of a sampled query.
@@ -47,9 +49,12 @@ void Judge(const JobSpec& job, std::span<const Answer> answers, Verdict& verdict
 struct Findings {
   Verdict verdict;
   std::vector<Answer> answers;
+  Digest digest;
+  std::optional<Digest> full;  // As DigestOfFullResult, if the options leave each query k rows.
 };
 
-nlohmann::json FindingsToJson(const Findings& findings);
+// One part must name all queries. The others leave out those of which they found nothing.
+nlohmann::json FindingsToJson(const Findings& findings, bool names_all);
 
 // Gathers the findings of all parts, in any order.
 class Jury {
@@ -57,6 +62,7 @@ class Jury {
   explicit Jury(JobSpec job) : job_(std::move(job)) {}
 
   void Hear(const nlohmann::json& findings);
+  const Findings& heard() const { return all_; }
   Verdict Decide();
 
  private:

@@ -5,18 +5,15 @@
 #include <algorithm>
 #include <cmath>
 #include <format>
-#include <ranges>
 #include <set>
 #include <unordered_map>
 
 #include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "base/hash.h"
-#include "plan/spec.h"
 #include "table/file/columns.h"
-#include "table/joined_tables.h"
-#include "table/listing.h"
 #include "tools/brute_force.h"
+#include "tools/pin.h"
 #include "tools/recorded_inputs.h"
 #include "tools/result_columns.h"
 #include "tools/result_reader.h"
@@ -26,8 +23,6 @@
 namespace nearjoin {
 namespace tools {
 namespace {
-
-constexpr size_t kSampledFiles = 16;
 
 // What is known of each query. The counts are added to by many threads.
 struct Tally {
@@ -42,83 +37,86 @@ struct Tally {
 
 class Verifier {
  public:
-  Verifier(Store& store, const JobSpec& job, Share share, Pool& pool)
+  // Without a share it checks every query, and with one only the sample. The arguments outlive this.
+  Verifier(Store& store, const JobSpec& job, const Pinned& pinned, OpenedTables tables,
+           std::optional<Share> share, Pool& pool)
       : store_(store),
         job_(job),
+        pinned_(pinned),
         share_(share),
         pool_(pool),
         before_{job.metric() == JobSpec::L2},
-        result_(store, job.out(), job.partition(), share),
-        recorded_(store, job) {}
-
-  Verdict CheckWhole(uint64_t sample_size) {
-    if (SkipsRows() || !job_.match_on().empty()) rules_.emplace();
-    const std::vector<Answer> answers = Gather(sample_size);
-    CheckCounts();
-    if (rules_) CheckPairs();
-    Judge(job_, answers, verdict_);
-    if (!verdict_.ok()) recorded_.RequireUnchanged(pool_);
-    return std::move(verdict_);
+        result_(store, pinned.result(), share.value_or(Share())),
+        queries_(std::move(tables.queries)),
+        base_(std::move(tables.base)),
+        columns_(job, result_.schema(), queries_, base_) {
+    if (!share_ && (SkipsRows() || !job_.match_on().empty())) rules_.emplace();
+    ReadQueries();
   }
 
-  std::pair<Findings, uint64_t> CheckPart(uint64_t sample_size) {
-    std::vector<Answer> answers = Gather(sample_size);
-    uint64_t subject = Hash(result_.identity(), base_.delta_version());
-    for (Answer& answer : answers) {
-      subject = Hash(answer.query.ToString(), subject);
-      for (Match& match : answer.truth) match.file = FileAt(base_, match.position).url();
+  Verdict CheckWhole() {
+    ReadResult();
+    ReadBase();
+    CheckCounts();
+    if (rules_) CheckPairs();
+    verdict_.queries = tallies_.size();
+    Findings findings = TakeFindings();
+    Judge(job_, findings.answers, findings.verdict);
+    return std::move(findings.verdict);
+  }
+
+  Digest ReadResult() {
+    Digest digest;
+    result_.ForEachBatch(columns_.names(), pool_, [&](const arrow::RecordBatch& batch) {
+      CheckRows(columns_.Decode(batch));
+      if (share_) digest.Add(DigestBatch(batch));
+    });
+    return digest;
+  }
+
+  std::optional<Digest> FullDigest() const {
+    if (MayHaveFewer() || !job_.match_on().empty() || job_.exclude_self() || job_.queries().skip_invalid() ||
+        !queries_.has_ids())
+      return std::nullopt;
+    return DigestOfFullResult(store_, ListedShare(pinned_.queries(), *share_), job_.k(), pool_);
+  }
+
+  // The base row behind a match may be in any part's share, so each part needs all the matches. If a query's
+  // k are real, as the jury will see, no row that is worse than all of them is among its true neighbours.
+  void TakeMatches(std::span<const Answer> given) {
+    auto answer = given.begin();
+    for (size_t query = 0; query < sample_.size(); ++query) {
+      if (sample_[query].vector.empty()) continue;
+      Require(answer != given.end() && answer->query == sample_[query].id, "the answers of this sample");
+      const auto& matches = answer++->matches;
+      for (const auto& [rank, match] : matches) Claim(query, rank, match.id.Tag(), match);
+      if (matches.size() == job_.k()) sample_[query].worst_wanted = matches.rbegin()->second.score;
     }
-    return {{std::move(verdict_), std::move(answers)}, subject};
+  }
+
+  void ReadBase() {
+    if (!job_.exclude().empty()) ReadExclusions();
+    BruteForce brute_force(job_, sample_, std::max(queries_.dims(), base_.dims()));
+    ScanBase(brute_force);
+    for (size_t query = 0; query < sample_.size(); ++query) {
+      for (const Match& match : brute_force.Neighbours(query)) {
+        Match& kept = answers_[query].truth.emplace_back(match);
+        if (share_) kept.file = FileAt(base_, match.position).url();
+      }
+    }
+  }
+
+  // With the answers of the sampled queries that are valid.
+  Findings TakeFindings() {
+    Findings findings{std::move(verdict_)};
+    for (size_t query = 0; query < sample_.size(); ++query) {
+      if (!sample_[query].vector.empty())
+        findings.answers.emplace_back(std::move(answers_[query])).query = sample_[query].id;
+    }
+    return findings;
   }
 
  private:
-  std::vector<Answer> Gather(uint64_t sample_size) {
-    const TableSpec base = recorded_.AsJoined("base", job_.base());
-    base_ = OpenWithKeys(store_, ShareOf(base, share_), "base", BaseKeyColumns(job_), pool_);
-    if (const auto dims = DimsOfWhole(base)) base_.set_dims(*dims);
-    OpenQueries(sample_size);
-    SettlePartitionKeys(queries_, base_, job_.differ_on_size() + job_.match_on_size());
-    if (queries_.dims() != base_.dims() && queries_.dims() > 0 && base_.dims() > 0) {
-      throw Error(ErrorKind::kInput, std::format("the queries have {} dims, and the base has {}",
-                                                 queries_.dims(), base_.dims()));
-    }
-    columns_.emplace(job_, result_.schema(), queries_, base_);
-    ReadQueries();
-    if (!job_.exclude().empty()) ReadExclusions();
-    result_.ForEachBatch(columns_->names(), pool_,
-                         [&](const arrow::RecordBatch& batch) { CheckRows(columns_->Decode(batch)); });
-    if (job_.approx() && !share_.is_whole()) ReadOtherShares();
-    BruteForce brute_force(job_, sample_, std::max(queries_.dims(), base_.dims()));
-    ReadBase(brute_force);
-    return TakeAnswers(brute_force);
-  }
-
-  // Which rows the join skipped depends on the length of the whole table's vectors.
-  std::optional<uint32_t> DimsOfWhole(const TableSpec& table) const {
-    if (share_.is_whole() || !table.skip_invalid()) return std::nullopt;
-    return OpenSnapshot(store_, table, pool_).dims();
-  }
-
-  // A part draws its sample from a few files spread over the table, or from more if those have too few
-  // queries.
-  void OpenQueries(uint64_t sample_size) {
-    const TableSpec spec = recorded_.AsJoined("queries", job_.queries());
-    uint32_t stride =
-        share_.is_whole() ? 1 : table::ListTable(store_, spec, pool_).files.size() / kSampledFiles;
-    const auto dims = DimsOfWhole(spec);
-    do {
-      stride = std::max(stride, 1U);
-      queries_ = OpenWithKeys(store_, ShareOf(spec, {static_cast<uint32_t>(job_.seed() % stride), stride}),
-                              "query", QueryKeyColumns(job_), pool_);
-      if (dims) queries_.set_dims(*dims);
-      ChooseSample(sample_size);
-    } while (sample_positions_.size() < sample_size && (stride /= 2) > 0);
-  }
-
-  Rows Read(const Snapshot& table, uint64_t first, uint64_t count) const {
-    return ReadRange(store_, table, RangeOf(first, count));
-  }
-
   void Fault(const Id& query, const std::string& what) {
     const std::lock_guard lock(mutex_);
     verdict_.AddFault(query, what);
@@ -127,7 +125,9 @@ class Verifier {
   // Ids are not kept, so this one is read again if it is to be shown.
   void Fault(const Tally& query, const std::string& what) {
     const bool shown = verdict_.fault_count < Verdict::kFaultsShown;
-    Fault(shown ? Id::At(*Read(queries_, query.position, 1).batch->column(Rows::kId), 0) : Id{}, what);
+    Fault(shown ? Id::At(*ReadRows(store_, queries_, RangeOf(query.position, 1)).batch->column(Rows::kId), 0)
+                : Id{},
+          what);
   }
 
   RowKeys AllKeysOf(const Rows& rows) const {
@@ -139,43 +139,22 @@ class Verifier {
 
   // Only for sampled queries is it then known how many rows they may have.
   bool SkipsRows() const { return !job_.differ_on().empty() || !job_.exclude().empty(); }
-
-  // Under a filter, the sample is drawn from the queries that pass it.
-  void ChooseSample(uint64_t wanted) {
-    const bool is_filtered = !job_.queries().where().empty();
-    std::vector<uint64_t> passing;
-    sample_positions_.clear();
-    if (is_filtered) {
-      std::mutex mutex;
-      ForEachRange(store_, queries_, pool_, [&](const Rows& rows) {
-        const std::lock_guard lock(mutex);
-        std::ranges::copy(rows.positions(), std::back_inserter(passing));
-      });
-      std::ranges::sort(passing);
-    }
-    const uint64_t queries = is_filtered ? passing.size() : queries_.rows();
-    const uint64_t size = std::min(wanted, queries);
-    for (uint64_t i = 0; i < size; ++i) {
-      const uint64_t first = i * queries / size;
-      const uint64_t chosen = first + Hash(i, job_.seed()) % ((i + 1) * queries / size - first);
-      sample_positions_.push_back(is_filtered ? passing[chosen] : chosen);
-    }
-  }
+  bool MayHaveFewer() const { return std::isfinite(WorstScore(job_)) || SkipsRows(); }
 
   void ReadQueries() {
-    sample_.resize(sample_positions_.size());
-    answers_.resize(sample_positions_.size());
-    carried_.resize(sample_positions_.size());
-    tallies_.resize(share_.is_whole() ? queries_.rows() : sample_positions_.size());
+    sample_.resize(pinned_.sample_positions_size());
+    answers_.resize(sample_.size());
+    carried_.resize(sample_.size());
+    tallies_.resize(share_ ? sample_.size() : queries_.rows());
     const auto take = [&](const Rows& rows) {
       const auto ids = rows.batch->column(Rows::kId);
       const RowKeys keys = AllKeysOf(rows);
       if (rules_) rules_->AddQueries(*ids, keys);
-      const arrow::ArrayVector carried = columns_->CarriedByQueries(rows);
+      const arrow::ArrayVector carried = columns_.CarriedByQueries(rows);
       for (size_t row = 0; row < rows.size(); ++row) {
         const uint64_t position = rows.positions()[row];
         const auto sampled = SampleAt(position);
-        tallies_[share_.is_whole() ? position : *sampled] = {Id::TagAt(*ids, row), position, keys.match[row]};
+        tallies_[share_ ? *sampled : position] = {Id::TagAt(*ids, row), position, keys.match[row]};
         if (sampled) {
           sample_[*sampled] = {Id::At(*ids, row), keys.match[row], Widened(rows.vectors().Slice(row, 1))};
           for (const auto& column : keys.differ) sample_[*sampled].differ_keys.push_back(column[row]);
@@ -183,22 +162,20 @@ class Verifier {
         }
       }
     };
-    if (share_.is_whole()) {
+    if (!share_) {
       ForEachRange(store_, queries_, pool_, take);
     } else {
-      pool_.ParallelFor(sample_.size(), [&](size_t i) { take(Read(queries_, sample_positions_[i], 1)); });
+      pool_.ParallelFor(sample_.size(), [&](size_t i) { take(SampleRow(store_, pinned_, queries_, i)); });
     }
     std::erase_if(tallies_, [](const Tally& query) { return query.position == UINT64_MAX; });
     std::ranges::sort(tallies_, {}, &Tally::tag);
-    verdict_.queries = tallies_.size();
     for (const Tally& query : tallies_) {
       if (query.key != kNullKey) group_rows_.try_emplace(query.key);
     }
   }
 
   void ReadExclusions() {
-    exclusions_ =
-        OpenSnapshotWithoutVectors(store_, recorded_.AsJoined("exclude", ExclusionsSpec(job_)), pool_);
+    exclusions_ = OpenSnapshotWithoutVectors(store_, pinned_.exclusions(), pool_);
     ForEachRange(store_, exclusions_, pool_, [&](const Rows& rows) {
       const auto query_ids = rows.batch->column(Rows::kId);
       const auto base_ids =
@@ -216,9 +193,10 @@ class Verifier {
   }
 
   std::optional<size_t> SampleAt(uint64_t position) const {
-    const auto found = std::ranges::lower_bound(sample_positions_, position);
-    if (found == sample_positions_.end() || *found != position) return std::nullopt;
-    return found - sample_positions_.begin();
+    const auto& positions = pinned_.sample_positions();
+    const auto found = std::ranges::lower_bound(positions, position);
+    if (found == positions.end() || *found != position) return std::nullopt;
+    return found - positions.begin();
   }
 
   Tally* Find(uint64_t tag) {
@@ -230,24 +208,6 @@ class Verifier {
     const std::lock_guard lock(mutex_);
     claims_[base_tag].ranks.emplace(sampled, rank);
     answers_[sampled].matches[rank] = std::move(match);
-  }
-
-  // The base row behind an approximate match may be in any part's share, so each part needs all the matches.
-  void ReadOtherShares() {
-    const auto has_sampled_query = [&](const arrow::Array& stored) {
-      const auto ids = columns_->QueryIds(stored);
-      return std::ranges::any_of(std::views::iota(int64_t{0}, ids->length()),
-                                 [&](int64_t row) { return Find(Id::TagAt(*ids, row)) != nullptr; });
-    };
-    result_.ForEachWantedBatch(columns_->names(), pool_, has_sampled_query, [&](const auto& batch) {
-      const ResultRows rows = columns_->Decode(batch);
-      for (int64_t row = 0; row < rows.size(); ++row) {
-        const Tally* query = Find(Id::TagAt(*rows.query_ids, row));
-        if (query == nullptr || rows.NullsAt(row) > 0) continue;
-        Claim(SampleAt(query->position).value(), rows.ranks->Value(row), Id::TagAt(*rows.base_ids, row),
-              {rows.scores->Value(row), Id::At(*rows.base_ids, row), 0, ValuesAt(rows.base_values, row)});
-      }
-    });
   }
 
   void CheckRows(const ResultRows& rows) {
@@ -272,7 +232,7 @@ class Verifier {
         previous.reset();
       }
       if (query == nullptr || query_ids->IsNull(row)) {
-        if (share_.is_whole()) fault("is in the result, but not among the queries");
+        if (!share_) fault("is in the result, but not among the queries");
         continue;
       }
       if (sampled) Increase(answers_[*sampled].rows);
@@ -319,10 +279,10 @@ class Verifier {
     }
   }
 
-  void ReadBase(BruteForce& brute_force) {
+  void ScanBase(BruteForce& brute_force) {
     ForEachRange(store_, base_, pool_, [&](const Rows& rows) {
       Increase<uint64_t>(verdict_.base_rows, rows.size());
-      const BaseRows base{rows, AllKeysOf(rows), columns_->CarriedByBase(rows)};
+      const BaseRows base{rows, AllKeysOf(rows), columns_.CarriedByBase(rows)};
       brute_force.Add(base);
       const auto ids = rows.batch->column(Rows::kId);
       if (rules_) rules_->AddBase(*ids, base.keys);
@@ -354,8 +314,8 @@ class Verifier {
   void CheckPairs() {
     rules_->Seal();
     result_.ForEachBatch({"query_id", "base_id"}, pool_, [&](const arrow::RecordBatch& batch) {
-      const auto query_ids = columns_->QueryIds(*batch.column(0));
-      const auto base_ids = columns_->BaseIds(*batch.column(1));
+      const auto query_ids = columns_.QueryIds(*batch.column(0));
+      const auto base_ids = columns_.BaseIds(*batch.column(1));
       for (int64_t row = 0; row < batch.num_rows(); ++row) {
         if (query_ids->IsNull(row) || base_ids->IsNull(row)) continue;
         const Id query = Id::At(*query_ids, row);
@@ -370,12 +330,11 @@ class Verifier {
     std::vector<uint64_t> rank_hashes{0};  // Of the ranks from 1 to each count.
     while (rank_hashes.size() <= job_.k())
       rank_hashes.push_back(rank_hashes.back() + Hash(rank_hashes.size()));
-    const bool may_have_fewer = std::isfinite(WorstScore(job_)) || SkipsRows();
     for (const Tally& query : tallies_) {
       const uint64_t candidates = query.key == kNullKey ? 0 : group_rows_.at(query.key) - query.selves;
       const uint64_t expected = std::min<uint64_t>(job_.k(), candidates);
       const uint32_t null_rows = job_.keep_unmatched() && query.matches == 0 ? 1 : 0;
-      if (query.matches > expected || (query.matches < expected && !may_have_fewer)) {
+      if (query.matches > expected || (query.matches < expected && !MayHaveFewer())) {
         Fault(query, std::format("has {} matches, not {}", query.matches, expected));
       } else if (query.rank_hashes != rank_hashes[query.matches]) {
         Fault(query, std::format("has ranks other than 1 to {}", query.matches));
@@ -389,18 +348,6 @@ class Verifier {
     }
   }
 
-  // Those of the sampled queries that are valid.
-  std::vector<Answer> TakeAnswers(const BruteForce& brute_force) {
-    std::vector<Answer> answers;
-    for (size_t query = 0; query < sample_.size(); ++query) {
-      if (sample_[query].vector.empty()) continue;
-      Answer& answer = answers.emplace_back(std::move(answers_[query]));
-      answer.query = sample_[query].id;
-      answer.truth.assign(brute_force.Neighbours(query).begin(), brute_force.Neighbours(query).end());
-    }
-    return answers;
-  }
-
   // What the result says of one base id, to be checked when the base is read.
   struct Claims {
     std::set<std::pair<size_t, int32_t>> ranks;  // In the sample's answers.
@@ -411,19 +358,18 @@ class Verifier {
 
   Store& store_;
   const JobSpec& job_;
-  Share share_;
+  const Pinned& pinned_;
+  std::optional<Share> share_;
   Pool& pool_;
   Before before_;
   ResultReader result_;
-  RecordedInputs recorded_;
   Snapshot queries_;
   Snapshot base_;
   Snapshot exclusions_;
-  std::optional<ResultColumns> columns_;
+  ResultColumns columns_;
 
   std::vector<Tally> tallies_;                         // In order of tag.
   std::unordered_map<uint64_t, uint64_t> group_rows_;  // The base rows for each key that a query has.
-  std::vector<uint64_t> sample_positions_;
   std::vector<SampledQuery> sample_;
   std::vector<std::string> carried_;  // Of each sampled query, as ValuesAt gives them.
 
@@ -440,12 +386,52 @@ class Verifier {
 }  // namespace tools
 
 tools::Verdict Verify(Store& store, const JobSpec& job, uint64_t sample_size, Pool& pool) {
-  return tools::Verifier(store, job, {}, pool).CheckWhole(sample_size);
+  const tools::Pinned pinned = tools::Pin(store, job, sample_size, 1, pool);
+  tools::Verdict verdict =
+      tools::Verifier(store, job, pinned, OpenTables(store, job, pinned, {}, pool), std::nullopt, pool)
+          .CheckWhole();
+  if (!verdict.ok()) tools::RecordedInputs(store, job).RequireUnchanged(pool);
+  return verdict;
 }
 
 std::pair<tools::Findings, uint64_t> VerifyPart(Store& store, const JobSpec& job, uint64_t sample_size,
                                                 Share share, Pool& pool) {
-  return tools::Verifier(store, job, share, pool).CheckPart(sample_size);
+  share.Validate();
+  const tools::Pinned pinned = tools::Pin(store, job, sample_size, share.parts, pool);
+  const tools::OpenedTables tables = OpenTables(store, job, pinned, share, pool);
+  tools::Verifier verifier(store, job, pinned, tables, share.is_whole() ? std::nullopt : std::optional(share),
+                           pool);
+  verifier.ReadResult();
+  if (job.approx() && !share.is_whole()) {
+    tools::Verifier of_all(store, job, pinned, tables, Share(), pool);
+    of_all.ReadResult();
+    verifier.TakeMatches(of_all.TakeFindings().answers);
+  }
+  verifier.ReadBase();
+  tools::Findings findings = verifier.TakeFindings();
+  uint64_t subject = Hash(pinned.result().identity(), tables.base.delta_version());
+  for (const tools::Answer& answer : findings.answers) subject = Hash(answer.query.ToString(), subject);
+  return {std::move(findings), subject};
+}
+
+tools::Findings VerifyResultShare(Store& store, const JobSpec& job, const tools::Pinned& pinned, Share share,
+                                  Pool& pool) {
+  tools::Verifier verifier(store, job, pinned, OpenTables(store, job, pinned, share, pool), share, pool);
+  const tools::Digest digest = verifier.ReadResult();
+  tools::Findings findings = verifier.TakeFindings();
+  findings.digest = digest;
+  findings.full = verifier.FullDigest();
+  return findings;
+}
+
+tools::Findings VerifyBaseShare(Store& store, const JobSpec& job, const tools::Pinned& pinned,
+                                std::span<const tools::Answer> given, Share share, Pool& pool) {
+  tools::Verifier verifier(store, job, pinned, OpenTables(store, job, pinned, share, pool), share, pool);
+  verifier.TakeMatches(given);
+  verifier.ReadBase();
+  tools::Findings findings = verifier.TakeFindings();
+  for (tools::Answer& answer : findings.answers) answer.matches.clear();
+  return findings;
 }
 
 }  // namespace nearjoin

@@ -22,4 +22,11 @@ tools::Verdict Verify(Store& store, const JobSpec& job, uint64_t sample_size, Po
 std::pair<tools::Findings, uint64_t> VerifyPart(Store& store, const JobSpec& job, uint64_t sample_size,
                                                 Share share, Pool& pool);
 
+// The two halves of VerifyPart, neither of which reads beyond its share. The first also sums up the ranks of
+// all queries. `given` is what all parts of the first have found.
+tools::Findings VerifyResultShare(Store& store, const JobSpec& job, const tools::Pinned& pinned, Share share,
+                                  Pool& pool);
+tools::Findings VerifyBaseShare(Store& store, const JobSpec& job, const tools::Pinned& pinned,
+                                std::span<const tools::Answer> given, Share share, Pool& pool);
+
 }  // namespace nearjoin

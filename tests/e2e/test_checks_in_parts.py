@@ -1,5 +1,7 @@
 """`digest`, `verify` and `recall` give in parts what they give whole."""
 
+import json
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -46,9 +48,32 @@ def in_parts(nearjoin, tmp_path):
     return run
 
 
+@pytest.fixture
+def step(nearjoin, tmp_path):
+    def run(name, *command, part=0, parts=PARTS, **how):
+        options = ["--findings", tmp_path / "findings", "--step", name, "--part", f"{part}/{parts}"]
+        return nearjoin.json(*command, *options, **how)
+
+    return run
+
+
+@pytest.fixture
+def in_steps(nearjoin, step, tmp_path):
+    """Gives the verdict together with the digest."""
+
+    def run(*command, parts=PARTS, **how):
+        for once, by_each in (("sample", "result"), ("gather", "base")):
+            digest = step(once, *command, parts=parts)
+            for part in range(parts):
+                step(by_each, *command, part=part, parts=parts)
+        return digest | nearjoin.json("combine", tmp_path / "findings", **how)
+
+    return run
+
+
 @pytest.mark.parametrize("parts", [2, 9])
 @pytest.mark.parametrize("name", ["out", "out.parquet"])
-def test_the_parts_of_a_right_result_add_up(nearjoin, tables, in_parts, tmp_path, name, parts):
+def test_the_parts_of_a_right_result_add_up(nearjoin, tables, in_parts, in_steps, tmp_path, name, parts):
     out = tmp_path / name
     nearjoin.run("join", *tables, "--out", out, "--block-rows", 20)
     digest = ["digest", out, *tables[:2], "-k", K]
@@ -61,6 +86,8 @@ def test_the_parts_of_a_right_result_add_up(nearjoin, tables, in_parts, tmp_path
         len(BASE),
         len(ROWS),
     )
+    stepwise = in_steps("verify", *tables, "--out", out, "--sample", 50, parts=parts)
+    assert stepwise == verdict | whole | {"step": "gather"}
 
 
 def test_a_digest_keeps_its_value(nearjoin, result):
@@ -98,9 +125,102 @@ def test_a_digest_finds_a_misshapen_result(tables, result, in_parts, case):
 
 @pytest.mark.parametrize("options", [[], ["--approx"]])
 @pytest.mark.parametrize("case", MISSHAPEN | WRONG)
-def test_verify_finds_a_wrong_result(tables, result, in_parts, case, options):
+def test_verify_finds_a_wrong_result(tables, result, in_parts, in_steps, case, options):
     out = result((MISSHAPEN | WRONG)[case])
-    assert in_parts("verify", *tables, "--out", out, *options, code=WRONG_RESULT)["faults"]
+    for check in (in_parts, in_steps):
+        assert check("verify", *tables, "--out", out, *options, code=WRONG_RESULT)["faults"]
+
+
+@pytest.mark.parametrize("case", MISSHAPEN)
+def test_steps_check_the_ranks_outside_the_sample(tables, result, in_steps, case):
+    verdict = in_steps("verify", *tables, "--out", result(MISSHAPEN[case]), "--sample", 0, code=WRONG_RESULT)
+    assert "ranks from 1 to k" in verdict["faults"][0]
+
+
+@pytest.mark.parametrize("options", [[], ["--approx"]])
+def test_steps_do_not_trust_scores_that_no_row_can_beat(tables, result, in_steps, options):
+    out = result([(query, rank, base, 1 - rank * 1e-9) for query, rank, base, _ in ROWS])
+    assert in_steps("verify", *tables, "--out", out, *options, code=WRONG_RESULT)["fault_count"] >= len(
+        QUERIES
+    )
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--metric l2 --query-columns kind --base-columns kind",
+        "--metric dot --match-on kind",
+        "--differ-on kind --approx --lists 16 --nprobe 1",
+        "--min-score 0.9 --keep-unmatched",
+        "--exclude pairs.parquet",
+        "--exclude-self",
+        "--query-where kind=1 --base-where id<3",
+        "--invalid skip",
+    ],
+)
+def test_steps_give_the_verdict_of_the_whole(nearjoin, in_steps, tmp_path, monkeypatch, options):
+    monkeypatch.chdir(tmp_path)
+    vectors = np.random.default_rng(3).normal(size=(200, 6))
+    if "skip" in options:
+        vectors[::7] = np.nan
+    table = make_table(vectors).append_column("kind", pa.array(np.arange(200) % 70))
+    (tmp_path / "rows").mkdir()
+    for file in range(2):
+        pq.write_table(table.slice(file * 100, 100), f"rows/{file}.parquet")
+    pq.write_table(pa.table({"query_id": table["id"], "base_id": table["id"]}), "pairs.parquet")
+    job = ["--queries", "rows", "--base", "rows", "--out", "out", "-k", K, *options.split()]
+    nearjoin.run("join", *job)
+    whole = nearjoin.json("verify", *job)
+    del whole["queries"]
+    assert whole.items() <= in_steps("verify", *job).items()
+
+
+def test_later_steps_read_only_their_shares_and_store_little(nearjoin, tables, step, tmp_path):
+    nearjoin.run("join", *tables, "--out", tmp_path / "out", "--block-rows", 20)
+    verify = ["verify", *tables, "--out", tmp_path / "out", "--approx"]
+    step("sample", *verify)
+    (tmp_path / "out/_delta_log").rename(tmp_path / "log")
+    results, queries, base = (
+        sorted((tmp_path / name).rglob("*.p*[qt]")) for name in ("out", "queries", "base")
+    )
+    assert len(results) >= PARTS
+    name_the_columns = {queries[0], base[0]}
+    contents = {file: file.read_bytes() for file in results}
+    for part in range(PARTS):
+        for file in results:
+            file.write_bytes(contents[file] if file in results[part::PARTS] else b"")
+        step("result", *verify, part=part)
+        for file in set(queries[part::PARTS]) - name_the_columns:
+            file.unlink()
+    (tmp_path / "out").rename(tmp_path / "gone")
+    step("gather", *verify)
+    for part in reversed(range(PARTS)):
+        step("base", *verify, part=part)
+        for file in set(base[part::PARTS]) - name_the_columns:
+            file.unlink()
+    assert nearjoin.json("combine", tmp_path / "findings")["recall"] == 1
+    found = [json.loads(file.read_text())["answers"] for file in (tmp_path / "findings").glob("*/base-*")]
+    assert sum(len(answer["truth"]) for part in found for answer in part if answer) == len(ROWS)
+
+
+def test_steps_name_what_is_missing_and_mix_no_checks(nearjoin, tables, result, step, in_steps, tmp_path):
+    verify = ["verify", *tables, "--out", result(ROWS)]
+
+    def refusal(*command, **how):
+        return step(*command, code=INPUT, **how)["error"]["message"]
+
+    assert "the step sample" in refusal("result", *verify)
+    in_steps(*verify)
+    next((tmp_path / "findings").glob("*/base-1")).write_text("{")
+    assert "base-1 is damaged" in nearjoin.run("combine", tmp_path / "findings", code=INPUT).stderr
+    step("sample", *verify)
+    assert "lacks the step gather" in nearjoin.run("combine", tmp_path / "findings", code=INPUT).stderr
+    step("result", *verify, part=1)
+    assert refusal("gather", *verify).endswith("lacks these parts: 0 2")
+    assert "other options" in refusal("result", *verify, "--approx")
+    assert "number of parts" in refusal("result", *verify, parts=2)
+    step("gather", *verify, part=1, code=USAGE)
+    nearjoin.run(*verify, "--step", "sample", "--findings", tmp_path / "base/checks", code=USAGE)
 
 
 def test_a_part_opens_only_its_share_of_the_base(nearjoin, tables, result, tmp_path):
@@ -119,7 +239,7 @@ def test_checks_follow_the_filter_on_the_queries(nearjoin, tables, in_parts, tmp
     assert in_parts("verify", *tables, "--out", out, *where)["sampled_queries"] == 3
 
 
-def test_recall_against_some_exact_rows(nearjoin, tables, result, in_parts):
+def test_recall_against_some_exact_rows(nearjoin, tables, result, in_parts, in_steps):
     """Every other query lacks its two best rows."""
     longer = brute_force(QUERIES, BASE, K + 2)
     skips = {f"order-{row}": 2 * (row % 2) for row in range(len(QUERIES))}
@@ -132,6 +252,7 @@ def test_recall_against_some_exact_rows(nearjoin, tables, result, in_parts):
     assert nearjoin.json("recall", out, "--exact", exact) == expected
     assert in_parts("recall", out, "--exact", exact) == expected
     assert in_parts("verify", *tables, "--out", out, "--approx")["recall"] == 0.75
+    assert in_steps("verify", *tables, "--out", out, "--approx")["recall"] == 0.75
 
 
 def test_combine_takes_each_part_of_one_check_once(nearjoin, result, in_parts, tmp_path):

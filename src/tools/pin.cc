@@ -1,0 +1,121 @@
+#include "tools/pin.h"
+
+#include <algorithm>
+#include <format>
+#include <mutex>
+
+#include "base/hash.h"
+#include "exchange/batches.h"
+#include "plan/spec.h"
+#include "table/joined_tables.h"
+#include "table/stored_listing.h"
+#include "tools/recorded_inputs.h"
+#include "tools/result_reader.h"
+#include "tools/table_scan.h"
+
+namespace nearjoin::tools {
+namespace {
+
+constexpr size_t kSampledFiles = 16;
+
+PinnedInput PinInput(Store& store, const TableSpec& spec, const std::string& side, uint32_t parts,
+                     Pool& pool) {
+  PinnedInput input;
+  *input.mutable_spec() = spec;
+  NamingSide(spec, side, [&] {
+    *input.mutable_listing() = table::ToStored(table::ListTable(store, spec, pool));
+    if (parts > 1 && spec.skip_invalid())
+      input.set_dims(table::OpenListed(store, ListedShare(input, {}), pool).dims());
+  });
+  return input;
+}
+
+Snapshot OpenShare(Store& store, const PinnedInput& input, Share share, const std::string& side,
+                   const std::vector<std::string>& keys, Pool& pool) {
+  table::ListedTable table = ListedShare(input, share);
+  table.spec.mutable_columns()->Add(keys.begin(), keys.end());
+  Snapshot snapshot;
+  NamingSide(table.spec, side, [&] { snapshot = table::OpenListed(store, table, pool); });
+  if (input.has_dims()) snapshot.set_dims(input.dims());
+  return snapshot;
+}
+
+// Under a filter, the sample is drawn from the queries that pass it.
+void ChooseSample(Store& store, uint64_t wanted, uint64_t seed, Pinned& pinned, Pool& pool) {
+  const Snapshot& table = pinned.sampled_table();
+  const bool is_filtered = !table.spec().where().empty();
+  std::vector<uint64_t> passing;
+  if (is_filtered) {
+    std::mutex mutex;
+    ForEachRange(store, table, pool, [&](const Rows& rows) {
+      const std::lock_guard lock(mutex);
+      std::ranges::copy(rows.positions(), std::back_inserter(passing));
+    });
+    std::ranges::sort(passing);
+  }
+  const uint64_t queries = is_filtered ? passing.size() : table.rows();
+  const uint64_t size = std::min(wanted, queries);
+  pinned.clear_sample_positions();
+  for (uint64_t i = 0; i < size; ++i) {
+    const uint64_t first = i * queries / size;
+    const uint64_t chosen = first + Hash(i, seed) % ((i + 1) * queries / size - first);
+    pinned.add_sample_positions(is_filtered ? passing[chosen] : chosen);
+  }
+}
+
+}  // namespace
+
+Pinned Pin(Store& store, const JobSpec& job, uint64_t sample_size, uint32_t parts, Pool& pool) {
+  Pinned pinned;
+  *pinned.mutable_result() = PinResult(store, job.out(), job.partition());
+  const RecordedInputs recorded(store, job);
+  *pinned.mutable_base() = PinInput(store, recorded.AsJoined("base", job.base()), "base", parts, pool);
+  *pinned.mutable_queries() =
+      PinInput(store, recorded.AsJoined("queries", job.queries()), "query", parts, pool);
+  if (!job.exclude().empty())
+    *pinned.mutable_exclusions() = recorded.AsJoined("exclude", ExclusionsSpec(job));
+
+  // For parts it is drawn from a few files spread over the table, or from more if those have too few queries.
+  uint32_t stride = parts == 1 ? 1 : pinned.queries().listing().files_size() / kSampledFiles;
+  do {
+    stride = std::max(stride, 1U);
+    *pinned.mutable_sampled_table() =
+        OpenShare(store, pinned.queries(), {static_cast<uint32_t>(job.seed() % stride), stride}, "query",
+                  QueryKeyColumns(job), pool);
+    ChooseSample(store, sample_size, job.seed(), pinned, pool);
+  } while (std::cmp_less(pinned.sample_positions_size(), sample_size) && (stride /= 2) > 0);
+  return pinned;
+}
+
+table::ListedTable ListedShare(const PinnedInput& input, Share share) {
+  return {ShareOf(input.spec(), share), table::FromStored(input.listing())};
+}
+
+OpenedTables OpenTables(Store& store, const JobSpec& job, const Pinned& pinned, Share share, Pool& pool) {
+  OpenedTables tables{pinned.sampled_table(),
+                      OpenShare(store, pinned.base(), share, "base", BaseKeyColumns(job), pool)};
+  auto& [queries, base] = tables;
+  SettlePartitionKeys(queries, base, job.differ_on_size() + job.match_on_size());
+  if (queries.dims() != base.dims() && queries.dims() > 0 && base.dims() > 0) {
+    throw Error(ErrorKind::kInput,
+                std::format("the queries have {} dims, and the base has {}", queries.dims(), base.dims()));
+  }
+  return tables;
+}
+
+Rows SampleRow(Store& store, const Pinned& pinned, const Snapshot& queries, size_t place) {
+  if (pinned.sample_schema() == queries.attribute_schema())
+    return {UnsealBatch(pinned.sample_rows(place), place)};
+  return ReadRows(store, queries, RangeOf(pinned.sample_positions(place), 1));
+}
+
+void KeepSampleRows(Store& store, Pinned& pinned, const Snapshot& queries, Pool& pool) {
+  std::vector<std::string> rows(pinned.sample_positions_size());
+  pool.ParallelFor(rows.size(), [&](size_t place) {
+    rows[place] = SealBatch(SampleRow(store, pinned, queries, place).batch, place);
+  });
+  pinned.mutable_sample_rows()->Assign(rows.begin(), rows.end());
+  pinned.set_sample_schema(queries.attribute_schema());
+}
+
+}  // namespace nearjoin::tools
