@@ -7,13 +7,15 @@ from pathlib import Path
 from typing import Unpack
 
 import nearjoin_engine
+from nearjoin._checks import checked
 from nearjoin._inputs import HasSchema, locate_stored
 from nearjoin._lifetime import if_python_ends
-from nearjoin._options import ClientOptions, JoinOptions, Location, Locations, refuse_unknown
+from nearjoin._options import ClientOptions, JoinOptions, Location, Locations
 from nearjoin._process import run
 from nearjoin._result import Result
 
 
+@checked
 def submit(
     queries: Locations | HasSchema,
     base: Locations | HasSchema,
@@ -25,25 +27,25 @@ def submit(
     **options: Unpack[JoinOptions],
 ) -> str:
     """Starts a join of stored tables, and returns its job id once the cluster has accepted it."""
-    refuse_unknown(options, JoinOptions)
     places = {"queries": queries, "base": base, "exclude": exclude, "out": out, "cluster": cluster}
     return str(run(["join", "-k", str(k), "--detach"], locate_stored({**places, **options}))["job_id"])
 
 
+@checked
 def wait(
     job_id: str, cluster: Location, *, progress: bool = True, **options: Unpack[ClientOptions]
 ) -> Result:
     """Follows a join until it ends. Ctrl-C ends the wait, not the job."""
-    refuse_unknown(options, ClientOptions)
     return Result(run(["wait"], {"job_id": job_id, "cluster": cluster, **options}, progress))
 
 
+@checked
 def cancel(job_id: str, cluster: Location, **options: Unpack[ClientOptions]) -> None:
     """Raises `UsageError` if it is too late."""
-    refuse_unknown(options, ClientOptions)
     run(["cancel"], {"job_id": job_id, "cluster": cluster, **options})
 
 
+@checked
 @contextmanager
 def local_cluster(
     workers: int,

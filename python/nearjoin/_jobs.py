@@ -4,9 +4,10 @@ import re
 from dataclasses import dataclass, field
 from typing import Unpack
 
+from nearjoin._checks import checked
 from nearjoin._errors import Error
 from nearjoin._inputs import HasSchema, TableLike, hand_over, locate_stored
-from nearjoin._options import IndexOptions, JoinOptions, Location, Locations, refuse_unknown
+from nearjoin._options import IndexOptions, JoinOptions, Location, Locations
 from nearjoin._output import Output
 from nearjoin._process import Report, run
 from nearjoin._result import Inputs, Result
@@ -24,6 +25,7 @@ class Index:
         return self.out
 
 
+@checked
 def join(
     queries: TableLike,
     base: TableLike,
@@ -51,7 +53,6 @@ def join(
     Raises:
         nearjoin.Error: Or one of its subclasses, which tell bad usage, bad input and "try again" apart.
     """
-    refuse_unknown(options, JoinOptions)
     tables = {"queries": queries, "base": base, "exclude": exclude}
     scratch = options.pop("scratch", None)
     with temporary_folder(scratch) as folder:
@@ -78,6 +79,7 @@ def join(
     return Result(report, inputs=inputs)
 
 
+@checked
 def index(
     base: Locations | HasSchema,
     out: Location,
@@ -91,7 +93,6 @@ def index(
     An index belongs to one stored snapshot, so `base` cannot be a table in memory. For those,
     `join(..., approx=True)` builds what it needs by itself.
     """
-    refuse_unknown(options, IndexOptions)
     report = run(
         ["index"], locate_stored({"base": base, "out": out, "cluster": cluster, **options}), progress
     )

@@ -62,7 +62,7 @@ class JoinOptions(_BaseOptions, total=False):
     query_columns: Columns | None
     query_where: str | None
 
-    partition: str | Mapping[str, object] | None
+    partition: str | Mapping[str, str | bool | int | float | datetime.date | np.datetime64 | None] | None
 
     match_on: Columns | Mapping[str, str] | None
     differ_on: Columns | Mapping[str, str] | None
@@ -94,12 +94,6 @@ def is_stored(table: object) -> bool:
     return all(isinstance(place, str | os.PathLike) for place in places)
 
 
-def refuse_unknown(options: Mapping[str, object], known: type) -> None:
-    """Does at run time what a type checker would, before any table is copied."""
-    if unknown := sorted(options.keys() - known.__optional_keys__):  # type: ignore[attr-defined]
-        raise TypeError(f"unexpected keyword argument {unknown[0]!r}")
-
-
 def as_arguments(options: Mapping[str, object]) -> list[str]:
     """Joins each value to its option, so that a value which starts with a dash stays a value."""
     arguments = []
@@ -124,7 +118,9 @@ def _words(name: str, value: object) -> list[str]:
     if isinstance(value, Mapping):
         if any(item is None or "=" in str(key) for key, item in value.items()):
             raise UsageError(f"{name} cannot have None as a value, or '=' in a key: {dict(value)!r}")
-        return [f"{key}={item}" for key, item in value.items()]
+        return [
+            f"{_word(key)}={_word(item) if isinstance(item, str) else item}" for key, item in value.items()
+        ]
     items = value if isinstance(value, Iterable) and not isinstance(value, str | os.PathLike) else [value]
     words = list(map(_word, items))
     if items is value and name.endswith(("_columns", "_on")) and any("," in word for word in words):
@@ -137,4 +133,6 @@ def _words(name: str, value: object) -> list[str]:
 def _word(item: object) -> str:
     if isinstance(item, np.floating):
         return str(float(item))  # The few digits that tell a float32 stand for another double.
-    return os.fspath(item) if isinstance(item, os.PathLike) else str(item)
+    if isinstance(item, str | os.PathLike):
+        return str.__str__(os.fspath(item))  # A member of an enum of strings prints as its name.
+    return str(item)
