@@ -18,6 +18,6 @@ gave every worker of 150 seeds a disk that the rule condemns, and counted those 
 | 0.3 | 10 | 18 |
 | 1 | 44 | 80 |
 
-The leader now compares each disk with the others', which spares such a fleet (`bug-equally-slow-disks-took-turns.md`).
+The leader now compares each disk with the others', which spares such a fleet (`bugs/equally-slow-disks-took-turns.md`).
 
 Making a file counts as a call too, since a disk that hangs is likely to hang there first.

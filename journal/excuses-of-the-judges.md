@@ -40,7 +40,7 @@ and none twice. The fault run allows one `SET TBLPROPERTIES` for each refresh th
 
 ## Single seeds miss the bounds on losses
 
-An independent review asked for seed 0 to be held to the bounds again, beside the mean. It failed, since [a slow worker's stripes got no other copy](bug-slow-holder-kept-its-stripes.md).
+An independent review asked for seed 0 to be held to the bounds again, beside the mean. It failed, since [a slow worker's stripes got no other copy](bugs/slow-holder-kept-its-stripes.md).
 `simulate scale --workers 32 --queries 200000 --seed N` runs these trials.
 
 | Seed | Trial | Time | Bound |

@@ -9,10 +9,10 @@ readers saw while nodes failed (`tests/faults/`).
 
 | Run | Commit | Outcome |
 |---|---|---|
-| `python -m tests.faults run --seeds 200 --partitions` | `9d7df80` | 199 passed. No wrong row, lost version or wrong order in 6,782 jobs. Seed 122 was [planned for too few workers](bug-planned-for-too-few-after-a-restart.md), which `f443722` mends |
-| `simulate search 100000` | `9d7df80` | 2 failed, both known issues: 29256 [ends late](bug-seeds-that-end-too-late.md), and 96888 [swaps two jobs](bug-clock-rate-across-leaders.md) |
+| `python -m tests.faults run --seeds 200 --partitions` | `9d7df80` | 199 passed. No wrong row, lost version or wrong order in 6,782 jobs. Seed 122 was [planned for too few workers](bugs/planned-for-too-few-after-a-restart.md), which `f443722` mends |
+| `simulate search 100000` | `9d7df80` | 2 failed, both known issues: 29256 [ends late](bugs/seeds-that-end-too-late.md), and 96888 [swaps two jobs](bugs/clock-rate-across-leaders.md) |
 | `make sanitize` | `b6b23a9` | Passed |
-| The 624 cases of known faults | `c1c348c` | 622 passed. Two fail for [links to inputs](bug-links-and-chmod-of-inputs.md) |
+| The 624 cases of known faults | `c1c348c` | 622 passed. Two fail for [links to inputs](bugs/links-and-chmod-of-inputs.md) |
 | The same, at a load of over 100 on 32 cores | `9d7df80` | 619 passed. Three more ran out of time, one of them a control without its trigger |
 | `make demo`, and `pip install`, from a clean clone | `9d7df80` | Passed |
 | An independent record of 2,539 jobs under kills, pauses and cuts | `b6b23a9` | No wrong row, lost accepted job or second ending. Four jobs got [a new turn from a second command](../README.md#known-issues) |
@@ -33,12 +33,12 @@ These leads were not followed:
 | `python -m tests.faults run --seeds 200 --partitions` | `3e0f8ef` | 199 passed, with 2,878 faults in all. No wrong row, lost version or wrong order |
 | `simulate search 100000` | `66034ad` | 3 failed, and none for a wrong row |
 | `make sanitize` | `3e0f8ef` | Passed |
-| The 624 cases of known faults | `636d5e3` | 620 passed. Two fail for [links to inputs](bug-links-and-chmod-of-inputs.md), and one [now and then](bug-two-slow-cases-that-stay.md). One misses the worker that it means to kill in about half its runs: it expects the lowest address to get the training, and workers are now shuffled |
+| The 624 cases of known faults | `636d5e3` | 620 passed. Two fail for [links to inputs](bugs/links-and-chmod-of-inputs.md), and one [now and then](bugs/two-slow-cases-that-stay.md). One misses the worker that it means to kill in about half its runs: it expects the lowest address to get the training, and workers are now shuffled |
 | `make demo`, and `pip install`, from a clean clone | `c8ecf78`, `2f224e3` | Passed |
 
 - The fault run's seed 110 planned a job for four of five workers, 1.2 s after the whole cluster had restarted. The fifth had been lost before the restart, and a
-  new leader waits only for as many as the last one knew. The job committed. That [is fixed](bug-planned-for-too-few-after-a-restart.md).
-- The simulator's 29256 [ends late](bug-seeds-that-end-too-late.md), and 96888 [swaps two jobs](bug-clock-rate-across-leaders.md). 96899 [is fixed](bug-rerun-deleted-a-living-jobs-files.md).
+  new leader waits only for as many as the last one knew. The job committed. That [is fixed](bugs/planned-for-too-few-after-a-restart.md).
+- The simulator's 29256 [ends late](bugs/seeds-that-end-too-late.md), and 96888 [swaps two jobs](bugs/clock-rate-across-leaders.md). 96899 [is fixed](bugs/rerun-deleted-a-living-jobs-files.md).
   99570 passed, probably only because its course has shifted.
 
 ## The first check after the fixes to `fbaab8e`
@@ -47,14 +47,14 @@ These leads were not followed:
 |---|---|---|
 | `python -m tests.faults run --seeds 200 --partitions` | `c2220a7` | All passed, with 3,026 faults |
 | `simulate search 100000` | `c703876` | 11 failed, and none for a wrong row |
-| `make sanitize` | `4950b33` | Failed. ASan and UBSan passed. TSan gave 34 reports, which [were no race](bug-thread-sanitizer-reported-arrows-fingerprints.md) |
+| `make sanitize` | `4950b33` | Failed. ASan and UBSan passed. TSan gave 34 reports, which [were no race](bugs/thread-sanitizer-reported-arrows-fingerprints.md) |
 | The 624 cases of known faults | `c703876` | 618 passed. Five fail for known issues. That of a worker which restarts again and again passed its 45 s under load. Alone it takes 41 s, as on `fbaab8e` |
 
 The simulator's failures:
 
 - 18307, 40873, 86048, 91237 and 95566 supersede the later of two jobs. The two came within 0.2 s, and one waited seconds to be accepted.
-  The cause was [the rate of the leader's clock](bug-fast-clock-put-a-waiting-job-first.md), and they pass since its fix.
-- 17935, 29256, 48568 and 99570 do not end in time. [Two have been fixed since, and the others are explained](bug-seeds-that-end-too-late.md).
+  The cause was [the rate of the leader's clock](bugs/fast-clock-put-a-waiting-job-first.md), and they pass since its fix.
+- 17935, 29256, 48568 and 99570 do not end in time. [Two have been fixed since, and the others are explained](bugs/seeds-that-end-too-late.md).
 - 28276 fails a sound job with [most workers bad or lost](replanned-among-bad-workers.md). No promise covers that, and the judge now knows it.
 - 59260 loses a committed job's records. The job is submitted again, and is reported as superseded although it has a version.
   That was the simulator's fault. Its store's clock stood at 1970 until a node first wrote, and the seed had put a plan there before that. Once the newer records were lost,

@@ -70,7 +70,7 @@ Parquet files with row groups of 20,000), one run each on a busy machine:
 
 Most of what is left for polars is the file that it maps: on one file of 512 MB it grew by about 570 MiB with any other setting.
 We expected Lance's own settings to bound it, and they changed nothing. Ranges of rows
-[proved wrong](bug-lance-was-read-in-pages.md), and are gone. An Iceberg file bypasses PyIceberg only where that has nothing
+[proved wrong](bugs/lance-was-read-in-pages.md), and are gone. An Iceberg file bypasses PyIceberg only where that has nothing
 to do: no deletes, no filter left to apply, and the same fields. A Delta table is not copied at all.
 
 ## When Python is killed

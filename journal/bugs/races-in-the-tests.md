@@ -1,0 +1,10 @@
+# Races in the project's own tests
+
+**Found by** running the tests in a loop beside other load, which showed the first, and by reading them. The next two were forced.
+
+| Race | How it was shown | Now |
+|---|---|---|
+| The fault run looked at a client's sockets just after another thread had collected that client | Seed 2 stopped with `NoSuchProcess` | A client that is gone has asked |
+| A killed node's ports were free until its restart, so another test's `cluster up` could take one. So was MinIO's, before it started and while it was down | All four ports of a killed cluster could be bound as `cluster up` binds them | The test holds each port without listening on it. Callers are refused as before |
+| Tests polled for a file, and then paused or killed a job that lasts under a second. The signal could come after the job's end, or too early | Paused between its queue marker and the sync of that, the slower of two equal commands is not yet accepted. It rightly ends as superseded, and its test failed 4 times of 4 | `defects.paused_after` preloads a library, with which the program pauses itself at that file. The two such tests in `test_order.py` pause at a part, and both still fail on `fbaab8e` |
+| A case of known faults expects the lowest address to train an index's lists, and slows only that worker | Since [workers are shuffled](task-ran-ahead-of-a-rolling-replacement.md), a quick one often trains, and it can be done before the case looks. The case failed there in 4 of 12 runs on idle cores, and in none of 16 on busy ones | `test_an_index_outlives_the_only_worker_that_has_its_lists` has the same sizes. Whichever worker stores the lists pauses itself, and dies once the leader has its receipt |
