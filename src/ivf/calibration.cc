@@ -25,24 +25,28 @@ constexpr int kMostCuts = 8;
 // Of the neighbours that the recall lets go, the sieve may lose this share. Probing is to lose the rest.
 constexpr double kSievedShare = 0.15;
 constexpr double kWidestMargin = 6;
+// Of the queries that are within this much of the recall anyway, this share may count as strays.
+constexpr double kSmallShortfall = 0.1;
+constexpr double kFalseStrays = 0.02;
+constexpr double kLeastPromise = 2;  // In what the recall lets go.
 constexpr double kNever = std::numeric_limits<double>::infinity();
 
 // At most `most` of the queries that have a match, evenly spaced.
 std::vector<uint32_t> MatchedQueries(const Truth& truth, size_t most = SIZE_MAX) {
   const size_t stride = truth.CountMatched() / most + 1;
   std::vector<uint32_t> queries;
-  for (uint32_t query = 0, seen = 0; query < truth.merits.size(); ++query) {
-    if (truth.MatchesOf(query) > 0 && seen++ % stride == 0) queries.push_back(query);
+  for (uint32_t query = 0, seen = 0; query < truth.lists.size(); ++query) {
+    if (!truth.lists[query].empty() && seen++ % stride == 0) queries.push_back(query);
   }
   return queries;
 }
 
-// Some queries of a truth, and only their matches.
+// Some queries of a truth.
 class Matches {
  public:
   Matches(const Truth& truth, Metric metric, std::span<const uint32_t> queries)
       : shape_(truth.queries), metric_(metric) {
-    for (const uint32_t query : queries) Add(truth, query, truth.MatchesOf(query), truth.threshold);
+    for (const uint32_t query : queries) Add(truth, query);
   }
 
   Matrix queries() const { return {values_.data(), lists.size(), shape_.dims, shape_.is_double}; }
@@ -70,15 +74,14 @@ class Matches {
   std::vector<double> floors;
 
  private:
-  void Add(const Truth& truth, size_t query, size_t count, double threshold) {
+  void Add(const Truth& truth, size_t query) {
     const auto* bytes = static_cast<const std::byte*>(truth.queries.Slice(query, 1).data);
     values_.insert(values_.end(), bytes, bytes + shape_.row_bytes());
-    lists.Append(truth.lists[query].first(count));
-    const std::span<const double> merits = truth.merits[query];
-    floors.push_back(merits.size() < truth.k ? threshold : std::max(threshold, merits.back()));
-    if (truth.twin_lists.size() > 0) twin_lists.Append(truth.twin_lists[query].first(count));
+    lists.Append(truth.lists[query]);
+    floors.push_back(truth.floors[query]);
+    if (truth.twin_lists.size() > 0) twin_lists.Append(truth.twin_lists[query]);
     if (truth.guesses.size() == 0) return;
-    for (const Guess& guess : truth.guesses[query].first(count)) {
+    for (const Guess& guess : truth.guesses[query]) {
       const double lack = LevelOf(metric_, floors.back()) - guess.estimate;
       margins.push_back(lack > 0 ? lack / guess.deviation : 0);
     }
@@ -89,11 +92,39 @@ class Matches {
   std::vector<std::byte> values_;
 };
 
+// Both rounds of a rule, tried on a sample.
+struct Trial {
+  Trial(const Router& router, const Matches& sample, const ProbeRule& rule, Pool& pool)
+      : first(router.Probe(sample.queries(), rule, pool)),
+        further(router.ProbeFurther(sample.queries(), first, sample.floors, rule, pool)) {
+    for (size_t query = 0; query < further.size(); ++query) {
+      if (sample.lists[query].empty()) continue;
+      const auto is_probed = [&](uint32_t list) {
+        return std::ranges::count(first.lists[query], list) + std::ranges::count(further[query], list) > 0;
+      };
+      double found = 0;
+      for (size_t i = sample.lists.offsets[query]; i < sample.lists.offsets[query + 1]; ++i) {
+        found += !sample.IsSievedOut(i, rule) &&
+                 (is_probed(sample.lists.values[i]) ||
+                  (sample.twin_lists.size() > 0 && is_probed(sample.twin_lists.values[i])));
+      }
+      recalls.push_back(found / static_cast<double>(sample.lists[query].size()));
+    }
+  }
+
+  FirstRound first;
+  Ragged<uint32_t> further;
+  std::vector<double> recalls;  // Of the queries that have a match.
+};
+
+double SampledRows(const Lists& lists) {
+  return std::accumulate(lists.sampled_rows().begin(), lists.sampled_rows().end(), 0.0);
+}
+
 double ShareOf(const Lists& lists, const Ragged<uint32_t>& probes) {
   double met = 0;
   for (const uint32_t list : probes.values) met += lists.sampled_rows(list);
-  const double all = std::accumulate(lists.sampled_rows().begin(), lists.sampled_rows().end(), 0.0);
-  return met / std::max(1.0, all * probes.size());
+  return met / std::max(1.0, SampledRows(lists) * probes.size());
 }
 
 Ragged<double> PrioritiesOf(const Ragged<Rating>& ratings) {
@@ -175,16 +206,29 @@ SecondRound SecondRoundOf(const Matches& sample, const FirstRound& first, const 
   return second;
 }
 
-}  // namespace
-
-size_t Truth::MatchesOf(size_t query) const {
-  return std::min<size_t>(
-      most_matches, std::ranges::count_if(merits[query], [&](double merit) { return merit >= threshold; }));
+// Prospects may be far too bright, as in few dimensions, or where the job allows few rows. So a stray must
+// show more promise than nearly all the queries that have their recall without it.
+StrayRule StrayRuleFor(const Lists& lists, Metric metric, const Matches& sample, double sought_share,
+                       double recall, const Trial& trial) {
+  StrayRule rule;
+  rule.set_sampled_rows(sought_share * SampledRows(lists));
+  rule.set_missed_share(1 - recall);
+  std::vector<double> promises{0};
+  for (size_t query = 0; query < trial.recalls.size(); ++query) {
+    if (trial.recalls[query] >= recall - kSmallShortfall)
+      promises.push_back(trial.first.outlooks[query].Promise(sample.floors[query], metric));
+  }
+  std::ranges::sort(promises, std::greater());
+  rule.set_promise(std::max(promises[static_cast<size_t>(kFalseStrays * promises.size())],
+                            kLeastPromise * (1 - recall) * rule.sampled_rows()));
+  return rule;
 }
 
+}  // namespace
+
 size_t Truth::CountMatched() const {
-  return std::ranges::count_if(CountUpTo(merits.size()),
-                               [&](uint32_t query) { return MatchesOf(query) > 0; });
+  return std::ranges::count_if(CountUpTo(lists.size()),
+                               [&](uint32_t query) { return !lists[query].empty(); });
 }
 
 ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
@@ -230,32 +274,18 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
     }
   }
 
-  // This comes last: it favours the very lists of the sample's queries, and would hide a scattered group's
-  // misses.
+  // This comes after the reach: it favours the very lists of the sample's queries, and would hide a scattered
+  // group's misses.
   RaiseLimitsForClusters(lists, priorities, sample.lists, first.lists, recall, limits);
   rule.mutable_limits()->Assign(limits.begin(), limits.end());
+  *rule.mutable_strays() =
+      StrayRuleFor(lists, metric, sample, truth.sought_share, recall, Trial(router, sample, rule, pool));
   return rule;
 }
 
 Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const ProbeRule& rule, Pool& pool) {
-  const Matches sample(truth, metric, CountUpTo(truth.merits.size()));
-  const Router router(lists, metric, rule.spread_weight());
-  const FirstRound first = router.Probe(sample.queries(), rule, pool);
-  const Ragged<uint32_t> further = router.ProbeFurther(sample.queries(), first, sample.floors, rule, pool);
-  std::vector<double> recalls;
-  for (size_t query = 0; query < further.size(); ++query) {
-    if (sample.lists[query].empty()) continue;
-    const auto is_probed = [&](uint32_t list) {
-      return std::ranges::count(first.lists[query], list) + std::ranges::count(further[query], list) > 0;
-    };
-    double found = 0;
-    for (size_t i = sample.lists.offsets[query]; i < sample.lists.offsets[query + 1]; ++i) {
-      found += !sample.IsSievedOut(i, rule) &&
-               (is_probed(sample.lists.values[i]) ||
-                (sample.twin_lists.size() > 0 && is_probed(sample.twin_lists.values[i])));
-    }
-    recalls.push_back(found / static_cast<double>(sample.lists[query].size()));
-  }
+  const Matches sample(truth, metric, CountUpTo(truth.lists.size()));
+  auto [first, further, recalls] = Trial(Router(lists, metric, rule.spread_weight()), sample, rule, pool);
   Quality quality{
       .queries = recalls.size(),
       .mean_probes = static_cast<double>(first.lists.values.size() + further.values.size()) / further.size(),

@@ -2,7 +2,7 @@
 // under any rule, without scoring anything.
 #pragma once
 
-#include <limits>
+#include <vector>
 
 #include "base/matrix.h"
 #include "base/pool.h"
@@ -11,19 +11,16 @@
 
 namespace nearjoin::ivf {
 
-// Queries that were answered exactly, and without the threshold. Each has from 1 to k neighbours.
+// Queries that were answered exactly. A match is a neighbour that an exact join would give. Where a query has
+// many, some may stand for all.
 struct Truth {
   Matrix queries;
-  Ragged<uint32_t> lists;  // Of each neighbour, best first.
-  Ragged<double> merits;
+  Ragged<uint32_t> lists;       // Of each match.
   Ragged<uint32_t> twin_lists;  // If rows spill.
   Ragged<Guess> guesses;        // If the lists are to be sieved.
-  uint32_t k = 0;
-  double threshold = -std::numeric_limits<double>::infinity();  // The lowest merit that the job allows.
-  uint32_t most_matches = UINT32_MAX;  // Any further neighbour is sought only to tell a cut-off.
+  std::vector<double> floors;   // As Router::ProbeFurther takes them.
+  double sought_share = 0;      // k over the base's rows.
 
-  // How many of the query's neighbours an exact join would give it.
-  size_t MatchesOf(size_t query) const;
   size_t CountMatched() const;
 };
 

@@ -7,6 +7,7 @@
 // far its rows stray.
 #pragma once
 
+#include "ivf/prospects.h"
 #include "kernel/metric.h"
 
 namespace nearjoin::ivf {
@@ -19,11 +20,16 @@ struct Outlook {
   // The mean distance from that centroid to the next few. Under dot, the root of that list's spread.
   double spacing = 0;
   double length = 0;  // Of the query, under dot.
+  Prospect beyond;    // Of as many lists again as were probed, each like the best of the next few.
 
   // The reach of a list that costs `excess` more than the nearest. It rises with the excess.
   double ReachOf(double excess, double floor, Metric metric) const;
   // That of the first list not probed. The lower it is, the more the query's answer is in doubt.
   double NextReach(double floor, Metric metric) const { return ReachOf(next_excess, floor, metric); }
+
+  double FarnessOf(double floor, Metric metric) const;
+  // The sampled rows that would beat the floor if the query probed twice as far.
+  double Promise(double floor, Metric metric) const { return beyond.RowsWithin(FarnessOf(floor, metric)); }
 };
 
 }  // namespace nearjoin::ivf

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cmath>
 #include <iterator>
 #include <limits>
@@ -22,6 +23,7 @@ constexpr double kDirectionLength = kmeans::kLatticeRadius / 2;
 // What the lattice leaves free of 32 bits.
 constexpr double kLargestExtraBias = 6e8;
 constexpr size_t kListsForSpacing = 4;
+constexpr size_t kListsForPromise = 8;
 
 template <typename T>
 double Product(const T* query, const auto* other, uint32_t dims) {
@@ -34,9 +36,10 @@ double Product(const T* query, const auto* other, uint32_t dims) {
 struct Router::View {
   uint32_t query;
   Ranking& ranking;
-  double unit;       // The excess that counts as 1 in a priority, on the lattice.
-  double cost_step;  // What 1 on the lattice costs in the vectors' own units.
-  double step;       // How far apart the points lie that the query is rounded to, in those units too.
+  double unit;           // The excess that counts as 1 in a priority, on the lattice.
+  double cost_step;      // What 1 on the lattice costs in the vectors' own units.
+  double step;           // How far apart the points lie that the query is rounded to, in those units too.
+  double of_origin = 0;  // Under dot, the product of the query's direction with the lattice's origin.
 
   double PriorityOf(uint32_t list, size_t cheaper_lists) const {
     return ranking.ExcessOf(list) / unit * std::sqrt(cheaper_lists);
@@ -78,13 +81,19 @@ Router::Router(const Lists& lists, Metric metric, double spread_weight)
 }
 
 Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32_t> rows, Pool& pool,
-                                   const Chooser& choose) const {
+                                   const Chooser& choose, size_t room) const {
   const double scale = codebook_.frame.scale;
   Ragged<uint32_t> chosen{std::vector<uint32_t>(queries.rows + 1)};
   std::vector<std::vector<uint32_t>> pieces(DivideUp(rows.size(), kGrain));
+  std::vector<size_t> shown(pieces.size());
+  std::atomic<size_t> probes = 0;
   pool.ParallelRanges(rows.size(), kGrain, [&](size_t begin, size_t end) {
+    if (begin > 0 && probes > room) return;
     std::vector<uint32_t> lists;
+    std::vector<double> direction(queries.dims);
+    size_t count = 0;
     const auto show = [&](size_t index, const kmeans::Points& points, size_t i, Ranking& ranking) {
+      if (lists.size() > room / pool.width() && probes + lists.size() > room) return;
       View view{rows[begin + index], ranking, 1, 1 / scale / kDirectionLength, 1 / scale};
       if (metric_ != Metric::kDot) {
         const int halvings = codebook_.panel.HalvingsOfCosts(points.halvings[i]);
@@ -92,15 +101,27 @@ Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32
             1.0, CostOfDistance(codebook_.panel, points, i, ranking) + std::ldexp(common_cost_, -halvings));
         view.cost_step = std::ldexp(1 / scale, halvings + 1) / scale;
         view.step = std::ldexp(1 / scale, points.halvings[i]);
+      } else {
+        kmeans::Widen({queries, std::span(&view.query, 1), true}, direction);
+        view.of_origin = Product(direction.data(), codebook_.frame.origin.data(), queries.dims);
       }
       const size_t before = lists.size();
       choose(view, lists);
       chosen.offsets[view.query + 1] = lists.size() - before;
+      ++count;
     };
     RankLists(codebook_.panel, {queries, rows.subspan(begin, end - begin), metric_ != Metric::kL2},
               query_frame_, show);
+    probes += lists.size();
+    shown[begin / kGrain] = count;
     pieces[begin / kGrain] = std::move(lists);
   });
+  for (size_t piece = 0; piece < pieces.size(); ++piece) {
+    const size_t end = piece * kGrain + shown[piece];
+    if (shown[piece] == kGrain || end == rows.size()) continue;
+    chosen.offsets.resize(rows[end] + 1);
+    pieces.resize(piece + 1);
+  }
   std::partial_sum(chosen.offsets.begin(), chosen.offsets.end(), chosen.offsets.begin());
   chosen.values.reserve(chosen.offsets.back());
   for (const auto& piece : pieces) chosen.values.insert(chosen.values.end(), piece.begin(), piece.end());
@@ -135,11 +156,10 @@ std::vector<uint32_t> Router::NearestLists(const Matrix& queries, const View& vi
   // Rounding moves each value by half a step. A centroid's own step is at most two of the query's, and more
   // only in proportion to its distance. The costs are cut to whole numbers too.
   const double blur = std::sqrt(dims) / 2;
-  const double of_origin = is_dot ? Product(query.data(), codebook_.frame.origin.data(), dims) : 0;
   const auto least_farness = [&](uint32_t list) {
     const double first = is_dot ? view.ranking.least_cost() : view.unit;
     const double cost = (first + view.ranking.ExcessOf(list) - 3) * view.cost_step;
-    if (is_dot) return cost - of_origin - 3 * blur * view.step;
+    if (is_dot) return cost - view.of_origin - 3 * blur * view.step;
     return std::sqrt(std::max(cost, 0.0)) * (1 - 2 * blur / kmeans::kLatticeRadius) - 3 * blur * view.step;
   };
   for (const uint32_t list : halved_lists_) measure(list);
@@ -175,13 +195,37 @@ size_t Router::CountFirstProbes(const View& view, const ProbeRule& rule) const {
   return std::max(count, CountHolding(view, rule.sampled_rows()));
 }
 
+// A row's offset from its centroid is taken to point anywhere.
+Prospect Router::ProspectOf(const View& view, uint32_t list) const {
+  const double rows = lists_.sampled_rows(list);
+  const double spread = lists_.spreads(list);
+  if (metric_ == Metric::kDot) {
+    const double cost =
+        view.ranking.least_cost() + view.ranking.ExcessOf(list) - codebook_.panel.biases()[list];
+    return {rows, cost * view.cost_step - view.of_origin, spread / centroids_.dims};
+  }
+  const double square =
+      std::max(0.0, view.unit * view.cost_step + view.ExcessOf(list) - spread_weight_ * spread);
+  const double variance =
+      spread > 0 ? (square + spread / 2) / (square + spread) * spread / centroids_.dims : 0;
+  return {rows, std::sqrt(square + spread - variance), variance};
+}
+
+bool Router::IsStray(const Outlook& outlook, double floor, const ProbeRule& rule) const {
+  return rule.has_strays() && outlook.Promise(floor, metric_) > rule.strays().promise();
+}
+
 Outlook Router::OutlookOf(const Matrix& query, const View& view, size_t probed) const {
   Ranking& ranking = view.ranking;
   const uint32_t dims = query.dims;
   Outlook outlook{std::numeric_limits<double>::infinity()};
-  // Every row is as near to a query with no direction as any other.
-  if (probed == ranking.size() || (metric_ != Metric::kL2 && query.IsZero())) return outlook;
+  if (probed == ranking.size() || HasNoDirection(query, metric_)) return outlook;
   outlook.next_excess = view.ExcessOf(ranking[probed]);
+  std::array<Prospect, kListsForPromise> prospects;
+  const size_t count = std::min(prospects.size(), ranking.size() - probed);
+  for (size_t i = 0; i < count; ++i) prospects[i] = ProspectOf(view, ranking[probed + i]);
+  outlook.beyond = MostPromising(std::span(prospects).first(count));
+  outlook.beyond.rows *= static_cast<double>(probed);
   centroids_.Visit([&]<typename T>(const T* centroids) {
     if (metric_ == Metric::kDot) {
       const T* next = centroids + size_t{ranking[probed]} * dims;
@@ -206,19 +250,24 @@ Outlook Router::OutlookOf(const Matrix& query, const View& view, size_t probed) 
   return outlook;
 }
 
-FirstRound Router::Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool) const {
+FirstRound Router::Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool, size_t room) const {
   FirstRound first{.outlooks = std::vector<Outlook>(MayProbeFurther(rule) ? queries.rows : 0)};
-  first.lists = ChooseFor(queries, CountUpTo(queries.rows), pool, [&](const View& view, auto& lists) {
-    // A calibrated rule makes up for what the lattice gets wrong, and a fixed number of lists cannot.
-    if (rule.nprobe() > 0) {
-      std::ranges::copy(NearestLists(queries, view, rule), std::back_inserter(lists));
-      return;
-    }
-    const size_t count = CountFirstProbes(view, rule);
-    for (size_t rank = 0; rank < count; ++rank) lists.push_back(view.ranking[rank]);
-    if (MayProbeFurther(rule))
-      first.outlooks[view.query] = OutlookOf(queries.Slice(view.query, 1), view, count);
-  });
+  first.lists = ChooseFor(
+      queries, CountUpTo(queries.rows), pool,
+      [&](const View& view, auto& lists) {
+        // A calibrated rule makes up for what the lattice gets wrong, and a fixed number of lists cannot.
+        if (rule.nprobe() > 0) {
+          std::ranges::copy(NearestLists(queries, view, rule), std::back_inserter(lists));
+          return;
+        }
+        const Matrix query = queries.Slice(view.query, 1);
+        const size_t count = HasNoDirection(query, metric_)
+                                 ? std::max<size_t>(1, CountHolding(view, rule.sampled_rows()))
+                                 : CountFirstProbes(view, rule);
+        for (size_t rank = 0; rank < count; ++rank) lists.push_back(view.ranking[rank]);
+        if (MayProbeFurther(rule)) first.outlooks[view.query] = OutlookOf(query, view, count);
+      },
+      room);
   return first;
 }
 
@@ -227,23 +276,36 @@ std::vector<uint32_t> Router::Doubtful(const FirstRound& first, std::span<const 
   std::vector<uint32_t> doubtful;
   for (uint32_t query = 0; query < first.outlooks.size(); ++query) {
     const double next_reach = first.outlooks[query].NextReach(floors[query], metric_);
-    if (next_reach <= ReachUnder(rule, next_reach)) doubtful.push_back(query);
+    if (next_reach <= ReachUnder(rule, next_reach) || IsStray(first.outlooks[query], floors[query], rule))
+      doubtful.push_back(query);
   }
   return doubtful;
 }
 
 Ragged<uint32_t> Router::ProbeFurther(const Matrix& queries, const FirstRound& first,
-                                      std::span<const double> floors, const ProbeRule& rule,
-                                      Pool& pool) const {
-  return ChooseFor(queries, Doubtful(first, floors, rule), pool, [&](const View& view, auto& lists) {
-    const Outlook& outlook = first.outlooks[view.query];
-    const double reach = ReachUnder(rule, outlook.NextReach(floors[view.query], metric_));
-    for (size_t rank = first.lists[view.query].size(); rank < view.ranking.size(); ++rank) {
-      const double excess = view.ExcessOf(view.ranking[rank]);
-      if (!(outlook.ReachOf(excess, floors[view.query], metric_) <= reach)) break;
-      lists.push_back(view.ranking[rank]);
-    }
-  });
+                                      std::span<const double> floors, const ProbeRule& rule, Pool& pool,
+                                      size_t room) const {
+  return ChooseFor(
+      queries, Doubtful(first, floors, rule), pool,
+      [&](const View& view, auto& lists) {
+        const Outlook& outlook = first.outlooks[view.query];
+        const double floor = floors[view.query];
+        const double reach = ReachUnder(rule, outlook.NextReach(floor, metric_));
+        const size_t probed = first.lists[view.query].size();
+        size_t rank = probed;
+        for (; rank < view.ranking.size(); ++rank) {
+          if (!(outlook.ReachOf(view.ExcessOf(view.ranking[rank]), floor, metric_) <= reach)) break;
+          lists.push_back(view.ranking[rank]);
+        }
+        if (!IsStray(outlook, floor, rule)) return;
+        std::vector<Prospect> prospects(view.ranking.size());
+        for (uint32_t list = 0; list < prospects.size(); ++list) prospects[list] = ProspectOf(view, list);
+        while (rank-- > 0) prospects[view.ranking[rank]].rows = 0;
+        const Haul haul{probed, rule.strays().sampled_rows(), outlook.FarnessOf(floor, metric_)};
+        std::ranges::copy(PromisingLists(prospects, haul, rule.strays().missed_share()),
+                          std::back_inserter(lists));
+      },
+      room);
 }
 
 // The neighbours lie nearer than the average row of lists that hold many times k. A list whose excess is the

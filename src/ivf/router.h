@@ -34,6 +34,11 @@ struct FirstRound {
 // False if Router::ProbeFurther returns no list under this rule.
 inline bool MayProbeFurther(const ProbeRule& rule) { return rule.reach() > 0; }
 
+// Every row is as near to such a query as any other.
+inline bool HasNoDirection(const Matrix& query, Metric metric) {
+  return metric != Metric::kL2 && query.IsZero();
+}
+
 inline constexpr double kMostSurrounding = 0.25;
 
 // How one query sees one list.
@@ -47,16 +52,19 @@ class Router {
   // `lists` outlives the router.
   Router(const Lists& lists, Metric metric, double spread_weight);
 
-  FirstRound Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool) const;
+  // Both rounds may stop once they have over `room` probes. They then answer only the first queries: at least
+  // one that has a list.
+  FirstRound Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool, size_t room = SIZE_MAX) const;
 
-  // The queries for which ProbeFurther has any list.
+  // The queries for which ProbeFurther may have a list.
   std::vector<uint32_t> Doubtful(const FirstRound& first, std::span<const double> floors,
                                  const ProbeRule& rule) const;
 
   // The lists to search once all of the first round's have answered, none of them again. A query's floor is
   // its k-th merit so far. If it has fewer than k, that is the job's threshold, or minus infinity.
   Ragged<uint32_t> ProbeFurther(const Matrix& queries, const FirstRound& first,
-                                std::span<const double> floors, const ProbeRule& rule, Pool& pool) const;
+                                std::span<const double> floors, const ProbeRule& rule, Pool& pool,
+                                size_t room = SIZE_MAX) const;
 
   // For the queries in `rows`, which rise: every list that could well hold one of its best k among
   // `base_rows`, the nearest first. A query gets none if that would be over kMostSurrounding of the lists,
@@ -74,11 +82,13 @@ class Router {
 
   // Shows `choose` the queries in `rows`, which rise. The others get no list.
   Ragged<uint32_t> ChooseFor(const Matrix& queries, std::span<const uint32_t> rows, Pool& pool,
-                             const Chooser& choose) const;
+                             const Chooser& choose, size_t room = SIZE_MAX) const;
   std::vector<uint32_t> NearestLists(const Matrix& queries, const View& view, const ProbeRule& rule) const;
   size_t CountHolding(const View& view, uint64_t sampled_rows) const;
   size_t CountFirstProbes(const View& view, const ProbeRule& rule) const;
   Outlook OutlookOf(const Matrix& query, const View& view, size_t probed) const;
+  Prospect ProspectOf(const View& view, uint32_t list) const;
+  bool IsStray(const Outlook& outlook, double floor, const ProbeRule& rule) const;
 
   const Lists& lists_;
   Metric metric_;

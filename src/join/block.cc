@@ -18,8 +18,8 @@ namespace {
 
 // There is room for kProbesPlannedFor probes for each query that the layout plans for, and one more for every
 // kMemoryPerProbe bytes of the worker's memory.
-constexpr double kMemoryPerProbe = 1024;
-constexpr double kProbesPlannedFor = 64;
+constexpr size_t kMemoryPerProbe = 1024;
+constexpr size_t kProbesPlannedFor = 64;
 
 // A carry has a row for each query, keyed by its number in the whole block. Only the step that narrows
 // a block stores its queries, so that later ones write no more than the answers.
@@ -186,8 +186,10 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
           block.bearings.WithFirstFloors(FloorsOf(block.best, k, ThresholdIn(plan.spec(), step)).merits());
     } else if (step.kind() == Step::SCORE && !step.resumes() &&
                findings.probing->mean_probes() * size <= MostProbes(plan)) {
-      block.bearings = block.bearings.WithFirstRound(
-          findings.router->Probe(block.queries.vectors(), findings.probing->rule(), pool));
+      const auto first =
+          findings.router->Probe(block.queries.vectors(), findings.probing->rule(), pool, MostProbes(plan));
+      if (first.lists.size() == size && first.lists.values.size() <= MostProbes(plan))
+        block.bearings = block.bearings.WithFirstRound(first);
     }
   }
   merge_those_of(Step::PROBE_FURTHER);
@@ -200,8 +202,9 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
   // The lists are chosen once for all passes, unless only a span of the queries has room for them.
   if (const auto first = block.bearings.first_round();
       first && step.kind() == Step::PROBE_FURTHER && block.queries.size() <= plan.layout().span_rows()) {
-    block.bearings = block.bearings.WithFurther(
-        FurtherLists(plan, findings, block.queries, *first, block.bearings.first_floors(), pool));
+    const auto further =
+        FurtherLists(plan, findings, block.queries, *first, block.bearings.first_floors(), 0, pool);
+    if (further.size() == block.queries.size()) block.bearings = block.bearings.WithFurther(further);
   }
   return block;
 }
@@ -213,9 +216,8 @@ Product CarryOf(const Block& block, const Role& role) {
   return {{Selection::ROWS, KeyedRows(carry)}};
 }
 
-double MostProbes(const Plan& plan) {
-  return plan.layout().span_rows() * kProbesPlannedFor +
-         static_cast<double>(plan.worker_bytes()) / kMemoryPerProbe;
+size_t MostProbes(const Plan& plan) {
+  return plan.layout().span_rows() * kProbesPlannedFor + plan.worker_bytes() / kMemoryPerProbe;
 }
 
 // The sample ignores the threshold, so that queries without a match still show how far they would probe.

@@ -59,7 +59,7 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
 Product CarryOf(const Block& block, const Role& role);
 
 // How many probes one search, or one block, may hold.
-double MostProbes(const Plan& plan);
+size_t MostProbes(const Plan& plan);
 
 // The lowest merit that the step's searches want.
 double ThresholdIn(const JobSpec& spec, const Step& step);

@@ -235,7 +235,10 @@ class Probed final : public Itinerary {
         bearings_(std::move(journey.bearings)) {
     auto first = bearings_.first_round();
     first_ = first ? *std::move(first)
-                   : findings_.router->Probe(queries_.vectors(), findings_.probing->rule(), pool);
+                   : findings_.router->Probe(queries_.vectors(), findings_.probing->rule(), pool,
+                                             MostProbes(plan_));
+    queries_.batch = queries_.batch->Slice(0, static_cast<int64_t>(first_.lists.size()));
+    bearings_ = bearings_.Slice(0, queries_.size());
     if (journey.step.kind() == Step::SCORE) {
       stages_ =
           partition_->deal() != nullptr ? std::vector{kFirstAtHome, kFirstElsewhere} : std::vector{kFirst};
@@ -248,24 +251,27 @@ class Probed final : public Itinerary {
   uint32_t rounds() const override { return stages_.size(); }
 
   Round RoundAt(uint32_t round, const Floors& floors, Pool& pool) const override {
-    if (stages_[round] != kFurther) return Route(first_.lists, stages_[round]);
-    const auto first_floors = bearings_.first_floors();
-    return RoundFurther(first_floors.empty() ? floors.merits() : first_floors, pool);
+    return stages_[round] == kFurther ? RestOfRound(0, floors, pool) : Route(first_.lists, stages_[round]);
   }
 
- private:
-  Round RoundFurther(std::span<const double> merits, Pool& pool) const {
-    Party short_ones;
-    for (uint32_t query = 0; may_run_short_ && query < merits.size(); ++query) {
-      if (IsShort(may_probe_[query], merits[query])) short_ones.queries.push_back(query);
-    }
+  Round RestOfRound(size_t rest, const Floors& floors, Pool& pool) const override {
+    const std::span<const double> merits =
+        bearings_.first_floors().empty() ? floors.merits() : bearings_.first_floors();
     auto known = bearings_.further();
     const Ragged<uint32_t> further =
-        known ? *std::move(known) : FurtherLists(plan_, findings_, queries_, first_, merits, pool);
+        known ? *std::move(known) : FurtherLists(plan_, findings_, queries_, first_, merits, rest, pool);
+    Party short_ones;
+    for (uint32_t query = rest; may_run_short_ && query < further.size(); ++query) {
+      if (IsShort(may_probe_[query], merits[query])) short_ones.queries.push_back(query);
+    }
     Round round = Route(findings_.spiller ? AfterThoseMet(first_.lists, further) : further, kFurther);
+    if (further.size() < queries_.size()) round.rest = further.size();
     return WithEverywhere(std::move(round), layout_, pass_, std::move(short_ones));
   }
 
+  size_t TakenOf(size_t /*all*/) const override { return queries_.size(); }
+
+ private:
   Round Route(const Ragged<uint32_t>& probes, Stage stage) const {
     return VisitLists(layout_, pass_, partition_->deal(), probes, may_probe_, stage,
                       findings_.spiller != nullptr);
@@ -345,17 +351,19 @@ bool MayRunShort(const JobSpec& spec) {
 }
 
 Ragged<uint32_t> FurtherLists(const Plan& plan, const Findings& findings, const Rows& queries,
-                              const ivf::FirstRound& first, std::span<const double> first_floors,
+                              const ivf::FirstRound& first, std::span<const double> first_floors, size_t from,
                               Pool& pool) {
+  constexpr double kUnbeatable = std::numeric_limits<double>::infinity();
   std::vector<double> floors(first_floors.begin(), first_floors.end());
+  std::fill_n(floors.begin(), from, kUnbeatable);
   if (MayRunShort(plan.spec())) {
     const std::vector<bool> may_probe = WhichQueriesProbe(plan, queries);
     for (size_t query = 0; query < floors.size(); ++query) {
-      // With this floor the router chooses no lists.
-      if (IsShort(may_probe[query], floors[query])) floors[query] = std::numeric_limits<double>::infinity();
+      if (IsShort(may_probe[query], floors[query])) floors[query] = kUnbeatable;
     }
   }
-  return findings.router->ProbeFurther(queries.vectors(), first, floors, findings.probing->rule(), pool);
+  return findings.router->ProbeFurther(queries.vectors(), first, floors, findings.probing->rule(), pool,
+                                       MostProbes(plan));
 }
 
 std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool) {

@@ -40,6 +40,8 @@ struct Round {
   // each answer may raise the floors for all other visits.
   bool widens = false;
   uint32_t first_width = 1;
+  // If not 0, there was room only for the probes of the queries before this one. The others go next.
+  size_t rest = 0;
 };
 
 class Itinerary {
@@ -48,6 +50,10 @@ class Itinerary {
 
   virtual uint32_t rounds() const = 0;
   virtual Round RoundAt(uint32_t round, const Floors& floors, Pool& pool) const = 0;
+  // Goes on with a round that left a rest.
+  virtual Round RestOfRound(size_t /*rest*/, const Floors& /*floors*/, Pool& /*pool*/) const { return {}; }
+  // How many of the journey's first queries it takes along.
+  virtual size_t TakenOf(size_t all) const { return all; }
 };
 
 // All that an itinerary is made from.
@@ -70,9 +76,11 @@ inline bool IsShort(bool has_probed, double first_floor) {
   return !has_probed || first_floor == -std::numeric_limits<double>::infinity();
 }
 
-// The lists of APPROX's last round. A short query has none.
+// The lists of APPROX's last round. A short query has none, nor has any before `from`. They end where there
+// is no room for more.
 Ragged<uint32_t> FurtherLists(const Plan& plan, const Findings& findings, const Rows& queries,
-                              const ivf::FirstRound& first, std::span<const double> first_floors, Pool& pool);
+                              const ivf::FirstRound& first, std::span<const double> first_floors, size_t from,
+                              Pool& pool);
 
 // The plan outlives it.
 std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool);

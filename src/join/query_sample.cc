@@ -18,11 +18,13 @@ namespace {
 constexpr size_t kQueriesPerHeldOut = 4;
 // If probing would meet more than this share of the base, meeting all of it is as quick.
 constexpr double kLargestShare = 0.6;
+// One task holds them all, several times over.
+constexpr uint64_t kMostSampledMatches = 160 << 10;
 
 enum AnswerColumn {
   kQueryVector = Rows::kVector,
   kNeighbourLists,
-  kNeighbourMerits,
+  kFloor,
   kTwinLists,
   kEstimates,
   kDeviations
@@ -30,11 +32,14 @@ enum AnswerColumn {
 
 // Each query's list is empty if there are no values.
 template <typename T>
-std::shared_ptr<arrow::Array> ByQuery(const Candidates& best, std::span<const T> values) {
-  std::vector<int32_t> offsets(best.offsets.size());
-  if (!values.empty()) std::ranges::copy(best.offsets, offsets.begin());
-  return Unwrap(arrow::ListArray::FromArrays(*ToArray(std::move(offsets)),
-                                             *ToArray(std::vector<T>(values.begin(), values.end()))));
+std::shared_ptr<arrow::Array> ByQuery(const Ragged<uint32_t>& matches, std::span<const T> values) {
+  std::vector<int32_t> offsets(matches.offsets.size());
+  std::vector<T> taken;
+  if (!values.empty()) {
+    std::ranges::copy(matches.offsets, offsets.begin());
+    for (const uint32_t match : matches.values) taken.push_back(values[match]);
+  }
+  return Unwrap(arrow::ListArray::FromArrays(*ToArray(std::move(offsets)), *ToArray(std::move(taken))));
 }
 
 template <typename T>
@@ -46,23 +51,22 @@ std::span<const T> OfQuery(const arrow::RecordBatch& answers, AnswerColumn colum
 
 // Some of the answers, as the calibration takes them.
 struct Answered {
-  Answered(const JobSpec& spec, const Batch& answers, const std::vector<uint32_t>& chosen)
+  Answered(const Plan& plan, const Batch& answers, const std::vector<uint32_t>& chosen)
       : rows{Take(answers, ToArray(chosen))},
         truth{.queries = rows.vectors(),
-              .k = NeighboursSought(spec),
-              .threshold = ThresholdOf(spec),
-              .most_matches = spec.k()} {
+              .sought_share = plan.spec().k() / static_cast<double>(ExpectedMatches(plan.base()))} {
     for (const uint32_t query : chosen) {
       truth.lists.Append(OfQuery<uint32_t>(*answers, kNeighbourLists, query));
-      truth.merits.Append(OfQuery<double>(*answers, kNeighbourMerits, query));
-      if (const auto twins = OfQuery<uint32_t>(*answers, kTwinLists, query); !twins.empty())
-        truth.twin_lists.Append(twins);
+      truth.floors.push_back(ValuesOf<double>(*answers, kFloor)[query]);
+      truth.twin_lists.Append(OfQuery<uint32_t>(*answers, kTwinLists, query));
       std::vector<Guess> guesses;
       std::ranges::transform(OfQuery<double>(*answers, kEstimates, query),
                              OfQuery<double>(*answers, kDeviations, query), std::back_inserter(guesses),
                              [](double estimate, double deviation) { return Guess{estimate, deviation}; });
-      if (!guesses.empty()) truth.guesses.Append(guesses);
+      truth.guesses.Append(guesses);
     }
+    if (truth.twin_lists.values.empty()) truth.twin_lists = {};
+    if (truth.guesses.values.empty()) truth.guesses = {};
   }
 
   Rows rows;
@@ -112,28 +116,46 @@ uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored) {
   return NeighboursSought(spec) + (spec.exclude_self() ? stored.most_repeats() : 0);
 }
 
-Batch AnswersOf(const Block& block) {
+Batch AnswersOf(const Plan& plan, const Block& block) {
+  const JobSpec& spec = plan.spec();
   const Candidates& best = block.best;
   const auto merits =
       best.size() > 0 ? ValuesOf<double>(*best.rows, Candidates::kMerit) : std::span<const double>();
+  const double threshold = ThresholdOf(spec);
+  const size_t most_kept = DivideUp(kMostSampledMatches, ExpectedSampleSize(plan));
+  Ragged<uint32_t> matches;
+  std::vector<double> floors;
+  for (size_t query = 0; query < best.queries(); ++query) {
+    const auto own = merits.subspan(best.offsets[query], best.offsets[query + 1] - best.offsets[query]);
+    floors.push_back(own.size() < NeighboursSought(spec) ? threshold : std::max(threshold, own.back()));
+    const size_t count = std::min<size_t>(
+        spec.k(), std::ranges::count_if(own, [&](double merit) { return merit >= threshold; }));
+    const size_t kept = std::min(count, most_kept);
+    for (size_t i = 0; i < kept; ++i)
+      matches.values.push_back(best.offsets[query] + (2 * i + 1) * count / (2 * kept));
+    matches.offsets.push_back(matches.values.size());
+  }
   const auto keys = KeysOf(*block.queries.batch);
-  return WithKeys(ToBatch({block.queries.batch->column(Rows::kVector),
-                           ByQuery(best, best.Column<uint32_t>(Candidates::kList)), ByQuery(best, merits),
-                           ByQuery(best, best.Column<uint32_t>(Candidates::kTwinList)),
-                           ByQuery(best, best.Column<double>(Candidates::kEstimate)),
-                           ByQuery(best, best.Column<double>(Candidates::kDeviation))}),
-                  {keys.begin(), keys.end()});
+  return WithKeys(
+      ToBatch({block.queries.batch->column(Rows::kVector),
+               ByQuery(matches, best.Column<uint32_t>(Candidates::kList)), ToArray(std::move(floors)),
+               ByQuery(matches, best.Column<uint32_t>(Candidates::kTwinList)),
+               ByQuery(matches, best.Column<double>(Candidates::kEstimate)),
+               ByQuery(matches, best.Column<double>(Candidates::kDeviation))}),
+      {keys.begin(), keys.end()});
 }
 
-Probing Calibrate(const JobSpec& spec, const StoredLists& stored, const Batch& answers, Pool& pool,
+Probing Calibrate(const Plan& plan, const StoredLists& stored, const Batch& answers, Pool& pool,
                   Recall& recall) {
+  const JobSpec& spec = plan.spec();
   const Metric metric = MetricOf(spec);
   std::vector<uint32_t> seen;
   std::vector<uint32_t> held_out;
   for (const uint32_t query : OrderOf(KeysOf(*answers))) {
-    // A query with no direction is equally near to every row, so it teaches nothing.
-    if (OfQuery<uint32_t>(*answers, kNeighbourLists, query).empty() ||
-        (metric != Metric::kL2 && Rows{answers}.vectors().Slice(query, 1).IsZero())) {
+    // A query that may have no row, or that has no direction, teaches nothing.
+    if ((OfQuery<uint32_t>(*answers, kNeighbourLists, query).empty() &&
+         std::isinf(ValuesOf<double>(*answers, kFloor)[query])) ||
+        ivf::HasNoDirection(Rows{answers}.vectors().Slice(query, 1), metric)) {
       continue;
     }
     (IsHeldOut(spec, KeysOf(*answers)[query]) ? held_out : seen).push_back(query);
@@ -143,12 +165,12 @@ Probing Calibrate(const JobSpec& spec, const StoredLists& stored, const Batch& a
   ProbeRule rule;
   rule.set_sampled_rows(RowsToMeet(spec, stored));
   recall = FullRecall();
-  const Answered measuring(spec, answers, held_out);
+  const Answered measuring(plan, answers, held_out);
   if (spec.nprobe() > 0) {
     rule.set_nprobe(spec.nprobe());
   } else {
     // Queries without a match say nothing about where the others' matches lie.
-    const Answered calibrating(spec, answers, seen);
+    const Answered calibrating(plan, answers, seen);
     if (calibrating.truth.CountMatched() < ivf::FewestToVouch(spec.recall())) return {};
     rule = ivf::Calibrate(lists, metric, calibrating.truth, spec.recall(), rule, pool);
   }

@@ -12,7 +12,8 @@ namespace nearjoin {
 namespace {
 
 double ProbesOfQuery(const Plan& plan, const Step& step, const Findings& findings) {
-  if (findings.router) return findings.probing->mean_probes();
+  // A span whose queries probe still more is cut short.
+  if (findings.router) return 1.1 * findings.probing->mean_probes();
   // A query that meets every row of a large key probes each of that key's lists.
   if (!plan.approx().large_keys().empty()) return plan.approx().lists();
   // A quarter of the sample is held out, and has no probes.
@@ -39,15 +40,16 @@ Span::Span(const Plan& plan, const Step& step, const Findings& findings,
     margin_ = findings.probing->rule().margin();
   // The remaining queries are cut into equal spans, so that the last is not tiny.
   const size_t left = block.queries.size() - first;
-  const size_t count = left == 0 ? 0 : DivideUp(left, DivideUp(left, MostQueries(plan, step, findings)));
-  const Batch keyed = block.queries.batch->Slice(static_cast<int64_t>(first), static_cast<int64_t>(count));
+  const size_t offered = left == 0 ? 0 : DivideUp(left, DivideUp(left, MostQueries(plan, step, findings)));
+  Batch keyed = block.queries.batch->Slice(static_cast<int64_t>(first), static_cast<int64_t>(offered));
+  itinerary_ = MakeItinerary(
+      {plan, step, findings, std::move(partition), {keyed}, block.bearings.Slice(first, offered)}, pool);
+  const size_t count = itinerary_->TakenOf(offered);
+  keyed = keyed->Slice(0, static_cast<int64_t>(count));
   const ColumnRange carried = Columns::OfQueries(plan.spec()).carried;
   queries_ = {DropColumns(DropColumns(keyed, keyed->num_columns() - 1, 1), carried.first, carried.count)};
   best_ = block.best.Slice(first, count);
   floors_ = FloorsOf(best_, neighbours_, threshold_, spare_);
-
-  itinerary_ = MakeItinerary(
-      {plan, step, findings, std::move(partition), {keyed}, block.bearings.Slice(first, count)}, pool);
 }
 
 Span Span::Merged(const std::vector<VisitResult>& results) const {
@@ -75,8 +77,11 @@ Span Span::Merged(const std::vector<VisitResult>& results) const {
 std::pair<Span, Round> Span::NextRound(Pool& pool) const {
   Span next = *this;
   Round round;
-  while (round.visits.empty() && next.rounds_begun_ < itinerary_->rounds())
-    round = itinerary_->RoundAt(next.rounds_begun_++, floors_, pool);
+  while (round.visits.empty() && (next.rest_ > 0 || next.rounds_begun_ < itinerary_->rounds())) {
+    round = next.rest_ > 0 ? itinerary_->RestOfRound(next.rest_, floors_, pool)
+                           : itinerary_->RoundAt(next.rounds_begun_++, floors_, pool);
+    next.rest_ = round.rest;
+  }
   return {std::move(next), std::move(round)};
 }
 

@@ -46,6 +46,7 @@ class Span {
   Rows queries_;  // With Columns::OfTile.
   std::shared_ptr<const Itinerary> itinerary_;
   uint32_t rounds_begun_ = 0;
+  size_t rest_ = 0;  // Of the last of them.
   Candidates best_;
   Floors floors_;
 };

@@ -94,6 +94,7 @@ class Panel {
   // By centre, before it is stretched. They start as half its squared length, so that costs grow with the
   // distance.
   std::span<int32_t> biases() { return {biases_.data(), size_}; }
+  std::span<const int32_t> biases() const { return {biases_.data(), size_}; }
 
   // For points [first, first + count), a row of padded_size() costs each. A cost is the centre's bias minus
   // their product, as if neither had been halved, and then halved by HalvingsOfCosts. Centres that lie over

@@ -277,7 +277,7 @@ Yield Work::DealBase(Step::Kind kind, const Findings& findings, const Batch& cou
 Yield Work::ChooseProbes(const Findings& findings, const Batch& answers) const {
   Receipt receipt;
   const Probing probing =
-      Calibrate(plan_.spec(), findings.trained->stored(), answers, pool(), *receipt.mutable_recall());
+      Calibrate(plan_, findings.trained->stored(), answers, pool(), *receipt.mutable_recall());
   if (probing.has_rule() && findings.base_deal && plan_.fleet().workers() > 1) {
     const ivf::Router router(findings.lists(), MetricOf(plan_.spec()), probing.rule().spread_weight());
     const ivf::FirstRound first = router.Probe(Rows{answers}.vectors(), probing.rule(), pool());
@@ -350,7 +350,7 @@ Yield Work::CloseBlock(const Task& task, const Block& block, const Findings& fin
   if (std::cmp_less(task.step() + 1, plan_.steps_size()) && StepAt(plan_, task.step() + 1).resumes()) {
     yield = YieldOf(CarryOf(block, needs_.RoleOf(task, findings)));
   } else if (step.kind() == Step::ANSWER_SAMPLE) {
-    yield = YieldOf(AnswersOf(block));
+    yield = YieldOf(AnswersOf(plan_, block));
   }
   if (step.writes_result() && step.kind() != Step::FETCH_COLUMNS) {
     yield.receipt.set_queries(block.queries.size());

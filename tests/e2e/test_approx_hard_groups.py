@@ -118,6 +118,54 @@ def test_queries_in_a_cloud_of_noise_beside_tight_clusters(nearjoin, tmp_path):
     assert recall_of_group(tmp_path / "out", queries, base, GROUP, "l2") >= 0.945
 
 
+@pytest.mark.parametrize("every", [50, 250])
+def test_noise_among_more_clusters_than_lists(nearjoin, tmp_path, every):
+    centres, group = noise(2000, seed=0), np.arange(0, QUERIES, every)
+    queries, base = around(centres, QUERIES, 0.5, seed=1), around(centres, BASE_ROWS, 0.5, seed=2)
+    queries[group] = noise(len(group), seed=3)
+    report = nearjoin.json(*join_of(tmp_path, queries, base, "l2"), "--approx", "--lists", 500)
+    assert report["pairs"] < QUERIES * BASE_ROWS / 4
+    assert recall_of_group(tmp_path / "out", queries, base, group, "l2") >= 0.9
+
+
+def test_queries_that_may_not_have_their_own_cluster(nearjoin, tmp_path):
+    centres = noise(1000, seed=0)
+    own, labels = np.arange(QUERIES) % 1000, np.arange(BASE_ROWS) % 1000
+    queries = centres[own] + np.float32(0.5) * noise(QUERIES, seed=1)
+    base = centres[labels] + np.float32(0.5) * noise(BASE_ROWS, seed=2)
+    barred = np.where(np.isin(np.arange(QUERIES), GROUP), own, -1)
+    tables = (
+        make_table(queries).append_column("label", [barred]),
+        make_table(base).append_column("label", [labels]),
+    )
+    join = [
+        *write_inputs(tmp_path, *tables, row_group_size=5000),
+        "-k",
+        K,
+        "--metric",
+        "l2",
+        "--differ-on",
+        "label",
+    ]
+    assert nearjoin.json(*join, "--approx")["pairs"] < QUERIES * BASE_ROWS / 4
+    farness = (base.astype(np.float64) ** 2).sum(axis=1) / 2 - queries[GROUP] @ base.T
+    farness[own[GROUP, None] == labels] = np.inf
+    found = np.take_along_axis(farness, neighbours_in(tmp_path / "out", K)[0][GROUP], 1)
+    assert (found <= np.partition(farness, K - 1, axis=1)[:, K - 1, None]).mean() >= 0.9
+
+
+def test_the_row_that_only_tells_a_cut_off_does_not_count_in_the_recall(nearjoin, tmp_path):
+    join = [
+        *write_inputs(tmp_path, make_table(noise(500, 1, dims=8)), make_table(noise(4000, 2, dims=8))),
+        "-k",
+        1,
+    ]
+    join += ["--approx", "--lists", 60, "--nprobe", 2]
+    recall = nearjoin.json(*join)["recall"]
+    assert recall["mean"] < 0.95
+    assert nearjoin.json(*join, "--min-score", -1)["recall"] == recall
+
+
 def test_the_sample_grows_to_vouch_for_a_high_recall(nearjoin, tmp_path):
     queries, base = in_clusters()
     report = nearjoin.json(*join_of(tmp_path, queries, base, "l2"), "--approx", "--recall", 0.999)

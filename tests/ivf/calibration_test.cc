@@ -97,38 +97,31 @@ TEST(Calibration, ReachesTheRecallOnTheMatchesOfAThreshold) {
     return Evaluate(lists, Metric::kL2, unseen, rule, pool).share;
   };
   const double plain_share = share(Calibrate(lists, Metric::kL2, seen, 0.95, {}, pool));
-  std::vector<double> bests(unseen.merits.size());
-  for (size_t query = 0; query < bests.size(); ++query) bests[query] = unseen.merits[query].front();
-  std::ranges::sort(bests, std::greater());
+  const std::vector<double> bests = joiner.Bests(others);
   for (const size_t matched : {2500, 1500, 900}) {
-    seen.threshold = unseen.threshold = bests[matched];
+    seen = joiner.Answer(sample, bests[matched]);
+    unseen = joiner.Answer(others, bests[matched]);
     ASSERT_GE(seen.CountMatched(), FewestToVouch(0.95));
     const ProbeRule rule = Calibrate(lists, Metric::kL2, seen, 0.95, {}, pool);
-    EXPECT_GE(joiner.RecallOf(unseen, rule), 0.945) << matched;
+    EXPECT_GE(joiner.RecallOf(unseen, rule, bests[matched]), 0.945) << matched;
     EXPECT_LE(share(rule), 1.25 * plain_share) << matched;
   }
 }
 
-TEST(Calibration, MeasuresOnlyTheRowsThatTheJobAsksFor) {
+TEST(Calibration, MeasuresOnlyTheMatches) {
   Pool pool;
   const Vectors base = Blobs(4000, 1, 1, 0, 1), queries = Blobs(300, 1, 1, 0, 2);
   const Lists lists = TrainOnAll(base.matrix(), 60, 64, Metric::kL2, pool);
   const Joiner joiner(base, lists, Metric::kL2);
-  Truth truth = joiner.Answer(queries);
   ProbeRule rule;
   rule.set_nprobe(2);
-  const Quality all = Evaluate(lists, Metric::kL2, truth, rule, pool);
-  truth.most_matches = 1;
-  EXPECT_GT(Evaluate(lists, Metric::kL2, truth, rule, pool).mean_recall, all.mean_recall + 0.05);
+  const Quality all = Evaluate(lists, Metric::kL2, joiner.Answer(queries), rule, pool);
 
-  truth.most_matches = truth.k;
-  std::vector<double> bests(truth.merits.size());
-  for (size_t query = 0; query < bests.size(); ++query) bests[query] = truth.merits[query].front();
-  std::ranges::sort(bests, std::greater());
-  truth.threshold = bests[9];
+  const double threshold = joiner.Bests(queries)[9];
+  const Truth truth = joiner.Answer(queries, threshold);
   const Quality rare = Evaluate(lists, Metric::kL2, truth, rule, pool);
   EXPECT_EQ(rare.queries, 10);
-  EXPECT_DOUBLE_EQ(rare.mean_recall, joiner.RecallOf(truth, rule));
+  EXPECT_DOUBLE_EQ(rare.mean_recall, joiner.RecallOf(truth, rule, threshold));
   EXPECT_EQ(rare.mean_probes, all.mean_probes);
 }
 
@@ -155,9 +148,9 @@ TEST(Router, SurroundsNearlyAllNeighboursWithFewLists) {
   for (const Metric metric : {Metric::kL2, Metric::kCosine, Metric::kDot}) {
     const Lists lists = TrainOnAll(base.matrix(), 600, 192, metric, pool);
     const Truth truth = Joiner(base, lists, metric).Answer(queries);
-    const Ragged<uint32_t> around =
-        Router(lists, metric, 0)
-            .Surround(queries.matrix(), std::span(all).subspan(1), truth.k, base.matrix().rows, pool);
+    const Ragged<uint32_t> around = Router(lists, metric, 0)
+                                        .Surround(queries.matrix(), std::span(all).subspan(1),
+                                                  Joiner::kNeighbours, base.matrix().rows, pool);
     size_t surrounded = 0;
     std::array<int, 2> misses = {};
     for (const uint32_t query : all) {

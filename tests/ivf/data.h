@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <random>
 #include <vector>
 
@@ -69,6 +70,7 @@ inline double Merit(Metric metric, const double* query, const double* row) {
 class Joiner {
  public:
   static constexpr uint32_t kNeighbours = 10;
+  static constexpr double kNoThreshold = -std::numeric_limits<double>::infinity();
 
   Joiner(const Vectors& base, const Lists& lists, Metric metric)
       : base_(base), lists_(lists), metric_(metric) {
@@ -78,38 +80,45 @@ class Joiner {
     rows_of_list_ = GroupBy(list_of_row, lists.tree().leaves());
   }
 
-  Truth Answer(const Vectors& queries) const {
-    Truth truth{.queries = queries.matrix(), .k = kNeighbours};
+  Truth Answer(const Vectors& queries, double threshold = kNoThreshold) const {
+    Truth truth{.queries = queries.matrix(), .sought_share = 1.0 * kNeighbours / base_.matrix().rows};
     for (size_t query = 0; query < truth.queries.rows; ++query) {
+      const auto best = Best(queries[query], CountUpTo(rows_of_list_.size()));
       std::vector<uint32_t> lists;
-      std::vector<double> merits;
-      for (const auto& [merit, list] : Best(queries[query], CountUpTo(rows_of_list_.size()))) {
-        lists.push_back(list);
-        merits.push_back(merit);
+      for (const auto& [merit, list] : best) {
+        if (merit >= threshold) lists.push_back(list);
       }
       truth.lists.Append(lists);
-      truth.merits.Append(merits);
+      truth.floors.push_back(std::max(threshold, best.back().first));
     }
     return truth;
   }
 
+  // The merit of each query's nearest row, the highest first.
+  std::vector<double> Bests(const Vectors& queries) const {
+    std::vector<double> bests(queries.matrix().rows);
+    for (size_t query = 0; query < bests.size(); ++query)
+      bests[query] = Best(queries[query], CountUpTo(rows_of_list_.size())).front().first;
+    std::ranges::sort(bests, std::greater());
+    return bests;
+  }
+
   // Runs both rounds as a join does. Queries with no match do not count.
-  double RecallOf(const Truth& truth, const ProbeRule& rule) const {
+  double RecallOf(const Truth& truth, const ProbeRule& rule, double threshold = kNoThreshold) const {
     Pool pool;
     const Router router(lists_, metric_, rule.spread_weight());
     const FirstRound first = router.Probe(truth.queries, rule, pool);
-    std::vector<double> floors(truth.queries.rows, truth.threshold);
+    std::vector<double> floors(truth.queries.rows, threshold);
     for (size_t query = 0; query < floors.size(); ++query) {
       const auto found =
           Best(static_cast<const double*>(truth.queries.Slice(query, 1).data), first.lists[query]);
-      if (found.size() == kNeighbours) floors[query] = std::max(truth.threshold, found.back().first);
+      if (found.size() == kNeighbours) floors[query] = std::max(threshold, found.back().first);
     }
     const Ragged<uint32_t> further = router.ProbeFurther(truth.queries, first, floors, rule, pool);
     double sum = 0, matched = 0;
     for (size_t query = 0; query < floors.size(); ++query) {
       double matches = 0, found = 0;
-      for (size_t rank = 0; rank < kNeighbours && truth.merits[query][rank] >= truth.threshold; ++rank) {
-        const uint32_t list = truth.lists[query][rank];
+      for (const uint32_t list : truth.lists[query]) {
         ++matches;
         found += std::ranges::count(first.lists[query], list) + std::ranges::count(further[query], list);
       }

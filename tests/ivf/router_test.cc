@@ -71,6 +71,21 @@ TEST_P(RouterTest, RanksListsAsBruteForceDoes) {
   }
 }
 
+TEST_P(RouterTest, AnswersOnlyTheFirstQueriesIfTheirProbesFillItsRoom) {
+  const Matrix queries = base_.matrix();
+  const Router router(lists_, GetParam(), 0.25);
+  const ProbeRule rule = WithLimit(UsualLimit());
+  const Ragged<uint32_t> all = router.Probe(queries, rule, pool_).lists;
+  EXPECT_EQ(router.Probe(queries, rule, pool_, all.values.size()).lists, all);
+  for (const size_t room : {size_t{0}, size_t{100}, all.values.size() / 4}) {
+    const Ragged<uint32_t> some = router.Probe(queries, rule, pool_, room).lists;
+    ASSERT_GT(some.size(), 0);
+    EXPECT_LE(some.values.size(), 2 * (room + lists_.tree().leaves()));
+    for (size_t query = 0; query < some.size(); ++query)
+      ASSERT_TRUE(std::ranges::equal(some[query], all[query]));
+  }
+}
+
 TEST_P(RouterTest, AFixedNumberOfListsAreTheNearestWhateverTheLengthsOfTheRows) {
   const Metric ranked_by = GetParam() == Metric::kDot ? Metric::kDot : Metric::kL2;
   for (const auto& [every, factor] : {std::pair(1, 1.0), {50, 1e3}, {3, 1e2}, {3, 1e-5}, {20, 1e30}}) {
