@@ -8,7 +8,6 @@
 #include <exception>
 #include <latch>
 #include <mutex>
-#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -90,14 +89,6 @@ void Pool::Post(std::function<void()> task) {
     --threads.unfinished;
   });
   threads.StartUpTo(wanted);
-}
-
-void Pool::Unblock(size_t most) {
-  try {
-    if (threads_) threads_->StartUpTo(std::min(threads_->unfinished.load(), most));
-  } catch (const std::system_error&) {
-    return;  // The system allows no more threads, so the tasks go on waiting.
-  }
 }
 
 void Pool::ParallelFor(size_t count, const std::function<void(size_t)>& body) {

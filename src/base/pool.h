@@ -19,9 +19,6 @@ class Pool {
 
   void Post(std::function<void()> task);
 
-  // For when running tasks may never end: gives each task that waits a thread, up to `most` in all.
-  void Unblock(size_t most);
-
   // Runs body(0) .. body(count - 1), started in that order, with the caller taking part.
   // If some throw, the rest are skipped and the exception of the lowest index is rethrown.
   void ParallelFor(size_t count, const std::function<void(size_t)>& body);

@@ -4,6 +4,7 @@
 #include "base/reading_room.h"
 #include "cluster/nodes.h"
 #include "node/machine.h"
+#include "store/deadline.h"
 
 namespace nearjoin {
 
@@ -41,6 +42,7 @@ Client StartInProcess(const std::string& state_url, const MachineSettings& setti
                       std::optional<double> patience_seconds) {
   const MachineSettings machine = ClaimMachine(settings);
   const Address coordinator = "coordinator";
+  SetDeadlines(Deadlines::kOnBuckets);
   Host& host = StartHost({.threads = machine.threads, .scratch = machine.scratch});
   host.InterruptOnCtrlC();
   host.Add(coordinator, [&](Runtime& runtime) {

@@ -13,6 +13,7 @@
 #include "monitor/page_server.h"
 #include "node/local_cluster.h"
 #include "node/machine.h"
+#include "store/deadline.h"
 #include "store/served_roots.h"
 
 namespace nearjoin {
@@ -67,6 +68,7 @@ Host& StartNodeHost(const NodeSettings& settings, const Keys& keys, const Machin
         ErrorKind::kUsage, std::format("a node that listens on {} needs --serve", settings.listen),
         "name each folder or bucket that clients' jobs may read and write, as in --serve s3://vectors");
   }
+  SetDeadlines(Deadlines::kOnAll);
   Host& host = StartHost({.threads = machine.threads,
                           .scratch = machine.scratch,
                           .served = settings.served,

@@ -1,7 +1,5 @@
 #include "cluster/guarded_store.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <format>
 #include <functional>
 
@@ -26,32 +24,6 @@ void RunProof(const std::function<void()>& proof) {
 
 }  // namespace
 
-class GuardedStore::ListedUpload final : public Upload {
- public:
-  ListedUpload(GuardedStore& store, const std::string& url, std::unique_ptr<Upload> upload)
-      : store_(store), upload_(std::move(upload)) {
-    const std::lock_guard lock(store_.mutex_);
-    entry_ = store_.uploads_.insert(store_.uploads_.end(), {url});
-  }
-  ~ListedUpload() override {
-    upload_.reset();  // Dropping one calls the store too.
-    const std::lock_guard lock(store_.mutex_);
-    store_.uploads_.erase(entry_);
-  }
-
-  void Append(std::string_view bytes) override {
-    upload_->Append(bytes);
-    const std::lock_guard lock(store_.mutex_);
-    entry_->seconds = 0;
-  }
-  void Finish() override { upload_->Finish(); }
-
- private:
-  GuardedStore& store_;
-  std::unique_ptr<Upload> upload_;
-  std::list<Call>::iterator entry_;
-};
-
 std::string IdentityUrl(const std::string& state_url) { return state_url + "/identity"; }
 
 void GuardedStore::Expect(std::string identity) {
@@ -74,45 +46,6 @@ void GuardedStore::CheckIdentity() {
               "mount that folder again; if it was emptied or replaced on purpose, restart the coordinator");
 }
 
-void GuardedStore::Age(double seconds) {
-  const std::lock_guard lock(mutex_);
-  for (Call& call : calls_) call.seconds += seconds;
-  for (Call& upload : uploads_) upload.seconds += seconds;
-}
-
-std::vector<GuardedStore::Call> GuardedStore::CallsOlderThan(double seconds) const {
-  const std::lock_guard lock(mutex_);
-  std::vector<Call> calls;
-  for (const Call& call : calls_) {
-    if (call.seconds <= seconds) break;
-    if (!call.is_lost) calls.push_back(call);
-  }
-  return calls;
-}
-
-std::set<std::string> GuardedStore::UrlsInUseFor(double seconds) const {
-  const std::lock_guard lock(mutex_);
-  std::set<std::string> urls;
-  for (const auto* list : {&calls_, &uploads_}) {
-    for (const Call& call : *list) {
-      if (call.seconds > seconds && !call.is_lost) urls.insert(call.url);
-    }
-  }
-  return urls;
-}
-
-void GuardedStore::WriteOffOlderThan(double seconds) {
-  const std::lock_guard lock(mutex_);
-  for (auto* list : {&calls_, &uploads_}) {
-    for (Call& call : *list) call.is_lost |= call.seconds > seconds;
-  }
-}
-
-bool GuardedStore::IsBlockedFor(double seconds) const {
-  const std::lock_guard lock(mutex_);
-  return !calls_.empty() && calls_.front().seconds > seconds;
-}
-
 // A bucket is no mount, so the election's check is enough for one.
 bool GuardedStore::IsGuarded() const {
   const std::lock_guard lock(mutex_);
@@ -124,16 +57,8 @@ void GuardedStore::Prove() {
 }
 
 template <typename Function>
-std::invoke_result_t<Function> GuardedStore::Guard(Call call, Function function) {
-  const auto entry = [&] {
-    const std::lock_guard lock(mutex_);
-    return calls_.insert(calls_.end(), std::move(call));
-  }();
-  const absl::Cleanup forget = [&] {
-    const std::lock_guard lock(mutex_);
-    calls_.erase(entry);
-  };
-  if (!IsWithin(entry->url, state_url_)) return function();
+std::invoke_result_t<Function> GuardedStore::Guard(const std::string& url, Function function) {
+  if (!IsWithin(url, state_url_)) return function();
   Prove();
   std::optional<decltype(function())> result;
   std::optional<Error> failure;
@@ -149,35 +74,35 @@ std::invoke_result_t<Function> GuardedStore::Guard(Call call, Function function)
 }
 
 std::vector<ObjectInfo> GuardedStore::List(const std::string& folder) {
-  return Guard({folder, true}, [&] { return store_.List(folder); });
+  return Guard(folder, [&] { return store_.List(folder); });
 }
 
 std::vector<std::string> GuardedStore::ListNames(const std::string& folder) {
-  return Guard({folder, true}, [&] { return store_.ListNames(folder); });
+  return Guard(folder, [&] { return store_.ListNames(folder); });
 }
 
 std::optional<ObjectInfo> GuardedStore::Stat(const std::string& url) {
-  return Guard({url}, [&] { return store_.Stat(url); });
+  return Guard(url, [&] { return store_.Stat(url); });
 }
 
 std::optional<std::string> GuardedStore::Get(const std::string& url) {
-  return Guard({url}, [&] { return store_.Get(url); });
+  return Guard(url, [&] { return store_.Get(url); });
 }
 
 void GuardedStore::Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) {
-  Guard({object.url}, [&] { return store_.Read(object, offset, out), true; });
+  Guard(object.url, [&] { return store_.Read(object, offset, out), true; });
 }
 
 void GuardedStore::Put(const std::string& url, std::string_view bytes) {
-  Guard({url}, [&] { return store_.Put(url, bytes), true; });
+  Guard(url, [&] { return store_.Put(url, bytes), true; });
 }
 
 void GuardedStore::PutUnsynced(const std::string& url, std::string_view bytes) {
-  Guard({url}, [&] { return store_.PutUnsynced(url, bytes), true; });
+  Guard(url, [&] { return store_.PutUnsynced(url, bytes), true; });
 }
 
 bool GuardedStore::PutIfAbsent(const std::string& url, std::string_view bytes) {
-  const bool is_new = Guard({url}, [&] { return store_.PutIfAbsent(url, bytes); });
+  const bool is_new = Guard(url, [&] { return store_.PutIfAbsent(url, bytes); });
   // The leader looks for a worker's parts itself.
   if (!is_new || IsS3(url) || !IsGuarded() || role_ == Role::kWorker) return is_new;
   // This write decides something. An output may have gone with the same share, and a share may have gone and
@@ -192,19 +117,19 @@ bool GuardedStore::PutIfAbsent(const std::string& url, std::string_view bytes) {
 }
 
 std::unique_ptr<Upload> GuardedStore::StartUpload(const std::string& url) {
-  return std::make_unique<ListedUpload>(*this, url, Guard({url}, [&] { return store_.StartUpload(url); }));
+  return Guard(url, [&] { return store_.StartUpload(url); });
 }
 
 void GuardedStore::Delete(const std::string& url) {
-  Guard({url}, [&] { return store_.Delete(url), true; });
+  Guard(url, [&] { return store_.Delete(url), true; });
 }
 
 void GuardedStore::DeleteFolder(const std::string& folder) {
-  Guard({folder, true}, [&] { return store_.DeleteFolder(folder), true; });
+  Guard(folder, [&] { return store_.DeleteFolder(folder), true; });
 }
 
 void GuardedStore::DeleteEmptyFolders(const std::string& folder) {
-  Guard({folder, true}, [&] { return store_.DeleteEmptyFolders(folder), true; });
+  Guard(folder, [&] { return store_.DeleteEmptyFolders(folder), true; });
 }
 
 }  // namespace nearjoin

@@ -2,13 +2,10 @@
 //
 // A share that is unmounted leaves an empty folder, where files seem absent and writes seem to succeed. So a
 // call under the state folder counts only if that has the expected identity before and after it.
-// A share that hangs gives no error at all, so this also knows which calls are under way.
 #pragma once
 
-#include <list>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "store/store.h"
@@ -19,13 +16,6 @@ std::string IdentityUrl(const std::string& state_url);
 
 class GuardedStore final : public Store {
  public:
-  struct Call {
-    std::string url;
-    bool is_listing = false;  // A large one takes long on a sound store too.
-    double seconds = 0;
-    bool is_lost = false;
-  };
-
   enum class Role : uint8_t { kCoordinator, kWorker };
 
   GuardedStore(Store& store, std::string state_url, Role role = Role::kCoordinator)
@@ -51,17 +41,6 @@ class GuardedStore final : public Store {
   }
   Store& unguarded() { return store_; }
 
-  // The owner counts the time, so that a pause of the process is not laid to the store.
-  void Age(double seconds);
-  // Oldest first.
-  std::vector<Call> CallsOlderThan(double seconds) const;
-  // Those of such calls, and of the uploads that have taken no bytes for as long.
-  std::set<std::string> UrlsInUseFor(double seconds) const;
-  // From now on those two leave out these calls and uploads, which may never return.
-  void WriteOffOlderThan(double seconds);
-  // Whether some call has kept its thread for so long, written off or not.
-  bool IsBlockedFor(double seconds) const;
-
   // Under a state folder that fails its check, these throw kUnavailable: another node may do better.
   std::vector<ObjectInfo> List(const std::string& folder) override;
   std::vector<std::string> ListNames(const std::string& folder) override;
@@ -76,21 +55,18 @@ class GuardedStore final : public Store {
   void DeleteFolder(const std::string& folder) override;
   void DeleteEmptyFolders(const std::string& folder) override;
   uint64_t TimesOverloaded() const override { return store_.TimesOverloaded(); }
+  std::string UnansweredUrl() const override { return store_.UnansweredUrl(); }
 
  private:
-  class ListedUpload;
-
   bool IsGuarded() const;
   template <typename Function>
-  std::invoke_result_t<Function> Guard(Call call, Function function);
+  std::invoke_result_t<Function> Guard(const std::string& url, Function function);
 
   Store& store_;
   const std::string state_url_;
   const Role role_;
   mutable std::mutex mutex_;
   std::optional<std::string> identity_;
-  std::list<Call> calls_;
-  std::list<Call> uploads_;
 };
 
 }  // namespace nearjoin

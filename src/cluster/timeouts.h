@@ -73,14 +73,11 @@ inline constexpr double kTroubleSeconds = 2.5 * kLongestRetrySeconds;
 // After this long, a few workers in trouble sit out even if nobody else is seen to reach the store. The
 // others may be making no calls only because they wait for these few.
 inline constexpr double kLongTroubleSeconds = 3 * kTroubleSeconds;
-inline constexpr double kSilentStoreSeconds =
-    40 * kBeatSeconds;  // Until a client hears of a call that waits.
 // Until the store counts as a running job's fault. With kReliefSeconds, it outlasts the wait for a bad
 // worker.
 inline constexpr double kStalledSeconds = 2 * kLongTroubleSeconds;
 // Of other jobs' sound work, until one that has given way is tried in its own place again.
 inline constexpr double kBehindSeconds = 2 * kStalledSeconds;
-inline constexpr double kSoundingSeconds = 8 * kBeatSeconds;  // Between two looks at a store that may hang.
 inline constexpr double kBudgetPeriodSeconds = 2 * kBeatSeconds;
 inline constexpr double kLongestUnsavedSeconds = 16 * kBeatSeconds;
 

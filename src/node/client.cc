@@ -53,7 +53,6 @@ class Client::Caller : public Node {
     unfit_.clear();
     obstacle_ = Unreachable("no coordinator answers");
     deferred_ = false;
-    store_is_silent_ = false;
     warned_ = false;
     waited_ = 0;
     retry_seconds_ = kFirstRetrySeconds;
@@ -67,7 +66,7 @@ class Client::Caller : public Node {
     const Response& response = message.response();
     contacted_ = true;
     refusing_.erase(from);
-    if (response.number() == kPingNumber && response.cluster().leading() && !deferred_) OnPong(response);
+    if (response.number() == kPingNumber && response.cluster().leading() && !deferred_) waited_ = 0;
     if (response.number() == kPingNumber && pinged_.erase(from) > 0 && !outcome_) Submit(from, response);
     if (outcome_ || response.number() != request_.number()) return;
     asked_at_ = std::min(asked_at_, runtime_.Now() - static_cast<double>(response.age_us()) / 1e6);
@@ -93,8 +92,7 @@ class Client::Caller : public Node {
       outcome_ = Error(cause.kind(), std::format("{}: {}", coordinator, cause.what()), cause.hint());
       return;
     }
-    if (!deferred_ && !store_is_silent_)
-      obstacle_ = Unreachable(std::format("{}: {}", coordinator, cause.what()));
+    if (!deferred_) obstacle_ = Unreachable(std::format("{}: {}", coordinator, cause.what()));
     Retry(coordinator);
   }
 
@@ -102,17 +100,6 @@ class Client::Caller : public Node {
   static Error Unreachable(std::string_view cause) {
     return {ErrorKind::kUnavailable, std::format("cannot reach the cluster: {}", cause),
             "check that a coordinator is running at the address given to --cluster"};
-  }
-
-  // The leader is at work on the request, unless the store keeps it waiting.
-  void OnPong(const Response& pong) {
-    const bool is_waiting = !pong.store_silence().empty();
-    store_is_silent_ = is_waiting && !pong.is_listing() && request_.has_submit();
-    if (!store_is_silent_) waited_ = 0;
-    if (!is_waiting || outcome_) return;
-    if (store_is_silent_)
-      obstacle_ = Error(ErrorKind::kUnavailable, pong.store_silence(), "try again once the store answers");
-    if (!std::exchange(warned_, true)) spdlog::warn("{}", pong.store_silence());
   }
 
   // One standby's trouble with the store says nothing about the leader, or about a job.
@@ -124,7 +111,7 @@ class Client::Caller : public Node {
       outcome_ = ToError(unfit);
       return;
     }
-    if (!deferred_ && !store_is_silent_) {
+    if (!deferred_) {
       obstacle_ = unfit.kind() == 0 ? Unreachable("no coordinator is leading")
                                     : Error(ErrorKind::kUnavailable,
                                             "no coordinator is leading: " + unfit.message(), unfit.hint());
@@ -169,7 +156,7 @@ class Client::Caller : public Node {
     runtime_.After(seconds, [this, number = request_.number(), step = std::move(step)] {
       if (outcome_ || number != request_.number()) return;
       // A coordinator in this process is never out of reach.
-      const bool is_at_work = options_.in_process && !deferred_ && !store_is_silent_;
+      const bool is_at_work = options_.in_process && !deferred_;
       if (!is_at_work && waited_ >= Patience()) {
         outcome_ = obstacle_;
         return;
@@ -214,7 +201,6 @@ class Client::Caller : public Node {
   std::set<Address> unfit_;           // Coordinators that cannot use their state folder.
   Error obstacle_ = Unreachable("");  // What to report if patience runs out.
   bool deferred_ = false;             // The leader answers, but says to try again.
-  bool store_is_silent_ = false;
   bool warned_ = false;
   double waited_ = 0;  // Since the request began, or a leader last showed that it is at work on it.
   double retry_seconds_ = 0;

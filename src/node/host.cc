@@ -23,7 +23,6 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr uint32_t kMinStoreThreads = 48;
-constexpr size_t kMostLeaseThreads = 100;
 constexpr int kWorkNiceness = 5;
 constexpr std::chrono::seconds kTimeToFlush{1};
 
@@ -113,8 +112,6 @@ class Host::NodeRuntime : public Runtime {
       std::optional<Error> error = Attempt(std::exchange(work, nullptr));
       asio::post(host_.loop_, [done = std::move(done), error = std::move(error)] { done(error); });
     });
-    // The election gives up on a call that hangs, but that keeps its thread.
-    if (lane == Lane::kLease) threads.Unblock(kMostLeaseThreads);
   }
 
   Store& store() override { return *host_.store_; }

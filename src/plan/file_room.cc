@@ -27,7 +27,7 @@ void RequireDiskForFile(Store& store, const Plan& plan, const Part& unwritten) {
   // A job without a cluster holds up no queue, and keeps its parts for a run with more room.
   if (!spec.single_file() || IsS3(spec.out()) || plan.state_url() == LocalStateUrl(spec)) return;
   std::error_code error;
-  const auto room = std::filesystem::space(PartRoot(plan), error);
+  const auto room = std::filesystem::space(FollowLinks(PartRoot(plan)), error);
   if (error || room.capacity == 0 || room.available >= unwritten.size()) return;
 
   // Every part stays until the job ends. The file takes a block's rows once, however often they were written.

@@ -15,6 +15,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "store/deadline.h"
 #include "store/posix_files.h"
 #include "store/url.h"
 
@@ -67,7 +68,7 @@ class InputFile {
   // False if the file ends first.
   bool Fill(uint64_t offset, std::span<char> out) const {
     while (!out.empty()) {
-      const ssize_t count = TEMP_FAILURE_RETRY(pread(file_.fd(), out.data(), out.size(), offset));
+      const ssize_t count = posix::ReadSome(file_, offset, out);
       if (count < 0) Fail("read", path_);
       if (count == 0) return false;
       offset += count;
@@ -92,6 +93,7 @@ std::map<std::string, bool> Entries(const ServedRoots& served, const std::string
   std::error_code vanished;
   for (fs::directory_iterator it(served.serves_all() ? fs::path(folder) : opened.handle(), error), end;
        !error && it != end; it.increment(error)) {
+    deadline::NoteProgress();
     const std::string name = it->path().filename();
     if (!name.starts_with(kTemporaryPrefix)) entries[name] = it->is_symlink(vanished);
   }
@@ -224,7 +226,7 @@ class FileUpload final : public Upload {
 
   void Write(std::string_view bytes) {
     while (!bytes.empty()) {
-      const ssize_t count = TEMP_FAILURE_RETRY(write(file_.fd(), bytes.data(), bytes.size()));
+      const ssize_t count = posix::WriteSome(file_, bytes);
       if (count < 0) Fail("write", path_);
       bytes.remove_prefix(count);
     }
@@ -289,6 +291,7 @@ class FileUpload final : public Upload {
     clock_gettime(CLOCK_REALTIME, &times[1]);
     futimens(file_.fd(), times);
     if (fsync(file_.fd()) != 0) Fail("write", path_);
+    std::ignore = deadline::HoldCaller();  // A write that was given up goes no further.
   }
 
   fs::path path_;

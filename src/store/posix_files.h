@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <format>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "store/served_roots.h"
@@ -27,6 +28,7 @@ class Descriptor {
   // Without O_NONBLOCK, opening a named pipe would hang.
   Descriptor(const std::string& path, int flags, mode_t mode = 0666)
       : fd_(open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, mode)) {}
+  explicit Descriptor(int fd) : fd_(fd) {}
   Descriptor(const Descriptor&) = delete;
   ~Descriptor() {
     if (is_open()) close(fd_);
@@ -40,6 +42,10 @@ class Descriptor {
  private:
   int fd_;
 };
+
+// Like pread and write, but no system call that may hang is given the caller's bytes, if it has a deadline.
+ssize_t ReadSome(const Descriptor& file, uint64_t offset, std::span<char> out);
+ssize_t WriteSome(const Descriptor& file, std::string_view bytes);
 
 // A link may be swapped after a path was checked, so what has been opened is checked too. `name` is that of
 // an entry, if a folder was opened for its sake.

@@ -1,7 +1,10 @@
-// OpenStore: checks each URL, and passes the call to the store for its scheme.
+// OpenStore: checks each URL, and passes the call to the store for its scheme, with a deadline.
 #include <atomic>
+#include <chrono>
 #include <mutex>
+#include <thread>
 
+#include "store/deadline.h"
 #include "store/file_store.h"
 #include "store/s3_store.h"
 #include "store/served_roots.h"
@@ -11,37 +14,10 @@
 namespace nearjoin {
 namespace {
 
-class RoutingStore final : public Store {
+class Schemes {
  public:
-  explicit RoutingStore(const std::vector<std::string>& served) : served_(served) {}
+  explicit Schemes(const std::vector<std::string>& served) : served_(served) {}
 
-  std::vector<ObjectInfo> List(const std::string& folder) override { return Reader(folder).List(folder); }
-  std::vector<std::string> ListNames(const std::string& folder) override {
-    return Reader(folder).ListNames(folder);
-  }
-  std::optional<ObjectInfo> Stat(const std::string& url) override { return Reader(url).Stat(url); }
-  std::optional<std::string> Get(const std::string& url) override { return Reader(url).Get(url); }
-  void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {
-    Reader(object.url).Read(object, offset, out);
-  }
-
-  void Put(const std::string& url, std::string_view bytes) override { Writer(url).Put(url, bytes); }
-  void PutUnsynced(const std::string& url, std::string_view bytes) override {
-    Writer(url).PutUnsynced(url, bytes);
-  }
-  bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
-    return Writer(url).PutIfAbsent(url, bytes);
-  }
-  std::unique_ptr<Upload> StartUpload(const std::string& url) override {
-    return Writer(url).StartUpload(url);
-  }
-  void Delete(const std::string& url) override { Writer(url).Delete(url); }
-  void DeleteFolder(const std::string& folder) override { Writer(folder).DeleteFolder(folder); }
-  void DeleteEmptyFolders(const std::string& folder) override { Writer(folder).DeleteEmptyFolders(folder); }
-
-  uint64_t TimesOverloaded() const override { return has_s3_ ? s3_->TimesOverloaded() : 0; }
-
- private:
   Store& Reader(const std::string& url) {
     served_.CheckRead(url);
     return StoreFor(url);
@@ -52,6 +28,9 @@ class RoutingStore final : public Store {
     return StoreFor(url);
   }
 
+  uint64_t TimesOverloaded() const { return has_s3_ ? s3_->TimesOverloaded() : 0; }
+
+ private:
   Store& StoreFor(const std::string& url) {
     if (!(url.starts_with('/') || IsS3(url)) || url.find('\0') != std::string::npos) {
       throw Error(ErrorKind::kUsage, std::format("'{}' is not an absolute path", url.c_str()));
@@ -70,6 +49,118 @@ class RoutingStore final : public Store {
   std::once_flag s3_opened_;
   std::unique_ptr<Store> s3_;
   std::atomic<bool> has_s3_ = false;
+};
+
+class RoutedUpload final : public Upload {
+ public:
+  RoutedUpload(const std::shared_ptr<Schemes>& schemes, const std::string& url)
+      : url_(url), state_(WithDeadline(url, [schemes, url] {
+          return std::make_shared<State>(schemes, schemes->Writer(url).StartUpload(url));
+        })) {}
+
+  // Dropping an upload calls the store too.
+  ~RoutedUpload() override {
+    try {
+      if (deadline::Applies(url_)) WithDeadline(url_, [state = state_] { state->Drop(); });
+    } catch (const Error&) {
+      std::thread([state = std::move(state_)] { state->Drop(); }).detach();
+    }
+  }
+
+  void Append(std::string_view bytes) override {
+    Call([bytes](Upload& upload) { upload.Append(bytes); });
+  }
+  void Finish() override {
+    Call(&Upload::Finish, std::chrono::duration<double>(Clock::now() - began_).count());
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct State {
+    void Drop() {
+      if (const std::unique_lock lock(in_use, std::try_to_lock); lock) upload.reset();
+    }
+
+    std::shared_ptr<Schemes> schemes;
+    std::unique_ptr<Upload> upload;
+    std::mutex in_use;  // A call that was given up drops the upload itself, once it returns.
+  };
+
+  // After a call that was given up, nobody knows which bytes the upload has.
+  void Call(std::function<void(Upload&)> step, double least_seconds = 0) {
+    if (failure_) std::rethrow_exception(failure_);
+    try {
+      WithDeadline(
+          url_,
+          [state = state_, step = std::move(step)] {
+            const std::lock_guard lock(state->in_use);
+            if (state->upload) step(*state->upload);
+          },
+          least_seconds);
+    } catch (...) {
+      failure_ = std::current_exception();
+      throw;
+    }
+  }
+
+  Clock::time_point began_ = Clock::now();
+  std::string url_;
+  std::shared_ptr<State> state_;
+  std::exception_ptr failure_;
+};
+
+class RoutingStore final : public Store {
+  // The call gets copies of its arguments. The stores touch the caller's bytes only under HoldCaller.
+  template <typename Method, typename... Arguments>
+  auto Call(Store& (Schemes::*pick)(const std::string&), const std::string& url, Method method,
+            const Arguments&... arguments) {
+    return WithDeadline(url, [=, schemes = schemes_] {
+      return std::invoke(method, std::invoke(pick, schemes, url), arguments...);
+    });
+  }
+  template <typename Method>
+  auto Query(Method method, const std::string& url) {
+    return Call(&Schemes::Reader, url, method, url);
+  }
+  template <typename Method, typename... Bytes>
+  auto Change(Method method, const std::string& url, Bytes... bytes) {
+    return Call(&Schemes::Writer, url, method, url, bytes...);
+  }
+
+ public:
+  explicit RoutingStore(const std::vector<std::string>& served)
+      : schemes_(std::make_shared<Schemes>(served)) {}
+
+  std::vector<ObjectInfo> List(const std::string& folder) override { return Query(&Store::List, folder); }
+  std::vector<std::string> ListNames(const std::string& folder) override {
+    return Query(&Store::ListNames, folder);
+  }
+  std::optional<ObjectInfo> Stat(const std::string& url) override { return Query(&Store::Stat, url); }
+  std::optional<std::string> Get(const std::string& url) override { return Query(&Store::Get, url); }
+  void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {
+    Call(&Schemes::Reader, object.url, &Store::Read, object, offset, out);
+  }
+
+  void Put(const std::string& url, std::string_view bytes) override { Change(&Store::Put, url, bytes); }
+  void PutUnsynced(const std::string& url, std::string_view bytes) override {
+    Change(&Store::PutUnsynced, url, bytes);
+  }
+  bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
+    return Change(&Store::PutIfAbsent, url, bytes);
+  }
+  std::unique_ptr<Upload> StartUpload(const std::string& url) override {
+    return std::make_unique<RoutedUpload>(schemes_, url);
+  }
+  void Delete(const std::string& url) override { Change(&Store::Delete, url); }
+  void DeleteFolder(const std::string& folder) override { Change(&Store::DeleteFolder, folder); }
+  void DeleteEmptyFolders(const std::string& folder) override { Change(&Store::DeleteEmptyFolders, folder); }
+
+  uint64_t TimesOverloaded() const override { return schemes_->TimesOverloaded() + deadline::LateAnswers(); }
+  std::string UnansweredUrl() const override { return deadline::UnansweredUrl(); }
+
+ private:
+  std::shared_ptr<Schemes> schemes_;
 };
 
 }  // namespace

@@ -25,7 +25,8 @@ bool Retries::PauseAfter(const S3Error& error, int failures) {
     ++times_overloaded_;
     last_overload_ = Clock::now();
   }
-  if (!IsPassing(error) || failures >= (IsSlowDown(error) ? kAttemptsWhenSlowedDown : kAttempts))
+  if (!IsPassing(error) || deadline::IsGivenUp() ||
+      failures >= (IsSlowDown(error) ? kAttemptsWhenSlowedDown : kAttempts))
     return false;
   const auto longest = std::min(kFirstPause * (1 << (failures - 1)), kLongestPause);
   std::random_device random;

@@ -8,6 +8,7 @@
 #include <chrono>
 #include <cstdint>
 
+#include "store/deadline.h"
 #include "store/s3_errors.h"
 
 namespace nearjoin {
@@ -19,6 +20,7 @@ class Retries {
   auto Run(const Attempt& attempt) {
     for (int failures = 1;; ++failures) {
       auto outcome = attempt();
+      if (outcome.IsSuccess() || StatusOf(outcome.GetError()) > 0) deadline::NoteProgress();
       if (outcome.IsSuccess() || !PauseAfter(outcome.GetError(), failures)) return outcome;
     }
   }

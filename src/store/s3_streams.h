@@ -9,6 +9,8 @@
 #include <string_view>
 #include <utility>
 
+#include "store/deadline.h"
+
 namespace nearjoin {
 
 class RequestBody final : private Aws::Utils::Stream::PreallocatedStreamBuf, public Aws::IOStream {
@@ -17,6 +19,12 @@ class RequestBody final : private Aws::Utils::Stream::PreallocatedStreamBuf, pub
       : PreallocatedStreamBuf(reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data())),
                               bytes.size()),
         Aws::IOStream(this) {}
+
+ private:
+  std::streamsize xsgetn(char* bytes, std::streamsize count) override {
+    const auto held = deadline::HoldCaller();
+    return PreallocatedStreamBuf::xsgetn(bytes, count);
+  }
 };
 
 // Passes each piece on as it arrives. An error's body comes the same way, so the start is also kept for the
@@ -28,6 +36,7 @@ class ReplyBody final : private std::stringbuf, public Aws::IOStream {
 
  private:
   std::streamsize xsputn(const char* bytes, std::streamsize count) override {
+    const auto held = deadline::HoldCaller();
     room_ -= std::stringbuf::xsputn(bytes, std::min(count, room_));
     take_(std::string_view(bytes, count));
     return count;

@@ -23,6 +23,7 @@ constexpr size_t kFirstPartBytes = 16 * kMiB;
 constexpr size_t kPartsPerDoubling = 1000;
 
 std::string ChecksumOf(std::string_view bytes) {
+  const auto held = deadline::HoldCaller();
   Aws::Utils::Crypto::CRC32C crc;
   crc.Update(reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data())), bytes.size());
   return Aws::Utils::HashingUtils::Base64Encode(crc.GetHash().GetResult());
@@ -80,7 +81,7 @@ class MultipartUpload final : public Upload {
       bytes.remove_prefix(piece.size());
       if (piece.size() == part_bytes) {
         SendPart(piece);
-      } else if (pending_.append(piece).size() == part_bytes) {
+      } else if (Keep(piece) == part_bytes) {
         SendPart(pending_);
         pending_.clear();
       }
@@ -110,6 +111,12 @@ class MultipartUpload final : public Upload {
   template <typename Attempt>
   auto Write(const Attempt& attempt) -> std::remove_reference_t<decltype(attempt().GetResult())> {
     return ResultOf(session_.retries.Run(attempt), "write", url_);
+  }
+
+  // Returns how many bytes are pending.
+  size_t Keep(std::string_view piece) {
+    const auto held = deadline::HoldCaller();
+    return pending_.append(piece).size();
   }
 
   Error Overtaken() const {

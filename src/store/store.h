@@ -68,6 +68,8 @@ class Store {
 
   // How many requests so far were answered with "slow down" or timed out, retried ones included.
   virtual uint64_t TimesOverloaded() const { return 0; }
+  // That of a call which has just been given up for want of an answer, or nothing. See store/deadline.h.
+  virtual std::string UnansweredUrl() const { return ""; }
 };
 
 // What Store::Read throws when the pinned version is gone.

@@ -9,6 +9,7 @@
 #include <cctype>
 #include <filesystem>
 
+#include "store/deadline.h"
 #include "store/store.h"
 
 namespace nearjoin {
@@ -55,20 +56,26 @@ bool IsWithin(std::string_view url, std::string_view folder) {
 }
 
 std::string FollowLinks(const std::string& url) {
-  std::error_code unreadable;
-  return IsS3(url) ? url : fs::weakly_canonical(url, unreadable).string();
+  return IsS3(url) ? url : WithDeadline(url, [url] {
+    std::error_code unreadable;
+    return fs::weakly_canonical(url, unreadable).string();
+  });
 }
 
 bool IsLinkToNothing(const std::string& url) {
-  std::error_code unreadable;
-  return !IsS3(url) && fs::is_symlink(url, unreadable) && !fs::exists(url, unreadable);
+  return !IsS3(url) && WithDeadline(url, [url] {
+    std::error_code unreadable;
+    return fs::is_symlink(url, unreadable) && !fs::exists(url, unreadable);
+  });
 }
 
 bool IsMountedFile(const std::string& url) {
-  constexpr uint64_t kMountRoot = 0x2000;  // STATX_ATTR_MOUNT_ROOT, which our headers are too old for.
-  struct statx status{};
-  return !IsS3(url) && statx(AT_FDCWD, url.c_str(), 0, STATX_TYPE, &status) == 0 &&
-         S_ISREG(status.stx_mode) && (status.stx_attributes & kMountRoot) != 0;
+  return !IsS3(url) && WithDeadline(url, [url] {
+    constexpr uint64_t kMountRoot = 0x2000;  // STATX_ATTR_MOUNT_ROOT, which our headers are too old for.
+    struct statx status{};
+    return statx(AT_FDCWD, url.c_str(), 0, STATX_TYPE, &status) == 0 && S_ISREG(status.stx_mode) &&
+           (status.stx_attributes & kMountRoot) != 0;
+  });
 }
 
 std::optional<std::string> SpellThrough(const std::string& folder, const std::string& url) {

@@ -33,14 +33,5 @@ TEST(Pool, RethrowsTheLowestFailure) {
               testing::ThrowsMessage<std::runtime_error>(testing::StrEq("17")));
 }
 
-TEST(Pool, UnblockStartsTasksBehindThoseThatHang) {
-  std::latch all_run(4);
-  Pool pool(1);
-  for (int task = 0; task < 3; ++task) pool.Post([&] { all_run.arrive_and_wait(); });
-  pool.Unblock(3);
-  all_run.arrive_and_wait();
-  EXPECT_EQ(pool.width(), 1);
-}
-
 }  // namespace
 }  // namespace nearjoin

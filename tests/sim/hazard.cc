@@ -43,7 +43,8 @@ const std::map<Hazard, std::string>& HazardNames() {
                                                        {kKilledClean, "killed-clean"},
                                                        {kCoordinatorLosesState, "coordinator-loses-state"},
                                                        {kCoordinatorLosesShares, "coordinator-loses-shares"},
-                                                       {kCoordinatorLosesKeys, "coordinator-loses-keys"}};
+                                                       {kCoordinatorLosesKeys, "coordinator-loses-keys"},
+                                                       {kStoreTimeouts, "store-timeouts"}};
   return kNames;
 }
 

@@ -58,6 +58,8 @@ enum class Hazard : uint8_t {
   kCoordinatorLosesState,
   kCoordinatorLosesShares,
   kCoordinatorLosesKeys,
+  // Until the storm ends.
+  kStoreTimeouts,
 };
 
 inline bool IsBadWorker(Hazard hazard) { return hazard < Hazard::kStandbyOutputUnmounted; }

@@ -35,6 +35,9 @@ void Mishaps::Arrange(Hazard hazard) {
     case kDamagingNetwork:
       world_.damage = dice_.LogReal(0.01, 0.3);
       return world_.timeline.After(timing_.storm_seconds, [this] { world_.damage = 0; });
+    case kStoreTimeouts:
+      world_.timeline.After(0, [this] { world_.weather.store_hang = dice_.LogReal(0.001, 0.05); });
+      return world_.timeline.After(timing_.storm_seconds, [&weather] { weather.store_hang = 0; });
     case kStateReadOnly:
       return MakeStateReadOnly();
     case kSlowWriterClock:

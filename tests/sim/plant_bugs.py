@@ -134,10 +134,10 @@ BUGS = [
         "scratch-gone",
     ),
     Bug(
-        "a worker that waits for its plan without a word",
-        "src/cluster/worker/job_run.cc",
-        "  NoteSilentStore();\n",
-        "",
+        "a worker that takes calls that were given up for brief faults",
+        "src/cluster/worker/troubles.cc",
+        "? 0 : kStoreDeadlineSeconds",
+        "? 0 : 0.1",
         "store-hangs",
     ),
     Bug(
@@ -150,8 +150,8 @@ BUGS = [
     Bug(
         "a leader that keeps quiet about a share that hangs",
         "src/cluster/coordinator/election.cc",
-        "if (is_fit && epoch_) plea",
-        "if (is_fit && epoch_ == 0U) plea",
+        "is_fit && epoch_ && !IsS3(url)",
+        "is_fit && epoch_ && IsS3(url)",
         "standby-store-hangs",
     ),
     Bug(

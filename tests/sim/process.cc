@@ -1,5 +1,7 @@
 #include "sim/process.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -167,9 +169,31 @@ void Process::Sleep(double seconds) {
   Await([&](std::function<void()> wake) { world_.timeline.After(seconds, std::move(wake)); });
 }
 
+bool Process::EndsWithin(double seconds, const std::function<void()>& step, std::function<void()> on_late) {
+  deadlines_[running_] = {seconds, std::move(on_late)};
+  const absl::Cleanup forget = [this] { deadlines_.erase(running_); };
+  try {
+    step();
+    return true;
+  } catch (const GivenUp&) {
+    return false;
+  }
+}
+
 void Process::Await(const std::function<void(std::function<void()>)>& begin) {
   Require(running_ != nullptr, "only spawned work to wait for the store or the disk");
-  if (!dead_) {
+  if (const auto deadline = deadlines_.find(running_); deadline != deadlines_.end() && !dead_) {
+    const auto is_answered = std::make_shared<std::optional<bool>>();
+    const auto end = [this, is_answered, fiber = running_, on_late = deadline->second.on_late](bool answers) {
+      if (*is_answered) return answers ? on_late() : void();
+      *is_answered = answers;
+      Perform([this, fiber] { SwitchTo(*fiber); });
+    };
+    world_.timeline.After(deadline->second.seconds, std::bind_front(end, false));
+    begin(std::bind_front(end, true));
+    running_->Yield();
+    if (!dead_ && *is_answered == false) throw GivenUp();
+  } else if (!dead_) {
     begin([this, fiber = running_] { Perform([this, fiber] { SwitchTo(*fiber); }); });
     running_->Yield();
   }

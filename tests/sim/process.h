@@ -36,6 +36,8 @@ class Process final : public Runtime {
   void Sleep(double seconds);
   // `begin` gets the function that ends the wait, for a later event to call.
   void Await(const std::function<void(std::function<void()>)>& begin);
+  // Runs `step`, unless one of its waits takes longer. `on_late` is called if that wait ends after all.
+  bool EndsWithin(double seconds, const std::function<void()>& step, std::function<void()> on_late);
   // How many bytes of each file this piece of work has read so far. The caller keeps the count.
   std::map<std::string, uint64_t>& BytesRead() { return bytes_read_[running_]; }
 
@@ -64,6 +66,12 @@ class Process final : public Runtime {
     std::function<void(const std::optional<Error>&)> done;
   };
 
+  struct Deadline {
+    double seconds;
+    std::function<void()> on_late;
+  };
+  struct GivenUp {};
+
   // Runs `action` if the process still lives then, and not before it is resumed.
   void Post(double seconds, std::function<void()> action);
   void Perform(std::function<void()> action);
@@ -88,6 +96,7 @@ class Process final : public Runtime {
   std::list<Fiber> fibers_;
   Fiber* running_ = nullptr;
   std::map<const Fiber*, std::map<std::string, uint64_t>> bytes_read_;
+  std::map<const Fiber*, Deadline> deadlines_;
   // The compute lane runs one piece of work at a time, on all threads.
   bool computing_ = false;
   int computations_ = 0;

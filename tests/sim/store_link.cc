@@ -7,13 +7,54 @@ namespace nearjoin::sim {
 namespace {
 
 constexpr double kLongestStallSeconds = 10;
+constexpr double kLongestHangSeconds = 40;
 constexpr double kRequestBytes = 500;  // Headers, which make even an empty request take its turn.
+constexpr double kForEver = 1e6;
+
+void WakeUnless(Timeline& timeline, const std::function<bool()>& hangs, const std::function<void()>& wake) {
+  timeline.After(1, [=, &timeline] { hangs() ? WakeUnless(timeline, hangs, wake) : wake(); });
+}
 
 Error NoAnswer(std::string_view verb, const std::string& url) {
-  return {ErrorKind::kUnavailable, std::format("the store does not answer to {} {}", verb, url)};
+  return {ErrorKind::kUnavailable, std::format("the store does not answer about {} ({})", url, verb)};
 }
 
 }  // namespace
+
+std::string StoreLink::UnansweredUrl() const {
+  return world_.timeline.now() - unanswered_.second < kUnansweredLatelySeconds ? unanswered_.first : "";
+}
+
+void StoreLink::WithinDeadline(std::string_view verb, const std::string& url,
+                               const std::function<void()>& step, const std::function<void()>& late) {
+  const double began = world_.timeline.now();
+  const std::string mount = url.substr(0, url.find('/', 1));
+  const auto learn = [this, began, mount, late] {
+    silent_mounts_.erase(mount);
+    patience_.NoteAnswerAfter(world_.timeline.now() - began, world_.timeline.now());
+    ++times_overloaded_;
+    late();
+  };
+  const double least = kStoreDeadlineSeconds * (silent_mounts_.contains(mount) ? kSilentMountShare : 1);
+  if (process_.EndsWithin(patience_.Seconds(least, began), step, learn))
+    return void(silent_mounts_.erase(mount));
+  silent_mounts_.insert(mount);
+  world_.timeline.Trace("{} gives up {} {}", machine_.address, verb, url);
+  unanswered_ = {url, world_.timeline.now()};
+  throw NoAnswer(verb, url);
+}
+
+void StoreLink::Hang(const std::string& url) {
+  const Defects& defects = machine_.defects;
+  defects.on_store(process_, url);
+  if (world_.weather.store_hang > 0 && world_.dice.Chance(world_.weather.store_hang))
+    process_.Sleep(world_.dice.Chance(0.5) ? kForEver
+                                           : world_.dice.Real(kStoreDeadlineSeconds, kLongestHangSeconds));
+  const auto hangs = [&defects, url] { return !defects.hung.empty() && IsWithin(url, defects.hung); };
+  if (!hangs()) return;
+  if (defects.hangs_for_good) process_.Sleep(kForEver);
+  process_.Await([&](const auto& wake) { WakeUnless(world_.timeline, hangs, wake); });
+}
 
 void StoreLink::Travel(std::string_view verb, const std::string& url) {
   Dice& dice = world_.dice;
@@ -32,7 +73,6 @@ MemoryStore& StoreLink::Reach(std::string_view verb, const std::string& url, boo
   if (const auto& refusal = defects.refusal) {
     throw Error(refusal->kind(), std::format("cannot {} {}: {}", verb, url, refusal->what()));
   }
-  while (is_in(defects.hung)) process_.Sleep(defects.hangs_for_good ? 1e6 : 1);
   if (is_in(defects.down)) throw NoAnswer(verb, url);
   if (is_in(defects.unmounted)) return *machine_.own_disk;
   if (writes && (is_in(defects.read_only) || is_in(world_.read_only))) {
@@ -69,7 +109,7 @@ double StoreLink::RealBytes(const std::string& url, uint64_t bytes, uint64_t siz
 
 template <typename Function>
 auto StoreLink::Query(std::string_view verb, const std::string& url, double bytes, Function function) {
-  machine_.defects.on_store(process_, url);
+  WithinDeadline(verb, url, [&] { Hang(url); });
   Travel(verb, url);
   Serve(verb, url, *machine_.downlink, bytes);
   world_.timeline.Digest(Hash(url));
@@ -81,12 +121,7 @@ auto StoreLink::Query(std::string_view verb, const std::string& url, double byte
 
 bool StoreLink::Change(std::string_view verb, const std::string& url, uint64_t size,
                        const std::function<bool(Store&)>& effect) {
-  machine_.defects.on_store(process_, url);
-  world_.around_write(machine_.address, url);
-  Travel(verb, url);
-  Serve(verb, url, *machine_.uplink, RealBytes(url, size, size));
-  const auto apply = [&world = world_, &machine = machine_, &store = Reach(verb, url, true), verb, url,
-                      effect] {
+  const auto apply_to = [&world = world_, &machine = machine_, verb, url, effect](MemoryStore& store) {
     world.timeline.Digest(Hash(url));
     world.timeline.Trace("{} {} {}", machine.address, verb, url);
     store.now_ms = static_cast<int64_t>((kEpochSeconds + world.timeline.now()) * 1000);
@@ -95,13 +130,24 @@ bool StoreLink::Change(std::string_view verb, const std::string& url, uint64_t s
     world.store.writer = nullptr;
     return result;
   };
+  const auto land_late = [this, apply_to] {
+    const Defects& defects = machine_.defects;
+    if (defects.unmounted.empty() && defects.read_only.empty() && !defects.refusal &&
+        world_.read_only.empty())
+      apply_to(world_.store);
+  };
+  const auto pass_watchers = [&] { world_.around_write(machine_.address, url); };
+  WithinDeadline(verb, url, [&] { Hang(url), pass_watchers(); }, land_late);
+  Travel(verb, url);
+  Serve(verb, url, *machine_.uplink, RealBytes(url, size, size));
+  const auto apply = std::bind_front(apply_to, std::ref(Reach(verb, url, true)));
   if (world_.dice.Chance(world_.weather.store_error / 4)) {
     // The caller gives up on a request that is still on its way.
     world_.timeline.After(world_.dice.LogReal(0.01, kLongestStallSeconds), apply);
     throw NoAnswer(verb, url);
   }
   bool result = apply();
-  world_.around_write(machine_.address, url);
+  WithinDeadline(verb, url, pass_watchers);
   if (world_.dice.Chance(world_.weather.store_error)) {
     // The reply is lost, and the store's client tries again by itself.
     Travel(verb, url);

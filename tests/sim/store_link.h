@@ -1,7 +1,9 @@
 // One process's way to the shared store. Calls take time, and fail in every way that store.h allows.
 #pragma once
 
+#include "base/patience.h"
 #include "sim/world.h"
+#include "store/deadline.h"
 
 namespace nearjoin::sim {
 
@@ -20,6 +22,7 @@ class StoreLink final : public Store {
   void Delete(const std::string& url) override;
   void DeleteFolder(const std::string& folder) override;
   uint64_t TimesOverloaded() const override { return times_overloaded_; }
+  std::string UnansweredUrl() const override;
 
  private:
   // The store that this machine finds at `url`. Throws if it may not use it.
@@ -28,6 +31,12 @@ class StoreLink final : public Store {
   void Serve(std::string_view verb, const std::string& url, Link& link, double bytes);
   // What `bytes` of an object of `size` stand for.
   double RealBytes(const std::string& url, uint64_t bytes, uint64_t size) const;
+  // Gives up any wait within `step` as store/deadline.h does. `late` is what then happens if the wait ends.
+  void WithinDeadline(
+      std::string_view verb, const std::string& url, const std::function<void()>& step,
+      const std::function<void()>& late = [] {});
+  // Waits while the share of `url` hangs, or the store stalls for long.
+  void Hang(const std::string& url);
   // A request or its reply travels, or is lost.
   void Travel(std::string_view verb, const std::string& url);
   template <typename Function>
@@ -40,6 +49,9 @@ class StoreLink final : public Store {
   Machine& machine_;
   Process& process_;
   uint64_t times_overloaded_ = 0;
+  Patience patience_{kStorePatienceHalfLifeSeconds};
+  std::set<std::string> silent_mounts_;
+  std::pair<std::string, double> unanswered_;  // And when.
 };
 
 }  // namespace nearjoin::sim

@@ -44,6 +44,7 @@ struct Weather {
   double delay = 0;  // By seconds, so that others overtake it.
   double store_error = 0;
   double store_stall = 0;
+  double store_hang = 0;     // For longer than the first deadline.
   double out_of_memory = 0;  // For each piece of spawned work.
 
   // What a message costs the core of its sender, and again that of its receiver.

@@ -3,7 +3,6 @@
 #include <format>
 #include <ranges>
 
-#include "cluster/coordinator/sounding.h"
 #include "job/commit.h"
 #include "plan/folders.h"
 #include "plan/spec.h"
@@ -179,8 +178,6 @@ Future<Response> ClientService::AdmitPatiently(Pending& pending) {
 Future<Response> ClientService::Admit(Pending& pending) {
   const Request::Submit& submit = pending.submit;
   Validate(submit, queue_.state_url());
-  const Scope admitting(runtime_);
-  if (submit.has_standbys()) WatchForHang(pending, admitting.life());
   std::optional<Admission> admission;
   std::optional<Error> refusal;
   try {
@@ -202,7 +199,6 @@ Future<Response> ClientService::Admit(Pending& pending) {
     draft.set_asked_us(pending.asked_us);
     draft.set_accepted_us(runtime_.WallMicros());
     *draft.mutable_schedule() = submit.schedule();
-    const Sounding sounding(runtime_, submit.spec().out());
     admission = co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), draft] {
       RequireProbe(store, draft);
       return Accept(store, draft, pool);
@@ -218,22 +214,6 @@ Future<Response> ClientService::Admit(Pending& pending) {
   co_return response;
 }
 
-Detached ClientService::WatchForHang(const Pending& pending, Life admitting) {
-  double since = runtime_.Now();
-  for (size_t callers = 0;;) {
-    co_await scope_.Sleep(kStuckRetrySeconds);
-    if (!*admitting) co_return;
-    if (pending.is_waiting) since = runtime_.Now();
-    // A bucket is the same for all, and the election sees to the state folder.
-    std::vector<GuardedStore::Call> hung = SilentCalls(runtime_, since);
-    std::erase_if(hung,
-                  [&](const auto& call) { return IsS3(call.url) || IsWithin(call.url, queue_.state_url()); });
-    // A client that still waits keeps repeating its request.
-    if (hung.empty() || std::exchange(callers, pending.callers.size()) == pending.callers.size()) continue;
-    co_await opinions_.AskStandbys(pending.submit, admitting, hung.front().seconds).Within(scope_.life());
-  }
-}
-
 Future<Admission> ClientService::Draft(Pending& pending) {
   const Request::Submit& submit = pending.submit;
   for (;;) {
@@ -247,7 +227,6 @@ Future<Admission> ClientService::Draft(Pending& pending) {
         return std::monostate();
       });
     }
-    std::optional<Sounding> sounding(std::in_place, runtime_, submit.spec().out());
     Submission submission{.job_id = submit.job_id(),
                           .spec = submit.spec(),
                           .state_url = queue_.state_url(),
@@ -272,7 +251,6 @@ Future<Admission> ClientService::Draft(Pending& pending) {
       store.Confirm([&] { CheckOutput(store, submission, pool); });
       return std::monostate();
     });
-    sounding.reset();
     if (IsIdHeld(submit)) throw UsedIdError(submit.job_id());
     co_await WaitForWorkers(pending);
     if (std::exchange(pending.is_overtaken, false)) continue;

@@ -72,8 +72,6 @@ class ClientService {
   void KeepFirstAsking(Pending first);
   // One clock orders its own events, however fast it runs.
   int64_t LastPlaceBefore(const Pending& pending) const;
-  // While `admitting` lasts, offers the job to the standbys if a share hangs on this leader.
-  Detached WatchForHang(const Pending& pending, Life admitting);
   Future<Admission> Draft(Pending& pending);
   Future<> WaitForWorkers(Pending& pending);
   // Whether a job with other options waits, or has waited, under this submit's id.

@@ -11,7 +11,6 @@ namespace nearjoin {
 namespace {
 
 constexpr size_t kEventsKept = 200;
-constexpr size_t kMostStoreThreads = 2000;
 constexpr double kStragglerShare = 0.5;  // Of the median speed.
 
 void DescribeWorkers(const Roster& roster, const Report& latest_job, ClusterStatus& status) {
@@ -44,15 +43,6 @@ void DescribeWorkers(const Roster& roster, const Report& latest_job, ClusterStat
     WorkerStatus& worker = *status.add_workers();
     worker.set_address(address);
     worker.set_sits_out(outsider.cause);
-  }
-}
-
-void DescribeSilence(const GuardedStore& store, Response& response) {
-  for (const GuardedStore::Call& call : store.CallsOlderThan(kSilentStoreSeconds)) {
-    response.set_store_silence(
-        std::format("the store has not answered for {:.0f} s about {}", call.seconds, call.url));
-    response.set_is_listing(call.is_listing);
-    if (!call.is_listing) return;
   }
 }
 
@@ -127,10 +117,6 @@ class Coordinator : public Node {
   }
 
   void Tick() {
-    runtime_.store().Age(kTickSeconds);
-    // A call to a share that hangs keeps its thread, and nothing can take that back.
-    if (!options_.alone && runtime_.store().IsBlockedFor(kSilentStoreSeconds))
-      runtime_.store_pool().Unblock(kMostStoreThreads);
     for (const Address& worker : roster_.Expire())
       Lose(worker, roster_.members().at(worker).latest.incarnation());
     const std::string fault = election_ && election_->fault() ? ToFailure(*election_->fault()).message() : "";
@@ -150,7 +136,6 @@ class Coordinator : public Node {
     if (request.survey().is_ping()) {
       response.mutable_cluster()->set_leading(leader_.has_value());
       response.set_asked_us(runtime_.WallMicros() - request.age_us());
-      DescribeSilence(runtime_.store(), response);
     } else if (request.has_survey()) {
       *response.mutable_cluster() = Survey();
     } else {

@@ -143,30 +143,6 @@ const Heartbeat& Crew::HeartbeatOf(const Address& worker) const {
   return latest.run_id() == plan_.run_id() ? latest : Heartbeat::default_instance();
 }
 
-// Nobody, if many wait: then the store is at fault.
-std::set<Address> Crew::Unanswered() const {
-  std::map<Address, double> waiting;
-  double longest_seconds = 0;
-  for (const auto& [worker, member] : roster_.members()) {
-    if (!member.alive) continue;
-    const Slowness& store = HeartbeatOf(worker).store_wait();
-    if (!store.complaint().empty()) waiting[worker] = store.seconds();
-    longest_seconds = std::max(longest_seconds, store.longest_ended_seconds());
-  }
-  std::set<Address> unanswered;
-  for (const auto& [worker, seconds] : waiting) {
-    if (waiting.size() <= FewOf(roster_.alive()) && seconds > kFarSlower * longest_seconds)
-      unanswered.insert(worker);
-  }
-  return unanswered;
-}
-
-void Crew::NoteAllDone() {
-  for (const Address& worker : Unanswered()) {
-    if (records_.contains(worker)) SitOut(worker, 0, HeartbeatOf(worker).store_wait().complaint());
-  }
-}
-
 // A fleet's disks are alike. If many are slow, sitting out in turn only adds to the delay.
 void Crew::SuspendSlow(const std::vector<const Address*>& able, double now) {
   std::vector<double> stalls;
@@ -174,7 +150,6 @@ void Crew::SuspendSlow(const std::vector<const Address*>& able, double now) {
     const Heartbeat& latest = HeartbeatOf(*worker);
     if (latest.has_scratch_wait()) stalls.push_back(latest.scratch_wait().seconds());
   }
-  const std::set<Address> unanswered = Unanswered();
   // Workers that are too small for this plan count too, since another plan could use their disks.
   const size_t few = FewOf(roster_.alive());
   // Any more workers than those few have disks that are no slower than this.
@@ -183,14 +158,8 @@ void Crew::SuspendSlow(const std::vector<const Address*>& able, double now) {
   for (const Address* worker : able) {
     if (records_.at(*worker).out_until > now) continue;
     const Slowness& scratch = HeartbeatOf(*worker).scratch_wait();
-    const Slowness& store = HeartbeatOf(*worker).store_wait();
-    // The others may be making no calls only because they wait for this one.
-    const bool store_works = now - store_answered_at_ + kTroubleSeconds < store.seconds() ||
-                             store.seconds() > kSilentStoreSeconds + kLongTroubleSeconds;
     if (!scratch.complaint().empty() && scratch.seconds() > kFarSlower * usual_stall_seconds) {
       Suspend(*worker, scratch.complaint(), now);
-    } else if (unanswered.contains(*worker) && store.seconds() > kSilentStoreSeconds && store_works) {
-      Suspend(*worker, store.complaint(), now);
     }
   }
 }

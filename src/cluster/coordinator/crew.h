@@ -54,8 +54,6 @@ class Crew {
   bool NoteLost(const Address& worker) { return members_.erase(worker) > 0; }
   // `step` is that of the task which failed, and nothing if the worker failed to start the job.
   void NoteFailure(const Address& worker, const Failure& failure, std::optional<uint32_t> step = {});
-  // Every task is finished. A worker that still waits for the store has left its share to the others.
-  void NoteAllDone();
   // A worker that was asked to stop has handed over its work.
   void Dismiss(const Address& worker) { records_.at(worker).out_until = kUntilItRestarts; }
 
@@ -98,8 +96,6 @@ class Crew {
   bool IsHeldUp(const Address& worker, double now) const;
   void Recall(size_t wanted);
   const Heartbeat& HeartbeatOf(const Address& worker) const;
-  // Those with a call to the store that is far older than any that has ended.
-  std::set<Address> Unanswered() const;
   void SuspendSlow(const std::vector<const Address*>& able, double now);
   void NoteBrokenLinks(double now);
   // Nothing while that is not known.

@@ -51,7 +51,6 @@ Election::Election(GuardedRuntime& runtime, const std::string& state_url, Roster
       on_change_(std::move(on_change)) {
   Run();
   PingRival();
-  WatchRound();
 }
 
 bool Election::Relieve() {
@@ -69,20 +68,6 @@ void Election::PingRival() {
   scope_.After(kRenewSeconds, [this] { PingRival(); });
 }
 
-void Election::WatchRound() {
-  if (IsS3(state_url_)) return;  // Its requests have a time limit.
-  scope_.After(kRenewSeconds, [this] { WatchRound(); });
-  if (!round_began_at_ || runtime_.Now() - *round_began_at_ <= longest_round_seconds_) return;
-  longest_round_seconds_ *= 2;
-  seen_at_ = runtime_.Now();
-  Run();
-}
-
-void Election::OnRemount() {
-  is_looking_ = false;
-  will_lead_anew_ = true;
-}
-
 void Election::OnPing(const Address& from, const Ping& ping, const std::string& wanted_probe) {
   if (epoch_ && ping.epoch() > *epoch_) Become(std::nullopt);
   if (ping.epoch() > 0) return;
@@ -91,7 +76,9 @@ void Election::OnPing(const Address& from, const Ping& ping, const std::string& 
   Message message;
   Plea& plea = *message.mutable_plea();
   if (is_fit) plea.set_probe_url(wanted_probe);
-  if (is_fit && epoch_) plea.set_silent_url(share_watch_.SilentUrl());
+  // A bucket is the same for all coordinators.
+  if (const std::string url = runtime_.store().UnansweredUrl(); is_fit && epoch_ && !IsS3(url))
+    plea.set_silent_url(url);
   if (!is_fit || NamesUrl(plea)) runtime_.Send(from, std::move(message));
 }
 
@@ -104,8 +91,6 @@ void Election::OnPlea(const Address& leader, const Plea& plea) {
   }
 }
 
-// The share may hang here too, which must not hold up the election. A late answer then reaches the leader
-// too.
 Detached Election::LookInto(Plea plea) {
   is_looking_ = true;
   const auto look = [&store = runtime_.store(), plea] {
@@ -113,33 +98,28 @@ Detached Election::LookInto(Plea plea) {
     if (!plea.silent_url().empty()) return void(store.Stat(plea.silent_url()));
     Require(store.Stat(plea.probe_url()).has_value(), "a probe");
   };
-  const double deadline = runtime_.Now() + kSilentStoreSeconds;
-  if (co_await scope_.Succeeds(look) && (plea.silent_url().empty() || runtime_.Now() < deadline) && Relieve())
-    may_relieve_at_ = runtime_.Now() + kReliefPauseSeconds;
-  // The share has only just woken up, and the leader's own call may return a moment later.
-  if (runtime_.Now() >= deadline)
-    may_relieve_at_ = std::max(may_relieve_at_, runtime_.Now() + kTakeOverSeconds);
+  const double deadline = runtime_.Now() + kTakeOverSeconds;
+  const bool has_answer = co_await scope_.Succeeds(look);
+  // A share that was silent here too has only just come back, and so it may have for the leader.
+  const bool was_silent = !plea.silent_url().empty() && (has_failed_to_look_ || runtime_.Now() > deadline);
+  has_failed_to_look_ = !has_answer;
+  if (has_answer && was_silent) may_relieve_at_ = runtime_.Now() + kReliefSeconds + kTakeOverSeconds;
+  if (has_answer && !was_silent && Relieve()) may_relieve_at_ = runtime_.Now() + kReliefPauseSeconds;
   is_looking_ = false;
 }
 
 void Election::Become(std::optional<uint64_t> epoch) {
   if (std::exchange(epoch_, epoch) == epoch) return;
-  if (epoch) {
-    share_watch_.StartAfresh();
-    is_looking_ = will_lead_anew_ = false;
-  }
   on_change_(epoch);
 }
 
 Detached Election::Run() {
-  for (rounds_.emplace(runtime_);; co_await rounds_->Sleep(kRenewSeconds)) {
-    for (; !opinions_.may_lead(); co_await rounds_->Sleep(kPollSoonSeconds)) {
-      round_began_at_.reset();
+  for (;; co_await scope_.Sleep(kRenewSeconds)) {
+    for (; !opinions_.may_lead(); co_await scope_.Sleep(kPollSoonSeconds)) {
       Become(std::nullopt);
       outnumbered_since_ = runtime_.Now();
     }
     const uint64_t overloads = runtime_.store().TimesOverloaded();
-    round_began_at_ = runtime_.Now();
     try {
       if (const auto epoch = co_await Consider(); epoch && co_await Write(*epoch)) {
         failed_rounds_ = 0;
@@ -152,8 +132,6 @@ Detached Election::Run() {
       fault_ = error;
       failed_rounds_ = runtime_.store().TimesOverloaded() > overloads ? 0 : failed_rounds_ + 1;
     }
-    round_began_at_.reset();
-    longest_round_seconds_ = kLongestRoundSeconds;
   }
 }
 
@@ -161,9 +139,9 @@ Future<std::optional<uint64_t>> Election::Consider() {
   const double read_from = runtime_.Now();
   Leadership record;
   try {
-    record = co_await rounds_->Try([&store = runtime_.store(), state_url = state_url_,
-                                    epoch = epoch_] { return ReadLatest(store, state_url, epoch); },
-                                   Scope::Lane::kLease);
+    record = co_await scope_.Try([&store = runtime_.store(), state_url = state_url_,
+                                  epoch = epoch_] { return ReadLatest(store, state_url, epoch); },
+                                 Scope::Lane::kLease);
   } catch (const Error& error) {
     // Its answers would rest on another folder, or on none. One that can read but not write still knows the
     // truth, and stays to tell why jobs wait.
@@ -179,7 +157,7 @@ Future<std::optional<uint64_t>> Election::Consider() {
     slowest_read_seconds_ = 0;
   }
   slowest_read_seconds_ = std::max(slowest_read_seconds_, now - read_from);
-  if (!std::exchange(will_lead_anew_, false) && epoch_ && record.epoch() <= *epoch_) co_return epoch_;
+  if (epoch_ && record.epoch() <= *epoch_) co_return epoch_;
   Become(std::nullopt);
   roster_.Inherit(record.expected_workers());
   if (record.address() != runtime_.address()) predecessor_ = record.address();
@@ -205,7 +183,7 @@ Future<bool> Election::Write(uint64_t epoch) {
   record.set_workers(roster_.alive());
   record.set_expected_workers(roster_.expected());
   outnumbered_since_ = runtime_.Now();
-  return rounds_->Try(
+  return scope_.Try(
       [&store = runtime_.store(), state_url = state_url_, epoch, json = ToJson(record),
        is_new = epoch_ != epoch] {
         const std::string claim = ClaimUrl(state_url, epoch);

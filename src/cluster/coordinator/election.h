@@ -9,7 +9,6 @@
 #include <optional>
 
 #include "cluster/coordinator/second_opinions.h"
-#include "cluster/coordinator/share_watch.h"
 
 namespace nearjoin {
 
@@ -39,12 +38,7 @@ class Election {
   }
 
  private:
-  static constexpr double kLongestRoundSeconds = 2 * kReliefPauseSeconds;
-
   Detached Run();
-  // Starts the rounds afresh if one hangs, as it may for ever on a share that has been mounted anew.
-  void WatchRound();
-  void OnRemount();
   // Reads the record, and returns the epoch in which this coordinator should lead, if any.
   Future<std::optional<uint64_t>> Consider();
   // False if another has claimed the epoch.
@@ -65,18 +59,12 @@ class Election {
   double unfit_until_ = 0;           // By the leader's own word.
   Address predecessor_;
   bool is_looking_ = false;  // Into a plea.
-  std::optional<double> round_began_at_;
-  // Each round that is given up costs a thread, so this doubles until one ends.
-  double longest_round_seconds_ = kLongestRoundSeconds;
+  bool has_failed_to_look_ = false;
   int failed_rounds_ = 0;  // In a row.
   double outnumbered_since_ = runtime_.Now();
   double may_relieve_at_ = 0;  // For the sake of a plea.
   bool will_relieve_ = false;
   std::optional<Error> fault_;
-  // Whatever waits for a call that is lost would wait for ever. A new epoch goes on from the store.
-  bool will_lead_anew_ = false;
-  ShareWatch share_watch_{runtime_, std::bind_front(&Election::OnRemount, this)};
-  std::optional<Scope> rounds_;
   Scope scope_{runtime_};
 };
 

@@ -138,7 +138,6 @@ QueuedJob* JobQueue::Next() {
   QueuedJob* next = nullptr;
   for (QueuedJob& job : jobs_ | std::views::values) {
     if (job.is_ending || (job.gives_way() && runtime_.Now() - job.tried_at < kStuckRetrySeconds)) continue;
-    if (runtime_.Now() < job.rests_until) continue;
     const auto goes_before = [&](const QueuedJob* other) {
       return other->plan->spec().out() == job.plan->spec().out() &&
              (other->is_ending || other->place() < job.place());
@@ -160,26 +159,6 @@ void JobQueue::NoteFault(QueuedJob& job, const Error& fault) {
   } else if (now - *job.faulty_since > kReliefSeconds && now - state_answered_at_ < 2 * kQueuePollSeconds) {
     job.is_held_up = true;
   }
-}
-
-Detached JobQueue::NoteSilence(QueuedJob& job, const Error& silence) {
-  NoteFault(job, silence);
-  if (!GivesUp(job) || !job.commit || job.commit->is_kept()) co_return;
-  const auto done = *job.commit;
-  // The call may hang before anything is decided. Then the cancel is still in time.
-  Outcome outcome;
-  *outcome.mutable_status() = job.figures;
-  outcome.mutable_status()->set_state(JobStatus::CANCELLED);
-  outcome.mutable_status()->set_run_id(RunOf(*job.plan));
-  const auto decide = [ledger = Ledger(runtime_.store(), job.plan->state_url()), outcome] {
-    return ledger.Decide(outcome);
-  };
-  try {
-    outcome = co_await scope_.Try(decide);
-  } catch (const Error&) {
-    co_return;  // The silence is noted again.
-  }
-  if (outcome.status().state() == JobStatus::CANCELLED) done(outcome.status());
 }
 
 // If this leader has never seen the output, its own mount is probably missing. So the job waits, and fails
@@ -260,10 +239,7 @@ Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome
         const auto commit = [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan,
                              proposal,
                              options] { return nearjoin::Commit(store, *plan, *proposal, options, pool); };
-        status = co_await scope_.Expect<JobStatus>([&](const auto& done) {
-          scope_.Try(Scope::Lane::kStore, 0, commit, job.commit.emplace(done),
-                     [done](const Error& error) { done.Fail(std::make_exception_ptr(error)); });
-        });
+        status = co_await scope_.Try(commit);
         if (!HasEnded(status)) throw Error(ErrorKind::kInput, status.store_fault());
         Report& report = *status.mutable_report();
         // Only the wall clock counts the time between an earlier leader's outcome and this commit.

@@ -54,11 +54,9 @@ struct QueuedJob {
   double passed_seconds = 0;
   // Doubles whenever it is taken off the workers for the store, which may only be slow. So it ends some time.
   double patience = 1;
-  double rests_until = 0;            // While a call to its output hangs, since each try would cost a thread.
-  double asked_workers_at = 0;       // Whether they see its output.
-  std::optional<Shortage> shortage;  // All other jobs go first.
-  std::optional<Future<JobStatus>::Promise> commit;  // Ends the wait for its latest try at ending.
-  std::vector<Future<>::Promise> watchers;           // Of its ending.
+  double asked_workers_at = 0;              // Whether they see its output.
+  std::optional<Shortage> shortage;         // All other jobs go first.
+  std::vector<Future<>::Promise> watchers;  // Of its ending.
 };
 
 class JobQueue {
@@ -94,8 +92,6 @@ class JobQueue {
   // Nobody hears an ending before it is stored, however long the store refuses it.
   Detached End(QueuedJob& job, Outcome proposal);
   void NoteFault(QueuedJob& job, const Error& fault);
-  // A call for a job that is ending has not returned. A cancel does not wait for it for long.
-  Detached NoteSilence(QueuedJob& job, const Error& silence);
   // Whether a fault of the job's output should now fail it, rather than wait for another coordinator.
   bool IsLastTry(const QueuedJob& job) const;
 

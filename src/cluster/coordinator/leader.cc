@@ -7,7 +7,6 @@
 #include "base/hash.h"
 #include "cluster/coordinator/election.h"
 #include "job/commit.h"
-#include "job/input_paths.h"
 #include "job/ledger.h"
 #include "job/old_snapshots.h"
 #include "job/replanning.h"
@@ -16,7 +15,6 @@
 #include "plan/folders.h"
 #include "plan/status.h"
 #include "planner/planner.h"
-#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -54,29 +52,6 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
   return ReadSaved(store, store_pool,
                    std::make_shared<const Plan>(ledger.ReadRun(plan->job_id(), NextRevisionRunOf(*plan))),
                    false);
-}
-
-bool IsInOutput(const std::string& url, const Plan& plan) {
-  return IsWithin(url, plan.spec().out()) || IsWithin(url, PartRoot(plan));
-}
-
-bool IsInInputs(const std::string& url, const Plan& plan) {
-  const auto has_it = [&](const auto& file) { return file.url() == url; };
-  return std::ranges::any_of(plan.base().files(), has_it) ||
-         std::ranges::any_of(InputPaths(plan.spec()), [&](const auto& path) { return IsWithin(url, path); });
-}
-
-// Oldest first.
-std::vector<GuardedStore::Call> SilentCallsFor(const GuardedStore& store, const QueuedJob& job) {
-  std::vector<GuardedStore::Call> calls = store.CallsOlderThan(kSilentStoreSeconds);
-  std::erase_if(calls, [&](const auto& call) {
-    return !IsInOutput(call.url, *job.plan) && !(job.reads_base && IsInInputs(call.url, *job.plan));
-  });
-  return calls;
-}
-
-std::string SilenceOf(const GuardedStore::Call& call) {
-  return std::format("the store does not answer about {}", call.url);
 }
 
 }  // namespace
@@ -119,7 +94,6 @@ void Leader::RunNext() {
 }
 
 Detached Leader::Start(QueuedJob& job, bool is_just_opened) {
-  started_at_ = runtime_.Now();
   stall_ = {};
   Saved saved{job.plan};
   // Another job may have given the table its types since this one was accepted.
@@ -181,40 +155,25 @@ void Leader::Interrupt(QueuedJob& job) {
   running_.clear();
 }
 
-void Leader::WatchSilence(QueuedJob& job) {
-  if (alone_ || !job.is_ending || runtime_.Now() - job.tried_at < kStuckRetrySeconds) return;
-  if (const auto silent = SilentCallsFor(runtime_.store(), job); !silent.empty())
-    queue_.NoteSilence(job, Error(ErrorKind::kUnavailable, SilenceOf(silent.front())));
-}
-
 void Leader::WatchStall(QueuedJob& job) {
-  if (alone_ || job.is_ending || (job.id() != running_ && !job.is_held_up)) return;
+  if (alone_ || job.id() != running_ || !scheduler_) return;
   const double now = runtime_.Now();
-  const auto silent = SilentCallsFor(runtime_.store(), job);
-  if (silent.empty()) job.rests_until = 0;
-  if (job.id() != running_) return;
-  // A call of an earlier try may hang for ever, although the share has been mounted anew.
-  const bool hangs = !silent.empty() && silent.back().seconds <= now - started_at_ + kTickSeconds;
-  std::string cause = hangs ? SilenceOf(silent.back()) : "";
-  if (scheduler_) cause = CauseOfStall(job, cause);
+  const std::string cause = CauseOfStall(job);
   if (cause.empty()) return;
   queue_.NoteFault(job, Error(ErrorKind::kUnavailable, cause));
   if (!job.is_held_up) return;
-  if (const QueuedJob* next = queue_.Next(); next == nullptr || (scheduler_ && next->has_just_tried(now)))
-    return;
-  if (scheduler_) job.patience *= 2;
+  if (const QueuedJob* next = queue_.Next(); next == nullptr || next->has_just_tried(now)) return;
+  job.patience *= 2;
   note_(std::format("job {} waits for the store, and lets others go first", job.id()));
-  if (hangs) job.rests_until = now + silent.front().seconds;
   Interrupt(job);
 }
 
-std::string Leader::CauseOfStall(QueuedJob& job, const std::string& own_silence) {
-  std::string cause = own_silence.empty() ? scheduler_->RecentTrouble() : own_silence;
+std::string Leader::CauseOfStall(QueuedJob& job) {
+  std::string cause = scheduler_->RecentTrouble();
   const bool is_any_at_work = roster_.Any([&](const Heartbeat& latest) {
     if (latest.run_id() != job.plan->run_id() || latest.running().empty()) return false;
-    const std::string& wait = latest.store_wait().complaint();
-    if (wait.empty() && latest.trouble().empty()) return true;
-    cause = wait.empty() ? latest.trouble() : wait;
+    if (latest.trouble().empty()) return true;
+    cause = latest.trouble();
     return false;
   });
   if (is_any_at_work) cause.clear();
@@ -300,15 +259,8 @@ void Leader::Halt() {
 }
 
 std::string Leader::WantedProbe() const {
-  // A request to a bucket has a time limit, and may rightly be put off again and again.
-  std::vector<GuardedStore::Call> hung = runtime_.store().CallsOlderThan(kBusyTakeOverSeconds);
-  std::erase_if(hung, [](const auto& call) { return IsS3(call.url); });
   for (const auto& [job_id, job] : queue_.jobs()) {
-    const auto is_in_output = [&](const auto& call) { return IsInOutput(call.url, *job.plan); };
-    // One that has let others pass still waits for its output.
-    if (job.stuck_since ||
-        ((job_id == running_ || job.is_held_up) && std::ranges::any_of(hung, is_in_output)))
-      return ProbeUrl(*job.plan);
+    if (job.stuck_since) return ProbeUrl(*job.plan);
   }
   return "";
 }
@@ -372,7 +324,6 @@ void Leader::Tick() {
     if (goes_well) job.passed_seconds += kTickSeconds;
     job.is_new = false;  // Its output may go down while it waits.
     WatchShortage(job);
-    WatchSilence(job);
     WatchStall(job);
   }
   RunNext();

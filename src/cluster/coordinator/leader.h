@@ -35,11 +35,10 @@ class Leader {
   void SetAside(QueuedJob& job, const Error& cause);
   // Takes the job off the workers, which keep what they hold until another one starts.
   void Interrupt(QueuedJob& job);
-  void WatchSilence(QueuedJob& job);
-  // Lets others pass a job that is starting or running, and that the store keeps from getting on.
+  // Lets others pass a job that is running, and that the store keeps from getting on.
   void WatchStall(QueuedJob& job);
   // Why the running job has long made no progress, if the store is the cause. Call it once a tick.
-  std::string CauseOfStall(QueuedJob& job, const std::string& own_silence);
+  std::string CauseOfStall(QueuedJob& job);
   void WatchShortage(QueuedJob& job);
   Detached Replan(QueuedJob& job);
   void OnProposal();
@@ -70,7 +69,6 @@ class Leader {
   JobQueue queue_;
   ClientService clients_;
   std::optional<Scope> starting_;
-  double started_at_ = 0;
   // For how long the running job has waited for the store alone, since its progress was at that value.
   struct Stall {
     double seconds = 0;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <format>
 
-#include "cluster/coordinator/sounding.h"
 #include "job/input_paths.h"
 #include "plan/folders.h"
 #include "store/url.h"
@@ -166,8 +165,7 @@ Future<bool> SecondOpinions::GiveUp(const Plan& draft) {
       [&store = runtime_.store(), &pool = runtime_.store_pool(), draft] { Discard(store, draft, pool); });
 }
 
-Future<bool> SecondOpinions::AskStandbys(Request::Submit submit, Life asker,
-                                         std::optional<double> silent_seconds) {
+Future<bool> SecondOpinions::AskStandbys(Request::Submit submit, Life asker) {
   co_await scope_.Sleep(std::max(0.0, leading_since_ + kStandbySilenceSeconds - runtime_.Now()));
   std::set<Address> standbys;
   for (const auto& [standby, heard_at] : standbys_) {
@@ -176,17 +174,10 @@ Future<bool> SecondOpinions::AskStandbys(Request::Submit submit, Life asker,
   if (standbys.empty() || !*asker) co_return false;
   OpinionQuestion question;
   *question.mutable_submit() = std::move(submit);
-  if (silent_seconds) question.set_silent_seconds(*silent_seconds);
   co_return (co_await Poll(question, std::nullopt, kStandbyOpinionSeconds, standbys)).same > 0;
 }
 
 Detached SecondOpinions::TryToAdmit(Address leader, OpinionQuestion question) {
-  // It may hang here too, and each further try would cost a thread.
-  const std::string key = question.submit().SerializeAsString();
-  const bool races = question.has_silent_seconds();
-  if (races && !racing_.insert(key).second) co_return;
-  const double deadline = runtime_.Now() + question.silent_seconds();
-  const Sounding sounding(runtime_, question.submit().spec().out());
   const Submission submission{.job_id = question.submit().job_id(),
                               .spec = question.submit().spec(),
                               .state_url = state_url_,
@@ -197,12 +188,10 @@ Detached SecondOpinions::TryToAdmit(Address leader, OpinionQuestion question) {
   try {
     const auto admission = co_await Draft(submission, true, scope_.life());
     if (admission && admission->is_draft) co_await GiveUp(admission->plan);
-    if (admission && (!races || runtime_.Now() < deadline) && take_over_())
-      answer.mutable_opinion_answer()->set_found("");
+    if (admission && take_over_()) answer.mutable_opinion_answer()->set_found("");
   } catch (const Error&) {
     answer.mutable_opinion_answer()->clear_found();
   }
-  if (races) racing_.erase(key);
   runtime_.Send(leader, std::move(answer));
 }
 

@@ -3,8 +3,7 @@
 // One whose share is not mounted finds an empty folder on its own disk. So the state folder gets a random
 // identity, and the workers say which one they find. They also say whether they see a new job's output,
 // and any input that the coordinator does not.
-// Before the leader refuses a job, or when it hangs on one, each standby drafts it too. One that succeeds
-// takes over.
+// Before the leader refuses a job, each standby drafts it too. One that succeeds takes over.
 #pragma once
 
 #include <functional>
@@ -54,8 +53,8 @@ class SecondOpinions {
   // Whether all living workers say that it is not there, and they are too many to be the job's bad ones.
   Future<bool> NoWorkerFindsProbe(const Plan& plan);
   Future<bool> NoWorkerFindsInputs(const Plan& plan);
-  // Whether one of them takes over. With `silent_seconds`, only one that admits the job in less time does.
-  Future<bool> AskStandbys(Request::Submit submit, Life asker, std::optional<double> silent_seconds = {});
+  // Whether one of them takes over.
+  Future<bool> AskStandbys(Request::Submit submit, Life asker);
 
  private:
   struct Tally {
@@ -86,7 +85,6 @@ class SecondOpinions {
   double leading_since_ = 0;
   std::map<Address, double> standbys_;  // When each was last heard.
   std::map<uint64_t, Tally> polls_;
-  std::set<std::string> racing_;  // The submits that hang on the leader, and that this standby is drafting.
   Scope scope_{runtime_};
 };
 

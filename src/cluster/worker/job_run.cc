@@ -67,12 +67,10 @@ void JobRun::ReadPlan() {
     Plan plan = Ledger(store, orders.state_url()).ReadRun(orders.job_id(), orders.run_id());
     return RowsOfBytes(Pack(UpgradePlan(std::move(plan))).SerializeAsString());
   };
-  awaits_store_since_ = context_.runtime.Now();
   scope_.Persist(0, read, std::bind_front(&Relay::Have, &plan_relay_), context_.OnError());
 }
 
 Detached JobRun::Begin(Batch packed_plan) {
-  awaits_store_since_.reset();
   Runtime& runtime = context_.runtime;
   const auto unpack = [resources = Resources{*context_.store, runtime.pool(), runtime.scratch()},
                        store = context_.store, packed_plan] {
@@ -105,7 +103,6 @@ Detached JobRun::CheckStores() {
         scope_.Jittered(static_cast<double>(context_.routes().workers().size()) / kStoreChecksPerSecond),
         go_on);
   });
-  awaits_store_since_ = context_.runtime.Now();
   const auto check = [&store = context_.runtime.store(), work = context_.work] {
     const std::string& state_url = work->plan().state_url();
     auto identity = IsS3(state_url) ? std::nullopt : store.Get(IdentityUrl(state_url));
@@ -113,7 +110,6 @@ Detached JobRun::CheckStores() {
     return identity;
   };
   const auto identity = co_await scope_.Persist(check, context_.OnError());
-  awaits_store_since_.reset();
   if (context_.plan().has_opening()) {
     kept_.checked_run = RunOf(context_.plan());
     kept_.state_identity = identity;
@@ -129,13 +125,9 @@ void JobRun::OpenGate(const std::optional<std::string>& state_identity) {
 }
 
 KeptStripes JobRun::Kept() const {
-  KeptStripes kept = kept_;
-  if (UsesStripes())
-    kept = {context_.plan().stripes_name(), relay_->findings().AboutStripes(context_.plan()),
-            holder_->ReadyStripes()};
-  kept.store_was_silent = store_watch_.is_waiting() || SecondsAwaitingStore() > kLateTaskSeconds ||
-                          (store_was_silent_ && !context_.store_gate.is_open());
-  return kept;
+  if (!UsesStripes()) return kept_;
+  return {context_.plan().stripes_name(), relay_->findings().AboutStripes(context_.plan()),
+          holder_->ReadyStripes()};
 }
 
 void JobRun::Follow(Orders orders) {
@@ -243,31 +235,14 @@ void JobRun::Tick() {
   context_.peers.Tick();
   context_.calls.Tick();
   plan_relay_.Tick(true);
-  NoteSilentStore();
   if (!has_begun()) return;
   scratch_watch_.Tick();
-  store_watch_.Tick(*context_.store);
   relay_->Tick();
   holder_->Tick();
   for (auto& [task, assignment] : assignments_) {
     if (Owner* owner = assignment.owner()) owner->Tick();
   }
   if (!relay_->Has(FindingForStripes(context_.plan()))) WarmUp();
-}
-
-double JobRun::SecondsAwaitingStore() const {
-  return awaits_store_since_ ? context_.runtime.Now() - *awaits_store_since_ : 0;
-}
-
-// A call to a share may neither fail nor return, and one to a bucket fails only after minutes. Until the
-// leader hears of it, this worker is given work, and those below it in the relay tree wait for the plan.
-void JobRun::NoteSilentStore() {
-  // Otherwise every job would wait as long for the same worker.
-  if (store_was_silent_ && SecondsAwaitingStore() > kLateTaskSeconds) {
-    context_.troubles.NoteSilence(kSilentStoreSeconds);
-  } else if (SecondsAwaitingStore() > kSilentStoreSeconds) {
-    context_.troubles.NoteSilence(0);
-  }
 }
 
 // While the fleet reads, cores and network are idle, so this is the time to connect to the peers.
@@ -304,7 +279,6 @@ void JobRun::Describe(Heartbeat& heartbeat) const {
   if (context_.store_gate.is_open()) *heartbeat.mutable_store() = context_.store_gate.Describe();
   heartbeat.set_is_swamped(context_.calls.is_swamped());
   scratch_watch_.Describe(heartbeat);
-  store_watch_.Describe(heartbeat);
   shelf_->Describe(heartbeat);
   holder_->Describe(heartbeat);
   for (const TaskId task : declined_) *heartbeat.add_declined() = task.ToProto();

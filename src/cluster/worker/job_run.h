@@ -8,7 +8,6 @@
 #include "cluster/worker/assignment.h"
 #include "cluster/worker/holder.h"
 #include "cluster/worker/scratch_watch.h"
-#include "cluster/worker/store_watch.h"
 
 namespace nearjoin {
 
@@ -19,7 +18,6 @@ struct KeptStripes {
   StripesByNumber stripes;
   std::string checked_run;  // While it opened that run's files, it showed that it sees the stores.
   std::optional<std::string> state_identity;  // What it found then.
-  bool store_was_silent = false;              // The run ended while it waited for an answer.
 
   void Describe(Heartbeat& heartbeat) const;
 };
@@ -59,8 +57,6 @@ class JobRun {
   void OnPeerMessage(const Address& from, PeerMessage message);
   void OnQuestion(const Address& from, const Question& question);
   void Tick();
-  double SecondsAwaitingStore() const;
-  void NoteSilentStore();
   void WarmUp();
   Owner* OwnerOf(const TileKey& key);
   Clocks ReadClocks() const;
@@ -68,13 +64,10 @@ class JobRun {
   RunContext context_;
   Hooks hooks_;
   ScratchWatch scratch_watch_{context_.runtime.scratch()};
-  StoreWatch store_watch_;
   const double started_at_ = context_.runtime.Now();
   double seconds_to_begin_ = 0;
-  std::optional<double> awaits_store_since_;  // For the plan, or for the check of the stores.
   const Runtime::CpuSeconds cpu_at_start_ = context_.runtime.Cpu();
   KeptStripes kept_;  // Until it has begun.
-  const bool store_was_silent_ = kept_.store_was_silent;
   Orders orders_;
   Relay plan_relay_;  // A thousand requests for the plan would overload the store.
   std::optional<FindingsRelay> relay_;

@@ -6,6 +6,7 @@
 
 #include "cluster/timeouts.h"
 #include "plan/status.h"
+#include "store/deadline.h"
 
 namespace nearjoin {
 
@@ -13,25 +14,16 @@ void Troubles::Note(const Error& error, std::optional<TaskId> task) {
   const double now = runtime_.Now();
   if (error.kind() == ErrorKind::kUnavailable) {
     if (trouble_ != error.what()) spdlog::warn("trying again: {}", error.what());
-    if (trouble_.empty() || now - last_trouble_at_ > kTroubleSeconds) first_trouble_at_ = now;
+    // A call that was given up has been trouble since it began, and the next may take as long.
+    const double silence = runtime_.store().UnansweredUrl().empty() ? 0 : kStoreDeadlineSeconds;
+    if (trouble_.empty() || now - last_trouble_at_ > kTroubleSeconds) first_trouble_at_ = now - silence;
     trouble_ = ToFailure(error).message();
-    last_trouble_at_ = now;
+    last_trouble_at_ = now + silence;
   } else if (!failure_) {
     failure_ = ToFailure(error);
     failed_task_ = task;
     report_now_();
   }
-}
-
-void Troubles::NoteSilence(double seconds) {
-  if (failure_) return;
-  if (!trouble_.empty() && runtime_.Now() - last_trouble_at_ <= kTroubleSeconds) {
-    last_trouble_at_ = runtime_.Now();
-  } else {
-    Note(Error(ErrorKind::kUnavailable,
-               "the store does not answer a worker: check its mounts and its network"));
-  }
-  first_trouble_at_ = std::min(first_trouble_at_, runtime_.Now() - seconds);
 }
 
 void Troubles::Want(uint32_t step, std::optional<uint32_t> task) {

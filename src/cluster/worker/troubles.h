@@ -16,9 +16,6 @@ class Troubles {
 
   // `task` names a task that another worker can run, to tell whether the job or this worker is at fault.
   void Note(const Error& error, std::optional<TaskId> task = {});
-  // The store has yet to answer. This prolongs a trouble whose errors are far apart, or begins one. It
-  // counts as having lasted that long at least.
-  void NoteSilence(double seconds);
   // Reports that a task's product is lost or damaged. With no task, any product of the step may be. The
   // report lapses unless the call is repeated.
   void Want(uint32_t step, std::optional<uint32_t> task);

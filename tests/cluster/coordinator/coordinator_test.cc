@@ -328,9 +328,6 @@ TEST_P(RemountTest, JobsGoOnAfterAShareHasHungForAllCoordinators) {
   world.timeline.RunFor(60);
   EXPECT_TRUE(auditor.Published(later.id));
   EXPECT_EQ(Lease().epoch(), epoch);
-  Request ping;
-  ping.mutable_survey()->set_is_ping(true);
-  EXPECT_EQ(Ask(Lease().address(), ping).store_silence(), "");
   auditor.CheckNothingIsLeft();
 
   if (!has_standby) return;
@@ -350,9 +347,9 @@ TEST_F(CoordinatorTest, ALoneLeaderGivesUpOnACallWhoseShareWasMountedAnewAtOnce)
   world.at("first").defects.hangs_for_good = true;
   ASSERT_FALSE(CommitsWithin(5));
   world.at("first").defects.hung.clear();
-  EXPECT_TRUE(CommitsWithin(630));
+  EXPECT_TRUE(CommitsWithin(15));
   world.timeline.RunFor(1500);
-  EXPECT_EQ(Lease().epoch(), 2);
+  EXPECT_EQ(Lease().epoch(), 1);
 }
 
 TEST_F(CoordinatorTest, AStandbyWhoseLookNeverReturnedStillRelievesTheLeader) {

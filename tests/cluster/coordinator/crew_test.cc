@@ -310,22 +310,6 @@ TEST_F(CrewTest, ASlowScratchIsAWorkersOwnOnlyIfTheOthersAreFarQuicker) {
   EXPECT_THAT(MembersAt(10), ElementsAre("b", "c", "d"));
 }
 
-TEST_F(CrewTest, AnUnansweredCallIsAWorkersOwnOnlyIfTheOthersGetFarQuickerAnswers) {
-  const auto waits = [&](const char* worker) {
-    says[worker].mutable_store_wait()->set_seconds(12);
-    says[worker].mutable_store_wait()->set_complaint("no answer");
-  };
-  waits("d");
-  EXPECT_THAT(MembersAt(100, false), SizeIs(4));
-  waits("c");
-  EXPECT_THAT(MembersAt(101), SizeIs(4));
-  says["c"].clear_store_wait();
-  says["c"].mutable_store_wait()->set_longest_ended_seconds(8);
-  EXPECT_THAT(MembersAt(102), SizeIs(4));
-  says["c"].clear_store_wait();
-  EXPECT_THAT(MembersAt(103), ElementsAre("a", "b", "c"));
-}
-
 TEST_F(CrewTest, TheSenderOfDamagedRowsSitsOut) {
   says["a"].add_garbled("d");
   EXPECT_THAT(MembersAt(1), ElementsAre("a", "b", "c"));

@@ -1,0 +1,84 @@
+#include "store/deadline.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+#include <thread>
+
+#include "store/store.h"
+#include "store/temporary_folder.h"
+
+namespace nearjoin {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class DeadlineTest : public testing::Test {
+ protected:
+  ~DeadlineTest() override { SetDeadlines(Deadlines::kNone); }
+
+  std::promise<void> wake;
+  std::shared_future<void> woken = wake.get_future();
+};
+
+TEST_F(DeadlineTest, ACallThatWasGivenUpCannotTouchItsCallersMemory) {
+  SetDeadlines(Deadlines::kOnAll, 0.5);
+  const auto may_touch = std::make_shared<std::packaged_task<void()>>([woken = woken] {
+    woken.wait();
+    std::ignore = deadline::HoldCaller();
+  });
+  auto answer = may_touch->get_future();
+  EXPECT_THAT([&] { WithDeadline("s3://late/file", [may_touch] { (*may_touch)(); }); },
+              ThrowsMessage<Error>(HasSubstr("about s3://late/file")));
+  wake.set_value();
+  EXPECT_THAT([&] { answer.get(); }, ThrowsMessage<Error>(HasSubstr("given up")));
+}
+
+TEST_F(DeadlineTest, AStoreThatIsAlwaysLateIsWaitedForInTheEnd) {
+  SetDeadlines(Deadlines::kOnAll, 0.05);
+  const auto answers = [] {
+    try {
+      return WithDeadline("s3://slow/file",
+                          [] { return std::this_thread::sleep_for(std::chrono::milliseconds(200)), true; });
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  int tries = 1;
+  while (!answers()) ASSERT_LT(++tries, 16);
+}
+
+TEST_F(DeadlineTest, ABucketThatSwallowsCallsTakesFewThreadsAndHoldsUpNoOther) {
+  SetDeadlines(Deadlines::kOnAll, 0.05);
+  const auto swallowed = std::make_shared<std::atomic<int>>();
+  for (int call = 0; call < 1000; ++call) {
+    EXPECT_THROW(
+        WithDeadline(std::format("s3://silent/{}", call), [=, woken = woken] { ++*swallowed, woken.wait(); }),
+        Error);
+  }
+  EXPECT_LT(*swallowed, 100);
+  SetDeadlines(Deadlines::kOnAll);
+  EXPECT_EQ(WithDeadline("s3://sound/file", [] { return 7; }), 7);
+  wake.set_value();
+}
+
+TEST_F(DeadlineTest, FilesKeepTheirBytes) {
+  SetDeadlines(Deadlines::kOnAll, 600);
+  const TemporaryFolder folder;
+  const std::string url = folder.path() + "/file";
+  std::string bytes(3'000'001, '\0');
+  for (size_t at = 0; at < bytes.size(); ++at) bytes[at] = static_cast<char>(at % 251);
+  const auto store = OpenStore({folder.path()});
+  const auto upload = store->StartUpload(url);
+  upload->Append(bytes);
+  upload->Finish();
+  EXPECT_TRUE(store->Get(url) == bytes);
+  std::string middle(2'500'000, '\0');
+  store->Read(store->Stat(url).value(), 4097, middle);
+  EXPECT_TRUE(middle == bytes.substr(4097, middle.size()));
+  EXPECT_THROW(store->Read(store->Stat(url).value(), 600'000, middle), Error);
+}
+
+}  // namespace
+}  // namespace nearjoin
