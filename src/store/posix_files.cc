@@ -1,12 +1,17 @@
 #include "store/posix_files.h"
 
-#include "base/arithmetic.h"
+#include <sys/uio.h>
+
+#include <algorithm>
+
 #include "base/error.h"
 #include "store/deadline.h"
 
 namespace nearjoin::posix {
 
 namespace fs = std::filesystem;
+
+constexpr size_t kPieceBytes = 112 << 10;  // It stays in the CPU's cache, and needs no mapping of its own.
 
 void Fail(std::string_view action, const std::string& path, int code) {
   const std::string message =
@@ -42,28 +47,20 @@ std::optional<struct stat> StatusOf(const std::string& path) {
   return std::nullopt;
 }
 
-// A pipe takes the file's pages by reference, and reading from it never waits. So the bytes are copied once.
 ssize_t ReadSome(const Descriptor& file, uint64_t offset, std::span<char> out) {
   if (!deadline::IsInCall()) return TEMP_FAILURE_RETRY(pread(file.fd(), out.data(), out.size(), offset));
-  int ends[2];
-  if (pipe2(ends, O_CLOEXEC) != 0) return -1;
-  const Descriptor outlet(ends[0]);
-  const Descriptor inlet(ends[1]);
-  fcntl(inlet.fd(), F_SETPIPE_SZ, kMiB);  // Only a hint.
-  for (size_t done = 0;;) {
-    auto position = static_cast<loff_t>(offset + done);
-    const ssize_t count =
-        TEMP_FAILURE_RETRY(splice(file.fd(), &position, inlet.fd(), nullptr, out.size() - done, 0));
-    if (count <= 0) return done > 0 ? static_cast<ssize_t>(done) : count;
-    const auto held = deadline::HoldCaller();
-    Require(read(outlet.fd(), out.data() + done, count) == count, "a pipe to give what it holds");
-    done += count;
-    if (done == out.size()) return static_cast<ssize_t>(done);
-  }
+  const size_t size = std::min(out.size(), kPieceBytes);
+  const auto piece = std::make_unique_for_overwrite<char[]>(size);
+  const ssize_t count = TEMP_FAILURE_RETRY(pread(file.fd(), piece.get(), size, offset));
+  if (count <= 0) return count;
+  const auto held = deadline::HoldCaller();
+  std::copy_n(piece.get(), count, out.data());
+  // What the page cache has of the rest needs no wait, and so no copy of ours.
+  const iovec rest{out.data() + count, out.size() - count};
+  return count + std::max<ssize_t>(0, preadv2(file.fd(), &rest, 1, offset + count, RWF_NOWAIT));
 }
 
 ssize_t WriteSome(const Descriptor& file, std::string_view bytes) {
-  constexpr size_t kPieceBytes = 112 << 10;  // It stays in the CPU's cache, and needs no mapping of its own.
   std::string piece;
   if (const auto held = deadline::HoldCaller()) bytes = piece = bytes.substr(0, kPieceBytes);
   return TEMP_FAILURE_RETRY(write(file.fd(), bytes.data(), bytes.size()));

@@ -28,7 +28,6 @@ class Descriptor {
   // Without O_NONBLOCK, opening a named pipe would hang.
   Descriptor(const std::string& path, int flags, mode_t mode = 0666)
       : fd_(open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, mode)) {}
-  explicit Descriptor(int fd) : fd_(fd) {}
   Descriptor(const Descriptor&) = delete;
   ~Descriptor() {
     if (is_open()) close(fd_);
