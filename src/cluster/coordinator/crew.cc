@@ -8,6 +8,7 @@
 
 #include "base/arithmetic.h"
 #include "base/hash.h"
+#include "job/input_paths.h"
 #include "plan/steps.h"
 #include "planner/memory_budget.h"
 
@@ -141,6 +142,14 @@ void Crew::Examine(const Address& worker, const Heartbeat& latest, double now) {
 const Heartbeat& Crew::HeartbeatOf(const Address& worker) const {
   const Heartbeat& latest = roster_.members().at(worker).latest;
   return latest.run_id() == plan_.run_id() ? latest : Heartbeat::default_instance();
+}
+
+void Crew::NoteAllDone() {
+  for (const Address& worker : members_) {
+    const Heartbeat& latest = HeartbeatOf(worker);
+    if (latest.store().has_read() || latest.store().slots_wanted() == 0 || latest.clocks().store() < kLateTaskSeconds) continue;
+    SitOut(worker, 0, std::format("none of its reads has ended: check its way to {} and the other inputs", InputPaths(plan_.spec()).front()));
+  }
 }
 
 // A fleet's disks are alike. If many are slow, sitting out in turn only adds to the delay.

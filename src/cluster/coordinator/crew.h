@@ -54,6 +54,8 @@ class Crew {
   bool NoteLost(const Address& worker) { return members_.erase(worker) > 0; }
   // `step` is that of the task which failed, and nothing if the worker failed to start the job.
   void NoteFailure(const Address& worker, const Failure& failure, std::optional<uint32_t> step = {});
+  // Every task is finished. A worker that still waits for its first read has left its share to the others.
+  void NoteAllDone();
   // A worker that was asked to stop has handed over its work.
   void Dismiss(const Address& worker) { records_.at(worker).out_until = kUntilItRestarts; }
 

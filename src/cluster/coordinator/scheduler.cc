@@ -420,6 +420,7 @@ Detached Scheduler::SaveProgress() {
 
 Detached Scheduler::CheckParts() {
   if (std::exchange(checking_parts_, true)) co_return;
+  crew_.NoteAllDone();
   const auto in_order = board_.receipts() | std::views::values;
   const auto receipts = std::make_shared<const std::vector<Receipt>>(in_order.begin(), in_order.end());
   const auto found =
