@@ -67,7 +67,7 @@ spec:
       labels: {app: nearjoin, role: worker}
     spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
-      # A worker takes up to 25 s to hand over its work.
+      # A worker takes up to 25 s to hand over its work, unless --hand-over says otherwise.
       terminationGracePeriodSeconds: 30
       containers:
         - name: worker

@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 find_package(utf8proc REQUIRED)
-nearjoin_layer(cli nearjoin_monitor nearjoin_tools absl::time CLI11::CLI11 utf8proc::utf8proc)
+nearjoin_layer(cli nearjoin_monitor nearjoin_tools absl::failure_signal_handler absl::time CLI11::CLI11 utf8proc::utf8proc)
 target_compile_definitions(nearjoin_cli PUBLIC CLI11_COMPILE)
 
 add_executable(nearjoin main.cc)

@@ -1,6 +1,8 @@
+#include <absl/debugging/failure_signal_handler.h>
 #include <spdlog/spdlog.h>
 
 #include <chrono>
+#include <csignal>
 #include <cstdio>
 #include <filesystem>
 #include <fstream>
@@ -22,8 +24,6 @@ namespace {
 // The coordinator computes little, but plans and recovers with many calls to the store at once.
 constexpr uint32_t kCoordinatorThreads = 16;
 constexpr uint64_t kMinQueueBytes = 64 * kMiB;
-// Kubernetes kills a pod 30 s after its SIGTERM, unless told otherwise.
-constexpr std::chrono::seconds kTimeToDrain{25};
 
 struct NodeSettings {
   std::string listen;
@@ -32,6 +32,7 @@ struct NodeSettings {
   std::vector<std::string> served;
   std::filesystem::path folder;
   bool verbose = false;
+  uint32_t hand_over_seconds = 25;  // Kubernetes kills a pod 30 s after its SIGTERM, unless told otherwise.
 };
 
 struct CoordinatorSettings {
@@ -50,7 +51,18 @@ struct WorkerSettings {
   MachineSettings machine;
 };
 
+void LogFatalSignals() {
+  absl::InstallFailureSignalHandler({});
+  // Abseil's handler serves any signal. One that is ignored, as under nohup, stays so.
+  struct sigaction logged{};
+  sigaction(SIGABRT, nullptr, &logged);
+  for (const int number : {SIGHUP, SIGQUIT, SIGXCPU}) {
+    if (std::signal(number, SIG_IGN) != SIG_IGN) sigaction(number, &logged, nullptr);
+  }
+}
+
 Host& StartNodeHost(const NodeSettings& settings, const Keys& keys, const MachineSettings& machine) {
+  LogFatalSignals();
   if (keys.node.empty()) {
     throw Error(ErrorKind::kUsage, "a node cannot start with a client's credentials",
                 std::format("give --credentials the file {}", kNodeCredentialsName));
@@ -74,7 +86,7 @@ Host& StartNodeHost(const NodeSettings& settings, const Keys& keys, const Machin
                           .served = settings.served,
                           .network = network,
                           .work_gives_way = true});
-  host.DrainOnSigterm(kTimeToDrain);
+  host.DrainOnSigterm(std::chrono::seconds(settings.hand_over_seconds));
   return host;
 }
 
@@ -229,6 +241,12 @@ void AddNodeCommands(CLI::App& app) {
   worker.app
       .add_option("--health", worker.settings.health, "Where to answer GET /healthz (default: nowhere)")
       ->type_name("HOST:PORT");
+  worker.app
+      .add_option("--hand-over", worker.settings.node.hand_over_seconds,
+                  "After SIGTERM, exit within this time, even if work is left")
+      ->transform(WholeNumber())
+      ->type_name("SECONDS")
+      ->capture_default_str();
   AddMachineOptions(worker.app, worker.settings.machine, "of this worker");
 }
 

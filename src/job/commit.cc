@@ -270,7 +270,8 @@ JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const 
     const auto lacks_mount = [&] { return options.may_lack_inputs && FindUnseenInput(store, plan.spec()); };
     is_final = is_final && !lacks_mount();
     Outcome checked;
-    obstacle = FaultOf([&] { checked = UnlessItErases(store, plan, *output, proposal, store_pool); }, options.gives_up);
+    obstacle = FaultOf([&] { checked = UnlessItErases(store, plan, *output, proposal, store_pool); },
+                       options.gives_up);
     if (!obstacle) outcome = decide(checked);
     is_final = is_final && obstacle && !lacks_mount();
   }

@@ -1,5 +1,6 @@
 """Runs the nearjoin program, and local clusters of it, as a user would."""
 
+import ctypes
 import json
 import os
 import signal
@@ -28,6 +29,12 @@ def wait_until(condition, seconds=60):
         assert time.monotonic() < deadline, f"still false after {seconds} s"
         time.sleep(0.02)
     return value
+
+
+def adopt_orphans():
+    """From now on, this process learns how the nodes of `cluster up` end."""
+    set_child_subreaper = 36
+    ctypes.CDLL(None).prctl(set_child_subreaper, 1, 0, 0, 0)
 
 
 def fetch(url, token, data=None):
@@ -123,6 +130,18 @@ class Cluster:
         except psutil.NoSuchProcess:
             return False
 
+    def exit_status(self, node):
+        """Its exit code, or minus its signal. None while it runs, or if it is no child of this process."""
+        with suppress(ChildProcessError):
+            if end := os.waitid(os.P_PID, node["pid"], os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                return end.si_status if end.si_code == os.CLD_EXITED else -end.si_status
+        return None
+
+    def start_up_log(self, node):
+        """What a restarted node has said before it opened its own log."""
+        command = node["command"]
+        return self.folder / f"start-{Path(command[command.index('--dir') + 1]).name}.log"
+
     def signal(self, node, number):
         self._processes[id(node)].send_signal(number)
 
@@ -149,10 +168,12 @@ class Cluster:
 
     def restart(self, node):
         """Starts a killed node again, by its recorded command and with any defect that it was given."""
-        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
         how = {"launcher": node.get("launcher", ()), "program": node.get("program")}
         env = (self.env or {}) | node.get("env", {})
-        node["pid"] = self.nearjoin.start(*node["command"][1:], env=env, **how, **quiet).pid
+        with self.start_up_log(node).open("a") as log:
+            node["pid"] = self.nearjoin.start(
+                *node["command"][1:], env=env, stdout=log, stderr=log, **how
+            ).pid
         self._processes[id(node)] = psutil.Process(node["pid"])
 
     def add_worker(self):
@@ -167,7 +188,9 @@ class Cluster:
         return node
 
     def logs(self):
-        return "".join(f"== {log}\n{log.read_text()}" for log in sorted(self.folder.glob("*/node.log")))
+        logs = sorted([*self.folder.glob("*/node.log"), *self.folder.glob("start-*.log")])
+        statuses = [(node["role"], self.exit_status(node)) for node in self.nodes]
+        return "".join(f"== {log}\n{log.read_text()}" for log in logs) + f"== exit statuses: {statuses}\n"
 
     def down(self):
         with self._held_ports:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.e2e.harness import Cluster, Nearjoin
+from tests.e2e.harness import Cluster, Nearjoin, adopt_orphans
 from tests.e2e.minio import Minio
 from tests.faults import hazards, load, network, takeover
 from tests.faults.nemesis import Nemesis
@@ -65,6 +65,7 @@ def run_seed(seed: int, folder: Path, partitions: bool, hazard: str | None) -> N
         host = "127." + ".".join(map(str, (os.getpid() + (1 << 16)).to_bytes(3)))
         options = ["--standbys", rng.choice([1, 1, 2]), "--threads", rng.choice([1, 2]), "--host", host]
         options += ["--memory", WORKER_MEMORY, "--state", state]
+        adopt_orphans()
         cluster = Cluster(nearjoin, folder / "cluster", rng.choice([4, 4, 5, 8]), *options)
         stack.callback(cluster.down)
 

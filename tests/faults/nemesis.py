@@ -130,9 +130,9 @@ class Nemesis:
         if self._cluster.is_running(node):
             self._cluster.signal(node, number)
             return True
-        log = folder_of(node) / "node.log"
-        tail = log.read_text(errors="replace")[-1000:] if log.is_file() else ""
-        self._recorder.add(Crash(folder_of(node).name, tail))
+        logs = self._cluster.start_up_log(node), folder_of(node) / "node.log"
+        tails = "".join(log.read_text(errors="replace")[-4000:] for log in logs if log.is_file())
+        self._recorder.add(Crash(folder_of(node).name, tails, self._cluster.exit_status(node)))
         return False
 
     def _kill(self, node: Node) -> Harm:

@@ -157,6 +157,8 @@ class Crash:
 
     node: str
     log: str
+    exit_status: int | None = None
+    """Its exit code, or minus its signal."""
 
 
 @dataclass

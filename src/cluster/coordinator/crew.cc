@@ -147,8 +147,12 @@ const Heartbeat& Crew::HeartbeatOf(const Address& worker) const {
 void Crew::NoteAllDone() {
   for (const Address& worker : members_) {
     const Heartbeat& latest = HeartbeatOf(worker);
-    if (latest.store().has_read() || latest.store().slots_wanted() == 0 || latest.clocks().store() < kLateTaskSeconds) continue;
-    SitOut(worker, 0, std::format("none of its reads has ended: check its way to {} and the other inputs", InputPaths(plan_.spec()).front()));
+    if (latest.store().has_read() || latest.store().slots_wanted() == 0 ||
+        latest.clocks().store() < kLateTaskSeconds)
+      continue;
+    SitOut(worker, 0,
+           std::format("none of its reads has ended: check its way to {} and the other inputs",
+                       InputPaths(plan_.spec()).front()));
   }
 }
 
