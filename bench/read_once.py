@@ -18,7 +18,12 @@ from typing import NamedTuple
 from urllib.parse import quote, urlencode, urlsplit
 from xml.etree import ElementTree
 
-ATTEMPTS = 50
+THREADS = 2
+PIECE_MEGABYTES = 8
+
+
+class StoreError(SystemExit):
+    """Ends the program with its message, unless it is caught."""
 
 
 class Piece(NamedTuple):
@@ -27,13 +32,13 @@ class Piece(NamedTuple):
     size: int
 
 
-def signed_headers(host: str, path: str, query: str) -> dict[str, str]:
-    """Amazon's Signature Version 4, for a GET."""
+def signed_headers(method: str, host: str, path: str, query: str) -> dict[str, str]:
+    """Amazon's Signature Version 4."""
     now = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
     headers = {"host": host, "x-amz-content-sha256": "UNSIGNED-PAYLOAD", "x-amz-date": now}
     names = ";".join(headers)
     lines = [f"{name}:{value}" for name, value in headers.items()]
-    request = "\n".join(["GET", path, query, *lines, "", names, "UNSIGNED-PAYLOAD"])
+    request = "\n".join([method, path, query, *lines, "", names, "UNSIGNED-PAYLOAD"])
     scope = f"{now[:8]}/{os.environ['AWS_REGION']}/s3/aws4_request"
     statement = f"AWS4-HMAC-SHA256\n{now}\n{scope}\n{hashlib.sha256(request.encode()).hexdigest()}"
     signature = f"AWS4{os.environ['AWS_SECRET_ACCESS_KEY']}".encode()
@@ -47,33 +52,43 @@ def signed_headers(host: str, path: str, query: str) -> dict[str, str]:
 class Store(threading.local):
     """Each thread has a connection of its own."""
 
-    def __init__(self, faults: list[str]) -> None:
+    def __init__(self, faults: list[str], attempts: int = 50, timeout: float = 60) -> None:
         endpoint = urlsplit(os.environ["AWS_ENDPOINT_URL"])
         kind = http.client.HTTPSConnection if endpoint.scheme == "https" else http.client.HTTPConnection
         self._host = endpoint.netloc
-        self._connection = kind(self._host, timeout=60)
+        self._connection = kind(self._host, timeout=timeout)
+        self._attempts = attempts
         self._faults = faults
 
     def get(self, path: str, query: str = "", **headers: str) -> bytes:
+        return self._request("GET", path, query, None, headers)
+
+    def put(self, path: str, content: bytes = b"") -> None:
+        self._request("PUT", path, "", content, {})
+
+    def _request(
+        self, method: str, path: str, query: str, content: bytes | None, headers: dict[str, str]
+    ) -> bytes:
         path = quote(path)
-        for attempt in range(ATTEMPTS):
+        for attempt in range(self._attempts):
             try:
-                headers |= signed_headers(self._host, path, query)
-                self._connection.request("GET", f"{path}?{query}", headers=headers)
+                headers |= signed_headers(method, self._host, path, query)
+                self._connection.request(method, f"{path}?{query}", content, headers)
                 reply = self._connection.getresponse()
                 body = reply.read()
                 if reply.status < 300:
                     return body
                 if reply.status < 500 and reply.status != 429:
-                    raise SystemExit(f"cannot read {path}: {body!r}")
+                    raise StoreError(f"cannot {method} {path}: {body!r}")
                 self._faults.append(f"status {reply.status}")
             except (OSError, http.client.HTTPException) as fault:
                 self._connection.close()
                 self._faults.append(repr(fault))
             time.sleep(random.uniform(0, min(0.1 * 2**attempt, 3)))
-        raise SystemExit(f"cannot read {path}: {self._faults[-1]}")
+        raise StoreError(f"cannot {method} {path}: {self._faults[-1]}")
 
-    def pieces(self, url: str, piece_bytes: int) -> list[Piece]:
+    def objects(self, url: str) -> list[tuple[str, int]]:
+        """The path and size of each one with this prefix."""
         bucket, _, prefix = url.removeprefix("s3://").partition("/")
         query = {"list-type": "2", "prefix": prefix}
         found = []
@@ -81,8 +96,7 @@ class Store(threading.local):
             listing = self.get(f"/{bucket}", urlencode(sorted(query.items()), quote_via=quote))
             page = ElementTree.fromstring(listing)
             for entry in page.iterfind("{*}Contents"):
-                path, size = f"/{bucket}/{entry.findtext('{*}Key')}", int(entry.findtext("{*}Size", "0"))
-                found += [Piece(path, at, min(piece_bytes, size - at)) for at in range(0, size, piece_bytes)]
+                found.append((f"/{bucket}/{entry.findtext('{*}Key')}", int(entry.findtext("{*}Size", "0"))))
             if not (token := page.findtext("{*}NextContinuationToken")):
                 return found
             query["continuation-token"] = token
@@ -91,28 +105,44 @@ class Store(threading.local):
         return len(self.get(piece.path, range=f"bytes={piece.first}-{piece.first + piece.size - 1}"))
 
 
+def read_share(
+    objects: list[tuple[str, int]],
+    part: int,
+    parts: int,
+    start_at: float,
+    threads: int = THREADS,
+    piece_megabytes: int = PIECE_MEGABYTES,
+) -> dict[str, float]:
+    step = piece_megabytes << 20
+    pieces = [Piece(path, at, min(step, size - at)) for path, size in objects for at in range(0, size, step)]
+    # Otherwise every process would begin on the same few objects, and so on the same few disks.
+    random.Random(0).shuffle(pieces)
+    faults: list[str] = []
+    start = start_at or time.time()
+    late = max(0, time.time() - start)
+    time.sleep(max(0, start - time.time()))
+    with ThreadPoolExecutor(threads) as pool:
+        size = sum(pool.map(Store(faults).read, pieces[part::parts]))
+    seconds = round(time.time() - start, 2)
+    return {"seconds": seconds, "bytes": size, "retries": len(faults), "late": round(late, 2)}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("prefixes", nargs="+", metavar="s3://BUCKET/PREFIX")
     parser.add_argument("--parts", type=int, default=1, help="how many processes share the reading")
     parser.add_argument("--part", type=int, default=0, help="which of them this is, from 0")
-    parser.add_argument("--threads", type=int, default=2, help="requests under way at once")
-    parser.add_argument("--piece-megabytes", type=int, default=8)
+    parser.add_argument("--threads", type=int, default=THREADS, help="requests under way at once")
+    parser.add_argument("--piece-megabytes", type=int, default=PIECE_MEGABYTES)
     parser.add_argument("--start-at", type=float, default=0, help="seconds since 1970; listing comes before")
     args = parser.parse_args()
 
-    faults: list[str] = []
-    store = Store(faults)
-    pieces = [piece for url in args.prefixes for piece in store.pieces(url, args.piece_megabytes << 20)]
-    # Otherwise every process would begin on the same few objects, and so on the same few disks.
-    random.Random(0).shuffle(pieces)
-    start = args.start_at or time.time()
-    late = max(0, time.time() - start)
-    time.sleep(max(0, start - time.time()))
-    with ThreadPoolExecutor(args.threads) as pool:
-        size = sum(pool.map(store.read, pieces[args.part :: args.parts]))
-    seconds = round(time.time() - start, 2)
-    print(json.dumps({"seconds": seconds, "bytes": size, "retries": len(faults), "late": round(late, 2)}))
+    objects = [found for url in args.prefixes for found in Store([]).objects(url)]
+    print(
+        json.dumps(
+            read_share(objects, args.part, args.parts, args.start_at, args.threads, args.piece_megabytes)
+        )
+    )
 
 
 if __name__ == "__main__":

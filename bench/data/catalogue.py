@@ -56,6 +56,7 @@ NAMED: dict[str, Recipe] = {
 LARGE: dict[str, Recipe] = {
     "phrases": partial(_hold_out, real.phrase_vectors, 350_000),
     "patches": partial(_hold_out, patches.patch_vectors, 350_000),
+    "dense256": partial(synthetic.tallyway, 320_000, 4_000_000, 256, clusters=16),
 }
 
 

@@ -35,19 +35,21 @@ def _repeat_rows(values: Floats, share: float) -> Floats:
     return values
 
 
-def _clustered(stream: int, rows: int, dims: int, hot_share: float, in_order: bool = False) -> Floats:
+def _clustered(
+    stream: int, rows: int, dims: int, hot_share: float, in_order: bool = False, count: int = CLUSTERS
+) -> Floats:
     """Zipf-sized clusters around topics, a few of them tight and hot, with a decaying, rotated spectrum."""
     world = np.random.default_rng(SHARED_STREAM)
-    centres = world.standard_normal((TOPICS, dims))[world.integers(TOPICS, size=CLUSTERS)]
-    centres += 0.7 * world.standard_normal((CLUSTERS, dims))
-    spreads = world.uniform(0.7, 1.3, CLUSTERS)
+    centres = world.standard_normal((TOPICS, dims))[world.integers(TOPICS, size=count)]
+    centres += 0.7 * world.standard_normal((count, dims))
+    spreads = world.uniform(0.7, 1.3, count)
     spreads[:HOT_CLUSTERS] = 0.1
     spectrum = (1 + np.arange(dims) / 4) ** -0.5
     mixing = spectrum[:, None] * np.linalg.qr(world.standard_normal((dims, dims)))[0]
 
-    sizes = np.arange(1, CLUSTERS - HOT_CLUSTERS + 1) ** -0.6
+    sizes = np.arange(1, count - HOT_CLUSTERS + 1) ** -0.6
     weights = np.r_[np.full(HOT_CLUSTERS, hot_share / HOT_CLUSTERS), (1 - hot_share) * sizes / sizes.sum()]
-    clusters = np.random.default_rng(stream).choice(CLUSTERS, size=rows, p=weights)
+    clusters = np.random.default_rng(stream).choice(count, size=rows, p=weights)
     if in_order:
         clusters.sort()
     values = _noise(stream, rows, dims)
@@ -56,11 +58,11 @@ def _clustered(stream: int, rows: int, dims: int, hot_share: float, in_order: bo
     return to_unit_length(values @ mixing.astype(np.float32))
 
 
-def tallyway(queries: int, base: int, dims: int) -> tuple[Floats, Floats]:
+def tallyway(queries: int, base: int, dims: int, clusters: int = CLUSTERS) -> tuple[Floats, Floats]:
     """The reference workload: five tight clusters hold 8% of the base and draw 20% of the queries."""
     return (
-        _clustered(QUERY_STREAM, queries, dims, HOT_QUERY_SHARE),
-        _repeat_rows(_clustered(BASE_STREAM, base, dims, HOT_BASE_SHARE), 0.01),
+        _clustered(QUERY_STREAM, queries, dims, HOT_QUERY_SHARE, count=clusters),
+        _repeat_rows(_clustered(BASE_STREAM, base, dims, HOT_BASE_SHARE, count=clusters), 0.01),
     )
 
 

@@ -1,4 +1,4 @@
-"""What else APPROX costs on tallyway64: many stripes, a threshold, and building and refreshing an index."""
+"""What else APPROX costs: many stripes, a threshold, dense clusters, and building and refreshing an index."""
 
 import shlex
 import shutil
@@ -56,11 +56,14 @@ def run(harness: Harness) -> Table:
 
     def add(case: str, commands: list[Command]) -> None:
         ours, *release = harness.time(*commands)
-        scoring = f"{ours.report['scoring_seconds']:.2f}" if case in JOINS else ""
+        scoring = f"{ours.report['scoring_seconds']:.2f}" if case.startswith("join") else ""
         table.add(case, ours, scoring, ours.gigabytes, *against(ours, release))
 
     for case in filter(harness.wants, JOINS):
         add(case, [each.nearjoin("join", *job.arguments(), "--approx", *JOINS[case]) for each in programs])
+    if harness.wants("join, dense"):
+        dense = Job(catalogue.ensure(harness.data_folder / "dense256", catalogue.LARGE["dense256"]))
+        add("join, dense", [each.nearjoin("join", *dense.arguments(), "--approx") for each in programs])
     for case in filter(harness.wants, BUILDS):
         arguments = ["index", "--base", job.data.base, *BUILDS[case]]
         add(case, [each.nearjoin(*arguments, out="index") for each in programs])
