@@ -17,6 +17,17 @@ and of the workers, so it hides whatever grows with the product of two sizes. Th
 | Each of 27,791 blocks asked each of 820 readers for 5 queries | 23 million questions | 2 million, for 2,499 bundles, while the base is read. That takes 0.3 GB more scratch |
 | 16 owners shipped APPROX's sample to all stripes | 16 owners | 51 |
 
+## One pass on 600 workers
+
+With 3,100 MiB each, 600 workers took three passes, and needed 3,400 for one. Of 2,523 MiB for tables, 986 were set aside for rows in
+transit: chunks being read, slots being gathered and a stripe being built. That left room for 11 stripes of the 12 that a loss of a quarter calls for.
+
+| Change | Effect, by `explain` |
+|---|---|
+| A large stripe is no longer charged for a small one's wide codes too | 12 MiB a stripe, which alone changed no plan |
+| Before a second pass, the shares for rows in transit shrink in steps, to a half | One pass from 2,900 MiB: 10,800 stripes there, 7,200 at 3,100 and 5,400 at 3,200 |
+| Only the first pass is shipped while the store is read | Two passes load for 225 s, where the model said 187. One takes 168 |
+
 ## Found to be sound
 
 By then blocks had grown, and there were 16,289.

@@ -58,16 +58,16 @@ uint64_t BytesToTrain(const Matrix& base, uint32_t lists, ivf::Effort effort, ui
   const uint64_t rows = ivf::TrainingRows(lists, effort, base.rows, base.row_bytes());
   const uint64_t sample = rows * base.row_bytes();
   // A task's rows as they were gathered, and either the pieces that they came in or what is made of them.
-  const uint64_t working =
-      sample + rows * std::max<uint64_t>(base.row_bytes(), base.dims * sizeof(int16_t) + kBookkeepingPerRow);
+  const uint64_t made = rows * (base.dims * sizeof(int16_t) + kBookkeepingPerRow);
   const uint64_t centroids = std::min<uint64_t>(lists, rows) * base.dims * sizeof(double);
+  const uint64_t as_read = std::min(sample, 2 * sample / workers);  // Unevenly.
   const uint32_t branches = BranchesFor(lists, sample);
-  if (branches == 0) return sample + working + 6 * centroids;
-  // The sample as it was read, unevenly, and as it was sorted. Then the pulls between the branches.
+  if (branches == 0) return as_read + sample + std::max(sample, made + 6 * centroids);
+  const uint64_t working = sample + std::max(sample, made);
+  // The sample as it was sorted, and the pulls between the branches.
   const uint64_t own_branches =
       std::min<uint64_t>(branches, DivideUp(branches, workers) + kHeaviestBranch - 1);
-  const uint64_t kept =
-      std::min(sample, 2 * sample / workers) + (sample + 3 * centroids) / branches * own_branches;
+  const uint64_t kept = as_read + (sample + 3 * centroids) / branches * own_branches;
   const uint32_t tasks = BranchTasksPerWorker(branches, threads);
   const double share = std::min(1.0, kHeaviestBranch * tasks / branches);
   return kept + static_cast<uint64_t>(share * static_cast<double>(working)) +

@@ -290,8 +290,10 @@ class Model {
     if (!layout.exchanges_base()) {
       seconds = training + std::max(reading, shipping(swapped_bytes));
     } else if (layout.deals_early()) {
-      seconds = std::max(reading, std::max(training, decoding) + shipping(swapped_bytes)) +
-                kLastSlotsShare * shipping(swapped_bytes);
+      // Only the first pass is shipped during the reading.
+      const double first = shipping(swapped_bytes) / loaded_passes;
+      seconds = std::max(reading, std::max(training, decoding) + first) +
+                (kLastSlotsShare + loaded_passes - 1) * first;
     } else {
       seconds = std::max(reading, training) + shipping(swapped_bytes);
     }

@@ -84,6 +84,7 @@ struct Room {
 
 struct Placer : MemoryBudget {
   Matrix base{nullptr, shape.base_rows, shape.dims, shape.value_bytes == sizeof(double)};
+  double thrift = 1;  // Of the usual shares for moving and building.
 
   // These fit in the working memory.
   double MostTaskBytes() const { return working_bytes / (2.0 * reads * kCopiesWhileStoring); }
@@ -100,7 +101,8 @@ struct Placer : MemoryBudget {
     if (layout.base_on_scratch()) {
       const double runs = static_cast<double>(layout.passes()) * layout.stripes() * layout.runs_per_stripe();
       const double wanted = std::clamp(runs * kPieceBytes, kUsualReadBytes, kMaxReadBytes);
-      const double room = holding_bytes * (workers > 1 ? kMovingShare : 0.5) / (kCopiesWhileMoving * reads);
+      const double room =
+          holding_bytes * (workers > 1 ? thrift * kMovingShare : 0.5) / (kCopiesWhileMoving * reads);
       largest = std::max(largest, std::min(wanted, room));
     }
     const double smallest = shape.filters_large_base_pages ? SmallReadBytes(shape.all_base_bytes())
@@ -130,7 +132,8 @@ struct Placer : MemoryBudget {
     layout.set_loads_per_worker(
         std::max(layout.values_on_scratch() ? (workers > 1 ? 4 : 2) : 2 * layout.stripes_per_worker(),
                  std::min(reads, 8U)));
-    const double room = holding_bytes * kMovingShare / (kCopiesWhileMoving * layout.loads_per_worker());
+    const double room =
+        holding_bytes * thrift * kMovingShare / (kCopiesWhileMoving * layout.loads_per_worker());
     const double bytes =
         std::max(SmallSlotBytes(), layout.values_on_scratch() ? std::min(workers * kAnswerBytes, room) : 0);
     layout.set_slots_per_stripe(
@@ -258,7 +261,7 @@ struct Placer : MemoryBudget {
     // cluster, the chunks of lost workers are read again beside the stripes.
     uint64_t training = TrainingBytes(layout, workers);
     // Rows that go to scratch are not read before the training ends, so it can have the working memory too.
-    if (fleet.workers() == 1 && layout.base_on_scratch() && layout.queries_on_scratch())
+    if (layout.base_on_scratch() && layout.queries_on_scratch())
       training -= std::min(training / 3, working_bytes);
     const uint64_t reading = ReadingBytes(layout);
     const uint64_t beside = BuildingBytes(layout) +
@@ -281,7 +284,7 @@ struct Placer : MemoryBudget {
     const uint64_t step =
         copies == workers ? 1 : (exchanges_base && copies == 1 ? kStripesOfLoneCopies : 2) * workers / copies;
     if (!values_on_scratch) return step;
-    return RoundUp(1 + shape.all_base_bytes() / passes / (holding_bytes * kBuildingShare), step);
+    return RoundUp(1 + shape.all_base_bytes() / passes / (holding_bytes * thrift * kBuildingShare), step);
   }
 
   void Arrange(const Arrangement& arrangement, uint32_t passes, bool groups_queries, Overflow overflow,
@@ -358,7 +361,16 @@ struct Placer : MemoryBudget {
 }  // namespace
 
 std::optional<Layout> PlaceTables(const MemoryBudget& budget, const Arrangement& arrangement) {
-  return Placer{budget}.Place(arrangement);
+  Placer placer{budget};
+  auto usual = placer.Place(arrangement);
+  if (!usual || usual->passes() == 1 || !arrangement.values_on_scratch || arrangement.workers == 1)
+    return usual;
+  // Smaller chunks, slots and stripes cost less than a second pass, which ships the base twice.
+  for (const double thrift : {0.875, 0.75, 0.625, 0.5}) {
+    placer.thrift = thrift;
+    if (auto lean = placer.Place(arrangement); lean && lean->passes() == 1) return lean;
+  }
+  return usual;
 }
 
 uint64_t TableBytes(const MemoryBudget& budget, const Layout& layout, uint32_t workers) {

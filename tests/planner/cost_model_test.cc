@@ -92,6 +92,30 @@ TEST(CostModel, TheNightlyJobTakesOnePassOnSmallMachines) {
               Fails(ErrorKind::kUsage, "of scratch on each of 820 worker(s), and they have 1024 MiB"));
 }
 
+TEST(CostModel, TheNightlyJobTakesOnePassOn600MachinesOf4GiBEvenWithASieve) {
+  const JobShape shape{.queries = 120'000'000,
+                       .base_rows = 1'500'000'000,
+                       .dims = 256,
+                       .k = 20,
+                       .lists = 53'027,
+                       .probes = 62,
+                       .may_sieve = true};
+  EXPECT_EQ(Predict(shape, FleetOf(600, 1, 3050), {}).layout.passes(), 1);
+}
+
+TEST(CostModel, ManySmallWorkersCanTrainTheListsOfAFewGigabytes) {
+  for (uint64_t rows = 2'000'000; rows <= 8'000'000; rows += 500'000) {
+    const JobShape shape{.queries = 320'000,
+                         .base_rows = rows,
+                         .dims = 256,
+                         .k = 20,
+                         .lists = static_cast<uint32_t>(1.32 * std::sqrt(rows)),
+                         .probes = 18,
+                         .may_sieve = true};
+    EXPECT_LE(Predict(shape, FleetOf(64, 1, 400), {}).memory_bytes, 400 * kMiB) << rows;
+  }
+}
+
 TEST(CostModel, TheNightlyJobCallsTheStoreOnlyToReadItsInputsAndWriteItsParts) {
   const JobShape shape{.queries = 120'000'000, .base_rows = 1'500'000'000, .dims = 256, .k = 20};
   const Layout layout = Predict(shape, FleetOf(600, 32, 56 << 10), {}).layout;

@@ -399,8 +399,10 @@ uint64_t PackedBase::BytesFor(uint64_t rows, uint64_t cells, uint32_t dims, uint
   const uint64_t per_panel = (6 + 2 * kMostPrefixes) * sizeof(float);
   const uint64_t per_thread =
       (std::min<uint64_t>(rows, MostCellRows(stride)) + 16) * (stride * sizeof(float) + 48);
-  const uint64_t if_wide = std::min(rows, Preparation::MostWideRows(dims, k)) * RoundUp(dims, kGroupBytes);
-  return rows * per_row + if_wide + cells * per_cell + (rows / kPanelRows + cells) * per_panel +
+  // Only a small shard has wide codes, but one may be smaller than planned.
+  const uint64_t if_wide =
+      std::min(rows, Preparation::MostWideRows(dims, k)) * (per_row + RoundUp(dims, kGroupBytes));
+  return std::max(rows * per_row, if_wide) + cells * per_cell + (rows / kPanelRows + cells) * per_panel +
          std::min<uint64_t>(threads, cells) * per_thread;
 }
 
