@@ -16,10 +16,10 @@ refresh, are not refused, since they mend the table.
 | Refusing any table that lacks a file | Running a night again is how its lost files are mended |
 | Dropping the missing files in the next entry | They may be on their way back from a backup |
 
-**Still open.** If a second late write gives the log the entry just before or after that version, it passes for a table that has lost its files.
-That has a test in `tests/known_issues/test_late_checkpoints.py`.
+A second late write, of the entry just before or after, hid that shape. So any log that lacks an entry up to its checkpoint is now tested. A trimmed table that has lost
+every file is refused with it, and deleting its log loses nothing.
 
 **Tests.** In `tests/e2e/test_dropped_tables.py`: `test_a_late_checkpoint_in_an_empty_folder_is_no_table`, `test_a_job_that_replaces_all_rows_mends_such_a_folder`, and
 `test_a_log_that_was_trimmed_to_its_checkpoint_is_a_table` for the sound tables.
 
-**Cost.** One more request while the latest version has a checkpoint. If the log is trimmed right up to it, also a second reading and a listing.
+**Cost.** One listing for each reading of a trimmed log. If the last job's files have been compacted away, also a second reading.

@@ -8,7 +8,7 @@
 `OPTIMIZE` writes it into the new files as strings. Any file of another tool therefore fixed every type.
 
 **Fix.** The commit reads the column in those files. If it has only nulls there, each is copied without it, and the job's own
-entry swaps them, with `dataChange` false. Real values still refuse the job. A copy's name follows from its source, its columns and
+entry swaps them, with `dataChange` true, since Delta forbids a mix in one entry. An entry of their own would spare streams nothing, as the new type stops them anyway. Real values still refuse the job. A copy's name follows from its source, its columns and
 Arrow's version, so a retry or a second leader writes the same bytes under it, [until it is published](published-copies-were-written-again.md), and fills no disk.
 
 | Not chosen | Why |

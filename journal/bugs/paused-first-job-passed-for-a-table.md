@@ -14,10 +14,10 @@ The first fix did not ask which was written first. An independent test then dele
 `test_a_late_checkpoint_whose_files_were_kept_replaces_no_rows` failed with that fix.
 
 The order of the two files was not enough either: a further test restored a backup, which made entry 0 the later one in 4 of 20 runs. So the probe is asked for too.
-A job that is superseded has lost its probe, and its table is refused. That is the safer mistake.
+A job that is ending has lost its probe, so the note of its attempt counts too, and is deleted last. Entry 0 is compared with the oldest checkpoint, since later ones follow it if its job has died.
+A log with entry 1 may be trimmed too, if that entry names the checkpoint's table, or names none and is older than entry 0.
 
-**Limit.** The table is still refused if it has no file at all by then, or lacks one, or if that job died and a later checkpoint was written.
-So is one whose log was trimmed to checkpoint 1 (`tests/known_issues/test_late_checkpoints.py`): entry 1 could be a new table's real night, beside a late checkpoint.
+**Limit.** After a restore, nothing may tell which of two tables with files is meant. The refusal then gives both choices. It blames the checkpoint alone only if that has no file left.
 
 **Test.** `Strays.AFirstJobThatWasPausedUntilTheLogWasTrimmedCommits`. On real processes, the job now commits as version 13.
 

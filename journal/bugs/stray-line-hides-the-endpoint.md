@@ -1,12 +1,19 @@
-# A stray line in the AWS config file hides its endpoint (open)
+# The SDK dropped an endpoint that the AWS tools honour
 
-**Found by** restoring a test case that had been dropped. That case had only shown that Python's own reader skipped such lines.
+**How it showed.** `nearjoin s3-settings` gave no endpoint, so requests would have gone to Amazon. It took a stray line, a key in capitals, `key: value`,
+CR line ends, a quoted profile, a `~` in the file's path, or an endpoint in the credentials file.
 
-**How it showed.** With a line that is no heading, setting or comment, before or within the profile, `nearjoin s3-settings` gives no endpoint. Requests would then go to Amazon's servers.
+**Cause.** The SDK's parser is stricter than the tools', and reports nothing.
 
-**Cause.** The SDK's parser stops at that line, drops the profile that it was reading, and reports no error to its caller.
+**Fix.** If the SDK finds no endpoint, each line that mentions one must be shown to be for something else. A copy of the file, in memory, has a well-formed setting
+in place of that line, and the SDK's own parser reads the copy. If the setting turns up in the active profile, or nowhere, all use of S3 is refused. Python asks the program, so it is refused too.
 
-**Why it is open.** To notice it, nearjoin would need a second parser that agrees with the SDK's, and [two parsers have disagreed before](python-had-other-s3-settings.md).
-A refusal would also stop users whose file is broken and unused. No fix was tried.
+| Not chosen | Why |
+|---|---|
+| A parser like the tools' | [Two parsers have disagreed before](python-had-other-s3-settings.md) |
+| Refusing any mention | Many files have Amazon in one profile, and MinIO in another |
+| Comparing the mentions with the endpoints that the SDK read | By count, it refuses a profile with one for `s3` and one for `s3api`. By value, another profile with the same URL hides a lost one |
 
-**Tests.** `tests/known_issues/test_aws_config.py`. `test_an_endpoint_in_the_config_file` has the rest of the dropped case again: `[ profile  default ]`, and a stray line in a later profile.
+**Limit.** An endpoint in a `services` section that no profile uses is refused too.
+
+**Tests.** `tests/e2e/test_aws_files.py`, which sends no request even if the guard fails.

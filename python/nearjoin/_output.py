@@ -94,9 +94,10 @@ class Output:
             actions = [json.loads(line) for line in entry.read().splitlines() if line]
         notes: Notes = next((action["commitInfo"] for action in actions if "commitInfo" in action), {})
         self._require_own(notes.get("nearjoinJobId", ""))
-        # It may also add copies of other partitions' files, which change no data.
+        # It may also add copies of other partitions' files. Those have a tag, or else change no data.
         adds = (action["add"] for action in actions if "add" in action)
-        return notes, [unquote(add["path"]) for add in adds if add["dataChange"]]
+        own = (add for add in adds if add["dataChange"] and "nearjoinCopy" not in add.get("tags", {}))
+        return notes, [unquote(add["path"]) for add in own]
 
     def _require_own(self, run: str) -> None:
         if own := self._report.get("run_id"):

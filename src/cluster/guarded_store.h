@@ -51,6 +51,7 @@ class GuardedStore final : public Store {
   void PutUnsynced(const std::string& url, std::string_view bytes) override;
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override;
   std::unique_ptr<Upload> StartUpload(const std::string& url) override;
+  void RequireSafeUploads(const std::string& folder) override { store_.RequireSafeUploads(folder); }
   void Delete(const std::string& url) override;
   void DeleteFolder(const std::string& folder) override;
   void DeleteEmptyFolders(const std::string& folder) override;

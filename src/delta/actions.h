@@ -41,6 +41,7 @@ struct State {
   Files tombstones;                          // Only of files that other tools' vacuums can see.
   std::map<std::string, Json> transactions;  // By application id.
   int64_t checkpoint_version = -1;
+  bool is_trimmed = false;  // The log lacks an entry up to that checkpoint.
   uint64_t bytes_since_checkpoint = 0;
   std::optional<int64_t> stray_version;  // If the log ends in strays (delta/strays.h), that of the first.
 };

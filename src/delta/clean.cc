@@ -253,7 +253,11 @@ void DeleteLeftovers(Store& store, const std::string& url, const std::string& jo
         return true;
       });
   if (!may_delete) return;
-  Delete(store, files, pool);
+  // While any part is left, the markers say that its job is unfinished.
+  const auto markers = std::ranges::stable_partition(
+      files, [](const ObjectInfo& file) { return KindOf(file) != Kind::kMarker; });
+  Delete(store, {files.begin(), markers.begin()}, pool);
+  Delete(store, {markers.begin(), markers.end()}, pool);
   DeleteEmptyFolders(store, url, job_id);
 }
 

@@ -8,6 +8,7 @@
 #include "delta/protocol.h"
 #include "delta/replay.h"
 #include "delta/schema.h"
+#include "delta/strays.h"
 
 namespace nearjoin::delta {
 namespace {
@@ -68,7 +69,8 @@ Table DescribeTable(const std::string& url, const State& state) {
 
 std::optional<Table> ReadTable(Store& store, const std::string& url, std::optional<int64_t> version) {
   return Parsing(url, [&] {
-    const auto state = Replay(store, url, Detail::kFiles, version);
+    auto state = Replay(store, url, Detail::kFiles, version);
+    if (state) TakeFilesOfStrays(store, *state);
     return state ? std::optional(DescribeTable(url, *state)) : std::nullopt;
   });
 }

@@ -31,6 +31,9 @@ constexpr uint64_t kCheckpointBytes = 4 * kMiB;
 // expire.
 constexpr int64_t kTombstoneMs = int64_t{14} * 24 * 3600 * 1000;
 
+// Marks a file that a job's entry adds, and that has none of the job's rows.
+constexpr const char* kCopyTag = "nearjoinCopy";
+
 constexpr std::string_view kNotice =
     "This folder is a Delta table that nearjoin writes. Its files hold several versions of the result,\n"
     "so read it with a Delta reader, such as polars.read_delta(path) or deltalake.DeltaTable(path).\n";
@@ -75,6 +78,7 @@ PinnedOutput Describe(const State& state) {
   PinnedOutput output{.version = state.version};
   if (IsBlank(state)) return output;
   output.schema = state.metadata.at("schemaString");
+  output.is_index = state.Properties().contains(kCompanionsProperty);
   if (!IsPartitionedLayout(state.Properties()[kLayoutProperty])) return output;
   for (const Json& column : state.metadata.at("partitionColumns"))
     output.partition_key += (output.partition_key.empty() ? "" : ", ") + column.get<std::string>();
@@ -172,16 +176,17 @@ Json RemoveAction(const Json& add, int64_t now_ms) {
   return remove;
 }
 
-// The copy has the file's rows in their order, so it keeps any deletion vector.
+// The copy has the file's rows in their order, so it keeps any deletion vector. It counts as a change of data
+// all the same, since the actions of one entry must agree on that.
 std::string ReplacingActions(const Json& add, const NewFile& copy, int64_t now_ms) {
-  Json remove = RemoveAction(add, now_ms);
   Json replacement = add;
   replacement.update({{"path", EncodePath(copy.path)},
                       {"size", copy.size},
                       {"modificationTime", now_ms},
+                      {"dataChange", true},
                       {"stats", Json{{"numRecords", copy.rows}}.dump()}});
-  remove["dataChange"] = replacement["dataChange"] = false;
-  return FormatAction("remove", remove) + FormatAction("add", replacement);
+  replacement["tags"][kCopyTag] = "true";
+  return FormatAction("remove", RemoveAction(add, now_ms)) + FormatAction("add", replacement);
 }
 
 // With any deletion vector.
@@ -388,6 +393,7 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
                     std::format("the log of {} does not show version {} yet", url, taken), "try again");
       }
       if (const auto version = VersionInLog(store, url, state, publication)) return version;
+      if (publication.before_replacing) publication.before_replacing(Describe(state));
       if (IsSuperseded(state, publication)) return std::nullopt;
 
       if (state.version >= 0) RequireOurs(state, url);
@@ -396,11 +402,14 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
         taken = StepPastStray(store, std::move(state), publication.now_ms);
         continue;
       }
+      const State::Files foreign = TakeFilesOfStrays(store, state);
       if (publication.refusal_to_replace && ReplacesRows(state, publication))
         throw Error(*publication.refusal_to_replace);
       const Publication fitted = retyping.Fitted(Describe(state));
       SecureRevival(store, url, publication.job_id, RevivedFiles(state, publication));
       std::string entry = NextEntry(url, state, fitted);
+      for (const Json& add : foreign | std::views::values)
+        entry += FormatAction("remove", RemoveAction(add, publication.now_ms));
       const std::string schema = NextSchema(url, state, fitted);
       const bool changes_a_type = ChangesATypeOf(state, schema);
       for (const auto& [key, copy] : retyping.WithoutStandIns(state, schema))

@@ -24,6 +24,7 @@ struct PinnedOutput {
   std::string partition_key;                    // Empty unless jobs replace one partition each.
   std::string schema;                           // As its log has it. Empty until a job has committed.
   std::map<std::string, int64_t> submitted_us;  // Of the last job to write each partition value, or "".
+  bool is_index = false;
 };
 
 // Writes nothing. Throws kUsage if `url` holds anything but a table that nearjoin began, or an unfinished
@@ -59,6 +60,8 @@ struct Publication {
   std::string partition_value;
   // Writes a Parquet file anew with these columns, and returns its size and rows. A partition may need it.
   std::function<NewFile(const ObjectInfo& file, const arrow::Schema& columns, Upload& upload)> convert;
+  // Called with each version that the job would replace. It may throw to prevent that.
+  std::function<void(const PinnedOutput& table)> before_replacing;
   // Called just before each write of a log entry, with its version. It may throw to prevent that.
   std::function<void(int64_t version)> before_entry;
 };

@@ -146,13 +146,18 @@ std::optional<State> ReplayLog(Store& store, const std::string& url, Detail deta
     --checkpoint;
     LoadCheckpoint(store, log, checkpoint->second, state);
     state.version = state.checkpoint_version = checkpoint->first;
-    const bool may_be_trimmed = listing.entries.contains(checkpoint->first) && !listing.entries.contains(1);
-    const std::function<State()> latest = [&] {
+    state.is_trimmed =
+        std::distance(listing.entries.begin(), listing.entries.upper_bound(state.version)) <= state.version;
+    const auto latest = [&] {
       return ReplayLog(store, url, Detail::kFiles, {}, pool, /*doubts_checkpoint=*/false).value_or(State());
     };
-    if (doubts_checkpoint && listing.entries.contains(0))
-      RequireOwnCheckpoint(store, state, std::format("{}/{}", log, checkpoint->second.front()),
-                           may_be_trimmed ? latest : nullptr);
+    if (doubts_checkpoint && listing.entries.contains(0)) {
+      RequireOwnCheckpoint(store, state,
+                           {.url = log + "/" + checkpoint->second.front(),
+                            .has_its_entry = listing.entries.contains(state.version),
+                            .oldest_url = log + "/" + listing.checkpoints.begin()->second.front(),
+                            .latest = latest});
+    }
   }
   // Entries are fetched by name, as a listing made during two commits can show the second alone.
   for (std::deque<std::optional<std::string>> fetched; state.version < target; fetched.pop_front()) {
@@ -226,7 +231,7 @@ std::optional<State> ReplayWhatIsThere(Store& store, const std::string& url, Det
 std::optional<State> Replay(Store& store, const std::string& url, Detail detail,
                             std::optional<int64_t> version, Pool* pool) {
   auto state = ReplayWhatIsThere(store, url, detail, version, pool);
-  if (state && !version && NeedsItsFiles(*state) && MayBeOnlyACheckpoint(store, *state)) {
+  if (state && !version && NeedsItsFiles(*state) && MayBeOnlyLateWrites(store, *state)) {
     RequireSomeFiles(store, detail == Detail::kMetadata
                                 ? ReplayWhatIsThere(store, url, Detail::kFiles, {}, pool).value_or(State())
                                 : *state);

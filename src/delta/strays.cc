@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "delta/attempts.h"
 #include "delta/checkpoint.h"
 #include "delta/layout.h"
 #include "delta/ownership.h"
@@ -21,12 +22,21 @@ Json TableOf(const State& state) {
   return {{"id", state.metadata.value("id", "")}, {"firstJob", tags.front().job_id}};
 }
 
+// The table that an entry says it is for, or null.
+Json TableNamedBy(std::string_view entry) {
+  const std::string_view first_line = entry.substr(0, entry.find('\n'));
+  if (first_line.find(kTableNote) == std::string_view::npos) return nullptr;
+  return ParseJson(first_line).value(Json::json_pointer("/commitInfo") / kTableNote, Json());
+}
+
+bool HasJob(const State& state, const std::string& job_id) {
+  return std::ranges::count(JobTags(state), job_id, &JobTag::job_id) > 0;
+}
+
 bool IsAnother(const Json& table, const State& state) {
   if (!table.is_object() || table.at("id") == state.metadata.value("id", "")) return false;
   // Another tool may have changed the id in an entry that is lost, but not the jobs that came before it.
-  const std::vector<JobTag> tags = JobTags(state);
-  return !tags.empty() &&
-         std::ranges::count(tags, table.at("firstJob").get<std::string>(), &JobTag::job_id) == 0;
+  return !JobTags(state).empty() && !HasJob(state, table.at("firstJob"));
 }
 
 // Whether another tool gave the table its id, in an entry of this log. The first job's tag may have expired
@@ -78,6 +88,50 @@ bool HasFile(Store& store, const State& state, bool exists) {
   });
 }
 
+bool HasParts(Store& store, const State& state, const std::string& job_id) {
+  return !store.List(std::format("{}/{}", state.url, DataFolder(job_id))).empty();
+}
+
+// A job's notes of its attempts are the last of its leftovers to go.
+bool IsUnfinished(Store& store, const State& state, const std::string& job_id) {
+  return HasProbe(store, state.url, job_id) ||
+         LatestAttempt(store.List(std::format("{}/{}", state.url, CompanionFolder(job_id)))) >= 0;
+}
+
+bool IsOlderThanFirstEntry(Store& store, const State& state, const std::string& url) {
+  const auto entry = store.Stat(LogFileUrl(state.url, 0));
+  const auto file = store.Stat(url);
+  return entry && file && file->modified_ms < entry->modified_ms;
+}
+
+// Whether entry 1 may rest on entry 0, which is of another table than `state`.
+bool MayFollowFirstEntry(Store& store, const State& state) {
+  const std::string url = LogFileUrl(state.url, 1);
+  const auto entry = store.Get(url);
+  if (!entry) return false;
+  return TableNamedBy(*entry).is_null() ? !IsOlderThanFirstEntry(store, state, url) : IsStray(state, *entry);
+}
+
+// The jobs of the strays that have become versions since the table's own last job.
+std::vector<std::string> BuriedStrays(Store& store, const State& state) {
+  std::vector<std::string> strays;
+  const std::vector<JobTag> tags = JobTags(state);
+  for (const JobTag& tag : tags | std::views::drop(1) | std::views::reverse) {
+    if (tag.version == state.version && tag.version != state.checkpoint_version) break;
+    const std::string entry = store.Get(LogFileUrl(state.url, tag.version)).value_or("");
+    if (!Json::accept(entry.substr(0, entry.find('\n')))) break;  // A checkpoint stands in for it.
+    const Json table = TableNamedBy(entry);
+    if (table.is_null() || HasJob(state, table.at("firstJob"))) break;
+    // A stray may have given the table its id. So may another tool, long before the first job's tag expired.
+    if (!IsAnother(table, state)) {
+      const Json first = FirstTable(store, state);
+      if (first.is_null() || first.at("id") == table.at("id") || !HasJob(state, first.at("firstJob"))) break;
+    }
+    strays.push_back(tag.job_id);
+  }
+  return strays;
+}
+
 // Its files may have been replaced and cleaned up since it was read.
 void RequireStillLatest(Store& store, const State& state) {
   const std::string next = LogFileUrl(state.url, state.version + 1);
@@ -97,52 +151,65 @@ std::string FormatCommitInfo(const State& state, Json info) {
 }
 
 bool IsStray(const State& state, std::string_view entry) {
-  const std::string_view first_line = entry.substr(0, entry.find('\n'));
-  if (!state.metadata.is_object() || first_line.find(kTableNote) == std::string_view::npos) return false;
-  return IsAnother(ParseJson(first_line).value(Json::json_pointer("/commitInfo") / kTableNote, Json()),
-                   state);
+  return state.metadata.is_object() && IsAnother(TableNamedBy(entry), state);
 }
 
-void RequireOwnCheckpoint(Store& store, const State& state, const std::string& checkpoint,
-                          const std::function<State()>& latest_if_trimmed) {
+State::Files TakeFilesOfStrays(Store& store, State& state) {
+  State::Files taken;
+  for (const std::string& job_id : BuriedStrays(store, state)) {
+    const auto is_its = [&](const auto& file) { return IsWithin(file.first.first, DataFolder(job_id)); };
+    std::ranges::copy_if(state.files, std::inserter(taken, taken.end()), is_its);
+    std::erase_if(state.files, is_its);
+  }
+  return taken;
+}
+
+void RequireOwnCheckpoint(Store& store, const State& state, const DoubtedCheckpoint& checkpoint) {
   if (!TableOf(state).is_object()) return;
   const Json table = FirstTable(store, state);
   if (!IsAnother(table, state) || WasReplaced(store, state)) return;
-  if (!latest_if_trimmed) throw DroppedTablesError(checkpoint);
   const std::string first_job = table.at("firstJob").get<std::string>();
-  if (store.List(std::format("{}/{}", state.url, DataFolder(first_job))).empty()) return;
+  const bool may_be_trimmed = checkpoint.has_its_entry && !MayFollowFirstEntry(store, state);
+  if (may_be_trimmed && !HasParts(store, state, first_job)) return;
   // That job may have been paused before its entry, which is then the later file.
-  const State latest = latest_if_trimmed();
-  if (!IsAnother(table, latest)) return;
-  const auto entry = store.Stat(LogFileUrl(state.url, 0));
-  const auto own = store.Stat(checkpoint);
-  const bool is_later = entry && own && entry->modified_ms > own->modified_ms;
+  const State latest = checkpoint.latest();
+  if (HasJob(latest, first_job)) return;
   // A restore changes those times. But that job has not ended, and a dropped table would lack its files.
-  if (is_later && HasProbe(store, state.url, first_job) && !latest.files.empty() &&
-      !HasFile(store, latest, /*exists=*/false))
+  const bool has_files = HasFile(store, latest, /*exists=*/true);
+  if (may_be_trimmed && IsOlderThanFirstEntry(store, state, checkpoint.oldest_url) &&
+      IsUnfinished(store, state, first_job) && has_files && !HasFile(store, latest, /*exists=*/false))
     return;
   RequireStillLatest(store, latest);
-  throw DroppedTablesError(checkpoint);
+  if (!has_files) throw DroppedTablesError(checkpoint.url);
+  throw Error(
+      ErrorKind::kInput,
+      std::format("either {} is of a table that was dropped from that folder, or {} came after the log "
+                  "was trimmed",
+                  checkpoint.url, LogFileUrl(state.url, 0)),
+      std::format("both have rows, so choose while no job runs. To keep the table that job {} began, move "
+                  "the second file out of the log. To keep that of job {}, move the first, and "
+                  "_last_checkpoint too",
+                  JobTags(state).front().job_id, first_job));
 }
 
-bool MayBeOnlyACheckpoint(Store& store, const State& state) {
-  return state.version == state.checkpoint_version && TableOf(state).is_object() &&
-         !store.Stat(LogFileUrl(state.url, std::max<int64_t>(state.version - 1, 0)));
+bool MayBeOnlyLateWrites(Store& store, const State& state) {
+  return state.is_trimmed && TableOf(state).is_object() &&
+         (state.detail != Detail::kMetadata || !HasParts(store, state, JobTags(state).back().job_id));
 }
 
 void RequireSomeFiles(Store& store, const State& state) {
   if (state.files.empty() || HasFile(store, state, /*exists=*/true)) return;
   RequireStillLatest(store, state);
-  throw Error(
-      ErrorKind::kInput, std::format("{} has a checkpoint, but none of the files that it names", state.url),
-      "if the table was dropped, the checkpoint came late: delete _delta_log. Otherwise restore the files");
+  throw Error(ErrorKind::kInput,
+              std::format("{} has a checkpoint, but none of the files that it names", state.url),
+              "restore the files. If the table was dropped, or they are lost for good, delete _delta_log");
 }
 
 bool HasUnloggedJob(Store& store, const State& state) {
   const std::vector<JobTag> tags = JobTags(state);
   const auto is_unlogged = [&](const std::string& job_id) {
     return std::ranges::count(tags, job_id, &JobTag::job_id) == 0 && !HasProbe(store, state.url, job_id) &&
-           !store.List(std::format("{}/{}", state.url, DataFolder(job_id))).empty();
+           HasParts(store, state, job_id);
   };
   return std::ranges::any_of(store.ListNames(std::format("{}/{}", state.url, kDataRoot)), is_unlogged);
 }

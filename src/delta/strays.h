@@ -9,6 +9,7 @@
 #include <functional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "delta/actions.h"
 #include "store/store.h"
@@ -21,16 +22,26 @@ std::string FormatCommitInfo(const State& state, Json info);
 // Whether the entry says that it is for another table than `state`, which may be any earlier version.
 bool IsStray(const State& state, std::string_view entry);
 
+// A stray is a version once another tool has written on top of it, but its files are still the dropped
+// table's. This moves them out of `state`. The next job's entry must remove them.
+State::Files TakeFilesOfStrays(Store& store, State& state);
+
+struct DoubtedCheckpoint {
+  std::string url;
+  bool has_its_entry = false;     // A trimmed log keeps that.
+  std::string oldest_url;         // Of the log's first checkpoint.
+  std::function<State()> latest;  // The last version that follows from it, with its files.
+};
+
 // Throws kInput if `state`, which was just read from `checkpoint`, is of another table than the log's first
 // result. A checkpoint can be late too, and every reader would take it for the table.
-// If the log may be trimmed, that result's entry may be the late file instead. The data files then tell, and
-// `latest_if_trimmed` gives the latest version with its files.
-void RequireOwnCheckpoint(Store& store, const State& state, const std::string& checkpoint,
-                          const std::function<State()>& latest_if_trimmed);
+// If the log may be trimmed, that result's entry may be the late file instead. The data files then tell.
+void RequireOwnCheckpoint(Store& store, const State& state, const DoubtedCheckpoint& checkpoint);
 
 // A late checkpoint in an emptied folder looks like a trimmed log. Only the data files tell them apart.
-// The first says whether the log looks so. The second throws kInput if `state` names files, and all are gone.
-bool MayBeOnlyACheckpoint(Store& store, const State& state);
+// The first is a quick look, which needs no list of files. The second throws kInput if `state` names files,
+// and all are gone.
+bool MayBeOnlyLateWrites(Store& store, const State& state);
 void RequireSomeFiles(Store& store, const State& state);
 
 // Whether the table has the files of a job that has ended, and that `state` lacks. Its entry may be lost.

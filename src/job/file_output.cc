@@ -65,6 +65,8 @@ class FileOutput : public Output {
     return {.version = submitted_us, .latest_submitted_us = submitted_us};
   }
 
+  void Prepare() const override { store_.RequireSafeUploads(Companions()); }
+
   bool HasRows() const override {
     const auto object = store_.Stat(url_);
     if (!object || object->size == 0) return false;

@@ -50,6 +50,7 @@ class TableOutput : public Output {
 
   Pinned Pin() override {
     pinned_ = delta::PinOutput(store_, url_, &pool_);
+    RequireSameKind(pinned_);
     return {.version = pinned_.version,
             .latest_submitted_us = pinned_.submitted_us[plan_.spec().partition().value()]};
   }
@@ -95,6 +96,7 @@ class TableOutput : public Output {
       const auto [bytes, rows] = ConvertParquet(store_, file, columns, upload);
       return delta::NewFile{.size = bytes, .rows = rows};
     };
+    publication.before_replacing = [&](const delta::PinnedOutput& table) { RequireSameKind(table); };
     publication.before_entry = [&](int64_t version) {
       // The decision may be old, and another tool's vacuum may have come since.
       if (const auto missing = MissingParts(store_, plan_, outcome.parts()); !missing.empty()) {
@@ -161,6 +163,16 @@ class TableOutput : public Output {
   }
 
  private:
+  void RequireSameKind(const delta::PinnedOutput& table) const {
+    const bool is_index = plan_.spec().kind() == JobSpec::INDEX;
+    if (table.schema.empty() || table.is_index == is_index) return;
+    const auto name = [](bool of_index) { return of_index ? "an index" : "a join's result"; };
+    throw Error(
+        ErrorKind::kUsage,
+        std::format("{} holds {}, which {} may not replace", url_, name(table.is_index), name(is_index)),
+        "name another folder as --out, or delete this one first");
+  }
+
   bool HasTypesThatFit() const {
     if (plan_.partition_schema().empty()) return false;
     try {

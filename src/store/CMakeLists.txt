@@ -1,7 +1,7 @@
 find_package(ZLIB REQUIRED)
 find_package(CURL REQUIRED)
 find_package(AWSSDK REQUIRED COMPONENTS s3)
-nearjoin_layer(store nearjoin_base aws-cpp-sdk-s3 aws-cpp-sdk-core AWS::aws-crt-cpp CURL::libcurl Parquet::parquet_shared)
+nearjoin_layer(store nearjoin_base absl::strings aws-cpp-sdk-s3 aws-cpp-sdk-core AWS::aws-crt-cpp CURL::libcurl Parquet::parquet_shared)
 if(NEARJOIN_TESTS)
   find_package(httplib REQUIRED)
   target_link_libraries(store_test PRIVATE httplib::httplib anl)

@@ -2,7 +2,6 @@
 
 #include <aws/core/Aws.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
-#include <aws/core/config/EndpointResolver.h>
 #include <aws/core/http/curl/CurlHttpClient.h>
 #include <aws/core/http/standard/StandardHttpRequest.h>
 #include <aws/core/http/standard/StandardHttpResponse.h>
@@ -15,6 +14,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "store/s3_endpoint.h"
 #include "store/s3_keys.h"
 #include "store/s3_settings.h"
 
@@ -150,7 +150,7 @@ S3Settings FindS3Settings() {
   static std::once_flag started;
   std::call_once(started, StartSdk);
   const std::string profile = Aws::Auth::GetConfigProfileName();
-  return {Aws::Config::EndpointResolver::EndpointSource("s3", profile), CaBundle(profile)};
+  return {FindS3Endpoint(profile), CaBundle(profile)};
 }
 
 std::unique_ptr<Aws::S3::S3Client> MakeS3Client() {

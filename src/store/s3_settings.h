@@ -10,7 +10,7 @@ struct S3Settings {
   std::string ca_bundle;
 };
 
-// Sends no request.
+// Sends no request. Throws kInput if it is in doubt which server is meant.
 S3Settings FindS3Settings();
 
 }  // namespace nearjoin

@@ -8,6 +8,7 @@
 #include <aws/s3/model/ListObjectsV2Request.h>
 
 #include <algorithm>
+#include <mutex>
 #include <set>
 
 #include "base/arithmetic.h"
@@ -133,6 +134,14 @@ class S3Store final : public Store {
 
   std::unique_ptr<Upload> StartUpload(const std::string& url) override {
     return StartS3Upload(session_, url, Stat(url).value_or(ObjectInfo()).version);
+  }
+
+  void RequireSafeUploads(const std::string& folder) override {
+    const std::string bucket = S3Location(folder).bucket;
+    if (const std::scoped_lock lock(mutex_); safe_buckets_.contains(bucket)) return;
+    RequireS3Conditions(session_, folder);
+    const std::scoped_lock lock(mutex_);
+    safe_buckets_.insert(bucket);
   }
 
   void Delete(const std::string& url) override {
@@ -275,6 +284,8 @@ class S3Store final : public Store {
   S3Session session_;
   Aws::S3::S3Client& client_ = *session_.client;
   Retries& retries_ = session_.retries;
+  std::mutex mutex_;
+  std::set<std::string> safe_buckets_;
 };
 
 }  // namespace

@@ -1,16 +1,20 @@
 #include "store/s3_upload.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <aws/core/utils/HashingUtils.h>
+#include <aws/core/utils/UUID.h>
 #include <aws/core/utils/crypto/CRC32.h>
 #include <aws/s3/model/AbortMultipartUploadRequest.h>
 #include <aws/s3/model/CompleteMultipartUploadRequest.h>
 #include <aws/s3/model/CreateMultipartUploadRequest.h>
+#include <aws/s3/model/DeleteObjectRequest.h>
 #include <aws/s3/model/PutObjectRequest.h>
 #include <aws/s3/model/UploadPartRequest.h>
 
 #include <optional>
 
 #include "base/arithmetic.h"
+#include "base/pool.h"
 #include "store/s3_streams.h"
 
 namespace nearjoin {
@@ -82,17 +86,18 @@ class MultipartUpload final : public Upload {
       if (piece.size() == part_bytes) {
         SendPart(piece);
       } else if (Keep(piece) == part_bytes) {
-        SendPart(pending_);
-        pending_.clear();
+        EndPart();
       }
     }
   }
 
   void Finish() override {
-    if (id_.empty() && replaced_etag_ == "") {
-      if (!PutS3Object(session_, url_, pending_, IfExists::kKeep)) throw Overtaken();
-      return;
-    }
+    if (!FinishUnlessReplaced())
+      throw Error(ErrorKind::kUnavailable, std::format("cannot write {}: it was replaced meanwhile", url_));
+  }
+
+  bool FinishUnlessReplaced() {
+    if (id_.empty() && replaced_etag_ == "") return PutS3Object(session_, url_, pending_, IfExists::kKeep);
     if (id_.empty()) {
       const std::string checksum = ChecksumOf(pending_);
       return Replace([&] {
@@ -100,11 +105,20 @@ class MultipartUpload final : public Upload {
         return RequireETag(session_.client->PutObject(WithCondition(request)));
       });
     }
-    if (!pending_.empty()) SendPart(pending_);
+    if (!pending_.empty()) EndPart();
     auto request = RequestFor<model::CompleteMultipartUploadRequest>(url_);
     request.WithUploadId(id_).SetMultipartUpload(parts_);
-    Replace([&] { return RequireETag(session_.client->CompleteMultipartUpload(WithCondition(request))); });
+    if (!Replace(
+            [&] { return RequireETag(session_.client->CompleteMultipartUpload(WithCondition(request))); }))
+      return false;
     id_.clear();
+    return true;
+  }
+
+  // Only the last part may end early.
+  void EndPart() {
+    SendPart(pending_);
+    pending_.clear();
   }
 
  private:
@@ -119,10 +133,6 @@ class MultipartUpload final : public Upload {
     return pending_.append(piece).size();
   }
 
-  Error Overtaken() const {
-    return {ErrorKind::kUnavailable, std::format("cannot write {}: it was replaced meanwhile", url_)};
-  }
-
   template <typename Request>
   Request& WithCondition(Request& request) const {
     if (replaced_etag_ == "") {
@@ -134,10 +144,11 @@ class MultipartUpload final : public Upload {
   }
 
   template <typename Attempt>
-  void Replace(const Attempt& attempt) {
+  bool Replace(const Attempt& attempt) {
     auto outcome = RunWrite(session_, attempt);
-    if (replaced_etag_ && (HasStatus(outcome, 412) || IsMissing(outcome))) throw Overtaken();
+    if (replaced_etag_ && (HasStatus(outcome, 412) || IsMissing(outcome))) return false;
     ResultOf(std::move(outcome), "write", url_);
+    return true;
   }
 
   void Begin() {
@@ -204,6 +215,38 @@ bool PutS3Object(S3Session& session, const std::string& url, std::string_view by
 std::unique_ptr<Upload> StartS3Upload(S3Session& session, const std::string& url,
                                       std::optional<std::string> replaced_etag) {
   return std::make_unique<MultipartUpload>(session, url, std::move(replaced_etag));
+}
+
+void RequireS3Conditions(S3Session& session, const std::string& folder) {
+  const std::string url = std::format("{}/_{}.probe", folder, std::string(Aws::Utils::UUID::RandomUUID()));
+  constexpr std::string_view kBytes = "probe";
+  const auto put = [&] {
+    return RequireETag(
+        session.client->PutObject(RequestToWrite<model::PutObjectRequest>(url, kBytes, ChecksumOf(kBytes))));
+  };
+  const std::string etag = ResultOf(session.retries.Run(put), "write", url).GetETag();
+  const absl::Cleanup deletion = [&] {
+    session.client->DeleteObject(RequestFor<model::DeleteObjectRequest>(url));
+  };
+
+  const auto require = [&](const std::string& replaced_etag, bool in_parts) {
+    MultipartUpload upload(session, url, replaced_etag);
+    upload.Append(kBytes);
+    if (in_parts) upload.EndPart();
+    if (upload.FinishUnlessReplaced() == (replaced_etag == etag)) return;
+    throw Error(ErrorKind::kUsage,
+                std::format("the server of {}{} {} {} on {}, so it cannot replace a file safely", kS3Scheme,
+                            S3Location(url).bucket, replaced_etag == etag ? "refuses a true" : "ignores",
+                            replaced_etag.empty() ? "If-None-Match" : "If-Match",
+                            in_parts ? "a multipart upload" : "a put"),
+                "name a folder as --out: a Delta table does not need that");
+  };
+  const std::string wrong(32, '0');
+  const std::pair<std::string, bool> refused[] = {{wrong, false}, {wrong, true}, {"", true}};
+  Pool(std::size(refused)).ParallelFor(std::size(refused), [&](size_t i) {
+    std::apply(require, refused[i]);
+  });
+  require(etag, /*in_parts=*/false);
 }
 
 }  // namespace nearjoin

@@ -20,4 +20,7 @@ bool PutS3Object(S3Session& session, const std::string& url, std::string_view by
 std::unique_ptr<Upload> StartS3Upload(S3Session& session, const std::string& url,
                                       std::optional<std::string> replaced_etag);
 
+// Throws kUsage unless the server keeps each condition that such an upload may set.
+void RequireS3Conditions(S3Session& session, const std::string& folder);
+
 }  // namespace nearjoin

@@ -208,6 +208,7 @@ TEST_F(Log, SurvivesMutations) {
                 FormatAction("txn", {{"appId", "nearjoin:0:old"}, {"version", 1}}));
   store.Put(kVectorUrl, VectorFile());
   const std::vector<ObjectInfo> files = store.List(kTable);
+  store.Put(kTable + "/a", "rows");  // A trimmed log without any of its files is refused.
 
   int refused = 0;
   constexpr int kSeeds = 1000;

@@ -118,6 +118,27 @@ TEST_F(Strays, AFirstJobThatWasPausedUntilTheLogWasTrimmedCommits) {
   EXPECT_EQ(Paths(store).size(), 13);
 }
 
+TEST_F(Strays, SuchAJobThatIsSupersededLeavesASoundTable) {
+  store.DeleteFolder(kTable);
+  const Publication paused = Night("a");
+  store.puts_before_hook = 0;
+  store.hook = [&] {
+    NoteAttempt(store, kTable, "a", 0);
+    Publication rerun = Night("rerun");
+    rerun.partition_value = "a";
+    ++rerun.submitted_us;
+    Publish(store, kTable, rerun);
+    for (int night = 0; night < 11; ++night) Publish(store, kTable, Night(std::to_string(night)));
+    for (int version = 0; version < 10; ++version) store.Delete(LogFileUrl(kTable, version));
+    ++store.now_ms;
+  };
+  EXPECT_EQ(Publish(store, kTable, paused), std::nullopt);
+  Pool pool;
+  DeleteLeftovers(store, kTable, "a", paused.pinned_version, pool);
+  EXPECT_EQ(Paths(store).size(), 12);
+  EXPECT_EQ(Publish(store, kTable, Night("b")), 12);
+}
+
 TEST_F(Strays, NoCommitIsLostInARace) {
   for (int puts = 0; puts < 4; ++puts) {
     for (const bool rival_saw_it : {false, true}) {

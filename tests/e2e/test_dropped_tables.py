@@ -1,6 +1,7 @@
 """A store may deliver the log entry of a dropped table after another has been made in its folder."""
 
 import json
+import os
 import shutil
 
 import polars as pl
@@ -197,3 +198,77 @@ def test_a_table_that_another_tool_replaced_is_not_taken_for_a_dropped_one(night
     DeltaTable(out).create_checkpoint()
     night(2)
     assert set(DeltaTable(out).to_pyarrow_table()["day"].to_pylist()) == {"1", "2"}
+
+
+@pytest.mark.parametrize("has_metadata", [False, True])
+@pytest.mark.parametrize("other_tool", ["writes", "writes and checkpoints"])
+def test_a_late_entry_under_another_tools_adds_no_files(nearjoin, night, tmp_path, other_tool, has_metadata):
+    out = tmp_path / "out"
+    night("old")
+    metadata = next(line for line in entry(tmp_path, 0).read_bytes().splitlines() if b'"metaData"' in line)
+    night("older")
+    late = entry(tmp_path, 1).read_bytes() + metadata * has_metadata
+    shutil.rmtree(out)
+    night("a")
+    files = nearjoin.json("files", out)["files"]
+    entry(tmp_path, 1).write_bytes(late)
+    DeltaTable(out).alter.set_table_properties({"delta.logRetentionDuration": "interval 60 days"})
+    if "checkpoints" in other_tool:
+        DeltaTable(out).create_checkpoint()
+    assert nearjoin.json("files", out)["files"] == files
+
+    for day in "bc":
+        night(day)
+    assert sorted(DeltaTable(out).to_pyarrow_table()["day"].to_pylist()) == sorted("abc" * 50)
+
+
+@pytest.mark.parametrize("version", [9, 11])
+def test_a_late_checkpoint_and_another_entry_in_an_empty_folder_are_no_table(night, tmp_path, version):
+    for day in range(12):
+        night(day)
+    files = [entry(tmp_path, 10).with_suffix(".checkpoint.parquet"), entry(tmp_path, version)]
+    late = {file: file.read_bytes() for file in files}
+    shutil.rmtree(tmp_path / "out")
+    land(late)
+    assert "none of the files" in night("new", code=INPUT).stderr
+
+
+@pytest.fixture
+def paused_first_job(night, tmp_path):
+    """A job found the folder empty, and wrote entry 0 once others' log had been trimmed to version 1."""
+
+    def lay_out(marker):
+        out = tmp_path / "out"
+        night("paused")
+        alone = out.rename(tmp_path / "alone")
+        for day in "ab":
+            night(day)
+        DeltaTable(out).create_checkpoint()
+        for file in out.glob("_delta_log/*"):
+            os.utime(file, (file.stat().st_mtime - 60,) * 2)
+        (parts,) = alone.glob("data/*")
+        if marker:
+            land({alone / "_data" / parts.name / marker: b""})
+        shutil.copytree(alone, out, copy_function=shutil.copy, dirs_exist_ok=True)
+
+    return lay_out
+
+
+@pytest.mark.parametrize("marker", ["_put_if_absent.probe", "_writes_version_0"], ids=["dead", "ending"])
+def test_a_paused_first_job_spoils_no_trimmed_log(night, paused_first_job, tmp_path, marker):
+    paused_first_job(marker)
+    night("c")
+    DeltaTable(tmp_path / "out").create_checkpoint()
+    night("d")
+    assert sorted(DeltaTable(tmp_path / "out").to_pyarrow_table()["day"].to_pylist()) == sorted("abcd" * 50)
+
+
+def test_a_log_of_two_tables_with_rows_gives_both_choices(night, paused_first_job, tmp_path):
+    paused_first_job(marker=None)
+    refusal = night("c", code=INPUT).stderr
+    (first_night,) = tmp_path.glob("out/data/*/day=a")
+    assert f"or {entry(tmp_path, 0)} came after the log was trimmed" in refusal
+    assert f"the table that job {first_night.parent.name} began, move the second file" in refusal
+    entry(tmp_path, 0).unlink()
+    night("c")
+    assert sorted(DeltaTable(tmp_path / "out").to_pyarrow_table()["day"].to_pylist()) == sorted("abc" * 50)

@@ -5,6 +5,7 @@ import shutil
 import signal
 from datetime import timedelta
 from decimal import Decimal
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -269,3 +270,36 @@ def test_a_first_job_that_began_its_entry_can_be_cancelled(
     assert nearjoin.json("join", *small_tables, *on_cluster, "--out", out, *then)["version"] == 1
     table = DeltaTable(out).to_pyarrow_table()
     assert (table.num_rows, table.column_names[0]) == (50 * 20, "query_id")
+
+
+@pytest.fixture
+def writer_of(small_tables):
+    """The command for each kind of table, up to the output's name."""
+    return {"finished": ["join", *small_tables, "--out"], "index": ["index", *small_tables[2:], "--out"]}
+
+
+@pytest.mark.parametrize("release", ["this one", "release_0_1_0", "release_0_2_0"])
+@pytest.mark.parametrize(("kind", "other"), [("finished", "index"), ("index", "finished")])
+def test_results_and_indexes_do_not_replace_each_other(nearjoin, writer_of, tmp_path, release, kind, other):
+    out = tmp_path / "out"
+    if release == "this one":
+        nearjoin.run(*writer_of[kind], out)
+    else:
+        shutil.copytree(Path(__file__).parent / release / kind, out)
+    refusal = nearjoin.run(*writer_of[other], out, code=USAGE).stderr
+    assert f"{out} holds {'an index' if kind == 'index' else 'a join'}" in refusal
+    assert DeltaTable(out).version() == 0
+    assert nearjoin.json(*writer_of[kind], out)["version"] == 1
+
+
+@pytest.mark.parametrize(("slow", "quick"), [("finished", "index"), ("index", "finished")])
+def test_the_first_kind_to_commit_keeps_a_new_folder(nearjoin, writer_of, tmp_path, slow, quick):
+    out = tmp_path / "out"
+    earlier = paused_after(nearjoin, A_PART, *writer_of[quick], out)
+    later = paused_after(nearjoin, A_PART, *writer_of[slow], out)
+    for job, code in (earlier, 0), (later, USAGE):
+        job.send_signal(signal.SIGCONT)
+        said = job.communicate()[1]
+        assert job.returncode == code, said
+    assert "may not replace" in said
+    assert DeltaTable(out).version() == 0

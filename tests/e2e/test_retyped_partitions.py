@@ -70,6 +70,8 @@ def test_a_column_of_nulls_gets_its_type_after_a_compaction(nearjoin, night, tmp
     assert rows[:8].drop(["query_value"]).equals(before.drop(["query_value"]))
     (copy,) = nearjoin.json("files", out, "--partition", "day=2")["files"]
     assert "/day=2/" in copy
+    entry = (out / f"_delta_log/{3:020}.json").read_text()
+    assert entry.count('"dataChange":true') == entry.count('"dataChange"') > 2
     tables = ["--queries", tmp_path / "2.parquet", "--base", tmp_path / "2.parquet"]
     nearjoin.run("verify", *tables, "-k", 1, "--out", out, "--partition", "day=2")
 

@@ -2,7 +2,6 @@
 
 import shutil
 from datetime import date
-from pathlib import Path
 
 import pyarrow.parquet as pq
 from deltalake import DeltaTable
@@ -71,16 +70,3 @@ def test_a_column_gets_its_type_beside_a_file_in_sparks_old_calendar(nearjoin, t
         typed = night(2, 7, code=None)
         assert typed.returncode == 0 or "Spark's old calendar" in typed.stderr, typed.stderr
     assert typed.returncode == 0, typed.stderr
-
-
-@known_issue("the other tool's entry may rest on the late one, which therefore counts")
-def test_another_tool_makes_no_version_of_a_late_entry(nearjoin, small_tables, tmp_path, trigger):
-    out = tmp_path / "out"
-    with setting_up():
-        join = ["join", *small_tables, "--out", out]
-        file, late = late_file(nearjoin, join, out, 2, f"{1:020}.json")
-        if trigger:
-            file.write_bytes(late)
-        DeltaTable(out).alter.set_table_properties({"delta.logRetentionDuration": "interval 60 days"})
-        files = nearjoin.json("files", out)["files"]
-    assert all(Path(file).exists() for file in files)

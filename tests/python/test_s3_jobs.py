@@ -117,6 +117,15 @@ def test_an_endpoint_in_the_config_file(server, monkeypatch, tmp_path, config):
     assert_nearest(nearjoin.join(QUERIES, BASE, out=f"{bucket}/table"))
 
 
+def test_an_endpoint_that_the_sdk_does_not_read_is_refused(server, monkeypatch, tmp_path):
+    (tmp_path / "config").write_text(f"[default]\nENDPOINT_URL = {server.endpoint}")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.delenv("AWS_ENDPOINT_URL")
+    monkeypatch.delenv("AWS_ENDPOINT_URL_S3")
+    with pytest.raises(nearjoin.InputError, match="endpoint on line 2"):
+        s3_settings()
+
+
 def test_proxy_variables_are_not_used(server, monkeypatch):
     for variable in ("HTTP_PROXY", "http_proxy"):
         monkeypatch.setenv(variable, f"http://127.0.0.1:{free_port()}")

@@ -1,0 +1,76 @@
+"""S3 servers that behave otherwise than MinIO."""
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+from harness import USAGE
+from minio import Minio
+from oracle import brute_force, make_table, write_inputs
+from s3_front import s3_front
+
+QUERIES = make_table(np.random.default_rng(0).normal(size=(20, 8)).astype(np.float32))
+BASE = make_table(np.random.default_rng(1).normal(size=(300, 8)).astype(np.float32))
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with Minio(tmp_path_factory.mktemp("minio")) as server:
+        yield server
+
+
+@pytest.fixture
+def join(tmp_path):
+    """Up to the output's name."""
+    command, *arguments, _ = write_inputs(tmp_path, QUERIES, BASE)
+    return [command, "-k", 5, *arguments]
+
+
+def assert_result(minio, url):
+    table = pq.read_table(url.removeprefix("s3://"), filesystem=minio.filesystem)
+    assert sorted(zip(*table.to_pydict().values(), strict=True)) == brute_force(QUERIES, BASE, 5)
+
+
+def keys(minio, bucket):
+    listing = minio.client.list_objects_v2(Bucket=bucket.removeprefix("s3://"))
+    return [entry["Key"] for entry in listing.get("Contents", [])]
+
+
+def ignoring(header, method):
+    return lambda exchange: exchange.pass_on(without=[header] * (exchange.command == method))
+
+
+def matching_no_etag(exchange):
+    if exchange.command != "GET" and "If-Match" in exchange.headers:
+        return exchange.refuse(412, "PreconditionFailed")
+    return exchange.pass_on()
+
+
+@pytest.mark.parametrize(
+    ("behaviour", "flaw"),
+    [
+        (ignoring("If-Match", "PUT"), "ignores If-Match on a put"),
+        (ignoring("If-Match", "POST"), "ignores If-Match on a multipart upload"),
+        (ignoring("If-None-Match", "POST"), "ignores If-None-Match on a multipart upload"),
+        (matching_no_etag, "refuses a true If-Match on a put"),
+    ],
+)
+def test_a_server_that_cannot_replace_a_file_safely_takes_only_tables(nearjoin, minio, join, behaviour, flaw):
+    bucket = minio.new_bucket()
+    with s3_front(minio, behaviour) as env:
+        assert flaw in nearjoin.run(*join, f"{bucket}/out.parquet", env=env, code=USAGE).stderr
+        assert keys(minio, bucket) == []
+        nearjoin.run(*join, f"{bucket}/table", env=env)
+
+
+def test_a_cluster_probes_the_conditions_too(nearjoin, start_cluster, minio, join):
+    with s3_front(minio, ignoring("If-Match", "PUT")) as env:
+        out = [f"{minio.new_bucket()}/out.parquet", "--cluster", start_cluster(1, env=env).file]
+        assert "ignores If-Match" in nearjoin.run(*join, *out, env=env, code=USAGE).stderr
+
+
+def test_the_probe_of_a_sound_server_leaves_nothing(nearjoin, minio, join):
+    bucket = minio.new_bucket()
+    nearjoin.run(*join, f"{bucket}/out.parquet", env=minio.env)
+    assert keys(minio, bucket) == ["out.parquet"]
+    assert "Uploads" not in minio.client.list_multipart_uploads(Bucket=bucket.removeprefix("s3://"))
+    assert_result(minio, f"{bucket}/out.parquet")
