@@ -99,7 +99,9 @@ void Summarize(const JobStatus& status, Console& console) {
     DrawTimeline(report, console);
     if (!status.waits_for().empty()) console.Say("It waited most for {}.", status.waits_for());
   }
-  console.Say("Wrote {} rows to {}{}.", FormatCount(report.result_rows()), status.out(), version);
+  const uint64_t kept = report.kept_rows();
+  console.Say("Wrote {} rows to {}{}{}.", FormatCount(report.result_rows() - kept), status.out(), version,
+              kept > 0 ? ", and kept " + FormatCount(kept) : "");
 }
 
 }  // namespace

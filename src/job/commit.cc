@@ -162,6 +162,8 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
     for (const Part& part : receipt.parts()) {
       *outcome.add_parts() = part;
       report.set_result_rows(report.result_rows() + part.rows());
+      if (plan.has_index() && !IsWithin(part.path(), PartFolder(plan)))
+        report.set_kept_rows(report.kept_rows() + part.rows());
     }
   }
   Require(answered == read && balance == 0, "the parts to cover each row that was read once");

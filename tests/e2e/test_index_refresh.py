@@ -1,5 +1,7 @@
 """Refreshing an index after its base has changed."""
 
+import re
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -23,12 +25,12 @@ def test_a_refresh_writes_only_what_changed_and_renumbers_rows(work):
     work.build()
     work.allow_deletion_vectors()
     first = work.files()
-    work.build()
+    assert "Wrote 0 rows" in work.build().stdout
     assert work.files() == first
 
     for name in "ace":
         work.add_rows(name, 700)
-    work.build()
+    assert re.search("Wrote 2,100 rows to .*, and kept 116,000", work.build().stdout)
     second = work.files()
     assert first < second
     assert work.rows_in(second - first) == 2100
