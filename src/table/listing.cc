@@ -82,7 +82,8 @@ struct Found {
   bool has_stream = false;
 };
 
-Found FindInFolderOrGlob(Store& store, const std::string& url, Pool& pool) {
+Found FindInFolderOrGlob(Store& store, const std::string& named, Pool& pool) {
+  const std::string url = WithoutStreamLog(named);
   Found found{.root = url};
   Segments pattern;
   std::vector<ObjectInfo> objects = store.List(url);
@@ -93,6 +94,8 @@ Found FindInFolderOrGlob(Store& store, const std::string& url, Pool& pool) {
   }
   found.has_stream = ListFilesAfterLogs(
       objects, [&] { return pattern.empty() ? store.List(url) : ListGlob(store, found.root, url, pool); });
+  if (url != named && !found.has_stream)
+    throw Error(ErrorKind::kInput, std::format("found no committed batch at {}", named), "check the path");
   bool is_finished = false;
   for (const ObjectInfo& object : objects) {
     const Segments path = SegmentsBelow(found.root, object.url);
@@ -105,7 +108,7 @@ Found FindInFolderOrGlob(Store& store, const std::string& url, Pool& pool) {
   RequireNoManagedFiles(url, objects, found.files);
   DropFilesBesideSavedDatasets(store, found.files, pool);
   if (pattern.empty() && !is_finished) RequireFirstBatch(store, url, objects, found.files);
-  DropUncommittedFiles(store, objects, found.files, pool);
+  DropUncommittedFiles(store, objects, found.files, /*asked=*/url != named, pool);
   if (found.files.empty() && !is_finished) {
     throw Error(
         ErrorKind::kInput, std::format("found no data files at {}", url),
@@ -303,6 +306,7 @@ std::vector<std::string> FoldersWithoutFiles(Store& store, const std::string& ta
 }
 
 bool WouldTakeIn(const std::string& table_url, const std::string& url) {
+  if (const std::string sink = WithoutStreamLog(table_url); sink != table_url) return WouldTakeIn(sink, url);
   if (url == table_url) return true;
   const auto is_visible_in = [&](const std::string& root) {
     return url != root && IsWithin(url, root) &&

@@ -17,6 +17,7 @@
 #include "table/filter_sample.h"
 #include "table/partition_filter.h"
 #include "table/snapshot.h"
+#include "table/spellings.h"
 #include "table/stored_listing.h"
 #include "table/stretches.h"
 #include "table/table_columns.h"
@@ -60,6 +61,7 @@ class SnapshotOpener {
       if (std::ranges::count(columns_.attributes, column->name()) > 0)
         snapshot_.add_partition_columns(column->name());
     }
+    if (!IsDelta()) spellings_ = Spellings(spec_, columns_, filter_.columns);
     spacing_bytes_ = std::max(kLeastSpacingBytes, WantedBytes() / kMostCuts);
   }
 
@@ -216,6 +218,7 @@ class SnapshotOpener {
   void SettleColumns() {
     RequireFilterColumns();
     SettleAttributes();
+    spellings_.RequireClear(columns_, listing_, facts_);
     NumberRows();
   }
 
@@ -226,6 +229,7 @@ class SnapshotOpener {
     const TableFile opened = TableFile::Identify(store_, snapshot_, file);
     file.set_rows(opened.reader().rows() - opened.deleted().size());
     if (opened.reader().rows() == 0 || !facts.is_wanted()) return;
+    spellings_.Note(*opened.reader().schema(), facts);
     for (const std::string& name : columns_.attributes) NotePartitionValue(index, opened, name);
     if (snapshot_.filters_rows()) {
       for (const FieldPtr& column : declared_for_filter_) NotePartitionValue(index, opened, column->name());
@@ -429,6 +433,7 @@ class SnapshotOpener {
   TableColumns columns_;
   bool has_files_;
   ParsedFilter filter_;
+  Spellings spellings_;
   arrow::FieldVector declared_for_filter_;
   uint64_t spacing_bytes_ = 0;
   std::vector<bool> may_pass_;  // By listed file, as far as its partition tells.

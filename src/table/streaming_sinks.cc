@@ -67,15 +67,21 @@ std::optional<uint64_t> BatchOf(const std::string& url) {
   return is_entry ? std::optional(batch) : std::nullopt;
 }
 
-Error UnclearFile(const std::string& sink, const std::string& file) {
-  return {ErrorKind::kInput,
-          std::format(
-              "the log of the Spark stream in {} does not fit its files, so it is unclear whether {} counts",
-              sink, file),
-          "name the files that count with a glob within that folder, such as 'FOLDER/*'"};
+Error UnclearFile(const std::string& sink, const std::string& file, bool log_is_whole) {
+  return {
+      ErrorKind::kInput,
+      std::format("the log of the Spark stream in {} does not name {}, so it is unclear whether that counts",
+                  sink, file),
+      log_is_whole ? "name FOLDER/_spark_metadata for just the files that the stream has committed, or "
+                     "'FOLDER/*' for all"
+                   : "name the files that count with a glob within that folder, such as 'FOLDER/*'"};
 }
 
 }  // namespace
+
+std::string WithoutStreamLog(const std::string& url) {
+  return NameOf(url) == kLogFolder ? FolderOf(url) : url;
+}
 
 bool ListFilesAfterLogs(std::vector<ObjectInfo>& seen, const std::function<std::vector<ObjectInfo>()>& list) {
   const auto is_entry = [](const ObjectInfo& object) { return BatchOf(object.url).has_value(); };
@@ -87,7 +93,7 @@ bool ListFilesAfterLogs(std::vector<ObjectInfo>& seen, const std::function<std::
 }
 
 void DropUncommittedFiles(Store& store, std::span<const ObjectInfo> seen, std::vector<ObjectInfo>& files,
-                          Pool& pool) {
+                          bool asked, Pool& pool) {
   std::map<std::string, Entries> sinks;
   for (const ObjectInfo& object : seen) {
     if (const auto batch = BatchOf(object.url)) sinks[FolderOf(FolderOf(object.url))][*batch] = object.url;
@@ -100,13 +106,11 @@ void DropUncommittedFiles(Store& store, std::span<const ObjectInfo> seen, std::v
     for (const ObjectInfo& object : seen) {
       if (IsWithin(object.url, sink)) present.insert(NameOf(object.url));
     }
-    // A batch job names its files as a stream does, but only the batch job leaves this mark.
-    const bool is_untouched =
-        committed && std::ranges::includes(present, *committed) && !present.contains("_SUCCESS");
+    const bool is_whole = committed && std::ranges::includes(present, *committed);
     std::erase_if(files, [&](const ObjectInfo& file) {
       if (!IsWithin(file.url, sink) || (committed && committed->contains(NameOf(file.url)))) return false;
-      if (is_untouched && IsNamedBySpark(file.url)) return true;
-      throw UnclearFile(sink, file.url);
+      if (asked && is_whole) return true;
+      throw UnclearFile(sink, file.url, is_whole);
     });
   }
 }
@@ -118,7 +122,7 @@ void RequireFirstBatch(Store& store, const std::string& folder, std::span<const 
     return BatchOf(object.url) && FolderOf(FolderOf(object.url)) == folder;
   };
   if (std::ranges::none_of(seen, is_its_entry) && std::ranges::count(store.ListNames(folder), kLogFolder) > 0)
-    throw UnclearFile(folder, files.front().url);
+    throw UnclearFile(folder, files.front().url, /*log_is_whole=*/false);
 }
 
 }  // namespace nearjoin::table

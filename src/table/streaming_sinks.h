@@ -1,5 +1,5 @@
-// The folder of a Spark stream's file sink. Its log names the files that count. The others are of batches
-// that are under way, or that failed and were written again.
+// The folder of a Spark stream's file sink. Its log names the files that it has committed. Any other may be
+// of a batch that is under way or has failed, or another job may have added it: nothing tells which.
 #pragma once
 
 #include <functional>
@@ -11,15 +11,19 @@
 
 namespace nearjoin::table {
 
+// A table's path that ends in such a log asks for just the committed files. This gives the path without that
+// end, and any other as it is.
+std::string WithoutStreamLog(const std::string& url);
+
 // A listing takes time, so it may show a batch's entry and miss its files. If `seen` has such a log, this
 // lists the files again, which then include all that those entries name.
 // Returns whether it has.
 bool ListFilesAfterLogs(std::vector<ObjectInfo>& seen, const std::function<std::vector<ObjectInfo>()>& list);
 
-// Drops from `files` those that lie in a sink whose log is among `seen`, and that the log does not name.
-// Throws kInput instead if something other than the stream seems to have changed the folder.
+// Finds the `files` that lie in a sink whose log is among `seen`, and that the log does not name. Drops them
+// if the user `asked` for that and the log is whole, with all its files. Otherwise it throws kInput.
 void DropUncommittedFiles(Store& store, std::span<const ObjectInfo> seen, std::vector<ObjectInfo>& files,
-                          Pool& pool);
+                          bool asked, Pool& pool);
 
 // Throws kInput if `folder` is a sink that has files, but no entry in its log yet. No listing of objects
 // shows that log.

@@ -126,7 +126,8 @@ def write_sink(folder, entries, files):
 def test_a_streams_files_count_once_its_log_names_them(join, tmp_path, entries):
     write_sink(tmp_path / "base/sink", entries, range(5))
     for base in ("base", "base/sink", "base/*"):
-        assert join(base=tmp_path / base)["base_id"].to_pylist() == [0, 1, 3]
+        assert f"does not name {tmp_path}/base/sink/p=a b/{part(2)}" in join(base=tmp_path / base, code=INPUT)
+        assert join(base=tmp_path / base / "_spark_metadata")["base_id"].to_pylist() == [0, 1, 3]
 
 
 def test_a_stream_may_have_lost_its_old_files(join, tmp_path):
@@ -151,9 +152,18 @@ def test_a_streams_folder_that_others_changed_is_refused(join, tmp_path, entries
     assert join(base=tmp_path / "base/*")["base_id"].to_pylist() == [0, 1, 2]
 
 
-def test_a_batch_jobs_files_in_a_streams_folder_are_not_left_out(join, tmp_path):
+@pytest.mark.parametrize("entries", [{"0": [0], "2": [1]}, {"0": [0, 5]}, {}])
+def test_a_log_that_does_not_fit_its_folder_is_not_followed(join, tmp_path, entries):
+    write_sink(tmp_path / "base", entries, range(3))
+    error = join(base=tmp_path / "base/_spark_metadata", code=INPUT)
+    assert ("the log of the Spark stream" if entries else "no committed batch") in error
+
+
+@pytest.mark.parametrize("leaves_a_mark", [True, False])
+def test_a_batch_jobs_files_in_a_streams_folder_are_not_left_out(join, tmp_path, leaves_a_mark):
     write_sink(tmp_path / "base", {"0": [0, 1]}, range(3))
-    (tmp_path / "base/_SUCCESS").touch()
+    if leaves_a_mark:
+        (tmp_path / "base/_SUCCESS").touch()
     assert "the log of the Spark stream" in join(code=INPUT)
     assert join(base=tmp_path / "base/*")["base_id"].to_pylist() == [0, 1, 2]
 

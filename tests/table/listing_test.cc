@@ -156,7 +156,7 @@ class RunningStream : public MemoryStore {
 TEST(Streams, AreListedInWholeBatchesWhileTheyRun) {
   RunningStream store;
   TableSpec spec;
-  spec.set_url("/t");
+  spec.set_url("/t/_spark_metadata");
   Pool pool;
   std::vector<std::string> urls;
   for (const table::ListedFile& file : table::ListTable(store, spec, pool).files)
