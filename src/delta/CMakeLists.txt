@@ -1,3 +1,2 @@
 find_package(roaring REQUIRED)
-find_package(ZLIB REQUIRED)
-nearjoin_layer(delta nearjoin_store absl::strings nlohmann_json::nlohmann_json Parquet::parquet_shared roaring::roaring ZLIB::ZLIB)
+nearjoin_layer(delta nearjoin_store absl::strings nlohmann_json::nlohmann_json Parquet::parquet_shared roaring::roaring)

@@ -4,12 +4,15 @@
 
 #include <ranges>
 
+#include "base/checksum.h"
 #include "delta/layout.h"
 #include "store/store.h"
 #include "store/url.h"
 
 namespace nearjoin::delta {
 namespace {
+
+constexpr std::string_view kEntryOpening = R"({"commitInfo":{)";
 
 // One spelling for all the ways in which a log can name a file: relative to the table if it lies there.
 std::string PlainPath(const std::string& table_url, const std::string& encoded) {
@@ -111,6 +114,18 @@ void ParseActions(std::string_view text, const ActionSink& sink) {
 
 std::string FormatAction(const std::string& kind, const Json& fields) {
   return std::format("{{\"{}\":{}}}\n", kind, fields.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+std::string SealEntry(std::string_view entry) { return SealJson(entry, kEntryOpening); }
+
+bool IsDamagedEntry(std::string_view entry) { return IsDamagedJson(entry, kEntryOpening); }
+
+std::optional<std::string> GetEntry(Store& store, const std::string& table_url, int64_t version) {
+  const std::string url = LogFileUrl(table_url, version);
+  auto entry = store.Get(url);
+  if (entry && IsDamagedEntry(*entry))
+    throw DamagedError(table_url, std::format("{} does not match its checksum", url));
+  return entry;
 }
 
 Json ParseJson(std::string_view text) {

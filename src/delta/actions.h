@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "store/store.h"
 
 namespace nearjoin::delta {
 
@@ -50,6 +51,12 @@ struct State {
 void ParseActions(std::string_view text, const ActionSink& sink);
 // One line of a log entry.
 std::string FormatAction(const std::string& kind, const Json& fields);
+
+// An entry that begins with its commitInfo, with its checksum in that.
+std::string SealEntry(std::string_view entry);
+bool IsDamagedEntry(std::string_view entry);
+// Empty if the log lacks it. Throws kInput if it does not match its checksum.
+std::optional<std::string> GetEntry(Store& store, const std::string& table_url, int64_t version);
 
 // Parses JSON of bounded depth, as copying or printing a deeper value could overflow the stack.
 Json ParseJson(std::string_view text);

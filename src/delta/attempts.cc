@@ -61,7 +61,7 @@ void ForestallAttempt(Store& store, const std::string& url, const std::string& j
   if (attempt.version == 0)
     entry += FormatAction("protocol", PlainProtocol()) +
              FormatAction("metaData", FirstMetadata(url, job_id, now_ms));
-  store.PutIfAbsent(LogFileUrl(url, attempt.version), entry);
+  store.PutIfAbsent(LogFileUrl(url, attempt.version), SealEntry(entry));
 }
 
 }  // namespace nearjoin::delta

@@ -12,6 +12,7 @@
 #include "delta/layout.h"
 #include "store/arrow_file.h"
 #include "store/parquet/footer.h"
+#include "store/parquet/seals.h"
 
 namespace nearjoin::delta {
 namespace {
@@ -169,6 +170,7 @@ void ReadParquetActions(const std::shared_ptr<ArrowFile>& file, Detail detail, c
   const auto reader = Unwrap(
       parquet::arrow::FileReader::Make(arrow::default_memory_pool(), std::move(parquet_reader), properties));
   for (int group = 0; group < reader->num_row_groups(); ++group) {
+    CheckReadsOf(*file, *reader->parquet_reader()->metadata()->RowGroup(group));
     const auto table = Unwrap(reader->ReadRowGroup(group, leaves));
     Check(table->ValidateFull());
     for (int column = 0; column < table->num_columns(); ++column) {
@@ -229,14 +231,12 @@ void WriteCheckpoint(Store& store, const std::string& table_url, const State& st
       ActionRows(schema, "remove", Values(state.tombstones)),
   }));
   const auto output = Unwrap(arrow::io::BufferOutputStream::Create());
-  Check(parquet::arrow::WriteTable(
-      *table, arrow::default_memory_pool(), output, parquet::DEFAULT_MAX_ROW_GROUP_LENGTH,
-      parquet::WriterProperties::Builder().compression(arrow::Compression::SNAPPY)->build()));
-  const auto bytes = Unwrap(output->Finish());
+  Check(parquet::arrow::WriteTable(*table, arrow::default_memory_pool(), output,
+                                   parquet::DEFAULT_MAX_ROW_GROUP_LENGTH,
+                                   SealableProperties().compression(arrow::Compression::SNAPPY)->build()));
+  const std::string bytes = SealParquet(Unwrap(output->Finish())->ToString());
 
-  if (!store.PutIfAbsent(LogFileUrl(table_url, state.version, "checkpoint.parquet"),
-                         std::string_view(*bytes)))
-    return;
+  if (!store.PutIfAbsent(LogFileUrl(table_url, state.version, "checkpoint.parquet"), bytes)) return;
   store.Put(std::format("{}/{}/_last_checkpoint", table_url, kLogFolder),
             Json{{"version", state.version}, {"size", table->num_rows()}}.dump());
 }

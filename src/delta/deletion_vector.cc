@@ -5,10 +5,10 @@
 #include <arrow/util/string.h>
 #include <arrow/util/ubsan.h>
 #include <roaring/roaring64.h>
-#include <zlib.h>
 
 #include <ranges>
 
+#include "base/checksum.h"
 #include "base/hash.h"
 #include "delta/actions.h"
 #include "delta/log.h"
@@ -34,10 +34,6 @@ uint32_t WordAt(std::string_view bytes, size_t offset) {
 template <typename T>
 std::string BytesOf(T value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
-}
-
-uint32_t ChecksumOf(std::string_view bytes) {
-  return crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
 }
 
 std::string EncodeZ85(uint32_t word) {
@@ -89,7 +85,7 @@ std::string ReadStored(Store& store, const std::string& url, uint64_t offset, ui
   store.Read(*object, offset, framed);
   std::string bytes = framed.substr(kWord, size);
   if (arrow::bit_util::FromBigEndian(WordAt(framed, 0)) != size ||
-      arrow::bit_util::FromBigEndian(WordAt(framed, kWord + size)) != ChecksumOf(bytes)) {
+      arrow::bit_util::FromBigEndian(WordAt(framed, kWord + size)) != Crc32(bytes)) {
     throw damaged();
   }
   return bytes;
@@ -143,8 +139,8 @@ DeletionVector EncodeDeletionVector(std::span<const uint64_t> rows, const std::s
                            {"sizeInBytes", bytes.size()},
                            {"cardinality", rows.size()}};
   const auto big_endian = [](uint32_t word) { return BytesOf(arrow::bit_util::ToBigEndian(word)); };
-  return {FileName(uuid_digits),
-          kFileVersion + big_endian(bytes.size()) + bytes + big_endian(ChecksumOf(bytes)), descriptor.dump()};
+  return {FileName(uuid_digits), kFileVersion + big_endian(bytes.size()) + bytes + big_endian(Crc32(bytes)),
+          descriptor.dump()};
 }
 
 std::string DeletionVectorFileName(const std::string& descriptor) {

@@ -14,8 +14,15 @@ using EncodedPaths = std::set<std::string>;
 
 std::string ListsUrl(const std::string& url) { return std::format("{}/{}", url, kDoomedFolder); }
 
+std::string NameOfList(const std::string& json) { return std::format("/{:016x}", Hash(json)); }
+
 EncodedPaths ReadList(Store& store, const ObjectInfo& list) {
-  return ParseJson(store.Get(list.url).value_or("[]")).get<EncodedPaths>();
+  const auto json = store.Get(list.url);
+  if (json && !list.url.ends_with(NameOfList(*json))) {
+    throw Error(ErrorKind::kInput, std::format("{} is damaged: it does not match its checksum", list.url),
+                "delete it while no `clean` runs");
+  }
+  return ParseJson(json.value_or("[]")).get<EncodedPaths>();
 }
 
 std::string EncodedPath(const std::string& url, const ObjectInfo& file) {
@@ -44,7 +51,7 @@ std::optional<int64_t> AnnounceDoomed(Store& store, const std::string& url,
   EncodedPaths paths;
   for (const ObjectInfo& file : files) paths.insert(EncodedPath(url, file));
   const std::string list = Json(paths).dump();
-  const std::string list_url = std::format("{}/{:016x}", ListsUrl(url), Hash(list));
+  const std::string list_url = ListsUrl(url) + NameOfList(list);
   store.Put(list_url, list);
   const auto written = store.Stat(list_url);
   return written ? std::optional(written->modified_ms) : std::nullopt;

@@ -35,9 +35,10 @@ Needs ReadNeeds(Store& store, const State& latest, int64_t oldest) {
   const std::map<int64_t, ObjectInfo> entries = ListEntries(store, latest.url);
   for (const auto& [version, entry] : std::ranges::subrange(entries.upper_bound(oldest), entries.end())) {
     State named{.detail = Detail::kFiles, .url = latest.url};
-    ParseActions(store.Get(entry.url).value_or(""), [&](const std::string& kind, Json fields) {
-      named.Apply(kind == "remove" ? "add" : kind, std::move(fields));
-    });
+    ParseActions(GetEntry(store, latest.url, version).value_or(""),
+                 [&](const std::string& kind, Json fields) {
+                   named.Apply(kind == "remove" ? "add" : kind, std::move(fields));
+                 });
     Add(named, needs);
   }
   try {

@@ -20,12 +20,11 @@ struct Entry {
 Entry ReadEntry(Store& store, const std::string& url, int64_t version, const std::string& partition_value) {
   Entry entry;
   const auto is_other = [&](const Json& value) { return value != partition_value; };
-  ParseActions(
-      store.Get(LogFileUrl(url, version)).value_or(""), [&](const std::string& kind, const Json& fields) {
-        if (kind == "commitInfo") entry.is_restore = fields.value("operation", Json()) == "RESTORE";
-        if (kind == "add" && std::ranges::none_of(fields.value("partitionValues", Json::object()), is_other))
-          entry.added.push_back(DecodePath(fields.at("path").get<std::string>()));
-      });
+  ParseActions(GetEntry(store, url, version).value_or(""), [&](const std::string& kind, const Json& fields) {
+    if (kind == "commitInfo") entry.is_restore = fields.value("operation", Json()) == "RESTORE";
+    if (kind == "add" && std::ranges::none_of(fields.value("partitionValues", Json::object()), is_other))
+      entry.added.push_back(DecodePath(fields.at("path").get<std::string>()));
+  });
   return entry;
 }
 
@@ -65,7 +64,7 @@ std::optional<Origin> FindOrigin(Store& store, const std::string& url, const std
     const JobTag* job = JobOfRows(store, state, tags);
     if (job == nullptr) return Origin{tags.front().submitted_us};
     Origin origin{job->submitted_us};
-    const std::string entry = store.Get(LogFileUrl(url, job->version)).value_or("");
+    const std::string entry = GetEntry(store, url, job->version).value_or("");
     // A job's entry begins with its commit information.
     ParseActions(entry.substr(0, entry.find('\n')), [&](const std::string& /*kind*/, const Json& fields) {
       for (const auto& field : fields.items()) origin.notes[field.key()] = field.value().dump();

@@ -419,7 +419,8 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
       SecureLastEntry(store, url, state);
       taken = state.version + 1;
       if (publication.before_entry) publication.before_entry(taken);
-      if (store.PutIfAbsent(LogFileUrl(url, taken), entry) && !MayBeBehindCheckpoint(store, url, taken)) {
+      if (store.PutIfAbsent(LogFileUrl(url, taken), SealEntry(entry)) &&
+          !MayBeBehindCheckpoint(store, url, taken)) {
         CheckpointIfDue(store, url, state, entry, publication.now_ms, changes_a_type);
         return taken;
       }

@@ -102,9 +102,9 @@ void LoadCheckpoint(Store& store, const std::string& log, const std::vector<std:
 // The entries from `first` on, as many as the pool can fetch at once, but none past `last`.
 std::deque<std::optional<std::string>> FetchEntries(Store& store, const std::string& url, int64_t first,
                                                     int64_t last, Pool* pool) {
-  if (pool == nullptr) return {store.Get(LogFileUrl(url, first))};
+  if (pool == nullptr) return {GetEntry(store, url, first)};
   std::deque<std::optional<std::string>> entries(std::min<size_t>(pool->width(), last - first + 1));
-  pool->ParallelFor(entries.size(), [&](size_t i) { entries[i] = store.Get(LogFileUrl(url, first + i)); });
+  pool->ParallelFor(entries.size(), [&](size_t i) { entries[i] = GetEntry(store, url, first + i); });
   return entries;
 }
 
@@ -113,7 +113,7 @@ std::deque<std::optional<std::string>> FetchEntries(Store& store, const std::str
 std::optional<int64_t> FirstStray(Store& store, const State& state, const LogFiles& listing) {
   const std::ranges::subrange later(listing.entries.upper_bound(state.version), listing.entries.end());
   const auto is_stray = [&](int64_t version) {
-    return IsStray(state, store.Get(LogFileUrl(state.url, version)).value_or(""));
+    return IsStray(state, GetEntry(store, state.url, version).value_or(""));
   };
   return !later.empty() && std::ranges::all_of(later, is_stray) ? std::optional(later.front()) : std::nullopt;
 }
@@ -203,7 +203,7 @@ std::map<int64_t, ObjectInfo> ListEntries(Store& store, const std::string& url) 
 std::optional<std::string> GetListedEntry(Store& store, const std::string& url, int64_t version) {
   constexpr int kMostReads = 500;
   for (int read = 0; read < kMostReads; ++read) {
-    if (auto entry = store.Get(LogFileUrl(url, version))) return entry;
+    if (auto entry = GetEntry(store, url, version)) return entry;
     if (read == 0 &&
         !LogFiles(store.ListNames(std::format("{}/{}", url, kLogFolder))).entries.contains(version))
       break;

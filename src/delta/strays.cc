@@ -44,7 +44,7 @@ bool IsAnother(const Json& table, const State& state) {
 bool WasReplaced(Store& store, const State& state) {
   bool is_found = false;
   for (int64_t version = state.version; version > 0 && !is_found; --version) {
-    const std::string entry = store.Get(LogFileUrl(state.url, version)).value_or("");
+    const std::string entry = GetEntry(store, state.url, version).value_or("");
     if (entry.find(kTableNote) != std::string::npos) continue;
     ParseActions(entry, [&](const std::string& kind, const Json& fields) {
       is_found |= kind == "metaData" && fields.value("id", "") == state.metadata.value("id", "");
@@ -59,7 +59,7 @@ Json FirstTable(Store& store, const State& state) {
   State first{.detail = Detail::kMetadata};
   while (first.version < state.version) {
     const auto entry = store.Get(LogFileUrl(state.url, ++first.version));
-    if (!entry) break;
+    if (!entry || IsDamagedEntry(*entry)) break;
     try {
       const auto table = Parsing(state.url, [&]() -> std::optional<Json> {
         // A job's entry ends with its files.
@@ -230,7 +230,9 @@ int64_t StepPastStray(Store& store, State state, int64_t now_ms) {
   for (int64_t version = state.version + 1; version < stray; ++version) {
     const std::string url = LogFileUrl(state.url, version);
     // So may another stray, which no entry must follow before its own checkpoint.
-    if (!store.PutIfAbsent(url, filler) && IsStray(state, store.Get(url).value_or(""))) return version - 1;
+    if (!store.PutIfAbsent(url, SealEntry(filler)) &&
+        IsStray(state, GetEntry(store, state.url, version).value_or("")))
+      return version - 1;
   }
   return stray - 1;
 }

@@ -10,6 +10,7 @@
 
 #include "base/arrow_status.h"
 #include "index/index_format.h"
+#include "store/parquet/seals.h"
 
 namespace nearjoin {
 namespace {
@@ -19,28 +20,29 @@ std::shared_ptr<arrow::Schema> MovesSchema() {
                         arrow::field("moved_to", arrow::int64())});
 }
 
-arrow::Result<Batch> Decode(std::string bytes) {
+arrow::Result<Batch> Decode(std::string bytes) try {
+  const auto footer = CheckParquet(bytes);
   parquet::ReaderProperties properties;
   properties.set_page_checksum_verification(true);
   parquet::arrow::FileReaderBuilder builder;
-  ARROW_RETURN_NOT_OK(builder.Open(
-      std::make_shared<arrow::io::BufferReader>(arrow::Buffer::FromString(std::move(bytes))), properties));
+  ARROW_RETURN_NOT_OK(
+      builder.Open(std::make_shared<arrow::io::BufferReader>(arrow::Buffer::FromString(std::move(bytes))),
+                   properties, footer));
   ARROW_ASSIGN_OR_RAISE(const auto reader, builder.Build());
   ARROW_ASSIGN_OR_RAISE(const auto batches, reader->GetRecordBatchReader());
   ARROW_ASSIGN_OR_RAISE(const auto table, batches->ToTable());
   if (!table->schema()->Equals(*MovesSchema())) return arrow::Status::Invalid("other columns");
   return table->CombineChunksToBatch();
+} catch (const std::exception& damage) {
+  return arrow::Status::Invalid(damage.what());
 }
 
 }  // namespace
 
 std::string EncodeMoves(Moves moves) {
   // A rewrite tends to keep the order of rows, so both columns rise in small steps.
-  const auto properties = parquet::WriterProperties::Builder()
-                              .disable_dictionary()
-                              ->encoding(parquet::Encoding::DELTA_BINARY_PACKED)
-                              ->enable_page_checksum()
-                              ->build();
+  const auto properties =
+      SealableProperties().disable_dictionary()->encoding(parquet::Encoding::DELTA_BINARY_PACKED)->build();
   const auto column = [](std::vector<uint64_t>& numbers) {
     return Unwrap(ToArray(std::move(numbers))->View(arrow::int64()));
   };
@@ -48,7 +50,7 @@ std::string EncodeMoves(Moves moves) {
   const auto out = Unwrap(arrow::io::BufferOutputStream::Create());
   Check(parquet::arrow::WriteTable(*table, arrow::default_memory_pool(), out,
                                    parquet::DEFAULT_MAX_ROW_GROUP_LENGTH, properties));
-  return Unwrap(out->Finish())->ToString();
+  return SealParquet(Unwrap(out->Finish())->ToString());
 }
 
 Moves ReadMoves(Store& store, const std::string& url) {

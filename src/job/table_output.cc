@@ -124,7 +124,7 @@ class TableOutput : public Output {
     if (*version == 0 && store_.ListNames(url_).size() == 1) return std::nullopt;
     JobStatus status = StatusOf(plan_);
     delta::Parsing(url_, [&] {
-      const std::string entry = store_.Get(delta::LogFileUrl(url_, *version)).value_or("");
+      const std::string entry = delta::GetEntry(store_, url_, *version).value_or("");
       delta::ParseActions(entry.substr(0, entry.find('\n')),
                           [&](const std::string&, const delta::Json& info) {
                             Report report;

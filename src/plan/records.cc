@@ -4,6 +4,7 @@
 
 #include <format>
 
+#include "base/checksum.h"
 #include "base/error.h"
 #include "plan/build.h"
 #include "plan/plan.pb.h"
@@ -26,12 +27,17 @@ std::string ToJson(const google::protobuf::Message& message) {
   std::string json;
   const auto status = google::protobuf::util::MessageToJsonString(message, &json, options);
   Require(status.ok(), "a message that JSON can hold");
-  return json;
+  const bool is_record = message.GetDescriptor()->FindFieldByName("format_version") != nullptr;
+  return is_record && json != "{}" ? SealJson(json) : json;
 }
 
 bool ReadRecord(Store& store, const std::string& url, google::protobuf::Message& record) {
   const auto json = store.Get(url);
   if (!json) return false;
+  if (IsDamagedJson(*json)) {
+    throw Error(ErrorKind::kInput,
+                std::format("the record {} is damaged: it does not match its checksum", url));
+  }
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = true;
   const auto version_in = [&](google::protobuf::Message& message) -> uint32_t {

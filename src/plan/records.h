@@ -18,7 +18,7 @@ inline constexpr uint32_t kIndexVersion = 4;   // Of an index's manifest, and so
 // The format in which this build writes that kind of record.
 uint32_t FormatVersionOf(const google::protobuf::Message& record);
 
-// One line, with the schema's field names and plain numbers.
+// One line, with the schema's field names and plain numbers. A record begins with its checksum.
 std::string ToJson(const google::protobuf::Message& message);
 // False if there is no such object. Throws kInput if it is damaged, or of a later format.
 // A record of an earlier format keeps its `format_version`, and the fields that still exist.

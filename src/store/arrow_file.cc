@@ -33,6 +33,11 @@ arrow::Result<int64_t> ArrowFile::ReadAt(int64_t position, int64_t bytes, void* 
     store_failure_ = std::current_exception();
     return arrow::Status::IOError("the store failed to read ", object_.url);
   }
+  try {
+    if (check_) check_(position, {static_cast<char*>(out), static_cast<size_t>(bytes)});
+  } catch (const std::runtime_error& damage) {
+    return arrow::Status::IOError(damage.what());
+  }
   return bytes;
 }
 

@@ -5,6 +5,7 @@
 #include <arrow/result.h>
 
 #include <exception>
+#include <functional>
 #include <mutex>
 #include <utility>
 
@@ -38,6 +39,9 @@ class ArrowFile final : public arrow::io::RandomAccessFile {
     return store_failure_ != nullptr;
   }
 
+  // `check` sees the offset and the bytes of each later read, and throws if they are damaged.
+  void CheckReadsWith(std::function<void(uint64_t, std::string_view)> check) { check_ = std::move(check); }
+
   using RandomAccessFile::ReadAt;
   arrow::Result<int64_t> ReadAt(int64_t position, int64_t bytes, void* out) override;
   arrow::Result<std::shared_ptr<arrow::Buffer>> ReadAt(int64_t position, int64_t bytes) override;
@@ -57,6 +61,7 @@ class ArrowFile final : public arrow::io::RandomAccessFile {
   Store& store_;
   ObjectInfo object_;
   int64_t position_ = 0;
+  std::function<void(uint64_t, std::string_view)> check_;
   std::mutex mutex_;
   std::exception_ptr store_failure_;
 };

@@ -13,18 +13,19 @@
 #include <parquet/file_reader.h>
 #include <parquet/file_writer.h>
 #include <parquet/statistics.h>
+#include <zlib.h>
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <format>
 
 #include "base/arithmetic.h"
 #include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
+#include "base/checksum.h"
 #include "base/huge_pages.h"
 #include "store/parquet/batches.h"
 #include "store/parquet/footer.h"
+#include "store/parquet/seals.h"
 #include "table/file/file_errors.h"
 #include "table/file/types.h"
 #include "table/parquet/column_chunk.h"
@@ -35,7 +36,6 @@
 namespace nearjoin {
 namespace {
 
-constexpr std::string_view kMagic = "PAR1";
 constexpr uint64_t kRowGroupBytes = 8 * kMiB;
 constexpr uint64_t kDictionaryBytes = kMiB / 8;
 constexpr size_t kOpenParts = 64;
@@ -69,11 +69,10 @@ class StringOutput : public arrow::io::OutputStream {
   uint64_t handed_on = 0;
 };
 
-// A page index would hold offsets, and then chunks could not be moved between files as they are.
 std::shared_ptr<parquet::WriterProperties> Properties(const arrow::Schema& schema,
                                                       const std::string& recurring = "") {
-  parquet::WriterProperties::Builder properties;
-  properties.disable_dictionary()->disable_write_page_index();
+  parquet::WriterProperties::Builder properties = SealableProperties();
+  properties.disable_dictionary();
   if (!recurring.empty())
     properties.enable_dictionary(recurring)->dictionary_pagesize_limit(kDictionaryBytes);
   // Snappy shrinks repeated ids and ranks for less than writing them would cost. Floats do not shrink.
@@ -210,6 +209,7 @@ class NewFooter {
     }
     parquet::ColumnChunkMetaDataBuilder& moved = NextChunk();
     if (const auto statistics = chunk.statistics()) moved.SetStatistics(statistics->Encode());
+    if (const auto& marks = chunk.key_value_metadata()) moved.SetKeyValueMetadata(marks);
     const bool has_dictionary = chunk.has_dictionary_page();
     moved.Finish(chunk.num_values(), has_dictionary ? chunk.dictionary_page_offset() + shift : 0, -1,
                  chunk.data_page_offset() + shift, chunk.total_compressed_size(),
@@ -243,7 +243,8 @@ class NewFooter {
 struct PartFile {
   table::FileBytes bytes;
   std::shared_ptr<parquet::FileMetaData> footer;
-  uint64_t data_end;
+  uint64_t data_end = kParquetMagic.size();
+  ChunkChecker checker;
 };
 
 PartFile OpenPart(Store& store, const std::string& url) {
@@ -252,7 +253,14 @@ PartFile OpenPart(Store& store, const std::string& url) {
   return table::NamingFile(url, [&] {
     table::FileBytes bytes(store, *object);
     bytes.KeepEnd(table::kUsualFooterBytes);
-    return PartFile{bytes, table::ReadFooter(bytes), bytes.size() - table::FooterBytes(bytes)};
+    PartFile part{.bytes = bytes, .footer = table::ReadFooter(bytes)};
+    part.checker.Add(*part.footer);
+    if (const int groups = part.footer->num_row_groups(); groups > 0) {
+      const auto group = part.footer->RowGroup(groups - 1);
+      const auto last = group->ColumnChunk(group->num_columns() - 1);
+      part.data_end = ChunkStart(*last) + last->total_compressed_size();
+    }
+    return part;
   });
 }
 
@@ -263,7 +271,7 @@ std::pair<FooterFrame, std::string> Split(const std::string& finished) {
   const auto bytes = std::make_shared<arrow::Buffer>(finished);
   std::string groups;
   FooterFrame frame(
-      finished.size() - sizeof(uint32_t) - kMagic.size(),
+      finished.size() - kTrailerBytes,
       [&](int64_t offset, int64_t count) { return arrow::SliceBuffer(bytes, offset, count); },
       [&](const FooterFrame::Group& group) {
         groups.append(finished, group.offset, group.end - group.offset);
@@ -280,29 +288,35 @@ std::string DescribeGroups(const OpenParts& parts, NewFooter& footer, uint64_t& 
       for (int leaf = 0; leaf < group->num_columns(); ++leaf)
         footer.AddMoved(*group->ColumnChunk(leaf), shift);
     }
-    shift += part->data_end - kMagic.size();
+    shift += part->data_end - kParquetMagic.size();
   }
   return Split(footer.Finish()).second;
 }
 
 struct Piece {
-  const table::FileBytes* file;
+  PartFile* part;
   uint64_t offset;
   uint64_t count;
 };
 
-// One thread writes the pieces last read, while others read the next.
+// One thread checks and writes the pieces last read, while others read the next.
 void CopyPieces(std::span<const Piece> pieces, Upload& upload, Pool& pool) {
-  for (arrow::BufferVector ready; !pieces.empty() || !ready.empty(); pieces = pieces.subspan(ready.size())) {
-    arrow::BufferVector next(std::min(pieces.size(), kPiecesAtOnce));
+  for (arrow::BufferVector ready; !pieces.empty();) {
+    arrow::BufferVector next(std::min(pieces.size() - ready.size(), kPiecesAtOnce));
     pool.ParallelFor(1 + next.size(), [&](size_t task) {
       if (task == 0) {
-        for (const auto& bytes : ready) upload.Append(std::string_view(*bytes));
+        for (size_t i = 0; i < ready.size(); ++i) {
+          PartFile& part = *pieces[i].part;
+          const std::string_view bytes(*ready[i]);
+          table::NamingFile(part.bytes.url(), [&] { part.checker.Check(pieces[i].offset, bytes); });
+          upload.Append(bytes);
+        }
       } else {
-        const Piece& piece = pieces[task - 1];
-        next[task - 1] = piece.file->Read(piece.offset, piece.count);
+        const Piece& piece = pieces[ready.size() + task - 1];
+        next[task - 1] = piece.part->bytes.Read(piece.offset, piece.count);
       }
     });
+    pieces = pieces.subspan(ready.size());
     ready = std::move(next);
   }
 }
@@ -388,7 +402,7 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
   Pool this_thread;
   if (pool == nullptr) pool = &this_thread;
   if (fields.size() == schema->fields().size() && std::min(groups.size(), pool->width()) <= 1)
-    return EncodeWithArrow(columns, *schema, groups, expected_bytes, recurring);
+    return SealParquet(EncodeWithArrow(columns, *schema, groups, expected_bytes, recurring));
 
   // Arrow encodes a group's other columns as a file of their own, whose chunks are then set among the
   // vectors.
@@ -399,7 +413,7 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
   });
   NewFooter footer(*schema);
   const auto out = std::make_shared<StringOutput>(expected_bytes);
-  out->bytes = kMagic;
+  out->bytes = kParquetMagic;
   for (size_t group = 0; group < groups.size(); ++group) {
     const auto [first, rows] = groups[group];
     const std::string others = std::move(files[group]);
@@ -408,16 +422,16 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
     for (int leaf = 0, other_leaf = 0; leaf < footer.schema().num_columns(); ++leaf) {
       const int field = footer.schema().group_node()->FieldIndex(*footer.schema().GetColumnRoot(leaf));
       if (is_dense(field)) {
-        table::WriteDenseVectors(*batch.column(field)->Slice(first, rows), out, footer.NextChunk());
+        table::WriteDenseVectors(*batch.column(field)->Slice(first, rows), out->bytes, footer.NextChunk());
         continue;
       }
       const auto chunk = others_footer->RowGroup(0)->ColumnChunk(other_leaf++);
-      footer.AddMoved(*chunk, out->bytes.size() - table::ChunkStart(*chunk));
-      out->bytes.append(others, table::ChunkStart(*chunk), chunk->total_compressed_size());
+      footer.AddMoved(*chunk, out->bytes.size() - ChunkStart(*chunk));
+      out->bytes.append(others, ChunkStart(*chunk), chunk->total_compressed_size());
     }
   }
   out->bytes += footer.Finish();
-  return std::move(out->bytes);
+  return SealParquet(std::move(out->bytes));
 }
 
 void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
@@ -435,44 +449,48 @@ void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
   std::string described;
   size_t described_parts = 0;
   uint64_t described_bytes = 0;
+  uint64_t data_bytes = 0;
+  uint64_t groups_length = 0;
+  uint32_t groups_crc = 0;
   uint64_t groups = 0;
   uint64_t rows = 0;
-  upload.Append(kMagic);
+  upload.Append(kParquetMagic);
   for (size_t first = 0; first < parts.size(); first += at_once) {
-    const OpenParts open = open_from(first);
+    OpenParts open = open_from(first);
+    const std::string theirs = DescribeGroups(open, footer, data_bytes);
+    groups_length += theirs.size();
+    groups_crc = Crc32(theirs, groups_crc);
     if (described.size() < kHeldFooterBytes) {
-      described += DescribeGroups(open, footer, described_bytes);
+      described += theirs;
       described_parts += open.size();
+      described_bytes = data_bytes;
     }
     std::vector<Piece> pieces;
-    for (const auto& part : open) {
+    for (auto& part : open) {
       footer.AdoptTypesOf(*part->footer);
       groups += part->footer->num_row_groups();
       rows += part->footer->num_rows();
       const uint64_t step = std::min(part->bytes.best_read_bytes(), kMostPieceBytes);
-      for (uint64_t at = kMagic.size(); at < part->data_end; at += step) {
-        pieces.emplace_back(&part->bytes, at, std::min(step, part->data_end - at));
+      for (uint64_t at = kParquetMagic.size(); at < part->data_end; at += step) {
+        pieces.emplace_back(&*part, at, std::min(step, part->data_end - at));
       }
     }
     CopyPieces(pieces, upload, pool);
   }
 
   const FooterFrame frame = Split(footer.Finish(notes)).first;
-  uint64_t length = 0;
-  const auto append = [&](std::string_view bytes) {
-    upload.Append(bytes);
-    length += bytes.size();
-    if (length <= INT32_MAX) return;
+  const std::string head = frame.Head(groups, rows);
+  const uint64_t length = head.size() + groups_length + frame.tail().size();
+  if (length > INT32_MAX) {
     throw Error(ErrorKind::kUsage, "the result has too many row groups and columns for one Parquet file",
                 "write a Delta table, or raise --memory");
-  };
-  append(frame.Head(groups, rows));
-  append(described);
+  }
+  const uint32_t crc = crc32_combine(Crc32(head), groups_crc, static_cast<z_off_t>(groups_length));
+  upload.Append(FooterSeal(length, Crc32(frame.tail(), crc)) + head);
+  upload.Append(described);
   for (size_t first = described_parts; first < parts.size(); first += at_once)
-    append(DescribeGroups(open_from(first), footer, described_bytes));
-  append(frame.tail());
-  const auto stored_length = std::bit_cast<std::array<char, 4>>(static_cast<uint32_t>(length));
-  upload.Append(std::string(stored_length.data(), stored_length.size()).append(kMagic));
+    upload.Append(DescribeGroups(open_from(first), footer, described_bytes));
+  upload.Append(frame.tail() + Trailer(length));
 }
 
 Converted ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Schema& columns, Upload& upload) {
@@ -480,6 +498,7 @@ Converted ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Sche
   RequireTodaysCalendar(*source, file.url);
   const auto out = std::make_shared<StringOutput>(kRowGroupBytes);
   std::unique_ptr<parquet::arrow::FileWriter> writer;
+  ParquetSealer sealer;
   uint64_t rows = 0;
   uint64_t group_bytes = 0;
   ReadBatches(source, columns, [&](const arrow::RecordBatch& batch) {
@@ -490,6 +509,7 @@ Converted ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Sche
     }
     if (group_bytes >= kRowGroupBytes) {
       Check(writer->NewBufferedRowGroup());
+      sealer.Pass(out->bytes);
       out->HandOn(upload);
       group_bytes = 0;
     }
@@ -502,6 +522,7 @@ Converted ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Sche
   });
   if (!writer) throw Error(ErrorKind::kInput, std::format("{} has none of the table's columns", file.url));
   Check(writer->Close());
+  sealer.Finish(out->bytes);
   out->HandOn(upload);
   return {out->handed_on, rows};
 }

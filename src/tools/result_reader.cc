@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "store/arrow_file.h"
 #include "store/parquet/footer.h"
+#include "store/parquet/seals.h"
 #include "table/table_file.h"
 
 namespace nearjoin::tools {
@@ -26,12 +27,14 @@ Error NotPartitioned(const std::string& url, const OutputPartition& partition) {
   return {ErrorKind::kUsage, std::format("{} is not partitioned by {}", url, partition.key())};
 }
 
-// Calls `read` with a reader of the file. Its `footer` is read unless it is given.
+// Calls `read` with a reader of the file. Its `footer` is read unless it is given. If so, `read` may
+// read that `group`.
 template <typename Read>
 auto WithReader(Store& store, const ObjectInfo& object, const std::shared_ptr<parquet::FileMetaData>& footer,
-                const Read& read) {
+                const Read& read, int group = 0) {
   const auto file = std::make_shared<ArrowFile>(store, object);
   return file->Guard([&] {
+    if (footer) CheckReadsOf(*file, *footer->RowGroup(group));
     parquet::ArrowReaderProperties properties(/*use_threads=*/false);
     properties.set_pre_buffer(false);
     return read(*Unwrap(parquet::arrow::FileReader::Make(
@@ -130,7 +133,8 @@ void ResultReader::ForEachBatch(const std::vector<std::string>& columns, Pool& p
         WithReader(store_, object, nullptr, [](auto& reader) { return reader.parquet_reader()->metadata(); });
     pool.ParallelFor(footer->num_row_groups(), [&](int group) {
       if (!shares_files && !share_.Has(file + group)) return;
-      WithReader(store_, object, footer, [&](auto& reader) { visit(*ReadColumns(reader, group, wanted)); });
+      WithReader(
+          store_, object, footer, [&](auto& reader) { visit(*ReadColumns(reader, group, wanted)); }, group);
     });
   });
 }

@@ -12,6 +12,7 @@
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "store/parquet/footer.h"
+#include "store/parquet/seals.h"
 
 namespace nearjoin {
 namespace {
@@ -54,6 +55,7 @@ void ReadBatches(const std::shared_ptr<ArrowFile>& file, const arrow::Schema& wa
           *Unwrap(arrow::RecordBatch::MakeEmpty(Unwrap(reader->GetRecordBatchReader({}, leaves))->schema())));
     for (int index = 0; index < footer->num_row_groups(); ++index) {
       const auto group = footer->RowGroup(index);
+      CheckReadsOf(*file, *group);
       reader->set_batch_size(1);
       const auto batches = Unwrap(reader->GetRecordBatchReader({index}, leaves));
       int64_t rows = 0;

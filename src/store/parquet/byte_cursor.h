@@ -3,9 +3,14 @@
 #include <algorithm>
 #include <cstdint>
 #include <span>
+#include <string_view>
 #include <utility>
 
 namespace nearjoin {
+
+inline std::span<const uint8_t> AsBytes(std::string_view text) {
+  return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};
+}
 
 // Reads through untrusted bytes. Past their end it gives zeros, and says so in overran().
 class ByteCursor {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/arrow_status.h"
+#include "base/checksum.h"
 #include "store/parquet/thrift.h"
 #include "store/parquet/varint.h"
 
@@ -19,51 +20,13 @@ namespace nearjoin {
 namespace {
 
 constexpr size_t kMostGroups = 500;
-constexpr int kMostThriftDepth = 64;
+constexpr std::string_view kSealMagic = "NJSEAL01";
 constexpr uint64_t kPieceBytes = 4 << 20;
 constexpr const char* kDamaged = "its footer is damaged";
-// In parquet.thrift: FileMetaData's schema, num_rows (also RowGroup's) and row_groups, and
-// SchemaElement.num_children.
+// In parquet.thrift: FileMetaData's schema and num_rows (also RowGroup's), and SchemaElement.num_children.
 constexpr uint64_t kSchemaField = 2;
 constexpr uint64_t kRowsField = 3;
-constexpr uint64_t kGroupsField = 4;
 constexpr uint64_t kChildrenField = 5;
-
-// The type and number of a list's items.
-std::pair<int, uint64_t> ListHeader(ByteCursor& in) {
-  const uint8_t tag = in.Byte();
-  return {tag & 0xF, tag >> 4 == 0xF ? in.Varint() : tag >> 4};
-}
-
-// Calls visit(field, type) for each of a struct's fields that has a value after its tag, until it is false.
-template <typename Visit>
-void ForEachField(ByteCursor& in, const Visit& visit) {
-  uint64_t field = 0;
-  for (uint8_t tag = in.Byte(); tag != kStop; tag = in.Byte()) {
-    field = NextField(in, tag, field);
-    const int type = tag & 0xF;
-    if (type != kTrue && type != kFalse && !visit(field, type)) return;
-  }
-}
-
-void Skip(ByteCursor& in, int type, int depth = 0) {
-  if (depth >= kMostThriftDepth || type == kStop || type == kMap || type > kStruct)
-    throw std::runtime_error(kDamaged);
-  if (type == kStruct) {
-    ForEachField(in, [&](uint64_t /*field*/, int inner) {
-      Skip(in, inner, depth + 1);
-      return true;
-    });
-  } else if (type == kList || type == kSet) {
-    for (auto [item, count] = ListHeader(in); count > 0 && !in.overran(); --count) Skip(in, item, depth + 1);
-  } else if (type == kBinary) {
-    in.Take(in.Varint());
-  } else if (type >= kI16 && type <= kI64) {
-    in.Varint();
-  } else {
-    in.Take(type == kDouble ? sizeof(double) : 1);
-  }
-}
 
 // The schema is its tree in pre-order.
 void CheckElements(ByteCursor& in) {
@@ -87,25 +50,47 @@ void CheckElements(ByteCursor& in) {
   }
 }
 
-// Its length, and the way to its bytes. Call both inside the file's Guard.
-std::pair<uint64_t, FooterFrame::Fetch> FindFooter(ArrowFile& file) {
-  constexpr int64_t kTrailerBytes = 8;
-  constexpr int64_t kUsualBytes = 64 << 10;  // One read then fetches the footer with its length.
-  const auto size = static_cast<int64_t>(file.object().size);
-  const int64_t tail_start = std::max<int64_t>(size - kUsualBytes, 0);
-  const auto tail = Unwrap(file.ReadAt(tail_start, kUsualBytes));
-  if (size < kTrailerBytes || !std::string_view(*tail).ends_with("PAR1"))
-    throw std::runtime_error("it does not end as a Parquet file does");
-  const int64_t length = arrow::util::SafeLoadAs<uint32_t>(tail->data() + tail->size() - kTrailerBytes);
-  const int64_t start = size - kTrailerBytes - length;
-  if (start < 0) throw std::runtime_error(kDamaged);
-  return {length, [&file, tail, tail_start, start](int64_t offset, int64_t count) {
-            return start + offset >= tail_start ? arrow::SliceBuffer(tail, start + offset - tail_start, count)
-                                                : Unwrap(file.ReadAt(start + offset, count));
-          }};
+// `before` ends where the footer begins. Another tool may have put a new footer after an old seal, and that
+// shows in the length.
+void CheckSeal(std::string_view before, uint64_t length, const std::function<uint32_t()>& crc) {
+  const std::string_view seal = before.substr(before.size() - std::min(before.size(), kFooterSealBytes));
+  if (seal.starts_with(std::string(kSealMagic) + Word(length)) && seal != FooterSeal(length, crc()))
+    throw std::runtime_error("its footer does not match its checksum");
+}
+
+// With a usual footer, its seal and its trailer. Call it inside the file's Guard.
+std::shared_ptr<arrow::Buffer> ReadEnd(ArrowFile& file, uint64_t count = 64 << 10) {
+  const uint64_t size = file.object().size;
+  return Unwrap(file.ReadAt(static_cast<int64_t>(size - std::min(size, count)), static_cast<int64_t>(count)));
 }
 
 }  // namespace
+
+uint64_t ChunkStart(const parquet::ColumnChunkMetaData& chunk) {
+  const int64_t dictionary = chunk.has_dictionary_page() ? chunk.dictionary_page_offset() : 0;
+  return dictionary > 0 ? std::min(dictionary, chunk.data_page_offset()) : chunk.data_page_offset();
+}
+
+std::string FooterSeal(uint32_t length, uint32_t crc) {
+  return std::string(kSealMagic) + Word(length) + Word(crc);
+}
+
+std::string Trailer(uint32_t length) { return Word(length).append(kParquetMagic); }
+
+uint64_t FooterLength(std::string_view end) {
+  if (end.size() < kTrailerBytes || !end.ends_with(kParquetMagic))
+    throw std::runtime_error("it does not end as a Parquet file does");
+  return arrow::util::SafeLoadAs<uint32_t>(AsBytes(end).last(kTrailerBytes).data());
+}
+
+std::string_view CheckedFooter(std::string_view end) {
+  const uint64_t length = FooterLength(end);
+  if (length + kTrailerBytes > end.size()) throw std::runtime_error(kDamaged);
+  const size_t start = end.size() - kTrailerBytes - length;
+  const std::string_view footer = end.substr(start, length);
+  CheckSeal(end.substr(0, start), length, [&] { return Crc32(footer); });
+  return footer;
+}
 
 std::shared_ptr<parquet::FileMetaData> ParseFooter(std::span<const uint8_t> footer) {
   ByteCursor in(footer);
@@ -120,8 +105,11 @@ std::shared_ptr<parquet::FileMetaData> ParseFooter(std::span<const uint8_t> foot
 
 std::shared_ptr<parquet::FileMetaData> ReadFooter(ArrowFile& file) {
   return file.Guard([&] {
-    const auto [bytes, fetch] = FindFooter(file);
-    return ParseFooter(fetch(0, bytes)->span_as<uint8_t>());
+    auto end = ReadEnd(file);
+    const uint64_t needed = kFooterSealBytes + FooterLength(std::string_view(*end)) + kTrailerBytes;
+    if (needed > file.object().size + kFooterSealBytes) throw std::runtime_error(kDamaged);
+    if (std::cmp_greater(needed, end->size())) end = ReadEnd(file, needed);
+    return ParseFooter(AsBytes(CheckedFooter(std::string_view(*end))));
   });
 }
 
@@ -133,8 +121,24 @@ void DropArrowSchema(const parquet::FileMetaData& metadata) {
 
 std::shared_ptr<parquet::FileMetaData> ReadNotesOfFooter(ArrowFile& file) {
   return file.Guard([&] {
-    const auto [bytes, fetch] = FindFooter(file);
-    return FooterFrame(bytes, fetch, [](const FooterFrame::Group& /*group*/) {}).Parse(0, "");
+    const auto end = ReadEnd(file);
+    const auto size = static_cast<int64_t>(file.object().size);
+    const uint64_t length = FooterLength(std::string_view(*end));
+    const int64_t start = size - static_cast<int64_t>(kTrailerBytes + length);
+    if (start < 0) throw std::runtime_error(kDamaged);
+    const auto fetch = [&](int64_t offset, int64_t count) {
+      const int64_t in_end = start + offset - (size - end->size());
+      return in_end >= 0 ? arrow::SliceBuffer(end, in_end, count)
+                         : Unwrap(file.ReadAt(start + offset, count));
+    };
+    const int64_t before = std::min<int64_t>(start, kFooterSealBytes);
+    CheckSeal(std::string_view(*fetch(-before, before)), length, [&] {
+      uint32_t crc = 0;
+      for (uint64_t at = 0; at < length; at += kPieceBytes)
+        crc = Crc32(std::string_view(*fetch(at, std::min(kPieceBytes, length - at))), crc);
+      return crc;
+    });
+    return FooterFrame(length, fetch, [](const FooterFrame::Group& /*group*/) {}).Parse(0, "");
   });
 }
 
@@ -198,7 +202,7 @@ FooterFrame::FooterFrame(uint64_t footer_bytes, const Fetch& fetch,
 std::string FooterFrame::Head(uint64_t groups, std::optional<uint64_t> rows) const {
   std::string head = head_;
   if (rows) head.replace(rows_in_head_.first, rows_in_head_.second, Varint(2 * *rows));
-  head += static_cast<char>(std::min<uint64_t>(groups, 0xF) << 4 | kStruct);
+  head += Tag(std::min<uint64_t>(groups, 0xF), kStruct);
   return groups < 0xF ? head : head + Varint(groups);
 }
 

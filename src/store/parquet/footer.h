@@ -2,7 +2,7 @@
 // its schema. So a footer is looked at first.
 #pragma once
 
-#include <parquet/type_fwd.h>
+#include <parquet/metadata.h>
 
 #include <cstdint>
 #include <functional>
@@ -16,6 +16,22 @@
 #include "store/arrow_file.h"
 
 namespace nearjoin {
+
+inline constexpr std::string_view kParquetMagic = "PAR1";
+inline constexpr uint64_t kFooterSealBytes = 16;
+inline constexpr uint64_t kTrailerBytes = 8;
+
+// What comes before a footer of that length in a sealed file (see seals.h), and after it in any file.
+std::string FooterSeal(uint32_t length, uint32_t crc);
+std::string Trailer(uint32_t length);
+
+// These take a file's last bytes, and throw std::exception if they are damaged. The second needs them from
+// kFooterSealBytes before the footer, or else all of the file.
+uint64_t FooterLength(std::string_view end);
+std::string_view CheckedFooter(std::string_view end);
+
+// Where a chunk's pages begin in its file.
+uint64_t ChunkStart(const parquet::ColumnChunkMetaData& chunk);
 
 // Throws std::exception if it is damaged, or its schema is nested too deeply.
 std::shared_ptr<parquet::FileMetaData> ParseFooter(std::span<const uint8_t> footer);

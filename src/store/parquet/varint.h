@@ -12,4 +12,7 @@ inline std::string Varint(uint64_t value) {
   return bytes + static_cast<char>(value);
 }
 
+// Four bytes, the lowest first.
+inline std::string Word(uint32_t value) { return {reinterpret_cast<const char*>(&value), sizeof value}; }
+
 }  // namespace nearjoin

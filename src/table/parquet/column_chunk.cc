@@ -1,12 +1,13 @@
 #include "table/parquet/column_chunk.h"
 
-#include <arrow/util/crc32.h>
 #include <parquet/page_index.h>
 
 #include <algorithm>
 #include <cmath>
 
+#include "base/checksum.h"
 #include "base/reading_room.h"
+#include "store/parquet/footer.h"
 #include "table/file/file_errors.h"
 
 namespace nearjoin::table {
@@ -22,11 +23,6 @@ constexpr int kTellingPages = 4;
 
 }  // namespace
 
-uint64_t ChunkStart(const parquet::ColumnChunkMetaData& chunk) {
-  const int64_t dictionary = chunk.has_dictionary_page() ? chunk.dictionary_page_offset() : 0;
-  return dictionary > 0 ? std::min(dictionary, chunk.data_page_offset()) : chunk.data_page_offset();
-}
-
 uint64_t DataPages(const parquet::ColumnChunkMetaData& chunk) {
   uint64_t count = 0;
   for (const parquet::PageEncodingStats& pages : chunk.encoding_stats()) {
@@ -41,6 +37,7 @@ ColumnChunk::ColumnChunk(const FileBytes& file, const parquet::RowGroupMetaData&
   const auto chunk = group.ColumnChunk(leaf);
   page_index_ = chunk->GetOffsetIndexLocation();
   codec_ = parquet::GetCodec(chunk->compression());
+  marks_ = PageMarks(*chunk);
   start_ = ChunkStart(*chunk);
   end_ = start_ + chunk->total_compressed_size();
   Expect(start_ <= end_ && end_ <= file.size(), "a column lies outside the file");
@@ -72,8 +69,11 @@ BufferPtr ColumnChunk::Fetch(uint64_t offset, uint64_t count) {
 
 ColumnChunk::Page ColumnChunk::PageAt(uint64_t offset) {
   for (uint64_t count = kUsualHeaderBytes;; count *= 8) {
-    const auto header = ParsePageHeader(Fetch(offset, std::min(count, end_ - offset))->span_as<uint8_t>());
-    if (header) return {*header, offset};
+    const BufferPtr bytes = Fetch(offset, std::min(count, end_ - offset));
+    if (const auto header = ParsePageHeader(bytes->span_as<uint8_t>())) {
+      marks_.Check(std::string_view(*bytes).substr(0, header->header_bytes), offset - start_);
+      return {*header, offset};
+    }
     Expect(count < end_ - offset, "a page header is cut short");
   }
 }
@@ -81,8 +81,7 @@ ColumnChunk::Page ColumnChunk::PageAt(uint64_t offset) {
 BufferPtr ColumnChunk::Load(const Page& page) {
   const PageHeader& header = page.header;
   BufferPtr stored = Fetch(page.body_offset(), header.stored_bytes);
-  Expect(!header.crc || *header.crc == arrow::internal::crc32(0, stored->data(), stored->size()),
-         "a page does not match its checksum");
+  if (header.crc) header.RequireCrc(Crc32(std::string_view(*stored)));
   if (!IsCompressed(header)) return stored;
 
   BufferPtr plain = Expect(arrow::AllocateBuffer(header.plain_bytes, CountedPool()));

@@ -9,16 +9,14 @@
 #include <optional>
 #include <utility>
 
+#include "store/parquet/seals.h"
 #include "table/file/file_bytes.h"
 #include "table/parquet/large_page.h"
 #include "table/parquet/levels.h"
-#include "table/parquet/page_header.h"
 #include "table/snapshot.pb.h"
 
 namespace nearjoin::table {
 
-// Where a chunk's pages begin in its file.
-uint64_t ChunkStart(const parquet::ColumnChunkMetaData& chunk);
 // 0 if the footer does not say.
 uint64_t DataPages(const parquet::ColumnChunkMetaData& chunk);
 
@@ -117,6 +115,7 @@ class ColumnChunk {
   const parquet::ColumnDescriptor* column_;
   std::optional<parquet::IndexLocation> page_index_;
   std::unique_ptr<arrow::util::Codec> codec_;
+  PageMarks marks_;
   uint64_t rows_;
   uint64_t even_length_ = 0;
   uint64_t start_;

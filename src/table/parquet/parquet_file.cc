@@ -26,14 +26,15 @@
 namespace nearjoin::table {
 namespace {
 
-constexpr uint64_t kTrailerBytes = 8;
 // In a smaller row group, a reader finds its place by going from page header to page header.
 constexpr uint64_t kLargeGroupBytes = 32 * kMiB;
 constexpr uint64_t kSampledRows = 256;
 
 BufferPtr BytesOfFooter(const FileBytes& bytes) {
   const uint64_t footer_bytes = FooterBytes(bytes);
-  return bytes.Read(bytes.size() - footer_bytes, footer_bytes - kTrailerBytes);
+  const BufferPtr end = bytes.Read(bytes.size() - footer_bytes, footer_bytes);
+  const uint64_t length = CheckedFooter(std::string_view(*end)).size();
+  return arrow::SliceBuffer(end, footer_bytes - kTrailerBytes - length, length);
 }
 
 class ParquetFile : public FileReader {
@@ -390,7 +391,10 @@ class ParquetFile : public FileReader {
 }  // namespace
 
 uint64_t FooterBytes(const FileBytes& bytes) {
-  return LoadUnaligned<uint32_t>(bytes.Read(bytes.size() - kTrailerBytes, 4)->data()) + kTrailerBytes;
+  const BufferPtr trailer = bytes.Read(bytes.size() - kTrailerBytes, kTrailerBytes);
+  const uint64_t count = FooterLength(std::string_view(*trailer)) + kTrailerBytes;
+  Expect(count <= bytes.size(), "it ends too soon");
+  return std::min(kFooterSealBytes + count, bytes.size());
 }
 
 std::shared_ptr<parquet::FileMetaData> ReadFooter(const FileBytes& bytes) {

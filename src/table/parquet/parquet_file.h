@@ -8,7 +8,7 @@ namespace nearjoin::table {
 
 inline constexpr uint64_t kUsualFooterBytes = 16 << 10;
 
-// The size of a Parquet file's footer, with the length and magic after it.
+// The size of a Parquet file's footer, with the place of a seal before it and the trailer after it.
 uint64_t FooterBytes(const FileBytes& bytes);
 
 std::shared_ptr<parquet::FileMetaData> ReadFooter(const FileBytes& bytes);

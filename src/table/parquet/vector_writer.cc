@@ -1,12 +1,9 @@
 #include "table/parquet/vector_writer.h"
 
-#include <arrow/buffer_builder.h>
-#include <parquet/column_page.h>
-#include <parquet/column_writer.h>
-
 #include <algorithm>
 
-#include "base/arrow_status.h"
+#include "base/checksum.h"
+#include "store/parquet/page_header.h"
 #include "store/parquet/varint.h"
 
 namespace nearjoin::table {
@@ -18,11 +15,7 @@ std::string Run(uint64_t count, int level) {
   return count == 0 ? "" : Varint(count * 2) + static_cast<char>(level);
 }
 
-void AppendLevels(const std::string& runs, arrow::BufferBuilder& page) {
-  const uint32_t length = runs.size();
-  Check(page.Append(&length, sizeof length));
-  Check(page.Append(runs));
-}
+std::string Levels(const std::string& runs) { return Word(runs.size()) + runs; }
 
 }  // namespace
 
@@ -35,7 +28,7 @@ bool IsDenseVectors(const arrow::Array& column, const arrow::DataType& stored) {
          vectors.null_count() == 0 && vectors.values()->null_count() == 0;
 }
 
-void WriteDenseVectors(const arrow::Array& column, const std::shared_ptr<arrow::io::OutputStream>& out,
+void WriteDenseVectors(const arrow::Array& column, std::string& file,
                        parquet::ColumnChunkMetaDataBuilder& chunk) {
   const auto& vectors = static_cast<const arrow::FixedSizeListArray&>(column);
   const arrow::ArrayData& values = *vectors.values()->data();
@@ -46,20 +39,21 @@ void WriteDenseVectors(const arrow::Array& column, const std::shared_ptr<arrow::
   std::string repetitions;
   for (int64_t row = 0; row < page_rows; ++row) repetitions += row_repetitions;
 
-  const auto pages = parquet::PageWriter::Open(out, parquet::Compression::UNCOMPRESSED, &chunk);
-  arrow::BufferBuilder page;
-  for (int64_t first = 0; first < vectors.length(); first += page_rows) {
+  const int64_t start = std::ssize(file);
+  int32_t pages = 0;
+  for (int64_t first = 0; first < vectors.length(); first += page_rows, ++pages) {
     const int64_t rows = std::min(page_rows, vectors.length() - first);
-    page.Rewind(0);
-    AppendLevels(repetitions.substr(0, rows * row_repetitions.size()), page);
-    AppendLevels(Run(rows * dims, chunk.descr()->max_definition_level()), page);
-    Check(page.Append(values.GetValues<uint8_t>(1, (values.offset + vectors.value_offset(first)) * width),
-                      rows * dims * width));
-    pages->WriteDataPage(parquet::DataPageV1(arrow::Buffer::Wrap(page.data(), page.length()), rows * dims,
-                                             parquet::Encoding::PLAIN, parquet::Encoding::RLE,
-                                             parquet::Encoding::RLE, page.length()));
+    const std::string levels = Levels(repetitions.substr(0, rows * row_repetitions.size())) +
+                               Levels(Run(rows * dims, chunk.descr()->max_definition_level()));
+    const std::string_view plain(
+        values.GetValues<char>(1, (values.offset + vectors.value_offset(first)) * width),
+        rows * dims * width);
+    file += PlainPageHeader(rows * dims, levels.size() + plain.size(), Crc32(plain, Crc32(levels)));
+    file.append(levels).append(plain);
   }
-  pages->Close(/*has_dictionary=*/false, /*fallback=*/false);
+  const int64_t bytes = std::ssize(file) - start;
+  chunk.Finish(vectors.length() * dims, 0, -1, start, bytes, bytes, /*has_dictionary=*/false,
+               /*dictionary_fallback=*/false, {}, {{parquet::Encoding::PLAIN, pages}});
 }
 
 }  // namespace nearjoin::table

@@ -2,18 +2,17 @@
 #pragma once
 
 #include <arrow/array.h>
-#include <arrow/io/interfaces.h>
 #include <parquet/metadata.h>
 
-#include <memory>
+#include <string>
 
 namespace nearjoin::table {
 
 // Whether `column` is a fixed-size list of floats with no nulls, and `stored` a list of the same floats.
 bool IsDenseVectors(const arrow::Array& column, const arrow::DataType& stored);
 
-// Writes such a column as one chunk of plain, uncompressed pages.
-void WriteDenseVectors(const arrow::Array& column, const std::shared_ptr<arrow::io::OutputStream>& out,
+// Appends such a column as one chunk of plain, uncompressed pages.
+void WriteDenseVectors(const arrow::Array& column, std::string& file,
                        parquet::ColumnChunkMetaDataBuilder& chunk);
 
 }  // namespace nearjoin::table

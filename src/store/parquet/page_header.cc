@@ -1,15 +1,18 @@
-#include "table/parquet/page_header.h"
+#include "store/parquet/page_header.h"
 
 #include <algorithm>
 #include <bitset>
 
 #include "store/parquet/thrift.h"
-#include "table/file/file_errors.h"
 
-namespace nearjoin::table {
+namespace nearjoin {
 namespace {
 
 constexpr const char* kDamaged = "a page header is damaged";
+
+void Expect(bool holds, const char* damage) {
+  if (!holds) throw std::runtime_error(damage);
+}
 
 uint32_t Count(int64_t value) {
   Expect(value >= 0 && value <= INT32_MAX, kDamaged);
@@ -103,4 +106,19 @@ std::optional<PageHeader> ParsePageHeader(std::span<const uint8_t> bytes) {
   return header;
 }
 
-}  // namespace nearjoin::table
+void PageHeader::RequireCrc(uint32_t of_body) const {
+  Expect(crc == of_body, "a page does not match its checksum");
+}
+
+std::string PlainPageHeader(uint32_t values, uint32_t body_bytes, uint32_t crc) {
+  const auto fields = [](std::initializer_list<uint32_t> numbers) {
+    std::string bytes;
+    for (const uint32_t number : numbers) bytes += Tag(1, kI32) + Varint(number << 1 ^ (0 - (number >> 31)));
+    return bytes;
+  };
+  return fields({parquet::PageType::DATA_PAGE, body_bytes, body_bytes, crc}) + Tag(1, kStruct) +
+         fields({values, parquet::Encoding::PLAIN, parquet::Encoding::RLE, parquet::Encoding::RLE}) +
+         Tag(0, kStop) + Tag(0, kStop);
+}
+
+}  // namespace nearjoin

@@ -6,8 +6,9 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 
-namespace nearjoin::table {
+namespace nearjoin {
 
 struct PageHeader {
   parquet::PageType::type type = parquet::PageType::UNDEFINED;
@@ -34,9 +35,14 @@ struct PageHeader {
   bool uses_dictionary() const {
     return encoding == parquet::Encoding::RLE_DICTIONARY || encoding == parquet::Encoding::PLAIN_DICTIONARY;
   }
+  // Throws std::runtime_error unless `crc` is that of the stored body.
+  void RequireCrc(uint32_t of_body) const;
 };
 
-// Empty if `bytes` end before the header does.
+// Empty if `bytes` end before the header does. Throws std::runtime_error if it is damaged.
 std::optional<PageHeader> ParsePageHeader(std::span<const uint8_t> bytes);
 
-}  // namespace nearjoin::table
+// The bytes of the header of an uncompressed data page of version 1, with plain values.
+std::string PlainPageHeader(uint32_t values, uint32_t body_bytes, uint32_t crc);
+
+}  // namespace nearjoin
