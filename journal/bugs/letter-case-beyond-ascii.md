@@ -13,6 +13,7 @@ and going by capitals one of Turkish `sıra` and `sira`. The output's own names 
 
 **Cost.** None on the path of rows. A name is folded only where no exact one is found.
 
-**Open, in plain folders.** The first fix folded their names too. An independent test then showed a column `Δ` standing in for the folders `δ=1/`, which had been read rightly.
-Such a folder has no schema that tells twins from two spellings, so that part was undone, and `É` in one file is still null beside `é` in another. For the same reason `N` is
-taken for the first file's `n`, although a later file has both. `tests/known_issues/test_unusual_inputs.py` shows both, and `test_a_plain_folder_keeps_the_cases_of_other_scripts_apart` holds the undoing.
+**In plain folders,** the first fix folded names too. An independent test then showed a column `Δ` standing in for the folders `δ=1/`, which had been read rightly.
+Such a folder has no schema that tells twins from two spellings, so that part was undone. `É` in one file was then null beside `é` in another, and `N` was
+taken for the first file's `n`, although a later file had both. Either guess is wrong for somebody, so `table/spellings` now refuses both, and names the files.
+Spellings that differ only in ASCII, with no twins in any file, are still one column. See `tests/e2e/test_spellings.py`.

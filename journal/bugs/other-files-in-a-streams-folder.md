@@ -13,5 +13,5 @@ Otherwise the job is refused, and the hint says how to read every file.
 
 **Cost.** None on the path of rows.
 
-**Open.** A batch job can be told to leave no mark. Its file then differs in nothing from a failed batch's, and Spark leaves it out too. To refuse both would stop every job on a
-running stream. `tests/known_issues/test_unusual_inputs.py` shows it.
+**That was still a guess.** A batch job can be told to leave no mark, and its file then differs in nothing from a failed batch's. To refuse both seemed to stop every job on a
+running stream, but only because users had no way to say which they meant. Now any file that the log omits is refused, and the path `FOLDER/_spark_metadata` asks for just the committed ones.
