@@ -80,13 +80,10 @@ void Follow(Client& client, const JobStatus& status, Console& console,
 JobStatus Submit(Client& client, const std::string& job_id, const JobSettings& settings,
                  const Console& console) {
   ProgressLine progress;
-  JobStatus status = *client.Submit(
-      job_id, settings.spec, settings.min_workers,
-      [&](const JobStatus& waiting) {
-        if (!console.quiet) progress.Show(waiting);
-        return true;
-      },
-      settings.schedule);
+  const auto show = [&](const JobStatus& waiting) {
+    if (!console.quiet) progress.Show(waiting);
+  };
+  JobStatus status = client.Submit(job_id, settings.spec, settings.min_workers, settings.schedule, show);
   if (!settings.job_id.empty() && HasEnded(status)) {
     spdlog::warn("job {} has already ended, and this is its report; a new run needs a new --job-id", job_id);
   }
@@ -145,11 +142,7 @@ void RunOnCluster(const JobSettings& settings, Console& console) {
     console.Say("{}", job_id);
   } catch (const Interrupted&) {
     spdlog::warn("cancelling job {}; press Ctrl-C again to leave without waiting", job_id);
-    // If the id is another job's, the submit is refused, and that job is left alone.
-    if (!accepted)
-      client.Submit(
-          job_id, settings.spec, settings.min_workers, [](const JobStatus&) { return false; },
-          settings.schedule);
+    // If the id is another job's, this is refused, and that job is left alone.
     const JobStatus outcome = CancelAndWait(client, job_id, console, accepted ? nullptr : &settings.spec);
     if (outcome.state() != JobStatus::CANCELLED) return ReportOutcome(outcome, console);
     console.Record(JobToJson(outcome));

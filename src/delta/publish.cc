@@ -339,7 +339,10 @@ PinnedOutput PinOutput(Store& store, const std::string& url, Pool* pool) {
     }
     RequireOurs(*state, url);
     PinnedOutput output = Describe(*state);
-    for (const JobTag& tag : JobTags(*state)) output.submitted_us[tag.partition_value] = tag.submitted_us;
+    for (const JobTag& tag : JobTags(*state)) {
+      output.submitted_us[tag.partition_value] = tag.submitted_us;
+      output.versions[tag.partition_value] = tag.version;
+    }
     return output;
   });
 }

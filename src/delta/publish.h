@@ -24,6 +24,7 @@ struct PinnedOutput {
   std::string partition_key;                    // Empty unless jobs replace one partition each.
   std::string schema;                           // As its log has it. Empty until a job has committed.
   std::map<std::string, int64_t> submitted_us;  // Of the last job to write each partition value, or "".
+  std::map<std::string, int64_t> versions;      // Likewise.
   bool is_index = false;
 };
 

@@ -10,9 +10,10 @@
 #include "job/commit.h"
 #include "job/ledger.h"
 #include "job/opening.h"
-#include "job/order.h"
 #include "job/output.h"
 #include "job/output_guards.h"
+#include "job/replanning.h"
+#include "job/turn.h"
 #include "plan/folders.h"
 #include "planner/planner.h"
 #include "table/snapshot.h"
@@ -25,8 +26,7 @@ void RequireSameJob(const Plan& earlier, const JobSpec& spec) {
 }
 
 // A job whose plan is damaged will never run, and must not keep others from running.
-std::vector<Plan> ReadQueuedPlans(const Ledger& ledger, Pool& store_pool) {
-  const std::vector<std::string> queued = ledger.QueuedJobs();
+std::vector<Plan> ReadPlans(const Ledger& ledger, const std::vector<std::string>& queued, Pool& store_pool) {
   std::vector<Plan> plans(queued.size());
   store_pool.ParallelFor(queued.size(), [&](size_t job) {
     try {
@@ -41,21 +41,21 @@ std::vector<Plan> ReadQueuedPlans(const Ledger& ledger, Pool& store_pool) {
 }
 
 struct Pinned {
-  std::vector<Plan> queued;
-  Output::Pinned output;
+  Rivals rivals;
   Inputs inputs;
 };
 
 // Fills in all that the plan takes from the store.
-Pinned PinEverything(Plan& plan, Output& output, bool may_defer, Store& store, Pool& store_pool) {
+Pinned PinEverything(Plan& plan, Output& output, bool may_defer, const Age& age_us, Store& store,
+                     Pool& store_pool) {
   Pinned pinned;
-  Output::Pinned& of_output = pinned.output;
+  const Output::Pinned& of_output = pinned.rivals.pinned;
   Plan opened = plan;
   const std::function<void()> steps[] = {
       [&] {
-        // In this order, an earlier job shows in at least one of them.
-        pinned.queued = ReadQueuedPlans(Ledger(store, plan.state_url()), store_pool);
-        of_output = output.Pin();
+        const Ledger ledger(store, plan.state_url());
+        pinned.rivals = FindRivals(
+            store, plan, output, ReadPlans(ledger, ledger.OlderQueuedJobs(), store_pool), age_us, store_pool);
       },
       [&] {
         pinned.inputs = ListInputs(store, plan.spec(), store_pool);
@@ -71,7 +71,7 @@ Pinned PinEverything(Plan& plan, Output& output, bool may_defer, Store& store, P
     } catch (const Error&) {
       // Another build may have replaced that version, and a clean-up taken its files.
       if (output.Pin().version == of_output.version) throw;
-      return PinEverything(plan, output, may_defer, store, store_pool);
+      return PinEverything(plan, output, may_defer, age_us, store, store_pool);
     }
   } else {
     store_pool.ParallelFor(2, [&](size_t step) { steps[step](); });
@@ -171,6 +171,7 @@ std::optional<Admission> Readmit(Store& store, const std::string& state_url, con
 }
 
 Admission Forestall(Store& store, const Submission& submission) {
+  if (auto earlier = Readmit(store, submission.state_url, submission.job_id)) return std::move(*earlier);
   const Plan plan = BlankPlan(submission);
   JobStatus ending = StatusOf(plan);
   ending.set_state(JobStatus::CANCELLED);
@@ -202,17 +203,20 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
     }
   }
   RequireOutsideState(plan);
-  if (submission.machines.empty()) return std::nullopt;
+  if (submission.machines.empty() && submission.min_workers == 0) return std::nullopt;
+  if (plan.spec().single_file()) plan.set_side_folder(FindSideFolder(plan.spec()));
+  if (plan.side_folder() == plan.state_url()) plan.clear_side_folder();
+  const std::vector<Plan> interrupted =
+      named ? std::vector<Plan>() : ReadPlans(ledger, ledger.QueuedJobs(), store_pool);
 
   // In one process, the leader has the worker's cores.
   const bool may_defer = !submission.opens_at_once && plan.state_url() != LocalStateUrl(plan.spec());
-  const auto [queued, of_output, inputs] = PinEverything(plan, *output, may_defer, store, store_pool);
+  const auto [rivals, inputs] = PinEverything(plan, *output, may_defer, submission.age_us, store, store_pool);
+  const Output::Pinned& of_output = rivals.pinned;
   RequireOutsideInputs(store, plan.spec(), inputs, store_pool);
   output->FitResult(plan);
-  *plan.mutable_fleet() = (plan.has_opening() ? ChooseFleet : ChooseLastingFleet)(plan, submission.machines);
-  if (submission.experience) *plan.mutable_fleet()->mutable_experience() = *submission.experience;
-  for (const Plan& earlier : queued) {
-    if (named || !IsInterruptedTwin(ledger, earlier, plan)) continue;
+  for (const Plan& earlier : interrupted) {
+    if (!IsInterruptedTwin(ledger, earlier, plan)) continue;
     // It goes on unless another job has written the output since.
     const bool is_file = plan.spec().single_file();
     if (earlier.pinned_version() == of_output.version ||
@@ -223,10 +227,14 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
     // It can no longer replace the file, and nobody else would delete what it left beside that.
     if (is_file && of_output.Supersedes(earlier)) Retire(store, earlier, store_pool);
   }
-  plan.has_opening() ? LayOutOpening(plan, inputs, submission.machines) : LayOut(plan);
+  plan.set_min_workers(submission.min_workers);
+  plan.set_is_tentative(plan.state_url() != LocalStateUrl(plan.spec()));
+  // This refuses a job that does not fit, and spares most jobs a second record.
+  if (submission.machines.size() >= submission.min_workers)
+    LayOutFor(plan, {submission.machines, submission.experience});
 
   DiscardIfRefused(store, plan, store_pool, [&] {
-    TakePlace(store, plan, submission.age_us, submission.after_us, queued, of_output);
+    TakeTurn(store, plan, *output, rivals, submission.age_us);
     RequirePutIfAbsent(store, PartRoot(plan) + "/" + CompanionFolder(plan));
   });
   // A refresh keeps files of the pinned version, and from now on its probe makes a clean-up spare them.
@@ -239,15 +247,16 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   return Admission{.plan = std::move(plan), .is_draft = true};
 }
 
-Admission Accept(Store& store, const Plan& draft, Pool& store_pool) {
+Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repeat) {
   const Ledger ledger(store, draft.state_url());
-  DiscardIfRefused(store, draft, store_pool, [&] { OpenOutput(store, draft, store_pool)->Prepare(); });
   Plan accepted;
   try {
+    OpenOutput(store, draft, store_pool)->Prepare();
     accepted = ledger.Accept(draft);
   } catch (const Error& error) {
     // Another submit may have had the job accepted since the draft began, and then it cannot be refused.
     if (error.kind() == ErrorKind::kUnavailable) throw;
+    if (is_repeat) throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
     auto earlier = ledger.ReadPlan(draft.job_id());
     if (!earlier) DiscardRefused(store, draft, store_pool);
     if (!earlier || earlier->run_id() == draft.run_id()) throw;

@@ -1,4 +1,4 @@
-// Accepts a job: once this returns, the store remembers it.
+// Accepts a job: it takes its turn in its output, and its request is stored. Only then does anything show it.
 #pragma once
 
 #include <functional>
@@ -21,8 +21,8 @@ struct Submission {
   uint64_t nonce = 0;             // Random.
   std::optional<Experience> experience;
   bool opens_at_once = false;       // However many files there are.
-  std::function<int64_t()> age_us;  // How long ago the client first asked. See TakePlace.
-  int64_t after_us = 0;  // The place of the last job for this output that had been accepted by then.
+  std::function<int64_t()> age_us;  // How long ago the client first asked. See job/turn.h.
+  uint32_t min_workers = 0;         // With fewer machines, the job is accepted without a layout.
 };
 
 // Whether two submits may share an id, and the refusal of the second if they may not.
@@ -39,13 +39,14 @@ struct Admission {
   bool is_draft = false;            // The plan is not stored yet.
 };
 
-// Empty if there are no machines, and the job is new or goes on without a cluster. A job that is refused
-// leaves nothing behind.
+// Empty if there are no machines and none are awaited, and the job is new or goes on without a cluster. A job
+// that is refused leaves nothing behind.
 std::optional<Admission> Admit(Store& store, const Submission& submission, Pool& store_pool);
 
 // The two halves of Admit. A draft has written its probe into the output, and must be accepted or discarded.
 std::optional<Admission> Draft(Store& store, const Submission& submission, Pool& store_pool);
-Admission Accept(Store& store, const Plan& draft, Pool& store_pool);
+// After a passing fault its request may still land, so a repeat refuses nothing but a clash of ids.
+Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repeat = false);
 void Discard(Store& store, const Plan& draft, Pool& store_pool);
 
 // Ends a job as cancelled before it is accepted, by taking its id with a plan that has nothing to run. If an

@@ -10,6 +10,7 @@
 #include "job/commit.h"
 #include "job/ledger.h"
 #include "job/output.h"
+#include "job/turn.h"
 #include "plan/steps.h"
 #include "store/url.h"
 
@@ -91,7 +92,7 @@ class Records {
 
   // As delta::CleanOptions::has_ended.
   std::optional<int64_t> HasEnded(const std::string& run_id, std::span<const ObjectInfo> files) {
-    const std::string job_id = run_id.substr(0, run_id.rfind('-'));
+    const std::string job_id = JobOfRun(run_id);
     const auto plan = ledger_.ReadPlan(job_id);
     if (!plan || RunOf(*plan) != run_id) {
       if (IsDeadDraft(files, plan.has_value())) return -1;
@@ -175,7 +176,7 @@ class Records {
   // A probe alone, of a plan that was to be stored here. Another run has taken its id, or it is long overdue.
   bool IsDeadDraft(std::span<const ObjectInfo> files, bool id_is_taken) {
     if (files.size() != 1 || !delta::IsProbe(files[0])) return false;
-    const std::string state_url = store_.Get(files[0].url).value_or("");
+    const std::string state_url = StateUrlInProbe(store_.Get(files[0].url).value_or(""));
     if (!(state_url.starts_with('/') || IsS3(state_url)) || !IsSamePlace(state_url, url_)) return false;
     return id_is_taken ||
            IsOlder(files[0].modified_ms, std::max(request_.retention_ms, is_local() ? 0 : kLeastRecordAgeMs));
@@ -191,15 +192,26 @@ class Records {
   std::vector<std::string> retired_;
 };
 
-// The folders beside one file, in which a cluster's jobs write their parts. No reader needs them.
+// By run. Earlier releases gave each of a cluster's jobs a side folder of its own.
+std::map<std::string, std::string> FindPartRoots(Store& store, const JobSpec& spec,
+                                                 const std::string& side_folder) {
+  std::map<std::string, std::string> roots;
+  for (const std::string& stem :
+       {std::format("{}/{}/", side_folder, kRunsFolder), LocalStateUrl(spec) + "-"}) {
+    const size_t slash = stem.rfind('/');
+    for (const std::string& name : store.ListNames(stem.substr(0, std::max<size_t>(slash, 1)))) {
+      const std::string folder = stem.substr(0, slash + 1) + name;
+      if (folder.starts_with(stem)) roots[folder.substr(stem.size())] = folder;
+    }
+  }
+  return roots;
+}
+
+// The folders beside one file, in which jobs write their parts. No reader needs them.
 delta::Cleaning CleanSideFolders(Store& store, const JobSpec& spec, const delta::CleanOptions& options) {
-  const std::string stem = LocalStateUrl(spec) + "-";
-  const size_t slash = stem.rfind('/');
+  const std::string side_folder = FindSideFolder(spec);
   delta::Cleaning cleaning;
-  for (const std::string& name : store.ListNames(stem.substr(0, std::max<size_t>(slash, 1)))) {
-    const std::string folder = stem.substr(0, slash + 1) + name;
-    if (!folder.starts_with(stem)) continue;
-    const std::string run_id = folder.substr(stem.size());
+  for (const auto& [run_id, folder] : FindPartRoots(store, spec, side_folder)) {
     const std::string parts = std::format("{}/{}", folder, delta::DataFolder(run_id));
     const std::string companions = std::format("{}/{}", folder, delta::CompanionFolder(run_id));
     Files files = store.List(parts);
@@ -213,7 +225,8 @@ delta::Cleaning CleanSideFolders(Store& store, const JobSpec& spec, const delta:
     if (options.dry_run) continue;
     store.DeleteFolder(parts);
     store.DeleteFolder(companions);
-    store.DeleteEmptyFolders(folder);
+    store.DeleteEmptyFolders(store.List(side_folder).empty() && IsWithin(folder, side_folder) ? side_folder
+                                                                                              : folder);
   }
   return cleaning;
 }

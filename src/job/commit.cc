@@ -10,6 +10,7 @@
 #include "job/input_paths.h"
 #include "job/ledger.h"
 #include "job/output.h"
+#include "job/turn.h"
 #include "join/query_sample.h"
 #include "plan/status.h"
 #include "store/url.h"
@@ -295,8 +296,7 @@ JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const 
     return UnlessOvertaken(ledger, plan, *output, status);
   }
   // Another leader has run the job since this one read its plan.
-  if (plan.has_opening())
-    return Commit(store, ledger.ReadRun(plan.job_id(), RunOf(plan)), proposal, options, store_pool);
+  if (plan.has_opening()) return Commit(store, ledger.ReadOpened(plan), proposal, options, store_pool);
   if (!fault) fault = FaultOf([&] { status = output->Publish(*outcome, options.now_us); }, options.gives_up);
   if (!fault) return status;
   // After a passing fault, a write that has begun is likely to land, or to succeed when it is repeated.
@@ -317,7 +317,9 @@ void FreeRoom(Store& store, const Plan& plan, Pool& store_pool) {
   const auto output = OpenOutput(store, plan, store_pool);
   // Parts that this node may not delete are left to a clean-up.
   FaultOf([&] { output->DeleteUnusedParts({}); });
-  if (!IsIdInUseAgain(ledger, plan)) ledger.DeleteWorkingFiles(plan.job_id());
+  if (IsIdInUseAgain(ledger, plan)) return;
+  ledger.DeleteWorkingFiles(plan.job_id());
+  if (output->KeepsRecords()) FaultOf([&] { DeleteOtherDrafts(store, plan, store_pool); });
 }
 
 void Dequeue(Store& store, const Plan& plan, Pool& store_pool) {

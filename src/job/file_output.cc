@@ -4,7 +4,6 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <arrow/util/key_value_metadata.h>
-#include <google/protobuf/util/json_util.h>
 #include <parquet/file_reader.h>
 
 #include <algorithm>
@@ -19,6 +18,8 @@
 #include "job/ledger.h"
 #include "job/output.h"
 #include "join/result.h"
+#include "plan/status.h"
+#include "store/access.h"
 #include "store/arrow_file.h"
 #include "store/parquet/footer.h"
 #include "store/url.h"
@@ -61,11 +62,17 @@ class FileOutput : public Output {
       throw Error(ErrorKind::kUsage, std::format("{} is a mount point, which no file can replace", url_),
                   "mount the folder that holds it instead");
     }
-    const int64_t submitted_us = ReadFooter().submitted_us;
-    return {.version = submitted_us, .latest_submitted_us = submitted_us};
+    pinned_ = ReadFooter();
+    return {.version = pinned_.submitted_us, .latest_submitted_us = pinned_.submitted_us};
   }
 
-  void Prepare() const override { store_.RequireSafeUploads(Companions()); }
+  std::optional<Report> LatestReport() const override { return ParseReport(pinned_.report); }
+
+  void Prepare() const override {
+    store_.RequireSafeUploads(Companions());
+    KeepAsPrivateAs(PartRoot(plan_), url_);
+    if (!KeepsRecords()) KeepAsPrivateAs(JobFile(plan_.state_url(), plan_.job_id(), ""), url_);
+  }
 
   bool HasRows() const override {
     const auto object = store_.Stat(url_);
@@ -117,11 +124,8 @@ class FileOutput : public Output {
     JobStatus status = StatusOf(plan_);
     status.set_state(JobStatus::COMMITTED);
     status.set_progress(1);
-    if (Report report;
-        footer.jobs.front() == Tag() &&
-        google::protobuf::util::JsonStringToMessage(footer.report, &report, {.ignore_unknown_fields = true})
-            .ok())
-      *status.mutable_report() = std::move(report);
+    if (auto report = ParseReport(footer.report); report && footer.jobs.front() == Tag())
+      *status.mutable_report() = std::move(*report);
     return status;
   }
 
@@ -145,7 +149,11 @@ class FileOutput : public Output {
     require_settled();
   }
 
-  void DeleteUnusedParts(const Outcome& /*outcome*/) const override { store_.DeleteFolder(PartRoot(plan_)); }
+  void DeleteUnusedParts(const Outcome& /*outcome*/) const override {
+    store_.DeleteFolder(PartRoot(plan_));
+    const std::string& shared = plan_.side_folder();
+    if (!shared.empty() && store_.List(shared).empty()) store_.DeleteEmptyFolders(shared);
+  }
 
   // Without a cluster the records lie beside the file, where users expect to find nothing else, so they are
   // deleted. That is safe because the file refers to no part, and a second outcome could not harm it.
@@ -181,7 +189,8 @@ class FileOutput : public Output {
     std::error_code error;
     const auto room = std::filesystem::space(std::filesystem::path(FollowLinks(url_)).parent_path(), error);
     if (error || room.capacity == 0 || room.available >= bytes) return;
-    const bool has_parts = !std::filesystem::is_symlink(url_, error);  // Or else it may be on another disk.
+    // An earlier release wrote its parts beside the link, which may be on another disk.
+    const bool has_parts = !plan_.side_folder().empty() || !std::filesystem::is_symlink(url_, error);
     const uint64_t taken = (has_parts ? bytes : 0) + store_.Stat(url_).value_or(ObjectInfo()).size;
     throw Error(
         KeepsRecords() && room.capacity < taken + bytes ? ErrorKind::kInput : ErrorKind::kUnavailable,
@@ -234,6 +243,7 @@ class FileOutput : public Output {
   const std::string url_;
   const Ledger ledger_;
   Pool& pool_;
+  Footer pinned_;
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "plan/build.h"
 #include "table/packed_files.h"
 
 namespace nearjoin {
@@ -97,38 +98,45 @@ void Ledger::AcceptEnded(const Plan& plan, const JobStatus& ending) const {
 
 void Ledger::Enqueue(const std::string& job_id) const {
   try {
-    store_.PutIfAbsent(state_url_ + "/queue/" + job_id, "");
+    store_.PutIfAbsent(state_url_ + "/queue/" + job_id, std::to_string(kBuildGeneration));
   } catch (const Error& error) {
     // The plan is stored and may yet run, so nobody may hear that the job was refused.
     throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
   }
 }
 
-std::vector<std::string> Ledger::QueuedJobs() const {
+std::vector<std::string> Ledger::QueuedJobs() const { return ListQueue(false); }
+std::vector<std::string> Ledger::OlderQueuedJobs() const { return ListQueue(true); }
+
+std::vector<std::string> Ledger::ListQueue(bool only_older) const {
   std::vector<std::string> jobs;
   for (const ObjectInfo& marker : store_.List(state_url_ + "/queue")) {
-    jobs.push_back(marker.url.substr(marker.url.rfind('/') + 1));
+    if (!only_older || marker.size == 0) jobs.push_back(marker.url.substr(marker.url.rfind('/') + 1));
   }
   return jobs;
 }
 
 std::optional<Plan> Ledger::ReadPlan(const std::string& job_id) const {
   auto accepted = Read<Plan>(job_id, kPlan);
-  auto opened = accepted ? ReadOpened(*accepted) : std::nullopt;
-  return std::move(opened ? opened : accepted);
+  if (!accepted || (!accepted->has_opening() && !accepted->steps().empty())) return accepted;
+  auto latest = ReadRevised(*accepted);
+  return std::move(latest ? latest : accepted);
 }
 
-std::optional<Plan> Ledger::ReadOpened(const Plan& accepted) const {
-  if (!accepted.has_opening()) return std::nullopt;
-  return Read<Plan>(accepted.job_id(), OpenedName(RunOf(accepted)).c_str());
+std::optional<Plan> Ledger::ReadNext(const Plan& plan) const {
+  return Read<Plan>(plan.job_id(), OpenedName(NextRevisionRunOf(plan)).c_str());
 }
 
 std::optional<Plan> Ledger::ReadRevised(const Plan& plan) const {
   std::optional<Plan> latest;
-  while (auto next =
-             Read<Plan>(plan.job_id(), OpenedName(NextRevisionRunOf(latest ? *latest : plan)).c_str()))
-    latest = std::move(next);
+  while (auto next = ReadNext(latest ? *latest : plan)) latest = std::move(next);
   return latest;
+}
+
+Plan Ledger::ReadOpened(const Plan& opening) const {
+  auto latest = ReadRevised(opening);
+  if (!latest || latest->has_opening()) throw NoPlanError(state_url_);
+  return std::move(*latest);
 }
 
 Plan Ledger::ReadRun(const std::string& job_id, const std::string& run_id) const {

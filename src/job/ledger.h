@@ -23,11 +23,14 @@ class Ledger {
   void AcceptEnded(const Plan& plan, const JobStatus& ending) const;
   void Enqueue(const std::string& job_id) const;
   std::vector<std::string> QueuedJobs() const;
-  // If the job was accepted with an opening, this is its real plan once that is stored.
+  // Those that an earlier release accepted, whose probes do not show their turns.
+  std::vector<std::string> OlderQueuedJobs() const;
+  // If the job was accepted with an opening or without steps, this is its latest plan.
   std::optional<Plan> ReadPlan(const std::string& job_id) const;
-  std::optional<Plan> ReadOpened(const Plan& accepted) const;
   // The last of the plans that have followed this one, if any has.
   std::optional<Plan> ReadRevised(const Plan& plan) const;
+  // The same for an opening that is known to have run. Throws kInput if there is no real plan.
+  Plan ReadOpened(const Plan& opening) const;
   // For a worker. Throws kInput if there is no such run.
   Plan ReadRun(const std::string& job_id, const std::string& run_id) const;
   // Throws the same unless the job is there, which takes no reading of its plan.
@@ -68,6 +71,8 @@ class Ledger {
   void Expire(const std::string& job_id) const;
 
  private:
+  std::vector<std::string> ListQueue(bool only_older) const;
+  std::optional<Plan> ReadNext(const Plan& plan) const;
   template <typename Record>
   std::optional<Record> Read(const std::string& job_id, const char* name) const;
   template <typename Record>

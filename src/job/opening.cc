@@ -95,7 +95,7 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
   }
 
   Plan plan = accepted;
-  plan.set_run_id(RunOf(accepted));
+  BeginRevision(plan);
   plan.clear_opening();
   plan.clear_partition_schema();
   plan.clear_layout();
@@ -132,14 +132,26 @@ bool DeferOpening(Plan& plan, const Inputs& inputs, Store& store, Pool& store_po
     if (error.kind() == ErrorKind::kUnavailable) throw;
     return false;
   }
-  guessed.mutable_opening();
+  Opening opening;
+  for (const Input& input : inputs.tables) {
+    Opening::Table& table = *opening.add_tables();
+    *table.mutable_listing() = table::ToStored(input.table.listing);
+    if (input.recalled) *table.mutable_recalled() = *input.recalled;
+  }
+  if (inputs.index) opening.set_index_version(inputs.index->table.version);
+  *guessed.mutable_opening() = Pack(opening);
   guessed.set_run_id(OpeningRunOf(plan));
   plan = std::move(guessed);
   return true;
 }
 
-void LayOutOpening(Plan& plan, const Inputs& inputs, std::span<const Machine> machines) {
-  RequireLikelyFit(plan);
+void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
+  Opening opening = OpeningOf(plan);
+  const Inputs inputs = InputsOf(plan, opening);
+  // Only the first layout has all the guesses.
+  *plan.mutable_fleet() = plan.steps().empty() ? ChooseFleet(plan, machines) : FleetOf(machines);
+  if (plan.steps().empty()) RequireLikelyFit(plan);
+  plan.clear_steps();
   if (plan.has_index()) plan.mutable_index()->Clear();
   Layout& layout = *plan.mutable_layout();
   layout.set_fewest_workers(1);
@@ -152,16 +164,13 @@ void LayOutOpening(Plan& plan, const Inputs& inputs, std::span<const Machine> ma
           ? 1
           : std::clamp(FilesIn(inputs) / slots / 2, kFewestFilesPerTask, kMostFilesPerTask);
 
-  Opening opening;
   Step& surveying = *plan.add_steps();
-  for (const Input& input : inputs.tables) {
-    Opening::Table& table = *opening.add_tables();
-    *table.mutable_listing() = table::ToStored(input.table.listing);
-    if (input.recalled) *table.mutable_recalled() = *input.recalled;
+  for (int number = 0; const Input& input : inputs.tables) {
+    Opening::Table& table = *opening.mutable_tables(number++);
     table.set_tasks(DivideUp(input.table.listing.files.size(), files_per_task));
     surveying.set_tasks(surveying.tasks() + table.tasks());
   }
-  if (inputs.index) opening.set_index_version(inputs.index->table.version);
+  opening.clear_machines();
   for (const auto& [threads, memory_bytes, scratch_bytes] : machines) {
     Opening::Machine& machine = *opening.add_machines();
     machine.set_threads(threads);

@@ -14,8 +14,9 @@ namespace nearjoin {
 // and a few of their files suit the job.
 bool DeferOpening(Plan& plan, const Inputs& inputs, Store& store, Pool& store_pool);
 
-// In place of LayOut for such a plan. It refuses a job that is far too large for its fleet.
-void LayOutOpening(Plan& plan, const Inputs& inputs, std::span<const Machine> machines);
+// In place of ChooseFleet and LayOut for such a plan. It refuses a job that is far too large for the
+// machines.
+void LayOutOpening(Plan& plan, std::span<const Machine> machines);
 
 // The listings that such a plan was accepted with.
 Inputs AcceptedInputs(const Plan& plan);

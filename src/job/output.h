@@ -25,6 +25,8 @@ class Output {
 
   // Needs only the plan's spec and state URL. Throws kUsage if something else is in the output's place.
   virtual Pinned Pin() = 0;
+  // After Pin. The report of that last job, if the output still has it.
+  virtual std::optional<Report> LatestReport() const = 0;
   // After Pin, once `plan`, which the output was opened with, has its inputs. Notes in it how the result's
   // columns are stored, or throws kUsage if they cannot go there. Types that it has noted stay while they
   // fit.

@@ -6,10 +6,52 @@
 #include "base/arithmetic.h"
 #include "job/forecast.h"
 #include "job/ledger.h"
+#include "job/opening.h"
 #include "job/output.h"
 #include "plan/folders.h"
+#include "planner/memory_budget.h"
 
 namespace nearjoin {
+namespace {
+
+// A plan allows for the loss of a quarter, and one for the first few to come back would leave the rest idle.
+bool Suits(const Plan& plan, const Workforce& workers) {
+  const Fleet& planned = plan.fleet();
+  const Fleet now = plan.has_opening() ? FleetOf(workers.machines) : ChooseFleet(plan, workers.machines);
+  if (now.workers() < planned.workers())
+    return workers.is_growing || now.workers() >= Survivors(planned.workers());
+  return now.workers() == planned.workers() && now.threads() == planned.threads() &&
+         now.memory_bytes() / 5 * 4 <= planned.memory_bytes() && CanRunOn(plan, workers.machines);
+}
+
+}  // namespace
+
+void LayOutFor(Plan& plan, const Workforce& workers) {
+  if (plan.has_opening()) {
+    LayOutOpening(plan, workers.machines);
+  } else {
+    *plan.mutable_fleet() = ChooseLastingFleet(plan, workers.machines);
+  }
+  if (workers.experience) *plan.mutable_fleet()->mutable_experience() = *workers.experience;
+  if (plan.has_opening()) return;
+  plan.clear_steps();
+  LayOut(plan);
+}
+
+bool PlanFor(Store& store, const Plan& plan, const Workforce& workers, bool is_tentative) {
+  if (!plan.steps().empty() && (!plan.is_tentative() || Suits(plan, workers))) return false;
+  Plan next = plan;
+  BeginRevision(next);
+  next.set_is_tentative(is_tentative);
+  try {
+    LayOutFor(next, workers);
+  } catch (const Error&) {
+    if (plan.steps().empty()) throw;
+    return false;  // It waits for workers like those that it was accepted for.
+  }
+  Ledger(store, plan.state_url()).StoreOpened(next);
+  return true;
+}
 
 bool Replan(Store& store, const Plan& plan, std::span<const Machine> machines, double progress,
             double waited_seconds) {

@@ -1,13 +1,29 @@
-// Plans a job again when its plan no longer suits the workers or the output. The job keeps its inputs, its
-// place and its output, and starts over.
+// Plans an accepted job for its workers, and again when its plan no longer suits them or the output. The job
+// keeps its inputs, its turn and its output, and starts over.
 #pragma once
 
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "base/pool.h"
 #include "planner/planner.h"
 
 namespace nearjoin {
+
+// The workers that a job gets.
+struct Workforce {
+  std::vector<Machine> machines;  // At least one.
+  std::optional<Experience> experience;
+  bool is_growing = false;  // More are likely to come in a moment.
+};
+
+// Gives a job that has yet to start its fleet, layout and steps. Throws kUsage if it does not fit.
+void LayOutFor(Plan& plan, const Workforce& workers);
+
+// For a job that has done no work yet. Stores its next plan, and returns true, unless this one suits the
+// workers. Throws kUsage if it has no steps, and does not fit.
+bool PlanFor(Store& store, const Plan& plan, const Workforce& workers, bool is_tentative);
 
 // Stores the plan's next revision, and returns true, once the job has waited for as long as that would set it
 // back. So a job that is nearly done, or has few workers left, gives the others more time to return.

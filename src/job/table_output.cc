@@ -1,6 +1,5 @@
 // An output that is a Delta table. Parts are written inside it, and a log entry makes them a version.
 #include <arrow/type.h>
-#include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
 #include <cstring>
@@ -20,6 +19,7 @@
 #include "join/result.h"
 #include "plan/folders.h"
 #include "plan/records.h"
+#include "plan/status.h"
 #include "table/parquet_writer.h"
 
 namespace nearjoin {
@@ -53,6 +53,11 @@ class TableOutput : public Output {
     RequireSameKind(pinned_);
     return {.version = pinned_.version,
             .latest_submitted_us = pinned_.submitted_us[plan_.spec().partition().value()]};
+  }
+
+  std::optional<Report> LatestReport() const override {
+    const auto version = pinned_.versions.find(plan_.spec().partition().value());
+    return version == pinned_.versions.end() ? std::nullopt : ReportAt(version->second);
   }
 
   void FitResult(Plan& plan) const override {
@@ -123,18 +128,7 @@ class TableOutput : public Output {
     // A first entry with nothing beside it was written to a bare mount point.
     if (*version == 0 && store_.ListNames(url_).size() == 1) return std::nullopt;
     JobStatus status = StatusOf(plan_);
-    delta::Parsing(url_, [&] {
-      const std::string entry = delta::GetEntry(store_, url_, *version).value_or("");
-      delta::ParseActions(entry.substr(0, entry.find('\n')),
-                          [&](const std::string&, const delta::Json& info) {
-                            Report report;
-                            if (info.contains(kReportNote) &&
-                                google::protobuf::util::JsonStringToMessage(info[kReportNote].dump(), &report,
-                                                                            {.ignore_unknown_fields = true})
-                                    .ok())
-                              *status.mutable_report() = std::move(report);
-                          });
-    });
+    if (auto report = ReportAt(*version)) *status.mutable_report() = std::move(*report);
     status.set_state(JobStatus::COMMITTED);
     status.set_progress(1);
     status.mutable_report()->set_version(*version);
@@ -163,6 +157,18 @@ class TableOutput : public Output {
   }
 
  private:
+  std::optional<Report> ReportAt(int64_t version) const {
+    std::optional<Report> found;
+    delta::Parsing(url_, [&] {
+      const std::string entry = delta::GetEntry(store_, url_, version).value_or("");
+      delta::ParseActions(entry.substr(0, entry.find('\n')),
+                          [&](const std::string&, const delta::Json& info) {
+                            if (info.contains(kReportNote)) found = ParseReport(info[kReportNote].dump());
+                          });
+    });
+    return found;
+  }
+
   void RequireSameKind(const delta::PinnedOutput& table) const {
     const bool is_index = plan_.spec().kind() == JobSpec::INDEX;
     if (table.schema.empty() || table.is_index == is_index) return;

@@ -69,7 +69,6 @@ class Client::Caller : public Node {
     if (response.number() == kPingNumber && response.cluster().leading() && !deferred_) waited_ = 0;
     if (response.number() == kPingNumber && pinged_.erase(from) > 0 && !outcome_) Submit(from, response);
     if (outcome_ || response.number() != request_.number()) return;
-    asked_at_ = std::min(asked_at_, runtime_.Now() - static_cast<double>(response.age_us()) / 1e6);
     const bool is_standby =
         response.has_not_leader() || (response.has_cluster() && !response.cluster().leading());
     if (is_standby) {
@@ -193,8 +192,7 @@ class Client::Caller : public Node {
   std::set<Address> refusing_;  // Coordinators that turned our credentials down.
 
   Request request_;
-  double asked_at_ =
-      0;  // A submit that is repeated keeps its first time, or an earlier one that a leader knew.
+  double asked_at_ = 0;  // A submit that is repeated keeps its first time.
   std::optional<std::variant<Response, Error>> outcome_;
   std::set<Address> retrying_;
   std::set<Address> pinged_;          // They get the request when they answer.
@@ -222,9 +220,8 @@ Response Client::Call(Request request) {
   return std::get<Response>(*caller_->outcome());
 }
 
-std::optional<JobStatus> Client::Submit(const std::string& job_id, const JobSpec& spec, uint32_t min_workers,
-                                        const std::function<bool(const JobStatus&)>& keep_waiting,
-                                        const Schedule& schedule) {
+JobStatus Client::Submit(const std::string& job_id, const JobSpec& spec, uint32_t min_workers,
+                         const Schedule& schedule, const std::function<void(const JobStatus&)>& on_waiting) {
   Request request;
   request.mutable_submit()->set_job_id(job_id);
   *request.mutable_submit()->mutable_spec() = spec;
@@ -235,8 +232,8 @@ std::optional<JobStatus> Client::Submit(const std::string& job_id, const JobSpec
   }
   for (;;) {
     const Response response = Call(request);
-    if (!response.has_waiting()) return response.job();
-    if (!keep_waiting(response.waiting())) return std::nullopt;
+    if (!response.has_unconfirmed()) return response.job();
+    if (on_waiting) on_waiting(response.unconfirmed());
   }
 }
 

@@ -27,11 +27,10 @@ class Client {
  public:
   Client(Host& host, ClientOptions options);
 
-  // While the job waits for workers it is not accepted, and `keep_waiting` is asked about once a second.
-  // Empty if that says no.
-  std::optional<JobStatus> Submit(const std::string& job_id, const JobSpec& spec, uint32_t min_workers,
-                                  const std::function<bool(const JobStatus&)>& keep_waiting,
-                                  const Schedule& schedule = {});
+  // Returns when the job is accepted. Until a first worker has found the state folder, it tells `on_waiting`.
+  JobStatus Submit(const std::string& job_id, const JobSpec& spec, uint32_t min_workers = 0,
+                   const Schedule& schedule = {},
+                   const std::function<void(const JobStatus&)>& on_waiting = {});
   // Returns when the job has ended, or after `wait`.
   JobStatus Watch(const std::string& job_id, std::chrono::milliseconds wait);
   // Stops the job in this process where it is, and it shows as queued. One that is already ending goes on.

@@ -1,10 +1,13 @@
 #include "plan/folders.h"
 
+#include <algorithm>
+#include <filesystem>
 #include <format>
 
 #include "delta/layout.h"
 #include "plan/build.h"
 #include "store/store.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -30,12 +33,14 @@ std::string InPartition(const Plan& plan, const std::string& folder) {
 std::string OpeningRunOf(const Plan& plan) { return RunOf(plan) + "+opening"; }
 
 std::string NextRevisionRunOf(const Plan& plan) {
+  if (plan.run_id() == OpeningRunOf(plan)) return RunOf(plan);
   return std::format("{}+{}", RunOf(plan), plan.revision() + 1);
 }
 
 void BeginRevision(Plan& plan) {
   plan.set_run_id(NextRevisionRunOf(plan));
-  plan.set_revision(plan.revision() + 1);
+  if (plan.run_id() != RunOf(plan)) plan.set_revision(plan.revision() + 1);
+  plan.clear_is_tentative();
 }
 
 std::string RunOf(const std::string& run_id) { return run_id.substr(0, run_id.find('+')); }
@@ -44,6 +49,20 @@ std::string LocalStateUrl(const JobSpec& spec) {
   if (!spec.single_file()) return spec.out() + "/" + delta::kStateFolder;
   const size_t name = spec.out().rfind('/') + 1;
   return std::format("{}.{}.nearjoin", spec.out().substr(0, name), spec.out().substr(name));
+}
+
+std::string FindSideFolder(const JobSpec& spec) {
+  const std::string& out = spec.out();
+  if (IsS3(out)) return LocalStateUrl(spec);
+  const size_t slash = out.rfind('/');
+  const std::string folder = out.substr(0, std::max<size_t>(slash, 1));
+  const std::string file = FollowLinks(out);
+  // The user's spelling stays where it can, since other nodes may reach the folder by other links.
+  if (file.empty() || file == std::filesystem::path(FollowLinks(folder)) / out.substr(slash + 1))
+    return LocalStateUrl(spec);
+  JobSpec target = spec;
+  target.set_out(SpellThrough(folder, file).value_or(file));
+  return LocalStateUrl(target);
 }
 
 std::string JobFile(const std::string& state_url, const std::string& job_id, const std::string& name) {
@@ -56,6 +75,8 @@ std::string SkippedFolder(const Plan& plan) { return RevisionFolder(plan, "skipp
 
 std::string PartRoot(const Plan& plan) {
   if (!plan.spec().single_file()) return plan.spec().out();
+  if (!plan.side_folder().empty())
+    return std::format("{}/{}/{}", plan.side_folder(), kRunsFolder, RunOf(plan));
   const std::string beside = LocalStateUrl(plan.spec());
   return plan.state_url() == beside ? RunFolder(plan, kScratch) : beside + "-" + RunOf(plan);
 }
@@ -68,6 +89,11 @@ std::string CompanionFolder(const Plan& plan) {
 
 std::string ProbeUrl(const Plan& plan) {
   return std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), kProbeName);
+}
+
+std::string ProbesFolder(const Plan& plan) {
+  if (!plan.spec().single_file()) return std::format("{}/{}", plan.spec().out(), delta::kCompanionRoot);
+  return plan.side_folder().empty() ? LocalStateUrl(plan.spec()) : plan.side_folder();
 }
 
 }  // namespace nearjoin

@@ -10,15 +10,20 @@ namespace nearjoin {
 // To the cluster, a job's opening and each revision of its plan are runs of their own. Their ids add a suffix
 // to the one that names the job's folders and its commit, which RunOf gives.
 std::string OpeningRunOf(const Plan& plan);
+// Each plan can have one successor, so all who revise it come to the same one.
 std::string NextRevisionRunOf(const Plan& plan);
 void BeginRevision(Plan& plan);
 std::string RunOf(const std::string& run_id);
 inline std::string RunOf(const Plan& plan) { return RunOf(plan.run_id()); }
+inline std::string JobOfRun(const std::string& run) { return run.substr(0, run.rfind('-')); }
 
 inline constexpr const char* kScratch = "scratch";
 
 // Where a job without a cluster keeps its records: inside or beside its output.
 std::string LocalStateUrl(const JobSpec& spec);
+// What all jobs for one .parquet output share. It lies beside the file that links lead to.
+std::string FindSideFolder(const JobSpec& spec);
+inline constexpr const char* kRunsFolder = "runs";
 
 std::string JobFile(const std::string& state_url, const std::string& job_id, const std::string& name);
 
@@ -35,5 +40,7 @@ std::string CompanionFolder(const Plan& plan);
 // The coordinator that made the plan wrote this file, and it stays until the job has ended. A node that
 // cannot find it is looking at some other folder with the output's name, as when a share is not mounted.
 std::string ProbeUrl(const Plan& plan);
+// The probes of all unfinished jobs for the plan's output lie below this folder.
+std::string ProbesFolder(const Plan& plan);
 
 }  // namespace nearjoin

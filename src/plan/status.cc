@@ -1,5 +1,7 @@
 #include "plan/status.h"
 
+#include <google/protobuf/util/json_util.h>
+
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -39,6 +41,13 @@ void SetWaitingForStore(JobStatus& status, const std::string& fault) {
   status.set_activity("waiting for the store: " + fault);
   status.set_store_fault(fault);
   status.set_waits_for(kWaitsForStore);
+}
+
+std::optional<Report> ParseReport(const std::string& json) {
+  Report report;
+  if (!google::protobuf::util::JsonStringToMessage(json, &report, {.ignore_unknown_fields = true}).ok())
+    return std::nullopt;
+  return report;
 }
 
 void SetSchedule(JobStatus& status, const Schedule& schedule) {

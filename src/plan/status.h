@@ -1,6 +1,8 @@
 // Works on the parts of a JobStatus: its failure, its state and its counters.
 #pragma once
 
+#include <optional>
+
 #include "base/error.h"
 #include "plan/job.pb.h"
 
@@ -21,5 +23,8 @@ void SetWaitingForStore(JobStatus& status, const std::string& fault);
 void SetSchedule(JobStatus& status, const Schedule& schedule);
 // Sets `late` if the job's time left, counted from now, runs past its deadline.
 void JudgeLateness(JobStatus& status, int64_t now_us);
+
+// From the JSON that an output keeps of it.
+std::optional<Report> ParseReport(const std::string& json);
 
 }  // namespace nearjoin

@@ -33,7 +33,6 @@ constexpr uint64_t kMostTasks = 50'000'000;
 constexpr uint64_t kMostTasksOfChosenBlocks = 2'000'000;
 // Generations of plans.
 constexpr uint32_t kFirstWithScratch = 3;
-constexpr uint32_t kFirstWithTrueSnapshots = 4;
 
 // A hash of all that decides the rows of each stripe and slot, and the effort spent on preparing them.
 uint64_t NameOfStripes(const Plan& plan) {
@@ -283,7 +282,8 @@ Plan UpgradePlan(Plan plan) {
   // Every node must come to the same layout, and such plans do not say what scratch there is.
   if (plan.format_version() < kFirstWithScratch) plan.mutable_fleet()->set_scratch_bytes(UINT64_MAX);
   // The lists of its index have counted their rows as that version placed them.
-  if (plan.has_approx()) plan.mutable_approx()->clear_index();
+  if (plan.format_version() < kFirstWithTrueSnapshots && plan.has_approx())
+    plan.mutable_approx()->clear_index();
   plan.set_format_version(kBuildGeneration);
   // Its files are yet to be opened, and its steps then make the real plan.
   if (plan.has_opening()) return plan;

@@ -224,7 +224,7 @@ def test_a_job_that_waits_for_workers_can_be_cancelled(nearjoin, cluster, join, 
     cluster.kill(cluster.leader())
     cluster.add_worker()
     nearjoin.run(*join, "--min-workers", 2, "--job-id", "night", code=CANCELLED)
-    assert not (tmp_path / "out").exists()
+    assert not (tmp_path / "out/_delta_log").exists()
 
 
 def abandon(nearjoin, cluster, join):
@@ -242,10 +242,9 @@ def test_a_job_that_waits_for_workers_goes_on_without_its_client(nearjoin, clust
     assert nearjoin.json("wait", "night", "--cluster", cluster.file)["version"] == 0
 
 
-def test_wait_says_why_a_job_without_its_client_was_refused(nearjoin, cluster, join):
+def test_a_job_that_would_wait_in_vain_is_refused_at_once(nearjoin, cluster, join):
     join[join.index("--base") + 1] = f"{HERE}/misspelt.parquet"
-    abandon(nearjoin, cluster, join)
-    cluster.add_worker()
+    nearjoin.run(*join, "--min-workers", 2, "--job-id", "night", "--detach", code=INPUT)
     assert "misspelt.parquet" in nearjoin.run("wait", "night", "--cluster", cluster.file, code=USAGE).stderr
 
 
@@ -282,9 +281,9 @@ def test_a_waiting_job_that_is_submitted_again_keeps_its_place_through_a_passing
         assert nearjoin.json(*join)["version"] == 0
         minio.stop()
         cluster.add_worker()
-        wait_until(lambda: "waiting for the store" in str(waiting_jobs(cluster)))
+        wait_until(lambda: "waiting for the store" in activity(nearjoin, cluster))
         again = nearjoin.start(*join, "--min-workers", 2, "--job-id", "night", "--patience", 300)
-        wait_until(lambda: "refused" in [job["state"] for job in cluster.status()["jobs"]])
+        assert "waiting for the store" in again.stderr.readline()
         minio.start()
         assert again.wait(120) == SUPERSEDED
 
@@ -306,7 +305,7 @@ def test_the_id_of_a_waiting_job_is_refused_to_another(nearjoin, cluster, join, 
     assert not (tmp_path / "other").exists()
 
 
-def test_a_job_without_its_client_is_cancelled_only_in_a_state_that_a_worker_has_found(
+def test_a_job_without_its_client_is_cancelled_in_a_state_that_no_worker_has_found(
     nearjoin, cluster, join, tmp_path
 ):
     for node in [*cluster.workers, *cluster.coordinators]:
@@ -314,15 +313,11 @@ def test_a_job_without_its_client_is_cancelled_only_in_a_state_that_a_worker_has
     shutil.rmtree(tmp_path / "state")
     cluster.restart(cluster.coordinators[0])
     abandon(nearjoin, cluster, join)
-    cancel = ["cancel", "night", "--cluster", cluster.file]
-    assert "is not accepted yet" in nearjoin.run(*cancel, code=USAGE).stderr
-    assert len(waiting_jobs(cluster)) == 1
-    assert not (tmp_path / "state/jobs/night").exists()
+    nearjoin.run("cancel", "night", "--cluster", cluster.file)
     cluster.restart(cluster.workers[0])
-    wait_until(lambda: nearjoin.run(*cancel, code=None).returncode == 0)
     cluster.add_worker()
     nearjoin.run("wait", "night", "--cluster", cluster.file, code=CANCELLED)
-    assert not (tmp_path / "out").exists()
+    assert not (tmp_path / "out/_delta_log").exists()
 
 
 @pytest.mark.parametrize("out", ["out", "out.parquet"])
@@ -346,4 +341,4 @@ def test_ctrl_c_cancels_a_job_that_waits_for_workers_for_good(nearjoin, cluster,
     marker.touch()
     wait_until(lambda: not marker.exists())
     nearjoin.run(*join, "--job-id", "night", code=CANCELLED)
-    assert not (tmp_path / "out").exists()
+    assert not (tmp_path / "out/_delta_log").exists()

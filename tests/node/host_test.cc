@@ -114,8 +114,7 @@ TEST_F(HostTest, AClientAsksAgainUntilALeaderCanAnswer) {
   Add("standby", [](const Request&) { return NotLeader(); });
   Add("leader", [&](const Request&) { return answers.at(asked++); });
   Client client(host, {.coordinators = {"standby", "leader"}, .in_process = true});
-  EXPECT_EQ(client.Await(*client.Submit("job", {}, 0, nullptr), [](const JobStatus&) {}).state(),
-            JobStatus::COMMITTED);
+  EXPECT_EQ(client.Await(client.Submit("job", {}), [](const JobStatus&) {}).state(), JobStatus::COMMITTED);
 }
 
 TEST_F(HostTest, AClientThatRunsOutOfPatienceNamesTheObstacle) {
@@ -194,7 +193,7 @@ TEST(Client, RepeatsALostRequestAndOutwaitsALeaderThatIsBusyButAlive) {
   Client client(own, {.coordinators = {server.address()}, .patience_seconds = 3.9});
   const std::jthread serving(
       [&](const std::stop_token& stop) { server.RunUntil([&] { return stop.stop_requested(); }); });
-  EXPECT_EQ(client.Submit("job", {}, 0, nullptr)->state(), JobStatus::QUEUED);
+  EXPECT_EQ(client.Submit("job", {}).state(), JobStatus::QUEUED);
 }
 
 }  // namespace

@@ -92,12 +92,16 @@ void Auditor::OnChange(const std::string& url, WatchedStore::Change change) {
 
 void Auditor::OnRecord(const std::string& job_id, Record& job, const std::string& url) {
   const Ledger ledger(world_.store, kStateUrl);
-  if (url.ends_with("/plan.json")) {
-    const Plan plan = ledger.ReadPlan(job_id).value();
-    job.may_fail = std::ranges::any_of(failure_excuses_, [&](const auto& excuse) { return excuse(plan); });
-    on_plan(plan);
-  } else if (Plan plan; url.find("/opened/") != std::string::npos && ReadRecord(world_.store, url, plan)) {
-    job.may_fail |= plan.revision() > 0 && revision_excuse_(plan);
+  const bool is_request = url.ends_with("/plan.json");
+  if (Plan plan;
+      (is_request || url.find("/opened/") != std::string::npos) && ReadRecord(world_.store, url, plan)) {
+    if (job.is_planned) {
+      job.may_fail |= (plan.revision() > 0 || plan.has_opening()) && revision_excuse_(plan);
+      return;
+    }
+    job.may_fail |= std::ranges::any_of(failure_excuses_, [&](const auto& excuse) { return excuse(plan); });
+    job.is_planned = !plan.steps().empty();
+    if (job.is_planned) on_plan(plan);
   } else if (url.ends_with("/outcome.json")) {
     job.stored_states.insert(ledger.ReadOutcome(job_id).value().status().state());
   } else if (url.ends_with("/ending.json")) {
@@ -252,6 +256,8 @@ bool Auditor::Excuses(const Record& job, const Failure& failure) const {
     case ErrorKind::kUnavailable:
       return failure.message().find("workers died while") != std::string::npos &&
              worker_crashes_ - job.crashes_before >= kCrashesThatFailAJob;
+    case ErrorKind::kUsage:
+      return allows_misfits_ && !job.is_planned && failure.message().starts_with("the job does not fit");
     default:
       return false;
   }

@@ -32,6 +32,8 @@ class Auditor {
     jobs_.at(later).earlier.insert(earlier);
   }
   void NoteCancel(const std::string& job_id) { jobs_.at(job_id).cancel_sent = true; }
+  // A job may be refused, or fail at its first planning, because it does not fit.
+  void AllowMisfits(bool allows) { allows_misfits_ = allows; }
   void AllowReplacedFilesToGo() { replaced_files_stay_ = false; }
   void NoteWorkerCrash() { ++worker_crashes_; }
   // A job that is not yet accepted may be refused by a coordinator for which `excuse` holds at that time.
@@ -80,6 +82,7 @@ class Auditor {
     bool refused = false;
     bool cancel_sent = false;
     bool withdrawn = false;
+    bool is_planned = false;
     bool may_fail = false;
     bool has_ending = false;
     std::set<JobStatus::State> stored_states;  // Those of its outcome and its ending.
@@ -114,6 +117,7 @@ class Auditor {
   std::vector<std::function<bool(const Plan&)>> failure_excuses_;
   std::function<bool(const Plan&)> revision_excuse_ = [](const Plan&) { return false; };
   int worker_crashes_ = 0;
+  bool allows_misfits_ = false;
   bool replaced_files_stay_ = true;
 };
 

@@ -29,6 +29,7 @@ inline void AcceptEdited(World& world, const Job& job, uint32_t workers,
   Submission submission{job.id, job.spec, kStateUrl, machines, now_us, world.dice.Next()};
   submission.opens_at_once = true;
   Plan plan = Admit(world.store, submission, pool)->plan;
+  plan.clear_is_tentative();
   edit(plan);
   world.store.Put(std::format("{}/jobs/{}/plan.json", kStateUrl, job.id), ToJson(plan));
 }

@@ -170,16 +170,16 @@ class Scenario {
     });
     if (is_calm_) return;
     // One without the output begins the job on its own disk, if a storm keeps every worker from telling it.
-    auditor_.AllowFailures([this](const Plan& /*plan*/) {
-      return world_.store.writer != nullptr && world_.store.writer->defects.unmounted == kOutputsUrl;
+    auditor_.AllowFailures([this](const Plan& plan) {
+      return plan.revision() == 0 && world_.store.writer != nullptr &&
+             world_.store.writer->defects.unmounted == kOutputsUrl;
     });
     // A storm can hide the sound workers from the leader just as it plans a job.
-    auditor_.AllowRefusals([this](const Address& /*from*/, const Failure& failure) {
-      return hazards_.contains(Hazard::kTooSmall) && failure.message().starts_with("the job does not fit");
-    });
+    auditor_.AllowMisfits(hazards_.contains(Hazard::kTooSmall));
     const auto failing = std::ranges::count_if(cast_.bad | std::views::values, MakesTasksFail);
     // The promise covers a quarter of the workers that the job is planned for.
-    auditor_.AllowFailures([=](const Plan& plan) { return failing > plan.fleet().workers() / 4; });
+    auditor_.AllowFailures(
+        [=](const Plan& plan) { return plan.has_fleet() && failing > plan.fleet().workers() / 4; });
     // A revision may leave out just the bad workers, so its size alone does not show that the promise is off.
     auditor_.AllowFailuresOfRevisions([=, this](const Plan& plan) {
       const size_t bad_or_lost = std::ranges::count_if(cast_.workers, [&](const Address& worker) {
@@ -375,9 +375,11 @@ class Scenario {
   }
 
   void AddUser(const Job& job, double start_seconds) {
-    const User::Habits habits{.detaches = dice_.Chance(0.4),
-                              .resubmits = dice_.Chance(0.2),
-                              .cancel_after = dice_.Chance(0.15) ? dice_.LogReal(0.1, 15) : User::kNever};
+    const User::Habits habits{
+        .detaches = dice_.Chance(0.4),
+        .resubmits = dice_.Chance(0.2),
+        .cancel_after = dice_.Chance(0.15) ? dice_.LogReal(0.1, 15) : User::kNever,
+        .min_workers = job.spec.k() % 2 * static_cast<uint32_t>(DivideUp(cast_.workers.size(), 2))};
     const auto make_user = [this, &job, habits](Runtime& runtime) {
       auto user = std::make_unique<User>(runtime, auditor_, job, cast_.coordinators, habits);
       users_.push_back(user.get());

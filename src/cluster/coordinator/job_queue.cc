@@ -92,7 +92,8 @@ QueuedJob& JobQueue::Add(Plan plan) {
   QueuedJob& job = jobs_[plan.job_id()];
   if (job.plan) return job;
   job.figures = StatusOf(plan);
-  job.figures.set_seconds_left(Forecast(plan).SecondsLeft());
+  job.min_workers = plan.min_workers();
+  if (!plan.steps().empty()) job.figures.set_seconds_left(Forecast(plan).SecondsLeft());
   // Its id was used before, by a job whose records have been cleaned up.
   std::erase_if(ended_, [&](const JobStatus& ended) {
     return ended.job_id() == plan.job_id() && ended.submitted_us() != plan.submitted_us();
@@ -118,6 +119,10 @@ bool JobQueue::Knows(const std::string& job_id) const {
          });
 }
 
+bool JobQueue::AwaitsWorkers(const QueuedJob& job) const {
+  return !job.is_ending && job.plan->steps().empty() && roster_.alive() < std::max(job.min_workers, 1U);
+}
+
 bool JobQueue::WorkersAreAt(const Plan& plan) const {
   const std::string run = RunOf(plan);
   return roster_.Any([&](const Heartbeat& latest) {
@@ -138,6 +143,7 @@ QueuedJob* JobQueue::Next() {
   QueuedJob* next = nullptr;
   for (QueuedJob& job : jobs_ | std::views::values) {
     if (job.is_ending || (job.gives_way() && runtime_.Now() - job.tried_at < kStuckRetrySeconds)) continue;
+    if (AwaitsWorkers(job)) continue;
     const auto goes_before = [&](const QueuedJob* other) {
       return other->plan->spec().out() == job.plan->spec().out() &&
              (other->is_ending || other->place() < job.place());

@@ -36,8 +36,10 @@ struct QueuedJob {
   void ForgetFaults();
 
   std::shared_ptr<const Plan> plan;
-  JobStatus figures;    // The last known figures, which are reported while the job has no scheduler.
-  bool is_new = false;  // This leader has only just stored its plan, so there is nothing to read first.
+  JobStatus figures;         // The last known figures, which are reported while the job has no scheduler.
+  bool is_new = false;       // This leader has only just stored its plan, so there is nothing to read first.
+  uint32_t min_workers = 0;  // That it waits for, while its plan has no steps. A retry may lower it.
+  bool is_being_planned = false;
   bool is_ending = false;
   bool is_cancelled = false;  // A client has asked for that.
   bool has_seen_output = false;
@@ -86,6 +88,7 @@ class JobQueue {
   // The first job in line that is not stuck, or else a stuck one that is due for another try, or else one
   // that lacks workers. One that workers are at goes on, whatever its priority.
   QueuedJob* Next();
+  bool AwaitsWorkers(const QueuedJob& job) const;
   bool WorkersAreAt(const Plan& plan) const;
 
   // Decides and publishes the outcome, stores the ending, tells the watchers, and deletes what is left.

@@ -7,9 +7,10 @@
 #include "base/hash.h"
 #include "cluster/coordinator/election.h"
 #include "job/commit.h"
+#include "job/forecast.h"
 #include "job/ledger.h"
 #include "job/old_snapshots.h"
-#include "job/replanning.h"
+#include "job/output.h"
 #include "job/timeline.h"
 #include "plan/build.h"
 #include "plan/folders.h"
@@ -27,23 +28,41 @@ struct Saved {
   Progress progress;
 };
 
-Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan, bool is_just_opened) {
-  const Ledger ledger(store, plan->state_url());
-  if (auto opened = ledger.ReadOpened(*plan)) {
-    plan = std::make_shared<const Plan>(std::move(*opened));
-    if (is_just_opened) return {plan};
+// A job whose table was dropped has lost its probe, but the table that is there now may still settle its
+// fate.
+bool IsSuperseded(Store& store, const Plan& plan, Pool& store_pool) {
+  try {
+    return OpenOutput(store, plan, store_pool)->Pin().Supersedes(plan);
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    return false;
   }
-  if (auto revised = ledger.ReadRevised(*plan)) plan = std::make_shared<const Plan>(std::move(*revised));
+}
+
+// `workers` are those to plan it for, if it has done no work yet.
+Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan, bool is_just_opened,
+                const std::optional<Workforce>& workers) {
+  const Ledger ledger(store, plan->state_url());
+  if (auto revised = ledger.ReadRevised(*plan)) {
+    plan = std::make_shared<const Plan>(std::move(*revised));
+    if (is_just_opened && plan->revision() == 0) return {plan};
+  }
   // In this order, since the probe is deleted after the outcome is stored.
   Saved saved{plan, SeesOutput(store, *plan), FindOutcome(store, *plan, store_pool),
               ledger.ReadProgress(*plan, store_pool)};
+  const bool is_fresh = workers && saved.progress.receipts().empty();
+  if (!saved.sees_output && !saved.outcome && is_fresh && IsSuperseded(store, *plan, store_pool)) {
+    *saved.outcome.emplace().mutable_status() = StatusOf(*plan);
+    saved.outcome->mutable_status()->set_state(JobStatus::SUPERSEDED);
+  }
   if (!saved.sees_output || saved.outcome) return saved;
   if (const auto doubt = DoubtAboutInputs(store, *plan, store_pool)) {
     saved.outcome = Failed(StatusOf(*plan), ToFailure(*doubt));
     return saved;
   }
   try {
-    if (!Refit(store, *plan, store_pool)) return saved;
+    if (!(is_fresh && PlanFor(store, *plan, *workers, false)) && !Refit(store, *plan, store_pool))
+      return saved;
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::kUsage) throw;
     saved.outcome = Failed(StatusOf(*plan), ToFailure(error));
@@ -51,7 +70,7 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
   }
   return ReadSaved(store, store_pool,
                    std::make_shared<const Plan>(ledger.ReadRun(plan->job_id(), NextRevisionRunOf(*plan))),
-                   false);
+                   false, workers);
 }
 
 }  // namespace
@@ -86,21 +105,48 @@ void Leader::RunNext() {
   QueuedJob* next = running_.empty() && queue_.is_known() ? queue_.Next() : nullptr;
   if (next == nullptr) return;
   // Just after a restart, starting without the workers not yet heard would throw their work away.
-  if (roster_.alive() < next->plan->fleet().workers() && !roster_.complete()) return;
-  // Jobs that waited for the same workers are accepted in any order.
-  if (clients_.ExpectsJobBefore(*next->plan) && !queue_.WorkersAreAt(*next->plan)) return;
+  if ((next->plan->steps().empty() || roster_.alive() < next->plan->fleet().workers()) && !roster_.complete())
+    return;
   running_ = next->id();
   Start(*next, false);
+}
+
+Workforce Leader::CurrentWorkforce() const {
+  return {roster_.Machines(), queue_.CurrentExperience(),
+          roster_.alive() > workers_ || runtime_.Now() - grew_at_ < kShortageSeconds};
+}
+
+Detached Leader::PlanAhead(QueuedJob& job) {
+  job.is_being_planned = true;
+  const std::shared_ptr<const Plan> request = job.plan;
+  std::optional<Plan> plan;
+  try {
+    plan = co_await scope_.Try([&store = runtime_.store(), request, workers = CurrentWorkforce()] {
+      PlanFor(store, *request, workers, true);
+      return Ledger(store, request->state_url()).ReadRevised(*request);
+    });
+  } catch (const Error&) {
+    co_return;  // Its start meets the same error, and judges it.
+  }
+  QueuedJob* queued = queue_.Find(request->job_id());
+  if (!plan || queued == nullptr || queued->is_ending || queued->plan != request) co_return;
+  queued->figures = nearjoin::StatusOf(*plan);
+  queued->figures.set_seconds_left(Forecast(*plan).SecondsLeft());
+  queued->plan = std::make_shared<const Plan>(std::move(*plan));
 }
 
 Detached Leader::Start(QueuedJob& job, bool is_just_opened) {
   stall_ = {};
   Saved saved{job.plan};
   // Another job may have given the table its types since this one was accepted.
-  if (!std::exchange(job.is_new, false) || job.plan->spec().has_partition()) {
+  if (!std::exchange(job.is_new, false) || job.plan->spec().has_partition() ||
+      job.plan->fleet().workers() != roster_.alive()) {
+    std::optional<Workforce> workers;
+    if (roster_.alive() > 0 && (job.plan->steps().empty() || !queue_.WorkersAreAt(*job.plan)))
+      workers = CurrentWorkforce();
     saved = co_await starting_.emplace(runtime_).Persist(
-        [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan, is_just_opened] {
-          return ReadSaved(store, pool, plan, is_just_opened);
+        [&store = runtime_.store(), &pool = runtime_.store_pool(), plan = job.plan, is_just_opened, workers] {
+          return ReadSaved(store, pool, plan, is_just_opened, workers);
         },
         [this, &job](const Error& error) {
           if (error.kind() != ErrorKind::kUnavailable) return SetAside(job, error);
@@ -110,8 +156,8 @@ Detached Leader::Start(QueuedJob& job, bool is_just_opened) {
           running_.clear();
         });
   }
-  if (std::exchange(job.plan, saved.plan) != saved.plan) {
-    if (saved.plan->revision() > 0) job.figures.mutable_report()->clear_timeline();
+  if (const auto before = std::exchange(job.plan, saved.plan); before != saved.plan) {
+    if (!before->has_opening()) job.figures.mutable_report()->clear_timeline();
     if (!saved.progress.has_report()) *saved.progress.mutable_report() = job.figures.report();
     job.shortage.reset();
     job.figures = nearjoin::StatusOf(*job.plan);
@@ -311,9 +357,11 @@ void Leader::OnHeartbeat(const Address& worker) {
   if (scheduler_) return scheduler_->OnHeartbeat(worker);
   // While some job may yet go on, here or under another leader, workers keep what they hold.
   const QueuedJob* running = queue_.Find(running_);
-  const auto is_ending = [](const auto& entry) { return entry.second.is_ending; };
+  const auto needs_none = [&](const auto& entry) {
+    return entry.second.is_ending || queue_.AwaitsWorkers(entry.second);
+  };
   if (queue_.is_known() &&
-      (running != nullptr ? running->is_ending : std::ranges::all_of(queue_.jobs(), is_ending)))
+      (running != nullptr ? running->is_ending : std::ranges::all_of(queue_.jobs(), needs_none)))
     SendOrders(worker);
 }
 
@@ -326,7 +374,14 @@ void Leader::Tick() {
     WatchShortage(job);
     WatchStall(job);
   }
+  if (roster_.alive() > workers_) grew_at_ = runtime_.Now();
+  workers_ = roster_.alive();
   RunNext();
+  for (QueuedJob& job : queue_.jobs() | std::views::values) {
+    if (job.plan->steps().empty() && job.id() != running_ && !job.is_ending && !job.is_being_planned &&
+        !queue_.AwaitsWorkers(job) && roster_.complete())
+      PlanAhead(job);
+  }
   if (scheduler_) scheduler_->Tick();
 }
 
@@ -348,6 +403,7 @@ void Leader::SendOrders(const Address& worker) {
 }
 
 void Leader::Count(const QueuedJob& job, Ahead& ahead) const {
+  if (job.id() != running_ && queue_.AwaitsWorkers(job)) return;
   ++ahead.jobs;
   ahead.seconds +=
       job.id() == running_ && scheduler_ ? scheduler_->SecondsLeft() : job.figures.seconds_left();
@@ -366,6 +422,10 @@ JobStatus Leader::StatusBehind(const Ahead& ahead, const QueuedJob& job) const {
   JobStatus status = job.figures;
   if (job.id() == running_ && scheduler_) {
     status = scheduler_->Status();
+  } else if (queue_.AwaitsWorkers(job)) {
+    status.set_activity(std::format("waiting for {} workers, of which {} are up",
+                                    std::max(job.min_workers, 1U), roster_.alive()));
+    status.set_waits_for("workers");
   } else if (job.shortage) {
     SetWaitingForWorkers(status, *job.plan);
   } else if (job.id() == running_ || job.gives_way()) {
@@ -408,7 +468,6 @@ Report Leader::DescribeJobs(ClusterStatus& status) const {
     if (job->id() == running_) latest = current.report();
     if (job->id() == running_ || !(job->is_ending || job->shortage)) Count(*job, ahead);
   }
-  for (JobStatus& waiting : clients_.WaitingJobs()) *status.add_jobs() = std::move(waiting);
   std::ranges::sort(*status.mutable_jobs(), {}, &JobStatus::submitted_us);
   return latest;
 }

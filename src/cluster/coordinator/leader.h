@@ -7,6 +7,7 @@
 #include "cluster/coordinator/client_service.h"
 #include "cluster/coordinator/scheduler.h"
 #include "cluster/nodes.h"
+#include "job/replanning.h"
 
 namespace nearjoin {
 
@@ -32,6 +33,9 @@ class Leader {
  private:
   void RunNext();
   Detached Start(QueuedJob& job, bool is_just_opened);
+  // Plans a job that has got the workers that it waited for, so that losing some again only delays it.
+  Detached PlanAhead(QueuedJob& job);
+  Workforce CurrentWorkforce() const;
   void SetAside(QueuedJob& job, const Error& cause);
   // Takes the job off the workers, which keep what they hold until another one starts.
   void Interrupt(QueuedJob& job);
@@ -66,6 +70,8 @@ class Leader {
 
   std::string running_;  // The job that is starting, scoring or ending. Empty between jobs.
   bool is_halted_ = false;
+  uint32_t workers_ = 0;  // At the last tick.
+  double grew_at_ = runtime_.Now();
   JobQueue queue_;
   ClientService clients_;
   std::optional<Scope> starting_;

@@ -182,7 +182,8 @@ Detached SecondOpinions::TryToAdmit(Address leader, OpinionQuestion question) {
                               .spec = question.submit().spec(),
                               .state_url = state_url_,
                               .machines = roster_.Machines(),
-                              .nonce = runtime_.Random()};
+                              .nonce = runtime_.Random(),
+                              .min_workers = question.submit().min_workers()};
   Message answer;
   answer.mutable_opinion_answer()->set_number(question.number());
   try {

@@ -172,12 +172,9 @@ TEST_F(CoordinatorTest, ALeaderThatIsDeniedTheStoreForAMomentRefusesNoWaitingJob
   Request request;
   request.mutable_submit()->set_job_id(job.id);
   request.mutable_submit()->set_min_workers(kWorkers + 1);
-  JobSpec& spec = *request.mutable_submit()->mutable_spec();
-  spec.mutable_queries()->set_url("/in/rows");
-  spec.mutable_base()->set_url("/in/rows");
-  spec.set_out("/out");
-  spec.set_k(1);
-  EXPECT_TRUE(Ask("first", request, 2).has_waiting());
+  Prepare(job, "/out", "/in/rows");
+  *request.mutable_submit()->mutable_spec() = job.spec;
+  EXPECT_TRUE(Ask("first", request, 2).has_job());
   EXPECT_TRUE(was_denied);
   world.CrashAll();  // It points to `was_denied`.
 }

@@ -22,10 +22,7 @@ TEST_F(LateSeeds, KnownIssueALargeFindingLeavesItsMakerSevenTimesOnASlowLink) {
   EXPECT_THAT(RunSeed(29256).failure, testing::HasSubstr("a healthy core does not finish"));
 }
 
-// Expected to fail, like the one above.
-TEST_F(LateSeeds, KnownIssueAFastClockSwapsTwoJobsAcrossATakeover) {
-  EXPECT_THAT(RunSeed(96888).failure, testing::HasSubstr("no later job has published"));
-}
+TEST_F(LateSeeds, AFastClockSwapsNoJobsAcrossATakeover) { EXPECT_EQ(RunSeed(96888).failure, ""); }
 
 }  // namespace
 }  // namespace nearjoin::sim

@@ -1,4 +1,4 @@
-// Jobs that wait for workers before they are accepted.
+// Jobs that are accepted before their workers are up.
 #include "cluster/coordinator/small_cluster.h"
 #include "store/url.h"
 
@@ -15,8 +15,8 @@ class WaitingJobsTest : public CoordinatorTest {
 
   // Its client asks once, and is then gone.
   void LeaveWaiting(Job& job, int priority = 0, int min_workers = kWorkers) {
-    Prepare(job, "/out-" + job.id, "/in-" + job.id);
-    ASSERT_TRUE(Ask("first", SubmitOf(job, priority, min_workers), 3).has_waiting());
+    Prepare(job, "/out", "/in-" + job.id);
+    ASSERT_TRUE(Ask("first", SubmitOf(job, priority, min_workers), 3).has_job());
   }
 
   Request SubmitOf(const Job& job, int priority = 0, int min_workers = 0) {
@@ -29,20 +29,13 @@ class WaitingJobsTest : public CoordinatorTest {
     return request;
   }
 
-  // The waiting job gets its workers while writes below `folder` meet a passing fault for two minutes.
-  int64_t ProbesAfterWritesFailIn(const std::string& folder) {
-    LeaveWaiting(job);
-    const auto sound = std::exchange(world.around_write, [folder](const Address&, const std::string& url) {
-      if (IsWithin(url, folder)) throw Error(ErrorKind::kUnavailable, "HTTP 500");
-    });
-    world.Start("w0");
-    world.timeline.RunFor(120);
-    world.around_write = sound;
+  int64_t Probes() {
     return std::ranges::count_if(world.store.List(job.spec.out()),
                                  [](const ObjectInfo& file) { return file.url.ends_with(kProbeName); });
   }
 
-  // The next leader knows of no waiting job, and has all the workers.
+  JobStatus EndingOf(const Job& job) { return Ledger(world.store, kStateUrl).ReadEnding(job.id).value(); }
+
   void ChangeLeaderAsTheWorkersCome() {
     world.Crash("first");
     world.Start("w0");
@@ -53,35 +46,65 @@ class WaitingJobsTest : public CoordinatorTest {
   Defects& leader = world.at("first").defects;
 };
 
-TEST_F(WaitingJobsTest, TheHigherPriorityStartsFirstThoughItIsAcceptedLast) {
+class WaitingOrderTest : public WaitingJobsTest, public testing::WithParamInterface<bool> {
+ protected:
+  void RunBoth() {
+    GetParam() ? ChangeLeaderAsTheWorkersCome() : world.Start("w0");
+    world.timeline.RunFor(10);
+  }
+};
+
+TEST_P(WaitingOrderTest, TheHigherPriorityStartsFirst) {
   LeaveWaiting(job);
   LeaveWaiting(later, 1);
-  leader.hung = "/in-later";
-  world.Start("w0");
-  world.timeline.RunFor(5);
-  leader.hung.clear();
-  EXPECT_TRUE(CommitsWithin(10));
-  EXPECT_TRUE(auditor.Published(later.id));
+  RunBoth();
+  EXPECT_EQ(EndingOf(job).state(), JobStatus::SUPERSEDED);
 }
 
-TEST_F(WaitingJobsTest, OfEqualPrioritiesTheOlderStartsFirst) {
-  LeaveWaiting(job);
+TEST_P(WaitingOrderTest, OfEqualPrioritiesTheOlderStartsFirst) {
   LeaveWaiting(later);
-  leader.hung = "/in-job";
-  world.Start("w0");
-  world.timeline.RunFor(5);
-  leader.hung.clear();
-  EXPECT_TRUE(world.timeline.RunUntil(world.timeline.now() + 10,
-                                      [&] { return auditor.Published(later.id).has_value(); }));
-  EXPECT_TRUE(auditor.Published(job.id));
+  LeaveWaiting(job);
+  RunBoth();
+  EXPECT_EQ(EndingOf(job).report().version(), 1);
 }
 
-TEST_F(WaitingJobsTest, AHigherPriorityWhoseAdmissionHangsLetsOthersPass) {
-  LeaveWaiting(job);
-  LeaveWaiting(later, 1);
-  leader.hung = "/in-later";
+INSTANTIATE_TEST_SUITE_P(UnderTheNextLeader, WaitingOrderTest, testing::Bool());
+
+TEST_F(WaitingJobsTest, AJobIsNotShownUntilItIsStored) {
+  leader.hung = "/in";
+  Submit();
+  world.timeline.RunFor(1);
+  Request watch;
+  watch.mutable_watch()->set_job_id(job.id);
+  EXPECT_TRUE(Ask("first", watch).has_try_again());
+  EXPECT_EQ(Survey("first").jobs_size(), 0);
+}
+
+class QueuedBehindTest : public WaitingJobsTest {
+ protected:
+  QueuedBehindTest() {
+    world.weather.compute_seconds = 20;
+    LeaveWaiting(later, 0, 0);
+  }
+};
+
+TEST_F(QueuedBehindTest, AJobIsPlannedForTheWorkersThatItGets) {
+  LeaveWaiting(job, 0, 0);
+  ASSERT_FALSE(auditor.Published(later.id));
   world.Start("w0");
-  EXPECT_TRUE(CommitsWithin(40));
+  world.timeline.RunFor(300);
+  EXPECT_EQ(EndingOf(job).report().workers(), kWorkers);
+}
+
+TEST_F(QueuedBehindTest, AJobThatHasHadItsWorkersOutlastsTheLossOfSomeAndOfTheLeader) {
+  LeaveWaiting(job);
+  world.Start("w0");
+  world.timeline.RunFor(1);
+  ASSERT_FALSE(auditor.Published(later.id));
+  world.Crash("w0");
+  world.Crash("first");
+  world.Start("first");
+  EXPECT_TRUE(CommitsWithin(300));
 }
 
 TEST_F(WaitingJobsTest, AHigherPriorityThatStillLacksWorkersHoldsUpNoOther) {
@@ -93,7 +116,7 @@ TEST_F(WaitingJobsTest, AHigherPriorityThatStillLacksWorkersHoldsUpNoOther) {
 
 TEST_F(WaitingJobsTest, OneWithoutItsClientOutlastsAnOutageOfTheStore) {
   LeaveWaiting(job);
-  leader.down = "/out-job";
+  leader.down = "/out";
   world.Start("w0");
   world.timeline.RunFor(300);
   const ClusterStatus status = Survey("first");
@@ -103,79 +126,43 @@ TEST_F(WaitingJobsTest, OneWithoutItsClientOutlastsAnOutageOfTheStore) {
   EXPECT_TRUE(CommitsWithin(10));
 }
 
-// Expected to fail: see the README's known issues. A fix makes this test fail until it asks for the commit.
-TEST_F(WaitingJobsTest, KnownIssueOneIsLostIfItsClientEndsDuringAPassingFault) {
-  LeaveWaiting(job);
-  leader.down = "/in-job";
-  world.Start("w0");
-  world.timeline.RunFor(3);
-  ASSERT_TRUE(Ask("first", SubmitOf(job, 0, kWorkers), 3).has_try_again());
-  leader.down.clear();
-  EXPECT_FALSE(CommitsWithin(60));
-}
-
-TEST_F(WaitingJobsTest, OneWhosePlanLandedDespiteAFaultIsListedOnce) {
-  LeaveWaiting(job);
-  const std::string plan_url = std::string(kStateUrl) + "/jobs/" + job.id + "/plan.json";
-  std::optional<std::string> late_plan;
-  const auto sound = std::exchange(world.around_write, [&](const Address&, const std::string& url) {
-    if (!late_plan) {
-      late_plan = world.store.Get(plan_url);
-      world.store.Delete(plan_url);
-    }
-    // Only what the job's next tries begin with goes on failing.
-    if (late_plan && (url == plan_url || (IsWithin(url, kStateUrl) && url.ends_with(kProbeName))))
+TEST_F(WaitingJobsTest, TheProbesOfFailedTriesGoWhenTheJobEnds) {
+  const auto sound = std::exchange(world.around_write, [this](const Address&, const std::string& url) {
+    if (IsWithin(url, JobFile(kStateUrl, job.id, "plan.json")))
       throw Error(ErrorKind::kUnavailable, "HTTP 500");
   });
-  world.Start("w0");
-  world.timeline.RunFor(5);
-  world.store.Put(plan_url, late_plan.value_or(""));
-  Request watch;
-  watch.mutable_watch()->set_job_id(job.id);
-  ASSERT_TRUE(Ask("first", watch, 3).has_job());
-  EXPECT_EQ(Survey("first").jobs_size(), 1);
+  Submit();
+  world.timeline.RunFor(10);
+  ASSERT_GT(Probes(), 1);
   world.around_write = sound;
-}
-
-TEST_F(WaitingJobsTest, OneWithoutItsClientLeavesOneProbeWhileTheStateTakesNoWrites) {
-  EXPECT_EQ(ProbesAfterWritesFailIn(kStateUrl), 1);
-  EXPECT_TRUE(CommitsWithin(10));
-}
-
-// Expected to fail: see the README's known issues. A fix makes this test fail until it asks for one probe.
-TEST_F(WaitingJobsTest, KnownIssueEachTryLeavesAProbeIfOnlyThePlanCannotBeWritten) {
-  EXPECT_GT(ProbesAfterWritesFailIn(std::string(kStateUrl) + "/jobs"), 1);
-}
-
-// Expected to fail: see the README's known issues. A fix makes this test fail until it asks for the wait.
-TEST_F(WaitingJobsTest, KnownIssueTheLowerPriorityStartsFirstAfterAChangeOfLeader) {
-  LeaveWaiting(job);
-  LeaveWaiting(later, 1);
-  ChangeLeaderAsTheWorkersCome();
-  leader.hung = "/in-later";
-  Request higher = SubmitOf(later, 1, kWorkers);
-  Request lower = SubmitOf(job, 0, kWorkers);
-  higher.set_age_us(13'000'000);
-  lower.set_age_us(17'000'000);
-  Ask("first", higher);
-  ASSERT_TRUE(Ask("first", lower, 5).has_job());
+  world.timeline.RunFor(10);
   EXPECT_TRUE(auditor.Published(job.id));
+  EXPECT_EQ(Probes(), 0);
 }
 
-// Expected to fail: see the README's known issues. A fix makes this test fail until it asks for the job.
-TEST_F(WaitingJobsTest, KnownIssueAnotherJobTakesItsIdAfterAChangeOfLeader) {
-  LeaveWaiting(job);
+TEST_F(WaitingJobsTest, ItKeepsItsIdUnderTheNextLeader) {
+  LeaveWaiting(job, 0, kWorkers + 1);
   ChangeLeaderAsTheWorkersCome();
   Request other = SubmitOf(job);
   other.mutable_submit()->mutable_spec()->set_k(2);
-  Ask("first", other);
-  EXPECT_THAT(Ask("first", SubmitOf(job, 0, kWorkers)).failure().message(),
-              testing::HasSubstr("used before"));
+  EXPECT_THAT(Ask("first", other).failure().message(), testing::HasSubstr("used before"));
+  EXPECT_TRUE(Ask("first", SubmitOf(job, 0, kWorkers)).has_job());
+}
+
+TEST_F(WaitingJobsTest, TheCtrlCOfAnotherCommandWithItsIdLeavesItAlone) {
+  LeaveWaiting(job);
+  Request other;
+  other.mutable_cancel()->set_job_id(job.id);
+  *other.mutable_cancel()->mutable_spec() = job.spec;
+  other.mutable_cancel()->mutable_spec()->set_k(2);
+  EXPECT_THAT(Ask("first", other).failure().message(), testing::HasSubstr("used before"));
+  world.Start("w0");
+  EXPECT_TRUE(CommitsWithin(10));
 }
 
 TEST_F(WaitingJobsTest, OneThatWaitsForTheStoreCanBeCancelled) {
   LeaveWaiting(job);
-  leader.down = "/out-job";
+  leader.down = "/out";
   world.Start("w0");
   world.timeline.RunFor(60);
   auditor.NoteCancel(job.id);
@@ -203,76 +190,12 @@ TEST_F(WaitingJobsTest, AJobIsNotCalledUnknownBetweenTwoTriesOfItsClient) {
   EXPECT_THAT(Ask("first", watch).failure().message(), testing::StartsWith("there is no job"));
 }
 
-// The job waits for workers, or is being planned.
-class TwoCommandsTest : public WaitingJobsTest, public testing::WithParamInterface<int> {};
-
-TEST_P(TwoCommandsTest, TheEarlierGivesTheJobItsPlaceThoughItArrivesSecond) {
-  Prepare(job, "/out", "/in-job");
-  Request request = SubmitOf(job, 0, GetParam());
-  world.timeline.RunFor(4);
-  Submit(later, "/out");
-  world.timeline.RunFor(5);
-  ASSERT_TRUE(auditor.Published(later.id));
-  leader.hung = "/in-job";
-  Ask("first", request);
-  request.set_age_us(10'000'000);
-  Ask("first", request);
-  leader.hung.clear();
-  world.Start("w0");
-  world.timeline.RunFor(10);
-  EXPECT_EQ(Ledger(world.store, kStateUrl).ReadEnding(job.id).value().state(), JobStatus::SUPERSEDED);
-}
-
-INSTANTIATE_TEST_SUITE_P(MinWorkers, TwoCommandsTest, testing::Values(kWorkers, 0));
-
-// Expected to fail: see the README's known issues. A fix makes these fail until they ask for SUPERSEDED.
-class SecondCommandTest : public WaitingJobsTest {
- protected:
-  // The auditor is told only of the second command, or it would end the test at the commit.
-  Response AskFirst(int min_workers) {
-    Prepare(job, "/out", "/in-job");
-    first.mutable_submit()->set_job_id(job.id);
-    *first.mutable_submit()->mutable_spec() = job.spec;
-    first.mutable_submit()->set_min_workers(min_workers);
-    asked_at = world.timeline.now();
-    return Ask("first", first, 3);
-  }
-
-  void CommitLaterJob() {
-    Submit(later, "/out");
-    world.timeline.RunFor(5);
-    ASSERT_TRUE(auditor.Published(later.id));
-  }
-
-  // The second command is accepted before the first asks again.
-  JobStatus::State EndingAfterBothAsk() {
-    EXPECT_TRUE(Ask("first", SubmitOf(job, 0, first.submit().min_workers())).has_job());
-    first.set_age_us(static_cast<int64_t>((world.timeline.now() - asked_at) * 1e6));
-    EXPECT_TRUE(Ask("first", first, 10).has_job());
-    return Ledger(world.store, kStateUrl).ReadEnding(job.id).value().state();
-  }
-
-  Request first;
-  double asked_at = 0;
-};
-
-TEST_F(SecondCommandTest, KnownIssueItGivesAWaitingJobANewTurnUnderTheNextLeader) {
-  ASSERT_TRUE(AskFirst(kWorkers).has_waiting());
-  CommitLaterJob();
+TEST_F(WaitingJobsTest, ASecondCommandUnderTheNextLeaderGivesItNoNewTurn) {
+  LeaveWaiting(job, 0, kWorkers + 1);
+  LeaveWaiting(later, 0, 0);
   ChangeLeaderAsTheWorkersCome();
-  EXPECT_EQ(EndingAfterBothAsk(), JobStatus::COMMITTED);
-}
-
-TEST_F(SecondCommandTest, KnownIssueItGivesANewTurnToAJobThatWasToldToTryAgain) {
-  for (const Address& worker : workers) {
-    if (worker != "w0") world.Crash(worker);
-  }
-  world.timeline.RunFor(10);
-  ASSERT_TRUE(AskFirst(0).has_try_again());
-  for (const Address& worker : workers) world.Start(worker);
-  world.timeline.RunFor(5);
-  CommitLaterJob();
-  EXPECT_EQ(EndingAfterBothAsk(), JobStatus::COMMITTED);
+  ASSERT_TRUE(Ask("first", SubmitOf(job), 10).has_job());
+  EXPECT_EQ(EndingOf(job).state(), JobStatus::SUPERSEDED);
 }
 
 class WholeRestartTest : public WaitingJobsTest, public testing::WithParamInterface<int> {};

@@ -1,5 +1,5 @@
 // Which of two jobs keeps an output, when they reach it late and their nodes' clocks are wrong.
-#include "job/order.h"
+#include "job/turn.h"
 
 #include "job/admission.h"
 #include "job/commit.h"
@@ -55,24 +55,34 @@ class OrderTest : public testing::TestWithParam<const char*> {
     return submission;
   }
 
-  Plan Admitted(const Submission& submission) { return Admit(store, submission, pool)->plan; }
+  Plan Admitted(const Submission& submission) {
+    Plan plan = Admit(store, submission, pool)->plan;
+    if (submission.age_us) waited_us[plan.job_id()] = submission.age_us();
+    return plan;
+  }
 
   JobStatus::State End(const Plan& plan) {
     Outcome proposal;
     *proposal.mutable_status() = StatusOf(plan);
     proposal.mutable_status()->set_state(JobStatus::COMMITTED);
-    return Commit(store, plan, proposal, {}, pool).state();
+    Phase& admission = *proposal.mutable_status()->mutable_report()->add_timeline();
+    admission.set_kind(Phase::ADMISSION);
+    admission.set_ended_seconds(static_cast<double>(waited_us[plan.job_id()]) / kSecond);
+    const JobStatus::State state = Commit(store, plan, proposal, {}, pool).state();
+    store.MemoryStore::Delete(ProbeUrl(plan));
+    return state;
   }
   JobStatus::State Run(const Submission& submission) { return End(Admitted(submission)); }
 
   TickingStore store;
   Pool pool;
+  std::map<std::string, int64_t> waited_us;
 };
 
 TEST_P(OrderTest, AJobThatIsAdmittedLateIsStillTheEarlier) {
   for (int number = 0; const int64_t skew_us : {int64_t{0}, kHour, -kHour}) {
     const Submission earlier = Ask(std::format("earlier{}", ++number), skew_us);
-    store.Pass(kSecond / 10);
+    store.Pass(kHour / 15);
     ASSERT_EQ(Run(Ask(std::format("later{}", number), -skew_us)), JobStatus::COMMITTED);
     store.Pass(kHour / 2);
     EXPECT_EQ(Run(earlier), JobStatus::SUPERSEDED) << skew_us;
@@ -85,17 +95,38 @@ TEST_P(OrderTest, AFastClockDoesNotLetTheEarlierJobWin) {
   EXPECT_EQ(End(earlier), JobStatus::SUPERSEDED);
 }
 
-TEST_P(OrderTest, AJobThatIsKnownToBeEarlierOutweighsADriftButNoMore) {
+TEST_P(OrderTest, AJobThatMayHaveBeenAcceptedFirstOutweighsADriftButNoMore) {
   int number = 0;
-  for (const auto& [gap_us, state] :
-       {std::pair(kSecond, JobStatus::COMMITTED), std::pair(30 * kSecond, JobStatus::SUPERSEDED)}) {
-    Submission waiting = Ask(std::format("waiting{}", ++number));
-    store.Pass(gap_us);
-    const Plan other = Admitted(Ask(std::format("other{}", number)));
-    ASSERT_EQ(End(other), JobStatus::COMMITTED);
-    waiting.after_us = other.submitted_us();
-    store.Pass(60 * kSecond);
-    EXPECT_EQ(Run(waiting), state);
+  for (const bool has_committed : {false, true}) {
+    for (const auto& [gap_us, state] :
+         {std::pair(kSecond, JobStatus::COMMITTED), std::pair(30 * kSecond, JobStatus::SUPERSEDED)}) {
+      const Submission waiting = Ask(std::format("waiting{}", ++number));
+      store.Pass(gap_us);
+      const Plan other = Admitted(Ask(std::format("other{}", number)));
+      if (has_committed) End(other);
+      store.Pass(60 * kSecond);
+      const Plan late = Admitted(waiting);
+      ASSERT_EQ(End(other), JobStatus::COMMITTED);
+      EXPECT_EQ(End(late), state);
+    }
+  }
+}
+
+TEST_P(OrderTest, CommandsThatWaitedTogetherKeepTheirOrder) {
+  const Submission earlier = Ask("earlier");
+  store.Pass(kSecond / 2);
+  const Submission later = Ask("later");
+  store.Pass(60 * kSecond);
+  ASSERT_EQ(Run(later), JobStatus::COMMITTED);
+  EXPECT_EQ(Run(earlier), JobStatus::SUPERSEDED);
+}
+
+TEST_P(OrderTest, AnAcceptedJobStaysTheEarlierWhenEveryClockIsSetBack) {
+  for (int number = 0; const int64_t step_us : {kSecond / 10, kHour}) {
+    const Plan earlier = Admitted(Ask(std::format("earlier{}", ++number)));
+    store.Pass(-step_us);
+    EXPECT_EQ(Run(Ask(std::format("later{}", number))), JobStatus::COMMITTED);
+    EXPECT_EQ(End(earlier), JobStatus::SUPERSEDED);
   }
 }
 

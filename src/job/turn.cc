@@ -1,0 +1,188 @@
+#include "job/turn.h"
+
+#include <algorithm>
+#include <chrono>
+#include <format>
+#include <optional>
+#include <thread>
+
+#include "base/checksum.h"
+#include "delta/layout.h"
+#include "plan/folders.h"
+#include "store/url.h"
+
+namespace nearjoin {
+namespace {
+
+// A stamp may be behind the store's clock by a kernel's tick or, as on Amazon's S3, by up to a second.
+constexpr int64_t kTickUs = 20'000;
+constexpr int64_t kSecondUs = 1'000'000;
+// A reading that leaves more doubt is repeated, as after a slow request.
+constexpr int64_t kMostDoubtUs = 200'000;
+constexpr int kReadings = 2;
+// A clock of whole seconds is watched until it moves.
+constexpr int kMostReadings = 13;
+constexpr std::chrono::milliseconds kPause{100};
+// A clock that is being corrected may gain or lose a twelfth.
+constexpr int64_t kAgePerMostDrift = 10;
+// A command that has seen its output by this age follows every job there.
+constexpr int64_t kAtOnceUs = 2 * kTickUs;
+constexpr std::string_view kTurnLabel = "\nturn ";
+
+struct Interval {
+  int64_t earliest_us = 0;
+  int64_t latest_us = 0;
+};
+
+std::string TurnLine(int64_t turn) {
+  return std::format("{}{} {:08x}", kTurnLabel, turn, Crc32(std::to_string(turn)));
+}
+
+void PutProbe(Store& store, const Plan& draft) {
+  store.Put(ProbeUrl(draft), draft.state_url() + TurnLine(draft.submitted_us()));
+}
+
+std::string JobOfProbe(const std::string& url) {
+  const std::string root = std::format("/{}/", delta::kCompanionRoot);
+  const size_t run = url.rfind(root) + root.size();
+  return JobOfRun(url.substr(run, url.find('/', run) - run));
+}
+
+// A probe that is damaged, or of an earlier release, has only its stamp.
+Rivals::Unfinished ReadProbe(Store& store, const ObjectInfo& probe) {
+  const std::string content = store.Get(probe.url).value_or("");
+  const std::string line = content.substr(StateUrlInProbe(content).size());
+  const int64_t turn = line.empty() ? 0 : std::strtoll(line.c_str() + kTurnLabel.size(), nullptr, 10);
+  const int64_t stamp = probe.modified_ms * 1000;
+  return {line == TurnLine(turn) ? turn : stamp, stamp};
+}
+
+// A listing has it more exactly than a look at one object.
+int64_t StampOfProbe(Store& store, const Plan& draft) {
+  const std::string probe = ProbeUrl(draft);
+  for (const ObjectInfo& object : store.List(probe.substr(0, probe.rfind('/')))) {
+    if (object.url == probe) return object.modified_ms * 1000;
+  }
+  throw Error(ErrorKind::kUnavailable, std::format("{} was written, yet is not listed", probe));
+}
+
+// When the job was submitted, by the store's clock. Empty if that stands still.
+std::optional<Interval> AskStore(Store& store, const Plan& draft, const std::function<int64_t()>& age_us) {
+  std::optional<Interval> known;
+  std::optional<int64_t> first_stamp;
+  for (int reading = 1; reading <= kMostReadings; ++reading) {
+    const int64_t age_before = age_us();
+    PutProbe(store, draft);
+    const int64_t age_after = age_us();
+    const int64_t stamp = StampOfProbe(store, draft);
+    const bool is_coarse = stamp % kSecondUs == 0;
+    Interval found{stamp - age_after, stamp + (is_coarse ? kSecondUs : kTickUs) - age_before};
+    if (known && known->earliest_us <= found.latest_us && found.earliest_us <= known->latest_us)
+      found = {std::max(found.earliest_us, known->earliest_us), std::min(found.latest_us, known->latest_us)};
+    known = found;
+    if (!first_stamp) first_stamp = stamp;
+    if (is_coarse && stamp == first_stamp) {
+      std::this_thread::sleep_for(kPause);
+    } else if (reading >= kReadings || found.latest_us - found.earliest_us <= kMostDoubtUs) {
+      return known;
+    }
+  }
+  return std::nullopt;
+}
+
+// Of the last job that wrote the output. Drift and other jobs' turns cannot explain half of its wait.
+int64_t EarliestAcceptance(const Output& output, int64_t turn) {
+  const Report report = output.LatestReport().value_or(Report());
+  if (report.timeline().empty() || report.timeline(0).kind() != Phase::ADMISSION) return turn;
+  return turn + std::max<int64_t>(
+                    0, static_cast<int64_t>(report.timeline(0).ended_seconds() * 1e6) / 2 - kMostDoubtUs);
+}
+
+// The command began at `began`, as far as can be told, and by the store's clock no later than `latest_us`.
+void ChooseTurn(Plan& draft, const Output& output, const Rivals& rivals, Interval began, int64_t latest_us,
+                int64_t age_us) {
+  const int64_t looked_us = latest_us + rivals.waited_us + (age_us - rivals.waited_us) / kAgePerMostDrift;
+  const int64_t margin_us = latest_us + age_us / kAgePerMostDrift;
+  // A turn that is yet to come says nothing of when its job began: some clock was wrong, or has been set
+  // back.
+  const auto began_later = [&](int64_t turn) {
+    return rivals.waited_us > kAtOnceUs && began.latest_us < turn && turn <= looked_us;
+  };
+  int64_t turn = began.earliest_us;
+  for (const Rivals::Unfinished& other : rivals.unfinished) {
+    if (!began_later(other.turn) || other.probed_us <= margin_us) turn = std::max(turn, other.turn + 1);
+  }
+  // A job that has committed is passed by its version instead, so that turns return to the clock.
+  const int64_t last = rivals.pinned.latest_submitted_us;
+  draft.set_turn_version(last > looked_us ? rivals.pinned.version : -1);
+  if (last <= looked_us &&
+      (!began_later(last) || (last <= margin_us && EarliestAcceptance(output, last) <= margin_us)))
+    turn = std::max(turn, last + 1);
+  draft.set_submitted_us(turn);
+}
+
+}  // namespace
+
+Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<const Plan> queued,
+                  const Age& age_us, Pool& store_pool) {
+  std::vector<ObjectInfo> probes;
+  try {
+    probes = store.List(ProbesFolder(draft));
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kUnavailable) output.Pin();  // Its refusal says more.
+    throw;
+  }
+  std::erase_if(probes, [](const ObjectInfo& file) { return !file.url.ends_with(kProbeName); });
+  // Each failed try at this job leaves a probe, which must not make the next try longer. The oldest with its
+  // id may be another cluster's.
+  std::ranges::stable_sort(probes, {}, &ObjectInfo::modified_ms);
+  int namesakes = 0;
+  std::erase_if(probes, [&](const ObjectInfo& probe) {
+    return JobOfProbe(probe.url) == draft.job_id() && ++namesakes > 1;
+  });
+  Rivals rivals{.unfinished = std::vector<Rivals::Unfinished>(probes.size())};
+  store_pool.ParallelFor(probes.size(),
+                         [&](size_t job) { rivals.unfinished[job] = ReadProbe(store, probes[job]); });
+  for (const Plan& other : queued) {
+    if (FollowLinks(other.spec().out()) == FollowLinks(draft.spec().out()))
+      rivals.unfinished.push_back({other.submitted_us(), other.submitted_us()});
+  }
+  rivals.pinned = output.Pin();
+  rivals.waited_us = age_us ? age_us() : 0;
+  return rivals;
+}
+
+void TakeTurn(Store& store, Plan& draft, const Output& output, const Rivals& rivals, const Age& age_us) {
+  const Interval own{draft.submitted_us(), draft.submitted_us()};
+  ChooseTurn(draft, output, rivals, own, own.latest_us, rivals.waited_us);
+  if (!age_us) return PutProbe(store, draft);
+  const int64_t written = draft.submitted_us();
+  const Interval by_store = AskStore(store, draft, age_us).value_or(own);
+  // This node's clock is the finer one, so it counts unless the store shows it to be wrong.
+  const bool is_right = by_store.earliest_us <= own.latest_us && own.latest_us <= by_store.latest_us;
+  ChooseTurn(draft, output, rivals, is_right ? own : by_store, by_store.latest_us, age_us());
+  if (draft.submitted_us() != written) PutProbe(store, draft);
+}
+
+std::string StateUrlInProbe(const std::string& content) {
+  return content.substr(0, content.rfind(kTurnLabel));
+}
+
+void DeleteOtherDrafts(Store& store, const Plan& plan, Pool& store_pool) {
+  const std::string folder = ProbesFolder(plan);
+  for (const std::string& run :
+       store.ListNames(plan.spec().single_file() ? folder + "/" + kRunsFolder : folder)) {
+    if (run == RunOf(plan) || JobOfRun(run) != plan.job_id()) continue;
+    Plan draft = plan;
+    draft.set_run_id(run);
+    // With more than its probe, it is a job that had this id before.
+    const auto files_in = [&](const std::string& own) {
+      return store.List(PartRoot(draft) + "/" + own).size();
+    };
+    if (StateUrlInProbe(store.Get(ProbeUrl(draft)).value_or("")) == plan.state_url() &&
+        files_in(CompanionFolder(draft)) + files_in(PartFolder(draft)) == 1)
+      OpenOutput(store, draft, store_pool)->DeleteUnusedParts({});
+  }
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,32 @@
+#include "store/access.h"
+
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include "store/deadline.h"
+#include "store/url.h"
+
+namespace nearjoin {
+namespace {
+
+void Restrict(const std::string& folder, const std::string& file) {
+  struct stat model{};
+  struct stat own{};
+  if (stat(file.c_str(), &model) != 0 || stat(folder.c_str(), &own) != 0) return;
+  // With an access list, the mode does not say who is shut out.
+  const bool has_list = getxattr(file.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
+  const bool group_reads = !has_list && (model.st_mode & S_IRGRP) != 0;
+  if (group_reads && (model.st_mode & S_IROTH) != 0) return;
+  const bool keeps_group = group_reads && chown(folder.c_str(), -1, model.st_gid) == 0;
+  // It fails only where the file system has no modes.
+  chmod(folder.c_str(), own.st_mode & ALLPERMS & ~(keeps_group ? S_IRWXO : S_IRWXO | S_IRWXG));
+}
+
+}  // namespace
+
+void KeepAsPrivateAs(const std::string& folder, const std::string& file) {
+  if (!IsS3(file)) WithDeadline(file, [=] { Restrict(folder, file); });
+}
+
+}  // namespace nearjoin
