@@ -268,6 +268,7 @@ FirstRound Router::Probe(const Matrix& queries, const ProbeRule& rule, Pool& poo
         if (MayProbeFurther(rule)) first.outlooks[view.query] = OutlookOf(query, view, count);
       },
       room);
+  if (MayProbeFurther(rule)) first.outlooks.resize(first.lists.size());
   return first;
 }
 

@@ -39,10 +39,21 @@ def test_zero_queries_under_dot_do_not_probe_every_list(nearjoin, tmp_path):
 
 
 def test_many_queries_that_go_on_to_most_lists(nearjoin, tmp_path):
-    """They are alike, so they share a block. The rows are the same with room for all their probes."""
     centres = np.sign(noise(8000, 32))
     queries, base = clustered(150_000, centres, 0.1, seed=1), clustered(100_000, centres, 0.1, seed=2)
     queries[::25] = 0.01 * noise(6000, 32, seed=3)
+    assert_same_rows_in_little_memory(nearjoin, tmp_path, queries, base)
+
+
+def test_queries_whose_first_round_has_far_more_lists_than_the_mean(nearjoin, tmp_path):
+    centres = 10 * noise(100, 64)
+    queries, base = clustered(100_000, centres, 0.1, seed=1), noise(100_000, 64, seed=2)
+    queries[::12], base[::50] = noise(len(queries[::12]), 64, seed=3), clustered(2000, centres, 0.1, seed=4)
+    assert_same_rows_in_little_memory(nearjoin, tmp_path, queries, base)
+
+
+def assert_same_rows_in_little_memory(nearjoin, tmp_path, queries, base):
+    """The queries with many probes are alike, so they share blocks."""
     join = [*approx_join(tmp_path, queries, base), "--metric", "l2", "--lists", 4096, "-k", 1]
     nearjoin.run(*join, "--memory", "8G")
     expected = read_table(tmp_path / "out").sort_by("query_id")

@@ -74,11 +74,13 @@ TEST_P(RouterTest, RanksListsAsBruteForceDoes) {
 TEST_P(RouterTest, AnswersOnlyTheFirstQueriesIfTheirProbesFillItsRoom) {
   const Matrix queries = base_.matrix();
   const Router router(lists_, GetParam(), 0.25);
-  const ProbeRule rule = WithLimit(UsualLimit());
+  ProbeRule rule = WithLimit(UsualLimit());
+  rule.set_reach(1);
   const Ragged<uint32_t> all = router.Probe(queries, rule, pool_).lists;
   EXPECT_EQ(router.Probe(queries, rule, pool_, all.values.size()).lists, all);
   for (const size_t room : {size_t{0}, size_t{100}, all.values.size() / 4}) {
-    const Ragged<uint32_t> some = router.Probe(queries, rule, pool_, room).lists;
+    const auto [some, outlooks] = router.Probe(queries, rule, pool_, room);
+    ASSERT_EQ(outlooks.size(), some.size());
     ASSERT_GT(some.size(), 0);
     EXPECT_LE(some.values.size(), 2 * (room + lists_.tree().leaves()));
     for (size_t query = 0; query < some.size(); ++query)
