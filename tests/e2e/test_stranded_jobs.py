@@ -14,8 +14,8 @@ import pytest
 from harness import INPUT, USAGE, wait_until
 from minio import Minio
 from oracle import make_table, read_rows
+from samples import HERE, WRITTEN
 from test_bad_nodes import SLOW, Job, address_of, needs_mounts, wait_until_scoring
-from test_upgrade import HERE, WRITTEN
 
 # Such a job is planned for all the memory that its workers have, however small its tables are.
 # It probes every list, so its answer is the exact one.

@@ -13,26 +13,13 @@ unfinished_index               `index --lists 4`
 """
 
 import json
-import os
-import shutil
 from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
 from oracle import brute_force, read_rows
-
-HERE = "/proc/self/cwd"
-JOIN = ["join", "--queries", f"{HERE}/rows.parquet", "--base", f"{HERE}/rows.parquet", "-k", 3]
-APPROX = ["--approx", "--nprobe", 1000, "--index"]
-INDEX = ["index", "--base", f"{HERE}/rows.parquet", "--lists", 4]
-WRITTEN = 1_700_000_000
-
-
-def lay_out_samples(release, folder):
-    shutil.copytree(Path(__file__).parent / release, folder, dirs_exist_ok=True)
-    for path in folder.rglob("*"):
-        os.utime(path, (WRITTEN, WRITTEN))
+from samples import APPROX, HERE, INDEX, JOIN, lay_out_samples
 
 
 @pytest.fixture(autouse=True)

@@ -27,27 +27,26 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
 from harness import INPUT
-from oracle import brute_force, read_rows, read_table
-from test_upgrade import APPROX, HERE, INDEX, JOIN, WRITTEN, lay_out_samples
-
-JOIN_ITEMS = ["join", "--queries", f"{HERE}/rows.parquet", "--base", f"{HERE}/items", "-k", 3]
-INDEX_ITEMS = ["index", "--base", f"{HERE}/items", "--lists", 4, "--runs", 2]
-NIGHT = ["--job-id", "night"]
+from oracle import read_rows, read_table
+from samples import (
+    APPROX,
+    HERE,
+    INDEX,
+    INDEX_ITEMS,
+    JOIN,
+    JOIN_ITEMS,
+    NIGHT,
+    WRITTEN,
+    assert_serves_items,
+    expected,
+    lay_out_samples,
+)
 
 
 @pytest.fixture(autouse=True)
 def samples(tmp_path, monkeypatch):
     lay_out_samples("release_0_2_0", tmp_path)
     monkeypatch.chdir(tmp_path)
-
-
-def expected(base="rows.parquet"):
-    return brute_force(pq.read_table("rows.parquet"), pq.read_table(base), 3)
-
-
-def assert_serves_items(nearjoin, index):
-    nearjoin.run(*JOIN_ITEMS, "--out", "out", *APPROX, f"{HERE}/{index}")
-    assert read_rows(Path("out")) == expected("items")
 
 
 def test_a_finished_job_keeps_its_report(nearjoin):

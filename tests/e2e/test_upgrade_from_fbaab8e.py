@@ -21,9 +21,17 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 from harness import INPUT
 from oracle import live_rows, read_rows
+from samples import (
+    APPROX,
+    HERE,
+    INDEX_ITEMS,
+    JOIN_ITEMS,
+    NIGHT,
+    assert_serves_items,
+    expected,
+    lay_out_samples,
+)
 from test_spark_files import part
-from test_upgrade import APPROX, HERE, lay_out_samples
-from test_upgrade_from_0_2_0 import INDEX_ITEMS, JOIN_ITEMS, NIGHT, assert_serves_items, expected
 
 
 @pytest.fixture(autouse=True)

@@ -200,9 +200,9 @@ BUGS = [
     ),
     Bug(
         "a job that is compared only with the versions after its pin",
-        "src/job/order.cc",
-        "output.latest_submitted_us > now_us ?",
-        "output.latest_submitted_us > 0 ?",
+        "src/job/turn.cc",
+        "last > looked_us ?",
+        "last > 0 ?",
         "submit-during-takeover",
     ),
     Bug(
