@@ -62,6 +62,8 @@ def join(
         arguments, copies, share_rows, row_counts = hand_over(
             {**tables, "out": target, "cluster": cluster, **options}, folder
         )
+        if copies and options.get("job_id") is not None:  # A retry has the same rows in another folder.
+            arguments |= {"copies_folder": folder.url(""), "copies_digest": folder.digest()}
         try:
             report = run(["join", "-k", str(k)], arguments, progress, copies)
         except Error as error:
@@ -71,6 +73,8 @@ def join(
                 error.add_note(
                     "Tables in memory go through a folder: pass a `scratch` that the cluster serves."
                 )
+            if "was used before" in error.message and (copies or out is None):
+                error.add_note("A retry also needs an `out`, and the same rows in its tables in memory.")
             raise
         inputs = Inputs(share_rows, row_counts)
         if out is None:

@@ -1,5 +1,6 @@
 """Reaches the job's storage from this process: its output, and a temporary folder that both can use."""
 
+import hashlib
 import os
 import re
 import subprocess
@@ -62,6 +63,20 @@ class Scratch:
             if not self.scheme or "AWS Error" not in str(error):
                 raise
             raise store_error(f"write {self.url(name)}", error) from error
+
+    def digest(self) -> str:
+        """Of the files that it holds, in the order of their names."""
+        digest = hashlib.sha256()
+        try:
+            for path in sorted(
+                file.path for file in self.filesystem.get_file_info(fs.FileSelector(self.folder))
+            ):
+                with self.filesystem.open_input_stream(path) as source:
+                    while block := source.read(16 << 20):
+                        digest.update(block)
+        except OSError as error:
+            raise store_error(f"read {self.url('')}", error) from error
+        return digest.hexdigest()
 
 
 def can_be_scratch(hand_over: Scratch, size: int | str | None) -> bool:

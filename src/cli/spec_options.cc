@@ -220,6 +220,11 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
       ->transform(RecordedUrl());
   AddListOptions(approximate, spec);
   AddTuningOptions(command, *spec.mutable_tuning());
+
+  Group for_python(command, "");  // The help leaves these out.
+  for_python.Text("--copies-folder", "PATH", "", *spec.mutable_copies_folder())
+      ->transform(RecordedUrl())
+      ->needs(for_python.Text("--copies-digest", "TEXT", "", *spec.mutable_copies_digest()));
 }
 
 void AddIndexOptions(CLI::App& command, JobSpec& spec) {

@@ -145,10 +145,21 @@ void DiscardIfRefused(Store& store, const Plan& draft, Pool& store_pool, const s
   }
 }
 
+JobSpec WithoutCopiesFolder(JobSpec spec) {
+  if (spec.copies_folder().empty()) return spec;
+  for (std::string* url :
+       {spec.mutable_queries()->mutable_url(), spec.mutable_base()->mutable_url(), spec.mutable_exclude()}) {
+    if (url->starts_with(spec.copies_folder() + "/")) url->replace(0, spec.copies_folder().size(), "copy:");
+  }
+  spec.clear_copies_folder();
+  return spec;
+}
+
 }  // namespace
 
 bool IsSameJob(const JobSpec& one, const JobSpec& other) {
-  return google::protobuf::util::MessageDifferencer::Equivalent(one, other);
+  return google::protobuf::util::MessageDifferencer::Equivalent(WithoutCopiesFolder(one),
+                                                                WithoutCopiesFolder(other));
 }
 
 Error UsedIdError(const std::string& job_id) {

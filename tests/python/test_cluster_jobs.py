@@ -2,6 +2,7 @@ import json
 import os
 import signal
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from neighbours import BASE, QUERIES, assert_nearest
@@ -48,3 +49,16 @@ def test_a_lost_cluster_is_unavailable():
         os.kill(next(node["pid"] for node in nodes if node["role"] == "coordinator"), signal.SIGKILL)
         with pytest.raises(nearjoin.UnavailableError):
             nearjoin.join(QUERIES, BASE, cluster=cluster, patience=0.5)
+
+
+@pytest.mark.parametrize("on_cluster", [False, True])
+def test_a_retry_with_tables_in_memory_is_the_same_job_only_for_the_same_rows(cluster, tmp_path, on_cluster):
+    options = {"out": tmp_path / "out", "job_id": "in-memory", "cluster": cluster if on_cluster else None}
+    options["exclude"] = pa.table({"query_id": [-1], "base_id": [-1]})
+    first = nearjoin.join(make_table(QUERIES), BASE, **options)
+    again = nearjoin.join(make_table(QUERIES), BASE.copy(), **options)
+    assert (again.version, again.report["run_id"]) == (0, first.report["run_id"])
+    assert_nearest(again)
+    for base, k in ((BASE[::-1], 20), (BASE, 3)):
+        with pytest.raises(nearjoin.UsageError, match="was used before"):
+            nearjoin.join(make_table(QUERIES), base, k, **options)
