@@ -27,7 +27,8 @@ def write_copy(table: Iterator[pa.Table] | np.ndarray, name: str, scratch: Scrat
 
 
 def _write_matrix(matrix: np.ndarray, file: str, scratch: Scratch) -> Copy:
-    dtype = matrix.dtype.newbyteorder("=")
+    # A file cannot name the bfloat16 of ml_dtypes, and float32 holds it exactly.
+    dtype = np.dtype(np.float32) if matrix.dtype.name == "bfloat16" else matrix.dtype.newbyteorder("=")
     with scratch.create(file) as sink:
         header = {"descr": dtype.str, "fortran_order": False, "shape": matrix.shape}
         np.lib.format.write_array_header_1_0(sink, header)

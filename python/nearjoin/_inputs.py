@@ -157,6 +157,8 @@ def _read(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.nd
         raise _NotATableError(
             f"{name} must be a path, a matrix or a table, not {type(table).__name__}; {advice}"
         )
+    if str(getattr(table, "dtype", None)) == "torch.bfloat16":  # NumPy has no such type.
+        table = table.float()
     matrix = np.asarray(unmasked(table))
     if matrix.ndim == 3 and matrix.shape[1] == 1:  # Each row has kept its batch axis.
         matrix = matrix[:, 0]
@@ -208,7 +210,12 @@ def _require_shared_ids(arguments: Mapping[str, Any], copies: Mapping[str, Copy]
         return False
     numbered = [name for name in tables if _id_rule(arguments, name)[1] or found[name].by_position]
     is_one_version = found["queries"].version == found["base"].version
-    if numbered and not (len(numbered) == 2 and is_one_version and have_same_start(*tables.values())):
+    may_be_binary = arguments.get("vector_type") is not None
+    if numbered and not (
+        len(numbered) == 2
+        and is_one_version
+        and have_same_start(tables["queries"], tables["base"], may_be_binary)
+    ):
         raise UsageError(
             f"exclude_self compares ids, but those of {numbered[0]} are its row numbers, "
             "which may name other rows in the other table",

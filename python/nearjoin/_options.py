@@ -23,13 +23,15 @@ class ClientOptions(TypedDict, total=False):
 
 
 class _BaseOptions(ClientOptions, total=False):
-    metric: Literal["cosine", "dot", "l2"] | None
+    metric: Literal["cosine", "dot", "l2", "hamming"] | None
     lists: int | None
     seed: int | None
     allow_empty: bool | None
 
     id_column: str | None
     vector_column: str | None
+    vector_type: Literal["bfloat16", "float16", "float32", "int8", "bits"] | None
+    use_dims: int | None
     row_ids: bool | None
     invalid: Literal["fail", "skip"] | None
     base_id_column: str | None

@@ -69,6 +69,10 @@ def run(
         raise ERROR_OF_KIND.get(error["kind"], Error)(
             in_python(error["message"]), in_python(error["hint"]), report.get("job_id")
         )
+    if report.get("read_16_bit_integers"):  # The command has this in its summary.
+        LOGGER.warning(
+            '16-bit integers were read as numbers; if they hold bfloat16, pass vector_type="bfloat16"'
+        )
     return report
 
 

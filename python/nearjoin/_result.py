@@ -114,7 +114,7 @@ class Result:
         """A sparse queries x base matrix, as scikit-learn and UMAP take under `metric="precomputed"`.
 
         Args:
-            values: A distance is the score under l2, and 1 - score under cosine. Zeros are stored.
+            values: A distance is the score under l2 or hamming, and 1 - score under cosine. Zeros are stored.
             symmetric: For a self-join: link two rows both ways if either found the other, as UMAP requires.
             query_ids, base_ids: The id of each row, and of each column. By default ids are row numbers.
         """

@@ -29,7 +29,10 @@ Batch: TypeAlias = pa.RecordBatch | np.ndarray
 NOT_READABLE = (OSError, ValueError, pa.ArrowException)  # The program names the cause, or reads it after all.
 OTHER_S3_SCHEMES = re.compile(r"^s3[an]://")
 FILE_SCHEME = re.compile(r"^file:(//(localhost)?)?(?=/)", re.IGNORECASE)
-READING_OPTION = re.compile(r"(query_|base_)?(id_column|vector_column|row_ids|version|where|invalid)")
+READING_OPTION = re.compile(
+    r"(query_|base_)?(id_column|vector_column|row_ids|version|where)|invalid|vector_type|use_dims|metric"
+)
+BINARY_TYPES = {kind.id for kind in (pa.binary(), pa.large_binary(), pa.binary_view(), pa.binary(1))}
 ROOM_FOR_ANY_JOB = {"workers": 1000, "memory": "1T", "scratch_size": 0}
 
 
@@ -66,13 +69,13 @@ def are_same_paths(one: Locations, other: Locations) -> bool:
     return _paths(one) == _paths(other)
 
 
-def have_same_start(one: Copy | Locations, other: Copy | Locations) -> bool:
+def have_same_start(one: Copy | Locations, other: Copy | Locations, may_be_binary: bool) -> bool:
     """Whether the vectors of the shorter are known to be the first ones of the longer."""
     if not (isinstance(one, Copy) or isinstance(other, Copy) or any(map(ne, _paths(one), _paths(other)))):
         return True
     try:
         rows = min(sum(map(len, _read(table))) for table in (one, other))
-        first, second = (_checksums(_read(table), rows) for table in (one, other))
+        first, second = (_checksums(_read(table), rows, may_be_binary) for table in (one, other))
     except NOT_READABLE:
         return False
     return rows == 0 or (bool(first) and first == second)
@@ -148,21 +151,25 @@ def _read_matrix(
             yield values(first * width, count * width).reshape(count, width)
 
 
-def _checksums(batches: Iterator[Batch], rows: int) -> dict[int, int]:
+def _checksums(batches: Iterator[Batch], rows: int, may_be_binary: bool) -> dict[int, int]:
     """One for each column of vectors, over its first `rows` rows."""
     checksums: dict[int, int] = defaultdict(int)
     for batch in batches:
         if rows <= 0:
             break
-        for place, values in enumerate(_vectors(batch[:rows])):
+        for place, values in enumerate(_vectors(batch[:rows], may_be_binary)):
             checksums[place] = zlib.crc32(np.ascontiguousarray(values, np.float64).data, checksums[place])
         rows -= len(batch)
     return checksums
 
 
-def _vectors(batch: Batch) -> list[np.ndarray]:
+def _vectors(batch: Batch, may_be_binary: bool) -> list[np.ndarray]:
     if isinstance(batch, np.ndarray):
         return [batch]
     columns = [getattr(column, "storage", column) for column in batch.columns]
     values = [pc.list_flatten(each, recursive=True) for each in columns if hasattr(each.type, "value_field")]
+    for column in columns if may_be_binary else ():
+        plain = column.dictionary_decode() if pa.types.is_dictionary(column.type) else column
+        if plain.type.id in BINARY_TYPES:
+            values.append(pa.array(np.frombuffer(b"".join(filter(None, plain.to_pylist())), np.uint8)))
     return [flat.to_numpy(zero_copy_only=False) for flat in values if pa.types.is_primitive(flat.type)]

@@ -39,9 +39,12 @@ Explanation FindExplanation(const ExplainSettings& settings, const Fleet& fleet)
   checked.mutable_base()->set_url("BASE");
   checked.MergeFrom(settings.spec);
   ValidateSpec(checked);
+  const uint32_t used_dims = settings.spec.base().use_dims();
+  if (settings.dims > 0 && used_dims > settings.dims)
+    throw Error(ErrorKind::kUsage, "--use-dims is more than --dims");
   if (settings.dims > 0)
-    return ExplainSizes(settings.spec, settings.query_rows, settings.base_rows, settings.dims, fleet,
-                        FindSpeeds(settings, fleet));
+    return ExplainSizes(settings.spec, settings.query_rows, settings.base_rows,
+                        used_dims > 0 ? used_dims : settings.dims, fleet, FindSpeeds(settings, fleet));
   if (settings.spec.base().url().empty()) {
     throw Error(ErrorKind::kUsage, "there is no job to explain",
                 "give --queries and --base, or --query-rows, --base-rows and --dims");
@@ -124,7 +127,8 @@ void AddSizeOptions(CLI::App& command, ExplainSettings& settings) {
   };
   CLI::Option* queries = add("--query-rows", settings.query_rows, "Such as 120M")->transform(Count());
   CLI::Option* base = add("--base-rows", settings.base_rows, "Such as 1.5B")->transform(Count());
-  CLI::Option* dims = add("--dims", settings.dims, "Of float32 vectors")->transform(AtLeastOne());
+  CLI::Option* dims =
+      add("--dims", settings.dims, "Of float32 vectors, or their bits")->transform(AtLeastOne());
   queries->needs(dims);
   base->needs(dims);
   dims->needs(queries, base)->excludes("--queries", "--base");

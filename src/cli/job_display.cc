@@ -41,6 +41,10 @@ std::string DescribeColumns(const std::string& vector, bool has_ids, const std::
 
 // Columns may have been chosen unasked, and a wrong choice would otherwise go unseen.
 void NameColumns(const Report& report, Console& console) {
+  if (report.read_16_bit_integers())
+    console.Say(
+        "Vectors of 16-bit integers were read as numbers. If they hold bfloat16, pass --vector-type "
+        "bfloat16.");
   const std::string queries =
       DescribeColumns(report.query_vector_column(), report.has_query_id_column(), report.query_id_column());
   const std::string base =

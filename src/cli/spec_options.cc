@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/matrix.h"
 #include "cli/options.h"
 #include "plan/spec.h"
 
@@ -81,12 +82,12 @@ class Group {
 
 void AddBaseOutputAndMetric(Group& job, JobSpec& spec, const std::string& output_help) {
   static const std::map<std::string, JobSpec::Metric> kMetrics = {
-      {"cosine", JobSpec::COSINE}, {"dot", JobSpec::DOT}, {"l2", JobSpec::L2}};
+      {"cosine", JobSpec::COSINE}, {"dot", JobSpec::DOT}, {"l2", JobSpec::L2}, {"hamming", JobSpec::HAMMING}};
   job.Paths("--base", "The rows to search: files, folders and globs, or a Delta table", *spec.mutable_base());
   job.Text("--out", "PATH", output_help, *spec.mutable_out())->transform(RecordedUrl());
   job.Flag("--allow-empty", "Replace the output's rows even if an input has none",
            [&spec] { spec.set_allow_empty(true); });
-  job.Option<std::string>("--metric", "cosine|l2|dot", "How vectors are compared (default: cosine)",
+  job.Option<std::string>("--metric", "cosine|l2|dot|hamming", "How vectors are compared (default: cosine)",
                           [&spec](const std::string& name) { spec.set_metric(kMetrics.at(name)); })
       ->transform(CLI::IsMember(kMetrics, CLI::ignore_case).description(""));
 }
@@ -105,6 +106,20 @@ void AddInputOptions(CLI::App& command, const std::vector<std::pair<std::string,
   inputs.Option<std::string>("--vector-column", "COLUMN",
                              "The column of vectors (default: vector, or the only one)",
                              each([](TableSpec& table, const auto& name) { table.set_vector_column(name); }));
+  static const std::map<std::string, TableSpec::VectorType> kVectorTypes = {{"bfloat16", TableSpec::BFLOAT16},
+                                                                            {"float16", TableSpec::FLOAT16},
+                                                                            {"float32", TableSpec::FLOAT32},
+                                                                            {"int8", TableSpec::INT8},
+                                                                            {"bits", TableSpec::BITS}};
+  inputs
+      .Option<std::string>(
+          "--vector-type", "TYPE", "What binary vectors hold: bfloat16, float16, float32, int8 or bits",
+          each([](TableSpec& table, const auto& name) { table.set_vector_type(kVectorTypes.at(name)); }))
+      ->check(CLI::IsMember(kVectorTypes).description(""));
+  inputs
+      .Option<uint32_t>("--use-dims", "N", "Use only the first N values, or bits, of each vector",
+                        each([](TableSpec& table, uint32_t dims) { table.set_use_dims(dims); }))
+      ->transform(WholeNumber(1, kMaxDims));
   inputs
       .Flag("--row-ids", "Use each row's position as its id",
             each([](TableSpec& table) { table.set_row_ids(true); }))
@@ -192,7 +207,7 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
                 [&spec] { spec.set_exclude_self(true); });
   matching.Real("--min-score", "Drop neighbours that score below this (cosine, dot)", spec,
                 &JobSpec::set_min_score);
-  matching.Real("--max-distance", "Drop neighbours further away than this (l2)", spec,
+  matching.Real("--max-distance", "Drop neighbours further away than this (l2, hamming)", spec,
                 &JobSpec::set_max_distance);
   matching.Flag("--keep-unmatched", "Write one null row for a query with no neighbour",
                 [&spec] { spec.set_keep_unmatched(true); });

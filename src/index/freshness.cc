@@ -14,6 +14,7 @@
 
 #include "index/coverage.h"
 #include "plan/records.h"
+#include "table/file/vector_type.h"
 #include "table/listing.h"
 #include "table/snapshot.h"
 #include "table/stored_listing.h"
@@ -58,6 +59,8 @@ std::string CommandFor(const IndexManifest& wanted, const Plan& plan, const std:
     add("--id-column", table.id_column());
   }
   add("--vector-column", table.vector_column());
+  add("--vector-type", table::NameOf(table.vector_type()));
+  if (table.use_dims() > 0) add("--use-dims", std::to_string(table.use_dims()));
   std::vector<std::string> columns(table.columns().begin(), table.columns().end());
   for (const auto& field : WantedAttributes(plan)) {
     if (!Carried(wanted.base(), field->name()) && std::ranges::count(columns, field->name()) == 0)
@@ -94,6 +97,11 @@ std::string FindOtherPurpose(const IndexManifest& manifest, const Plan& plan) {
     return where.empty() ? "was built with no filter" : "was built with the filter " + where;
   if (base.vector_column() != indexed.vector_column())
     return std::format("is of the vectors in '{}', not '{}'", indexed.vector_column(), base.vector_column());
+  if (const auto type = indexed.spec().vector_type(); type != base.spec().vector_type())
+    return type == TableSpec::AS_DECLARED ? "was built with no --vector-type"
+                                          : "was built with --vector-type " + table::NameOf(type);
+  if (const uint32_t dims = indexed.spec().use_dims(); dims != base.spec().use_dims())
+    return dims == 0 ? "was built with no --use-dims" : std::format("was built with --use-dims {}", dims);
   // The stored lists say how often an id repeats, which holds only for the id column that they were built
   // with.
   const std::string id = AttributeSchema(base)->field(0)->name();

@@ -56,6 +56,7 @@ void NameColumns(const Plan& plan, Report& report) {
   if (!queries.vector_column().empty()) report.set_query_vector_column(queries.vector_column());
   if (base.has_ids()) report.set_base_id_column(AttributeSchema(base)->field(0)->name());
   if (!base.vector_column().empty()) report.set_base_vector_column(base.vector_column());
+  report.set_read_16_bit_integers(queries.reads_16_bit_integers() || base.reads_16_bit_integers());
 }
 
 // A job that had nothing to join must not cost the output its rows.

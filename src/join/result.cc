@@ -49,7 +49,6 @@ std::shared_ptr<arrow::Array> OfEachMatch(const ResultSlice& slice, const auto& 
 // The rank, base id, score and carried base columns of each row. Some row has a candidate.
 arrow::ArrayVector MatchColumns(const JobSpec& spec, const Candidates& best, const ResultSlice& slice,
                                 const std::vector<Batch>& carried) {
-  const Metric metric = MetricOf(spec);
   const auto merits = ValuesOf<double>(*best.rows, Candidates::kMerit);
   arrow::ArrayVector columns{
       OfEachMatch<int32_t>(
@@ -58,8 +57,8 @@ arrow::ArrayVector MatchColumns(const JobSpec& spec, const Candidates& best, con
       Take(KeepColumns(best.rows, Rows::kId, 1),
            OfEachMatch<uint32_t>(slice, [](size_t, uint32_t candidate) { return candidate; }))
           ->column(0),
-      OfEachMatch<double>(slice,
-                          [&](size_t, uint32_t candidate) { return ScoreOf(metric, merits[candidate]); })};
+      OfEachMatch<double>(
+          slice, [&](size_t, uint32_t candidate) { return ReportedScore(spec, merits[candidate]); })};
   if (spec.base().columns().empty()) return columns;
 
   const Batch fetched = Concatenate(carried);

@@ -27,6 +27,16 @@ void ValidateKey(std::string_view option, const std::string& key) {
          std::format("{} takes COLUMN or QUERY_COLUMN=BASE_COLUMN, not '{}'", option, key));
 }
 
+void ValidateVectorType(const TableSpec& table, JobSpec::Metric metric) {
+  Refuse(!TableSpec::VectorType_IsValid(table.vector_type()), "the job's vector type is unknown",
+         "use a client of the cluster's version");
+  const bool has_bits = table.vector_type() == TableSpec::BITS;
+  Refuse(has_bits && metric != JobSpec::HAMMING, "bits are compared only by hamming",
+         "pass --metric hamming");
+  Refuse(!has_bits && metric == JobSpec::HAMMING, "hamming compares only bits",
+         "pass --vector-type bits if the vectors are bytes of eight bits each");
+}
+
 void ValidateJoin(const JobSpec& spec) {
   Refuse(spec.queries().url().empty(), "a join needs --queries");
   Refuse(spec.k() < 1 || spec.k() > kMaxK, std::format("k must be from 1 to {}, not {}", kMaxK, spec.k()));
@@ -34,9 +44,12 @@ void ValidateJoin(const JobSpec& spec) {
   Refuse(spec.out() == spec.exclude(), "--out is the table of --exclude", "write the result somewhere else");
   Refuse(spec.out() == spec.index(), "--out is the index", "write the result somewhere else");
 
-  const bool by_distance = spec.metric() == JobSpec::L2;
-  Refuse(by_distance && spec.has_min_score(), "--min-score does not apply to l2", "use --max-distance");
-  Refuse(!by_distance && spec.has_max_distance(), "--max-distance applies only to l2", "use --min-score");
+  ValidateVectorType(spec.queries(), spec.metric());
+  const bool by_distance = MetricOf(spec) == Metric::kL2;
+  Refuse(by_distance && spec.has_min_score(), "--min-score does not apply to l2 or hamming",
+         "use --max-distance");
+  Refuse(!by_distance && spec.has_max_distance(), "--max-distance applies only to l2 and hamming",
+         "use --min-score");
   Refuse(std::isnan(spec.min_score()), "--min-score is not a number");
   Refuse(spec.metric() == JobSpec::COSINE && spec.min_score() > 1,
          std::format("no cosine reaches --min-score {}", spec.min_score()),
@@ -78,6 +91,7 @@ void ValidateSpec(const JobSpec& spec) {
   Refuse(!JobSpec::Kind_IsValid(spec.kind()) || !JobSpec::Metric_IsValid(spec.metric()),
          "the job's kind or metric is unknown", "use a client of the cluster's version");
   Refuse(spec.base().url().empty() || spec.out().empty(), "a job needs --base and --out");
+  ValidateVectorType(spec.base(), spec.metric());
   Refuse(spec.out() == spec.base().url(), "--out is the base table", "write the result somewhere else");
   Refuse(spec.kind() == JobSpec::INDEX && spec.single_file(), "an index is a Delta table, not one file",
          "name a folder as --out");
@@ -136,11 +150,17 @@ OutputPartition ParsePartition(const std::string& text) {
 }
 
 Metric MetricOf(const JobSpec& spec) {
-  if (spec.metric() == JobSpec::L2) return Metric::kL2;
+  if (spec.metric() == JobSpec::L2 || spec.metric() == JobSpec::HAMMING) return Metric::kL2;
   return spec.metric() == JobSpec::DOT ? Metric::kDot : Metric::kCosine;
 }
 
+double ReportedScore(const JobSpec& spec, double merit) {
+  return spec.metric() == JobSpec::HAMMING ? std::round(merit * merit) : ScoreOf(MetricOf(spec), merit);
+}
+
 double ThresholdOf(const JobSpec& spec) {
+  if (spec.has_max_distance() && spec.metric() == JobSpec::HAMMING)
+    return MeritOf(Metric::kL2, std::sqrt(std::floor(spec.max_distance())));
   if (spec.has_max_distance()) return MeritOf(Metric::kL2, spec.max_distance());
   return spec.has_min_score() ? spec.min_score() : -std::numeric_limits<double>::infinity();
 }

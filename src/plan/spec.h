@@ -27,7 +27,10 @@ TableSpec ExclusionsSpec(const JobSpec& spec);
 // From KEY=VALUE. Throws kUsage.
 OutputPartition ParsePartition(const std::string& text);
 
+// Hamming is searched as L2, which between vectors of 0 and 1 is its root, and so has its order and its ties.
 Metric MetricOf(const JobSpec& spec);
+// The score that the result has for this merit.
+double ReportedScore(const JobSpec& spec, double merit);
 // The lowest merit that the result may hold.
 double ThresholdOf(const JobSpec& spec);
 

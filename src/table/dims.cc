@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "table/file/vector_type.h"
 #include "table/snapshot.h"
 #include "table/stretches.h"
 
@@ -23,9 +24,14 @@ LengthCounts LengthsIn(const Snapshot& snapshot, const StoredStretch& stretch) {
   const Lengths lengths = stretch.file.reader().ReadLengths(column, stretch.first + begin, end - begin);
   LengthCounts counts;
   for (size_t row = begin; row < end; ++row) {
-    if (is_match[row] && lengths.at(row - begin) > 0) ++counts[lengths[row - begin]];
+    if (is_match[row]) ++counts[lengths.at(row - begin)];
   }
-  return counts;
+  LengthCounts dims;
+  for (const auto& [length, rows] : counts)
+    dims[DimsOf(length, *stretch.file.reader().schema()->field(column), snapshot.spec().vector_type())] +=
+        rows;
+  dims.erase(0);
+  return dims;
 }
 
 // By how many rows the commonest length leads the next.

@@ -47,11 +47,11 @@ class MatrixFile : public FileReader {
   }
 
   void ReadVectors(int /*column*/, VectorSink& sink) override {
-    const arrow::Type::type element = layout_.element->id();
+    const arrow::Type::type element = ElementOf(*layout_.element);
     const uint64_t dims = layout_.dims;
-    if (dims != sink.dims()) {
+    if (!sink.Takes(dims)) {
       for (uint64_t row = sink.first(); row < sink.end(); ++row) sink.RejectLength(row, dims);
-    } else if (layout_.order == MatrixLayout::kByRow) {
+    } else if (layout_.order == MatrixLayout::kByRow && dims == sink.length()) {
       sink.WriteFromFile(sink.first() * dims, element, bytes_, layout_.offset + sink.first() * row_bytes_,
                          (sink.end() - sink.first()) * dims);
     } else {
@@ -61,7 +61,9 @@ class MatrixFile : public FileReader {
       const uint64_t step = 1 + block_bytes / row_bytes_;
       for (uint64_t row = sink.first(); row < sink.end(); row += step) {
         const uint64_t count = std::min(step, sink.end() - row);
-        sink.Write(row * dims, element, ReadByRow(row, count)->data(), count * dims);
+        const BufferPtr block = ReadByRow(row, count);
+        for (uint64_t i = 0; i < count; ++i)
+          sink.Write((row + i) * sink.length(), element, block->data() + i * row_bytes_, sink.length());
       }
     }
   }
@@ -125,11 +127,7 @@ TypePtr NpyElement(std::string_view descriptor, const std::string& url) {
       {"'<u2'", arrow::uint16()},  {"'<i4'", arrow::int32()},   {"'<i8'", arrow::int64()}};
   descriptor = descriptor.substr(0, descriptor.find_first_of(",}"));
   if (const auto type = types.find(descriptor); type != types.end()) return type->second;
-  if (descriptor == "'<V2'" || descriptor == "'|V2'") {
-    throw Error(ErrorKind::kInput,
-                std::format("{} holds 2-byte values of no NumPy type, which is how bfloat16 is saved", url),
-                "save numpy.load(FILE).view(ml_dtypes.bfloat16).astype('float32')");
-  }
+  if (descriptor == "'<V2'" || descriptor == "'|V2'") return arrow::fixed_size_binary(2);
   throw Error(ErrorKind::kInput,
               std::format("{} holds an array of dtype {}, not of little-endian numbers", url,
                           Quote(std::string(descriptor))),

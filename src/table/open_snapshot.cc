@@ -12,6 +12,7 @@
 #include "table/dims.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
+#include "table/file/vector_type.h"
 #include "table/file_filter.h"
 #include "table/file_order.h"
 #include "table/filter_sample.h"
@@ -121,8 +122,9 @@ class SnapshotOpener {
   enum class Counting { kToDo, kDone, kNone };
 
   bool IsDelta() const { return listing_.delta_schema != nullptr; }
+  bool CountsDims() const { return !columns_.vector.empty() && spec_.use_dims() == 0; }
   // The dims then decide which rows the job leaves out, so no sample may choose them.
-  bool SkipsByLength() const { return spec_.skip_invalid() && !columns_.vector.empty(); }
+  bool SkipsByLength() const { return spec_.skip_invalid() && CountsDims(); }
 
   void KeepShare() {
     if (!columns_.has_ids) {
@@ -268,7 +270,8 @@ class SnapshotOpener {
     SurveyRequest request{.vector_column = columns_.vector.empty() ? -1 : FindNeeded(opened, columns_.vector),
                           .spacing_bytes = spacing_bytes_};
     if (request.vector_column >= 0) {
-      facts.set_is_double(NeedsDouble(VectorElement(*schema.field(request.vector_column), file.url())));
+      RequireVectors(*schema.field(request.vector_column), spec_.vector_type(), file.url());
+      facts.set_is_double(NeedsDouble(VectorElement(*schema.field(request.vector_column))));
     }
     if (!columns_.has_ids && !IsDelta() && ChooseIdColumn(schema, spec_, file.url())) {
       RefuseMissingColumn(*columns_.schema, "id", columns_.schema_url);
@@ -300,7 +303,9 @@ class SnapshotOpener {
     }
 
     const Survey survey = opened.reader().TakeSurvey(request);
-    facts.mutable_lengths()->insert(survey.lengths.begin(), survey.lengths.end());
+    for (const auto& [length, count] : survey.lengths)
+      (*facts.mutable_lengths())[DimsOf(length, *schema.field(request.vector_column), spec_.vector_type())] +=
+          count;
     facts.set_attribute_bytes(attribute_bytes + survey.attribute_bytes);
     facts.set_id_bytes(survey.id_bytes);
     if (survey.decoding_bytes > kUsualDecodingBytes) facts.set_decoding_bytes(survey.decoding_bytes);
@@ -412,18 +417,22 @@ class SnapshotOpener {
     }
     if (SkipsByLength() && counting != Counting::kNone) {
       if (counting == Counting::kToDo) lengths = CountEnoughLengths(store_, snapshot_, pool_);
-    } else if (!columns_.vector.empty()) {
+    } else if (CountsDims()) {
       lengths = SampleLengths(store_, snapshot_, hints,
                               snapshot_.filters_rows() ? sample.matching : SomeStretches(snapshot_), pool_);
     }
-    const uint64_t dims = CommonestLength(lengths.empty() ? hints : lengths);
+    const uint64_t dims =
+        spec_.use_dims() > 0 ? spec_.use_dims() : CommonestLength(lengths.empty() ? hints : lengths);
     if (dims > kMaxDims) {
       throw Error(
           ErrorKind::kUsage,
           std::format("the vectors of {} have {} dims, and the limit is {}", spec_.url(), dims, kMaxDims),
-          "reduce them first, for example with PCA");
+          "reduce them first, for example with PCA, or take their first dims with --use-dims");
     }
     snapshot_.set_dims(dims);
+    if (columns_.vector.empty() || spec_.vector_type() != TableSpec::AS_DECLARED) return;
+    const arrow::Type::type element = VectorElement(*columns_.Declared(columns_.vector));
+    snapshot_.set_reads_16_bit_integers(element == arrow::Type::INT16 || element == arrow::Type::UINT16);
   }
 
   Store& store_;

@@ -159,7 +159,7 @@ class RangeReader {
   // changed nothing.
   void ReadStored(const TableFile& file, uint64_t first, uint64_t count, const arrow::BooleanArray* passes) {
     char* const out = vectors_->mutable_data_as<char>() + positions_.size() * row_bytes_;
-    VectorSink sink(out, first, count, snapshot_.dims(), snapshot_.is_double());
+    VectorSink sink(out, first, count, snapshot_);
     ReadVectors(file, sink);
     arrow::ArrayVector columns(attribute_pieces_.size());
     for (size_t i = snapshot_.has_ids() ? 0 : 1; i < columns.size(); ++i) {

@@ -89,7 +89,7 @@ TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing
   } else if (has_schema) {
     columns.vector =
         RequireUtf8(ChooseVectorColumn(*columns.schema, spec, columns.schema_url), columns.schema_url);
-    VectorElement(*columns.Declared(columns.vector), columns.schema_url);
+    RequireVectors(*columns.Declared(columns.vector), spec.vector_type(), columns.schema_url);
     id = ChooseIdColumn(*columns.schema, spec, columns.schema_url);
     if (id) HeldIdType(*columns.Declared(*id), columns.schema_url);
   } else if (const FieldPtr column = columns.Declared(spec.id_column().empty() ? "id" : spec.id_column());

@@ -20,18 +20,18 @@
 namespace nearjoin::table {
 namespace {
 
-// Rows that are skipped or filtered out may have vectors of any length.
-bool MayDropRows(const Snapshot& snapshot) {
-  return snapshot.spec().skip_invalid() || snapshot.filters_rows();
+// Rows that are skipped, filtered out or read only in part may have vectors of any length.
+bool MayBeUneven(const Snapshot& snapshot) {
+  return snapshot.spec().skip_invalid() || snapshot.filters_rows() || snapshot.spec().use_dims() > 0;
 }
 
 }  // namespace
 
 TableFile::TableFile(Store& store, const Snapshot& snapshot, const DataFile& file)
-    : TableFile(store, snapshot, file, OpenFile(store, file, MayDropRows(snapshot))) {}
+    : TableFile(store, snapshot, file, OpenFile(store, file, MayBeUneven(snapshot))) {}
 
 TableFile TableFile::Identify(Store& store, const Snapshot& snapshot, DataFile& file) {
-  return {store, snapshot, file, IdentifyFile(store, file, MayDropRows(snapshot))};
+  return {store, snapshot, file, IdentifyFile(store, file, MayBeUneven(snapshot))};
 }
 
 TableFile::TableFile(Store& store, const Snapshot& snapshot, const DataFile& file,

@@ -10,14 +10,14 @@ constexpr size_t kBlockRows = 96;  // Each tile of queries meets this many while
 }  // namespace
 
 double WorstScore(const JobSpec& job) {
-  if (job.metric() == JobSpec::L2) return job.has_max_distance() ? job.max_distance() : INFINITY;
+  if (IsDistance(job.metric())) return job.has_max_distance() ? job.max_distance() : INFINITY;
   return job.has_min_score() ? job.min_score() : -INFINITY;
 }
 
 BruteForce::BruteForce(const JobSpec& job, const std::vector<SampledQuery>& queries, size_t dims)
     : job_(job),
       queries_(queries),
-      before_{job.metric() == JobSpec::L2},
+      before_{IsDistance(job.metric())},
       screen_(job.metric(), queries.size(), dims) {
   for (size_t query = 0; query < queries.size(); ++query) {
     screen_.Set(query, queries[query].vector);

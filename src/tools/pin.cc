@@ -98,7 +98,8 @@ OpenedTables OpenTables(Store& store, const JobSpec& job, const Pinned& pinned, 
   SettlePartitionKeys(queries, base, job.differ_on_size() + job.match_on_size());
   if (queries.dims() != base.dims() && queries.dims() > 0 && base.dims() > 0) {
     throw Error(ErrorKind::kInput,
-                std::format("the queries have {} dims, and the base has {}", queries.dims(), base.dims()));
+                std::format("the queries have {} dims, and the base has {}", queries.dims(), base.dims()),
+                "give the options of the join, such as --use-dims");
   }
   return tables;
 }

@@ -45,6 +45,8 @@ std::vector<double> Widened(const Matrix& rows) {
 }
 
 double PlainScore(JobSpec::Metric metric, std::span<const double> query, std::span<const double> row) {
+  if (metric == JobSpec::HAMMING)
+    return Sum(row.size(), [&](size_t dim) { return query[dim] == row[dim] ? 0.0 : 1.0; });
   if (metric == JobSpec::L2) {
     return std::sqrt(
         Sum(row.size(), [&](size_t dim) { return (query[dim] - row[dim]) * (query[dim] - row[dim]); }));

@@ -11,6 +11,8 @@ namespace nearjoin::tools {
 
 std::vector<double> Widened(const Matrix& rows);
 
+inline bool IsDistance(JobSpec::Metric metric) { return metric == JobSpec::L2 || metric == JobSpec::HAMMING; }
+
 double PlainScore(JobSpec::Metric metric, std::span<const double> query, std::span<const double> row);
 
 }  // namespace nearjoin::tools

@@ -85,8 +85,9 @@ void Screen::ForEachCandidate(std::span<const double> rows, std::span<const doub
     }
     for (size_t query = first; query < std::min(first + kTileQueries, terms_.size()); ++query) {
       const Terms own = terms_[query];
-      const double least =
-          own.toll + (metric_ == JobSpec::L2 ? -worst[query] * worst[query] / 2 : worst[query]);
+      // A count of differing bits is a squared distance.
+      const double squared = metric_ == JobSpec::L2 ? worst[query] * worst[query] : worst[query];
+      const double least = own.toll + (IsDistance(metric_) ? -squared / 2 : worst[query]);
       for (size_t row = 0; row < count; ++row) {
         const double cosine = cosines[row * kTileQueries + query - first] + slack;
         if (cosine * own.factor * row_terms[row].factor - row_terms[row].toll >= least) [[unlikely]]

@@ -38,7 +38,7 @@ void JudgeExact(const Answer& answer, Verdict& verdict) {
 
 // Returns how many of the matches are among the true neighbours.
 uint64_t JudgeApproximate(const JobSpec& job, const Answer& answer, Verdict& verdict) {
-  const Before before{job.metric() == JobSpec::L2};
+  const Before before{IsDistance(job.metric())};
   if (!std::isfinite(WorstScore(job)) && answer.matches.size() < answer.truth.size()) {
     verdict.AddFault(answer.query,
                      std::format("has {} matches, not {}", answer.matches.size(), answer.truth.size()));
@@ -171,7 +171,7 @@ void Jury::Hear(const json& findings) {
     for (const json& row : heard.at("confirmed")) answer.confirmed[row.at(0)] += row.at(1).get<uint64_t>();
     for (const json& row : heard.at("truth"))
       answer.truth.emplace_back(ToMatch(row.at(1))).file = findings.at("files").at(row.at(0).get<size_t>());
-    std::ranges::sort(answer.truth, Before{job_.metric() == JobSpec::L2});
+    std::ranges::sort(answer.truth, Before{IsDistance(job_.metric())});
     answer.truth.resize(std::min<size_t>(answer.truth.size(), job_.k()));
   }
 }
@@ -190,7 +190,7 @@ Verdict Jury::Decide() {
     if (answer.rows != rows || !is_ranked || matches.size() > job_.k())
       all_.verdict.AddFault(answer.query, std::format("has {} rows, whose ranks are wrong", answer.rows));
     const auto is_misordered = [&](const auto& earlier, const auto& later) {
-      return Before{job_.metric() == JobSpec::L2}(later.second, earlier.second);
+      return Before{IsDistance(job_.metric())}(later.second, earlier.second);
     };
     if (std::ranges::adjacent_find(matches, is_misordered) != matches.end())
       all_.verdict.AddFault(answer.query, "has ranks out of order");

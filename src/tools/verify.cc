@@ -45,7 +45,7 @@ class Verifier {
         pinned_(pinned),
         share_(share),
         pool_(pool),
-        before_{job.metric() == JobSpec::L2},
+        before_{IsDistance(job.metric())},
         result_(store, pinned.result(), share.value_or(Share())),
         queries_(std::move(tables.queries)),
         base_(std::move(tables.base)),

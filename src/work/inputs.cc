@@ -29,7 +29,9 @@ void RequireJoinable(const Plan& plan) {
                 std::format("the queries in {} have {} dimensions, and the base in {} has {}",
                             plan.queries().spec().url(), plan.queries().dims(), plan.base().spec().url(),
                             plan.base().dims()),
-                "both tables need vectors from the same model");
+                std::format("both tables need vectors from the same model; if one has only their first dims, "
+                            "pass --use-dims {}",
+                            std::min(plan.queries().dims(), plan.base().dims())));
   }
   const auto queries = AttributeSchema(plan.queries());
   const auto base = AttributeSchema(plan.base());

@@ -15,6 +15,8 @@ def lane_sum(terms):
 
 
 def scores(query, base, metric):
+    if metric == "hamming":
+        return np.count_nonzero(query != base, axis=-1)
     if metric == "l2":
         return np.sqrt(lane_sum((query - base) * (query - base)))
     dots = lane_sum(query * base)
@@ -50,7 +52,7 @@ def brute_force(
     base_rows = base.drop_columns("vector").to_pylist()
     ids = [row["id"].encode() if isinstance(row["id"], str) else row["id"] for row in base_rows]
     by_id = np.array(sorted(range(len(ids)), key=ids.__getitem__), dtype=np.int64)
-    sign = 1 if metric == "l2" else -1
+    sign = 1 if metric in ("l2", "hamming") else -1
     rows = []
     for query, vector in zip(queries.drop_columns("vector").to_pylist(), vectors_of(queries), strict=True):
         score = scores(vector, base_vectors, metric) if base_rows else np.zeros(0)

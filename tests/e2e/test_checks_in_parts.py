@@ -156,6 +156,7 @@ def test_steps_do_not_trust_scores_that_no_row_can_beat(tables, result, in_steps
         "--exclude-self",
         "--query-where kind=1 --base-where id<3",
         "--invalid skip",
+        "--vector-type bits --metric hamming --use-dims 45",
     ],
 )
 def test_steps_give_the_verdict_of_the_whole(nearjoin, in_steps, tmp_path, monkeypatch, options):
@@ -163,6 +164,8 @@ def test_steps_give_the_verdict_of_the_whole(nearjoin, in_steps, tmp_path, monke
     vectors = np.random.default_rng(3).normal(size=(200, 6))
     if "skip" in options:
         vectors[::7] = np.nan
+    if "bits" in options:
+        vectors = (vectors * 30).astype(np.int8)
     table = make_table(vectors).append_column("kind", pa.array(np.arange(200) % 70))
     (tmp_path / "rows").mkdir()
     for file in range(2):

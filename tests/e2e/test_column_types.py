@@ -245,6 +245,12 @@ def test_an_embedding_is_found_beside_tokens_and_text(join):
     assert join(base).rows == brute_force(QUERIES, BASE, K)
 
 
+@pytest.mark.parametrize("vectors", [VECTORS, (VECTORS * 20).astype(np.int8)], ids=["floats", "bytes"])
+def test_an_embedding_is_found_beside_a_tokenizers_bytes(join, vectors):
+    base = make_table(vectors, attention_mask=MASK, token_type_ids=MASK)
+    assert join(base.rename_columns({"vector": "embeddings"})).rows == brute_force(QUERIES, base, K)
+
+
 def test_an_ipc_file_padded_as_by_arrow_rs(join):
     def write(table, path):
         sink = pa.BufferOutputStream()

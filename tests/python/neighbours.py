@@ -15,7 +15,7 @@ def all_scores(queries, base, metric="cosine"):
 def assert_nearest(result, queries=QUERIES, base=BASE, k=20, metric="cosine", allowed=True):
     """`allowed` masks the pairs that may match. Ids must be row numbers."""
     scores = all_scores(queries, base, metric)
-    order = np.argsort(scores if metric == "l2" else -scores, axis=1, kind="stable")
+    order = np.argsort(scores if metric in ("l2", "hamming") else -scores, axis=1, kind="stable")
     allowed = np.broadcast_to(allowed, scores.shape)
     expected = [
         (query, rank, row)

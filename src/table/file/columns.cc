@@ -14,6 +14,7 @@
 #include "table/file/file_errors.h"
 #include "table/file/pandas_note.h"
 #include "table/file/vector_sink.h"
+#include "table/file/vector_type.h"
 
 namespace nearjoin::table {
 namespace {
@@ -22,6 +23,8 @@ using arrow::Type;
 
 constexpr size_t kMostNamed = 8;
 constexpr size_t kMostNameBytes = 256;  // std::regex recurses on long text.
+constexpr const char* kNameTheType =
+    "pass --vector-type with one of bfloat16, float16, float32, int8 or bits";
 
 template <typename Predicate>
 arrow::FieldVector Select(const arrow::Schema& schema, const Predicate& wanted) {
@@ -53,21 +56,7 @@ std::optional<VectorType> VectorTypeOf(const arrow::Field& column) {
   type = type->field(0)->type();
   const bool is_nested = !is_spark && arrow::is_list(type->id());
   if (is_nested) type = type->field(0)->type();
-  return IsVectorElement(type->id()) ? std::optional(VectorType{type->id(), is_nested}) : std::nullopt;
-}
-
-// Nested lists and wide integers are more often shapes, tokens or keys, so they count only where nothing else
-// does.
-arrow::FieldVector VectorColumns(const arrow::Schema& schema) {
-  const auto rank = [](const arrow::Field& column) {
-    const auto type = VectorTypeOf(column);
-    if (!type) return 0;
-    if (!arrow::is_floating(type->element) && arrow::bit_width(type->element) > 8) return 1;
-    return type->is_nested ? 2 : 3;
-  };
-  int best = 1;
-  for (const auto& column : schema.fields()) best = std::max(best, rank(*column));
-  return Select(schema, [&](const arrow::Field& column) { return rank(column) == best; });
+  return IsVectorElement(ElementOf(*type)) ? std::optional(VectorType{type->id(), is_nested}) : std::nullopt;
 }
 
 bool HoldsFloatList(const arrow::DataType& type) {
@@ -97,6 +86,29 @@ arrow::FieldVector RivalsOf(const arrow::Field& chosen, const arrow::Schema& sch
 bool IsNamedAsSomethingElse(const arrow::Field& column) {
   static const std::regex kOtherLists("(^|[^a-z])(b?box(es)?|masks?|ids|tokens|labels|coord(inate)?s)$");
   return NameMatches(column, kOtherLists);
+}
+
+bool IsIdColumn(const arrow::Field& column, const TableSpec& spec) {
+  return arrow::internal::AsciiEqualsCaseInsensitive(column.name(),
+                                                     spec.id_column().empty() ? "id" : spec.id_column());
+}
+
+// Nested lists, wide integers and masks are more often shapes, tokens or keys, so they count only where
+// nothing else does.
+arrow::FieldVector VectorColumns(const arrow::Schema& schema, const TableSpec& spec) {
+  const auto rank = [&](const arrow::Field& column) {
+    if (IsBinary(column))
+      return spec.vector_type() != TableSpec::AS_DECLARED && !IsIdColumn(column, spec) ? 3 : 0;
+    const auto type = VectorTypeOf(column);
+    if (!type) return 0;
+    const int narrow = spec.vector_type() == TableSpec::BFLOAT16 ? 16 : 8;
+    const bool is_integers = arrow::is_integer(type->element);
+    if (is_integers && arrow::bit_width(type->element) > narrow) return 1;
+    return type->is_nested || (is_integers && IsNamedAsSomethingElse(column)) ? 2 : 3;
+  };
+  int best = 1;
+  for (const auto& column : schema.fields()) best = std::max(best, rank(*column));
+  return Select(schema, [&](const arrow::Field& column) { return rank(column) == best; });
 }
 
 Error WrongType(const arrow::Field& column, const std::string& url, std::string_view expected,
@@ -139,16 +151,33 @@ int FindColumn(const arrow::Schema& schema, const std::string& name, const std::
   return found.empty() ? -1 : schema.GetFieldIndex(found[0]->name());
 }
 
-Type::type VectorElement(const arrow::Field& column, const std::string& url) {
+void RequireVectors(const arrow::Field& column, TableSpec::VectorType type, const std::string& url) {
   if (HoldsMatrices(column)) {
     throw WrongType(column, url, "that shape holds several vectors in a row",
                     "give each vector a row of its own, or pool or flatten them into one");
   }
-  if (const auto type = VectorTypeOf(column)) return type->element;
+  const auto lists = VectorTypeOf(column);
+  if (lists ? ReadsListsOf(type, lists->element) : IsBinary(column) && type != TableSpec::AS_DECLARED) return;
+  if (IsBinary(column)) throw WrongType(column, url, "bytes do not say what they hold", kNameTheType);
+  if (lists && lists->element == Type::FIXED_SIZE_BINARY) {
+    throw WrongType(column, url, "such 2-byte values have no type of their own",
+                    "pass --vector-type bfloat16 if that is what they are");
+  }
+  if (lists) {
+    throw WrongType(
+        column, url, std::format("--vector-type {} does not read such lists", NameOf(type)),
+        "it is for binary columns; bfloat16 also reads lists of 16-bit integers, and bits lists of bytes");
+  }
   throw WrongType(column, url, "a vector is a list of floats, or of integers other than uint32 and uint64",
                   arrow::is_base_binary_like(PlainType(column.type())->id())
                       ? "parse each value into a list of float32 first"
                       : "cast it to a flat list of float32, or name another column with --vector-column");
+}
+
+Type::type VectorElement(const arrow::Field& column) {
+  const auto lists = VectorTypeOf(column);
+  if (!lists) return Type::UINT8;
+  return lists->element == Type::FIXED_SIZE_BINARY ? Type::UINT16 : lists->element;
 }
 
 bool CanBeId(const TypePtr& type) {
@@ -193,7 +222,7 @@ std::string ChooseVectorColumn(const arrow::Schema& schema, const TableSpec& spe
   const bool named = !spec.vector_column().empty();
   const std::string name = named ? spec.vector_column() : "vector";
   if (const int column = FindColumn(schema, name, url); column >= 0) return schema.field(column)->name();
-  const arrow::FieldVector likely = VectorColumns(schema);
+  const arrow::FieldVector likely = VectorColumns(schema, spec);
   if (likely.size() == 1 && !named) {
     arrow::FieldVector choices = RivalsOf(*likely[0], schema);
     if (choices.empty() && !IsNamedAsSomethingElse(*likely[0])) return likely[0]->name();
@@ -201,6 +230,11 @@ std::string ChooseVectorColumn(const arrow::Schema& schema, const TableSpec& spe
     throw NoColumn(name, url, "pass --vector-column with one of " + Names(choices));
   }
   if (!likely.empty()) throw NoColumn(name, url, "pass --vector-column with one of " + Names(likely));
+  if (const auto binary =
+          Select(schema, [&](const auto& column) { return IsBinary(column) && !IsIdColumn(column, spec); });
+      !binary.empty()) {
+    throw NoColumn(name, url, std::format("if one of {} has the vectors, {}", Names(binary), kNameTheType));
+  }
   throw NoColumn(name, url,
                  std::format("put each vector in one column, as a list of floats; none of {} is one",
                              Names(schema.fields())));

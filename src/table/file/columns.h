@@ -18,8 +18,10 @@ namespace nearjoin::table {
 int FindColumn(const arrow::Schema& schema, const std::string& name, const std::string& url,
                bool in_any_script = false);
 
-// What the column's vectors are made of. Throws kInput if they are not vectors.
-arrow::Type::type VectorElement(const arrow::Field& column, const std::string& url);
+// Throws kInput unless the column has vectors that can be read as `type`.
+void RequireVectors(const arrow::Field& column, TableSpec::VectorType type, const std::string& url);
+// What such a column's vectors are stored as lists of.
+arrow::Type::type VectorElement(const arrow::Field& column);
 
 // The type that Rows holds these ids in. Throws kInput if they cannot be ids.
 TypePtr HeldIdType(const arrow::Field& column, const std::string& url);

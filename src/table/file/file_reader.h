@@ -17,7 +17,7 @@ namespace nearjoin::table {
 
 // How many rows have each vector length.
 using LengthCounts = std::map<uint64_t, uint64_t>;
-// Each row's vector length, which is 0 if it is null.
+// Each row's vector length, which is 0 if it is null. That of a binary value is in bytes.
 using Lengths = std::vector<uint64_t>;
 
 // The planner allows every read this much for decoding.

@@ -7,6 +7,7 @@
 
 #include "table/file/file_errors.h"
 #include "table/file/types.h"
+#include "table/file/vector_type.h"
 
 namespace nearjoin::table {
 namespace {
@@ -26,12 +27,14 @@ const arrow::Array& ValuesOf(const arrow::Array& lists) {
              : *static_cast<const arrow::LargeListArray&>(lists).values();
 }
 
-Run RunAt(const arrow::Array& lists, int64_t row) {
+// Of its first `most` values.
+Run RunAt(const arrow::Array& lists, int64_t row, int64_t most = INT64_MAX) {
   if (lists.IsNull(row)) return {.fault = kNullVector};
   const auto of = [&](const auto& typed) { return Run{typed.value_offset(row), typed.value_length(row)}; };
   Run run = lists.type_id() == arrow::Type::FIXED_SIZE_LIST
                 ? of(static_cast<const arrow::FixedSizeListArray&>(lists))
                 : of(static_cast<const arrow::LargeListArray&>(lists));
+  run.count = std::min(run.count, most);
   const arrow::Array& values = ValuesOf(lists);
   if (values.null_bitmap_data() != nullptr && values.null_count() > 0 &&
       arrow::internal::CountSetBits(values.null_bitmap_data(), values.offset() + run.first, run.count) !=
@@ -54,23 +57,23 @@ class Vectors {
       outer_ = std::exchange(lists_, arrow::MakeArray(ValuesOf(*lists_).data()));
     }
     const arrow::ArrayData& values = *ValuesOf(*lists_).data();
-    element_ = values.type->id();
+    element_ = ElementOf(*values.type);
     width_ = values.type->byte_width();
     bytes_ = element_ == arrow::Type::NA ? nullptr : values.GetValues<uint8_t>(1, values.offset * width_);
   }
 
   bool IsSparse(int64_t row) const { return kinds_ && kinds_->IsValid(row) && kinds_->Value(row) == 0; }
 
-  // The values that a row stores.
-  Run At(int64_t row) const {
-    if (!outer_) return RunAt(*lists_, row);
+  // The values that a row stores, or the first `most` of a dense one.
+  Run At(int64_t row, int64_t most = INT64_MAX) const {
+    if (!outer_) return RunAt(*lists_, row, IsSparse(row) ? INT64_MAX : most);
     const Run inner = RunAt(*outer_, row);
     // Skipping such rows as invalid would leave out most of a table of token embeddings.
     if (inner.count > 1) {
       throw Unusable(std::format("a row holds {} vectors, not one", inner.count),
                      "give each vector a row of its own, or pool them into one");
     }
-    return inner.count == 0 ? inner : RunAt(*lists_, inner.first);
+    return inner.count == 0 ? inner : RunAt(*lists_, inner.first, most);
   }
 
   int64_t Length(int64_t row, const Run& run) const {
@@ -79,20 +82,21 @@ class Vectors {
   }
 
   void WriteDense(const Run& run, uint64_t row, VectorSink& sink) const {
-    sink.Write(row * sink.dims(), element_, bytes_ + run.first * width_, run.count);
+    sink.Write(row * sink.length(), element_, bytes_ + run.first * width_, run.count);
   }
 
   void WriteSparse(int64_t row, const Run& run, uint64_t sink_row, VectorSink& sink) const {
     const Run places = RunAt(*indices_, row);
     const auto* indices = ValuesOf(*indices_).data()->GetValues<int32_t>(1) + places.first;
     bool is_sound = places.fault == nullptr && places.count == run.count;
-    std::vector<uint8_t> dense(sink.dims() * width_);
+    std::vector<uint8_t> dense(sink.length() * width_);
     for (int64_t i = 0; is_sound && i < run.count; ++i) {
-      is_sound = indices[i] > (i == 0 ? -1 : indices[i - 1]) && std::cmp_less(indices[i], sink.dims());
-      if (is_sound) std::memcpy(&dense[indices[i] * width_], bytes_ + (run.first + i) * width_, width_);
+      is_sound = indices[i] > (i == 0 ? -1 : indices[i - 1]) && indices[i] < Length(row, run);
+      if (is_sound && std::cmp_less(indices[i], sink.length()))
+        std::memcpy(&dense[indices[i] * width_], bytes_ + (run.first + i) * width_, width_);
     }
     if (!is_sound) return sink.Reject(sink_row, "the sparse vector's indices do not fit its size and values");
-    sink.Write(sink_row * sink.dims(), element_, dense.data(), sink.dims());
+    sink.Write(sink_row * sink.length(), element_, dense.data(), sink.length());
   }
 
  private:
@@ -106,18 +110,28 @@ class Vectors {
   const uint8_t* bytes_;
 };
 
+// Null for lists.
+std::shared_ptr<arrow::LargeBinaryArray> AsBinary(const arrow::Array& vectors) {
+  if (!IsBinary(*arrow::field("", vectors.type()))) return nullptr;
+  return std::static_pointer_cast<arrow::LargeBinaryArray>(Conform(vectors, arrow::large_binary()));
+}
+
 }  // namespace
 
 void WriteVectors(const arrow::Array& vectors, uint64_t first_row, VectorSink& sink) {
+  if (const auto binary = AsBinary(vectors)) {
+    for (uint64_t row = first_row; const auto bytes : *binary) sink.WriteBinary(row++, bytes);
+    return;
+  }
   const Vectors rows(vectors);
   Run waiting;  // Valid rows next to each other are written at once.
   uint64_t waiting_row = first_row;
   for (int64_t i = 0; i < vectors.length(); ++i) {
     const uint64_t row = first_row + i;
-    const Run run = rows.At(i);
+    const Run run = rows.At(i, sink.takes_prefix() ? sink.length() : INT64_MAX);
     if (run.fault != nullptr) {
       sink.Reject(row, run.fault);
-    } else if (const int64_t length = rows.Length(i, run); length != sink.dims() || length == 0) {
+    } else if (const int64_t length = rows.Length(i, run); !sink.Takes(length)) {
       sink.RejectLength(row, length);
     } else if (rows.IsSparse(i)) {
       rows.WriteSparse(i, run, row, sink);
@@ -132,6 +146,10 @@ void WriteVectors(const arrow::Array& vectors, uint64_t first_row, VectorSink& s
 }
 
 void AppendLengths(const arrow::Array& vectors, Lengths& lengths) {
+  if (const auto binary = AsBinary(vectors)) {
+    for (const auto bytes : *binary) lengths.push_back(bytes.value_or("").size());
+    return;
+  }
   const Vectors rows(vectors);
   for (int64_t i = 0; i < vectors.length(); ++i) lengths.push_back(rows.Length(i, rows.At(i)));
 }

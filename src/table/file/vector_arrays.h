@@ -1,4 +1,5 @@
-// Vectors that Arrow has decoded: flat lists, lists of shape (1, d), and Spark ML's dense and sparse rows.
+// Vectors that Arrow has decoded: binary values, flat lists, lists of shape (1, d), and Spark ML's dense and
+// sparse rows.
 #pragma once
 
 #include <arrow/array.h>

@@ -1,12 +1,14 @@
 #include "table/file/vector_sink.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <format>
 #include <optional>
 
 #include "base/arithmetic.h"
+#include "table/file/vector_type.h"
 
 namespace nearjoin::table {
 namespace {
@@ -28,6 +30,23 @@ struct Half {
     return std::bit_cast<float>(finite | special | (uint32_t{bits & 0x8000U} << 16));
   }
 };
+
+// The low 16 bits are the high ones of a float.
+template <typename Integer>
+struct BrainFloat {
+  Integer bits;
+
+  operator float() const { return std::bit_cast<float>(static_cast<uint32_t>(bits) << 16); }
+};
+
+// The highest bit comes first, as numpy.packbits has it.
+constexpr auto kBitsOfByte = [] {
+  std::array<std::array<float, 8>, 256> table{};
+  for (size_t byte = 0; byte < table.size(); ++byte) {
+    for (size_t bit = 0; bit < 8; ++bit) table[byte][bit] = static_cast<float>((byte >> (7 - bit)) & 1);
+  }
+  return table;
+}();
 
 // Calls `visit` with a value of the element's C++ type; false if vectors cannot be made of it.
 template <typename Visit>
@@ -83,7 +102,19 @@ std::optional<std::string> FindFault(const T* vector, uint32_t dims) {
                      kLargestScale);
 }
 
+std::string WrongLength(uint64_t length, std::string_view unit, uint64_t wanted, bool is_prefix) {
+  if (length == 0) return "the vector is empty";
+  if (wanted == 0 && unit == "bytes")
+    return std::format("the vector has {} bytes, which are no whole number of values", length);
+  return std::format("the vector has {} {}, where {} {}", length, unit,
+                     is_prefix ? "--use-dims needs" : "others have", wanted);
+}
+
 }  // namespace
+
+Type::type ElementOf(const arrow::DataType& type) {
+  return type.id() == Type::FIXED_SIZE_BINARY && type.byte_width() == 2 ? Type::UINT16 : type.id();
+}
 
 bool IsVectorElement(Type::type element) {
   return VisitElement(element, [](auto) {});
@@ -92,6 +123,16 @@ bool IsVectorElement(Type::type element) {
 bool NeedsDouble(Type::type element) {
   return element == Type::DOUBLE || element == Type::INT32 || element == Type::INT64;
 }
+
+VectorSink::VectorSink(char* out, uint64_t first, uint64_t count, const Snapshot& table)
+    : out_(out),
+      first_(first),
+      count_(count),
+      dims_(table.dims()),
+      is_double_(table.is_double()),
+      type_(table.spec().vector_type()),
+      length_(type_ == TableSpec::BITS ? DivideUp(dims_, 8) : dims_),
+      takes_prefix_(table.spec().use_dims() > 0) {}
 
 char* VectorSink::Place(uint64_t value, uint64_t count) const {
   Require(value >= first_ * dims_ && value + count <= end() * dims_, "values within the range being read");
@@ -103,19 +144,55 @@ void VectorSink::Screen(const char* values, uint64_t count) {
                          : AnyExtreme(reinterpret_cast<const float*>(values), count);
 }
 
+template <typename From>
+void VectorSink::WriteNumbers(uint64_t value, const uint8_t* values, uint64_t count) {
+  for (uint64_t done = 0; done < count; done += kBlockValues) {
+    const uint64_t block = std::min(kBlockValues, count - done);
+    char* place = Place(value + done, block);
+    if (is_double_) {
+      Widen<From>(values + done * sizeof(From), block, reinterpret_cast<double*>(place));
+    } else {
+      Widen<From>(values + done * sizeof(From), block, reinterpret_cast<float*>(place));
+    }
+    Screen(place, block);
+  }
+}
+
+// Parquet stores each byte of a list in a wider integer, as the first of its `width` bytes.
+void VectorSink::WriteBits(uint64_t value, const uint8_t* values, uint64_t width, uint64_t count) {
+  for (const uint64_t end = value + count; value < end;) {
+    const uint64_t place = value % length_;
+    const uint64_t bytes = std::min(end - value, length_ - place);
+    const uint64_t bits = std::min(8 * bytes, dims_ - 8 * place);
+    auto* out = reinterpret_cast<float*>(Place(value / length_ * dims_ + 8 * place, bits));
+    for (uint64_t i = 0; i < bits / 8; ++i)
+      std::memcpy(out + 8 * i, &kBitsOfByte[values[i * width]], 8 * sizeof(float));
+    std::copy_n(kBitsOfByte[values[(bytes - 1) * width]].begin(), bits % 8, out + bits / 8 * 8);
+    value += bytes;
+    values += bytes * width;
+  }
+}
+
 void VectorSink::Write(uint64_t value, Type::type element, const uint8_t* values, uint64_t count) {
   VisitElement(element, [&]<typename From>(From) {
-    for (uint64_t done = 0; done < count; done += kBlockValues) {
-      const uint64_t block = std::min(kBlockValues, count - done);
-      char* place = Place(value + done, block);
-      if (is_double_) {
-        Widen<From>(values + done * sizeof(From), block, reinterpret_cast<double*>(place));
-      } else {
-        Widen<From>(values + done * sizeof(From), block, reinterpret_cast<float*>(place));
-      }
-      Screen(place, block);
+    if constexpr (std::is_integral_v<From>) {
+      if (type_ == TableSpec::BITS) return WriteBits(value, values, sizeof(From), count);
+      if (type_ == TableSpec::BFLOAT16) return WriteNumbers<BrainFloat<From>>(value, values, count);
     }
+    WriteNumbers<From>(value, values, count);
   });
+}
+
+uint64_t VectorSink::binary_bytes() const {
+  return uint64_t{length_} * arrow::bit_width(PackedElement(type_)) / 8;
+}
+
+void VectorSink::WriteBinary(uint64_t row, std::optional<std::string_view> bytes) {
+  if (!bytes) return Reject(row, kNullVector);
+  const uint64_t used = binary_bytes();
+  if (bytes->empty() || (takes_prefix_ ? bytes->size() < used : bytes->size() != used))
+    return Reject(row, WrongLength(bytes->size(), "bytes", used, takes_prefix_));
+  Write(row * length_, PackedElement(type_), reinterpret_cast<const uint8_t*>(bytes->data()), length_);
 }
 
 void VectorSink::WriteFromFile(uint64_t value, Type::type element, const FileBytes& file, uint64_t offset,
@@ -135,8 +212,7 @@ void VectorSink::WriteFromFile(uint64_t value, Type::type element, const FileByt
 }
 
 void VectorSink::RejectLength(uint64_t row, uint64_t length) {
-  Reject(row, length == 0 ? "the vector is empty"
-                          : std::format("the vector has {} values, where others have {}", length, dims_));
+  Reject(row, WrongLength(length, type_ == TableSpec::BITS ? "bytes" : "values", length_, takes_prefix_));
 }
 
 void VectorSink::Reject(uint64_t row, const std::string& cause) {

@@ -12,12 +12,15 @@
 #include <vector>
 
 #include "table/file/file_bytes.h"
+#include "table/snapshot.pb.h"
 
 namespace nearjoin::table {
 
 inline constexpr const char* kNullVector = "the vector is null";
 inline constexpr const char* kNullValue = "the vector has a null value";
 
+// Values of two bare bytes, as NumPy and Lance store bfloat16, are read like integers.
+arrow::Type::type ElementOf(const arrow::DataType& type);
 // Whether vectors may be made of this type, and whether float32 cannot hold it.
 bool IsVectorElement(arrow::Type::type element);
 bool NeedsDouble(arrow::Type::type element);
@@ -26,18 +29,26 @@ bool NeedsDouble(arrow::Type::type element);
 class VectorSink {
  public:
   // `out` has room for rows [first, first + count).
-  VectorSink(char* out, uint64_t first, uint64_t count, uint32_t dims, bool is_double)
-      : out_(out), first_(first), count_(count), dims_(dims), is_double_(is_double) {}
+  VectorSink(char* out, uint64_t first, uint64_t count, const Snapshot& table);
 
   uint64_t first() const { return first_; }
   uint64_t end() const { return first_ + count_; }
-  uint32_t dims() const { return dims_; }
+  // How many stored values are written for each row. A byte of bits is one value, and eight dims.
+  uint32_t length() const { return length_; }
+  // Whether a row may have more, which are then neither written nor checked.
+  bool takes_prefix() const { return takes_prefix_; }
+  bool Takes(uint64_t length) const {
+    return length > 0 && (takes_prefix_ ? length >= length_ : length == length_);
+  }
 
-  // Stores `count` values from index `value` = row * dims + dim on. They need not be aligned.
+  // Stores `count` values from index `value` = row * length + place on. They need not be aligned.
   void Write(uint64_t value, arrow::Type::type element, const uint8_t* values, uint64_t count);
   // The same for values that lie at `offset` in a file, with no copy between if their type is the final one.
   void WriteFromFile(uint64_t value, arrow::Type::type element, const FileBytes& file, uint64_t offset,
                      uint64_t count);
+  // Writes or rejects a row that is stored as one binary value.
+  void WriteBinary(uint64_t row, std::optional<std::string_view> bytes);
+  uint64_t binary_bytes() const;  // Of those, as many as are used.
 
   // A row that is not rejected must be written whole. The first cause given for a row stays.
   void Reject(uint64_t row, const std::string& cause);
@@ -54,12 +65,18 @@ class VectorSink {
  private:
   char* Place(uint64_t value, uint64_t count) const;
   void Screen(const char* values, uint64_t count);
+  template <typename From>
+  void WriteNumbers(uint64_t value, const uint8_t* values, uint64_t count);
+  void WriteBits(uint64_t value, const uint8_t* values, uint64_t width, uint64_t count);
 
   char* out_;
   uint64_t first_;
   uint64_t count_;
   uint32_t dims_;
   bool is_double_;
+  TableSpec::VectorType type_;
+  uint32_t length_;
+  bool takes_prefix_;
   bool suspect_ = false;  // Some value is extreme enough that rows must be checked one by one.
   // Any number of rows may be invalid, so they share their causes.
   std::set<std::string> causes_;

@@ -15,6 +15,7 @@
 #include "table/file/file_errors.h"
 #include "table/file/types.h"
 #include "table/file/vector_arrays.h"
+#include "table/file/vector_type.h"
 #include "table/ipc/batch_body.h"
 #include "table/ipc/framing.h"
 
@@ -99,11 +100,15 @@ class IpcFile : public FileReader {
   void ReadVectors(int column, VectorSink& sink) override {
     const SeekPoints& points = points_[kBatches];
     const int last = std::ranges::lower_bound(points.before(), sink.end()) - points.before().begin();
+    const uint64_t row_bytes =
+        IsBinary(*schema_->field(column)) ? sink.binary_bytes() : VectorBytes(column, sink.length());
     bytes_.KeepIfWorthwhile(points.offsets(PointAt(sink.first())), points.offsets(last),
-                            (sink.end() - sink.first()) * VectorBytes(column, sink.dims()));
+                            (sink.end() - sink.first()) * row_bytes);
     ForEachBatch(column, sink.first(), sink.end(), [&](const Piece& piece) {
       // Locally a block stays in the CPU's cache between being read and being widened.
-      const uint64_t step = 1 + 2 * bytes_.best_read_bytes() / (sizeof(float) * std::max(sink.dims(), 1U));
+      const uint64_t stored = sink.takes_prefix() ? piece.body.buffer()->size() / piece.array.length : 0;
+      const uint64_t step =
+          1 + 2 * bytes_.best_read_bytes() / std::max<uint64_t>({sizeof(float) * sink.length(), stored, 1});
       for (uint64_t done = 0; done < piece.count; done += step) {
         const auto block =
             piece.body.Cut(piece.array, piece.first + done, std::min(step, piece.count - done));
@@ -211,7 +216,7 @@ class IpcFile : public FileReader {
   }
 
   uint64_t VectorBytes(int column, uint64_t dims) const {
-    return dims * arrow::bit_width(VectorElement(*schema_->field(column), bytes_.url())) / 8;
+    return dims * arrow::bit_width(VectorElement(*schema_->field(column))) / 8;
   }
 
   template <typename Visit>

@@ -125,7 +125,47 @@ void CheckNullLists(const arrow::Array& column) {
   }
 }
 
+template <typename Physical, typename LengthOf>
+void VisitValues(ColumnChunk& chunk, uint64_t first, uint64_t end, const LengthOf& length_of,
+                 const BinaryVisitor& visit) {
+  const auto reader =
+      std::static_pointer_cast<parquet::TypedColumnReader<Physical>>(parquet::ColumnReader::Make(
+          &chunk.column(), std::make_unique<CursorPages>(chunk, first, end), CountedPool()));
+  std::array<typename Physical::c_type, 256> values;
+  std::array<int16_t, values.size()> definitions{};
+  for (uint64_t row = chunk.before(); row < end;) {
+    int64_t found = 0;
+    const int64_t rows = reader->ReadBatch(std::min(values.size(), end - row), definitions.data(), nullptr,
+                                           values.data(), &found);
+    const auto levels = std::span(definitions).first(rows);
+    const int16_t present = chunk.column().max_definition_level();
+    Expect(rows > 0 && std::ranges::count(levels, present) == found, "a page has too few values");
+    for (const auto* value = values.data(); const int16_t level : levels) {
+      std::optional<std::string_view> bytes;
+      if (level == present) {
+        bytes.emplace(reinterpret_cast<const char*>(value->ptr), length_of(*value));
+        ++value;
+      }
+      if (row >= first) visit(row, bytes);
+      ++row;
+    }
+  }
+}
+
 }  // namespace
+
+void ForEachBinary(ColumnChunk& chunk, uint64_t first, uint64_t count, const BinaryVisitor& visit) {
+  if (chunk.column().physical_type() == parquet::Type::BYTE_ARRAY) {
+    VisitValues<parquet::ByteArrayType>(
+        chunk, first, first + count, [](const auto& value) { return value.len; }, visit);
+  } else {
+    Expect(chunk.column().physical_type() == parquet::Type::FIXED_LEN_BYTE_ARRAY,
+           "its vectors are not stored as bytes");
+    VisitValues<parquet::FLBAType>(
+        chunk, first, first + count, [&](const auto&) { return chunk.column().type_length(); }, visit);
+  }
+  chunk.CheckCount();
+}
 
 std::vector<int> LeavesOf(const parquet::arrow::SchemaField& field) {
   if (field.is_leaf()) return {field.column_index};

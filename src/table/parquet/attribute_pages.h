@@ -4,6 +4,10 @@
 #include <arrow/type_fwd.h>
 #include <parquet/arrow/schema.h>
 
+#include <functional>
+#include <optional>
+#include <string_view>
+
 #include "table/parquet/column_chunk.h"
 
 namespace nearjoin::table {
@@ -17,6 +21,11 @@ std::vector<int> LeavesOf(const parquet::arrow::SchemaField& field);
 arrow::ArrayVector ReadField(const FileBytes& file, const std::shared_ptr<parquet::FileMetaData>& metadata,
                              int row_group, const std::vector<int>& leaves, const SeekPoints* points,
                              uint64_t first, uint64_t count, KeptPages* kept);
+
+// Shows rows [first, first + count) of a binary column where they lie in its pages. A null has no bytes.
+// The chunk is at the page of the first.
+using BinaryVisitor = std::function<void(uint64_t row, std::optional<std::string_view> bytes)>;
+void ForEachBinary(ColumnChunk& chunk, uint64_t first, uint64_t count, const BinaryVisitor& visit);
 
 // How Arrow is to turn Parquet's types into its own.
 parquet::ArrowReaderProperties TypeProperties();

@@ -16,6 +16,7 @@
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
 #include "table/file/vector_arrays.h"
+#include "table/file/vector_type.h"
 #include "table/parquet/attribute_pages.h"
 #include "table/parquet/footer_windows.h"
 #include "table/parquet/spark_calendar.h"
@@ -96,9 +97,10 @@ class ParquetFile : public FileReader {
       if (bytes > kLargeGroupBytes) SurveyLargeGroup(group, request, survey);
     });
     uint64_t page_bytes = 0;
+    const bool is_list = !IsBinary(*schema_->field(request.vector_column));
     for (const auto& [bytes, group] : {largest_group, largest_pages}) {
       if (bytes > kUsualDecodingBytes)
-        page_bytes = std::max(page_bytes, Chunk(group, leaf, false).DecodingBytes(/*is_vector=*/true));
+        page_bytes = std::max(page_bytes, Chunk(group, leaf, false).DecodingBytes(is_list));
       if (largest_group.second == largest_pages.second) break;
     }
     survey.decoding_bytes += page_bytes;
@@ -126,6 +128,7 @@ class ParquetFile : public FileReader {
     bool even = true;
     ForEachGroup(sink.first(), sink.end(), [&](int group, uint64_t first, uint64_t count) {
       if (!even) return;
+      if (IsBinary(*schema_->field(column))) return ReadBinary(group, leaf, first, count, sink);
       if (!HasFlatVectors(column, group)) {
         uint64_t row = group_starts_[group] + first;
         for (const auto& piece : ReadShapedVectors(column, group, first, count)) {
@@ -331,8 +334,25 @@ class ParquetFile : public FileReader {
     return values % rows == 0 && values > rows ? values / rows : 0;
   }
 
-  // These are decoded whole, so only some at a time.
+  void ReadBinary(int group, int leaf, uint64_t first, uint64_t count, VectorSink& sink) const {
+    const uint64_t start = group_starts_[group];
+    const uint64_t end = first + count;
+    ColumnChunk chunk = Chunk(group, leaf, false);
+    chunk.Seek(first, count, PointsOf(group, leaf));
+    if (assume_even_) first = DecodeEvenBinary(chunk, first, end, start, sink);
+    if (first < end)
+      ForEachBinary(chunk, first, end - first,
+                    [&](uint64_t row, auto bytes) { sink.WriteBinary(start + row, bytes); });
+  }
+
   void AppendShapedLengths(int column, int group, uint64_t first, uint64_t count, Lengths& lengths) const {
+    if (IsBinary(*schema_->field(column))) {
+      ColumnChunk chunk = Chunk(group, VectorLeaf(column), false);
+      chunk.Seek(first, count, PointsOf(group, VectorLeaf(column)));
+      return ForEachBinary(chunk, first, count,
+                           [&](uint64_t, auto bytes) { lengths.push_back(bytes.value_or("").size()); });
+    }
+    // The others are decoded whole, so only some at a time.
     const auto metadata = Group(group);
     const uint64_t row_bytes =
         sizeof(double) * (1 + metadata->ColumnChunk(VectorLeaf(column))->num_values() / metadata->num_rows());

@@ -23,8 +23,9 @@ Type::type ElementOf(const parquet::ColumnDescriptor& column) {
     default: break;
       // clang-format on
   }
-  Expect(column.logical_type()->is_float16(), "its vectors are not stored as numbers");
-  return Type::HALF_FLOAT;
+  Expect(column.physical_type() == parquet::Type::FIXED_LEN_BYTE_ARRAY && column.type_length() == 2,
+         "its vectors are not stored as numbers");
+  return column.logical_type()->is_float16() ? Type::HALF_FLOAT : Type::UINT16;
 }
 
 uint64_t WidthOf(Type::type element) { return arrow::bit_width(element) / 8; }
@@ -79,7 +80,7 @@ ValueDecoder::Values ValueDecoder::Decode(const arrow::Buffer& encoded, uint32_t
   if (element_ == Type::INT32) return {DecodeAs<parquet::Int32Type>(encoded, count), element_};
   if (element_ == Type::INT64) return {DecodeAs<parquet::Int64Type>(encoded, count), element_};
   // A dictionary of half-precision values is widened once, not at every use.
-  if (element_ == Type::FLOAT || chunk_.header().uses_dictionary()) {
+  if (element_ == Type::FLOAT || (element_ == Type::HALF_FLOAT && chunk_.header().uses_dictionary())) {
     return {DecodeAs<parquet::FloatType>(encoded, count), Type::FLOAT};
   }
   return {DecodeAs<parquet::FLBAType>(encoded, count), element_};

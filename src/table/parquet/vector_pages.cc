@@ -15,7 +15,8 @@ struct RowShape {
   uint64_t length = 0;          // In values that are present.
   const char* fault = nullptr;  // Set if the list, or a value in it, is null.
   uint64_t levels = 0;
-  bool lacks_list = false;  // Some level says that the list is null or empty.
+  uint64_t before_fault = UINT64_MAX;  // In values.
+  bool lacks_list = false;             // Some level says that the list is null or empty.
 };
 
 // Cuts pages into rows. A row may go on over any number of pages.
@@ -57,8 +58,11 @@ class RowSplitter {
         present -= std::min(to, gap->first + gap->count) - std::max(level, gap->first);
         // One level below a value's own means an empty list.
         shape_.lacks_list |= gap->level < element_level_;
-        if (gap->level + 1 != element_level_)
+        if (gap->level + 1 != element_level_) {
           shape_.fault = gap->level < element_level_ ? kNullVector : kNullValue;
+          shape_.before_fault =
+              std::min(shape_.before_fault, shape_.levels + std::max(level, gap->first) - level);
+        }
         if (gap->first + gap->count > to) break;
       }
       if (is_open_) piece(next_row_ - 1, shape_.length, value, present);
@@ -98,8 +102,9 @@ class RowSplitter {
   std::vector<LevelRun> gaps_;
 };
 
-bool IsValid(const RowShape& shape, uint32_t dims) {
-  return shape.fault == nullptr && shape.length == dims && dims > 0;
+bool IsValid(const RowShape& shape, const VectorSink& sink) {
+  return sink.Takes(shape.length) &&
+         (sink.takes_prefix() ? shape.before_fault >= sink.length() : shape.fault == nullptr);
 }
 
 void Reject(uint64_t row, const RowShape& shape, VectorSink& sink) {
@@ -125,7 +130,7 @@ void ScanShapes(ColumnChunk& chunk, const SeekPoints* points, uint64_t first, ui
 bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_first, VectorSink& sink) {
   const uint64_t first = std::max(sink.first(), chunk_first) - chunk_first;
   const uint64_t end = std::min(sink.end() - chunk_first, chunk.rows());
-  const uint64_t dims = sink.dims();
+  const uint64_t dims = sink.length();
   const uint64_t even = chunk.even_length();
   chunk.Seek(first, end - first, points);
   RowSplitter splitter(chunk, DivideUp(chunk.before(), std::max<uint64_t>(even, 1)));
@@ -134,7 +139,8 @@ bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_
   using Copy = ValueDecoder::Copy;
   std::vector<Copy> copies;  // One for the whole page, unless it has invalid rows.
   const auto piece = [&](uint64_t row, uint64_t dim, uint64_t from, uint64_t count) {
-    if (row < first || dim + count > dims) return;
+    if (row < first || dim >= dims) return;
+    count = std::min(count, dims - dim);
     const uint64_t to = (chunk_first + row) * dims + dim;
     if (Copy* last = copies.empty() ? nullptr : &copies.back();
         last != nullptr && last->from + last->count == from && last->to + last->count == to) {
@@ -145,7 +151,7 @@ bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_
   };
   bool uneven = false;
   const auto finished = [&](uint64_t row, const RowShape& shape) {
-    if (IsValid(shape, dims)) return;
+    if (IsValid(shape, sink)) return;
     uneven = even > 0;
     if (!uneven && row >= first) Reject(chunk_first + row, shape, sink);
   };
@@ -171,10 +177,38 @@ bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_
   return true;
 }
 
+uint64_t DecodeEvenBinary(ColumnChunk& chunk, uint64_t first, uint64_t end, uint64_t chunk_first,
+                          VectorSink& sink) {
+  constexpr uint64_t kPartBytes = 512 << 10;
+  const uint64_t length = sink.binary_bytes();
+  const uint64_t stride = sizeof(uint32_t) + length;
+  uint64_t row = first;
+  while (chunk.column().physical_type() == parquet::Type::BYTE_ARRAY &&
+         chunk.header().encoding == parquet::Encoding::PLAIN) {
+    const ColumnChunk::Sections page = chunk.Split();
+    std::vector<LevelRun> nulls;
+    if (const int level = chunk.column().max_definition_level(); level > 0)
+      FindLowLevels(page.definition->span_as<uint8_t>(), level, chunk.header().values, nulls);
+    if (!nulls.empty() || page.values_offset + chunk.header().values * stride != chunk.body_bytes()) break;
+    for (const uint64_t stop = std::min(end, chunk.before() + chunk.header().values); row < stop;) {
+      const BufferPtr part = chunk.Part(page.values_offset + (row - chunk.before()) * stride,
+                                        std::min(stop - row, DivideUp(kPartBytes, stride)) * stride);
+      for (std::string_view rest(*part); !rest.empty(); rest.remove_prefix(stride), ++row) {
+        if (LoadUnaligned<uint32_t>(rest.data()) != length) return row;
+        sink.WriteBinary(chunk_first + row, rest.substr(sizeof(uint32_t), length));
+      }
+    }
+    if (row == end) break;
+    Expect(chunk.Next(), "a column has fewer rows than the footer says");
+  }
+  chunk.CheckCount();
+  return row;
+}
+
 void RejectFirstUneven(ColumnChunk& chunk, uint64_t chunk_first, VectorSink& sink) {
   bool found = false;
   const auto finished = [&](uint64_t row, const RowShape& shape) {
-    if (found || IsValid(shape, sink.dims())) return;
+    if (found || IsValid(shape, sink)) return;
     Reject(chunk_first + row, shape, sink);
     found = true;
   };

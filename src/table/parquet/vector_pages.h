@@ -1,4 +1,4 @@
-// Decodes the pages of a list column straight into vectors.
+// Decodes the pages of a column straight into vectors.
 #pragma once
 
 #include "table/file/file_reader.h"
@@ -9,6 +9,12 @@ namespace nearjoin::table {
 // Writes or rejects the sink's rows that lie in this chunk, whose first row is `chunk_first` in the file.
 // False, with nothing rejected, if the chunk assumed even lengths and they are not.
 bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_first, VectorSink& sink);
+
+// Writes rows [first, end) of a binary column, whose chunk is at the page of the first, and finds them in
+// their pages as if all had the sink's length. So a large page is read only in part. Returns the row at which
+// that ceased to hold, and leaves the chunk at its page.
+uint64_t DecodeEvenBinary(ColumnChunk& chunk, uint64_t first, uint64_t end, uint64_t chunk_first,
+                          VectorSink& sink);
 
 // Rejects the first row of the chunk, among the sink's or not, that is null or of the wrong length.
 void RejectFirstUneven(ColumnChunk& chunk, uint64_t chunk_first, VectorSink& sink);
