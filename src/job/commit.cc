@@ -6,6 +6,7 @@
 #include <format>
 #include <map>
 
+#include "job/commit_steps.h"
 #include "job/empty_input.h"
 #include "job/input_paths.h"
 #include "job/ledger.h"
@@ -87,18 +88,155 @@ Outcome GivenUp(const JobStatus& status, const Error& fault, const CommitOptions
   return outcome;
 }
 
-// For a job that somebody may be publishing. It gets `ending` only once that cannot happen any more.
-JobStatus Withdraw(const Output& output, const JobStatus& ending, const std::optional<Error>& cause,
-                   int64_t now_us) {
-  std::optional<JobStatus> published;
-  const auto fault = FaultOf([&] {
-    published = output.FindPublished();
-    if (published) return;
-    output.Withdraw(now_us);
-    published = output.FindPublished();
-  });
-  return fault ? Waiting(ending, cause.value_or(*fault)) : published.value_or(ending);
-}
+// One try at ending a job. It takes the steps that NextStep names, and notes what each has shown.
+class Committer {
+ public:
+  Committer(Store& store, const Plan& plan, const Outcome& proposal, const CommitOptions& options,
+            Pool& store_pool)
+      : store_(store), plan_(plan), proposal_(proposal), options_(options), pool_(store_pool) {}
+
+  JobStatus Run() {
+    // A cancel must hold under the next leader too, however long the output is away.
+    if (proposal_.status().state() != JobStatus::COMMITTED) Propose(proposal_);
+    LookForEnding();
+    for (;;) {
+      switch (NextStep(facts_)) {
+        case CommitStep::kCheckInputs:
+          CheckInputs();
+          break;
+        case CommitStep::kReadDecision:
+          NoteDecision(ledger_.ReadOutcome(plan_));
+          break;
+        case CommitStep::kLookForAttempt:
+          facts_.may_land = MayLand();
+          break;
+        case CommitStep::kProposeResult:
+          Propose(std::move(checked_proposal_));
+          break;
+        case CommitStep::kProposeGivingUp:
+          Propose(GivenUp(proposal_.status(), output_fault_ ? *output_fault_ : *input_fault_, options_));
+          break;
+        case CommitStep::kPublish:
+          UseOutput([&] { Settle(output_->Publish(*decided_, options_.now_us)); });
+          break;
+        case CommitStep::kWithdraw:
+          Withdraw();
+          break;
+        case CommitStep::kStartOver:
+          return Commit(store_, ledger_.ReadOpened(plan_), proposal_, options_, pool_);
+        case CommitStep::kReportSettled:
+          return settled_;
+        case CommitStep::kWait:
+          return Waiting((decided_ ? *decided_ : proposal_).status(), Obstacle());
+        case CommitStep::kEndUnpublished:
+          return UnlessOvertaken(ledger_, plan_, *output_, UnpublishedEnding());
+      }
+    }
+  }
+
+ private:
+  using Decision = CommitFacts::Decision;
+
+  // The probe comes first, as it is deleted once the job is published and its ending stored.
+  void LookForEnding() {
+    UseOutput([&] {
+      const bool sees_output = SeesOutput(store_, plan_);
+      Settle(output_->FindPublished());
+      if (!sees_output) throw UnseenOutputError(plan_);
+    });
+    Settle(ledger_.ReadEnding(plan_));
+  }
+
+  void CheckInputs() {
+    using enum CommitFacts::Inputs;
+    // Before and after the read, since the mount may come or go meanwhile.
+    const auto lacks_mount = [&] {
+      return options_.may_lack_inputs && FindUnseenInput(store_, plan_.spec());
+    };
+    const bool may_blame_input = options_.is_last_try && !lacks_mount();
+    input_fault_ =
+        FaultOf([&] { checked_proposal_ = UnlessItErases(store_, plan_, *output_, proposal_, pool_); },
+                options_.gives_up);
+    facts_.inputs = kChecked;
+    if (input_fault_) facts_.inputs = may_blame_input && !lacks_mount() ? kUnreadable : kUnmounted;
+  }
+
+  bool MayLand() const {
+    if (facts_.decision == Decision::kCommit) return output_->HasOpenAttempt();
+    // With no decision to commit, an output that cannot be read holds up no ending.
+    bool was_attempted = false;
+    FaultOf([&] { was_attempted = output_->HasOpenAttempt() || output_->FindPublished(); },
+            options_.gives_up);
+    return was_attempted;
+  }
+
+  void Propose(Outcome wanted) {
+    wanted.mutable_status()->set_run_id(RunOf(plan_));
+    NoteDecision(ledger_.Decide(wanted));
+  }
+
+  void Withdraw() {
+    const auto fault = FaultOf([&] {
+      Settle(output_->FindPublished());
+      if (facts_.is_settled) return;
+      output_->Withdraw(options_.now_us);
+      Settle(output_->FindPublished());
+    });
+    facts_.withdrawal = fault ? CommitFacts::Withdrawal::kFailed : CommitFacts::Withdrawal::kDone;
+    facts_.may_land.reset();
+    if (!output_fault_) output_fault_ = fault;
+  }
+
+  void UseOutput(const std::function<void()>& call) {
+    using enum CommitFacts::Fault;
+    output_fault_ = FaultOf(call, options_.gives_up);
+    if (output_fault_)
+      facts_.output_fault = output_fault_->kind() == ErrorKind::kUnavailable ? kPassing : kLasting;
+  }
+
+  void Settle(std::optional<JobStatus> ending) {
+    if (!ending) return;
+    settled_ = std::move(*ending);
+    facts_.is_settled = true;
+  }
+
+  void NoteDecision(std::optional<Outcome> outcome) {
+    decided_ = std::move(outcome);
+    facts_.decision = Decision::kNone;
+    if (decided_)
+      facts_.decision =
+          decided_->status().state() == JobStatus::COMMITTED ? Decision::kCommit : Decision::kAbort;
+  }
+
+  Error Obstacle() const {
+    if (output_fault_) return *output_fault_;
+    return {input_fault_->kind(), std::format("the coordinator cannot check for an empty input: {}",
+                                              ToFailure(*input_fault_).message())};
+  }
+
+  JobStatus UnpublishedEnding() const {
+    if (facts_.decision == Decision::kAbort) return decided_->status();
+    return GivenUp(decided_->status(), *output_fault_, options_).status();
+  }
+
+  Store& store_;
+  const Plan& plan_;
+  const Outcome& proposal_;
+  const CommitOptions& options_;
+  Pool& pool_;
+  const Ledger ledger_{store_, plan_.state_url()};
+  const std::unique_ptr<Output> output_ = OpenOutput(store_, plan_, pool_);
+
+  CommitFacts facts_{.is_last_try = options_.is_last_try,
+                     .gives_up = options_.gives_up,
+                     .has_only_opening = plan_.has_opening()};
+  // What lies behind the facts.
+  JobStatus settled_;
+  std::optional<Outcome> decided_;
+  Outcome checked_proposal_;
+  std::optional<Error> output_fault_;
+  std::optional<Error> input_fault_;
+};
 
 // Another process may have ended the same job and forgotten it.
 bool IsIdInUseAgain(const Ledger& ledger, const Plan& plan) {
@@ -244,68 +382,7 @@ JobStatus Commit(Store& store, const Plan& plan, const Outcome& proposal, const 
   // Only a job that was found in its output has a version already. It has no parts to decide on.
   if (proposal.status().state() == JobStatus::COMMITTED && proposal.status().report().has_version())
     return proposal.status();
-  const Ledger ledger(store, plan.state_url());
-  const auto output = OpenOutput(store, plan, store_pool);
-  const auto decide = [&](Outcome wanted) {
-    wanted.mutable_status()->set_run_id(RunOf(plan));
-    return ledger.Decide(wanted);
-  };
-  // A cancel must hold under the next leader too, however long the output is away.
-  std::optional<Outcome> outcome;
-  if (proposal.status().state() != JobStatus::COMMITTED) outcome = decide(proposal);
-  // The probe comes first, as it is deleted once the job is published and its ending stored.
-  bool sees_output = false;
-  std::optional<JobStatus> published;
-  std::optional<Error> fault = FaultOf(
-      [&] {
-        sees_output = SeesOutput(store, plan);
-        published = output->FindPublished();
-      },
-      options.gives_up);
-  if (auto ending = ledger.ReadEnding(plan)) return *ending;
-  if (published) return *published;
-  if (!sees_output && !fault) fault = UnseenOutputError(plan);
-
-  // A leader that cannot read the base may only lack its mount. It can still publish what another decided.
-  std::optional<Error> obstacle = fault;
-  bool is_final = options.is_last_try;
-  if (!outcome && !fault) {
-    // Before and after the read, since the mount may come or go meanwhile.
-    const auto lacks_mount = [&] { return options.may_lack_inputs && FindUnseenInput(store, plan.spec()); };
-    is_final = is_final && !lacks_mount();
-    Outcome checked;
-    obstacle = FaultOf([&] { checked = UnlessItErases(store, plan, *output, proposal, store_pool); },
-                       options.gives_up);
-    if (!obstacle) outcome = decide(checked);
-    is_final = is_final && obstacle && !lacks_mount();
-  }
-  if (!outcome && (is_final || options.gives_up))
-    outcome = decide(GivenUp(proposal.status(), *obstacle, options));
-  if (!outcome) outcome = ledger.ReadOutcome(plan);
-  if (!outcome && fault) return Waiting(proposal.status(), *fault);
-  if (!outcome) {
-    return Waiting(proposal.status(),
-                   Error(obstacle->kind(), std::format("the coordinator cannot check for an empty input: {}",
-                                                       ToFailure(*obstacle).message())));
-  }
-  JobStatus status = outcome->status();
-  if (status.state() != JobStatus::COMMITTED) {
-    // Records that were restored or copied may lack an earlier decision to commit.
-    bool was_attempted = false;
-    FaultOf([&] { was_attempted = output->HasOpenAttempt() || output->FindPublished(); }, options.gives_up);
-    if (was_attempted) status = Withdraw(*output, status, std::nullopt, options.now_us);
-    return UnlessOvertaken(ledger, plan, *output, status);
-  }
-  // Another leader has run the job since this one read its plan.
-  if (plan.has_opening()) return Commit(store, ledger.ReadOpened(plan), proposal, options, store_pool);
-  if (!fault) fault = FaultOf([&] { status = output->Publish(*outcome, options.now_us); }, options.gives_up);
-  if (!fault) return status;
-  // After a passing fault, a write that has begun is likely to land, or to succeed when it is repeated.
-  const auto must_wait = [&] { return fault->kind() == ErrorKind::kUnavailable && output->HasOpenAttempt(); };
-  if (!(options.is_last_try || options.gives_up) || must_wait()) return Waiting(status, *fault);
-  status = Withdraw(*output, GivenUp(status, *fault, options).status(), fault, options.now_us);
-  if (status.state() != JobStatus::COMMITTED && must_wait()) return Waiting(status, *fault);
-  return UnlessOvertaken(ledger, plan, *output, status);
+  return Committer(store, plan, proposal, options, store_pool).Run();
 }
 
 void DeleteLeftovers(Store& store, const Plan& plan, Pool& store_pool) {
