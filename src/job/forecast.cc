@@ -124,7 +124,26 @@ void Forecast::Observe(std::span<const uint32_t> steps, bool loading, uint32_t w
     if (steps_[step].finished > 0 || steps_[step].pairs > 0)
       past += SecondsOfTasks(StepAt(plan_, step), steps_[step].done);
   }
-  if (past > 0) progress_ = std::max(progress_, past / (past + SecondsLeft()));
+  if (past > 0) progress_ = std::max(progress_, std::min(past / (past + SecondsLeft()), PlannedShareDone()));
+}
+
+// By the plan's times alone. Time that was lost is no progress, and a quick step says little of the next.
+double Forecast::PlannedShareDone() const {
+  double done = 0;
+  double all = 0;
+  std::optional<uint32_t> pass;
+  for (uint32_t number = 0; number < steps_.size(); ++number) {
+    const Step& step = StepAt(plan_, number);
+    const StepState& state = steps_[number];
+    const bool has_begun = state.finished > 0 || state.pairs > 0;
+    if (!has_begun && state.done > 0) continue;  // It is skipped.
+    const bool loads = step.has_pass() && pass != step.pass();
+    if (loads) pass = step.pass();
+    const double loading = loads ? PlannedSecondsToLoad() : 0;
+    all += loading + step.tasks() * PredictedSeconds(step) / WorkersOn(step);
+    if (has_begun) done += loading + state.done * PredictedSeconds(step) / WorkersOn(step);
+  }
+  return all > 0 ? done / all : 1;
 }
 
 // Every holder works on a block's tiles, while any other task has one worker.
@@ -166,9 +185,11 @@ double Forecast::SecondsLeftOf(uint32_t step) const {
   return state.done > 0 ? seconds : LeftOf(seconds, state.seconds);
 }
 
-double Forecast::SecondsToLoad() const {
-  return last_load_seconds_.value_or(plan_.layout().stripe_seconds() * plan_.layout().stripes_per_worker());
+double Forecast::PlannedSecondsToLoad() const {
+  return plan_.layout().stripe_seconds() * plan_.layout().stripes_per_worker();
 }
+
+double Forecast::SecondsToLoad() const { return last_load_seconds_.value_or(PlannedSecondsToLoad()); }
 
 // The longest path through the steps that are left, with the stripes loaded whenever the pass changes.
 double Forecast::SecondsLeft() const {

@@ -55,7 +55,9 @@ class Forecast {
   double Slowness(Step::Kind kind, double guess, double telling_share) const;
   double SecondsOfTasks(const Step& step, double tasks) const;
   double SecondsLeftOf(uint32_t step) const;
+  double PlannedSecondsToLoad() const;
   double SecondsToLoad() const;
+  double PlannedShareDone() const;
 
   const Plan& plan_;
   const bool has_two_sweeps_;

@@ -6,7 +6,7 @@
 namespace nearjoin {
 namespace {
 
-constexpr size_t kRateReadings = 6;
+constexpr size_t kRateReadings = 3;
 constexpr std::chrono::seconds kFreshFor{1};
 constexpr std::chrono::seconds kLongestWait{3};
 
@@ -47,13 +47,9 @@ void Series::Add(const Point& sample) {
   mean.workers += (sample.workers - mean.workers) / samples_in_last_;
 }
 
-// Pairs are counted as whole blocks finish, so the rate is taken over several readings.
+// Pairs are counted as heartbeats come, so the rate is taken over several readings.
 double Board::UpdateRate(const ClusterStatus& status, int64_t time_ms) {
-  const auto job = std::ranges::find(status.jobs(), JobStatus::RUNNING, &JobStatus::state);
-  const uint64_t pairs = job == status.jobs().end() ? 0 : job->report().counters().pairs();
-  // A job that is taken up again jumps from 0 to what was done before, and a new job starts over.
-  if (!readings_.empty() && (readings_.back().pairs == 0 || pairs < readings_.back().pairs))
-    readings_.clear();
+  const uint64_t pairs = status.pairs_scored();
   readings_.push_back({time_ms, pairs});
   if (readings_.size() > kRateReadings) readings_.pop_front();
   const Reading& first = readings_.front();

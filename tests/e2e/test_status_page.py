@@ -1,5 +1,6 @@
 """The status page in a real browser, and the metrics."""
 
+import json
 import re
 import shutil
 import subprocess
@@ -122,6 +123,15 @@ def test_metrics_follow_a_job(nearjoin, start_cluster, small_tables, tmp_path):
         f"http://{node['command'][node['command'].index('--page') + 1]}/" for node in cluster.coordinators
     ]
     assert [metrics(cluster, page) for page in pages if page != leader] == [{"nearjoin_leader": 0}]
+
+
+def test_the_chart_shows_short_jobs(nearjoin, start_cluster, small_tables, tmp_path):
+    cluster = start_cluster(1)
+    join = ["join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file]
+    pairs = sum(nearjoin.json(*join)["pairs"] for _ in range(2))
+    assert cluster.status()["pairs_scored"] == pairs > 0
+    url = cluster.started["page_url"] + "status.json"
+    wait_until(lambda: any(rate for _, rate, _ in json.loads(fetch(url, cluster.page_token))["minutes"]))
 
 
 def test_the_page_is_read_only_and_status_says_where_it_is(nearjoin, cluster):

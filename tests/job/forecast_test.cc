@@ -92,6 +92,18 @@ TEST_F(ForecastTest, AStallAddsToTheTimeLeftButNotToTheProgress) {
   EXPECT_GT(forecast.SecondsLeft(), 1.5 * left);
 }
 
+TEST_F(ForecastTest, TimeThatWasLostBeforeScoringIsNoProgress) {
+  Forecast forecast(plan);
+  forecast.Observe(Steps{0}, false, 4, 0);
+  Finish(forecast, 0);
+  forecast.Observe(Steps{1}, true, 4, 9000);
+  EXPECT_DOUBLE_EQ(forecast.progress(), 5.0 / 65);
+  forecast.Observe(Steps{1}, false, 4, 18000);
+  forecast.CountPairs(1);
+  forecast.Observe(Steps{1}, false, 4, 18000);
+  EXPECT_NEAR(forecast.progress(), 15.0 / 65, 0.01);
+}
+
 TEST_F(ForecastTest, TasksThatAnEarlierLeaderSawSayNothingOfThePace) {
   Forecast forecast(plan);
   Finish(forecast, 0, true);

@@ -20,17 +20,15 @@ TEST(Series, KeepsTheMeansOfTheLatestIntervals) {
   EXPECT_THAT(Rates(series), testing::ElementsAre(125, 420));
 }
 
-TEST(Board, ShowsNoSpikeForResumedWorkAndNoDipBelowZeroBetweenJobs) {
+TEST(Board, ShowsEvenAJobThatRanBetweenTwoReadings) {
   Board board;
   ClusterStatus status;
-  JobStatus& job = *status.add_jobs();
-  job.set_state(JobStatus::RUNNING);
   int64_t time_ms = 0;
-  for (const uint64_t pairs : {0, 5000, 5010, 5020, 7, 27}) {
-    job.mutable_report()->mutable_counters()->set_pairs(pairs);
+  for (const uint64_t pairs : {0, 0, 5000, 5000, 5000}) {
+    status.set_pairs_scored(pairs);
     board.Post(status, time_ms += 1000);
   }
-  EXPECT_THAT(Rates(board.Read().minutes), testing::ElementsAre(0, 0, 10, 10, 0, 20));
+  EXPECT_THAT(Rates(board.Read().minutes), testing::ElementsAre(0, 0, 2500, 2500, 0));
 }
 
 TEST(Board, HasNoFreshViewOnceTheLoopStopsPosting) {

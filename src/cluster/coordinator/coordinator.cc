@@ -16,6 +16,7 @@ constexpr double kStragglerShare = 0.5;  // Of the median speed.
 void DescribeWorkers(const Roster& roster, const Report& latest_job, ClusterStatus& status) {
   std::map<Address, std::string> causes;
   for (const SatOut& each : latest_job.sat_out()) causes[each.worker()] = each.cause();
+  status.set_pairs_scored(roster.pairs_scored());
   std::vector<double> speeds;
   for (const auto& [address, member] : roster.members()) {
     if (roster.outsiders().contains(address)) continue;

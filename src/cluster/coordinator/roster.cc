@@ -9,6 +9,16 @@
 namespace nearjoin {
 namespace {
 
+// Each run counts from 0.
+uint64_t PairsBetween(const Heartbeat& earlier, const Heartbeat& later) {
+  const uint64_t before = earlier.counters().pairs();
+  const uint64_t after = later.counters().pairs();
+  return earlier.run_id() == later.run_id() && before <= after ? after - before : after;
+}
+
+}  // namespace
+namespace {
+
 constexpr uint32_t kMostUnansweredPings = 8;
 
 }  // namespace
@@ -38,6 +48,7 @@ Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat) {
   }
   if (!member.alive && !IsInTouch(worker, member)) return News::kStale;
   const bool was_alive = std::exchange(member.alive, true);
+  if (same_process) pairs_scored_ += PairsBetween(member.latest, heartbeat);
   member.latest = std::move(heartbeat);
   if (was_alive) return same_process ? News::kSame : News::kRestarted;
   paced_for_ = std::max<double>(paced_for_, ++alive_);

@@ -59,6 +59,8 @@ class Roster {
   double HeartbeatSeconds() const { return HeartbeatSecondsAmong(paced_for_); }
   double SilenceLimit() const { return SilenceLimitAt(HeartbeatSeconds()); }
 
+  uint64_t pairs_scored() const { return pairs_scored_; }
+
  private:
   uint32_t Awaited() const { return std::max(inherited_, told_); }
   bool IsInTouch(const Address& worker, const Member& member) const;
@@ -76,6 +78,7 @@ class Roster {
   double paced_for_ = 0;
   bool has_listened_ = false;
   double listened_seconds_ = 0;
+  uint64_t pairs_scored_ = 0;
 };
 
 }  // namespace nearjoin
