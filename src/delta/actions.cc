@@ -79,6 +79,10 @@ void State::Apply(const std::string& kind, Json fields) {
     transactions[application] = std::move(fields);
   } else if (kind == "add" && detail != Detail::kMetadata) {
     const auto key = FileKey(url, fields);
+    if (const auto parsed = fields.find("stats_parsed"); parsed != fields.end()) {
+      fields.emplace("stats", parsed->dump());
+      fields.erase("stats_parsed");
+    }
     if (detail == Detail::kFiles) fields.erase("stats");
     tombstones.erase(key);
     files[key] = std::move(fields);
@@ -92,6 +96,7 @@ void State::Apply(const std::string& kind, Json fields) {
 
 std::map<std::string, std::string> State::Properties() const {
   std::map<std::string, std::string> properties;
+  if (metadata.is_null()) return properties;
   const Json configuration = metadata.value("configuration", Json::object());
   for (const auto& [name, value] : configuration.items()) {
     if (!value.is_null()) properties[name] = value.get<std::string>();

@@ -1,5 +1,7 @@
 #include "delta/checkpoint.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/strip.h>
 #include <arrow/array.h>
 #include <arrow/builder.h>
 #include <arrow/io/memory.h>
@@ -21,7 +23,7 @@ using arrow::field;
 using arrow::Type;
 
 // The actions and fields that a classic checkpoint has, under the features that nearjoin writes for.
-arrow::FieldVector ActionColumns() {
+arrow::FieldVector ActionColumns(const arrow::FieldVector& statistics = {field("stats", arrow::utf8())}) {
   const auto& text = arrow::utf8();
   const auto& number = arrow::int64();
   const auto& small = arrow::int32();
@@ -34,6 +36,14 @@ arrow::FieldVector ActionColumns() {
   const auto vector = action(
       "deletionVector", {field("storageType", text), field("pathOrInlineDv", text), field("offset", small),
                          field("sizeInBytes", small), field("cardinality", number)});
+  arrow::FieldVector add = {field("path", text),
+                            field("partitionValues", text_map),
+                            field("size", number),
+                            field("modificationTime", number),
+                            field("dataChange", flag),
+                            field("tags", text_map),
+                            vector};
+  add.insert(add.end(), statistics.begin(), statistics.end());
   return {
       action("protocol", {field("minReaderVersion", small), field("minWriterVersion", small),
                           field("readerFeatures", texts), field("writerFeatures", texts)}),
@@ -42,13 +52,26 @@ arrow::FieldVector ActionColumns() {
                           field("schemaString", text), field("partitionColumns", texts),
                           field("createdTime", number), field("configuration", text_map)}),
       action("txn", {field("appId", text), field("version", number), field("lastUpdated", number)}),
-      action("add", {field("path", text), field("partitionValues", text_map), field("size", number),
-                     field("modificationTime", number), field("dataChange", flag), field("stats", text),
-                     field("tags", text_map), vector}),
+      action("add", add),
       action("remove", {field("path", text), field("deletionTimestamp", number), field("dataChange", flag),
                         field("extendedFileMetadata", flag), field("partitionValues", text_map),
                         field("size", number), vector}),
   };
+}
+
+// The forms of a file's statistics that the table asks for. As a struct they have only the count of rows,
+// since bounds are optional.
+arrow::FieldVector StatisticsFields(const State& state) {
+  auto properties = state.Properties();
+  arrow::FieldVector fields;
+  if (!absl::EqualsIgnoreCase(properties["delta.checkpoint.writeStatsAsJson"], "false"))
+    fields.push_back(field("stats", arrow::utf8()));
+  if (!absl::EqualsIgnoreCase(properties["delta.checkpoint.writeStatsAsStruct"], "true")) return fields;
+  fields.push_back(field("stats_parsed", arrow::struct_({field("numRecords", arrow::int64())})));
+  arrow::FieldVector keys;
+  for (const Json& key : state.metadata.at("partitionColumns")) keys.push_back(field(key, arrow::utf8()));
+  if (!keys.empty()) fields.push_back(field("partitionValues_parsed", arrow::struct_(keys)));
+  return fields;
 }
 
 template <typename Derived, typename Base>
@@ -126,9 +149,14 @@ arrow::Status Append(arrow::ArrayBuilder& builder, const arrow::DataType& type, 
     }
     default:
       for (int i = 0; i < type.num_fields(); ++i) {
-        const auto member = value.find(type.field(i)->name());
-        Check(member == value.end() ? builder.child(i)->AppendNull()
-                                    : Append(*builder.child(i), *type.field(i)->type(), *member));
+        const std::string& name = type.field(i)->name();
+        const auto member = value.find(absl::StripSuffix(name, "_parsed"));
+        const auto append = [&](const Json& item) {
+          return Append(*builder.child(i), *type.field(i)->type(), item);
+        };
+        Check(member == value.end()    ? builder.child(i)->AppendNull()
+              : name == "stats_parsed" ? append(ParseJson(member->get_ref<const std::string&>()))
+                                       : append(*member));
       }
       return As<arrow::StructBuilder>(builder).Append();
   }
@@ -156,7 +184,9 @@ std::vector<int> WantedLeaves(const parquet::SchemaDescriptor& leaves, Detail de
       continue;
     const auto action = known.GetFieldByName(path[0]);
     const bool is_known = action && As<const arrow::StructType>(*action->type()).GetFieldByName(path[1]);
-    if (is_known || (path[0] == "sidecar" && path[1] == "path")) wanted.push_back(i);
+    const bool counts_rows = detail == Detail::kEverything &&
+                             leaves.Column(i)->path()->ToDotString() == "add.stats_parsed.numRecords";
+    if (is_known || counts_rows || (path[0] == "sidecar" && path[1] == "path")) wanted.push_back(i);
   }
   return wanted;
 }
@@ -222,7 +252,7 @@ void ReadCheckpoint(Store& store, const ObjectInfo& object, Detail detail, const
 }
 
 void WriteCheckpoint(Store& store, const std::string& table_url, const State& state) {
-  const auto schema = arrow::schema(ActionColumns());
+  const auto schema = arrow::schema(ActionColumns(StatisticsFields(state)));
   const auto table = Unwrap(arrow::Table::FromRecordBatches({
       ActionRows(schema, "protocol", {&state.protocol}),
       ActionRows(schema, "metaData", {&state.metadata}),

@@ -264,3 +264,20 @@ def test_nanoseconds_are_never_dropped_silently(nearjoin, tmp_path):
         "base_at"
         in nearjoin.run(*write_inputs(tmp_path, table, table), "--base-columns", "at", code=INPUT).stderr
     )
+
+
+@pytest.mark.parametrize("as_json", ["true", "false"])
+def test_checkpoints_have_statistics_in_the_form_that_the_table_asks_for(
+    nearjoin, small_tables, tmp_path, as_json
+):
+    night = ["join", *small_tables, "-k", 1, "--out", tmp_path, "--partition"]
+    nearjoin.run(*night, "day=0")
+    forms = {"delta.checkpoint.writeStatsAsStruct": "true", "delta.checkpoint.writeStatsAsJson": as_json}
+    DeltaTable(tmp_path).alter.set_table_properties(forms)
+    for day in range(1, 20):
+        nearjoin.run(*night, f"day={day}")
+    adds = pq.read_table(log_file(tmp_path, 20, "checkpoint.parquet"))["add"].drop_null().to_pylist()
+    assert sum(add["stats_parsed"]["numRecords"] for add in adds) == 20 * 50
+    assert {add["partitionValues_parsed"]["day"] for add in adds} == set(map(str, range(20)))
+    assert {"stats" in add for add in adds} == {as_json == "true"}
+    assert DeltaTable(tmp_path).to_pyarrow_table(filters=[("day", "=", "3"), ("rank", "<", 5)]).num_rows == 50
