@@ -9,6 +9,8 @@ import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from urllib.parse import urlsplit
+from urllib.request import getproxies, proxy_bypass
 
 import pyarrow as pa
 from pyarrow import fs
@@ -30,13 +32,21 @@ def open_url(url: str) -> tuple[fs.FileSystem, str]:
     """The file system and the path in it. S3 is found through the same settings as in the program."""
     if not url.startswith(S3_SCHEME):
         return fs.LocalFileSystem(), url
-    return fs.S3FileSystem(**s3_settings()), url.removeprefix(S3_SCHEME)
+    path = url.removeprefix(S3_SCHEME)
+    return fs.S3FileSystem(**s3_settings(bucket=path.partition("/")[0])), path
 
 
-def s3_settings() -> dict[str, str | None]:
-    """Those that Arrow does not look up, as it does the keys and the region."""
-    found = run(["s3-settings"], {})
-    return {"endpoint_override": found["endpoint"] or None, "tls_ca_file_path": found["ca_bundle"] or None}
+def s3_settings(bucket: str = "") -> dict[str, str | None]:
+    """Those that Arrow does not look up, as it does the keys and the usual region."""
+    found = run(["s3-settings"], {"bucket": bucket or None})
+    server = urlsplit(found["endpoint"] or "https://s3.amazonaws.com")
+    uses_proxy = found["uses_proxy"] and not proxy_bypass(server.netloc)
+    return {
+        "endpoint_override": found["endpoint"] or None,
+        "tls_ca_file_path": found["ca_bundle"] or None,
+        "region": found["region"] or None,
+        "proxy_options": getproxies().get(server.scheme) if uses_proxy else None,
+    }
 
 
 def store_error(action: str, error: OSError, job_id: str | None = None) -> Error:

@@ -5,17 +5,13 @@
 #include <string>
 #include <utility>
 
-#include "store/s3_client.h"
 #include "store/s3_errors.h"
-#include "store/s3_retries.h"
+#include "store/s3_session.h"
 #include "store/url.h"
 
 namespace nearjoin {
 
-struct S3Session {
-  std::unique_ptr<Aws::S3::S3Client> client = MakeS3Client();
-  Retries retries;
-};
+using Aws::S3::S3Client;
 
 struct S3Location {
   explicit S3Location(const std::string& url) {

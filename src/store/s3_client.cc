@@ -1,10 +1,12 @@
 #include "store/s3_client.h"
 
+#include <absl/strings/str_join.h>
 #include <aws/core/Aws.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
 #include <aws/core/http/curl/CurlHttpClient.h>
 #include <aws/core/http/standard/StandardHttpRequest.h>
 #include <aws/core/http/standard/StandardHttpResponse.h>
+#include <aws/core/platform/Environment.h>
 #include <aws/crt/io/Bootstrap.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -14,6 +16,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "base/error.h"
 #include "store/s3_endpoint.h"
 #include "store/s3_keys.h"
 #include "store/s3_settings.h"
@@ -25,11 +28,15 @@ namespace {
 constexpr long kConnectTimeoutMs = 10'000;
 // A busy store queues requests. One that is given up and sent again only joins the back of that queue.
 constexpr long kSilenceTimeoutMs = 30'000;
+// While it completes an upload, Amazon may send only a few blanks for minutes, which to curl is silence.
+constexpr long kCompletionTimeoutSeconds = 900;
 constexpr unsigned kMaxConnections = 256;
 // By default curl makes a system call for every 16 KiB. This much still stays in the CPU's cache.
 constexpr long kReceiveBytes = 256 << 10;
 
-thread_local int times_sent = 0;  // Of this thread's latest request.
+// Of this thread's latest request.
+thread_local int times_sent = 0;
+thread_local bool completes_upload = false;
 
 class HttpClient final : public Aws::Http::CurlHttpClient {
  public:
@@ -42,6 +49,8 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
       Aws::Utils::RateLimits::RateLimiterInterface* write_limiter) const override {
     if (!S3Keys::FailedThisThread()) {
       times_sent = 0;
+      completes_upload = request->GetMethod() == Aws::Http::HttpMethod::HTTP_POST &&
+                         request->GetQueryStringParameters().contains("uploadId");
       return DoubtingResent(CurlHttpClient::MakeRequest(request, read_limiter, write_limiter));
     }
     auto unsent = std::make_shared<Aws::Http::Standard::StandardHttpResponse>(request);
@@ -87,6 +96,7 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
     curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, LimitUnsentBytes);
     curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, CountSending);
     curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kReceiveBytes);
+    if (completes_upload) curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kCompletionTimeoutSeconds);
   }
 };
 
@@ -144,21 +154,39 @@ std::string CaBundle(const std::string& profile) {
   return chosen;
 }
 
+// Empty if it is not set.
+std::string Choice(const char* variable, const std::vector<std::string>& choices) {
+  std::string value = Aws::Environment::GetEnv(variable);
+  if (value.empty() || std::ranges::count(choices, value) > 0) return value;
+  throw Error(ErrorKind::kInput, std::format("{} cannot be '{}'", variable, value),
+              std::format("set it to one of: {}", absl::StrJoin(choices, ", ")));
+}
+
 }  // namespace
 
 S3Settings FindS3Settings() {
   static std::once_flag started;
   std::call_once(started, StartSdk);
   const std::string profile = Aws::Auth::GetConfigProfileName();
-  return {FindS3Endpoint(profile), CaBundle(profile)};
+  S3Settings settings{.endpoint = FindS3Endpoint(profile),
+                      .ca_bundle = CaBundle(profile),
+                      .uses_proxy = Choice("NEARJOIN_S3_USE_PROXY", {"true", "false"}) == "true",
+                      .requester_pays = Choice("NEARJOIN_S3_REQUESTER_PAYS", {"true", "false"}) == "true",
+                      .encryption = Choice("NEARJOIN_S3_ENCRYPTION", {"AES256", "aws:kms", "aws:kms:dsse"}),
+                      .kms_key = Aws::Environment::GetEnv("NEARJOIN_S3_KMS_KEY")};
+  if (!settings.kms_key.empty() && !settings.encryption.starts_with("aws:kms")) {
+    throw Error(ErrorKind::kInput, "NEARJOIN_S3_KMS_KEY is set, but no encryption that uses it",
+                "set NEARJOIN_S3_ENCRYPTION to aws:kms");
+  }
+  return settings;
 }
 
-std::unique_ptr<Aws::S3::S3Client> MakeS3Client() {
-  const S3Settings settings = FindS3Settings();
+Aws::S3::S3ClientConfiguration S3Configuration(const S3Settings& settings) {
   Aws::S3::S3ClientConfiguration config;
   config.endpointOverride = settings.endpoint;
   config.useVirtualAddressing = config.endpointOverride.empty();
   config.caFile = settings.ca_bundle;
+  config.allowSystemProxy = settings.uses_proxy;
   config.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(/*maxRetries=*/0);
   config.connectTimeoutMs = kConnectTimeoutMs;
   config.requestTimeoutMs = kSilenceTimeoutMs;
@@ -168,8 +196,7 @@ std::unique_ptr<Aws::S3::S3Client> MakeS3Client() {
   config.payloadSigningPolicy = Aws::Client::AWSAuthV4Signer::PayloadSigningPolicy::Never;
   config.checksumConfig.requestChecksumCalculation = Aws::Client::RequestChecksumCalculation::WHEN_REQUIRED;
   config.checksumConfig.responseChecksumValidation = Aws::Client::ResponseChecksumValidation::WHEN_REQUIRED;
-  return std::make_unique<Aws::S3::S3Client>(std::make_shared<S3Keys>(config), /*endpointProvider=*/nullptr,
-                                             config);
+  return config;
 }
 
 }  // namespace nearjoin

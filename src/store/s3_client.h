@@ -3,12 +3,11 @@
 
 #include <aws/s3/S3Client.h>
 
-#include <memory>
+#include "store/s3_settings.h"
 
 namespace nearjoin {
 
-// Takes endpoint, region, credentials and CA bundle from the standard AWS environment and files.
-// Each of its calls makes one attempt.
-std::unique_ptr<Aws::S3::S3Client> MakeS3Client();
+// Takes the region from the standard AWS environment and files. Each call of such a client makes one attempt.
+Aws::S3::S3ClientConfiguration S3Configuration(const S3Settings& settings);
 
 }  // namespace nearjoin

@@ -33,10 +33,6 @@ std::string HintFor(const S3Error& error) {
   if (IsPassing(error))
     return "check that the store is up and that AWS_ENDPOINT_URL is right, then try again";
   if (error.GetExceptionName() == "NoSuchBucket") return "create the bucket, or check its name";
-  if (const auto region = error.GetResponseHeaders().find("x-amz-bucket-region");
-      region != error.GetResponseHeaders().end() && StatusOf(error) != 403) {
-    return std::format("the bucket is in {}: check AWS_REGION", region->second);
-  }
   return "check the AWS credentials and AWS_REGION of every node, and the bucket's policy";
 }
 
@@ -57,12 +53,24 @@ bool IsPassing(const S3Error& error) {
 }
 
 bool IsSlowDown(const S3Error& error) {
-  return StatusOf(error) == 429 || StatusOf(error) == 503 || error.GetExceptionName().starts_with("SlowDown");
+  return StatusOf(error) == 429 || StatusOf(error) == 503 ||
+         error.GetExceptionName().starts_with("SlowDown") ||
+         error.GetExceptionName().ends_with("ThrottlingException");  // From KMS.
 }
 
 bool IsTimeout(const S3Error& error) {
   return StatusOf(error) == 408 || StatusOf(error) == 504 || error.GetExceptionName() == "RequestTimeout" ||
          HasCurlCode(error, CURLE_OPERATION_TIMEDOUT);
+}
+
+std::string RegionNamedBy(const S3Error& error) {
+  const auto region = error.GetResponseHeaders().find("x-amz-bucket-region");
+  if (region == error.GetResponseHeaders().end() || (StatusOf(error) != 301 && StatusOf(error) != 400))
+    return "";
+  // It becomes part of a host's name.
+  const bool is_label =
+      region->second.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string::npos;
+  return is_label ? region->second : "";
 }
 
 S3Error UnconvincingReply(const std::string& flaw) {

@@ -19,6 +19,8 @@ bool IsPassing(const S3Error& error);
 // The store has told us to slow down.
 bool IsSlowDown(const S3Error& error);
 bool IsTimeout(const S3Error& error);
+// Where a request that was misdirected should go, or empty.
+std::string RegionNamedBy(const S3Error& error);
 
 // A passing error for a reply that claims success and does not bear it out.
 S3Error UnconvincingReply(const std::string& flaw);

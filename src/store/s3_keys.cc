@@ -1,32 +1,46 @@
 #include "store/s3_keys.h"
 
+#include <aws/core/auth/GeneralHTTPCredentialsProvider.h>
+#include <aws/core/auth/ProfileCredentialsProvider.h>
+#include <aws/core/auth/SSOCredentialsProvider.h>
+#include <aws/core/auth/STSCredentialsProvider.h>
 #include <aws/core/config/ConfigAndCredentialsCacheManager.h>
 #include <aws/core/platform/Environment.h>
-
-#include <algorithm>
-#include <array>
 
 namespace nearjoin {
 namespace {
 
 thread_local bool has_failed = false;
 
-// A node may start while its source is away. Only one that has no source is meant to be anonymous.
-bool NamesASource(const std::string& profile) {
-  constexpr std::array kVariables = {"AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
-                                     "AWS_CONTAINER_CREDENTIALS_FULL_URI"};
-  constexpr std::array kSettings = {"credential_process", "web_identity_token_file", "sso_role_name"};
-  return std::ranges::any_of(kVariables,
-                             [](const char* name) { return !Aws::Environment::GetEnv(name).empty(); }) ||
-         std::ranges::any_of(kSettings, [&](const char* name) {
-           return !Aws::Config::GetCachedConfigValue(profile, name).empty();
-         });
+template <typename Source>
+bool Is(const Aws::Auth::AWSCredentialsProvider& source) {
+  return dynamic_cast<const Source*>(&source) != nullptr;
+}
+
+bool IsNamed(const Aws::Auth::AWSCredentialsProvider& source, const std::string& profile) {
+  const auto variable = [](const char* name) { return !Aws::Environment::GetEnv(name).empty(); };
+  const auto setting = [&](const char* name) {
+    return !Aws::Config::GetCachedConfigValue(profile, name).empty();
+  };
+  if (Is<Aws::Auth::ProfileCredentialsProvider>(source))
+    return setting("credential_process") || setting("source_profile") || setting("credential_source");
+  if (Is<Aws::Auth::STSAssumeRoleWebIdentityCredentialsProvider>(source))
+    return variable("AWS_WEB_IDENTITY_TOKEN_FILE") || setting("web_identity_token_file");
+  if (Is<Aws::Auth::SSOCredentialsProvider>(source)) return setting("sso_role_name");
+  return Is<Aws::Auth::GeneralHTTPCredentialsProvider>(source);  // The chain has one only for a container.
 }
 
 }  // namespace
 
-S3Keys::S3Keys(const Aws::Client::ClientConfiguration& config)
-    : chain_(config.ResolveCredentialProviderConfig()), names_a_source_(NamesASource(config.profileName)) {}
+// A node may start while its source is away. No later one stands in for that, and nor does anonymity.
+S3Keys::S3Keys(const Aws::Client::ClientConfiguration& config) {
+  const Aws::Auth::DefaultAWSCredentialsProviderChain chain(config.ResolveCredentialProviderConfig());
+  for (const auto& source : chain.GetProviders()) {
+    sources_.push_back(source);
+    names_a_source_ = IsNamed(*source, config.profileName);
+    if (names_a_source_) break;
+  }
+}
 
 Aws::Auth::AWSCredentials S3Keys::GetAWSCredentials() {
   has_failed = false;  // A source may make requests of its own.
@@ -42,7 +56,7 @@ Aws::Auth::AWSCredentials S3Keys::Fetch() {
     return !keys.GetAWSAccessKeyId().empty() && !keys.GetAWSSecretKey().empty();
   };
   const AWSCredentialsProvider* const chosen = source_;
-  for (const auto& source : chain_.GetProviders()) {
+  for (const auto& source : sources_) {
     if (chosen != nullptr && source.get() != chosen) continue;
     if (Aws::Auth::AWSCredentials keys = source->GetAWSCredentials(); are_whole(keys)) {
       source_ = source.get();

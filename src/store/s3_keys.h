@@ -23,8 +23,8 @@ class S3Keys final : public Aws::Auth::AWSCredentialsProvider {
  private:
   Aws::Auth::AWSCredentials Fetch();
 
-  const Aws::Auth::DefaultAWSCredentialsProviderChain chain_;
-  const bool names_a_source_;
+  std::vector<std::shared_ptr<Aws::Auth::AWSCredentialsProvider>> sources_;
+  bool names_a_source_ = false;
   std::atomic<Aws::Auth::AWSCredentialsProvider*> source_ = nullptr;
 };
 

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <optional>
 
 #include "store/deadline.h"
 #include "store/s3_errors.h"
@@ -16,12 +17,15 @@ namespace nearjoin {
 class Retries {
  public:
   // Returns the first outcome of `attempt` that is a success or a lasting error, or else its last.
+  // After the status `fatal`, only another request can succeed.
   template <typename Attempt>
-  auto Run(const Attempt& attempt) {
+  auto Run(const Attempt& attempt, std::optional<int> fatal = {}) {
     for (int failures = 1;; ++failures) {
       auto outcome = attempt();
       if (outcome.IsSuccess() || StatusOf(outcome.GetError()) > 0) deadline::NoteProgress();
-      if (outcome.IsSuccess() || !PauseAfter(outcome.GetError(), failures)) return outcome;
+      if (outcome.IsSuccess() || StatusOf(outcome.GetError()) == fatal ||
+          !PauseAfter(outcome.GetError(), failures))
+        return outcome;
     }
   }
 

@@ -145,8 +145,8 @@ class S3Store final : public Store {
   }
 
   void Delete(const std::string& url) override {
-    auto outcome =
-        retries_.Run([&] { return client_.DeleteObject(RequestFor<model::DeleteObjectRequest>(url)); });
+    auto outcome = retries_.Run(
+        [&] { return session_.Send(&S3Client::DeleteObject, RequestFor<model::DeleteObjectRequest>(url)); });
     if (!IsMissing(outcome)) ResultOf(std::move(outcome), "delete", url);
   }
 
@@ -165,8 +165,8 @@ class S3Store final : public Store {
       request.WithBucket(location.bucket)
           .WithDelete(keys.WithQuiet(true))
           .SetChecksumAlgorithm(model::ChecksumAlgorithm::CRC32);
-      const auto result =
-          ResultOf(retries_.Run([&] { return client_.DeleteObjects(request); }), "delete", folder);
+      const auto result = ResultOf(
+          retries_.Run([&] { return session_.Send(&S3Client::DeleteObjects, request); }), "delete", folder);
       // The reply is a success even if keys failed. Alone, each one gets its retries and its message.
       for (const auto& failed : result.GetErrors())
         Delete(std::format("{}{}/{}", kS3Scheme, location.bucket, failed.GetKey()));
@@ -192,6 +192,8 @@ class S3Store final : public Store {
     if (outcome.IsSuccess() || outcome.GetError().GetExceptionName() != "AccessDenied")
       return IsMissing(outcome);
     const S3Location location(url);
+    // A directory bucket has no such policies, and lists only prefixes that end in a slash.
+    if (location.bucket.ends_with("--x-s3")) return false;
     for (const std::string& prefix : {location.key, location.key + "/"}) {
       auto listing = ListPage(
           model::ListObjectsV2Request().WithBucket(location.bucket).WithPrefix(prefix).WithMaxKeys(1));
@@ -206,15 +208,16 @@ class S3Store final : public Store {
   // XML cannot carry every key as it is.
   model::ListObjectsV2Outcome ListPage(model::ListObjectsV2Request request) {
     request.SetEncodingType(model::EncodingType::url);
-    return retries_.Run([&] { return RequireListing(client_.ListObjectsV2(request)); });
+    return retries_.Run([&] { return RequireListing(session_.Send(&S3Client::ListObjectsV2, request)); });
   }
 
   // The reply to a HEAD has no body, so wrong keys and an expired token look alike, as do a missing object
   // and a proxy's 404 page. A GET tells them apart.
   model::HeadObjectOutcome Head(const std::string& url) {
-    auto head = RequireETag(client_.HeadObject(RequestFor<model::HeadObjectRequest>(url)));
+    auto head = RequireETag(session_.Send(&S3Client::HeadObject, RequestFor<model::HeadObjectRequest>(url)));
     if (!HasStatus(head, 400) && !HasStatus(head, 403) && !HasStatus(head, 404)) return head;
-    const auto get = client_.GetObject(RequestFor<model::GetObjectRequest>(url).WithRange("bytes=0-0"));
+    const auto get =
+        session_.Send(&S3Client::GetObject, RequestFor<model::GetObjectRequest>(url).WithRange("bytes=0-0"));
     if (get.IsSuccess() || HasStatus(get, 416))
       return UnconvincingReply("a HEAD was refused, and a GET was not");
     return get.GetError();
@@ -226,7 +229,7 @@ class S3Store final : public Store {
     request.SetHeadersReceivedEventHandler(
         [&](const Aws::Http::HttpRequest*, const HttpResponse* reply) { on_headers(*reply); });
     request.SetResponseStreamFactory([&] { return Aws::New<ReplyBody>("nearjoin", on_bytes); });
-    return RequireETag(client_.GetObject(request));
+    return RequireETag(session_.Send(&S3Client::GetObject, request));
   }
 
   // Asks for the part of `out` after the first `done` bytes, and adds what arrives to `done`.
@@ -282,7 +285,6 @@ class S3Store final : public Store {
   }
 
   S3Session session_;
-  Aws::S3::S3Client& client_ = *session_.client;
   Retries& retries_ = session_.retries;
   std::mutex mutex_;
   std::set<std::string> safe_buckets_;

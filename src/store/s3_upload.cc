@@ -55,13 +55,14 @@ std::optional<std::string> ETagIfSame(const S3Error& refusal, std::string_view b
 
 // An attempt that met a passing fault may still land, so a denial of the next one is no lasting answer.
 template <typename Attempt>
-auto RunWrite(S3Session& session, const Attempt& attempt) {
+auto RunWrite(S3Session& session, const Attempt& attempt, std::optional<int> fatal = {}) {
   std::optional<S3Error> doubt;
-  auto outcome = session.retries.Run([&] {
+  const auto noting_doubt = [&] {
     auto latest = attempt();
     if (!latest.IsSuccess() && IsPassing(latest.GetError())) doubt = latest.GetError();
     return latest;
-  });
+  };
+  auto outcome = session.retries.Run(noting_doubt, fatal);
   if (doubt && !outcome.IsSuccess() && !HasStatus(outcome, 412) && !IsMissing(outcome)) outcome = *doubt;
   return outcome;
 }
@@ -75,7 +76,7 @@ class MultipartUpload final : public Upload {
   ~MultipartUpload() override {
     if (id_.empty()) return;
     const auto request = RequestFor<model::AbortMultipartUploadRequest>(url_).WithUploadId(id_);
-    session_.retries.Run([&] { return session_.client->AbortMultipartUpload(request); });
+    session_.retries.Run([&] { return session_.Send(&S3Client::AbortMultipartUpload, request); });
   }
 
   void Append(std::string_view bytes) override {
@@ -102,15 +103,18 @@ class MultipartUpload final : public Upload {
       const std::string checksum = ChecksumOf(pending_);
       return Replace([&] {
         auto request = RequestToWrite<model::PutObjectRequest>(url_, pending_, checksum);
-        return RequireETag(session_.client->PutObject(WithCondition(request)));
+        return RequireETag(session_.Send(&S3Client::PutObject, WithCondition(request)));
       });
     }
     if (!pending_.empty()) EndPart();
     auto request = RequestFor<model::CompleteMultipartUploadRequest>(url_);
     request.WithUploadId(id_).SetMultipartUpload(parts_);
-    if (!Replace(
-            [&] { return RequireETag(session_.client->CompleteMultipartUpload(WithCondition(request))); }))
-      return false;
+    request.SetDataReceivedEventHandler([](const auto*, auto*, auto) { deadline::NoteProgress(); });
+    const auto complete = [&] {
+      return RequireETag(session_.Send(&S3Client::CompleteMultipartUpload, WithCondition(request)));
+    };
+    // A conflict ends the upload.
+    if (!Replace(complete, /*fatal=*/409)) return false;
     id_.clear();
     return true;
   }
@@ -144,8 +148,8 @@ class MultipartUpload final : public Upload {
   }
 
   template <typename Attempt>
-  bool Replace(const Attempt& attempt) {
-    auto outcome = RunWrite(session_, attempt);
+  bool Replace(const Attempt& attempt, std::optional<int> fatal = {}) {
+    auto outcome = RunWrite(session_, attempt, fatal);
     if (replaced_etag_ && (HasStatus(outcome, 412) || IsMissing(outcome))) return false;
     ResultOf(std::move(outcome), "write", url_);
     return true;
@@ -155,7 +159,7 @@ class MultipartUpload final : public Upload {
     auto request = RequestFor<model::CreateMultipartUploadRequest>(url_);
     request.SetChecksumAlgorithm(model::ChecksumAlgorithm::CRC32C);
     const auto attempt = [&]() -> model::CreateMultipartUploadOutcome {
-      auto outcome = session_.client->CreateMultipartUpload(request);
+      auto outcome = session_.Send(&S3Client::CreateMultipartUpload, request);
       if (outcome.IsSuccess() && outcome.GetResult().GetUploadId().empty())
         return UnconvincingReply("the store's reply names no upload");
       return outcome;
@@ -169,7 +173,8 @@ class MultipartUpload final : public Upload {
     const std::string checksum = ChecksumOf(bytes);
     const auto result = Write([&] {
       auto request = RequestToWrite<model::UploadPartRequest>(url_, bytes, checksum);
-      return RequireETag(session_.client->UploadPart(request.WithUploadId(id_).WithPartNumber(number)));
+      return RequireETag(
+          session_.Send(&S3Client::UploadPart, request.WithUploadId(id_).WithPartNumber(number)));
     });
     parts_.AddParts(model::CompletedPart()
                         .WithPartNumber(number)
@@ -193,7 +198,7 @@ bool PutS3Object(S3Session& session, const std::string& url, std::string_view by
     return RunWrite(session, [&] {
       auto request = RequestToWrite<model::PutObjectRequest>(url, bytes, checksum);
       set_condition(request);
-      return RequireETag(session.client->PutObject(request));
+      return RequireETag(session.Send(&S3Client::PutObject, request));
     });
   };
   auto outcome = put([&](auto& request) {
@@ -221,12 +226,12 @@ void RequireS3Conditions(S3Session& session, const std::string& folder) {
   const std::string url = std::format("{}/_{}.probe", folder, std::string(Aws::Utils::UUID::RandomUUID()));
   constexpr std::string_view kBytes = "probe";
   const auto put = [&] {
-    return RequireETag(
-        session.client->PutObject(RequestToWrite<model::PutObjectRequest>(url, kBytes, ChecksumOf(kBytes))));
+    return RequireETag(session.Send(
+        &S3Client::PutObject, RequestToWrite<model::PutObjectRequest>(url, kBytes, ChecksumOf(kBytes))));
   };
   const std::string etag = ResultOf(session.retries.Run(put), "write", url).GetETag();
   const absl::Cleanup deletion = [&] {
-    session.client->DeleteObject(RequestFor<model::DeleteObjectRequest>(url));
+    session.Send(&S3Client::DeleteObject, RequestFor<model::DeleteObjectRequest>(url));
   };
 
   const auto require = [&](const std::string& replaced_etag, bool in_parts) {

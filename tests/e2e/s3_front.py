@@ -66,6 +66,18 @@ class Exchange(BaseHTTPRequestHandler):
         )
 
 
+def in_regions(regions):
+    """Amazon's way with buckets in several regions. `regions` has that of each s3:// URL."""
+
+    def behaviour(exchange):
+        region = regions["s3://" + exchange.path.partition("?")[0].split("/")[1]]
+        if f"/{region}/s3/" in exchange.headers["Authorization"]:
+            return exchange.pass_on()
+        return exchange.refuse(301, "PermanentRedirect", {"x-amz-bucket-region": region})
+
+    return behaviour
+
+
 class Server(ThreadingHTTPServer):
     request_queue_size = 256
 

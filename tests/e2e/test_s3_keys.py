@@ -82,8 +82,11 @@ def test_a_job_waits_for_its_keys(nearjoin, minio, join, tmp_path, first_failure
     assert os.path.getsize(tmp_path / "calls") > 12
 
 
-def test_a_failed_renewal_does_not_change_the_identity(nearjoin, minio, join, tmp_path, another_identity):
-    nearjoin.run(*join, env=keys_from_a_process(minio, tmp_path, 2, 6) | another_identity)
+@pytest.mark.parametrize("first_failure", [1, 2], ids=["at the start", "at a renewal"])
+def test_a_failure_does_not_change_the_identity(
+    nearjoin, minio, join, tmp_path, another_identity, first_failure
+):
+    nearjoin.run(*join, env=keys_from_a_process(minio, tmp_path, first_failure, 6) | another_identity)
     assert read_rows(join[-1]) == brute_force(QUERIES, BASE, 5)
 
 

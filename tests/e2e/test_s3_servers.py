@@ -3,10 +3,10 @@
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from harness import USAGE
+from harness import INPUT, USAGE
 from minio import Minio
 from oracle import brute_force, make_table, write_inputs
-from s3_front import s3_front
+from s3_front import in_regions, s3_front
 
 QUERIES = make_table(np.random.default_rng(0).normal(size=(20, 8)).astype(np.float32))
 BASE = make_table(np.random.default_rng(1).normal(size=(300, 8)).astype(np.float32))
@@ -74,3 +74,59 @@ def test_the_probe_of_a_sound_server_leaves_nothing(nearjoin, minio, join):
     assert keys(minio, bucket) == ["out.parquet"]
     assert "Uploads" not in minio.client.list_multipart_uploads(Bucket=bucket.removeprefix("s3://"))
     assert_result(minio, f"{bucket}/out.parquet")
+
+
+@pytest.fixture
+def join_on_s3(minio, join):
+    """Its base is in a bucket of its own, which is returned too."""
+    bucket = minio.new_bucket()
+    pq.write_table(BASE, f"{bucket.removeprefix('s3://')}/base.parquet", filesystem=minio.filesystem)
+    join[join.index("--base") + 1] = f"{bucket}/base.parquet"
+    return bucket, join
+
+
+def test_each_bucket_is_asked_in_its_own_region(nearjoin, minio, join_on_s3):
+    (inputs, join), outputs = join_on_s3, minio.new_bucket()
+    behaviour, misdirected = in_regions({inputs: "eu-west-1", outputs: "ap-south-1"}), []
+
+    def counting(exchange):
+        misdirected.append("/us-east-1/" in exchange.headers["Authorization"])
+        behaviour(exchange)
+
+    with s3_front(minio, counting) as env:
+        nearjoin.run(*join, f"{outputs}/out.parquet", env=env)
+    assert_result(minio, f"{outputs}/out.parquet")
+    assert 2 <= sum(misdirected) < len(misdirected) / 5
+
+
+@pytest.mark.parametrize("name", ["out.parquet", "table"])
+def test_a_bucket_that_demands_payment_and_encryption(nearjoin, minio, join_on_s3, name):
+    bucket, join = join_on_s3
+    encryption = {
+        "x-amz-server-side-encryption": "aws:kms",
+        "x-amz-server-side-encryption-aws-kms-key-id": "k",
+    }
+
+    def demanding(exchange):
+        creates = "?uploads" in exchange.path or (exchange.command == "PUT" and "?" not in exchange.path)
+        wanted = (encryption if creates else dict.fromkeys(encryption)) | {"x-amz-request-payer": "requester"}
+        if all(exchange.headers[header] == value for header, value in wanted.items()):
+            return exchange.pass_on(without=encryption)
+        return exchange.refuse(403, "AccessDenied")
+
+    pays = {"NEARJOIN_S3_REQUESTER_PAYS": "true"}
+    encrypts = {"NEARJOIN_S3_ENCRYPTION": "aws:kms", "NEARJOIN_S3_KMS_KEY": "k"}
+    with s3_front(minio, demanding) as env:
+        for half in pays, encrypts:
+            assert (
+                "AccessDenied" in nearjoin.run(*join, f"{bucket}/{name}", env=env | half, code=INPUT).stderr
+            )
+        report = nearjoin.json(*join, f"{bucket}/{name}", env=env | pays | encrypts)
+    assert report["result_rows"] == 5 * len(QUERIES)
+    assert "Uploads" not in minio.client.list_multipart_uploads(Bucket=bucket.removeprefix("s3://"))
+
+
+@pytest.mark.parametrize("setting", ["REQUESTER_PAYS", "USE_PROXY", "ENCRYPTION", "KMS_KEY"])
+def test_a_setting_that_makes_no_sense_is_refused(nearjoin, minio, join, setting):
+    env = minio.env | {f"NEARJOIN_S3_{setting}": "yes"}
+    assert setting in nearjoin.run(*join, f"{minio.new_bucket()}/table", env=env, code=INPUT).stderr

@@ -9,6 +9,7 @@ from deltalake import DeltaTable, write_deltalake
 from minio import Minio, free_port
 from neighbours import BASE, QUERIES, assert_nearest
 from oracle import make_table
+from s3_front import Exchange, in_regions, s3_front
 
 import nearjoin
 from nearjoin._storage import s3_settings
@@ -132,6 +133,23 @@ def test_proxy_variables_are_not_used(server, monkeypatch):
     for variable in ("NO_PROXY", "no_proxy"):
         monkeypatch.delenv(variable, raising=False)
     assert_nearest(nearjoin.join(QUERIES, BASE, out=f"{server.new_bucket()}/table"))
+
+
+def test_a_proxy_is_used_if_asked_for(server, monkeypatch):
+    bucket = server.new_bucket()
+    with s3_front(server, Exchange.pass_on) as env:
+        monkeypatch.setenv("NEARJOIN_S3_USE_PROXY", "true")
+        monkeypatch.setenv("http_proxy", env["AWS_ENDPOINT_URL"])
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://127.0.0.1:{free_port()}")
+        monkeypatch.setenv("no_proxy", "localhost")
+        assert_nearest(nearjoin.join(QUERIES, BASE, out=f"{bucket}/table"))
+
+
+def test_a_bucket_in_another_region(server, monkeypatch):
+    bucket = server.new_bucket()
+    with s3_front(server, in_regions({bucket: "eu-west-1"})) as env:
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", env["AWS_ENDPOINT_URL"])
+        assert_nearest(nearjoin.join(QUERIES, BASE, out=f"{bucket}/table"))
 
 
 def test_each_version_is_read_around_a_checkpoint(server, monkeypatch, tmp_path):

@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <thread>
 
+#include "store/deadline.h"
 #include "store/store.h"
 #include "support/errors.h"
 
@@ -333,6 +334,84 @@ TEST_F(S3Faults, AnUploadIsCompleteOnlyOnceTheStoreNamesTheObject) {
   upload->Append(std::string(size_t{16} << 20, 'x'));
   upload->Finish();
   EXPECT_EQ(requests, script.size());
+}
+
+constexpr const char* kBegun =
+    "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>";
+constexpr std::string_view kCompleted =
+    "<CompleteMultipartUploadResult><ETag>e</ETag></CompleteMultipartUploadResult>";
+
+// Takes uploads in parts.
+Handler Multipart(const Handler& completion, const Handler& part = Answer("")) {
+  return [=](const httplib::Request& request, httplib::Response& response) {
+    if (request.method == "POST" && request.has_param("uploadId")) return completion(request, response);
+    (request.method == "PUT" ? part : Answer(kBegun))(request, response);
+  };
+}
+
+TEST_F(S3Faults, AConflictEndsAnUploadAtOnce) {
+  int completions = 0;
+  script = {Multipart([&](const httplib::Request& request, httplib::Response& response) {
+    ++completions;
+    Refuse(409, "ConditionalRequestConflict")(request, response);
+  })};
+  const auto upload = store->StartUpload(url);
+  upload->Append(std::string(size_t{16} << 20, 'x'));
+  EXPECT_THAT([&] { upload->Finish(); }, Fails(ErrorKind::kUnavailable, "Conflict"));
+  EXPECT_EQ(completions, 1);
+}
+
+TEST_F(S3Faults, ACompletionThatSendsOnlyBlanksIsWaitedFor) {
+  const Handler slowly = [](const httplib::Request&, httplib::Response& response) {
+    response.set_chunked_content_provider("text/xml", [](size_t blanks, httplib::DataSink& sink) {
+      std::this_thread::sleep_for(std::chrono::seconds(4));
+      if (blanks < 10) return sink.write(" ", 1);
+      sink.write(kCompleted.data(), kCompleted.size());
+      sink.done();
+      return true;
+    });
+  };
+  script = {Multipart(slowly)};
+  SetDeadlines(Deadlines::kOnBuckets);
+  const auto upload = store->StartUpload(url);
+  upload->Append(std::string(size_t{16} << 20, 'x'));
+  EXPECT_NO_THROW(upload->Finish());
+  EXPECT_EQ(store->TimesOverloaded(), 0);
+  SetDeadlines(Deadlines::kNone);
+}
+
+TEST_F(S3Faults, ThrottlingByKmsIsOverload) {
+  script = {Refuse(400, "ThrottlingException"), Refuse(400, "KMS.ThrottlingException"), Answer("")};
+  store->Put(url, "mine");
+  EXPECT_EQ(store->TimesOverloaded(), 2);
+}
+
+TEST_F(S3Faults, AWriteGoesWholeToTheRegionThatTheStoreNames) {
+  std::string region = "no.region/";
+  std::string received;
+  script = {[&](const httplib::Request& request, httplib::Response& response) {
+    received = request.body;
+    const bool is_right = request.get_header_value("Authorization").find(region) != std::string::npos;
+    (is_right ? Answer("") : Refuse(400, "AuthorizationHeaderMalformed"))(request, response);
+    response.set_header("x-amz-bucket-region", region);
+  }};
+  EXPECT_THAT([&] { store->Put(url, "mine"); }, Fails(ErrorKind::kInput, "Malformed"));
+  region = "eu-west-1";
+  store->Put(url, "mine");
+  EXPECT_EQ(received, "mine");
+  store->Put(url, "mine");
+  EXPECT_EQ(requests, 4);
+}
+
+TEST_F(S3Faults, ADenialByADirectoryBucketIsNotPutToAListing) {
+  script = {[](const httplib::Request& request, httplib::Response& response) {
+    if (request.has_param("prefix")) return Refuse(400, "InvalidRequest")(request, response);
+    if (!request.has_param("session")) return Refuse(403, "AccessDenied")(request, response);
+    Answer(
+        "<CreateSessionResult><Credentials><SessionToken>t</SessionToken><AccessKeyId>a</AccessKeyId>"
+        "<SecretAccessKey>s</SecretAccessKey></Credentials></CreateSessionResult>")(request, response);
+  }};
+  EXPECT_THAT([&] { store->Get("s3://ours--use1-az4--x-s3/key"); }, Fails(ErrorKind::kInput, "AccessDenied"));
 }
 
 }  // namespace
