@@ -9,7 +9,7 @@ from bench.harness import Harness
 from bench.peers.engine import APPROXIMATE
 from bench.peers.tuning import RECALLS
 from bench.results import Table
-from bench.suites import approx, exact, grid, lists, many, options, passes, scaling
+from bench.suites import approx, conditions, exact, grid, lists, many, options, passes, scaling
 
 
 def make_data(harness: Harness) -> Table:
@@ -65,6 +65,13 @@ def parse_arguments() -> argparse.Namespace:
     add("lists", lists.__doc__, lambda harness, _: lists.run(harness))
     suite = add("options", options.__doc__, lambda harness, args: options.run(harness, args.sizes))
     suite.add_argument("--sizes", nargs="+", choices=options.SIZES, default=["small", "medium"])
+    suite = add(
+        "conditions",
+        conditions.__doc__,
+        lambda harness, args: conditions.run(harness, args.dims, args.methods),
+    )
+    suite.add_argument("--dims", type=int, default=64)
+    suite.add_argument("--methods", nargs="+", choices=["exact", "approx"], default=["exact", "approx"])
     suite = add(
         "tune", "Tune the approximate peers again.", lambda harness, args: approx.tune(harness, args.engines)
     )

@@ -66,6 +66,8 @@ class JoinOptions(_BaseOptions, total=False):
 
     partition: str | Mapping[str, str | bool | int | float | datetime.date | np.datetime64 | None] | None
 
+    where: str | None
+    distinct_on: Columns | None
     match_on: Columns | Mapping[str, str] | None
     differ_on: Columns | Mapping[str, str] | None
     exclude_self: bool | None

@@ -82,7 +82,7 @@ def _long_filters_in_files(options: Mapping[str, object]) -> Iterator[tuple[dict
     passed, files = dict(options), []
     with ExitStack() as stack:
         for name, text in options.items():
-            if name.endswith("_where") and isinstance(text, str) and len(text) > LONGEST_FILTER:
+            if name.endswith("where") and isinstance(text, str) and len(text) > LONGEST_FILTER:
                 file = stack.enter_context(tempfile.TemporaryFile())
                 file.write(text.encode())
                 file.flush()

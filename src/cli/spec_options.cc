@@ -193,6 +193,14 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   AddInputOptions(command, {{"query", spec.mutable_queries()}, {"base", spec.mutable_base()}});
 
   Group matching(command, "Matching");
+  matching
+      .Text("--where", "CONDITION",
+            "Match only pairs that meet this SQL condition, such as \"base.ts <= query.ts AND score < 0.99\"",
+            *spec.mutable_where())
+      ->transform(Condition());
+  matching.Columns("--distinct-on",
+                   "Of the base rows that are equal in these columns, give a query only the best",
+                   *spec.mutable_distinct_on());
   matching.Columns("--match-on",
                    "Look only among rows with equal values in these columns; QUERY=BASE names two",
                    *spec.mutable_match_on());

@@ -162,8 +162,7 @@ bool ListsSameFiles(Store& store, const Snapshot& indexed, const TableSpec& spec
 
 arrow::FieldVector WantedAttributes(const Plan& plan) {
   const arrow::FieldVector fields = AttributeSchema(plan.base())->fields();
-  return {fields.begin() + (plan.base().has_ids() ? 0 : 1),
-          fields.begin() + 1 + plan.spec().base().columns_size() + plan.spec().differ_on_size()};
+  return {fields.begin() + (plan.base().has_ids() ? 0 : 1), fields.end() - plan.spec().match_on_size()};
 }
 
 std::optional<Snapshot> RecallBase(Store& store, const StoredIndex& index, const TableSpec& spec,

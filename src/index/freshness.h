@@ -11,7 +11,7 @@
 namespace nearjoin {
 
 // The base's columns that a join takes from the index: its id, if any, those that it carries, and those of
-// --differ-on.
+// --distinct-on, --where and --differ-on.
 arrow::FieldVector WantedAttributes(const Plan& plan);
 
 // The base as OpenSnapshot would give it, but from the index's manifest and a listing. Empty unless the index

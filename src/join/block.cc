@@ -9,6 +9,7 @@
 #include "base/count_up.h"
 #include "join/exclusions.h"
 #include "join/itinerary.h"
+#include "join/score_bounds.h"
 #include "partition/large_keys.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
@@ -182,8 +183,8 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
   merge_those_of(Step::SCORE);
   if (findings.router && plan.layout().passes() > 1 && size > 0) {
     if (step.kind() == Step::PROBE_FURTHER) {
-      block.bearings =
-          block.bearings.WithFirstFloors(FloorsOf(block.best, k, ThresholdIn(plan.spec(), step)).merits());
+      block.bearings = block.bearings.WithFirstFloors(
+          FloorsOf(block.best, k, ThresholdsIn(plan, step, block.queries)).merits());
     } else if (step.kind() == Step::SCORE && !step.resumes() &&
                findings.probing->mean_probes() * size <= MostProbes(plan)) {
       const auto first =
@@ -221,8 +222,10 @@ size_t MostProbes(const Plan& plan) {
 }
 
 // The sample ignores the threshold, so that queries without a match still show how far they would probe.
-double ThresholdIn(const JobSpec& spec, const Step& step) {
-  return step.kind() == Step::ANSWER_SAMPLE ? -std::numeric_limits<double>::infinity() : ThresholdOf(spec);
+std::vector<double> ThresholdsIn(const Plan& plan, const Step& step, const Rows& queries) {
+  return step.kind() == Step::ANSWER_SAMPLE
+             ? std::vector(queries.size(), -std::numeric_limits<double>::infinity())
+             : ThresholdsOf(plan, queries);
 }
 
 }  // namespace nearjoin

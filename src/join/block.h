@@ -61,7 +61,7 @@ Product CarryOf(const Block& block, const Role& role);
 // How many probes one search, or one block, may hold.
 size_t MostProbes(const Plan& plan);
 
-// The lowest merit that the step's searches want.
-double ThresholdIn(const JobSpec& spec, const Step& step);
+// The lowest merit that the step's searches want, for each of a block's queries.
+std::vector<double> ThresholdsIn(const Plan& plan, const Step& step, const Rows& queries);
 
 }  // namespace nearjoin

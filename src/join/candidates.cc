@@ -1,5 +1,7 @@
 #include "join/candidates.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <compare>
 #include <functional>
@@ -28,7 +30,8 @@ class RowRanking {
   explicit RowRanking(const arrow::RecordBatch& rows)
       : merits_(ValuesOf<double>(rows, Candidates::kMerit)),
         positions_(ValuesOf<uint64_t>(rows, Rows::kPosition)),
-        ids_(*rows.column(Rows::kId)) {
+        ids_(*rows.column(Rows::kId)),
+        groups_(std::static_pointer_cast<arrow::LargeBinaryArray>(rows.GetColumnByName(Candidates::kGroup))) {
     const int column = rows.schema()->GetFieldIndex(Candidates::kUncapped);
     uncapped_ = column < 0 ? merits_ : ValuesOf<double>(rows, column);
   }
@@ -41,8 +44,10 @@ class RowRanking {
   size_t Unite(std::span<const uint32_t> best, Run run, std::span<uint32_t> out) const {
     size_t count = 0;
     size_t next = 0;
+    absl::flat_hash_set<std::string_view> groups(groups_ ? out.size() : 0);
     // A query that goes on to meet every row meets some again, and then with no cap.
     const auto take = [&](uint32_t row) {
+      if (groups_ && groups_->value_length(row) > 0 && !groups.insert(groups_->GetView(row)).second) return;
       const auto is_same = [&](uint32_t earlier) { return positions_[earlier] == positions_[row]; };
       if (merits_[row] == uncapped_[row] || std::ranges::none_of(out.first(count), is_same))
         out[count++] = row;
@@ -75,6 +80,7 @@ class RowRanking {
   std::span<const double> uncapped_;
   std::span<const uint64_t> positions_;
   Ids ids_;
+  std::shared_ptr<arrow::LargeBinaryArray> groups_;
 };
 
 }  // namespace
@@ -162,10 +168,11 @@ Candidates Uncapped(const Candidates& candidates) {
   return {candidates.offsets, Take(rows, ToArray(std::move(order)))};
 }
 
-Floors FloorsOf(const Candidates& candidates, uint32_t k, double threshold, uint32_t spare) {
+Floors FloorsOf(const Candidates& candidates, uint32_t k, std::span<const double> thresholds,
+                uint32_t spare) {
   const auto queries = static_cast<int>(candidates.queries());
   Floors floors;
-  floors.mutable_merits()->resize(queries, threshold);
+  floors.mutable_merits()->Assign(thresholds.begin(), thresholds.end());
   floors.mutable_id_keys()->resize(queries, std::numeric_limits<uint64_t>::max());
   if (candidates.size() == 0) return floors;
   const auto merits = ValuesOf<double>(*candidates.rows, Candidates::kMerit);

@@ -20,6 +20,7 @@ struct Candidates {
   static constexpr const char* kUncapped = "uncapped";  // double: the true merit, where the first is capped.
   static constexpr const char* kStripe = "stripe";      // uint32: where the row's carried columns are.
   static constexpr const char* kCarriedBytes = "carried_bytes";  // uint64
+  static constexpr const char* kGroup = "group";  // large_binary: of --distinct-on, as in MatchKeys.
 
   std::vector<uint32_t> offsets;  // One more than there are queries.
   Batch rows;                     // Best first within each query. May be null if there are none.
@@ -49,14 +50,16 @@ struct PartialCandidates {
 };
 
 // The best k of the union. A row that is in several counts once, so merging twice changes nothing.
+// Of a group, only the best row counts.
 Candidates Merge(const Candidates& known, std::span<const PartialCandidates> found, uint32_t k);
 
 // The same rows with their true merits, and in the order of those. They can be merged no more.
 Candidates Uncapped(const Candidates& candidates);
 
-// A query's floor is its k-th candidate, or the threshold if it has fewer than k. The last `spare` of the
+// A query's floor is its k-th candidate, or its threshold if it has fewer than k. The last `spare` of the
 // k only have to exist, so once they do, the floor is the candidate before them.
-Floors FloorsOf(const Candidates& candidates, uint32_t k, double threshold, uint32_t spare = 0);
+Floors FloorsOf(const Candidates& candidates, uint32_t k, std::span<const double> thresholds,
+                uint32_t spare = 0);
 
 SealedCandidates SealCandidates(const Candidates& candidates, uint64_t identity);
 Candidates UnsealCandidates(SealedCandidates sealed, uint64_t identity);

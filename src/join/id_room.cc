@@ -11,9 +11,12 @@ namespace nearjoin {
 
 uint64_t BytesOfIds(const Candidates& candidates) {
   if (candidates.size() == 0) return 0;
-  const auto* strings =
-      dynamic_cast<const arrow::LargeBinaryArray*>(candidates.rows->column(Rows::kId).get());
-  return strings != nullptr ? strings->total_values_length() : 0;
+  uint64_t bytes = 0;
+  for (const auto& column : candidates.rows->columns()) {
+    if (const auto* strings = dynamic_cast<const arrow::LargeBinaryArray*>(column.get()))
+      bytes += strings->total_values_length();
+  }
+  return bytes;
 }
 
 RoomForIds::RoomForIds(const Plan& plan, uint64_t id_bytes, uint64_t copied_bytes) {
@@ -23,7 +26,8 @@ RoomForIds::RoomForIds(const Plan& plan, uint64_t id_bytes, uint64_t copied_byte
   // The bound rests on estimates of all the other memory.
   const bool is_unusual = id_bytes > std::max(2 * usual, kMiB);
   if (id_bytes > most || (is_unusual && claim_.emplace(copied_bytes).lacking_bytes().value_or(0) > 0))
-    throw DoesNotFit("the long base ids among one block's neighbours",
+    throw DoesNotFit(std::format("the long base ids {}among one block's neighbours",
+                                 plan.spec().distinct_on().empty() ? "" : "and --distinct-on keys "),
                      id_bytes > most ? most : id_bytes - kMiB);
 }
 

@@ -347,7 +347,8 @@ std::vector<uint32_t> Party::Members(size_t all) const {
 }
 
 bool MayRunShort(const JobSpec& spec) {
-  return !spec.match_on().empty() || !spec.differ_on().empty() || !spec.exclude().empty();
+  return !spec.match_on().empty() || !spec.differ_on().empty() || !spec.exclude().empty() ||
+         !spec.where().empty() || !spec.distinct_on().empty();
 }
 
 Ragged<uint32_t> FurtherLists(const Plan& plan, const Findings& findings, const Rows& queries,

@@ -8,6 +8,7 @@
 #include "ivf/calibration.h"
 #include "ivf/limits.h"
 #include "ivf/sizing.h"
+#include "join/score_bounds.h"
 #include "join/stripe.h"
 #include "plan/spec.h"
 #include "table/snapshot.h"
@@ -121,12 +122,13 @@ Batch AnswersOf(const Plan& plan, const Block& block) {
   const Candidates& best = block.best;
   const auto merits =
       best.size() > 0 ? ValuesOf<double>(*best.rows, Candidates::kMerit) : std::span<const double>();
-  const double threshold = ThresholdOf(spec);
+  const std::vector<double> thresholds = ThresholdsOf(plan, block.queries);
   const size_t most_kept = DivideUp(kMostSampledMatches, ExpectedSampleSize(plan));
   Ragged<uint32_t> matches;
   std::vector<double> floors;
   for (size_t query = 0; query < best.queries(); ++query) {
     const auto own = merits.subspan(best.offsets[query], best.offsets[query + 1] - best.offsets[query]);
+    const double threshold = thresholds[query];
     floors.push_back(own.size() < NeighboursSought(spec) ? threshold : std::max(threshold, own.back()));
     const size_t count = std::min<size_t>(
         spec.k(), std::ranges::count_if(own, [&](double merit) { return merit >= threshold; }));

@@ -32,7 +32,6 @@ Span::Span(const Plan& plan, const Step& step, const Findings& findings,
            std::shared_ptr<const Partition> partition, const Block& block, size_t first, Pool& pool)
     : plan_(&plan),
       neighbours_(NeighboursSought(plan.spec())),
-      threshold_(ThresholdIn(plan.spec(), step)),
       // Under APPROX the last neighbour steers the probes, so it must not depend on the order of the answers.
       spare_(findings.router || step.kind() == Step::ANSWER_SAMPLE ? 0 : neighbours_ - plan.spec().k()),
       is_last_search_(step.writes_result()) {
@@ -49,7 +48,8 @@ Span::Span(const Plan& plan, const Step& step, const Findings& findings,
   const ColumnRange carried = Columns::OfQueries(plan.spec()).carried;
   queries_ = {DropColumns(DropColumns(keyed, keyed->num_columns() - 1, 1), carried.first, carried.count)};
   best_ = block.best.Slice(first, count);
-  floors_ = FloorsOf(best_, neighbours_, threshold_, spare_);
+  thresholds_ = std::make_shared<const std::vector<double>>(ThresholdsIn(plan, step, {keyed}));
+  floors_ = FloorsOf(best_, neighbours_, *thresholds_, spare_);
 }
 
 Span Span::Merged(const std::vector<VisitResult>& results) const {
@@ -70,7 +70,7 @@ Span Span::Merged(const std::vector<VisitResult>& results) const {
   }
   // They are copied once more when the block is written or handed on.
   const RoomForIds room(*plan_, BytesOfIds(merged.best_), BytesOfIds(merged.best_));
-  merged.floors_ = FloorsOf(merged.best_, neighbours_, threshold_, spare_);
+  merged.floors_ = FloorsOf(merged.best_, neighbours_, *thresholds_, spare_);
   return merged;
 }
 

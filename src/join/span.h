@@ -39,7 +39,7 @@ class Span {
  private:
   const Plan* plan_;
   uint32_t neighbours_;
-  double threshold_;
+  std::shared_ptr<const std::vector<double>> thresholds_;
   uint32_t spare_;  // Of the neighbours, those that only tell a cut-off.
   bool is_last_search_;
   std::optional<float> margin_;

@@ -7,8 +7,11 @@
 #include "base/arrow_status.h"
 #include "exchange/keys.h"
 #include "join/id_room.h"
+#include "join/ranked_condition.h"
 #include "join/row_filter.h"
+#include "join/score_bounds.h"
 #include "partition/assignment.h"
+#include "plan/condition.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
 #include "table/snapshot.h"
@@ -18,11 +21,11 @@ namespace {
 
 enum LabelColumn { kPositionLabel, kIdLabel, kLabelColumns };
 
-Batch LabelsOf(const std::vector<Batch>& slots, Pool& pool) {
-  std::vector<Batch> labels;
-  labels.reserve(slots.size());
-  for (const Batch& slot : slots) labels.push_back(KeepColumns(slot, Rows::kPosition, kLabelColumns));
-  return Concatenate(labels, pool);
+Batch OfAll(const std::vector<Batch>& slots, ColumnRange columns, Pool& pool) {
+  std::vector<Batch> pieces;
+  pieces.reserve(slots.size());
+  for (const Batch& slot : slots) pieces.push_back(columns.Of(slot));
+  return Concatenate(pieces, pool);
 }
 
 template <typename T>
@@ -71,7 +74,7 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
     : number_(number),
       columns_(Columns::OfBase(plan.spec())),
       slots_(std::move(slots)),
-      labels_(LabelsOf(loaded, pool)),
+      labels_(OfAll(loaded, {Rows::kPosition, kLabelColumns}, pool)),
       ids_(*labels_->column(kIdLabel)) {
   if (labels_->num_rows() == 0) return;
   ShardInput input{.metric = MetricOf(plan.spec()),
@@ -112,6 +115,13 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
     input.lists = key_lists_->size();
     input.list_of_row = key_lists_->of_rows();
   }
+  if (auto filter = ConditionOf(plan.spec(), plan.queries(), plan.base())) {
+    const Batch rows = columns_.of_condition.count > 0 ? OfAll(loaded, columns_.of_condition, pool) : labels_;
+    condition_ = std::make_shared<RankedCondition>(*std::move(filter), *rows);
+    input.ranks = condition_->ranks();
+  }
+  if (columns_.group_keys.count > 0)
+    input.group_of_row = groups_.emplace(loaded, columns_.group_keys, pool).of_rows();
   shard_ = std::make_unique<Shard>(input, pool);
   for (int column = columns_.differ_keys.first; column < columns_.differ_keys.end(); ++column)
     differ_keys_.emplace_back(loaded, ColumnRange{column, 1}, pool);
@@ -138,7 +148,8 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
 
   Search search{.queries = queries.vectors(),
                 .k = NeighboursSought(spec),
-                .floors = {tile.floors.merits().data(), queries.size()}};
+                .floors = {tile.floors.merits().data(), queries.size()},
+                .distinct = groups_.has_value()};
   const Ragged<uint32_t> by_key =
       key_lists_ ? key_lists_->ProbesOf(spec, queries, tile.probes) : Ragged<uint32_t>();
   const Ragged<uint32_t>& probes = by_key.size() > 0 ? by_key : tile.probes;
@@ -149,9 +160,9 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
     search.excluded = [&filter](uint32_t query, uint32_t row) { return filter.Excludes(query, row); };
     search.prefetch_exclusions = std::bind_front(&RowFilter::Prefetch, &filter);
   }
-  Hits hits = shard_->Find(search, pool);
+  Hits hits = condition_ ? FindWhere(spec, queries, search, pool) : shard_->Find(search, pool);
   DropTiesThatLose(hits, tile.floors, ids_);
-  uint64_t id_bytes = 0;
+  uint64_t id_bytes = groups_ ? groups_->BytesOf(hits.rows) : 0;
   if (const auto* strings = dynamic_cast<const arrow::LargeBinaryArray*>(labels_->column(kIdLabel).get())) {
     for (const uint32_t row : hits.rows) id_bytes += strings->value_length(row);
   }
@@ -159,6 +170,17 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
   const RoomForIds room(plan, id_bytes, 2 * id_bytes);
   const uint64_t pairs = hits.pairs;
   return {ToCandidates(std::move(hits), search.queries, kind, pool), pairs};
+}
+
+Hits Stripe::FindWhere(const JobSpec& spec, const Rows& queries, Search search, Pool& pool) const {
+  const table::PairFilter& filter = condition_->filter();
+  const auto values =
+      filter.ValuesOf(table::Term::kQuery, *Columns::OfTile(spec).of_condition.Of(queries.batch));
+  const std::vector<RankRange> ranges = condition_->RangesOf(values);
+  const ScoreBounds bounds(spec, filter, values);
+  search.condition = {condition_->test(), {ranges.data(), condition_->ranges_per_query()}, bounds.barred()};
+  search.floors_are_thresholds = std::ranges::equal(search.floors, bounds.thresholds);
+  return shard_->Find(search, pool);
 }
 
 Candidates Stripe::ToCandidates(Hits hits, const Matrix& queries, Step::Kind kind, Pool& pool) const {
@@ -183,6 +205,7 @@ Candidates Stripe::ToCandidates(Hits hits, const Matrix& queries, Step::Kind kin
     further.emplace_back(Candidates::kCarriedBytes,
                          ArrayOf<uint64_t>(hits.rows, [&](uint32_t row) { return carried_bytes_[row]; }));
   }
+  if (groups_) further.emplace_back(Candidates::kGroup, groups_->KeysOf(hits.rows));
   const Batch labels = Take(labels_, ToArray(std::move(hits.rows)));
   Batch rows =
       ToBatch({ToArray(std::move(hits.merits)), labels->column(kPositionLabel), labels->column(kIdLabel)});

@@ -11,6 +11,7 @@
 #include "base/ragged.h"
 #include "exchange/held_rows.h"
 #include "join/candidates.h"
+#include "join/group_keys.h"
 #include "join/key_lists.h"
 #include "kernel/shard.h"
 #include "partition/columns.h"
@@ -20,6 +21,8 @@
 #include "plan/plan.pb.h"
 
 namespace nearjoin {
+
+class RankedCondition;
 
 struct TileInput {
   Rows queries;             // With Columns::OfTile.
@@ -54,6 +57,7 @@ class Stripe {
   // Calls back with each slot that has some of these rows, which rise, and their numbers in that slot.
   void ForEachSlot(std::span<const uint32_t> rows,
                    const std::function<void(const HeldRows&, std::vector<uint32_t>)>& take) const;
+  Hits FindWhere(const JobSpec& spec, const Rows& queries, Search search, Pool& pool) const;
   Candidates ToCandidates(Hits hits, const Matrix& queries, Step::Kind kind, Pool& pool) const;
 
   uint32_t number_;
@@ -66,6 +70,8 @@ class Stripe {
   bool sieves_ = false;
   std::optional<KeyLists> key_lists_;
   std::vector<KeyNumbers> differ_keys_;  // For each column.
+  std::shared_ptr<const RankedCondition> condition_;
+  std::optional<GroupKeys> groups_;
   std::vector<uint32_t> rows_by_position_;
   std::vector<uint64_t> carried_bytes_;
   std::unique_ptr<Shard> shard_;

@@ -9,6 +9,7 @@
 
 #include "base/matrix.h"
 #include "kernel/metric.h"
+#include "kernel/pair_condition.h"
 
 namespace nearjoin {
 
@@ -38,6 +39,10 @@ struct ShardInput {
   // Optional, with centroids: by row. A row counts only if the query does not probe its twin's list earlier.
   // So no query gets both, even if they are in different shards.
   std::span<const Twin> twins;
+  // Optional, by column and then row: what a PairTest reads. They outlive the shard.
+  std::vector<std::span<const uint32_t>> ranks;
+  // Optional, for distinct searches. Groups are numbered from 0.
+  std::span<const uint32_t> group_of_row;
 
   // The rest changes the speed, never the answer.
   uint32_t expected_k = 20;
@@ -70,6 +75,10 @@ struct Search {
       excluded;  // Optional; safe on any thread. It may exclude any number of rows.
   // Optional: hears of rows that `excluded` will soon be asked about, so that it can fetch what it needs.
   std::function<void(std::span<const uint32_t> rows)> prefetch_exclusions;
+  PairCondition condition;
+  bool distinct = false;  // Of each group, only the best row that the query may have counts.
+  // It changes only the speed: the floors come from no rows, and so may lie far below the k-th best.
+  bool floors_are_thresholds = false;
 };
 
 // Each query's best k rows or fewer, by merit and then ShardInput::row_before.

@@ -15,7 +15,7 @@ namespace nearjoin {
 namespace {
 
 Hits FindEach(const kernel::PreparedShard& shard, const Search& search, Pool& pool) {
-  const uint32_t k = std::min(search.k, shard.base.rows());
+  const uint32_t k = std::min(search.k, search.distinct ? shard.groups.count() : shard.base.rows());
   kernel::HitTable table(search.queries.rows, k, kernel::FillingFor(k, search.floors),
                          search.margin.has_value(), pool);
   const kernel::SearchCounts work = kernel::FindBest(shard, search, table.room(), pool);
@@ -38,6 +38,7 @@ Hits Shard::Find(const Search& search, Pool& pool) const {
           "probes for each query");
   Require(!search.margin || (prepared_->space.sieves() && !search.probes.offsets.empty()),
           "centroids and probes to sieve by");
+  Require(!search.distinct || prepared_->groups.count() > 0, "groups for a distinct search");
   const std::optional<kernel::Repeats> repeats = kernel::Repeats::Of(search);
   return repeats ? repeats->Expand(FindEach(*prepared_, repeats->Distinct(), pool))
                  : FindEach(*prepared_, search, pool);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "exchange/batches.h"
-#include "plan/job.pb.h"
+#include "plan/spec.h"
 #include "table/rows.h"
 
 namespace nearjoin {
@@ -19,18 +19,28 @@ struct ColumnRange {
 // (join/exclusions.h). Rows that are exchanged or sorted into lists end with their key (exchange/keys.h).
 struct Columns {
   ColumnRange carried;
+  ColumnRange group_keys;
+  ColumnRange of_condition;
   ColumnRange differ_keys;
   ColumnRange match_keys;
 
-  Columns(int carried_count, const JobSpec& spec)
+  // `keys` counts all but the carried columns.
+  Columns(int carried_count, int group_key_count, size_t keys, const JobSpec& spec)
       : carried{Rows::kOthers, carried_count},
-        differ_keys{carried.end(), spec.differ_on_size()},
+        group_keys{carried.end(), group_key_count},
+        of_condition{group_keys.end(),
+                     static_cast<int>(keys) - group_key_count - spec.differ_on_size() - spec.match_on_size()},
+        differ_keys{of_condition.end(), spec.differ_on_size()},
         match_keys{differ_keys.end(), spec.match_on_size()} {}
 
-  static Columns OfQueries(const JobSpec& spec) { return {spec.queries().columns_size(), spec}; }
-  static Columns OfBase(const JobSpec& spec) { return {spec.base().columns_size(), spec}; }
+  static Columns OfQueries(const JobSpec& spec) {
+    return {spec.queries().columns_size(), 0, QueryKeyColumns(spec).size(), spec};
+  }
+  static Columns OfBase(const JobSpec& spec) {
+    return {spec.base().columns_size(), spec.distinct_on_size(), BaseKeyColumns(spec).size(), spec};
+  }
   // The queries in a tile have no carried columns, as the holder does not need them.
-  static Columns OfTile(const JobSpec& spec) { return {0, spec}; }
+  static Columns OfTile(const JobSpec& spec) { return {0, 0, QueryKeyColumns(spec).size(), spec}; }
 };
 
 }  // namespace nearjoin

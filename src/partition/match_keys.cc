@@ -15,6 +15,10 @@ bool IsText(const arrow::DataType& type) {
   return arrow::is_base_binary_like(type.id()) || arrow::is_binary_view_like(type.id());
 }
 
+bool HasExactBytes(const arrow::DataType& type) {
+  return arrow::is_fixed_width(type.id()) && !arrow::is_floating(type.id());
+}
+
 std::shared_ptr<arrow::LargeBinaryArray> AsBytes(std::shared_ptr<arrow::Array> column) {
   const auto type = column->type();
   if (arrow::is_integer(type->id()) || type->id() == arrow::Type::BOOL) {
@@ -34,11 +38,18 @@ void RequireComparableKeys(std::string_view option, const arrow::Field& query_co
   const arrow::DataType& base = *base_column.type();
   if (IsText(query) && IsText(base)) return;
   if (arrow::is_integer(query.id()) && arrow::is_integer(base.id())) return;
-  if (query.Equals(base) && arrow::is_fixed_width(query.id()) && !arrow::is_floating(query.id())) return;
+  if (query.Equals(base) && HasExactBytes(query)) return;
   throw Error(ErrorKind::kUsage,
               std::format("{} column '{}' is {} in the queries and {} in the base", option,
                           query_column.name(), query.ToString(), base.ToString()),
               "keys are strings or integers on both sides, or the same boolean, date, time or decimal type");
+}
+
+void RequireGroupKey(const arrow::Field& column) {
+  if (IsText(*column.type()) || HasExactBytes(*column.type())) return;
+  throw Error(ErrorKind::kUsage,
+              std::format("--distinct-on column '{}' is {}", column.name(), column.type()->ToString()),
+              "keys are strings, bytes, integers, booleans, dates, times or decimals");
 }
 
 MatchKeys::MatchKeys(const arrow::RecordBatch& batch, ColumnRange columns) {

@@ -1,5 +1,5 @@
-// Encodes a row's --match-on or --differ-on values as one string of bytes. Two strings are equal only if all
-// the values are.
+// Encodes a row's --match-on, --differ-on or --distinct-on values as one string of bytes. Two strings are
+// equal only if all the values are.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -17,6 +17,8 @@ namespace nearjoin {
 // Throws kUsage unless the two tables' columns can be compared exactly.
 void RequireComparableKeys(std::string_view option, const arrow::Field& query_column,
                            const arrow::Field& base_column);
+// Throws kUsage unless the column can be one of --distinct-on.
+void RequireGroupKey(const arrow::Field& column);
 
 class MatchKeys {
  public:

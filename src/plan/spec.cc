@@ -7,7 +7,7 @@
 #include <limits>
 
 #include "ivf/sizing.h"
-#include "table/filter/syntax.h"
+#include "table/filter/pair_clauses.h"
 
 namespace nearjoin {
 namespace {
@@ -20,6 +20,11 @@ std::vector<std::string> KeysOf(const JobSpec& spec) {
   std::vector<std::string> keys(spec.differ_on().begin(), spec.differ_on().end());
   keys.insert(keys.end(), spec.match_on().begin(), spec.match_on().end());
   return keys;
+}
+
+std::vector<std::string> ConditionColumns(const JobSpec& spec, table::Term::Side side) {
+  return spec.where().empty() ? std::vector<std::string>()
+                              : table::ParsePairFilter(spec.where()).columns[side];
 }
 
 void ValidateKey(std::string_view option, const std::string& key) {
@@ -63,6 +68,7 @@ void ValidateJoin(const JobSpec& spec) {
     Refuse(std::ranges::count(spec.match_on(), key) > 0,
            std::format("no row can both match and differ on '{}'", key));
   }
+  if (!spec.where().empty()) table::ClausesOf(table::ParsePairFilter(spec.where()));
 
   Refuse(!spec.approx() && spec.nprobe() > 0, "--nprobe needs --approx");
   Refuse(spec.approx() && spec.nprobe() == 0 && !(spec.recall() > 0 && spec.recall() <= 1),
@@ -117,13 +123,14 @@ void ValidateJobId(const std::string& job_id) {
 }
 
 std::vector<std::string> QueryKeyColumns(const JobSpec& spec) {
-  std::vector<std::string> columns;
+  std::vector<std::string> columns = ConditionColumns(spec, table::Term::kQuery);
   for (const std::string& key : KeysOf(spec)) columns.push_back(key.substr(0, key.find('=')));
   return columns;
 }
 
 std::vector<std::string> BaseKeyColumns(const JobSpec& spec) {
-  std::vector<std::string> columns;
+  std::vector<std::string> columns = ConditionColumns(spec, table::Term::kBase);
+  columns.insert(columns.begin(), spec.distinct_on().begin(), spec.distinct_on().end());
   for (const std::string& key : KeysOf(spec)) {
     const size_t equals = key.find('=');
     columns.push_back(equals == std::string::npos ? key : key.substr(equals + 1));

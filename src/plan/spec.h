@@ -17,8 +17,8 @@ inline constexpr uint32_t kMaxK = 10'000;
 void ValidateSpec(const JobSpec& spec);
 void ValidateJobId(const std::string& job_id);
 
-// The names that one table has for the --differ-on columns, followed by the --match-on columns. The spec
-// gives each as COLUMN or QUERY_COLUMN=BASE_COLUMN.
+// The columns that one table gives to --distinct-on, --where, --differ-on and --match-on, in that order. The
+// spec has those of the last two as COLUMN or QUERY_COLUMN=BASE_COLUMN.
 std::vector<std::string> QueryKeyColumns(const JobSpec& spec);
 std::vector<std::string> BaseKeyColumns(const JobSpec& spec);
 // How to open the table of --exclude, which has no vectors.

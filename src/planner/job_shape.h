@@ -22,6 +22,8 @@ struct JobShape {
   bool carries_base_columns = false;
   bool has_keys = false;
   uint32_t differ_columns = 0;
+  uint64_t ranked_columns = 0;  // For --where, at most.
+  bool has_groups = false;
   uint64_t excluded_pairs = 0;
   double pair_id_bytes = 16;  // For both ids.
   // Under APPROX: how many lists there are, how many a query meets, and whether an index has them already.
@@ -41,8 +43,11 @@ struct JobShape {
   double row_bytes() const { return dims * value_bytes + 16 + base_attribute_bytes; }
   // Of a row, without any columns that are fetched only for the winners.
   double label_bytes() const {
-    return carries_base_columns ? 12 + std::min(base_attribute_bytes, std::max(base_id_bytes, 64.0))
-                                : base_attribute_bytes;
+    const double own =
+        carries_base_columns
+            ? 12 + std::min(base_attribute_bytes, std::max(base_id_bytes, 64.0) + (has_groups ? 64 : 0))
+            : base_attribute_bytes;
+    return own + (has_groups ? 24 : 0);  // A group's key has an offset and lengths, and integers as text.
   }
   double all_query_bytes() const { return static_cast<double>(queries) * query_bytes(); }
   double all_base_bytes() const { return static_cast<double>(base_rows) * row_bytes(); }

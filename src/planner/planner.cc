@@ -21,6 +21,7 @@
 #include "planner/memory_budget.h"
 #include "planner/method.h"
 #include "planner/step_list.h"
+#include "table/filter/pair_clauses.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -50,6 +51,14 @@ uint64_t NameOfStripes(const Plan& plan) {
   spec.set_exclude_self(plan.spec().exclude_self());
   *spec.mutable_differ_on() = plan.spec().differ_on();
   *spec.mutable_match_on() = plan.spec().match_on();
+  *spec.mutable_distinct_on() = plan.spec().distinct_on();
+  spec.set_where(plan.spec().where());
+  // The queries' types have a say in how the rows are ranked.
+  if (!spec.where().empty()) {
+    about.mutable_queries()->set_attribute_schema(
+        plan.queries().rows() > 0 ? plan.queries().attribute_schema() : "");
+    *about.mutable_queries()->mutable_untyped_columns() = plan.queries().untyped_columns();
+  }
   spec.mutable_tuning()->set_no_prune(plan.spec().tuning().no_prune());
   // The number of queries has a say in whether rows spill. Otherwise it changes only the speed.
   about.mutable_queries()->set_rows(MaySpill(plan) ? ExpectedMatches(plan.queries())
@@ -134,6 +143,7 @@ JobShape ShapeOf(const Plan& plan) {
     return table.filters_rows() && table.column_page_bytes() > 0;
   };
   const uint32_t lists = plan.has_approx() ? plan.approx().lists() : ListsToTrain(plan);
+  const std::string& where = plan.spec().where();
   return {.queries = RowsToRead(plan.queries()),
           .base_rows = RowsToRead(plan.base()),
           .dims = std::max({plan.queries().dims(), plan.base().dims(), 1U}),
@@ -149,6 +159,9 @@ JobShape ShapeOf(const Plan& plan) {
           .carries_base_columns = !plan.spec().base().columns().empty(),
           .has_keys = !plan.spec().match_on().empty(),
           .differ_columns = static_cast<uint32_t>(plan.spec().differ_on_size()),
+          .ranked_columns =
+              where.empty() ? 0 : table::ClausesOf(table::ParsePairFilter(where)).of_rows.CountBaseTests(),
+          .has_groups = !plan.spec().distinct_on().empty(),
           .excluded_pairs = plan.exclusions().rows(),
           .pair_id_bytes = attribute_bytes(plan.exclusions()),
           .lists = lists,

@@ -198,8 +198,13 @@ struct Placer : MemoryBudget {
     const uint64_t rows = StripeRows(layout);
     if (rows > kMaxStripeRows) return {UINT64_MAX};
     const bool is_listed = shape.lists > 0 || layout.exchanges_base();
-    const uint32_t key_numberings = shape.differ_columns + (shape.has_keys ? 1 : 0);
-    const double extra = 8 + shape.label_bytes() + key_numberings * (64 + 2 * shape.base_attribute_bytes) +
+    const uint32_t key_numberings =
+        shape.differ_columns + (shape.has_keys ? 1 : 0) + (shape.has_groups ? 1 : 0);
+    // A ranked column has each row's key, and its rank twice. One at a time is sorted.
+    const double ranks =
+        shape.ranked_columns == 0 ? 0 : 40.0 * shape.ranked_columns + 48 + shape.base_attribute_bytes;
+    const double extra = 8 + shape.label_bytes() + ranks +
+                         key_numberings * (64 + 2 * shape.base_attribute_bytes) +
                          (is_listed ? 4 * shape.listings() : -8.0);
     const uint64_t lists = shape.has_keys ? rows : is_listed ? shape.lists + layout.arranging_lists() : 0;
     // An exchanged stripe has rows of only a few lists, and the others take no cells.

@@ -7,9 +7,11 @@
 #include <cmath>
 #include <map>
 #include <optional>
+#include <ranges>
 
 #include "table/file/file_errors.h"
 #include "table/filter_sample.h"
+#include "table/partition_filter.h"
 #include "table/partitions.h"
 #include "table/snapshot.h"
 #include "table/table_file.h"
@@ -93,6 +95,17 @@ table::TypePtr TypeToAdopt(const arrow::Field& column, Texts texts, const Texts&
   return arrow::is_temporal(type->id()) || type->id() == arrow::Type::BOOL ? type : nullptr;
 }
 
+// Calls visit(a, b) and visit(b, a) for any two terms that are compared.
+void ForEachCompared(const table::Condition& condition, const std::function<void(size_t, size_t)>& visit) {
+  for (const table::Condition& part : condition.parts) ForEachCompared(part, visit);
+  for (const table::Operand& other : condition.operands | std::views::drop(1)) {
+    const table::Operand& subject = condition.operands[0];
+    if (subject.kind != table::Operand::kColumn || other.kind != table::Operand::kColumn) continue;
+    visit(subject.column, other.column);
+    visit(other.column, subject.column);
+  }
+}
+
 }  // namespace
 
 void NamingSide(const TableSpec& spec, const std::string& side, const std::function<void()>& open) {
@@ -146,6 +159,37 @@ void SettlePartitionKeys(Snapshot& queries, Snapshot& base, int keys) {
   }
   queries.set_attribute_schema(table::SchemaToBytes(query_columns));
   base.set_attribute_schema(table::SchemaToBytes(base_columns));
+}
+
+void SettleConditionFolders(Snapshot& queries, Snapshot& base, const table::ParsedPairFilter& parsed,
+                            int keys) {
+  const std::array tables{&queries, &base};
+  std::array columns{AttributeSchema(queries)->fields(), AttributeSchema(base)->fields()};
+  auto score = arrow::field("score", arrow::float64());
+  const auto column_of = [&](size_t number) -> std::shared_ptr<arrow::Field>& {
+    const auto& [side, column, steps] = parsed.terms[number];
+    if (side == table::Term::kScore) return score;
+    return std::span(columns[side]).last(parsed.columns[side].size() + keys)[column];
+  };
+  std::vector<size_t> typed;
+  std::vector<size_t> quoted;
+  std::vector<table::TypePtr> types(parsed.terms.size());
+  for (size_t term = 0; term < types.size(); ++term) {
+    if (!arrow::is_string(column_of(term)->type()->id())) continue;
+    const Snapshot& table = *tables[parsed.terms[term].side];
+    const Texts texts = table.has_delta_version() ? std::nullopt : FolderTexts(table, *column_of(term));
+    if (!texts) continue;
+    types[term] = table::TypeOfFolders(parsed.filter.condition, parsed.filter.columns[term], *texts);
+    (arrow::is_string(types[term]->id()) ? quoted : typed).push_back(term);
+  }
+  for (const size_t term : typed) column_of(term) = column_of(term)->WithType(types[term]);
+  for (const size_t term : quoted) column_of(term) = column_of(term)->WithType(arrow::utf8());
+  ForEachCompared(parsed.filter.condition, [&](size_t term, size_t other) {
+    if (types[term] && arrow::is_string(column_of(other)->type()->id()))
+      column_of(term) = column_of(term)->WithType(arrow::utf8());
+  });
+  queries.set_attribute_schema(table::SchemaToBytes(columns[table::Term::kQuery]));
+  base.set_attribute_schema(table::SchemaToBytes(columns[table::Term::kBase]));
 }
 
 }  // namespace nearjoin

@@ -7,6 +7,7 @@
 
 #include "base/pool.h"
 #include "store/store.h"
+#include "table/filter/syntax.h"
 #include "table/snapshot.pb.h"
 
 namespace nearjoin {
@@ -22,5 +23,10 @@ Snapshot OpenWithKeys(Store& store, TableSpec spec, const std::string& side,
 // The last `keys` attributes of the two tables are matched in pairs. Folders such as dt=2027-01-01 are text,
 // so where they all spell values of the other side's type, they are from now on read in that type.
 void SettlePartitionKeys(Snapshot& queries, Snapshot& base, int keys);
+
+// The condition's columns come just before those keys. Folders among them get the types that a filter would
+// see, but stay text beside a column of text.
+void SettleConditionFolders(Snapshot& queries, Snapshot& base, const table::ParsedPairFilter& parsed,
+                            int keys);
 
 }  // namespace nearjoin

@@ -31,31 +31,13 @@ void ForEachQuoted(const Condition& condition, const std::string& column, const 
   }
 }
 
-// Folders have no declared type, and as text their values would be silently missed or misordered. So they
-// have the type that they spell, except that quotes ask for the very name of a number or boolean.
-TypePtr TypeOfFolders(const Condition& condition, const Listing& listing, const std::string& column) {
+std::set<std::string> TextsOf(const Listing& listing, const std::string& column) {
   std::set<std::string> texts;
   for (const ListedFile& file : listing.files) {
     const auto value = file.partition_values.find(column);
     if (value != file.partition_values.end() && value->second) texts.insert(*value->second);
   }
-  const TypePtr spelled = TypeSpelledBy(texts);
-  bool is_quoted = false;
-  ForEachQuoted(condition, column, [&](const std::string& quoted, bool is_ordered) {
-    is_quoted = true;
-    if (!is_ordered || !IsNumber(spelled) || !AllSpell({quoted}, spelled)) return;
-    for (const std::string& text : texts) {
-      if ((std::strtod(text.c_str(), nullptr) <=> std::strtod(quoted.c_str(), nullptr)) == (text <=> quoted))
-        continue;
-      throw Error(
-          ErrorKind::kUsage,
-          std::format(
-              "the filter compares the folder {} with the text {}, and as numbers they are in another order",
-              Quote(std::format("{}={}", column, text)), Quote(quoted)),
-          "write the number without quotes");
-    }
-  });
-  return is_quoted && !arrow::is_temporal(spelled->id()) ? arrow::large_utf8() : spelled;
+  return texts;
 }
 
 // One value for each file. Null if some file lies outside the column's folders, and so may hold the column
@@ -87,6 +69,27 @@ int FindPartition(const Listing& listing, const arrow::Schema& partitions, const
 
 }  // namespace
 
+TypePtr TypeOfFolders(const Condition& condition, const std::string& column,
+                      const std::set<std::string>& texts) {
+  const TypePtr spelled = TypeSpelledBy(texts);
+  bool is_quoted = false;
+  ForEachQuoted(condition, column, [&](const std::string& quoted, bool is_ordered) {
+    is_quoted = true;
+    if (!is_ordered || !IsNumber(spelled) || !AllSpell({quoted}, spelled)) return;
+    for (const std::string& text : texts) {
+      if ((std::strtod(text.c_str(), nullptr) <=> std::strtod(quoted.c_str(), nullptr)) == (text <=> quoted))
+        continue;
+      throw Error(
+          ErrorKind::kUsage,
+          std::format(
+              "the filter compares the folder {} with the text {}, and as numbers they are in another order",
+              Quote(std::format("{}={}", column, text)), Quote(quoted)),
+          "write the number without quotes");
+    }
+  });
+  return is_quoted && !arrow::is_temporal(spelled->id()) ? arrow::large_utf8() : spelled;
+}
+
 PartitionVerdict FilterPartitions(const ParsedFilter& parsed, const Listing& listing,
                                   const std::string& url) {
   const arrow::Schema partitions(listing.partition_columns);
@@ -98,7 +101,8 @@ PartitionVerdict FilterPartitions(const ParsedFilter& parsed, const Listing& lis
       const auto& listed = partitions.field(place);
       const bool is_untyped = !listing.delta_schema && listed->type()->id() == arrow::Type::STRING;
       const auto column = listed->WithType(
-          is_untyped ? TypeOfFolders(parsed.condition, listing, listed->name()) : HeldType(listed->type()));
+          is_untyped ? TypeOfFolders(parsed.condition, listed->name(), TextsOf(listing, listed->name()))
+                     : HeldType(listed->type()));
       if (!arrow::Schema(verdict.columns).GetFieldByName(column->name())) verdict.columns.push_back(column);
       values[i] = ValuesOf(*column, listing);
       if (values[i]) types[i] = column->type();

@@ -1,5 +1,6 @@
 #include "tools/brute_force.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace nearjoin::tools {
@@ -14,15 +15,38 @@ double WorstScore(const JobSpec& job) {
   return job.has_min_score() ? job.min_score() : -INFINITY;
 }
 
-BruteForce::BruteForce(const JobSpec& job, const std::vector<SampledQuery>& queries, size_t dims)
+void AddToBest(Match match, const Before& before, size_t k, std::vector<Match>& best) {
+  const auto rival =
+      match.group == kNullKey ? best.end() : std::ranges::find(best, match.group, &Match::group);
+  if (rival != best.end()) {
+    if (before(*rival, match)) return;
+    best.erase(rival);
+  }
+  const auto place = std::ranges::upper_bound(best, match, before);
+  best.insert(place, std::move(match));
+  if (best.size() > k) best.pop_back();
+}
+
+BruteForce::BruteForce(const JobSpec& job, const PlainCondition& condition,
+                       const std::vector<SampledQuery>& queries, size_t dims)
     : job_(job),
       queries_(queries),
+      condition_(condition),
       before_{IsDistance(job.metric())},
       screen_(job.metric(), queries.size(), dims) {
   for (size_t query = 0; query < queries.size(); ++query) {
     screen_.Set(query, queries[query].vector);
-    best_.emplace_back(before_);
+    best_.emplace_back();
   }
+  // An invalid query matches nothing, so any other's columns can stand in for its own.
+  const auto valid =
+      std::ranges::find_if(queries, [](const SampledQuery& query) { return query.of_condition != nullptr; });
+  if (valid == queries.end()) return;
+  std::vector<Batch> rows;
+  rows.reserve(queries.size());
+  for (const SampledQuery& query : queries)
+    rows.push_back((query.of_condition ? query : *valid).of_condition);
+  of_condition_ = Concatenate(rows);
 }
 
 bool BruteForce::MayMatch(size_t query, const BaseRows& base, size_t row) const {
@@ -37,14 +61,17 @@ bool BruteForce::MayMatch(size_t query, const BaseRows& base, size_t row) const 
 
 std::optional<double> BruteForce::Score(size_t query, const BaseRows& base, size_t row) const {
   if (!MayMatch(query, base, row)) return std::nullopt;
-  return PlainScore(job_.metric(), queries_[query].vector, Widened(base.rows.vectors().Slice(row, 1)));
+  const double score =
+      PlainScore(job_.metric(), queries_[query].vector, Widened(base.rows.vectors().Slice(row, 1)));
+  if (!condition_.Passes(of_condition_, base.keys.of_condition, {{query}, {row}, {score}})[0])
+    return std::nullopt;
+  return score;
 }
 
 std::optional<Match> BruteForce::Offer(size_t query, Match match) {
   const std::lock_guard lock(best_[query].mutex);
   auto& matches = best_[query].matches;
-  matches.insert(std::move(match));
-  if (matches.size() > job_.k()) matches.erase(std::prev(matches.end()));
+  AddToBest(std::move(match), before_, job_.k(), matches);
   return matches.size() == job_.k() ? std::optional(*matches.rbegin()) : std::nullopt;
 }
 
@@ -58,13 +85,17 @@ void BruteForce::Add(const BaseRows& base) {
     const auto& wanted = queries_[query].worst_wanted;
     if (wanted && before_.IsBetter(*wanted, worst[query])) worst[query] = *wanted;
   }
+  ScoredPairs pairs;
   const auto consider = [&](size_t query, size_t row, std::span<const double> vector) {
     if (!MayMatch(query, base, row)) return;
     const double score = PlainScore(job_.metric(), queries_[query].vector, vector);
-    if (before_.IsBetter(worst[query], score)) return;
+    if (!before_.IsBetter(worst[query], score)) pairs.Add(query, row, score);
+  };
+  const auto offer = [&](size_t query, size_t row, double score) {
     Match match{score, Id::At(*ids, row), base.rows.positions()[row]};
     if (last[query] && !before_(match, *last[query])) return;
     match.carried = ValuesAt(base.carried, row);
+    if (!base.keys.groups.empty()) match.group = base.keys.groups[row];
     last[query] = Offer(query, std::move(match));
     if (last[query]) worst[query] = last[query]->score;
   };
@@ -75,6 +106,11 @@ void BruteForce::Add(const BaseRows& base) {
     screen_.ForEachCandidate(block, worst, [&](size_t query, size_t row) {
       consider(query, first + row, std::span(block).subspan(row * vectors.dims, vectors.dims));
     });
+    const std::vector<bool> passes = condition_.Passes(of_condition_, base.keys.of_condition, pairs);
+    for (size_t i = 0; i < pairs.size(); ++i) {
+      if (passes[i]) offer(pairs.queries[i], pairs.rows[i], pairs.scores[i]);
+    }
+    pairs = {};
   }
 }
 

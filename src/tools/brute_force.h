@@ -16,8 +16,9 @@ struct Match {
   double score = 0;
   Id id;
   uint64_t position = 0;
-  std::string carried;  // As ValuesAt gives them.
-  std::string file;     // Set where positions count only within a share of the files.
+  std::string carried;        // As ValuesAt gives them.
+  std::string file;           // Set where positions count only within a share of the files.
+  uint64_t group = kNullKey;  // Of --distinct-on.
 };
 
 // The contract's order: best score, then lowest id, then position.
@@ -31,6 +32,9 @@ struct Before {
   }
 };
 
+// Keeps `best` in order, with at most k matches and one of each group.
+void AddToBest(Match match, const Before& before, size_t k, std::vector<Match>& best);
+
 // The worst score that the job admits.
 double WorstScore(const JobSpec& job);
 
@@ -39,6 +43,7 @@ struct SampledQuery {
   uint64_t key = kNullKey;  // Stays so if the query's row is invalid.
   std::vector<double> vector;
   std::vector<uint64_t> differ_keys;  // By column.
+  Batch of_condition;
   std::set<Id> excluded;
   std::optional<double> worst_wanted;  // Rows with a worse score are of no interest.
 };
@@ -51,22 +56,21 @@ struct BaseRows {
 
 class BruteForce {
  public:
-  // `job` and `queries` outlive this.
-  BruteForce(const JobSpec& job, const std::vector<SampledQuery>& queries, size_t dims);
+  // The arguments outlive this.
+  BruteForce(const JobSpec& job, const PlainCondition& condition, const std::vector<SampledQuery>& queries,
+             size_t dims);
 
   // Any thread may call these two.
   void Add(const BaseRows& base);
   // Empty if the job's options keep this row from the query.
   std::optional<double> Score(size_t query, const BaseRows& base, size_t row) const;
 
-  const std::multiset<Match, Before>& Neighbours(size_t query) const { return best_[query].matches; }
+  const std::vector<Match>& Neighbours(size_t query) const { return best_[query].matches; }
 
  private:
   struct Best {
-    explicit Best(Before before) : matches(before) {}
-
     std::mutex mutex;
-    std::multiset<Match, Before> matches;
+    std::vector<Match> matches;
   };
 
   bool MayMatch(size_t query, const BaseRows& base, size_t row) const;
@@ -75,6 +79,8 @@ class BruteForce {
 
   const JobSpec& job_;
   const std::vector<SampledQuery>& queries_;
+  const PlainCondition& condition_;
+  Batch of_condition_;  // By query.
   Before before_;
   Screen screen_;
   std::deque<Best> best_;

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "exchange/batches.h"
+#include "plan/condition.h"
 #include "plan/spec.h"
 #include "table/joined_tables.h"
 #include "table/stored_listing.h"
@@ -95,7 +96,7 @@ OpenedTables OpenTables(Store& store, const JobSpec& job, const Pinned& pinned, 
   OpenedTables tables{pinned.sampled_table(),
                       OpenShare(store, pinned.base(), share, "base", BaseKeyColumns(job), pool)};
   auto& [queries, base] = tables;
-  SettlePartitionKeys(queries, base, job.differ_on_size() + job.match_on_size());
+  SettleKeyColumns(job, queries, base);
   if (queries.dims() != base.dims() && queries.dims() > 0 && base.dims() > 0) {
     throw Error(ErrorKind::kInput,
                 std::format("the queries have {} dims, and the base has {}", queries.dims(), base.dims()),

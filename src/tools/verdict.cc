@@ -39,9 +39,14 @@ void JudgeExact(const Answer& answer, Verdict& verdict) {
 // Returns how many of the matches are among the true neighbours.
 uint64_t JudgeApproximate(const JobSpec& job, const Answer& answer, Verdict& verdict) {
   const Before before{IsDistance(job.metric())};
-  if (!std::isfinite(WorstScore(job)) && answer.matches.size() < answer.truth.size()) {
+  if (answer.matches.size() < answer.truth.size() && !HasThreshold(job)) {
     verdict.AddFault(answer.query,
                      std::format("has {} matches, not {}", answer.matches.size(), answer.truth.size()));
+  }
+  std::set<uint64_t> groups_given;
+  for (const auto& [rank, groups] : answer.groups) {
+    if (groups.size() == 1 && *groups.begin() != kNullKey && !groups_given.insert(*groups.begin()).second)
+      verdict.AddFault(answer.query, std::format("has at rank {} a second row of one group", rank));
   }
   uint64_t found = 0;
   std::map<std::tuple<double, Id, std::string>, uint64_t> copies;
@@ -76,12 +81,16 @@ Id ToId(const json& id) {
 
 json MatchToJson(const Match& match) {
   return {std::bit_cast<uint64_t>(match.score), IdToJson(match.id), match.position,
-          absl::Base64Escape(match.carried)};
+          absl::Base64Escape(match.carried), match.group};
 }
 
 Match ToMatch(const json& match) {
-  return {std::bit_cast<double>(match.at(0).get<uint64_t>()), ToId(match.at(1)), match.at(2),
-          FromBase64(match.at(3))};
+  return {std::bit_cast<double>(match.at(0).get<uint64_t>()),
+          ToId(match.at(1)),
+          match.at(2),
+          FromBase64(match.at(3)),
+          "",
+          match.at(4)};
 }
 
 }  // namespace
@@ -136,6 +145,7 @@ json FindingsToJson(const Findings& findings, bool names_all) {
                        {"rows", answer.rows},
                        {"matches", matches},
                        {"confirmed", answer.confirmed},
+                       {"groups", answer.groups},
                        {"truth", truth}});
   }
   const Verdict& verdict = findings.verdict;
@@ -169,10 +179,13 @@ void Jury::Hear(const json& findings) {
     answer.rows += heard.at("rows").get<uint64_t>();
     for (const json& row : heard.at("matches")) answer.matches[row.at(0)] = ToMatch(row.at(1));
     for (const json& row : heard.at("confirmed")) answer.confirmed[row.at(0)] += row.at(1).get<uint64_t>();
-    for (const json& row : heard.at("truth"))
-      answer.truth.emplace_back(ToMatch(row.at(1))).file = findings.at("files").at(row.at(0).get<size_t>());
-    std::ranges::sort(answer.truth, Before{IsDistance(job_.metric())});
-    answer.truth.resize(std::min<size_t>(answer.truth.size(), job_.k()));
+    for (const json& row : heard.at("groups"))
+      answer.groups[row.at(0)].merge(row.at(1).get<std::set<uint64_t>>());
+    for (const json& row : heard.at("truth")) {
+      Match match = ToMatch(row.at(1));
+      match.file = findings.at("files").at(row.at(0).get<size_t>());
+      AddToBest(std::move(match), Before{IsDistance(job_.metric())}, job_.k(), answer.truth);
+    }
   }
 }
 

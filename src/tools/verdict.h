@@ -37,7 +37,8 @@ struct Answer {
   uint64_t rows = 0;                      // In the result.
   std::map<int32_t, Match> matches;       // Those rows by rank.
   std::map<int32_t, uint64_t> confirmed;  // By rank: how many base rows have that id, score and values.
-  std::vector<Match> truth;               // Best first.
+  std::map<int32_t, std::set<uint64_t>> groups;  // By rank: those rows' groups, under --distinct-on.
+  std::vector<Match> truth;                      // Best first.
 };
 
 bool IsSame(const Match& a, const Match& b);

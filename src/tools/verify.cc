@@ -1,5 +1,5 @@
 // Three passes, each in pieces: the queries, the result, the base. Between them a query costs 48 bytes.
-// Under options that forbid pairs, a fourth reads the result's ids again.
+// Under options that forbid pairs, a fourth reads the result again.
 #include "tools/verify.h"
 
 #include <algorithm>
@@ -11,6 +11,7 @@
 #include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
 #include "base/hash.h"
+#include "partition/columns.h"
 #include "table/file/columns.h"
 #include "tools/brute_force.h"
 #include "tools/pin.h"
@@ -49,8 +50,9 @@ class Verifier {
         result_(store, pinned.result(), share.value_or(Share())),
         queries_(std::move(tables.queries)),
         base_(std::move(tables.base)),
-        columns_(job, result_.schema(), queries_, base_) {
-    if (!share_ && (SkipsRows() || !job_.match_on().empty())) rules_.emplace();
+        columns_(job, result_.schema(), queries_, base_),
+        condition_(job, queries_, base_) {
+    if (!share_ && (SkipsRows() || !job_.match_on().empty())) rules_.emplace(condition_);
     ReadQueries();
   }
 
@@ -96,7 +98,7 @@ class Verifier {
 
   void ReadBase() {
     if (!job_.exclude().empty()) ReadExclusions();
-    BruteForce brute_force(job_, sample_, std::max(queries_.dims(), base_.dims()));
+    BruteForce brute_force(job_, condition_, sample_, std::max(queries_.dims(), base_.dims()));
     ScanBase(brute_force);
     for (size_t query = 0; query < sample_.size(); ++query) {
       for (const Match& match : brute_force.Neighbours(query)) {
@@ -130,15 +132,21 @@ class Verifier {
           what);
   }
 
-  RowKeys AllKeysOf(const Rows& rows) const {
+  RowKeys AllKeysOf(table::Term::Side side, const Rows& rows) const {
     RowKeys keys{KeysOf(rows, job_.match_on_size())};
     for (int later = job_.differ_on_size() - 1; later >= 0; --later)
       keys.differ.push_back(KeysOf(rows, 1, later + job_.match_on_size()));
+    keys.of_condition = condition_.ColumnsOf(side, rows);
+    if (side == table::Term::kBase && !job_.distinct_on().empty())
+      keys.groups = KeysOf({Columns::OfBase(job_).group_keys.Of(rows.batch)}, job_.distinct_on_size());
     return keys;
   }
 
   // Only for sampled queries is it then known how many rows they may have.
-  bool SkipsRows() const { return !job_.differ_on().empty() || !job_.exclude().empty(); }
+  bool SkipsRows() const {
+    return !job_.differ_on().empty() || !job_.exclude().empty() || !job_.where().empty() ||
+           !job_.distinct_on().empty();
+  }
   bool MayHaveFewer() const { return std::isfinite(WorstScore(job_)) || SkipsRows(); }
 
   void ReadQueries() {
@@ -148,7 +156,7 @@ class Verifier {
     tallies_.resize(share_ ? sample_.size() : queries_.rows());
     const auto take = [&](const Rows& rows) {
       const auto ids = rows.batch->column(Rows::kId);
-      const RowKeys keys = AllKeysOf(rows);
+      const RowKeys keys = AllKeysOf(table::Term::kQuery, rows);
       if (rules_) rules_->AddQueries(*ids, keys);
       const arrow::ArrayVector carried = columns_.CarriedByQueries(rows);
       for (size_t row = 0; row < rows.size(); ++row) {
@@ -158,6 +166,8 @@ class Verifier {
         if (sampled) {
           sample_[*sampled] = {Id::At(*ids, row), keys.match[row], Widened(rows.vectors().Slice(row, 1))};
           for (const auto& column : keys.differ) sample_[*sampled].differ_keys.push_back(column[row]);
+          if (keys.of_condition)
+            sample_[*sampled].of_condition = Take(keys.of_condition, ToArray(std::vector{row}));
           carried_[*sampled] = ValuesAt(carried, row);
         }
       }
@@ -282,7 +292,7 @@ class Verifier {
   void ScanBase(BruteForce& brute_force) {
     ForEachRange(store_, base_, pool_, [&](const Rows& rows) {
       Increase<uint64_t>(verdict_.base_rows, rows.size());
-      const BaseRows base{rows, AllKeysOf(rows), columns_.CarriedByBase(rows)};
+      const BaseRows base{rows, AllKeysOf(table::Term::kBase, rows), columns_.CarriedByBase(rows)};
       brute_force.Add(base);
       const auto ids = rows.batch->column(Rows::kId);
       if (rules_) rules_->AddBase(*ids, base.keys);
@@ -301,7 +311,9 @@ class Verifier {
           if (!score) continue;
           const Match match{*score, Id::At(*ids, row), 0, ValuesAt(base.carried, row)};
           const std::lock_guard lock(mutex_);
-          if (IsSame(match, answers_[query].matches[rank])) ++answers_[query].confirmed[rank];
+          if (!IsSame(match, answers_[query].matches[rank])) continue;
+          ++answers_[query].confirmed[rank];
+          if (!base.keys.groups.empty()) answers_[query].groups[rank].insert(base.keys.groups[row]);
         }
       }
       for (const auto& [key, count] : groups) {
@@ -313,15 +325,19 @@ class Verifier {
 
   void CheckPairs() {
     rules_->Seal();
-    result_.ForEachBatch({"query_id", "base_id"}, pool_, [&](const arrow::RecordBatch& batch) {
-      const auto query_ids = columns_.QueryIds(*batch.column(0));
-      const auto base_ids = columns_.BaseIds(*batch.column(1));
-      for (int64_t row = 0; row < batch.num_rows(); ++row) {
-        if (query_ids->IsNull(row) || base_ids->IsNull(row)) continue;
-        const Id query = Id::At(*query_ids, row);
-        const Id base = Id::At(*base_ids, row);
-        if (!rules_->Allows(query, base))
+    result_.ForEachBatch(columns_.names(), pool_, [&](const arrow::RecordBatch& batch) {
+      const ResultRows rows = columns_.Decode(batch);
+      const std::vector<bool> allowed = rules_->Allowed(rows);
+      std::set<std::pair<uint64_t, uint64_t>> groups_given;
+      for (int64_t row = 0; row < rows.size(); ++row) {
+        if (rows.query_ids->IsNull(row) || rows.base_ids->IsNull(row)) continue;
+        const Id query = Id::At(*rows.query_ids, row);
+        const Id base = Id::At(*rows.base_ids, row);
+        if (!allowed[row])
           Fault(query, std::format("has base id {}, which the options do not allow", base.ToString()));
+        const uint64_t group = job_.distinct_on().empty() ? kNullKey : rules_->GroupOf(base);
+        if (group != kNullKey && !groups_given.emplace(query.Tag(), group).second)
+          Fault(query, std::format("has base id {}, and another row of its group", base.ToString()));
       }
     });
   }
@@ -367,6 +383,7 @@ class Verifier {
   Snapshot base_;
   Snapshot exclusions_;
   ResultColumns columns_;
+  PlainCondition condition_;
 
   std::vector<Tally> tallies_;                         // In order of tag.
   std::unordered_map<uint64_t, uint64_t> group_rows_;  // The base rows for each key that a query has.

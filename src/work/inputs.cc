@@ -9,6 +9,7 @@
 #include "join/exclusions.h"
 #include "join/result.h"
 #include "partition/match_keys.h"
+#include "plan/condition.h"
 #include "plan/spec.h"
 #include "table/file/columns.h"
 #include "table/filter_sample.h"
@@ -23,6 +24,9 @@ int KeyCount(const JobSpec& spec) { return spec.differ_on_size() + spec.match_on
 
 void RequireJoinable(const Plan& plan) {
   ResultSchema(plan);
+  if (const auto condition = ConditionOf(plan.spec(), plan.queries(), plan.base())) condition->Whole();
+  for (int key = 0; key < plan.spec().distinct_on_size(); ++key)
+    RequireGroupKey(*AttributeSchema(plan.base())->field(1 + plan.spec().base().columns_size() + key));
   if (plan.queries().rows() == 0 || plan.base().rows() == 0) return;
   if (plan.queries().dims() != plan.base().dims() && plan.queries().dims() > 0 && plan.base().dims() > 0) {
     throw Error(ErrorKind::kInput,
@@ -65,7 +69,7 @@ void OpenEach(Plan& plan, const Inputs& inputs, Pool& store_pool,
   for (size_t number = 0; number < snapshots.size(); ++number)
     SnapshotOf(plan, inputs.tables[number]) = std::move(snapshots[number]);
   if (plan.spec().kind() == JobSpec::INDEX) return;
-  SettlePartitionKeys(*plan.mutable_queries(), *plan.mutable_base(), KeyCount(plan.spec()));
+  SettleKeyColumns(plan.spec(), *plan.mutable_queries(), *plan.mutable_base());
   RequireJoinable(plan);
 }
 

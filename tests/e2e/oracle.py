@@ -46,6 +46,8 @@ def brute_force(
     keep_unmatched=False,
     query_columns=(),
     base_columns=(),
+    where=None,
+    distinct_on=(),
 ):
     """The result's rows as tuples, sorted."""
     base_vectors = vectors_of(base)
@@ -57,7 +59,7 @@ def brute_force(
     for query, vector in zip(queries.drop_columns("vector").to_pylist(), vectors_of(queries), strict=True):
         score = scores(vector, base_vectors, metric) if base_rows else np.zeros(0)
         carried = tuple(query[name] for name in query_columns)
-        found = []
+        found, groups = [], set()
         for position in by_id[np.argsort(sign * score[by_id], kind="stable")]:
             row = base_rows[position]
             if len(found) == k or (threshold is not None and sign * score[position] > sign * threshold):
@@ -68,7 +70,13 @@ def brute_force(
                 continue
             if (query["id"], row["id"]) in exclude:
                 continue
-            if not (exclude_self and row["id"] == query["id"]):
+            if exclude_self and row["id"] == query["id"]:
+                continue
+            if where and not where(query, row, float(score[position])):
+                continue
+            group = tuple(row[key] for key in distinct_on)
+            if not group or None in group or group not in groups:
+                groups.add(group)
                 match = (query["id"], len(found) + 1, row["id"], float(score[position]))
                 found.append(match + carried + tuple(row[name] for name in base_columns))
         if keep_unmatched and not found:

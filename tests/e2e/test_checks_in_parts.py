@@ -154,6 +154,8 @@ def test_steps_do_not_trust_scores_that_no_row_can_beat(tables, result, in_steps
         "--min-score 0.9 --keep-unmatched",
         "--exclude pairs.parquet",
         "--exclude-self",
+        "--where base.kind<query.kind --distinct-on kind",
+        "--where score<0.9 --distinct-on kind --approx --lists 16 --nprobe 1",
         "--query-where kind=1 --base-where id<3",
         "--invalid skip",
         "--vector-type bits --metric hamming --use-dims 45",

@@ -171,6 +171,10 @@ def _choices_of_result(metric: str) -> list[Option]:
     ]
 
 
+def _meets_condition(query: dict[str, Any], row: dict[str, Any], score: float) -> bool:
+    return None not in (query["shop"], row["shop"]) and row["shop"] > query["shop"] - 2 and score != 1
+
+
 def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
     """Those from `index` on belong together, and run in this order on one index."""
     rng = random.Random(seed)
@@ -202,6 +206,8 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
 
     notes: Option = ["--base-columns", "note"], {"base_columns": ["note"]}
     probing: Option = ["--approx", "--nprobe", "3"], {}
+    where: Option = ["--where", "base.shop > query.shop - 2 AND score != 1"], {"where": _meets_condition}
+    distinct: Option = ["--distinct-on", "shop"], {"distinct_on": ["shop"]}
     k = rng.choice([1, 5, 12])
     recipes = [
         join("plain", "base", k),
@@ -211,6 +217,8 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
         join("approx", "base", 5, approx()),
         join("approx-options", "base", 5, approx(), *some(of_rows())),
         join("approx-passes", "noted.parquet", 2, notes, approx()),
+        join("where", "base", k, where, *[distinct][: seed % 2]),
+        join("approx-distinct", "base", 5, probing, (["--lists", "30"], {}), distinct, *[where][seed % 2 :]),
         index("index", 0),
         index("index-refresh", 1),
         join("approx-indexed", "delta", 5, version(1), probing),

@@ -10,11 +10,13 @@ COMPLAINTS_SHOWN = 3
 OPTIONS_COUNTED = (
     "--base-where",
     "--differ-on",
+    "--distinct-on",
     "--exclude",
     "--force-scratch",
     "--index",
     "--match-on",
     "--stripe-by",
+    "--where",
 )
 
 

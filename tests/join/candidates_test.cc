@@ -93,8 +93,8 @@ TEST(Merge, IsTheBestKOfTheUnionWhateverRepeats) {
 }
 
 TEST(Floors, ComeOnlyFromFullLists) {
-  const Floors floors =
-      FloorsOf(ToCandidates({{{1, 5, 0}, {2, -7, 1}}, {{1, 5, 0}}, {{1, 5, 0}, {2, 7, 2}}}), 2, -9);
+  const Floors floors = FloorsOf(ToCandidates({{{1, 5, 0}, {2, -7, 1}}, {{1, 5, 0}}, {{1, 5, 0}, {2, 7, 2}}}),
+                                 2, std::vector(3, -9.0));
   EXPECT_THAT(floors.merits(), ElementsAre(-2, -9, -2));
   EXPECT_LT(floors.id_keys(0), floors.id_keys(2));
   EXPECT_LT(floors.id_keys(2), floors.id_keys(1));

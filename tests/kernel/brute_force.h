@@ -1,7 +1,9 @@
 // Gives the brute force a shard's input and a search.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <set>
 #include <vector>
 
 #include "kernel/shard.h"
@@ -12,6 +14,15 @@ namespace nearjoin::brute_force {
 inline std::vector<double> Row(const Matrix& matrix, size_t row) {
   return matrix.Slice(row, 1).Visit(
       [&](const auto* values) { return std::vector<double>(values, values + matrix.dims); });
+}
+
+inline bool Passes(const ShardInput& input, const PairTest& test, std::span<const RankRange> ranges,
+                   uint32_t row) {
+  const auto passes = [&](const PairTest& part) { return Passes(input, part, ranges, row); };
+  if (test.kind == PairTest::kAll) return std::ranges::all_of(test.parts, passes);
+  if (test.kind == PairTest::kAny) return std::ranges::any_of(test.parts, passes);
+  const auto [first, count] = ranges[test.range];
+  return first <= input.ranks[test.column][row] && input.ranks[test.column][row] < uint64_t{first} + count;
 }
 
 inline Hits Find(const ShardInput& input, const Search& search) {
@@ -34,9 +45,19 @@ inline Hits Find(const ShardInput& input, const Search& search) {
       const double score = Score(input.metric, values, rows[row]);
       if (!search.floors.empty() && MeritOf(input.metric, score) < search.floors[query]) return std::nullopt;
       if (search.excluded && search.excluded(query, row)) return std::nullopt;
+      const auto& [test, ranges, barred] = search.condition;
+      if (test != nullptr && !Passes(input, *test, ranges[query], row)) return std::nullopt;
+      for (const auto [least, most] : barred[query]) {
+        if (least <= MeritOf(input.metric, score) && MeritOf(input.metric, score) <= most)
+          return std::nullopt;
+      }
       return score;
     };
-    for (const auto [score, row] : Best(input.metric, rows.size(), search.k, score_of, input.row_before)) {
+    std::set<uint32_t> groups;
+    for (const auto [score, row] : Best(input.metric, rows.size(), search.distinct ? rows.size() : search.k,
+                                        score_of, input.row_before)) {
+      if (search.distinct && (groups.size() == search.k || !groups.insert(input.group_of_row[row]).second))
+        continue;
       hits.merits.push_back(MeritOf(input.metric, score));
       hits.rows.push_back(row);
     }

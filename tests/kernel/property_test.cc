@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "kernel/brute_force.h"
 #include "kernel/cases.h"
+#include "kernel/random_rules.h"
 
 namespace nearjoin::cases {
 namespace {
@@ -40,7 +41,13 @@ class RandomSearch {
     if (OneIn(3)) AddFloors();
   }
 
-  void Check() const { ExpectBruteForce(input_, search_); }
+  void Check() {
+    ExpectBruteForce(input_, search_);
+    if (OneIn(2)) return;
+    SCOPED_TRACE("with a condition or groups");
+    const RandomRules rules(random_(), base_.matrix().rows, input_, search_);
+    ExpectBruteForce(input_, search_);
+  }
 
  private:
   bool OneIn(uint64_t count) { return random_() % count == 0; }

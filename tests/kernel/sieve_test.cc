@@ -10,6 +10,7 @@
 #include "base/ragged.h"
 #include "brute_force.h"
 #include "cases.h"
+#include "kernel/random_rules.h"
 #include "kernel/target.h"
 #include "kmeans/tree.h"
 
@@ -176,6 +177,35 @@ TEST(Sieve, CopesWithLongVectorsAndExclusions) {
   Search search = listed.SearchFor(20, kMargin);
   search.excluded = [](uint32_t query, uint32_t row) { return Hash(query, row) % 3 == 0; };
   ExpectSameEverywhere(listed, search);
+}
+
+// A merit is barred by its true value, and a group's row is the best by its capped one.
+TEST(Sieve, KeepsToConditionsAndGroups) {
+  constexpr uint32_t kRows = 1500;
+  for (int turn = 0; turn < 3 * static_cast<int>(Shape::kCount); ++turn) {
+    SCOPED_TRACE(turn);
+    Listed listed(static_cast<Shape>(turn / 3), kRows, 128, cases::kMetrics[turn % 3]);
+    HitsByQuery expected = AllPairs(listed, listed.SearchFor(kRows, kMargin));
+    Search search = listed.SearchFor(7, kMargin);
+    const cases::RandomRules rules(turn, kRows, listed.input, search);
+    Search every_row = search;
+    every_row.k = kRows;
+    every_row.distinct = false;
+    const Hits allowed = brute_force::Find(listed.input, every_row);
+    for (size_t query = 0; query < expected.size(); ++query) {
+      const std::set<uint32_t> rows(allowed.rows.begin() + allowed.offsets[query],
+                                    allowed.rows.begin() + allowed.offsets[query + 1]);
+      std::set<uint32_t> groups;
+      std::erase_if(expected[query], [&](const Hit& hit) {
+        return !rows.contains(hit.row) ||
+               (search.distinct && !groups.insert(listed.input.group_of_row[hit.row]).second);
+      });
+    }
+    KeepBest(search.k, listed.input.row_before, expected);
+    HitsByQuery found;
+    Append(Shard(listed.input, listed.pool).Find(search, listed.pool), CountUpTo(kRows), found);
+    EXPECT_TRUE(found == expected);
+  }
 }
 
 TEST(Sieve, CopesWithAListOfManyCells) {

@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from neighbours import BASE, QUERIES, assert_nearest
-from oracle import make_table, read_table
+from oracle import brute_force, make_table, read_table
 
 import nearjoin
 
@@ -37,6 +37,19 @@ def test_differ_on(columns):
     values = BASE_IDS % (3 if columns == "shop" else 4)
     result = nearjoin.join(SHOP_QUERIES, SHOP_BASE, differ_on=columns)
     assert_nearest(result, allowed=QUERY_IDS[:, None] % 3 != values)
+
+
+@pytest.mark.parametrize("padding", [0, 200_000])
+def test_where(padding):
+    where = "base.country" + " " * padding + "> query.shop"
+    result = nearjoin.join(SHOP_QUERIES, SHOP_BASE.to_pandas(), where=where)
+    assert_nearest(result, allowed=QUERY_IDS[:, None] % 3 < BASE_IDS % 4)
+
+
+def test_distinct_on():
+    result = nearjoin.join(QUERIES, SHOP_BASE, distinct_on=["shop", "country"])
+    rows = sorted(tuple(row.values()) for row in pa.table(result).to_pylist())
+    assert rows == brute_force(SHOP_QUERIES, SHOP_BASE, 20, distinct_on=["shop", "country"])
 
 
 @pytest.mark.parametrize("form", ["arrow", "pandas", "path"])

@@ -17,6 +17,8 @@ class Dice {
   explicit Dice(uint64_t seed) : seed_(Hash(seed)) {}
 
   uint64_t Next() { return Hash(++rolls_, seed_); }
+  // Other dice, whose rolls leave these as they are.
+  Dice Aside() const { return Dice(Hash(rolls_, ~seed_)); }
   // Both ends are included.
   int Int(int low, int high) { return low + static_cast<int>(Next() % (high - low + 1)); }
   double Real(double low, double high) { return low + (high - low) * std::ldexp(Next() >> 11, -53); }

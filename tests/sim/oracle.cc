@@ -31,11 +31,18 @@ void AddMatches(const JobSpec& spec, const Row& query, const std::vector<Row>& b
     const double score = brute_force::Score(metric, query.vector, row.vector) + 0.0;
     if (spec.has_min_score() && score < spec.min_score()) return std::nullopt;
     if (spec.has_max_distance() && score > spec.max_distance()) return std::nullopt;
+    if (!spec.where().empty() && !Conditions().at(spec.where())(query, row, score)) return std::nullopt;
     return score;
   };
-  const auto best = brute_force::Best(metric, base.size(), spec.k(), score_of, [&](uint32_t a, uint32_t b) {
+  auto best = brute_force::Best(metric, base.size(), base.size(), score_of, [&](uint32_t a, uint32_t b) {
     return std::tie(base[a].id, a) < std::tie(base[b].id, b);
   });
+  std::set<int64_t> keys;
+  std::erase_if(best, [&](const auto& match) {
+    const auto& [score, position] = match;
+    return !spec.distinct_on().empty() && base[position].key && !keys.insert(*base[position].key).second;
+  });
+  best.resize(std::min<size_t>(best.size(), spec.k()));
 
   const auto query_tag = Carried(spec.queries(), query);
   if (best.empty() && spec.keep_unmatched())
@@ -59,6 +66,23 @@ const std::map<std::string, bool (*)(const Row&)>& Filters() {
       {"tag BETWEEN 5 AND 30", [](const Row& row) { return row.tag >= 5 && row.tag <= 30; }},
       {"tag = 7", [](const Row& row) { return row.tag == 7; }}};
   return kFilters;
+}
+
+const std::map<std::string, bool (*)(const Row&, const Row&, double)>& Conditions() {
+  static const std::map<std::string, bool (*)(const Row&, const Row&, double)> kConditions = {
+      {"base.tag BETWEEN query.tag - 9 AND query.tag * 2",
+       [](const Row& query, const Row& base, double) {
+         return base.tag >= query.tag - 9 && base.tag <= query.tag * 2;
+       }},
+      {"NOT base.key < query.key OR base.key IS NULL",
+       [](const Row& query, const Row& base, double) {
+         return !base.key || (query.key && *base.key >= *query.key);
+       }},
+      {"score != 1 AND base.tag > query.tag",
+       [](const Row& query, const Row& base, double score) { return score != 1 && base.tag > query.tag; }},
+      {"score < query.key * 0.5",
+       [](const Row& query, const Row&, double score) { return query.key && score < *query.key * 0.5; }}};
+  return kConditions;
 }
 
 std::optional<std::vector<Row>> ValidRows(const Table& table, const TableSpec& spec) {

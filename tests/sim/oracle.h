@@ -14,6 +14,9 @@ namespace nearjoin::sim {
 // The conditions that jobs filter by, each with what it means.
 const std::map<std::string, bool (*)(const Row&)>& Filters();
 
+// The same for --where.
+const std::map<std::string, bool (*)(const Row& query, const Row& base, double score)>& Conditions();
+
 // Those that meet the filter, with the ids that the job gives them. Nothing if the job must fail on an
 // invalid one.
 std::optional<std::vector<Row>> ValidRows(const Table& table, const TableSpec& spec);

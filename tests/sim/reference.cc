@@ -56,17 +56,22 @@ Auditor::Answer RunUndisturbed(const Job& wanted) {
 void RequireSoundJoin(const Job& job, const std::vector<Match>& rows) {
   JobSpec unlimited = job.spec;
   unlimited.set_k(job.base.Rows().size() + 1);
+  // A group's row need not be its best.
+  unlimited.clear_distinct_on();
   std::map<Id, std::vector<Match>> truth, found;
   const auto all = Solve(unlimited, job.queries, job.base);
   Require(all.has_value(), "a job on bad input to fail");
   for (const Match& match : *all) truth[match.query_id].push_back(match);
   for (const Match& match : rows) found[match.query_id].push_back(match);
 
-  const bool has_threshold = job.spec.has_min_score() || job.spec.has_max_distance();
+  const bool has_threshold = job.spec.has_min_score() || job.spec.has_max_distance() ||
+                             (job.spec.metric() == JobSpec::L2 && job.spec.where().starts_with("score <"));
+  std::map<Id, size_t> counts;
+  const auto exact = Solve(job.spec, job.queries, job.base);
+  for (const Match& match : *exact) ++counts[match.query_id];
   for (const auto& [query, matches] : truth) {
     const std::vector<Match>& got = found[query];
-    Require(got.size() == std::min<size_t>(job.spec.k(), matches.size()) || has_threshold,
-            "k rows for each query, or all its matches");
+    Require(got.size() == counts[query] || has_threshold, "k rows for each query, or all its matches");
     if (has_threshold && got.size() == 1 && !got.front().rank) continue;
     auto next = matches.begin();
     for (int64_t rank = 0; const Match& match : got) {

@@ -7,6 +7,7 @@
 #include <format>
 #include <numeric>
 
+#include "plan/spec.h"
 #include "sim/oracle.h"
 
 namespace nearjoin::sim {
@@ -57,6 +58,15 @@ int DrawSize(Dice& dice, int most) {
 
 std::string DrawFilter(Dice& dice) {
   return std::next(Filters().begin(), dice.Int(0, static_cast<int>(Filters().size()) - 1))->first;
+}
+
+void DrawConditionAndGroups(Dice dice, JobSpec& spec) {
+  spec.clear_where();
+  spec.clear_distinct_on();
+  if (dice.Chance(0.2))
+    spec.set_where(
+        std::next(Conditions().begin(), dice.Int(0, static_cast<int>(Conditions().size()) - 1))->first);
+  if (dice.Chance(0.15)) spec.add_distinct_on("key");
 }
 
 void DrawOptions(Dice& dice, JobSpec& spec) {
@@ -203,6 +213,7 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out) {
     job.queries.exclusions = DrawExclusions(dice, style, job);
   }
   if (!spec.index().empty() && dice.Chance(0.4)) job.earlier_base = DrawEarlierVersion(dice, job.base);
+  DrawConditionAndGroups(dice.Aside(), spec);
   return job;
 }
 
@@ -220,6 +231,7 @@ Job VariantOf(Dice& dice, const Job& join, const std::string& id, bool keeps_col
     job.spec.clear_exclude();
   }
   if (dice.Chance(0.5)) ChangeOneThing(dice, job.spec, keeps_columns);
+  if (Dice own = dice.Aside(); own.Chance(0.2)) DrawConditionAndGroups(own, job.spec);
   if (!google::protobuf::util::MessageDifferencer::Equals(IndexJobFor(job, id).spec,
                                                           IndexJobFor(join, id).spec))
     job.spec.clear_index();
@@ -231,7 +243,9 @@ Job IndexJobFor(const Job& join, const std::string& id) {
   job.spec.set_kind(JobSpec::INDEX);
   job.spec.set_allow_empty(true);
   *job.spec.mutable_base() = join.spec.base();
-  for (const std::string& column : join.spec.differ_on()) {
+  JobSpec without_match = join.spec;
+  without_match.clear_match_on();
+  for (const std::string& column : BaseKeyColumns(without_match)) {
     if (std::ranges::count(job.spec.base().columns(), column) == 0)
       job.spec.mutable_base()->add_columns(column);
   }

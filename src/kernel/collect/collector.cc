@@ -14,26 +14,34 @@ constexpr size_t kBatchRows = 2048;
 // Stored rows that stay in the second-level cache while many queries are scored against them.
 constexpr size_t kStretchBytes = 384 << 10;
 
+size_t MostCandidates(size_t most_waiting) { return kMostOffered + most_waiting + kWidestVector; }
+
 }  // namespace
 
 Collector::Collector(TopKState& top_k)
     : top_k_(top_k),
       ranker_(top_k),
+      leaders_(top_k, top_k.search().distinct ? MostCandidates(top_k.most_waiting()) + top_k.k() : 0),
       merits_(kBatchRows),
       batch_list_(1, kBatchRows, top_k.capped()),
-      vetted_list_(top_k.search().excluded ? 1 : 0, kMostOffered + top_k.most_waiting() + kWidestVector,
-                   top_k.capped()) {}
+      aside_list_(top_k.search().excluded || top_k.gate().has_condition() || top_k.search().distinct ? 1 : 0,
+                  MostCandidates(top_k.most_waiting()), top_k.capped()) {}
 
 uint64_t Collector::BytesFor(uint32_t dims, uint32_t k) {
-  return Ranker::BytesFor(k) + kBatchRows * sizeof(double) +
-         EstimateLists::BytesFor(
-             1, kBatchRows + kMostOffered + TopKState::MostWaiting(dims, k) + 2 * kWidestVector) +
+  const size_t candidates = MostCandidates(TopKState::MostWaiting(dims, k));
+  return Ranker::BytesFor(k) + GroupLeaders::BytesFor(candidates + k) + kBatchRows * sizeof(double) +
+         EstimateLists::BytesFor(1, kBatchRows + candidates + kWidestVector) +
          8 * kMostSettled * sizeof(Rescoring);
 }
 
 void Collector::Offer(uint32_t query, Estimates& found) {
   QueryState& state = top_k_[query];
   const std::lock_guard lock(state.mutex);
+  if (top_k_.gate().has_condition()) {
+    Estimates doubtful = aside_list_.View(0);
+    top_k_.gate().Sort(query, top_k_.queries().facts[query], found, doubtful);
+    ScoreBestFirst(query, doubtful);
+  }
   if (top_k_.VetsEarly(query)) DropExcluded(query, found);
   Estimates waiting = top_k_.Waiting(query);
   const size_t room = top_k_.most_waiting();
@@ -42,13 +50,23 @@ void Collector::Offer(uint32_t query, Estimates& found) {
   if (waiting.size + found.size > room || (screened && found.size * 32 > waiting.size)) {
     found.Append(waiting);
     waiting.size = 0;
-    Narrow(state, found);
-    // If the bounds are too loose to make room, exact scores must.
-    if (found.size > room - room / 8) ScoreBestFirst(query, found);
+    MakeRoom(query, found, room - room / 8);
   }
   waiting.Append(found);
   state.waiting.store(waiting.size, std::memory_order_relaxed);
   found.size = 0;
+}
+
+// If the bounds are too loose for that, exact scores must do it.
+void Collector::MakeRoom(uint32_t query, Estimates& found, size_t room) {
+  Narrow(query, found);
+  if (found.size > room && top_k_.search().distinct) {
+    Estimates leaders = aside_list_.View(0);
+    leaders_.Take(query, found, leaders);
+    ScoreBestFirst(query, leaders);
+    Narrow(query, found);
+  }
+  if (found.size > room) ScoreBestFirst(query, found);
 }
 
 void Collector::OfferUnfiltered(uint32_t query, std::span<const uint32_t> rows) {
@@ -81,7 +99,7 @@ void Collector::Settle(std::span<const uint32_t> queries) {
     if (i + kAhead < queries.size()) top_k_.Waiting(queries[i + kAhead]).Prefetch();
     QueryState& state = top_k_[queries[i]];
     Estimates waiting = top_k_.Waiting(queries[i]);
-    Narrow(state, waiting);
+    Narrow(queries[i], waiting);
     state.waiting.store(0, std::memory_order_relaxed);
     if (waiting.size > 0)
       settling_.push_back(
@@ -110,10 +128,12 @@ void Collector::Settle(std::span<const uint32_t> queries) {
 
 void Collector::PrefetchForRanking(std::span<const uint32_t> rows) const {
   for (const uint32_t row : rows) __builtin_prefetch(&top_k_.shard().packed.next_copy[row]);
-  if (top_k_.search().prefetch_exclusions) top_k_.search().prefetch_exclusions(rows);
+  top_k_.gate().Prefetch(rows);
 }
 
-void Collector::Narrow(QueryState& state, Estimates& estimates) const {
+void Collector::Narrow(uint32_t query, Estimates& estimates) {
+  if (top_k_.search().distinct) return leaders_.Narrow(query, estimates);
+  QueryState& state = top_k_[query];
   if (estimates.size > top_k_.estimates_for_floor()) {
     state.RaiseFloor(ReachedByBest(estimates, top_k_.estimates_for_floor()));
   }
@@ -142,27 +162,21 @@ void Collector::TakeBestFirst(uint32_t query, Estimates& estimates, const Take& 
 
 // Leaves in `found` only rows that are not excluded, while asking about as few as it can.
 void Collector::DropExcluded(uint32_t query, Estimates& found) {
-  QueryState& state = top_k_[query];
-  Estimates vetted = vetted_list_.View(0);
+  Estimates vetted = aside_list_.View(0);
   size_t excluded = 0;
   TakeBestFirst(query, found, [&](const Estimates& batch) {
     PrefetchForRanking({batch.rows, batch.size});
     for (size_t i = 0; i < batch.size; ++i) {
-      if (IsExcludedWithCopies(query, batch.rows[i])) {
+      if (!top_k_.gate().AllowsAnyCopy(query, batch.rows[i])) {
         ++excluded;
       } else {
         vetted.PushBack(batch, i);
       }
     }
-    Narrow(state, vetted);
+    Narrow(query, vetted);
   });
   found.Append(vetted);
   top_k_.CountExclusions(query, excluded);
-}
-
-bool Collector::IsExcludedWithCopies(uint32_t query, uint32_t row) const {
-  while (row != kNoCopy && top_k_.search().excluded(query, row)) row = top_k_.shard().packed.next_copy[row];
-  return row == kNoCopy;
 }
 
 void Collector::ScoreBestFirst(uint32_t query, Estimates& estimates) {

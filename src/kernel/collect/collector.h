@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "kernel/collect/estimates.h"
+#include "kernel/collect/group_leaders.h"
 #include "kernel/collect/ranker.h"
 #include "kernel/collect/rescoring.h"
 #include "kernel/collect/top_k_state.h"
@@ -30,7 +31,8 @@ class Collector {
 
   static uint64_t BytesFor(uint32_t dims, uint32_t k);
 
-  // Empties `found`, which needs room for TopKState::most_waiting() more. Rows stand for their copies too.
+  // Empties `found`, which needs room for TopKState::most_waiting() more. Rows stand for their copies too,
+  // and their slots are open (see Gate).
   void Offer(uint32_t query, Estimates& found);
   // The same for rows without estimates.
   void OfferUnfiltered(uint32_t query, std::span<const uint32_t> rows);
@@ -47,9 +49,9 @@ class Collector {
   template <typename Take>
   void TakeBestFirst(uint32_t query, Estimates& estimates, const Take& take);
   void DropExcluded(uint32_t query, Estimates& found);
-  bool IsExcludedWithCopies(uint32_t query, uint32_t row) const;
+  void MakeRoom(uint32_t query, Estimates& found, size_t room);
   void PrefetchForRanking(std::span<const uint32_t> rows) const;
-  void Narrow(QueryState& state, Estimates& estimates) const;
+  void Narrow(uint32_t query, Estimates& estimates);
   void ScoreBestFirst(uint32_t query, Estimates& estimates);
   void ScoreAndRank(uint32_t query, std::span<const uint32_t> rows, const float* caps = nullptr);
   void Score(std::span<const Rescoring> list);
@@ -57,10 +59,11 @@ class Collector {
 
   TopKState& top_k_;
   Ranker ranker_;
+  GroupLeaders leaders_;
   uint64_t rescored_ = 0;
   Array<double> merits_;
   EstimateLists batch_list_;
-  EstimateLists vetted_list_;
+  EstimateLists aside_list_;
   std::vector<Rescoring> settling_;
   std::vector<Rescoring> unscored_;
   std::vector<Rescoring> stretch_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 
 #include "kernel/array.h"
 
@@ -23,6 +24,12 @@ struct Estimates {
     kernel::Prefetch(uppers, size * sizeof(float));
     kernel::Prefetch(rows, size * sizeof(uint32_t));
     if (caps != nullptr) kernel::Prefetch(caps, size * sizeof(float));
+  }
+
+  // Of the true value. A low estimate lies at least half as far below the upper bound, unless a cap set that.
+  float LowerBound(size_t index) const {
+    if (caps != nullptr && uppers[index] >= caps[index]) return -std::numeric_limits<float>::infinity();
+    return lows[index] - (uppers[index] - lows[index]);
   }
 
   void PushBack(const Estimates& from, size_t index) {

@@ -25,10 +25,11 @@ Ranker::Ranker(TopKState& top_k)
       k_(top_k.k()),
       admitted_(MostAdmitted(k_)),
       keys_(admitted_.size()),
-      sorted_(admitted_.size()) {}
+      sorted_(admitted_.size()),
+      places_(top_k.search().distinct ? k_ : 0) {}
 
 uint64_t Ranker::BytesFor(uint32_t k) {
-  return MostAdmitted(k) * (2 * sizeof(Scored) + sizeof(uint64_t)) + 512;
+  return MostAdmitted(k) * (2 * sizeof(Scored) + sizeof(uint64_t)) + GroupPlaces::BytesFor(k) + 512;
 }
 
 void Ranker::Add(const Rescoring& scored) {
@@ -38,7 +39,13 @@ void Ranker::Add(const Rescoring& scored) {
     const double uncapped = scored.merits[i];
     const double merit =
         scored.caps != nullptr ? std::min(uncapped, top_k_.MeritAt(scored.query, scored.caps[i])) : uncapped;
-    while (row != kNoCopy && Admit(scored.query, {merit, row, uncapped})) row = next_copy[row];
+    // Until one is ruled out, only the first copy of each group matters.
+    for (bool by_group = top_k_.search().distinct; row != kNoCopy;) {
+      const Verdict verdict = Admit(scored.query, {merit, row, uncapped});
+      if (verdict == kTooPoor) break;
+      by_group &= verdict == kAdmitted;
+      row = by_group ? shard_.groups[row].next_of_other : next_copy[row];
+    }
   }
   MergeAdmitted(scored.query);
 }
@@ -52,26 +59,25 @@ void Ranker::AddZeros(uint32_t query, Support support, std::span<const uint32_t>
   size_t admitted = 0;
   for (const uint32_t row : rows) {
     if (support != 0 && (shard_.supports.OfRow(row) & support) != 0) continue;
-    if (!Admit(query, {0.0, row})) break;
+    if (Admit(query, {0.0, row}) == kTooPoor) break;
     // Only merged rows can refuse the next.
     if (++admitted % k_ == 0) MergeAdmitted(query);
   }
   MergeAdmitted(query);
 }
 
-// Returns false if the row is too poor, and so is any row after it.
-inline bool Ranker::Admit(uint32_t query, Scored scored) {
+inline Ranker::Verdict Ranker::Admit(uint32_t query, Scored scored) {
   const QueryState& state = top_k_[query];
-  if (scored.merit < state.least_merit) return false;
+  if (scored.merit < state.least_merit) return kTooPoor;
   if (state.kept == k_ && scored.merit == state.least_merit &&
       !shard_.row_before(scored.row, top_k_.BestRows(query)[k_ - 1])) {
-    return false;
+    return kTooPoor;
   }
-  if (top_k_.PrefersTwin(query, scored.row)) return true;
-  if (top_k_.search().excluded && top_k_.search().excluded(query, scored.row)) return true;
+  if (top_k_.PrefersTwin(query, scored.row) || !top_k_.gate().Admits(query, scored.row, scored.uncapped))
+    return kRuledOut;
   admitted_[admitted_count_++] = scored;
   if (admitted_count_ == admitted_.size()) MergeAdmitted(query);
-  return true;
+  return kAdmitted;
 }
 
 // Sorts by the merits' leading bits without branches, and then mends the few runs that those leave tied.
@@ -91,13 +97,21 @@ void Ranker::SortAdmitted() {
 void Ranker::MergeAdmitted(uint32_t query) {
   if (admitted_count_ == 0) return;
   SortAdmitted();
+  const size_t fresh = std::exchange(admitted_count_, 0);
+  top_k_.search().distinct ? MergeGroups(query, fresh) : MergeRows(query, std::min<size_t>(fresh, k_));
+  QueryState& state = top_k_[query];
+  if (state.kept < k_) return;
+  state.least_merit = top_k_.BestMerits(query)[k_ - 1];
+  state.RaiseFloor(top_k_.SureFloor(query));
+}
+
+inline void Ranker::MergeRows(uint32_t query, size_t fresh) {
   QueryState& state = top_k_[query];
   double* merits = top_k_.BestMerits(query);
   uint32_t* rows = top_k_.BestRows(query);
   double* uncapped = top_k_.BestUncapped(query);
   // From the back, in place. What would land beyond the k-th place is dropped.
   size_t old = state.kept;
-  size_t fresh = std::min<size_t>(std::exchange(admitted_count_, 0), k_);
   state.kept = std::min<size_t>(old + fresh, k_);
   while (fresh > 0) {
     const bool old_is_last = old > 0 && Before(sorted_[fresh - 1], {merits[old - 1], rows[old - 1]});
@@ -108,9 +122,29 @@ void Ranker::MergeAdmitted(uint32_t query) {
     rows[old + fresh] = last.row;
     if (uncapped != nullptr) uncapped[old + fresh] = old_is_last ? uncapped[old] : last.uncapped;
   }
-  if (state.kept < k_) return;
-  state.least_merit = merits[k_ - 1];
-  state.RaiseFloor(top_k_.SureFloor(query));
+}
+
+void Ranker::MergeGroups(uint32_t query, size_t fresh) {
+  QueryState& state = top_k_[query];
+  double* merits = top_k_.BestMerits(query);
+  uint32_t* rows = top_k_.BestRows(query);
+  double* uncapped = top_k_.BestUncapped(query);
+  const auto old_at = [&](size_t i) {
+    return Scored{merits[i], rows[i], (uncapped != nullptr ? uncapped : merits)[i]};
+  };
+  places_.Reset(std::min<size_t>(state.kept + fresh, k_));
+  for (size_t old = 0, next = 0; places_.size() < k_ && (old < state.kept || next < fresh);) {
+    const bool takes_old = next == fresh || (old < state.kept && Before(old_at(old), sorted_[next]));
+    // If its group has a place already, the next row overwrites it.
+    const Scored& best = admitted_[places_.size()] = takes_old ? old_at(old++) : sorted_[next++];
+    places_.PlaceOf(shard_.groups[best.row].group);
+  }
+  state.kept = places_.size();
+  for (size_t i = 0; i < state.kept; ++i) {
+    merits[i] = admitted_[i].merit;
+    rows[i] = admitted_[i].row;
+    if (uncapped != nullptr) uncapped[i] = admitted_[i].uncapped;
+  }
 }
 
 inline bool Ranker::Before(const Scored& a, const Scored& b) const {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "kernel/array.h"
+#include "kernel/collect/group_places.h"
 #include "kernel/collect/rescoring.h"
 #include "kernel/collect/top_k_state.h"
 
@@ -32,9 +33,14 @@ class Ranker {
     double uncapped = merit;
   };
 
-  bool Admit(uint32_t query, Scored scored);
+  // If a row is too poor, so is any later one with its merit.
+  enum Verdict { kAdmitted, kRuledOut, kTooPoor };
+
+  Verdict Admit(uint32_t query, Scored scored);
   void SortAdmitted();
   void MergeAdmitted(uint32_t query);
+  void MergeRows(uint32_t query, size_t fresh);
+  void MergeGroups(uint32_t query, size_t fresh);
   bool Before(const Scored& a, const Scored& b) const;
 
   TopKState& top_k_;
@@ -44,6 +50,7 @@ class Ranker {
   size_t admitted_count_ = 0;
   Array<uint64_t> keys_;
   Array<Scored> sorted_;
+  GroupPlaces places_;
 };
 
 }  // namespace nearjoin::kernel

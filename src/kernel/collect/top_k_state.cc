@@ -14,6 +14,7 @@ TopKState::TopKState(const PreparedShard& shard, const Search& search, const Que
                      HitRoom room, Pool& pool)
     : shard_(shard),
       search_(search),
+      gate_(shard, search),
       queries_(queries),
       room_(room),
       most_waiting_(MostWaiting(shard.space.wide() ? 0 : shard.base.dims(), k())),
@@ -28,6 +29,7 @@ TopKState::TopKState(const PreparedShard& shard, const Search& search, const Que
       std::construct_at(&states_[query])->least_merit =
           search.floors.empty() ? kLowest : search.floors[query];
       states_[query].RaiseFloor(SureFloor(query));
+      states_[query].has_few_rows = !IsSieved(query) && gate_.LeavesFew(query);
       if (supports_.size() > 0) supports_[query] = shard.supports.OfQuery(search.queries.Slice(query, 1));
     }
   });
@@ -59,7 +61,7 @@ void TopKState::SetGuessing(bool guessing) {
 bool TopKState::VetsEarly(size_t query) const {
   if (!search_.excluded) return false;
   const uint64_t watched = shard_.watched_queries.load(std::memory_order_relaxed);
-  return !guessing_ || query % kWatchedShare == 0 || watched < 16 ||
+  return !guessing_ || search_.distinct || query % kWatchedShare == 0 || watched < 16 ||
          50 * shard_.much_excluding_queries.load(std::memory_order_relaxed) > watched;
 }
 
@@ -83,6 +85,13 @@ float TopKState::ValueOf(size_t query, double merit) const {
   return shard_.space.ValueOf(merit, std::sqrt(facts.squares), facts.lift);
 }
 
+void TopKState::ForgetRows(size_t query) const {
+  QueryState& state = states_[query];
+  state.waiting = 0;
+  state.kept = 0;
+  state.crowded_at_one = false;
+}
+
 std::vector<uint32_t> TopKState::RestartMisled() {
   SetGuessing(false);
   std::vector<uint32_t> misled;
@@ -90,8 +99,7 @@ std::vector<uint32_t> TopKState::RestartMisled() {
     QueryState& state = states_[query];
     if (!state.misled) continue;
     state.floor = SureFloor(query);
-    state.kept = 0;
-    state.crowded_at_one = false;
+    ForgetRows(query);
     misled.push_back(query);
   }
   if (misled.size() > 8 + queries_.size() / 8) shard_.guesses_hold = false;

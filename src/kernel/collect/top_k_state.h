@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "kernel/collect/estimates.h"
+#include "kernel/collect/gate.h"
 #include "kernel/collect/hit_table.h"
 #include "kernel/prepare/prepared_shard.h"
 #include "kernel/prepare/query_points.h"
@@ -28,7 +29,8 @@ struct alignas(64) QueryState {
   uint8_t verdicts = 0;  // 1 once any exclusion was looked for, and one more for each of the first two found.
   // Under cosine: it has k rows at 1, and many more came close. Anyone may read it.
   std::atomic<bool> crowded_at_one = false;
-  double least_merit = 0;  // The caller's floor, or the k-th best merit. It is never a guess.
+  bool has_few_rows = false;  // As Gate::LeavesFew. It never changes.
+  double least_merit = 0;     // The caller's floor, or the k-th best merit. It is never a guess.
 };
 
 // The int8 product is usually far closer to the truth than its bound. So a search first guesses floors from
@@ -45,6 +47,7 @@ class TopKState {
 
   const PreparedShard& shard() const { return shard_; }
   const Search& search() const { return search_; }
+  const Gate& gate() const { return gate_; }
   const QueryPoints& queries() const { return queries_; }
   uint32_t k() const { return room_.k; }
   bool capped() const { return search_.margin.has_value(); }
@@ -110,6 +113,8 @@ class TopKState {
   // The floor that the query's least merit proves.
   float SureFloor(size_t query) const { return ValueOf(query, states_[query].least_merit); }
 
+  // Lets the query meet its rows again. It keeps its floor.
+  void ForgetRows(size_t query) const;
   // Stops guessing. Returns the settled queries whose guess was too high, with their rows forgotten.
   std::vector<uint32_t> RestartMisled();
 
@@ -124,6 +129,7 @@ class TopKState {
 
   const PreparedShard& shard_;
   const Search& search_;
+  const Gate gate_;
   const QueryPoints& queries_;
   HitRoom room_;
   size_t most_waiting_;

@@ -9,6 +9,8 @@
 
 #include "kernel/prepare/cell_map.h"
 #include "kernel/prepare/packing.h"
+#include "kernel/prepare/ranks.h"
+#include "kernel/prepare/row_groups.h"
 #include "kernel/prepare/space.h"
 #include "kernel/prepare/supports.h"
 #include "kernel/search.h"
@@ -34,6 +36,8 @@ class PreparedShard {
   CellMap cell_map;
   PackedBase packed;
   Supports supports;
+  Ranks ranks;
+  RowGroups groups;
   // Cleared once guessed floors have misled many queries; see TopKState.
   mutable std::atomic<bool> guesses_hold = true;
   // Of the queries whose exclusions were counted, how many had several; see TopKState.

@@ -21,7 +21,6 @@
 namespace nearjoin::kernel {
 namespace {
 
-constexpr uint32_t kNoHome = UINT32_MAX;
 constexpr size_t kTasksPerThread = 16;
 constexpr size_t kFewestTaskQueries = 24;
 constexpr size_t kLongPoint = 192;  // From here on, fetching a point is most of what a visit costs.
@@ -34,14 +33,15 @@ constexpr size_t kMostGroupedSliceQueries = 4096;
 constexpr std::array<size_t, 5> kTierRanks{0, 1, 4, 16, SIZE_MAX};
 
 Search SliceOf(const Search& search, size_t first, size_t count) {
-  Search slice{search.queries.Slice(first, count), search.k};
+  Search slice = search;
+  slice.queries = search.queries.Slice(first, count);
   if (!search.floors.empty()) slice.floors = search.floors.subspan(first, count);
   if (search.excluded) {
     slice.excluded = [&search, first](uint32_t query, uint32_t row) {
       return search.excluded(first + query, row);
     };
   }
-  slice.prefetch_exclusions = search.prefetch_exclusions;
+  slice.condition = search.condition.From(first);
   return slice;
 }
 
@@ -100,7 +100,7 @@ class Finder {
     for (const uint32_t query : queries) {
       const QueryFacts& facts = queries_.facts[query];
       const bool plain = facts.kind == QueryFacts::Kind::kFiltered && facts.lift == 0 &&
-                         top_k_.SupportOfQuery(query) == kFullSupport;
+                         top_k_.SupportOfQuery(query) == kFullSupport && !top_k_[query].has_few_rows;
       (plain ? members : others).push_back(query);
     }
     if (!members.empty()) {
@@ -136,14 +136,16 @@ class Finder {
     return {std::ranges::find_if(lists, [](uint32_t list) { return list < Probes::kMet; }), lists.end()};
   }
 
-  // Then they come from a threshold, which may be far below the k-th best.
-  bool AreFloorsEqual() const {
-    return search_.floors.size() > 1 && std::ranges::min(search_.floors) == std::ranges::max(search_.floors);
+  // Those may be far below the k-th best. Floors that are all equal are taken for one.
+  bool AreFloorsThresholds() const {
+    return search_.floors_are_thresholds ||
+           (search_.floors.size() > 1 &&
+            std::ranges::min(search_.floors) == std::ranges::max(search_.floors));
   }
 
   // A query with no floor of its own first meets its most promising cell alone, its home, to get one.
   void ChooseHomes() {
-    const bool threshold = !probed_ && AreFloorsEqual();
+    const bool threshold = !probed_ && AreFloorsThresholds();
     const auto has_floor = [&](size_t query) { return !threshold && top_k_[query].Floor() > kNoFloor; };
     for (size_t query = 0; grouped_ && query < homes_.size(); ++query) {
       if (has_floor(query)) homes_[query] = kNoHome;
@@ -200,7 +202,7 @@ class Finder {
   // A sieve gains so much from higher floors that the nearer lists go first, in a few tiers. But each tier
   // reads the lists from memory, so a query that brings a floor waits for the last.
   void SieveProbedLists(std::span<const uint32_t> queries) {
-    const bool has_floors = !search_.floors.empty() && !AreFloorsEqual();
+    const bool has_floors = !search_.floors.empty() && !AreFloorsThresholds();
     for (size_t tier = 0; tier + 1 < kTierRanks.size(); ++tier) {
       VisitByList(queries, /*sieve=*/true, [&](uint32_t query, const auto& take) {
         const std::span<const uint32_t> lists = ProbesOf(query);

@@ -47,7 +47,9 @@ class PanelScanner {
         collector_(collector),
         found_lists_(kTileQueries, FoundCapacity(top_k.most_waiting()), top_k.capped()),
         suspects_(prefixes_.empty() ? 0 : kMostRunPanels * kSuspectStride),
-        transposed_(shard.space.sieves() ? RunPanels(queries.stride) * kPanelRows * queries.stride : 0) {}
+        transposed_(shard.space.sieves() ? RunPanels(queries.stride) * kPanelRows * queries.stride : 0) {
+    for (auto& open : open_) std::ranges::fill(open, UINT64_MAX);
+  }
 
   // Must precede the run's visits. The codes of a shard that sieves are put in panels here.
   void Enter(const PanelRun& run) {
@@ -196,6 +198,8 @@ class PanelScanner {
       if (q < count) {
         if (run.panels > 1) top_k_.PrefetchForOffer(tile_visits_[q]->query);
         SetFullThresholds(run, *tile_visits_[q], thresholds_[q]);
+        if (top_k_.gate().closes_slots())
+          top_k_.gate().MarkOpen(tile_visits_[q]->query, *run.cell, run.first, {open_[q], run.panels});
       } else {
         std::fill_n(thresholds_[q], run.panels, INT32_MAX);
       }
@@ -229,15 +233,16 @@ class PanelScanner {
 #pragma unroll
     for (size_t q = 0; q < kQueries; ++q) {
       if (HWY_LIKELY(!tile.AnyAbove(q, thresholds_[q][panel]))) continue;
-      Bound(*run.cell, run.first + panel, slot, width - slot, tile.sums[q], *tile_visits_[q], found_[q]);
+      const uint64_t open = (open_[q][panel] & UINT64_MAX >> (kPanelRows - width)) >> slot;
+      Bound(*run.cell, run.first + panel, slot, open, tile.sums[q], *tile_visits_[q], found_[q]);
       any = true;
     }
     return any;
   }
 
-  // Bounds each row's value, now with its own bias, and appends those that may reach the floor.
+  // Bounds each open slot's value, now with its own bias, and appends those that may reach the floor.
   template <size_t kVectors>
-  HWY_INLINE void Bound(const PackedCell& cell, size_t panel, size_t slot, size_t count,
+  HWY_INLINE void Bound(const PackedCell& cell, size_t panel, size_t slot, uint64_t open,
                         const IntVector (&sums)[kVectors], const Visit& visit, Estimates& found) const {
     const Floats d;
     const hn::RebindToUnsigned<Floats> du;
@@ -257,8 +262,9 @@ class PanelScanner {
     for (size_t v = 0; v < kVectors; ++v) {
       const auto bias = hn::Add(hn::LoadU(d, biases + v * kLanes), shift);
       const auto uppers = hn::MulAdd(hn::ConvertTo(d, hn::Sub(sums[v], offset)), unit, bias);
-      const auto present = hn::Lt(hn::Iota(Ints(), v * kLanes), hn::Set(Ints(), count));
-      const auto keep = hn::MaskedGe(hn::RebindMask(d, present), uppers, floor);
+      const uint64_t bits = open >> v * kLanes;
+      const auto keep =
+          hn::MaskedGe(hn::LoadMaskBits(d, reinterpret_cast<const uint8_t*>(&bits)), uppers, floor);
       const auto kept_uppers = hn::Compress(uppers, keep);
       hn::StoreU(kept_uppers, d, list.uppers + list.size);
       hn::StoreU(hn::Sub(kept_uppers, gap), d, list.lows + list.size);
@@ -289,6 +295,7 @@ class PanelScanner {
 
   // By query of the current tile.
   HWY_ALIGN int32_t thresholds_[kTileQueries][kMostRunPanels];
+  uint64_t open_[kTileQueries][kMostRunPanels];
   const Visit* tile_visits_[kTileQueries];
   Estimates found_[kTileQueries];
   EstimateLists found_lists_;

@@ -34,7 +34,7 @@ std::vector<std::pair<uint64_t, uint32_t>> SortByHash(const Search& search, size
 std::optional<Repeats> Repeats::Of(const Search& search) {
   constexpr size_t kSampleQueries = 128;
   constexpr size_t kFewestRepeats = 3;
-  if (search.excluded || !search.probes.offsets.empty()) return std::nullopt;
+  if (search.excluded || !search.condition.empty() || !search.probes.offsets.empty()) return std::nullopt;
   const auto hashes = SortByHash(search, std::min(kSampleQueries, search.queries.rows));
   size_t repeats = 0;
   for (size_t i = 1; i < hashes.size(); ++i) repeats += hashes[i].first == hashes[i - 1].first;
@@ -73,9 +73,10 @@ uint64_t Repeats::BytesFor(uint64_t queries, uint32_t dims) { return queries * (
 
 Search Repeats::Distinct() const {
   const Matrix& queries = whole_.queries;
-  return {{values_.data(), values_.size() / queries.row_bytes(), queries.dims, queries.is_double},
-          whole_.k,
-          floors_};
+  Search search = whole_;
+  search.queries = {values_.data(), values_.size() / queries.row_bytes(), queries.dims, queries.is_double};
+  search.floors = floors_;
+  return search;
 }
 
 Hits Repeats::Expand(const Hits& distinct) const {

@@ -12,7 +12,7 @@ namespace nearjoin::kernel {
 
 class Repeats {
  public:
-  // Empty unless a sample shows repeats, and the search has neither probes nor exclusions.
+  // Empty unless a sample shows repeats, and the search has no probes and rules no pair out.
   static std::optional<Repeats> Of(const Search& search);
 
   static uint64_t BytesFor(uint64_t queries, uint32_t dims);

@@ -1,6 +1,7 @@
 #include "kernel/scan/scanner.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/error.h"
@@ -106,6 +107,7 @@ class CellScanner final : public Scanner {
                    centre_term != nullptr ? *centre_term : CentreTerm(shard_.space, query, point, centre));
     const float needed = top_k_[index].Floor() - approach.centre_value - approach.slacks[kOrigin];
     if (shard_.prune && IsOutOfReach(query, cell, needed)) return;
+    if (HWY_UNLIKELY(top_k_[index].has_few_rows) && MeetOpenSlots(index, cell)) return;
 
     Visit& visit = visits_[visit_count_];
     visit = {&query.code,
@@ -122,6 +124,24 @@ class CellScanner final : public Scanner {
                                   needed - cell.usual_bias);
     }
     ++visit_count_;
+  }
+
+  // Scores the rows that the query may have, unless a scan would be quicker.
+  HWY_NOINLINE bool MeetOpenSlots(uint32_t query, const PackedCell& cell) {
+    uint64_t open[kMostRunPanels];
+    const size_t count = top_k_.gate().MarkOpen(query, cell, 0, {open, cell.panels()});
+    if (count == 0) return true;
+    if (count * kPairsPerRescoring > cell.slots || !shard_.base.is_in_memory()) return false;
+    uint32_t rows[kMostCellRows / kPairsPerRescoring];
+    uint32_t* next = rows;
+    for (size_t panel = 0; panel < cell.panels(); ++panel) {
+      for (uint64_t bits = open[panel]; bits != 0; bits &= bits - 1) {
+        *next = shard_.packed.row_of_slot[cell.first_slot + panel * kPanelRows + std::countr_zero(bits)];
+        next += top_k_.gate().AllowsAnyCopy(query, *next);
+      }
+    }
+    collector_.OfferUnfiltered(query, {rows, next});
+    return true;
   }
 
   void AnchorAtCentre(const float* point, const float* centre, Visit& visit) {

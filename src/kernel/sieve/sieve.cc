@@ -200,7 +200,16 @@ class Sieve final : public Scanner {
       hn::Store(rows, d, passing.words + word);
       busy_words += hn::CountTrue(d, hn::Ne(rows, hn::Zero(d)));
     }
+    if (top_k_.gate().closes_slots() && busy_words > 0) KeepOpen(visit.query, passing);
     return busy_words + 1 >= words_;
+  }
+
+  HWY_NOINLINE void KeepOpen(uint32_t query, Plane& rows) const {
+    PanelsOfBits open = {};
+    top_k_.gate().MarkOpen(query, *cell_, first_ / kPanelRows,
+                           {open.data(), words_ * kWordRows / kPanelRows});
+    const auto plane = std::bit_cast<Plane>(open);
+    for (size_t word = 0; word < kBlockWords; ++word) rows.words[word] &= plane.words[word];
   }
 
   // Where many rows pass, the floor that the likeliest give rules out most of the others.

@@ -19,7 +19,10 @@ struct Band {
   Band() = default;
   // The band that starts at a panel of a cell.
   Band(const PreparedShard& shard, uint32_t number, uint32_t first_panel)
-      : cell_number(number), cell(&shard.packed.cells[number]), end_panel(first_panel) {
+      : cell_number(number),
+        cell(&shard.packed.cells[number]),
+        first_slot(first_panel * kPanelRows),
+        end_panel(first_panel) {
     const PackedBase& packed = shard.packed;
     scale = packed.scales[cell->first_panel + first_panel];
     for (; end_panel < cell->panels() && packed.scales[cell->first_panel + end_panel] == scale; ++end_panel) {
@@ -35,6 +38,7 @@ struct Band {
 
   uint32_t cell_number = 0;
   const PackedCell* cell = nullptr;
+  uint32_t first_slot = 0;  // Within the cell.
   uint32_t end_panel = 0;
   const float* centre = nullptr;
   uint32_t size = 0;

@@ -69,11 +69,17 @@ Ragged<uint32_t> CutIntoBatches(const QueryGroups& groups, std::vector<uint32_t>
 }
 
 template <typename Form>
-std::vector<uint32_t> ScanAs(const Staircase& staircase, std::span<const uint32_t> homes) {
+std::vector<uint32_t> ScanAs(const Staircase& staircase, std::span<uint32_t> homes) {
   constexpr size_t kTasksPerThread = 16;
   const QueryGroups& groups = staircase.groups;
   const auto make = [&] { return std::make_unique<GroupScanner<Form>>(staircase, homes); };
   std::vector<GroupCost> costs(groups.groups.size());
+  // If few rows count, a home gives no floor to judge by.
+  const Search& search = staircase.top_k.search();
+  const bool meets_near_first = search.distinct || !search.condition.empty();
+  if (meets_near_first)
+    ShareOut(costs.size(), staircase.pool, make,
+             [&](const auto& scanner, size_t group) { scanner->MeetNear(group); });
   ShareOut(costs.size(), staircase.pool, make,
            [&](const auto& scanner, size_t group) { costs[group] = scanner->Estimate(group); });
   const std::vector<bool> pays = Choose(staircase.top_k.shard(), costs);
@@ -84,9 +90,16 @@ std::vector<uint32_t> ScanAs(const Staircase& staircase, std::span<const uint32_
     if (pays[group]) chosen.push_back(group);
     if (!pays[group]) declined.insert(declined.end(), members.begin(), members.end());
   }
+  if (meets_near_first) {
+    for (const uint32_t query : declined) {
+      staircase.top_k.ForgetRows(query);
+      homes[query] = kNoHome;
+    }
+  }
   if (chosen.empty()) return declined;
-  ShareOut(chosen.size(), staircase.pool, make,
-           [&](const auto& scanner, size_t i) { scanner->MeetNear(chosen[i]); });
+  if (!meets_near_first)
+    ShareOut(chosen.size(), staircase.pool, make,
+             [&](const auto& scanner, size_t i) { scanner->MeetNear(chosen[i]); });
 
   // Tasks on the same cells are adjacent, so that threads share them in the cache.
   const Ragged<uint32_t> batches = CutIntoBatches(groups, std::move(chosen));
@@ -103,7 +116,7 @@ std::vector<uint32_t> ScanAs(const Staircase& staircase, std::span<const uint32_
   return declined;
 }
 
-std::vector<uint32_t> ScanGroups(const Staircase& staircase, std::span<const uint32_t> homes) {
+std::vector<uint32_t> ScanGroups(const Staircase& staircase, std::span<uint32_t> homes) {
   return WithForm<false>(staircase.top_k.shard().space.vnni(),
                          [&]<typename Form>(Form) { return ScanAs<Form>(staircase, homes); });
 }
@@ -154,7 +167,7 @@ void Staircase::SuggestHomes(std::span<uint32_t> home_of_query) const {
   }
 }
 
-std::vector<uint32_t> Staircase::Scan(std::span<const uint32_t> home_of_query) {
+std::vector<uint32_t> Staircase::Scan(std::span<uint32_t> home_of_query) {
   return HWY_DYNAMIC_DISPATCH(ScanGroups)(*this, home_of_query);
 }
 

@@ -13,6 +13,8 @@
 
 namespace nearjoin::kernel {
 
+inline constexpr uint32_t kNoHome = UINT32_MAX;
+
 class Staircase {
  public:
   // Groups the `members`, which are all of kind kFiltered and have no lift. The shard has cells.
@@ -25,7 +27,8 @@ class Staircase {
 
   // Offers the members the rows that may reach their floors, from every cell but their homes. It leaves out
   // the groups for which a sample of cells shows that a Scanner would be quicker, and returns their members.
-  std::vector<uint32_t> Scan(std::span<const uint32_t> home_of_query);
+  // Those may have lost their homes and rows, to start again from their floors.
+  std::vector<uint32_t> Scan(std::span<uint32_t> home_of_query);
 
   // A group's nearest cells, nearest first.
   std::span<uint32_t> NearCells(size_t group) const {

@@ -46,7 +46,10 @@ class Suspects {
   // Empties the list. `floors` are by slot of the group, and are raised.
   HWY_NOINLINE void Decide(const QueryGroup& group, float* floors) {
     ListPairs();
-    const size_t passed = MultiplyCodes(group, floors);
+    size_t passed = MultiplyCodes(group, floors);
+    const uint32_t* queries = &groups_.query_of_slot[group.first_slot];
+    if (top_k_.gate().closes_slots())
+      passed = top_k_.gate().KeepOpen(queries, *band_.cell, band_.first_slot, {pairs_, passed});
     end = waiting;
     count = 0;
     if (passed == 0) return;
@@ -58,7 +61,6 @@ class Suspects {
       run_ends_[runs] = i + 1;
       runs += (pairs_[i] ^ pairs_[i + 1]) > kSlotMask;
     }
-    const uint32_t* queries = &groups_.query_of_slot[group.first_slot];
     constexpr size_t kAhead = 3;
     for (size_t run = 0; run < runs + kAhead; ++run) {
       if (run < runs) PrefetchQuery(queries[pairs_[run_ends_[run] - 1] >> kSlotBits]);
@@ -72,7 +74,7 @@ class Suspects {
 
   static constexpr size_t kCapacity = kMostSuspects + kTileQueries * kPanelRows + kLanes;
 
-  static_assert(kCapacity <= kMostOffered);
+  static_assert(kCapacity <= kMostOffered && kSlotBits == 16);
 
   SuspectRows waiting[kCapacity];
   SuspectRows* end = waiting;

@@ -68,10 +68,6 @@ TypePtr OwnType(const TypedOperand& side) {
   }
 }
 
-compute::Expression Cast(const compute::Expression& value, const TypePtr& type) {
-  return compute::call("cast", {value}, compute::CastOptions::Unsafe(type));
-}
-
 std::optional<compute::Expression> As(const TypedOperand& side, const TypePtr& type) {
   if (side.operand.kind != Operand::kColumn) {
     const ScalarPtr value = LiteralAs(side.operand, type);
@@ -169,6 +165,10 @@ const char* HintFor(const TypePtr& column) {
 
 }  // namespace
 
+compute::Expression Cast(const compute::Expression& value, const TypePtr& type) {
+  return compute::call("cast", {value}, compute::CastOptions::Unsafe(type));
+}
+
 bool IsNumber(const TypePtr& type) { return arrow::is_numeric(type->id()) || arrow::is_decimal(type->id()); }
 
 TypePtr WideDecimal() { return arrow::decimal256(76, 38); }
@@ -203,7 +203,10 @@ compute::Expression Compare(const TypedOperand& left, const std::string& compari
               std::format("the filter compares {} with {}", Describe(left), Describe(right)),
               IsNumber(OwnType(left)) && IsNumber(OwnType(right))
                   ? "two numbers can be compared only if one decimal of 76 digits holds every value of both"
-                  : HintFor(OwnType(right.column_type && !left.column_type ? right : left)));
+              : left.column_type && right.column_type && !left.column_type->Equals(right.column_type)
+                  ? "two columns can be compared if both are numbers, or of one "
+                    "type, or times that both have a zone or both lack one"
+                  : HintFor(OwnType(right.column_type ? right : left)));
 }
 
 }  // namespace nearjoin::table

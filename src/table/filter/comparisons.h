@@ -22,6 +22,9 @@ struct TypedOperand {
 arrow::compute::Expression Compare(const TypedOperand& left, const std::string& comparison,
                                    const TypedOperand& right);
 
+// It may round.
+arrow::compute::Expression Cast(const arrow::compute::Expression& value, const TypePtr& type);
+
 bool IsNumber(const TypePtr& type);
 
 // It holds every integer and every usual decimal exactly, which a double does not.

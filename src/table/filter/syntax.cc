@@ -21,6 +21,9 @@ constexpr std::pair<std::string_view, const char*> kComparisons[] = {
     {"<=", "less_equal"}, {">=", "greater_equal"}, {"<>", "not_equal"}, {"!=", "not_equal"},
     {"==", "equal"},      {"=", "equal"},          {"<", "less"},       {">", "greater"}};
 constexpr std::string_view kKeywords[] = {"AND", "OR", "NOT", "IN", "IS", "BETWEEN"};
+constexpr std::pair<std::string_view, int64_t> kSecondsOfUnits[] = {
+    {"WEEK", 604'800}, {"DAY", 86'400}, {"HOUR", 3600}, {"MINUTE", 60}, {"SECOND", 1}};
+constexpr size_t kMostSteps = 8;
 
 bool IsWordByte(unsigned char byte) { return absl::ascii_isalnum(byte) || byte == '_' || byte >= 0x80; }
 
@@ -35,20 +38,27 @@ Condition Comparison(Operand left, const char* comparison, Operand right) {
       .kind = Condition::kCompare, .operands = {std::move(left), std::move(right)}, .comparison = comparison};
 }
 
+// Adds the name if it is new.
+size_t PlaceIn(std::vector<std::string>& names, const std::string& name) {
+  const size_t place = std::ranges::find(names, name) - names.begin();
+  if (place == names.size()) names.push_back(name);
+  return place;
+}
+
 // A recursive descent. Each method starts at a token, and leaves the text at the next one.
 class Parser {
  public:
-  explicit Parser(std::string_view text) : rest_(text) { Skip(0); }
+  Parser(std::string_view text, bool is_of_pairs) : rest_(text), is_of_pairs_(is_of_pairs) { Skip(0); }
 
-  ParsedFilter Parse() {
+  ParsedPairFilter Parse() {
     Condition condition = Disjunction();
     if (!rest_.empty()) Refuse("AND, OR, a comparison or the end");
-    return {std::move(condition), std::move(columns_)};
+    return {{std::move(condition), std::move(columns_)}, std::move(terms_), std::move(columns_of_side_)};
   }
 
  private:
   Condition Disjunction() { return Series(Condition::kOr, "OR", &Parser::Conjunction); }
-  Condition Conjunction() { return Series(Condition::kAnd, "AND", &Parser::Term); }
+  Condition Conjunction() { return Series(Condition::kAnd, "AND", &Parser::Factor); }
 
   Condition Series(Condition::Kind kind, std::string_view keyword, Condition (Parser::*part)()) {
     Condition series{.kind = kind};
@@ -58,11 +68,11 @@ class Parser {
     return series;
   }
 
-  Condition Term() {
+  Condition Factor() {
     if (++nesting_ > kMostNesting) Refuse(std::format("at most {} levels of brackets and NOT", kMostNesting));
     Condition term;
     if (TakeWord("NOT")) {
-      term = Negated(Term());
+      term = Negated(Factor());
     } else if (Take("(")) {
       term = Disjunction();
       if (!Take(")")) Refuse("a closing bracket");
@@ -103,6 +113,7 @@ class Parser {
   }
 
   Operand TakeOperand() {
+    if (auto term = is_of_pairs_ ? TakeTerm() : std::nullopt) return *std::move(term);
     if (rest_.starts_with('\'')) return {Operand::kText, TakeQuoted()};
     if (rest_.starts_with('"') || rest_.starts_with('`')) return Column(TakeQuoted());
     if (auto number = TakeNumber()) return {Operand::kNumber, std::move(*number)};
@@ -118,9 +129,78 @@ class Parser {
   }
 
   Operand Column(const std::string& name) {
-    const size_t place = std::ranges::find(columns_, name) - columns_.begin();
-    if (place == columns_.size()) columns_.push_back(name);
-    return {Operand::kColumn, name, place};
+    if (is_of_pairs_) {
+      throw Error(ErrorKind::kUsage,
+                  std::format("--where does not say which table has the column {}", Quote(name)),
+                  "write query.NAME, base.NAME or score, and text in single quotes");
+    }
+    return {Operand::kColumn, name, PlaceIn(columns_, name)};
+  }
+
+  // The score, or a table's column with any arithmetic. A constant that is added or multiplied may come
+  // first.
+  std::optional<Operand> TakeTerm() {
+    const std::string_view start = rest_;
+    Term term;
+    if (!TakeWord("score")) {
+      std::optional<Arithmetic> first = TakeConstant("add");
+      const bool is_factor = first && first->unit_seconds == 0 && Take("*");
+      if ((first && !is_factor && !Take("+")) || !TakeColumn(term)) {
+        rest_ = start;
+        if (first && first->unit_seconds > 0) Refuse("a column to add the interval to");
+        return std::nullopt;
+      }
+      if (is_factor) term.steps.push_back({"multiply", first->number});
+      while (Take("*")) AddStep("multiply", term);
+      if (first && !is_factor) term.steps.push_back(*first);
+      // In SQL, two minus signs begin a comment.
+      while (rest_.starts_with('+') || (rest_.starts_with('-') && !rest_.starts_with("--"))) {
+        const bool adds = rest_.starts_with('+');
+        Skip(1);
+        AddStep(adds ? "add" : "subtract", term);
+      }
+    }
+    const std::string spelling(
+        absl::StripTrailingAsciiWhitespace(start.substr(0, start.size() - rest_.size())));
+    const size_t place = PlaceIn(columns_, spelling);
+    if (place == terms_.size()) terms_.push_back(std::move(term));
+    return Operand{Operand::kColumn, spelling, place};
+  }
+
+  bool TakeColumn(Term& term) {
+    const bool is_of_query = TakeWord("query");
+    if (!is_of_query && !TakeWord("base")) return false;
+    if (!Take(".")) Refuse("a point and a column's name");
+    std::string name(Word());
+    if (rest_.starts_with('"') || rest_.starts_with('`')) {
+      name = TakeQuoted();
+    } else {
+      Skip(name.size());
+    }
+    if (name.empty()) Refuse("a column's name");
+    term.side = is_of_query ? Term::kQuery : Term::kBase;
+    term.column = PlaceIn(columns_of_side_[term.side], name);
+    return true;
+  }
+
+  void AddStep(const std::string& function, Term& term) {
+    if (term.steps.size() >= kMostSteps) Refuse(std::format("at most {} steps of arithmetic", kMostSteps));
+    const bool is_product_with_interval =
+        function == "multiply" && absl::EqualsIgnoreCase(Word(), "INTERVAL");
+    const auto step = is_product_with_interval ? std::nullopt : TakeConstant(function);
+    if (!step) Refuse(function == "multiply" ? "a number" : "a number or an interval");
+    term.steps.push_back(*step);
+  }
+
+  std::optional<Arithmetic> TakeConstant(const std::string& function) {
+    const bool is_interval = TakeWord("INTERVAL");
+    const auto number = is_interval && rest_.starts_with('\'') ? TakeQuoted() : TakeNumber();
+    if (!is_interval) return number ? std::optional(Arithmetic{function, *number}) : std::nullopt;
+    for (const auto& [unit, seconds] : kSecondsOfUnits) {
+      if (number && (TakeWord(unit) || TakeWord(std::string(unit) + "S")))
+        return Arithmetic{function, *number, seconds};
+    }
+    Refuse("an interval's number, and then WEEK, DAY, HOUR, MINUTE or SECOND");
   }
 
   // Within quotes, a doubled quote stands for itself.
@@ -180,20 +260,34 @@ class Parser {
   void Skip(size_t bytes) { rest_ = absl::StripLeadingAsciiWhitespace(rest_.substr(bytes)); }
 
   [[noreturn]] void Refuse(std::string_view expected) const {
-    throw Error(ErrorKind::kUsage,
-                std::format("the filter needs {} at {}", expected,
-                            rest_.empty() ? "its end" : Quote(std::string(rest_.substr(0, kShownBytes)))),
-                "filters have =, !=, <, <=, >, >=, IN, BETWEEN, IS NULL, AND, OR and NOT, on columns and "
-                "values, as in: lang IN ('en', 'de') AND dt >= '2027-01-01'");
+    throw Error(
+        ErrorKind::kUsage,
+        std::format("{} needs {} at {}", is_of_pairs_ ? "--where" : "the filter", expected,
+                    rest_.empty() ? "its end" : Quote(std::string(rest_.substr(0, kShownBytes)))),
+        is_of_pairs_
+            ? "it is a filter on query.NAME, base.NAME and score, in which a column may have a constant "
+              "added, subtracted or multiplied, as in: base.ts >= query.ts - INTERVAL '30' DAY AND score < "
+              "query.positive * 0.95"
+            : "filters have =, !=, <, <=, >, >=, IN, BETWEEN, IS NULL, AND, OR and NOT, on columns and "
+              "values, as in: lang IN ('en', 'de') AND dt >= '2027-01-01'");
   }
 
   std::string_view rest_;
+  const bool is_of_pairs_;
   std::vector<std::string> columns_;
+  std::vector<Term> terms_;
+  std::array<std::vector<std::string>, 2> columns_of_side_;
   int nesting_ = 0;
 };
 
 }  // namespace
 
-ParsedFilter ParseFilter(const std::string& text) { return Parser(text).Parse(); }
+ParsedFilter ParseFilter(const std::string& text) {
+  return Parser(text, /*is_of_pairs=*/false).Parse().filter;
+}
+
+ParsedPairFilter ParsePairFilter(const std::string& text) {
+  return Parser(text, /*is_of_pairs=*/true).Parse();
+}
 
 }  // namespace nearjoin::table

@@ -1,6 +1,8 @@
 // The part of SQL in which filters are written. docs/filters.md describes it.
 #pragma once
 
+#include <array>
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -28,7 +30,30 @@ struct ParsedFilter {
   std::vector<std::string> columns;  // Each spelling once.
 };
 
-// Throws kUsage, saying where the text goes wrong.
+struct Arithmetic {
+  std::string function;  // Arrow's name for it: add, subtract or multiply.
+  std::string number;
+  int64_t unit_seconds = 0;  // Of an interval.
+};
+
+// What a condition on pairs has where a filter has a column.
+struct Term {
+  enum Side { kQuery, kBase, kScore };
+
+  Side side = kScore;
+  size_t column = 0;  // Its place among the side's ParsedPairFilter::columns.
+  std::vector<Arithmetic> steps;
+};
+
+// A condition on a query, a base row and their score.
+struct ParsedPairFilter {
+  ParsedFilter filter;  // Its columns are the terms' spellings.
+  std::vector<Term> terms;
+  std::array<std::vector<std::string>, 2> columns;  // Of the queries and of the base, each once.
+};
+
+// Both throw kUsage, saying where the text goes wrong.
 ParsedFilter ParseFilter(const std::string& text);
+ParsedPairFilter ParsePairFilter(const std::string& text);
 
 }  // namespace nearjoin::table

@@ -1,0 +1,112 @@
+#include "join/sorted_column.h"
+
+#include <hwy/contrib/sort/vqsort.h>
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <optional>
+
+#include "base/arrow_status.h"
+#include "exchange/batches.h"
+
+namespace nearjoin {
+namespace {
+
+using ArrayPtr = std::shared_ptr<arrow::Array>;
+
+constexpr uint64_t kSignBit = uint64_t{1} << 63;
+
+// The same order in one of a few types.
+ArrayPtr Widened(const ArrayPtr& column) {
+  const arrow::Type::type id = column->type_id();
+  if (id == arrow::Type::UINT64) return column;
+  if (arrow::is_floating(id)) return Cast(column, arrow::float64());
+  if (const auto* decimal = dynamic_cast<const arrow::DecimalType*>(column->type().get()))
+    return Cast(column, arrow::decimal256(arrow::Decimal256Type::kMaxPrecision, decimal->scale()));
+  if (arrow::is_base_binary_like(id) || id == arrow::Type::FIXED_SIZE_BINARY)
+    return Cast(column, arrow::large_binary());
+  if (arrow::is_integer(id) || id == arrow::Type::BOOL) return Cast(column, arrow::int64());
+  return Widened(Unwrap(column->View(column->type()->bit_width() == 32 ? arrow::int32() : arrow::int64())));
+}
+
+// Calls visit(key_at) for a widened column. Keys are ordered as the values are, and a NaN has none.
+void WithKeys(const arrow::Array& column, const auto& visit) {
+  if (const auto* texts = dynamic_cast<const arrow::LargeBinaryArray*>(&column)) {
+    visit([&](int64_t row) { return std::optional(texts->GetView(row)); });
+  } else if (const auto* decimals = dynamic_cast<const arrow::Decimal256Array*>(&column)) {
+    visit([&](int64_t row) { return std::optional(arrow::Decimal256(decimals->GetValue(row))); });
+  } else {
+    visit([id = column.type_id(),
+           words = column.data()->GetValues<uint64_t>(1)](int64_t row) -> std::optional<uint64_t> {
+      const uint64_t word = words[row];
+      if (id != arrow::Type::DOUBLE) return id == arrow::Type::INT64 ? word ^ kSignBit : word;
+      if (std::isnan(std::bit_cast<double>(word))) return std::nullopt;
+      return word > kSignBit ? ~word : word | kSignBit;  // Both zeros have one key.
+    });
+  }
+}
+
+template <typename Key>
+struct KeyedRow {
+  uint32_t value;
+  Key key;
+};
+
+// The rows that have keys, in their order.
+template <typename Key>
+auto SortByKey(const arrow::Array& column, const auto& key_at) {
+  constexpr bool kIsWord = std::is_same_v<Key, uint64_t>;
+  std::vector<std::conditional_t<kIsWord, hwy::K64V64, KeyedRow<Key>>> rows;
+  rows.reserve(column.length());
+  for (uint32_t row = 0; std::cmp_less(row, column.length()); ++row) {
+    if (const auto key = column.IsValid(row) ? key_at(row) : std::nullopt)
+      rows.push_back({.value = row, .key = *key});
+  }
+  if constexpr (kIsWord) {
+    hwy::VQSort(rows.data(), rows.size(), hwy::SortAscending());
+  } else {
+    std::ranges::sort(rows, std::less(), &KeyedRow<Key>::key);
+  }
+  return rows;
+}
+
+}  // namespace
+
+SortedColumn::SortedColumn(const ArrayPtr& column) : valid_(column->length() - column->null_count()) {
+  const ArrayPtr wide = Widened(column);
+  if (wide->type_id() == arrow::Type::LARGE_BINARY) texts_ = wide;
+  WithKeys(*wide, [&](const auto& key_at) {
+    using Key = decltype(key_at(0))::value_type;
+    const auto rows = SortByKey<Key>(*wide, key_at);
+    ordered_ = rows.size();
+    ranks_.resize(wide->length());
+    for (int64_t row = 0; row < wide->length(); ++row) ranks_[row] = wide->IsValid(row) ? ordered_ : valid_;
+    std::vector<Key>& keys = keys_.emplace<std::vector<Key>>(rows.size());
+    for (uint32_t rank = 0; rank < ordered_; ++rank) {
+      keys[rank] = rows[rank].key;
+      ranks_[rows[rank].value] = rank;
+    }
+  });
+}
+
+std::vector<SortedColumn::Borders> SortedColumn::Locate(const ArrayPtr& values) const {
+  const ArrayPtr wide = Widened(values);
+  std::vector<Borders> borders(wide->length());
+  WithKeys(*wide, [&](const auto& key_at) {
+    const auto& keys = std::get<std::vector<typename decltype(key_at(0))::value_type>>(keys_);
+    for (int64_t row = 0; row < wide->length(); ++row) {
+      if (wide->IsNull(row)) continue;
+      borders[row].back() = valid_;
+      const auto key = key_at(row);
+      if (!key) continue;
+      const auto [first, end] = std::ranges::equal_range(keys, *key, std::less());
+      borders[row][table::kEqual] = first - keys.begin();
+      borders[row][table::kGreater] = end - keys.begin();
+      borders[row][table::kUnordered] = ordered_;
+    }
+  });
+  return borders;
+}
+
+}  // namespace nearjoin

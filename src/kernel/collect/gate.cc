@@ -1,0 +1,105 @@
+#include "kernel/collect/gate.h"
+
+#include <bit>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+namespace nearjoin::kernel {
+namespace {
+
+constexpr size_t kRowsPerFew = 256;
+
+size_t CountBits(std::span<const uint64_t> words) {
+  size_t count = 0;
+  for (const uint64_t word : words) count += std::popcount(word);
+  return count;
+}
+
+// A value below the first is of a lower merit, and one above the second of a higher.
+std::pair<float, float> ValuesAround(const Space& space, const QueryFacts& facts, double merit) {
+  constexpr float kHighest = std::numeric_limits<float>::infinity();
+  if (space.metric() == Metric::kL2 && merit > 0) return {kHighest, kHighest};
+  const float below = space.ValueOf(merit, std::sqrt(facts.squares), facts.lift);
+  return {below, below + std::abs(below) * 0x1p-20F + 0x1p-118F};
+}
+
+}  // namespace
+
+bool Gate::AllowsAnyCopy(uint32_t query, uint32_t row) const {
+  while (row != kNoCopy && !Allows(query, row)) row = shard_.packed.next_copy[row];
+  return row != kNoCopy;
+}
+
+void Gate::Prefetch(std::span<const uint32_t> rows) const {
+  for (const uint32_t* ranks : shard_.ranks.of_rows.columns) {
+    for (const uint32_t row : rows) __builtin_prefetch(ranks + row);
+  }
+  if (search_.prefetch_exclusions) search_.prefetch_exclusions(rows);
+}
+
+size_t Gate::MarkOpen(uint32_t query, const PackedCell& cell, uint32_t first_panel,
+                      std::span<uint64_t> words) const {
+  const Ranks& ranks = shard_.ranks;
+  ranks.of_slots.Mark(*condition_.test, RangesOf(query), cell.first_slot + first_panel * kPanelRows, words);
+  for (size_t i = 0; i < words.size(); ++i) words[i] |= ranks.with_copies[cell.first_panel + first_panel + i];
+  if (const size_t end = (first_panel + words.size()) * kPanelRows; end > cell.slots)
+    words.back() &= UINT64_MAX >> (end - cell.slots);
+  return CountBits(words);
+}
+
+size_t Gate::KeepOpen(const uint32_t* queries, const PackedCell& cell, uint32_t first_slot,
+                      std::span<uint32_t> pairs) const {
+  constexpr size_t kBatch = 512;
+  const RankRange* ranges[kBatch];
+  uint32_t slots[kBatch];
+  uint64_t passing[kBatch / kPanelRows];
+  const uint64_t* with_copies = &shard_.ranks.with_copies[cell.first_panel];
+  size_t kept = 0;
+  for (size_t first = 0; first < pairs.size(); first += kBatch) {
+    const size_t count = std::min(kBatch, pairs.size() - first);
+    for (size_t i = 0; i < count; ++i) {
+      ranges[i] = RangesOf(queries[pairs[first + i] >> 16]);
+      slots[i] = cell.first_slot + first_slot + (pairs[first + i] & UINT16_MAX);
+    }
+    shard_.ranks.of_slots.MarkEach(*condition_.test, ranges, {slots, count}, passing);
+    for (size_t i = 0; i < count; ++i) {
+      const uint32_t slot = slots[i] - cell.first_slot;
+      pairs[kept] = pairs[first + i];
+      kept +=
+          (passing[i / kPanelRows] >> i % kPanelRows | with_copies[slot / kPanelRows] >> slot % kPanelRows) &
+          1;
+    }
+  }
+  return kept;
+}
+
+bool Gate::LeavesFew(uint32_t query) const {
+  if (!closes_slots()) return false;
+  uint64_t words[Ranks::kSampled / kPanelRows];
+  shard_.ranks.of_sample.Mark(*condition_.test, RangesOf(query), 0, words);
+  return CountBits(words) * kRowsPerFew <= Ranks::kSampled;
+}
+
+void Gate::Sort(uint32_t query, const QueryFacts& facts, Estimates& found, Estimates& doubtful) const {
+  if (closes_slots() && !shard_.ranks.has_copies.empty()) {
+    for (size_t i = 0, all = std::exchange(found.size, 0); i < all; ++i) {
+      if (!shard_.ranks.has_copies[found.rows[i]] || AllowsAnyCopy(query, found.rows[i]))
+        found.PushBack(found, i);
+    }
+  }
+  for (const MeritRange& barred : condition_.barred[query]) {
+    const auto [below_least, above_least] = ValuesAround(shard_.space, facts, barred.least);
+    const auto [below_most, above_most] = ValuesAround(shard_.space, facts, barred.most);
+    for (size_t i = 0, all = std::exchange(found.size, 0); i < all; ++i) {
+      const float lower = found.LowerBound(i);
+      if (found.uppers[i] < below_least || lower > above_most) {
+        found.PushBack(found, i);
+      } else if (lower <= above_least || found.uppers[i] >= below_most) {
+        doubtful.PushBack(found, i);
+      }
+    }
+  }
+}
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,61 @@
+// All that rules out a pair of a search: the condition's test, its barred merits, and the exclusions.
+//
+// The Ranker asks Admits of every row. The other methods let scanners and the Collector drop rows sooner, and
+// tell which may raise a floor.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "kernel/collect/estimates.h"
+#include "kernel/prepare/prepared_shard.h"
+#include "kernel/prepare/query_points.h"
+#include "kernel/search.h"
+
+namespace nearjoin::kernel {
+
+class Gate {
+ public:
+  Gate(const PreparedShard& shard, const Search& search)
+      : shard_(shard), search_(search), condition_(search.condition) {}
+
+  bool Admits(uint32_t query, uint32_t row, double true_merit) const {
+    for (const MeritRange& barred : condition_.barred[query]) {
+      if (barred.least <= true_merit && true_merit <= barred.most) return false;
+    }
+    return Allows(query, row);
+  }
+  // Whatever their merit.
+  bool AllowsAnyCopy(uint32_t query, uint32_t row) const;
+  void Prefetch(std::span<const uint32_t> rows) const;
+
+  // A slot is open if its row passes the test, or has copies. Scanners offer estimates only of open slots.
+  bool closes_slots() const { return condition_.test != nullptr; }
+  // Keeps the pairs whose slots are open, and returns their number. A pair has its place in `queries` in the
+  // high half, and in the low half its slot, counted from `first_slot` of the cell.
+  size_t KeepOpen(const uint32_t* queries, const PackedCell& cell, uint32_t first_slot,
+                  std::span<uint32_t> pairs) const;
+  // Sets a word for each of some panels of the cell. Returns how many of their slots are open.
+  size_t MarkOpen(uint32_t query, const PackedCell& cell, uint32_t first_panel,
+                  std::span<uint64_t> words) const;
+  // Whether so few rows seem to pass the test that scoring them all is quicker than a scan.
+  bool LeavesFew(uint32_t query) const;
+
+  bool has_condition() const { return !condition_.empty(); }
+  // Leaves in `found`, which are of open slots, only those that surely meet the condition. Those of which
+  // only a score can tell go to `doubtful`.
+  void Sort(uint32_t query, const QueryFacts& facts, Estimates& found, Estimates& doubtful) const;
+
+ private:
+  const RankRange* RangesOf(uint32_t query) const { return condition_.ranges[query].data(); }
+  bool Allows(uint32_t query, uint32_t row) const {
+    return (!closes_slots() || shard_.ranks.of_rows.Passes(*condition_.test, RangesOf(query), row)) &&
+           !(search_.excluded && search_.excluded(query, row));
+  }
+
+  const PreparedShard& shard_;
+  const Search& search_;
+  const PairCondition condition_;
+};
+
+}  // namespace nearjoin::kernel

@@ -1,0 +1,43 @@
+#include "plan/condition.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "table/joined_tables.h"
+#include "table/snapshot.h"
+
+namespace nearjoin {
+namespace {
+
+int PairedKeys(const JobSpec& spec) { return spec.differ_on_size() + spec.match_on_size(); }
+
+// A column that has no value has no type either, and so can be compared with any.
+std::vector<table::TypePtr> TypesOf(const Snapshot& table, size_t count, int later) {
+  const auto schema = AttributeSchema(table);
+  std::vector<table::TypePtr> types;
+  for (const auto& field : std::span(schema->fields()).last(count + later).first(count)) {
+    const bool is_untyped =
+        table.rows() == 0 || std::ranges::count(table.untyped_columns(), field->name()) > 0;
+    types.push_back(is_untyped ? arrow::null() : field->type());
+  }
+  return types;
+}
+
+}  // namespace
+
+void SettleKeyColumns(const JobSpec& spec, Snapshot& queries, Snapshot& base) {
+  SettlePartitionKeys(queries, base, PairedKeys(spec));
+  if (!spec.where().empty())
+    SettleConditionFolders(queries, base, table::ParsePairFilter(spec.where()), PairedKeys(spec));
+}
+
+std::optional<table::PairFilter> ConditionOf(const JobSpec& spec, const Snapshot& queries,
+                                             const Snapshot& base) {
+  if (spec.where().empty()) return std::nullopt;
+  table::ParsedPairFilter parsed = table::ParsePairFilter(spec.where());
+  const std::array types{TypesOf(queries, parsed.columns[table::Term::kQuery].size(), PairedKeys(spec)),
+                         TypesOf(base, parsed.columns[table::Term::kBase].size(), PairedKeys(spec))};
+  return table::PairFilter(std::move(parsed), types);
+}
+
+}  // namespace nearjoin

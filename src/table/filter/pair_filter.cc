@@ -1,0 +1,175 @@
+#include "table/filter/pair_filter.h"
+
+#include <arrow/array/util.h>
+#include <arrow/compute/cast.h>
+#include <arrow/compute/exec.h>
+
+#include <algorithm>
+#include <format>
+
+#include "base/arrow_status.h"
+#include "table/file/file_errors.h"
+#include "table/filter/comparisons.h"
+#include "table/filter/times.h"
+
+namespace nearjoin::table {
+namespace {
+
+namespace compute = arrow::compute;
+using compute::Expression;
+
+// Takes a term's column through the steps of its arithmetic.
+class Calculation {
+ public:
+  Calculation(const std::string& spelling, const TypePtr& column_type)
+      : spelling_(spelling), schema_({arrow::field("column", column_type)}) {
+    Set(compute::field_ref("column"));
+    if (arrow::is_integer(column_type->id()) && column_type->id() != arrow::Type::UINT64)
+      Set(Cast(value_, arrow::int64()));
+  }
+
+  const Expression& value() const { return value_; }
+
+  void Apply(const Arithmetic& step) {
+    const TypePtr type = value_.type()->GetSharedPtr();
+    if (type->id() == arrow::Type::NA) return;
+    const bool takes_intervals = NanosecondsPerUnit(*type) > 0 && !arrow::is_time(type->id());
+    if (step.unit_seconds > 0 ? !takes_intervals : !IsNumber(type))
+      Refuse(
+          "a number takes + 1, - 1 or * 0.5, and a date, timestamp or duration takes + or - INTERVAL '30' "
+          "DAY");
+    step.unit_seconds > 0 ? Shift(step, arrow::is_date(type->id()) ? arrow::date64() : type) : Reckon(step);
+  }
+
+ private:
+  // In the units of `type`, which are seconds or less.
+  void Shift(const Arithmetic& step, const TypePtr& type) {
+    const int64_t unit = NanosecondsPerUnit(*type);
+    const auto count = LiteralAs({Operand::kNumber, step.number}, arrow::int64());
+    int64_t units = 0;
+    if (!count || __builtin_mul_overflow(static_cast<const arrow::Int64Scalar&>(*count).value,
+                                         step.unit_seconds * 1'000'000'000 / unit, &units))
+      Refuse("an interval is a whole number, and must fit in the column's type");
+    const Expression own = Cast(
+        Cast(value_, value_.type()->bit_width() == 32 ? arrow::int32() : arrow::int64()), arrow::int64());
+    const Expression scaled =
+        compute::call("multiply", {own, compute::literal(NanosecondsPerUnit(*value_.type()) / unit)});
+    Set(Cast(compute::call(step.function + "_checked", {scaled, compute::literal(units)}), type));
+  }
+
+  void Reckon(const Arithmetic& step) {
+    const Operand number{Operand::kNumber, step.number};
+    const arrow::Type::type id = value_.type()->id();
+    TypePtr wide = arrow::is_floating(id) ? arrow::float64() : arrow::int64();
+    auto constant = arrow::is_floating(id) || id == arrow::Type::INT64 ? LiteralAs(number, wide) : nullptr;
+    if (!constant && !arrow::is_floating(id)) {
+      // Arrow gives the result as many digits as it can need.
+      const auto* decimal = dynamic_cast<const arrow::DecimalType*>(value_.type());
+      wide = decimal != nullptr ? arrow::decimal256(decimal->precision(), decimal->scale())
+                                : arrow::decimal256(20, 0);
+      constant = ShortestDecimal(step.number);
+    }
+    if (!constant) Refuse(kTooLong);
+    Set(compute::call(step.function + "_checked", {Cast(value_, wide), compute::literal(constant)}));
+  }
+
+  static std::shared_ptr<arrow::Scalar> ShortestDecimal(const std::string& text) {
+    arrow::Decimal256 value;
+    int32_t digits = 0;
+    int32_t scale = 0;
+    if (!arrow::Decimal256::FromString(text, &value, &digits, &scale).ok()) return nullptr;
+    const auto type = arrow::Decimal256Type::Make(std::max({digits, scale, 1}), scale);
+    return type.ok() ? std::make_shared<arrow::Decimal256Scalar>(value, *type) : nullptr;
+  }
+
+  void Set(const Expression& value) {
+    auto bound = value.Bind(schema_);
+    if (!bound.ok()) Refuse(kTooLong);
+    value_ = *std::move(bound);
+  }
+
+  [[noreturn]] void Refuse(const char* hint) const {
+    const TypePtr& type = schema_.field(0)->type();
+    throw Error(ErrorKind::kUsage,
+                std::format("--where cannot compute {} from a column of type {}", spelling_,
+                            arrow::is_string(type->id()) ? "string" : type->ToString()),
+                hint);
+  }
+
+  static constexpr const char* kTooLong = "exact arithmetic has at most 76 digits";
+
+  const std::string& spelling_;
+  const arrow::Schema schema_;
+  Expression value_;
+};
+
+}  // namespace
+
+PairFilter::PairFilter(ParsedPairFilter parsed, const std::array<std::vector<TypePtr>, 2>& column_types)
+    : parsed_(std::move(parsed)) {
+  for (const Term& term : parsed_.terms) {
+    const std::string& spelling = parsed_.filter.columns[types_.size()];
+    Calculation calculation(spelling, term.side == Term::kScore
+                                          ? arrow::float64()
+                                          : HeldType(column_types[term.side][term.column]));
+    for (const Arithmetic& step : term.steps) calculation.Apply(step);
+    arithmetic_.push_back(calculation.value());
+    types_.push_back(calculation.value().type()->GetSharedPtr());
+    fields_.push_back(arrow::field(spelling, types_.back()));
+  }
+}
+
+PairFilter::Values PairFilter::ValuesOf(Term::Side side, const arrow::RecordBatch& columns) const {
+  Values values{arrow::ArrayVector(types_.size()), columns.num_rows()};
+  for (size_t i = 0; i < types_.size(); ++i) {
+    const Term& term = parsed_.terms[i];
+    if (term.side != side) continue;
+    if (types_[i]->id() == arrow::Type::NA || values.rows == 0) {
+      values.of_terms[i] = Unwrap(arrow::MakeArrayOfNull(types_[i], values.rows));
+      continue;
+    }
+    const auto result = compute::ExecuteScalarExpression(
+        arithmetic_[i], compute::ExecBatch({columns.column(static_cast<int>(term.column))}, values.rows));
+    if (result.status().IsInvalid()) {
+      throw Error(
+          ErrorKind::kInput, std::format("--where overflows 64 bits in {}", fields_[i]->name()),
+          "move the arithmetic to the other side of the comparison, or leave those rows out with a filter");
+    }
+    values.of_terms[i] = Unwrap(result).make_array();
+  }
+  return values;
+}
+
+Filter PairFilter::Part(const Condition& condition, Term::Side side) const {
+  std::vector<TypePtr> types = types_;
+  for (size_t i = 0; i < types.size(); ++i) {
+    if (parsed_.terms[i].side != side) types[i] = nullptr;
+  }
+  return {{condition, parsed_.filter.columns}, types};
+}
+
+std::optional<std::pair<Expression, Expression>> PairFilter::Align(const PairComparison& comparison) const {
+  const auto type_of = [&](const Operand& operand) {
+    return operand.kind == Operand::kColumn ? types_[operand.column] : nullptr;
+  };
+  const auto& [subject, other, outcomes] = comparison;
+  for (const TypePtr& type : {type_of(subject), type_of(other)}) {
+    if (type ? type->id() == arrow::Type::NA : other.kind == Operand::kNull) return std::nullopt;
+  }
+  const Expression both = Unwrap(
+      Compare({subject, type_of(subject)}, "equal", {other, type_of(other)}).Bind(arrow::Schema(fields_)));
+  return std::pair(both.call()->arguments[0], both.call()->arguments[1]);
+}
+
+std::shared_ptr<arrow::Array> PairFilter::Evaluate(const Expression& aligned, const Values& values) const {
+  if (values.rows == 0) return Unwrap(arrow::MakeEmptyArray(aligned.type()->GetSharedPtr()));
+  compute::ExecBatch batch({}, values.rows);
+  for (size_t i = 0; i < types_.size(); ++i)
+    batch.values.push_back(values.of_terms[i] ? arrow::Datum(values.of_terms[i])
+                                              : arrow::MakeNullScalar(types_[i]));
+  const arrow::Datum result = Unwrap(compute::ExecuteScalarExpression(aligned, batch));
+  return result.is_scalar() ? Unwrap(arrow::MakeArrayFromScalar(*result.scalar(), values.rows))
+                            : result.make_array();
+}
+
+}  // namespace nearjoin::table
