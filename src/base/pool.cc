@@ -80,6 +80,8 @@ Pool::~Pool() {
   for (std::thread& thread : threads_->started) thread.join();
 }
 
+size_t Pool::busy() const { return threads_ ? std::min(threads_->unfinished.load(), width_) : 0; }
+
 void Pool::Post(std::function<void()> task) {
   if (!threads_) return task();
   Threads& threads = *threads_;

@@ -17,6 +17,9 @@ class Pool {
   // How many calls of a ParallelFor body can run at once; at least 1.
   size_t width() const { return width_; }
 
+  // How many threads have a task just now.
+  size_t busy() const;
+
   void Post(std::function<void()> task);
 
   // Runs body(0) .. body(count - 1), started in that order, with the caller taking part.

@@ -39,6 +39,7 @@ class Runtime {
   struct CpuSeconds {
     double computing = 0;
     double network = 0;
+    double busy_threads = 0;  // Of the compute lane, just now.
   };
   virtual CpuSeconds Cpu() { return {}; }
 

@@ -18,7 +18,7 @@ inline double HeartbeatSecondsAmong(double workers) {
   return kBeatSeconds * std::max(1.0, std::ceil(workers / 256));
 }
 inline double SilenceLimitAt(double heartbeat_seconds) { return 3 * heartbeat_seconds + 5 * kBeatSeconds; }
-inline constexpr double kPaceHalfLifeSeconds = 80 * kBeatSeconds;
+inline constexpr double kHalfLifeSeconds = 80 * kBeatSeconds;  // Of what a node has lately seen.
 inline constexpr double kForgetOutsiderSeconds = 120 * kBeatSeconds;
 inline constexpr double kForgetSeconds = 120 * kForgetOutsiderSeconds;
 
@@ -51,10 +51,8 @@ inline constexpr double kQuietSeconds = 2 * kBeatSeconds;
 inline constexpr double kPingSeconds = 2 * kQuietSeconds;
 // Longer than the silence limit, so that the leader loses a dead peer before anyone blames the link.
 inline double UnreachableSecondsAmong(double workers) { return 10 * HeartbeatSecondsAmong(workers); }
-// The ends of a broken link ping other peers for this long. Answers may queue for seconds behind rows.
-inline constexpr double kLinkCheckSeconds = 20 * kBeatSeconds;
-// For a link whose ends both reach most others. It may only be congested, so TCP first gets the time to give
-// up on its connection and to make another.
+// For the ages of a worker's broken links, in sum. One may only be congested, so TCP first gets the time to
+// give up on its connection and to make another.
 inline constexpr double kBrokenLinkSeconds = 80 * kBeatSeconds;
 // A peer may get its orders a little later than its caller, who asks again at once when it is refused.
 inline constexpr double kRefusalSeconds = 2.5 * kTickSeconds;
@@ -81,10 +79,9 @@ inline constexpr double kBehindSeconds = 2 * kStalledSeconds;
 inline constexpr double kBudgetPeriodSeconds = 2 * kBeatSeconds;
 inline constexpr double kLongestUnsavedSeconds = 16 * kBeatSeconds;
 
-// Bad workers. Each suspension lasts twice the one before, up to the longest or to a share of the job's age.
-inline constexpr double kFirstSuspensionSeconds = 16 * kBeatSeconds;
-inline constexpr double kLongestSuspensionSeconds = 5 * kFirstSuspensionSeconds;
-inline constexpr double kQuickRestartSeconds = 240 * kBeatSeconds;
+// Bad workers.
+inline constexpr double kSitOutSeconds = 16 * kBeatSeconds;  // After a first strike.
+inline constexpr double kStrikeHalfLifeSeconds = 15 * kHalfLifeSeconds;
 inline constexpr double kLatecomerSeconds = 60 * kBeatSeconds;
 inline constexpr double kDeathsApartSeconds = 4 * kBeatSeconds;  // Closer ones on one task count as one.
 

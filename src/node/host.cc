@@ -77,7 +77,9 @@ class Host::NodeRuntime : public Runtime {
     double network = 0;
     if (clockid_t clock = 0; host_.network_ && pthread_getcpuclockid(host_.network_->thread(), &clock) == 0)
       network = SecondsOn(clock);
-    return {.computing = SecondsOn(CLOCK_PROCESS_CPUTIME_ID) - network, .network = network};
+    return {.computing = SecondsOn(CLOCK_PROCESS_CPUTIME_ID) - network,
+            .network = network,
+            .busy_threads = static_cast<double>(pool().busy())};
   }
 
   void Send(const Address& to, Message message) override {

@@ -199,7 +199,8 @@ class Model {
     const double long_tile =
         kLongTileSeconds * fleet_.threads() * AllStripes(layout) / QuerySeconds(layout, workers);
     const double quarter = queries / workers / 4;
-    const double plenty = quarter > 4096 ? quarter : std::clamp(long_tile, 1024.0, 4096.0);
+    const double enough = std::max({long_tile, 8192.0, efficient / 4});
+    const double plenty = quarter > 4096 ? std::min(quarter, enough) : std::clamp(long_tile, 1024.0, 4096.0);
     return std::ceil(std::max(64.0, std::min({plenty, queries / fewest_blocks, 4 * efficient})));
   }
 

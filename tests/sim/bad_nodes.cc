@@ -89,6 +89,9 @@ void Spoil(World& world, Machine& machine, Hazard hazard) {
       machine.speed /= dice.Pick({1, 1000, 1000});
       RestartAgainAndAgain(world, machine.address, dice.Real(0.7, 1.5));
       break;
+    case kSlowCpu:
+      machine.Throttle(dice.LogReal(4, 64));
+      break;
     case kTooSmall:
       machine.memory_bytes = kTooFewBytes;
       break;

@@ -44,7 +44,10 @@ const std::map<Hazard, std::string>& HazardNames() {
                                                        {kCoordinatorLosesState, "coordinator-loses-state"},
                                                        {kCoordinatorLosesShares, "coordinator-loses-shares"},
                                                        {kCoordinatorLosesKeys, "coordinator-loses-keys"},
-                                                       {kStoreTimeouts, "store-timeouts"}};
+                                                       {kStoreTimeouts, "store-timeouts"},
+                                                       {kChurn, "churn"},
+                                                       {kTcpBackOff, "tcp-back-off"},
+                                                       {kSlowCpu, "slow-cpu"}};
   return kNames;
 }
 

@@ -60,10 +60,18 @@ enum class Hazard : uint8_t {
   kCoordinatorLosesKeys,
   // Until the storm ends.
   kStoreTimeouts,
+  kChurn,
+  kTcpBackOff,
+  // One more worker that is bad for the whole run.
+  kSlowCpu,
 };
 
-inline bool IsBadWorker(Hazard hazard) { return hazard < Hazard::kStandbyOutputUnmounted; }
-inline bool IsBadScratch(Hazard hazard) { return IsBadWorker(hazard) && hazard >= Hazard::kScratchFull; }
+inline bool IsBadWorker(Hazard hazard) {
+  return hazard < Hazard::kStandbyOutputUnmounted || hazard == Hazard::kSlowCpu;
+}
+inline bool IsBadScratch(Hazard hazard) {
+  return hazard >= Hazard::kScratchFull && hazard <= Hazard::kScratchGone;
+}
 inline bool IsBadStandby(Hazard hazard) { return !IsBadWorker(hazard) && hazard < Hazard::kDamagingNetwork; }
 
 const std::map<Hazard, std::string>& HazardNames();

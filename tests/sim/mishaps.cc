@@ -38,6 +38,11 @@ void Mishaps::Arrange(Hazard hazard) {
     case kStoreTimeouts:
       world_.timeline.After(0, [this] { world_.weather.store_hang = dice_.LogReal(0.001, 0.05); });
       return world_.timeline.After(timing_.storm_seconds, [&weather] { weather.store_hang = 0; });
+    case kTcpBackOff:
+      world_.timeline.After(0, [this] { world_.weather.packet_loss = dice_.LogReal(0.003, 0.1); });
+      return world_.timeline.After(timing_.storm_seconds, [&weather] { weather.packet_loss = 0; });
+    case kChurn:
+      return ReplaceWorkersInTurn();
     case kStateReadOnly:
       return MakeStateReadOnly();
     case kSlowWriterClock:
@@ -95,6 +100,14 @@ void Mishaps::RestartAfter(const Address& node, double seconds) {
   world_.Crash(node);
   const double storm_left = std::max(0.0, timing_.storm_seconds - world_.timeline.now());
   world_.timeline.After(std::min(seconds, storm_left), [this, node] { world_.Start(node); });
+}
+
+void Mishaps::ReplaceWorkersInTurn() {
+  const double gap = dice_.LogReal(0.1, 3);
+  for (int turn = 1; turn * gap < timing_.storm_seconds; ++turn) {
+    world_.timeline.After(turn * gap,
+                          [this, turn] { RestartAfter(cast_.workers[turn % cast_.workers.size()], 0); });
+  }
 }
 
 void Mishaps::MakeStandbyLead() {

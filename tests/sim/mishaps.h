@@ -21,6 +21,7 @@ class Mishaps {
 
  private:
   void Arrange(Hazard hazard);
+  void ReplaceWorkersInTurn();
   void MakeStandbyLead();
   void MakeStateReadOnly();
   void TakeFromCoordinator(Hazard hazard);

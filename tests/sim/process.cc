@@ -40,7 +40,8 @@ int64_t Process::WallMicros() {
 
 Runtime::CpuSeconds Process::Cpu() {
   const double ahead = std::max(0.0, computing_until_ - world_.timeline.now());
-  return {.computing = (computed_seconds_ - ahead) * machine_.threads};
+  return {.computing = (computed_seconds_ - ahead * machine_.cpu_share) * machine_.threads,
+          .busy_threads = ahead > 0 ? static_cast<double>(machine_.threads) : 0};
 }
 
 void Process::Post(double seconds, std::function<void()> action) {
@@ -137,7 +138,7 @@ void Process::Execute(Work& work) {
   const double fixed_seconds =
       size * world_.weather.compute_seconds * world_.dice.Real(0.5, 1.5) / machine_.speed;
   const double busy = fixed_seconds > 0 ? fixed_seconds : seconds / machine_.threads;
-  computed_seconds_ += busy;
+  computed_seconds_ += busy * machine_.cpu_share;
   computing_until_ = world_.timeline.now() + busy;
   Compute(busy, [=, this] {
     machine_.busy_seconds += busy;

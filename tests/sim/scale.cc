@@ -47,6 +47,17 @@ void Strike(World& world, Blow blow, std::vector<Address> workers) {
     case Blow::kSlowWorker:
       world.at(workers.front()).speed /= 10;
       break;
+    case Blow::kThrottleQuarter:
+      for (const Address& worker : std::span(workers).first(workers.size() / 4))
+        world.at(worker).Throttle(10);
+      break;
+    case Blow::kBreakLinks:
+      for (const Address& bad : std::vector(workers.begin(), workers.begin() + 3)) {
+        world.dice.Shuffle(workers);
+        const std::set<Address> half(workers.begin(), workers.begin() + std::ssize(workers) / 2);
+        world.cuts.insert(world.cuts.end(), {{{bad}, half}, {half, {bad}}});
+      }
+      break;
     case Blow::kSlowStore:
       world.weather.store_bytes_per_second /= kSlowStoreFactor;
       world.weather.store_seconds *= kSlowStoreFactor;

@@ -37,8 +37,10 @@ enum class Blow {
   kKillLeader,
   kPauseWorker,
   kSlowWorker,
+  kThrottleQuarter,
   kSlowStore,
-  kSplitRacks  // One quarter of the workers and another cannot reach each other.
+  kBreakLinks,  // Of three workers, each to half of its peers.
+  kSplitRacks   // One quarter of the workers and another cannot reach each other.
 };
 
 struct Figures {

@@ -42,7 +42,7 @@ constexpr const char* kMainOutput = "/out/main";
 bool MakesTasksFail(Hazard hazard) {
   using enum Hazard;
   return IsBadWorker(hazard) && hazard != kTooSmall && hazard != kOtherBuild && hazard != kDamagingWorker &&
-         hazard != kScratchSlow && hazard != kStoreHangs;
+         hazard != kScratchSlow && hazard != kStoreHangs && hazard != kSlowCpu;
 }
 
 class Scenario {
@@ -138,10 +138,10 @@ class Scenario {
                   .make_node = [](Runtime& runtime) { return MakeCoordinator(runtime, {kStateUrl}); }},
                  dice_.Pick({0.0, dice_.Real(0, 1)}));
     }
-    const int fewest_workers =
-        4 * static_cast<int>(std::ranges::count_if(hazards_, [](Hazard hazard) {
-          return IsBadWorker(hazard) || hazard == Hazard::kUnevenWorkers || hazard == Hazard::kTightPlan;
-        }));
+    const int fewest_workers = 4 * static_cast<int>(std::ranges::count_if(hazards_, [](Hazard hazard) {
+                                 return IsBadWorker(hazard) || hazard == Hazard::kUnevenWorkers ||
+                                        hazard == Hazard::kTightPlan || hazard == Hazard::kChurn;
+                               }));
     const auto make_worker = [this](Runtime& runtime) {
       const Machine& machine = world_.at(runtime.address());
       return MakeWorker(runtime, {cast_.coordinators, machine.threads, machine.memory_bytes});

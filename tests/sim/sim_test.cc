@@ -133,5 +133,29 @@ TEST_F(Simulator, KnownIssueSplitRacksHoldUpASmallJob) {
   EXPECT_GT(split.seconds, kSecondsWithoutLinkChecks);
 }
 
+TEST_F(Simulator, ThreeWorkersWithBrokenLinksHoldUpAJobOnlyForSeconds) {
+  Scale scale{.workers = 64, .queries = 20'000, .base_rows = 1'000'000};
+  scale.tuning.set_stripe_by(Tuning::LISTS);
+  scale.tuning.set_stripes(64);
+  scale.tuning.set_copies(1);
+  for (scale.seed = 0; scale.seed < 4; ++scale.seed) {
+    const Figures broken = RunAtScale(scale, Blow::kBreakLinks);
+    ASSERT_EQ(broken.failure, "");
+    EXPECT_EQ(broken.sat_out, 3);
+    EXPECT_LT(broken.seconds, RunAtScale(scale).seconds + 5);
+  }
+}
+
+TEST_F(Simulator, AThrottledQuarterCostsLittleMoreThanADeadOne) {
+  Scale scale{.workers = 16, .queries = 200'000, .base_rows = 4'000'000};
+  scale.tuning.set_stripe_by(Tuning::LISTS);
+  scale.tuning.set_stripes(16);
+  scale.tuning.set_copies(1);
+  const Figures throttled = RunAtScale(scale, Blow::kThrottleQuarter);
+  ASSERT_EQ(throttled.failure, "");
+  EXPECT_EQ(throttled.sat_out, 4);
+  EXPECT_LT(throttled.seconds, 1.3 * RunAtScale(scale, Blow::kKillQuarter).seconds);
+}
+
 }  // namespace
 }  // namespace nearjoin::sim

@@ -11,6 +11,8 @@ namespace nearjoin::sim {
 namespace {
 
 constexpr double kLongestDelaySeconds = 10;
+constexpr double kFirstTcpTimeoutSeconds = 0.2;
+constexpr int kMostTcpTimeouts = 5;
 constexpr double kMessageGapSeconds = 1e-9;  // More than rounding can undo, so that the order holds.
 
 std::string Describe(Message message) {
@@ -153,9 +155,16 @@ void World::Propagate(Connection& connection, Message message) {
     if (timeline.tracing()) timeline.Trace("{} -x {} {}", from, to, Describe(message));
     return;
   }
+  if (weather.packet_loss > 0 && connection.stalled_until <= timeline.now() &&
+      dice.Chance(weather.packet_loss)) {
+    int timeouts = 1;
+    while (timeouts < kMostTcpTimeouts && dice.Chance(0.5)) ++timeouts;
+    connection.stalled_until = timeline.now() + kFirstTcpTimeoutSeconds * (std::exp2(timeouts) - 1);
+  }
   const auto latency = [&] {
     if (dice.Chance(weather.delay)) return dice.LogReal(0.01, kLongestDelaySeconds);
-    const double seconds = weather.message_seconds * dice.Real(0.5, 1.5);
+    const double seconds = std::max(0.0, connection.stalled_until - timeline.now()) +
+                           weather.message_seconds * dice.Real(0.5, 1.5);
     if (weather.reorders) return seconds;
     connection.last_arrival =
         std::max(connection.last_arrival + kMessageGapSeconds, timeline.now() + seconds);

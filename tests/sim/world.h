@@ -41,7 +41,8 @@ struct Weather {
   bool reorders = false;  // Otherwise each connection keeps its messages in order.
   double loss = 0;
   double repeat = 0;
-  double delay = 0;  // By seconds, so that others overtake it.
+  double delay = 0;        // By seconds, so that others overtake it.
+  double packet_loss = 0;  // TCP sends it again after a pause that doubles, and the connection waits.
   double store_error = 0;
   double store_stall = 0;
   double store_hang = 0;     // For longer than the first deadline.
@@ -76,11 +77,18 @@ struct Defects {
 };
 
 struct Machine {
+  // As under a quota, it gets less CPU time.
+  void Throttle(double factor) {
+    speed /= factor;
+    cpu_share /= factor;
+  }
+
   Address address;
   std::function<std::unique_ptr<Node>(Runtime&)> make_node;
   uint32_t threads = 1;
   uint64_t memory_bytes = kWorkerBytes;
   double speed = 1;
+  double cpu_share = 1;
   double clock_rate = 1;
   double clock_skew = 0;  // Of the wall clock, in seconds.
   int store_cuts = 0;
@@ -181,6 +189,7 @@ class World {
     Machine& to;
     std::list<Queued> queue;  // The first is on the links.
     double last_arrival = 0;  // Of the messages that have left the links.
+    double stalled_until = 0;
     double heard_at = 0;
     const Process* heard_from = nullptr;
     const Process* heard_by = nullptr;

@@ -1,18 +1,17 @@
 // Decides which workers take part in one job.
 //
-// A bad worker is out until some time, with a cause. An error is blamed on the machine that reports it until
-// other machines meet it too, so that machine is out until it restarts. It is out for a while if it keeps
-// restarting, cannot exchange rows with its peers, or fares far worse than the others with the store or its
-// scratch.
+// A lasting error is blamed on the machine that reports it until other machines meet it too, so that machine
+// is out until it restarts. So is one that is too small. Health says who is out for a while.
 #pragma once
 
 #include <functional>
-#include <limits>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <vector>
 
+#include "cluster/coordinator/health.h"
 #include "cluster/coordinator/roster.h"
 
 namespace nearjoin {
@@ -24,9 +23,15 @@ class Crew {
     std::vector<Address> left;
   };
 
-  // The plan and the roster outlive it. `note` takes an event for people.
-  Crew(const Plan& plan, const Roster& roster, double now, std::function<void(const std::string&)> note)
-      : plan_(plan), roster_(roster), started_at_(now), note_(std::move(note)) {}
+  // The plan and the roster outlive it. `note` takes an event for people. It chooses among the workers that
+  // `is_given` accepts, which may change.
+  Crew(const Plan& plan, const Roster& roster, double now, std::function<void(const std::string&)> note,
+       std::function<bool(const Address&)> is_given)
+      : plan_(plan),
+        roster_(roster),
+        started_at_(now),
+        note_(std::move(note)),
+        is_given_(std::move(is_given)) {}
 
   const std::set<Address>& members() const { return members_; }
   // Since when the worker's process is known to have run.
@@ -36,15 +41,16 @@ class Crew {
   // It is no member, but may soon be one again.
   bool StandsBy(const Address& worker) const;
 
-  // It is one end of a broken link, so it should find out whom else it reaches.
-  bool ChecksLinks(const Address& worker) const { return link_ends_.contains(worker); }
+  const Health& health() const { return health_; }
+  // What the worker says about this job.
+  const Heartbeat& HeartbeatOf(const Address& worker) const;
 
   // It takes part, and nothing is known to hold it up.
-  bool IsWorking(const Address& worker, double now) const;
+  bool IsWorking(const Address& worker) const;
   // Whether the members are too few to finish the job.
-  bool IsShort(double now) const;
+  bool IsShort() const;
   // The living workers that have neither failed nor are in trouble, however small they are.
-  std::vector<Machine> SoundMachines(double now) const;
+  std::vector<Machine> SoundMachines() const;
   // A worker that was called back after it failed at a task leaves that step to the others.
   bool MayWorkAt(const Address& worker, uint32_t step) const {
     return records_.at(worker).failed_step != step;
@@ -57,11 +63,10 @@ class Crew {
   // Every task is finished. A worker that still waits for its first read has left its share to the others.
   void NoteAllDone();
   // A worker that was asked to stop has handed over its work.
-  void Dismiss(const Address& worker) { records_.at(worker).out_until = kUntilItRestarts; }
+  void Dismiss(const Address& worker) { records_.at(worker).is_barred = true; }
 
-  // Decides afresh who takes part. `others_reach_the_store` is true if some worker has just had an answer
-  // from the store, and the store is not overloaded.
-  Changes Review(double now, bool others_reach_the_store);
+  // Decides afresh who takes part. See Health::Review and SuspectTasks::WantsWitness.
+  Changes Review(double now, bool store_works, bool wants_witness = false);
 
   // Returns the job's failure once so many machines have failed that the job must be at fault, or cannot run
   // on the rest.
@@ -70,52 +75,47 @@ class Crew {
   void Describe(Report& report) const;
 
  private:
-  static constexpr double kUntilItRestarts = std::numeric_limits<double>::infinity();
-
-  using Link = std::pair<Address, Address>;  // A worker, and a peer that does not answer it.
-
   struct Record {
     uint64_t incarnation = 0;
     double up_since = 0;
-    uint32_t quick_restarts = 0;
-    uint32_t suspensions = 0;
-    double out_until = 0;
-    std::string cause;
+    bool is_barred = false;  // Until it restarts.
+    std::string cause;       // For which it last sat out.
     std::optional<Failure> failure;
     double sound_at = 0;  // When it was last seen without one.
     std::optional<uint32_t> failed_step;
     bool may_be_recalled = false;
-    std::set<Address> broken_links;  // Every peer that it has had a broken link with in this job.
-    bool was_cut_off = false;
   };
 
+  // The living workers that it is given.
+  auto Given() const {
+    return roster_.members() | std::views::filter([this](const auto& each) {
+             return each.second.alive && is_given_(each.first);
+           });
+  }
+  size_t CountGiven() const { return std::ranges::distance(Given()); }
   void Examine(const Address& worker, const Heartbeat& latest, double now);
-  void SitOut(const Address& worker, double until, const std::string& cause);
-  void Suspend(const Address& worker, const std::string& cause, double now);
+  void Name(const Address& worker, const std::string& cause);
+  void Bar(const Address& worker, const std::string& cause);
   // How many living workers have the memory for the plan, and how many lack that or the scratch.
   size_t CountFitting() const;
   size_t LeftOut() const;
-  bool IsHeldUp(const Address& worker, double now) const;
+  bool IsHeldUp(const Address& worker) const;
   void Recall(size_t wanted);
-  const Heartbeat& HeartbeatOf(const Address& worker) const;
-  void SuspendSlow(const std::vector<const Address*>& able, double now);
-  void NoteBrokenLinks(double now);
-  // Nothing while that is not known.
-  const Address* CutOffEnd(const Link& link, double seconds) const;
-  void SuspendBadlyLinked(double now, size_t most);
+  std::set<Address> Choose(const std::vector<Address>& able) const;
 
   const Plan& plan_;
   const Roster& roster_;
   double started_at_;
   std::function<void(const std::string&)> note_;
+  std::function<bool(const Address&)> is_given_;
   std::map<Address, Record> records_;
+  Health health_;
+  std::map<Address, std::string> ailing_;
+  Address witness_;
   std::set<Address> members_;
   size_t most_fitting_ = 0;  // Lately.
   double most_fitting_at_ = 0;
   size_t few_of_all_ = 0;  // Set once some are left out. It stays, since they may only be restarting.
-  std::map<Link, double> broken_since_;
-  std::set<Address> link_ends_;
-  double store_answered_at_ = 0;
 };
 
 }  // namespace nearjoin

@@ -20,6 +20,7 @@ uint64_t PairsBetween(const Heartbeat& earlier, const Heartbeat& later) {
 namespace {
 
 constexpr uint32_t kMostUnansweredPings = 8;
+constexpr double kMostPatience = 5;  // In silence limits.
 
 }  // namespace
 
@@ -38,6 +39,10 @@ Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat) {
   const bool same_process = member.latest.incarnation() == heartbeat.incarnation();
   if (same_process && heartbeat.sequence() <= member.latest.sequence()) return News::kStale;
   if (!same_process) member.unanswered_pings = 0;
+  // A longer silence was an outage, for which no patience would have paid.
+  if (same_process && member.silent_for < kMostPatience * SilenceLimit())
+    patience_.NoteAnswerAfter(member.silent_for, now);
+  member.silent_for = 0;
   member.heard_at = now;
   if (now >= member.ping_at) {
     Message message;
@@ -65,19 +70,22 @@ void Roster::HearPong(const Address& worker) {
 
 // The transport judges silence, since heartbeats may wait long for a busy loop.
 bool Roster::IsInTouch(const Address& worker, const Member& member) const {
-  return runtime_.SilentFor(worker) <= SilenceLimit() && member.unanswered_pings <= kMostUnansweredPings &&
-         !outsiders_.contains(worker);
+  const double patience =
+      std::min(kMostPatience, patience_.Seconds(SilenceLimit(), runtime_.Now()) / SilenceLimit());
+  return runtime_.SilentFor(worker) <= patience * SilenceLimit() &&
+         member.unanswered_pings <= patience * kMostUnansweredPings && !outsiders_.contains(worker);
 }
 
 // This counts ticks, since a coordinator that was paused itself has not been listening.
 std::vector<Address> Roster::Expire() {
   const double now = runtime_.Now();
   listened_seconds_ += kTickSeconds;
-  const double faded = paced_for_ * std::exp2(-kTickSeconds / kPaceHalfLifeSeconds);
+  const double faded = paced_for_ * std::exp2(-kTickSeconds / kHalfLifeSeconds);
   paced_for_ = std::max<double>(faded, std::max(alive_, has_listened_ ? 0 : Awaited()));
   has_listened_ |= listened_seconds_ > SilenceLimit();
   std::vector<Address> lost;
   for (auto& [address, member] : members_) {
+    member.silent_for = std::max(member.silent_for, runtime_.SilentFor(address));
     if (!member.alive || IsInTouch(address, member)) continue;
     member.alive = false;
     --alive_;

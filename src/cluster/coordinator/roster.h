@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "base/patience.h"
 #include "cluster/runtime.h"
 #include "cluster/timeouts.h"
 #include "planner/planner.h"
@@ -18,6 +19,7 @@ class Roster {
     double heard_at = 0;
     double ping_at = 0;
     uint32_t unanswered_pings = 0;
+    double silent_for = 0;  // At most, since its latest heartbeat.
     bool alive = false;
   };
 
@@ -58,6 +60,8 @@ class Roster {
 
   double HeartbeatSeconds() const { return HeartbeatSecondsAmong(paced_for_); }
   double SilenceLimit() const { return SilenceLimitAt(HeartbeatSeconds()); }
+  // It is past that limit, but others have lately come back from such silences.
+  bool IsSuspected(const Address& worker) const { return members_.at(worker).silent_for > SilenceLimit(); }
 
   uint64_t pairs_scored() const { return pairs_scored_; }
 
@@ -76,6 +80,7 @@ class Roster {
   // The number of workers from which the heartbeat interval is worked out. It falls slowly, because workers
   // need time to hear of a shorter interval.
   double paced_for_ = 0;
+  Patience patience_{kHalfLifeSeconds};
   bool has_listened_ = false;
   double listened_seconds_ = 0;
   uint64_t pairs_scored_ = 0;

@@ -52,7 +52,7 @@ Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, c
       earlier_report_(resumed.report()),
       meter_(plan, resumed.has_report() ? std::optional(resumed.report()) : std::nullopt,
              AgeOf(plan, runtime.WallMicros()), runtime.Now()),
-      crew_(plan, roster, runtime.Now(), hooks_.note),
+      crew_(plan, roster, runtime.Now(), hooks_.note, hooks_.is_given),
       board_(plan, IsWarm(), ReceiptsIn(resumed)),
       budget_(plan.layout(), runtime.Now(), plan.layout().chunk_rows() * SampledRowBytes(plan.base())),
       lineup_(Hash(plan.run_id())),
@@ -66,15 +66,10 @@ Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, c
   SaveProgress();
 }
 
-const Heartbeat& Scheduler::HeartbeatOf(const Address& worker) const {
-  const Heartbeat& latest = roster_.members().at(worker).latest;
-  return latest.run_id() == plan_.run_id() ? latest : Heartbeat::default_instance();
-}
-
 bool Scheduler::IsWarm() const {
   std::set<uint32_t> held;
-  for (const Roster::Member& member : roster_.members() | std::views::values) {
-    if (member.alive && member.latest.stripes_name() == plan_.stripes_name())
+  for (const auto& [worker, member] : roster_.members()) {
+    if (member.alive && hooks_.is_given(worker) && member.latest.stripes_name() == plan_.stripes_name())
       held.insert(member.latest.ready_stripes().begin(), member.latest.ready_stripes().end());
   }
   return !held.empty() && held.size() == uint64_t{plan_.layout().stripes()} * plan_.layout().passes();
@@ -83,7 +78,8 @@ bool Scheduler::IsWarm() const {
 void Scheduler::ReviewCrew() {
   const double now = runtime_.Now();
   crew_is_stale_ = false;
-  const auto [joined, left] = crew_.Review(now, budget_.HasAnsweredLately(now) && !budget_.IsBusy(now));
+  const auto [joined, left] =
+      crew_.Review(now, budget_.HasAnsweredLately(now) && !budget_.IsBusy(now), suspects_.WantsWitness());
   for (const Address& worker : left) Discharge(worker);
   for (const Address& worker : joined) Enlist(worker);
   for (const Address& worker : left) {
@@ -118,10 +114,12 @@ void Scheduler::OnJoined(const Address& worker) {
 }
 
 void Scheduler::OnLost(const Address& worker, uint64_t incarnation) {
-  if (proposal_ || !crew_.NoteLost(worker)) return;
+  if (proposal_ || !crew_.NoteLost(worker)) return suspects_.Acquit();
   meter_.CountLoss();
   crew_is_stale_ = true;
-  for (const TaskId task : Discharge(worker)) {
+  const std::vector<TaskId> tasks = Discharge(worker);
+  suspects_.NoteTurnover(tasks, crew_.members().size());
+  for (const TaskId task : tasks) {
     if (!suspects_.NoteDeath(task, worker, incarnation, crew_, runtime_.Now())) continue;
     Fail(ToFailure(Error(
         ErrorKind::kUnavailable,
@@ -156,7 +154,7 @@ void Scheduler::Hear(const Address& worker) {
   if (!heartbeat.run_id().empty()) meter_.CountHeartbeat(worker, heartbeat, now);
   budget_.NoteUse(worker, heartbeat.store(), now);
   const std::string& trouble =
-      heartbeat.trouble().empty() ? heartbeat.scratch_wait().complaint() : heartbeat.trouble();
+      heartbeat.trouble().empty() ? heartbeat.scratch().complaint() : heartbeat.trouble();
   if (!trouble.empty()) {
     if (now - trouble_at_ > kReportedSeconds) hooks_.note(std::format("{}: {}", worker, trouble));
     trouble_ = trouble;
@@ -211,6 +209,7 @@ void Scheduler::Collect(const Address& worker, const FinishedTask& finished) {
   const TaskId task = TaskId::Of(finished.receipt().task());
   if (!board_.receipts().contains(task)) {
     meter_.CountFinished(finished);
+    suspects_.Acquit();
     *unsaved_.add_receipts() = finished.receipt();
     if (!finished.receipt().parts().empty()) writers_[task] = worker;
   }
@@ -240,6 +239,11 @@ void Scheduler::Tick() {
   }
   for (const Address& worker : lineup_.QuickestFirst(crew_.members())) {
     if (Grant(worker)) changed_.insert(worker);
+    if (!roster_.IsSuspected(worker)) continue;
+    // Others run its tasks too. Its rows and its reads are dearer, and are made again only once it is lost.
+    for (const TaskId task : board_.TasksOf(worker)) {
+      if (!StepAt(plan_, task.step).reads_input()) board_.Reopen(task, 2);
+    }
   }
   Dispatch();
 }
@@ -302,7 +306,7 @@ bool Scheduler::Grant(const Address& worker) {
   // The slot of a read that has just finished may go straight to the worker's next one.
   const uint32_t demand = std::max(reads, HeartbeatOf(worker).store().slots_wanted());
   budget_.SetDemand(worker, demand);
-  if (roster_.members().at(worker).latest.draining()) return false;
+  if (roster_.members().at(worker).latest.draining() || roster_.IsSuspected(worker)) return false;
   for (const uint32_t number : board_.active()) {
     const Step& step = StepAt(plan_, number);
     if (!crew_.MayWorkAt(worker, number)) continue;
@@ -346,8 +350,8 @@ std::vector<TaskId> Scheduler::Trials() const {
     if (setbacks.failures > 0) tasks.push_back(task);
   }
   if (tasks.empty()) return tasks;
-  const auto working = std::ranges::count_if(
-      crew_.members(), [&](const Address& worker) { return crew_.IsWorking(worker, runtime_.Now()); });
+  const auto working =
+      std::ranges::count_if(crew_.members(), [&](const Address& worker) { return crew_.IsWorking(worker); });
   if (std::cmp_greater_equal(working, plan_.layout().fewest_workers())) tasks.clear();
   return tasks;
 }
@@ -473,7 +477,7 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     if (StepAt(plan_, step).keeping() == Step::FINDING && board_.IsSettled(step)) orders.add_findings(step);
   }
-  orders.set_checks_links(crew_.ChecksLinks(worker));
+  orders.set_checks_links(crew_.health().HasBrokenLink(worker));
   orders.set_winds_down(MayLeave(worker));
   orders.set_store_slots(budget_.SlotsOf(worker));
   orders.set_store_is_busy(budget_.IsBusy(runtime_.Now()));

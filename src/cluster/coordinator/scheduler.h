@@ -28,6 +28,8 @@ class Scheduler {
     // Each of these may destroy the scheduler.
     std::function<void()> on_proposal;
     std::function<void()> on_unseen_output;
+    // Whether the job may use this worker.
+    std::function<bool(const Address&)> is_given = [](const Address& /*worker*/) { return true; };
   };
 
   // The plan and the roster outlive it. It sends no orders before its first Tick.
@@ -46,14 +48,13 @@ class Scheduler {
     return runtime_.Now() - trouble_at_ < kReportedSeconds ? trouble_ : "";
   }
   double SecondsLeft() const { return meter_.SecondsLeft(); }
-  bool LacksWorkers() const { return !proposal_ && !board_.done() && crew_.IsShort(runtime_.Now()); }
-  std::vector<Machine> SoundMachines() const { return crew_.SoundMachines(runtime_.Now()); }
+  bool LacksWorkers() const { return !proposal_ && !board_.done() && crew_.IsShort(); }
+  std::vector<Machine> SoundMachines() const { return crew_.SoundMachines(); }
   // Set once every task has a receipt whose parts are in the store, or the job has failed.
   const std::optional<Outcome>& proposal() const { return proposal_; }
 
  private:
-  // What the worker says about this job.
-  const Heartbeat& HeartbeatOf(const Address& worker) const;
+  const Heartbeat& HeartbeatOf(const Address& worker) const { return crew_.HeartbeatOf(worker); }
   bool IsWarm() const;
 
   void ReviewCrew();

@@ -18,7 +18,21 @@ class SuspectTasks {
     Address last_victim;
     double first_death_at = 0;
     double next_counts_at = 0;
+    double turnover = 0;  // How many of its workers would have died since then, at the rate of the others.
   };
+
+  // Call this for each member that dies, before NoteDeath for its tasks.
+  void NoteTurnover(const std::vector<TaskId>& its_tasks, size_t survivors) {
+    const double share = 1.0 / static_cast<double>(survivors + 1);
+    barren_turnover_ += share;
+    for (auto& [task, setbacks] : tasks_)
+      setbacks.turnover += std::ranges::count(its_tasks, task) > 0 ? 0 : share;
+  }
+  // The job has got further, or a worker has died that took no part. So it is not the job that kills them
+  // all.
+  void Acquit() { barren_turnover_ = 0; }
+  // Churn looks just like a job whose every task kills. Only the fate of a worker that stays out can tell.
+  bool WantsWitness() const { return barren_turnover_ >= 1; }
 
   // Returns true once the task has taken too many workers with it. A machine that crashes by itself must not
   // be mistaken for many, so a process that began after the first death counts only if all the crew's did.
@@ -36,7 +50,8 @@ class SuspectTasks {
     setbacks.next_counts_at = now + kDeathsApartSeconds;
     setbacks.last_victim = worker;
     setbacks.victims.insert(incarnation);
-    return setbacks.victims.size() >= kMostVictims;
+    const double by_chance = barren_turnover_ < kMostVictims ? kFarMore * setbacks.turnover : 0;
+    return static_cast<double>(setbacks.victims.size()) >= kMostVictims + by_chance;
   }
 
   // The process was only paused or cut off, so no task killed it.
@@ -50,6 +65,9 @@ class SuspectTasks {
   const std::map<TaskId, Setbacks>& tasks() const { return tasks_; }
 
  private:
+  static constexpr double kFarMore = 4;
+
+  double barren_turnover_ = 0;  // How often the whole crew has been replaced since the last acquittal.
   std::map<TaskId, Setbacks> tasks_;
 };
 

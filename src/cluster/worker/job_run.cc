@@ -16,7 +16,6 @@
 namespace nearjoin {
 namespace {
 
-constexpr uint32_t kPeersWarmedPerTick = 8;
 // Workers that do not need the store yet check it at random times, so that it gets about this many checks.
 constexpr double kStoreChecksPerSecond = 250;
 
@@ -130,9 +129,23 @@ KeptStripes JobRun::Kept() const {
           holder_->ReadyStripes()};
 }
 
+// A worker that sits out has no tasks, so only this keeps its trouble known.
+Detached JobRun::TestStores() {
+  if (std::exchange(is_testing_stores_, true)) co_return;
+  const auto test = [store = context_.store, work = context_.work] {
+    store->Stat(IdentityUrl(work->plan().state_url()));
+    store->Stat(ProbeUrl(work->plan()));
+    if (!work->plan().base().files().empty()) store->Stat(work->plan().base().files(0).url());
+  };
+  co_await scope_.Persist(test, [this](const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) context_.troubles.Note(error);
+  });
+  is_testing_stores_ = false;
+}
+
 void JobRun::Follow(Orders orders) {
+  if (orders.stands_by() && has_begun()) TestStores();
   orders_ = std::move(orders);
-  context_.peers.CheckLinks(orders_.checks_links());
   if (has_begun()) Apply();
 }
 
@@ -232,6 +245,8 @@ void JobRun::OnQuestion(const Address& from, const Question& question) {
 
 void JobRun::Tick() {
   scope_.After(kTickSeconds, [this] { Tick(); });
+  core_watch_.Tick();
+  if (orders_.checks_links() || orders_.stands_by()) context_.peers.TestLinks();
   context_.peers.Tick();
   context_.calls.Tick();
   plan_relay_.Tick(true);
@@ -242,15 +257,9 @@ void JobRun::Tick() {
   for (auto& [task, assignment] : assignments_) {
     if (Owner* owner = assignment.owner()) owner->Tick();
   }
-  if (!relay_->Has(FindingForStripes(context_.plan()))) WarmUp();
-}
-
-// While the fleet reads, cores and network are idle, so this is the time to connect to the peers.
-void JobRun::WarmUp() {
-  const std::vector<Address>& workers = context_.routes().workers();
-  for (uint32_t left = kPeersWarmedPerTick; left > 0 && peers_warmed_ < workers.size(); --left)
-    context_.peers.Connect(
-        workers[(Hash(context_.runtime.address()) / 2 + peers_warmed_++) % workers.size()]);
+  // While the fleet reads, cores and network are idle, so this is the time to meet the peers.
+  if (!relay_->Has(FindingForStripes(context_.plan())) && !context_.peers.has_tested_all())
+    context_.peers.TestLinks();
 }
 
 Clocks JobRun::ReadClocks() const {
@@ -279,6 +288,7 @@ void JobRun::Describe(Heartbeat& heartbeat) const {
   if (context_.store_gate.is_open()) *heartbeat.mutable_store() = context_.store_gate.Describe();
   heartbeat.set_is_swamped(context_.calls.is_swamped());
   scratch_watch_.Describe(heartbeat);
+  core_watch_.Describe(heartbeat);
   shelf_->Describe(heartbeat);
   holder_->Describe(heartbeat);
   for (const TaskId task : declined_) *heartbeat.add_declined() = task.ToProto();

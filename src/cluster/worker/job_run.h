@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "cluster/worker/assignment.h"
+#include "cluster/worker/core_watch.h"
 #include "cluster/worker/holder.h"
 #include "cluster/worker/scratch_watch.h"
 
@@ -57,13 +58,14 @@ class JobRun {
   void OnPeerMessage(const Address& from, PeerMessage message);
   void OnQuestion(const Address& from, const Question& question);
   void Tick();
-  void WarmUp();
+  Detached TestStores();
   Owner* OwnerOf(const TileKey& key);
   Clocks ReadClocks() const;
 
   RunContext context_;
   Hooks hooks_;
   ScratchWatch scratch_watch_{context_.runtime.scratch()};
+  CoreWatch core_watch_{context_.runtime};
   const double started_at_ = context_.runtime.Now();
   double seconds_to_begin_ = 0;
   const Runtime::CpuSeconds cpu_at_start_ = context_.runtime.Cpu();
@@ -75,7 +77,7 @@ class JobRun {
   std::optional<Holder> holder_;
   std::map<TaskId, Assignment> assignments_;
   std::vector<TaskId> declined_;
-  size_t peers_warmed_ = 0;
+  bool is_testing_stores_ = false;
   Scope scope_;
 };
 

@@ -11,8 +11,7 @@ namespace {
 
 // A single damaged message is just sent again. Several in a row are reported, in the next few heartbeats.
 constexpr uint32_t kDamagedInARowToReport = 2;
-// Enough that a sample all but never takes a quarter of the workers for most of them.
-constexpr size_t kMostWitnesses = 64;
+constexpr int kPeersPerTest = 8;
 
 }  // namespace
 
@@ -76,37 +75,28 @@ void Peers::NotePong(const Address& peer) {
   contact.ponged_at = runtime_.Now();
   contact.is_reported = false;
   const std::optional<double> since = std::exchange(contact.awaited_since, {});
-  if (since && runtime_.Now() - *since > kPingSeconds) late_pong_at_ = runtime_.Now();
+  if (since)
+    patience_.NoteAnswerAfter(std::min(runtime_.Now() - *since, kBrokenLinkSeconds / 3), runtime_.Now());
 }
 
-void Peers::CheckLinks(bool is_on) {
-  checks_links_ = is_on;
-  is_on ? ChooseWitnesses() : witnesses_.clear();
-}
-
-void Peers::ChooseWitnesses() {
-  if (!witnesses_.empty()) return;
-  checked_seconds_ = 0;
-  witnesses_ = routes().workers();
-  std::erase(witnesses_, runtime_.address());
-  std::ranges::sort(witnesses_, {},
-                    [seed = Hash(runtime_.address())](const Address& peer) { return Hash(peer, seed); });
-  witnesses_.resize(std::min(witnesses_.size(), kMostWitnesses));
+void Peers::TestLinks() {
+  const std::vector<Address>& workers = routes().workers();
+  for (int left = kPeersPerTest; left > 0 && !workers.empty(); --left) {
+    const Address& peer = workers[(Hash(runtime_.address()) / 2 + tested_++) % workers.size()];
+    Ping(peer);
+    IsLost(peer, kNever);
+  }
 }
 
 void Peers::Tick() {
-  checked_seconds_ += kTickSeconds;
-  std::erase_if(witnesses_, [&](const Address& peer) { return !routes().TakesPart(peer); });
-  // A new leader's routes may come after its orders, which it does not repeat.
-  if (checks_links_) ChooseWitnesses();
-  for (const Address& peer : witnesses_) Ping(peer);
   std::erase_if(quiet_ticks_, [&](const auto& quiet) {
     return runtime_.SilentFor(quiet.first) < kQuietSeconds || !routes().TakesPart(quiet.first);
   });
   for (auto& [peer, ticks] : quiet_ticks_) {
     ++ticks;
     Ping(peer);
-    contacts_[peer].is_reported |= IsUnreachable(peer);
+    contacts_[peer].is_reported |=
+        IsUnreachable(peer) && UnansweredSeconds(peer) > patience_.Seconds(0, runtime_.Now());
   }
   for (auto& [peer, contact] : contacts_) {
     if (contact.is_reported && !routes().TakesPart(peer)) contact.is_reported = false;
@@ -121,13 +111,6 @@ void Peers::Describe(Heartbeat& heartbeat) const {
     if (contact.is_reported) heartbeat.add_unreachable(peer);
     if (runtime_.Now() - contact.garbled_at < kReportedSeconds) heartbeat.add_garbled(peer);
   }
-  if (witnesses_.empty() || checked_seconds_ < kLinkCheckSeconds) return;
-  const auto silent = std::ranges::count_if(witnesses_, [&](const Address& peer) {
-    return runtime_.Now() - contacts_.at(peer).ponged_at >= kLinkCheckSeconds;
-  });
-  heartbeat.set_silent_share(static_cast<float>(silent) / static_cast<float>(witnesses_.size()));
-  if (heartbeat.silent_share() <= 0.5 && runtime_.Now() - late_pong_at_ > kBrokenLinkSeconds)
-    heartbeat.set_cut_links(silent);
 }
 
 }  // namespace nearjoin

@@ -4,8 +4,8 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <vector>
 
+#include "base/patience.h"
 #include "cluster/route_log.h"
 
 namespace nearjoin {
@@ -22,8 +22,10 @@ class Peers {
   void Send(const Address& to, PeerMessage body);
   // Sends a message whose whole body is a tile's key, such as `&PeerMessage::mutable_offer`.
   void Send(const Address& to, TileKey* (PeerMessage::*kind)(), const TileKey& key);
-  // Opens a connection that will soon be needed, since the first packet to a peer can take seconds.
-  void Connect(const Address& peer) { Ping(peer); }
+  // Pings the next few peers, and reports those that stay silent. That also opens the connections, whose
+  // first packets can take seconds.
+  void TestLinks();
+  bool has_tested_all() const { return tested_ >= routes().workers().size(); }
 
   void NoteDeclined(const Address& peer) { contacts_[peer].declined_at = runtime_.Now(); }
   bool HasDeclinedLately(const Address& peer) const;
@@ -36,8 +38,6 @@ class Peers {
   // better choice until it answers one.
   bool IsSilent(const Address& peer) const;
   void NotePong(const Address& peer);
-  // While this is on, it pings a sample of its peers, and reports how many stay silent.
-  void CheckLinks(bool is_on);
 
   void Tick();
   void Describe(Heartbeat& heartbeat) const;
@@ -55,8 +55,6 @@ class Peers {
   };
 
   void Ping(const Address& peer);
-  // Begins a check of the links, unless one is under way.
-  void ChooseWitnesses();
   // Since the first ping that the peer has left unanswered. 0 if there is none.
   double UnansweredSeconds(const Address& peer) const;
   bool IsUnreachable(const Address& peer) const;
@@ -66,10 +64,8 @@ class Peers {
   RouteLog log_{runtime_};
   std::map<Address, Contact> contacts_;
   std::map<Address, int> quiet_ticks_;  // Ticks leave out the worker's own pauses.
-  std::vector<Address> witnesses_;      // That sample.
-  bool checks_links_ = false;
-  double checked_seconds_ = 0;
-  double late_pong_at_ = kNever;
+  size_t tested_ = 0;
+  Patience patience_{kHalfLifeSeconds};
   uint64_t bytes_shipped_ = 0;
 };
 

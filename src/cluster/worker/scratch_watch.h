@@ -42,8 +42,8 @@ class ScratchWatch {
 
   void Describe(Heartbeat& heartbeat) const {
     if (longest_stall_seconds_ == 0) return;
-    Slowness& wait = *heartbeat.mutable_scratch_wait();
-    wait.set_seconds(longest_stall_seconds_);
+    Slowness& wait = *heartbeat.mutable_scratch();
+    wait.set_measure(longest_stall_seconds_);
     if (behind_seconds_ >= kTroubleSeconds)
       wait.set_complaint(std::format("the scratch in {} is very slow", scratch_.name()));
   }

@@ -28,7 +28,9 @@ class CrewTest : public FourWorkers {
     return entry == report.sat_out().end() ? "" : entry->cause();
   }
 
-  Crew crew{plan, roster, 0, [](const std::string& /*event*/) {}};
+  Address withheld;
+  Crew crew{plan, roster, 0, [](const std::string& /*event*/) {},
+            [this](const Address& worker) { return worker != withheld; }};
 };
 
 TEST_F(CrewTest, AWorkerThatFailsSitsOutUntilItRestarts) {
@@ -90,7 +92,7 @@ TEST_F(CrewTest, TheOnlyLargeWorkersErrorIsNotAtOnceTheJobs) {
   MembersAt(100);
   crew.NoteFailure("a", FailureOf("a full scratch"));
   MembersAt(101);
-  EXPECT_TRUE(crew.IsShort(101));
+  EXPECT_TRUE(crew.IsShort());
   EXPECT_FALSE(crew.Verdict(101));
   for (const char* worker : {"b", "c", "d"}) says.erase(worker);
   runtime.Advance(5);
@@ -103,9 +105,11 @@ TEST_F(CrewTest, TheOnlyLargeWorkersErrorIsNotAtOnceTheJobs) {
 
 TEST_F(CrewTest, SuspendedWorkersAlsoGetToTellWhichErrorIsTheJobs) {
   for (int life = 2; life <= 3; ++life) {
-    for (const char* worker : {"c", "d"}) says[worker].set_incarnation(life);
+    says["c"].set_incarnation(life);
     MembersAt(life);
   }
+  says["d"].set_draining(true);
+  crew.Dismiss("d");
   crew.NoteFailure("a", FailureOf("a full scratch"), kReading);
   crew.NoteFailure("b", FailureOf("a changed file"), kReading);
   MembersAt(4);
@@ -133,18 +137,18 @@ class UnevenCrewTest : public CrewTest {
     plan.mutable_layout()->set_fewest_workers(3);
     says["d"].set_memory_bytes(plan.worker_bytes() / 2);
     EXPECT_THAT(MembersAt(1), ElementsAre("a", "b", "c"));
-    EXPECT_FALSE(crew.IsShort(1));
+    EXPECT_FALSE(crew.IsShort());
   }
 };
 
 TEST_F(UnevenCrewTest, IsShortIfOneLosesTheStoreButNotIfAllDo) {
   says["a"].set_trouble_seconds(60);
   MembersAt(2, false);
-  EXPECT_TRUE(crew.IsShort(2));
-  EXPECT_THAT(crew.SoundMachines(2), SizeIs(3));
+  EXPECT_TRUE(crew.IsShort());
+  EXPECT_THAT(crew.SoundMachines(), SizeIs(3));
   for (const char* worker : {"b", "c"}) says[worker].set_trouble_seconds(60);
   MembersAt(3, false);
-  EXPECT_FALSE(crew.IsShort(3));
+  EXPECT_FALSE(crew.IsShort());
 }
 
 TEST_F(UnevenCrewTest, IsNotShortInAnOutageOfTheStoreHoweverManyAreLeftOut) {
@@ -152,16 +156,16 @@ TEST_F(UnevenCrewTest, IsNotShortInAnOutageOfTheStoreHoweverManyAreLeftOut) {
   says["c"].set_memory_bytes(plan.worker_bytes() / 2);
   for (const char* worker : {"a", "b"}) says[worker].set_trouble_seconds(60);
   EXPECT_THAT(MembersAt(2, false), ElementsAre("a", "b"));
-  EXPECT_FALSE(crew.IsShort(2));
+  EXPECT_FALSE(crew.IsShort());
 }
 
 TEST_F(UnevenCrewTest, IsShortIfOneIsCutOffFromItsPeers) {
   for (const char* worker : {"a", "c"}) says[worker].add_unreachable("b");
   MembersAt(2);
-  EXPECT_FALSE(crew.IsShort(2));
+  EXPECT_FALSE(crew.IsShort());
   MembersAt(2 + kBrokenLinkSeconds);
-  EXPECT_TRUE(crew.IsShort(2 + kBrokenLinkSeconds));
-  EXPECT_THAT(crew.SoundMachines(2 + kBrokenLinkSeconds), SizeIs(3));
+  EXPECT_TRUE(crew.IsShort());
+  EXPECT_THAT(crew.SoundMachines(), SizeIs(3));
 }
 
 TEST_F(CrewTest, DifferentErrorsFailTheJobOnceNobodyIsLeftToTry) {
@@ -233,7 +237,6 @@ TEST_F(CrewTest, TheWorkerThatBrokenLinksShareSitsOut) {
 TEST_F(CrewTest, NobodySitsOutForANetworkThatIsBrokenAllOver) {
   says["a"].add_unreachable("b");
   says["c"].add_unreachable("d");
-  for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_silent_share(1);
   EXPECT_THAT(MembersAt(1), SizeIs(4));
   EXPECT_THAT(MembersAt(100), SizeIs(4));
 }
@@ -247,50 +250,70 @@ TEST_F(CrewTest, AWorkerThatBlamesOnePeerAfterAnotherSitsOutItself) {
   EXPECT_THAT(MembersAt(70), ElementsAre("b", "c", "d"));
 }
 
-TEST_F(CrewTest, TheEndThatReachesFewOthersSitsOutWhoeverComplains) {
+TEST_F(CrewTest, TheEndThatReachesFewOthersSitsOutWhoeverComplainsAndUntilItReachesThem) {
   says["a"].add_unreachable("b");
-  says["a"].add_unreachable("c");
   EXPECT_THAT(MembersAt(1), SizeIs(4));
-  EXPECT_TRUE(crew.ChecksLinks("a") && crew.ChecksLinks("b") && !crew.ChecksLinks("d"));
-  says["a"].set_silent_share(0.25);
-  EXPECT_THAT(MembersAt(6), SizeIs(4));
-  says["b"].set_silent_share(0.75);
-  EXPECT_THAT(MembersAt(7), ElementsAre("a", "c", "d"));
-
-  // On its return it needs no second check.
-  for (const char* worker : {"a", "b"}) says[worker].clear_silent_share();
-  EXPECT_THAT(MembersAt(12), SizeIs(4));
-  EXPECT_THAT(MembersAt(13), ElementsAre("a", "c", "d"));
-}
-
-TEST_F(CrewTest, LinksThatAreCutBetweenGroupsAreNotGivenTheTimeOfCongestedOnes) {
-  says["a"].add_unreachable("b");
-  for (const char* worker : {"a", "b"}) says[worker].set_silent_share(0.25);
-  says["a"].set_cut_links(2);
-  EXPECT_THAT(MembersAt(1), SizeIs(4));
-  for (const char* worker : {"a", "b"}) says[worker].set_cut_links(1);
+  const Health& health = crew.health();
+  EXPECT_TRUE(health.HasBrokenLink("a") && health.HasBrokenLink("b") && !health.HasBrokenLink("d"));
+  for (const char* peer : {"c", "d"}) says["a"].add_unreachable(peer);
   EXPECT_THAT(MembersAt(2), SizeIs(4));
-  says["a"].set_cut_links(2);
-  says["a"].set_silent_share(0.5);
-  EXPECT_THAT(MembersAt(3), ElementsAre("b", "c", "d"));
+  EXPECT_THAT(MembersAt(9), ElementsAre("b", "c", "d"));
+  EXPECT_THAT(MembersAt(100), ElementsAre("b", "c", "d"));
+  says["a"].clear_unreachable();
+  EXPECT_THAT(MembersAt(110), SizeIs(4));
 }
 
-TEST_F(CrewTest, ALinkBetweenTwoThatWereBothCutOffNeedsNoSecondWait) {
-  for (const auto& [worker, now] : {std::pair("a", 1), std::pair("b", 2)}) {
-    says["c"].add_unreachable(worker);
-    says["c"].set_silent_share(0.25);
-    says[worker].set_silent_share(0.75);
-    EXPECT_FALSE(MembersAt(now).contains(worker));
-    says["c"].clear_unreachable();
-    says[worker].clear_silent_share();
-  }
-  ASSERT_THAT(MembersAt(10), SizeIs(4));
-  says["a"].add_unreachable("b");
-  EXPECT_THAT(MembersAt(11), SizeIs(3));
+TEST_F(CrewTest, AWorkerThatIsOutAlreadyDoesNotTakeTheBlameOfOneThatIsCutOff) {
+  says["c"].add_garbled("a");
+  ASSERT_THAT(MembersAt(1), ElementsAre("b", "c", "d"));
+  says["c"].clear_garbled();
+  for (const char* worker : {"a", "c", "d"}) says[worker].add_unreachable("b");
+  MembersAt(2);
+  EXPECT_THAT(MembersAt(30), ElementsAre("a", "c", "d"));
+}
+
+TEST_F(CrewTest, EachStrikeDoublesTheTimeOutUntilStrikesHaveFaded) {
+  int now = 0;
+  const auto seconds_out = [&] {
+    says["a"].add_garbled("d");
+    MembersAt(++now);
+    says["a"].clear_garbled();
+    const int since = now;
+    while (!MembersAt(now).contains("d")) ++now;
+    return now - since;
+  };
+  EXPECT_EQ(seconds_out(), 4);
+  EXPECT_EQ(seconds_out(), 8);
+  EXPECT_EQ(seconds_out(), 16);
+  now += 3600;
+  EXPECT_LE(seconds_out(), 5);
+}
+
+TEST_F(CrewTest, OnlyAFewSitOutAtOnceWhateverAilsThem) {
+  says["a"].add_garbled("b");
+  says["c"].set_trouble_seconds(10);
+  EXPECT_THAT(MembersAt(1), SizeIs(3));
+}
+
+TEST_F(CrewTest, SlowCoresAreAWorkersOwnOnlyOnceOthersAreKnownToBeFarQuicker) {
+  says["d"].mutable_cores()->set_measure(10);
+  says["d"].mutable_cores()->set_complaint("slow");
+  EXPECT_THAT(MembersAt(1), SizeIs(4));
+  for (const char* worker : {"a", "b", "c"}) says[worker].mutable_cores()->set_measure(5);
+  EXPECT_THAT(MembersAt(2), SizeIs(4));
+  for (const char* worker : {"a", "b", "c"}) says[worker].mutable_cores()->set_measure(1);
+  EXPECT_THAT(MembersAt(3), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(CrewTest, TakesOnlyTheWorkersThatItIsGiven) {
+  withheld = "b";
+  EXPECT_THAT(MembersAt(1), ElementsAre("a", "c", "d"));
+  EXPECT_THAT(crew.SoundMachines(), SizeIs(3));
+  EXPECT_FALSE(crew.StandsBy("b"));
+  EXPECT_EQ(CauseOf("b"), "");
 }
 
 TEST_F(CrewTest, NobodySitsOutForLinksThatAreCongestedNowAndThen) {
-  for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_silent_share(0.25);
   for (int now = 1; now < 100; ++now) {
     if (now % 10 == 1) says["a"].add_unreachable("b");
     if (now % 10 == 0) says["a"].clear_unreachable();
@@ -300,13 +323,13 @@ TEST_F(CrewTest, NobodySitsOutForLinksThatAreCongestedNowAndThen) {
 
 TEST_F(CrewTest, ASlowScratchIsAWorkersOwnOnlyIfTheOthersAreFarQuicker) {
   for (Heartbeat& heartbeat : says | std::views::values) {
-    heartbeat.mutable_scratch_wait()->set_seconds(1);
-    heartbeat.mutable_scratch_wait()->set_complaint("slow");
+    heartbeat.mutable_scratch()->set_measure(1);
+    heartbeat.mutable_scratch()->set_complaint("slow");
   }
   EXPECT_THAT(MembersAt(1), SizeIs(4));
-  says["b"].mutable_scratch_wait()->set_seconds(10);
+  says["b"].mutable_scratch()->set_measure(10);
   EXPECT_THAT(MembersAt(2), ElementsAre("a", "c", "d"));
-  for (const char* worker : {"b", "c", "d"}) says[worker].clear_scratch_wait();
+  for (const char* worker : {"b", "c", "d"}) says[worker].clear_scratch();
   EXPECT_THAT(MembersAt(10), ElementsAre("b", "c", "d"));
 }
 

@@ -98,6 +98,18 @@ TEST_F(RosterTest, ALoopThatIsHeldUpLosesTheSilentAndNotThoseWhoseHeartbeatsWait
   EXPECT_THAT(roster.Expire(), IsEmpty());
 }
 
+TEST_F(RosterTest, ASilentWorkerIsOnlySuspectedIfSuchSilencesHaveLatelyEnded) {
+  Hear("w", 1, 1);
+  runtime.Advance(1.9);
+  roster.Expire();
+  Hear("w", 1, 2);
+  runtime.Advance(4);
+  EXPECT_THAT(roster.Expire(), IsEmpty());
+  EXPECT_TRUE(roster.IsSuspected("w"));
+  runtime.Advance(2);
+  EXPECT_THAT(roster.Expire(), ElementsAre("w"));
+}
+
 TEST_F(RosterTest, AWorkerThatAnswersNoPingIsLostUntilItDoes) {
   for (int beat = 1; beat <= 40; ++beat) {
     runtime.Advance(kBeatSeconds);

@@ -166,6 +166,54 @@ TEST_F(SchedulerTest, ARollingReplacementInTheOrderOfAddressesIsNotBlamedOnATask
   EXPECT_FALSE(scheduler->proposal());
 }
 
+// No task ever ends, and each worker that dies comes back under a new address.
+class DeathsTest : public SchedulerTest {
+ protected:
+  // Returns after how many deaths the job has failed, or nothing.
+  std::optional<int> DeathsToFail(uint32_t tasks, const std::function<Address()>& choose_victim) {
+    plan.mutable_steps(kReading)->set_tasks(tasks);
+    for (const char* worker : {"e", "f", "g", "h"}) says[worker] = says["a"];
+    Lead({});
+    for (int deaths = 1; deaths < 250; ++deaths) {
+      auto victim = says.extract(choose_victim());
+      runtime.Close(victim.key());
+      for (const Address& worker : roster.Expire()) scheduler->OnLost(worker, deaths);
+      scheduler->Tick();
+      says[std::format("z{:04}", deaths)] = victim.mapped();
+      for (int tick = 0; tick < 11; ++tick) Beat();
+      if (scheduler->proposal()) return deaths;
+    }
+    return std::nullopt;
+  }
+
+  Address Oldest() { return says.begin()->first; }
+};
+
+TEST_F(DeathsTest, ChurnInTurnFailsNoJob) {
+  EXPECT_EQ(DeathsToFail(8, [&] { return Oldest(); }), std::nullopt);
+}
+
+TEST_F(DeathsTest, ChurnAtRandomFailsNoJob) {
+  uint64_t draws = 0;
+  const auto any = [&] {
+    return std::next(says.begin(), static_cast<int>(Hash(++draws, 1) % says.size()))->first;
+  };
+  EXPECT_EQ(DeathsToFail(8, any), std::nullopt);
+}
+
+TEST_F(DeathsTest, ATaskThatKillsItsWorkersFailsItsJob) {
+  EXPECT_TRUE(DeathsToFail(1, [&] { return WhoHas({kReading, 0}).at(0); }));
+}
+
+TEST_F(DeathsTest, AJobWhoseEveryTaskKillsFails) {
+  const auto oldest_with_a_task = [&] {
+    return std::ranges::find_if(says,
+                                [&](const auto& each) { return !OrdersFor(each.first).tasks().empty(); })
+        ->first;
+  };
+  EXPECT_THAT(DeathsToFail(8, oldest_with_a_task), testing::Optional(testing::Le(100)));
+}
+
 TEST_F(SchedulerTest, AKilledWorkersTaskGoesToAnotherWithinATick) {
   const Address lost = WhoHas({kReading, 0}).at(0);
   says.erase(lost);

@@ -17,12 +17,18 @@ class PeersTest : public testing::Test {
     peers.route_log().Receive("leader", std::move(routes));
   }
 
+  void Answer(const Address& peer) {
+    runtime.Hear(peer);
+    peers.NotePong(peer);
+  }
+
   // Only "a" answers pings.
   Heartbeat After(double seconds) {
     for (int tick = 0; tick < seconds / kTickSeconds; ++tick) {
       runtime.Advance(kTickSeconds);
+      peers.TestLinks();
       peers.Tick();
-      peers.NotePong("a");
+      Answer("a");
     }
     Heartbeat heartbeat;
     peers.Describe(heartbeat);
@@ -34,33 +40,20 @@ class PeersTest : public testing::Test {
   Peers peers{runtime, "run"};
 };
 
-TEST_F(PeersTest, ChecksItsLinksAlsoIfTheRoutesComeAfterTheOrder) {
+TEST_F(PeersTest, TestsItsLinksAlsoIfTheRoutesComeAfterTheOrder) {
   HearRoutes(1, {"self"});
-  peers.CheckLinks(true);
-  EXPECT_FALSE(After(2 * kLinkCheckSeconds).has_silent_share());
-  HearRoutes(2, {"self", "a", "b", "c", "d"});
-  EXPECT_FALSE(After(kLinkCheckSeconds / 2).has_silent_share());
-  EXPECT_EQ(After(kLinkCheckSeconds).silent_share(), 0.75);
-  peers.CheckLinks(false);
-  EXPECT_FALSE(After(2 * kLinkCheckSeconds).has_silent_share());
+  EXPECT_THAT(After(10).unreachable(), testing::IsEmpty());
+  HearRoutes(2, {"self", "a", "b", "c"});
+  EXPECT_THAT(After(2).unreachable(), testing::IsEmpty());
+  EXPECT_THAT(After(1).unreachable(), testing::ElementsAre("b", "c"));
 }
 
-TEST_F(PeersTest, CallsSilentLinksCutOnlyIfMostPeersAnswerAndNoneIsLate) {
+TEST_F(PeersTest, WaitsLongerForSilentPeersAfterALateAnswer) {
   HearRoutes(1, {"self", "a", "b"});
-  peers.CheckLinks(true);
-  EXPECT_EQ(After(kLinkCheckSeconds + 1).cut_links(), 1);
-  peers.NotePong("b");
-  const Heartbeat congested = After(kLinkCheckSeconds + 1);
-  EXPECT_EQ(congested.silent_share(), 0.5);
-  EXPECT_EQ(congested.cut_links(), 0);
-  EXPECT_EQ(After(kBrokenLinkSeconds).cut_links(), 1);
-
-  peers.CheckLinks(false);
-  HearRoutes(2, {"self", "a", "b", "c"});
-  peers.CheckLinks(true);
-  const Heartbeat alone = After(kLinkCheckSeconds + 1);
-  EXPECT_GT(alone.silent_share(), 0.5);
-  EXPECT_EQ(alone.cut_links(), 0);
+  After(4);
+  Answer("b");
+  EXPECT_THAT(After(8).unreachable(), testing::IsEmpty());
+  EXPECT_THAT(After(4).unreachable(), testing::ElementsAre("b"));
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ std::string TroubleWithReadsOf(double read_seconds) {
   while (seconds < 60) file.Read({&whole, 1});
   Heartbeat heartbeat;
   watch.Describe(heartbeat);
-  return heartbeat.scratch_wait().complaint();
+  return heartbeat.scratch().complaint();
 }
 
 TEST(ScratchWatch, ASpinningDiskThatSeeksForEveryRowIsSound) { EXPECT_EQ(TroubleWithReadsOf(0.02), ""); }

@@ -1,0 +1,65 @@
+// Finds the workers of one job that run, but hold the others up.
+//
+// Every symptom is judged alike. A worker whose measure is past bearing, and far worse than the usual one,
+// gets a strike and sits out. It returns once its time is up and its own tests pass. Each strike doubles that
+// time, and strikes fade. What ails many is not their fault, so only a few are out at once.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "cluster/runtime.h"
+
+namespace nearjoin {
+
+// A quarter may be bad while another quarter is away.
+inline size_t FewOf(size_t workers) { return workers < 2 ? 0 : std::max<size_t>(1, workers / 3); }
+
+class Health {
+ public:
+  struct Patient {
+    const Address& address;
+    uint64_t incarnation;
+    const Heartbeat& says;  // About this job.
+    bool takes_part;
+    bool is_heard;  // Otherwise it is about to be lost, and says nothing about those that wait for it.
+  };
+
+  // Takes the living workers in order, and returns those that are to sit out now, with the causes.
+  // `store_works`: some worker has just had an answer from the store, which is not overloaded.
+  std::map<Address, std::string> Review(const std::vector<Patient>& patients, double now, bool store_works);
+
+  // It is one end of a broken link, so it should find out whom else it reaches.
+  bool HasBrokenLink(const Address& worker) const { return link_ends_.contains(worker); }
+
+ private:
+  struct Record {
+    uint64_t incarnation = 0;
+    double restarts = 0;
+    double strikes = 0;
+    double struck_at = 0;
+    double out_until = 0;
+    std::string cause;
+    uint32_t broken_links = 0;  // So far.
+  };
+
+  struct Symptom {
+    double measure = 0;
+    bool is_unbearable = false;
+    std::string_view complaint;
+  };
+  using Symptoms = std::vector<Symptom>;  // By patient.
+
+  // The measure is the sum of the ages of the broken links that are laid to each.
+  Symptoms BrokenLinks(const std::vector<Patient>& patients, double now);
+  void Judge(const std::vector<Patient>& patients, const Symptoms& symptoms, double first_seconds,
+             double now);
+
+  std::map<Address, Record> records_;
+  std::map<std::pair<Address, Address>, double> broken_since_;
+  std::set<Address> link_ends_;
+  double reviewed_at_ = 0;
+};
+
+}  // namespace nearjoin
