@@ -84,7 +84,9 @@ def main() -> None:
 
     table, rows = Table(COLUMNS), noise(args.rows)
     with tempfile.TemporaryDirectory(dir=args.data) as name, Minio(Path(name, "minio")) as minio:
-        throttle = Throttle(minio.address, Link(args.store_round_trip / 1000, args.store_rate * 1e6), 1000, 503)
+        throttle = Throttle(
+            minio.address, Link(args.store_round_trip / 1000, args.store_rate * 1e6), 1000, 503
+        )
         pq.write_table(noise(10), queries := Path(name, "queries.parquet"))
         for writer in args.writers:
             base, size = upload(minio, writer, rows, Path(name))

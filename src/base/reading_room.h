@@ -25,6 +25,7 @@ class ReadingRoom {
 
   // For one read beside which no other runs. It may take whatever the process has free.
   static ReadingRoom OfFreeMemory() { return {0, kWhatIsFree}; }
+  uint64_t most_bytes() const { return most_bytes_; }
   bool is_of_free_memory() const { return most_bytes_ == kWhatIsFree; }
 
   // For the looks at a table that come before its job's plan. All in the process share it.

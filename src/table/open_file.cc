@@ -69,7 +69,9 @@ FileBytes BytesOf(Store& store, const DataFile& file) {
                           .version = file.version(),
                           .modified_ms = file.changed_ms(),
                           .pins_time = file.changed_ms() != 0});
-  if (file.format() == DataFile::PARQUET) {
+  if (!file.footer().empty()) {
+    bytes.KeepEnd(file.footer());
+  } else if (file.format() == DataFile::PARQUET) {
     bytes.KeepEnd(std::max<uint64_t>(kUsualFooterBytes, file.footer_bytes()));
   }
   return bytes;

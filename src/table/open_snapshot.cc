@@ -35,6 +35,7 @@ constexpr uint64_t kLeastSpacingBytes = 128 << 10;
 constexpr size_t kFooterThreads = 128;
 constexpr size_t kFilesWorthThreads = 4 * kFooterThreads;
 
+constexpr uint64_t kFewFiles = 8;
 constexpr size_t kPreviewedFiles = 4;
 
 class SnapshotOpener {
@@ -63,7 +64,8 @@ class SnapshotOpener {
         snapshot_.add_partition_columns(column->name());
     }
     if (!IsDelta()) spellings_ = Spellings(spec_, columns_, filter_.columns);
-    spacing_bytes_ = std::max(kLeastSpacingBytes, WantedBytes() / kMostCuts);
+    wanted_bytes_ = WantedBytes();
+    spacing_bytes_ = std::max(kLeastSpacingBytes, wanted_bytes_ / kMostCuts);
   }
 
   Snapshot Open(const SurveyedFiles* surveyed) {
@@ -268,7 +270,8 @@ class SnapshotOpener {
     const arrow::Schema& schema = *opened.reader().schema();
     uint64_t rows = opened.reader().rows();
     SurveyRequest request{.vector_column = columns_.vector.empty() ? -1 : FindNeeded(opened, columns_.vector),
-                          .spacing_bytes = spacing_bytes_};
+                          .spacing_bytes = spacing_bytes_,
+                          .is_one_of_few = file.size() * kFewFiles >= wanted_bytes_};
     if (request.vector_column >= 0) {
       RequireVectors(*schema.field(request.vector_column), spec_.vector_type(), file.url());
       facts.set_is_double(NeedsDouble(VectorElement(*schema.field(request.vector_column))));
@@ -311,6 +314,7 @@ class SnapshotOpener {
     if (survey.decoding_bytes > kUsualDecodingBytes) facts.set_decoding_bytes(survey.decoding_bytes);
     if (survey.column_page_bytes > kUsualDecodingBytes) facts.set_column_page_bytes(survey.column_page_bytes);
     file.mutable_seek_points()->Assign(survey.seek_points.begin(), survey.seek_points.end());
+    file.set_footer(survey.footer);
     for (const uint64_t cut : survey.cuts) file.add_cuts(opened.LiveRowsBefore(cut));
   }
 
@@ -444,6 +448,7 @@ class SnapshotOpener {
   ParsedFilter filter_;
   Spellings spellings_;
   arrow::FieldVector declared_for_filter_;
+  uint64_t wanted_bytes_ = 0;  // Of the whole table.
   uint64_t spacing_bytes_ = 0;
   std::vector<bool> may_pass_;  // By listed file, as far as its partition tells.
   std::vector<FileFacts> facts_;

@@ -106,8 +106,10 @@ bool HaveSameBytes(const DataFile& a, const DataFile& b) {
 
 bool IsSameSnapshot(const Snapshot& stored, Snapshot current) {
   if (!std::ranges::equal(stored.files(), current.files(), HaveSameBytes)) return false;
-  for (int i = 0; i < stored.files_size(); ++i)
+  for (int i = 0; i < stored.files_size(); ++i) {
     current.mutable_files(i)->set_changed_ms(stored.files(i).changed_ms());
+    current.mutable_files(i)->set_footer(stored.files(i).footer());
+  }
   current.set_expected_matches(stored.expected_matches());
   current.set_counted_matches(stored.counted_matches());
   current.set_reads_16_bit_integers(stored.reads_16_bit_integers());

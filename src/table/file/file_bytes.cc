@@ -37,6 +37,13 @@ BufferPtr AllocateLarge(uint64_t bytes) {
 
 uint64_t FileBytes::best_read_bytes() const { return IsS3(url()) ? 16 * kMiB : kMiB / 4; }
 
+uint64_t FileBytes::most_read_bytes() const { return IsS3(url()) ? kMostKeptBytes : best_read_bytes(); }
+
+void FileBytes::KeepEnd(std::string known) {
+  kept_offset_ = size() - known.size();
+  kept_ = arrow::Buffer::FromString(std::move(known));
+}
+
 void FileBytes::KeepEnd(uint64_t count) {
   if (size() <= kSmallFileBytes || count > size()) count = size();
   Keep(size() - count, count);

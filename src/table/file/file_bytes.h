@@ -33,9 +33,12 @@ class FileBytes {
 
   // How much to read at once: locally what stays in the CPU's cache, remotely what makes requests few.
   uint64_t best_read_bytes() const;
+  // The same for a caller who has the memory for more.
+  uint64_t most_read_bytes() const;
 
   // Holds the file's last `count` bytes, or all of a small file, so that reads of them cost no request.
   void KeepEnd(uint64_t count);
+  void KeepEnd(std::string known);
   // On S3, holds the bytes from `offset` to `end` in the same way, if they fit one request and are little
   // more than the `wanted` bytes among them. The store's bandwidth is worth more than a few requests.
   void KeepIfWorthwhile(uint64_t offset, uint64_t end, uint64_t wanted);

@@ -30,6 +30,7 @@ struct SurveyRequest {
   std::vector<int> filter_columns;  // Their values are not kept, so only their pages count.
   std::vector<RowRange> unread;     // Ascending. The groups of BoundsOf that begin in these take no memory.
   uint64_t spacing_bytes = 0;  // The least distance between cuts or seek points, which keeps a plan small.
+  bool is_one_of_few = false;  // Too few files are surveyed beside it to hide the store's latency.
 };
 
 struct Survey {
@@ -37,6 +38,7 @@ struct Survey {
       lengths;  // A hint, from the footer or a few rows. Rows whose lengths differ may count under 0.
   std::vector<uint64_t> cuts;
   std::vector<SeekPoints> seek_points;
+  std::string footer;              // See DataFile.
   uint64_t attribute_bytes = 0;    // In memory, estimated from above.
   uint64_t id_bytes = 0;           // Of those.
   uint64_t decoding_bytes = 0;     // To read even one vector: a page or batch that only decompresses whole.

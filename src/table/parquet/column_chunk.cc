@@ -16,6 +16,8 @@ namespace {
 constexpr uint64_t kUsualHeaderBytes = 1024;
 // Reading through a smaller page is quicker than making a request for the header after it.
 constexpr uint64_t kLeastJumpBytes = 128 << 10;
+// The same for a lone reader of S3, whom latency costs more than bytes do.
+constexpr uint64_t kLeastLoneJumpBytes = 2 << 20;
 constexpr uint64_t kLargePageBytes = 4 << 20;
 constexpr double kMostSpareBytes = 1 << 20;  // Read beyond the wanted rows, on a guess.
 // A dictionary, the pages that filled it, and one written without it.
@@ -39,11 +41,17 @@ ColumnChunk::ColumnChunk(const FileBytes& file, const parquet::RowGroupMetaData&
   codec_ = parquet::GetCodec(chunk->compression());
   marks_ = PageMarks(*chunk);
   start_ = ChunkStart(*chunk);
+  data_start_ = chunk->data_page_offset();
   end_ = start_ + chunk->total_compressed_size();
   Expect(start_ <= end_ && end_ <= file.size(), "a column lies outside the file");
   if (assume_even && rows_ > 0 && chunk->num_values() % rows_ == 0)
     even_length_ = chunk->num_values() / rows_;
   data_pages_ = DataPages(*chunk);
+}
+
+void ColumnChunk::ReadAheadFor(uint64_t rows) {
+  read_ahead_bytes_ = std::clamp(static_cast<uint64_t>(BytesOfRows(rows)) + kLargePageBytes,
+                                 file_.best_read_bytes(), file_.most_read_bytes());
 }
 
 BufferPtr ColumnChunk::Fetch(uint64_t offset, uint64_t count) {
@@ -54,7 +62,8 @@ BufferPtr ColumnChunk::Fetch(uint64_t offset, uint64_t count) {
     const uint64_t stop = std::min(end_, std::max(offset + count + kUsualHeaderBytes, ahead));
     const uint64_t held = offset >= window_offset_ && offset < window_end ? window_end - offset : 0;
     BufferPtr window;
-    if (held == 0) {
+    if (held <= kUsualHeaderBytes) {
+      window_ = nullptr;
       window = file_.Read(offset, stop - offset);
     } else {
       window = AllocateLarge(stop - offset);
@@ -128,7 +137,10 @@ BufferPtr ColumnChunk::Part(uint64_t offset, uint64_t count) {
   if (!body_ && IsReadInParts(header())) {
     if (!large_page_) {
       large_page_.emplace(
-          [this](uint64_t at, uint64_t bytes) { return Fetch(page_.body_offset() + at, bytes); },
+          [this](uint64_t at, uint64_t bytes) {
+            read_ahead_end_ = std::max(read_ahead_end_, page_.body_offset() + at + SpareBytes() / 4);
+            return Fetch(page_.body_offset() + at, bytes);
+          },
           header().stored_bytes, body_bytes(), IsCompressed(header()) ? codec_.get() : nullptr);
     }
     if (BufferPtr part = large_page_->Part(offset, count)) return part;
@@ -153,7 +165,7 @@ ColumnChunk::Dictionary ColumnChunk::ReadDictionary() {
   // The cursor's place in the file is kept, unless the dictionary is there too.
   const bool elsewhere = window_offset_ > start_;
   const auto place = std::tuple(window_, window_offset_, read_ahead_end_);
-  if (elsewhere) read_ahead_end_ = 0;
+  if (elsewhere) read_ahead_end_ = data_start_;
   const Page page = PageAt(start_);
   Expect(page.header.type == parquet::PageType::DICTIONARY_PAGE, "a column's dictionary is missing");
   Dictionary dictionary{page.header.values, LoadOrReuse(page)};
@@ -274,9 +286,11 @@ void ColumnChunk::Seek(uint64_t first, uint64_t count, const SeekPoints* points)
       before_ = before[after - 1];
     }
     const int last = std::ranges::lower_bound(before, target + count * scale) - before.begin();
-    if (last < before.size() && before[last] == target + count * scale) stop = points->offsets(last);
+    const uint64_t next = last < before.size() ? points->offsets(last) : end_;
+    if (next <= stop + SpareBytes() || (last < before.size() && before[last] == target + count * scale))
+      stop = next;
   }
-  read_ahead_end_ = before_ == target ? stop : 0;
+  read_ahead_end_ = BytesOfRows(static_cast<double>(target - before_) / scale) <= SpareBytes() ? stop : 0;
   bool found = MoveTo(offset);
   Expect(!found || offset != start_ || !IsCountedByLevels() || BeginsWithRow(),
          "a column begins inside a row");
@@ -288,7 +302,7 @@ void ColumnChunk::Seek(uint64_t first, uint64_t count, const SeekPoints* points)
   read_ahead_end_ = stop;
 }
 
-SeekPoints ColumnChunk::FindSeekPoints(uint64_t spacing_bytes) {
+SeekPoints ColumnChunk::FindSeekPoints(uint64_t spacing_bytes, bool reads_through) {
   SeekPoints points;
   uint64_t previous = start_;
   const auto add = [&](uint64_t offset, uint64_t before) {
@@ -309,9 +323,12 @@ SeekPoints ColumnChunk::FindSeekPoints(uint64_t spacing_bytes) {
     return points;
   }
   before_ = 0;
+  const uint64_t least_jump = reads_through ? kLeastLoneJumpBytes : kLeastJumpBytes;
+  if (reads_through && !IsCountedByLevels())
+    read_ahead_bytes_ = std::min(file_.most_read_bytes(), ReadingRoom::ForPlanning().most_bytes() / 2);
   for (bool found = MoveTo(start_); found; found = Next()) {
     add(page_.offset, before_);
-    read_ahead_end_ = header().stored_bytes < kLeastJumpBytes ? end_ : 0;
+    read_ahead_end_ = header().stored_bytes < least_jump ? end_ : 0;
   }
   return points;
 }

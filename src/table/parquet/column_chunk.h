@@ -43,6 +43,8 @@ class ColumnChunk {
 
   // So many chunks are read side by side. Together they read ahead as far as one would.
   void ShareReadAhead(uint64_t chunks) { read_ahead_bytes_ /= chunks; }
+  // The caller has room for so many rows twice, so they may come in one request.
+  void ReadAheadFor(uint64_t rows);
   // Its large pages are then looked for there, and left there. It may be null.
   void KeepPagesIn(KeptPages* pages) { kept_ = pages; }
 
@@ -85,8 +87,9 @@ class ColumnChunk {
   // The memory to decode a page, judged by the first few headers. Only vectors are read in parts.
   uint64_t DecodingBytes(bool is_vector);
 
-  // The chunk's pages, at least `spacing_bytes` apart: from its page index, or else by visiting them.
-  SeekPoints FindSeekPoints(uint64_t spacing_bytes);
+  // The chunk's pages, at least `spacing_bytes` apart: from its page index, or else by visiting them. If it
+  // `reads_through` them, that takes far fewer requests but all their bytes.
+  SeekPoints FindSeekPoints(uint64_t spacing_bytes, bool reads_through);
 
  private:
   struct Page {
@@ -105,6 +108,9 @@ class ColumnChunk {
   BufferPtr LoadOrReuse(const Page& page);
   bool MoveTo(uint64_t offset);
   uint64_t LikelyEnd(uint64_t rows) const;
+  double BytesOfRows(double rows) const { return static_cast<double>(end_ - start_) * rows / rows_; }
+  // Worth reading to save a request.
+  uint64_t SpareBytes() const { return file_.best_read_bytes() / 16; }
   uint64_t Extent();
   bool IsCountedByLevels() const { return even_length_ == 0 && column_->max_repetition_level() > 0; }
   bool CheckIfKnown(uint64_t offset, uint64_t before) const;
@@ -119,6 +125,7 @@ class ColumnChunk {
   uint64_t rows_;
   uint64_t even_length_ = 0;
   uint64_t start_;
+  uint64_t data_start_;  // After any dictionary.
   uint64_t end_;
   uint64_t data_pages_ = 0;  // If the footer says.
 

@@ -30,6 +30,7 @@ namespace {
 // In a smaller row group, a reader finds its place by going from page header to page header.
 constexpr uint64_t kLargeGroupBytes = 32 * kMiB;
 constexpr uint64_t kSampledRows = 256;
+constexpr uint64_t kSeekPointBytes = 16;
 
 BufferPtr BytesOfFooter(const FileBytes& bytes) {
   const uint64_t footer_bytes = FooterBytes(bytes);
@@ -59,6 +60,7 @@ class ParquetFile : public FileReader {
 
   Survey TakeSurvey(const SurveyRequest& request) override {
     Survey survey{.decoding_bytes = footer_.unusual_bytes()};
+    survey.footer = FooterWorthKeeping(request.spacing_bytes);
     auto unread = request.unread.begin();
     std::tuple<uint64_t, int, int> largest_column_pages;
     const auto note_pages = [&](int column, int group) {
@@ -119,7 +121,14 @@ class ParquetFile : public FileReader {
   }
 
   uint64_t RowsTogether(uint64_t first) const override {
-    return group_starts_[footer_.EndOfWindow(GroupAt(first))] - first;
+    int end = footer_.EndOfWindow(GroupAt(first));
+    // As many groups as KeepWholeGroups can hold.
+    uint64_t bytes = 0;
+    for (int group = GroupAt(first); group < end && IsS3(bytes_.url()); ++group) {
+      bytes += Group(group)->total_compressed_size();
+      if (bytes > bytes_.most_read_bytes() && group_starts_[group] > first) end = group;
+    }
+    return group_starts_[end] - first;
   }
 
   void ReadVectors(int column, VectorSink& sink) override {
@@ -137,6 +146,7 @@ class ParquetFile : public FileReader {
         return;
       }
       ColumnChunk chunk = Chunk(group, leaf, assume_even_);
+      chunk.ReadAheadFor(count);
       even = DecodeVectors(chunk, PointsOf(group, leaf), group_starts_[group], sink);
       if (!even) RejectFirstUneven(chunk, group_starts_[group], sink);
     });
@@ -187,6 +197,14 @@ class ParquetFile : public FileReader {
   }
 
  private:
+  // A table's footers may take about as much of its snapshot as its seek points do.
+  std::string FooterWorthKeeping(uint64_t spacing_bytes) const {
+    if (!IsS3(bytes_.url()) || bytes_.size() <= kLargeGroupBytes) return "";
+    const uint64_t count = FooterBytes(bytes_);
+    if (count > kUsualFooterBytes || count * spacing_bytes > kSeekPointBytes * bytes_.size()) return "";
+    return bytes_.Read(bytes_.size() - count, count)->ToString();
+  }
+
   int GroupAt(uint64_t row) const {
     return std::ranges::upper_bound(group_starts_, row) - group_starts_.begin() - 1;
   }
@@ -298,8 +316,10 @@ class ParquetFile : public FileReader {
   }
 
   void SurveyLargeGroup(int group, const SurveyRequest& request, Survey& survey) {
+    const bool reads_through = request.is_one_of_few && IsS3(bytes_.url());
     const auto add = [&](int leaf, ColumnChunk& chunk) -> const SeekPoints& {
-      SeekPoints& points = survey.seek_points.emplace_back(chunk.FindSeekPoints(request.spacing_bytes));
+      SeekPoints& points =
+          survey.seek_points.emplace_back(chunk.FindSeekPoints(request.spacing_bytes, reads_through));
       points.set_row_group(group);
       points.set_leaf(leaf);
       points.set_counts_rows(chunk.even_length() == 0);

@@ -8,6 +8,7 @@
 #include "base/arithmetic.h"
 #include "support/tables.h"
 #include "table/file/types.h"
+#include "table/parquet_writer.h"
 
 namespace nearjoin {
 namespace {
@@ -234,6 +235,45 @@ TEST_F(ParquetLayout, TheFirstVectorsOfARowGroupOnS3TakeOneRequest) {
     EXPECT_TRUE(
         read.batch->Equals(*Unwrap(Read(8000, rows).batch->SelectColumns({Rows::kVector, Rows::kPosition}))));
   }
+}
+
+TEST_F(ParquetLayout, AGiantRowGroupOnS3WithNoPageIndexTakesFewRequests) {
+  const Model model(48'000, 256);
+  const Columns columns = model.ToColumns(arrow::float32());
+  parquet::WriterProperties::Builder properties;
+  const std::string file =
+      ParquetOf(columns, 1 << 20, properties.disable_dictionary()->disable_write_page_index()->build());
+  spec.set_url("s3://bucket/t");
+  store.Put("s3://bucket/t/0", file);
+  Open();
+  EXPECT_LE(store.reads, 15);
+  store.reads = store.bytes_read = 0;
+  const std::vector<RowRange> ranges = CutRanges(snapshot, 20'000);
+  for (const RowRange& range : ranges) ExpectRange(model, columns, range.first(), range.count());
+  EXPECT_EQ(store.reads, 2 * ranges.size());  // One for each column.
+  EXPECT_LT(store.bytes_read, file.size() * 1.05);
+
+  // Among many files, the store's bandwidth counts for more.
+  for (int copy = 1; copy <= 8; ++copy) store.Put(std::format("s3://bucket/t/{}", copy), file);
+  store.bytes_read = 0;
+  Open();
+  EXPECT_LT(store.bytes_read, 9 * file.size() * 0.05);
+}
+
+TEST_F(ParquetLayout, ALargeFileOfOurOwnOnS3TakesTwoRequests) {
+  const auto zeros = [](const auto& zero, int64_t count) {
+    return Unwrap(arrow::MakeArrayFromScalar(zero, count));
+  };
+  const auto rows =
+      BatchOf({{"id", zeros(arrow::Int64Scalar(0), 1 << 16)},
+               {"vector",
+                Unwrap(arrow::FixedSizeListArray::FromArrays(zeros(arrow::FloatScalar(0), 1 << 24), 256))}});
+  spec.set_url("s3://bucket/t");
+  store.Put(spec.url(), EncodeParquet(*rows, rows->schema()));
+  Open();
+  store.reads = 0;
+  EXPECT_THAT(Read(0, 1 << 16).batch->column(Rows::kVector), Holds(rows->column(1)));
+  EXPECT_EQ(store.reads, 2);
 }
 
 // Spark's legacy format and Hive give lists two levels, and Protocol Buffers' writer only one.
