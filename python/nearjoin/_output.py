@@ -4,6 +4,7 @@ import json
 import re
 import tempfile
 from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,7 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 from pyarrow import fs
 
+from nearjoin._checksums import check_entry, check_footer
 from nearjoin._errors import InputError
 from nearjoin._process import Report
 from nearjoin._storage import S3_SCHEME, open_url, store_error
@@ -46,11 +48,17 @@ class Output:
             raise self._gone() from error
         except OSError as error:
             raise store_error(f"read {self._report['out']}", error, self._report.get("job_id")) from error
+        except InputError:
+            raise
+        except (ValueError, NotImplementedError) as error:
+            message = f"{self._report['out']} is damaged: {error}"
+            raise InputError(message, "run the job again", self._report.get("job_id")) from error
 
     def _read_file(self) -> tuple[pa.Table, Notes]:
         with self._open() as source:
+            check_footer(source)
             notes = self._own_notes(source)
-            rows = pq.ParquetFile(source).read().replace_schema_metadata()
+            rows = pq.ParquetFile(source, page_checksum_verification=True).read().replace_schema_metadata()
         if self._report["out"].startswith(S3_SCHEME):  # An open object is not held, as a file is.
             with self._open() as source:
                 self._own_notes(source)
@@ -78,11 +86,19 @@ class Output:
         notes, parts = self._own_entry()  # The table may have been made anew meanwhile.
         # The entry names all the job's rows, so features that the table has been given do not matter.
         filesystem, path = open_url(out)
+
+        def check_part(part: str) -> None:
+            with filesystem.open_input_file(f"{path}/{part}") as file:
+                check_footer(file)
+
+        with ThreadPoolExecutor() as threads:
+            list(threads.map(check_part, parts))
+        checking = ds.ParquetFragmentScanOptions(page_checksum_verification=True)
         own = self._report["partition"]
         rows = ds.FileSystemDataset.from_paths(
             [f"{path}/{part}" for part in parts],
             schema,
-            ds.ParquetFileFormat(),
+            ds.ParquetFileFormat(default_fragment_scan_options=checking),
             filesystem,
             partitions=[pc.field(own["key"]) == own["value"]] * len(parts) if own else None,
         )
@@ -91,7 +107,8 @@ class Output:
     def _own_entry(self) -> tuple[Notes, list[str]]:
         filesystem, path = open_url(self._report["out"])
         with filesystem.open_input_stream(f"{path}/_delta_log/{self._report['version']:020}.json") as entry:
-            actions = [json.loads(line) for line in entry.read().splitlines() if line]
+            check_entry(text := entry.read())
+        actions = [json.loads(line) for line in text.splitlines() if line]
         notes: Notes = next((action["commitInfo"] for action in actions if "commitInfo" in action), {})
         self._require_own(notes.get("nearjoinJobId", ""))
         # It may also add copies of other partitions' files. Those have a tag, or else change no data.

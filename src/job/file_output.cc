@@ -40,6 +40,13 @@ struct Footer {
   int64_t submitted_us = 0;       // Likewise.
 };
 
+// An attempt's note has a version twice, so that damage to one leaves the other. Earlier releases had it
+// once.
+bool IsNoteOf(std::string_view note, std::string_view version) {
+  return note == version || note.substr(0, note.size() / 2) == version ||
+         note.substr(note.size() / 2) == version;
+}
+
 class FileOutput : public Output {
  public:
   FileOutput(Store& store, const Plan& plan, Pool& store_pool)
@@ -131,7 +138,8 @@ class FileOutput : public Output {
 
   bool HasOpenAttempt() const override {
     return std::ranges::any_of(store_.List(Companions()), [&](const ObjectInfo& file) {
-      return delta::LatestAttempt({&file, 1}) >= 0 && store_.Get(file.url) == Version();
+      const auto note = delta::LatestAttempt({&file, 1}) >= 0 ? store_.Get(file.url) : std::nullopt;
+      return note && IsNoteOf(*note, Version());
     });
   }
 
@@ -170,7 +178,7 @@ class FileOutput : public Output {
   void Swap(Upload& upload, const std::string& replaced, int64_t now_us) const {
     const int64_t number = std::max(now_us, delta::LatestAttempt(store_.List(Companions())) + 1);
     const std::string note = std::format("{}/{}{}", Companions(), delta::kAttemptPrefix, number);
-    store_.Put(note, replaced);
+    store_.Put(note, replaced + replaced);
     try {
       if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
       upload.Finish();

@@ -9,6 +9,8 @@
 #include <set>
 
 #include "base/arithmetic.h"
+#include "base/checksum.h"
+#include "exchange/batches.h"
 #include "plan/records.h"
 #include "store/url.h"
 #include "table/snapshot.h"
@@ -24,6 +26,7 @@ using nlohmann::json;
 constexpr uint32_t kFormatVersion = 1;
 // What every part reads is stored several times, since one object may lie on a few disks.
 constexpr uint32_t kPartsPerCopy = 64;
+constexpr uint64_t kSampleSeal = 2;
 
 [[noreturn]] void Refuse(const std::string& cause) {
   throw Error(
@@ -42,7 +45,7 @@ void PutCopies(Store& store, const std::string& name, uint32_t parts, const std:
 
 // A fault may quote any bytes.
 std::string TextOf(const Findings& findings, bool names_all) {
-  return FindingsToJson(findings, names_all).dump(-1, ' ', false, json::error_handler_t::replace);
+  return SealJson(FindingsToJson(findings, names_all).dump(-1, ' ', false, json::error_handler_t::replace));
 }
 
 // The check that was last begun in a folder.
@@ -50,9 +53,14 @@ class CheckFolder {
  public:
   CheckFolder(Store& store, const std::string& folder, uint32_t part) : store_(store), folder_(folder) {
     const std::string url = CopyUrl(folder + "/sample", part);
-    const auto bytes = store.Get(url);
-    if (!bytes || !check_.ParseFromString(*bytes))
+    auto bytes = store.Get(url);
+    if (!bytes)
       Refuse(std::format("{} is not the output of a part, nor a folder with the step sample", folder));
+    try {
+      Require(check_.ParseFromString(Unseal(std::move(*bytes), kSampleSeal)), "a check");
+    } catch (const Error&) {
+      Refuse(std::format("{} is damaged", url));
+    }
     if (check_.format_version() != kFormatVersion)
       Refuse(std::format("{} has format version {}, not {}", url, check_.format_version(), kFormatVersion));
   }
@@ -93,6 +101,7 @@ class CheckFolder {
 
  private:
   static void Hear(const std::string& url, const std::string& text, Jury& jury) {
+    if (IsDamagedJson(text)) Refuse(std::format("{} is damaged", url));
     try {
       jury.Hear(json::parse(text));
     } catch (const json::exception&) {
@@ -124,7 +133,7 @@ void VerifySteps::Sample(const JobSpec& job, uint64_t sample_size, uint32_t part
   check.set_parts(parts);
   Pinned& pinned = *check.mutable_pinned() = Pin(store_, job, sample_size, parts, pool_);
   KeepSampleRows(store_, pinned, OpenTables(store_, job, pinned, {0, parts}, pool_).queries, pool_);
-  PutCopies(store_, folder_ + "/sample", parts, check.SerializeAsString(), pool_);
+  PutCopies(store_, folder_ + "/sample", parts, Seal(check.SerializeAsString(), kSampleSeal), pool_);
 }
 
 void VerifySteps::ReadResult(const JobSpec& job, Share share) const {

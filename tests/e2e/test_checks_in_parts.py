@@ -180,6 +180,16 @@ def test_steps_give_the_verdict_of_the_whole(nearjoin, in_steps, tmp_path, monke
     assert whole.items() <= in_steps("verify", *job).items()
 
 
+@pytest.mark.parametrize("name", ["sample-0", "gather-0", "base-1"])
+def test_a_flipped_bit_in_the_findings_is_named(nearjoin, tables, result, in_steps, tmp_path, name):
+    in_steps("verify", *tables, "--out", result(ROWS))
+    (file,) = (tmp_path / "findings").rglob(name)
+    data = bytearray(file.read_bytes())
+    data[data.rindex(b"0")] ^= 1
+    file.write_bytes(data)
+    assert f"{name} is damaged" in nearjoin.run("combine", tmp_path / "findings", code=INPUT).stderr
+
+
 def test_later_steps_read_only_their_shares_and_store_little(nearjoin, tables, step, tmp_path):
     nearjoin.run("join", *tables, "--out", tmp_path / "out", "--block-rows", 20)
     verify = ["verify", *tables, "--out", tmp_path / "out", "--approx"]

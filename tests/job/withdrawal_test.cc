@@ -254,6 +254,16 @@ TEST_F(WithdrawalTest, AFileThatIsDeniedFailsItsJobOnlyOnceNoEarlierUploadCanLan
   store.land();
   EXPECT_EQ(commit(late, ErrorKind::kInput), JobStatus::COMMITTED);
 
+  store.Put("/files/flipped.parquet", "old");
+  const Plan flipped = delayed_and_denied("flipped", "/files/flipped.parquet");
+  for (const ObjectInfo& file : store.List("/files/.flipped.parquet.nearjoin")) {
+    if (file.url.find("_writes_version_") == std::string::npos) continue;
+    std::string note = *store.Get(file.url);
+    note.at(0) ^= 1;
+    store.Put(file.url, note);
+  }
+  EXPECT_EQ(commit(flipped, ErrorKind::kInput), JobStatus::RUNNING);
+
   const Plan overtaken = delayed_and_denied("overtaken", "/files/overtaken.parquet");
   store.Put("/files/overtaken.parquet", "another's");
   EXPECT_EQ(commit(overtaken, ErrorKind::kInput), JobStatus::FAILED);

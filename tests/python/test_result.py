@@ -72,3 +72,20 @@ def test_python_exits_cleanly_right_after_reading_a_table(tmp_path):
     script = "import pickle, sys; pickle.load(sys.stdin.buffer).to_arrow()"
     for _ in range(8):
         subprocess.run([sys.executable, "-c", script], input=pickle.dumps(result), check=True)
+
+
+@pytest.mark.parametrize(("out", "pattern"), [("t", "*.pq"), ("t", "0*0.json"), ("f.parquet", "f.parquet")])
+def test_a_flipped_bit_changes_no_row(tmp_path, monkeypatch, out, pattern):
+    monkeypatch.setattr("nearjoin._output.KEPT_FILE_BYTES", 0)
+    output = nearjoin._output.Output(nearjoin.join(QUERIES[:3], BASE, k=2, out=tmp_path / out).report)
+    (file,), right = tmp_path.rglob(pattern), output.read()[0]
+    sound, errors = file.read_bytes(), []
+    for bit in range(0, 8 * len(sound), 97):
+        damaged = bytearray(sound)
+        damaged[bit // 8] ^= 1 << bit % 8
+        file.write_bytes(damaged)
+        try:
+            assert output.read()[0] == right, bit
+        except nearjoin.InputError as error:
+            errors.append(str(error))
+    assert any("checksum" in error for error in errors)
