@@ -186,26 +186,19 @@ std::vector<uint32_t> Deal::Bundle(uint32_t bundles) const {
   return bundle_of_part;
 }
 
-bool Deal::IsComplete(uint32_t part, std::span<const std::span<const uint64_t>> keys) const {
-  ListCounts by_list;
-  ListCounts by_piece;
-  for (const uint64_t key : keys | std::views::join) {
-    if (PartOf(key) != part) return false;
-    const bool is_split = PartsOf(ListOfKey(key)).size() > 1;
-    (is_split ? by_piece : by_list)
-        .Add(is_split ? *RangeOf(pieces_, key) : ListOfKey(key), 1, static_cast<uint32_t>(key));
-  }
+bool Deal::IsComplete(uint32_t part, ListCounts found) const {
+  const auto has_some = [&](uint32_t list) { return std::ranges::binary_search(PartsOf(list), part); };
   // The other parts' pieces count as they were tallied, so that a split list must add up too.
   for (uint32_t piece = 0; const Selection::Range& range : pieces_.ranges()) {
-    const auto [rows, checksum] = tallies_.Of(piece);
-    if (PartOf(range.first()) == part && by_piece.Of(piece) != tallies_.Of(piece)) return false;
-    by_list.Add(ListOfKey(range.first()), rows, checksum);
-    ++piece;
+    const auto [rows, checksum] = tallies_.Of(piece++);
+    const uint32_t list = ListOfKey(range.first());
+    if (PartOf(range.first()) != part && has_some(list)) found.Add(list, rows, checksum);
   }
-  for (uint32_t list = 0; list < std::max(parts_of_list_.size(), by_list.rows.size()); ++list) {
-    const auto [rows, checksum] = by_list.Of(list);
-    if (rows == 0 && !std::ranges::binary_search(PartsOf(list), part)) continue;
-    if (rows != RowsOf(list) || checksum != stored_.checksum_of_list(static_cast<int>(list))) return false;
+  for (uint32_t list = 0; list < std::max(parts_of_list_.size(), found.rows.size()); ++list) {
+    const auto whole = has_some(list)
+                           ? std::pair(RowsOf(list), stored_.checksum_of_list(static_cast<int>(list)))
+                           : std::pair<uint64_t, uint32_t>();
+    if (found.Of(list) != whole) return false;
   }
   return true;
 }

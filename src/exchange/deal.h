@@ -53,8 +53,8 @@ class Deal {
   // The tallies of the pieces into which lists are split.
   const Selection& SelectPieces() const { return pieces_; }
 
-  // Whether the keys are exactly the part's, by the counts of its whole lists and the tallies of its pieces.
-  bool IsComplete(uint32_t part, std::span<const std::span<const uint64_t>> keys) const;
+  // Whether the rows are exactly the part's, by the counts of its whole lists and the tallies of its pieces.
+  bool IsComplete(uint32_t part, ListCounts found) const;
 
  private:
   // The keys of one list that lie in one run.

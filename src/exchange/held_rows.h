@@ -21,6 +21,7 @@ class HeldRows {
   // Null if the rows are in memory.
   const ScratchRows* on_scratch() const { return on_scratch_.get(); }
   uint32_t size() const { return rows_ ? rows_->num_rows() : on_scratch_->size(); }
+  uint64_t bytes() const { return rows_ ? BytesToCopy(rows_) : on_scratch_->bytes(); }
 
   Batch Load() const { return rows_ ? rows_ : on_scratch_->Read(CountUpTo(size())); }
   // The rows must rise.

@@ -85,6 +85,24 @@ Batch Combine(const std::vector<Batch>& pieces, Selection::Table table, Pool& po
   return counts.ToBatch();
 }
 
+Batch SelectAmong(const std::vector<Batch>& pieces, const Selection& selection, Pool& pool) {
+  const auto is_selected = [&](uint64_t key) { return RangeOf(selection, key).has_value(); };
+  std::vector<Batch> slices;
+  for (const Batch& piece : pieces) {
+    const auto keys = KeysOf(*piece);
+    for (auto end = keys.begin(); end != keys.end();) {
+      const auto first = std::find_if(end, keys.end(), is_selected);
+      end = std::find_if_not(first, keys.end(), is_selected);
+      if (first != end) slices.push_back(piece->Slice(first - keys.begin(), end - first));
+    }
+  }
+  if (pieces.size() == 1 && slices.size() == 1 && slices.front()->num_rows() == pieces.front()->num_rows())
+    return pieces.front();
+  // A lone slice would not be copied, and would keep its whole piece alive.
+  if (slices.size() < 2) slices.push_back(Unwrap(arrow::RecordBatch::MakeEmpty(pieces.front()->schema())));
+  return Concatenate(slices, pool);
+}
+
 Product BytesProduct(std::string bytes) {
   const auto cell = Unwrap(arrow::MakeArrayFromScalar(arrow::LargeBinaryScalar(std::move(bytes)), 1));
   return {{Selection::ROWS, KeyedRows(WithKeys(ToBatch({cell}), {0}))}};

@@ -77,6 +77,9 @@ Error DoesNotFit(std::string_view description, uint64_t most_bytes);
 // Joins the pieces that were selected from one table of several products.
 Batch Combine(const std::vector<Batch>& pieces, Selection::Table table, Pool& pool);
 
+// Copies the selected rows of all pieces into one batch. It is quick where they lie together.
+Batch SelectAmong(const std::vector<Batch>& pieces, const Selection& selection, Pool& pool);
+
 // Wraps a string of bytes as a product. BytesIn gets the string back from that product's rows.
 Product BytesProduct(std::string bytes);
 std::string_view BytesIn(const arrow::RecordBatch& rows);

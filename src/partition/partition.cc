@@ -18,43 +18,31 @@ class ByChunks final : public Partition {
     std::vector<Weight> chunks;
     for (const RowRange& chunk : plan.chunks()) chunks.push_back(weights.Of(chunk));
     for (uint32_t chunk = 0; const uint32_t stripe : DealByWeight(chunks, slots_.size()))
-      slots_[stripe].emplace_back(ChunkNumber(chunk++));
+      slots_[stripe].push_back(chunk++);
   }
 
-  std::vector<SlotSource> SlotsOf(uint32_t stripe) const override { return slots_.at(stripe); }
-  void RequireComplete(uint32_t stripe, std::span<const Batch> slots) const override {
-    Require(slots.size() == slots_.at(stripe).size(), "a stripe to have each of its chunks");
-  }
+  std::span<const uint32_t> ChunksOf(uint32_t stripe) const override { return slots_.at(stripe); }
+  void RequireComplete(uint32_t /*stripe*/, const ListCounts& /*found*/) const override {}
   const Deal* deal() const override { return nullptr; }
 
  private:
-  std::vector<std::vector<SlotSource>> slots_;
+  std::vector<std::vector<uint32_t>> slots_;
 };
 
-// A stripe is some whole lists. Each slot takes them from a few consecutive chunks, so the first slots fill
-// while later chunks are still being read.
+// A stripe is some whole lists, and has rows of every chunk.
 class ByLists final : public Partition {
  public:
-  ByLists(const Plan& plan, std::shared_ptr<const Deal> deal) : plan_(plan), deal_(std::move(deal)) {}
+  explicit ByLists(std::shared_ptr<const Deal> deal) : deal_(std::move(deal)) {}
 
-  std::vector<SlotSource> SlotsOf(uint32_t stripe) const override {
-    const Need empty{*FindStep(plan_, Step::READ_BASE), {}, deal_->SelectPart(stripe)};
-    std::vector<SlotSource> slots(plan_.layout().slots_per_stripe(), empty);
-    for (int chunk = 0; chunk < plan_.chunks_size(); ++chunk)
-      std::get<Need>(slots[chunk * slots.size() / plan_.chunks_size()]).tasks.push_back(chunk);
-    return slots;
-  }
+  std::span<const uint32_t> ChunksOf(uint32_t /*stripe*/) const override { return {}; }
 
-  void RequireComplete(uint32_t stripe, std::span<const Batch> slots) const override {
-    std::vector<std::span<const uint64_t>> keys;
-    for (const Batch& slot : slots) keys.push_back(KeysOf(*slot));
-    Require(deal_->IsComplete(stripe, keys), "a stripe to have the rows of every chunk once");
+  void RequireComplete(uint32_t stripe, const ListCounts& found) const override {
+    Require(deal_->IsComplete(stripe, found), "a stripe to have the rows of every chunk once");
   }
 
   const Deal* deal() const override { return deal_.get(); }
 
  private:
-  const Plan& plan_;
   std::shared_ptr<const Deal> deal_;
 };
 
@@ -68,16 +56,13 @@ class ByRuns final : public Partition {
       while (index.table().files(file).first_position() + index.table().files(file).rows() <=
              plan.chunks(chunk).first())
         ++file;
-      slots_[index.stripe_of_run(static_cast<int>(index.run_of_file(file)))].emplace_back(ChunkNumber(chunk));
+      slots_[index.stripe_of_run(static_cast<int>(index.run_of_file(file)))].push_back(chunk);
     }
   }
 
-  std::vector<SlotSource> SlotsOf(uint32_t stripe) const override { return slots_.at(stripe); }
+  std::span<const uint32_t> ChunksOf(uint32_t stripe) const override { return slots_.at(stripe); }
 
-  void RequireComplete(uint32_t stripe, std::span<const Batch> slots) const override {
-    Require(slots.size() == slots_.at(stripe).size(), "a stripe to have each of its chunks");
-    ListCounts found;
-    for (const Batch& slot : slots) found.AddKeys(KeysOf(*slot));
+  void RequireComplete(uint32_t stripe, const ListCounts& found) const override {
     for (uint32_t list = 0; list < found.rows.size(); ++list) {
       Require(found.rows[list] == 0 || std::ranges::binary_search(deal_->PartsOf(list), stripe),
               "an index's files to hold only the lists of their runs");
@@ -87,7 +72,7 @@ class ByRuns final : public Partition {
   const Deal* deal() const override { return deal_.get(); }
 
  private:
-  std::vector<std::vector<SlotSource>> slots_;
+  std::vector<std::vector<uint32_t>> slots_;
   std::shared_ptr<const Deal> deal_;
 };
 
@@ -108,7 +93,7 @@ std::shared_ptr<const Partition> MakePartition(const Plan& plan, const Findings&
     return std::make_shared<ByRuns>(plan, std::make_shared<const Deal>(DealOfRuns(plan, findings.lists())));
   if (!plan.layout().exchanges_base()) return std::make_shared<ByChunks>(plan);
   const auto& deal = findings.base_deal ? findings.base_deal : findings.early_deal;
-  return deal ? std::make_shared<ByLists>(plan, deal) : nullptr;
+  return deal ? std::make_shared<ByLists>(deal) : nullptr;
 }
 
 }  // namespace nearjoin

@@ -3,27 +3,20 @@
 
 #include <memory>
 #include <span>
-#include <variant>
 
 #include "exchange/product.h"
 #include "partition/findings.h"
 
 namespace nearjoin {
 
-// A slot is a chunk that is read from the store, or rows that are gathered from the workers that read them.
-struct ChunkNumber {
-  uint32_t chunk = 0;
-};
-using SlotSource = std::variant<ChunkNumber, Need>;
-
 class Partition {
  public:
   virtual ~Partition() = default;
 
-  // Every stripe has at least one slot.
-  virtual std::vector<SlotSource> SlotsOf(uint32_t stripe) const = 0;
-  // Throws unless the slots hold exactly the rows that the stripe should have.
-  virtual void RequireComplete(uint32_t stripe, std::span<const Batch> slots) const = 0;
+  // The chunks that are the stripe's slots. There are none if StripesAreGathered, and otherwise at least one.
+  virtual std::span<const uint32_t> ChunksOf(uint32_t stripe) const = 0;
+  // Throws if these, which are empty without a deal, are not the counts of the stripe's rows.
+  virtual void RequireComplete(uint32_t stripe, const ListCounts& found) const = 0;
 
   // Says which stripes hold which lists. It is null if stripes are made of chunks, where any stripe may hold
   // any list.
@@ -34,7 +27,7 @@ class Partition {
 // sample.
 StoredDeal DealOfRuns(const Plan& plan, const Lists& lists);
 // `findings` must include the one that FindingToLoad names. Until they also include that of
-// FindingForStripes, it may be null, and only SlotsOf may be called. The plan must outlive the partition.
+// FindingForStripes, it may be null, and RequireComplete must not be called.
 std::shared_ptr<const Partition> MakePartition(const Plan& plan, const Findings& findings);
 
 }  // namespace nearjoin

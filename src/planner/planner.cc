@@ -71,7 +71,6 @@ uint64_t NameOfStripes(const Plan& plan) {
     layout.set_arranging_lists(plan.layout().arranging_lists());
     layout.set_deals_early(plan.layout().deals_early());
     layout.set_runs_per_stripe(plan.layout().runs_per_stripe());
-    layout.set_slots_per_stripe(plan.layout().slots_per_stripe());
   }
   std::string bytes;
   {

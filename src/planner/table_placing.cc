@@ -41,6 +41,7 @@ constexpr uint32_t kRunsPerWorker = 8;
 // With fewer readers, a block's questions cost less than shipping its queries twice.
 constexpr uint32_t kFewestBundlingWorkers = 64;
 constexpr uint64_t kRangesPerBundle = 2;
+constexpr uint32_t kMostStripesFilledTogether = 16;
 constexpr double kSlotBytesPerThread = 8 * kMiB;
 constexpr double kMaxSlotBytes = 32 * kMiB;
 
@@ -91,8 +92,10 @@ struct Placer : MemoryBudget {
   double SmallReadBytes(double table_bytes) const {
     return std::min(std::clamp(table_bytes / kMostChunks, kUsualReadBytes, kMaxReadBytes), MostTaskBytes());
   }
-  double SmallSlotBytes() const {
-    return std::min({kSlotBytesPerThread * fleet.threads(), kMaxSlotBytes, working_bytes / 32.0});
+  double SmallSlotBytes(const Layout& layout) const {
+    // Slots on their way to memory take the room that they will have there.
+    const uint32_t at_once = std::max(layout.values_on_scratch() ? layout.loads_per_worker() : 0, 8U);
+    return std::min({kSlotBytesPerThread * fleet.threads(), kMaxSlotBytes, working_bytes / 4.0 / at_once});
   }
 
   uint64_t ChunkRows(const Layout& layout, uint32_t workers) const {
@@ -129,13 +132,15 @@ struct Placer : MemoryBudget {
   void CutSlots(uint32_t workers, Layout& layout) const {
     layout.set_loads_per_worker(reads);
     if (!layout.exchanges_base()) return;
-    layout.set_loads_per_worker(
-        std::max(layout.values_on_scratch() ? (workers > 1 ? 4 : 2) : 2 * layout.stripes_per_worker(),
-                 std::min(reads, 8U)));
+    // A slot of each stripe fills while the one before is put away. A lone worker fills one stripe at a time.
+    const uint32_t together = layout.values_on_scratch() && workers == 1
+                                  ? 1
+                                  : std::min(layout.stripes_per_worker(), kMostStripesFilledTogether);
+    layout.set_loads_per_worker(std::max(2 * together, std::min(reads, 8U)));
     const double room =
         holding_bytes * thrift * kMovingShare / (kCopiesWhileMoving * layout.loads_per_worker());
-    const double bytes =
-        std::max(SmallSlotBytes(), layout.values_on_scratch() ? std::min(workers * kAnswerBytes, room) : 0);
+    const double bytes = std::max(
+        SmallSlotBytes(layout), layout.values_on_scratch() ? std::min(workers * kAnswerBytes / together, room) : 0);
     layout.set_slots_per_stripe(
         RoundUp(1 + shape.all_base_bytes() / layout.passes() / layout.stripes() / bytes, layout.copies()));
   }
@@ -227,7 +232,7 @@ struct Placer : MemoryBudget {
     const double values = StripeRows(layout) * shape.row_bytes();
     const double slot = layout.exchanges_base() ? values / layout.slots_per_stripe() : 0;
     return trial + values + fleet.threads() * kernel::Vectors::kMostFetchedBytes +
-           (slot > 2 * SmallSlotBytes() ? kCopiesWhileMoving * layout.loads_per_worker() * slot : 0);
+           (slot > 2 * SmallSlotBytes(layout) ? kCopiesWhileMoving * layout.loads_per_worker() * slot : 0);
   }
 
   // What one of so many workers keeps of the rows that it read.
@@ -357,6 +362,7 @@ struct Placer : MemoryBudget {
         counts, [&](uint32_t count) { return StripesThatFit(layout, count) == 0; }));
     layout.set_max_stripes_per_worker(StripesThatFit(layout, layout.fewest_workers()));
     layout.set_most_stripe_rows(StripeRows(layout));
+    layout.set_most_stripe_bytes(StripeRows(layout) * shape.row_bytes());
     // Keys have no sample by which to tell whether the first chunks are like the rest.
     layout.set_deals_early(exchanges_base && !shape.lists_are_keys() && workers > 1);
     return layout;

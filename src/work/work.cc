@@ -323,18 +323,23 @@ std::optional<Batch> Work::SelectStored(const Task& task, const Selection& selec
 }
 
 // Near queries want rows of the same lists, so those should share pages of the disk.
-HeldRows Work::PutOnScratch(const Batch& slot) const {
+HeldRows Work::Hold(Batch slot) const {
+  if (!plan_.layout().values_on_scratch()) return HeldRows(std::move(slot));
   return {resources_.scratch, slot,
           StripesAreListed(plan_) ? OrderOf(KeysOf(*slot)) : CountUpTo(slot->num_rows())};
 }
 
-std::shared_ptr<const Stripe> Work::BuildStripe(const Partition& partition, const Findings& findings,
-                                                uint32_t stripe, std::vector<HeldRows> slots) const {
+BuiltStripe Work::BuildStripe(const Partition* final_partition, const Findings& findings, uint32_t stripe,
+                              std::vector<HeldRows> slots) const {
   std::vector<Batch> loaded(slots.size());
   pool().ParallelFor(slots.size(), [&](size_t slot) { loaded[slot] = slots[slot].Load(); });
-  partition.RequireComplete(stripe, loaded);
-  return std::make_shared<Stripe>(plan_, stripe, std::move(slots),
-                                  WithSpares(plan_, findings, std::move(loaded)), findings, pool());
+  BuiltStripe built;
+  for (size_t slot = 0; plan_.layout().exchanges_base() && slot < loaded.size(); ++slot)
+    built.counts.AddKeys(KeysOf(*loaded[slot]));
+  if (final_partition != nullptr) final_partition->RequireComplete(stripe, built.counts);
+  built.stripe = std::make_shared<Stripe>(plan_, stripe, std::move(slots),
+                                          WithSpares(plan_, findings, std::move(loaded)), findings, pool());
+  return built;
 }
 
 Part Work::WriteSlice(const Task& task, const Block& block, const ResultSlice& slice,

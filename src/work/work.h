@@ -27,6 +27,11 @@ struct Yield {
   std::function<Product(const Findings&)> make_product;
 };
 
+struct BuiltStripe {
+  std::shared_ptr<const Stripe> stripe;
+  ListCounts counts;
+};
+
 class Work {
  public:
   Work(Plan plan, const Resources& resources);
@@ -46,10 +51,11 @@ class Work {
 
   // A task of READ_BASE, for a holder. The rows get the keys of their lists if stripes need those.
   std::pair<Batch, Receipt> ReadChunk(const Task& task, const Findings& findings) const;
-  // For a slot of a stripe whose values are on scratch.
-  HeldRows PutOnScratch(const Batch& slot) const;
-  std::shared_ptr<const Stripe> BuildStripe(const Partition& partition, const Findings& findings,
-                                            uint32_t stripe, std::vector<HeldRows> slots) const;
+  // Puts a slot where the plan holds a stripe's values.
+  HeldRows Hold(Batch slot) const;
+  // Without the final partition, the caller must check the counts against it later.
+  BuiltStripe BuildStripe(const Partition* final_partition, const Findings& findings, uint32_t stripe,
+                          std::vector<HeldRows> slots) const;
 
   Part WriteSlice(const Task& task, const Block& block, const ResultSlice& slice,
                   const std::vector<Batch>& carried, uint64_t attempt) const;

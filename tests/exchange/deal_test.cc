@@ -32,7 +32,9 @@ Deal Tallied(const StoredDeal& stored, std::vector<uint64_t> keys) {
 }
 
 bool IsComplete(const Deal& deal, uint32_t part, std::span<const uint64_t> keys) {
-  return deal.IsComplete(part, {&keys, 1});
+  ListCounts found;
+  found.AddKeys(keys);
+  return deal.IsComplete(part, found);
 }
 
 TEST(LightestFirst, GivesEachItemToThePartWithTheLeast) {

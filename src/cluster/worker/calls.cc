@@ -30,6 +30,8 @@ void Calls::Give(const Caller& caller, std::function<Reply()> prepare) {
     answer.set_number(number);
     answer.set_rows(SealBatch(reply.rows, identity + number));
     answer.mutable_tasks()->Assign(reply.tasks.begin(), reply.tasks.end());
+    answer.set_slots(reply.slots);
+    answer.set_edition(reply.edition);
     return message;
   };
   giving_.Enter(
@@ -63,7 +65,9 @@ void Calls::OnAnswer(Answer answer) {
   std::optional<Reply> reply;
   try {
     reply = {UnsealBatch(std::move(*answer.mutable_rows()), identity_ + number),
-             {answer.tasks().begin(), answer.tasks().end()}};
+             {answer.tasks().begin(), answer.tasks().end()},
+             answer.slots(),
+             answer.edition()};
   } catch (const Error&) {
     reply.reset();  // Damaged: as if it was refused.
   }

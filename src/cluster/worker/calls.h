@@ -17,9 +17,12 @@
 
 namespace nearjoin {
 
+// See Answer.
 struct Reply {
   Batch rows;
-  std::vector<uint32_t> tasks;  // See Answer.
+  std::vector<uint32_t> tasks;
+  uint32_t slots = 0;
+  uint64_t edition = 0;
 };
 
 // A peer's question that has not been answered yet. It is refused when the last copy is destroyed.

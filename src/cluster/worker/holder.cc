@@ -42,8 +42,8 @@ void Holder::Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings) {
   });
   StripesByNumber kept = std::exchange(kept_, {});
   for (const Holding& holding : holdings) {
-    loaders_.try_emplace(holding.stripe(), context_, relay_, turns_, holding,
-                         std::move(kept[holding.stripe()]), [this] {
+    loaders_.try_emplace(holding.stripe(), loading_, intake_, holding, std::move(kept[holding.stripe()]),
+                         [this] {
                            // Tiles that waited for the stripe to be built were not running meanwhile.
                            lap_start_ = idle_since_ = built_at_ = context_.runtime.Now();
                            context_.report_now();
@@ -67,7 +67,7 @@ StripesByNumber Holder::ReadyStripes() const {
 
 void Holder::OnQuestion(const Caller& caller, const Question::Slot& question) {
   if (const auto held = loaders_.find(question.stripe()); held != loaders_.end())
-    held->second.OnQuestion(caller, question);
+    held->second.OnQuestion(caller, question.slot());
 }
 
 void Holder::OnQuestion(const Caller& caller, const Question::Columns& question) {

@@ -9,7 +9,7 @@
 #include <set>
 #include <tuple>
 
-#include "cluster/worker/loader.h"
+#include "cluster/worker/loading/loader.h"
 #include "cluster/worker/owner.h"
 #include "cluster/worker/shipped_queries.h"
 
@@ -24,7 +24,7 @@ class Holder {
 
   // `kept` has the stripes of an earlier job. Those that the first call of Hold names are reused.
   Holder(RunContext& context, FindingsRelay& relay, StripesByNumber kept, OwnerOf owner_of)
-      : context_(context), relay_(relay), kept_(std::move(kept)), owner_of_(std::move(owner_of)) {}
+      : context_(context), kept_(std::move(kept)), owner_of_(std::move(owner_of)), loading_(context, relay) {}
 
   void Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings);
   StripesByNumber ReadyStripes() const;
@@ -79,10 +79,10 @@ class Holder {
   void Answer(const Ticket& ticket, std::optional<Outcome> outcome);
 
   RunContext& context_;
-  FindingsRelay& relay_;
   StripesByNumber kept_;
   OwnerOf owner_of_;
-  LoadingTurns turns_{context_};
+  Loading loading_;
+  Intake intake_{loading_};
   std::map<uint32_t, Loader> loaders_;
   std::set<Ticket> offers_;
   std::map<Ticket, double> claimed_at_;

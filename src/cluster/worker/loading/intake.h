@@ -1,0 +1,29 @@
+// Supplies stripes of lists from the readers, chunk by chunk as they are read.
+//
+// Stripes that begin together form a cohort. One answer brings a chunk's rows for all of them, while its
+// reader still has those in memory. A slot is a stripe's rows of whichever chunks came next, so a late reader
+// holds up only its own. The cohort asks for no more chunks than its turns have room for.
+#pragma once
+
+#include <memory>
+
+#include "cluster/worker/loading/supply.h"
+
+namespace nearjoin {
+
+class Intake {
+ public:
+  explicit Intake(Loading& loading) : loading_(loading) {}
+
+  // Supplies the stripe as the latest deal cuts it.
+  std::unique_ptr<Supply> Begin(uint32_t stripe, Supply::OnComplete on_complete);
+
+ private:
+  class Cohort;
+  class Member;
+
+  Loading& loading_;
+  std::weak_ptr<Cohort> latest_;
+};
+
+}  // namespace nearjoin

@@ -1,0 +1,64 @@
+// Brings one stripe to this worker, builds it, and hands its slots to the other holders.
+//
+// A stripe is filled and built by the early deal's cuts, while the fleet still reads and counts the base. It
+// is ready once it matches the final deal. If that has other cuts, it begins again.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/worker/loading/intake.h"
+
+namespace nearjoin {
+
+class Loader {
+ public:
+  // `kept` is the stripe, if an earlier job left it here.
+  Loader(Loading& loading, Intake& intake, const Holding& holding, std::shared_ptr<const Stripe> kept,
+         std::function<void()> on_ready);
+
+  // Null until it is ready.
+  const std::shared_ptr<const Stripe>& stripe() const { return stripe_; }
+
+  // All its rows are here, and it has the worker's cores or is waiting for them.
+  bool is_building() const { return build_turn_ && !build_fails_; }
+
+  void OnQuestion(const Caller& caller, uint32_t slot);
+  void Tick();
+  void Describe(Heartbeat& heartbeat) const;
+
+ private:
+  bool has_final_cuts() const;
+  void Advance();
+  void BeginSupply();
+  bool FitsItsRoom() const;
+  void Build(const std::vector<HeldRows>& slots, Turnstile::Turn turn);
+  void Check(const BuiltStripe& built);
+  void Finish(std::shared_ptr<const Stripe> stripe);
+
+  Loading& loading_;
+  RunContext& context_ = loading_.context;
+  Intake& intake_;
+  uint32_t number_;
+  std::vector<Address> ready_peers_;
+  uint32_t refusals_ = 0;  // Of the last of those.
+  std::function<void()> on_ready_;
+  const uint64_t edition_ = context_.runtime.Random();
+  std::vector<std::pair<Caller, uint32_t>> early_;  // Questions that came before the slots were known.
+
+  uint64_t cuts_ = 0;
+  std::unique_ptr<Supply> supply_;
+  std::optional<Scope> cuts_scope_;
+  // The stripe passes through these in turn.
+  std::vector<HeldRows> unbuilt_;
+  Turnstile::Turn build_turn_;
+  std::optional<BuiltStripe> unchecked_;
+  std::shared_ptr<const Stripe> stripe_;
+
+  bool build_fails_ = false;
+  Scope scope_{context_.runtime};
+};
+
+}  // namespace nearjoin
