@@ -51,8 +51,10 @@ constexpr double kSampleGatherings = 4;
 // and the pruning that may be lost.
 constexpr double kStripeCost = 0.03;
 constexpr double kStripeRegret = 0.15;
-// With one copy, work cannot flow away from a slow worker, and each loss means reading again.
+// With one copy, work cannot flow away from a slow worker until its stripes are copied. Stripes of chunks
+// must then be read again, while those of lists come from their readers.
 constexpr double kOneCopyRegret = 0.5;
+constexpr double kOneGatheredCopyRegret = 0.1;
 // A disk may be far slower than the model's.
 constexpr double kScratchRegret = 0.1;
 // Machines share switches, so bytes have a price even where the model hides them behind other work.
@@ -116,14 +118,14 @@ class Model {
   // The predicted time, plus penalties for the risks that the prediction leaves out. The lowest wins.
   double Regret(const Prediction& option) const {
     const Layout& layout = option.layout;
-    const double fragile = layout.copies() == 1 && fleet_.workers() > 1 ? kOneCopyRegret : 0;
+    const double fragile = layout.copies() > 1 || fleet_.workers() == 1 ? 0
+                           : layout.exchanges_base() ? kOneGatheredCopyRegret * option.scoring_seconds
+                                                     : kOneCopyRegret * option.seconds();
     const double unpruned =
         tuning_.no_prune() || layout.exchanges_base() ? 0 : kStripeRegret * std::log(AllStripes(layout));
     const double crowding =
         kNetworkRegret * static_cast<double>(option.network_bytes) * kShipPerByte / fleet_.threads();
-    // Readers that keep their chunks make a lone copy cheap to replace.
-    const double at_risk = layout.base_on_scratch() ? option.scoring_seconds / 2 : option.seconds();
-    return option.seconds() * (option.scratch_bytes > 0 ? 1 + kScratchRegret : 1) + at_risk * fragile +
+    return option.seconds() * (option.scratch_bytes > 0 ? 1 + kScratchRegret : 1) + fragile +
            option.scoring_seconds * unpruned + crowding;
   }
 
@@ -138,7 +140,9 @@ class Model {
   double Visits(const Layout& layout) const {
     if (!layout.exchanges_base() || (shape_.lists == 0 && !shape_.has_keys)) return AllStripes(layout);
     if (shape_.lists_are_keys()) return 1;
-    return std::min(AllStripes(layout), 1 + (shape_.probes - 1) / 2);
+    // A stripe is one region, so the more lists it has, the more of a query's probes stay inside it.
+    const double together = std::sqrt(std::max(1.0, shape_.lists / AllStripes(layout)));
+    return std::min(AllStripes(layout), 1 + (shape_.probes - 1) / together);
   }
 
   double TilesOfBlock(const Layout& layout) const {

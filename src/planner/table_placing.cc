@@ -139,8 +139,9 @@ struct Placer : MemoryBudget {
     layout.set_loads_per_worker(std::max(2 * together, std::min(reads, 8U)));
     const double room =
         holding_bytes * thrift * kMovingShare / (kCopiesWhileMoving * layout.loads_per_worker());
-    const double bytes = std::max(
-        SmallSlotBytes(layout), layout.values_on_scratch() ? std::min(workers * kAnswerBytes / together, room) : 0);
+    const double bytes =
+        std::max(SmallSlotBytes(layout),
+                 layout.values_on_scratch() ? std::min(workers * kAnswerBytes / together, room) : 0);
     layout.set_slots_per_stripe(
         RoundUp(1 + shape.all_base_bytes() / layout.passes() / layout.stripes() / bytes, layout.copies()));
   }
