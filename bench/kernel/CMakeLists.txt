@@ -7,3 +7,6 @@ target_compile_definitions(kernel_bench PRIVATE $<TARGET_PROPERTY:nearjoin_kerne
 add_executable(share_bench share.cc)
 target_include_directories(share_bench PRIVATE ${PROJECT_SOURCE_DIR}/bench)
 target_link_libraries(share_bench PRIVATE nearjoin_cli)
+
+add_executable(route_bench route.cc)
+target_link_libraries(route_bench PRIVATE nearjoin_ivf)

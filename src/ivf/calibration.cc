@@ -44,8 +44,12 @@ std::vector<uint32_t> MatchedQueries(const Truth& truth, size_t most = SIZE_MAX)
 // Some queries of a truth.
 class Matches {
  public:
-  Matches(const Truth& truth, Metric metric, std::span<const uint32_t> queries)
+  Matches(const Truth& truth, Metric metric, std::vector<uint32_t> queries)
       : shape_(truth.queries), metric_(metric) {
+    // Near queries are quicker to route together.
+    std::ranges::stable_sort(queries, {}, [&](uint32_t query) {
+      return truth.lists[query].empty() ? 0 : truth.lists[query].front();
+    });
     for (const uint32_t query : queries) Add(truth, query);
   }
 

@@ -30,8 +30,8 @@ struct Haul {
   double farness = 0;  // Of the last.
 };
 
-// The lists that leave only `missed_share` of the rows within the haul's farness, the richest first. Those
-// that were probed have no rows in `by_list`.
+// Of the lists not yet probed, the places of those that leave only `missed_share` of the rows within the
+// haul's farness, the richest first.
 std::vector<uint32_t> PromisingLists(std::span<const Prospect> by_list, const Haul& haul,
                                      double missed_share);
 

@@ -73,6 +73,9 @@ Router::Router(const Lists& lists, Metric metric, double spread_weight)
     }
   }
   common_cost_ = std::min(spread_weight * tightest * scale * scale / 2, kLargestExtraBias);
+  // Under dot, a long centroid can be the best wherever it lies.
+  if (metric != Metric::kDot && LandmarksPay(centroids_.rows, lists.rivals()))
+    landmarks_.emplace(centroids_, codebook_.frame);
   if (metric != Metric::kDot) return;
   // Moving the origin adds the same to all of a query's products.
   query_frame_ = {std::vector<double>(centroids_.dims), kDirectionLength};
@@ -81,7 +84,7 @@ Router::Router(const Lists& lists, Metric metric, double spread_weight)
 }
 
 Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32_t> rows, Pool& pool,
-                                   const Chooser& choose, size_t room) const {
+                                   Weighing weighing, const Chooser& choose, size_t room) const {
   const double scale = codebook_.frame.scale;
   Ragged<uint32_t> chosen{std::vector<uint32_t>(queries.rows + 1)};
   std::vector<std::vector<uint32_t>> pieces(DivideUp(rows.size(), kGrain));
@@ -111,7 +114,7 @@ Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32
       ++count;
     };
     RankLists(codebook_.panel, {queries, rows.subspan(begin, end - begin), metric_ != Metric::kL2},
-              query_frame_, show);
+              query_frame_, show, landmarks_ && weighing == kNearGroups ? &*landmarks_ : nullptr);
     probes += lists.size();
     shown[begin / kGrain] = count;
     pieces[begin / kGrain] = std::move(lists);
@@ -215,6 +218,33 @@ bool Router::IsStray(const Outlook& outlook, double floor, const ProbeRule& rule
   return rule.has_strays() && outlook.Promise(floor, metric_) > rule.strays().promise();
 }
 
+std::vector<uint32_t> Router::ListsOfStray(const View& view, size_t probed, const Haul& haul,
+                                           double missed_share) const {
+  constexpr size_t kGroup = kmeans::Panel::kGroup;
+  Ranking& ranking = view.ranking;
+  // It weighs more groups for as long as twice the ranks promise clearly more.
+  for (size_t rank = probed; ranking.groups().size() * kGroup < ranking.size();) {
+    double promised = 0;
+    for (const size_t end = std::min(ranking.size(), 2 * rank + kGroup); rank < end; ++rank)
+      promised += ProspectOf(view, ranking[rank]).RowsWithin(haul.farness);
+    if (4 * promised <= missed_share * haul.rows) break;
+  }
+  std::vector<bool> is_probed(ranking.size());
+  for (size_t rank = 0; rank < probed; ++rank) is_probed[ranking[rank]] = true;
+  std::vector<uint32_t> others;
+  std::vector<Prospect> prospects;
+  for (const uint32_t group : ranking.groups()) {
+    for (uint32_t list = group * kGroup; list < std::min(ranking.size(), (group + 1) * kGroup); ++list) {
+      if (is_probed[list]) continue;
+      others.push_back(list);
+      prospects.push_back(ProspectOf(view, list));
+    }
+  }
+  std::vector<uint32_t> lists = PromisingLists(prospects, haul, missed_share);
+  for (uint32_t& list : lists) list = others[list];
+  return lists;
+}
+
 Outlook Router::OutlookOf(const Matrix& query, const View& view, size_t probed) const {
   Ranking& ranking = view.ranking;
   const uint32_t dims = query.dims;
@@ -253,7 +283,7 @@ Outlook Router::OutlookOf(const Matrix& query, const View& view, size_t probed) 
 FirstRound Router::Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool, size_t room) const {
   FirstRound first{.outlooks = std::vector<Outlook>(MayProbeFurther(rule) ? queries.rows : 0)};
   first.lists = ChooseFor(
-      queries, CountUpTo(queries.rows), pool,
+      queries, CountUpTo(queries.rows), pool, rule.nprobe() > 0 ? kAllLists : kNearGroups,
       [&](const View& view, auto& lists) {
         // A calibrated rule makes up for what the lattice gets wrong, and a fixed number of lists cannot.
         if (rule.nprobe() > 0) {
@@ -287,7 +317,7 @@ Ragged<uint32_t> Router::ProbeFurther(const Matrix& queries, const FirstRound& f
                                       std::span<const double> floors, const ProbeRule& rule, Pool& pool,
                                       size_t room) const {
   return ChooseFor(
-      queries, Doubtful(first, floors, rule), pool,
+      queries, Doubtful(first, floors, rule), pool, kNearGroups,
       [&](const View& view, auto& lists) {
         const Outlook& outlook = first.outlooks[view.query];
         const double floor = floors[view.query];
@@ -299,11 +329,8 @@ Ragged<uint32_t> Router::ProbeFurther(const Matrix& queries, const FirstRound& f
           lists.push_back(view.ranking[rank]);
         }
         if (!IsStray(outlook, floor, rule)) return;
-        std::vector<Prospect> prospects(view.ranking.size());
-        for (uint32_t list = 0; list < prospects.size(); ++list) prospects[list] = ProspectOf(view, list);
-        while (rank-- > 0) prospects[view.ranking[rank]].rows = 0;
         const Haul haul{probed, rule.strays().sampled_rows(), outlook.FarnessOf(floor, metric_)};
-        std::ranges::copy(PromisingLists(prospects, haul, rule.strays().missed_share()),
+        std::ranges::copy(ListsOfStray(view, rank, haul, rule.strays().missed_share()),
                           std::back_inserter(lists));
       },
       room);
@@ -322,7 +349,7 @@ Ragged<uint32_t> Router::Surround(const Matrix& queries, std::span<const uint32_
   const size_t fewest = std::max<size_t>(64, centroids_.rows / 32);
   const auto most = static_cast<size_t>(kMostSurrounding * static_cast<double>(centroids_.rows));
   if (metric_ == Metric::kDot || fewest > most) rows = {};
-  return ChooseFor(queries, rows, pool, [&](const View& view, auto& lists) {
+  return ChooseFor(queries, rows, pool, kAllLists, [&](const View& view, auto& lists) {
     Ranking& ranking = view.ranking;
     double highest = view.ExcessOf(ranking[fewest - 1]);
     for (size_t rank = CountHolding(view, sampled_rows); rank-- > 0;) {
@@ -341,7 +368,7 @@ Ragged<uint32_t> Router::Surround(const Matrix& queries, std::span<const uint32_
 
 Ragged<Rating> Router::Rate(const Matrix& queries, const Ragged<uint32_t>& lists, Pool& pool) const {
   Ragged<Rating> ratings{lists.offsets, std::vector<Rating>(lists.values.size())};
-  ChooseFor(queries, CountUpTo(queries.rows), pool, [&](const View& view, auto& /*lists*/) {
+  ChooseFor(queries, CountUpTo(queries.rows), pool, kNearGroups, [&](const View& view, auto& /*lists*/) {
     Rating* rating = ratings.values.data() + ratings.offsets[view.query];
     for (const uint32_t list : lists[view.query]) {
       *rating++ = {view.PriorityOf(list, view.ranking.CountCheaperThan(list)), view.ExcessOf(list)};

@@ -13,12 +13,14 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/pool.h"
 #include "base/ragged.h"
 #include "ivf/ivf.pb.h"
+#include "ivf/landmarks.h"
 #include "ivf/outlook.h"
 #include "kernel/metric.h"
 #include "kmeans/codebook.h"
@@ -77,17 +79,20 @@ class Router {
 
  private:
   struct View;
+  enum Weighing { kAllLists, kNearGroups };
   // Appends to `lists` those that the query in view is to probe.
   using Chooser = std::function<void(const View& view, std::vector<uint32_t>& lists)>;
 
   // Shows `choose` the queries in `rows`, which rise. The others get no list.
   Ragged<uint32_t> ChooseFor(const Matrix& queries, std::span<const uint32_t> rows, Pool& pool,
-                             const Chooser& choose, size_t room = SIZE_MAX) const;
+                             Weighing weighing, const Chooser& choose, size_t room = SIZE_MAX) const;
   std::vector<uint32_t> NearestLists(const Matrix& queries, const View& view, const ProbeRule& rule) const;
   size_t CountHolding(const View& view, uint64_t sampled_rows) const;
   size_t CountFirstProbes(const View& view, const ProbeRule& rule) const;
   Outlook OutlookOf(const Matrix& query, const View& view, size_t probed) const;
   Prospect ProspectOf(const View& view, uint32_t list) const;
+  std::vector<uint32_t> ListsOfStray(const View& view, size_t probed, const Haul& haul,
+                                     double missed_share) const;
   bool IsStray(const Outlook& outlook, double floor, const ProbeRule& rule) const;
 
   const Lists& lists_;
@@ -95,6 +100,7 @@ class Router {
   double spread_weight_;
   Matrix centroids_;
   kmeans::Codebook codebook_;
+  std::optional<Landmarks> landmarks_;
   kmeans::Frame query_frame_;
   std::vector<uint32_t> halved_lists_;  // Under dot, those that are ranked as if they lay inside the frame.
   double mean_spread_;

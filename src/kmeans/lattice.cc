@@ -6,6 +6,7 @@
 #include <cstring>
 #include <limits>
 #include <numeric>
+#include <ranges>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kmeans/lattice.cc"
@@ -222,10 +223,10 @@ int32_t ProductOf(const int16_t* a, const int16_t* b, size_t stride) {
 using Sums = hn::CappedTag<int32_t, Panel::kGroup / 2>;
 using Pairs = hn::Repartition<int16_t, Sums>;
 
-// The costs of kPoints points against two vectors of centres.
+// The costs of kPoints points against two vectors of centres. Row 0 of the costs is that of point `first`.
 template <size_t kPoints>
 HWY_INLINE void CostTile(const int16_t* centres, const int32_t* biases, const Points& points, size_t first,
-                         int32_t* costs, size_t width) {
+                         const auto& row_of, int32_t* costs, size_t width) {
   const Sums d;
   const Pairs pairs;
   const size_t lanes = hn::Lanes(d);
@@ -233,16 +234,15 @@ HWY_INLINE void CostTile(const int16_t* centres, const int32_t* biases, const Po
   hn::Vec<Sums> odd_sums[kPoints][2];  // Some targets keep half the products apart.
   for (size_t i = 0; i < kPoints; ++i)
     sums[i][0] = sums[i][1] = odd_sums[i][0] = odd_sums[i][1] = hn::Zero(d);
-  const int16_t* values = points[first];
-  const int* halvings_of = &points.halvings[first];
-  const size_t stride = points.stride;
+  const int16_t* values[kPoints];
+  for (size_t i = 0; i < kPoints; ++i) values[i] = points[first + row_of[i]];
   for (size_t dim = 0; dim < points.dims; dim += 2, centres += 2 * Panel::kGroup) {
     const auto left = hn::LoadU(pairs, centres);
     const auto right = hn::LoadU(pairs, centres + 2 * lanes);
 #pragma unroll
     for (size_t i = 0; i < kPoints; ++i) {
       int32_t bits = 0;
-      std::memcpy(&bits, values + i * stride + dim, sizeof bits);
+      std::memcpy(&bits, values[i] + dim, sizeof bits);
       const auto pair = hn::BitCast(pairs, hn::Set(d, bits));
       sums[i][0] = hn::ReorderWidenMulAccumulate(d, pair, left, sums[i][0], odd_sums[i][0]);
       sums[i][1] = hn::ReorderWidenMulAccumulate(d, pair, right, sums[i][1], odd_sums[i][1]);
@@ -250,39 +250,50 @@ HWY_INLINE void CostTile(const int16_t* centres, const int32_t* biases, const Po
   }
 #pragma unroll
   for (size_t i = 0; i < kPoints; ++i) {
-    const int halvings = std::min(halvings_of[i], 31);
+    const int halvings = std::min(points.halvings[first + row_of[i]], 31);
     for (size_t half = 0; half < 2; ++half) {
       const auto bias = hn::ShiftRightSame(hn::LoadU(d, biases + half * lanes), halvings);
       const auto products = hn::RearrangeToOddPlusEven(sums[i][half], odd_sums[i][half]);
-      hn::StoreU(hn::Sub(bias, products), d, costs + i * width + half * lanes);
+      hn::StoreU(hn::Sub(bias, products), d, costs + row_of[i] * width + half * lanes);
     }
+  }
+}
+
+HWY_INLINE void CostTiles(const int16_t* centres, std::span<const int32_t> biases, size_t group,
+                          const Points& points, size_t first, const auto& rows, int32_t* costs) {
+  constexpr size_t kTall = HWY_MAX_BYTES >= 64 ? 8 : 4;
+  const size_t width = biases.size();
+  for (size_t within = 0; within < Panel::kGroup; within += 2 * hn::Lanes(Sums())) {
+    const size_t centre = group * Panel::kGroup + within;
+    const int16_t* packed = centres + (centre - within) * points.stride + 2 * within;
+    const int32_t* bias = &biases[centre];
+    size_t i = 0;
+    for (; i + kTall <= rows.size(); i += kTall)
+      CostTile<kTall>(packed, bias, points, first, rows.begin() + i, costs + centre, width);
+    for (; i + 4 <= rows.size(); i += 4)
+      CostTile<4>(packed, bias, points, first, rows.begin() + i, costs + centre, width);
+    for (; i + 2 <= rows.size(); i += 2)
+      CostTile<2>(packed, bias, points, first, rows.begin() + i, costs + centre, width);
+    if (i < rows.size()) CostTile<1>(packed, bias, points, first, rows.begin() + i, costs + centre, width);
   }
 }
 
 void PanelCosts(const int16_t* centres, std::span<const int32_t> biases, const Points& points, size_t first,
                 size_t count, int32_t* costs) {
-  constexpr size_t kTall = HWY_MAX_BYTES >= 64 ? 8 : 4;
-  const size_t width = biases.size();
-  for (size_t centre = 0; centre < width; centre += 2 * hn::Lanes(Sums())) {
-    const size_t within = centre % Panel::kGroup;
-    const int16_t* packed = centres + (centre - within) * points.stride + 2 * within;
-    const int32_t* bias = &biases[centre];
-    size_t i = 0;
-    for (; i + kTall <= count; i += kTall) {
-      CostTile<kTall>(packed, bias, points, first + i, costs + i * width + centre, width);
-    }
-    for (; i + 2 <= count; i += 2) {
-      CostTile<2>(packed, bias, points, first + i, costs + i * width + centre, width);
-    }
-    if (i < count) CostTile<1>(packed, bias, points, first + i, costs + i * width + centre, width);
-  }
+  for (size_t group = 0; group < biases.size() / Panel::kGroup; ++group)
+    CostTiles(centres, biases, group, points, first, std::views::iota(size_t{0}, count), costs);
+}
+
+void CostsOfGroup(const int16_t* centres, std::span<const int32_t> biases, const Points& points,
+                  std::span<const uint32_t> some, size_t group, int32_t* costs) {
+  CostTiles(centres, biases, group, points, 0, some, costs);
 }
 
 // Turns a point's costs for the halved centres into those for their own places. All factors are powers of
 // two, so every CPU rounds alike.
 void StretchCosts(std::span<const double> stretches, const int32_t* HWY_RESTRICT biases, int halvings,
                   int halvings_of_costs, int32_t* HWY_RESTRICT costs) {
-  constexpr double kHighest = std::numeric_limits<int32_t>::max() - 1;
+  constexpr double kHighest = Panel::kHighestCost;
   const int shift = std::min(halvings, 31);
   const double for_biases = std::ldexp(1, -halvings_of_costs);
   const double for_products = std::ldexp(1, halvings - halvings_of_costs);
@@ -335,6 +346,7 @@ HWY_EXPORT(WidenRows);
 HWY_EXPORT(PlaceRows);
 HWY_EXPORT(ProductOf);
 HWY_EXPORT(PanelCosts);
+HWY_EXPORT(CostsOfGroup);
 HWY_EXPORT(StretchCosts);
 HWY_EXPORT(FirstCheapest);
 HWY_EXPORT(NearestToRows);
@@ -406,14 +418,23 @@ Panel::Panel(const Points& centres)
 void Panel::FirstCosts(const Points& points, size_t first, size_t count, size_t width, int32_t* costs) const {
   HWY_DYNAMIC_DISPATCH(PanelCosts)(values_.data(), std::span(biases_).first(width), points, first, count,
                                    costs);
-  for (size_t i = 0; !stretches_.empty() && i < count; ++i) {
-    const int halvings = points.halvings[first + i];
-    HWY_DYNAMIC_DISPATCH(StretchCosts)(std::span(stretches_).first(std::min(size_, width)), biases_.data(),
-                                       halvings, HalvingsOfCosts(halvings), costs + i * width);
+  for (size_t i = 0; i < count; ++i) Finish(points.halvings[first + i], 0, width, costs + i * width);
+}
+
+void Panel::GroupCosts(const Points& points, std::span<const uint32_t> some, size_t group,
+                       int32_t* costs) const {
+  HWY_DYNAMIC_DISPATCH(CostsOfGroup)(values_.data(), biases_, points, some, group, costs);
+  for (const uint32_t point : some)
+    Finish(points.halvings[point], group * kGroup, (group + 1) * kGroup, costs + point * padded_size());
+}
+
+void Panel::Finish(int halvings, size_t begin, size_t end, int32_t* costs) const {
+  const size_t filled = std::min(size_, end);
+  if (!stretches_.empty()) {
+    HWY_DYNAMIC_DISPATCH(StretchCosts)(std::span(stretches_).subspan(begin, filled - begin), &biases_[begin],
+                                       halvings, HalvingsOfCosts(halvings), costs + begin);
   }
-  for (size_t i = 0; size_ < width && i < count; ++i, costs += width) {
-    std::fill(costs + size_, costs + width, std::numeric_limits<int32_t>::max());
-  }
+  std::fill(costs + filled, costs + end, std::numeric_limits<int32_t>::max());
 }
 
 void Panel::Nearest(const Points& points, size_t first, std::span<uint32_t> nearest) const {

@@ -71,6 +71,7 @@ void Widen(const PickedRows& rows, std::span<double> out);
 class Panel {
  public:
   static constexpr size_t kGroup = 32;
+  static constexpr int32_t kHighestCost = INT32_MAX - 1;  // But for padding.
 
   Panel() = default;
   explicit Panel(const Points& centres);
@@ -103,6 +104,9 @@ class Panel {
     FirstCosts(points, first, count, padded_size(), costs);
   }
 
+  // Writes one group of the costs that Costs(points, 0, ...) would, for some of the points.
+  void GroupCosts(const Points& points, std::span<const uint32_t> some, size_t group, int32_t* costs) const;
+
   // The first of the cheapest centres, for as many points from `first` on as `nearest` holds.
   void Nearest(const Points& points, size_t first, std::span<uint32_t> nearest) const;
   // The same for rows that are not yet placed, and among the first `groups` groups of centres.
@@ -112,6 +116,9 @@ class Panel {
   void FirstCosts(const Points& points, size_t first, size_t count, size_t width, int32_t* costs) const;
 
  private:
+  // Stretches and pads a point's costs, for the centres from `begin` to `end`.
+  void Finish(int halvings, size_t begin, size_t end, int32_t* costs) const;
+
   size_t size_ = 0;
   hwy::AlignedVector<int16_t> values_;  // By group, pair of dimensions, centre.
   hwy::AlignedVector<int32_t> biases_;
