@@ -6,6 +6,23 @@
 #include "base/arithmetic.h"
 
 namespace nearjoin::ivf {
+namespace {
+
+// A sieve takes longer to enter a list, and about a thousand rows pass it however few it meets.
+constexpr double kFewestSievedRows = 800;
+constexpr double kManyPairs = 40'000;
+
+bool SuitsSieve(uint64_t base_rows, uint32_t lists, double rivals, double fewest_pairs) {
+  // Among clear clusters, most of a query's own cluster passes.
+  constexpr double kFewestRivals = 12;
+  const double rows = static_cast<double>(base_rows) / lists;
+  return rows >= kFewestSievedRows && rivals >= kFewestRivals && rows * rivals >= fewest_pairs;
+}
+
+// Over those for a recall of 0.95, which the rivals tell.
+double RelativeProbesFor(double recall) { return std::min(3.0, 0.05 / (1 - recall)); }
+
+}  // namespace
 
 bool WorthApproximating(uint64_t queries, uint64_t base_rows, uint32_t k) {
   return queries >= 2 * SampledQueries(queries, k) && base_rows >= std::max<uint64_t>(16'384, 100 * k);
@@ -24,14 +41,15 @@ uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows) {
   return static_cast<uint32_t>(std::max(1.0, std::min({cheapest, trainable, rows / kFewestRows})));
 }
 
-bool SievingPays(uint64_t base_rows, uint32_t lists, double rivals) {
-  // A sieve takes longer to enter a list, and about a thousand rows pass it however few it meets.
-  constexpr double kFewestRowsOfList = 800;
-  constexpr double kFewestPairs = 40'000;
-  // Among clear clusters, most of a query's own cluster passes.
-  constexpr double kFewestRivals = 12;
-  const double rows = static_cast<double>(base_rows) / lists;
-  return rows >= kFewestRowsOfList && rivals >= kFewestRivals && rows * rivals >= kFewestPairs;
+bool SievingPays(uint64_t queries, uint32_t k, uint64_t base_rows, uint32_t lists, double rivals) {
+  constexpr double kPairsPerNeighbour = 500;
+  return SuitsSieve(base_rows, lists, rivals,
+                    AreManyQueries(queries, base_rows) ? std::clamp(kPairsPerNeighbour * k, kManyPairs / 4, kManyPairs) : kManyPairs);
+}
+
+uint32_t ListsToSieve(uint64_t base_rows, double recall) {
+  constexpr double kFewestLists = 50;
+  return std::clamp<double>(base_rows / (kFewestSievedRows * 9 / 8), kFewestLists * std::max(1.0, RelativeProbesFor(recall)), kMostLists);
 }
 
 bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t lists, double rivals, double recall) {
@@ -41,9 +59,8 @@ bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t lists, double r
   constexpr double kSecondCopy = 8000;
   // With a larger base, all the time goes to moving it.
   constexpr uint64_t kMostRowsPerQuery = 8;
-  // Rivals tell the probes for a recall of 0.95.
-  const double probes = std::min<double>(lists, rivals * std::min(3.0, 0.05 / (1 - recall)));
-  return base_rows <= kMostRowsPerQuery * queries && SievingPays(base_rows, lists, rivals) &&
+  const double probes = std::min<double>(lists, rivals * RelativeProbesFor(recall));
+  return base_rows <= kMostRowsPerQuery * queries && SuitsSieve(base_rows, lists, rivals, kManyPairs) &&
          kSavedShare * probes / lists * static_cast<double>(queries) > kWeighList * lists + kSecondCopy;
 }
 

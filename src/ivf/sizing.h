@@ -18,8 +18,12 @@ uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows);
 // Signs tell too little about shorter vectors, which are also quick to multiply.
 inline constexpr uint32_t kFewestSievedDims = 192;
 
+// With so many, even a small gain for each repays the rows' signs.
+inline bool AreManyQueries(uint64_t queries, uint64_t base_rows) { return 4 * queries >= base_rows; }
 // Whether a query meets enough rows to sieve them. `rivals` is as in Lists.
-bool SievingPays(uint64_t base_rows, uint32_t lists, double rivals);
+bool SievingPays(uint64_t queries, uint32_t k, uint64_t base_rows, uint32_t lists, double rivals);
+// As many lists as are long enough for a sieve, unless the recall would then need most of them.
+uint32_t ListsToSieve(uint64_t base_rows, double recall);
 // Whether the queries repay a second list for each row, which also needs a sieve.
 bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t lists, double rivals, double recall);
 

@@ -22,6 +22,7 @@ constexpr uint64_t kFewestRowsOfLargeKey = 100'000;
 constexpr uint64_t kMostQueriesPerProbingOne = 4;
 // A glance at the base takes about a tenth of a second.
 constexpr double kFewestPairsToGlance = 5e12;
+constexpr double kFewestPairsToTryLongerLists = 1e10;
 constexpr uint64_t kGlancedStretches = 8;
 constexpr uint64_t kGlancedStretchRows = 512;
 constexpr size_t kFewestGlancedRows = 1024;
@@ -39,10 +40,15 @@ uint32_t ListsAmong(const JobSpec& spec, uint64_t queries, uint64_t rows) {
 }
 
 // Real embeddings need many times the probes of clear clusters, which changes a large job's layout and time.
+// They are also best sieved, which takes long lists.
 void GlanceAtBase(Store& store, Plan& plan, Pool& store_pool) {
   const double pairs = static_cast<double>(ExpectedMatches(plan.queries())) *
                        static_cast<double>(ExpectedMatches(plan.base()));
-  if (pairs < kFewestPairsToGlance || !MaySieve(plan)) return;
+  if (!MaySieve(plan)) return;
+  const JobSpec& spec = plan.spec();
+  const uint32_t fewer = ivf::ListsToSieve(ExpectedMatches(plan.base()), spec.recall());
+  const bool may_lengthen = spec.lists() == 0 && spec.index().empty() && fewer < plan.approx().lists();
+  if (pairs < (may_lengthen ? kFewestPairsToTryLongerLists : kFewestPairsToGlance)) return;
   const Snapshot& base = plan.base();
   const std::vector<RowRange> stretches = Stretches(base, kGlancedStretches);
   std::vector<Batch> pieces(stretches.size());
@@ -56,8 +62,10 @@ void GlanceAtBase(Store& store, Plan& plan, Pool& store_pool) {
   });
   const Rows rows{Concatenate(pieces)};
   if (rows.size() < kFewestGlancedRows) return;
-  plan.mutable_approx()->set_likely_probes(
-      ivf::LikelyProbes(rows.vectors(), plan.approx().lists(), MetricOf(plan.spec()), store_pool));
+  const double probes = ivf::LikelyProbes(rows.vectors(), may_lengthen ? fewer : plan.approx().lists(), MetricOf(spec), store_pool);
+  if (may_lengthen && ivf::SievingPays(ExpectedMatches(plan.queries()), spec.k(), ExpectedMatches(base), fewer, probes))
+    plan.mutable_approx()->set_lists(fewer);
+  plan.mutable_approx()->set_likely_probes(probes);
 }
 
 // The lists are sized for one key's rows, so an index's would be too fine.
