@@ -301,7 +301,7 @@ class Sampled final : public Itinerary {
     const auto keys = KeysOf(*journey.queries.batch);
     std::vector<uint32_t> calibrating;
     for (uint32_t query = 0; query < keys.size(); ++query) {
-      if (!IsHeldOut(spec, keys[query])) calibrating.push_back(query);
+      if (!IsHeldOut(journey.plan, keys[query])) calibrating.push_back(query);
     }
     const Ragged<uint32_t> probes =
         ivf::Router(stored.lists(), MetricOf(spec), /*spread_weight=*/0)

@@ -16,7 +16,9 @@
 namespace nearjoin {
 namespace {
 
-constexpr size_t kQueriesPerHeldOut = 4;
+constexpr uint64_t kQueriesPerHeldOut = 4;
+// Each meets every row, while the whole job waits.
+constexpr uint64_t kEnoughHeldOut = 1024;
 // If probing would meet more than this share of the base, meeting all of it is as quick.
 constexpr double kLargestShare = 0.6;
 // One task holds them all, several times over.
@@ -109,8 +111,8 @@ Batch SampleOf(const Plan& plan, const Rows& queries) {
   return WithKeys(Take(queries.batch, ToArray(std::move(picks))), std::move(keys));
 }
 
-bool IsHeldOut(const JobSpec& spec, uint64_t key) {
-  return spec.nprobe() > 0 || key % kQueriesPerHeldOut == 0;
+bool IsHeldOut(const Plan& plan, uint64_t key) {
+  return plan.spec().nprobe() > 0 || key % std::max(kQueriesPerHeldOut, ExpectedSampleSize(plan) / kEnoughHeldOut) == 0;
 }
 
 uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored) {
@@ -160,7 +162,7 @@ Probing Calibrate(const Plan& plan, const StoredLists& stored, const Batch& answ
         ivf::HasNoDirection(Rows{answers}.vectors().Slice(query, 1), metric)) {
       continue;
     }
-    (IsHeldOut(spec, KeysOf(*answers)[query]) ? held_out : seen).push_back(query);
+    (IsHeldOut(plan, KeysOf(*answers)[query]) ? held_out : seen).push_back(query);
   }
 
   const Lists& lists = stored.lists();

@@ -11,7 +11,7 @@ namespace nearjoin {
 // Returns those of `queries` that are in the sample. Their keys are random, and at most LastSampleKey.
 Batch SampleOf(const Plan& plan, const Rows& queries);
 // Whether the sampled query with this key measures the recall, and has no say in how far to probe.
-bool IsHeldOut(const JobSpec& spec, uint64_t key);
+bool IsHeldOut(const Plan& plan, uint64_t key);
 
 // So many base rows give any query its neighbours, unless the job MayRunShort.
 uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored);

@@ -16,8 +16,7 @@ double ProbesOfQuery(const Plan& plan, const Step& step, const Findings& finding
   if (findings.router) return 1.1 * findings.probing->mean_probes();
   // A query that meets every row of a large key probes each of that key's lists.
   if (!plan.approx().large_keys().empty()) return plan.approx().lists();
-  // A quarter of the sample is held out, and has no probes.
-  return step.kind() == Step::ANSWER_SAMPLE ? 0.75 * ivf::kMostSurrounding * plan.approx().lists() : 0;
+  return step.kind() == Step::ANSWER_SAMPLE ? ivf::kMostSurrounding * plan.approx().lists() : 0;
 }
 
 size_t MostQueries(const Plan& plan, const Step& step, const Findings& findings) {
