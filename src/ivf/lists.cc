@@ -180,6 +180,26 @@ double LikelyProbes(const Matrix& rows, uint32_t lists, Metric metric, Pool& poo
   return std::round(few.rivals() * std::cbrt(static_cast<double>(lists) / few.spreads_size()));
 }
 
+// Signs blur a squared distance by about itself over the root of the dims.
+bool SignsTellMuch(const Matrix& rows, Metric metric) {
+  constexpr double kFewestBlurs = 3.3;
+  const std::vector<uint32_t> all = CountUpTo(rows.rows);
+  std::vector<uint32_t> asking = CountUpTo(kRowsForRivals);
+  for (uint32_t& row : asking) row = row * rows.rows / kRowsForRivals;
+  const kmeans::Codebook others({rows, all, metric == Metric::kCosine});
+  size_t clear = 0;
+  RankLists(others.panel, {rows, asking, metric == Metric::kCosine}, others.frame,
+            [&](size_t /*row*/, const kmeans::Points& points, size_t point, Ranking& ranking) {
+              // The row itself comes first.
+              const double near = ranking.ExcessOf(ranking[2]);
+              const double usual = ranking.ExcessOf(ranking[rows.rows / 32]);
+              const double blur =
+                  (CostOfDistance(others.panel, points, point, ranking) + usual) / std::sqrt(rows.dims);
+              clear += usual - near > kFewestBlurs * blur;
+            });
+  return 4 * clear >= 3 * asking.size();
+}
+
 std::vector<double> RelativeProbes(const Lists& lists, Pool& pool) {
   constexpr size_t kMostMeasured = 2048;
   // A query probes all of a small cluster, and a tenth of one with thousands of lists.

@@ -27,6 +27,9 @@ Lists TrainLists(const Matrix& sample, std::span<const uint32_t> order, uint32_t
 // About how many of so many lists a query would probe, judged from a few thousand rows of the base.
 double LikelyProbes(const Matrix& rows, uint32_t lists, Metric metric, Pool& pool);
 
+// Whether signs would tell most rows' neighbours from the other rows of their lists, judged likewise.
+bool SignsTellMuch(const Matrix& rows, Metric metric);
+
 // By list, in proportion to how many lists a query that falls in it would probe. It is only a rough guess.
 std::vector<double> RelativeProbes(const Lists& lists, Pool& pool);
 

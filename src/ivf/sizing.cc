@@ -44,12 +44,15 @@ uint32_t ListsFor(uint32_t asked, uint64_t queries, uint64_t base_rows) {
 bool SievingPays(uint64_t queries, uint32_t k, uint64_t base_rows, uint32_t lists, double rivals) {
   constexpr double kPairsPerNeighbour = 500;
   return SuitsSieve(base_rows, lists, rivals,
-                    AreManyQueries(queries, base_rows) ? std::clamp(kPairsPerNeighbour * k, kManyPairs / 4, kManyPairs) : kManyPairs);
+                    AreManyQueries(queries, base_rows)
+                        ? std::clamp(kPairsPerNeighbour * k, kManyPairs / 4, kManyPairs)
+                        : kManyPairs);
 }
 
 uint32_t ListsToSieve(uint64_t base_rows, double recall) {
   constexpr double kFewestLists = 50;
-  return std::clamp<double>(base_rows / (kFewestSievedRows * 9 / 8), kFewestLists * std::max(1.0, RelativeProbesFor(recall)), kMostLists);
+  return std::clamp<double>(base_rows / (kFewestSievedRows * 9 / 8),
+                            kFewestLists * std::max(1.0, RelativeProbesFor(recall)), kMostLists);
 }
 
 bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t lists, double rivals, double recall) {
@@ -58,9 +61,9 @@ bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t lists, double r
   constexpr double kWeighList = 4;
   constexpr double kSecondCopy = 8000;
   // With a larger base, all the time goes to moving it.
-  constexpr uint64_t kMostRowsPerQuery = 8;
+  const uint64_t most_rows_per_query = recall > 0.97 ? 8 : 4;
   const double probes = std::min<double>(lists, rivals * RelativeProbesFor(recall));
-  return base_rows <= kMostRowsPerQuery * queries && SuitsSieve(base_rows, lists, rivals, kManyPairs) &&
+  return base_rows <= most_rows_per_query * queries && SuitsSieve(base_rows, lists, rivals, kManyPairs) &&
          kSavedShare * probes / lists * static_cast<double>(queries) > kWeighList * lists + kSecondCopy;
 }
 

@@ -112,7 +112,8 @@ Batch SampleOf(const Plan& plan, const Rows& queries) {
 }
 
 bool IsHeldOut(const Plan& plan, uint64_t key) {
-  return plan.spec().nprobe() > 0 || key % std::max(kQueriesPerHeldOut, ExpectedSampleSize(plan) / kEnoughHeldOut) == 0;
+  return plan.spec().nprobe() > 0 ||
+         key % std::max(kQueriesPerHeldOut, ExpectedSampleSize(plan) / kEnoughHeldOut) == 0;
 }
 
 uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored) {

@@ -76,7 +76,8 @@ bool MaySpill(const Plan& plan) { return SpillsWith(plan, ListsOf(plan), /*rival
 
 bool Sieves(const Plan& plan, const Lists& lists) {
   return MaySieve(plan) &&
-         ivf::SievingPays(ExpectedMatches(plan.queries()), plan.spec().k(), ExpectedMatches(plan.base()), lists.spreads_size(), lists.rivals());
+         ivf::SievingPays(ExpectedMatches(plan.queries()), plan.spec().k(), ExpectedMatches(plan.base()),
+                          lists.spreads_size(), lists.rivals());
 }
 
 bool Spills(const Plan& plan, const Lists& lists) {

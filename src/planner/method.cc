@@ -47,7 +47,8 @@ void GlanceAtBase(Store& store, Plan& plan, Pool& store_pool) {
   if (!MaySieve(plan)) return;
   const JobSpec& spec = plan.spec();
   const uint32_t fewer = ivf::ListsToSieve(ExpectedMatches(plan.base()), spec.recall());
-  const bool may_lengthen = spec.lists() == 0 && spec.index().empty() && fewer < plan.approx().lists();
+  const bool may_lengthen =
+      spec.lists() == 0 && spec.index().empty() && 9 * fewer < 8 * plan.approx().lists();
   if (pairs < (may_lengthen ? kFewestPairsToTryLongerLists : kFewestPairsToGlance)) return;
   const Snapshot& base = plan.base();
   const std::vector<RowRange> stretches = Stretches(base, kGlancedStretches);
@@ -62,8 +63,11 @@ void GlanceAtBase(Store& store, Plan& plan, Pool& store_pool) {
   });
   const Rows rows{Concatenate(pieces)};
   if (rows.size() < kFewestGlancedRows) return;
-  const double probes = ivf::LikelyProbes(rows.vectors(), may_lengthen ? fewer : plan.approx().lists(), MetricOf(spec), store_pool);
-  if (may_lengthen && ivf::SievingPays(ExpectedMatches(plan.queries()), spec.k(), ExpectedMatches(base), fewer, probes))
+  const double probes = ivf::LikelyProbes(rows.vectors(), may_lengthen ? fewer : plan.approx().lists(),
+                                          MetricOf(spec), store_pool);
+  if (may_lengthen &&
+      ivf::SievingPays(ExpectedMatches(plan.queries()), spec.k(), ExpectedMatches(base), fewer, probes) &&
+      ivf::SignsTellMuch(rows.vectors(), MetricOf(spec)))
     plan.mutable_approx()->set_lists(fewer);
   plan.mutable_approx()->set_likely_probes(probes);
 }

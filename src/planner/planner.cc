@@ -61,9 +61,12 @@ uint64_t NameOfStripes(const Plan& plan) {
     *about.mutable_queries()->mutable_untyped_columns() = plan.queries().untyped_columns();
   }
   spec.mutable_tuning()->set_no_prune(plan.spec().tuning().no_prune());
-  // The number of queries has a say in whether rows spill, and are sieved. Otherwise it changes only the speed.
-  spec.set_approx(MaySieve(plan) && ivf::AreManyQueries(ExpectedMatches(plan.queries()), ExpectedMatches(plan.base())));
-  about.mutable_queries()->set_rows(MaySpill(plan) ? ExpectedMatches(plan.queries()) : std::bit_width(RowsToRead(plan.queries())) / 2);
+  // The number of queries has a say in whether rows spill, and are sieved. Otherwise it changes only the
+  // speed.
+  spec.set_approx(MaySieve(plan) &&
+                  ivf::AreManyQueries(ExpectedMatches(plan.queries()), ExpectedMatches(plan.base())));
+  about.mutable_queries()->set_rows(MaySpill(plan) ? ExpectedMatches(plan.queries())
+                                                   : std::bit_width(RowsToRead(plan.queries())) / 2);
   Layout& layout = *about.mutable_layout();
   layout.set_passes(plan.layout().passes());
   layout.set_stripes(plan.layout().stripes());

@@ -58,6 +58,27 @@ def test_meets_the_recall_with_true_scores_in_order(nearjoin, tmp_path, base, ki
     assert report["recall"]["mean"] == pytest.approx(np.mean(recalls), abs=0.03)
 
 
+@pytest.mark.parametrize("kind", ["embeddings", "clusters"])
+def test_lists_are_lengthened_only_where_the_sieve_gains(nearjoin, tmp_path, kind):
+    rng = np.random.default_rng(4)
+    values = rng.standard_normal((260_000, 32), np.float32) @ rng.standard_normal((32, DIMS), np.float32)
+    if kind != "embeddings":
+        centres = rng.standard_normal((100, DIMS), np.float32)[rng.integers(100, size=len(values))]
+        values = 4 * centres + rng.standard_normal(values.shape, np.float32)
+    queries, base = np.split(values, [200_000])
+    join = [
+        *write_inputs(tmp_path, make_table(queries), make_table(base), row_group_size=5000),
+        "-k",
+        K,
+        "--approx",
+    ]
+    lists = nearjoin.json(*join)["recall"]["lists"]
+    assert lists in (range(60, 70) if kind == "embeddings" else range(200, 240))
+    merits = merits_of(queries[:500], base, "cosine")
+    found = neighbours_in(tmp_path / "out", K)[1][:500]
+    assert (found >= np.partition(merits, -K, axis=1)[:, -K, None] - 1e-9).mean() >= 0.94
+
+
 def test_many_queries_spill_the_rows_and_probe_fewer_lists(nearjoin, tmp_path, base):
     probes = {}
     for kind, count in QUERIES.items():
