@@ -37,7 +37,7 @@ std::vector<uint32_t> CutsAmong(const Matrix& centroids) {
 }  // namespace
 
 bool LandmarksPay(size_t lists, double rivals) {
-  constexpr double kFewestLists = 4096;
+  constexpr double kFewestLists = 8192;
   // Without clear clusters, a query's lists are strewn over many groups.
   constexpr double kFewestListsPerRival = 200;
   return static_cast<double>(lists) >= std::max(kFewestLists, kFewestListsPerRival * rivals);

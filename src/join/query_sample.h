@@ -22,7 +22,7 @@ uint64_t MostSampledQueries(const Plan& plan);
 // A row for each query of a block of the sample, once it has met every stripe.
 Batch AnswersOf(const Plan& plan, const Block& block);
 
-// Finds the rule from three quarters of the answers, and measures its recall on the others. There is no rule,
+// Finds the rule from most of the answers, and measures its recall on the others. There is no rule,
 // and the join is exact, where probing would save nothing or the answers cannot vouch for the recall.
 Probing Calibrate(const Plan& plan, const StoredLists& lists, const Batch& answers, Pool& pool,
                   Recall& recall);

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pyarrow.parquet as pq
+import pytest
 from oracle import make_table, read_rows, write_inputs
 from vectors import clustered, recalls
 
@@ -13,16 +14,18 @@ def activities(report):
     return {phase["activity"] for phase in report["timeline"]}
 
 
-def test_any_fleet_finds_the_same_rows_at_the_recall(nearjoin, cluster, tmp_path):
+@pytest.mark.parametrize("lists", [LISTS, 9000], ids=["all weighed", "by landmarks"])
+def test_any_fleet_finds_the_same_rows_at_the_recall(nearjoin, cluster, tmp_path, lists):
     # A third of the base is one row, which makes one branch far heavier than the rest.
     base = np.where(np.arange(len(BASE))[:, None] % 3 == 0, BASE[0], BASE)
     join = [*write_inputs(tmp_path, make_table(QUERIES), make_table(base), row_group_size=5000), "-k", K]
-    report = nearjoin.json(*join, "--approx", "--lists", LISTS, "--threads", 3)
+    report = nearjoin.json(*join, "--approx", "--lists", lists, "--threads", 3)
     assert "linking the regions" in activities(report)
     assert report["method"] == "approx"
+    assert report["recall"]["lists"] > 0.92 * lists
     assert recalls(tmp_path / "out", QUERIES, base, K).mean() > 0.94
     alone = read_rows(tmp_path / "out")
-    nearjoin.run(*join, "--approx", "--lists", LISTS, "--cluster", cluster.file)
+    nearjoin.run(*join, "--approx", "--lists", lists, "--cluster", cluster.file)
     assert read_rows(tmp_path / "out") == alone
 
 

@@ -22,7 +22,7 @@ class LandmarksTest : public testing::Test {
   static const Lists& ManyLists() {
     Pool pool;
     static const Lists lists =
-        TrainOnAll(WithOutliers(Clustered(40000, 40000, 1), 2000).matrix(), 5003, 64, Metric::kL2, pool);
+        TrainOnAll(WithOutliers(Clustered(40000, 40000, 1), 2000).matrix(), 8403, 64, Metric::kL2, pool);
     return lists;
   }
   Ragged<uint32_t> Probe(const Matrix& queries, double limit) {
