@@ -69,6 +69,7 @@ class ScriptedRuntime final : public Runtime {
   int64_t WallMicros() override { return static_cast<int64_t>(now_ * 1e6); }
   uint64_t Random() override { return Hash(address_, ++rolls_); }
   void Send(const Address& to, Message message) override { sent_.push_back({to, std::move(message)}); }
+  CpuSeconds Cpu() override { return cpu; }
   double SilentFor(const Address& peer) override {
     const auto heard = heard_at_.find(peer);
     return heard == heard_at_.end() ? std::numeric_limits<double>::infinity() : now_ - heard->second;
@@ -84,6 +85,8 @@ class ScriptedRuntime final : public Runtime {
   Scratch& scratch() override { return scratch_; }
   Pool& pool() override { return inline_pool_; }
   Pool& store_pool() override { return inline_pool_; }
+
+  CpuSeconds cpu;
 
  private:
   struct Work {

@@ -25,17 +25,21 @@ class CoreWatch {
     wanted_ = kept * wanted_ + seconds * cpu.busy_threads / threads;
     got_ = kept * got_ + got / threads;
     if (wanted_ > kBeatSeconds) slowness_ = std::clamp(wanted_ / got_, 1.0, 1000.0);
+    worst_ = std::max(worst_ * std::exp2(-seconds / kStrikeHalfLifeSeconds), IsBehind() ? *slowness_ : 0);
   }
 
   void Describe(Heartbeat& heartbeat) const {
     if (!slowness_) return;
-    heartbeat.mutable_cores()->set_measure(*slowness_);
-    if (wanted_ - got_ > kSpeedWindowSeconds / 3)
+    // Workers that share cores are slow in turn, so one that has little to do now speaks of its worst time.
+    heartbeat.mutable_cores()->set_measure(IsBehind() ? *slowness_ : std::max(*slowness_, worst_));
+    if (IsBehind())
       heartbeat.mutable_cores()->set_complaint(
           "it gets far less CPU time than the others: check its quota, and what else runs there");
   }
 
  private:
+  bool IsBehind() const { return wanted_ - got_ > kSpeedWindowSeconds / 3; }
+
   Runtime& runtime_;
   double ticked_at_ = 0;
   double computed_ = 0;
@@ -43,6 +47,7 @@ class CoreWatch {
   double wanted_ = 0;
   double got_ = 0;
   std::optional<double> slowness_;  // When it last had work.
+  double worst_ = 0;
 };
 
 }  // namespace nearjoin
