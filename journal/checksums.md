@@ -50,5 +50,5 @@ So reading costs 0.06 s a gigabyte, which projects to 0.2 s for each worker of t
 
 ## Not covered
 
-The parts of a Delta output are not read back before its commit. Python's `to_arrow` checks pages, footers and the log entry, but leaves page headers to pyarrow's own checks.
+The parts of a Delta output are not read back before its commit. Entries that other tools add to our log have no checksum. Python's `to_arrow` checks pages, footers and the log entry, but leaves page headers to pyarrow's own checks.
 With each bit of a small result flipped in turn, it gave no wrong row.

@@ -41,6 +41,8 @@ Each change's own gain, from the counts above and a log of the requests:
 | At least 256 kB at a time within a giant page, whose levels came 4 kB at a time | 40 to open DuckDB's, and 76 in all |
 | A long range goes in steps of whole row groups that fit one request | A 64 MB file of ours takes 3 with its footer, and took 19. For the full job's 24,700 files that projects to 74,000 in place of 470,000 |
 
+With `--threads 2 --memory 128M`, the process peaked at 104 MiB on pyarrow's file, and at 97 before.
+
 ## What is left
 
 The target for pyarrow's file was 60 requests in all, and it takes 108. The planner cuts it into 33 ranges to keep the threads even, and each needs its ids and its vectors.

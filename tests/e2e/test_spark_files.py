@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import INPUT
+from harness import INPUT, USAGE
 from oracle import make_table
 
 DAY = 86_400_000_000
@@ -176,3 +176,11 @@ def test_a_stream_that_has_committed_nothing_is_refused(join, tmp_path, entries)
     write_sink(tmp_path / "base", entries, range(2))
     assert "the log of the Spark stream" in join(code=INPUT)
     assert join(base=tmp_path / "base/*")["base_id"].to_pylist() == [0, 1]
+
+
+def test_a_stream_that_is_named_by_its_log_is_indexed_and_guarded(nearjoin, join, tmp_path):
+    write_sink(tmp_path / "base", {"0": [0, 1]}, range(3))
+    log = tmp_path / "base/_spark_metadata"
+    nearjoin.run("index", "--base", log, "--out", tmp_path / "index")
+    assert join("--index", tmp_path / "index", base=log)["base_id"].to_pylist() == [0, 1]
+    nearjoin.run("index", "--base", log, "--out", tmp_path / "base/index", code=USAGE)
