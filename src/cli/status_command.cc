@@ -39,7 +39,14 @@ void SayCluster(const ClusterStatus& status, Console& console) {
     }
   }
   if (status.jobs().empty()) console.Say("No jobs");
-  for (const JobStatus& job : status.jobs()) SayJob(job, console);
+  for (const JobStatus& job : status.jobs()) {
+    if (job.state() != JobStatus::RUNNING) continue;
+    console.Say("Job {} -> {}: {}; on {} of {} workers", job.job_id(), job.out(), DescribeJob(job),
+                std::ranges::count(status.workers(), job.job_id(), &WorkerStatus::job_id), alive);
+  }
+  for (const JobStatus& job : status.jobs()) {
+    if (job.state() != JobStatus::RUNNING) SayJob(job, console);
+  }
   for (const Event& event :
        status.events() | std::views::drop(std::max(0, status.events_size() - kEventsShown))) {
     console.Say("{:%F %T} UTC: {}", std::chrono::sys_seconds(std::chrono::seconds(event.time_ms() / 1000)),

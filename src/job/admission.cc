@@ -16,6 +16,7 @@
 #include "job/turn.h"
 #include "plan/folders.h"
 #include "planner/planner.h"
+#include "store/url.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -215,6 +216,7 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   }
   RequireOutsideState(plan);
   if (submission.machines.empty() && submission.min_workers == 0) return std::nullopt;
+  plan.set_real_out(FollowLinks(plan.spec().out()));
   if (plan.spec().single_file()) plan.set_side_folder(FindSideFolder(plan.spec()));
   if (plan.side_folder() == plan.state_url()) plan.clear_side_folder();
   const std::vector<Plan> interrupted =

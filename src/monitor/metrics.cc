@@ -88,6 +88,11 @@ std::string FormatMetrics(const ClusterStatus& status) {
   std::map<JobStatus::State, double> latest_endings;
   for (const JobStatus& job : status.jobs()) {
     if (job.state() != JobStatus::REFUSED) AddJob(job, metrics);
+    if (job.state() == JobStatus::RUNNING) {
+      metrics.Gauge("job_workers", "Workers that work on the job.",
+                    std::ranges::count(status.workers(), job.job_id(), &WorkerStatus::job_id),
+                    {{"job_id", job.job_id()}});
+    }
     if (!HasEnded(job)) continue;
     double& latest = latest_endings[job.state()];
     latest = std::max(latest, static_cast<double>(job.submitted_us()) / 1e6 + job.report().seconds());

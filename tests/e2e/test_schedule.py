@@ -62,7 +62,7 @@ def test_priority_orders_the_queue_but_the_later_job_keeps_the_output(
     nearjoin, start_cluster, small_tables, endless_tables, tmp_path, name
 ):
     cluster = start_cluster(1, "--threads", 1)
-    submit(nearjoin, cluster, "long", *endless_tables, "--out", tmp_path / "long", "--priority", -5)
+    submit(nearjoin, cluster, "long", *endless_tables, "--out", tmp_path / "long", "--priority", 5)
     wait_until(lambda: jobs_of(cluster)["long"]["timeline"])
     submit(nearjoin, cluster, "earlier", *small_tables, "--out", tmp_path / name, "-k", 1)
     submit(nearjoin, cluster, "later", *small_tables, "--out", tmp_path / name, "-k", 2, "--priority", 1)
@@ -83,14 +83,14 @@ def test_a_takeover_keeps_recent_jobs_and_speeds_and_the_running_job_goes_on(
     nearjoin.run("join", *small_tables[:3], tmp_path / "absent", "--job-id", "bad", *on_cluster, code=INPUT)
     submit(nearjoin, cluster, "long", *endless_tables, "--out", tmp_path / "long")
     wait_until(lambda: jobs_of(cluster)["long"]["pairs"] or jobs_of(cluster)["long"]["queries_per_second"])
-    submit(nearjoin, cluster, "urgent", *small_tables, "--out", tmp_path / "urgent", "--priority", 9)
+    submit(nearjoin, cluster, "next", *small_tables, "--out", tmp_path / "next")
     before = cluster.status()
     leader = cluster.leader()
     history = Path(leader["command"][leader["command"].index("--state") + 1]) / "history.json"
     wait_until(lambda: "REFUSED" in history.read_text())
 
     cluster.kill(leader)
-    states = {"done": "committed", "bad": "refused", "long": "running", "urgent": "queued"}
+    states = {"done": "committed", "bad": "refused", "long": "running", "next": "queued"}
     wait_until(lambda: {job_id: job["state"] for job_id, job in jobs_of(cluster).items()} == states)
     after = cluster.status()
     assert after["jobs"][:2] == before["jobs"][:2]

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/arithmetic.h"
+#include "base/hash.h"
 #include "cluster/nodes.h"
 #include "planner/step_list.h"
 #include "sim/bad_nodes.h"
@@ -379,7 +380,8 @@ class Scenario {
         .detaches = dice_.Chance(0.4),
         .resubmits = dice_.Chance(0.2),
         .cancel_after = dice_.Chance(0.15) ? dice_.LogReal(0.1, 15) : User::kNever,
-        .min_workers = job.spec.k() % 2 * static_cast<uint32_t>(DivideUp(cast_.workers.size(), 2))};
+        .min_workers = job.spec.k() % 2 * static_cast<uint32_t>(DivideUp(cast_.workers.size(), 2)),
+        .priority = static_cast<int32_t>(Hash(job.spec.SerializeAsString()) % 4 / 3)};
     const auto make_user = [this, &job, habits](Runtime& runtime) {
       auto user = std::make_unique<User>(runtime, auditor_, job, cast_.coordinators, habits);
       users_.push_back(user.get());

@@ -35,6 +35,7 @@ void User::Ask() {
     request.mutable_submit()->set_job_id(job_.id);
     *request.mutable_submit()->mutable_spec() = job_.spec;
     request.mutable_submit()->set_min_workers(habits_.min_workers);
+    request.mutable_submit()->mutable_schedule()->set_priority(habits_.priority);
     request.mutable_submit()->set_has_standbys(coordinators_.size() > 1);
   } else {
     request.mutable_watch()->set_job_id(job_.id);

@@ -16,6 +16,7 @@ class User : public Node {
     bool resubmits = false;        // It learns the job's state by submitting it again.
     double cancel_after = kNever;  // Seconds from the acknowledgement.
     uint32_t min_workers = 0;
+    int32_t priority = 0;
   };
 
   User(Runtime& runtime, Auditor& auditor, const Job& job, std::vector<Address> coordinators, Habits habits);

@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/election.h"
 #include "cluster/coordinator/leader.h"
+#include "plan/folders.h"
 #include "plan/status.h"
 
 namespace nearjoin {
@@ -28,6 +29,7 @@ void DescribeWorkers(const Roster& roster, const Report& latest_job, ClusterStat
     worker.set_memory_bytes(latest.memory_bytes());
     worker.set_sits_out(causes[address]);
     if (!member.alive) continue;
+    worker.set_job_id(JobOfRun(RunOf(latest.run_id())));
     worker.set_stripes(latest.ready_stripes_size());
     worker.set_tasks(latest.running_size());
     if (latest.busy_seconds() == 0) continue;
@@ -68,8 +70,8 @@ class Coordinator : public Node {
     if (message.has_heartbeat()) Hear(from, std::move(*message.mutable_heartbeat()));
     if (message.has_pong()) roster_.HearPong(from);
     if (message.has_request()) Serve(from, message.request());
-    if (message.routes().asks() && leader_ && leader_->scheduler())
-      leader_->scheduler()->routes().Receive(from, message.routes());
+    if (message.routes().asks() && leader_ && leader_->SchedulerFor(from) != nullptr)
+      leader_->SchedulerFor(from)->routes().Receive(from, message.routes());
     if (!election_) return;
     opinions_.Receive(from, message);
     if (message.has_ping()) election_->OnPing(from, message.ping(), leader_ ? leader_->WantedProbe() : "");
@@ -107,7 +109,7 @@ class Coordinator : public Node {
     if (news == Roster::News::kRestarted) Lose(worker, previous);
     if (news != Roster::News::kSame) {
       if (previous != 0) Note(std::format("worker {} is back", worker));
-      if (leader_ && leader_->scheduler()) leader_->scheduler()->OnJoined(worker);
+      if (leader_) leader_->OnJoined(worker);
     }
     if (leader_) leader_->OnHeartbeat(worker);
   }

@@ -79,6 +79,16 @@ std::vector<Machine> Crew::SoundMachines() const {
   });
 }
 
+bool Crew::IsOut(const Address& worker) const {
+  const auto record = records_.find(worker);
+  return record != records_.end() &&
+         (record->second.is_barred || record->second.failure || ailing_.contains(worker));
+}
+
+size_t Crew::CountOut() const {
+  return std::ranges::count_if(Given() | std::views::keys, std::bind_front(&Crew::IsOut, this));
+}
+
 bool Crew::IsShort() const {
   const auto has_failed = [&](const Address& worker) { return records_.at(worker).failure.has_value(); };
   if (members_.size() < plan_.layout().fewest_workers() || std::ranges::all_of(members_, has_failed))

@@ -47,6 +47,9 @@ class Crew {
 
   // It takes part, and nothing is known to hold it up.
   bool IsWorking(const Address& worker) const;
+  // It is barred or ailing. The count is of those that the job is given.
+  bool IsOut(const Address& worker) const;
+  size_t CountOut() const;
   // Whether the members are too few to finish the job.
   bool IsShort() const;
   // The living workers that have neither failed nor are in trouble, however small they are.

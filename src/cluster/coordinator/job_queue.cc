@@ -6,9 +6,9 @@
 #include "job/bottleneck.h"
 #include "job/commit.h"
 #include "job/empty_input.h"
-#include "job/forecast.h"
 #include "job/history.h"
 #include "job/ledger.h"
+#include "job/start.h"
 #include "job/timeline.h"
 #include "plan/status.h"
 #include "planner/experience.h"
@@ -20,11 +20,12 @@ constexpr size_t kEndedJobsKept = 50;
 
 struct Found {
   std::vector<std::pair<Plan, std::optional<JobStatus>>> jobs;  // With their endings.
-  std::optional<Outcome> outcome;
+  std::vector<Outcome> outcomes;
   std::vector<std::string> problems;
 };
 
-Found LookInStore(const Ledger& ledger, const std::set<std::string>& known, const std::string& running) {
+Found LookInStore(const Ledger& ledger, const std::set<std::string>& known,
+                  const std::vector<std::string>& running) {
   Found found;
   for (const std::string& job_id : ledger.QueuedJobs()) {
     try {
@@ -38,18 +39,13 @@ Found LookInStore(const Ledger& ledger, const std::set<std::string>& known, cons
       found.problems.push_back(ToFailure(error).message());
     }
   }
-  if (!running.empty()) found.outcome = ledger.ReadOutcome(running);
+  for (const std::string& job_id : running) {
+    if (auto outcome = ledger.ReadOutcome(job_id)) found.outcomes.push_back(std::move(*outcome));
+  }
   return found;
 }
 
 }  // namespace
-
-void QueuedJob::ForgetFaults() {
-  store_fault.clear();
-  stuck_since.reset();
-  faulty_since.reset();
-  is_held_up = false;
-}
 
 JobQueue::JobQueue(Runtime& runtime, std::string state_url, const Roster& roster, bool alone, Hooks hooks)
     : runtime_(runtime),
@@ -65,10 +61,14 @@ JobQueue::JobQueue(Runtime& runtime, std::string state_url, const Roster& roster
 Detached JobQueue::FollowStore() {
   for (const Ledger ledger(runtime_.store(), state_url_);; co_await scope_.Sleep(kQueuePollSeconds)) {
     std::set<std::string> known = closed_;
-    for (const std::string& job_id : jobs_ | std::views::keys) known.insert(job_id);
+    std::vector<std::string> running;
+    for (const auto& [job_id, job] : jobs_) {
+      known.insert(job_id);
+      if (job.has_crew()) running.push_back(job_id);
+    }
     Found found;
     try {
-      found = co_await scope_.Try(std::bind_front(LookInStore, ledger, known, hooks_.running()));
+      found = co_await scope_.Try(std::bind_front(LookInStore, ledger, known, running));
     } catch (const Error& error) {
       if (error.kind() != ErrorKind::kUnavailable) hooks_.note(ToFailure(error).message());
       continue;
@@ -77,13 +77,15 @@ Detached JobQueue::FollowStore() {
     for (auto& [plan, ending] : found.jobs) {
       if (closed_.contains(plan.job_id()) || jobs_.contains(plan.job_id())) continue;
       QueuedJob& job = Add(std::move(plan));
-      // Only its clean-up is left, which must not take a turn.
-      job.is_ending = ending.has_value();
-      if (ending) Finish(job.plan, *ending);
+      if (!ending) continue;
+      // Only its clean-up is left, which needs no workers.
+      job.stage = QueuedJob::Stage::kEnding;
+      Finish(job.plan, *ending);
     }
     for (const std::string& problem : found.problems) hooks_.note(problem);
-    if (QueuedJob* job = found.outcome ? Find(found.outcome->status().job_id()) : nullptr)
-      hooks_.on_decided(*job, *found.outcome);
+    for (const Outcome& outcome : found.outcomes) {
+      if (QueuedJob* job = Find(outcome.status().job_id())) hooks_.on_decided(*job, outcome);
+    }
     is_known_ = true;
   }
 }
@@ -91,9 +93,8 @@ Detached JobQueue::FollowStore() {
 QueuedJob& JobQueue::Add(Plan plan) {
   QueuedJob& job = jobs_[plan.job_id()];
   if (job.plan) return job;
-  job.figures = StatusOf(plan);
+  job.figures = QueuedStatusOf(plan);
   job.min_workers = plan.min_workers();
-  if (!plan.steps().empty()) job.figures.set_seconds_left(Forecast(plan).SecondsLeft());
   // Its id was used before, by a job whose records have been cleaned up.
   std::erase_if(ended_, [&](const JobStatus& ended) {
     return ended.job_id() == plan.job_id() && ended.submitted_us() != plan.submitted_us();
@@ -120,7 +121,7 @@ bool JobQueue::Knows(const std::string& job_id) const {
 }
 
 bool JobQueue::AwaitsWorkers(const QueuedJob& job) const {
-  return !job.is_ending && job.plan->steps().empty() && roster_.alive() < std::max(job.min_workers, 1U);
+  return !job.is_ending() && job.plan->steps().empty() && roster_.alive() < std::max(job.min_workers, 1U);
 }
 
 bool JobQueue::WorkersAreAt(const Plan& plan) const {
@@ -130,35 +131,9 @@ bool JobQueue::WorkersAreAt(const Plan& plan) const {
   });
 }
 
-QueuedJob* JobQueue::Next() {
-  const auto rank = [&](const QueuedJob& job) {
-    const bool is_behind = job.is_behind();
-    return std::tuple(job.shortage.has_value(), is_behind, is_behind ? job.tried_at : 0,
-                      !WorkersAreAt(*job.plan), job.place());
-  };
-  std::vector<const QueuedJob*> held_up;
-  for (const QueuedJob& job : jobs_ | std::views::values) {
-    if (job.is_held_up) held_up.push_back(&job);
-  }
-  QueuedJob* next = nullptr;
-  for (QueuedJob& job : jobs_ | std::views::values) {
-    if (job.is_ending || (job.gives_way() && runtime_.Now() - job.tried_at < kStuckRetrySeconds)) continue;
-    if (AwaitsWorkers(job)) continue;
-    const auto goes_before = [&](const QueuedJob* other) {
-      return other->plan->spec().out() == job.plan->spec().out() &&
-             (other->is_ending || other->place() < job.place());
-    };
-    if (std::ranges::any_of(held_up, goes_before)) continue;
-    if (next == nullptr || rank(job) < rank(*next)) next = &job;
-  }
-  return next;
-}
-
 void JobQueue::NoteFault(QueuedJob& job, const Error& fault) {
   const double now = runtime_.Now();
   job.store_fault = ToFailure(fault).message();
-  job.tried_at = now;
-  job.passed_seconds = 0;
   job.faulty_since = job.faulty_since.value_or(now);
   if (fault.kind() != ErrorKind::kUnavailable) {
     job.stuck_since = job.stuck_since.value_or(now);
@@ -194,7 +169,8 @@ bool JobQueue::GivesUp(const QueuedJob& job) const {
 }
 
 Detached JobQueue::End(QueuedJob& job, Outcome proposal) {
-  Require(!std::exchange(job.is_ending, true), "a job to be ended once");
+  Require(!job.is_ending(), "a job to be ended once");
+  job.stage = QueuedJob::Stage::kEnding;
   job.shortage.reset();
   job.figures = proposal.status();
   job.figures.clear_failure();

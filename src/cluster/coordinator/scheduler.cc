@@ -484,6 +484,14 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   if (placement_) placement_->FillOrders(worker, orders);
 }
 
+Progress Scheduler::Finished() const {
+  Progress progress;
+  progress.set_run_id(plan_.run_id());
+  for (const Receipt& receipt : board_.receipts() | std::views::values) *progress.add_receipts() = receipt;
+  *progress.mutable_report() = Status().report();
+  return progress;
+}
+
 JobStatus Scheduler::Status() const {
   const double now = runtime_.Now();
   JobStatus status = StatusOf(plan_);

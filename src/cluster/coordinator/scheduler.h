@@ -43,6 +43,8 @@ class Scheduler {
   RouteLog& routes() { return routes_.log(); }
   void FillOrders(const Address& worker, Orders& orders);
   JobStatus Status() const;
+  Progress Finished() const;
+  const Crew& crew() const { return crew_; }
   // Its own or a worker's, with the store. Empty if there is none.
   std::string RecentTrouble() const {
     return runtime_.Now() - trouble_at_ < kReportedSeconds ? trouble_ : "";

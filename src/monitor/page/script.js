@@ -55,15 +55,22 @@ function fillTable(id, headings, rows, whenEmpty) {
   byId(id).replaceChildren(...(rows.length ? [head, ...body] : [element("caption", "", note(whenEmpty))]));
 }
 
+const crewOf = (job, workers) => workers.filter((worker) => worker.job_id === job.job_id).length;
+
+// The one with the most workers is first.
+function runningJobs({ workers, jobs }) {
+  return jobs.filter((job) => job.state === "running").toSorted((a, b) => crewOf(b, workers) - crewOf(a, workers));
+}
+
 function drawFigures({ workers, jobs }, points) {
   const alive = workers.filter((worker) => worker.alive);
-  const running = jobs.find((job) => job.state === "running");
+  const [running, ...beside] = runningJobs({ workers, jobs });
   const queued = jobs.filter((job) => job.state === "queued").length;
   const late = jobs.filter((job) => job.late && ["queued", "running"].includes(job.state)).length;
   const threads = sum(alive, (worker) => worker.threads);
   const memory = sum(alive, (worker) => worker.memory_bytes);
   const figures = [
-    ["Progress", running ? percent(running.progress) : "idle", running?.activity ?? "no job is running"],
+    [beside.length ? `Progress of the largest of ${beside.length + 1} jobs` : "Progress", running ? percent(running.progress) : "idle", running?.activity ?? "no job is running"],
     ["Time left", running?.seconds_left == null ? "–" : duration(running.seconds_left), `${queued} queued, ${late} late`],
     ["Pairs per second", count(points.at(-1)?.[1] ?? 0), `${count(running?.queries_per_second ?? 0)} queries/s`],
     ["Workers", `${alive.length} of ${workers.length}`, `${count(threads)} threads, ${bytes(memory)}`],
@@ -106,9 +113,9 @@ function drawChart(points) {
 }
 
 // A row for each activity. A phase's bar is cut by what its workers' time went to.
-function drawTimeline(jobs) {
-  const started = jobs.filter((job) => job.report?.timeline.length);
-  const job = started.find((each) => each.state === "running") ?? started.at(-1);
+function drawTimeline(cluster) {
+  const started = cluster.jobs.filter((job) => job.report?.timeline.length);
+  const job = runningJobs(cluster).find((each) => started.includes(each)) ?? started.at(-1);
   const { timeline, seconds } = job?.report ?? { timeline: [], seconds: 0 };
   const rows = [...new Set(timeline.map((phase) => phase.activity))];
   const [left, right, pitch] = [200, 1060, 18];
@@ -139,7 +146,7 @@ function drawTimeline(jobs) {
   );
 }
 
-function jobRow(job) {
+function jobRow(job, workers) {
   const report = job.report ?? {};
   const counters = report.counters ?? {};
   const redone = Object.entries({
@@ -152,7 +159,7 @@ function jobRow(job) {
   const failure = () => textCell(job.failure.message, note(job.failure.hint));
   const outcome = {
     queued: () => cell(...waits("waits")),
-    running: () => cell(...bar(job.progress), note(job.activity), ...waits("waits")),
+    running: () => cell(...bar(job.progress), note(job.activity), note(`on ${crewOf(job, workers)} of ${workers.length} workers`), ...waits("waits")),
     committed: () =>
       cell(`${count(report.result_rows)} rows in ${duration(report.seconds)} (${report.method})`, ...waits("waited most")),
     failed: failure,
@@ -183,7 +190,7 @@ function drawWorkers(workers) {
     .toSorted((a, b) => urgency(a) - urgency(b) || a.pairs_per_second - b.pairs_per_second)
     .slice(0, WORKER_ROWS)
     .map((worker) => [
-      textCell(worker.address, ...(worker.sits_out ? [note(worker.sits_out)] : [])),
+      textCell(worker.address, ...[worker.job_id, worker.sits_out].filter(Boolean).map((text) => note(text))),
       cell(badge(health(worker))),
       ...(worker.alive
         ? [cell(percent(worker.busy_share)), cell(count(worker.pairs_per_second)), cell(worker.stripes), cell(worker.tasks)]
@@ -196,9 +203,10 @@ function draw(data) {
   const { cluster } = data;
   drawFigures(cluster, data.minutes);
   drawChart(data[byId("range").value]);
-  drawTimeline(cluster.jobs);
+  drawTimeline(cluster);
   const jobHeadings = ["Job and output", "State", "Progress", "Queries × base", "Repairs", "Submitted"];
-  fillTable("jobs", jobHeadings, cluster.jobs.toReversed().map(jobRow), "No jobs yet.");
+  const jobs = [...runningJobs(cluster), ...cluster.jobs.filter((job) => job.state !== "running").toReversed()];
+  fillTable("jobs", jobHeadings, jobs.map((job) => jobRow(job, cluster.workers)), "No jobs yet.");
   drawWorkers(cluster.workers);
   const events = cluster.events.toReversed().map((event) => [cell(clock(event.time_ms)), textCell(event.text)]);
   fillTable("events", ["Time", "Event"], events, "Nothing has gone wrong.");

@@ -1,0 +1,79 @@
+// What the leader knows of one accepted job.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/future.h"
+#include "plan/plan.pb.h"
+
+namespace nearjoin {
+
+// A job's wait for workers that can run its plan.
+struct Shortage {
+  double since = 0;
+  double progress = 0;
+  // Of the latest look at whether to plan the job again.
+  double looked_at = 0;
+  uint32_t workers = 0;
+};
+
+struct QueuedJob {
+  enum class Stage : uint8_t {
+    kQueued,    // Until it gets a crew. It is so again if a more urgent job takes all of that.
+    kStarting,  // It has a crew, while the leader reads its records and plans it. Also after its opening.
+    kRunning,   // A scheduler leases its tasks.
+    kResting,   // It made no progress, and gave its crew back. Like kQueued, but it takes no running job's
+                // workers.
+    kEnding,    // From any stage, and for good. It has no crew.
+  };
+
+  const std::string& id() const { return plan->job_id(); }
+  // The lower goes first.
+  auto place() const { return std::pair(-int64_t{plan->schedule().priority()}, plan->submitted_us()); }
+  bool has_crew() const { return stage == Stage::kStarting || stage == Stage::kRunning; }
+  bool is_ending() const { return stage == Stage::kEnding; }
+  bool waits_for_store() const { return stuck_since || is_held_up; }
+  void ForgetFaults() {
+    store_fault.clear();
+    stuck_since.reset();
+    faulty_since.reset();
+    is_held_up = false;
+  }
+
+  std::shared_ptr<const Plan> plan;
+  Stage stage = Stage::kQueued;
+  JobStatus figures;                 // The last known ones, which are reported while it is not running.
+  std::optional<Progress> finished;  // When it last left its crew. The store may lack some of that.
+  std::vector<Future<>::Promise> watchers;  // Of its ending.
+  bool is_new = false;        // This leader has only just stored its plan, so there is nothing to read first.
+  bool is_cancelled = false;  // A client has asked for that.
+
+  // Its workers.
+  uint32_t min_workers = 0;  // That it waits for, while its plan has no steps. A retry may lower it.
+  bool is_being_planned = false;
+  size_t useless_workers = 0;  // Of its latest crew, so it needs as many more.
+  std::optional<Shortage> shortage;
+
+  // Its rests.
+  double tried_at = 0;
+  // It goes after all others until sound jobs have run for so long. Failing ones do not count, or a few could
+  // take all turns.
+  double rest_seconds = 0;
+  // Doubles whenever it leaves its work for the store, which may only be slow. So it ends some time.
+  double patience = 1;
+
+  // Its faults with the store.
+  bool has_seen_output = false;
+  bool reads_base = false;  // To commit, the leader must see whether the base is empty.
+  std::string store_fault;  // The latest.
+  std::optional<double> faulty_since;
+  std::optional<double>
+      stuck_since;          // Set while the fault is a lasting one. Another coordinator may then take over.
+  bool is_held_up = false;  // Its passing faults go on although the state folder answers.
+  double asked_workers_at = 0;  // Whether they see its output.
+};
+
+}  // namespace nearjoin

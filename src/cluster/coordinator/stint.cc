@@ -1,0 +1,135 @@
+#include "cluster/coordinator/stint.h"
+
+#include <format>
+
+#include "job/start.h"
+#include "job/timeline.h"
+#include "plan/status.h"
+
+namespace nearjoin {
+
+Detached Stint::Start(bool is_just_opened) {
+  GuardedRuntime& runtime = context_.runtime;
+  job_.stage = QueuedJob::Stage::kStarting;
+  stall_ = {};
+  Saved saved{job_.plan};
+  // Another job may have given the table its types since this one was accepted.
+  if (!job_.is_new || job_.plan->spec().has_partition() ||
+      job_.plan->fleet().workers() != context_.roster.alive()) {
+    const bool has_begun =
+        (job_.finished && !job_.finished->receipts().empty()) || context_.queue.WorkersAreAt(*job_.plan);
+    std::optional<Workforce> workers;
+    if (context_.roster.alive() > 0 && (job_.plan->steps().empty() || !has_begun))
+      workers = context_.workforce();
+    job_.is_new = false;
+    saved = co_await scope_.Persist(
+        [&store = runtime.store(), &pool = runtime.store_pool(), plan = job_.plan, is_just_opened, workers] {
+          return ReadSaved(store, pool, plan, is_just_opened, workers);
+        },
+        std::bind_front(&Stint::OnStartFault, this));
+  }
+  job_.is_new = false;
+  if (const auto before = std::exchange(job_.plan, saved.plan); before != saved.plan) {
+    if (!before->has_opening()) job_.figures.mutable_report()->clear_timeline();
+    if (!saved.progress.has_report()) *saved.progress.mutable_report() = job_.figures.report();
+    job_.shortage.reset();
+    job_.figures = QueuedStatusOf(*job_.plan);
+  }
+  job_.has_seen_output |= saved.sees_output;
+  if (saved.outcome) co_return context_.end(job_, *saved.outcome);
+  if (!saved.sees_output && job_.stuck_since &&
+      runtime.Now() - std::max(*job_.stuck_since, job_.asked_workers_at) > kReliefSeconds) {
+    job_.asked_workers_at = runtime.Now();
+    // It has been deleted, and is not just a mount that this coordinator and some bad workers lack.
+    if (co_await context_.opinions.NoWorkerFindsProbe(*job_.plan).Within(scope_.life()))
+      co_return context_.end(job_, Failed(job_.figures, ToFailure(UnseenOutputError(*job_.plan))));
+  }
+  if (!saved.sees_output) co_return OnStartFault(UnseenOutputError(*job_.plan));
+  try {
+    job_.plan = std::make_shared<const Plan>(UpgradePlan(*job_.plan));
+  } catch (const Error& error) {
+    co_return context_.end(job_, Failed(job_.figures, ToFailure(error)));
+  }
+  if (job_.finished && job_.finished->run_id() == job_.plan->run_id()) saved.progress = *job_.finished;
+  job_.ForgetFaults();
+  job_.stage = QueuedJob::Stage::kRunning;
+  context_.note(
+      std::format("job {} {}", job_.id(), saved.progress.receipts().empty() ? "starts" : "goes on"));
+  scheduler_ = std::make_unique<Scheduler>(
+      runtime, *job_.plan, context_.roster, saved.progress,
+      Scheduler::Hooks{
+          .send_orders = context_.send_orders,
+          .note = context_.note,
+          .on_proposal = [this] { OnProposal(); },
+          .on_unseen_output = [this] { OnUnseenOutput(); },
+          .is_given = [this](const Address& worker) { return context_.is_given(job_, worker); }});
+  scheduler_->Tick();
+}
+
+void Stint::OnStartFault(const Error& fault) {
+  context_.queue.NoteFault(job_, fault);
+  const bool is_lasting = fault.kind() != ErrorKind::kUnavailable;
+  if (is_lasting && context_.queue.IsLastTry(job_))
+    return context_.end(job_, Failed(job_.figures, ToFailure(fault)));
+  if (is_lasting || job_.is_held_up) context_.rest(job_);
+}
+
+void Stint::OnUnseenOutput() {
+  job_.figures = scheduler_->Status();
+  OnStartFault(UnseenOutputError(*job_.plan));
+}
+
+void Stint::OnProposal() {
+  const Outcome& proposal = *scheduler_->proposal();
+  const bool succeeds = proposal.status().state() == JobStatus::COMMITTED;
+  if (succeeds && !job_.plan->has_opening()) context_.queue.Learn(*job_.plan, proposal.status().report());
+  if (!succeeds || !job_.plan->has_opening()) return context_.end(job_, proposal);
+  // Its real plan is now in the store.
+  *job_.figures.mutable_report() = AfterOpening(proposal.status().report());
+  scheduler_.reset();
+  Start(true);
+}
+
+bool Stint::IsStalled() {
+  if (!scheduler_) return false;
+  const bool lacks_workers = IsStalledByShortage();
+  return IsStalledByStore() || lacks_workers;
+}
+
+bool Stint::IsStalledByStore() {
+  std::string cause = scheduler_->RecentTrouble();
+  const bool is_any_at_work = context_.roster.Any([&](const Heartbeat& latest) {
+    if (latest.run_id() != job_.plan->run_id() || latest.running().empty()) return false;
+    if (latest.trouble().empty()) return true;
+    cause = latest.trouble();
+    return false;
+  });
+  if (is_any_at_work) cause.clear();
+  if (cause.empty() && stall_.seconds == 0) return false;
+  if (const double progress = scheduler_->Status().progress(); progress > stall_.progress) {
+    stall_ = {.progress = progress};
+    job_.ForgetFaults();
+  }
+  if (cause.empty()) return false;
+  stall_.seconds += kTickSeconds;
+  if (stall_.seconds <= job_.patience * kStalledSeconds) return false;
+  context_.queue.NoteFault(job_, Error(ErrorKind::kUnavailable, cause));
+  return job_.is_held_up;
+}
+
+bool Stint::IsStalledByShortage() {
+  if (!scheduler_->LacksWorkers()) {
+    job_.shortage.reset();
+    return false;
+  }
+  const double now = context_.runtime.Now();
+  const double progress = scheduler_->Status().progress();
+  if (!job_.shortage || progress > job_.shortage->progress)
+    job_.shortage = {
+        .since = now, .progress = progress, .looked_at = now, .workers = context_.roster.alive()};
+  // The first look at whether to plan it again comes before this.
+  return context_.roster.alive() > 0 &&
+         now - job_.shortage->since >= kShortageSeconds + kWaitingAnswerSeconds;
+}
+
+}  // namespace nearjoin

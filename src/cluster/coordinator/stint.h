@@ -1,0 +1,58 @@
+// One job's time with a crew: it starts the job, runs its scheduler, and sees whether it gets on.
+#pragma once
+
+#include "cluster/coordinator/job_queue.h"
+#include "cluster/coordinator/scheduler.h"
+#include "cluster/coordinator/second_opinions.h"
+#include "job/replanning.h"
+
+namespace nearjoin {
+
+class Stint {
+ public:
+  // What all of a leader's stints share.
+  struct Context {
+    GuardedRuntime& runtime;
+    const Roster& roster;
+    SecondOpinions& opinions;
+    JobQueue& queue;
+    std::function<void(const std::string&)> note;
+    std::function<void(const Address&)> send_orders;
+    std::function<bool(const QueuedJob&, const Address&)> is_given;
+    std::function<Workforce()> workforce;
+    // Each of these destroys the stint.
+    std::function<void(QueuedJob&, Outcome)> end;
+    std::function<void(QueuedJob&)> rest;
+  };
+
+  Stint(const Context& context, QueuedJob& job) : context_(context), job_(job), scope_(context.runtime) {}
+
+  Detached Start(bool is_just_opened = false);
+  QueuedJob& job() const { return job_; }
+  // Null while the job is starting.
+  Scheduler* scheduler() const { return scheduler_.get(); }
+
+  // Whether the job has long made no progress, for the store or for lack of workers. Call it once a tick.
+  bool IsStalled();
+  bool goes_well() const { return !job_.faulty_since && !job_.shortage && stall_.seconds == 0; }
+
+ private:
+  void OnStartFault(const Error& fault);
+  void OnProposal();
+  void OnUnseenOutput();
+  bool IsStalledByStore();
+  bool IsStalledByShortage();
+
+  const Context& context_;
+  QueuedJob& job_;
+  // For how long it has waited for the store alone, since its progress was at that value.
+  struct Stall {
+    double seconds = 0;
+    double progress = 0;
+  };
+  Stall stall_;
+  std::unique_ptr<Scheduler> scheduler_;
+  Scope scope_;
+};
+
+}  // namespace nearjoin

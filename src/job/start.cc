@@ -1,0 +1,65 @@
+#include "job/start.h"
+
+#include "job/commit.h"
+#include "job/forecast.h"
+#include "job/ledger.h"
+#include "job/old_snapshots.h"
+#include "job/output.h"
+#include "plan/status.h"
+
+namespace nearjoin {
+namespace {
+
+// A job whose table was dropped has lost its probe, but the table that is there now may still settle its
+// fate.
+bool IsSuperseded(Store& store, const Plan& plan, Pool& store_pool) {
+  try {
+    return OpenOutput(store, plan, store_pool)->Pin().Supersedes(plan);
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    return false;
+  }
+}
+
+}  // namespace
+
+JobStatus QueuedStatusOf(const Plan& plan) {
+  JobStatus status = StatusOf(plan);
+  if (!plan.steps().empty()) status.set_seconds_left(Forecast(plan).SecondsLeft());
+  return status;
+}
+
+Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan, bool is_just_opened,
+                const std::optional<Workforce>& workers) {
+  const Ledger ledger(store, plan->state_url());
+  if (auto revised = ledger.ReadRevised(*plan)) {
+    plan = std::make_shared<const Plan>(std::move(*revised));
+    if (is_just_opened && plan->revision() == 0) return {plan};
+  }
+  // In this order, since the probe is deleted after the outcome is stored.
+  Saved saved{plan, SeesOutput(store, *plan), FindOutcome(store, *plan, store_pool),
+              ledger.ReadProgress(*plan, store_pool)};
+  const bool is_fresh = workers && saved.progress.receipts().empty();
+  if (!saved.sees_output && !saved.outcome && is_fresh && IsSuperseded(store, *plan, store_pool)) {
+    *saved.outcome.emplace().mutable_status() = StatusOf(*plan);
+    saved.outcome->mutable_status()->set_state(JobStatus::SUPERSEDED);
+  }
+  if (!saved.sees_output || saved.outcome) return saved;
+  if (const auto doubt = DoubtAboutInputs(store, *plan, store_pool)) {
+    saved.outcome = Failed(StatusOf(*plan), ToFailure(*doubt));
+    return saved;
+  }
+  try {
+    if (!(is_fresh && PlanFor(store, *plan, *workers, false)) && !Refit(store, *plan, store_pool))
+      return saved;
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kUsage) throw;
+    saved.outcome = Failed(StatusOf(*plan), ToFailure(error));
+    return saved;
+  }
+  return ReadSaved(store, store_pool,
+                   std::make_shared<const Plan>(ledger.ReadRun(plan->job_id(), NextRevisionRunOf(*plan))),
+                   false, workers);
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,26 @@
+// What a leader must learn from the store before it gives a job's tasks to workers.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "job/replanning.h"
+
+namespace nearjoin {
+
+struct Saved {
+  std::shared_ptr<const Plan> plan;  // The latest.
+  bool sees_output = true;
+  std::optional<Outcome> outcome;  // Set if the job must end without running.
+  Progress progress;
+};
+
+// With the time that it is predicted to take.
+JobStatus QueuedStatusOf(const Plan& plan);
+
+// It plans the job again if its output's types have changed, or if it has done no work and gets other
+// `workers`.
+Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan, bool is_just_opened,
+                const std::optional<Workforce>& workers);
+
+}  // namespace nearjoin
