@@ -12,6 +12,7 @@ namespace {
 // A job is short beside one that has this many times its seconds left.
 constexpr double kShortRatio = 4;
 constexpr double kStartSeconds = 1;  // What any job may take besides its work.
+constexpr double kUrgentSlowdown = 2;
 constexpr size_t kWorkersPerLoan =
     16;  // Of a large fleet, a short job gets this share even if less would do.
 // A job that is itself at fault fails on a third of the fleet, which no lender should pay for.
@@ -61,8 +62,9 @@ class Sharing {
   }
 
   size_t Wish(const Claim& claim) const {
-    const auto is_outranked = [&](const Claim& other) { return other.held && other.priority < claim.priority; };
-    return std::ranges::any_of(claims_, is_outranked) ? workers_ : claim.wanted;
+    const auto few = CrewFor(claim, kUrgentSlowdown * SecondsOf(claim) + kStartSeconds);
+    if (!few || *few > workers_ / 4) return claim.wanted;
+    return std::clamp(std::max(Minus(free_, held_by_later_), claim.held.value_or(0)), *few, claim.wanted);
   }
 
   size_t Lendable(const Claim& borrower) const {
@@ -72,7 +74,6 @@ class Sharing {
   }
 
   size_t ShareOf(const Claim& claim) const {
-    if (claim.priority < claims_.front().priority) return 0;
     const size_t wish = Wish(claim);
     const size_t unused = std::min(free_, wish);
     const size_t most = free_ + Lendable(claim);
