@@ -183,7 +183,9 @@ void Crews::Place(std::span<const Candidate> line, std::span<const size_t> share
     if (!member.alive) continue;
     workers.emplace_back(&worker, &member.latest);
     Post& post = posts.emplace_back();
-    if (const auto rank = ranks.find(HolderOf(worker, member.latest)); rank != ranks.end()) {
+    if (seats_.size() == 1) {
+      post.claim = 0;
+    } else if (const auto rank = ranks.find(HolderOf(worker, member.latest)); rank != ranks.end()) {
       post = {rank->second, StakeOf(worker, member.latest, *line[rank->second].job, now)};
     }
   }
@@ -191,7 +193,7 @@ void Crews::Place(std::span<const Candidate> line, std::span<const size_t> share
     return Suitability(*line[rank].job->plan, *workers[worker].second);
   });
   for (size_t worker = 0; worker < workers.size(); ++worker) {
-    const std::string job_id = posts[worker].claim ? line[*posts[worker].claim].job->id() : "";
+    const std::string& job_id = line[*posts[worker].claim].job->id();
     Placing& placing = placings_[*workers[worker].first];
     if (placing.job_id == job_id) continue;
     changes.resized.insert({placing.job_id, job_id});

@@ -25,7 +25,7 @@ class Sharing {
   Sharing(std::span<const Claim> claims, size_t workers)
       : claims_(claims.begin(), claims.end()), workers_(workers), free_(workers) {
     for (Claim& claim : claims_) {
-      claim.wanted = std::min(std::max(claim.wanted, claim.fewest) + claim.useless, std::max<size_t>(1, workers - std::max<size_t>(1, workers / kWorkersPerLoan)));
+      claim.wanted = std::min(std::max(claim.wanted, claim.fewest) + claim.useless, workers);
       claim.fewest = std::min(claim.fewest + claim.useless, claim.wanted);
       if (claim.held) claim.held = std::min(*claim.held, claim.wanted);
       held_by_later_ += claim.held.value_or(0);
@@ -104,6 +104,7 @@ void FillShares(std::span<const size_t> shares, std::span<Post> posts,
                 const std::function<int(size_t claim, size_t worker)>& suits) {
   if (shares.empty()) return;
   std::vector<size_t> lacking(shares.begin(), shares.end());
+  lacking.front() += posts.size() - std::reduce(shares.begin(), shares.end());
   std::vector<size_t> by_stake(posts.size());
   std::iota(by_stake.begin(), by_stake.end(), 0);
   std::ranges::stable_sort(by_stake, std::greater(), [&](size_t worker) { return posts[worker].stake; });
@@ -113,7 +114,6 @@ void FillShares(std::span<const size_t> shares, std::span<Post> posts,
     if (claim && lacking[*claim] > 0) {
       --lacking[*claim];
     } else {
-      posts[worker].claim.reset();
       free.push_back(worker);
     }
   }
