@@ -39,6 +39,7 @@ dependencies:
   - gtest=1.17
   - gmock=1.17
   - minio-server
+  - openjdk=21
   - python=3.12
   - pip
   - hatchling
@@ -60,3 +61,5 @@ dependencies:
   - pip:
       - pyiceberg[sql-sqlite]==0.12.*
       - pylance==15.*
+      - pyspark==4.3.*
+      - ray==2.61.*

@@ -5,7 +5,9 @@ from nearjoin._errors import CancelledError, Error, InputError, UnavailableError
 from nearjoin._inputs import TableLike
 from nearjoin._jobs import Index, index, join
 from nearjoin._options import IndexOptions, JoinOptions
+from nearjoin._ray import ray_cluster
 from nearjoin._result import Neighbours, Result
+from nearjoin._spark import spark_cluster
 
 __all__ = [
     "CancelledError",
@@ -23,6 +25,8 @@ __all__ = [
     "index",
     "join",
     "local_cluster",
+    "ray_cluster",
+    "spark_cluster",
     "submit",
     "wait",
 ]

@@ -1,6 +1,7 @@
 """Cleans up after a Python that was ended by a signal, and so ran no `finally`."""
 
 import os
+import socket
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -9,7 +10,7 @@ from typing import IO
 # The pipe closes when Python ends. The pause lets the program, which stops at that moment, finish writing.
 WAIT_THEN_RUN = 'read -r nothing; sleep 1; exec "$@"'
 
-_PIPES: set[IO[bytes]] = set()
+_PIPES: set[IO[bytes] | socket.socket] = set()
 
 
 def _close_pipes() -> None:
@@ -19,6 +20,15 @@ def _close_pipes() -> None:
 
 
 os.register_at_fork(after_in_child=_close_pipes)
+
+
+@contextmanager
+def kept_from_forks(pipe: IO[bytes] | socket.socket) -> Iterator[None]:
+    _PIPES.add(pipe)
+    try:
+        yield
+    finally:
+        _PIPES.discard(pipe)
 
 
 @contextmanager
@@ -32,9 +42,8 @@ def if_python_ends(*command: str) -> Iterator[None]:
         start_new_session=True,  # Out of reach of a signal to Python's whole group.
     ) as guard:
         assert guard.stdin is not None
-        _PIPES.add(guard.stdin)
         try:
-            yield
+            with kept_from_forks(guard.stdin):
+                yield
         finally:
-            _PIPES.discard(guard.stdin)
             guard.kill()

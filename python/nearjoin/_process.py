@@ -15,6 +15,7 @@ from typing import Any
 
 import nearjoin_engine
 from nearjoin._errors import ERROR_OF_KIND, Error
+from nearjoin._lifetime import if_python_ends
 from nearjoin._options import as_arguments
 from nearjoin._wording import reword
 
@@ -29,6 +30,8 @@ NOTE_OF_EXIT = {
 }
 """Of a program that was told to stop its job."""
 LONGEST_FILTER = 30_000  # In characters, which take up to four bytes.
+BORROWED: set[str] = set()
+"""The clusters that end with this process. A client that outlived one would keep trying to cancel its job."""
 
 
 def run(
@@ -51,8 +54,10 @@ def run(
             env=environment,
             pass_fds=files,
         )
-        with process:
+        with process, ExitStack() as guards:
             try:
+                if str(options.get("cluster")) in BORROWED:
+                    guards.enter_context(if_python_ends("/bin/sh", "-c", f"kill -9 {process.pid}"))
                 last_lines = _relay(map(in_python, process.stderr or ()), progress)
             except BaseException as interruption:
                 _stop(process)
@@ -115,7 +120,6 @@ def _stop(process: subprocess.Popen[str]) -> None:
 
 
 def _crash(status: int, last_lines: str) -> Error:
-    ending = f"signal {-status}" if status < 0 else f"exit code {status}"
     killed = status == -signal.SIGKILL
     hint = "if the system killed it for want of memory, pass a lower `memory`" if killed else ""
-    return Error(f"the nearjoin program ended with {ending}\n{last_lines}".rstrip(), hint)
+    return Error(nearjoin_engine.describe_end(status, last_lines), hint)

@@ -92,7 +92,7 @@ def test_snippets_run(page, server, folder, run_snippet, start_cluster):
         client = json.loads((cluster.folder / "credentials/client.json").read_text())
         (folder / "client.json").write_text(json.dumps(client | {"address": cluster.address}))
 
-    has_spark = importlib.util.find_spec("pyspark") is not None  # It is too large for the environment.
+    has_spark = importlib.util.find_spec("pyspark") is not None
     runnable = [(language, code) for language, code in snippets(page) if has_spark or "pyspark" not in code]
     # Snippets in one language that follow each other share their variables.
     for language, group in itertools.groupby(runnable, key=lambda snippet: snippet[0]):

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 import nearjoin
+from tests.e2e.conftest import pytest_runtest_makereport  # noqa: F401
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 

@@ -2,6 +2,7 @@ import datetime
 import enum
 import inspect
 import os
+from types import SimpleNamespace
 
 import numpy as np
 import pandas as pd
@@ -19,6 +20,8 @@ REQUIRED = {
     "wait": {"job_id": "night", "cluster": "./cluster.json"},
     "cancel": {"job_id": "night", "cluster": "./cluster.json"},
     "local_cluster": {"workers": 1},
+    "ray_cluster": {"workers": 1},
+    "spark_cluster": {"spark": SimpleNamespace(sparkContext=None), "workers": 1},
 }
 
 
