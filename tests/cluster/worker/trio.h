@@ -1,5 +1,5 @@
 // Three real workers on one tiny job. The test plays the leader and the network: "owner" has the queries,
-// and "a" and "b" hold the only stripe.
+// and "a" and "b" hold all the stripes. Several stripes are made of lists.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -27,17 +27,23 @@ class Trio : public testing::Test {
     Message message;
   };
 
-  explicit Trio(uint32_t block_rows = 4) : plan(AdmitJob(store, block_rows)) {
+  explicit Trio(uint32_t block_rows = 4, uint32_t stripes = 1) : plan(AdmitJob(store, block_rows, stripes)) {
     spdlog::set_level(spdlog::level::off);
     for (const char* name : {"owner", "a", "b"}) {
       Actor& actor = actors_.try_emplace(name, name, store).first->second;
       actor.node = MakeWorker(actor.runtime, {{"leader"}, 1, kMemoryBytes});
       actor.node->Start();
     }
-    Order("owner", {{*FindStep(plan, Step::READ_QUERIES), 0}});
+    if (stripes == 1) Make({*FindStep(plan, Step::READ_QUERIES), 0});
   }
 
   TaskId Block(uint32_t index) const { return {*FindStep(plan, Step::SCORE), index}; }
+
+  // "owner" runs the task, and keeps its product.
+  void Make(TaskId task) {
+    products_.push_back(task);
+    Order("owner", {task});
+  }
 
   void Order(const Address& worker, const std::vector<TaskId>& tasks = {}) {
     Message message;
@@ -50,18 +56,30 @@ class Trio : public testing::Test {
     orders.set_state_url(plan.state_url());
     orders.set_store_slots(store_slots);
     for (const TaskId task : tasks) *orders.add_tasks() = task.ToProto();
-    if (std::ranges::count(holders, worker) > 0) orders.add_holdings();
-    orders.set_routes_name(holders.size());
+    for (uint32_t stripe = 0; std::ranges::count(holders, worker) > 0 && stripe < plan.layout().stripes();
+         ++stripe) {
+      Holding& holding = *orders.add_holdings();
+      holding.set_stripe(stripe);
+      holding.mutable_sources()->Assign(sources.begin(), sources.end());
+    }
+    orders.set_routes_name(Hash(holders.size(), products_.size()));
 
     Message routes;
-    routes.mutable_routes()->set_name(holders.size());
+    routes.mutable_routes()->set_name(orders.routes_name());
     RouteChange& change = *routes.mutable_routes()->add_changes();
     change.add_joined("owner");
-    change.add_keepers()->add_tasks(0);
-    change.mutable_keepers(0)->add_workers(0);
-    change.add_holders();
+    for (const TaskId product : products_) {
+      RouteChange::Keepers& keepers = *change.add_keepers();
+      keepers.set_step(product.step);
+      keepers.add_tasks(product.index);
+      keepers.add_workers(0);
+      if (StepAt(plan, product.step).keeping() == Step::FINDING && std::ranges::count(tasks, product) == 0)
+        orders.add_findings(product.step);
+    }
+    for (uint32_t stripe = 0; stripe < plan.layout().stripes(); ++stripe)
+      change.add_holders()->set_stripe(stripe);
     for (const Address& holder : holders) {
-      change.mutable_holders(0)->add_workers(change.joined_size());
+      for (auto& of_stripe : *change.mutable_holders()) of_stripe.add_workers(change.joined_size());
       change.add_joined(holder);
     }
     Deliver({"leader", worker, std::move(routes)});
@@ -113,6 +131,7 @@ class Trio : public testing::Test {
   MemoryStore store;
   const Plan plan;
   std::vector<Address> holders{"a", "b"};
+  std::vector<Address> sources;  // Of the holdings in the next orders.
   uint32_t store_slots = 1;
   std::vector<Letter> mail;
 
@@ -128,17 +147,20 @@ class Trio : public testing::Test {
     Heartbeat latest;
   };
 
-  // Eight queries, each of which has one neighbour.
-  static Plan AdmitJob(Store& store, uint32_t block_rows) {
+  // Eight queries, each of which has one neighbour. An early deal needs more, in chunks that are alike.
+  static Plan AdmitJob(Store& store, uint32_t block_rows, uint32_t stripes) {
     sim::Table table{.url = "/in/rows", .files = {{}}};
-    for (int64_t id = 0; id < 8; ++id) table.files[0].push_back({id, {1, static_cast<double>(id)}});
+    for (int64_t id = 0; id < (stripes == 1 ? 8 : 4096); ++id)
+      table.files[0].push_back({id, {1, static_cast<double>(id % 8)}});
     table.Write(store);
     JobSpec spec;
     spec.mutable_queries()->set_url(table.url);
     spec.mutable_base()->set_url(table.url);
     spec.set_out("/out");
     spec.set_k(1);
-    spec.mutable_tuning()->set_stripes(1);
+    spec.mutable_tuning()->set_stripes(stripes);
+    if (stripes > 1) spec.mutable_tuning()->set_stripe_by(Tuning::LISTS);
+    if (stripes > 1) spec.mutable_tuning()->set_copies(3);
     spec.mutable_tuning()->set_block_rows(block_rows);
     Pool pool;
     return Admit(store, {"job", spec, "/state", std::vector(3, Machine{1, kMemoryBytes})}, pool)->plan;
@@ -168,6 +190,7 @@ class Trio : public testing::Test {
   }
 
   std::map<Address, Actor> actors_;
+  std::vector<TaskId> products_;
   uint64_t sequence_ = 0;
 };
 
