@@ -23,8 +23,11 @@ Loader::Loader(Loading& loading, Intake& intake, const Holding& holding, std::sh
       on_ready_(std::move(on_ready)),
       stripe_(std::move(kept)) {
   if (stripe_) return;
-  loading.relay.When(FindingToLoad(context_.plan()), scope_, [this] { Advance(); });
-  loading.relay.When(FindingForStripes(context_.plan()), scope_, [this] { Advance(); });
+  const Plan& plan = context_.plan();
+  const auto advance_at = [&](auto finding) { loading.relay.When(finding, scope_, [this] { Advance(); }); };
+  advance_at(FindingToLoad(plan));
+  if (StripesAreGathered(plan)) advance_at(FindStep(plan, Step::DEAL_BASE));
+  advance_at(FindingForStripes(plan));
 }
 
 bool Loader::has_final_cuts() const { return loading_.relay.Has(FindingForStripes(context_.plan())); }
