@@ -29,7 +29,8 @@ class LoadingTest : public Trio {
         for (Letter& letter : mail) {
           meddle(letter);
           const Question::Products& asked = letter.message.peer().question().products();
-          if (asked.step() == reading) fetched[letter.from].insert(asked.tasks().begin(), asked.tasks().end());
+          if (asked.step() == reading)
+            fetched[letter.from].insert(asked.tasks().begin(), asked.tasks().end());
         }
       }
     }
