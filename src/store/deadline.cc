@@ -18,12 +18,11 @@
 namespace nearjoin {
 namespace {
 
+using deadline::Now;
 using Seconds = std::chrono::duration<double>;
 
 constexpr int kTicksToADeadline = 40;
 constexpr int kMostSwallowedCalls = 16;
-
-double Now() { return Seconds(std::chrono::steady_clock::now().time_since_epoch()).count(); }
 
 // The bucket or the mount point. It follows no links, since that could hang too.
 std::string MountOf(const std::string& url) {
@@ -196,6 +195,8 @@ void SetDeadlines(Deadlines which, double least_seconds) {
 }
 
 namespace deadline {
+
+double Now() { return Seconds(std::chrono::steady_clock::now().time_since_epoch()).count(); }
 
 bool Applies(const std::string& url) {
   return !IsInCall() && experience.which >= (IsS3(url) ? Deadlines::kOnBuckets : Deadlines::kOnAll);

@@ -27,6 +27,9 @@ void SetDeadlines(Deadlines which, double least_seconds = kStoreDeadlineSeconds)
 
 namespace deadline {
 
+// In seconds, by a clock that is never set.
+double Now();
+
 bool Applies(const std::string& url);
 void Run(const std::string& url, std::function<void()> call, double least_seconds);
 

@@ -1,12 +1,16 @@
 // What the S3 store's reads and writes share.
 #pragma once
 
+#include <aws/core/utils/HashingUtils.h>
+#include <aws/core/utils/crypto/CRC32.h>
+
 #include <algorithm>
 #include <string>
 #include <utility>
 
 #include "store/s3_errors.h"
 #include "store/s3_session.h"
+#include "store/s3_streams.h"
 #include "store/url.h"
 
 namespace nearjoin {
@@ -38,6 +42,23 @@ Request RequestFor(const std::string& url) {
   Request request;
   request.SetBucket(location.bucket);
   request.SetKey(location.key);
+  return request;
+}
+
+inline std::string ChecksumOf(std::string_view bytes) {
+  const auto held = deadline::HoldCaller();
+  Aws::Utils::Crypto::CRC32C crc;
+  crc.Update(reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data())), bytes.size());
+  return Aws::Utils::HashingUtils::Base64Encode(crc.GetHash().GetResult());
+}
+
+// The SDK's own setter would move the checksum to a trailer of a chunked body, which fewer servers can read.
+template <typename Request>
+Request RequestToWrite(const std::string& url, std::string_view bytes, const std::string& checksum) {
+  auto request = RequestFor<Request>(url);
+  request.SetBody(std::make_shared<RequestBody>(bytes));
+  request.SetAdditionalCustomHeaderValue("x-amz-sdk-checksum-algorithm", "CRC32C");
+  request.SetAdditionalCustomHeaderValue("x-amz-checksum-crc32c", checksum);
   return request;
 }
 

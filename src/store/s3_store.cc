@@ -14,6 +14,7 @@
 #include "base/arithmetic.h"
 #include "base/pool.h"
 #include "store/s3_calls.h"
+#include "store/s3_pace.h"
 #include "store/s3_streams.h"
 #include "store/s3_upload.h"
 
@@ -238,6 +239,10 @@ class S3Store final : public Store {
     const std::string range = std::format("{}-{}", offset + done, offset + out.size() - 1);
     auto request = RequestFor<model::GetObjectRequest>(object.url);
     request.WithRange("bytes=" + range).SetIfMatch(Quoted(object.version));
+    const size_t done_before = done;
+    DownloadPace pace(usual_pace_, out.size() - done, deadline::Now());
+    bool may_go_on = true;
+    request.SetContinueRequestHandler([&](const auto*) { return may_go_on; });
     // Some servers ignore If-Match, and some Range.
     bool is_wanted = false;
     const bool wants_all = out.size() - done == object.size;
@@ -253,8 +258,12 @@ class S3Store final : public Store {
         },
         [&](std::string_view piece) {
           if (is_wanted) done += piece.copy(out.data() + done, out.size() - done);
+          may_go_on = pace.MayGoOn(done - done_before, deadline::Now());
         });
-    if (done == out.size()) return model::GetObjectResult();
+    if (done == out.size()) {
+      pace.Finish(deadline::Now());
+      return model::GetObjectResult();
+    }
     if (!outcome.IsSuccess()) return outcome;
     if (VersionOf(outcome.GetResult().GetETag()) != object.version) throw ChangedError(object);
     return UnconvincingReply("the store sent the wrong range");
@@ -286,6 +295,7 @@ class S3Store final : public Store {
 
   S3Session session_;
   Retries& retries_ = session_.retries;
+  UsualPace usual_pace_;
   std::mutex mutex_;
   std::set<std::string> safe_buckets_;
 };

@@ -3,45 +3,21 @@
 #include <absl/cleanup/cleanup.h>
 #include <aws/core/utils/HashingUtils.h>
 #include <aws/core/utils/UUID.h>
-#include <aws/core/utils/crypto/CRC32.h>
 #include <aws/s3/model/AbortMultipartUploadRequest.h>
 #include <aws/s3/model/CompleteMultipartUploadRequest.h>
 #include <aws/s3/model/CreateMultipartUploadRequest.h>
 #include <aws/s3/model/DeleteObjectRequest.h>
 #include <aws/s3/model/PutObjectRequest.h>
-#include <aws/s3/model/UploadPartRequest.h>
 
 #include <optional>
 
-#include "base/arithmetic.h"
 #include "base/pool.h"
-#include "store/s3_streams.h"
+#include "store/s3_parts.h"
 
 namespace nearjoin {
 namespace {
 
 namespace model = Aws::S3::Model;
-
-constexpr size_t kFirstPartBytes = 16 * kMiB;
-// Parts double in size after this many, so that the largest object fits S3's 10,000 parts.
-constexpr size_t kPartsPerDoubling = 1000;
-
-std::string ChecksumOf(std::string_view bytes) {
-  const auto held = deadline::HoldCaller();
-  Aws::Utils::Crypto::CRC32C crc;
-  crc.Update(reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data())), bytes.size());
-  return Aws::Utils::HashingUtils::Base64Encode(crc.GetHash().GetResult());
-}
-
-// The SDK's own setter would move the checksum to a trailer of a chunked body, which fewer servers can read.
-template <typename Request>
-Request RequestToWrite(const std::string& url, std::string_view bytes, const std::string& checksum) {
-  auto request = RequestFor<Request>(url);
-  request.SetBody(std::make_shared<RequestBody>(bytes));
-  request.SetAdditionalCustomHeaderValue("x-amz-sdk-checksum-algorithm", "CRC32C");
-  request.SetAdditionalCustomHeaderValue("x-amz-checksum-crc32c", checksum);
-  return request;
-}
 
 // The ETag that a refusal names, if it is the MD5 of these bytes.
 std::optional<std::string> ETagIfSame(const S3Error& refusal, std::string_view bytes) {
@@ -74,6 +50,7 @@ class MultipartUpload final : public Upload {
 
   // If this fails too, the bucket's lifecycle rule has to drop the parts.
   ~MultipartUpload() override {
+    parts_.reset();
     if (id_.empty()) return;
     const auto request = RequestFor<model::AbortMultipartUploadRequest>(url_).WithUploadId(id_);
     session_.retries.Run([&] { return session_.Send(&S3Client::AbortMultipartUpload, request); });
@@ -81,14 +58,10 @@ class MultipartUpload final : public Upload {
 
   void Append(std::string_view bytes) override {
     while (!bytes.empty()) {
-      const size_t part_bytes = kFirstPartBytes << (parts_.GetParts().size() / kPartsPerDoubling);
+      const size_t part_bytes = S3PartBytes(parts_ ? parts_->count() : 0);
       const std::string_view piece = bytes.substr(0, part_bytes - pending_.size());
       bytes.remove_prefix(piece.size());
-      if (piece.size() == part_bytes) {
-        SendPart(piece);
-      } else if (Keep(piece) == part_bytes) {
-        EndPart();
-      }
+      if (Keep(piece) == part_bytes) EndPart();
     }
   }
 
@@ -108,7 +81,7 @@ class MultipartUpload final : public Upload {
     }
     if (!pending_.empty()) EndPart();
     auto request = RequestFor<model::CompleteMultipartUploadRequest>(url_);
-    request.WithUploadId(id_).SetMultipartUpload(parts_);
+    request.WithUploadId(id_).SetMultipartUpload(parts_->Finish());
     request.SetDataReceivedEventHandler([](const auto*, auto*, auto) { deadline::NoteProgress(); });
     const auto complete = [&] {
       return RequireETag(session_.Send(&S3Client::CompleteMultipartUpload, WithCondition(request)));
@@ -121,16 +94,12 @@ class MultipartUpload final : public Upload {
 
   // Only the last part may end early.
   void EndPart() {
-    SendPart(pending_);
-    pending_.clear();
+    if (!parts_) Begin();
+    pending_ = parts_->Send(std::move(pending_));
+    pending_.reserve(S3PartBytes(parts_->count()));
   }
 
  private:
-  template <typename Attempt>
-  auto Write(const Attempt& attempt) -> std::remove_reference_t<decltype(attempt().GetResult())> {
-    return ResultOf(session_.retries.Run(attempt), "write", url_);
-  }
-
   // Returns how many bytes are pending.
   size_t Keep(std::string_view piece) {
     const auto held = deadline::HoldCaller();
@@ -164,22 +133,8 @@ class MultipartUpload final : public Upload {
         return UnconvincingReply("the store's reply names no upload");
       return outcome;
     };
-    id_ = Write(attempt).GetUploadId();
-  }
-
-  void SendPart(std::string_view bytes) {
-    if (id_.empty()) Begin();
-    const int number = static_cast<int>(parts_.GetParts().size()) + 1;
-    const std::string checksum = ChecksumOf(bytes);
-    const auto result = Write([&] {
-      auto request = RequestToWrite<model::UploadPartRequest>(url_, bytes, checksum);
-      return RequireETag(
-          session_.Send(&S3Client::UploadPart, request.WithUploadId(id_).WithPartNumber(number)));
-    });
-    parts_.AddParts(model::CompletedPart()
-                        .WithPartNumber(number)
-                        .WithETag(result.GetETag())
-                        .WithChecksumCRC32C(checksum));
+    id_ = ResultOf(session_.retries.Run(attempt), "write", url_).GetUploadId();
+    parts_.emplace(session_, url_, id_);
   }
 
   S3Session& session_;
@@ -187,7 +142,7 @@ class MultipartUpload final : public Upload {
   std::optional<std::string> replaced_etag_;
   std::string id_;
   std::string pending_;
-  model::CompletedMultipartUpload parts_;
+  std::optional<PartSender> parts_;
 };
 
 }  // namespace

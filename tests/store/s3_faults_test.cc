@@ -57,6 +57,7 @@ class S3Faults : public testing::Test {
       script[std::min(requests++, script.size() - 1)](request, response);
       if (response.status >= 400) const_cast<httplib::Request&>(request).ranges.clear();
     };
+    server_.new_task_queue = [] { return new httplib::ThreadPool(16); };
     server_.Get(".*", next).Put(".*", next).Post(".*", next).Delete(".*", next).set_keep_alive_max_count(1);
     const std::string endpoint = std::format("http://127.0.0.1:{}", server_.bind_to_any_port("127.0.0.1"));
     thread_ = std::jthread([this] { server_.listen_after_bind(); });
@@ -331,7 +332,7 @@ TEST_F(S3Faults, AnUploadIsCompleteOnlyOnceTheStoreNamesTheObject) {
             Answer("<CompleteMultipartUploadResult/>"),
             Answer("<CompleteMultipartUploadResult><ETag>e</ETag></CompleteMultipartUploadResult>")};
   const auto upload = store->StartUpload(url);
-  upload->Append(std::string(size_t{16} << 20, 'x'));
+  upload->Append(std::string(size_t{8} << 20, 'x'));
   upload->Finish();
   EXPECT_EQ(requests, script.size());
 }
@@ -378,6 +379,77 @@ TEST_F(S3Faults, ACompletionThatSendsOnlyBlanksIsWaitedFor) {
   EXPECT_NO_THROW(upload->Finish());
   EXPECT_EQ(store->TimesOverloaded(), 0);
   SetDeadlines(Deadlines::kNone);
+}
+
+TEST_F(S3Faults, EightPartsGoUpAtOnceAndAreCompletedInOrder) {
+  std::atomic<int> arrived = 0;
+  int arrived_before_first_answer = 0;
+  const Handler part = [&](const httplib::Request& request, httplib::Response& response) {
+    ++arrived;
+    if (request.get_param_value("partNumber") == "1") {
+      for (int wait = 0; wait < 2000 && arrived < 8; ++wait)
+        std::this_thread::sleep_for(std::chrono::milliseconds(10));
+      std::this_thread::sleep_for(std::chrono::milliseconds(300));  // For a ninth.
+      arrived_before_first_answer = arrived;
+    }
+    Answer("", {'~', request.body.front(), request.body.back()})(request, response);
+  };
+  std::string order;
+  const Handler completion = [&](const httplib::Request& request, httplib::Response& response) {
+    for (size_t at = 0; (at = request.body.find('~', at + 1)) != std::string::npos;)
+      order += request.body.substr(at + 1, 2);
+    Answer(std::string(kCompleted))(request, response);
+  };
+  script = {Multipart(completion, part)};
+  const auto upload = store->StartUpload(url);
+  for (char letter = 'a'; letter <= 'k'; ++letter) upload->Append(std::string(size_t{8} << 20, letter));
+  upload->Append("yz");
+  upload->Finish();
+  EXPECT_EQ(arrived_before_first_answer, 8);
+  EXPECT_EQ(order, "aabbccddeeffgghhiijjkkyz");
+}
+
+TEST_F(S3Faults, APartThatIsRefusedAbortsTheUpload) {
+  std::atomic<int> aborts = 0;
+  script = {[&](const httplib::Request& request, httplib::Response& response) {
+    aborts += request.method == "DELETE" ? 1 : 0;
+    const bool is_refused = request.get_param_value("partNumber") == "2";
+    Multipart([](const auto&, auto&) { ADD_FAILURE() << "it was completed"; },
+              is_refused ? Refuse(403, "AccessDenied") : Answer(""))(request, response);
+  }};
+  const auto write = [&] {
+    const auto upload = store->StartUpload(url);
+    upload->Append(std::string(size_t{30} << 20, 'x'));
+    upload->Finish();
+  };
+  EXPECT_THAT(write, Fails(ErrorKind::kInput, "AccessDenied"));
+  EXPECT_EQ(aborts, 1);
+}
+
+TEST_F(S3Faults, ARangeThatCrawlsGoesOnOverANewConnection) {
+  KeepConnections();
+  std::string content;
+  for (int number = 0; number < 300; ++number) content += std::to_string(number);
+  int first_port = 0;
+  script = {[&](const httplib::Request& request, httplib::Response& response) {
+              first_port = request.remote_port;
+              response.set_header("ETag", "\"v1\"");
+              response.set_content_provider(content.size(), "text/plain",
+                                            [content](size_t offset, size_t, httplib::DataSink& sink) {
+                                              std::this_thread::sleep_for(std::chrono::milliseconds(50));
+                                              return sink.write(&content[offset], 1);
+                                            });
+            },
+            [&](const httplib::Request& request, httplib::Response& response) {
+              EXPECT_NE(request.remote_port, first_port);
+              EXPECT_GT(request.ranges.at(0).first, 0);
+              Answer(content)(request, response);
+            }};
+  std::string bytes(content.size(), ' ');
+  store->Read({.url = url, .size = content.size(), .version = "v1"}, 0, bytes);
+  EXPECT_EQ(bytes, content);
+  EXPECT_EQ(requests, 2);
+  EXPECT_EQ(store->TimesOverloaded(), 0);
 }
 
 TEST_F(S3Faults, ThrottlingByKmsIsOverload) {

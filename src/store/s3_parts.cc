@@ -1,0 +1,68 @@
+#include "store/s3_parts.h"
+
+#include <aws/s3/model/UploadPartRequest.h>
+
+#include "base/arithmetic.h"
+#include "store/s3_calls.h"
+
+namespace nearjoin {
+namespace {
+
+namespace model = Aws::S3::Model;
+
+// S3 takes 10,000 parts of up to 5 GiB. These end at 4 GiB, and hold 7.8 TiB.
+constexpr size_t kFirstPartBytes = 8 * kMiB;
+constexpr size_t kPartsPerDoubling = 1000;
+constexpr size_t kMostDoublings = 9;
+
+constexpr size_t kMostPartsUnderWay = 8;
+constexpr size_t kMostBytesUnderWay = 256 * kMiB;
+
+}  // namespace
+
+size_t S3PartBytes(size_t earlier_parts) {
+  return kFirstPartBytes << std::min(earlier_parts / kPartsPerDoubling, kMostDoublings);
+}
+
+std::string PartSender::Send(std::string bytes) {
+  const size_t most = std::min(kMostPartsUnderWay, kMostBytesUnderWay / S3PartBytes(count()));
+  const int number = static_cast<int>(count()) + 1;
+  under_way_.push_back(std::async(std::launch::async, &PartSender::Upload, this, number, std::move(bytes)));
+  return under_way_.size() >= most ? AwaitOldest() : "";
+}
+
+model::CompletedMultipartUpload PartSender::Finish() {
+  while (!under_way_.empty()) AwaitOldest();
+  return sent_;
+}
+
+PartSender::Sent PartSender::Upload(int number, std::string bytes) {
+  const std::string checksum = ChecksumOf(bytes);
+  const auto attempt = [&] {
+    if (is_dropped_) throw Error(ErrorKind::kUnavailable, "the upload was dropped");
+    auto request = RequestToWrite<model::UploadPartRequest>(url_, bytes, checksum);
+    request.WithUploadId(upload_id_).SetPartNumber(number);
+    request.SetContinueRequestHandler([&](const auto*) { return !is_dropped_; });
+    request.SetDataSentEventHandler([&](const auto*, auto) { has_progressed_ = true; });
+    request.SetHeadersReceivedEventHandler([&](const auto*, auto*) { has_progressed_ = true; });
+    return RequireETag(session_.Send(&S3Client::UploadPart, std::move(request)));
+  };
+  const std::string etag = ResultOf(session_.retries.Run(attempt), "write", url_).GetETag();
+  bytes.clear();
+  return {model::CompletedPart().WithPartNumber(number).WithETag(etag).WithChecksumCRC32C(checksum),
+          std::move(bytes)};
+}
+
+// The call's deadline knows only this thread.
+std::string PartSender::AwaitOldest() {
+  for (bool is_done = false; !is_done;) {
+    is_done = under_way_.front().wait_for(std::chrono::milliseconds(100)) == std::future_status::ready;
+    if (has_progressed_.exchange(false)) deadline::NoteProgress();
+  }
+  auto [part, buffer] = under_way_.front().get();
+  under_way_.pop_front();
+  sent_.AddParts(std::move(part));
+  return std::move(buffer);
+}
+
+}  // namespace nearjoin

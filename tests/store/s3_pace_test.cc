@@ -1,0 +1,56 @@
+#include "store/s3_pace.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace nearjoin {
+namespace {
+
+constexpr size_t kBytes = 16'000'000;
+
+class Pace : public testing::Test {
+ protected:
+  // The download slows down to `rate` once it has `quick_bytes`.
+  bool IsCut(double rate, double quick_bytes = 1, double queued_seconds = 0) {
+    DownloadPace pace(usual, kBytes, now);
+    for (const double end = now + queued_seconds; now < end; now += 0.125) {
+      if (!pace.MayGoOn(0, now)) return true;
+    }
+    for (double received = quick_bytes; received < kBytes; received += rate / 8, now += 0.125) {
+      if (!pace.MayGoOn(static_cast<size_t>(received), now)) return true;
+    }
+    pace.Finish(now);
+    return false;
+  }
+
+  UsualPace usual;
+  double now = 0;
+};
+
+TEST_F(Pace, EachDownloadThatCrawlsAmongQuickOnesIsCutInASecond) {
+  for (int round = 0; round < 20; ++round) {
+    const double began = now;
+    EXPECT_TRUE(IsCut(1e3, round % 2 == 0 ? 1 : 8e6));
+    EXPECT_EQ(now - began, 1);
+    EXPECT_FALSE(IsCut(90e6));
+  }
+}
+
+TEST_F(Pace, OneThatIsQueuedOrNearlyDoneGoesOn) {
+  EXPECT_FALSE(IsCut(90e6));
+  EXPECT_FALSE(IsCut(90e6, 1, /*queued_seconds=*/20));
+  EXPECT_FALSE(IsCut(1e3, kBytes - 1500));
+}
+
+TEST_F(Pace, AStoreThatTurnsSlowForAllCostsOnlyAFewCuts) {
+  for (int download = 0; download < 100; ++download) IsCut(90e6);
+  std::mt19937 random(1);
+  int cuts = 0;
+  for (int download = 0; download < 500; ++download)
+    cuts += IsCut(std::uniform_real_distribution(1e5, 1e6)(random)) ? 1 : 0;
+  EXPECT_LE(cuts, 8);
+}
+
+}  // namespace
+}  // namespace nearjoin
