@@ -10,4 +10,4 @@ nearjoin has never run against Amazon. These differences come from its API refer
 | The SDK's chain goes on to the machine's role when a named source fails | The chain ends at that source | |
 | A completion may send only blanks for minutes | Each blank counts as progress, and curl waits 15 minutes there | |
 | A 409 ends a multipart upload | It is a passing fault at once, and the commit uploads anew | Five tries at the dead upload |
-| Other servers ignore conditions. Ceph 16 does on a completion | A `.parquet` output is refused there. The probe takes 12 requests, 7 in a row, once for each bucket and process | Probing at the commit: the job's work would be lost |
+| Other servers ignore conditions. Ceph 16 does on a completion | A `.parquet` output probes those that its size needs: at admission by a guess, and at the commit. That takes 4 requests, or 12 for a large file, once for each bucket and process | Probing only at the commit: the job's work would be lost. Always probing all: it refused small files that were safe |

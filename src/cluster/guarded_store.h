@@ -51,7 +51,9 @@ class GuardedStore final : public Store {
   void PutUnsynced(const std::string& url, std::string_view bytes) override;
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override;
   std::unique_ptr<Upload> StartUpload(const std::string& url) override;
-  void RequireSafeUploads(const std::string& folder) override { store_.RequireSafeUploads(folder); }
+  void RequireSafeUpload(const std::string& folder, uint64_t bytes) override {
+    store_.RequireSafeUpload(folder, bytes);
+  }
   void Delete(const std::string& url) override;
   void DeleteFolder(const std::string& folder) override;
   void DeleteEmptyFolders(const std::string& folder) override;

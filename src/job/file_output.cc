@@ -24,6 +24,7 @@
 #include "store/parquet/footer.h"
 #include "store/url.h"
 #include "table/parquet_writer.h"
+#include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
@@ -45,6 +46,12 @@ struct Footer {
 bool IsNoteOf(std::string_view note, std::string_view version) {
   return note == version || note.substr(0, note.size() / 2) == version ||
          note.substr(note.size() / 2) == version;
+}
+
+uint64_t BytesOf(const Outcome& outcome) {
+  uint64_t bytes = 0;
+  for (const Part& part : outcome.parts()) bytes += part.size();
+  return bytes;
 }
 
 class FileOutput : public Output {
@@ -76,7 +83,7 @@ class FileOutput : public Output {
   std::optional<Report> LatestReport() const override { return ParseReport(pinned_.report); }
 
   void Prepare() const override {
-    store_.RequireSafeUploads(Companions());
+    store_.RequireSafeUpload(Companions(), ExpectedBytes());
     KeepAsPrivateAs(PartRoot(plan_), url_);
     if (!KeepsRecords()) KeepAsPrivateAs(JobFile(plan_.state_url(), plan_.job_id(), ""), url_);
   }
@@ -111,6 +118,9 @@ class FileOutput : public Output {
     auto notes = NotesOf(plan_);
     notes[kJobsKey] = absl::StrJoin(old.jobs, " ");
     notes[kReportKey] = ToJson(status.report());
+    uint64_t bytes = BytesOf(outcome);
+    for (const auto& [key, note] : notes) bytes += note.size();
+    store_.RequireSafeUpload(Companions(), bytes);
     try {
       ConcatenateParquet(store_, parts, ResultSchema(plan_), *upload, pool_, notes);
     } catch (const Error& error) {
@@ -170,6 +180,13 @@ class FileOutput : public Output {
  private:
   std::string Tag() const { return std::format("{}:{}", plan_.submitted_us(), RunOf(plan_)); }
 
+  // A guess, by which a server that could not take the file is refused before the job's work.
+  uint64_t ExpectedBytes() const {
+    constexpr uint64_t kRowBytes = 10;
+    return kRowBytes * ExpectedMatches(plan_.queries()) *
+           std::min<uint64_t>(plan_.spec().k(), ExpectedMatches(plan_.base()));
+  }
+
   std::string Companions() const { return PartRoot(plan_) + "/" + CompanionFolder(plan_); }
   std::string Version() const { return store_.Stat(url_).value_or(ObjectInfo()).version; }
 
@@ -191,8 +208,7 @@ class FileOutput : public Output {
   // A full disk is worth waiting for, unless it is too small for the old file, the parts and the new file.
   // A job without a cluster holds up no queue, and keeps its parts for a run with more room.
   void RequireRoom(const Outcome& outcome, const Error& fault) const {
-    uint64_t bytes = 0;
-    for (const Part& part : outcome.parts()) bytes += part.size();
+    const uint64_t bytes = BytesOf(outcome);
     if (IsS3(url_)) return;
     std::error_code error;
     const auto room = std::filesystem::space(std::filesystem::path(FollowLinks(url_)).parent_path(), error);

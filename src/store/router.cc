@@ -152,7 +152,9 @@ class RoutingStore final : public Store {
   std::unique_ptr<Upload> StartUpload(const std::string& url) override {
     return std::make_unique<RoutedUpload>(schemes_, url);
   }
-  void RequireSafeUploads(const std::string& folder) override { Change(&Store::RequireSafeUploads, folder); }
+  void RequireSafeUpload(const std::string& folder, uint64_t bytes) override {
+    Change(&Store::RequireSafeUpload, folder, bytes);
+  }
   void Delete(const std::string& url) override { Change(&Store::Delete, url); }
   void DeleteFolder(const std::string& folder) override { Change(&Store::DeleteFolder, folder); }
   void DeleteEmptyFolders(const std::string& folder) override { Change(&Store::DeleteEmptyFolders, folder); }

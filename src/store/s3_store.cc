@@ -15,6 +15,7 @@
 #include "base/pool.h"
 #include "store/s3_calls.h"
 #include "store/s3_pace.h"
+#include "store/s3_parts.h"
 #include "store/s3_streams.h"
 #include "store/s3_upload.h"
 
@@ -137,12 +138,13 @@ class S3Store final : public Store {
     return StartS3Upload(session_, url, Stat(url).value_or(ObjectInfo()).version);
   }
 
-  void RequireSafeUploads(const std::string& folder) override {
-    const std::string bucket = S3Location(folder).bucket;
-    if (const std::scoped_lock lock(mutex_); safe_buckets_.contains(bucket)) return;
-    RequireS3Conditions(session_, folder);
+  void RequireSafeUpload(const std::string& folder, uint64_t bytes) override {
+    const bool in_parts = bytes > S3PartBytes(0) / 2;
+    const std::pair kind(S3Location(folder).bucket, in_parts);
+    if (const std::scoped_lock lock(mutex_); safe_uploads_.contains(kind)) return;
+    RequireS3Conditions(session_, folder, in_parts);
     const std::scoped_lock lock(mutex_);
-    safe_buckets_.insert(bucket);
+    safe_uploads_.insert(kind);
   }
 
   void Delete(const std::string& url) override {
@@ -297,7 +299,7 @@ class S3Store final : public Store {
   Retries& retries_ = session_.retries;
   UsualPace usual_pace_;
   std::mutex mutex_;
-  std::set<std::string> safe_buckets_;
+  std::set<std::pair<std::string, bool>> safe_uploads_;  // By bucket, and whether they may have parts.
 };
 
 }  // namespace

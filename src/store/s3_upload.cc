@@ -11,7 +11,6 @@
 
 #include <optional>
 
-#include "base/pool.h"
 #include "store/s3_parts.h"
 
 namespace nearjoin {
@@ -177,7 +176,7 @@ std::unique_ptr<Upload> StartS3Upload(S3Session& session, const std::string& url
   return std::make_unique<MultipartUpload>(session, url, std::move(replaced_etag));
 }
 
-void RequireS3Conditions(S3Session& session, const std::string& folder) {
+void RequireS3Conditions(S3Session& session, const std::string& folder, bool may_have_parts) {
   const std::string url = std::format("{}/_{}.probe", folder, std::string(Aws::Utils::UUID::RandomUUID()));
   constexpr std::string_view kBytes = "probe";
   const auto put = [&] {
@@ -202,10 +201,11 @@ void RequireS3Conditions(S3Session& session, const std::string& folder) {
                 "name a folder as --out: a Delta table does not need that");
   };
   const std::string wrong(32, '0');
-  const std::pair<std::string, bool> refused[] = {{wrong, false}, {wrong, true}, {"", true}};
-  Pool(std::size(refused)).ParallelFor(std::size(refused), [&](size_t i) {
-    std::apply(require, refused[i]);
-  });
+  require(wrong, /*in_parts=*/false);
+  if (may_have_parts) {
+    require(wrong, /*in_parts=*/true);
+    require("", /*in_parts=*/true);
+  }
   require(etag, /*in_parts=*/false);
 }
 

@@ -21,6 +21,6 @@ std::unique_ptr<Upload> StartS3Upload(S3Session& session, const std::string& url
                                       std::optional<std::string> replaced_etag);
 
 // Throws kUsage unless the server keeps each condition that such an upload may set.
-void RequireS3Conditions(S3Session& session, const std::string& folder);
+void RequireS3Conditions(S3Session& session, const std::string& folder, bool may_have_parts);
 
 }  // namespace nearjoin

@@ -59,8 +59,9 @@ class Store {
   // the caller's own write, so a caller that needs the winner reads it back.
   virtual bool PutIfAbsent(const std::string& url, std::string_view bytes) = 0;
   virtual std::unique_ptr<Upload> StartUpload(const std::string& url) = 0;
-  // Throws kUsage if uploads under `folder` would not keep Upload's promise. It may write there for a moment.
-  virtual void RequireSafeUploads(const std::string& /*folder*/) {}
+  // Throws kUsage if an upload of about `bytes` under `folder` would not keep Upload's promise. It may write
+  // there for a moment.
+  virtual void RequireSafeUpload(const std::string& /*folder*/, uint64_t /*bytes*/) {}
   // A missing object is no error.
   virtual void Delete(const std::string& url) = 0;
   // Deletes everything below `folder`, and the folder.

@@ -12,9 +12,9 @@ from harness import INPUT
 
 @pytest.fixture
 def night(nearjoin, small_tables, tmp_path):
-    def run(day, **how):
+    def run(day, *options, **how):
         out = ["--out", tmp_path / "out", "--partition", f"day={day}"]
-        return nearjoin.run("join", *small_tables, "-k", 1, *out, **how)
+        return nearjoin.run("join", *small_tables, "-k", 1, *out, *options, **how)
 
     return run
 
@@ -205,9 +205,9 @@ def test_a_table_that_another_tool_replaced_is_not_taken_for_a_dropped_one(night
 def test_a_late_entry_under_another_tools_adds_no_files(nearjoin, night, tmp_path, other_tool, has_metadata):
     out = tmp_path / "out"
     night("old")
-    metadata = next(line for line in entry(tmp_path, 0).read_bytes().splitlines() if b'"metaData"' in line)
-    night("older")
-    late = entry(tmp_path, 1).read_bytes() + metadata * has_metadata
+    night("older", *["--query-columns", "vector"] * has_metadata)
+    late = entry(tmp_path, 1).read_bytes()
+    assert (b'"metaData"' in late) == has_metadata
     shutil.rmtree(out)
     night("a")
     files = nearjoin.json("files", out)["files"]

@@ -49,8 +49,6 @@ def matching_no_etag(exchange):
     ("behaviour", "flaw"),
     [
         (ignoring("If-Match", "PUT"), "ignores If-Match on a put"),
-        (ignoring("If-Match", "POST"), "ignores If-Match on a multipart upload"),
-        (ignoring("If-None-Match", "POST"), "ignores If-None-Match on a multipart upload"),
         (matching_no_etag, "refuses a true If-Match on a put"),
     ],
 )
@@ -60,6 +58,34 @@ def test_a_server_that_cannot_replace_a_file_safely_takes_only_tables(nearjoin, 
         assert flaw in nearjoin.run(*join, f"{bucket}/out.parquet", env=env, code=USAGE).stderr
         assert keys(minio, bucket) == []
         nearjoin.run(*join, f"{bucket}/table", env=env)
+
+
+@pytest.mark.parametrize("header", ["If-Match", "If-None-Match"])
+@pytest.mark.parametrize(
+    ("rows", "note_bytes"), [(100_000, 1), (100, 100_000)], ids=["foreseen", "unforeseen"]
+)
+def test_a_server_that_ignores_a_condition_on_parts_takes_only_small_files(
+    nearjoin, minio, join, tmp_path, header, rows, note_bytes
+):
+    out, paths = f"{minio.new_bucket()}/out.parquet", []
+    random = np.random.default_rng(2)
+    notes = [random.bytes(note_bytes) for _ in range(rows)]
+    pq.write_table(make_table(random.normal(size=(rows, 8)), note=notes), tmp_path / "large.parquet")
+
+    def behaviour(exchange):
+        paths.append(exchange.path)
+        ignoring(header, "POST")(exchange)
+
+    with s3_front(minio, behaviour) as env:
+        nearjoin.run(*join, out, env=env)
+        paths.clear()
+        join[join.index("--queries") + 1] = tmp_path / "large.parquet"
+        refusal = nearjoin.run(*join, out, "--query-columns", "note", env=env, code=USAGE).stderr
+    assert f"ignores {header} on a multipart upload" in refusal
+    assert any(path.endswith(".pq") for path in paths) == (rows == 100)
+    assert_result(minio, out)
+    nearjoin.run(*join, out, "--query-columns", "note", env=minio.env)
+    assert "Uploads" not in minio.client.list_multipart_uploads(Bucket=out.split("/")[2])
 
 
 def test_a_cluster_probes_the_conditions_too(nearjoin, start_cluster, minio, join):
