@@ -65,8 +65,8 @@ BUGS = [
     Bug(
         "a log entry without put-if-absent",
         "src/delta/publish.cc",
-        "if (store.PutIfAbsent(LogFileUrl(url, taken), entry) &&",
-        "if (store.Put(LogFileUrl(url, taken), entry);",
+        "if (store.PutIfAbsent(LogFileUrl(url, taken), SealEntry(entry)) &&",
+        "if (store.Put(LogFileUrl(url, taken), SealEntry(entry));",
     ),
     Bug(
         "an outcome without put-if-absent",
