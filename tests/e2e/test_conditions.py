@@ -6,9 +6,10 @@ import random
 import conditions
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
-from harness import INPUT, USAGE, WRONG_RESULT
+from harness import INPUT, USAGE, WRONG_RESULT, run_measured
 from oracle import brute_force, make_table, read_rows, write_inputs
 from vectors import clustered
 
@@ -150,6 +151,21 @@ def test_an_index_must_carry_the_columns(nearjoin, tmp_path):
     nearjoin.run(*index, "--base-columns", "opened,shop")
     nearjoin.run(*join)
     assert read_rows(tmp_path / "out") == brute_force(*tables, K, **RULES["where"][1], distinct_on=["shop"])
+
+
+def test_memory_is_kept_to(nearjoin, tmp_path):
+    """The vectors are short, so keys and ranks take most of it."""
+    rng = np.random.default_rng(0)
+    numbers = rng.permutation(1_000_000)
+    names = pc.utf8_lpad(pa.array(numbers).cast(pa.string()), 40)
+    base = make_table(rng.normal(size=(len(numbers), 4)).astype(np.float32), number=numbers, name=names)
+    join = write_inputs(tmp_path, base.slice(0, 3000), base, row_group_size=20_000)
+    join += ["--where", "base.name != query.name AND base.number * 0.5 < query.number + 99"]
+    report, peak_mib = run_measured(
+        nearjoin, *join, "--distinct-on", "name", "--memory", "256M", "--threads", 2
+    )
+    assert report["result_rows"] == 3000 * 20
+    assert peak_mib <= 256
 
 
 def test_kept_stripes_serve_queries_of_other_types(nearjoin, cluster, tmp_path):

@@ -2,13 +2,12 @@
 
 #include <bit>
 #include <cmath>
-#include <limits>
 #include <utility>
 
 namespace nearjoin::kernel {
 namespace {
 
-constexpr size_t kRowsPerFew = 256;
+constexpr size_t kRowsPerFew = 512;
 
 size_t CountBits(std::span<const uint64_t> words) {
   size_t count = 0;
@@ -16,10 +15,22 @@ size_t CountBits(std::span<const uint64_t> words) {
   return count;
 }
 
+void ForEachBit(std::span<const uint64_t> words, const auto& take) {
+  for (size_t word = 0; word < words.size(); ++word) {
+    for (uint64_t bits = words[word]; bits != 0; bits &= bits - 1)
+      take(word * kPanelRows + std::countr_zero(bits));
+  }
+}
+
+bool MayPass(const PairTest& test, const RankRange* ranges) {
+  if (test.kind == PairTest::kRank) return ranges[test.range].count > 0;
+  const auto may_pass = [&](const PairTest& part) { return MayPass(part, ranges); };
+  return test.kind == PairTest::kAll ? std::ranges::all_of(test.parts, may_pass)
+                                     : std::ranges::any_of(test.parts, may_pass);
+}
+
 // A value below the first is of a lower merit, and one above the second of a higher.
 std::pair<float, float> ValuesAround(const Space& space, const QueryFacts& facts, double merit) {
-  constexpr float kHighest = std::numeric_limits<float>::infinity();
-  if (space.metric() == Metric::kL2 && merit > 0) return {kHighest, kHighest};
   const float below = space.ValueOf(merit, std::sqrt(facts.squares), facts.lift);
   return {below, below + std::abs(below) * 0x1p-20F + 0x1p-118F};
 }
@@ -50,28 +61,35 @@ size_t Gate::MarkOpen(uint32_t query, const PackedCell& cell, uint32_t first_pan
 
 size_t Gate::KeepOpen(const uint32_t* queries, const PackedCell& cell, uint32_t first_slot,
                       std::span<uint32_t> pairs) const {
-  constexpr size_t kBatch = 512;
-  const RankRange* ranges[kBatch];
-  uint32_t slots[kBatch];
-  uint64_t passing[kBatch / kPanelRows];
-  const uint64_t* with_copies = &shard_.ranks.with_copies[cell.first_panel];
-  size_t kept = 0;
-  for (size_t first = 0; first < pairs.size(); first += kBatch) {
-    const size_t count = std::min(kBatch, pairs.size() - first);
-    for (size_t i = 0; i < count; ++i) {
-      ranges[i] = RangesOf(queries[pairs[first + i] >> 16]);
-      slots[i] = cell.first_slot + first_slot + (pairs[first + i] & UINT16_MAX);
-    }
-    shard_.ranks.of_slots.MarkEach(*condition_.test, ranges, {slots, count}, passing);
-    for (size_t i = 0; i < count; ++i) {
-      const uint32_t slot = slots[i] - cell.first_slot;
-      pairs[kept] = pairs[first + i];
-      kept +=
-          (passing[i / kPanelRows] >> i % kPanelRows | with_copies[slot / kPanelRows] >> slot % kPanelRows) &
-          1;
+  uint64_t words[kMostCellRows / kPanelRows];
+  const std::span open(words, DivideUp(pairs.size(), kPanelRows));
+  shard_.ranks.of_slots.MarkPairs(condition_, queries, cell.first_slot + first_slot, pairs, open);
+  const auto with_copies = std::span(shard_.ranks.with_copies).subspan(cell.first_panel, cell.panels());
+  if (std::ranges::any_of(with_copies, std::identity())) {
+    for (size_t i = 0; i < pairs.size(); ++i) {
+      const uint32_t slot = first_slot + (pairs[i] & UINT16_MAX);
+      open[i / kPanelRows] |= (with_copies[slot / kPanelRows] >> slot % kPanelRows & 1) << i % kPanelRows;
     }
   }
+  size_t kept = 0;
+  ForEachBit(open, [&](size_t i) {
+    if (i < pairs.size()) pairs[kept++] = pairs[i];
+  });
   return kept;
+}
+
+size_t Gate::ListAllowed(uint32_t query, const PackedCell& cell, std::span<const uint64_t> open,
+                         uint32_t* rows) const {
+  size_t count = 0;
+  ForEachBit(open, [&](size_t slot) {
+    rows[count] = shard_.packed.row_of_slot[cell.first_slot + slot];
+    count += SomeCopyPasses(query, rows[count]) ? 1 : 0;
+  });
+  return count;
+}
+
+bool Gate::LeavesNone(uint32_t query) const {
+  return closes_slots() && !MayPass(*condition_.test, RangesOf(query));
 }
 
 bool Gate::LeavesFew(uint32_t query) const {
@@ -84,8 +102,7 @@ bool Gate::LeavesFew(uint32_t query) const {
 void Gate::Sort(uint32_t query, const QueryFacts& facts, Estimates& found, Estimates& doubtful) const {
   if (closes_slots() && !shard_.ranks.has_copies.empty()) {
     for (size_t i = 0, all = std::exchange(found.size, 0); i < all; ++i) {
-      if (!shard_.ranks.has_copies[found.rows[i]] || AllowsAnyCopy(query, found.rows[i]))
-        found.PushBack(found, i);
+      if (SomeCopyPasses(query, found.rows[i])) found.PushBack(found, i);
     }
   }
   for (const MeritRange& barred : condition_.barred[query]) {

@@ -38,6 +38,11 @@ class Gate {
   // Sets a word for each of some panels of the cell. Returns how many of their slots are open.
   size_t MarkOpen(uint32_t query, const PackedCell& cell, uint32_t first_panel,
                   std::span<uint64_t> words) const;
+  // Writes the first rows of the cell's open slots, but not where no copy passes. Returns their number.
+  size_t ListAllowed(uint32_t query, const PackedCell& cell, std::span<const uint64_t> open,
+                     uint32_t* rows) const;
+  // Whether the query's ranges alone show that no row passes the test.
+  bool LeavesNone(uint32_t query) const;
   // Whether so few rows seem to pass the test that scoring them all is quicker than a scan.
   bool LeavesFew(uint32_t query) const;
 
@@ -48,6 +53,10 @@ class Gate {
 
  private:
   const RankRange* RangesOf(uint32_t query) const { return condition_.ranges[query].data(); }
+  // For the first row of an open slot.
+  bool SomeCopyPasses(uint32_t query, uint32_t row) const {
+    return shard_.ranks.has_copies.empty() || !shard_.ranks.has_copies[row] || AllowsAnyCopy(query, row);
+  }
   bool Allows(uint32_t query, uint32_t row) const {
     return (!closes_slots() || shard_.ranks.of_rows.Passes(*condition_.test, RangesOf(query), row)) &&
            !(search_.excluded && search_.excluded(query, row));

@@ -26,9 +26,13 @@ class GroupPlaces {
 
   uint32_t PlaceOf(uint32_t group) {
     size_t index = group * 0x9E3779B97F4A7C15 >> 32 & mask_;
-    while (entries_[index].group != group && entries_[index].group != kFree) index = (index + 1) & mask_;
-    if (entries_[index].group == kFree) entries_[index] = {group, size_++};
-    return entries_[index].place;
+    // Whether a group is new cannot be predicted, so no branch depends on that.
+    while (std::min(entries_[index].group ^ group, entries_[index].group ^ kFree) != 0)
+      index = (index + 1) & mask_;
+    const uint32_t place = std::min(entries_[index].place, size_);
+    size_ += place == size_ ? 1 : 0;
+    entries_[index] = {group, place};
+    return place;
   }
 
  private:

@@ -28,6 +28,7 @@ TopKState::TopKState(const PreparedShard& shard, const Search& search, const Que
     for (size_t query = begin; query < end; ++query) {
       std::construct_at(&states_[query])->least_merit =
           search.floors.empty() ? kLowest : search.floors[query];
+      if (gate_.LeavesNone(query)) states_[query].least_merit = -kLowest;
       states_[query].RaiseFloor(SureFloor(query));
       states_[query].has_few_rows = !IsSieved(query) && gate_.LeavesFew(query);
       if (supports_.size() > 0) supports_[query] = shard.supports.OfQuery(search.queries.Slice(query, 1));

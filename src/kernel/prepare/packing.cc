@@ -19,6 +19,9 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
+// Rows that share a slot have their ranks tested one by one, so fewer than these keep slots of their own.
+inline constexpr size_t kFewestRankedCopies = 32;
+
 // Packs one cell after another on one thread. An index is a row's place in the cell map's cell.
 class Packer {
  public:
@@ -30,6 +33,7 @@ class Packer {
         cell_map_(cell_map),
         space_(space),
         row_before_(input.row_before),
+        fewest_sharing_(input.ranks.empty() ? 2 : kFewestRankedCopies),
         out_(out),
         stride_(space.stride()),
         points_(most_rows * stride_),
@@ -144,6 +148,14 @@ class Packer {
   // Gives each run of equal rows one slot, and leaves the index of each slot in `order_`.
   void FillSlots() {
     uint32_t slots = 0;
+    const auto add_slot = [&](uint32_t index, uint32_t row) {
+      const size_t slot = cell_->first_slot + slots;
+      out_.row_of_slot[slot] = row;
+      for (const Anchor anchor : {kOrigin, kCentre})
+        out_.biases[anchor][slot] = measures_[index].biases[anchor];
+      order_[slots++] = index;
+      if (!IsSpare(index)) cell_->originals = slots;
+    };
     for (size_t next = 0; next < rows_.size();) {
       const uint64_t key = order_[next];
       const uint32_t index = key & kIndexMask;
@@ -154,16 +166,14 @@ class Packer {
         if (!twins_.empty() && twins_[row].list != twins_[copies_[0]].list) break;
         copies_.push_back(row);
       }
-      if (copies_.size() > 1) {
-        std::ranges::sort(copies_, std::cref(row_before_));
-        for (size_t i = 1; i < copies_.size(); ++i) out_.next_copy[copies_[i - 1]] = copies_[i];
+      if (copies_.size() < fewest_sharing_) {
+        for (size_t i = 0; i < copies_.size(); ++i)
+          add_slot(order_[next - copies_.size() + i] & kIndexMask, copies_[i]);
+        continue;
       }
-      const size_t slot = cell_->first_slot + slots;
-      out_.row_of_slot[slot] = copies_[0];
-      for (const Anchor anchor : {kOrigin, kCentre})
-        out_.biases[anchor][slot] = measures_[index].biases[anchor];
-      order_[slots++] = index;
-      if (!IsSpare(index)) cell_->originals = slots;
+      std::ranges::sort(copies_, std::cref(row_before_));
+      for (size_t i = 1; i < copies_.size(); ++i) out_.next_copy[copies_[i - 1]] = copies_[i];
+      add_slot(index, copies_[0]);
     }
     cell_->slots = slots;
   }
@@ -302,6 +312,7 @@ class Packer {
   const CellMap& cell_map_;
   const Space& space_;
   const RowOrder& row_before_;
+  const size_t fewest_sharing_;
   PackedBase& out_;
   const size_t stride_;
 

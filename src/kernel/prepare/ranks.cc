@@ -11,9 +11,11 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
+namespace hn = hwy::HWY_NAMESPACE;
+using Lanes = hn::CappedTag<uint32_t, kWidestVector>;
+
 void MarkWithin(const uint32_t* ranks, RankRange range, std::span<uint64_t> words) {
-  namespace hn = hwy::HWY_NAMESPACE;
-  const hn::CappedTag<uint32_t, kWidestVector> d;
+  const Lanes d;
   const auto first = hn::Set(d, range.first);
   const auto count = hn::Set(d, range.count);
   for (uint64_t& word : words) {
@@ -26,6 +28,25 @@ void MarkWithin(const uint32_t* ranks, RankRange range, std::span<uint64_t> word
   }
 }
 
+// Each query's first range counts.
+void MarkPairsWithin(const uint32_t* ranks, PerQuery<RankRange> ranges, const uint32_t* queries,
+                     std::span<const uint32_t> pairs, std::span<uint64_t> words) {
+  const Lanes d;
+  const auto gather = [&](const uint32_t* values, hn::Vec<Lanes> places) HWY_ATTR {
+    return hn::GatherIndex(d, values, hn::BitCast(hn::RebindToSigned<Lanes>(), places));
+  };
+  const auto step = hn::Set(d, ranges.each * sizeof(RankRange) / sizeof(uint32_t));
+  std::ranges::fill(words, 0);
+  for (size_t i = 0; i < pairs.size(); i += hn::MaxLanes(d)) {
+    const auto both = hn::LoadN(d, &pairs[i], pairs.size() - i);
+    const auto places = hn::Mul(gather(queries, hn::ShiftRight<16>(both)), step);
+    const auto offsets =
+        hn::Sub(gather(ranks, hn::And(both, hn::Set(d, UINT16_MAX))), gather(&ranges.values->first, places));
+    words[i / kPanelRows] |= hn::BitsFromMask(d, hn::Lt(offsets, gather(&ranges.values->count, places)))
+                             << i % kPanelRows;
+  }
+}
+
 }  // namespace nearjoin::kernel::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -33,6 +54,7 @@ HWY_AFTER_NAMESPACE();
 namespace nearjoin::kernel {
 
 HWY_EXPORT(MarkWithin);
+HWY_EXPORT(MarkPairsWithin);
 
 namespace {
 
@@ -74,18 +96,13 @@ void RankColumns::Mark(const PairTest& test, const RankRange* ranges, uint32_t f
   });
 }
 
-void RankColumns::MarkEach(const PairTest& test, const RankRange* const* ranges,
-                           std::span<const uint32_t> places, uint64_t* words) const {
-  MarkBy(test, {words, DivideUp(places.size(), kPanelRows)},
-         [&](const PairTest& leaf, std::span<uint64_t> marks) {
-           const uint32_t* ranks = columns[leaf.column];
-           for (size_t word = 0; word < marks.size(); ++word) {
-             uint64_t bits = 0;
-             for (size_t i = std::min(places.size(), (word + 1) * kPanelRows); i-- > word * kPanelRows;)
-               bits = 2 * bits + (ranges[i][leaf.range].Has(ranks[places[i]]) ? 1 : 0);
-             marks[word] = bits;
-           }
-         });
+void RankColumns::MarkPairs(const PairCondition& condition, const uint32_t* queries, uint32_t first,
+                            std::span<const uint32_t> pairs, std::span<uint64_t> words) const {
+  MarkBy(*condition.test, words, [&](const PairTest& leaf, std::span<uint64_t> marks) {
+    HWY_DYNAMIC_DISPATCH(MarkPairsWithin)(columns[leaf.column] + first,
+                                          {condition.ranges.values + leaf.range, condition.ranges.each},
+                                          queries, pairs, marks);
+  });
 }
 
 Ranks::Ranks(std::span<const std::span<const uint32_t>> columns, const PackedBase& packed, Pool& pool)

@@ -20,9 +20,9 @@ struct RankColumns {
   }
   // Sets a bit for each place from `first` on that passes. There are at most a cell's worth.
   void Mark(const PairTest& test, const RankRange* ranges, uint32_t first, std::span<uint64_t> words) const;
-  // The same for any places, each with ranges of its own.
-  void MarkEach(const PairTest& test, const RankRange* const* ranges, std::span<const uint32_t> places,
-                uint64_t* words) const;
+  // The same for pairs. Each has a place in `queries` in its high half, and one from `first` on in the other.
+  void MarkPairs(const PairCondition& condition, const uint32_t* queries, uint32_t first,
+                 std::span<const uint32_t> pairs, std::span<uint64_t> words) const;
 
   std::vector<const uint32_t*> columns;
 

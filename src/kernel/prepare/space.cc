@@ -117,7 +117,8 @@ double Space::MeritAt(float value, double query_squares) const {
 
 float Space::ValueOf(double merit, double query_norm, double lift) const {
   double value = merit - 1;
-  if (metric_ == Metric::kL2) value = lift - 0.5 * (merit * scale_) * (merit * scale_);
+  if (metric_ == Metric::kL2)
+    value = merit > 0 ? -kNoFloor : lift - 0.5 * (merit * scale_) * (merit * scale_);
   if (metric_ == Metric::kDot) value = merit * (scale_ * Factor(Side::kQuery, query_norm));
   if (!(value > kNoFloor)) return kNoFloor;
   value = std::min<double>(value, -kNoFloor);

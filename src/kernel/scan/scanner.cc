@@ -1,7 +1,6 @@
 #include "kernel/scan/scanner.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/error.h"
@@ -133,14 +132,8 @@ class CellScanner final : public Scanner {
     if (count == 0) return true;
     if (count * kPairsPerRescoring > cell.slots || !shard_.base.is_in_memory()) return false;
     uint32_t rows[kMostCellRows / kPairsPerRescoring];
-    uint32_t* next = rows;
-    for (size_t panel = 0; panel < cell.panels(); ++panel) {
-      for (uint64_t bits = open[panel]; bits != 0; bits &= bits - 1) {
-        *next = shard_.packed.row_of_slot[cell.first_slot + panel * kPanelRows + std::countr_zero(bits)];
-        next += top_k_.gate().AllowsAnyCopy(query, *next);
-      }
-    }
-    collector_.OfferUnfiltered(query, {rows, next});
+    collector_.OfferUnfiltered(query,
+                               {rows, top_k_.gate().ListAllowed(query, cell, {open, cell.panels()}, rows)});
     return true;
   }
 

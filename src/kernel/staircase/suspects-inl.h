@@ -74,7 +74,7 @@ class Suspects {
 
   static constexpr size_t kCapacity = kMostSuspects + kTileQueries * kPanelRows + kLanes;
 
-  static_assert(kCapacity <= kMostOffered && kSlotBits == 16);
+  static_assert(kCapacity <= std::min<size_t>(kMostOffered, kMostCellRows) && kSlotBits == 16);
 
   SuspectRows waiting[kCapacity];
   SuspectRows* end = waiting;
