@@ -40,8 +40,8 @@ Hits Shard::Find(const Search& search, Pool& pool) const {
           "centroids and probes to sieve by");
   Require(!search.distinct || prepared_->groups.count() > 0, "groups for a distinct search");
   const std::optional<kernel::Repeats> repeats = kernel::Repeats::Of(search);
-  return repeats ? repeats->Expand(FindEach(*prepared_, repeats->Distinct(), pool))
-                 : FindEach(*prepared_, search, pool);
+  const auto find = [&](const Search& some) { return FindEach(*prepared_, some, pool); };
+  return repeats ? repeats->Find(find) : find(search);
 }
 
 std::vector<Guess> Shard::GuessesAt(const Matrix& queries, const Hits& hits, Pool& pool) const {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <random>
 
+#include "base/hash.h"
 #include "kernel/brute_force.h"
 #include "kernel/cases.h"
 #include "kernel/scan/finder.h"
@@ -103,6 +104,10 @@ TEST(AwkwardData, EqualQueriesAreAskedOnce) {
   search.floors = floors;
   EXPECT_EQ(kernel::Repeats::Of(search)->Distinct().queries.rows, 32);
   ExpectBruteForce(InputFor(base, Metric::kL2), search);
+  // Of its hits, a query then excludes none, one or several.
+  search.excluded = [](uint32_t query, uint32_t row) { return Hash(query, row) % 9 == 0; };
+  EXPECT_EQ(kernel::Repeats::Of(search)->Distinct().queries.rows, 32);
+  for (const Metric metric : kMetrics) ExpectBruteForce(InputFor(base, metric), search);
 }
 
 TEST(AwkwardData, AThresholdWithALargeK) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -12,23 +13,33 @@ namespace nearjoin::kernel {
 
 class Repeats {
  public:
-  // Empty unless a sample shows repeats, and the search has no probes and rules no pair out.
+  // Empty unless a sample shows repeats, and the search has neither probes nor a condition.
   static std::optional<Repeats> Of(const Search& search);
 
   static uint64_t BytesFor(uint64_t queries, uint32_t dims);
 
-  // It points into this object.
+  // It points into this object. Equal queries mostly exclude one row each, so they ask for one more instead.
   Search Distinct() const;
-  // From the hits of that search to those of the whole.
-  Hits Expand(const Hits& distinct) const;
+  // The hits of the whole, from `find` on that search, and then on any queries that exclude more.
+  Hits Find(const std::function<Hits(const Search&)>& find) const;
 
  private:
+  // A copy of some of the queries.
+  struct Some {
+    void Fill(const Search& whole);
+    Search PartOf(const Search& whole) const;
+
+    std::vector<uint32_t> members;
+    std::vector<char> values;
+    std::vector<double> floors;
+  };
+
   explicit Repeats(const Search& search);
 
   Search whole_;
-  std::vector<char> values_;
-  std::vector<double> floors_;
+  Some distinct_;
   std::vector<uint32_t> distinct_of_query_;
+  std::vector<bool> is_shared_;  // By distinct query.
 };
 
 }  // namespace nearjoin::kernel
