@@ -85,6 +85,13 @@ TEST(AwkwardData, MostRowsAreTiny) {
   ExpectFewScores(base, Plain(kQueries), Metric::kDot);
 }
 
+TEST(AwkwardData, OneHugeFeatureUnderDot) {
+  const auto raised = [](double value, size_t, uint32_t dim) { return dim == 3 ? value + 1e6 : value; };
+  const Table base = Noise(kRows, kDims, raised);
+  ExpectFewScores(base, Plain(kQueries), Metric::kDot);
+  ExpectFewScores(base, Noise(kQueries, kDims, raised), Metric::kDot);
+}
+
 TEST(AwkwardData, Sentinels) {
   const Table base = Noise(kRows, kDims, [](double value, size_t row, uint32_t dim) {
     return row % 997 == dim * 30 && dim < 3 ? -9999 : value;

@@ -57,6 +57,8 @@ void Describe(const Space& space, float longest_row, std::span<const uint32_t> i
       if (space.metric() == Metric::kL2 && !query.sievable && query.length > kFar * longest_row) {
         query.lift = space.HalfSquaredLength(queries.stored.Slice(indices[i], 1));
       }
+      if (space.metric() == Metric::kDot)
+        query.lift = space.LiftUnderDot(queries.stored.Slice(indices[i], 1), std::sqrt(query.squares));
       query.score_error = space.ScoreError(std::sqrt(query.squares), query.lift);
     }
   }

@@ -37,6 +37,7 @@ struct alignas(64) QueryFacts {
   double squares;  // From Space::Place.
   // Added to all its values. Far beyond every row under l2, it is half the query's squared length, which
   // would otherwise take all the digits of a float32.
+  // Under dot, it is Space::LiftUnderDot.
   double lift;
   float length;
   float drift;

@@ -23,7 +23,8 @@ Space::Space(const Vectors& base, Metric metric, const Preparation& preparation)
       wide_(preparation.wide),
       vnni_(UsesVnni()),
       sieves_(preparation.sieve),
-      origin_(base.dims()) {
+      origin_(base.dims()),
+      query_origin_(base.dims()) {
   FitScaleAndOrigin(base.Draw(kOriginSampleRows).matrix);
   if (preparation.rotate) {
     const Sample sample = base.Draw(BasisSampleRows(base.dims()));
@@ -74,7 +75,7 @@ void Space::FitScaleAndOrigin(const Matrix& sample) {
       scale_ = std::ldexp(1.0, -std::ilogb(usual));
       typical_length_ = usual * scale_;
     }
-    if (metric_ == Metric::kDot) return;
+    if (metric_ == Metric::kDot && sieves_) return;
 
     std::vector<double> sum(sample.dims);
     double count = 0;
@@ -85,7 +86,18 @@ void Space::FitScaleAndOrigin(const Matrix& sample) {
       ++count;
     }
     if (Norm(sum.data(), sample.dims) < (sieves_ ? 0.95 : 0.3) * typical_length_ * count) return;
-    for (uint32_t dim = 0; dim < sample.dims; ++dim) origin_[dim] = sum[dim] / count;
+    for (uint32_t dim = 0; dim < sample.dims; ++dim) sum[dim] /= count;
+    if (metric_ != Metric::kDot) {
+      query_origin_ = origin_ = sum;
+      return;
+    }
+    // A common part that dwarfs the rest would leave float32 no digits to tell the rows apart.
+    double squares = 0;
+    for (size_t i = 0; i < sample.rows * sample.dims; ++i)
+      squares += std::pow(values[i] * scale_ - sum[i % sample.dims], 2);
+    if (std::sqrt(squares / static_cast<double>(sample.rows)) > typical_length_ / 32) return;
+    origin_ = sum;
+    most_dot_lift_ = typical_length_ * Norm(sum.data(), sample.dims);
   });
 }
 
@@ -99,7 +111,8 @@ void Space::Place(const Vectors& vectors, std::span<const uint32_t> rows, Side s
                   double* squares) const {
   const bool normalize =
       side == Side::kQuery ? metric_ != Metric::kL2 : side == Side::kBase && metric_ == Metric::kCosine;
-  Narrow(vectors, rows, {normalize, Factor(side, 1), origin_.data()}, points, stride_, squares);
+  Narrow(vectors, rows, {normalize, Factor(side, 1), (side == Side::kQuery ? query_origin_ : origin_).data()},
+         points, stride_, squares);
   if (rotates()) Rotate(basis_.rotation.data(), stride_, points, rows.size());
   if (sieves_) Scramble(stride_, points, rows.size());
 }
@@ -119,7 +132,7 @@ float Space::ValueOf(double merit, double query_norm, double lift) const {
   double value = merit - 1;
   if (metric_ == Metric::kL2)
     value = merit > 0 ? -kNoFloor : lift - 0.5 * (merit * scale_) * (merit * scale_);
-  if (metric_ == Metric::kDot) value = merit * (scale_ * Factor(Side::kQuery, query_norm));
+  if (metric_ == Metric::kDot) value = lift + merit * (scale_ * Factor(Side::kQuery, query_norm));
   if (!(value > kNoFloor)) return kNoFloor;
   value = std::min<double>(value, -kNoFloor);
   return static_cast<float>(value - std::abs(value) * 0x1p-22 - 0x1p-120);
@@ -134,11 +147,20 @@ double Space::HalfSquaredLength(const Matrix& query) const {
   });
 }
 
+double Space::LiftUnderDot(const Matrix& query, double query_norm) const {
+  if (most_dot_lift_ == 0) return 0;
+  return query.Visit([&, factor = Factor(Side::kQuery, query_norm)](const auto* values) {
+    double lift = 0;
+    for (uint32_t dim = 0; dim < query.dims; ++dim) lift -= values[dim] * factor * origin_[dim];
+    return lift;
+  });
+}
+
 float Space::ScoreError(double query_norm, double lift) const {
   if (metric_ == Metric::kCosine) return (static_cast<float>(stride_) / 2 + 32) * 0x1p-53F;
   // Each of at most 2^13 products can lose 2^-1075 to underflow.
   return static_cast<float>((scale_ * 0x1p-530) * (Factor(Side::kQuery, query_norm) * 0x1p-530) + 0x1p-90 +
-                            0x1p-38 * lift);
+                            0x1p-38 * std::max(lift, most_dot_lift_));
 }
 
 }  // namespace nearjoin::kernel

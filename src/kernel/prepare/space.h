@@ -55,6 +55,8 @@ class Space {
   double MeritAt(float value, double query_squares) const;
   // Under l2, of the first row's point, before it is rounded to float32.
   double HalfSquaredLength(const Matrix& query) const;
+  // What moving the rows has added to all the query's values.
+  double LiftUnderDot(const Matrix& query, double query_norm) const;
 
   // How far rounding can have moved a point of this length.
   float Drift(float length) const { return relative_drift_ * length + absolute_drift_; }
@@ -75,6 +77,8 @@ class Space {
   double scale_ = 1;           // A power of two.
   double typical_length_ = 1;  // Of a scaled row. Queries get it under dot, so that they fall among the rows.
   std::vector<double> origin_;
+  std::vector<double> query_origin_;  // Under dot, queries are never moved.
+  double most_dot_lift_ = 0;
   Basis basis_;
   float relative_drift_ = 0;
   float absolute_drift_ = 0;

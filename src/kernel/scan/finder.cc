@@ -99,7 +99,8 @@ class Finder {
     std::vector<uint32_t> others;
     for (const uint32_t query : queries) {
       const QueryFacts& facts = queries_.facts[query];
-      const bool plain = facts.kind == QueryFacts::Kind::kFiltered && facts.lift == 0 &&
+      const bool plain = facts.kind == QueryFacts::Kind::kFiltered &&
+                         (facts.lift == 0 || shard_.space.metric() == Metric::kDot) &&
                          top_k_.SupportOfQuery(query) == kFullSupport && !top_k_[query].has_few_rows;
       (plain ? members : others).push_back(query);
     }
