@@ -20,7 +20,7 @@ for each panel would need no pass over the rows, but would change the proof, and
 Taking only earlier rows whenever a query has k rows at 1 would be a disaster for a self-join with k=1, which would score half
 of the base. So it starts only after a crowd of candidates, and only in cells where few rows are earlier.
 
-No bound with any slack can prove a tie, so masses of ties at other scores remain slow, and so do equal queries with exclusions.
+No bound with any slack can prove a tie, so masses of ties at other scores remain slow.
 
 ## Exclusions
 
@@ -36,3 +36,13 @@ from estimates at all. Now candidates are checked best first, before they count 
 
 The added pairs are the price of a floor at the 120th row in place of the 20th. Checking early would add a cache miss for
 each candidate to a plain self-join, so one query in 16 is watched, and all are checked only once 2% of those exclude several rows.
+
+Exclusions also turned off the shortcut for equal queries. A self-join of 200,000 x 64, of which 90% are equal, took 75 CPU-seconds with
+`--exclude-self` and 1.3 without. Equal queries now share one search for k+1 rows with no exclusions, and only one that excludes several of those is
+searched again: 4.2 s.
+
+## One huge feature under dot
+
+With one feature near 1e6, float32's slack is as wide as the scores' spread: 35 CPU-seconds for 4,000 x 200,000 x 128, against 0.85 for noise. Moving
+the origin changes dot products, so it had been left out. But moving only the rows changes all of a query's products alike, by an amount that float64 can
+keep: 0.7 s. It is done only where the mean is 32 times the spread, since rows of uneven length prune by their distance from zero. A sieve's space stays as it was.

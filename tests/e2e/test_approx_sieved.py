@@ -122,3 +122,17 @@ def test_a_query_that_runs_short_gets_each_row_once(nearjoin, tmp_path, base, ki
     ids, _ = neighbours_in(tmp_path / "out", 30)
     best = np.argsort(-merits_of(queries[:100], base[allowed], "cosine"), axis=1)[:, :30]
     assert (ids[:100] == np.flatnonzero(allowed)[best]).all(axis=1).mean() >= 0.9
+
+
+@pytest.mark.parametrize("kind", QUERIES)
+def test_a_condition_and_groups_give_k_rows_in_any_layout(nearjoin, tmp_path, base, kind):
+    """The first queries may have so few rows that they run short."""
+    ids = np.arange(BASE_ROWS)
+    join = join_of(tmp_path, embeddings(QUERIES[kind], seed=2), base, shop=ids % 999, is_late=ids >= 20)
+    join += ["--where", "(query.id >= 100 OR NOT base.is_late) AND score < 0.6", "--distinct-on", "shop"]
+    assert nearjoin.json(*join)["method"] == "approx"
+    neighbours_in(tmp_path / "out", K)
+    assert nearjoin.json("verify", *join[1:])["recall"] >= 0.93
+    expected = read_rows(tmp_path / "out")
+    nearjoin.run(*join, "--stripes", 3, "--passes", 2, "--force-scratch")
+    assert read_rows(tmp_path / "out") == expected
