@@ -1,0 +1,40 @@
+# One model of health
+
+## The problem
+
+A worker could sit out in twelve ways, each with its own timers, and a suspension never faded. Yet a slow CPU was none of them: a quarter at a tenth of its speed cost
+up to 4.4 times the ideal in passes. Three machines with broken links took 18, 31 and 39 s to find. Steady churn failed a sound job, since ten workers died on one task.
+
+## The design
+
+| Part | Rule |
+|---|---|
+| `Health` | Each symptom is a number. One that is past its limit, and four times that of the worker a third of the way down, is a strike. A third at most are out |
+| Broken links | They are laid to the end that has the most, and their ages add up to 20 s. One link gets TCP's time, and 32 take under a second. The pings that open connections at a job's start are the first test |
+| `Patience` | Store calls, links and the leader all wait three times the longest silence that has lately ended |
+| `SuspectTasks` | A task needs ten victims, plus four times what the other workers' deaths predict. A witness that stays out tells churn from a job whose every task kills |
+
+## Measured
+
+Four cores of a busy machine, and one run each unless a range is given. The same undisturbed job took from 21 to 28 s, so distrust gaps under a third.
+Times are multiples of the ideal, for eight workers in pairs, on a base of 2M x 64. The figures for `17d5bdc` are from an earlier day.
+
+| Fault | Job | `17d5bdc` | Now |
+|---|---|---|---|
+| A quarter gets a tenth of its CPU | EXACT; EXACT in passes; APPROX in passes | 1.1; 1.9; 4.4 | 1.2; 1.1; 1.2 to 1.3 |
+| A worker replaced every 2 s | EXACT; APPROX | 1.4; 1.4 | 1.0 to 1.5; 1.3 |
+| Every 1 s | EXACT | 2.1 | 2.0 |
+| Every 0.5 s | EXACT | It fails | It goes on, but had not ended at 3.3 |
+
+Among 64 workers in network namespaces, three that reached only half of their peers cost a job of 2.7 s another 3.4 to 4.5 s, in three runs. Exactly those three sat out.
+
+## What failed, and what was left out
+
+- **Comparing a starved worker with the others' latest measure.** Of 192 workers on four cores, 17 sound ones sat out and 44 tasks ran twice, since the rest had last
+  computed in a quiet moment. Now a worker at ease reports its worst time: none sat out or was lost, and one task ran twice.
+- **Shorter blocks against the quickest churn.** Blocks of 7,500 queries in place of 14,000 did not end that job, and nor did four copies of each stripe.
+  Its status mostly shows it reading again: each block needs rows of every reader, and a reader lives 4 s. Blocks stay capped where tiles are long anyway, which
+  loses less in a crash. That gain was not measured by itself.
+- **Waiting as long as a repair would take before a loss.** Not built: it would add a read's time to every real loss of a silent zone. Learned patience costs nothing while the network is prompt.
+- **Failing a job once a task has failed on three workers that pass their tests.** Not built: of 600, 150 may share a defect that no test sees. The vote of a third stays.
+- A worker takes 7 to 17 s to be found slow, since the watch sees only the compute lane, and jobs begin by reading.
