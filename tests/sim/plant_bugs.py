@@ -48,18 +48,15 @@ BUGS = [
     ),
     Bug(
         "a chunk counted twice",
-        "src/cluster/worker/gather.cc",
-        "if (!reply) return AskAgainSoon(",
-        "if (!reply && !collection.pieces.empty() &&\n"
-        "    StepAt(context_.plan(), collection.need.step).kind() == Step::READ_BASE)\n"
-        "  collection.pieces.push_back(Batch(collection.pieces.back()));\n"
-        "if (!reply) return AskAgainSoon(",
+        "src/cluster/worker/loading/intake.cc",
+        "    pieces_.push_back(std::move(piece));",
+        "    if (arrived_ == 4) pieces_.push_back(piece);\n    pieces_.push_back(std::move(piece));",
     ),
     Bug(
         "a chunk missed",
-        "src/partition/partition.cc",
-        "      std::get<Need>(slots[",
-        "      if (chunk != 4 || slots.size() > 2) std::get<Need>(slots[",
+        "src/cluster/worker/loading/intake.cc",
+        "    pieces_.push_back(std::move(piece));",
+        "    pieces_.push_back(arrived_ == 4 ? piece->Slice(0, 0) : piece);",
     ),
     Bug("a tie dropped at the floor", "src/join/stripe.cc", "> floors.id_keys(", ">= floors.id_keys("),
     Bug(
