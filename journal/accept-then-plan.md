@@ -25,6 +25,8 @@ A job that has seen its `--min-workers` gets a plan at once, even in the middle 
 
 - **A margin of a tenth of the wait for every pair.** Two commands 0.5 s apart, in a takeover of over 5 s, would get either order. The margin is only there for a job
   that may have been accepted before the other began. A probe's stamp, or the admission in a committed job's report, shows when that cannot be, and then the times decide.
+- **A new turn for each draft.** An index is drafted again if its output changed meanwhile, and under load the second draft went behind a build that began later. It keeps the first one's turn.
+  The margin also counted a slow write where the node's clock was right, and is now only what a clock can drift.
 - **Ignoring waits of up to 250 ms.** A whole job can begin and commit in 150 ms, and the test of a submit that is held up on its way failed. It is 40 ms.
 - **Acknowledging a job in a state folder that no worker has found.** In one seed of the simulator, a coordinator without its shares refused a sound job. It could as well have
   acknowledged one onto its own disk. The job is stored and shown, but its client keeps asking until a worker has found the folder.

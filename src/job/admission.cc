@@ -247,7 +247,8 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
     LayOutFor(plan, {submission.machines, submission.experience});
 
   DiscardIfRefused(store, plan, store_pool, [&] {
-    TakeTurn(store, plan, *output, rivals, submission.age_us);
+    submission.earlier_draft != nullptr ? KeepTurn(store, plan, *submission.earlier_draft)
+                                        : TakeTurn(store, plan, *output, rivals, submission.age_us);
     RequirePutIfAbsent(store, PartRoot(plan) + "/" + CompanionFolder(plan));
   });
   // A refresh keeps files of the pinned version, and from now on its probe makes a clean-up spare them.
@@ -255,7 +256,9 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   // start again if the version has changed.
   if (plan.has_index() && output->Pin().version != plan.pinned_version()) {
     Discard(store, plan, store_pool);
-    return Draft(store, submission, store_pool);
+    Submission again = submission;
+    again.earlier_draft = &plan;
+    return Draft(store, again, store_pool);
   }
   return Admission{.plan = std::move(plan), .is_draft = true};
 }

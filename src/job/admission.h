@@ -20,9 +20,10 @@ struct Submission {
   int64_t submitted_us = 0;       // When the client first asked, by this node's clock.
   uint64_t nonce = 0;             // Random.
   std::optional<Experience> experience;
-  bool opens_at_once = false;       // However many files there are.
-  std::function<int64_t()> age_us;  // How long ago the client first asked. See job/turn.h.
-  uint32_t min_workers = 0;         // With fewer machines, the job is accepted without a layout.
+  bool opens_at_once = false;           // However many files there are.
+  std::function<int64_t()> age_us;      // How long ago the client first asked. See job/turn.h.
+  uint32_t min_workers = 0;             // With fewer machines, the job is accepted without a layout.
+  const Plan* earlier_draft = nullptr;  // Of this command, whose turn holds.
 };
 
 // Whether two submits may share an id, and the refusal of the second if they may not.

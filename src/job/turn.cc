@@ -24,7 +24,7 @@ constexpr int kReadings = 2;
 constexpr int kMostReadings = 13;
 constexpr std::chrono::milliseconds kPause{100};
 // A clock that is being corrected may gain or lose a twelfth.
-constexpr int64_t kAgePerMostDrift = 10;
+constexpr int64_t kAgePerMostDrift = 12;
 // A command that has seen its output by this age follows every job there.
 constexpr int64_t kAtOnceUs = 2 * kTickUs;
 constexpr std::string_view kTurnLabel = "\nturn ";
@@ -90,19 +90,18 @@ std::optional<Interval> AskStore(Store& store, const Plan& draft, const std::fun
   return std::nullopt;
 }
 
-// Of the last job that wrote the output. Drift and other jobs' turns cannot explain half of its wait.
+// Of the last job that wrote the output. Drift and other jobs' turns explain at most two thirds of its wait.
 int64_t EarliestAcceptance(const Output& output, int64_t turn) {
   const Report report = output.LatestReport().value_or(Report());
   if (report.timeline().empty() || report.timeline(0).kind() != Phase::ADMISSION) return turn;
-  return turn + std::max<int64_t>(
-                    0, static_cast<int64_t>(report.timeline(0).ended_seconds() * 1e6) / 2 - kMostDoubtUs);
+  return turn + std::max<int64_t>(0, static_cast<int64_t>(report.timeline(0).ended_seconds() * 1e6) / 3);
 }
 
 // The command began at `began`, as far as can be told, and by the store's clock no later than `latest_us`.
 void ChooseTurn(Plan& draft, const Output& output, const Rivals& rivals, Interval began, int64_t latest_us,
                 int64_t age_us) {
   const int64_t looked_us = latest_us + rivals.waited_us + (age_us - rivals.waited_us) / kAgePerMostDrift;
-  const int64_t margin_us = latest_us + age_us / kAgePerMostDrift;
+  const int64_t margin_us = began.latest_us + age_us / kAgePerMostDrift;
   // A turn that is yet to come says nothing of when its job began: some clock was wrong, or has been set
   // back.
   const auto began_later = [&](int64_t turn) {
@@ -162,6 +161,12 @@ void TakeTurn(Store& store, Plan& draft, const Output& output, const Rivals& riv
   const bool is_right = by_store.earliest_us <= own.latest_us && own.latest_us <= by_store.latest_us;
   ChooseTurn(draft, output, rivals, is_right ? own : by_store, by_store.latest_us, age_us());
   if (draft.submitted_us() != written) PutProbe(store, draft);
+}
+
+void KeepTurn(Store& store, Plan& draft, const Plan& earlier) {
+  draft.set_submitted_us(earlier.submitted_us());
+  draft.set_turn_version(earlier.turn_version());
+  PutProbe(store, draft);
 }
 
 std::string StateUrlInProbe(const std::string& content) {

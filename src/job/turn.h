@@ -40,6 +40,9 @@ Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<con
 // `turn_version`. Writes its probe. Without an age, this node's clock is taken on trust.
 void TakeTurn(Store& store, Plan& draft, const Output& output, const Rivals& rivals, const Age& age_us);
 
+// In place of TakeTurn, if an earlier draft of the same command has taken one.
+void KeepTurn(Store& store, Plan& draft, const Plan& earlier);
+
 // Where the job's records are, or would have been, given its probe's content.
 std::string StateUrlInProbe(const std::string& content);
 
