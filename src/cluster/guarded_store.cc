@@ -73,24 +73,38 @@ std::invoke_result_t<Function> GuardedStore::Guard(const std::string& url, Funct
   return std::move(*result);
 }
 
+// An admission or a commit makes dozens of reads, and starts over if one fails. So a mount gets a second try,
+// as a bucket does within each call, unless it is silent.
+template <typename Function>
+std::invoke_result_t<Function> GuardedStore::GuardRead(const std::string& url, Function function) {
+  try {
+    return Guard(url, function);
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::kUnavailable || role_ == Role::kWorker || IsS3(url) ||
+        !UnansweredUrl().empty())
+      throw;
+  }
+  return Guard(url, function);
+}
+
 std::vector<ObjectInfo> GuardedStore::List(const std::string& folder) {
-  return Guard(folder, [&] { return store_.List(folder); });
+  return GuardRead(folder, [&] { return store_.List(folder); });
 }
 
 std::vector<std::string> GuardedStore::ListNames(const std::string& folder) {
-  return Guard(folder, [&] { return store_.ListNames(folder); });
+  return GuardRead(folder, [&] { return store_.ListNames(folder); });
 }
 
 std::optional<ObjectInfo> GuardedStore::Stat(const std::string& url) {
-  return Guard(url, [&] { return store_.Stat(url); });
+  return GuardRead(url, [&] { return store_.Stat(url); });
 }
 
 std::optional<std::string> GuardedStore::Get(const std::string& url) {
-  return Guard(url, [&] { return store_.Get(url); });
+  return GuardRead(url, [&] { return store_.Get(url); });
 }
 
 void GuardedStore::Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) {
-  Guard(object.url, [&] { return store_.Read(object, offset, out), true; });
+  GuardRead(object.url, [&] { return store_.Read(object, offset, out), true; });
 }
 
 void GuardedStore::Put(const std::string& url, std::string_view bytes) {

@@ -64,6 +64,8 @@ class GuardedStore final : public Store {
   bool IsGuarded() const;
   template <typename Function>
   std::invoke_result_t<Function> Guard(const std::string& url, Function function);
+  template <typename Function>
+  std::invoke_result_t<Function> GuardRead(const std::string& url, Function function);
 
   Store& store_;
   const std::string state_url_;
