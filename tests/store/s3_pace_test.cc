@@ -12,13 +12,14 @@ constexpr size_t kBytes = 16'000'000;
 class Pace : public testing::Test {
  protected:
   // The download slows down to `rate` once it has `quick_bytes`.
-  bool IsCut(double rate, double quick_bytes = 1, double queued_seconds = 0) {
+  bool IsCut(double rate, size_t quick_bytes = 1, double queued_seconds = 0) {
     DownloadPace pace(usual, kBytes, now);
     for (const double end = now + queued_seconds; now < end; now += 0.125) {
       if (!pace.MayGoOn(0, now)) return true;
     }
-    for (double received = quick_bytes; received < kBytes; received += rate / 8, now += 0.125) {
-      if (!pace.MayGoOn(static_cast<size_t>(received), now)) return true;
+    for (size_t received = quick_bytes; received < kBytes;
+         received += static_cast<size_t>(rate / 8), now += 0.125) {
+      if (!pace.MayGoOn(received, now)) return true;
     }
     pace.Finish(now);
     return false;
@@ -31,7 +32,7 @@ class Pace : public testing::Test {
 TEST_F(Pace, EachDownloadThatCrawlsAmongQuickOnesIsCutInASecond) {
   for (int round = 0; round < 20; ++round) {
     const double began = now;
-    EXPECT_TRUE(IsCut(1e3, round % 2 == 0 ? 1 : 8e6));
+    EXPECT_TRUE(IsCut(1e3, round % 2 == 0 ? 1 : kBytes / 2));
     EXPECT_EQ(now - began, 1);
     EXPECT_FALSE(IsCut(90e6));
   }
