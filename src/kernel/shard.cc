@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "kernel/collect/collector.h"
 #include "kernel/prepare/prepared_shard.h"
 #include "kernel/scan/finder.h"
 #include "kernel/scan/repeats.h"
@@ -72,6 +73,11 @@ uint64_t Shard::BytesToFind(uint64_t queries, uint32_t dims, uint32_t k, size_t 
   if (sieves) dims = kernel::StrideOf(dims, sieves);
   return kernel::Repeats::BytesFor(queries, dims) + kernel::HitTable::BytesFor(queries, k, sieves) +
          kernel::BytesToFindBest(queries, dims, k, threads, probes, sieves);
+}
+
+uint64_t Shard::BytesForGroups(uint32_t dims, uint32_t k, size_t threads, bool sieves) {
+  // A thread's scanner and its staircase have a collector each.
+  return 2 * threads * kernel::Collector::BytesForGroups(sieves ? kernel::StrideOf(dims, sieves) : dims, k);
 }
 
 }  // namespace nearjoin

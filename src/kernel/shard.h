@@ -29,6 +29,8 @@ class Shard {
                               uint32_t expected_k = UINT32_MAX, bool sieves = false);
   static uint64_t BytesToFind(uint64_t queries, uint32_t dims, uint32_t k, size_t threads,
                               uint64_t probes = 0, bool sieves = false);
+  // Needed besides BytesToFind by a distinct search.
+  static uint64_t BytesForGroups(uint32_t dims, uint32_t k, size_t threads, bool sieves);
   // Needed besides BytesToHold, only while a small shard is being built.
   static uint64_t BytesForTrial(uint64_t rows, uint32_t dims, uint32_t expected_k);
 

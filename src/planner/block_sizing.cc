@@ -28,6 +28,13 @@ double ExclusionBytes(const MemoryBudget& budget) {
   return std::min(budget.shape.exclusion_bytes(), budget.working_bytes / 64.0);
 }
 
+uint64_t SearchBytes(const MemoryBudget& budget, uint64_t queries, uint64_t probes, bool sieves) {
+  const JobShape& shape = budget.shape;
+  const uint32_t threads = budget.fleet.threads();
+  return Shard::BytesToFind(queries, shape.dims, shape.neighbours(), threads, probes, sieves) +
+         (shape.has_groups ? Shard::BytesForGroups(shape.dims, shape.neighbours(), threads, sieves) : 0);
+}
+
 uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
   const auto& [shape, fleet, tuning, working_bytes, holding_bytes, reads] = budget;
   const auto neighbours = static_cast<double>(shape.neighbours());
@@ -49,8 +56,7 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
   const double probes = span * (shape.lists_are_keys() ? 1 : std::min(shape.probes, own_lists));
   const double shipped = shape.query_bytes() + ExclusionBytes(budget);
   const double tile =
-      span * (shipped + 2 * candidates) + 8 * probes +
-      Shard::BytesToFind(span, shape.dims, shape.neighbours(), fleet.threads(), probes, shape.may_sieve);
+      span * (shipped + 2 * candidates) + 8 * probes + SearchBytes(budget, span, probes, shape.may_sieve);
   // Tiles that several holders have claimed at once wait to be sent, and a holder keeps the latest queries.
   const double sending = fleet.workers() > 1
                              ? (std::min<uint32_t>(layout.tiles_per_block(), layout.stripes()) / 2.0 +
@@ -100,7 +106,7 @@ bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout
   layout.set_part_bytes(std::min(shape.carries_base_columns ? kMaxCarryingPartBytes : kMaxPartBytes,
                                  std::bit_floor(working_bytes / (6 * layout.blocks_per_worker()))));
   // At a large k, the scratch space of two searches would leave no room for their queries.
-  const uint64_t search_bytes = Shard::BytesToFind(0, shape.dims, neighbours, fleet.threads());
+  const uint64_t search_bytes = SearchBytes(budget, /*queries=*/0, /*probes=*/0, /*sieves=*/false);
   if (4 * search_bytes > working_bytes) {
     layout.set_tiles_per_worker(1);
     layout.set_blocks_per_worker(2);

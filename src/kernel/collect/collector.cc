@@ -29,9 +29,14 @@ Collector::Collector(TopKState& top_k)
 
 uint64_t Collector::BytesFor(uint32_t dims, uint32_t k) {
   const size_t candidates = MostCandidates(TopKState::MostWaiting(dims, k));
-  return Ranker::BytesFor(k) + GroupLeaders::BytesFor(candidates + k) + kBatchRows * sizeof(double) +
+  return Ranker::BytesFor(k) + kBatchRows * sizeof(double) +
          EstimateLists::BytesFor(1, kBatchRows + candidates + kWidestVector) +
          8 * kMostSettled * sizeof(Rescoring);
+}
+
+uint64_t Collector::BytesForGroups(uint32_t dims, uint32_t k) {
+  return GroupPlaces::BytesFor(k) +
+         GroupLeaders::BytesFor(MostCandidates(TopKState::MostWaiting(dims, k)) + k);
 }
 
 void Collector::Offer(uint32_t query, Estimates& found) {

@@ -30,6 +30,8 @@ class Collector {
   ~Collector() { top_k_.rescored += rescored_; }
 
   static uint64_t BytesFor(uint32_t dims, uint32_t k);
+  // Besides that, in a distinct search.
+  static uint64_t BytesForGroups(uint32_t dims, uint32_t k);
 
   // Empties `found`, which needs room for TopKState::most_waiting() more. Rows stand for their copies too,
   // and their slots are open (see Gate).

@@ -29,7 +29,7 @@ Ranker::Ranker(TopKState& top_k)
       places_(top_k.search().distinct ? k_ : 0) {}
 
 uint64_t Ranker::BytesFor(uint32_t k) {
-  return MostAdmitted(k) * (2 * sizeof(Scored) + sizeof(uint64_t)) + GroupPlaces::BytesFor(k) + 512;
+  return MostAdmitted(k) * (2 * sizeof(Scored) + sizeof(uint64_t)) + 512;
 }
 
 void Ranker::Add(const Rescoring& scored) {
