@@ -65,7 +65,6 @@ std::invoke_result_t<Function> GuardedStore::Guard(const std::string& url, Funct
   try {
     result.emplace(function());
   } catch (const Error& error) {
-    ++failures_;
     if (error.kind() == ErrorKind::kUnavailable) throw;
     failure = error;  // It may be that of the bare mount point.
   }

@@ -4,7 +4,6 @@
 // call under the state folder counts only if that has the expected identity before and after it.
 #pragma once
 
-#include <atomic>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -41,8 +40,6 @@ class GuardedStore final : public Store {
     return work();
   }
   Store& unguarded() { return store_; }
-  // How many calls under the state folder have failed.
-  uint64_t failures() const { return failures_; }
 
   // Under a state folder that fails its check, these throw kUnavailable: another node may do better.
   std::vector<ObjectInfo> List(const std::string& folder) override;
@@ -73,7 +70,6 @@ class GuardedStore final : public Store {
   Store& store_;
   const std::string state_url_;
   const Role role_;
-  std::atomic<uint64_t> failures_ = 0;
   mutable std::mutex mutex_;
   std::optional<std::string> identity_;
 };

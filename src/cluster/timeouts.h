@@ -24,7 +24,6 @@ inline constexpr double kForgetSeconds = 120 * kForgetOutsiderSeconds;
 
 // The election.
 inline constexpr double kRenewSeconds = 2 * kBeatSeconds;
-inline constexpr double kRestingRenewSeconds = 10 * kRenewSeconds;
 inline constexpr double kTakeOverSeconds = 6 * kRenewSeconds;
 // From a leader that still answers. It may be cut off from the store, or the store may only be busy.
 inline constexpr double kBusyTakeOverSeconds = 10 * kTakeOverSeconds;

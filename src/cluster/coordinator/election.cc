@@ -1,7 +1,5 @@
 #include "cluster/coordinator/election.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include <format>
 
 #include "plan/records.h"
@@ -13,11 +11,6 @@ namespace {
 constexpr double kReadsToARenewal = 3;
 // After so many failures in a row, with no "slow down" among them, the leader is cut off from the store.
 constexpr int kMostFailedRounds = 10;
-// A standby wakes a resting leader after so much silence. Once the record shows that, the leader has the
-// second time to renew it, which is enough if its reads take no longer than the third.
-constexpr double kMissedSeconds = 2 * kRenewSeconds;
-constexpr double kWakingSeconds = kRenewSeconds;
-constexpr double kQuickReadSeconds = kRenewSeconds / 2;
 
 std::string RecordUrl(const std::string& state_url) { return state_url + "/leader.json"; }
 
@@ -128,15 +121,14 @@ Detached Election::Run() {
     }
     const uint64_t overloads = runtime_.store().TimesOverloaded();
     try {
-      if (const auto epoch = co_await Consider(); epoch && IsRenewalDue(*epoch) && co_await Write(*epoch)) {
+      if (const auto epoch = co_await Consider(); epoch && co_await Write(*epoch)) {
         failed_rounds_ = 0;
         Become(epoch);
       }
       fault_.reset();
     } catch (const Error& error) {
       // While the store is down nobody can renew, so the silence says nothing about the leader.
-      seen_at_ = known_alive_at_ = runtime_.Now();
-      StayAwake();
+      seen_at_ = runtime_.Now();
       fault_ = error;
       failed_rounds_ = runtime_.store().TimesOverloaded() > overloads ? 0 : failed_rounds_ + 1;
     }
@@ -160,22 +152,11 @@ Future<std::optional<uint64_t>> Election::Consider() {
     throw;
   }
   const double now = runtime_.Now();
-  if (seen_.beat() != record.beat()) {
-    seen_at_ = known_alive_at_ = now;
+  if (std::exchange(seen_, record).beat() != record.beat()) {
+    seen_at_ = now;
     slowest_read_seconds_ = 0;
   }
-  // Some standby is waking the leader.
-  const bool is_woken = seen_.rests() && !record.rests();
-  if (is_woken)
-    known_alive_at_ = std::max(
-        known_alive_at_, now - kTakeOverSeconds + kWakingSeconds + kReadsToARenewal * (now - read_from));
-  // On a slow store it could not answer that in time. After a fault, only a write shows whether it is fit.
-  const uint64_t failures = runtime_.store().failures();
-  if (is_woken || now - read_from > kQuickReadSeconds || failures > store_failures_) StayAwake();
-  store_failures_ = failures;
-  seen_ = record;
   slowest_read_seconds_ = std::max(slowest_read_seconds_, now - read_from);
-  if (epoch_) outnumbered_since_ = now;
   if (epoch_ && record.epoch() <= *epoch_) co_return epoch_;
   Become(std::nullopt);
   roster_.Inherit(record.expected_workers());
@@ -187,49 +168,20 @@ Future<std::optional<uint64_t>> Election::Consider() {
   if (roster_.alive() <= 2 * record.workers()) outnumbered_since_ = now;
   const double allowance = kReadsToARenewal * slowest_read_seconds_;
   const bool outnumbers = read_from - outnumbered_since_ > kTakeOverSeconds + allowance;
-  co_return outnumbers || co_await IsLeaderGone(read_from) ? std::optional(record.epoch() + 1) : std::nullopt;
+  const bool answers =
+      runtime_.SilentFor(record.address()) < kTakeOverSeconds - kRenewSeconds && now >= unfit_until_;
+  const bool is_gone = read_from - seen_at_ > (answers ? kBusyTakeOverSeconds + allowance : kTakeOverSeconds);
+  co_return is_gone || outnumbers ? std::optional(record.epoch() + 1) : std::nullopt;
 }
 
-Future<bool> Election::IsLeaderGone(double read_from) {
-  const double now = runtime_.Now();
-  const double silence = runtime_.SilentFor(seen_.address());
-  const bool answers = silence < kTakeOverSeconds - kRenewSeconds && now >= unfit_until_;
-  if (read_from - seen_at_ > kBusyTakeOverSeconds + kReadsToARenewal * slowest_read_seconds_) co_return true;
-  if (!seen_.rests()) co_return !answers && read_from - known_alive_at_ > kTakeOverSeconds;
-  if (answers) known_alive_at_ = std::max(known_alive_at_, now - silence);
-  if (now - known_alive_at_ > kMissedSeconds) {
-    Leadership woken = seen_;
-    woken.set_rests(false);
-    co_await scope_.Try([&store = runtime_.store(), url = RecordUrl(state_url_),
-                         json = ToJson(woken)] { return store.unguarded().Put(url, json), true; },
-                        Scope::Lane::kLease);
-  }
-  co_return false;
-}
-
-Leadership Election::RecordFor(uint64_t epoch) const {
+Future<bool> Election::Write(uint64_t epoch) {
   Leadership record;
   record.set_format_version(FormatVersionOf(record));
   record.set_epoch(epoch);
   record.set_address(runtime_.address());
-  record.set_beat(seen_.beat());
+  record.set_beat(runtime_.Random());
   record.set_workers(roster_.alive());
   record.set_expected_workers(roster_.expected());
-  record.set_rests(epoch_ == epoch && runtime_.Now() >= awake_until_);
-  return record;
-}
-
-bool Election::IsRenewalDue(uint64_t epoch) const {
-  return !seen_.rests() || runtime_.Now() - written_at_ >= kRestingRenewSeconds ||
-         !google::protobuf::util::MessageDifferencer::Equals(RecordFor(epoch), seen_);
-}
-
-void Election::StayAwake() { awake_until_ = runtime_.Now() + kBusyTakeOverSeconds; }
-
-Future<bool> Election::Write(uint64_t epoch) {
-  Leadership record = RecordFor(epoch);
-  record.set_beat(runtime_.Random());
-  written_at_ = runtime_.Now();
   outnumbered_since_ = runtime_.Now();
   return scope_.Try(
       [&store = runtime_.store(), state_url = state_url_, epoch, json = ToJson(record),

@@ -3,10 +3,6 @@
 // Each epoch is claimed with put-if-absent, so it has one leader. The leader of an earlier one may go on
 // until it next reads the store or hears from its successor, which only wastes work. One that finds another
 // state folder, or may no longer read its own, steps down.
-//
-// While all is well the leader rests: it still reads the record, but seldom writes it, and standbys go by its
-// answers to their pings. One that misses those wakes it through the record, so only the store ever deposes
-// it.
 #pragma once
 
 #include <functional>
@@ -45,11 +41,6 @@ class Election {
   Detached Run();
   // Reads the record, and returns the epoch in which this coordinator should lead, if any.
   Future<std::optional<uint64_t>> Consider();
-  // For a standby, which began to read the record at `read_from`.
-  Future<bool> IsLeaderGone(double read_from);
-  Leadership RecordFor(uint64_t epoch) const;
-  bool IsRenewalDue(uint64_t epoch) const;
-  void StayAwake();
   // False if another has claimed the epoch.
   Future<bool> Write(uint64_t epoch);
   void Become(std::optional<uint64_t> epoch);
@@ -66,10 +57,6 @@ class Election {
   double seen_at_ = 0;               // When the record last changed.
   double slowest_read_seconds_ = 0;  // Since then.
   double unfit_until_ = 0;           // By the leader's own word.
-  double known_alive_at_ = 0;        // The leader, by the record or, while it rests, by its answers.
-  double written_at_ = 0;
-  double awake_until_ = 0;
-  uint64_t store_failures_ = 0;  // As of the last round.
   Address predecessor_;
   bool is_looking_ = false;  // Into a plea.
   bool has_failed_to_look_ = false;
