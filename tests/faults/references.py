@@ -3,6 +3,7 @@
 import tempfile
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import product
 
 import pyarrow as pa
 
@@ -13,6 +14,8 @@ from tests.faults.recipes import BASE_ROWS, QUERIES, Recipe, Tables
 from tests.faults.record import Reference
 
 FLAWS_KEPT = 5
+
+Values = tuple[object, ...]
 
 
 def _exact_flaws(recipe: Recipe, queries: pa.Table, base: pa.Table, result: pa.Table) -> Iterator[str]:
@@ -26,6 +29,19 @@ def _exact_flaws(recipe: Recipe, queries: pa.Table, base: pa.Table, result: pa.T
     for row, true_row in zip(found, expected, strict=False):
         if repr(row) != repr(true_row):
             yield f"{row[:4]}, and brute force has {true_row[:4]}"
+
+
+def _matches_with_groups(recipe: Recipe, query: pa.Table, base: pa.Table) -> list[tuple[Values, Values]]:
+    """Every match, in order. Any may stand for its group, since APPROX need not find the best of each."""
+    carried, keys = recipe.oracle.get("base_columns", []), recipe.oracle.get("distinct_on", [])
+    options = recipe.oracle | {"k": len(base), "distinct_on": (), "base_columns": [*carried, *keys]}
+    rows = brute_force(query, base, **options)
+    return [(row[2 : len(row) - len(keys)], row[len(row) - len(keys) :]) for row in rows]
+
+
+def _are_distinct(groups: tuple[Values, ...]) -> bool:
+    named = [group for group in groups if group and None not in group]
+    return len(set(named)) == len(named)
 
 
 def _approx_flaws(recipe: Recipe, queries: pa.Table, base: pa.Table, result: pa.Table) -> Iterator[str]:
@@ -43,10 +59,14 @@ def _approx_flaws(recipe: Recipe, queries: pa.Table, base: pa.Table, result: pa.
             yield f"query {query_id} does not have {count} ranks"
         named = sorted({position for row in rows for position in positions[row[2]]})
         candidates = base.take(pa.array(named, pa.int64()))
-        matches = (row[2:] for row in brute_force(query, candidates, **recipe.oracle | {"k": len(named)}))
+        found = _matches_with_groups(recipe, query, candidates)
+        matches = (match for match, _ in found)
+        choices = ({group for match, group in found if match == row[2:]} for row in rows)
         # Each `in` goes on from the match before.
         if not all(row[2:] in matches for row in rows):
             yield f"query {query_id} has a row that is no match, or is out of order: {[r[:4] for r in rows]}"
+        elif not any(map(_are_distinct, product(*choices))):
+            yield f"query {query_id} has two rows of one group"
     yield from (f"there is no query {query_id}" for query_id in rows_of)
 
 
