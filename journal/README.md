@@ -18,6 +18,8 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [Small jobs with large results](kernel-small-jobs.md)
 - [Around the kernel: fewer copies of queries, and fewer bytes of result](around-the-kernel.md)
 - [Vetting excluded rows](exclusions.md)
+- [Conditions on pairs](conditions.md)
+- [One row for each group](groups.md)
 
 ## Approximate search
 
@@ -31,6 +33,9 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [APPROX on one machine: where the time goes, and what it took to get a tenth back](approx-one-machine.md)
 - [The index: stored by runs of lists](index.md)
 - [An index that is true, quick to refresh, and opened without footers](index-refresh.md)
+- [APPROX: queries with no usable rows around them](approx-strays.md)
+- [APPROX: routing among many lists](approx-landmarks.md)
+- [APPROX: lists long enough to sieve](approx-sieved-sizes.md)
 
 ## Tables and the store
 
@@ -41,6 +46,11 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [A Delta log of our own: job tags, checkpoints and clean-up](delta-log.md)
 - [An output over many nights, and checks in parts](many-nights.md)
 - [The Python package runs the program](python.md)
+- [Vectors as they are stored](packed-vectors.md)
+- [Checksums: a chain from the footer to each page](checksums.md)
+- [Requests to S3: read through a lone file, and give a range one request for each column](store-requests.md)
+- [Slow downloads and large uploads on S3](s3-transfers.md)
+- [Where Amazon's S3 differs from MinIO](amazon-s3.md)
 
 ## Memory and scratch
 
@@ -57,6 +67,8 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [Large fleets, and a store that cannot keep up](large-fleets.md)
 - [Scoring from scratch, and hundreds of uneven machines](scoring-at-scale.md)
 - [What only the full job shows](full-job.md)
+- [Filling stripes while the base is read](filling-stripes.md)
+- [Workers borrowed from Spark and Ray](borrowed-workers.md)
 
 ## The leader
 
@@ -65,6 +77,9 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [Does a busy store starve an admission?](admission-on-a-failing-store.md)
 - [From the submit to the lists](job-start.md)
 - [The timeline, and the time left](time-left.md)
+- [Accept a job first, and plan it later](accept-then-plan.md)
+- [Jobs side by side](jobs-side-by-side.md)
+- [How often the leader writes its record](resting-leader.md)
 
 ## Faults
 
@@ -73,6 +88,8 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [A coordinator that is bad, not dead](coordinator-faults.md)
 - [A job that is planned again among bad workers may fail](replanned-among-bad-workers.md)
 - [A job among uneven workers may wait after one loss](small-workers-count-as-lost.md)
+- [Every call to the store ends](store-deadline.md)
+- [One model of health](health-model.md)
 
 ## Checking the promises
 
@@ -81,3 +98,4 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [What the judges excuse](excuses-of-the-judges.md)
 - [Planting the worst bugs again](planting-the-worst-bugs-again.md)
 - [What the fixes cost together](cost-of-the-fixes.md)
+- [Verifying the full job](verify-at-scale.md)

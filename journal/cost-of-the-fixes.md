@@ -11,7 +11,7 @@ Delta table. Each result passed `verify --sample 50`, and each job had one diges
 | APPROX, 200k x 2M x 256 | 2.55, 2.29, 2.54 | 2.60, 2.70, 2.67 | 1.05 | 0.958, now 0.971 |
 
 APPROX scores 20% more pairs at 64 dims, and 27% more at 256, since more groups of queries must reach the recall. The inputs were in the page cache, which hides
-the count of lengths under `--invalid skip`. No cluster and no slow store was timed. Each `bug-*.md` has its own fix's cost.
+the count of lengths under `--invalid skip`. No cluster and no slow store was timed. Each entry in `bugs/` has its own fix's cost.
 
 ## After the fixes to memory and lists
 

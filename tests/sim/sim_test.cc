@@ -120,7 +120,7 @@ TEST_F(Simulator, ASlowStoreAndAGracefulStopCauseNoMoreScoring) {
   EXPECT_EQ(CheckGracefulStop(RunAtScale(scale, Blow::kStopQuarter, 0.5)), "");
 }
 
-// Expected to fail: see the README's known issues. A fix makes this test fail until it asks for less time.
+// Expected to fail: see docs/known-issues.md. A fix makes this test fail until it asks for less time.
 TEST_F(Simulator, KnownIssueSplitRacksHoldUpASmallJob) {
   constexpr double kSecondsWithoutLinkChecks = 9;
   Scale scale{.workers = 16, .queries = 20'000, .base_rows = 1'000'000};

@@ -17,7 +17,7 @@ TEST_F(LateSeeds, ASlowWorkerWithTheFirstAddressDoesNotHoldUpEveryStep) {
 
 TEST_F(LateSeeds, ASlowWorkerKeepsNoStripeToItselfAmongFullOnes) { EXPECT_EQ(RunSeed(48568).failure, ""); }
 
-// Expected to fail: see the README's known issues. A fix makes this test fail until it asks for no failure.
+// Expected to fail: see docs/known-issues.md. A fix makes this test fail until it asks for no failure.
 TEST_F(LateSeeds, KnownIssueALargeFindingLeavesItsMakerSevenTimesOnASlowLink) {
   EXPECT_THAT(RunSeed(29256).failure, testing::HasSubstr("a healthy core does not finish"));
 }
