@@ -62,7 +62,9 @@ uint64_t BytesToCopy(const Batch& batch);
 std::string Seal(std::string bytes, uint64_t identity);
 std::string Unseal(std::string sealed, uint64_t identity);
 std::string SealBatch(const Batch& batch, uint64_t identity);
-// Like Unseal, this throws kInput if the checksum does not match.
+// Like SealBatch, but with the vectors packed. This form is never stored.
+std::string SealForWire(const Batch& batch, uint64_t identity);
+// Reads both forms. Like Unseal, this throws kInput if the checksum does not match.
 Batch UnsealBatch(std::string sealed, uint64_t identity);
 
 }  // namespace nearjoin
