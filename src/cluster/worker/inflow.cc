@@ -72,6 +72,7 @@ void Inflow::AskKeepers() {
   const uint64_t seed = Hash(context_.runtime.address(), unasked_.size());
   std::vector<std::tuple<size_t, uint64_t, const Address*>> keepers;
   keepers.reserve(tasks_of.size());
+  // NOLINTNEXTLINE(bugprone-nondeterministic-pointer-iteration-order): they are sorted by their hashes next.
   for (const auto& [keeper, tasks] : tasks_of)
     keepers.emplace_back(asking_.count(*keeper), Hash(*keeper, seed), keeper);
   std::ranges::sort(keepers);

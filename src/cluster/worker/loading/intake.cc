@@ -27,9 +27,8 @@ class Intake::Cohort {
     const size_t most = is_alone() ? 1 : context_.layout().loads_per_worker() / 2;
     return !inflow_ && stripes_.size() < most && partition_ == loading_.relay.partition();
   }
-  void Add(uint32_t stripe, Supply::OnComplete on_complete) {
-    stripes_.try_emplace(stripe, context_.runtime, std::move(on_complete),
-                         partition_->deal()->SelectPart(stripe));
+  void Add(uint32_t stripe, const Supply::OnComplete& on_complete) {
+    stripes_.try_emplace(stripe, context_.runtime, on_complete, partition_->deal()->SelectPart(stripe));
   }
   void Remove(uint32_t stripe) { stripes_.erase(stripe); }
 
@@ -144,10 +143,10 @@ class Intake::Member final : public Supply {
   uint32_t stripe_;
 };
 
-std::unique_ptr<Supply> Intake::Begin(uint32_t stripe, Supply::OnComplete on_complete) {
+std::unique_ptr<Supply> Intake::Begin(uint32_t stripe, const Supply::OnComplete& on_complete) {
   std::shared_ptr<Cohort> cohort = latest_.lock();
   if (!cohort || !cohort->TakesMore()) latest_ = cohort = std::make_shared<Cohort>(loading_);
-  cohort->Add(stripe, std::move(on_complete));
+  cohort->Add(stripe, on_complete);
   return std::make_unique<Member>(cohort, stripe);
 }
 

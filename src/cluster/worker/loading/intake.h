@@ -16,7 +16,7 @@ class Intake {
   explicit Intake(Loading& loading) : loading_(loading) {}
 
   // Supplies the stripe as the latest deal cuts it.
-  std::unique_ptr<Supply> Begin(uint32_t stripe, Supply::OnComplete on_complete);
+  std::unique_ptr<Supply> Begin(uint32_t stripe, const Supply::OnComplete& on_complete);
 
  private:
   class Cohort;
