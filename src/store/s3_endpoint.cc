@@ -11,6 +11,7 @@
 
 #include <format>
 #include <fstream>
+#include <regex>
 #include <vector>
 
 #include "base/error.h"
@@ -33,6 +34,13 @@ bool MentionsEndpoint(std::string_view line) {
          !absl::StartsWithIgnoreCase(line, "ignore_configured_endpoint_urls");
 }
 
+// The two keys that lead to a service's endpoint, in a form that only the other AWS tools read.
+bool HidesService(const std::string& line) {
+  static const std::regex kAnyForm(R"(^\s*(services|s3)\s*[=:])", std::regex::icase);
+  static const std::regex kPlainForm(R"(^\s*(services|s3)\s*=)");
+  return std::regex_search(line, kAnyForm) && !std::regex_search(line, kPlainForm);
+}
+
 // A file without the lines that mention an endpoint, and the places where they were.
 struct StrippedFile {
   struct Mention {
@@ -49,6 +57,7 @@ struct StrippedFile {
     for (int number = 1; std::getline(file, line); ++number) {
       const std::vector<std::string> pieces = absl::StrSplit(line, '\r', absl::SkipEmpty());
       has_lone_cr |= pieces.size() > 1;
+      if (HidesService(line)) unread_line = number;
       if (std::ranges::any_of(pieces, MentionsEndpoint)) {
         mentions.push_back({number, text.size(), line.substr(0, line.find_first_not_of(" \t")), has_lone_cr});
       } else {
@@ -65,6 +74,7 @@ struct StrippedFile {
 
   std::string text;
   std::vector<Mention> mentions;
+  int unread_line = 0;  // One that HidesService, if any.
 };
 
 // The SDK parses only files, and this text may have keys, so it stays off the disk.
@@ -108,6 +118,22 @@ void RequireNoneIsLost(const std::string& path, bool is_config, const std::strin
         std::format("the AWS SDK does not read the endpoint on line {} of {}", mention.line, path),
         "write it as 'endpoint_url = URL' in the config file's profile, with LF line ends and no stray line");
   }
+  if (file.unread_line > 0) {
+    throw DoubtError(std::format("the AWS SDK does not read line {} of {}", file.unread_line, path),
+                     "write its key in lower case, followed by '='");
+  }
+}
+
+// The other AWS tools prefer the credentials file, and the SDK the config file.
+void RequireNoRival(const std::string& endpoint, const std::string& profile) {
+  const auto is_set = [](const char* name) { return !Aws::Environment::GetEnv(name).empty(); };
+  if (is_set("AWS_ENDPOINT_URL") || is_set("AWS_ENDPOINT_URL_S3")) return;
+  const std::string rival = Aws::Config::GetCachedCredentialsProfile(profile).GetValue("endpoint_url");
+  if (rival.empty() || rival == endpoint) return;
+  throw Error(
+      ErrorKind::kInput,
+      std::format("the AWS config and credentials files give the profile '{}' different endpoints", profile),
+      "remove the one in the credentials file, or set AWS_ENDPOINT_URL");
 }
 
 }  // namespace
@@ -121,6 +147,7 @@ std::string FindS3Endpoint(const std::string& profile) {
     RequireNoneIsLost(Aws::Auth::ProfileConfigFileAWSCredentialsProvider::GetCredentialsProfileFilename(),
                       /*is_config=*/false, profile);
   }
+  if (!endpoint.empty()) RequireNoRival(endpoint, profile);
   return endpoint;
 }
 

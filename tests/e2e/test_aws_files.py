@@ -46,6 +46,14 @@ LOST = {
     "capitals in a service": {
         "config": f"[default]\nservices = s\n[services s]\ns3 =\n  ENDPOINT_URL = {URL}\n"
     },
+    "capitals in services that another profile shares": {
+        "config": "[default]\nServices = s\n[profile p]\nservices = s\n"
+        f"[services s]\ns3 =\n  endpoint_url = {URL}\n"
+    },
+    "a colon after another service": {
+        "config": "[default]\nservices = s\n[services s]\nsts =\n  endpoint_url = a\n"
+        f"s3:\n  endpoint_url = {URL}\n"
+    },
     "the section of defaults": {"config": f"[DEFAULT]\nendpoint_url = {URL}\n[default]\noutput = json\n"},
     "that section among the keys": {"credentials": f"[DEFAULT]\nendpoint_url = {URL}\n[default]\na = b\n"},
     "a tilde": {"config": f"[default]\nendpoint_url = {URL}\n", "AWS_CONFIG_FILE": "~/config"},
@@ -84,3 +92,11 @@ def test_an_endpoint_that_the_sdk_does_not_read_is_refused(settings, case):
 @pytest.mark.parametrize("case", MEANT_FOR_AMAZON)
 def test_an_endpoint_for_something_else_is_no_obstacle(settings, case):
     assert URL not in settings(**MEANT_FOR_AMAZON[case]).stdout
+
+
+def test_two_files_must_name_the_same_endpoint(settings):
+    ours = f"[default]\nendpoint_url = {URL}\n"
+    rival = f"[default]\nendpoint_url = {URL}1\n"
+    assert URL in settings(config=ours, credentials=ours).stdout
+    assert "different endpoints" in settings(config=ours, credentials=rival, code=INPUT).stderr
+    assert URL in settings(config=ours, credentials=rival, AWS_ENDPOINT_URL=URL).stdout
