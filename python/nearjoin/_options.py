@@ -3,7 +3,9 @@
 import datetime
 import os
 from collections.abc import Iterable, Mapping, Sequence
+from decimal import Decimal
 from typing import Literal, TypedDict
+from uuid import UUID
 
 import numpy as np
 
@@ -15,6 +17,7 @@ Location = str | os.PathLike[str]
 Locations = Location | Sequence[Location]
 
 Columns = str | Sequence[str]
+PartitionValue = str | bool | int | float | Decimal | UUID | datetime.date | np.datetime64 | None
 
 
 class ClientOptions(TypedDict, total=False):
@@ -64,7 +67,7 @@ class JoinOptions(_BaseOptions, total=False):
     query_columns: Columns | None
     query_where: str | None
 
-    partition: str | Mapping[str, str | bool | int | float | datetime.date | np.datetime64 | None] | None
+    partition: str | Mapping[str, PartitionValue] | None
 
     where: str | None
     distinct_on: Columns | None

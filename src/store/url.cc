@@ -102,6 +102,11 @@ bool HasScheme(std::string_view text) {
 std::string NormalizeUrl(const std::string& path) {
   if (path.empty())
     throw Error(ErrorKind::kUsage, "a path is empty", "name a file, a folder or s3://bucket/key");
+  for (const char* start : {"s3:/", "s3a:/", "s3n:/"}) {
+    if (HasScheme(path) || !path.starts_with(start)) continue;
+    throw Error(ErrorKind::kUsage, std::format("{} has one slash after its scheme", path),
+                "write s3://bucket/key, in Python as a string and not a Path. For a folder, begin with ./");
+  }
   if (!HasScheme(path)) return NormalizePath(path);
 
   const size_t colon = path.find(':');

@@ -2,7 +2,10 @@ import datetime
 import enum
 import inspect
 import os
+from decimal import Decimal
+from pathlib import Path
 from types import SimpleNamespace
+from uuid import UUID
 
 import numpy as np
 import pandas as pd
@@ -83,3 +86,15 @@ def test_equivalents_of_the_plain_types_are_taken():
     options = {"base_columns": pd.Index(["shop"]), "partition": {"day": datetime.date(2027, 1, 5)}}
     assert_nearest(nearjoin.join(QUERIES, base, np.int64(3), out=places.OUT, **options), k=3)
     assert DeltaTable("matches").partitions() == [{"day": "2027-01-05"}]
+
+
+def test_a_url_in_a_path_object_does_not_become_a_folder():
+    with pytest.raises(nearjoin.UsageError, match="one slash"):
+        nearjoin.join(QUERIES, BASE, out=Path("s3://bucket/matches"))
+    assert os.listdir() == []
+
+
+@pytest.mark.parametrize("value", [Decimal("1.50"), UUID(int=7)])
+def test_a_partition_takes_values_that_have_one_text(value):
+    nearjoin.join(QUERIES, BASE, 1, out="matches", partition={"key": value})
+    assert DeltaTable("matches").partitions() == [{"key": str(value)}]
