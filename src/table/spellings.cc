@@ -2,9 +2,12 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
+#include <utf8proc.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <format>
+#include <memory>
 
 #include "base/letter_case.h"
 #include "table/file/file_errors.h"
@@ -12,12 +15,23 @@
 namespace nearjoin::table {
 namespace {
 
-// A file's columns that have one name, in any letter case.
+// Systems differ in whether an accent is part of its letter. Bytes that are not UTF-8 stay.
+std::string Composed(const std::string& name) {
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> composed(
+      utf8proc_NFC(reinterpret_cast<const utf8proc_uint8_t*>(name.c_str())), std::free);
+  return composed ? reinterpret_cast<const char*>(composed.get()) : name;
+}
+
+bool LookAlike(const std::string& a, const std::string& b) {
+  return AreAlikeButForCase(Composed(a), Composed(b));
+}
+
+// A file's columns whose names look like one name.
 struct Namesakes {
   template <typename Names>
   Namesakes(const std::string& name, std::string_view of_url, const Names& all) : url(of_url) {
     std::ranges::copy_if(all, std::back_inserter(names),
-                         [&](const std::string& own) { return AreAlikeButForCase(own, name); });
+                         [&](const std::string& own) { return LookAlike(own, name); });
   }
 
   std::string Describe() const {
@@ -59,7 +73,7 @@ Spellings::Spellings(const TableSpec& spec, const TableColumns& columns,
 
 void Spellings::Note(const arrow::Schema& of_file, FileFacts& facts) const {
   for (const std::string& own : of_file.field_names()) {
-    if (std::ranges::any_of(names_, [&](const std::string& name) { return AreAlikeButForCase(own, name); }))
+    if (std::ranges::any_of(names_, [&](const std::string& name) { return LookAlike(own, name); }))
       facts.add_spellings(own);
   }
 }

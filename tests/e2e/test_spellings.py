@@ -25,7 +25,8 @@ def join(nearjoin, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("files", "name"), [(["n", "nN"], "N"), (["nN", "n"], "N"), (["é", "É"], "é"), (["é", "É"], "É")]
+    ("files", "name"),
+    [(["n", "nN"], "N"), (["nN", "n"], "N"), (["é", "É"], "é"), (["é", "É"], "É"), (["é", ["e\u0301"]], "é")],
 )
 def test_an_unclear_column_is_refused_with_its_files(join, files, name):
     for options in (["--base-columns", name], ["--base-where", f"\"{name}\" = '{name}'"]):
