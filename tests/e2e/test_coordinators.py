@@ -224,7 +224,13 @@ def test_a_job_that_waits_for_workers_can_be_cancelled(nearjoin, cluster, join, 
     cluster.kill(cluster.leader())
     cluster.add_worker()
     nearjoin.run(*join, "--min-workers", 2, "--job-id", "night", code=CANCELLED)
-    assert not (tmp_path / "out/_delta_log").exists()
+    assert_only_the_notice_is_left(tmp_path / "out")
+
+
+def assert_only_the_notice_is_left(out):
+    """A job's turn is kept in its output, and is cleared away after its end."""
+    wait_until(lambda: {name for _, _, files in out.walk() for name in files} <= {"READ_AS_DELTA_TABLE.txt"})
+    assert not (out / "_delta_log").exists()
 
 
 def abandon(nearjoin, cluster, join):
@@ -317,7 +323,7 @@ def test_a_job_without_its_client_is_cancelled_in_a_state_that_no_worker_has_fou
     cluster.restart(cluster.workers[0])
     cluster.add_worker()
     nearjoin.run("wait", "night", "--cluster", cluster.file, code=CANCELLED)
-    assert not (tmp_path / "out/_delta_log").exists()
+    assert_only_the_notice_is_left(tmp_path / "out")
 
 
 @pytest.mark.parametrize("out", ["out", "out.parquet"])
@@ -341,4 +347,4 @@ def test_ctrl_c_cancels_a_job_that_waits_for_workers_for_good(nearjoin, cluster,
     marker.touch()
     wait_until(lambda: not marker.exists())
     nearjoin.run(*join, "--job-id", "night", code=CANCELLED)
-    assert not (tmp_path / "out/_delta_log").exists()
+    assert_only_the_notice_is_left(tmp_path / "out")
