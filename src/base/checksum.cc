@@ -3,6 +3,12 @@
 #include <arrow/util/crc32.h>
 #ifdef __x86_64__
 #include <immintrin.h>
+// With these, xxHash compiles its loops for wider vectors too.
+#define XXH_X86DISPATCH
+#define XXH_DISPATCH_AVX2 1
+#define XXH_DISPATCH_AVX512 1
+#define XXH_TARGET_AVX2 __attribute__((target("avx2")))
+#define XXH_TARGET_AVX512 __attribute__((target("avx512f")))
 #endif
 
 #include <array>
@@ -10,6 +16,7 @@
 #include <format>
 
 #include "base/error.h"
+#include "base/hash.h"
 
 namespace nearjoin {
 namespace {
@@ -47,9 +54,29 @@ consteval int64_t PowerOfX(size_t exponent) {
   const Block last = sum;
   return arrow::internal::crc32(~0U, last.data(), sizeof last);
 }
+
+XXH_TARGET_AVX512 uint64_t HashWithAvx512(std::string_view bytes, uint64_t seed) {
+  return XXH3_hashLong_64b_withSeed_internal(bytes.data(), bytes.size(), seed, XXH3_accumulate_avx512,
+                                             XXH3_scrambleAcc_avx512, XXH3_initCustomSecret_avx512);
+}
+
+XXH_TARGET_AVX2 uint64_t HashWithAvx2(std::string_view bytes, uint64_t seed) {
+  return XXH3_hashLong_64b_withSeed_internal(bytes.data(), bytes.size(), seed, XXH3_accumulate_avx2,
+                                             XXH3_scrambleAcc_avx2, XXH3_initCustomSecret_avx2);
+}
 #endif
 
 }  // namespace
+
+uint64_t Checksum(std::string_view bytes, uint64_t seed) {
+#ifdef __x86_64__
+  if (bytes.size() > XXH3_MIDSIZE_MAX) {
+    if (__builtin_cpu_supports("avx512f")) return HashWithAvx512(bytes, seed);
+    if (__builtin_cpu_supports("avx2")) return HashWithAvx2(bytes, seed);
+  }
+#endif
+  return Hash(bytes, seed);
+}
 
 uint32_t Crc32(std::string_view bytes, uint32_t before) {
 #ifdef __x86_64__

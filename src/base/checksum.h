@@ -1,4 +1,4 @@
-// The checksums of stored files. docs/formats.md says where each lies.
+// Checksums. docs/formats.md says where those of stored files lie.
 #pragma once
 
 #include <cstdint>
@@ -6,6 +6,9 @@
 #include <string_view>
 
 namespace nearjoin {
+
+// Equal to Hash, but quicker from some hundred bytes on.
+uint64_t Checksum(std::string_view bytes, uint64_t seed = 0);
 
 // The CRC-32 of Parquet and zlib, going on from that of the bytes `before`.
 uint32_t Crc32(std::string_view bytes, uint32_t before = 0);

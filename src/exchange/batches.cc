@@ -14,7 +14,7 @@
 #include "base/arithmetic.h"
 #include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
-#include "base/hash.h"
+#include "base/checksum.h"
 #include "exchange/packed_floats.h"
 #include "table/file/file_bytes.h"
 
@@ -329,7 +329,7 @@ std::vector<uint64_t> BytesOfEachRow(const arrow::RecordBatch& batch) {
 }
 
 std::string Seal(std::string bytes, uint64_t identity) {
-  const uint64_t checksum = Hash(bytes, identity);
+  const uint64_t checksum = Checksum(bytes, identity);
   bytes.append(reinterpret_cast<const char*>(&checksum), kSealBytes);
   return bytes;
 }
@@ -339,7 +339,7 @@ std::string Unseal(std::string sealed, uint64_t identity) {
     uint64_t checksum = 0;
     std::memcpy(&checksum, sealed.data() + sealed.size() - kSealBytes, kSealBytes);
     sealed.resize(sealed.size() - kSealBytes);
-    if (checksum == Hash(sealed, identity)) return sealed;
+    if (checksum == Checksum(sealed, identity)) return sealed;
   }
   throw Error(ErrorKind::kInput, "the job's working data fails its checksum",
               "check the store and the machines' memory, then run the job again");

@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "base/checksum.h"
 #include "base/error.h"
-#include "base/hash.h"
 #include "base/huge_pages.h"
 
 namespace nearjoin {
@@ -22,7 +22,7 @@ constexpr uint64_t kPrefetchCallBytes = kMiB;   // Linux ignores what passes the
 constexpr uint64_t kBytesWorthACall = 2 << 10;  // To copy and check, from the page cache.
 constexpr uint64_t kSeekBytes = 64 << 10;
 
-uint32_t ChecksumOf(std::string_view block) { return static_cast<uint32_t>(Hash(block)); }
+uint32_t ChecksumOf(std::string_view block) { return static_cast<uint32_t>(Checksum(block)); }
 
 class Call {
  public:

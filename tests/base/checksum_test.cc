@@ -8,6 +8,15 @@
 namespace nearjoin {
 namespace {
 
+TEST(Checksum, EqualsTheHashAtEveryLengthAndAlignment) {
+  std::string bytes(5000, '\0');
+  for (size_t i = 0; i < bytes.size(); ++i) bytes[i] = static_cast<char>(Hash(i));
+  for (std::string_view rest = bytes; !rest.empty(); rest.remove_prefix(1)) {
+    ASSERT_EQ(Checksum(rest), Hash(rest));
+    ASSERT_EQ(Checksum(rest, Hash(rest.size())), Hash(rest, Hash(rest.size())));
+  }
+}
+
 TEST(Crc32, EqualsArrowsAtEveryLengthAndAlignment) {
   EXPECT_EQ(Crc32("123456789"), 0xCBF43926);
   std::string bytes;
