@@ -35,8 +35,8 @@ bool ReadRecord(Store& store, const std::string& url, google::protobuf::Message&
   const auto json = store.Get(url);
   if (!json) return false;
   if (IsDamagedJson(*json)) {
-    throw Error(ErrorKind::kInput,
-                std::format("the record {} is damaged: it does not match its checksum", url));
+    throw DamagedRecord(ErrorKind::kInput,
+                        std::format("the record {} is damaged: it does not match its checksum", url));
   }
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = true;
@@ -51,7 +51,8 @@ bool ReadRecord(Store& store, const std::string& url, google::protobuf::Message&
     // A later format may have changed the type of any other field.
     AnyRecord any;
     version = version_in(any);
-    if (version <= latest) throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url));
+    if (version <= latest)
+      throw DamagedRecord(ErrorKind::kInput, std::format("the record {} is damaged", url));
   }
   if (version > latest) {
     throw Error(ErrorKind::kInput, std::format("the record {} has format version {}", url, version),

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/error.h"
 #include "store/store.h"
 
 namespace nearjoin {
@@ -15,12 +16,16 @@ inline constexpr uint32_t kRecordVersion = 1;
 inline constexpr uint32_t kEndingVersion = 2;  // Of an outcome and an ending.
 inline constexpr uint32_t kIndexVersion = 4;   // Of an index's manifest, and so of its lists.
 
+struct DamagedRecord : Error {
+  using Error::Error;
+};
+
 // The format in which this build writes that kind of record.
 uint32_t FormatVersionOf(const google::protobuf::Message& record);
 
 // One line, with the schema's field names and plain numbers. A record begins with its checksum.
 std::string ToJson(const google::protobuf::Message& message);
-// False if there is no such object. Throws kInput if it is damaged, or of a later format.
+// False if there is no such object. Throws kInput if it is of a later format, or a DamagedRecord.
 // A record of an earlier format keeps its `format_version`, and the fields that still exist.
 bool ReadRecord(Store& store, const std::string& url, google::protobuf::Message& record);
 

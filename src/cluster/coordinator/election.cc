@@ -20,6 +20,25 @@ std::string ClaimUrl(const std::string& state_url, uint64_t epoch) {
 
 bool NamesUrl(const Plea& plea) { return !plea.probe_url().empty() || !plea.silent_url().empty(); }
 
+// A damaged claim still holds its epoch.
+std::optional<Leadership> ReadClaim(Store& store, const std::string& state_url, uint64_t epoch) {
+  Leadership claim;
+  try {
+    if (!ReadRecord(store, ClaimUrl(state_url, epoch), claim)) return std::nullopt;
+  } catch (const DamagedRecord&) {
+    claim.Clear();
+    claim.set_epoch(epoch);
+  }
+  return claim;
+}
+
+Leadership ReadLastClaim(Store& store, const std::string& state_url) {
+  uint64_t last = 0;
+  for (const std::string& name : store.ListNames(state_url + "/epochs"))
+    last = std::max<uint64_t>(last, std::strtoull(name.c_str(), nullptr, 10));
+  return ReadClaim(store, state_url, last).value_or(Leadership());
+}
+
 // A claim outranks the record, which its author may not have written yet, or a deposed leader has put back.
 Leadership ReadLatest(GuardedStore& guarded, const std::string& state_url,
                       std::optional<uint64_t> own_epoch) {
@@ -27,11 +46,13 @@ Leadership ReadLatest(GuardedStore& guarded, const std::string& state_url,
   Leadership record;
   try {
     ReadRecord(store, RecordUrl(state_url), record);
+  } catch (const DamagedRecord&) {
+    record = ReadLastClaim(store, state_url);
   } catch (const Error& error) {
     if (!own_epoch || error.kind() == ErrorKind::kUnavailable) throw;
-    record.set_epoch(*own_epoch);  // A leader writes a damaged record anew.
+    record.set_epoch(*own_epoch);  // A leader writes anew a record that it may not read.
   }
-  for (Leadership claim; ReadRecord(store, ClaimUrl(state_url, record.epoch() + 1), claim);) record = claim;
+  while (const auto claim = ReadClaim(store, state_url, record.epoch() + 1)) record = *claim;
   guarded.CheckIdentity();
   return record;
 }
@@ -168,8 +189,9 @@ Future<std::optional<uint64_t>> Election::Consider() {
   if (roster_.alive() <= 2 * record.workers()) outnumbered_since_ = now;
   const double allowance = kReadsToARenewal * slowest_read_seconds_;
   const bool outnumbers = read_from - outnumbered_since_ > kTakeOverSeconds + allowance;
-  const bool answers =
-      runtime_.SilentFor(record.address()) < kTakeOverSeconds - kRenewSeconds && now >= unfit_until_;
+  const bool answers = !record.address().empty() &&
+                       runtime_.SilentFor(record.address()) < kTakeOverSeconds - kRenewSeconds &&
+                       now >= unfit_until_;
   const bool is_gone = read_from - seen_at_ > (answers ? kBusyTakeOverSeconds + allowance : kTakeOverSeconds);
   co_return is_gone || outnumbers ? std::optional(record.epoch() + 1) : std::nullopt;
 }
