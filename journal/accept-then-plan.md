@@ -30,6 +30,7 @@ A job that has seen its `--min-workers` gets a plan at once, even in the middle 
 - **Ignoring waits of up to 250 ms.** A whole job can begin and commit in 150 ms, and the test of a submit that is held up on its way failed. It is 40 ms.
 - **Acknowledging a job in a state folder that no worker has found.** In one seed of the simulator, a coordinator without its shares refused a sound job. It could as well have
   acknowledged one onto its own disk. The job is stored and shown, but its client keeps asking until a worker has found the folder.
+- **Letting the first command to arrive give the turn.** An earlier one with the same id may arrive while the draft is made, and its job then replaced a later result. The draft is made again with that one's time and schedule.
 - **Reading every probe.** Each failed try leaves one, so on a store that fails a call in twenty, every try was longer than the last. A job now reads one of its own.
   With calls of 10 s, the job missed 3,000 s in 8 of 24 seeds after that, and in 6 once a draft got four tries at being stored.
 

@@ -74,29 +74,54 @@ def test_priority_orders_the_queue_but_the_later_job_keeps_the_output(
     assert nearjoin.json("digest", tmp_path / name)["result_rows"] == 2 * 50
 
 
+@pytest.mark.parametrize(("of_long", "of_urgent"), [(["--priority", 9], []), ([], ["--min-workers", 2])])
 def test_a_takeover_keeps_recent_jobs_and_speeds_and_the_running_job_goes_on(
-    nearjoin, start_cluster, small_tables, endless_tables, tmp_path
+    nearjoin, start_cluster, small_tables, endless_tables, tmp_path, of_long, of_urgent
 ):
+    """An urgent job is queued only behind one as urgent, or while it lacks its workers."""
     cluster = start_cluster(1, "--threads", 1, "--standbys", 1)
     on_cluster = ["--cluster", cluster.file, "--out", tmp_path / "out"]
     nearjoin.run("join", *small_tables, "--job-id", "done", *on_cluster)
     nearjoin.run("join", *small_tables[:3], tmp_path / "absent", "--job-id", "bad", *on_cluster, code=INPUT)
-    submit(nearjoin, cluster, "long", *endless_tables, "--out", tmp_path / "long")
+    submit(nearjoin, cluster, "long", *endless_tables, "--out", tmp_path / "long", *of_long)
     wait_until(lambda: jobs_of(cluster)["long"]["pairs"] or jobs_of(cluster)["long"]["queries_per_second"])
     submit(nearjoin, cluster, "next", *small_tables, "--out", tmp_path / "next")
+    urgent = [*small_tables, "--out", tmp_path / "urgent", "--priority", 9]
+    submit(nearjoin, cluster, "urgent", *urgent, *of_urgent)
     before = cluster.status()
     leader = cluster.leader()
     history = Path(leader["command"][leader["command"].index("--state") + 1]) / "history.json"
     wait_until(lambda: "REFUSED" in history.read_text())
 
     cluster.kill(leader)
-    states = {"done": "committed", "bad": "refused", "long": "running", "next": "queued"}
+    states = {"done": "committed", "bad": "refused", "long": "running", "next": "queued", "urgent": "queued"}
     wait_until(lambda: {job_id: job["state"] for job_id, job in jobs_of(cluster).items()} == states)
     after = cluster.status()
     assert after["jobs"][:2] == before["jobs"][:2]
     assert "absent" in after["jobs"][1]["failure"]["message"]
     assert after["fleet"]["experience"]["stripes_name"] == before["fleet"]["experience"]["stripes_name"]
     assert wait_until(lambda: jobs_of(cluster)["long"]["timeline"])[:2] == before["jobs"][2]["timeline"][:2]
+    queues = [[(job["priority"], job["waits_for"]) for job in each["jobs"][3:]] for each in (before, after)]
+    assert queues[0] == queues[1]
+
+
+def test_a_takeover_keeps_an_urgent_job_ahead_of_the_one_that_gave_way(
+    nearjoin, start_cluster, endless_tables, tmp_path
+):
+    cluster = start_cluster(1, "--threads", 1, "--standbys", 1)
+    submit(nearjoin, cluster, "long", *endless_tables, "--out", tmp_path / "long")
+    wait_until(lambda: jobs_of(cluster)["long"]["queries_per_second"])
+    submit(nearjoin, cluster, "urgent", *endless_tables, "--out", tmp_path / "urgent", "--priority", 9)
+    wait_until(lambda: jobs_of(cluster)["urgent"]["queries_per_second"])
+    before = jobs_of(cluster)["urgent"]
+
+    cluster.kill(cluster.leader())
+    assert (
+        wait_until(lambda: jobs_of(cluster).get("urgent", {}).get("timeline"))[:2] == before["timeline"][:2]
+    )
+    assert [job["state"] for job in jobs_of(cluster).values()] == ["queued", "running"]
+    nearjoin.run("cancel", "urgent", "--cluster", cluster.file)
+    wait_until(lambda: jobs_of(cluster)["long"]["queries_per_second"])
 
 
 def test_an_id_is_taken_until_its_records_are_gone(nearjoin, start_cluster, small_tables, tmp_path):

@@ -74,6 +74,12 @@ Detached ClientService::OnRequest(Address client, Request request) {
       const Pending asking{submit, runtime_.WallMicros() - request.age_us(),
                            runtime_.Now() - static_cast<double>(request.age_us()) / 1e6};
       const auto [pending, is_first] = pending_.try_emplace(key, asking);
+      // One client's repeats change nothing, or the quicker of two clocks would always win.
+      if (asking.asked_at < pending->second.asked_at &&
+          std::ranges::count(pending->second.callers, client, &Caller::first) == 0) {
+        pending->second.asked_us = asking.asked_us;
+        pending->second.asked_at = asking.asked_at;
+      }
       pending->second.callers.push_back(callers.front());
       if (!is_first) co_return;
       *response.mutable_job() = co_await Admit(pending->second);
@@ -133,11 +139,9 @@ Future<JobStatus> ClientService::Admit(const Pending& pending) {
   }
   if (refusal) throw Error(*refusal);
 
-  if (Plan& draft = admission->plan; admission->is_draft) {
-    draft.set_asked_us(pending.asked_us);
-    draft.set_accepted_us(runtime_.WallMicros());
-    *draft.mutable_schedule() = submit.schedule();
-    admission = co_await Accept(draft);
+  if (admission->is_draft) {
+    admission->plan.set_accepted_us(runtime_.WallMicros());
+    admission = co_await Accept(admission->plan);
   }
   // A job without an id may take up an interrupted one, whose deadline no longer holds.
   if (submit.job_id().empty()) *admission->plan.mutable_schedule() = submit.schedule();
@@ -148,16 +152,26 @@ Future<JobStatus> ClientService::Admit(const Pending& pending) {
   co_return status;
 }
 
+ClientService::Pending ClientService::FirstCommand(Pending one) const {
+  for (const Pending& other : pending_ | std::views::values) {
+    if (other.asked_at < one.asked_at && other.submit.job_id() == one.submit.job_id() &&
+        IsSameJob(other.submit.spec(), one.submit.spec()))
+      one = other;
+  }
+  return one;
+}
+
 Future<Admission> ClientService::Draft(const Pending& pending) {
   const Request::Submit& submit = pending.submit;
   for (;;) {
+    const Pending first = FirstCommand(pending);
     Submission submission{.job_id = submit.job_id(),
                           .spec = submit.spec(),
                           .state_url = queue_.state_url(),
-                          .submitted_us = pending.asked_us,
+                          .submitted_us = first.asked_us,
                           .nonce = runtime_.Random(),
                           .experience = queue_.CurrentExperience(),
-                          .age_us = std::bind_front(AgeUs, std::ref(runtime_), pending.asked_at)};
+                          .age_us = std::bind_front(AgeUs, std::ref(runtime_), first.asked_at)};
     // Without these it only looks for an earlier job with this id.
     if (roster_.complete() && !Obstacle(submit)) {
       submission.machines = roster_.Machines();
@@ -165,6 +179,14 @@ Future<Admission> ClientService::Draft(const Pending& pending) {
     }
     auto admission =
         co_await opinions_.Draft(submission, submit.has_standbys(), scope_.life()).Within(scope_.life());
+    if (admission && admission->is_draft) {
+      if (FirstCommand(first).asked_at < first.asked_at) {
+        co_await opinions_.GiveUp(admission->plan).Within(scope_.life());
+        continue;
+      }
+      admission->plan.set_asked_us(first.asked_us);
+      *admission->plan.mutable_schedule() = first.submit.schedule();
+    }
     if (admission) co_return std::move(*admission);
 
     co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), submission] {

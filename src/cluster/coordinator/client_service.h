@@ -37,13 +37,15 @@ class ClientService {
   // A submit that has not been accepted or refused. A client repeats one that takes long.
   struct Pending {
     Request::Submit submit;
-    // When the client first asked any coordinator, by the wall clock and by the steady one.
+    // When its first command began, by the wall clock and by the steady one.
     int64_t asked_us = 0;
     double asked_at = 0;
     std::vector<Caller> callers;
   };
 
   Future<JobStatus> Admit(const Pending& pending);
+  // Of the commands that wait for this job's acceptance, the one that began first.
+  Pending FirstCommand(Pending one) const;
   Future<Admission> Draft(const Pending& pending);
   Future<Admission> Accept(Plan draft);
   bool MayLackShares() const;

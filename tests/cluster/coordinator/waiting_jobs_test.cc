@@ -198,6 +198,45 @@ TEST_F(WaitingJobsTest, ASecondCommandUnderTheNextLeaderGivesItNoNewTurn) {
   EXPECT_EQ(EndingOf(job).state(), JobStatus::SUPERSEDED);
 }
 
+// The job will wait for workers, or not.
+class TwoCommandsTest : public WaitingJobsTest, public testing::WithParamInterface<int> {};
+
+TEST_P(TwoCommandsTest, TheEarlierGivesTheJobItsPlaceThoughItArrivesSecond) {
+  Prepare(job, "/out", "/in-job");
+  Request request = SubmitOf(job, 0, GetParam());
+  world.timeline.RunFor(4);
+  Submit(later, "/out");
+  world.timeline.RunFor(5);
+  ASSERT_TRUE(auditor.Published(later.id));
+  leader.hung = "/in-job";
+  Ask("first", request);
+  request.set_age_us(10'000'000);
+  Ask("first", request);
+  leader.hung.clear();
+  world.Start("w0");
+  world.timeline.RunFor(10);
+  EXPECT_EQ(Ledger(world.store, kStateUrl).ReadEnding(job.id).value().state(), JobStatus::SUPERSEDED);
+}
+
+TEST_P(TwoCommandsTest, TheEarlierGivesTheJobItsPriorityThoughItArrivesSecond) {
+  Prepare(job, "/out", "/in-job");
+  Request earlier = SubmitOf(job, 1, GetParam());
+  world.timeline.RunFor(4);
+  LeaveWaiting(later, 0, 0);
+  leader.hung = "/in-job";
+  Ask("first", SubmitOf(job, 2, GetParam()));
+  earlier.set_age_us(8'000'000);
+  Ask("first", earlier);
+  leader.hung.clear();
+  world.Start("w0");
+  world.timeline.RunFor(10);
+  EXPECT_EQ(EndingOf(job).state(), JobStatus::SUPERSEDED);
+  EXPECT_EQ(EndingOf(job).priority(), 1);
+  EXPECT_EQ(Probes(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(MinWorkers, TwoCommandsTest, testing::Values(kWorkers, 0));
+
 class WholeRestartTest : public WaitingJobsTest, public testing::WithParamInterface<int> {};
 
 TEST_P(WholeRestartTest, AJobIsPlannedForAWorkerThatWasDownBeforeIt) {
