@@ -120,7 +120,7 @@ std::shared_ptr<arrow::ArrayData> CopyInTurn(const arrow::ArrayVector& pieces) {
   return Unwrap(arrow::Concatenate(pieces))->data();
 }
 
-// Most of the time goes to touching fresh pages, which threads can do side by side.
+// Most of the time goes to touching fresh pages, so these are huge, and threads touch them side by side.
 std::shared_ptr<arrow::ArrayData> CopySideBySide(const arrow::ArrayVector& pieces, Pool& pool) {
   std::vector<std::span<const uint8_t>> sources;
   std::vector<size_t> starts{0};
@@ -300,7 +300,6 @@ Batch Pick(const Batch& batch, std::vector<uint32_t> rows) {
 Batch Concatenate(const std::vector<Batch>& batches) { return ConcatenateBy(CopyInTurn, batches); }
 
 Batch Concatenate(const std::vector<Batch>& batches, Pool& pool) {
-  if (pool.width() == 1) return Concatenate(batches);
   return ConcatenateBy([&](const arrow::ArrayVector& pieces) { return CopySideBySide(pieces, pool); },
                        batches);
 }
