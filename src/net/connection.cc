@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <asio/connect.hpp>
+#include <asio/dispatch.hpp>
 #include <asio/post.hpp>
 #include <utility>
 #include <vector>
@@ -94,30 +95,45 @@ void Connection::Connect(const HostPort& target) {
 void Connection::StartSession() {
   GiveUpAfter(kHandshakeTimeout);
   Configure(socket_);
-  session_.emplace(shared_.tls, side_, socket_.native_handle(), shared_.ciphertext);
+  session_.emplace(shared_.tls, side_);
   Receive();
 }
 
+// Valid until the thread's next call.
+std::string_view Connection::ReceiveCiphertext() {
+  thread_local const auto buffer = std::make_unique_for_overwrite<char[]>(kReadTurnBytes);
+  asio::error_code error;
+  const size_t count = socket_.read_some(asio::buffer(buffer.get(), kReadTurnBytes), error);
+  // Frames carry their length, so a cut-off one is never mistaken for a whole.
+  if (error == asio::error::eof) throw Error(ErrorKind::kUnavailable, "the connection was closed");
+  if (error && error != asio::error::would_block) throw Error(ErrorKind::kUnavailable, error.message());
+  return {buffer.get(), count};
+}
+
 void Connection::Receive() {
+  Ciphertext& ciphertext = Ciphertext::OfThisThread();
   const bool was_open = is_open();
   std::vector<Frame> frames;
   std::optional<Error> failure;
   size_t turn_bytes = 0;
   try {
-    if (!was_open && session_->Handshake()) state_ = State::kOpen;
-    while (is_open() && turn_bytes < kReadTurnBytes) {
+    ciphertext.incoming = ReceiveCiphertext();
+    if (state_ == State::kConnecting && session_->Handshake()) state_ = State::kOpen;
+    while (is_open()) {
       const size_t count = session_->Read(reader_.Room());
       if (count == 0) break;
       turn_bytes += count;
       if (auto frame = reader_.Advance(count, from_client() ? kMaxClientFrameBytes : kMaxFrameBytes))
         frames.push_back(std::move(*frame));
     }
+    if (is_open()) session_->FreeEmptyBuffers();
   } catch (const std::exception& exception) {
     failure = Error::From(exception);
   }
   // These are the handshake's answers, or the alert that tells the caller why it failed.
-  unsent_ += shared_.ciphertext;
-  shared_.ciphertext.clear();
+  unsent_ += ciphertext.outgoing;
+  ciphertext.outgoing.clear();
+  ciphertext.incoming = {};
 
   // The observer runs outside the try block, so that its own errors are not taken for the network's.
   if (!was_open && is_open()) {
@@ -129,69 +145,88 @@ void Connection::Receive() {
     if (is_open()) shared_.observer.OnFrame(*this, std::move(frame));
   }
   if (state_ == State::kClosed) return;
-  if (!transmitting_) Transmit();
-  if (failure) return Close(*failure);
-  if (turn_bytes >= kReadTurnBytes) {
-    asio::post(socket_.get_executor(), Then([this] { Receive(); }));
-  } else {
-    socket_.async_wait(tcp::socket::wait_read, Then([this] { Receive(); }));
+  if (std::unique_lock lock(mutex_); HasWork() && !std::exchange(transmitting_, true)) {
+    lock.unlock();
+    Transmit();
   }
+  if (failure) return Close(*failure);
+  socket_.async_wait(tcp::socket::wait_read, Then([this] { Receive(); }));
 }
 
 void Connection::Send(Frame frame) {
+  const std::lock_guard lock(mutex_);
+  if (state_ == State::kClosed) return;
   if (writer_.empty()) last_progress_ = std::chrono::steady_clock::now();
   writer_.Push(std::move(frame));
-  if (!is_open() || transmitting_) return;
+  if (!is_open() || std::exchange(transmitting_, true)) return;
   // Waiting for the end of this turn of the loop lets a burst of frames share one system call.
-  transmitting_ = true;
   asio::post(socket_.get_executor(), Then([this] { Transmit(); }));
 }
 
+bool Connection::is_sending() const {
+  const std::lock_guard lock(mutex_);
+  return transmitting_ || (is_open() && !writer_.empty());
+}
+
 void Connection::DropIfStalled(Lane lane) {
+  const std::lock_guard lock(mutex_);
   if (std::chrono::steady_clock::now() > last_progress_ + kStalledAfter) writer_.DropWaiting(lane);
 }
 
 void Connection::Transmit() {
   try {
-    if (is_open() && unsent_.empty()) EncryptQueued();
-    SendCiphertext();
+    SendCiphertext(is_open() && unsent_.empty() && EncryptQueued());
   } catch (const std::exception& exception) {
-    shared_.ciphertext.clear();
+    Ciphertext::OfThisThread().outgoing.clear();
     return Close(Error::From(exception));
   }
-  transmitting_ = !unsent_.empty() || (is_open() && !writer_.empty());
-  if (transmitting_) socket_.async_wait(tcp::socket::wait_write, Then([this] { Transmit(); }));
+  if (const std::lock_guard lock(mutex_); !HasWork()) {
+    transmitting_ = false;
+    return;
+  }
+  socket_.async_wait(tcp::socket::wait_write, Then([this] { Transmit(); }));
 }
 
-void Connection::EncryptQueued() {
+// A frame that is under way stays where it is, so it is read without the mutex.
+bool Connection::EncryptQueued() {
   FrameWriter::Record scratch;
-  while (shared_.ciphertext.size() < kWriteTurnBytes) {
+  std::unique_lock lock(mutex_);
+  while (writer_.HasMore()) {
+    if (Ciphertext::OfThisThread().outgoing.size() >= kWriteTurnBytes) return true;
     const std::string_view plaintext = writer_.Next(scratch);
-    if (plaintext.empty()) return;
+    lock.unlock();
     session_->Write(plaintext);
+    lock.lock();
   }
+  session_->FreeEmptyBuffers();
+  return false;
 }
 
 // Sends the older of the two buffers' bytes, and keeps whatever the socket leaves of them.
-void Connection::SendCiphertext() {
-  const std::string& bytes = unsent_.empty() ? shared_.ciphertext : unsent_;
+void Connection::SendCiphertext(bool more_follows) {
+  std::string& fresh = Ciphertext::OfThisThread().outgoing;
+  const std::string& bytes = unsent_.empty() ? fresh : unsent_;
   if (bytes.empty()) return;
   asio::error_code error;
-  const size_t sent = socket_.write_some(asio::buffer(bytes), error);
+  const size_t sent = socket_.send(asio::buffer(bytes), more_follows ? MSG_MORE : 0, error);
   if (error && error != asio::error::would_block) throw Error(ErrorKind::kUnavailable, error.message());
-  if (sent > 0) last_progress_ = std::chrono::steady_clock::now();
   bytes.substr(sent).swap(unsent_);
-  shared_.ciphertext.clear();
+  fresh.clear();
+  const std::lock_guard lock(mutex_);
+  if (sent > 0) last_progress_ = std::chrono::steady_clock::now();
 }
 
 void Connection::Close(const Error& cause) {
-  if (std::exchange(state_, State::kClosed) == State::kClosed) return;
-  const auto keep_alive = shared_from_this();
-  timer_.cancel();
-  asio::error_code already_closed;
-  std::ignore = socket_.close(already_closed);
-  writer_.Clear();
-  shared_.observer.OnClose(*this, cause);
+  if (state_.exchange(State::kClosed) == State::kClosed) return;
+  asio::dispatch(socket_.get_executor(), [this, keep_alive = shared_from_this(), cause] {
+    timer_.cancel();
+    asio::error_code already_closed;
+    std::ignore = socket_.close(already_closed);
+    std::unique_lock lock(mutex_);
+    writer_.Clear();
+    lock.unlock();
+    shared_.observer.OnClose(*this, cause);
+  });
 }
 
 }  // namespace nearjoin

@@ -1,10 +1,13 @@
-// One TCP connection, carrying frames both ways. It lives on one loop. An idle one holds no buffers.
+// One TCP connection, carrying frames both ways. An idle one holds no buffers.
+// Any thread may call it. Its own work runs on its socket's executor, which must be a strand.
 #pragma once
 
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
+#include <atomic>
 #include <chrono>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 
@@ -18,7 +21,7 @@ namespace nearjoin {
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  // Called from the loop, never from inside Dial, Accept or Send.
+  // Called on the strand, never from inside Dial, Accept or Send.
   class Observer {
    public:
     virtual ~Observer() = default;
@@ -33,8 +36,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     const TlsContext tls;
     Observer& observer;
     Backlog backlog{};
-    // Empty between turns. One buffer for all stays in the cache.
-    std::string ciphertext;
     NameLookups names{};  // Last, since its waiters hold connections, which point to the rest.
   };
 
@@ -52,7 +53,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Of an open connection: the other side has only the client key.
   bool from_client() const { return side_ == TlsSession::Side::kCallee && !session_->caller(); }
   const std::optional<std::string>& caller() const { return session_->caller(); }
-  bool is_sending() const { return transmitting_; }
+  bool is_sending() const;
 
   std::string peer;  // The observer's name for the other side.
 
@@ -65,21 +66,28 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Connect(const HostPort& target);
   void StartSession();
   void Receive();
+  std::string_view ReceiveCiphertext();
+  // Under the mutex.
+  bool HasWork() const { return !unsent_.empty() || (is_open() && !writer_.empty()); }
   void Transmit();
-  void EncryptQueued();
-  void SendCiphertext();
+  // True if more is queued.
+  bool EncryptQueued();
+  void SendCiphertext(bool more_follows);
 
   asio::ip::tcp::socket socket_;
   asio::steady_timer timer_;
   Shared& shared_;
-  State state_ = State::kConnecting;
+  std::atomic<State> state_ = State::kConnecting;
   TlsSession::Side side_ = TlsSession::Side::kCallee;
   std::optional<TlsSession> session_;
 
   FrameReader reader_;
-  FrameWriter writer_;
-  bool transmitting_ = false;
   std::string unsent_;  // Ciphertext that the socket has yet to take.
+
+  mutable std::mutex mutex_;
+  // Under the mutex.
+  FrameWriter writer_;
+  bool transmitting_ = false;  // Transmit is running, or due to.
   std::chrono::steady_clock::time_point last_progress_;
 };
 

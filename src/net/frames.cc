@@ -36,8 +36,7 @@ std::string_view FrameWriter::Next(Record& scratch) {
   size_t filled = 0;
   while (scratch.size() - filled > sizeof(SliceHeader)) {
     if (slice_left_ == 0) {
-      FinishPart();
-      if (empty()) break;
+      if (!HasMore()) break;
       const SliceHeader header = BeginSlice();
       std::memcpy(&scratch[filled], &header, sizeof header);
       filled += sizeof header;
@@ -45,6 +44,11 @@ std::string_view FrameWriter::Next(Record& scratch) {
     filled += Take(scratch.size() - filled).copy(&scratch[filled], scratch.size());
   }
   return {scratch.data(), filled};
+}
+
+bool FrameWriter::HasMore() {
+  if (slice_left_ == 0) FinishPart();
+  return !empty();
 }
 
 SliceHeader FrameWriter::BeginSlice() {

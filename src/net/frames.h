@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -34,7 +35,7 @@ inline Lane LaneOf(const Frame& frame) {
 }
 
 // For each lane, the bytes that wait in all the writers that share it.
-using Backlog = std::array<size_t, 2>;
+using Backlog = std::array<std::atomic<size_t>, 2>;
 
 struct SliceHeader {
   uint32_t part_bytes = 0;  // Of the whole part. The slice has as much of the rest as fits.
@@ -55,6 +56,8 @@ class FrameWriter {
 
   // The stream's next bytes, valid until the next call, or none. Short pieces are gathered in `scratch`.
   std::string_view Next(Record& scratch);
+  // Whether Next has more. It ends the life of those bytes too.
+  bool HasMore();
 
   // Drops the lane's frames, apart from one that is under way.
   void DropWaiting(Lane lane);

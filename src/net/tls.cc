@@ -3,10 +3,8 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
-#include <cerrno>
 #include <cstring>
 #include <format>
-#include <system_error>
 #include <utility>
 
 #include "base/error.h"
@@ -21,21 +19,29 @@ constexpr std::string_view kNodeIdentityPrefix = "nearjoin/2 node ";
 // AES-GCM is safe for 2^24 records under one key, and a connection may last for months.
 constexpr uint64_t kWritesPerKey = 1 << 16;
 
-// A sink that appends to a string, so that many records leave in one system call.
-BIO* NewStringSink(std::string& destination) {
+// It stands in for the socket, so that many records share a system call.
+BIO* NewCiphertextBio() {
   static const BIO_METHOD* const method = [] {
-    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "string");
-    BIO_meth_set_write(made, [](BIO* bio, const char* bytes, int size) {
-      static_cast<std::string*>(BIO_get_data(bio))->append(bytes, size);
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "ciphertext");
+    BIO_meth_set_read(made, [](BIO* bio, char* bytes, int size) {
+      std::string_view& incoming = Ciphertext::OfThisThread().incoming;
+      const size_t count = incoming.copy(bytes, size);
+      incoming.remove_prefix(count);
+      BIO_clear_retry_flags(bio);
+      if (count == 0) BIO_set_retry_read(bio);
+      return count == 0 ? -1 : static_cast<int>(count);
+    });
+    BIO_meth_set_write(made, [](BIO*, const char* bytes, int size) {
+      Ciphertext::OfThisThread().outgoing.append(bytes, size);
       return size;
     });
     BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
     return made;
   }();
-  BIO* sink = BIO_new(method);
-  BIO_set_data(sink, &destination);
-  BIO_set_init(sink, 1);
-  return sink;
+  BIO* bio = BIO_new(method);
+  Require(bio != nullptr, "memory for a TLS session");
+  BIO_set_init(bio, 1);
+  return bio;
 }
 
 unsigned CopyKey(const std::string& key, unsigned char* destination, unsigned capacity) {
@@ -45,6 +51,11 @@ unsigned CopyKey(const std::string& key, unsigned char* destination, unsigned ca
 }
 
 }  // namespace
+
+Ciphertext& Ciphertext::OfThisThread() {
+  thread_local Ciphertext ciphertext;
+  return ciphertext;
+}
 
 TlsContext::TlsContext(Keys keys, const std::string& own_address)
     : keys_(std::move(keys)),
@@ -59,20 +70,15 @@ TlsContext::TlsContext(Keys keys, const std::string& own_address)
 
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  // Frames carry their length, so a cut-off one is never mistaken for a whole.
-  SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
-  // One system call a record. A larger buffer is slower, as OpenSSL moves what is left of it for every
-  // record.
-  SSL_CTX_set_read_ahead(context, 1);
 }
 
-TlsSession::TlsSession(const TlsContext& context, Side side, int socket, std::string& ciphertext)
+TlsSession::TlsSession(const TlsContext& context, Side side)
     : context_(context), ssl_(SSL_new(context.context_.get()), SSL_free) {
   SSL* ssl = ssl_.get();
   Require(ssl != nullptr, "memory for a TLS session");
   SSL_set_app_data(ssl, this);
-  SSL_set_bio(ssl, BIO_new_socket(socket, BIO_NOCLOSE), NewStringSink(ciphertext));
+  BIO* bio = NewCiphertextBio();
+  SSL_set_bio(ssl, bio, bio);
   if (side == Side::kCaller) {
     SSL_set_psk_client_callback(ssl, OfferKey);
     // No authority is trusted, so a callee that shows a certificate in place of the key is refused.
@@ -108,7 +114,7 @@ bool TlsSession::Handshake() {
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_.get());
   if (result != 1) {
-    ThrowUnlessWaiting(result);
+    ThrowUnlessWaiting();
     return false;
   }
   Require(SSL_session_reused(ssl_.get()) == 1, "every handshake to rest on a pre-shared key");
@@ -117,39 +123,33 @@ bool TlsSession::Handshake() {
 
 size_t TlsSession::Read(std::span<char> plaintext) {
   size_t count = 0;
-  ERR_clear_error();
   const int result = SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &count);
-  if (result != 1) ThrowUnlessWaiting(result);
+  if (result != 1) ThrowUnlessWaiting();
   return count;
 }
 
 void TlsSession::Write(std::string_view plaintext) {
   if (++writes_ % kWritesPerKey == 0) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   size_t count = 0;
-  ERR_clear_error();
   const int result = SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &count);
-  if (result != 1) ThrowUnlessWaiting(result);
+  if (result != 1) ThrowUnlessWaiting();
 }
 
-void TlsSession::ThrowUnlessWaiting(int result) {
-  const int system_error = errno;
-  switch (SSL_get_error(ssl_.get(), result)) {
-    case SSL_ERROR_WANT_READ:
-      return;
-    case SSL_ERROR_ZERO_RETURN:
-      throw Error(ErrorKind::kUnavailable, "the connection was closed");
-    case SSL_ERROR_SYSCALL:
-      throw Error(ErrorKind::kUnavailable, std::system_category().message(system_error));
-    default:
-      const int code = ERR_GET_REASON(ERR_peek_error());
-      const char* reason = ERR_reason_error_string(ERR_peek_error());
-      const bool keys_differ = code == SSL_R_BINDER_DOES_NOT_VERIFY || code > SSL_AD_REASON_OFFSET;
-      if (keys_differ && !SSL_is_init_finished(ssl_.get())) {
-        throw Error(ErrorKind::kUsage, "the credentials were refused",
-                    "use the credentials of that cluster, and the same version of nearjoin");
-      }
-      throw Error(ErrorKind::kUnavailable, std::format("TLS failed: {}", reason != nullptr ? reason : "?"));
+void TlsSession::FreeEmptyBuffers() { SSL_free_buffers(ssl_.get()); }
+
+void TlsSession::ThrowUnlessWaiting() {
+  const unsigned long failure = ERR_peek_error();
+  if (failure == 0 && SSL_want_read(ssl_.get())) return;
+  ERR_clear_error();
+  if (failure == 0) throw Error(ErrorKind::kUnavailable, "the connection was closed");
+  const int code = ERR_GET_REASON(failure);
+  const bool keys_differ = code == SSL_R_BINDER_DOES_NOT_VERIFY || code > SSL_AD_REASON_OFFSET;
+  if (keys_differ && !SSL_is_init_finished(ssl_.get())) {
+    throw Error(ErrorKind::kUsage, "the credentials were refused",
+                "use the credentials of that cluster, and the same version of nearjoin");
   }
+  const char* reason = ERR_reason_error_string(failure);
+  throw Error(ErrorKind::kUnavailable, std::format("TLS failed: {}", reason != nullptr ? reason : "?"));
 }
 
 }  // namespace nearjoin

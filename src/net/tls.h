@@ -36,14 +36,22 @@ class TlsContext {
   std::shared_ptr<ssl_ctx_st> context_;
 };
 
-// One side of a connection. It reads from a non-blocking socket, and leaves writing to its owner.
+// What lies between a session and its socket. The sessions of a thread take turns with one, which so stays in
+// the cache.
+struct Ciphertext {
+  static Ciphertext& OfThisThread();
+
+  std::string_view incoming;
+  std::string outgoing;
+};
+
+// One side of a connection. Its calls take from the thread's Ciphertext, and append to it.
 // Its methods throw kUnavailable when the connection ends, and kUsage when the keys differ.
 class TlsSession {
  public:
   enum class Side { kCaller, kCallee };
 
-  // What its calls produce is appended to `ciphertext`, for the owner to send.
-  TlsSession(const TlsContext& context, Side side, int socket, std::string& ciphertext);
+  TlsSession(const TlsContext& context, Side side);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
@@ -56,12 +64,13 @@ class TlsSession {
   size_t Read(std::span<char> plaintext);
   // At most one record: 16 KiB.
   void Write(std::string_view plaintext);
+  void FreeEmptyBuffers();
 
  private:
   static unsigned OfferKey(ssl_st* ssl, const char* hint, char* identity, unsigned identity_capacity,
                            unsigned char* key, unsigned key_capacity);
   static unsigned FindKey(ssl_st* ssl, const char* identity, unsigned char* key, unsigned key_capacity);
-  void ThrowUnlessWaiting(int result);
+  void ThrowUnlessWaiting();
 
   const TlsContext& context_;
   uint64_t writes_ = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <asio/ip/host_name.hpp>
+#include <asio/strand.hpp>
 #include <format>
 #include <limits>
 #include <utility>
@@ -66,17 +67,20 @@ Transport::Clock::duration Transport::Listened() const {
 }
 
 void Transport::KeepTime() {
+  receiving_.lock();
+  receiving_.unlock();
+  const std::lock_guard lock(mutex_);
   metronome_.expires_after(kTick);
   metronome_.async_wait([this](const asio::error_code& cancelled) {
     if (!cancelled) KeepTime();
   });
-  const std::lock_guard lock(mutex_);
   listened_ = Listened();
   ticked_at_ = Clock::now();
 }
 
 void Transport::AcceptNext() {
-  acceptor_.async_accept([this](const asio::error_code& error, tcp::socket socket) {
+  const asio::any_io_executor strand = asio::make_strand(loop_);
+  acceptor_.async_accept(strand, [this](const asio::error_code& error, tcp::socket socket) {
     if (!error) {
       std::make_shared<Connection>(std::move(socket), shared_)->Accept();
       return AcceptNext();
@@ -92,6 +96,7 @@ void Transport::Send(const Address& to, Frame frame) {
   const size_t bytes = FrameBytes(frame);
   if (bytes > kMaxFrameBytes)
     return spdlog::error("dropped a message of {} bytes for {}: the limit is 1 GiB", bytes, to);
+  const std::lock_guard lock(mutex_);
   if (IsClient(to) && !peers_.contains(to)) return;
   if (!MakeRoom(LaneOf(frame))) return Warn("dropping messages: too many wait to be sent");
   Peer& peer = peers_[to];
@@ -102,7 +107,7 @@ void Transport::Send(const Address& to, Frame frame) {
     } catch (const Error& error) {
       return Warn(std::format("dropped a message: {}", error.what()));
     }
-    peer.dialled = std::make_shared<Connection>(tcp::socket(loop_), shared_);
+    peer.dialled = std::make_shared<Connection>(tcp::socket(asio::make_strand(loop_)), shared_);
     peer.dialled->peer = to;
     peer.dialled->Dial(target, peer.backoff);
     peer.route = peer.dialled.get();
@@ -129,6 +134,7 @@ void Transport::Warn(const std::string& text) {
 }
 
 bool Transport::IsSending() const {
+  const std::lock_guard lock(mutex_);
   return std::ranges::any_of(peers_, [](const auto& peer) {
     return peer.second.route != nullptr && peer.second.route->is_sending();
   });
@@ -142,6 +148,7 @@ double Transport::SilentFor(const Address& node) const {
 }
 
 void Transport::OnOpen(Connection& connection) {
+  std::unique_lock lock(mutex_);
   const bool was_accepted = connection.peer.empty();
   if (was_accepted) {
     connection.peer =
@@ -152,6 +159,7 @@ void Transport::OnOpen(Connection& connection) {
   peer.backoff = 0ms;
   if (!was_accepted) return;
   if (const auto older = std::exchange(peer.accepted, connection.shared_from_this())) {
+    lock.unlock();
     older->Close(Error(ErrorKind::kUnavailable, "it connected anew"));
   }
 }
@@ -159,11 +167,12 @@ void Transport::OnOpen(Connection& connection) {
 void Transport::OnBytes(Connection& connection) {
   if (connection.from_client()) return;
   const std::lock_guard lock(mutex_);
-  last_heard_[connection.peer] = Listened();
+  if (connection.is_open()) last_heard_[connection.peer] = Listened();
 }
 
 void Transport::OnFrame(Connection& connection, Frame frame) {
   try {
+    const std::shared_lock lock(receiving_);
     receiver_(connection.peer, std::move(frame));
   } catch (const Error& error) {
     connection.Close(error);
@@ -171,6 +180,7 @@ void Transport::OnFrame(Connection& connection, Frame frame) {
 }
 
 void Transport::OnClose(Connection& connection, const Error& cause) {
+  std::unique_lock lock(mutex_);
   if (connection.peer.empty() || IsClient(connection.peer)) {
     peers_.erase(connection.peer);
     if (cause.kind() != ErrorKind::kUnavailable) Warn(std::format("dropped a caller: {}", cause.what()));
@@ -184,10 +194,8 @@ void Transport::OnClose(Connection& connection, const Error& cause) {
   if (peer.accepted.get() == &connection) peer.accepted.reset();
   if (peer.route != &connection) return;
   peer.route = peer.dialled ? peer.dialled.get() : peer.accepted.get();
-  if (peer.route == nullptr || !peer.route->is_open()) {
-    const std::lock_guard lock(mutex_);
-    last_heard_.erase(connection.peer);
-  }
+  if (peer.route == nullptr || !peer.route->is_open()) last_heard_.erase(connection.peer);
+  lock.unlock();
   on_loss_(connection.peer, cause);
 }
 

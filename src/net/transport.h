@@ -1,8 +1,8 @@
 // One-way frames between processes. It connects when first asked to send, and uses a connection both
 // ways. Nothing is acknowledged or sent again here: that is left to the protocol above.
 //
-// All callbacks, and all calls but SilentFor, are on the loop, which must not run once the transport is
-// destroyed.
+// Any thread may call it. Callbacks come from the loop, one at a time for each connection. Several threads
+// may run the loop, but none once the transport is destroyed.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -13,6 +13,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <string>
 #include <unordered_map>
 
@@ -48,7 +49,7 @@ class Transport : private Connection::Observer {
   // Some frame for a connected peer has yet to be handed to the kernel.
   bool IsSending() const;
   // For how many seconds this transport has listened since any bytes came from that node. Infinity if there
-  // is no connection on which any did. Any thread may ask.
+  // is no connection on which any did.
   double SilentFor(const Address& node) const;
 
  private:
@@ -65,7 +66,8 @@ class Transport : private Connection::Observer {
 
   void AcceptNext();
   void KeepTime();
-  // A clock that all but stops while the loop does not run. Under the mutex.
+  // These three run under the mutex. The first is a clock that all but stops while the loop does not run, or
+  // the receiver holds up a connection.
   Clock::duration Listened() const;
   bool MakeRoom(Lane lane);
   void Warn(const std::string& text);
@@ -83,12 +85,13 @@ class Transport : private Connection::Observer {
   const size_t queue_bytes_;
   const Receiver receiver_;
   const LossHandler on_loss_;
-  std::unordered_map<Address, Peer> peers_;
-  uint64_t clients_seen_ = 0;
-  Clock::time_point next_warning_;
+  std::shared_mutex receiving_;  // Shared by the calls of the receiver.
 
   mutable std::mutex mutex_;
   // Under the mutex.
+  std::unordered_map<Address, Peer> peers_;
+  uint64_t clients_seen_ = 0;
+  Clock::time_point next_warning_;
   Clock::time_point ticked_at_ = Clock::now();
   Clock::duration listened_{0};  // Until then.
   std::unordered_map<Address, Clock::duration> last_heard_;

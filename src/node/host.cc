@@ -23,6 +23,9 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr uint32_t kMinStoreThreads = 48;
+// A network thread moves about 2 GB/s.
+constexpr uint32_t kThreadsPerNetworkThread = 5;
+constexpr size_t kMostNetworkThreads = 8;
 constexpr int kWorkNiceness = 5;
 constexpr std::chrono::seconds kTimeToFlush{1};
 
@@ -75,8 +78,10 @@ class Host::NodeRuntime : public Runtime {
   uint64_t Random() override { return random_(); }
   CpuSeconds Cpu() override {
     double network = 0;
-    if (clockid_t clock = 0; host_.network_ && pthread_getcpuclockid(host_.network_->thread(), &clock) == 0)
-      network = SecondsOn(clock);
+    for (std::jthread& thread : host_.network_ ? host_.network_->threads() : std::span<std::jthread>()) {
+      if (clockid_t clock = 0; pthread_getcpuclockid(thread.native_handle(), &clock) == 0)
+        network += SecondsOn(clock);
+    }
     return {.computing = SecondsOn(CLOCK_PROCESS_CPUTIME_ID) - network,
             .network = network,
             .busy_threads = static_cast<double>(pool().busy())};
@@ -181,7 +186,8 @@ Host::Host(const HostOptions& options)
       [this](const Address& from, Message message) { Deliver(from, address(), std::move(message)); },
       [this](const Address& peer, const Error& cause) {
         if (on_loss_) on_loss_(peer, cause);
-      });
+      },
+      std::clamp<size_t>(DivideUp(options.threads, kThreadsPerNetworkThread), 1, kMostNetworkThreads));
 }
 
 Host::~Host() = default;

@@ -14,25 +14,27 @@
 namespace nearjoin {
 
 Network::Network(asio::io_context& loop, const TransportOptions& options, Receiver receiver,
-                 Transport::LossHandler on_loss)
+                 Transport::LossHandler on_loss, size_t threads)
     : loop_(loop),
       receiver_(std::move(receiver)),
       on_loss_(std::move(on_loss)),
       max_undelivered_bytes_(options.queue_bytes),
+      own_loop_(static_cast<int>(threads)),
       transport_(own_loop_, options, std::bind_front(&Network::Deliver, this),
                  [this](const Address& peer, const Error& cause) {
                    asio::post(loop_, [this, peer, cause] { on_loss_(peer, cause); });
-                 }),
-      thread_([this] { Run(); }) {}
-
-Network::~Network() {
-  own_loop_.stop();
-  const std::lock_guard lock(mutex_);
-  stopping_ = true;
-  delivered_.notify_one();
+                 }) {
+  while (threads_.size() < threads) threads_.emplace_back([this](const std::stop_token& stop) { Run(stop); });
 }
 
-void Network::Run() {
+Network::~Network() {
+  const std::lock_guard lock(mutex_);
+  stopping_ = true;
+  delivered_.notify_all();
+}
+
+void Network::Run(const std::stop_token& stop) {
+  const std::stop_callback on_stop(stop, [this] { own_loop_.stop(); });
   try {
     const auto keep_waiting = asio::make_work_guard(own_loop_);
     own_loop_.run();
@@ -42,7 +44,7 @@ void Network::Run() {
 }
 
 void Network::Send(const Address& to, Message message) {
-  asio::post(own_loop_, [this, to, message = std::move(message)]() mutable {
+  asio::post(outbox_, [this, to, message = std::move(message)]() mutable {
     try {
       transport_.Send(to, ToFrame(std::move(message)));
     } catch (const std::exception& exception) {
@@ -68,7 +70,7 @@ void Network::Deliver(const Address& from, Frame frame) {
       const std::lock_guard lock(mutex_);
       undelivered_bytes_ -= bytes;
     }
-    delivered_.notify_one();
+    delivered_.notify_all();
     receiver_(from, std::move(message));
   });
 }
@@ -76,7 +78,7 @@ void Network::Deliver(const Address& from, Frame frame) {
 void Network::Flush(std::chrono::milliseconds patience) {
   const auto deadline = std::chrono::steady_clock::now() + patience;
   while (std::chrono::steady_clock::now() < deadline) {
-    auto is_sending = asio::post(own_loop_, asio::use_future([this] { return transport_.IsSending(); }));
+    auto is_sending = asio::post(outbox_, asio::use_future([this] { return transport_.IsSending(); }));
     if (is_sending.wait_until(deadline) != std::future_status::ready || !is_sending.get()) return;
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }

@@ -59,7 +59,7 @@ TEST_F(Frames, ArriveWholeAndInTheOrderOfTheirLane) {
   }
   CarryAll();
   EXPECT_TRUE(received == sent);
-  EXPECT_THAT(backlog, testing::Each(0));
+  EXPECT_TRUE(backlog[kSmallLane] == 0 && backlog[kLargeLane] == 0);
 }
 
 TEST_F(Frames, ASmallOneWaitsForOneSliceOfALargeOne) {

@@ -247,6 +247,28 @@ TEST_F(TransportTest, SilenceGrowsWithEachOwnPauseButNotWithItsLength) {
   EXPECT_GE(silence_after_a_pause(), first + 0.2);
 }
 
+TEST_F(TransportTest, APeerIsNotSilentWhileTheReceiverHoldsUpItsConnection) {
+  asio::io_context own_loop;
+  std::atomic<bool> is_held = false;
+  Transport slow(
+      own_loop, {.keys = kKeys, .listen = kAnyPort},
+      [&](const Address&, const Frame&) {
+        is_held = true;
+        is_held.wait(true);
+      },
+      [](const Address&, const Error&) {});
+  const auto run = [&] { own_loop.run(); };
+  const std::array threads{std::jthread(run), std::jthread(run)};
+  server.transport.Send(slow.address(), FrameOf("hello"));
+  RunUntil([&] { return is_held.load(); });
+  const double before = slow.SilentFor(address);
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  EXPECT_LT(slow.SilentFor(address), before + 0.6);
+  is_held = false;
+  is_held.notify_all();
+  own_loop.stop();
+}
+
 TEST_F(TransportTest, TakesManyCallersAtOnce) {
   // Each needs two descriptors, and a process may start with a limit of 1,024.
   std::deque<Endpoint> callers;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <asio/executor_work_guard.hpp>
+#include <deque>
 #include <random>
 
 #include "node/message_frames.h"
@@ -93,6 +94,38 @@ TEST(Network, AClientMaySendOnlyRequests) {
   client.Send(server.address(), response);
   while (!lost) loop.run_one();
   EXPECT_EQ(senders.size(), 1);
+}
+
+TEST(Network, SeveralThreadsKeepEachPeersOrderBothWays) {
+  constexpr size_t kPeers = 6;
+  constexpr uint64_t kMessages = 500;
+  asio::io_context loop;
+  const auto keep_waiting = asio::make_work_guard(loop);
+  const auto ignore = [](const Address&, const Error&) {};
+  const auto rows_of = [](uint64_t number) {
+    return std::string(number % 4 * 70'001, static_cast<char>(number));
+  };
+  Network echo(
+      loop, {.keys = kKeys, .listen = kAnyPort},
+      [&](const Address& from, Message message) { echo.Send(from, std::move(message)); }, ignore, 4);
+  size_t returned = 0;
+  const auto check = [&, next = uint64_t{0}](const Address&, const Message& message) mutable {
+    EXPECT_EQ(message.peer().answer().number(), next);
+    EXPECT_TRUE(message.peer().answer().rows() == rows_of(next++));
+    ++returned;
+  };
+  std::deque<Network> peers;
+  while (peers.size() < kPeers)
+    peers.emplace_back(loop, TransportOptions{.keys = kKeys, .listen = kAnyPort}, check, ignore, 2);
+  for (size_t sent = 0; returned < kPeers * kMessages;) {
+    for (; sent < std::min(returned + 100, kPeers * kMessages); ++sent) {
+      Message message;
+      message.mutable_peer()->mutable_answer()->set_number(sent / kPeers);
+      message.mutable_peer()->mutable_answer()->set_rows(rows_of(sent / kPeers));
+      peers[sent % kPeers].Send(echo.address(), std::move(message));
+    }
+    ASSERT_GT(loop.run_one_for(std::chrono::seconds(60)), 0);
+  }
 }
 
 TEST(Network, ASlowLoopLosesNothing) {
