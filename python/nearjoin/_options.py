@@ -123,8 +123,10 @@ def _words(name: str, value: object) -> list[str]:
         today = datetime.datetime.combine(now.date(), value)
         return [str(today if today > now else today + datetime.timedelta(days=1))]
     if isinstance(value, Mapping):
-        if any(item is None or "=" in str(key) for key, item in value.items()):
-            raise UsageError(f"{name} cannot have None as a value, or '=' in a key: {dict(value)!r}")
+        if any(_is_missing(item) or "=" in str(key) for key, item in value.items()):
+            raise UsageError(
+                f"{name} cannot have None, NaN or NaT as a value, or '=' in a key: {dict(value)!r}"
+            )
         return [
             f"{_word(key)}={_word(item) if isinstance(item, str) else item}" for key, item in value.items()
         ]
@@ -135,6 +137,10 @@ def _words(name: str, value: object) -> list[str]:
     if "" in words:
         raise UsageError(f"{name} is an empty string", "pass None to leave an option at its default")
     return words
+
+
+def _is_missing(item: object) -> bool:
+    return not isinstance(item, str | os.PathLike) and str(item).lower() in ("none", "nan", "nat", "<na>")
 
 
 def _word(item: object) -> str:

@@ -98,3 +98,10 @@ def test_a_url_in_a_path_object_does_not_become_a_folder():
 def test_a_partition_takes_values_that_have_one_text(value):
     nearjoin.join(QUERIES, BASE, 1, out="matches", partition={"key": value})
     assert DeltaTable("matches").partitions() == [{"key": str(value)}]
+
+
+@pytest.mark.parametrize("value", [None, pd.NaT, pd.NA, np.datetime64("NaT"), np.nan, Decimal("NaN")])
+def test_a_missing_value_names_no_partition(value):
+    with pytest.raises((nearjoin.UsageError, TypeError), match="partition"):
+        nearjoin.join(QUERIES, BASE, 1, out="matches", partition={"day": value})
+    assert os.listdir() == []
