@@ -83,6 +83,8 @@ spec:
             - --scratch=/scratch
             # The worker sees the node's free space, and not the volume's limit, past which it is evicted.
             - --scratch-size=190G
+            # To keep indexes between nights, enable this and the two lines for its volume.
+            # - --cache=/cache
           env:
             - name: POD_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
@@ -97,11 +99,14 @@ spec:
           volumeMounts:
             - {name: credentials, mountPath: /credentials, readOnly: true}
             - {name: scratch, mountPath: /scratch}
+            # - {name: cache, mountPath: /cache}
       volumes:
         - name: credentials
           secret: {secretName: nearjoin-credentials, defaultMode: 0440}
         - name: scratch
           emptyDir: {sizeLimit: 200Gi}
+        # A folder of the node outlasts its pods. User 10001 must own it.
+        # - {name: cache, hostPath: {path: /var/cache/nearjoin, type: Directory}}
 ---
 # A job survives the loss of a quarter of its workers.
 apiVersion: policy/v1

@@ -54,6 +54,8 @@ def local_cluster(
     memory: int | str | None = None,
     scratch: Location | None = None,
     scratch_size: int | str | None = None,
+    cache: Location | None = None,
+    cache_size: int | str | None = None,
 ) -> Iterator[Path]:
     """Runs a coordinator and `workers` processes on this machine, and gives what to pass as `cluster`."""
     stop_and_remove = '"$0" cluster down --dir "$1"; rm -rf -- "$1"'
@@ -62,6 +64,7 @@ def local_cluster(
         if_python_ends("/bin/sh", "-c", stop_and_remove, str(nearjoin_engine.program()), folder),
     ):
         machine = {"threads": threads, "memory": memory, "scratch": scratch, "scratch_size": scratch_size}
+        machine |= {"cache": cache, "cache_size": cache_size}
         started = run(["cluster", "up"], {"dir": folder, "workers": workers, **machine})
         try:
             yield Path(started["cluster_file"])

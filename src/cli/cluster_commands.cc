@@ -92,6 +92,7 @@ void AddClusterCommands(CLI::App& app, Console& console) {
       ->capture_default_str();
   AddServeOption(up.app, options.served);
   AddMachineOptions(up.app, up.settings.machine, "of each worker");
+  AddCacheOptions(up.app, options.cache, "of each worker");
   up.app.footer("By default, the workers share this machine's cores, memory and scratch equally.");
 
   const auto down =

@@ -31,6 +31,7 @@ struct NodeSettings {
   std::string credentials;
   std::vector<std::string> served;
   std::filesystem::path folder;
+  CacheOptions cache;
   bool verbose = false;
   uint32_t hand_over_seconds = 25;  // Kubernetes kills a pod 30 s after its SIGTERM, unless told otherwise.
 };
@@ -83,6 +84,7 @@ Host& StartNodeHost(const NodeSettings& settings, const Keys& keys, const Machin
   SetDeadlines(Deadlines::kOnAll);
   Host& host = StartHost({.threads = machine.threads,
                           .scratch = machine.scratch,
+                          .cache = WithDefaults(settings.cache),
                           .served = settings.served,
                           .network = network,
                           .work_gives_way = true});
@@ -248,6 +250,7 @@ void AddNodeCommands(CLI::App& app) {
       ->type_name("SECONDS")
       ->capture_default_str();
   AddMachineOptions(worker.app, worker.settings.machine, "of this worker");
+  AddCacheOptions(worker.app, worker.settings.node.cache, "of this worker");
 }
 
 }  // namespace nearjoin

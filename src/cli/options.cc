@@ -149,6 +149,23 @@ void AddMachineOptions(CLI::App& command, MachineSettings& settings, const std::
       ->group("Running");
 }
 
+void AddCacheOptions(CLI::App& command, CacheOptions& cache, const std::string& whose) {
+  CLI::Option* folder =
+      command
+          .add_option(
+              "--cache", cache.folder,
+              "A folder on a local disk, where the files of indexes stay for later jobs (default: none)")
+          ->type_name("DIR")
+          ->group("Running");
+  command
+      .add_option("--cache-size", cache.most_bytes,
+                  std::format("Bound on the cache {} (default: a sixth of the free space)", whose))
+      ->transform(Quantity(ParseBytes))
+      ->type_name("SIZE")
+      ->group("Running")
+      ->needs(folder);
+}
+
 CLI::Option* AddClusterOptions(CLI::App& command, ClusterSettings& settings) {
   CLI::Option* cluster =
       command

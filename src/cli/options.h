@@ -62,6 +62,7 @@ struct MachineSettings {
 void AddThreadsOption(CLI::App& command, MachineSettings& settings, const std::string& whose);
 // Also --memory, --scratch and --scratch-size.
 void AddMachineOptions(CLI::App& command, MachineSettings& settings, const std::string& whose);
+void AddCacheOptions(CLI::App& command, CacheOptions& cache, const std::string& whose);
 
 struct ClusterSettings {
   std::string cluster;

@@ -18,6 +18,8 @@
 
 namespace nearjoin {
 
+class Cache;
+
 // Where messages for a node go: host:port, or a name that the runtime gave to a client's connection.
 using Address = std::string;
 
@@ -58,6 +60,7 @@ class Runtime {
   // For spawned work, on any thread.
   virtual Store& store() = 0;
   virtual Scratch& scratch() = 0;
+  virtual Cache* cache() { return nullptr; }
   virtual Pool& pool() = 0;        // The compute lane.
   virtual Pool& store_pool() = 0;  // For many store calls at once.
 };

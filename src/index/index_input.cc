@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cmath>
 #include <format>
 #include <map>
 #include <set>
@@ -14,6 +15,7 @@
 #include "index/freshness.h"
 #include "index/moves.h"
 #include "plan/steps.h"
+#include "store/cached_store.h"
 #include "table/file/columns.h"
 #include "table/snapshot.h"
 
@@ -67,10 +69,36 @@ IndexInput OpenIndexInput(Store& store, const Plan& plan, const StoredIndex& ind
   return input;
 }
 
-IndexReader::IndexReader(const Plan& plan)
-    : plan_(plan), index_(*IndexOf(plan)), source_rows_(plan.base(), index_.first_source_rows()) {}
+IndexReader::IndexReader(const Plan& plan, Cache* cache)
+    : plan_(plan),
+      index_(*IndexOf(plan)),
+      source_rows_(plan.base(), index_.first_source_rows()),
+      cache_(cache) {
+  if (cache == nullptr) return;
+  std::vector<std::string> urls;
+  for (const DataFile& file : index_.table().files()) urls.push_back(file.url());
+  use_ = cache->Begin(plan.spec().index(), urls);
+}
 
-Rows IndexReader::Read(Store& store, const RowRange& range) const {
+Rows IndexReader::Read(Store& store, const RowRange& range, Counters& counters) const {
+  Rows rows;
+  if (cache_ != nullptr) {
+    CachedStore cached(store, *cache_, use_);
+    try {
+      rows = ReadFrom(cached, range);
+      counters.set_bytes_from_cache(std::llround(cached.ShareFromCache() * BytesOf(rows.batch)));
+    } catch (const Error& error) {
+      // Only the store's own bytes can fail the job.
+      if (error.kind() != ErrorKind::kInput) throw;
+      cached.DropWhatWasRead();
+    }
+  }
+  if (!rows.batch) rows = ReadFrom(store, range);
+  counters.set_bytes_read(BytesOf(rows.batch) - counters.bytes_from_cache());
+  return rows;
+}
+
+Rows IndexReader::ReadFrom(Store& store, const RowRange& range) const {
   const Batch stored = ReadStoredRows(store, index_.table(), range);
   const auto source_rows = ValuesOf<uint64_t>(*stored, kIndexSourceRow);
   const auto lists = ValuesOf<uint32_t>(*stored, kIndexList);

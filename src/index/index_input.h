@@ -5,6 +5,7 @@
 #include "index/index_format.h"
 #include "index/source_rows.h"
 #include "plan/plan.pb.h"
+#include "store/cache.h"
 #include "table/rows.h"
 
 namespace nearjoin {
@@ -14,17 +15,21 @@ IndexInput OpenIndexInput(Store& store, const Plan& plan, const StoredIndex& ind
 
 class IndexReader {
  public:
-  // The plan has an IndexOf, and outlives the reader.
-  explicit IndexReader(const Plan& plan);
+  // The plan has an IndexOf, and outlives the reader. The cache may be null.
+  IndexReader(const Plan& plan, Cache* cache);
 
   // The live rows in a range of the index, just as they would be read from the base, with the keys of their
   // lists.
-  Rows Read(Store& store, const RowRange& range) const;
+  Rows Read(Store& store, const RowRange& range, Counters& counters) const;
 
  private:
+  Rows ReadFrom(Store& store, const RowRange& range) const;
+
   const Plan& plan_;
   const IndexInput& index_;
   SourceRows source_rows_;
+  Cache* cache_;
+  Cache::Use use_{};
 };
 
 }  // namespace nearjoin

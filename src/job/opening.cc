@@ -109,7 +109,7 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
   output->FitResult(plan);
   std::vector<Machine> machines;
   for (const Opening::Machine& machine : opening.machines())
-    machines.push_back({machine.threads(), machine.memory_bytes(), machine.scratch_bytes()});
+    machines.push_back({machine.threads(), machine.memory_bytes(), machine.scratch_bytes(), machine.cache()});
   *plan.mutable_fleet() = ChooseLastingFleet(plan, machines);
   if (accepted.fleet().has_experience())
     *plan.mutable_fleet()->mutable_experience() = accepted.fleet().experience();
@@ -171,11 +171,12 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
     surveying.set_tasks(surveying.tasks() + table.tasks());
   }
   opening.clear_machines();
-  for (const auto& [threads, memory_bytes, scratch_bytes] : machines) {
+  for (const auto& [threads, memory_bytes, scratch_bytes, cache] : machines) {
     Opening::Machine& machine = *opening.add_machines();
     machine.set_threads(threads);
     machine.set_memory_bytes(memory_bytes);
     machine.set_scratch_bytes(scratch_bytes);
+    if (!plan.spec().index().empty()) *machine.mutable_cache() = cache;
   }
   *plan.mutable_opening() = Pack(opening);
 

@@ -17,6 +17,8 @@
 #include <random>
 #include <utility>
 
+#include "store/cache.h"
+
 namespace nearjoin {
 namespace {
 
@@ -123,6 +125,7 @@ class Host::NodeRuntime : public Runtime {
 
   Store& store() override { return *host_.store_; }
   Scratch& scratch() override { return host_.scratch_; }
+  Cache* cache() override { return host_.cache_.get(); }
   Pool& pool() override { return host_.compute_pool_; }
   Pool& store_pool() override { return host_.store_pool_; }
 
@@ -176,6 +179,8 @@ Host::Host(const HostOptions& options)
       compute_pool_(options.threads),
       store_pool_(options.threads == 0 ? 0 : std::max(kMinStoreThreads, 2 * options.threads)),
       lease_pool_(options.threads > 0 && options.network ? 1 : 0) {
+  if (options.cache.most_bytes > 0)
+    cache_ = std::make_unique<Cache>(options.cache.folder, options.cache.most_bytes);
   if (options.work_gives_way && options.threads > 0) {
     LowerPriority(compute_pool_);
     LowerPriority(store_pool_);

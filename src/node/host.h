@@ -20,6 +20,7 @@ namespace nearjoin {
 struct HostOptions {
   uint32_t threads = 0;  // 0 for a host that only sends and receives.
   ScratchOptions scratch;
+  CacheOptions cache;
   std::vector<std::string> served;
   std::optional<TransportOptions> network;
   // Spawned work runs at a lower priority, so that the loop and the network get their turn on busy cores.
@@ -62,6 +63,7 @@ class Host {
 
   // In this order, so that the threads end before the nodes that their work points into.
   Scratch scratch_;
+  std::unique_ptr<Cache> cache_;
   asio::io_context loop_{1};
   std::unique_ptr<Store> store_;
   std::unique_ptr<Network> network_;

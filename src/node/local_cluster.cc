@@ -180,6 +180,10 @@ LocalCluster LayOutNodes(const LocalClusterOptions& options, PortReservations& p
         {"--cluster", cluster.address, "--threads", std::to_string(options.threads), "--memory",
          std::to_string(options.memory_bytes), "--scratch", options.scratch.folder, "--scratch-size",
          std::to_string(options.scratch.most_bytes.value_or(0))});
+    if (options.cache.most_bytes == 0) continue;
+    Command& command = cluster.nodes.back().command;
+    command.insert(command.end(), {"--cache", options.cache.folder, "--cache-size",
+                                   std::to_string(options.cache.most_bytes)});
   }
   return cluster;
 }
@@ -230,6 +234,7 @@ ClusterStatus StartLocalCluster(LocalClusterOptions options) {
   if (options.threads == 0)
     options.threads = DefaultThreads(AvailableCores() / options.workers, options.memory_bytes);
   options.scratch = WithDefaults(options.scratch, options.workers);
+  options.cache = WithDefaults(options.cache, options.workers);
   if (options.state_url.empty()) options.state_url = options.folder / "state";
   if (!options.served.empty()) options.served.push_back(options.state_url);
   RaiseOpenFileLimit();

@@ -20,6 +20,7 @@ struct LocalClusterOptions {
   uint32_t threads = 0;       // Of each worker. 0 shares the machine out.
   uint64_t memory_bytes = 0;  // Likewise.
   ScratchOptions scratch;
+  CacheOptions cache;
   std::string state_url;  // Empty: in the folder.
   std::string host = "127.0.0.1";
   std::vector<std::string> served;

@@ -24,6 +24,7 @@
 #include "base/page_run.h"
 #include "node/cgroup.h"
 #include "store/disk.h"
+#include "store/url.h"
 
 namespace nearjoin {
 namespace {
@@ -60,6 +61,22 @@ uint64_t MemoryBeside(const ScratchOptions& scratch, uint64_t memory_bytes) {
   throw Error(ErrorKind::kUsage,
               std::format("{} is in memory, and --scratch-size would take all of --memory", scratch.folder),
               "give --scratch a folder on a disk");
+}
+
+CacheOptions WithDefaults(CacheOptions cache, uint32_t sharers) {
+  if (cache.folder.empty()) return cache;
+  std::error_code unseen;
+  if (!IsS3(cache.folder)) std::filesystem::create_directories(cache.folder, unseen);
+  const auto room = RoomIn(cache.folder);
+  if (!room) {
+    throw Error(ErrorKind::kUsage,
+                std::format("--cache {} is not a folder that can be written", cache.folder),
+                "name one on a local disk");
+  }
+  cache.folder = std::filesystem::absolute(cache.folder);
+  // This fits beside the default scratch.
+  if (cache.most_bytes == 0) cache.most_bytes = room->free_bytes / 6 / sharers;
+  return cache;
 }
 
 uint32_t DefaultThreads(uint32_t cores, uint64_t memory_bytes) {

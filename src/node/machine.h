@@ -22,6 +22,13 @@ ScratchOptions WithDefaults(ScratchOptions scratch, uint32_t sharers = 1);
 // What is left of the memory, if the scratch folder is itself in memory.
 uint64_t MemoryBeside(const ScratchOptions& scratch, uint64_t memory_bytes);
 
+struct CacheOptions {
+  std::string folder;       // Empty: no cache.
+  uint64_t most_bytes = 0;  // 0: not given.
+};
+// Makes the folder, and otherwise does what it does for scratch.
+CacheOptions WithDefaults(CacheOptions cache, uint32_t sharers = 1);
+
 // A thread for each of `cores`, but no more than leave most of the memory to the job's data.
 uint32_t DefaultThreads(uint32_t cores, uint64_t memory_bytes);
 

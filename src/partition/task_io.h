@@ -13,11 +13,14 @@
 
 namespace nearjoin {
 
+class Cache;
+
 // What a task may use.
 struct Resources {
   Store& store;
   Pool& pool;
   Scratch& scratch;
+  Cache* cache = nullptr;
 };
 
 // Runs a write to the job's records. It is not the job's fault if a cluster's --state refuses the write, so

@@ -9,6 +9,7 @@
 #include "partition/row_weights.h"
 #include "partition/training.h"
 #include "plan/steps.h"
+#include "planner/cached_runs.h"
 #include "planner/cost_model.h"
 #include "planner/table_placing.h"
 #include "table/snapshot.h"
@@ -111,7 +112,12 @@ void PlaceRuns(const JobShape& shape, Plan& plan) {
   if (layout.passes() > 1 || IndexOf(plan) == nullptr) return;
   // The deal separates neighbouring lists, which tend to be busy at the same time.
   const std::vector<Weight> runs = WeighRuns(plan);
-  const std::vector<uint32_t> stripe_of_run = DealByWeight(runs, layout.stripes());
+  std::vector<uint64_t> sizes(runs.size());
+  std::ranges::transform(runs, sizes.begin(), &Weight::Room);
+  Layout homely = layout;
+  const std::vector<uint32_t> stripe_of_run = plan.fleet().caches().empty()
+                                                  ? DealByWeight(runs, layout.stripes())
+                                                  : DealToCaches(index, sizes, plan.fleet(), homely);
   std::vector<Weight> stripes(layout.stripes());
   for (size_t run = 0; run < runs.size(); ++run) stripes[stripe_of_run[run]] += runs[run];
   const auto [lightest, largest] = std::ranges::minmax(stripes, {}, &Weight::Room);
@@ -132,6 +138,7 @@ void PlaceRuns(const JobShape& shape, Plan& plan) {
   if (!fitted || fitted->passes() > 1 || fitted->queries_on_scratch() != layout.queries_on_scratch() ||
       fitted->exclusions_on_scratch() != layout.exclusions_on_scratch())
     return;
+  *layout.mutable_homes() = homely.homes();
   layout.set_loads_per_worker(layout.reads_per_worker());
   layout.set_fewest_workers(fitted->fewest_workers());
   layout.set_max_stripes_per_worker(fitted->max_stripes_per_worker());

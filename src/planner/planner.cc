@@ -33,6 +33,9 @@ constexpr double kWorthLeavingOut = 0.05;
 // The leader keeps a receipt for each. The planner's own blocks are so many only for about a billion queries.
 constexpr uint64_t kMostTasks = 50'000'000;
 constexpr uint64_t kMostTasksOfChosenBlocks = 2'000'000;
+// Stripes of fewer runs come out uneven, unless each has just one.
+constexpr uint32_t kFewestRunsToShareOut = 4;
+constexpr double kSecondsForSparingTheStore = 1;
 // Generations of plans.
 constexpr uint32_t kFirstWithScratch = 3;
 
@@ -101,6 +104,7 @@ void Adopt(Plan& plan, const Prediction& prediction, uint64_t worker_bytes) {
   const JobShape shape = ShapeOf(plan);
   *plan.mutable_bounds() = BoundsOf({shape, plan.fleet(), plan.spec().tuning()}, plan.layout());
   PlaceRuns(shape, plan);
+  plan.mutable_fleet()->clear_caches();
   // Steps count their tasks in 32 bits.
   RequireFewTasks(plan, MostMatches(plan.queries()) / plan.layout().block_rows());
   if (const uint64_t chosen = plan.spec().tuning().block_rows(); chosen > 0)
@@ -110,6 +114,31 @@ void Adopt(Plan& plan, const Prediction& prediction, uint64_t worker_bytes) {
   for (const Step& step : plan.steps()) tasks += step.tasks();
   RequireFewTasks(plan, tasks);
   plan.set_stripes_name(NameOfStripes(plan));
+}
+
+// A cache repays only a layout in which each worker reads the same runs as before.
+std::optional<Prediction> LayOutForCaches(Plan& plan, const Prediction& cold, const Speeds& speeds) {
+  Tuning tuning = plan.spec().tuning();
+  if (plan.fleet().caches().empty() || tuning.stripe_by() == Tuning::CHUNKS) return std::nullopt;
+  tuning.set_stripe_by(Tuning::LISTS);
+  tuning.set_copies(std::max(tuning.copies(), 1U));
+  const JobShape shape = ShapeOf(plan);
+  const auto usual = PredictWarm(shape, plan.fleet(), tuning, speeds);
+  if (!usual) return std::nullopt;
+  const uint32_t runs = IndexOf(plan)->run_keys_size();
+  const uint32_t stripes = usual->layout.stripes();
+  for (const uint32_t count : {runs < kFewestRunsToShareOut * stripes ? runs : stripes, stripes,
+                               std::min<uint32_t>(plan.fleet().workers(), DivideUp(runs, 2U))}) {
+    if (plan.spec().tuning().stripes() == 0) tuning.set_stripes(count);
+    auto warm = PredictWarm(shape, plan.fleet(), tuning, speeds);
+    if (!warm || warm->seconds() > cold.seconds() + kSecondsForSparingTheStore) continue;
+    Plan cached = plan;
+    Adopt(cached, *warm, MemoryThatMatters(shape, plan.fleet(), tuning, speeds, warm->layout));
+    if (!StripesAreRuns(cached)) continue;
+    plan = std::move(cached);
+    return warm;
+  }
+  return std::nullopt;
 }
 
 // A measure of the job's time, only for comparing fleets. Throws kUsage if the job does not fit.
@@ -209,6 +238,11 @@ Fleet ChooseFleet(const Plan& plan, std::span<const Machine> machines) {
     }
     best = fleet;
   }
+  for (const Machine& machine : machines) {
+    if (IndexOf(plan) != nullptr && !machine.cache.worker().empty() &&
+        machine.memory_bytes >= best.memory_bytes())
+      *best.add_caches() = machine.cache;
+  }
   return best;
 }
 
@@ -251,6 +285,7 @@ Prediction LayOutJoin(Plan& plan, const Speeds& speeds) {
   const JobShape shape = ShapeOf(plan);
   const Tuning& tuning = plan.spec().tuning();
   Prediction cold = Predict(shape, plan.fleet(), tuning, speeds);
+  if (auto cached = LayOutForCaches(plan, cold, speeds)) return *cached;
   const Experience& known = plan.fleet().experience();
   if (known.stripes() > 0 && known.workers() <= plan.fleet().workers() && tuning.stripes() == 0 &&
       tuning.copies() == 0 && tuning.stripe_by() == Tuning::EITHER) {

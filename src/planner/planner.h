@@ -21,6 +21,7 @@ struct Machine {
   uint32_t threads = 0;
   uint64_t memory_bytes = 0;
   uint64_t scratch_bytes = 0;
+  CacheContents cache = {};  // It names no worker if there is none.
 };
 
 // There must be at least one machine.

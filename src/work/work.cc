@@ -66,7 +66,7 @@ Work::Work(Plan plan, const Resources& resources)
       identity_(Hash(plan_.run_id())),
       needs_(plan_),
       room_(plan_.has_index() ? RoomForBuildReads(plan_) : RoomForReads(plan_)) {
-  if (IndexOf(plan_) != nullptr) index_.emplace(plan_);
+  if (IndexOf(plan_) != nullptr) index_.emplace(plan_, resources.cache);
 }
 
 Yield Work::Run(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
@@ -204,9 +204,7 @@ Yield Work::ReadExclusions(uint32_t range) const {
 Rows Work::RowsOfChunk(uint32_t chunk, ReadingRoom& room, Receipt& receipt) const {
   const RowRange& range = plan_.chunks(static_cast<int>(chunk));
   if (!index_) return ReadAndList(resources_.store, room, plan_, plan_.base(), range, receipt);
-  Rows rows = index_->Read(resources_.store, range);
-  receipt.mutable_counters()->set_bytes_read(BytesOf(rows.batch));
-  return rows;
+  return index_->Read(resources_.store, range, *receipt.mutable_counters());
 }
 
 // An index's rows come with their lists.
@@ -219,7 +217,6 @@ std::pair<Batch, Receipt> Work::ReadChunk(const Task& task, const Findings& find
   Receipt receipt;
   *receipt.mutable_task() = task;
   Batch rows = Listed(RowsOfChunk(task.index(), room_, receipt), findings);
-  receipt.clear_counters();  // The holder counts its own reads.
   return {std::move(rows), std::move(receipt)};
 }
 

@@ -133,7 +133,7 @@ void Placement::NoteScored(const Address& worker, uint64_t pairs, double busy_se
 void Placement::Assign(const Address& worker, uint32_t index, double now) {
   Copy copy{.assigned_at = now, .is_repair = placed_};
   for (const auto& [holder, other] : copies_[index]) {
-    if (other.ready) copy.sources.push_back(holder);
+    if (other.ready || holder == HomeOf(index)) copy.sources.push_back(holder);
   }
   for (const auto& [holder, ready] : retiring_) {
     if (ready.contains(index)) copy.sources.push_back(holder);
@@ -147,6 +147,18 @@ void Placement::Assign(const Address& worker, uint32_t index, double now) {
   changed_.insert(worker);
   ++version_;
   reloads_ += placed_ ? 1 : 0;
+}
+
+Address Placement::HomeOf(uint32_t index) const {
+  return layout_.homes().empty() ? "" : layout_.homes(static_cast<int>(index) % layout_.homes_size());
+}
+
+void Placement::FillHomes(double now) {
+  for (uint32_t index = 0; !layout_.homes().empty() && index < copies_.size(); ++index) {
+    const auto home = held_.find(HomeOf(index));
+    if (copies_[index].empty() && home != held_.end() && home->second.size() < layout_.stripes_per_worker())
+      Assign(home->first, index, now);
+  }
 }
 
 // The heaviest of the stripes with the fewest copies goes to the lightest of the workers with the fewest
@@ -278,6 +290,7 @@ bool Placement::EaseBurdens(double now) {
 
 void Placement::Repair(double now) {
   if (!std::exchange(needs_repair_, false) || held_.empty() || copies_.empty() || !is_loading_) return;
+  FillHomes(now);
   Fill(now);
   for (int round = 0; round < kEasingRounds && !lacks_room_ && EaseBurdens(now);) ++round;
   placed_ = true;
@@ -307,7 +320,12 @@ std::vector<uint32_t> Placement::Unblock(const std::set<Address>& idle, double n
     const double load_seconds = is_patient ? load_seconds_ : layout_.stripe_seconds();
     if (now - blocking_since_[index] < kLoadPatienceSeconds + 3 * load_seconds) continue;
     blocking_since_[index] = now;
-    if (AddCopy(index, now, takers)) copied.push_back(first_stripe_ + index);
+    if (!AddCopy(index, now, takers)) continue;
+    copied.push_back(first_stripe_ + index);
+    // A home that is late with its own copy must not be the source.
+    if (std::ranges::none_of(copies_[index] | std::views::values, &Copy::ready)) {
+      for (Copy& copy : copies_[index] | std::views::values) std::erase(copy.sources, HomeOf(index));
+    }
   }
   return copied;
 }

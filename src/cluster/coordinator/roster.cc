@@ -103,8 +103,8 @@ std::vector<Machine> Roster::Machines(const std::function<bool(const Address&)>&
   std::vector<Machine> machines;
   for (const auto& [address, member] : members_) {
     if (member.alive && (!counts || counts(address)))
-      machines.push_back(
-          {member.latest.threads(), member.latest.memory_bytes(), member.latest.scratch_bytes()});
+      machines.push_back({member.latest.threads(), member.latest.memory_bytes(),
+                          member.latest.scratch_bytes(), member.latest.cache()});
   }
   return machines;
 }

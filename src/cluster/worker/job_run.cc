@@ -71,7 +71,8 @@ void JobRun::ReadPlan() {
 
 Detached JobRun::Begin(Batch packed_plan) {
   Runtime& runtime = context_.runtime;
-  const auto unpack = [resources = Resources{*context_.store, runtime.pool(), runtime.scratch()},
+  const auto unpack = [resources =
+                           Resources{*context_.store, runtime.pool(), runtime.scratch(), runtime.cache()},
                        store = context_.store, packed_plan] {
     RequireSpareMemory();
     Plan plan;

@@ -8,6 +8,7 @@
 #include "cluster/worker/job_run.h"
 #include "job/input_paths.h"
 #include "plan/build.h"
+#include "store/cache.h"
 
 namespace nearjoin {
 namespace {
@@ -119,6 +120,11 @@ class Worker : public Node {
     heartbeat.set_threads(options_.threads);
     heartbeat.set_memory_bytes(options_.memory_bytes);
     heartbeat.set_scratch_bytes(runtime_.scratch().most_bytes());
+    if (const Cache* cache = runtime_.cache()) {
+      const std::vector<uint32_t> marks = cache->Marks();
+      heartbeat.mutable_cache()->set_worker(runtime_.address());
+      heartbeat.mutable_cache()->mutable_marks()->Assign(marks.begin(), marks.end());
+    }
     if (!left_work_.expired()) heartbeat.set_leaving_run_id(left_run_id_);
     heartbeat.set_draining(on_drained_ != nullptr);
     if (run_) {

@@ -89,7 +89,10 @@ void SharedReading::Read(uint32_t index) {
         return work->ReadChunk(task.ToProto(), findings);
       },
       [this, index, task, began = context_.runtime.Now()](std::pair<Batch, Receipt> read) {
-        context_.counters.set_bytes_read(context_.counters.bytes_read() + BytesOf(read.first));
+        Counters& sums = context_.counters;
+        sums.set_bytes_read(sums.bytes_read() + read.second.counters().bytes_read());
+        sums.set_bytes_from_cache(sums.bytes_from_cache() + read.second.counters().bytes_from_cache());
+        read.second.clear_counters();
         if (StepAt(context_.plan(), task.step).urgency() == Step::UNLESS_REPORTED) {
           receipts_.push_back(std::move(read.second));
           scope_.After(kReportedSeconds, [this] { receipts_.pop_front(); });

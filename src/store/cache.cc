@@ -1,0 +1,223 @@
+#include "store/cache.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <cstring>
+#include <ranges>
+#include <set>
+#include <utility>
+
+#include "base/arithmetic.h"
+#include "base/hash.h"
+
+namespace nearjoin {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A piece's file is a row of records, each a checksum and then a block.
+constexpr uint64_t kBlockBytes = 16 << 10;
+constexpr uint64_t kSumBytes = sizeof(uint64_t);
+constexpr uint64_t kRecordBytes = kSumBytes + kBlockBytes;
+constexpr uint64_t kBytesPerCall = 6 * kBlockBytes;
+
+uint64_t StoredBytes(uint64_t bytes) { return bytes + DivideUp(bytes, kBlockBytes) * kSumBytes; }
+
+// `start` is the block's place in the piece.
+uint64_t SumOf(const Cache::Piece& piece, uint64_t start, std::string_view block) {
+  const uint64_t place = Hash(piece.number * Cache::kPieceBytes + start, piece.object.size);
+  return Hash(block, Hash(piece.object.url, Hash(piece.object.version, place)));
+}
+
+bool MakePrivateFolder(const fs::path& folder) {
+  std::error_code unseen;
+  fs::create_directories(folder, unseen);
+  return chmod(folder.c_str(), S_IRWXU) == 0;
+}
+
+bool ReadPiece(const fs::path& path, const Cache::Piece& piece, uint64_t offset, std::span<char> out) {
+  const posix::Descriptor file(path, O_RDONLY | O_NOFOLLOW);
+  const uint64_t wanted_end = offset + out.size();
+  const uint64_t end =
+      std::min(RoundUp(wanted_end, kBlockBytes), piece.object.size - piece.number * Cache::kPieceBytes);
+  std::string records;
+  for (uint64_t start = offset / kBlockBytes * kBlockBytes; start < end;) {
+    records.resize(StoredBytes(std::min(kBytesPerCall, end - start)));
+    if (posix::ReadSome(file, StoredBytes(start), records) != std::ssize(records)) return false;
+    for (size_t at = 0; at < records.size(); at += kRecordBytes, start += kBlockBytes) {
+      const std::string_view block = std::string_view(records).substr(at + kSumBytes, kBlockBytes);
+      const uint64_t sum = SumOf(piece, start, block);
+      if (std::memcmp(&sum, &records[at], kSumBytes) != 0) return false;
+      const uint64_t first = std::max(start, offset);
+      block.copy(&out[first - offset], wanted_end - first, first - start);
+    }
+  }
+  // The next process learns the order of use from this time.
+  futimens(file.fd(), nullptr);
+  return true;
+}
+
+bool WritePiece(const fs::path& path, const Cache::Piece& piece, std::string_view bytes) {
+  // The folder may be deleted at any time.
+  if (!MakePrivateFolder(path.parent_path())) return false;
+  const posix::Descriptor file(path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, S_IRUSR | S_IWUSR);
+  std::string records;
+  for (uint64_t start = 0; start < bytes.size(); records.clear()) {
+    for (const uint64_t end = std::min(start + kBytesPerCall, bytes.size()); start < end;
+         start += kBlockBytes) {
+      const std::string_view block = bytes.substr(start, kBlockBytes);
+      const uint64_t sum = SumOf(piece, start, block);
+      records.append(reinterpret_cast<const char*>(&sum), kSumBytes).append(block);
+    }
+    if (posix::WriteSome(file, records) != std::ssize(records)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+Cache::Cache(const fs::path& folder, uint64_t most_bytes) : most_bytes_(most_bytes) {
+  for (int number = 0;; ++number) {
+    folder_ = folder / std::format("worker-{}", number);
+    const bool is_open = MakePrivateFolder(folder_) && claim_.emplace(folder_, O_DIRECTORY).is_open();
+    if (is_open && flock(claim_->fd(), LOCK_EX | LOCK_NB) == 0) break;
+    if (errno == EWOULDBLOCK) continue;
+    throw Error(ErrorKind::kUsage,
+                std::format("cannot keep a cache in {}: {}", folder_.string(),
+                            std::generic_category().message(errno)),
+                "give --cache a folder on a local disk");
+  }
+  FindPieces();
+  Delete(MakeRoom(0, UINT64_MAX));
+}
+
+void Cache::FindPieces() {
+  std::multimap<fs::file_time_type, std::pair<Key, uint64_t>> oldest_first;
+  std::error_code failure;
+  for (fs::directory_iterator file(folder_, failure), end; file != end; file.increment(failure)) {
+    const std::vector<std::string> words =
+        absl::StrSplit(file->path().filename().string(), absl::ByAnyChar("-."));
+    Key key{};
+    if (words.size() < 3 || !absl::SimpleHexAtoi(words[0], &key.table) ||
+        !absl::SimpleHexAtoi(words[1], &key.file) || !absl::SimpleAtoi(words[2], &key.piece) ||
+        PathOf(key) != file->path())
+      continue;
+    const uint64_t bytes = file->file_size(failure);
+    if (!failure) oldest_first.emplace(file->last_write_time(failure), std::pair(key, bytes));
+  }
+  for (const auto& [key, bytes] : oldest_first | std::views::values) Remember(key, bytes, clock_);
+}
+
+Cache::Key Cache::KeyOf(const Use& use, const Piece& piece) {
+  return {use.table, Hash(piece.object.url), piece.number};
+}
+
+fs::path Cache::PathOf(const Key& key) const {
+  return folder_ / std::format("{:016x}-{:016x}-{}.v1", key.table, key.file, key.piece);
+}
+
+uint32_t Cache::MarkOf(const std::string& url) { return Hash(url); }
+
+std::vector<uint32_t> Cache::Marks() const {
+  const std::scoped_lock lock(mutex_);
+  const auto marks = pieces_of_mark_ | std::views::keys;
+  return {marks.begin(), marks.end()};
+}
+
+Cache::Use Cache::Begin(const std::string& table_url, std::span<const std::string> file_urls) {
+  std::set<uint64_t> files;
+  for (const std::string& url : file_urls) files.insert(Hash(url));
+  DropPieces(Hash(table_url), [&](const Key& key) { return !files.contains(key.file); });
+  const std::scoped_lock lock(mutex_);
+  return {Hash(table_url), ++clock_};
+}
+
+bool Cache::Has(const Use& use, const Piece& piece) const {
+  const std::scoped_lock lock(mutex_);
+  return entries_.contains(KeyOf(use, piece));
+}
+
+Cache::Found Cache::Read(const Use& use, const Piece& piece, uint64_t offset, std::span<char> out) {
+  const Key key = KeyOf(use, piece);
+  Entry entry{};
+  if (const std::scoped_lock lock(mutex_); entries_.contains(key)) {
+    entry = entries_.at(key);
+    Remember(key, entry.bytes, entry.written);
+  }
+  if (entry.written == 0) return Found::kNothing;
+  if (ReadPiece(PathOf(key), piece, offset, out))
+    return entry.written < use.began ? Found::kOfEarlierUse : Found::kOfThisUse;
+  Discard(key);
+  return Found::kNothing;
+}
+
+void Cache::Offer(const Use& use, const Piece& piece, std::string_view bytes) {
+  const Key key = KeyOf(use, piece);
+  const uint64_t size = StoredBytes(bytes.size());
+  std::unique_lock lock(mutex_);
+  if (entries_.contains(key) || size > most_bytes_) return;
+  const std::vector<Key> displaced = MakeRoom(size, use.began);
+  const bool fits = bytes_ + size <= most_bytes_;
+  if (fits) Remember(key, size, 0);
+  lock.unlock();
+  Delete(displaced);
+  if (!fits) return;
+  if (WritePiece(PathOf(key), piece, bytes)) {
+    const std::scoped_lock again(mutex_);
+    if (entries_.contains(key)) return Remember(key, size, clock_);
+  }
+  Discard(key);
+}
+
+void Cache::Drop(const Use& use, const std::string& file_url) {
+  DropPieces(use.table, [file = Hash(file_url)](const Key& key) { return key.file == file; });
+}
+
+void Cache::DropPieces(uint64_t table, const std::function<bool(const Key&)>& is_dropped) {
+  std::vector<Key> dropped;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const Key& key : entries_ | std::views::keys) {
+      if (key.table == table && is_dropped(key)) dropped.push_back(key);
+    }
+  }
+  for (const Key& key : dropped) Discard(key);
+}
+
+void Cache::Discard(const Key& key) {
+  Delete({&key, 1});
+  const std::scoped_lock lock(mutex_);
+  Forget(key);
+}
+
+void Cache::Delete(std::span<const Key> keys) const {
+  for (const Key& key : keys) unlink(PathOf(key).c_str());
+}
+
+void Cache::Remember(const Key& key, uint64_t bytes, uint64_t written) {
+  Forget(key);
+  entries_[key] = {bytes, written, ++clock_};
+  by_use_[clock_] = key;
+  ++pieces_of_mark_[key.file];
+  bytes_ += bytes;
+}
+
+void Cache::Forget(const Key& key) {
+  const auto node = entries_.extract(key);
+  if (!node) return;
+  by_use_.erase(node.mapped().used);
+  if (--pieces_of_mark_[key.file] == 0) pieces_of_mark_.erase(key.file);
+  bytes_ -= node.mapped().bytes;
+}
+
+std::vector<Cache::Key> Cache::MakeRoom(uint64_t bytes, uint64_t used_before) {
+  std::vector<Key> displaced;
+  while (bytes_ + bytes > most_bytes_ && !by_use_.empty() && by_use_.begin()->first < used_before)
+    Forget(displaced.emplace_back(by_use_.begin()->second));
+  return displaced;
+}
+
+}  // namespace nearjoin

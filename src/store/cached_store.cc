@@ -1,0 +1,53 @@
+#include "store/cached_store.h"
+
+#include <algorithm>
+
+namespace nearjoin {
+
+constexpr uint64_t kPieceBytes = Cache::kPieceBytes;
+
+void CachedStore::Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) {
+  Require(offset + out.size() <= object.size, "a read within its file");
+  urls_.insert(object.url);
+  bytes_ += out.size();
+  const uint64_t end = offset + out.size();
+  const auto end_of = [&](uint64_t piece) { return std::min((piece + 1) * kPieceBytes, object.size); };
+  while (offset < end) {
+    const uint64_t piece = offset / kPieceBytes;
+    const uint64_t within = offset % kPieceBytes;
+    std::span<char> part = out.first(std::min(end, end_of(piece)) - offset);
+    if (const auto found = cache_.Read(use_, {object, piece}, within, part);
+        found != Cache::Found::kNothing) {
+      bytes_from_cache_ += found == Cache::Found::kOfEarlierUse ? part.size() : 0;
+    } else if (within > 0 || end < end_of(piece)) {
+      std::string whole(end_of(piece) - piece * kPieceBytes, '\0');
+      Fetch(object, piece, whole);
+      whole.copy(part.data(), part.size(), within);
+    } else {
+      // One request brings all the missing pieces in a row that are wanted whole.
+      uint64_t last = piece;
+      while (end_of(last) < end && end_of(last + 1) <= end && !cache_.Has(use_, {object, last + 1})) ++last;
+      part = out.first(end_of(last) - offset);
+      Fetch(object, piece, part);
+    }
+    offset += part.size();
+    out = out.subspan(part.size());
+  }
+}
+
+void CachedStore::Fetch(const ObjectInfo& object, uint64_t first_piece, std::span<char> out) {
+  store_.Read(object, first_piece * kPieceBytes, out);
+  const std::string_view bytes(out.data(), out.size());
+  for (uint64_t start = 0; start < bytes.size(); start += kPieceBytes)
+    cache_.Offer(use_, {object, first_piece + start / kPieceBytes}, bytes.substr(start, kPieceBytes));
+}
+
+double CachedStore::ShareFromCache() const {
+  return static_cast<double>(bytes_from_cache_) / static_cast<double>(std::max<uint64_t>(bytes_, 1));
+}
+
+void CachedStore::DropWhatWasRead() {
+  for (const std::string& url : urls_) cache_.Drop(use_, url);
+}
+
+}  // namespace nearjoin

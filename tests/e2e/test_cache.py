@@ -1,0 +1,134 @@
+"""Workers keep an index's files between nights, and nothing that befalls those copies changes a row."""
+
+import shutil
+
+import numpy as np
+import pytest
+from harness import INPUT, USAGE
+from index_workspace import K, Workspace
+from oracle import brute_force, make_table, read_rows
+from vectors import clustered
+
+
+def wide(rows, seed):
+    """500 of them make a run of an index."""
+    return np.tile(clustered(rows, 0.08, seed)[0], 64)
+
+
+class Nights(Workspace):
+    """Each join has a new cluster, so only the caches outlast it."""
+
+    def __init__(self, nearjoin, start_cluster, folder):
+        super().__init__(nearjoin, folder)
+        self.start_cluster, self.cache = start_cluster, folder / "cache"
+        self.set_queries(wide(3, seed=0))
+
+    def index_more(self, name, rows, seed):
+        self.add(name, make_table(wide(rows, seed)).drop_columns("id"))
+        self.build()
+        self.nearjoin.run(
+            "join", "--queries", self.queries_file, "--base", self.base, "--out", self.out, "-k", K
+        )
+        self.without_index = read_rows(self.out)
+
+    def run(self, *options, workers=4, up=()):
+        """Returns the share of the bytes that came from the store."""
+        cluster = self.start_cluster(workers, "--threads", 1, "--cache", self.cache, *up)
+        inputs = ["--queries", self.queries_file, "--base", self.base, "--index", self.index]
+        report = self.nearjoin.json(
+            "join", *inputs, "--out", self.out, "-k", K, "--cluster", cluster.file, *options
+        )
+        cluster.down()
+        if "--approx" not in options:
+            assert read_rows(self.out) == self.without_index
+        return report["bytes_read"] / (report["bytes_read"] + report["bytes_from_cache"])
+
+    def pieces(self):
+        return sorted(self.cache.glob("*/*"))
+
+
+@pytest.fixture
+def nights(nearjoin, start_cluster, tmp_path):
+    made = Nights(nearjoin, start_cluster, tmp_path)
+    made.index_more("a", 12_000, seed=1)
+    assert made.run() == 1
+    return made
+
+
+def test_the_second_night_reads_only_what_a_refresh_wrote(nights):
+    assert nights.run() < 0.01
+    nights.index_more("b", 120, seed=2)
+    assert nights.run() < 0.03
+    assert read_rows(nights.out) == brute_force(nights.queries, nights.base_table(), K)
+
+
+def test_approx_has_the_rows_of_a_join_without_a_cache(nights):
+    nights.join("--approx", "--nprobe", 2)
+    rows = read_rows(nights.out)
+    assert nights.run("--approx", "--nprobe", 2) < 0.01
+    assert read_rows(nights.out) == rows
+
+
+@pytest.mark.parametrize("rows", [10_000, 32_000], ids=["a run to a stripe", "several"])
+def test_a_changed_fleet_reads_only_its_new_share(nearjoin, start_cluster, tmp_path, rows):
+    nights = Nights(nearjoin, start_cluster, tmp_path)
+    nights.index_more("a", rows, seed=1)
+    nights.run()
+    shutil.rmtree(nights.cache / "worker-1")
+    assert 0.2 < nights.run() < 0.3
+    assert 0.1 < nights.run(workers=5) < 0.25
+    assert nights.run(workers=3) < 0.3
+
+
+def test_caches_may_be_swapped_or_old(nights, tmp_path):
+    shutil.copytree(nights.cache, tmp_path / "saved")
+    nights.index_more("b", 1200, seed=2)
+    nights.run()
+    shutil.rmtree(nights.cache)
+    for worker in range(4):
+        shutil.copytree(tmp_path / f"saved/worker-{worker}", nights.cache / f"worker-{3 - worker}")
+    assert 0.05 < nights.run() < 0.15
+
+
+def test_an_index_that_is_built_again_takes_nothing_from_the_old_one(nights):
+    old = nights.pieces()
+    shutil.rmtree(nights.index)
+    nights.index_more("a", 12_000, seed=2)
+    assert nights.run() == 1
+    assert not set(old) & set(nights.pieces())
+
+
+def test_pieces_that_are_cut_short_blank_or_flipped_are_fetched_again(nights):
+    random = np.random.default_rng(1)
+    for number, piece in enumerate(nights.pieces()):
+        content = bytearray(piece.read_bytes())
+        place = random.integers(len(content) // 2)  # A join does not read the digests at the end.
+        content[place] ^= 1 << random.integers(8)
+        piece.write_bytes([content[:place], bytes(len(content)), content][number % 3])
+    assert nights.run() > 0.9
+    assert nights.run() < 0.01
+
+
+def test_a_full_cache_keeps_its_bound(nights):
+    bound = sum(piece.stat().st_size for piece in nights.pieces()) // 8
+    assert 0.4 < nights.run(up=["--cache-size", bound]) <= 1
+    for folder in nights.cache.iterdir():
+        assert bound / 2 < sum(piece.stat().st_size for piece in folder.iterdir()) <= bound
+
+
+def test_damage_in_the_store_does_not_outlast_its_repair(nights):
+    shutil.rmtree(nights.cache)
+    file = max(nights.index.rglob("lists-*.pq"), key=lambda file: file.stat().st_size)
+    content = file.read_bytes()
+    file.write_bytes(content[:5000] + b"wrong" + content[5005:])
+    cluster = nights.start_cluster(2, "--cache", nights.cache)
+    assert file.name in nights.join("--cluster", cluster.file, code=INPUT).stderr
+    cluster.down()
+    file.write_bytes(content)
+    nights.run(workers=2)
+
+
+@pytest.mark.parametrize("options", [["--cache", "s3://bucket/cache"], ["--cache-size", "1G"]])
+def test_a_cache_needs_a_folder(nearjoin, tmp_path, options):
+    up = ["cluster", "up", "--workers", 1, "--dir", tmp_path]
+    assert "--cache" in nearjoin.run(*up, *options, code=USAGE).stderr
