@@ -100,7 +100,7 @@ def test_a_partition_takes_values_that_have_one_text(value):
     assert DeltaTable("matches").partitions() == [{"key": str(value)}]
 
 
-@pytest.mark.parametrize("value", [None, pd.NaT, pd.NA, np.datetime64("NaT"), np.nan, Decimal("NaN")])
+@pytest.mark.parametrize("value", [None, pd.NaT, pd.NA, np.datetime64("NaT", "D"), np.nan, Decimal("NaN")])
 def test_a_missing_value_names_no_partition(value):
     with pytest.raises((nearjoin.UsageError, TypeError), match="partition"):
         nearjoin.join(QUERIES, BASE, 1, out="matches", partition={"day": value})
