@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstdint>
 #include <initializer_list>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -17,8 +18,11 @@ class Dice {
   explicit Dice(uint64_t seed) : seed_(Hash(seed)) {}
 
   uint64_t Next() { return Hash(++rolls_, seed_); }
-  // Other dice, whose rolls leave these as they are.
-  Dice Aside() const { return Dice(Hash(rolls_, ~seed_)); }
+  // Dice for what was added after tests had pinned their seeds. Their rolls leave these as they are.
+  std::optional<Dice> Aside() const {
+    return is_pinned_ ? std::nullopt : std::optional(Dice(Hash(rolls_, ~seed_)));
+  }
+  void Pin() { is_pinned_ = true; }
   // Both ends are included.
   int Int(int low, int high) { return low + static_cast<int>(Next() % (high - low + 1)); }
   double Real(double low, double high) { return low + (high - low) * std::ldexp(Next() >> 11, -53); }
@@ -48,6 +52,7 @@ class Dice {
  private:
   uint64_t seed_;
   uint64_t rolls_ = 0;
+  bool is_pinned_ = false;
 };
 
 }  // namespace nearjoin::sim

@@ -80,6 +80,8 @@ const std::map<std::string, bool (*)(const Row&, const Row&, double)>& Condition
        }},
       {"score != 1 AND base.tag > query.tag",
        [](const Row& query, const Row& base, double score) { return score != 1 && base.tag > query.tag; }},
+      {"score > query.key * 0.25",
+       [](const Row& query, const Row&, double score) { return query.key && score > *query.key * 0.25; }},
       {"score < query.key * 0.5",
        [](const Row& query, const Row&, double score) { return query.key && score < *query.key * 0.5; }}};
   return kConditions;

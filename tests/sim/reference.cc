@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "cluster/nodes.h"
 #include "sim/edited_plan.h"
@@ -52,7 +53,38 @@ Auditor::Answer RunUndisturbed(const Job& wanted) {
   return rows;
 }
 
-// Each query has as many rows as it would in an exact join, and they are true matches, in the true order.
+// Such a condition is a threshold of each query's own.
+bool DropsWorseScores(const JobSpec& spec) {
+  return spec.where().starts_with(spec.metric() == JobSpec::L2 ? "score <" : "score >");
+}
+
+// A threshold takes no probe away, so the join must find as many of these as are within it. Empty where the
+// probes depend on what is found.
+std::vector<Match> FoundWithoutThreshold(Job job) {
+  JobSpec& spec = job.spec;
+  spec.clear_min_score();
+  spec.clear_max_distance();
+  if (DropsWorseScores(spec)) spec.clear_where();
+  const bool may_fall_short = !spec.where().empty() || !spec.distinct_on().empty() ||
+                              !spec.differ_on().empty() || !spec.exclude().empty() || spec.exclude_self();
+  return spec.nprobe() == 0 || may_fall_short ? std::vector<Match>() : RunUndisturbed(job).value();
+}
+
+// Base rows may share an id, so only a row whose group is certain counts.
+void RequireDistinctGroups(const Job& job, const std::vector<Match>& rows) {
+  const std::vector<Row> base = ValidRows(job.base, job.spec.base()).value();
+  std::map<Id, std::set<std::optional<int64_t>>> groups;
+  for (const Row& row : base) groups[row.id].insert(row.key);
+  std::set<std::pair<Id, int64_t>> seen;
+  for (const Match& match : rows) {
+    if (!match.base_id || groups[*match.base_id].size() != 1) continue;
+    const auto group = *groups[*match.base_id].begin();
+    Require(!group || seen.emplace(match.query_id, *group).second, "one row of each group");
+  }
+}
+
+// Each query has as many rows as it would in an exact join, or fewer under a threshold. They are true
+// matches, in the true order.
 void RequireSoundJoin(const Job& job, const std::vector<Match>& rows) {
   JobSpec unlimited = job.spec;
   unlimited.set_k(job.base.Rows().size() + 1);
@@ -64,14 +96,25 @@ void RequireSoundJoin(const Job& job, const std::vector<Match>& rows) {
   for (const Match& match : *all) truth[match.query_id].push_back(match);
   for (const Match& match : rows) found[match.query_id].push_back(match);
 
-  const bool has_threshold = job.spec.has_min_score() || job.spec.has_max_distance() ||
-                             (job.spec.metric() == JobSpec::L2 && job.spec.where().starts_with("score <"));
+  if (!job.spec.distinct_on().empty()) RequireDistinctGroups(job, rows);
+  const bool has_threshold =
+      job.spec.has_min_score() || job.spec.has_max_distance() || DropsWorseScores(job.spec);
   std::map<Id, size_t> counts;
   const auto exact = Solve(job.spec, job.queries, job.base);
   for (const Match& match : *exact) ++counts[match.query_id];
+  std::map<Id, size_t> fewest = counts;
+  if (has_threshold) {
+    fewest.clear();
+    for (const Match& loose : FoundWithoutThreshold(job)) {
+      if (!loose.rank || !truth.contains(loose.query_id)) continue;
+      fewest[loose.query_id] +=
+          std::ranges::count(truth[loose.query_id], loose.score_bits, &Match::score_bits) > 0 ? 1 : 0;
+    }
+  }
   for (const auto& [query, matches] : truth) {
     const std::vector<Match>& got = found[query];
-    Require(got.size() == counts[query] || has_threshold, "k rows for each query, or all its matches");
+    Require(fewest[query] <= got.size() && got.size() <= counts[query],
+            "k rows for each query, or all its matches");
     if (has_threshold && got.size() == 1 && !got.front().rank) continue;
     auto next = matches.begin();
     for (int64_t rank = 0; const Match& match : got) {

@@ -48,8 +48,9 @@ bool MakesTasksFail(Hazard hazard) {
 
 class Scenario {
  public:
-  Scenario(uint64_t seed, std::ostream* trace, std::optional<Hazard> only)
+  Scenario(uint64_t seed, std::ostream* trace, std::optional<Hazard> only, bool is_pinned = false)
       : world_(seed, trace), hazards_(DrawHazards(dice_, only)), auditor_(world_) {
+    if (is_pinned) dice_.Pin();
     for (const Hazard hazard : hazards_) world_.timeline.Trace("hazard: {}", HazardNames().at(hazard));
     world_.weather = {.message_seconds = dice_.LogReal(1e-4, 0.02),
                       .store_seconds = dice_.LogReal(1e-3, 0.04),
@@ -81,6 +82,13 @@ class Scenario {
 
   // The nodes go first, since they point to the rest.
   ~Scenario() { world_.CrashAll(); }
+
+  uint64_t DigestOfDraws() const {
+    std::string draws = std::format("{} {} {}", cast_.coordinators.size(), cast_.workers.size(), is_calm_);
+    for (const Hazard hazard : hazards_) draws += HazardNames().at(hazard);
+    for (const Job& job : jobs_) draws += job.spec.SerializeAsString();
+    return Hash(draws);
+  }
 
   Verdict Run() {
     Verdict verdict;
@@ -376,12 +384,13 @@ class Scenario {
   }
 
   void AddUser(const Job& job, double start_seconds) {
-    const User::Habits habits{
-        .detaches = dice_.Chance(0.4),
-        .resubmits = dice_.Chance(0.2),
-        .cancel_after = dice_.Chance(0.15) ? dice_.LogReal(0.1, 15) : User::kNever,
-        .min_workers = job.spec.k() % 2 * static_cast<uint32_t>(DivideUp(cast_.workers.size(), 2)),
-        .priority = static_cast<int32_t>(Hash(job.spec.SerializeAsString()) % 4 / 3)};
+    User::Habits habits{.detaches = dice_.Chance(0.4),
+                        .resubmits = dice_.Chance(0.2),
+                        .cancel_after = dice_.Chance(0.15) ? dice_.LogReal(0.1, 15) : User::kNever};
+    if (dice_.Aside()) {
+      habits.min_workers = job.spec.k() % 2 * static_cast<uint32_t>(DivideUp(cast_.workers.size(), 2));
+      habits.priority = static_cast<int32_t>(Hash(job.spec.SerializeAsString()) % 4 / 3);
+    }
     const auto make_user = [this, &job, habits](Runtime& runtime) {
       auto user = std::make_unique<User>(runtime, auditor_, job, cast_.coordinators, habits);
       users_.push_back(user.get());
@@ -451,6 +460,13 @@ Verdict RunSeed(uint64_t seed, std::ostream* trace, std::optional<Hazard> only) 
   } catch (const std::exception& exception) {
     return {.failure = exception.what()};
   }
+}
+
+Verdict RunPinnedSeed(uint64_t seed, uint64_t draws) {
+  Scenario scenario(seed, nullptr, {}, /*is_pinned=*/true);
+  if (const uint64_t drawn = scenario.DigestOfDraws(); drawn != draws)
+    return {.failure = std::format("the seed now draws {:#x}: take new draws from Dice::Aside", drawn)};
+  return scenario.Run();
 }
 
 Tally RunSeeds(uint64_t first, uint64_t count, size_t enough_failures, std::optional<Hazard> only) {

@@ -21,6 +21,10 @@ struct Verdict {
 // With `only`, the run has a cluster and that one hazard, whatever the seed would draw.
 Verdict RunSeed(uint64_t seed, std::ostream* trace = nullptr, std::optional<Hazard> only = {});
 
+// For a test that names a seed: it draws nothing that was added since. It fails unless its hazards, nodes and
+// jobs have the digest `draws`, since it would then test something else.
+Verdict RunPinnedSeed(uint64_t seed, uint64_t draws);
+
 struct Tally {
   std::map<uint64_t, std::string> failures;  // By seed.
   std::map<std::string, uint64_t> endings;

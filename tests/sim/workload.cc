@@ -213,7 +213,7 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out) {
     job.queries.exclusions = DrawExclusions(dice, style, job);
   }
   if (!spec.index().empty() && dice.Chance(0.4)) job.earlier_base = DrawEarlierVersion(dice, job.base);
-  DrawConditionAndGroups(dice.Aside(), spec);
+  if (const auto own = dice.Aside()) DrawConditionAndGroups(*own, spec);
   return job;
 }
 
@@ -231,7 +231,7 @@ Job VariantOf(Dice& dice, const Job& join, const std::string& id, bool keeps_col
     job.spec.clear_exclude();
   }
   if (dice.Chance(0.5)) ChangeOneThing(dice, job.spec, keeps_columns);
-  if (Dice own = dice.Aside(); own.Chance(0.2)) DrawConditionAndGroups(own, job.spec);
+  if (auto own = dice.Aside(); own && own->Chance(0.2)) DrawConditionAndGroups(*own, job.spec);
   if (!google::protobuf::util::MessageDifferencer::Equals(IndexJobFor(job, id).spec,
                                                           IndexJobFor(join, id).spec))
     job.spec.clear_index();

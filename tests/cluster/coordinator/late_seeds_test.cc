@@ -12,17 +12,22 @@ struct LateSeeds : testing::Test {
 };
 
 TEST_F(LateSeeds, ASlowWorkerWithTheFirstAddressDoesNotHoldUpEveryStep) {
-  EXPECT_EQ(RunSeed(17935).failure, "");
+  EXPECT_EQ(RunPinnedSeed(17935, 0x7407ed38538a16db).failure, "");
 }
 
-TEST_F(LateSeeds, ASlowWorkerKeepsNoStripeToItselfAmongFullOnes) { EXPECT_EQ(RunSeed(48568).failure, ""); }
+TEST_F(LateSeeds, ASlowWorkerKeepsNoStripeToItselfAmongFullOnes) {
+  EXPECT_EQ(RunPinnedSeed(48568, 0x5e07a404379cf70c).failure, "");
+}
 
 // Expected to fail: see docs/known-issues.md. A fix makes this test fail until it asks for no failure.
 TEST_F(LateSeeds, KnownIssueALargeFindingLeavesItsMakerSevenTimesOnASlowLink) {
-  EXPECT_THAT(RunSeed(29256).failure, testing::HasSubstr("a healthy core does not finish"));
+  EXPECT_THAT(RunPinnedSeed(29256, 0x25e41ecd16a98cea).failure,
+              testing::HasSubstr("a healthy core does not finish"));
 }
 
-TEST_F(LateSeeds, AFastClockSwapsNoJobsAcrossATakeover) { EXPECT_EQ(RunSeed(96888).failure, ""); }
+TEST_F(LateSeeds, AFastClockSwapsNoJobsAcrossATakeover) {
+  EXPECT_EQ(RunPinnedSeed(96888, 0x55ae56c423e043a6).failure, "");
+}
 
 }  // namespace
 }  // namespace nearjoin::sim
