@@ -18,7 +18,9 @@ from tests.faults.record import PATIENCE_SECONDS, Call, Job, Overwrite, Recorder
 FINISH_SECONDS = 180
 """No call may take longer, and none is repeated this long after the load has stopped."""
 JOINS = ["plain", "filtered", "options", "options", "passes", "approx", "approx-options", "approx-passes"]
+JOINS += ["where", "approx-distinct", "int8", "bits"]
 JOINS_OF_FOUR_COLUMNS = ["plain", "filtered", "approx"]
+SCHEDULES: list[list[str]] = [[], [], [], ["--priority=1"], ["--priority=-1"], ["--min-workers", "2"]]
 INDEX_STORY = ["index", "index-refresh", "approx-indexed", "index-after-delete", "exact-indexed"]
 
 
@@ -153,6 +155,7 @@ class Client:
         words = [*recipe.arguments(job.out), "--job-id", job.id]
         words += ["--partition", f"{storage.PARTITION_KEY}={partition}"] if partition else []
         words += site.cluster_words if on_cluster else ["--threads", "2", "--memory", WORKER_MEMORY]
+        words += rng.choice(SCHEDULES) if on_cluster else []
         words += self._tuning(recipe) if tuning is None else tuning
         site.recorder.add(job)
         site.jobs.append((job, words))

@@ -117,6 +117,11 @@ class Nemesis:
             self._add_worker()
         elif chance < 0.3 and self._minio and not self._store_is_down:
             yield from self._stop_store(self._minio)
+        elif chance > 0.92:
+            # Jobs that start meanwhile are planned for the rest, and then see their fleet double.
+            self._note("kill half of the workers")
+            workers = self._unharmed(cluster.workers)
+            yield from self._kill_all(rng.sample(workers, len(workers) // 2))
         elif nodes := self._unharmed(cluster.coordinators if rng.random() < 0.4 else cluster.workers):
             yield from rng.choice(self._node_faults)(rng.choice(nodes))
 

@@ -1,10 +1,11 @@
 """The checker: a verdict on each promise, from a record alone."""
 
+import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import pairwise, permutations
 from typing import Any
 
 from tests.e2e.harness import CANCELLED, INPUT, SUPERSEDED, UNAVAILABLE, USAGE
@@ -65,6 +66,10 @@ class Evidence:
 
     def ended(self, state: str) -> list[tuple[Job, dict[str, Any]]]:
         return [(self.jobs[job], reply) for job, reply in self.outcomes.items() if reply["state"] == state]
+
+    def accepted_at(self, job: str) -> float:
+        """When a client first heard that it was."""
+        return min((call.end for call in self.calls_of[job] if "state" in call.reply), default=math.inf)
 
     def overlaps(self, event: Call | Read, beginnings: list[str], ending: str) -> bool:
         """A fault lasted during the event, or in the second before, and so is perhaps still felt."""
@@ -242,6 +247,16 @@ def an_older_job_never_replaces_a_newer(evidence: Evidence) -> Checks:
         yield writers[-1:] == [pair.later], f"{pair.later} came after {pair.earlier}, yet {writers} wrote"
 
 
+def turns_follow_acceptance(evidence: Evidence) -> Checks:
+    """The other verdicts trust the turns that jobs report. This one holds those to the clients' own clock."""
+    ranked = [*evidence.ended("committed"), *evidence.ended("superseded")]
+    for (job, reply), (other, other_reply) in permutations(ranked, 2):
+        began = min(call.start for call in evidence.calls_of[other.id])
+        if (job.out, job.partition) == (other.out, other.partition) and evidence.accepted_at(job.id) < began:
+            holds = reply["submitted_us"] < other_reply["submitted_us"]
+            yield holds, f"{job.id} was accepted before {other.id} began, yet has the later turn"
+
+
 def one_id_is_one_job_with_one_outcome(evidence: Evidence) -> Checks:
     for job in evidence.jobs:
         calls = evidence.calls_of[job]
@@ -252,10 +267,8 @@ def one_id_is_one_job_with_one_outcome(evidence: Evidence) -> Checks:
 
 def accepted_jobs_are_never_forgotten(evidence: Evidence) -> Checks:
     for job in evidence.jobs:
-        calls = evidence.calls_of[job]
-        accepted_at = min((call.end for call in calls if "state" in call.reply), default=None)
-        for call in calls:
-            if accepted_at is not None and call.start > accepted_at and call.exit_code is not None:
+        for call in evidence.calls_of[job]:
+            if call.start > evidence.accepted_at(job) and call.exit_code is not None:
                 yield "state" in call.reply or call.exit_code == UNAVAILABLE, f"{job}: {call.stderr}"
 
 
@@ -345,6 +358,7 @@ PROMISES: list[Callable[[Evidence], Checks]] = [
     each_committed_job_is_one_version,
     each_version_without_a_job_has_a_cause,
     an_older_job_never_replaces_a_newer,
+    turns_follow_acceptance,
     one_id_is_one_job_with_one_outcome,
     accepted_jobs_are_never_forgotten,
     faults_only_delay_jobs,

@@ -11,10 +11,11 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from deltalake import write_deltalake
 
-from tests.e2e.oracle import make_table
+from tests.e2e.oracle import make_table, vectors_of
 from tests.faults import storage
 
 QUERIES, BASE_ROWS, BASE_FILES = 600, 4000, 3
+GRID = 0.3
 WORKER_MEMORY = "128M"
 NOTE_BYTES = 16_000
 """A base that carries its notes is too large for that memory, and takes several passes."""
@@ -25,6 +26,7 @@ FILTERS = {
     "shop IS NULL OR shop > 4": pc.field("shop").is_null() | (pc.field("shop") > 4),
 }
 """The conditions that jobs filter by, each with what it means."""
+QUERIES_OF = {"noted.parquet": "few.parquet", "packed.parquet": "packed-queries.parquet"}
 DELETED = "shop = 2"
 """The rows that the last version of the Delta table has lost."""
 
@@ -76,6 +78,20 @@ def parquet_bytes(table: pa.Table, row_group_size: int = 250) -> bytes:
     return file.getvalue()
 
 
+def _packed(table: pa.Table) -> pa.Table:
+    """Each vector as a binary value, with a signed byte for each step of the grid."""
+    steps = np.round(vectors_of(table) / GRID).astype(np.int8)
+    return table.set_column(1, "vector", pa.array([row.tobytes() for row in steps]))
+
+
+def _unpacked(table: pa.Table, recipe: Recipe) -> pa.Table:
+    packed = np.array([list(value) for value in table["vector"].to_pylist()], np.uint8)
+    values = (
+        np.unpackbits(packed, axis=1) if recipe.option("--vector-type") == "bits" else packed.view(np.int8)
+    )
+    return table.set_column(1, "vector", pa.array(values[:, : int(recipe.option("--use-dims"))].tolist()))
+
+
 class Tables:
     """Clustered vectors on a coarse grid, so that scores often tie, and base ids that repeat."""
 
@@ -104,7 +120,7 @@ class Tables:
         rng, rows = self._rng, len(ids)
         vectors = self._centres[rng.zipf(1.4, rows) % 25] + rng.normal(size=(rows, self._centres.shape[1]))
         return make_table(
-            (np.round(vectors) * 0.3).astype(np.float32),
+            (np.round(vectors) * GRID).astype(np.float32),
             [f"é{number}" for number in ids] if self._string_ids else ids,
             shop=pa.array(rng.zipf(1.5, rows) % 40, mask=rng.random(rows) < 0.03),
         )
@@ -117,6 +133,7 @@ class Tables:
 
     def write(self, inputs: str) -> None:
         others = {"few.parquet": self.few_queries, "noted.parquet": self.noted_base}
+        others |= {"packed-queries.parquet": _packed(self.queries), "packed.parquet": _packed(self.base)}
         for name, table in (self.files | others).items():
             storage.put(f"{inputs}/{name}", parquet_bytes(table))
         storage.put(f"{inputs}/seen.parquet", parquet_bytes(self.excluded, row_group_size=5000))
@@ -130,6 +147,8 @@ class Tables:
         queries, base = self.queries, self.base
         if recipe.base == "noted.parquet":
             queries, base = self.few_queries, self.noted_base
+        elif recipe.base == "packed.parquet":
+            queries, base = (_unpacked(_packed(table), recipe) for table in (queries, base))
         elif recipe.base == "delta":
             base = self.versions[int(recipe.option("--base-version"))]
         if where := recipe.option("--query-where"):
@@ -180,10 +199,10 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
     rng = random.Random(seed)
     metric = rng.choice(["cosine", "dot", "l2"])
 
-    def join(name: str, base: str, k: int, *options: Option) -> Recipe:
+    def join(name: str, base: str, k: int, *options: Option, metric: str = metric) -> Recipe:
         words = ["-k", str(k), "--metric", metric, *(word for words, _ in options for word in words)]
         oracle = {name: value for _, arguments in options for name, value in arguments.items()}
-        queries = "few.parquet" if base == "noted.parquet" else "queries.parquet"
+        queries = QUERIES_OF.get(base, "queries.parquet")
         return Recipe(name, "join", inputs, base, words, queries, {"k": k, "metric": metric} | oracle)
 
     def version(number: int) -> Option:
@@ -197,6 +216,9 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
 
     def approx() -> Option:
         return ["--approx", *rng.choice([["--nprobe", "2"], ["--recall", "0.9"]]), "--lists", "30"], {}
+
+    def packed(kind: str, dims: int) -> Option:
+        return ["--vector-type", kind, "--use-dims", str(dims)], {}
 
     def some(options: list[Option]) -> list[Option]:
         return rng.sample(options, rng.randint(2, len(options)))
@@ -219,6 +241,8 @@ def make_recipes(seed: int, inputs: str, tables: Tables) -> dict[str, Recipe]:
         join("approx-passes", "noted.parquet", 2, notes, approx()),
         join("where", "base", k, where, *[distinct][: seed % 2]),
         join("approx-distinct", "base", 5, probing, (["--lists", "30"], {}), distinct, *[where][seed % 2 :]),
+        join("int8", "packed.parquet", k, packed("int8", 4)),
+        join("bits", "packed.parquet", k, packed("bits", 37), metric="hamming"),
         index("index", 0),
         index("index-refresh", 1),
         join("approx-indexed", "delta", 5, version(1), probing),

@@ -15,7 +15,10 @@ OPTIONS_COUNTED = (
     "--force-scratch",
     "--index",
     "--match-on",
+    "--min-workers",
+    "--priority=1",
     "--stripe-by",
+    "--vector-type",
     "--where",
 )
 
@@ -58,7 +61,7 @@ def tally(record: Record) -> Counter[str]:
             counts[fault.name] += 1
             continue
         counts["faults"] += 1
-        # Jobs run one at a time, so one is under way whenever any is accepted and unfinished.
+        # Some job is under way whenever any is accepted and unfinished.
         if any(start < fault.start < end for start, end in spans):
             counts.update(["faults during a job", f"faults during a job: {fault.name}"])
             counts[f"faults during a job that was {fault.activity}"] += bool(fault.activity)

@@ -43,6 +43,7 @@ def sound_events():
         "options": record.Reference("options", "exact", 10, "other rows", []),
         **{job: record.Job(job, "options" if job == "c" else "plain", OUT) for job in "abcde"},
         "no table yet": record.Read(OUT, True, 0, 1),
+        "a killed": record.Call("a", ["join", "--cluster", "c"], 0, 1, None, {}),
         "b accepted": call("join", "b", 1, 0, "queued"),
         "b ends": call("wait", "b", 3, 0, "committed", version=0),
         "b read": record.Read(OUT, False, 5, 6, 0, 10, "plain rows"),
@@ -159,6 +160,7 @@ DOCTORED = {
         answer("r ends", submitted_us=1),
         change("order", earlier="c", later="b"),
     ],
+    "turns_follow_acceptance": [drop("a killed"), answer("y ends", submitted_us=1)],
     "one_id_is_one_job_with_one_outcome": [
         answer("b again", submitted_us=1),
         answer("b again", version=1),
