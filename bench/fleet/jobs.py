@@ -4,22 +4,22 @@ import json
 import shlex
 import time
 
-from bench.fleet.machine import BUCKET, LAKE, Machine, ticks
+from bench.fleet.machine import Machine, ticks
 
 SUMMARY = "state seconds reading_seconds scoring_seconds workers passes workers_lost bytes_shipped failure"
 COURSE = "state activity progress seconds_left waits_for workers_lost store_fault error"
 
 
-def join_options(job: str) -> list[str]:
+def join_options(machine: Machine, job: str) -> list[str]:
     tables = [
         "--queries",
-        f"{LAKE}/data/queries",
+        f"{machine.lake}/data/queries",
         "--base",
-        f"{LAKE}/data/base",
+        f"{machine.lake}/data/base",
         "--out",
-        f"{LAKE}/out/{job}",
+        f"{machine.lake}/out/{job}",
     ]
-    return [*tables, "-k", "20", "--approx", "--recall", "0.95"]
+    return [*tables, "-k", "20", *machine.method]
 
 
 def crew(machine: Machine, seconds: float = 30) -> None:
@@ -39,8 +39,8 @@ def submit(machine: Machine, job: str, options: str = "") -> None:
     """Runs the join in the background."""
     # By the time that the standby is asked to kill the leader, it may lead itself.
     store = machine.store()
-    store.put(f"/{BUCKET}/leaders/{job}", store.get(f"/{BUCKET}/state/leader.json"))
-    command = [*join_options(job), *machine.cluster(), "--job-id", job, *shlex.split(options)]
+    store.put(f"/{machine.bucket}/leaders/{job}", store.get(f"/{machine.bucket}/state/leader.json"))
+    command = [*join_options(machine, job), *machine.cluster(), "--job-id", job, *shlex.split(options)]
     machine.processes.start(job, [machine.program, "join", *command])
 
 
@@ -73,6 +73,9 @@ def watch(machine: Machine, job: str, seconds: float = 540, until_scored: float 
 
 def kill_leader(machine: Machine, job: str, port: int) -> None:
     """Kills this coordinator if it led when the job was submitted."""
-    if json.loads(machine.store().get(f"/{BUCKET}/leaders/{job}"))["address"] == f"{machine.host}:{port}":
+    if (
+        json.loads(machine.store().get(f"/{machine.bucket}/leaders/{job}"))["address"]
+        == f"{machine.host}:{port}"
+    ):
         machine.processes.kill("server")
         print("killed at", round(time.time()))

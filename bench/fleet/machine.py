@@ -14,8 +14,6 @@ from typing import Any
 
 from bench.read_once import Store, StoreError
 
-BUCKET = "fleet"
-LAKE = f"s3://{BUCKET}"
 USER = "fleet"
 
 
@@ -84,6 +82,8 @@ class Machine:
     stores: list[str]
     coordinators: list[str]
     sizes: list[str]
+    bucket: str
+    method: list[str]
 
     @classmethod
     def load(cls, home: Path) -> "Machine":
@@ -92,6 +92,10 @@ class Machine:
     @property
     def processes(self) -> Processes:
         return Processes(self.home)
+
+    @property
+    def lake(self) -> str:
+        return f"s3://{self.bucket}"
 
     @property
     def program(self) -> Path:
@@ -124,7 +128,7 @@ class Machine:
         for skipped in range(turn, turn + 4):
             address = self.stores[(self.index + 7 * skipped) % len(self.stores)]
             with suppress(StoreError):
-                self.connect(address, attempts=1).get(f"/{BUCKET}/ready")
+                self.connect(address, attempts=1).get(f"/{self.bucket}/ready")
                 return self.connect(address, attempts=6)
         raise StoreError("no server of the store answers")
 

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Literal
 
 from bench.fleet.jobs import join_options
-from bench.fleet.machine import BUCKET, LAKE, Machine, ticks
+from bench.fleet.machine import Machine, ticks
 from bench.read_once import StoreError, read_share
 
 Work = Literal["generate", "result", "base", "read"]
@@ -16,13 +16,13 @@ THREADS = 4  # So that one core has work while requests are under way.
 ATTEMPTS = 3
 
 
-def _receipts(work: Work, job: str) -> str:
-    return f"{BUCKET}/receipts/{work}-{job}/"
+def _receipts(machine: Machine, work: Work, job: str) -> str:
+    return f"{machine.bucket}/receipts/{work}-{job}/"
 
 
 def _verify(machine: Machine, job: str, step: str, *options: object) -> Any:
-    steps = ["--findings", f"{LAKE}/findings/{job}", "--step", step, "--parts", machine.workers]
-    return machine.nearjoin("verify", *join_options(job), *steps, *options)
+    steps = ["--findings", f"{machine.lake}/findings/{job}", "--step", step, "--parts", machine.workers]
+    return machine.nearjoin("verify", *join_options(machine, job), *steps, *options)
 
 
 def _do(machine: Machine, work: Work, job: str, number: int, turn: int) -> Any:
@@ -30,10 +30,10 @@ def _do(machine: Machine, work: Work, job: str, number: int, turn: int) -> Any:
     share = ["--part", number, "--threads", THREADS]
     if work == "generate":
         return machine.nearjoin(
-            "generate", "--out", f"{LAKE}/data", *machine.sizes, "--parts", machine.workers, *share
+            "generate", "--out", f"{machine.lake}/data", *machine.sizes, "--parts", machine.workers, *share
         )
     if work == "read":
-        plan = json.loads(store.get(f"/{BUCKET}/tenth"))
+        plan = json.loads(store.get(f"/{machine.bucket}/tenth"))
         return read_share(plan["objects"], number, machine.workers, plan["start_at"])
     return _verify(machine, job, work, *share)
 
@@ -47,7 +47,7 @@ def part(machine: Machine, work: Work, number: int, job: str = "") -> None:
             print(round(time.time()), work, job, number, json.dumps(outcome), flush=True)
             if "error" not in outcome:
                 receipt = json.dumps({"seconds": time.time() - start} | outcome)
-                return machine.store(turn).put(f"/{_receipts(work, job)}{number}", receipt.encode())
+                return machine.store(turn).put(f"/{_receipts(machine, work, job)}{number}", receipt.encode())
         except StoreError as fault:
             print(fault, flush=True)
     raise SystemExit(1)
@@ -77,7 +77,7 @@ def finish(machine: Machine, work: Work, job: str = "", seconds: float = 540, gr
     """Waits for all parts, but no longer than the grace once 97% are done. Names those that are missing."""
     store = machine.store()
     for waited in ticks(seconds, gap=max(0.2, machine.workers / 200)):
-        paths = [path for path, _ in store.objects(f"s3://{_receipts(work, job)}")]
+        paths = [path for path, _ in store.objects(f"s3://{_receipts(machine, work, job)}")]
         if len(paths) >= int(0.97 * machine.workers):
             seconds = min(seconds, waited + grace)
         if len(paths) == machine.workers or waited >= seconds:
@@ -111,14 +111,19 @@ def gather(machine: Machine, job: str) -> None:
 def verdict(machine: Machine, job: str) -> None:
     """Combines the parts of verify."""
     machine.store()
-    print(json.dumps(machine.keep(f"{job}-verdict", machine.nearjoin("combine", f"{LAKE}/findings/{job}"))))
+    print(
+        json.dumps(
+            machine.keep(f"{job}-verdict", machine.nearjoin("combine", f"{machine.lake}/findings/{job}"))
+        )
+    )
 
 
 def tenth(machine: Machine, seconds: float = 60) -> None:
     """Picks every tenth input file for the work `read`, whose parts all start so many seconds from now."""
     store = machine.store()
-    objects = store.objects(f"{LAKE}/data/")
+    objects = store.objects(f"{machine.lake}/data/")
     store.put(
-        f"/{BUCKET}/tenth", json.dumps({"objects": objects[::10], "start_at": time.time() + seconds}).encode()
+        f"/{machine.bucket}/tenth",
+        json.dumps({"objects": objects[::10], "start_at": time.time() + seconds}).encode(),
     )
     print(f"The inputs have {len(objects)} files of {sum(size for _, size in objects) / 1e9:.3f} GB")

@@ -11,7 +11,7 @@ from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 
-from bench.fleet.machine import BUCKET, LAKE, USER, Machine, Processes, ticks
+from bench.fleet.machine import USER, Machine, Processes, ticks
 from bench.read_once import StoreError
 
 MINIO_SETTINGS = {
@@ -50,10 +50,14 @@ def setup(
     stores: list[str],
     coordinators: list[str],
     sizes: str,
+    bucket: str = "fleet",
+    method: str = "--approx --recall 0.95",
 ) -> None:
-    """Unpacks a kit. Workers count from 0, addresses are HOST:PORT, and SIZES are options of generate."""
+    """Unpacks a kit. Workers count from 0, addresses are HOST:PORT, SIZES are options of generate, and METHOD
+    those of join. Fleets with different buckets may share a store."""
     facts = {"host": host, "index": index, "workers": workers, "stores": stores, "coordinators": coordinators}
-    (home / "machine").write_text(json.dumps(facts | {"sizes": shlex.split(sizes)}))
+    job = {"sizes": shlex.split(sizes), "bucket": bucket, "method": shlex.split(method)}
+    (home / "machine").write_text(json.dumps(facts | job))
     shutil.copy(kit / "secret", home)
     if (kit / "minio.gz").exists():
         (home / "minio").unlink(missing_ok=True)
@@ -109,8 +113,8 @@ def bucket(machine: Machine, seconds: float = 120) -> None:
         try:
             server = machine.connect(address, attempts=6)
             with suppress(StoreError):  # It may be there already.
-                server.put(f"/{BUCKET}")
-            return server.put(f"/{BUCKET}/ready")
+                server.put(f"/{machine.bucket}")
+            return server.put(f"/{machine.bucket}/ready")
         except StoreError as fault:
             print(fault)
     raise SystemExit("there is no bucket")
@@ -118,13 +122,13 @@ def bucket(machine: Machine, seconds: float = 120) -> None:
 
 def _start_node(machine: Machine, role: str, port: int, *options: object) -> None:
     machine.store()
-    addresses = ["--listen", f"0.0.0.0:{port}", "--advertise", machine.host, "--serve", LAKE]
+    addresses = ["--listen", f"0.0.0.0:{port}", "--advertise", machine.host, "--serve", machine.lake]
     machine.processes.start("server", [machine.program, role, *addresses, *options])
 
 
 def coordinator(machine: Machine, port: int, options: str = "") -> None:
     """Starts a coordinator, in place of any that runs."""
-    state = ["--state", f"{LAKE}/state", "--credentials", machine.home / "keys/node.json"]
+    state = ["--state", f"{machine.lake}/state", "--credentials", machine.home / "keys/node.json"]
     _start_node(machine, "coordinator", port, *state, "--page", "127.0.0.1:0", *shlex.split(options))
 
 
