@@ -1,6 +1,8 @@
 nearjoin_layer(node nearjoin_cluster nearjoin_net ${UV_LIBRARY})
 
 if(NEARJOIN_TESTS)
-  add_executable(transport_bench ${PROJECT_SOURCE_DIR}/bench/transport.cc)
-  target_link_libraries(transport_bench PRIVATE nearjoin_node)
+  foreach(bench transport exchange)
+    add_executable(${bench}_bench ${PROJECT_SOURCE_DIR}/bench/${bench}.cc)
+    target_link_libraries(${bench}_bench PRIVATE nearjoin_node)
+  endforeach()
 endif()
