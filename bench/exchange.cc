@@ -54,9 +54,10 @@ void Run(const char* folder) {
     const KeyedRows kept = timed("1 keep", [&] { return KeyedRows(chunk).OnScratch(scratch); });
     for (uint32_t holder = 0; holder < kHolders; ++holder) {
       Selection wanted;
-      for (uint32_t stripe = 0; stripe < kStripesEach; ++stripe) wanted.MergeFrom(KeysOfStripe(holder, stripe));
-      const Batch rows =
-          timed("2 select", [&] { return KeyedRows::SelectFrom({&kept, 1}, wanted, UINT64_MAX, pool).first; });
+      for (uint32_t stripe = 0; stripe < kStripesEach; ++stripe)
+        wanted.MergeFrom(KeysOfStripe(holder, stripe));
+      const Batch rows = timed(
+          "2 select", [&] { return KeyedRows::SelectFrom({&kept, 1}, wanted, UINT64_MAX, pool).first; });
       const std::string sealed = timed("3 seal", [&] { return SealForWire(rows, 1); });
       shipped += static_cast<double>(sealed.size());
       // Copies of one answer stand for those of a slot's chunks.
@@ -65,8 +66,10 @@ void Run(const char* folder) {
       for (std::string copy = sealed; pieces.size() < kChunksPerSlot; copy = sealed)
         pieces.push_back(timed("4 unseal", [&] { return UnsealBatch(std::move(copy), 1); }));
       for (uint32_t stripe = 0; stripe < kStripesEach; ++stripe) {
-        const Batch slot = timed("5 sort", [&] { return SelectAmong(pieces, KeysOfStripe(holder, stripe), pool); });
-        const HeldRows held = timed("6 hold", [&] { return HeldRows(scratch, slot, OrderOf(KeysOf(*slot))); });
+        const Batch slot =
+            timed("5 sort", [&] { return SelectAmong(pieces, KeysOfStripe(holder, stripe), pool); });
+        const HeldRows held =
+            timed("6 hold", [&] { return HeldRows(scratch, slot, OrderOf(KeysOf(*slot))); });
         timed("7 load", [&] { return held.Load(); });
       }
     }

@@ -16,6 +16,7 @@
 #include "base/arrow_status.h"
 #include "base/checksum.h"
 #include "exchange/packed_floats.h"
+#include "exchange/plain_rows.h"
 #include "table/file/file_bytes.h"
 
 namespace nearjoin {
@@ -69,101 +70,47 @@ void AddRowBytes(const arrow::Array& column, std::span<uint64_t> bytes) {
   for (uint64_t& row : bytes) row += std::max(column.type()->byte_width(), 1);
 }
 
-// Rows in random order miss the cache, and Arrow's own Take waits for each in turn.
-template <typename Width>
-void Gather(const uint8_t* values, Width bytes, std::span<const uint32_t> rows, uint8_t* out) {
-  constexpr size_t kCacheLine = 64;
-  const size_t ahead = std::max<size_t>(1, 32 / DivideUp(bytes, kCacheLine));
-  for (size_t i = 0; i < rows.size(); ++i) {
-    for (size_t byte = 0; i + ahead < rows.size() && byte < std::min<size_t>(bytes, 32 * kCacheLine);
-         byte += kCacheLine)
-      __builtin_prefetch(values + size_t{rows[i + ahead]} * bytes + byte);
-    std::memcpy(out + i * bytes, values + size_t{rows[i]} * bytes, bytes);
-  }
-}
-
-// The rows of a column that has only numbers or vectors of them, and no nulls.
-struct PlainRows {
-  static std::optional<PlainRows> Of(const arrow::ArrayData& column) {
-    const bool has_vectors = column.type->id() == arrow::Type::FIXED_SIZE_LIST;
-    const arrow::ArrayData& numbers = has_vectors ? *column.child_data.front() : column;
-    const int64_t width =
-        has_vectors ? static_cast<const arrow::FixedSizeListType&>(*column.type).list_size() : 1;
-    if (!arrow::is_numeric(numbers.type->id()) || column.MayHaveNulls() || numbers.MayHaveNulls() ||
-        width == 0)
-      return std::nullopt;
-    const int64_t first = numbers.offset + (has_vectors ? column.offset * width : 0);
-    const int64_t number_bytes = numbers.type->byte_width();
-    return PlainRows{numbers.GetValues<uint8_t>(1, first * number_bytes),
-                     static_cast<size_t>(width * number_bytes)};
-  }
-
-  const uint8_t* values;
-  size_t row_bytes;
-};
-
 std::shared_ptr<arrow::ArrayData> TakeColumn(const std::shared_ptr<arrow::ArrayData>& column,
                                              const std::shared_ptr<arrow::Array>& indices,
                                              std::span<const uint32_t> rows) {
   const auto plain = rows.empty() ? std::nullopt : PlainRows::Of(*column);
   if (!plain) return Unwrap(TakeValues(*arrow::MakeArray(column), *indices))->data();
   const std::shared_ptr<arrow::Buffer> out = table::AllocateLarge(rows.size() * plain->row_bytes);
-  if (plain->row_bytes == sizeof(uint64_t)) {
-    Gather(plain->values, std::integral_constant<size_t, sizeof(uint64_t)>(), rows, out->mutable_data());
-  } else {
-    Gather(plain->values, plain->row_bytes, rows, out->mutable_data());
-  }
+  char* next = out->mutable_data_as<char>();
+  plain->Visit(rows,
+               [&next, bytes = plain->row_bytes](const char* row) { next = CopyCell(row, bytes, next); });
   return PlainColumn(column->type, std::ssize(rows), out);
 }
 
-std::shared_ptr<arrow::ArrayData> CopyInTurn(const arrow::ArrayVector& pieces) {
+std::shared_ptr<arrow::ArrayData> JoinByArrow(std::span<const RowSlice> slices, int column) {
+  arrow::ArrayVector pieces;
+  for (const auto& [batch, first, count] : slices)
+    pieces.push_back(count == batch->num_rows() ? batch->column(column)
+                                                : batch->column(column)->Slice(first, count));
   return Unwrap(arrow::Concatenate(pieces))->data();
 }
 
 // Most of the time goes to touching fresh pages, so these are huge, and threads touch them side by side.
-std::shared_ptr<arrow::ArrayData> CopySideBySide(const arrow::ArrayVector& pieces, Pool& pool) {
-  std::vector<std::span<const uint8_t>> sources;
+std::shared_ptr<arrow::ArrayData> JoinColumn(std::span<const RowSlice> slices, int column, Pool& pool) {
+  std::vector<std::string_view> sources;
   std::vector<size_t> starts{0};
   int64_t rows = 0;
-  for (const auto& piece : pieces) {
-    if (piece->length() == 0) continue;
-    const auto plain = PlainRows::Of(*piece->data());
-    if (!plain) return CopyInTurn(pieces);
-    sources.emplace_back(plain->values, piece->length() * plain->row_bytes);
+  for (const auto& [batch, first, count] : slices) {
+    if (count == 0) continue;
+    const auto plain = PlainRows::Of(*batch->column_data()[column]);
+    if (!plain) return JoinByArrow(slices, column);
+    sources.emplace_back(plain->values + first * plain->row_bytes, count * plain->row_bytes);
     starts.push_back(starts.back() + sources.back().size());
-    rows += piece->length();
+    rows += count;
   }
-  if (rows == 0) return pieces.front()->data();
+  if (rows == 0) return JoinByArrow(slices.first(1), column);
   const std::shared_ptr<arrow::Buffer> out = table::AllocateLarge(starts.back());
   pool.ParallelRanges(sources.size(), DivideUp(2 * kMiB * sources.size(), starts.back()),
                       [&](size_t begin, size_t end) {
                         for (size_t i = begin; i < end; ++i)
-                          std::ranges::copy(sources[i], out->mutable_data() + starts[i]);
+                          std::ranges::copy(sources[i], out->mutable_data_as<char>() + starts[i]);
                       });
-  return PlainColumn(pieces.front()->type(), rows, out);
-}
-
-// Arrow's own way calls Schema::Equals, which caches a fingerprint in schemas that threads share. That is
-// safe, but ThreadSanitizer can neither see why nor tell its reports from others.
-Batch ConcatenateBy(const auto& copy, const std::vector<Batch>& batches) {
-  Require(!batches.empty(), "a batch to concatenate");
-  const Batch& first = batches.front();
-  if (batches.size() == 1) return first;
-  int64_t rows = 0;
-  for (const Batch& batch : batches) {
-    Require(std::ranges::equal(batch->schema()->fields(), first->schema()->fields(),
-                               [](const auto& one, const auto& other) { return one->Equals(other); }),
-            "batches with the same columns");
-    rows += batch->num_rows();
-  }
-  arrow::ArrayDataVector columns;
-  arrow::ArrayVector pieces(batches.size());
-  for (int column = 0; column < first->num_columns(); ++column) {
-    std::ranges::transform(batches, pieces.begin(),
-                           [&](const Batch& batch) { return batch->column(column); });
-    columns.push_back(copy(pieces));
-  }
-  return arrow::RecordBatch::Make(first->schema(), rows, std::move(columns));
+  return PlainColumn(slices.front().batch->column_data()[column]->type, rows, out);
 }
 
 // Follows a stream in which floats are packed. A plain stream ends in four zero bytes, so it has no blocks.
@@ -297,11 +244,35 @@ Batch Pick(const Batch& batch, std::vector<uint32_t> rows) {
   return Take(batch, ToArray(std::move(rows)));
 }
 
-Batch Concatenate(const std::vector<Batch>& batches) { return ConcatenateBy(CopyInTurn, batches); }
+// Arrow's own way calls Schema::Equals, which caches a fingerprint in schemas that threads share. That is
+// safe, but ThreadSanitizer can neither see why nor tell its reports from others.
+Batch JoinSlices(std::span<const RowSlice> slices, Pool& pool) {
+  Require(!slices.empty(), "a batch to concatenate");
+  const auto& schema = slices.front().batch->schema();
+  int64_t rows = 0;
+  for (const RowSlice& slice : slices) {
+    Require(std::ranges::equal(slice.batch->schema()->fields(), schema->fields(),
+                               [](const auto& one, const auto& other) { return one->Equals(other); }),
+            "batches with the same columns");
+    rows += slice.count;
+  }
+  arrow::ArrayDataVector columns;
+  for (int column = 0; column < schema->num_fields(); ++column)
+    columns.push_back(JoinColumn(slices, column, pool));
+  return arrow::RecordBatch::Make(schema, rows, std::move(columns));
+}
+
+Batch Concatenate(const std::vector<Batch>& batches) {
+  Pool this_thread;
+  return Concatenate(batches, this_thread);
+}
 
 Batch Concatenate(const std::vector<Batch>& batches, Pool& pool) {
-  return ConcatenateBy([&](const arrow::ArrayVector& pieces) { return CopySideBySide(pieces, pool); },
-                       batches);
+  if (batches.size() == 1) return batches.front();
+  std::vector<RowSlice> slices;
+  slices.reserve(batches.size());
+  for (const Batch& batch : batches) slices.push_back({batch.get(), 0, batch->num_rows()});
+  return JoinSlices(slices, pool);
 }
 
 Batch DropColumns(const Batch& batch, int first, int count) {

@@ -59,7 +59,7 @@ std::pair<Batch, size_t> KeyedRows::SelectFrom(std::span<const KeyedRows> tables
     if (table.on_scratch_ && !is_added_up) {
       // The disk works on all pieces at once, and the vectors are copied only once.
       found.push_back(table.on_scratch_->Find(selection));
-      found.back().Prefetch();
+      if (tables.size() > 1) found.back().Prefetch();
       pieces.push_back(found.back().others);
     } else {
       pieces.push_back(table.Select(selection));
@@ -86,21 +86,30 @@ Batch Combine(const std::vector<Batch>& pieces, Selection::Table table, Pool& po
 }
 
 Batch SelectAmong(const std::vector<Batch>& pieces, const Selection& selection, Pool& pool) {
-  const auto is_selected = [&](uint64_t key) { return RangeOf(selection, key).has_value(); };
-  std::vector<Batch> slices;
+  std::vector<RowSlice> slices{{pieces.front().get(), 0, 0}};
+  const auto& ranges = selection.ranges();
   for (const Batch& piece : pieces) {
     const auto keys = KeysOf(*piece);
-    for (auto end = keys.begin(); end != keys.end();) {
-      const auto first = std::find_if(end, keys.end(), is_selected);
-      end = std::find_if_not(first, keys.end(), is_selected);
-      if (first != end) slices.push_back(piece->Slice(first - keys.begin(), end - first));
+    for (auto first = keys.begin(), end = first; first != keys.end(); first = end) {
+      // The keys that lie in the same range as the first, or in the same gap between two.
+      const auto range = std::ranges::lower_bound(ranges, *first, {}, &Selection::Range::last);
+      const bool is_selected = range != ranges.end() && *first >= range->first();
+      const uint64_t least = is_selected               ? range->first()
+                             : range == ranges.begin() ? 0
+                                                       : range[-1].last() + 1;
+      const uint64_t most = is_selected             ? range->last()
+                            : range == ranges.end() ? UINT64_MAX
+                                                    : range->first() - 1;
+      end = std::find_if(first, keys.end(), [&](uint64_t key) { return key - least > most - least; });
+      if (!is_selected) continue;
+      if (const RowSlice& last = slices.back();
+          last.batch != piece.get() || last.first + last.count != first - keys.begin())
+        slices.push_back({piece.get(), first - keys.begin(), 0});
+      slices.back().count += end - first;
     }
   }
-  if (pieces.size() == 1 && slices.size() == 1 && slices.front()->num_rows() == pieces.front()->num_rows())
-    return pieces.front();
-  // A lone slice would not be copied, and would keep its whole piece alive.
-  if (slices.size() < 2) slices.push_back(Unwrap(arrow::RecordBatch::MakeEmpty(pieces.front()->schema())));
-  return Concatenate(slices, pool);
+  if (pieces.size() == 1 && slices.front().count == pieces.front()->num_rows()) return pieces.front();
+  return JoinSlices(slices, pool);
 }
 
 Product BytesProduct(std::string bytes) {

@@ -7,6 +7,7 @@
 #include "base/arrow_status.h"
 #include "base/count_up.h"
 #include "exchange/keys.h"
+#include "exchange/plain_rows.h"
 #include "table/file/file_bytes.h"
 
 namespace nearjoin {
@@ -16,11 +17,7 @@ namespace {
 constexpr uint64_t kPageBytes = 16 << 10;
 // Each page repeats a header for each column, and the plan allows only a little room for those.
 constexpr uint64_t kPageBytesPerHeaderByte = 16;
-constexpr uint64_t kSortedBytes = 256 << 10;
-
-const arrow::Buffer& NumbersOf(const arrow::ArrayData& vectors) {
-  return *vectors.child_data.front()->buffers[1];
-}
+constexpr uint64_t kRecordBytesAtOnce = 256 << 10;
 
 // Calls back with each stretch of consecutive rows: where in `rows` it begins, and how many it has.
 void ForEachStretch(std::span<const uint32_t> rows, const auto& take) {
@@ -28,6 +25,14 @@ void ForEachStretch(std::span<const uint32_t> rows, const auto& take) {
     while (end < rows.size() && rows[end] == rows[end - 1] + 1) ++end;
     take(first, end - first);
   }
+}
+
+// The sorted `keys` are those of the rows from `first_row` on.
+void AddRowsIn(const Selection::Range& range, std::span<const uint64_t> keys, uint32_t first_row,
+               std::vector<uint32_t>& rows) {
+  for (auto key = std::ranges::lower_bound(keys, range.first()); key != keys.end() && *key <= range.last();
+       ++key)
+    rows.push_back(first_row + (key - keys.begin()));
 }
 
 }  // namespace
@@ -40,36 +45,61 @@ ScratchRows::ScratchRows(Scratch& scratch, const Batch& rows, std::span<const ui
     const auto& type = static_cast<const arrow::FixedSizeListType&>(*first->type());
     vector_field_ = first;
     vector_bytes_ = type.list_size() * type.value_type()->byte_width();
-    if (vector_bytes_ > 0) WriteVectors(KeepColumns(rows, 0, 1), order);
+    if (vector_bytes_ > 0 && !order.empty()) WriteVectors(KeepColumns(rows, 0, 1), order);
   }
-  WritePages(Pick(DropColumns(rows, 0, vector_field_ ? 1 : 0), {order.begin(), order.end()}));
+  const Batch others = Pick(DropColumns(rows, 0, vector_field_ ? 1 : 0), {order.begin(), order.end()});
+  no_rows_ = Unwrap(arrow::RecordBatch::MakeEmpty(others->schema()));
+  offsets_.push_back(file_.size());
+  if (std::ranges::all_of(others->column_data(),
+                          [](const auto& column) { return PlainRows::Of(*column).has_value(); })) {
+    WriteRecords(others);
+  } else {
+    WritePages(others);
+  }
   file_.Finish();
 }
 
 void ScratchRows::WriteVectors(const Batch& vectors, std::span<const uint32_t> order) {
-  const size_t step = DivideUp(kSortedBytes, vector_bytes_);
-  for (size_t first = 0; first < order.size(); first += step) {
-    const auto some = order.subspan(first, std::min(step, order.size() - first));
-    const Batch sorted = Take(vectors, ToArray(std::vector(some.begin(), some.end())));
-    file_.Append({NumbersOf(*sorted->column_data(0)).data_as<char>(), some.size() * vector_bytes_});
+  const auto plain = PlainRows::Of(*vectors->column_data(0));
+  Require(plain.has_value(), "vectors without nulls");
+  plain->Visit(order, [&](const char* row) { file_.Append({row, vector_bytes_}); });
+}
+
+void ScratchRows::WriteRecords(const Batch& rows) {
+  std::vector<PlainRows> columns;
+  places_.push_back(0);
+  for (const auto& column : rows->column_data())
+    places_.push_back(places_.back() + columns.emplace_back(*PlainRows::Of(*column)).row_bytes);
+  const size_t page_rows = DivideUp(kPageBytes, vector_bytes_ + places_.back());
+  std::string page(page_rows * places_.back(), '\0');
+  while (size() < rows->num_rows()) {
+    const size_t end = std::min<size_t>(size() + page_rows, rows->num_rows());
+    char* next = page.data();
+    for (size_t row = size(); row < end; ++row) {
+      for (const auto& [values, bytes] : columns) next = CopyCell(values + row * bytes, bytes, next);
+    }
+    file_.Append({page.data(), next});
+    EndPage(*rows, end);
   }
 }
 
 void ScratchRows::WritePages(const Batch& rows) {
-  no_rows_ = Unwrap(arrow::RecordBatch::MakeEmpty(rows->schema()));
-  const bool has_keys = rows->schema()->fields().back()->type()->id() == arrow::Type::UINT64;
   const std::vector<uint64_t> bytes = BytesOfEachRow(*rows);
   const uint64_t page_bytes = std::max(kPageBytes, kPageBytesPerHeaderByte * SealBatch(no_rows_, 0).size());
-  offsets_.push_back(file_.size());
   for (uint32_t first = 0, end = 0; first < bytes.size(); first = end) {
     for (uint64_t taken = 0; end < bytes.size() && taken < page_bytes;) taken += bytes[end++];
     file_.Append(SealBatch(rows->Slice(first, end - first), first));
-    first_rows_.push_back(end);
     offsets_.push_back(file_.size());
-    if (!has_keys) continue;
-    first_keys_.push_back(KeysOf(*rows)[first]);
-    last_keys_.push_back(KeysOf(*rows)[end - 1]);
+    EndPage(*rows, end);
   }
+}
+
+void ScratchRows::EndPage(const arrow::RecordBatch& rows, uint32_t end) {
+  if (rows.schema()->fields().back()->type()->id() == arrow::Type::UINT64) {
+    first_keys_.push_back(KeysOf(rows)[size()]);
+    last_keys_.push_back(KeysOf(rows)[end - 1]);
+  }
+  first_rows_.push_back(end);
 }
 
 uint32_t ScratchRows::PageOf(uint32_t row) const {
@@ -101,12 +131,41 @@ Batch ScratchRows::PickFrom(const Pages& pages, std::span<const uint32_t> rows) 
   return rows.empty() ? no_rows_ : Concatenate(pieces);
 }
 
-void ScratchRows::ReadVectors(std::span<const uint32_t> rows, char* out) const {
+void ScratchRows::ReadCells(uint64_t offset, uint64_t width, std::span<const uint32_t> rows,
+                            char* out) const {
   std::vector<ScratchFile::Extent> extents;
   ForEachStretch(rows, [&](size_t first, size_t count) {
-    extents.push_back({rows[first] * vector_bytes_, {out + first * vector_bytes_, count * vector_bytes_}});
+    extents.push_back({offset + rows[first] * width, {out + first * width, count * width}});
   });
   file_.Read(extents);
+}
+
+void ScratchRows::ReadVectors(std::span<const uint32_t> rows, char* out) const {
+  ReadCells(0, vector_bytes_, rows, out);
+}
+
+Batch ScratchRows::ReadRecords(std::span<const uint32_t> rows) const {
+  const size_t width = places_.back();
+  arrow::BufferVector buffers;
+  arrow::ArrayDataVector columns;
+  for (int column = 0; column < no_rows_->num_columns(); ++column) {
+    buffers.push_back(table::AllocateLarge(rows.size() * (places_[column + 1] - places_[column])));
+    columns.push_back(
+        PlainColumn(no_rows_->schema()->field(column)->type(), std::ssize(rows), buffers.back()));
+  }
+  const size_t step = std::min(rows.size(), DivideUp(kRecordBytesAtOnce, width));
+  const auto records = std::make_unique_for_overwrite<char[]>(step * width);
+  for (size_t first = 0; first < rows.size(); first += step) {
+    const size_t count = std::min(step, rows.size() - first);
+    ReadCells(offsets_.front(), width, rows.subspan(first, count), records.get());
+    for (size_t column = 0; column < buffers.size(); ++column) {
+      const size_t place = places_[column];
+      const size_t bytes = places_[column + 1] - place;
+      char* next = buffers[column]->mutable_data_as<char>() + first * bytes;
+      for (size_t row = 0; row < count; ++row) next = CopyCell(&records[row * width + place], bytes, next);
+    }
+  }
+  return arrow::RecordBatch::Make(no_rows_->schema(), std::ssize(rows), std::move(columns));
 }
 
 void ScratchRows::Found::Prefetch() const {
@@ -137,6 +196,7 @@ Batch ScratchRows::Complete(std::span<const Found> pieces) {
 }
 
 Batch ScratchRows::ReadWithoutVectors(std::span<const uint32_t> rows) const {
+  if (!places_.empty()) return ReadRecords(rows);
   Pages pages;
   for (auto next = rows.begin(); next != rows.end();) {
     const uint32_t page = pages.try_emplace(PageOf(*next)).first->first;
@@ -151,6 +211,21 @@ Batch ScratchRows::Read(std::span<const uint32_t> rows) const {
   return Complete({&found, 1});
 }
 
+ScratchRows::Found ScratchRows::FindRecords(const Pages& pages, const Selection& selection) const {
+  std::vector<uint32_t> rows;
+  for (const uint32_t page : pages | std::views::keys) {
+    for (uint32_t row = first_rows_[page]; row < first_rows_[page + 1]; ++row) rows.push_back(row);
+  }
+  Batch near = ReadRecords(rows);
+  const auto keys = KeysOf(*near);
+  std::vector<uint32_t> picks;
+  for (const Selection::Range& range : selection.ranges()) AddRowsIn(range, keys, 0, picks);
+  if (picks.size() == rows.size()) return {this, std::move(rows), std::move(near)};
+  std::ranges::transform(picks, rows.begin(), [&](uint32_t pick) { return rows[pick]; });
+  rows.resize(picks.size());
+  return {this, std::move(rows), Take(near, ToArray(std::move(picks)))};
+}
+
 ScratchRows::Found ScratchRows::Find(const Selection& selection) const {
   const auto pages_of = [&](const Selection::Range& range) {
     const uint32_t first = std::ranges::lower_bound(last_keys_, range.first()) - last_keys_.begin();
@@ -161,15 +236,12 @@ ScratchRows::Found ScratchRows::Find(const Selection& selection) const {
   for (const Selection::Range& range : selection.ranges()) {
     for (const uint32_t page : pages_of(range)) pages.try_emplace(page);
   }
+  if (!places_.empty()) return FindRecords(pages, selection);
   Fill(pages);
   std::vector<uint32_t> rows;
   for (const Selection::Range& range : selection.ranges()) {
-    for (const uint32_t page : pages_of(range)) {
-      const auto keys = KeysOf(*pages.at(page));
-      for (auto key = std::ranges::lower_bound(keys, range.first());
-           key != keys.end() && *key <= range.last(); ++key)
-        rows.push_back(first_rows_[page] + (key - keys.begin()));
-    }
+    for (const uint32_t page : pages_of(range))
+      AddRowsIn(range, KeysOf(*pages.at(page)), first_rows_[page], rows);
   }
   Batch others = PickFrom(pages, rows);
   return {this, std::move(rows), std::move(others)};

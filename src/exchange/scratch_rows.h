@@ -1,7 +1,7 @@
 // Rows on scratch. They are immutable, and any thread may read them.
 //
 // Vectors, if the first column has them, lie back to back, so that a single one can be fetched. The other
-// columns lie in small pages.
+// columns do too, as a record for each row, if all are plain numbers. If not, they lie in small pages.
 #pragma once
 
 #include <cstdint>
@@ -47,7 +47,12 @@ class ScratchRows {
   using Pages = std::map<uint32_t, Batch>;
 
   void WriteVectors(const Batch& vectors, std::span<const uint32_t> order);
+  void WriteRecords(const Batch& rows);
   void WritePages(const Batch& rows);
+  void EndPage(const arrow::RecordBatch& rows, uint32_t end);
+  void ReadCells(uint64_t offset, uint64_t width, std::span<const uint32_t> rows, char* out) const;
+  Batch ReadRecords(std::span<const uint32_t> rows) const;
+  Found FindRecords(const Pages& pages, const Selection& selection) const;
   uint32_t PageOf(uint32_t row) const;
   void Fill(Pages& pages) const;
   Batch PickFrom(const Pages& pages, std::span<const uint32_t> rows) const;
@@ -56,7 +61,9 @@ class ScratchRows {
   std::shared_ptr<arrow::Field> vector_field_;  // Null if there are no vectors.
   uint64_t vector_bytes_ = 0;                   // Of one row.
   Batch no_rows_;                               // Of the other columns.
-  // By page, and then the end.
+  // Where each column begins in a record, and then the end. Empty if there are no records.
+  std::vector<size_t> places_;
+  // By page, and then the end. Records have pages only for finding keys, and only the first offset.
   std::vector<uint32_t> first_rows_{0};
   std::vector<uint64_t> offsets_;
   // By page, if the last column can be a key.

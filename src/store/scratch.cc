@@ -158,12 +158,18 @@ void ScratchFile::Read(std::span<const Extent> extents) const {
   for (const Stretch& stretch : stretches) {
     for (; unfetched != fetches.end() && unfetched->begin < stretch.begin + kPrefetchedBytes; ++unfetched)
       Prefetch(unfetched->begin, size_of(*unfetched));
-    ReadBlocks(stretch.begin, size_of(stretch), buffer);
+    // A stretch that lies within one extent is read straight into its place.
+    const Extent& next = extents.front();
+    const bool is_direct = caching_ == Caching::kCached && next.offset <= stretch.begin &&
+                           stretch.end <= next.offset + next.bytes.size();
+    ReadBlocks(stretch.begin, size_of(stretch),
+               is_direct ? &next.bytes[stretch.begin - next.offset] : buffer);
     for (; !extents.empty() && extents.front().offset < stretch.end; extents = extents.subspan(1)) {
       const auto& [offset, bytes] = extents.front();
       const uint64_t begin = std::max(offset, stretch.begin);
       const uint64_t end = std::min(offset + bytes.size(), stretch.end);
-      if (begin < end) std::memcpy(&bytes[begin - offset], &buffer[begin - stretch.begin], end - begin);
+      if (begin < end && !is_direct)
+        std::memcpy(&bytes[begin - offset], &buffer[begin - stretch.begin], end - begin);
       if (offset + bytes.size() > stretch.end) break;
     }
   }

@@ -75,6 +75,24 @@ TEST(Product, SelectsTheSameRowsInMemoryAndOnScratch) {
   }
 }
 
+TEST(Product, SelectsAmongPiecesInAnyOrder) {
+  std::mt19937_64 random(4);
+  Pool pool;
+  for (int trial = 0; trial < 200; ++trial) {
+    const Selection selection = RandomSelection(random, 20);
+    std::vector<Batch> pieces(1 + random() % 3);
+    std::vector<uint32_t> expected;
+    for (Batch& piece : pieces) {
+      const std::vector<uint64_t> keys = RandomKeys(random, random() % 30, 20);
+      piece = Numbered(keys).rows();
+      std::vector<uint32_t> rows = SelectPlainly(keys, selection);
+      std::ranges::sort(rows);
+      expected.insert(expected.end(), rows.begin(), rows.end());
+    }
+    EXPECT_EQ(NumbersIn(SelectAmong(pieces, selection, pool)), expected);
+  }
+}
+
 TEST(Product, SharesMeetEndToEnd) {
   for (const uint64_t last : {uint64_t{6}, uint64_t{1000}, UINT64_MAX}) {
     uint64_t next = 0;
@@ -104,8 +122,16 @@ Batch MixedRows(std::mt19937_64& random, uint32_t count, int dims) {
 TEST(ScratchRows, GiveBackAnyRowsWithAllTheirColumns) {
   std::mt19937_64 random(2);
   Scratch scratch(std::make_unique<MemoryDisk>(), UINT64_MAX);
-  for (const auto& [count, dims] : {std::pair(0U, 3), {1U, 1}, {3000U, 5}, {700U, 1100}}) {
-    const Batch rows = MixedRows(random, count + 1, dims)->Slice(1);
+  std::vector<Batch> tables;
+  for (const auto& [count, dims] : {std::pair(0U, 3), {1U, 1}, {3000U, 5}, {700U, 1100}, {900U, 256}}) {
+    const Batch mixed = MixedRows(random, count + 1, dims);
+    tables.push_back(mixed->Slice(1));
+    tables.push_back(
+        ToBatch({mixed->column(0), ToArray(CountUpTo(count + 1)), mixed->column(0), mixed->column(2)})
+            ->Slice(1));
+  }
+  for (const Batch& rows : tables) {
+    const auto count = static_cast<uint32_t>(rows->num_rows());
     const std::vector<uint32_t> order = OrderOf(KeysOf(*rows));
     const Batch sorted = Take(rows, ToArray(order));
     const ScratchRows written(scratch, rows, order);
