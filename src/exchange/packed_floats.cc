@@ -1,6 +1,7 @@
 // A block is split into four planes of a byte for each float: three of mantissa and sign, and the exponents.
-// A plane of zeros is left out. Exponents take four bits if each is zero or near the block's largest.
-// Two bytes come first: a bit for each plane that is there in full, and the largest exponent.
+// A plane of zeros is left out. If each exponent is zero or near the block's largest, its gap to that has
+// four bits. Three adjacent gaps are usual, and take only two. The fourth value of those two announces a rare
+// gap.
 #include "exchange/packed_floats.h"
 
 #include <array>
@@ -22,39 +23,97 @@ namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t kFloats = kFloatBlockBytes / sizeof(float);
-constexpr size_t kHalf = kFloats / 2;
-constexpr size_t kHeaderBytes = 2;
+constexpr size_t kQuarter = kFloats / 4;
 constexpr size_t kExponents = 3;  // The last plane.
-constexpr uint8_t kCodeOfZero = 15;
+constexpr uint8_t kGapOfZero = 15;
+constexpr uint8_t kRare = 3;
+constexpr size_t kBlocksPerChoice = 64;  // Of the usual gaps.
 
-using Bytes = hn::CappedTag<uint8_t, kHalf>;
+using Bytes = hn::CappedTag<uint8_t, kQuarter>;
 using Plane = std::array<uint8_t, kFloats>;
+using RareGaps = std::array<uint8_t, kFloats + 2 * kQuarter>;  // With room for whole vectors at the end.
 
-bool HasPlane(uint8_t planes, size_t plane) { return (planes >> plane) % 2 == 1; }
+struct Header {
+  uint8_t planes : 4;  // A bit for each that is there in full.
+  uint8_t first_usual : 4;
+  uint8_t largest;
+  uint8_t rare_bytes;
 
-size_t PackedBytes(uint8_t planes) {
-  return kHeaderBytes + std::popcount(planes) * kFloats + (HasPlane(planes, kExponents) ? 0 : kHalf);
-}
+  bool Has(size_t plane) const { return (planes >> plane) % 2 == 1; }
+  size_t PackedBytes() const {
+    return sizeof(Header) + std::popcount(planes) * kFloats + (Has(kExponents) ? 0 : kQuarter + rare_bytes);
+  }
+};
 
-// False if some exponent has no code.
-bool CodeExponents(const Plane& exponents, uint8_t largest, uint8_t* out) {
+// False if some exponent is too far from the largest.
+bool FindGaps(const Plane& exponents, uint8_t largest, Plane& gaps) {
   const Bytes d;
   auto farthest = hn::Zero(d);
-  for (size_t i = 0; i < kHalf; i += hn::Lanes(d)) {
-    auto codes = hn::Zero(d);
-    for (const size_t half : {kHalf, size_t{0}}) {
-      const auto exponent = hn::LoadU(d, &exponents[half + i]);
-      const auto is_zero = hn::Eq(exponent, hn::Zero(d));
-      const auto gap = hn::IfThenZeroElse(is_zero, hn::Sub(hn::Set(d, largest), exponent));
-      farthest = hn::Max(farthest, gap);
-      codes = hn::Or(hn::ShiftLeft<4>(codes), hn::IfThenElse(is_zero, hn::Set(d, kCodeOfZero), gap));
-    }
-    hn::StoreU(codes, d, out + i);
+  for (size_t i = 0; i < kFloats; i += hn::Lanes(d)) {
+    const auto exponent = hn::LoadU(d, &exponents[i]);
+    const auto is_zero = hn::Eq(exponent, hn::Zero(d));
+    const auto gap = hn::IfThenZeroElse(is_zero, hn::Sub(hn::Set(d, largest), exponent));
+    farthest = hn::Max(farthest, gap);
+    hn::StoreU(hn::IfThenElse(is_zero, hn::Set(d, kGapOfZero), gap), d, &gaps[i]);
   }
-  return hn::AllTrue(d, hn::Lt(farthest, hn::Set(d, kCodeOfZero)));
+  return hn::AllTrue(d, hn::Lt(farthest, hn::Set(d, kGapOfZero)));
 }
 
-void PackBlock(const uint8_t* floats, uint8_t* out) {
+uint8_t ChooseUsual(const Plane& gaps) {
+  std::array<uint16_t, kGapOfZero + 1> counts{};
+  for (const uint8_t gap : gaps) ++counts[gap];
+  return std::ranges::max(std::views::iota(0, kGapOfZero - 1), {},
+                          [&](int first) { return counts[first] + counts[first + 1] + counts[first + 2]; });
+}
+
+// Returns the bytes that the rare gaps take. Their first half lies in the low bits of those.
+uint8_t CodeGaps(const Plane& gaps, uint8_t first_usual, uint8_t* out) {
+  const Bytes d;
+  RareGaps rare;
+  size_t count = 0;
+  for (size_t i = 0; i < kFloats; i += hn::Lanes(d)) {
+    const auto gap = hn::LoadU(d, &gaps[i]);
+    const auto code = hn::Min(hn::Sub(gap, hn::Set(d, first_usual)), hn::Set(d, kRare));
+    count += hn::CompressStore(gap, hn::Eq(code, hn::Set(d, kRare)), d, &rare[count]);
+    uint8_t* codes = out + i % kQuarter;
+    hn::StoreU(i < kQuarter ? code : hn::Or(hn::ShiftLeft<2>(hn::LoadU(d, codes)), code), d, codes);
+  }
+  rare[count] = 0;
+  const size_t half = (count + 1) / 2;
+  for (size_t i = 0; i < half; i += hn::Lanes(d))
+    hn::StoreU(hn::Or(hn::LoadU(d, &rare[i]), hn::ShiftLeft<4>(hn::LoadU(d, &rare[half + i]))), d,
+               out + kQuarter + i);
+  return half;
+}
+
+void DecodeExponents(Header header, const uint8_t* coded, Plane& exponents) {
+  const Bytes d;
+  RareGaps rare;
+  const size_t half = header.rare_bytes;
+  for (const size_t high : {0, 1}) {
+    for (size_t i = 0; i < half; i += hn::Lanes(d)) {
+      const auto both = hn::LoadN(d, coded + kQuarter + i, half - i);
+      hn::StoreU(high == 1 ? hn::ShiftRight<4>(both) : hn::And(both, hn::Set(d, 0x0F)), d,
+                 &rare[high * half + i]);
+    }
+  }
+  const uint8_t* next_rare = rare.data();
+  for (size_t i = 0; i < kFloats; i += hn::Lanes(d)) {
+    const auto codes =
+        hn::ShiftRightSame(hn::LoadU(d, coded + i % kQuarter), static_cast<int>(6 - i / kQuarter * 2));
+    const auto code = hn::And(codes, hn::Set(d, kRare));
+    const auto is_rare = hn::Eq(code, hn::Set(d, kRare));
+    const auto gap = hn::IfThenElse(is_rare, hn::Expand(hn::LoadU(d, next_rare), is_rare),
+                                    hn::Add(code, hn::Set(d, header.first_usual)));
+    next_rare += hn::CountTrue(d, is_rare);
+    hn::StoreU(
+        hn::IfThenZeroElse(hn::Eq(gap, hn::Set(d, kGapOfZero)), hn::Sub(hn::Set(d, header.largest), gap)), d,
+        &exponents[i]);
+  }
+}
+
+// Returns the bytes that count. It may write a vector past them.
+size_t PackBlock(const uint8_t* floats, std::optional<uint8_t>& first_usual, uint8_t* out) {
   const Bytes d;
   const auto top = hn::Set(d, 0x80);
   HWY_ALIGN std::array<Plane, 4> planes;
@@ -69,38 +128,46 @@ void PackBlock(const uint8_t* floats, uint8_t* out) {
     hn::StoreU(hn::BitwiseIfThenElse(top, fourth, third), d, &planes[2][i]);
     hn::StoreU(exponent, d, &planes[kExponents][i]);
   }
-  out[0] = 0;
-  out[1] = hn::ReduceMax(d, largest);
-  uint8_t* next = out + kHeaderBytes;
+  Header header{.largest = hn::ReduceMax(d, largest)};
+  HWY_ALIGN Plane gaps;
+  uint8_t* next = out + sizeof header;
   for (size_t plane = 0; plane < planes.size(); ++plane) {
-    if (plane == kExponents ? CodeExponents(planes[plane], out[1], next) : planes[plane] == Plane{}) continue;
-    out[0] |= 1 << plane;
-    for (size_t i = 0; i < kFloats; i += hn::Lanes(d))
+    if (plane == kExponents && FindGaps(planes[plane], header.largest, gaps)) {
+      if (!first_usual) first_usual = ChooseUsual(gaps);
+      header.first_usual = *first_usual;
+      header.rare_bytes = CodeGaps(gaps, *first_usual, next);
+      break;
+    }
+    auto any = hn::Zero(d);
+    for (size_t i = 0; i < kFloats; i += hn::Lanes(d)) {
+      any = hn::Or(any, hn::LoadU(d, &planes[plane][i]));
       hn::StoreU(hn::LoadU(d, &planes[plane][i]), d, next + i);
+    }
+    if (hn::AllTrue(d, hn::Eq(any, hn::Zero(d)))) continue;
+    header.planes |= 1 << plane;
     next += kFloats;
   }
+  std::memcpy(out, &header, sizeof header);
+  return header.PackedBytes();
 }
 
-void UnpackBlock(const uint8_t* packed, uint8_t* floats) {
+void UnpackBlock(Header header, const uint8_t* next, uint8_t* floats) {
   static constexpr Plane kZeros{};
   const Bytes d;
   const auto top = hn::Set(d, 0x80);
-  const auto code_of_zero = hn::Set(d, kCodeOfZero);
-  const auto largest = hn::Set(d, packed[1]);
-  const bool is_coded = !HasPlane(packed[0], kExponents);
-  const uint8_t* next = packed + kHeaderBytes;
   std::array planes{kZeros.data(), kZeros.data(), kZeros.data()};
   for (size_t plane = 0; plane < planes.size(); ++plane) {
-    if (!HasPlane(packed[0], plane)) continue;
+    if (!header.Has(plane)) continue;
     planes[plane] = next;
     next += kFloats;
   }
+  HWY_ALIGN Plane decoded;
+  if (!header.Has(kExponents)) {
+    DecodeExponents(header, next, decoded);
+    next = decoded.data();
+  }
   for (size_t i = 0; i < kFloats; i += hn::Lanes(d)) {
-    auto exponent = hn::LoadU(d, next + (is_coded ? i % kHalf : i));
-    if (is_coded) {
-      const auto code = i < kHalf ? hn::And(exponent, hn::Set(d, 0x0F)) : hn::ShiftRight<4>(exponent);
-      exponent = hn::IfThenZeroElse(hn::Eq(code, code_of_zero), hn::Sub(largest, code));
-    }
+    const auto exponent = hn::LoadU(d, next + i);
     const auto with_sign = hn::LoadU(d, planes[2] + i);
     hn::StoreInterleaved4(hn::LoadU(d, planes[0] + i), hn::LoadU(d, planes[1] + i),
                           hn::BitwiseIfThenElse(top, hn::ShiftLeft<7>(exponent), with_sign),
@@ -109,13 +176,23 @@ void UnpackBlock(const uint8_t* packed, uint8_t* floats) {
   }
 }
 
+// A block takes too many instructions for the processor to see the next one's misses by itself.
+void FetchAhead(const char* place) {
+  for (size_t byte = 0; byte < kFloatBlockBytes; byte += 64)
+    __builtin_prefetch(place + 3 * kFloatBlockBytes + byte);
+}
+
 size_t PackBlocks(std::string_view floats, std::string& out) {
-  std::array<uint8_t, kHeaderBytes + kFloatBlockBytes> block;
+  std::array<uint8_t, sizeof(Header) + kFloatBlockBytes + kQuarter> block;
+  std::optional<uint8_t> first_usual;
   const size_t start = out.size();
   size_t done = 0;
   for (; done + kFloatBlockBytes <= floats.size(); done += kFloatBlockBytes) {
-    PackBlock(reinterpret_cast<const uint8_t*>(floats.data()) + done, block.data());
-    const size_t bytes = PackedBytes(block[0]);
+    if (done % (kBlocksPerChoice * kFloatBlockBytes) == 0) first_usual.reset();
+    FetchAhead(floats.data() + done);
+    FetchAhead(out.data() + out.size());
+    const size_t bytes =
+        PackBlock(reinterpret_cast<const uint8_t*>(floats.data()) + done, first_usual, block.data());
     if (out.size() - start + bytes + kLeastSavedBytes > done + kFloatBlockBytes) break;
     out.append(reinterpret_cast<const char*>(block.data()), bytes);
   }
@@ -125,10 +202,15 @@ size_t PackBlocks(std::string_view floats, std::string& out) {
 std::string_view UnpackBlocks(std::string_view packed, size_t blocks, std::string& out) {
   HWY_ALIGN std::array<uint8_t, kFloatBlockBytes> floats;
   for (; blocks > 0; --blocks) {
-    Require(!packed.empty() && PackedBytes(packed[0]) <= packed.size(), "whole blocks of packed floats");
-    UnpackBlock(reinterpret_cast<const uint8_t*>(packed.data()), floats.data());
+    Header header{};
+    if (packed.size() >= sizeof header) std::memcpy(&header, packed.data(), sizeof header);
+    Require(header.PackedBytes() <= packed.size() && header.rare_bytes <= kFloats / 2,
+            "whole blocks of packed floats");
+    FetchAhead(packed.data());
+    FetchAhead(out.data() + out.size());
+    UnpackBlock(header, reinterpret_cast<const uint8_t*>(packed.data()) + sizeof header, floats.data());
     out.append(reinterpret_cast<const char*>(floats.data()), floats.size());
-    packed.remove_prefix(PackedBytes(packed[0]));
+    packed.remove_prefix(header.PackedBytes());
   }
   return packed;
 }

@@ -32,9 +32,9 @@ TEST(PackedFloats, ShrinkByWhatTheirValuesLeaveUnusedAndNeverGrow) {
   const auto bits_of = [](auto value) { return std::bit_cast<uint32_t>(static_cast<float>(value)); };
   const std::vector<std::pair<double, std::function<uint32_t()>>> kinds{
       {1, [&] { return random(); }},
-      {0.89, [&] { return bits_of(normal(random)); }},
-      {0.64, [&] { return bits_of(normal(random)) & 0xFFFFE000; }},
-      {0.39, [&] { return bits_of(static_cast<int8_t>(random())); }},
+      {0.855, [&] { return bits_of(normal(random)); }},
+      {0.605, [&] { return bits_of(normal(random)) & 0xFFFFE000; }},
+      {0.355, [&] { return bits_of(static_cast<int8_t>(random())); }},
       {0.14, [&] { return bits_of(random() % 2); }},
   };
   for (const auto& [most, draw] : kinds) {
