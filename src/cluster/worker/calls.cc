@@ -4,6 +4,11 @@
 #include <variant>
 
 namespace nearjoin {
+namespace {
+
+constexpr size_t kBytesWorthAThread = 128 << 10;
+
+}  // namespace
 
 void Calls::Ask(const Scope& scope, const Address& peer, Question question, OnReply on_reply) {
   const double now = runtime_.Now();
@@ -62,17 +67,25 @@ void Calls::OnAnswer(Answer answer) {
   const uint64_t number = answer.number();
   if (!asked_.contains(number)) return;
   if (answer.is_refusal()) return Finish(number, std::nullopt);
-  std::optional<Reply> reply;
-  try {
-    reply = {UnsealBatch(std::move(*answer.mutable_rows()), identity_ + number),
-             {answer.tasks().begin(), answer.tasks().end()},
-             answer.slots(),
-             answer.edition()};
-  } catch (const Error&) {
-    reply.reset();  // Damaged: as if it was refused.
-  }
-  peers_.NoteRows(asked_.at(number).peer, reply.has_value());
-  Finish(number, std::move(reply));
+  const bool is_large = answer.rows().size() >= kBytesWorthAThread && runtime_.pool().width() > 1;
+  const auto unseal = [answer = std::make_shared<Answer>(std::move(answer)),
+                       identity = identity_ + number]() -> std::optional<Reply> {
+    try {
+      return Reply{UnsealBatch(std::move(*answer->mutable_rows()), identity),
+                   {answer->tasks().begin(), answer->tasks().end()},
+                   answer->slots(),
+                   answer->edition()};
+    } catch (const Error&) {
+      return std::nullopt;  // Damaged: as if it was refused.
+    }
+  };
+  const auto finish = [this, asked = std::move(asked_.extract(number).mapped())](std::optional<Reply> reply) {
+    peers_.NoteRows(asked.peer, reply.has_value());
+    if (*asked.life) asked.on_reply(std::move(reply));
+  };
+  if (!is_large) return finish(unseal());
+  scope_.Try(Scope::Lane::kStore, 0, unseal, finish,
+             [finish](const Error& /*out_of_memory*/) { finish(std::nullopt); });
 }
 
 void Calls::Finish(uint64_t number, std::optional<Reply> reply) {
