@@ -6,7 +6,6 @@
 
 #include <sys/wait.h>
 #include <unistd.h>
-#include <uv.h>
 
 #include <asio/executor_work_guard.hpp>
 #include <atomic>
@@ -15,6 +14,7 @@
 #include <format>
 #include <iostream>
 
+#include "base/free_memory.h"
 #include "node/machine.h"
 #include "node/message_frames.h"
 #include "node/network.h"
@@ -43,12 +43,6 @@ Message MessageOf(size_t bytes) {
 }
 
 double CpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
-
-double ResidentBytes() {
-  size_t bytes = 0;
-  uv_resident_set_memory(&bytes);
-  return static_cast<double>(bytes);
-}
 
 // Counts a side's messages. The first from each peer only opens its connection.
 class Meter {

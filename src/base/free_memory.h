@@ -10,9 +10,12 @@ namespace nearjoin {
 // Call it before any other thread starts.
 void SetProcessMemory(uint64_t bytes);
 
+// Zero if the system does not tell.
+uint64_t ResidentBytes();
+
 // Gives the holes in the heap back to the system, if the process is nearly full and has grown since the last
 // time.
-void TrimIfGrown();
+void TrimIfGrown(uint64_t resident = ResidentBytes());
 
 // Sets some of the free memory aside while its owner allocates that, so that no other counts on it too.
 class MemoryClaim {

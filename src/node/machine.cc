@@ -94,11 +94,11 @@ void TuneAllocators(uint64_t memory_bytes, uint32_t threads) {
   mallopt(M_TRIM_THRESHOLD, static_cast<int>(2 * threshold));
   // Before glibc 2.38, aligned blocks leave holes that are never used again, and only a trim returns them.
   std::thread([memory_bytes] {
-    for (size_t resident = 0; uv_resident_set_memory(&resident) == 0;) {
+    while (const uint64_t resident = ResidentBytes()) {
       // Long enough for the next pass to take over a stripe's pages.
       PageRun::ReleaseIdle(std::chrono::milliseconds(resident > memory_bytes / 8 * 7 ? 0 : 300));
       // A pass can load in a tenth of a second.
-      TrimIfGrown();
+      TrimIfGrown(resident);
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }
   }).detach();
