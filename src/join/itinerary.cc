@@ -25,10 +25,9 @@ constexpr size_t kFirstWidthByKey = 2;
 Round VisitAll(const Layout& layout, uint32_t pass, Party party) {
   // Starting with one of thousands would take dozens of round trips.
   Round round{.widens = true, .first_width = 1 + layout.stripes() / 128};
-  party.goes_everywhere = true;
   const auto shared = std::make_shared<const Party>(std::move(party));
   for (uint32_t index = 0; index < layout.stripes(); ++index)
-    round.visits.push_back({pass * layout.stripes() + index, shared});
+    round.visits.push_back({pass * layout.stripes() + index, shared, /*may_sketch=*/true});
   return round;
 }
 
@@ -172,6 +171,7 @@ class HomeFirst final : public Itinerary {
     // On data without clusters the home's floors are no better than any stripe's, so start with few visits.
     visits.widens = goes_elsewhere;
     visits.first_width = kWidthAfterHome;
+    for (Visit& visit : visits.visits) visit.may_sketch = goes_elsewhere;
     return visits;
   }
 

@@ -22,9 +22,7 @@ struct Party {
   std::vector<uint32_t> queries;  // Ascending.
   bool all_but = false;           // If set, the party is every query except those above.
   Ragged<uint32_t> probes;        // The lists that each member probes. If empty, members meet every row.
-  bool goes_everywhere = false;   // Every stripe of the pass gets the same party.
 
-  bool is_everyone() const { return all_but && queries.empty(); }
   size_t SizeAmong(size_t all) const { return all_but ? all - queries.size() : queries.size(); }
   std::vector<uint32_t> Members(size_t all) const;
 };
@@ -32,6 +30,7 @@ struct Party {
 struct Visit {
   uint32_t stripe = 0;
   std::shared_ptr<const Party> party;
+  bool may_sketch = false;  // The party has floors from elsewhere, and no reason to expect rows here.
 };
 
 struct Round {

@@ -84,23 +84,14 @@ std::pair<Span, Round> Span::NextRound(Pool& pool) const {
   return {std::move(next), std::move(round)};
 }
 
-TileInput Span::TileFor(const Party& party) const {
-  TileInput tile = UntakenTileFor(party);
-  if (party.SizeAmong(size()) < size())
-    tile.queries.batch = Take(queries_.batch, ToArray(party.Members(size())));
-  return tile;
-}
-
-TileInput Span::UntakenTileFor(const Party& party) const {
-  TileInput tile{queries_, party.probes, party.is_everyone() ? floors_ : Floors()};
-  if (margin_ && party.probes.size() > 0) tile.floors.set_margin(*margin_);
-  if (party.is_everyone()) return tile;
-  const std::vector<uint32_t> members = party.Members(size());
-  tile.floors.mutable_merits()->Reserve(static_cast<int>(members.size()));
-  tile.floors.mutable_id_keys()->Reserve(static_cast<int>(members.size()));
+TileInput TileOf(const Party& party, const Rows& queries, const Floors& floors) {
+  if (party.SizeAmong(queries.size()) == queries.size()) return {queries, party.probes, floors};
+  const std::vector<uint32_t> members = party.Members(queries.size());
+  TileInput tile{{Pick(queries.batch, members)}, party.probes};
+  if (floors.has_margin()) tile.floors.set_margin(floors.margin());
   for (const uint32_t query : members) {
-    tile.floors.add_merits(floors_.merits(static_cast<int>(query)));
-    tile.floors.add_id_keys(floors_.id_keys(static_cast<int>(query)));
+    tile.floors.add_merits(floors.merits(static_cast<int>(query)));
+    if (!floors.id_keys().empty()) tile.floors.add_id_keys(floors.id_keys(static_cast<int>(query)));
   }
   return tile;
 }

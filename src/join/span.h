@@ -18,6 +18,9 @@ struct VisitResult {
   Candidates candidates;
 };
 
+// The party's share of some queries and their floors.
+TileInput TileOf(const Party& party, const Rows& queries, const Floors& floors);
+
 class Span {
  public:
   // Takes as many of the block's queries from `first` on as memory allows. The plan outlives the span.
@@ -25,6 +28,7 @@ class Span {
        std::shared_ptr<const Partition> partition, const Block& block, size_t first, Pool& pool);
 
   size_t size() const { return queries_.size(); }
+  const Rows& queries() const { return queries_; }
   // Once the search is over.
   Candidates best() const { return is_last_search_ ? Uncapped(best_) : best_; }
 
@@ -32,9 +36,7 @@ class Span {
   // Returns the next round that has any visit, and the span that has begun it. All earlier visits must be
   // merged first. A round with no visits means that the search is over.
   std::pair<Span, Round> NextRound(Pool& pool) const;
-  TileInput TileFor(const Party& party) const;
-  // The same, but with all the span's queries, of which the party's members are yet to be taken.
-  TileInput UntakenTileFor(const Party& party) const;
+  TileInput TileFor(const Party& party) const { return TileOf(party, queries_, floors_); }
 
  private:
   const Plan* plan_;

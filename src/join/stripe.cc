@@ -10,6 +10,7 @@
 #include "join/ranked_condition.h"
 #include "join/row_filter.h"
 #include "join/score_bounds.h"
+#include "join/sketch.h"
 #include "partition/assignment.h"
 #include "plan/condition.h"
 #include "plan/spec.h"
@@ -85,6 +86,7 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
   for (const Batch& slot : loaded) {
     if (slot->num_rows() > 0) input.pieces.push_back(Rows{slot}.vectors());
   }
+  if (input.metric == Metric::kDot && MaySketch(plan)) longest_row_ = LongestRow(input.pieces);
   if (slots_.front().on_scratch() != nullptr) {
     input.fetch = [this, row_bytes = input.pieces.front().row_bytes()](std::span<const uint32_t> rows,
                                                                        char* out) {
@@ -154,12 +156,13 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
       key_lists_ ? key_lists_->ProbesOf(spec, queries, tile.probes) : Ragged<uint32_t>();
   const Ragged<uint32_t>& probes = by_key.size() > 0 ? by_key : tile.probes;
   if (probes.size() > 0) search.probes = {probes.offsets, probes.values};
-  if (tile.floors.has_margin()) search.margin = tile.floors.margin();
+  if (tile.floors.has_margin() && tile.probes.size() > 0) search.margin = tile.floors.margin();
   const RowFilter filter(spec, queries, ids_, differ_keys_);
   if (filter.may_exclude()) {
     search.excluded = [&filter](uint32_t query, uint32_t row) { return filter.Excludes(query, row); };
     search.prefetch_exclusions = std::bind_front(&RowFilter::Prefetch, &filter);
   }
+  if (!tile.errors.empty()) return Doubt(spec, tile, search, pool);
   Hits hits = condition_ ? FindWhere(spec, queries, search, pool) : shard_->Find(search, pool);
   DropTiesThatLose(hits, tile.floors, ids_);
   uint64_t id_bytes = groups_ ? groups_->BytesOf(hits.rows) : 0;
@@ -172,6 +175,23 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
   return {ToCandidates(std::move(hits), search.queries, kind, pool), pairs};
 }
 
+Scored Stripe::Doubt(const JobSpec& spec, const TileInput& tile, Search search, Pool& pool) const {
+  std::vector<double> floors(tile.errors.size());
+  for (size_t query = 0; query < floors.size(); ++query)
+    floors[query] = LoweredFloor(MetricOf(spec), search.floors[query], tile.errors[query], longest_row_);
+  search.floors = floors;
+  search.k = 1;
+  search.distinct = false;
+  search.stops_at_first = true;
+  const Hits hits = condition_ ? FindWhere(spec, tile.queries, search, pool) : shard_->Find(search, pool);
+  Scored scored{Candidates::None(0)};
+  for (uint32_t query = 0; query < floors.size(); ++query) {
+    if (hits.offsets[query + 1] > hits.offsets[query]) scored.doubted.push_back(query);
+  }
+  scored.pairs = hits.pairs / floors.size() * (floors.size() - scored.doubted.size());
+  return scored;
+}
+
 Hits Stripe::FindWhere(const JobSpec& spec, const Rows& queries, Search search, Pool& pool) const {
   const table::PairFilter& filter = condition_->filter();
   const auto values =
@@ -179,6 +199,7 @@ Hits Stripe::FindWhere(const JobSpec& spec, const Rows& queries, Search search, 
   const std::vector<RankRange> ranges = condition_->RangesOf(values);
   const ScoreBounds bounds(spec, filter, values);
   search.condition = {condition_->test(), {ranges.data(), condition_->ranges_per_query()}, bounds.barred()};
+  if (search.stops_at_first) search.condition.barred = {};
   search.floors_are_thresholds = std::ranges::equal(search.floors, bounds.thresholds);
   return shard_->Find(search, pool);
 }

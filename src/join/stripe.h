@@ -4,6 +4,7 @@
 // scratch.
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -28,11 +29,14 @@ struct TileInput {
   Rows queries;             // With Columns::OfTile.
   Ragged<uint32_t> probes;  // The lists of each query. Empty: every query meets every row.
   Floors floors;
+  std::vector<float> errors;  // Set if the queries are only rough ones. See join/sketch.h.
 };
 
 struct Scored {
   Candidates candidates;
   uint64_t pairs = 0;
+  // Rough queries get no candidates. These are the ones that might have any.
+  std::vector<uint32_t> doubted;
 };
 
 class Stripe {
@@ -58,6 +62,7 @@ class Stripe {
   void ForEachSlot(std::span<const uint32_t> rows,
                    const std::function<void(const HeldRows&, std::vector<uint32_t>)>& take) const;
   Hits FindWhere(const JobSpec& spec, const Rows& queries, Search search, Pool& pool) const;
+  Scored Doubt(const JobSpec& spec, const TileInput& tile, Search search, Pool& pool) const;
   Candidates ToCandidates(Hits hits, const Matrix& queries, Step::Kind kind, Pool& pool) const;
 
   uint32_t number_;
@@ -68,6 +73,7 @@ class Stripe {
   std::vector<uint32_t> list_of_row_;
   std::vector<Twin> twins_;  // By row, if they spill.
   bool sieves_ = false;
+  double longest_row_ = std::numeric_limits<double>::infinity();  // Known where sketches need it.
   std::optional<KeyLists> key_lists_;
   std::vector<KeyNumbers> differ_keys_;  // For each column.
   std::shared_ptr<const RankedCondition> condition_;

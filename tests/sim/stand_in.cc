@@ -14,7 +14,6 @@ namespace {
 
 constexpr uint32_t kDims = 64;
 constexpr double kRowBytes = 8 + 4 * kDims;
-constexpr double kFloorBytes = 16;
 constexpr double kCandidateBytes = 24;
 constexpr double kHashedIdBytes = 20;
 constexpr double kListCountBytes = 16;
@@ -126,11 +125,12 @@ double StandIn::AnswerBytes(const Question& question, double tiny_rows, double t
 }
 
 double StandIn::PayloadBytes(const PeerMessage& message, double tiny_bytes) const {
-  if (const Tile& tile = message.tile(); message.has_tile())
-    return tile.floors().merits_size() * query_ratio_ * (tile.queries().empty() ? kFloorBytes : kRowBytes);
+  if (message.has_parcel()) return message.parcel().packed().floors().merits_size() * query_ratio_ * kRowBytes;
   if (message.has_result()) {
-    const auto& counts = message.result().candidates().counts();
-    return std::reduce(counts.begin(), counts.end()) * query_ratio_ * kCandidateBytes;
+    double candidates = 0;
+    for (const TileResult& tile : message.result().tiles())
+      candidates += std::reduce(tile.candidates().counts().begin(), tile.candidates().counts().end());
+    return candidates * query_ratio_ * kCandidateBytes;
   }
   if (!message.has_answer()) return tiny_bytes;
   const Answer& answer = message.answer();

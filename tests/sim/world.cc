@@ -16,11 +16,9 @@ constexpr int kMostTcpTimeouts = 5;
 constexpr double kMessageGapSeconds = 1e-9;  // More than rounding can undo, so that the order holds.
 
 std::string Describe(Message message) {
-  if (message.peer().has_tile()) {
-    message.mutable_peer()->mutable_tile()->clear_queries();
-    message.mutable_peer()->mutable_tile()->clear_floors();
-  }
-  if (message.peer().has_result()) message.mutable_peer()->mutable_result()->clear_candidates();
+  if (message.peer().has_parcel()) message.mutable_peer()->mutable_parcel()->clear_packed();
+  for (int tile = 0; tile < message.peer().result().tiles_size(); ++tile)
+    message.mutable_peer()->mutable_result()->mutable_tiles(tile)->clear_candidates();
   google::protobuf::TextFormat::Printer printer;
   printer.SetSingleLineMode(true);
   printer.SetUseShortRepeatedPrimitives(true);

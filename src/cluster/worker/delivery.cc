@@ -3,6 +3,8 @@
 #include <ranges>
 #include <utility>
 
+#include "plan/spec.h"
+
 namespace nearjoin {
 namespace {
 
@@ -14,40 +16,6 @@ constexpr double kMinLateSeconds = 0.5;
 // Until a tile has come back, there is only the planner's guess.
 constexpr double kGuessFactor = 10;
 constexpr double kGuessSeconds = 5;
-
-// A tile with this share of its span's queries brings them all, for the holder's other stripes.
-constexpr double kWholeShare = 7.0 / 8;
-
-bool IsNearlyAll(const Party& party, const Span& span) {
-  return static_cast<double>(party.SizeAmong(span.size())) >= kWholeShare * static_cast<double>(span.size());
-}
-
-// Of the queries that are shipped for the party. 0 if no other stripe needs the same.
-uint64_t NameOfQueries(const Party& party, const Span& span, uint64_t span_name) {
-  if (IsNearlyAll(party, span)) return span_name;
-  if (!party.goes_everywhere) return 0;
-  const std::vector<uint32_t> members = party.Members(span.size());
-  return Hash({reinterpret_cast<const char*>(members.data()), std::span(members).size_bytes()}, span_name) |
-         1;
-}
-
-PeerMessage Pack(Tile named, const Span& span, const Party& party, bool holder_has_queries,
-                 uint64_t identity) {
-  PeerMessage message;
-  Tile& tile = *message.mutable_tile() = std::move(named);
-  const bool is_whole = IsNearlyAll(party, span);
-  TileInput input = is_whole || holder_has_queries ? span.UntakenTileFor(party) : span.TileFor(party);
-  if (is_whole && party.SizeAmong(span.size()) < span.size()) {
-    const std::vector<uint32_t> members = party.Members(span.size());
-    tile.mutable_members()->Assign(members.begin(), members.end());
-  }
-  if (!holder_has_queries) tile.set_queries(SealBatch(input.queries.batch, identity + tile.queries_name()));
-  if (input.probes.size() > 0)
-    tile.mutable_probe_offsets()->Assign(input.probes.offsets.begin(), input.probes.offsets.end());
-  tile.mutable_probe_lists()->Assign(input.probes.values.begin(), input.probes.values.end());
-  *tile.mutable_floors() = std::move(input.floors);
-  return message;
-}
 
 }  // namespace
 
@@ -69,27 +37,40 @@ double Delivery::UsualSeconds() const {
   return context_.tile_latency.Usual(context_.layout().tile_seconds() * context_.layout().tiles_per_worker());
 }
 
-void Delivery::Open(Visit visit, const std::shared_ptr<const Span>& span) {
-  const uint64_t number = context_.runtime.Random();
-  if (open_.empty()) {
-    holders_version_ = context_.routes().holders_version();
-    span_name_ = number | 1;
+size_t Delivery::OpenLast(std::vector<Visit>& visits, const std::shared_ptr<const Span>& span) {
+  if (open_.empty()) holders_version_ = context_.routes().holders_version();
+  std::vector<Entry*> tiles;
+  // Those that would take all the tiles unasked.
+  std::vector<Address> willing;
+  for (Address first; !visits.empty() && tiles.size() < kMostTilesInParcel; visits.pop_back()) {
+    std::vector<Address> holders = PreferredHolders(context_, visits.back().stripe);
+    if (!tiles.empty() && (holders.empty() || holders.front() != first || first == context_.runtime.address()))
+      break;
+    holders.resize(std::min<size_t>(holders.size(), kFirstOffers));
+    if (tiles.empty() && !holders.empty()) first = (willing = holders).front();
+    const size_t queries = visits.back().party->SizeAmong(span->size());
+    const bool is_small = ShareOfFullTile(context_.layout(), queries) <= kSmallShare;
+    std::erase_if(willing, [&](const Address& holder) {
+      return !is_small || std::ranges::count(holders, holder) == 0 ||
+             context_.peers.HasDeclinedLately(holder) || context_.peers.IsSilent(holder);
+    });
+    small_ones_ += is_small ? 1 : 0;
+    OpenVisit open{.visit = std::move(visits.back()), .queries = queries, .is_small = is_small};
+    tiles.push_back(&*open_.emplace(context_.runtime.Random(), std::move(open)).first);
   }
-  const size_t queries = visit.party->SizeAmong(span->size());
-  const uint64_t name = NameOfQueries(*visit.party, *span, span_name_);
-  OpenVisit& open = open_[number] = {.visit = std::move(visit),
-                                     .queries = queries,
-                                     .queries_name = name,
-                                     .is_small = ShareOfFullTile(context_.layout(), queries) <= kSmallShare};
-  if (!open.is_small) return Offer(number, open);
-  ++small_ones_;
-  for (const Address& holder :
-       PreferredHolders(context_, open.visit.stripe) | std::views::take(kFirstOffers)) {
-    if (context_.peers.HasDeclinedLately(holder) || context_.peers.IsSilent(holder)) continue;
-    open.is_unasked = true;
-    return Send(number, open, holder, span);
+  for (Entry* tile : tiles) {
+    tile->second.is_unasked = !willing.empty();
+    if (willing.empty()) Offer(tile->first, tile->second);
   }
-  Offer(number, open);
+  willing.empty() ? Post() : Send(tiles, willing.front(), span);
+  return tiles.size();
+}
+
+void Delivery::Post() {
+  for (const auto& [holder, tiles] : std::exchange(withdrawals_, {}))
+    context_.peers.Send(holder, &PeerMessage::mutable_withdraw, tiles);
+  for (const auto& [holder, tiles] : std::exchange(offers_, {}))
+    context_.peers.Send(holder, &PeerMessage::mutable_offer, tiles);
 }
 
 bool Delivery::HasRoom() const {
@@ -127,100 +108,122 @@ void Delivery::Offer(uint64_t number, OpenVisit& open) {
   }
   for (const Address& holder : open.sent_at | std::views::keys) holders.push_back(holder);
   const double now = context_.runtime.Now();
-  TileKey key = KeyOf(task_, open.visit.stripe, number);
-  key.set_queries(open.queries);
   for (const Address& holder : holders) {
     open.offered_at.try_emplace(holder, now);
-    context_.peers.Send(holder, &PeerMessage::mutable_offer, key);
+    AddKey(offers_[holder], task_, open.visit.stripe, number).set_queries(open.queries);
   }
   open.offer_again_at = now + std::max(kOfferAgainSeconds, UsualSeconds()) * std::min(++open.rounds, 3U);
 }
 
 void Delivery::Withdraw(uint64_t number, OpenVisit& open, const Address& except) {
   for (const auto& [holder, offered_at] : std::exchange(open.offered_at, {})) {
-    if (holder != except && !open.sent_at.contains(holder)) {
-      context_.peers.Send(holder, &PeerMessage::mutable_withdraw, KeyOf(task_, open.visit.stripe, number));
-    }
+    if (holder != except && !open.sent_at.contains(holder))
+      AddKey(withdrawals_[holder], task_, open.visit.stripe, number);
   }
 }
 
-bool Delivery::OnClaim(const Address& holder, uint64_t number, const std::shared_ptr<const Span>& span) {
-  const auto found = open_.find(number);
-  if (found == open_.end()) return false;
-  OpenVisit& open = found->second;
-  // A withdrawal would cancel the tile that this holder has, or is about to get.
-  if (open.packing || !open.offered_at.contains(holder)) return open.sent_at.contains(holder);
-  Withdraw(number, open, holder);
-  open.is_unasked = false;
-  Send(number, open, holder, span);
-  return true;
+void Delivery::OnClaim(const Address& holder, const TileKeys& tiles, const std::shared_ptr<const Span>& span) {
+  std::vector<Entry*> granted;
+  for (const TileKey& key : tiles.keys()) {
+    const auto found = open_.find(key.visit());
+    if (found != open_.end() && !found->second.packing && found->second.offered_at.contains(holder)) {
+      Withdraw(key.visit(), found->second, holder);
+      found->second.is_unasked = false;
+      granted.push_back(&*found);
+    } else if (found == open_.end() || !found->second.sent_at.contains(holder)) {
+      // Otherwise this would cancel a tile that the holder has, or is about to get.
+      AddKey(withdrawals_[holder], task_, key.stripe(), key.visit());
+    }
+  }
+  Post();
+  if (!granted.empty()) Send(granted, holder, span);
 }
 
-void Delivery::Send(uint64_t number, OpenVisit& open, const Address& holder,
+void Delivery::Send(const std::vector<Entry*>& tiles, const Address& holder,
                     const std::shared_ptr<const Span>& span) {
-  tiles_redone_ += open.sends > 0 ? 1 : 0;
   const double now = context_.runtime.Now();
-  // The latest tiles may have met idle holders, while this one waits behind a full queue, and small tiles
-  // besides.
+  // The latest tiles may have met idle holders, while these wait behind a full queue, and small tiles besides.
   const double full_queue = context_.tile_scoring.Late(0) * (context_.layout().tiles_per_worker() + 1);
   const double late = std::max({kMinLateSeconds, full_queue,
                                 context_.tile_latency.Late(kGuessSeconds + kGuessFactor * UsualSeconds())});
-  open.sent_at[holder] = now;
-  open.rounds = 0;
-  open.late_at = now + late * (1 << std::min(open.sends++, 4U));
-  open.offer_again_at = std::min(open.late_at, now + kOfferAgainSeconds + 2 * UsualSeconds());
-
+  const bool is_own = holder == context_.runtime.address();
+  const bool sketches = !is_own && odds_.are_good() && MaySketch(context_.plan()) &&
+                        std::ranges::all_of(tiles, [](Entry* tile) { return tile->second.visit.may_sketch; });
   PeerMessage message;
-  Tile& tile = *message.mutable_tile();
-  *tile.mutable_key() = KeyOf(task_, open.visit.stripe, number);
-  if (open.is_unasked) tile.mutable_key()->set_queries(open.queries);
-  if (holder == context_.runtime.address()) return context_.peers.Send(holder, std::move(message));
-  open.packing = true;
-  tile.set_queries_name(open.queries_name);
-  const auto brings_the_same = [&](const OpenVisit& other) {
-    return &other != &open && other.queries_name == open.queries_name && other.sent_at.contains(holder);
-  };
-  // A tile that is sent again may have found its queries gone.
-  const bool holder_has_queries = open.queries_name != 0 && !std::exchange(open.was_packed, true) &&
-                                  std::ranges::any_of(open_ | std::views::values, brings_the_same);
-  const auto place = outgoing_.emplace(outgoing_.end(), holder, number);
+  std::vector<std::shared_ptr<const Party>> parties;
+  for (Entry* tile : tiles) {
+    OpenVisit& open = tile->second;
+    tiles_redone_ += open.sends > 0 ? 1 : 0;
+    open.sent_at[holder] = now;
+    open.rounds = 0;
+    open.late_at = now + late * (1 << std::min(open.sends++, 4U));
+    open.offer_again_at = std::min(open.late_at, now + kOfferAgainSeconds + 2 * UsualSeconds());
+    open.packing = !is_own;
+    open.was_sketched = sketches;
+    AddKey(*message.mutable_parcel()->mutable_tiles(), task_, open.visit.stripe, tile->first)
+        .set_queries(open.is_unasked ? open.queries : 0);
+    parties.push_back(open.visit.party);
+  }
+  if (is_own) return context_.peers.Send(holder, std::move(message));
+
+  if (std::exchange(packed_queries_, span->queries().batch).lock() != span->queries().batch)
+    packer_ = std::make_shared<Packer>(context_.work->identity(), MetricOf(context_.plan().spec()));
   scope_.Persist(
-      0,
-      [work = context_.work, span, party = open.visit.party, tile, holder_has_queries] {
-        return Pack(tile, *span, *party, holder_has_queries, work->identity());
-      },
-      [this, place](PeerMessage packed) {
-        place->message = std::move(packed);
-        SendPacked();
+      0, [=, packer = packer_] { return packer->Pack(*span, parties, sketches); },
+      [this, holder, named = std::move(message)](PackedTiles packed) {
+        bool is_wanted = false;
+        for (const TileKey& key : named.parcel().tiles().keys()) {
+          if (const auto open = open_.find(key.visit()); open != open_.end())
+            is_wanted |= std::exchange(open->second.packing, false);
+        }
+        PeerMessage full = named;
+        *full.mutable_parcel()->mutable_packed() = std::move(packed);
+        if (is_wanted) context_.peers.Send(holder, std::move(full));
       },
       context_.OnError(task_));
 }
 
-void Delivery::SendPacked() {
-  for (; !outgoing_.empty() && outgoing_.front().message; outgoing_.pop_front()) {
-    auto& [holder, visit, message] = outgoing_.front();
-    if (!open_.contains(visit)) continue;
-    open_[visit].packing = false;
-    context_.peers.Send(holder, *std::move(message));
+void Delivery::OnDecline(const Address& holder, const TileKeys& tiles) {
+  for (const TileKey& key : tiles.keys()) {
+    const auto open = open_.find(key.visit());
+    if (open == open_.end() || open->second.sent_at.erase(holder) == 0) continue;
+    context_.peers.NoteDeclined(holder);
+    if (open->second.is_unasked) open->second.sends = 0;
+    Offer(key.visit(), open->second);
   }
+  Post();
 }
 
-void Delivery::OnDecline(const Address& holder, uint64_t number) {
-  const auto open = open_.find(number);
-  if (open == open_.end() || open->second.sent_at.erase(holder) == 0) return;
-  context_.peers.NoteDeclined(holder);
-  if (open->second.is_unasked) open->second.sends = 0;
-  Offer(number, open->second);
-}
-
-void Delivery::Close(const Address& holder, uint64_t number) {
-  OpenVisit open = std::move(open_.extract(number).mapped());
+void Delivery::Close(const Address& holder, const TileResult& result, const Candidates& found) {
+  OpenVisit open = std::move(open_.extract(result.visit()).mapped());
   if (open.is_small) --small_ones_;
-  if (const auto sent = open.sent_at.find(holder); sent != open.sent_at.end())
-    context_.tile_latency.Add(context_.runtime.Now() - sent->second);
+  if (const auto sent = open.sent_at.find(holder); sent != open.sent_at.end()) closed_sent_at_ = sent->second;
+  closed_seconds_ += result.seconds();
   open.offered_at.merge(open.sent_at);
   open.sent_at.clear();
-  Withdraw(number, open, holder);
+  Withdraw(result.visit(), open, holder);
+
+  if (!open.visit.may_sketch) return;
+  size_t finders = result.doubted().size();
+  for (size_t query = 0; query < found.queries(); ++query)
+    finders += found.offsets[query + 1] > found.offsets[query] ? 1 : 0;
+  odds_.Note(open.queries, finders, open.was_sketched);
+  if (result.doubted().empty()) return;
+  const Party& party = *open.visit.party;
+  const std::vector<uint32_t> members = party.Members(open.queries + party.queries.size());
+  Party doubted;
+  for (const uint32_t place : result.doubted()) doubted.queries.push_back(members.at(place));
+  doubted_.push_back({open.visit.stripe, std::make_shared<const Party>(std::move(doubted))});
+}
+
+void Delivery::FollowUp(const std::shared_ptr<const Span>& span) {
+  const double seconds = std::exchange(closed_seconds_, 0);
+  if (const std::optional<double> sent_at = std::exchange(closed_sent_at_, {})) {
+    context_.tile_latency.Add(context_.runtime.Now() - *sent_at);
+    context_.tile_scoring.Add(seconds);
+  }
+  while (!doubted_.empty()) OpenLast(doubted_, span);
+  Post();
 }
 
 void Delivery::Tick() {
@@ -241,6 +244,7 @@ void Delivery::Tick() {
     const bool fails_over = !open.sent_at.empty() && open.rounds == 0 && IsWithSilentOnes(open);
     if (now >= open.offer_again_at || abandoned || fails_over || has_new_holders) Offer(number, open);
   }
+  Post();
 }
 
 }  // namespace nearjoin

@@ -1,5 +1,9 @@
 // Gets a block's visits scored. Each is offered to holders of its stripe, and sent to the first that claims
 // it. A small tile costs less than those messages, so it is sent unasked, and offered only if it is declined.
+// The tiles for one holder share each message, and their queries.
+//
+// While most visits find next to nothing, the queries go as sketches. Those that a holder then doubts make the
+// visit again, in full.
 //
 // If a tile is late, it is first offered again to the holder that has it, which claims it only if the tile
 // never arrived. Another holder gets it only when the first is lost, silent or far later than usual. A block
@@ -7,19 +11,22 @@
 #pragma once
 
 #include <functional>
-#include <list>
 #include <map>
 #include <optional>
 #include <set>
 
 #include "cluster/worker/run_context.h"
-#include "join/span.h"
+#include "join/parcel.h"
+#include "join/sketch.h"
 
 namespace nearjoin {
 
-inline TileKey KeyOf(TaskId task, uint32_t stripe, uint64_t visit) {
-  TileKey key;
-  *key.mutable_task() = task.ToProto();
+// It bounds the results that wait at a holder, and how stale a tile's floors are.
+inline constexpr size_t kMostTilesInParcel = 16;
+
+inline TileKey& AddKey(TileKeys& tiles, TaskId task, uint32_t stripe, uint64_t visit) {
+  *tiles.mutable_task() = task.ToProto();
+  TileKey& key = *tiles.add_keys();
   key.set_stripe(stripe);
   key.set_visit(visit);
   return key;
@@ -36,8 +43,9 @@ class Delivery {
  public:
   Delivery(RunContext& context, TaskId task) : context_(context), task_(task), scope_(context.runtime) {}
 
-  // `span` has the latest floors, here and below.
-  void Open(Visit visit, const std::shared_ptr<const Span>& span);
+  // Takes the last visit, and those before it that go to the same holder. Returns how many. `span` has the
+  // latest floors, here and below.
+  size_t OpenLast(std::vector<Visit>& visits, const std::shared_ptr<const Span>& span);
   bool HasRoom() const;
   // Whether a visit that is worth an offer still waits for a claim.
   bool HasUnsent() const;
@@ -45,11 +53,11 @@ class Delivery {
   // Null unless the visit is open.
   std::shared_ptr<const Party> PartyOf(uint64_t visit) const;
 
-  // False if the tile is no longer on offer.
-  bool OnClaim(const Address& holder, uint64_t visit, const std::shared_ptr<const Span>& span);
-  void OnDecline(const Address& holder, uint64_t visit);
-  // The visit must be open.
-  void Close(const Address& holder, uint64_t visit);
+  void OnClaim(const Address& holder, const TileKeys& tiles, const std::shared_ptr<const Span>& span);
+  void OnDecline(const Address& holder, const TileKeys& tiles);
+  // The visit must be open. FollowUp must come after the last tile of a parcel.
+  void Close(const Address& holder, const TileResult& result, const Candidates& found);
+  void FollowUp(const std::shared_ptr<const Span>& span);
   void Tick();
 
   uint64_t tiles_redone() const { return tiles_redone_; }
@@ -58,11 +66,10 @@ class Delivery {
   struct OpenVisit {
     Visit visit;
     size_t queries = 0;
-    uint64_t queries_name = 0;
     std::map<Address, double> offered_at;  // Empty while the tile is with a holder that is not late.
     std::map<Address, double> sent_at;
     bool is_small = false;
-    bool was_packed = false;
+    bool was_sketched = false;
     bool is_unasked = false;  // Its holder did not claim it.
     bool packing = false;
     bool is_hedged = false;
@@ -72,15 +79,13 @@ class Delivery {
     double late_at = 0;
   };
 
-  struct Outgoing {
-    Address holder;
-    uint64_t visit = 0;
-    std::optional<PeerMessage> message;  // Once it is packed.
-  };
+  // A visit's number, and its state.
+  using Entry = std::pair<const uint64_t, OpenVisit>;
 
+  void Send(const std::vector<Entry*>& tiles, const Address& holder, const std::shared_ptr<const Span>& span);
+  // Offers and withdrawals wait for this.
+  void Post();
   void Offer(uint64_t number, OpenVisit& open);
-  void Send(uint64_t number, OpenVisit& open, const Address& holder, const std::shared_ptr<const Span>& span);
-  void SendPacked();
   void Withdraw(uint64_t number, OpenVisit& open, const Address& except);
   // Also if no holder has it.
   bool IsWithSilentOnes(const OpenVisit& open) const;
@@ -90,11 +95,18 @@ class Delivery {
   RunContext& context_;
   TaskId task_;
   std::map<uint64_t, OpenVisit> open_;
-  // Tiles leave in order, since one may count on the queries of an earlier one.
-  std::list<Outgoing> outgoing_;
+  std::map<Address, TileKeys> offers_;
+  std::map<Address, TileKeys> withdrawals_;
+  // Of the tiles that were closed since FollowUp.
+  std::vector<Visit> doubted_;
+  std::optional<double> closed_sent_at_;
+  double closed_seconds_ = 0;
+
+  std::shared_ptr<Packer> packer_;
+  std::weak_ptr<arrow::RecordBatch> packed_queries_;
+  SketchingOdds odds_;
   size_t small_ones_ = 0;         // Of the open visits.
   uint64_t holders_version_ = 0;  // The version of the routes when the offers were made.
-  uint64_t span_name_ = 0;        // The open visits are all of one span.
   uint64_t tiles_redone_ = 0;
   Scope scope_;
 };

@@ -18,20 +18,8 @@ constexpr double kLeastRoom = 1.0 / 64;
 constexpr double kUnaskedRoom = 2;
 constexpr double kIdleTicks = 12;
 constexpr double kUnderusedShare = 0.25;
-
-// Empty if it is damaged.
-std::optional<TileInput> Unpack(Tile tile, ShippedQueries& shipped, uint64_t identity) {
-  TileInput input{.queries = {shipped.Unseal(identity + tile.queries_name())},
-                  .floors = std::move(*tile.mutable_floors())};
-  if (!input.queries.batch) return std::nullopt;
-  if (!tile.members().empty())
-    input.queries = {
-        Take(input.queries.batch, ToArray(std::vector(tile.members().begin(), tile.members().end())))};
-  if (!tile.probe_offsets().empty())
-    input.probes.offsets.assign(tile.probe_offsets().begin(), tile.probe_offsets().end());
-  input.probes.values.assign(tile.probe_lists().begin(), tile.probe_lists().end());
-  return input;
-}
+// Tiles that take longer than this hardly gain from sharing a parcel, and would only lengthen the queue.
+constexpr double kLongParcelSeconds = 2;
 
 }  // namespace
 
@@ -77,32 +65,41 @@ void Holder::OnQuestion(const Caller& caller, const Question::Columns& question)
   }
 }
 
-void Holder::OnOffer(const Address& owner, const TileKey& key) {
-  Ticket ticket(owner, key);
-  if (running_.contains(ticket) || claimed_at_.contains(ticket)) return;
-  ticket.is_shared = context_.routes().HoldersOf(ticket.stripe).size() > 1;
-  ticket.offered_at = context_.runtime.Now();
-  offers_.insert(ticket);
+void Holder::OnOffer(const Address& owner, const TileKeys& tiles) {
+  for (const TileKey& key : tiles.keys()) {
+    Ticket ticket(owner, tiles.task(), key);
+    if (running_.contains(ticket) || claimed_at_.contains(ticket)) continue;
+    ticket.is_shared = context_.routes().HoldersOf(ticket.stripe).size() > 1;
+    ticket.offered_at = context_.runtime.Now();
+    offers_.insert(ticket);
+  }
   ClaimMore();
 }
 
-void Holder::OnWithdraw(const Address& owner, const TileKey& key) {
-  const Ticket ticket(owner, key);
-  offers_.erase(ticket);
-  if (const auto running = running_.find(ticket); running != running_.end()) *running->second = false;
-  if (claimed_at_.erase(ticket) > 0) ClaimMore();
+void Holder::OnWithdraw(const Address& owner, const TileKeys& tiles) {
+  for (const TileKey& key : tiles.keys()) {
+    const Ticket ticket(owner, tiles.task(), key);
+    offers_.erase(ticket);
+    claimed_at_.erase(ticket);
+    if (const auto running = running_.find(ticket); running != running_.end()) *running->second = false;
+  }
+  ClaimMore();
 }
 
 // Small tiles are scored sooner than a claim is answered, so many must be under way to keep the core busy.
-double Holder::RoomFor(const Ticket& ticket) const {
-  if (ticket.queries == 0) return 1;
-  return std::max(kLeastRoom, ShareOfFullTile(context_.layout(), ticket.queries));
+double Holder::ShareOutRoom(std::span<Ticket> parcel) const {
+  size_t queries = 0;
+  for (const Ticket& ticket : parcel) queries += ticket.queries;
+  const double room = queries == 0 ? 1 : std::max(kLeastRoom, ShareOfFullTile(context_.layout(), queries));
+  // Rounded down, so that the shares add up exactly, and to no more.
+  for (Ticket& ticket : parcel) ticket.room = std::floor(room / parcel.size() * 0x1p20) * 0x1p-20;
+  return room;
 }
 
 double Holder::RoomLeft() const {
   double room = context_.layout().tiles_per_worker();
-  for (const auto& [ticket, claimed_at] : claimed_at_) room -= RoomFor(ticket);
-  for (const auto& [ticket, wanted] : running_) room -= RoomFor(ticket);
+  for (const auto& [ticket, claimed_at] : claimed_at_) room -= ticket.room;
+  for (const auto& [ticket, wanted] : running_) room -= ticket.room;
   return room;
 }
 
@@ -115,96 +112,137 @@ bool Holder::TakesTiles() const {
 void Holder::ClaimMore() {
   if (offers_.empty() || !TakesTiles()) return;
   double room = RoomLeft();
+  const double most = std::min<double>(kLongParcelSeconds / laps_.Usual(context_.layout().tile_seconds()),
+                                       kMostTilesInParcel);
   // Tiles that no other worker could score go first.
   for (const bool shared : {false, true}) {
     for (auto offer = offers_.begin(); offer != offers_.end() && room > 0;) {
-      if (offer->is_shared != shared || !StripeAt(offer->stripe)) {
-        ++offer;
-        continue;
+      std::vector<Ticket> parcel;
+      // This worker's own tiles cost no message, and each gets the latest floors.
+      const auto may_join = [&](const Ticket& first) {
+        return offer->task == first.task && offer->owner == first.owner && parcel.size() + 1 <= most &&
+               first.owner != context_.runtime.address();
+      };
+      for (; offer != offers_.end() && (parcel.empty() || may_join(parcel.front())); ++offer) {
+        if (offer->is_shared == shared && StripeAt(offer->stripe)) parcel.push_back(*offer);
       }
-      room -= RoomFor(*offer);
+      if (parcel.empty()) break;
+      room -= ShareOutRoom(parcel);
       if (room < 0) return;
-      context_.peers.Send(offer->owner, &PeerMessage::mutable_claim, offer->key());
-      claimed_at_[*offer] = context_.runtime.Now();
-      offer = offers_.erase(offer);
+      Tell(&PeerMessage::mutable_claim, parcel);
+      for (const Ticket& ticket : parcel) {
+        claimed_at_[ticket] = context_.runtime.Now();
+        offers_.erase(ticket);
+      }
     }
   }
 }
 
-void Holder::OnTile(const Address& owner, Tile tile) {
-  Ticket ticket(owner, tile.key());
-  const double now = context_.runtime.Now();
-  const bool is_unasked = ticket.queries > 0;
-  const auto claim = claimed_at_.extract(ticket);
-  // A tile that comes after its claim has lapsed took at least that long.
-  if (!is_unasked) claim_latency_.Add(claim ? now - claim.mapped() : kClaimSeconds + claim_latency_.Usual(0));
-  if (claim) ticket.queries = claim.key().queries;
-  offers_.erase(ticket);
-  const auto shipped = recent_queries_.Of(tile, context_.layout().tiles_per_worker());
-  if (running_.contains(ticket)) return ClaimMore();
-  const auto stripe = StripeAt(ticket.stripe);
-  if (is_unasked && !(stripe && TakesTiles() && RoomLeft() > -kUnaskedRoom))
-    return context_.peers.Send(owner, &PeerMessage::mutable_decline, ticket.key());
-  if (!stripe) return ClaimMore();
+void Holder::Tell(TileKeys* (PeerMessage::*kind)(), std::span<const Ticket> parcel) {
+  TileKeys tiles;
+  for (const Ticket& ticket : parcel) AddKey(tiles, ticket.task, ticket.stripe, ticket.visit);
+  if (!parcel.empty()) context_.peers.Send(parcel.front().owner, kind, tiles);
+}
 
-  std::function<TileInput()> own_input;
-  if (!shipped) return context_.peers.Send(owner, &PeerMessage::mutable_decline, ticket.key());
-  if (owner == context_.runtime.address()) {
-    const Owner* own = owner_of_(tile.key());
-    if (own != nullptr) own_input = own->InputOf(ticket.visit);
-    if (!own_input) return ClaimMore();
+void Holder::OnParcel(const Address& owner, Parcel parcel) {
+  const double now = context_.runtime.Now();
+  std::vector<Ticket> tickets;
+  bool is_unasked = false;
+  // A parcel that comes after its claim has lapsed took at least that long.
+  double waited = kClaimSeconds + claim_latency_.Usual(0);
+  for (const TileKey& key : parcel.tiles().keys()) {
+    Ticket& ticket = tickets.emplace_back(owner, parcel.tiles().task(), key);
+    is_unasked = key.queries() > 0;
+    offers_.erase(ticket);
+    if (const auto claim = claimed_at_.extract(ticket)) {
+      waited = now - claim.mapped();
+      ticket.queries = claim.key().queries;
+    }
   }
+  if (!is_unasked) claim_latency_.Add(waited);
+  if (is_unasked && !(TakesTiles() && RoomLeft() > -kUnaskedRoom))
+    return Tell(&PeerMessage::mutable_decline, tickets);
+  ShareOutRoom(tickets);
 
   if (running_.empty()) lap_start_ = now;
-  const auto wanted = running_[ticket] = std::make_shared<std::atomic<bool>>(true);
-  const Step& step = StepAt(context_.plan(), ticket.task.step);
-  scope_.Try(
-      Scope::Lane::kCompute, context_.Cost(step.task_seconds() / context_.layout().stripes()),
-      [work = context_.work, kind = step.kind(), stripe, tile = std::move(tile), shipped, own_input,
-       wanted]() mutable -> std::optional<Outcome> {
-        if (!*wanted) return std::nullopt;
-        const auto input = own_input ? own_input() : Unpack(std::move(tile), *shipped, work->identity());
-        if (!input) return std::nullopt;
-        Scored scored = stripe->Score(work->plan(), kind, *input, work->pool());
-        Outcome outcome;
-        outcome.result.set_pairs(scored.pairs);
-        if (own_input) {
-          outcome.candidates = std::move(scored.candidates);
-        } else {
-          *outcome.result.mutable_candidates() = SealCandidates(scored.candidates, work->identity());
-        }
-        return outcome;
-      },
-      [this, ticket, wanted](std::optional<Outcome> outcome) {
-        if (*wanted) context_.peers.NoteRows(ticket.owner, outcome.has_value());
-        Answer(ticket, std::move(outcome));
-      },
-      [this, ticket](const Error& error) {
-        context_.troubles.Note(error);
-        resting_until_ = context_.runtime.Now() + kRestSeconds;
-        Answer(ticket, {});
-      });
+  const auto unpacker = std::make_shared<Unpacker>(std::move(*parcel.mutable_packed()), context_.work->identity());
+  std::vector<Tile> tiles;
+  std::vector<Ticket> declined;
+  for (int next = 0; const Ticket& ticket : tickets) {
+    Tile tile{ticket, StripeAt(ticket.stripe), [unpacker, place = next++] { return unpacker->At(place); }};
+    if (!tile.stripe && is_unasked) declined.push_back(ticket);
+    if (!tile.stripe || running_.contains(ticket)) continue;
+    if (owner == context_.runtime.address()) {
+      const Owner* own = owner_of_(parcel.tiles().task());
+      const auto input = own != nullptr ? own->InputOf(ticket.visit) : nullptr;
+      if (!input) continue;
+      tile.input = input;
+    }
+    running_[ticket] = std::make_shared<std::atomic<bool>>(true);
+    tiles.push_back(std::move(tile));
+  }
+  Tell(&PeerMessage::mutable_decline, declined);
+  tiles.empty() ? ClaimMore() : void(ScoreAll(std::move(tiles), unpacker));
 }
 
-void Holder::Answer(const Ticket& ticket, std::optional<Outcome> outcome) {
-  const double now = context_.runtime.Now();
-  const double seconds = now - std::exchange(lap_start_, now);
-  busy_seconds_ += seconds;
-  idle_since_ = now;
-  const bool is_wanted = *running_.extract(ticket).mapped();
-  if (outcome) {
+Future<std::optional<Holder::Outcome>> Holder::Score(const Tile& tile) {
+  const Step& step = StepAt(context_.plan(), tile.ticket.task.step);
+  const auto wanted = running_.at(tile.ticket);
+  const bool is_own = tile.ticket.owner == context_.runtime.address();
+  return scope_.Expect<std::optional<Outcome>>([&](const auto& done) {
+    scope_.Try(
+        Scope::Lane::kCompute, context_.Cost(step.task_seconds() / context_.layout().stripes()),
+        [work = context_.work, kind = step.kind(), tile, wanted, is_own]() -> std::optional<Outcome> {
+          const std::optional<TileInput> input = *wanted ? tile.input() : std::nullopt;
+          if (!input) return std::nullopt;
+          Scored scored = tile.stripe->Score(work->plan(), kind, *input, work->pool());
+          Outcome outcome;
+          outcome.result.set_visit(tile.ticket.visit);
+          outcome.result.set_pairs(scored.pairs);
+          outcome.result.mutable_doubted()->Assign(scored.doubted.begin(), scored.doubted.end());
+          if (is_own) {
+            outcome.candidates = std::move(scored.candidates);
+          } else if (scored.candidates.size() > 0) {
+            *outcome.result.mutable_candidates() = SealCandidates(scored.candidates, work->identity());
+          }
+          return outcome;
+        },
+        done,
+        [this, done](const Error& error) {
+          context_.troubles.Note(error);
+          resting_until_ = context_.runtime.Now() + kRestSeconds;
+          done(std::nullopt);
+        });
+  });
+}
+
+Detached Holder::ScoreAll(std::vector<Tile> tiles, std::shared_ptr<const Unpacker> unpacker) {
+  const Ticket& first = tiles.front().ticket;
+  PeerMessage reply;
+  ParcelResult& result = *reply.mutable_result();
+  *result.mutable_task() = first.task.ToProto();
+  std::vector<Candidates> candidates;
+  std::vector<Ticket> declined;
+  for (const Tile& tile : tiles) {
+    std::optional<Outcome> outcome = declined.empty() ? co_await Score(tile) : std::nullopt;
+    idle_since_ = context_.runtime.Now();
+    const double seconds = idle_since_ - std::exchange(lap_start_, idle_since_);
+    busy_seconds_ += seconds;
+    if (!outcome && *running_.at(tile.ticket)) declined.push_back(tile.ticket);
+    if (!outcome) continue;
+    if (ShareOfFullTile(context_.layout(), tile.ticket.queries) > 0.5) laps_.Add(seconds);
     context_.counters.set_pairs(context_.counters.pairs() + outcome->result.pairs());
-    *outcome->result.mutable_key() = ticket.key();
     outcome->result.set_seconds(static_cast<float>(seconds));
-    if (ticket.owner != context_.runtime.address()) {
-      PeerMessage reply;
-      *reply.mutable_result() = std::move(outcome->result);
-      context_.peers.Send(ticket.owner, std::move(reply));
-    } else if (Owner* owner = owner_of_(outcome->result.key())) {
-      owner->OnCandidates(ticket.owner, outcome->result, std::move(outcome->candidates));
-    }
-  } else if (is_wanted) {
-    context_.peers.Send(ticket.owner, &PeerMessage::mutable_decline, ticket.key());
+    *result.add_tiles() = std::move(outcome->result);
+    candidates.push_back(std::move(outcome->candidates));
+  }
+  for (const Tile& tile : tiles) running_.erase(tile.ticket);
+  if (const std::optional<bool> intact = unpacker->is_intact()) context_.peers.NoteRows(first.owner, *intact);
+  Tell(&PeerMessage::mutable_decline, declined);
+  if (first.owner != context_.runtime.address()) {
+    if (!candidates.empty()) context_.peers.Send(first.owner, std::move(reply));
+  } else if (Owner* owner = owner_of_(result.task())) {
+    owner->OnCandidates(first.owner, result, std::move(candidates));
   }
   ClaimMore();
 }

@@ -1,6 +1,6 @@
 // The side of a worker that holds stripes and scores tiles on them.
 //
-// Only offers queue here, and they are tiny. The holder claims the oldest block's tile when it is about
+// Only offers queue here, and they are tiny. The holder claims the oldest block's tiles when it is about
 // to run out of work, so a slow holder takes little, and a tile travels with its latest floors.
 #pragma once
 
@@ -11,7 +11,6 @@
 
 #include "cluster/worker/loading/loader.h"
 #include "cluster/worker/owner.h"
-#include "cluster/worker/shipped_queries.h"
 
 namespace nearjoin {
 
@@ -20,7 +19,7 @@ using StripesByNumber = std::map<uint32_t, std::shared_ptr<const Stripe>>;
 class Holder {
  public:
   // Finds a block's owner on this worker, or gives null.
-  using OwnerOf = std::function<Owner*(const TileKey&)>;
+  using OwnerOf = std::function<Owner*(const Task&)>;
 
   // `kept` has the stripes of an earlier job. Those that the first call of Hold names are reused.
   Holder(RunContext& context, FindingsRelay& relay, StripesByNumber kept, OwnerOf owner_of)
@@ -30,9 +29,9 @@ class Holder {
   StripesByNumber ReadyStripes() const;
   void set_winds_down(bool winds_down) { winds_down_ = winds_down; }
 
-  void OnOffer(const Address& owner, const TileKey& key);
-  void OnWithdraw(const Address& owner, const TileKey& key);
-  void OnTile(const Address& owner, Tile tile);
+  void OnOffer(const Address& owner, const TileKeys& tiles);
+  void OnWithdraw(const Address& owner, const TileKeys& tiles);
+  void OnParcel(const Address& owner, Parcel parcel);
   void OnQuestion(const Caller& caller, const Question::Slot& question);
   void OnQuestion(const Caller& caller, const Question::Columns& question);
   void Tick();
@@ -41,8 +40,8 @@ class Holder {
 
  private:
   struct Ticket {
-    Ticket(Address owner, const TileKey& key)
-        : task(TaskId::Of(key.task())),
+    Ticket(Address owner, const Task& task, const TileKey& key)
+        : task(TaskId::Of(task)),
           visit(key.visit()),
           stripe(key.stripe()),
           owner(std::move(owner)),
@@ -55,11 +54,17 @@ class Holder {
     uint32_t queries;        // 0 if the key does not say.
     bool is_shared = false;  // Other workers hold its stripe too.
     double offered_at = 0;
+    double room = 0;  // Its share of what its parcel takes of the queue.
 
-    TileKey key() const { return KeyOf(task, stripe, visit); }
     bool operator<(const Ticket& other) const {
-      return std::tie(task, visit, owner) < std::tie(other.task, other.visit, other.owner);
+      return std::tie(task, owner, visit) < std::tie(other.task, other.owner, other.visit);
     }
+  };
+
+  struct Tile {
+    Ticket ticket;
+    std::shared_ptr<const Stripe> stripe;
+    std::function<std::optional<TileInput>()> input;  // For any thread. Empty if the queries are damaged.
   };
 
   struct Outcome {
@@ -71,12 +76,15 @@ class Holder {
   std::shared_ptr<const Stripe> StripeAt(uint32_t number) const;
   // Since the last tile, or the last stripe became ready. 0 while there is work.
   double IdleSeconds() const;
-  // How much of the worker's queue the tile takes: 1 for a full tile, and less for a small one.
-  double RoomFor(const Ticket& ticket) const;
+  // How much of the worker's queue a parcel takes: 1 if it is as large as a full tile, and otherwise less.
+  double ShareOutRoom(std::span<Ticket> parcel) const;
   double RoomLeft() const;
   bool TakesTiles() const;
   void ClaimMore();
-  void Answer(const Ticket& ticket, std::optional<Outcome> outcome);
+  void Tell(TileKeys* (PeerMessage::*kind)(), std::span<const Ticket> parcel);
+  // One after another, so that a parcel needs the memory of one search.
+  Detached ScoreAll(std::vector<Tile> tiles, std::shared_ptr<const Unpacker> unpacker);
+  Future<std::optional<Outcome>> Score(const Tile& tile);
 
   RunContext& context_;
   StripesByNumber kept_;
@@ -87,7 +95,7 @@ class Holder {
   std::set<Ticket> offers_;
   std::map<Ticket, double> claimed_at_;
   Latency claim_latency_;
-  RecentQueries recent_queries_;
+  Latency laps_;  // For a full tile.
   // A tile that is withdrawn before it starts is skipped.
   std::map<Ticket, std::shared_ptr<std::atomic<bool>>> running_;
   double started_at_ = context_.runtime.Now();

@@ -91,7 +91,7 @@ Detached JobRun::Begin(Batch packed_plan) {
   relay_.emplace(context_, std::move(kept.findings));
   shelf_.emplace(context_, *relay_);
   holder_.emplace(context_, *relay_, std::move(kept.stripes),
-                  [this](const TileKey& key) { return OwnerOf(key); });
+                  [this](const Task& task) { return OwnerOf(task); });
   Apply();
   hooks_.on_begun();
 }
@@ -186,8 +186,8 @@ bool JobRun::HasRoomFor(TaskId task) const {
   return held.contains(task.index) || held.size() < most;
 }
 
-Owner* JobRun::OwnerOf(const TileKey& key) {
-  const auto assigned = assignments_.find(TaskId::Of(key.task()));
+Owner* JobRun::OwnerOf(const Task& task) {
+  const auto assigned = assignments_.find(TaskId::Of(task));
   return assigned != assignments_.end() ? assigned->second.owner() : nullptr;
 }
 
@@ -210,18 +210,16 @@ void JobRun::OnPeerMessage(const Address& from, PeerMessage message) {
       return holder_->OnOffer(from, message.offer());
     case PeerMessage::kWithdraw:
       return holder_->OnWithdraw(from, message.withdraw());
-    case PeerMessage::kTile:
-      return holder_->OnTile(from, std::move(*message.mutable_tile()));
+    case PeerMessage::kParcel:
+      return holder_->OnParcel(from, std::move(*message.mutable_parcel()));
     case PeerMessage::kClaim:
-      if (Owner* owner = OwnerOf(message.claim());
-          owner != nullptr && owner->OnClaim(from, message.claim().visit()))
-        return;
+      if (Owner* owner = OwnerOf(message.claim().task())) return owner->OnClaim(from, message.claim());
       return context_.peers.Send(from, &PeerMessage::mutable_withdraw, message.claim());
     case PeerMessage::kDecline:
-      if (Owner* owner = OwnerOf(message.decline())) owner->OnDecline(from, message.decline().visit());
+      if (Owner* owner = OwnerOf(message.decline().task())) owner->OnDecline(from, message.decline());
       return;
     case PeerMessage::kResult:
-      if (Owner* owner = OwnerOf(message.result().key()))
+      if (Owner* owner = OwnerOf(message.result().task()))
         owner->OnResult(from, std::move(*message.mutable_result()));
       return;
     case PeerMessage::kQuestion:

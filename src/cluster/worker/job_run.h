@@ -59,7 +59,7 @@ class JobRun {
   void OnQuestion(const Address& from, const Question& question);
   void Tick();
   Detached TestStores();
-  Owner* OwnerOf(const TileKey& key);
+  Owner* OwnerOf(const Task& task);
   Clocks ReadClocks() const;
 
   RunContext context_;

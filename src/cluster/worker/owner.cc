@@ -96,10 +96,8 @@ void Owner::OpenVisits() {
     return !round_.widens || static_cast<double>(opened_) < std::max<double>(merged + round_.first_width,
                                                                              layout.round_growth() * merged);
   };
-  for (; !round_.visits.empty() && delivery_.HasRoom() && floors_allow_more(); ++opened_) {
-    delivery_.Open(std::move(round_.visits.back()), span_);
-    round_.visits.pop_back();
-  }
+  while (!round_.visits.empty() && delivery_.HasRoom() && floors_allow_more())
+    opened_ += delivery_.OpenLast(round_.visits, span_);
 }
 
 bool Owner::ShouldMerge() const {
@@ -119,29 +117,34 @@ std::function<TileInput()> Owner::InputOf(uint64_t visit) const {
   return [span = span_, party = std::move(party)] { return span->TileFor(*party); };
 }
 
-void Owner::OnResult(const Address& holder, TileResult result) {
-  Candidates candidates;
+void Owner::OnResult(const Address& holder, ParcelResult result) {
+  std::vector<Candidates> candidates;
   try {
-    candidates = UnsealCandidates(std::move(*result.mutable_candidates()), context_.work->identity());
+    for (TileResult& tile : *result.mutable_tiles())
+      candidates.push_back(UnsealCandidates(std::move(*tile.mutable_candidates()), context_.work->identity()));
   } catch (const Error&) {
     context_.peers.NoteRows(holder, false);
-    return OnDecline(holder, result.key().visit());
+    TileKeys damaged;
+    for (const TileResult& tile : result.tiles()) damaged.add_keys()->set_visit(tile.visit());
+    return OnDecline(holder, damaged);
   }
   context_.peers.NoteRows(holder, true);
   OnCandidates(holder, result, std::move(candidates));
 }
 
-void Owner::OnCandidates(const Address& holder, const TileResult& result, Candidates candidates) {
-  auto party = delivery_.PartyOf(result.key().visit());
-  if (!party) return;
-  delivery_.Close(holder, result.key().visit());
-  counters_.set_tiles(counters_.tiles() + 1);
-  counters_.set_pairs(counters_.pairs() + result.pairs());
-  counters_.set_shuffled_candidates(counters_.shuffled_candidates() + candidates.size());
-  context_.tile_scoring.Add(result.seconds());
-  tile_seconds_.push_back(result.seconds());
-  unmerged_rows_ += candidates.size();
-  unmerged_.push_back({std::move(party), std::move(candidates)});
+void Owner::OnCandidates(const Address& holder, const ParcelResult& result, std::vector<Candidates> candidates) {
+  for (auto found = candidates.begin(); const TileResult& tile : result.tiles()) {
+    VisitResult visit{delivery_.PartyOf(tile.visit()), std::move(*found++)};
+    if (!visit.party) continue;
+    delivery_.Close(holder, tile, visit.candidates);
+    counters_.set_tiles(counters_.tiles() + 1);
+    counters_.set_pairs(counters_.pairs() + tile.pairs());
+    counters_.set_shuffled_candidates(counters_.shuffled_candidates() + visit.candidates.size());
+    tile_seconds_.push_back(tile.seconds());
+    unmerged_rows_ += visit.candidates.size();
+    if (tile.doubted().empty()) unmerged_.push_back(std::move(visit));
+  }
+  delivery_.FollowUp(span_);
   OpenVisits();
   on_result_();
 }

@@ -22,13 +22,12 @@ class Owner {
   Future<Yield> Run(std::vector<Batch> inputs);
   const std::vector<float>& tile_seconds() const { return tile_seconds_; }
 
-  // False if the tile is no longer on offer.
-  bool OnClaim(const Address& holder, uint64_t visit) { return delivery_.OnClaim(holder, visit, span_); }
-  void OnDecline(const Address& holder, uint64_t visit) { delivery_.OnDecline(holder, visit); }
-  void OnResult(const Address& holder, TileResult result);
+  void OnClaim(const Address& holder, const TileKeys& tiles) { delivery_.OnClaim(holder, tiles, span_); }
+  void OnDecline(const Address& holder, const TileKeys& tiles) { delivery_.OnDecline(holder, tiles); }
+  void OnResult(const Address& holder, ParcelResult result);
   // Within one worker, rows and candidates are shared, not sealed. Null unless the visit is open.
   std::function<TileInput()> InputOf(uint64_t visit) const;
-  void OnCandidates(const Address& holder, const TileResult& result, Candidates candidates);
+  void OnCandidates(const Address& holder, const ParcelResult& result, std::vector<Candidates> candidates);
   void Tick() { delivery_.Tick(); }
 
  private:

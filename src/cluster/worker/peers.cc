@@ -23,9 +23,9 @@ void Peers::Send(const Address& to, PeerMessage body) {
   runtime_.Send(to, std::move(message));
 }
 
-void Peers::Send(const Address& to, TileKey* (PeerMessage::*kind)(), const TileKey& key) {
+void Peers::Send(const Address& to, TileKeys* (PeerMessage::*kind)(), const TileKeys& tiles) {
   PeerMessage body;
-  *(body.*kind)() = key;
+  *(body.*kind)() = tiles;
   Send(to, std::move(body));
 }
 

@@ -20,8 +20,8 @@ class Peers {
   uint64_t bytes_shipped() const { return bytes_shipped_; }
 
   void Send(const Address& to, PeerMessage body);
-  // Sends a message whose whole body is a tile's key, such as `&PeerMessage::mutable_offer`.
-  void Send(const Address& to, TileKey* (PeerMessage::*kind)(), const TileKey& key);
+  // Sends a message whose whole body is some tiles' keys, such as `&PeerMessage::mutable_offer`.
+  void Send(const Address& to, TileKeys* (PeerMessage::*kind)(), const TileKeys& tiles);
   // Pings the next few peers, and reports those that stay silent. That also opens the connections, whose
   // first packets can take seconds.
   void TestLinks();

@@ -42,6 +42,7 @@ uint64_t Collector::BytesForGroups(uint32_t dims, uint32_t k) {
 void Collector::Offer(uint32_t query, Estimates& found) {
   QueryState& state = top_k_[query];
   const std::lock_guard lock(state.mutex);
+  if (top_k_.search().stops_at_first) return top_k_.StopAtFirst(query, found);
   if (top_k_.gate().has_condition()) {
     Estimates doubtful = aside_list_.View(0);
     top_k_.gate().Sort(query, top_k_.queries().facts[query], found, doubtful);

@@ -86,6 +86,17 @@ float TopKState::ValueOf(size_t query, double merit) const {
   return shard_.space.ValueOf(merit, std::sqrt(facts.squares), facts.lift);
 }
 
+void TopKState::StopAtFirst(size_t query, Estimates& found) const {
+  QueryState& state = states_[query];
+  for (size_t i = 0, all = std::exchange(found.size, 0); i < all; ++i) {
+    if (found.uppers[i] < state.Floor() || !gate_.AllowsAnyCopy(query, found.rows[i])) continue;
+    state.kept = 1;
+    BestRows(query)[0] = found.rows[i];
+    BestMerits(query)[0] = state.least_merit = std::numeric_limits<double>::infinity();
+    return state.RaiseFloor(SureFloor(query));
+  }
+}
+
 void TopKState::ForgetRows(size_t query) const {
   QueryState& state = states_[query];
   state.waiting = 0;

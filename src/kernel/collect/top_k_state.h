@@ -113,6 +113,8 @@ class TopKState {
   // The floor that the query's least merit proves.
   float SureFloor(size_t query) const { return ValueOf(query, states_[query].least_merit); }
 
+  // Empties `found`, and ends the query's search if it may have one of them. The caller holds its lock.
+  void StopAtFirst(size_t query, Estimates& found) const;
   // Lets the query meet its rows again. It keeps its floor.
   void ForgetRows(size_t query) const;
   // Stops guessing. Returns the settled queries whose guess was too high, with their rows forgotten.

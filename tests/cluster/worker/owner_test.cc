@@ -19,7 +19,7 @@ class OwnerTest : public Trio {
   Letter TileForA() {
     DeliverAll();
     Deliver(Take("claim from a to owner"));
-    Letter tile = Take("tile from owner to a");
+    Letter tile = Take("parcel from owner to a");
     while (!mail.empty()) DeliverAll();
     return tile;
   }
@@ -35,7 +35,7 @@ TEST_F(OwnerTest, ATileIsOfferedToTwoHoldersAndGoesToTheFirstThatClaimsIt) {
   DeliverAll();
   Deliver(Take("claim from b to owner"));
   EXPECT_THAT(Mail(),
-              ElementsAre("claim from a to owner", "withdraw from owner to a", "tile from owner to b"));
+              ElementsAre("claim from a to owner", "withdraw from owner to a", "parcel from owner to b"));
   DeliverAll();
   EXPECT_THAT(Mail(), Contains("result from b to owner"));
 
@@ -72,7 +72,7 @@ TEST_F(OwnerTest, ADamagedResultIsScoredAgainAndASecondOneIsReported) {
   const auto damage_a_result = [&] {
     Deliver(TileForA());
     Letter result = Take("result from a to owner");
-    ++result.message.mutable_peer()->mutable_result()->mutable_candidates()->mutable_rows()->front();
+    ++result.message.mutable_peer()->mutable_result()->mutable_tiles(0)->mutable_candidates()->mutable_rows()->front();
     Deliver(result);
   };
   damage_a_result();
@@ -91,7 +91,7 @@ class SmallTileTest : public Trio {
 TEST_F(SmallTileTest, ItIsSentWithoutAnOffer) {
   LoadStripe();
   Order("owner", {Block(0)});
-  EXPECT_THAT(Mail(), ElementsAre("tile from owner to a"));
+  EXPECT_THAT(Mail(), ElementsAre("parcel from owner to a"));
   DeliverAll();
   EXPECT_THAT(Mail(), ElementsAre("result from a to owner"));
 }
@@ -101,7 +101,7 @@ TEST_F(SmallTileTest, AHolderThatIsNotReadyDeclinesItAndIsThenOfferedIt) {
   Order("a");
   store_slots = 1;
   Order("owner", {Block(0)});
-  Deliver(Take("tile from owner to a"));
+  Deliver(Take("parcel from owner to a"));
   Deliver(Take("decline from a to owner"));
   EXPECT_THAT(Mail(), ElementsAre("offer from owner to a"));
 

@@ -1,0 +1,53 @@
+// A parcel is the tiles of one span that go to a holder together. It has each of their queries once.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "join/span.h"
+
+namespace nearjoin {
+
+// Packs the parcels of one span, on any thread. What they have in common is made once.
+class Packer {
+ public:
+  Packer(uint64_t identity, Metric metric) : identity_(identity), metric_(metric) {}
+
+  // With `may_sketch`, it takes sketches if they are shorter.
+  PackedTiles Pack(const Span& span, std::span<const std::shared_ptr<const Party>> parties, bool may_sketch);
+
+ private:
+  const std::string& Whole(const Rows& queries);
+  const PackedTiles& Sketched(const Rows& queries);
+
+  const uint64_t identity_;
+  const Metric metric_;
+  std::mutex mutex_;
+  // Of all the span's queries. Each is empty until it is first needed.
+  std::string whole_;
+  PackedTiles sketched_;
+};
+
+// Unpacks a parcel on first use. It may pass from thread to thread.
+class Unpacker {
+ public:
+  Unpacker(PackedTiles packed, uint64_t identity) : packed_(std::move(packed)), identity_(identity) {}
+
+  // Empty if the queries are damaged.
+  std::optional<TileInput> At(int tile);
+  // Empty before the first use.
+  std::optional<bool> is_intact() const { return is_intact_; }
+
+ private:
+  bool Unseal();
+
+  PackedTiles packed_;
+  uint64_t identity_;
+  std::optional<bool> is_intact_;
+  Rows queries_;
+  std::vector<float> errors_;
+};
+
+}  // namespace nearjoin
