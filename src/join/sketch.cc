@@ -142,9 +142,13 @@ double LongestRow(std::span<const Matrix> pieces) {
   return longest;
 }
 
-void SketchingOdds::Note(size_t queries, size_t finders, bool was_sketched) {
+void SketchingOdds::Note(const Visit& visit) {
   constexpr size_t kQueriesPerFinder = 32;
-  const bool is_quiet = finders * kQueriesPerFinder <= queries;
+  constexpr double kShortSeconds = 0.1;
+  constexpr double kMostSecondsPerValue = 0.5e-6;
+  const auto& [queries, dims, finders, core_seconds, was_sketched] = visit;
+  const bool is_quiet = finders * kQueriesPerFinder <= queries &&
+                        core_seconds < kShortSeconds + kMostSecondsPerValue * dims * queries;
   quiet_lead_ = std::clamp(quiet_lead_ + (is_quiet ? 1 : -1), -4, 8);
   if (was_sketched) credit_ += is_quiet ? 1 : -2;
 }

@@ -33,11 +33,19 @@ double LoweredFloor(Metric metric, double floor, double error, double longest_ro
 double LongestRow(std::span<const Matrix> pieces);
 
 // Whether sketches are likely to pay, by a block's visits so far. A visit is quiet if few of its queries found
-// anything, or were doubted.
+// anything or were doubted, and it was so quick that shipping them matters.
 class SketchingOdds {
  public:
+  struct Visit {
+    size_t queries;
+    uint32_t dims;
+    size_t finders;
+    double core_seconds;
+    bool was_sketched;
+  };
+
   bool are_good() const { return quiet_lead_ > 0 && credit_ > 0; }
-  void Note(size_t queries, size_t finders, bool was_sketched);
+  void Note(const Visit& visit);
 
  private:
   int quiet_lead_ = 0;  // Over the other visits, lately.

@@ -43,14 +43,31 @@ class RandomSearch {
 
   void Check() {
     ExpectBruteForce(input_, search_);
+    CheckFirstHits();
     if (OneIn(2)) return;
     SCOPED_TRACE("with a condition or groups");
     const RandomRules rules(random_(), base_.matrix().rows, input_, search_);
     ExpectBruteForce(input_, search_);
+    CheckFirstHits();
   }
 
  private:
   bool OneIn(uint64_t count) { return random_() % count == 0; }
+
+  void CheckFirstHits() const {
+    if (floors_.empty() || !probed_.empty()) return;
+    Search search = search_;
+    search.k = 1;
+    search.distinct = false;
+    search.stops_at_first = true;
+    Pool pool(search_.k % 2 * 3);
+    const Hits found = Shard(input_, pool).Find(search, pool);
+    const Hits expected = brute_force::Find(input_, search);
+    for (size_t query = 0; query < search.queries.rows; ++query) {
+      ASSERT_GE(found.offsets[query + 1] - found.offsets[query],
+                expected.offsets[query + 1] - expected.offsets[query]);
+    }
+  }
 
   // List sizes run from most of the rows down to none.
   void AddLists(const Sizes& sizes) {

@@ -207,7 +207,8 @@ void Delivery::Close(const Address& holder, const TileResult& result, const Cand
   size_t finders = result.doubted().size();
   for (size_t query = 0; query < found.queries(); ++query)
     finders += found.offsets[query + 1] > found.offsets[query] ? 1 : 0;
-  odds_.Note(open.queries, finders, open.was_sketched);
+  odds_.Note({open.queries, context_.plan().base().dims(), finders, context_.Cost(result.seconds()),
+              open.was_sketched});
   if (result.doubted().empty()) return;
   const Party& party = *open.visit.party;
   const std::vector<uint32_t> members = party.Members(open.queries + party.queries.size());

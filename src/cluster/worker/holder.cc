@@ -18,8 +18,9 @@ constexpr double kLeastRoom = 1.0 / 64;
 constexpr double kUnaskedRoom = 2;
 constexpr double kIdleTicks = 12;
 constexpr double kUnderusedShare = 0.25;
-// Tiles that take longer than this hardly gain from sharing a parcel, and would only lengthen the queue.
-constexpr double kLongParcelSeconds = 2;
+// Long tiles hardly gain from sharing a parcel. Those that another holder could take sooner even lose.
+constexpr double kLongestParcelSeconds = 8;
+constexpr double kLongestSharedParcelSeconds = 0.5;
 
 }  // namespace
 
@@ -112,10 +113,11 @@ bool Holder::TakesTiles() const {
 void Holder::ClaimMore() {
   if (offers_.empty() || !TakesTiles()) return;
   double room = RoomLeft();
-  const double most = std::min<double>(kLongParcelSeconds / laps_.Usual(context_.layout().tile_seconds()),
-                                       kMostTilesInParcel);
   // Tiles that no other worker could score go first.
   for (const bool shared : {false, true}) {
+    const double most = std::min<double>((shared ? kLongestSharedParcelSeconds : kLongestParcelSeconds) /
+                                             laps_.Usual(context_.layout().tile_seconds()),
+                                         kMostTilesInParcel);
     for (auto offer = offers_.begin(); offer != offers_.end() && room > 0;) {
       std::vector<Ticket> parcel;
       // This worker's own tiles cost no message, and each gets the latest floors.
