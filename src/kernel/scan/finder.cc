@@ -26,7 +26,9 @@ constexpr size_t kFewestTaskQueries = 24;
 constexpr size_t kLongPoint = 192;  // From here on, fetching a point is most of what a visit costs.
 constexpr size_t kMostCachedCodes = 16 * kMiB;
 constexpr size_t kFewestGroupedQueries = 64;
-constexpr size_t kFewestGroupedRows = 65536;  // With fewer, grouping costs more than it could save.
+// With fewer rows, grouping costs more than it could save. Without floors, homes are much of the work.
+constexpr size_t kFewestGroupedRows = 65536;
+constexpr size_t kFewestGroupedRowsWithFloors = 8192;
 constexpr size_t kFewestSliceQueries = 48;
 constexpr size_t kMostSliceQueries = 192;
 constexpr size_t kMostGroupedSliceQueries = 4096;
@@ -45,11 +47,23 @@ Search SliceOf(const Search& search, size_t first, size_t count) {
   return slice;
 }
 
+bool HasFloors(const Search& search) {
+  return std::ranges::any_of(search.floors, [](double floor) { return std::isfinite(floor); });
+}
+
+// Those may be far below the k-th best. Floors that are all equal are taken for one.
+bool AreFloorsThresholds(const Search& search) {
+  return search.floors_are_thresholds ||
+         (search.floors.size() > 1 && std::ranges::min(search.floors) == std::ranges::max(search.floors));
+}
+
 bool MayGroup(const PreparedShard& shard, const Search& search) {
+  const size_t fewest_rows =
+      HasFloors(search) && !AreFloorsThresholds(search) ? kFewestGroupedRowsWithFloors : kFewestGroupedRows;
   return search.probes.offsets.empty() && !shard.space.prefixes().empty() &&
          !shard.cell_map.cells().empty() &&
          (shard.force_staircase ||
-          (search.queries.rows >= kFewestGroupedQueries && shard.base.rows() >= kFewestGroupedRows));
+          (search.queries.rows >= kFewestGroupedQueries && shard.base.rows() >= fewest_rows));
 }
 
 class Finder {
@@ -137,16 +151,9 @@ class Finder {
     return {std::ranges::find_if(lists, [](uint32_t list) { return list < Probes::kMet; }), lists.end()};
   }
 
-  // Those may be far below the k-th best. Floors that are all equal are taken for one.
-  bool AreFloorsThresholds() const {
-    return search_.floors_are_thresholds ||
-           (search_.floors.size() > 1 &&
-            std::ranges::min(search_.floors) == std::ranges::max(search_.floors));
-  }
-
   // A query with no floor of its own first meets its most promising cell alone, its home, to get one.
   void ChooseHomes() {
-    const bool threshold = !probed_ && AreFloorsThresholds();
+    const bool threshold = !probed_ && AreFloorsThresholds(search_);
     const auto has_floor = [&](size_t query) { return !threshold && top_k_[query].Floor() > kNoFloor; };
     for (size_t query = 0; grouped_ && query < homes_.size(); ++query) {
       if (has_floor(query)) homes_[query] = kNoHome;
@@ -203,7 +210,7 @@ class Finder {
   // A sieve gains so much from higher floors that the nearer lists go first, in a few tiers. But each tier
   // reads the lists from memory, so a query that brings a floor waits for the last.
   void SieveProbedLists(std::span<const uint32_t> queries) {
-    const bool has_floors = !search_.floors.empty() && !AreFloorsThresholds();
+    const bool has_floors = !search_.floors.empty() && !AreFloorsThresholds(search_);
     for (size_t tier = 0; tier + 1 < kTierRanks.size(); ++tier) {
       VisitByList(queries, /*sieve=*/true, [&](uint32_t query, const auto& take) {
         const std::span<const uint32_t> lists = ProbesOf(query);
@@ -360,12 +367,19 @@ class Finder {
 
 SearchCounts FindBest(const PreparedShard& shard, const Search& search, HitRoom room, Pool& pool) {
   const size_t queries = search.queries.rows;
-  // With floors there are few candidates, and one search tells little about how the next will prune.
-  const bool whole =
-      MayGroup(shard, search) && !search.floors.empty() && std::isfinite(std::ranges::max(search.floors));
-  if (whole || !search.probes.offsets.empty() || shard.packed.codes.size() > kMostCachedCodes ||
+  const bool may_group = MayGroup(shard, search);
+  // With floors there are few candidates. One search tells little about how the next will prune, so only a
+  // small shard takes a rest from grouping, and a short one.
+  if (may_group && HasFloors(search)) {
+    const bool grouped = shard.base.rows() >= kFewestGroupedRows || shard.queries_not_to_group <= 0;
+    const SearchCounts work = Finder(shard, search, grouped, room, pool).Run();
+    if (shard.base.rows() < kFewestGroupedRows && 4 * work.by_staircase < queries)
+      shard.queries_not_to_group += static_cast<int64_t>(queries) * (grouped ? 3 : -1);
+    return work;
+  }
+  if (!search.probes.offsets.empty() || shard.packed.codes.size() > kMostCachedCodes ||
       queries < pool.width() * kFewestSliceQueries) {
-    return Finder(shard, search, MayGroup(shard, search), room, pool).Run();
+    return Finder(shard, search, may_group, room, pool).Run();
   }
   // Reading codes from the cache again costs little. So each thread takes a few queries from start to end,
   // and their candidates never leave its own cache. Groups need more queries, so they get a rest when they
@@ -378,7 +392,7 @@ SearchCounts FindBest(const PreparedShard& shard, const Search& search, HitRoom 
   pool.ParallelFor(works.size(), [&](size_t thread) {
     Pool this_thread;
     while (true) {
-      const bool grouped = MayGroup(shard, search) && shard.queries_not_to_group <= 0;
+      const bool grouped = may_group && shard.queries_not_to_group <= 0;
       const size_t length = length_for(grouped ? kMostGroupedSliceQueries : kMostSliceQueries);
       const size_t first = next.fetch_add(length);
       if (first >= queries) return;
