@@ -74,7 +74,8 @@ PackedTiles Packer::Pack(const Span& span, std::span<const std::shared_ptr<const
   for (const auto& party : parties) {
     std::vector<uint32_t> members = party->Members(span.size());
     for (uint32_t& member : members) member = places[member];
-    *packed.add_parties() = PackParty({.queries = std::move(members), .probes = party->probes}, all.queries.size());
+    *packed.add_parties() =
+        PackParty({.queries = std::move(members), .probes = party->probes}, all.queries.size());
   }
   return packed;
 }

@@ -114,7 +114,8 @@ RoughQueries Unsketch(const Sketches& sketches) {
     const auto* sketch = reinterpret_cast<const int8_t*>(column.Value(query));
     Head head;
     std::memcpy(&head, sketch, sizeof(Head));
-    Decode(sketch + sizeof(Head), head.scale, sketches.centre, values->mutable_data_as<float>() + query * dims);
+    Decode(sketch + sizeof(Head), head.scale, sketches.centre,
+           values->mutable_data_as<float>() + query * dims);
     errors[query] = head.error;
   }
   return {{WithVectors(sketches.rows, arrow::fixed_size_list(arrow::float32(), dims), values)},

@@ -32,8 +32,8 @@ RoughQueries Unsketch(const Sketches& sketches);
 double LoweredFloor(Metric metric, double floor, double error, double longest_row);
 double LongestRow(std::span<const Matrix> pieces);
 
-// Whether sketches are likely to pay, by a block's visits so far. A visit is quiet if few of its queries found
-// anything or were doubted, and it was so quick that shipping them matters.
+// Whether sketches are likely to pay, by a block's visits so far. A visit is quiet if few of its queries
+// found anything or were doubted, and it was so quick that shipping them matters.
 class SketchingOdds {
  public:
   struct Visit {

@@ -79,8 +79,8 @@ struct Search {
   bool distinct = false;  // Of each group, only the best row that the query may have counts.
   // It changes only the speed: the floors come from no rows, and so may lie far below the k-th best.
   bool floors_are_thresholds = false;
-  // With k = 1: a query has a hit if some row reaches its floor, and perhaps if one comes close. The hit's row
-  // and merit mean nothing.
+  // With k = 1: a query has a hit if some row reaches its floor, and perhaps if one comes close. The hit's
+  // row and merit mean nothing.
   bool stops_at_first = false;
 };
 

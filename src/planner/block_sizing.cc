@@ -57,12 +57,14 @@ uint64_t BlockBytes(const MemoryBudget& budget, const Layout& layout) {
   const double shipped = shape.query_bytes() + ExclusionBytes(budget);
   const double tile =
       span * (shipped + 2 * candidates) + 8 * probes + SearchBytes(budget, span, probes, shape.may_sieve);
-  // Tiles that several holders have claimed at once wait to be sent, and a holder keeps the latest queries.
-  const double sending = fleet.workers() > 1
-                             ? (std::min<uint32_t>(layout.tiles_per_block(), layout.stripes()) / 2.0 +
-                                layout.tiles_per_worker()) *
-                                   span * shipped
-                             : 0;
+  // Parcels that several holders have claimed at once wait to be sent, and a holder takes a tile's queries
+  // from its parcel. Where queries go everywhere, tiles share parcels, and a block keeps its queries packed.
+  const bool go_everywhere = shape.lists == 0 && !shape.has_keys;
+  const bool share = go_everywhere && layout.copies() == 1 && layout.stripes_per_worker() > 1;
+  const double parcels =
+      std::min<uint32_t>(layout.tiles_per_block(), layout.stripes()) / (share ? 4.0 : 2.0) +
+      layout.tiles_per_worker() + (go_everywhere ? 1.25 * layout.blocks_per_worker() : 0);
+  const double sending = fleet.workers() > 1 ? parcels * span * shipped : 0;
   return layout.blocks_per_worker() * owned + layout.tiles_per_worker() * tile + sending;
 }
 

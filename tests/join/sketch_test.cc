@@ -59,8 +59,10 @@ TEST(Sketch, ARowAtTheFloorReachesTheLoweredFloor) {
         for (const double beyond : {0.0, 1.0, 100.0}) {
           Vector row(dims);
           for (size_t dim = 0; dim < dims; ++dim)
-            row[dim] = (metric == Metric::kDot ? 0 : query[dim] * factor) + beyond * (query[dim] * factor - near[dim]);
-          const double lowered = LoweredFloor(metric, Merit(metric, query, row), rough.errors[number], LengthOf(row));
+            row[dim] = (metric == Metric::kDot ? 0 : query[dim] * factor) +
+                       beyond * (query[dim] * factor - near[dim]);
+          const double lowered =
+              LoweredFloor(metric, Merit(metric, query, row), rough.errors[number], LengthOf(row));
           ASSERT_GE(Merit(metric, near, row), lowered) << static_cast<int>(metric) << " " << round;
         }
       }

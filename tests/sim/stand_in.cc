@@ -125,7 +125,8 @@ double StandIn::AnswerBytes(const Question& question, double tiny_rows, double t
 }
 
 double StandIn::PayloadBytes(const PeerMessage& message, double tiny_bytes) const {
-  if (message.has_parcel()) return message.parcel().packed().floors().merits_size() * query_ratio_ * kRowBytes;
+  if (message.has_parcel())
+    return message.parcel().packed().floors().merits_size() * query_ratio_ * kRowBytes;
   if (message.has_result()) {
     double candidates = 0;
     for (const TileResult& tile : message.result().tiles())

@@ -44,7 +44,8 @@ size_t Delivery::OpenLast(std::vector<Visit>& visits, const std::shared_ptr<cons
   std::vector<Address> willing;
   for (Address first; !visits.empty() && tiles.size() < kMostTilesInParcel; visits.pop_back()) {
     std::vector<Address> holders = PreferredHolders(context_, visits.back().stripe);
-    if (!tiles.empty() && (holders.empty() || holders.front() != first || first == context_.runtime.address()))
+    if (!tiles.empty() &&
+        (holders.empty() || holders.front() != first || first == context_.runtime.address()))
       break;
     holders.resize(std::min<size_t>(holders.size(), kFirstOffers));
     if (tiles.empty() && !holders.empty()) first = (willing = holders).front();
@@ -122,7 +123,8 @@ void Delivery::Withdraw(uint64_t number, OpenVisit& open, const Address& except)
   }
 }
 
-void Delivery::OnClaim(const Address& holder, const TileKeys& tiles, const std::shared_ptr<const Span>& span) {
+void Delivery::OnClaim(const Address& holder, const TileKeys& tiles,
+                       const std::shared_ptr<const Span>& span) {
   std::vector<Entry*> granted;
   for (const TileKey& key : tiles.keys()) {
     const auto found = open_.find(key.visit());
@@ -142,7 +144,8 @@ void Delivery::OnClaim(const Address& holder, const TileKeys& tiles, const std::
 void Delivery::Send(const std::vector<Entry*>& tiles, const Address& holder,
                     const std::shared_ptr<const Span>& span) {
   const double now = context_.runtime.Now();
-  // The latest tiles may have met idle holders, while these wait behind a full queue, and small tiles besides.
+  // The latest tiles may have met idle holders, while these wait behind a full queue, and small tiles
+  // besides.
   const double full_queue = context_.tile_scoring.Late(0) * (context_.layout().tiles_per_worker() + 1);
   const double late = std::max({kMinLateSeconds, full_queue,
                                 context_.tile_latency.Late(kGuessSeconds + kGuessFactor * UsualSeconds())});
@@ -166,7 +169,7 @@ void Delivery::Send(const std::vector<Entry*>& tiles, const Address& holder,
   }
   if (is_own) return context_.peers.Send(holder, std::move(message));
 
-  if (std::exchange(packed_queries_, span->queries().batch).lock() != span->queries().batch)
+  if (std::exchange(packed_queries_, span->queries().batch).lock() != span->queries().batch || !packer_)
     packer_ = std::make_shared<Packer>(context_.work->identity(), MetricOf(context_.plan().spec()));
   scope_.Persist(
       0, [=, packer = packer_] { return packer->Pack(*span, parties, sketches); },
@@ -181,6 +184,8 @@ void Delivery::Send(const std::vector<Entry*>& tiles, const Address& holder,
         if (is_wanted) context_.peers.Send(holder, std::move(full));
       },
       context_.OnError(task_));
+  // Other joins seldom send all their queries twice, and have no room to keep them packed.
+  if (!MaySketch(context_.plan())) packer_ = nullptr;
 }
 
 void Delivery::OnDecline(const Address& holder, const TileKeys& tiles) {

@@ -2,8 +2,8 @@
 // it. A small tile costs less than those messages, so it is sent unasked, and offered only if it is declined.
 // The tiles for one holder share each message, and their queries.
 //
-// While most visits find next to nothing, the queries go as sketches. Those that a holder then doubts make the
-// visit again, in full.
+// While most visits find next to nothing, the queries go as sketches. Those that a holder then doubts make
+// the visit again, in full.
 //
 // If a tile is late, it is first offered again to the holder that has it, which claims it only if the tile
 // never arrived. Another holder gets it only when the first is lost, silent or far later than usual. A block

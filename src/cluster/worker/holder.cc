@@ -167,7 +167,8 @@ void Holder::OnParcel(const Address& owner, Parcel parcel) {
   ShareOutRoom(tickets);
 
   if (running_.empty()) lap_start_ = now;
-  const auto unpacker = std::make_shared<Unpacker>(std::move(*parcel.mutable_packed()), context_.work->identity());
+  const auto unpacker =
+      std::make_shared<Unpacker>(std::move(*parcel.mutable_packed()), context_.work->identity());
   std::vector<Tile> tiles;
   std::vector<Ticket> declined;
   for (int next = 0; const Ticket& ticket : tickets) {

@@ -121,7 +121,8 @@ void Owner::OnResult(const Address& holder, ParcelResult result) {
   std::vector<Candidates> candidates;
   try {
     for (TileResult& tile : *result.mutable_tiles())
-      candidates.push_back(UnsealCandidates(std::move(*tile.mutable_candidates()), context_.work->identity()));
+      candidates.push_back(
+          UnsealCandidates(std::move(*tile.mutable_candidates()), context_.work->identity()));
   } catch (const Error&) {
     context_.peers.NoteRows(holder, false);
     TileKeys damaged;
@@ -132,7 +133,8 @@ void Owner::OnResult(const Address& holder, ParcelResult result) {
   OnCandidates(holder, result, std::move(candidates));
 }
 
-void Owner::OnCandidates(const Address& holder, const ParcelResult& result, std::vector<Candidates> candidates) {
+void Owner::OnCandidates(const Address& holder, const ParcelResult& result,
+                         std::vector<Candidates> candidates) {
   for (auto found = candidates.begin(); const TileResult& tile : result.tiles()) {
     VisitResult visit{delivery_.PartyOf(tile.visit()), std::move(*found++)};
     if (!visit.party) continue;

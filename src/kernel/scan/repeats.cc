@@ -34,7 +34,8 @@ std::vector<std::pair<uint64_t, uint32_t>> SortByHash(const Search& search, size
 std::optional<Repeats> Repeats::Of(const Search& search) {
   constexpr size_t kSampleQueries = 128;
   constexpr size_t kFewestRepeats = 3;
-  if ((search.excluded && (search.distinct || search.stops_at_first)) || !search.condition.empty() || !search.probes.offsets.empty())
+  if ((search.excluded && (search.distinct || search.stops_at_first)) || !search.condition.empty() ||
+      !search.probes.offsets.empty())
     return std::nullopt;
   const auto hashes = SortByHash(search, std::min(kSampleQueries, search.queries.rows));
   size_t repeats = 0;

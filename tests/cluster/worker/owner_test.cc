@@ -72,7 +72,12 @@ TEST_F(OwnerTest, ADamagedResultIsScoredAgainAndASecondOneIsReported) {
   const auto damage_a_result = [&] {
     Deliver(TileForA());
     Letter result = Take("result from a to owner");
-    ++result.message.mutable_peer()->mutable_result()->mutable_tiles(0)->mutable_candidates()->mutable_rows()->front();
+    ++result.message.mutable_peer()
+          ->mutable_result()
+          ->mutable_tiles(0)
+          ->mutable_candidates()
+          ->mutable_rows()
+          ->front();
     Deliver(result);
   };
   damage_a_result();
