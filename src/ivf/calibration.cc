@@ -96,40 +96,76 @@ class Matches {
   std::vector<std::byte> values_;
 };
 
-// Both rounds of a rule, tried on a sample.
-struct Trial {
-  Trial(const Router& router, const Matches& sample, const ProbeRule& rule, Pool& pool)
-      : first(router.Probe(sample.queries(), rule, pool)),
-        further(router.ProbeFurther(sample.queries(), first, sample.floors, rule, pool)) {
-    for (size_t query = 0; query < further.size(); ++query) {
-      if (sample.lists[query].empty()) continue;
-      const auto is_probed = [&](uint32_t list) {
-        return std::ranges::count(first.lists[query], list) + std::ranges::count(further[query], list) > 0;
-      };
-      double found = 0;
-      for (size_t i = sample.lists.offsets[query]; i < sample.lists.offsets[query + 1]; ++i) {
-        found += !sample.IsSievedOut(i, rule) &&
-                 (is_probed(sample.lists.values[i]) ||
-                  (sample.twin_lists.size() > 0 && is_probed(sample.twin_lists.values[i])));
-      }
-      recalls.push_back(found / static_cast<double>(sample.lists[query].size()));
-    }
-  }
-
-  FirstRound first;
-  Ragged<uint32_t> further;
-  std::vector<double> recalls;  // Of the queries that have a match.
-};
-
 double SampledRows(const Lists& lists) {
   return std::accumulate(lists.sampled_rows().begin(), lists.sampled_rows().end(), 0.0);
 }
 
-double ShareOf(const Lists& lists, const Ragged<uint32_t>& probes) {
-  double met = 0;
-  for (const uint32_t list : probes.values) met += lists.sampled_rows(list);
-  return met / std::max(1.0, SampledRows(lists) * probes.size());
+double MeanOf(std::span<const double> values) {
+  return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
 }
+
+// Both rounds of a rule, tried on a sample. Queries may probe most lists, so they go a few at a time.
+class Trial {
+ public:
+  Trial(const Router& router, const Matches& sample, const ProbeRule& rule, Pool& pool)
+      : first_probes(sample.lists.size()),
+        further_probes(sample.lists.size()),
+        lists_(router.lists()),
+        sample_(sample),
+        is_met_(sample.lists.values.size()) {
+    const size_t queries = sample.lists.size();
+    std::vector<double> floors = sample.floors;
+    for (size_t start = 0; start < queries; start = nearest.size()) {
+      const FirstRound first =
+          router.Probe(sample.queries().Slice(start, queries - start), rule, pool, kRoom);
+      const size_t count = first.lists.size();
+      outlooks.insert(outlooks.end(), first.outlooks.begin(), first.outlooks.end());
+      for (size_t i = 0; i < count; ++i) {
+        first_probes[start + i] = Meet(start + i, first.lists[i]);
+        nearest.Append(first.lists[i].first(std::min(first.lists[i].size(), DivideUp(4 * kRoom, queries))));
+      }
+      for (size_t i = 0; i < count;) {
+        const Ragged<uint32_t> further = router.ProbeFurther(
+            sample.queries().Slice(start, count), first, std::span(floors).subspan(start), rule, pool, kRoom);
+        for (; i < further.size(); floors[start + i++] = kNever)
+          further_probes[start + i] = Meet(start + i, further[i]);
+      }
+    }
+    for (size_t query = 0; query < queries; ++query) {
+      if (sample.lists[query].empty()) continue;
+      double found = 0;
+      for (size_t i = sample.lists.offsets[query]; i < sample.lists.offsets[query + 1]; ++i)
+        found += is_met_[i] && !sample.IsSievedOut(i, rule);
+      recalls.push_back(found / static_cast<double>(sample.lists[query].size()));
+    }
+    share /= std::max(1.0, SampledRows(lists_) * static_cast<double>(queries));
+  }
+
+  Ragged<uint32_t> nearest;  // The first round's lists, or each query's first hundreds.
+  std::vector<Outlook> outlooks;
+  std::vector<double> first_probes;
+  std::vector<double> further_probes;
+  std::vector<double> recalls;  // Of the queries that have a match.
+  double share = 0;             // Of the base that a query meets.
+
+ private:
+  static constexpr size_t kRoom = 1 << 18;  // In probes.
+
+  // Returns how many they are.
+  double Meet(size_t query, std::span<const uint32_t> probes) {
+    for (const uint32_t list : probes) share += lists_.sampled_rows(list);
+    for (size_t i = sample_.lists.offsets[query]; i < sample_.lists.offsets[query + 1]; ++i) {
+      if (std::ranges::count(probes, sample_.lists.values[i]) > 0 ||
+          (sample_.twin_lists.size() > 0 && std::ranges::count(probes, sample_.twin_lists.values[i]) > 0))
+        is_met_[i] = true;
+    }
+    return static_cast<double>(probes.size());
+  }
+
+  const Lists& lists_;
+  const Matches& sample_;
+  std::vector<bool> is_met_;  // By match.
+};
 
 Ragged<double> PrioritiesOf(const Ragged<Rating>& ratings) {
   Ragged<double> priorities{ratings.offsets, std::vector<double>(ratings.values.size())};
@@ -140,18 +176,22 @@ Ragged<double> PrioritiesOf(const Ragged<Rating>& ratings) {
 // `rule` with the weight that reaches the recall most cheaply in one round, and one limit for all queries.
 ProbeRule WithBestWeight(const Lists& lists, Metric metric, const Matches& sample, double recall,
                          const ProbeRule& rule, Pool& pool) {
-  std::array<std::pair<double, ProbeRule>, kSpreadWeights.size()> trials;
-  pool.ParallelFor(trials.size(), [&](size_t index) {
-    auto& [share, tried] = trials[index];
-    const Router router(lists, metric, kSpreadWeights[index]);
+  ProbeRule best;
+  double least_share = kNever;
+  // One at a time, since the plan has memory for one router.
+  for (const double weight : kSpreadWeights) {
+    const Router router(lists, metric, weight);
     const Ragged<double> priorities = PrioritiesOf(sample.Rate(router, rule, pool));
-    tried = rule;
-    tried.set_spread_weight(kSpreadWeights[index]);
+    ProbeRule tried = rule;
+    tried.set_spread_weight(weight);
     tried.mutable_limits()->resize(lists.spreads_size(),
                                    LimitFor(priorities, CountUpTo(priorities.size()), recall));
-    share = ShareOf(lists, router.Probe(sample.queries(), tried, pool).lists);
-  });
-  return std::ranges::min_element(trials, {}, [](const auto& trial) { return trial.first; })->second;
+    const double share = Trial(router, sample, tried, pool).share;
+    if (share >= least_share) continue;
+    least_share = share;
+    best = std::move(tried);
+  }
+  return best;
 }
 
 // How many standard deviations of a neighbour's offset the second round covers: 1.4 for a recall of 0.95.
@@ -174,7 +214,7 @@ float MarginFor(std::vector<double> margins, double recall) {
 // A sample cannot vouch for a group of queries that it has few or none of, so the reach comes from geometry.
 // Data that fills fewer dimensions than it has needs a longer one, and gets it while few queries are
 // affected.
-double ReachFor(const Matches& sample, const FirstRound& first, Metric metric, double recall) {
+double ReachFor(const Matches& sample, const Trial& first, Metric metric, double recall) {
   std::vector<double> reaches(first.outlooks.size());
   for (size_t query = 0; query < reaches.size(); ++query)
     reaches[query] = first.outlooks[query].NextReach(sample.floors[query], metric);
@@ -186,16 +226,14 @@ double ReachFor(const Matches& sample, const FirstRound& first, Metric metric, d
 }
 
 // Whether the second round does much for ordinary queries, which are all but the tenth that go furthest.
-bool BurdensOrdinaryQueries(const Ragged<uint32_t>& first, const Ragged<uint32_t>& further) {
-  std::vector<double> counts(further.size());
-  for (size_t query = 0; query < counts.size(); ++query) counts[query] = further[query].size();
+bool BurdensOrdinaryQueries(Trial trial) {
+  std::vector<double>& counts = trial.further_probes;
   std::ranges::sort(counts);
   counts.resize(counts.size() - counts.size() / 10);
-  const double added = std::accumulate(counts.begin(), counts.end(), 0.0) / counts.size();
-  return added > 1 + kOrdinaryAddedShare * first.values.size() / first.size();
+  return MeanOf(counts) > 1 + kOrdinaryAddedShare * MeanOf(trial.first_probes);
 }
 
-SecondRound SecondRoundOf(const Matches& sample, const FirstRound& first, const Ragged<Rating>& ratings,
+SecondRound SecondRoundOf(const Matches& sample, const Trial& first, const Ragged<Rating>& ratings,
                           Metric metric) {
   SecondRound second{.needed = {ratings.offsets, std::vector<double>(ratings.values.size())}};
   for (size_t query = 0; query < ratings.size(); ++query) {
@@ -203,7 +241,8 @@ SecondRound SecondRoundOf(const Matches& sample, const FirstRound& first, const 
     second.next_reaches.push_back(outlook.NextReach(sample.floors[query], metric));
     for (size_t i = ratings.offsets[query]; i < ratings.offsets[query + 1]; ++i) {
       const double excess = ratings.values[i].excess;
-      if (excess >= outlook.next_excess)
+      // No reach finds what the sieve loses.
+      if (excess >= outlook.next_excess && excess < kNever)
         second.needed.values[i] = outlook.ReachOf(excess, sample.floors[query], metric);
     }
   }
@@ -220,7 +259,7 @@ StrayRule StrayRuleFor(const Lists& lists, Metric metric, const Matches& sample,
   std::vector<double> promises{0};
   for (size_t query = 0; query < trial.recalls.size(); ++query) {
     if (trial.recalls[query] >= recall - kSmallShortfall)
-      promises.push_back(trial.first.outlooks[query].Promise(sample.floors[query], metric));
+      promises.push_back(trial.outlooks[query].Promise(sample.floors[query], metric));
   }
   std::ranges::sort(promises, std::greater());
   rule.set_promise(std::max(promises[static_cast<size_t>(kFalseStrays * promises.size())],
@@ -237,6 +276,8 @@ size_t Truth::CountMatched() const {
 
 ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
                     Pool& pool) {
+  // What probing must reach for a group, beside the sieve's losses.
+  const double probed_recall = recall + (truth.guesses.size() > 0 ? kSievedShare * (1 - recall) : 0);
   if (truth.twin_lists.size() > 0) recall = 1 - MissesIfSpilled(recall) * (1 - recall);
   const Matches sample(truth, metric, MatchedQueries(truth));
   if (!sample.margins.empty()) rule.set_margin(MarginFor(sample.margins, recall));
@@ -244,13 +285,11 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
       WithBestWeight(lists, metric, Matches(truth, metric, MatchedQueries(truth, kQueriesToChooseWeight + 1)),
                      recall, rule, pool);
   const Router router(lists, metric, rule.spread_weight());
-  rule.set_reach(1);  // Any reach makes the first round note its outlooks.
-  const FirstRound first = router.Probe(sample.queries(), rule, pool);
+  rule.set_reach(std::numeric_limits<double>::min());  // Any reach makes the first round note its outlooks.
+  const Trial first(router, sample, rule, pool);
   rule.set_reach(ReachFor(sample, first, metric, recall));
   // In few dimensions, geometry asks far more for ordinary queries than the sample shows them to need.
-  for (int cuts = 0; cuts < kMostCuts; ++cuts) {
-    const Ragged<uint32_t> further = router.ProbeFurther(sample.queries(), first, sample.floors, rule, pool);
-    if (!BurdensOrdinaryQueries(first.lists, further)) break;
+  for (int cuts = 0; cuts < kMostCuts && BurdensOrdinaryQueries(Trial(router, sample, rule, pool)); ++cuts) {
     rule.set_reach(kCutFactor * rule.reach());
   }
 
@@ -264,13 +303,12 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
       if (outlook.ReachOf(excess, sample.floors[query], metric) <= rule.reach()) priorities.values[i] = 0;
     }
   }
-  std::vector<double> limits = LimitsByList(lists, priorities, first.lists, rule.limits(0), recall);
+  std::vector<double> limits = LimitsByList(lists, priorities, first.nearest, rule.limits(0), recall);
   rule.mutable_limits()->Assign(limits.begin(), limits.end());
 
-  const SecondRound second =
-      SecondRoundOf(sample, router.Probe(sample.queries(), rule, pool), ratings, metric);
-  ServeTheDoubtful(second, recall, rule);
-  if (metric == Metric::kDot) ServeTheAbandoned(second, recall, rule);
+  const SecondRound second = SecondRoundOf(sample, Trial(router, sample, rule, pool), ratings, metric);
+  ServeTheDoubtful(second, probed_recall, rule);
+  if (metric == Metric::kDot) ServeTheAbandoned(second, probed_recall, rule);
   for (size_t query = 0; query < ratings.size(); ++query) {
     for (size_t i = ratings.offsets[query]; i < ratings.offsets[query + 1]; ++i) {
       const double needed = second.needed.values[i];
@@ -280,7 +318,7 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
 
   // This comes after the reach: it favours the very lists of the sample's queries, and would hide a scattered
   // group's misses.
-  RaiseLimitsForClusters(lists, priorities, sample.lists, first.lists, recall, limits);
+  RaiseLimitsForClusters(lists, priorities, sample.lists, first.nearest, recall, limits);
   rule.mutable_limits()->Assign(limits.begin(), limits.end());
   *rule.mutable_strays() =
       StrayRuleFor(lists, metric, sample, truth.sought_share, recall, Trial(router, sample, rule, pool));
@@ -289,18 +327,16 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
 
 Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const ProbeRule& rule, Pool& pool) {
   const Matches sample(truth, metric, CountUpTo(truth.lists.size()));
-  auto [first, further, recalls] = Trial(Router(lists, metric, rule.spread_weight()), sample, rule, pool);
-  Quality quality{
-      .queries = recalls.size(),
-      .mean_probes = static_cast<double>(first.lists.values.size() + further.values.size()) / further.size(),
-      .share = ShareOf(lists, first.lists) + ShareOf(lists, further)};
+  const Router router(lists, metric, rule.spread_weight());
+  Trial trial(router, sample, rule, pool);
+  std::vector<double>& recalls = trial.recalls;
+  Quality quality{.queries = recalls.size(),
+                  .mean_probes = MeanOf(trial.first_probes) + MeanOf(trial.further_probes),
+                  .share = trial.share};
   if (recalls.empty()) return quality;
   std::ranges::sort(recalls);
-  const auto mean_of_worst = [&](size_t count) {
-    return std::accumulate(recalls.begin(), recalls.begin() + count, 0.0) / count;
-  };
-  quality.mean_recall = mean_of_worst(recalls.size());
-  quality.worst_tenth_recall = mean_of_worst(DivideUp(recalls.size(), 10));
+  quality.mean_recall = MeanOf(recalls);
+  quality.worst_tenth_recall = MeanOf(std::span(recalls).first(DivideUp(recalls.size(), 10)));
   double squares = 0;
   for (const double recall : recalls)
     squares += (recall - quality.mean_recall) * (recall - quality.mean_recall);

@@ -34,27 +34,31 @@ std::vector<uint32_t> CutsAmong(const Matrix& centroids) {
   return cuts;
 }
 
+// Also appends the group of each.
+kmeans::Points PlaceLandmarks(const Matrix& centroids, const kmeans::Frame& frame,
+                              std::vector<uint32_t>& groups) {
+  const std::vector<uint32_t> cuts = CutsAmong(centroids);
+  const std::vector<uint32_t> lists = CountUpTo(centroids.rows);
+  std::vector<double> mean(centroids.dims);
+  kmeans::Points points(cuts.size() - 1, centroids.dims);
+  for (size_t mark = 0; mark < points.size(); ++mark) {
+    kmeans::SetToMean({centroids, std::span(lists).subspan(cuts[mark], cuts[mark + 1] - cuts[mark])}, mean);
+    kmeans::Place({{mean.data(), 1, centroids.dims, true}, std::span(lists).first(1)}, frame, points, mark);
+    groups.push_back(cuts[mark] / kmeans::Panel::kGroup);
+  }
+  return points;
+}
+
 }  // namespace
 
 bool LandmarksPay(size_t lists, double rivals) {
   constexpr double kFewestLists = 8192;
   // Without clear clusters, a query's lists are strewn over many groups.
-  constexpr double kFewestListsPerRival = 200;
+  constexpr double kFewestListsPerRival = 500;
   return static_cast<double>(lists) >= std::max(kFewestLists, kFewestListsPerRival * rivals);
 }
 
-Landmarks::Landmarks(const Matrix& centroids, const kmeans::Frame& frame) {
-  const std::vector<uint32_t> cuts = CutsAmong(centroids);
-  const std::vector<uint32_t> lists = CountUpTo(centroids.rows);
-  const uint32_t dims = centroids.dims;
-  std::vector<double> means((cuts.size() - 1) * dims);
-  for (size_t mark = 0; mark + 1 < cuts.size(); ++mark) {
-    kmeans::SetToMean({centroids, std::span(lists).subspan(cuts[mark], cuts[mark + 1] - cuts[mark])},
-                      std::span(means).subspan(mark * dims, dims));
-    groups.push_back(cuts[mark] / kmeans::Panel::kGroup);
-  }
-  codebook.frame = frame;
-  codebook.Pack({{means.data(), groups.size(), dims, true}, CountUpTo(groups.size())});
-}
+Landmarks::Landmarks(const Matrix& centroids, const kmeans::Frame& frame)
+    : panel(PlaceLandmarks(centroids, frame, groups)) {}
 
 }  // namespace nearjoin::ivf

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/matrix.h"
-#include "kmeans/codebook.h"
+#include "kmeans/rough_panel.h"
 
 namespace nearjoin::ivf {
 
@@ -17,8 +17,9 @@ bool LandmarksPay(size_t lists, double rivals);
 struct Landmarks {
   Landmarks(const Matrix& centroids, const kmeans::Frame& frame);
 
-  kmeans::Codebook codebook;
   std::vector<uint32_t> groups;  // By landmark.
+  kmeans::Panel panel;
+  kmeans::RoughPanel rough{panel};
   // How many groups the latest queries have needed. It changes only the speed.
   mutable std::atomic<size_t> usual_groups = 0;
 };

@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "ivf/ranking.h"
 #include "ivf/sizing.h"
+#include "ivf/spilling.h"
 #include "kernel/score.h"
 #include "kmeans/branches.h"
 
@@ -50,15 +51,45 @@ double CountWithin(const Ranking& ranking, double excess) {
 
 // Queries like these rows probe about so many lists for a recall of 0.95: from 0.4 to 1.5 times as many, on
 // five sets whose probes ranged from 5 to 130.
-double MeanRivals(const CentroidTree& tree, const kmeans::PickedRows& rows) {
+double MeanRivals(const CentroidTree& tree, const Matrix& sample, std::span<const uint32_t> unseen) {
+  if (unseen.empty() || sample.dims < kFewestSievedDims) return 0;
+  const kmeans::PickedRows rows{sample, unseen.first(std::min(unseen.size(), kRowsForRivals)),
+                                tree.stored().normalize()};
   const kmeans::Codebook all({tree.centroids(), CountUpTo(tree.leaves())});
   double rivals = 0;
   RankLists(all.panel, rows, all.frame,
             [&](size_t /*row*/, const kmeans::Points& points, size_t point, Ranking& ranking) {
-              rivals +=
-                  CountWithin(ranking, kRivalExcess * CostOfDistance(all.panel, points, point, ranking));
+              rivals += CountWithin(ranking,
+                                    kRivalExcess * all.panel.DistanceOf(ranking.least_cost(), points, point));
             });
   return rivals / static_cast<double>(rows.size());
+}
+
+// All but the rivals.
+Tally TallyAssigned(const CentroidTree& tree, const Matrix& sample, std::span<const uint32_t> list_of_row,
+                    std::span<const uint32_t> order, size_t first_unseen, Pool& pool) {
+  const std::vector<double> distances = Distances(tree, sample, list_of_row, pool);
+  std::vector<uint32_t> sizes(tree.leaves());
+  for (const uint32_t list : list_of_row) ++sizes[list];
+  std::vector<double> spreads(tree.leaves());
+  for (const uint32_t row : order)
+    spreads[list_of_row[row]] += distances[row] * distances[row] / sizes[list_of_row[row]];
+
+  Tally tally;
+  tally.set_unseen_rows(order.size() - first_unseen);
+  for (const uint32_t row : order.subspan(first_unseen))
+    tally.set_distance(tally.distance() + distances[row] / tally.unseen_rows());
+  // The few unseen rows may miss the outliers, and a refresh would take those for drift.
+  double of_all = 0;
+  for (const uint32_t row : order) of_all += distances[row] / static_cast<double>(order.size());
+  tally.set_distance(std::max(tally.distance(), of_all));
+  for (uint32_t list = 0; list < sizes.size(); ++list) {
+    if (sizes[list] == 0) continue;
+    tally.add_lists(list);
+    tally.add_rows(sizes[list]);
+    tally.add_spreads(spreads[list]);
+  }
+  return tally;
 }
 
 }  // namespace
@@ -79,31 +110,8 @@ Tally TallyRows(const CentroidTree& tree, const Matrix& sample, std::span<const 
                 size_t first_unseen, Pool& pool) {
   std::vector<uint32_t> list_of_row(sample.rows);
   tree.Assign(sample, list_of_row, pool);
-  const std::vector<double> distances = Distances(tree, sample, list_of_row, pool);
-  std::vector<uint32_t> sizes(tree.leaves());
-  for (const uint32_t list : list_of_row) ++sizes[list];
-  std::vector<double> spreads(tree.leaves());
-  for (const uint32_t row : order)
-    spreads[list_of_row[row]] += distances[row] * distances[row] / sizes[list_of_row[row]];
-
-  Tally tally;
-  tally.set_unseen_rows(order.size() - first_unseen);
-  for (const uint32_t row : order.subspan(first_unseen))
-    tally.set_distance(tally.distance() + distances[row] / tally.unseen_rows());
-  // The few unseen rows may miss the outliers, and a refresh would take those for drift.
-  double of_all = 0;
-  for (const uint32_t row : order) of_all += distances[row] / static_cast<double>(order.size());
-  tally.set_distance(std::max(tally.distance(), of_all));
-  if (tally.unseen_rows() > 0 && sample.dims >= kFewestSievedDims) {
-    const auto unseen = order.subspan(first_unseen, std::min<size_t>(tally.unseen_rows(), kRowsForRivals));
-    tally.set_rivals(MeanRivals(tree, {sample, unseen, tree.stored().normalize()}));
-  }
-  for (uint32_t list = 0; list < sizes.size(); ++list) {
-    if (sizes[list] == 0) continue;
-    tally.add_lists(list);
-    tally.add_rows(sizes[list]);
-    tally.add_spreads(spreads[list]);
-  }
+  Tally tally = TallyAssigned(tree, sample, list_of_row, order, first_unseen, pool);
+  tally.set_rivals(MeanRivals(tree, sample, order.subspan(first_unseen)));
   return tally;
 }
 
@@ -157,17 +165,29 @@ bool NeighboursAreAlike(const Matrix& rows) {
 }
 
 Lists TrainLists(const Matrix& sample, std::span<const uint32_t> order, uint32_t count, uint32_t choices,
-                 Metric metric, uint64_t seed, Pool& pool) {
+                 Metric metric, uint64_t seed, Pool& pool,
+                 const std::function<bool(uint32_t, double)>& spills) {
   // Rows lie nearer to centroids that were trained on them than later rows will.
   const size_t seen = sample.rows - sample.rows / kRowsPerUnseenRow;
   count = std::min<size_t>(count, DivideUp(seen, kFewestRowsPerList));
   const kmeans::PickedRows rows{sample, order.first(seen), metric == Metric::kCosine};
   auto tree = CentroidTree::Train(rows, count, seed, pool);
   tree.Refine(rows, choices, pool);
+  const double rivals = MeanRivals(tree, sample, order.subspan(seen));
+  const bool is_spilled = spills && spills(tree.leaves(), rivals);
+  if (is_spilled) tree.Loosen(rows, pool);
   if (!sample.is_double) tree.Narrow(pool);
   Lists lists;
   *lists.mutable_tree() = tree.stored();
-  *lists.mutable_trained_fit() = Describe(std::array{TallyRows(tree, sample, order, seen, pool)}, lists);
+  std::vector<uint32_t> list_of_row(sample.rows);
+  if (is_spilled) {
+    list_of_row = Spiller(lists).Assign(sample, pool).firsts;
+  } else {
+    tree.Assign(sample, list_of_row, pool);
+  }
+  *lists.mutable_trained_fit() =
+      Describe(std::array{TallyAssigned(tree, sample, list_of_row, order, seen, pool)}, lists);
+  lists.set_rivals(rivals);
   return lists;
 }
 
@@ -193,8 +213,8 @@ bool SignsTellMuch(const Matrix& rows, Metric metric) {
               // The row itself comes first.
               const double near = ranking.ExcessOf(ranking[2]);
               const double usual = ranking.ExcessOf(ranking[rows.rows / 32]);
-              const double blur =
-                  (CostOfDistance(others.panel, points, point, ranking) + usual) / std::sqrt(rows.dims);
+              const double blur = (others.panel.DistanceOf(ranking.least_cost(), points, point) + usual) /
+                                  std::sqrt(rows.dims);
               clear += usual - near > kFewestBlurs * blur;
             });
   return 4 * clear >= 3 * asking.size();

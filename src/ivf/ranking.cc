@@ -160,10 +160,9 @@ namespace {
 
 // Weighs as many groups around each point as most have needed lately. Near points share each group's reading.
 void WeighAhead(const Circles::Batch& batch, std::span<Circles> circles) {
-  const kmeans::Panel& landmarks = batch.landmarks.codebook.panel;
-  const size_t width = landmarks.padded_size();
+  const size_t width = batch.landmarks.panel.padded_size();
   int32_t* landmark_costs = batch.costs + batch.points.size() * batch.lists.padded_size();
-  landmarks.Costs(batch.points, 0, circles.size(), landmark_costs);
+  batch.landmarks.rough.Costs(batch.points, circles.size(), landmark_costs);
   std::vector<std::span<const uint32_t>> groups(circles.size());
   for (size_t point = 0; point < circles.size(); ++point)
     groups[point] =
@@ -236,21 +235,18 @@ void Ranking::SortWithinCircle(size_t wanted) {
   hwy::VQSort(sorted_.data() + known, sorted_.size() - known, hwy::SortAscending());
 }
 
-// Many rows share each reading of the centroids, which outgrow the second-level cache. Their costs must not,
-// unless that leaves so few rows that the reading is most of the work.
-size_t RowsRankedTogether(size_t lists) {
-  const size_t cached = kMiB / 2 / sizeof(int32_t) / std::max<size_t>(lists, 1) / 8 * 8;
-  return cached < 16 ? 40 : std::min<size_t>(cached, 64);
-}
+// Many rows share each reading of the centroids, but their costs should stay in the second-level cache.
+size_t RowsRankedTogether(size_t lists) { return lists <= 2048 ? 64 : 32; }
 
 void RankLists(const kmeans::Panel& lists, const kmeans::PickedRows& rows, const kmeans::Frame& frame,
                const std::function<void(size_t, const kmeans::Points&, size_t, Ranking&)>& take,
-               const Landmarks* landmarks) {
+               Shortcut shortcut) {
+  const auto [landmarks, rough] = shortcut;
   const size_t width = lists.padded_size();
   const size_t batch = std::min(rows.size(), RowsRankedTogether(width));
   kmeans::Points points(batch, rows.matrix.dims);
   const auto costs = hwy::AllocateAligned<int32_t>(
-      batch * (width + (landmarks != nullptr ? landmarks->codebook.panel.padded_size() : 0)));
+      batch * (width + (landmarks != nullptr ? landmarks->panel.padded_size() : 0)));
   std::vector<Circles> circles;
   for (uint32_t point = 0; landmarks != nullptr && point < batch; ++point)
     circles.emplace_back(Circles::Batch{lists, *landmarks, points, costs.get()}, point);
@@ -260,6 +256,8 @@ void RankLists(const kmeans::Panel& lists, const kmeans::PickedRows& rows, const
     kmeans::Place(rows.Slice(first, count), frame, points);
     if (landmarks != nullptr) {
       WeighAhead({lists, *landmarks, points, costs.get()}, std::span(circles).first(count));
+    } else if (rough != nullptr) {
+      rough->Costs(points, count, costs.get());
     } else {
       lists.Costs(points, 0, count, costs.get());
     }

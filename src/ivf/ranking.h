@@ -7,7 +7,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -62,20 +61,18 @@ class Ranking {
   std::vector<int32_t> minima_;
 };
 
-// Half the squared distance to the cheapest list, if costs have no other part. It is halved as often as they
-// are.
-inline double CostOfDistance(const kmeans::Panel& lists, const kmeans::Points& points, size_t point,
-                             const Ranking& ranking) {
-  const int doublings = 2 * points.halvings[point] - lists.HalvingsOfCosts(points.halvings[point]);
-  return ranking.least_cost() + std::ldexp(points.SquaredLength(point), std::min(doublings, 31) - 1);
-}
-
 // RankLists holds a cost for each list and each of so many rows.
 size_t RowsRankedTogether(size_t lists);
+
+// A quicker way than to weigh every list finely. Landmarks go first.
+struct Shortcut {
+  const Landmarks* landmarks = nullptr;
+  const kmeans::RoughPanel* rough = nullptr;
+};
 
 // Calls take(index, points, point, ranking) for each of the rows, with its place on the lattice.
 void RankLists(const kmeans::Panel& lists, const kmeans::PickedRows& rows, const kmeans::Frame& frame,
                const std::function<void(size_t, const kmeans::Points&, size_t, Ranking&)>& take,
-               const Landmarks* landmarks = nullptr);
+               Shortcut shortcut = {});
 
 }  // namespace nearjoin::ivf

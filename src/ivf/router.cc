@@ -73,10 +73,15 @@ Router::Router(const Lists& lists, Metric metric, double spread_weight)
     }
   }
   common_cost_ = std::min(spread_weight * tightest * scale * scale / 2, kLargestExtraBias);
-  // Under dot, a long centroid can be the best wherever it lies.
-  if (metric != Metric::kDot && LandmarksPay(centroids_.rows, lists.rivals()))
-    landmarks_.emplace(centroids_, codebook_.frame);
-  if (metric != Metric::kDot) return;
+  // Under dot, a long centroid can be the best wherever it lies, so there is no shortcut.
+  if (metric != Metric::kDot) {
+    if (LandmarksPay(centroids_.rows, lists.rivals())) {
+      landmarks_.emplace(centroids_, codebook_.frame);
+    } else {
+      rough_.emplace(codebook_.panel);
+    }
+    return;
+  }
   // Moving the origin adds the same to all of a query's products.
   query_frame_ = {std::vector<double>(centroids_.dims), kDirectionLength};
   // The products with the longest centroids would leave no bits for the others.
@@ -100,8 +105,8 @@ Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32
       View view{rows[begin + index], ranking, 1, 1 / scale / kDirectionLength, 1 / scale};
       if (metric_ != Metric::kDot) {
         const int halvings = codebook_.panel.HalvingsOfCosts(points.halvings[i]);
-        view.unit = std::max(
-            1.0, CostOfDistance(codebook_.panel, points, i, ranking) + std::ldexp(common_cost_, -halvings));
+        view.unit = std::max(1.0, codebook_.panel.DistanceOf(ranking.least_cost(), points, i) +
+                                      std::ldexp(common_cost_, -halvings));
         view.cost_step = std::ldexp(1 / scale, halvings + 1) / scale;
         view.step = std::ldexp(1 / scale, points.halvings[i]);
       } else {
@@ -114,7 +119,9 @@ Ragged<uint32_t> Router::ChooseFor(const Matrix& queries, std::span<const uint32
       ++count;
     };
     RankLists(codebook_.panel, {queries, rows.subspan(begin, end - begin), metric_ != Metric::kL2},
-              query_frame_, show, landmarks_ && weighing == kNearGroups ? &*landmarks_ : nullptr);
+              query_frame_, show,
+              {landmarks_ && weighing == kNearGroups ? &*landmarks_ : nullptr,
+               rough_ && weighing != kAllListsFinely ? &*rough_ : nullptr});
     probes += lists.size();
     shown[begin / kGrain] = count;
     pieces[begin / kGrain] = std::move(lists);
@@ -283,7 +290,7 @@ Outlook Router::OutlookOf(const Matrix& query, const View& view, size_t probed) 
 FirstRound Router::Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool, size_t room) const {
   FirstRound first{.outlooks = std::vector<Outlook>(MayProbeFurther(rule) ? queries.rows : 0)};
   first.lists = ChooseFor(
-      queries, CountUpTo(queries.rows), pool, rule.nprobe() > 0 ? kAllLists : kNearGroups,
+      queries, CountUpTo(queries.rows), pool, rule.nprobe() > 0 ? kAllListsFinely : kNearGroups,
       [&](const View& view, auto& lists) {
         // A calibrated rule makes up for what the lattice gets wrong, and a fixed number of lists cannot.
         if (rule.nprobe() > 0) {

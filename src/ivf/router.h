@@ -54,6 +54,8 @@ class Router {
   // `lists` outlives the router.
   Router(const Lists& lists, Metric metric, double spread_weight);
 
+  const Lists& lists() const { return lists_; }
+
   // Both rounds may stop once they have over `room` probes. They then answer only the first queries: at least
   // one that has a list.
   FirstRound Probe(const Matrix& queries, const ProbeRule& rule, Pool& pool, size_t room = SIZE_MAX) const;
@@ -79,7 +81,7 @@ class Router {
 
  private:
   struct View;
-  enum Weighing { kAllLists, kNearGroups };
+  enum Weighing { kAllListsFinely, kAllLists, kNearGroups };
   // Appends to `lists` those that the query in view is to probe.
   using Chooser = std::function<void(const View& view, std::vector<uint32_t>& lists)>;
 
@@ -101,6 +103,7 @@ class Router {
   Matrix centroids_;
   kmeans::Codebook codebook_;
   std::optional<Landmarks> landmarks_;
+  std::optional<kmeans::RoughPanel> rough_;
   kmeans::Frame query_frame_;
   std::vector<uint32_t> halved_lists_;  // Under dot, those that are ranked as if they lay inside the frame.
   double mean_spread_;

@@ -6,12 +6,14 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "base/matrix.h"
 #include "base/pool.h"
 #include "ivf/ivf.pb.h"
 #include "kmeans/codebook.h"
+#include "kmeans/rough_panel.h"
 
 namespace nearjoin::ivf {
 
@@ -32,8 +34,13 @@ class Spiller {
   ListsOfRows Assign(const Matrix& rows, Pool& pool) const;
 
  private:
+  // The first list and the second.
+  std::pair<uint32_t, uint32_t> Choose(const kmeans::Points& points, size_t point,
+                                       const kmeans::Finalists& finalists) const;
+
   bool normalize_;
   kmeans::Codebook codebook_;
+  kmeans::RoughPanel rough_{codebook_.panel};
   kmeans::Points centroids_;
   std::vector<double> squares_;  // Of each centroid's length.
 };

@@ -398,6 +398,7 @@ int32_t Points::Product(size_t point, size_t other) const {
 
 Panel::Panel(const Points& centres)
     : size_(centres.size()),
+      dims_(centres.dims),
       values_(RoundUp(size_, kGroup) * centres.stride),
       biases_(RoundUp(size_, kGroup)) {
   for (size_t centre = 0; centre < size_; ++centre) {
@@ -413,6 +414,17 @@ Panel::Panel(const Points& centres)
   most_halvings_ = std::min(std::ranges::max(centres.halvings), kMostHalvings);
   for (const int halvings : centres.halvings)
     stretches_.push_back(std::ldexp(1, std::min(halvings, kMostHalvings)));
+}
+
+void Panel::Unpack(size_t centre, int16_t* values) const {
+  const size_t within = centre % kGroup;
+  const int16_t* packed = &values_[(centre - within) * (values_.size() / padded_size()) + 2 * within];
+  for (size_t dim = 0; dim < dims_; dim += 2) std::copy_n(packed + dim * kGroup, 2, values + dim);
+}
+
+double Panel::DistanceOf(double cost, const Points& points, size_t point) const {
+  const int doublings = 2 * points.halvings[point] - HalvingsOfCosts(points.halvings[point]);
+  return cost + std::ldexp(points.SquaredLength(point), std::min(doublings, 31) - 1);
 }
 
 void Panel::FirstCosts(const Points& points, size_t first, size_t count, size_t width, int32_t* costs) const {

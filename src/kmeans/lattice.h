@@ -78,9 +78,13 @@ class Panel {
 
   size_t size() const { return size_; }
   size_t padded_size() const { return biases_.size(); }
+  uint32_t dims() const { return dims_; }
+  // Writes a centre as its point had it.
+  void Unpack(size_t centre, int16_t* values) const;
 
   // What brings a centre that was halved back to its own place. It is 1 for those inside the frame.
   double StretchOf(size_t centre) const { return stretches_.empty() ? 1 : stretches_[centre]; }
+  bool HasStretches() const { return !stretches_.empty(); }
   // From now on, such centres count as lying where they were halved to.
   void DropStretches() {
     stretches_.clear();
@@ -89,6 +93,8 @@ class Panel {
 
   // How often the costs of a point with so many halvings are halved, to fit in 32 bits.
   int HalvingsOfCosts(int halvings) const { return halvings + std::min(halvings, most_halvings_); }
+  // Half the squared distance that a cost stands for, if it has no other part. It is halved as the cost is.
+  double DistanceOf(double cost, const Points& points, size_t point) const;
   // If not, some centre lies too far out for its costs to mean anything.
   bool StretchesAll() const { return most_halvings_ < kMostHalvings; }
 
@@ -120,6 +126,7 @@ class Panel {
   void Finish(int halvings, size_t begin, size_t end, int32_t* costs) const;
 
   size_t size_ = 0;
+  uint32_t dims_ = 0;
   hwy::AlignedVector<int16_t> values_;  // By group, pair of dimensions, centre.
   hwy::AlignedVector<int32_t> biases_;
   std::vector<double> stretches_;            // Empty if no centre was halved.

@@ -1,15 +1,19 @@
 // Descending a tree can lose a row to the wrong side of an early cut. Letting the lowest nodes share their
 // leaves mends most of that, for a fraction of the cost of comparing with every leaf.
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "base/count_up.h"
+#include "kmeans/rough_panel.h"
 #include "kmeans/tree.h"
 
 namespace nearjoin {
 namespace {
 
 constexpr int kPasses = 3;
+constexpr int kLooseningPasses = 6;
+constexpr uint32_t kRivalLeaves = 4;
 
 // A node's choices are cut down to those that get all but this share of its rows.
 constexpr double kNeglectedShare = 0.004;
@@ -91,25 +95,55 @@ Ragged<uint32_t> CentroidTree::Link(const kmeans::PickedRows& sample, uint32_t c
   return GroupRows(sample, leaf_of_row, leaves(), pool);
 }
 
-void CentroidTree::Refine(const kmeans::PickedRows& sample, uint32_t choices, Pool& pool) {
+void CentroidTree::MoveLeaves(const Matrix& sample, const Ragged<uint32_t>& members, Pool& pool) {
   const size_t dims = stored_->dims();
+  double* const centres = stored_->mutable_centres()->mutable_data();
+  pool.ParallelRanges(leaves(), 16, [&](size_t begin, size_t end) {
+    for (size_t leaf = begin; leaf < end; ++leaf) {
+      if (members[leaf].empty()) continue;
+      kmeans::SetToMean({sample, members[leaf], stored_->normalize()}, {centres + leaf * dims, dims});
+    }
+  });
+}
+
+void CentroidTree::Refine(const kmeans::PickedRows& sample, uint32_t choices, Pool& pool) {
   std::vector<uint32_t> leaf_of_row(sample.matrix.rows);
   Ragged<uint32_t> members = Link(sample, choices, 0, codebooks_.size(), pool);
-  double* const centres = stored_->mutable_centres()->mutable_data();
   for (int pass = 0; pass < kPasses; ++pass) {
     if (pass > 0) {
       Descend(sample.matrix, {leaf_of_row}, pool);
       members = GroupRows(sample, leaf_of_row, leaves(), pool);
     }
-    pool.ParallelRanges(leaves(), 16, [&](size_t begin, size_t end) {
-      for (size_t leaf = begin; leaf < end; ++leaf) {
-        if (members[leaf].empty()) continue;
-        kmeans::SetToMean({sample.matrix, members[leaf], stored_->normalize()},
-                          {centres + leaf * dims, dims});
-      }
-    });
+    MoveLeaves(sample.matrix, members, pool);
     PackNodes(pool);
   }
+}
+
+// Among a few dozen rows, each draws its leaf so near that it would never leave. So a row goes where it adds
+// least to the squared error, as in Hartigan's method.
+void CentroidTree::Loosen(const kmeans::PickedRows& sample, Pool& pool) {
+  std::vector<uint32_t> leaf_of_row(sample.matrix.rows);
+  Descend(sample.matrix, {leaf_of_row}, pool);
+  Ragged<uint32_t> members = GroupRows(sample, leaf_of_row, leaves(), pool);
+  for (int pass = 0; pass < kLooseningPasses; ++pass) {
+    const kmeans::Codebook all({centroids(), CountUpTo(leaves())});
+    kmeans::RoughPanel(all.panel).ShowFinalists(
+        sample, all.frame, pool,
+        [&](size_t index, const kmeans::Points& points, size_t point, const kmeans::Finalists& finalists) {
+          uint32_t& own = leaf_of_row[sample.rows[index]];
+          const double least = all.panel.DistanceOf(0, points, point);
+          const auto sorted = finalists.Sorted();
+          std::pair best(std::numeric_limits<double>::infinity(), own);
+          for (const auto [leaf, cost] : std::span(sorted).first(std::min(kRivalLeaves, leaves()))) {
+            const double rows = std::max<size_t>(members[leaf].size(), 2);
+            best = std::min(best, {(least + cost) * rows / (leaf == own ? rows - 1 : rows + 1), leaf});
+          }
+          own = best.second;
+        });
+    members = GroupRows(sample, leaf_of_row, leaves(), pool);
+    MoveLeaves(sample.matrix, members, pool);
+  }
+  PackNodes(pool);
 }
 
 }  // namespace nearjoin

@@ -54,6 +54,9 @@ class CentroidTree {
   Ragged<uint32_t> Link(const kmeans::PickedRows& sample, uint32_t choices, uint32_t first_node,
                         uint32_t end_node, Pool& pool);
 
+  // Moves the leaves to suit rows that take the nearest of them all. Assign then finds that less often.
+  void Loosen(const kmeans::PickedRows& sample, Pool& pool);
+
   // Rounds the centres to float32, which halves their size. The tree cannot be refined afterwards.
   void Narrow(Pool& pool);
 
@@ -86,6 +89,7 @@ class CentroidTree {
   kmeans::PickedRows ChildrenOf(size_t node) const {
     return {CentresOf(*stored_), stored_->nodes(node).children()};
   }
+  void MoveLeaves(const Matrix& sample, const Ragged<uint32_t>& members, Pool& pool);
   void PackNodes(Pool& pool);
   void Descend(const Matrix& rows, const Descent& descent, Pool& pool) const;
   void Descend(uint32_t centre, const kmeans::PickedRows& rows, const Descent& descent) const;

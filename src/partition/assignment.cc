@@ -80,8 +80,8 @@ bool Sieves(const Plan& plan, const Lists& lists) {
                           lists.spreads_size(), lists.rivals());
 }
 
-bool Spills(const Plan& plan, const Lists& lists) {
-  return MaySpill(plan) && SpillsWith(plan, lists.spreads_size(), lists.rivals());
+bool Spills(const Plan& plan, uint32_t lists, double rivals) {
+  return MaySpill(plan) && SpillsWith(plan, lists, rivals);
 }
 
 }  // namespace nearjoin

@@ -33,6 +33,6 @@ bool MaySieve(const Plan& plan);
 bool MaySpill(const Plan& plan);
 // Whether the job's stripes keep signs, and its tiles are sieved.
 bool Sieves(const Plan& plan, const Lists& lists);
-bool Spills(const Plan& plan, const Lists& lists);
+bool Spills(const Plan& plan, uint32_t lists, double rivals);
 
 }  // namespace nearjoin

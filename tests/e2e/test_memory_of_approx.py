@@ -27,6 +27,11 @@ def test_a_search_for_all_copies_with_the_largest_k(nearjoin, tmp_path):
     assert result.num_rows >= 0.945 * 2100
 
 
+def test_a_calibration_whose_queries_probe_most_of_many_lists(nearjoin, tmp_path):
+    join = approx_join(tmp_path, noise(2048, 48, seed=1), noise(250_000, 48, seed=2))
+    run_within(nearjoin, 256, *join, "--lists", 16_384, "--recall", 0.999)
+
+
 def test_zero_queries_under_dot_do_not_probe_every_list(nearjoin, tmp_path):
     centres = noise(2000, 16)
     queries, base = clustered(50_000, centres, 0.2, seed=1), clustered(200_000, centres, 0.2, seed=2)

@@ -35,6 +35,27 @@ TEST(Spiller, GivesTheNearestListAndThenOneInAnotherDirection) {
   EXPECT_LT(along_second, 0.8 * along_next);
 }
 
+TEST(Spiller, GetsListsThatFitItsRowsBetterAndCountThemAsItDoes) {
+  Pool pool(2);
+  const Vectors base = Blobs(20'000, 1, 1, 0, 1);
+  const Vectors later = Blobs(5000, 1, 1, 0, 2);
+  const auto train = [&](bool spills) {
+    return TrainLists(base.matrix(), CountUpTo(20'000), 600, 32, Metric::kL2, /*seed=*/0, pool,
+                      [&](uint32_t /*lists*/, double /*rivals*/) { return spills; });
+  };
+  const auto distance_under = [&](const Lists& lists) {
+    double sum = 0;
+    for (size_t row = 0; const uint32_t list : Spiller(lists).Assign(later.matrix(), pool).firsts)
+      sum += Distance(later[row++], lists.tree().centres().data() + list * Vectors::kDims);
+    return sum;
+  };
+  const Lists lists = train(true);
+  EXPECT_LT(distance_under(lists), distance_under(train(false)));
+  const Ragged<uint32_t> members = GroupBy(Spiller(lists).Assign(base.matrix(), pool).firsts, 600);
+  for (int list = 0; list < lists.sampled_rows_size(); ++list)
+    ASSERT_EQ(lists.sampled_rows(list), members[list].size());
+}
+
 TEST(LikelyProbes, AreManyTimesMoreWithoutClusters) {
   constexpr uint32_t kDims = 192;
   constexpr size_t kRows = 4096;
