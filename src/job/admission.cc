@@ -104,7 +104,8 @@ bool IsInterruptedTwin(const Ledger& ledger, const Plan& plan, const Plan& wante
 
 // No other worker can come to this process. A refusal leaves the job for one with more room.
 void RequireRoomToGoOn(const Ledger& ledger, const Plan& plan, std::span<const Machine> machines) {
-  if (!CanRunOn(plan, machines) && !ledger.ReadOutcome(plan)) RevisePlan(plan, machines);
+  if (!CanRunOn(plan, machines) && !ledger.ReadOutcome(plan))
+    ListRevisions(plan, {}, machines, [](const Plan& /*revision*/) {});
 }
 
 Plan BlankPlan(const Submission& submission) {

@@ -9,10 +9,38 @@
 #include "job/opening.h"
 #include "job/output.h"
 #include "plan/folders.h"
+#include "plan/heritage.h"
+#include "plan/steps.h"
 #include "planner/memory_budget.h"
+#include "planner/step_list.h"
 
 namespace nearjoin {
 namespace {
+
+// Shares of the time left that a change must be predicted to save.
+constexpr double kWorthAnotherLayout = 0.1;
+constexpr double kWorthARevision = 0.1;
+constexpr double kRestartSeconds = 0.25;
+
+struct Prospect {
+  double seconds_left = 0;
+  double share_done = 0;  // Of the blocks' tasks.
+};
+
+Prospect ProspectOf(const Plan& plan, const auto& receipts, uint32_t workers) {
+  const std::optional<uint32_t> first = FindStep(plan, Step::SCORE);
+  const uint64_t blocks = first ? StepAt(plan, *first).tasks() : 0;
+  Forecast forecast(plan);
+  double done = 0;
+  for (const Receipt& receipt : receipts) {
+    forecast.CountFinished(receipt, /*resumed=*/true);
+    if (first && receipt.task().step() >= *first) done += 1.0 / blocks / (plan.steps_size() - *first);
+  }
+  if (plan.layout().most_workers() > 0) workers = std::min(workers, plan.layout().most_workers());
+  if (blocks > 0) workers = std::min<uint64_t>(workers, blocks * kHoldersPerOwner);
+  forecast.Observe({}, /*loading=*/false, workers, /*now=*/0);
+  return {forecast.SecondsLeft(), done};
+}
 
 // A plan allows for the loss of a quarter, and one for the first few to come back would leave the rest idle.
 bool Suits(const Plan& plan, const Workforce& workers) {
@@ -53,12 +81,29 @@ bool PlanFor(Store& store, const Plan& plan, const Workforce& workers, bool is_t
   return true;
 }
 
-bool Replan(Store& store, const Plan& plan, std::span<const Machine> machines, double progress,
+bool Replan(Store& store, const Plan& plan, const Progress& progress, std::span<const Machine> machines,
             double waited_seconds) {
-  const Plan revised = RevisePlan(plan, machines);
-  const double setback = Forecast(revised).SecondsLeft() - (1 - progress) * Forecast(plan).SecondsLeft();
-  if (waited_seconds < setback) return false;
-  Ledger(store, plan.state_url()).StoreOpened(revised);
+  const Progress& done = progress.run_id() == plan.run_id() ? progress : Progress::default_instance();
+  std::optional<Plan> best;
+  Prospect then;
+  ListRevisions(plan, done, machines, [&](Plan next) {
+    const Prospect prospect = ProspectOf(next, InheritedReceipts(next), next.fleet().workers());
+    if (best && prospect.seconds_left > (1 - kWorthAnotherLayout) * then.seconds_left) return;
+    best = std::move(next);
+    then = prospect;
+  });
+  const Prospect now = ProspectOf(plan, done.receipts(), machines.size());
+  const Report& report = done.report();
+  const double slowing = static_cast<double>(plan.fleet().workers()) / best->fleet().workers();
+  if (CanRunOn(plan, machines)) {
+    if (then.seconds_left + slowing * report.reading_seconds() + kRestartSeconds >
+        (1 - kWorthARevision) * now.seconds_left)
+      return false;
+  } else if (then.share_done < now.share_done) {
+    const double lost = (1 - then.share_done / now.share_done) * (report.scoring_seconds() - waited_seconds);
+    if (waited_seconds < slowing * lost && then.share_done < now.share_done / 2) return false;
+  }
+  Ledger(store, plan.state_url()).StoreOpened(*best);
   return true;
 }
 

@@ -1,5 +1,5 @@
 // Plans an accepted job for its workers, and again when its plan no longer suits them or the output. The job
-// keeps its inputs, its turn and its output, and starts over.
+// keeps its inputs, its turn and its output.
 #pragma once
 
 #include <optional>
@@ -25,10 +25,10 @@ void LayOutFor(Plan& plan, const Workforce& workers);
 // workers. Throws kUsage if it has no steps, and does not fit.
 bool PlanFor(Store& store, const Plan& plan, const Workforce& workers, bool is_tentative);
 
-// Stores the plan's next revision, and returns true, once the job has waited for as long as that would set it
-// back. So a job that is nearly done, or has few workers left, gives the others more time to return.
-// `progress` is from 0 to 1. Throws kUsage if the job does not fit on the machines.
-bool Replan(Store& store, const Plan& plan, std::span<const Machine> machines, double progress,
+// Stores the plan's next revision for these machines, and returns true, if that pays. If they can run the
+// plan, the revision must be clearly quicker. If they cannot, and it would lose most of the work so far, the
+// job first waits for the others for as long as that work would take. Throws kUsage if the job does not fit.
+bool Replan(Store& store, const Plan& plan, const Progress& progress, std::span<const Machine> machines,
             double waited_seconds);
 
 // Whichever job first commits a column decides its type. Stores the plan's next revision, and returns true,

@@ -76,7 +76,8 @@ void Timeline::Observe(std::span<const uint32_t> steps, bool loading, double now
 
 void Timeline::Open(Phase::Kind kind, uint32_t step, double now) {
   for (Phase& phase : phases_ | std::views::reverse) {
-    if (phase.kind() != kind || phase.step() != step) continue;
+    if (phase.kind() != kind || (kind == Phase::STEP && (!phase.has_step() || phase.step() != step)))
+      continue;
     if (IsOpen(phase) || (kind == Phase::STEP && now - phase.ended_seconds() < kShortGap * now))
       return phase.clear_ended_seconds();
     break;
@@ -137,18 +138,27 @@ void Timeline::Describe(Report& report, double now) const {
   const auto reading = std::ranges::find_if(phases_, [&](const Phase& phase) {
     return phase.has_step() && StepAt(plan_, phase.step()).kind() == Step::READ_BASE;
   });
+  const bool is_revised = std::ranges::any_of(
+      phases_, [](const Phase& phase) { return phase.kind() == Phase::STEP && !phase.has_step(); });
   if (reading != phases_.end() && !IsOpen(*reading) &&
       StepAt(plan_, reading->step()).urgency() != Step::ON_DEMAND)
-    report.set_reading_seconds(reading->ended_seconds() - started_at);
+    report.set_reading_seconds(reading->ended_seconds() -
+                               (is_revised ? reading->began_seconds() : started_at));
+}
+
+Report AfterRevision(Report report) {
+  for (Phase& phase : *report.mutable_timeline()) {
+    if (IsOpen(phase)) phase.set_ended_seconds(report.seconds());
+    phase.clear_step();
+  }
+  return report;
 }
 
 Report AfterOpening(Report report) {
   for (Phase& phase : *report.mutable_timeline()) {
-    if (IsOpen(phase)) phase.set_ended_seconds(report.seconds());
     if (phase.has_step()) phase.set_kind(Phase::ADMISSION);
-    phase.clear_step();
   }
-  return report;
+  return AfterRevision(std::move(report));
 }
 
 void AddCommit(Report& report, double now) {

@@ -51,6 +51,8 @@ class Timeline {
   std::map<uint64_t, Effort> efforts_;
 };
 
+// Ends the phases of an earlier plan, whose steps lose their numbers.
+Report AfterRevision(Report report);
 // Turns the steps that opened the inputs into part of the admission, so that the real plan can go on from
 // them.
 Report AfterOpening(Report report);

@@ -11,6 +11,7 @@
 #include "join/itinerary.h"
 #include "join/score_bounds.h"
 #include "partition/large_keys.h"
+#include "plan/heritage.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
 
@@ -21,6 +22,7 @@ namespace {
 // kMemoryPerProbe bytes of the worker's memory.
 constexpr size_t kMemoryPerProbe = 1024;
 constexpr size_t kProbesPlannedFor = 64;
+constexpr double kNoFloor = -std::numeric_limits<double>::infinity();
 
 // A carry has a row for each query, keyed by its number in the whole block. Only the step that narrows
 // a block stores its queries, so that later ones write no more than the answers.
@@ -46,7 +48,7 @@ Batch ColumnsOf(const std::shared_ptr<arrow::Array>& structs) {
 }
 
 Batch AnswersCarried(const Block& block) {
-  std::vector<uint64_t> numbers(block.queries.size());
+  std::vector<uint64_t> numbers(block.best.queries());
   std::iota(numbers.begin(), numbers.end(), 0);
   if (block.members) std::ranges::copy(*block.members, numbers.begin());
   Batch carry = ToBatch({ToArray(std::move(numbers))});
@@ -76,11 +78,30 @@ std::vector<uint32_t> MembersIn(const arrow::RecordBatch& carry) {
   return {KeysOf(carry).begin(), KeysOf(carry).end()};
 }
 
-// `latest` has the members' answers, and perhaps those of the rest of the block.
-Block NarrowedBlock(const arrow::RecordBatch& all, const Batch& latest) {
+Candidates MergedWith(const Candidates& best, const arrow::RecordBatch& carry, uint32_t k) {
+  const PartialCandidates found{MembersIn(carry), BestIn(carry)};
+  return Merge(best, {&found, 1}, k);
+}
+
+// Floors that the bearings have already stay, since `best` may then have the answers of further probes.
+Bearings WithFirstFloors(const Bearings& bearings, const Candidates& best, uint32_t k,
+                         std::vector<double> thresholds) {
+  const std::span<const double> known = bearings.first_floors();
+  if (known.empty()) return bearings.WithFirstFloors(FloorsOf(best, k, thresholds).merits());
+  for (size_t query = 0; query < known.size(); ++query) {
+    if (known[query] != kNoFloor) thresholds[query] = known[query];
+  }
+  return bearings.WithFirstFloors(thresholds);
+}
+
+// `latest` has the members' answers, and perhaps those of the rest of the block. It has fewer if `all` was
+// made again without the inherited probes, and so has every query.
+Block NarrowedBlock(const arrow::RecordBatch& all, const Batch& latest, uint32_t k) {
   std::vector<uint32_t> members = MembersIn(all);
   return {{ColumnsOf(all.GetColumnByName(kCarriedQueries))},
-          BestIn(*(latest->num_rows() == all.num_rows() ? latest : Take(latest, ToArray(members)))),
+          latest->num_rows() < all.num_rows()
+              ? MergedWith(BestIn(all), *latest, k)
+              : BestIn(*(latest->num_rows() == all.num_rows() ? latest : Take(latest, ToArray(members)))),
           BearingsIn(all),
           std::move(members)};
 }
@@ -138,13 +159,21 @@ HomePasses HomeOf(const Plan& plan, const Findings& findings, const Selection& q
 
 }  // namespace
 
-Role RoleOf(const Plan& plan, uint32_t number, const Findings& findings, const Selection& queries) {
+Role RoleOf(const Plan& plan, const Task& task, const Findings& findings, const Selection& queries) {
+  const uint32_t number = task.step();
+  // Inherited answers are a whole carry, so the step that would make them again is whole too.
+  const Receipt* inherited = InheritedAnswers(plan, task.index());
+  const auto inherits = [&](uint32_t step) {
+    return inherited != nullptr && inherited->task().step() == step;
+  };
   Role role{.home = HomeOf(plan, findings, queries)};
-  const auto share_in = [&](uint32_t step) { return ShareIn(plan, StepAt(plan, step), findings, role.home); };
+  const auto share_in = [&](uint32_t step) {
+    return inherits(step) ? Role::kWhole : ShareIn(plan, StepAt(plan, step), findings, role.home);
+  };
   const auto kind_of = [&](uint32_t step) { return StepAt(plan, step).kind(); };
   role.share = share_in(number);
   if (role.share == Role::kNarrowed) {
-    for (uint32_t step = number - 1; kind_of(step) == kind_of(number); --step) {
+    for (uint32_t step = number - 1; kind_of(step) == kind_of(number) && !inherits(step); --step) {
       if (share_in(step) == Role::kNarrowed) role.carries = {step};
     }
     role.is_narrowed_already = !role.carries.empty();
@@ -164,7 +193,8 @@ Role RoleOf(const Plan& plan, uint32_t number, const Findings& findings, const S
 
 Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Findings& findings,
                 const std::vector<Batch>& inputs, Pool& pool) {
-  if (role.is_narrowed_already) return NarrowedBlock(*inputs.front(), inputs.back());
+  const uint32_t k = NeighboursSought(plan.spec());
+  if (role.is_narrowed_already) return NarrowedBlock(*inputs.front(), inputs.back(), k);
   const size_t size = inputs.front()->num_rows();
   const auto carries = std::span(inputs).last(role.carries.size());
   Block block{{InKeyOrder(inputs.front())}, Candidates::None(size)};
@@ -172,19 +202,17 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
   if (!carries.empty()) block = {block.queries, BestIn(*carries.front()), BearingsIn(*carries.front())};
   Require(block.best.queries() == size, "a block to keep its queries from pass to pass");
 
-  const uint32_t k = NeighboursSought(plan.spec());
   const auto merge_those_of = [&](Step::Kind sweep) {
     for (size_t carry = 1; carry < carries.size(); ++carry) {
       if (StepAt(plan, role.carries[carry]).kind() != sweep) continue;
-      const PartialCandidates found{MembersIn(*carries[carry]), BestIn(*carries[carry])};
-      block.best = Merge(block.best, {&found, 1}, k);
+      block.best = MergedWith(block.best, *carries[carry], k);
     }
   };
   merge_those_of(Step::SCORE);
   if (findings.router && plan.layout().passes() > 1 && size > 0) {
     if (step.kind() == Step::PROBE_FURTHER) {
-      block.bearings = block.bearings.WithFirstFloors(
-          FloorsOf(block.best, k, ThresholdsIn(plan, step, block.queries)).merits());
+      block.bearings =
+          WithFirstFloors(block.bearings, block.best, k, ThresholdsIn(plan, step, block.queries));
     } else if (step.kind() == Step::SCORE && !step.resumes() &&
                findings.probing->mean_probes() * size <= MostProbes(plan)) {
       const auto first =
@@ -199,7 +227,7 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
       Take(AllCarried(block),
            ToArray(step.kind() == Step::SCORE ? ThoseThatLeaveHome(plan, findings, role.home, block)
                                               : ThoseThatGoFurther(plan, findings, block)));
-  block = NarrowedBlock(*narrowed, narrowed);
+  block = NarrowedBlock(*narrowed, narrowed, k);
   // The lists are chosen once for all passes, unless only a span of the queries has room for them.
   if (const auto first = block.bearings.first_round();
       first && step.kind() == Step::PROBE_FURTHER && block.queries.size() <= plan.layout().span_rows()) {
@@ -217,15 +245,26 @@ Product CarryOf(const Block& block, const Role& role) {
   return {{Selection::ROWS, KeyedRows(carry)}};
 }
 
+Batch JoinCarries(const Plan& plan, const Receipt& inherited, const std::vector<Batch>& rows) {
+  const uint32_t k = NeighboursSought(plan.spec());
+  Block block{.best = BestIn(*rows.front()), .bearings = BearingsIn(*rows.front())};
+  for (size_t carry = 1; carry < rows.size() && block.best.queries() > 0; ++carry) {
+    if (inherited.carries(static_cast<int>(carry)).is_further())
+      block.bearings =
+          WithFirstFloors(block.bearings, block.best, k, std::vector(block.best.queries(), kNoFloor));
+    block.best = MergedWith(block.best, *rows[carry], k);
+  }
+  return block.bearings.AddTo(AnswersCarried(block));
+}
+
 size_t MostProbes(const Plan& plan) {
   return plan.layout().span_rows() * kProbesPlannedFor + plan.worker_bytes() / kMemoryPerProbe;
 }
 
 // The sample ignores the threshold, so that queries without a match still show how far they would probe.
 std::vector<double> ThresholdsIn(const Plan& plan, const Step& step, const Rows& queries) {
-  return step.kind() == Step::ANSWER_SAMPLE
-             ? std::vector(queries.size(), -std::numeric_limits<double>::infinity())
-             : ThresholdsOf(plan, queries);
+  return step.kind() == Step::ANSWER_SAMPLE ? std::vector(queries.size(), kNoFloor)
+                                            : ThresholdsOf(plan, queries);
 }
 
 }  // namespace nearjoin

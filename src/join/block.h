@@ -49,7 +49,7 @@ struct Role {
 };
 
 // `queries` selects the block's queries.
-Role RoleOf(const Plan& plan, uint32_t step, const Findings& findings, const Selection& queries);
+Role RoleOf(const Plan& plan, const Task& task, const Findings& findings, const Selection& queries);
 
 // `inputs` ends with the role's carries. Unless the block is narrowed already, it begins with the block's
 // queries, in any order, and their exclusions if the step TakesExclusions.
@@ -57,6 +57,8 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
                 const std::vector<Batch>& inputs, Pool& pool);
 // What a block hands on to its next pass.
 Product CarryOf(const Block& block, const Role& role);
+// The whole carry that has the answers of all those that a block inherits. `rows` has those of each.
+Batch JoinCarries(const Plan& plan, const Receipt& inherited, const std::vector<Batch>& rows);
 
 // How many probes one search, or one block, may hold.
 size_t MostProbes(const Plan& plan);

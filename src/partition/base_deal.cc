@@ -7,6 +7,7 @@
 
 #include "base/arithmetic.h"
 #include "exchange/even_bytes.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
@@ -24,7 +25,7 @@ constexpr double kVisitsWorthTheCounts = 30;
 
 StoredDeal DealBy(const Layout& layout, const ListCounts& counts) {
   return WithEvenBytes(
-      Deal::Make(counts, layout.stripes() * layout.passes(), layout.runs_per_stripe(), layout.passes()),
+      Deal::Make(counts, layout.stripes() * layout.passes(), layout.runs_per_stripe(), RegionsOf(layout)),
       counts, kLargestStripeDealt);
 }
 

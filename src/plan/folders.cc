@@ -16,9 +16,9 @@ std::string RunFolder(const Plan& plan, const char* name) {
   return JobFile(plan.state_url(), plan.job_id(), name) + "/" + RunOf(plan);
 }
 
-std::string RevisionFolder(const Plan& plan, const char* name) {
+std::string RevisionFolder(const Plan& plan, const char* name, uint32_t revision) {
   const std::string folder = std::format("{}.{}", RunFolder(plan, name), kBuildGeneration);
-  return plan.revision() == 0 ? folder : std::format("{}+{}", folder, plan.revision());
+  return revision == 0 ? folder : std::format("{}+{}", folder, revision);
 }
 
 // Some readers take a partition's value from the path, and not from the log.
@@ -41,6 +41,9 @@ void BeginRevision(Plan& plan) {
   plan.set_run_id(NextRevisionRunOf(plan));
   if (plan.run_id() != RunOf(plan)) plan.set_revision(plan.revision() + 1);
   plan.clear_is_tentative();
+  if (!plan.has_heritage()) return;
+  plan.mutable_heritage()->clear_finished();
+  plan.mutable_heritage()->clear_begun();
 }
 
 std::string RunOf(const std::string& run_id) { return run_id.substr(0, run_id.find('+')); }
@@ -69,9 +72,13 @@ std::string JobFile(const std::string& state_url, const std::string& job_id, con
   return std::format("{}/jobs/{}/{}", state_url, job_id, name);
 }
 
-std::string ScratchFolder(const Plan& plan) { return RevisionFolder(plan, kScratch); }
+std::string ScratchFolder(const Plan& plan) { return RevisionFolder(plan, kScratch, plan.revision()); }
 
-std::string SkippedFolder(const Plan& plan) { return RevisionFolder(plan, "skipped"); }
+std::string WorkingFile(const Plan& plan, uint32_t revision, uint32_t step, uint32_t index) {
+  return std::format("{}/step-{}-task-{}", RevisionFolder(plan, kScratch, revision), step, index);
+}
+
+std::string SkippedFolder(const Plan& plan) { return RevisionFolder(plan, "skipped", plan.revision()); }
 
 std::string PartRoot(const Plan& plan) {
   if (!plan.spec().single_file()) return plan.spec().out();

@@ -15,6 +15,11 @@ inline bool StaysOnItsWorker(const Step& step) {
          step.keeping() == Step::FINDING;
 }
 
+// The stripes of each region have consecutive numbers, and share some consecutive lists.
+inline uint32_t RegionsOf(const Layout& layout) {
+  return layout.regions() > 0 ? layout.regions() : layout.passes();
+}
+
 // The first step of that kind.
 inline std::optional<uint32_t> FindStep(const Plan& plan, Step::Kind kind) {
   for (int step = 0; step < plan.steps_size(); ++step) {

@@ -15,6 +15,7 @@ constexpr double kCandidateBytes = 24;
 constexpr double kIntegerIdBytes = 9;  // With what marks the nulls.
 constexpr double kSeldomUsedBytes = kProcessBytes / 4.0;
 constexpr uint64_t kMaxBlockCandidates = 1 << 30;
+constexpr uint32_t kMostSpansOfKeptBlock = 8;
 constexpr uint64_t kMaxPartBytes = 2048 * kMiB;
 constexpr uint64_t kMaxCarryingPartBytes = 32 * kMiB;
 // What the leader keeps of a block until the commit, and of each pass of it. Both are measured.
@@ -93,6 +94,24 @@ void GrowBlocks(const MemoryBudget& budget, uint64_t most_rows, Layout& layout) 
   }
 }
 
+// Workers that are smaller than before hold fewer blocks, and search fewer of a block's queries at once.
+bool KeepBlocks(const MemoryBudget& budget, uint64_t room, Layout& layout) {
+  const Layout& earlier = *budget.shape.like.earlier;
+  SetBlockRows(budget.shape, earlier.block_rows(), layout);
+  if (!layout.groups_queries())
+    layout.set_range_rows(std::max<uint64_t>(layout.range_rows(), earlier.block_rows()));
+  while (BlockBytes(budget, layout) > room) {
+    if (layout.blocks_per_worker() > 2) {
+      layout.set_blocks_per_worker(layout.blocks_per_worker() - 1);
+    } else if (layout.span_rows() > std::max(1U, layout.block_rows() / kMostSpansOfKeptBlock)) {
+      layout.set_span_rows(layout.span_rows() / 2);
+    } else {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout) {
@@ -123,6 +142,7 @@ bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout
   const uint64_t room = shape.excluded_pairs > 0 || shape.base_attribute_bytes > kIntegerIdBytes
                             ? working_bytes / 4 * 3
                             : working_bytes;
+  if (shape.like.earlier != nullptr) return KeepBlocks(budget, room, layout);
   const uint64_t most_rows = tuning.block_rows() > 0 ? kMaxSpanCandidates / neighbours : rows;
   for (; rows > 0; rows = rows * 7 / 8) {
     SetBlockRows(shape, rows, layout);

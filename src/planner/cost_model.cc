@@ -100,7 +100,9 @@ class Model {
     const bool is_allowed = arrangement.exchanges_base
                                 ? must_exchange || (may_exchange && tuning_.stripe_by() != Tuning::CHUNKS)
                                 : !must_exchange;
-    if (!is_allowed) return;
+    if (shape_.like.passes > 0 ? arrangement.exchanges_base != shape_.like.earlier->exchanges_base()
+                               : !is_allowed)
+      return;
     arrangement.values_on_scratch |= tuning_.force_scratch();
     const uint32_t forced = std::min(tuning_.copies(), workers);
     // On scratch, a second copy of every stripe crowds the first out of the page cache.
@@ -389,9 +391,9 @@ Prediction Predict(const JobShape& shape, const Fleet& fleet, const Tuning& tuni
   RefuseToFit(larger.memory_bytes(), fleet);
 }
 
-std::optional<Prediction> PredictWarm(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
-                                      const Speeds& speeds) {
-  return Model(shape, fleet, tuning, speeds, true).Best();
+std::optional<Prediction> PredictIfFits(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
+                                        const Speeds& speeds, bool is_warm) {
+  return Model(shape, fleet, tuning, speeds, is_warm).Best();
 }
 
 uint64_t MemoryThatMatters(const JobShape& shape, Fleet fleet, const Tuning& tuning, const Speeds& speeds,

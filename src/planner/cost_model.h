@@ -43,9 +43,9 @@ struct Prediction {
 Prediction Predict(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
                    const Speeds& speeds = {});
 
-// Like Predict, for workers that hold the stripes already. Empty if the job does not fit.
-std::optional<Prediction> PredictWarm(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
-                                      const Speeds& speeds);
+// Like Predict, but empty if the job does not fit. `is_warm`: the workers hold the stripes already.
+std::optional<Prediction> PredictIfFits(const JobShape& shape, const Fleet& fleet, const Tuning& tuning,
+                                        const Speeds& speeds, bool is_warm);
 
 // The memory of one worker, lowered in steps of a quarter for as long as that leads to the same layout.
 uint64_t MemoryThatMatters(const JobShape& shape, Fleet fleet, const Tuning& tuning, const Speeds& speeds,

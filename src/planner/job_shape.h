@@ -6,6 +6,14 @@
 
 namespace nearjoin {
 
+class Layout;
+
+// What a revision must keep of the layout before it.
+struct Likeness {
+  const Layout* earlier = nullptr;  // If set, it keeps the blocks.
+  uint32_t passes = 0;              // If not 0, it also keeps the stripes, in so many passes.
+};
+
 struct JobShape {
   uint64_t queries = 0;
   uint64_t base_rows = 0;
@@ -34,6 +42,7 @@ struct JobShape {
   bool may_sieve = false;
   bool may_spill = false;
   bool has_separate_leader = false;  // It runs in no worker's process.
+  Likeness like;
 
   // How often a base row may come, once it has its list.
   uint32_t listings() const { return may_spill ? 2 : 1; }

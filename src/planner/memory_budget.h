@@ -13,6 +13,7 @@ namespace nearjoin {
 inline constexpr double kUsualReadBytes = 32 * kMiB;
 inline constexpr uint64_t kMaxSpanCandidates = 1 << 21;
 inline constexpr uint64_t kMaxBlocks = 1 << 15;
+inline constexpr uint32_t kMaxPasses = 256;
 
 // A layout must fit on so many of its workers.
 inline uint32_t Survivors(uint32_t workers) { return workers - workers / 4; }

@@ -19,6 +19,7 @@
 #include "planner/block_sizing.h"
 #include "planner/experience.h"
 #include "planner/index_layout.h"
+#include "planner/inheritance.h"
 #include "planner/memory_budget.h"
 #include "planner/method.h"
 #include "planner/step_list.h"
@@ -36,6 +37,8 @@ constexpr uint64_t kMostTasksOfChosenBlocks = 2'000'000;
 // Stripes of fewer runs come out uneven, unless each has just one.
 constexpr uint32_t kFewestRunsToShareOut = 4;
 constexpr double kSecondsForSparingTheStore = 1;
+// More passes than fit pay only where they line up better with those that are done.
+constexpr size_t kMostRegroupings = 3;
 // Generations of plans.
 constexpr uint32_t kFirstWithScratch = 3;
 
@@ -71,8 +74,8 @@ uint64_t NameOfStripes(const Plan& plan) {
   about.mutable_queries()->set_rows(MaySpill(plan) ? ExpectedMatches(plan.queries())
                                                    : std::bit_width(RowsToRead(plan.queries())) / 2);
   Layout& layout = *about.mutable_layout();
-  layout.set_passes(plan.layout().passes());
-  layout.set_stripes(plan.layout().stripes());
+  layout.set_regions(RegionsOf(plan.layout()));
+  layout.set_stripes(plan.layout().stripes() * plan.layout().passes());
   layout.set_values_on_scratch(plan.layout().values_on_scratch());
   if (plan.layout().exchanges_base()) {
     layout.set_arranging_lists(plan.layout().arranging_lists());
@@ -97,11 +100,10 @@ void RequireFewTasks(const Plan& plan, uint64_t tasks) {
               "leave out --block-rows and --passes, raise --memory, or split the queries");
 }
 
-void Adopt(Plan& plan, const Prediction& prediction, uint64_t worker_bytes) {
+void Adopt(Plan& plan, const JobShape& shape, const Prediction& prediction, uint64_t worker_bytes) {
   *plan.mutable_layout() = prediction.layout;
   plan.set_worker_scratch_bytes(prediction.scratch_bytes);
   plan.set_worker_bytes(worker_bytes);
-  const JobShape shape = ShapeOf(plan);
   *plan.mutable_bounds() = BoundsOf({shape, plan.fleet(), plan.spec().tuning()}, plan.layout());
   PlaceRuns(shape, plan);
   plan.mutable_fleet()->clear_caches();
@@ -123,17 +125,17 @@ std::optional<Prediction> LayOutForCaches(Plan& plan, const Prediction& cold, co
   tuning.set_stripe_by(Tuning::LISTS);
   tuning.set_copies(std::max(tuning.copies(), 1U));
   const JobShape shape = ShapeOf(plan);
-  const auto usual = PredictWarm(shape, plan.fleet(), tuning, speeds);
+  const auto usual = PredictIfFits(shape, plan.fleet(), tuning, speeds, /*is_warm=*/true);
   if (!usual) return std::nullopt;
   const uint32_t runs = IndexOf(plan)->run_keys_size();
   const uint32_t stripes = usual->layout.stripes();
   for (const uint32_t count : {runs < kFewestRunsToShareOut * stripes ? runs : stripes, stripes,
                                std::min<uint32_t>(plan.fleet().workers(), DivideUp(runs, 2U))}) {
     if (plan.spec().tuning().stripes() == 0) tuning.set_stripes(count);
-    auto warm = PredictWarm(shape, plan.fleet(), tuning, speeds);
+    auto warm = PredictIfFits(shape, plan.fleet(), tuning, speeds, /*is_warm=*/true);
     if (!warm || warm->seconds() > cold.seconds() + kSecondsForSparingTheStore) continue;
     Plan cached = plan;
-    Adopt(cached, *warm, MemoryThatMatters(shape, plan.fleet(), tuning, speeds, warm->layout));
+    Adopt(cached, shape, *warm, MemoryThatMatters(shape, plan.fleet(), tuning, speeds, warm->layout));
     if (!StripesAreRuns(cached)) continue;
     plan = std::move(cached);
     return warm;
@@ -296,17 +298,18 @@ Prediction LayOutJoin(Plan& plan, const Speeds& speeds) {
     same.set_stripes(known.stripes());
     same.set_copies(known.copies());
     same.set_stripe_by(known.exchanges_base() ? Tuning::LISTS : Tuning::CHUNKS);
-    if (auto warm = PredictWarm(shape, fleet, same, speeds); warm && warm->seconds() < cold.seconds()) {
+    if (auto warm = PredictIfFits(shape, fleet, same, speeds, /*is_warm=*/true);
+        warm && warm->seconds() < cold.seconds()) {
       Plan kept = plan;
       warm->layout.set_most_workers(fleet.workers() < plan.fleet().workers() ? fleet.workers() : 0);
-      Adopt(kept, *warm, MemoryThatMatters(shape, fleet, same, speeds, warm->layout));
+      Adopt(kept, shape, *warm, MemoryThatMatters(shape, fleet, same, speeds, warm->layout));
       if (kept.stripes_name() == known.stripes_name()) {
         plan = std::move(kept);
         return *warm;
       }
     }
   }
-  Adopt(plan, cold, MemoryThatMatters(shape, plan.fleet(), tuning, speeds, cold.layout));
+  Adopt(plan, shape, cold, MemoryThatMatters(shape, plan.fleet(), tuning, speeds, cold.layout));
   return cold;
 }
 
@@ -338,17 +341,52 @@ Plan UpgradePlan(Plan plan) {
   plan.set_format_version(kBuildGeneration);
   // Its files are yet to be opened, and its steps then make the real plan.
   if (plan.has_opening()) return plan;
+  plan.clear_heritage();
   plan.clear_steps();
   LayOut(plan);
   return plan;
 }
 
-Plan RevisePlan(Plan plan, std::span<const Machine> machines) {
-  BeginRevision(plan);
-  *plan.mutable_fleet() = ChooseFleet(plan, machines);
-  plan.clear_steps();
-  LayOut(plan);
-  return plan;
+void ListRevisions(const Plan& plan, const Progress& progress, std::span<const Machine> machines,
+                   const std::function<void(Plan)>& take) {
+  const Inheritance inheritance(plan, progress);
+  Plan blank = plan;
+  BeginRevision(blank);
+  *blank.mutable_fleet() = ChooseFleet(plan, machines);
+  *blank.mutable_fleet()->mutable_experience() = plan.fleet().experience();
+  blank.clear_steps();
+  size_t taken = 0;
+  const auto try_like = [&](uint32_t passes) {
+    JobShape shape = ShapeOf(plan);
+    shape.like = {&plan.layout(), passes};
+    const Speeds speeds = SpeedsOf(blank.fleet(), plan.spec());
+    const auto fitted = PredictIfFits(shape, blank.fleet(), plan.spec().tuning(), speeds, /*is_warm=*/false);
+    if (!fitted) return;
+    Plan next = blank;
+    *next.mutable_heritage() = inheritance.Outline(passes);
+    Adopt(next, shape, *fitted,
+          MemoryThatMatters(shape, blank.fleet(), plan.spec().tuning(), speeds, fitted->layout));
+    inheritance.HandTo(next);
+    take(std::move(next));
+    ++taken;
+  };
+  if (inheritance.has_scored()) {
+    const uint32_t stripes = plan.layout().stripes() * plan.layout().passes();
+    const uint32_t most = std::min(stripes, plan.layout().exchanges_base() ? kMaxPasses : 1);
+    for (uint32_t passes = 1; passes <= most && taken < kMostRegroupings; ++passes) {
+      if (stripes % passes == 0) try_like(passes);
+    }
+    try_like(0);
+  }
+  try {
+    *blank.mutable_heritage() = inheritance.Outline(0);
+    LayOut(blank);
+  } catch (const Error&) {
+    if (taken > 0) return;
+    throw;
+  }
+  inheritance.HandTo(blank);
+  take(std::move(blank));
 }
 
 }  // namespace nearjoin

@@ -1,6 +1,7 @@
 // Turns what a client asked for into a plan.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "base/pool.h"
@@ -50,7 +51,10 @@ Error DoubtedJobError(const std::string& doubt);
 // Lays out anew a plan whose steps are of an earlier format. The job, its run and its inputs stay.
 // Throws kInput if there is such a doubt.
 Plan UpgradePlan(Plan plan);
-// The next revision of a plan that has its inputs, laid out for these machines. Throws as LayOut does.
-Plan RevisePlan(Plan plan, std::span<const Machine> machines);
+// Calls `take` with each next revision that is worth weighing for these machines, and with what it inherits
+// of the plan's progress. Those that are most like the plan come first. Throws as LayOut does if there is
+// none.
+void ListRevisions(const Plan& plan, const Progress& progress, std::span<const Machine> machines,
+                   const std::function<void(Plan)>& take);
 
 }  // namespace nearjoin

@@ -30,7 +30,6 @@ constexpr double kBranchTasksInTraining = 32;
 constexpr double kRunSecondsPerByte = 3e-9;
 // A block of the sample meets every row of the base, which pays only for many queries at once.
 constexpr uint64_t kSampleBlockRows = 512;
-constexpr uint32_t kHoldersPerOwner = 16;
 
 // What one task may gather of the readers' counts.
 constexpr uint64_t kCountBytesPerTask = 2 * kMiB;
@@ -138,7 +137,8 @@ class StepList {
   uint32_t AddSweep(Step::Kind kind, uint32_t blocks, const char* activity,
                     std::initializer_list<StepNumber> after) {
     const uint32_t passes = layout_.passes();
-    const uint32_t first = held_pass_;
+    const uint32_t first =
+        kind == Step::SCORE && plan_.heritage().has_first_pass() ? plan_.heritage().first_pass() : held_pass_;
     for (uint32_t turn = kind == Step::FETCH_COLUMNS ? 1 : 0; turn < passes; ++turn) {
       const bool resumes = turn > 0 || kind == Step::PROBE_FURTHER;
       held_pass_ = (first + turn) % passes;
@@ -231,16 +231,18 @@ StepNumber AddExclusions(const Plan& plan, StepList& steps, uint32_t query_readi
 }
 
 void AddCalibration(const Plan& plan, StepList& steps, std::initializer_list<StepNumber> after) {
+  constexpr const char* kActivity = "choosing how far to probe";
+  if (plan.heritage().has_calibration())
+    return void(steps.AddFinding(Step::CALIBRATE, kActivity, std::nullopt));
   const Layout& layout = plan.layout();
   const uint64_t queries = MostSampledQueries(plan);
   const uint64_t rows = std::min<uint64_t>(
       layout.span_rows(), std::max(kSampleBlockRows * plan.fleet().threads() / 2, kSampleBlockRows));
-  // An owner can keep only so many holders busy.
   const uint64_t owners = std::max(2 * (layout.copies() - 1), plan.fleet().workers() / kHoldersPerOwner);
   const uint64_t blocks = std::max(DivideUp(queries, rows), std::min(owners, queries / 64));
   const uint32_t answering = steps.AddSweep(Step::ANSWER_SAMPLE, blocks, "answering a sample", after);
   steps.last().set_keeping(layout.passes() > 1 ? Step::IN_STORE : Step::IN_MEMORY);
-  steps.AddFinding(Step::CALIBRATE, "choosing how far to probe", answering);
+  steps.AddFinding(Step::CALIBRATE, kActivity, answering);
 }
 
 }  // namespace

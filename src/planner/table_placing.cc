@@ -8,6 +8,7 @@
 #include "kernel/shard.h"
 #include "kernel/vectors.h"
 #include "partition/training.h"
+#include "plan/steps.h"
 #include "store/scratch.h"
 
 namespace nearjoin {
@@ -57,7 +58,6 @@ constexpr double kPairsWorthATask = 1 << 18;
 
 constexpr uint64_t kMaxStripeRows = uint64_t{1} << 31;
 constexpr uint64_t kMaxStripes = 1 << 15;
-constexpr uint32_t kMaxPasses = 256;
 
 // These size the lists of an exact join, which only arrange its rows. Under --match-on they are hashes of
 // keys, and need no training.
@@ -298,11 +298,27 @@ struct Placer : MemoryBudget {
     return RoundUp(1 + shape.all_base_bytes() / passes / (holding_bytes * thrift * kBuildingShare), step);
   }
 
+  // Reads that would be too large for these workers are cut anew, and what rests on them is not inherited.
+  void KeepCuts(const Layout& earlier, Layout& layout) const {
+    layout.set_arranging_lists(earlier.arranging_lists());
+    if (earlier.range_rows() <= std::ceil(MostTaskBytes() / shape.query_bytes()))
+      layout.set_range_rows(earlier.range_rows());
+    if (shape.like.passes == 0) return;
+    layout.set_regions(RegionsOf(earlier));
+    layout.set_runs_per_stripe(earlier.runs_per_stripe());
+    layout.set_deals_early(earlier.deals_early());
+    if (layout.base_on_scratch() || earlier.chunk_rows() * shape.row_bytes() <= MostTaskBytes())
+      layout.set_chunk_rows(earlier.chunk_rows());
+  }
+
   void Arrange(const Arrangement& arrangement, uint32_t passes, bool groups_queries, Overflow overflow,
                Layout& layout) const {
     const uint32_t workers = arrangement.workers;
-    const uint64_t stripes = std::clamp<uint64_t>(DivideUp(shape.base_rows, passes), 1,
-                                                  std::min(StripesOf(arrangement, passes), kMaxStripes));
+    const Layout* earlier = shape.like.earlier;
+    const uint64_t stripes =
+        shape.like.passes > 0 ? earlier->stripes() * earlier->passes() / passes
+                              : std::clamp<uint64_t>(DivideUp(shape.base_rows, passes), 1,
+                                                     std::min(StripesOf(arrangement, passes), kMaxStripes));
     layout.set_passes(passes);
     layout.set_stripes(stripes);
     layout.set_stripes_per_worker(std::min(stripes, DivideUp(stripes * layout.copies(), workers)));
@@ -315,10 +331,13 @@ struct Placer : MemoryBudget {
     layout.set_queries_on_scratch(overflow >= kQueries);
     layout.set_chunk_rows(ChunkRows(layout, workers));
     layout.set_range_rows(RangeRows(layout, workers));
+    layout.set_arranging_lists(groups_queries ? ArrangingLists(arrangement, stripes * passes) : 0);
+    // Keys have no sample by which to tell whether the first chunks are like the rest.
+    layout.set_deals_early(arrangement.exchanges_base && !shape.lists_are_keys() && workers > 1);
+    if (earlier != nullptr) KeepCuts(*earlier, layout);
     const bool bundles =
         layout.base_on_scratch() && workers >= (tuning.force_scratch() ? 2 : kFewestBundlingWorkers);
     layout.set_query_bundles(bundles ? DivideUp(shape.queries, kRangesPerBundle * layout.range_rows()) : 0);
-    layout.set_arranging_lists(groups_queries ? ArrangingLists(arrangement, stripes * passes) : 0);
     CutSlots(workers, layout);
   }
 
@@ -338,6 +357,10 @@ struct Placer : MemoryBudget {
     CutExclusions(layout, workers);
 
     const auto fits = [&](uint32_t passes, bool groups_queries) {
+      const auto [earlier, wanted_passes] = shape.like;
+      if (earlier != nullptr &&
+          (groups_queries != earlier->groups_queries() || (wanted_passes > 0 && passes != wanted_passes)))
+        return false;
       for (const Overflow overflow : {kNone, kExclusions, kBase, kQueries}) {
         if (tuning.force_scratch() && overflow != kQueries) continue;
         Arrange(arrangement, passes, groups_queries, overflow, layout);
@@ -346,15 +369,17 @@ struct Placer : MemoryBudget {
       return false;
     };
     const bool is_worth_grouping =
-        shape.queries >= kFewestGroupedQueries &&
-        (shape.lists > 0 || shape.has_keys ||
-         (!tuning.no_prune() && static_cast<double>(shape.queries) * shape.base_rows >= kFewestGroupedPairs));
+        shape.like.earlier != nullptr ||
+        (shape.queries >= kFewestGroupedQueries &&
+         (shape.lists > 0 || shape.has_keys ||
+          (!tuning.no_prune() &&
+           static_cast<double>(shape.queries) * shape.base_rows >= kFewestGroupedPairs)));
     bool found = !exchanges_base && ((is_worth_grouping && fits(1, true)) || fits(1, false));
     // More copies are never worth another pass.
     const uint32_t fewest_passes = std::clamp(tuning.passes(), 1U, kMaxPasses);
     const uint32_t most_passes = copies == 1 || tuning.copies() > 0 ? kMaxPasses : fewest_passes;
-    for (uint32_t passes = fewest_passes; !found && exchanges_base && passes <= most_passes;
-         passes += 1 + passes / 16)
+    for (uint32_t passes = std::max(fewest_passes, shape.like.passes);
+         !found && exchanges_base && passes <= most_passes; passes += 1 + passes / 16)
       found = fits(passes, true);
     if (!found) return std::nullopt;
 
@@ -364,8 +389,6 @@ struct Placer : MemoryBudget {
     layout.set_max_stripes_per_worker(StripesThatFit(layout, layout.fewest_workers()));
     layout.set_most_stripe_rows(StripeRows(layout));
     layout.set_most_stripe_bytes(StripeRows(layout) * shape.row_bytes());
-    // Keys have no sample by which to tell whether the first chunks are like the rest.
-    layout.set_deals_early(exchanges_base && !shape.lists_are_keys() && workers > 1);
     return layout;
   }
 };

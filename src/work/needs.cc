@@ -76,13 +76,13 @@ Need Needs::QueriesOf(const Step& step, uint32_t block, const Findings& findings
 
 Role Needs::RoleOf(const Task& task, const Findings& findings) const {
   const Need queries = QueriesOf(StepAt(plan_, task.step()), task.index(), findings);
-  return nearjoin::RoleOf(plan_, task.step(), findings, queries.selection);
+  return nearjoin::RoleOf(plan_, task, findings, queries.selection);
 }
 
 std::vector<Need> Needs::OfBlock(const Task& task, const Findings& findings) const {
   const Step& step = StepAt(plan_, task.step());
   const Need queries = QueriesOf(step, task.index(), findings);
-  const Role role = nearjoin::RoleOf(plan_, task.step(), findings, queries.selection);
+  const Role role = nearjoin::RoleOf(plan_, task, findings, queries.selection);
   std::vector<Need> needs;
   if (role.share == Role::kNone) return needs;
   if (!role.is_narrowed_already) needs.push_back(queries);
@@ -174,6 +174,7 @@ std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
       return needs;
     }
     case Step::CALIBRATE:
+      if (plan_.heritage().has_calibration()) return {};
       return {AllOf(task.step() - 1, SelectRange(Selection::ROWS))};
     default:
       return {};

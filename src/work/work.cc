@@ -20,6 +20,7 @@
 #include "partition/training.h"
 #include "partition/training_steps.h"
 #include "plan/folders.h"
+#include "plan/heritage.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
 #include "table/snapshot.h"
@@ -71,10 +72,10 @@ Work::Work(Plan plan, const Resources& resources)
 
 Yield Work::Run(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
                 uint64_t attempt) const {
-  const auto run_in = [&](ReadingRoom& room) {
-    return Keep(task, Perform(task, findings, inputs, attempt, room), findings);
-  };
   const Step::Kind kind = StepAt(plan_, task.step()).kind();
+  const auto run_in = [&](ReadingRoom& room) {
+    return Keep(task, Named(kind, Perform(task, findings, inputs, attempt, room)), findings);
+  };
   if (!plan_.has_index() || (kind != Step::READ_BASE && kind != Step::DIGEST_BASE)) return run_in(room_);
   // A build holds no stripe, so a chunk of long rows can have the memory of the other reads too.
   try {
@@ -272,9 +273,12 @@ Yield Work::DealBase(Step::Kind kind, const Findings& findings, const Batch& cou
 }
 
 Yield Work::ChooseProbes(const Findings& findings, const Batch& answers) const {
+  if (const Receipt& known = plan_.heritage().calibration(); known.has_probing())
+    return YieldOf(BytesProduct(known.probing().SerializeAsString()), known);
   Receipt receipt;
   const Probing probing =
       Calibrate(plan_, findings.trained->stored(), answers, pool(), *receipt.mutable_recall());
+  *receipt.mutable_probing() = probing;
   if (probing.has_rule() && findings.base_deal && plan_.fleet().workers() > 1) {
     const ivf::Router router(findings.lists(), MetricOf(plan_.spec()), probing.rule().spread_weight());
     const ivf::FirstRound first = router.Probe(Rows{answers}.vectors(), probing.rule(), pool());
@@ -283,14 +287,20 @@ Yield Work::ChooseProbes(const Findings& findings, const Batch& answers) const {
   return YieldOf(BytesProduct(probing.SerializeAsString()), std::move(receipt));
 }
 
-std::string Work::UrlOf(const Task& task) const {
-  return std::format("{}/step-{}-task-{}", ScratchFolder(plan_), task.step(), task.index());
+Yield Work::Named(Step::Kind kind, Yield yield) const {
+  if (kind != Step::DEAL_QUERIES && kind != Step::DEAL_BASE) return yield;
+  const uint64_t name = Hash(BytesIn(*yield.make_product({}).at(Selection::ROWS).rows()));
+  const uint64_t earlier =
+      kind == Step::DEAL_BASE ? plan_.heritage().base_deal_name() : plan_.heritage().query_deal_name();
+  Require(earlier == 0 || earlier == name, "a revision to cut the tables as the plan that it inherits from");
+  yield.receipt.set_deal_name(name);
+  return yield;
 }
 
 Yield Work::Keep(const Task& task, Yield yield, const Findings& findings) const {
   const Step::Keeping keeping = StepAt(plan_, task.step()).keeping();
   if (keeping == Step::IN_STORE) {
-    const std::string url = UrlOf(task);
+    const std::string url = WorkingFile(plan_, plan_.revision(), task.step(), task.index());
     const std::string sealed = SealBatch(yield.make_product(findings).at(Selection::ROWS).rows(), Hash(url));
     WriteToState(plan_, [&] { resources_.store.PutUnsynced(url, sealed); });
   } else if (keeping == Step::ON_SCRATCH) {
@@ -308,15 +318,28 @@ Yield Work::Keep(const Task& task, Yield yield, const Findings& findings) const 
   return yield;
 }
 
-std::optional<Batch> Work::SelectStored(const Task& task, const Selection& selection) const {
-  const std::string url = UrlOf(task);
+Batch Work::ReadStored(const std::string& url) const {
   auto sealed = resources_.store.Get(url);
   try {
-    if (sealed) return KeyedRows(UnsealBatch(std::move(*sealed), Hash(url))).Select(selection);
+    if (sealed) return UnsealBatch(std::move(*sealed), Hash(url));
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::kInput) throw;
   }
-  return std::nullopt;
+  return nullptr;
+}
+
+std::optional<Batch> Work::SelectStored(const Task& task, const Selection& selection) const {
+  if (const Receipt* inherited = InheritedAnswers(plan_, task.index());
+      inherited != nullptr && inherited->task().step() == task.step()) {
+    std::vector<Batch> carries;
+    for (const Carry& carry : inherited->carries())
+      carries.push_back(ReadStored(WorkingFile(plan_, carry.revision(), carry.step(), task.index())));
+    // If one is lost, the task runs after all.
+    if (std::ranges::count(carries, nullptr) == 0)
+      return KeyedRows(JoinCarries(plan_, *inherited, carries)).Select(selection);
+  }
+  const Batch rows = ReadStored(WorkingFile(plan_, plan_.revision(), task.step(), task.index()));
+  return rows ? std::optional(KeyedRows(rows).Select(selection)) : std::nullopt;
 }
 
 // Near queries want rows of the same lists, so those should share pages of the disk.
@@ -350,7 +373,13 @@ Yield Work::CloseBlock(const Task& task, const Block& block, const Findings& fin
   const Step& step = StepAt(plan_, task.step());
   Yield yield;
   if (std::cmp_less(task.step() + 1, plan_.steps_size()) && StepAt(plan_, task.step() + 1).resumes()) {
-    yield = YieldOf(CarryOf(block, needs_.RoleOf(task, findings)));
+    const Role role = needs_.RoleOf(task, findings);
+    yield = YieldOf(CarryOf(block, role));
+    Carry& carry = *yield.receipt.add_carries();
+    carry.set_revision(plan_.revision());
+    carry.set_step(task.step());
+    carry.set_is_whole(role.share == Role::kWhole);
+    carry.set_is_further(step.kind() == Step::PROBE_FURTHER);
   } else if (step.kind() == Step::ANSWER_SAMPLE) {
     yield = YieldOf(AnswersOf(plan_, block));
   }

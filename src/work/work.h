@@ -76,7 +76,10 @@ class Work {
   Batch Listed(const Rows& chunk, const Findings& findings) const;
   // Puts the product in the store or on scratch, if that is where its step keeps it.
   Yield Keep(const Task& task, Yield yield, const Findings& findings) const;
-  std::string UrlOf(const Task& task) const;
+  // Gives a deal's receipt its name, which must be that of the deal on which inherited work rests.
+  Yield Named(Step::Kind kind, Yield yield) const;
+  // Null if the file is missing or damaged.
+  Batch ReadStored(const std::string& url) const;
 
   Plan plan_;
   Resources resources_;

@@ -47,17 +47,20 @@ const std::map<Hazard, std::string>& HazardNames() {
                                                        {kStoreTimeouts, "store-timeouts"},
                                                        {kChurn, "churn"},
                                                        {kTcpBackOff, "tcp-back-off"},
-                                                       {kSlowCpu, "slow-cpu"}};
+                                                       {kSlowCpu, "slow-cpu"},
+                                                       {kFleetHalves, "fleet-halves"},
+                                                       {kRivalPlanner, "rival-planner"}};
   return kNames;
 }
 
-std::set<Hazard> DrawHazards(Dice& dice, std::optional<Hazard> only) {
+std::set<Hazard> DrawHazards(Dice& dice, std::optional<Hazard> only, bool is_pinned) {
   std::set<Hazard> hazards;
   for (int left = dice.Pick({0, 0, 1, 1, 2}); left > 0; --left) {
     // All are equally likely, yet a hazard that is added changes few of the seeds that tests name.
     constexpr uint64_t kFirstHazards = 40;
     const uint64_t draw = dice.Next();
-    const uint64_t any = draw / kFirstHazards % HazardNames().size();
+    constexpr uint64_t kPinnedHazards = 44;
+    const uint64_t any = draw / kFirstHazards % (is_pinned ? kPinnedHazards : HazardNames().size());
     hazards.insert(static_cast<Hazard>(any < kFirstHazards ? draw % kFirstHazards : any));
   }
   return only ? std::set{*only} : hazards;

@@ -64,6 +64,9 @@ enum class Hazard : uint8_t {
   kTcpBackOff,
   // One more worker that is bad for the whole run.
   kSlowCpu,
+  // See revisions.h.
+  kFleetHalves,
+  kRivalPlanner,
 };
 
 inline bool IsBadWorker(Hazard hazard) {
@@ -76,7 +79,7 @@ inline bool IsBadStandby(Hazard hazard) { return !IsBadWorker(hazard) && hazard 
 
 const std::map<Hazard, std::string>& HazardNames();
 
-// None, one or two. With `only`, that one alone.
-std::set<Hazard> DrawHazards(Dice& dice, std::optional<Hazard> only);
+// None, one or two. With `only`, that one alone. A pinned seed draws none that came later.
+std::set<Hazard> DrawHazards(Dice& dice, std::optional<Hazard> only, bool is_pinned);
 
 }  // namespace nearjoin::sim

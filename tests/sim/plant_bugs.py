@@ -176,9 +176,16 @@ BUGS = [
     Bug(
         "a plan that outlives its workers",
         "src/job/replanning.cc",
-        "if (waited_seconds < setback)",
-        "if (waited_seconds < setback || !machines.empty())",
+        "  std::optional<Plan> best;\n",
+        "  std::optional<Plan> best;\n  if (!machines.empty()) return false;\n",
         "uneven-workers",
+    ),
+    Bug(
+        "a revision that skips a pass which was only begun",
+        "src/planner/inheritance.cc",
+        "before + next.layout().stripes() > met",
+        "before >= met",
+        "rival-planner",
     ),
     Bug(
         "a stuck scratch that nobody watches",

@@ -21,6 +21,7 @@
 #include "sim/nemesis.h"
 #include "sim/process.h"
 #include "sim/reference.h"
+#include "sim/revisions.h"
 #include "sim/room_auditor.h"
 #include "sim/solo.h"
 #include "sim/user.h"
@@ -49,7 +50,7 @@ bool MakesTasksFail(Hazard hazard) {
 class Scenario {
  public:
   Scenario(uint64_t seed, std::ostream* trace, std::optional<Hazard> only, bool is_pinned = false)
-      : world_(seed, trace), hazards_(DrawHazards(dice_, only)), auditor_(world_) {
+      : world_(seed, trace), hazards_(DrawHazards(dice_, only, is_pinned)), auditor_(world_) {
     if (is_pinned) dice_.Pin();
     for (const Hazard hazard : hazards_) world_.timeline.Trace("hazard: {}", HazardNames().at(hazard));
     world_.weather = {.message_seconds = dice_.LogReal(1e-4, 0.02),
@@ -71,8 +72,9 @@ class Scenario {
     if (hazards_.contains(Hazard::kSubmitDuringTakeover)) AddJoinsDuringTakeover();
     KeepWorkFeasible();
     if (tests_retention || dice_.Chance(0.3)) AddJanitor(tests_retention || dice_.Chance(1.0 / 3));
-    mishaps_.emplace(world_, auditor_, cast_, hazards_,
-                     Mishaps::Timing{storm_seconds_, first_submit_seconds_, is_calm_});
+    const Mishaps::Timing timing{storm_seconds_, first_submit_seconds_, is_calm_};
+    mishaps_.emplace(world_, auditor_, cast_, hazards_, timing);
+    revisions_.emplace(world_, cast_, hazards_, timing);
     if (is_calm_) {
       calm_auditor_.emplace(world_, auditor_, cast_, *hazards_.begin());
     } else {
@@ -118,6 +120,7 @@ class Scenario {
     if (is_calm_ && !verdict.failure.empty()) verdict.failure += " [calm]";
     verdict.digest = world_.timeline.digest();
     verdict.endings = auditor_.Endings();
+    verdict.endings.insert(verdict.endings.end(), revisions_->kept().begin(), revisions_->kept().end());
     return verdict;
   }
 
@@ -149,7 +152,8 @@ class Scenario {
     }
     const int fewest_workers = 4 * static_cast<int>(std::ranges::count_if(hazards_, [](Hazard hazard) {
                                  return IsBadWorker(hazard) || hazard == Hazard::kUnevenWorkers ||
-                                        hazard == Hazard::kTightPlan || hazard == Hazard::kChurn;
+                                        hazard == Hazard::kTightPlan || hazard == Hazard::kChurn ||
+                                        hazard == Hazard::kFleetHalves;
                                }));
     const auto make_worker = [this](Runtime& runtime) {
       const Machine& machine = world_.at(runtime.address());
@@ -201,9 +205,13 @@ class Scenario {
 
   // The first join draws the tables. Any others find workers that still hold stripes of its base.
   void AddJoinsOnOneBase(int count) {
-    Job& job = jobs_.emplace_back(DrawJob(dice_, NextJobId(), kMainOutput));
+    const bool is_revised =
+        hazards_.contains(Hazard::kFleetHalves) || hazards_.contains(Hazard::kRivalPlanner);
+    Job& job = jobs_.emplace_back(is_revised ? DrawJob(dice_, NextJobId(), kMainOutput, /*approx_share=*/0.6)
+                                             : DrawJob(dice_, NextJobId(), kMainOutput));
     if (std::ranges::any_of(hazards_, IsBadScratch)) job.spec.mutable_tuning()->set_force_scratch(true);
-    const bool is_tight = hazards_.contains(Hazard::kTightPlan);
+    const bool is_tight = hazards_.contains(Hazard::kTightPlan) || hazards_.contains(Hazard::kFleetHalves);
+    if (is_revised) job.spec.mutable_tuning()->set_passes(dice_.Pick({0, 2, 2, 3, 4}));
     if (is_tight) job.spec.mutable_tuning()->set_stripe_by(Tuning::LISTS);
     if (dice_.Chance(0.2)) job.spec.set_out("/out/other");
     if (dice_.Chance(count > 1 ? 0.25 : 0.05)) {
@@ -438,6 +446,7 @@ class Scenario {
   std::vector<User*> users_;
   bool keeps_replaced_files_ = true;
   std::optional<Mishaps> mishaps_;
+  std::optional<Revisions> revisions_;
   std::optional<Nemesis> nemesis_;
   std::optional<CalmAuditor> calm_auditor_;
 };

@@ -29,6 +29,16 @@ TEST_F(Simulator, NoSeedBreaksAPromise) {
   }
 }
 
+TEST_F(Simulator, RevisionsInheritFinishedWorkAndBreakNoPromise) {
+  for (const Hazard hazard : {Hazard::kFleetHalves, Hazard::kRivalPlanner}) {
+    const Tally tally = RunSeeds(0, 200, 5, hazard);
+    EXPECT_THAT(tally.failures, IsEmpty()) << HazardNames().at(hazard);
+    for (const char* kept : {"KEPT_PARTS", "KEPT_ANSWERS", "KEPT_APPROX_ANSWERS"}) {
+      EXPECT_THAT(tally.endings, Contains(Key(kept))) << HazardNames().at(hazard);
+    }
+  }
+}
+
 TEST_F(Simulator, ASeedReplaysExactly) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     std::ostringstream first, second;

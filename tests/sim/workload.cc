@@ -175,14 +175,14 @@ void ChangeOneThing(Dice& dice, JobSpec& spec, bool keeps_columns) {
 
 }  // namespace
 
-Job DrawJob(Dice& dice, const std::string& id, const std::string& out) {
+Job DrawJob(Dice& dice, const std::string& id, const std::string& out, double approx_share) {
   Job job{.id = id};
   JobSpec& spec = job.spec;
   spec.set_out(out);
   spec.mutable_queries()->set_url("/in/" + id + "/queries");
   spec.mutable_base()->set_url("/in/" + id + "/base");
   DrawOptions(dice, spec);
-  if (dice.Chance(0.2)) DrawApproximation(dice, spec);
+  if (dice.Chance(approx_share)) DrawApproximation(dice, spec);
   if (dice.Chance(spec.approx() ? 0.5 : 0.08)) spec.set_index("/in/" + id + "/index");
   DrawTuning(dice, *spec.mutable_tuning());
 

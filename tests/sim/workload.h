@@ -20,7 +20,7 @@ struct Job {
   bool hides_rows = false;            // A refresh of an index whose owner has asked for deletion vectors.
 };
 
-Job DrawJob(Dice& dice, const std::string& id, const std::string& out);
+Job DrawJob(Dice& dice, const std::string& id, const std::string& out, double approx_share = 0.2);
 
 // A join on the same base with about one thing changed, so that the stripes which workers still hold are
 // right for it, or nearly so. With `keeps_columns` its result has the same columns.

@@ -1,7 +1,6 @@
 #include "cluster/coordinator/leader.h"
 
 #include <format>
-#include <limits>
 #include <ranges>
 
 #include "base/hash.h"
@@ -65,7 +64,7 @@ void Leader::Tick() {
   Deal();
   for (QueuedJob& job : queue_.jobs() | std::views::values) {
     if (job.is_being_planned) continue;
-    if (job.shortage && (alone_ || now - job.shortage->looked_at >= kShortageSeconds)) Replan(job);
+    replanner_.Look(job, SchedulerOf(job.id()));
     if (job.stage == kQueued && job.plan->steps().empty() && !queue_.AwaitsWorkers(job) && roster_.complete())
       PlanAhead(job);
   }
@@ -142,44 +141,6 @@ Detached Leader::PlanAhead(QueuedJob& job) {
   if (!plan || queued->stage != kQueued || queued->plan != request) co_return;
   queued->figures = QueuedStatusOf(*plan);
   queued->plan = std::make_shared<const Plan>(std::move(*plan));
-}
-
-Detached Leader::Replan(QueuedJob& job) {
-  Shortage& shortage = *job.shortage;
-  shortage.looked_at = runtime_.Now();
-  // While workers are arriving, a plan for the first few would leave the rest idle.
-  const bool are_arriving = std::exchange(shortage.workers, roster_.alive()) < roster_.alive();
-  // Those that other jobs have will be free again.
-  const Scheduler* scheduler = SchedulerOf(job.id());
-  std::vector<Machine> machines = roster_.Machines(
-      [&](const Address& worker) { return scheduler == nullptr || crews_.JobOf(worker) != job.id(); });
-  if (scheduler != nullptr) std::ranges::copy(scheduler->SoundMachines(), std::back_inserter(machines));
-  if (are_arriving || machines.empty() || CanRunOn(*job.plan, machines)) co_return;
-  const std::shared_ptr<const Plan> plan = job.plan;
-  const double waited = alone_ ? std::numeric_limits<double>::infinity() : runtime_.Now() - shortage.since;
-  job.is_being_planned = true;
-  bool is_revised = false;
-  std::optional<Error> error;
-  try {
-    is_revised = co_await scope_.Try([=, &store = runtime_.store(), progress = shortage.progress] {
-      return nearjoin::Replan(store, *plan, machines, progress, waited);
-    });
-  } catch (const Error& caught) {
-    error = caught;
-  }
-  // It may have ended meanwhile.
-  QueuedJob* waiting = queue_.Find(plan->job_id());
-  if (waiting == nullptr) co_return;
-  waiting->is_being_planned = false;
-  if (waiting->is_ending() || waiting->plan != plan || is_halted_) co_return;
-  if (error && alone_) co_return End(*waiting, Failed(StatusOf(*waiting), ToFailure(*error)));
-  if (error) note_(std::format("job {} cannot be planned again: {}", plan->job_id(), error->what()));
-  if (!is_revised) co_return;
-  note_(std::format("job {} is planned again, for the workers that there are", plan->job_id()));
-  Release(*waiting, kQueued);
-  waiting->useless_workers = 0;
-  waiting->shortage.reset();
-  waiting->figures.mutable_report()->clear_sat_out();
 }
 
 void Leader::Halt() {

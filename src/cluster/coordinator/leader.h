@@ -6,6 +6,7 @@
 
 #include "cluster/coordinator/client_service.h"
 #include "cluster/coordinator/crews.h"
+#include "cluster/coordinator/replanner.h"
 #include "cluster/nodes.h"
 
 namespace nearjoin {
@@ -48,7 +49,6 @@ class Leader {
   Workforce CurrentWorkforce() const;
   // Plans a job that has got the workers that it waited for, so that losing some again only delays it.
   Detached PlanAhead(QueuedJob& job);
-  Detached Replan(QueuedJob& job);
 
   // The jobs that go before one in the queue.
   struct Ahead {
@@ -73,6 +73,8 @@ class Leader {
   const Stint::Context context_;
   Stints stints_;
   Crews crews_{roster_, queue_, stints_};
+  Replanner replanner_{context_, crews_, alone_,
+                       [this](QueuedJob& job) { Release(job, QueuedJob::Stage::kQueued); }};
   uint64_t sequence_ = 0;                                // Of orders.
   std::map<Address, std::pair<uint64_t, double>> sent_;  // The digest of each worker's last orders, and when.
   Scope scope_{runtime_};

@@ -15,9 +15,14 @@ namespace nearjoin {
 struct Shortage {
   double since = 0;
   double progress = 0;
-  // Of the latest look at whether to plan the job again.
-  double looked_at = 0;
-  uint32_t workers = 0;
+  double looked_at = 0;  // For whether to plan the job again.
+};
+
+// The workers that have been up for some time.
+struct SteadyFleet {
+  double workers = 0;
+  double since = 0;
+  uint32_t weighed = 0;  // For so many of them, a new plan has been weighed.
 };
 
 struct QueuedJob {
@@ -56,6 +61,7 @@ struct QueuedJob {
   bool is_being_planned = false;
   size_t useless_workers = 0;  // Of its latest crew, so it needs as many more.
   std::optional<Shortage> shortage;
+  SteadyFleet fleet;
 
   // Its rests.
   double tried_at = 0;

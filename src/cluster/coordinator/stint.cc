@@ -29,8 +29,8 @@ Detached Stint::Start(bool is_just_opened) {
         std::bind_front(&Stint::OnStartFault, this));
   }
   job_.is_new = false;
-  if (const auto before = std::exchange(job_.plan, saved.plan); before != saved.plan) {
-    if (!before->has_opening()) job_.figures.mutable_report()->clear_timeline();
+  if (std::exchange(job_.plan, saved.plan) != saved.plan) {
+    *job_.figures.mutable_report() = AfterRevision(job_.figures.report());
     if (!saved.progress.has_report()) *saved.progress.mutable_report() = job_.figures.report();
     job_.shortage.reset();
     job_.figures = QueuedStatusOf(*job_.plan);
@@ -125,8 +125,7 @@ bool Stint::IsStalledByShortage() {
   const double now = context_.runtime.Now();
   const double progress = scheduler_->Status().progress();
   if (!job_.shortage || progress > job_.shortage->progress)
-    job_.shortage = {
-        .since = now, .progress = progress, .looked_at = now, .workers = context_.roster.alive()};
+    job_.shortage = {.since = now, .progress = progress, .looked_at = now};
   // The first look at whether to plan it again comes before this.
   return context_.roster.alive() > 0 &&
          now - job_.shortage->since >= kShortageSeconds + kWaitingAnswerSeconds;

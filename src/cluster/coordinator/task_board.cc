@@ -4,12 +4,14 @@
 #include <utility>
 
 #include "cluster/timeouts.h"
+#include "plan/heritage.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
 
 TaskBoard::TaskBoard(const Plan& plan, bool is_warm, std::map<TaskId, Receipt> resumed)
     : plan_(plan), receipts_(std::move(resumed)) {
+  for (const Receipt& receipt : InheritedReceipts(plan)) receipts_[TaskId::Of(receipt.task())] = receipt;
   for (const Step& step : plan.steps()) {
     const auto number = static_cast<uint32_t>(leases_.size());
     Leases& leases = leases_.emplace_back(step);
@@ -162,9 +164,13 @@ void TaskBoard::Reopen(TaskId task, size_t workers) {
 }
 
 uint32_t TaskBoard::Revoke(TaskId task) {
-  receipts_.erase(task);
-  finished_[task.step] = false;
-  Reopen(task);
+  // An inherited receipt has the parts of all its block's steps.
+  const uint32_t first = receipts_.at(task).is_inherited() ? *FindStep(plan_, Step::SCORE) : task.step;
+  for (uint32_t step = first; step <= task.step; ++step) {
+    receipts_.erase({step, task.index});
+    finished_[step] = false;
+    Reopen({step, task.index});
+  }
   return ++times_missing_[task];
 }
 

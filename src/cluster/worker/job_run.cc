@@ -64,6 +64,7 @@ void JobRun::ReadPlan() {
   const auto read = [&store = context_.runtime.store(), orders = orders_] {
     RequireSpareMemory();
     Plan plan = Ledger(store, orders.state_url()).ReadRun(orders.job_id(), orders.run_id());
+    plan.mutable_heritage()->clear_finished();  // Only the leader needs them.
     return RowsOfBytes(Pack(UpgradePlan(std::move(plan))).SerializeAsString());
   };
   scope_.Persist(0, read, std::bind_front(&Relay::Have, &plan_relay_), context_.OnError());

@@ -18,7 +18,8 @@ class SideBySideTest : public CoordinatorTest {
     auditor.NoteSubmit(night.id);
     AcceptEdited(world, night, kWorkers, [](Plan& plan) {
       plan.mutable_layout()->set_most_workers(0);
-      for (Step& step : *plan.mutable_steps()) step.set_task_seconds(1e6);
+      plan.set_worker_bytes(uint64_t{1} << 30);
+      plan.mutable_steps()->rbegin()->set_task_seconds(1e6);
     });
     world.timeline.RunFor(3);
   }

@@ -37,6 +37,21 @@ TEST(TaskBoard, AStepStartsWhenThoseBeforeItHaveFinished) {
   EXPECT_EQ(*board.KeeperOf({kReading, 1}), "b");
 }
 
+TEST(TaskBoard, AnInheritedBlockCountsInAllItsStepsOrInNone) {
+  Plan plan = SmallPlan(2);
+  *plan.add_steps() = Step(plan.steps(kScoring));
+  const TaskId last{kScoring + 1, 1};
+  *plan.mutable_heritage()->add_finished() = ReceiptFor(last);
+  Receipt own = ReceiptFor({kScoring, 1});
+  own.add_parts();
+  TaskBoard board(plan, false, {{{kScoring, 1}, own}});
+  EXPECT_THAT(board.receipts().at({kScoring, 1}).parts(), IsEmpty());
+  EXPECT_FALSE(board.LeasesOf(last.step).IsOpen(1));
+  board.Revoke(last);
+  EXPECT_THAT(board.receipts(), IsEmpty());
+  EXPECT_TRUE(board.LeasesOf(kScoring).IsOpen(1) && board.LeasesOf(last.step).IsOpen(1));
+}
+
 TEST(TaskBoard, AProductThatIsLostBeforeItsUseIsMadeAgainAtOnce) {
   const Plan plan = SmallPlan(2);
   TaskBoard board(plan, false, {});

@@ -1,0 +1,96 @@
+#include "cluster/coordinator/replanner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <format>
+#include <limits>
+
+#include "plan/status.h"
+
+namespace nearjoin {
+namespace {
+
+// Workers come and go in waves. A fleet has settled once it has hardly changed for this share of the job's
+// age.
+constexpr double kSettlingShareOfAge = 1.0 / 64;
+constexpr double kSettledChange = 1.0 / 16;
+constexpr double kTellingGrowth = 1.5;
+
+}  // namespace
+
+void Replanner::Look(QueuedJob& job, const Scheduler* scheduler) {
+  const double now = context_.runtime.Now();
+  const double alive = context_.roster.alive();
+  if (std::abs(alive - job.fleet.workers) > kSettledChange * alive)
+    job.fleet = {.workers = alive, .since = now};
+  const double settling = std::clamp(kSettlingShareOfAge * AgeOf(*job.plan, context_.runtime.WallMicros()),
+                                     kBeatSeconds, kShortageSeconds);
+  if ((now - job.fleet.since < settling && !alone_) || (!job.shortage && scheduler == nullptr)) return;
+  std::vector<Machine> machines;
+  if (job.shortage) {
+    machines = ThoseLeft(job, scheduler);
+  } else if (alive >= kTellingGrowth * job.plan->fleet().workers()) {
+    machines = ThoseGrown(job, *scheduler);
+  }
+  if (machines.empty()) return;
+  Revise(job, scheduler != nullptr ? scheduler->Finished() : job.finished.value_or(Progress()),
+         std::move(machines));
+}
+
+// Lost workers are made up for at once. Those that only sit out first get some time to recover.
+std::vector<Machine> Replanner::ThoseLeft(QueuedJob& job, const Scheduler* scheduler) const {
+  const double now = context_.runtime.Now();
+  const bool is_due = alone_ || now - job.shortage->looked_at >= kShortageSeconds;
+  if (!is_due && (job.fleet.weighed > 0 || CanRunOn(*job.plan, context_.roster.Machines()))) return {};
+  job.shortage->looked_at = now;
+  job.fleet.weighed = context_.roster.alive();
+  // Those that other jobs have will be free again.
+  std::vector<Machine> machines = context_.roster.Machines(
+      [&](const Address& worker) { return scheduler == nullptr || crews_.JobOf(worker) != job.id(); });
+  if (scheduler != nullptr) std::ranges::copy(scheduler->SoundMachines(), std::back_inserter(machines));
+  if (CanRunOn(*job.plan, machines)) machines.clear();
+  return machines;
+}
+
+std::vector<Machine> Replanner::ThoseGrown(QueuedJob& job, const Scheduler& scheduler) {
+  if (job.plan->has_opening() || job.plan->has_index() || scheduler.proposal()) return {};
+  std::vector<Machine> machines = scheduler.SoundMachines();
+  if (static_cast<double>(machines.size()) <
+      kTellingGrowth * std::max(job.plan->fleet().workers(), job.fleet.weighed))
+    return {};
+  job.fleet.weighed = machines.size();
+  return machines;
+}
+
+Detached Replanner::Revise(QueuedJob& job, Progress progress, std::vector<Machine> machines) {
+  const std::shared_ptr<const Plan> plan = job.plan;
+  const double waited = alone_         ? std::numeric_limits<double>::infinity()
+                        : job.shortage ? context_.runtime.Now() - job.shortage->since
+                                       : 0;
+  job.is_being_planned = true;
+  bool is_revised = false;
+  std::optional<Error> error;
+  try {
+    is_revised = co_await scope_.Try([plan, waited, machines, &store = context_.runtime.store(),
+                                      done = std::make_shared<const Progress>(std::move(progress))] {
+      return Replan(store, *plan, *done, machines, waited);
+    });
+  } catch (const Error& caught) {
+    error = caught;
+  }
+  // It may have ended meanwhile.
+  QueuedJob* same = context_.queue.Find(plan->job_id());
+  if (same == nullptr) co_return;
+  same->is_being_planned = false;
+  if (same->is_ending() || same->plan->run_id() != plan->run_id()) co_return;
+  if (error && alone_) co_return context_.end(*same, Failed(same->figures, ToFailure(*error)));
+  if (error) context_.note(std::format("job {} cannot be planned again: {}", plan->job_id(), error->what()));
+  if (!is_revised) co_return;
+  context_.note(std::format("job {} is planned again, for {} workers", plan->job_id(), machines.size()));
+  on_revised_(*same);
+  same->useless_workers = 0;
+  same->shortage.reset();
+  same->figures.mutable_report()->clear_sat_out();
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,33 @@
+#include "plan/heritage.h"
+
+#include <algorithm>
+
+#include "plan/steps.h"
+
+namespace nearjoin {
+
+std::vector<Receipt> InheritedReceipts(const Plan& plan) {
+  std::vector<Receipt> receipts;
+  const std::optional<uint32_t> first = FindStep(plan, Step::SCORE);
+  for (const auto* blocks : {&plan.heritage().finished(), &plan.heritage().begun()}) {
+    for (const Receipt& last : *blocks) {
+      for (uint32_t step = *first; step <= last.task().step(); ++step) {
+        Receipt& receipt = receipts.emplace_back(step == last.task().step() ? last : Receipt());
+        receipt.mutable_task()->set_step(step);
+        receipt.mutable_task()->set_index(last.task().index());
+        receipt.set_is_inherited(true);
+      }
+    }
+  }
+  return receipts;
+}
+
+const Receipt* InheritedAnswers(const Plan& plan, uint32_t block) {
+  const auto& begun = plan.heritage().begun();
+  const auto found = std::ranges::lower_bound(begun, block, {},
+                                              [](const Receipt& receipt) { return receipt.task().index(); });
+  return found != begun.end() && found->task().index() == block && !found->carries().empty() ? &*found
+                                                                                             : nullptr;
+}
+
+}  // namespace nearjoin

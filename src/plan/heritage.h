@@ -1,0 +1,17 @@
+// Simple questions about the work that a plan has from its earlier revisions.
+#pragma once
+
+#include <vector>
+
+#include "plan/plan.pb.h"
+
+namespace nearjoin {
+
+// One for each task that need not run. They overrule the run's own receipts for the same tasks, so a block's
+// parts are either all inherited or all new.
+std::vector<Receipt> InheritedReceipts(const Plan& plan);
+
+// Null unless the block goes on from saved answers. They stand in for its carry from the receipt's step.
+const Receipt* InheritedAnswers(const Plan& plan, uint32_t block);
+
+}  // namespace nearjoin

@@ -1,0 +1,144 @@
+#include "planner/inheritance.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/arithmetic.h"
+#include "plan/heritage.h"
+#include "plan/status.h"
+#include "plan/steps.h"
+
+namespace nearjoin {
+namespace {
+
+bool AreSame(const google::protobuf::RepeatedPtrField<RowRange>& one,
+             const google::protobuf::RepeatedPtrField<RowRange>& other) {
+  const auto ends = [](const RowRange& range) { return std::pair(range.first(), range.count()); };
+  return std::ranges::equal(one, other, {}, ends, ends);
+}
+
+uint32_t FirstStripeOf(const Plan& plan, uint32_t step) {
+  return StepAt(plan, step).pass() * plan.layout().stripes();
+}
+
+// A whole carry has all answers so far, and a narrowed one all that its sweep has added.
+void AddCarry(const Carry& carry, google::protobuf::RepeatedPtrField<Carry>& carries) {
+  if (carry.is_whole()) carries.Clear();
+  if (carries.size() > 1 && carries.rbegin()->revision() == carry.revision() &&
+      carries.rbegin()->is_further() == carry.is_further())
+    carries.RemoveLast();
+  *carries.Add() = carry;
+}
+
+}  // namespace
+
+bool HaveSameBlocks(const Plan& one, const Plan& other) {
+  if (!FindStep(one, Step::SCORE) || !FindStep(other, Step::SCORE)) return false;
+  const auto about = [](const Plan& plan) {
+    return std::tuple(StepAt(plan, *FindStep(plan, Step::SCORE)).tasks(), plan.layout().block_rows(),
+                      plan.layout().groups_queries(), ListsOf(plan), plan.has_exact_index());
+  };
+  return about(one) == about(other) &&
+         (one.layout().groups_queries() || AreSame(one.query_ranges(), other.query_ranges()));
+}
+
+bool HaveSameStripes(const Plan& one, const Plan& other) {
+  const auto about = [](const Plan& plan) {
+    const Layout& layout = plan.layout();
+    return std::tuple(layout.stripes() * layout.passes(), RegionsOf(layout), layout.runs_per_stripe(),
+                      layout.deals_early(), layout.most_stripe_rows(), ListsOf(plan), plan.has_exact_index());
+  };
+  return StripesAreGathered(one) && StripesAreGathered(other) && about(one) == about(other) &&
+         AreSame(one.chunks(), other.chunks());
+}
+
+Inheritance::Inheritance(const Plan& plan, const Progress& progress)
+    : plan_(plan), inherited_(InheritedReceipts(plan)) {
+  const std::optional<uint32_t> first = FindStep(plan, Step::SCORE);
+  if (!first) return;
+  const Heritage& older = plan.heritage();
+  if (older.has_calibration()) calibration_ = &older.calibration();
+  deal_names_ = {{Step::DEAL_QUERIES, older.query_deal_name()}, {Step::DEAL_BASE, older.base_deal_name()}};
+  blocks_.assign(StepAt(plan, *first).tasks(), Receipts(plan.steps_size() - *first));
+  const auto note = [&](const Receipt& receipt) {
+    const Task& task = receipt.task();
+    if (receipt.has_probing()) calibration_ = &receipt;
+    if (receipt.deal_name() != 0) deal_names_[StepAt(plan, task.step()).kind()] = receipt.deal_name();
+    if (task.step() >= *first) blocks_[task.index()][task.step() - *first] = &receipt;
+  };
+  std::ranges::for_each(progress.receipts(), note);
+  std::ranges::for_each(inherited_, note);
+  for (Receipts& block : blocks_) {
+    block.erase(std::ranges::find(block, nullptr), block.end());
+    // Each pass writes the rows whose carried columns it holds, so some of a block's parts are of no use.
+    while (!block.empty() && !IsFinished(block) && StepAt(plan, block.back()->task().step()).writes_result())
+      block.pop_back();
+  }
+  std::erase(blocks_, Receipts());
+}
+
+bool Inheritance::has_scored() const { return !blocks_.empty(); }
+
+bool Inheritance::IsFinished(const Receipts& block) const {
+  return std::cmp_equal(block.back()->task().step() + 1, plan_.steps_size());
+}
+
+Heritage Inheritance::Outline(uint32_t passes) const {
+  Heritage heritage;
+  if (calibration_ != nullptr) *heritage.mutable_calibration() = *calibration_;
+  if (passes == 0 || blocks_.empty()) return heritage;
+  // The sweep that is under way begins where it did. Each sweep ends one pass before its first.
+  const Step::Kind sweep =
+      StepAt(plan_, std::ranges::max(blocks_, {}, std::ranges::size).back()->task().step()).kind();
+  const uint32_t stripes = plan_.layout().stripes() * plan_.layout().passes() / passes;
+  const Step::Kind searching =
+      sweep != Step::SCORE && FindStep(plan_, Step::PROBE_FURTHER) ? Step::PROBE_FURTHER : Step::SCORE;
+  const uint32_t pass = DivideUp(FirstStripeOf(plan_, *FindStep(plan_, searching)), stripes);
+  heritage.set_first_pass((pass + (searching == Step::SCORE ? 0 : 1)) % passes);
+  return heritage;
+}
+
+std::optional<uint32_t> Inheritance::StepLike(uint32_t step, const Plan& next) const {
+  const Step::Kind sweep = StepAt(plan_, step).kind();
+  const uint32_t begin = *FindStep(plan_, sweep);
+  const uint32_t all = plan_.layout().stripes() * plan_.layout().passes();
+  const uint32_t met = (step + 1 - begin) * plan_.layout().stripes();
+  std::optional<uint32_t> last;
+  for (uint32_t other = *FindStep(next, Step::SCORE); !StepAt(next, other).writes_result(); last = other++) {
+    const Step::Kind kind = StepAt(next, other).kind();
+    const uint32_t before = (FirstStripeOf(next, other) + all - FirstStripeOf(plan_, begin)) % all;
+    if (kind == sweep ? met < all && before + next.layout().stripes() > met : kind != Step::SCORE) break;
+  }
+  return last;
+}
+
+void Inheritance::HandTo(Plan& next) const {
+  Heritage& heritage = *next.mutable_heritage();
+  const bool has_same_stripes = HaveSameStripes(plan_, next);
+  if (heritage.has_calibration() && !has_same_stripes) heritage.mutable_calibration()->clear_stripe_loads();
+  if (blocks_.empty() || !HaveSameBlocks(plan_, next)) return;
+  heritage.set_query_deal_name(deal_names_.at(Step::DEAL_QUERIES));
+  if (has_same_stripes) heritage.set_base_deal_name(deal_names_.at(Step::DEAL_BASE));
+  for (const Receipts& block : blocks_) {
+    const bool is_finished = IsFinished(block);
+    const auto step = is_finished        ? std::optional<uint32_t>(next.steps_size() - 1)
+                      : has_same_stripes ? StepLike(block.back()->task().step(), next)
+                                         : std::nullopt;
+    if (!step) continue;
+    Receipt& sum = is_finished ? *heritage.add_finished() : *heritage.add_begun();
+    sum.mutable_task()->set_step(*step);
+    sum.mutable_task()->set_index(block.back()->task().index());
+    for (const Receipt* receipt : block) {
+      sum.mutable_parts()->MergeFrom(receipt->parts());
+      sum.set_queries(sum.queries() + receipt->queries());
+      sum.set_queries_cut_off(sum.queries_cut_off() + receipt->queries_cut_off());
+      sum.set_balance(sum.balance() + receipt->balance());
+      Add(*sum.mutable_counters(), receipt->counters());
+      for (const Carry& carry : receipt->carries()) AddCarry(carry, *sum.mutable_carries());
+    }
+    if (is_finished) sum.clear_carries();
+  }
+}
+
+}  // namespace nearjoin

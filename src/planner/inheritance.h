@@ -1,0 +1,45 @@
+// Works out which of a plan's finished work still counts under its next revision.
+//
+// Findings are pure functions of a few of a plan's fields. So two plans that agree in those have the same
+// queries in each block, and the same rows in each stripe, however they group their stripes into passes.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "plan/plan.pb.h"
+
+namespace nearjoin {
+
+bool HaveSameBlocks(const Plan& one, const Plan& other);
+bool HaveSameStripes(const Plan& one, const Plan& other);
+
+class Inheritance {
+ public:
+  // Both outlive it.
+  Inheritance(const Plan& plan, const Progress& progress);
+  Inheritance(const Inheritance&) = delete;
+
+  bool has_scored() const;
+  // What decides the steps of a revision with so many passes, if it has the same stripes.
+  Heritage Outline(uint32_t passes) const;
+  // Adds the rest, once the revision is laid out.
+  void HandTo(Plan& next) const;
+
+ private:
+  using Receipts = std::vector<const Receipt*>;
+
+  bool IsFinished(const Receipts& block) const;
+  // The last step of `next` by which a block has met no stripe that it had not by `step` of this plan.
+  std::optional<uint32_t> StepLike(uint32_t step, const Plan& next) const;
+
+  const Plan& plan_;
+  const std::vector<Receipt> inherited_;
+  const Receipt* calibration_ = nullptr;
+  std::map<Step::Kind, uint64_t> deal_names_;
+  // For each block, from its first step up to any gap.
+  std::vector<Receipts> blocks_;
+};
+
+}  // namespace nearjoin

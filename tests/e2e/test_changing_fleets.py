@@ -1,0 +1,135 @@
+"""A job is planned again when its fleet halves or grows, and keeps the work that it has finished."""
+
+import json
+import shutil
+from pathlib import Path
+
+import defects
+import pytest
+from deltalake import DeltaTable
+from harness import Nearjoin, wait_until
+
+# Without SIMD, small tables keep a core busy for some seconds.
+SLOW = {"NEARJOIN_SIMD": "portable"}
+# The tables need the memory of three such workers in four.
+SMALL = ["--threads", 1, "--memory", "200M"]
+METHODS = {"exact": [], "approx": ["--approx", "--lists", 48, "--recall", 0.99]}
+BLOCKS = 100
+
+
+@pytest.fixture(scope="module")
+def tables(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("tables")
+    Nearjoin().run("generate", "--out", folder, "--query-rows", "20k", "--base-rows", "600k", "--dims", 64)
+    yield ["--queries", folder / "queries", "--base", folder / "base", "-k", 3]
+    shutil.rmtree(folder)
+
+
+class Night:
+    def __init__(self, cluster, folder, options, *tuning):
+        self.cluster, self.nearjoin, self.options = cluster, cluster.nearjoin, options
+        self.out = folder / "out"
+        self.client = ["--cluster", cluster.file]
+        join = ["join", *options, *tuning, "--block-rows", 20_000 // BLOCKS, "--out", self.out]
+        self.nearjoin.run(*join, *self.client, "--job-id", "night", "--detach")
+        (self.records,) = cluster.folder.glob("**/jobs/night")
+
+    def plans(self):
+        files = [self.records / "plan.json", *sorted(self.records.glob("opened/*.json"))]
+        return [json.loads(file.read_text()) for file in files]
+
+    def parts(self):
+        return {part.name for part in self.out.glob("data/*/*.pq")}
+
+    def carries(self, kind):
+        """Those of the first plan's first step of that kind."""
+        step = [step.get("kind") for step in self.plans()[0]["steps"]].index(kind)
+        return list(self.records.glob(f"scratch/*/step-{step}-task-*"))
+
+    def revision(self, number):
+        wait_until(lambda: len(self.plans()) > number)
+        return self.plans()[number]
+
+    def lose_half(self, how):
+        for worker in self.cluster.workers[:2]:
+            how(worker)
+        return self.revision(1)["heritage"]
+
+    def assert_right(self):
+        """Returns the report."""
+        report = self.nearjoin.json("wait", "night", *self.client)
+        alone = self.out.with_name("alone.parquet")
+        self.nearjoin.run("join", *self.options, "--out", alone)
+        got, wanted = (self.nearjoin.json("digest", out)["digest"] for out in (self.out, alone))
+        assert got == wanted
+        assert self.parts() == {Path(uri).name for uri in DeltaTable(self.out).file_uris()}
+        return report
+
+
+def names_of_parts(heritage):
+    return {Path(part["path"]).name for block in heritage["finished"] for part in block["parts"]}
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_finished_blocks_outlive_half_of_the_workers_and_the_leader(start_cluster, tables, tmp_path, method):
+    cluster = start_cluster(4, *SMALL, env=SLOW)
+    night = Night(cluster, tmp_path, [*tables, *METHODS[method]])
+    wait_until(lambda: len(night.parts()) > BLOCKS / 4)
+    kept = names_of_parts(night.lose_half(cluster.kill))
+    defects.restart_with(cluster, cluster.coordinators[0])
+    assert night.assert_right()["workers"] == 2
+    assert len(kept) > BLOCKS / 8
+    assert kept < night.parts()
+
+
+@pytest.mark.parametrize(
+    ("method", "sweep", "are_lost"),
+    [
+        ("exact", "PROBE_FURTHER", False),
+        ("approx", "SCORE", False),
+        ("approx", "PROBE_FURTHER", False),
+        ("approx", "PROBE_FURTHER", True),
+    ],
+)
+def test_answers_that_were_saved_between_passes_count(
+    start_cluster, tables, tmp_path, method, sweep, are_lost
+):
+    cluster = start_cluster(4, *SMALL, env=SLOW)
+    night = Night(cluster, tmp_path, [*tables, *METHODS[method]], "--passes", 2)
+    wait_until(lambda: len(night.carries(sweep)) > BLOCKS / 3)
+    assert len(night.lose_half(cluster.kill)["begun"]) > BLOCKS / 8
+    for carry in night.carries(sweep)[:3] if are_lost else []:
+        carry.unlink()
+    report = night.assert_right()
+    assert report["workers"] == 2
+    assert "ANSWER_SAMPLE" not in [step.get("kind") for step in night.revision(1)["steps"]]
+
+
+def test_workers_that_wake_up_in_the_old_plan_add_no_rows(start_cluster, tables, tmp_path):
+    cluster = start_cluster(4, *SMALL, env=SLOW)
+    night = Night(cluster, tmp_path, tables)
+    wait_until(lambda: len(night.parts()) > BLOCKS / 4)
+    kept = names_of_parts(night.lose_half(cluster.pause))
+    for worker in cluster.workers[:2]:
+        cluster.resume(worker)
+    night.assert_right()
+    assert kept < night.parts()
+
+
+def test_an_inherited_part_that_is_deleted_is_written_again(start_cluster, tables, tmp_path):
+    cluster = start_cluster(4, *SMALL, env=SLOW)
+    night = Night(cluster, tmp_path, tables, "--passes", 2)
+    wait_until(lambda: len(night.parts()) > BLOCKS / 4)
+    (night.out / night.lose_half(cluster.kill)["finished"][0]["parts"][0]["path"]).unlink()
+    night.assert_right()
+
+
+def test_a_fleet_that_grows_takes_fewer_passes(nearjoin, start_cluster, tmp_path):
+    nearjoin.run("generate", "--out", tmp_path, "--query-rows", "20k", "--base-rows", "1500k", "--dims", 64)
+    tables = ["--queries", tmp_path / "queries", "--base", tmp_path / "base"]
+    cluster = start_cluster(2, *SMALL, env=SLOW)
+    night = Night(cluster, tmp_path, [*tables, *METHODS["approx"]])
+    wait_until(lambda: night.carries("ANSWER_SAMPLE"))
+    for _ in range(4):
+        cluster.add_worker()
+    assert night.assert_right()["passes"] < night.plans()[0]["layout"]["passes"]
