@@ -69,14 +69,15 @@ BUGS = [
         "an outcome without put-if-absent",
         "src/job/ledger.cc",
         "if (store_.PutIfAbsent(url, ToJson(packed)))",
-        "if (name == kOutcome) return store_.Put(url, ToJson(packed)), record;\n"
+        "if (std::is_same_v<Record, Outcome>) return store_.Put(url, ToJson(packed)), record;\n"
         "  if (store_.PutIfAbsent(url, ToJson(packed)))",
     ),
     Bug(
         "a kept stripe that ignores the base's version",
         "src/planner/planner.cc",
         "  *about.mutable_chunks() =",
-        "  for (DataFile& file : *about.mutable_base()->mutable_files()) file.clear_version();\n"
+        "  for (DataFile& file : *about.mutable_base()->mutable_files())\n"
+        "    file.clear_version(), file.clear_changed_ms();\n"
         "  *about.mutable_chunks() =",
     ),
     Bug(
