@@ -84,6 +84,10 @@ void Auditor::OnChange(const std::string& url, WatchedStore::Change change) {
       world_.Fail(std::format("{} is part of a version, and was overwritten or deleted", url));
     }
   }
+  for (const char* record : {"/outcome.json", "/ending.json"}) {
+    if (change == WatchedStore::Change::kReplaced && url.ends_with(record))
+      world_.Fail(std::format("{} is written twice", url));
+  }
   if (!created || !url.ends_with(".json")) return;
   for (auto& [job_id, job] : jobs_) {
     if (url.starts_with(std::format("{}/jobs/{}/", kStateUrl, job_id))) OnRecord(job_id, job, url);
