@@ -12,12 +12,15 @@ class Patience {
   explicit Patience(double half_life_seconds) : half_life_seconds_(half_life_seconds) {}
 
   void NoteAnswerAfter(double seconds, double now) {
-    constexpr double kMargin = 3;
-    seconds_ = Seconds(kMargin * seconds, now);
+    seconds_ = std::max(seconds, LongestSilence(now));
     noted_at_ = now;
   }
+  double LongestSilence(double now) const {
+    return seconds_ * std::exp2((noted_at_ - now) / half_life_seconds_);
+  }
   double Seconds(double least, double now) const {
-    return std::max(least, seconds_ * std::exp2((noted_at_ - now) / half_life_seconds_));
+    constexpr double kMargin = 3;
+    return std::max(least, kMargin * LongestSilence(now));
   }
 
  private:

@@ -219,6 +219,11 @@ std::string UnansweredUrl() {
 
 uint64_t LateAnswers() { return experience.late_answers; }
 
+double LongestSilence() {
+  const std::lock_guard lock(experience.mutex);
+  return experience.patience.LongestSilence(Now());
+}
+
 bool IsInCall() { return served != nullptr; }
 
 bool IsGivenUp() {

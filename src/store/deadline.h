@@ -36,6 +36,7 @@ void Run(const std::string& url, std::function<void()> call, double least_second
 std::string UnansweredUrl();
 // How many calls were answered after they had been given up.
 uint64_t LateAnswers();
+double LongestSilence();  // See Patience.
 
 // The rest is for the code that a call runs, and does nothing outside one.
 bool IsInCall();

@@ -130,17 +130,16 @@ TEST_F(Simulator, ASlowStoreAndAGracefulStopCauseNoMoreScoring) {
   EXPECT_EQ(CheckGracefulStop(RunAtScale(scale, Blow::kStopQuarter, 0.5)), "");
 }
 
-// Expected to fail: see docs/known-issues.md. A fix makes this test fail until it asks for less time.
-TEST_F(Simulator, KnownIssueSplitRacksHoldUpASmallJob) {
-  constexpr double kSecondsWithoutLinkChecks = 9;
+TEST_F(Simulator, SplitRacksHoldUpAJobOnlyForSeconds) {
   Scale scale{.workers = 16, .queries = 20'000, .base_rows = 1'000'000};
   scale.tuning.set_stripe_by(Tuning::LISTS);
   scale.tuning.set_stripes(16);
   scale.tuning.set_copies(1);
-  ASSERT_LT(RunAtScale(scale).seconds, kSecondsWithoutLinkChecks / 2);
+  const Figures calm = RunAtScale(scale);
+  ASSERT_LT(calm.seconds, 4.5);
   const Figures split = RunAtScale(scale, Blow::kSplitRacks);
   ASSERT_EQ(split.failure, "");
-  EXPECT_GT(split.seconds, kSecondsWithoutLinkChecks);
+  EXPECT_LT(split.seconds, calm.seconds + 4.5);
 }
 
 TEST_F(Simulator, ThreeWorkersWithBrokenLinksHoldUpAJobOnlyForSeconds) {

@@ -12,6 +12,7 @@ namespace nearjoin {
 namespace {
 
 constexpr double kFarWorse = 4;
+constexpr size_t kPeersPerStalledLink = 32;
 constexpr double kBearableRestarts = 1.5;
 constexpr const char* kRestarts = "it restarts again and again";
 constexpr const char* kGarbles = "the rows that it sends arrive damaged: check its memory";
@@ -34,7 +35,7 @@ std::map<Address, std::string> Health::Review(const std::vector<Patient>& patien
     restarts.emplace_back(record.restarts, record.restarts > kBearableRestarts, kRestarts);
     // Others that get no answers may be making no calls only because they wait for this one.
     const bool is_alone = store_works || (some_have_begun && !says.has_store());
-    store.emplace_back(says.trouble_seconds(),
+    store.emplace_back(std::max<double>(says.trouble_seconds(), says.late_store_seconds()),
                        says.trouble_seconds() > (is_alone ? kTroubleSeconds : kLongTroubleSeconds),
                        says.trouble());
     scratch.emplace_back(says.scratch().measure(), !says.scratch().complaint().empty(),
@@ -87,6 +88,7 @@ Health::Symptoms Health::BrokenLinks(const std::vector<Patient>& patients, doubl
   link_ends_.clear();
   std::map<size_t, std::map<size_t, double>> ages;  // By both ends, in both orders.
   std::vector<const char*> accusations(patients.size());
+  std::set<size_t> confirmed;  // The ends of links that both have found silent.
   const auto note = [&](size_t accuser, const Address& peer, const char* accusation) {
     const Patient& one = patients[accuser];
     const auto other = std::ranges::lower_bound(
@@ -103,6 +105,7 @@ Health::Symptoms Health::BrokenLinks(const std::vector<Patient>& patients, doubl
     }
     const size_t accused = other - patients.begin();
     accusations[accused] = accusation;
+    if (std::ranges::count(other->says.unreachable(), one.address) > 0) confirmed.insert({accuser, accused});
     // Silence may be congestion, but damage is not.
     ages[accuser][accused] = ages[accused][accuser] =
         now - since + (accusation == kGarbles ? kBrokenLinkSeconds : 0);
@@ -115,7 +118,8 @@ Health::Symptoms Health::BrokenLinks(const std::vector<Patient>& patients, doubl
   Symptoms symptoms(patients.size());
   const auto guilt = [&](const auto& links) {
     const Patient& end = patients[links.first];
-    return std::tuple(links.second.size(), !end.takes_part, records_.at(end.address).broken_links,
+    const Record& record = records_.at(end.address);
+    return std::tuple(now < record.cut_off_until, links.second.size(), !end.takes_part, record.broken_links,
                       accusations[links.first] != nullptr);
   };
   while (!ages.empty()) {
@@ -126,6 +130,14 @@ Health::Symptoms Health::BrokenLinks(const std::vector<Patient>& patients, doubl
       ages[peer].erase(worst.key());
       if (ages[peer].empty()) ages.erase(peer);
     }
+    // Congestion explains neither several dead links among prompt ones, nor a relapse.
+    const Patient& end = patients[worst.key()];
+    Record& record = records_.at(end.address);
+    if (confirmed.contains(worst.key()) &&
+        worst.mapped().size() > 1 + patients.size() / kPeersPerStalledLink &&
+        end.says.late_peer_seconds() < kQuietSeconds)
+      record.cut_off_until = now + kHalfLifeSeconds;
+    if (now < record.cut_off_until) symptom.measure = INFINITY;
     symptom.is_unbearable = symptom.measure >= kBrokenLinkSeconds;
     symptom.complaint = accusations[worst.key()] == kGarbles ? kGarbles : kIsCutOff;
   }

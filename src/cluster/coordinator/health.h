@@ -42,6 +42,7 @@ class Health {
     double out_until = 0;
     std::string cause;
     uint32_t broken_links = 0;  // So far.
+    double cut_off_until = 0;   // Until then, any broken link is laid to it at once.
   };
 
   struct Symptom {

@@ -57,8 +57,11 @@ double Peers::UnansweredSeconds(const Address& peer) const {
 
 bool Peers::IsSilent(const Address& peer) const { return UnansweredSeconds(peer) >= kQuietSeconds; }
 
+// A link that has never carried anything is not congested.
 bool Peers::IsUnreachable(const Address& peer) const {
-  return UnansweredSeconds(peer) > UnreachableSecondsAmong(static_cast<double>(routes().workers().size()));
+  const bool has_worked = runtime_.SilentFor(peer) < runtime_.Now() - began_at_;
+  return UnansweredSeconds(peer) >
+         UnreachableSecondsAmong(has_worked ? static_cast<double>(routes().workers().size()) : 1);
 }
 
 bool Peers::IsLost(const Address& peer, double since) {
@@ -72,7 +75,6 @@ bool Peers::IsLost(const Address& peer, double since) {
 
 void Peers::NotePong(const Address& peer) {
   Contact& contact = contacts_[peer];
-  contact.ponged_at = runtime_.Now();
   contact.is_reported = false;
   const std::optional<double> since = std::exchange(contact.awaited_since, {});
   if (since)
@@ -107,6 +109,7 @@ void Peers::Tick() {
 void Peers::Describe(Heartbeat& heartbeat) const {
   heartbeat.set_routes_name(log_.name());
   heartbeat.set_route_changes(log_.size());
+  heartbeat.set_late_peer_seconds(static_cast<float>(patience_.LongestSilence(runtime_.Now())));
   for (const auto& [peer, contact] : contacts_) {
     if (contact.is_reported) heartbeat.add_unreachable(peer);
     if (runtime_.Now() - contact.garbled_at < kReportedSeconds) heartbeat.add_garbled(peer);

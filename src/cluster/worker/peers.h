@@ -47,7 +47,6 @@ class Peers {
   struct Contact {
     double declined_at = kNever;
     double pinged_at = kNever;
-    double ponged_at = kNever;
     std::optional<double> awaited_since;  // Its first ping since the last pong.
     bool is_reported = false;  // As unreachable. Only a pong ends that, since a link may be cut one way.
     uint32_t damaged_in_a_row = 0;
@@ -61,6 +60,7 @@ class Peers {
 
   Runtime& runtime_;
   std::string run_id_;
+  const double began_at_ = runtime_.Now();
   RouteLog log_{runtime_};
   std::map<Address, Contact> contacts_;
   std::map<Address, int> quiet_ticks_;  // Ticks leave out the worker's own pauses.

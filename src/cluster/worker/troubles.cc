@@ -36,6 +36,7 @@ void Troubles::Describe(Heartbeat& heartbeat) const {
   const double now = runtime_.Now();
   if (failure_) *heartbeat.mutable_failure() = *failure_;
   if (failed_task_) *heartbeat.mutable_failed_task() = failed_task_->ToProto();
+  heartbeat.set_late_store_seconds(static_cast<float>(deadline::LongestSilence()));
   if (now - last_trouble_at_ < kTroubleSeconds) {
     heartbeat.set_trouble(trouble_);
     heartbeat.set_trouble_seconds(last_trouble_at_ - first_trouble_at_);

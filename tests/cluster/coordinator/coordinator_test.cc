@@ -321,10 +321,20 @@ TEST_P(RemountTest, JobsGoOnAfterAShareHasHungForAllCoordinators) {
   world.timeline.RunFor(120);
   const uint64_t epoch = Lease().epoch();
   world.weather.compute_seconds = 1;
+  world.send_watchers.emplace_back([](const auto& /*from*/, const Message& message) {
+    EXPECT_EQ(message.response().try_again().message(), "");
+    EXPECT_FALSE(message.has_plea());
+  });
   Submit(later, "/out");
   world.timeline.RunFor(60);
   EXPECT_TRUE(auditor.Published(later.id));
   EXPECT_EQ(Lease().epoch(), epoch);
+  world.send_watchers.pop_back();
+  Request survey;
+  survey.mutable_survey();
+  const ClusterStatus status = Ask(Lease().address(), survey).cluster();
+  EXPECT_TRUE(status.leading() && !status.has_unfit());
+  EXPECT_EQ(world.at(Lease().address()).process->store().UnansweredUrl(), "");
   auditor.CheckNothingIsLeft();
 
   if (!has_standby) return;

@@ -250,7 +250,75 @@ TEST_F(CrewTest, AWorkerThatBlamesOnePeerAfterAnotherSitsOutItself) {
   EXPECT_THAT(MembersAt(70), ElementsAre("b", "c", "d"));
 }
 
-TEST_F(CrewTest, TheEndThatReachesFewOthersSitsOutWhoeverComplainsAndUntilItReachesThem) {
+TEST_F(CrewTest, TheEndThatReachesFewOthersSitsOutWhoeverComplains) {
+  says["a"].add_unreachable("b");
+  says["a"].add_unreachable("c");
+  EXPECT_THAT(MembersAt(1), SizeIs(4));
+  const Health& health = crew.health();
+  EXPECT_TRUE(health.HasBrokenLink("a") && health.HasBrokenLink("b") && !health.HasBrokenLink("d"));
+  EXPECT_THAT(MembersAt(6), SizeIs(4));
+  for (const char* peer : {"a", "c", "d"}) says["b"].add_unreachable(peer);
+  EXPECT_THAT(MembersAt(7), ElementsAre("a", "c", "d"));
+
+  // On its return it needs no second check.
+  says["b"].clear_unreachable();
+  EXPECT_THAT(MembersAt(12), SizeIs(4));
+  EXPECT_THAT(MembersAt(13), ElementsAre("a", "c", "d"));
+}
+
+TEST_F(CrewTest, LinksThatAreCutBetweenGroupsAreNotGivenTheTimeOfCongestedOnes) {
+  says["a"].add_unreachable("b");
+  says["a"].add_unreachable("c");
+  EXPECT_THAT(MembersAt(1), SizeIs(4));
+  says["a"].mutable_unreachable()->RemoveLast();
+  says["b"].add_unreachable("a");
+  EXPECT_THAT(MembersAt(2), SizeIs(4));
+  says["a"].add_unreachable("c");
+  EXPECT_THAT(MembersAt(3), ElementsAre("b", "c", "d"));
+}
+
+TEST_F(CrewTest, SeveralSilentLinksGetTheirTimeWhereOthersAnswerLate) {
+  for (const char* peer : {"b", "c"}) {
+    says["a"].add_unreachable(peer);
+    says[peer].add_unreachable("a");
+  }
+  says["a"].set_late_peer_seconds(1);
+  EXPECT_THAT(MembersAt(1), SizeIs(4));
+  EXPECT_THAT(MembersAt(10), SizeIs(4));
+  EXPECT_THAT(MembersAt(11), ElementsAre("b", "c", "d"));
+}
+
+TEST_F(CrewTest, ALinkBetweenTwoThatWereBothCutOffNeedsNoSecondWait) {
+  for (const auto& [worker, now] : {std::pair("a", 1), std::pair("b", 2)}) {
+    says["c"].add_unreachable(worker);
+    for (const char* peer : {"c", "d"}) says[worker].add_unreachable(peer);
+    EXPECT_FALSE(MembersAt(now).contains(worker));
+    says["c"].clear_unreachable();
+    says[worker].clear_unreachable();
+  }
+  ASSERT_THAT(MembersAt(10), SizeIs(4));
+  says["a"].add_unreachable("b");
+  EXPECT_THAT(MembersAt(11), SizeIs(3));
+}
+
+TEST_F(CrewTest, AnUnansweredCallIsAWorkersOwnOnlyIfTheOthersGetFarQuickerAnswers) {
+  const auto waits = [&](const char* worker) {
+    says[worker].set_trouble_seconds(12);
+    says[worker].set_trouble("no answer");
+  };
+  waits("d");
+  EXPECT_THAT(MembersAt(100, false), SizeIs(4));
+  waits("c");
+  EXPECT_THAT(MembersAt(101), SizeIs(4));
+  says["c"].clear_trouble_seconds();
+  says["c"].clear_trouble();
+  says["c"].set_late_store_seconds(8);
+  EXPECT_THAT(MembersAt(102), SizeIs(4));
+  says["c"].clear_late_store_seconds();
+  EXPECT_THAT(MembersAt(103), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(CrewTest, AWorkerThatAloneFindsItsLinksBrokenSitsOutUntilTheyWork) {
   says["a"].add_unreachable("b");
   EXPECT_THAT(MembersAt(1), SizeIs(4));
   const Health& health = crew.health();
