@@ -161,17 +161,19 @@ void Placement::FillHomes(double now) {
   }
 }
 
-// The heaviest of the stripes with the fewest copies goes to the lightest of the workers with the fewest
+// The heaviest of the stripes with the fewest copies goes to the least busy of the workers with the fewest
 // stripes, until each has its share. A stripe with no copy also takes a worker's room for repairs, or a
 // spare's.
 void Placement::Fill(double now) {
   using Taker = std::tuple<size_t, double, uint64_t, const Address*>;
   const double most_load = MostLoadOfCopy(loads_);
   const auto wanted = [&](uint32_t index) { return std::ceil(loads_[index] / most_load); };
+  const double mean_speed = MeanSpeed();
   const auto taker = [&](const Address& worker) {
     const std::set<uint32_t>& held = held_[worker];
     double load = 0;
     for (const uint32_t index : held) load += loads_[index] / wanted(index);
+    if (speeds_.contains(worker)) load *= mean_speed / speeds_.at(worker);
     return Taker(held.size(), load, Hash(worker, seed_ + held.size()), &worker);
   };
   const auto need = [&](uint32_t index) {
