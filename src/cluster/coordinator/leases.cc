@@ -1,9 +1,11 @@
 #include "cluster/coordinator/leases.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "cluster/timeouts.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
@@ -12,12 +14,24 @@ namespace {
 constexpr double kGuessFactor = 10;
 // Tasks that are all late have a common cause, and running them twice would only add to it.
 constexpr uint32_t kFinishedPerHedge = 8;
+// Among so many workers for each task, a second try costs next to nothing, and a straggler is likely.
+constexpr uint32_t kLargeFleet = 16;
+constexpr uint32_t kTasksPerStraggler = 4;
 
 }  // namespace
 
+Leases::Leases(Step step, uint32_t fleet, uint32_t awaited)
+    : step_(std::move(step)),
+      awaited_(awaited),
+      hedges_stragglers_(fleet >= kLargeFleet && StaysOnItsWorker(step_) && !step_.has_pass()),
+      workers_per_task_(hedges_stragglers_ && fleet >= kLargeFleet * step_.tasks() && !step_.reads_input() &&
+                                !step_.has_beside() && step_.keeping() != Step::ON_SCRATCH
+                            ? 2
+                            : 1) {}
+
 void Leases::Open(uint32_t task, size_t workers) {
   Lease& lease = open_[task];
-  lease.wanted = std::max(lease.wanted, workers);
+  lease.wanted = std::max({lease.wanted, workers, workers_per_task_});
   if (lease.workers.size() < lease.wanted) fresh_.insert(task);
 }
 
@@ -28,12 +42,12 @@ void Leases::Give(const Address& worker, uint32_t task, double now) {
   if (lease.workers.size() >= lease.wanted) fresh_.erase(task);
   leased_.insert(task);
   tasks_of_[worker].insert(task);
-  repeats_ += given_.insert(task).second ? 0 : 1;
+  repeats_ += ++times_given_[task] > workers_per_task_ ? 1 : 0;
 }
 
 void Leases::Adopt(const Address& worker, uint32_t task, double now) {
   if (!fresh_.contains(task)) return;
-  given_.erase(task);
+  times_given_.erase(task);
   Give(worker, task, now);
 }
 
@@ -56,6 +70,28 @@ std::optional<uint32_t> Leases::FindLate(const Address& worker, double now) {
   }
   if (!any) nothing_late_until_ = now + kBeatSeconds;
   return std::nullopt;
+}
+
+std::optional<uint32_t> Leases::FindStraggler(const Address& worker, double now) {
+  if (now < no_straggler_until_) return std::nullopt;
+  const uint32_t end = has_done_awaited() ? step_.tasks() : awaited_;
+  const std::ranges::subrange last(open_.begin(), open_.lower_bound(end));
+  if (std::ranges::distance(last) <= std::min(end, finished_) / kTasksPerStraggler) {
+    for (const auto& [task, lease] : last) {
+      if (lease.workers.size() == 1 && !lease.workers.contains(worker) &&
+          now - std::max(lease.latest_at, excused_until_) >= kQuietSeconds + 2 * latency_.Usual(0))
+        return task;
+    }
+  }
+  no_straggler_until_ = now + kTickSeconds / 2;
+  return std::nullopt;
+}
+
+bool Leases::GrantStraggler(const Address& worker, double now) {
+  if (!hedges_stragglers_ || TasksOf(worker).size() >= step_.tasks_per_worker()) return false;
+  const auto task = FindStraggler(worker, now);
+  if (task) Give(worker, *task, now);
+  return task.has_value();
 }
 
 bool Leases::Grant(const Address& worker, double now, bool may_hedge) {

@@ -13,7 +13,8 @@ namespace nearjoin {
 
 class Leases {
  public:
-  explicit Leases(Step step) : step_(std::move(step)) {}
+  // `fleet` counts the planned workers. A later step waits for just the first `awaited` tasks.
+  explicit Leases(Step step, uint32_t fleet = 1, uint32_t awaited = 0);
 
   // Makes the task one to be done, by that many workers at once. The first receipt ends it for all.
   void Open(uint32_t task, size_t workers = 1);
@@ -22,6 +23,8 @@ class Leases {
   // Gives the worker one more task, if it has room: a fresh one, or else one that is late elsewhere.
   bool Grant(const Address& worker, double now, bool may_hedge = true);
   bool GrantLate(const Address& worker, double now);
+  // The same for a task that a large fleet waits for: one of the last few, if it is at all late.
+  bool GrantStraggler(const Address& worker, double now);
   // The same for just this task, if it is fresh.
   bool GrantTask(const Address& worker, uint32_t task, double now);
   // The tasks are waiting for something that they all need, so none is late so far.
@@ -38,12 +41,13 @@ class Leases {
   const std::set<uint32_t>& TasksOf(const Address& worker) const;
   bool IsOpen(uint32_t task) const { return open_.contains(task); }
   bool done() const { return open_.empty(); }
+  bool has_done_awaited() const { return open_.empty() || open_.begin()->first >= awaited_; }
   bool nearly_done() const { return open_.size() <= step_.tasks() / 32; }
   // The task that Grant gives next, unless it is one that is late.
   std::optional<uint32_t> next() const {
     return fresh_.empty() ? std::nullopt : std::optional(*fresh_.begin());
   }
-  // How often a task was leased again after its first lease.
+  // How often a task was leased again, beyond the workers that it has from the start.
   uint32_t repeats() const { return repeats_; }
 
  private:
@@ -55,17 +59,22 @@ class Leases {
 
   void Give(const Address& worker, uint32_t task, double now);
   std::optional<uint32_t> FindLate(const Address& worker, double now);
+  std::optional<uint32_t> FindStraggler(const Address& worker, double now);
 
   Step step_;
+  uint32_t awaited_;
+  bool hedges_stragglers_;
+  size_t workers_per_task_;
   std::map<uint32_t, Lease> open_;
   std::set<uint32_t> fresh_;   // Tasks that have fewer workers than they want.
   std::set<uint32_t> leased_;  // Tasks that have at least one worker.
-  std::set<uint32_t> given_;
+  std::map<uint32_t, size_t> times_given_;
   std::map<Address, std::set<uint32_t>> tasks_of_;
   Latency latency_;
   uint32_t finished_ = 0;
   double excused_until_ = 0;
   double nothing_late_until_ = 0;
+  double no_straggler_until_ = 0;
   uint32_t repeats_ = 0;
 };
 

@@ -43,6 +43,8 @@ void RouteBook::Publish(const std::set<Address>& crew, TaskBoard& board,
   }
   append();
   log_.Send(table.Roots(), first);
+  std::erase_if(orphans_, [&](const Address& worker) { return !crew.contains(worker); });
+  log_.Send(std::vector(orphans_.begin(), orphans_.end()), first);
 }
 
 void RouteBook::AddHolders(const Placement& placement, RouteChange& change) {
@@ -56,6 +58,12 @@ void RouteBook::AddHolders(const Placement& placement, RouteChange& change) {
 
 void RouteBook::Mend(const Address& worker, const Heartbeat& heartbeat, double patience) {
   const double now = runtime_.Now();
+  orphans_.erase(worker);
+  if (!heartbeat.unreachable().empty()) {
+    const std::vector<Address> ancestors = log_.table().AncestorsOf(worker);
+    if (!ancestors.empty() && std::ranges::count(heartbeat.unreachable(), ancestors.front()) > 0)
+      orphans_.insert(worker);
+  }
   const uint32_t known = heartbeat.routes_name() == log_.name() ? heartbeat.route_changes() : 0;
   if (known >= log_.size()) return void(laggards_.erase(worker));
   auto& [had, since] = laggards_.try_emplace(worker, known, now).first->second;

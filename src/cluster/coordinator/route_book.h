@@ -30,6 +30,7 @@ class RouteBook {
   uint64_t placement_version_ = 0;
   double due_at_ = 0;
   std::map<Address, std::pair<uint32_t, double>> laggards_;  // How many changes each has, and since when.
+  std::set<Address> orphans_;                                // They do not reach their parents in the tree.
 };
 
 }  // namespace nearjoin

@@ -234,7 +234,8 @@ void Scheduler::Tick() {
     for (uint32_t earlier = 0; earlier < number; ++earlier)
       awaits_finding |= StepAt(plan_, earlier).keeping() == Step::FINDING && !board_.IsSettled(earlier);
     if ((step.has_pass() && !placement_->Ready()) || (awaits_finding && !step.reads_input()) ||
-        board_.IsStalled(number) || (step.has_overlaps() && !board_.IsFinished(step.overlaps())))
+        board_.IsStalled(number) ||
+        (step.has_overlaps() && !board_.LeasesOf(step.overlaps()).has_done_awaited()))
       board_.LeasesOf(number).Excuse(now);
   }
   for (const Address& worker : lineup_.QuickestFirst(crew_.members())) {
@@ -329,6 +330,7 @@ bool Scheduler::Grant(const Address& worker) {
 bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hedge) {
   if (!board_.HasRoomForProduct(worker, number)) return GrantWithoutRoom(worker, number);
   Leases& leases = board_.LeasesOf(number);
+  if (!budget_.IsBusy(runtime_.Now()) && leases.GrantStraggler(worker, runtime_.Now())) return true;
   if (const Step& step = StepAt(plan_, number); step.has_beside() && leases.next()) {
     const uint32_t source = *FindStep(plan_, step.beside());
     for (const TaskId kept : board_.ProductsOf(worker)) {

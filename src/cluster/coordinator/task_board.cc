@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cluster/timeouts.h"
+#include "partition/base_deal.h"
 #include "plan/heritage.h"
 #include "plan/steps.h"
 
@@ -14,7 +15,9 @@ TaskBoard::TaskBoard(const Plan& plan, bool is_warm, std::map<TaskId, Receipt> r
   for (const Receipt& receipt : InheritedReceipts(plan)) receipts_[TaskId::Of(receipt.task())] = receipt;
   for (const Step& step : plan.steps()) {
     const auto number = static_cast<uint32_t>(leases_.size());
-    Leases& leases = leases_.emplace_back(step);
+    Leases& leases = leases_.emplace_back(
+        step, plan.fleet().workers(),
+        step.kind() == Step::READ_BASE && plan.layout().deals_early() ? EarlyChunks(plan) : 0);
     needed_.push_back(step.urgency() == Step::ALWAYS || (step.urgency() == Step::UNLESS_WARM && !is_warm));
     for (uint32_t index = 0; index < step.tasks(); ++index) {
       if (needed_.back() && !receipts_.contains({number, index})) {

@@ -10,13 +10,38 @@ constexpr size_t kBytesWorthAThread = 128 << 10;
 
 }  // namespace
 
-void Calls::Ask(const Scope& scope, const Address& peer, Question question, OnReply on_reply) {
+void Calls::Ask(const Scope& scope, const Address& peer, Question question, OnReply on_reply,
+                bool may_detour) {
   const double now = runtime_.Now();
   question.set_number(runtime_.Random());
-  asked_[question.number()] = {peer, scope.life(), std::move(on_reply), now, now + kReminderSeconds};
+  Asked& asked =
+      asked_[question.number()] = {peer, scope.life(), std::move(on_reply), now, now + kReminderSeconds};
   PeerMessage message;
   *message.mutable_question() = std::move(question);
+  if (may_detour) asked.detour.emplace(message).mutable_question()->set_meant_for(peer);
   peers_.Send(peer, std::move(message));
+  Detour(asked);
+}
+
+// The third worker may not reach the peer either, so others are tried, ever more rarely.
+void Calls::Detour(Asked& asked) {
+  const double now = runtime_.Now();
+  if (!asked.detour || now < asked.detour_at || !peers_.IsSilent(asked.peer) ||
+      !peers_.routes().TakesPart(asked.peer))
+    return;
+  const std::vector<Address>& workers = peers_.routes().workers();
+  const Address& third = workers[runtime_.Random() % workers.size()];
+  if (third == runtime_.address() || peers_.IsSilent(third)) return;
+  asked.detour_at = now + std::max(kBeatSeconds, (now - asked.asked_at) / 2);
+  peers_.Send(third, *asked.detour);
+}
+
+void Calls::PassOn(const Caller& caller, Question question) {
+  const Address peer = std::exchange(*question.mutable_meant_for(), {});
+  if (peers_.IsSilent(peer) || !peers_.routes().TakesPart(peer)) return;
+  Ask(scope_, peer, std::move(question), [this, caller](std::optional<Reply> reply) {
+    if (reply) Give(caller, [reply = *std::move(reply)] { return reply; });
+  });
 }
 
 Caller Calls::OnQuestion(const Address& from, const Question& question) {
@@ -63,10 +88,10 @@ void Calls::Refuse(const Address& asker, uint64_t number) {
   peers_.Send(asker, std::move(message));
 }
 
-void Calls::OnAnswer(Answer answer) {
+void Calls::OnAnswer(const Address& from, Answer answer) {
   const uint64_t number = answer.number();
   if (!asked_.contains(number)) return;
-  if (answer.is_refusal()) return Finish(number, std::nullopt);
+  if (answer.is_refusal()) return from == asked_.at(number).peer ? Finish(number, std::nullopt) : void();
   const bool is_large = answer.rows().size() >= kBytesWorthAThread && runtime_.pool().width() > 1;
   const auto unseal = [answer = std::make_shared<Answer>(std::move(answer)),
                        identity = identity_ + number]() -> std::optional<Reply> {
@@ -79,8 +104,9 @@ void Calls::OnAnswer(Answer answer) {
       return std::nullopt;  // Damaged: as if it was refused.
     }
   };
-  const auto finish = [this, asked = std::move(asked_.extract(number).mapped())](std::optional<Reply> reply) {
-    peers_.NoteRows(asked.peer, reply.has_value());
+  const auto finish = [this, from,
+                       asked = std::move(asked_.extract(number).mapped())](std::optional<Reply> reply) {
+    peers_.NoteRows(from, reply.has_value());
     if (*asked.life) asked.on_reply(std::move(reply));
   };
   if (!is_large) return finish(unseal());
@@ -102,9 +128,14 @@ void Calls::Tick() {
   });
   std::vector<uint64_t> failed;
   for (auto& [number, asked] : asked_) {
-    if (!*asked.life || peers_.IsLost(asked.peer, asked.asked_at)) {
+    const bool awaits_detour =
+        asked.detour && peers_.routes().TakesPart(asked.peer) && now - asked.asked_at < kReminderSeconds;
+    if (!*asked.life || (peers_.IsLost(asked.peer, asked.asked_at) && !awaits_detour)) {
       failed.push_back(number);
-    } else if (now >= asked.remind_at) {
+      continue;
+    }
+    Detour(asked);
+    if (now >= asked.remind_at) {
       asked.remind_at = now + kReminderSeconds;
       PeerMessage message;
       message.set_reminder(number);

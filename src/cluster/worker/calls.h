@@ -2,7 +2,7 @@
 //
 // A question whose answer is late is not repeated. The asker sends a small reminder instead, and a peer that
 // does not know the question refuses it. That queues behind any answer, so a slow network causes no extra
-// traffic.
+// traffic. Only a question for a few rows is repeated, through a third worker, if the peer is silent.
 #pragma once
 
 #include <functional>
@@ -37,14 +37,17 @@ class Calls {
       : runtime_(runtime), peers_(peers), on_error_(std::move(on_error)) {}
 
   // Calls back once, unless `scope` is destroyed first. The peer may be this worker.
-  void Ask(const Scope& scope, const Address& peer, Question question, OnReply on_reply);
+  void Ask(const Scope& scope, const Address& peer, Question question, OnReply on_reply,
+           bool may_detour = false);
 
   Caller OnQuestion(const Address& from, const Question& question);
+  // For a question that is meant for another worker.
+  void PassOn(const Caller& caller, Question question);
   // Runs `prepare` off the loop, a few at a time, since each makes a copy of its rows.
   void Give(const Caller& caller, std::function<Reply()> prepare);
 
   void OnReminder(const Address& from, uint64_t number);
-  void OnAnswer(Answer answer);
+  void OnAnswer(const Address& from, Answer answer);
   bool is_swamped() const { return runtime_.Now() < swamped_until_; }
 
   void Tick();
@@ -56,8 +59,11 @@ class Calls {
     OnReply on_reply;
     double asked_at = 0;
     double remind_at = 0;
+    std::optional<PeerMessage> detour;
+    double detour_at = 0;
   };
 
+  void Detour(Asked& asked);
   void Finish(uint64_t number, std::optional<Reply> reply);
   void Refuse(const Address& asker, uint64_t number);
 

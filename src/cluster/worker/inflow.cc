@@ -18,6 +18,14 @@ constexpr double kFirstPauseSeconds = 0.001;
 constexpr double kPeerPauseSeconds = 0.1;
 constexpr double kStorePauseSeconds = 1;
 
+// Samples, counts and findings are, unlike the rows of the tables.
+bool IsSmall(const Plan& plan, const Need& need) {
+  const Step& source = StepAt(plan, need.step);
+  return need.selection.table() != Selection::ROWS || need.step < FindStep(plan, Step::TRAIN) ||
+         source.keeping() == Step::FINDING || source.kind() == Step::ADD_COUNTS ||
+         source.kind() == Step::ANSWER_SAMPLE || plan.has_opening();
+}
+
 }  // namespace
 
 Inflow::Inflow(RunContext& context, Need need, OnPiece on_piece, size_t products_per_question,
@@ -104,7 +112,7 @@ void Inflow::Ask(const Address& keeper, const std::vector<uint32_t>& tasks) {
     const OnPiece on_piece = on_piece_;
     on_piece(std::move(reply->rows), reply->tasks.size());
   };
-  context_.calls.Ask(scope_, keeper, std::move(question), on_reply);
+  context_.calls.Ask(scope_, keeper, std::move(question), on_reply, IsSmall(context_.plan(), need_));
 }
 
 void Inflow::Read(uint32_t index) {

@@ -228,7 +228,7 @@ void JobRun::OnPeerMessage(const Address& from, PeerMessage message) {
     case PeerMessage::kReminder:
       return context_.calls.OnReminder(from, message.reminder());
     case PeerMessage::kAnswer:
-      return context_.calls.OnAnswer(std::move(*message.mutable_answer()));
+      return context_.calls.OnAnswer(from, std::move(*message.mutable_answer()));
     case PeerMessage::BODY_NOT_SET:
       return;
   }
@@ -236,6 +236,7 @@ void JobRun::OnPeerMessage(const Address& from, PeerMessage message) {
 
 void JobRun::OnQuestion(const Address& from, const Question& question) {
   const Caller caller = context_.calls.OnQuestion(from, question);
+  if (!question.meant_for().empty()) return context_.calls.PassOn(caller, question);
   if (question.has_products()) shelf_->OnQuestion(caller, question.products());
   if (question.has_slot()) holder_->OnQuestion(caller, question.slot());
   if (question.has_columns()) holder_->OnQuestion(caller, question.columns());

@@ -49,6 +49,38 @@ TEST(Leases, ALateTaskGoesToASecondWorkerAndTheFirstReceiptEndsBoth) {
   EXPECT_TRUE(leases.done());
 }
 
+Step StepOf(uint32_t tasks, Step::Keeping keeping) {
+  Step step;
+  step.set_tasks(tasks);
+  step.set_tasks_per_worker(tasks);
+  step.set_keeping(keeping);
+  return step;
+}
+
+TEST(Leases, ALargeFleetMakesAFindingOnTwoWorkersFromTheStart) {
+  for (const uint32_t fleet : {8, 64}) {
+    Leases leases(StepOf(1, Step::FINDING), fleet);
+    leases.Open(0);
+    EXPECT_TRUE(leases.Grant("a", 0));
+    EXPECT_EQ(leases.Grant("b", 0), fleet == 64);
+    EXPECT_FALSE(leases.Grant("c", 0));
+    EXPECT_EQ(leases.repeats(), 0);
+  }
+}
+
+TEST(Leases, TheLastOfTheAwaitedTasksIsHedgedAheadOfFreshOnes) {
+  Leases leases(StepOf(64, Step::IN_MEMORY), 64, /*awaited=*/8);
+  for (uint32_t task = 0; task < 64; ++task) leases.Open(task);
+  for (uint32_t task = 0; task < 16; ++task) leases.Grant("a", 0);
+  for (uint32_t task = 0; task < 4; ++task) leases.Finish(task, 0.1);
+  EXPECT_FALSE(leases.GrantStraggler("b", 0.8));
+  for (uint32_t task = 4; task < 7; ++task) leases.Finish(task, 0.8);
+  EXPECT_FALSE(leases.GrantStraggler("b", 0.9));
+  EXPECT_TRUE(leases.GrantStraggler("b", 1.5));
+  EXPECT_THAT(leases.TasksOf("b"), ElementsAre(7));
+  EXPECT_FALSE(leases.GrantStraggler("c", 5));
+}
+
 TEST(Leases, OnlyAnUnclaimedTaskIsAdopted) {
   Leases leases = TwoAtATime({0});
   leases.Adopt("a", 0, 0);

@@ -63,16 +63,19 @@ class RelayTest : public testing::Test {
     sender.Settle();
     auto sent = sender.TakeSent();
     for (auto& [to, message] : sent) {
-      if (silent.contains(to) || silent.contains(sender.address())) continue;
+      if (silent.contains(to) || silent.contains(sender.address()) ||
+          broken.contains(std::minmax(to, sender.address())))
+        continue;
       auto& [runtime, context, relay, arrived] = members.at(to);
       const PeerMessage& peer = message.peer();
       runtime.Hear(sender.address());
       if (message.has_ping()) sender.Hear(to);
       if (message.has_routes()) context.peers.route_log().Receive(sender.address(), message.routes());
-      if (peer.has_answer()) context.calls.OnAnswer(peer.answer());
-      if (peer.has_question())
-        relay.OnQuestion(context.calls.OnQuestion(sender.address(), peer.question()),
-                         peer.question().piece());
+      if (peer.has_answer()) context.calls.OnAnswer(sender.address(), peer.answer());
+      if (!peer.has_question()) continue;
+      const Caller caller = context.calls.OnQuestion(sender.address(), peer.question());
+      peer.question().meant_for().empty() ? relay.OnQuestion(caller, peer.question().piece())
+                                          : context.calls.PassOn(caller, peer.question());
     }
     return !sent.empty();
   }
@@ -102,6 +105,7 @@ class RelayTest : public testing::Test {
   RouteLog log{leader, 1};
   std::map<Address, Member> members;
   std::set<Address> silent;
+  std::set<std::pair<Address, Address>> broken;
   std::string thing;
   double source_seconds = 0;
   std::vector<Address> went_to_source;
@@ -127,6 +131,22 @@ TEST_F(RelayTest, OnlyTheRootsGoToTheSourceAndASilentParentIsPassedOver) {
   Wait(1.5);
   EXPECT_THAT(Those([&](const Member& member) { return member.arrived != thing; }), ElementsAre("w04"));
   EXPECT_THAT(went_to_source, SizeIs(4));
+}
+
+TEST_F(RelayTest, OnlyASmallQuestionGoesRoundABrokenLink) {
+  Wait(0.5);
+  for (int number = 0; number < 15; ++number) broken.emplace(std::format("w{:02}", number), "w29");
+  Member& asker = members.at("w00");
+  const Scope scope(asker.runtime);
+  std::vector<bool> answered;
+  for (const bool is_small : {false, true}) {
+    const auto on_reply = [&, is_small](const std::optional<Reply>& reply) {
+      if (reply && thing.starts_with(BytesIn(*reply->rows))) answered.push_back(is_small);
+    };
+    asker.context.calls.Ask(scope, "w29", {}, on_reply, is_small);
+  }
+  Wait(2.5);
+  EXPECT_THAT(answered, ElementsAre(true));
 }
 
 TEST_F(RelayTest, ASlowSourceGetsNoMoreCallers) {
