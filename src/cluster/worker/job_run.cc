@@ -131,13 +131,15 @@ KeptStripes JobRun::Kept() const {
           holder_->ReadyStripes()};
 }
 
-// A worker that sits out has no tasks, so only this keeps its trouble known.
+// Only this keeps the trouble known of a worker that sits out, or whose tasks others have finished.
 Detached JobRun::TestStores() {
   if (std::exchange(is_testing_stores_, true)) co_return;
   const auto test = [store = context_.store, work = context_.work] {
     store->Stat(IdentityUrl(work->plan().state_url()));
     store->Stat(ProbeUrl(work->plan()));
-    if (!work->plan().base().files().empty()) store->Stat(work->plan().base().files(0).url());
+    for (const Snapshot* table : {&work->plan().base(), &work->plan().queries()}) {
+      if (!table->files().empty()) store->Stat(table->files(0).url());
+    }
   };
   co_await scope_.Persist(test, [this](const Error& error) {
     if (error.kind() == ErrorKind::kUnavailable) context_.troubles.Note(error);
@@ -252,6 +254,7 @@ void JobRun::Tick() {
   context_.calls.Tick();
   plan_relay_.Tick(true);
   if (!has_begun()) return;
+  if (!context_.store->UnansweredUrl().empty()) TestStores();
   scratch_watch_.Tick();
   relay_->Tick();
   holder_->Tick();

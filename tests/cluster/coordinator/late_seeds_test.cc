@@ -19,6 +19,10 @@ TEST_F(LateSeeds, ASlowWorkerKeepsNoStripeToItselfAmongFullOnes) {
   EXPECT_EQ(RunPinnedSeed(48568, 0x5e07a404379cf70c).failure, "");
 }
 
+TEST_F(LateSeeds, AHungMountIsNoticedAlthoughOthersFinishTheWorkersTasks) {
+  EXPECT_EQ(RunSeed(264, nullptr, Hazard::kStoreHangs).failure, "");
+}
+
 // Expected to fail: see docs/known-issues.md. A fix makes this test fail until it asks for no failure.
 TEST_F(LateSeeds, KnownIssueALargeFindingLeavesItsMakerSevenTimesOnASlowLink) {
   EXPECT_THAT(RunPinnedSeed(29256, 0x25e41ecd16a98cea).failure,
