@@ -84,6 +84,12 @@ std::pair<Span, Round> Span::NextRound(Pool& pool) const {
   return {std::move(next), std::move(round)};
 }
 
+TileInput Span::TileFor(const Party& party) const {
+  TileInput tile = TileOf(party, queries_, floors_);
+  if (margin_) tile.floors.set_margin(*margin_);
+  return tile;
+}
+
 TileInput TileOf(const Party& party, const Rows& queries, const Floors& floors) {
   if (party.SizeAmong(queries.size()) == queries.size()) return {queries, party.probes, floors};
   const std::vector<uint32_t> members = party.Members(queries.size());

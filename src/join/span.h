@@ -36,7 +36,7 @@ class Span {
   // Returns the next round that has any visit, and the span that has begun it. All earlier visits must be
   // merged first. A round with no visits means that the search is over.
   std::pair<Span, Round> NextRound(Pool& pool) const;
-  TileInput TileFor(const Party& party) const { return TileOf(party, queries_, floors_); }
+  TileInput TileFor(const Party& party) const;
 
  private:
   const Plan* plan_;
