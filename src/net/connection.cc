@@ -32,10 +32,12 @@ constexpr size_t kReadTurnBytes = size_t{256} << 10;
 // memory.
 constexpr int kMaxUnsentBytes = 256 << 10;
 
+void SetOption(tcp::socket& socket, int level, int name, int value) {
+  setsockopt(socket.native_handle(), level, name, &value, sizeof value);
+}
+
 void Configure(tcp::socket& socket) {
-  const auto set = [&](int level, int name, int value) {
-    setsockopt(socket.native_handle(), level, name, &value, sizeof value);
-  };
+  const auto set = std::bind_front(SetOption, std::ref(socket));
   set(IPPROTO_TCP, TCP_NODELAY, 1);
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceTimeoutMs);
   set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
@@ -171,6 +173,10 @@ bool Connection::is_sending() const {
 void Connection::DropIfStalled(Lane lane) {
   const std::lock_guard lock(mutex_);
   if (std::chrono::steady_clock::now() > last_progress_ + kStalledAfter) writer_.DropWaiting(lane);
+}
+
+void Connection::DelayAcks() {
+  asio::post(socket_.get_executor(), Then([this] { SetOption(socket_, IPPROTO_TCP, TCP_QUICKACK, 0); }));
 }
 
 void Connection::Transmit() {

@@ -47,6 +47,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Send(Frame frame);
   // Drops the lane's waiting frames, if the socket has taken nothing for a while.
   void DropIfStalled(Lane lane);
+  // The next small message is not acknowledged at once, so that an answer can do that. The kernel keeps to
+  // this until an answer fails to come.
+  void DelayAcks();
   void Close(const Error& cause);
 
   bool is_open() const { return state_ == State::kOpen; }

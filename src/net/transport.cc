@@ -76,6 +76,11 @@ void Transport::KeepTime() {
   });
   listened_ = Listened();
   ticked_at_ = Clock::now();
+  // NOLINTNEXTLINE(bugprone-nondeterministic-pointer-iteration-order): their order does not matter.
+  for (const auto& connection : heard_before_) {
+    if (!heard_now_.contains(connection)) connection->DelayAcks();
+  }
+  heard_before_ = std::exchange(heard_now_, {});
 }
 
 void Transport::AcceptNext() {
@@ -168,6 +173,7 @@ void Transport::OnBytes(Connection& connection) {
   if (connection.from_client()) return;
   const std::lock_guard lock(mutex_);
   if (connection.is_open()) last_heard_[connection.peer] = Listened();
+  heard_now_.insert(connection.shared_from_this());
 }
 
 void Transport::OnFrame(Connection& connection, Frame frame) {

@@ -16,6 +16,7 @@
 #include <shared_mutex>
 #include <string>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/arithmetic.h"
 #include "net/connection.h"
@@ -95,6 +96,9 @@ class Transport : private Connection::Observer {
   Clock::time_point ticked_at_ = Clock::now();
   Clock::duration listened_{0};  // Until then.
   std::unordered_map<Address, Clock::duration> last_heard_;
+  // The connections on which bytes came in this tick, and in the one before.
+  std::unordered_set<std::shared_ptr<Connection>> heard_now_;
+  std::unordered_set<std::shared_ptr<Connection>> heard_before_;
 };
 
 }  // namespace nearjoin
