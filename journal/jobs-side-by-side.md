@@ -38,4 +38,3 @@ so that run cannot show the target. It needs real machines.
 
 - One bound on store calls for all jobs. Each job backs off by itself.
 - Waiting for a lent worker's block to end, which would save that block and delay the urgent job by it.
-- A size for a job whose files are not opened yet. It borrows nothing.

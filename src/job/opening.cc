@@ -28,6 +28,7 @@ constexpr uint64_t kMostFilesPerTask = 32;
 // A task mostly waits for the store.
 constexpr uint32_t kSpareTasksPerWorker = 3;
 constexpr double kSecondsPerFile = 0.05;
+constexpr double kSecondsToIndexValue = 50e-9;
 
 size_t FilesIn(const Inputs& inputs) {
   size_t files = 0;
@@ -47,6 +48,18 @@ void RequireLikelyFit(const Plan& plan) {
     RequireFit(half);
   } catch (const Error&) {
     RequireFit(plan);
+  }
+}
+
+std::optional<double> GuessRealWork(const Plan& plan) {
+  const JobShape shape = ShapeOf(plan);
+  if (plan.has_index()) return kSecondsToIndexValue * static_cast<double>(shape.base_rows) * shape.dims;
+  try {
+    const Prediction prediction = Predict(shape, plan.fleet(), plan.spec().tuning());
+    const uint32_t most = prediction.layout.most_workers();
+    return prediction.seconds() * (most > 0 ? most : plan.fleet().workers());
+  } catch (const Error&) {
+    return std::nullopt;  // It may yet turn out to fit.
   }
 }
 
@@ -150,7 +163,10 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
   const Inputs inputs = InputsOf(plan, opening);
   // Only the first layout has all the guesses.
   *plan.mutable_fleet() = plan.steps().empty() ? ChooseFleet(plan, machines) : FleetOf(machines);
-  if (plan.steps().empty()) RequireLikelyFit(plan);
+  if (plan.steps().empty()) {
+    RequireLikelyFit(plan);
+    if (const auto work = GuessRealWork(plan)) opening.set_guessed_work(*work);
+  }
   plan.clear_steps();
   if (plan.has_index()) plan.mutable_index()->Clear();
   Layout& layout = *plan.mutable_layout();
@@ -193,6 +209,14 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
     step.set_tasks_per_worker(layout.reads_per_worker());
     step.set_task_seconds(kSecondsPerFile * static_cast<double>(files_per_task));
   }
+}
+
+std::optional<double> GuessedWork(const Plan& plan) {
+  Opening opening;
+  if (!Unpack(plan.opening(), opening) || !opening.has_guessed_work()) return std::nullopt;
+  double work = opening.guessed_work();
+  for (const Step& step : plan.steps()) work += step.tasks() * step.task_seconds() / step.tasks_per_worker();
+  return work;
 }
 
 Inputs AcceptedInputs(const Plan& plan) { return InputsOf(plan, OpeningOf(plan)); }

@@ -37,9 +37,13 @@ def night(cluster, submit, endless_tables):
 
 @pytest.mark.usefixtures("night")
 @pytest.mark.parametrize("priority", [0, 9])
-def test_a_small_job_runs_beside_a_large_one(cluster, submit, small_tables, tmp_path, priority):
-    submit("small", *small_tables, "-k", 3, "--priority", priority)
+@pytest.mark.parametrize("files", [1, 60])
+def test_a_small_job_runs_beside_a_large_one(cluster, submit, small_tables, tmp_path, priority, files):
     queries, base = (pq.read_table(small_tables[place]) for place in (1, 3))
+    (tmp_path / "pieces").mkdir()
+    for number, rows in enumerate(np.array_split(np.arange(len(base)), files)):
+        pq.write_table(base.take(rows), tmp_path / f"pieces/{number:02}.parquet")
+    submit("small", *small_tables[:3], tmp_path / "pieces", "-k", 3, "--priority", priority)
     assert read_rows(tmp_path / "small") == brute_force(queries, base, 3)
     wait_until(lambda: crews(cluster) == ["night"] * 4)
     assert job_of(cluster, "night")["workers_lost"] == 0

@@ -28,10 +28,6 @@ int Suitability(const Plan& plan, const Heartbeat& worker) {
 
 }  // namespace
 
-uint32_t PlannedCrew(const Plan& plan) {
-  return plan.layout().most_workers() > 0 ? plan.layout().most_workers() : plan.fleet().workers();
-}
-
 const std::string& Crews::JobOf(const Address& worker) const {
   static const std::string none;
   const auto placing = placings_.find(worker);
@@ -66,9 +62,11 @@ Claim Crews::ClaimOf(const QueuedJob& job) const {
               .fewest = std::max(layout.fewest_workers(), 1U),
               .wanted = layout.most_workers() > 0 ? layout.most_workers() : roster_.alive(),
               .useless = scheduler != nullptr ? scheduler->crew().CountOut() : job.useless_workers};
-  if (job.plan->steps().empty() || job.plan->has_opening() || job.waits_for_store()) return claim;
-  claim.work =
-      (scheduler != nullptr ? scheduler->SecondsLeft() : job.figures.seconds_left()) * PlannedCrew(*job.plan);
+  if (job.waits_for_store()) return claim;
+  claim.work = job.planned_work;
+  if (!job.planned_work || job.plan->has_opening()) return claim;
+  claim.work = scheduler != nullptr ? scheduler->SecondsLeft() * std::max<double>(scheduler->crew().members().size(), 1)
+                                    : job.figures.seconds_left() * PlannedCrew(*job.plan);
   return claim;
 }
 

@@ -67,7 +67,4 @@ class Crews {
   std::set<std::string> wanting_;  // The jobs that could use more workers.
 };
 
-// How many workers the plan is made to keep busy.
-uint32_t PlannedCrew(const Plan& plan);
-
 }  // namespace nearjoin

@@ -8,7 +8,6 @@
 #include "job/empty_input.h"
 #include "job/history.h"
 #include "job/ledger.h"
-#include "job/start.h"
 #include "job/timeline.h"
 #include "plan/status.h"
 #include "planner/experience.h"
@@ -93,13 +92,12 @@ Detached JobQueue::FollowStore() {
 QueuedJob& JobQueue::Add(Plan plan) {
   QueuedJob& job = jobs_[plan.job_id()];
   if (job.plan) return job;
-  job.figures = QueuedStatusOf(plan);
   job.min_workers = plan.min_workers();
   // Its id was used before, by a job whose records have been cleaned up.
   std::erase_if(ended_, [&](const JobStatus& ended) {
     return ended.job_id() == plan.job_id() && ended.submitted_us() != plan.submitted_us();
   });
-  job.plan = std::make_shared<const Plan>(std::move(plan));
+  job.Adopt(std::make_shared<const Plan>(std::move(plan)));
   return job;
 }
 

@@ -6,7 +6,6 @@
 #include "base/hash.h"
 #include "cluster/coordinator/election.h"
 #include "job/ledger.h"
-#include "job/start.h"
 #include "plan/build.h"
 #include "plan/folders.h"
 #include "plan/status.h"
@@ -139,8 +138,7 @@ Detached Leader::PlanAhead(QueuedJob& job) {
   if (queued == nullptr) co_return;
   queued->is_being_planned = false;
   if (!plan || queued->stage != kQueued || queued->plan != request) co_return;
-  queued->figures = QueuedStatusOf(*plan);
-  queued->plan = std::make_shared<const Plan>(std::move(*plan));
+  queued->Adopt(std::make_shared<const Plan>(std::move(*plan)));
 }
 
 void Leader::Halt() {

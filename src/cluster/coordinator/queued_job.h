@@ -38,6 +38,8 @@ struct QueuedJob {
   const std::string& id() const { return plan->job_id(); }
   // The lower goes first.
   auto place() const { return std::pair(-int64_t{plan->schedule().priority()}, plan->submitted_us()); }
+  // Also resets the figures to what the plan predicts.
+  void Adopt(std::shared_ptr<const Plan> next);
   bool has_crew() const { return stage == Stage::kStarting || stage == Stage::kRunning; }
   bool is_ending() const { return stage == Stage::kEnding; }
   bool waits_for_store() const { return stuck_since || is_held_up; }
@@ -49,6 +51,7 @@ struct QueuedJob {
   }
 
   std::shared_ptr<const Plan> plan;
+  std::optional<double> planned_work;  // The seconds that it would take on one worker, if that can be told.
   Stage stage = Stage::kQueued;
   JobStatus figures;                 // The last known ones, which are reported while it is not running.
   std::optional<Progress> finished;  // When it last left its crew. The store may lack some of that.
@@ -81,5 +84,8 @@ struct QueuedJob {
   bool is_held_up = false;  // Its passing faults go on although the state folder answers.
   double asked_workers_at = 0;  // Whether they see its output.
 };
+
+// How many workers the plan is made to keep busy.
+uint32_t PlannedCrew(const Plan& plan);
 
 }  // namespace nearjoin

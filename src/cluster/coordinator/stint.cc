@@ -29,11 +29,11 @@ Detached Stint::Start(bool is_just_opened) {
         std::bind_front(&Stint::OnStartFault, this));
   }
   job_.is_new = false;
-  if (std::exchange(job_.plan, saved.plan) != saved.plan) {
+  if (job_.plan != saved.plan) {
     *job_.figures.mutable_report() = AfterRevision(job_.figures.report());
     if (!saved.progress.has_report()) *saved.progress.mutable_report() = job_.figures.report();
     job_.shortage.reset();
-    job_.figures = QueuedStatusOf(*job_.plan);
+    job_.Adopt(saved.plan);
   }
   job_.has_seen_output |= saved.sees_output;
   if (saved.outcome) co_return context_.end(job_, *saved.outcome);
