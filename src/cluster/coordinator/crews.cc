@@ -63,7 +63,7 @@ Claim Crews::ClaimOf(const QueuedJob& job) const {
               .wanted = layout.most_workers() > 0 ? layout.most_workers() : roster_.alive(),
               .useless = scheduler != nullptr ? scheduler->crew().CountOut() : job.useless_workers};
   if (job.waits_for_store()) return claim;
-  claim.work = claim.planned_work = job.planned_work;
+  claim.work = job.planned_work;
   if (!job.planned_work || job.plan->has_opening()) return claim;
   claim.work = scheduler != nullptr ? scheduler->SecondsLeft() * std::max<double>(scheduler->crew().members().size(), 1)
                                     : job.figures.seconds_left() * PlannedCrew(*job.plan);

@@ -12,7 +12,6 @@ namespace {
 // A job is short beside one that has this many times its seconds left.
 constexpr double kShortRatio = 4;
 constexpr double kStartSeconds = 1;  // What any job may take besides its work.
-constexpr double kTinySeconds = 3;  // On one worker.
 constexpr double kUrgentSlowdown = 2;
 constexpr size_t kWorkersPerLoan =
     16;  // Of a large fleet, a short job gets this share even if less would do.
@@ -21,16 +20,11 @@ constexpr size_t kMostUselessLoans = 2;
 
 size_t Minus(size_t one, size_t other) { return one - std::min(one, other); }
 
-bool IsTiny(const Claim& claim) { return claim.planned_work && *claim.planned_work <= kTinySeconds; }
-
 class Sharing {
  public:
   Sharing(std::span<const Claim> claims, size_t workers)
       : claims_(claims.begin(), claims.end()), workers_(workers), free_(workers) {
-    const size_t tiny_jobs = std::ranges::count_if(claims, IsTiny);
     for (Claim& claim : claims_) {
-      if (IsTiny(claim))
-        claim.wanted = std::min(claim.wanted, std::max(workers / tiny_jobs, Minus(claim.held.value_or(0), claim.useless)));
       claim.wanted = std::min(std::max(claim.wanted, claim.fewest) + claim.useless, workers);
       claim.fewest = std::min(claim.fewest + claim.useless, claim.wanted);
       if (claim.held) claim.held = std::min(*claim.held, claim.wanted);

@@ -16,7 +16,6 @@ struct Claim {
   size_t fewest = 1;           // That can run it.
   size_t wanted = 1;           // More would not speed it up.
   std::optional<double> work;  // The seconds that it has left on one worker, if that can be told.
-  std::optional<double> planned_work;  // The same before its start.
   std::optional<size_t> held;  // Set if it is running.
   size_t useless = 0;          // Workers that have failed it, and that it needs on top.
 };
@@ -28,8 +27,6 @@ struct Claim {
 // - A job that is short beside a running one of its priority borrows a few of its workers, up to a quarter in
 // all.
 // - An urgent job that a few workers can do nearly as quickly takes only those from the running ones.
-//
-// Tiny jobs cost less on fewer workers, so each wants only an equal part of the fleet.
 std::vector<size_t> CountShares(std::span<const Claim> claims, size_t workers);
 
 struct Post {
