@@ -245,7 +245,7 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   plan.set_is_tentative(plan.state_url() != LocalStateUrl(plan.spec()));
   // This refuses a job that does not fit, and spares most jobs a second record.
   if (submission.machines.size() >= submission.min_workers)
-    LayOutFor(plan, {submission.machines, submission.experience});
+    LayOutFor(plan, {.machines = submission.machines, .experience = submission.experience, .other_jobs = submission.other_jobs});
 
   DiscardIfRefused(store, plan, store_pool, [&] {
     submission.earlier_draft != nullptr ? KeepTurn(store, plan, *submission.earlier_draft)

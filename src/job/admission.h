@@ -24,6 +24,7 @@ struct Submission {
   std::function<int64_t()> age_us;      // How long ago the client first asked. See job/turn.h.
   uint32_t min_workers = 0;             // With fewer machines, the job is accepted without a layout.
   const Plan* earlier_draft = nullptr;  // Of this command, whose turn holds.
+  size_t other_jobs = 0;  // That are submitted and have not ended.
 };
 
 // Whether two submits may share an id, and the refusal of the second if they may not.

@@ -21,6 +21,7 @@ namespace {
 constexpr double kWorthAnotherLayout = 0.1;
 constexpr double kWorthARevision = 0.1;
 constexpr double kRestartSeconds = 0.25;
+constexpr double kTinySeconds = 1;  // The most that a job may lose by running on one worker.
 
 struct Prospect {
   double seconds_left = 0;
@@ -52,7 +53,30 @@ bool Suits(const Plan& plan, const Workforce& workers) {
          now.memory_bytes() / 5 * 4 <= planned.memory_bytes() && CanRunOn(plan, workers.machines);
 }
 
+// The fleet stays whole, since the job needs the others if its one worker is bad.
+void ShrinkIfTiny(Plan& plan) {
+  const double seconds = Forecast(plan).SecondsLeft();
+  if (PlannedCrew(plan) == 1 || seconds > kTinySeconds || plan.has_index() || plan.spec().tuning().ByteSizeLong() > 0)
+    return;
+  Plan shrunk = plan;
+  shrunk.mutable_fleet()->set_workers(1);
+  shrunk.clear_steps();
+  try {
+    LayOut(shrunk);
+  } catch (const Error&) {
+    return;  // It does not fit.
+  }
+  if (Forecast(shrunk).SecondsLeft() > seconds + kTinySeconds) return;
+  shrunk.mutable_fleet()->set_workers(plan.fleet().workers());
+  shrunk.mutable_layout()->set_most_workers(1);
+  plan = std::move(shrunk);
+}
+
 }  // namespace
+
+uint32_t PlannedCrew(const Plan& plan) {
+  return plan.layout().most_workers() > 0 ? plan.layout().most_workers() : plan.fleet().workers();
+}
 
 void LayOutFor(Plan& plan, const Workforce& workers) {
   if (plan.has_opening()) {
@@ -64,6 +88,8 @@ void LayOutFor(Plan& plan, const Workforce& workers) {
   if (plan.has_opening()) return;
   plan.clear_steps();
   LayOut(plan);
+  // More workers end a job sooner, but with more work in all.
+  if (workers.other_jobs > 0) ShrinkIfTiny(plan);
 }
 
 bool PlanFor(Store& store, const Plan& plan, const Workforce& workers, bool is_tentative) {

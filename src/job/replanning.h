@@ -16,7 +16,11 @@ struct Workforce {
   std::vector<Machine> machines;  // At least one.
   std::optional<Experience> experience;
   bool is_growing = false;  // More are likely to come in a moment.
+  size_t other_jobs = 0;  // That want them too.
 };
+
+// How many workers the plan is made to keep busy.
+uint32_t PlannedCrew(const Plan& plan);
 
 // Gives a job that has yet to start its fleet, layout and steps. Throws kUsage if it does not fit.
 void LayOutFor(Plan& plan, const Workforce& workers);

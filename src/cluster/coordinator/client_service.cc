@@ -171,7 +171,8 @@ Future<Admission> ClientService::Draft(const Pending& pending) {
                           .submitted_us = first.asked_us,
                           .nonce = runtime_.Random(),
                           .experience = queue_.CurrentExperience(),
-                          .age_us = std::bind_front(AgeUs, std::ref(runtime_), first.asked_at)};
+                          .age_us = std::bind_front(AgeUs, std::ref(runtime_), first.asked_at),
+ .other_jobs = queue_.jobs().size() + pending_.size() - 1};
     // Without these it only looks for an earlier job with this id.
     if (roster_.complete() && !Obstacle(submit)) {
       submission.machines = roster_.Machines();

@@ -263,6 +263,8 @@ Detached JobQueue::KeepHistory() {
       co_await scope_.Expect([this](const auto& wake) { on_history_ = wake; });
     }
     for (const auto& wake : waiting) wake();
+    // The history costs more to write than a small job's own records, so jobs that end together share a write.
+    if (!jobs_.empty()) co_await scope_.Sleep(kBeatSeconds);
   }
 }
 

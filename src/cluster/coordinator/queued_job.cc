@@ -12,8 +12,4 @@ void QueuedJob::Adopt(std::shared_ptr<const Plan> next) {
     planned_work = plan->has_opening() ? GuessedWork(*plan) : figures.seconds_left() * PlannedCrew(*plan);
 }
 
-uint32_t PlannedCrew(const Plan& plan) {
-  return plan.layout().most_workers() > 0 ? plan.layout().most_workers() : plan.fleet().workers();
-}
-
 }  // namespace nearjoin

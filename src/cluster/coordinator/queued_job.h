@@ -85,7 +85,4 @@ struct QueuedJob {
   double asked_workers_at = 0;  // Whether they see its output.
 };
 
-// How many workers the plan is made to keep busy.
-uint32_t PlannedCrew(const Plan& plan);
-
 }  // namespace nearjoin
