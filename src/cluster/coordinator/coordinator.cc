@@ -125,12 +125,14 @@ class Coordinator : public Node {
     const std::string fault = election_ && election_->fault() ? ToFailure(*election_->fault()).message() : "";
     if (std::exchange(noted_fault_, fault) != fault && !fault.empty()) Note(fault);
     if (leader_) leader_->Tick();
+    if (election_ && leader_ && !leader_->queue().jobs().empty()) election_->StayAwake();
     scope_.After(kTickSeconds, [this] { Tick(); });
   }
 
   void Serve(const Address& client, Request request) {
     if (request.has_asked_us())
       request.set_age_us(std::max(request.age_us(), runtime_.WallMicros() - request.asked_us()));
+    if (election_ && request.has_submit()) election_->StayAwake();
     if (options_.alone && request.watch().halts()) leader_->Halt();
     if (leader_ && !request.has_survey()) return void(leader_->clients().OnRequest(client, request));
     Message message;

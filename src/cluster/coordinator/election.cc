@@ -11,6 +11,8 @@ namespace {
 constexpr double kReadsToARenewal = 3;
 // After so many failures in a row, with no "slow down" among them, the leader is cut off from the store.
 constexpr int kMostFailedRounds = 10;
+constexpr double kAwakeSeconds = 2 * kBusyTakeOverSeconds;
+constexpr double kRestingRenewSeconds = 10 * kRenewSeconds;
 
 std::string RecordUrl(const std::string& state_url) { return state_url + "/leader.json"; }
 
@@ -131,6 +133,8 @@ Detached Election::LookInto(Plea plea) {
 
 void Election::Become(std::optional<uint64_t> epoch) {
   if (std::exchange(epoch_, epoch) == epoch) return;
+  if (!epoch) was_deposed_at_rest_ = runtime_.Now() - awake_at_ > kAwakeSeconds;
+  StayAwake();
   on_change_(epoch);
 }
 
@@ -142,7 +146,7 @@ Detached Election::Run() {
     }
     const uint64_t overloads = runtime_.store().TimesOverloaded();
     try {
-      if (const auto epoch = co_await Consider(); epoch && co_await Write(*epoch)) {
+      if (const auto epoch = co_await Consider(); epoch && !MayRest() && co_await Write(*epoch)) {
         failed_rounds_ = 0;
         Become(epoch);
       }
@@ -150,6 +154,7 @@ Detached Election::Run() {
     } catch (const Error& error) {
       // While the store is down nobody can renew, so the silence says nothing about the leader.
       seen_at_ = runtime_.Now();
+      StayAwake();
       fault_ = error;
       failed_rounds_ = runtime_.store().TimesOverloaded() > overloads ? 0 : failed_rounds_ + 1;
     }
@@ -194,6 +199,15 @@ Future<std::optional<uint64_t>> Election::Consider() {
                        now >= unfit_until_;
   const bool is_gone = read_from - seen_at_ > (answers ? kBusyTakeOverSeconds + allowance : kTakeOverSeconds);
   co_return is_gone || outnumbers ? std::optional(record.epoch() + 1) : std::nullopt;
+}
+
+bool Election::MayRest() const {
+  const double now = runtime_.Now();
+  const bool is_current = epoch_ == seen_.epoch() && seen_.workers() == roster_.alive() &&
+                          seen_.expected_workers() == roster_.expected();
+  // Two that cannot reach each other must not pass the lead to and fro.
+  return is_current && now - awake_at_ > kAwakeSeconds && now - seen_at_ < kRestingRenewSeconds &&
+         (!was_deposed_at_rest_ || predecessor_.empty() || runtime_.SilentFor(predecessor_) < kStandbySilenceSeconds);
 }
 
 Future<bool> Election::Write(uint64_t epoch) {

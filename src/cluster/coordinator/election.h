@@ -3,6 +3,9 @@
 // Each epoch is claimed with put-if-absent, so it has one leader. The leader of an earlier one may go on
 // until it next reads the store or hears from its successor, which only wastes work. One that finds another
 // state folder, or may no longer read its own, steps down.
+//
+// A leader that has long had no job rests: it seldom writes the record, so its standbys go by its answers to
+// their pings. A broken link may then depose it, which costs nothing.
 #pragma once
 
 #include <functional>
@@ -32,6 +35,8 @@ class Election {
   // Takes the lead at its next look at the record. False if it hears too few workers for that.
   bool Relieve();
 
+  void StayAwake() { awake_at_ = runtime_.Now(); }
+
   // Why this coordinator cannot use the state folder just now, if that is so.
   const std::optional<Error>& fault() const {
     return opinions_.state_fault() ? opinions_.state_fault() : fault_;
@@ -41,6 +46,7 @@ class Election {
   Detached Run();
   // Reads the record, and returns the epoch in which this coordinator should lead, if any.
   Future<std::optional<uint64_t>> Consider();
+  bool MayRest() const;
   // False if another has claimed the epoch.
   Future<bool> Write(uint64_t epoch);
   void Become(std::optional<uint64_t> epoch);
@@ -57,6 +63,8 @@ class Election {
   double seen_at_ = 0;               // When the record last changed.
   double slowest_read_seconds_ = 0;  // Since then.
   double unfit_until_ = 0;           // By the leader's own word.
+  double awake_at_ = 0;
+  bool was_deposed_at_rest_ = false;
   Address predecessor_;
   bool is_looking_ = false;  // Into a plea.
   bool has_failed_to_look_ = false;
