@@ -48,8 +48,8 @@ Plan PlanOf(const Settings& settings) {
   spec.set_k(20);
   spec.set_approx(true);
   spec.set_recall(0.95);
-  const Fleet fleet =
-      FleetOf(std::vector<Machine>(settings.workers, {settings.threads, settings.gibibytes << 30, 1ULL << 36}));
+  const Fleet fleet = FleetOf(
+      std::vector<Machine>(settings.workers, {settings.threads, settings.gibibytes << 30, 1ULL << 36}));
   Plan plan = ExplainSizes(spec, settings.queries, settings.base_rows, 256, fleet, {}).plan;
   for (Snapshot* table : {plan.mutable_queries(), plan.mutable_base()}) {
     table->add_files()->set_rows(table->rows());
@@ -92,8 +92,8 @@ class Bench {
       now_ = event.key();
       event.mapped()();
     }
-    std::cout << std::format("in all {:.0f} s: {}; its longest call took {:.2f} s\n", now_, Describe({}, now_),
-                             longest_call_);
+    std::cout << std::format("in all {:.0f} s: {}; its longest call took {:.2f} s\n", now_,
+                             Describe({}, now_), longest_call_);
   }
 
  private:
@@ -126,7 +126,9 @@ class Bench {
     After(kReportSeconds, [this, use = use_] { PrintProgress(use); });
   }
 
-  void After(double seconds, std::function<void()> event) { events_.emplace(now_ + seconds, std::move(event)); }
+  void After(double seconds, std::function<void()> event) {
+    events_.emplace(now_ + seconds, std::move(event));
+  }
   double About(double seconds) { return seconds * std::uniform_real_distribution(0.5, 1.5)(random_); }
 
   void OnLeader(const std::function<void()>& call) {
@@ -217,7 +219,8 @@ class Bench {
 
   void Load(Worker& worker, uint32_t stripe) {
     worker.stripes[stripe] = false;
-    worker.loaded_at = std::max({worker.loaded_at, now_, settings_.reading_seconds}) + About(plan_.layout().stripe_seconds());
+    worker.loaded_at = std::max({worker.loaded_at, now_, settings_.reading_seconds}) +
+                       About(plan_.layout().stripe_seconds());
     After(worker.loaded_at - now_, [this, &worker, stripe] {
       if (worker.stripes.contains(stripe)) worker.stripes[stripe] = true;
       Report(worker);

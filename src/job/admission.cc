@@ -119,6 +119,12 @@ Plan BlankPlan(const Submission& submission) {
   return plan;
 }
 
+void ResolveOutput(Plan& plan) {
+  plan.set_real_out(FollowLinks(plan.spec().out()));
+  if (plan.spec().single_file()) plan.set_side_folder(FindSideFolder(plan.spec()));
+  if (plan.side_folder() == plan.state_url()) plan.clear_side_folder();
+}
+
 // For a draft whose plan is not stored. A store that has turned it down may also keep the probe.
 void DiscardRefused(Store& store, const Plan& draft, Pool& store_pool) {
   try {
@@ -194,6 +200,11 @@ Admission Forestall(Store& store, const Submission& submission) {
               std::format("the plan of job {} is stored, yet not found", plan.job_id()));
 }
 
+void DeleteForestalledDrafts(Store& store, Plan ended, Pool& store_pool) {
+  ResolveOutput(ended);
+  DeleteOtherDrafts(store, ended, store_pool);
+}
+
 std::optional<Admission> Admit(Store& store, const Submission& submission, Pool& store_pool) {
   auto admission = Draft(store, submission, store_pool);
   if (admission && admission->is_draft) return Accept(store, admission->plan, store_pool);
@@ -217,9 +228,7 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   }
   RequireOutsideState(plan);
   if (submission.machines.empty() && submission.min_workers == 0) return std::nullopt;
-  plan.set_real_out(FollowLinks(plan.spec().out()));
-  if (plan.spec().single_file()) plan.set_side_folder(FindSideFolder(plan.spec()));
-  if (plan.side_folder() == plan.state_url()) plan.clear_side_folder();
+  ResolveOutput(plan);
   const std::vector<Plan> interrupted =
       named ? std::vector<Plan>() : ReadPlans(ledger, ledger.QueuedJobs(), store_pool);
 
@@ -245,7 +254,9 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   plan.set_is_tentative(plan.state_url() != LocalStateUrl(plan.spec()));
   // This refuses a job that does not fit, and spares most jobs a second record.
   if (submission.machines.size() >= submission.min_workers)
-    LayOutFor(plan, {.machines = submission.machines, .experience = submission.experience, .other_jobs = submission.other_jobs});
+    LayOutFor(plan, {.machines = submission.machines,
+                     .experience = submission.experience,
+                     .other_jobs = submission.other_jobs});
 
   DiscardIfRefused(store, plan, store_pool, [&] {
     submission.earlier_draft != nullptr ? KeepTurn(store, plan, *submission.earlier_draft)

@@ -24,7 +24,7 @@ struct Submission {
   std::function<int64_t()> age_us;      // How long ago the client first asked. See job/turn.h.
   uint32_t min_workers = 0;             // With fewer machines, the job is accepted without a layout.
   const Plan* earlier_draft = nullptr;  // Of this command, whose turn holds.
-  size_t other_jobs = 0;  // That are submitted and have not ended.
+  size_t other_jobs = 0;                // That are submitted and have not ended.
 };
 
 // Whether two submits may share an id, and the refusal of the second if they may not.
@@ -54,6 +54,7 @@ void Discard(Store& store, const Plan& draft, Pool& store_pool);
 // Ends a job as cancelled before it is accepted, by taking its id with a plan that has nothing to run. If an
 // acceptance comes first, this returns that job.
 Admission Forestall(Store& store, const Submission& submission);
+void DeleteForestalledDrafts(Store& store, Plan ended, Pool& store_pool);
 
 // Finds the job with this id. Unless it has ended, it is queued again, because its submit may have stopped
 // half way.

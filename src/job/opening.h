@@ -18,7 +18,8 @@ bool DeferOpening(Plan& plan, const Inputs& inputs, Store& store, Pool& store_po
 // machines.
 void LayOutOpening(Plan& plan, std::span<const Machine> machines);
 
-// The seconds that such a job would take on one worker, opening and all. An earlier release did not guess them.
+// The seconds that such a job would take on one worker, opening and all. An earlier release did not guess
+// them.
 std::optional<double> GuessedWork(const Plan& plan);
 
 // The listings that such a plan was accepted with.

@@ -56,7 +56,8 @@ bool Suits(const Plan& plan, const Workforce& workers) {
 // The fleet stays whole, since the job needs the others if its one worker is bad.
 void ShrinkIfTiny(Plan& plan) {
   const double seconds = Forecast(plan).SecondsLeft();
-  if (PlannedCrew(plan) == 1 || seconds > kTinySeconds || plan.has_index() || plan.spec().tuning().ByteSizeLong() > 0)
+  if (PlannedCrew(plan) == 1 || seconds > kTinySeconds || plan.has_index() ||
+      plan.spec().tuning().ByteSizeLong() > 0)
     return;
   Plan shrunk = plan;
   shrunk.mutable_fleet()->set_workers(1);

@@ -16,7 +16,7 @@ struct Workforce {
   std::vector<Machine> machines;  // At least one.
   std::optional<Experience> experience;
   bool is_growing = false;  // More are likely to come in a moment.
-  size_t other_jobs = 0;  // That want them too.
+  size_t other_jobs = 0;    // That want them too.
 };
 
 // How many workers the plan is made to keep busy.

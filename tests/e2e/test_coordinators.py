@@ -311,7 +311,7 @@ def test_the_id_of_a_waiting_job_is_refused_to_another(nearjoin, cluster, join, 
     assert not (tmp_path / "other").exists()
 
 
-def test_a_job_without_its_client_is_cancelled_in_a_state_that_no_worker_has_found(
+def test_a_job_without_its_client_is_cancelled_only_in_a_state_that_a_worker_has_found(
     nearjoin, cluster, join, tmp_path
 ):
     for node in [*cluster.workers, *cluster.coordinators]:
@@ -319,8 +319,12 @@ def test_a_job_without_its_client_is_cancelled_in_a_state_that_no_worker_has_fou
     shutil.rmtree(tmp_path / "state")
     cluster.restart(cluster.coordinators[0])
     abandon(nearjoin, cluster, join)
-    nearjoin.run("cancel", "night", "--cluster", cluster.file)
+    cancel = ["cancel", "night", "--cluster", cluster.file]
+    assert "is not accepted yet" in nearjoin.run(*cancel, code=USAGE).stderr
+    assert len(waiting_jobs(cluster)) == 1
+    assert not (tmp_path / "state/jobs/night/outcome.json").exists()
     cluster.restart(cluster.workers[0])
+    wait_until(lambda: nearjoin.run(*cancel, code=None).returncode == 0)
     cluster.add_worker()
     nearjoin.run("wait", "night", "--cluster", cluster.file, code=CANCELLED)
     assert_only_the_notice_is_left(tmp_path / "out")

@@ -50,6 +50,15 @@ def test_a_small_job_runs_beside_a_large_one(cluster, submit, small_tables, tmp_
     assert "gives its workers" not in cluster.logs()
 
 
+def test_a_tiny_job_takes_one_worker_only_while_there_are_other_jobs(nearjoin, submit, tmp_path):
+    nearjoin.run("generate", "--out", tmp_path / "in", "--base-rows", 20_000, "--query-rows", 1000)
+    tables = ["--queries", tmp_path / "in/queries", "--base", tmp_path / "in/base"]
+    assert submit("alone", *tables)["bytes_shipped"] > 0
+    submit("waiting", *tables, "--min-workers", 5, "--detach")
+    assert submit("beside", *tables)["bytes_shipped"] == 0
+    assert read_rows(tmp_path / "beside") == read_rows(tmp_path / "alone")
+
+
 @pytest.mark.usefixtures("night")
 def test_a_job_for_the_same_rows_or_of_a_lower_priority_waits(cluster, submit, small_tables, tmp_path):
     (tmp_path / "link").symlink_to(tmp_path / "night")

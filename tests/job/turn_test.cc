@@ -82,7 +82,7 @@ class OrderTest : public testing::TestWithParam<const char*> {
 TEST_P(OrderTest, AJobThatIsAdmittedLateIsStillTheEarlier) {
   for (int number = 0; const int64_t skew_us : {int64_t{0}, kHour, -kHour}) {
     const Submission earlier = Ask(std::format("earlier{}", ++number), skew_us);
-    store.Pass(kHour / 15);
+    store.Pass(201 * kSecond);  // Just over a tenth of the wait.
     ASSERT_EQ(Run(Ask(std::format("later{}", number), -skew_us)), JobStatus::COMMITTED);
     store.Pass(kHour / 2);
     EXPECT_EQ(Run(earlier), JobStatus::SUPERSEDED) << skew_us;

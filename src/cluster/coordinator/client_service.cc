@@ -172,7 +172,7 @@ Future<Admission> ClientService::Draft(const Pending& pending) {
                           .nonce = runtime_.Random(),
                           .experience = queue_.CurrentExperience(),
                           .age_us = std::bind_front(AgeUs, std::ref(runtime_), first.asked_at),
- .other_jobs = queue_.jobs().size() + pending_.size() - 1};
+                          .other_jobs = queue_.jobs().size() + pending_.size() - 1};
     // Without these it only looks for an earlier job with this id.
     if (roster_.complete() && !Obstacle(submit)) {
       submission.machines = roster_.Machines();
@@ -242,6 +242,13 @@ QueuedJob* ClientService::Enqueue(Admission& admission) {
 Future<JobStatus> ClientService::Cancel(Request::Cancel cancel) {
   const std::string& job_id = cancel.job_id();
   ValidateJobId(job_id);
+  // The real state folder may have this job too, and would never learn of the cancel.
+  if (!cancel.has_spec() && MayLackShares() && !HasEnded(co_await Watch(job_id, 0, false))) {
+    throw Error(
+        ErrorKind::kUsage,
+        std::format("job '{}' is not accepted yet: {}", job_id, UnconfirmedError(queue_.state_url()).what()),
+        "press Ctrl-C in the command that submits it, or cancel it once a worker is up");
+  }
   // Its client may ask the next leader, and an earlier one may be storing its plan. Only a record stops both.
   const QueuedJob* known = queue_.Find(job_id);
   if (cancel.has_spec() && (known == nullptr || !IsSameJob(known->plan->spec(), cancel.spec()))) {
@@ -254,6 +261,11 @@ Future<JobStatus> ClientService::Cancel(Request::Cancel cancel) {
         co_await scope_.Try([&store = runtime_.store(), submission] { return Forestall(store, submission); });
     if (!IsSameJob(winner.plan.spec(), cancel.spec())) throw UsedIdError(job_id);
     if (winner.ending && !queue_.Knows(job_id)) queue_.Remember(*winner.ending);
+    // Nobody waits for this, since the output may be what held the job up.
+    if (winner.ending) {
+      std::ignore = scope_.Succeeds([&store = runtime_.store(), &pool = runtime_.store_pool(),
+                                     plan = winner.plan] { DeleteForestalledDrafts(store, plan, pool); });
+    }
   }
   // If the outcome cannot be stored, the client hears why, and that the job has not ended.
   co_return co_await Watch(job_id, kWaitingAnswerSeconds, true);

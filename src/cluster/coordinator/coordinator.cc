@@ -154,9 +154,10 @@ class Coordinator : public Node {
     runtime_.Send(client, std::move(message));
   }
 
-  ClusterStatus Survey() const {
+  ClusterStatus Survey() {
     ClusterStatus status;
-    status.set_leading(leader_.has_value());
+    // An empty list of jobs would pass for an idle cluster.
+    status.set_leading(leader_ && leader_->queue().has_looked());
     status.set_page_url(options_.page_url);
     if (roster_.alive() > 0) *status.mutable_fleet() = FleetOf(roster_.Machines());
     status.mutable_events()->Assign(events_.begin(), events_.end());

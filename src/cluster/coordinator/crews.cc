@@ -65,8 +65,9 @@ Claim Crews::ClaimOf(const QueuedJob& job) const {
   if (job.waits_for_store()) return claim;
   claim.work = job.planned_work;
   if (!job.planned_work || job.plan->has_opening()) return claim;
-  claim.work = scheduler != nullptr ? scheduler->SecondsLeft() * std::max<double>(scheduler->crew().members().size(), 1)
-                                    : job.figures.seconds_left() * PlannedCrew(*job.plan);
+  claim.work = scheduler != nullptr
+                   ? scheduler->SecondsLeft() * std::max<double>(scheduler->crew().members().size(), 1)
+                   : job.figures.seconds_left() * PlannedCrew(*job.plan);
   return claim;
 }
 

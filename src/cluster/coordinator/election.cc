@@ -207,7 +207,8 @@ bool Election::MayRest() const {
                           seen_.expected_workers() == roster_.expected();
   // Two that cannot reach each other must not pass the lead to and fro.
   return is_current && now - awake_at_ > kAwakeSeconds && now - seen_at_ < kRestingRenewSeconds &&
-         (!was_deposed_at_rest_ || predecessor_.empty() || runtime_.SilentFor(predecessor_) < kStandbySilenceSeconds);
+         (!was_deposed_at_rest_ || predecessor_.empty() ||
+          runtime_.SilentFor(predecessor_) < kStandbySilenceSeconds);
 }
 
 Future<bool> Election::Write(uint64_t epoch) {

@@ -69,7 +69,8 @@ Detached JobQueue::FollowStore() {
     try {
       found = co_await scope_.Try(std::bind_front(LookInStore, ledger, known, running));
     } catch (const Error& error) {
-      if (error.kind() != ErrorKind::kUnavailable) hooks_.note(ToFailure(error).message());
+      is_unreadable_ = error.kind() != ErrorKind::kUnavailable;
+      if (is_unreadable_) hooks_.note(ToFailure(error).message());
       continue;
     }
     state_answered_at_ = runtime_.Now();
@@ -251,7 +252,9 @@ void JobQueue::Close(const JobStatus& ending) {
 
 Detached JobQueue::KeepHistory() {
   const Ledger ledger(runtime_.store(), state_url_);
-  History saved = co_await scope_.Insist([ledger] { return ledger.ReadHistory(); });
+  History saved = co_await scope_.Insist([ledger] { return ledger.ReadHistory(); },
+                                         [this](const Error& /*error*/) { has_tried_history_ = true; });
+  has_tried_history_ = true;
   history_ = Continue(saved, history_);
   for (;;) {
     const auto waiting = std::exchange(on_history_saved_, {});
@@ -263,7 +266,8 @@ Detached JobQueue::KeepHistory() {
       co_await scope_.Expect([this](const auto& wake) { on_history_ = wake; });
     }
     for (const auto& wake : waiting) wake();
-    // The history costs more to write than a small job's own records, so jobs that end together share a write.
+    // The history costs more to write than a small job's own records, so jobs that end together share a
+    // write.
     if (!jobs_.empty()) co_await scope_.Sleep(kBeatSeconds);
   }
 }

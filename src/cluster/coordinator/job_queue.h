@@ -31,6 +31,8 @@ class JobQueue {
   const std::string& state_url() const { return state_url_; }
   // False until it has seen the store's queue.
   bool is_known() const { return is_known_; }
+  // It has read the queue and the history, or met a fault that `status` should show.
+  bool has_looked() const { return (is_known_ || is_unreadable_) && has_tried_history_; }
   const std::map<std::string, QueuedJob>& jobs() const { return jobs_; }
   std::map<std::string, QueuedJob>& jobs() { return jobs_; }
 
@@ -78,6 +80,8 @@ class JobQueue {
   const bool alone_;
   Hooks hooks_;
   bool is_known_ = alone_;
+  bool is_unreadable_ = false;
+  bool has_tried_history_ = alone_;
   double state_answered_at_ = -std::numeric_limits<double>::infinity();
   std::map<std::string, QueuedJob> jobs_;
   std::set<std::string> closed_;  // They have ended, but the store's queue still has them.

@@ -140,6 +140,46 @@ TEST_F(WaitingJobsTest, TheProbesOfFailedTriesGoWhenTheJobEnds) {
   EXPECT_EQ(Probes(), 0);
 }
 
+TEST_F(WaitingJobsTest, TheProbesOfFailedTriesGoAtACtrlC) {
+  Prepare(job, "/out", "/in-job");
+  leader.down = std::string(kStateUrl) + "/queue/job";
+  ASSERT_TRUE(Ask("first", SubmitOf(job)).has_try_again());
+  world.store.Delete(JobFile(kStateUrl, job.id, "plan.json"));
+  ASSERT_EQ(Probes(), 1);
+  auditor.NoteCancel(job.id);
+  Request request;
+  request.mutable_cancel()->set_job_id(job.id);
+  *request.mutable_cancel()->mutable_spec() = job.spec;
+  EXPECT_EQ(Ask("first", request).job().state(), JobStatus::CANCELLED);
+  EXPECT_EQ(Probes(), 0);
+}
+
+TEST_F(WaitingJobsTest, OneWhosePlanLandedDespiteAFaultIsListedOnce) {
+  Prepare(job, "/out", "/in-job");
+  leader.down = std::string(kStateUrl) + "/queue/job";
+  ASSERT_TRUE(Ask("first", SubmitOf(job, 0, kWorkers)).has_try_again());
+  leader.down.clear();
+  Request watch;
+  watch.mutable_watch()->set_job_id(job.id);
+  ASSERT_TRUE(Ask("first", watch, 3).has_job());
+  EXPECT_EQ(Survey("first").jobs_size(), 1);
+  world.Start("w0");
+  EXPECT_TRUE(CommitsWithin(10));
+  EXPECT_EQ(Survey("first").jobs_size(), 1);
+}
+
+TEST_F(WaitingJobsTest, ANewLeaderNeverLeavesOneOutOfItsStatus) {
+  LeaveWaiting(job, 0, kWorkers + 1);
+  leader.down = std::string(kStateUrl) + "/queue";
+  ChangeLeaderAsTheWorkersCome();
+  EXPECT_FALSE(Survey("first").leading());
+  leader.down.clear();
+  world.timeline.RunFor(3);
+  const ClusterStatus status = Survey("first");
+  EXPECT_TRUE(status.leading());
+  EXPECT_EQ(status.jobs_size(), 1);
+}
+
 TEST_F(WaitingJobsTest, ItKeepsItsIdUnderTheNextLeader) {
   LeaveWaiting(job, 0, kWorkers + 1);
   ChangeLeaderAsTheWorkersCome();
