@@ -14,6 +14,8 @@ namespace nearjoin {
 
 using enum QueuedJob::Stage;
 
+constexpr uint32_t kWorkersPerTick = 512;
+
 Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const Roster& roster,
                SecondOpinions& opinions, uint64_t epoch, std::function<void(const std::string&)> note)
     : runtime_(runtime),
@@ -53,12 +55,16 @@ Scheduler* Leader::SchedulerOf(const std::string& job_id) const {
 }
 
 void Leader::Tick() {
+  // A review looks at every worker, and those of a large fleet have news less often.
+  if (++skipped_ticks_ < roster_.alive() / kWorkersPerTick && !has_fleet_changed_) return;
+  has_fleet_changed_ = false;
+  const double seconds = kTickSeconds * std::exchange(skipped_ticks_, 0);
   const double now = runtime_.Now();
   const bool goes_well = std::ranges::any_of(stints_ | std::views::values, &Stint::goes_well);
   for (auto& [job_id, job] : queue_.jobs()) {
-    if (goes_well) job.rest_seconds -= kTickSeconds;
+    if (goes_well) job.rest_seconds -= seconds;
     job.is_new = false;  // Its output may go down while it waits.
-    if (job.has_crew() && stints_.at(job_id).IsStalled() && crews_.IsInTheWay(job, now)) Rest(job);
+    if (job.has_crew() && stints_.at(job_id).IsStalled(seconds) && crews_.IsInTheWay(job, now)) Rest(job);
   }
   Deal();
   for (QueuedJob& job : queue_.jobs() | std::views::values) {
@@ -177,6 +183,7 @@ void Leader::OnEnded(const JobStatus& ending) {
 // A new worker may be what a resting job lacks.
 void Leader::OnJoined(const Address& worker) {
   grew_at_ = runtime_.Now();
+  has_fleet_changed_ = true;
   for (auto& [job_id, job] : queue_.jobs()) {
     if (Scheduler* scheduler = SchedulerOf(job_id)) scheduler->OnJoined(worker);
     if (job.has_crew() || !job.shortage || !CanRunOn(*job.plan, roster_.Machines())) continue;
@@ -187,6 +194,7 @@ void Leader::OnJoined(const Address& worker) {
 
 void Leader::OnLost(const Address& worker, uint64_t incarnation) {
   sent_.erase(worker);
+  has_fleet_changed_ = true;
   if (Scheduler* scheduler = SchedulerFor(worker)) scheduler->OnLost(worker, incarnation);
 }
 

@@ -67,6 +67,8 @@ class Leader {
 
   bool is_halted_ = false;
   bool is_deal_due_ = false;
+  uint32_t skipped_ticks_ = 0;  // Since the last review, as is the next.
+  bool has_fleet_changed_ = false;
   double grew_at_ = runtime_.Now();  // When a worker last joined.
   JobQueue queue_;
   ClientService clients_;

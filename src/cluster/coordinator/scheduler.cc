@@ -348,9 +348,7 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
 // job is at fault. The room of a member that is held up is of no use for that.
 std::vector<TaskId> Scheduler::Trials() const {
   std::vector<TaskId> tasks;
-  for (const auto& [task, setbacks] : suspects_.tasks()) {
-    if (setbacks.failures > 0) tasks.push_back(task);
-  }
+  for (const TaskId task : suspects_.failures() | std::views::keys) tasks.push_back(task);
   if (tasks.empty()) return tasks;
   const auto working =
       std::ranges::count_if(crew_.members(), [&](const Address& worker) { return crew_.IsWorking(worker); });

@@ -90,13 +90,13 @@ void Stint::OnProposal() {
   Start(true);
 }
 
-bool Stint::IsStalled() {
+bool Stint::IsStalled(double seconds) {
   if (!scheduler_) return false;
   const bool lacks_workers = IsStalledByShortage();
-  return IsStalledByStore() || lacks_workers;
+  return IsStalledByStore(seconds) || lacks_workers;
 }
 
-bool Stint::IsStalledByStore() {
+bool Stint::IsStalledByStore(double seconds) {
   std::string cause = scheduler_->RecentTrouble();
   const bool is_any_at_work = context_.roster.Any([&](const Heartbeat& latest) {
     if (latest.run_id() != job_.plan->run_id() || latest.running().empty()) return false;
@@ -111,7 +111,7 @@ bool Stint::IsStalledByStore() {
     job_.ForgetFaults();
   }
   if (cause.empty()) return false;
-  stall_.seconds += kTickSeconds;
+  stall_.seconds += seconds;
   if (stall_.seconds <= job_.patience * kStalledSeconds) return false;
   context_.queue.NoteFault(job_, Error(ErrorKind::kUnavailable, cause));
   return job_.is_held_up;

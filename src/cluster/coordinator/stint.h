@@ -32,15 +32,16 @@ class Stint {
   // Null while the job is starting.
   Scheduler* scheduler() const { return scheduler_.get(); }
 
-  // Whether the job has long made no progress, for the store or for lack of workers. Call it once a tick.
-  bool IsStalled();
+  // Whether the job has long made no progress, for the store or for lack of workers. `seconds` are since the
+  // last call.
+  bool IsStalled(double seconds);
   bool goes_well() const { return !job_.faulty_since && !job_.shortage && stall_.seconds == 0; }
 
  private:
   void OnStartFault(const Error& fault);
   void OnProposal();
   void OnUnseenOutput();
-  bool IsStalledByStore();
+  bool IsStalledByStore(double seconds);
   bool IsStalledByShortage();
 
   const Context& context_;

@@ -13,20 +13,21 @@ class SuspectTasks {
   static constexpr size_t kMostVictims = 10;
 
   struct Setbacks {
-    size_t failures = 0;
     std::set<uint64_t> victims;  // By incarnation.
     Address last_victim;
     double first_death_at = 0;
     double next_counts_at = 0;
-    double turnover = 0;  // How many of its workers would have died since then, at the rate of the others.
+    double excluded_turnover = 0;  // From before its first death, and from its own deaths.
   };
 
   // Call this for each member that dies, before NoteDeath for its tasks.
   void NoteTurnover(const std::vector<TaskId>& its_tasks, size_t survivors) {
     const double share = 1.0 / static_cast<double>(survivors + 1);
     barren_turnover_ += share;
-    for (auto& [task, setbacks] : tasks_)
-      setbacks.turnover += std::ranges::count(its_tasks, task) > 0 ? 0 : share;
+    for (const TaskId task : its_tasks)
+      tasks_.try_emplace(task, Setbacks{.excluded_turnover = turnover_}).first->second.excluded_turnover +=
+          share;
+    turnover_ += share;
   }
   // The job has got further, or a worker has died that took no part. So it is not the job that kills them
   // all.
@@ -50,7 +51,9 @@ class SuspectTasks {
     setbacks.next_counts_at = now + kDeathsApartSeconds;
     setbacks.last_victim = worker;
     setbacks.victims.insert(incarnation);
-    const double by_chance = barren_turnover_ < kMostVictims ? kFarMore * setbacks.turnover : 0;
+    // How many of its workers would have died since the first, at the rate of the others.
+    const double turnover = turnover_ - setbacks.excluded_turnover;
+    const double by_chance = barren_turnover_ < kMostVictims ? kFarMore * turnover : 0;
     return static_cast<double>(setbacks.victims.size()) >= kMostVictims + by_chance;
   }
 
@@ -60,15 +63,20 @@ class SuspectTasks {
   }
 
   // Returns how many workers should try the task now. Doubling reaches a verdict in a few rounds.
-  size_t NoteFailure(TaskId task) { return ++tasks_[task].failures + 1; }
-  void Clear(TaskId task) { tasks_.erase(task); }
-  const std::map<TaskId, Setbacks>& tasks() const { return tasks_; }
+  size_t NoteFailure(TaskId task) { return ++failures_[task] + 1; }
+  void Clear(TaskId task) {
+    tasks_.erase(task);
+    failures_.erase(task);
+  }
+  const std::map<TaskId, size_t>& failures() const { return failures_; }
 
  private:
   static constexpr double kFarMore = 4;
 
   double barren_turnover_ = 0;  // How often the whole crew has been replaced since the last acquittal.
+  double turnover_ = 0;         // The same since the start.
   std::map<TaskId, Setbacks> tasks_;
+  std::map<TaskId, size_t> failures_;
 };
 
 }  // namespace nearjoin
