@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "cluster/coordinator/shares.h"
@@ -63,7 +64,7 @@ class Crews {
   const Stints& stints_;
   std::map<std::string, Seat> seats_;
   uint64_t seats_taken_ = 0;
-  std::map<Address, Placing> placings_;
+  std::unordered_map<Address, Placing> placings_;
   std::set<std::string> wanting_;  // The jobs that could use more workers.
 };
 

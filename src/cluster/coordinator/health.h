@@ -7,6 +7,7 @@
 
 #include <map>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "cluster/runtime.h"
@@ -57,7 +58,7 @@ class Health {
   void Judge(const std::vector<Patient>& patients, const Symptoms& symptoms, double first_seconds,
              double now);
 
-  std::map<Address, Record> records_;
+  std::unordered_map<Address, Record> records_;
   std::map<std::pair<Address, Address>, double> broken_since_;
   std::set<Address> link_ends_;
   double reviewed_at_ = 0;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <unordered_map>
 
 #include "cluster/coordinator/client_service.h"
 #include "cluster/coordinator/crews.h"
@@ -77,8 +78,9 @@ class Leader {
   Crews crews_{roster_, queue_, stints_};
   Replanner replanner_{context_, crews_, alone_,
                        [this](QueuedJob& job) { Release(job, QueuedJob::Stage::kQueued); }};
-  uint64_t sequence_ = 0;                                // Of orders.
-  std::map<Address, std::pair<uint64_t, double>> sent_;  // The digest of each worker's last orders, and when.
+  uint64_t sequence_ = 0;  // Of orders.
+  // The digest of each worker's last orders, and when they were sent.
+  std::unordered_map<Address, std::pair<uint64_t, double>> sent_;
   Scope scope_{runtime_};
 };
 

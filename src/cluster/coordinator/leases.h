@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "cluster/latency.h"
@@ -69,7 +70,7 @@ class Leases {
   std::set<uint32_t> fresh_;   // Tasks that have fewer workers than they want.
   std::set<uint32_t> leased_;  // Tasks that have at least one worker.
   std::map<uint32_t, size_t> times_given_;
-  std::map<Address, std::set<uint32_t>> tasks_of_;
+  std::unordered_map<Address, std::set<uint32_t>> tasks_of_;
   Latency latency_;
   uint32_t finished_ = 0;
   double excused_until_ = 0;

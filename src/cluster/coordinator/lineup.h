@@ -5,9 +5,9 @@
 
 #include <algorithm>
 #include <limits>
-#include <map>
 #include <set>
 #include <tuple>
+#include <unordered_map>
 #include <vector>
 
 #include "base/hash.h"
@@ -47,8 +47,8 @@ class Lineup {
 
  private:
   uint64_t seed_;
-  std::map<Address, double> granted_at_;  // Its latest task.
-  std::map<Address, double> longest_;
+  std::unordered_map<Address, double> granted_at_;  // Its latest task.
+  std::unordered_map<Address, double> longest_;
 };
 
 }  // namespace nearjoin

@@ -6,8 +6,8 @@
 
 #include <algorithm>
 #include <deque>
-#include <map>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "cluster/runtime.h"
@@ -55,7 +55,7 @@ class StoreBudget {
   double first_bound_;
   double bound_;
   double growth_;  // The share of the bound that its next rise adds.
-  std::map<Address, Account> accounts_;
+  std::unordered_map<Address, Account> accounts_;
   std::deque<Address> waiting_;
   int64_t extras_ = 0;
   size_t callers_ = 0;  // The workers with any demand.

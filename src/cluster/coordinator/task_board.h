@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -70,8 +71,8 @@ class TaskBoard {
   std::vector<uint32_t> active_;
   std::optional<uint32_t> pass_;
   std::map<TaskId, std::vector<Address>> keepers_;  // Any but the first have spare copies.
-  std::map<Address, std::set<TaskId>> products_of_;
-  std::map<Address, std::set<TaskId>> spares_of_;
+  std::unordered_map<Address, std::set<TaskId>> products_of_;
+  std::unordered_map<Address, std::set<TaskId>> spares_of_;
   std::map<std::pair<uint32_t, Address>, uint32_t> copies_;  // By step and keeper.
   std::set<TaskId> moved_;
   std::map<uint32_t, std::set<uint32_t>> perhaps_lost_;  // By step: closed tasks that may have no keeper.
