@@ -67,7 +67,8 @@ void ShrinkIfTiny(Plan& plan) {
   } catch (const Error&) {
     return;  // It does not fit.
   }
-  if (Forecast(shrunk).SecondsLeft() > seconds + kTinySeconds) return;
+  const bool is_cramped = shrunk.layout().block_rows() < plan.layout().block_rows();
+  if (is_cramped || Forecast(shrunk).SecondsLeft() > seconds + kTinySeconds) return;
   shrunk.mutable_fleet()->set_workers(plan.fleet().workers());
   shrunk.mutable_layout()->set_most_workers(1);
   plan = std::move(shrunk);
