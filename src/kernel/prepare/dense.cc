@@ -32,35 +32,53 @@ HWY_FLATTEN void Narrow(const Vectors& vectors, std::span<const uint32_t> rows, 
   });
 }
 
-void Rotate(const float* rotation, size_t stride, float* points, size_t count) {
-  constexpr size_t kBatch = 12;
+constexpr size_t kRotatedAtOnce = 12;
+
+// Writes kVectors of the outputs of `size` points, from `output` on. In `batch`, the points take turns with
+// kWidestVector values each.
+template <size_t kVectors>
+HWY_INLINE void RotateSome(const float* rotation, size_t stride, const float* batch, size_t output, size_t size,
+                           float* out) {
   const hn::ScalableTag<float> d;
-  // By dimension, then point, so that the inner loop reads it in order.
-  const Array<float> batch(stride * kBatch);
-  for (size_t first = 0; first < count; first += kBatch) {
+  const float* weights[kVectors];
+  hn::Vec<decltype(d)> sums[kVectors][kRotatedAtOnce];
+  for (size_t v = 0; v < kVectors; ++v) {
+    const size_t own = output + v * hn::Lanes(d);
+    weights[v] = rotation + own / kWidestVector * kWidestVector * stride + own % kWidestVector;
+    for (auto& sum : sums[v]) sum = hn::Zero(d);
+  }
+  for (size_t dim = 0; dim < stride; ++dim) {
+    const float* inputs = batch + dim / kWidestVector * kWidestVector * kRotatedAtOnce + dim % kWidestVector;
+#pragma unroll
+    for (size_t each = 0; each < kRotatedAtOnce * kVectors; ++each) {
+      const size_t i = each / kVectors;
+      const size_t v = each % kVectors;
+      sums[v][i] = hn::MulAdd(hn::Set(d, inputs[i * kWidestVector]), hn::Load(d, weights[v] + dim * kWidestVector), sums[v][i]);
+    }
+  }
+#pragma unroll
+  for (size_t each = 0; each < kRotatedAtOnce * kVectors; ++each) {
+    const size_t i = each / kVectors;
+    const size_t v = each % kVectors;
+    if (i < size) hn::Store(sums[v][i], d, out + i * stride + output + v * hn::Lanes(d));
+  }
+}
+
+void Rotate(const float* rotation, size_t stride, float* points, size_t count) {
+  constexpr size_t kVectors = HWY_REGISTERS / 16;
+  const size_t lanes = hn::Lanes(hn::ScalableTag<float>());
+  const Array<float> batch(stride * kRotatedAtOnce);
+  for (size_t first = 0; first < count; first += kRotatedAtOnce) {
     float* out = points + first * stride;
-    const size_t size = std::min(kBatch, count - first);
-    for (size_t i = 0; i < kBatch; ++i) {
-      const float* point = out + std::min(i, size - 1) * stride;
-      for (size_t dim = 0; dim < stride; ++dim) batch[dim * kBatch + i] = point[dim];
+    const size_t size = std::min(kRotatedAtOnce, count - first);
+    for (size_t dim = 0; dim < stride; dim += kWidestVector) {
+      for (size_t i = 0; i < kRotatedAtOnce; ++i)
+        std::copy_n(out + std::min(i, size - 1) * stride + dim, kWidestVector, &batch[dim * kRotatedAtOnce + i * kWidestVector]);
     }
-    for (size_t output = 0; output < stride; output += hn::Lanes(d)) {
-      const float* weights =
-          rotation + output / kWidestVector * kWidestVector * stride + output % kWidestVector;
-      hn::Vec<decltype(d)> sums[kBatch];
-      for (auto& sum : sums) sum = hn::Zero(d);
-      for (size_t dim = 0; dim < stride; ++dim) {
-        const auto weight = hn::Load(d, weights + dim * kWidestVector);
-#pragma unroll
-        for (size_t i = 0; i < kBatch; ++i) {
-          sums[i] = hn::MulAdd(hn::Set(d, batch[dim * kBatch + i]), weight, sums[i]);
-        }
-      }
-#pragma unroll
-      for (size_t i = 0; i < kBatch; ++i) {
-        if (i < size) hn::Store(sums[i], d, out + i * stride + output);
-      }
-    }
+    size_t output = 0;
+    for (; output + kVectors * lanes <= stride; output += kVectors * lanes)
+      RotateSome<kVectors>(rotation, stride, batch.data(), output, size, out);
+    if (output < stride) RotateSome<1>(rotation, stride, batch.data(), output, size, out);
   }
 }
 

@@ -92,16 +92,43 @@ HWY_INLINE void ToPanel(const uint8_t* codes, const uint32_t* places, size_t fir
 }
 
 // Writes the codes of a column of kLanes rows, row by row, in whole blocks.
-HWY_INLINE void FromPanel(const TileRows& column, uint8_t* rows, size_t row_stride) {
+HWY_INLINE void FromPanel(const TileRows column, uint8_t* rows, size_t row_stride) {
   const Bytes d8;
-  for (size_t first = 0; first < column.groups; first += kBlockGroups) {
-    IntVector v[kBlockGroups];
+  const auto load = [&](size_t first, IntVector(&v)[kBlockGroups]) HWY_ATTR __attribute__((always_inline)) {
 #pragma unroll
     for (size_t i = 0; i < kBlockGroups; ++i) {
       const size_t group = std::min(first + i, column.groups - 1);
       v[i] = hn::BitCast(Ints(), hn::LoadU(d8, column.codes + group * column.width * kGroupBytes));
     }
     TransposeBlocks(v);
+  };
+  size_t first = 0;
+#if HWY_TARGET == HWY_AVX3
+  // Transposing the blocks too gives whole cache lines, and a quarter of the stores.
+  for (; first + kLanes <= column.groups; first += kLanes) {
+    const Ints d;
+    IntVector v[4][kBlockGroups];
+#pragma unroll
+    for (size_t block = 0; block < 4; ++block) load(first + block * kBlockGroups, v[block]);
+#pragma unroll
+    for (size_t i = 0; i < kBlockGroups; ++i) {
+      const auto store = [&](size_t row, IntVector line) HWY_ATTR {
+        hn::StoreU(hn::BitCast(d8, line), d8, rows + (row + i) * row_stride + first * kGroupBytes);
+      };
+      const auto even01 = hn::InterleaveEvenBlocks(d, v[0][i], v[1][i]);
+      const auto odd01 = hn::InterleaveOddBlocks(d, v[0][i], v[1][i]);
+      const auto even23 = hn::InterleaveEvenBlocks(d, v[2][i], v[3][i]);
+      const auto odd23 = hn::InterleaveOddBlocks(d, v[2][i], v[3][i]);
+      store(0, hn::ConcatLowerLower(d, even23, even01));
+      store(4, hn::ConcatLowerLower(d, odd23, odd01));
+      store(8, hn::ConcatUpperUpper(d, even23, even01));
+      store(12, hn::ConcatUpperUpper(d, odd23, odd01));
+    }
+  }
+#endif
+  for (; first < column.groups; first += kBlockGroups) {
+    IntVector v[kBlockGroups];
+    load(first, v);
 #pragma unroll
     for (size_t i = 0; i < kBlockGroups; ++i) {
       StoreBlocks(d8, hn::BitCast(d8, v[i]), rows + i * row_stride + first * kGroupBytes, row_stride);

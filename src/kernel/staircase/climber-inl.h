@@ -41,6 +41,9 @@ class Climber {
     }
   }
 
+  // The tiles leave memory idle, so each asks for a few lines of these.
+  void FetchMeanwhile(std::span<const uint8_t> codes) { to_fetch_ = codes; }
+
   // `floors` are by slot of the group, and are raised.
   HWY_NOINLINE void Climb(const QueryGroup& group, float* floors) {
     group_ = &group;
@@ -71,6 +74,8 @@ class Climber {
   static constexpr int32_t kHighestStart = 3 << 28;
   static constexpr int32_t kNoRow = -kHighestStart;
   static constexpr int32_t kNoQuery = 1 << 30;
+
+  static constexpr size_t kFetchedBytes = 6 * kCacheLine;
 
   // Costs are in cycles, roughly, for a tile's queries and one panel.
   static constexpr int32_t kNever = 1 << 24;
@@ -113,6 +118,10 @@ class Climber {
     }
 
     for (; row < reach; row += kPanelRows) {
+      if (to_fetch_.size() >= kFetchedBytes) {
+        PrefetchFar(to_fetch_.data(), kFetchedBytes);
+        to_fetch_ = to_fetch_.subspan(kFetchedBytes);
+      }
       Panel& panel = kSorted ? panels_[row / kPanelRows] : unsorted_;
       const Rung& rung = rungs_[panel.rung];
       SuspectRows* end = suspects_.end;
@@ -277,6 +286,7 @@ class Climber {
   const int32_t suspect_cost_;
   Rung rungs_[kMostRungs];
   Suspects<Form> suspects_;
+  std::span<const uint8_t> to_fetch_;
 
   // Of the current staircase.
   const QueryGroup* group_ = nullptr;

@@ -57,6 +57,7 @@ class GroupScanner {
   GroupCost Estimate(uint32_t number) {
     constexpr size_t kMostSampledCells = 16;
     constexpr size_t kSampledQueries = 6;
+    constexpr float kClearGain = 3;
     const QueryGroup& group = groups_.groups[number];
     uint32_t sampled[kSampledQueries];
     for (size_t i = 0; i < kSampledQueries; ++i)
@@ -70,21 +71,24 @@ class GroupScanner {
     const auto dims = static_cast<float>(groups_.rungs.back());
     float cost = 0;
     float scanner_cost = 0;
-    for (size_t i = 0; i < count; ++i) {
+    // Each cell is read from memory, so a clear gain ends the sampling. The first few lie far apart.
+    size_t met = 0;
+    for (; met < count && (met < DivideUp(count, 4) || kClearGain * cost >= scanner_cost); ++met) {
+      const size_t i = met * 53 % count;
       const uint32_t cell = (i * cells + Hash(number, i) % cells) / count;
       if (!shard_.packed.cells[cell].filtered) continue;
       float scanner_dims = 0;
       for (const uint32_t query : sampled) {
         const VisitCost visit = CostOfVisit(top_k_, query, cell);
-        scanner_cost += visit.total;
+        scanner_cost += visit.total * static_cast<float>(group.size) / kSampledQueries;
         scanner_dims += visit.dims / kSampledQueries;
       }
       cost += 4 * dims * static_cast<float>(group.size + shard_.packed.cells[cell].slots);
       ForEachStaircase({&cell, 1}, Skip::kNone,
                        [&](const Entry&, const Band& band) { cost += CostOfSteps(band, scanner_dims); });
     }
-    const float scale = static_cast<float>(cells) / static_cast<float>(count);
-    return {scale * cost, scale * scanner_cost * static_cast<float>(group.size) / kSampledQueries};
+    const float scale = static_cast<float>(cells) / static_cast<float>(met);
+    return {scale * cost, scale * scanner_cost};
   }
 
   // The nearest cells come first, for floors close to the final ones.
@@ -175,7 +179,10 @@ class GroupScanner {
     size_t count = 0;
     const auto flush = [&] {
       for (size_t entry = 0; entry < entries_.size(); ++entry) ProjectQueries(entry, {bands, count});
-      for (size_t place = 0; place < count; ++place) MeetBand(bands[place], place, skip, take);
+      for (size_t place = 0; place < count; ++place) {
+        if (skip == Skip::kNear) climber_.FetchMeanwhile(CodesAfter(bands[place]));
+        MeetBand(bands[place], place, skip, take);
+      }
       count = 0;
     };
     for (const uint32_t number : cells) {
@@ -187,6 +194,14 @@ class GroupScanner {
       }
     }
     if (count > 0) flush();
+  }
+
+  std::span<const uint8_t> CodesAfter(const Band& band) const {
+    const PackedBase& packed = shard_.packed;
+    if (band.cell_number + 1 == packed.cells.size()) return {};
+    const PackedCell& next = packed.cells[band.cell_number + 1];
+    if (!next.filtered) return {};
+    return packed.codes.Span(next.first_code, size_t{next.slots} * packed.groups * kGroupBytes);
   }
 
   // `place` is that of a band among those that the queries are projected for.

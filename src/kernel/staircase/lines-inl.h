@@ -8,6 +8,7 @@
 #endif
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <span>
 
@@ -17,7 +18,7 @@ HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
 // Projecting onto one line waits for the cache, so codes are projected onto several at once.
-inline constexpr size_t kLinesAtOnce = 4;
+inline constexpr size_t kLinesAtOnce = 16;
 
 // From a cell's centre to a group's, rounded. Projections are not divided by its length.
 struct Line {
@@ -80,41 +81,36 @@ struct Projection {
   float* values;  // With room for whole panels.
 };
 
+// One panel, whose first code has the number `first`.
 template <size_t kLines, typename Form>
-HWY_NOINLINE void ProjectOnto(const PanelledCodes& codes, size_t stride, std::span<const Projection> onto) {
+HWY_NOINLINE void ProjectPanel(const TileRows panel, size_t first, float scale, size_t stride, const Projection* onto) {
   constexpr size_t kVectors = kLines == 1 ? 4 : kTileVectors;
+  using Tile = RegisterTile<kLines, kVectors, Form>;
   const Floats d;
   const int8_t* lines[kLines];
-  int32_t offsets[kLines];
-  float units[kLines];
-  float* values[kLines];
-  for (size_t i = 0; i < kLines; ++i) {
-    const Projection& projection = onto[std::min(i, onto.size() - 1)];
-    lines[i] = projection.line->code.values;
-    offsets[i] = projection.line->code.offset;
-    units[i] = projection.line->code.scale * codes.scale;
-    values[i] = projection.values;
-  }
-  const auto [panels, count, groups, scale] = codes;
-  for (size_t first = 0; first < count; first += kVectors * kLanes) {
-    const size_t start = first / kPanelRows * kPanelRows;
-    using Tile = RegisterTile<kLines, kVectors, Form>;
-    const Tile tile(lines, stride,
-                    {panels + (start * groups + first - start) * kGroupBytes,
-                     std::min<size_t>(kPanelRows, count - start), groups});
+  for (size_t i = 0; i < kLines; ++i) lines[i] = onto[i].line->code.values;
+  for (size_t row = 0; row < panel.width; row += kVectors * kLanes) {
+    const Tile tile(lines, stride, {panel.codes + row * kGroupBytes, panel.width, panel.groups});
     Tile::ForEach([&](size_t i, size_t v) {
-      const auto product = hn::ConvertTo(d, hn::Sub(tile.sums[i][v], hn::Set(Ints(), offsets[i])));
-      hn::Store(hn::Mul(product, hn::Set(d, units[i])), d, values[i] + first + v * kLanes);
+      const QueryCode& code = onto[i].line->code;
+      const auto product = hn::ConvertTo(d, hn::Sub(tile.sums[i][v], hn::Set(Ints(), code.offset)));
+      hn::Store(hn::Mul(product, hn::Set(d, code.scale * scale)), d, onto[i].values + first + row + v * kLanes);
     });
   }
 }
 
-// Onto one line or more, up to kLinesAtOnce.
+// Each panel meets all the lines while it is in the first-level cache.
 template <typename Form>
-HWY_INLINE void Project(const PanelledCodes& codes, size_t stride, std::span<const Projection> onto) {
-  if (onto.size() == 1) return ProjectOnto<1, Form>(codes, stride, onto);
-  if (onto.size() == 2) return ProjectOnto<2, Form>(codes, stride, onto);
-  ProjectOnto<kLinesAtOnce, Form>(codes, stride, onto);
+HWY_NOINLINE void Project(const PanelledCodes& codes, size_t stride, std::span<const Projection> onto) {
+  static constexpr std::array kOnto{ProjectPanel<1, Form>, ProjectPanel<2, Form>, ProjectPanel<3, Form>,
+                                    ProjectPanel<4, Form>, ProjectPanel<5, Form>, ProjectPanel<6, Form>};
+  const size_t each = DivideUp(onto.size(), DivideUp(onto.size(), kOnto.size()));
+  for (size_t first = 0; first < codes.count; first += kPanelRows) {
+    const TileRows panel{codes.panels + first * codes.groups * kGroupBytes,
+                         std::min<size_t>(kPanelRows, codes.count - first), codes.groups};
+    for (size_t line = 0; line < onto.size(); line += each)
+      kOnto[std::min(each, onto.size() - line) - 1](panel, first, codes.scale, stride, &onto[line]);
+  }
 }
 
 // Some of a group's arrays, by slot. After the last query, floors are above every value.

@@ -26,14 +26,21 @@ HWY_INLINE void MeasureRungs(const Space& space, const TileRows& column, std::sp
   IntVector sums[kMostRungs];
   auto head = hn::Zero(Ints());
   auto sum = hn::Zero(Ints());
-  size_t group = 0;
-  for (size_t rung = 0; rung < rungs.size(); ++rung) {
-    for (; group * kGroupBytes < rungs[rung]; ++group) {
+  const auto add = [&](size_t first, size_t count) HWY_ATTR __attribute__((always_inline)) {
+    auto squares = hn::Zero(Ints());
+    for (size_t group = first; group < first + count; ++group) {
       const auto stored = hn::LoadU(d8, column.codes + group * column.width * kGroupBytes);
       const auto codes = hn::BitCast(SignedBytes(), hn::Sub(stored, zero_point));
-      head = AddExactProducts(vnni, head, hn::BitCast(d8, hn::Abs(codes)), hn::Abs(codes));
+      squares = AddExactProducts(vnni, squares, hn::BitCast(d8, hn::Abs(codes)), hn::Abs(codes));
       sum = AddExactProducts(vnni, sum, hn::Set(d8, 1), codes);
     }
+    head = hn::Add(head, squares);
+  };
+  size_t group = 0;
+  for (size_t rung = 0; rung < rungs.size(); ++rung) {
+    // Each block's sums start afresh, so that they need not wait for the one before.
+    for (; (group + kBlockGroups) * kGroupBytes <= rungs[rung]; group += kBlockGroups) add(group, kBlockGroups);
+    for (; group * kGroupBytes < rungs[rung]; ++group) add(group, 1);
     heads[rung] = head;
     sums[rung] = sum;
   }

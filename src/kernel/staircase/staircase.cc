@@ -17,7 +17,9 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-void FindNearCells(const PreparedShard& shard, const float* point, std::span<uint32_t> near) {
+// Returns how many of them are so near that they are likely to raise the floor.
+size_t FindNearCells(const PreparedShard& shard, const QueryGroup& group, const float* point, float floor,
+                     std::span<uint32_t> near) {
   const size_t stride = shard.space.stride();
   const bool dot = shard.space.metric() == Metric::kDot;
   std::vector<std::pair<float, uint32_t>> nearest;
@@ -30,6 +32,12 @@ void FindNearCells(const PreparedShard& shard, const float* point, std::span<uin
     nearest.emplace(std::ranges::upper_bound(nearest, std::pair(remoteness, cell)), remoteness, cell);
   }
   for (size_t i = 0; i < near.size(); ++i) near[i] = nearest[i].second;
+  const auto is_far = [&](uint32_t cell) HWY_ATTR {
+    const float longest = shard.packed.cells[cell].longest;
+    const float ceiling = dot ? 0.5F * (group.length * group.length + longest * longest) : 0;
+    return ceiling - SquaredDistance(point, &shard.packed.centres[cell * stride], stride) < floor;
+  };
+  return std::ranges::find_if(near, is_far) - near.begin();
 }
 
 // Which groups take the staircase. They all go one way unless parting them is clearly quicker, since the
@@ -137,10 +145,14 @@ Staircase::Staircase(QueryPoints& queries, std::span<const uint32_t> members, To
       top_k(top_k),
       pool(pool),
       groups(queries, members, top_k.shard().space, pool),
-      near_count_(std::min(kMostNearCells, DivideUp(top_k.shard().packed.cells.size(), 16))),
-      near_cells_(groups.groups.size() * near_count_) {
+      most_near_(std::min(kMostNearCells, DivideUp(top_k.shard().packed.cells.size(), 16))),
+      near_counts_(groups.groups.size(), most_near_),
+      near_cells_(groups.groups.size() * most_near_) {
   pool.ParallelFor(groups.groups.size(), [&](size_t group) {
-    HWY_DYNAMIC_DISPATCH(FindNearCells)(top_k.shard(), groups.centre(group), NearCells(group));
+    const QueryGroup& own = groups.groups[group];
+    float mean_floor = 0;
+    for (const uint32_t query : groups.MembersOf(own)) mean_floor += top_k[query].Floor() / static_cast<float>(own.size);
+    near_counts_[group] = HWY_DYNAMIC_DISPATCH(FindNearCells)(top_k.shard(), own, groups.centre(group), mean_floor, NearCells(group));
   });
 }
 
@@ -163,7 +175,7 @@ uint64_t Staircase::BytesFor(uint64_t queries, uint32_t dims, uint32_t k, size_t
 void Staircase::SuggestHomes(std::span<uint32_t> home_of_query) const {
   for (size_t group = 0; group < groups.groups.size(); ++group) {
     for (const uint32_t query : groups.MembersOf(groups.groups[group]))
-      home_of_query[query] = NearCells(group).front();
+      home_of_query[query] = near_cells_[group * most_near_];
   }
 }
 

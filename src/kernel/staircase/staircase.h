@@ -32,7 +32,7 @@ class Staircase {
 
   // A group's nearest cells, nearest first.
   std::span<uint32_t> NearCells(size_t group) const {
-    return near_cells_.Span(group * near_count_, near_count_);
+    return near_cells_.Span(group * most_near_, near_counts_[group]);
   }
 
   QueryPoints& queries;
@@ -41,7 +41,8 @@ class Staircase {
   const QueryGroups groups;
 
  private:
-  size_t near_count_;
+  size_t most_near_;
+  std::vector<size_t> near_counts_;
   Array<uint32_t> near_cells_;
 };
 
