@@ -98,6 +98,11 @@ std::optional<TileInput> Unpacker::At(int tile) {
   if (!*is_intact_) return std::nullopt;
   const Party party = UnpackParty(packed_.parties(tile));
   TileInput input = TileOf(party, queries_, packed_.floors());
+  if (input.queries.batch == queries_.batch) {
+    input.memo = &memo_;
+  } else {
+    memo_ = {};  // There is room for only one search's.
+  }
   if (errors_.empty()) return input;
   for (const uint32_t query : party.Members(queries_.size())) input.errors.push_back(errors_[query]);
   return input;

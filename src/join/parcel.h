@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "join/span.h"
+#include "kernel/scan/query_memo.h"
 
 namespace nearjoin {
 
@@ -35,7 +36,7 @@ class Unpacker {
  public:
   Unpacker(PackedTiles packed, uint64_t identity) : packed_(std::move(packed)), identity_(identity) {}
 
-  // Empty if the queries are damaged.
+  // Empty if the queries are damaged. The search of the tile before must be over.
   std::optional<TileInput> At(int tile);
   // Empty before the first use.
   std::optional<bool> is_intact() const { return is_intact_; }
@@ -48,6 +49,7 @@ class Unpacker {
   std::optional<bool> is_intact_;
   Rows queries_;
   std::vector<float> errors_;
+  kernel::QueryMemo memo_;
 };
 
 }  // namespace nearjoin

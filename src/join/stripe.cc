@@ -71,7 +71,7 @@ void DropTiesThatLose(Hits& hits, const Floors& floors, const Ids& ids) {
 }  // namespace
 
 Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
-               const std::vector<Batch>& loaded, const Findings& findings, Pool& pool)
+               const std::vector<Batch>& loaded, const Findings& findings, kernel::CommonSpaces& spaces, Pool& pool)
     : number_(number),
       columns_(Columns::OfBase(plan.spec())),
       slots_(std::move(slots)),
@@ -86,6 +86,7 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
   for (const Batch& slot : loaded) {
     if (slot->num_rows() > 0) input.pieces.push_back(Rows{slot}.vectors());
   }
+  if (MaySketch(plan)) input.common_spaces = &spaces;
   if (input.metric == Metric::kDot && MaySketch(plan)) longest_row_ = LongestRow(input.pieces);
   if (slots_.front().on_scratch() != nullptr) {
     input.fetch = [this, row_bytes = input.pieces.front().row_bytes()](std::span<const uint32_t> rows,
@@ -151,7 +152,7 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
   Search search{.queries = queries.vectors(),
                 .k = NeighboursSought(spec),
                 .floors = {tile.floors.merits().data(), queries.size()},
-                .distinct = groups_.has_value()};
+                .distinct = groups_.has_value(), .memo = tile.memo};
   const Ragged<uint32_t> by_key =
       key_lists_ ? key_lists_->ProbesOf(spec, queries, tile.probes) : Ragged<uint32_t>();
   const Ragged<uint32_t>& probes = by_key.size() > 0 ? by_key : tile.probes;

@@ -30,6 +30,7 @@ struct TileInput {
   Ragged<uint32_t> probes;  // The lists of each query. Empty: every query meets every row.
   Floors floors;
   std::vector<float> errors;  // Set if the queries are only rough ones. See join/sketch.h.
+  kernel::QueryMemo* memo = nullptr;  // As in Search.
 };
 
 struct Scored {
@@ -44,7 +45,7 @@ class Stripe {
   // The plan's number of queries changes only the speed. `loaded` has the rows of each slot, WithSpares, and
   // need not outlive the call.
   Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots, const std::vector<Batch>& loaded,
-         const Findings& findings, Pool& pool);
+         const Findings& findings, kernel::CommonSpaces& spaces, Pool& pool);
 
   const std::vector<HeldRows>& slots() const { return slots_; }
 

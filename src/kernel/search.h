@@ -13,6 +13,11 @@
 
 namespace nearjoin {
 
+namespace kernel {
+class CommonSpaces;
+class QueryMemo;
+}  // namespace kernel
+
 using RowOrder = std::function<bool(uint32_t, uint32_t)>;
 
 // A base row that is spilled comes twice, as two rows in two lists. This tells one of them about the other.
@@ -50,6 +55,7 @@ struct ShardInput {
   double expected_share = 1;                 // Of the rows that one query meets; below 1 with probes.
   bool prune = true;                         // False multiplies every dimension of every pair.
   std::optional<double> expected_threshold;  // A merit that no floor will be below.
+  kernel::CommonSpaces* common_spaces = nullptr;
   bool force_staircase = false;  // For tests: take it wherever it can run, whether it pays or not.
 };
 
@@ -79,6 +85,8 @@ struct Search {
   bool distinct = false;  // Of each group, only the best row that the query may have counts.
   // It changes only the speed: the floors come from no rows, and so may lie far below the k-th best.
   bool floors_are_thresholds = false;
+  // Optional, for speed. All searches that get it have the very same `queries`, and run one at a time.
+  kernel::QueryMemo* memo = nullptr;
   // With k = 1: a query has a hit if some row reaches its floor, and perhaps if one comes close. The hit's
   // row and merit mean nothing.
   bool stops_at_first = false;

@@ -358,7 +358,7 @@ BuiltStripe Work::BuildStripe(const Partition* final_partition, const Findings& 
     built.counts.AddKeys(KeysOf(*loaded[slot]));
   if (final_partition != nullptr) final_partition->RequireComplete(stripe, built.counts);
   built.stripe = std::make_shared<Stripe>(plan_, stripe, std::move(slots),
-                                          WithSpares(plan_, findings, std::move(loaded)), findings, pool());
+                                          WithSpares(plan_, findings, std::move(loaded)), findings, spaces_, pool());
   return built;
 }
 

@@ -12,6 +12,7 @@
 #include "index/index_input.h"
 #include "join/result.h"
 #include "join/stripe.h"
+#include "kernel/prepare/common_spaces.h"
 #include "partition/partition.h"
 #include "partition/task_io.h"
 #include "work/needs.h"
@@ -87,6 +88,7 @@ class Work {
   Needs needs_;
   mutable ReadingRoom room_;
   mutable SoloGate build_reads_;
+  mutable kernel::CommonSpaces spaces_;
   std::optional<IndexReader> index_;
 };
 

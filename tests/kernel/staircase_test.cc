@@ -6,7 +6,9 @@
 
 #include "kernel/brute_force.h"
 #include "kernel/cases.h"
+#include "kernel/prepare/common_spaces.h"
 #include "kernel/scan/finder.h"
+#include "kernel/scan/query_memo.h"
 
 namespace nearjoin::cases {
 namespace {
@@ -90,6 +92,37 @@ TEST(Staircase, TheLongestVectors) {
   const Table base(Shape::kFewValues, 300, kMaxDims, false, 1, 2);
   const Table queries(Shape::kFewValues, 13, kMaxDims, false, 1, 3);
   ExpectAtFinalFloors(base, queries, Metric::kDot, 2);
+}
+
+// The queries are prepared for the first shard. The last has rows of another shape.
+TEST(Staircase, ShardsWithOneSpaceShareTheirQueries) {
+  size_t adopted = 0;
+  for (int shape = 0; shape < static_cast<int>(Shape::kCount); ++shape) {
+    for (const Metric metric : kMetrics) {
+      SCOPED_TRACE(std::format("shape {}, metric {}", shape, static_cast<int>(metric)));
+      const Table queries(static_cast<Shape>(shape), 60, 24, false, 1, 9);
+      const std::vector<double> floors(60, -1e300);
+      Pool pool;
+      kernel::CommonSpaces spaces;
+      kernel::QueryMemo memo;
+      std::vector<std::shared_ptr<const kernel::Space>> chosen;
+      for (const int own : {shape, shape, (shape + 1) % static_cast<int>(Shape::kCount)}) {
+        const Table base(static_cast<Shape>(own), 2000, 24, false, 1, chosen.size());
+        ShardInput input = InputFor(base, metric);
+        input.force_staircase = true;
+        input.common_spaces = &spaces;
+        const kernel::PreparedShard shard(input, pool);
+        chosen.push_back(shard.common_space);
+        const Search search{.queries = queries.matrix(), .k = 3, .floors = floors, .memo = &memo};
+        kernel::HitTable table(60, 3, kernel::Filling::kDense, /*capped=*/false, pool);
+        const uint64_t pairs = kernel::FindBest(shard, search, table.room(), pool).pairs;
+        ExpectSame(std::move(table).Finish(pairs), brute_force::Find(input, search));
+      }
+      adopted += chosen[0] == chosen[1] ? 1 : 0;
+      if (static_cast<Shape>(shape) == Shape::kTiny && metric == Metric::kL2) EXPECT_NE(chosen[0], chosen[2]);
+    }
+  }
+  EXPECT_GT(adopted, 20);
 }
 
 TEST(Staircase, IsChosenForClustersAndNotForNoise) {

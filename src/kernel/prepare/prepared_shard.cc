@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "kernel/prepare/common_spaces.h"
 #include "kernel/prepare/preparation.h"
 
 namespace nearjoin::kernel {
@@ -23,6 +24,10 @@ PreparedShard::PreparedShard(const ShardInput& input, Pool& pool, const std::opt
     if (job == 0) cell_map = CellMap(input, base, preparation, pool);
     if (job == 1) space = Space(preparation.sieve ? centroids : base, input.metric, preparation);
   });
+  if (input.common_spaces != nullptr && preparation.screen && !cell_map.cells().empty()) {
+    common_space = input.common_spaces->Choose(space, base, cell_map);
+    space = *common_space;
+  }
   packed = PackedBase(base, input, cell_map, space, pool);
   originals = base.rows() - std::ranges::count_if(input.twins, [](Twin twin) { return twin.is_original; });
   supports = Supports(base, input.metric, cell_map.cells().size(), pool);

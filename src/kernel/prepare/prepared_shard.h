@@ -33,6 +33,7 @@ class PreparedShard {
   bool force_staircase;
   Preparation preparation;
   Space space;
+  std::shared_ptr<const Space> common_space;  // The same, if other shards may have it too.
   CellMap cell_map;
   PackedBase packed;
   Supports supports;

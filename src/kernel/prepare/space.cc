@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <tuple>
 
 #include "kernel/prepare/dense.h"
 #include "kernel/score.h"
@@ -33,9 +34,9 @@ Space::Space(const Vectors& base, Metric metric, const Preparation& preparation)
     const Array<float> points(rows.size() * stride_);
     std::vector<double> squares(rows.size());
     Place(Vectors({&sample.matrix, 1}), rows, Side::kBase, points.data(), squares.data());
-    basis_ = Basis::Fit(points.data(), rows.size(), base.dims(), stride_, preparation.screen);
+    *basis_ = Basis::Fit(points.data(), rows.size(), base.dims(), stride_, preparation.screen);
   }
-  if (preparation.screen) basis_.prefixes.insert(basis_.prefixes.begin(), Prefix{});
+  if (preparation.screen) basis_->prefixes.insert(basis_->prefixes.begin(), Prefix{});
 
   // docs/kernel.md derives these.
   const auto dims = static_cast<float>(stride_);
@@ -43,6 +44,14 @@ Space::Space(const Vectors& base, Metric metric, const Preparation& preparation)
   if (sieves_) relative_drift_ = 40 * 0x1p-24F;
   absolute_drift_ = metric == Metric::kCosine ? 0x1p-40F : 0x1p-60F;
   rounding_ = (dims / 4 + 32) * 0x1p-23F;
+}
+
+bool Space::IsOfOneKindWith(const Space& other) const {
+  const auto kind_of = [](const Space& space) {
+    return std::tuple(space.metric_, space.origin_.size(), space.wide_, space.vnni_, space.sieves_, space.rotates(),
+                      space.prefixes().size());
+  };
+  return kind_of(*this) == kind_of(other);
 }
 
 uint64_t Space::BytesToHold(uint64_t rows, uint32_t dims) {
@@ -113,7 +122,7 @@ void Space::Place(const Vectors& vectors, std::span<const uint32_t> rows, Side s
       side == Side::kQuery ? metric_ != Metric::kL2 : side == Side::kBase && metric_ == Metric::kCosine;
   Narrow(vectors, rows, {normalize, Factor(side, 1), (side == Side::kQuery ? query_origin_ : origin_).data()},
          points, stride_, squares);
-  if (rotates()) Rotate(basis_.rotation.data(), stride_, points, rows.size());
+  if (rotates()) Rotate(basis_->rotation.data(), stride_, points, rows.size());
   if (sieves_) Scramble(stride_, points, rows.size());
 }
 

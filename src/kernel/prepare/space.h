@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -39,10 +40,12 @@ class Space {
   bool vnni() const { return vnni_; }
   // Whether points are scrambled for a sieve. They then have the same bits in every shard and on every CPU.
   bool sieves() const { return sieves_; }
-  bool rotates() const { return basis_.rotation.size() > 0; }
+  bool rotates() const { return basis_->rotation.size() > 0; }
   size_t code_stride() const { return wide_ ? 2 * stride_ : stride_; }
   // Empty if nothing is screened. Otherwise the first has no dimensions, and bounds by lengths alone.
-  const std::vector<Prefix>& prefixes() const { return basis_.prefixes; }
+  const std::vector<Prefix>& prefixes() const { return basis_->prefixes; }
+  // Whether they differ at most in scale, origin and axes.
+  bool IsOfOneKindWith(const Space& other) const;
 
   // Writes the points of some rows, and their SumOfSquares() where the metric divides by it (else 1).
   void Place(const Vectors& vectors, std::span<const uint32_t> rows, Side side, float* points,
@@ -79,7 +82,7 @@ class Space {
   std::vector<double> origin_;
   std::vector<double> query_origin_;  // Under dot, queries are never moved.
   double most_dot_lift_ = 0;
-  Basis basis_;
+  std::shared_ptr<Basis> basis_ = std::make_shared<Basis>();
   float relative_drift_ = 0;
   float absolute_drift_ = 0;
   float rounding_ = 0;

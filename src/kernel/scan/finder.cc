@@ -12,6 +12,7 @@
 #include "kernel/collect/collector.h"
 #include "kernel/prepare/picking.h"
 #include "kernel/prepare/query_points.h"
+#include "kernel/scan/query_memo.h"
 #include "kernel/scan/scanner.h"
 #include "kernel/sieve/sieve.h"
 #include "kernel/sieve/tightening.h"
@@ -37,6 +38,7 @@ constexpr std::array<size_t, 5> kTierRanks{0, 1, 4, 16, SIZE_MAX};
 Search SliceOf(const Search& search, size_t first, size_t count) {
   Search slice = search;
   slice.queries = search.queries.Slice(first, count);
+  slice.memo = nullptr;
   if (!search.floors.empty()) slice.floors = search.floors.subspan(first, count);
   if (search.excluded) {
     slice.excluded = [&search, first](uint32_t query, uint32_t row) {
@@ -76,7 +78,8 @@ class Finder {
         pool_(pool),
         probed_(!search.probes.offsets.empty()),
         grouped_(grouped),
-        queries_(search.queries, shard.space, shard.packed.longest, !grouped_, pool),
+        memo_(search.memo != nullptr ? *search.memo : own_memo_),
+        queries_(memo_.PointsOf(search.queries, shard, !grouped_, pool)),
         top_k_(shard, search, queries_, room, pool),
         homes_(queries_.size(), kNoHome) {}
 
@@ -119,7 +122,7 @@ class Finder {
       (plain ? members : others).push_back(query);
     }
     if (!members.empty()) {
-      Staircase staircase(queries_, members, top_k_, pool_);
+      Staircase staircase(queries_, memo_.GroupsOf(members, shard_.space, pool_), top_k_, pool_);
       staircase.SuggestHomes(homes_);
       ChooseHomes();
       VisitHomes();
@@ -358,7 +361,9 @@ class Finder {
   Pool& pool_;
   const bool probed_;
   const bool grouped_;
-  QueryPoints queries_;
+  QueryMemo own_memo_;
+  QueryMemo& memo_;
+  QueryPoints& queries_;
   TopKState top_k_;
   std::vector<uint32_t> homes_;  // By query.
 };

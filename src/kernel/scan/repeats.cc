@@ -86,6 +86,7 @@ Search Repeats::Some::PartOf(const Search& whole) const {
   Search search = whole;
   search.queries = {values.data(), members.size(), whole.queries.dims, whole.queries.is_double};
   search.floors = floors;
+  search.memo = nullptr;
   if (whole.excluded)
     search.excluded = [this, &whole](uint32_t query, uint32_t row) {
       return whole.excluded(members[query], row);

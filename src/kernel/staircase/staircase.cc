@@ -140,11 +140,11 @@ HWY_EXPORT(ScanGroups);
 
 constexpr size_t kMostNearCells = 32;
 
-Staircase::Staircase(QueryPoints& queries, std::span<const uint32_t> members, TopKState& top_k, Pool& pool)
+Staircase::Staircase(QueryPoints& queries, const QueryGroups& groups, TopKState& top_k, Pool& pool)
     : queries(queries),
       top_k(top_k),
       pool(pool),
-      groups(queries, members, top_k.shard().space, pool),
+      groups(groups),
       most_near_(std::min(kMostNearCells, DivideUp(top_k.shard().packed.cells.size(), 16))),
       near_counts_(groups.groups.size(), most_near_),
       near_cells_(groups.groups.size() * most_near_) {

@@ -17,8 +17,8 @@ inline constexpr uint32_t kNoHome = UINT32_MAX;
 
 class Staircase {
  public:
-  // Groups the `members`, which are all of kind kFiltered and not far under l2. The shard has cells.
-  Staircase(QueryPoints& queries, std::span<const uint32_t> members, TopKState& top_k, Pool& pool);
+  // The groups' members are all of kind kFiltered and not far under l2. The shard has cells.
+  Staircase(QueryPoints& queries, const QueryGroups& groups, TopKState& top_k, Pool& pool);
 
   static uint64_t BytesFor(uint64_t queries, uint32_t dims, uint32_t k, size_t threads);
 
@@ -38,7 +38,7 @@ class Staircase {
   QueryPoints& queries;
   TopKState& top_k;
   Pool& pool;
-  const QueryGroups groups;
+  const QueryGroups& groups;
 
  private:
   size_t most_near_;
