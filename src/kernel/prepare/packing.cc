@@ -225,6 +225,7 @@ class Packer {
                                     by_slot ? codes + slot * stride_ : bytes_.data(), errors_.data());
       residual = std::max(residual, rounded.residual);
       if (by_slot) continue;
+      cell_->shrinkage = std::max(cell_->shrinkage, rounded.shrinkage);
       // A vector scatter is slower than this on Zen.
 #pragma clang loop vectorize(disable)
       for (size_t group = 0; group < groups; ++group) {

@@ -48,6 +48,7 @@ struct PackedCell {
   float radius = 0;
   float longest = 0;     // The length of the longest point.
   float drift = 0;       // The most of any row.
+  float shrinkage = 0;   // Likewise, as in Rounded.
   float bias_size = 0;   // The largest magnitude of a kCentre bias.
   float best_bias = 0;   // The largest kOrigin bias.
   float usual_bias = 0;  // The mean over panels of the largest kOrigin bias.

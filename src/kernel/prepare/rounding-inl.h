@@ -127,6 +127,7 @@ HWY_INLINE float ScaleFor(const Space& space, const float* point, float length, 
 struct Rounded {
   float residual;  // The length of point - scale * code.
   int32_t code_sum;
+  float shrinkage;  // At least half of what the rounding takes from the squared length.
 };
 
 // Writes each code, plus zero_point unless it is wide, to `bytes`. Writes point - scale * code to `errors`,
@@ -141,12 +142,14 @@ HWY_INLINE Rounded Round(const Space& space, const float* point, float scale, in
   const bool wide = space.wide();
   const auto inverse = hn::Set(d, 1 / scale);
   auto squares = hn::Zero(d);
+  auto shrinkage = hn::Zero(d);
   auto sums = hn::Zero(di);
   for (size_t dim = 0; dim < stride; dim += kLanes) {
     const auto values = hn::Load(d, point + dim);
     const auto codes = hn::NearestIntInRange(di, hn::Mul(values, inverse));
     const auto error = hn::NegMulAdd(hn::ConvertTo(d, codes), hn::Set(d, scale), values);
     squares = hn::MulAdd(error, error, squares);
+    shrinkage = hn::MulAdd(error, values, shrinkage);
     sums = hn::Add(sums, codes);
     hn::Store(error, d, errors + dim);
     if (wide) {
@@ -156,7 +159,7 @@ HWY_INLINE Rounded Round(const Space& space, const float* point, float scale, in
     const auto shifted = hn::BitCast(hn::RebindToUnsigned<Ints>(), hn::Add(codes, hn::Set(di, zero_point)));
     hn::StoreU(hn::TruncateTo(d8, shifted), d8, bytes + dim);
   }
-  return {Length(hn::ReduceSum(d, squares)), hn::ReduceSum(di, sums)};
+  return {Length(hn::ReduceSum(d, squares)), hn::ReduceSum(di, sums), hn::ReduceSum(d, shrinkage)};
 }
 
 // A short sum must shed the rows' zero point before it is widened. So the codes are followed by what the zero

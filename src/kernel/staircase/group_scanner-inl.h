@@ -244,7 +244,7 @@ class GroupScanner {
                      band.cell_number, needs);
         if (least > line.length * (band.radius + band.residual)) continue;
         entries[count] = &entry;
-        meetings[count] = {&group, &line, projections, needs, least, row_projections_[count]};
+        meetings[count] = {&group, &line, projections, &floors_[entry.slot], needs, least, row_projections_[count]};
         onto[count] = {&line, row_projections_[count]};
         ++count;
       }

@@ -30,6 +30,9 @@ struct Line {
   float gap;               // The projection of the line itself, less all errors.
   float ceiling;           // A pair's value is at most this, less half its squared distance.
   float product_error;     // Of a pair's codes.
+  float any_error;         // Of all three products of any pair.
+  float residuals;         // How far rounding may move the difference of a pair's points.
+  float near_error;        // For a pair within a distance, the error is at most this + distance * residuals.
   float shared;            // What every pair's bound has, besides its query's, its row's and their product.
   float largest_row_term;  // Or more.
 };
@@ -57,6 +60,7 @@ HWY_INLINE Line DrawLine(const Space& space, const QueryGroup& group, const floa
   const float slack = (drift + rounding * size) * size + rounding * cell.bias_size + group.score_error;
   const float line_error = code.reach * residuals + code.residual * radii;
   const float product_error = (group.radius + group.residual) * band.residual + group.residual * band.radius;
+  const float all_residuals = residuals + code.residual + rounding * size;
   const float centres_value = dot ? Product(centre, band.centre, stride) : -0.5F * squares;
   const float lengths = dot ? 0.5F * (group.length * group.length + cell.longest * cell.longest) : 0;
   return {.code = code,
@@ -64,7 +68,11 @@ HWY_INLINE Line DrawLine(const Space& space, const QueryGroup& group, const floa
           .gap = Product(exact, rounded, stride) - length * (residuals + rounding * size),
           .ceiling = slack + lengths,
           .product_error = product_error,
-          .shared = centres_value + slack + line_error + product_error,
+          .any_error = line_error + product_error,
+          .residuals = all_residuals,
+          .near_error = 0.5F * (squares - length * length + all_residuals * all_residuals) + group.shrinkage +
+                        cell.shrinkage + rounding * size * size,
+          .shared = centres_value + slack,
           .largest_row_term = cell.bias_size + length * (band.radius + band.residual)};
 }
 

@@ -63,6 +63,7 @@ void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, Q
         Round(space, offset.data(), group.scale, 0, reinterpret_cast<uint8_t*>(code), offset.data());
     AppendHalfOffsets(space, code);
     group.residual = std::max(group.residual, rounded.residual);
+    group.shrinkage = std::max(group.shrinkage, rounded.shrinkage);
   }
 
   // The last query fills the rest of the last panel.

@@ -29,6 +29,7 @@ struct QueryGroup {
   // The largest of any query.
   float radius = 0;
   float residual = 0;
+  float shrinkage = 0;
   float length = 0;
   float score_error = 0;
   float mean_tails[kMostRungs] = {};

@@ -30,12 +30,13 @@ struct Meeting {
   const QueryGroup* group;
   const Line* line;
   float* query_projections;
+  const float* floors;
   const float* needs;
   float least_need;
   float* row_projections;  // With room for another vector.
 };
 
-// Queries and rows go by their slots in the group and in the band. A pair's value is at most
+// Queries and rows go by their slots in the group and in the band. If a pair reaches its floor, its value is at most
 // line->shared + query_terms[query] + row_terms[row] + the product of their codes times both scales.
 class Steps {
  public:
@@ -69,7 +70,7 @@ class Steps {
     }
     std::fill_n(queries + query_count, 2 * kTileQueries, kNoQuerySlot);
     std::fill_n(rows + row_count, kPanelRows, 0);
-    AddBiases(group, band);
+    AddBiases(group, band, meeting.floors);
     return true;
   }
 
@@ -185,13 +186,19 @@ class Steps {
     return kept;
   }
 
-  HWY_INLINE void AddBiases(const QueryGroup& group, const Band& band) {
+  HWY_INLINE void AddBiases(const QueryGroup& group, const Band& band, const float* floors) {
     const Floats d;
     const float* biases = &groups_.biases[group.first_slot];
     const float* row_biases = band.biases;
+    const auto ceiling = hn::Set(d, line->ceiling);
+    const auto any_error = hn::Set(d, line->any_error);
+    const auto near_error = hn::Set(d, line->near_error);
+    const auto residuals = hn::Set(d, std::sqrt(2.0F) * line->residuals);
     float* terms = query_terms;
     for (size_t i = 0, size = group.size; i < size; i += kLanes) {
-      hn::Store(hn::Sub(hn::Load(d, biases + i), hn::Load(d, terms + i)), d, terms + i);
+      const auto room = hn::Abs(hn::Sub(ceiling, hn::Load(d, floors + i)));
+      const auto error = hn::Min(any_error, hn::MulAdd(hn::Sqrt(room), residuals, near_error));
+      hn::Store(hn::Add(hn::Sub(hn::Load(d, biases + i), hn::Load(d, terms + i)), error), d, terms + i);
     }
     terms = row_terms;
     for (size_t i = 0, size = band.size; i < size; i += kLanes) {
