@@ -15,7 +15,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-// The rows are cut into panels, and it starts at the farthest queries. Each panel has the shortest prefix at
+// The rows are cut into panels, and each meets its queries from the farthest on. It has the shortest prefix at
 // first, and takes a longer one whenever its suspects cost more.
 template <typename Form>
 class Climber {
@@ -27,12 +27,10 @@ class Climber {
         steps_(steps),
         band_(band),
         stride_(space_.stride()),
-        // The odd lines spread the panels' prefixes over the cache.
-        panel_bytes_(kPanelRows * stride_ + 9 * kCacheLine),
         most_suspects_(std::min(kMostSuspects, kTileQueries * (top_k.k() + 40))),
         suspect_cost_(16 + stride_ / 32),
         suspects_(groups, steps, band, top_k, collector),
-        gathered_(DivideUp(MostCellRows(stride_), kPanelRows) * panel_bytes_) {
+        gathered_(kPanelRows * stride_) {
     for (size_t rung = 0; rung < groups.rungs.size(); ++rung) {
       const bool last = rung + 1 == groups.rungs.size();
       const uint32_t dims = groups.rungs[rung];
@@ -50,18 +48,17 @@ class Climber {
     floors_ = floors;
     ready_rungs_ = 0;
     PrepareRung(0);
-    size_t open_rows = 0;
-    for (size_t first = 0; first < steps_.query_count; first += kTileQueries) {
-      const size_t reach = steps_.Reach(first + kTileQueries - 1);
-      for (; open_rows < reach; open_rows += kPanelRows) {
-        panels_[open_rows / kPanelRows] = {};
-        Gather(open_rows, 0);
-      }
-      for (size_t row = 0; row < reach;) row = Advance<true>(steps_.queries + first, row, reach);
+    for (size_t row = 0, first = 0;; row += kPanelRows) {
+      while (first < steps_.query_count && steps_.Reach(first + kTileQueries - 1) <= row) first += kTileQueries;
+      if (first >= steps_.query_count) break;
+      Panel panel;
+      Gather(row, 0);
+      for (size_t tile = first; tile < steps_.query_count; tile += kTileQueries)
+        Meet<true>(steps_.queries + tile, row, steps_.Reach(tile + kTileQueries - 1), panel);
     }
-    unsorted_ = {};
-    for (size_t first = 0; first < steps_.nearest_count; first += kTileQueries) {
-      for (size_t row = 0; row < band_.size;) row = Advance<false>(steps_.nearest + first, row, band_.size);
+    Panel unsorted;  // Stands for all of the band's own.
+    for (size_t tile = 0; tile < steps_.nearest_count; tile += kTileQueries) {
+      for (size_t row = 0; row < band_.size; row += kPanelRows) Meet<false>(steps_.nearest + tile, row, band_.size, unsorted);
     }
     if (suspects_.count > 0) suspects_.Decide(group, floors);
   }
@@ -91,17 +88,15 @@ class Climber {
   };
 
   struct Panel {
-    uint32_t rung;
-    int32_t debt;  // What the next rung would have saved lately.
+    uint32_t rung = 0;
+    int32_t debt = 0;  // What the next rung would have saved lately.
   };
 
-  // Takes a tile's queries past some more panels. It stops at one that needs a longer prefix, and once
-  // suspects are many, so that they may raise the floors. Returns the next row.
+  // Multiplies a tile's queries by the panel at `row`, and again if a longer prefix is far cheaper.
   template <bool kSorted>
-  HWY_INLINE size_t Advance(const uint32_t* queries, size_t row, size_t reach) {
+  HWY_INLINE void Meet(const uint32_t* queries, size_t row, size_t reach, Panel& panel) {
     const int8_t* codes[kTileQueries];
     uint32_t places[kTileQueries];
-    int32_t thresholds[kMostRungs][kTileQueries];
     const int8_t* group_codes = groups_.code(group_->first_slot);
 #pragma unroll
     for (size_t q = 0; q < kTileQueries; ++q) {
@@ -110,42 +105,30 @@ class Climber {
       places[q] = slot << kSlotBits;
       __builtin_prefetch(group_codes + (queries[kTileQueries + q] & kSlotMask) * groups_.code_stride);
     }
-#pragma clang loop vectorize(disable) unroll(disable)
-    for (size_t rung = 0; rung < ready_rungs_; ++rung) {
-#pragma unroll
-      for (size_t q = 0; q < kTileQueries; ++q)
-        thresholds[rung][q] = thresholds_[rung][places[q] >> kSlotBits];
+    if (to_fetch_.size() >= kFetchedBytes) {
+      PrefetchFar(to_fetch_.data(), kFetchedBytes);
+      to_fetch_ = to_fetch_.subspan(kFetchedBytes);
     }
 
-    for (; row < reach; row += kPanelRows) {
-      if (to_fetch_.size() >= kFetchedBytes) {
-        PrefetchFar(to_fetch_.data(), kFetchedBytes);
-        to_fetch_ = to_fetch_.subspan(kFetchedBytes);
-      }
-      Panel& panel = kSorted ? panels_[row / kPanelRows] : unsorted_;
+    while (true) {
       const Rung& rung = rungs_[panel.rung];
       SuspectRows* end = suspects_.end;
       const size_t count =
-          Screen(codes, stride_, places, thresholds[panel.rung],
+          Screen(codes, stride_, places, thresholds_[panel.rung],
                  kSorted ? SortedRows(row, panel.rung) : UnsortedRows(row, panel.rung), reach - row, end);
       const int32_t cost = suspect_cost_ * static_cast<int32_t>(count);
       panel.debt = std::max(0, panel.debt + cost - rung.extra_cost);
-      const bool longer = panel.debt > kRungCost;
-      if (HWY_UNLIKELY(longer)) {
+      if (HWY_UNLIKELY(panel.debt > kRungCost)) {
         panel = {panel.rung + 1, 0};
         PrepareRung(panel.rung);
         if (kSorted) Gather(row, panel.rung);
-        if (cost > rung.next_cost) return row;
+        if (cost > rung.next_cost) continue;
       }
       suspects_.end = end;
       suspects_.count += count;
-      if (HWY_UNLIKELY(suspects_.count >= most_suspects_)) {
-        Decide(queries);
-        return row + kPanelRows;
-      }
-      if (HWY_UNLIKELY(longer)) return row + kPanelRows;
+      if (HWY_UNLIKELY(suspects_.count >= most_suspects_)) Decide();
+      return;
     }
-    return row;
   }
 
   struct PanelRows {
@@ -155,8 +138,8 @@ class Climber {
   };
 
   HWY_INLINE PanelRows SortedRows(size_t first, size_t rung) const {
-    return {{&gathered_[first / kPanelRows * panel_bytes_], kPanelRows, rungs_[rung].groups},
-            starts_ + first,
+    return {{gathered_.data(), kPanelRows, rungs_[rung].groups},
+            starts_,
             first};
   }
 
@@ -169,8 +152,11 @@ class Climber {
 
   // Lists the suspects of a tile's queries among a panel's first `reach` rows, and returns their number.
   static HWY_INLINE size_t Screen(const int8_t* const* codes, size_t stride, const uint32_t* places,
-                                  const int32_t* thresholds, PanelRows rows, size_t reach,
+                                  const int32_t* threshold_of_slot, PanelRows rows, size_t reach,
                                   SuspectRows*& next) {
+    int32_t thresholds[kTileQueries];
+#pragma unroll
+    for (size_t q = 0; q < kTileQueries; ++q) thresholds[q] = threshold_of_slot[places[q] >> kSlotBits];
     size_t count = 0;
     const auto multiply = [&]<size_t kVectors>(size_t row) HWY_ATTR __attribute__((always_inline)) {
       const RegisterTile<kTileQueries, kVectors, Form> tile(
@@ -195,12 +181,9 @@ class Climber {
     return count;
   }
 
-  HWY_NOINLINE void Decide(const uint32_t* queries) {
-    suspects_.Decide(*group_, floors_);
-    for (size_t q = 0; q < kTileQueries && queries[q] != kNoQuerySlot; ++q) {
-      for (size_t rung = 0; rung < ready_rungs_; ++rung)
-        SetThresholds(rung, (queries[q] & kSlotMask) / kLanes * kLanes, 1);
-    }
+  HWY_NOINLINE void Decide() {
+    if (!suspects_.Decide(*group_, floors_)) return;
+    for (size_t rung = 0; rung < ready_rungs_; ++rung) SetThresholds(rung);
   }
 
   // Lays out the dims that a rung adds to the panel at row `first`, and the sums that its rows start from.
@@ -208,20 +191,20 @@ class Climber {
     const uint32_t* rows = steps_.rows + first;
     for (size_t row = 0; rung == 0 && row < kPanelRows; row += kLanes) {
       const auto slots = hn::And(hn::LoadU(Places(), rows + row), hn::Set(Places(), kSlotMask));
-      hn::Store(hn::Mul(slots, hn::Set(Places(), band_.row_stride)), Places(), code_places_ + first + row);
+      hn::Store(hn::Mul(slots, hn::Set(Places(), band_.row_stride)), Places(), code_places_ + row);
     }
     const int32_t* start_of_slot = start_of_slot_[rung];
-    int32_t* HWY_RESTRICT starts = starts_ + first;
+    int32_t* HWY_RESTRICT starts = starts_;
 #pragma clang loop vectorize(disable) unroll_count(8)
     for (size_t row = 0; row < kPanelRows; ++row) starts[row] = start_of_slot[rows[row] & kSlotMask];
     if (first + kPanelRows > steps_.row_count)
-      std::fill(starts_ + steps_.row_count, starts + kPanelRows, kNoRow);
+      std::fill(starts + (steps_.row_count - first), starts + kPanelRows, kNoRow);
 
     const size_t first_dim = rung == 0 ? 0 : RoundUp(groups_.rungs[rung - 1], kBlockBytes);
     const size_t end_dim = groups_.rungs[rung];
     const uint8_t* codes = band_.code(0);
-    for (size_t row = first; row < first + kPanelRows; row += kLanes)
-      ToPanel(codes, code_places_ + row, first_dim, end_dim, 0, ColumnOf(row));
+    for (size_t row = 0; row < kPanelRows; row += kLanes)
+      ToPanel(codes, code_places_ + row, first_dim, end_dim, 0, &gathered_[row * kGroupBytes]);
   }
 
   HWY_NOINLINE void PrepareRung(size_t rung) {
@@ -246,12 +229,12 @@ class Climber {
           Ints(), start_of_slot_[rung] + i);
     }
     std::fill_n(start_of_slot_[rung] + band_.size, kPanelRows, kNoRow);
-    SetThresholds(rung, 0, group_->size);
+    SetThresholds(rung);
     thresholds_[rung][kNoQuerySlot] = kNoQuery;
   }
 
-  // Sets the sum that a row must reach, for whole vectors of queries.
-  HWY_INLINE void SetThresholds(size_t rung, size_t first, size_t count) {
+  // Sets the sum that a row must reach, for each query.
+  HWY_INLINE void SetThresholds(size_t rung) {
     const Floats d;
     const Ints di;
     const float* tails = &groups_.tails[rung][group_->first_slot];
@@ -261,7 +244,7 @@ class Climber {
     const auto weight = hn::Set(d, query_weights_[rung]);
     const auto shared = hn::Set(d, steps_.line->shared + steps_.line->largest_row_term);
     const auto per_unit = hn::Set(d, 1 / (group_->scale * band_.scale));
-    for (size_t i = first; i < first + count; i += kLanes) {
+    for (size_t i = 0, size = group_->size; i < size; i += kLanes) {
       const auto needed = hn::Sub(hn::Load(d, floors + i), hn::Add(hn::Load(d, terms + i), shared));
       const auto sum = hn::NegMulAdd(hn::Load(d, tails + i), weight, hn::Mul(needed, per_unit));
       const auto whole = hn::ConvertInRangeTo(
@@ -272,16 +255,11 @@ class Climber {
     }
   }
 
-  HWY_INLINE uint8_t* ColumnOf(size_t row) const {
-    return &gathered_[row / kPanelRows * panel_bytes_ + row % kPanelRows * kGroupBytes];
-  }
-
   const Space& space_;
   const QueryGroups& groups_;
   const Steps& steps_;
   const UnpackedBand& band_;
   const size_t stride_;
-  const size_t panel_bytes_;
   const size_t most_suspects_;
   const int32_t suspect_cost_;
   Rung rungs_[kMostRungs];
@@ -291,11 +269,11 @@ class Climber {
   // Of the current staircase.
   const QueryGroup* group_ = nullptr;
   float* floors_ = nullptr;
+
+  // Of the current panel of sorted rows.
   Array<uint8_t> gathered_;
-  Panel panels_[kMostCellRows / kPanelRows];
-  Panel unsorted_;  // Stands for all of the band's own.
-  HWY_ALIGN uint32_t code_places_[kMostCellRows];
-  HWY_ALIGN int32_t starts_[kMostCellRows];
+  HWY_ALIGN uint32_t code_places_[kPanelRows];
+  HWY_ALIGN int32_t starts_[kPanelRows];
 
   // By rung, for those that any panel has reached.
   size_t ready_rungs_ = 0;

@@ -43,8 +43,8 @@ class Suspects {
         offset_(stride_),
         found_list_(1, kCapacity + top_k.most_waiting() + kWidestVector) {}
 
-  // Empties the list. `floors` are by slot of the group, and are raised.
-  HWY_NOINLINE void Decide(const QueryGroup& group, float* floors) {
+  // Empties the list. `floors` are by slot of the group, and are raised. False if none can have been.
+  HWY_NOINLINE bool Decide(const QueryGroup& group, float* floors) {
     ListPairs();
     size_t passed = MultiplyCodes(group, floors);
     const uint32_t* queries = &groups_.query_of_slot[group.first_slot];
@@ -52,7 +52,7 @@ class Suspects {
       passed = top_k_.gate().KeepOpen(queries, *band_.cell, band_.first_slot, {pairs_, passed});
     end = waiting;
     count = 0;
-    if (passed == 0) return;
+    if (passed == 0) return false;
 
     hwy::VQSort(pairs_, passed, hwy::SortAscending());
     pairs_[passed] = UINT32_MAX;
@@ -70,6 +70,7 @@ class Suspects {
       Offer(queries[slot], {pairs_ + first, pairs_ + run_ends_[run - kAhead]});
       floors[slot] = top_k_[queries[slot]].Floor();
     }
+    return true;
   }
 
   static constexpr size_t kCapacity = kMostSuspects + kTileQueries * kPanelRows + kLanes;
