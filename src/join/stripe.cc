@@ -71,7 +71,8 @@ void DropTiesThatLose(Hits& hits, const Floors& floors, const Ids& ids) {
 }  // namespace
 
 Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
-               const std::vector<Batch>& loaded, const Findings& findings, kernel::CommonSpaces& spaces, Pool& pool)
+               const std::vector<Batch>& loaded, const Findings& findings, kernel::CommonSpaces& spaces,
+               Pool& pool)
     : number_(number),
       columns_(Columns::OfBase(plan.spec())),
       slots_(std::move(slots)),
@@ -152,7 +153,8 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
   Search search{.queries = queries.vectors(),
                 .k = NeighboursSought(spec),
                 .floors = {tile.floors.merits().data(), queries.size()},
-                .distinct = groups_.has_value(), .memo = tile.memo};
+                .distinct = groups_.has_value(),
+                .memo = tile.memo};
   const Ragged<uint32_t> by_key =
       key_lists_ ? key_lists_->ProbesOf(spec, queries, tile.probes) : Ragged<uint32_t>();
   const Ragged<uint32_t>& probes = by_key.size() > 0 ? by_key : tile.probes;

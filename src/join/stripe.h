@@ -29,7 +29,7 @@ struct TileInput {
   Rows queries;             // With Columns::OfTile.
   Ragged<uint32_t> probes;  // The lists of each query. Empty: every query meets every row.
   Floors floors;
-  std::vector<float> errors;  // Set if the queries are only rough ones. See join/sketch.h.
+  std::vector<float> errors;          // Set if the queries are only rough ones. See join/sketch.h.
   kernel::QueryMemo* memo = nullptr;  // As in Search.
 };
 

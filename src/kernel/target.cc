@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/error.h"
+#include "kmeans/tiles.h"
 
 namespace nearjoin {
 namespace {
@@ -13,6 +14,7 @@ struct Target {
   std::string_view name;
   int64_t bit;  // Highway's; better targets have lower bits.
   bool vnni = false;
+  bool amx = false;
 };
 
 // Detected once, because Highway stops reporting the targets that ForceTarget disables.
@@ -23,6 +25,7 @@ const std::vector<Target>& Detected() {
 #if HWY_ARCH_X86
     // Highway offers VNNI only together with instructions that Cascade Lake lacks.
     if ((supported & HWY_AVX3) != 0 && __builtin_cpu_supports("avx512vnni")) {
+      if (kmeans::Tiles(/*wanted=*/true).are_ready()) targets.push_back({"amx", HWY_AVX3, true, true});
       targets.push_back({"avx512-vnni", HWY_AVX3, true});
     }
 #endif
@@ -59,5 +62,6 @@ void ForceTarget(std::string_view name) {
 }
 
 bool UsesVnni() { return (forced != nullptr ? *forced : Detected().front()).vnni; }
+bool UsesAmx() { return (forced != nullptr ? *forced : Detected().front()).amx; }
 
 }  // namespace nearjoin

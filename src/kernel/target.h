@@ -7,7 +7,8 @@
 
 namespace nearjoin {
 
-// Those of avx512-vnni, avx512, avx2 and portable that this CPU runs, best first. The best is the default.
+// Those of amx, avx512-vnni, avx512, avx2 and portable that this CPU runs, best first. The best is the
+// default.
 std::vector<std::string> SupportedTargets();
 
 // Holds the whole process to one of SupportedTargets(). Call it while no Shard exists.
@@ -15,5 +16,6 @@ void ForceTarget(std::string_view name);
 
 // Whether the kernel now multiplies with AVX-512 VNNI.
 bool UsesVnni();
+bool UsesAmx();
 
 }  // namespace nearjoin

@@ -357,8 +357,9 @@ BuiltStripe Work::BuildStripe(const Partition* final_partition, const Findings& 
   for (size_t slot = 0; plan_.layout().exchanges_base() && slot < loaded.size(); ++slot)
     built.counts.AddKeys(KeysOf(*loaded[slot]));
   if (final_partition != nullptr) final_partition->RequireComplete(stripe, built.counts);
-  built.stripe = std::make_shared<Stripe>(plan_, stripe, std::move(slots),
-                                          WithSpares(plan_, findings, std::move(loaded)), findings, spaces_, pool());
+  built.stripe =
+      std::make_shared<Stripe>(plan_, stripe, std::move(slots),
+                               WithSpares(plan_, findings, std::move(loaded)), findings, spaces_, pool());
   return built;
 }
 

@@ -9,6 +9,7 @@
 #include "kernel/prepare/common_spaces.h"
 #include "kernel/scan/finder.h"
 #include "kernel/scan/query_memo.h"
+#include "kernel/target.h"
 
 namespace nearjoin::cases {
 namespace {
@@ -126,7 +127,7 @@ TEST(Staircase, ShardsWithOneSpaceShareTheirQueries) {
 }
 
 TEST(Staircase, IsChosenForClustersAndNotForNoise) {
-  const auto share_taken = [](double spread) {
+  const auto share_taken = [](double spread, uint32_t k = 5) {
     constexpr uint32_t kDims = 64;
     std::mt19937_64 random(1);
     std::normal_distribution<double> normal;
@@ -142,11 +143,18 @@ TEST(Staircase, IsChosenForClustersAndNotForNoise) {
     const Table queries = draw(4000);
     Pool pool;
     const kernel::PreparedShard shard(InputFor(base, Metric::kCosine), pool);
-    kernel::HitTable table(4000, 5, kernel::Filling::kDense, /*capped=*/false, pool);
-    return kernel::FindBest(shard, {queries.matrix(), 5}, table.room(), pool).by_staircase / 4000.0;
+    kernel::HitTable table(4000, k, kernel::Filling::kDense, /*capped=*/false, pool);
+    return kernel::FindBest(shard, {queries.matrix(), k}, table.room(), pool).by_staircase / 4000.0;
   };
   EXPECT_GT(share_taken(0.8), 0.7);
+  if (SupportedTargets().front() == "amx") {
+    // Its products are so quick that noise takes it too, unless suspects would be many.
+    EXPECT_EQ(share_taken(100), 1);
+    EXPECT_EQ(share_taken(100, 100), 0);
+    ForceTarget("avx512-vnni");
+  }
   EXPECT_EQ(share_taken(100), 0);
+  ForceTarget(SupportedTargets().front());
 }
 
 }  // namespace

@@ -56,13 +56,15 @@ Fit FitOf(const Space& space, const Vectors& base, std::span<const uint32_t> pai
 
 }  // namespace
 
-std::shared_ptr<const Space> CommonSpaces::Choose(const Space& own, const Vectors& base, const CellMap& cell_map) {
+std::shared_ptr<const Space> CommonSpaces::Choose(const Space& own, const Vectors& base,
+                                                  const CellMap& cell_map) {
   const std::vector<uint32_t> pairs = DrawPairs(cell_map);
   const Fit own_fit = FitOf(own, base, pairs);
   const std::lock_guard lock(mutex_);
   std::erase_if(spaces_, [](const auto& space) { return space.expired(); });
   for (const auto& known : spaces_ | std::views::take(kMostTried)) {
-    if (auto other = known.lock(); other && other->IsOfOneKindWith(own) && FitOf(*other, base, pairs).IsNearly(own_fit))
+    if (auto other = known.lock();
+        other && other->IsOfOneKindWith(own) && FitOf(*other, base, pairs).IsNearly(own_fit))
       return other;
   }
   auto space = std::make_shared<const Space>(own);

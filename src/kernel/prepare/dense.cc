@@ -37,8 +37,8 @@ constexpr size_t kRotatedAtOnce = 12;
 // Writes kVectors of the outputs of `size` points, from `output` on. In `batch`, the points take turns with
 // kWidestVector values each.
 template <size_t kVectors>
-HWY_INLINE void RotateSome(const float* rotation, size_t stride, const float* batch, size_t output, size_t size,
-                           float* out) {
+HWY_INLINE void RotateSome(const float* rotation, size_t stride, const float* batch, size_t output,
+                           size_t size, float* out) {
   const hn::ScalableTag<float> d;
   const float* weights[kVectors];
   hn::Vec<decltype(d)> sums[kVectors][kRotatedAtOnce];
@@ -53,7 +53,8 @@ HWY_INLINE void RotateSome(const float* rotation, size_t stride, const float* ba
     for (size_t each = 0; each < kRotatedAtOnce * kVectors; ++each) {
       const size_t i = each / kVectors;
       const size_t v = each % kVectors;
-      sums[v][i] = hn::MulAdd(hn::Set(d, inputs[i * kWidestVector]), hn::Load(d, weights[v] + dim * kWidestVector), sums[v][i]);
+      sums[v][i] = hn::MulAdd(hn::Set(d, inputs[i * kWidestVector]),
+                              hn::Load(d, weights[v] + dim * kWidestVector), sums[v][i]);
     }
   }
 #pragma unroll
@@ -73,7 +74,8 @@ void Rotate(const float* rotation, size_t stride, float* points, size_t count) {
     const size_t size = std::min(kRotatedAtOnce, count - first);
     for (size_t dim = 0; dim < stride; dim += kWidestVector) {
       for (size_t i = 0; i < kRotatedAtOnce; ++i)
-        std::copy_n(out + std::min(i, size - 1) * stride + dim, kWidestVector, &batch[dim * kRotatedAtOnce + i * kWidestVector]);
+        std::copy_n(out + std::min(i, size - 1) * stride + dim, kWidestVector,
+                    &batch[dim * kRotatedAtOnce + i * kWidestVector]);
     }
     size_t output = 0;
     for (; output + kVectors * lanes <= stride; output += kVectors * lanes)

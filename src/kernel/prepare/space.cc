@@ -48,8 +48,8 @@ Space::Space(const Vectors& base, Metric metric, const Preparation& preparation)
 
 bool Space::IsOfOneKindWith(const Space& other) const {
   const auto kind_of = [](const Space& space) {
-    return std::tuple(space.metric_, space.origin_.size(), space.wide_, space.vnni_, space.sieves_, space.rotates(),
-                      space.prefixes().size());
+    return std::tuple(space.metric_, space.origin_.size(), space.wide_, space.vnni_, space.sieves_,
+                      space.rotates(), space.prefixes().size());
   };
   return kind_of(*this) == kind_of(other);
 }

@@ -10,7 +10,8 @@ QueryPoints& QueryMemo::PointsOf(const Matrix& queries, const PreparedShard& sha
   QueryPoints& points = points_.emplace(queries, shard.space, shard.packed.longest, encode, pool);
   // Under l2, a lift depends on the shard's rows.
   const auto is_lifted = [](const QueryFacts& query) { return query.lift != 0; };
-  if (shard.space.metric() != Metric::kL2 || std::ranges::none_of(points.facts.Span(0, points.size()), is_lifted))
+  if (shard.space.metric() != Metric::kL2 ||
+      std::ranges::none_of(points.facts.Span(0, points.size()), is_lifted))
     space_ = shard.common_space;
   return points;
 }

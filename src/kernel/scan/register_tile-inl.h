@@ -32,6 +32,11 @@ HWY_INLINE hn::Vec<SignedBytes> PackToBytes(const IntVector (&four)[4]) {
                               hn::ReorderDemote2To(Shorts(), four[2], four[3]));
 }
 
+// A bit for each lane that is not negative, at the place that RowsOfBits() tells.
+HWY_INLINE uint64_t BitsOfNotNegative(const IntVector (&four)[4]) {
+  return hn::BitsFromMask(SignedBytes(), hn::Ge(PackToBytes(four), hn::Zero(SignedBytes())));
+}
+
 // Which lane of four vectors each of those bytes comes from.
 HWY_INLINE std::array<int8_t, 4 * kLanes> RowsOfBits() {
   IntVector four[4];
@@ -42,10 +47,11 @@ HWY_INLINE std::array<int8_t, 4 * kLanes> RowsOfBits() {
 }
 
 // How codes are multiplied.
-template <bool kIsWide, bool kHasShortSums>
+template <bool kIsWide, bool kHasShortSums, bool kHasMatrixTile = false>
 struct Form {
   static constexpr bool kWide = kIsWide;
   static constexpr bool kShortSums = kHasShortSums;
+  static constexpr bool kMatrix = kHasMatrixTile;
 };
 
 // Returns call(Form<kWide, ...>()), for one of the forms that this target has.
@@ -172,11 +178,10 @@ struct RegisterTile {
     return !hn::AllFalse(Ints(), hn::Gt(best, hn::Set(Ints(), threshold)));
   }
 
-  // A bit for each row whose sum is not negative, at the place that RowsOfBits() tells.
   HWY_INLINE uint64_t NotNegative(size_t query) const {
     IntVector four[4];
     for (size_t v = 0; v < 4; ++v) four[v] = v < kVectors ? sums[query][v] : hn::Set(Ints(), -1);
-    return hn::BitsFromMask(SignedBytes(), hn::Ge(PackToBytes(four), hn::Zero(SignedBytes())));
+    return BitsOfNotNegative(four);
   }
 
   Sums sums;

@@ -15,19 +15,22 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-// The rows are cut into panels, and each meets its queries from the farthest on. It has the shortest prefix at
-// first, and takes a longer one whenever its suspects cost more.
+// The rows are cut into panels, and each meets its queries from the farthest on. It has the shortest prefix
+// at first, and takes a longer one whenever its suspects cost more.
 template <typename Form>
 class Climber {
  public:
+  static constexpr size_t kQueries = Form::kMatrix ? MatrixTile::kCodes : kTileQueries;
+
   Climber(const QueryGroups& groups, const Steps& steps, const UnpackedBand& band, TopKState& top_k,
           Collector& collector)
       : space_(top_k.shard().space),
         groups_(groups),
         steps_(steps),
         band_(band),
+        matrix_(Form::kMatrix ? groups.rungs.back() : 0, kMostGroupQueries / MatrixTile::kCodes),
         stride_(space_.stride()),
-        most_suspects_(std::min(kMostSuspects, kTileQueries * (top_k.k() + 40))),
+        most_suspects_(std::min(kMostSuspects, kQueries * (top_k.k() + 40))),
         suspect_cost_(16 + stride_ / 32),
         suspects_(groups, steps, band, top_k, collector),
         gathered_(kPanelRows * stride_) {
@@ -49,17 +52,18 @@ class Climber {
     ready_rungs_ = 0;
     PrepareRung(0);
     for (size_t row = 0, first = 0;; row += kPanelRows) {
-      while (first < steps_.query_count && steps_.Reach(first + kTileQueries - 1) <= row) first += kTileQueries;
+      while (first < steps_.query_count && steps_.Reach(first + kQueries - 1) <= row) first += kQueries;
       if (first >= steps_.query_count) break;
       Panel panel;
       Gather(row, 0);
-      for (size_t tile = first; tile < steps_.query_count; tile += kTileQueries)
-        Meet<true>(steps_.queries + tile, row, steps_.Reach(tile + kTileQueries - 1), panel);
+      Meet<true>(first, steps_.query_count, row, panel);
     }
+    if (Form::kMatrix) matrix_.ForgetCodes();
     Panel unsorted;  // Stands for all of the band's own.
-    for (size_t tile = 0; tile < steps_.nearest_count; tile += kTileQueries) {
-      for (size_t row = 0; row < band_.size; row += kPanelRows) Meet<false>(steps_.nearest + tile, row, band_.size, unsorted);
+    for (size_t tile = 0; tile < steps_.nearest_count; tile += kQueries) {
+      for (size_t row = 0; row < band_.size; row += kPanelRows) Meet<false>(tile, tile + 1, row, unsorted);
     }
+    if (Form::kMatrix) matrix_.ForgetCodes();
     if (suspects_.count > 0) suspects_.Decide(group, floors);
   }
 
@@ -72,13 +76,14 @@ class Climber {
   static constexpr int32_t kNoRow = -kHighestStart;
   static constexpr int32_t kNoQuery = 1 << 30;
 
-  static constexpr size_t kFetchedBytes = 6 * kCacheLine;
+  static constexpr size_t kFetchedBytes = kQueries * kCacheLine;
 
   // Costs are in cycles, roughly, for a tile's queries and one panel.
   static constexpr int32_t kNever = 1 << 24;
   static constexpr int32_t kRungCost = 250;
   static int32_t CostOfDims(uint32_t dims) {
-    return (Form::kShortSums ? 2 : 1) * dims * kTileQueries * kPanelRows / (8 * kLanes);
+    if (Form::kMatrix) return dims * (getenv("CD") ? atof(getenv("CD")) : 2);
+    return (Form::kShortSums ? 2 : 1) * dims * kQueries * kPanelRows / (8 * kLanes);
   }
 
   struct Rung {
@@ -92,42 +97,45 @@ class Climber {
     int32_t debt = 0;  // What the next rung would have saved lately.
   };
 
-  // Multiplies a tile's queries by the panel at `row`, and again if a longer prefix is far cheaper.
+  // Multiplies the queries from `first` up to `last` by the panel at `row`, tile by tile. It takes a tile
+  // again if a longer prefix is far cheaper.
   template <bool kSorted>
-  HWY_INLINE void Meet(const uint32_t* queries, size_t row, size_t reach, Panel& panel) {
-    const int8_t* codes[kTileQueries];
-    uint32_t places[kTileQueries];
-    const int8_t* group_codes = groups_.code(group_->first_slot);
-#pragma unroll
-    for (size_t q = 0; q < kTileQueries; ++q) {
-      const uint32_t slot = queries[q] & kSlotMask;
-      codes[q] = group_codes + slot % kNoQuerySlot * groups_.code_stride;
-      places[q] = slot << kSlotBits;
-      __builtin_prefetch(group_codes + (queries[kTileQueries + q] & kSlotMask) * groups_.code_stride);
-    }
-    if (to_fetch_.size() >= kFetchedBytes) {
-      PrefetchFar(to_fetch_.data(), kFetchedBytes);
-      to_fetch_ = to_fetch_.subspan(kFetchedBytes);
-    }
-
-    while (true) {
+  HWY_INLINE void Meet(size_t first, size_t last, size_t row, Panel& panel) {
+    const uint32_t* queries = kSorted ? steps_.queries : steps_.nearest;
+    size_t multiplied = first;
+    while (first < last) {
+      if (to_fetch_.size() >= kFetchedBytes) {
+        PrefetchFar(to_fetch_.data(), kFetchedBytes);
+        to_fetch_ = to_fetch_.subspan(kFetchedBytes);
+      }
       const Rung& rung = rungs_[panel.rung];
+      const PanelRows rows = kSorted ? SortedRows(row, panel.rung) : UnsortedRows(row, panel.rung);
       SuspectRows* end = suspects_.end;
-      const size_t count =
-          Screen(codes, stride_, places, thresholds_[panel.rung],
-                 kSorted ? SortedRows(row, panel.rung) : UnsortedRows(row, panel.rung), reach - row, end);
+      size_t count = 0;
+      if constexpr (Form::kMatrix) {
+        // Its sums are slow to arrive, so it works one tile ahead.
+        for (; multiplied < std::min(last, first + 2 * kQueries); multiplied += kQueries)
+          MultiplyOnMatrix(queries + multiplied, multiplied / kQueries, rows);
+        count =
+            Screen(queries + first, thresholds_[panel.rung], sums_[first / kQueries % 2], rows.place, end);
+      } else {
+        const size_t reach = kSorted ? steps_.Reach(first + kQueries - 1) : band_.size;
+        count = Screen(queries + first, thresholds_[panel.rung], rows, reach - row, end);
+      }
       const int32_t cost = suspect_cost_ * static_cast<int32_t>(count);
       panel.debt = std::max(0, panel.debt + cost - rung.extra_cost);
       if (HWY_UNLIKELY(panel.debt > kRungCost)) {
         panel = {panel.rung + 1, 0};
         PrepareRung(panel.rung);
         if (kSorted) Gather(row, panel.rung);
+        multiplied = first;
         if (cost > rung.next_cost) continue;
+        multiplied += kQueries;
       }
       suspects_.end = end;
       suspects_.count += count;
       if (HWY_UNLIKELY(suspects_.count >= most_suspects_)) Decide();
-      return;
+      first += kQueries;
     }
   }
 
@@ -138,9 +146,7 @@ class Climber {
   };
 
   HWY_INLINE PanelRows SortedRows(size_t first, size_t rung) const {
-    return {{gathered_.data(), kPanelRows, rungs_[rung].groups},
-            starts_,
-            first};
+    return {{gathered_.data(), kPanelRows, rungs_[rung].groups}, starts_, first};
   }
 
   HWY_INLINE PanelRows UnsortedRows(size_t first, size_t rung) const {
@@ -150,25 +156,58 @@ class Climber {
             kUnsortedRows + first};
   }
 
-  // Lists the suspects of a tile's queries among a panel's first `reach` rows, and returns their number.
-  static HWY_INLINE size_t Screen(const int8_t* const* codes, size_t stride, const uint32_t* places,
-                                  const int32_t* threshold_of_slot, PanelRows rows, size_t reach,
-                                  SuspectRows*& next) {
-    int32_t thresholds[kTileQueries];
+  HWY_INLINE const int8_t* CodeOf(uint32_t query) const {
+    return groups_.code(group_->first_slot + query % kNoQuerySlot);
+  }
+
+  HWY_INLINE void MultiplyOnMatrix(const uint32_t* queries, size_t tile, const PanelRows& rows) {
+    matrix_.Multiply(
+        tile, [&](size_t q) { return CodeOf(queries[q]); }, rows.codes.codes, rows.codes.width,
+        rows.codes.groups * kGroupBytes, rows.starts, sums_[tile % 2]);
+  }
+
+  static HWY_INLINE size_t List(uint64_t bits, uint32_t query, size_t place, SuspectRows*& next) {
+    asm("" : "+r"(bits));  // Keeps the compiler from moving a tile's words back into a vector.
+    *next = {bits, static_cast<uint32_t>((query << kSlotBits) + place)};
+    next += bits != 0;
+    return std::popcount(bits);
+  }
+
+  // Lists the suspects of a tile's queries, and returns their number.
+  static HWY_INLINE size_t Screen(const uint32_t* queries, const int32_t* threshold_of_slot,
+                                  const MatrixTile::Sums& sums, size_t place, SuspectRows*& next) {
+    size_t count = 0;
 #pragma unroll
-    for (size_t q = 0; q < kTileQueries; ++q) thresholds[q] = threshold_of_slot[places[q] >> kSlotBits];
+    for (size_t q = 0; q < kQueries; ++q) {
+      const uint32_t query = queries[q];
+      const auto threshold = hn::Set(Ints(), threshold_of_slot[query & kSlotMask]);
+      IntVector four[4];
+      for (size_t v = 0; v < 4; ++v)
+        four[v] = hn::Sub(hn::Load(Ints(), sums.of_code[q] + v * kLanes), threshold);
+      count += List(BitsOfNotNegative(four), query, place, next);
+    }
+    return count;
+  }
+
+  // The same in registers, among a panel's first `reach` rows.
+  HWY_INLINE size_t Screen(const uint32_t* queries, const int32_t* threshold_of_slot, PanelRows rows,
+                           size_t reach, SuspectRows*& next) const {
+    const int8_t* codes[kQueries];
+    int32_t thresholds[kQueries];
+#pragma unroll
+    for (size_t q = 0; q < kQueries; ++q) {
+      codes[q] = CodeOf(queries[q]);
+      thresholds[q] = threshold_of_slot[queries[q] & kSlotMask];
+      __builtin_prefetch(CodeOf(queries[kQueries + q]));
+    }
     size_t count = 0;
     const auto multiply = [&]<size_t kVectors>(size_t row) HWY_ATTR __attribute__((always_inline)) {
-      const RegisterTile<kTileQueries, kVectors, Form> tile(
-          codes, stride, {rows.codes.codes + row * kGroupBytes, rows.codes.width, rows.codes.groups},
+      const RegisterTile<kQueries, kVectors, Form> tile(
+          codes, stride_, {rows.codes.codes + row * kGroupBytes, rows.codes.width, rows.codes.groups},
           rows.starts + row, thresholds);
 #pragma unroll
-      for (size_t q = 0; q < kTileQueries; ++q) {
-        uint64_t bits = tile.NotNegative(q);
-        asm("" : "+r"(bits));  // Keeps the compiler from moving the six words back into a vector.
-        *next = {bits, static_cast<uint32_t>(places[q] + rows.place + row)};
-        next += bits != 0;
-        count += std::popcount(bits);
+      for (size_t q = 0; q < kQueries; ++q) {
+        count += List(tile.NotNegative(q), queries[q], rows.place + row, next);
       }
     };
     for (size_t row = 0; row < kPanelRows; row += kTileRows) {
@@ -188,6 +227,7 @@ class Climber {
 
   // Lays out the dims that a rung adds to the panel at row `first`, and the sums that its rows start from.
   HWY_NOINLINE void Gather(size_t first, size_t rung) {
+    matrix_.ForgetPanel();
     const uint32_t* rows = steps_.rows + first;
     for (size_t row = 0; rung == 0 && row < kPanelRows; row += kLanes) {
       const auto slots = hn::And(hn::LoadU(Places(), rows + row), hn::Set(Places(), kSlotMask));
@@ -259,6 +299,7 @@ class Climber {
   const QueryGroups& groups_;
   const Steps& steps_;
   const UnpackedBand& band_;
+  MatrixTile matrix_;
   const size_t stride_;
   const size_t most_suspects_;
   const int32_t suspect_cost_;
@@ -274,6 +315,7 @@ class Climber {
   Array<uint8_t> gathered_;
   HWY_ALIGN uint32_t code_places_[kPanelRows];
   HWY_ALIGN int32_t starts_[kPanelRows];
+  MatrixTile::Sums sums_[2];
 
   // By rung, for those that any panel has reached.
   size_t ready_rungs_ = 0;

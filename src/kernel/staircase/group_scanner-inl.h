@@ -40,7 +40,7 @@ class GroupScanner {
         home_of_query_(home_of_query),
         collector_(top_k_),
         band_(shard_, groups_.rungs),
-        steps_(groups_),
+        steps_(groups_, Climber<Form>::kQueries),
         climber_(groups_, steps_, band_, top_k_, collector_),
         most_slots_(std::min(kBatchSlots + kMostGroupQueries, groups_.query_of_slot.size())),
         floors_(most_slots_),
@@ -130,12 +130,21 @@ class GroupScanner {
     }
   }
 
+  // The staircase's codes are coarser than a visit's, so every rise of a floor costs it more suspects. Only
+  // over many rows do quicker products make up for that. A query that needs no home has few rises left.
+  bool MatrixPays() const {
+    const size_t dims = groups_.rungs.back();
+    const size_t fewest_rows =
+        top_k_.k() * dims * std::max<size_t>(dims, 256) / (homes_[0] == kNoHome ? 48 : 8);
+    return Form::kMatrix && shard_.base.rows() >= fewest_rows;
+  }
+
   // In the unit of VisitCost, for the only group of the batch.
   float CostOfSteps(const Band& band, float scanner_dims) const {
     const auto dims = static_cast<float>(groups_.rungs.back());
     float cost = 1e5F + (1500 + 15 * dims) * static_cast<float>(steps_.row_count);
     // Only the nearest pairs are left, and they need longer prefixes than the usual one.
-    const float per_pair = 0.35F * dims + 0.7F * scanner_dims + 10;
+    const float per_pair = (0.35F * dims + 0.7F * scanner_dims) / (MatrixPays() ? 2 : 1) + 10;
     const auto add = [&](uint32_t query, size_t reach) {
       // Where one scale is too coarse for a query, a tenth or so of its pairs become suspects.
       const bool coarse = steps_.line->IsCoarseFor(floors_[query & kSlotMask]);
@@ -244,7 +253,8 @@ class GroupScanner {
                      band.cell_number, needs);
         if (least > line.length * (band.radius + band.residual)) continue;
         entries[count] = &entry;
-        meetings[count] = {&group, &line, projections, &floors_[entry.slot], needs, least, row_projections_[count]};
+        meetings[count] = {
+            &group, &line, projections, &floors_[entry.slot], needs, least, row_projections_[count]};
         onto[count] = {&line, row_projections_[count]};
         ++count;
       }

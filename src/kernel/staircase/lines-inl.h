@@ -91,7 +91,8 @@ struct Projection {
 
 // One panel, whose first code has the number `first`.
 template <size_t kLines, typename Form>
-HWY_NOINLINE void ProjectPanel(const TileRows panel, size_t first, float scale, size_t stride, const Projection* onto) {
+HWY_NOINLINE void ProjectPanel(const TileRows panel, size_t first, float scale, size_t stride,
+                               const Projection* onto) {
   constexpr size_t kVectors = kLines == 1 ? 4 : kTileVectors;
   using Tile = RegisterTile<kLines, kVectors, Form>;
   const Floats d;
@@ -102,7 +103,8 @@ HWY_NOINLINE void ProjectPanel(const TileRows panel, size_t first, float scale, 
     Tile::ForEach([&](size_t i, size_t v) {
       const QueryCode& code = onto[i].line->code;
       const auto product = hn::ConvertTo(d, hn::Sub(tile.sums[i][v], hn::Set(Ints(), code.offset)));
-      hn::Store(hn::Mul(product, hn::Set(d, code.scale * scale)), d, onto[i].values + first + row + v * kLanes);
+      hn::Store(hn::Mul(product, hn::Set(d, code.scale * scale)), d,
+                onto[i].values + first + row + v * kLanes);
     });
   }
 }

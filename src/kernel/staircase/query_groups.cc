@@ -5,6 +5,8 @@
 
 #include "base/ragged.h"
 #include "kernel/prepare/packing.h"
+#include "kernel/staircase/matrix_tile.h"
+#include "kernel/target.h"
 #include "kernel/vectors.h"
 #include "kernel/workers.h"
 #include "kmeans/tree.h"
@@ -116,26 +118,29 @@ Ragged<uint32_t> Cluster(const QueryPoints& queries, std::span<const uint32_t> m
                     [&](size_t i, const auto& emit) { emit(leaf_of_query[members[i]], members[i]); });
 }
 
-}  // namespace
-
-std::vector<uint32_t> RungsFor(const Space& space, uint32_t dims) {
+std::vector<uint32_t> RungsFor(const Space& space, uint32_t dims, bool by_matrix) {
   const uint32_t whole = RoundUp(dims, kGroupBytes);
   std::vector<uint32_t> rungs;
   // Without the principal axes, a prefix holds too little.
   if (space.prefixes().size() <= 1) return {whole};
   for (const uint32_t eighths : {1, 2, 3, 4, 6}) {
-    const uint32_t rung = RoundUp(DivideUp(dims * eighths, 8), dims < 64 ? 12 : 16);
+    const uint32_t rung = RoundUp(DivideUp(dims * eighths, 8), by_matrix   ? MatrixTile::kDepth
+                                                               : dims < 64 ? 12
+                                                                           : 16);
     if (rung < whole && (rungs.empty() || rung > rungs.back())) rungs.push_back(rung);
   }
   rungs.push_back(whole);
   return rungs;
 }
 
+}  // namespace
+
 QueryGroups::QueryGroups(const QueryPoints& queries, std::span<const uint32_t> members, const Space& space,
                          Pool& pool)
     : stride(space.stride()),
       code_stride(DivideUp(space.vnni() ? stride : 2 * stride, kCacheLine) * kCacheLine),
-      rungs(RungsFor(space, queries.stored.dims)) {
+      by_matrix(space.vnni() && UsesAmx() && queries.stored.dims >= MatrixTile::kDepth),
+      rungs(RungsFor(space, queries.stored.dims, by_matrix)) {
   Ragged<uint32_t> clusters = Cluster(queries, members, pool);
   std::vector<std::span<const uint32_t>> runs(clusters.size());
   ShareOut(

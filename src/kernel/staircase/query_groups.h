@@ -18,9 +18,6 @@ namespace nearjoin::kernel {
 inline constexpr uint32_t kMostGroupQueries = 2048;
 inline constexpr size_t kMostRungs = 6;
 
-// The prefixes that the staircase screens by, shortest first. The last has every dimension.
-std::vector<uint32_t> RungsFor(const Space& space, uint32_t dims);
-
 struct QueryGroup {
   uint32_t first_slot = 0;
   uint32_t size = 0;
@@ -51,7 +48,8 @@ struct QueryGroups {
 
   size_t stride = 0;
   size_t code_stride = 0;
-  std::vector<uint32_t> rungs;
+  bool by_matrix = false;          // Whether they are multiplied on a MatrixTile.
+  std::vector<uint32_t> rungs;     // The prefixes to screen by, shortest first. The last has every dimension.
   std::vector<QueryGroup> groups;  // Neighbours are adjacent.
   Array<float> centres;
 

@@ -39,7 +39,8 @@ HWY_INLINE void MeasureRungs(const Space& space, const TileRows& column, std::sp
   size_t group = 0;
   for (size_t rung = 0; rung < rungs.size(); ++rung) {
     // Each block's sums start afresh, so that they need not wait for the one before.
-    for (; (group + kBlockGroups) * kGroupBytes <= rungs[rung]; group += kBlockGroups) add(group, kBlockGroups);
+    for (; (group + kBlockGroups) * kGroupBytes <= rungs[rung]; group += kBlockGroups)
+      add(group, kBlockGroups);
     for (; group * kGroupBytes < rungs[rung]; ++group) add(group, 1);
     heads[rung] = head;
     sums[rung] = sum;

@@ -125,6 +125,9 @@ std::vector<uint32_t> ScanAs(const Staircase& staircase, std::span<uint32_t> hom
 }
 
 std::vector<uint32_t> ScanGroups(const Staircase& staircase, std::span<uint32_t> homes) {
+#if HWY_TARGET == HWY_AVX3
+  if (staircase.groups.by_matrix) return ScanAs<Form<false, false, true>>(staircase, homes);
+#endif
   return WithForm<false>(staircase.top_k.shard().space.vnni(),
                          [&]<typename Form>(Form) { return ScanAs<Form>(staircase, homes); });
 }
@@ -151,13 +154,15 @@ Staircase::Staircase(QueryPoints& queries, const QueryGroups& groups, TopKState&
   pool.ParallelFor(groups.groups.size(), [&](size_t group) {
     const QueryGroup& own = groups.groups[group];
     float mean_floor = 0;
-    for (const uint32_t query : groups.MembersOf(own)) mean_floor += top_k[query].Floor() / static_cast<float>(own.size);
-    near_counts_[group] = HWY_DYNAMIC_DISPATCH(FindNearCells)(top_k.shard(), own, groups.centre(group), mean_floor, NearCells(group));
+    for (const uint32_t query : groups.MembersOf(own))
+      mean_floor += top_k[query].Floor() / static_cast<float>(own.size);
+    near_counts_[group] = HWY_DYNAMIC_DISPATCH(FindNearCells)(top_k.shard(), own, groups.centre(group),
+                                                              mean_floor, NearCells(group));
   });
 }
 
 uint64_t Staircase::BytesFor(uint64_t queries, uint32_t dims, uint32_t k, size_t threads) {
-  const uint64_t per_row = 2 * RoundUp(dims, kCacheLine) + 16 + kMostRungs * sizeof(float);
+  const uint64_t per_row = RoundUp(dims, kCacheLine) + 16 + kMostRungs * sizeof(float);
   const uint64_t found =
       EstimateLists::BytesFor(1, 2 * HWY_NAMESPACE::kMostSuspects + TopKState::MostWaiting(dims, k));
   const uint64_t groups = QueryGroups::MostGroups(queries);
@@ -168,7 +173,8 @@ uint64_t Staircase::BytesFor(uint64_t queries, uint32_t dims, uint32_t k, size_t
                          HWY_NAMESPACE::kLinesAtOnce * per_line * std::min(groups, slots / kPanelRows);
   const uint64_t per_thread = sizeof(HWY_NAMESPACE::GroupScanner<HWY_NAMESPACE::Form<false, false>>) +
                               RoundUp(MostCellRows(StrideOf(dims)), kPanelRows) * per_row + batch +
-                              24 * dims + found + Collector::BytesFor(dims, k);
+                              (kMostGroupQueries + kPanelRows + 24) * RoundUp(dims, MatrixTile::kDepth) +
+                              found + Collector::BytesFor(dims, k);
   return QueryGroups::BytesFor(queries, dims, threads) + 16 * queries + threads * per_thread;
 }
 

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "kernel/staircase/lines-inl.h"
+#include "kernel/staircase/matrix_tile.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
@@ -24,6 +25,7 @@ inline constexpr uint32_t kNoQuerySlot = kMostGroupQueries;
 // From this place on, Steps::rows has every slot in order.
 inline constexpr size_t kUnsortedRows = kMostCellRows + kPanelRows;
 inline constexpr size_t kMostNearestTiles = 4;
+inline constexpr size_t kMostTileQueries = MatrixTile::kCodes;
 
 // A group and a band, both projected onto their line.
 struct Meeting {
@@ -36,11 +38,11 @@ struct Meeting {
   float* row_projections;  // With room for another vector.
 };
 
-// Queries and rows go by their slots in the group and in the band. If a pair reaches its floor, its value is at most
-// line->shared + query_terms[query] + row_terms[row] + the product of their codes times both scales.
+// Queries and rows go by their slots in the group and in the band. If a pair reaches its floor, its value is
+// at most line->shared + query_terms[query] + row_terms[row] + the product of their codes times both scales.
 class Steps {
  public:
-  explicit Steps(const QueryGroups& groups) : groups_(groups) {
+  Steps(const QueryGroups& groups, size_t tile_queries) : groups_(groups), tile_queries_(tile_queries) {
     std::iota(rows + kUnsortedRows, std::end(rows), 0);
   }
 
@@ -68,7 +70,7 @@ class Steps {
                             end_step);
       });
     }
-    std::fill_n(queries + query_count, 2 * kTileQueries, kNoQuerySlot);
+    std::fill_n(queries + query_count, 2 * kMostTileQueries, kNoQuerySlot);
     std::fill_n(rows + row_count, kPanelRows, 0);
     AddBiases(group, band, meeting.floors);
     return true;
@@ -86,12 +88,12 @@ class Steps {
   // Slots, under kSlotMask. The lists are padded for the register tile.
   size_t query_count = 0;
   size_t row_count = 0;
-  uint32_t queries[kMostGroupQueries + 2 * kTileQueries];
+  uint32_t queries[kMostGroupQueries + 2 * kMostTileQueries];
   uint32_t rows[kUnsortedRows + kMostCellRows];
 
   // The queries that meet every row, in the band's own order.
   size_t nearest_count = 0;
-  uint32_t nearest[(kMostNearestTiles + 2) * kTileQueries];
+  uint32_t nearest[(kMostNearestTiles + 2) * kMostTileQueries];
 
  private:
   static constexpr size_t kSteps = 64;
@@ -117,7 +119,7 @@ class Steps {
     int32_t steps[kMostNearestTiles + 1];
     IntVector reaches[kMostNearestTiles + 1];
     for (size_t tile = 0; tile <= kMostNearestTiles; ++tile) {
-      const size_t after = tile * kTileQueries;
+      const size_t after = tile * tile_queries_;
       steps[tile] = after < query_count ? queries[query_count - 1 - after] >> kSlotBits : -1;
       reaches[tile] = hn::Zero(di);
     }
@@ -141,9 +143,10 @@ class Steps {
       // Unsorted rows also need a longer prefix, as no panel has only far ones.
       needless += sampled - reach + sampled / 4;
     }
-    nearest_count = std::min(best * kTileQueries, query_count);
+    nearest_count = std::min(best * tile_queries_, query_count);
     query_count -= nearest_count;
-    std::fill_n(std::copy_n(queries + query_count, nearest_count, nearest), 2 * kTileQueries, kNoQuerySlot);
+    std::fill_n(std::copy_n(queries + query_count, nearest_count, nearest), 2 * kMostTileQueries,
+                kNoQuerySlot);
   }
 
   // Also pads the values with minus infinity.
@@ -207,6 +210,7 @@ class Steps {
   }
 
   const QueryGroups& groups_;
+  const size_t tile_queries_;
   uint32_t row_ends_[kSteps];
   int32_t unsorted_[kMostCellRows + kLanes];
 };

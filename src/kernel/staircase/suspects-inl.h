@@ -19,7 +19,7 @@ HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
 // The most suspects that wait before a panel adds its own.
-inline constexpr size_t kMostSuspects = 2048;
+inline constexpr size_t kMostSuspects = 1504;
 
 // The suspect rows of one query in one register tile.
 struct SuspectRows {
@@ -73,7 +73,7 @@ class Suspects {
     return true;
   }
 
-  static constexpr size_t kCapacity = kMostSuspects + kTileQueries * kPanelRows + kLanes;
+  static constexpr size_t kCapacity = kMostSuspects + kMostTileQueries * kPanelRows + kLanes;
 
   static_assert(kCapacity <= std::min<size_t>(kMostOffered, kMostCellRows) && kSlotBits == 16);
 
