@@ -27,7 +27,7 @@ Round VisitAll(const Layout& layout, uint32_t pass, Party party) {
   Round round{.widens = true, .first_width = 1 + layout.stripes() / 128};
   const auto shared = std::make_shared<const Party>(std::move(party));
   for (uint32_t index = 0; index < layout.stripes(); ++index)
-    round.visits.push_back({pass * layout.stripes() + index, shared, /*is_near=*/false, /*may_sketch=*/true});
+    round.visits.push_back({pass * layout.stripes() + index, shared, /*may_sketch=*/true});
   return round;
 }
 
@@ -171,12 +171,7 @@ class HomeFirst final : public Itinerary {
     // On data without clusters the home's floors are no better than any stripe's, so start with few visits.
     visits.widens = goes_elsewhere;
     visits.first_width = kWidthAfterHome;
-    if (!goes_elsewhere) return visits;
-    for (Visit& visit : visits.visits) {
-      // A block's queries are neighbours, so the home of some is near the others.
-      visit.is_near = !visit.party->queries.empty();
-      visit.may_sketch = !visit.is_near;
-    }
+    for (Visit& visit : visits.visits) visit.may_sketch = goes_elsewhere;
     return visits;
   }
 

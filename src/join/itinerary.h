@@ -30,7 +30,6 @@ struct Party {
 struct Visit {
   uint32_t stripe = 0;
   std::shared_ptr<const Party> party;
-  bool is_near = false;     // It is likelier than others of its round to raise the floors.
   bool may_sketch = false;  // The party has floors from elsewhere, and no reason to expect rows here.
 };
 

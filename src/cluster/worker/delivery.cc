@@ -29,23 +29,6 @@ std::vector<Address> PreferredHolders(const RunContext& context, uint32_t stripe
   return holders;
 }
 
-void SortVisits(RunContext& context, std::vector<Visit>& visits) {
-  const uint64_t seed = context.runtime.Random();
-  std::map<uint32_t, uint64_t> holder_of_stripe;
-  std::set<uint64_t> first_holders{UINT64_MAX};
-  for (const Visit& visit : visits) {
-    const std::vector<Address> holders = PreferredHolders(context, visit.stripe);
-    const Address holder = holders.empty() ? Address() : holders.front();
-    const uint64_t place = holder == context.runtime.address() ? UINT64_MAX : Hash(holder, seed);
-    holder_of_stripe[visit.stripe] = place;
-    if (visit.is_near) first_holders.insert(place);
-  }
-  std::ranges::sort(visits, {}, [&](const Visit& visit) {
-    const uint64_t holder = holder_of_stripe.at(visit.stripe);
-    return std::tuple(first_holders.contains(holder), holder, Hash(visit.stripe, seed));
-  });
-}
-
 double ShareOfFullTile(const Layout& layout, size_t queries) {
   return std::min(1.0, static_cast<double>(queries) / std::min(layout.block_rows(), layout.span_rows()));
 }

@@ -36,10 +36,6 @@ inline TileKey& AddKey(TileKeys& tiles, TaskId task, uint32_t stripe, uint64_t v
 // keeps the set of peers small, so each needs the queries only once. Those that have fallen silent come last.
 std::vector<Address> PreferredHolders(const RunContext& context, uint32_t stripe);
 
-// Puts each holder's visits together, and last those to be made first: this worker's, and then the near ones.
-// The others are in random order, so that the stripes seen so far are a fair sample for the floors.
-void SortVisits(RunContext& context, std::vector<Visit>& visits);
-
 // The tile's queries, as a share of those of a full one.
 double ShareOfFullTile(const Layout& layout, size_t queries);
 

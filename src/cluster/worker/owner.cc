@@ -1,6 +1,7 @@
 #include "cluster/worker/owner.h"
 
 #include <cmath>
+#include <map>
 #include <utility>
 
 #include "plan/steps.h"
@@ -57,7 +58,18 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
 
 Future<Round> Owner::Travel() {
   std::vector<Visit>& visits = round_.visits;
-  SortVisits(context_, visits);
+  // The holders are visited in random order, so the stripes seen so far are a fair sample for the floors.
+  // This worker goes first.
+  const uint64_t seed = context_.runtime.Random();
+  std::map<uint32_t, std::pair<uint64_t, uint64_t>> places;
+  for (const Visit& visit : visits) {
+    const std::vector<Address> holders = PreferredHolders(context_, visit.stripe);
+    const bool is_own = !holders.empty() && holders.front() == context_.runtime.address();
+    places[visit.stripe] = {is_own ? UINT64_MAX : Hash(holders.empty() ? Address() : holders.front(), seed),
+                            Hash(visit.stripe, seed)};
+  }
+  std::ranges::sort(visits, {}, [&](const Visit& visit) { return places.at(visit.stripe); });
+
   for (opened_ = merged_ = 0;;) {
     OpenVisits();
     const bool ends_round = visits.empty() && delivery_.open() == 0;
