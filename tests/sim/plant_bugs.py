@@ -35,16 +35,16 @@ BUGS = [
     Bug(
         "a reply counted twice",
         "src/cluster/worker/delivery.cc",
-        "  const uint64_t number = context_.runtime.Random();\n",
-        "  uint64_t number = 0;\n  while (open_.contains(number)) ++number;\n",
+        "open_.emplace(context_.runtime.Random(),",
+        "open_.emplace([this] { uint64_t n = 0; while (open_.contains(n)) ++n; return n; }(),",
     ),
     Bug(
         "a stripe skipped once it has no holder",
         "src/cluster/worker/owner.cc",
-        "    delivery_.Open(",
-        "    if (delivery_.open() == 0 ||\n"
-        "        !context_.routes().HoldersOf(round_.visits.back().stripe).empty())\n"
-        "      delivery_.Open(",
+        "    opened_ += delivery_.OpenLast(",
+        "    if (delivery_.open() > 0 && context_.routes().HoldersOf(round_.visits.back().stripe).empty())\n"
+        "      round_.visits.pop_back();\n"
+        "    else opened_ += delivery_.OpenLast(",
     ),
     Bug(
         "a chunk counted twice",
