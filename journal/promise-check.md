@@ -5,7 +5,50 @@ Delta reader. So the promises were listed afresh from the design and the manual,
 ([docs/guarantees.md](../docs/guarantees.md) is that list), and checked against a record of what clients and
 readers saw while nodes failed (`tests/faults/`).
 
-## The latest check
+## After the leader's redesign
+
+**Method.** A second harness, which shares no code with the product or the fault run, ran 40 clusters of 4 to 12 workers and 2 or 3 coordinators, 14 of them on MinIO.
+Each had its own network namespace, and 70 to 140 s of faults. Three to nine clients sent joins and index builds of four priorities, to shared tables, partitions and one file.
+They retried, doubled, cancelled and abandoned their commands. Readers polled the outputs and `status`. Exact rows were held to a NumPy brute force, bit for bit.
+APPROX had to equal an undisturbed run, whose rows and recall were held to that brute force. The judge noticed each of 18 kinds of doctored record.
+
+The 556 faults were kills, pauses, SIGTERM, full and one-way cuts, hung mounts, a paused store, half of the fleet lost and back, and all workers back with less memory.
+Nodes returned with intact, old or empty disks. Twelve clusters ran `faf8adc`, and the rest four later commits, up to `c8c3b61`. All shared three overloaded cores.
+
+| Promise | Cases | Broken |
+|---|---|---|
+| A committed join has the right rows | 670: 328 with `--where`, 236 with `--distinct-on`, 250 with `--vector-type` and `--use-dims`, 95 under `hamming` | 0 |
+| An index has each base row once | 125 | 0 |
+| Readers see whole results | 13,264 | 0 |
+| A job that was accepted first has the earlier turn. So has a waiting command that clearly began first | 2,838 and 26 pairs | 0 |
+| An accepted job is not forgotten, and has one ending | 1,151 jobs | 0 |
+| Jobs for the same rows run one at a time | 6,580 looks, 201 with jobs side by side | 0 |
+| A worker keeps to `--memory`, and a node to `--hand-over` | 867 lives and 99 stops | 0 |
+
+Jobs gave their workers up 346 times, and 39 were planned again in mid-job. These promises were broken:
+
+| What happened | Found by | Cause | At `c8c3b61` |
+|---|---|---|---|
+| `cancel` reported a job as cancelled, and it then committed | Reading the changed tests: one had been inverted | The cancel was stored on a bare mount point of `--state` | Fixed |
+| `status` left out all unfinished jobs | 8 clusters | A new leader answered before it had read the queue | Fixed |
+| A worker with a hung mount never sat out | A planted bug's seed, which also failed with none planted | Others finished its tasks before its calls were given up | Fixed |
+| A cancelled command left its probe | 2 clusters | A job that ends before it is accepted had no clean-up | Fixed |
+| A job of seconds held the queue for minutes | 3 clusters | In a band of `--memory`, the planner chooses blocks of one query | Open |
+| A job failed as too large for two workers, when four had been back for 10 s | 1 cluster | A job of over 48 files keeps the fleet on which it began to open them | Open |
+| One file of progress stayed | 1 cluster | Not confirmed: probably a write of the cut-off former leader, which landed after it was given up | Open |
+
+One paused coordinator was woken and ended by a SIGHUP, which neither the product nor the harness sends. The sender was not identified.
+Three other alarms were the harness's own mistakes. Workers that came back doubled the fleet, but the record does not tell whether a job got a new plan for that.
+
+**The planted bugs.** The simulator catches 29 of 30 within 2,000 seeds. It misses "a refusal with no proof of the lead", which a test of the coordinator catches.
+Two had been without effect, and two had lost their place in the code. Even once it was real, an overwritten outcome was missed until the judge looked for just that.
+The script's control runs no single hazard, so replay a seed that catches a bug without that bug too.
+
+**The judges.** Under a threshold, APPROX promises no number of rows, and a `--where` that drops worse scores is one. So the simulator cannot ask for k rows there.
+It now asks for at most the exact join's and, under `--nprobe`, at least those that the same probes find with no threshold. It also asks for distinct groups.
+Pinned seeds leave out every draw that was added since, and fail if their jobs change.
+
+## The check before `17d5bdc`
 
 | Run | Commit | Outcome |
 |---|---|---|
