@@ -2,35 +2,20 @@
 
 #include <arrow/array/concatenate.h>
 #include <arrow/datum.h>
-#include <arrow/io/memory.h>
-#include <arrow/ipc/api.h>
 #include <arrow/util/byte_size.h>
 
 #include <algorithm>
-#include <cstring>
 #include <numeric>
 #include <optional>
 
 #include "base/arithmetic.h"
 #include "base/arrow_kernels.h"
 #include "base/arrow_status.h"
-#include "base/checksum.h"
-#include "exchange/packed_floats.h"
 #include "exchange/plain_rows.h"
 #include "table/file/file_bytes.h"
 
 namespace nearjoin {
 namespace {
-
-constexpr size_t kSealBytes = sizeof(uint64_t);
-
-void WriteStream(const arrow::RecordBatch& batch, arrow::io::OutputStream& out) {
-  auto options = arrow::ipc::IpcWriteOptions::Defaults();
-  options.use_threads = false;
-  const auto writer = Unwrap(arrow::ipc::MakeStreamWriter(&out, batch.schema(), options));
-  Check(writer->WriteRecordBatch(batch));
-  Check(writer->Close());
-}
 
 void AddRowBytes(const arrow::Array& column, std::span<uint64_t> bytes);
 
@@ -111,83 +96,6 @@ std::shared_ptr<arrow::ArrayData> JoinColumn(std::span<const RowSlice> slices, i
                           std::ranges::copy(sources[i], out->mutable_data_as<char>() + starts[i]);
                       });
   return PlainColumn(slices.front().batch->column_data()[column]->type, rows, out);
-}
-
-// Follows a stream in which floats are packed. A plain stream ends in four zero bytes, so it has no blocks.
-struct Packing {
-  uint64_t plain_bytes = 0;
-  uint32_t begin = 0;
-  uint32_t blocks = 0;
-};
-static_assert(sizeof(Packing) <= kLeastSavedBytes);
-
-// Appends to a string, and packs the buffer that begins at `floats`.
-class PackingStream final : public arrow::io::OutputStream {
- public:
-  PackingStream(std::string& out, const void* floats) : out_(out), floats_(floats) {}
-
-  using arrow::io::OutputStream::Write;
-  arrow::Status Write(const void* data, int64_t size) override {
-    std::string_view bytes(static_cast<const char*>(data), size);
-    if (data == floats_ && packing_.blocks == 0) {
-      packing_.begin = out_.size();
-      packing_.blocks = PackFloats(bytes, out_);
-      bytes.remove_prefix(packing_.blocks * kFloatBlockBytes);
-    }
-    out_.append(bytes);
-    position_ += size;
-    return arrow::Status::OK();
-  }
-  arrow::Status Close() override {
-    packing_.plain_bytes = position_;
-    if (packing_.blocks > 0) out_.append(reinterpret_cast<const char*>(&packing_), sizeof packing_);
-    return arrow::Status::OK();
-  }
-  arrow::Result<int64_t> Tell() const override { return position_; }
-  bool closed() const override { return false; }
-
- private:
-  std::string& out_;
-  const void* floats_;
-  int64_t position_ = 0;  // In the plain stream.
-  Packing packing_;
-};
-
-// Null unless the first column has vectors of float32.
-const void* FloatsOf(const arrow::RecordBatch& batch) {
-  if (batch.num_columns() == 0 || batch.num_rows() == 0) return nullptr;
-  const arrow::ArrayData& column = *batch.column_data().front();
-  if (column.type->id() != arrow::Type::FIXED_SIZE_LIST ||
-      column.child_data.front()->type->id() != arrow::Type::FLOAT)
-    return nullptr;
-  const auto plain = PlainRows::Of(column);
-  return plain ? plain->values : nullptr;
-}
-
-std::string Encode(const arrow::RecordBatch& batch, const void* floats) {
-  arrow::io::MockOutputStream counter;
-  WriteStream(batch, counter);
-  std::string bytes;
-  bytes.reserve(counter.GetExtentBytesWritten() + kSealBytes);
-  PackingStream out(bytes, floats);
-  WriteStream(batch, out);
-  Check(out.Close());
-  // Queues count a message by its size.
-  if (bytes.size() < bytes.capacity() / 4 * 3) bytes.shrink_to_fit();
-  return bytes;
-}
-
-std::string Unpacked(std::string bytes) {
-  Packing packing;
-  Require(bytes.size() >= sizeof packing, "a stream of rows");
-  const std::string_view stream(bytes.data(), bytes.size() - sizeof packing);
-  std::memcpy(&packing, bytes.data() + stream.size(), sizeof packing);
-  if (packing.blocks == 0) return bytes;
-  std::string plain;
-  plain.reserve(packing.plain_bytes);
-  plain.append(stream.substr(0, packing.begin));
-  plain.append(UnpackFloats(stream.substr(packing.begin), packing.blocks, plain));
-  return plain;
 }
 
 }  // namespace
@@ -296,39 +204,6 @@ std::vector<uint64_t> BytesOfEachRow(const arrow::RecordBatch& batch) {
   std::vector<uint64_t> bytes(batch.num_rows());
   for (const auto& column : batch.columns()) AddRowBytes(*column, bytes);
   return bytes;
-}
-
-std::string Seal(std::string bytes, uint64_t identity) {
-  const uint64_t checksum = Checksum(bytes, identity);
-  bytes.append(reinterpret_cast<const char*>(&checksum), kSealBytes);
-  return bytes;
-}
-
-std::string Unseal(std::string sealed, uint64_t identity) {
-  if (sealed.size() >= kSealBytes) {
-    uint64_t checksum = 0;
-    std::memcpy(&checksum, sealed.data() + sealed.size() - kSealBytes, kSealBytes);
-    sealed.resize(sealed.size() - kSealBytes);
-    if (checksum == Checksum(sealed, identity)) return sealed;
-  }
-  throw Error(ErrorKind::kInput, "the job's working data fails its checksum",
-              "check the store and the machines' memory, then run the job again");
-}
-
-std::string SealBatch(const Batch& batch, uint64_t identity) {
-  return Seal(Encode(*batch, /*floats=*/nullptr), identity);
-}
-
-std::string SealForWire(const Batch& batch, uint64_t identity) {
-  return Seal(Encode(*batch, FloatsOf(*batch)), identity);
-}
-
-Batch UnsealBatch(std::string sealed, uint64_t identity) {
-  auto options = arrow::ipc::IpcReadOptions::Defaults();
-  options.use_threads = false;
-  const auto input = std::make_shared<arrow::io::BufferReader>(
-      arrow::Buffer::FromString(Unpacked(Unseal(std::move(sealed), identity))));
-  return Unwrap(Unwrap(arrow::ipc::RecordBatchStreamReader::Open(input, options))->Next());
 }
 
 }  // namespace nearjoin

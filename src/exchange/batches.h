@@ -71,6 +71,12 @@ std::string Unseal(std::string sealed, uint64_t identity);
 std::string SealBatch(const Batch& batch, uint64_t identity);
 // Like SealBatch, but with the vectors packed. This form is never stored.
 std::string SealForWire(const Batch& batch, uint64_t identity);
+// The same for the rows of one or more picks, whose vectors it takes from where they lie.
+struct Picks {
+  Batch from;
+  std::vector<uint32_t> rows;
+};
+std::string SealForWire(std::span<const Picks> picks, uint64_t identity);
 // Reads both forms. Like Unseal, this throws kInput if the checksum does not match.
 Batch UnsealBatch(std::string sealed, uint64_t identity);
 

@@ -27,7 +27,6 @@ constexpr size_t kQuarter = kFloats / 4;
 constexpr size_t kExponents = 3;  // The last plane.
 constexpr uint8_t kGapOfZero = 15;
 constexpr uint8_t kRare = 3;
-constexpr size_t kBlocksPerChoice = 64;  // Of the usual gaps.
 
 using Bytes = hn::CappedTag<uint8_t, kQuarter>;
 using Plane = std::array<uint8_t, kFloats>;
@@ -188,28 +187,28 @@ size_t PackBlocks(std::string_view floats, std::string& out) {
   const size_t start = out.size();
   size_t done = 0;
   for (; done + kFloatBlockBytes <= floats.size(); done += kFloatBlockBytes) {
-    if (done % (kBlocksPerChoice * kFloatBlockBytes) == 0) first_usual.reset();
     FetchAhead(floats.data() + done);
     FetchAhead(out.data() + out.size());
     const size_t bytes =
         PackBlock(reinterpret_cast<const uint8_t*>(floats.data()) + done, first_usual, block.data());
-    if (out.size() - start + bytes + kLeastSavedBytes > done + kFloatBlockBytes) break;
+    if (out.size() - start + bytes > done + kFloatBlockBytes + kMostLostBytes) break;
     out.append(reinterpret_cast<const char*>(block.data()), bytes);
   }
   return done / kFloatBlockBytes;
 }
 
-std::string_view UnpackBlocks(std::string_view packed, size_t blocks, std::string& out) {
-  HWY_ALIGN std::array<uint8_t, kFloatBlockBytes> floats;
-  for (; blocks > 0; --blocks) {
+std::string_view UnpackBlocks(std::string_view packed, std::span<char> out) {
+  // The caller has just summed these bytes, and will next sum those that follow.
+  const size_t distance = packed.size();
+  for (; !out.empty(); out = out.subspan(kFloatBlockBytes)) {
     Header header{};
     if (packed.size() >= sizeof header) std::memcpy(&header, packed.data(), sizeof header);
     Require(header.PackedBytes() <= packed.size() && header.rare_bytes <= kFloats / 2,
             "whole blocks of packed floats");
-    FetchAhead(packed.data());
-    FetchAhead(out.data() + out.size());
-    UnpackBlock(header, reinterpret_cast<const uint8_t*>(packed.data()) + sizeof header, floats.data());
-    out.append(reinterpret_cast<const char*>(floats.data()), floats.size());
+    FetchAhead(packed.data() + distance);
+    FetchAhead(out.data());
+    UnpackBlock(header, reinterpret_cast<const uint8_t*>(packed.data()) + sizeof header,
+                reinterpret_cast<uint8_t*>(out.data()));
     packed.remove_prefix(header.PackedBytes());
   }
   return packed;
@@ -229,8 +228,8 @@ size_t PackFloats(std::string_view floats, std::string& out) {
   return HWY_DYNAMIC_DISPATCH(PackBlocks)(floats, out);
 }
 
-std::string_view UnpackFloats(std::string_view packed, size_t blocks, std::string& out) {
-  return HWY_DYNAMIC_DISPATCH(UnpackBlocks)(packed, blocks, out);
+std::string_view UnpackFloats(std::string_view packed, std::span<char> out) {
+  return HWY_DYNAMIC_DISPATCH(UnpackBlocks)(packed, out);
 }
 
 }  // namespace nearjoin

@@ -40,13 +40,29 @@ Batch KeyedRows::Tally(const Selection& selection) const {
 Batch KeyedRows::Select(const Selection& selection) const {
   if (selection.table() == Selection::TALLIES) return Tally(selection);
   if (on_scratch_) return ScratchRows::Complete(std::array{on_scratch_->Find(selection)});
+  return Pick(rows_, RowsIn(selection));
+}
+
+std::vector<uint32_t> KeyedRows::RowsIn(const Selection& selection) const {
   const auto key_of = [keys = KeysOf(*rows_)](uint32_t row) { return keys[row]; };
   std::vector<uint32_t> rows;
   for (const Selection::Range& range : selection.ranges()) {
     const auto first = std::ranges::lower_bound(*order_, range.first(), {}, key_of);
     rows.insert(rows.end(), first, std::ranges::upper_bound(first, order_->end(), range.last(), {}, key_of));
   }
-  return Pick(rows_, std::move(rows));
+  return rows;
+}
+
+std::vector<Picks> KeyedRows::PickFrom(std::span<const KeyedRows> tables, const Selection& selection,
+                                       uint64_t most_bytes) {
+  if (IsAddedUp(selection.table()) || selection.has_most_bytes()) return {};
+  std::vector<Picks> picks;
+  for (uint64_t bytes = 0; const KeyedRows& table : tables) {
+    if (bytes >= most_bytes || table.on_scratch_) break;
+    picks.push_back({table.rows_, table.RowsIn(selection)});
+    bytes += table.BytesOfRows(picks.back().rows.size());
+  }
+  return picks;
 }
 
 std::pair<Batch, size_t> KeyedRows::SelectFrom(std::span<const KeyedRows> tables, const Selection& selection,

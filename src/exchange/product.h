@@ -38,10 +38,14 @@ class KeyedRows {
   // took.
   static std::pair<Batch, size_t> SelectFrom(std::span<const KeyedRows> tables, const Selection& selection,
                                              uint64_t most_bytes, Pool& pool);
+  // The same without a copy, with one entry for each table that it took. None if the rows need a copy.
+  static std::vector<Picks> PickFrom(std::span<const KeyedRows> tables, const Selection& selection,
+                                     uint64_t most_bytes);
 
  private:
   explicit KeyedRows(std::shared_ptr<const ScratchRows> on_scratch) : on_scratch_(std::move(on_scratch)) {}
   uint64_t BytesOfRows(size_t count) const { return bytes() * count / std::max<size_t>(size(), 1); }
+  std::vector<uint32_t> RowsIn(const Selection& selection) const;
   Batch Tally(const Selection& selection) const;
 
   Batch rows_;

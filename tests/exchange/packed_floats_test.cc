@@ -9,6 +9,7 @@
 #include <random>
 
 #include "exchange/batches.h"
+#include "support/errors.h"
 
 namespace nearjoin {
 namespace {
@@ -43,6 +44,43 @@ TEST(PackedFloats, ShrinkByWhatTheirValuesLeaveUnusedAndNeverGrow) {
   }
 }
 
+Batch NormalRows(std::mt19937& random, int rows, int dims) {
+  std::vector<float> numbers(static_cast<size_t>(rows) * dims);
+  std::ranges::generate(numbers, [&] { return std::normal_distribution<float>()(random); });
+  const auto vectors =
+      PlainColumn(arrow::fixed_size_list(arrow::float32(), dims), rows, arrow::Buffer::FromVector(numbers));
+  return ToBatch({arrow::MakeArray(vectors), ToArray(numbers)->Slice(0, rows)});
+}
+
+TEST(PackedFloats, PicksArriveAsIfTheyHadBeenJoined) {
+  std::mt19937 random(3);
+  for (const int dims : {1, 7, 256, 301}) {
+    for (const uint32_t most : {0, 3, 400}) {
+      std::vector<Picks> picks(3);
+      std::vector<Batch> pieces;
+      for (auto& [from, rows] : picks) {
+        from = NormalRows(random, 101, dims)->Slice(1);
+        rows.resize(random() % (most + 1));
+        std::ranges::generate(rows, [&] { return random() % 100; });
+        pieces.push_back(Take(from, ToArray(rows)));
+      }
+      EXPECT_TRUE(UnsealBatch(SealForWire(picks, 1), 1)->Equals(*Concatenate(pieces)));
+    }
+  }
+}
+
+TEST(PackedFloats, DamageAnywhereFailsTheSeal) {
+  std::mt19937 random(4);
+  const std::string sound = SealForWire(NormalRows(random, 70, 301), 1);
+  EXPECT_THAT([&] { UnsealBatch(sound, 2); }, Fails(ErrorKind::kInput));
+  for (size_t at = 0; at < sound.size(); at += at + 1000 < sound.size() ? 97 : 1) {
+    std::string damaged = sound;
+    damaged[at] = static_cast<char>(damaged[at] ^ 1 << random() % 8);
+    for (const std::string& bytes : {damaged, sound.substr(0, at), sound.substr(at + 1)})
+      EXPECT_THAT([&] { UnsealBatch(bytes, 1); }, Fails(ErrorKind::kInput)) << at;
+  }
+}
+
 TEST(PackedFloats, KeepEveryRangeOfExponentsBetweenAnyTwoProcessors) {
   std::mt19937 random(2);
   // The zeros save enough for the blocks that do not shrink.
@@ -64,9 +102,9 @@ TEST(PackedFloats, KeepEveryRangeOfExponentsBetweenAnyTwoProcessors) {
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
     std::string packed;
-    std::string unpacked;
+    std::string unpacked(blocks * kFloatBlockBytes, '\0');
     EXPECT_EQ(PackFloats(floats, packed), blocks);
-    EXPECT_TRUE(UnpackFloats(packed, blocks, unpacked).empty());
+    EXPECT_TRUE(UnpackFloats(packed, unpacked).empty());
     EXPECT_TRUE(packed == expected && unpacked == floats) << hwy::TargetName(target);
   }
   hwy::SetSupportedTargetsForTest(0);

@@ -58,7 +58,8 @@ void Calls::Give(const Caller& caller, std::function<Reply()> prepare) {
     PeerMessage message;
     Answer& answer = *message.mutable_answer();
     answer.set_number(number);
-    answer.set_rows(SealForWire(reply.rows, identity + number));
+    answer.set_rows(reply.rows ? SealForWire(reply.rows, identity + number)
+                               : SealForWire(reply.picks, identity + number));
     answer.mutable_tasks()->Assign(reply.tasks.begin(), reply.tasks.end());
     answer.set_slots(reply.slots);
     answer.set_edition(reply.edition);

@@ -23,6 +23,7 @@ struct Reply {
   std::vector<uint32_t> tasks;
   uint32_t slots = 0;
   uint64_t edition = 0;
+  std::vector<Picks> picks;  // For another worker, the giver may name these in place of the rows.
 };
 
 // A peer's question that has not been answered yet. It is refused when the last copy is destroyed.

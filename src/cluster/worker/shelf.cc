@@ -64,13 +64,19 @@ void Shelf::OnQuestion(const Caller& caller, const Question::Products& question)
   }
   if (tables.empty()) return;
   // An answer that crosses no network is best given whole, since pieces would be copied once more.
-  uint64_t most_bytes = caller->first == context_.runtime.address() ? UINT64_MAX : kAnswerBytes;
+  const bool is_own = caller->first == context_.runtime.address();
+  uint64_t most_bytes = is_own ? UINT64_MAX : kAnswerBytes;
   if (question.selection().has_most_bytes())
     most_bytes = std::min(most_bytes, question.selection().most_bytes() + 1);
-  context_.calls.Give(caller, [work = context_.work, most_bytes, tasks = std::move(tasks),
+  context_.calls.Give(caller, [work = context_.work, is_own, most_bytes, tasks = std::move(tasks),
                                tables = std::move(tables), selection = question.selection()] {
-    const auto [rows, taken] = KeyedRows::SelectFrom(tables, selection, most_bytes, work->pool());
-    return Reply{rows, {tasks.begin(), tasks.begin() + static_cast<ptrdiff_t>(taken)}};
+    Reply reply;
+    if (!is_own) reply.picks = KeyedRows::PickFrom(tables, selection, most_bytes);
+    size_t taken = reply.picks.size();
+    if (taken == 0)
+      std::tie(reply.rows, taken) = KeyedRows::SelectFrom(tables, selection, most_bytes, work->pool());
+    reply.tasks.assign(tasks.begin(), tasks.begin() + static_cast<ptrdiff_t>(taken));
+    return reply;
   });
 }
 
