@@ -159,11 +159,14 @@ class RoutingStore final : public Store {
   void DeleteFolder(const std::string& folder) override { Change(&Store::DeleteFolder, folder); }
   void DeleteEmptyFolders(const std::string& folder) override { Change(&Store::DeleteEmptyFolders, folder); }
 
-  uint64_t TimesOverloaded() const override { return schemes_->TimesOverloaded() + deadline::LateAnswers(); }
+  uint64_t TimesOverloaded() const override {
+    return schemes_->TimesOverloaded() + deadline::LateAnswers() - late_answers_before_;
+  }
   std::string UnansweredUrl() const override { return deadline::UnansweredUrl(); }
 
  private:
   std::shared_ptr<Schemes> schemes_;
+  const uint64_t late_answers_before_ = deadline::LateAnswers();  // The count is the whole process's.
 };
 
 }  // namespace
