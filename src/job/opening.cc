@@ -109,6 +109,7 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
 
   Plan plan = accepted;
   BeginRevision(plan);
+  plan.set_is_tentative(true);
   plan.clear_opening();
   plan.clear_partition_schema();
   plan.clear_layout();

@@ -44,11 +44,12 @@ Prospect ProspectOf(const Plan& plan, const auto& receipts, uint32_t workers) {
 }
 
 // A plan allows for the loss of a quarter, and one for the first few to come back would leave the rest idle.
+// An opening cannot tell whether its job fits on fewer.
 bool Suits(const Plan& plan, const Workforce& workers) {
   const Fleet& planned = plan.fleet();
   const Fleet now = plan.has_opening() ? FleetOf(workers.machines) : ChooseFleet(plan, workers.machines);
   if (now.workers() < planned.workers())
-    return workers.is_growing || now.workers() >= Survivors(planned.workers());
+    return plan.has_opening() || workers.is_growing || now.workers() >= Survivors(planned.workers());
   return now.workers() == planned.workers() && now.threads() == planned.threads() &&
          now.memory_bytes() / 5 * 4 <= planned.memory_bytes() && CanRunOn(plan, workers.machines);
 }

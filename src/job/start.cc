@@ -34,7 +34,8 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
   const Ledger ledger(store, plan->state_url());
   if (auto revised = ledger.ReadRevised(*plan)) {
     plan = std::make_shared<const Plan>(std::move(*revised));
-    if (is_just_opened && plan->revision() == 0) return {plan};
+    const bool has_its_fleet = !workers || workers->machines.size() == plan->fleet().workers();
+    if (is_just_opened && plan->revision() == 0 && has_its_fleet) return {plan};
   }
   // In this order, since the probe is deleted after the outcome is stored.
   Saved saved{plan, SeesOutput(store, *plan), FindOutcome(store, *plan, store_pool),

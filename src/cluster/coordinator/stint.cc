@@ -19,7 +19,7 @@ Detached Stint::Start(bool is_just_opened) {
     const bool has_begun =
         (job_.finished && !job_.finished->receipts().empty()) || context_.queue.WorkersAreAt(*job_.plan);
     std::optional<Workforce> workers;
-    if (context_.roster.alive() > 0 && (job_.plan->steps().empty() || !has_begun))
+    if (context_.roster.alive() > 0 && (job_.plan->steps().empty() || !has_begun || is_just_opened))
       workers = context_.workforce();
     job_.is_new = false;
     saved = co_await scope_.Persist(

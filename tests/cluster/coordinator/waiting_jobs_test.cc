@@ -1,5 +1,6 @@
 // Jobs that are accepted before their workers are up.
 #include "cluster/coordinator/small_cluster.h"
+#include "job/replanning.h"
 #include "store/url.h"
 
 namespace nearjoin::sim {
@@ -93,6 +94,20 @@ TEST_F(QueuedBehindTest, AJobIsPlannedForTheWorkersThatItGets) {
   ASSERT_FALSE(auditor.Published(later.id));
   world.Start("w0");
   world.timeline.RunFor(300);
+  EXPECT_EQ(EndingOf(job).report().workers(), kWorkers);
+}
+
+TEST_F(WaitingJobsTest, AJobIsPlannedForTheWorkersThatItHasOnceItsFilesAreOpened) {
+  job.spec.mutable_tuning()->set_opens_on_workers(true);
+  for (const Address& worker : workers) world.at(worker).defects.hung = "/in-job";
+  LeaveWaiting(job, 0, 0);
+  // On fewer, it might turn out not to fit, and fail.
+  EXPECT_FALSE(
+      PlanFor(world.store, Ledger(world.store, kStateUrl).ReadPlan(job.id).value(), {{{1, 1 << 30}}}, false));
+  world.Start("w0");
+  world.timeline.RunFor(1);
+  for (const Address& worker : workers) world.at(worker).defects.hung.clear();
+  world.timeline.RunFor(30);
   EXPECT_EQ(EndingOf(job).report().workers(), kWorkers);
 }
 
