@@ -64,6 +64,8 @@ Plan PlanOf(const Settings& settings) {
   return plan;
 }
 
+double SecondsSince(std::clock_t began) { return static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC; }
+
 class Bench {
  public:
   explicit Bench(const Settings& settings) : settings_(settings), plan_(PlanOf(settings)) {
@@ -92,7 +94,7 @@ class Bench {
       now_ = event.key();
       event.mapped()();
     }
-    std::cout << std::format("in all {:.0f} s: {}; its longest call took {:.2f} s\n", now_,
+    std::cout << std::format("in all {:.0f} s: {}; its loop was held for at most {:.2f} s\n", now_,
                              Describe({}, now_), longest_call_);
   }
 
@@ -134,13 +136,12 @@ class Bench {
   void OnLeader(const std::function<void()>& call) {
     const std::clock_t began = std::clock();
     call();
+    longest_call_ = std::max(longest_call_, SecondsSince(began));
     runtime_.Settle();
     auto sent = runtime_.TakeSent();
     for (const auto& each : sent) use_.bytes += static_cast<double>(each.message.SerializeAsString().size());
-    const double seconds = static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
-    use_.cpu_seconds += seconds;
+    use_.cpu_seconds += SecondsSince(began);
     use_.sent += static_cast<double>(sent.size());
-    longest_call_ = std::max(longest_call_, seconds);
     for (auto& each : sent) {
       events_.emplace(runtime_.Now() - began_at_ + 0.001,
                       [this, each = std::move(each)] { Receive(workers_.at(each.to), each.message); });

@@ -30,6 +30,7 @@ Leases::Leases(Step step, uint32_t fleet, uint32_t awaited)
                             : 1) {}
 
 void Leases::Open(uint32_t task, size_t workers) {
+  if (task < awaited_ && !IsOpen(task)) ++open_awaited_;
   Lease& lease = open_[task];
   lease.wanted = std::max({lease.wanted, workers, workers_per_task_});
   if (lease.workers.size() < lease.wanted) fresh_.insert(task);
@@ -76,7 +77,7 @@ std::optional<uint32_t> Leases::FindStraggler(const Address& worker, double now)
   if (now < no_straggler_until_) return std::nullopt;
   const uint32_t end = has_done_awaited() ? step_.tasks() : awaited_;
   const std::ranges::subrange last(open_.begin(), open_.lower_bound(end));
-  if (std::ranges::distance(last) <= std::min(end, finished_) / kTasksPerStraggler) {
+  if ((has_done_awaited() ? open_.size() : open_awaited_) <= std::min(end, finished_) / kTasksPerStraggler) {
     for (const auto& [task, lease] : last) {
       if (lease.workers.size() == 1 && !lease.workers.contains(worker) &&
           now - std::max(lease.latest_at, excused_until_) >= kQuietSeconds + 2 * latency_.Usual(0))
@@ -115,6 +116,7 @@ bool Leases::GrantTask(const Address& worker, uint32_t task, double now) {
 
 std::vector<Address> Leases::Finish(uint32_t task, double now) {
   const auto lease = open_.extract(task);
+  if (lease && task < awaited_) --open_awaited_;
   fresh_.erase(task);
   if (leased_.erase(task) == 0) return {};
   ++finished_;
@@ -125,6 +127,7 @@ std::vector<Address> Leases::Finish(uint32_t task, double now) {
 
 std::set<uint32_t> Leases::CloseAll() {
   open_.clear();
+  open_awaited_ = 0;
   tasks_of_.clear();
   leased_.merge(std::exchange(fresh_, {}));
   return std::exchange(leased_, {});

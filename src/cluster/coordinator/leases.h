@@ -67,6 +67,7 @@ class Leases {
   bool hedges_stragglers_;
   size_t workers_per_task_;
   std::map<uint32_t, Lease> open_;
+  size_t open_awaited_ = 0;
   std::set<uint32_t> fresh_;   // Tasks that have fewer workers than they want.
   std::set<uint32_t> leased_;  // Tasks that have at least one worker.
   std::map<uint32_t, size_t> times_given_;

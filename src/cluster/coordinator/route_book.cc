@@ -19,11 +19,14 @@ void RouteBook::Publish(const std::set<Address>& crew, TaskBoard& board,
   const auto append = [&] {
     if (change.ByteSizeLong() > 0) log_.Append(std::exchange(change, {}));
   };
-  for (const Address& worker : table.workers()) {
-    if (!crew.contains(worker)) change.add_left(table.NumberOf(worker));
-  }
-  for (const Address& worker : crew) {
-    if (!table.TakesPart(worker)) change.add_joined(worker);
+  if (has_crew_changed_) {
+    for (const Address& worker : table.workers()) {
+      if (!crew.contains(worker)) change.add_left(table.NumberOf(worker));
+    }
+    for (const Address& worker : crew) {
+      if (!table.TakesPart(worker)) change.add_joined(worker);
+    }
+    has_crew_changed_ = false;
   }
   if (placement) change.set_begins_pass(std::exchange(pass_, placement->pass()) != placement->pass());
   const bool begins_pass = change.begins_pass();

@@ -20,6 +20,7 @@ class RouteBook {
   void Publish(const std::set<Address>& crew, TaskBoard& board, const std::optional<Placement>& placement);
   // Sends the worker what it lacks, if the tree has brought it nothing for that long.
   void Mend(const Address& worker, const Heartbeat& heartbeat, double patience);
+  void NoteCrewChange() { has_crew_changed_ = true; }
 
  private:
   void AddHolders(const Placement& placement, RouteChange& change);
@@ -29,6 +30,7 @@ class RouteBook {
   std::optional<uint32_t> pass_;
   uint64_t placement_version_ = 0;
   double due_at_ = 0;
+  bool has_crew_changed_ = false;
   std::map<Address, std::pair<uint32_t, double>> laggards_;  // How many changes each has, and since when.
   std::set<Address> orphans_;                                // They do not reach their parents in the tree.
 };

@@ -90,6 +90,7 @@ void Scheduler::ReviewCrew() {
 
 void Scheduler::Enlist(const Address& worker) {
   const Heartbeat& heartbeat = HeartbeatOf(worker);
+  routes_.NoteCrewChange();
   budget_.Add(worker, heartbeat.store());
   if (placement_) AddToPlacement(worker);
   HearProducts(worker);
@@ -100,6 +101,7 @@ void Scheduler::Enlist(const Address& worker) {
 }
 
 std::vector<TaskId> Scheduler::Discharge(const Address& worker) {
+  routes_.NoteCrewChange();
   budget_.Remove(worker);
   lineup_.NoteLeft(worker);
   if (placement_) placement_->Remove(worker);

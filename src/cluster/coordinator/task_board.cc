@@ -106,20 +106,19 @@ std::vector<Address> TaskBoard::Finish(const Address& worker, const Receipt& rec
 }
 
 void TaskBoard::NoteProducts(const Address& worker, const std::vector<TaskId>& products) {
-  std::set<TaskId>& known = products_of_[worker];
+  const std::vector<TaskId> known = std::exchange(products_of_[worker], products);
   std::vector<TaskId> changed;
   std::ranges::set_symmetric_difference(known, products, std::back_inserter(changed));
   for (const TaskId task : changed) {
     moved_.insert(task);
     std::vector<Address>& keepers = keepers_[task];
-    if (known.erase(task) > 0) {
+    if (std::ranges::binary_search(known, task)) {
       --copies_[{task.step, worker}];
       spares_of_[worker].erase(task);
       std::erase(keepers, worker);
     } else {
       ++copies_[{task.step, worker}];
       if (StepAt(plan_, task.step).products_per_worker() > 0) spares_of_[worker].insert(task);
-      known.insert(task);
       keepers.push_back(worker);
     }
     if (!keepers.empty()) {

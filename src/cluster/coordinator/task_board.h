@@ -38,7 +38,7 @@ class TaskBoard {
   Leases& LeasesOf(uint32_t step) { return leases_[step]; }
   std::vector<TaskId> TasksOf(const Address& worker) const;
   bool HasRoomForProduct(const Address& worker, uint32_t step) const;
-  const std::set<TaskId>& ProductsOf(const Address& worker) { return products_of_[worker]; }
+  const std::vector<TaskId>& ProductsOf(const Address& worker) { return products_of_[worker]; }
   // Those that another worker had first, in steps where they take up room. Nobody is sent to fetch them.
   const std::set<TaskId>& SparesOf(const Address& worker) { return spares_of_[worker]; }
   // Null if nobody has it in memory.
@@ -70,8 +70,8 @@ class TaskBoard {
   std::vector<uint32_t> open_steps_;
   std::vector<uint32_t> active_;
   std::optional<uint32_t> pass_;
-  std::map<TaskId, std::vector<Address>> keepers_;  // Any but the first have spare copies.
-  std::unordered_map<Address, std::set<TaskId>> products_of_;
+  std::map<TaskId, std::vector<Address>> keepers_;                // Any but the first have spare copies.
+  std::unordered_map<Address, std::vector<TaskId>> products_of_;  // In order.
   std::unordered_map<Address, std::set<TaskId>> spares_of_;
   std::map<std::pair<uint32_t, Address>, uint32_t> copies_;  // By step and keeper.
   std::set<TaskId> moved_;
