@@ -21,20 +21,41 @@ A loan does cost what the worker held. So the one that joined last goes first, a
 A borrower keeps the plan for the whole fleet. With a plan for its one worker, one bad machine would fail it. Its crew grows by each worker that sits out.
 A job that is itself at fault must fail on a third of the fleet, so it stops borrowing after three, and waits for free workers.
 
+A job with over 48 files has no plan until workers have opened them. It borrows by a guess from the preview at its admission, so that the next night's job costs this one no workers.
+
+## Many small jobs
+
+200 jobs of 1,000 x 20,000 x 64 at once, on 8 workers, gained only 1.2 times from the above. They are bound by CPU, and each was planned for all 8 workers, so they still ran one at a time.
+CPU seconds on 3 cores of a busy machine, one run each. The clients take 11 more, nearly all in the dynamic loader.
+
+| Option | Workers | Leader | Commits |
+|---|---|---|---|
+| Each on the whole fleet | 16.9 | 4.1 | |
+| Equal shares of the fleet, with the same layouts | 12.0 | 4.0 | "Try dividing the fleet equally among tiny jobs", "Remove the equal shares of tiny jobs" |
+| **A layout for one worker while there is any other job, if that costs under a second.** Jobs that end together share a write of the history | 4.7 | 2.6 | |
+
+A share alone still scores 64 small tiles where one would do. The layout saves the workers' time, and the history the leader's, of which it took a quarter.
+
 ## Measured
 
-| | `17d5bdc` | Now |
-|---|---|---|
-| The urgent job among 8 workers on 4 cores, one run | 28.1 s | 0.6 s |
-| 200 small jobs at once on the same, alternating | 16.4, 12.5, 11.8 s | 11.1, 10.3, 9.8 s |
-| A quarter dies at 75% among 32 simulated workers, 16 seeds, against the commit before | 0.96 to 1.30x | 0.99 to 1.42x |
+Seconds on an idle machine with 32 cores of an AMD EPYC, alternating. The three clusters ran at once, on cores of their own.
 
-The 200 jobs gained 1.2 times in the quieter runs, where 1.5 was the aim. Their clients share the four cores, and the jobs need 5.5 s of them as single processes.
+| | Workers, cores | `17d5bdc` | Now |
+|---|---|---|---|
+| 200 small jobs at once | 8, 4 | 14.3, 14.6, 13.9 | 6.9, 7.3, 9.4 |
+| | 8, 8 | 9.7, 10.1, 10.1 | 4.1, 4.0, 4.0 |
+| An urgent job of 0.1 to 0.2 s, while a long one runs | 8, 4 | 18.1, 18.8, 19.2 | 0.4, 0.6, 0.4 |
+| | 100, 20 | 19.5, 20.5, 19.5 | 0.7, 0.6, 1.2 |
+| The long job alone | 8, 4 | 37.4, 35.8, 34.0 | 33.2, 33.6, 32.8 |
+| | 8, 8 | 23.6, 22.2, 24.3 | 24.5, 22.6, 23.6 |
+| | 100, 20 | 31.5, 30.9, 29.8 | 30.9, 29.7, 30.0 |
 
-Among 100 workers on 4 cores, the urgent job took 4.4 to 8.8 s, against 0.3 s alone and a target of 2.6. It waited 0.3 to 1 s for its 6 to 9 workers. The other 90 kept the cores, also from the leader,
-so that run cannot show the target. It needs real machines.
+In the run of 9.4 s, the nodes took 22 s of CPU where they otherwise take 15. The cause was not found, and five more runs did not repeat it.
+
+If a quarter dies at 75% among 32 simulated workers, 16 seeds took 0.96 to 1.30 times the calm run before jobs ran side by side, and 0.99 to 1.42 just after.
 
 ## Not built
 
-- One bound on store calls for all jobs. Each job backs off by itself.
+- One bound on store calls for all jobs. Crews are disjoint, and each worker has a bound of its own, so several jobs can have no more reads under way than one. Each backs off by itself, which also keeps an urgent job's reads from
+  queueing behind the night's. With a store that refuses a ninth request in flight, 24 small jobs on 8 workers took 17 s and had 26% of 4,135 requests refused. `17d5bdc` took 137 s, with 29% of 13,613. Each is one run on a busy machine.
 - Waiting for a lent worker's block to end, which would save that block and delay the urgent job by it.
