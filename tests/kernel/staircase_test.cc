@@ -4,6 +4,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/hash.h"
 #include "kernel/brute_force.h"
 #include "kernel/cases.h"
 #include "kernel/prepare/common_spaces.h"
@@ -60,6 +61,23 @@ TEST(Staircase, TailsThatAgree) {
   values.resize(300 * kDims);
   for (double& value : values) value += 0.01 * normal(random);
   for (const Metric metric : kMetrics) ExpectAtFinalFloors(base, {values, kDims, false}, metric, 1);
+}
+
+// Each query all but equals a row, and every value of the two rounds away from the other's.
+TEST(Staircase, RoundingErrorsThatPartAPair) {
+  const auto draw = [](double fraction) {
+    constexpr uint32_t kDims = 255;
+    constexpr size_t kHalf = 100 * kDims;
+    std::vector<double> values(2 * kHalf);
+    for (size_t i = 0; i < kHalf; ++i) {
+      const size_t dim = i % kDims;
+      const auto whole = static_cast<double>(Hash((dim + 1) / 2, i / kDims) % 3);
+      values[i] = dim == 0 ? 127 : fraction + (dim % 2 == 0 ? whole : -1 - whole);
+      values[kHalf + i] = -values[i];
+    }
+    return Table(values, kDims, false);
+  };
+  ExpectAtFinalFloors(draw(0.501), draw(0.499), Metric::kL2, 1);
 }
 
 // Both sides are centred at zero with a scale of 1, and all values round the same way.
