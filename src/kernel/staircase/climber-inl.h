@@ -82,7 +82,7 @@ class Climber {
   static constexpr int32_t kNever = 1 << 24;
   static constexpr int32_t kRungCost = 250;
   static int32_t CostOfDims(uint32_t dims) {
-    if (Form::kMatrix) return dims * (getenv("CD") ? atof(getenv("CD")) : 2);
+    if (Form::kMatrix) return 2 * dims;
     return (Form::kShortSums ? 2 : 1) * dims * kQueries * kPanelRows / (8 * kLanes);
   }
 
