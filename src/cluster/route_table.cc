@@ -25,6 +25,9 @@ void RouteTable::Apply(const RouteChange& change) {
   if (change.begins_pass()) holders_.clear();
   for (const RouteChange::Holders& holders : change.holders())
     holders_[holders.stripe()].assign(holders.workers().begin(), holders.workers().end());
+  for (const uint32_t stripe : change.turned()) {
+    if (unready_.erase(stripe) == 0) unready_.insert(stripe);
+  }
   for (const RouteChange::Keepers& moved : change.keepers()) {
     std::vector<int32_t>& keepers = keepers_[moved.step()];
     for (int index = 0; index < moved.tasks_size(); ++index) {

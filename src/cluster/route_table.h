@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -32,6 +33,8 @@ class RouteTable {
   bool Holds(const Address& worker, uint32_t stripe) const {
     return std::ranges::count(HoldersOf(stripe), worker) > 0;
   }
+  // The stripes that have no ready copy.
+  const std::set<uint32_t>& unready() const { return unready_; }
   // The worker that has the task's product, or null.
   const Address* KeeperOf(uint32_t step, uint32_t task) const;
 
@@ -51,6 +54,7 @@ class RouteTable {
   std::vector<Address> workers_;
   std::map<uint32_t, std::vector<uint32_t>> holders_;
   std::map<uint32_t, std::vector<int32_t>> keepers_;  // By step and task.
+  std::set<uint32_t> unready_;
   uint64_t holders_version_;
 };
 

@@ -16,6 +16,7 @@ constexpr double kIntegerIdBytes = 9;  // With what marks the nulls.
 constexpr double kSeldomUsedBytes = kProcessBytes / 4.0;
 constexpr uint64_t kMaxBlockCandidates = 1 << 30;
 constexpr uint32_t kMostSpansOfKeptBlock = 8;
+constexpr double kMostSpareBlocks = 16;
 constexpr uint64_t kMaxPartBytes = 2048 * kMiB;
 constexpr uint64_t kMaxCarryingPartBytes = 32 * kMiB;
 // What the leader keeps of a block until the commit, and of each pass of it. Both are measured.
@@ -197,6 +198,13 @@ Bounds BoundsOf(const MemoryBudget& budget, const Layout& layout) {
   bounds.set_partition_exclusion_bytes(routing / bounds.partitions_per_worker());
   bounds.set_surplus_read_bytes((spare + BlockBytes(budget, layout)) / (2 * reads));
   bounds.set_reads_beside_blocks(spare >= working_bytes);
+  // Long ids and excluded pairs have the first claim to what is spare.
+  Layout fuller = layout;
+  fuller.set_blocks_per_worker(layout.blocks_per_worker() + 1);
+  if (shape.excluded_pairs == 0 && shape.base_attribute_bytes <= kIntegerIdBytes) {
+    const double block = std::max<double>(1, BlockBytes(budget, fuller) - BlockBytes(budget, layout));
+    bounds.set_spare_blocks(std::min(kMostSpareBlocks, spare / 2 / block));
+  }
   return bounds;
 }
 

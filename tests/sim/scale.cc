@@ -116,6 +116,7 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
   uint32_t scoring = 0;
   AcceptEdited(world, job, scale.workers, [&](Plan& plan) {
     stand_in.GiveRealCosts(plan);
+    plan.mutable_bounds()->set_spare_blocks(scale.spare_blocks);
     scoring = *FindStep(plan, Step::SCORE);
   });
   std::map<TaskId, std::set<Address>> owners;

@@ -18,6 +18,7 @@ struct Scale {
   // Otherwise each block asks one reader for its queries and not all, which is far quicker to simulate.
   bool may_group_queries = true;
   bool has_equal_workers = false;  // Otherwise their speeds differ up to fourfold.
+  uint32_t spare_blocks = 0;       // See Bounds.
   uint64_t seed = 0;
   double link_bytes_per_second = kUnlimited;
   double store_bytes_per_second = kUnlimited;

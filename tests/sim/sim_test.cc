@@ -155,6 +155,24 @@ TEST_F(Simulator, ThreeWorkersWithBrokenLinksHoldUpAJobOnlyForSeconds) {
   }
 }
 
+TEST_F(Simulator, WholeStripesGoOnScoringWhileLostOnesAreRebuilt) {
+  Scale scale{.workers = 16,
+              .queries = 100'000,
+              .base_rows = 20'000'000,
+              .has_equal_workers = true,
+              .spare_blocks = 6,
+              .store_bytes_per_second = 60e6};
+  scale.tuning.set_stripes(64);
+  scale.tuning.set_copies(1);
+  scale.tuning.set_block_rows(600);
+  const Figures calm = RunAtScale(scale);
+  const double left = calm.scoring_seconds / 2;
+  const Figures rough = RunAtScale(scale, Blow::kKillQuarter, (calm.seconds - left) / calm.ideal_seconds);
+  ASSERT_EQ(rough.failure, "");
+  const double reading_again = (rough.store_bytes - calm.store_bytes) / scale.store_bytes_per_second;
+  EXPECT_LT(rough.seconds, calm.seconds + left / 3 + reading_again);
+}
+
 TEST_F(Simulator, AThrottledQuarterCostsLittleMoreThanADeadOne) {
   Scale scale{.workers = 16, .queries = 200'000, .base_rows = 4'000'000};
   scale.tuning.set_stripe_by(Tuning::LISTS);

@@ -109,7 +109,7 @@ bool Leases::GrantLate(const Address& worker, double now) {
 
 bool Leases::GrantTask(const Address& worker, uint32_t task, double now) {
   const std::set<uint32_t>& own = TasksOf(worker);
-  if (!fresh_.contains(task) || own.size() >= step_.tasks_per_worker() || own.contains(task)) return false;
+  if (!fresh_.contains(task) || own.size() >= width_ || own.contains(task)) return false;
   Give(worker, task, now);
   return true;
 }

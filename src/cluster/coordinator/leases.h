@@ -28,6 +28,8 @@ class Leases {
   bool GrantStraggler(const Address& worker, double now);
   // The same for just this task, if it is fresh.
   bool GrantTask(const Address& worker, uint32_t task, double now);
+  // From now on a worker takes fresh tasks until it has so many.
+  void set_width(uint32_t tasks) { width_ = tasks; }
   // The tasks are waiting for something that they all need, so none is late so far.
   void Excuse(double now) { excused_until_ = now; }
   // Returns the workers that had it.
@@ -41,6 +43,7 @@ class Leases {
 
   const std::set<uint32_t>& TasksOf(const Address& worker) const;
   bool IsOpen(uint32_t task) const { return open_.contains(task); }
+  bool has_finished_some() const { return open_.size() < step_.tasks(); }
   bool done() const { return open_.empty(); }
   bool has_done_awaited() const { return open_.empty() || open_.begin()->first >= awaited_; }
   bool nearly_done() const { return open_.size() <= step_.tasks() / 32; }
@@ -63,6 +66,7 @@ class Leases {
   std::optional<uint32_t> FindStraggler(const Address& worker, double now);
 
   Step step_;
+  uint32_t width_ = step_.tasks_per_worker();
   uint32_t awaited_;
   bool hedges_stragglers_;
   size_t workers_per_task_;

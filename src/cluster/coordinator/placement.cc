@@ -46,6 +46,7 @@ Placement::Placement(const Layout& layout, uint32_t pass, uint64_t seed)
       load_seconds_(layout.stripe_seconds()) {}
 
 void Placement::Add(const Address& worker, const Heartbeat& heartbeat, double now) {
+  are_replaced_ = placed_ && (now - lost_at_ < kPingSeconds || held_.size() < placed_among_);
   std::set<uint32_t>& held = held_[worker];
   for (const bool ready : {true, false}) {
     std::set<std::pair<size_t, uint32_t>> rarest_first;
@@ -291,6 +292,12 @@ bool Placement::EaseBurdens(double now) {
 }
 
 void Placement::Repair(double now) {
+  const bool are_fewer = held_.size() < placed_among_;
+  if (are_fewer && !awaits_replacement_) lost_at_ = now;
+  // A worker that comes at once takes the lost one's place, so that no other need load its stripes too.
+  awaits_replacement_ = are_fewer && are_replaced_ && now - lost_at_ < kPingSeconds;
+  if (awaits_replacement_) return;
+  placed_among_ = held_.size();
   if (!std::exchange(needs_repair_, false) || held_.empty() || copies_.empty() || !is_loading_) return;
   FillHomes(now);
   Fill(now);
@@ -381,6 +388,16 @@ std::map<uint32_t, std::vector<Address>> Placement::Holders() const {
     }
   }
   return holders;
+}
+
+std::vector<uint32_t> Placement::Unready() const {
+  std::vector<uint32_t> stripes;
+  if (!is_loading_ || Ready()) return stripes;
+  for (uint32_t index = 0; index < copies_.size(); ++index) {
+    if (std::ranges::none_of(copies_[index] | std::views::values, &Copy::ready))
+      stripes.push_back(first_stripe_ + index);
+  }
+  return stripes;
 }
 
 bool Placement::Ready() const {

@@ -1,6 +1,7 @@
 // Which workers hold which stripes of one pass.
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <optional>
 #include <set>
@@ -58,6 +59,7 @@ class Placement {
   bool is_loading() const { return is_loading_; }
   // Every stripe has a copy that is ready, on a worker that stays.
   bool Ready() const;
+  std::vector<uint32_t> Unready() const;  // The stripes that have none.
   // Copies made after the first placement.
   uint32_t reloads() const { return reloads_; }
 
@@ -106,6 +108,10 @@ class Placement {
   bool lacks_room_ = false;  // For a stripe with no copy. There may be some once other copies are ready.
   bool is_loading_ = false;
   bool placed_ = false;
+  size_t placed_among_ = 0;  // Workers, at the last repair.
+  bool awaits_replacement_ = false;
+  double lost_at_ = -INFINITY;
+  bool are_replaced_ = false;  // The latest worker to join came at once after a loss.
   uint32_t reloads_ = 0;
   std::vector<double> blocking_since_;  // By index.
   double load_seconds_;                 // Of recent copies.

@@ -35,6 +35,10 @@ void RouteBook::Publish(const std::set<Address>& crew, TaskBoard& board,
   if (placement &&
       (std::exchange(placement_version_, placement->version()) != placement->version() || begins_pass))
     AddHolders(*placement, change);
+  std::vector<uint32_t> turned;
+  if (placement)
+    std::ranges::set_symmetric_difference(table.unready(), placement->Unready(), std::back_inserter(turned));
+  change.mutable_turned()->Assign(turned.begin(), turned.end());
   for (const TaskId task : board.TakeMoved()) {
     const Address* keeper = board.KeeperOf(task);
     if (keeper == nullptr && table.KeeperOf(task.step, task.index) == nullptr) continue;

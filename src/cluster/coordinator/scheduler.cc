@@ -239,6 +239,7 @@ void Scheduler::Tick() {
         board_.IsStalled(number) ||
         (step.has_overlaps() && !board_.LeasesOf(step.overlaps()).has_done_awaited()))
       board_.LeasesOf(number).Excuse(now);
+    if (step.has_pass()) Widen(number);
   }
   for (const Address& worker : lineup_.QuickestFirst(crew_.members())) {
     if (Grant(worker)) changed_.insert(worker);
@@ -249,6 +250,15 @@ void Scheduler::Tick() {
     }
   }
   Dispatch();
+}
+
+// Blocks that wait for lost stripes leave the others idle. So further blocks begin, one on each worker for
+// every few seconds of that.
+void Scheduler::Widen(uint32_t number) {
+  Leases& leases = board_.LeasesOf(number);
+  if (placement_->Ready() || !leases.has_finished_some()) whole_at_ = runtime_.Now();
+  const auto more = static_cast<uint32_t>((runtime_.Now() - whole_at_) / kLateTaskSeconds);
+  leases.set_width(StepAt(plan_, number).tasks_per_worker() + std::min(more, plan_.bounds().spare_blocks()));
 }
 
 // While the store is busy, it is the likely cause of a late load.

@@ -72,6 +72,7 @@ class Scheduler {
   void Dispatch();
   void Place();
   void Unblock();
+  void Widen(uint32_t number);
   void AddToPlacement(const Address& worker);
   bool Grant(const Address& worker);
   bool GrantInStep(const Address& worker, uint32_t number, bool may_hedge);
@@ -103,6 +104,7 @@ class Scheduler {
   std::map<TaskId, Address> writers_;
   bool crew_is_stale_ = false;
   bool are_most_idle_ = false;
+  double whole_at_ = runtime_.Now();  // When no stripe was last being rebuilt.
   std::set<uint32_t> announced_steps_;
   std::string trouble_;
   double trouble_at_ = 0;

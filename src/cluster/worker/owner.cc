@@ -96,8 +96,14 @@ void Owner::OpenVisits() {
     return !round_.widens || static_cast<double>(opened_) < std::max<double>(merged + round_.first_width,
                                                                              layout.round_growth() * merged);
   };
-  while (!round_.visits.empty() && delivery_.HasRoom() && floors_allow_more())
+  // Visits to stripes that are still loading go last, or they would take all the room.
+  const auto must_wait = [&](const Visit& visit) {
+    return context_.routes().unready().contains(visit.stripe);
+  };
+  while (!round_.visits.empty() && delivery_.HasRoom() && floors_allow_more()) {
+    if (must_wait(round_.visits.back())) std::ranges::stable_partition(round_.visits, must_wait);
     opened_ += delivery_.OpenLast(round_.visits, span_);
+  }
 }
 
 bool Owner::ShouldMerge() const {

@@ -60,6 +60,23 @@ TEST(Placement, CopiesAreEven) {
   EXPECT_EQ(placement.reloads(), 0);
 }
 
+TEST(Placement, WaitsASecondForAReplacementOnceOneHasComeThatSoon) {
+  Placement placement(LayoutOf(8, 1, 2), 0, 1);
+  AddWorkers(placement, 8);
+  auto reloads_at = [&, before = 0U](double now) mutable {
+    placement.Repair(now);
+    return placement.reloads() - std::exchange(before, placement.reloads());
+  };
+  placement.Remove("w0");
+  EXPECT_GT(reloads_at(10), 0);
+  placement.Add("new", {}, 10.1);
+  EXPECT_GT(reloads_at(10.1), 0);
+  for (const char* worker : {"w1", "w2", "w3"}) placement.Remove(worker);
+  EXPECT_EQ(reloads_at(20), 0);
+  EXPECT_GT(reloads_at(21), 0);
+  EXPECT_THAT(Copies(placement), Each(testing::Gt(0)));
+}
+
 TEST(Placement, KeepsNoMoreOfAnEarlierJobsStripesThanFit) {
   Placement placement(LayoutOf(6, 2, 3), 0, 1);
   placement.Add("a", Holding({0, 1, 2, 3, 4, 5}), 0);
