@@ -140,7 +140,8 @@ Crew::Changes Crew::Review(double now, bool store_works, bool wants_witness) {
   for (const auto& [worker, member] : Given()) {
     Examine(worker, member.latest, now);
     patients.emplace_back(worker, member.latest.incarnation(), HeartbeatOf(worker), members_.contains(worker),
-                          now - member.heard_at < 2 * roster_.HeartbeatSeconds());
+                          now - member.heard_at < 2 * roster_.HeartbeatSeconds(),
+                          !Fits(member.latest, plan_));
     if (!records_.at(worker).is_barred) able.push_back(worker);
   }
   ailing_ = health_.Review(patients, now, store_works);

@@ -26,7 +26,7 @@ std::map<Address, std::string> Health::Review(const std::vector<Patient>& patien
   const bool some_have_begun =
       std::ranges::any_of(patients, [](const Patient& each) { return each.says.has_store(); });
   Symptoms restarts, store, scratch, cores;
-  for (const auto& [worker, incarnation, says, takes_part, is_heard] : patients) {
+  for (const auto& [worker, incarnation, says, takes_part, is_heard, is_left_out] : patients) {
     Record& record = records_.try_emplace(worker, incarnation).first->second;
     record.strikes *= std::exp2(-elapsed / kStrikeHalfLifeSeconds);
     record.restarts *= std::exp2(-elapsed / kHalfLifeSeconds);
@@ -40,8 +40,10 @@ std::map<Address, std::string> Health::Review(const std::vector<Patient>& patien
                        says.trouble());
     scratch.emplace_back(says.scratch().measure(), !says.scratch().complaint().empty(),
                          says.scratch().complaint());
-    // One that has yet to compute may be just as slow.
-    cores.emplace_back(says.has_cores() ? says.cores().measure() : INFINITY,
+    // One that has yet to compute may be just as slow. One that is left out would never get to show it.
+    cores.emplace_back(says.has_cores() ? says.cores().measure()
+                       : is_left_out    ? 1
+                                        : INFINITY,
                        !says.cores().complaint().empty(), says.cores().complaint());
   }
   for (const Symptoms& symptoms : {restarts, store, scratch, BrokenLinks(patients, now)})

@@ -24,7 +24,8 @@ class Health {
     uint64_t incarnation;
     const Heartbeat& says;  // About this job.
     bool takes_part;
-    bool is_heard;  // Otherwise it is about to be lost, and says nothing about those that wait for it.
+    bool is_heard;     // Otherwise it is about to be lost, and says nothing about those that wait for it.
+    bool is_left_out;  // It is too small for the plan.
   };
 
   // Takes the living workers in order, and returns those that are to sit out now, with the causes.

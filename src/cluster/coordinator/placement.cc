@@ -119,8 +119,9 @@ double Placement::MeanSpeed() const {
 
 void Placement::NoteScored(const Address& worker, uint64_t pairs, double busy_seconds) {
   auto& [pairs_before, seconds_before] = scored_.try_emplace(worker, pairs, busy_seconds).first->second;
-  if (busy_seconds - seconds_before < kSpeedWindowSeconds || pairs <= pairs_before) return;
-  const double speed = static_cast<double>(pairs - std::exchange(pairs_before, pairs)) /
+  if (busy_seconds - seconds_before < kSpeedWindowSeconds || pairs < pairs_before) return;
+  // The slowest may end no tile at all, since others take them over.
+  const double speed = static_cast<double>(1 + pairs - std::exchange(pairs_before, pairs)) /
                        (busy_seconds - std::exchange(seconds_before, busy_seconds));
   const double slow = 2 * speeds_.size() >= held_.size() ? kSlowShare * MeanSpeed() : 0;
   if (speed < slow) {

@@ -159,6 +159,15 @@ TEST_F(UnevenCrewTest, IsNotShortInAnOutageOfTheStoreHoweverManyAreLeftOut) {
   EXPECT_FALSE(crew.IsShort());
 }
 
+TEST_F(UnevenCrewTest, IsShortIfItsOnlyLargeWorkerIsStarvedOfCpu) {
+  plan.mutable_layout()->set_fewest_workers(1);
+  for (const char* worker : {"b", "c"}) says[worker].set_memory_bytes(plan.worker_bytes() / 2);
+  says["a"].mutable_cores()->set_measure(10);
+  says["a"].mutable_cores()->set_complaint("slow");
+  MembersAt(2);
+  EXPECT_TRUE(crew.IsShort());
+}
+
 TEST_F(UnevenCrewTest, IsShortIfOneIsCutOffFromItsPeers) {
   for (const char* worker : {"a", "c"}) says[worker].add_unreachable("b");
   MembersAt(2);

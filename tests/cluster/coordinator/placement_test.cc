@@ -173,6 +173,17 @@ TEST(Placement, TheCopiesOfAStragglerDoNotCountAmongThoseThatWerePlanned) {
   EXPECT_EQ(placement.reloads(), 2);
 }
 
+TEST(Placement, AWorkerThatIsBusyButEndsNoTileIsAStraggler) {
+  Placement placement(LayoutOf(8, 1, 2), 0, 1);
+  const std::vector<Address> workers = AddWorkers(placement, 8);
+  for (const uint32_t window : {0, 1}) {
+    for (const Address& worker : workers)
+      placement.NoteScored(worker, worker == workers.back() ? 0 : 100 * window, 10.0 * window);
+  }
+  placement.Repair(1);
+  EXPECT_GT(Copies(placement)[StripesOf(placement, workers.back()).at(0)], 1);
+}
+
 TEST(Placement, AfterALossNoStripeThatWasPlannedWithTwoCopiesKeepsJustOne) {
   Layout layout = LayoutOf(32, 2, 3);
   layout.set_copies(2);
