@@ -86,6 +86,9 @@ Batch SelectAmong(const std::vector<Batch>& pieces, const Selection& selection, 
 
 // Wraps a string of bytes as a product. BytesIn gets the string back from that product's rows.
 Product BytesProduct(std::string bytes);
+inline Batch RowsOfBytes(std::string bytes) {
+  return BytesProduct(std::move(bytes)).at(Selection::ROWS).rows();
+}
 std::string_view BytesIn(const arrow::RecordBatch& rows);
 
 }  // namespace nearjoin

@@ -152,6 +152,11 @@ bool Refit(Store& store, const Plan& plan, Pool& store_pool) {
   output->FitResult(revised);
   if (revised.partition_schema() == plan.partition_schema()) return false;
   BeginRevision(revised);
+  // The layout counted on parts of the old types.
+  if (plan.has_heritage()) {
+    revised.clear_steps();
+    LayOut(revised);
+  }
   Ledger(store, plan.state_url()).StoreOpened(revised);
   return true;
 }

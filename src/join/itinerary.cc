@@ -266,6 +266,7 @@ class Probed final : public Itinerary {
     }
     Round round = Route(findings_.spiller ? AfterThoseMet(first_.lists, further) : further, kFurther);
     if (further.size() < queries_.size()) round.rest = further.size();
+    round.rests_on_floors = bearings_.first_floors().empty();
     return WithEverywhere(std::move(round), layout_, pass_, std::move(short_ones));
   }
 

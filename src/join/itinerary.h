@@ -31,6 +31,7 @@ struct Visit {
   uint32_t stripe = 0;
   std::shared_ptr<const Party> party;
   bool may_sketch = false;  // The party has floors from elsewhere, and no reason to expect rows here.
+  uint64_t name = 0;        // A hash of the stripe and the party, which Span sets.
 };
 
 struct Round {
@@ -41,6 +42,8 @@ struct Round {
   uint32_t first_width = 1;
   // If not 0, there was room only for the probes of the queries before this one. The others go next.
   size_t rest = 0;
+  // Its parties were chosen by the floors, and would be others once some of its answers are merged.
+  bool rests_on_floors = false;
 };
 
 class Itinerary {

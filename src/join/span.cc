@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/arithmetic.h"
+#include "base/checksum.h"
 #include "join/id_room.h"
 #include "plan/spec.h"
 
@@ -23,6 +24,21 @@ size_t MostQueries(const Plan& plan, const Step& step, const Findings& findings)
   const double planned = plan.layout().span_rows();
   return static_cast<size_t>(
       std::min(planned, std::ceil(MostProbes(plan) / std::max(1.0, ProbesOfQuery(plan, step, findings)))));
+}
+
+void NameVisits(Round& round) {
+  const Party* named = nullptr;
+  uint64_t name = 0;
+  for (Visit& visit : round.visits) {
+    if (const Party& party = *visit.party; std::exchange(named, &party) != &party) {
+      name = party.all_but ? 1 : 0;
+      for (const auto bytes :
+           {std::as_bytes(std::span(party.queries)), std::as_bytes(std::span(party.probes.offsets)),
+            std::as_bytes(std::span(party.probes.values))})
+        name = Checksum({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, name);
+    }
+    visit.name = Hash(visit.stripe, name);
+  }
 }
 
 }  // namespace
@@ -81,6 +97,7 @@ std::pair<Span, Round> Span::NextRound(Pool& pool) const {
                            : itinerary_->RoundAt(next.rounds_begun_++, floors_, pool);
     next.rest_ = round.rest;
   }
+  NameVisits(round);
   return {std::move(next), std::move(round)};
 }
 

@@ -2,6 +2,7 @@
 // A span is immutable: each step gives a new one, so it may run on any thread, and be repeated.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -18,6 +19,12 @@ struct VisitResult {
   Candidates candidates;
 };
 
+// How far a span's search has come.
+struct Waypoint {
+  std::map<uint64_t, uint64_t> pairs_of_visit;  // By name, for those whose answers are in `best`.
+  Candidates best;
+};
+
 // The party's share of some queries and their floors.
 TileInput TileOf(const Party& party, const Rows& queries, const Floors& floors);
 
@@ -29,6 +36,7 @@ class Span {
 
   size_t size() const { return queries_.size(); }
   const Rows& queries() const { return queries_; }
+  const Candidates& found() const { return best_; }
   // Once the search is over.
   Candidates best() const { return is_last_search_ ? Uncapped(best_) : best_; }
 

@@ -41,9 +41,7 @@ void BeginRevision(Plan& plan) {
   plan.set_run_id(NextRevisionRunOf(plan));
   if (plan.run_id() != RunOf(plan)) plan.set_revision(plan.revision() + 1);
   plan.clear_is_tentative();
-  if (!plan.has_heritage()) return;
-  plan.mutable_heritage()->clear_finished();
-  plan.mutable_heritage()->clear_begun();
+  plan.clear_heritage();
 }
 
 std::string RunOf(const std::string& run_id) { return run_id.substr(0, run_id.find('+')); }
@@ -76,6 +74,10 @@ std::string ScratchFolder(const Plan& plan) { return RevisionFolder(plan, kScrat
 
 std::string WorkingFile(const Plan& plan, uint32_t revision, uint32_t step, uint32_t index) {
   return std::format("{}/step-{}-task-{}", RevisionFolder(plan, kScratch, revision), step, index);
+}
+
+std::string WaypointFile(const Plan& plan, uint64_t name) {
+  return std::format("{}/waypoint-{:016x}", RevisionFolder(plan, kScratch, /*revision=*/0), name);
 }
 
 std::string SkippedFolder(const Plan& plan) { return RevisionFolder(plan, "skipped", plan.revision()); }

@@ -12,7 +12,7 @@ namespace nearjoin {
 std::string OpeningRunOf(const Plan& plan);
 // Each plan can have one successor, so all who revise it come to the same one.
 std::string NextRevisionRunOf(const Plan& plan);
-// It inherits no block until it is given some.
+// It inherits nothing.
 void BeginRevision(Plan& plan);
 std::string RunOf(const std::string& run_id);
 inline std::string RunOf(const Plan& plan) { return RunOf(plan.run_id()); }
@@ -34,6 +34,7 @@ std::string ScratchFolder(const Plan& plan);
 std::string SkippedFolder(const Plan& plan);
 // The product that a task of this or an earlier revision has stored.
 std::string WorkingFile(const Plan& plan, uint32_t revision, uint32_t step, uint32_t index);
+std::string WaypointFile(const Plan& plan, uint64_t name);
 
 // A part's path is relative to PartRoot, which is always on the output's store. This job's own parts are in
 // PartFolder, and its other files in CompanionFolder. Both are relative to the root too.

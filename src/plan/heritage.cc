@@ -22,6 +22,12 @@ std::vector<Receipt> InheritedReceipts(const Plan& plan) {
   return receipts;
 }
 
+bool IsAnswered(const Plan& plan, uint64_t query_key) {
+  const auto& answered = plan.heritage().answered();
+  const auto range = std::ranges::lower_bound(answered, query_key, {}, &KeyRange::last);
+  return range != answered.end() && range->first() <= query_key;
+}
+
 const Receipt* InheritedAnswers(const Plan& plan, uint32_t block) {
   const auto& begun = plan.heritage().begun();
   const auto found = std::ranges::lower_bound(begun, block, {},

@@ -11,6 +11,8 @@ namespace nearjoin {
 // parts are either all inherited or all new.
 std::vector<Receipt> InheritedReceipts(const Plan& plan);
 
+bool IsAnswered(const Plan& plan, uint64_t query_key);
+
 // Null unless the block goes on from saved answers. They stand in for its carry from the receipt's step.
 const Receipt* InheritedAnswers(const Plan& plan, uint32_t block);
 

@@ -350,9 +350,8 @@ class Model {
     layout.set_reads_per_fleet(FirstReadsOf(fleet_, layout));
     PredictLoading(workers, prediction);
 
-    const auto queries = static_cast<double>(shape_.queries);
-    const double tiles =
-        static_cast<double>(DivideUp(shape_.queries, layout.block_rows())) * TilesOfBlock(layout);
+    const double queries = shape_.like.unanswered * static_cast<double>(shape_.queries);
+    const double tiles = std::ceil(queries / layout.block_rows()) * TilesOfBlock(layout);
     const double tile_bytes = queries * ShippedPerQuery(layout, workers) / workers;
     const double writing = queries * static_cast<double>(shape_.neighbours()) * kResultRowBytes * kWriteCost /
                            speeds_.store_bytes;

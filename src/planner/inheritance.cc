@@ -1,6 +1,8 @@
 #include "planner/inheritance.h"
 
 #include <algorithm>
+#include <functional>
+#include <ranges>
 #include <tuple>
 #include <utility>
 
@@ -84,9 +86,21 @@ bool Inheritance::IsFinished(const Receipts& block) const {
   return std::cmp_equal(block.back()->task().step() + 1, plan_.steps_size());
 }
 
-Heritage Inheritance::Outline(uint32_t passes) const {
+Likeness Inheritance::LikenessWith(uint32_t passes) const {
+  if (!plan_.layout().groups_queries()) return {&plan_.layout(), passes};
+  const auto finished =
+      static_cast<double>(std::ranges::count_if(blocks_, std::bind_front(&Inheritance::IsFinished, this)));
+  return {&plan_.layout(), passes, 1 - finished / StepAt(plan_, *FindStep(plan_, Step::SCORE)).tasks()};
+}
+
+Heritage Inheritance::Outline(const Likeness& like) const {
+  const uint32_t passes = like.passes;
   Heritage heritage;
   if (calibration_ != nullptr) *heritage.mutable_calibration() = *calibration_;
+  if (like.earlier == nullptr) return heritage;
+  for (const Receipt* receipt : blocks_ | std::views::join)
+    heritage.mutable_answered()->MergeFrom(receipt->keys());
+  std::ranges::sort(*heritage.mutable_answered(), {}, &KeyRange::first);
   if (passes == 0 || blocks_.empty()) return heritage;
   // The sweep that is under way begins where it did. Each sweep ends one pass before its first.
   const Step::Kind sweep =
@@ -131,6 +145,7 @@ void Inheritance::HandTo(Plan& next) const {
     sum.mutable_task()->set_index(block.back()->task().index());
     for (const Receipt* receipt : block) {
       sum.mutable_parts()->MergeFrom(receipt->parts());
+      sum.mutable_keys()->MergeFrom(receipt->keys());
       sum.set_queries(sum.queries() + receipt->queries());
       sum.set_queries_cut_off(sum.queries_cut_off() + receipt->queries_cut_off());
       sum.set_balance(sum.balance() + receipt->balance());

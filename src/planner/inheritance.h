@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "plan/plan.pb.h"
+#include "planner/job_shape.h"
 
 namespace nearjoin {
 
@@ -22,8 +23,10 @@ class Inheritance {
   Inheritance(const Inheritance&) = delete;
 
   bool has_scored() const;
-  // What decides the steps of a revision with so many passes, if it has the same stripes.
-  Heritage Outline(uint32_t passes) const;
+  // With the same stripes in so many passes, or only with the same blocks if that is 0.
+  Likeness LikenessWith(uint32_t passes) const;
+  // What decides the steps of such a revision.
+  Heritage Outline(const Likeness& like) const;
   // Adds the rest, once the revision is laid out.
   void HandTo(Plan& next) const;
 

@@ -12,6 +12,7 @@ class Layout;
 struct Likeness {
   const Layout* earlier = nullptr;  // If set, it keeps the blocks.
   uint32_t passes = 0;              // If not 0, it also keeps the stripes, in so many passes.
+  double unanswered = 1;            // The share of the blocks.
 };
 
 struct JobShape {

@@ -358,14 +358,15 @@ void ListRevisions(const Plan& plan, const Progress& progress, std::span<const M
   size_t taken = 0;
   const auto try_like = [&](uint32_t passes) {
     JobShape shape = ShapeOf(plan);
-    shape.like = {&plan.layout(), passes};
+    shape.like = inheritance.LikenessWith(passes);
     const Speeds speeds = SpeedsOf(blank.fleet(), plan.spec());
     const auto fitted = PredictIfFits(shape, blank.fleet(), plan.spec().tuning(), speeds, /*is_warm=*/false);
     if (!fitted) return;
     Plan next = blank;
-    *next.mutable_heritage() = inheritance.Outline(passes);
+    *next.mutable_heritage() = inheritance.Outline(shape.like);
     Adopt(next, shape, *fitted,
           MemoryThatMatters(shape, blank.fleet(), plan.spec().tuning(), speeds, fitted->layout));
+    if (!HaveSameBlocks(plan, next)) return;
     inheritance.HandTo(next);
     take(std::move(next));
     ++taken;
@@ -379,7 +380,7 @@ void ListRevisions(const Plan& plan, const Progress& progress, std::span<const M
     try_like(0);
   }
   try {
-    *blank.mutable_heritage() = inheritance.Outline(0);
+    *blank.mutable_heritage() = inheritance.Outline({});
     LayOut(blank);
   } catch (const Error&) {
     if (taken > 0) return;

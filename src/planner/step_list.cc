@@ -264,6 +264,11 @@ void ListJoinSteps(Plan& plan) {
   if (ListsOf(plan) > 0 && !ListsAreKeys(plan)) steps.AddTraining();
   const uint32_t reading = steps.AddReading(Step::READ_QUERIES, plan.query_ranges_size(),
                                             "reading the queries", KeepingOf(layout.queries_on_scratch()));
+  if (!plan.heritage().answered().empty()) {
+    steps.AddReading(Step::READ_QUERIES, plan.query_ranges_size(), "reading answered queries again",
+                     Step::IN_STORE, FindStep(plan, Step::TRAIN));
+    steps.last().set_urgency(Step::ON_DEMAND);
+  }
   if (layout.groups_queries())
     steps.AddDeal(Step::DEAL_QUERIES, "grouping the queries", reading, RowsToRead(plan.queries()));
   StepNumber bundling;

@@ -85,7 +85,8 @@ struct Room {
 
 struct Placer : MemoryBudget {
   Matrix base{nullptr, shape.base_rows, shape.dims, shape.value_bytes == sizeof(double)};
-  double thrift = 1;  // Of the usual shares for moving and building.
+  uint32_t fineness = 1;  // Times the usual stripes.
+  double thrift = 1;      // Of the usual shares for moving and building.
 
   // These fit in the working memory.
   double MostTaskBytes() const { return working_bytes / (2.0 * reads * kCopiesWhileStoring); }
@@ -236,6 +237,15 @@ struct Placer : MemoryBudget {
            (slot > 2 * SmallSlotBytes(layout) ? kCopiesWhileMoving * layout.loads_per_worker() * slot : 0);
   }
 
+  // Blocks finish in a random order. If the queries are sorted, a worker has read only a few of them.
+  double KeptQueryBytes(uint32_t workers) const {
+    if (shape.like.unanswered == 1) return shape.query_bytes();
+    const double share = shape.like.unanswered;
+    const double blocks = static_cast<double>(shape.queries) / shape.like.earlier->block_rows() / workers;
+    return shape.query_bytes() *
+           std::min(1.0, share + std::max(3 * std::sqrt(share * (1 - share) / blocks), 1 / blocks));
+  }
+
   // What one of so many workers keeps of the rows that it read.
   Room RoomOfProducts(const Layout& layout, uint32_t workers) const {
     Room room;
@@ -252,7 +262,7 @@ struct Placer : MemoryBudget {
       add(layout.base_on_scratch(), shape.base_rows, layout.chunk_rows(),
           shape.listings() * shape.row_bytes());
     add(layout.queries_on_scratch(), shape.queries, layout.range_rows(),
-        shape.query_bytes() + kHashedIdBytes + (shape.excluded_pairs > 0 ? kAddressBytes : 0));
+        KeptQueryBytes(workers) + kHashedIdBytes + (shape.excluded_pairs > 0 ? kAddressBytes : 0));
     // Each range keeps a second copy of its sampled queries.
     if (layout.queries_on_scratch() && shape.sampled_queries > 0) {
       const double share = static_cast<double>(shape.sampled_queries) / std::max<double>(shape.queries, 1);
@@ -294,7 +304,7 @@ struct Placer : MemoryBudget {
     const auto [workers, copies, exchanges_base, values_on_scratch] = arrangement;
     const uint64_t step =
         copies == workers ? 1 : (exchanges_base && copies == 1 ? kStripesOfLoneCopies : 2) * workers / copies;
-    if (!values_on_scratch) return step;
+    if (!values_on_scratch) return step * fineness;
     return RoundUp(1 + shape.all_base_bytes() / passes / (holding_bytes * thrift * kBuildingShare), step);
   }
 
@@ -357,7 +367,7 @@ struct Placer : MemoryBudget {
     CutExclusions(layout, workers);
 
     const auto fits = [&](uint32_t passes, bool groups_queries) {
-      const auto [earlier, wanted_passes] = shape.like;
+      const auto [earlier, wanted_passes, unanswered] = shape.like;
       if (earlier != nullptr &&
           (groups_queries != earlier->groups_queries() || (wanted_passes > 0 && passes != wanted_passes)))
         return false;
@@ -398,8 +408,14 @@ struct Placer : MemoryBudget {
 std::optional<Layout> PlaceTables(const MemoryBudget& budget, const Arrangement& arrangement) {
   Placer placer{budget};
   auto usual = placer.Place(arrangement);
-  if (!usual || usual->passes() == 1 || !arrangement.values_on_scratch || arrangement.workers == 1)
+  if (!usual || usual->passes() == 1 || arrangement.workers == 1) return usual;
+  if (!arrangement.values_on_scratch) {
+    // A worker has room for one stripe more than its share, so smaller ones leave more for the base.
+    for (placer.fineness = 2; placer.fineness <= 4; placer.fineness *= 2) {
+      if (auto fine = placer.Place(arrangement); fine && fine->passes() == 1) return fine;
+    }
     return usual;
+  }
   // Smaller chunks, slots and stripes cost less than a second pass, which ships the base twice.
   for (const double thrift : {0.875, 0.75, 0.625, 0.5}) {
     placer.thrift = thrift;

@@ -9,6 +9,7 @@
 #include "join/query_sample.h"
 #include "partition/base_deal.h"
 #include "partition/training_steps.h"
+#include "plan/heritage.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -57,13 +58,16 @@ Need Needs::QueriesOf(const Step& step, uint32_t block, const Findings& findings
   const uint32_t reading = *FindStep(plan_, Step::READ_QUERIES);
   if (step.kind() == Step::ANSWER_SAMPLE)
     return AllOf(reading, SelectShare(Selection::SAMPLE, block, step.tasks(), LastSampleKey(plan_)));
-  if (const auto bundling = FindStep(plan_, Step::BUNDLE_QUERIES)) {
+  if (plan_.layout().groups_queries()) {
+    Selection keys = findings.query_deal->SelectPart(group_of_block_[block]);
+    if (!keys.ranges().empty() && IsAnswered(plan_, keys.ranges(0).first()))
+      return AllOf(reading + 1, std::move(keys));
+    const auto bundling = FindStep(plan_, Step::BUNDLE_QUERIES);
+    if (!bundling) return AllOf(reading, std::move(keys));
     const uint32_t bundle =
         findings.query_deal->Bundle(StepAt(plan_, *bundling).tasks())[group_of_block_[block]];
-    return {*bundling, {bundle}, findings.query_deal->SelectPart(group_of_block_[block])};
+    return {*bundling, {bundle}, std::move(keys)};
   }
-  if (plan_.layout().groups_queries())
-    return AllOf(reading, findings.query_deal->SelectPart(group_of_block_[block]));
   const auto number =
       static_cast<uint32_t>(std::ranges::upper_bound(first_blocks_, block) - first_blocks_.begin() - 1);
   const RowRange& range = plan_.query_ranges(static_cast<int>(number));

@@ -29,6 +29,7 @@ class Needs {
   std::vector<Need> Of(const Task& task, const Findings& findings) const;
   // For a task that is a block.
   Role RoleOf(const Task& task, const Findings& findings) const;
+  Need QueriesOf(const Step& step, uint32_t block, const Findings& findings) const;
 
  private:
   Need AllOf(uint32_t step, Selection selection) const;
@@ -37,7 +38,6 @@ class Needs {
   std::vector<Need> BaseRows(const Findings& findings, Selection selection) const;
   // The counts of the step before, or of those lists among them that this task is to add up.
   std::vector<Need> CountsFor(const Task& task, const Findings& findings) const;
-  Need QueriesOf(const Step& step, uint32_t block, const Findings& findings) const;
   std::vector<Need> OfBlock(const Task& task, const Findings& findings) const;
 
   const Plan& plan_;

@@ -49,6 +49,14 @@ Batch ThoseThatProbe(const Plan& plan, const Batch& queries) {
   return Take(queries, ToArray(std::move(rows)));
 }
 
+// Or else the others.
+Batch ThoseAnswered(const Plan& plan, const Batch& queries, bool are_answered) {
+  const auto keys = KeysOf(*queries);
+  std::vector<uint32_t> rows = CountUpTo(keys.size());
+  std::erase_if(rows, [&](uint32_t row) { return IsAnswered(plan, keys[row]) != are_answered; });
+  return Take(queries, ToArray(std::move(rows)));
+}
+
 ListCounts CountsIn(const Batch& counts) {
   ListCounts sums;
   sums.AddBatch(*counts);
@@ -108,7 +116,7 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
     case Step::TRAIN:
       return LearnLists(inputs);
     case Step::READ_QUERIES:
-      return ReadQueries(task.index());
+      return ReadQueries(step, task.index());
     case Step::BUNDLE_QUERIES:
       return YieldOf(input);
     case Step::ADD_COUNTS:
@@ -170,12 +178,14 @@ Yield Work::LearnLists(std::span<const Batch> inputs) const {
   return YieldOf(BytesProduct(trained.SerializeAsString()), std::move(receipt));
 }
 
-Yield Work::ReadQueries(uint32_t range) const {
+Yield Work::ReadQueries(const Step& step, uint32_t range) const {
   Receipt receipt;
   const Rows queries = ReadAndList(resources_.store, room_, plan_, plan_.queries(),
                                    plan_.query_ranges(static_cast<int>(range)), receipt);
   receipt.set_queries_read(queries.size());
-  return {std::move(receipt), [this, queries](const Findings& findings) {
+  const bool wants_answered = step.keeping() == Step::IN_STORE;
+  if (wants_answered) receipt.Clear();  // The first reading has counted them.
+  return {std::move(receipt), [this, queries, wants_answered](const Findings& findings) {
             Product product;
             if (plan_.layout().groups_queries()) {
               product =
@@ -190,6 +200,10 @@ Yield Work::ReadQueries(uint32_t range) const {
               product.emplace(Selection::ADDRESSES, AddressesOf({product.at(Selection::ROWS).rows()}));
             if (plan_.has_approx())
               product.emplace(Selection::SAMPLE, ThoseThatProbe(plan_, SampleOf(plan_, queries)));
+            if (!plan_.heritage().answered().empty()) {
+              KeyedRows& rows = product.at(Selection::ROWS);
+              rows = KeyedRows(ThoseAnswered(plan_, rows.rows(), wants_answered));
+            }
             return product;
           }};
 }
@@ -363,6 +377,40 @@ BuiltStripe Work::BuildStripe(const Partition* final_partition, const Findings& 
   return built;
 }
 
+std::string Work::WaypointUrl(const Step& step, const Rows& queries) const {
+  uint64_t name = Hash(step.kind(), plan_.stripes_name());
+  for (const uint64_t position : queries.positions()) name = Hash(position, name);
+  return WaypointFile(plan_, name);
+}
+
+void Work::SaveWaypoint(const std::string& url, const Waypoint& waypoint) const {
+  StoredWaypoint stored;
+  for (const auto [visit, pairs] : waypoint.pairs_of_visit) {
+    stored.add_visits(visit);
+    stored.add_pairs(pairs);
+  }
+  *stored.mutable_best() = SealCandidates(waypoint.best, Hash(url));
+  resources_.store.PutUnsynced(url, SealBatch(RowsOfBytes(stored.SerializeAsString()), Hash(url)));
+}
+
+std::optional<Waypoint> Work::ReadWaypoint(const std::string& url) const {
+  const Batch bytes = ReadStored(url);
+  StoredWaypoint stored;
+  if (!bytes || !stored.ParseFromString(BytesIn(*bytes))) return std::nullopt;
+  Waypoint waypoint{.best = UnsealCandidates(std::move(*stored.mutable_best()), Hash(url))};
+  for (int visit = 0; visit < stored.visits_size(); ++visit)
+    waypoint.pairs_of_visit.emplace(stored.visits(visit), stored.pairs(visit));
+  return waypoint;
+}
+
+void Work::DeleteWaypoints(const std::vector<std::string>& urls) const {
+  try {
+    for (const std::string& url : urls) resources_.store.Delete(url);
+  } catch (const Error&) {
+    return;
+  }
+}
+
 Part Work::WriteSlice(const Task& task, const Block& block, const ResultSlice& slice,
                       const std::vector<Batch>& carried, uint64_t attempt) const {
   const auto schema = ResultSchema(plan_);
@@ -386,6 +434,14 @@ Yield Work::CloseBlock(const Task& task, const Block& block, const Findings& fin
   }
   if (step.writes_result() && step.kind() != Step::FETCH_COLUMNS) {
     yield.receipt.set_queries(block.queries.size());
+    if (plan_.layout().groups_queries()) {
+      const Need queries = needs_.QueriesOf(step, task.index(), findings);
+      for (const Selection::Range& range : queries.selection.ranges()) {
+        KeyRange& keys = *yield.receipt.add_keys();
+        keys.set_first(range.first());
+        keys.set_last(range.last());
+      }
+    }
     yield.receipt.set_balance(-SumOfPositions(block.queries.positions()));
     yield.receipt.set_queries_cut_off(QueriesCutOff(plan_.spec(), block));
   }

@@ -11,6 +11,7 @@
 
 #include "index/index_input.h"
 #include "join/result.h"
+#include "join/span.h"
 #include "join/stripe.h"
 #include "kernel/prepare/common_spaces.h"
 #include "partition/partition.h"
@@ -58,6 +59,14 @@ class Work {
   BuiltStripe BuildStripe(const Partition* final_partition, const Findings& findings, uint32_t stripe,
                           std::vector<HeldRows> slots) const;
 
+  // It is the same for these queries under every revision that has the same stripes.
+  std::string WaypointUrl(const Step& step, const Rows& queries) const;
+  void SaveWaypoint(const std::string& url, const Waypoint& waypoint) const;
+  // Empty if it is missing or damaged.
+  std::optional<Waypoint> ReadWaypoint(const std::string& url) const;
+  // Any that stay go at the job's end.
+  void DeleteWaypoints(const std::vector<std::string>& urls) const;
+
   Part WriteSlice(const Task& task, const Block& block, const ResultSlice& slice,
                   const std::vector<Batch>& carried, uint64_t attempt) const;
   // Ends a block's task, once the block has met every stripe of its step and has written any slices.
@@ -66,7 +75,7 @@ class Work {
  private:
   Yield Perform(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
                 uint64_t attempt, ReadingRoom& room) const;
-  Yield ReadQueries(uint32_t range) const;
+  Yield ReadQueries(const Step& step, uint32_t range) const;
   Yield ReadExclusions(uint32_t range) const;
   Yield ReadBase(uint32_t chunk, const std::vector<Batch>& inputs, ReadingRoom& room) const;
   Yield DigestBase(uint32_t chunk, ReadingRoom& room) const;

@@ -26,11 +26,11 @@ def tables(tmp_path_factory):
 
 
 class Night:
-    def __init__(self, cluster, folder, options, *tuning):
+    def __init__(self, cluster, folder, options, *tuning, rows=20_000 // BLOCKS):
         self.cluster, self.nearjoin, self.options = cluster, cluster.nearjoin, options
         self.out = folder / "out"
         self.client = ["--cluster", cluster.file]
-        join = ["join", *options, *tuning, "--block-rows", 20_000 // BLOCKS, "--out", self.out]
+        join = ["join", *options, *tuning, "--block-rows", rows, "--out", self.out]
         self.nearjoin.run(*join, *self.client, "--job-id", "night", "--detach")
         (self.records,) = cluster.folder.glob("**/jobs/night")
 
@@ -122,6 +122,19 @@ def test_an_inherited_part_that_is_deleted_is_written_again(start_cluster, table
     wait_until(lambda: len(night.parts()) > BLOCKS / 4)
     (night.out / night.lose_half(cluster.kill)["finished"][0]["parts"][0]["path"]).unlink()
     night.assert_right()
+
+
+@pytest.mark.parametrize("method", [["--no-prune"], ["--approx", "--lists", 4, "--nprobe", 3, "--no-prune"]])
+def test_a_long_block_goes_on_from_where_its_lost_owner_was(nearjoin, start_cluster, tmp_path, method):
+    nearjoin.run("generate", "--out", tmp_path, "--query-rows", "4k", "--base-rows", "600k", "--dims", 64)
+    options = ["--queries", tmp_path / "queries", "--base", tmp_path / "base", "-k", 1, *method]
+    cluster = start_cluster(1, "--threads", 1, "--memory", "1G", env=SLOW)
+    night = Night(cluster, tmp_path, options, "--stripes", 64, "--stripe-by", "chunks", rows=4000)
+    wait_until(lambda: nearjoin.json("status", "night", *night.client)["activity"] == "scoring")
+    wait_until(lambda: list(night.records.glob("scratch/*/waypoint-*")))
+    defects.restart_with(cluster, cluster.workers[0])
+    blocks = sum(step["tasks"] for step in night.plans()[0]["steps"] if "pass" in step)
+    assert night.assert_right()["tiles"] < 64 * blocks
 
 
 def test_a_fleet_that_grows_takes_fewer_passes(nearjoin, start_cluster, tmp_path):

@@ -71,7 +71,7 @@ TEST(Inheritance, ABlockSkipsOnlyStripesThatItHasMetAndAllOfThemIfPassesAreSplit
         const Inheritance inheritance(plan, progress);
         for (const uint32_t after : {1, 2, 3, 4, 6, 8, 12, 24}) {
           SCOPED_TRACE(testing::Message() << before << " to " << after << " passes, at step " << last);
-          Plan next = PlanWith(after, carries_columns, inheritance.Outline(after));
+          Plan next = PlanWith(after, carries_columns, inheritance.Outline(inheritance.LikenessWith(after)));
           inheritance.HandTo(next);
           const auto met = StripesMet(plan, progress.receipts());
           const auto skipped = StripesMet(next, InheritedReceipts(next));

@@ -49,7 +49,8 @@ const std::map<Hazard, std::string>& HazardNames() {
                                                        {kTcpBackOff, "tcp-back-off"},
                                                        {kSlowCpu, "slow-cpu"},
                                                        {kFleetHalves, "fleet-halves"},
-                                                       {kRivalPlanner, "rival-planner"}};
+                                                       {kRivalPlanner, "rival-planner"},
+                                                       {kOwnerLost, "owner-lost"}};
   return kNames;
 }
 

@@ -67,6 +67,7 @@ enum class Hazard : uint8_t {
   // See revisions.h.
   kFleetHalves,
   kRivalPlanner,
+  kOwnerLost,
 };
 
 inline bool IsBadWorker(Hazard hazard) {

@@ -182,6 +182,13 @@ BUGS = [
         "uneven-workers",
     ),
     Bug(
+        "a waypoint that counts open visits as answered",
+        "src/cluster/worker/owner.cc",
+        "awaited = delivery_.OpenStripes();",
+        "awaited;",
+        "owner-lost",
+    ),
+    Bug(
         "a revision that skips a pass which was only begun",
         "src/planner/inheritance.cc",
         "before + next.layout().stripes() > met",

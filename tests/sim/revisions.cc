@@ -12,7 +12,14 @@ Revisions::Revisions(World& world, const Cast& cast, const std::set<Hazard>& haz
     : world_(world), dice_(world.dice), cast_(cast), timing_(timing) {
   const bool halves = hazards.contains(Hazard::kFleetHalves);
   const bool has_rival = hazards.contains(Hazard::kRivalPlanner);
+  if (hazards.contains(Hazard::kOwnerLost)) LoseOwnersAtWaypoints();
   if (!halves && !has_rival) return;
+  world_.send_watchers.emplace_back([this](const Machine& /*from*/, const Message& message) {
+    const auto part = doomed_parts_.extract(message.orders().run_id());
+    if (!part) return;
+    kept_.insert("LOST_KEPT_PART");
+    world_.store.Delete(part.mapped());
+  });
   world_.store.watchers.emplace_back([=, this, left = dice_.Int(1, 4), chance = dice_.LogReal(0.01, 0.3)](
                                          const std::string& url, WatchedStore::Change change) mutable {
     if (change != WatchedStore::Change::kCreated) return;
@@ -30,6 +37,20 @@ Revisions::Revisions(World& world, const Cast& cast, const std::set<Hazard>& haz
   });
 }
 
+void Revisions::LoseOwnersAtWaypoints() {
+  world_.store.watchers.emplace_back(
+      [this, left = dice_.Int(1, 6)](const std::string& url, WatchedStore::Change change) mutable {
+        if (left == 0 || change != WatchedStore::Change::kCreated ||
+            url.find("/waypoint-") == std::string::npos || world_.store.writer == nullptr)
+          return;
+        --left;
+        kept_.insert("KEPT_WAYPOINT");
+        world_.timeline.After(0, [this, owner = world_.store.writer->address] {
+          TakeAway(owner, dice_.Real(0, 2), /*is_paused=*/false);
+        });
+      });
+}
+
 // Carries are not synced, so any that a revision counts on may be gone.
 void Revisions::OnRevision(const std::string& url) {
   Plan plan;
@@ -40,6 +61,7 @@ void Revisions::OnRevision(const std::string& url) {
   if (!heritage.finished().empty()) kept_.insert("KEPT_PARTS");
   if (!heritage.begun().empty()) kept_.insert(plan.has_approx() ? "KEPT_APPROX_ANSWERS" : "KEPT_ANSWERS");
   if (dice_.Chance(0.3)) world_.timeline.After(dice_.LogReal(0.001, 3), [this] { UpsetLeader(); });
+  if (timing_.is_calm && cast_.coordinators.size() == 1 && !heritage.finished().empty()) LosePartOf(plan);
   if (heritage.begun().empty() || !dice_.Chance(0.3)) return;
   const Receipt& block = heritage.begun(dice_.Int(0, heritage.begun_size() - 1));
   if (block.carries().empty()) return;
@@ -47,6 +69,13 @@ void Revisions::OnRevision(const std::string& url) {
   world_.timeline.After(dice_.LogReal(0.01, 10),
                         [this, file = WorkingFile(plan, carry.revision(), carry.step(),
                                                   block.task().index())] { world_.store.Delete(file); });
+}
+
+// Once the only leader gives orders for the revision, nobody can be committing the plan before it.
+void Revisions::LosePartOf(const Plan& plan) {
+  const Receipt& block = plan.heritage().finished(0);
+  if (block.parts().empty()) return;
+  doomed_parts_[plan.run_id()] = PartRoot(plan) + "/" + block.parts(0).path();
 }
 
 // Those that are only paused come back in the middle of the old run.

@@ -1,6 +1,7 @@
-// The hazards that give a job new plans while it scores.
+// The hazards after which a job goes on from work that it has saved: new plans, and lost owners.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "sim/mishaps.h"
@@ -17,6 +18,8 @@ class Revisions {
  private:
   bool MayStrike() const { return timing_.is_calm || world_.timeline.now() < timing_.storm_seconds; }
   void OnRevision(const std::string& url);
+  void LosePartOf(const Plan& plan);
+  void LoseOwnersAtWaypoints();
   void LoseHalf();
   void ReviseAsRival(const std::string& job_id);
   void UpsetLeader();
@@ -27,6 +30,7 @@ class Revisions {
   const Cast& cast_;
   Mishaps::Timing timing_;
   std::set<std::string> kept_;
+  std::map<std::string, std::string> doomed_parts_;  // By run.
 };
 
 }  // namespace nearjoin::sim

@@ -70,6 +70,7 @@ class Scenario {
       left -= joins;
     }
     if (hazards_.contains(Hazard::kSubmitDuringTakeover)) AddJoinsDuringTakeover();
+    if (hazards_.contains(Hazard::kOwnerLost)) world_.weather.compute_seconds = dice_.Real(0.2, 0.6);
     KeepWorkFeasible();
     if (tests_retention || dice_.Chance(0.3)) AddJanitor(tests_retention || dice_.Chance(1.0 / 3));
     const Mishaps::Timing timing{storm_seconds_, first_submit_seconds_, is_calm_};

@@ -39,6 +39,12 @@ TEST_F(Simulator, RevisionsInheritFinishedWorkAndBreakNoPromise) {
   }
 }
 
+TEST_F(Simulator, BlocksGoOnFromWaypointsAndBreakNoPromise) {
+  const Tally tally = RunSeeds(0, 100, 5, Hazard::kOwnerLost);
+  EXPECT_THAT(tally.failures, IsEmpty());
+  EXPECT_THAT(tally.endings, Contains(Key("KEPT_WAYPOINT")));
+}
+
 TEST_F(Simulator, ASeedReplaysExactly) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     std::ostringstream first, second;

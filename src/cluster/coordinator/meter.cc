@@ -105,7 +105,11 @@ void Meter::Describe(JobStatus& status, double now) const {
 
   Report& report = *status.mutable_report();
   timeline_.Describe(report, now - submitted_at_);
-  const double scoring_at = now - report.scoring_seconds();
+  // The workers' figures begin with the latest revision.
+  const auto scoring = std::ranges::find_if(
+      report.timeline(), [](const Phase& phase) { return phase.has_step() && phase.has_pass(); });
+  const double scoring_at =
+      now - (scoring != report.timeline().end() ? report.seconds() - scoring->began_seconds() : 0);
   report.set_resumed_tasks(resumed_);
   *report.mutable_counters() = counters_;
   *report.mutable_tile_seconds() =

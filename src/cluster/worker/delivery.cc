@@ -232,6 +232,12 @@ void Delivery::FollowUp(const std::shared_ptr<const Span>& span) {
   Post();
 }
 
+std::set<uint32_t> Delivery::OpenStripes() const {
+  std::set<uint32_t> stripes;
+  for (const auto& [number, open] : open_) stripes.insert(open.visit.stripe);
+  return stripes;
+}
+
 void Delivery::Tick() {
   const double now = context_.runtime.Now();
   const bool rerouted = std::exchange(holders_version_, context_.routes().holders_version()) !=

@@ -50,6 +50,8 @@ class Delivery {
   // Whether a visit that is worth an offer still waits for a claim.
   bool HasUnsent() const;
   size_t open() const { return open_.size(); }
+  std::set<uint32_t> OpenStripes() const;
+  uint32_t StripeOf(uint64_t open_visit) const { return open_.at(open_visit).visit.stripe; }
   // Null unless the visit is open.
   std::shared_ptr<const Party> PartyOf(uint64_t visit) const;
 

@@ -29,14 +29,19 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
   });
 
   std::vector<Candidates> best;
+  std::vector<std::string> waypoints;
   for (size_t first = 0; first < block->queries.size(); first += std::exchange(span_, nullptr)->size()) {
     auto [span, round] = co_await Compute([=, &step, partition = relay_.partition()] {
       return Span(work->plan(), step, findings, partition, *block, first, work->pool())
           .NextRound(work->pool());
     });
     span_ = std::make_shared<const Span>(std::move(span));
+    trail_.emplace(context_, step, *span_);
     for (round_ = std::move(round); !round_.visits.empty();) round_ = co_await Travel();
     best.push_back(span_->best());
+    counters_.set_pairs(counters_.pairs() + trail_->skipped_pairs());
+    if (!trail_->stored_url().empty()) waypoints.push_back(trail_->stored_url());
+    trail_.reset();
   }
   block = co_await Compute([block, best = std::move(best)] {
     return std::make_shared<const Block>(block->queries, Concatenate(best), block->bearings, block->members);
@@ -45,7 +50,11 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
   std::vector<Part> parts;
   if (step.writes_result()) parts = co_await Write(block);
   Yield yield = co_await scope_.Expect<Yield>([&](const auto& done) {
-    const auto close = [=] { return work->CloseBlock(task, *block, findings); };
+    const auto close = [=] {
+      Yield closed = work->CloseBlock(task, *block, findings);
+      work->DeleteWaypoints(waypoints);
+      return closed;
+    };
     step.keeping() == Step::IN_STORE
         ? context_.store_gate.Write(scope_, kWriteCost, close, done, context_.OnError(task_))
         : scope_.Persist(0, close, done, context_.OnError(task_));
@@ -58,6 +67,7 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
 
 Future<Round> Owner::Travel() {
   std::vector<Visit>& visits = round_.visits;
+  trail_->Begin(round_);
   // The holders are visited in random order, so the stripes seen so far are a fair sample for the floors.
   // This worker goes first.
   const uint64_t seed = context_.runtime.Random();
@@ -71,11 +81,21 @@ Future<Round> Owner::Travel() {
   std::ranges::sort(visits, {}, [&](const Visit& visit) { return places.at(visit.stripe); });
 
   for (opened_ = merged_ = 0;;) {
+    if (auto saved = trail_->CatchUp(round_)) {
+      unmerged_rows_ += saved->candidates.size();
+      unmerged_.push_back(*std::move(saved));
+    }
     OpenVisits();
     const bool ends_round = visits.empty() && delivery_.open() == 0;
-    if (!ends_round && !ShouldMerge()) {
+    const bool saves = !round_.rests_on_floors && !ends_round && !unmerged_.empty() && trail_->IsDue(*span_);
+    if (!ends_round && !saves && !ShouldMerge()) {
       co_await scope_.Expect([this](const auto& wake) { on_result_ = wake; });
       continue;
+    }
+    if (saves) {
+      std::set<uint32_t> awaited = delivery_.OpenStripes();
+      for (const Visit& visit : visits) awaited.insert(visit.stripe);
+      trail_->NoteAllBut(awaited);
     }
     unmerged_rows_ = 0;
     const auto results = std::make_shared<const std::vector<VisitResult>>(std::exchange(unmerged_, {}));
@@ -84,6 +104,7 @@ Future<Round> Owner::Travel() {
       return ends_round ? merged.NextRound(work->pool()) : std::pair(merged, Round());
     });
     span_ = std::make_shared<const Span>(std::move(span));
+    if (saves) trail_->Save(span_);
     if (ends_round) co_return std::move(next);
     merged_ += results->size();
   }
@@ -144,6 +165,7 @@ void Owner::OnCandidates(const Address& holder, const ParcelResult& result,
   for (auto found = candidates.begin(); const TileResult& tile : result.tiles()) {
     VisitResult visit{delivery_.PartyOf(tile.visit()), std::move(*found++)};
     if (!visit.party) continue;
+    trail_->CountPairs(delivery_.StripeOf(tile.visit()), tile.pairs());
     delivery_.Close(holder, tile, visit.candidates);
     counters_.set_tiles(counters_.tiles() + 1);
     counters_.set_pairs(counters_.pairs() + tile.pairs());

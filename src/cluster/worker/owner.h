@@ -10,6 +10,7 @@
 
 #include "cluster/worker/delivery.h"
 #include "cluster/worker/findings_relay.h"
+#include "cluster/worker/trail.h"
 
 namespace nearjoin {
 
@@ -48,7 +49,8 @@ class Owner {
   TaskId task_;
 
   std::shared_ptr<const Span> span_;
-  Round round_;  // Holds the visits that are not open yet, with the next one last.
+  std::optional<Trail> trail_;  // Of the span.
+  Round round_;                 // Holds the visits that are not open yet, with the next one last.
   Delivery delivery_{context_, task_};
   std::vector<VisitResult> unmerged_;
   size_t unmerged_rows_ = 0;

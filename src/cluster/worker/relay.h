@@ -44,8 +44,4 @@ class Relay {
   std::optional<Scope> asking_;
 };
 
-inline Batch RowsOfBytes(std::string bytes) {
-  return BytesProduct(std::move(bytes)).at(Selection::ROWS).rows();
-}
-
 }  // namespace nearjoin

@@ -1,0 +1,52 @@
+// Saves how far a long search has come, and finds what an earlier try at it has saved.
+//
+// A waypoint has the span's best rows, and names the visits whose answers are among them. It only saves time,
+// so nothing waits for one, and its errors are ignored. A search of a few seconds never calls the store.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/worker/run_context.h"
+#include "join/span.h"
+
+namespace nearjoin {
+
+class Trail {
+ public:
+  Trail(RunContext& context, const Step& step, const Span& span);
+
+  // Takes the visits that were answered before out of a new round.
+  void Begin(Round& round);
+  // If an earlier try's waypoint has just come, it does the same, and returns the answers.
+  std::optional<VisitResult> CatchUp(Round& round);
+  void CountPairs(uint32_t stripe, uint64_t pairs) { pairs_at_[stripe] += pairs; }
+  uint64_t skipped_pairs() const { return skipped_pairs_; }
+
+  bool IsDue(const Span& span) const;
+  // Notes that the round's visits to all other stripes are answered.
+  void NoteAllBut(const std::set<uint32_t>& stripes);
+  // `span` has merged the answers of all visits that were noted.
+  void Save(std::shared_ptr<const Span> span);
+  // Empty unless the store may have a waypoint.
+  std::string stored_url() const { return is_stored_ ? url_ : ""; }
+
+ private:
+  void Read(const Step& step, const Rows& queries);
+  void DropAnswered(Round& round);
+
+  RunContext& context_;
+  std::string url_;                   // Empty until it has been looked for.
+  std::optional<double> idle_since_;  // Empty before that too, and while it is written.
+  bool is_stored_ = false;
+  std::optional<Waypoint> found_;
+  std::map<uint64_t, uint64_t> answered_;        // As in Waypoint.
+  std::multimap<uint32_t, uint64_t> under_way_;  // The names of the round's visits, by stripe.
+  std::map<uint32_t, uint64_t> pairs_at_;        // Likewise.
+  uint64_t skipped_pairs_ = 0;
+  Scope scope_{context_.runtime};
+};
+
+}  // namespace nearjoin
