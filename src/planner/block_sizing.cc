@@ -95,6 +95,15 @@ void GrowBlocks(const MemoryBudget& budget, uint64_t most_rows, Layout& layout) 
   }
 }
 
+// Parts and searches take some memory however few their queries are.
+void LeaveRoomForQueries(const MemoryBudget& budget, uint64_t room, Layout& layout) {
+  SetBlockRows(budget.shape, 0, layout);
+  const auto is_crowded = [&] { return BlockBytes(budget, layout) > room / 4 * 3; };
+  if (is_crowded() && budget.shape.carries_base_columns) layout.set_part_bytes(layout.part_bytes() / 2);
+  if (is_crowded()) layout.set_tiles_per_worker(1);
+  if (is_crowded()) layout.set_blocks_per_worker(2);
+}
+
 // Workers that are smaller than before hold fewer blocks, and search fewer of a block's queries at once.
 bool KeepBlocks(const MemoryBudget& budget, uint64_t room, Layout& layout) {
   const Layout& earlier = *budget.shape.like.earlier;
@@ -143,6 +152,7 @@ bool SizeBlocks(const MemoryBudget& budget, uint64_t wanted_rows, Layout& layout
   const uint64_t room = shape.excluded_pairs > 0 || shape.base_attribute_bytes > kIntegerIdBytes
                             ? working_bytes / 4 * 3
                             : working_bytes;
+  LeaveRoomForQueries(budget, room, layout);
   if (shape.like.earlier != nullptr) return KeepBlocks(budget, room, layout);
   const uint64_t most_rows = tuning.block_rows() > 0 ? kMaxSpanCandidates / neighbours : rows;
   for (; rows > 0; rows = rows * 7 / 8) {

@@ -155,6 +155,25 @@ TEST(CostModel, ChosenBlocksGrowOnlyIfTheirRecordsDoNotFit) {
   EXPECT_LT(rows, 10);
 }
 
+TEST(CostModel, PartsAndSearchesLeaveSmallWorkersRoomForQueries) {
+  for (const bool has_groups : {false, true}) {
+    const JobShape shape{.queries = 4000,
+                         .base_rows = 90'000,
+                         .dims = 64,
+                         .k = 12,
+                         .base_attribute_bytes = 60,
+                         .carries_base_columns = true,
+                         .has_groups = has_groups,
+                         .lists = 2100,
+                         .probes = 20,
+                         .may_sieve = true};
+    for (uint64_t mebibytes = 130; mebibytes < 260; mebibytes += 2) {
+      const auto fitted = PredictIfFits(shape, FleetOf(8, 2, mebibytes), {}, {}, /*is_warm=*/false);
+      EXPECT_TRUE(fitted ? fitted->layout.block_rows() >= 64 : mebibytes < 160) << mebibytes;
+    }
+  }
+}
+
 TEST(CostModel, ARefusalSaysWhatThereIs) {
   const JobShape shape{.queries = 1000, .base_rows = 1'500'000'000, .dims = 256, .k = 20};
   EXPECT_THAT([&] { Predict(shape, FleetOf(2, 1, 256), {}); }, Fails(ErrorKind::kUsage, "they have 256 MiB"));
