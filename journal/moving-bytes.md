@@ -17,8 +17,8 @@ reader's chunk and the holder's slot. So the number of passes mattered more than
 | One loop, with a strand for each connection | Kept. Any thread serves any peer. One peer still gets only one thread's rate |
 | Unsealing on the node's loop | Left to workers of one thread, and to small answers. At 0.35 ns it would have been the next limit |
 
-`transport_bench 19 1000000 0 7` moved 10.9 GB/s into one node, and with large answers 11.6 out of it, in one run each in which all its threads got a core.
-In three more they got 1.6 to 3.3 cores together, and moved 3.0 to 5.2 GB/s. One thread moved 1.3 to 1.8.
+At a load of 40, `transport_bench 19 1000000 0 7` moved 8.9 to 12.5 GB/s into one node, and with large answers 7.7 to 13.6 out of it, in three runs each. The old transport
+moved 2.0 to 2.2. In a busier spell the seven threads got only 1.6 to 3.3 cores together, and moved 3.0 to 5.2 GB/s.
 
 A thread that waits for a slow loop used to stop the clock of silence by not ticking. With several, the others would tick on, and the peer that it holds up
 would seem silent. So a tick now waits for the receiver.
@@ -65,6 +65,16 @@ One run each, of the joins above.
 A handshake still takes 0.3 to 0.5 ms at each end. Most of it is X25519 and OpenSSL's key schedule, and without the first, a leaked key would open recorded
 traffic. An idle connection takes 35 kB, and a small message with its answer 18 to 23 us at the node, as before.
 
+## Whole joins
+
+APPROX on eight workers of one thread, on four cores at a load of 40 to 50, in three runs in turn. The new figures include the new layouts and the quicker assignment.
+Both miss their targets, of 0.5 and 0.56 times the old figure.
+
+| Job | `17d5bdc` | With these changes | Shipped, over the input |
+|---|---|---|---|
+| 320k x 4M x 256 | 11.3-12.8 | 7.8-8.1 | 1.03, not 1.66 |
+| 200k x 2.5M x 256, all on scratch | 13.8-14.4 | 12.3-12.8 | 1.07, not 1.28 |
+
 ## What is left
 
 | Part | ns | What would shorten it |
@@ -72,4 +82,5 @@ traffic. An idle connection takes 35 kB, and a small message with its answer 18 
 | The network thread | 1.0, of which sockets 0.4 and AES 0.2 | Our own TLS records would spare three copies, an estimated 0.35 ns. They stay with OpenSSL |
 | Page faults | 0.4 | Half is the zeroing of huge pages that hold rows |
 | Joining the pieces of a slot | 0.15 | Unpacking straight into the slot. The checksum would need a pass of its own again, which costs as much |
+| Calls to scratch, where it is used | 1.2 | Fewer writes: each row goes to a disk twice |
 | Reading and decoding | 0.3 | Reading plain pages straight into their place |
