@@ -200,9 +200,16 @@ double DeviationsFor(double recall) {
   return std::max(1.0, std::round(-30 * std::log(1 - recall))) / 64;
 }
 
-// Where rows spill, the misses crowd on fewer queries. With this share of them, the worst tenth loses
-// nothing.
-double MissesIfSpilled(double recall) { return recall > 0.98 ? 0.55 : 0.75; }
+// Where rows spill, the misses crowd on fewer queries. So the lowest limits rise until fewer are left.
+void KeepWorstTenth(Ragged<double> priorities, const Ragged<uint32_t>& probes, double recall, std::vector<double>& limits) {
+  for (size_t query = 0; query < priorities.size(); ++query) {
+    const double limit = limits[probes[query].front()];
+    std::ranges::replace_if(priorities.Mutable(query), [&](double priority) { return priority <= limit; }, 0);
+  }
+  const double misses = (recall > 0.98 ? 0.55 : 0.75) * (1 - recall);
+  const double lowest = LimitFor(priorities, CountUpTo(priorities.size()), 1 - misses);
+  for (double& limit : limits) limit = std::max(limit, lowest);
+}
 
 // It is never below the deviations that would keep the recall for a query whose neighbours all tie.
 float MarginFor(std::vector<double> margins, double recall) {
@@ -278,11 +285,9 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
                     Pool& pool) {
   // What probing must reach for a group, beside the sieve's losses.
   const double probed_recall = recall + (truth.guesses.size() > 0 ? kSievedShare * (1 - recall) : 0);
-  if (truth.twin_lists.size() > 0) recall = 1 - MissesIfSpilled(recall) * (1 - recall);
   const Matches sample(truth, metric, MatchedQueries(truth));
   if (!sample.margins.empty()) rule.set_margin(MarginFor(sample.margins, recall));
-  rule =
-      WithBestWeight(lists, metric, Matches(truth, metric, MatchedQueries(truth, kQueriesToChooseWeight + 1)),
+  rule = WithBestWeight(lists, metric, Matches(truth, metric, MatchedQueries(truth, kQueriesToChooseWeight + 1)),
                      recall, rule, pool);
   const Router router(lists, metric, rule.spread_weight());
   rule.set_reach(std::numeric_limits<double>::min());  // Any reach makes the first round note its outlooks.
@@ -304,6 +309,7 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
     }
   }
   std::vector<double> limits = LimitsByList(lists, priorities, first.nearest, rule.limits(0), recall);
+  if (truth.twin_lists.size() > 0) KeepWorstTenth(priorities, first.nearest, recall, limits);
   rule.mutable_limits()->Assign(limits.begin(), limits.end());
 
   const SecondRound second = SecondRoundOf(sample, Trial(router, sample, rule, pool), ratings, metric);

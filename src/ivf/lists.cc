@@ -195,9 +195,12 @@ double LikelyProbes(const Matrix& rows, uint32_t lists, Metric metric, Pool& poo
   constexpr uint32_t kFewLists = 128;
   std::vector<uint32_t> order = CountUpTo(rows.rows);
   std::ranges::sort(order, {}, [](uint32_t row) { return Hash(row); });
-  const Lists few = TrainLists(rows, order, std::min(lists, kFewLists), kFewLists, metric, /*seed=*/0, pool);
+  const size_t seen = rows.rows - rows.rows / kRowsPerUnseenRow;
+  const auto few = CentroidTree::Train({rows, std::span(order).first(seen), metric == Metric::kCosine},
+                                       std::min(lists, kFewLists), /*seed=*/0, pool);
+  const double rivals = MeanRivals(few, rows, std::span(order).subspan(seen));
   // Among text embeddings, probes grow as the cube root of the lists. Rounding hides the root's last bits.
-  return std::round(few.rivals() * std::cbrt(static_cast<double>(lists) / few.spreads_size()));
+  return std::round(rivals * std::cbrt(static_cast<double>(lists) / few.leaves()));
 }
 
 // Signs blur a squared distance by about itself over the root of the dims.

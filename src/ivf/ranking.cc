@@ -3,10 +3,12 @@
 #include <hwy/contrib/sort/vqsort.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <utility>
 
 #include "base/count_up.h"
+#include "kernel/score.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "ivf/ranking.cc"
@@ -72,6 +74,17 @@ void Gather(const int32_t* costs, std::span<const uint32_t> groups, int32_t abov
   }
 }
 
+double MeanDistance(const Matrix& centroids, uint32_t list, const std::array<uint32_t, 4>& others) {
+  return centroids.Visit([&]<typename T>(const T* values) HWY_ATTR {
+    std::array<const T*, 4> rows;
+    for (size_t i = 0; i < rows.size(); ++i) rows[i] = values + size_t{others[i]} * centroids.dims;
+    double mean = 0;
+    for (const double merit : Merits<Metric::kL2>(values + size_t{list} * centroids.dims, 0, rows, centroids.dims))
+      mean -= merit / rows.size();
+    return mean;
+  });
+}
+
 }  // namespace nearjoin::ivf::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -81,6 +94,7 @@ namespace nearjoin::ivf {
 HWY_EXPORT(Fold);
 HWY_EXPORT(Raise);
 HWY_EXPORT(Gather);
+HWY_EXPORT(MeanDistance);
 
 // The groups around one point of a batch, in the order of their nearest landmarks.
 class Circles {
@@ -210,6 +224,12 @@ size_t Ranking::CountCheaperThan(uint32_t list) {
          sorted_up_to_ < costs_[list])
     SortFurther();
   return std::ranges::lower_bound(sorted_, int64_t{costs_[list]} << 32) - sorted_.begin();
+}
+
+double Ranking::Spacing(const Matrix& centroids) {
+  std::array<uint32_t, 4> next;
+  for (size_t i = 0; i < next.size(); ++i) next[i] = (*this)[std::min(i + 1, lists_ - 1)];
+  return HWY_DYNAMIC_DISPATCH(MeanDistance)(centroids, (*this)[0], next);
 }
 
 void Ranking::SortFurther() {

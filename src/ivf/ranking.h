@@ -44,6 +44,8 @@ class Ranking {
   // How much more such a list costs than the cheapest.
   double ExcessOf(uint32_t list) const { return costs_[list] - least_cost(); }
   size_t CountCheaperThan(uint32_t list);
+  // The mean distance from the first list's centroid to those of the next few.
+  double Spacing(const Matrix& centroids);
 
  private:
   void SortFurther();

@@ -22,7 +22,6 @@ constexpr size_t kGrain = 256;
 constexpr double kDirectionLength = kmeans::kLatticeRadius / 2;
 // What the lattice leaves free of 32 bits.
 constexpr double kLargestExtraBias = 6e8;
-constexpr size_t kListsForSpacing = 4;
 constexpr size_t kListsForPromise = 8;
 
 template <typename T>
@@ -263,27 +262,21 @@ Outlook Router::OutlookOf(const Matrix& query, const View& view, size_t probed) 
   for (size_t i = 0; i < count; ++i) prospects[i] = ProspectOf(view, ranking[probed + i]);
   outlook.beyond = MostPromising(std::span(prospects).first(count));
   outlook.beyond.rows *= static_cast<double>(probed);
-  centroids_.Visit([&]<typename T>(const T* centroids) {
-    if (metric_ == Metric::kDot) {
-      const T* next = centroids + size_t{ranking[probed]} * dims;
-      outlook.centre = query.Visit([&](const auto* values) { return Product(values, next, dims); });
-      outlook.length = query.Visit([&](const auto* values) { return Norm(values, dims); });
-      // A list that was trained on one long row shows no spread, and would end the search. So each counts as
-      // having one more row, of the mean spread.
-      const double rows = lists_.sampled_rows(ranking[probed]);
-      outlook.spacing = std::sqrt((rows * lists_.spreads(ranking[probed]) + mean_spread_) / (rows + 1));
-      return;
-    }
+  if (metric_ != Metric::kDot) {
     outlook.centre =
         std::sqrt(std::max(0.0, view.unit * view.cost_step - spread_weight_ * lists_.spreads(ranking[0])));
-    const T* nearest = centroids + size_t{ranking[0]} * dims;
-    std::array<const T*, kListsForSpacing> next;
-    for (size_t i = 0; i < next.size(); ++i) {
-      next[i] = centroids + size_t{ranking[std::min(i + 1, ranking.size() - 1)]} * dims;
-    }
-    for (const double merit : Merits<Metric::kL2>(nearest, 0, next, dims))
-      outlook.spacing -= merit / next.size();
+    outlook.spacing = ranking.Spacing(centroids_);
+    return outlook;
+  }
+  query.Visit([&](const auto* values) {
+    outlook.centre =
+        centroids_.Slice(ranking[probed], 1).Visit([&](const auto* next) { return Product(values, next, dims); });
+    outlook.length = Norm(values, dims);
   });
+  // A list that was trained on one long row shows no spread, and would end the search. So each counts as
+  // having one more row, of the mean spread.
+  const double rows = lists_.sampled_rows(ranking[probed]);
+  outlook.spacing = std::sqrt((rows * lists_.spreads(ranking[probed]) + mean_spread_) / (rows + 1));
   return outlook;
 }
 

@@ -58,10 +58,10 @@ uint32_t ListsToSieve(uint64_t base_rows, double recall) {
 bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t lists, double rivals, double recall) {
   // Costs for each base row, in pairs sieved. The queries that meet it fall by about this share.
   constexpr double kSavedShare = 0.5;
-  constexpr double kWeighList = 4;
-  constexpr double kSecondCopy = 8000;
+  constexpr double kWeighList = 2.5;
+  constexpr double kSecondCopy = 7500;
   // With a larger base, all the time goes to moving it.
-  const uint64_t most_rows_per_query = recall > 0.97 ? 8 : 4;
+  const uint64_t most_rows_per_query = recall > 0.97 ? 8 : 6;
   const double probes = std::min<double>(lists, rivals * RelativeProbesFor(recall));
   return base_rows <= most_rows_per_query * queries && SuitsSieve(base_rows, lists, rivals, kManyPairs) &&
          kSavedShare * probes / lists * static_cast<double>(queries) > kWeighList * lists + kSecondCopy;
