@@ -201,7 +201,8 @@ double DeviationsFor(double recall) {
 }
 
 // Where rows spill, the misses crowd on fewer queries. So the lowest limits rise until fewer are left.
-void KeepWorstTenth(Ragged<double> priorities, const Ragged<uint32_t>& probes, double recall, std::vector<double>& limits) {
+void KeepWorstTenth(Ragged<double> priorities, const Ragged<uint32_t>& probes, double recall,
+                    std::vector<double>& limits) {
   for (size_t query = 0; query < priorities.size(); ++query) {
     const double limit = limits[probes[query].front()];
     std::ranges::replace_if(priorities.Mutable(query), [&](double priority) { return priority <= limit; }, 0);
@@ -287,7 +288,8 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
   const double probed_recall = recall + (truth.guesses.size() > 0 ? kSievedShare * (1 - recall) : 0);
   const Matches sample(truth, metric, MatchedQueries(truth));
   if (!sample.margins.empty()) rule.set_margin(MarginFor(sample.margins, recall));
-  rule = WithBestWeight(lists, metric, Matches(truth, metric, MatchedQueries(truth, kQueriesToChooseWeight + 1)),
+  rule =
+      WithBestWeight(lists, metric, Matches(truth, metric, MatchedQueries(truth, kQueriesToChooseWeight + 1)),
                      recall, rule, pool);
   const Router router(lists, metric, rule.spread_weight());
   rule.set_reach(std::numeric_limits<double>::min());  // Any reach makes the first round note its outlooks.

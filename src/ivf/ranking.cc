@@ -79,7 +79,8 @@ double MeanDistance(const Matrix& centroids, uint32_t list, const std::array<uin
     std::array<const T*, 4> rows;
     for (size_t i = 0; i < rows.size(); ++i) rows[i] = values + size_t{others[i]} * centroids.dims;
     double mean = 0;
-    for (const double merit : Merits<Metric::kL2>(values + size_t{list} * centroids.dims, 0, rows, centroids.dims))
+    for (const double merit :
+         Merits<Metric::kL2>(values + size_t{list} * centroids.dims, 0, rows, centroids.dims))
       mean -= merit / rows.size();
     return mean;
   });

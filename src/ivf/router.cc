@@ -269,8 +269,9 @@ Outlook Router::OutlookOf(const Matrix& query, const View& view, size_t probed) 
     return outlook;
   }
   query.Visit([&](const auto* values) {
-    outlook.centre =
-        centroids_.Slice(ranking[probed], 1).Visit([&](const auto* next) { return Product(values, next, dims); });
+    outlook.centre = centroids_.Slice(ranking[probed], 1).Visit([&](const auto* next) {
+      return Product(values, next, dims);
+    });
     outlook.length = Norm(values, dims);
   });
   // A list that was trained on one long row shows no spread, and would end the search. So each counts as

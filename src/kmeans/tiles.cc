@@ -11,6 +11,7 @@ namespace nearjoin::kmeans {
 namespace {
 
 constexpr size_t kRows = 16;
+thread_local int uses = 0;
 
 bool IsPermitted() {
   constexpr int kRequestPermission = 0x1023;
@@ -56,11 +57,11 @@ bool IsPermitted() {
 }  // namespace
 
 Tiles::Tiles(bool wanted) : are_ready_(wanted && IsPermitted()) {
-  if (are_ready_) Configure();
+  if (are_ready_ && uses++ == 0) Configure();
 }
 
 Tiles::~Tiles() {
-  if (are_ready_) Release();
+  if (are_ready_ && --uses == 0) Release();
 }
 
 void Tiles::Multiply(const void* rows, const int8_t* columns, size_t stride, int32_t* sums) {

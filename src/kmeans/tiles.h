@@ -6,7 +6,7 @@
 
 namespace nearjoin::kmeans {
 
-// This thread's use of the unit. A thread has one at a time.
+// A use of the unit by this thread.
 class Tiles {
  public:
   static constexpr size_t kDepth = 64;

@@ -14,6 +14,8 @@
 #include "kernel/collect/collector.h"
 #include "kernel/scan/scanner.h"
 #include "kernel/scan/transposing-inl.h"
+#include "kernel/staircase/matrix_tile.h"
+#include "kernel/target.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
@@ -45,9 +47,14 @@ class PanelScanner {
         queries_(queries),
         top_k_(top_k),
         collector_(collector),
-        found_lists_(kTileQueries, FoundCapacity(top_k.most_waiting()), top_k.capped()),
+        found_lists_(kMostQueries, FoundCapacity(top_k.most_waiting()), top_k.capped()),
         suspects_(prefixes_.empty() ? 0 : kMostRunPanels * kSuspectStride),
-        transposed_(shard.space.sieves() ? RunPanels(queries.stride) * kPanelRows * queries.stride : 0) {
+        transposed_(shard.space.sieves() ? RunPanels(queries.stride) * kPanelRows * queries.stride : 0),
+        matrix_bytes_(kMayUseMatrix && UsesAmx() && SuitsMatrix(top_k.most_waiting()) &&
+                              packed_.groups * kGroupBytes >= 2 * MatrixTile::kDepth
+                          ? packed_.groups * kGroupBytes
+                          : 0),
+        matrix_(matrix_bytes_, kMatrixQueries / MatrixTile::kCodes) {
     for (auto& open : open_) std::ranges::fill(open, UINT64_MAX);
   }
 
@@ -67,6 +74,13 @@ class PanelScanner {
 
   // Multiplies every dimension, and offers the rows whose upper bound reaches the floor.
   void Scan(const PanelRun& run, const Visit* visits, std::span<const uint16_t> indices) {
+    if constexpr (kMayUseMatrix) {
+      while (matrix_bytes_ > 0 && indices.size() > kTileQueries) {
+        const size_t count = std::min(kMatrixQueries, indices.size());
+        ScanTile<kMatrixQueries>(run, visits, indices.data(), count);
+        indices = indices.subspan(count);
+      }
+    }
     for (size_t first = 0; first < indices.size(); first += kTileQueries) {
       const size_t count = std::min(kTileQueries, indices.size() - first);
       const uint16_t* tile = &indices[first];
@@ -84,8 +98,16 @@ class PanelScanner {
   // The indices come in order of prefix.
   void Screen(const PanelRun& run, const Visit* visits, std::span<const uint16_t> indices) {
     std::fill_n(suspect_counts_, run.panels, 0);
-    for (size_t first = 0; first < indices.size(); first += kTileQueries) {
-      ScreenTile(run, visits, &indices[first], std::min(kTileQueries, indices.size() - first));
+    while (!indices.empty()) {
+      const bool on_matrix = matrix_bytes_ > 0 && indices.size() > kTileQueries &&
+                             prefixes_[visits[indices[0]].prefix].dims >= MatrixTile::kDepth;
+      const size_t count = std::min(on_matrix ? kMostQueries : kTileQueries, indices.size());
+      if (on_matrix) {
+        ScreenTile<kMostQueries>(run, visits, indices.data(), count);
+      } else {
+        ScreenTile<kTileQueries>(run, visits, indices.data(), count);
+      }
+      indices = indices.subspan(count);
     }
     for (uint32_t panel = 0; panel < run.panels; ++panel) {
       Scan({run.cell, run.first + panel, 1}, visits,
@@ -94,6 +116,8 @@ class PanelScanner {
   }
 
  private:
+  static constexpr bool kMayUseMatrix = HWY_TARGET == HWY_AVX3 && !Form::kWide && !Form::kShortSums;
+  static constexpr size_t kMostQueries = kMayUseMatrix ? kMatrixQueries : kTileQueries;
   static constexpr size_t kSuspectStride = kMostVisits + 32;
   static constexpr int32_t kBeyondSums = 1 << 30;
 
@@ -147,11 +171,18 @@ class PanelScanner {
     return std::min<size_t>(kPanelRows, cell.slots - panel * kPanelRows);
   }
 
+  // How many a tile multiplies for so many queries.
+  template <size_t kQueries>
+  static HWY_INLINE size_t Padded(size_t count) {
+    return kQueries > kTileQueries ? RoundUp(count, MatrixTile::kCodes) : kQueries;
+  }
+
+  template <size_t kQueries>
   HWY_NOINLINE void ScreenTile(const PanelRun& run, const Visit* visits, const uint16_t* indices,
                                size_t count) {
     const size_t prefix = visits[indices[count - 1]].prefix;
-    const int8_t* codes[kTileQueries];
-    for (size_t q = 0; q < kTileQueries; ++q) {
+    const int8_t* codes[kQueries];
+    for (size_t q = 0; q < Padded<kQueries>(count); ++q) {
       const Visit& visit = visits[indices[std::min(q, count - 1)]];
       const QueryPrefixes& split = queries_.prefixes[visit.query];
       codes[q] = visit.code->values;
@@ -164,22 +195,25 @@ class PanelScanner {
 
     const size_t groups = prefixes_[prefix].dims / kGroupBytes;
     for (size_t panel = 0; panel < run.panels; ++panel) {
-      bool suspect[kTileQueries] = {};
+      bool suspect[kQueries] = {};
       if (groups == 0) {
-        for (size_t q = 0; q < kTileQueries; ++q) suspect[q] = thresholds_[q][panel] < 0;
+        for (size_t q = 0; q < kQueries; ++q) suspect[q] = thresholds_[q][panel] < 0;
+      } else if constexpr (kQueries > kTileQueries) {
+        MultiplyOnMatrix(run, panel, groups * kGroupBytes, {codes, Padded<kQueries>(count)},
+                         [&](size_t q, const auto& /*sums*/) { suspect[q] = true; });
       } else {
         const size_t width = WidthOf(*run.cell, run.first + panel);
         for (size_t slot = 0; slot == 0 || (kTileRows < kPanelRows && slot < width); slot += kTileRows) {
-          const RegisterTile<kTileQueries, kTileVectors, Form> tile(codes, queries_.stride,
-                                                                    RowsOf(run, panel, slot, groups));
+          const RegisterTile<kQueries, kTileVectors, Form> tile(codes, queries_.stride,
+                                                                RowsOf(run, panel, slot, groups));
 #pragma unroll
-          for (size_t q = 0; q < kTileQueries; ++q) suspect[q] |= tile.AnyAbove(q, thresholds_[q][panel]);
+          for (size_t q = 0; q < kQueries; ++q) suspect[q] |= tile.AnyAbove(q, thresholds_[q][panel]);
         }
       }
       uint16_t* suspects = &suspects_[panel * kSuspectStride];
       uint32_t listed = suspect_counts_[panel];
-#pragma unroll
-      for (size_t q = 0; q < kTileQueries; ++q) {
+#pragma unroll 8
+      for (size_t q = 0; q < Padded<kQueries>(count); ++q) {
         suspects[listed] = indices[q];
         listed += suspect[q];
       }
@@ -191,7 +225,7 @@ class PanelScanner {
   HWY_NOINLINE void ScanTile(const PanelRun& run, const Visit* visits, const uint16_t* indices,
                              size_t count) {
     const int8_t* codes[kQueries];
-    for (size_t q = 0; q < kQueries; ++q) {
+    for (size_t q = 0; q < Padded<kQueries>(count); ++q) {
       tile_visits_[q] = &visits[indices[std::min(q, count - 1)]];
       codes[q] = tile_visits_[q]->code->values;
       found_[q] = found_lists_.View(q);
@@ -206,12 +240,21 @@ class PanelScanner {
     }
     for (size_t panel = 0; panel < run.panels; ++panel) {
       const size_t width = WidthOf(*run.cell, run.first + panel);
-      size_t slot = 0;
       bool any = false;
-      for (; slot + kTileRows / 2 < width; slot += kTileRows) {
-        any |= Multiply<kQueries, kTileVectors>(run, panel, slot, width, codes);
+      if constexpr (kQueries > kTileQueries) {
+        MultiplyOnMatrix(run, panel, matrix_bytes_, {codes, Padded<kQueries>(count)},
+                         [&](size_t q, const auto& sums) HWY_ATTR {
+                           const uint64_t open = open_[q][panel] & UINT64_MAX >> (kPanelRows - width);
+                           Bound(*run.cell, run.first + panel, 0, open, sums, *tile_visits_[q], found_[q]);
+                           any = true;
+                         });
+      } else {
+        size_t slot = 0;
+        for (; slot + kTileRows / 2 < width; slot += kTileRows) {
+          any |= Multiply<kQueries, kTileVectors>(run, panel, slot, width, codes);
+        }
+        if (slot < width) any |= Multiply<kQueries, kTileVectors / 2>(run, panel, slot, width, codes);
       }
-      if (slot < width) any |= Multiply<kQueries, kTileVectors / 2>(run, panel, slot, width, codes);
       for (size_t q = 0; any && q < count; ++q) {
         if (found_[q].size < kFoundToOffer) continue;
         Offer(q);
@@ -238,6 +281,30 @@ class PanelScanner {
       any = true;
     }
     return any;
+  }
+
+  // Multiplies a whole panel over so many bytes, and calls take(q, sums) for each query that passes.
+  HWY_INLINE void MultiplyOnMatrix(const PanelRun& run, size_t panel, size_t bytes,
+                                   std::span<const int8_t* const> codes, const auto& take) {
+    alignas(kCacheLine) static constexpr int32_t kStarts[kPanelRows] = {};
+    if (panel == 0) matrix_.ForgetCodes(bytes);
+    matrix_.ForgetPanel();
+    const TileRows rows = RowsOf(run, panel, 0, packed_.groups);
+    constexpr size_t kSet = MatrixTile::kCodes;
+    MatrixTile::Sums all[kMatrixQueries / kSet];
+    for (size_t set = 0; set < codes.size() / kSet; ++set)
+      matrix_.Multiply(
+          set, [&](size_t q) { return codes[set * kSet + q]; }, rows.codes, rows.width, bytes, kStarts,
+          all[set]);
+    for (size_t q = 0; q < codes.size(); ++q) {
+      IntVector sums[kTileVectors];
+      for (size_t v = 0; v < kTileVectors; ++v)
+        sums[v] = hn::Load(Ints(), all[q / kSet].of_code[q % kSet] + v * kLanes);
+      IntVector most = sums[0];
+      for (size_t v = 1; v < kTileVectors; ++v) most = hn::Max(most, sums[v]);
+      if (HWY_UNLIKELY(!hn::AllFalse(Ints(), hn::Gt(most, hn::Set(Ints(), thresholds_[q][panel])))))
+        take(q, sums);
+    }
   }
 
   // Bounds each open slot's value, now with its own bias, and appends those that may reach the floor.
@@ -294,10 +361,10 @@ class PanelScanner {
   Collector& collector_;
 
   // By query of the current tile.
-  HWY_ALIGN int32_t thresholds_[kTileQueries][kMostRunPanels];
-  uint64_t open_[kTileQueries][kMostRunPanels];
-  const Visit* tile_visits_[kTileQueries];
-  Estimates found_[kTileQueries];
+  HWY_ALIGN int32_t thresholds_[kMostQueries][kMostRunPanels];
+  uint64_t open_[kMostQueries][kMostRunPanels];
+  const Visit* tile_visits_[kMostQueries];
+  Estimates found_[kMostQueries];
   EstimateLists found_lists_;
 
   // By panel of the current run: the visits that its screen let through.
@@ -305,6 +372,8 @@ class PanelScanner {
   uint32_t suspect_counts_[kMostRunPanels];
 
   Array<uint8_t> transposed_;  // The current run's codes, if the shard has them by slot.
+  const size_t matrix_bytes_;  // Of a code, or 0 if the matrix unit is not used.
+  MatrixTile matrix_;
 };
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE

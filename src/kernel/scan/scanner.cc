@@ -185,7 +185,7 @@ class CellScanner final : public Scanner {
   // Those of the current cell.
   size_t visit_count_ = 0;
   Visit visits_[kMostVisits];
-  uint16_t order_[kMostVisits + kTileQueries] = {};
+  uint16_t order_[kMostVisits + kMatrixQueries] = {};
   QueryCode centred_codes_[kMostVisits];
   const size_t most_queries_;
   Array<int8_t> centred_values_;
@@ -231,12 +231,14 @@ std::unique_ptr<Scanner> Scanner::Make(const PreparedShard& shard, const QueryPo
 size_t Scanner::MostQueries(size_t stride) { return std::clamp<size_t>(kMiB / 4 / stride, 192, kMostVisits); }
 
 uint64_t Scanner::BytesFor(uint32_t dims, uint32_t k) {
-  using HWY_NAMESPACE::kTileQueries;
   const size_t stride = StrideOf(dims);
+  const size_t waiting = TopKState::MostWaiting(dims, k);
   const uint64_t suspects = 2 * kMostRunPanels * kMostVisits * sizeof(uint16_t);
   return sizeof(HWY_NAMESPACE::CellScanner<HWY_NAMESPACE::Form<false, false>>) + suspects +
          2 * kMostCellRows * sizeof(uint32_t) + (2 * MostQueries(stride) + 8) * stride +
-         EstimateLists::BytesFor(kTileQueries, FoundCapacity(TopKState::MostWaiting(dims, k))) +
+         kMatrixQueries * RoundUp(stride, MatrixTile::kDepth) +
+         EstimateLists::BytesFor(SuitsMatrix(waiting) ? kMatrixQueries : HWY_NAMESPACE::kTileQueries,
+                                 FoundCapacity(waiting)) +
          Collector::BytesFor(dims, k);
 }
 

@@ -30,6 +30,11 @@ class MatrixTile {
   }
 
   void ForgetCodes() { std::ranges::fill(copied_, 0); }
+  // From now on, a whole code has `bytes`: at least kDepth, and no more than at first.
+  void ForgetCodes(size_t bytes) {
+    ForgetCodes();
+    bytes_ = bytes;
+  }
   void ForgetPanel() { loaded_ = nullptr; }
 
   // Over a multiple of kDepth bytes, or over all. A row's sums begin at its start. Until they are forgotten,
