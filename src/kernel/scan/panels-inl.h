@@ -54,7 +54,7 @@ class PanelScanner {
                               packed_.groups * kGroupBytes >= 2 * MatrixTile::kDepth
                           ? packed_.groups * kGroupBytes
                           : 0),
-        matrix_(matrix_bytes_, kMatrixQueries / MatrixTile::kCodes) {
+        matrix_(matrix_bytes_, /*sets=*/1) {
     for (auto& open : open_) std::ranges::fill(open, UINT64_MAX);
   }
 
@@ -76,8 +76,8 @@ class PanelScanner {
   void Scan(const PanelRun& run, const Visit* visits, std::span<const uint16_t> indices) {
     if constexpr (kMayUseMatrix) {
       while (matrix_bytes_ > 0 && indices.size() > kTileQueries) {
-        const size_t count = std::min(kMatrixQueries, indices.size());
-        ScanTile<kMatrixQueries>(run, visits, indices.data(), count);
+        const size_t count = std::min(MatrixTile::kCodes, indices.size());
+        ScanTile<MatrixTile::kCodes>(run, visits, indices.data(), count);
         indices = indices.subspan(count);
       }
     }
@@ -117,7 +117,7 @@ class PanelScanner {
 
  private:
   static constexpr bool kMayUseMatrix = HWY_TARGET == HWY_AVX3 && !Form::kWide && !Form::kShortSums;
-  static constexpr size_t kMostQueries = kMayUseMatrix ? kMatrixQueries : kTileQueries;
+  static constexpr size_t kMostQueries = kMayUseMatrix ? MatrixTile::kCodes : kTileQueries;
   static constexpr size_t kSuspectStride = kMostVisits + 32;
   static constexpr int32_t kBeyondSums = 1 << 30;
 
@@ -171,18 +171,12 @@ class PanelScanner {
     return std::min<size_t>(kPanelRows, cell.slots - panel * kPanelRows);
   }
 
-  // How many a tile multiplies for so many queries.
-  template <size_t kQueries>
-  static HWY_INLINE size_t Padded(size_t count) {
-    return kQueries > kTileQueries ? RoundUp(count, MatrixTile::kCodes) : kQueries;
-  }
-
   template <size_t kQueries>
   HWY_NOINLINE void ScreenTile(const PanelRun& run, const Visit* visits, const uint16_t* indices,
                                size_t count) {
     const size_t prefix = visits[indices[count - 1]].prefix;
     const int8_t* codes[kQueries];
-    for (size_t q = 0; q < Padded<kQueries>(count); ++q) {
+    for (size_t q = 0; q < kQueries; ++q) {
       const Visit& visit = visits[indices[std::min(q, count - 1)]];
       const QueryPrefixes& split = queries_.prefixes[visit.query];
       codes[q] = visit.code->values;
@@ -199,7 +193,7 @@ class PanelScanner {
       if (groups == 0) {
         for (size_t q = 0; q < kQueries; ++q) suspect[q] = thresholds_[q][panel] < 0;
       } else if constexpr (kQueries > kTileQueries) {
-        MultiplyOnMatrix(run, panel, groups * kGroupBytes, {codes, Padded<kQueries>(count)},
+        MultiplyOnMatrix(run, panel, groups * kGroupBytes, codes,
                          [&](size_t q, const auto& /*sums*/) { suspect[q] = true; });
       } else {
         const size_t width = WidthOf(*run.cell, run.first + panel);
@@ -212,8 +206,8 @@ class PanelScanner {
       }
       uint16_t* suspects = &suspects_[panel * kSuspectStride];
       uint32_t listed = suspect_counts_[panel];
-#pragma unroll 8
-      for (size_t q = 0; q < Padded<kQueries>(count); ++q) {
+#pragma unroll
+      for (size_t q = 0; q < kQueries; ++q) {
         suspects[listed] = indices[q];
         listed += suspect[q];
       }
@@ -225,7 +219,7 @@ class PanelScanner {
   HWY_NOINLINE void ScanTile(const PanelRun& run, const Visit* visits, const uint16_t* indices,
                              size_t count) {
     const int8_t* codes[kQueries];
-    for (size_t q = 0; q < Padded<kQueries>(count); ++q) {
+    for (size_t q = 0; q < kQueries; ++q) {
       tile_visits_[q] = &visits[indices[std::min(q, count - 1)]];
       codes[q] = tile_visits_[q]->code->values;
       found_[q] = found_lists_.View(q);
@@ -242,12 +236,11 @@ class PanelScanner {
       const size_t width = WidthOf(*run.cell, run.first + panel);
       bool any = false;
       if constexpr (kQueries > kTileQueries) {
-        MultiplyOnMatrix(run, panel, matrix_bytes_, {codes, Padded<kQueries>(count)},
-                         [&](size_t q, const auto& sums) HWY_ATTR {
-                           const uint64_t open = open_[q][panel] & UINT64_MAX >> (kPanelRows - width);
-                           Bound(*run.cell, run.first + panel, 0, open, sums, *tile_visits_[q], found_[q]);
-                           any = true;
-                         });
+        MultiplyOnMatrix(run, panel, matrix_bytes_, codes, [&](size_t q, const auto& sums) HWY_ATTR {
+          const uint64_t open = open_[q][panel] & UINT64_MAX >> (kPanelRows - width);
+          Bound(*run.cell, run.first + panel, 0, open, sums, *tile_visits_[q], found_[q]);
+          any = true;
+        });
       } else {
         size_t slot = 0;
         for (; slot + kTileRows / 2 < width; slot += kTileRows) {
@@ -285,21 +278,16 @@ class PanelScanner {
 
   // Multiplies a whole panel over so many bytes, and calls take(q, sums) for each query that passes.
   HWY_INLINE void MultiplyOnMatrix(const PanelRun& run, size_t panel, size_t bytes,
-                                   std::span<const int8_t* const> codes, const auto& take) {
+                                   const int8_t* const* codes, const auto& take) {
     alignas(kCacheLine) static constexpr int32_t kStarts[kPanelRows] = {};
     if (panel == 0) matrix_.ForgetCodes(bytes);
     matrix_.ForgetPanel();
     const TileRows rows = RowsOf(run, panel, 0, packed_.groups);
-    constexpr size_t kSet = MatrixTile::kCodes;
-    MatrixTile::Sums all[kMatrixQueries / kSet];
-    for (size_t set = 0; set < codes.size() / kSet; ++set)
-      matrix_.Multiply(
-          set, [&](size_t q) { return codes[set * kSet + q]; }, rows.codes, rows.width, bytes, kStarts,
-          all[set]);
-    for (size_t q = 0; q < codes.size(); ++q) {
+    MatrixTile::Sums all;
+    matrix_.Multiply(0, [&](size_t q) { return codes[q]; }, rows.codes, rows.width, bytes, kStarts, all);
+    for (size_t q = 0; q < MatrixTile::kCodes; ++q) {
       IntVector sums[kTileVectors];
-      for (size_t v = 0; v < kTileVectors; ++v)
-        sums[v] = hn::Load(Ints(), all[q / kSet].of_code[q % kSet] + v * kLanes);
+      for (size_t v = 0; v < kTileVectors; ++v) sums[v] = hn::Load(Ints(), all.of_code[q] + v * kLanes);
       IntVector most = sums[0];
       for (size_t v = 1; v < kTileVectors; ++v) most = hn::Max(most, sums[v]);
       if (HWY_UNLIKELY(!hn::AllFalse(Ints(), hn::Gt(most, hn::Set(Ints(), thresholds_[q][panel])))))

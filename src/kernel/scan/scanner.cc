@@ -185,7 +185,7 @@ class CellScanner final : public Scanner {
   // Those of the current cell.
   size_t visit_count_ = 0;
   Visit visits_[kMostVisits];
-  uint16_t order_[kMostVisits + kMatrixQueries] = {};
+  uint16_t order_[kMostVisits + MatrixTile::kCodes] = {};
   QueryCode centred_codes_[kMostVisits];
   const size_t most_queries_;
   Array<int8_t> centred_values_;
@@ -236,8 +236,8 @@ uint64_t Scanner::BytesFor(uint32_t dims, uint32_t k) {
   const uint64_t suspects = 2 * kMostRunPanels * kMostVisits * sizeof(uint16_t);
   return sizeof(HWY_NAMESPACE::CellScanner<HWY_NAMESPACE::Form<false, false>>) + suspects +
          2 * kMostCellRows * sizeof(uint32_t) + (2 * MostQueries(stride) + 8) * stride +
-         kMatrixQueries * RoundUp(stride, MatrixTile::kDepth) +
-         EstimateLists::BytesFor(SuitsMatrix(waiting) ? kMatrixQueries : HWY_NAMESPACE::kTileQueries,
+         MatrixTile::kCodes * RoundUp(stride, MatrixTile::kDepth) +
+         EstimateLists::BytesFor(SuitsMatrix(waiting) ? MatrixTile::kCodes : HWY_NAMESPACE::kTileQueries,
                                  FoundCapacity(waiting)) +
          Collector::BytesFor(dims, k);
 }

@@ -27,9 +27,7 @@ inline size_t FoundCapacity(size_t most_waiting) {
   return kFoundToOffer + kPanelRows + most_waiting + kWidestVector;
 }
 
-// So many share each reading of a panel on the matrix unit. With a large k, their candidates would take too
-// much memory.
-inline constexpr size_t kMatrixQueries = 48;
+// The matrix unit takes more queries at once. With a large k, their candidates would need too much memory.
 inline bool SuitsMatrix(size_t most_waiting) { return most_waiting <= 1024; }
 
 // Every one of the queries meets every one of the cells.
