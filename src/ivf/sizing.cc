@@ -61,7 +61,7 @@ bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t lists, double r
   constexpr double kWeighList = 2.5;
   constexpr double kSecondCopy = 7500;
   // With a larger base, all the time goes to moving it.
-  const uint64_t most_rows_per_query = recall > 0.97 ? 8 : 6;
+  const uint64_t most_rows_per_query = recall > 0.97 ? 8 : 4;
   const double probes = std::min<double>(lists, rivals * RelativeProbesFor(recall));
   return base_rows <= most_rows_per_query * queries && SuitsSieve(base_rows, lists, rivals, kManyPairs) &&
          kSavedShare * probes / lists * static_cast<double>(queries) > kWeighList * lists + kSecondCopy;
