@@ -53,7 +53,8 @@ struct Bearing {
     anchor = AnchorOfSigns(space, query, shard.packed.cells[cell], centre_term);
     float squares = SquaredDistanceOf(space, query, shard.packed.cells[cell], centre_term);
     float length = query.length;
-    const Picking& picking = IsNear(query, squares) ? kNearPicking : kFarPicking;
+    is_near = IsNear(query, squares);
+    const Picking& picking = is_near ? kNearPicking : kFarPicking;
     Picked picked = query.picked;
     if (anchor == kCentre) {
       Subtract(queries.point(index), &shard.packed.centres[cell * stride], stride, offset);
@@ -73,7 +74,7 @@ struct Bearing {
     base = (dot ? centre_term + blur * centre_length : -0.5F * squares) +
            (blur + space.rounding() * distance) * (distance + blur);
     const float slope = picking.slope * length;
-    const auto weight = static_cast<float>(std::max(picked[0] + 2 * picked[1], 1));
+    weight = static_cast<float>(std::max(picked[0] + 2 * picked[1], 1));
     const float share = slope / weight;
     few = kFewShare * weight;
     whole = length + blur;
@@ -93,15 +94,14 @@ struct Bearing {
     return (base + packed.biases[anchor][slot]) + packed.signs.radii[slot] * (likely + margin * deviation);
   }
 
-  std::span<const uint16_t> once() const { return {picks, first_twice}; }
-  std::span<const uint16_t> twice() const { return {picks + first_twice, picks + end_of_picks}; }
-
   const uint16_t* picks;
   uint16_t first_twice;
   uint16_t end_of_picks;
   Anchor anchor;
+  bool is_near;
   float distance;
   float base;
+  float weight;  // Of all the picks.
   float few;
   // For a row at distance 1 from the centre: the product if so few signs differ, and otherwise what it starts
   // from, what each takes off, and its error.

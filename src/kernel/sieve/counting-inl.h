@@ -30,6 +30,11 @@ static_assert(kNearPicking.PicksOf(kMostSignedDims, 0) < 256 &&
 // One bit for each row of a block.
 struct alignas(kPlaneBytes) Plane {
   uint32_t Bit(size_t row) const { return words[row / kWordRows] >> row % kWordRows & 1; }
+  HWY_INLINE void Add(const Plane& more) {
+    const Words d;
+    for (size_t i = 0; i < kBlockWords; i += kLanes)
+      hn::Store(hn::Or(hn::Load(d, words + i), hn::Load(d, more.words + i)), d, words + i);
+  }
 
   uint32_t words[kBlockWords];
 };
@@ -62,6 +67,79 @@ HWY_INLINE WordVector AddBits(WordVector& sum, WordVector a, WordVector b) {
 #endif
 }
 
+// Adds a step of picks to four digits, and returns the carry. With one sum for the lowest digit, each adder
+// would wait for the one before.
+HWY_INLINE WordVector AddStep(const char* planes, const uint16_t* step, WordVector* digits,
+                              WordVector& also_lowest) {
+  const auto twos = [&](WordVector& sum, size_t i) HWY_ATTR {
+    return AddBits<true>(sum, hn::Load(Words(), reinterpret_cast<const uint32_t*>(planes + step[i])),
+                         hn::Load(Words(), reinterpret_cast<const uint32_t*>(planes + step[kHalfStep + i])));
+  };
+  const auto fours = [&](size_t i) HWY_ATTR {
+    const WordVector first = twos(digits[0], i);
+    return AddBits(digits[1], first, twos(also_lowest, i + 1));
+  };
+  const auto eights = [&](size_t i) HWY_ATTR {
+    const WordVector first = fours(i);
+    return AddBits(digits[2], first, fours(i + 2));
+  };
+  const WordVector first = eights(0);
+  return AddBits(digits[3], first, eights(4));
+}
+
+// Adds some carries to a digit that is zero. Leaves the next digit's in their place, and
+// returns how many.
+HWY_INLINE size_t AddCarries(WordVector& digit, WordVector* carries, size_t count) {
+  if (count % 2 == 1) digit = carries[--count];
+#pragma unroll
+  for (size_t i = 0; i < count; i += 2)
+    carries[i / 2] = AddBits(digit, carries[i], i + 1 < count ? carries[i + 1] : hn::Zero(Words()));
+  return DivideUp(count, 2);
+}
+
+// Of one vector of rows, returns those whose counts are above their words' limits, which are at most the
+// picks' weight. If `counts` is a word in the first plane of some Counts, it fills those too.
+template <size_t kOnce, size_t kTwice>
+HWY_FLATTEN WordVector CountBeyond(const char* planes, const uint16_t* picks, hn::Vec<Ints> limits,
+                                   uint32_t* counts) {
+  CountVectors digits;
+  digits.fill(hn::Zero(Words()));
+  WordVector carries[(kOnce + kTwice) / kStepPicks];
+  size_t waiting = 0;
+#pragma unroll
+  for (size_t first = 0; first < kOnce; first += kStepPicks)
+    carries[waiting++] = AddStep(planes, picks + first, digits.data(), digits.back());
+  waiting = AddCarries(digits[4], carries, waiting);
+#pragma unroll
+  for (size_t first = kOnce; first < kOnce + kTwice; first += kStepPicks)
+    carries[waiting++] = AddStep(planes, picks + first, &digits[1], digits[1]);
+  waiting = AddCarries(digits[5], carries, waiting);
+  waiting = AddCarries(digits[6], carries, waiting);
+  waiting = AddCarries(digits[7], carries, waiting);
+  AddCarries(digits[8], carries, waiting);
+  if (counts != nullptr) [[unlikely]] {
+    for (size_t i = 0; i < kCountPlanes; ++i) hn::Store(digits[i], Words(), counts + i * kBlockWords);
+  }
+  WordVector beyond = digits.back();
+#pragma unroll
+  for (int digit = 0; digit < std::bit_width(kOnce + 2 * kTwice); ++digit) {
+    const auto limit = hn::BitCast(Words(), hn::BroadcastSignBit(hn::ShiftLeftSame(limits, 31 - digit)));
+    beyond = hn::Or(hn::And(beyond, digits[digit]), hn::AndNot(limit, hn::Or(beyond, digits[digit])));
+  }
+  return beyond;
+}
+
+using Counter = decltype(&CountBeyond<kStepPicks, kStepPicks>);
+
+// For picks from PickCoordinates.
+template <const Picking& kPicking, size_t kDims = kMostSignedDims>
+Counter CounterFor(size_t stride) {
+  if constexpr (kDims > 64) {
+    if (stride < kDims) return CounterFor<kPicking, kDims - 64>(stride);
+  }
+  return CountBeyond<kPicking.PicksOf(kDims, 0), kPicking.PicksOf(kDims, 1)>;
+}
+
 // The signs of up to kBlockRows rows, where they stay in the first-level cache.
 class SignBlock {
  public:
@@ -77,46 +155,9 @@ class SignBlock {
     std::ranges::fill(planes_[signs.dims + 1].words, ~0U);
   }
 
-  // Counts for one vector of rows, from `word` on. The picks are from PickCoordinates.
-  HWY_INLINE CountVectors Count(std::span<const uint16_t> once, std::span<const uint16_t> twice,
-                                size_t word) const {
-    CountVectors digits;
-    digits.fill(hn::Zero(Words()));
-    // With one sum for the lowest digit, each adder would wait for the one before.
-    Add<0>(once, word, digits, digits.back());
-    Add<1>(twice, word, digits, digits[1]);
-    return digits;
-  }
+  const char* PlanesFrom(size_t word) const { return reinterpret_cast<const char*>(planes_[0].words + word); }
 
  private:
-  template <size_t kLowest>
-  HWY_INLINE void Add(std::span<const uint16_t> picks, size_t word, CountVectors& digits,
-                      WordVector& also_lowest) const {
-    const auto* planes = reinterpret_cast<const char*>(planes_[0].words + word);
-    const uint16_t* step = picks.data();
-    const auto twos = [&](WordVector& sum, size_t i) HWY_ATTR {
-      return AddBits<true>(
-          sum, hn::Load(Words(), reinterpret_cast<const uint32_t*>(planes + step[i])),
-          hn::Load(Words(), reinterpret_cast<const uint32_t*>(planes + step[kHalfStep + i])));
-    };
-    const auto fours = [&](size_t i) HWY_ATTR {
-      const WordVector first = twos(digits[kLowest], i);
-      return AddBits(digits[kLowest + 1], first, twos(also_lowest, i + 1));
-    };
-    const auto eights = [&](size_t i) HWY_ATTR {
-      const WordVector first = fours(i);
-      return AddBits(digits[kLowest + 2], first, fours(i + 2));
-    };
-#pragma nounroll
-    for (; step < picks.data() + picks.size(); step += kStepPicks) {
-      const WordVector first = eights(0);
-      WordVector carry = AddBits(digits[kLowest + 3], first, eights(4));
-#pragma unroll
-      for (size_t digit = kLowest + 4; digit < kLowest + 8; ++digit)
-        carry = hn::And(carry, std::exchange(digits[digit], hn::Xor(digits[digit], carry)));
-    }
-  }
-
   Plane planes_[kMostSignedDims + 2];
 };
 

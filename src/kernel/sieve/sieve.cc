@@ -14,8 +14,8 @@
 #define HWY_TARGET_INCLUDE "kernel/sieve/sieve.cc"
 #include <hwy/foreach_target.h>
 // After foreach_target.h, which compiles this file once for each target.
-#include "kernel/scan/transposing-inl.h"
 #include "kernel/scan/visit-inl.h"
+#include "kernel/sieve/pairs-inl.h"
 #include "kernel/sieve/sifting-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -23,8 +23,6 @@ namespace nearjoin::kernel::HWY_NAMESPACE {
 
 // A batch of queries takes each block of a list in turn, so that its codes stay in the second-level cache.
 inline constexpr size_t kBatchQueries = 512;
-// So many are counted before their suspects are decided.
-inline constexpr size_t kGroupQueries = 64;
 
 // Bytes that will soon be needed. They are asked for in steps, since all at once they would stall the core.
 class Forecast {
@@ -57,6 +55,7 @@ class Sieve final : public Scanner {
         top_k_(top_k),
         stride_(queries.stride),
         margin_(*top_k.search().margin),
+        counters_{CounterFor<kFarPicking>(stride_), CounterFor<kNearPicking>(stride_)},
         collector_(top_k),
         offset_(stride_),
         centred_values_(kBatchQueries * queries.code_stride()),
@@ -97,12 +96,6 @@ class Sieve final : public Scanner {
     float centre_value;
     float slack;
     float floor;  // As of its last offer.
-  };
-
-  // It sorts as hwy::K32V32 does.
-  struct alignas(8) Promising {
-    int32_t product;
-    uint32_t pair;
   };
 
   HWY_INLINE void ExpectQuery() {
@@ -180,10 +173,9 @@ class Sieve final : public Scanner {
   // Counts are needed again so seldom that it is quicker not to keep them.
   HWY_NOINLINE Counts CountsOf(const Bearing& bearing) const {
     Counts all;
-    for (size_t word = 0; word < kBlockWords; word += kLanes) {
-      const CountVectors counts = signs_.Count(bearing.once(), bearing.twice(), word);
-      for (size_t i = 0; i < kCountPlanes; ++i) hn::Store(counts[i], Words(), all.planes[i].words + word);
-    }
+    for (size_t word = 0; word < kBlockWords; word += kLanes)
+      counters_[bearing.is_near](signs_.PlanesFrom(word), bearing.picks, hn::Zero(Ints()),
+                                 all.planes[0].words + word);
     return all;
   }
 
@@ -195,8 +187,9 @@ class Sieve final : public Scanner {
     passing = {};
     size_t busy_words = 0;
     for (size_t word = 0; word < words_; word += kLanes) {
-      const WordVector rows =
-          sifter_.Passing(bearing, needed, word, signs_.Count(bearing.once(), bearing.twice(), word));
+      const WordVector beyond = counters_[bearing.is_near](signs_.PlanesFrom(word), bearing.picks,
+                                                           sifter_.Limits(bearing, needed, word), nullptr);
+      const WordVector rows = hn::AndNot(beyond, sifter_.Rows(word));
       hn::Store(rows, d, passing.words + word);
       busy_words += hn::CountTrue(d, hn::Ne(rows, hn::Zero(d)));
     }
@@ -239,66 +232,36 @@ class Sieve final : public Scanner {
 
   // Multiplies the suspects' codes, and offers those that may still reach the floor.
   HWY_NOINLINE void Decide(std::span<Visit* const> group) {
-    const PanelsOfBits before = fetched_;
-    const size_t pairs = lister_.List({suspects_, group.size()}, fetched_, pairs_) - pairs_;
-    if (pairs == 0) return;
-    suspects_of_block_ += pairs;
     const uint8_t* codes = packed_.CodeOf(*cell_, cell_->first_slot + first_);
+    Plane all = {};
+    for (size_t q = 0; q < group.size(); ++q) all.Add(suspects_[q]);
+    const auto wanted = std::bit_cast<PanelsOfBits>(all);
+    if (wanted == PanelsOfBits{}) return;
     for (size_t panel = 0; panel < kBlockPanels; ++panel) {
-      for (uint64_t bits = fetched_[panel] & ~before[panel]; bits != 0; bits &= bits - 1)
+      for (uint64_t bits = wanted[panel] & ~fetched_[panel]; bits != 0; bits &= bits - 1)
         PrefetchFar(codes + (panel * kPanelRows + std::countr_zero(bits)) * stride_, stride_);
+      fetched_[panel] |= wanted[panel];
     }
-    size_t kept = 0;
-    if (cell_->filtered) {
-      kept = Multiply(group, codes, pairs);
-    } else {
-      for (; kept < pairs; ++kept) promising_[kept] = {.pair = pairs_[kept]};
-    }
-    hwy::VQSort(reinterpret_cast<hwy::K32V32*>(promising_), kept, hwy::SortAscending());
-    Offer(group, {promising_, kept});
+    pairs_.List({suspects_, group.size()});
+    suspects_of_block_ += pairs_.size();
+    const std::span<Promising> promising = cell_->filtered ? Multiply(group, codes) : pairs_.All();
+    if (promising.size() > 1)
+      hwy::VQSort(reinterpret_cast<hwy::K32V32*>(promising.data()), promising.size(), hwy::SortAscending());
+    Offer(group, promising);
   }
 
-  // Notes the pairs whose products may reach the floor. Returns how many.
-  HWY_NOINLINE size_t Multiply(std::span<Visit* const> group, const uint8_t* codes, size_t pairs) {
-    const size_t stride = stride_;
+  // Returns the pairs whose products may reach the floor.
+  HWY_INLINE std::span<Promising> Multiply(std::span<Visit* const> group, const uint8_t* codes) {
     const int zero_point = ZeroPoint(shard_.space);
-    const int8_t* values_of[kGroupQueries];
-    HWY_ALIGN float least_products[kGroupQueries * kBlockWords];
     for (size_t q = 0; q < group.size(); ++q) {
       const Visit& visit = *group[q];
-      values_of[q] = visit.code.values;
-      for (size_t word = 0; word < kBlockWords; word += kLanes) {
-        hn::Store(sifter_.LeastProducts(visit.code, visit.anchor, zero_point,
-                                        visit.floor - visit.centre_value - visit.slack, word),
-                  Floats(), least_products + q * kBlockWords + word);
-      }
+      const float needed = visit.floor - visit.centre_value - visit.slack;
+      pairs_.SetCode(q, visit.code.values);
+      for (size_t word = 0; word < kBlockWords; word += kLanes)
+        hn::Store(sifter_.Handicaps(visit.code, visit.anchor, zero_point, needed, word), Ints(),
+                  pairs_.HandicapsOf(q) + word);
     }
-    std::fill_n(pairs_ + pairs, 4, pairs_[pairs - 1]);
-    for (size_t first = 0; first < pairs; first += 4) {
-      IntVector sums[4] = {hn::Zero(Ints()), hn::Zero(Ints()), hn::Zero(Ints()), hn::Zero(Ints())};
-      const uint8_t* rows[4];
-      const int8_t* values[4];
-      for (size_t i = 0; i < 4; ++i) {
-        rows[i] = codes + pairs_[first + i] % kBlockRows * stride;
-        values[i] = values_of[pairs_[first + i] / kBlockRows];
-      }
-      HWY_ASSUME(stride > 0);
-#pragma nounroll
-      for (size_t dim = 0; dim < stride; dim += hn::Lanes(Bytes())) {
-#pragma unroll
-        for (size_t i = 0; i < 4; ++i) {
-          sums[i] = AddExactProducts(kVnni, sums[i], hn::Load(Bytes(), rows[i] + dim),
-                                     hn::Load(SignedBytes(), values[i] + dim));
-        }
-      }
-      hn::Store(TotalsOf(sums), hn::FixedTag<int32_t, 4>(), products_ + first);
-    }
-    size_t kept = 0;
-    for (size_t i = 0; i < pairs; ++i) {
-      promising_[kept] = {products_[i], pairs_[i]};
-      kept += static_cast<float>(products_[i]) >= least_products[pairs_[i] / kWordRows];
-    }
-    return kept;
+    return pairs_.Multiply(codes, stride_);
   }
 
   HWY_NOINLINE void Offer(std::span<Visit* const> group, std::span<const Promising> pairs) {
@@ -352,6 +315,7 @@ class Sieve final : public Scanner {
   TopKState& top_k_;
   const size_t stride_;
   const float margin_;
+  const Counter counters_[2];  // By Bearing::is_near.
   Collector collector_;
   Array<float> offset_;
   // What the next batch and the next block need, and has yet to be fetched.
@@ -378,10 +342,7 @@ class Sieve final : public Scanner {
 
   // The group.
   Plane suspects_[kGroupQueries];
-  PairLister<kGroupQueries> lister_;
-  uint16_t pairs_[(kGroupQueries + 1) * kBlockRows];
-  HWY_ALIGN int32_t products_[kGroupQueries * kBlockRows];
-  Promising promising_[kGroupQueries * kBlockRows];
+  Pairs<kVnni> pairs_;
   EstimateLists found_list_;
 };
 

@@ -38,36 +38,35 @@ class Sifter {
     }
   }
 
-  // Of one vector of rows, from `word` on, those whose caps may reach `needed`.
-  HWY_INLINE WordVector Passing(const Bearing& bearing, float needed, size_t word,
-                                const CountVectors& digits) const {
+  // One vector of the block's rows, from `word` on.
+  HWY_INLINE WordVector Rows(size_t word) const { return hn::Load(Words(), rows_.words + word); }
+
+  // For each of those words, the highest count with which a cap may reach `needed`.
+  HWY_INLINE hn::Vec<Ints> Limits(const Bearing& bearing, float needed, size_t word) const {
     const Floats d;
     const auto lack = hn::Sub(hn::Set(d, needed - bearing.base), hn::Load(d, biases_[bearing.anchor] + word));
     const auto spare = hn::NegMulAdd(lack, hn::Load(d, inverse_radii_ + word),
                                      hn::Set(d, bearing.reach + margin_ * bearing.deviation));
     const auto most = hn::MulAdd(spare, hn::Set(d, bearing.inverse_step), hn::Set(d, 0.01F));
-    const auto highest = hn::Set(d, (1 << kCountDigits) - 1);
+    const auto highest = hn::Set(d, bearing.weight);
     const auto binds = hn::And(hn::Gt(lack, hn::Zero(d)), hn::Lt(most, highest));
-    const auto limits =
-        hn::ConvertInRangeTo(Ints(), hn::IfThenElse(binds, hn::Max(most, hn::Set(d, bearing.few)), highest));
-    WordVector beyond = digits.back();
-#pragma unroll
-    for (size_t digit = 0; digit < kCountDigits; ++digit) {
-      const auto limit = hn::BitCast(Words(), hn::BroadcastSignBit(hn::ShiftLeftSame(limits, 31 - digit)));
-      beyond = hn::Or(hn::And(beyond, digits[digit]), hn::AndNot(limit, hn::Or(beyond, digits[digit])));
-    }
-    return hn::AndNot(beyond, hn::Load(Words(), rows_.words + word));
+    return hn::ConvertInRangeTo(Ints(),
+                                hn::IfThenElse(binds, hn::Max(most, hn::Set(d, bearing.few)), highest));
   }
 
-  // For the same words: the least product of two codes whose upper bound may reach `needed`.
-  HWY_INLINE hn::Vec<Floats> LeastProducts(const QueryCode& code, Anchor anchor, int zero_point, float needed,
-                                           size_t word) const {
+  // For the same words: minus the least product of two codes whose upper bound may reach `needed`.
+  HWY_INLINE hn::Vec<Ints> Handicaps(const QueryCode& code, Anchor anchor, int zero_point, float needed,
+                                     size_t word) const {
     const Floats d;
     auto lack = hn::Sub(hn::Set(d, needed), hn::Load(d, biases_[anchor] + word));
     lack = hn::NegMulAdd(hn::Set(d, code.reach), hn::Load(d, residuals_ + word), lack);
     lack = hn::NegMulAdd(hn::Set(d, code.residual), hn::Load(d, radii_ + word), lack);
-    return hn::MulAdd(hn::Mul(lack, hn::Load(d, inverse_scales_ + word)), hn::Set(d, code.inverse_scale),
-                      hn::Set(d, static_cast<float>(zero_point * code.sum - 1)));
+    const auto least =
+        hn::Mul(hn::Mul(lack, hn::Load(d, inverse_scales_ + word)), hn::Set(d, code.inverse_scale));
+    // No product comes near this.
+    const auto far = hn::Set(d, 0x1p30F);
+    return hn::Sub(hn::Set(Ints(), 1 - zero_point * code.sum),
+                   hn::ConvertInRangeTo(Ints(), hn::Clamp(least, hn::Neg(far), far)));
   }
 
  private:
@@ -105,48 +104,6 @@ HWY_INLINE Plane FewestDiffering(const Counts& counts, Plane tied, size_t wanted
   for (size_t i = 0; i < kBlockWords; ++i) chosen.words[i] |= tied.words[i];
   return chosen;
 }
-
-// Lists the pairs of some queries with their rows, panel by panel, so that the codes of both stay in the
-// first-level cache.
-template <size_t kQueries>
-class PairLister {
- public:
-  // Pairs are written so many at a time, which spares most branches.
-  static constexpr size_t kOverrun = 4;
-
-  // A pair is its query times kBlockRows, plus its row. Adds the rows to `all`, and returns the end of the
-  // pairs.
-  HWY_INLINE uint16_t* List(std::span<const Plane> rows_of_query, PanelsOfBits& all, uint16_t* pairs) {
-    size_t words = 0;
-    for (size_t panel = 0; panel < kBlockPanels; ++panel) {
-      uint64_t any = 0;
-      for (size_t query = 0; query < rows_of_query.size(); ++query) {
-        uint64_t bits = 0;
-        std::memcpy(&bits, rows_of_query[query].words + panel * kPanelRows / kWordRows, sizeof bits);
-        bits_[words] = bits;
-        firsts_[words] = query * kBlockRows + panel * kPanelRows;
-        words += bits != 0;
-        any |= bits;
-      }
-      all[panel] |= any;
-    }
-    for (size_t i = 0; i < words; ++i) {
-      uint64_t bits = bits_[i];
-      uint16_t* const end = pairs + std::popcount(bits);
-      do {
-#pragma unroll
-        for (size_t step = 0; step < kOverrun; ++step, bits &= bits - 1)
-          *pairs++ = firsts_[i] + std::countr_zero(bits);
-      } while (bits != 0);
-      pairs = end;
-    }
-    return pairs;
-  }
-
- private:
-  uint64_t bits_[kQueries * kBlockPanels];
-  uint32_t firsts_[kQueries * kBlockPanels];
-};
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

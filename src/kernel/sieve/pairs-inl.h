@@ -1,0 +1,173 @@
+// Lists the pairs of some queries with the rows of a block that passed their signs, and multiplies their
+// codes. Compiled once for each target.
+#if defined(NEARJOIN_KERNEL_PAIRS_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef NEARJOIN_KERNEL_PAIRS_INL_H
+#undef NEARJOIN_KERNEL_PAIRS_INL_H
+#else
+#define NEARJOIN_KERNEL_PAIRS_INL_H
+#endif
+
+#include <algorithm>
+#include <cstring>
+#include <span>
+
+#include "kernel/scan/transposing-inl.h"
+#include "kernel/sieve/counting-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace nearjoin::kernel::HWY_NAMESPACE {
+
+// So many are counted before their suspects are decided.
+inline constexpr size_t kGroupQueries = 64;
+
+// A pair is its query's place in the group times kBlockRows, plus its row. It sorts as hwy::K32V32 does.
+struct alignas(8) Promising {
+  int32_t product;
+  uint32_t pair;
+};
+
+template <bool kVnni>
+class Pairs {
+ public:
+  // Panel by panel, so that the codes of both sides stay in the first-level cache.
+  HWY_NOINLINE void List(std::span<const Plane> rows_of_query) {
+    const Words d;
+    const size_t words = KeepBusyWords(rows_of_query);
+    uint32_t* end = pairs_;
+    for (size_t first = 0; first < words; first += kLanes) {
+      WordVector bits = hn::Load(d, busy_words_ + first);
+      // A power of two has its logarithm, plus 127, in the exponent of its float.
+      const WordVector starts = hn::Sub(hn::Load(d, first_pairs_ + first), hn::Set(d, 127));
+      for (auto left = hn::Ne(bits, hn::Zero(d)); !hn::AllFalse(d, left); left = hn::Ne(bits, hn::Zero(d))) {
+        const WordVector below = hn::Sub(bits, hn::Set(d, 1));
+        const auto lowest = hn::Abs(hn::ConvertTo(Floats(), hn::BitCast(Ints(), hn::AndNot(below, bits))));
+        hn::StoreU(hn::Compress(hn::Add(starts, hn::ShiftRight<23>(hn::BitCast(d, lowest))), left), d, end);
+        end += hn::CountTrue(d, left);
+        bits = hn::And(bits, below);
+      }
+    }
+    size_ = end - pairs_;
+    if (size_ > 0) std::fill_n(end, kLanes, pairs_[0]);
+  }
+
+  size_t size() const { return size_; }
+
+  // For each query of the group, before Multiply: its code, and for each word of rows, minus the least
+  // product that is wanted.
+  void SetCode(size_t query, const int8_t* values) { values_of_[query] = values; }
+  int32_t* HandicapsOf(size_t query) { return handicaps_ + query * kBlockWords; }
+
+  // Returns the pairs whose products are wanted. `codes` are the block's.
+  HWY_INLINE std::span<Promising> Multiply(const uint8_t* codes, size_t stride) {
+    if (stride == 128) return Multiply<128>(codes, stride);
+    if (stride == 256) return Multiply<256>(codes, stride);
+    if (stride == 384) return Multiply<384>(codes, stride);
+    return Multiply<0>(codes, stride);
+  }
+
+  // For rows that have no codes.
+  HWY_INLINE std::span<Promising> All() {
+    for (size_t i = 0; i < size_; ++i) promising_[i] = {.pair = pairs_[i]};
+    return {promising_, size_};
+  }
+
+ private:
+  static constexpr size_t kPanelWords = kPanelRows / kWordRows;
+
+  HWY_INLINE size_t KeepBusyWords(std::span<const Plane> rows_of_query) {
+    const Words d;
+    const size_t width = kPanelWords * rows_of_query.size();
+    HWY_ALIGN uint32_t by_panel[kBlockPanels][kPanelWords * kGroupQueries];
+    for (uint32_t* words : by_panel) hn::Store(hn::Zero(d), d, words + (width - 1) / kLanes * kLanes);
+#pragma clang loop vectorize(disable)
+    for (size_t query = 0; query < rows_of_query.size(); ++query) {
+#pragma unroll
+      for (size_t panel = 0; panel < kBlockPanels; ++panel)
+        std::memcpy(&by_panel[panel][kPanelWords * query], &rows_of_query[query].words[kPanelWords * panel],
+                    kPanelRows / 8);
+    }
+    const WordVector lane = hn::Iota(d, 0);
+    const WordVector starts = hn::Add(hn::Mul(hn::ShiftRight<1>(lane), hn::Set(d, kBlockRows - kPanelRows)),
+                                      hn::Mul(lane, hn::Set(d, kWordRows)));
+    size_t kept = 0;
+    for (size_t panel = 0; panel < kBlockPanels; ++panel) {
+      WordVector firsts = hn::Add(starts, hn::Set(d, panel * kPanelRows));
+      for (size_t first = 0; first < width; first += kLanes) {
+        const WordVector bits = hn::Load(d, by_panel[panel] + first);
+        const auto busy = hn::Ne(bits, hn::Zero(d));
+        hn::StoreU(hn::Compress(bits, busy), d, busy_words_ + kept);
+        hn::StoreU(hn::Compress(firsts, busy), d, first_pairs_ + kept);
+        kept += hn::CountTrue(d, busy);
+        firsts = hn::Add(firsts, hn::Set(d, kLanes / kPanelWords * kBlockRows));
+      }
+    }
+    hn::StoreU(hn::Zero(d), d, busy_words_ + kept);
+    return kept;
+  }
+
+  // The products of some pairs, plus their handicaps. Each is spread over a run of kLanes / kCount lanes.
+  template <size_t kCount, size_t kStride>
+  HWY_INLINE IntVector SumsOf(const uint32_t* pairs, const uint8_t* codes, size_t stride) const {
+    const Ints d;
+    const auto fold = [d](IntVector low, IntVector high) HWY_ATTR {
+      return hn::Add(hn::ConcatEven(d, high, low), hn::ConcatOdd(d, high, low));
+    };
+    if constexpr (kCount > 4) {
+      const IntVector low = SumsOf<kCount / 2, kStride>(pairs, codes, stride);
+      return fold(low, SumsOf<kCount / 2, kStride>(pairs + kCount / 2, codes, stride));
+    } else {
+      IntVector sums[4];
+      const uint8_t* rows[4];
+      const int8_t* values[4];
+      for (size_t i = 0; i < 4; ++i) {
+        const hn::FixedTag<int32_t, 1> one;
+        sums[i] = hn::ZeroExtendResizeBitCast(d, one, hn::Load(one, handicaps_ + pairs[i] / kWordRows));
+        rows[i] = codes + pairs[i] % kBlockRows * stride;
+        values[i] = values_of_[pairs[i] / kBlockRows];
+      }
+      HWY_ASSUME(stride > 0);
+#pragma clang loop unroll_count(kStride > 0 && kLanes > 4 ? kStride / (4 * kLanes) : 1)
+      for (size_t dim = 0; dim < stride; dim += hn::Lanes(Bytes())) {
+#pragma unroll
+        for (size_t i = 0; i < 4; ++i) {
+          sums[i] = AddExactProducts(kVnni, sums[i], hn::Load(Bytes(), rows[i] + dim),
+                                     hn::Load(SignedBytes(), values[i] + dim));
+        }
+      }
+      return fold(fold(sums[0], sums[1]), fold(sums[2], sums[3]));
+    }
+  }
+
+  // kStride is the stride, or 0 for any.
+  template <size_t kStride>
+  HWY_NOINLINE std::span<Promising> Multiply(const uint8_t* codes, size_t stride) {
+    const Ints d;
+    const size_t size = size_;
+    size_t kept = 0;
+    for (size_t first = 0; first < size; first += kLanes) {
+      const IntVector sums = SumsOf<kLanes, kStride>(pairs_ + first, codes, kStride > 0 ? kStride : stride);
+      HWY_ALIGN int32_t leads[kLanes];
+      hn::Store(sums, d, leads);
+      uint64_t wanted = hn::BitsFromMask(d, hn::Ge(sums, hn::Zero(d)));
+      for (wanted &= (1U << std::min(kLanes, size - first)) - 1; wanted != 0; wanted &= wanted - 1) {
+        const size_t lane = std::countr_zero(wanted);
+        const uint32_t pair = pairs_[first + lane];
+        promising_[kept++] = {leads[lane] - handicaps_[pair / kWordRows], pair};
+      }
+    }
+    return {promising_, kept};
+  }
+
+  HWY_ALIGN uint32_t busy_words_[kGroupQueries * kBlockWords + kWidestVector];
+  HWY_ALIGN uint32_t first_pairs_[kGroupQueries * kBlockWords + kWidestVector];  // Of each of those.
+  HWY_ALIGN int32_t handicaps_[kGroupQueries * kBlockWords];
+  const int8_t* values_of_[kGroupQueries];
+  uint32_t pairs_[kGroupQueries * kBlockRows + kWidestVector];
+  Promising promising_[kGroupQueries * kBlockRows];
+  size_t size_ = 0;
+};
+
+}  // namespace nearjoin::kernel::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
