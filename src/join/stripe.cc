@@ -11,6 +11,7 @@
 #include "join/row_filter.h"
 #include "join/score_bounds.h"
 #include "join/sketch.h"
+#include "kernel/promise.h"
 #include "partition/assignment.h"
 #include "plan/condition.h"
 #include "plan/spec.h"
@@ -19,6 +20,8 @@
 
 namespace nearjoin {
 namespace {
+
+constexpr size_t kFewestSortedBytes = 32 << 10;  // Fewer are read together anyway.
 
 enum LabelColumn { kPositionLabel, kIdLabel, kLabelColumns };
 
@@ -69,6 +72,23 @@ void DropTiesThatLose(Hits& hits, const Floors& floors, const Ids& ids) {
 }
 
 }  // namespace
+
+std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings, const Batch& slot) {
+  if (!StripesAreListed(plan) || slot->num_rows() == 0) return CountUpTo(slot->num_rows());
+  const auto keys = KeysOf(*slot);
+  std::vector<uint32_t> order = OrderOf(keys);
+  if (!findings.trained) return order;
+  const Matrix centroids = CentroidsOf(findings.lists().tree());
+  const Matrix values = Rows{slot}.vectors();
+  const kernel::Vectors vectors({&values, 1});
+  for (auto first = order.begin(), end = first; first != order.end(); first = end) {
+    const uint32_t list = ListOfKey(keys[*first]);
+    end = std::find_if(first, order.end(), [&](uint32_t row) { return ListOfKey(keys[row]) != list; });
+    if (list < centroids.rows && (end - first) * values.row_bytes() >= kFewestSortedBytes)
+      kernel::SortByPromise(MetricOf(plan.spec()), centroids.Slice(list, 1), vectors, {first, end});
+  }
+  return order;
+}
 
 Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
                const std::vector<Batch>& loaded, const Findings& findings, kernel::CommonSpaces& spaces,

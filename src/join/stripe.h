@@ -40,6 +40,10 @@ struct Scored {
   std::vector<uint32_t> doubted;
 };
 
+// For a slot's rows. Near queries want rows of the same lists, and mostly the same few of those, so these
+// share pages of the disk.
+std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings, const Batch& slot);
+
 class Stripe {
  public:
   // The plan's number of queries changes only the speed. `loaded` has the rows of each slot, WithSpares, and

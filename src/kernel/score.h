@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <cstdint>
 #include <cstring>
@@ -123,6 +124,12 @@ template <typename T>
 template <typename T>
 [[gnu::always_inline]] inline double Norm(const T* values, uint32_t dims) {
   return std::sqrt(SumOfSquares(values, dims));
+}
+
+// Sorts as the merit does, best first.
+[[gnu::always_inline]] inline uint64_t DescendingBits(double merit) {
+  const auto bits = std::bit_cast<uint64_t>(merit);
+  return bits >> 63 != 0 ? bits : ~bits ^ uint64_t{1} << 63;
 }
 
 }  // namespace nearjoin

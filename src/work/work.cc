@@ -356,11 +356,9 @@ std::optional<Batch> Work::SelectStored(const Task& task, const Selection& selec
   return rows ? std::optional(KeyedRows(rows).Select(selection)) : std::nullopt;
 }
 
-// Near queries want rows of the same lists, so those should share pages of the disk.
-HeldRows Work::Hold(Batch slot) const {
+HeldRows Work::Hold(Batch slot, const Findings& findings) const {
   if (!plan_.layout().values_on_scratch()) return HeldRows(std::move(slot));
-  return {resources_.scratch, slot,
-          StripesAreListed(plan_) ? OrderOf(KeysOf(*slot)) : CountUpTo(slot->num_rows())};
+  return {resources_.scratch, slot, OrderOnScratch(plan_, findings, slot)};
 }
 
 BuiltStripe Work::BuildStripe(const Partition* final_partition, const Findings& findings, uint32_t stripe,

@@ -54,7 +54,7 @@ class Work {
   // A task of READ_BASE, for a holder. The rows get the keys of their lists if stripes need those.
   std::pair<Batch, Receipt> ReadChunk(const Task& task, const Findings& findings) const;
   // Puts a slot where the plan holds a stripe's values.
-  HeldRows Hold(Batch slot) const;
+  HeldRows Hold(Batch slot, const Findings& findings) const;
   // Without the final partition, the caller must check the counts against it later.
   BuiltStripe BuildStripe(const Partition* final_partition, const Findings& findings, uint32_t stripe,
                           std::vector<HeldRows> slots) const;

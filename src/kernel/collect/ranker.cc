@@ -6,16 +6,12 @@
 #include <bit>
 #include <utility>
 
+#include "kernel/score.h"
+
 namespace nearjoin::kernel {
 namespace {
 
 size_t MostAdmitted(uint32_t k) { return 4 * size_t{k} + 64; }
-
-// Sorts as the merit does, best first.
-uint64_t DescendingBits(double merit) {
-  const auto bits = std::bit_cast<uint64_t>(merit);
-  return bits >> 63 != 0 ? bits : ~bits ^ uint64_t{1} << 63;
-}
 
 }  // namespace
 

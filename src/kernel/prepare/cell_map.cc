@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "kernel/prepare/length_classes.h"
+#include "kernel/promise.h"
 
 namespace nearjoin::kernel {
 namespace {
@@ -55,8 +56,12 @@ CellMap::CellMap(const ShardInput& input, const Vectors& base, const Preparation
     if (RowsOf(list).size() > kShortestCutList) long_lists.push_back(list);
   }
   std::vector<std::vector<Cell>> cuts(long_lists.size());
-  pool.ParallelFor(cuts.size(),
-                   [&](size_t i) { cuts[i] = Cut(long_lists[i], leaf_of_row, class_of_row, stride, pool); });
+  pool.ParallelFor(cuts.size(), [&](size_t i) {
+    const uint32_t list = long_lists[i];
+    if (preparation.sieve && RowsOf(list).size() > kLongList)
+      SortByPromise(input.metric, input.centroids.Slice(list, 1), base, RowsOf(list));
+    cuts[i] = Cut(list, leaf_of_row, class_of_row, stride, pool);
+  });
 
   first_cell_.resize(lists() + 1);
   size_t next_long = 0;

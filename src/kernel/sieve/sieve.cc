@@ -125,7 +125,7 @@ class Sieve final : public Scanner {
       visit.bearing.Take(shard_, queries_, visit.query, number, visit.centre_term, offset_.data(),
                          &centred_picks_[q * kNearPicking.PicksOf(stride_)]);
       const float squares = visit.bearing.distance * visit.bearing.distance;
-      visit.anchor = IsClose(query, {.squared_distance = squares}) ? visit.bearing.anchor : kOrigin;
+      visit.anchor = visit.bearing.is_near ? kCentre : kOrigin;
       visit.code = visit.anchor == kOrigin
                        ? query.code
                        : RoundQuery(shard_.space, offset_.data(), Length(squares),

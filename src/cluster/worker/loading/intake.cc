@@ -101,8 +101,8 @@ class Intake::Cohort {
     for (Filling& stripe : stripes_ | std::views::values) {
       stripe.scope.Persist(
           0,
-          [work = context_.work, pieces, keys = stripe.keys] {
-            return work->Hold(SelectAmong(*pieces, keys, work->pool()));
+          [work = context_.work, findings = loading_.relay.findings(), pieces, keys = stripe.keys] {
+            return work->Hold(SelectAmong(*pieces, keys, work->pool()), findings);
           },
           [this, &stripe, in_slot, rooms](HeldRows slot) { Keep(stripe, std::move(slot), in_slot); },
           context_.OnError());

@@ -35,8 +35,11 @@ struct Loading {
   void Hold(Scope& scope, Batch rows, const std::function<void(HeldRows)>& done) {
     if (!context.layout().values_on_scratch()) return done(HeldRows(std::move(rows)));
     scope.Persist(
-        0, [work = context.work, rows = std::move(rows)] { return work->Hold(rows); }, done,
-        context.OnError());
+        0,
+        [work = context.work, findings = relay.findings(), rows = std::move(rows)] {
+          return work->Hold(rows, findings);
+        },
+        done, context.OnError());
   }
 
   RunContext& context;
