@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/uio.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -64,6 +65,11 @@ class Volume {
     const ssize_t read = TEMP_FAILURE_RETRY(pread(descriptor_, bytes.data(), bytes.size(), offset));
     if (read <= 0) Fail("read", read < 0 ? errno : EIO);
     return read;
+  }
+
+  bool ReadAtOnce(off_t offset, std::span<char> bytes) const {
+    const iovec place{bytes.data(), bytes.size()};
+    return preadv2(descriptor_, &place, 1, offset, RWF_NOWAIT) == std::ssize(bytes);
   }
 
   void Prefetch(off_t offset, uint64_t size) const {
@@ -132,6 +138,12 @@ class LocalFile final : public Disk::File {
       bytes = bytes.subspan(read);
       offset += read;
     }
+  }
+
+  bool ReadAtOnce(uint64_t offset, std::span<char> bytes) const override {
+    const uint64_t size = InOneCell(offset, bytes.size());
+    return volume_->ReadAtOnce(PlaceOf(offset), bytes.first(size)) &&
+           (size == bytes.size() || ReadAtOnce(offset + size, bytes.subspan(size)));
   }
 
   void Prefetch(uint64_t offset, uint64_t size) const override {

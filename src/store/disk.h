@@ -20,6 +20,9 @@ class Disk {
     virtual ~File() = default;
     virtual void Append(std::string_view bytes) = 0;
     virtual void Read(uint64_t offset, std::span<char> bytes) const = 0;
+    // The same, if that needs no wait for the disk. Otherwise it returns false, and the bytes are
+    // unspecified.
+    virtual bool ReadAtOnce(uint64_t /*offset*/, std::span<char> /*bytes*/) const { return false; }
     // Starts a read that will follow, so that the disk works on many at once.
     virtual void Prefetch(uint64_t /*offset*/, uint64_t /*size*/) const {}
     // Before the first write. All offsets, sizes and addresses are then multiples of 4,096, and skip the

@@ -123,10 +123,7 @@ void ScratchFile::WritePending() {
   scratch_.CountCall(bytes.size());
 }
 
-void ScratchFile::ReadBlocks(uint64_t offset, uint64_t size, char* out) const {
-  file_->Read(offset, {out, Padded(size)});
-  scratch_.CountCall(size);
-  const std::string_view read(out, size);
+void ScratchFile::CheckBlocks(uint64_t offset, std::string_view read) const {
   for (size_t first = 0; first < read.size(); first += kBlockBytes) {
     if (ChecksumOf(read.substr(first, kBlockBytes)) == checksums_[(offset + first) / kBlockBytes]) continue;
     throw Error(ErrorKind::kInput, std::format("a scratch file in {} fails its checksum", scratch_.name()),
@@ -155,15 +152,23 @@ void ScratchFile::Read(std::span<const Extent> extents) const {
   const std::vector<Stretch> fetches =
       StretchesFor(extents, written_, {kSectorBytes, kCallBytes, kSeekBytes / 4});
   auto unfetched = stretches.size() > 1 ? fetches.begin() : fetches.end();
+  // Until the cache lacks some bytes, prefetching would only double the calls.
+  bool is_cached = caching_ == Caching::kCached && stretches.size() > 1;
   for (const Stretch& stretch : stretches) {
-    for (; unfetched != fetches.end() && unfetched->begin < stretch.begin + kPrefetchedBytes; ++unfetched)
-      Prefetch(unfetched->begin, size_of(*unfetched));
     // A stretch that lies within one extent is read straight into its place.
     const Extent& next = extents.front();
     const bool is_direct = caching_ == Caching::kCached && next.offset <= stretch.begin &&
                            stretch.end <= next.offset + next.bytes.size();
-    ReadBlocks(stretch.begin, size_of(stretch),
-               is_direct ? &next.bytes[stretch.begin - next.offset] : buffer);
+    char* out = is_direct ? &next.bytes[stretch.begin - next.offset] : buffer;
+    is_cached = is_cached && file_->ReadAtOnce(stretch.begin, {out, size_of(stretch)});
+    if (!is_cached) {
+      for (; unfetched != fetches.end() && unfetched->begin < stretch.begin + kPrefetchedBytes; ++unfetched) {
+        if (unfetched->end > stretch.begin) Prefetch(unfetched->begin, size_of(*unfetched));
+      }
+      file_->Read(stretch.begin, {out, Padded(size_of(stretch))});
+    }
+    scratch_.CountCall(size_of(stretch));
+    CheckBlocks(stretch.begin, {out, size_of(stretch)});
     for (; !extents.empty() && extents.front().offset < stretch.end; extents = extents.subspan(1)) {
       const auto& [offset, bytes] = extents.front();
       const uint64_t begin = std::max(offset, stretch.begin);

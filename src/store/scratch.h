@@ -86,7 +86,7 @@ class ScratchFile {
   // How many bytes the disk moves for so many, which begin at a block.
   uint64_t Padded(uint64_t bytes) const;
   void WritePending();
-  void ReadBlocks(uint64_t offset, uint64_t size, char* out) const;
+  void CheckBlocks(uint64_t offset, std::string_view read) const;
 
   Scratch& scratch_;
   Caching caching_;
