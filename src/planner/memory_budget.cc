@@ -16,11 +16,12 @@ MemoryBudget::MemoryBudget(const JobShape& shape, const Fleet& fleet, const Tuni
   const bool has_huge_result = shape.queries * shape.neighbours() / kMaxBlocks > kMaxSpanCandidates;
   // A sieve waits for memory unless many queries meet each list at once.
   const uint64_t wanted = (256 + 128 * uint64_t{fleet.threads()}) * kMiB;
-  working_bytes = std::min(
-      usable / 3, has_huge_result ? usable
-                  : shape.may_sieve
-                      ? std::max(wanted, std::min(4 * wanted, usable / (fleet.workers() > 1 ? 6 : 16)))
-                      : wanted);
+  const auto tables = static_cast<uint64_t>(2 * shape.all_base_bytes() + shape.all_query_bytes());
+  const uint64_t affordable =
+      fleet.workers() > 1 ? usable / 6 : std::max(usable / 16, (usable - std::min(usable, tables)) / 2);
+  working_bytes = std::min(usable / 3, has_huge_result   ? usable
+                                       : shape.may_sieve ? std::max(wanted, std::min(4 * wanted, affordable))
+                                                         : wanted);
   holding_bytes = usable - working_bytes;
   // The tables give way to a page that the working memory cannot hold, but only so far: the estimate is high.
   holding_bytes -=
