@@ -46,6 +46,7 @@ using CountVectors = std::array<WordVector, kCountPlanes>;
 struct Counts {
   uint32_t Of(size_t row) const {
     uint32_t count = 0;
+#pragma clang loop vectorize(disable)
     for (size_t i = 0; i < kCountPlanes; ++i) count += planes[i].Bit(row) << i % kCountDigits;
     return count;
   }

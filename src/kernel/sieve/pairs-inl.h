@@ -121,9 +121,11 @@ class Pairs {
       const int8_t* values[4];
       for (size_t i = 0; i < 4; ++i) {
         const hn::FixedTag<int32_t, 1> one;
-        sums[i] = hn::ZeroExtendResizeBitCast(d, one, hn::Load(one, handicaps_ + pairs[i] / kWordRows));
-        rows[i] = codes + pairs[i] % kBlockRows * stride;
-        values[i] = values_of_[pairs[i] / kBlockRows];
+        size_t pair = pairs[i];
+        hwy::PreventElision(pair);  // Or the addresses would be worked out in vectors, which are busy.
+        sums[i] = hn::ZeroExtendResizeBitCast(d, one, hn::Load(one, handicaps_ + pair / kWordRows));
+        rows[i] = codes + pair % kBlockRows * stride;
+        values[i] = values_of_[pair / kBlockRows];
       }
       HWY_ASSUME(stride > 0);
 #pragma clang loop unroll_count(kStride > 0 && kLanes > 4 ? kStride / (4 * kLanes) : 1)

@@ -153,6 +153,7 @@ class Sieve final : public Scanner {
       ExpectNextBlock(within_reach);
       for (size_t first = 0; first < within_reach; first += kGroupQueries)
         Sift({meeting_ + first, std::min(kGroupQueries, within_reach - first)});
+      Offer();
     }
   }
 
@@ -222,6 +223,7 @@ class Sieve final : public Scanner {
     }
     Decide(group);
     if (crowded.none()) return;
+    Offer();
     for (size_t q = 0; q < group.size(); ++q) {
       const Plane decided = std::exchange(suspects_[q], {});
       if (crowded[q]) Pass(*group[q], suspects_[q]);
@@ -230,8 +232,10 @@ class Sieve final : public Scanner {
     Decide(group);
   }
 
-  // Multiplies the suspects' codes, and offers those that may still reach the floor.
+  // Multiplies the suspects' codes. Those that may still reach the floor are left for the next Offer, so that
+  // what it needs arrives from memory while another group is counted.
   HWY_NOINLINE void Decide(std::span<Visit* const> group) {
+    Offer();
     const uint8_t* codes = packed_.CodeOf(*cell_, cell_->first_slot + first_);
     Plane all = {};
     for (size_t q = 0; q < group.size(); ++q) all.Add(suspects_[q]);
@@ -244,10 +248,11 @@ class Sieve final : public Scanner {
     }
     pairs_.List({suspects_, group.size()});
     suspects_of_block_ += pairs_.size();
-    const std::span<Promising> promising = cell_->filtered ? Multiply(group, codes) : pairs_.All();
-    if (promising.size() > 1)
-      hwy::VQSort(reinterpret_cast<hwy::K32V32*>(promising.data()), promising.size(), hwy::SortAscending());
-    Offer(group, promising);
+    offering_ = group;
+    promising_ = cell_->filtered ? Multiply(group, codes) : pairs_.All();
+    if (promising_.size() > 1)
+      hwy::VQSort(reinterpret_cast<hwy::K32V32*>(promising_.data()), promising_.size(), hwy::SortAscending());
+    ExpectOffer();
   }
 
   // Returns the pairs whose products may reach the floor.
@@ -264,29 +269,44 @@ class Sieve final : public Scanner {
     return pairs_.Multiply(codes, stride_);
   }
 
-  HWY_NOINLINE void Offer(std::span<Visit* const> group, std::span<const Promising> pairs) {
-    const size_t first_slot = cell_->first_slot + first_;
-    const bool spills = packed_.signs.twins.size() > 0;
-    for (size_t i = 0; i < pairs.size(); ++i) {
-      __builtin_prefetch(&packed_.row_of_slot[first_slot + pairs[i].pair % kBlockRows]);
-      if (i > 0 && pairs[i].pair / kBlockRows == pairs[i - 1].pair / kBlockRows) continue;
-      const uint32_t query = group[pairs[i].pair / kBlockRows]->query;
-      top_k_.PrefetchForOffer(query);
-      top_k_.Waiting(query).Prefetch();
-      if (spills) __builtin_prefetch(top_k_.ProbesOf(query).data());
+  HWY_INLINE bool Spills() const { return packed_.signs.twins.size() > 0; }
+  HWY_INLINE size_t SlotOf(Promising hit) const { return cell_->first_slot + first_ + hit.pair % kBlockRows; }
+  HWY_INLINE uint32_t QueryOf(Promising hit) const { return offering_[hit.pair / kBlockRows]->query; }
+
+  HWY_NOINLINE void ExpectOffer() const {
+    uint32_t query = UINT32_MAX;
+    for (const Promising hit : promising_) {
+      const size_t slot = SlotOf(hit);
+      __builtin_prefetch(&packed_.row_of_slot[slot]);
+      __builtin_prefetch(&packed_.biases[offering_[hit.pair / kBlockRows]->anchor][slot]);
+      __builtin_prefetch(&packed_.signs.radii[slot]);
+      if (Spills()) __builtin_prefetch(&packed_.signs.twins[slot]);
+      if (std::exchange(query, QueryOf(hit)) == QueryOf(hit)) continue;
+      PrefetchToWrite(&top_k_[query]);
+      top_k_.PrefetchWaiting(query);
+      if (Spills()) __builtin_prefetch(top_k_.ProbesOf(query).data());
+    }
+  }
+
+  HWY_NOINLINE void Offer() {
+    std::span<Promising> pairs = std::exchange(promising_, {});
+    if (Spills()) {
+      const auto met = std::ranges::remove_if(pairs, [this](Promising hit) HWY_ATTR {
+        return top_k_.ProbesEarlier(QueryOf(hit), packed_.signs.twins[SlotOf(hit)].list, list_);
+      });
+      pairs = pairs.first(pairs.size() - met.size());
     }
     const float spread = 1 + top_k_.error_share();
     for (size_t i = 0; i < pairs.size();) {
       const size_t q = pairs[i].pair / kBlockRows;
-      Visit& visit = *group[q];
+      Visit& visit = *offering_[q];
       const QueryCode& code = visit.code;
       const int32_t offset = ZeroPoint(shard_.space) * code.sum;
       const Counts counts = CountsOf(visit.bearing);
       Estimates found = found_list_.View(0);
       for (; i < pairs.size() && pairs[i].pair / kBlockRows == q; ++i) {
         const size_t row = pairs[i].pair % kBlockRows;
-        const size_t slot = first_slot + row;
-        if (spills && top_k_.ProbesEarlier(visit.query, packed_.signs.twins[slot].list, list_)) continue;
+        const size_t slot = SlotOf(pairs[i]);
         const float cap = visit.bearing.CapOf(margin_, packed_, slot, static_cast<float>(counts.Of(row)));
         float low = kNoFloor;
         float upper = kNoCap;
@@ -343,6 +363,10 @@ class Sieve final : public Scanner {
   // The group.
   Plane suspects_[kGroupQueries];
   Pairs<kVnni> pairs_;
+
+  // The last group, until it is offered.
+  std::span<Visit* const> offering_;
+  std::span<Promising> promising_;
   EstimateLists found_list_;
 };
 
