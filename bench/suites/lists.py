@@ -19,6 +19,11 @@ JOINS: dict[str, list[object]] = {
     "join, 128 stripes": ["--stripes", 128],
     "join, rare matches": ["--min-score", 0.9999],
 }
+DENSE_JOINS = {
+    "join, dense": "",
+    # Lists, stripes and blocks are as long as with 1.5B rows on 600 workers of 4 GiB.
+    "join, dense, on scratch": "--lists 143 --stripes 14 --stripe-by lists --block-rows 6743 --force-scratch",
+}
 BUILDS: dict[str, list[object]] = {"index": [], "index, 500M": ["--memory", "500M"]}
 
 
@@ -61,9 +66,10 @@ def run(harness: Harness) -> Table:
 
     for case in filter(harness.wants, JOINS):
         add(case, [each.nearjoin("join", *job.arguments(), "--approx", *JOINS[case]) for each in programs])
-    if harness.wants("join, dense"):
+    for case in filter(harness.wants, DENSE_JOINS):
         dense = Job(catalogue.ensure(harness.data_folder / "dense256", catalogue.LARGE["dense256"]))
-        add("join, dense", [each.nearjoin("join", *dense.arguments(), "--approx") for each in programs])
+        options = [*dense.arguments(), "--approx", *DENSE_JOINS[case].split()]
+        add(case, [each.nearjoin("join", *options) for each in programs])
     for case in filter(harness.wants, BUILDS):
         arguments = ["index", "--base", job.data.base, *BUILDS[case]]
         add(case, [each.nearjoin(*arguments, out="index") for each in programs])

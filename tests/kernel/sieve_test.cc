@@ -10,6 +10,7 @@
 #include "base/ragged.h"
 #include "brute_force.h"
 #include "cases.h"
+#include "kernel/promise.h"
 #include "kernel/random_rules.h"
 #include "kernel/target.h"
 #include "kmeans/tree.h"
@@ -160,6 +161,18 @@ void ExpectSameEverywhere(Listed& listed, const Search& search) {
   ExpectOnEveryTarget(listed, search, AllPairs(listed, search));
 }
 
+// A guess counts its signs one at a time.
+void ExpectCapsAsGuessed(Listed& listed, const Shard& shard) {
+  const Metric metric = listed.input.metric;
+  const Hits hits = shard.Find(listed.SearchFor(100, kMargin), listed.pool);
+  const std::vector<Guess> guesses = shard.GuessesAt(listed.queries.matrix(), hits, listed.pool);
+  for (size_t i = 0; i < guesses.size(); ++i) {
+    const double cap = guesses[i].estimate + kMargin * guesses[i].deviation;
+    ASSERT_NEAR(LevelOf(metric, hits.merits[i]), std::min(cap, LevelOf(metric, hits.uncapped[i])),
+                1e-5 * (1 + std::abs(cap)));
+  }
+}
+
 TEST(Sieve, GivesTheSameRowsOnEveryTargetAndInAnyShards) {
   constexpr uint32_t kDims[] = {130, 64, 256, 384};
   for (int shape = 0; shape < static_cast<int>(Shape::kCount); ++shape) {
@@ -212,6 +225,28 @@ TEST(Sieve, CopesWithAListOfManyCells) {
   Listed listed(Shape::kNoise, 9000, 64, Metric::kL2);
   std::ranges::fill(std::span(listed.list_of_row).first(8500), 0);
   ExpectSameEverywhere(listed, listed.SearchFor(5, kMargin));
+}
+
+// Each width has adder trees of its own.
+TEST(Sieve, CountsTheSignsOfVectorsOfEveryWidth) {
+  for (uint32_t dims = 64; dims <= 704; dims += 64) {
+    for (const Shape shape : {Shape::kNoise, Shape::kClusters}) {
+      SCOPED_TRACE(testing::Message() << dims << " dims, shape " << static_cast<int>(shape));
+      Listed listed(shape, 600, dims, Metric::kCosine);
+      ExpectSameEverywhere(listed, listed.SearchFor(5, kMargin));
+      ExpectCapsAsGuessed(listed, Shard(listed.input, listed.pool));
+    }
+  }
+}
+
+TEST(Promise, PutsTheRowsThatScoreBestAgainstTheCentroidFirst) {
+  for (const Metric metric : cases::kMetrics) {
+    const Listed listed(Shape::kUnevenNorms, 300, 70, metric, metric == Metric::kL2);
+    const Matrix centroid = listed.input.centroids.Slice(0, 1);
+    std::vector<uint32_t> rows = CountUpTo(300);
+    kernel::SortByPromise(metric, centroid, kernel::Vectors(listed.input.pieces), rows);
+    EXPECT_EQ(rows, brute_force::Find(listed.input, {centroid, 300}).rows);
+  }
 }
 
 // Each row comes twice, and the two are often in different shards.
@@ -318,13 +353,7 @@ TEST(Sieve, GuessesWithinItsDeviationsEvenIfCoordinatesAreUneven) {
                    << "shape " << static_cast<int>(shape) << ", metric " << static_cast<int>(metric));
       Listed listed(shape, 4000, 256, metric);
       const Shard shard(listed.input, listed.pool);
-      const Hits hits = shard.Find(listed.SearchFor(100, kMargin), listed.pool);
-      const std::vector<Guess> guesses = shard.GuessesAt(listed.queries.matrix(), hits, listed.pool);
-      for (size_t i = 0; i < guesses.size(); ++i) {
-        const double cap = guesses[i].estimate + kMargin * guesses[i].deviation;
-        ASSERT_NEAR(LevelOf(metric, hits.merits[i]), std::min(cap, LevelOf(metric, hits.uncapped[i])),
-                    1e-5 * (1 + std::abs(cap)));
-      }
+      ExpectCapsAsGuessed(listed, shard);
 
       const Hits best = shard.Find(listed.SearchFor(100, std::nullopt), listed.pool);
       double beyond = 0;

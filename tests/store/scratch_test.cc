@@ -78,6 +78,29 @@ std::vector<struct stat> OpenIn(const std::filesystem::path& folder) {
   return files;
 }
 
+TEST(Scratch, GivesBackExtentsOfWhichTheCacheHasOnlyTheFirst) {
+  auto owned = std::make_unique<MemoryDisk>();
+  MemoryDisk* disk = owned.get();
+  Scratch scratch(std::move(owned), 4 * kMiB);
+  std::mt19937_64 random(5);
+  const std::string all = RandomBytes(random, 2 * kMiB);
+  ScratchFile file(scratch);
+  file.Append(all);
+  file.Finish();
+  constexpr size_t kStep = 64 << 10;
+  for (const size_t cached : {size_t{0}, kMiB + 100, 2 * kMiB}) {
+    disk->cached_bytes = cached;
+    disk->prefetches = 0;
+    std::string found(all.size(), '?');
+    std::vector<ScratchFile::Extent> extents;
+    for (size_t at = 0; at < all.size(); at += kStep)
+      extents.push_back({at, std::span(found).subspan(at, 1000)});
+    file.Read(extents);
+    for (size_t at = 0; at < all.size(); at += kStep) EXPECT_EQ(found.substr(at, 1000), all.substr(at, 1000));
+    EXPECT_EQ(disk->prefetches, DivideUp(all.size() - cached, kStep));
+  }
+}
+
 TEST(Scratch, ManyFilesTakeFewDescriptorsAndOnlyTheRoomOfThoseThatLive) {
   const TemporaryFolder folder;
   Scratch scratch(OpenDisk(folder.path()), 1024 * kMiB);

@@ -101,7 +101,7 @@ HWY_INLINE size_t AddCarries(WordVector& digit, WordVector* carries, size_t coun
 // Of one vector of rows, returns those whose counts are above their words' limits, which are at most the
 // picks' weight. If `counts` is a word in the first plane of some Counts, it fills those too.
 template <size_t kOnce, size_t kTwice>
-HWY_FLATTEN WordVector CountBeyond(const char* planes, const uint16_t* picks, hn::Vec<Ints> limits,
+HWY_FLATTEN WordVector CountBeyond(const char* planes, const uint16_t* picks, const int32_t* word_limits,
                                    uint32_t* counts) {
   CountVectors digits;
   digits.fill(hn::Zero(Words()));
@@ -121,6 +121,7 @@ HWY_FLATTEN WordVector CountBeyond(const char* planes, const uint16_t* picks, hn
   if (counts != nullptr) [[unlikely]] {
     for (size_t i = 0; i < kCountPlanes; ++i) hn::Store(digits[i], Words(), counts + i * kBlockWords);
   }
+  const auto limits = hn::Load(Ints(), word_limits);
   WordVector beyond = digits.back();
 #pragma unroll
   for (int digit = 0; digit < std::bit_width(kOnce + 2 * kTwice); ++digit) {

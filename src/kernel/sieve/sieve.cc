@@ -30,18 +30,22 @@ class Forecast {
   // Of so many values from `first` on, as far as the array goes.
   template <typename T>
   HWY_INLINE void Set(const Array<T>& array, size_t first, size_t count, size_t steps) {
-    rest_ = std::as_bytes(array.Span(first, std::min(count, array.size() - first)));
-    step_ = RoundUp(DivideUp(rest_.size(), steps), kCacheLine);
+    const auto bytes = std::as_bytes(array.Span(first, std::min(count, array.size() - first)));
+    next_ = bytes.data();
+    end_ = next_ + bytes.size();
+    step_ = DivideUp(bytes.size(), steps * kCacheLine);
   }
 
   HWY_INLINE void Step() {
-    const size_t bytes = std::min(step_, rest_.size());
-    PrefetchFar(rest_.data(), bytes);
-    rest_ = rest_.subspan(bytes);
+    const std::byte* line = next_;
+#pragma nounroll
+    for (size_t left = step_; line < end_ && left > 0; --left, line += kCacheLine) PrefetchFar(line, 1);
+    next_ = line;
   }
 
  private:
-  std::span<const std::byte> rest_;
+  const std::byte* next_ = nullptr;
+  const std::byte* end_ = nullptr;
   size_t step_ = 0;
 };
 
@@ -90,13 +94,16 @@ class Sieve final : public Scanner {
     Bearing bearing;
     QueryCode code;
     uint32_t query;
-    Anchor anchor;  // Of the code.
+    Anchor anchor;        // Of the code.
+    bool floor_may_leap;  // Until taking the likeliest rows first has ruled out few others.
     float centre_term;
     // At the present cell.
     float centre_value;
     float slack;
     float floor;  // As of its last offer.
   };
+
+  using Limits = int32_t[kBlockWords];  // The highest count that passes, by word.
 
   HWY_INLINE void ExpectQuery() {
     if (expected_queries_.empty()) return;
@@ -122,6 +129,7 @@ class Sieve final : public Scanner {
       const QueryFacts& query = queries_.facts[queries[q]];
       visit.query = queries[q];
       visit.centre_term = centre_terms[q];
+      visit.floor_may_leap = true;
       visit.bearing.Take(shard_, queries_, visit.query, number, visit.centre_term, offset_.data(),
                          &centred_picks_[q * kNearPicking.PicksOf(stride_)]);
       const float squares = visit.bearing.distance * visit.bearing.distance;
@@ -173,32 +181,41 @@ class Sieve final : public Scanner {
 
   // Counts are needed again so seldom that it is quicker not to keep them.
   HWY_NOINLINE Counts CountsOf(const Bearing& bearing) const {
+    HWY_ALIGN static constexpr Limits kAny = {};
     Counts all;
     for (size_t word = 0; word < kBlockWords; word += kLanes)
-      counters_[bearing.is_near](signs_.PlanesFrom(word), bearing.picks, hn::Zero(Ints()),
-                                 all.planes[0].words + word);
+      counters_[bearing.is_near](signs_.PlanesFrom(word), bearing.picks, kAny, all.planes[0].words + word);
     return all;
   }
 
-  // Sets the rows of the block whose caps may reach the floor. True if nearly every word has some.
-  HWY_INLINE bool Pass(const Visit& visit, Plane& passing) const {
-    const Words d;
-    const Bearing& bearing = visit.bearing;
+  HWY_INLINE void FindLimits(const Visit& visit, Limits& limits) const {
     const float needed = cell_->filtered ? visit.floor - visit.slack : -kNoCap;
-    passing = {};
-    size_t busy_words = 0;
-    for (size_t word = 0; word < words_; word += kLanes) {
-      const WordVector beyond = counters_[bearing.is_near](signs_.PlanesFrom(word), bearing.picks,
-                                                           sifter_.Limits(bearing, needed, word), nullptr);
-      const WordVector rows = hn::AndNot(beyond, sifter_.Rows(word));
+    for (size_t word = 0; word < kBlockWords; word += kLanes)
+      hn::Store(sifter_.Limits(visit.bearing, needed, word), Ints(), limits + word);
+  }
+
+  // Sets the rows of the block whose counts are within the limits.
+  HWY_INLINE void Pass(const Bearing& bearing, const Limits& limits, Plane& passing) const {
+    const Words d;
+    for (size_t word = 0; word < kBlockWords; word += kLanes) {
+      WordVector rows = sifter_.Rows(word);
+      if (word == 0 || word < words_)
+        rows = hn::AndNot(
+            counters_[bearing.is_near](signs_.PlanesFrom(word), bearing.picks, limits + word, nullptr), rows);
       hn::Store(rows, d, passing.words + word);
-      busy_words += hn::CountTrue(d, hn::Ne(rows, hn::Zero(d)));
     }
-    if (top_k_.gate().closes_slots() && busy_words > 0) KeepOpen(visit.query, passing);
+  }
+
+  HWY_INLINE bool FillNearlyEveryWord(const Plane& rows) const {
+    const Words d;
+    size_t busy_words = 0;
+    for (size_t word = 0; word < kBlockWords; word += kLanes)
+      busy_words += hn::CountTrue(d, hn::Ne(hn::Load(d, rows.words + word), hn::Zero(d)));
     return busy_words + 1 >= words_;
   }
 
   HWY_NOINLINE void KeepOpen(uint32_t query, Plane& rows) const {
+    if (RowsIn(rows) == 0) return;
     PanelsOfBits open = {};
     top_k_.gate().MarkOpen(query, *cell_, first_ / kPanelRows,
                            {open.data(), words_ * kWordRows / kPanelRows});
@@ -208,26 +225,40 @@ class Sieve final : public Scanner {
 
   // Where many rows pass, the floor that the likeliest give rules out most of the others.
   HWY_NOINLINE void Sift(std::span<Visit* const> group) {
-    const size_t likeliest = 3 * top_k_.k() / 2 + 8;
-    std::bitset<kGroupQueries> crowded;
+    HWY_ALIGN Limits limits[kGroupQueries];
+    for (size_t q = 0; q < group.size(); ++q) FindLimits(*group[q], limits[q]);
     for (size_t q = 0; q < group.size(); ++q) {
       ExpectQuery();
       next_signs_.Step();
       next_codes_.Step();
-      const Bearing& next = group[std::min(q + 1, group.size() - 1)]->bearing;
-      Prefetch(next.picks, next.end_of_picks * sizeof(uint16_t));
-      if (Pass(*group[q], suspects_[q]) && RowsIn(suspects_[q]) > 2 * likeliest) [[unlikely]] {
-        suspects_[q] = FewestDiffering(CountsOf(group[q]->bearing), suspects_[q], likeliest);
-        crowded.set(q);
-      }
+      // The counting itself runs far enough ahead for the rest.
+      Prefetch(group[std::min(q + 1, group.size() - 1)]->bearing.picks, 4 * kCacheLine + 1);
+      Pass(group[q]->bearing, limits[q], suspects_[q]);
+    }
+
+    const size_t likeliest = 3 * top_k_.k() / 2 + 8;
+    const bool closes_slots = top_k_.gate().closes_slots();
+    Plane others[kGroupQueries];
+    std::bitset<kGroupQueries> crowded;
+    for (size_t q = 0; q < group.size(); ++q) {
+      Plane& rows = suspects_[q];
+      if (closes_slots) KeepOpen(group[q]->query, rows);
+      if (!group[q]->floor_may_leap || !FillNearlyEveryWord(rows) || RowsIn(rows) <= 2 * likeliest) [[likely]]
+        continue;
+      others[q] = std::exchange(rows, FewestDiffering(CountsOf(group[q]->bearing), rows, likeliest));
+      for (size_t word = 0; word < kBlockWords; ++word) others[q].words[word] &= ~rows.words[word];
+      crowded.set(q);
     }
     Decide(group);
     if (crowded.none()) return;
     Offer();
     for (size_t q = 0; q < group.size(); ++q) {
-      const Plane decided = std::exchange(suspects_[q], {});
-      if (crowded[q]) Pass(*group[q], suspects_[q]);
-      for (size_t word = 0; word < kBlockWords; ++word) suspects_[q].words[word] &= ~decided.words[word];
+      Plane& rows = suspects_[q] = {};
+      if (!crowded[q]) continue;
+      FindLimits(*group[q], limits[q]);
+      Pass(group[q]->bearing, limits[q], rows);
+      for (size_t word = 0; word < kBlockWords; ++word) rows.words[word] &= others[q].words[word];
+      group[q]->floor_may_leap = 8 * RowsIn(rows) < 7 * RowsIn(others[q]) || group[q]->floor <= kNoFloor;
     }
     Decide(group);
   }
