@@ -17,6 +17,7 @@ constexpr uint32_t kFinishedPerHedge = 8;
 // Among so many workers for each task, a second try costs next to nothing, and a straggler is likely.
 constexpr uint32_t kLargeFleet = 16;
 constexpr uint32_t kTasksPerStraggler = 4;
+constexpr double kTasksExaminedPerSecond = 100'000;
 
 }  // namespace
 
@@ -77,14 +78,17 @@ std::optional<uint32_t> Leases::FindStraggler(const Address& worker, double now)
   if (now < no_straggler_until_) return std::nullopt;
   const uint32_t end = has_done_awaited() ? step_.tasks() : awaited_;
   const std::ranges::subrange last(open_.begin(), open_.lower_bound(end));
-  if ((has_done_awaited() ? open_.size() : open_awaited_) <= std::min(end, finished_) / kTasksPerStraggler) {
+  const size_t left = has_done_awaited() ? open_.size() : open_awaited_;
+  double pause = kTickSeconds / 2;
+  if (left <= std::min(end, finished_) / kTasksPerStraggler) {
+    pause = std::max(pause, static_cast<double>(left) / kTasksExaminedPerSecond);
     for (const auto& [task, lease] : last) {
       if (lease.workers.size() == 1 && !lease.workers.contains(worker) &&
           now - std::max(lease.latest_at, excused_until_) >= kQuietSeconds + 2 * latency_.Usual(0))
         return task;
     }
   }
-  no_straggler_until_ = now + kTickSeconds / 2;
+  no_straggler_until_ = now + pause;
   return std::nullopt;
 }
 
