@@ -44,6 +44,23 @@ not finished after 100 s of CPU, in a less optimised build.
 
 In `simulate scale --workers 32 --queries 200000`, the new protocol took the leader from 304 messages a second to 175.
 
+## Five thousand workers
+
+`leader_bench` drives the real coordinator through 1.2B x 15B x 256, with 740,000 tasks and 19 minutes of reading. Each worker reports once in 5 s, yet the leader reviewed all of them
+ten times a second. These are shares of a core in each minute of the reading, without sockets. Each is one run on a machine with a load near 100, where the same code varies by a third.
+
+| Change | Share |
+|---|---|
+| Before | 120 to 175%. In a quicker run, 295% in the minute in which a quarter died |
+| A review each `workers / 512` ticks, and at once if the fleet changes. Orders no longer walk the tasks of the dead | 32 to 45% |
+| Hash tables by address, products in a vector, and the routes compare the crew only when it has changed | 19 to 30%, but 48% among the last reads |
+| Stragglers are sought among leased tasks only. Not kept: nearly all are leased, and each then needs a look-up | Up to 89% there |
+| Stragglers are sought less often, the more tasks are open | Up to 30% there |
+
+Before the last change, the whole job took 27% with a quarter killed in its scoring, and the loop was held for 0.7 s at most. Workers of one core gave 22% over 900 s, and 50% in the minute of the loss.
+`transport_bench` adds 21% for 5,000 peers that send 1,900 messages a second, although it answers twice as many as the leader does. So the sum is just under half a core, and above it
+after a loss. No run has had both together. What is left is mostly look-ups by address, and the decoding of each heartbeat's products. Numbered workers would remove the first.
+
 ## What was merged, and what it cost
 
 `Relieve` had five brakes. Its successor is one rule, which adds no copy in a calm run, where `Relieve` added eight.
