@@ -64,6 +64,7 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 
 - [How the work is spread](distribution.md)
 - [The exchange: whole lists in each stripe](exchange.md)
+- [An exact join's queries: parcels, sketches and far stripes](parcels-and-sketches.md)
 - [The transport: one-way frames over TLS with pre-shared keys](transport.md)
 - [The cost of moving a byte](moving-bytes.md)
 - [Large fleets, and a store that cannot keep up](large-fleets.md)
