@@ -36,6 +36,7 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [APPROX: queries with no usable rows around them](approx-strays.md)
 - [APPROX: routing among many lists](approx-landmarks.md)
 - [APPROX: lists long enough to sieve](approx-sieved-sizes.md)
+- [APPROX: inner rows first, and cheaper suspects](approx-inner-rows.md)
 - [APPROX: centroids in bytes, and what fewer pairs are worth](approx-bytes.md)
 
 ## Tables and the store
