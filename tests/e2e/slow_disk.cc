@@ -1,7 +1,9 @@
 // A library to preload, which makes each read and write of a file in FOLDER take SECONDS.
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <cstdio>
 #include <cstring>
 
@@ -29,4 +31,11 @@ extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t 
 extern "C" ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
   WaitIfSlow(descriptor);
   return syscall(SYS_pread64, descriptor, bytes, size, offset);
+}
+
+// No read is served from the cache.
+extern "C" ssize_t preadv2(int /*descriptor*/, const iovec* /*places*/, int /*count*/, off_t /*offset*/,
+                           int /*flags*/) {
+  errno = EAGAIN;
+  return -1;
 }
