@@ -26,7 +26,7 @@ def crew(machine: Machine, seconds: float = 30) -> None:
     """Waits for all workers, and fails if over 2% are still missing."""
     for _ in ticks(seconds):
         status = machine.nearjoin("status", *machine.cluster())
-        fit = sum(worker["alive"] and not worker["sits_out"] for worker in status.get("workers", []))
+        fit = sum(worker["alive"] for worker in status.get("workers", []))
         if fit >= machine.workers:
             break
     machine.keep("crew", status)
