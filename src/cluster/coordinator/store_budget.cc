@@ -16,6 +16,8 @@ constexpr double kMostGrowth = 0.5;
 constexpr double kQuickening = 1.3;
 // Any large store refuses a request now and then.
 constexpr uint64_t kCallsPerTolerableOverload = 50;
+// If fewer of the workers meet that, one of its servers is at fault, and the others should take their reads.
+constexpr uint64_t kWorkersPerTolerableOverload = 8;
 // Once the store's bandwidth is used up, more calls only make each one slower. These say when a call counts
 // as quick or as slow.
 constexpr double kQuickSeconds = 1.5;
@@ -47,6 +49,7 @@ void StoreBudget::NoteUse(const Address& worker, const StoreUse& use, double now
   // The sums start again when a worker does.
   if (use.calls() < before.calls() || use.overloads() < before.overloads()) return;
   if (use.calls() > before.calls()) answered_at_ = now;
+  if (use.overloads() > before.overloads()) overloaded_.insert(worker);
   period_.set_calls(period_.calls() + use.calls() - before.calls());
   period_.set_seconds(period_.seconds() + use.seconds() - before.seconds());
   period_.set_overloads(period_.overloads() + use.overloads() - before.overloads());
@@ -108,7 +111,9 @@ void StoreBudget::Adjust(double now) {
   double demand = 0;
   for (const Account& account : accounts_ | std::views::values)
     demand += std::min(account.demand, most_per_worker_);
-  if (period.overloads() * kCallsPerTolerableOverload > period.calls()) {
+  const bool is_widespread = std::exchange(overloaded_, {}).size() * kWorkersPerTolerableOverload >=
+                             std::min<size_t>(accounts_.size(), bound());
+  if (is_widespread && period.overloads() * kCallsPerTolerableOverload > period.calls()) {
     bound_ = std::max(kLeastBound, kShrink * std::clamp(demand, bound_ / 2, bound_));
     busy_until_ = now + kTroubleSeconds + latency_;
     growth_ = kLeastGrowth;

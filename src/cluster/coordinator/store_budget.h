@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <deque>
 #include <optional>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -60,7 +61,8 @@ class StoreBudget {
   int64_t extras_ = 0;
   size_t callers_ = 0;  // The workers with any demand.
 
-  StoreUse period_;  // What has been added since the last adjustment.
+  std::set<Address> overloaded_;  // In this period.
+  StoreUse period_;               // What has been added since the last adjustment.
   double period_began_at_;
   std::optional<double> best_latency_;
   double latency_ = 0;

@@ -55,6 +55,19 @@ TEST(StoreBudget, TooFewSlotsForAllGoRoundInTurn) {
   EXPECT_THAT(budget.HandOut(), ElementsAre("c"));
 }
 
+TEST(StoreBudget, AStoreIsBusyOnlyIfManyWorkersFindItSo) {
+  std::vector<Address> workers(48);
+  for (int number = 0; Address& worker : workers) worker = std::to_string(number++);
+  StoreUse use;
+  use.set_overloads(10);
+  for (const int troubled : {5, 6}) {
+    StoreBudget budget = BudgetFor(workers, 48);
+    for (int number = 0; number < troubled; ++number) budget.NoteUse(workers[number], use, 60);
+    budget.Adjust(60);
+    EXPECT_EQ(budget.IsBusy(60), troubled == 6);
+  }
+}
+
 TEST_F(BusyWorker, TheBoundGrowsWhileTheStoreKeepsUpAndFallsBackWhenItIsSlow) {
   const uint32_t grown = BoundAfter(0.1);
   EXPECT_GT(grown, 20);
