@@ -24,7 +24,6 @@ constexpr double kTasksExaminedPerSecond = 100'000;
 Leases::Leases(Step step, uint32_t fleet, uint32_t awaited)
     : step_(std::move(step)),
       awaited_(awaited),
-      fleet_(fleet),
       hedges_stragglers_(fleet >= kLargeFleet && StaysOnItsWorker(step_) && !step_.has_pass()),
       workers_per_task_(hedges_stragglers_ && fleet >= kLargeFleet * step_.tasks() && !step_.reads_input() &&
                                 !step_.has_beside() && step_.keeping() != Step::ON_SCRATCH
@@ -83,11 +82,9 @@ std::optional<uint32_t> Leases::FindStraggler(const Address& worker, double now)
   double pause = kTickSeconds / 2;
   if (left <= std::min(end, finished_) / kTasksPerStraggler) {
     pause = std::max(pause, static_cast<double>(left) / kTasksExaminedPerSecond);
-    // The fewer are left for each worker, the less their second tries cost.
-    const double patience = 2 * latency_.Usual(0) * std::min(1.0, 2.0 * static_cast<double>(left) / fleet_);
     for (const auto& [task, lease] : last) {
       if (lease.workers.size() == 1 && !lease.workers.contains(worker) &&
-          now - std::max(lease.latest_at, excused_until_) >= kQuietSeconds + patience)
+          now - std::max(lease.latest_at, excused_until_) >= kQuietSeconds + 2 * latency_.Usual(0))
         return task;
     }
   }

@@ -68,7 +68,6 @@ class Leases {
   Step step_;
   uint32_t width_ = step_.tasks_per_worker();
   uint32_t awaited_;
-  uint32_t fleet_;
   bool hedges_stragglers_;
   size_t workers_per_task_;
   std::map<uint32_t, Lease> open_;

@@ -81,18 +81,6 @@ TEST(Leases, TheLastOfTheAwaitedTasksIsHedgedAheadOfFreshOnes) {
   EXPECT_FALSE(leases.GrantStraggler("c", 5));
 }
 
-TEST(Leases, TheFewerTasksAreLeftTheSoonerTheyAreHedged) {
-  Leases leases(StepOf(200, Step::IN_MEMORY), 64);
-  for (uint32_t task = 0; task < 200; ++task) {
-    leases.Open(task);
-    leases.Grant(std::to_string(task), 0);
-  }
-  for (uint32_t task = 0; task < 170; ++task) leases.Finish(task, 10);
-  EXPECT_FALSE(leases.GrantStraggler("idle", 10));
-  for (uint32_t task = 170; task < 195; ++task) leases.Finish(task, 11);
-  EXPECT_TRUE(leases.GrantStraggler("idle", 11));
-}
-
 TEST(Leases, OnlyAnUnclaimedTaskIsAdopted) {
   Leases leases = TwoAtATime({0});
   leases.Adopt("a", 0, 0);
