@@ -111,9 +111,12 @@ Batch SampleOf(const Plan& plan, const Rows& queries) {
   return WithKeys(Take(queries.batch, ToArray(std::move(picks))), std::move(keys));
 }
 
+uint64_t QueriesPerHeldOut(uint64_t sampled) {
+  return std::max(kQueriesPerHeldOut, sampled / kEnoughHeldOut);
+}
+
 bool IsHeldOut(const Plan& plan, uint64_t key) {
-  return plan.spec().nprobe() > 0 ||
-         key % std::max(kQueriesPerHeldOut, ExpectedSampleSize(plan) / kEnoughHeldOut) == 0;
+  return plan.spec().nprobe() > 0 || key % QueriesPerHeldOut(ExpectedSampleSize(plan)) == 0;
 }
 
 uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored) {

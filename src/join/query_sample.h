@@ -12,6 +12,7 @@ namespace nearjoin {
 Batch SampleOf(const Plan& plan, const Rows& queries);
 // Whether the sampled query with this key measures the recall, and has no say in how far to probe.
 bool IsHeldOut(const Plan& plan, uint64_t key);
+uint64_t QueriesPerHeldOut(uint64_t sampled);
 
 // So many base rows give any query its neighbours, unless the job MayRunShort.
 uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored);

@@ -9,6 +9,7 @@
 #include "base/arithmetic.h"
 #include "base/error.h"
 #include "ivf/sizing.h"
+#include "join/query_sample.h"
 #include "partition/training_steps.h"
 #include "planner/block_sizing.h"
 #include "planner/table_placing.h"
@@ -23,9 +24,12 @@ constexpr double kPreparePerValue = 12e-9;  // To build a shard.
 constexpr double kVisitPerValue = 8e-9;     // For a query to enter a stripe or a list.
 constexpr double kCandidate = 150e-9;       // To find, ship and merge one.
 constexpr double kResultRow = 60e-9;
-constexpr double kAssignPerValue = 8e-9;  // To find a row's list.
-constexpr double kTrainPerValue = 2e-6;   // Of each centroid.
-constexpr double kPairsPerCentroid = 8;   // What it costs a query to weigh one.
+constexpr double kAssignPerValue = 8e-9;   // To find a row's list.
+constexpr double kTrainPerValue = 2e-6;    // Of each centroid.
+constexpr double kPairsPerCentroid = 2.5;  // What it costs a query to weigh one.
+// In whole pairs: one that is sieved, and the rows that pass for each neighbour.
+constexpr double kSievedPair = 0.35;
+constexpr double kPairsPerSievedNeighbour = 1500;
 constexpr double kTileMessages = 2.5e-3;
 constexpr double kConnection = 3e-3;
 constexpr double kScratchPerByte = 0.6e-9;  // To write or read it, if the page cache keeps up.
@@ -36,6 +40,7 @@ constexpr double kDiskBytes = 500e6;        // A second.
 // On the clock, for each step that others wait for: leases, store round trips, and orders to every worker.
 constexpr double kStepSeconds = 0.03;
 constexpr double kStepSecondsPerWorker = 2e-4;
+constexpr double kPackedShare = 0.85;  // Of a float's bytes, on the wire.
 constexpr double kResultRowBytes = 15;
 constexpr double kCarriedCandidateBytes = 24;
 constexpr double kWriteCost = 1.5;  // Of a byte, against reading one.
@@ -64,6 +69,7 @@ constexpr double kNetworkRegret = 0.5;
 constexpr double kProbedTilesPerStripe = 2.5;
 constexpr double kProbedTilesPerVisit = 10;
 constexpr uint32_t kTilesInFlight = 64;  // Of all of an owner's blocks.
+constexpr double kSurroundingProbes = 8;
 constexpr double kLongTileSeconds = 0.75;
 constexpr uint32_t kFewestWorkersToThin = 32;
 
@@ -165,15 +171,22 @@ class Model {
     const double holders = Visits(layout) < AllStripes(layout) ? Visits(layout)
                            : layout.copies() == 1              ? layout.passes() * workers
                                                                : Visits(layout) * 2 / 3;
-    return remote * (std::min(holders, Visits(layout)) * (shape_.query_bytes() + shape_.exclusion_bytes()) +
-                     Visits(layout) * 16);
+    const double whole = kPackedShare * shape_.query_bytes() + shape_.exclusion_bytes();
+    // Once an exact query has been home, it goes on as a sketch, of a byte for each value.
+    const bool sketches =
+        layout.exchanges_base() && shape_.lists == 0 && !shape_.has_keys && !tuning_.no_prune();
+    const double further = sketches ? std::min(whole, shape_.dims + 16.0) : whole;
+    return remote * (whole + (std::min(holders, Visits(layout)) - 1) * further + Visits(layout) * 16);
   }
 
   double QuerySeconds(const Layout& layout, uint32_t workers) const {
     const double thinning = layout.exchanges_base() ? 1 : AllStripes(layout);
-    const double scan = shape_.base_rows * shape_.share() * (1 + kStripeCost * std::log(thinning)) +
-                        shape_.lists * kPairsPerCentroid;
     const double neighbours = shape_.neighbours();
+    double pairs = shape_.base_rows * shape_.share();
+    if (shape_.may_sieve &&
+        ivf::SievingPays(shape_.queries, shape_.k, shape_.base_rows, shape_.lists, shape_.probes))
+      pairs = std::min(pairs, pairs * kSievedPair + neighbours * kPairsPerSievedNeighbour);
+    const double scan = pairs * (1 + kStripeCost * std::log(thinning)) + shape_.lists * kPairsPerCentroid;
     const double fetched = layout.values_on_scratch() ? neighbours * Shuffle(layout) : 0;
     // In the other sweeps, few blocks or few queries take part in a pass.
     const double carried =
@@ -245,8 +258,10 @@ class Model {
   // What APPROX does between loading and scoring.
   double CalibratingSeconds(double cores) const {
     if (shape_.lists == 0) return 0;
-    const double pairs =
-        static_cast<double>(ivf::SampledQueries(shape_.queries, shape_.k)) * shape_.base_rows;
+    // Only the held-out queries meet every row. The others meet a few times the lists that they will probe.
+    const uint64_t sampled = ivf::SampledQueries(shape_.queries, shape_.k);
+    const double share = 1.0 / QueriesPerHeldOut(sampled) + kSurroundingProbes * shape_.share();
+    const double pairs = static_cast<double>(sampled) * shape_.base_rows * std::min(1.0, share);
     return pairs * 2 * shape_.dims / speeds_.core_ops / cores;
   }
 
@@ -272,7 +287,7 @@ class Model {
       return bytes / shape_.row_bytes() * shape_.dims * seconds / threads;
     };
     const double stripe_bytes = shape_.all_base_bytes() / AllStripes(layout);
-    layout.set_stripe_seconds((workers > 1 ? shipping(stripe_bytes) : 0) +
+    layout.set_stripe_seconds((workers > 1 ? shipping(kPackedShare * stripe_bytes) : 0) +
                               per_value(stripe_bytes, kPreparePerValue));
 
     // All are for one worker.
@@ -282,7 +297,8 @@ class Model {
     const double held_bytes = loads ? stripe_bytes * layout.stripes_per_worker() * loaded_passes : 0;
     const double read_bytes = ((loads ? shape_.all_base_bytes() : 0) + shape_.all_query_bytes()) / workers;
     const double swapped_bytes =
-        workers == 1 ? 0 : held_bytes * (layout.exchanges_base() ? 1 : 1 - 1.0 / layout.copies());
+        workers == 1 ? 0
+                     : kPackedShare * held_bytes * (layout.exchanges_base() ? 1 : 1 - 1.0 / layout.copies());
 
     const uint32_t lists =
         shape_.lists_are_keys() || shape_.has_index ? 0 : shape_.lists + layout.arranging_lists();

@@ -174,6 +174,21 @@ TEST(CostModel, PartsAndSearchesLeaveSmallWorkersRoomForQueries) {
   }
 }
 
+TEST(CostModel, ASlowStoreIsNoReasonToShipTheBaseTwice) {
+  const JobShape shape{.queries = 6'400'000,
+                       .base_rows = 80'000'000,
+                       .dims = 256,
+                       .k = 20,
+                       .lists = 12'224,
+                       .probes = 32,
+                       .may_sieve = true};
+  for (const double core_ops : {200e9, 400e9}) {
+    EXPECT_EQ(Predict(shape, FleetOf(285, 1, 3200), {}, {.core_ops = core_ops, .store_bytes = 500e6})
+                  .layout.copies(),
+              1);
+  }
+}
+
 TEST(CostModel, ARefusalSaysWhatThereIs) {
   const JobShape shape{.queries = 1000, .base_rows = 1'500'000'000, .dims = 256, .k = 20};
   EXPECT_THAT([&] { Predict(shape, FleetOf(2, 1, 256), {}); }, Fails(ErrorKind::kUsage, "they have 256 MiB"));

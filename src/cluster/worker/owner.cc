@@ -93,6 +93,7 @@ Future<Round> Owner::Travel() {
       continue;
     }
     if (saves) {
+      // Every other visit of the round has its answer among those that are merged next, or were before.
       std::set<uint32_t> awaited = delivery_.OpenStripes();
       for (const Visit& visit : visits) awaited.insert(visit.stripe);
       trail_->NoteAllBut(awaited);
