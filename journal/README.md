@@ -95,6 +95,8 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [A job among uneven workers may wait after one loss](small-workers-count-as-lost.md)
 - [Every call to the store ends](store-deadline.md)
 - [One model of health](health-model.md)
+- [Keeping finished work](keeping-finished-work.md)
+- [Pricing the search](pricing.md)
 
 ## Checking the promises
 
