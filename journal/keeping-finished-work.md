@@ -37,7 +37,7 @@ Three runs of each cell on an idle EPYC, with eight clusters side by side on fou
 
 These flatter: the undisturbed runs all ran at once, and so were slower, which also made the losses come later than 80%. Three more runs on the busy Xeon gave 0.90 to 1.21 for APPROX with half lost.
 With three quarters lost, runs in which other programs took under a tenth of the cores gave 0.80 to 1.11. The others gave 1.64, and twice over 1.88.
-In one of those a survivor sat out for its slow CPU, and the job waited 50 s to fit.
+In one of those a survivor sat out for its slow CPU, and the job waited 50 s to fit. Such a worker now counts if its room is needed.
 
 ## Short blocks, or saved ones
 

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from pathlib import Path
 
 import defects
@@ -114,6 +115,23 @@ def test_workers_that_wake_up_in_the_old_plan_add_no_rows(start_cluster, tables,
         cluster.resume(worker)
     night.assert_right()
     assert kept < night.parts()
+
+
+def test_a_survivor_that_sits_out_counts_if_the_job_needs_its_room(start_cluster, tables, tmp_path):
+    cluster = start_cluster(4, *SMALL, "--scratch-size", "150M", env=SLOW)
+    night = Night(cluster, tmp_path, [*tables, "--no-prune"])
+    slow = cluster.workers[-1]
+
+    def starve_until(text):
+        cluster.pause(slow)
+        time.sleep(0.3)
+        cluster.resume(slow)
+        return text in cluster.logs()
+
+    wait_until(lambda: starve_until("far less CPU time"))
+    for worker in cluster.workers[:2]:
+        cluster.kill(worker)
+    wait_until(lambda: starve_until("is planned again, for 2 workers"), 30)
 
 
 def test_an_inherited_part_that_is_deleted_is_written_again(start_cluster, tables, tmp_path):

@@ -54,6 +54,9 @@ class Crew {
   bool IsShort() const;
   // The living workers that have neither failed nor are in trouble, however small they are.
   std::vector<Machine> SoundMachines() const;
+  bool HasFailed(const Address& worker) const {
+    return records_.contains(worker) && records_.at(worker).failure;
+  }
   // A worker that was called back after it failed at a task leaves that step to the others.
   bool MayWorkAt(const Address& worker, uint32_t step) const {
     return records_.at(worker).failed_step != step;

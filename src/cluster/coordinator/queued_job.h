@@ -15,7 +15,8 @@ namespace nearjoin {
 struct Shortage {
   double since = 0;
   double progress = 0;
-  double looked_at = 0;  // For whether to plan the job again.
+  double looked_at = 0;       // For whether to plan the job again.
+  bool needs_ailing = false;  // It did not fit on the sound workers.
 };
 
 // The workers that have been up for some time.

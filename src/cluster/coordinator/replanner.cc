@@ -44,10 +44,14 @@ std::vector<Machine> Replanner::ThoseLeft(QueuedJob& job, const Scheduler* sched
   if (!is_due && (job.fleet.weighed > 0 || CanRunOn(*job.plan, context_.roster.Machines()))) return {};
   job.shortage->looked_at = now;
   job.fleet.weighed = context_.roster.alive();
-  // Those that other jobs have will be free again.
-  std::vector<Machine> machines = context_.roster.Machines(
-      [&](const Address& worker) { return scheduler == nullptr || crews_.JobOf(worker) != job.id(); });
-  if (scheduler != nullptr) std::ranges::copy(scheduler->SoundMachines(), std::back_inserter(machines));
+  // Those that other jobs have will be free again, and an ailing worker is better than none.
+  const bool needs_ailing = job.shortage->needs_ailing;
+  std::vector<Machine> machines = context_.roster.Machines([&](const Address& worker) {
+    return scheduler == nullptr || crews_.JobOf(worker) != job.id() ||
+           (needs_ailing && !scheduler->crew().HasFailed(worker));
+  });
+  if (scheduler != nullptr && !needs_ailing)
+    std::ranges::copy(scheduler->SoundMachines(), std::back_inserter(machines));
   if (CanRunOn(*job.plan, machines)) machines.clear();
   return machines;
 }
@@ -85,6 +89,10 @@ Detached Replanner::Revise(QueuedJob& job, Progress progress, std::vector<Machin
   if (same->is_ending() || same->plan->run_id() != plan->run_id()) co_return;
   if (error && alone_) co_return context_.end(*same, Failed(same->figures, ToFailure(*error)));
   if (error) context_.note(std::format("job {} cannot be planned again: {}", plan->job_id(), error->what()));
+  if (error && error->kind() == ErrorKind::kUsage && same->shortage && !same->shortage->needs_ailing) {
+    same->shortage->needs_ailing = true;
+    same->fleet.weighed = 0;
+  }
   if (!is_revised) co_return;
   context_.note(std::format("job {} is planned again, for {} workers", plan->job_id(), machines.size()));
   on_revised_(*same);
