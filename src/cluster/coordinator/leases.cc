@@ -24,6 +24,7 @@ constexpr double kTasksExaminedPerSecond = 100'000;
 Leases::Leases(Step step, uint32_t fleet, uint32_t awaited)
     : step_(std::move(step)),
       awaited_(awaited),
+      recent_tasks_(1 + 2.0 * fleet * step_.tasks_per_worker()),
       hedges_stragglers_(fleet >= kLargeFleet && StaysOnItsWorker(step_) && !step_.has_pass()),
       workers_per_task_(hedges_stragglers_ && fleet >= kLargeFleet * step_.tasks() && !step_.reads_input() &&
                                 !step_.has_beside() && step_.keeping() != Step::ON_SCRATCH
@@ -124,6 +125,7 @@ std::vector<Address> Leases::Finish(uint32_t task, double now) {
   fresh_.erase(task);
   if (leased_.erase(task) == 0) return {};
   ++finished_;
+  lost_share_ -= lost_share_ / recent_tasks_;
   latency_.Add(now - std::max(lease.mapped().latest_at, excused_until_));
   for (const Address& worker : lease.mapped().workers) tasks_of_[worker].erase(task);
   return {lease.mapped().workers.begin(), lease.mapped().workers.end()};
@@ -139,7 +141,10 @@ std::set<uint32_t> Leases::CloseAll() {
 
 std::set<uint32_t> Leases::Release(const Address& worker) {
   std::set<uint32_t> tasks = TasksOf(worker);
-  for (const uint32_t task : tasks) Release(worker, task);
+  for (const uint32_t task : tasks) {
+    Release(worker, task);
+    lost_share_ += (1 - lost_share_) / recent_tasks_;
+  }
   tasks_of_.erase(worker);
   return tasks;
 }

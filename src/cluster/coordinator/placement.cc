@@ -109,6 +109,7 @@ void Placement::NoteReady(const Address& worker, uint32_t stripe, double now) {
   // One load that met a fault must not make the next repair wait for minutes.
   load_seconds_ = std::clamp(now - copy->second.assigned_at, 0.9 * load_seconds_, 1 + 2 * load_seconds_);
   copy->second = {copy->second.assigned_at, true};
+  ++copies_built_;
   needs_repair_ |= lacks_room_;
 }
 

@@ -59,7 +59,8 @@ class Placement {
   bool is_loading() const { return is_loading_; }
   // Every stripe has a copy that is ready, on a worker that stays.
   bool Ready() const;
-  std::vector<uint32_t> Unready() const;  // The stripes that have none.
+  std::vector<uint32_t> Unready() const;                           // The stripes that have none.
+  uint64_t readiness() const { return version_ + copies_built_; }  // Changes whenever they do.
   // Copies made after the first placement.
   uint32_t reloads() const { return reloads_; }
 
@@ -102,6 +103,7 @@ class Placement {
   std::map<Address, double> worst_backlogs_;  // Of those that have been far behind.
   std::set<Address> changed_;
   uint64_t version_ = 0;
+  uint64_t copies_built_ = 0;
   mutable std::optional<uint64_t>
       ready_in_version_;  // Every heartbeat asks, and there are thousands of stripes.
   bool needs_repair_ = true;

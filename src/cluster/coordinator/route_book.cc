@@ -36,7 +36,8 @@ void RouteBook::Publish(const std::set<Address>& crew, TaskBoard& board,
       (std::exchange(placement_version_, placement->version()) != placement->version() || begins_pass))
     AddHolders(*placement, change);
   std::vector<uint32_t> turned;
-  if (placement)
+  if (placement &&
+      (std::exchange(readiness_, placement->readiness()) != placement->readiness() || begins_pass))
     std::ranges::set_symmetric_difference(table.unready(), placement->Unready(), std::back_inserter(turned));
   change.mutable_turned()->Assign(turned.begin(), turned.end());
   for (const TaskId task : board.TakeMoved()) {

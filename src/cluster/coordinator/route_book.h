@@ -29,6 +29,7 @@ class RouteBook {
   RouteLog log_;
   std::optional<uint32_t> pass_;
   uint64_t placement_version_ = 0;
+  uint64_t readiness_ = 0;
   double due_at_ = 0;
   bool has_crew_changed_ = false;
   std::map<Address, std::pair<uint32_t, double>> laggards_;  // How many changes each has, and since when.

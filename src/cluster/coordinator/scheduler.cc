@@ -253,12 +253,14 @@ void Scheduler::Tick() {
 }
 
 // Blocks that wait for lost stripes leave the others idle. So further blocks begin, one on each worker for
-// every few seconds of that.
+// every few seconds of that. Under churn a worker takes just one, which then ends sooner than it does.
 void Scheduler::Widen(uint32_t number) {
   Leases& leases = board_.LeasesOf(number);
   if (placement_->Ready() || !leases.has_finished_some()) whole_at_ = runtime_.Now();
   const auto more = static_cast<uint32_t>((runtime_.Now() - whole_at_) / kLateTaskSeconds);
-  leases.set_width(StepAt(plan_, number).tasks_per_worker() + std::min(more, plan_.bounds().spare_blocks()));
+  leases.set_width(leases.is_churned() ? 1
+                                       : StepAt(plan_, number).tasks_per_worker() +
+                                             std::min(more, plan_.bounds().spare_blocks()));
 }
 
 // While the store is busy, it is the likely cause of a late load.
