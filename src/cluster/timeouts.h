@@ -56,7 +56,6 @@ inline double UnreachableSecondsAmong(double workers) { return 10 * HeartbeatSec
 inline constexpr double kBrokenLinkSeconds = 80 * kBeatSeconds;
 // A peer may get its orders a little later than its caller, who asks again at once when it is refused.
 inline constexpr double kRefusalSeconds = 2.5 * kTickSeconds;
-inline constexpr double kReminderSeconds = 8 * kBeatSeconds;
 inline constexpr double kLongQueueSeconds = 6 * kBeatSeconds;  // For a question to wait at its keeper.
 inline constexpr double kWantLastsSeconds = 6 * kBeatSeconds;
 

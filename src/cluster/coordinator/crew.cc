@@ -53,11 +53,6 @@ void Crew::Recall(size_t wanted) {
   }
 }
 
-size_t Crew::CountFitting() const {
-  return std::ranges::count_if(Given() | std::views::values,
-                               [&](const Roster::Member& member) { return Fits(member.latest, plan_); });
-}
-
 size_t Crew::LeftOut() const {
   return std::ranges::count_if(Given() | std::views::values, [&](const Roster::Member& member) {
     return !Fits(member.latest, plan_) || member.latest.scratch_bytes() < plan_.worker_scratch_bytes();
@@ -148,17 +143,14 @@ Crew::Changes Crew::Review(double now, bool store_works, bool wants_witness) {
   for (const auto& [worker, cause] : ailing_) {
     if (!records_.at(worker).is_barred) Name(worker, cause);
   }
-  if (const size_t fitting = CountFitting();
-      fitting >= most_fitting_ || now - most_fitting_at_ > kLatecomerSeconds) {
-    most_fitting_ = fitting;
-    most_fitting_at_ = now;
+  if (patients.size() >= most_given_ || now - most_given_at_ > kLatecomerSeconds) {
+    most_given_ = patients.size();
+    most_given_at_ = now;
   }
-  if (LeftOut() > 0) few_of_all_ = std::max(few_of_all_, FewOf(patients.size()));
-  const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);
   // The room of one that is held up is of no use for making again what a failed worker took with it.
   const size_t unhindered =
       std::ranges::count_if(able, [&](const Address& worker) { return !IsHeldUp(worker); });
-  if (!able.empty() && unhindered < fewest) Recall(fewest - unhindered);
+  if (!able.empty() && unhindered < Fewest()) Recall(Fewest() - unhindered);
   if (!wants_witness || able.empty()) {
     witness_.clear();
   } else if (!std::ranges::binary_search(able, witness_)) {
@@ -184,12 +176,11 @@ std::set<Address> Crew::Choose(const std::vector<Address>& able) const {
                          Hash(worker), &worker);
   }
   std::ranges::sort(ranking);
-  const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);
   const size_t most = plan_.layout().most_workers() > 0 ? plan_.layout().most_workers() : ranking.size();
   std::set<Address> chosen;
   for (const auto& [ails, is_witness, is_new, is_empty, hash, worker] : ranking) {
     // An ailing worker is better than none.
-    if (chosen.size() < (ails || is_witness ? fewest : most)) chosen.insert(*worker);
+    if (chosen.size() < (ails || is_witness ? Fewest() : most)) chosen.insert(*worker);
   }
   return chosen;
 }
@@ -202,50 +193,45 @@ bool Crew::IsHeldUp(const Address& worker) const {
 
 bool Crew::IsWorking(const Address& worker) const { return members_.contains(worker) && !IsHeldUp(worker); }
 
+// As with any symptom, what more than a few have is not their fault.
 std::optional<Failure> Crew::Verdict(double now) const {
-  size_t machines = CountFitting();
+  size_t fitting = 0;
   size_t working = 0;
   bool some_can_try = false;  // One that ails takes part again if it is needed.
   std::vector<const Record*> failed;
   std::map<std::string_view, size_t> alike;
   // A process that comes back under a new address is not another machine.
   for (const auto& [worker, member] : Given()) {
+    fitting += Fits(member.latest, plan_) ? 1 : 0;
     if (!records_.contains(worker)) continue;
-    const Record& record = records_.at(worker);
-    if (IsWorking(worker) && !record.failure) ++working;
-    some_can_try |=
-        !record.failure && !record.is_barred && member.latest.trouble_seconds() <= kTroubleSeconds;
-    if (!record.failure) continue;
-    failed.push_back(&record);
-    ++alike[record.failure->message()];
+    if (const Record& record = records_.at(worker); record.failure) {
+      failed.push_back(&record);
+      ++alike[record.failure->message()];
+    } else {
+      working += IsWorking(worker) ? 1 : 0;
+      some_can_try |= !record.is_barred && member.latest.trouble_seconds() <= kTroubleSeconds;
+    }
   }
   if (failed.empty()) return std::nullopt;
-  const bool some_are_away = machines < planned();
-  machines = std::max<size_t>(machines, planned());
-  // A quarter may be bad, and the job may have been planned while another quarter were away. A leader that is
-  // cut off loses its workers one by one, which must not make the few bad ones seem many.
-  const size_t tolerated = std::max<size_t>(1, std::max(machines, most_fitting_) / 3);
+  // A leader that is cut off loses its workers one by one, which must not make the few bad ones seem many.
+  const size_t few = FewOf(std::max<size_t>({2, planned(), most_given_}));
   // The few bad workers may all say the same, while the others each name another file of the job.
   const auto likelihood = [&](const Record* record) {
     const size_t count = alike[record->failure->message()];
-    return std::tuple(count > tolerated, record->failed_step.has_value(), count);
+    return std::tuple(count > few, record->failed_step.has_value(), count);
   };
   const Failure& likeliest = *std::ranges::max(failed, {}, likelihood)->failure;
-  const size_t fewest = std::max(plan_.layout().fewest_workers(), 1U);
-  const bool is_shared = alike[likeliest.message()] > tolerated;
-  // The job is also stuck if too few workers remain, even when their errors differ, as when each met another
-  // bad row. If few have failed, lost workers still count, since they may come back.
-  const bool is_stuck = (failed.size() > tolerated ? working : machines - failed.size()) < fewest;
-  // Those that are away may yet tell which of the errors is the job's.
-  const bool more_may_come = (failed.size() <= tolerated || some_are_away) && failed.size() < machines &&
-                             now - started_at_ < kLatecomerSeconds;
-  // So may those that are left, which try the same tasks.
+  if (alike[likeliest.message()] > few) return likeliest;
+
+  // The job is also stuck if too few remain. But those that are away or left first get the time to tell which
+  // error is the job's, or to have a plan of their own.
+  const bool are_few = failed.size() <= few;
+  const size_t left = are_few ? std::max<size_t>(fitting, planned()) - failed.size() : working;
+  const bool some_may_tell =
+      fitting < planned() || (are_few && failed.size() < most_given_) || (alike.size() > 1 && some_can_try);
   const double failed_at = std::ranges::max(failed, {}, &Record::sound_at)->sound_at;
-  const bool others_try = alike.size() > 1 && some_can_try && now - failed_at < kLatecomerSeconds;
-  // A plan for a few large workers may have just the bad ones. The rest get the time to have one of their
-  // own.
-  if (failed.size() <= few_of_all_ && now - failed_at < kLatecomerSeconds) return std::nullopt;
-  return is_shared || (is_stuck && !more_may_come && !others_try) ? std::optional(likeliest) : std::nullopt;
+  if (left >= Fewest() || (some_may_tell && now - failed_at < kLatecomerSeconds)) return std::nullopt;
+  return likeliest;
 }
 
 void Crew::Describe(Report& report) const {

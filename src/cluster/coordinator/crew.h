@@ -25,13 +25,9 @@ class Crew {
 
   // The plan and the roster outlive it. `note` takes an event for people. It chooses among the workers that
   // `is_given` accepts, which may change.
-  Crew(const Plan& plan, const Roster& roster, double now, std::function<void(const std::string&)> note,
+  Crew(const Plan& plan, const Roster& roster, std::function<void(const std::string&)> note,
        std::function<bool(const Address&)> is_given)
-      : plan_(plan),
-        roster_(roster),
-        started_at_(now),
-        note_(std::move(note)),
-        is_given_(std::move(is_given)) {}
+      : plan_(plan), roster_(roster), note_(std::move(note)), is_given_(std::move(is_given)) {}
 
   const std::set<Address>& members() const { return members_; }
   // Since when the worker's process is known to have run.
@@ -102,8 +98,8 @@ class Crew {
   void Examine(const Address& worker, const Heartbeat& latest, double now);
   void Name(const Address& worker, const std::string& cause);
   void Bar(const Address& worker, const std::string& cause);
-  // How many living workers have the memory for the plan, and how many lack that or the scratch.
-  size_t CountFitting() const;
+  size_t Fewest() const { return std::max(plan_.layout().fewest_workers(), 1U); }
+  // How many living workers lack the memory or the scratch for the plan.
   size_t LeftOut() const;
   bool IsHeldUp(const Address& worker) const;
   void Recall(size_t wanted);
@@ -111,7 +107,6 @@ class Crew {
 
   const Plan& plan_;
   const Roster& roster_;
-  double started_at_;
   std::function<void(const std::string&)> note_;
   std::function<bool(const Address&)> is_given_;
   std::map<Address, Record> records_;
@@ -119,9 +114,8 @@ class Crew {
   std::map<Address, std::string> ailing_;
   Address witness_;
   std::set<Address> members_;
-  size_t most_fitting_ = 0;  // Lately.
-  double most_fitting_at_ = 0;
-  size_t few_of_all_ = 0;  // Set once some are left out. It stays, since they may only be restarting.
+  size_t most_given_ = 0;  // Lately.
+  double most_given_at_ = 0;
 };
 
 }  // namespace nearjoin

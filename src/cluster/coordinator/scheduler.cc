@@ -52,7 +52,7 @@ Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, c
       earlier_report_(resumed.report()),
       meter_(plan, resumed.has_report() ? std::optional(resumed.report()) : std::nullopt,
              AgeOf(plan, runtime.WallMicros()), runtime.Now()),
-      crew_(plan, roster, runtime.Now(), hooks_.note, hooks_.is_given),
+      crew_(plan, roster, hooks_.note, hooks_.is_given),
       board_(plan, IsWarm(), ReceiptsIn(resumed)),
       budget_(plan.layout(), runtime.Now(), plan.layout().chunk_rows() * SampledRowBytes(plan.base())),
       lineup_(Hash(plan.run_id())),

@@ -15,7 +15,7 @@ void Calls::Ask(const Scope& scope, const Address& peer, Question question, OnRe
   const double now = runtime_.Now();
   question.set_number(runtime_.Random());
   Asked& asked =
-      asked_[question.number()] = {peer, scope.life(), std::move(on_reply), now, now + kReminderSeconds};
+      asked_[question.number()] = {peer, scope.life(), std::move(on_reply), now, now + kLongestRetrySeconds};
   PeerMessage message;
   *message.mutable_question() = std::move(question);
   if (may_detour) asked.detour.emplace(message).mutable_question()->set_meant_for(peer);
@@ -130,14 +130,14 @@ void Calls::Tick() {
   std::vector<uint64_t> failed;
   for (auto& [number, asked] : asked_) {
     const bool awaits_detour =
-        asked.detour && peers_.routes().TakesPart(asked.peer) && now - asked.asked_at < kReminderSeconds;
+        asked.detour && peers_.routes().TakesPart(asked.peer) && now - asked.asked_at < kLongestRetrySeconds;
     if (!*asked.life || (peers_.IsLost(asked.peer, asked.asked_at) && !awaits_detour)) {
       failed.push_back(number);
       continue;
     }
     Detour(asked);
     if (now >= asked.remind_at) {
-      asked.remind_at = now + kReminderSeconds;
+      asked.remind_at = now + kLongestRetrySeconds;
       PeerMessage message;
       message.set_reminder(number);
       peers_.Send(asked.peer, std::move(message));

@@ -29,7 +29,7 @@ class CrewTest : public FourWorkers {
   }
 
   Address withheld;
-  Crew crew{plan, roster, 0, [](const std::string& /*event*/) {},
+  Crew crew{plan, roster, [](const std::string& /*event*/) {},
             [this](const Address& worker) { return worker != withheld; }};
 };
 
