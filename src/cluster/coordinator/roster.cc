@@ -20,7 +20,8 @@ uint64_t PairsBetween(const Heartbeat& earlier, const Heartbeat& later) {
 namespace {
 
 constexpr uint32_t kMostUnansweredPings = 8;
-constexpr double kMostPatience = 5;  // In silence limits.
+constexpr double kMostPatience = 5;      // In silence limits.
+constexpr double kHarmlessCrowding = 4;  // A worker whose cores are more crowded may be silent for longer.
 
 }  // namespace
 
@@ -70,8 +71,9 @@ void Roster::HearPong(const Address& worker) {
 
 // The transport judges silence, since heartbeats may wait long for a busy loop.
 bool Roster::IsInTouch(const Address& worker, const Member& member) const {
+  const double learned = patience_.Seconds(SilenceLimit(), runtime_.Now()) / SilenceLimit();
   const double patience =
-      std::min(kMostPatience, patience_.Seconds(SilenceLimit(), runtime_.Now()) / SilenceLimit());
+      std::min(kMostPatience, std::max(learned, member.latest.cores().measure() / kHarmlessCrowding));
   return runtime_.SilentFor(worker) <= patience * SilenceLimit() &&
          member.unanswered_pings <= patience * kMostUnansweredPings && !outsiders_.contains(worker);
 }

@@ -110,6 +110,18 @@ TEST_F(RosterTest, ASilentWorkerIsOnlySuspectedIfSuchSilencesHaveLatelyEnded) {
   EXPECT_THAT(roster.Expire(), ElementsAre("w"));
 }
 
+TEST_F(RosterTest, AWorkerOnCrowdedCoresMayBeSilentForLonger) {
+  Hear("free", 1, 1);
+  Heartbeat crowded = roster.members().at("free").latest;
+  crowded.mutable_cores()->set_measure(32);
+  runtime.Hear("crowded");
+  roster.Hear("crowded", crowded);
+  runtime.Advance(9);
+  EXPECT_THAT(roster.Expire(), ElementsAre("free"));
+  runtime.Advance(2);
+  EXPECT_THAT(roster.Expire(), ElementsAre("crowded"));
+}
+
 TEST_F(RosterTest, AWorkerThatAnswersNoPingIsLostUntilItDoes) {
   for (int beat = 1; beat <= 40; ++beat) {
     runtime.Advance(kBeatSeconds);
