@@ -10,6 +10,7 @@
 namespace nearjoin {
 namespace {
 
+constexpr double kChurnedShare = 0.4;  // One loss of all workers gives 0.39.
 // Until a task of the step has finished, there is only the planner's guess.
 constexpr double kGuessFactor = 10;
 // Tasks that are all late have a common cause, and running them twice would only add to it.
@@ -126,6 +127,7 @@ std::vector<Address> Leases::Finish(uint32_t task, double now) {
   if (leased_.erase(task) == 0) return {};
   ++finished_;
   lost_share_ -= lost_share_ / recent_tasks_;
+  is_churned_ &= lost_share_ > kChurnedShare / 4;
   latency_.Add(now - std::max(lease.mapped().latest_at, excused_until_));
   for (const Address& worker : lease.mapped().workers) tasks_of_[worker].erase(task);
   return {lease.mapped().workers.begin(), lease.mapped().workers.end()};
@@ -145,6 +147,7 @@ std::set<uint32_t> Leases::Release(const Address& worker) {
     Release(worker, task);
     lost_share_ += (1 - lost_share_) / recent_tasks_;
   }
+  is_churned_ |= lost_share_ > kChurnedShare;
   tasks_of_.erase(worker);
   return tasks;
 }

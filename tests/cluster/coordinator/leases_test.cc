@@ -94,9 +94,11 @@ TEST(Leases, OneLossOfAllWorkersIsNoChurn) {
     leases.Release("a");
     EXPECT_EQ(leases.is_churned(), is_again);
   }
-  lease_all();
-  for (uint32_t task = 0; task < 4; ++task) leases.Finish(task, 1);
-  EXPECT_FALSE(leases.is_churned());
+  for (int round = 1; round <= 4; ++round) {
+    lease_all();
+    for (uint32_t task = 0; task < 4; ++task) leases.Finish(task, 1);
+    EXPECT_EQ(leases.is_churned(), round < 4);
+  }
 }
 
 TEST(Leases, OnlyAnUnclaimedTaskIsAdopted) {
