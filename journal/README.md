@@ -97,6 +97,8 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [One model of health](health-model.md)
 - [Keeping finished work](keeping-finished-work.md)
 - [Pricing the search](pricing.md)
+- [No step waits for one worker](waiting-for-one-worker.md)
+- [Scoring while workers are lost](scoring-through-losses.md)
 
 ## Checking the promises
 

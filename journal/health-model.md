@@ -37,4 +37,8 @@ Among 64 workers in network namespaces, three that reached only half of their pe
   loses less in a crash. That gain was not measured by itself.
 - **Waiting as long as a repair would take before a loss.** Not built: it would add a read's time to every real loss of a silent zone. Learned patience costs nothing while the network is prompt.
 - **Failing a job once a task has failed on three workers that pass their tests.** Not built: of 600, 150 may share a defect that no test sees. The vote of a third stays.
+- **Ages alone.** They made a clear cut and a relapse wait, and a hung call was not compared with the others' slow ones. Now several dead links among prompt ones, of which the other end
+  confirms one, need no wait. Split racks then cost a simulated job under 4.5 s.
+- **Learned patience alone.** Of 256 sound workers on eight cores, two were lost in one run of three. A worker that reports crowded cores now gets longer, and the one repeat lost none.
+  Such a fleet still makes 20 to 340 extra copies of stripes.
 - A worker takes 7 to 17 s to be found slow, since the watch sees only the compute lane, and jobs begin by reading.

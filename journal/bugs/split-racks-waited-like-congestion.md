@@ -21,5 +21,5 @@ report some, and one reports several, the link is cut and not congested, and one
 
 The rest is the check itself, which takes 5 s for each link that comes to light later, and keeps sound workers from being named. A single broken link still gets 20 s.
 
-**Still open.** That is 11 to 23 s against the 6 to 9 s of `fbaab8e`, which named sound workers in return. In the simulator, a job of 3 s takes 11 to 30 s
-over eight seeds and two layouts. `Simulator.KnownIssueSplitRacksHoldUpASmallJob` is one of those runs.
+**What remained.** That is 11 to 23 s against the 6 to 9 s of `fbaab8e`, which named sound workers in return. In the simulator, a job of 3 s takes 11 to 30 s
+over eight seeds and two layouts. [The model of health](../health-model.md) later brought one of those runs to 6 s: `Simulator.SplitRacksHoldUpAJobOnlyForSeconds`.
