@@ -102,12 +102,12 @@ Layout IndexLayout(const Plan& plan, const Fleet& fleet) {
 
 void PlaceRuns(const JobShape& shape, Plan& plan) {
   Layout& layout = *plan.mutable_layout();
-  if (!layout.exchanges_base()) return plan.clear_exact_index();
   if (IndexWithLists(plan) == nullptr) return;
   IndexInput& index =
       plan.has_exact_index() ? *plan.mutable_exact_index() : *plan.mutable_approx()->mutable_index();
-  if (plan.has_exact_index()) layout.set_arranging_lists(index.lists());
   index.clear_stripe_of_run();
+  if (!layout.exchanges_base()) return plan.clear_exact_index();
+  if (plan.has_exact_index()) layout.set_arranging_lists(index.lists());
   // The store is read once, however many passes there are.
   if (layout.passes() > 1 || IndexOf(plan) == nullptr) return;
   // The deal separates neighbouring lists, which tend to be busy at the same time.

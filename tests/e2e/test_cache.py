@@ -132,3 +132,20 @@ def test_damage_in_the_store_does_not_outlast_its_repair(nights):
 def test_a_cache_needs_a_folder(nearjoin, tmp_path, options):
     up = ["cluster", "up", "--workers", 1, "--dir", tmp_path]
     assert "--cache" in nearjoin.run(*up, *options, code=USAGE).stderr
+
+
+def test_a_tiny_join_through_an_index_beside_another_job(nearjoin, start_cluster, tmp_path):
+    cluster = start_cluster(
+        4, "--threads", 1, "--memory", "400M", "--cache", tmp_path / "cache", "--cache-size", "64M"
+    )
+    nearjoin.run(
+        "generate", "--out", tmp_path / "in", "--base-rows", 90_000, "--query-rows", 4000, "--dims", 64
+    )
+    base, index = ["--base", tmp_path / "in/base"], tmp_path / "index"
+    nearjoin.run("index", *base, "--lists", 100, "--runs", 60, "--out", index)
+    join = ["join", "--queries", tmp_path / "in/queries", *base, "--approx", "--index", index]
+    on_cluster = [*join, "--cluster", cluster.file]
+    nearjoin.run(*on_cluster, "--out", tmp_path / "waiting", "--min-workers", 5, "--detach")
+    nearjoin.run(*on_cluster, "--out", tmp_path / "beside")
+    nearjoin.run(*join, "--out", tmp_path / "alone")
+    assert len({nearjoin.json("digest", tmp_path / out)["digest"] for out in ("beside", "alone")}) == 1
