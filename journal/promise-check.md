@@ -5,6 +5,21 @@ Delta reader. So the promises were listed afresh from the design and the manual,
 ([docs/guarantees.md](../docs/guarantees.md) is that list), and checked against a record of what clients and
 readers saw while nodes failed (`tests/faults/`).
 
+## After sketches, waypoints and the cache
+
+The harness of the next section ran 27 more clusters, on `551decf`, `190448b` and `2a2e4c9`, with 231 faults. Thirteen had `--cache`, and three were on MinIO.
+All 305 committed joins (180 EXACT, 125 APPROX) and 14 indexes had the right rows, and 7,435 reads were whole. Of those joins, 120 lost a worker, and 30 of these had saved waypoints.
+53 were planned again: 10 kept finished blocks, and 15 saved answers. 55 had k = 1 on over 100 stripes, to draw sketches, but no report tells whether they did.
+Only 7 went through an index on workers with a cache, and no leader was left idle to rest.
+
+| What happened | Clusters | Cause | At `2a2e4c9` |
+|---|---|---|---|
+| Every worker crashed on a tiny `--approx --index` join beside another job, with `--cache`. It needs no fault | 2 | By reading: the job is laid out again for one worker, and `PlaceRuns` returns before it clears the first layout's `stripe_of_run` | Open |
+| A job of a second took 167 s over its sample, under dot with `--stripe-by chunks --force-scratch` | 1 | Rescoring reads its rows from scratch in small pieces. It is slow without faults too, and so is `17d5bdc` | Open |
+| A job waited for as long as its workers were too few or too small | 3 | It did not fit with its forced `--passes` or `--stripes` | As documented |
+
+No change to a test since `b530298` made it weaker. One test of `side_by_side_test.cc` fails with its old fixture, which was wrong: its large job never fitted the workers.
+
 ## After the leader's redesign
 
 **Method.** A second harness, which shares no code with the product or the fault run, ran 40 clusters of 4 to 12 workers and 2 or 3 coordinators, 14 of them on MinIO.
