@@ -72,6 +72,7 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [Scoring from scratch, and hundreds of uneven machines](scoring-at-scale.md)
 - [What only the full job shows](full-job.md)
 - [Filling stripes while the base is read](filling-stripes.md)
+- [The large job after the new exchange](large-job.md)
 - [An index that stays on the workers' disks](index-cache.md)
 - [Workers borrowed from Spark and Ray](borrowed-workers.md)
 

@@ -11,3 +11,57 @@ there share a few cores:
 4. Do several network threads fill the links of 12 large workers?
 
 Each fleet is the size of the earlier run that it is compared with. They share one store of 48 machines, and each is given back when it is done.
+
+Every figure below is one run, in seconds. The machines have one AMD core with VNNI, and their traffic goes through tunnels on that core. The store was sick in this hour:
+some of its servers stalled for 10 to 75 s. 285 plain readers needed 45 s at the median for the inputs, and 90 at most.
+
+## APPROX on 285 workers
+
+6.4M x 80M x 256. The columns are in the order of their runs.
+
+| | `17d5bdc` | `dcce108` | With `--copies 1` | With two changes, below | Those, `--copies 1`, and 71 workers cut off at 84 s |
+|---|---|---|---|---|---|
+| The queries are read | 58 | 41 | 47 | 18 | 16 |
+| The early deal | 84 | 49 | 48 | 34 | 33 |
+| The last read | 85 | 119 | 118 | 100 | About 75 |
+| Stripes are ready | 120 | 123 | 121 | 103 | 77 |
+| Scoring begins | 126 | 126 | 126 | 106 | 82 |
+| **Committed** | **139** | **137** | **140** | **118** | **112** |
+| After the last read | 54 | 18 | 22 | 17 | |
+| Shipped, GB | 258 | 224 | 140 | 229 | 163 |
+
+Stripes now keep up: they are ready 3 s after the last read. The sample takes 3 to 5 s more, and scoring 11 to 14, of which each worker computes for 4. So the goal of 15 s is missed.
+Coding rows as they arrive could save at most those 3 s, and is not built. The last run was heading for about 97 s, so the loss cost an estimated 1.15x. Whole stripes went on scoring meanwhile.
+The last two runs have one digest.
+
+**The first gain was all lost to a tail of the reading.** Six workers shared one stalled server. By my reading of the code, their timeouts made the whole store count as busy, and a busy store forbids second tries. I tried two changes together, on top of `82c89d0`:
+
+| Change | Verdict |
+|---|---|
+| The store is busy only if an eighth of its callers find it so | Kept |
+| The fewer reads are left, the sooner they get a second try | Removed. On an evenly slow store, the simulator showed sound chunks read twice. It is in "Take the last reads from workers whose server is sick", and went in the next commit |
+
+So the program as it stands lies between the second and the fourth column, and has not been timed. A tail of about 30 s remained in the fourth, probably for files that lay on the stalled servers.
+The planner took two copies since it had learnt that the store was slow. It has been [repriced](pricing.md) since.
+
+## The other fleets
+
+These have the program of the fourth column. The exact join and the first run of the tenth shared the store with each other's reading and writing.
+
+| Job | Workers | Committed | The last read | Scoring | Of which computing | Shipped, GB |
+|---|---|---|---|---|---|---|
+| The large job, EXACT | 100 | 468 | 81 | 361 | 188 | 588 |
+| The large job, APPROX | 12 of 8 cores | 172 | 134 | 31 | 11 | 96 |
+| A tenth of the full job | 60 | 367 | 171 | 164 | 88 | 265 |
+| The same again, after a machine was taken away | 59 | 351 | 186 | 142 | 85 | 251 |
+
+- **EXACT** needed 387 s after its reading, where the goal was 330 and `17d5bdc` once took about 700 and shipped 1,757 GB. I had expected 290 GB. It made 387 further copies of its 300 stripes, about 90 GB,
+  and 106 of those because workers waited for a stripe. I have not traced the rest. Its commit waited 17 s for the store. `verify` passed, on 200 queries.
+- **Large workers** gave the digest of the 285. Each read through one of the store's one-core servers, so this run cannot tell whether their links fill. They computed for only a third of their scoring.
+- **The tenth** scored for 151 s on other machines before [this work](approx-inner-rows.md), so no gain shows. Fifteen workers that were watched for 10 s hardly idled: 57% of their time was user code, 32% the system and the tunnel,
+  and 11% stolen by the host. They read 27 to 104 MB/s from their disks. The second run passed `verify`, with a recall of 0.962 on 1,000 queries.
+
+## What to look at next
+
+- Copies that relieve a holder are made too freely when every holder is equally slow.
+- The step `sample` of `verify` took 232 s for 1,000 queries, with 15 s of CPU. It sends about 17 small requests for each, all to a few files, and does not grow with the tables.
