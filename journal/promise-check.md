@@ -14,7 +14,7 @@ Only 7 went through an index on workers with a cache, and no leader was left idl
 
 | What happened | Clusters | Cause | At `2a2e4c9` |
 |---|---|---|---|
-| Every worker crashed on a tiny `--approx --index` join beside another job, with `--cache`. It needs no fault | 2 | By reading: the job is laid out again for one worker, and `PlaceRuns` returns before it clears the first layout's `stripe_of_run` | Open |
+| Every worker crashed on a tiny `--approx --index` join beside another job, with `--cache`. It needs no fault | 2 | By reading: the job is laid out again for one worker, and `PlaceRuns` returns before it clears the first layout's `stripe_of_run` | Fixed since, in `cc5e3c7` |
 | A job of a second took 167 s over its sample, under dot with `--stripe-by chunks --force-scratch` | 1 | Rescoring reads its rows from scratch in small pieces. It is slow without faults too, and so is `17d5bdc` | Open |
 | A job waited for as long as its workers were too few or too small | 3 | It did not fit with its forced `--passes` or `--stripes` | As documented |
 
