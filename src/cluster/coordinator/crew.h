@@ -114,8 +114,8 @@ class Crew {
   std::map<Address, std::string> ailing_;
   Address witness_;
   std::set<Address> members_;
-  size_t most_given_ = 0;  // Lately.
-  double most_given_at_ = 0;
+  size_t most_alive_ = 0;  // Lately, and in the whole fleet: a small crew may have just the bad ones.
+  double most_alive_at_ = 0;
 };
 
 }  // namespace nearjoin

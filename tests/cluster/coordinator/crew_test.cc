@@ -63,6 +63,18 @@ TEST_F(CrewTest, AnErrorThatOverAThirdMeetIsTheJobs) {
   EXPECT_EQ(crew.Verdict(2).value().message(), "a bad row");
 }
 
+TEST_F(CrewTest, TwoBadWorkersOfEightFailNoJobThatHasBorrowedJustThose) {
+  plan.mutable_fleet()->set_workers(1);
+  for (const char* worker : {"e", "f", "g", "h"}) roster.Hear(worker, roster.members().at("a").latest);
+  ASSERT_EQ(roster.alive(), 8);
+  Crew borrowed(
+      plan, roster, [](const std::string& /*event*/) {}, [](const Address& worker) { return worker < "c"; });
+  borrowed.Review(0, true);
+  for (const char* worker : {"a", "b"}) borrowed.NoteFailure(worker, FailureOf("read-only"));
+  borrowed.Review(1, true);
+  EXPECT_FALSE(borrowed.Verdict(1));
+}
+
 TEST_F(CrewTest, TwoBadWorkersOfEightFailNoJobThatWasPlannedForSeven) {
   plan.mutable_fleet()->set_workers(7);
   for (const char* worker : {"a", "b"}) crew.NoteFailure(worker, FailureOf("no mount"));
