@@ -143,8 +143,8 @@ Crew::Changes Crew::Review(double now, bool store_works, bool wants_witness) {
   for (const auto& [worker, cause] : ailing_) {
     if (!records_.at(worker).is_barred) Name(worker, cause);
   }
-  if (roster_.alive() >= most_alive_ || now - most_alive_at_ > kLatecomerSeconds) {
-    most_alive_ = roster_.alive();
+  if (roster_.lately_alive() >= most_alive_ || now - most_alive_at_ > kLatecomerSeconds) {
+    most_alive_ = roster_.lately_alive();
     most_alive_at_ = now;
   }
   // The room of one that is held up is of no use for making again what a failed worker took with it.

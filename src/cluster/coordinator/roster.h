@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <vector>
 
@@ -54,6 +55,8 @@ class Roster {
   // 0 if it cannot tell yet.
   uint32_t expected() const { return complete() || inherited_ > 0 ? std::max(inherited_, most_alive_) : 0; }
   uint32_t alive() const { return alive_; }
+  // It counts those that have just been lost too, and fades.
+  size_t lately_alive() const { return std::lround(paced_for_); }
   std::vector<Machine> Machines(const std::function<bool(const Address&)>& counts = {}) const;
   // Whether that holds for the latest heartbeat of any living worker.
   bool Any(const std::function<bool(const Heartbeat&)>& holds) const;
