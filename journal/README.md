@@ -73,6 +73,7 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [What only the full job shows](full-job.md)
 - [Filling stripes while the base is read](filling-stripes.md)
 - [The large job after the new exchange](large-job.md)
+- [The full job on 600 machines](full-run.md)
 - [An index that stays on the workers' disks](index-cache.md)
 - [Workers borrowed from Spark and Ray](borrowed-workers.md)
 
