@@ -59,7 +59,7 @@ dependencies:
   - mypy=1.20
   # conda-forge has no builds of these for this Python.
   - pip:
-      - pyiceberg[sql-sqlite]==0.12.*
+      - pyiceberg[pyiceberg-core,sql-sqlite]==0.12.*
       - pylance==15.*
       - pyspark==4.3.*
       - ray==2.61.*
