@@ -1,7 +1,7 @@
 # APPROX: centroids in bytes, and what fewer pairs are worth
 
 Text embeddings of 384 dims, k = 20, recall 0.95, on 4 cores of a busy Xeon with AMX. Times are user core-seconds of single runs. Most pairs of variants ran side by side, and then agree within 3%.
-Times in different rows were taken under different loads. [performance.md](../docs/performance.md#real-embeddings) has the whole.
+Times in different rows were taken under different loads. [The sieve's entry](approx-sieve.md#whole-joins-of-real-embeddings) has the whole.
 
 ## The problem
 

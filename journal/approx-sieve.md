@@ -70,3 +70,40 @@ The prototype had no float64 scores, an int8 query, and all 350,000 queries in o
 | Tiles of 6 x 256 or 4 x 256 | The same peak as 8 x 128 |
 
 Highway looks bytes up one at a time on SSE2, so the portable target counts bits instead.
+
+## Whole joins of real embeddings
+
+Times are seconds at k=20 under cosine: the median of three, with the range in brackets, or else one timing. Zen 5 is a shared, busy AMD EPYC with AVX-512 VNNI,
+and Zen 3 an idle one with AVX2.
+
+350,000 queries x 2,048,000 rows, on 6 cores of a busy, shared Zen 5 at commit `656c81d`, three times in turn with 0.2.0. The recall is that of
+10,000 queries against brute force. [These joins](../docs/approx.md#real-embeddings) sieve `phrases`, and not `patches`.
+
+| Set | Program | Seconds | Of which scoring | Probes | Recall, worst tenth |
+|---|---|---|---|---|---|
+| `phrases` | nearjoin | 12.7 (12.5-14.1) | 9.3 (9.2-10.1) | 133 | 0.956, 0.804 |
+| | 0.2.0 | 20.9 (20.0-21.0) | 17.0 (16.6-17.1) | 124 | 0.954, 0.791 |
+| | Faiss fast-scan, tuned, once, at another time | 77 | 52 | 107 | |
+| `patches` | nearjoin | 6.8 (6.6-7.3) | 3.5 (3.5-3.6) | 17 | 0.958, 0.775 |
+| | 0.2.0 | 7.1 (6.7-7.7) | 3.7 (3.6-3.7) | 17 | 0.958, 0.775 |
+
+Single runs of `phrases`, with 0.2.0 in brackets:
+
+| With | Seconds | Of which scoring | Recall, worst tenth |
+|---|---|---|---|
+| AVX2 | 19.3 (49.2) | 14.5 (44.3) | As above |
+| `--recall 0.8` | 7.1 (9.6) | 4.4 (5.0) | 0.823, 0.500 (0.816, 0.467) |
+| `--recall 0.99`, which spills | 24.7 (43.1) | 17.2 (40.5) | 0.994, 0.942 (0.991, 0.932) |
+
+Such embeddings on 4 cores of a busy Xeon with AMX, at commit `551decf`, in turn with `17d5bdc`. Recalls are of 4,000 queries, on splits that nothing was tuned on.
+Each tuned peer ran once, at another time, and its search is scaled from an eighth or a sixteenth of the queries.
+
+| Join | Seconds | `17d5bdc` | Faiss fast-scan | SymphonyQG | Recall, worst tenth (`17d5bdc`) |
+|---|---|---|---|---|---|
+| 350,000 x 2M | 12.3 (11.9-14.4) | 15.3 (14.0-16.1) | 94 | | 0.960, 0.822 (0.959, 0.818) |
+| 1M with itself | 20.4 (17.5-22.6) | 48.1 (45.9-61.5) | 151 | 108 | 0.963, 0.805 (0.952, 0.789) |
+| 2M x 50,000 | 18.2 (18.0-18.4) | 24.1 (21.3-25.1) | 79 | 30 | 0.954, 0.823 (0.951, 0.814) |
+
+By `route_bench`, routing among 53,027 lists takes 16 µs for a generated query and 95 for an embedding. `17d5bdc` takes about 150 and 214.
+
+In a join the sieve counts signs in 0.17 to 0.28 ns a pair, depending on the other cores' load. Its loop alone takes 0.09 at best, and a `vpopcntb` tile 0.23.

@@ -31,7 +31,7 @@ by more than the signs blur, and asks for three quarters. The bar was set from t
 | Their first 192 | 67% | None |
 
 Longer lists also set off spilling, which took `words` from 6.0 to 8.9, and 100,000 x 500,000 embeddings from 11.6 to 14.0. It now needs a query for every 4 rows, except at high recalls.
-[performance.md](../docs/performance.md#real-embeddings) has the result.
+[The sieve's entry](approx-sieve.md#whole-joins-of-real-embeddings) has the result.
 
 ## No gain at 350,000 x 2M
 

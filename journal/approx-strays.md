@@ -47,3 +47,18 @@ first round that cuts the span short, and the second goes in instalments. A zero
 
 The calibration held all k neighbours of each sampled query, a gigabyte at k = 10,000. Their owners now keep at most 163,840 in all, evenly
 spaced among each query's matches.
+
+## The recall of each hard group
+
+| 2% of the queries are | Their recall, at `--recall 0.95` |
+|---|---|
+| Near clusters that were added after the index's lists were trained | 0.95 to 0.98 |
+| In a thin part of the base | 0.99 |
+| Random noise | 0.93 to 1 |
+| The same, among thousands of small clusters and one huge one | 0.90 to 0.94 |
+| Barred from their own cluster | 0.97 to 1 |
+| In a cloud of noise, while all others are in tight clusters | 0.89 to 1 |
+| Under dot, the only ones whose neighbours are long outliers | 0.99 to 1 |
+| The same, where the other queries miss some long outliers too | 0.66 to 0.85 |
+
+These follow [one method](bugs/recall-of-hard-groups.md). The first two rows are from [the second round](approx-second-round.md).

@@ -49,3 +49,20 @@ space would let it scan only its own rows, which should beat the plain join. But
 queries' windows are, and holding both layouts doubles its codes. That was not built.
 
 The staircase's own multiplications are now half of the time at 1%. They are the price of a floor at the 2,000th row in place of the 20th.
+
+## What conditions and groups cost
+
+`python -m bench conditions` times `--where` and `--distinct-on` against the plain join of the same 320k x 4M rows.
+These are multiples of its wall time at 64 dims, on 4 hardware threads of a busy Xeon with AVX-512. Seconds are the median and range of three runs.
+
+| Option | Exact | `--approx` |
+|---|---|---|
+| The plain join | 12.8 s (10.5-13.6) | 3.1 s (3.1-3.4) |
+| `--where`, keeping half of the pairs | 1.23: 15.8 s (13.2-16.6) | 1.71: 5.3 s (4.5-5.4) |
+| A window of time that keeps 1% | 2.61: 33.5 s (30.2-35.9) | 2.75: 8.6 s (7.9-8.7) |
+| The plain join of Zipf groups, of up to 4,000 near rows | 10.2 s (10.1-10.6) | 2.9 s (2.7-3.2) |
+| `--distinct-on` those | 1.91: 19.5 s (17.8-19.8) | 2.79: 8.2 s (7.0-11.1) |
+
+At 256 dims, single exact runs gave 1.41 for half of the pairs, 2.73 for the window and 1.67 for the groups.
+In CPU time of single exact runs at 64 dims, `score < query.positive * 0.95` takes 3.9 times the plain join, a condition that no row meets 5.8, a window of
+0.1% 9.2, and `--no-prune` 9.5. The fewer rows a query may have, the further away its k-th lies, and the fewer pairs can be skipped.

@@ -97,3 +97,16 @@ one process, says little: 181 stripes of 55,000 rows, blocks of 150 queries, and
 
 Found by the first cluster benchmark of APPROX: training took 57 s on 500,000 rows, because a sorted base is sampled
 in 1,024 runs and a one-thread worker read them one by one. Near runs now share a read, and reads overlap: 2 s.
+
+## 30 workers against one process
+
+Times are seconds at k=20 under cosine: the median of three, with the range in brackets, or else one timing. Zen 5 is a shared, busy AMD EPYC with AVX-512 VNNI,
+and Zen 3 an idle one with AVX2.
+
+`python -m bench.cluster --workers 30` on the idle Zen 3, at commit `04b8f89`: exact joins at 64 dims, from submit to commit.
+
+| Queries x base | One process of 30 threads | 30 workers | Share of its speed | `explain` |
+|---|---|---|---|---|
+| 120k x 2M | 2.0 (1.9-2.0) | 3.3 (3.3-3.4) | 61% | 3.7 |
+| 320k x 4M | 6.0 (5.9-6.0) | 7.2 (7.0-7.2) | 84% | 9.2 |
+| 1M x 4M | 14.6 (13.8-14.7) | 16.8 (16.3-18.3) | 87% | 20 |

@@ -53,3 +53,25 @@ wrong trade if the store is the limit.
 | Lease six consecutive chunks to one reader | 20,000 | The early deal comes after a quarter of the base, not an eighth |
 
 The commit lists the parts in 17 requests, one after another.
+
+## The projections
+
+`share_bench` generates both tables of a large job in full, sorts them into the planner's lists, stripes and blocks, and times the
+kernel on a sample of the true tiles ([method](../bench/README.md#a-workers-share)). This is a **projection** for
+120M x 1.5B x 256 on 600 workers of 32 cores, in 200 stripes, from 8 cores. It adds the 130 s of loading that `explain` predicts
+from a store of 15 GB/s and 1.2 GB/s into each worker.
+
+| Data | Measured on a core | All workers | A quarter lost at the start |
+|---|---|---|---|
+| Generated clusters | 471 µs a query at home, and 99 ± 10 µs at each stripe, from 72 tiles | 4 min 20 s | 5 min |
+| Noise, stripes of 2.5M rows | 590 Gop/s (510-600) | 2 h 20 min | 3 h 05 min |
+| Noise, stripes of 6.25M rows, with the machine far busier | 260 and 300 Gop/s | 4 h 30 min to 5 h 10 min | 6 to 7 h |
+
+- It assumes that 32 cores are four times 8, that work spreads evenly, and that shipping queries hides behind scoring. The planner
+  puts that shipping at another 13 µs a stripe.
+- The sample of tiles can miss the rare, dear ones inside the five hot clusters. Unpruned, those would add about 20%.
+- Four hours on noise with a quarter lost needs 450 Gop/s a core, which is half of a Zen 5's int8 peak and beyond a Zen 4's.
+
+`nearjoin explain` predicts 2 min 6 s, or 2 min 11 s with a quarter lost, for `--approx` of 120M x 1.5B x 256 on 600 workers of 32 cores and 56 GiB, with 1.2 GB/s into each and a
+store of 15 GB/s. That assumes clear clusters, as `explain` does when it has only sizes. Text embeddings would need about 400 probes, for which it
+predicts 3 min 53 s. No part of either was measured at this size. Exact joins are projected above.

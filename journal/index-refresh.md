@@ -97,3 +97,19 @@ A join still reads the base's footers if it has keys, or if a filter left out wh
 Half of a build is the writing, and about half of that waits for the disk. A worker now writes twice as many runs at once, where memory allows. On this
 machine the gain was within the noise, and it was not measured on a cluster. The rest of the profile is flat: the kernel's copy of the files 24%, first touches of
 the base's memory 23%, encoding 13%, and two gathers 8%. The first two are the price of sorting the whole base before any of it is written.
+
+## Builds and refreshes against 0.2.0
+
+Times are seconds at k=20 under cosine: the median of three, with the range in brackets, or else one timing. Zen 5 is a shared, busy AMD EPYC with AVX-512 VNNI,
+and Zen 3 an idle one with AVX2.
+
+`make bench BENCH="lists --cores 6 --repeats 5 --release OLD"`, on `tallyway64` in one process, on busy cores of the Zen 5, recorded in commit `035835f`.
+
+| Job | Seconds | Peak GB | 0.2.0 |
+|---|---|---|---|
+| Build | 2.9 (2.7-3.6) | 1.8 | 3.1 (2.8-3.5) |
+| With `--memory 500M`, so that rows wait on scratch | 3.1 (2.9-3.5) | 0.5 | 6.8 (6.2-8.1) |
+| Refresh, after every file was rewritten and 1% of the rows changed | 1.9 (1.6-1.9) | 1.8 | 2.8 (2.7-3.4) |
+
+Such a refresh must still read the whole base, so it gains most where writing is slow. This one used [deletion vectors](../docs/formats.md#the-index).
+Without them, which is the default, it also rewrites every run that has lost a row.

@@ -100,3 +100,33 @@ if too many pairs survive.
 
 Five faults were planted, one at a time, and all were caught: residuals at 80% (7 tests failed), tails at 70% (26), no
 second search after a wrong guess (18), no allowance for drift (1), and AVX2 codes a third too long (3).
+
+## The speed of the kernel alone
+
+`kernel_bench` times building a shard and searching it, on vectors already in memory. It also measures the peak of
+the same threads, which is the tile's multiply-add on registers alone. Gop/s counts 2 x dims for every pair, so
+pruning can take it past the peak. The data sets are those of [bench/README.md](../bench/README.md).
+
+```sh no-run
+ninja -C build kernel_bench
+build/bin/kernel_bench data/bench/tallyway256 --threads 8 --timed 8192 --no-prune
+```
+
+With `--by-region` the queries come in the order that a join gives them, which the staircase needs. The figures below
+are for visits alone. Cosine, k=20, 8 cores of a busy, shared AMD EPYC (Zen 4) whose peak was 300 to 360 Gop/s a core. Each figure is a
+median of three searches, recorded in commit `b3a1718`.
+
+| Set | Options | Build, s | Gpair/s a core | Gop/s a core | Of the peak |
+|---|---|---|---|---|---|
+| `tallyway64` | | 0.55 | 5.1 | 652 | 221% |
+| `tallyway64` | `--no-prune` | 0.41 | 2.0 | 262 | 83% |
+| `tallyway256` | | 0.51 | 1.9 | 985 | 278% |
+| `tallyway256` | `--no-prune` | 0.25 | 0.64 | 325 | 90% |
+| `tallyway256` | `--no-prune --target avx2` | 0.29 | 0.29 | 147 | 59% of AVX2's |
+| `isotropic` | | 0.15 | 1.1 | 292 | 83% |
+| `words` | | 0.23 | 0.49 | 296 | 92% |
+| `sentences` | | 0.39 | 0.53 | 407 | 127% |
+| `tallyway64` | `--lists 4000 --probes 12 --block 65536` | 0.18 | 0.58 | 75 | 25% |
+
+The slowest case is a k that is a large share of a small base of long vectors: k float64 scores a query then cost
+more than the whole scan.

@@ -48,3 +48,22 @@ the host must supply add up to a second of system time at random, so one cell's 
 The first median is about 0.01 too high, since that build's command line was not optimised. **14 cells still miss** the aim of 1.05, and the worst took 1.24. Against 0.2.0 the
 median is 0.99 and 0.96. Four or five cells were over 1.05 there, but only two in both sets, each with k=1,000 and few queries. What remains is spread
 thinly: about 17 ms more to start, queries that are all held at once, and up to a third more rescoring.
+
+## The grid against each version
+
+Times are seconds at k=20 under cosine: the median of three, with the range in brackets, or else one timing. Zen 5 is a shared, busy AMD EPYC with AVX-512 VNNI,
+and Zen 3 an idle one with AVX2.
+
+8 cores of the busy Zen 5, at commit `29650ed`. Quiet runs take two thirds as long, so compare only within a row.
+
+`make bench BENCH="grid --cores 8 --release OLD"`: 30 cells of dims, k, metric, proportion and awkward data, of 0.2 to 1.3 s each.
+
+| Against | Worst | Median | Best | Cells that fall short |
+|---|---|---|---|---|
+| Faiss | 1.8x | 3.6x | 6.2x | One is under 2x: 20k x 5k x 16 at k=1,000, which mostly writes its result |
+| 0.1.0, on 6 cores at commit `90925ad`, five runs each | 0.81x | 0.97x | 4.7x | 14 are under 0.95x. The worst have k=1,000 |
+| 0.2.0, in the same runs | 0.88x | 1.01x | 1.3x | Four are under 0.95x |
+| `17d5bdc`, on 4 cores of a busy Xeon | 0.93x | 1.01x | 1.4x | Two of 16 dims |
+| Faiss, on the idle Zen 3 | 0.8x | 2.3x | 6.6x | Nine are under 2x. The worst is 768 dims of noise at k=1,000 |
+
+A tiny job takes 0.08 to 0.14 s, and up to 0.7 s on a busy disk, since it syncs about 30 times.

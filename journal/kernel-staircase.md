@@ -105,3 +105,25 @@ Eleven faults were planted, one at a time.
 | A suspect's last error at 70% | 4 |
 
 The new random searches also found a fault in the new cosine: a zero row scored NaN against a query longer than 1e64.
+
+## The figures with many queries
+
+Times are seconds at k=20 under cosine: the median of three, with the range in brackets, or else one timing. Zen 5 is a shared, busy AMD EPYC with AVX-512 VNNI,
+and Zen 3 an idle one with AVX2.
+
+8 cores of the busy Zen 5, at commit `29650ed`. Quiet runs take two thirds as long, so compare only within a row.
+
+`make bench BENCH="many --cores 8 --release OLD"`. A time with a star is extrapolated from runs with a 64th and a 16th of the
+queries, and the answers of those rows were not checked. `sheets` was timed just before the commit above.
+
+| Set | Queries x base x dims | nearjoin | 0.1.0 | Gain |
+|---|---|---|---|---|
+| `many64` | 8M x 4M x 64 | 89 | 340* | 3.8x |
+| `many256` | 2M x 4M x 256 | 72 | 202* | 2.8x |
+| `sheets` | 1M x 2M x 96 | 15 | 61 | 4.1x |
+| `all-fashion` | 70k x 70k x 784 | 5.2 (4.9-5.5) | 5.7 (5.3-6.0) | 1.1x |
+
+On all 32 CPUs of the idle Zen 3, with only AVX2 and three whole runs each, `many256` takes 70 s (67-72) against 143 s (138-144): 2.0x.
+
+The [staircase](../docs/kernel.md#the-staircase) needs clusters that lie further apart than a query's neighbours. The word and sentence
+vectors have none, and gain nothing from it.

@@ -67,7 +67,7 @@ simulated loss of a quarter from under 1.2x to 1.29x, so each lost copy adds one
 
 ## 978 workers
 
-Both joins finished at the first try, in 39 and 58 s, with the rows of one process. [Performance](../docs/performance.md#978-workers)
+Both joins finished at the first try, in 39 and 58 s, with the rows of one process. [The last section](#978-workers)
 has the table. The store needs 22 s, and the rest is a chain in which most workers have nothing to do: 3 to 4 s of admission through one
 MinIO server, 5 s of sampling, 2 s for APPROX's own sample, and 8 s of scoring for about 1 s of work on each core.
 
@@ -93,3 +93,58 @@ MinIO had stopped answering before the cap was set. The job was refused at admis
 
 Keeping an idle cluster of one version on the machines while the other version ran got the release's workers killed for lack of memory.
 Those runs were dropped, except for the first two, which lost one worker each.
+
+## The figures on 100 and 978 workers
+
+Times are seconds at k=20 under cosine: the median of three, with the range in brackets, or else one timing. Zen 5 is a shared, busy AMD EPYC with AVX-512 VNNI,
+and Zen 3 an idle one with AVX2.
+
+The **test job** is 4M x 50M x 64 from `nearjoin generate`, 13.8 GB, at k=20. It ran on virtual machines of one
+Zen 5 core and 4 GiB: one for each worker, one for the coordinator, and 16 for MinIO unless said otherwise. Times are seconds from starting the client to
+the commit. The machines share hosts, and their traffic goes through tunnels that use their own core, so shipping a byte is far dearer
+than on a real network. The same job can take half as long in a quieter hour.
+
+### 100 workers
+
+These runs of the test job were made within one hour, at commit `766a07e`.
+
+| Job | nearjoin | 0.1.0 | Gain | Read from the store, GB | Shipped, GB | `explain` |
+|---|---|---|---|---|---|---|
+| Exact | 82 (80-86) | 241 and 300* | 2.9 to 3.6x | 14.7 | 121 | 84 |
+| `--approx` | 40 (39-45) | 193 and 171* | 4.3 to 4.9x | 14.7 | 48 | 47 |
+| Exact again, on the warm base | 55 | | | 1.1 | 64 | 52 |
+
+- A starred run shared the hosts with other machines that were starting. Each of the other two lost one worker.
+- `explain --cluster` was asked before each job, once the cluster had run one of its kind. Before that it assumes no pruning, and
+  predicts 13 minutes for the exact join.
+
+### 978 workers
+
+This is the test job at commit `766a07e`. Release 0.1.0 did not finish. In the same ten minutes the store needed 22 s to deliver the inputs once to 200 readers
+(`bench/read_once.py`). One exact and one approximate result were compared with those of one process, and have the same digest.
+The results of the runs with losses were not compared.
+
+| Job | Stripes x copies | Seconds | Over the store's time | Admitting, loading, scoring | Shipped, GB | `explain` |
+|---|---|---|---|---|---|---|
+| Exact | 88 x 22 | 58 | 2.6x | 4, 37, 18 | 423 | 111, with no pruning known |
+| Exact again, on the warm base | 88 x 22 | 23 | | 4, 3, 16 | 107 | 14 |
+| `--approx`, first job | 293 x 5 | 39 | 1.7x | 3, 26, 8 | 94 | |
+| `--approx`, with measured speeds | 130 x 15 | 43 | 1.9x | 3, 29, 9 | 228 | 36 |
+
+So ten times the workers make the exact join 1.4 times as quick, and the approximate one no quicker: both mostly wait for the store.
+While they score, workers are idle for over half of the time.
+
+### A quarter of the workers lost
+
+The lost workers fell silent, without closing their connections. Each figure is one run, as a multiple of an undisturbed one.
+
+| Workers | Job | Lost during the exchange | Lost late in scoring |
+|---|---|---|---|
+| 100 | Exact, of 48 s | 1.36x | 1.12x |
+| 100 | `--approx`, of 24 to 30 s | 1.0 to 1.2x | 1.0 to 1.3x |
+| 978 | Exact | 1.23x | Not finished after 108 s, when the run was ended |
+| 978 | `--approx` | | 2.0 to 2.2x, and the lost workers came back after 27 s |
+
+The rows for 100 workers are from an earlier hour and commit, `78fb557`. Among 978, the coordinator fell behind and took up to 40 s to notice
+all the losses, probably because that commit sent all routes anew after each. A leader that sends only their changes, as it now does, has been timed
+with losses among 100 machines, but not among 978.

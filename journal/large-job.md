@@ -65,3 +65,39 @@ These have the program of the fourth column. The exact join and the first run of
 
 - Copies that relieve a holder are made too freely when every holder is equally slow.
 - The step `sample` of `verify` took 232 s for 1,000 queries, with 15 s of CPU. It sends about 17 small requests for each, all to a few files, and does not grow with the tables.
+
+## Every fleet that ran it
+
+This is 6.4M x 80M x 256, 88 GB. Each figure is one run. The first table is from about commit `82c89d0`, with MinIO on 48 machines, from which the slowest of 285 plain readers needed 90 s.
+That build gave late reads a second try [sooner than today's](large-job.md).
+
+| Job | Workers | Seconds | After the last read | Shipped, GB |
+|---|---|---|---|---|
+| `--approx` | 285 | **118**; `17d5bdc` took 139 | 17; 54 | 229; 258 |
+| With `--copies 1`, and a quarter silent from early in scoring | 285 | 112, where that run was heading for about 97 | | 163 |
+| `--approx` | 12 of 8 cores | 172 | 37 | 96 |
+| Exact | 100 | 468 | 387 | 588 |
+
+The approximate runs have one digest, and the exact one passed `verify`. The smaller fleets below ran at commits from `2bfaca7` to `e10e325`, from a store that needed 189 s.
+Each read the inputs once, and all gave one digest.
+
+| Job | Workers | Plan | Seconds | Shipped, GB |
+|---|---|---|---|---|
+| `--approx`, with 0.2.0 in an earlier hour | 100 | 2 passes | 1,260 | 1,510 |
+| `--approx` | 100 | Stripes in memory | **247** | 138 |
+| With a quarter silent from late in scoring | 100 | The same | 290, where that run was heading for 229 | 163 |
+| `--approx` | 44 | Codes only, in 1 pass | 417 | 138 |
+| `--approx` | 25 | Codes only, in 2 passes | 796 | 251 |
+| With a quarter silent from late in the last pass | 25 | Whole stripes, in 3 passes | 780, where that run was heading for about 690 | 272 |
+
+### A tenth of the full job
+
+This is `--approx` of 12M x 150M x 256 in 410 clusters, 168 GB, on 60 workers with the default memory. Each worker has its share of the full job.
+Each figure is one run of [`bench.fleet`](../bench/README.md).
+
+| Job | Commit, MinIO's machines | Seconds | The last read | Scoring |
+|---|---|---|---|---|
+| Undisturbed, on 60 workers and on 59 | About `82c89d0`, 48 | 367 and 351 | 171 and 186 | 164 and 142 |
+| With a quarter of the workers cut off late in scoring, and the leader killed | `5ffe539`, 24 | 458, where that run was heading for about 365 | 196 | 243 |
+
+The loss did not change the digest. `verify` found ranks 1 to 20 for every query, and a recall of 0.96 on 1,000 of them. [The journal](large-job.md) has the details.

@@ -2,7 +2,7 @@
 
 The aim was that one process with a seventh of its input as memory takes at most 1.5x its time with plenty. The first
 passes from scratch took 14x under APPROX. On a real disk they now take 2.7x, and about 2x under EXACT, so **both miss**.
-[docs/performance.md](../docs/performance.md#with-little-memory) has the figures.
+[The last section](#the-figures-with-little-memory) has the figures.
 
 The first three sections had scratch in memory or in the page cache, and ended at 2.3x and 1.6x. [On a real disk](#on-a-real-disk) is later.
 
@@ -107,3 +107,26 @@ Holders that read their own chunks had no receipts, so a step read the base agai
 | Holders put receipts in their heartbeats, and the leader has any other chunks read before the commit | **Kept**. A lost heartbeat or a kept stripe costs a read, never a row of the list |
 
 An index does not record which rows it left out. So a join whose index lacks some takes its lists, and reads only the base.
+
+## The figures with little memory
+
+Times are seconds at k=20 under cosine: the median of three, with the range in brackets, or else one timing. Zen 5 is a shared, busy AMD EPYC with AVX-512 VNNI,
+and Zen 3 an idle one with AVX2.
+
+One process with a seventh of its input as `--memory` goes through the base in passes. It reads the input once, and gives the
+same rows as with plenty. These runs alternated on 6 cores of the busy Zen 5 at commit `90925ad`, on tables of 256 dims from `generate` that
+were themselves in memory. Scratch was on a shared disk that writes 2.0 GB/s and reads 2.6 GB/s at best. The base bypasses the page cache. Other files were
+dropped from it, oldest first, to keep it and the process within 1.25 times `--memory`. That imitates a cgroup's limit, and
+`make bench BENCH="passes --cgroup FOLDER"` times jobs of the same sizes under a real one.
+
+| Job | `--memory` | Passes | Peak MiB | Disk traffic, GB | Seconds | With plenty | Ratio |
+|---|---|---|---|---|---|---|---|
+| 800k x 10M, EXACT, two runs | 1500M | 20 | 1,137 | 65 | 141 and 163 | 67 and 91 | 2.1x and 1.8x |
+| 800k x 10M, APPROX | 1500M | 20 | 1,145 | 50 | 75 (74-100) | 28 (27-28) | 2.7x |
+| 240k x 3M, APPROX | 470M | 26 | 373 | 16 | 30 (30-34) | 6.8 (6.5-7.6) | 4.4x |
+
+Under a real cgroup of 1,875 MiB, on 8 cores of a virtual machine at commit `0a47708`, one run of the larger job took 109 s against 62 s with
+plenty for EXACT (1.7x), and 45 s against 17 s for APPROX (2.7x), with the same digests.
+
+APPROX writes the base to scratch once and reads it three times. EXACT reads it twice, and the queries once in each pass. Loading does not
+overlap scoring. Fixed costs weigh more below a gigabyte, where blocks are small.

@@ -146,3 +146,18 @@ time is within the noise. No checksum is computed on this path, and a range of u
 Such rows from the page cache take 0.27 s. Before the change, zeroing pages was 22% of the profile, `memmove` 17% and the
 kernel's copy 6%. Fetching into the vectors' own memory and closing the gaps in place would save one of two zeroings. It was not
 built: that is about a tenth of a second for each GB, and the ids between the vectors would have to be read first.
+
+## The speed of each format
+
+| File | GB of float32 vectors, read and checked in one CPU-second |
+|---|---|
+| `.npy` | 4.0 |
+| Arrow IPC, uncompressed | 2.6 |
+| Parquet, uncompressed or with Snappy (pyarrow's default) | 1.9 to 2.4 |
+| The same, with float16 | 1.5 |
+| Parquet from DuckDB | 0.8 to 0.9 |
+| Parquet with zstd (polars' default) | 0.8 |
+
+The files had 512 MB, were in the page cache, and were read 16 MB at a time on a busy 32-core AMD EPYC.
+Commit `31fab37` recorded them. Each file also costs about 75 microseconds, however small it
+is.

@@ -8,7 +8,7 @@
 It was planned again for the four that answered. Two of those four met the same error, which is over a third, so the
 error counted as the job's.
 
-**Why it stays.** Six of eight were bad or lost. The promise covers a quarter, and [its limits](../docs/guarantees.md#limits)
+**Why it stays.** Six of eight were bad or lost. The promise covers a quarter, and [its limits](../docs/guarantees.md#lost-workers)
 say that beyond that the job may fail with the bad workers' error. The simulator allowed a failure if the bad workers were
 over a quarter of a job's first plan, and did not look at later plans.
 

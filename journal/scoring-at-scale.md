@@ -58,3 +58,21 @@ low on these machines: it predicts 7 s for the test job, which takes 25.
 ## The store
 
 Two of 450 machines were taken away during these runs. MinIO with sets of two drives refuses writes once one is gone, so use three or four.
+
+## Whole jobs with a quick store
+
+The machines and the test job are those of [the large fleets](large-fleets.md#the-figures-on-100-and-978-workers).
+
+MinIO ran on 128 machines. Each figure is one run, at commits from `42192df` to `0a47708`, with a trace logged. The store's time is that
+of the slowest of 319 plain readers (`bench/read_once.py`).
+
+| Job | Workers | Seconds | The store's time | Shipped, GB | `explain` |
+|---|---|---|---|---|---|
+| The test job, `--approx` | 99 | 33 | | 44 | 21 |
+| `index` of its base | 99 | 24 | | 15 | |
+| `--approx` with that index | 99 | 31 | | 27 | |
+| The test job, `--approx` | 319 | 25 | 5.7 | | 7.3 |
+| 46.8M x 585M x 256, 647 GB, `--approx` | 319 | 503 | | 1,400 | |
+
+The last job read its inputs once,
+kept only codes in memory, and reached a recall of 0.954 on its own sample. Its rows were not checked.

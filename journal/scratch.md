@@ -4,7 +4,7 @@ The exchange of 0.2.0 needed about five times the base in memory. A larger base 
 read the store four times and shipped every query to every stripe.
 
 Figures are single runs of APPROX on the *large job* (6.4M x 80M x 256, 88 GB), on machines of one core and 4 GiB with MinIO on 16
-more. [docs/performance.md](../docs/performance.md#the-large-job) has the current ones. [passes.md](passes.md) covers one process, and
+more. [docs/performance.md](../docs/performance.md#clusters) has the current ones. [passes.md](passes.md) covers one process, and
 [bad-scratch.md](bad-scratch.md) the faults.
 
 ## Steps, on 100 workers

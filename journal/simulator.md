@@ -2,7 +2,7 @@
 
 Fault tests on real processes run a few hundred schedules, and cannot repeat one. The coordinator and the worker
 were written as state machines so that a seeded simulator could run the real code instead.
-docs/simulator.md says what it draws and checks.
+tests/sim/README.md says what it draws and checks.
 
 ## Choices
 

@@ -46,3 +46,17 @@ With a quarter of the workers killed, every run was within 8% from 10 s after th
   Stripes all become ready at about the same time, so their number gives no earlier sign.
 - **The plan assumes no pruning** until the cluster has run a job on that base. Here that is ten times too long, for the
   first seconds of scoring.
+
+## How far off it is
+
+The table gives the earliest and the latest predicted end, from a fifth of the way on, as a share of the job's length.
+It is one run of `python -m bench.forecast --query-rows 1500k`: 1.5M x 4M x 64 on four workers of one AMD EPYC core each,
+recorded in commit `d1eb77d`.
+
+| Job | Seconds | Error |
+|---|---|---|
+| Exact | 58 | -3 to +22% |
+| Exact, from 10 s after a quarter of the workers are killed | 55 | -1 to +8% |
+| Exact, in four passes | 80 | -33 to +4% |
+| Approximate | 22 | -18 to +34% |
+| Approximate, in four passes | 45 | -6 to +15% |

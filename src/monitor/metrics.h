@@ -6,7 +6,7 @@
 
 namespace nearjoin {
 
-// In Prometheus' text format. docs/monitoring.md lists them.
+// In Prometheus' text format. docs/operations.md lists them.
 std::string FormatMetrics(const ClusterStatus& status);
 
 }  // namespace nearjoin

@@ -1,4 +1,4 @@
-"""Follows docs/backup.md, and loses or restores records in the ways that it says cost no result."""
+"""Follows docs/operations.md, and loses or restores records in the ways that it says cost no result."""
 
 import re
 import shutil
@@ -13,7 +13,9 @@ from harness import REPOSITORY, USAGE, wait_until
 from oracle import make_table, read_rows
 
 BACK_UP, RESTORE_TABLE, RESTORE_STATE = re.findall(
-    r"```sh no-run\n(.*?)```", (REPOSITORY / "docs/backup.md").read_text(), re.DOTALL
+    r"```sh no-run\n(.*?)```",
+    (REPOSITORY / "docs/operations.md").read_text().partition("## Backup")[2],
+    re.DOTALL,
 )
 
 

@@ -21,6 +21,8 @@ from minio import Minio
 FENCE = re.compile(r"^ *```([^\n]*)\n(.*?)^ *```$", re.MULTILINE | re.DOTALL)
 DOCS = REPOSITORY / "docs"
 PAGES = [*sorted(REPOSITORY.glob("*.md")), *sorted(DOCS.glob("*.md"))]
+NOTES = sorted(page for folder in ("bench", "tests") for page in (REPOSITORY / folder).rglob("README.md"))
+JOURNAL = sorted((REPOSITORY / "journal").glob("*.md"))
 
 
 def snippets(page):
@@ -29,7 +31,7 @@ def snippets(page):
 
 
 def each_of(pages):
-    return pytest.mark.parametrize("page", pages, ids=lambda page: page.name)
+    return pytest.mark.parametrize("page", pages, ids=lambda page: str(page.relative_to(REPOSITORY)))
 
 
 def with_small_data(code):
@@ -110,7 +112,7 @@ def anchors(page):
     return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
-@each_of(PAGES)
+@each_of([*PAGES, *NOTES, *JOURNAL])
 def test_links_lead_somewhere(page):
     for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", FENCE.sub("", page.read_text())):
         target = page.parent / path if path else page
@@ -132,7 +134,7 @@ def test_every_field_of_the_report_and_every_metric_is_described(
     cluster = start_cluster(1)
     report = nearjoin.json("join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file)
     status = cluster.status()
-    described = set(re.findall(r"`(\w+)`", (DOCS / "report.md").read_text()))
+    described = set(re.findall(r"`(\w+)`", (DOCS / "reference.md").read_text()))
     assert {*report, *status, *status["workers"][0], *nearjoin.json("explain", *small_tables)} <= described
 
     def metrics():
@@ -140,4 +142,4 @@ def test_every_field_of_the_report_and_every_metric_is_described(
         return "job_id" in text and set(re.findall(r"^# TYPE (\w+)", text, re.MULTILINE))
 
     counters = {f"nearjoin_job_{field}_total" for field in described}
-    assert wait_until(metrics) <= counters | set(re.findall(r"`(\w+)`", (DOCS / "monitoring.md").read_text()))
+    assert wait_until(metrics) <= counters | set(re.findall(r"`(\w+)`", (DOCS / "operations.md").read_text()))

@@ -155,7 +155,7 @@ def test_a_hung_store_is_named_and_its_time_is_in_the_timeline(
 
 def firing_alerts(metrics, folder):
     """Has Prometheus's own tool judge the manual's rules, against ten minutes of these metrics."""
-    manual = (REPOSITORY / "docs/monitoring.md").read_text()
+    manual = (REPOSITORY / "docs/operations.md").read_text()
     (folder / "rules.yml").write_text(re.search(r"```yaml\n(groups:.*?)```", manual, re.DOTALL)[1])
     samples = [line.rpartition(" ") for line in metrics.splitlines() if not line.startswith("#")]
     test = {

@@ -1,4 +1,4 @@
-// Runs the simulator by hand. docs/simulator.md says how.
+// Runs the simulator by hand. README.md says how.
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
@@ -109,7 +109,7 @@ int main(int argc, char** argv) {
         ->check(CLI::IsMember(hazards));
   }
 
-  // These are the limits of the real machines that docs/simulator.md describes.
+  // These are the limits of the real machines that README.md describes.
   Scale scale{.link_bytes_per_second = 200e6,
               .store_bytes_per_second = 450e6,
               .store_requests = 4800,

@@ -1,4 +1,4 @@
-// The part of SQL in which filters are written. docs/filters.md describes it.
+// The part of SQL in which filters are written. docs/joins.md describes it.
 #pragma once
 
 #include <array>
