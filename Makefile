@@ -60,12 +60,12 @@ test: configure
 	ctest --test-dir $(BUILD_DIR) --output-on-failure --parallel
 	NEARJOIN_BIN=$(abspath $(BUILD_DIR))/bin/nearjoin pytest -q --numprocesses auto --maxprocesses 8 --dist worksteal
 
-SANITIZED_TESTS = $(patsubst %,tests/e2e/test_%.py,join join_options approx index_build index_refresh recovery) faults
+SANITIZED_TESTS = $(wildcard $(patsubst %,tests/e2e/*/test_%.py,join join_options approx index_build index_refresh recovery)) faults
 
 sanitize-kernel:
 	$(MAKE) configure BUILD_DIR=build-asan SANITIZE=address,undefined
 	cmake --build build-asan --target nearjoin kernel_test
-	scripts/sanitize.sh build-asan kernel_test tests/e2e/test_kernel_paths.py
+	scripts/sanitize.sh build-asan kernel_test tests/e2e/joins/test_kernel_paths.py
 
 sanitize: sanitize-kernel
 	cmake --build build-asan --target ivf_test job_test

@@ -1,6 +1,6 @@
 # Where Amazon's S3 differs from MinIO
 
-nearjoin has never run against Amazon. These differences come from its API reference, and each is tested against a mock on loopback: `tests/e2e/test_s3_servers.py` and `tests/store/s3_faults_test.cc`.
+nearjoin has never run against Amazon. These differences come from its API reference, and each is tested against a mock on loopback: `tests/e2e/s3/test_s3_servers.py` and `tests/store/s3_faults_test.cc`.
 
 | Difference | Choice | Not chosen |
 |---|---|---|

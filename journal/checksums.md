@@ -46,7 +46,7 @@ So reading costs 0.06 s a gigabyte, which projects to 0.2 s for each worker of t
 
 ## Tests
 
-`tests/job/flipped_bits_test.cc` flips every bit of small files, or every few of larger ones, for each reader. `tests/e2e/test_flipped_bits.py` damages each file of an index and a result in turn.
+`tests/job/flipped_bits_test.cc` flips every bit of small files, or every few of larger ones, for each reader. `tests/e2e/outputs/test_flipped_bits.py` damages each file of an index and a result in turn.
 
 ## Not covered
 

@@ -216,4 +216,4 @@ one file, while another finishes the next job. `coordinator_test.cc` stages that
 Two later ones were missed in 1,000 seeds of `tight-plan`, and are not in the script:
 
 - A worker that does not count its own products. The leader counts them too, and is wrong in about one seed of 5,000.
-- A failed worker that is never called back. Only sound jobs get a tight plan, so this rests on `tests/e2e/test_stranded_jobs.py`.
+- A failed worker that is never called back. Only sound jobs get a tight plan, so this rests on `tests/e2e/failures/test_stranded_jobs.py`.

@@ -17,7 +17,7 @@ damaged if a carried struct or list held the null type, or if a read of a struct
 offset down to the leaves, which copies only bitmaps and list offsets, and it gives `Cast` one level at a time. The
 leaves of a field with several now all get the pages that they ask for.
 
-**Test.** `tests/e2e/test_carried_types.py` draws nested types, and carries them through filters, blocks, scratch and an
+**Test.** `tests/e2e/inputs/test_carried_types.py` draws nested types, and carries them through filters, blocks, scratch and an
 index. Nearly every case fails without the fix.
 
 **Cost.** None that could be measured. 200 queries on 2 million rows, with a filter and a carried struct of a list, took

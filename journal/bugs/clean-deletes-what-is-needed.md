@@ -11,6 +11,6 @@
 | Files that the listing had left out | A job was given up only under `--delete` | Both runs choose the same jobs |
 | A running job was cancelled | Its age went by the cleaner's clock | It goes by the store's |
 
-**Tests.** `tests/e2e/test_clean.py`, `tests/delta/clean_test.cc` and `tests/job/withdrawal_test.cc`.
+**Tests.** `tests/e2e/outputs/test_clean.py`, `tests/delta/clean_test.cc` and `tests/job/withdrawal_test.cc`.
 
 **Cost.** A part that comes after its job has ended now stays for the retention period. A new kind of companion must be added to `KindOf`, or it is never deleted.

@@ -13,6 +13,6 @@ refuses to stop nodes through a copy, and `up` gives the copy a cluster of its o
 covers the processes of root and of the owner of `cluster.json`, and a node that may not be killed is an error. Since root
 now acts on a user's file, its commands must be those of nodes.
 
-**Test.** `tests/e2e/test_local_cluster.py`. Without the fix, only its tests of a moved or linked folder pass.
+**Test.** `tests/e2e/cluster/test_local_cluster.py`. Without the fix, only its tests of a moved or linked folder pass.
 
 **Cost.** `cluster down` waits for a `cluster up` that is under way in its folder.

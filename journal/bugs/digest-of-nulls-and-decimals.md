@@ -9,6 +9,6 @@ recall of 1.
 
 **Fix.** A null has a hash of its own. A decimal counts in full, unless an integer could hold it. So digests of results with neither keep their values.
 
-**Tests.** The first two in `tests/e2e/test_verdicts.py`.
+**Tests.** The first two in `tests/e2e/checks/test_verdicts.py`.
 
 **Cost.** None on the path of a join's rows.

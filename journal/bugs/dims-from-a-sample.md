@@ -18,7 +18,7 @@ group's mean length passed for a length. Under a filter, one row of each stretch
 **Tried on paper.** Trusting a row group whose values divide evenly, and checking that when it is read, would save the
 extra read. But a reader that finds the guess wrong knows nothing of the other ranges, and could only fail the job.
 
-**Test.** `tests/e2e/test_inputs_dims.py`.
+**Test.** `tests/e2e/inputs/test_inputs_dims.py`.
 
 **Cost.** Under `--invalid skip`, vectors in ordinary Parquet lists or compressed Arrow files are read once more, half of
 them or all. 200 queries on 2 million such rows of 64 dims, in the page cache, took 1.03, 0.90 and 1.45 s against 1.09,

@@ -27,7 +27,7 @@
 The same reading found that `recall --partition` and the slow-scratch rule were described as before their fixes, and that the cost
 of a filter had two sets of figures.
 
-**Test.** `tests/e2e/test_manual.py` runs the examples, and checks the links and the names of options, fields and metrics. No test
+**Test.** `tests/e2e/usage/test_manual.py` runs the examples, and checks the links and the names of options, fields and metrics. No test
 compares what two sentences mean. `test_upgrade_from_0_2_0.py` goes on from that release's stored records.
 
 **Cost.** None.

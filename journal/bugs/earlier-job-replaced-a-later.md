@@ -27,7 +27,7 @@ carries its age, and the probe's stamp shows that clock, so any leader works out
 - A `.parquet` file names its jobs in its footer, so the file is its own identity, and no two writes have the same bytes.
   The swap on a file system checks that the file is unchanged after it has removed its rivals' temporary files.
 
-**Tests.** `tests/job/order_test.cc`, `tests/e2e/test_order.py`, `tests/store/replacing_test.cc`, and the simulator's
+**Tests.** `tests/job/order_test.cc`, `tests/e2e/outputs/test_order.py`, `tests/store/replacing_test.cc`, and the simulator's
 `submit-during-takeover`, which catches two planted forms of the bug. Each seed of the fault run ends with such jobs.
 
 **Cost.** One more listing at admission. A tiny job on a table took 145, 140 and 167 ms against 165, 114 and 134 ms before,

@@ -8,6 +8,6 @@
 
 **Fix.** `delta/clean` makes every deletion of a table's files, after reading the log. `Commit` and a leader that takes up a job ask the log, and a job that is there is committed. An unpublished job's files go at once only if its probe is still there, which shows that the log was not merely missing. Records expire plan first, and a plan takes the path at which it was read.
 
-**Tests.** `tests/job/withdrawal_test.cc`, `tests/e2e/test_backup.py`, and the hazard `records-lost` of the simulator and the fault run.
+**Tests.** `tests/job/withdrawal_test.cc`, `tests/e2e/outputs/test_backup.py`, and the hazard `records-lost` of the simulator and the fault run.
 
 **Cost.** A table's commit reads the log twice more, and its leftovers are deleted one by one. See `failed-job-may-still-commit.md` for the times.

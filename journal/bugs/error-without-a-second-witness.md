@@ -12,6 +12,6 @@ and one failure is no verdict.
 one. The others then try the task. Failing the job after some time would have been simpler, but would fail a sound job
 for one bad worker and one slow restart.
 
-**Test.** `test_a_job_that_is_at_fault_fails_after_one_of_four_workers_is_lost` in `tests/e2e/test_stranded_jobs.py`.
+**Test.** `test_a_job_that_is_at_fault_fails_after_one_of_four_workers_is_lost` in `tests/e2e/failures/test_stranded_jobs.py`.
 
 **Cost.** None for a job without errors.

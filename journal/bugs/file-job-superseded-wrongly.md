@@ -13,6 +13,6 @@ outcome was decided.
 report. Only a job that is there supersedes another, and a job that finds itself there has committed. Rows are looked for
 again once the upload has begun. A file of an earlier release has no such footer, so its claims are still read.
 
-**Tests.** `tests/job/order_test.cc`, and `test_the_slower_of_two_equal_commands_succeeds_too` in `tests/e2e/test_order.py`.
+**Tests.** `tests/job/order_test.cc`, and `test_the_slower_of_two_equal_commands_succeeds_too` in `tests/e2e/outputs/test_order.py`.
 
 **Cost.** The footer grows by some kilobytes, and is read a few times in each job. Two runs no longer give the same bytes.

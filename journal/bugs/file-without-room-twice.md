@@ -11,6 +11,6 @@ one, a cluster's job fails and frees its parts. Otherwise it waits for room, and
 joined would need less room, but a crash would then lose a result that was decided.
 
 **Test.** `test_a_parquet_file_whose_disk_is_too_small_for_it_twice_fails` and `test_a_parquet_file_waits_for_room_that_can_be_freed`
-in `tests/e2e/test_stranded_jobs.py`.
+in `tests/e2e/failures/test_stranded_jobs.py`.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ night that 0.2.0 had queued behind one with wider ids.
 Fitting the job once more before its commit would score it all again, and two short jobs would still meet after that look. Going by the other
 job's types before that one commits was tried for queued jobs, and failed sound ones.
 
-**Tests.** `tests/e2e/test_retyped_partitions.py` and `tests/delta/retyping_test.cc`. In 25 races of four processes, all 100 jobs committed, and 24 were converted.
+**Tests.** `tests/e2e/outputs/test_retyped_partitions.py` and `tests/delta/retyping_test.cc`. In 25 races of four processes, all 100 jobs committed, and 24 were converted.
 
 **Cost.** Only such a job pays: its result passes once through the leader, and takes twice its room until the job ends.

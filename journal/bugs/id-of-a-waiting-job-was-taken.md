@@ -10,7 +10,7 @@
 The store is asked first, so a job that another leader has accepted is never refused for this.
 The standbys are not asked about this refusal. In a first attempt they were, and one took over and gave the id away.
 
-**Test.** `test_the_id_of_a_waiting_job_is_refused_to_another` in `tests/e2e/test_coordinators.py`, with a second job that could start and one that would wait too.
+**Test.** `test_the_id_of_a_waiting_job_is_refused_to_another` in `tests/e2e/failures/test_coordinators.py`, with a second job that could start and one that would wait too.
 
 **Cost.** To change a waiting job's options takes a new id.
 

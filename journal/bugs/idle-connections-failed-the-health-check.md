@@ -12,6 +12,6 @@ for more silent connections than the backlog holds. More threads would only have
 **Fix.** No thread waits for a peer. `monitor/http_listener` reads and writes all connections on one event loop, and the library gets a request in memory once
 its headers have come. Of 256 open connections the oldest gives way to a new one, so they cannot use up the node's files either.
 
-**Test.** `tests/e2e/test_health_check.py`. The five cases that stop halfway or pass the backlog fail with the first fix.
+**Test.** `tests/e2e/cluster/test_health_check.py`. The five cases that stop halfway or pass the backlog fail with the first fix.
 
 **Cost.** The page makes a new connection for each refresh. A peer is cut off if 256 later ones come and stay before it has finished its request.

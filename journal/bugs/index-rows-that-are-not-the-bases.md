@@ -24,7 +24,7 @@ The code that read the rows of formats 1 and 2 is gone.
 
 Refusing an edited index by the log's `dataChange` was considered. Log entries expire, so it would need this fallback anyway.
 
-**Tests.** `tests/e2e/test_index_rows.py`, and the tests of indexes in `test_upgrade_from_0_2_0.py` and `test_upgrade_from_fbaab8e.py`.
+**Tests.** `tests/e2e/indexes/test_index_rows.py`, and the tests of indexes in `test_upgrade_from_0_2_0.py` and `test_upgrade_from_fbaab8e.py`.
 
 **Cost.** 100k x 2M x 64 under APPROX on three cores, alternately, with equal digests:
 

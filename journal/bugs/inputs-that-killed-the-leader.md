@@ -12,6 +12,6 @@
 A list of 100,000 values could not even be passed: Linux bounds an argument at 128 KiB, and a job's options were bounded
 at 512 KiB. A filter may now come from a file, which Python uses by itself, and the options may have 1,000 KiB.
 
-**Tests.** `tests/e2e/test_input_limits.py`, and the glob in `tests/e2e/test_input_paths.py`.
+**Tests.** `tests/e2e/inputs/test_input_limits.py`, and the glob in `tests/e2e/inputs/test_input_paths.py`.
 
 **Cost.** A second pass over each footer's schema, and one simplification for each comparison of a filter.

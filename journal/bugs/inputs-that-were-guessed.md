@@ -10,7 +10,7 @@
 | `part_10_ab.npy` came before `part_2_cd.npy` | Only names that were alike but for their numbers were compared | Neighbouring names are also compared up to the first number that differs |
 | A Delta table partitioned by bytes matched nothing | deltalake writes each byte as `\u00XX` | That form is decoded |
 
-**Tests.** One for each, in `tests/e2e/test_input_paths.py`.
+**Tests.** One for each, in `tests/e2e/inputs/test_input_paths.py`.
 
 **Cost.** None on the path of rows. Jobs that relied on one of these guesses are now refused, with the remedy.
 

@@ -10,6 +10,6 @@ certificates, curl's certificates, Kerberos's plug-ins and libxml2's catalogue.
 **Fix.** Installing sets the search path outright, and overwrites the environment's path in every binary file with one under `/proc`, where nobody can make a folder. Turning off
 OpenSSL's settings alone would have left the others. `OPENSSL_CONF` and `AWS_CA_BUNDLE` still work.
 
-**Test.** `tests/e2e/test_installed.py`.
+**Test.** `tests/e2e/usage/test_installed.py`.
 
 **Cost.** A few seconds of installing.

@@ -14,7 +14,7 @@ fault is a passing one. The same holds for a node that has had no keys yet, if i
 Two other ways were rejected. Signing with the old keys fails on servers that forget an expired key. Taking every denial
 of an unsigned request as passing would make a job wait for ever for keys that nobody has set.
 
-**Test.** `tests/e2e/test_s3_keys.py`, against MinIO. Without the fix, only its test of anonymous reads passes.
+**Test.** `tests/e2e/s3/test_s3_keys.py`, against MinIO. Without the fix, only its test of anonymous reads passes.
 
 **Cost.** A source that is broken for good gives exit code 4 after `--patience`, not 3. A node must be restarted to
 change its source. No setting names a machine's role, so a node that has never had keys from its role is still anonymous.

@@ -9,7 +9,7 @@ from 370M to 398M, but committed if it also carried the column.
 
 **Fix.** It measures those of the filter's columns too. That job now commits at each size that we tried from 290M on.
 
-**Test.** `test_duckdbs_pages_of_text_that_only_the_filter_reads`, in `tests/e2e/test_memory_of_files.py`.
+**Test.** `test_duckdbs_pages_of_text_that_only_the_filter_reads`, in `tests/e2e/memory/test_memory_of_files.py`.
 
 **Cost.** As for a carried column, the tables give way, so a job that is short of memory may need scratch where it needed none.
 On a busy machine, such a job took 12.6, 13.2 and 12.5 s at 430M, against 12.7, 13.5 and 12.2 s before this fix.

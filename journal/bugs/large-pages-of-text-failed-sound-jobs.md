@@ -12,7 +12,7 @@ until it has the next. And the plan knew only the vectors' pages, so it gave a c
 The survey measures the columns' largest page, and the tables give way to it, by up to half of their memory. The view alone changed nothing.
 
 **Test.** `test_duckdbs_pages_of_evenly_long_text` and `test_large_pages_of_text_are_read_in_parts_with_their_nulls`, in
-`tests/e2e/test_memory_of_files.py`.
+`tests/e2e/memory/test_memory_of_files.py`.
 
 **Cost.** Planning reads up to four more page headers in a file that may have such pages. Where memory is short, the job may get more passes.
 That job took 11.9, 11.6 and 12.1 s in 260 MiB, against 7.2, 7.1 and 6.6 s at fbaab8e, since one read runs at a time. With 4 GiB it took

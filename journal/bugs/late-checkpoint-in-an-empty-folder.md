@@ -19,7 +19,7 @@ refresh, are not refused, since they mend the table.
 A second late write, of the entry just before or after, hid that shape. So any log that lacks an entry up to its checkpoint is now tested. A trimmed table that has lost
 every file is refused with it, and deleting its log loses nothing.
 
-**Tests.** In `tests/e2e/test_dropped_tables.py`: `test_a_late_checkpoint_in_an_empty_folder_is_no_table`, `test_a_job_that_replaces_all_rows_mends_such_a_folder`, and
+**Tests.** In `tests/e2e/outputs/test_dropped_tables.py`: `test_a_late_checkpoint_in_an_empty_folder_is_no_table`, `test_a_job_that_replaces_all_rows_mends_such_a_folder`, and
 `test_a_log_that_was_trimmed_to_its_checkpoint_is_a_table` for the sound tables.
 
 **Cost.** One listing for each reading of a trimmed log. If the last job's files have been compacted away, also a second reading.

@@ -29,6 +29,6 @@ that landed while the gap was being filled became a version, so the filling now 
 another tool has written on top of it, as that tool may have copied its columns. But nearjoin leaves out its files, and the next job removes them for all readers. To find such strays it reads the jobs' entries back to the last that is the table's own. If the entry lands before the new table has a result, nothing tells the folder from a table that has lost
 the rest of its log. It is called damaged. So is one with a late entry of an earlier release, which names no table.
 
-**Tests.** `tests/delta/strays_test.cc` and `tests/e2e/test_dropped_tables.py`. The open parts are in `tests/known_issues`.
+**Tests.** `tests/delta/strays_test.cc` and `tests/e2e/outputs/test_dropped_tables.py`. The open parts are in `tests/known_issues`.
 
 **Cost.** About 100 bytes in each entry. The table's version jumps past the stray's. Reading a log from a checkpoint takes one more request.

@@ -17,6 +17,6 @@ and whose log and records have not yet. In doubt, `clean` keeps the files.
 Two other signs were considered, and neither is safe. A log that is there may lack its end, as while it is copied back entry by entry. And an entry that is
 newer than the parts does not rule out a later one for them, since a job can be interrupted for days. A wrong guess would delete a night to free some disk.
 
-**Tests.** `tests/e2e/test_moved_outputs.py`. The open part is in `tests/known_issues`.
+**Tests.** `tests/e2e/outputs/test_moved_outputs.py`. The open part is in `tests/known_issues`.
 
 **Cost.** One more read for each job that has files and no plan.

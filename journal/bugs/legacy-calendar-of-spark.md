@@ -11,7 +11,7 @@
 that far are not used. For other zones Spark uses tables from Java's two time libraries, which differ until 1900. We do not have those, so a job that
 reads such a time fails and names the cause. Refusing all old values was simpler, but 0001-01-01 is a common stand-in for "never".
 
-**Test.** `tests/e2e/test_spark_files.py`. By hand, 800,000 consecutive days up to 1970 equalled Spark's own reading, as dates and as INT96, microsecond and
+**Test.** `tests/e2e/inputs/test_spark_files.py`. By hand, 800,000 consecutive days up to 1970 equalled Spark's own reading, as dates and as INT96, microsecond and
 millisecond times, also in lists and maps.
 
 **Cost.** One pass over such columns, in legacy files only. Carrying two of them for 800,000 queries took 0.49, 0.50 and 0.40 s, against 0.54, 0.57 and 0.36 s at `fbaab8e`.

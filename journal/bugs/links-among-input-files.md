@@ -10,6 +10,6 @@ to a Delta table's partition gave its deleted rows. Both exited 0.
 **Fix.** Every listed file is followed to its real path. Two names for one file are refused, and so is a file whose real
 folder lies in a managed table.
 
-**Test.** The two tests of links in `tests/e2e/test_input_paths.py`.
+**Test.** The two tests of links in `tests/e2e/inputs/test_input_paths.py`.
 
 **Cost.** One `realpath` for each plain local file, on the listing's threads. Nothing on S3.

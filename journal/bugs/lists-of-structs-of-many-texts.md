@@ -11,7 +11,7 @@ Each read then grew to the end of its room. A heap profile showed 166 MiB alloca
 **Fix.** Such fields are read one at a time, as those of a bare struct are. The job now commits, with 189 to 196 MiB under 250M in 18 runs, and 133 under 170M.
 A map's keys and values are still read together.
 
-**Tests.** `test_a_list_of_structs_of_many_texts` in `tests/e2e/test_large_pages.py`, which is the former expected failure and now checks the values too.
+**Tests.** `test_a_list_of_structs_of_many_texts` in `tests/e2e/memory/test_large_pages.py`, which is the former expected failure and now checks the values too.
 A random search over nesting, nulls, pages and three writers compared every carried value of 617 joins with the earlier program's.
 
 **Cost.** Under `--memory 2G` on four cores of a busy machine, that join took 1.7, 1.5 and 1.8 s, against 1.6, 1.2 and 1.4 s at fbaab8e, and a quarter of the memory.

@@ -11,7 +11,7 @@ have at most 64 bytes. The check of the candidates' ids allowed each as many byt
 and half of the spare memory. A third of it refused a job that had run within its limit.
 
 **Test.** `test_long_base_ids_beside_a_carried_column` and `test_a_long_id_that_every_query_finds_beside_long_carried_text` in
-`tests/e2e/test_uneven_rows.py`.
+`tests/e2e/memory/test_uneven_rows.py`.
 
 **Cost.** Such a job gets smaller blocks, or more passes.
 

@@ -12,6 +12,6 @@ is free, before each large copy. That job now runs from 150M on. The check also 
 
 The check alone, up to fbaab8e's bound, was tried first. Copies that it does not see then took jobs a third past the limit.
 
-**Test.** `test_popular_rows_with_long_ids_where_the_tables_just_fit`, in `tests/e2e/test_uneven_rows.py`.
+**Test.** `test_popular_rows_with_long_ids_where_the_tables_just_fit`, in `tests/e2e/memory/test_uneven_rows.py`.
 
 **Cost.** One look at the resident memory for each tile and merge with such ids. Within a few percent of the limit, whether such a job runs may vary.

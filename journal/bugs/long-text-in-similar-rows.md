@@ -12,7 +12,7 @@ and lighter than the mean, and each part takes from both until its rows and its 
 give the other stripes more rows than their codes have room for. A pass is then no longer one range of lists, so a block's home passes
 are taken from all of its runs, and bundles go by blocks and not by runs.
 
-**Test.** `test_similar_rows_have_long_text` and `test_a_deal_by_bytes_changes_no_row` in `tests/e2e/test_uneven_rows.py`, and
+**Test.** `test_similar_rows_have_long_text` and `test_a_deal_by_bytes_changes_no_row` in `tests/e2e/memory/test_uneven_rows.py`, and
 `EvensOutBytesAndRowsWhereSomeListsHaveLongRows` in `tests/exchange/deal_test.cc`.
 
 **Cost.** APPROX of 20,000 x 2M x 64 with text ids under `--memory 250M` took 5.83, 5.60 and 5.69 s against 5.67, 5.27 and 5.87 s

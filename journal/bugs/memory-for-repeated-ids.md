@@ -9,6 +9,6 @@
 **Fix.** A reader passes on only two rows of each id, which are enough to show the repeat. It compares the ids themselves, so
 equal hashes hide nothing.
 
-**Test.** `test_millions_of_queries_with_one_id_are_refused` in `tests/e2e/test_uneven_rows.py`.
+**Test.** `test_millions_of_queries_with_one_id_are_refused` in `tests/e2e/memory/test_uneven_rows.py`.
 
 **Cost.** One comparison of hashes for each query.

@@ -9,6 +9,6 @@
 **Fix.** The plan has a spare task for each run's worth of new rows. A run that gets too many is cut, and the spare tasks
 write the pieces as further files of that run. The others have nothing to do.
 
-**Test.** `test_a_refresh_whose_new_rows_all_fall_into_one_run`, in `tests/e2e/test_memory_of_files.py`.
+**Test.** `test_a_refresh_whose_new_rows_all_fall_into_one_run`, in `tests/e2e/memory/test_memory_of_files.py`.
 
 **Cost.** At most as many empty tasks as there are runs. The format is unchanged.

@@ -11,7 +11,7 @@ counts the rows that the filter drops. So every chunk had 34 times its planned b
 **Fix.** The weights start from the index's own mean, if that is larger. A join may read only some of the columns, so the mean is bounded by the base's
 bytes of those, as if the kept rows had them all. Where no row is dropped, the weights are as before. These joins now take 154 to 161 MiB under 200M.
 
-**Test.** `test_a_filter_that_keeps_only_the_long_rows` in `tests/e2e/test_memory_of_indexes.py`.
+**Test.** `test_a_filter_that_keeps_only_the_long_rows` in `tests/e2e/memory/test_memory_of_indexes.py`.
 
 **Cost.** Such an index is read in more chunks, and its rows are exchanged where holders read whole runs before. Under `--memory 2G` the join took 0.4, 0.4 and 0.3 s,
 against 0.8, 0.7 and 0.8 s at fbaab8e, on four cores of a busy machine.

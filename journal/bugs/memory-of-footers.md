@@ -13,7 +13,7 @@ its columns there before it moves on. The plan counts the footer's bytes. An out
 time, and its notes are read without its row groups.
 
 **Test.** `test_footers_of_many_columns_and_row_groups` and `test_many_wide_parts_become_one_file_and_replace_another`,
-in `tests/e2e/test_memory_of_files.py`.
+in `tests/e2e/memory/test_memory_of_files.py`.
 
 **Cost.** Beyond 2 MiB of footer, an output's parts are opened twice. Under `--memory 200M` on a busy machine, a join of
 100 files with 1 MB footers took 6.6 and 7.7 s, against 3.4 and 5.3 s, since they are opened a few at a time. One file

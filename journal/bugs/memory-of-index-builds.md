@@ -16,7 +16,7 @@ A build's read gets its share of the spare memory. If that is too little, it sta
 takes what the system says is free. The second build takes 285 MiB. An earlier try gave such a read only what the plan leaves,
 and so refused a build that takes 452 MiB under 500M. That one still runs.
 
-**Tests.** `tests/e2e/test_memory_of_indexes.py` and `tests/partition/row_weights_test.cc`.
+**Tests.** `tests/e2e/memory/test_memory_of_indexes.py` and `tests/partition/row_weights_test.cc`.
 
 **Cost.** File names of format 4 have one more field. A build with text has up to as many empty tasks as runs. On three cores of a busy machine,
 a build of 300,000 x 64 with text took 1.0, 1.0 and 1.1 s, against 1.2, 1.0 and 1.1 s at fbaab8e. A join through it took 0.5 s three

@@ -16,7 +16,7 @@ Smaller batches for Arrow would not do: one page of pyarrow's holds 1,024 values
 indices says nothing of its size. Counting every column's largest page in the plan would refuse jobs that fit.
 
 **Test.** `test_long_text_in_adjacent_rows_*` and `test_planning_reads_large_pages_and_batches`, in
-`tests/e2e/test_memory_of_files.py`, and `tests/base/reading_room_test.cc`.
+`tests/e2e/memory/test_memory_of_files.py`, and `tests/base/reading_room_test.cc`.
 
 **Cost.** None that shows. A join of 1.5M x 64 on three cores of a busy machine took 0.46, 0.46 and 0.32 s, against 0.78,
 0.46 and 0.64 s before. With a filter and carried text it took 0.83, 0.74 and 0.73 s, against 0.68, 0.75 and 0.66 s. Of

@@ -8,6 +8,6 @@
 
 **Fix.** Invalid rows share their causes, and are handed on one by one. Their list is stored whenever it reaches 2 MiB.
 
-**Test.** `test_many_adjacent_invalid_rows_are_skipped_and_listed`, in `tests/e2e/test_memory_of_files.py`.
+**Test.** `test_many_adjacent_invalid_rows_are_skipped_and_listed`, in `tests/e2e/memory/test_memory_of_files.py`.
 
 **Cost.** The folder `skipped_list` may have more files. Their names are still in the order of the rows.

@@ -9,6 +9,6 @@
 
 **Fix.** A file's survey leaves them out.
 
-**Test.** `test_a_filter_keeps_the_row_groups_with_longer_text`, in `tests/e2e/test_memory_of_files.py`.
+**Test.** `test_a_filter_keeps_the_row_groups_with_longer_text`, in `tests/e2e/memory/test_memory_of_files.py`.
 
 **Cost.** None on the path of rows.

@@ -18,7 +18,7 @@ Arrow's version, so a retry or a second leader writes the same bytes under it, [
 
 We first took a copy for a breach of the promise that a job changes only its own partition. But it changes no row, as the compaction did not.
 
-**Tests.** `tests/e2e/test_retyped_partitions.py` and `tests/delta/retyping_test.cc`.
+**Tests.** `tests/e2e/outputs/test_retyped_partitions.py` and `tests/delta/retyping_test.cc`.
 
 **Cost.** None for other commits. On a busy machine, the night that copied 20 million rows (173 MB) took 6.2 s and 94 MB of
 memory, and the next 0.4 s and 57 MB. On MinIO they took 6.0 s and 1.3 s. Each was run once. The copies take room until `VACUUM` frees their

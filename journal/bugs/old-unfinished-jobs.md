@@ -14,6 +14,6 @@ An independent test of that fix found three more faults. A job of `fbaab8e` whos
 coordinator; it now keeps its steps. One with `--invalid skip` kept dims that a sample had got wrong; it now fails like one with a filter. And the same command without a job id
 took such a job up, only to fail; it now starts afresh.
 
-**Tests.** `test_an_unfinished_join_with_a_filter_fails_with_the_cause`, and `tests/e2e/test_upgrade_from_fbaab8e.py`, on samples that those versions stored.
+**Tests.** `test_an_unfinished_join_with_a_filter_fails_with_the_cause`, and `tests/e2e/upgrades/test_upgrade_from_fbaab8e.py`, on samples that those versions stored.
 
 **Cost.** None on the path of rows. An upgrade redoes the work of unfinished jobs.

@@ -11,7 +11,7 @@ also grown by two usual runs beyond it. A refresh's memory is planned for the la
 A higher bound would only have moved the bug to larger values.
 
 **Tests.** `test_a_refresh_keeps_the_files_of_an_index_with_one_huge_value` and `test_runs_that_long_rows_have_swollen_are_cut_again_once`,
-in `tests/e2e/test_memory_of_indexes.py`.
+in `tests/e2e/memory/test_memory_of_indexes.py`.
 
 **Cost.** One more field in the manifest. A huge value that a refresh brings still causes one rewrite, since file names do not tell it from many long values.
 

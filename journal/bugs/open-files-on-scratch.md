@@ -11,7 +11,7 @@ many open files". On a cluster it sometimes waited for ever, since its scratch h
 A freed cell becomes a hole, and is used again first. Counting files in the plan would have refused jobs that can run.
 
 **Test.** `ManyFilesTakeFewDescriptorsAndOnlyTheRoomOfThoseThatLive` in `tests/store/scratch_test.cc`, and
-`test_more_pieces_on_scratch_than_the_process_may_open` in `tests/e2e/test_scratch.py`. The tests' slow disk now delays
+`test_more_pieces_on_scratch_than_the_process_may_open` in `tests/e2e/memory/test_scratch.py`. The tests' slow disk now delays
 `pwrite` too, and their damage hits the first byte of every cell.
 
 **Cost.** APPROX of 20,000 x 2M x 64 under `--memory 250M` took 4.33, 6.66 and 6.66 s against 4.35, 6.35 and 6.05 s before,

@@ -10,6 +10,6 @@
 **Fix.** `ParseArguments` refuses an empty value for every option, and passes brackets on as typed. Every whole number goes through `WholeNumber`. One table's id
 column overrides `--row-ids`, and the two are refused together for the same tables. A duration with `M` is refused.
 
-**Tests.** `tests/e2e/test_arguments.py`. One test goes through every option in every command's help, so a new option cannot miss the parser.
+**Tests.** `tests/e2e/usage/test_arguments.py`. One test goes through every option in every command's help, so a new option cannot miss the parser.
 
 **Cost.** None.

@@ -13,7 +13,7 @@
 | The rerun of a killed join went on with an index's old version | The index was not compared | It is, and so are the scratch and a `.parquet` file's last job |
 | In a versioned bucket, a dropped table could not be made again | MinIO lists folders that hold only delete markers | A folder with no object is no stranger |
 
-**Tests.** `tests/e2e/test_output_guards.py`, `tests/store/replacing_test.cc` and `tests/delta/lasting_test.cc`.
+**Tests.** `tests/e2e/outputs/test_output_guards.py`, `tests/store/replacing_test.cc` and `tests/delta/lasting_test.cc`.
 
 **Cost.** Admission looks up each input file's real path. Under `--serve`, each call to a file system makes up to three more
 system calls.

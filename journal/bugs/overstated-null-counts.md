@@ -9,6 +9,6 @@
 **Fix.** A minimum and a maximum overrule the count. That was not enough, as Polars can write the count alone, so its count never proves a group all null.
 Nothing else trusts such a count: Delta's statistics are not read, vectors go by their levels, and a count of 0 cannot be an overstatement.
 
-**Test.** `test_a_null_count_that_polars_overstates_drops_no_row` in `tests/e2e/test_other_writers.py`.
+**Test.** `test_a_null_count_that_polars_overstates_drops_no_row` in `tests/e2e/inputs/test_other_writers.py`.
 
 **Cost.** A filter reads its column in those groups of a Polars file where it really is all null.

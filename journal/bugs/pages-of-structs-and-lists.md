@@ -14,7 +14,7 @@ page itself is freed. DuckDB's struct now takes 154 MiB under 200M, its list 243
 
 Planning for the sum of the fields' pages was tried first. It helped only some of these jobs, and refused others that fit.
 
-**Tests.** `tests/e2e/test_large_pages.py`. A random search over writers, pages, nulls and nesting compared every carried value of about 120 joins.
+**Tests.** `tests/e2e/memory/test_large_pages.py`. A random search over writers, pages, nulls and nesting compared every carried value of about 120 joins.
 
 **Cost.** None that shows. A join that carried a struct of six texts took 0.6, 0.4 and 0.4 s, against 1.0, 0.9 and 1.1 s at fbaab8e, with equal rows.
 

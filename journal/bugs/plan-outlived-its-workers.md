@@ -30,7 +30,7 @@ small workers to save 5%.
   unless it also fits without the largest quarter.
 - A local rerun that cannot fit is refused before it touches the job, so its progress and its id are not lost.
 
-**Test.** `tests/e2e/test_stranded_jobs.py`, `UnevenCrewTest`, and the simulator's `workers-shrink`.
+**Test.** `tests/e2e/failures/test_stranded_jobs.py`, `UnevenCrewTest`, and the simulator's `workers-shrink`.
 
 **Cost.** One more read of `--state` when a stored job starts. On very uneven workers, a job is planned for the small
 ones' memory, which can be slower. Equal workers get the same plans as before. A revision keeps no finished blocks.

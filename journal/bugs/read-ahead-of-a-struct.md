@@ -8,7 +8,7 @@
 
 **Fix.** They share those 16 MiB.
 
-**Test.** `test_a_carried_struct_on_s3`, in `tests/e2e/test_memory_of_files.py`.
+**Test.** `test_a_carried_struct_on_s3`, in `tests/e2e/memory/test_memory_of_files.py`.
 
 **Cost.** More and smaller requests for such a column. In one run each on a busy machine, three jobs took 11.3, 6.2 and 14.0 s, against 9.6, 5.2
 and 12.0 s at fbaab8e, which passed their limits by up to nine tenths.

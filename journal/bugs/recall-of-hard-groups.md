@@ -12,7 +12,7 @@ checked against the queries that it was for. Under dot, a list that was trained 
 (`ivf/clusters.cc`). The most doubtful queries do too, by a longer reach, and so under dot do those that miss most of their neighbours
 (`ivf/far_reach.cc`). A list's spread counts one more row of the mean spread.
 
-**Tests.** `tests/e2e/test_approx_hard_groups.py`, and `Router.GoesFurtherUnderDotEvenIfTheNextListShowsNoSpread`.
+**Tests.** `tests/e2e/approx/test_approx_hard_groups.py`, and `Router.GoesFurtherUnderDotEvenIfTheNextListShowsNoSpread`.
 
 **Effect and cost.** 20,000 queries, 200,000 to a million rows, k = 10, three seeds. The pairs include the sample's.
 

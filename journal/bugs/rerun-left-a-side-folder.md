@@ -10,6 +10,6 @@ stayed. So it did after a rerun with less memory.
 **Fix.** A rerun with less room takes the job up, and plans it again. One that comes after another job's file deletes the
 interrupted job, which could only have ended as superseded.
 
-**Test.** `test_the_rerun_of_a_killed_job_leaves_nothing_beside_its_file` in `tests/e2e/test_stranded_jobs.py`.
+**Test.** `test_the_rerun_of_a_killed_job_leaves_nothing_beside_its_file` in `tests/e2e/failures/test_stranded_jobs.py`.
 
 **Cost.** If that first process is still running, it now fails, where it would have ended as superseded.

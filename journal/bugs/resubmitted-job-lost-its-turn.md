@@ -11,7 +11,7 @@ That command then asked anew with its own age.
 **Fix.** An answer that makes a client ask again gives the job's age, and the client keeps the earlier of the two times.
 The way of a message only ever makes a job seem younger, so the time does not creep back with each round.
 
-**Tests.** `test_a_waiting_job_that_is_submitted_again_keeps_its_place_under_the_next_leader` and `..._through_a_passing_fault` in `tests/e2e/test_coordinators.py`. Both failed before.
+**Tests.** `test_a_waiting_job_that_is_submitted_again_keeps_its_place_under_the_next_leader` and `..._through_a_passing_fault` in `tests/e2e/failures/test_coordinators.py`. Both failed before.
 
 **Cost.** A few bytes in those answers. If the leader is lost before its first answer, the first job [is lost with it](waiting-job-was-lost-with-its-client.md), and the command is a new job.
 

@@ -9,6 +9,6 @@
 
 **Fix.** A page holds at least 16 times its own header, which is measured.
 
-**Test.** `test_the_scratch_that_a_refusal_asks_for_is_enough_for_many_columns` in `tests/e2e/test_scratch.py`.
+**Test.** `test_the_scratch_that_a_refusal_asks_for_is_enough_for_many_columns` in `tests/e2e/memory/test_scratch.py`.
 
 **Cost.** Past about seven columns, fetching one winner's columns reads a larger page: about 1.7 kB more for each column.

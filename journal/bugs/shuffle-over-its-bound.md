@@ -9,7 +9,7 @@ a query met all the stripes of its key at once, with no floor.
 
 **Fix.** Once an exact join's query has k + 1 rows, its cut-off is known, and its floor is the k-th. A key's stripes are met in rounds that grow as other visits do.
 
-**Test.** `tests/e2e/test_shuffle_bound.py`. With two or three keys on 40 to 90 stripes, the shuffle fell from 10.4-13.9 x k to 5.2-7.1 x k.
+**Test.** `tests/e2e/joins/test_shuffle_bound.py`. With two or three keys on 40 to 90 stripes, the shuffle fell from 10.4-13.9 x k to 5.2-7.1 x k.
 
 **Cost.** A key that fills more than two stripes takes a few more round trips for each block.
 In one process, 10,000 x 300,000 with three keys on 30 stripes took 1.58 to 1.87 CPU-seconds before and 1.50 to 1.55 after, with the same rows.

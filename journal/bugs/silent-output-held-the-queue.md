@@ -10,7 +10,7 @@ a job for a sound disk stayed queued.
 **Fix.** While a job ends, a call to its output that has taken 10 s counts as a passing fault. If the stored outcome is the
 cancel, the job then ends without that call's answer, as it does when the store refuses.
 
-**Test.** `test_a_job_whose_output_is_silent_can_be_cancelled` in `tests/e2e/test_stranded_jobs.py`.
+**Test.** `test_a_job_whose_output_is_silent_can_be_cancelled` in `tests/e2e/failures/test_stranded_jobs.py`.
 
 **Cost.** None on a sound store.
 

@@ -9,6 +9,6 @@ and for the year 9999 beside nanoseconds.
 
 **Fix.** A failed cast of sound values names the column, both types and the value. The mix itself stays allowed, since most such tables fit.
 
-**Test.** `test_a_value_that_the_files_common_type_lacks_is_no_damage` in `tests/e2e/test_other_writers.py`.
+**Test.** `test_a_value_that_the_files_common_type_lacks_is_no_damage` in `tests/e2e/inputs/test_other_writers.py`.
 
 **Cost.** None.

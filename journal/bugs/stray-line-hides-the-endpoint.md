@@ -16,4 +16,4 @@ in place of that line, and the SDK's own parser reads the copy. If the setting t
 
 **Limit.** An endpoint in a `services` section that no profile uses is refused too.
 
-**Tests.** `tests/e2e/test_aws_files.py`, which sends no request even if the guard fails.
+**Tests.** `tests/e2e/s3/test_aws_files.py`, which sends no request even if the guard fails.

@@ -9,6 +9,6 @@
 **Fix.** A folder whose first file has Spark's name, with no `_SUCCESS` and no entry, is asked for its names. If `_spark_metadata` is among them, the job is refused.
 As in Spark, only the folder that the job names is asked.
 
-**Test.** `test_a_stream_that_has_committed_nothing_is_refused` in `tests/e2e/test_spark_files.py` failed before.
+**Test.** `test_a_stream_that_has_committed_nothing_is_refused` in `tests/e2e/inputs/test_spark_files.py` failed before.
 
 **Cost.** One more listing, of such folders only.

@@ -8,6 +8,6 @@
 
 **Fix.** A field that has no exact match takes the one in another case, unless another field has that very name. Two candidates are an error.
 
-**Test.** `test_a_structs_fields_are_found_in_any_letter_case` in `tests/e2e/test_delta_columns.py`.
+**Test.** `test_a_structs_fields_are_found_in_any_letter_case` in `tests/e2e/inputs/test_delta_columns.py`.
 
 **Cost.** None where the names agree.

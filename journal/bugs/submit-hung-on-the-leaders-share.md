@@ -14,6 +14,6 @@ While some call hangs, a coordinator starts a thread for each task that waits, u
 
 Refusing submits for a share that is known to hang was rejected: a path does not tell which share it is on.
 
-**Tests.** `HungShareTest` in `tests/cluster/coordinator/coordinator_test.cc`, and `tests/e2e/test_silent_stores.py`.
+**Tests.** `HungShareTest` in `tests/cluster/coordinator/coordinator_test.cc`, and `tests/e2e/failures/test_silent_stores.py`.
 
 **Cost.** None for an admission of under 2 s. A hung submit keeps up to three threads until the share answers. Beyond 2,000 threads, restart the coordinator.

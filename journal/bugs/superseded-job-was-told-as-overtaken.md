@@ -8,6 +8,6 @@
 
 **Fix.** A job that fails and finds its records gone asks the file. If a later job has written that, and the footer does not name this one, it is superseded.
 
-**Test.** `tests/e2e/test_reruns.py` failed before.
+**Test.** `tests/e2e/failures/test_reruns.py` failed before.
 
 **Cost.** Two reads of the footer, for such a job only.

@@ -10,6 +10,6 @@
 blocks the limit is 50,000,000: a billion queries on 100 workers of 16 GiB have 129,000 blocks, in each pass. A larger job
 that an earlier release stored fails with the same message.
 
-**Test.** `test_a_job_of_too_many_tasks_is_refused` in `tests/e2e/test_stranded_jobs.py`.
+**Test.** `test_a_job_of_too_many_tasks_is_refused` in `tests/e2e/failures/test_stranded_jobs.py`.
 
 **Cost.** Such a job must be split, or get larger blocks.

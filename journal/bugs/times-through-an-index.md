@@ -10,6 +10,6 @@ code 1. A list that was always empty, or a struct with a field of nulls, did the
 **Fix.** `CastValues` parses text as a time of day, and casts nulls to the null type, at any depth. Stored indexes work
 as they are.
 
-**Test.** `tests/e2e/test_carried_types.py` draws these types too, and refreshes such an index.
+**Test.** `tests/e2e/inputs/test_carried_types.py` draws these types too, and refreshes such an index.
 
 **Cost.** Such a column is parsed a value at a time. No other is affected.

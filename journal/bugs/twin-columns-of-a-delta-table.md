@@ -11,6 +11,6 @@ the values of `price`, and filtered by them. If `price` was a partition, the fil
 from the table's snapshot, so joins ask for a refresh, which reads the table again. Plain folders have no schema to tell twins by, and are read as before.
 An independent test of that fix found that two twins which are both partitions had one value between them. A file's values now keep such twins apart.
 
-**Test.** `test_a_column_takes_no_values_from_its_twin_in_another_case` and `test_two_partitions_may_be_twins`, in `tests/e2e/test_delta_columns.py`, failed before.
+**Test.** `test_a_column_takes_no_values_from_its_twin_in_another_case` and `test_two_partitions_may_be_twins`, in `tests/e2e/inputs/test_delta_columns.py`, failed before.
 
 **Cost.** None on the path of rows. An index of a table with twins is rewritten once.

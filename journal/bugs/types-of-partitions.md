@@ -17,7 +17,7 @@ fix showed that a job still failed if a later one passed it, by priority or whil
 place of that mechanism. A deposed leader may still decide on the parts of the earlier revision, so an outcome names the
 types of its parts. An earlier version's plan is upgraded first: a further test showed that its revision escaped the upgrade's checks.
 
-**Test.** `tests/e2e/test_output_guards.py`.
+**Test.** `tests/e2e/outputs/test_output_guards.py`.
 
 **Cost.** None on the path of rows: the second cast runs only where the first has failed. A job for a partition reads
 its records and its table's log once more when it starts.

@@ -9,6 +9,6 @@ and the job ended after scoring with exit code 1.
 
 **Fix.** `ResultSchema` asks Parquet for each column's type, so the job is refused at its start, by the column's name.
 
-**Test.** `test_a_column_that_parquet_cannot_hold_is_refused`, in `tests/e2e/test_input_limits.py`.
+**Test.** `test_a_column_that_parquet_cannot_hold_is_refused`, in `tests/e2e/inputs/test_input_limits.py`.
 
 **Cost.** None on the path of rows.

@@ -11,6 +11,6 @@ People also merge or add files by hand and leave the log, and to follow it then 
 a file that it names is gone, or the file is not named as Spark's are. To refuse every such file would stop jobs on a running stream.
 As in Spark, the log is ignored by a path or glob within the folder.
 
-**Test.** The tests of streams in `tests/e2e/test_spark_files.py`.
+**Test.** The tests of streams in `tests/e2e/inputs/test_spark_files.py`.
 
 **Cost.** For such folders only, planning reads the latest compact entry and those after it.

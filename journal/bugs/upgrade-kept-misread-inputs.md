@@ -18,6 +18,6 @@ as do twins that the job does not read, and a leader whose keys are denied the i
 That stays open, in `tests/known_issues/test_upgrades.py`.
 A job may also have pinned half of a running stream's batch, so it fails if an input takes in a stream's folder and has other files by now.
 
-**Test.** `test_no_queued_job_keeps_inputs_that_its_generation_misread` in `tests/e2e/test_upgrade_from_fbaab8e.py` failed before.
+**Test.** `test_no_queued_job_keeps_inputs_that_its_generation_misread` in `tests/e2e/upgrades/test_upgrade_from_fbaab8e.py` failed before.
 
 **Cost.** One listing for each job that was unfinished at the upgrade. One with a filter must be submitted again. A leader that lacks an input's mount skips that input's check.

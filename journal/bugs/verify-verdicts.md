@@ -14,7 +14,7 @@
 | In parts, a changed input gave exit 7 | Only the whole check asked | `combine` asks too |
 | A `.parquet` result gave exit 7 once an input file was deleted | It had no record | Its footer now has the notes that a commit has |
 
-**Tests.** `tests/e2e/test_verdicts.py`.
+**Tests.** `tests/e2e/checks/test_verdicts.py`.
 
 **Cost.** None on the path of a join's rows. Under options that forbid pairs, `verify` needs 24 bytes more for each input row, and reads the result's ids twice.
 A query with under k rows keeps about 100 bytes for its last one.

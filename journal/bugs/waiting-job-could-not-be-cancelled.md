@@ -11,7 +11,7 @@ a deposed leader then finished storing its plan, so it committed.
 with every acceptance. If an acceptance wins, the job is cancelled like any other.
 
 **Test.** `test_a_job_that_waits_for_workers_can_be_cancelled` and `test_ctrl_c_cancels_a_job_that_waits_for_workers_for_good`
-in `tests/e2e/test_coordinators.py`.
+in `tests/e2e/failures/test_coordinators.py`.
 
 **Cost.** The id of such a job is used up, as that of any cancelled job.
 

@@ -10,7 +10,7 @@ Of this job, and of any other that was refused, `wait` said only that there was 
 **Fix.** Such a job now waits for the store without limit, as an accepted one does. `status` shows the fault, and `cancel` ends it. `wait` adds the cause of a refusal, with the same exit code as before.
 
 **Tests.** `OneWithoutItsClientOutlastsAnOutageOfTheStore` and `OneThatWaitsForTheStoreCanBeCancelled` in `tests/cluster/coordinator/waiting_jobs_test.cc`, and
-`test_wait_says_why_a_job_without_its_client_was_refused` in `tests/e2e/test_coordinators.py`. All failed before.
+`test_wait_says_why_a_job_without_its_client_was_refused` in `tests/e2e/failures/test_coordinators.py`. All failed before.
 
 **Cost.** One try a second, for as long as the fault lasts. At first [each could leave a probe](each-try-left-a-probe.md).
 

@@ -10,7 +10,7 @@
 first proves that it still leads, since a later leader may have refused the job. Any acceptance of the same id ends the wait. `cancel` works on such a job even before a worker has found `--state`,
 as Ctrl-C does. Two of these changed later: it [tries without limit](waiting-job-was-lost-in-an-outage.md), and that early `cancel` [is refused](faults-of-jobs-without-a-client.md).
 
-**Tests.** The four that call `abandon` in `tests/e2e/test_coordinators.py`. All fail without the fix.
+**Tests.** The four that call `abandon` in `tests/e2e/failures/test_coordinators.py`. All fail without the fix.
 
 **Cost.** To kill the client no longer drops the job: it takes `cancel`.
 

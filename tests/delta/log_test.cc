@@ -1,4 +1,4 @@
-// Logs written by hand from the protocol. tests/e2e/test_delta.py reads tables that deltalake wrote.
+// Logs written by hand from the protocol. tests/e2e/inputs/test_delta.py reads tables that deltalake wrote.
 #include "delta/log.h"
 
 #include <arrow/util/string.h>

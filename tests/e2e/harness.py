@@ -15,7 +15,8 @@ from pathlib import Path
 
 import psutil
 
-REPOSITORY = Path(__file__).resolve().parents[2]
+E2E = Path(__file__).resolve().parent
+REPOSITORY = E2E.parents[1]
 BINARY = Path(os.environ.get("NEARJOIN_BIN", REPOSITORY / "build/bin/nearjoin")).resolve()
 TIMEOUT_SECONDS = 300
 

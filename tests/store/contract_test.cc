@@ -1,4 +1,4 @@
-// What every Store must do. tests/e2e/test_s3.py runs these on MinIO too, by naming a bucket.
+// What every Store must do. tests/e2e/s3/test_s3.py runs these on MinIO too, by naming a bucket.
 #include <arrow/buffer.h>
 
 #include <atomic>

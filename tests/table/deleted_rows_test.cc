@@ -1,4 +1,4 @@
-// Delta's deletion vectors. tests/e2e/test_inputs.py reads tables that deltalake wrote.
+// Delta's deletion vectors. tests/e2e/inputs/test_inputs.py reads tables that deltalake wrote.
 #include <nlohmann/json.hpp>
 
 #include "delta/layout.h"

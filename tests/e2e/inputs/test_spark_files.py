@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from foreign_files import part
 from harness import INPUT, USAGE
 from oracle import make_table
 
@@ -97,11 +98,6 @@ def test_legacy_times_of_another_zone_are_refused_only_before_1900(join, tmp_pat
     recent = dated(legacy_day, [(1900, 1, 1), (2027, 1, 1)])
     write(tmp_path / "base", recent, notes)
     assert join("--base-columns", "t")["base_t"] == recent["t"]
-
-
-def part(number):
-    """As Spark names it."""
-    return f"part-{number:05}-6f1e2a34-0b5c-4d6e-8f70-91a2b3c4d5e6-c000.snappy.parquet"
 
 
 def write_sink(folder, entries, files):

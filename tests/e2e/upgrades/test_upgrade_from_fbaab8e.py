@@ -19,6 +19,7 @@ from pathlib import Path
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from foreign_files import part
 from harness import INPUT
 from oracle import live_rows, read_rows
 from samples import (
@@ -31,7 +32,6 @@ from samples import (
     expected,
     lay_out_samples,
 )
-from test_spark_files import part
 
 
 @pytest.fixture(autouse=True)

@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import INPUT, USAGE, wait_until
+from harness import E2E, INPUT, USAGE, wait_until
 from minio import Minio
 from oracle import make_table, read_rows
 from samples import HERE, WRITTEN
@@ -209,7 +209,7 @@ def test_a_killed_local_job_goes_on_with_less_memory_and_outlasts_too_little(nea
 
 def test_a_job_that_0_2_0_accepted_finishes_without_scratch(nearjoin, tmp_path, monkeypatch):
     """That release wrote the sample, with this command on these tables, and was killed at its start."""
-    shutil.copytree(Path(__file__).with_name("release_0_2_0") / "accepted", tmp_path, dirs_exist_ok=True)
+    shutil.copytree(E2E / "release_0_2_0" / "accepted", tmp_path, dirs_exist_ok=True)
     npy_tables(tmp_path, 3000, 500_000, 64)
     for table in tmp_path.glob("*.npy"):
         os.utime(table, (WRITTEN, WRITTEN))

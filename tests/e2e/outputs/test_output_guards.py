@@ -5,7 +5,6 @@ import shutil
 import signal
 from datetime import timedelta
 from decimal import Decimal
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -13,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 from defects import A_PART, A_QUEUED_JOB, paused_after
 from deltalake import DeltaTable, write_deltalake
-from harness import INPUT, SUPERSEDED, USAGE
+from harness import E2E, INPUT, SUPERSEDED, USAGE
 from oracle import make_table, read_table, write_inputs
 
 VECTORS = np.random.default_rng(1).normal(size=(4, 8))
@@ -285,7 +284,7 @@ def test_results_and_indexes_do_not_replace_each_other(nearjoin, writer_of, tmp_
     if release == "this one":
         nearjoin.run(*writer_of[kind], out)
     else:
-        shutil.copytree(Path(__file__).parent / release / kind, out)
+        shutil.copytree(E2E / release / kind, out)
     refusal = nearjoin.run(*writer_of[other], out, code=USAGE).stderr
     assert f"{out} holds {'an index' if kind == 'index' else 'a join'}" in refusal
     assert DeltaTable(out).version() == 0

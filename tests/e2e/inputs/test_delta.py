@@ -2,9 +2,6 @@
 
 import datetime
 import json
-import struct
-import uuid
-import zlib
 from decimal import Decimal
 
 import duckdb
@@ -15,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, QueryBuilder, write_deltalake
+from foreign_files import deletion_vector
 from harness import INPUT, USAGE
 from oracle import brute_force, make_table, read_rows, write_inputs
 
@@ -114,25 +112,6 @@ def test_a_column_added_later_is_null_in_older_files(nearjoin, tmp_path):
     write_deltalake(base, rows(0, 10))
     write_deltalake(base, rows(10, 10, label=list("abcdefghij")), mode="append", schema_mode="merge")
     assert_reads_like_deltalake(nearjoin, base, columns=["label"])
-
-
-def z85(data):
-    digits = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#"
-    words = struct.iter_unpack(">I", data + bytes(-len(data) % 4))
-    return "".join(digits[word // 85**place % 85] for (word,) in words for place in range(4, -1, -1))
-
-
-def deletion_vector(base, storage, deleted):
-    """Built from the protocol, as deltalake writes none. The rows must fit one array container."""
-    header = struct.pack("<IQI", 1681511377, 1, 0) + struct.pack("<IIHHI", 12346, 1, 0, len(deleted) - 1, 16)
-    bitmap = header + struct.pack(f"<{len(deleted)}H", *deleted)
-    descriptor = {"storageType": storage, "sizeInBytes": len(bitmap), "cardinality": len(deleted)}
-    if storage == "i":
-        return descriptor | {"pathOrInlineDv": z85(bitmap)}
-    name = uuid.UUID(int=zlib.crc32(bitmap))
-    path = base / f"deletion_vector_{name}.bin"
-    path.write_bytes(b"\1" + struct.pack(">I", len(bitmap)) + bitmap + struct.pack(">I", zlib.crc32(bitmap)))
-    return descriptor | {"pathOrInlineDv": z85(name.bytes) if storage == "u" else path.as_uri(), "offset": 1}
 
 
 @pytest.mark.parametrize("storage", ["i", "u", "p"])

@@ -12,9 +12,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from foreign_files import deletion_vector
 from harness import INPUT, TIMEOUT_SECONDS, USAGE, run_measured
 from oracle import live_rows, make_table
-from test_delta import deletion_vector
 
 MANY = 40_000
 ORDER = [("day", "ascending"), ("query_id", "ascending"), ("rank", "ascending")]

@@ -6,10 +6,9 @@ import signal
 import socket
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
-from harness import INPUT, INTERRUPTED, UNAVAILABLE, fetch, wait_until
+from harness import E2E, INPUT, INTERRUPTED, UNAVAILABLE, fetch, wait_until
 
 
 def states(cluster):
@@ -97,7 +96,7 @@ def test_a_coordinator_does_not_lead_after_one_whose_plans_it_cannot_read(
 
 def test_a_slow_name_holds_up_no_other(nearjoin, cluster, tmp_path):
     library = tmp_path / "slow_name.so"
-    source = Path(__file__).with_name("slow_name.cc")
+    source = E2E / "slow_name.cc"
     subprocess.run(["c++", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
     port = cluster.address.rpartition(":")[2]
     addresses = f"silent.invalid:{port},localhost:{port}"

@@ -3,11 +3,9 @@
 import os
 import shutil
 import subprocess
-from pathlib import Path
 
 import pytest
-
-REPOSITORY = Path(__file__).resolve().parents[2]
+from harness import REPOSITORY
 
 # Called as: conda env create --yes --quiet --prefix FOLDER --file LIST
 CONDA = """#!/bin/sh

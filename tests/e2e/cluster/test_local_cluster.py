@@ -4,11 +4,10 @@ import json
 import os
 import shutil
 import subprocess
-from pathlib import Path
 
 import psutil
 import pytest
-from harness import USAGE, wait_until
+from harness import E2E, USAGE, wait_until
 
 UP = ["cluster", "up", "--workers", 1, "--threads", 1, "--memory", "200M", "--scratch-size", 0, "--dir"]
 DOWN = ["cluster", "down", "--dir"]
@@ -62,7 +61,7 @@ def test_a_folder_keeps_its_cluster_under_another_name(nearjoin, live, tmp_path,
 def test_a_start_waits_for_one_that_is_under_way(nearjoin, live, tmp_path):
     """The first has found no cluster, and is slow to write cluster.json under its hidden name."""
     settings = [f'-DFOLDER="{live}/.nearjoin-tmp"', "-DSECONDS=2"]
-    source, library = Path(__file__).with_name("slow_disk.cc"), tmp_path / "slow.so"
+    source, library = E2E / "slow_disk.cc", tmp_path / "slow.so"
     subprocess.run(["c++", "-shared", "-fPIC", *settings, "-o", library, source], check=True)
     first = nearjoin.start(*UP, live, env={"LD_PRELOAD": str(library)})
     wait_until(lambda: any(live.glob(".nearjoin-tmp*")) or first.poll() is not None)
