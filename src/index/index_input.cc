@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <cmath>
 #include <format>
 #include <map>
 #include <set>
@@ -15,7 +14,6 @@
 #include "index/freshness.h"
 #include "index/moves.h"
 #include "plan/steps.h"
-#include "store/cached_store.h"
 #include "table/file/columns.h"
 #include "table/snapshot.h"
 
@@ -24,15 +22,14 @@ namespace {
 
 using MovedTo = absl::flat_hash_map<uint64_t, uint64_t>;
 
-// Reads the moves of every run that may hold a row of these lists.
-MovedTo MovesOfLists(Store& store, const IndexInput& index, std::span<const uint32_t> lists) {
-  const auto run_of = [&keys = index.run_keys()](uint64_t key) {
-    return static_cast<int>(std::ranges::upper_bound(keys, key) - keys.begin()) - 1;
-  };
+// Reads the moves of every run that has a row in the range.
+MovedTo MovesIn(Store& store, const IndexInput& index, const RowRange& range) {
   std::set<int> runs;
-  for (const uint64_t list : std::set(lists.begin(), lists.end())) {
-    for (int run = std::max(run_of(list << 32), 0); run <= run_of(list << 32 | UINT32_MAX); ++run)
-      runs.insert(run);
+  for (int number = 0; number < index.table().files_size(); ++number) {
+    const DataFile& file = index.table().files(number);
+    if (file.first_position() < range.first() + range.count() &&
+        range.first() < file.first_position() + file.rows())
+      runs.insert(static_cast<int>(index.run_of_file(number)));
   }
   MovedTo moved_to;
   for (const int run : runs) {
@@ -73,29 +70,10 @@ IndexReader::IndexReader(const Plan& plan, Cache* cache)
     : plan_(plan),
       index_(*IndexOf(plan)),
       source_rows_(plan.base(), index_.first_source_rows()),
-      cache_(cache) {
-  if (cache == nullptr) return;
-  std::vector<std::string> urls;
-  for (const DataFile& file : index_.table().files()) urls.push_back(file.url());
-  use_ = cache->Begin(plan.spec().index(), urls);
-}
+      files_(plan, cache) {}
 
 Rows IndexReader::Read(Store& store, const RowRange& range, Counters& counters) const {
-  Rows rows;
-  if (cache_ != nullptr) {
-    CachedStore cached(store, *cache_, use_);
-    try {
-      rows = ReadFrom(cached, range);
-      counters.set_bytes_from_cache(std::llround(cached.ShareFromCache() * BytesOf(rows.batch)));
-    } catch (const Error& error) {
-      // Only the store's own bytes can fail the job.
-      if (error.kind() != ErrorKind::kInput) throw;
-      cached.DropWhatWasRead();
-    }
-  }
-  if (!rows.batch) rows = ReadFrom(store, range);
-  counters.set_bytes_read(BytesOf(rows.batch) - counters.bytes_from_cache());
-  return rows;
+  return {files_.ReadRows(store, counters, [&](Store& source) { return ReadFrom(source, range).batch; })};
 }
 
 Rows IndexReader::ReadFrom(Store& store, const RowRange& range) const {
@@ -108,7 +86,7 @@ Rows IndexReader::ReadFrom(Store& store, const RowRange& range) const {
   for (uint32_t row = 0; row < source_rows.size(); ++row) {
     auto position = source_rows_.PositionOf(source_rows[row]);
     if (!position) {
-      if (!moves) moves = MovesOfLists(store, index_, lists);
+      if (!moves) moves = MovesIn(store, index_, range);
       if (const auto move = moves->find(source_rows[row]); move != moves->end()) {
         position = source_rows_.PositionOf(move->second);
       }

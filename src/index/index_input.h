@@ -2,10 +2,10 @@
 #pragma once
 
 #include "base/pool.h"
+#include "index/index_files.h"
 #include "index/index_format.h"
 #include "index/source_rows.h"
 #include "plan/plan.pb.h"
-#include "store/cache.h"
 #include "table/rows.h"
 
 namespace nearjoin {
@@ -28,8 +28,7 @@ class IndexReader {
   const Plan& plan_;
   const IndexInput& index_;
   SourceRows source_rows_;
-  Cache* cache_;
-  Cache::Use use_{};
+  IndexFiles files_;
 };
 
 }  // namespace nearjoin

@@ -19,6 +19,8 @@ void CachedStore::Read(const ObjectInfo& object, uint64_t offset, std::span<char
     if (const auto found = cache_.Read(use_, {object, piece}, within, part);
         found != Cache::Found::kNothing) {
       bytes_from_cache_ += found == Cache::Found::kOfEarlierUse ? part.size() : 0;
+    } else if (!keeps_reads_) {
+      return inner().Read(object, offset, out);
     } else if (within > 0 || end < end_of(piece)) {
       std::string whole(end_of(piece) - piece * kPieceBytes, '\0');
       Fetch(object, piece, whole);
@@ -35,9 +37,18 @@ void CachedStore::Read(const ObjectInfo& object, uint64_t offset, std::span<char
   }
 }
 
+bool CachedStore::PutIfAbsent(const std::string& url, std::string_view bytes) {
+  if (!inner().PutIfAbsent(url, bytes)) return false;
+  if (const auto object = inner().Stat(url); object && object->size == bytes.size()) Offer(*object, 0, bytes);
+  return true;
+}
+
 void CachedStore::Fetch(const ObjectInfo& object, uint64_t first_piece, std::span<char> out) {
-  store_.Read(object, first_piece * kPieceBytes, out);
-  const std::string_view bytes(out.data(), out.size());
+  inner().Read(object, first_piece * kPieceBytes, out);
+  Offer(object, first_piece, {out.data(), out.size()});
+}
+
+void CachedStore::Offer(const ObjectInfo& object, uint64_t first_piece, std::string_view bytes) {
   for (uint64_t start = 0; start < bytes.size(); start += kPieceBytes)
     cache_.Offer(use_, {object, first_piece + start / kPieceBytes}, bytes.substr(start, kPieceBytes));
 }

@@ -4,38 +4,33 @@
 #include <set>
 
 #include "store/cache.h"
+#include "store/store_wrapper.h"
 
 namespace nearjoin {
 
-class CachedStore final : public Store {
+class CachedStore final : public StoreWrapper {
  public:
-  CachedStore(Store& store, Cache& cache, const Cache::Use& use) : store_(store), cache_(cache), use_(use) {}
+  // Unless it `keeps_reads`, it fetches just the bytes that the cache lacks, and leaves them out of it.
+  CachedStore(Store& store, Cache& cache, const Cache::Use& use, bool keeps_reads = true)
+      : StoreWrapper(&store), cache_(cache), use_(use), keeps_reads_(keeps_reads) {}
 
   void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override;
+  // The cache gets the object too. Nobody else writes that URL.
+  bool PutIfAbsent(const std::string& url, std::string_view bytes) override;
 
   // Of the bytes that were read, those that the cache had before its present use.
   double ShareFromCache() const;
   // The cache may have been given bytes that were damaged already.
   void DropWhatWasRead();
 
-  std::vector<ObjectInfo> List(const std::string& folder) override { return store_.List(folder); }
-  std::optional<ObjectInfo> Stat(const std::string& url) override { return store_.Stat(url); }
-  std::optional<std::string> Get(const std::string& url) override { return store_.Get(url); }
-  void Put(const std::string& url, std::string_view bytes) override { store_.Put(url, bytes); }
-  bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
-    return store_.PutIfAbsent(url, bytes);
-  }
-  std::unique_ptr<Upload> StartUpload(const std::string& url) override { return store_.StartUpload(url); }
-  void Delete(const std::string& url) override { store_.Delete(url); }
-  void DeleteFolder(const std::string& folder) override { store_.DeleteFolder(folder); }
-
  private:
   // Reads whole pieces, and offers each to the cache.
   void Fetch(const ObjectInfo& object, uint64_t first_piece, std::span<char> out);
+  void Offer(const ObjectInfo& object, uint64_t first_piece, std::string_view bytes);
 
-  Store& store_;
   Cache& cache_;
   Cache::Use use_;
+  bool keeps_reads_;
   std::set<std::string> urls_;
   uint64_t bytes_ = 0;
   uint64_t bytes_from_cache_ = 0;

@@ -1,0 +1,33 @@
+// One job's way to an index's files: through the worker's cache, if it has one. Any thread may use it.
+#pragma once
+
+#include <functional>
+
+#include "exchange/batches.h"
+#include "plan/plan.pb.h"
+#include "store/cache.h"
+#include "store/recent_objects.h"
+
+namespace nearjoin {
+
+class IndexFiles {
+ public:
+  // The plan builds an index, or has an IndexOf. The cache may be null.
+  IndexFiles(const Plan& plan, Cache* cache);
+
+  // Calls `read` with the store to read from, and once more if what that gave was damaged. Returns the share
+  // of the bytes that came from the cache.
+  double Read(Store& store, const std::function<void(Store&)>& read) const;
+  // Likewise, and adds the rows to the counters.
+  Batch ReadRows(Store& store, Counters& counters, const std::function<Batch(Store&)>& read) const;
+  // What `write` stores is also kept in the cache.
+  void Write(Store& store, const std::function<void(Store&)>& write) const;
+
+ private:
+  Cache* cache_;
+  Cache::Use use_{};
+  bool is_join_;
+  mutable RecentObjects companions_;  // Every chunk of a run needs its deletion vectors and its moves.
+};
+
+}  // namespace nearjoin
