@@ -3,11 +3,17 @@
 Each entry records one design decision: the problem, every option that was tried with its figures, and the choice. An entry describes its own day,
 so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes what is built now. [bugs/](bugs) has the bugs that taught something.
 
+To understand the design, read [the prior art](scanns.md), [the kernel's filter](kernel-filter.md), [the exchange](exchange.md),
+[scratch](scratch.md) and [the control plane](control-plane.md), in that order.
+
+EXACT is a join without `--approx`, and APPROX one with it. The *full job* is 120M x 1.5B x 256, the *large job* 6.4M x 80M x 256,
+and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned for.
+
 ## The starting point
 
-- [What limits scanns, and what follows for us](scanns.md)
-- [Baseline](baseline.md)
-- [Making the peers hard to beat](peers.md)
+- [What limits scanns, and what follows for us](scanns.md) (the prior art, a hashing join on Spark)
+- [Baseline](baseline.md) (the first version that did the whole job)
+- [Making the peers hard to beat](peers.md) (how Faiss and others were tuned, and the races against them)
 
 ## The exact kernel
 
@@ -17,9 +23,9 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [The kernel's cliffs: data that sends most pairs to the float64 score](kernel-cliffs.md)
 - [Small jobs with large results](kernel-small-jobs.md)
 - [Around the kernel: fewer copies of queries, and fewer bytes of result](around-the-kernel.md)
-- [Vetting excluded rows](exclusions.md)
-- [Conditions on pairs](conditions.md)
-- [One row for each group](groups.md)
+- [Vetting excluded rows](exclusions.md) (`--exclude`, and the cost of each option)
+- [Conditions on pairs](conditions.md) (`--where`)
+- [One row for each group](groups.md) (`--distinct-on`)
 
 ## Approximate search
 
@@ -31,28 +37,40 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [APPROX: counting signs by bit planes](approx-bit-planes.md)
 - [APPROX: a second list for each row](approx-spilling.md)
 - [APPROX on one machine: where the time goes, and what it took to get a tenth back](approx-one-machine.md)
-- [The index: stored by runs of lists](index.md)
-- [An index that is true, quick to refresh, and opened without footers](index-refresh.md)
 - [APPROX: queries with no usable rows around them](approx-strays.md)
 - [APPROX: routing among many lists](approx-landmarks.md)
 - [APPROX: lists long enough to sieve](approx-sieved-sizes.md)
 - [APPROX: inner rows first, and cheaper suspects](approx-inner-rows.md)
 - [APPROX: centroids in bytes, and what fewer pairs are worth](approx-bytes.md)
 
-## Tables and the store
+## Indexes
 
-- [The store: what pins a file, and how S3 is called](store.md)
+- [The index: stored by runs of lists](index.md)
+- [An index that is true, quick to refresh, and opened without footers](index-refresh.md)
+- [An index that stays on the workers' disks](index-cache.md) (`--cache`)
+
+## Tables
+
 - [Reading tables: our own page cursor, and seek points in the snapshot](reading-tables.md)
 - [Filters, and pinning tables of many files](filters.md)
 - [Writing Parquet: Snappy for ids, raw pages for vectors, and no second encoding](writing-parquet.md)
 - [A Delta log of our own: job tags, checkpoints and clean-up](delta-log.md)
 - [An output over many nights, and checks in parts](many-nights.md)
-- [The Python package runs the program](python.md)
-- [Vectors as they are stored](packed-vectors.md)
+- [Vectors as they are stored](packed-vectors.md) (`--vector-type`)
 - [Checksums: a chain from the footer to each page](checksums.md)
+
+## The store
+
+- [The store: what pins a file, and how S3 is called](store.md)
 - [Requests to S3: read through a lone file, and give a range one request for each column](store-requests.md)
 - [Slow downloads and large uploads on S3](s3-transfers.md)
 - [Where Amazon's S3 differs from MinIO](amazon-s3.md)
+- [Every call to the store ends](store-deadline.md)
+
+## Python and other schedulers
+
+- [The Python package runs the program](python.md)
+- [Workers borrowed from Spark and Ray](borrowed-workers.md)
 
 ## Memory and scratch
 
@@ -63,26 +81,28 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 
 ## Spreading the work
 
-- [How the work is spread](distribution.md)
+- [How the work is spread](distribution.md) (the design of release 0.1.0)
 - [The exchange: whole lists in each stripe](exchange.md)
 - [An exact join's queries: parcels, sketches and far stripes](parcels-and-sketches.md)
 - [The transport: one-way frames over TLS with pre-shared keys](transport.md)
 - [The cost of moving a byte](moving-bytes.md)
-- [Large fleets, and a store that cannot keep up](large-fleets.md)
-- [Scoring from scratch, and hundreds of uneven machines](scoring-at-scale.md)
-- [What only the full job shows](full-job.md)
 - [Filling stripes while the base is read](filling-stripes.md)
+- [Pricing the search](pricing.md) (the cost model behind `explain` and the choice of a plan)
+
+## Jobs on real machines
+
+- [Large fleets, and a store that cannot keep up](large-fleets.md) (100 and 978 workers)
+- [Scoring from scratch, and hundreds of uneven machines](scoring-at-scale.md)
+- [What only the full job shows](full-job.md) (costs that a rehearsal at a tenth of the size hides)
 - [The large job after the new exchange](large-job.md)
 - [The full job on 600 machines](full-run.md)
-- [An index that stays on the workers' disks](index-cache.md)
-- [Workers borrowed from Spark and Ray](borrowed-workers.md)
 
 ## The leader
 
 - [A control plane for one core](control-plane.md)
-- [Admission by the fleet](admission.md)
+- [Admission by the fleet](admission.md) (workers open a job's files)
 - [Does a busy store starve an admission?](admission-on-a-failing-store.md)
-- [From the submit to the lists](job-start.md)
+- [From the submit to the lists](job-start.md) (shortening a job's first seconds)
 - [The timeline, and the time left](time-left.md)
 - [Accept a job first, and plan it later](accept-then-plan.md)
 - [Jobs side by side](jobs-side-by-side.md)
@@ -95,10 +115,8 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 - [A coordinator that is bad, not dead](coordinator-faults.md)
 - [A job that is planned again among bad workers may fail](replanned-among-bad-workers.md)
 - [A job among uneven workers may wait after one loss](small-workers-count-as-lost.md)
-- [Every call to the store ends](store-deadline.md)
-- [One model of health](health-model.md)
-- [Keeping finished work](keeping-finished-work.md)
-- [Pricing the search](pricing.md)
+- [One model of health](health-model.md) (when a worker sits out)
+- [Keeping finished work](keeping-finished-work.md) (what a new plan inherits)
 - [No step waits for one worker](waiting-for-one-worker.md)
 - [Scoring while workers are lost](scoring-through-losses.md)
 
@@ -106,7 +124,7 @@ so a later one may overrule it. [Architecture](../ARCHITECTURE.md) describes wha
 
 - [The simulator, and what it found](simulator.md)
 - [Checking the promises on real processes](promise-check.md)
-- [What the judges excuse](excuses-of-the-judges.md)
-- [Planting the worst bugs again](planting-the-worst-bugs-again.md)
+- [What the judges excuse](excuses-of-the-judges.md) (the allowances in the simulator and the fault test)
+- [Planting the worst bugs again](planting-the-worst-bugs-again.md) (whether those two would catch them)
 - [What the fixes cost together](cost-of-the-fixes.md)
 - [Verifying the full job](verify-at-scale.md)

@@ -120,6 +120,11 @@ def test_links_lead_somewhere(page):
         assert not anchor or anchor in anchors(target), f"{path}#{anchor}"
 
 
+def test_the_journals_index_has_every_entry():
+    index = REPOSITORY / "journal/README.md"
+    assert [page.name for page in JOURNAL if f"]({page.name})" not in index.read_text()] == [index.name]
+
+
 def test_the_reference_names_only_options_that_exist(nearjoin):
     listing = nearjoin.run("--help").stdout
     commands = [*re.findall(r"^  (\w+) ", listing, re.MULTILINE), "cluster up"]
