@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs tests on a build with sanitizers, and fails if any process left a report.
 # Usage: sanitize.sh BUILD_DIR TEST...
-# A test is a unit test's program, a file of end-to-end tests, or `faults` for some seeds of the fault run.
+# A test is a unit test's program, a file of end-to-end tests, or `faults` for some seeds of the fault test.
 set -uo pipefail
 
 build=$(realpath "$1")

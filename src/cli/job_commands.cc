@@ -85,7 +85,8 @@ JobStatus Submit(Client& client, const std::string& job_id, const JobSettings& s
   };
   JobStatus status = client.Submit(job_id, settings.spec, settings.min_workers, settings.schedule, show);
   if (!settings.job_id.empty() && HasEnded(status)) {
-    spdlog::warn("job {} has already ended, and this is its report; a new run needs a new --job-id", job_id);
+    spdlog::warn("job {} has already ended, and this is its report; to run it again, give a new --job-id",
+                 job_id);
   }
   return status;
 }
@@ -212,7 +213,7 @@ void AddRunningOptions(CLI::App& command, JobSettings& settings) {
   command
       .add_option_function<int32_t>(
           "--priority", [&settings](int32_t priority) { settings.schedule.set_priority(priority); },
-          "Of the queued jobs, the highest starts first (default: 0)")
+          "The highest gets workers first, also from running jobs (default: 0)")
       ->transform(WholeNumber(INT32_MIN, INT32_MAX))
       ->needs(cluster)
       ->type_name("N")

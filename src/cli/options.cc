@@ -178,7 +178,7 @@ CLI::Option* AddClusterOptions(CLI::App& command, ClusterSettings& settings) {
   command
       .add_option("--patience", settings.patience_seconds,
                   "Give up after this long without a leader (default: 10 to connect, 30 to submit, 300 to "
-                  "follow a job)")
+                  "follow a job) or, without --cluster, with a failing store")
       ->check(CLI::PositiveNumber.description(""))
       ->type_name("SECONDS")
       ->group("Running");

@@ -255,7 +255,7 @@ void AddIndexOptions(CLI::App& command, JobSpec& spec) {
   Group job(command, "Job");
   AddBaseOutputAndMetric(job, spec, "The index, a Delta table; an existing one is refreshed");
   AddListOptions(job, spec);
-  job.Number("--runs", "Store the lists in this many runs (default: about one for each 32 MiB)",
+  job.Number("--runs", "Store the index as this many runs of lists (default: about one for each 32 MiB)",
              *spec.mutable_tuning(), &Tuning::set_stripes, 1, 1 << 16);
   job.Flag("--compact", "Write every file afresh, leaving no removed row behind",
            [&spec] { spec.set_compact(true); });

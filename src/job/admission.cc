@@ -130,7 +130,7 @@ void DiscardRefused(Store& store, const Plan& draft, Pool& store_pool) {
   try {
     Discard(store, draft, store_pool);
   } catch (const Error& error) {
-    spdlog::debug("the probe of job {} stays: {}", draft.job_id(), error.what());
+    spdlog::debug("the marker of job {} stays: {}", draft.job_id(), error.what());
   }
 }
 

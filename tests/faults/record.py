@@ -1,4 +1,4 @@
-"""The record of a fault run: one JSON object a line. Times are Unix seconds on the clients' machine."""
+"""The record of a fault test: one JSON object a line. Times are Unix seconds on the clients' machine."""
 
 import json
 import threading

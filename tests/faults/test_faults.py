@@ -1,4 +1,4 @@
-"""A few seeds of the fault run, and proof that its checker catches a doctored record."""
+"""A few seeds of the fault test, and proof that its checker catches a doctored record."""
 
 import subprocess
 import sys

@@ -119,7 +119,7 @@ Detached Election::LookInto(Plea plea) {
   const auto look = [&store = runtime_.store(), plea] {
     // The probe may be gone by now, which must not hide a share that hangs.
     if (!plea.silent_url().empty()) return void(store.Stat(plea.silent_url()));
-    Require(store.Stat(plea.probe_url()).has_value(), "a probe");
+    Require(store.Stat(plea.probe_url()).has_value(), "a job's marker");
   };
   const double deadline = runtime_.Now() + kTakeOverSeconds;
   const bool has_answer = co_await scope_.Succeeds(look);
