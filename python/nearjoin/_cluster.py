@@ -8,7 +8,7 @@ from typing import Unpack
 
 import nearjoin_engine
 from nearjoin._checks import checked
-from nearjoin._inputs import HasSchema, locate_stored
+from nearjoin._inputs import HasSchema, Scan, locate_stored
 from nearjoin._lifetime import if_python_ends
 from nearjoin._options import ClientOptions, JoinOptions, Location, Locations
 from nearjoin._process import run
@@ -17,13 +17,13 @@ from nearjoin._result import Result
 
 @checked
 def submit(
-    queries: Locations | HasSchema,
-    base: Locations | HasSchema,
+    queries: Locations | HasSchema | Scan,
+    base: Locations | HasSchema | Scan,
     k: int = 20,
     *,
     out: Location,
     cluster: Location,
-    exclude: Location | None = None,
+    exclude: Location | HasSchema | Scan | None = None,
     **options: Unpack[JoinOptions],
 ) -> str:
     """Starts a join of stored tables, and returns its job id once the cluster has accepted it."""

@@ -13,6 +13,7 @@ from nearjoin._cells import unmasked
 from nearjoin._copies import Copy, write_copy
 from nearjoin._errors import Error, InputError, UsageError
 from nearjoin._frames import CONVERSION_ERRORS, align_dims, in_pieces, is_pandas, read_frame
+from nearjoin._iceberg.places import is_read_in_place, s3_environment
 from nearjoin._options import Locations, as_arguments, is_stored
 from nearjoin._row_numbers import find_numbering, have_same_start
 from nearjoin._storage import Scratch
@@ -43,6 +44,8 @@ TableLike = Locations | ArrowStream | HasSchema | Scan | ArrayLike | Sequence[Se
 
 PREFIXES = {"queries": "query_", "base": "base_"}  # Of the options that apply to one table.
 
+TABLES = ("queries", "base", "exclude")
+
 PAIR_COLUMNS = ("query_id", "base_id")
 
 
@@ -55,8 +58,7 @@ class HandedOver(NamedTuple):
 
 def hand_over(arguments: Mapping[str, Any], scratch: Scratch) -> HandedOver:
     arguments = {**arguments, "queries": align_dims(arguments["queries"], arguments["base"])}
-    for name in PREFIXES:
-        arguments |= _locate_delta_table(arguments, name) | _read_filter(arguments, name)
+    given, arguments = arguments, _locate(arguments)
     if isinstance(arguments.get("exclude"), list | tuple) and is_stored(arguments["exclude"]):
         raise UsageError("exclude is one table, not a list of paths", "pass their folder, or a glob")
     names = [*PREFIXES, *(["exclude"] if arguments.get("exclude") is not None else [])]
@@ -72,19 +74,53 @@ def hand_over(arguments: Mapping[str, Any], scratch: Scratch) -> HandedOver:
     share_rows = _require_shared_ids(arguments, {name: copies[name] for name in PREFIXES if name in copies})
     urls = {name: copy.url for name, copy in copies.items()}
     row_counts = {name: copy.rows for name, copy in copies.items()}
+    arguments |= _reach_s3(given | urls)
     return HandedOver(arguments | urls, {url: name for name, url in urls.items()}, share_rows, row_counts)
 
 
 def locate_stored(arguments: Mapping[str, Any]) -> dict[str, Any]:
     """The same for an index, or a job that outlives the call, which no temporary copy can serve."""
-    located = dict(arguments)
-    for name in PREFIXES.keys() & arguments.keys():
-        located |= _locate_delta_table(arguments, name)
-    for name in ("queries", "base", "exclude"):
+    located = _locate(arguments)
+    for name in TABLES:
         if located.get(name) is not None and not is_stored(located[name]):
             raise TypeError(f"{name} must be a stored table here, not {type(located[name]).__name__}")
     _require_shared_ids(located, {})
+    return located | _reach_s3(arguments)
+
+
+def _locate(arguments: Mapping[str, Any]) -> dict[str, Any]:
+    """Names the tables that the program reads in place."""
+    located = dict(arguments)
+    for name in PREFIXES.keys() & arguments.keys():
+        located |= _locate_delta_table(arguments, name) | _read_filter(arguments, name)
+    for name in TABLES:
+        if is_read_in_place(arguments.get(name)):
+            located |= _plan_iceberg_scan(located, name)
     return located
+
+
+def _reach_s3(arguments: Mapping[str, Any]) -> dict[str, object]:
+    """A cluster's nodes have their own settings."""
+    tables = [arguments.get(name) for name in (*TABLES, "out", "index")]
+    return {"environment": s3_environment(tables)} if arguments.get("cluster") is None else {}
+
+
+def _plan_iceberg_scan(arguments: Mapping[str, Any], name: str) -> dict[str, object]:
+    from nearjoin._iceberg.reading import plan_scan
+
+    prefix = PREFIXES.get(name, f"{name}_")
+    with _reading(name):
+        scan = plan_scan(arguments[name], name, arguments.get(prefix + "version"))
+    located = {"version": None, "scan": scan.choice, "listing": scan.listing}
+    if scan.condition is not None:
+        if name in PREFIXES and (scan.has_only_vectors or _id_rule(arguments, name)[1]):
+            raise UsageError(
+                f"the row numbers of {name} could be those of its scan or of its whole table",
+                f"for the table's, pass the scan's filter as {prefix}where",
+            )
+        own = arguments.get(prefix + "where")
+        located["where"] = scan.condition if own is None else f"({scan.condition}) AND ({own})"
+    return {name: scan.place} | {prefix + option: value for option, value in located.items()}
 
 
 def _locate_delta_table(arguments: Mapping[str, Any], name: str) -> dict[str, object]:
@@ -201,15 +237,16 @@ def _require_shared_ids(arguments: Mapping[str, Any], copies: Mapping[str, Copy]
         return True
     if not arguments.get("exclude_self"):
         return False
+    has_same_files = arguments.get("query_listing") == arguments.get("base_listing")
     tables = {name: copies.get(name) or arguments[name] for name in PREFIXES}
-    is_one_version = arguments.get("query_version") == arguments.get("base_version")
+    is_one_version = has_same_files and arguments.get("query_version") == arguments.get("base_version")
     if is_one_version and is_read_alike and not copies and tables["queries"] == tables["base"]:
         return True
     found = dict(zip(tables, find_numbering(tables, arguments), strict=True))
     if any(each.is_empty for each in found.values()):
         return False
     numbered = [name for name in tables if _id_rule(arguments, name)[1] or found[name].by_position]
-    is_one_version = found["queries"].version == found["base"].version
+    is_one_version = has_same_files and found["queries"].version == found["base"].version
     may_be_binary = arguments.get("vector_type") is not None
     if numbered and not (
         len(numbered) == 2

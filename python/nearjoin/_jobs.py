@@ -6,7 +6,7 @@ from typing import Unpack
 
 from nearjoin._checks import checked
 from nearjoin._errors import Error
-from nearjoin._inputs import HasSchema, TableLike, hand_over, locate_stored
+from nearjoin._inputs import HasSchema, Scan, TableLike, hand_over, locate_stored
 from nearjoin._options import IndexOptions, JoinOptions, Location, Locations
 from nearjoin._output import Output
 from nearjoin._process import Report, run
@@ -85,7 +85,7 @@ def join(
 
 @checked
 def index(
-    base: Locations | HasSchema,
+    base: Locations | HasSchema | Scan,
     out: Location,
     *,
     cluster: Location | None = None,

@@ -29,7 +29,7 @@ NOTE_OF_EXIT = {
     4: "the cluster or the store could not be reached, so the job was not cancelled, and may still commit",
 }
 """Of a program that was told to stop its job."""
-LONGEST_FILTER = 30_000  # In characters, which take up to four bytes.
+LONGEST_TEXT = 30_000  # In characters, which take up to four bytes.
 BORROWED: set[str] = set()
 """The clusters that end with this process. A client that outlived one would keep trying to cancel its job."""
 
@@ -40,10 +40,16 @@ def run(
     progress: bool = False,
     copies: Mapping[str, str] | None = None,
 ) -> Report:
-    """`copies` has the caller's name for each file that stands in for a table."""
+    """`copies` has the caller's name for each file that stands in for a table.
+
+    The option `environment` has further variables for the program.
+    """
+    options = dict(options)
+    variables: Any = options.pop("environment", {})
     in_python = partial(reword, arguments=options, copies=copies or {})
-    environment = os.environ | {"NEARJOIN_PARENT": str(os.getpid())}  # The program stops if this one ends.
-    with tempfile.TemporaryFile() as output, _long_filters_in_files(options) as (passed, files):
+    environment = os.environ | variables
+    environment["NEARJOIN_PARENT"] = str(os.getpid())  # The program stops if this one ends.
+    with tempfile.TemporaryFile() as output, _long_texts_in_files(options) as (passed, files):
         argv = [str(nearjoin_engine.program()), *command, *as_arguments(passed), "--json"]
         process = subprocess.Popen(
             argv,
@@ -82,12 +88,12 @@ def run(
 
 
 @contextmanager
-def _long_filters_in_files(options: Mapping[str, object]) -> Iterator[tuple[dict[str, object], list[int]]]:
+def _long_texts_in_files(options: Mapping[str, object]) -> Iterator[tuple[dict[str, object], list[int]]]:
     """The system bounds one argument. Gives the options, and the open files that they name."""
     passed, files = dict(options), []
     with ExitStack() as stack:
         for name, text in options.items():
-            if name.endswith("where") and isinstance(text, str) and len(text) > LONGEST_FILTER:
+            if name.endswith(("where", "listing")) and isinstance(text, str) and len(text) > LONGEST_TEXT:
                 file = stack.enter_context(tempfile.TemporaryFile())
                 file.write(text.encode())
                 file.flush()

@@ -161,7 +161,8 @@ class Result:
             [notes.get(note, {}).get(table, {}) for table in ("queries", "base")] for note in NOTES
         )
         paths = ([spec["url"], *spec.get("more_urls", ())] if spec else [] for spec in specs)
-        if not are_same_paths(*paths) or read[0].get("version") != read[1].get("version"):
+        versions = [(each.get("version"), spec.get("scan")) for each, spec in zip(read, specs, strict=True)]
+        if not are_same_paths(*paths) or versions[0] != versions[1]:
             raise UsageError(
                 "the ids are row numbers of two tables, so one number may name two rows",
                 "pass one object as both queries and base, or give both tables ids",

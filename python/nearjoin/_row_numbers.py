@@ -30,7 +30,7 @@ NOT_READABLE = (OSError, ValueError, pa.ArrowException)  # The program names the
 OTHER_S3_SCHEMES = re.compile(r"^s3[an]://")
 FILE_SCHEME = re.compile(r"^file:(//(localhost)?)?(?=/)", re.IGNORECASE)
 READING_OPTION = re.compile(
-    r"(query_|base_)?(id_column|vector_column|row_ids|version|where)|invalid|vector_type|use_dims|metric"
+    r"(query_|base_)?(id_column|vector_column|row_ids|version|where|scan|listing)|invalid|vector_type|use_dims|metric"
 )
 BINARY_TYPES = {kind.id for kind in (pa.binary(), pa.large_binary(), pa.binary_view(), pa.binary(1))}
 ROOM_FOR_ANY_JOB = {"workers": 1000, "memory": "1T", "scratch_size": 0}
@@ -38,7 +38,7 @@ ROOM_FOR_ANY_JOB = {"workers": 1000, "memory": "1T", "scratch_size": 0}
 
 class Numbering(NamedTuple):
     by_position: bool
-    version: int | None  # Of a Delta table.
+    version: int | None  # Of a Delta or Iceberg table.
     is_empty: bool = False
 
 

@@ -101,15 +101,13 @@ def open_stream(table: Any, options: str) -> Iterator[pa.Table] | None:
         table = _open_delta(table)
     elif isinstance(table, pa.Array):
         table = pa.chunked_array([table])
-    elif is_instance(table, "pyiceberg.table", "Table"):
-        table = table.scan()
+    elif hasattr(type(table), "to_arrow_batch_reader"):
+        table = table.to_arrow_batch_reader()
 
     if is_instance(table, "lance", "LanceDataset"):  # It is an Arrow dataset too, with other settings.
         return _scan_lance(table)
     if is_instance(table, "pyarrow.dataset", "Dataset"):
         return _in_pieces(table.schema, _scan_dataset(table))
-    if is_instance(table, "pyiceberg.table", "DataScan"):
-        return _in_pieces(table.projection().as_arrow(), _scan_iceberg(table))
 
     if is_instance(table, "duckdb", "DuckDBPyRelation"):
         return _scan_duckdb(table, options)
@@ -312,41 +310,3 @@ def _scan_polars(frame: Any) -> Iterator[pa.Table]:
     finally:
         if own_setting is None:
             os.environ.pop(POLARS_READ_AHEAD, None)
-
-
-def _scan_iceberg(scan: Any) -> Iterator[pa.RecordBatch]:
-    """PyIceberg loads whole files, and all at once. So it gets one at a time, and only those that need it."""
-    from pyiceberg.io.pyarrow import ArrowScan
-
-    if scan.limit is not None:
-        yield from scan.to_arrow_batch_reader()
-        return
-    reader = ArrowScan(scan.table_metadata, scan.io, scan.projection(), scan.row_filter, scan.case_sensitive)
-    for task in scan.plan_files():
-        with scan.io.new_input(task.file.file_path).open() as source:
-            if (file := _open_if_plain(scan, task, source)) is None:
-                yield from reader.to_record_batches([task])
-                continue
-            names = [field.name for field in scan.projection().fields]
-            yield from (
-                batch.select(names) for batch in _read_groups(file, range(file.num_row_groups), names)
-            )
-
-
-def _open_if_plain(scan: Any, task: Any, source: Any) -> pq.ParquetFile | None:
-    """The file, if the scan wants all its rows, and its columns have not changed since it was written."""
-    from pyiceberg.expressions import AlwaysTrue
-    from pyiceberg.io.pyarrow import UnsupportedPyArrowTypeException, pyarrow_to_schema
-
-    if task.delete_files or task.residual != AlwaysTrue() or task.file.file_format != "PARQUET":
-        return None
-    # A residual takes a null or NaN partition for an ordinary value, which the scan itself does not.
-    values = [task.file.partition[place] for place in range(len(task.file.partition))]
-    if scan.row_filter != AlwaysTrue() and any(value is None or value != value for value in values):
-        return None
-    file = pq.ParquetFile(source, buffer_size=READ_BUFFER_BYTES, pre_buffer=False)
-    try:
-        stored = pyarrow_to_schema(file.schema_arrow, scan.table_metadata.name_mapping())
-    except (TypeError, ValueError, UnsupportedPyArrowTypeException):  # Such a file needs a conversion.
-        return None
-    return file if all(field in stored.fields for field in scan.projection().fields) else None

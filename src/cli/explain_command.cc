@@ -71,7 +71,7 @@ Fleet FindFleet(const ExplainSettings& settings) {
 Json TableJson(const Snapshot& table) {
   return {{"is_empty", table.rows() == 0},
           {"has_ids", table.has_ids()},
-          {"version", table.has_delta_version() ? Json(table.delta_version()) : Json()}};
+          {"version", table.has_table_version() ? Json(table.table_version()) : Json()}};
 }
 
 void Explain(ExplainSettings& settings, Console& console) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <google/protobuf/util/json_util.h>
 
 #include <map>
 #include <string>
@@ -10,6 +11,8 @@
 #include "base/matrix.h"
 #include "cli/options.h"
 #include "plan/spec.h"
+#include "table/listing.pb.h"
+#include "table/packed_files.h"
 
 namespace nearjoin {
 namespace {
@@ -92,6 +95,24 @@ void AddBaseOutputAndMetric(Group& job, JobSpec& spec, const std::string& output
       ->transform(CLI::IsMember(kMetrics, CLI::ignore_case).description(""));
 }
 
+// Python plans the scans of Iceberg tables. The help leaves these options out.
+void AddScanOptions(CLI::App& command, const std::string& side, const std::function<PlannedScan*()>& scan) {
+  Group for_python(command, "");
+  for_python.Option<std::string>("--" + side + "-scan", "TEXT", "",
+                                 [scan](const std::string& choice) { scan()->set_choice(choice); });
+  const std::string name = "--" + side + "-listing";
+  for_python
+      .Option<std::string>(
+          name, "JSON", "",
+          [name, scan](const std::string& json) {
+            StoredListing listing;
+            if (const auto status = google::protobuf::util::JsonStringToMessage(json, &listing); !status.ok())
+              throw CLI::ValidationError(name, std::string(status.message()));
+            *scan()->mutable_listing() = Pack(listing);
+          })
+      ->transform(Condition());
+}
+
 // The options for one table come after those for all, and so override them.
 void AddInputOptions(CLI::App& command, const std::vector<std::pair<std::string, TableSpec*>>& tables) {
   Group inputs(command, "Inputs");
@@ -151,6 +172,7 @@ void AddInputOptions(CLI::App& command, const std::vector<std::pair<std::string,
         ->transform(Condition());
     inputs.Columns("--" + side + "-columns", "Carry these columns into the output",
                    *table->mutable_columns());
+    AddScanOptions(command, side, [table] { return table->mutable_scan(); });
   }
 }
 
@@ -211,6 +233,7 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
       .Text("--exclude", "TABLE", "Skip the pairs that this table has as query_id and base_id",
             *spec.mutable_exclude())
       ->transform(RecordedUrl());
+  AddScanOptions(command, "exclude", [&spec] { return spec.mutable_exclude_scan(); });
   matching.Flag("--exclude-self", "Skip base rows whose id equals the query's",
                 [&spec] { spec.set_exclude_self(true); });
   matching.Real("--min-score", "Drop neighbours that score below this (cosine, dot)", spec,
@@ -245,6 +268,7 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   AddTuningOptions(command, *spec.mutable_tuning());
 
   Group for_python(command, "");  // The help leaves these out.
+  for_python.Text("--exclude-where", "CONDITION", "", *spec.mutable_exclude_where())->transform(Condition());
   for_python.Text("--copies-folder", "PATH", "", *spec.mutable_copies_folder())
       ->transform(RecordedUrl())
       ->needs(for_python.Text("--copies-digest", "TEXT", "", *spec.mutable_copies_digest()));

@@ -143,6 +143,11 @@ DeletionVector EncodeDeletionVector(std::span<const uint64_t> rows, const std::s
           descriptor.dump()};
 }
 
+std::vector<uint64_t> ReadFramedVector(Store& store, const std::string& url, uint64_t offset, uint64_t size,
+                                       uint64_t rows) {
+  return DecodeBitmap(ReadStored(store, url, offset, size - std::min(size, 2 * kWord)), rows);
+}
+
 std::string DeletionVectorFileName(const std::string& descriptor) {
   const Json fields = ParseJson(descriptor);
   if (fields.at("storageType") == "i") return "";

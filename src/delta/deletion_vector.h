@@ -4,6 +4,9 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <vector>
+
+#include "store/store.h"
 
 namespace nearjoin::delta {
 
@@ -22,6 +25,11 @@ struct DeletionVector {
 // table, and `unique` names it.
 DeletionVector EncodeDeletionVector(std::span<const uint64_t> rows, const std::string& folder,
                                     uint64_t unique);
+
+// The ascending rows of a vector in a file, where `size` includes its length and checksum. Iceberg stores its
+// vectors in the same way. Throws std::domain_error if it is damaged, or has another number of rows.
+std::vector<uint64_t> ReadFramedVector(Store& store, const std::string& url, uint64_t offset, uint64_t size,
+                                       uint64_t rows);
 
 // The name of the file that a descriptor points to. Empty if the vector is within the log.
 std::string DeletionVectorFileName(const std::string& descriptor);

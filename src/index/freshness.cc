@@ -20,6 +20,7 @@
 #include "table/stored_listing.h"
 #include "table/table_columns.h"
 #include "table/table_file.h"
+#include "table/table_format.h"
 
 namespace nearjoin {
 namespace {
@@ -47,6 +48,8 @@ std::string CommandFor(const IndexManifest& wanted, const Plan& plan, const std:
   const TableSpec& base = plan.spec().base();
   std::string command = "nearjoin index --base";
   for (const std::string& url : UrlsOf(base)) command += " " + ForShell(url);
+  // Only Python can name a scan, and it rewords the options as its keywords.
+  if (base.has_scan()) command = "nearjoin.index on this base, with";
   const auto add = [&](const char* option, const std::string& value) {
     if (!value.empty()) command += std::format(" {} {}", option, ForShell(value));
   };
@@ -136,22 +139,24 @@ bool ReadsAlike(TableSpec a, TableSpec b) {
   for (TableSpec* spec : {&a, &b}) {
     spec->clear_columns();
     spec->clear_version();
+    spec->clear_scan();
   }
   return google::protobuf::util::MessageDifferencer::Equals(a, b);
 }
 
-// A filter may have left out some of a Delta table's files.
+// A filter may have left out some of a declared table's files.
 bool ListsSameFiles(Store& store, const Snapshot& indexed, const TableSpec& spec, Pool& pool) {
   table::Listing listing = table::ListTable(store, spec, pool);
-  if (listing.delta_version.has_value() != indexed.has_delta_version()) return false;
-  if (listing.delta_version) {
+  if (listing.declared.has_value() != indexed.has_table_version()) return false;
+  if (listing.declared) {
     if (table::HashOfLog(listing) != indexed.delta_log_hash()) return false;
     if (!spec.where().empty()) {
-      std::erase_if(listing.files, [&](const table::ListedFile& file) {
-        return !std::ranges::binary_search(indexed.files(), file.object.url, {}, &DataFile::url);
-      });
+      std::set<std::string_view> urls;
+      for (const DataFile& file : indexed.files()) urls.insert(file.url());
+      std::erase_if(listing.files,
+                    [&](const table::ListedFile& file) { return !urls.contains(file.object.url); });
     }
-    table::PinDeltaFiles(store, listing, pool);
+    table::PinDeclaredFiles(store, listing, pool);
   }
   return std::ranges::equal(listing.files, indexed.files(), [](const auto& listed, const DataFile& file) {
     return HaveSameBytes(table::Describe(listed), file) && listed.deletion_vector == file.deletion_vector();
@@ -185,7 +190,7 @@ std::optional<Snapshot> RecallBase(Store& store, const StoredIndex& index, const
     return std::nullopt;
 
   Snapshot base = indexed;
-  *base.mutable_spec() = spec;
+  *base.mutable_spec() = table::WithoutListing(spec);
   base.set_attribute_schema(table::SchemaToBytes(fields));
   if (std::ranges::all_of(fields, [](const auto& field) { return field->type()->byte_width() > 0; })) {
     uint64_t row_bytes = 0;
@@ -214,7 +219,7 @@ void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const P
     ask_for_another(purpose);
   if (const std::string change = FindChangedFile(indexed, base, MayBeSameFile); !change.empty()) {
     const std::string problem = "is of another snapshot of the base: " + change;
-    const bool is_earlier = base.spec().has_version() && base.delta_version() < indexed.delta_version();
+    const bool is_earlier = base.spec().has_version() && base.table_version() < indexed.table_version();
     if (is_earlier || UrlsOf(base.spec()) != UrlsOf(indexed.spec())) ask_for_another(problem);
     ask_for_refresh(problem);
   }
@@ -246,15 +251,17 @@ bool HoldsRowsOf(const Snapshot& indexed, const Plan& plan) {
 
 void AskForRefresh(Store& store, IndexManifest manifest, const Plan& plan, const std::string& problem,
                    Pool& pool) {
-  // The index can no longer carry a column that the base has lost.
-  table::Listing listing = table::ListTable(store, plan.spec().base(), pool);
-  const table::TableColumns base =
-      table::ChooseColumns(store, plan.spec().base(), listing, /*wants_vectors=*/true);
-  auto& carried = *manifest.mutable_base()->mutable_spec()->mutable_columns();
-  const auto lost = std::ranges::remove_if(carried, [&](const std::string& name) {
-    return !base.Declared(name) && !base.FindInOtherFiles(store, name);
-  });
-  carried.erase(lost.begin(), lost.end());
+  // The index can no longer carry a column that the base has lost. Only a client can list a scan again.
+  if (!plan.spec().base().has_scan()) {
+    table::Listing listing = table::ListTable(store, plan.spec().base(), pool);
+    const table::TableColumns base =
+        table::ChooseColumns(store, plan.spec().base(), listing, /*wants_vectors=*/true);
+    auto& carried = *manifest.mutable_base()->mutable_spec()->mutable_columns();
+    const auto lost = std::ranges::remove_if(carried, [&](const std::string& name) {
+      return !base.Declared(name) && !base.FindInOtherFiles(store, name);
+    });
+    carried.erase(lost.begin(), lost.end());
+  }
   Refuse(plan, problem, "refresh it with: " + CommandFor(manifest, plan, plan.spec().index()));
 }
 

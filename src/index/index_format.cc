@@ -21,6 +21,7 @@
 #include "table/listing.h"
 #include "table/snapshot.h"
 #include "table/table_file.h"
+#include "table/table_format.h"
 
 namespace nearjoin {
 namespace {
@@ -47,14 +48,14 @@ Snapshot OpenByNames(Store& store, const StoredIndex& index, const std::vector<s
   const auto schema = IndexSchema(index.manifest.base());
   for (const std::string& name : attributes)
     columns.push_back(arrow::field(name, table::PlainType(schema->GetFieldByName(name)->type())));
-  table::Listing listing{.delta_version = index.table.version};
+  table::Listing listing{.declared = table::Declaration{.version = index.table.version}};
   for (const delta::File& file : index.table.files)
     listing.files.push_back(
         {.object = {.url = file.url, .size = file.size}, .deletion_vector = file.deletion_vector});
-  table::PinDeltaFiles(store, listing, pool);
+  table::PinDeclaredFiles(store, listing, pool);
 
   Snapshot table = BlankIndexTable(index.url, columns, &index.manifest.base());
-  table.set_delta_version(index.table.version);
+  table.set_table_version(index.table.version);
   for (size_t number = 0; number < listing.files.size(); ++number) {
     DataFile file = table::Describe(listing.files[number]);
     // No job writes such a name twice, so a backup's hard link need not count as a change.

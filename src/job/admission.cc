@@ -15,6 +15,7 @@
 #include "job/replanning.h"
 #include "job/turn.h"
 #include "plan/folders.h"
+#include "plan/spec.h"
 #include "planner/planner.h"
 #include "store/url.h"
 #include "table/snapshot.h"
@@ -47,7 +48,7 @@ struct Pinned {
 };
 
 // Fills in all that the plan takes from the store.
-Pinned PinEverything(Plan& plan, Output& output, bool may_defer, const Age& age_us, Store& store,
+Pinned PinEverything(Plan& plan, Output& output, bool may_defer, const Submission& submission, Store& store,
                      Pool& store_pool) {
   Pinned pinned;
   const Output::Pinned& of_output = pinned.rivals.pinned;
@@ -55,11 +56,12 @@ Pinned PinEverything(Plan& plan, Output& output, bool may_defer, const Age& age_
   const std::function<void()> steps[] = {
       [&] {
         const Ledger ledger(store, plan.state_url());
-        pinned.rivals = FindRivals(
-            store, plan, output, ReadPlans(ledger, ledger.OlderQueuedJobs(), store_pool), age_us, store_pool);
+        pinned.rivals =
+            FindRivals(store, plan, output, ReadPlans(ledger, ledger.OlderQueuedJobs(), store_pool),
+                       submission.age_us, store_pool);
       },
       [&] {
-        pinned.inputs = ListInputs(store, plan.spec(), store_pool);
+        pinned.inputs = ListInputs(store, submission.spec, store_pool);
         if (!may_defer || !DeferOpening(opened, pinned.inputs, store, store_pool))
           PinInputs(opened, pinned.inputs, store, store_pool);
       }};
@@ -72,7 +74,7 @@ Pinned PinEverything(Plan& plan, Output& output, bool may_defer, const Age& age_
     } catch (const Error&) {
       // Another build may have replaced that version, and a clean-up taken its files.
       if (output.Pin().version == of_output.version) throw;
-      return PinEverything(plan, output, may_defer, age_us, store, store_pool);
+      return PinEverything(plan, output, may_defer, submission, store, store_pool);
     }
   } else {
     store_pool.ParallelFor(2, [&](size_t step) { steps[step](); });
@@ -115,7 +117,7 @@ Plan BlankPlan(const Submission& submission) {
   plan.set_run_id(submission.job_id.empty() ? nonce : submission.job_id + "-" + nonce);
   plan.set_submitted_us(submission.submitted_us);
   plan.set_state_url(submission.state_url);
-  *plan.mutable_spec() = submission.spec;
+  *plan.mutable_spec() = WithoutListings(submission.spec);
   return plan;
 }
 
@@ -166,8 +168,8 @@ JobSpec WithoutCopiesFolder(JobSpec spec) {
 }  // namespace
 
 bool IsSameJob(const JobSpec& one, const JobSpec& other) {
-  return google::protobuf::util::MessageDifferencer::Equivalent(WithoutCopiesFolder(one),
-                                                                WithoutCopiesFolder(other));
+  return google::protobuf::util::MessageDifferencer::Equivalent(WithoutCopiesFolder(WithoutListings(one)),
+                                                                WithoutCopiesFolder(WithoutListings(other)));
 }
 
 Error UsedIdError(const std::string& job_id) {
@@ -234,7 +236,7 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
 
   // In one process, the leader has the worker's cores.
   const bool may_defer = !submission.opens_at_once && plan.state_url() != LocalStateUrl(plan.spec());
-  const auto [rivals, inputs] = PinEverything(plan, *output, may_defer, submission.age_us, store, store_pool);
+  const auto [rivals, inputs] = PinEverything(plan, *output, may_defer, submission, store, store_pool);
   const Output::Pinned& of_output = rivals.pinned;
   RequireOutsideInputs(store, plan.spec(), inputs, store_pool);
   output->FitResult(plan);

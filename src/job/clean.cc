@@ -53,10 +53,10 @@ bool IsSamePlace(const std::string& one, const std::string& other) {
 std::optional<int64_t> OldestVersionRead(const Plan& plan, const std::string& table_url) {
   const IndexInput* index = IndexWithLists(plan);
   const std::pair<std::string, int64_t> inputs[] = {
-      {plan.spec().queries().url(), plan.queries().delta_version()},
-      {plan.spec().base().url(), plan.base().delta_version()},
-      {plan.spec().exclude(), plan.exclusions().delta_version()},
-      {plan.spec().index(), index == nullptr ? 0 : index->table().delta_version()}};
+      {plan.spec().queries().url(), plan.queries().table_version()},
+      {plan.spec().base().url(), plan.base().table_version()},
+      {plan.spec().exclude(), plan.exclusions().table_version()},
+      {plan.spec().index(), index == nullptr ? 0 : index->table().table_version()}};
   std::optional<int64_t> oldest;
   for (const auto& [url, version] : inputs) {
     if (IsSamePlace(url, table_url)) oldest = std::min(oldest.value_or(version), version);

@@ -57,6 +57,9 @@ void NameColumns(const Plan& plan, Report& report) {
   if (!queries.vector_column().empty()) report.set_query_vector_column(queries.vector_column());
   if (base.has_ids()) report.set_base_id_column(AttributeSchema(base)->field(0)->name());
   if (!base.vector_column().empty()) report.set_base_vector_column(base.vector_column());
+  if (queries.has_table_version()) report.set_query_version(queries.table_version());
+  if (base.has_table_version()) report.set_base_version(base.table_version());
+  if (plan.exclusions().has_table_version()) report.set_exclude_version(plan.exclusions().table_version());
   report.set_read_16_bit_integers(queries.reads_16_bit_integers() || base.reads_16_bit_integers());
 }
 

@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "plan/records.h"
 #include "plan/steps.h"
+#include "table/table_format.h"
 
 namespace nearjoin {
 
@@ -19,7 +20,8 @@ json DescribeInput(const Snapshot& input) {
                     {"rows", input.rows()},
                     {"files", input.files_size()},
                     {"fingerprint", std::format("{:016x}", fingerprint)}};
-  if (input.has_delta_version()) described["version"] = input.delta_version();
+  if (input.has_table_version()) described["version"] = input.table_version();
+  if (input.table_format() != DELTA) described["format"] = table::FormatName(input.table_format());
   return described;
 }
 

@@ -24,7 +24,7 @@ struct Pinned {
 
 Pinned PinnedBy(const Snapshot& snapshot) {
   Pinned pinned{.spec = snapshot.spec(), .ids_are_positions = !snapshot.has_ids()};
-  if (snapshot.has_delta_version()) pinned.spec.set_version(snapshot.delta_version());
+  if (snapshot.has_table_version()) pinned.spec.set_version(snapshot.table_version());
   for (const DataFile& file : snapshot.files()) pinned.files.insert(file.url());
   return pinned;
 }
@@ -35,7 +35,7 @@ std::vector<Pinned> PinnedBy(const Plan& plan) {
     for (const Input& input : AcceptedInputs(plan).tables) {
       if (input.recalled) tables.push_back(PinnedBy(*input.recalled));
       // A Delta table's files are those of its log, and this generation will open them.
-      if (input.table.listing.delta_version || input.recalled) continue;
+      if (input.table.listing.declared || input.recalled) continue;
       Pinned& pinned = tables.emplace_back(input.table.spec);
       for (const table::ListedFile& file : input.table.listing.files) pinned.files.insert(file.object.url);
     }
@@ -48,7 +48,7 @@ std::vector<Pinned> PinnedBy(const Plan& plan) {
 }
 
 bool IsTrue(const Pinned& pinned, const table::Listing& listing) {
-  if (listing.delta_schema) return table::TwinColumns(*listing.delta_schema).empty();
+  if (listing.declared) return table::TwinColumns(*listing.declared->schema).empty();
   if (pinned.ids_are_positions) table::RequireClearOrder(listing);
   std::set<std::string> files;
   for (const table::ListedFile& file : listing.files) {

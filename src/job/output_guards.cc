@@ -46,7 +46,7 @@ void RequireOutsideInputs(Store& store, const JobSpec& spec, const Inputs& input
   }
   for (const std::string& file : files) AddFoldersOf(file, folders);
   for (const Input& input : inputs.tables) {
-    if (input.table.listing.delta_version) continue;
+    if (input.table.listing.declared) continue;
     for (const std::string& path : UrlsOf(input.table.spec))
       std::ranges::copy(table::FoldersWithoutFiles(store, path, folders), std::inserter(ways, ways.end()));
   }

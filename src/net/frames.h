@@ -21,7 +21,7 @@ namespace nearjoin {
 using Frame = std::vector<std::string>;
 
 inline constexpr size_t kMaxFrameBytes = size_t{1} << 30;
-inline constexpr size_t kMaxClientFrameBytes = size_t{1} << 20;
+inline constexpr size_t kMaxClientFrameBytes = size_t{16} << 20;
 inline constexpr size_t kMaxSmallFrameBytes = size_t{8} << 10;
 
 // The memory that it takes, which is what every limit counts.

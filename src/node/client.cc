@@ -9,6 +9,7 @@
 #include <utility>
 #include <variant>
 
+#include "plan/spec.h"
 #include "plan/status.h"
 
 namespace nearjoin {
@@ -227,8 +228,11 @@ JobStatus Client::Submit(const std::string& job_id, const JobSpec& spec, uint32_
   *request.mutable_submit()->mutable_spec() = spec;
   request.mutable_submit()->set_min_workers(min_workers);
   *request.mutable_submit()->mutable_schedule() = schedule;
-  if (request.ByteSizeLong() > kMaxClientFrameBytes / 1024 * 1000) {
+  if (WithoutListings(spec).ByteSizeLong() > 1000 << 10)
     throw Error(ErrorKind::kUsage, "the job's options are longer than 1,000 KiB");
+  if (request.ByteSizeLong() > kMaxClientFrameBytes / 1024 * 1000) {
+    throw Error(ErrorKind::kUsage, "the job's Iceberg tables have too many files",
+                "compact them, or give their scans a filter");
   }
   for (;;) {
     const Response response = Call(request);

@@ -141,10 +141,19 @@ std::vector<std::string> BaseKeyColumns(const JobSpec& spec) {
 TableSpec ExclusionsSpec(const JobSpec& spec) {
   TableSpec table;
   table.set_url(spec.exclude());
+  if (spec.has_exclude_scan()) *table.mutable_scan() = spec.exclude_scan();
+  table.set_where(spec.exclude_where());
   table.set_id_column("query_id");
   table.add_columns("base_id");
   table.set_skip_invalid(true);  // A pair with a null names no rows, and so excludes none.
   return table;
+}
+
+JobSpec WithoutListings(JobSpec spec) {
+  if (spec.queries().has_scan()) spec.mutable_queries()->mutable_scan()->clear_listing();
+  if (spec.base().has_scan()) spec.mutable_base()->mutable_scan()->clear_listing();
+  if (spec.has_exclude_scan()) spec.mutable_exclude_scan()->clear_listing();
+  return spec;
 }
 
 OutputPartition ParsePartition(const std::string& text) {

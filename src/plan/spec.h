@@ -24,6 +24,9 @@ std::vector<std::string> BaseKeyColumns(const JobSpec& spec);
 // How to open the table of --exclude, which has no vectors.
 TableSpec ExclusionsSpec(const JobSpec& spec);
 
+// The job's options alone. Like the files in a folder, those that a client lists are no part of them.
+JobSpec WithoutListings(JobSpec spec);
+
 // From KEY=VALUE. Throws kUsage.
 OutputPartition ParsePartition(const std::string& text);
 

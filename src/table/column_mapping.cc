@@ -4,6 +4,7 @@
 #include <arrow/util/key_value_metadata.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "base/letter_case.h"
 #include "delta/log.h"
@@ -14,22 +15,40 @@ namespace nearjoin::table {
 namespace {
 
 constexpr const char* kStoredIdKey = "PARQUET:field_id";
+// From Iceberg's name mapping: a JSON list of the names that a field has in files without ids.
+constexpr const char* kMappedNamesKey = "nearjoin.names";
 
 std::optional<std::string> Note(const arrow::Field& field, const char* key) {
   if (!field.metadata() || !field.metadata()->Contains(key)) return std::nullopt;
   return *field.metadata()->Get(key);
 }
 
-bool AnyHasNote(const arrow::FieldVector& fields, const char* key) {
-  return std::ranges::any_of(fields, [&](const auto& field) { return Note(*field, key).has_value(); });
+std::optional<std::string> DeclaredId(const arrow::Field& declared) {
+  const auto of_delta = Note(declared, delta::kFieldIdKey);
+  return of_delta ? of_delta : Note(declared, kStoredIdKey);
+}
+
+bool HasId(const std::shared_ptr<arrow::Field>& stored) { return Note(*stored, kStoredIdKey).has_value(); }
+
+bool NeedsId(const std::shared_ptr<arrow::Field>& declared) {
+  return DeclaredId(*declared) && !Note(*declared, kMappedNamesKey);
+}
+
+bool IsMappedName(const std::string& name, const arrow::Field& declared) {
+  const std::vector<std::string> names =
+      nlohmann::json::parse(Note(declared, kMappedNamesKey).value_or("[]"));
+  return std::ranges::count(names, name) > 0;
 }
 
 // The fields within Spark's own types, such as its vectors, are not mapped.
 bool IsSameField(const arrow::Field& stored, const arrow::FieldVector& all_stored,
                  const arrow::Field& declared, bool by_field_id) {
-  const auto key = Note(declared, by_field_id ? delta::kFieldIdKey : delta::kPhysicalNameKey);
-  if (key && by_field_id) return key == Note(stored, kStoredIdKey);
-  const std::string& name = key ? *key : declared.name();
+  if (const auto id = DeclaredId(declared); id && by_field_id) {
+    const auto stored_id = Note(stored, kStoredIdKey);
+    return stored_id ? id == stored_id : IsMappedName(stored.name(), declared);
+  }
+  const std::string name =
+      by_field_id ? declared.name() : Note(declared, delta::kPhysicalNameKey).value_or(declared.name());
   if (stored.name() == name) return true;
   return AreAlikeButForCase(stored.name(), name) &&
          std::ranges::none_of(all_stored, [&](const auto& field) { return field->name() == name; });
@@ -53,8 +72,8 @@ TypePtr Renamed(const TypePtr& stored, const arrow::DataType& declared, bool by_
 
 arrow::FieldVector Renamed(const arrow::FieldVector& stored, const arrow::FieldVector& declared,
                            bool by_field_id) {
-  Expect(!by_field_id || !AnyHasNote(declared, delta::kFieldIdKey) || AnyHasNote(stored, kStoredIdKey),
-         "its Delta table finds columns by their field ids, and it has none");
+  Expect(!by_field_id || std::ranges::none_of(declared, NeedsId) || std::ranges::any_of(stored, HasId),
+         "its table finds columns by their field ids, and it has none");
   arrow::FieldVector fields;
   for (const auto& field : stored) {
     const auto match = std::ranges::find_if(

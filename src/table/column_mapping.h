@@ -1,4 +1,4 @@
-// Delta's column mapping: a table's columns, and the fields within them, have other names in its files.
+// Column mapping: a table's columns, and the fields within them, have other names in its files.
 #pragma once
 
 #include <memory>

@@ -15,6 +15,7 @@
 #include "table/partitions.h"
 #include "table/snapshot.h"
 #include "table/table_file.h"
+#include "table/table_format.h"
 
 namespace nearjoin {
 namespace {
@@ -23,7 +24,7 @@ using Texts = std::optional<std::set<std::string>>;
 
 // The values of a partition column whose type is not declared, or is text. Nothing for any other column.
 Texts FolderTexts(const Snapshot& snapshot, const arrow::Field& column) {
-  if ((snapshot.has_delta_version() && !arrow::is_string(column.type()->id())) ||
+  if ((snapshot.has_table_version() && !arrow::is_string(column.type()->id())) ||
       std::ranges::count(snapshot.partition_columns(), column.name()) == 0)
     return std::nullopt;
   std::set<std::string> texts;
@@ -55,17 +56,18 @@ void RequireOneSpelling(const std::string& name, const std::set<std::string>& pl
   }
 }
 
-// What a Delta table declares as text keeps its values apart, so it takes no type in which two are one.
-void RequireDistinct(const std::string& name, const std::set<std::string>& texts,
+// What a table declares as text keeps its values apart, so it takes no type in which two are one.
+void RequireDistinct(TableFormat format, const std::string& name, const std::set<std::string>& texts,
                      const table::TypePtr& type) {
   std::map<std::string, std::string_view> spellings;
   for (const std::string& text : texts) {
     const auto [first, is_new] = spellings.emplace(table::ParsePartitionValue(text, type)->ToString(), text);
     if (is_new) continue;
     throw Error(ErrorKind::kUsage,
-                std::format("column {} of a Delta table is text, and has both {} and {}, which are one value "
+                std::format("column {} of the {} table is text, and has both {} and {}, which are one value "
                             "in the other table's column",
-                            table::Quote(name), table::Quote(std::string(first->second)), table::Quote(text)),
+                            table::Quote(name), table::FormatName(format),
+                            table::Quote(std::string(first->second)), table::Quote(text)),
                 "give the column one type in both tables");
   }
 }
@@ -146,12 +148,12 @@ void SettlePartitionKeys(Snapshot& queries, Snapshot& base, int keys) {
     const Texts query_texts = FolderTexts(queries, *query_key);
     const Texts base_texts = FolderTexts(base, *base_key);
     // Both are declared as text.
-    if (query_texts && base_texts && queries.has_delta_version() && base.has_delta_version()) continue;
+    if (query_texts && base_texts && queries.has_table_version() && base.has_table_version()) continue;
     const auto settle = [](const Snapshot& snapshot, std::shared_ptr<arrow::Field>& key, const Texts& texts,
                            const Texts& other_texts, const table::TypePtr& other_type) {
       const auto type = TypeToAdopt(*key, texts, other_texts, other_type);
       if (!texts || !type) return;
-      if (snapshot.has_delta_version()) RequireDistinct(key->name(), *texts, type);
+      if (snapshot.has_table_version()) RequireDistinct(snapshot.table_format(), key->name(), *texts, type);
       key = key->WithType(type);
     };
     settle(queries, query_key, query_texts, base_texts, base_key->type());
@@ -177,7 +179,7 @@ void SettleConditionFolders(Snapshot& queries, Snapshot& base, const table::Pars
   for (size_t term = 0; term < types.size(); ++term) {
     if (!arrow::is_string(column_of(term)->type()->id())) continue;
     const Snapshot& table = *tables[parsed.terms[term].side];
-    const Texts texts = table.has_delta_version() ? std::nullopt : FolderTexts(table, *column_of(term));
+    const Texts texts = table.has_table_version() ? std::nullopt : FolderTexts(table, *column_of(term));
     if (!texts) continue;
     types[term] = table::TypeOfFolders(parsed.filter.condition, parsed.filter.columns[term], *texts);
     (arrow::is_string(types[term]->id()) ? quoted : typed).push_back(term);

@@ -19,12 +19,10 @@
 #include "table/saved_datasets.h"
 #include "table/snapshot.h"
 #include "table/streaming_sinks.h"
+#include "table/table_format.h"
 
 namespace nearjoin::table {
 namespace {
-
-// On S3, listing a folder is quicker than asking for this many of its objects one by one.
-constexpr size_t kFilesWorthAListing = 64;
 
 // A pattern that matches a folder matches everything in it.
 // With `or_leads_on`, a folder in which something may match counts too.
@@ -125,23 +123,6 @@ Found Find(Store& store, const std::string& url, std::optional<int64_t> version,
   return file ? Found{.root = FolderOf(url), .files = {*file}} : FindInFolderOrGlob(store, url, pool);
 }
 
-Listing ListDelta(delta::Table table) {
-  Listing listing{
-      .delta_version = table.version, .delta_schema = table.schema, .column_mapping = table.column_mapping};
-  for (const auto& column : table.schema->fields()) {
-    if (std::ranges::count(table.partition_columns, column->name()) > 0) {
-      listing.partition_columns.push_back(column);
-    }
-  }
-  const PartitionValues none = NoValuesOf(listing.partition_columns);
-  for (delta::File& file : table.files) {
-    listing.files.push_back({{.url = std::move(file.url), .size = file.size},
-                             {file.partition_values.begin(), file.partition_values.end(), none.key_comp()},
-                             std::move(file.deletion_vector)});
-  }
-  return listing;
-}
-
 [[noreturn]] void RefuseSecondName(std::string_view first, std::string_view second) {
   throw Error(ErrorKind::kUsage,
               first == second ? std::format("{} is in more than one of the table's paths", first)
@@ -194,26 +175,10 @@ Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const
   return listing;
 }
 
-// The objects that listings show of the crowded S3 folders among these files, by URL.
-std::map<std::string, ObjectInfo> ListCrowdedFolders(Store& store, const Listing& listing, Pool& pool) {
-  std::map<std::string, size_t> files_in;
-  for (const ListedFile& file : listing.files) ++files_in[FolderOf(file.object.url)];
-  std::vector<std::string> folders;
-  for (const auto& [folder, files] : files_in) {
-    if (IsS3(folder) && files >= kFilesWorthAListing) folders.push_back(folder);
-  }
-  std::vector<std::vector<ObjectInfo>> listed(folders.size());
-  pool.ParallelFor(folders.size(), [&](size_t i) { listed[i] = store.List(folders[i]); });
-  std::map<std::string, ObjectInfo> objects;
-  for (const auto& some : listed) {
-    for (const ObjectInfo& object : some) objects.emplace(object.url, object);
-  }
-  return objects;
-}
-
 }  // namespace
 
 Listing ListTable(Store& store, const TableSpec& spec, Pool& pool) {
+  if (spec.has_scan()) return ListScan(spec);
   const std::vector<std::string> urls = UrlsOf(spec);
   const auto version = spec.has_version() ? std::optional(spec.version()) : std::nullopt;
   std::vector<Found> found(urls.size());
@@ -240,23 +205,6 @@ std::vector<std::string> TwinColumns(const arrow::Schema& schema) {
 PartitionValues NoValuesOf(const arrow::FieldVector& partition_columns) {
   return PartitionValues(
       InAnyLetterCase{.tells_cases_apart = !TwinColumns(arrow::Schema(partition_columns)).empty()});
-}
-
-void PinDeltaFiles(Store& store, Listing& listing, Pool& pool) {
-  const auto listed = ListCrowdedFolders(store, listing, pool);
-  pool.ParallelFor(listing.files.size(), [&](size_t i) {
-    ObjectInfo& logged = listing.files[i].object;
-    const auto known = listed.find(logged.url);
-    const auto object = known == listed.end() ? store.Stat(logged.url) : known->second;
-    if (!object || object->size != logged.size) {
-      throw Error(
-          ErrorKind::kInput,
-          std::format("{}, a file of version {} of its Delta table, {}", logged.url,
-                      listing.delta_version.value_or(0), object ? "has changed in size" : "is missing"),
-          "vacuuming removes the files of old versions");
-    }
-    logged = *object;
-  });
 }
 
 DataFile Describe(const ListedFile& listed) {

@@ -1,4 +1,4 @@
-// Finds the files of a table: files, folders and globs, or a Delta table.
+// Finds the files of a table: files, folders and globs, or those that a table format declares.
 #pragma once
 
 #include <arrow/type.h>
@@ -33,16 +33,26 @@ struct ListedFile {
   ObjectInfo object;
   PartitionValues partition_values;
   std::string deletion_vector;
+  // Those of Listing::delete_files that may name its rows, and what they call it.
+  std::vector<uint32_t> delete_files;
+  std::string name_in_deletes;
+};
+
+// What a table format says of a table, besides its files.
+struct Declaration {
+  TableFormat format = DELTA;
+  int64_t version = 0;                    // For Iceberg, a snapshot's id, or -1 if there is none yet.
+  std::shared_ptr<arrow::Schema> schema;  // Partition columns included.
+  delta::ColumnMapping column_mapping = delta::ColumnMapping::kNone;
 };
 
 struct Listing {
-  // In the order of the table's paths, and within each path in byte order of URL.
+  // In the order of the table's paths, and within each path in byte order of URL. A scan has its own order.
   std::vector<ListedFile> files;
+  // A file's value of any other column counts only if the file lacks that column.
   arrow::FieldVector partition_columns;
-  // Of a Delta table. Its schema includes the partition columns.
-  std::optional<int64_t> delta_version;
-  std::shared_ptr<arrow::Schema> delta_schema;
-  delta::ColumnMapping column_mapping = delta::ColumnMapping::kNone;
+  std::optional<Declaration> declared;
+  std::vector<ObjectInfo> delete_files;  // Iceberg's position deletes.
   // Of any other table, once LearnColumns has looked. `url` is empty if there is no file.
   struct FirstFile {
     std::string url;
@@ -57,10 +67,6 @@ Listing ListTable(Store& store, const TableSpec& spec, Pool& pool);
 
 // Those whose names differ only in letter case. deltalake adds one when an append spells a name in another.
 std::vector<std::string> TwinColumns(const arrow::Schema& schema);
-
-// Finds the object versions of a Delta table's files, which its log lacks. Drop the files that a filter rules
-// out first, so that they cost no request.
-void PinDeltaFiles(Store& store, Listing& listing, Pool& pool);
 
 // The file as a snapshot holds it, before it has been opened.
 DataFile Describe(const ListedFile& listed);

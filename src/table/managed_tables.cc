@@ -13,7 +13,7 @@ namespace nearjoin::table {
 namespace {
 
 // A table of this format has a file whose name holds `marker` in its `metadata_folder`.
-struct TableFormat {
+struct ManagedFormat {
   const char* name;
   const char* metadata_folder;
   const char* marker;
@@ -22,18 +22,17 @@ struct TableFormat {
   bool IsMarker(std::string_view file) const { return file.find(marker) != std::string_view::npos; }
 };
 
-constexpr TableFormat kFormats[] = {
+constexpr ManagedFormat kFormats[] = {
     {"Delta", delta::kLogFolder, "000",
      "name the table itself, and choose rows or partitions with --base-where or --query-where"},
     {"Iceberg", "metadata", ".metadata.json",
-     "read it with PyIceberg and pass that table to nearjoin.join in Python, or export it to Parquet or "
-     "Delta"},
+     "load it with PyIceberg and pass that table to nearjoin.join in Python, which reads it in place"},
     {"Hudi", ".hoodie", "hoodie.properties", "export its latest snapshot to Parquet or Delta"},
     {"Lance", "_versions", ".manifest",
      "open it with lance.dataset and pass that to nearjoin.join in Python, or export it to Parquet"},
 };
 
-[[noreturn]] void Refuse(const std::string& input, const TableFormat& format, const std::string& table) {
+[[noreturn]] void Refuse(const std::string& input, const ManagedFormat& format, const std::string& table) {
   throw Error(ErrorKind::kInput,
               input == table
                   ? std::format("{} is a table in the {} format, which cannot be read from its path", input,
@@ -51,7 +50,7 @@ bool MayHoldTableData(const std::string& table, const std::string& url) {
          });
 }
 
-bool IsTable(Store& store, const std::string& folder, const TableFormat& format) {
+bool IsTable(Store& store, const std::string& folder, const ManagedFormat& format) {
   try {
     return std::ranges::any_of(store.ListNames(folder + "/" + format.metadata_folder),
                                [&](const std::string& name) { return format.IsMarker(name); });
@@ -86,10 +85,10 @@ void RequireOutsideManagedTables(Store& store, const std::string& input, std::sp
 
 void RequireNoManagedFiles(const std::string& input, std::span<const ObjectInfo> seen,
                            std::span<const ObjectInfo> files) {
-  std::map<std::string, const TableFormat*> tables;
+  std::map<std::string, const ManagedFormat*> tables;
   for (const ObjectInfo& object : seen) {
     const std::string folder = FolderOf(object.url);
-    for (const TableFormat& format : kFormats) {
+    for (const ManagedFormat& format : kFormats) {
       if (NameOf(folder) == format.metadata_folder && format.IsMarker(NameOf(object.url))) {
         tables[FolderOf(folder)] = &format;
       }

@@ -4,7 +4,6 @@
 #include <format>
 
 #include "base/error.h"
-#include "delta/log.h"
 #include "table/ipc/ipc_file.h"
 #include "table/matrix_file.h"
 #include "table/parquet/parquet_file.h"
@@ -103,11 +102,6 @@ std::unique_ptr<FileReader> IdentifyFile(Store& store, DataFile& file, bool skip
 
 std::unique_ptr<FileReader> OpenFile(Store& store, const DataFile& file, bool skip_invalid) {
   return Open(BytesOf(store, file), file, skip_invalid);
-}
-
-std::vector<uint64_t> DeletedRows(Store& store, const TableSpec& spec, const DataFile& file) {
-  if (file.deletion_vector().empty()) return {};
-  return delta::ReadDeletedRows(store, spec.url(), file.deletion_vector());
 }
 
 }  // namespace nearjoin::table

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "table/file/file_reader.h"
 
@@ -14,8 +13,5 @@ std::unique_ptr<FileReader> IdentifyFile(Store& store, DataFile& file, bool skip
 
 // Opens a file of a snapshot. `file` outlives the reader.
 std::unique_ptr<FileReader> OpenFile(Store& store, const DataFile& file, bool skip_invalid);
-
-// The ascending stored rows that a Delta table has deleted from the file.
-std::vector<uint64_t> DeletedRows(Store& store, const TableSpec& spec, const DataFile& file);
 
 }  // namespace nearjoin::table

@@ -7,7 +7,6 @@
 
 #include "base/count_up.h"
 #include "base/reading_room.h"
-#include "delta/schema.h"
 #include "store/url.h"
 #include "table/dims.h"
 #include "table/file/columns.h"
@@ -22,6 +21,7 @@
 #include "table/stored_listing.h"
 #include "table/stretches.h"
 #include "table/table_columns.h"
+#include "table/table_format.h"
 
 namespace nearjoin {
 namespace table {
@@ -48,22 +48,23 @@ class SnapshotOpener {
         columns_(ChooseColumns(store, spec_, listing_, table.wants_vectors)),
         has_files_(!listing_.files.empty()),
         may_pass_(listing_.files.size(), true) {
-    *snapshot_.mutable_spec() = spec_;
+    *snapshot_.mutable_spec() = WithoutListing(spec_);
     snapshot_.set_vector_column(columns_.vector);
     snapshot_.set_has_ids(columns_.has_ids);
-    if (!columns_.has_ids && !IsDelta()) RequireClearOrder(listing_);
+    if (!columns_.has_ids && !IsDeclared()) RequireClearOrder(listing_);
     if (spec_.shares() > 1) KeepShare();
     if (!spec_.where().empty()) FilterByPartition();
-    if (listing_.delta_version) {
-      snapshot_.set_delta_version(*listing_.delta_version);
+    if (listing_.declared) {
+      snapshot_.set_table_format(listing_.declared->format);
+      snapshot_.set_table_version(listing_.declared->version);
       snapshot_.set_delta_log_hash(HashOfLog(table.listing));
-      DeclareDeltaColumns();
+      DeclareColumns(*listing_.declared);
     }
     for (const FieldPtr& column : listing_.partition_columns) {
       if (std::ranges::count(columns_.attributes, column->name()) > 0)
         snapshot_.add_partition_columns(column->name());
     }
-    if (!IsDelta()) spellings_ = Spellings(spec_, columns_, filter_.columns);
+    if (!IsDeclared()) spellings_ = Spellings(spec_, columns_, filter_.columns);
     wanted_bytes_ = WantedBytes();
     spacing_bytes_ = std::max(kLeastSpacingBytes, wanted_bytes_ / kMostCuts);
   }
@@ -123,7 +124,7 @@ class SnapshotOpener {
   // Of matches and lengths: SurveyShare has done it, and a preview needs none.
   enum class Counting { kToDo, kDone, kNone };
 
-  bool IsDelta() const { return listing_.delta_schema != nullptr; }
+  bool IsDeclared() const { return listing_.declared.has_value(); }
   bool CountsDims() const { return !columns_.vector.empty() && spec_.use_dims() == 0; }
   // The dims then decide which rows the job leaves out, so no sample may choose them.
   bool SkipsByLength() const { return spec_.skip_invalid() && CountsDims(); }
@@ -163,7 +164,7 @@ class SnapshotOpener {
       const auto is_in_path = [&](const ListedFile& file) {
         return file.partition_values.contains(column->name());
       };
-      if (IsDelta() || std::ranges::any_of(listing_.files, is_in_path)) {
+      if (IsDeclared() || std::ranges::any_of(listing_.files, is_in_path)) {
         declared_for_filter_.push_back(arrow::field(column->name(), PlainType(column->type())));
       }
     }
@@ -171,7 +172,7 @@ class SnapshotOpener {
     snapshot_.set_filter_schema(SchemaToBytes(declared_for_filter_));
   }
 
-  void DeclareDeltaColumns() {
+  void DeclareColumns(const Declaration& declared) {
     std::vector<std::string> names = columns_.attributes;
     if (!columns_.vector.empty()) names.push_back(columns_.vector);
     names.insert(names.end(), filter_.columns.begin(), filter_.columns.end());
@@ -179,18 +180,18 @@ class SnapshotOpener {
     for (const std::string& name : names) {
       const FieldPtr column = columns_.Declared(name);
       if (!column || std::ranges::count(read, column) > 0) continue;
-      if (const auto type = delta::UnreadableType(*column->type())) {
+      if (const auto what = WhatIsUnreadable(declared.format, *column)) {
         throw Error(ErrorKind::kInput,
-                    std::format("column {} of {} holds the Delta type {}, which nearjoin cannot read",
-                                Quote(name), spec_.url(), Quote(*type)),
+                    std::format("column {} of {} holds {}, which nearjoin cannot read", Quote(name),
+                                spec_.url(), *what),
                     "leave the column out, and join it to the result by id afterwards");
       }
       read.push_back(column);
     }
-    for (const std::string& name : TwinColumns(*listing_.delta_schema)) snapshot_.add_twin_columns(name);
-    if (listing_.column_mapping == delta::ColumnMapping::kNone) return;
+    for (const std::string& name : TwinColumns(*declared.schema)) snapshot_.add_twin_columns(name);
+    if (declared.column_mapping == delta::ColumnMapping::kNone) return;
     snapshot_.set_mapped_schema(SchemaToBytes(read));
-    snapshot_.set_maps_by_field_id(listing_.column_mapping == delta::ColumnMapping::kId);
+    snapshot_.set_maps_by_field_id(declared.column_mapping == delta::ColumnMapping::kId);
   }
 
   uint64_t WantedBytes() const {
@@ -209,7 +210,7 @@ class SnapshotOpener {
     const bool is_crowded = IsS3(spec_.url()) && numbers.size() >= kFilesWorthThreads && pool_.width() > 1;
     Pool footer_threads(is_crowded ? kFooterThreads : 0);
     Pool& pool = is_crowded ? footer_threads : pool_;
-    if (listing_.delta_version) PinDeltaFiles(store_, listing_, pool);
+    PinDeclaredFiles(store_, listing_, pool);
     facts_.resize(numbers.size());
     pool.ParallelFor(facts_.size(), [&](size_t i) {
       facts_[i].set_number(numbers[i]);
@@ -247,22 +248,25 @@ class SnapshotOpener {
     if (snapshot_.filters_rows()) file.set_filter_step_rows(FileFilter(snapshot_, opened).StepRows());
   }
 
-  // A file that lacks a column which others hold takes its value from its folder too.
+  // A file that lacks a column which others hold takes its value from its folder, or its manifest, too.
   void NotePartitionValue(size_t index, const TableFile& opened, const std::string& name) {
     const auto& values = listing_.files[index].partition_values;
     const auto value = values.find(name);
     if (value == values.end() || !value->second) return;
     const auto is_it = [&](const FieldPtr& column) { return column->name() == name; };
-    if (std::ranges::none_of(listing_.partition_columns, is_it) && (IsDelta() || opened.Find(name) >= 0))
+    const bool has_only_partitions = IsDeclared() && snapshot_.table_format() == DELTA;
+    if (std::ranges::none_of(listing_.partition_columns, is_it) &&
+        (has_only_partitions || opened.Find(name) >= 0))
       return;
     DataFile& file = *facts_[index].mutable_file();
     (*file.mutable_partition_values())[name] = RequireUtf8(*value->second, file.url());
   }
 
-  // In a Delta table, a file from before a column was added holds nulls for it.
+  // In a declared table, a file from before a column was added holds nulls for it.
   int FindNeeded(const TableFile& opened, const std::string& name) const {
     const int column = opened.Find(name);
-    if (column < 0 && !IsDelta()) RefuseMissingColumn(*opened.reader().schema(), name, opened.file().url());
+    if (column < 0 && !IsDeclared())
+      RefuseMissingColumn(*opened.reader().schema(), name, opened.file().url());
     return column;
   }
 
@@ -276,7 +280,7 @@ class SnapshotOpener {
       RequireVectors(*schema.field(request.vector_column), spec_.vector_type(), file.url());
       facts.set_is_double(NeedsDouble(VectorElement(*schema.field(request.vector_column))));
     }
-    if (!columns_.has_ids && !IsDelta() && ChooseIdColumn(schema, spec_, file.url())) {
+    if (!columns_.has_ids && !IsDeclared() && ChooseIdColumn(schema, spec_, file.url())) {
       RefuseMissingColumn(*columns_.schema, "id", columns_.schema_url);
     }
     for (const RowRange& part : facts.ruled_out()) {
@@ -324,7 +328,7 @@ class SnapshotOpener {
       const auto has_it = [&](const FileFacts& facts) {
         return !facts.has_filter_column().empty() && facts.has_filter_column(i);
       };
-      if (columns_.Declared(filter_.columns[i]) || (!IsDelta() && std::ranges::any_of(facts_, has_it)) ||
+      if (columns_.Declared(filter_.columns[i]) || (!IsDeclared() && std::ranges::any_of(facts_, has_it)) ||
           columns_.FindInOtherFiles(store_, filter_.columns[i]))
         continue;
       try {
@@ -343,7 +347,7 @@ class SnapshotOpener {
     FieldPtr merged = declared ? arrow::field(name, PlainType(declared->type())) : nullptr;
     auto widening = arrow::Field::MergeOptions::Permissive();
     widening.promote_integer_to_decimal = widening.promote_decimal_to_float = false;
-    for (size_t file = 0; file < facts_.size() && !IsDelta(); ++file) {
+    for (size_t file = 0; file < facts_.size() && !IsDeclared(); ++file) {
       if (facts_[file].attributes().empty() || facts_[file].attributes(index).empty()) continue;
       const FieldPtr own = SchemaFromBytes(facts_[file].attributes(index))->field(0);
       const auto wider = merged ? merged->MergeWith(own, widening) : own;

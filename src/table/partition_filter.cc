@@ -59,12 +59,12 @@ std::shared_ptr<arrow::Array> ValuesOf(const arrow::Field& column, const Listing
   return Unwrap(values->Finish());
 }
 
-// A Delta table may have another column that is spelled like a partition's but for its case.
+// A declared table may have another column that is spelled like a partition's but for its case.
 int FindPartition(const Listing& listing, const arrow::Schema& partitions, const std::string& name,
                   const std::string& url) {
-  if (!listing.delta_schema) return FindColumn(partitions, name, url);
-  const int declared = FindColumn(*listing.delta_schema, name, url);
-  return declared < 0 ? -1 : partitions.GetFieldIndex(listing.delta_schema->field(declared)->name());
+  if (!listing.declared) return FindColumn(partitions, name, url);
+  const int declared = FindColumn(*listing.declared->schema, name, url);
+  return declared < 0 ? -1 : partitions.GetFieldIndex(listing.declared->schema->field(declared)->name());
 }
 
 }  // namespace
@@ -99,7 +99,7 @@ PartitionVerdict FilterPartitions(const ParsedFilter& parsed, const Listing& lis
   for (size_t i = 0; i < values.size(); ++i) {
     if (const int place = FindPartition(listing, partitions, parsed.columns[i], url); place >= 0) {
       const auto& listed = partitions.field(place);
-      const bool is_untyped = !listing.delta_schema && listed->type()->id() == arrow::Type::STRING;
+      const bool is_untyped = !listing.declared && listed->type()->id() == arrow::Type::STRING;
       const auto column = listed->WithType(
           is_untyped ? TypeOfFolders(parsed.condition, listed->name(), TextsOf(listing, listed->name()))
                      : HeldType(listed->type()));

@@ -4,16 +4,30 @@
 #include "table/table_file.h"
 
 namespace nearjoin::table {
+namespace {
+
+void Fill(StoredListing::File& file, const ObjectInfo& object) {
+  file.set_url(object.url);
+  file.set_size(object.size);
+  file.set_version(object.version);
+  file.set_modified_ms(object.modified_ms);
+  file.set_pins_time(object.pins_time);
+}
+
+ObjectInfo ObjectOf(const StoredListing::File& file) {
+  return {file.url(), file.size(), file.version(), file.modified_ms(), file.pins_time()};
+}
+
+}  // namespace
 
 StoredListing ToStored(const Listing& listing) {
   StoredListing stored;
+  for (const ObjectInfo& object : listing.delete_files) Fill(*stored.add_delete_files(), object);
   for (const ListedFile& listed : listing.files) {
     StoredListing::File& file = *stored.add_files();
-    file.set_url(listed.object.url);
-    file.set_size(listed.object.size);
-    file.set_version(listed.object.version);
-    file.set_modified_ms(listed.object.modified_ms);
-    file.set_pins_time(listed.object.pins_time);
+    Fill(file, listed.object);
+    file.mutable_delete_files()->Assign(listed.delete_files.begin(), listed.delete_files.end());
+    file.set_name_in_deletes(listed.name_in_deletes);
     file.set_deletion_vector(listed.deletion_vector);
     for (const auto& [column, value] : listed.partition_values) {
       StoredListing::PartitionValue& pair = *file.add_partition_values();
@@ -22,9 +36,12 @@ StoredListing ToStored(const Listing& listing) {
     }
   }
   stored.set_partition_columns(SchemaToBytes(listing.partition_columns));
-  if (listing.delta_version) stored.set_delta_version(*listing.delta_version);
-  if (listing.delta_schema) stored.set_delta_schema(SchemaToBytes(listing.delta_schema->fields()));
-  stored.set_column_mapping(static_cast<uint32_t>(listing.column_mapping));
+  if (const auto& declared = listing.declared) {
+    stored.set_table_format(declared->format);
+    stored.set_table_version(declared->version);
+    stored.set_table_schema(SchemaToBytes(declared->schema->fields()));
+    stored.set_column_mapping(static_cast<uint32_t>(declared->column_mapping));
+  }
   if (const auto& first = listing.first_file) {
     stored.mutable_first_file()->set_url(first->url);
     stored.mutable_first_file()->set_schema(
@@ -39,19 +56,29 @@ uint64_t HashOfLog(const Listing& listing) { return Hash(ToStored(listing).Seria
 Listing FromStored(const StoredListing& stored) {
   Listing listing;
   listing.partition_columns = SchemaFromBytes(stored.partition_columns())->fields();
-  const PartitionValues none =
-      stored.has_delta_version() ? NoValuesOf(listing.partition_columns) : PartitionValues();
+  PartitionValues none;
+  if (stored.has_table_version()) {
+    listing.declared = {stored.table_format(), stored.table_version(), SchemaFromBytes(stored.table_schema()),
+                        static_cast<delta::ColumnMapping>(stored.column_mapping())};
+    // Only a Delta log may spell a column in another letter case than its schema does.
+    none = stored.table_format() == DELTA ? NoValuesOf(listing.partition_columns)
+                                          : PartitionValues(InAnyLetterCase{.tells_cases_apart = true});
+  }
+  for (const StoredListing::File& file : stored.delete_files())
+    listing.delete_files.push_back(ObjectOf(file));
   for (const StoredListing::File& file : stored.files()) {
     ListedFile& listed = listing.files.emplace_back();
-    listed.object = {file.url(), file.size(), file.version(), file.modified_ms(), file.pins_time()};
+    listed.object = ObjectOf(file);
+    for (const uint32_t number : file.delete_files()) {
+      Require(number < listing.delete_files.size(), "a delete file that is listed");
+      listed.delete_files.push_back(number);
+    }
+    listed.name_in_deletes = file.name_in_deletes();
     listed.deletion_vector = file.deletion_vector();
     listed.partition_values = none;
     for (const StoredListing::PartitionValue& pair : file.partition_values())
       listed.partition_values[pair.column()] = pair.has_value() ? std::optional(pair.value()) : std::nullopt;
   }
-  if (stored.has_delta_version()) listing.delta_version = stored.delta_version();
-  if (!stored.delta_schema().empty()) listing.delta_schema = SchemaFromBytes(stored.delta_schema());
-  listing.column_mapping = static_cast<delta::ColumnMapping>(stored.column_mapping());
   if (const auto& first = stored.first_file(); stored.has_first_file())
     listing.first_file = {first.url(), SchemaFromBytes(first.schema()), first.has_rows()};
   return listing;

@@ -9,7 +9,7 @@ namespace nearjoin::table {
 StoredListing ToStored(const Listing& listing);
 Listing FromStored(const StoredListing& stored);
 
-// Of all that a Delta table's log says. Its version is not enough, since a log can be written anew.
+// Of all that a table format says. Its version is not enough, since a log can be written anew.
 uint64_t HashOfLog(const Listing& listing);
 
 }  // namespace nearjoin::table

@@ -49,7 +49,7 @@ bool TakeFirstFile(Listing& listing, TableColumns& columns) {
 }  // namespace
 
 void LearnColumns(Store& store, const TableSpec& spec, Listing& listing) {
-  if (listing.delta_schema || listing.first_file) return;
+  if (listing.declared || listing.first_file) return;
   listing.first_file = {.schema = arrow::schema(arrow::FieldVector{})};
   for (const size_t number : WantedFirst(spec, listing)) {
     const DataFile listed = Describe(listing.files[number]);
@@ -79,9 +79,10 @@ FieldPtr TableColumns::FindInOtherFiles(Store& store, const std::string& name) c
 
 TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing, bool wants_vectors) {
   LearnColumns(store, spec, listing);
-  TableColumns columns{.schema = listing.delta_schema, .schema_url = spec.url()};
+  TableColumns columns{.schema = listing.declared ? listing.declared->schema : nullptr,
+                       .schema_url = spec.url()};
   std::optional<std::string> id;
-  const bool has_schema = listing.delta_schema || TakeFirstFile(listing, columns);
+  const bool has_schema = listing.declared || TakeFirstFile(listing, columns);
   if (has_schema && !wants_vectors) {
     const FieldPtr column = columns.Declared(spec.id_column());
     if (!column) RefuseMissingColumn(*columns.schema, spec.id_column(), columns.schema_url);
@@ -96,7 +97,7 @@ TableColumns ChooseColumns(Store& store, const TableSpec& spec, Listing& listing
              column && CanBeId(column->type()) && !spec.row_ids()) {
     id = column->name();
   }
-  const size_t files = listing.delta_schema ? 0 : listing.files.size();
+  const size_t files = listing.declared ? 0 : listing.files.size();
   for (size_t i = 0; i < files; i += DivideUp(files, kMostOtherFiles))
     columns.other_files.push_back(listing.files[files - 1 - i]);
   columns.has_ids = id.has_value();

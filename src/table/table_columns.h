@@ -1,4 +1,4 @@
-// Says which of a table's columns a job reads. A Delta table declares its columns in its log. For any other
+// Says which of a table's columns a job reads. A table format declares its columns. For any other
 // table, they are taken from one file that has rows.
 #pragma once
 

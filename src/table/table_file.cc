@@ -12,6 +12,7 @@
 #include "base/arrow_status.h"
 #include "base/reading_room.h"
 #include "table/column_mapping.h"
+#include "table/deleted_rows.h"
 #include "table/file/columns.h"
 #include "table/file/file_errors.h"
 #include "table/open_file.h"
@@ -38,8 +39,8 @@ TableFile::TableFile(Store& store, const Snapshot& snapshot, const DataFile& fil
                      std::unique_ptr<FileReader> reader)
     : file_(file),
       reader_(std::move(reader)),
-      deleted_(DeletedRows(store, snapshot.spec(), file)),
-      is_of_delta_table_(snapshot.has_delta_version()),
+      deleted_(DeletedRows(store, snapshot, file)),
+      is_declared_(snapshot.has_table_version()),
       twin_columns_(snapshot.twin_columns().begin(), snapshot.twin_columns().end()) {
   Expect(deleted_.empty() || deleted_.back() < reader_->rows(),
          "its deletion vector names rows that it lacks");
@@ -50,7 +51,7 @@ TableFile::TableFile(Store& store, const Snapshot& snapshot, const DataFile& fil
 }
 
 int TableFile::Find(const std::string& name) const {
-  const int column = FindColumn(*reader_->schema(), name, file_.url(), /*in_any_script=*/is_of_delta_table_);
+  const int column = FindColumn(*reader_->schema(), name, file_.url(), /*in_any_script=*/is_declared_);
   if (column < 0) return -1;
   const arrow::Field& stored = *reader_->schema()->field(column);
   if (stored.name() != name && twin_columns_.contains(stored.name())) return -1;

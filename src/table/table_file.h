@@ -38,7 +38,7 @@ class TableFile {
   const DataFile& file_;
   std::unique_ptr<FileReader> reader_;
   std::vector<uint64_t> deleted_;
-  bool is_of_delta_table_;
+  bool is_declared_;
   std::set<std::string> twin_columns_;  // None of them stands in for another.
 };
 

@@ -59,8 +59,8 @@ TableSpec RecordedInputs::AsJoined(const std::string& name, TableSpec input) con
 
 bool RecordedInputs::IsNewerThanResult(const Snapshot& input, Pool& pool) const {
   const auto is_newer = [&](const ObjectInfo& object) { return object.modified_ms > joined_ms_; };
-  if (input.has_delta_version()) {
-    const auto entry = store_.Stat(delta::LogFileUrl(input.spec().url(), input.delta_version()));
+  if (input.has_table_version()) {
+    const auto entry = store_.Stat(delta::LogFileUrl(input.spec().url(), input.table_version()));
     return entry && is_newer(*entry);
   }
   return std::ranges::any_of(table::ListTable(store_, input.spec(), pool).files, is_newer,

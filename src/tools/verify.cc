@@ -426,7 +426,7 @@ std::pair<tools::Findings, uint64_t> VerifyPart(Store& store, const JobSpec& job
   }
   verifier.ReadBase();
   tools::Findings findings = verifier.TakeFindings();
-  uint64_t subject = Hash(pinned.result().identity(), tables.base.delta_version());
+  uint64_t subject = Hash(pinned.result().identity(), tables.base.table_version());
   for (const tools::Answer& answer : findings.answers) subject = Hash(answer.query.ToString(), subject);
   return {std::move(findings), subject};
 }

@@ -85,7 +85,7 @@ TEST_F(Frames, DroppingSparesTheOneUnderWay) {
 
 TEST_F(Frames, EmptyPartsCountTowardsTheLimit) {
   writer.Push(Frame(100'000));
-  EXPECT_THAT([&] { CarryAll(kMaxClientFrameBytes); }, Fails(ErrorKind::kUsage, "too large"));
+  EXPECT_THAT([&] { CarryAll(1 << 20); }, Fails(ErrorKind::kUsage, "too large"));
 }
 
 }  // namespace

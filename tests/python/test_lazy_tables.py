@@ -13,20 +13,14 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from iceberg_tables import new_table
 from neighbours import BASE, QUERIES, assert_nearest
 from oracle import make_table
-from pyiceberg.catalog.sql import SqlCatalog
 
 import nearjoin
 
 IDS = np.arange(len(BASE))
 ROWS = pa.table({"id": IDS, "vector": list(BASE), "shop": IDS % 3})
-
-
-def iceberg_table(folder, schema):
-    catalog = SqlCatalog("test", uri=f"sqlite:///{folder}/catalog.db", warehouse=f"file://{folder}")
-    catalog.create_namespace("shop")
-    return catalog.create_table("shop.items", schema)
 
 
 def test_a_filtered_dataset_and_lazy_frame(tmp_path):
@@ -57,7 +51,7 @@ def test_a_delta_table_is_read_at_its_own_version(tmp_path, cluster):
 
 
 def test_an_iceberg_table_after_deletes_and_renames(tmp_path):
-    table = iceberg_table(tmp_path, ROWS.schema)
+    table = new_table(tmp_path, ROWS.schema)
     assert len(nearjoin.join(QUERIES, table)) == 0
     table.append(ROWS.slice(0, 500))
     table.delete("id < 100")
@@ -79,7 +73,7 @@ def test_an_iceberg_table_after_deletes_and_renames(tmp_path):
 @pytest.mark.parametrize("condition", ["shop != 1", "NOT shop = 1", "shop NOT IN (0, 1)", "shop IS NULL"])
 def test_an_iceberg_scan_over_a_null_partition(tmp_path, condition):
     rows = ROWS.set_column(2, "shop", pa.array(IDS % 4, mask=IDS % 4 == 3))
-    table = iceberg_table(tmp_path, rows.schema)
+    table = new_table(tmp_path, rows.schema)
     with table.update_spec() as partitions:
         partitions.add_identity("shop")
     table.append(rows)
@@ -200,7 +194,7 @@ def large_tables(tmp_path_factory, dims):
         len(piece),
         use_dictionary=False,
     )
-    iceberg_table(folder, piece.schema).add_files([str(file)])
+    new_table(folder, piece.schema).add_files([str(file)])
     yield folder
     shutil.rmtree(folder)
 

@@ -1,0 +1,132 @@
+"""Plans the scan of an Iceberg table, and describes it to the program, which reads the files in place."""
+
+import base64
+import json
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
+
+from pyiceberg.expressions import AlwaysTrue
+from pyiceberg.expressions.visitors import bind
+from pyiceberg.table import DataScan
+from pyiceberg.transforms import IdentityTransform
+from pyiceberg.types import DoubleType
+
+from nearjoin._errors import UsageError
+from nearjoin._iceberg.columns import declare
+from nearjoin._iceberg.files import PlannedFile, plan_files
+from nearjoin._iceberg.places import COPY_HINT, is_table, place
+from nearjoin._iceberg.values import as_condition, as_text
+
+NO_SNAPSHOT = -1
+BY_FIELD_ID = 2  # The program's number for this way of finding columns.
+CHOICES = ("snapshot_id", "from_snapshot_id", "from_snapshot_inclusive", "to_snapshot_id")
+
+
+class PlannedScan(NamedTuple):
+    place: str
+    choice: str  # What the caller chose besides the filter. It tells jobs apart.
+    listing: str  # The program's StoredListing, as JSON.
+    condition: str | None
+    has_only_vectors: bool
+
+
+def plan_scan(table: Any, name: str, snapshot_id: int | None) -> PlannedScan:
+    """Of a table, or of a scan of one. `name` is the caller's for it."""
+    scan = table.scan() if is_table(table) else table
+    if snapshot_id is not None:
+        if not isinstance(scan, DataScan) or scan.snapshot_id not in (None, snapshot_id):
+            raise UsageError(f"the scan of {name} has its own snapshots, so it takes no version")
+        scan = scan.update(snapshot_id=int(snapshot_id))
+    selected = scan.projection().fields
+    fields = {field.field_id: field for field in selected}
+    condition = _translate_filter(scan, fields)
+    choice = [f"{key}={value}" for key in CHOICES if (value := getattr(scan, key, None))]
+    listing = _listing(scan, fields, plan_files(scan, name))
+    return PlannedScan(
+        place(scan.table_metadata.location),
+        " ".join([*choice, *sorted(scan.selected_fields)]),
+        json.dumps(listing),
+        condition,
+        has_only_vectors=len(selected) == 1,
+    )
+
+
+def _translate_filter(scan: Any, fields: dict[int, Any]) -> str | None:
+    """Adds the columns that it needs. A filter has the table's latest names, whatever the snapshot's are."""
+    latest = scan.table_metadata.schema()
+
+    def name_of(field: Any) -> str:
+        if field not in latest.fields:
+            path = latest.find_column_name(field.field_id)
+            raise UsageError(f"a scan's filter cannot name the nested field {path!r}", COPY_HINT)
+        if any(other.name == field.name for other in fields.values()):
+            field = field.model_copy(update={"name": f"{field.name} ({field.field_id})"})
+        return str(fields.setdefault(field.field_id, field).name)
+
+    test = bind(latest, scan.row_filter, scan.case_sensitive)
+    return None if test == AlwaysTrue() else as_condition(test, name_of)
+
+
+def _listing(scan: Any, fields: Mapping[int, Any], files: Sequence[PlannedFile]) -> dict[str, object]:
+    metadata = scan.table_metadata
+    specs = metadata.specs()
+    # For each partitioning, where its tuples have the columns that they hold unchanged.
+    identities = {
+        number: {
+            part.source_id: position
+            for position, part in enumerate(specs[number].fields)
+            if isinstance(part.transform, IdentityTransform) and part.source_id in fields
+        }
+        for number in {file.data.spec_id for file in files}
+    }
+    defaults = {
+        number: field.initial_default
+        for number, field in fields.items()
+        if field.initial_default is not None and field.field_type.is_primitive
+    }
+    delete_files: dict[Any, int] = {}
+
+    def describe(file: PlannedFile) -> dict[str, object]:
+        own = {number: file.data.partition[at] for number, at in identities[file.data.spec_id].items()}
+        described = _object(file.data)
+        described["partition_values"] = [
+            _value(fields[number], value) for number, value in (defaults | own).items()
+        ]
+        if file.vector:
+            _, puffin, offset, size, rows = file.vector
+            blob = {"puffin": place(puffin), "offset": offset, "size": size, "rows": rows}
+            described["deletion_vector"] = json.dumps(blob)
+        if file.position_deletes:
+            numbers = [delete_files.setdefault(each, len(delete_files)) for each in file.position_deletes]
+            described |= {"delete_files": numbers, "name_in_deletes": file.data.file_path}
+        return described
+
+    # These are never read from the files. PyIceberg rounds a manifest's doubles to single precision.
+    partitions = [
+        field
+        for number, field in fields.items()
+        if files and all(number in each for each in identities.values()) and field.field_type != DoubleType()
+    ]
+    snapshot_id = scan.snapshot_id if isinstance(scan, DataScan) else scan.to_snapshot_id
+    return {
+        "table_format": "ICEBERG",
+        "table_version": str(snapshot_id or metadata.current_snapshot_id or NO_SNAPSHOT),
+        "table_schema": _bytes(declare(fields.values(), metadata.name_mapping()).serialize()),
+        "column_mapping": BY_FIELD_ID,
+        "partition_columns": _bytes(declare(partitions, None).serialize()),
+        "files": list(map(describe, files)),
+        "delete_files": list(map(_object, delete_files)),
+    }
+
+
+def _object(file: Any) -> dict[str, object]:
+    return {"url": _bytes(place(file.file_path).encode()), "size": file.file_size_in_bytes}
+
+
+def _value(field: Any, value: object) -> dict[str, str | None]:
+    text = None if value is None else _bytes(as_text(value, field.field_type).encode())
+    return {"column": _bytes(field.name.encode()), "value": text}
+
+
+def _bytes(content: bytes) -> str:
+    return base64.b64encode(content).decode()

@@ -1,0 +1,416 @@
+"""An Iceberg table is read in place, and gives the rows and values that its scan gives PyIceberg."""
+
+import datetime
+import json
+import os
+import signal
+from decimal import Decimal
+from pathlib import Path
+from uuid import UUID
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable
+from harness import wait_until
+from iceberg_tables import (
+    DELETED,
+    EQUALITY,
+    commit,
+    data_files,
+    deletion_vectors,
+    new_table,
+    on_minio,
+    position_deletes,
+    write,
+)
+from minio import Minio, free_port
+from neighbours import BASE, QUERIES, assert_nearest
+from pyiceberg import expressions as ex
+from pyiceberg import types
+from pyiceberg.transforms import BucketTransform
+
+import nearjoin
+from nearjoin._iceberg.places import s3_environment
+from nearjoin._process import run
+
+IDS = np.arange(len(BASE))
+ROWS = pa.table({"id": IDS, "vector": list(BASE), "shop": IDS % 3})
+NOON = datetime.datetime(2027, 1, 5, 12, 0, 0, 7)
+VALUES = {
+    "flag": pa.array([True, False]),
+    "small": pa.array([-7, 7], pa.int32()),
+    "single": pa.array([0.1, 1e30], pa.float32()),
+    "double": pa.array([0.1, -1e-300]),
+    "price": pa.array([Decimal("1.50"), Decimal("-0.01")], pa.decimal128(9, 2)),
+    "text": pa.array(["it's 100% é", ""]),
+    "day": pa.array([NOON.date(), datetime.date(1969, 1, 1)]),
+    "time": pa.array([NOON.time(), datetime.time()]),
+    "local": pa.array([NOON, NOON.replace(year=1960)]),
+    "instant": pa.array([NOON, NOON.replace(year=1960)], pa.timestamp("us", "UTC")),
+    "bytes": pa.array([b"\\u0041", b"\xff\x00"]),
+    "fixed": pa.array([b"12", b"\xff\x00"], pa.binary(2)),
+}
+
+
+def in_three_files(folder, **settings):
+    table = new_table(folder, ROWS.schema, **settings)
+    for start in range(0, len(ROWS), 300):
+        table.append(ROWS.slice(start, 300))
+    return table
+
+
+def without_sevens(table):
+    """Deletes the multiples of 7 from a table in three files."""
+    paths = data_files(table)
+    return commit(table, [position_deletes(table, [(paths[id_ // 300], id_ % 300) for id_ in IDS[::7]])])
+
+
+def with_thirds(rows, values):
+    """Gives each column its two values, and a null, in turn."""
+    turn = pa.array(IDS % 3, mask=IDS % 3 == 2)
+    return pa.table(
+        dict(zip(rows.column_names, rows, strict=True)) | {name: values[name].take(turn) for name in values}
+    )
+
+
+def assert_reads(base, expected, **options):
+    """`expected` has the ids, and the columns to compare. Every row is some query's neighbour."""
+    names = [name for name in expected.column_names if name not in ("id", "vector")]
+    result = nearjoin.join(QUERIES[:1], base, len(BASE), base_columns=names or None, **options)
+    assert_nearest(result, QUERIES[:1], k=len(BASE), allowed=np.isin(IDS, expected["id"]))
+    found, expected = result.to_arrow().sort_by("base_id"), expected.sort_by("id")
+    for name in names:
+        assert found[f"base_{name}"].to_pylist() == expected[name].to_pylist(), name
+
+
+def assert_reads_as_scanned(scan):
+    assert_reads(scan, scan.to_arrow())
+
+
+def ids(wanted):
+    return pa.table({"id": IDS[wanted]})
+
+
+def test_columns_are_found_by_id_through_every_change_of_schema(tmp_path):
+    places = [{"x": int(id_), "y": -int(id_)} for id_ in IDS]
+    rows = ROWS.append_column("place", [places]).append_column("route", [[[place] for place in places]])
+    rows = with_thirds(rows, {name: VALUES[name] for name in ("small", "single", "price", "text")})
+    rows = rows.set_column(0, "id", rows["id"].cast(pa.int32()))
+    table = new_table(tmp_path, rows.schema)
+    table.append(rows.slice(0, 500))
+    for change in (
+        lambda schema: schema.rename_column("shop", "old shop").delete_column("text"),
+        lambda schema: schema.add_column("text", types.StringType()).add_column("shop", types.LongType()),
+        lambda schema: schema.rename_column("place.x", "east").delete_column("route.element.y"),
+        lambda schema: schema.add_column(("place", "x"), types.LongType()).move_first("place.y"),
+        lambda schema: schema.add_column(("route", "element", "y"), types.LongType()).move_first("single"),
+        lambda schema: schema.update_column("id", types.LongType()).update_column("small", types.LongType()),
+        lambda schema: schema.update_column("single", types.DoubleType()),
+        lambda schema: schema.update_column("price", types.DecimalType(30, 2)),
+        lambda schema: schema.update_column("vector.element", types.DoubleType()),
+    ):
+        change(table.update_schema()).commit()
+    later = ROWS.slice(500).append_column("text", [["new"] * 400]).append_column("small", [IDS[500:] << 40])
+    table.append(later.append_column("route", rows["route"][500:]))
+    assert table.scan().to_arrow()["text"].null_count == 500
+    assert_reads_as_scanned(table.scan())
+    assert_reads(table, ids((IDS % 3 == 1) | (IDS >= 500)), base_where="small > 0")
+    assert_reads(table, ids(IDS >= 500), base_where=f"small > {1 << 40}")
+    assert_reads(table, ids((IDS % 3 == 0) & (IDS < 500)), base_where="single > 0.1 AND price > 1")
+
+
+def test_columns_that_differ_only_in_case_stay_apart(tmp_path):
+    table = in_three_files(tmp_path)
+    table.update_schema().add_column("Shop", types.LongType(), default_value=9).commit()
+    table.update_schema().add_column("SHOP", types.LongType()).commit()
+    for name in ("shop", "Shop", "SHOP"):
+        assert_reads(table, table.scan().to_arrow().select(["id", name]))
+
+
+@pytest.mark.parametrize("name", VALUES)
+def test_each_type_as_a_partition_a_default_and_in_a_filter(tmp_path, name):
+    rows = with_thirds(ROWS, {name: VALUES[name]})
+    table, value = new_table(tmp_path, rows.schema), VALUES[name][0].as_py()
+    table.update_spec().add_identity(name).commit()
+    table.append(rows.slice(0, 600))
+    assert_reads(table, rows.slice(0, 600))
+    table.update_spec().remove_field(name).add_field("id", BucketTransform(2), "bucket").commit()
+    table.update_schema().add_column("added", table.schema().find_type(name), default_value=value).commit()
+    table.append(rows.append_column("added", rows[name]).slice(600))
+    added = pa.chunked_array([pa.repeat(VALUES[name][0], 600), *rows[name][600:].chunks])
+    assert_reads(table, rows.append_column("added", added))
+    assert_reads_as_scanned(table.scan(ex.EqualTo(name, value)))
+    assert_reads(table.scan(ex.EqualTo("added", value)), ids((IDS % 3 == 0) | (IDS < 600)))
+
+
+def test_uuids_as_ids_and_in_a_filter(tmp_path):
+    keys = [UUID(int=int(id_)) for id_ in IDS]
+    rows = ROWS.set_column(0, "id", pa.array([key.bytes for key in keys], pa.uuid()))
+    (table := new_table(tmp_path, rows.schema)).append(rows)
+    result = nearjoin.join(table.scan(ex.In("id", keys[5:7])), table, 1).to_arrow()
+    assert sorted(result["base_id"].to_pylist()) == keys[5:7]
+
+
+def test_files_without_ids_go_by_the_name_mapping(tmp_path):
+    rows = ROWS.append_column("place", [[{"x": int(id_)} for id_ in IDS]])
+    table = new_table(tmp_path, rows.schema)
+    pq.write_table(rows.slice(0, 500), file := tmp_path / "100%41 é.parquet")
+    table.add_files([str(file)])
+    table.append(rows.slice(500))
+    table.update_schema().rename_column("shop", "store").rename_column("place.x", "east").commit()
+    assert_reads_as_scanned(table.scan())
+    table.transaction().remove_properties("schema.name-mapping.default").commit_transaction()
+    with pytest.raises(nearjoin.InputError, match="by their field ids, and it has none"):
+        nearjoin.join(QUERIES, table)
+
+
+def test_a_partition_column_that_a_file_lacks(tmp_path):
+    table = new_table(tmp_path, ROWS.schema)
+    table.update_spec().add_identity("shop").commit()
+    table.append(ROWS.slice(0, 600))
+    written = [task.file for task in table.scan().plan_files()]
+    table.delete()
+    with table.transaction() as change, change.update_snapshot().fast_append() as append:
+        for file in written:
+            path = Path(file.file_path.removeprefix("file://"))
+            pq.write_table(pq.ParquetFile(path).read(["id", "vector"]), path)
+            file[5] = path.stat().st_size
+            append.append_data_file(file)
+    assert_reads(table, ROWS.slice(0, 600))
+    table.update_spec().remove_field("shop").commit()
+    table.append(ROWS.slice(600))
+    assert_reads(table, ROWS)
+    assert_reads(table, ROWS.filter(IDS % 3 == 1), base_where="shop = 1")
+
+
+def test_a_scan_keeps_its_filter(tmp_path):
+    numbers = pa.array(np.where(IDS % 5 == 0, np.nan, IDS % 5), mask=IDS % 5 == 4)
+    words = pa.array(np.array(["a", "ab", "ab'c", "ac", "\ud7ffa", "\U0010ffffa", None], object)[IDS % 7])
+    rows = ROWS.append_column("x", numbers).append_column('a "word"', words)
+    table = new_table(tmp_path, rows.schema)
+    table.update_spec().add_field("id", BucketTransform(4), "bucket").commit()
+    table.append(rows)
+    conditions = [
+        *(
+            "x IS NAN",
+            "x IS NOT NAN",
+            "x IS NULL",
+            "x != 1",
+            "NOT x < 2",
+            "x NOT IN (1, 2)",
+            "NOT x IN (1, 2)",
+        ),
+        *("id IN (5, 77)", "(x <= 1 OR x >= 3) AND NOT (shop = 1 AND x IS NOT NULL)", ex.AlwaysFalse()),
+        *(ex.StartsWith('a "word"', prefix) for prefix in ("ab", "ab'", "", "\ud7ff", "\U0010ffff")),
+        ex.NotStartsWith('a "word"', "ab"),
+    ]
+    for scan in map(table.scan, conditions):
+        assert_reads(scan.select("id", "vector"), scan.to_arrow().select(["id"]))
+    both = ids((IDS % 3 != 2) & ((IDS < 9) | (IDS > 800)))
+    assert_reads(
+        table.scan("SHOP = 0 OR shop = 1", case_sensitive=False), both, base_where="id < 9 OR id > 800"
+    )
+    with pytest.raises(nearjoin.InputError, match='no column "shop"'):
+        nearjoin.join(QUERIES, table.scan().select("id", "vector"), base_columns="shop")
+
+
+def test_the_result_records_the_snapshots_that_it_read(tmp_path):
+    table = in_three_files(tmp_path)
+    first, second, third = (snapshot.snapshot_id for snapshot in table.snapshots())
+    table.manage_snapshots().create_tag(second, "monday").commit()
+    table.update_schema().rename_column("shop", "store").commit()
+    table.catalog.load_table(table.name()).delete("id < 100")
+    result = nearjoin.join(table.scan().use_ref("monday"), table, 2, out=tmp_path / "out")
+    assert_nearest(result, BASE[:600], k=2)
+    assert (result.report["query_version"], result.report["base_version"]) == (second, third)
+    recorded = DeltaTable(tmp_path / "out").history(1)[0]["nearjoinInputs"]["queries"]
+    assert (recorded["format"], recorded["version"]) == ("Iceberg", second)
+    assert f"file://{recorded['url']}" == table.location()
+
+    assert_reads(table, ROWS.slice(0, 300), base_version=first)
+    since = table.incremental_append_scan(from_snapshot_id_exclusive=first, to_snapshot_id_inclusive=second)
+    assert_reads(since, ids(IDS // 300 == 1))
+    with pytest.raises(nearjoin.InputError, match="Snapshot not found: 5"):
+        nearjoin.join(QUERIES, table, base_version=5)
+    with pytest.raises(nearjoin.UsageError, match="has its own snapshots"):
+        nearjoin.join(QUERIES, table.scan(snapshot_id=first), base_version=second)
+
+
+def test_a_retry_is_the_same_job_unless_it_chooses_other_rows(tmp_path):
+    table = in_three_files(tmp_path)
+    job = {"out": tmp_path / "out", "job_id": "night"}
+    first = nearjoin.join(table, table, 1, **job).report
+    table.delete("id < 100")
+    assert nearjoin.join(table, table, 1, **job).report["base_version"] == first["base_version"]
+    for other in (table.scan(snapshot_id=table.snapshots()[0].snapshot_id), table.scan("shop = 1")):
+        with pytest.raises(nearjoin.UsageError, match="was used before"):
+            nearjoin.join(table, other, 1, **job)
+
+
+def test_row_numbers_are_those_of_the_scan(tmp_path):
+    table = without_sevens(in_three_files(tmp_path))
+    rows = BASE[table.scan().to_arrow()["id"]]
+    result = nearjoin.join(table, table, 2, row_ids=True, exclude_self=True)
+    assert_nearest(result, rows, rows, 2, allowed=~np.eye(len(rows), dtype=bool))
+    with pytest.raises(nearjoin.UsageError, match="those of its scan or of its whole table"):
+        nearjoin.join(QUERIES, table.scan("shop = 1"), row_ids=True)
+    latest = table.incremental_append_scan(from_snapshot_id_exclusive=table.snapshots()[0].snapshot_id)
+    with pytest.raises(nearjoin.UsageError, match="may name other rows"):
+        nearjoin.join(latest, table, row_ids=True, exclude_self=True)
+    with pytest.raises(nearjoin.UsageError, match="one number may name two rows"):
+        nearjoin.join(latest, table, row_ids=True, min_score=0.99).groups()
+
+
+def test_a_scan_of_exclusions(tmp_path):
+    allowed = np.random.default_rng(0).random((len(QUERIES), len(BASE))) < 0.5
+    pairs = pa.table(list(np.nonzero(~allowed)), ["query_id", "base_id"])
+    (table := new_table(tmp_path, pairs.schema)).append(pairs)
+    assert_nearest(nearjoin.join(QUERIES, BASE, exclude=table), allowed=allowed)
+    assert_nearest(
+        nearjoin.join(QUERIES, BASE, exclude=table.scan("base_id > 99")), allowed=allowed | (IDS < 100)
+    )
+
+
+def test_position_deletes_may_overlap_and_come_in_any_order(tmp_path):
+    table = without_sevens(in_three_files(tmp_path))
+    paths, random = data_files(table), np.random.default_rng(0)
+    gone = random.integers(0, 600, 200)
+    pairs = [(paths[id_ // 300], id_ % 300) for id_ in gone] + [("file:///compacted.parquet", 5000)] * 120_000
+    shuffled = position_deletes(table, [pairs[place] for place in random.permutation(len(pairs))])
+    from_before_its_file = position_deletes(table, [(paths[2], 1)]) | {"sequence": 1}
+    table = commit(table, [shuffled, from_before_its_file])
+    live = (IDS % 7 != 0) & ~np.isin(IDS, gone)
+    assert_reads(table, ROWS.filter(live))
+    table = commit(table, [position_deletes(table, [(paths[1], row) for row in range(300)])])
+    assert_reads(table.scan("shop = 1"), ROWS.filter(live & (IDS // 300 != 1) & (IDS % 3 == 1)))
+    with pytest.raises(nearjoin.InputError, match="names rows that it lacks"):
+        nearjoin.join(QUERIES, commit(table, [position_deletes(table, [(paths[0], 300)])]))
+
+
+def test_deletion_vectors(tmp_path):
+    table = without_sevens(in_three_files(tmp_path))
+    paths = data_files(table)
+    live = (IDS % 7 != 0) & ((IDS % 2 == 0) | (IDS >= 600))
+    gone = [np.flatnonzero(~part).tolist() for part in np.split(live, 3)]
+    replaced, second, too_early = deletion_vectors(table, {paths[0]: [0], paths[1]: gone[1], paths[2]: [1]})
+    (first,) = deletion_vectors(table, {paths[0]: gone[0]})
+    table = commit(table, [first, replaced | {"status": DELETED}, second, too_early | {"sequence": 1}], 3)
+    assert_reads(table, ROWS.filter(live))
+    assert_reads(table.scan("id < 600"), table.scan("id < 600").to_arrow())
+    with open(first["file_path"].removeprefix("file://"), "r+b") as puffin:
+        puffin.seek(60)
+        puffin.write(b"\xff")
+    with pytest.raises(nearjoin.InputError, match=r"its deletion vector .*\.puffin is corrupt"):
+        nearjoin.join(QUERIES, table)
+
+
+@pytest.mark.parametrize(
+    ("suffix", "entry", "cause"),
+    [
+        ("parquet", {"content": EQUALITY, "equality_ids": [1]}, "base has equality deletes"),
+        ("orc", {"content": 0}, "base has the ORC file"),
+        ("avro", {}, "base has the AVRO file"),
+        ("parquet", {"content": 0, "key_metadata": b"key"}, "base is an encrypted Iceberg table"),
+        ("parquet", {"content": 0, "file_path": "gs://bucket/rows"}, "gs://bucket/rows is neither on S3 nor"),
+        ("parquet", {"file_size_in_bytes": 1}, "of its Iceberg table, has changed in size"),
+    ],
+)
+def test_what_cannot_be_read_is_refused_by_name(tmp_path, suffix, entry, cause):
+    table = in_three_files(tmp_path)
+    table = commit(table, [write(table, suffix, b"rows") | {"record_count": 1} | entry])
+    with pytest.raises(nearjoin.InputError, match=cause):
+        nearjoin.join(QUERIES, table)
+
+
+def test_nested_fields_take_no_filter_and_no_default(tmp_path):
+    rows = ROWS.append_column("place", [[{"shop": int(id_)} for id_ in IDS]])
+    (table := new_table(tmp_path, rows.schema)).append(rows)
+    with pytest.raises(nearjoin.UsageError, match=r"nested field 'place\.shop'"):
+        nearjoin.join(QUERIES, table.scan("place.shop < 9"))
+    assert_reads(table.scan("place.shop < 9").to_arrow_batch_reader(), rows.slice(0, 9))
+    table.update_schema().add_column(("place", "floor"), types.LongType(), default_value=1).commit()
+    assert_reads(table, ROWS)
+    with pytest.raises(nearjoin.InputError, match="holds a default value within a struct"):
+        nearjoin.join(QUERIES, table, base_columns="place")
+
+
+def test_an_index_follows_the_table(tmp_path):
+    table, index = in_three_files(tmp_path), tmp_path / "index"
+
+    def assert_refreshes(table, expected):
+        with pytest.raises(nearjoin.InputError, match=r"it with: nearjoin\.index on this base, with out /"):
+            assert_reads(table, expected, index=index)
+        report = nearjoin.index(table, index, lists=4, base_columns="shop").report
+        assert_reads(table, expected, index=index, approx=True, nprobe=4)
+        assert_reads(table, expected, index=index, stripe_by="lists")
+        return report
+
+    table.delete("id >= 850")
+    assert_refreshes(table, ROWS.slice(0, 850))
+    table.append(ROWS.slice(850))
+    assert assert_refreshes(table, ROWS)["kept_rows"] == 850
+    table = commit(table, [position_deletes(table, [(data_files(table)[-1], 49)])])
+    assert_refreshes(table, ROWS.slice(0, 899))
+    table.update_schema().delete_column("shop").commit()
+    table.update_schema().add_column("shop", types.LongType()).commit()
+    assert_refreshes(table, ROWS.set_column(2, "shop", pa.nulls(len(ROWS))).slice(0, 899))
+
+
+@pytest.fixture
+def minio(tmp_path, monkeypatch):
+    with Minio(tmp_path / "minio") as server:
+        for name, value in server.env.items():
+            monkeypatch.setenv(name, value)
+        yield server
+
+
+def test_a_job_on_this_machine_reaches_s3_as_the_catalog_does(tmp_path, minio, monkeypatch):
+    table = without_sevens(in_three_files(tmp_path, **on_minio(minio)))
+    out = f"{minio.new_bucket()}/out"
+    assert_nearest(nearjoin.join(QUERIES, table, out=out), allowed=IDS % 7 != 0)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "another")
+    monkeypatch.setenv("AWS_SESSION_TOKEN", "another")
+    with pytest.raises(nearjoin.InputError):  # A plain URL never gets a catalog's keys.
+        nearjoin.join(QUERIES, table, out=out)
+    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://127.0.0.1:{free_port()}")
+    assert_nearest(nearjoin.join(QUERIES, table), allowed=IDS % 7 != 0)
+    monkeypatch.delenv("AWS_ENDPOINT_URL_S3")
+    monkeypatch.delenv("AWS_ENDPOINT_URL")
+    with pytest.raises(nearjoin.UsageError, match="other settings for S3"):
+        s3_environment([table, out])
+
+
+def test_a_job_on_many_files_in_s3_survives_a_worker(tmp_path, minio):
+    random = np.random.default_rng(3)
+    base, queries = (random.standard_normal((rows, 128), np.float32) for rows in (100_000, 20_000))
+    tables, settings = [], on_minio(minio)
+    for name, vectors in {"queries": queries, "base": base}.items():
+        rows = pa.table({"id": np.arange(len(vectors)), "vector": list(vectors)})
+        tables.append(
+            new_table(tmp_path, rows.schema, name, {"write.target-file-size-bytes": 200_000}, **settings)
+        )
+        tables[-1].append(rows)
+    paths = data_files(tables[1])
+    assert len(paths) > 200
+    deletes = position_deletes(
+        tables[1], [(path, row) for path in sorted(paths[1:-1:2]) for row in range(99)]
+    )
+    vectors = deletion_vectors(tables[1], dict.fromkeys(paths[2:-1:2], range(50, 150)))
+    tables[1] = commit(tables[1], [deletes, *vectors], 3)
+    live = np.sort(tables[1].scan().select("id").to_arrow()["id"])
+    assert len(live) < 80_000
+
+    with nearjoin.local_cluster(4, threads=1) as cluster:
+        job = {"out": tmp_path / "out.parquet", "metric": "dot", "no_prune": True, "block_rows": 200}
+        job_id = nearjoin.submit(*tables, 1, cluster=cluster, **job)
+        wait_until(lambda: run(["status", job_id], {"cluster": cluster}).get("scoring_seconds"))
+        os.kill(json.loads(cluster.read_text())["nodes"][-1]["pid"], signal.SIGKILL)
+        result = nearjoin.wait(job_id, cluster)
+    assert result.report["workers_lost"] == 1
+    kept = base[live].astype(np.float64)
+    nearest = [live[(part @ kept.T).argmax(axis=1)] for part in np.split(queries, 100)]
+    query_ids, base_ids, _ = result.to_numpy()
+    np.testing.assert_array_equal(query_ids, np.arange(len(queries)))
+    np.testing.assert_array_equal(base_ids[:, 0], np.concatenate(nearest))
