@@ -10,6 +10,9 @@ from typing import Any, Literal, ParamSpec, TypeVar, Union, get_args, get_origin
 
 import numpy as np
 
+from nearjoin._iceberg.places import IcebergTable
+from nearjoin._iceberg.places import is_table as is_iceberg_table
+
 Parameters = ParamSpec("Parameters")
 Returned = TypeVar("Returned")
 
@@ -39,12 +42,14 @@ def _fits(value: Any, kind: Any) -> bool:
     origin, parts = get_origin(kind) or kind, get_args(kind)
     if origin in (Union, UnionType):
         # Other libraries' tables have no type in common, so the code that reads one checks it.
-        is_table = any(getattr(part, "_is_protocol", False) for part in parts)
+        is_table = any(getattr(part, "_is_protocol", False) and part is not IcebergTable for part in parts)
         return is_table or any(_fits(value, part) for part in parts)
     if isinstance(value, bool | np.bool_):
         return origin is bool
     if origin is Literal:  # The program names the choices.
         return isinstance(value, str)
+    if origin is IcebergTable:
+        return is_iceberg_table(value)
     if origin is os.PathLike:
         return isinstance(value, os.PathLike) and isinstance(os.fspath(value), str)
     if origin is Mapping:

@@ -7,7 +7,8 @@ import pyarrow as pa
 
 FOOTER_SEAL = struct.Struct("<8sII")
 TRAILER = struct.Struct("<I4s")
-ENTRY_OPENING = b'{"commitInfo":{"nearjoinCrc32":"'
+RECORD_OPENING = b'{"nearjoinCrc32":"'
+ENTRY_OPENING = b'{"commitInfo":' + RECORD_OPENING
 
 
 def check_footer(file: pa.NativeFile) -> None:
@@ -24,6 +25,14 @@ def check_footer(file: pa.NativeFile) -> None:
 
 
 def check_entry(entry: bytes) -> None:
-    crc, _, rest = entry.removeprefix(ENTRY_OPENING).partition(b'",')
-    if entry.startswith(ENTRY_OPENING) and crc != b"%08x" % zlib.crc32(rest):
-        raise ValueError("a log entry does not match its checksum")
+    _check_json(entry, ENTRY_OPENING, "a log entry")
+
+
+def check_record(record: bytes) -> None:
+    _check_json(record, RECORD_OPENING, "the record")
+
+
+def _check_json(text: bytes, opening: bytes, name: str) -> None:
+    crc, _, rest = text.removeprefix(opening).partition(b'",')
+    if text.startswith(opening) and crc != b"%08x" % zlib.crc32(rest):
+        raise ValueError(f"{name} does not match its checksum")

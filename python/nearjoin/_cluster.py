@@ -8,6 +8,9 @@ from typing import Unpack
 
 import nearjoin_engine
 from nearjoin._checks import checked
+from nearjoin._errors import UsageError
+from nearjoin._iceberg import as_output
+from nearjoin._iceberg.places import FOLDER_SUFFIX, IcebergTable
 from nearjoin._inputs import HasSchema, Scan, locate_stored
 from nearjoin._lifetime import if_python_ends
 from nearjoin._options import ClientOptions, JoinOptions, Location, Locations
@@ -21,22 +24,42 @@ def submit(
     base: Locations | HasSchema | Scan,
     k: int = 20,
     *,
-    out: Location,
+    out: Location | IcebergTable,
     cluster: Location,
     exclude: Location | HasSchema | Scan | None = None,
     **options: Unpack[JoinOptions],
 ) -> str:
-    """Starts a join of stored tables, and returns its job id once the cluster has accepted it."""
+    """Starts a join of stored tables, and returns its job id once the cluster has accepted it.
+
+    An Iceberg table gets the result only in `wait`.
+    """
+    for_iceberg = iceberg.arguments() if (iceberg := as_output(out, options)) else {}
     places = {"queries": queries, "base": base, "exclude": exclude, "out": out, "cluster": cluster}
-    return str(run(["join", "-k", str(k), "--detach"], locate_stored({**places, **options}))["job_id"])
+    arguments = locate_stored({**places, **options}) | for_iceberg
+    return str(run(["join", "-k", str(k), "--detach"], arguments)["job_id"])
 
 
 @checked
 def wait(
-    job_id: str, cluster: Location, *, progress: bool = True, **options: Unpack[ClientOptions]
+    job_id: str,
+    cluster: Location,
+    *,
+    out: IcebergTable | None = None,
+    progress: bool = True,
+    **options: Unpack[ClientOptions],
 ) -> Result:
-    """Follows a join until it ends. Ctrl-C ends the wait, not the job."""
-    return Result(run(["wait"], {"job_id": job_id, "cluster": cluster, **options}, progress))
+    """Follows a join until it ends. Ctrl-C ends the wait, not the job.
+
+    A job for an Iceberg table needs that as `out`, and is committed to it once, however often it is awaited.
+    """
+    report = run(["wait"], {"job_id": job_id, "cluster": cluster, **options}, progress)
+    if iceberg := as_output(out, options):
+        return Result(*iceberg.commit(report))
+    if report["out"].endswith(FOLDER_SUFFIX):
+        raise UsageError(
+            f"job {job_id} is for an Iceberg table", "pass that as `out`, to commit the job", job_id
+        )
+    return Result(report)
 
 
 @checked

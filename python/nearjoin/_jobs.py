@@ -6,6 +6,8 @@ from typing import Unpack
 
 from nearjoin._checks import checked
 from nearjoin._errors import Error
+from nearjoin._iceberg import as_output
+from nearjoin._iceberg.places import IcebergTable
 from nearjoin._inputs import HasSchema, Scan, TableLike, hand_over, locate_stored
 from nearjoin._options import IndexOptions, JoinOptions, Location, Locations
 from nearjoin._output import Output
@@ -31,7 +33,7 @@ def join(
     base: TableLike,
     k: int = 20,
     *,
-    out: Location | None = None,
+    out: Location | IcebergTable | None = None,
     exclude: TableLike | None = None,
     cluster: Location | None = None,
     progress: bool = True,
@@ -42,7 +44,8 @@ def join(
     Args:
         queries, base: A path, glob or s3:// URL, or a list of them; a table of Arrow, pandas, polars,
             DuckDB, Delta, Iceberg or Lance; or a matrix, whose ids are its row numbers.
-        out: A Delta table to write, or a file ending in .parquet. By default the result is only returned.
+        out: The path of a Delta table or of a file ending in .parquet, or a PyIceberg table. By default
+            the result is only returned.
         exclude: A table, in any such form, of the `query_id` and `base_id` of pairs to leave out.
         cluster: A cluster's address or its cluster.json. By default the job runs on this machine.
         progress: Print the progress of long jobs on standard error.
@@ -55,6 +58,8 @@ def join(
     """
     tables = {"queries": queries, "base": base, "exclude": exclude}
     scratch = options.pop("scratch", None)
+    iceberg = as_output(out, options)
+    for_iceberg = iceberg.arguments() if iceberg else {}
     with temporary_folder(scratch) as folder:
         if cluster is None and scratch is not None and can_be_scratch(folder, options.get("scratch_size")):
             options["scratch"] = scratch
@@ -62,6 +67,7 @@ def join(
         arguments, copies, share_rows, row_counts = hand_over(
             {**tables, "out": target, "cluster": cluster, **options}, folder
         )
+        arguments |= for_iceberg
         if copies and options.get("job_id") is not None:  # A retry has the same rows in another folder.
             arguments |= {"copies_folder": folder.url(""), "copies_digest": folder.digest()}
         try:
@@ -80,7 +86,7 @@ def join(
         if out is None:
             unstored = dict.fromkeys(["out", "version", "skipped_list"])
             return Result(report | unstored, Output(report).read(), inputs)
-    return Result(report, inputs=inputs)
+    return Result(*iceberg.commit(report), inputs) if iceberg else Result(report, inputs=inputs)
 
 
 @checked

@@ -3,7 +3,7 @@
 import json
 import re
 import tempfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -28,6 +28,7 @@ LOG_FILE = re.compile(r"\d{20}\.(json|checkpoint\.[\w.-]+)")
 Notes = Mapping[str, Any]
 """What a job records with its result, by the names in docs/formats.md."""
 NOTES = ("nearjoinOptions", "nearjoinInputs")
+RESULT_COLUMNS = ("query_id", "rank", "base_id", "score")
 
 
 class Output:
@@ -85,24 +86,10 @@ class Output:
                 raise self._gone() from error
         notes, parts = self._own_entry()  # The table may have been made anew meanwhile.
         # The entry names all the job's rows, so features that the table has been given do not matter.
-        filesystem, path = open_url(out)
-
-        def check_part(part: str) -> None:
-            with filesystem.open_input_file(f"{path}/{part}") as file:
-                check_footer(file)
-
-        with ThreadPoolExecutor() as threads:
-            list(threads.map(check_part, parts))
-        checking = ds.ParquetFragmentScanOptions(page_checksum_verification=True)
         own = self._report["partition"]
-        rows = ds.FileSystemDataset.from_paths(
-            [f"{path}/{part}" for part in parts],
-            schema,
-            ds.ParquetFileFormat(default_fragment_scan_options=checking),
-            filesystem,
-            partitions=[pc.field(own["key"]) == own["value"]] * len(parts) if own else None,
-        )
-        return rows.to_table(), notes
+        partition = pc.field(own["key"]) == own["value"] if own else None
+        filesystem, path = open_url(out)
+        return _read_parts(filesystem, [f"{path}/{part}" for part in parts], schema, partition), notes
 
     def _own_entry(self) -> tuple[Notes, list[str]]:
         filesystem, path = open_url(self._report["out"])
@@ -141,6 +128,55 @@ class Output:
             else "call to_arrow() before the table is removed or cleaned",
             self._report.get("job_id"),
         )
+
+
+class Parts(Output):
+    """The files that a job added to an Iceberg table. `schema` serves if there are none."""
+
+    def __init__(
+        self,
+        report: Report,
+        filesystem: fs.FileSystem,
+        paths: Callable[[], list[str]],
+        schema: pa.Schema,
+        notes: Notes,
+    ) -> None:
+        super().__init__(report)
+        self._filesystem = filesystem
+        self._paths = paths
+        self._schema = schema
+        self._notes = notes
+
+    def _read_version(self) -> tuple[pa.Table, Notes]:
+        paths = self._paths()
+        rows = _read_parts(self._filesystem, paths) if paths else self._schema.empty_table()
+        for name in RESULT_COLUMNS:
+            if name not in rows.schema.names:  # The ids of an empty input have no type yet.
+                rows = rows.add_column(RESULT_COLUMNS.index(name), name, pa.nulls(len(rows)))
+        return rows, self._notes
+
+
+def _read_parts(
+    filesystem: fs.FileSystem,
+    paths: list[str],
+    schema: pa.Schema | None = None,
+    partition: pc.Expression | None = None,
+) -> pa.Table:
+    def check_part(path: str) -> None:
+        with filesystem.open_input_file(path) as file:
+            check_footer(file)
+
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(check_part, paths))
+    checking = ds.ParquetFragmentScanOptions(page_checksum_verification=True)
+    parquet = ds.ParquetFileFormat(default_fragment_scan_options=checking)
+    return ds.FileSystemDataset.from_paths(
+        paths,
+        parquet.inspect(paths[0], filesystem) if schema is None else schema,
+        parquet,
+        filesystem,
+        partitions=None if partition is None else [partition] * len(paths),
+    ).to_table()
 
 
 @contextmanager

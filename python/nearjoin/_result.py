@@ -39,7 +39,10 @@ class Result:
     """The rows that one job committed: `query_id`, `rank`, `base_id`, `score` and any carried columns."""
 
     def __init__(
-        self, report: Report, stored: tuple[pa.Table, Notes] | None = None, inputs: Inputs | None = None
+        self,
+        report: Report,
+        stored: tuple[pa.Table, Notes] | Output | None = None,
+        inputs: Inputs | None = None,
     ) -> None:
         self.report = report
         """Timings, counts and the measured recall, as `nearjoin join --json` prints them."""
@@ -53,7 +56,7 @@ class Result:
 
     @property
     def version(self) -> int | None:
-        """The Delta version that this object reads, whatever later jobs write."""
+        """The Delta version or Iceberg snapshot that this object reads, whatever later jobs write."""
         return self.report.get("version")
 
     def to_arrow(self) -> pa.Table:

@@ -9,6 +9,7 @@
 
 #include "cli/deadline.h"
 #include "job/timeline.h"
+#include "plan/folders.h"
 #include "plan/status.h"
 #include "table/file/file_errors.h"
 #include "table/snapshot.h"
@@ -106,6 +107,8 @@ void Summarize(const JobStatus& status, Console& console) {
   const uint64_t kept = report.kept_rows();
   console.Say("Wrote {} rows to {}{}{}.", FormatCount(report.result_rows() - kept), status.out(), version,
               kept > 0 ? ", and kept " + FormatCount(kept) : "");
+  if (IsIcebergFolder(status.out()))
+    console.Say("The Iceberg table gets them once Python commits them, in join() or wait(..., out=table).");
 }
 
 }  // namespace
@@ -135,6 +138,7 @@ void ProgressLine::Warn(const std::string& text) const {
 std::string DescribeJob(const JobStatus& status) {
   std::string state = absl::AsciiStrToLower(JobStatus::State_Name(status.state()));
   const char* late = status.late() ? ", late" : "";
+  if (status.state() == JobStatus::COMMITTED && IsIcebergFolder(status.out())) state = "offered to Iceberg";
   if (status.state() == JobStatus::COMMITTED)
     return std::format("{} in {}{}", state, FormatSeconds(status.report().seconds()), late);
   if (status.has_failure()) return std::format("{}: {}", state, status.failure().message());

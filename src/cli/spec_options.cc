@@ -272,6 +272,10 @@ void AddJoinOptions(CLI::App& command, JobSpec& spec) {
   for_python.Text("--copies-folder", "PATH", "", *spec.mutable_copies_folder())
       ->transform(RecordedUrl())
       ->needs(for_python.Text("--copies-digest", "TEXT", "", *spec.mutable_copies_digest()));
+  for_python.Option<std::string>("--out-table", "JSON", "", [&spec](const std::string& json) {
+    if (!google::protobuf::util::JsonStringToMessage(json, spec.mutable_iceberg()).ok())
+      throw CLI::ValidationError("--out-table", "it does not describe an Iceberg table");
+  });
 }
 
 void AddIndexOptions(CLI::App& command, JobSpec& spec) {

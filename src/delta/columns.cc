@@ -60,23 +60,6 @@ std::string UnitsIn(const arrow::DataType& type) {
   return units;
 }
 
-// An integer or a decimal that turns out too large fails the job when it is written.
-bool CanHold(const arrow::DataType& stored, const std::shared_ptr<arrow::Field>& column) {
-  if (IsNull(*column)) return true;
-  const auto own = Storable(column)->type();
-  if (own->Equals(stored)) return true;
-  if (own->id() == arrow::Type::FLOAT) return stored.id() == arrow::Type::DOUBLE;
-  if (own->id() == arrow::Type::LIST) {
-    return stored.id() == arrow::Type::LIST && column->type()->num_fields() == 1 &&
-           CanHold(*stored.field(0)->type(), column->type()->field(0));
-  }
-  const auto scale_of = [](const arrow::DataType& type) {
-    if (arrow::is_decimal(type)) return static_cast<const arrow::DecimalType&>(type).scale();
-    return arrow::is_integer(type) ? 0 : -1;
-  };
-  return UnitsIn(*column->type()).empty() && scale_of(*own) >= 0 && scale_of(*own) <= scale_of(stored);
-}
-
 // The keys under which an array or a map has its inner types.
 constexpr const char* kInnerTypes[] = {"elementType", "keyType", "valueType"};
 
@@ -122,6 +105,22 @@ void NoteUnits(Json& field, const std::string& units, const std::string& url) {
 }
 
 }  // namespace
+
+bool CanHold(const arrow::DataType& stored, const std::shared_ptr<arrow::Field>& column) {
+  if (IsNull(*column)) return true;
+  const auto own = Storable(column)->type();
+  if (own->Equals(stored)) return true;
+  if (own->id() == arrow::Type::FLOAT) return stored.id() == arrow::Type::DOUBLE;
+  if (own->id() == arrow::Type::LIST) {
+    return stored.id() == arrow::Type::LIST && column->type()->num_fields() == 1 &&
+           CanHold(*stored.field(0)->type(), column->type()->field(0));
+  }
+  const auto scale_of = [](const arrow::DataType& type) {
+    if (arrow::is_decimal(type)) return static_cast<const arrow::DecimalType&>(type).scale();
+    return arrow::is_integer(type) ? 0 : -1;
+  };
+  return UnitsIn(*column->type()).empty() && scale_of(*own) >= 0 && scale_of(*own) <= scale_of(stored);
+}
 
 std::shared_ptr<arrow::Schema> FitColumns(const arrow::Schema& columns, const std::string& table_schema) {
   Json table = FieldsOf(table_schema);

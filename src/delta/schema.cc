@@ -103,10 +103,10 @@ TypePointer StorableType(const TypePointer& type, const std::string& column) {
     default:
       if (PrimitiveName(*type)) return type;
   }
-  throw Error(
-      ErrorKind::kUsage,
-      std::format("column '{}' has type {}, which a Delta table cannot hold", column, type->ToString()),
-      "leave the column out, or cast it in the input");
+  throw Error(ErrorKind::kUsage,
+              std::format("column '{}' has type {}, which an Iceberg or Delta table cannot hold", column,
+                          type->ToString()),
+              "leave the column out, or cast it in the input");
 }
 
 // All are nullable: a column that is not would bind every other writer of the table to check it.

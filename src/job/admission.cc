@@ -155,7 +155,9 @@ void DiscardIfRefused(Store& store, const Plan& draft, Pool& store_pool, const s
   }
 }
 
-JobSpec WithoutCopiesFolder(JobSpec spec) {
+// Leaves out what may differ in a retry.
+JobSpec Essence(JobSpec spec) {
+  spec.clear_iceberg();
   if (spec.copies_folder().empty()) return spec;
   for (std::string* url :
        {spec.mutable_queries()->mutable_url(), spec.mutable_base()->mutable_url(), spec.mutable_exclude()}) {
@@ -168,8 +170,8 @@ JobSpec WithoutCopiesFolder(JobSpec spec) {
 }  // namespace
 
 bool IsSameJob(const JobSpec& one, const JobSpec& other) {
-  return google::protobuf::util::MessageDifferencer::Equivalent(WithoutCopiesFolder(WithoutListings(one)),
-                                                                WithoutCopiesFolder(WithoutListings(other)));
+  return google::protobuf::util::MessageDifferencer::Equivalent(Essence(WithoutListings(one)),
+                                                                Essence(WithoutListings(other)));
 }
 
 Error UsedIdError(const std::string& job_id) {

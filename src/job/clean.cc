@@ -8,6 +8,7 @@
 
 #include "delta/layout.h"
 #include "job/commit.h"
+#include "job/iceberg_output.h"
 #include "job/ledger.h"
 #include "job/output.h"
 #include "job/turn.h"
@@ -96,13 +97,26 @@ class Records {
     const auto plan = ledger_.ReadPlan(job_id);
     if (!plan || RunOf(*plan) != run_id) {
       if (IsDeadDraft(files, plan.has_value())) return -1;
-      return FailedWithoutItsPlan(job_id, run_id) ? std::optional(0) : std::nullopt;
+      // If the output is moved or deleted under a job without a cluster, its plan goes too, but it leaves an
+      // ending.
+      return is_local() && HasFailed(run_id) ? std::optional(0) : std::nullopt;
     }
     if (!is_local() && !IsSamePlace(plan->spec().out(), request_.out)) return std::nullopt;
     const auto ending = ledger_.ReadEnding(*plan);
     if (ending && ending->state() == JobStatus::COMMITTED) return ending->report().version();
     if (!ending && !given_up_.contains(run_id)) return std::nullopt;
     return std::ranges::any_of(files, delta::IsProbe) ? -1 : std::max<int64_t>(plan->pinned_version(), 0);
+  }
+
+  // Or was cancelled, or given up.
+  bool HasFailed(const std::string& run_id) const {
+    if (given_up_.contains(run_id)) return true;
+    Plan run;
+    run.set_job_id(JobOfRun(run_id));
+    run.set_run_id(run_id);
+    const auto ending = ledger_.ReadEnding(run);
+    return ending && ending->run_id() == run_id &&
+           (ending->state() == JobStatus::FAILED || ending->state() == JobStatus::CANCELLED);
   }
 
   std::optional<int64_t> OldestInUse() const {
@@ -159,18 +173,6 @@ class Records {
     }
     given_up_.emplace(RunOf(*plan), *plan);
     return true;
-  }
-
-  // If the output is moved or deleted under a job without a cluster, its plan goes too, but it leaves an
-  // ending.
-  bool FailedWithoutItsPlan(const std::string& job_id, const std::string& run_id) const {
-    if (!is_local()) return false;
-    Plan run;
-    run.set_job_id(job_id);
-    run.set_run_id(run_id);
-    const auto ending = ledger_.ReadEnding(run);
-    return ending && ending->run_id() == run_id &&
-           (ending->state() == JobStatus::FAILED || ending->state() == JobStatus::CANCELLED);
   }
 
   // A probe alone, of a plan that was to be stored here. Another run has taken its id, or it is long overdue.
@@ -271,7 +273,12 @@ delta::Cleaning Clean(Store& store, const CleanRequest& request, Pool& store_poo
   // A job without a cluster cannot read its own output.
   if (!request.state_url.empty()) options.oldest_in_use = [&] { return states.front().OldestInUse(); };
   delta::Cleaning cleaning;
-  if (!request.out.empty()) {
+  if (IsIcebergFolder(request.out)) {
+    const auto has_failed = [&](const std::string& run_id) {
+      return std::ranges::any_of(states, [&](const Records& records) { return records.HasFailed(run_id); });
+    };
+    cleaning = CleanIcebergOutput(store, spec, options, has_failed, store_pool);
+  } else if (!request.out.empty()) {
     cleaning = spec.single_file() ? CleanSideFolders(store, spec, options)
                                   : delta::Clean(store, request.out, options, store_pool);
   }

@@ -54,7 +54,8 @@ Error EmptyInputError(const Plan& plan, const Report& report) {
   return {ErrorKind::kInput,
           std::format("--{} {} has no {}rows{}, so the job left the rows in {}{} as they were",
                       report.empty_input(), table.url(), table.skip_invalid() ? "valid " : "",
-                      table.where().empty() ? "" : " where " + table.where(), partition, spec.out()),
+                      table.where().empty() ? "" : " where " + table.where(), partition,
+                      spec.has_iceberg() ? spec.iceberg().name() : spec.out()),
           "check the input and its filter; to replace the rows all the same, give --allow-empty"};
 }
 

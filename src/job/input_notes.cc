@@ -30,7 +30,9 @@ std::map<std::string, std::string> NotesOf(const Plan& plan) {
   if (plan.has_queries()) inputs["queries"] = DescribeInput(plan.queries());
   if (const IndexInput* index = IndexWithLists(plan)) inputs["index"] = DescribeInput(index->table());
   if (plan.has_exclusions()) inputs["exclude"] = DescribeInput(plan.exclusions());
-  return {{kInputsNote, inputs.dump()}, {kOptionsNote, ToJson(plan.spec())}};
+  JobSpec options = plan.spec();
+  options.clear_iceberg();
+  return {{kInputsNote, inputs.dump()}, {kOptionsNote, ToJson(options)}};
 }
 
 }  // namespace nearjoin

@@ -1,8 +1,9 @@
-// What differs between the two forms of a job's output: a Delta table, and one Parquet file.
+// What differs between the forms of a job's output: a Delta table, one Parquet file, and an Iceberg table.
 #pragma once
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/pool.h"
 #include "plan/plan.pb.h"
@@ -13,8 +14,9 @@ namespace nearjoin {
 class Output {
  public:
   struct Pinned {
-    int64_t version = 0;              // It changes with each job. One file has its job's time for that.
-    int64_t latest_submitted_us = 0;  // Of the last job that wrote the rows that this one replaces.
+    int64_t version = 0;                 // It changes with each job. One file has its job's time for that.
+    int64_t latest_submitted_us = 0;     // Of the last job that wrote the rows that this one replaces.
+    std::vector<int64_t> offered_turns;  // Of jobs that a client may have committed, or still may.
 
     bool Supersedes(const Plan& plan) const {
       return plan.submitted_us() < latest_submitted_us && plan.turn_version() != version;
@@ -54,8 +56,10 @@ class Output {
 // The arguments outlive the output.
 std::unique_ptr<Output> OpenTableOutput(Store& store, const Plan& plan, Pool& store_pool);
 std::unique_ptr<Output> OpenFileOutput(Store& store, const Plan& plan, Pool& store_pool);
+std::unique_ptr<Output> OpenIcebergOutput(Store& store, const Plan& plan, Pool& store_pool);
 
 inline std::unique_ptr<Output> OpenOutput(Store& store, const Plan& plan, Pool& store_pool) {
+  if (plan.spec().has_iceberg()) return OpenIcebergOutput(store, plan, store_pool);
   return (plan.spec().single_file() ? OpenFileOutput : OpenTableOutput)(store, plan, store_pool);
 }
 

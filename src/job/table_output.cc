@@ -1,8 +1,6 @@
 // An output that is a Delta table. Parts are written inside it, and a log entry makes them a version.
 #include <arrow/type.h>
 
-#include <algorithm>
-#include <cstring>
 #include <format>
 
 #include "delta/actions.h"
@@ -26,22 +24,6 @@ namespace nearjoin {
 namespace {
 
 constexpr const char* kReportNote = "nearjoinReport";
-
-// Gives the null type to those columns of the result that have none of their own: columns of nothing but
-// nulls, and all that come from a table with no rows.
-std::shared_ptr<arrow::Schema> WithoutStandInTypes(const Plan& plan, const arrow::Schema& stored) {
-  arrow::FieldVector columns = ResultColumns(plan)->fields();
-  for (auto& column : columns) {
-    for (const auto& [prefix, input] : {std::pair{"query_", &plan.queries()}, {"base_", &plan.base()}}) {
-      if (!column->name().starts_with(prefix)) continue;
-      const std::string name = column->name().substr(std::strlen(prefix));
-      if (input->rows() == 0 ? stored.GetFieldByName(column->name()) != nullptr
-                             : std::ranges::count(input->untyped_columns(), name) > 0)
-        column = column->WithType(arrow::null());
-    }
-  }
-  return arrow::schema(columns);
-}
 
 class TableOutput : public Output {
  public:

@@ -147,6 +147,7 @@ Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<con
       rivals.unfinished.push_back({other.submitted_us(), other.submitted_us()});
   }
   rivals.pinned = output.Pin();
+  for (const int64_t turn : rivals.pinned.offered_turns) rivals.unfinished.push_back({turn, turn});
   rivals.waited_us = age_us ? age_us() : 0;
   return rivals;
 }

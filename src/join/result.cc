@@ -3,10 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <arrow/array/array_dict.h>
 #include <arrow/array/util.h>
+#include <arrow/scalar.h>
 #include <arrow/util/bit_util.h>
 
 #include <algorithm>
+#include <cstring>
 #include <format>
 #include <numeric>
 #include <set>
@@ -15,6 +18,7 @@
 #include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "delta/schema.h"
+#include "join/iceberg_columns.h"
 #include "partition/columns.h"
 #include "plan/spec.h"
 #include "table/parquet_writer.h"
@@ -74,6 +78,14 @@ arrow::ArrayVector MatchColumns(const JobSpec& spec, const Candidates& best, con
   return columns;
 }
 
+// It takes a byte for each row, however long the value is.
+std::shared_ptr<arrow::Array> Repeated(const std::string& value, const std::shared_ptr<arrow::DataType>& type,
+                                       int64_t rows) {
+  return std::make_shared<arrow::DictionaryArray>(
+      arrow::dictionary(arrow::int8(), type), Unwrap(arrow::MakeArrayFromScalar(arrow::Int8Scalar(0), rows)),
+      Unwrap(arrow::MakeArrayFromScalar(*Unwrap(arrow::Scalar::Parse(type, value)), 1)));
+}
+
 }  // namespace
 
 std::shared_ptr<arrow::Schema> ResultColumns(const Plan& plan) {
@@ -99,9 +111,24 @@ std::shared_ptr<arrow::Schema> ResultColumns(const Plan& plan) {
   return arrow::schema(std::move(fields));
 }
 
+std::shared_ptr<arrow::Schema> WithoutStandInTypes(const Plan& plan, const arrow::Schema& stored) {
+  arrow::FieldVector columns = ResultColumns(plan)->fields();
+  for (auto& column : columns) {
+    for (const auto& [prefix, input] : {std::pair{"query_", &plan.queries()}, {"base_", &plan.base()}}) {
+      if (!column->name().starts_with(prefix)) continue;
+      const std::string name = column->name().substr(std::strlen(prefix));
+      if (input->rows() == 0 ? stored.GetFieldByName(column->name()) != nullptr
+                             : std::ranges::count(input->untyped_columns(), name) > 0)
+        column = column->WithType(arrow::null());
+    }
+  }
+  return arrow::schema(columns);
+}
+
 std::shared_ptr<arrow::Schema> ResultSchema(const Plan& plan) {
   if (!plan.partition_schema().empty()) return delta::ParseSchema(plan.partition_schema());
   auto schema = ResultColumns(plan);
+  if (plan.spec().has_iceberg()) return FitToIceberg(*WithoutStandInTypes(plan, *schema), plan.spec());
   if (!plan.spec().single_file()) return delta::StorableSchema(*schema);
   RequireParquetTypes(*schema);
   return schema;
@@ -163,6 +190,8 @@ Batch ResultRows(const JobSpec& spec, const Block& block, const ResultSlice& sli
   for (int i = 0; i < schema.num_fields(); ++i) {
     if (i == 0 || (i >= kFixedColumns && label != labels.end())) {
       columns.push_back(*label++);
+    } else if (spec.has_iceberg() && spec.has_partition() && i + 1 == schema.num_fields()) {
+      columns.push_back(Repeated(spec.partition().value(), schema.field(i)->type(), rows));
     } else {
       columns.push_back(has_match ? *match++ : Unwrap(arrow::MakeArrayOfNull(schema.field(i)->type(), rows)));
     }

@@ -16,7 +16,10 @@ inline constexpr const char* kBaseIdColumn = "base_id";
 
 // In the inputs' types. Throws kUsage if two columns would have one name.
 std::shared_ptr<arrow::Schema> ResultColumns(const Plan& plan);
-// The same, in the types that the output stores.
+// The same, with the null type for those that have none of their own: columns of nothing but nulls, and those
+// among `stored` that come from a table with no rows.
+std::shared_ptr<arrow::Schema> WithoutStandInTypes(const Plan& plan, const arrow::Schema& stored);
+// In the types that the output stores. Iceberg's files also have the partition's column, at the end.
 std::shared_ptr<arrow::Schema> ResultSchema(const Plan& plan);
 
 struct ResultSlice {

@@ -100,6 +100,8 @@ std::string ProbeUrl(const Plan& plan) {
   return std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), kProbeName);
 }
 
+std::string OffersFolder(const Plan& plan) { return InPartition(plan, plan.spec().out() + "/_offers"); }
+
 std::string ProbesFolder(const Plan& plan) {
   if (!plan.spec().single_file()) return std::format("{}/{}", plan.spec().out(), delta::kCompanionRoot);
   return plan.side_folder().empty() ? LocalStateUrl(plan.spec()) : plan.side_folder();

@@ -47,4 +47,9 @@ std::string ProbeUrl(const Plan& plan);
 // The probes of all unfinished jobs for the plan's output lie below this folder.
 std::string ProbesFolder(const Plan& plan);
 
+// The name alone tells, since Iceberg's removal of orphan files may take any other mark.
+inline bool IsIcebergFolder(const std::string& out) { return out.ends_with(".nearjoin-iceberg"); }
+// Has the offers for the rows of an Iceberg table that the job replaces. See job/iceberg_output.h.
+std::string OffersFolder(const Plan& plan);
+
 }  // namespace nearjoin

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "ivf/sizing.h"
+#include "plan/folders.h"
 #include "table/filter/pair_clauses.h"
 
 namespace nearjoin {
@@ -101,6 +102,9 @@ void ValidateSpec(const JobSpec& spec) {
   Refuse(spec.out() == spec.base().url(), "--out is the base table", "write the result somewhere else");
   Refuse(spec.kind() == JobSpec::INDEX && spec.single_file(), "an index is a Delta table, not one file",
          "name a folder as --out");
+  Refuse(IsIcebergFolder(spec.out()) != spec.has_iceberg(),
+         "only an Iceberg table's folder has a name that ends in .nearjoin-iceberg",
+         "in Python, pass the PyIceberg table as `out`");
   if (spec.has_partition()) {
     ValidatePartition(spec.partition());
     Refuse(spec.kind() != JobSpec::JOIN, "an index has no partitions");

@@ -130,10 +130,10 @@ std::shared_ptr<arrow::Array> Narrow(std::shared_ptr<arrow::Array> values, const
         Narrow(lists.values(), *field.WithType(field.type()->field(0)->type())), lists.null_bitmap());
   }
   if (!narrow.status().IsInvalid()) return Unwrap(std::move(narrow));
-  throw Error(ErrorKind::kInput,
-              std::format("cannot write column '{}': {}", field.name(), narrow.status().message()),
-              "Delta holds timestamps to the microsecond, and a partition has the types of the earlier ones: "
-              "change the column, leave it out, or name a new folder as --out");
+  throw Error(
+      ErrorKind::kInput, std::format("cannot write column '{}': {}", field.name(), narrow.status().message()),
+      "a table holds timestamps to the microsecond, and partitions and Iceberg tables keep their types: "
+      "change the column, leave it out, or name a new folder as --out");
 }
 
 // Whether Parquet would hold a null for some fixed-size list, which Arrow's reader refuses.

@@ -2,8 +2,11 @@
 #include "job/commit.h"
 
 #include "job/admission.h"
+#include "job/clean.h"
 #include "job/ledger.h"
+#include "job/output.h"
 #include "support/tables.h"
+#include "table/table_file.h"
 
 namespace nearjoin {
 namespace {
@@ -21,6 +24,7 @@ class CommitTest : public testing::Test {
     submission.spec.mutable_base()->set_url("/t.parquet");
     submission.spec.set_out(out);
     submission.spec.set_single_file(out.ends_with(".parquet"));
+    if (IsIcebergFolder(out)) submission.spec.mutable_iceberg()->set_columns(table::SchemaToBytes({}));
     submission.spec.set_k(1);
     return submission;
   }
@@ -42,7 +46,7 @@ class CommitTest : public testing::Test {
 };
 
 TEST_F(CommitTest, ALeaderThatDoesNotSeeTheOutputDecidesNothingUntilItsLastTry) {
-  for (const std::string name : {"table", "file.parquet"}) {
+  for (const std::string name : {"table", "file.parquet", "t.nearjoin-iceberg"}) {
     const Plan plan = Submit(name, "/share/" + name);
     store.DeleteFolder("/share");
     EXPECT_THAT(TryCommit(plan).store_fault(), testing::HasSubstr("cannot see /share/"));
@@ -73,6 +77,39 @@ TEST_F(CommitTest, ASlowClockDoesNotKeepALaterJobFromReplacingAFile) {
   ledger.End(TryCommit(first));
   DeleteLeftovers(store, first, pool);
   EXPECT_EQ(TryCommit(Submit("second", "/out.parquet", 100)).state(), JobStatus::COMMITTED);
+}
+
+constexpr const char* kIceberg = "/t.nearjoin-iceberg";
+
+TEST_F(CommitTest, AJobFollowsEveryOfferWhateverItsClockAndIsSupersededByNone) {
+  const Plan first = Submit("first", kIceberg, 400);
+  const Plan second = Submit("second", kIceberg, 500);
+  ledger.End(TryCommit(second));
+  DeleteLeftovers(store, second, pool);
+  EXPECT_GT(Submit("third", kIceberg, 100).submitted_us(), second.submitted_us());
+  EXPECT_EQ(TryCommit(first).state(), JobStatus::COMMITTED);
+}
+
+TEST_F(CommitTest, AWithdrawnJobMakesNoOffer) {
+  const Plan plan = Submit("job", kIceberg);
+  OpenOutput(store, plan, pool)->Withdraw(0);
+  EXPECT_EQ(TryCommit(plan, true).state(), JobStatus::FAILED);
+}
+
+TEST_F(CommitTest, OfferedPartsOutliveTheirOfferEvenIfALateWriteBringsTheProbeBack) {
+  const Plan plan = Submit("job", kIceberg);
+  ledger.End(TryCommit(plan));
+  DeleteLeftovers(store, plan, pool);
+  const std::string part = PartRoot(plan) + "/" + PartFolder(plan) + "/0.pq";
+  store.Put(part, "rows");
+  store.DeleteFolder(OffersFolder(plan));
+
+  store.Put(ProbeUrl(plan), "/state");
+  DeleteLeftovers(store, plan, pool);
+  store.Put(ProbeUrl(plan), "/state");
+  Clean(store, {.out = kIceberg, .state_url = "/state", .dry_run = false}, pool);
+  EXPECT_FALSE(store.Stat(ProbeUrl(plan)));
+  EXPECT_TRUE(store.Stat(part));
 }
 
 }  // namespace

@@ -48,7 +48,9 @@ def test_no_argument_takes_an_arbitrary_object(name):
 def test_a_table_object_does_not_become_a_folders_name():
     earlier = nearjoin.join(QUERIES, BASE, 1, out="matches")
     for out in (DeltaTable("matches"), earlier, b"matches", ["matches"], 7, True):
-        with pytest.raises(TypeError, match=r"out must be str \| PathLike\[str\] \| None, not"):
+        with pytest.raises(
+            TypeError, match=r"out must be str \| PathLike\[str\] \| IcebergTable \| None, not"
+        ):
             nearjoin.join(QUERIES, BASE, out=out)
     assert os.listdir() == ["matches"]
 

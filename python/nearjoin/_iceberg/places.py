@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import Iterable, Mapping
-from typing import Any
+from typing import Any, Protocol
 
 from nearjoin._errors import InputError, UsageError
 from nearjoin._options import is_stored
@@ -24,6 +24,13 @@ S3_VARIABLES = {
     "secret-access-key": "AWS_SECRET_ACCESS_KEY",
     "session-token": "AWS_SESSION_TOKEN",
 }
+FOLDER_SUFFIX = ".nearjoin-iceberg"  # By this the program knows the folder in which it writes for a table.
+
+
+class IcebergTable(Protocol):
+    """A PyIceberg table."""
+
+    def current_snapshot(self) -> Any: ...
 
 
 def is_table(table: object) -> bool:

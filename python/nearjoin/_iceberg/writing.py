@@ -1,0 +1,172 @@
+"""An Iceberg table as a job's output: what the program is told of it, and the commit of the job's offer."""
+
+import base64
+import json
+import random
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any
+
+from pyiceberg import exceptions
+from pyiceberg.table import StagedTable, StaticTable, Table
+from pyiceberg.table.snapshots import Snapshot
+
+from nearjoin._errors import CancelledError, Error, InputError, UnavailableError, UsageError
+from nearjoin._iceberg.fitting import find_partition, name_of, require_result_table
+from nearjoin._iceberg.offers import Offers, Turn, last_turn, snapshot_of
+from nearjoin._iceberg.places import FOLDER_SUFFIX, place
+from nearjoin._iceberg.replacing import Replacement
+from nearjoin._options import as_arguments
+from nearjoin._output import NOTES, Parts
+from nearjoin._process import LOGGER, Report
+from nearjoin._storage import PASSING_FAULT, S3_SCHEME
+
+PATIENCE_SECONDS = 60.0
+LASTING_FAULTS = (
+    exceptions.BadRequestError,
+    exceptions.ForbiddenError,
+    exceptions.NoSuchTableError,
+    exceptions.UnauthorizedError,
+    PermissionError,
+)
+
+
+class IcebergOutput:
+    def __init__(self, table: Table, options: Mapping[str, Any]) -> None:
+        if isinstance(table, StaticTable | StagedTable):
+            raise UsageError(
+                f"out is a {type(table).__name__}, which no catalog has", "load it from its catalog"
+            )
+        self._callers_table = table
+        self._options = options
+
+    def arguments(self) -> dict[str, object]:
+        """For the program. Refuses a table that the job could not be committed to."""
+        with self._catalog_errors():
+            table = self._load()
+            require_result_table(table)
+            words = as_arguments({"partition": self._options.get("partition")})
+            partition = find_partition(table, [word.removeprefix("--partition=") for word in words])
+        try:
+            folder = place(_folder_of(table))
+        except InputError as error:  # Its hint is for an input.
+            raise UsageError(error.message) from None
+        described = {
+            "name": name_of(table),
+            "columns": base64.b64encode(table.schema().as_arrow().serialize()).decode(),
+            "last_field_id": table.metadata.last_column_id,
+        }
+        return {"out": folder, "out_table": json.dumps(described), "partition": partition and partition.label}
+
+    def commit(self, report: Report) -> tuple[Report, Parts]:
+        """Safe to repeat and to race. The report gets the id of the job's snapshot as its `version`."""
+        patience = self._options.get("patience")
+        deadline = time.monotonic() + (PATIENCE_SECONDS if patience is None else patience)
+        pause = 0.05
+        tries: list[Replacement] = []
+        while True:
+            try:
+                with self._catalog_errors(report["job_id"]):
+                    if committed := self._step(report, tries):
+                        return committed
+            except UnavailableError:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(random.uniform(0, pause))
+                pause = min(2 * pause, 5)
+
+    def _step(self, report: Report, tries: list[Replacement]) -> tuple[Report, Parts] | None:
+        """Finds the job in the table, or tries once to put it there. No reply of the catalog is trusted."""
+        table = self._load()
+        if _folder_of(table).rpartition("/")[2] != report["out"].rpartition("/")[2]:
+            raise UsageError(f"job {report['job_id']} wrote to {report['out']}, and not to {name_of(table)}")
+        label = "{key}={value}".format(**report["partition"]) if report["partition"] else ""
+        offers = Offers(table, _folder_of(table), label)
+        tries[:] = [each for each in tries if not each.discard_if_lost(table)]
+        if snapshot := snapshot_of(table, report["run_id"]):
+            self._callers_table.metadata = table.metadata
+            self._callers_table.metadata_location = table.metadata_location
+            _tidy(offers)
+            report = report | {"version": snapshot.snapshot_id}
+            return report, _parts_of(table, snapshot, offers, report)
+        turn, last = Turn(report["submitted_us"], report["run_id"]), last_turn(table, label)
+        if last and last.run == turn.run:
+            raise InputError(
+                f"job {report['job_id']} was committed to {name_of(table)}, but its snapshot has expired"
+            )
+        if last and turn < last:
+            _tidy(offers)
+            raise CancelledError(
+                f"job {report['job_id']} is not in {name_of(table)}: a later job has replaced its rows"
+            )
+        offer = offers.read(turn.run)
+        missing = offers.missing_part(offer) if offer else offers.location(turn.run)
+        if offer and not missing:
+            tries.append(Replacement(table, offer, offers.folder, label))
+            tries[-1].commit()
+        # Otherwise a later job may just have committed, and deleted them.
+        elif self._load().metadata_location == table.metadata_location:
+            raise InputError(
+                f"{missing} is missing, so the job cannot be committed",
+                "run it again under a new id; the catalog and nearjoin must see one store, "
+                "and orphan files must be kept for longer than a job waits for its commit",
+            )
+        return None
+
+    def _load(self) -> Table:
+        known = self._callers_table
+        table: Table = known.catalog.load_table(known.name())
+        if table.metadata.table_uuid != known.metadata.table_uuid:
+            raise InputError(f"{name_of(known)} has been dropped and made anew", "load it again")
+        return table
+
+    @contextmanager
+    def _catalog_errors(self, job_id: str | None = None) -> Iterator[None]:
+        try:
+            yield
+        except Error as error:
+            error.job_id = job_id
+            raise
+        except Exception as error:  # Each catalog has those of its own client.
+            is_refused = "AWS Error" in str(error) and not PASSING_FAULT.search(str(error))
+            kind = InputError if is_refused or isinstance(error, LASTING_FAULTS) else UnavailableError
+            action = "commit to" if job_id else "load"
+            hint = "the job may have committed; wait for it again, or repeat the call with its job_id"
+            message = f"cannot {action} {name_of(self._callers_table)}: {type(error).__name__}: {error}"
+            raise kind(message, hint if job_id else "", job_id) from error
+
+
+def _folder_of(table: Table) -> str:
+    """Tables may share a location, as after a rename."""
+    return f"{table.location_provider().data_path}/{table.metadata.table_uuid}{FOLDER_SUFFIX}"
+
+
+def _tidy(offers: Offers) -> None:
+    try:
+        offers.sweep()
+    except (OSError, InputError) as error:  # It must not hide how the job ended.
+        LOGGER.warning("cannot delete what earlier jobs left in %s: %s", offers.folder, error)
+
+
+def _parts_of(table: Table, snapshot: Snapshot, offers: Offers, report: Report) -> Parts:
+    def paths() -> list[str]:
+        added = (
+            manifest
+            for manifest in snapshot.manifests(table.io)
+            if manifest.added_snapshot_id == snapshot.snapshot_id and manifest.has_added_files()
+        )
+        return [
+            place(entry.data_file.file_path).removeprefix(S3_SCHEME)
+            for each in added
+            for entry in each.fetch_manifest_entry(table.io)
+        ]
+
+    summary: Any = snapshot.summary
+    return Parts(
+        report,
+        offers.files,
+        paths,
+        table.schema().as_arrow(),
+        {name: json.loads(summary[name]) for name in NOTES},
+    )
