@@ -10,12 +10,15 @@
 #include <charconv>
 #include <mutex>
 
+#include "base/arithmetic.h"
 #include "base/page_run.h"
+#include "base/spare_copy.h"
 
 namespace nearjoin {
 namespace {
 
 uint64_t process_bytes = 0;
+uint64_t fillable_bytes = 0;  // How far spare copies may fill the process.
 std::atomic<uint64_t> claimed_bytes = 0;
 
 std::optional<uint64_t> LackingBytes() {
@@ -26,9 +29,24 @@ std::optional<uint64_t> LackingBytes() {
   return std::max(resident + claimed_bytes, usable_bytes) - usable_bytes;
 }
 
+// Those of the resident bytes that are not spare.
+uint64_t NeededBytes() {
+  const uint64_t spare = SpareCopy::BytesOfAll();
+  return std::max(ResidentBytes(), spare) - spare;
+}
+
+void BoundSpareCopies(uint64_t needed) {
+  SpareCopy::SetBound(fillable_bytes - std::min(fillable_bytes, needed + claimed_bytes));
+}
+
 }  // namespace
 
-void SetProcessMemory(uint64_t bytes) { process_bytes = bytes; }
+void SetProcessMemory(uint64_t bytes, uint32_t threads) {
+  process_bytes = bytes;
+  // More than the threads can take between two trims.
+  const uint64_t margin = std::max(bytes / 6, (128 + 64 * uint64_t{threads}) * kMiB);
+  fillable_bytes = ResidentBytes() == 0 ? 0 : bytes - std::min(bytes, margin);
+}
 
 // It is asked all the time, and opening the file costs far more than reading it.
 uint64_t ResidentBytes() {
@@ -40,19 +58,25 @@ uint64_t ResidentBytes() {
   return pages * getpagesize();
 }
 
-void TrimIfGrown(uint64_t resident) {
+void TrimIfGrown() {
   static auto* const mutex = new std::mutex();  // Threads may outlive main.
   static size_t lowest = 0;
   const std::scoped_lock lock(*mutex);
   if (process_bytes == 0) return;
-  lowest = std::min(lowest, resident);
-  if (resident <= std::max(process_bytes / 4 * 3, lowest + process_bytes / 32)) return;
-  malloc_trim(0);
-  lowest = ResidentBytes();
+  uint64_t needed = NeededBytes();
+  lowest = std::min(lowest, needed);
+  const uint64_t spare = SpareCopy::BytesOfAll();
+  const bool is_full = needed > process_bytes / 4 * 3 || (spare > 0 && needed + spare > fillable_bytes);
+  if (is_full && needed > lowest + process_bytes / 32) {
+    malloc_trim(0);
+    lowest = needed = NeededBytes();
+  }
+  BoundSpareCopies(needed);
 }
 
 MemoryClaim::MemoryClaim(uint64_t bytes) : bytes_(bytes) {
   claimed_bytes += bytes;
+  if (SpareCopy::BytesOfAll() > 0) BoundSpareCopies(NeededBytes());
   lacking_bytes_ = LackingBytes();
   if (lacking_bytes_.value_or(0) == 0) return;
   PageRun::ReleaseIdle(std::chrono::milliseconds(0));

@@ -8,14 +8,14 @@
 namespace nearjoin {
 
 // Call it before any other thread starts.
-void SetProcessMemory(uint64_t bytes);
+void SetProcessMemory(uint64_t bytes, uint32_t threads);
 
 // Zero if the system does not tell.
 uint64_t ResidentBytes();
 
 // Gives the holes in the heap back to the system, if the process is nearly full and has grown since the last
-// time.
-void TrimIfGrown(uint64_t resident = ResidentBytes());
+// time. Then it bounds the spare copies by what is left.
+void TrimIfGrown();
 
 // Sets some of the free memory aside while its owner allocates that, so that no other counts on it too.
 class MemoryClaim {

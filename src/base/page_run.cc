@@ -79,6 +79,8 @@ PageRun::~PageRun() {
   munmap(data_, bytes_);
 }
 
+void PageRun::DiscardFrom(uint64_t offset) { madvise(data_ + offset, bytes_ - offset, MADV_DONTNEED); }
+
 void PageRun::ReleaseIdle(std::chrono::milliseconds patience) {
   std::unique_lock lock(mutex);
   if (idle_runs == nullptr) idle_runs = new std::vector<Idle>;

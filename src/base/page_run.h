@@ -18,6 +18,8 @@ class PageRun {
   PageRun& operator=(const PageRun&) = delete;
 
   char* data() const { return data_; }
+  // Gives back the pages from this one on. Their bytes may be written again.
+  void DiscardFrom(uint64_t offset);
 
   // Gives back the pages that have waited for so long. Until the first call, none wait.
   static void ReleaseIdle(std::chrono::milliseconds patience);

@@ -23,7 +23,7 @@ MachineSettings WithDefaults(MachineSettings settings) {
 
 MachineSettings ClaimMachine(MachineSettings settings) {
   settings = WithDefaults(settings);
-  SetProcessMemory(settings.memory_bytes);
+  SetProcessMemory(settings.memory_bytes, settings.threads);
   TuneAllocators(settings.memory_bytes, settings.threads);
   ReadingRoom::SizeForPlanning(settings.memory_bytes);
   ReleaseStartUpPages();

@@ -154,7 +154,7 @@ Batch Pick(const Batch& batch, std::vector<uint32_t> rows) {
 
 // Arrow's own way calls Schema::Equals, which caches a fingerprint in schemas that threads share. That is
 // safe, but ThreadSanitizer can neither see why nor tell its reports from others.
-Batch JoinSlices(std::span<const RowSlice> slices, Pool& pool) {
+Batch JoinSlices(std::span<const RowSlice> slices, Pool& pool, int first_column) {
   Require(!slices.empty(), "a batch to concatenate");
   const auto& schema = slices.front().batch->schema();
   int64_t rows = 0;
@@ -165,9 +165,10 @@ Batch JoinSlices(std::span<const RowSlice> slices, Pool& pool) {
     rows += slice.count;
   }
   arrow::ArrayDataVector columns;
-  for (int column = 0; column < schema->num_fields(); ++column)
+  for (int column = first_column; column < schema->num_fields(); ++column)
     columns.push_back(JoinColumn(slices, column, pool));
-  return arrow::RecordBatch::Make(schema, rows, std::move(columns));
+  const arrow::FieldVector fields(schema->fields().begin() + first_column, schema->fields().end());
+  return arrow::RecordBatch::Make(first_column == 0 ? schema : arrow::schema(fields, schema->metadata()), rows, std::move(columns));
 }
 
 Batch Concatenate(const std::vector<Batch>& batches) {
@@ -179,7 +180,7 @@ Batch Concatenate(const std::vector<Batch>& batches, Pool& pool) {
   if (batches.size() == 1) return batches.front();
   std::vector<RowSlice> slices;
   slices.reserve(batches.size());
-  for (const Batch& batch : batches) slices.push_back({batch.get(), 0, batch->num_rows()});
+  for (const Batch& batch : batches) slices.push_back({batch, 0, batch->num_rows()});
   return JoinSlices(slices, pool);
 }
 

@@ -51,12 +51,13 @@ Batch Pick(const Batch& batch, std::vector<uint32_t> rows);
 Batch Concatenate(const std::vector<Batch>& batches);
 Batch Concatenate(const std::vector<Batch>& batches, Pool& pool);
 struct RowSlice {
-  const arrow::RecordBatch* batch;
+  Batch batch;
   int64_t first;
   int64_t count;
 };
+inline std::vector<RowSlice> AsSlices(const Batch& batch) { return {{batch, 0, batch->num_rows()}}; }
 // Like Concatenate, but it copies even a lone slice.
-Batch JoinSlices(std::span<const RowSlice> slices, Pool& pool);
+Batch JoinSlices(std::span<const RowSlice> slices, Pool& pool, int first_column = 0);
 Batch DropColumns(const Batch& batch, int first, int count);
 Batch KeepColumns(const Batch& batch, int first, int count);
 // The memory that the batch keeps alive, and the part of it that each row takes.

@@ -1,11 +1,12 @@
-// Rows of the base that wait for their lists, or that are part of a stripe, in memory or on scratch.
-// They are immutable, and cheap to copy.
+// Rows of the base that are part of a stripe, in memory or on scratch. They are immutable, and cheap to copy.
+//
+// On scratch, as many of the first vectors as the process can spare stay in memory too.
 #pragma once
 
 #include <memory>
 #include <span>
 
-#include "base/count_up.h"
+#include "base/spare_copy.h"
 #include "exchange/scratch_rows.h"
 
 namespace nearjoin {
@@ -14,25 +15,24 @@ class HeldRows {
  public:
   HeldRows() = default;
   explicit HeldRows(Batch rows) : rows_(std::move(rows)) {}
-  HeldRows(Scratch& scratch, const Batch& rows, std::span<const uint32_t> order)
-      : on_scratch_(std::make_shared<const ScratchRows>(scratch, rows, order)) {}
+  // As in ScratchRows.
+  HeldRows(Scratch& scratch, std::span<const RowSlice> slices, std::span<const uint32_t> order);
 
   explicit operator bool() const { return rows_ || on_scratch_; }
-  // Null if the rows are in memory.
-  const ScratchRows* on_scratch() const { return on_scratch_.get(); }
+  bool is_on_scratch() const { return on_scratch_ != nullptr; }
   uint32_t size() const { return rows_ ? rows_->num_rows() : on_scratch_->size(); }
   uint64_t bytes() const { return rows_ ? BytesToCopy(rows_) : on_scratch_->bytes(); }
 
-  Batch Load() const { return rows_ ? rows_ : on_scratch_->Read(CountUpTo(size())); }
+  Batch Load() const;
   // The rows must rise.
-  Batch TakeWithoutVectors(std::vector<uint32_t> rows) const {
-    return rows_ ? Take(DropColumns(rows_, 0, 1), ToArray(std::move(rows)))
-                 : on_scratch_->ReadWithoutVectors(rows);
-  }
+  Batch TakeWithoutVectors(std::vector<uint32_t> rows) const;
+  // The same, and they must be on scratch.
+  void CopyVectors(std::span<const uint32_t> rows, char* out) const;
 
  private:
   Batch rows_;
   std::shared_ptr<const ScratchRows> on_scratch_;
+  std::shared_ptr<SpareCopy> vectors_;  // Null if they are too few for a huge page.
 };
 
 }  // namespace nearjoin

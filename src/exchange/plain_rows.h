@@ -13,6 +13,18 @@
 
 namespace nearjoin {
 
+// Calls back with the start of each row. Rows in random order miss the cache, so it fetches ahead.
+void VisitRows(std::span<const uint32_t> rows, size_t row_bytes, const auto& start_of, const auto& take) {
+  constexpr size_t kCacheLine = 64;
+  const size_t ahead = std::max<size_t>(1, 64 / DivideUp(row_bytes, kCacheLine));
+  const size_t fetched = std::min(row_bytes, 64 * kCacheLine);
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const char* later = start_of(rows[std::min(i + ahead, rows.size() - 1)]);
+    for (size_t byte = 0; byte < fetched; byte += kCacheLine) __builtin_prefetch(later + byte, 0, 2);
+    take(start_of(rows[i]));
+  }
+}
+
 struct PlainRows {
   static std::optional<PlainRows> Of(const arrow::ArrayData& column) {
     const bool has_vectors = column.type->id() == arrow::Type::FIXED_SIZE_LIST;
@@ -28,17 +40,8 @@ struct PlainRows {
                      static_cast<size_t>(width * number_bytes)};
   }
 
-  // Calls back with the start of each row. Rows in random order miss the cache, so it fetches ahead.
   void Visit(std::span<const uint32_t> rows, const auto& take) const {
-    constexpr size_t kCacheLine = 64;
-    const size_t ahead = std::max<size_t>(1, 32 / DivideUp(row_bytes, kCacheLine));
-    const size_t fetched = std::min(row_bytes, 32 * kCacheLine);
-    const auto [start, width] = *this;
-    for (size_t i = 0; i < rows.size(); ++i) {
-      for (size_t byte = 0; i + ahead < rows.size() && byte < fetched; byte += kCacheLine)
-        __builtin_prefetch(start + rows[i + ahead] * width + byte);
-      take(start + rows[i] * width);
-    }
+    VisitRows(rows, row_bytes, [*this](uint32_t row) { return values + row * row_bytes; }, take);
   }
 
   const char* values;

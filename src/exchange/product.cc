@@ -19,7 +19,7 @@ KeyedRows::KeyedRows(Batch rows, std::vector<uint32_t> order)
     : rows_(std::move(rows)), order_(std::make_shared<const std::vector<uint32_t>>(std::move(order))) {}
 
 KeyedRows KeyedRows::OnScratch(Scratch& scratch, Caching caching) const {
-  return KeyedRows(std::make_shared<const ScratchRows>(scratch, rows_, *order_, caching));
+  return KeyedRows(std::make_shared<const ScratchRows>(scratch, AsSlices(rows_), *order_, caching));
 }
 
 std::optional<uint32_t> RangeOf(const Selection& selection, uint64_t key) {
@@ -101,8 +101,8 @@ Batch Combine(const std::vector<Batch>& pieces, Selection::Table table, Pool& po
   return counts.ToBatch();
 }
 
-Batch SelectAmong(const std::vector<Batch>& pieces, const Selection& selection, Pool& pool) {
-  std::vector<RowSlice> slices{{pieces.front().get(), 0, 0}};
+std::vector<RowSlice> SlicesAmong(const std::vector<Batch>& pieces, const Selection& selection) {
+  std::vector<RowSlice> slices{{pieces.front(), 0, 0}};
   const auto& ranges = selection.ranges();
   for (const Batch& piece : pieces) {
     const auto keys = KeysOf(*piece);
@@ -119,11 +119,16 @@ Batch SelectAmong(const std::vector<Batch>& pieces, const Selection& selection, 
       end = std::find_if(first, keys.end(), [&](uint64_t key) { return key - least > most - least; });
       if (!is_selected) continue;
       if (const RowSlice& last = slices.back();
-          last.batch != piece.get() || last.first + last.count != first - keys.begin())
-        slices.push_back({piece.get(), first - keys.begin(), 0});
+          last.batch != piece || last.first + last.count != first - keys.begin())
+        slices.push_back({piece, first - keys.begin(), 0});
       slices.back().count += end - first;
     }
   }
+  return slices;
+}
+
+Batch SelectAmong(const std::vector<Batch>& pieces, const Selection& selection, Pool& pool) {
+  const std::vector<RowSlice> slices = SlicesAmong(pieces, selection);
   if (pieces.size() == 1 && slices.front().count == pieces.front()->num_rows()) return pieces.front();
   return JoinSlices(slices, pool);
 }

@@ -81,7 +81,9 @@ Error DoesNotFit(std::string_view description, uint64_t most_bytes);
 // Joins the pieces that were selected from one table of several products.
 Batch Combine(const std::vector<Batch>& pieces, Selection::Table table, Pool& pool);
 
-// Copies the selected rows of all pieces into one batch. It is quick where they lie together.
+// The selected rows of all pieces, in at least one slice. It is quick where they lie together.
+std::vector<RowSlice> SlicesAmong(const std::vector<Batch>& pieces, const Selection& selection);
+// The same as one batch.
 Batch SelectAmong(const std::vector<Batch>& pieces, const Selection& selection, Pool& pool);
 
 // Wraps a string of bytes as a product. BytesIn gets the string back from that product's rows.

@@ -37,17 +37,20 @@ void AddRowsIn(const Selection::Range& range, std::span<const uint64_t> keys, ui
 
 }  // namespace
 
-ScratchRows::ScratchRows(Scratch& scratch, const Batch& rows, std::span<const uint32_t> order,
-                         Caching caching)
-    : file_(scratch, caching) {
-  const auto& first = rows->schema()->field(0);
-  if (first->type()->id() == arrow::Type::FIXED_SIZE_LIST) {
-    const auto& type = static_cast<const arrow::FixedSizeListType&>(*first->type());
-    vector_field_ = first;
-    vector_bytes_ = type.list_size() * type.value_type()->byte_width();
-    if (vector_bytes_ > 0 && !order.empty()) WriteVectors(KeepColumns(rows, 0, 1), order);
-  }
-  const Batch others = Pick(DropColumns(rows, 0, vector_field_ ? 1 : 0), {order.begin(), order.end()});
+uint64_t VectorBytesOf(const arrow::RecordBatch& rows) {
+  const auto* type = dynamic_cast<const arrow::FixedSizeListType*>(rows.schema()->field(0)->type().get());
+  return type == nullptr ? 0 : type->list_size() * type->value_type()->byte_width();
+}
+
+ScratchRows::ScratchRows(Scratch& scratch, std::span<const RowSlice> slices, std::span<const uint32_t> order,
+                         Caching caching, char* copy)
+    : file_(scratch, caching), vector_bytes_(VectorBytesOf(*slices.front().batch)) {
+  const auto& [batch, first, count] = slices.front();
+  if (batch->column_data(0)->type->id() == arrow::Type::FIXED_SIZE_LIST) vector_field_ = batch->schema()->field(0);
+  if (vector_bytes_ > 0 && !order.empty()) WriteVectors(slices, order, copy);
+  const int skipped = vector_field_ ? 1 : 0;
+  Pool this_thread;
+  const Batch others = Pick(slices.size() == 1 ? DropColumns(batch->Slice(first, count), 0, skipped) : JoinSlices(slices, this_thread, skipped), {order.begin(), order.end()});
   no_rows_ = Unwrap(arrow::RecordBatch::MakeEmpty(others->schema()));
   offsets_.push_back(file_.size());
   if (std::ranges::all_of(others->column_data(),
@@ -59,10 +62,17 @@ ScratchRows::ScratchRows(Scratch& scratch, const Batch& rows, std::span<const ui
   file_.Finish();
 }
 
-void ScratchRows::WriteVectors(const Batch& vectors, std::span<const uint32_t> order) {
-  const auto plain = PlainRows::Of(*vectors->column_data(0));
-  Require(plain.has_value(), "vectors without nulls");
-  plain->Visit(order, [&](const char* row) { file_.Append({row, vector_bytes_}); });
+void ScratchRows::WriteVectors(std::span<const RowSlice> slices, std::span<const uint32_t> order, char* copy) {
+  std::vector<const char*> starts;
+  for (const auto& [batch, first, count] : slices) {
+    const auto plain = PlainRows::Of(*batch->column_data().front());
+    Require(plain || count == 0, "vectors without nulls");
+    for (int64_t row = first; row < first + count; ++row) starts.push_back(plain->values + row * vector_bytes_);
+  }
+  VisitRows(order, vector_bytes_, [&](uint32_t row) { return starts[row]; }, [&](const char* row) {
+    file_.Append({row, vector_bytes_});
+    if (copy != nullptr) copy = std::copy_n(row, vector_bytes_, copy);
+  });
 }
 
 void ScratchRows::WriteRecords(const Batch& rows) {
@@ -182,8 +192,7 @@ Batch ScratchRows::Complete(std::span<const Found> pieces) {
     bytes += piece.rows.size() * piece.source->vector_bytes_;
   }
   Batch joined = Concatenate(others);
-  const auto& field = pieces.front().source->vector_field_;
-  if (!field) return joined;
+  if (!pieces.front().source->vector_field_) return joined;
   Require(bytes == joined->num_rows() * pieces.front().source->vector_bytes_, "vectors of one size");
   const std::shared_ptr<arrow::Buffer> numbers = table::AllocateLarge(bytes);
   char* out = numbers->mutable_data_as<char>();
@@ -191,8 +200,12 @@ Batch ScratchRows::Complete(std::span<const Found> pieces) {
     piece.source->ReadVectors(piece.rows, out);
     out += piece.rows.size() * piece.source->vector_bytes_;
   }
-  return Unwrap(
-      joined->AddColumn(0, field, arrow::MakeArray(PlainColumn(field->type(), joined->num_rows(), numbers))));
+  return pieces.front().source->WithVectors(joined, numbers);
+}
+
+Batch ScratchRows::WithVectors(const Batch& others, std::shared_ptr<arrow::Buffer> vectors) const {
+  const auto column = PlainColumn(vector_field_->type(), others->num_rows(), std::move(vectors));
+  return Unwrap(others->AddColumn(0, vector_field_, arrow::MakeArray(column)));
 }
 
 Batch ScratchRows::ReadWithoutVectors(std::span<const uint32_t> rows) const {

@@ -15,19 +15,25 @@
 
 namespace nearjoin {
 
+// Of one row. It is 0 if the first column has no vectors.
+uint64_t VectorBytesOf(const arrow::RecordBatch& rows);
+
 class ScratchRows {
  public:
-  // Writes the rows that `order` names, which are then numbered in that order.
-  ScratchRows(Scratch& scratch, const Batch& rows, std::span<const uint32_t> order,
-              Caching caching = Caching::kCached);
+  // Writes those rows of the slices that `order` names, which are then numbered in that order. Their vectors go to `copy` too, unless it is null.
+  ScratchRows(Scratch& scratch, std::span<const RowSlice> slices, std::span<const uint32_t> order,
+              Caching caching = Caching::kCached, char* copy = nullptr);
 
   uint32_t size() const { return first_rows_.back(); }
   uint64_t bytes() const { return file_.size(); }
+  uint64_t vector_bytes() const { return vector_bytes_; }
 
   // These take their rows in rising order.
   Batch Read(std::span<const uint32_t> rows) const;
   Batch ReadWithoutVectors(std::span<const uint32_t> rows) const;
   void ReadVectors(std::span<const uint32_t> rows, char* out) const;
+  // Joins what those two have read.
+  Batch WithVectors(const Batch& others, std::shared_ptr<arrow::Buffer> vectors) const;
 
   // Some of the rows, with all but their vectors read.
   struct Found {
@@ -46,7 +52,7 @@ class ScratchRows {
  private:
   using Pages = std::map<uint32_t, Batch>;
 
-  void WriteVectors(const Batch& vectors, std::span<const uint32_t> order);
+  void WriteVectors(std::span<const RowSlice> slices, std::span<const uint32_t> order, char* copy);
   void WriteRecords(const Batch& rows);
   void WritePages(const Batch& rows);
   void EndPage(const arrow::RecordBatch& rows, uint32_t end);
@@ -59,7 +65,7 @@ class ScratchRows {
 
   ScratchFile file_;
   std::shared_ptr<arrow::Field> vector_field_;  // Null if there are no vectors.
-  uint64_t vector_bytes_ = 0;                   // Of one row.
+  uint64_t vector_bytes_;                   // Of one row.
   Batch no_rows_;                               // Of the other columns.
   // Where each column begins in a record, and then the end. Empty if there are no records.
   std::vector<size_t> places_;

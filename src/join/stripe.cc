@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <utility>
 
 #include "base/arrow_status.h"
+#include "base/count_up.h"
 #include "exchange/keys.h"
 #include "join/id_room.h"
 #include "join/ranked_condition.h"
@@ -12,6 +14,7 @@
 #include "join/score_bounds.h"
 #include "join/sketch.h"
 #include "kernel/promise.h"
+#include "kernel/workers.h"
 #include "partition/assignment.h"
 #include "plan/condition.h"
 #include "plan/spec.h"
@@ -22,6 +25,7 @@ namespace nearjoin {
 namespace {
 
 constexpr size_t kFewestSortedBytes = 32 << 10;  // Fewer are read together anyway.
+constexpr size_t kLayerBytes = 128 << 10;  // Of one list, that lie together.
 
 enum LabelColumn { kPositionLabel, kIdLabel, kLabelColumns };
 
@@ -73,20 +77,32 @@ void DropTiesThatLose(Hits& hits, const Floors& floors, const Ids& ids) {
 
 }  // namespace
 
-std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings, const Batch& slot) {
-  if (!StripesAreListed(plan) || slot->num_rows() == 0) return CountUpTo(slot->num_rows());
-  const auto keys = KeysOf(*slot);
-  std::vector<uint32_t> order = OrderOf(keys);
-  if (!findings.trained) return order;
-  const Matrix centroids = CentroidsOf(findings.lists().tree());
-  const Matrix values = Rows{slot}.vectors();
-  const kernel::Vectors vectors({&values, 1});
-  for (auto first = order.begin(), end = first; first != order.end(); first = end) {
-    const uint32_t list = ListOfKey(keys[*first]);
-    end = std::find_if(first, order.end(), [&](uint32_t row) { return ListOfKey(keys[row]) != list; });
-    if (list < centroids.rows && (end - first) * values.row_bytes() >= kFewestSortedBytes)
-      kernel::SortByPromise(MetricOf(plan.spec()), centroids.Slice(list, 1), vectors, {first, end});
+std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings, std::span<const RowSlice> slot) {
+  std::vector<Matrix> pieces;
+  std::vector<uint64_t> keys;
+  for (const auto& [batch, first, count] : slot) {
+    if (count == 0) continue;
+    pieces.push_back(Rows{batch}.vectors().Slice(first, count));
+    if (StripesAreListed(plan)) std::ranges::copy(KeysOf(*batch).subspan(first, count), std::back_inserter(keys));
   }
+  const kernel::Vectors vectors(pieces);
+  if (keys.empty()) return CountUpTo(vectors.rows());
+  std::vector<uint32_t> by_list = OrderOf(keys);
+  if (!findings.trained) return by_list;
+  const Matrix centroids = CentroidsOf(findings.lists().tree());
+  std::multimap<double, std::span<const uint32_t>> layers;  // By how far out in its list each lies.
+  for (auto first = by_list.begin(), end = first; first != by_list.end(); first = end) {
+    const uint32_t list = ListOfKey(keys[*first]);
+    end = std::find_if(first, by_list.end(), [&](uint32_t row) { return ListOfKey(keys[row]) != list; });
+    const size_t bytes = (end - first) * vectors.row_bytes();
+    if (list < centroids.rows && bytes >= kFewestSortedBytes)
+      kernel::SortByPromise(MetricOf(plan.spec()), centroids.Slice(list, 1), vectors, {first, end});
+    for (size_t layer = 0, all = DivideUp(bytes, kLayerBytes); layer < all; ++layer)
+      layers.emplace((layer + 0.5) / all, kernel::PartOf({first, end}, layer, all));
+  }
+  std::vector<uint32_t> order;
+  order.reserve(keys.size());
+  for (const auto& [depth, rows] : layers) order.insert(order.end(), rows.begin(), rows.end());
   return order;
 }
 
@@ -109,11 +125,11 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
   }
   if (MaySketch(plan)) input.common_spaces = &spaces;
   if (input.metric == Metric::kDot && MaySketch(plan)) longest_row_ = LongestRow(input.pieces);
-  if (slots_.front().on_scratch() != nullptr) {
+  if (slots_.front().is_on_scratch()) {
     input.fetch = [this, row_bytes = input.pieces.front().row_bytes()](std::span<const uint32_t> rows,
                                                                        char* out) {
       ForEachSlot(rows, [&](const HeldRows& slot, const std::vector<uint32_t>& picks) {
-        slot.on_scratch()->ReadVectors(picks, out);
+        slot.CopyVectors(picks, out);
         out += picks.size() * row_bytes;
       });
     };

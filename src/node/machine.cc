@@ -98,7 +98,7 @@ void TuneAllocators(uint64_t memory_bytes, uint32_t threads) {
       // Long enough for the next pass to take over a stripe's pages.
       PageRun::ReleaseIdle(std::chrono::milliseconds(resident > memory_bytes / 8 * 7 ? 0 : 300));
       // A pass can load in a tenth of a second.
-      TrimIfGrown(resident);
+      TrimIfGrown();
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }
   }).detach();

@@ -356,8 +356,11 @@ std::optional<Batch> Work::SelectStored(const Task& task, const Selection& selec
   return rows ? std::optional(KeyedRows(rows).Select(selection)) : std::nullopt;
 }
 
-HeldRows Work::Hold(Batch slot, const Findings& findings) const {
-  if (!plan_.layout().values_on_scratch()) return HeldRows(std::move(slot));
+HeldRows Work::Hold(const std::vector<Batch>& pieces, const Selection& keys, const Findings& findings) const {
+  return plan_.layout().values_on_scratch() ? HoldOnScratch(SlicesAmong(pieces, keys), findings) : HeldRows(SelectAmong(pieces, keys, pool()));
+}
+
+HeldRows Work::HoldOnScratch(std::span<const RowSlice> slot, const Findings& findings) const {
   return {resources_.scratch, slot, OrderOnScratch(plan_, findings, slot)};
 }
 

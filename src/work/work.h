@@ -53,8 +53,9 @@ class Work {
 
   // A task of READ_BASE, for a holder. The rows get the keys of their lists if stripes need those.
   std::pair<Batch, Receipt> ReadChunk(const Task& task, const Findings& findings) const;
-  // Puts a slot where the plan holds a stripe's values.
-  HeldRows Hold(Batch slot, const Findings& findings) const;
+  // Makes a slot of the selected rows, where the plan holds a stripe's values.
+  HeldRows Hold(const std::vector<Batch>& pieces, const Selection& keys, const Findings& findings) const;
+  HeldRows HoldOnScratch(std::span<const RowSlice> slot, const Findings& findings) const;
   // Without the final partition, the caller must check the counts against it later.
   BuiltStripe BuildStripe(const Partition* final_partition, const Findings& findings, uint32_t stripe,
                           std::vector<HeldRows> slots) const;

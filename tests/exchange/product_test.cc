@@ -134,7 +134,7 @@ TEST(ScratchRows, GiveBackAnyRowsWithAllTheirColumns) {
     const auto count = static_cast<uint32_t>(rows->num_rows());
     const std::vector<uint32_t> order = OrderOf(KeysOf(*rows));
     const Batch sorted = Take(rows, ToArray(order));
-    const ScratchRows written(scratch, rows, order);
+    const ScratchRows written(scratch, AsSlices(rows), order);
     for (const uint64_t one_in : {1, 2, 300}) {
       std::vector<uint32_t> picks = CountUpTo(count);
       std::erase_if(picks, [&](uint32_t /*row*/) { return random() % one_in != 0; });

@@ -102,7 +102,7 @@ class Intake::Cohort {
       stripe.scope.Persist(
           0,
           [work = context_.work, findings = loading_.relay.findings(), pieces, keys = stripe.keys] {
-            return work->Hold(SelectAmong(*pieces, keys, work->pool()), findings);
+            return work->Hold(*pieces, keys, findings);
           },
           [this, &stripe, in_slot, rooms](HeldRows slot) { Keep(stripe, std::move(slot), in_slot); },
           context_.OnError());

@@ -37,7 +37,7 @@ struct Loading {
     scope.Persist(
         0,
         [work = context.work, findings = relay.findings(), rows = std::move(rows)] {
-          return work->Hold(rows, findings);
+          return work->HoldOnScratch(AsSlices(rows), findings);
         },
         done, context.OnError());
   }

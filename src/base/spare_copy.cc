@@ -1,0 +1,111 @@
+#include "base/spare_copy.h"
+
+#include <algorithm>
+#include <mutex>
+#include <queue>
+#include <set>
+#include <utility>
+
+#include "base/huge_pages.h"
+
+namespace nearjoin {
+namespace {
+
+// They are never destroyed, since threads outlive main. The mutex guards every copy's counts too. A view that
+// cannot be made is ended while it is held.
+std::recursive_mutex& mutex = *new std::recursive_mutex;
+std::set<SpareCopy*>& copies = *new std::set<SpareCopy*>;
+uint64_t bound = 0;
+uint64_t bytes_of_all = 0;
+
+}  // namespace
+
+SpareCopy::SpareCopy(uint64_t size) : size_(size) {
+  const std::lock_guard lock(mutex);
+  copies.insert(this);
+}
+
+SpareCopy::~SpareCopy() {
+  const std::lock_guard lock(mutex);
+  bytes_of_all -= held_bytes_;
+  copies.erase(this);
+}
+
+SpareCopy::View SpareCopy::Pin(uint64_t bytes) {
+  ++views_;
+  return {new std::string_view(pages_ ? pages_->data() : nullptr, bytes),
+          [self = shared_from_this()](const std::string_view* view) {
+            delete view;
+            const std::lock_guard lock(mutex);
+            --self->views_;
+            if (self->held_bytes_ > 0) Shed();
+          }};
+}
+
+SpareCopy::View SpareCopy::Start() {
+  const std::lock_guard lock(mutex);
+  return Pin(valid_bytes_);
+}
+
+SpareCopy::View SpareCopy::Whole(const std::function<void(char*, uint64_t)>& fill) {
+  std::unique_lock lock(mutex);
+  if (valid_bytes_ == size_) return Pin(size_);
+  if (bound == 0 || is_filling_) return nullptr;
+  if (!pages_) pages_.emplace(size_);
+  View view = Pin(size_);
+  bytes_of_all += size_ - std::exchange(held_bytes_, size_);
+  Shed();
+  is_filling_ = true;
+  lock.unlock();
+  try {
+    fill(pages_->data(), valid_bytes_);
+  } catch (...) {
+    lock.lock();
+    is_filling_ = false;
+    throw;
+  }
+  lock.lock();
+  is_filling_ = false;
+  valid_bytes_ = size_;
+  return view;
+}
+
+void SpareCopy::CutTo(uint64_t bytes) {
+  pages_->DiscardFrom(bytes);
+  bytes_of_all -= std::exchange(held_bytes_, bytes) - bytes;
+  valid_bytes_ = std::min(valid_bytes_, bytes);
+}
+
+// A huge page at a time, from the copy whose last one lies the furthest back.
+void SpareCopy::Shed() {
+  if (bytes_of_all <= bound) return;
+  const auto last_page = [](const SpareCopy* copy) {
+    return (copy->held_bytes_ - 1) / kHugePageBytes * kHugePageBytes;
+  };
+  std::priority_queue<std::pair<double, SpareCopy*>> queue;
+  const auto enter = [&](SpareCopy* copy) {
+    if (copy->views_ > 0 || copy->held_bytes_ == 0) return;
+    queue.emplace(static_cast<double>(last_page(copy) + copy->held_bytes_) / static_cast<double>(copy->size_),
+                  copy);
+  };
+  std::ranges::for_each(copies, enter);
+  while (bytes_of_all > bound && !queue.empty()) {
+    SpareCopy* copy = queue.top().second;
+    queue.pop();
+    copy->CutTo(last_page(copy));
+    enter(copy);
+  }
+}
+
+void SpareCopy::SetBound(uint64_t bytes) {
+  const std::lock_guard lock(mutex);
+  bound = bytes;
+  Shed();
+}
+
+uint64_t SpareCopy::BytesOfAll() {
+  const std::lock_guard lock(mutex);
+  return bytes_of_all;
+}
+
+}  // namespace nearjoin

@@ -1,0 +1,65 @@
+#include "exchange/held_rows.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/count_up.h"
+#include "base/huge_pages.h"
+#include "exchange/plain_rows.h"
+
+namespace nearjoin {
+namespace {
+
+class ViewBuffer final : public arrow::Buffer {
+ public:
+  explicit ViewBuffer(SpareCopy::View view) : Buffer(*view), view_(std::move(view)) {}
+
+ private:
+  SpareCopy::View view_;
+};
+
+}  // namespace
+
+HeldRows::HeldRows(Scratch& scratch, std::span<const RowSlice> slices, std::span<const uint32_t> order) {
+  const auto write = [&](char* copy, uint64_t /*first*/) {
+    on_scratch_ = std::make_shared<const ScratchRows>(scratch, slices, order, Caching::kCached, copy);
+  };
+  const uint64_t bytes = order.size() * VectorBytesOf(*slices.front().batch);
+  if (bytes >= kHugePageBytes) vectors_ = std::make_shared<SpareCopy>(bytes);
+  if (!vectors_ || !vectors_->Whole(write)) write(nullptr, 0);
+}
+
+Batch HeldRows::Load() const {
+  if (rows_) return rows_;
+  const std::vector<uint32_t> all = CountUpTo(size());
+  const auto read_rest = [&](char* copy, uint64_t first) {
+    const uint64_t row = first / on_scratch_->vector_bytes();
+    // Others may be reading the start of the row that was cut.
+    std::string cut(on_scratch_->vector_bytes(), '\0');
+    on_scratch_->ReadVectors(std::span(all).subspan(row, 1), cut.data());
+    first += cut.copy(copy + first, cut.size(), first % cut.size());
+    on_scratch_->ReadVectors(std::span(all).subspan(row + 1), copy + first);
+  };
+  SpareCopy::View whole = vectors_ ? vectors_->Whole(read_rest) : nullptr;
+  if (!whole) return on_scratch_->Read(all);
+  return on_scratch_->WithVectors(on_scratch_->ReadWithoutVectors(all),
+                                  std::make_shared<ViewBuffer>(std::move(whole)));
+}
+
+Batch HeldRows::TakeWithoutVectors(std::vector<uint32_t> rows) const {
+  return rows_ ? Take(DropColumns(rows_, 0, 1), ToArray(std::move(rows)))
+               : on_scratch_->ReadWithoutVectors(rows);
+}
+
+void HeldRows::CopyVectors(std::span<const uint32_t> rows, char* out) const {
+  if (vectors_) {
+    const SpareCopy::View start = vectors_->Start();
+    const PlainRows here{start->data(), on_scratch_->vector_bytes()};
+    const size_t count = std::ranges::lower_bound(rows, start->size() / here.row_bytes) - rows.begin();
+    here.Visit(rows.first(count), [&](const char* row) { out = std::copy_n(row, here.row_bytes, out); });
+    rows = rows.subspan(count);
+  }
+  on_scratch_->ReadVectors(rows, out);
+}
+
+}  // namespace nearjoin
