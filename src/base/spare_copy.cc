@@ -33,18 +33,19 @@ SpareCopy::~SpareCopy() {
 
 SpareCopy::View SpareCopy::Pin(uint64_t bytes) {
   ++views_;
-  return {new std::string_view(pages_ ? pages_->data() : nullptr, bytes),
+  return {new std::string_view(pages_->data(), bytes),
           [self = shared_from_this()](const std::string_view* view) {
             delete view;
             const std::lock_guard lock(mutex);
             --self->views_;
-            if (self->held_bytes_ > 0) Shed();
+            Shed();
           }};
 }
 
 SpareCopy::View SpareCopy::Start() {
   const std::lock_guard lock(mutex);
-  return Pin(valid_bytes_);
+  // Views that overlap must not keep the copy beyond the bound for good.
+  return valid_bytes_ == 0 || bytes_of_all > bound ? nullptr : Pin(valid_bytes_);
 }
 
 SpareCopy::View SpareCopy::Whole(const std::function<void(char*, uint64_t)>& fill) {

@@ -18,11 +18,11 @@ class SpareCopy : public std::enable_shared_from_this<SpareCopy> {
   // Its bytes stay while it lasts.
   using View = std::shared_ptr<const std::string_view>;
 
-  // It is empty at first.
+  // It has none of them at first. The size is not 0.
   explicit SpareCopy(uint64_t size);
   ~SpareCopy();
 
-  // The first bytes, as far as they are here.
+  // The first bytes, as far as they are here. It may be null.
   View Start();
   // All bytes, once `fill` has written those from `first` on. Null if the process can spare nothing, or
   // another thread is filling them.

@@ -1,11 +1,9 @@
 #include "exchange/held_rows.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "base/count_up.h"
 #include "base/huge_pages.h"
-#include "exchange/plain_rows.h"
 
 namespace nearjoin {
 namespace {
@@ -49,17 +47,6 @@ Batch HeldRows::Load() const {
 Batch HeldRows::TakeWithoutVectors(std::vector<uint32_t> rows) const {
   return rows_ ? Take(DropColumns(rows_, 0, 1), ToArray(std::move(rows)))
                : on_scratch_->ReadWithoutVectors(rows);
-}
-
-void HeldRows::CopyVectors(std::span<const uint32_t> rows, char* out) const {
-  if (vectors_) {
-    const SpareCopy::View start = vectors_->Start();
-    const PlainRows here{start->data(), on_scratch_->vector_bytes()};
-    const size_t count = std::ranges::lower_bound(rows, start->size() / here.row_bytes) - rows.begin();
-    here.Visit(rows.first(count), [&](const char* row) { out = std::copy_n(row, here.row_bytes, out); });
-    rows = rows.subspan(count);
-  }
-  on_scratch_->ReadVectors(rows, out);
 }
 
 }  // namespace nearjoin

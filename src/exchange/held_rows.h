@@ -19,15 +19,15 @@ class HeldRows {
   HeldRows(Scratch& scratch, std::span<const RowSlice> slices, std::span<const uint32_t> order);
 
   explicit operator bool() const { return rows_ || on_scratch_; }
-  bool is_on_scratch() const { return on_scratch_ != nullptr; }
+  // Null if the rows are in memory.
+  const ScratchRows* on_scratch() const { return on_scratch_.get(); }
   uint32_t size() const { return rows_ ? rows_->num_rows() : on_scratch_->size(); }
   uint64_t bytes() const { return rows_ ? BytesToCopy(rows_) : on_scratch_->bytes(); }
 
   Batch Load() const;
   // The rows must rise.
   Batch TakeWithoutVectors(std::vector<uint32_t> rows) const;
-  // The same, and they must be on scratch.
-  void CopyVectors(std::span<const uint32_t> rows, char* out) const;
+  SpareCopy::View FirstVectors() const { return vectors_ ? vectors_->Start() : nullptr; }
 
  private:
   Batch rows_;

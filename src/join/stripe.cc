@@ -120,16 +120,20 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
                    .expected_queries = RowsToRead(plan.queries()) / plan.layout().copies() + 1,
                    .prune = !plan.spec().tuning().no_prune()};
   if (std::isfinite(ThresholdOf(plan.spec()))) input.expected_threshold = ThresholdOf(plan.spec());
-  for (const Batch& slot : loaded) {
-    if (slot->num_rows() > 0) input.pieces.push_back(Rows{slot}.vectors());
+  std::vector<const HeldRows*> slot_of_piece;
+  for (size_t slot = 0; slot < loaded.size(); ++slot) {
+    if (loaded[slot]->num_rows() == 0) continue;
+    input.pieces.push_back(Rows{loaded[slot]}.vectors());
+    slot_of_piece.push_back(&slots_[slot % slots_.size()]);
   }
   if (MaySketch(plan)) input.common_spaces = &spaces;
   if (input.metric == Metric::kDot && MaySketch(plan)) longest_row_ = LongestRow(input.pieces);
-  if (slots_.front().is_on_scratch()) {
+  if (slots_.front().on_scratch() != nullptr) {
+    input.lend = [slot_of_piece](uint32_t piece) { return slot_of_piece[piece]->FirstVectors(); };
     input.fetch = [this, row_bytes = input.pieces.front().row_bytes()](std::span<const uint32_t> rows,
                                                                        char* out) {
       ForEachSlot(rows, [&](const HeldRows& slot, const std::vector<uint32_t>& picks) {
-        slot.CopyVectors(picks, out);
+        slot.on_scratch()->ReadVectors(picks, out);
         out += picks.size() * row_bytes;
       });
     };

@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/matrix.h"
@@ -33,6 +35,8 @@ struct ShardInput {
   // Optional: copies these rows, which rise, to `out`, on any thread. The pieces then need only outlive the
   // shard's construction.
   std::function<void(std::span<const uint32_t> rows, char* out)> fetch;
+  // Optional, with fetch: the first bytes of a piece, if those need no fetching now.
+  std::function<std::shared_ptr<const std::string_view>(uint32_t piece)> lend;
   Metric metric = Metric::kCosine;
   // Which of two rows with equal merits comes first: a strict total order, safe on any thread.
   RowOrder row_before;

@@ -28,7 +28,7 @@ std::unique_ptr<PreparedShard> Prepare(const ShardInput& input, Pool& pool) {
     shard.reset();
     shard = std::make_unique<PreparedShard>(input, pool, wide);
   }
-  if (input.fetch) shard->base.FetchWith(input.fetch);
+  if (input.fetch) shard->base.FetchWith(input.fetch, input.lend);
   return shard;
 }
 

@@ -40,9 +40,18 @@ Sample Vectors::Draw(size_t count) const {
   return Copy(drawn);
 }
 
-void Vectors::FetchWith(Fetch fetch) {
+void Vectors::FetchWith(Fetch fetch, Lend lend) {
+  lend_ = std::move(lend);
   fetch_ = std::move(fetch);
   pieces_.clear();
+}
+
+const void* Vectors::Borrower::operator[](uint32_t row) {
+  const uint32_t piece = vectors_.PieceOf(row);
+  if (!loans_[piece]) loans_[piece] = vectors_.lend_ ? vectors_.lend_(piece) : nullptr;
+  const Loan& loan = *loans_[piece];
+  const size_t offset = (row - vectors_.starts_[piece]) * vectors_.row_bytes();
+  return loan && offset + vectors_.row_bytes() <= loan->size() ? loan->data() + offset : nullptr;
 }
 
 Sample Vectors::Copy(std::span<const uint32_t> rows) const {

@@ -4,7 +4,10 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/matrix.h"
@@ -23,17 +26,32 @@ class Vectors {
  public:
   // Copies these rows, which rise, to `out`. Safe on any thread.
   using Fetch = std::function<void(std::span<const uint32_t> rows, char* out)>;
+  // The first bytes of a piece, which stay in memory while it lasts. It may be null.
+  using Loan = std::shared_ptr<const std::string_view>;
+  using Lend = std::function<Loan(uint32_t piece)>;
 
   // What one thread holds of fetched rows.
   static constexpr size_t kMostFetchedBytes = 4 << 20;
 
   explicit Vectors(std::span<const Matrix> pieces);
 
-  // Lets go of the pieces. From then on only Copy gives any values.
-  void FetchWith(Fetch fetch);
+  // Lets go of the pieces. From then on only Copy and a Borrower give any values.
+  void FetchWith(Fetch fetch, Lend lend = nullptr);
   bool is_in_memory() const { return !fetch_; }
   // The rows must rise.
   Sample Copy(std::span<const uint32_t> rows) const;
+
+  // Finds rows that need no fetching. They stay where they are while it lasts.
+  class Borrower {
+   public:
+    explicit Borrower(const Vectors& vectors) : vectors_(vectors), loans_(vectors.starts_.size()) {}
+    // Null for any other row.
+    const void* operator[](uint32_t row);
+
+   private:
+    const Vectors& vectors_;
+    std::vector<std::optional<Loan>> loans_;  // By piece.
+  };
 
   uint32_t rows() const { return starts_.back(); }
   uint32_t dims() const { return shape_.dims; }
@@ -42,8 +60,7 @@ class Vectors {
   const std::vector<Matrix>& pieces() const { return pieces_; }
 
   const void* operator[](uint32_t row) const {
-    uint32_t piece = piece_of_page_[row / kPageRows];
-    while (row >= starts_[piece + 1]) ++piece;
+    const uint32_t piece = PieceOf(row);
     return static_cast<const char*>(pieces_[piece].data) + (row - starts_[piece]) * row_bytes();
   }
 
@@ -79,11 +96,18 @@ class Vectors {
  private:
   static constexpr uint32_t kPageRows = 256;
 
+  uint32_t PieceOf(uint32_t row) const {
+    uint32_t piece = piece_of_page_[row / kPageRows];
+    while (row >= starts_[piece + 1]) ++piece;
+    return piece;
+  }
+
   Matrix shape_;
   std::vector<Matrix> pieces_;  // None is empty.
   std::vector<uint32_t> starts_{0};
   std::vector<uint32_t> piece_of_page_;
   Fetch fetch_;
+  Lend lend_;
 };
 
 }  // namespace nearjoin::kernel

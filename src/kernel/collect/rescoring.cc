@@ -19,11 +19,11 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-// Hands out the rows of a list in order, some way behind its requests to memory.
+// Hands out the rows of a list in order, some way behind its requests to memory. Unless `places` is null, it says where each of them lies.
 class RowStream {
  public:
-  RowStream(const QueryPoints& queries, const Vectors& base, std::span<const Rescoring> list)
-      : queries_(queries), base_(base), list_(list) {
+  RowStream(const QueryPoints& queries, const Vectors& base, std::span<const Rescoring> list, const void* const* places)
+      : queries_(queries), base_(base), list_(list), places_(places) {
     for (const void*& row : ahead_) row = Request();
   }
 
@@ -39,7 +39,7 @@ class RowStream {
       Prefetch(queries_.stored.Slice(list_.front().query, 1).data, queries_.stored.row_bytes());
       list_ = list_.subspan(1);
     }
-    const void* row = base_[rows_.front()];
+    const void* row = places_ != nullptr ? *places_++ : base_[rows_.front()];
     rows_ = rows_.subspan(1);
     Prefetch(row, base_.row_bytes());
     return row;
@@ -48,6 +48,7 @@ class RowStream {
   const QueryPoints& queries_;
   const Vectors& base_;
   std::span<const Rescoring> list_;
+  const void* const* places_;
   std::span<const uint32_t> rows_;
   const void* ahead_[kAhead];
   size_t taken_ = 0;
@@ -62,10 +63,10 @@ HWY_INLINE void ScoreNext(const Value* query, double squares, uint32_t dims, Row
 }
 
 template <Metric kMetric, typename Value, typename Row>
-void RescoreAs(const QueryPoints& queries, const Vectors& base, std::span<const Rescoring> list) {
+void RescoreAs(const QueryPoints& queries, const Vectors& base, std::span<const Rescoring> list, const void* const* places) {
   // As many as the registers hold sums for.
   constexpr size_t kRows = HWY_MAX_BYTES >= 64 ? 4 : HWY_MAX_BYTES >= 32 ? 2 : 1;
-  RowStream stream(queries, base, list);
+  RowStream stream(queries, base, list, places);
   for (const Rescoring& item : list) {
     const auto* query = static_cast<const Value*>(queries.stored.Slice(item.query, 1).data);
     const double squares = queries.facts[item.query].squares;
@@ -80,12 +81,12 @@ void RescoreAs(const QueryPoints& queries, const Vectors& base, std::span<const 
 }
 
 void Rescore(Metric metric, const QueryPoints& queries, const Vectors& base,
-             std::span<const Rescoring> list) {
+             std::span<const Rescoring> list, const void* const* places) {
   queries.stored.Visit([&]<typename Value>(const Value*) {
-    base.pieces().front().Visit([&]<typename Row>(const Row*) {
-      if (metric == Metric::kCosine) RescoreAs<Metric::kCosine, Value, Row>(queries, base, list);
-      if (metric == Metric::kDot) RescoreAs<Metric::kDot, Value, Row>(queries, base, list);
-      if (metric == Metric::kL2) RescoreAs<Metric::kL2, Value, Row>(queries, base, list);
+    Matrix{.is_double = base.is_double()}.Visit([&]<typename Row>(const Row*) {
+      if (metric == Metric::kCosine) RescoreAs<Metric::kCosine, Value, Row>(queries, base, list, places);
+      if (metric == Metric::kDot) RescoreAs<Metric::kDot, Value, Row>(queries, base, list, places);
+      if (metric == Metric::kL2) RescoreAs<Metric::kL2, Value, Row>(queries, base, list, places);
     });
   });
 }
@@ -104,18 +105,55 @@ namespace {
 constexpr size_t kMostSortedPairs = Vectors::kMostFetchedBytes / 2 / (sizeof(uint64_t) + sizeof(uint32_t));
 constexpr size_t kBytesPerScoredPair = 96;  // Besides its row.
 
+// A row, and its place among those of the whole list.
+using Pair = uint64_t;
+
+// Scores the rows that need no fetching where they lie, and returns the other pairs.
+std::vector<Pair> RescoreLent(Metric metric, const QueryPoints& queries, const Vectors& base,
+                              std::span<const Rescoring> list, size_t count) {
+  constexpr size_t kBatchPairs = 1024;
+  std::vector<Pair> others;
+  others.reserve(count);
+  Vectors::Borrower borrower(base);
+  std::vector<Rescoring> batch;
+  const void* places[kBatchPairs];
+  double merits[kBatchPairs];
+  double* targets[kBatchPairs];
+  uint32_t rows[kBatchPairs];
+  size_t size = 0;
+  const auto score = [&] {
+    HWY_DYNAMIC_DISPATCH(Rescore)(metric, queries, base, batch, places);
+    for (; size > 0; --size) *targets[size - 1] = merits[size - 1];
+    batch.clear();
+  };
+  for (uint32_t place = 0; const Rescoring& item : list) {
+    for (size_t i = 0; i < item.rows.size(); ++i, ++place) {
+      places[size] = borrower[rows[size] = item.rows[i]];
+      if (places[size] == nullptr) {
+        others.push_back(Pair{item.rows[i]} << 32 | place);
+        continue;
+      }
+      if (batch.empty() || batch.back().query != item.query) batch.push_back({item.query, {rows + size, 0}, merits + size});
+      targets[size++] = item.merits + i;
+      batch.back().rows = {batch.back().rows.data(), rows + size};
+      if (size == kBatchPairs) score();
+    }
+  }
+  score();
+  return others;
+}
+
 // Goes through the rows in order, so that each is fetched once, and near ones in one read.
 void RescoreFetched(Metric metric, const QueryPoints& queries, const Vectors& base,
-                    std::span<const Rescoring> list, size_t count) {
-  std::vector<uint64_t> pairs;  // A row, and its place among those of the whole list.
+                    std::span<const Rescoring> list, std::vector<Pair> pairs) {
   std::vector<uint32_t> item_of_place;
   std::vector<uint32_t> first_places;
-  pairs.reserve(count);
-  item_of_place.reserve(count);
+  const size_t count = pairs.size();
+  if (count == 0) return;
+  item_of_place.reserve(static_cast<uint32_t>(pairs.back()) + 1);
   for (const Rescoring& item : list) {
-    item_of_place.insert(item_of_place.end(), item.rows.size(), first_places.size());
-    first_places.push_back(pairs.size());
-    for (const uint64_t row : item.rows) pairs.push_back(row << 32 | pairs.size());
+    first_places.push_back(item_of_place.size());
+    item_of_place.resize(std::min(item_of_place.size() + item.rows.size(), item_of_place.capacity()), first_places.size() - 1);
   }
   hwy::VQSort(pairs.data(), pairs.size(), hwy::SortAscending());
 
@@ -135,7 +173,7 @@ void RescoreFetched(Metric metric, const QueryPoints& queries, const Vectors& ba
                          list[item].merits + (place - first_places[item])});
     }
     const Sample copy = base.Copy(distinct);
-    HWY_DYNAMIC_DISPATCH(Rescore)(metric, queries, Vectors({&copy.matrix, 1}), singles);
+    HWY_DYNAMIC_DISPATCH(Rescore)(metric, queries, Vectors({&copy.matrix, 1}), singles, nullptr);
   }
 }
 
@@ -143,14 +181,14 @@ void RescoreFetched(Metric metric, const QueryPoints& queries, const Vectors& ba
 
 void Rescore(Metric metric, const QueryPoints& queries, const Vectors& base,
              std::span<const Rescoring> list) {
-  if (base.is_in_memory()) return HWY_DYNAMIC_DISPATCH(Rescore)(metric, queries, base, list);
+  if (base.is_in_memory()) return HWY_DYNAMIC_DISPATCH(Rescore)(metric, queries, base, list, nullptr);
   while (!list.empty()) {
     size_t items = 0;
     size_t count = 0;
     do {
       count += list[items++].rows.size();
     } while (items < list.size() && count + list[items].rows.size() <= kMostSortedPairs);
-    RescoreFetched(metric, queries, base, list.first(items), count);
+    RescoreFetched(metric, queries, base, list.first(items), RescoreLent(metric, queries, base, list.first(items), count));
     list = list.subspan(items);
   }
 }
