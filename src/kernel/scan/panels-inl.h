@@ -279,12 +279,11 @@ class PanelScanner {
   // Multiplies a whole panel over so many bytes, and calls take(q, sums) for each query that passes.
   HWY_INLINE void MultiplyOnMatrix(const PanelRun& run, size_t panel, size_t bytes,
                                    const int8_t* const* codes, const auto& take) {
-    alignas(kCacheLine) static constexpr int32_t kStarts[kPanelRows] = {};
     if (panel == 0) matrix_.ForgetCodes(bytes);
     matrix_.ForgetPanel();
     const TileRows rows = RowsOf(run, panel, 0, packed_.groups);
     MatrixTile::Sums all;
-    matrix_.Multiply(0, [&](size_t q) { return codes[q]; }, rows.codes, rows.width, bytes, kStarts, all);
+    matrix_.Multiply(0, [&](size_t q) { return codes[q]; }, rows.codes, rows.width, bytes, nullptr, all);
     for (size_t q = 0; q < MatrixTile::kCodes; ++q) {
       IntVector sums[kTileVectors];
       for (size_t v = 0; v < kTileVectors; ++v) sums[v] = hn::Load(Ints(), all.of_code[q] + v * kLanes);

@@ -37,10 +37,10 @@ class MatrixTile {
   }
   void ForgetPanel() { loaded_ = nullptr; }
 
-  // Over a multiple of kDepth bytes, or over all. A row's sums begin at its start. Until they are forgotten,
+  // Over a multiple of kDepth bytes, or over all. A row's sums begin at its start, or at 0 if those are null. Until they are forgotten,
   // a set keeps the codes that code_of(i) first gave, and a panel its rows.
   [[gnu::always_inline]] void Multiply(size_t set, const auto& code_of, const uint8_t* panel, size_t width,
-                                       size_t bytes, const int32_t* starts, Sums& sums) {
+                                       size_t bytes, auto starts, Sums& sums) {
     for (uint16_t& copied = copied_[set]; copied < bytes; copied += kDepth) Copy(set, code_of, copied);
     const size_t stride = width * kGroupBytes;
     if (bytes == kDepth) {
@@ -49,13 +49,13 @@ class MatrixTile {
         ForEachQuarter([&]<int kI> { Load<4 + kI>(panel + kI * kDepth, stride); });
       Load<3>(CopyAt(set, 0), kDepth);
       return ForEachQuarter([&]<int kI> {
-        Start<kI % 3>(starts + kI * kColumns);
+        Start<kI % 3>(starts, kI);
         Add<kI % 3, 3, 4 + kI>();
         Store<kI % 3>(sums, kI);
       });
     }
     ForgetPanel();
-    ForEachQuarter([&]<int kI> { Start<kI>(starts + kI * kColumns); });
+    ForEachQuarter([&]<int kI> { Start<kI>(starts, kI); });
     for (size_t first = 0; first < bytes; first += kDepth) {
       Load<4>(CopyAt(set, first), kDepth);
       ForEachQuarter([&]<int kI> {
@@ -96,8 +96,12 @@ class MatrixTile {
     asm volatile("tileloadd (%0,%1), %%tmm%c2" : : "r"(from), "r"(stride), "i"(kRegister) : "memory");
   }
   template <int kSums>
-  [[gnu::always_inline]] static void Start(const int32_t* starts) {
-    Load<kSums>(starts, 0);
+  [[gnu::always_inline]] static void Start(const int32_t* starts, size_t quarter) {
+    Load<kSums>(starts + quarter * kColumns, 0);
+  }
+  template <int kSums>
+  [[gnu::always_inline]] static void Start(std::nullptr_t /*starts*/, size_t /*quarter*/) {
+    asm volatile("tilezero %%tmm%c0" : : "i"(kSums));
   }
   template <int kSums, int kOfCodes, int kRows>
   [[gnu::always_inline]] static void Add() {
