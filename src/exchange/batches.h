@@ -70,7 +70,7 @@ uint64_t BytesToCopy(const Batch& batch);
 std::string Seal(std::string bytes, uint64_t identity);
 std::string Unseal(std::string sealed, uint64_t identity);
 std::string SealBatch(const Batch& batch, uint64_t identity);
-// Like SealBatch, but with the vectors packed. This form is never stored.
+// Like SealBatch, but with the vectors packed and other numbers narrowed. No release reads another's.
 std::string SealForWire(const Batch& batch, uint64_t identity);
 // The same for the rows of one or more picks, whose vectors it takes from where they lie.
 struct Picks {

@@ -9,6 +9,7 @@
 #include "base/arrow_status.h"
 #include "base/checksum.h"
 #include "exchange/batches.h"
+#include "exchange/narrow_columns.h"
 #include "exchange/packed_floats.h"
 #include "exchange/plain_rows.h"
 #include "table/file/file_bytes.h"
@@ -86,7 +87,7 @@ Batch ReadStream(std::string bytes) {
   auto options = arrow::ipc::IpcReadOptions::Defaults();
   options.use_threads = false;
   const auto input = std::make_shared<arrow::io::BufferReader>(arrow::Buffer::FromString(std::move(bytes)));
-  return Unwrap(Unwrap(arrow::ipc::RecordBatchStreamReader::Open(input, options))->Next());
+  return Widened(Unwrap(Unwrap(arrow::ipc::RecordBatchStreamReader::Open(input, options))->Next()));
 }
 
 // Of the first column, if it has vectors of float32.
@@ -116,7 +117,7 @@ std::string SealPacked(const arrow::Field& vectors, const auto& visit, const Bat
   const uint32_t dims = static_cast<const arrow::FixedSizeListType&>(*vectors.type()).list_size();
   const size_t float_bytes = others->num_rows() * dims * sizeof(float);
   if (float_bytes < kFloatBlockBytes) return {};
-  const Batch rest = WithVectors(others, vectors, 0, table::AllocateLarge(0));
+  const Batch rest = WithVectors(Narrowed(others), vectors, 0, table::AllocateLarge(0));
   const size_t count = DivideUp(float_bytes, kSegmentBytes);
   const size_t table_bytes = count * sizeof(Segment) + sizeof(Footer);
   std::string bytes;
@@ -207,7 +208,7 @@ std::string SealForWire(const Batch& batch, uint64_t identity) {
     std::string packed = SealPacked(*batch->schema()->field(0), visit, DropColumns(batch, 0, 1), identity);
     if (!packed.empty()) return packed;
   }
-  return SealBatch(batch, identity);
+  return SealBatch(Narrowed(batch), identity);
 }
 
 std::string SealForWire(std::span<const Picks> picks, uint64_t identity) {
@@ -230,7 +231,7 @@ std::string SealForWire(std::span<const Picks> picks, uint64_t identity) {
     std::string packed = SealPacked(*first, visit, join_from(1), identity);
     if (!packed.empty()) return packed;
   }
-  return SealBatch(join_from(0), identity);
+  return SealBatch(Narrowed(join_from(0)), identity);
 }
 
 Batch UnsealBatch(std::string sealed, uint64_t identity) {

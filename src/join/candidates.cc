@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <bit>
 #include <compare>
 #include <functional>
 #include <limits>
@@ -15,6 +16,8 @@
 #include "base/ragged.h"
 #include "partition/ids.h"
 #include "table/rows.h"
+#include "base/arrow_status.h"
+#include "base/checksum.h"
 
 namespace nearjoin {
 namespace {
@@ -82,6 +85,14 @@ class RowRanking {
   Ids ids_;
   std::shared_ptr<arrow::LargeBinaryArray> groups_;
 };
+
+constexpr int kFirstFurtherColumn = 3;
+
+// So that their seal covers the true merits too.
+uint64_t IdentityOfRows(const SealedCandidates& sealed, uint64_t identity) {
+  const auto bytes = std::as_bytes(std::span(sealed.uncapping().data(), sealed.uncapping().size()));
+  return Checksum({reinterpret_cast<const char*>(bytes.data()), bytes.size()}, identity);
+}
 
 }  // namespace
 
@@ -191,7 +202,14 @@ SealedCandidates SealCandidates(const Candidates& candidates, uint64_t identity)
   sealed.mutable_counts()->Reserve(static_cast<int>(candidates.queries()));
   for (size_t query = 0; query < candidates.queries(); ++query)
     sealed.add_counts(candidates.offsets[query + 1] - candidates.offsets[query]);
-  if (candidates.size() > 0) sealed.set_rows(SealBatch(candidates.rows, identity));
+  if (candidates.size() == 0) return sealed;
+  Batch rows = candidates.rows;
+  if (rows->schema()->GetFieldIndex(Candidates::kUncapped) == kFirstFurtherColumn) {
+    std::ranges::transform(ValuesOf<uint64_t>(*rows, Candidates::kMerit), ValuesOf<uint64_t>(*rows, kFirstFurtherColumn),
+                           RepeatedFieldBackInserter(sealed.mutable_uncapping()), std::bit_xor());
+    rows = DropColumns(rows, kFirstFurtherColumn, 1);
+  }
+  sealed.set_rows(SealForWire(rows, IdentityOfRows(sealed, identity)));
   return sealed;
 }
 
@@ -199,8 +217,14 @@ Candidates UnsealCandidates(SealedCandidates sealed, uint64_t identity) {
   Candidates candidates = Candidates::None(sealed.counts_size());
   std::partial_sum(sealed.counts().begin(), sealed.counts().end(), candidates.offsets.begin() + 1);
   if (candidates.size() > 0) {
-    candidates.rows = UnsealBatch(std::move(*sealed.mutable_rows()), identity);
+    candidates.rows = UnsealBatch(std::move(*sealed.mutable_rows()), IdentityOfRows(sealed, identity));
     Require(std::cmp_equal(candidates.rows->num_rows(), candidates.size()), "a row for each candidate");
+  }
+  if (!sealed.uncapping().empty()) {
+    std::vector<double> uncapped(candidates.size());
+    std::ranges::transform(ValuesOf<uint64_t>(*candidates.rows, Candidates::kMerit), sealed.uncapping(), uncapped.begin(),
+                           [](uint64_t merit, uint64_t bits) { return std::bit_cast<double>(merit ^ bits); });
+    candidates.rows = Unwrap(candidates.rows->AddColumn(kFirstFurtherColumn, Candidates::kUncapped, ToArray(std::move(uncapped))));
   }
   return candidates;
 }
