@@ -109,5 +109,14 @@ TEST(SealedCandidates, OpenOnlyUndamagedAndForTheirOwnJob) {
   EXPECT_THAT([&] { UnsealCandidates(sealed, 1); }, Fails(ErrorKind::kInput, "checksum"));
 }
 
+TEST(SealedCandidates, KeepTheirTrueMeritsUnderTheSeal) {
+  Candidates candidates = ToCandidates({{{1, 5, 0}, {2, 6, 1}}});
+  candidates.rows = *candidates.rows->AddColumn(3, Candidates::kUncapped, ToArray<double>({-1, 0.3}));
+  SealedCandidates sealed = SealCandidates(candidates, 1);
+  EXPECT_TRUE(UnsealCandidates(sealed, 1).rows->Equals(*candidates.rows));
+  sealed.set_uncapping(0, 1);
+  EXPECT_THAT([&] { UnsealCandidates(sealed, 1); }, Fails(ErrorKind::kInput, "checksum"));
+}
+
 }  // namespace
 }  // namespace nearjoin

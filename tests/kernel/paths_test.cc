@@ -122,6 +122,11 @@ void ExpectAloneAndInCompany(const Table& base, ShardInput input, const Table& q
       out = std::copy_n(static_cast<const char*>(base.matrix().Slice(row, 1).data), base.matrix().row_bytes(),
                         out);
   };
+  // About half of the rows need no fetching, and the loan ends within the next.
+  input.lend = [&](uint32_t piece) {
+    const Matrix& rows = input.pieces[piece];
+    return std::make_shared<std::string_view>(static_cast<const char*>(rows.data), rows.rows / 2 * rows.row_bytes() + 1);
+  };
   ExpectRight(input,
               {.queries = odd.matrix(),
                .k = k,

@@ -33,6 +33,21 @@ class BaseDeal : public testing::Test {
   Findings findings_;
 };
 
+TEST_F(BaseDeal, SmallStripesAreDealtFromMoreOfTheFirstReads) {
+  plan_.mutable_fleet()->set_workers(256);
+  plan_.mutable_layout()->set_stripes(768);
+  const auto early_chunks = [&](int chunks, uint64_t chunk_rows) {
+    plan_.clear_chunks();
+    while (plan_.chunks_size() < chunks) plan_.add_chunks();
+    plan_.mutable_layout()->set_chunk_rows(chunk_rows);
+    return EarlyChunks(plan_);
+  };
+  EXPECT_EQ(early_chunks(200, 20'000), 154);
+  EXPECT_EQ(early_chunks(200, 1000), 200);
+  EXPECT_EQ(early_chunks(800, 1000), 256);
+  EXPECT_EQ(early_chunks(800, 80'000), 100);
+}
+
 TEST_F(BaseDeal, EarlyCutsStandWhileEveryStripeFits) {
   const Deal deal = DealAfterEvenStart({300, 200, 100, 100});
   EXPECT_EQ(deal.NameOfCuts(), findings_.early_deal->NameOfCuts());
