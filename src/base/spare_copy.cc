@@ -11,23 +11,29 @@
 namespace nearjoin {
 namespace {
 
+// Copies grow back to so much of the bound, so that its ups and downs cause few reads.
+constexpr double kRegrownShare = 7.0 / 8;
+
 // They are never destroyed, since threads outlive main. The mutex guards every copy's counts too. A view that
 // cannot be made is ended while it is held.
 std::recursive_mutex& mutex = *new std::recursive_mutex;
 std::set<SpareCopy*>& copies = *new std::set<SpareCopy*>;
 uint64_t bound = 0;
 uint64_t bytes_of_all = 0;
+uint64_t size_of_all = 0;
 
 }  // namespace
 
 SpareCopy::SpareCopy(uint64_t size) : size_(size) {
   const std::lock_guard lock(mutex);
   copies.insert(this);
+  size_of_all += size_;
 }
 
 SpareCopy::~SpareCopy() {
   const std::lock_guard lock(mutex);
   bytes_of_all -= held_bytes_;
+  size_of_all -= size_;
   copies.erase(this);
 }
 
@@ -42,24 +48,35 @@ SpareCopy::View SpareCopy::Pin(uint64_t bytes) {
           }};
 }
 
-SpareCopy::View SpareCopy::Start() {
-  const std::lock_guard lock(mutex);
+SpareCopy::View SpareCopy::Start(const Fill& fill) {
+  std::unique_lock lock(mutex);
+  const double share = kRegrownShare * static_cast<double>(bound) / static_cast<double>(size_of_all);
+  const uint64_t fair =
+      std::min(size_, static_cast<uint64_t>(share * size_) / kHugePageBytes * kHugePageBytes);
+  if (!is_filling_ && fair > held_bytes_ && bytes_of_all + fair - held_bytes_ <= bound)
+    return GrowTo(fair, fill, std::move(lock));
   // Views that overlap must not keep the copy beyond the bound for good.
   return valid_bytes_ == 0 || bytes_of_all > bound ? nullptr : Pin(valid_bytes_);
 }
 
-SpareCopy::View SpareCopy::Whole(const std::function<void(char*, uint64_t)>& fill) {
+SpareCopy::View SpareCopy::Whole(const Fill& fill) {
   std::unique_lock lock(mutex);
   if (valid_bytes_ == size_) return Pin(size_);
-  if (bound == 0 || is_filling_) return nullptr;
+  return bound == 0 || is_filling_ ? nullptr : GrowTo(size_, fill, std::move(lock));
+}
+
+SpareCopy::View SpareCopy::GrowTo(uint64_t bytes, const Fill& fill,
+                                  std::unique_lock<std::recursive_mutex> lock) {
   if (!pages_) pages_.emplace(size_);
-  View view = Pin(size_);
-  bytes_of_all += size_ - std::exchange(held_bytes_, size_);
+  // A run may bring pages from an earlier use.
+  if (held_bytes_ == 0 && bytes < size_) pages_->DiscardFrom(bytes);
+  View view = Pin(bytes);
+  bytes_of_all += bytes - std::exchange(held_bytes_, bytes);
   Shed();
   is_filling_ = true;
   lock.unlock();
   try {
-    fill(pages_->data(), valid_bytes_);
+    fill(pages_->data(), valid_bytes_, bytes);
   } catch (...) {
     lock.lock();
     is_filling_ = false;
@@ -67,7 +84,7 @@ SpareCopy::View SpareCopy::Whole(const std::function<void(char*, uint64_t)>& fil
   }
   lock.lock();
   is_filling_ = false;
-  valid_bytes_ = size_;
+  valid_bytes_ = bytes;
   return view;
 }
 

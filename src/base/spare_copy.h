@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string_view>
 
@@ -17,16 +18,17 @@ class SpareCopy : public std::enable_shared_from_this<SpareCopy> {
  public:
   // Its bytes stay while it lasts.
   using View = std::shared_ptr<const std::string_view>;
+  // Writes those of the bytes that lie from `first` to `end`.
+  using Fill = std::function<void(char* bytes, uint64_t first, uint64_t end)>;
 
   // It has none of them at first. The size is not 0.
   explicit SpareCopy(uint64_t size);
   ~SpareCopy();
 
-  // The first bytes, as far as they are here. It may be null.
-  View Start();
-  // All bytes, once `fill` has written those from `first` on. Null if the process can spare nothing, or
-  // another thread is filling them.
-  View Whole(const std::function<void(char* bytes, uint64_t first)>& fill);
+  // The first bytes, as far as they are here, or null. If memory has come free, it first takes up its share.
+  View Start(const Fill& fill);
+  // Null if the process can spare nothing, or another thread is filling it.
+  View Whole(const Fill& fill);
 
   // For all copies together. Only those that are being viewed may pass it. It begins at 0.
   static void SetBound(uint64_t bytes);
@@ -35,6 +37,7 @@ class SpareCopy : public std::enable_shared_from_this<SpareCopy> {
  private:
   static void Shed();
   View Pin(uint64_t bytes);
+  View GrowTo(uint64_t bytes, const Fill& fill, std::unique_lock<std::recursive_mutex> lock);
   void CutTo(uint64_t bytes);
 
   const uint64_t size_;

@@ -168,7 +168,8 @@ Batch JoinSlices(std::span<const RowSlice> slices, Pool& pool, int first_column)
   for (int column = first_column; column < schema->num_fields(); ++column)
     columns.push_back(JoinColumn(slices, column, pool));
   const arrow::FieldVector fields(schema->fields().begin() + first_column, schema->fields().end());
-  return arrow::RecordBatch::Make(first_column == 0 ? schema : arrow::schema(fields, schema->metadata()), rows, std::move(columns));
+  return arrow::RecordBatch::Make(first_column == 0 ? schema : arrow::schema(fields, schema->metadata()),
+                                  rows, std::move(columns));
 }
 
 Batch Concatenate(const std::vector<Batch>& batches) {

@@ -19,26 +19,26 @@ class ViewBuffer final : public arrow::Buffer {
 }  // namespace
 
 HeldRows::HeldRows(Scratch& scratch, std::span<const RowSlice> slices, std::span<const uint32_t> order) {
-  const auto write = [&](char* copy, uint64_t /*first*/) {
+  const auto write = [&](char* copy, uint64_t /*first*/, uint64_t /*end*/) {
     on_scratch_ = std::make_shared<const ScratchRows>(scratch, slices, order, Caching::kCached, copy);
   };
   const uint64_t bytes = order.size() * VectorBytesOf(*slices.front().batch);
   if (bytes >= kHugePageBytes) vectors_ = std::make_shared<SpareCopy>(bytes);
-  if (!vectors_ || !vectors_->Whole(write)) write(nullptr, 0);
+  if (!vectors_ || !vectors_->Whole(write)) write(nullptr, 0, 0);
 }
+
+SpareCopy::Fill HeldRows::FromScratch() const {
+  return [this](char* copy, uint64_t first, uint64_t end) {
+    on_scratch_->ReadBytesOfVectors(first, {copy + first, copy + end});
+  };
+}
+
+SpareCopy::View HeldRows::FirstVectors() const { return vectors_ ? vectors_->Start(FromScratch()) : nullptr; }
 
 Batch HeldRows::Load() const {
   if (rows_) return rows_;
   const std::vector<uint32_t> all = CountUpTo(size());
-  const auto read_rest = [&](char* copy, uint64_t first) {
-    const uint64_t row = first / on_scratch_->vector_bytes();
-    // Others may be reading the start of the row that was cut.
-    std::string cut(on_scratch_->vector_bytes(), '\0');
-    on_scratch_->ReadVectors(std::span(all).subspan(row, 1), cut.data());
-    first += cut.copy(copy + first, cut.size(), first % cut.size());
-    on_scratch_->ReadVectors(std::span(all).subspan(row + 1), copy + first);
-  };
-  SpareCopy::View whole = vectors_ ? vectors_->Whole(read_rest) : nullptr;
+  SpareCopy::View whole = vectors_ ? vectors_->Whole(FromScratch()) : nullptr;
   if (!whole) return on_scratch_->Read(all);
   return on_scratch_->WithVectors(on_scratch_->ReadWithoutVectors(all),
                                   std::make_shared<ViewBuffer>(std::move(whole)));

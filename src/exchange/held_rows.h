@@ -27,9 +27,12 @@ class HeldRows {
   Batch Load() const;
   // The rows must rise.
   Batch TakeWithoutVectors(std::vector<uint32_t> rows) const;
-  SpareCopy::View FirstVectors() const { return vectors_ ? vectors_->Start() : nullptr; }
+  // Of rows on scratch. It may be null.
+  SpareCopy::View FirstVectors() const;
 
  private:
+  SpareCopy::Fill FromScratch() const;
+
   Batch rows_;
   std::shared_ptr<const ScratchRows> on_scratch_;
   std::shared_ptr<SpareCopy> vectors_;  // Null if they are too few for a huge page.

@@ -51,11 +51,12 @@ Batch Narrowed(Batch batch) {
       std::memcpy(std::exchange(next, next + width), &offset, sizeof offset);
     }
     const Note note{least, type};
-    const auto metadata =
-        arrow::key_value_metadata({kNoteKey}, {std::string(reinterpret_cast<const char*>(&note), sizeof note)});
-    batch = WithColumn(batch, column,
-                       field->WithType(arrow::fixed_size_binary(static_cast<int>(width)))->WithMetadata(metadata),
-                       arrow::SliceBuffer(bytes, 0, static_cast<int64_t>(rows * width)));
+    const auto metadata = arrow::key_value_metadata(
+        {kNoteKey}, {std::string(reinterpret_cast<const char*>(&note), sizeof note)});
+    batch =
+        WithColumn(batch, column,
+                   field->WithType(arrow::fixed_size_binary(static_cast<int>(width)))->WithMetadata(metadata),
+                   arrow::SliceBuffer(bytes, 0, static_cast<int64_t>(rows * width)));
   }
   return batch;
 }
@@ -74,8 +75,8 @@ Batch Widened(Batch batch) {
     std::vector<uint64_t> values(rows);
     for (size_t row = 0; row < rows; ++row) {
       uint64_t offset = 0;
-      CopyCell(reinterpret_cast<const char*>(bytes + row * width), std::min(sizeof offset, (rows - row) * width),
-               reinterpret_cast<char*>(&offset));
+      CopyCell(reinterpret_cast<const char*>(bytes + row * width),
+               std::min(sizeof offset, (rows - row) * width), reinterpret_cast<char*>(&offset));
       values[row] = note.least + (offset & ~(UINT64_MAX << 8 * width));
     }
     batch = WithColumn(batch, column, field->WithType(WideTypes().at(note.type))->RemoveMetadata(),

@@ -46,11 +46,14 @@ ScratchRows::ScratchRows(Scratch& scratch, std::span<const RowSlice> slices, std
                          Caching caching, char* copy)
     : file_(scratch, caching), vector_bytes_(VectorBytesOf(*slices.front().batch)) {
   const auto& [batch, first, count] = slices.front();
-  if (batch->column_data(0)->type->id() == arrow::Type::FIXED_SIZE_LIST) vector_field_ = batch->schema()->field(0);
+  if (batch->column_data(0)->type->id() == arrow::Type::FIXED_SIZE_LIST)
+    vector_field_ = batch->schema()->field(0);
   if (vector_bytes_ > 0 && !order.empty()) WriteVectors(slices, order, copy);
   const int skipped = vector_field_ ? 1 : 0;
   Pool this_thread;
-  const Batch others = Pick(slices.size() == 1 ? DropColumns(batch->Slice(first, count), 0, skipped) : JoinSlices(slices, this_thread, skipped), {order.begin(), order.end()});
+  const Batch others = Pick(slices.size() == 1 ? DropColumns(batch->Slice(first, count), 0, skipped)
+                                               : JoinSlices(slices, this_thread, skipped),
+                            {order.begin(), order.end()});
   no_rows_ = Unwrap(arrow::RecordBatch::MakeEmpty(others->schema()));
   offsets_.push_back(file_.size());
   if (std::ranges::all_of(others->column_data(),
@@ -62,17 +65,21 @@ ScratchRows::ScratchRows(Scratch& scratch, std::span<const RowSlice> slices, std
   file_.Finish();
 }
 
-void ScratchRows::WriteVectors(std::span<const RowSlice> slices, std::span<const uint32_t> order, char* copy) {
+void ScratchRows::WriteVectors(std::span<const RowSlice> slices, std::span<const uint32_t> order,
+                               char* copy) {
   std::vector<const char*> starts;
   for (const auto& [batch, first, count] : slices) {
     const auto plain = PlainRows::Of(*batch->column_data().front());
     Require(plain || count == 0, "vectors without nulls");
-    for (int64_t row = first; row < first + count; ++row) starts.push_back(plain->values + row * vector_bytes_);
+    for (int64_t row = first; row < first + count; ++row)
+      starts.push_back(plain->values + row * vector_bytes_);
   }
-  VisitRows(order, vector_bytes_, [&](uint32_t row) { return starts[row]; }, [&](const char* row) {
-    file_.Append({row, vector_bytes_});
-    if (copy != nullptr) copy = std::copy_n(row, vector_bytes_, copy);
-  });
+  VisitRows(
+      order, vector_bytes_, [&](uint32_t row) { return starts[row]; },
+      [&](const char* row) {
+        file_.Append({row, vector_bytes_});
+        if (copy != nullptr) copy = std::copy_n(row, vector_bytes_, copy);
+      });
 }
 
 void ScratchRows::WriteRecords(const Batch& rows) {

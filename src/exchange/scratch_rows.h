@@ -20,7 +20,8 @@ uint64_t VectorBytesOf(const arrow::RecordBatch& rows);
 
 class ScratchRows {
  public:
-  // Writes those rows of the slices that `order` names, which are then numbered in that order. Their vectors go to `copy` too, unless it is null.
+  // Writes those rows of the slices that `order` names, which are then numbered in that order. Their vectors
+  // go to `copy` too, unless it is null.
   ScratchRows(Scratch& scratch, std::span<const RowSlice> slices, std::span<const uint32_t> order,
               Caching caching = Caching::kCached, char* copy = nullptr);
 
@@ -34,6 +35,8 @@ class ScratchRows {
   void ReadVectors(std::span<const uint32_t> rows, char* out) const;
   // Joins what those two have read.
   Batch WithVectors(const Batch& others, std::shared_ptr<arrow::Buffer> vectors) const;
+  // From so far into all the vectors on.
+  void ReadBytesOfVectors(uint64_t offset, std::span<char> out) const { file_.Read({{{offset, out}}}); }
 
   // Some of the rows, with all but their vectors read.
   struct Found {
@@ -65,7 +68,7 @@ class ScratchRows {
 
   ScratchFile file_;
   std::shared_ptr<arrow::Field> vector_field_;  // Null if there are no vectors.
-  uint64_t vector_bytes_;                   // Of one row.
+  uint64_t vector_bytes_;                       // Of one row.
   Batch no_rows_;                               // Of the other columns.
   // Where each column begins in a record, and then the end. Empty if there are no records.
   std::vector<size_t> places_;

@@ -11,13 +11,12 @@
 #include <utility>
 
 #include "base/arrow_status.h"
+#include "base/checksum.h"
 #include "base/count_up.h"
 #include "base/error.h"
 #include "base/ragged.h"
 #include "partition/ids.h"
 #include "table/rows.h"
-#include "base/arrow_status.h"
-#include "base/checksum.h"
 
 namespace nearjoin {
 namespace {
@@ -205,7 +204,8 @@ SealedCandidates SealCandidates(const Candidates& candidates, uint64_t identity)
   if (candidates.size() == 0) return sealed;
   Batch rows = candidates.rows;
   if (rows->schema()->GetFieldIndex(Candidates::kUncapped) == kFirstFurtherColumn) {
-    std::ranges::transform(ValuesOf<uint64_t>(*rows, Candidates::kMerit), ValuesOf<uint64_t>(*rows, kFirstFurtherColumn),
+    std::ranges::transform(ValuesOf<uint64_t>(*rows, Candidates::kMerit),
+                           ValuesOf<uint64_t>(*rows, kFirstFurtherColumn),
                            RepeatedFieldBackInserter(sealed.mutable_uncapping()), std::bit_xor());
     rows = DropColumns(rows, kFirstFurtherColumn, 1);
   }
@@ -222,9 +222,11 @@ Candidates UnsealCandidates(SealedCandidates sealed, uint64_t identity) {
   }
   if (!sealed.uncapping().empty()) {
     std::vector<double> uncapped(candidates.size());
-    std::ranges::transform(ValuesOf<uint64_t>(*candidates.rows, Candidates::kMerit), sealed.uncapping(), uncapped.begin(),
+    std::ranges::transform(ValuesOf<uint64_t>(*candidates.rows, Candidates::kMerit), sealed.uncapping(),
+                           uncapped.begin(),
                            [](uint64_t merit, uint64_t bits) { return std::bit_cast<double>(merit ^ bits); });
-    candidates.rows = Unwrap(candidates.rows->AddColumn(kFirstFurtherColumn, Candidates::kUncapped, ToArray(std::move(uncapped))));
+    candidates.rows = Unwrap(
+        candidates.rows->AddColumn(kFirstFurtherColumn, Candidates::kUncapped, ToArray(std::move(uncapped))));
   }
   return candidates;
 }

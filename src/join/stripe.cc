@@ -25,7 +25,7 @@ namespace nearjoin {
 namespace {
 
 constexpr size_t kFewestSortedBytes = 32 << 10;  // Fewer are read together anyway.
-constexpr size_t kLayerBytes = 128 << 10;  // Of one list, that lie together.
+constexpr size_t kLayerBytes = 128 << 10;        // Of one list, that lie together.
 
 enum LabelColumn { kPositionLabel, kIdLabel, kLabelColumns };
 
@@ -77,13 +77,15 @@ void DropTiesThatLose(Hits& hits, const Floors& floors, const Ids& ids) {
 
 }  // namespace
 
-std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings, std::span<const RowSlice> slot) {
+std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings,
+                                     std::span<const RowSlice> slot) {
   std::vector<Matrix> pieces;
   std::vector<uint64_t> keys;
   for (const auto& [batch, first, count] : slot) {
     if (count == 0) continue;
     pieces.push_back(Rows{batch}.vectors().Slice(first, count));
-    if (StripesAreListed(plan)) std::ranges::copy(KeysOf(*batch).subspan(first, count), std::back_inserter(keys));
+    if (StripesAreListed(plan))
+      std::ranges::copy(KeysOf(*batch).subspan(first, count), std::back_inserter(keys));
   }
   const kernel::Vectors vectors(pieces);
   if (keys.empty()) return CountUpTo(vectors.rows());

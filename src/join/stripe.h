@@ -42,7 +42,8 @@ struct Scored {
 
 // For a slot's rows. Queries mostly want the inner rows of a list, so those of every list come first, where
 // spare memory has them. Near queries want rows of the same lists, so these share pages of the disk.
-std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings, std::span<const RowSlice> slot);
+std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings,
+                                     std::span<const RowSlice> slot);
 
 class Stripe {
  public:

@@ -15,6 +15,8 @@ namespace {
 constexpr uint32_t kChunksPerEarlyOne = 8;
 // Chance then moves a stripe's size by under 2%, so that even among thousands none outgrows its room.
 constexpr uint64_t kEarlyRowsPerStripe = 4000;
+// About one chunk for each worker. Those are read side by side, so counting them all costs little time.
+constexpr uint64_t kStripesPerFirstChunk = 3;
 // In bytes, as multiples of the mean. The plan has room for the first. An early deal needs some to spare.
 constexpr double kLargestStripe = 9.0 / 8;
 constexpr double kLargestStripeDealt = 1.1;
@@ -41,12 +43,13 @@ std::vector<float> AsMultiplesOfMean(const std::vector<double>& loads) {
 
 }  // namespace
 
-// The first chunks of all workers are read side by side, so counting more of those costs little time.
+// It must not depend on the fleet, since a revision deals alike.
 uint32_t EarlyChunks(const Plan& plan) {
-  const Layout& layout = plan.layout();
   const uint64_t all = plan.chunks_size();
-  const uint64_t telling = DivideUp(kEarlyRowsPerStripe * layout.stripes() * layout.passes(), layout.chunk_rows());
-  return std::max<uint64_t>(DivideUp(all, kChunksPerEarlyOne), std::min<uint64_t>({telling, plan.fleet().workers(), all}));
+  const uint64_t stripes = uint64_t{plan.layout().stripes()} * plan.layout().passes();
+  const uint64_t telling = DivideUp(kEarlyRowsPerStripe * stripes, plan.layout().chunk_rows());
+  return std::max<uint64_t>(DivideUp(all, kChunksPerEarlyOne),
+                            std::min({telling, stripes / kStripesPerFirstChunk, all}));
 }
 
 StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCounts& first_counts) {

@@ -357,7 +357,8 @@ std::optional<Batch> Work::SelectStored(const Task& task, const Selection& selec
 }
 
 HeldRows Work::Hold(const std::vector<Batch>& pieces, const Selection& keys, const Findings& findings) const {
-  return plan_.layout().values_on_scratch() ? HoldOnScratch(SlicesAmong(pieces, keys), findings) : HeldRows(SelectAmong(pieces, keys, pool()));
+  return plan_.layout().values_on_scratch() ? HoldOnScratch(SlicesAmong(pieces, keys), findings)
+                                            : HeldRows(SelectAmong(pieces, keys, pool()));
 }
 
 HeldRows Work::HoldOnScratch(std::span<const RowSlice> slot, const Findings& findings) const {

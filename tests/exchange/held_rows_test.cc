@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "base/arithmetic.h"
 #include "base/count_up.h"
 #include "support/memory_disk.h"
 
@@ -53,16 +54,18 @@ TEST_F(HeldRowsTest, ReadFromScratchOnlyWhatMemoryCannotSpare) {
     EXPECT_EQ(BytesInMemory(held), spare);
     const uint64_t before = scratch_.effort_bytes();
     EXPECT_TRUE(held.Load()->Equals(*expected_));
-    EXPECT_NEAR(scratch_.effort_bytes() - before, held.bytes() - spare, kMiB / 4.0);
+    // A prefetch counts as a quarter of its read.
+    EXPECT_NEAR(scratch_.effort_bytes() - before, 1.25 * (held.bytes() - spare), kMiB / 4.0);
     EXPECT_EQ(SpareCopy::BytesOfAll(), spare);
   }
   EXPECT_EQ(SpareCopy::BytesOfAll(), 0);
 }
 
-TEST_F(HeldRowsTest, ShareTheMemoryEvenlyAndGiveItBackOnceUnused) {
-  SpareCopy::SetBound(8 * kMiB);
+TEST_F(HeldRowsTest, ShareTheMemoryEvenlyAsItShrinksAndGrows) {
+  SpareCopy::SetBound(20 * kMiB);
   const HeldRows one = Hold();
   const HeldRows other = Hold();
+  SpareCopy::SetBound(8 * kMiB);
   EXPECT_EQ(BytesInMemory(one), 4 * kMiB);
   EXPECT_EQ(BytesInMemory(other), 4 * kMiB);
   Batch loaded = one.Load();
@@ -71,6 +74,9 @@ TEST_F(HeldRowsTest, ShareTheMemoryEvenlyAndGiveItBackOnceUnused) {
   EXPECT_TRUE(loaded->Equals(*expected_));
   loaded = nullptr;
   EXPECT_EQ(SpareCopy::BytesOfAll(), 0);
+  SpareCopy::SetBound(10 * kMiB);
+  EXPECT_EQ(BytesInMemory(one), 4 * kMiB);
+  EXPECT_EQ(BytesInMemory(other), 4 * kMiB);
 }
 
 TEST_F(HeldRowsTest, StayRightWhileTheirMemoryComesAndGoes) {
@@ -91,9 +97,11 @@ TEST_F(HeldRowsTest, StayRightWhileTheirMemoryComesAndGoes) {
 TEST_F(HeldRowsTest, AFailedFillLeavesNoBytesToTrust) {
   SpareCopy::SetBound(8 * kMiB);
   const auto copy = std::make_shared<SpareCopy>(3 * kMiB);
-  EXPECT_ANY_THROW(copy->Whole([](char* /*bytes*/, uint64_t /*first*/) { throw std::bad_alloc(); }));
-  EXPECT_EQ(copy->Start(), nullptr);
-  EXPECT_EQ(copy->Whole([](char* bytes, uint64_t first) { bytes[first] = 'x'; })->front(), 'x');
+  const auto fail = [](char* /*bytes*/, uint64_t /*first*/, uint64_t /*end*/) { throw std::bad_alloc(); };
+  const auto mark = [](char* bytes, uint64_t first, uint64_t /*end*/) { bytes[first] = 'x'; };
+  EXPECT_ANY_THROW(copy->Whole(fail));
+  EXPECT_EQ(copy->Start(fail), nullptr);
+  EXPECT_EQ(copy->Whole(mark)->front(), 'x');
 }
 
 }  // namespace

@@ -22,7 +22,8 @@ TEST(NarrowColumns, TakeTheBytesOfTheirRangeAndGiveEveryBitBack) {
         const Batch arrived = UnsealBatch(sealed, 1);
         ASSERT_TRUE(arrived->schema()->Equals(batch->schema(), /*check_metadata=*/true));
         for (const int column : {0, 1, 2})
-          ASSERT_TRUE(std::ranges::equal(ValuesOf<uint64_t>(*arrived, column), ValuesOf<uint64_t>(*batch, 0)));
+          ASSERT_TRUE(
+              std::ranges::equal(ValuesOf<uint64_t>(*arrived, column), ValuesOf<uint64_t>(*batch, 0)));
         EXPECT_LE(sealed.size(), SealBatch(batch, 1).size());
         if (least != UINT64_MAX) EXPECT_LE(sealed.size(), 1000 + 3 * rows * std::max(1, (bits + 7) / 8));
       }

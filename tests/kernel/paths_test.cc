@@ -125,7 +125,8 @@ void ExpectAloneAndInCompany(const Table& base, ShardInput input, const Table& q
   // About half of the rows need no fetching, and the loan ends within the next.
   input.lend = [&](uint32_t piece) {
     const Matrix& rows = input.pieces[piece];
-    return std::make_shared<std::string_view>(static_cast<const char*>(rows.data), rows.rows / 2 * rows.row_bytes() + 1);
+    return std::make_shared<std::string_view>(static_cast<const char*>(rows.data),
+                                              rows.rows / 2 * rows.row_bytes() + 1);
   };
   ExpectRight(input,
               {.queries = odd.matrix(),

@@ -34,7 +34,6 @@ class BaseDeal : public testing::Test {
 };
 
 TEST_F(BaseDeal, SmallStripesAreDealtFromMoreOfTheFirstReads) {
-  plan_.mutable_fleet()->set_workers(256);
   plan_.mutable_layout()->set_stripes(768);
   const auto early_chunks = [&](int chunks, uint64_t chunk_rows) {
     plan_.clear_chunks();

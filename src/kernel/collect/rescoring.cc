@@ -19,10 +19,12 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-// Hands out the rows of a list in order, some way behind its requests to memory. Unless `places` is null, it says where each of them lies.
+// Hands out the rows of a list in order, some way behind its requests to memory. Unless `places` is null, it
+// says where each of them lies.
 class RowStream {
  public:
-  RowStream(const QueryPoints& queries, const Vectors& base, std::span<const Rescoring> list, const void* const* places)
+  RowStream(const QueryPoints& queries, const Vectors& base, std::span<const Rescoring> list,
+            const void* const* places)
       : queries_(queries), base_(base), list_(list), places_(places) {
     for (const void*& row : ahead_) row = Request();
   }
@@ -63,7 +65,8 @@ HWY_INLINE void ScoreNext(const Value* query, double squares, uint32_t dims, Row
 }
 
 template <Metric kMetric, typename Value, typename Row>
-void RescoreAs(const QueryPoints& queries, const Vectors& base, std::span<const Rescoring> list, const void* const* places) {
+void RescoreAs(const QueryPoints& queries, const Vectors& base, std::span<const Rescoring> list,
+               const void* const* places) {
   // As many as the registers hold sums for.
   constexpr size_t kRows = HWY_MAX_BYTES >= 64 ? 4 : HWY_MAX_BYTES >= 32 ? 2 : 1;
   RowStream stream(queries, base, list, places);
@@ -80,8 +83,8 @@ void RescoreAs(const QueryPoints& queries, const Vectors& base, std::span<const 
   }
 }
 
-void Rescore(Metric metric, const QueryPoints& queries, const Vectors& base,
-             std::span<const Rescoring> list, const void* const* places) {
+void Rescore(Metric metric, const QueryPoints& queries, const Vectors& base, std::span<const Rescoring> list,
+             const void* const* places) {
   queries.stored.Visit([&]<typename Value>(const Value*) {
     Matrix{.is_double = base.is_double()}.Visit([&]<typename Row>(const Row*) {
       if (metric == Metric::kCosine) RescoreAs<Metric::kCosine, Value, Row>(queries, base, list, places);
@@ -133,7 +136,8 @@ std::vector<Pair> RescoreLent(Metric metric, const QueryPoints& queries, const V
         others.push_back(Pair{item.rows[i]} << 32 | place);
         continue;
       }
-      if (batch.empty() || batch.back().query != item.query) batch.push_back({item.query, {rows + size, 0}, merits + size});
+      if (batch.empty() || batch.back().query != item.query)
+        batch.push_back({item.query, {rows + size, 0}, merits + size});
       targets[size++] = item.merits + i;
       batch.back().rows = {batch.back().rows.data(), rows + size};
       if (size == kBatchPairs) score();
@@ -153,7 +157,8 @@ void RescoreFetched(Metric metric, const QueryPoints& queries, const Vectors& ba
   item_of_place.reserve(static_cast<uint32_t>(pairs.back()) + 1);
   for (const Rescoring& item : list) {
     first_places.push_back(item_of_place.size());
-    item_of_place.resize(std::min(item_of_place.size() + item.rows.size(), item_of_place.capacity()), first_places.size() - 1);
+    item_of_place.resize(std::min(item_of_place.size() + item.rows.size(), item_of_place.capacity()),
+                         first_places.size() - 1);
   }
   hwy::VQSort(pairs.data(), pairs.size(), hwy::SortAscending());
 
@@ -188,7 +193,8 @@ void Rescore(Metric metric, const QueryPoints& queries, const Vectors& base,
     do {
       count += list[items++].rows.size();
     } while (items < list.size() && count + list[items].rows.size() <= kMostSortedPairs);
-    RescoreFetched(metric, queries, base, list.first(items), RescoreLent(metric, queries, base, list.first(items), count));
+    RescoreFetched(metric, queries, base, list.first(items),
+                   RescoreLent(metric, queries, base, list.first(items), count));
     list = list.subspan(items);
   }
 }

@@ -37,8 +37,8 @@ class MatrixTile {
   }
   void ForgetPanel() { loaded_ = nullptr; }
 
-  // Over a multiple of kDepth bytes, or over all. A row's sums begin at its start, or at 0 if those are null. Until they are forgotten,
-  // a set keeps the codes that code_of(i) first gave, and a panel its rows.
+  // Over a multiple of kDepth bytes, or over all. A row's sums begin at its start, or at 0 if those are null.
+  // Until they are forgotten, a set keeps the codes that code_of(i) first gave, and a panel its rows.
   [[gnu::always_inline]] void Multiply(size_t set, const auto& code_of, const uint8_t* panel, size_t width,
                                        size_t bytes, auto starts, Sums& sums) {
     for (uint16_t& copied = copied_[set]; copied < bytes; copied += kDepth) Copy(set, code_of, copied);

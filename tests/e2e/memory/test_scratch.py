@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness import INPUT, USAGE, wait_until
+from harness import INPUT, USAGE, run_measured, wait_until
 from oracle import brute_force, make_table, read_rows, write_inputs
 
 RNG = np.random.default_rng(0)
@@ -74,6 +74,19 @@ def test_approx_misses_the_same_rows(nearjoin, scratch, join):
     )
     assert in_memory != brute_force(QUERIES, BASE, 4)
     assert others == [in_memory] * len(others)
+
+
+@pytest.mark.parametrize("method", [[], ["--approx"]], ids=["exact", "approx"])
+def test_values_fill_the_spare_memory_and_no_more(nearjoin, tmp_path, method):
+    nearjoin.run("generate", "--out", tmp_path, "--query-rows", 2000, "--base-rows", "600k", "--dims", 256)
+    join = ["join", "--queries", tmp_path / "queries", "--base", tmp_path / "base", "--threads", 1, *method]
+
+    report, peak = run_measured(nearjoin, *join, "--out", tmp_path / "tight", "--memory", "800M")
+    nearjoin.run(*join, "--out", tmp_path / "roomy", "--memory", "4G")
+
+    assert report["passes"] == 1
+    assert 550 < peak <= 800
+    assert read_rows(tmp_path / "tight") == read_rows(tmp_path / "roomy")
 
 
 def test_a_job_that_fits_nowhere_is_refused_with_both_figures(nearjoin, tmp_path, scratch):
