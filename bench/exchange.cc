@@ -66,11 +66,11 @@ void Run(const char* folder) {
       for (std::string copy = sealed; pieces.size() < kChunksPerSlot; copy = sealed)
         pieces.push_back(timed("4 unseal", [&] { return UnsealBatch(std::move(copy), 1); }));
       for (uint32_t stripe = 0; stripe < kStripesEach; ++stripe) {
-        const Batch slot =
-            timed("5 sort", [&] { return SelectAmong(pieces, KeysOfStripe(holder, stripe), pool); });
-        const HeldRows held =
-            timed("6 hold", [&] { return HeldRows(scratch, slot, OrderOf(KeysOf(*slot))); });
-        timed("7 load", [&] { return held.Load(); });
+        const HeldRows held = timed("5 hold", [&] {
+          const std::vector<RowSlice> slot = SlicesAmong(pieces, KeysOfStripe(holder, stripe));
+          return HeldRows(scratch, slot, OrderOf(KeysOf(*JoinSlices(slot, pool, /*first_column=*/1))));
+        });
+        timed("6 load", [&] { return held.Load(); });
       }
     }
   }
