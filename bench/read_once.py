@@ -66,6 +66,9 @@ class Store(threading.local):
     def put(self, path: str, content: bytes = b"") -> None:
         self._request("PUT", path, "", content, {})
 
+    def delete(self, path: str) -> None:
+        self._request("DELETE", path, "", None, {})
+
     def _request(
         self, method: str, path: str, query: str, content: bytes | None, headers: dict[str, str]
     ) -> bytes:

@@ -11,7 +11,7 @@ from bench.fleet.machine import Machine
 
 STEPS: list[Callable[..., None]] = [
     *(servers.pack, servers.setup, servers.store, servers.bucket, servers.coordinator, servers.worker),
-    *(jobs.crew, jobs.submit, jobs.watch, jobs.kill_leader),
+    *(jobs.crew, jobs.submit, jobs.index, jobs.watch, jobs.kill_leader),
     *(
         parts.begin,
         parts.finish,

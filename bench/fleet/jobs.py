@@ -5,15 +5,17 @@ import shlex
 import time
 
 from bench.fleet.machine import Machine, ticks
+from bench.fleet.nights import night_of, queries_of
 
-SUMMARY = "state seconds reading_seconds scoring_seconds workers passes workers_lost bytes_shipped failure"
+SUMMARY = """state seconds reading_seconds scoring_seconds workers passes workers_lost bytes_read
+    bytes_from_cache bytes_shipped failure"""
 COURSE = "state activity progress seconds_left waits_for workers_lost store_fault error"
 
 
 def join_options(machine: Machine, job: str) -> list[str]:
     tables = [
         "--queries",
-        f"{machine.lake}/data/queries",
+        queries_of(machine, job),
         "--base",
         f"{machine.lake}/data/base",
         "--out",
@@ -41,7 +43,15 @@ def submit(machine: Machine, job: str, options: str = "") -> None:
     store = machine.store()
     store.put(f"/{machine.bucket}/leaders/{job}", store.get(f"/{machine.bucket}/state/leader.json"))
     command = [*join_options(machine, job), *machine.cluster(), "--job-id", job, *shlex.split(options)]
-    machine.processes.start(job, [machine.program, "join", *command])
+    through = ["--index", f"{machine.lake}/index"] if night_of(job) > 1 else []
+    machine.processes.start(job, [machine.program, "join", *command, *through])
+
+
+def index(machine: Machine, job: str, options: str = "") -> None:
+    """Builds or refreshes the base's index, in the background."""
+    tables = ["--base", f"{machine.lake}/data/base", "--out", f"{machine.lake}/index", "--deletion-vectors"]
+    command = [*tables, *machine.cluster(), "--job-id", job, *shlex.split(options)]
+    machine.processes.start(job, [machine.program, "index", *command])
 
 
 def watch(machine: Machine, job: str, seconds: float = 540, until_scored: float = 1) -> None:

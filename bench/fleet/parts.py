@@ -9,9 +9,10 @@ from typing import Any, Literal
 
 from bench.fleet.jobs import join_options
 from bench.fleet.machine import Machine, ticks
+from bench.fleet.nights import changes
 from bench.read_once import StoreError, read_share
 
-Work = Literal["generate", "result", "base", "read"]
+Work = Literal["generate", "change", "result", "base", "read"]
 THREADS = 4  # So that one core has work while requests are under way.
 ATTEMPTS = 3
 
@@ -32,6 +33,13 @@ def _do(machine: Machine, work: Work, job: str, number: int, turn: int) -> Any:
         return machine.nearjoin(
             "generate", "--out", f"{machine.lake}/data", *machine.sizes, "--parts", machine.workers, *share
         )
+    if work == "change":
+        for options, replaced in changes(machine, job)[number :: machine.workers]:
+            if "error" in (outcome := machine.nearjoin("generate", *options, "--threads", THREADS)):
+                return outcome
+            if replaced:
+                store.delete(replaced)
+        return {}
     if work == "read":
         plan = json.loads(store.get(f"/{machine.bucket}/tenth"))
         return read_share(plan["objects"], number, machine.workers, plan["start_at"])

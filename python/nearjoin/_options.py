@@ -57,6 +57,7 @@ class _BaseOptions(ClientOptions, total=False):
 class IndexOptions(_BaseOptions, total=False):
     runs: int | None
     compact: bool | None
+    deletion_vectors: bool | None
 
 
 class JoinOptions(_BaseOptions, total=False):

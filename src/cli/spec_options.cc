@@ -283,10 +283,12 @@ void AddIndexOptions(CLI::App& command, JobSpec& spec) {
   Group job(command, "Job");
   AddBaseOutputAndMetric(job, spec, "The index, a Delta table; an existing one is refreshed");
   AddListOptions(job, spec);
-  job.Number("--runs", "Store the index as this many runs of lists (default: about one for each 32 MiB)",
+  job.Number("--runs", "Store the index as this many runs of lists (default: one for each 32 to 128 MiB)",
              *spec.mutable_tuning(), &Tuning::set_stripes, 1, 1 << 16);
   job.Flag("--compact", "Write every file afresh, leaving no removed row behind",
            [&spec] { spec.set_compact(true); });
+  job.Flag("--deletion-vectors", "From now on, hide removed rows instead of rewriting their files",
+           [&spec] { spec.set_deletion_vectors(true); });
   AddInputOptions(command, {{"base", spec.mutable_base()}});
 }
 

@@ -125,22 +125,26 @@ std::vector<uint64_t> DecodeBitmap(std::string_view bytes, uint64_t cardinality)
 
 }  // namespace
 
-DeletionVector EncodeDeletionVector(std::span<const uint64_t> rows, const std::string& folder,
-                                    uint64_t unique) {
+DeletionVectorFile::DeletionVectorFile(std::string folder, uint64_t unique) : folder_(std::move(folder)) {
+  for (uint64_t word = 0; word < 4; ++word) uuid_digits_ += EncodeZ85(Hash(word, unique));
+}
+
+std::string DeletionVectorFile::name() const { return FileName(uuid_digits_); }
+
+std::string DeletionVectorFile::Add(std::span<const uint64_t> rows) {
   const Bitmap bitmap(roaring64_bitmap_of_ptr(rows.size(), rows.data()), roaring64_bitmap_free);
   std::string bytes = BytesOf(arrow::bit_util::ToLittleEndian(kPortableMagic));
   bytes.resize(kWord + roaring64_bitmap_portable_size_in_bytes(bitmap.get()));
   roaring64_bitmap_portable_serialize(bitmap.get(), bytes.data() + kWord);
-  std::string uuid_digits;
-  for (uint64_t word = 0; word < 4; ++word) uuid_digits += EncodeZ85(Hash(word, unique));
+  if (bytes_.empty()) bytes_ += kFileVersion;
   const Json descriptor = {{"storageType", "u"},
-                           {"pathOrInlineDv", folder + uuid_digits},
-                           {"offset", sizeof kFileVersion},
+                           {"pathOrInlineDv", folder_ + uuid_digits_},
+                           {"offset", bytes_.size()},
                            {"sizeInBytes", bytes.size()},
                            {"cardinality", rows.size()}};
   const auto big_endian = [](uint32_t word) { return BytesOf(arrow::bit_util::ToBigEndian(word)); };
-  return {FileName(uuid_digits), kFileVersion + big_endian(bytes.size()) + bytes + big_endian(Crc32(bytes)),
-          descriptor.dump()};
+  bytes_ += big_endian(bytes.size()) + bytes + big_endian(Crc32(bytes));
+  return descriptor.dump();
 }
 
 std::vector<uint64_t> ReadFramedVector(Store& store, const std::string& url, uint64_t offset, uint64_t size,

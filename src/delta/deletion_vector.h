@@ -15,16 +15,23 @@ inline constexpr const char* kDeletionVectorsProperty = "delta.enableDeletionVec
 // The protocol fixes how the file's name begins.
 inline constexpr const char* kDeletionVectorPrefix = "deletion_vector_";
 
-struct DeletionVector {
-  std::string name;  // Of its file.
-  std::string bytes;
-  std::string descriptor;  // For the log, as JSON.
-};
+// One file with the vectors of any number of data files.
+class DeletionVectorFile {
+ public:
+  // It is to be stored in `folder`, which is relative to the table, and `unique` names it.
+  DeletionVectorFile(std::string folder, uint64_t unique);
 
-// `rows` are numbers within one data file. The vector is to be stored in `folder`, which is relative to the
-// table, and `unique` names it.
-DeletionVector EncodeDeletionVector(std::span<const uint64_t> rows, const std::string& folder,
-                                    uint64_t unique);
+  // `rows` are numbers within one data file. Returns the vector's descriptor for the log, as JSON.
+  std::string Add(std::span<const uint64_t> rows);
+
+  std::string name() const;
+  const std::string& bytes() const { return bytes_; }  // Empty until it has a vector.
+
+ private:
+  std::string folder_;
+  std::string uuid_digits_;
+  std::string bytes_;
+};
 
 // The ascending rows of a vector in a file, where `size` includes its length and checksum. Iceberg stores its
 // vectors in the same way. Throws std::domain_error if it is damaged, or has another number of rows.

@@ -112,8 +112,9 @@ bool ReplacesRows(const State& state, const Publication& publication) {
   });
 }
 
-bool HidesRows(const Publication& publication) {
-  return std::ranges::any_of(publication.files,
+bool MayHideRows(const Publication& publication) {
+  return publication.properties.contains(kDeletionVectorsProperty) ||
+         std::ranges::any_of(publication.files,
                              [](const NewFile& file) { return !file.deletion_vector.empty(); });
 }
 
@@ -201,7 +202,7 @@ std::string NextEntry(const std::string& url, const State& state, const Publicat
 
   Json protocol = state.version < 0 ? PlainProtocol() : state.protocol;
   if (HasZonelessTimestamp(publication.schema->fields())) protocol = WithFeature(protocol, "timestampNtz");
-  if (HidesRows(publication)) protocol = WithFeature(protocol, "deletionVectors");
+  if (MayHideRows(publication)) protocol = WithFeature(protocol, "deletionVectors");
   if (protocol != state.protocol) entry += FormatAction("protocol", protocol);
   const Json metadata = NextMetadata(url, state, publication);
   if (metadata != state.metadata) entry += FormatAction("metaData", metadata);

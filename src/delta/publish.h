@@ -37,7 +37,7 @@ struct NewFile {
   uint64_t size = 0;
   uint64_t rows = 0;            // Without those that the deletion vector hides.
   std::string stats;            // Delta's per-file statistics as JSON, if there is more to say than `rows`.
-  std::string deletion_vector;  // A DeletionVector::descriptor, or empty.
+  std::string deletion_vector;  // A descriptor from DeletionVectorFile, or empty.
 };
 
 struct Publication {

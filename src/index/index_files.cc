@@ -4,6 +4,7 @@
 
 #include "plan/steps.h"
 #include "store/cached_store.h"
+#include "table/snapshot.h"
 
 namespace nearjoin {
 
@@ -43,6 +44,13 @@ Batch IndexFiles::ReadRows(Store& store, Counters& counters, const std::function
   counters.set_bytes_from_cache(counters.bytes_from_cache() + from_cache);
   counters.set_bytes_read(counters.bytes_read() + BytesOf(rows) - from_cache);
   return rows;
+}
+
+bool IndexFiles::HasMiddleOf(const Snapshot& table, const RowRange& range) const {
+  const uint64_t middle = range.first() + range.count() / 2;
+  const DataFile& file = FileAt(table, middle);
+  const uint64_t offset = file.size() / file.rows() * (middle - file.first_position());
+  return cache_ != nullptr && cache_->Has(use_, {{.url = file.url()}, offset / Cache::kPieceBytes});
 }
 
 void IndexFiles::Write(Store& store, const std::function<void(Store&)>& write) const {

@@ -20,6 +20,7 @@ class IndexFiles {
   double Read(Store& store, const std::function<void(Store&)>& read) const;
   // Likewise, and adds the rows to the counters.
   Batch ReadRows(Store& store, Counters& counters, const std::function<Batch(Store&)>& read) const;
+  bool HasMiddleOf(const Snapshot& table, const RowRange& range) const;
   // What `write` stores is also kept in the cache.
   void Write(Store& store, const std::function<void(Store&)>& write) const;
 

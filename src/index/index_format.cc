@@ -200,6 +200,7 @@ IndexInput OpenIndex(Store& store, const StoredIndex& index, const std::vector<s
   *input.mutable_table() =
       input.gives_rows() ? OpenByNames(store, index, attributes, pool) : OpenByFooters(store, index, pool);
   input.set_lists(index.manifest.lists());
+  input.set_has_drifted(index.manifest.has_drift());
   input.set_lists_url(index.companions + "/" + kListsFile);
   if (!input.gives_rows()) return input;
 

@@ -21,6 +21,8 @@ class IndexReader {
   // The live rows in a range of the index, just as they would be read from the base, with the keys of their
   // lists.
   Rows Read(Store& store, const RowRange& range, Counters& counters) const;
+  // Whether the cache seems to have that range.
+  bool IsCached(const RowRange& range) const { return files_.HasMiddleOf(index_.table(), range); }
 
  private:
   Rows ReadFrom(Store& store, const RowRange& range) const;

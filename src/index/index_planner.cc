@@ -9,6 +9,7 @@
 #include "base/matrix.h"
 #include "delta/deletion_vector.h"
 #include "index/coverage.h"
+#include "index/folding.h"
 #include "index/index_format.h"
 #include "ivf/sizing.h"
 #include "partition/row_weights.h"
@@ -20,16 +21,22 @@ namespace nearjoin {
 namespace {
 
 // Stripes are made of whole runs, so runs should be small. They grow past the usual size only when there
-// would be more than kManyRuns.
+// would be more than kManyRuns, since each costs a refresh a few requests.
 constexpr uint64_t kUsualRunBytes = 32 * kMiB;
 constexpr uint64_t kSmallestRunBytes = 2 * kMiB;
 constexpr uint64_t kLargestRunBytes = 128 * kMiB;
 constexpr uint64_t kFewRuns = 128;
-constexpr uint64_t kManyRuns = 4096;
+constexpr uint64_t kManyRuns = 1024;
 // Runs are cut afresh once they have grown or shrunk so many times.
 constexpr uint64_t kMostGrowth = 2;
 constexpr uint64_t kMostShrinkage = 4;
+// Up to this share of the base may be new or gone without a new sample.
+constexpr double kMostUnsampledChange = 0.1;
 constexpr uint64_t kRunsPerPartition = 4;
+constexpr uint64_t kRowsWorthAPartition = 1 << 16;
+constexpr uint64_t kStoredDigestBytes = 16;
+constexpr uint64_t kTriflingBytes = 4 * kMiB;
+constexpr uint64_t kRowsPerNeedlessWrite = 64;
 // The memory of one row's digest and verdict, and of its matching.
 constexpr uint64_t kDigestBytes = 48;
 constexpr uint64_t kMatchingBytes = 128;
@@ -44,12 +51,15 @@ uint64_t RunRows(const Plan& plan) {
 }
 
 // A run of long rows counts as so many average ones as would take its memory.
-uint64_t RowsOfLargestRun(const Plan& plan, const IndexInput& index) {
+uint64_t RowsOfLargestRun(const Plan& plan, const IndexInput& index, bool with_hidden = false) {
   std::vector<Weight> runs(index.run_keys_size() + 1);
   const auto row_bytes = static_cast<double>(IndexRowBytes(plan.base()));
-  for (int file = 0; file < index.bytes_of_file_size(); ++file) {
-    runs[index.run_of_file(file)] +=
-        {index.table().files(file).rows(), static_cast<double>(index.bytes_of_file(file)) / row_bytes};
+  for (int number = 0; number < index.bytes_of_file_size(); ++number) {
+    const DataFile& file = index.table().files(number);
+    const IndexFileName size = with_hidden
+                                   ? IndexFileName::Parse(file.url()).value()
+                                   : IndexFileName{.rows = file.rows(), .bytes = index.bytes_of_file(number)};
+    runs[index.run_of_file(number)] += {size.rows, static_cast<double>(size.bytes) / row_bytes};
   }
   return std::ranges::max(runs, {}, &Weight::Room).Room();
 }
@@ -93,6 +103,8 @@ bool CanKeepRuns(const Plan& plan, const IndexInput& earlier, uint64_t largest_c
 void NumberFiles(const IndexManifest& earlier, bool covers_its_files, const Snapshot& base,
                  IndexPlan& index) {
   IndexManifest& manifest = *index.mutable_manifest();
+  manifest.clear_first_source_rows();
+  index.clear_new_rows();
   std::map<std::string, int> known = FilesThatGiveRows(earlier.base());
   const std::map<std::string, int> wanted = FilesThatGiveRows(base);
   uint64_t next = earlier.next_source_row();
@@ -105,10 +117,33 @@ void NumberFiles(const IndexManifest& earlier, bool covers_its_files, const Snap
     } else {
       manifest.add_first_source_rows(next);
       next += file.rows();
+      if (wanted.contains(file.url())) index.set_new_rows(index.new_rows() + file.rows());
     }
   }
   manifest.set_next_source_row(next);
-  index.set_drops_files(!known.empty());
+  for (const auto& [url, number] : known)
+    index.set_dropped_rows(index.dropped_rows() + earlier.base().files(number).rows());
+}
+
+// Matching reads the digest of every stored row. For a few rewritten files, that is more than it can save.
+bool MatchingPays(const Snapshot& base, const IndexPlan& index) {
+  const uint64_t movable = std::min(index.new_rows(), index.dropped_rows());
+  const uint64_t stored = index.earlier().table().rows();
+  return movable > 0 &&
+         (movable * kRowsPerNeedlessWrite > stored ||
+          stored * kStoredDigestBytes <= std::max(kTriflingBytes, movable * IndexRowBytes(base)));
+}
+
+// Decides how little a refresh that keeps the earlier runs can do.
+void Economize(const Plan& plan, const StoredIndex& earlier, IndexPlan& index) {
+  const double changed = static_cast<double>(std::max(index.new_rows(), index.dropped_rows())) /
+                         std::max<double>(RowsToRead(plan.base()), 1);
+  index.set_hides_rows(plan.spec().deletion_vectors() || AllowsDeletionVectors(earlier.table));
+  index.set_matches_rows(MatchingPays(plan.base(), index));
+  index.set_keeps_lists(changed <= kMostUnsampledChange && earlier.manifest.drift() < 1);
+  if (index.keeps_lists() && (changed > 0 || earlier.manifest.has_drift()))
+    index.mutable_manifest()->set_drift(earlier.manifest.drift());
+  for (const uint32_t run : ChooseFoldableRuns(index.earlier(), changed)) index.add_foldable_runs(run);
 }
 
 bool IsNewAt(const Plan& plan, uint64_t position) {
@@ -121,9 +156,8 @@ bool IsNewAt(const Plan& plan, uint64_t position) {
 
 }  // namespace
 
-IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool) {
+IndexPlan PlanFirstIndex(const Plan& plan) {
   const JobSpec& spec = plan.spec();
-  const std::vector<std::string> columns = IndexSchema(plan.base())->field_names();
   IndexPlan index;
   IndexManifest& manifest = *index.mutable_manifest();
   manifest.set_format_version(kIndexVersion);
@@ -133,7 +167,15 @@ IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool) {
   manifest.set_lists(ivf::ListsFor(spec.lists(), rows / 4, rows));
   manifest.set_chosen_lists(spec.lists());
   manifest.set_chosen_runs(spec.tuning().stripes());
+  NumberFiles({}, false, plan.base(), index);
+  return index;
+}
 
+IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool) {
+  const JobSpec& spec = plan.spec();
+  const std::vector<std::string> columns = IndexSchema(plan.base())->field_names();
+  IndexPlan index = PlanFirstIndex(plan);
+  IndexManifest& manifest = *index.mutable_manifest();
   const auto earlier =
       plan.pinned_version() < 0 ? std::nullopt : FindIndex(store, spec.out(), plan.pinned_version());
   if (earlier && CanKeepLists(earlier->manifest, manifest, plan.base())) {
@@ -148,15 +190,14 @@ IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool) {
       IndexPlan kept = index;
       NumberFiles(earlier->manifest, CoversItsFiles(plan.base(), was, opened), plan.base(), kept);
       // What made a run so large may have left with a file, and the memory may no longer hold that run.
-      if (CanKeepRuns(plan, opened, kept.drops_files() ? 0 : largest_cut_bytes)) {
+      if (CanKeepRuns(plan, opened, kept.dropped_rows() > 0 ? 0 : largest_cut_bytes)) {
         kept.mutable_manifest()->set_largest_cut_bytes(largest_cut_bytes);
         *kept.mutable_earlier() = std::move(opened);
-        kept.set_hides_rows(AllowsDeletionVectors(earlier->table));
+        Economize(plan, *earlier, kept);
         return kept;
       }
     }
   }
-  NumberFiles({}, false, plan.base(), index);
   return index;
 }
 
@@ -170,9 +211,7 @@ uint32_t RunsOf(const Plan& plan) {
                              static_cast<uint64_t>(plan.index().earlier().run_keys_size())});
 }
 
-uint64_t MostRowsToGather(const Plan& plan) {
-  return std::min(RowsToRead(plan.base()), RunRows(plan) * 9 / 8);
-}
+uint64_t MostRowsToGather(const Plan& plan) { return std::min(RowsToTake(plan), RunRows(plan) * 9 / 8); }
 
 uint64_t MostBytesToGather(const Plan& plan) {
   return std::max(RunRows(plan) * IndexRowBytes(plan.base()), kSmallestRunBytes) * 9 / 8;
@@ -180,7 +219,7 @@ uint64_t MostBytesToGather(const Plan& plan) {
 
 uint32_t WritersForLongRows(const Plan& plan) {
   if (!MayHaveLongRows(plan.base())) return 0;
-  return RowsToRead(plan.base()) * IndexRowBytes(plan.base()) / (MostBytesToGather(plan) / 9 * 8);
+  return RowsToTake(plan) * IndexRowBytes(plan.base()) / (MostBytesToGather(plan) / 9 * 8);
 }
 
 uint32_t WritersForNewRows(const Plan& plan) {
@@ -194,7 +233,7 @@ uint64_t BytesToWriteRun(const Plan& plan) {
   // New rows are held three times: as gathered, sorted and encoded. So are stored rows: as read, as kept, and
   // joined with the new ones.
   constexpr uint64_t kCopies = 3;
-  const uint64_t stored = RowsOfLargestRun(plan, plan.index().earlier());
+  const uint64_t stored = RowsOfLargestRun(plan, plan.index().earlier(), /*with_hidden=*/true);
   const uint64_t gathered = MostRowsToGather(plan);
   const uint64_t matched = MatchPartitions(plan) > 0 ? kRunsPerPartition * (gathered + stored) : 0;
   return std::max(kCopies * (gathered + stored) * IndexRowBytes(plan.base()) + stored * kMatchingBytes,
@@ -202,12 +241,19 @@ uint64_t BytesToWriteRun(const Plan& plan) {
 }
 
 uint32_t MatchPartitions(const Plan& plan) {
-  const bool matches = plan.index().earlier().gives_rows() && plan.index().drops_files();
-  return matches ? DivideUp(RunsOf(plan), kRunsPerPartition) : 0;
+  const IndexPlan& index = plan.index();
+  if (!index.matches_rows()) return 0;
+  return std::min<uint64_t>(
+      DivideUp(RunsOf(plan), kRunsPerPartition),
+      DivideUp(index.new_rows() + index.dropped_rows(), std::min(kRowsWorthAPartition, RunRows(plan))));
+}
+
+uint64_t RowsToTake(const Plan& plan) {
+  return std::min(RowsToRead(plan.base()), plan.index().keeps_lists() ? plan.index().new_rows() : UINT64_MAX);
 }
 
 uint64_t BytesThatWait(const Plan& plan) {
-  const uint64_t rows = RowsToRead(plan.base());
+  const uint64_t rows = RowsToTake(plan);
   const uint64_t all = rows * IndexRowBytes(plan.base());
   if (MatchPartitions(plan) == 0) return all;
   // A new file's rows wait for their verdicts, and then again for their runs if none was matched.
@@ -249,6 +295,8 @@ std::vector<RowRange> CutIndexChunks(const Plan& plan) {
       first += count;
     }
   }
+  if (plan.index().keeps_lists())
+    std::erase_if(chunks, [&](const RowRange& chunk) { return !IsNewAt(plan, chunk.first()); });
   return chunks;
 }
 
@@ -257,7 +305,7 @@ bool IsNewChunk(const Plan& plan, uint32_t chunk) {
 }
 
 bool KeepsRuns(const Plan& plan, const Findings& findings) {
-  return plan.index().earlier().gives_rows() && findings.trained->kept();
+  return plan.index().keeps_lists() || (plan.index().earlier().gives_rows() && findings.trained->kept());
 }
 
 bool MatchesRows(const Plan& plan, const Findings& findings) {

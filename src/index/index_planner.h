@@ -13,6 +13,8 @@ namespace nearjoin {
 
 // The plan has its base and its pinned output. Writes nothing.
 IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool);
+// The same as if there were no earlier index.
+IndexPlan PlanFirstIndex(const Plan& plan);
 
 // The memory of one of the base's rows, while it waits for its run.
 uint64_t IndexRowBytes(const Snapshot& base);
@@ -29,13 +31,15 @@ uint32_t WritersForLongRows(const Plan& plan);
 uint64_t BytesToWriteRun(const Plan& plan);
 // In how many partitions a refresh matches rows by their digests. It is 0 if no stored row can have moved.
 uint32_t MatchPartitions(const Plan& plan);
+// How many of the base's rows the job may have to read.
+uint64_t RowsToTake(const Plan& plan);
 // The memory of all that waits between the steps.
 uint64_t BytesThatWait(const Plan& plan);
 // How often a read holds its rows at its peak.
 uint64_t CopiesOfChunk(const Plan& plan, bool on_scratch);
 // What each of a build's reads may take beyond its usual size, while the others run too.
 ReadingRoom RoomForBuildReads(const Plan& plan);
-// Cuts the whole base into chunks. No chunk mixes new files with files that the earlier index has.
+// Cuts those rows into chunks. No chunk mixes new files with files that the earlier index has.
 std::vector<RowRange> CutIndexChunks(const Plan& plan);
 bool IsNewChunk(const Plan& plan, uint32_t chunk);
 

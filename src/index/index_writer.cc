@@ -8,6 +8,7 @@
 
 #include "base/arrow_status.h"
 #include "base/count_up.h"
+#include "exchange/keys.h"
 #include "index/index_format.h"
 #include "index/index_planner.h"
 #include "ivf/lists.h"
@@ -16,6 +17,7 @@
 #include "plan/records.h"
 #include "plan/steps.h"
 #include "table/parquet_writer.h"
+#include "table/snapshot.h"
 
 namespace nearjoin {
 namespace {
@@ -59,6 +61,16 @@ StoredDeal WithLargePartsSplit(StoredDeal deal, const std::vector<uint64_t>& siz
   return deal;
 }
 
+double DriftOf(const Plan& plan, const Findings& findings, const ListCounts& counts, const Batch& sample,
+               Pool& pool) {
+  const Tally tally = sample->num_rows() == 0 ? Tally()
+                                              : ivf::TallyRows(*findings.tree, Rows{sample}.vectors(),
+                                                               OrderOf(KeysOf(*sample)), 0, pool);
+  const double share = static_cast<double>(std::reduce(counts.rows.begin(), counts.rows.end())) /
+                       std::max<double>(ExpectedMatches(plan.base()), 1);
+  return std::min(1.0, share * ivf::DriftBy(findings.lists(), tally, counts.rows));
+}
+
 }  // namespace
 
 TrainedLists WriteCompanions(const Plan& plan, std::span<const Batch> inputs, const Resources& resources,
@@ -66,7 +78,13 @@ TrainedLists WriteCompanions(const Plan& plan, std::span<const Batch> inputs, co
   const IndexPlan& index = plan.index();
   std::optional<StoredLists> earlier;
   if (!index.earlier_lists_url().empty()) earlier = ReadLists(resources.store, index.earlier_lists_url());
-  TrainedLists trained = Train(plan, inputs, std::move(earlier), resources.pool);
+  TrainedLists trained;
+  if (earlier && index.keeps_lists()) {
+    *trained.mutable_stored() = std::move(*earlier);
+    trained.set_kept(true);
+  } else {
+    trained = Train(plan, inputs, std::move(earlier), resources.pool);
+  }
 
   const auto write = [&](const char* name, const std::string& bytes) {
     WriteCompanion(resources.store, plan, name, bytes, receipt);
@@ -82,10 +100,19 @@ TrainedLists WriteCompanions(const Plan& plan, std::span<const Batch> inputs, co
   return trained;
 }
 
-StoredDeal CutRuns(const Plan& plan, const Findings& findings, const Batch& counts, Store& store,
-                   Receipt& receipt) {
+Batch SampleOfNewRows(const Plan& plan, const Batch& listed) {
+  const uint64_t wanted = std::min<uint64_t>(1024, 1 + 4 * kMiB / IndexRowBytes(plan.base()));
+  const auto keys = KeysOf(*listed);
+  std::vector<uint32_t> rows = CountUpTo(keys.size());
+  std::erase_if(rows, [&, all = RowsToTake(plan)](uint32_t row) { return Hash(keys[row]) % all >= wanted; });
+  return Take(ToBatch({listed->column(Rows::kVector), listed->columns().back()}), ToArray(std::move(rows)));
+}
+
+StoredDeal CutRuns(const Plan& plan, const Findings& findings, std::span<const Batch> inputs,
+                   const Resources& resources, Receipt& receipt) {
+  Store& store = resources.store;
   ListCounts sums;
-  if (counts) sums.AddBatch(*counts);
+  if (!inputs.empty() && inputs[0]) sums.AddBatch(*inputs[0]);
   const uint32_t tasks = StepAt(plan, *FindStep(plan, Step::WRITE_RUN)).tasks();
   const auto with_long_rows_split = [&](const StoredDeal& parts) {
     const uint64_t wanted =
@@ -100,6 +127,8 @@ StoredDeal CutRuns(const Plan& plan, const Findings& findings, const Batch& coun
   // Joins must not rely on a snapshot that an earlier generation took.
   if (manifest.format_version() == 0) manifest.set_format_version(kIndexVersion - 1);
   *manifest.mutable_base() = plan.base();
+  if (inputs.size() > 1)
+    manifest.set_drift(manifest.drift() + DriftOf(plan, findings, sums, inputs[1], resources.pool));
   if (!KeepsRuns(plan, findings)) manifest.clear_largest_cut_bytes();
   *manifest.mutable_run_keys() =
       KeepsRuns(plan, findings) ? plan.index().earlier().run_keys() : deal.first_keys();

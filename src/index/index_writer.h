@@ -6,13 +6,16 @@
 
 namespace nearjoin {
 
-// Learns the index's lists as Train does, and writes them.
+// Learns the index's lists as Train does, unless the plan keeps them, and writes them.
 TrainedLists WriteCompanions(const Plan& plan, std::span<const Batch> inputs, const Resources& resources,
                              Receipt& receipt);
 
-// Cuts the lists into runs, each a part of the deal, and writes the manifest. `counts` are those of the rows
-// that were read, or null if there are none.
-StoredDeal CutRuns(const Plan& plan, const Findings& findings, const Batch& counts, Store& store,
-                   Receipt& receipt);
+// The few of a chunk's listed rows by which a refresh that keeps its lists tells how well they suit.
+Batch SampleOfNewRows(const Plan& plan, const Batch& listed);
+
+// Cuts the lists into runs, each a part of the deal, and writes the manifest. If any chunk was read, `inputs`
+// has the counts of its rows, and then any SampleOfNewRows.
+StoredDeal CutRuns(const Plan& plan, const Findings& findings, std::span<const Batch> inputs,
+                   const Resources& resources, Receipt& receipt);
 
 }  // namespace nearjoin

@@ -91,8 +91,9 @@ Batch DigestsOfChunk(const Plan& plan, uint32_t chunk, const Rows& rows) {
   return Partitioned(plan, chunk, DigestRows(rows.vectors(), attributes), std::move(numbers));
 }
 
-Batch DigestsOfRun(const Plan& plan, uint32_t run, Store& store, Counters& counters) {
-  const StoredRun stored(plan, run, store, counters);
+Batch DigestsOfRun(const Plan& plan, uint32_t run, const IndexFiles& files, Store& store,
+                   Counters& counters) {
+  const StoredRun stored(plan, run, files, store, counters);
   const Batch read = stored.ReadDigests();
   const std::vector<uint64_t> present = stored.PresentSourceRows(ValuesOf<uint64_t>(*read, 0));
   const auto high = ValuesOf<uint64_t>(*read, 1);

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "exchange/batches.h"
+#include "index/index_files.h"
 #include "plan/plan.pb.h"
 #include "store/store.h"
 #include "table/rows.h"
@@ -15,7 +16,7 @@ namespace nearjoin {
 
 // The keys of digests are their partitions.
 Batch DigestsOfChunk(const Plan& plan, uint32_t chunk, const Rows& rows);
-Batch DigestsOfRun(const Plan& plan, uint32_t run, Store& store, Counters& counters);
+Batch DigestsOfRun(const Plan& plan, uint32_t run, const IndexFiles& files, Store& store, Counters& counters);
 
 struct Verdicts {
   Batch new_rows;    // Those that the index lacks. Their keys are their chunks.

@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "base/ragged.h"
 #include "delta/deletion_vector.h"
+#include "index/folding.h"
 #include "index/index_planner.h"
 #include "index/moves.h"
 #include "index/row_digests.h"
@@ -20,12 +21,6 @@
 
 namespace nearjoin {
 namespace {
-
-// A run is written afresh once its removed rows, or those outside its largest file, pass these shares.
-constexpr double kMostRemovedShare = 1.0 / 8;
-constexpr double kMostScatteredShare = 1.0 / 4;
-// Until then its small files are merged into one whenever there would be more.
-constexpr int kMostSmallFiles = 4;
 
 // By list and then source row, so that a file does not depend on the order in which its rows arrived.
 Batch Sorted(const Batch& rows) {
@@ -51,13 +46,16 @@ Batch WithDigests(const Batch& rows) {
 // Every batch of rows here has the columns of IndexColumn.
 class RunWriter {
  public:
-  RunWriter(const Plan& plan, uint32_t run, uint64_t attempt, Store& store, Receipt& receipt)
+  RunWriter(const Plan& plan, uint32_t run, uint64_t attempt, const IndexFiles& files, Store& store,
+            Receipt& receipt)
       : plan_(plan),
         run_(run),
         attempt_(attempt),
+        files_(files),
         store_(store),
         receipt_(receipt),
-        source_rows_(plan.base(), plan.index().manifest().first_source_rows()) {}
+        source_rows_(plan.base(), plan.index().manifest().first_source_rows()),
+        vectors_(CompanionFolder(plan), Hash(run, attempt)) {}
 
   void Add(const Rows& gathered) {
     Account(gathered.positions());
@@ -75,18 +73,23 @@ class RunWriter {
 
   // Keeps what it can of the earlier index's run, and leaves the rest to be written.
   void Refresh(const Batch& moved_rows) {
-    const StoredRun run(plan_, run_, store_, *receipt_.mutable_counters());
+    const StoredRun run(plan_, run_, files_, store_, *receipt_.mutable_counters());
     if (run.files().empty()) return;
     const Batch source_rows = run.ReadSourceRows();
     const auto stored = ValuesOf<uint64_t>(*source_rows, 0);
     std::vector<uint64_t> present = run.PresentSourceRows(stored);
+    // A stored row whose base file is gone is removed, unless it is found to have moved.
+    for (uint64_t& number : present) {
+      if (!source_rows_.PositionOf(number)) number = kRemoved;
+    }
     if (moved_rows) ApplyVerdicts(*moved_rows, present);
 
     uint64_t kept_rows = 0;
-    for (const DataFile& file : run.files() | std::views::take(FilesToKeep(run, present))) {
+    for (const DataFile& file : run.files() | std::views::take(CountKept(run, present))) {
       Keep(file, std::span(present).subspan(kept_rows, file.rows()));
       kept_rows += file.rows();
     }
+    if (!vectors_.bytes().empty()) WriteCompanion(store_, plan_, vectors_.name(), vectors_.bytes(), receipt_);
     WriteMoves(stored.first(kept_rows), present);
     if (kept_rows < present.size())
       Rewrite(run.ReadRowsFrom(kept_rows), std::span(present).subspan(kept_rows));
@@ -100,8 +103,10 @@ class RunWriter {
     const auto lists = ValuesOf<uint32_t>(*rows, kIndexList);
     const IndexFileName name{run_,         lists.front(),       lists.back(),
                              lists.size(), RowsPerGroup(*rows), BytesToCopy(rows)};
-    Part& part = *receipt_.add_parts() =
-        WritePart(store_, plan_, name.Format(attempt_), *rows, IndexSchema(plan_.base()));
+    Part& part = *receipt_.add_parts();
+    files_.Write(store_, [&](Store& store) {
+      part = WritePart(store, plan_, name.Format(attempt_), *rows, IndexSchema(plan_.base()));
+    });
     part.set_stats(name.Stats());
   }
 
@@ -110,11 +115,7 @@ class RunWriter {
     receipt_.set_balance(receipt_.balance() - SumOfPositions(positions));
   }
 
-  // A stored row whose base file is gone either has moved, or is removed.
   void ApplyVerdicts(const arrow::RecordBatch& moved_rows, std::vector<uint64_t>& present) {
-    for (uint64_t& number : present) {
-      if (!source_rows_.PositionOf(number)) number = kRemoved;
-    }
     const auto rows = ValuesOf<uint32_t>(moved_rows, kVerdictRow);
     const auto positions = ValuesOf<uint64_t>(moved_rows, kVerdictPosition);
     Account(positions);
@@ -122,15 +123,12 @@ class RunWriter {
       present.at(rows[verdict]) = source_rows_.At(positions[verdict]);
   }
 
-  int FilesToKeep(const StoredRun& run, const std::vector<uint64_t>& present) const {
-    const auto rows =
-        static_cast<double>(present.size() + (unwritten_.empty() ? 0 : unwritten_[0]->num_rows()));
-    const double most_removed = plan_.index().hides_rows() ? kMostRemovedShare * rows : 0;
-    if (static_cast<double>(std::ranges::count(present, kRemoved)) > most_removed ||
-        rows - static_cast<double>(run.files()[0].rows()) > kMostScatteredShare * rows) {
-      return 0;
-    }
-    return run.files().size() - (unwritten_.empty() ? 1 : 0) > kMostSmallFiles ? 1 : run.files().size();
+  size_t CountKept(const StoredRun& run, const std::vector<uint64_t>& present) const {
+    std::vector<uint64_t> rows(run.files().size());
+    std::ranges::transform(run.files(), rows.begin(), &DataFile::rows);
+    const uint64_t removed_rows = std::ranges::count(present, kRemoved);
+    const uint64_t new_rows = unwritten_.empty() ? 0 : unwritten_[0]->num_rows();
+    return FilesToKeep(plan_.index(), {run_, rows, removed_rows, new_rows});
   }
 
   // A deletion vector lasts as long as its job's companions, so each refresh writes it again.
@@ -145,12 +143,7 @@ class RunWriter {
     part.set_size(file.size());
     part.set_rows(present.size() - removed.size());
     part.set_stats(IndexFileName::Parse(file.url()).value().Stats());
-    if (!removed.empty()) {
-      const auto vector =
-          delta::EncodeDeletionVector(removed, CompanionFolder(plan_), Hash(part.path(), attempt_));
-      WriteCompanion(store_, plan_, vector.name, vector.bytes, receipt_);
-      part.set_deletion_vector(vector.descriptor);
-    }
+    if (!removed.empty()) part.set_deletion_vector(vectors_.Add(removed));
     *receipt_.add_parts() = std::move(part);
   }
 
@@ -181,9 +174,11 @@ class RunWriter {
   const Plan& plan_;
   uint32_t run_;
   uint64_t attempt_;
+  const IndexFiles& files_;
   Store& store_;
   Receipt& receipt_;
   SourceRows source_rows_;
+  delta::DeletionVectorFile vectors_;
   std::vector<Batch> unwritten_;  // Any rows from the base come first.
 };
 
@@ -197,12 +192,12 @@ uint32_t RunOfSpare(const Plan& plan, const StoredDeal& deal, uint32_t task) {
 }  // namespace
 
 void WriteRun(const Plan& plan, uint32_t task, const Findings& findings, std::span<const Batch> inputs,
-              uint64_t attempt, Store& store, Receipt& receipt) {
+              uint64_t attempt, const IndexFiles& files, Store& store, Receipt& receipt) {
   if (task >= RunsOf(plan) && inputs.empty()) return;
   const bool is_spare = task >= RunsOf(plan) && KeepsRuns(plan, findings);
   const Batch moved_rows = !is_spare && MatchesRows(plan, findings) ? inputs.front() : nullptr;
   RunWriter writer(plan, is_spare ? RunOfSpare(plan, findings.base_deal->stored(), task) : task, attempt,
-                   store, receipt);
+                   files, store, receipt);
   for (const Batch& gathered : inputs.subspan(moved_rows ? 1 : 0)) {
     if (gathered->num_rows() > 0) writer.Add({gathered});
   }

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "index/index_files.h"
 #include "partition/findings.h"
 #include "store/store.h"
 
@@ -12,6 +13,6 @@ namespace nearjoin {
 // with their keys, if any chunk was read. `attempt` is unique, and names the files. The receipt gets all of
 // the run's files, old and new. A task beyond the runs is one of the SpareWriters, and has only new rows.
 void WriteRun(const Plan& plan, uint32_t task, const Findings& findings, std::span<const Batch> inputs,
-              uint64_t attempt, Store& store, Receipt& receipt);
+              uint64_t attempt, const IndexFiles& files, Store& store, Receipt& receipt);
 
 }  // namespace nearjoin

@@ -10,8 +10,9 @@
 
 namespace nearjoin {
 
-StoredRun::StoredRun(const Plan& plan, uint32_t run, Store& store, Counters& counters)
-    : plan_(plan), run_(run), store_(store), counters_(counters) {
+StoredRun::StoredRun(const Plan& plan, uint32_t run, const IndexFiles& index_files, Store& store,
+                     Counters& counters)
+    : plan_(plan), run_(run), index_files_(index_files), store_(store), counters_(counters) {
   const IndexInput& index = plan.index().earlier();
   std::vector<DataFile> files;
   for (int number = 0; number < index.run_of_file_size(); ++number) {
@@ -35,22 +36,27 @@ Batch StoredRun::ReadSourceRows() const { return ReadNumbers({kSourceRowColumn})
 
 std::vector<uint64_t> StoredRun::PresentSourceRows(std::span<const uint64_t> stored) const {
   if (stored.empty()) return {};
-  const Moves moves = ReadMoves(store_, plan_.index().earlier().moves_urls(static_cast<int>(run_)));
-  // Moves are stored in the order of the rows.
-  std::vector<uint64_t> present(stored.begin(), stored.end());
-  for (size_t move = 0; uint64_t& number : present) {
-    if (move < moves.from.size() && moves.from[move] == number) number = moves.to[move++];
-  }
-  for (int file = 0; file < files().size(); ++file) {
-    for (const uint64_t row : delta::ReadDeletedRows(store_, plan_.spec().out(), deletion_vectors_[file]))
-      present.at(files()[file].first_position() + row) = kRemoved;
-  }
+  std::vector<uint64_t> present;
+  index_files_.Read(store_, [&](Store& store) {
+    const Moves moves = ReadMoves(store, plan_.index().earlier().moves_urls(static_cast<int>(run_)));
+    // Moves are stored in the order of the rows.
+    present.assign(stored.begin(), stored.end());
+    for (size_t move = 0; uint64_t& number : present) {
+      if (move < moves.from.size() && moves.from[move] == number) number = moves.to[move++];
+    }
+    for (int file = 0; file < files().size(); ++file) {
+      for (const uint64_t row : delta::ReadDeletedRows(store, plan_.spec().out(), deletion_vectors_[file]))
+        present.at(files()[file].first_position() + row) = kRemoved;
+    }
+  });
   return present;
 }
 
 Batch StoredRun::ReadRowsFrom(uint64_t first) const {
-  arrow::ArrayVector columns =
-      ReadStoredRows(store_, table_, RangeOf(first, table_.rows() - first))->columns();
+  const auto read = [&](Store& store) {
+    return ReadStoredRows(store, table_, RangeOf(first, table_.rows() - first));
+  };
+  arrow::ArrayVector columns = index_files_.ReadRows(store_, counters_, read)->columns();
   const auto attributes = AttributeSchema(plan_.base());
   for (int column = kIndexAttributes; const int place : PlacesOfAttributes(plan_.base())) {
     const arrow::Field& field = *attributes->field(place);
@@ -58,7 +64,7 @@ Batch StoredRun::ReadRowsFrom(uint64_t first) const {
                                                        : table::HeldType(field.type()));
     ++column;
   }
-  return Counted(ToBatch(std::move(columns)));
+  return ToBatch(std::move(columns));
 }
 
 Batch StoredRun::ReadNumbers(const std::vector<std::string>& columns) const {
@@ -66,13 +72,9 @@ Batch StoredRun::ReadNumbers(const std::vector<std::string>& columns) const {
   for (const std::string& name : columns) fields.push_back(arrow::field(name, arrow::int64()));
   Snapshot numbers = BlankIndexTable(plan_.spec().out(), fields, nullptr);
   for (const DataFile& file : files()) AppendFile(numbers, file);
-  const Rows rows = ReadRows(store_, numbers, RangeOf(0, numbers.rows()));
-  return Counted(DropColumns(rows.batch, 0, Rows::kOthers));
-}
-
-Batch StoredRun::Counted(Batch rows) const {
-  counters_.set_bytes_read(counters_.bytes_read() + BytesOf(rows));
-  return rows;
+  return index_files_.ReadRows(store_, counters_, [&](Store& store) {
+    return DropColumns(ReadRows(store, numbers, RangeOf(0, numbers.rows())).batch, 0, Rows::kOthers);
+  });
 }
 
 }  // namespace nearjoin

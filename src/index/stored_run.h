@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "index/index_files.h"
 #include "index/index_format.h"
 
 namespace nearjoin {
@@ -14,7 +15,7 @@ namespace nearjoin {
 class StoredRun {
  public:
   // The plan has an earlier index with digests. All arguments outlive it.
-  StoredRun(const Plan& plan, uint32_t run, Store& store, Counters& counters);
+  StoredRun(const Plan& plan, uint32_t run, const IndexFiles& index_files, Store& store, Counters& counters);
 
   const google::protobuf::RepeatedPtrField<DataFile>& files() const { return table_.files(); }
 
@@ -29,10 +30,10 @@ class StoredRun {
 
  private:
   Batch ReadNumbers(const std::vector<std::string>& columns) const;
-  Batch Counted(Batch rows) const;
 
   const Plan& plan_;
   uint32_t run_;
+  const IndexFiles& index_files_;
   Store& store_;
   Counters& counters_;
   Snapshot table_;                             // Of the run's files alone, as if they hid no row.

@@ -253,4 +253,20 @@ bool Resample(Lists& lists, std::span<const Tally> tallies) {
          fit.imbalance() <= kLessBalanced * lists.trained_fit().imbalance();
 }
 
+// The root of the imbalance is a norm, so that of a mixture is at most the mixture of the roots.
+double DriftBy(const Lists& lists, const Tally& tally, std::span<const uint64_t> rows_of_list) {
+  constexpr double kTiny = 1e-30;
+  double rows = 0;
+  double pairs = 0;
+  for (const double size : rows_of_list) {
+    rows += size;
+    pairs += size * (size - 1);
+  }
+  const double imbalance = pairs * lists.spreads_size() / std::max(rows * (rows - 1), 1.0);
+  const Fit& trained = lists.trained_fit();
+  return std::max(
+      {0.0, (tally.distance() / (trained.distance() + kTiny) - 1) / (kFarther - 1),
+       (std::sqrt(imbalance / (trained.imbalance() + kTiny)) - 1) / (std::sqrt(kLessBalanced) - 1)});
+}
+
 }  // namespace nearjoin::ivf

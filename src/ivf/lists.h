@@ -50,4 +50,8 @@ Fit Describe(std::span<const Tally> tallies, Lists& lists);
 // Describes `lists` anew by a sample of a changed base. False if they no longer suit it.
 bool Resample(Lists& lists, std::span<const Tally> tallies);
 
+// How much of the way to no longer suiting them the lists would have gone, if all rows were like some new
+// ones. `rows_of_list` counts those, and `tally` is of a sample of them.
+double DriftBy(const Lists& lists, const Tally& tally, std::span<const uint64_t> rows_of_list);
+
 }  // namespace nearjoin::ivf

@@ -138,8 +138,7 @@ bool DeferOpening(Plan& plan, const Inputs& inputs, Store& store, Pool& store_po
   Plan guessed = plan;
   try {
     PreviewInputs(guessed, inputs, store, store_pool);
-    if (plan.spec().kind() == JobSpec::INDEX)
-      *guessed.mutable_index() = PlanIndex(store, guessed, store_pool);
+    if (plan.spec().kind() == JobSpec::INDEX) *guessed.mutable_index() = PlanFirstIndex(guessed);
     if (!plan.spec().index().empty()) RequireFresh(store, inputs.index, guessed, store_pool);
   } catch (const Error& error) {
     // Other files may have what these lack. If not, opening them all gives the true cause.
@@ -169,6 +168,7 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
     if (const auto work = GuessRealWork(plan)) opening.set_guessed_work(*work);
   }
   plan.clear_steps();
+  plan.mutable_fleet()->clear_caches();
   if (plan.has_index()) plan.mutable_index()->Clear();
   Layout& layout = *plan.mutable_layout();
   layout.set_fewest_workers(1);
@@ -193,7 +193,7 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
     machine.set_threads(threads);
     machine.set_memory_bytes(memory_bytes);
     machine.set_scratch_bytes(scratch_bytes);
-    if (!plan.spec().index().empty()) *machine.mutable_cache() = cache;
+    if (plan.has_index() || !plan.spec().index().empty()) *machine.mutable_cache() = cache;
   }
   *plan.mutable_opening() = Pack(opening);
 

@@ -7,6 +7,7 @@
 #include "delta/attempts.h"
 #include "delta/clean.h"
 #include "delta/columns.h"
+#include "delta/deletion_vector.h"
 #include "delta/publish.h"
 #include "delta/schema.h"
 #include "index/index_format.h"
@@ -71,6 +72,7 @@ class TableOutput : public Output {
     if (status.report().has_empty_input())
       publication.refusal_to_replace = EmptyInputError(plan_, status.report());
     if (plan_.has_index()) publication.properties = IndexProperties(outcome);
+    if (plan_.spec().deletion_vectors()) publication.properties[delta::kDeletionVectorsProperty] = "true";
     for (const Part& part : outcome.parts()) {
       if (part.is_companion()) {
         publication.properties[delta::kCompanionsProperty] = CompanionFolder(plan_);

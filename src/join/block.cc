@@ -113,7 +113,7 @@ std::vector<uint32_t> ThoseThatGoFurther(const Plan& plan, const Findings& findi
   if (!first) return queries;
   const auto floors = block.bearings.first_floors();
   std::vector<uint32_t> doubtful = findings.router->Doubtful(*first, floors, findings.probing->rule());
-  if (!MayRunShort(plan.spec())) return doubtful;
+  if (!MayRunShort(plan)) return doubtful;
   const std::vector<bool> may_probe = WhichQueriesProbe(plan, block.queries);
   std::erase_if(queries, [&](uint32_t query) {
     return !IsShort(may_probe[query], floors[query]) && !std::ranges::binary_search(doubtful, query);

@@ -229,7 +229,7 @@ class Probed final : public Itinerary {
         pass_(journey.step.pass()),
         findings_(journey.findings),
         partition_(std::move(journey.partition)),
-        may_run_short_(MayRunShort(journey.plan.spec())),
+        may_run_short_(MayRunShort(journey.plan)),
         queries_(std::move(journey.queries)),
         may_probe_(WhichQueriesProbe(journey.plan, queries_)),
         bearings_(std::move(journey.bearings)) {
@@ -336,6 +336,12 @@ class Nowhere final : public Itinerary {
   Round RoundAt(uint32_t /*round*/, const Floors& /*floors*/, Pool& /*pool*/) const override { return {}; }
 };
 
+bool RulesOutRows(const Plan& plan) {
+  const JobSpec& spec = plan.spec();
+  return !spec.match_on().empty() || !spec.differ_on().empty() || !spec.exclude().empty() ||
+         !spec.where().empty() || !spec.distinct_on().empty();
+}
+
 }  // namespace
 
 std::vector<uint32_t> Party::Members(size_t all) const {
@@ -347,10 +353,7 @@ std::vector<uint32_t> Party::Members(size_t all) const {
   return members;
 }
 
-bool MayRunShort(const JobSpec& spec) {
-  return !spec.match_on().empty() || !spec.differ_on().empty() || !spec.exclude().empty() ||
-         !spec.where().empty() || !spec.distinct_on().empty();
-}
+bool MayRunShort(const Plan& plan) { return RulesOutRows(plan) || plan.approx().index().has_drifted(); }
 
 Ragged<uint32_t> FurtherLists(const Plan& plan, const Findings& findings, const Rows& queries,
                               const ivf::FirstRound& first, std::span<const double> first_floors, size_t from,
@@ -358,7 +361,7 @@ Ragged<uint32_t> FurtherLists(const Plan& plan, const Findings& findings, const 
   constexpr double kUnbeatable = std::numeric_limits<double>::infinity();
   std::vector<double> floors(first_floors.begin(), first_floors.end());
   std::fill_n(floors.begin(), from, kUnbeatable);
-  if (MayRunShort(plan.spec())) {
+  if (MayRunShort(plan)) {
     const std::vector<bool> may_probe = WhichQueriesProbe(plan, queries);
     for (size_t query = 0; query < floors.size(); ++query) {
       if (IsShort(may_probe[query], floors[query])) floors[query] = kUnbeatable;
@@ -373,7 +376,7 @@ std::shared_ptr<const Itinerary> MakeItinerary(Journey journey, Pool& pool) {
   const bool probes = journey.findings.router && kind != Step::ANSWER_SAMPLE;
   if (journey.queries.size() == 0 || kind == Step::FETCH_COLUMNS) return std::make_shared<Nowhere>();
   if (probes) return std::make_shared<Probed>(std::move(journey), pool);
-  if (kind == Step::ANSWER_SAMPLE && !MayRunShort(journey.plan.spec()))
+  if (kind == Step::ANSWER_SAMPLE && !RulesOutRows(journey.plan))
     return std::make_shared<Sampled>(journey, pool);
   // The sample's keys are random, so they do not say which list a query is in.
   if (journey.partition->deal() == nullptr || kind == Step::ANSWER_SAMPLE)

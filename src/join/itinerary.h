@@ -68,9 +68,9 @@ struct Journey {
   Bearings bearings;
 };
 
-// Whether the job's options may leave a query with fewer than k allowed rows in the lists that APPROX probes
-// first.
-bool MayRunShort(const JobSpec& spec);
+// Whether the job's options, or an index's old counts, may leave a query with fewer than k allowed rows in
+// the lists that APPROX probes first.
+bool MayRunShort(const Plan& plan);
 
 // In such a job, a query is short if it has fewer than k rows once they have answered. Its allowed rows could
 // be anywhere, so it meets every row.

@@ -20,6 +20,11 @@ inline uint32_t RegionsOf(const Layout& layout) {
   return layout.regions() > 0 ? layout.regions() : layout.passes();
 }
 
+// The worker whose cache the stripe was dealt to, if any.
+inline std::string HomeOf(const Layout& layout, uint32_t stripe) {
+  return layout.homes().empty() ? "" : layout.homes(static_cast<int>(stripe) % layout.homes_size());
+}
+
 // The first step of that kind.
 inline std::optional<uint32_t> FindStep(const Plan& plan, Step::Kind kind) {
   for (int step = 0; step < plan.steps_size(); ++step) {

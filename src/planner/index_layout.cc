@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/arithmetic.h"
+#include "base/count_up.h"
 #include "index/index_planner.h"
 #include "partition/row_weights.h"
 #include "partition/training.h"
@@ -27,6 +28,8 @@ constexpr uint64_t kMostChunks = 1 << 13;
 constexpr double kMostUnevenness = 1.75;
 // What the memory model allows for already.
 constexpr double kUsualUnevenness = 9.0 / 8;
+// More than for stripes, so that a refresh leaves each run where the joins have it.
+constexpr double kTolerableRunsOfTasks = 3;
 
 std::vector<Weight> WeighRuns(const Plan& plan) {
   const IndexInput& index = *IndexOf(plan);
@@ -35,6 +38,23 @@ std::vector<Weight> WeighRuns(const Plan& plan) {
   for (int number = 0; const DataFile& file : index.table().files())
     runs[index.run_of_file(number++)] += weights.Of(RangeOf(file.first_position(), file.rows()));
   return runs;
+}
+
+// The runs are those of `index`, or else equal. A task whose run is beyond them has no home.
+void GiveHomes(const IndexInput& index, uint32_t runs, std::span<const uint32_t> run_of_task,
+               const Fleet& fleet, Step& step) {
+  std::vector<uint64_t> sizes(runs, index.run_of_file().empty() ? 1 : 0);
+  for (int file = 0; file < index.run_of_file_size(); ++file)
+    sizes[index.run_of_file(file)] += index.bytes_of_file(file);
+  std::vector<int> home_of_run(runs);
+  step.add_homes();
+  for (const RunHome& home :
+       DealToHomes(index, sizes, fleet, std::min(fleet.workers(), runs), kTolerableRunsOfTasks)) {
+    for (const uint32_t run : home.runs) home_of_run[run] = step.homes_size();
+    step.add_homes()->set_worker(home.worker);
+  }
+  for (uint32_t task = 0; task < step.tasks(); ++task)
+    step.mutable_homes(run_of_task[task] < runs ? home_of_run[run_of_task[task]] : 0)->add_tasks(task);
 }
 
 }  // namespace
@@ -50,7 +70,7 @@ Layout IndexLayout(const Plan& plan, const Fleet& fleet) {
   const uint64_t training = BytesToTrain(plan, survivors, fleet.threads());
   const uint64_t run = BytesToWriteRun(plan);
   const uint64_t row_bytes = IndexRowBytes(plan.base());
-  const uint64_t all = RowsToRead(plan.base()) * row_bytes;
+  const uint64_t all = RowsToTake(plan) * row_bytes;
   uint64_t decoding = plan.base().decoding_bytes();
   TasksThatFit(
       std::max({training, run, decoding + CopiesOfChunk(plan, /*on_scratch=*/true) * kSmallestChunkBytes}),
@@ -61,8 +81,10 @@ Layout IndexLayout(const Plan& plan, const Fleet& fleet) {
   decoding += page;
   const uint64_t most_tasks = fleet.threads() + 1;
 
-  uint64_t chunk = std::clamp(all / (4 * uint64_t{fleet.workers()} * fleet.threads()), kSmallestChunkBytes,
-                              std::max(kUsualChunkBytes, all / kMostChunks));
+  // A few new files are not worth the requests of several chunks for each thread.
+  const uint64_t threads = uint64_t{fleet.workers()} * fleet.threads();
+  uint64_t chunk = std::clamp(std::min(2 * all, RowsToRead(plan.base()) * row_bytes / 4) / threads,
+                              kSmallestChunkBytes, std::max(kUsualChunkBytes, all / kMostChunks));
   uint64_t read = CopiesOfChunk(plan, /*on_scratch=*/false) * chunk + decoding;
   // Tasks get a quarter of the memory, or what one needs, and the rows that were read wait in the rest.
   uint64_t working = std::max({usable / 4, training + read, run});
@@ -110,14 +132,16 @@ void PlaceRuns(const JobShape& shape, Plan& plan) {
   if (plan.has_exact_index()) layout.set_arranging_lists(index.lists());
   // The store is read once, however many passes there are.
   if (layout.passes() > 1 || IndexOf(plan) == nullptr) return;
-  // The deal separates neighbouring lists, which tend to be busy at the same time.
   const std::vector<Weight> runs = WeighRuns(plan);
   std::vector<uint64_t> sizes(runs.size());
   std::ranges::transform(runs, sizes.begin(), &Weight::Room);
   Layout homely = layout;
-  const std::vector<uint32_t> stripe_of_run = plan.fleet().caches().empty()
-                                                  ? DealByWeight(runs, layout.stripes())
-                                                  : DealToCaches(index, sizes, plan.fleet(), homely);
+  // Neighbouring lists tend to be busy at the same time, but a query that probes is shipped to each stripe
+  // with one of its lists.
+  const std::vector<uint32_t> stripe_of_run = !plan.fleet().caches().empty()
+                                                  ? DealToCaches(index, sizes, plan.fleet(), homely)
+                                              : plan.has_approx() ? CutIntoRegions(sizes, layout.stripes())
+                                                                  : DealByWeight(runs, layout.stripes());
   std::vector<Weight> stripes(layout.stripes());
   for (size_t run = 0; run < runs.size(); ++run) stripes[stripe_of_run[run]] += runs[run];
   const auto [lightest, largest] = std::ranges::minmax(stripes, {}, &Weight::Room);
@@ -143,6 +167,27 @@ void PlaceRuns(const JobShape& shape, Plan& plan) {
   layout.set_fewest_workers(fitted->fewest_workers());
   layout.set_max_stripes_per_worker(fitted->max_stripes_per_worker());
   index.mutable_stripe_of_run()->Assign(stripe_of_run.begin(), stripe_of_run.end());
+}
+
+void GiveTasksHomes(Plan& plan) {
+  if (plan.fleet().caches().empty()) return;
+  for (Step& step : *plan.mutable_steps()) {
+    if (step.kind() == Step::DIGEST_RUN || step.kind() == Step::WRITE_RUN) {
+      const IndexInput& earlier = plan.index().earlier();
+      GiveHomes(earlier, earlier.gives_rows() ? earlier.run_keys_size() : RunsOf(plan),
+                CountUpTo(step.tasks()), plan.fleet(), step);
+    } else if (step.kind() == Step::READ_BASE && IndexOf(plan) != nullptr && StripesAreGathered(plan)) {
+      const IndexInput& index = *IndexOf(plan);
+      const auto& files = index.table().files();
+      std::vector<uint32_t> runs;
+      for (const RowRange& chunk : plan.chunks()) {
+        const auto next = std::ranges::upper_bound(files, chunk.first(), {}, &DataFile::first_position);
+        runs.push_back(index.run_of_file(static_cast<int>(next - files.begin() - 1)));
+      }
+      GiveHomes(index, index.run_keys_size(), runs, plan.fleet(), step);
+    }
+  }
+  plan.mutable_fleet()->clear_caches();
 }
 
 std::vector<RowRange> CutFiles(const Snapshot& table, uint64_t max_rows) {

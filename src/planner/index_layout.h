@@ -23,4 +23,8 @@ void PlaceRuns(const JobShape& shape, Plan& plan);
 // Covers the table in order with ranges of at most `max_rows`, each within one file.
 std::vector<RowRange> CutFiles(const Snapshot& table, uint64_t max_rows);
 
+// Sends the tasks that read or write a run to the worker whose cache has it. The fleet then forgets its
+// caches.
+void GiveTasksHomes(Plan& plan);
+
 }  // namespace nearjoin

@@ -40,6 +40,7 @@ struct JobShape {
   double probes = 0;
   uint64_t sampled_queries = 0;
   bool has_index = false;
+  bool reads_runs = false;  // Holders read their stripes from an index, so no reader keeps any of the base.
   bool may_sieve = false;
   bool may_spill = false;
   bool has_separate_leader = false;  // It runs in no worker's process.

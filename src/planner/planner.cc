@@ -34,8 +34,8 @@ constexpr double kWorthLeavingOut = 0.05;
 // The leader keeps a receipt for each. The planner's own blocks are so many only for about a billion queries.
 constexpr uint64_t kMostTasks = 50'000'000;
 constexpr uint64_t kMostTasksOfChosenBlocks = 2'000'000;
-// Stripes of fewer runs come out uneven, unless each has just one.
-constexpr uint32_t kFewestRunsToShareOut = 4;
+// Where the largest stripe would have more times the mean of runs, each run is a stripe.
+constexpr double kMostUnevenRuns = 1.25;
 constexpr double kSecondsForSparingTheStore = 1;
 // More passes than fit pay only where they line up better with those that are done.
 constexpr size_t kMostRegroupings = 3;
@@ -106,12 +106,12 @@ void Adopt(Plan& plan, const JobShape& shape, const Prediction& prediction, uint
   plan.set_worker_bytes(worker_bytes);
   *plan.mutable_bounds() = BoundsOf({shape, plan.fleet(), plan.spec().tuning()}, plan.layout());
   PlaceRuns(shape, plan);
-  plan.mutable_fleet()->clear_caches();
   // Steps count their tasks in 32 bits.
   RequireFewTasks(plan, MostMatches(plan.queries()) / plan.layout().block_rows());
   if (const uint64_t chosen = plan.spec().tuning().block_rows(); chosen > 0)
     RequireFewTasks(plan, MostMatches(plan.queries()) / chosen);
   ListJoinSteps(plan);
+  GiveTasksHomes(plan);
   uint64_t tasks = 0;
   for (const Step& step : plan.steps()) tasks += step.tasks();
   RequireFewTasks(plan, tasks);
@@ -124,12 +124,14 @@ std::optional<Prediction> LayOutForCaches(Plan& plan, const Prediction& cold, co
   if (plan.fleet().caches().empty() || tuning.stripe_by() == Tuning::CHUNKS) return std::nullopt;
   tuning.set_stripe_by(Tuning::LISTS);
   tuning.set_copies(std::max(tuning.copies(), 1U));
-  const JobShape shape = ShapeOf(plan);
+  JobShape shape = ShapeOf(plan);
+  shape.reads_runs = true;
   const auto usual = PredictIfFits(shape, plan.fleet(), tuning, speeds, /*is_warm=*/true);
   if (!usual) return std::nullopt;
   const uint32_t runs = IndexOf(plan)->run_keys_size();
   const uint32_t stripes = usual->layout.stripes();
-  for (const uint32_t count : {runs < kFewestRunsToShareOut * stripes ? runs : stripes, stripes,
+  const bool are_even = runs >= stripes && RoundUp(runs, stripes) <= kMostUnevenRuns * runs;
+  for (const uint32_t count : {are_even ? stripes : runs, are_even ? runs : stripes,
                                std::min<uint32_t>(plan.fleet().workers(), DivideUp(runs, 2U))}) {
     if (plan.spec().tuning().stripes() == 0) tuning.set_stripes(count);
     auto warm = PredictIfFits(shape, plan.fleet(), tuning, speeds, /*is_warm=*/true);
@@ -241,7 +243,7 @@ Fleet ChooseFleet(const Plan& plan, std::span<const Machine> machines) {
     best = fleet;
   }
   for (const Machine& machine : machines) {
-    if (IndexOf(plan) != nullptr && !machine.cache.worker().empty() &&
+    if ((plan.has_index() || IndexOf(plan) != nullptr) && !machine.cache.worker().empty() &&
         machine.memory_bytes >= best.memory_bytes())
       *best.add_caches() = machine.cache;
   }
@@ -278,7 +280,8 @@ void LayOut(Plan& plan) {
     plan.set_worker_bytes(plan.fleet().memory_bytes());
     *plan.mutable_layout() = IndexLayout(plan, plan.fleet());
     plan.set_worker_scratch_bytes(IndexScratchBytes(plan, plan.layout(), Survivors(plan.fleet().workers())));
-    return ListIndexSteps(plan);
+    ListIndexSteps(plan);
+    return GiveTasksHomes(plan);
   }
   LayOutJoin(plan, SpeedsOf(plan.fleet(), plan.spec()));
 }

@@ -107,7 +107,7 @@ class StepList {
 
   uint32_t AddTraining() {
     StepNumber sampling;
-    if (IndexWithLists(plan_) == nullptr) {
+    if (IndexWithLists(plan_) == nullptr && !plan_.index().keeps_lists()) {
       sampling = AddReading(Step::SAMPLE_BASE, SampleTasks(plan_), "sampling the base", Step::IN_MEMORY);
       last().set_products_per_worker(0);
       if (StripesAreListed(plan_)) last().set_urgency(Step::UNLESS_WARM);
@@ -124,7 +124,8 @@ class StepList {
       KeepProducts(Step::IN_MEMORY);
       if (step.has_beside()) last().set_products_per_worker(0);
     }
-    const uint32_t number = AddFinding(Step::TRAIN, "clustering a sample of the base", before);
+    const uint32_t number = AddFinding(
+        Step::TRAIN, sampling ? "clustering a sample of the base" : "reading the index's lists", before);
     last().set_task_seconds(kReadSeconds + seconds / (before == sampling ? 1 : kBranchTasksInTraining));
     // The plan counts on the sample's memory for the stripes.
     for (uint32_t step = sampling.value_or(number); step < number; ++step)
@@ -168,7 +169,7 @@ class StepList {
 void CutTables(Plan& plan) {
   Layout& layout = *plan.mutable_layout();
   const IndexInput* index = IndexOf(plan);
-  auto chunks = StripesAreRuns(plan)
+  auto chunks = StripesAreRuns(plan) || (index != nullptr && !plan.fleet().caches().empty())
                     ? CutFiles(index->table(), layout.chunk_rows())
                     : CutRanges(index != nullptr ? index->table() : plan.base(), layout.chunk_rows());
   chunks = RowWeights(plan).Cut(chunks, layout.chunk_rows());
@@ -290,7 +291,7 @@ void ListJoinSteps(Plan& plan) {
   steps.AddSweep(Step::SCORE, blocks, "scoring",
                  {streams ? StepNumber() : id_check, exclusions, bundling, steps.last_finding()});
   const bool has_last_round =
-      plan.has_approx() ? spec.nprobe() == 0 || MayRunShort(spec) : !ListsAreKeys(plan);
+      plan.has_approx() ? spec.nprobe() == 0 || MayRunShort(plan) : !ListsAreKeys(plan);
   if (has_last_round && layout.passes() > 1)
     steps.AddSweep(Step::PROBE_FURTHER, blocks, "scoring further", {});
   const int last_scoring = plan.steps_size() - 1;
@@ -320,7 +321,7 @@ void ListIndexSteps(Plan& plan) {
       steps.AddReading(Step::READ_BASE, chunks.size(), "reading the base", keeping, matching);
   if (matching) steps.last().set_beside(Step::DIGEST_BASE);
   // Only training tells whether a refresh needs the files that it knows.
-  if (plan.index().has_earlier()) steps.last().add_after(training);
+  if (plan.index().has_earlier() && !plan.index().keeps_lists()) steps.last().add_after(training);
   const uint32_t dealing =
       steps.AddDeal(Step::DEAL_BASE, "cutting the lists into runs", reading, RowsToRead(plan.base()));
   steps.Add(Step::WRITE_RUN, RunsOf(plan) + WritersForNewRows(plan) + WritersForLongRows(plan),

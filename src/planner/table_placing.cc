@@ -258,7 +258,7 @@ struct Placer : MemoryBudget {
     // As they were read, and as they were routed.
     add(layout.exclusions_on_scratch(), shape.excluded_pairs, layout.exclusion_range_rows(),
         shape.pair_id_bytes + kPairBytes + shape.excluded_id_bytes());
-    if (layout.exchanges_base())
+    if (layout.exchanges_base() && (!shape.reads_runs || layout.passes() > 1))
       add(layout.base_on_scratch(), shape.base_rows, layout.chunk_rows(),
           shape.listings() * shape.row_bytes());
     add(layout.queries_on_scratch(), shape.queries, layout.range_rows(),

@@ -150,9 +150,13 @@ std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
                     SelectShare(Selection::ADDRESSES, task.index(), step.tasks())),
               Exclusions(Step::READ_EXCLUSIONS, SelectShare(Selection::ROWS, task.index(), step.tasks()),
                          plan_.bounds().partition_exclusion_bytes())};
-    case Step::DEAL_BASE:
+    case Step::DEAL_BASE: {
       if (StripesAreRuns(plan_)) return {};
-      return CountsFor(task, findings);
+      std::vector<Need> needs = CountsFor(task, findings);
+      if (plan_.index().keeps_lists())
+        std::ranges::move(BaseRows(findings, SelectRange(Selection::SAMPLE)), std::back_inserter(needs));
+      return needs;
+    }
     case Step::TALLY_BASE: {
       const Selection& pieces = findings.base_deal->SelectPieces();
       return pieces.ranges().empty() ? std::vector<Need>() : BaseRows(findings, pieces);

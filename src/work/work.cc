@@ -76,6 +76,7 @@ Work::Work(Plan plan, const Resources& resources)
       needs_(plan_),
       room_(plan_.has_index() ? RoomForBuildReads(plan_) : RoomForReads(plan_)) {
   if (IndexOf(plan_) != nullptr) index_.emplace(plan_, resources.cache);
+  if (plan_.has_index() && !plan_.has_opening()) built_files_.emplace(plan_, resources.cache);
 }
 
 Yield Work::Run(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
@@ -143,7 +144,8 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
     case Step::DIGEST_BASE:
       return DigestBase(task.index(), room);
     case Step::DIGEST_RUN: {
-      const Batch digests = DigestsOfRun(plan_, task.index(), resources_.store, *receipt.mutable_counters());
+      const Batch digests =
+          DigestsOfRun(plan_, task.index(), *built_files_, resources_.store, *receipt.mutable_counters());
       return YieldOf(Product{{Selection::DIGESTS, KeyedRows(digests)}}, std::move(receipt));
     }
     case Step::MATCH_ROWS: {
@@ -153,11 +155,11 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
     }
     case Step::DEAL_EARLY:
     case Step::DEAL_BASE:
-      return DealBase(step.kind(), findings, input);
+      return DealBase(step.kind(), findings, inputs);
     case Step::CALIBRATE:
       return ChooseProbes(findings, input);
     case Step::WRITE_RUN:
-      WriteRun(plan_, task.index(), findings, inputs, attempt, resources_.store, receipt);
+      WriteRun(plan_, task.index(), findings, inputs, attempt, *built_files_, resources_.store, receipt);
       break;
     default:
       Require(false, "a task that is not a block");
@@ -259,16 +261,22 @@ Yield Work::ReadBase(uint32_t chunk, const std::vector<Batch>& inputs, ReadingRo
     receipt.clear_skipped_rows();
   }
   if (!inputs.empty()) rows = NewRows(rows, *inputs.front());
-  return {std::move(receipt),
-          [this, rows](const Findings& findings) { return WithCounts(Listed(rows, findings)); }};
+  return {std::move(receipt), [this, rows](const Findings& findings) {
+            const Batch listed = Listed(rows, findings);
+            Product product = WithCounts(listed);
+            if (plan_.index().keeps_lists())
+              product.emplace(Selection::SAMPLE, SampleOfNewRows(plan_, listed));
+            return product;
+          }};
 }
 
-Yield Work::DealBase(Step::Kind kind, const Findings& findings, const Batch& counts) const {
+Yield Work::DealBase(Step::Kind kind, const Findings& findings, std::span<const Batch> inputs) const {
   Receipt receipt;
   if (plan_.has_index()) {
-    const StoredDeal runs = CutRuns(plan_, findings, counts, resources_.store, receipt);
+    const StoredDeal runs = CutRuns(plan_, findings, inputs, resources_, receipt);
     return YieldOf(BytesProduct(runs.SerializeAsString()), std::move(receipt));
   }
+  const Batch counts = inputs.empty() ? nullptr : inputs.front();
   const ListCounts sums = counts ? CountsIn(counts) : ListCounts();
   const StoredDeal deal = StripesAreRuns(plan_)      ? DealOfRuns(plan_, findings.lists())
                           : kind == Step::DEAL_EARLY ? DealEarly(plan_, findings, sums)

@@ -53,6 +53,9 @@ class Work {
 
   // A task of READ_BASE, for a holder. The rows get the keys of their lists if stripes need those.
   std::pair<Batch, Receipt> ReadChunk(const Task& task, const Findings& findings) const;
+  bool IsCached(uint32_t chunk) const {
+    return index_ && index_->IsCached(plan_.chunks(static_cast<int>(chunk)));
+  }
   // Makes a slot of the selected rows, where the plan holds a stripe's values.
   HeldRows Hold(const std::vector<Batch>& pieces, const Selection& keys, const Findings& findings) const;
   HeldRows HoldOnScratch(std::span<const RowSlice> slot, const Findings& findings) const;
@@ -81,7 +84,7 @@ class Work {
   Yield ReadBase(uint32_t chunk, const std::vector<Batch>& inputs, ReadingRoom& room) const;
   Yield DigestBase(uint32_t chunk, ReadingRoom& room) const;
   Yield LearnLists(std::span<const Batch> inputs) const;
-  Yield DealBase(Step::Kind kind, const Findings& findings, const Batch& counts) const;
+  Yield DealBase(Step::Kind kind, const Findings& findings, std::span<const Batch> inputs) const;
   Yield ChooseProbes(const Findings& findings, const Batch& answers) const;
   Rows RowsOfChunk(uint32_t chunk, ReadingRoom& room, Receipt& receipt) const;
   Batch Listed(const Rows& chunk, const Findings& findings) const;
@@ -100,6 +103,7 @@ class Work {
   mutable SoloGate build_reads_;
   mutable kernel::CommonSpaces spaces_;
   std::optional<IndexReader> index_;
+  std::optional<IndexFiles> built_files_;  // Of the index that the job builds.
 };
 
 }  // namespace nearjoin

@@ -96,12 +96,13 @@ TEST(Clean, KeepsTheDeletionVectorsOfRetainedVersions) {
   PublishAt(store, 100, "a");
   const auto hide = [&](int64_t now_ms, const std::string& id, const std::vector<uint64_t>& rows) {
     store.now_ms = now_ms;
-    const DeletionVector vector = EncodeDeletionVector(rows, CompanionFolder(id), now_ms);
-    store.Put(std::format("{}/{}/{}", kTable, CompanionFolder(id), vector.name), vector.bytes);
+    DeletionVectorFile vector(CompanionFolder(id), now_ms);
+    const std::string descriptor = vector.Add(rows);
+    store.Put(std::format("{}/{}/{}", kTable, CompanionFolder(id), vector.name()), vector.bytes());
     Publication job = Job(store, id, now_ms * 1000, 0);
-    job.files.push_back({.path = DataFolder("a") + "/0.pq", .deletion_vector = vector.descriptor});
+    job.files.push_back({.path = DataFolder("a") + "/0.pq", .deletion_vector = descriptor});
     Publish(store, kTable, job);
-    return CompanionFolder(id) + "/" + vector.name;
+    return CompanionFolder(id) + "/" + vector.name();
   };
   const std::string replaced = hide(200, "b", {3});
   hide(300, "c", {3, 70'000});

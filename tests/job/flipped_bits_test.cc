@@ -113,10 +113,11 @@ TEST_F(FlippedBits, InMoves) {
 }
 
 TEST_F(FlippedBits, InADeletionVector) {
-  const auto vector = delta::EncodeDeletionVector(std::vector<uint64_t>{3, 4, 90}, "d", 1);
-  store.Put("/t/d/" + vector.name, vector.bytes);
-  Flip("/t/d/" + vector.name,
-       [&] { return testing::PrintToString(delta::ReadDeletedRows(store, "/t", vector.descriptor)); });
+  delta::DeletionVectorFile vector("d", 1);
+  const std::string descriptor = vector.Add(std::vector<uint64_t>{3, 4, 90});
+  store.Put("/t/d/" + vector.name(), vector.bytes());
+  Flip("/t/d/" + vector.name(),
+       [&] { return testing::PrintToString(delta::ReadDeletedRows(store, "/t", descriptor)); });
 }
 
 TEST_F(FlippedBits, InARecord) {

@@ -53,6 +53,7 @@ class Leases {
   std::optional<uint32_t> next() const {
     return fresh_.empty() ? std::nullopt : std::optional(*fresh_.begin());
   }
+  double UsualSeconds(double guess) const { return latency_.Usual(guess); }
   // How often a task was leased again, beyond the workers that it has from the start.
   uint32_t repeats() const { return repeats_; }
 

@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "cluster/timeouts.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
@@ -136,7 +137,7 @@ void Placement::NoteScored(const Address& worker, uint64_t pairs, double busy_se
 void Placement::Assign(const Address& worker, uint32_t index, double now) {
   Copy copy{.assigned_at = now, .is_repair = placed_};
   for (const auto& [holder, other] : copies_[index]) {
-    if (other.ready || holder == HomeOf(index)) copy.sources.push_back(holder);
+    if (other.ready || holder == HomeOf(layout_, index)) copy.sources.push_back(holder);
   }
   for (const auto& [holder, ready] : retiring_) {
     if (ready.contains(index)) copy.sources.push_back(holder);
@@ -152,13 +153,9 @@ void Placement::Assign(const Address& worker, uint32_t index, double now) {
   reloads_ += placed_ ? 1 : 0;
 }
 
-Address Placement::HomeOf(uint32_t index) const {
-  return layout_.homes().empty() ? "" : layout_.homes(static_cast<int>(index) % layout_.homes_size());
-}
-
 void Placement::FillHomes(double now) {
   for (uint32_t index = 0; !layout_.homes().empty() && index < copies_.size(); ++index) {
-    const auto home = held_.find(HomeOf(index));
+    const auto home = held_.find(HomeOf(layout_, index));
     if (copies_[index].empty() && home != held_.end() && home->second.size() < layout_.stripes_per_worker())
       Assign(home->first, index, now);
   }
@@ -335,7 +332,7 @@ std::vector<uint32_t> Placement::Unblock(const std::set<Address>& idle, double n
     copied.push_back(first_stripe_ + index);
     // A home that is late with its own copy must not be the source.
     if (std::ranges::none_of(copies_[index] | std::views::values, &Copy::ready)) {
-      for (Copy& copy : copies_[index] | std::views::values) std::erase(copy.sources, HomeOf(index));
+      for (Copy& copy : copies_[index] | std::views::values) std::erase(copy.sources, HomeOf(layout_, index));
     }
   }
   return copied;

@@ -73,8 +73,6 @@ class Placement {
   };
 
   void Assign(const Address& worker, uint32_t index, double now);
-  // The worker whose cache the stripe was dealt to, if any.
-  Address HomeOf(uint32_t index) const;
   void FillHomes(double now);
   void Fill(double now);
   // On one of the workers that `burdens` names. Given the `laggards`, it may leave another stripe with just

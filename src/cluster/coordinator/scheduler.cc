@@ -355,6 +355,15 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
         board_.HasRoomForProduct(*keeper, number) && !roster_.members().at(*keeper).latest.draining())
       return may_hedge && leases.GrantLate(worker, runtime_.Now());
   }
+  if (const Step& step = StepAt(plan_, number); !step.homes().empty()) {
+    const auto can_work = [&](const Address& home) {
+      return crew_.IsWorking(home) && crew_.MayWorkAt(home, number) && !roster_.IsSuspected(home) &&
+             board_.HasRoomForProduct(home, number) && !roster_.members().at(home).latest.draining();
+    };
+    TaskHomes& homes = homes_.try_emplace(number, step).first->second;
+    if (homes.Grant(worker, leases, runtime_.Now(), can_work)) return true;
+    if (homes.AreKept(leases, runtime_.Now())) return may_hedge && leases.GrantLate(worker, runtime_.Now());
+  }
   return leases.Grant(worker, runtime_.Now(), may_hedge);
 }
 

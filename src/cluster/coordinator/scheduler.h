@@ -15,6 +15,7 @@
 #include "cluster/coordinator/store_budget.h"
 #include "cluster/coordinator/suspect_tasks.h"
 #include "cluster/coordinator/task_board.h"
+#include "cluster/coordinator/task_homes.h"
 #include "cluster/scope.h"
 #include "job/commit.h"
 
@@ -96,6 +97,7 @@ class Scheduler {
   StoreBudget budget_;
   SuspectTasks suspects_;
   Lineup lineup_;
+  std::map<uint32_t, TaskHomes> homes_;  // By step.
   RouteBook routes_;
   Progress unsaved_;
   std::optional<Placement> placement_;

@@ -11,9 +11,10 @@ class StoreGate {
   StoreGate(Runtime& runtime, std::function<void()> on_demand_change)
       : runtime_(runtime), on_demand_change_(std::move(on_demand_change)) {}
 
-  // Like Scope::Persist, but each try waits for a free slot first.
-  void Persist(Scope& owner, double cost, const auto& work, const auto& done, const Scope::OnError& failed) {
-    Queue(reads_, owner, cost, work, done, failed);
+  // Like Scope::Persist, but each try waits for a free slot first, unless the worker's cache can serve it.
+  void Persist(Scope& owner, double cost, const auto& work, const auto& done, const Scope::OnError& failed,
+               bool is_cached = false) {
+    Queue(is_cached ? writes_ : reads_, owner, cost, work, done, failed);
   }
   // A write needs no slot. A worker's few blocks bound those, and each would wait for a trip to the leader.
   void Write(Scope& owner, double cost, const auto& work, const auto& done, const Scope::OnError& failed) {

@@ -108,6 +108,22 @@ def test_every_step_of_a_run_on_real_machines(run, tmp_path):
     assert "33 files" in run("client", "tenth", "--seconds", 0)
     assert "They read" in share("read")
 
+    def ended(step, job):
+        start(WORKERS, "worker", "--options", f"--threads 1 --memory 1G --cache {tmp_path / 'cache'}")
+        run("client", "crew", "--seconds", 120)
+        run("client", step, "--job", job)
+        return json.loads(run("client", "watch", "--job", job))
+
+    built = ended("index", "build")
+    share("change", "--job", "night2")
+    assert "33 files" in run("client", "tenth", "--seconds", 0)
+    assert 0 < ended("index", "refresh2")["bytes_read"] < built["bytes_read"] / 5
+    assert ended("submit", "night2")["state"] == "committed"
+    assert digest("night2") != calm
+    share("base", "--job", "night2")
+    verdict = json.loads(run("client", "verdict", "--job", "night2"))
+    assert (verdict["queries"], verdict["base_rows"]) == (3000, 30_000)
+
     (tmp_path / "worker0/noisy.log").write_text(f"first {random.Random(1).randbytes(10**6).hex()} last")
     fetched = tmp_path / "fetched"
     on(MACHINES, lambda machine: ["logs", "--to", fetched / machine])

@@ -1,5 +1,6 @@
 """Workers keep an index's files between nights, and nothing that befalls those copies changes a row."""
 
+import json
 import shutil
 
 import numpy as np
@@ -26,10 +27,22 @@ class Nights(Workspace):
     def index_more(self, name, rows, seed):
         self.add(name, make_table(wide(rows, seed)).drop_columns("id"))
         self.build()
+        self.join_without_index()
+
+    def join_without_index(self):
         self.nearjoin.run(
             "join", "--queries", self.queries_file, "--base", self.base, "--out", self.out, "-k", K
         )
         self.without_index = read_rows(self.out)
+
+    def refresh(self, name, rows, seed):
+        """Replaces that file, and returns the report of the cluster's refresh."""
+        self.add(name, make_table(wide(rows, seed)).drop_columns("id"))
+        self.join_without_index()
+        cluster = self.start_cluster(4, "--threads", 1, "--cache", self.cache)
+        report = json.loads(self.build("--deletion-vectors", "--cluster", cluster.file, "--json").stdout)
+        cluster.down()
+        return report
 
     def run(self, *options, workers=4, up=()):
         """Returns the share of the bytes that came from the store."""
@@ -46,6 +59,15 @@ class Nights(Workspace):
     def pieces(self):
         return sorted(self.cache.glob("*/*"))
 
+    def damage(self, within):
+        """Cuts each piece short, blanks it or flips a bit, in so many of its first bytes."""
+        random = np.random.default_rng(1)
+        for number, piece in enumerate(self.pieces()):
+            content = bytearray(piece.read_bytes())
+            place = random.integers(within(len(content)))
+            content[place] ^= 1 << random.integers(8)
+            piece.write_bytes([content[:place], bytes(len(content)), content][number % 3])
+
 
 @pytest.fixture
 def nights(nearjoin, start_cluster, tmp_path):
@@ -60,6 +82,35 @@ def test_the_second_night_reads_only_what_a_refresh_wrote(nights):
     nights.index_more("b", 120, seed=2)
     assert nights.run() < 0.03
     assert read_rows(nights.out) == brute_force(nights.queries, nights.base_table(), K)
+
+
+def test_a_cluster_keeps_what_it_writes_and_refreshes_from_that(nearjoin, start_cluster, tmp_path):
+    nights = Nights(nearjoin, start_cluster, tmp_path)
+    nights.add("a", make_table(wide(12_000, seed=1)).drop_columns("id"))
+    nights.refresh("b", 120, seed=2)
+    report = nights.refresh("b", 120, seed=3)
+    assert report["bytes_read"] < 1.2 * wide(120, seed=3).nbytes
+    assert nights.run() < 0.01
+
+
+def test_a_refresh_takes_nothing_from_damaged_old_or_foreign_pieces(nights, tmp_path):
+    nights.refresh("b", 600, seed=2)
+    shutil.copytree(nights.cache, tmp_path / "saved")
+    nights.damage(within=lambda _: 2000)  # Where the rows' numbers are.
+    nights.refresh("b", 600, seed=3)
+    nights.run()
+    for piece, other in zip(nights.pieces(), sorted(tmp_path.glob("saved/*/*"))[::-1], strict=False):
+        shutil.copy(other, piece)
+    nights.refresh("a", 9000, seed=1)
+    nights.run()
+
+
+def test_a_further_copy_of_a_stripe_comes_from_the_cache_that_has_it(nights):
+    assert nights.run("--copies", 2) < 0.01
+
+
+def test_each_pass_reads_from_the_caches(nights):
+    assert nights.run("--passes", 2) < 0.1
 
 
 def test_approx_has_the_rows_of_a_join_without_a_cache(nights):
@@ -99,12 +150,7 @@ def test_an_index_that_is_built_again_takes_nothing_from_the_old_one(nights):
 
 
 def test_pieces_that_are_cut_short_blank_or_flipped_are_fetched_again(nights):
-    random = np.random.default_rng(1)
-    for number, piece in enumerate(nights.pieces()):
-        content = bytearray(piece.read_bytes())
-        place = random.integers(len(content) // 2)  # A join does not read the digests at the end.
-        content[place] ^= 1 << random.integers(8)
-        piece.write_bytes([content[:place], bytes(len(content)), content][number % 3])
+    nights.damage(within=lambda size: size // 2)  # A join does not read the digests at the end.
     assert nights.run() > 0.9
     assert nights.run() < 0.01
 

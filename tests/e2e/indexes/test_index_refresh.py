@@ -1,5 +1,6 @@
 """Refreshing an index after its base has changed."""
 
+import json
 import re
 
 import numpy as np
@@ -150,6 +151,76 @@ def test_an_index_gets_no_deletion_vectors_unless_its_owner_asks(work, options, 
     work.build(*options)
     assert len(read_table(work.index)) == 5000
     work.assert_exact_with_all_lists()
+
+
+@pytest.mark.parametrize("asking_night", [0, 1])
+def test_deletion_vectors_are_asked_for_once(work, asking_night):
+    for name, rows in zip("abc", [5000, 50, 50], strict=True):
+        work.add_rows(name, rows)
+    for night in range(3):
+        if night > 0:
+            (work.base / f"{'abc'[night]}.parquet").unlink()
+        work.build("--runs", 2, *["--deletion-vectors"] * (night == asking_night))
+        assert work.rows_in(work.files()) == 5100
+        features = DeltaTable(work.index).protocol().reader_features or []
+        assert ("deletionVectors" in features) == (night >= asking_night)
+    work.assert_live_rows_are_the_bases()
+    work.assert_exact_with_all_lists()
+
+
+def test_a_small_change_reads_only_its_files_and_the_numbers_of_the_stored_rows(work):
+    vectors = clustered(300_000, 0.08, seed=1)[0]
+    work.add("a", make_table(vectors[3000:]).drop_columns("id"))
+    work.set_queries(vectors[:40].copy())
+    probes = []
+    for night in range(3):
+        vectors[night:3000:3] *= -1
+        work.add("b", make_table(vectors[:3000]).drop_columns("id"))
+        report = json.loads(work.build("--deletion-vectors", "--json").stdout)
+        probes.append(
+            json.loads(work.join("--approx", "--nprobe", 3, "--json").stdout)["recall"]["mean_probes"]
+        )
+    assert report["bytes_read"] < 2 * vectors[:3000].nbytes + 8 * 303_000
+    assert report["kept_rows"] >= 297_000
+    assert probes == [3, 3, 3]
+    work.assert_exact_with_all_lists()
+
+
+def test_queries_whose_lists_a_small_change_has_emptied_still_get_k_rows(work):
+    apart = 10 + clustered(1000, 0, seed=2)[0]
+    work.add_rows("a", 20_000)
+    work.add("b", make_table(apart).drop_columns("id"))
+    work.set_queries(apart[:20])
+    work.build()
+    (work.base / "b.parquet").unlink()
+    for _ in range(2):
+        work.build()
+        work.join("--approx", "--nprobe", 1)
+        assert len(read_rows(work.out)) == 20 * K
+
+
+@pytest.mark.parametrize(("world", "retrains"), [(0, False), (9, True)])
+def test_small_changes_add_up_to_new_lists_only_if_the_rows_drift(work, world, retrains):
+    work.add_rows("a", 8000)
+    work.build("--lists", 200)
+    before = pq.read_table(work.companion("_centroids.parquet"))
+    for name in "bcdefghi":
+        work.add_rows(name, 500, world)
+        work.build("--lists", 200)
+        assert retrains or "drift" in json.loads(work.companion("_manifest.json").read_text())
+    assert (pq.read_table(work.companion("_centroids.parquet")) != before) == retrains
+
+
+def test_runs_that_come_due_together_are_folded_over_several_nights(work):
+    work.add_rows("a", 19_500)
+    written = []
+    for night in range(20):
+        work.add("b", make_table(clustered(500, 0.08, seed=night)[0]).drop_columns("id"))
+        report = json.loads(work.build("--runs", 32, "--deletion-vectors", "--json").stdout)
+        written.append(20_000 - report["kept_rows"])
+        assert work.rows_in(work.files()) < 1.4 * 20_000
+    assert max(written[1:]) < 0.15 * 20_000
+    work.assert_live_rows_are_the_bases()
 
 
 def test_a_refresh_is_the_same_where_memory_cannot_hold_the_base(work):

@@ -18,7 +18,9 @@ SharedReading::SharedReading(Loading& loading, uint32_t stripe, const std::vecto
       stripe_(stripe),
       has_ready_peers_(!ready_peers.empty()),
       on_complete_(std::move(on_complete)) {
-  const std::vector<Address> peers = has_ready_peers_ ? ready_peers : context_.routes().HoldersOf(stripe);
+  // A stripe's home has it in its cache, or is to get it there, so it leaves no share to the others.
+  const bool shares = !has_ready_peers_ && HomeOf(context_.layout(), stripe) != context_.runtime.address();
+  const std::vector<Address> peers = shares ? context_.routes().HoldersOf(stripe) : ready_peers;
   const size_t tries = has_ready_peers_ ? peers.size() : std::min<size_t>(1, peers.size());
   for (const uint32_t chunk : loading.relay.partition()->ChunksOf(stripe)) {
     const uint64_t turn = (Hash(stripe) >> 1) + slots_.size();
@@ -101,7 +103,7 @@ void SharedReading::Read(uint32_t index) {
         read_latency_.Add(context_.runtime.Now() - began);
         Arrive(index, std::move(read.first));
       },
-      context_.OnError(task));
+      context_.OnError(task), context_.work->IsCached(task.index));
 }
 
 void SharedReading::Describe(Heartbeat& heartbeat) const {
