@@ -62,7 +62,9 @@ def main(parent: str) -> None:
             with tempfile.TemporaryDirectory(dir=os.path.abspath(parent)) as folder:
                 make_table(Path(folder), "queries", 1, QUERY_ROWS)
                 make_table(Path(folder), "base", files, rows)
-                runs = [processes.submit(measure, Path(folder), run % 2 == 1).result() for run in range(2 * RUNS)]
+                runs = [
+                    processes.submit(measure, Path(folder), run % 2 == 1).result() for run in range(2 * RUNS)
+                ]
             assert len({answer for _, _, answer in runs}) == 1
             for name, own in {"folder": runs[::2], "Iceberg": runs[1::2]}.items():
                 times = " ".join(f"{seconds:6.2f}" for seconds, _, _ in sorted(own))

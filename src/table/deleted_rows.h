@@ -3,21 +3,25 @@
 //
 //   Delta                      the log's descriptor
 //   Iceberg, deletion vector   {"puffin": URL, "offset", "size", "rows"}, of one blob
-//   Iceberg, position deletes  {"name": the file's, "spans": [{"url", "size", "version", "first", "end"}]}
+//   Iceberg, position deletes  a list of {"url", "size"}, of delete files. Each may narrow its rows to those
+//   from
+//                              "first" to "end", with their seek "points", and to those that have a "name".
 #pragma once
 
 #include <cstdint>
 #include <vector>
 
-#include "table/listing.h"
+#include "base/pool.h"
+#include "store/store.h"
+#include "table/listing.pb.h"
 
 namespace nearjoin::table {
 
 // Their numbers as stored, ascending. Call it inside NamingFile.
 std::vector<uint64_t> DeletedRows(Store& store, const Snapshot& snapshot, const DataFile& file);
 
-// One delete file may serve thousands of data files. This goes through each once, and gives a data file only
-// the spans of rows that name it. The delete files must be pinned.
-void LocatePositionDeletes(Store& store, Listing& listing, Pool& pool);
+// Gives each file that has position deletes its `deletion_vector`. One delete file may serve thousands of
+// data files. Such a file is read here, once, so that each of those needs only the pages that name it.
+void LocatePositionDeletes(Store& store, StoredListing& listing, Pool& pool);
 
 }  // namespace nearjoin::table

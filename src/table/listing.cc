@@ -178,7 +178,7 @@ Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const
 }  // namespace
 
 Listing ListTable(Store& store, const TableSpec& spec, Pool& pool) {
-  if (spec.has_scan()) return ListScan(spec);
+  if (spec.has_scan()) return ListScan(store, spec, pool);
   const std::vector<std::string> urls = UrlsOf(spec);
   const auto version = spec.has_version() ? std::optional(spec.version()) : std::nullopt;
   std::vector<Found> found(urls.size());

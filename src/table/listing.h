@@ -33,9 +33,6 @@ struct ListedFile {
   ObjectInfo object;
   PartitionValues partition_values;
   std::string deletion_vector;
-  // Those of Listing::delete_files that may name its rows, and what they call it.
-  std::vector<uint32_t> delete_files;
-  std::string name_in_deletes;
 };
 
 // What a table format says of a table, besides its files.
@@ -52,7 +49,6 @@ struct Listing {
   // A file's value of any other column counts only if the file lacks that column.
   arrow::FieldVector partition_columns;
   std::optional<Declaration> declared;
-  std::vector<ObjectInfo> delete_files;  // Iceberg's position deletes.
   // Of any other table, once LearnColumns has looked. `url` is empty if there is no file.
   struct FirstFile {
     std::string url;

@@ -202,6 +202,7 @@ class SnapshotOpener {
 
   // Drops the other files from the listing.
   void SurveyFiles(std::span<const uint32_t> numbers) {
+    const bool are_all = numbers.size() == listing_.files.size();
     const std::vector<bool> may_pass = std::exchange(may_pass_, {});
     for (auto files = std::exchange(listing_.files, {}); const uint32_t number : numbers) {
       listing_.files.push_back(std::move(files[number]));
@@ -210,7 +211,7 @@ class SnapshotOpener {
     const bool is_crowded = IsS3(spec_.url()) && numbers.size() >= kFilesWorthThreads && pool_.width() > 1;
     Pool footer_threads(is_crowded ? kFooterThreads : 0);
     Pool& pool = is_crowded ? footer_threads : pool_;
-    PinDeclaredFiles(store_, listing_, pool);
+    PinDeclaredFiles(store_, listing_, pool, /*may_list_folders=*/are_all);
     facts_.resize(numbers.size());
     pool.ParallelFor(facts_.size(), [&](size_t i) {
       facts_[i].set_number(numbers[i]);

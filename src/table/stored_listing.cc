@@ -4,30 +4,16 @@
 #include "table/table_file.h"
 
 namespace nearjoin::table {
-namespace {
-
-void Fill(StoredListing::File& file, const ObjectInfo& object) {
-  file.set_url(object.url);
-  file.set_size(object.size);
-  file.set_version(object.version);
-  file.set_modified_ms(object.modified_ms);
-  file.set_pins_time(object.pins_time);
-}
-
-ObjectInfo ObjectOf(const StoredListing::File& file) {
-  return {file.url(), file.size(), file.version(), file.modified_ms(), file.pins_time()};
-}
-
-}  // namespace
 
 StoredListing ToStored(const Listing& listing) {
   StoredListing stored;
-  for (const ObjectInfo& object : listing.delete_files) Fill(*stored.add_delete_files(), object);
   for (const ListedFile& listed : listing.files) {
     StoredListing::File& file = *stored.add_files();
-    Fill(file, listed.object);
-    file.mutable_delete_files()->Assign(listed.delete_files.begin(), listed.delete_files.end());
-    file.set_name_in_deletes(listed.name_in_deletes);
+    file.set_url(listed.object.url);
+    file.set_size(listed.object.size);
+    file.set_version(listed.object.version);
+    file.set_modified_ms(listed.object.modified_ms);
+    file.set_pins_time(listed.object.pins_time);
     file.set_deletion_vector(listed.deletion_vector);
     for (const auto& [column, value] : listed.partition_values) {
       StoredListing::PartitionValue& pair = *file.add_partition_values();
@@ -64,16 +50,9 @@ Listing FromStored(const StoredListing& stored) {
     none = stored.table_format() == DELTA ? NoValuesOf(listing.partition_columns)
                                           : PartitionValues(InAnyLetterCase{.tells_cases_apart = true});
   }
-  for (const StoredListing::File& file : stored.delete_files())
-    listing.delete_files.push_back(ObjectOf(file));
   for (const StoredListing::File& file : stored.files()) {
     ListedFile& listed = listing.files.emplace_back();
-    listed.object = ObjectOf(file);
-    for (const uint32_t number : file.delete_files()) {
-      Require(number < listing.delete_files.size(), "a delete file that is listed");
-      listed.delete_files.push_back(number);
-    }
-    listed.name_in_deletes = file.name_in_deletes();
+    listed.object = {file.url(), file.size(), file.version(), file.modified_ms(), file.pins_time()};
     listed.deletion_vector = file.deletion_vector();
     listed.partition_values = none;
     for (const StoredListing::PartitionValue& pair : file.partition_values())

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <format>
 #include <map>
-#include <set>
 
 #include "delta/schema.h"
 #include "store/url.h"
@@ -60,7 +59,7 @@ Listing ListDelta(delta::Table table) {
   return listing;
 }
 
-Listing ListScan(const TableSpec& spec) {
+Listing ListScan(Store& store, const TableSpec& spec, Pool& pool) {
   const PackedFiles& packed = spec.scan().listing();
   if (packed.plain_bytes() > kMostListingBytes) {
     throw Error(ErrorKind::kUsage, std::format("{} has too many files", spec.url()),
@@ -69,10 +68,11 @@ Listing ListScan(const TableSpec& spec) {
   StoredListing stored;
   if (!Unpack(packed, stored) || !stored.has_table_version() || stored.table_format() != ICEBERG)
     throw Error(ErrorKind::kUsage, std::format("the list of the files of {} is damaged", spec.url()));
-  Listing listing = FromStored(stored);
-  for (ListedFile& file : listing.files) file.object.url = NormalizeUrl(file.object.url);
-  for (ObjectInfo& object : listing.delete_files) object.url = NormalizeUrl(object.url);
-  return listing;
+  for (auto* files : {stored.mutable_files(), stored.mutable_delete_files()}) {
+    for (StoredListing::File& file : *files) file.set_url(NormalizeUrl(file.url()));
+  }
+  LocatePositionDeletes(store, stored, pool);
+  return FromStored(stored);
 }
 
 TableSpec WithoutListing(TableSpec spec) {
@@ -87,19 +87,13 @@ std::optional<std::string> WhatIsUnreadable(TableFormat format, const arrow::Fie
   return type ? std::optional("the Delta type " + Quote(*type)) : std::nullopt;
 }
 
-void PinDeclaredFiles(Store& store, Listing& listing, Pool& pool) {
+void PinDeclaredFiles(Store& store, Listing& listing, Pool& pool, bool may_list_folders) {
   if (!listing.declared) return;
   const Declaration& declared = *listing.declared;
-  std::vector<ObjectInfo*> objects;
-  std::set<uint32_t> delete_files;
-  for (ListedFile& file : listing.files) {
-    objects.push_back(&file.object);
-    delete_files.insert(file.delete_files.begin(), file.delete_files.end());
-  }
-  for (const uint32_t number : delete_files) objects.push_back(&listing.delete_files[number]);
-  const auto listed = ListCrowdedFolders(store, listing, pool);
-  pool.ParallelFor(objects.size(), [&](size_t i) {
-    ObjectInfo& logged = *objects[i];
+  std::map<std::string, ObjectInfo> listed;
+  if (may_list_folders) listed = ListCrowdedFolders(store, listing, pool);
+  pool.ParallelFor(listing.files.size(), [&](size_t i) {
+    ObjectInfo& logged = listing.files[i].object;
     const auto known = listed.find(logged.url);
     const auto object = known == listed.end() ? store.Stat(logged.url) : known->second;
     if (!object || object->size != logged.size) {
@@ -111,7 +105,6 @@ void PinDeclaredFiles(Store& store, Listing& listing, Pool& pool) {
     }
     logged = *object;
   });
-  LocatePositionDeletes(store, listing, pool);
 }
 
 }  // namespace nearjoin::table

@@ -12,15 +12,15 @@ const char* FormatName(TableFormat format);
 
 Listing ListDelta(delta::Table table);
 // Of a table with a PlannedScan. Throws kUsage if the client's listing is damaged.
-Listing ListScan(const TableSpec& spec);
+Listing ListScan(Store& store, const TableSpec& spec, Pool& pool);
 // The table as records hold it.
 TableSpec WithoutListing(TableSpec spec);
 
 // What keeps a declared column from being read, if anything does.
 std::optional<std::string> WhatIsUnreadable(TableFormat format, const arrow::Field& column);
 
-// Finds what a declaration lacks: the files' object versions, and where delete files name their rows. Drop
-// the files that a filter rules out first, so that they cost no request.
-void PinDeclaredFiles(Store& store, Listing& listing, Pool& pool);
+// Finds the files' object versions, which a declaration lacks. Drop the files that a filter rules out first,
+// so that they cost no request. For a small share of a table, listing its folders would not pay.
+void PinDeclaredFiles(Store& store, Listing& listing, Pool& pool, bool may_list_folders = true);
 
 }  // namespace nearjoin::table

@@ -50,7 +50,7 @@ def write(table, suffix, content):
 def position_deletes(table, pairs):
     """Writes a file of these paths and positions, and gives its entry."""
     rows = pa.table(list(zip(*pairs, strict=True)), ["file_path", "pos"])
-    pq.write_table(rows, sink := pa.BufferOutputStream(), row_group_size=50_000)
+    pq.write_table(rows, sink := pa.BufferOutputStream(), row_group_size=50_000, max_rows_per_page=70)
     return write(table, "parquet", sink.getvalue()) | {"record_count": len(rows)}
 
 

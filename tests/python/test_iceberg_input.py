@@ -30,6 +30,7 @@ from neighbours import BASE, QUERIES, assert_nearest
 from pyiceberg import expressions as ex
 from pyiceberg import types
 from pyiceberg.transforms import BucketTransform
+from s3_front import s3_front
 
 import nearjoin
 from nearjoin._iceberg.places import s3_environment
@@ -289,6 +290,17 @@ def test_position_deletes_may_overlap_and_come_in_any_order(tmp_path):
         nearjoin.join(QUERIES, commit(table, [position_deletes(table, [(paths[0], 300)])]))
 
 
+def test_position_deletes_across_pages_and_row_groups(tmp_path):
+    table = in_three_files(tmp_path)
+    paths, gone = data_files(table), np.random.default_rng(0).random(len(IDS)) < 0.7
+    pairs = [(paths[id_ // 300], id_ % 300) for id_ in IDS[gone]]
+    for others in (0, 70, 49_700, 50_000):
+        deletes = position_deletes(table, [("file:///compacted.parquet", 1)] * others + pairs)
+        changed = commit(table, [deletes])
+        assert_reads(changed, ids(~gone))
+        assert_reads(changed.scan("id >= 600"), ids(~gone & (IDS >= 600)))
+
+
 def test_deletion_vectors(tmp_path):
     table = without_sevens(in_three_files(tmp_path))
     paths = data_files(table)
@@ -314,7 +326,8 @@ def test_deletion_vectors(tmp_path):
         ("avro", {}, "base has the AVRO file"),
         ("parquet", {"content": 0, "key_metadata": b"key"}, "base is an encrypted Iceberg table"),
         ("parquet", {"content": 0, "file_path": "gs://bucket/rows"}, "gs://bucket/rows is neither on S3 nor"),
-        ("parquet", {"file_size_in_bytes": 1}, "of its Iceberg table, has changed in size"),
+        ("parquet", {"content": 0, "file_size_in_bytes": 1}, "of its Iceberg table, has changed in size"),
+        ("parquet", {"file_size_in_bytes": 1}, "this delete file has changed in size"),
     ],
 )
 def test_what_cannot_be_read_is_refused_by_name(tmp_path, suffix, entry, cause):
@@ -380,6 +393,35 @@ def test_a_job_on_this_machine_reaches_s3_as_the_catalog_does(tmp_path, minio, m
     monkeypatch.delenv("AWS_ENDPOINT_URL")
     with pytest.raises(nearjoin.UsageError, match="other settings for S3"):
         s3_environment([table, out])
+
+
+def test_a_shared_delete_file_is_not_read_anew_for_each_data_file(tmp_path, minio, monkeypatch):
+    table = new_table(
+        tmp_path, ROWS.schema, properties={"write.target-file-size-bytes": 5000}, **on_minio(minio)
+    )
+    table.append(ROWS)
+    paths = sorted(data_files(table))
+    others = [
+        ("s3://a/compacted.parquet", row) for row in np.random.default_rng(0).integers(1 << 60, size=10**6)
+    ]
+    rows = pa.table(list(zip(*others, *((path, 0) for path in paths), strict=True)), ["file_path", "pos"])
+    pq.write_table(rows, sink := pa.BufferOutputStream(), use_dictionary=["file_path"])
+    deletes = write(table, "parquet", sink.getvalue()) | {"record_count": len(rows)}
+    table, sizes = commit(table, [deletes]), []
+
+    def count(exchange):
+        if exchange.command == "GET" and Path(deletes["file_path"]).name in exchange.path:
+            first, last = map(int, exchange.headers["Range"].removeprefix("bytes=").split("-"))
+            sizes.append(last + 1 - first)
+        exchange.pass_on()
+
+    with s3_front(minio, count) as env:
+        for name, value in env.items():
+            monkeypatch.setenv(name, value)
+        report = nearjoin.join(QUERIES, table, out=f"{minio.new_bucket()}/out").report
+    assert report["base_rows"] == len(ROWS) - len(paths) <= len(ROWS) - 20
+    assert 0 < len(sizes) < 10 * len(paths)
+    assert sum(sizes) < 3 * deletes["file_size_in_bytes"]
 
 
 def test_a_job_on_many_files_in_s3_survives_a_worker(tmp_path, minio):

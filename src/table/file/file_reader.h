@@ -31,6 +31,9 @@ struct SurveyRequest {
   std::vector<RowRange> unread;     // Ascending. The groups of BoundsOf that begin in these take no memory.
   uint64_t spacing_bytes = 0;  // The least distance between cuts or seek points, which keeps a plan small.
   bool is_one_of_few = false;  // Too few files are surveyed beside it to hide the store's latency.
+  // In a Parquet file without vectors, each row group then gets a cut, and seek points for all pages of this
+  // column.
+  int paged_column = -1;
 };
 
 struct Survey {

@@ -80,6 +80,7 @@ class ParquetFile : public FileReader {
     });
     if (const auto [bytes, group, leaf] = largest_column_pages; bytes > kUsualDecodingBytes)
       survey.column_page_bytes = Chunk(group, leaf, false).DecodingBytes(/*is_vector=*/false);
+    if (request.paged_column >= 0) SurveyPages(request.paged_column, survey);
     if (request.vector_column < 0) return survey;
     const int leaf = VectorLeaf(request.vector_column);
     survey.lengths = GuessLengths(request.vector_column);
@@ -313,6 +314,16 @@ class ParquetFile : public FileReader {
       return points.row_group() == group && points.leaf() == leaf;
     });
     return found == file_.seek_points().end() ? nullptr : &*found;
+  }
+
+  void SurveyPages(int column, Survey& survey) const {
+    const int leaf = LeavesOf(manifest_.schema_fields[column]).at(0);
+    ForEachGroup(0, rows(), [&](int group, uint64_t /*first*/, uint64_t /*count*/) {
+      survey.cuts.push_back(group_starts_[group]);
+      SeekPoints& points = survey.seek_points.emplace_back(Chunk(group, leaf, false).FindSeekPoints(0, true));
+      points.set_row_group(group);
+      points.set_leaf(leaf);
+    });
   }
 
   void SurveyLargeGroup(int group, const SurveyRequest& request, Survey& survey) {
