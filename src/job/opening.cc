@@ -22,9 +22,11 @@ namespace {
 
 // The leader opens this many files in about the time that a run of their own would take.
 constexpr size_t kMostFilesForLeader = 48;
-// With more files, a task would list a Delta table's folders.
 constexpr uint64_t kFewestFilesPerTask = 4;
-constexpr uint64_t kMostFilesPerTask = 32;
+constexpr uint64_t kUsualFilesPerTask = 32;
+// Each task unpacks the whole listing, so tasks grow rather than pass this number, unless the fleet needs
+// more.
+constexpr uint64_t kMostTasks = 96;
 // A task mostly waits for the store.
 constexpr uint32_t kSpareTasksPerWorker = 3;
 constexpr double kSecondsPerFile = 0.05;
@@ -179,7 +181,8 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
   const uint64_t files_per_task =
       plan.spec().tuning().opens_on_workers()
           ? 1
-          : std::clamp(FilesIn(inputs) / slots / 2, kFewestFilesPerTask, kMostFilesPerTask);
+          : std::clamp(FilesIn(inputs) / slots / 2, kFewestFilesPerTask,
+                       std::max(kUsualFilesPerTask, FilesIn(inputs) / kMostTasks));
 
   Step& surveying = *plan.add_steps();
   for (int number = 0; const Input& input : inputs.tables) {
