@@ -55,6 +55,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Filters, and pinning tables of many files](filters.md)
 - [Writing Parquet: Snappy for ids, raw pages for vectors, and no second encoding](writing-parquet.md)
 - [A Delta log of our own: job tags, checkpoints and clean-up](delta-log.md)
+- [Iceberg as an input: the client plans, and the request carries the files](iceberg-input.md)
 - [Iceberg as an output: the job offers, and the client commits](iceberg-output.md)
 - [An output over many nights, and checks in parts](many-nights.md)
 - [Vectors as they are stored](packed-vectors.md) (`--vector-type`)

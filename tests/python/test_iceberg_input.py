@@ -34,6 +34,7 @@ from s3_front import s3_front
 
 import nearjoin
 from nearjoin._iceberg.places import s3_environment
+from nearjoin._inputs import locate_stored
 from nearjoin._process import run
 
 IDS = np.arange(len(BASE))
@@ -347,6 +348,22 @@ def test_nested_fields_take_no_filter_and_no_default(tmp_path):
     assert_reads(table, ROWS)
     with pytest.raises(nearjoin.InputError, match="holds a default value within a struct"):
         nearjoin.join(QUERIES, table, base_columns="place")
+
+
+def test_a_cluster_refuses_a_damaged_listing_and_goes_on(tmp_path, cluster):
+    table = without_sevens(in_three_files(tmp_path))
+    job = locate_stored({"queries": table, "base": table, "out": tmp_path / "out", "cluster": cluster})
+    listing = json.loads(job["base_listing"])
+    for damage in (
+        {"table_version": None},
+        {"table_schema": "AAAA"},
+        {"delete_files": []},
+        {"files": [listing["files"][0] | {"delete_files": [], "deletion_vector": "[{}]"}]},
+    ):
+        with pytest.raises(nearjoin.Error) as refusal:
+            run(["join"], job | {"base_listing": json.dumps(listing | damage)})
+        assert not isinstance(refusal.value, nearjoin.UnavailableError)
+    assert run(["join"], job)["base_rows"] == np.count_nonzero(IDS % 7)
 
 
 def test_an_index_follows_the_table(tmp_path):
