@@ -107,6 +107,10 @@ void GuardedStore::Read(const ObjectInfo& object, uint64_t offset, std::span<cha
   GuardRead(object.url, [&] { return store_.Read(object, offset, out), true; });
 }
 
+void GuardedStore::ReadExcerpts(const std::vector<Excerpts>& all) {
+  if (!all.empty()) GuardRead(all.front().object.url, [&] { return store_.ReadExcerpts(all), true; });
+}
+
 void GuardedStore::Put(const std::string& url, std::string_view bytes) {
   Guard(url, [&] { return store_.Put(url, bytes), true; });
 }

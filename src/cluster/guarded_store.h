@@ -47,6 +47,7 @@ class GuardedStore final : public Store {
   std::optional<ObjectInfo> Stat(const std::string& url) override;
   std::optional<std::string> Get(const std::string& url) override;
   void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override;
+  void ReadExcerpts(const std::vector<Excerpts>& all) override;
   void Put(const std::string& url, std::string_view bytes) override;
   void PutUnsynced(const std::string& url, std::string_view bytes) override;
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override;

@@ -13,6 +13,7 @@
 #include <set>
 
 #include "index/coverage.h"
+#include "index/narrowing.h"
 #include "plan/records.h"
 #include "table/file/vector_type.h"
 #include "table/listing.h"
@@ -30,15 +31,6 @@ std::string NameOf(JobSpec::Metric metric) { return absl::AsciiStrToLower(JobSpe
 std::string ForShell(const std::string& word) {
   const auto is_plain = [](char c) { return absl::ascii_isalnum(c) || absl::StrContains("/:.,_=-", c); };
   return std::ranges::all_of(word, is_plain) ? word : "'" + absl::StrReplaceAll(word, {{"'", "'\\''"}}) + "'";
-}
-
-// Empty if the table's rows do not carry that column.
-std::shared_ptr<arrow::Field> Carried(const Snapshot& table, const std::string& name) {
-  const auto attributes = AttributeSchema(table);
-  for (const int place : PlacesOfAttributes(table)) {
-    if (attributes->field(place)->name() == name) return attributes->field(place);
-  }
-  return nullptr;
 }
 
 // The command that builds `wanted` at `out`, with the plan's base and any further columns that its join
@@ -96,8 +88,15 @@ std::string FindOtherPurpose(const IndexManifest& manifest, const Plan& plan) {
   if (manifest.metric() != plan.spec().metric())
     return std::format("is for the metric {}, not {}", NameOf(manifest.metric()),
                        NameOf(plan.spec().metric()));
-  if (const std::string& where = indexed.spec().where(); where != base.spec().where())
-    return where.empty() ? "was built with no filter" : "was built with the filter " + where;
+  if (const std::string& where = indexed.spec().where(); HasOtherFilter(indexed, base)) {
+    std::string built = where.empty() ? "was built with no filter" : "was built with the filter " + where;
+    const auto further = FurtherTerms(where, base.spec().where());
+    if (!further) return built;
+    for (const std::string& name : further->columns) {
+      if (!CarriesInAnyCase(indexed, name))
+        return std::format("{}, and does not carry the column '{}' to filter by", built, name);
+    }
+  }
   if (base.vector_column() != indexed.vector_column())
     return std::format("is of the vectors in '{}', not '{}'", indexed.vector_column(), base.vector_column());
   if (const auto type = indexed.spec().vector_type(); type != base.spec().vector_type())
@@ -119,7 +118,7 @@ bool MayBeSameFile(const DataFile& file, DataFile indexed) {
   return IsSameFile(file, indexed);
 }
 
-// Empty if they have the same files.
+// Empty if they have the same files. A narrower filter may leave out any of the index's.
 template <typename Same>
 std::string FindChangedFile(const Snapshot& indexed, const Snapshot& base, const Same& is_same) {
   std::map<std::string, int> unmatched = FilesThatGiveRows(indexed);
@@ -128,11 +127,15 @@ std::string FindChangedFile(const Snapshot& indexed, const Snapshot& base, const
     if (!match) return url + " is not in it";
     if (!is_same(base.files(number), indexed.files(match.mapped()))) return url + " has changed";
   }
-  return unmatched.empty() ? "" : unmatched.begin()->first + " is no longer in the base";
+  return unmatched.empty() || HasOtherFilter(indexed, base)
+             ? ""
+             : unmatched.begin()->first + " is no longer in the base";
 }
 
 bool HaveSameRows(const Snapshot& indexed, const Snapshot& base) {
-  return FindChangedFile(indexed, base, IsSameFile).empty() && KeepSameRows(indexed, base);
+  return FindChangedFile(indexed, base, IsSameFile).empty() &&
+         (HasOtherFilter(indexed, base) ? NarrowingFor(indexed, base).has_value()
+                                        : KeepSameRows(indexed, base));
 }
 
 bool ReadsAlike(TableSpec a, TableSpec b) {
@@ -223,7 +226,8 @@ void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const P
     if (is_earlier || UrlsOf(base.spec()) != UrlsOf(indexed.spec())) ask_for_another(problem);
     ask_for_refresh(problem);
   }
-  if (base.dims() > 0 && !HaveAlikeVectors(base, indexed))
+  // Some of the files may well have a narrower type than all.
+  if (base.dims() > 0 && !HasOtherFilter(indexed, base) && !HaveAlikeVectors(base, indexed))
     ask_for_refresh("has vectors of another length or type than the base");
   if (!MapsColumnsAlike(base, indexed))
     ask_for_refresh("is from before the base's columns were renamed or replaced");

@@ -24,7 +24,8 @@ void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const P
 // Whether the rows that a fresh index has counted in its lists are sure to be the base's. A query probes by
 // those counts until it has met k rows.
 bool CountsRowsOf(const IndexManifest& manifest, const Snapshot& base);
-// Whether a fresh index was filled with the very rows and values that the plan's base gives now.
+// Whether a fresh index has the very rows and values, if perhaps among others, that the plan's base gives
+// now.
 bool HoldsRowsOf(const Snapshot& indexed, const Plan& plan);
 // Throws RequireFresh's error for another problem that a refresh mends.
 [[noreturn]] void AskForRefresh(Store& store, IndexManifest manifest, const Plan& plan,

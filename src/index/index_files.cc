@@ -37,12 +37,18 @@ double IndexFiles::Read(Store& store, const std::function<void(Store&)>& read) c
   return 0;
 }
 
+void IndexFiles::ReadBytes(Store& store, Counters& counters,
+                           const std::function<uint64_t(Store&)>& read) const {
+  uint64_t bytes = 0;
+  const double share = Read(store, [&](Store& source) { bytes = read(source); });
+  const uint64_t from_cache = std::llround(share * static_cast<double>(bytes));
+  counters.set_bytes_from_cache(counters.bytes_from_cache() + from_cache);
+  counters.set_bytes_read(counters.bytes_read() + bytes - from_cache);
+}
+
 Batch IndexFiles::ReadRows(Store& store, Counters& counters, const std::function<Batch(Store&)>& read) const {
   Batch rows;
-  const double share = Read(store, [&](Store& source) { rows = read(source); });
-  const uint64_t from_cache = std::llround(share * static_cast<double>(BytesOf(rows)));
-  counters.set_bytes_from_cache(counters.bytes_from_cache() + from_cache);
-  counters.set_bytes_read(counters.bytes_read() + BytesOf(rows) - from_cache);
+  ReadBytes(store, counters, [&](Store& source) { return BytesOf(rows = read(source)); });
   return rows;
 }
 

@@ -86,8 +86,8 @@ std::shared_ptr<arrow::Schema> IndexSchema(const Snapshot& base) {
       arrow::field(kCentroidColumn, arrow::int32()), arrow::field(kSourceRowColumn, arrow::int64()),
       arrow::field(kIndexVectorColumn, arrow::list(base.is_double() ? arrow::float64() : arrow::float32()))};
   const auto attributes = AttributeSchema(base);
-  const std::set<std::string> own{kCentroidColumn, kSourceRowColumn, kIndexVectorColumn, kHighColumn,
-                                  kLowColumn};
+  const std::set<std::string> own{kCentroidColumn, kSourceRowColumn, kIndexVectorColumn,
+                                  kHighColumn,     kLowColumn,       kCodeColumn};
   for (const int place : PlacesOfAttributes(base)) {
     const std::string& name = attributes->field(place)->name();
     if (own.contains(absl::AsciiStrToLower(name))) {
@@ -98,6 +98,7 @@ std::shared_ptr<arrow::Schema> IndexSchema(const Snapshot& base) {
     fields.push_back(arrow::field(name, attributes->field(place)->type()));
   }
   for (const char* name : {kHighColumn, kLowColumn}) fields.push_back(arrow::field(name, arrow::int64()));
+  if (HasCodes(base)) fields.push_back(arrow::field(kCodeColumn, arrow::binary()));
   return delta::StorableSchema(*arrow::schema(std::move(fields)));
 }
 
@@ -109,6 +110,14 @@ std::vector<int> PlacesOfAttributes(const Snapshot& base) {
     if (names.insert(attributes->field(place)->name()).second) places.push_back(place);
   }
   return places;
+}
+
+std::shared_ptr<arrow::Field> Carried(const Snapshot& table, const std::string& name) {
+  const auto attributes = AttributeSchema(table);
+  for (const int place : PlacesOfAttributes(table)) {
+    if (attributes->field(place)->name() == name) return attributes->field(place);
+  }
+  return nullptr;
 }
 
 std::string IndexFileName::Format(uint64_t unique) const {

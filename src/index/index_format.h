@@ -23,18 +23,24 @@ inline constexpr const char* kIndexVectorColumn = "vector";
 // The halves of a row's digest.
 inline constexpr const char* kHighColumn = "digest_high";
 inline constexpr const char* kLowColumn = "digest_low";
+inline constexpr const char* kCodeColumn = "nearjoin_code";
+
+// Shorter vectors would save little by their codes.
+inline bool HasCodes(const Snapshot& base) { return base.dims() >= 128; }
 
 // These lie in the data folder that the table's delta::kCompanionsProperty names.
 inline constexpr const char* kManifestFile = "_manifest.json";
 inline constexpr const char* kListsFile = "_lists.bin";
 inline constexpr const char* kCentroidsFile = "_centroids.parquet";
 
-// The first three columns above, the id if there is one, each carried column once, and the digest.
+// The first three columns above, the id if there is one, each carried column once, the digest and any code.
 // Throws kUsage if two would have one name.
 std::shared_ptr<arrow::Schema> IndexSchema(const Snapshot& base);
 enum IndexColumn { kIndexList, kIndexSourceRow, kIndexVector, kIndexAttributes };
 // The base's columns in that schema, by their places in its AttributeSchema.
 std::vector<int> PlacesOfAttributes(const Snapshot& base);
+// Null if the table's rows do not carry that column.
+std::shared_ptr<arrow::Field> Carried(const Snapshot& table, const std::string& name);
 
 // The fields in the name of a data file. They tell a planner all that the file's footer would.
 struct IndexFileName {

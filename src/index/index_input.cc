@@ -13,9 +13,11 @@
 #include "index/coverage.h"
 #include "index/freshness.h"
 #include "index/moves.h"
+#include "index/narrowing.h"
 #include "plan/steps.h"
 #include "table/file/columns.h"
 #include "table/snapshot.h"
+#include "table/table_file.h"
 
 namespace nearjoin {
 namespace {
@@ -43,9 +45,10 @@ MovedTo MovesIn(Store& store, const IndexInput& index, const RowRange& range) {
 // The join may name the base's paths in another order than the build did.
 void NumberFiles(const IndexManifest& manifest, const Snapshot& base, IndexInput& input) {
   const std::map<std::string, int> indexed = FilesThatGiveRows(manifest.base());
+  const std::map<std::string, int> wanted = FilesThatGiveRows(base);
   uint64_t unused = manifest.next_source_row();
   for (const DataFile& file : base.files()) {
-    const auto match = indexed.find(file.url());
+    const auto match = wanted.contains(file.url()) ? indexed.find(file.url()) : indexed.end();
     input.add_first_source_rows(match != indexed.end() ? manifest.first_source_rows(match->second)
                                                        : std::exchange(unused, unused + file.rows()));
   }
@@ -56,10 +59,16 @@ void NumberFiles(const IndexManifest& manifest, const Snapshot& base, IndexInput
 IndexInput OpenIndexInput(Store& store, const Plan& plan, const StoredIndex& index, Pool& store_pool) {
   std::vector<std::string> attributes;
   for (const auto& field : WantedAttributes(plan)) attributes.push_back(field->name());
+  const Snapshot& indexed = index.manifest.base();
+  const auto narrowing =
+      HasOtherFilter(indexed, plan.base()) ? NarrowingFor(indexed, plan.base()) : std::nullopt;
+  if (narrowing)
+    std::ranges::copy(table::SchemaFromBytes(narrowing->schema())->field_names(),
+                      std::back_inserter(attributes));
   IndexInput input = OpenIndex(store, index, attributes, store_pool);
+  if (narrowing) *input.mutable_narrowing() = *narrowing;
   if (HasOtherRows(index, input))
     AskForRefresh(store, index.manifest, plan, "has had rows added or deleted by another tool", store_pool);
-  const Snapshot& indexed = index.manifest.base();
   // Only the base can tell which rows are invalid.
   if (MayLackInvalidRows(indexed, input) || !HoldsRowsOf(indexed, plan)) input.set_gives_rows(false);
   NumberFiles(index.manifest, plan.base(), input);
@@ -70,35 +79,63 @@ IndexReader::IndexReader(const Plan& plan, Cache* cache)
     : plan_(plan),
       index_(*IndexOf(plan)),
       source_rows_(plan.base(), index_.first_source_rows()),
-      files_(plan, cache) {}
-
-Rows IndexReader::Read(Store& store, const RowRange& range, Counters& counters) const {
-  return {files_.ReadRows(store, counters, [&](Store& source) { return ReadFrom(source, range).batch; })};
+      files_(plan, cache) {
+  if (index_.has_narrowing())
+    narrowing_ = std::make_shared<NarrowingTest>(index_.narrowing(), plan.base().spec().where());
+  if (plan.layout().holds_codes()) {
+    coded_.emplace(index_.table());
+    without_vectors_ = index_.table();
+    without_vectors_.clear_vector_column();
+    without_vectors_.clear_dims();
+  }
 }
 
-Rows IndexReader::ReadFrom(Store& store, const RowRange& range) const {
-  const Batch stored = ReadStoredRows(store, index_.table(), range);
+Rows IndexReader::Read(Store& store, const RowRange& range, Counters& counters) const {
+  Rows rows;
+  files_.ReadRows(store, counters, [&](Store& source) {
+    arrow::ArrayVector columns =
+        ReadStoredRows(source, coded_ ? without_vectors_ : index_.table(), range)->columns();
+    if (coded_) columns[kIndexVector] = coded_->ReadCodedRows(source, range);
+    const Batch stored = ToBatch(std::move(columns));
+    rows = AsRowsOfBase(source, range, stored);
+    return narrowing_ ? stored : rows.batch;
+  });
+  return rows;
+}
+
+void IndexReader::Fetch(Store& store, std::span<const StoredVector> vectors, char* out,
+                        Counters& counters) const {
+  files_.ReadBytes(store, counters, [&](Store& source) { return coded_->Fetch(source, vectors, out); });
+}
+
+Rows IndexReader::AsRowsOfBase(Store& store, const RowRange& range, Batch stored) const {
+  const auto passes = narrowing_ ? narrowing_->Evaluate(*stored) : nullptr;
+  std::vector<uint32_t> kept;
   const auto source_rows = ValuesOf<uint64_t>(*stored, kIndexSourceRow);
   const auto lists = ValuesOf<uint32_t>(*stored, kIndexList);
   std::optional<MovedTo> moves;
   std::vector<uint64_t> places;
   std::vector<uint64_t> keys;
   for (uint32_t row = 0; row < source_rows.size(); ++row) {
+    if (passes && !passes->Value(row)) continue;
     auto position = source_rows_.PositionOf(source_rows[row]);
     if (!position) {
       if (!moves) moves = MovesIn(store, index_, range);
       if (const auto move = moves->find(source_rows[row]); move != moves->end()) {
         position = source_rows_.PositionOf(move->second);
       }
+      if (!position && narrowing_) continue;  // The filter has ruled out its file.
       if (!position) {
         throw Error(ErrorKind::kInput,
                     std::format("the index {} holds a row that is not from its base", plan_.spec().index()),
                     "run `nearjoin index` again, with --compact");
       }
     }
+    kept.push_back(row);
     places.push_back(*position);
     keys.push_back(ListKey(lists[row], *position));
   }
+  if (kept.size() < lists.size()) stored = Take(stored, ToArray(std::move(kept)));
   const auto positions = ToArray(std::move(places));
 
   // Delta has fewer types than Arrow, so each stored column is cast back to the type that the base gives.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/pool.h"
+#include "index/codes.h"
 #include "index/index_files.h"
 #include "index/index_format.h"
 #include "index/source_rows.h"
@@ -9,6 +10,8 @@
 #include "table/rows.h"
 
 namespace nearjoin {
+
+class NarrowingTest;
 
 // The index is fresh for the plan.
 IndexInput OpenIndexInput(Store& store, const Plan& plan, const StoredIndex& index, Pool& store_pool);
@@ -19,18 +22,23 @@ class IndexReader {
   IndexReader(const Plan& plan, Cache* cache);
 
   // The live rows in a range of the index, just as they would be read from the base, with the keys of their
-  // lists.
+  // lists. If the layout holds codes, coded rows take the vectors' place.
   Rows Read(Store& store, const RowRange& range, Counters& counters) const;
   // Whether the cache seems to have that range.
   bool IsCached(const RowRange& range) const { return files_.HasMiddleOf(index_.table(), range); }
+  // For such a layout. See FetchVectors.
+  void Fetch(Store& store, std::span<const StoredVector> vectors, char* out, Counters& counters) const;
 
  private:
-  Rows ReadFrom(Store& store, const RowRange& range) const;
+  Rows AsRowsOfBase(Store& store, const RowRange& range, Batch stored) const;
 
   const Plan& plan_;
   const IndexInput& index_;
   SourceRows source_rows_;
   IndexFiles files_;
+  std::shared_ptr<const NarrowingTest> narrowing_;
+  std::optional<CodedTable> coded_;
+  Snapshot without_vectors_;
 };
 
 }  // namespace nearjoin

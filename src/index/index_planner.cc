@@ -12,6 +12,7 @@
 #include "index/folding.h"
 #include "index/index_format.h"
 #include "ivf/sizing.h"
+#include "kernel/coded/code.h"
 #include "partition/row_weights.h"
 #include "partition/training.h"
 #include "plan/records.h"
@@ -184,8 +185,9 @@ IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool) {
     const Snapshot& was = earlier->manifest.base();
     if (!spec.compact() && IsIntact(*earlier) && was.has_ids() == plan.base().has_ids() &&
         was.attribute_schema() == plan.base().attribute_schema()) {
-      IndexInput opened =
-          OpenIndex(store, *earlier, {columns.begin() + kIndexAttributes, columns.end() - 2}, store_pool);
+      IndexInput opened = OpenIndex(
+          store, *earlier, {columns.begin() + kIndexAttributes, std::ranges::find(columns, kHighColumn)},
+          store_pool);
       const uint64_t largest_cut_bytes = LargestCutBytes(plan, earlier->manifest, opened);
       IndexPlan kept = index;
       NumberFiles(earlier->manifest, CoversItsFiles(plan.base(), was, opened), plan.base(), kept);
@@ -236,8 +238,10 @@ uint64_t BytesToWriteRun(const Plan& plan) {
   const uint64_t stored = RowsOfLargestRun(plan, plan.index().earlier(), /*with_hidden=*/true);
   const uint64_t gathered = MostRowsToGather(plan);
   const uint64_t matched = MatchPartitions(plan) > 0 ? kRunsPerPartition * (gathered + stored) : 0;
-  return std::max(kCopies * (gathered + stored) * IndexRowBytes(plan.base()) + stored * kMatchingBytes,
-                  matched * kMatchingBytes);
+  const uint64_t code_bytes = HasCodes(plan.base()) ? kernel::CodeBytes(plan.base().dims()) : 0;
+  return std::max(
+      kCopies * (gathered + stored) * (IndexRowBytes(plan.base()) + code_bytes) + stored * kMatchingBytes,
+      matched * kMatchingBytes);
 }
 
 uint32_t MatchPartitions(const Plan& plan) {

@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "base/ragged.h"
 #include "delta/deletion_vector.h"
+#include "index/codes.h"
 #include "index/folding.h"
 #include "index/index_planner.h"
 #include "index/moves.h"
@@ -17,6 +18,7 @@
 #include "index/stored_run.h"
 #include "partition/task_io.h"
 #include "plan/folders.h"
+#include "plan/spec.h"
 #include "table/parquet_writer.h"
 
 namespace nearjoin {
@@ -95,18 +97,24 @@ class RunWriter {
       Rewrite(run.ReadRowsFrom(kept_rows), std::span(present).subspan(kept_rows));
   }
 
-  void Finish() {
+  void Finish(const Matrix& centroids) {
     if (unwritten_.empty()) return;
     Batch rows = Concatenate(std::exchange(unwritten_, {}));
     if (rows->num_rows() == 0) return;
     rows = WithDigests(Sorted(rows));
     const auto lists = ValuesOf<uint32_t>(*rows, kIndexList);
-    const IndexFileName name{run_,         lists.front(),       lists.back(),
-                             lists.size(), RowsPerGroup(*rows), BytesToCopy(rows)};
+    const uint64_t bytes = BytesToCopy(rows);
+    auto schema = IndexSchema(plan_.base());
+    if (HasCodes(plan_.base())) {
+      schema = Unwrap(schema->SetField(rows->num_columns(), SetApart(*schema->fields().back())));
+      const Matrix vectors = Rows{KeepColumns(rows, kIndexVector, 1)}.vectors();
+      rows = Unwrap(rows->AddColumn(rows->num_columns(), kCodeColumn,
+                                    CodeColumn(MetricOf(plan_.spec()), vectors, lists, centroids)));
+    }
+    const IndexFileName name{run_, lists.front(), lists.back(), lists.size(), RowsPerGroup(*rows), bytes};
     Part& part = *receipt_.add_parts();
-    files_.Write(store_, [&](Store& store) {
-      part = WritePart(store, plan_, name.Format(attempt_), *rows, IndexSchema(plan_.base()));
-    });
+    files_.Write(store_,
+                 [&](Store& store) { part = WritePart(store, plan_, name.Format(attempt_), *rows, schema); });
     part.set_stats(name.Stats());
   }
 
@@ -202,7 +210,7 @@ void WriteRun(const Plan& plan, uint32_t task, const Findings& findings, std::sp
     if (gathered->num_rows() > 0) writer.Add({gathered});
   }
   if (!is_spare && KeepsRuns(plan, findings)) writer.Refresh(moved_rows);
-  writer.Finish();
+  writer.Finish(CentroidsOf(findings.lists().tree()));
 }
 
 }  // namespace nearjoin

@@ -338,8 +338,8 @@ class Nowhere final : public Itinerary {
 
 bool RulesOutRows(const Plan& plan) {
   const JobSpec& spec = plan.spec();
-  return !spec.match_on().empty() || !spec.differ_on().empty() || !spec.exclude().empty() ||
-         !spec.where().empty() || !spec.distinct_on().empty();
+  return NarrowsIndex(plan) || !spec.match_on().empty() || !spec.differ_on().empty() ||
+         !spec.exclude().empty() || !spec.where().empty() || !spec.distinct_on().empty();
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "ivf/sizing.h"
 #include "join/score_bounds.h"
 #include "join/stripe.h"
+#include "partition/small_batch.h"
 #include "plan/spec.h"
 #include "table/snapshot.h"
 
@@ -76,14 +77,16 @@ struct Answered {
   ivf::Truth truth;
 };
 
+}  // namespace
+
 uint64_t ExpectedSampleSize(const Plan& plan) {
   const uint64_t queries = ExpectedMatches(plan.queries());
+  uint64_t wanted = ivf::SampledQueries(queries, plan.spec().k());
+  if (IsSmallBatch(plan)) wanted = std::min(wanted, SampleOfSmallBatch(queries, plan.spec().recall()));
   // A quarter is held out, and the sample's size is a matter of chance.
   const uint64_t to_vouch = ivf::FewestToVouch(plan.spec().recall()) * 3 / 2;
-  return std::max(ivf::SampledQueries(queries, plan.spec().k()), std::min(queries, to_vouch));
+  return std::max(wanted, std::min(queries, to_vouch));
 }
-
-}  // namespace
 
 uint64_t MostSampledQueries(const Plan& plan) {
   return ExpectedSampleSize(plan) * MostMatches(plan.queries()) /

@@ -17,6 +17,7 @@ uint64_t QueriesPerHeldOut(uint64_t sampled);
 // So many base rows give any query its neighbours, unless the job MayRunShort.
 uint64_t RowsToMeet(const JobSpec& spec, const StoredLists& stored);
 uint64_t LastSampleKey(const Plan& plan);
+uint64_t ExpectedSampleSize(const Plan& plan);
 // The size of the sample if as many queries pass their filter as can.
 uint64_t MostSampledQueries(const Plan& plan);
 

@@ -7,6 +7,7 @@
 
 #include "base/arrow_status.h"
 #include "kernel/score.h"
+#include "plan/steps.h"
 
 namespace nearjoin {
 namespace {
@@ -82,7 +83,7 @@ Batch WithVectors(const Batch& rows, const std::shared_ptr<arrow::DataType>& typ
 }  // namespace
 
 bool MaySketch(const Plan& plan) {
-  return plan.fleet().workers() > 1 && !plan.has_approx() && plan.spec().match_on().empty();
+  return plan.fleet().workers() > 1 && !StripesUseLists(plan) && plan.spec().match_on().empty();
 }
 
 Sketches Sketch(const Rows& queries, Metric metric) {

@@ -144,6 +144,18 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
     const auto by_id = ids_.Compare(a, ids_, b);
     return by_id != 0 ? by_id < 0 : positions[a] < positions[b];
   };
+  for (int column = columns_.differ_keys.first; column < columns_.differ_keys.end(); ++column)
+    differ_keys_.emplace_back(loaded, ColumnRange{column, 1}, pool);
+  if (columns_.carried.count > 0) IndexCarriedColumns(loaded, pool);
+  if (plan.layout().holds_codes()) {
+    lists_of_codes_ = findings.trained;
+    input.centroids = CentroidsOf(findings.lists().tree());
+    input.list_of_row = list_of_row_ = OfEachKey(loaded, ListOfKey, pool);
+    const Snapshot& index = IndexOf(plan)->table();
+    coded_shard_ = std::make_unique<CodedShard>(std::move(input),
+                                                Matrix{.dims = index.dims(), .is_double = index.is_double()});
+    return;
+  }
   // An exact join's lists only place its rows. The kernel prunes better with cells of its own.
   if (plan.has_approx()) {
     list_of_row_ = OfEachKey(loaded, ListOfKey, pool);
@@ -169,9 +181,6 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
   if (columns_.group_keys.count > 0)
     input.group_of_row = groups_.emplace(loaded, columns_.group_keys, pool).of_rows();
   shard_ = std::make_unique<Shard>(input, pool);
-  for (int column = columns_.differ_keys.first; column < columns_.differ_keys.end(); ++column)
-    differ_keys_.emplace_back(loaded, ColumnRange{column, 1}, pool);
-  if (columns_.carried.count > 0) IndexCarriedColumns(loaded, pool);
 }
 
 std::span<const uint64_t> Stripe::positions() const { return ValuesOf<uint64_t>(*labels_, kPositionLabel); }
@@ -186,10 +195,11 @@ void Stripe::IndexCarriedColumns(const std::vector<Batch>& loaded, Pool& pool) {
   rows_by_position_ = OrderOf(positions());
 }
 
-Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, Pool& pool) const {
+Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, Pool& pool,
+                     const FetchVectors& fetch) const {
   const JobSpec& spec = plan.spec();
   const Rows& queries = tile.queries;
-  if (!shard_) return {Candidates::None(queries.size())};
+  if (labels_->num_rows() == 0) return {Candidates::None(queries.size())};
   Require(std::cmp_equal(tile.floors.merits_size(), queries.size()), "a floor for each query");
 
   Search search{.queries = queries.vectors(),
@@ -208,7 +218,9 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
     search.prefetch_exclusions = std::bind_front(&RowFilter::Prefetch, &filter);
   }
   if (!tile.errors.empty()) return Doubt(spec, tile, search, pool);
-  Hits hits = condition_ ? FindWhere(spec, queries, search, pool) : shard_->Find(search, pool);
+  Hits hits = coded_shard_ ? coded_shard_->Find(search, fetch, pool)
+              : condition_ ? FindWhere(spec, queries, search, pool)
+                           : shard_->Find(search, pool);
   DropTiesThatLose(hits, tile.floors, ids_);
   uint64_t id_bytes = groups_ ? groups_->BytesOf(hits.rows) : 0;
   if (const auto* strings = dynamic_cast<const arrow::LargeBinaryArray*>(labels_->column(kIdLabel).get())) {

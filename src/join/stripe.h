@@ -14,6 +14,7 @@
 #include "join/candidates.h"
 #include "join/group_keys.h"
 #include "join/key_lists.h"
+#include "kernel/coded_shard.h"
 #include "kernel/shard.h"
 #include "partition/columns.h"
 #include "partition/findings.h"
@@ -38,6 +39,7 @@ struct Scored {
   uint64_t pairs = 0;
   // Rough queries get no candidates. These are the ones that might have any.
   std::vector<uint32_t> doubted;
+  Counters fetched;  // The bytes that a stripe of codes has read.
 };
 
 // For a slot's rows. Queries mostly want the inner rows of a list, so those of every list come first, where
@@ -54,8 +56,10 @@ class Stripe {
 
   const std::vector<HeldRows>& slots() const { return slots_; }
 
-  // The best rows of this stripe for each query, without those below its floor.
-  Scored Score(const Plan& plan, Step::Kind kind, const TileInput& tile, Pool& pool) const;
+  // The best rows of this stripe for each query, without those below its floor. A stripe of codes needs
+  // `fetch`.
+  Scored Score(const Plan& plan, Step::Kind kind, const TileInput& tile, Pool& pool,
+               const FetchVectors& fetch = nullptr) const;
 
   // Returns the position and then the carried columns of each of these rows, in any order. `positions` must
   // not be empty.
@@ -87,6 +91,8 @@ class Stripe {
   std::vector<uint32_t> rows_by_position_;
   std::vector<uint64_t> carried_bytes_;
   std::unique_ptr<Shard> shard_;
+  std::shared_ptr<const TrainedLists> lists_of_codes_;
+  std::unique_ptr<CodedShard> coded_shard_;  // In place of the other.
 };
 
 }  // namespace nearjoin

@@ -2,6 +2,7 @@
 
 #include "ivf/sizing.h"
 #include "partition/match_keys.h"
+#include "partition/small_batch.h"
 #include "plan/steps.h"
 #include "table/snapshot.h"
 
@@ -68,8 +69,8 @@ std::vector<Batch> WithSpares(const Plan& plan, const Findings& findings, std::v
 }
 
 bool MaySieve(const Plan& plan) {
-  return plan.has_approx() && plan.spec().nprobe() == 0 && plan.spec().match_on().empty() &&
-         plan.base().dims() >= ivf::kFewestSievedDims;
+  return plan.has_approx() && !IsSmallBatch(plan) && plan.spec().nprobe() == 0 &&
+         plan.spec().match_on().empty() && plan.base().dims() >= ivf::kFewestSievedDims;
 }
 
 bool MaySpill(const Plan& plan) { return SpillsWith(plan, ListsOf(plan), /*rivals=*/ListsOf(plan)); }

@@ -33,11 +33,14 @@ inline std::optional<uint32_t> FindStep(const Plan& plan, Step::Kind kind) {
   return std::nullopt;
 }
 
+// Whether a stripe is searched list by list.
+inline bool StripesUseLists(const Plan& plan) { return plan.has_approx() || plan.layout().holds_codes(); }
+
 // The step whose finding stripes need before they can be built, if any.
 inline std::optional<uint32_t> FindingForStripes(const Plan& plan) {
   if (const auto tally = FindStep(plan, Step::TALLY_BASE)) return tally;
   if (plan.layout().exchanges_base()) return FindStep(plan, Step::DEAL_BASE);
-  return plan.has_approx() ? FindStep(plan, Step::TRAIN) : std::nullopt;
+  return StripesUseLists(plan) ? FindStep(plan, Step::TRAIN) : std::nullopt;
 }
 
 // The index whose lists a join uses, or null.
@@ -50,6 +53,11 @@ inline const IndexInput* IndexWithLists(const Plan& plan) {
 inline const IndexInput* IndexOf(const Plan& plan) {
   const IndexInput* index = IndexWithLists(plan);
   return index != nullptr && index->gives_rows() ? index : nullptr;
+}
+
+// Whether the join's filter passes only some of that index's rows.
+inline bool NarrowsIndex(const Plan& plan) {
+  return IndexOf(plan) != nullptr && IndexOf(plan)->has_narrowing();
 }
 
 // Whether each stripe is some runs of that index, so that whole lists come straight from the store.
@@ -70,7 +78,9 @@ inline bool StripesAreGathered(const Plan& plan) {
 }
 
 // Whether each row of a stripe knows its list.
-inline bool StripesAreListed(const Plan& plan) { return plan.has_approx() || plan.layout().exchanges_base(); }
+inline bool StripesAreListed(const Plan& plan) {
+  return StripesUseLists(plan) || plan.layout().exchanges_base();
+}
 
 // Whether a row's list comes from its --match-on key, and not from its vector.
 inline bool ListsAreKeys(const Plan& plan) { return !plan.spec().match_on().empty() && !plan.has_approx(); }

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "join/block.h"
+#include "kernel/coded_shard.h"
 #include "kernel/shard.h"
 #include "planner/table_placing.h"
 
@@ -33,6 +34,8 @@ double ExclusionBytes(const MemoryBudget& budget) {
 uint64_t SearchBytes(const MemoryBudget& budget, uint64_t queries, uint64_t probes, bool sieves) {
   const JobShape& shape = budget.shape;
   const uint32_t threads = budget.fleet.threads();
+  if (shape.coded_bytes > 0)
+    return CodedShard::BytesToFind(queries, shape.dims, shape.neighbours(), threads, probes);
   return Shard::BytesToFind(queries, shape.dims, shape.neighbours(), threads, probes, sieves) +
          (shape.has_groups ? Shard::BytesForGroups(shape.dims, shape.neighbours(), threads, sieves) : 0);
 }

@@ -110,6 +110,7 @@ class Model {
                                : !is_allowed)
       return;
     arrangement.values_on_scratch |= tuning_.force_scratch();
+    if (arrangement.values_on_scratch && shape_.coded_bytes > 0) return;
     const uint32_t forced = std::min(tuning_.copies(), workers);
     // On scratch, a second copy of every stripe crowds the first out of the page cache.
     const uint32_t most = forced > 0 ? forced : arrangement.values_on_scratch ? 1 : workers;
@@ -284,7 +285,7 @@ class Model {
       return std::max(bytes / speeds_.network_bytes, bytes * kShipPerByte / threads);
     };
     const auto per_value = [&](double bytes, double seconds) {
-      return bytes / shape_.row_bytes() * shape_.dims * seconds / threads;
+      return shape_.coded_bytes > 0 ? 0 : bytes / shape_.row_bytes() * shape_.dims * seconds / threads;
     };
     const double stripe_bytes = shape_.all_base_bytes() / AllStripes(layout);
     layout.set_stripe_seconds((workers > 1 ? shipping(kPackedShare * stripe_bytes) : 0) +

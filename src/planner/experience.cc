@@ -16,8 +16,9 @@ Experience Learn(Experience known, const Plan& plan, const Report& report) {
   known.set_workers(layout.most_workers() > 0 ? layout.most_workers() : plan.fleet().workers());
   known.set_exchanges_base(layout.exchanges_base());
 
-  // Faults and takeovers stretch the phases.
-  if (report.counters().workers_lost() > 0 || report.resumed_tasks() > 0) return known;
+  // Faults and takeovers stretch the phases, and so does the fetching of single vectors.
+  if (report.counters().workers_lost() > 0 || report.resumed_tasks() > 0 || layout.holds_codes())
+    return known;
   if (report.reading_seconds() > kTellingSeconds)
     known.set_store_bytes(static_cast<double>(report.counters().bytes_read()) / report.reading_seconds());
   if (report.busy_seconds() < kTellingSeconds || !plan.spec().match_on().empty() ||

@@ -128,10 +128,10 @@ void PlaceRuns(const JobShape& shape, Plan& plan) {
   IndexInput& index =
       plan.has_exact_index() ? *plan.mutable_exact_index() : *plan.mutable_approx()->mutable_index();
   index.clear_stripe_of_run();
-  if (!layout.exchanges_base()) return plan.clear_exact_index();
+  if (!layout.exchanges_base() && !layout.holds_codes()) return plan.clear_exact_index();
   if (plan.has_exact_index()) layout.set_arranging_lists(index.lists());
   // The store is read once, however many passes there are.
-  if (layout.passes() > 1 || IndexOf(plan) == nullptr) return;
+  if (!layout.exchanges_base() || layout.passes() > 1 || IndexOf(plan) == nullptr) return;
   const std::vector<Weight> runs = WeighRuns(plan);
   std::vector<uint64_t> sizes(runs.size());
   std::ranges::transform(runs, sizes.begin(), &Weight::Room);

@@ -21,6 +21,8 @@ struct JobShape {
   uint32_t dims = 0;
   uint32_t k = 0;
   uint32_t value_bytes = sizeof(float);
+  uint32_t coded_bytes = 0;  // Of a base row, in place of its vector, if stripes hold codes.
+  uint32_t coded_lists = 0;
   double query_attribute_bytes = 8;  // For each row: the id and other columns.
   double base_attribute_bytes = 8;
   double base_id_bytes = 0;        // Of those, if it is known.
@@ -51,7 +53,9 @@ struct JobShape {
   bool lists_are_keys() const { return has_keys && lists == 0; }
   // In memory, with the position and the key.
   double query_bytes() const { return dims * value_bytes + 16 + query_attribute_bytes; }
-  double row_bytes() const { return dims * value_bytes + 16 + base_attribute_bytes; }
+  double row_bytes() const {
+    return (coded_bytes > 0 ? coded_bytes : dims * value_bytes) + 16 + base_attribute_bytes;
+  }
   // Of a row, without any columns that are fetched only for the winners.
   double label_bytes() const {
     const double own =

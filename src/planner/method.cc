@@ -5,12 +5,17 @@
 #include "base/reading_room.h"
 #include "index/freshness.h"
 #include "index/index_input.h"
+#include "index/narrowing.h"
 #include "ivf/lists.h"
 #include "ivf/sizing.h"
+#include "join/query_sample.h"
 #include "partition/assignment.h"
 #include "partition/large_keys.h"
+#include "partition/small_batch.h"
 #include "partition/stretches.h"
 #include "plan/spec.h"
+#include "plan/steps.h"
+#include "store/url.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -26,6 +31,12 @@ constexpr double kFewestPairsToTryLongerLists = 1e10;
 constexpr uint64_t kGlancedStretches = 8;
 constexpr uint64_t kGlancedStretchRows = 512;
 constexpr size_t kFewestGlancedRows = 1024;
+constexpr uint64_t kMostIndexRowsPerRowToRead = 4;
+constexpr uint64_t kFewestRowsToProbeForSmallBatch = 50'000;
+// More queries repay the preparing of a shard that prunes.
+constexpr uint64_t kMostExactQueriesForCodes = 2048;
+constexpr uint64_t kFetchesPerNeighbour = 4;
+constexpr uint64_t kBytesWorthARequest = 512 << 10;  // To S3.
 
 bool MayApproximate(const Plan& plan) {
   return plan.spec().approx() && plan.spec().recall() < 1 && ExpectedMatches(plan.queries()) > 0 &&
@@ -85,6 +96,23 @@ void ChooseWithinKeys(Store& store, Plan& plan, Pool& store_pool) {
   plan.mutable_approx()->mutable_large_keys()->Assign(large.hashes.begin(), large.hashes.end());
 }
 
+bool NarrowingPays(const Plan& plan, const IndexInput& index) {
+  // Lists that mostly hold other rows can take many times the probes, which costs many queries more than a
+  // training.
+  const bool wants_own_lists = ListsToTrain(plan) > 0 &&
+                               ExpectedMatches(plan.queries()) > kLargestSmallBatch &&
+                               2 * ExpectedMatches(plan.base()) < index.table().rows();
+  // The base is quicker to read if its partitions and statistics rule out nearly all of it.
+  return index.gives_rows() && !wants_own_lists &&
+         kMostIndexRowsPerRowToRead * RowsToRead(plan.base()) >= index.table().rows();
+}
+
+bool ProbingPaysInSmallBatch(const Plan& plan) {
+  return MayApproximate(plan) && IsSmallBatch(plan) &&
+         ExpectedMatches(plan.queries()) >= 2 * ExpectedSampleSize(plan) &&
+         ExpectedMatches(plan.base()) >= kFewestRowsToProbeForSmallBatch;
+}
+
 }  // namespace
 
 uint32_t ListsToTrain(const Plan& plan) {
@@ -95,15 +123,33 @@ uint32_t ListsToTrain(const Plan& plan) {
 void ChooseMethod(Store& store, Plan& plan, const std::optional<StoredIndex>& index, Pool& store_pool) {
   if (!plan.spec().index().empty()) RequireFresh(store, index, plan, store_pool);
   if (!plan.spec().match_on().empty()) return ChooseWithinKeys(store, plan, store_pool);
-  if (const uint32_t lists = ListsToTrain(plan); lists > 0) {
-    plan.mutable_approx()->set_lists(index ? index->manifest.lists() : lists);
-    if (index) *plan.mutable_approx()->mutable_index() = OpenIndexInput(store, plan, *index, store_pool);
-    // The join then trains as many lists itself.
-    if (index && !CountsRowsOf(index->manifest, plan.base())) plan.mutable_approx()->clear_index();
-    GlanceAtBase(store, plan, store_pool);
-  } else if (index && !index->manifest.run_keys().empty()) {
-    *plan.mutable_exact_index() = OpenIndexInput(store, plan, *index, store_pool);
-  }
+  const uint32_t lists = ListsToTrain(plan);
+  std::optional<IndexInput> input;
+  if (index && (lists > 0 || !index->manifest.run_keys().empty()))
+    input = OpenIndexInput(store, plan, *index, store_pool);
+  if (input && HasOtherFilter(index->manifest.base(), plan.base()) && !NarrowingPays(plan, *input))
+    input.reset();
+  if (input) *plan.mutable_exact_index() = *input;
+  const bool has_lists = input && CountsRowsOf(index->manifest, plan.base());
+  if (lists == 0 && !(has_lists && ProbingPaysInSmallBatch(plan))) return;
+  plan.clear_exact_index();
+  plan.mutable_approx()->set_lists(input ? index->manifest.lists() : lists);
+  // Otherwise the join trains as many lists itself.
+  if (has_lists) *plan.mutable_approx()->mutable_index() = *std::move(input);
+  GlanceAtBase(store, plan, store_pool);
+}
+
+bool CodesPay(const Plan& plan, const Fleet& fleet) {
+  const JobSpec& spec = plan.spec();
+  if (!IsSmallBatch(plan) || IndexOf(plan) == nullptr || !HasCodes(IndexOf(plan)->table()) ||
+      !spec.where().empty() || !spec.distinct_on().empty())
+    return false;
+  const uint64_t queries = ExpectedMatches(plan.queries());
+  if (!plan.has_approx() && queries > kMostExactQueriesForCodes) return false;
+  const Snapshot& index = IndexOf(plan)->table();
+  const uint64_t requests = kFetchesPerNeighbour * queries * NeighboursSought(spec);
+  return !IsS3(spec.index()) || 2 * fleet.caches_size() > static_cast<int>(fleet.workers()) ||
+         requests * kBytesWorthARequest < index.rows() * index.dims() * sizeof(float);
 }
 
 }  // namespace nearjoin

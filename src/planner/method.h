@@ -18,4 +18,7 @@ uint32_t ListsToTrain(const Plan& plan);
 // it. Either way a stale index throws kInput.
 void ChooseMethod(Store& store, Plan& plan, const std::optional<StoredIndex>& index, Pool& store_pool);
 
+// Whether that plan is quicker with Layout::holds_codes, which changes no row.
+bool CodesPay(const Plan& plan, const Fleet& fleet);
+
 }  // namespace nearjoin

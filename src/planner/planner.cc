@@ -11,6 +11,7 @@
 #include "index/index_planner.h"
 #include "ivf/sizing.h"
 #include "join/query_sample.h"
+#include "kernel/coded_shard.h"
 #include "partition/assignment.h"
 #include "plan/build.h"
 #include "plan/folders.h"
@@ -76,6 +77,7 @@ uint64_t NameOfStripes(const Plan& plan) {
   Layout& layout = *about.mutable_layout();
   layout.set_regions(RegionsOf(plan.layout()));
   layout.set_stripes(plan.layout().stripes() * plan.layout().passes());
+  layout.set_holds_codes(plan.layout().holds_codes());
   layout.set_values_on_scratch(plan.layout().values_on_scratch());
   if (plan.layout().exchanges_base()) {
     layout.set_arranging_lists(plan.layout().arranging_lists());
@@ -100,8 +102,23 @@ void RequireFewTasks(const Plan& plan, uint64_t tasks) {
               "leave out --block-rows and --passes, raise --memory, or split the queries");
 }
 
+JobShape WithCodes(JobShape shape, const Plan& plan, bool holds_codes) {
+  shape.coded_bytes = holds_codes ? CodedShard::RowBytes(shape.dims) : 0;
+  shape.coded_lists = holds_codes ? IndexOf(plan)->lists() : 0;
+  return shape;
+}
+
+// For a new layout.
+JobShape ShapeOn(const Plan& plan, const Fleet& fleet) {
+  const JobShape shape = WithCodes(ShapeOf(plan), plan, CodesPay(plan, fleet));
+  return WithCodes(
+      shape, plan,
+      shape.coded_bytes > 0 && PredictIfFits(shape, fleet, plan.spec().tuning(), {}, /*is_warm=*/false));
+}
+
 void Adopt(Plan& plan, const JobShape& shape, const Prediction& prediction, uint64_t worker_bytes) {
   *plan.mutable_layout() = prediction.layout;
+  plan.mutable_layout()->set_holds_codes(shape.coded_bytes > 0);
   plan.set_worker_scratch_bytes(prediction.scratch_bytes);
   plan.set_worker_bytes(worker_bytes);
   *plan.mutable_bounds() = BoundsOf({shape, plan.fleet(), plan.spec().tuning()}, plan.layout());
@@ -124,7 +141,7 @@ std::optional<Prediction> LayOutForCaches(Plan& plan, const Prediction& cold, co
   if (plan.fleet().caches().empty() || tuning.stripe_by() == Tuning::CHUNKS) return std::nullopt;
   tuning.set_stripe_by(Tuning::LISTS);
   tuning.set_copies(std::max(tuning.copies(), 1U));
-  JobShape shape = ShapeOf(plan);
+  JobShape shape = ShapeOn(plan, plan.fleet());
   shape.reads_runs = true;
   const auto usual = PredictIfFits(shape, plan.fleet(), tuning, speeds, /*is_warm=*/true);
   if (!usual) return std::nullopt;
@@ -147,7 +164,7 @@ std::optional<Prediction> LayOutForCaches(Plan& plan, const Prediction& cold, co
 
 // A measure of the job's time, only for comparing fleets. Throws kUsage if the job does not fit.
 double TimeOn(const Plan& plan, const Fleet& fleet) {
-  if (!plan.has_index()) return Predict(ShapeOf(plan), fleet, plan.spec().tuning()).seconds();
+  if (!plan.has_index()) return Predict(ShapeOn(plan, fleet), fleet, plan.spec().tuning()).seconds();
   IndexLayout(plan, fleet);
   return 1.0 / fleet.workers();
 }
@@ -180,33 +197,36 @@ JobShape ShapeOf(const Plan& plan) {
   };
   const uint32_t lists = plan.has_approx() ? plan.approx().lists() : ListsToTrain(plan);
   const std::string& where = plan.spec().where();
-  return {.queries = RowsToRead(plan.queries()),
-          .base_rows = RowsToRead(plan.base()),
-          .dims = std::max({plan.queries().dims(), plan.base().dims(), 1U}),
-          .k = NeighboursSought(plan.spec()),
-          .value_bytes = plan.base().is_double() || plan.queries().is_double() ? 8U : 4U,
-          .query_attribute_bytes = attribute_bytes(plan.queries()),
-          .base_attribute_bytes = attribute_bytes(plan.base()),
-          .base_id_bytes = static_cast<double>(plan.base().mean_id_bytes()),
-          .decoding_bytes = plan.queries().decoding_bytes() + plan.base().decoding_bytes(),
-          .column_page_bytes = std::max(plan.queries().column_page_bytes(), plan.base().column_page_bytes()),
-          .filters_large_query_pages = filters_large_pages(plan.queries()),
-          .filters_large_base_pages = filters_large_pages(plan.base()),
-          .carries_base_columns = !plan.spec().base().columns().empty(),
-          .has_keys = !plan.spec().match_on().empty(),
-          .differ_columns = static_cast<uint32_t>(plan.spec().differ_on_size()),
-          .ranked_columns =
-              where.empty() ? 0 : table::ClausesOf(table::ParsePairFilter(where)).of_rows.CountBaseTests(),
-          .has_groups = !plan.spec().distinct_on().empty(),
-          .excluded_pairs = plan.exclusions().rows(),
-          .pair_id_bytes = attribute_bytes(plan.exclusions()),
-          .lists = lists,
-          .probes = ExpectedProbes(plan.spec(), lists, plan.approx().likely_probes()),
-          .sampled_queries = lists > 0 ? MostSampledQueries(plan) : 0,
-          .has_index = plan.approx().has_index(),
-          .may_sieve = MaySieve(plan),
-          .may_spill = MaySpill(plan),
-          .has_separate_leader = !plan.state_url().empty() && plan.state_url() != LocalStateUrl(plan.spec())};
+  // The rows that a narrower filter passes may all lie in a few of the index's chunks.
+  const JobShape shape{
+      .queries = RowsToRead(plan.queries()),
+      .base_rows = NarrowsIndex(plan) ? IndexOf(plan)->table().rows() : RowsToRead(plan.base()),
+      .dims = std::max({plan.queries().dims(), plan.base().dims(), 1U}),
+      .k = NeighboursSought(plan.spec()),
+      .value_bytes = plan.base().is_double() || plan.queries().is_double() ? 8U : 4U,
+      .query_attribute_bytes = attribute_bytes(plan.queries()),
+      .base_attribute_bytes = attribute_bytes(plan.base()),
+      .base_id_bytes = static_cast<double>(plan.base().mean_id_bytes()),
+      .decoding_bytes = plan.queries().decoding_bytes() + plan.base().decoding_bytes(),
+      .column_page_bytes = std::max(plan.queries().column_page_bytes(), plan.base().column_page_bytes()),
+      .filters_large_query_pages = filters_large_pages(plan.queries()),
+      .filters_large_base_pages = filters_large_pages(plan.base()),
+      .carries_base_columns = !plan.spec().base().columns().empty(),
+      .has_keys = !plan.spec().match_on().empty(),
+      .differ_columns = static_cast<uint32_t>(plan.spec().differ_on_size()),
+      .ranked_columns =
+          where.empty() ? 0 : table::ClausesOf(table::ParsePairFilter(where)).of_rows.CountBaseTests(),
+      .has_groups = !plan.spec().distinct_on().empty(),
+      .excluded_pairs = plan.exclusions().rows(),
+      .pair_id_bytes = attribute_bytes(plan.exclusions()),
+      .lists = lists,
+      .probes = ExpectedProbes(plan.spec(), lists, plan.approx().likely_probes()),
+      .sampled_queries = lists > 0 ? MostSampledQueries(plan) : 0,
+      .has_index = plan.approx().has_index(),
+      .may_sieve = MaySieve(plan),
+      .may_spill = MaySpill(plan),
+      .has_separate_leader = !plan.state_url().empty() && plan.state_url() != LocalStateUrl(plan.spec())};
+  return WithCodes(shape, plan, plan.layout().holds_codes());
 }
 
 Fleet FleetOf(std::span<const Machine> machines) {
@@ -287,7 +307,7 @@ void LayOut(Plan& plan) {
 }
 
 Prediction LayOutJoin(Plan& plan, const Speeds& speeds) {
-  const JobShape shape = ShapeOf(plan);
+  const JobShape shape = ShapeOn(plan, plan.fleet());
   const Tuning& tuning = plan.spec().tuning();
   Prediction cold = Predict(shape, plan.fleet(), tuning, speeds);
   if (auto cached = LayOutForCaches(plan, cold, speeds)) return *cached;

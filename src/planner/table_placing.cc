@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "ivf/sizing.h"
+#include "kernel/coded_shard.h"
 #include "kernel/shard.h"
 #include "kernel/vectors.h"
 #include "partition/training.h"
@@ -204,7 +205,7 @@ struct Placer : MemoryBudget {
   Room RoomOfStripe(const Layout& layout) const {
     const uint64_t rows = StripeRows(layout);
     if (rows > kMaxStripeRows) return {UINT64_MAX};
-    const bool is_listed = shape.lists > 0 || layout.exchanges_base();
+    const bool is_listed = shape.lists > 0 || shape.coded_bytes > 0 || layout.exchanges_base();
     const uint32_t key_numberings =
         shape.differ_columns + (shape.has_keys ? 1 : 0) + (shape.has_groups ? 1 : 0);
     // A ranked column has each row's key, and its rank twice. One at a time is sorted.
@@ -213,12 +214,17 @@ struct Placer : MemoryBudget {
     const double extra = 8 + shape.label_bytes() + ranks +
                          key_numberings * (64 + 2 * shape.base_attribute_bytes) +
                          (is_listed ? 4 * shape.listings() : -8.0);
-    const uint64_t lists = shape.has_keys ? rows : is_listed ? shape.lists + layout.arranging_lists() : 0;
+    const uint64_t lists = shape.has_keys ? rows
+                           : is_listed ? std::max(shape.lists + layout.arranging_lists(), shape.coded_lists)
+                                       : 0;
     // An exchanged stripe has rows of only a few lists, and the others take no cells.
     const uint64_t stripes =
         layout.exchanges_base() && !shape.has_keys ? layout.stripes() * layout.passes() : 1;
     const uint64_t own = std::min(lists, kMostListsPerMean * DivideUp(lists, stripes));
     const uint64_t values = rows * shape.row_bytes();
+    if (shape.coded_bytes > 0)
+      return {static_cast<uint64_t>(1 + rows * extra + lists * kBytesPerEmptyList) + values +
+              CodedShard::BytesToHold(rows, shape.dims, own)};
     const uint64_t rest =
         1 + rows * extra + (lists - own) * kBytesPerEmptyList +
         Shard::BytesToHold(rows, shape.dims, fleet.threads(), own, shape.neighbours(), shape.may_sieve);

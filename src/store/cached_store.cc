@@ -43,6 +43,27 @@ bool CachedStore::PutIfAbsent(const std::string& url, std::string_view bytes) {
   return true;
 }
 
+void CachedStore::ReadExcerpts(const std::vector<Excerpts>& all) {
+  constexpr uint32_t kRangesWorthAPiece = 4;
+  std::vector<Excerpts> lacking;
+  for (const auto& [object, ranges] : all) {
+    std::map<uint64_t, uint32_t> ranges_of_piece;
+    for (const Excerpts::Range& range : ranges) ++ranges_of_piece[range.offset / kPieceBytes];
+    Excerpts rest{object};
+    for (const auto& [offset, out] : ranges) {
+      const uint64_t piece = offset / kPieceBytes;
+      if (ranges_of_piece[piece] >= kRangesWorthAPiece || cache_.Has(use_, {object, piece})) {
+        Read(object, offset, out);
+      } else {
+        rest.ranges.push_back({offset, out});
+        bytes_ += out.size();
+      }
+    }
+    if (!rest.ranges.empty()) lacking.push_back(std::move(rest));
+  }
+  inner().ReadExcerpts(lacking);
+}
+
 void CachedStore::Fetch(const ObjectInfo& object, uint64_t first_piece, std::span<char> out) {
   inner().Read(object, first_piece * kPieceBytes, out);
   Offer(object, first_piece, {out.data(), out.size()});

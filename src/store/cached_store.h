@@ -17,6 +17,8 @@ class CachedStore final : public StoreWrapper {
   void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override;
   // The cache gets the object too. Nobody else writes that URL.
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override;
+  // A piece that the cache lacks is fetched whole only for several ranges.
+  void ReadExcerpts(const std::vector<Excerpts>& all) override;
 
   // Of the bytes that were read, those that the cache had before its present use.
   double ShareFromCache() const;

@@ -77,6 +77,20 @@ class InputFile {
     return true;
   }
 
+  // The disk is asked for all that the page cache lacks, before any of that is waited for.
+  bool Fill(std::span<const Excerpts::Range> ranges) const {
+    std::vector<Excerpts::Range> lacking;
+    {
+      const auto held = deadline::HoldCaller();
+      for (const auto& [offset, out] : ranges) {
+        if (posix::ReadCached(file_, offset, out) < out.size()) lacking.push_back({offset, out});
+      }
+    }
+    for (const auto& [offset, out] : lacking)
+      posix_fadvise(file_.fd(), offset, out.size(), POSIX_FADV_WILLNEED);
+    return std::ranges::all_of(lacking, [&](const auto& range) { return Fill(range.offset, range.out); });
+  }
+
  private:
   const std::string& path_;
   Descriptor file_;
@@ -336,6 +350,13 @@ class FileStore final : public Store {
     const InputFile file(served_, object.url);
     // A write moves the time stamp before the data, so one check after the read covers all of it.
     if (!file.Info() || !file.Fill(offset, out) || !file.IsStill(object)) throw ChangedError(object);
+  }
+
+  void ReadExcerpts(const std::vector<Excerpts>& all) override {
+    for (const auto& [object, ranges] : all) {
+      const InputFile file(served_, object.url);
+      if (!file.Info() || !file.Fill(ranges) || !file.IsStill(object)) throw ChangedError(object);
+    }
   }
 
   void Put(const std::string& url, std::string_view bytes) override { Stage(url, bytes)->Replace(); }

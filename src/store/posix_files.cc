@@ -47,6 +47,11 @@ std::optional<struct stat> StatusOf(const std::string& path) {
   return std::nullopt;
 }
 
+size_t ReadCached(const Descriptor& file, uint64_t offset, std::span<char> out) {
+  const iovec place{out.data(), out.size()};
+  return std::max<ssize_t>(0, preadv2(file.fd(), &place, 1, offset, RWF_NOWAIT));
+}
+
 ssize_t ReadSome(const Descriptor& file, uint64_t offset, std::span<char> out) {
   if (!deadline::IsInCall()) return TEMP_FAILURE_RETRY(pread(file.fd(), out.data(), out.size(), offset));
   const size_t size = std::min(out.size(), kPieceBytes);
@@ -56,8 +61,7 @@ ssize_t ReadSome(const Descriptor& file, uint64_t offset, std::span<char> out) {
   const auto held = deadline::HoldCaller();
   std::copy_n(piece.get(), count, out.data());
   // What the page cache has of the rest needs no wait, and so no copy of ours.
-  const iovec rest{out.data() + count, out.size() - count};
-  return count + std::max<ssize_t>(0, preadv2(file.fd(), &rest, 1, offset + count, RWF_NOWAIT));
+  return count + ReadCached(file, offset + count, out.subspan(count));
 }
 
 ssize_t WriteSome(const Descriptor& file, std::string_view bytes) {

@@ -45,6 +45,8 @@ class Descriptor {
 // Like pread and write, but no system call that may hang is given the caller's bytes, if it has a deadline.
 ssize_t ReadSome(const Descriptor& file, uint64_t offset, std::span<char> out);
 ssize_t WriteSome(const Descriptor& file, std::string_view bytes);
+// Reads as much as needs no wait.
+size_t ReadCached(const Descriptor& file, uint64_t offset, std::span<char> out);
 
 // A link may be swapped after a path was checked, so what has been opened is checked too. `name` is that of
 // an entry, if a folder was opened for its sake.

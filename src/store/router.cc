@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/pool.h"
 #include "store/deadline.h"
 #include "store/file_store.h"
 #include "store/s3_store.h"
@@ -13,6 +14,8 @@
 
 namespace nearjoin {
 namespace {
+
+constexpr size_t kSmallRequestsAtOnce = 32;
 
 class Schemes {
  public:
@@ -141,6 +144,21 @@ class RoutingStore final : public Store {
   void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {
     Call(&Schemes::Reader, object.url, &Store::Read, object, offset, out);
   }
+  void ReadExcerpts(const std::vector<Excerpts>& all) override {
+    std::vector<std::pair<const ObjectInfo*, Excerpts::Range>> requests;
+    for (const Excerpts& some : all) {
+      if (IsS3(some.object.url)) {
+        for (const Excerpts::Range& range : some.ranges) requests.emplace_back(&some.object, range);
+      } else {
+        Call(&Schemes::Reader, some.object.url, &Store::ReadExcerpts, std::vector{some});
+      }
+    }
+    if (requests.empty()) return;
+    std::call_once(requesters_started_, [&] { requesters_.emplace(kSmallRequestsAtOnce); });
+    requesters_->ParallelFor(requests.size(), [&](size_t i) {
+      Read(*requests[i].first, requests[i].second.offset, requests[i].second.out);
+    });
+  }
 
   void Put(const std::string& url, std::string_view bytes) override { Change(&Store::Put, url, bytes); }
   void PutUnsynced(const std::string& url, std::string_view bytes) override {
@@ -166,6 +184,8 @@ class RoutingStore final : public Store {
 
  private:
   std::shared_ptr<Schemes> schemes_;
+  std::once_flag requesters_started_;
+  std::optional<Pool> requesters_;
   const uint64_t late_answers_before_ = deadline::LateAnswers();  // The count is the whole process's.
 };
 

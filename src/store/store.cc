@@ -13,6 +13,12 @@ std::vector<std::string> Store::ListNames(const std::string& folder) {
   return {names.begin(), names.end()};
 }
 
+void Store::ReadExcerpts(const std::vector<Excerpts>& all) {
+  for (const auto& [object, ranges] : all) {
+    for (const auto& [offset, out] : ranges) Read(object, offset, out);
+  }
+}
+
 Error ChangedError(const ObjectInfo& object) {
   return {ErrorKind::kInput,
           std::format("{} was changed or deleted while the job was reading it", object.url),

@@ -28,6 +28,17 @@ struct ObjectInfo {
   bool pins_time = false;
 };
 
+// Parts of one object, and where they are to go.
+struct Excerpts {
+  struct Range {
+    uint64_t offset;
+    std::span<char> out;
+  };
+
+  ObjectInfo object;
+  std::vector<Range> ranges;
+};
+
 // One large object, written in pieces. It replaces the old one in Finish, and is dropped without it.
 // If another upload of that object has finished since this one began, Finish throws a passing fault. So a
 // writer that was paused cannot put back what it had decided to write before.
@@ -51,6 +62,8 @@ class Store {
   virtual std::optional<std::string> Get(const std::string& url) = 0;
   // Fills `out` from that very version of the object, or throws kInput if it is gone or changed.
   virtual void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) = 0;
+  // The same for many small ranges, which a store may wait for side by side.
+  virtual void ReadExcerpts(const std::vector<Excerpts>& all);
 
   virtual void Put(const std::string& url, std::string_view bytes) = 0;
   // For bytes that have a checksum and can be made again: after a power loss they may be missing or damaged.

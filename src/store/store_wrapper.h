@@ -15,6 +15,7 @@ class StoreWrapper : public Store {
   void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {
     store_.Read(object, offset, out);
   }
+  void ReadExcerpts(const std::vector<Excerpts>& all) override { store_.ReadExcerpts(all); }
   void Put(const std::string& url, std::string_view bytes) override { store_.Put(url, bytes); }
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
     return store_.PutIfAbsent(url, bytes);

@@ -63,11 +63,7 @@ DataFile::Format Identify(const FileBytes& bytes) {
 }
 
 FileBytes BytesOf(Store& store, const DataFile& file) {
-  FileBytes bytes(store, {.url = file.url(),
-                          .size = file.size(),
-                          .version = file.version(),
-                          .modified_ms = file.changed_ms(),
-                          .pins_time = file.changed_ms() != 0});
+  FileBytes bytes(store, PinnedObject(file));
   if (!file.footer().empty()) {
     bytes.KeepEnd(file.footer());
   } else if (file.format() == DataFile::PARQUET) {
@@ -90,6 +86,14 @@ std::unique_ptr<FileReader> Open(FileBytes bytes, const DataFile& file, bool ski
 }
 
 }  // namespace
+
+ObjectInfo PinnedObject(const DataFile& file) {
+  return {.url = file.url(),
+          .size = file.size(),
+          .version = file.version(),
+          .modified_ms = file.changed_ms(),
+          .pins_time = file.changed_ms() != 0};
+}
 
 std::unique_ptr<FileReader> IdentifyFile(Store& store, DataFile& file, bool skip_invalid) {
   FileBytes bytes = BytesOf(store, file);

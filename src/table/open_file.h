@@ -7,6 +7,8 @@
 
 namespace nearjoin::table {
 
+ObjectInfo PinnedObject(const DataFile& file);
+
 // Opens a file for the first time, and notes its format in `file`.
 // With `skip_invalid` a reader cannot count on vectors having one length.
 std::unique_ptr<FileReader> IdentifyFile(Store& store, DataFile& file, bool skip_invalid);

@@ -359,6 +359,9 @@ class SnapshotOpener {
                                 Quote(merged->type()->ToString())),
                     "write all files of a table with one type for it");
       }
+      if (merged && !merged->type()->Equals(own->type()) &&
+          std::ranges::count(snapshot_.widened_columns(), name) == 0)
+        snapshot_.add_widened_columns(name);
       merged = *wider;
     }
     if (const FieldPtr other = merged ? nullptr : columns_.FindInOtherFiles(store_, name))

@@ -36,6 +36,7 @@
 namespace nearjoin {
 namespace {
 
+constexpr const char* kApartNote = "nearjoinApart";
 constexpr uint64_t kRowGroupBytes = 8 * kMiB;
 constexpr uint64_t kDictionaryBytes = kMiB / 8;
 constexpr size_t kOpenParts = 64;
@@ -69,6 +70,10 @@ class StringOutput : public arrow::io::OutputStream {
   uint64_t handed_on = 0;
 };
 
+bool IsSetApart(const arrow::Field& field) {
+  return field.metadata() && field.metadata()->Contains(kApartNote);
+}
+
 std::shared_ptr<parquet::WriterProperties> Properties(const arrow::Schema& schema,
                                                       const std::string& recurring = "") {
   parquet::WriterProperties::Builder properties = SealableProperties();
@@ -77,7 +82,7 @@ std::shared_ptr<parquet::WriterProperties> Properties(const arrow::Schema& schem
     properties.enable_dictionary(recurring)->dictionary_pagesize_limit(kDictionaryBytes);
   // Snappy shrinks repeated ids and ranks for less than writing them would cost. Floats do not shrink.
   for (const auto& field : schema.fields()) {
-    if (!arrow::is_floating(field->type()->id()))
+    if (!arrow::is_floating(field->type()->id()) && !IsSetApart(*field))
       properties.compression(field->name(), parquet::Compression::SNAPPY);
   }
   return properties.build();
@@ -363,6 +368,10 @@ std::shared_ptr<arrow::Schema> Namesakes(const arrow::Schema& stored, const arro
 
 }  // namespace
 
+std::shared_ptr<arrow::Field> SetApart(const arrow::Field& field) {
+  return field.WithMetadata(arrow::key_value_metadata({kApartNote}, {"true"}));
+}
+
 void RequireParquetTypes(const arrow::Schema& schema) {
   for (const auto& field : schema.fields()) {
     const arrow::Schema alone({field});
@@ -414,6 +423,17 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
   NewFooter footer(*schema);
   const auto out = std::make_shared<StringOutput>(expected_bytes);
   out->bytes = kParquetMagic;
+  // Returns how far the chunk has moved.
+  const auto append = [&](const std::string& file, const parquet::ColumnChunkMetaData& chunk) -> int64_t {
+    const uint64_t start = out->bytes.size();
+    out->bytes.append(file, ChunkStart(chunk), chunk.total_compressed_size());
+    return start - ChunkStart(chunk);
+  };
+  std::vector<int64_t> shifts_apart;
+  for (size_t group = 0; IsSetApart(*schema->fields().back()) && group < groups.size(); ++group) {
+    const auto own = FooterOf(files[group]);
+    shifts_apart.push_back(append(files[group], *own->RowGroup(0)->ColumnChunk(own->num_columns() - 1)));
+  }
   for (size_t group = 0; group < groups.size(); ++group) {
     const auto [first, rows] = groups[group];
     const std::string others = std::move(files[group]);
@@ -426,8 +446,8 @@ std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr
         continue;
       }
       const auto chunk = others_footer->RowGroup(0)->ColumnChunk(other_leaf++);
-      footer.AddMoved(*chunk, out->bytes.size() - ChunkStart(*chunk));
-      out->bytes.append(others, ChunkStart(*chunk), chunk->total_compressed_size());
+      const bool is_apart = !shifts_apart.empty() && leaf + 1 == footer.schema().num_columns();
+      footer.AddMoved(*chunk, is_apart ? shifts_apart[group] : append(others, *chunk));
     }
   }
   out->bytes += footer.Finish();

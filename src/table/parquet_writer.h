@@ -20,6 +20,10 @@ namespace nearjoin {
 std::string EncodeParquet(const arrow::RecordBatch& batch, const std::shared_ptr<arrow::Schema>& declared,
                           const std::string& recurring = "", Pool* pool = nullptr);
 
+// Declares a last column of bytes that would not shrink, and that most readers skip. Its chunks lie together,
+// before all others.
+std::shared_ptr<arrow::Field> SetApart(const arrow::Field& field);
+
 // Throws kUsage for a column of a type that Parquet lacks.
 void RequireParquetTypes(const arrow::Schema& schema);
 

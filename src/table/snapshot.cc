@@ -113,6 +113,7 @@ bool IsSameSnapshot(const Snapshot& stored, Snapshot current) {
   current.set_expected_matches(stored.expected_matches());
   current.set_counted_matches(stored.counted_matches());
   current.set_reads_16_bit_integers(stored.reads_16_bit_integers());
+  *current.mutable_widened_columns() = stored.widened_columns();
   // Another version may estimate memory in another way.
   current.set_attribute_bytes(stored.attribute_bytes());
   current.set_mean_id_bytes(stored.mean_id_bytes());

@@ -76,10 +76,10 @@ uint64_t TableFile::LiveRowsBefore(uint64_t stored_row) const {
   return stored_row - (std::ranges::lower_bound(deleted_, stored_row) - deleted_.begin());
 }
 
-uint64_t TableFile::StoredRow(uint64_t live_rows_before) const {
+uint64_t StoredRow(std::span<const uint64_t> deleted, uint64_t live_rows_before) {
   const auto passed = std::ranges::partition_point(
-      deleted_, [&](const uint64_t& row) { return row - (&row - deleted_.data()) <= live_rows_before; });
-  return live_rows_before + (passed - deleted_.begin());
+      deleted, [&](const uint64_t& row) { return row - (&row - deleted.data()) <= live_rows_before; });
+  return live_rows_before + (passed - deleted.begin());
 }
 
 std::string SchemaToBytes(const arrow::FieldVector& fields,

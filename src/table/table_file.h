@@ -11,6 +11,8 @@
 
 namespace nearjoin::table {
 
+uint64_t StoredRow(std::span<const uint64_t> deleted, uint64_t live_rows_before);
+
 // Rows are numbered as stored, deleted ones included. The snapshot and the file outlive it.
 class TableFile {
  public:
@@ -30,7 +32,7 @@ class TableFile {
 
   // These convert between a row's number as stored, and its number among the rows that are not deleted.
   uint64_t LiveRowsBefore(uint64_t stored_row) const;
-  uint64_t StoredRow(uint64_t live_rows_before) const;
+  uint64_t StoredRow(uint64_t live_rows_before) const { return table::StoredRow(deleted_, live_rows_before); }
 
  private:
   TableFile(Store& store, const Snapshot& snapshot, const DataFile& file, std::unique_ptr<FileReader> reader);

@@ -1,5 +1,6 @@
 #include "work/work.h"
 
+#include <atomic>
 #include <format>
 #include <numeric>
 #include <utility>
@@ -385,6 +386,21 @@ BuiltStripe Work::BuildStripe(const Partition* final_partition, const Findings& 
       std::make_shared<Stripe>(plan_, stripe, std::move(slots),
                                WithSpares(plan_, findings, std::move(loaded)), findings, spaces_, pool());
   return built;
+}
+
+Scored Work::Score(const Stripe& stripe, Step::Kind kind, const TileInput& tile) const {
+  std::atomic<uint64_t> from_store = 0;
+  std::atomic<uint64_t> from_cache = 0;
+  Scored scored =
+      stripe.Score(plan_, kind, tile, pool(), [&](std::span<const StoredVector> vectors, char* out) {
+        Counters counters;
+        index_->Fetch(resources_.store, vectors, out, counters);
+        from_store += counters.bytes_read();
+        from_cache += counters.bytes_from_cache();
+      });
+  scored.fetched.set_bytes_read(from_store);
+  scored.fetched.set_bytes_from_cache(from_cache);
+  return scored;
 }
 
 std::string Work::WaypointUrl(const Step& step, const Rows& queries) const {

@@ -63,6 +63,8 @@ class Work {
   BuiltStripe BuildStripe(const Partition* final_partition, const Findings& findings, uint32_t stripe,
                           std::vector<HeldRows> slots) const;
 
+  Scored Score(const Stripe& stripe, Step::Kind kind, const TileInput& tile) const;
+
   // It is the same for these queries under every revision that has the same stripes.
   std::string WaypointUrl(const Step& step, const Rows& queries) const;
   void SaveWaypoint(const std::string& url, const Waypoint& waypoint) const;

@@ -14,6 +14,7 @@ from vectors import clustered
 
 K = 5
 ALL_LISTS = ["--approx", "--nprobe", 10_000]
+BY_LISTS = ["--stripe-by", "lists", "--stripes", 2]
 
 
 class Workspace:
@@ -73,3 +74,21 @@ class Workspace:
 
     def companion(self, name):
         return self.index / DeltaTable(self.index).metadata().configuration["nearjoin.companions"] / name
+
+
+def assert_joins_give(work, base, *options, **expected):
+    for method in (ALL_LISTS, BY_LISTS):
+        work.join(*method, *options)
+        assert read_rows(work.out) == brute_force(work.queries, base, K, **expected)
+
+
+def assert_rows_come_from_the_index(work, *options):
+    """Spoils the index's files, which a join that reads the base would not notice."""
+    for file in work.index.glob("data/*/*.pq"):
+        file.write_bytes(bytes(file.stat().st_size))
+    assert str(work.index) in work.join(*ALL_LISTS, *options, code=INPUT).stderr
+
+
+def add_folder(work, name, rows):
+    (work.base / name).mkdir()
+    pq.write_table(rows, work.base / name / "rows.parquet")

@@ -95,8 +95,9 @@ def live_rows(delta):
     # On several threads, deltalake 1.5 can apply a vector to the wrong rows of its file.
     query.execute("set datafusion.execution.target_partitions = 1").read_all()
     rows = pa.table(query.execute("select * from t").read_all())
-    # Text comes as views, which pyarrow cannot reorder.
-    fields = [each.with_type(pa.string()) if each.type == pa.string_view() else each for each in rows.schema]
+    # Text and bytes come as views, which pyarrow cannot reorder.
+    plain = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}
+    fields = [each.with_type(plain.get(each.type, each.type)) for each in rows.schema]
     return rows.cast(pa.schema(fields))
 
 

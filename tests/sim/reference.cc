@@ -67,7 +67,7 @@ std::vector<Match> FoundWithoutThreshold(Job job) {
   if (DropsWorseScores(spec)) spec.clear_where();
   const bool may_fall_short = !spec.match_on().empty() || !spec.where().empty() ||
                               !spec.distinct_on().empty() || !spec.differ_on().empty() ||
-                              !spec.exclude().empty() || spec.exclude_self();
+                              !spec.exclude().empty() || spec.exclude_self() || job.narrows_index;
   return spec.nprobe() == 0 || may_fall_short ? std::vector<Match>() : RunUndisturbed(job).value();
 }
 

@@ -186,7 +186,14 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out, double ap
   if (dice.Chance(spec.approx() ? 0.5 : 0.08)) spec.set_index("/in/" + id + "/index");
   DrawTuning(dice, *spec.mutable_tuning());
 
-  const Style style{.dims = dice.Pick({1, 2, 3, 9}),
+  // A small batch has its stripes hold an index's codes.
+  auto aside = spec.index().empty() ? std::nullopt : dice.Aside();
+  const bool is_small_batch = aside && aside->Chance(0.3);
+  if (is_small_batch) spec.set_k(aside->Int(1, 2));
+  job.narrows_index = aside && aside->Chance(0.3);
+  if (job.narrows_index) spec.mutable_base()->set_where(DrawFilter(*aside));
+
+  const Style style{.dims = dice.Pick({1, 2, 3, 9}) + (is_small_batch ? 127 : 0),
                     .levels = dice.Pick({0, 1, 1, 2}),
                     .string_ids = dice.Chance(0.4),
                     .id_prefix = dice.Pick({"", "a-long-prefix-"}),
@@ -196,13 +203,13 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out, double ap
   spec.mutable_base()->set_skip_invalid(skip);
   const auto invalid_share = [&] { return skip ? dice.Pick({0.0, 0.1, 0.8}) : dice.Chance(0.02) ? 0.03 : 0; };
 
-  std::vector<int> query_ids(DrawSize(dice, 40));
+  std::vector<int> query_ids(is_small_batch ? dice.Int(1, 4) : DrawSize(dice, 40));
   std::iota(query_ids.begin(), query_ids.end(), 0);
   dice.Shuffle(query_ids);
   if (!query_ids.empty() && dice.Chance(0.02)) query_ids.push_back(query_ids.front());
   job.queries = DrawTable(dice, style, spec.queries().url(), query_ids, invalid_share());
 
-  std::vector<int> base_ids(DrawSize(dice, 120));
+  std::vector<int> base_ids(is_small_batch ? 150 : DrawSize(dice, 120));
   const int highest_id = dice.Pick({3, 40, 100'000});
   for (int& number : base_ids) number = dice.Int(0, highest_id);
   job.base = DrawTable(dice, style, spec.base().url(), base_ids, invalid_share());
@@ -245,7 +252,14 @@ Job IndexJobFor(const Job& join, const std::string& id) {
   *job.spec.mutable_base() = join.spec.base();
   JobSpec without_match = join.spec;
   without_match.clear_match_on();
-  for (const std::string& column : BaseKeyColumns(without_match)) {
+  std::vector<std::string> columns = BaseKeyColumns(without_match);
+  TableSpec unfiltered = join.spec.base();
+  unfiltered.clear_where();
+  if (join.narrows_index && ValidRows(join.base, unfiltered)) {
+    job.spec.mutable_base()->clear_where();
+    columns.insert(columns.end(), {"key", "tag"});
+  }
+  for (const std::string& column : columns) {
     if (std::ranges::count(job.spec.base().columns(), column) == 0)
       job.spec.mutable_base()->add_columns(column);
   }

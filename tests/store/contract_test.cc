@@ -101,6 +101,22 @@ TEST_P(Contract, ReadsOnlyThePinnedVersion) {
   EXPECT_THAT([&] { Read(pinned, 3, 4); }, Fails(ErrorKind::kInput, "changed or deleted"));
 }
 
+TEST_P(Contract, ReadsExcerptsOnlyOfThePinnedVersions) {
+  store->Put(root + "/digits", "0123456789");
+  store->Put(root + "/letters", "abc");
+  std::string read(6, '.');
+  const std::span<char> out(read);
+  const std::vector<Excerpts> all{
+      {*store->Stat(root + "/digits"), {{7, out.first(3)}, {1, out.subspan(3, 1)}}},
+      {*store->Stat(root + "/letters"), {{0, out.last(2)}}}};
+  store->ReadExcerpts(all);
+  EXPECT_EQ(read, "7891ab");
+  EXPECT_THAT(([&] { store->ReadExcerpts({{all[1].object, {{2, out.first(2)}}}}); }),
+              Fails(ErrorKind::kInput));
+  store->Put(root + "/letters", "cba");
+  EXPECT_THAT([&] { store->ReadExcerpts(all); }, Fails(ErrorKind::kInput, "changed or deleted"));
+}
+
 TEST_P(Contract, PutIfAbsentHasOneWinner) {
   RequirePutIfAbsent(*store, root);
   Pool pool(8);

@@ -198,8 +198,8 @@ Future<std::optional<Holder::Outcome>> Holder::Score(const Tile& tile) {
         [work = context_.work, kind = step.kind(), tile, wanted, is_own]() -> std::optional<Outcome> {
           const std::optional<TileInput> input = *wanted ? tile.input() : std::nullopt;
           if (!input) return std::nullopt;
-          Scored scored = tile.stripe->Score(work->plan(), kind, *input, work->pool());
-          Outcome outcome;
+          Scored scored = work->Score(*tile.stripe, kind, *input);
+          Outcome outcome{.fetched = std::move(scored.fetched)};
           outcome.result.set_visit(tile.ticket.visit);
           outcome.result.set_pairs(scored.pairs);
           outcome.result.mutable_doubted()->Assign(scored.doubted.begin(), scored.doubted.end());
@@ -235,6 +235,7 @@ Detached Holder::ScoreAll(std::vector<Tile> tiles, std::shared_ptr<const Unpacke
     if (!outcome) continue;
     if (ShareOfFullTile(context_.layout(), tile.ticket.queries) > 0.5) laps_.Add(seconds);
     context_.counters.set_pairs(context_.counters.pairs() + outcome->result.pairs());
+    context_.CountReads(outcome->fetched);
     outcome->result.set_seconds(static_cast<float>(seconds));
     *result.add_tiles() = std::move(outcome->result);
     candidates.push_back(std::move(outcome->candidates));

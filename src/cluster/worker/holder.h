@@ -70,6 +70,7 @@ class Holder {
   struct Outcome {
     TileResult result;
     Candidates candidates;  // For an owner on this worker. Others get them sealed in the result.
+    Counters fetched;
   };
 
   // Null unless it is ready.

@@ -43,6 +43,11 @@ struct RunContext {
   // In core-seconds, as Runtime::Spawn takes it.
   double Cost(double worker_seconds) const { return worker_seconds * plan().fleet().threads(); }
 
+  void CountReads(const Counters& more) {
+    counters.set_bytes_read(counters.bytes_read() + more.bytes_read());
+    counters.set_bytes_from_cache(counters.bytes_from_cache() + more.bytes_from_cache());
+  }
+
   Scope::OnError OnError(std::optional<TaskId> task = {}) {
     return [this, task](const Error& error) { troubles.Note(error, task); };
   }

@@ -272,6 +272,10 @@ class ParquetFile : public FileReader {
       for (int leaf = 0; leaf < group->num_columns(); ++leaf) {
         const auto chunk = group->ColumnChunk(leaf);
         const uint64_t bytes = chunk->total_compressed_size();
+        // Such as an index's codes, which lie apart.
+        if (leaf > vector_leaf && leaf + 1 == group->num_columns() &&
+            std::cmp_greater(16 * bytes, group->ColumnChunk(vector_leaf)->total_compressed_size()))
+          continue;
         start = std::min(start, ChunkStart(*chunk));
         stop = std::max(stop, ChunkStart(*chunk) + bytes);
         if (leaf == vector_leaf) wanted += static_cast<double>(bytes) * count / group->num_rows();
@@ -370,10 +374,9 @@ class ParquetFile : public FileReader {
     const uint64_t end = first + count;
     ColumnChunk chunk = Chunk(group, leaf, false);
     chunk.Seek(first, count, PointsOf(group, leaf));
-    if (assume_even_) first = DecodeEvenBinary(chunk, first, end, start, sink);
-    if (first < end)
-      ForEachBinary(chunk, first, end - first,
-                    [&](uint64_t row, auto bytes) { sink.WriteBinary(start + row, bytes); });
+    const BinaryVisitor write = [&](uint64_t row, auto bytes) { sink.WriteBinary(start + row, bytes); };
+    if (assume_even_) first = DecodeEvenBinary(chunk, first, end, sink.binary_bytes(), write);
+    if (first < end) ForEachBinary(chunk, first, end - first, write);
   }
 
   void AppendShapedLengths(int column, int group, uint64_t first, uint64_t count, Lengths& lengths) const {

@@ -177,10 +177,9 @@ bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_
   return true;
 }
 
-uint64_t DecodeEvenBinary(ColumnChunk& chunk, uint64_t first, uint64_t end, uint64_t chunk_first,
-                          VectorSink& sink) {
+uint64_t DecodeEvenBinary(ColumnChunk& chunk, uint64_t first, uint64_t end, uint64_t length,
+                          const BinaryVisitor& visit) {
   constexpr uint64_t kPartBytes = 512 << 10;
-  const uint64_t length = sink.binary_bytes();
   const uint64_t stride = sizeof(uint32_t) + length;
   uint64_t row = first;
   while (chunk.column().physical_type() == parquet::Type::BYTE_ARRAY &&
@@ -195,7 +194,7 @@ uint64_t DecodeEvenBinary(ColumnChunk& chunk, uint64_t first, uint64_t end, uint
                                         std::min(stop - row, DivideUp(kPartBytes, stride)) * stride);
       for (std::string_view rest(*part); !rest.empty(); rest.remove_prefix(stride), ++row) {
         if (LoadUnaligned<uint32_t>(rest.data()) != length) return row;
-        sink.WriteBinary(chunk_first + row, rest.substr(sizeof(uint32_t), length));
+        visit(row, rest.substr(sizeof(uint32_t), length));
       }
     }
     if (row == end) break;

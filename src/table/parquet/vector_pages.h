@@ -2,6 +2,7 @@
 #pragma once
 
 #include "table/file/file_reader.h"
+#include "table/parquet/attribute_pages.h"
 #include "table/parquet/column_chunk.h"
 
 namespace nearjoin::table {
@@ -13,8 +14,8 @@ bool DecodeVectors(ColumnChunk& chunk, const SeekPoints* points, uint64_t chunk_
 // Writes rows [first, end) of a binary column, whose chunk is at the page of the first, and finds them in
 // their pages as if all had the sink's length. So a large page is read only in part. Returns the row at which
 // that ceased to hold, and leaves the chunk at its page.
-uint64_t DecodeEvenBinary(ColumnChunk& chunk, uint64_t first, uint64_t end, uint64_t chunk_first,
-                          VectorSink& sink);
+uint64_t DecodeEvenBinary(ColumnChunk& chunk, uint64_t first, uint64_t end, uint64_t length,
+                          const BinaryVisitor& visit);
 
 // Rejects the first row of the chunk, among the sink's or not, that is null or of the wrong length.
 void RejectFirstUneven(ColumnChunk& chunk, uint64_t chunk_first, VectorSink& sink);

@@ -17,6 +17,25 @@ std::string Run(uint64_t count, int level) {
 
 std::string Levels(const std::string& runs) { return Word(runs.size()) + runs; }
 
+int64_t RowsPerPage(int64_t row_bytes) { return 1 + kPageBytes / row_bytes; }
+
+std::string Repetitions(int64_t rows, int64_t dims) {
+  const std::string of_row = Run(1, 0) + Run(dims - 1, 1);
+  std::string runs;
+  for (int64_t row = 0; row < rows; ++row) runs += of_row;
+  return Levels(runs);
+}
+
+// Wherever the run is cut, the levels are the same.
+std::string Definitions(int64_t values, int level, int64_t cut) {
+  return Levels(Run(cut, level) + Run(values - cut, level));
+}
+
+// A checksum takes most room in a header if it is far from 0.
+uint64_t LongestHeader(int64_t values, uint64_t body_bytes) {
+  return PlainPageHeader(values, body_bytes, INT32_MAX).size();
+}
+
 }  // namespace
 
 bool IsDenseVectors(const arrow::Array& column, const arrow::DataType& stored) {
@@ -34,26 +53,50 @@ void WriteDenseVectors(const arrow::Array& column, std::string& file,
   const arrow::ArrayData& values = *vectors.values()->data();
   const int64_t dims = vectors.value_length();
   const int64_t width = values.type->byte_width();
-  const int64_t page_rows = 1 + kPageBytes / (dims * width);
-  const std::string row_repetitions = Run(1, 0) + Run(dims - 1, 1);
-  std::string repetitions;
-  for (int64_t row = 0; row < page_rows; ++row) repetitions += row_repetitions;
+  const int64_t page_rows = RowsPerPage(dims * width);
+  const std::string of_full_page = Repetitions(page_rows, dims);
 
   const int64_t start = std::ssize(file);
   int32_t pages = 0;
   for (int64_t first = 0; first < vectors.length(); first += page_rows, ++pages) {
     const int64_t rows = std::min(page_rows, vectors.length() - first);
-    const std::string levels = Levels(repetitions.substr(0, rows * row_repetitions.size())) +
-                               Levels(Run(rows * dims, chunk.descr()->max_definition_level()));
+    const bool is_full = rows == page_rows;
     const std::string_view plain(
         values.GetValues<char>(1, (values.offset + vectors.value_offset(first)) * width),
         rows * dims * width);
-    file += PlainPageHeader(rows * dims, levels.size() + plain.size(), Crc32(plain, Crc32(levels)));
-    file.append(levels).append(plain);
+    // One cut in 16 gives a checksum that would make a full page shorter than the others.
+    for (int64_t cut = is_full ? 1 : 0;; ++cut) {
+      const std::string levels = (is_full ? of_full_page : Repetitions(rows, dims)) +
+                                 Definitions(rows * dims, chunk.descr()->max_definition_level(), cut);
+      const uint64_t body_bytes = levels.size() + plain.size();
+      const std::string header = PlainPageHeader(rows * dims, body_bytes, Crc32(plain, Crc32(levels)));
+      if (is_full && header.size() < LongestHeader(rows * dims, body_bytes)) continue;
+      file.append(header).append(levels).append(plain);
+      break;
+    }
   }
   const int64_t bytes = std::ssize(file) - start;
   chunk.Finish(vectors.length() * dims, 0, -1, start, bytes, bytes, /*has_dictionary=*/false,
                /*dictionary_fallback=*/false, {}, {{parquet::Encoding::PLAIN, pages}});
+}
+
+DenseVectorOffsets::DenseVectorOffsets(const parquet::ColumnChunkMetaData& chunk, uint32_t dims)
+    : start_(chunk.data_page_offset()),
+      bytes_(chunk.total_compressed_size()),
+      rows_(chunk.num_values() / dims),
+      row_bytes_(int64_t{dims} * parquet::GetTypeByteSize(chunk.type())),
+      page_rows_(RowsPerPage(row_bytes_)) {
+  const int64_t body_bytes =
+      std::ssize(Repetitions(page_rows_, dims) + Definitions(page_rows_ * dims, 1, 1)) +
+      page_rows_ * row_bytes_;
+  page_bytes_ = static_cast<int64_t>(LongestHeader(page_rows_ * dims, body_bytes)) + body_bytes;
+}
+
+// A page ends with its vectors.
+uint64_t DenseVectorOffsets::Of(int64_t row) const {
+  const int64_t pages = row / page_rows_ + 1;
+  return start_ + std::min(pages * page_bytes_, bytes_) -
+         (std::min(pages * page_rows_, rows_) - row) * row_bytes_;
 }
 
 }  // namespace nearjoin::table

@@ -10,6 +10,9 @@ from index_workspace import K, Workspace
 from oracle import brute_force, make_table, read_rows
 from vectors import clustered
 
+# With a condition, even these few queries read every vector, as a night's do.
+LIKE_MANY = ["--where", "score > -2"]
+
 
 def wide(rows, seed):
     """500 of them make a run of an index."""
@@ -47,7 +50,7 @@ class Nights(Workspace):
     def run(self, *options, workers=4, up=()):
         """Returns the share of the bytes that came from the store."""
         cluster = self.start_cluster(workers, "--threads", 1, "--cache", self.cache, *up)
-        inputs = ["--queries", self.queries_file, "--base", self.base, "--index", self.index]
+        inputs = ["--queries", self.queries_file, "--base", self.base, "--index", self.index, *LIKE_MANY]
         report = self.nearjoin.json(
             "join", *inputs, "--out", self.out, "-k", K, "--cluster", cluster.file, *options
         )
@@ -59,13 +62,13 @@ class Nights(Workspace):
     def pieces(self):
         return sorted(self.cache.glob("*/*"))
 
-    def damage(self, within):
-        """Cuts each piece short, blanks it or flips a bit, in so many of its first bytes."""
+    def damage(self, first, last, every=1 << 30):
+        """Cuts each piece short, blanks it or flips bits, from a place between those shares of it."""
         random = np.random.default_rng(1)
         for number, piece in enumerate(self.pieces()):
-            content = bytearray(piece.read_bytes())
-            place = random.integers(within(len(content)))
-            content[place] ^= 1 << random.integers(8)
+            content = np.fromfile(piece, np.uint8)
+            place = int(len(content) * random.uniform(first, last))
+            content[place::every] ^= 1 << int(random.integers(8))
             piece.write_bytes([content[:place], bytes(len(content)), content][number % 3])
 
 
@@ -96,7 +99,7 @@ def test_a_cluster_keeps_what_it_writes_and_refreshes_from_that(nearjoin, start_
 def test_a_refresh_takes_nothing_from_damaged_old_or_foreign_pieces(nights, tmp_path):
     nights.refresh("b", 600, seed=2)
     shutil.copytree(nights.cache, tmp_path / "saved")
-    nights.damage(within=lambda _: 2000)  # Where the rows' numbers are.
+    nights.damage(0.1, 0.12, every=200)  # The rows' numbers follow their codes.
     nights.refresh("b", 600, seed=3)
     nights.run()
     for piece, other in zip(nights.pieces(), sorted(tmp_path.glob("saved/*/*"))[::-1], strict=False):
@@ -150,7 +153,7 @@ def test_an_index_that_is_built_again_takes_nothing_from_the_old_one(nights):
 
 
 def test_pieces_that_are_cut_short_blank_or_flipped_are_fetched_again(nights):
-    nights.damage(within=lambda size: size // 2)  # A join does not read the digests at the end.
+    nights.damage(0.17, 0.33)  # These joins read neither the codes at the start nor the digests at the end.
     assert nights.run() > 0.9
     assert nights.run() < 0.01
 
@@ -166,9 +169,9 @@ def test_damage_in_the_store_does_not_outlast_its_repair(nights):
     shutil.rmtree(nights.cache)
     file = max(nights.index.rglob("lists-*.pq"), key=lambda file: file.stat().st_size)
     content = file.read_bytes()
-    file.write_bytes(content[:5000] + b"wrong" + content[5005:])
+    file.write_bytes(content[:900_000] + b"wrong" + content[900_005:])
     cluster = nights.start_cluster(2, "--cache", nights.cache)
-    assert file.name in nights.join("--cluster", cluster.file, code=INPUT).stderr
+    assert file.name in nights.join("--cluster", cluster.file, *LIKE_MANY, code=INPUT).stderr
     cluster.down()
     file.write_bytes(content)
     nights.run(workers=2)

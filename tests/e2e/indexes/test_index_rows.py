@@ -9,38 +9,23 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
-from harness import INPUT
-from index_workspace import ALL_LISTS, K, Workspace
-from oracle import brute_force, make_table, read_rows, read_table
+from index_workspace import (
+    Workspace,
+    add_folder,
+    assert_joins_give,
+    assert_rows_come_from_the_index,
+)
+from oracle import make_table, read_table
 from vectors import clustered
 
 ROWS = 1200
 VECTORS = clustered(ROWS, 0.2, seed=1)[0]
 NUMBERS = np.arange(ROWS)
-BY_LISTS = ["--stripe-by", "lists", "--stripes", 2]
 
 
 @pytest.fixture
 def work(nearjoin, tmp_path):
     return Workspace(nearjoin, tmp_path)
-
-
-def assert_joins_give(work, base, *options, **expected):
-    for method in (ALL_LISTS, BY_LISTS):
-        work.join(*method, *options)
-        assert read_rows(work.out) == brute_force(work.queries, base, K, **expected)
-
-
-def assert_rows_come_from_the_index(work, *options):
-    """Spoils the index's files, which a join that reads the base would not notice."""
-    for file in work.index.glob("data/*/*.pq"):
-        file.write_bytes(bytes(file.stat().st_size))
-    assert str(work.index) in work.join(*ALL_LISTS, *options, code=INPUT).stderr
-
-
-def add_folder(work, name, rows):
-    (work.base / name).mkdir()
-    pq.write_table(rows, work.base / name / "rows.parquet")
 
 
 @pytest.mark.parametrize("first_rows", [ROWS // 2, ROWS // 3])

@@ -58,7 +58,9 @@ def test_a_join_refuses_a_stale_index_and_says_how_to_refresh_it(work, method, c
 def test_a_hint_leaves_the_index_fit_for_its_other_joins(work):
     work.base = work.base.rename(work.base.with_name("the base's folder"))
     numbers = np.arange(3000)
-    table = make_table(clustered(3000, 0.1, seed=1)[0], price=numbers / 4, size=numbers % 7, kind=numbers % 3)
+    table = make_table(
+        clustered(3000, 0.1, seed=1)[0], price=numbers / 4, size=numbers % 7, kind=numbers % 3, age=numbers
+    )
     work.add("a", table)
     work.build("--base-columns", "size,price", "--lists", 5, "--runs", 3, "--seed", 9)
     first = work.files()
@@ -69,7 +71,7 @@ def test_a_hint_leaves_the_index_fit_for_its_other_joins(work):
     centroids = pq.read_table(work.companion("_centroids.parquet"))
     work.follow_hint(*ALL_LISTS, "--base-columns", "kind")
     assert pq.read_table(work.companion("_centroids.parquet")) == centroids
-    for options in (["--base-where", "size > 2"], ["--base-id-column", "size"]):
+    for options in (["--base-where", "age > 2"], ["--base-id-column", "size"]):
         assert work.follow_hint(*ALL_LISTS, *options)[1] != work.index
     work.assert_exact_with_all_lists("--base-columns", "kind,size", base_columns=["kind", "size"])
 

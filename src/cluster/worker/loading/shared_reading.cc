@@ -91,9 +91,7 @@ void SharedReading::Read(uint32_t index) {
         return work->ReadChunk(task.ToProto(), findings);
       },
       [this, index, task, began = context_.runtime.Now()](std::pair<Batch, Receipt> read) {
-        Counters& sums = context_.counters;
-        sums.set_bytes_read(sums.bytes_read() + read.second.counters().bytes_read());
-        sums.set_bytes_from_cache(sums.bytes_from_cache() + read.second.counters().bytes_from_cache());
+        context_.CountReads(read.second.counters());
         read.second.clear_counters();
         if (StepAt(context_.plan(), task.step).urgency() == Step::UNLESS_REPORTED) {
           receipts_.push_back(std::move(read.second));
