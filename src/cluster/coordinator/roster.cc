@@ -40,9 +40,8 @@ Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat) {
   const bool same_process = member.latest.incarnation() == heartbeat.incarnation();
   if (same_process && heartbeat.sequence() <= member.latest.sequence()) return News::kStale;
   if (!same_process) member.unanswered_pings = 0;
-  // A longer silence was an outage, for which no patience would have paid.
-  if (same_process && member.silent_for < kMostPatience * SilenceLimit())
-    patience_.NoteAnswerAfter(member.silent_for, now);
+  // A silence that cost the worker its place was a fault of its own, and says nothing about the others.
+  if (same_process && member.alive) patience_.NoteAnswerAfter(member.silent_for, now);
   member.silent_for = 0;
   member.heard_at = now;
   if (now >= member.ping_at) {
@@ -57,7 +56,7 @@ Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat) {
   if (same_process) pairs_scored_ += PairsBetween(member.latest, heartbeat);
   member.latest = std::move(heartbeat);
   if (was_alive) return same_process ? News::kSame : News::kRestarted;
-  paced_for_ = std::max<double>(paced_for_, ++alive_);
+  lately_alive_ = std::max<double>(lately_alive_, ++alive_);
   most_alive_ = std::max(most_alive_, alive_);
   return News::kJoined;
 }
@@ -82,8 +81,8 @@ bool Roster::IsInTouch(const Address& worker, const Member& member) const {
 std::vector<Address> Roster::Expire() {
   const double now = runtime_.Now();
   listened_seconds_ += kTickSeconds;
-  const double faded = paced_for_ * std::exp2(-kTickSeconds / kHalfLifeSeconds);
-  paced_for_ = std::max<double>(faded, std::max(alive_, has_listened_ ? 0 : Awaited()));
+  const double faded = lately_alive_ * std::exp2(-kTickSeconds / kHalfLifeSeconds);
+  lately_alive_ = std::max<double>(faded, std::max(alive_, has_listened_ ? 0 : Awaited()));
   has_listened_ |= listened_seconds_ > SilenceLimit();
   std::vector<Address> lost;
   for (auto& [address, member] : members_) {

@@ -55,13 +55,14 @@ class Roster {
   // 0 if it cannot tell yet.
   uint32_t expected() const { return complete() || inherited_ > 0 ? std::max(inherited_, most_alive_) : 0; }
   uint32_t alive() const { return alive_; }
-  // It counts those that have just been lost too, and fades.
-  size_t lately_alive() const { return std::lround(paced_for_); }
+  // Those that were lost fade from this count, by half in kHalfLifeSeconds.
+  size_t lately_alive() const { return std::lround(lately_alive_); }
   std::vector<Machine> Machines(const std::function<bool(const Address&)>& counts = {}) const;
   // Whether that holds for the latest heartbeat of any living worker.
   bool Any(const std::function<bool(const Heartbeat&)>& holds) const;
 
-  double HeartbeatSeconds() const { return HeartbeatSecondsAmong(paced_for_); }
+  // Workers need time to hear of a shorter interval.
+  double HeartbeatSeconds() const { return HeartbeatSecondsAmong(lately_alive_); }
   double SilenceLimit() const { return SilenceLimitAt(HeartbeatSeconds()); }
   // It is past that limit, but others have lately come back from such silences.
   bool IsSuspected(const Address& worker) const { return members_.at(worker).silent_for > SilenceLimit(); }
@@ -80,9 +81,7 @@ class Roster {
   uint32_t most_alive_ = 0;
   uint32_t inherited_ = 0;
   uint32_t told_ = 0;
-  // The number of workers from which the heartbeat interval is worked out. It falls slowly, because workers
-  // need time to hear of a shorter interval.
-  double paced_for_ = 0;
+  double lately_alive_ = 0;
   Patience patience_{kHalfLifeSeconds};
   bool has_listened_ = false;
   double listened_seconds_ = 0;

@@ -110,6 +110,17 @@ TEST_F(RosterTest, ASilentWorkerIsOnlySuspectedIfSuchSilencesHaveLatelyEnded) {
   EXPECT_THAT(roster.Expire(), ElementsAre("w"));
 }
 
+TEST_F(RosterTest, AWorkerThatComesBackFromALossDoesNotSlowTheNoticeOfTheNext) {
+  Hear("paused", 1, 1);
+  runtime.Advance(5);
+  ASSERT_THAT(roster.Expire(), ElementsAre("paused"));
+  ASSERT_EQ(Hear("paused", 1, 2), News::kJoined);
+  Hear("next", 1, 1);
+  runtime.Advance(roster.SilenceLimit() + kTickSeconds);
+  runtime.Hear("paused");
+  EXPECT_THAT(roster.Expire(), ElementsAre("next"));
+}
+
 TEST_F(RosterTest, AWorkerOnCrowdedCoresMayBeSilentForLonger) {
   Hear("free", 1, 1);
   Heartbeat crowded = roster.members().at("free").latest;
