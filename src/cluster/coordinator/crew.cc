@@ -143,10 +143,6 @@ Crew::Changes Crew::Review(double now, bool store_works, bool wants_witness) {
   for (const auto& [worker, cause] : ailing_) {
     if (!records_.at(worker).is_barred) Name(worker, cause);
   }
-  if (roster_.lately_alive() >= most_alive_ || now - most_alive_at_ > kLatecomerSeconds) {
-    most_alive_ = roster_.lately_alive();
-    most_alive_at_ = now;
-  }
   // The room of one that is held up is of no use for making again what a failed worker took with it.
   const size_t unhindered =
       std::ranges::count_if(able, [&](const Address& worker) { return !IsHeldUp(worker); });
@@ -213,8 +209,9 @@ std::optional<Failure> Crew::Verdict(double now) const {
     }
   }
   if (failed.empty()) return std::nullopt;
-  // A leader that is cut off loses its workers one by one, which must not make the few bad ones seem many.
-  const size_t few = FewOf(std::max<size_t>({2, planned(), most_alive_}));
+  // A small crew may have just the bad workers, and the sound ones may just have been lost.
+  const size_t fleet = roster_.lately_alive();
+  const size_t few = FewOf(std::max<size_t>({2, planned(), fleet}));
   // The few bad workers may all say the same, while the others each name another file of the job.
   const auto likelihood = [&](const Record* record) {
     const size_t count = alike[record->failure->message()];
@@ -228,7 +225,7 @@ std::optional<Failure> Crew::Verdict(double now) const {
   const bool are_few = failed.size() <= few;
   const size_t left = are_few ? std::max<size_t>(fitting, planned()) - failed.size() : working;
   const bool some_may_tell =
-      fitting < planned() || (are_few && failed.size() < most_alive_) || (alike.size() > 1 && some_can_try);
+      fitting < planned() || (are_few && failed.size() < fleet) || (alike.size() > 1 && some_can_try);
   const double failed_at = std::ranges::max(failed, {}, &Record::sound_at)->sound_at;
   if (left >= Fewest() || (some_may_tell && now - failed_at < kLatecomerSeconds)) return std::nullopt;
   return likeliest;

@@ -114,8 +114,6 @@ class Crew {
   std::map<Address, std::string> ailing_;
   Address witness_;
   std::set<Address> members_;
-  size_t most_alive_ = 0;  // Lately, and in the whole fleet: a small crew may have just the bad ones.
-  double most_alive_at_ = 0;
 };
 
 }  // namespace nearjoin

@@ -63,6 +63,19 @@ TEST_F(CrewTest, AnErrorThatOverAThirdMeetIsTheJobs) {
   EXPECT_EQ(crew.Verdict(2).value().message(), "a bad row");
 }
 
+TEST_F(CrewTest, TwoBadWorkersOfEightFailNoJobThatHasBorrowedJustThose) {
+  plan.mutable_fleet()->set_workers(1);
+  for (const char* worker : {"e", "f", "g", "h"}) says[worker] = says["a"];
+  HearAll();
+  ASSERT_EQ(roster.alive(), 8);
+  Crew borrowed(
+      plan, roster, [](const std::string& /*event*/) {}, [](const Address& worker) { return worker < "c"; });
+  borrowed.Review(0, true);
+  for (const char* worker : {"a", "b"}) borrowed.NoteFailure(worker, FailureOf("read-only"));
+  borrowed.Review(1, true);
+  EXPECT_FALSE(borrowed.Verdict(1));
+}
+
 TEST_F(CrewTest, TwoBadWorkersOfEightFailNoJobThatBeginsWhileHalfAreAway) {
   const std::vector<Address> away{"e", "f", "g", "h"};
   for (const Address& worker : away) says[worker] = says["a"];
