@@ -158,13 +158,9 @@ void Ledger::SaveProgress(const std::string& job_id, const std::string& run_id, 
                           Progress progress) const {
   progress.set_format_version(FormatVersionOf(progress));
   progress.set_run_id(run_id);
-  const std::string folder = JobFile(state_url_, job_id, kProgress);
-  const std::string url = std::format("{}/{:016x}.json", folder, name);
-  store_.Put(url, ToJson(progress));
+  store_.Put(std::format("{}/{:016x}.json", JobFile(state_url_, job_id, kProgress), name), ToJson(progress));
   // The clean-up comes after the ending, so either it finds this file, or this finds the ending.
-  if (!ReadEnding(job_id)) return;
-  store_.Delete(url);
-  store_.DeleteEmptyFolders(folder);
+  DeleteLateFiles(job_id);
 }
 
 Progress Ledger::ReadProgress(const Plan& plan, Pool& store_pool) const {
@@ -258,6 +254,10 @@ void Ledger::Retire(const std::string& job_id) const {
 void Ledger::DeleteWorkingFiles(const std::string& job_id) const {
   store_.DeleteFolder(JobFile(state_url_, job_id, kProgress));
   store_.DeleteFolder(JobFile(state_url_, job_id, kScratch));
+}
+
+void Ledger::DeleteLateFiles(const std::string& job_id) const {
+  if (ReadEnding(job_id)) DeleteWorkingFiles(job_id);
 }
 
 void Ledger::Dequeue(const std::string& job_id) const { store_.Delete(state_url_ + "/queue/" + job_id); }

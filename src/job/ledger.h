@@ -65,6 +65,8 @@ class Ledger {
   void Retire(const std::string& job_id) const;
   void DeleteWorkingFiles(const std::string& job_id) const;
   void Dequeue(const std::string& job_id) const;
+  // Deletes the working files, if the job that now has this id has ended.
+  void DeleteLateFiles(const std::string& job_id) const;
   // Deletes the records too, but for the list of skipped rows.
   void Forget(const std::string& job_id) const;
   // The same for a job that ended long ago. The plan goes first, since alone it is a job that has not ended.

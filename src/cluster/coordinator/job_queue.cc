@@ -77,6 +77,7 @@ Detached JobQueue::FollowStore() {
     for (auto& [plan, ending] : found.jobs) {
       if (closed_.contains(plan.job_id()) || jobs_.contains(plan.job_id())) continue;
       QueuedJob& job = Add(std::move(plan));
+      job.is_taken_over = true;
       if (!ending) continue;
       // Only its clean-up is left, which needs no workers.
       job.stage = QueuedJob::Stage::kEnding;
@@ -183,6 +184,9 @@ Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending) {
   // Workers may still be writing parts of a job that was cut short, or second copies of a committed job's
   // parts. The clean-up waits for them, or it would leave those files behind.
   const bool is_committed = ending.state() == JobStatus::COMMITTED;
+  const bool has_lost_nodes = jobs_.at(ending.job_id()).is_taken_over ||
+                              ending.report().counters().workers_lost() > 0 ||
+                              !ending.report().sat_out().empty();
   if (!alone_ && is_committed) Close(ending);
   const double deadline = runtime_.Now() + (is_committed ? kLongDrainSeconds : kShortDrainSeconds);
   while (!alone_ && runtime_.Now() <= deadline && WorkersAreAt(*plan))
@@ -205,6 +209,16 @@ Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending) {
   if (is_freed) co_await step(Dequeue);
   if (alone_) Close(ending);
   closed_.erase(ending.job_id());
+  if (!alone_ && has_lost_nodes) SweepLateWrites(ending.job_id());
+}
+
+// A node that was cut off may never learn that its last write arrived, and so cannot take it back.
+Detached JobQueue::SweepLateWrites(std::string job_id) {
+  const Ledger ledger(runtime_.store(), state_url_);
+  for (double pause = kQueuePollSeconds; pause < kForgetSeconds;) {
+    co_await scope_.Sleep(std::exchange(pause, 2 * pause));
+    co_await scope_.Succeeds([ledger, job_id] { ledger.DeleteLateFiles(job_id); });
+  }
 }
 
 Future<JobStatus> JobQueue::Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal) {

@@ -69,6 +69,7 @@ class JobQueue {
   Detached KeepHistory();
   Future<JobStatus> Commit(QueuedJob& job, std::shared_ptr<const Outcome> proposal);
   Detached Finish(std::shared_ptr<const Plan> plan, JobStatus ending);
+  Detached SweepLateWrites(std::string job_id);
   // Whether a cancel should no longer wait for the output.
   bool GivesUp(const QueuedJob& job) const;
   bool HasWholeRecords(const QueuedJob& job) const;

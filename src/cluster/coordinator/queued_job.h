@@ -57,8 +57,9 @@ struct QueuedJob {
   JobStatus figures;                 // The last known ones, which are reported while it is not running.
   std::optional<Progress> finished;  // When it last left its crew. The store may lack some of that.
   std::vector<Future<>::Promise> watchers;  // Of its ending.
-  bool is_new = false;        // This leader has only just stored its plan, so there is nothing to read first.
-  bool is_cancelled = false;  // A client has asked for that.
+  bool is_new = false;  // This leader has only just stored its plan, so there is nothing to read first.
+  bool is_taken_over = false;  // From an earlier leader.
+  bool is_cancelled = false;   // A client has asked for that.
 
   // Its workers.
   uint32_t min_workers = 0;  // That it waits for, while its plan has no steps. A retry may lower it.

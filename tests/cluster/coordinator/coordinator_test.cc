@@ -72,6 +72,18 @@ TEST_F(CoordinatorTest, ALeaderThatAloneIsCutOffFromTheStoreIsReplaced) {
   EXPECT_EQ(Lease().address(), "second");
 }
 
+TEST_F(CoordinatorTest, ProgressOfAnEarlierLeaderThatArrivesAfterTheJobsEndDoesNotStay) {
+  Submit();
+  RunUntilAccepted();
+  ++world.at("first").store_cuts;
+  ASSERT_TRUE(CommitsWithin(30));
+  world.timeline.RunFor(60);
+  const std::string late = JobFile(kStateUrl, job.id, "progress/late.json");
+  world.store.Put(late, "{}");
+  world.timeline.RunFor(70);
+  EXPECT_FALSE(world.store.Stat(late));
+}
+
 TEST_F(CoordinatorTest, ALeaderThatIsCutOffFromTheStoreHearsOfItsSuccessor) {
   ++world.at("first").store_cuts;
   world.timeline.RunFor(15);
