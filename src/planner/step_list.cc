@@ -242,7 +242,9 @@ void AddCalibration(const Plan& plan, StepList& steps, std::initializer_list<Ste
   const uint64_t owners = std::max(2 * (layout.copies() - 1), plan.fleet().workers() / kHoldersPerOwner);
   const uint64_t blocks = std::max(DivideUp(queries, rows), std::min(owners, queries / 64));
   const uint32_t answering = steps.AddSweep(Step::ANSWER_SAMPLE, blocks, "answering a sample", after);
-  steps.last().set_keeping(layout.passes() > 1 ? Step::IN_STORE : Step::IN_MEMORY);
+  // On their workers, the answers would be of use only while all of those lived.
+  steps.last().set_keeping(layout.passes() > 1 || plan.fleet().workers() > 1 ? Step::IN_STORE
+                                                                             : Step::IN_MEMORY);
   steps.AddFinding(Step::CALIBRATE, kActivity, answering);
 }
 

@@ -22,8 +22,7 @@ constexpr double kStorePauseSeconds = 1;
 bool IsSmall(const Plan& plan, const Need& need) {
   const Step& source = StepAt(plan, need.step);
   return need.selection.table() != Selection::ROWS || need.step < FindStep(plan, Step::TRAIN) ||
-         source.keeping() == Step::FINDING || source.kind() == Step::ADD_COUNTS ||
-         source.kind() == Step::ANSWER_SAMPLE || plan.has_opening();
+         source.keeping() == Step::FINDING || source.kind() == Step::ADD_COUNTS || plan.has_opening();
 }
 
 }  // namespace
@@ -127,8 +126,8 @@ void Inflow::Read(uint32_t index) {
     context_.troubles.Want(task.step, task.index);
     AskAgainSoon(kStorePauseSeconds);
   };
-  // A block reads its own carry as it wrote it, with no slot.
-  if (need_.tasks.size() == 1) {
+  // Blocks' answers are read as they were written, with no slot.
+  if (StepAt(context_.plan(), need_.step).has_pass()) {
     context_.store_gate.Write(scope_, 0, read, done, context_.OnError());
   } else {
     context_.store_gate.Persist(scope_, 0, read, done, context_.OnError());
