@@ -32,12 +32,10 @@ inline constexpr double kReliefPauseSeconds = 20 * kTakeOverSeconds;
 // A standby finds a new leader within this time, and then pings it several times in it.
 inline constexpr double kStandbySilenceSeconds = 3 * kRenewSeconds;
 inline constexpr double kWorkerOpinionSeconds = 32 * kBeatSeconds;  // Enough for workers that all restarted.
-inline constexpr double kStandbyOpinionSeconds = 40 * kBeatSeconds;
 
 // The queue of jobs.
 inline constexpr double kQueuePollSeconds = 8 * kBeatSeconds;
 inline constexpr double kWaitingAnswerSeconds = 4 * kBeatSeconds;  // Until a client hears why it waits.
-inline constexpr double kResubmitSeconds = 12 * kBeatSeconds;  // For a waiting client to find a new leader.
 inline constexpr double kStuckRetrySeconds = 4 * kBeatSeconds;
 inline constexpr double kReliefSeconds = 40 * kBeatSeconds;  // For a standby to take over a stuck job.
 // For workers to come back, before a job that lacks them gives way or is planned again.

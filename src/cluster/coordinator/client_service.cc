@@ -28,7 +28,7 @@ Error NoJobError(const std::string& job_id, const History& history, int64_t now_
     if (past.job_id() != job_id || past.state() != JobStatus::REFUSED) continue;
     // Its client has only been told to try again, and may be about to.
     const bool is_recent =
-        static_cast<double>(std::abs(now_us - past.submitted_us())) / 1e6 < kResubmitSeconds;
+        static_cast<double>(std::abs(now_us - past.submitted_us())) / 1e6 < kTakeOverSeconds;
     if (is_recent && ToError(past.failure()).kind() == ErrorKind::kUnavailable)
       return ToError(past.failure());
     message += std::format(", since it was refused: {}", past.failure().message());

@@ -27,7 +27,7 @@ class ClientService {
         roster_(roster),
         opinions_(opinions),
         hooks_(std::move(hooks)),
-        knows_submits_at_(runtime.Now() + (has_predecessor ? kResubmitSeconds : 0)) {}
+        knows_submits_at_(runtime.Now() + (has_predecessor ? kTakeOverSeconds : 0)) {}
 
   Detached OnRequest(Address client, Request request);
 

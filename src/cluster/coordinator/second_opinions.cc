@@ -174,7 +174,7 @@ Future<bool> SecondOpinions::AskStandbys(Request::Submit submit, Life asker) {
   if (standbys.empty() || !*asker) co_return false;
   OpinionQuestion question;
   *question.mutable_submit() = std::move(submit);
-  co_return (co_await Poll(question, std::nullopt, kStandbyOpinionSeconds, standbys)).same > 0;
+  co_return (co_await Poll(question, std::nullopt, kReliefSeconds, standbys)).same > 0;
 }
 
 Detached SecondOpinions::TryToAdmit(Address leader, OpinionQuestion question) {
