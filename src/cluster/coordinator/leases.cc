@@ -10,7 +10,6 @@
 namespace nearjoin {
 namespace {
 
-constexpr double kChurnedShare = 0.4;  // One loss of all workers gives 0.39.
 // Until a task of the step has finished, there is only the planner's guess.
 constexpr double kGuessFactor = 10;
 // Tasks that are all late have a common cause, and running them twice would only add to it.
@@ -25,7 +24,6 @@ constexpr double kTasksExaminedPerSecond = 100'000;
 Leases::Leases(Step step, uint32_t fleet, uint32_t awaited)
     : step_(std::move(step)),
       awaited_(awaited),
-      recent_tasks_(1 + 2.0 * fleet * step_.tasks_per_worker()),
       hedges_stragglers_(fleet >= kLargeFleet && StaysOnItsWorker(step_) && !step_.has_pass()),
       workers_per_task_(hedges_stragglers_ && fleet >= kLargeFleet * step_.tasks() && !step_.reads_input() &&
                                 !step_.has_beside() && step_.keeping() != Step::ON_SCRATCH
@@ -126,8 +124,6 @@ std::vector<Address> Leases::Finish(uint32_t task, double now) {
   fresh_.erase(task);
   if (leased_.erase(task) == 0) return {};
   ++finished_;
-  lost_share_ -= lost_share_ / recent_tasks_;
-  is_churned_ &= lost_share_ > kChurnedShare / 4;
   latency_.Add(now - std::max(lease.mapped().latest_at, excused_until_));
   for (const Address& worker : lease.mapped().workers) tasks_of_[worker].erase(task);
   return {lease.mapped().workers.begin(), lease.mapped().workers.end()};
@@ -143,11 +139,7 @@ std::set<uint32_t> Leases::CloseAll() {
 
 std::set<uint32_t> Leases::Release(const Address& worker) {
   std::set<uint32_t> tasks = TasksOf(worker);
-  for (const uint32_t task : tasks) {
-    Release(worker, task);
-    lost_share_ += (1 - lost_share_) / recent_tasks_;
-  }
-  is_churned_ |= lost_share_ > kChurnedShare;
+  for (const uint32_t task : tasks) Release(worker, task);
   tasks_of_.erase(worker);
   return tasks;
 }

@@ -43,8 +43,6 @@ class Leases {
 
   const std::set<uint32_t>& TasksOf(const Address& worker) const;
   bool IsOpen(uint32_t task) const { return open_.contains(task); }
-  // Lately, more tasks were lost with their workers than one loss of the whole fleet explains.
-  bool is_churned() const { return is_churned_; }
   bool has_finished_some() const { return open_.size() < step_.tasks(); }
   bool done() const { return open_.empty(); }
   bool has_done_awaited() const { return open_.empty() || open_.begin()->first >= awaited_; }
@@ -71,9 +69,6 @@ class Leases {
   Step step_;
   uint32_t width_ = step_.tasks_per_worker();
   uint32_t awaited_;
-  double recent_tasks_;    // Twice what the fleet holds.
-  double lost_share_ = 0;  // Of those.
-  bool is_churned_ = false;
   bool hedges_stragglers_;
   size_t workers_per_task_;
   std::map<uint32_t, Lease> open_;

@@ -47,7 +47,9 @@ Placement::Placement(const Layout& layout, uint32_t pass, uint64_t seed)
       load_seconds_(layout.stripe_seconds()) {}
 
 void Placement::Add(const Address& worker, const Heartbeat& heartbeat, double now) {
-  are_replaced_ = placed_ && (now - lost_at_ < kPingSeconds || held_.size() < placed_among_);
+  joined_at_[worker] = now;
+  // Where each stripe has another copy meanwhile, the next replacement gets its own time.
+  if (awaits_replacement_ && std::ranges::none_of(copies_, std::ranges::empty)) lost_at_ = now;
   std::set<uint32_t>& held = held_[worker];
   for (const bool ready : {true, false}) {
     std::set<std::pair<size_t, uint32_t>> rarest_first;
@@ -70,6 +72,7 @@ void Placement::Remove(const Address& worker) {
   for (const uint32_t index : held_[worker]) copies_[index].erase(worker);
   held_.erase(worker);
   retiring_.erase(worker);
+  joined_at_.erase(worker);
   changed_.erase(worker);
   speeds_.erase(worker);
   stragglers_.erase(worker);
@@ -161,10 +164,16 @@ void Placement::FillHomes(double now) {
   }
 }
 
+bool Placement::CameWithAHolder(const Address& worker, uint32_t index) const {
+  return std::ranges::any_of(copies_[index] | std::views::keys, [&](const Address& holder) {
+    return std::abs(joined_at_.at(worker) - joined_at_.at(holder)) < load_seconds_ + kBeatSeconds;
+  });
+}
+
 // The heaviest of the stripes with the fewest copies goes to the least busy of the workers with the fewest
 // stripes, until each has its share. A stripe with no copy also takes a worker's room for repairs, or a
 // spare's.
-void Placement::Fill(double now) {
+void Placement::Fill(double now, bool parts_cohorts) {
   using Taker = std::tuple<size_t, double, uint64_t, const Address*>;
   const double most_load = MostLoadOfCopy(loads_);
   const auto wanted = [&](uint32_t index) { return std::ceil(loads_[index] / most_load); };
@@ -186,9 +195,10 @@ void Placement::Fill(double now) {
   for (uint32_t index = 0; index < copies_.size(); ++index) needs.insert(need(index));
   for (lacks_room_ = false; !needs.empty() && !lacks_room_;) {
     const uint32_t index = std::get<uint32_t>(needs.extract(needs.begin()).value());
-    const bool is_lost = copies_[index].empty();
+    const bool is_lost = copies_[index].empty() && !awaits_replacement_;
     const auto best = std::ranges::find_if(takers, [&](const Taker& each) {
       const Address& worker = *std::get<const Address*>(each);
+      if (parts_cohorts && CameWithAHolder(worker, index)) return false;
       return is_lost ? MakeRoom(worker, 1)
                      : !copies_[index].contains(worker) && !stragglers_.contains(worker);
     });
@@ -199,7 +209,8 @@ void Placement::Fill(double now) {
       return !stragglers_.contains(holder);
     });
     const bool is_short = static_cast<double>(useful) < fewest;
-    const size_t most = is_short ? layout_.max_stripes_per_worker() : layout_.stripes_per_worker();
+    const size_t most =
+        is_short && !awaits_replacement_ ? layout_.max_stripes_per_worker() : layout_.stripes_per_worker();
     if (best == takers.end() || (!is_lost && std::get<0>(*best) >= most)) continue;
     const Address& worker = *std::get<const Address*>(takers.extract(best).value());
     Assign(worker, index, now);
@@ -290,17 +301,20 @@ bool Placement::EaseBurdens(double now) {
   return added;
 }
 
-void Placement::Repair(double now) {
+void Placement::Repair(double now, bool is_churned) {
   const bool are_fewer = held_.size() < placed_among_;
-  if (are_fewer && !awaits_replacement_) lost_at_ = now;
+  const bool awaited = awaits_replacement_;
+  if (are_fewer && !awaited) lost_at_ = now;
   // A worker that comes at once takes the lost one's place, so that no other need load its stripes too.
-  awaits_replacement_ = are_fewer && are_replaced_ && now - lost_at_ < kPingSeconds;
-  if (awaits_replacement_) return;
-  placed_among_ = held_.size();
+  awaits_replacement_ = are_fewer && is_churned && now - lost_at_ < kPingSeconds;
+  needs_repair_ |= awaited && !awaits_replacement_;
+  if (!awaits_replacement_) placed_among_ = held_.size();
   if (!std::exchange(needs_repair_, false) || held_.empty() || copies_.empty() || !is_loading_) return;
   FillHomes(now);
-  Fill(now);
-  for (int round = 0; round < kEasingRounds && !lacks_room_ && EaseBurdens(now);) ++round;
+  if (is_churned) Fill(now, /*parts_cohorts=*/true);
+  Fill(now, /*parts_cohorts=*/false);
+  for (int round = 0; round < kEasingRounds && !lacks_room_ && !awaits_replacement_ && EaseBurdens(now);)
+    ++round;
   placed_ = true;
 }
 

@@ -37,7 +37,9 @@ class Placement {
   // Takes the predicted shares of the work, of the stripes of all passes. They are equal until then.
   void Weigh(std::span<const float> loads);
   // Gives new workers their stripes, and more copies to stripes that have too few for their load.
-  void Repair(double now);
+  // Under churn it waits a moment for a replacement. Workers that came together then tend to go together, so
+  // they get different stripes if they can.
+  void Repair(double now, bool is_churned = false);
   // Gives an idle worker a copy of each stripe that holds up the job: for several times what a load takes,
   // most workers have been idle, and none of its holders. Returns those stripes.
   std::vector<uint32_t> Unblock(const std::set<Address>& idle, double now);
@@ -74,7 +76,8 @@ class Placement {
 
   void Assign(const Address& worker, uint32_t index, double now);
   void FillHomes(double now);
-  void Fill(double now);
+  bool CameWithAHolder(const Address& worker, uint32_t index) const;
+  void Fill(double now, bool parts_cohorts);
   // On one of the workers that `burdens` names. Given the `laggards`, it may leave another stripe with just
   // one copy, if neither worker is among them.
   bool AddCopy(uint32_t index, double now, const std::map<Address, double>& burdens,
@@ -111,7 +114,7 @@ class Placement {
   size_t placed_among_ = 0;  // Workers, at the last repair.
   bool awaits_replacement_ = false;
   double lost_at_ = -INFINITY;
-  bool are_replaced_ = false;  // The latest worker to join came at once after a loss.
+  std::map<Address, double> joined_at_;
   uint32_t reloads_ = 0;
   std::vector<double> blocking_since_;  // By index.
   double load_seconds_;                 // Of recent copies.

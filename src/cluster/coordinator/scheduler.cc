@@ -20,6 +20,7 @@ namespace {
 // the one that wants a working file.
 constexpr uint32_t kMostMissingParts = 2;
 constexpr uint32_t kMostMissingFiles = 4;
+constexpr uint32_t kMostBlocksAtRisk = 2;
 constexpr double kUnsavedShareOfAge = 0.01;
 
 std::map<TaskId, Receipt> ReceiptsIn(const Progress& progress) {
@@ -91,6 +92,7 @@ void Scheduler::ReviewCrew() {
 void Scheduler::Enlist(const Address& worker) {
   const Heartbeat& heartbeat = HeartbeatOf(worker);
   routes_.NoteCrewChange();
+  churn_.NoteJoined();
   budget_.Add(worker, heartbeat.store());
   if (placement_) AddToPlacement(worker);
   HearProducts(worker);
@@ -118,6 +120,7 @@ void Scheduler::OnJoined(const Address& worker) {
 void Scheduler::OnLost(const Address& worker, uint64_t incarnation) {
   if (proposal_ || !crew_.NoteLost(worker)) return suspects_.Acquit();
   meter_.CountLoss();
+  churn_.NoteLost();
   crew_is_stale_ = true;
   const std::vector<TaskId> tasks = Discharge(worker);
   suspects_.NoteTurnover(tasks, crew_.members().size());
@@ -212,6 +215,7 @@ void Scheduler::Collect(const Address& worker, const FinishedTask& finished) {
   if (!board_.receipts().contains(task)) {
     meter_.CountFinished(finished);
     suspects_.Acquit();
+    if (StepAt(plan_, task.step).has_pass()) churn_.NoteFinishedBlock();
     *unsaved_.add_receipts() = finished.receipt();
     if (!finished.receipt().parts().empty()) writers_[task] = worker;
   }
@@ -253,14 +257,14 @@ void Scheduler::Tick() {
 }
 
 // Blocks that wait for lost stripes leave the others idle. So further blocks begin, one on each worker for
-// every few seconds of that. Under churn a worker takes just one, which then ends sooner than it does.
+// every few seconds of that. Under churn a worker takes few, which then end sooner than it does.
 void Scheduler::Widen(uint32_t number) {
   Leases& leases = board_.LeasesOf(number);
   if (placement_->Ready() || !leases.has_finished_some()) whole_at_ = runtime_.Now();
   const auto more = static_cast<uint32_t>((runtime_.Now() - whole_at_) / kLateTaskSeconds);
-  leases.set_width(leases.is_churned() ? 1
-                                       : StepAt(plan_, number).tasks_per_worker() +
-                                             std::min(more, plan_.bounds().spare_blocks()));
+  const uint32_t width =
+      StepAt(plan_, number).tasks_per_worker() + std::min(more, plan_.bounds().spare_blocks());
+  leases.set_width(churn_.is_high() ? std::min(width, kMostBlocksAtRisk) : width);
 }
 
 // While the store is busy, it is the likely cause of a late load.
@@ -304,7 +308,7 @@ void Scheduler::Place() {
   }
   const std::optional<uint32_t> finding = FindingToLoad(plan_);
   if (!placement_->is_loading() && (!finding || board_.IsFinished(*finding))) placement_->StartLoading(now);
-  placement_->Repair(now);
+  placement_->Repair(now, churn_.is_high());
 }
 
 // A read whose input is being made again holds no slot, since the making may need it.
@@ -345,6 +349,9 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
   if (!board_.HasRoomForProduct(worker, number)) return GrantWithoutRoom(worker, number);
   Leases& leases = board_.LeasesOf(number);
   if (!budget_.IsBusy(runtime_.Now()) && leases.GrantStraggler(worker, runtime_.Now())) return true;
+  // Under churn, those that have lived longest would collect the products, and take them all along.
+  if (churn_.is_high() && board_.HasItsShare(worker, number, crew_.members().size()))
+    return may_hedge && leases.GrantLate(worker, runtime_.Now());
   if (const Step& step = StepAt(plan_, number); step.has_beside() && leases.next()) {
     const uint32_t source = *FindStep(plan_, step.beside());
     for (const TaskId kept : board_.ProductsOf(worker)) {
@@ -504,6 +511,7 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   orders.set_winds_down(MayLeave(worker));
   orders.set_store_slots(budget_.SlotsOf(worker));
   orders.set_store_is_busy(budget_.IsBusy(runtime_.Now()));
+  orders.set_loses_blocks(churn_.is_high());
   if (placement_) placement_->FillOrders(worker, orders);
 }
 

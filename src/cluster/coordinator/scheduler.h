@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 
+#include "cluster/coordinator/churn.h"
 #include "cluster/coordinator/crew.h"
 #include "cluster/coordinator/lineup.h"
 #include "cluster/coordinator/meter.h"
@@ -96,6 +97,7 @@ class Scheduler {
   TaskBoard board_;
   StoreBudget budget_;
   SuspectTasks suspects_;
+  Churn churn_{plan_};
   Lineup lineup_;
   std::map<uint32_t, TaskHomes> homes_;  // By step.
   RouteBook routes_;

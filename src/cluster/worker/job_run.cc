@@ -155,6 +155,7 @@ void JobRun::Follow(Orders orders) {
 
 void JobRun::Apply() {
   context_.store_is_busy = orders_.store_is_busy();
+  context_.loses_blocks = orders_.loses_blocks();
   context_.store_gate.SetSlots(orders_.store_slots());
   std::erase_if(assignments_, [&](const auto& assigned) {
     return std::ranges::none_of(orders_.tasks(),

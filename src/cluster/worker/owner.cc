@@ -36,7 +36,7 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
           .NextRound(work->pool());
     });
     span_ = std::make_shared<const Span>(std::move(span));
-    trail_.emplace(context_, step, *span_);
+    co_await trail_.emplace(context_).Look(step, *span_);
     for (round_ = std::move(round); !round_.visits.empty();) round_ = co_await Travel();
     best.push_back(span_->best());
     counters_.set_pairs(counters_.pairs() + trail_->skipped_pairs());
@@ -87,7 +87,7 @@ Future<Round> Owner::Travel() {
     }
     OpenVisits();
     const bool ends_round = visits.empty() && delivery_.open() == 0;
-    const bool saves = !round_.rests_on_floors && !ends_round && !unmerged_.empty() && trail_->IsDue(*span_);
+    const bool saves = !round_.rests_on_floors && !unmerged_.empty() && trail_->IsDue(*span_);
     if (!ends_round && !saves && !ShouldMerge()) {
       co_await scope_.Expect([this](const auto& wake) { on_result_ = wake; });
       continue;
@@ -105,7 +105,7 @@ Future<Round> Owner::Travel() {
       return ends_round ? merged.NextRound(work->pool()) : std::pair(merged, Round());
     });
     span_ = std::make_shared<const Span>(std::move(span));
-    if (saves) trail_->Save(span_);
+    if (saves && !(ends_round && next.visits.empty())) trail_->Save(span_);
     if (ends_round) co_return std::move(next);
     merged_ += results->size();
   }
@@ -166,7 +166,7 @@ void Owner::OnCandidates(const Address& holder, const ParcelResult& result,
   for (auto found = candidates.begin(); const TileResult& tile : result.tiles()) {
     VisitResult visit{delivery_.PartyOf(tile.visit()), std::move(*found++)};
     if (!visit.party) continue;
-    trail_->CountPairs(delivery_.StripeOf(tile.visit()), tile.pairs());
+    trail_->Count(delivery_.StripeOf(tile.visit()), tile);
     delivery_.Close(holder, tile, visit.candidates);
     counters_.set_tiles(counters_.tiles() + 1);
     counters_.set_pairs(counters_.pairs() + tile.pairs());

@@ -29,6 +29,7 @@ struct RunContext {
   Calls calls;
   StoreGate store_gate;
   bool store_is_busy = false;
+  bool loses_blocks = false;
 
   std::shared_ptr<GuardedStore> store;
   // All background work holds on to this, and so to the plan and the store.

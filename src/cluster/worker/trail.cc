@@ -1,35 +1,38 @@
 #include "cluster/worker/trail.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace nearjoin {
 namespace {
 
-constexpr double kLeastGapSeconds = 2;
-// What one search may write in a second, for each of its worker's threads.
-constexpr double kBytesPerSecond = 64 << 10;
+// What may be written for each core-second of scoring.
+constexpr double kBytesPerSecond = 128 << 10;
+constexpr double kBytesPerSecondAtRisk = 16 << 20;
 
 }  // namespace
 
-Trail::Trail(RunContext& context, const Step& step, const Span& span) : context_(context) {
-  // The timer must not hold on to the queries.
-  scope_.After(kLeastGapSeconds, [this, &step, queries = std::weak_ptr(span.queries().batch)] {
-    if (const Batch rows = queries.lock()) Read(step, {rows});
+Future<> Trail::Look(const Step& step, const Span& span) {
+  return scope_.Expect([&](const auto& go_on) {
+    if (context_.loses_blocks) return Read(step, span.queries(), go_on);
+    // The timer must not hold on to the queries.
+    scope_.After(kLateTaskSeconds, [this, &step, queries = std::weak_ptr(span.queries().batch)] {
+      if (const Batch rows = queries.lock()) Read(step, {rows}, [] {});
+    });
+    go_on();
   });
 }
 
-void Trail::Read(const Step& step, const Rows& queries) {
+void Trail::Read(const Step& step, const Rows& queries, const std::function<void()>& on_read) {
   url_ = context_.work->WaypointUrl(step, queries);
-  const double begun_at = context_.runtime.Now() - kLeastGapSeconds;
+  const auto done = [this, on_read](std::optional<Waypoint> found) {
+    is_stored_ = found.has_value();
+    found_ = std::move(found);
+    is_idle_ = true;
+    on_read();
+  };
   scope_.Try(
-      Scope::Lane::kStore, 0, [work = context_.work, url = url_] { return work->ReadWaypoint(url); },
-      [=, this](std::optional<Waypoint> found) {
-        is_stored_ = found.has_value();
-        found_ = std::move(found);
-        idle_since_ = begun_at;
-      },
-      [=, this](const Error& /*error*/) { idle_since_ = begun_at; });
+      Scope::Lane::kStore, 0, [work = context_.work, url = url_] { return work->ReadWaypoint(url); }, done,
+      [done](const Error& /*error*/) { done(std::nullopt); });
 }
 
 void Trail::Begin(Round& round) {
@@ -54,11 +57,17 @@ void Trail::DropAnswered(Round& round) {
   });
 }
 
+void Trail::Count(uint32_t stripe, const TileResult& tile) {
+  pairs_at_[stripe] += tile.pairs();
+  unsaved_seconds_ += tile.seconds();
+}
+
 bool Trail::IsDue(const Span& span) const {
-  if (!idle_since_) return false;
+  if (!is_idle_ || !context_.store_gate.is_open()) return false;
   const double bytes = span.found().size() > 0 ? static_cast<double>(BytesOf(span.found().rows)) : 0;
-  return context_.runtime.Now() - *idle_since_ >=
-         std::max(kLeastGapSeconds, bytes / kBytesPerSecond / context_.plan().fleet().threads());
+  const auto [least, rate] = context_.loses_blocks ? std::pair(kTickSeconds, kBytesPerSecondAtRisk)
+                                                   : std::pair(kLateTaskSeconds, kBytesPerSecond);
+  return unsaved_seconds_ >= least && context_.Cost(unsaved_seconds_) * rate >= bytes;
 }
 
 void Trail::NoteAllBut(const std::set<uint32_t>& stripes) {
@@ -70,12 +79,13 @@ void Trail::NoteAllBut(const std::set<uint32_t>& stripes) {
 }
 
 void Trail::Save(std::shared_ptr<const Span> span) {
-  idle_since_.reset();
+  is_idle_ = false;
+  unsaved_seconds_ = 0;
   is_stored_ = true;
   const auto write = [work = context_.work, url = url_, answered = answered_, span = std::move(span)] {
     work->SaveWaypoint(url, {answered, span->found()});
   };
-  const auto rest = [this](const auto& /*result*/) { idle_since_ = context_.runtime.Now(); };
+  const auto rest = [this](const auto& /*result*/) { is_idle_ = true; };
   scope_.Try(Scope::Lane::kStore, 0, WithValue(write), rest, rest);
 }
 

@@ -1,7 +1,7 @@
 // Saves how far a long search has come, and finds what an earlier try at it has saved.
 //
 // A waypoint has the span's best rows, and names the visits whose answers are among them. It only saves time,
-// so nothing waits for one, and its errors are ignored. A search of a few seconds never calls the store.
+// so its errors are ignored. A search of a few seconds calls the store only while the fleet loses blocks.
 #pragma once
 
 #include <map>
@@ -16,13 +16,15 @@ namespace nearjoin {
 
 class Trail {
  public:
-  Trail(RunContext& context, const Step& step, const Span& span);
+  explicit Trail(RunContext& context) : context_(context) {}
 
+  // For a waypoint. It waits for the answer only while one is likely.
+  Future<> Look(const Step& step, const Span& span);
   // Takes the visits that were answered before out of a new round.
   void Begin(Round& round);
   // If an earlier try's waypoint has just come, it does the same, and returns the answers.
   std::optional<VisitResult> CatchUp(Round& round);
-  void CountPairs(uint32_t stripe, uint64_t pairs) { pairs_at_[stripe] += pairs; }
+  void Count(uint32_t stripe, const TileResult& tile);
   uint64_t skipped_pairs() const { return skipped_pairs_; }
 
   bool IsDue(const Span& span) const;
@@ -34,12 +36,13 @@ class Trail {
   std::string stored_url() const { return is_stored_ ? url_ : ""; }
 
  private:
-  void Read(const Step& step, const Rows& queries);
+  void Read(const Step& step, const Rows& queries, const std::function<void()>& on_read);
   void DropAnswered(Round& round);
 
   RunContext& context_;
-  std::string url_;                   // Empty until it has been looked for.
-  std::optional<double> idle_since_;  // Empty before that too, and while it is written.
+  std::string url_;             // Empty until it has been looked for.
+  bool is_idle_ = false;        // Not before that, nor while it is written.
+  double unsaved_seconds_ = 0;  // Of holders.
   bool is_stored_ = false;
   std::optional<Waypoint> found_;
   std::map<uint64_t, uint64_t> answered_;        // As in Waypoint.

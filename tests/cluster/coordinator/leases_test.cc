@@ -81,26 +81,6 @@ TEST(Leases, TheLastOfTheAwaitedTasksIsHedgedAheadOfFreshOnes) {
   EXPECT_FALSE(leases.GrantStraggler("c", 5));
 }
 
-TEST(Leases, OneLossOfAllWorkersIsNoChurn) {
-  Leases leases(StepOf(4, Step::NOTHING));
-  const auto lease_all = [&] {
-    for (uint32_t task = 0; task < 4; ++task) {
-      leases.Open(task);
-      leases.Grant("a", 0);
-    }
-  };
-  for (const bool is_again : {false, true}) {
-    lease_all();
-    leases.Release("a");
-    EXPECT_EQ(leases.is_churned(), is_again);
-  }
-  for (int round = 1; round <= 4; ++round) {
-    lease_all();
-    for (uint32_t task = 0; task < 4; ++task) leases.Finish(task, 1);
-    EXPECT_EQ(leases.is_churned(), round < 4);
-  }
-}
-
 TEST(Leases, OnlyAnUnclaimedTaskIsAdopted) {
   Leases leases = TwoAtATime({0});
   leases.Adopt("a", 0, 0);

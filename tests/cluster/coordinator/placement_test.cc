@@ -60,21 +60,58 @@ TEST(Placement, CopiesAreEven) {
   EXPECT_EQ(placement.reloads(), 0);
 }
 
-TEST(Placement, WaitsASecondForAReplacementOnceOneHasComeThatSoon) {
+TEST(Placement, WorkersThatAreReplacedInTurnSoonLoseNoStripe) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Layout layout = LayoutOf(8, 2, 3);
+    layout.set_copies(2);
+    Placement placement(layout, 0, seed);
+    std::vector<Address> workers = AddWorkers(placement, 8);
+    // A load takes longer than a turn.
+    for (size_t turn = 0; turn < 100; ++turn) {
+      const auto now = static_cast<double>(10 + turn);
+      placement.Remove(workers[turn]);
+      ASSERT_TRUE(turn < 50 || placement.Ready()) << "seed " << seed;
+      placement.Add(workers.emplace_back(std::format("new{}", turn)), {}, now);
+      placement.Repair(now, /*is_churned=*/true);
+      const Address& previous = workers[workers.size() - 2];
+      for (const uint32_t stripe : StripesOf(placement, previous)) placement.NoteReady(previous, stripe, now);
+      for (size_t older = turn + 1; older + 2 < workers.size(); ++older) {
+        for (const uint32_t stripe : StripesOf(placement, workers[older]))
+          placement.NoteReady(workers[older], stripe, now + 1);
+      }
+    }
+  }
+}
+
+TEST(Placement, WorkersThatAllCameTogetherGetTheirSharesUnderChurn) {
+  Placement placement(LayoutOf(2, 1, 1), 0, 1);
+  for (int worker = 0; worker < 8; ++worker) placement.Add(std::to_string(worker), {}, 0);
+  placement.StartLoading(0);
+  placement.Repair(0, /*is_churned=*/true);
+  EXPECT_THAT(Copies(placement), ElementsAre(4, 4));
+}
+
+TEST(Placement, WaitsASecondForReplacementsOnlyUnderChurn) {
   Placement placement(LayoutOf(8, 1, 2), 0, 1);
   AddWorkers(placement, 8);
   auto reloads_at = [&, before = 0U](double now) mutable {
-    placement.Repair(now);
+    placement.Repair(now, /*is_churned=*/true);
     return placement.reloads() - std::exchange(before, placement.reloads());
   };
-  placement.Remove("w0");
-  EXPECT_GT(reloads_at(10), 0);
-  placement.Add("new", {}, 10.1);
-  EXPECT_GT(reloads_at(10.1), 0);
   for (const char* worker : {"w1", "w2", "w3"}) placement.Remove(worker);
   EXPECT_EQ(reloads_at(20), 0);
+  // One replacement does not wait for the others.
+  placement.Add("new", {}, 20.1);
+  EXPECT_EQ(reloads_at(20.1), 1);
+  EXPECT_THAT(StripesOf(placement, "new"), testing::SizeIs(1));
   EXPECT_GT(reloads_at(21), 0);
   EXPECT_THAT(Copies(placement), Each(testing::Gt(0)));
+
+  Placement calm(LayoutOf(8, 1, 2), 0, 1);
+  AddWorkers(calm, 8);
+  calm.Remove("w0");
+  calm.Repair(10);
+  EXPECT_GT(calm.reloads(), 0);
 }
 
 TEST(Placement, KeepsNoMoreOfAnEarlierJobsStripesThanFit) {

@@ -155,6 +155,21 @@ def test_a_long_block_goes_on_from_where_its_lost_owner_was(nearjoin, start_clus
     assert night.assert_right()["tiles"] < 64 * blocks
 
 
+@pytest.mark.parametrize("method", METHODS)
+def test_under_churn_the_sample_and_short_blocks_are_stored(start_cluster, tables, tmp_path, method):
+    cluster = start_cluster(4, "--threads", 1, "--memory", "1G", env=SLOW)
+    options = [*tables, *METHODS[method], "--no-prune"]
+    night = Night(cluster, tmp_path, options, "--stripes", 4, rows=200 if method == "exact" else 500)
+    if method == "approx":
+        wait_until(lambda: night.carries("ANSWER_SAMPLE"))
+    wait_until(night.parts)
+    for turn, worker in enumerate(list(cluster.workers)):
+        if turn >= 2:
+            wait_until(lambda: list(night.records.glob("scratch/*/waypoint-*")))
+        defects.restart_with(cluster, worker)
+    assert night.assert_right()["passes"] == 1
+
+
 def test_a_fleet_that_grows_takes_fewer_passes(nearjoin, start_cluster, tmp_path):
     nearjoin.run("generate", "--out", tmp_path, "--query-rows", "20k", "--base-rows", "1500k", "--dims", 64)
     tables = ["--queries", tmp_path / "queries", "--base", tmp_path / "base"]
