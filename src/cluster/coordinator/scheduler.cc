@@ -349,9 +349,6 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
   if (!board_.HasRoomForProduct(worker, number)) return GrantWithoutRoom(worker, number);
   Leases& leases = board_.LeasesOf(number);
   if (!budget_.IsBusy(runtime_.Now()) && leases.GrantStraggler(worker, runtime_.Now())) return true;
-  // Under churn, those that have lived longest would collect the products, and take them all along.
-  if (churn_.is_high() && board_.HasItsShare(worker, number, crew_.members().size()))
-    return may_hedge && leases.GrantLate(worker, runtime_.Now());
   if (const Step& step = StepAt(plan_, number); step.has_beside() && leases.next()) {
     const uint32_t source = *FindStep(plan_, step.beside());
     for (const TaskId kept : board_.ProductsOf(worker)) {

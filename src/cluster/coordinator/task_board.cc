@@ -81,19 +81,11 @@ std::vector<TaskId> TaskBoard::TasksOf(const Address& worker) const {
 }
 
 // A spare copy takes up room too, until the worker has dropped it.
-size_t TaskBoard::RoomTaken(const Address& worker, uint32_t step) const {
-  const auto kept = copies_.find({step, worker});
-  return leases_[step].TasksOf(worker).size() + (kept == copies_.end() ? 0 : kept->second);
-}
-
 bool TaskBoard::HasRoomForProduct(const Address& worker, uint32_t step) const {
   const uint32_t most = StepAt(plan_, step).products_per_worker();
-  return most == 0 || RoomTaken(worker, step) < most;
-}
-
-bool TaskBoard::HasItsShare(const Address& worker, uint32_t step, size_t workers) const {
-  return StepAt(plan_, step).products_per_worker() > 0 &&
-         RoomTaken(worker, step) * workers >= StepAt(plan_, step).tasks();
+  const auto kept = copies_.find({step, worker});
+  return most == 0 ||
+         leases_[step].TasksOf(worker).size() + (kept == copies_.end() ? 0 : kept->second) < most;
 }
 
 const Address* TaskBoard::KeeperOf(TaskId task) const {

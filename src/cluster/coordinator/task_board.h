@@ -38,8 +38,6 @@ class TaskBoard {
   Leases& LeasesOf(uint32_t step) { return leases_[step]; }
   std::vector<TaskId> TasksOf(const Address& worker) const;
   bool HasRoomForProduct(const Address& worker, uint32_t step) const;
-  // Of the step's products, among so many.
-  bool HasItsShare(const Address& worker, uint32_t step, size_t workers) const;
   const std::vector<TaskId>& ProductsOf(const Address& worker) { return products_of_[worker]; }
   // Those that another worker had first, in steps where they take up room. Nobody is sent to fetch them.
   const std::set<TaskId>& SparesOf(const Address& worker) { return spares_of_[worker]; }
@@ -62,7 +60,6 @@ class TaskBoard {
 
  private:
   void Refresh();
-  size_t RoomTaken(const Address& worker, uint32_t step) const;
 
   const Plan& plan_;
   std::map<TaskId, Receipt> receipts_;

@@ -166,25 +166,21 @@ TEST_F(SchedulerTest, ARollingReplacementInTheOrderOfAddressesIsNotBlamedOnATask
   EXPECT_FALSE(scheduler->proposal());
 }
 
-TEST_F(SchedulerTest, UnderChurnANewWorkerMakesWhatWasLostWithAnOldOne) {
-  plan.mutable_steps(kReading)->set_tasks(4);
-  plan.mutable_steps(kReading)->set_products_per_worker(2);
+TEST_F(SchedulerTest, UnderChurnAWorkerHasTwoBlocksAndStoresTheirWay) {
+  plan.mutable_steps(kScoring)->set_tasks(100);
+  plan.mutable_steps(kScoring)->set_tasks_per_worker(4);
   Lead({});
   const Heartbeat fresh = says["a"];
-  const auto replace = [&](const Address& old, const Address& next) {
+  ReadQueries();
+  for (const auto& [old, next] : {std::pair("a", "e"), std::pair("b", "f")}) {
     says.erase(old);
     runtime.Close(old);
     says[next] = fresh;
     Beat();
-  };
-  for (uint32_t range = 0; range < 3; ++range) Finish({kReading, range});
-  replace(WhoHas({kReading, 3}).at(0), "e");
-  EXPECT_FALSE(OrdersFor("e").loses_blocks());
-  replace("e", "f");
-  EXPECT_TRUE(OrdersFor("f").loses_blocks());
-  replace(WhoHas({kReading, 3}).at(0), "g");
-  for (const Address& worker : says | std::views::keys)
-    EXPECT_THAT(OrdersFor(worker).tasks(), SizeIs(worker < "e" ? 0 : 1)) << worker;
+    EXPECT_EQ(OrdersFor(next).loses_blocks(), says.contains("f"));
+  }
+  EXPECT_THAT(OrdersFor("e").tasks(), SizeIs(4));
+  EXPECT_THAT(OrdersFor("f").tasks(), SizeIs(2));
 }
 
 // No task ever ends, and each worker that dies comes back under a new address.
