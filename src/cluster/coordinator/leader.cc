@@ -291,7 +291,12 @@ Report Leader::DescribeJobs(ClusterStatus& status) const {
   for (Ahead ahead; const QueuedJob* job : line) {
     const JobStatus current = StatusBehind(ahead, *job);
     if (queue_.FindEnded(job->id()) == nullptr) *status.add_jobs() = current;
-    if (job->has_crew()) latest.mutable_sat_out()->MergeFrom(current.report().sat_out());
+    const Scheduler* scheduler = SchedulerOf(job->id());
+    for (const SatOut& each : current.report().sat_out()) {
+      const bool is_back = scheduler != nullptr && scheduler->crew().members().contains(each.worker()) &&
+                           !scheduler->crew().IsOut(each.worker());
+      if (job->has_crew() && !is_back) *latest.add_sat_out() = each;
+    }
     Count(*job, ahead);
   }
   std::ranges::sort(*status.mutable_jobs(), {}, &JobStatus::submitted_us);

@@ -1,5 +1,6 @@
 // Elections, and what the leader does about shares that fail.
 #include <deque>
+#include <ranges>
 
 #include "cluster/coordinator/small_cluster.h"
 
@@ -57,6 +58,28 @@ TEST_F(CoordinatorTest, OrdersAreSentOnlyWhenTheyChangeOrAreLost) {
   world.timeline.RunFor(10);
   EXPECT_THAT(ordered, testing::ElementsAre("w3"));
   world.CrashAll();
+}
+
+TEST_F(CoordinatorTest, AWorkerThatIsBackInItsJobIsNotShownAsSittingOut) {
+  Submit();
+  RunUntilAccepted();
+  for (const Address& worker : workers) ++world.at(worker).store_cuts;
+  const auto causes = [&] {
+    std::string all;
+    for (const ClusterStatus status = Survey("first"); const auto& worker : status.workers())
+      all += worker.sits_out();
+    return all;
+  };
+  for (int life = 0; life < 2; ++life) {
+    world.timeline.RunFor(1);
+    world.Crash("w0");
+    world.Start("w0");
+  }
+  world.timeline.RunFor(1);
+  EXPECT_THAT(causes(), testing::HasSubstr("restarts"));
+  for (const Address& worker : workers | std::views::drop(1)) world.Crash(worker);
+  world.timeline.RunFor(20);
+  EXPECT_EQ(causes(), "");
 }
 
 TEST_F(CoordinatorTest, ADeadLeaderIsReplacedWithinSeconds) {
