@@ -121,6 +121,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Keeping finished work](keeping-finished-work.md) (what a new plan inherits)
 - [No step waits for one worker](waiting-for-one-worker.md)
 - [Scoring while workers are lost](scoring-through-losses.md)
+- [Workers that live for seconds](churn.md)
 
 ## Checking the promises
 

@@ -14,6 +14,20 @@ up to 4.4 times the ideal in passes. Three machines with broken links took 18, 3
 | `Patience` | Store calls, links and the leader all wait three times the longest silence that has lately ended |
 | `SuspectTasks` | A task needs ten victims, plus four times what the other workers' deaths predict. A witness that stays out tells churn from a job whose every task kills |
 
+## How many must meet an error
+
+A lasting error fails the job once over a third of the fleet has met it. The question is which fleet.
+
+| Count | What goes wrong |
+|---|---|
+| The crew | A small job beside a large one may be lent just the two bad workers of eight |
+| The living workers | A leader that is cut off loses the sound ones first, or a job begins while half restart |
+| The most there have ever been | After 600 shrink to 4, no verdict comes. A bad job that was planned for 8 waits for ever |
+| The living, and the lost fading by half in 20 s; or the planned, if more. Taken | Once half have been away for 11 s, two bad workers of the four left fail a new job. That is outside the promise |
+
+The roster keeps that count, so it outlives a job. A second memory in each crew, which held it for 15 s more, was removed. The price of counting the whole fleet is that a small bad job
+must fail on a third of it. It may borrow only two such workers from a running job, and then waits for free ones.
+
 ## Measured
 
 Four cores of a busy machine, and one run each unless a range is given. The same undisturbed job took from 21 to 28 s, so distrust gaps under a third.
@@ -41,4 +55,5 @@ Among 64 workers in network namespaces, three that reached only half of their pe
   confirms one, need no wait. Split racks then cost a simulated job under 4.5 s.
 - **Learned patience alone.** Of 256 sound workers on eight cores, two were lost in one run of three. A worker that reports crowded cores now gets longer, and the one repeat lost none.
   Such a fleet still makes 20 to 340 extra copies of stripes.
+- **Learning from workers that came back from a loss.** One pause of 5 s made every later loss take up to 10 s to notice. Crowding shows first in silences under the limit, so only those teach now.
 - A worker takes 7 to 17 s to be found slow, since the watch sees only the compute lane, and jobs begin by reading.
