@@ -136,9 +136,7 @@ def main() -> None:
         closing(Nearjoin()) as nearjoin,
     ):
         table = Nights(args, nearjoin, minio, Path(name)).measure()
-    print(
-        f"\n{table}\nPercentages are of both tables' bytes; {args.base_rows} x {args.dims} on {args.workers} workers"
-    )
+    print(f"\n{table}\nPercentages are of the bytes of both tables")
 
 
 if __name__ == "__main__":

@@ -31,7 +31,8 @@ def changes(machine: Machine, job: str) -> list[tuple[list[object], str]]:
     sizes, others = parser.parse_known_args(machine.sizes)
     file_rows = min(sizes.rows_per_file, MOST_FILE_BYTES // (4 * sizes.dims))
     base_files, query_files = (-(-rows // file_rows) for rows in (sizes.base_rows, sizes.query_rows))
-    past, replaced = night_of(job) - 1, max(1, round(base_files / 100))
+    past, replaced = night_of(job) - 1, max(2, round(base_files / 100))
+    end = base_files + past * replaced
 
     def options(out: str, base_rows: int, query_rows: int, file: int) -> list[object]:
         rows = ["--base-rows", base_rows, "--query-rows", query_rows, "--rows-per-file", file_rows]
@@ -39,10 +40,10 @@ def changes(machine: Machine, job: str) -> list[tuple[list[object], str]]:
 
     base = [
         (
-            options(f"{machine.lake}/data", (file + 1) * file_rows, sizes.query_rows, file),
+            options(f"{machine.lake}/data", end * file_rows, sizes.query_rows, file),
             f"/{machine.bucket}/data/base/part-{file - base_files:05}.parquet",
         )
-        for file in range(base_files + (past - 1) * replaced, base_files + past * replaced)
+        for file in range(end - replaced, end)
     ]
     folder, query_rows = queries_of(machine, job).removesuffix("/queries"), past * query_files * file_rows
     return base + [
