@@ -18,7 +18,7 @@ def queries_of(machine: Machine, job: str) -> str:
 
 
 def _count(text: str) -> int:
-    return round(float(text.translate(str.maketrans({"k": "e3", "M": "e6", "B": "e9"}))))
+    return round(float(text.replace("k", "e3").replace("M", "e6").replace("B", "e9")))
 
 
 def changes(machine: Machine, job: str) -> list[tuple[list[object], str]]:
