@@ -128,8 +128,8 @@ class QuickPlacer {
 
   bool suits_rows() const { return !origin_.empty(); }
 
-  // False if the row is too long or too short for this.
-  HWY_INLINE bool Place(const float* row, int16_t* point) const {
+  // False if the row is too long or too short for this. It fetches a later row meanwhile.
+  HWY_INLINE bool Place(const float* row, const float* later, int16_t* point) const {
     float factor = 1;
     if (normalize_) {
       const float square = SumOfSquares([&](size_t dim) HWY_ATTR { return LoadAt(row + dim); });
@@ -139,6 +139,7 @@ class QuickPlacer {
     // Adding this leaves the nearest integer in the low bits.
     constexpr float kRounder = 0x1.8p23F;
     const float square = SumOfSquares([&](size_t dim) HWY_ATTR {
+      __builtin_prefetch(later + dim, 0, 2);
       const Wide<float> v = (LoadAt(row + dim) * factor - LoadAt(&origin_[dim])) * scale_;
       const auto rounded =
           __builtin_convertvector(__builtin_bit_cast(Wide<int32_t>, v + kRounder), Wide<int16_t>);
@@ -194,10 +195,13 @@ class Placer {
   }
 
   HWY_INLINE void Place(size_t index, Points& points, size_t point) {
-    Fetch(rows_, index + kRowsAhead);
+    if (!quick_.suits_rows()) Fetch(rows_, index + kRowsAhead);
     points.halvings[point] = 0;
-    const auto* row = static_cast<const float*>(rows_.matrix.Slice(rows_.rows[index], 1).data);
-    if (!quick_.suits_rows() || !quick_.Place(row, points[point]))
+    const auto row_at = [&](size_t at) {
+      return static_cast<const float*>(
+          rows_.matrix.Slice(rows_.rows[std::min(at, rows_.size() - 1)], 1).data);
+    };
+    if (!quick_.suits_rows() || !quick_.Place(row_at(index), row_at(index + kRowsAhead), points[point]))
       PlaceCarefully(rows_, index, frame_, scratch_, points[point], points.halvings[point]);
   }
 
