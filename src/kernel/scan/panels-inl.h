@@ -54,7 +54,7 @@ class PanelScanner {
                               packed_.groups * kGroupBytes >= 2 * MatrixTile::kDepth
                           ? packed_.groups * kGroupBytes
                           : 0),
-        matrix_(matrix_bytes_, /*sets=*/1) {
+        matrix_(matrix_bytes_, /*sets=*/2) {
     for (auto& open : open_) std::ranges::fill(open, UINT64_MAX);
   }
 
@@ -75,7 +75,12 @@ class PanelScanner {
   // Multiplies every dimension, and offers the rows whose upper bound reaches the floor.
   void Scan(const PanelRun& run, const Visit* visits, std::span<const uint16_t> indices) {
     if constexpr (kMayUseMatrix) {
-      while (matrix_bytes_ > 0 && indices.size() > kTileQueries) {
+      while (matrix_bytes_ > 0 && indices.size() > MatrixTile::kCodes + kTileQueries) {
+        const size_t count = std::min(kMostQueries, indices.size());
+        ScanTile<kMostQueries>(run, visits, indices.data(), count);
+        indices = indices.subspan(count);
+      }
+      if (matrix_bytes_ > 0 && indices.size() > kTileQueries) {
         const size_t count = std::min(MatrixTile::kCodes, indices.size());
         ScanTile<MatrixTile::kCodes>(run, visits, indices.data(), count);
         indices = indices.subspan(count);
@@ -101,9 +106,9 @@ class PanelScanner {
     while (!indices.empty()) {
       const bool on_matrix = matrix_bytes_ > 0 && indices.size() > kTileQueries &&
                              prefixes_[visits[indices[0]].prefix].dims >= MatrixTile::kDepth;
-      const size_t count = std::min(on_matrix ? kMostQueries : kTileQueries, indices.size());
+      const size_t count = std::min(on_matrix ? kMostScreened : kTileQueries, indices.size());
       if (on_matrix) {
-        ScreenTile<kMostQueries>(run, visits, indices.data(), count);
+        ScreenTile<kMostScreened>(run, visits, indices.data(), count);
       } else {
         ScreenTile<kTileQueries>(run, visits, indices.data(), count);
       }
@@ -117,7 +122,8 @@ class PanelScanner {
 
  private:
   static constexpr bool kMayUseMatrix = HWY_TARGET == HWY_AVX3 && !Form::kWide && !Form::kShortSums;
-  static constexpr size_t kMostQueries = kMayUseMatrix ? MatrixTile::kCodes : kTileQueries;
+  static constexpr size_t kMostScreened = kMayUseMatrix ? MatrixTile::kCodes : kTileQueries;
+  static constexpr size_t kMostQueries = kMayUseMatrix ? 2 * MatrixTile::kCodes : kTileQueries;
   static constexpr size_t kSuspectStride = kMostVisits + 32;
   static constexpr int32_t kBeyondSums = 1 << 30;
 
@@ -277,16 +283,22 @@ class PanelScanner {
   }
 
   // Multiplies a whole panel over so many bytes, and calls take(q, sums) for each query that passes.
+  template <size_t kQueries>
   HWY_INLINE void MultiplyOnMatrix(const PanelRun& run, size_t panel, size_t bytes,
-                                   const int8_t* const* codes, const auto& take) {
+                                   const int8_t* (&codes)[kQueries], const auto& take) {
     if (panel == 0) matrix_.ForgetCodes(bytes);
     matrix_.ForgetPanel();
     const TileRows rows = RowsOf(run, panel, 0, packed_.groups);
-    MatrixTile::Sums all;
-    matrix_.Multiply(0, [&](size_t q) { return codes[q]; }, rows.codes, rows.width, bytes, nullptr, all);
-    for (size_t q = 0; q < MatrixTile::kCodes; ++q) {
+    MatrixTile::Sums all[kQueries / MatrixTile::kCodes];
+    const auto code_of = [&](size_t q) { return codes[q]; };
+    if constexpr (kQueries > MatrixTile::kCodes) {
+      matrix_.MultiplyTwo(code_of, rows.codes, rows.width, all);
+    } else {
+      matrix_.Multiply(0, code_of, rows.codes, rows.width, bytes, nullptr, all[0]);
+    }
+    for (size_t q = 0; q < kQueries; ++q) {
       IntVector sums[kTileVectors];
-      for (size_t v = 0; v < kTileVectors; ++v) sums[v] = hn::Load(Ints(), all.of_code[q] + v * kLanes);
+      for (size_t v = 0; v < kTileVectors; ++v) sums[v] = hn::Load(Ints(), all[q / MatrixTile::kCodes].of_code[q % MatrixTile::kCodes] + v * kLanes);
       IntVector most = sums[0];
       for (size_t v = 1; v < kTileVectors; ++v) most = hn::Max(most, sums[v]);
       if (HWY_UNLIKELY(!hn::AllFalse(Ints(), hn::Gt(most, hn::Set(Ints(), thresholds_[q][panel])))))

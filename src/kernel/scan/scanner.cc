@@ -236,8 +236,8 @@ uint64_t Scanner::BytesFor(uint32_t dims, uint32_t k) {
   const uint64_t suspects = 2 * kMostRunPanels * kMostVisits * sizeof(uint16_t);
   return sizeof(HWY_NAMESPACE::CellScanner<HWY_NAMESPACE::Form<false, false>>) + suspects +
          2 * kMostCellRows * sizeof(uint32_t) + (2 * MostQueries(stride) + 8) * stride +
-         MatrixTile::kCodes * RoundUp(stride, MatrixTile::kDepth) +
-         EstimateLists::BytesFor(SuitsMatrix(waiting) ? MatrixTile::kCodes : HWY_NAMESPACE::kTileQueries,
+         2 * MatrixTile::kCodes * RoundUp(stride, MatrixTile::kDepth) +
+         EstimateLists::BytesFor(SuitsMatrix(waiting) ? 2 * MatrixTile::kCodes : HWY_NAMESPACE::kTileQueries,
                                  FoundCapacity(waiting)) +
          Collector::BytesFor(dims, k);
 }
