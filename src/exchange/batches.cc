@@ -152,6 +152,17 @@ Batch Pick(const Batch& batch, std::vector<uint32_t> rows) {
   return Take(batch, ToArray(std::move(rows)));
 }
 
+std::optional<Picks> Picks::Of(const Batch& from, std::vector<uint32_t> rows) {
+  const auto& field = from->schema()->field(0);
+  const auto plain = PlainRows::Of(*from->column_data().front());
+  if (!plain || field->type()->id() != arrow::Type::FIXED_SIZE_LIST) return std::nullopt;
+  Batch others = Pick(DropColumns(from, 0, 1), rows);
+  auto visit = [keep_alive = from, plain = *plain, rows = std::move(rows)](const auto& take) {
+    plain.Visit(rows, [&](const char* row) { take({row, plain.row_bytes}); });
+  };
+  return Picks{field, std::move(visit), std::move(others)};
+}
+
 // Arrow's own way calls Schema::Equals, which caches a fingerprint in schemas that threads share. That is
 // safe, but ThreadSanitizer can neither see why nor tell its reports from others.
 Batch JoinSlices(std::span<const RowSlice> slices, Pool& pool, int first_column) {

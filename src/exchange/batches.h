@@ -5,7 +5,9 @@
 #include <arrow/record_batch.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -72,11 +74,17 @@ std::string Unseal(std::string sealed, uint64_t identity);
 std::string SealBatch(const Batch& batch, uint64_t identity);
 // Like SealBatch, but with the vectors packed and other numbers narrowed. No release reads another's.
 std::string SealForWire(const Batch& batch, uint64_t identity);
-// The same for the rows of one or more picks, whose vectors it takes from where they lie.
+// Rows whose vectors still lie where they were, in memory or on a disk.
 struct Picks {
-  Batch from;
-  std::vector<uint32_t> rows;
+  // None if the first column has no plain vectors.
+  static std::optional<Picks> Of(const Batch& from, std::vector<uint32_t> rows);
+
+  std::shared_ptr<arrow::Field> vector_field;
+  // Calls back with the vectors' bytes, in pieces of any size.
+  std::function<void(const std::function<void(std::string_view)>&)> visit;
+  Batch others;
 };
+// The same for the rows of one or more picks.
 std::string SealForWire(std::span<const Picks> picks, uint64_t identity);
 // Reads both forms. Like Unseal, this throws kInput if the checksum does not match.
 Batch UnsealBatch(std::string sealed, uint64_t identity);

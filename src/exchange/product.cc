@@ -58,9 +58,18 @@ std::vector<Picks> KeyedRows::PickFrom(std::span<const KeyedRows> tables, const 
   if (IsAddedUp(selection.table()) || selection.has_most_bytes()) return {};
   std::vector<Picks> picks;
   for (uint64_t bytes = 0; const KeyedRows& table : tables) {
-    if (bytes >= most_bytes || table.on_scratch_) break;
-    picks.push_back({table.rows_, table.RowsIn(selection)});
-    bytes += table.BytesOfRows(picks.back().rows.size());
+    if (bytes >= most_bytes) break;
+    if (table.on_scratch_) {
+      if (table.on_scratch_->vector_bytes() == 0) break;
+      ScratchRows::Found found = table.on_scratch_->Find(selection);
+      found.Prefetch();
+      picks.push_back(std::move(found).ToPicks());
+    } else if (auto some = Picks::Of(table.rows_, table.RowsIn(selection))) {
+      picks.push_back(*std::move(some));
+    } else {
+      break;
+    }
+    bytes += table.BytesOfRows(picks.back().others->num_rows());
   }
   return picks;
 }

@@ -38,7 +38,8 @@ class KeyedRows {
   // took.
   static std::pair<Batch, size_t> SelectFrom(std::span<const KeyedRows> tables, const Selection& selection,
                                              uint64_t most_bytes, Pool& pool);
-  // The same without a copy, with one entry for each table that it took. None if the rows need a copy.
+  // The same without a copy, with one entry for each table that it took. None if the rows need a copy. The
+  // tables outlive them.
   static std::vector<Picks> PickFrom(std::span<const KeyedRows> tables, const Selection& selection,
                                      uint64_t most_bytes);
 

@@ -17,7 +17,7 @@ namespace {
 constexpr uint64_t kPageBytes = 16 << 10;
 // Each page repeats a header for each column, and the plan allows only a little room for those.
 constexpr uint64_t kPageBytesPerHeaderByte = 16;
-constexpr uint64_t kRecordBytesAtOnce = 256 << 10;
+constexpr uint64_t kBytesAtOnce = 256 << 10;
 
 // Calls back with each stretch of consecutive rows: where in `rows` it begins, and how many it has.
 void ForEachStretch(std::span<const uint32_t> rows, const auto& take) {
@@ -170,7 +170,7 @@ Batch ScratchRows::ReadRecords(std::span<const uint32_t> rows) const {
     columns.push_back(
         PlainColumn(no_rows_->schema()->field(column)->type(), std::ssize(rows), buffers.back()));
   }
-  const size_t step = std::min(rows.size(), DivideUp(kRecordBytesAtOnce, width));
+  const size_t step = std::min(rows.size(), DivideUp(kBytesAtOnce, width));
   const auto records = std::make_unique_for_overwrite<char[]>(step * width);
   for (size_t first = 0; first < rows.size(); first += step) {
     const size_t count = std::min(step, rows.size() - first);
@@ -189,6 +189,20 @@ void ScratchRows::Found::Prefetch() const {
   const uint64_t width = source->vector_bytes_;
   ForEachStretch(
       rows, [&](size_t first, size_t count) { source->file_.Prefetch(rows[first] * width, count * width); });
+}
+
+// A few rows at a time, so that they are taken while they are in the cache.
+Picks ScratchRows::Found::ToPicks() && {
+  auto visit = [source = source, rows = std::move(rows)](const auto& take) {
+    const size_t step = std::min(rows.size(), DivideUp(kBytesAtOnce, source->vector_bytes_));
+    const auto room = std::make_unique_for_overwrite<char[]>(step * source->vector_bytes_);
+    for (size_t first = 0; first < rows.size(); first += step) {
+      const size_t count = std::min(step, rows.size() - first);
+      source->ReadVectors(std::span(rows).subspan(first, count), room.get());
+      take({room.get(), count * source->vector_bytes_});
+    }
+  };
+  return {source->vector_field_, std::move(visit), std::move(others)};
 }
 
 Batch ScratchRows::Complete(std::span<const Found> pieces) {

@@ -46,6 +46,8 @@ class ScratchRows {
 
     // Starts the disk on the vectors.
     void Prefetch() const;
+    // The source outlives them.
+    Picks ToPicks() &&;
   };
   // For rows that were written in the order of their keys.
   Found Find(const Selection& selection) const;

@@ -212,26 +212,25 @@ std::string SealForWire(const Batch& batch, uint64_t identity) {
 }
 
 std::string SealForWire(std::span<const Picks> picks, uint64_t identity) {
-  const auto join_from = [&](int column) {
-    std::vector<Batch> pieces;
-    for (const auto& [from, rows] : picks) pieces.push_back(Pick(DropColumns(from, 0, column), rows));
-    return Concatenate(pieces);
-  };
-  const auto& first = picks.front().from->schema()->field(0);
-  const auto has_like_floats = [&](const Picks& some) {
-    return FloatsOf(*some.from) && some.from->schema()->field(0)->Equals(first);
-  };
-  if (std::ranges::all_of(picks, has_like_floats)) {
-    const auto visit = [&](const auto& take) {
-      for (const auto& [from, rows] : picks) {
-        const PlainRows floats = *FloatsOf(*from);
-        floats.Visit(rows, [&](const char* row) { take({row, floats.row_bytes}); });
-      }
-    };
-    std::string packed = SealPacked(*first, visit, join_from(1), identity);
-    if (!packed.empty()) return packed;
+  const arrow::Field& field = *picks.front().vector_field;
+  std::vector<Batch> pieces;
+  for (const Picks& some : picks) {
+    Require(some.vector_field->Equals(field), "vectors of one type");
+    pieces.push_back(some.others);
   }
-  return SealBatch(Narrowed(join_from(0)), identity);
+  const Batch others = Concatenate(pieces);
+  const auto visit = [&](const auto& take) {
+    for (const Picks& some : picks) some.visit(take);
+  };
+  const auto& type = static_cast<const arrow::FixedSizeListType&>(*field.type());
+  if (type.value_type()->id() == arrow::Type::FLOAT) {
+    if (std::string packed = SealPacked(field, visit, others, identity); !packed.empty()) return packed;
+  }
+  const auto values =
+      table::AllocateLarge(others->num_rows() * type.list_size() * type.value_type()->byte_width());
+  char* next = values->mutable_data_as<char>();
+  visit([&](std::string_view bytes) { next += bytes.copy(next, bytes.size()); });
+  return SealBatch(WithVectors(Narrowed(others), field, type.list_size(), values), identity);
 }
 
 Batch UnsealBatch(std::string sealed, uint64_t identity) {

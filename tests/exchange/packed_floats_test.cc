@@ -58,11 +58,12 @@ TEST(PackedFloats, PicksArriveAsIfTheyHadBeenJoined) {
     for (const uint32_t most : {0, 3, 400}) {
       std::vector<Picks> picks(3);
       std::vector<Batch> pieces;
-      for (auto& [from, rows] : picks) {
-        from = NormalRows(random, 101, dims)->Slice(1);
-        rows.resize(random() % (most + 1));
+      for (Picks& some : picks) {
+        const Batch from = NormalRows(random, 101, dims)->Slice(1);
+        std::vector<uint32_t> rows(random() % (most + 1));
         std::ranges::generate(rows, [&] { return random() % 100; });
         pieces.push_back(Take(from, ToArray(rows)));
+        some = Picks::Of(from, rows).value();
       }
       EXPECT_TRUE(UnsealBatch(SealForWire(picks, 1), 1)->Equals(*Concatenate(pieces)));
     }

@@ -142,6 +142,8 @@ TEST(ScratchRows, GiveBackAnyRowsWithAllTheirColumns) {
       const Selection selection = RandomSelection(random, 1000);
       EXPECT_TRUE(ScratchRows::Complete(std::array{written.Find(selection)})
                       ->Equals(*KeyedRows(rows).Select(selection)));
+      EXPECT_TRUE(UnsealBatch(SealForWire(std::array{written.Find(selection).ToPicks()}, 1), 1)
+                      ->Equals(*KeyedRows(rows).Select(selection)));
     }
   }
 }

@@ -298,7 +298,8 @@ class PanelScanner {
     }
     for (size_t q = 0; q < kQueries; ++q) {
       IntVector sums[kTileVectors];
-      for (size_t v = 0; v < kTileVectors; ++v) sums[v] = hn::Load(Ints(), all[q / MatrixTile::kCodes].of_code[q % MatrixTile::kCodes] + v * kLanes);
+      for (size_t v = 0; v < kTileVectors; ++v)
+        sums[v] = hn::Load(Ints(), all[q / MatrixTile::kCodes].of_code[q % MatrixTile::kCodes] + v * kLanes);
       IntVector most = sums[0];
       for (size_t v = 1; v < kTileVectors; ++v) most = hn::Max(most, sums[v]);
       if (HWY_UNLIKELY(!hn::AllFalse(Ints(), hn::Gt(most, hn::Set(Ints(), thresholds_[q][panel])))))

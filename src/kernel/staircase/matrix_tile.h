@@ -67,7 +67,8 @@ class MatrixTile {
   }
 
   // The same for the first two sets, over all bytes and from 0. It loads a third less for each pair.
-  [[gnu::always_inline]] void MultiplyTwo(const auto& code_of, const uint8_t* panel, size_t width, Sums* sums) {
+  [[gnu::always_inline]] void MultiplyTwo(const auto& code_of, const uint8_t* panel, size_t width,
+                                          Sums* sums) {
     for (const size_t set : {0, 1}) {
       for (uint16_t& copied = copied_[set]; copied < bytes_; copied += kDepth)
         Copy(set, [&](size_t i) { return code_of(set * kCodes + i); }, copied);
@@ -78,7 +79,8 @@ class MatrixTile {
       for (size_t first = 0; first < bytes_; first += kDepth) {
         ForEachQuarter([&]<int kI> {
           if (kI % 2 == 0) Load<4 + kI / 2>(CopyAt(kI / 2, first), kDepth);
-          if (kI < 2) Load<6 + kI % 2>(panel + StartOf(first) * width + (quarter + kI) * kDepth, width * kGroupBytes);
+          if (kI < 2)
+            Load<6 + kI % 2>(panel + StartOf(first) * width + (quarter + kI) * kDepth, width * kGroupBytes);
           Add<kI, 4 + kI / 2, 6 + kI % 2>();
         });
       }
