@@ -85,8 +85,8 @@ size_t Crew::CountOut() const {
 }
 
 bool Crew::IsShort() const {
-  const auto has_failed = [&](const Address& worker) { return records_.at(worker).failure.has_value(); };
-  if (members_.size() < plan_.layout().fewest_workers() || std::ranges::all_of(members_, has_failed))
+  const auto is_no_help = [&](const Address& worker) { return HasFailed(worker) || OnlyServes(worker); };
+  if (members_.size() < plan_.layout().fewest_workers() || std::ranges::all_of(members_, is_no_help))
     return true;
   // Members in trouble are waited for, unless another plan could use the workers that this one leaves out.
   // If many are in trouble, all have one fault, which a plan cannot mend.
@@ -141,7 +141,7 @@ Crew::Changes Crew::Review(double now, bool store_works, bool wants_witness) {
   }
   ailing_ = health_.Review(patients, now, store_works);
   for (const auto& [worker, cause] : ailing_) {
-    if (!records_.at(worker).is_barred) Name(worker, cause);
+    if (!records_.at(worker).is_barred && !OnlyServes(worker)) Name(worker, cause);
   }
   // The room of one that is held up is of no use for making again what a failed worker took with it.
   const size_t unhindered =
@@ -155,6 +155,12 @@ Crew::Changes Crew::Review(double now, bool store_works, bool wants_witness) {
 
   std::set<Address> chosen = Choose(able);
   Changes changes;
+  const std::set<Address> served = std::exchange(only_serving_, {});
+  for (const Address& worker : ailing_ | std::views::keys) {
+    if (CanStillServe(worker) && chosen.insert(worker).second) only_serving_.insert(worker);
+  }
+  std::ranges::set_symmetric_difference(served, only_serving_, std::back_inserter(changes.turned));
+  std::erase_if(changes.turned, [&](const Address& worker) { return !chosen.contains(worker); });
   std::ranges::set_difference(chosen, members_, std::back_inserter(changes.joined));
   std::ranges::set_difference(members_, chosen, std::back_inserter(changes.left));
   members_ = std::move(chosen);
@@ -179,6 +185,12 @@ std::set<Address> Crew::Choose(const std::vector<Address>& able) const {
     if (chosen.size() < (ails || is_witness ? Fewest() : most)) chosen.insert(*worker);
   }
   return chosen;
+}
+
+bool Crew::CanStillServe(const Address& worker) const {
+  const Heartbeat& says = HeartbeatOf(worker);
+  return members_.contains(worker) && !records_.at(worker).is_barred && !says.draining() &&
+         health_.LacksOnlyTheStore(worker) && says.products_size() + says.ready_stripes_size() > 0;
 }
 
 bool Crew::IsHeldUp(const Address& worker) const {

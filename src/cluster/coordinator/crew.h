@@ -21,6 +21,7 @@ class Crew {
   struct Changes {
     std::vector<Address> joined;
     std::vector<Address> left;
+    std::vector<Address> turned;  // Members for which OnlyServes has changed.
   };
 
   // The plan and the roster outlive it. `note` takes an event for people. It chooses among the workers that
@@ -36,6 +37,9 @@ class Crew {
   uint32_t planned() const { return plan_.fleet().workers(); }
   // It is no member, but may soon be one again.
   bool StandsBy(const Address& worker) const;
+  // It is a member that sits out. It gets no work, but its rows need no store, and are dear to make again.
+  bool OnlyServes(const Address& worker) const { return only_serving_.contains(worker); }
+  size_t CountFullMembers() const { return members_.size() - only_serving_.size(); }
 
   const Health& health() const { return health_; }
   // What the worker says about this job.
@@ -55,11 +59,14 @@ class Crew {
   }
   // A worker that was called back after it failed at a task leaves that step to the others.
   bool MayWorkAt(const Address& worker, uint32_t step) const {
-    return records_.at(worker).failed_step != step;
+    return records_.at(worker).failed_step != step && !OnlyServes(worker);
   }
 
   // Returns true if it was a member.
-  bool NoteLost(const Address& worker) { return members_.erase(worker) > 0; }
+  bool NoteLost(const Address& worker) {
+    only_serving_.erase(worker);
+    return members_.erase(worker) > 0;
+  }
   // `step` is that of the task which failed, and nothing if the worker failed to start the job.
   void NoteFailure(const Address& worker, const Failure& failure, std::optional<uint32_t> step = {});
   // Every task is finished. A worker that still waits for its first read has left its share to the others.
@@ -102,6 +109,7 @@ class Crew {
   // How many living workers lack the memory or the scratch for the plan.
   size_t LeftOut() const;
   bool IsHeldUp(const Address& worker) const;
+  bool CanStillServe(const Address& worker) const;
   void Recall(size_t wanted);
   std::set<Address> Choose(const std::vector<Address>& able) const;
 
@@ -114,6 +122,7 @@ class Crew {
   std::map<Address, std::string> ailing_;
   Address witness_;
   std::set<Address> members_;
+  std::set<Address> only_serving_;
 };
 
 }  // namespace nearjoin

@@ -37,7 +37,7 @@ std::map<Address, std::string> Health::Review(const std::vector<Patient>& patien
     const bool is_alone = store_works || (some_have_begun && !says.has_store());
     store.emplace_back(std::max<double>(says.trouble_seconds(), says.late_store_seconds()),
                        says.trouble_seconds() > (is_alone ? kTroubleSeconds : kLongTroubleSeconds),
-                       says.trouble());
+                       says.trouble(), says.has_store() && !says.fails_to_serve());
     scratch.emplace_back(says.scratch().measure(), !says.scratch().complaint().empty(),
                          says.scratch().complaint());
     // One that has yet to compute may be just as slow. One that is left out would never get to show it.
@@ -71,14 +71,16 @@ void Health::Judge(const std::vector<Patient>& patients, const Symptoms& symptom
   const auto usual = worst_first.begin() + static_cast<ptrdiff_t>(FewOf(patients.size()));
   std::ranges::nth_element(worst_first, usual, std::greater(), &Symptom::measure);
   for (size_t index = 0; index < patients.size(); ++index) {
-    const auto& [measure, is_unbearable, complaint] = symptoms[index];
+    const auto& [measure, is_unbearable, complaint, is_of_store] = symptoms[index];
     if (!is_unbearable || measure <= kFarWorse * usual->measure) continue;
     Record& record = records_.at(patients[index].address);
     record.cause = complaint;
     if (record.out_until <= reviewed_at_) {
       record.out_until = now + first_seconds * std::exp2(record.strikes++);
       record.struck_at = now;
+      record.lacks_only_the_store = true;
     }
+    record.lacks_only_the_store &= is_of_store;
     record.out_until = std::max(record.out_until, now + kPingSeconds);
   }
 }

@@ -32,6 +32,8 @@ class Health {
   // `store_works`: some worker has just had an answer from the store, which is not overloaded.
   std::map<Address, std::string> Review(const std::vector<Patient>& patients, double now, bool store_works);
 
+  // Of a worker that sits out.
+  bool LacksOnlyTheStore(const Address& worker) const { return records_.at(worker).lacks_only_the_store; }
   // It is one end of a broken link, so it should find out whom else it reaches.
   bool HasBrokenLink(const Address& worker) const { return link_ends_.contains(worker); }
 
@@ -43,6 +45,7 @@ class Health {
     double struck_at = 0;
     double out_until = 0;
     std::string cause;
+    bool lacks_only_the_store = false;
     uint32_t broken_links = 0;  // So far.
     double cut_off_until = 0;   // Until then, any broken link is laid to it at once.
   };
@@ -51,6 +54,7 @@ class Health {
     double measure = 0;
     bool is_unbearable = false;
     std::string_view complaint;
+    bool is_of_store = false;
   };
   using Symptoms = std::vector<Symptom>;  // By patient.
 

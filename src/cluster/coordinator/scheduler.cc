@@ -79,10 +79,11 @@ bool Scheduler::IsWarm() const {
 void Scheduler::ReviewCrew() {
   const double now = runtime_.Now();
   crew_is_stale_ = false;
-  const auto [joined, left] =
+  const auto [joined, left, turned] =
       crew_.Review(now, budget_.HasAnsweredLately(now) && !budget_.IsBusy(now), suspects_.WantsWitness());
   for (const Address& worker : left) Discharge(worker);
   for (const Address& worker : joined) Enlist(worker);
+  for (const Address& worker : turned) Turn(worker);
   for (const Address& worker : left) {
     if (roster_.members().contains(worker)) changed_.insert(worker);
   }
@@ -110,6 +111,17 @@ std::vector<TaskId> Scheduler::Discharge(const Address& worker) {
   unsaved_.mutable_report();
   changed_.erase(worker);
   return board_.Remove(worker);
+}
+
+void Scheduler::Turn(const Address& worker) {
+  board_.ReleaseTasks(worker);
+  budget_.Remove(worker);
+  budget_.Add(worker, HeartbeatOf(worker).store());
+  lineup_.NoteLeft(worker);
+  changed_.insert(worker);
+  if (!placement_) return;
+  placement_->Remove(worker);
+  AddToPlacement(worker);
 }
 
 void Scheduler::OnJoined(const Address& worker) {
@@ -157,10 +169,10 @@ void Scheduler::Hear(const Address& worker) {
     return ReviewCrew();
   }
   if (!heartbeat.run_id().empty()) meter_.CountHeartbeat(worker, heartbeat, now);
-  budget_.NoteUse(worker, heartbeat.store(), now);
+  if (!crew_.OnlyServes(worker)) budget_.NoteUse(worker, heartbeat.store(), now);
   const std::string& trouble =
       heartbeat.trouble().empty() ? heartbeat.scratch().complaint() : heartbeat.trouble();
-  if (!trouble.empty()) {
+  if (!trouble.empty() && !crew_.OnlyServes(worker)) {
     if (now - trouble_at_ > kReportedSeconds) hooks_.note(std::format("{}: {}", worker, trouble));
     trouble_ = trouble;
     trouble_at_ = now;
@@ -202,7 +214,7 @@ void Scheduler::HearProducts(const Address& worker) {
 
 bool Scheduler::MayLeave(const Address& worker) const {
   return roster_.members().at(worker).latest.draining() && board_.TasksOf(worker).empty() &&
-         (!placement_ || placement_->Ready() || crew_.members().size() == 1);
+         (!placement_ || placement_->Ready() || crew_.CountFullMembers() == 1);
 }
 
 void Scheduler::Blame(const Address& worker, const Error& error) {
@@ -288,6 +300,7 @@ void Scheduler::AddToPlacement(const Address& worker) {
   placement_->Add(worker,
                   latest.stripes_name() == plan_.stripes_name() ? latest : Heartbeat::default_instance(),
                   runtime_.Now());
+  if (crew_.OnlyServes(worker)) placement_->Retire(worker);
 }
 
 void Scheduler::Place() {
@@ -355,8 +368,9 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
       if (kept.step == source && leases.GrantTask(worker, kept.index, runtime_.Now())) return true;
     }
     const Address* keeper = board_.KeeperOf({source, *leases.next()});
-    if (keeper != nullptr && !leases.TasksOf(*keeper).contains(*leases.next()) &&
-        board_.HasRoomForProduct(*keeper, number) && !roster_.members().at(*keeper).latest.draining())
+    if (keeper != nullptr && crew_.MayWorkAt(*keeper, number) &&
+        !leases.TasksOf(*keeper).contains(*leases.next()) && board_.HasRoomForProduct(*keeper, number) &&
+        !roster_.members().at(*keeper).latest.draining())
       return may_hedge && leases.GrantLate(worker, runtime_.Now());
   }
   if (const Step& step = StepAt(plan_, number); !step.homes().empty()) {
@@ -504,6 +518,7 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   for (uint32_t step = 0; std::cmp_less(step, plan_.steps_size()); ++step) {
     if (StepAt(plan_, step).keeping() == Step::FINDING && board_.IsSettled(step)) orders.add_findings(step);
   }
+  orders.set_only_serves(crew_.OnlyServes(worker));
   orders.set_checks_links(crew_.health().HasBrokenLink(worker));
   orders.set_winds_down(MayLeave(worker));
   orders.set_store_slots(budget_.SlotsOf(worker));

@@ -64,6 +64,7 @@ class Scheduler {
   void ReviewCrew();
   void Enlist(const Address& worker);
   std::vector<TaskId> Discharge(const Address& worker);
+  void Turn(const Address& worker);  // See Crew::Changes.
   void Hear(const Address& worker);
   // It was asked to stop, its tasks are done, and others hold its stripes.
   bool MayLeave(const Address& worker) const;

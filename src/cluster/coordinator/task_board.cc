@@ -131,9 +131,13 @@ void TaskBoard::NoteProducts(const Address& worker, const std::vector<TaskId>& p
   }
 }
 
+void TaskBoard::ReleaseTasks(const Address& worker) {
+  for (const uint32_t step : open_steps_) leases_[step].Release(worker);
+}
+
 std::vector<TaskId> TaskBoard::Remove(const Address& worker) {
   std::vector<TaskId> tasks = TasksOf(worker);
-  for (const uint32_t step : open_steps_) leases_[step].Release(worker);
+  ReleaseTasks(worker);
   NoteProducts(worker, {});
   return tasks;
 }

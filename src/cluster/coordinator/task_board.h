@@ -49,6 +49,7 @@ class TaskBoard {
   // Returns the workers that had the task. A task's first receipt is the one that counts.
   std::vector<Address> Finish(const Address& worker, const Receipt& receipt, double now);
   void NoteProducts(const Address& worker, const std::vector<TaskId>& products);  // In order.
+  void ReleaseTasks(const Address& worker);
   // Returns the tasks that the worker had.
   std::vector<TaskId> Remove(const Address& worker);
 

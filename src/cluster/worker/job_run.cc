@@ -142,13 +142,13 @@ Detached JobRun::TestStores() {
     }
   };
   co_await scope_.Persist(test, [this](const Error& error) {
-    if (error.kind() == ErrorKind::kUnavailable) context_.troubles.Note(error);
+    if (error.kind() == ErrorKind::kUnavailable) context_.troubles.NoteFailedTest(error);
   });
   is_testing_stores_ = false;
 }
 
 void JobRun::Follow(Orders orders) {
-  if (orders.stands_by() && has_begun()) TestStores();
+  if ((orders.stands_by() || orders.only_serves()) && has_begun()) TestStores();
   orders_ = std::move(orders);
   if (has_begun()) Apply();
 }
@@ -156,6 +156,7 @@ void JobRun::Follow(Orders orders) {
 void JobRun::Apply() {
   context_.store_is_busy = orders_.store_is_busy();
   context_.loses_blocks = orders_.loses_blocks();
+  context_.troubles.set_only_serves(orders_.only_serves());
   context_.store_gate.SetSlots(orders_.store_slots());
   std::erase_if(assignments_, [&](const auto& assigned) {
     return std::ranges::none_of(orders_.tasks(),

@@ -11,6 +11,11 @@
 namespace nearjoin {
 
 void Troubles::Note(const Error& error, std::optional<TaskId> task) {
+  fails_to_serve_ = only_serves_;
+  Record(error, task);
+}
+
+void Troubles::Record(const Error& error, std::optional<TaskId> task) {
   const double now = runtime_.Now();
   if (error.kind() == ErrorKind::kUnavailable) {
     if (trouble_ != error.what()) spdlog::warn("trying again: {}", error.what());
@@ -36,6 +41,7 @@ void Troubles::Describe(Heartbeat& heartbeat) const {
   const double now = runtime_.Now();
   if (failure_) *heartbeat.mutable_failure() = *failure_;
   if (failed_task_) *heartbeat.mutable_failed_task() = failed_task_->ToProto();
+  heartbeat.set_fails_to_serve(fails_to_serve_);
   heartbeat.set_late_store_seconds(static_cast<float>(deadline::LongestSilence()));
   if (now - last_trouble_at_ < kTroubleSeconds) {
     heartbeat.set_trouble(trouble_);

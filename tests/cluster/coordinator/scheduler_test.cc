@@ -279,6 +279,47 @@ TEST_F(SchedulerTest, ASuspendedWorkerStandsByAndItsProductsServeAgainOnItsRetur
   EXPECT_THAT(WhoHas({kReading, 0}), IsEmpty());
 }
 
+class KeeperWithoutStoreTest : public SchedulerTest {
+ protected:
+  KeeperWithoutStoreTest() {
+    ReadQueries();
+    keeper = *Routes().KeeperOf(kReading, 0);
+    says[keeper].add_ready_stripes(0);
+    says[keeper].set_trouble("no answer");
+    says[keeper].set_trouble_seconds(20);
+    Beat();
+  }
+
+  Address keeper;
+};
+
+TEST_F(KeeperWithoutStoreTest, ItGetsNoTasksButItsRowsStillServe) {
+  EXPECT_TRUE(OrdersFor(keeper).only_serves());
+  EXPECT_THAT(OrdersFor(keeper).tasks(), IsEmpty());
+  for (const uint32_t block : {0, 1}) EXPECT_THAT(WhoHas({kScoring, block}), SizeIs(1));
+  EXPECT_THAT(Routes().KeeperOf(kReading, 0), testing::Pointee(keeper));
+  EXPECT_TRUE(Routes().Holds(keeper, 0));
+  EXPECT_THAT(scheduler->Status().report().sat_out(), SizeIs(1));
+
+  says[keeper].clear_trouble_seconds();
+  for (int tick = 0; tick < 50; ++tick) Beat();
+  EXPECT_FALSE(OrdersFor(keeper).only_serves());
+  EXPECT_THAT(OrdersFor(keeper).holdings(), SizeIs(1));
+}
+
+TEST_F(KeeperWithoutStoreTest, ItsRowsAreGivenUpIfItCannotServeThem) {
+  says[keeper].set_fails_to_serve(true);
+  Beat();
+  EXPECT_TRUE(OrdersFor(keeper).stands_by());
+  EXPECT_EQ(Routes().KeeperOf(kReading, 0), nullptr);
+}
+
+TEST_F(KeeperWithoutStoreTest, ItsRowsAreGivenUpIfTheyArriveDamaged) {
+  says[keeper == "a" ? "b" : "a"].add_garbled(keeper);
+  Beat();
+  EXPECT_FALSE(Routes().TakesPart(keeper));
+}
+
 TEST_F(SchedulerTest, OnlyAWorkerThatStaysBehindGetsItsRoutesFromTheLeader) {
   for (const char* worker : {"a", "b", "c"}) {
     says[worker].set_routes_name(scheduler->routes().name());
