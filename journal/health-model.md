@@ -28,6 +28,13 @@ A lasting error fails the job once over a third of the fleet has met it. The que
 The roster keeps that count, so it outlives a job. A second memory in each crew, which held it for 15 s more, was removed. The price of counting the whole fleet is that a small bad job
 must fail on a third of it. It may borrow only two such workers from a running job, and then waits for free ones.
 
+## A worker that lacks only the store
+
+In the full job, one of 600 workers lost its way to S3 as scoring began, and two others did briefly. A strike took their stripes and products out of the routes, so rows that they could still serve were read again.
+Scoring nearly stood for two minutes, although needless copies of stripes had a part in that. Now such a worker stays in the routes and gets no tasks, and others copy its stripes from it, as after a SIGTERM.
+It leaves altogether if it has another symptom, or meets an error while it serves. In a simulated job on 16 workers, that saves reading 333 MB again, but no time: both took 158 s, against 154 undisturbed.
+It has not run on real machines.
+
 ## Measured
 
 Four cores of a busy machine, and one run each unless a range is given. The same undisturbed job took from 21 to 28 s, so distrust gaps under a third.

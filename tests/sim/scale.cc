@@ -62,6 +62,9 @@ void Strike(World& world, Blow blow, std::vector<Address> workers) {
       world.weather.store_bytes_per_second /= kSlowStoreFactor;
       world.weather.store_seconds *= kSlowStoreFactor;
       break;
+    case Blow::kCutStore:
+      ++world.at(workers.front()).store_cuts;
+      break;
     case Blow::kSplitRacks: {
       const auto rack = std::ssize(workers) / 4;
       const std::set<Address> one(workers.begin(), workers.begin() + rack);

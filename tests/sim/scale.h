@@ -40,6 +40,7 @@ enum class Blow {
   kSlowWorker,
   kThrottleQuarter,
   kSlowStore,
+  kCutStore,    // Of one worker.
   kBreakLinks,  // Of three workers, each to half of its peers.
   kSplitRacks   // One quarter of the workers and another cannot reach each other.
 };

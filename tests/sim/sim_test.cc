@@ -161,6 +161,22 @@ TEST_F(Simulator, ThreeWorkersWithBrokenLinksHoldUpAJobOnlyForSeconds) {
   }
 }
 
+TEST_F(Simulator, NothingIsReadAgainForAWorkerThatLosesTheStore) {
+  Scale scale{.workers = 16,
+              .queries = 100'000,
+              .base_rows = 20'000'000,
+              .has_equal_workers = true,
+              .store_bytes_per_second = 60e6};
+  scale.tuning.set_stripes(64);
+  scale.tuning.set_copies(1);
+  const Figures calm = RunAtScale(scale);
+  const Figures cut =
+      RunAtScale(scale, Blow::kCutStore, (calm.seconds - calm.ideal_seconds * 0.75) / calm.ideal_seconds);
+  ASSERT_EQ(cut.failure, "");
+  EXPECT_EQ(cut.sat_out, 1);
+  EXPECT_LT(cut.store_bytes, 1.01 * calm.store_bytes);
+}
+
 TEST_F(Simulator, WholeStripesGoOnScoringWhileLostOnesAreRebuilt) {
   Scale scale{.workers = 16,
               .queries = 100'000,
