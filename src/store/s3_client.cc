@@ -20,14 +20,13 @@
 #include "store/s3_endpoint.h"
 #include "store/s3_keys.h"
 #include "store/s3_settings.h"
+#include "store/s3_silence.h"
 
 namespace nearjoin {
 namespace {
 
 // On a large network the first packets to a new peer can take seconds.
 constexpr long kConnectTimeoutMs = 10'000;
-// A busy store queues requests. One that is given up and sent again only joins the back of that queue.
-constexpr long kSilenceTimeoutMs = 30'000;
 // While it completes an upload, Amazon may send only a few blanks for minutes, which to curl is silence.
 constexpr long kCompletionTimeoutSeconds = 900;
 constexpr unsigned kMaxConnections = 256;
@@ -37,6 +36,7 @@ constexpr long kReceiveBytes = 256 << 10;
 // Of this thread's latest request.
 thread_local int times_sent = 0;
 thread_local bool completes_upload = false;
+thread_local Supervision* supervision = nullptr;
 
 class HttpClient final : public Aws::Http::CurlHttpClient {
  public:
@@ -92,11 +92,20 @@ class HttpClient final : public Aws::Http::CurlHttpClient {
     return CURL_SOCKOPT_OK;
   }
 
+  static int Supervise(void* /*context*/, curl_off_t /*to_receive*/, curl_off_t received,
+                       curl_off_t /*to_send*/, curl_off_t sent) {
+    return supervision->MayGoOn(received + sent) ? 0 : 1;
+  }
+
   void OverrideOptionsOnConnectionHandle(CURL* handle) const override {
     curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, LimitUnsentBytes);
     curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, CountSending);
     curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kReceiveBytes);
     if (completes_upload) curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kCompletionTimeoutSeconds);
+    if (supervision == nullptr) return;
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, 0L);
+    curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, Supervise);
+    curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
   }
 };
 
@@ -164,6 +173,12 @@ std::string Choice(const char* variable, const std::vector<std::string>& choices
 
 }  // namespace
 
+Supervision::Supervision(std::function<bool(uint64_t)> may_go_on) : may_go_on_(std::move(may_go_on)) {
+  supervision = this;
+}
+
+Supervision::~Supervision() { supervision = nullptr; }
+
 S3Settings FindS3Settings() {
   static std::once_flag started;
   std::call_once(started, StartSdk);
@@ -189,7 +204,7 @@ Aws::S3::S3ClientConfiguration S3Configuration(const S3Settings& settings) {
   config.allowSystemProxy = settings.uses_proxy;
   config.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(/*maxRetries=*/0);
   config.connectTimeoutMs = kConnectTimeoutMs;
-  config.requestTimeoutMs = kSilenceTimeoutMs;
+  config.requestTimeoutMs = static_cast<long>(1000 * kSilentStoreSeconds);
   config.maxConnections = kMaxConnections;
   config.disableExpectHeader = true;  // It costs every write a round trip.
   // Writes bring their own checksum. A range has no stored one.

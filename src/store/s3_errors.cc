@@ -77,6 +77,11 @@ S3Error UnconvincingReply(const std::string& flaw) {
   return Aws::Client::AWSError(Aws::S3::S3Errors::UNKNOWN, "", flaw, /*isRetryable=*/true);
 }
 
+S3Error SilentRequest() {
+  return Aws::Client::AWSError(Aws::S3::S3Errors::REQUEST_TIMEOUT, "RequestTimeout", "the request timed out",
+                               /*isRetryable=*/true);
+}
+
 Error S3Failure(std::string_view action, const std::string& url, const S3Error& error) {
   std::string cause = error.GetMessage();
   if (StatusOf(error) > 0) {

@@ -14,6 +14,12 @@ using Aws::S3::S3Error;
 
 inline int StatusOf(const S3Error& error) { return static_cast<int>(error.GetResponseCode()); }
 
+// The store has replied, if only with an error.
+template <typename Outcome>
+bool IsAnswer(const Outcome& outcome) {
+  return outcome.IsSuccess() || StatusOf(outcome.GetError()) > 0;
+}
+
 // Trying again can help.
 bool IsPassing(const S3Error& error);
 // The store has told us to slow down.
@@ -24,6 +30,8 @@ std::string RegionNamedBy(const S3Error& error);
 
 // A passing error for a reply that claims success and does not bear it out.
 S3Error UnconvincingReply(const std::string& flaw);
+// The timeout of a request that we have cut.
+S3Error SilentRequest();
 
 // For a call that failed in the end, such as ("read", url).
 Error S3Failure(std::string_view action, const std::string& url, const S3Error& error);

@@ -1,6 +1,7 @@
 #include "store/s3_pace.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace nearjoin {
@@ -13,6 +14,7 @@ constexpr double kAssumedRate = 8e6;  // Until there is a sample.
 // Less shows only the store's latency.
 constexpr size_t kLeastSampledBytes = 256 << 10;
 constexpr int kMostDoublings = 6;
+constexpr double kLeftAloneSeconds = 180;
 
 }  // namespace
 
@@ -23,15 +25,33 @@ void UsualPace::Add(double rate) {
   if (rate_of_last_cut_ < kCrawlingShare * rate) next_cut_at_ = cuts_in_vain_ = 0;
 }
 
-bool UsualPace::AllowsCut(double rate, double now) {
-  const std::scoped_lock lock(mutex_);
+double UsualPace::Usual() const {
   std::vector<double> rates(rates_.begin(), rates_.end());
   std::ranges::sort(rates);
-  const double usual = rates.empty() ? kAssumedRate : rates[rates.size() / 2];
-  if (now < next_cut_at_ || rate >= kCrawlingShare * usual) return false;
+  return rates.empty() ? kAssumedRate : rates[rates.size() / 2];
+}
+
+void UsualPace::NoteRest(const std::string& url, size_t bytes, double seconds) {
+  const std::scoped_lock lock(mutex_);
+  if (seconds < kWindowSeconds + static_cast<double>(bytes) / (kCrawlingShare * Usual())) cut_at_.erase(url);
+}
+
+bool UsualPace::AllowsCut(const std::string& url, double rate, double now) {
+  const std::scoped_lock lock(mutex_);
+  if (now < next_cut_at_ || rate >= kCrawlingShare * Usual()) return false;
+  std::erase_if(cut_at_, [&](const auto& cut) { return now - cut.second > kLeftAloneSeconds; });
+  if (!cut_at_.emplace(url, now).second) return false;
   rate_of_last_cut_ = rate;
   next_cut_at_ = now + kWindowSeconds * (1 << std::min(cuts_in_vain_++, kMostDoublings));
   return true;
+}
+
+void DownloadPace::BeginRequest(size_t bytes, double now) {
+  was_cut_ |= std::exchange(is_cut_, false);
+  bytes_ = bytes;
+  began_ = now;
+  window_began_.reset();
+  is_sampled_ = false;
 }
 
 bool DownloadPace::MayGoOn(size_t received, double now) {
@@ -40,7 +60,7 @@ bool DownloadPace::MayGoOn(size_t received, double now) {
     if (now - *window_began_ < kWindowSeconds) return true;
     const double rate = static_cast<double>(received - received_before_window_) / (now - *window_began_);
     const bool ends_soon = static_cast<double>(bytes_ - received) <= rate * kWindowSeconds;
-    is_cut_ = !ends_soon && usual_.AllowsCut(rate, now);
+    is_cut_ = !ends_soon && usual_.AllowsCut(url_, rate, now);
     if (!is_sampled_) usual_.Add(rate);
     is_sampled_ = true;
   }
@@ -50,6 +70,7 @@ bool DownloadPace::MayGoOn(size_t received, double now) {
 }
 
 void DownloadPace::Finish(double now) {
+  if (was_cut_) usual_.NoteRest(url_, bytes_, now - began_);
   if (!is_sampled_ && bytes_ >= kLeastSampledBytes) usual_.Add(static_cast<double>(bytes_) / (now - began_));
 }
 

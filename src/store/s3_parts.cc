@@ -45,7 +45,8 @@ PartSender::Sent PartSender::Upload(int number, std::string bytes) {
     request.SetContinueRequestHandler([&](const auto*) { return !is_dropped_; });
     request.SetDataSentEventHandler([&](const auto*, auto) { has_progressed_ = true; });
     request.SetHeadersReceivedEventHandler([&](const auto*, auto*) { has_progressed_ = true; });
-    return RequireETag(session_.Send(&S3Client::UploadPart, std::move(request)));
+    return RequireETag(
+        session_.Send(&S3Client::UploadPart, std::move(request), [&] { has_progressed_ = true; }));
   };
   const std::string etag = ResultOf(session_.retries.Run(attempt), "write", url_).GetETag();
   bytes.clear();

@@ -22,7 +22,7 @@ class Retries {
   auto Run(const Attempt& attempt, std::optional<int> fatal = {}) {
     for (int failures = 1;; ++failures) {
       auto outcome = attempt();
-      if (outcome.IsSuccess() || StatusOf(outcome.GetError()) > 0) deadline::NoteProgress();
+      if (IsAnswer(outcome)) deadline::NoteProgress();
       if (outcome.IsSuccess() || StatusOf(outcome.GetError()) == fatal ||
           !PauseAfter(outcome.GetError(), failures))
         return outcome;

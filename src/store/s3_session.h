@@ -1,6 +1,9 @@
 // A process's connections to S3: a client for each region, and the region of each bucket.
 #pragma once
 
+#include <atomic>
+#include <future>
+#include <list>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -9,14 +12,45 @@
 #include "store/s3_client.h"
 #include "store/s3_keys.h"
 #include "store/s3_retries.h"
+#include "store/s3_silence.h"
+#include "store/url.h"
 
 namespace nearjoin {
 
 class S3Session {
  public:
-  // One attempt, and one more if the store says that the bucket is in another region.
+  ~S3Session() { is_closing_ = true; }
+
+  // One attempt. `on_life` hears that the store is only slow, while a request about an object is silent.
   template <typename Request, typename Outcome>
-  Outcome Send(Outcome (Aws::S3::S3Client::*method)(const Request&) const, Request request) {
+  Outcome Send(Outcome (Aws::S3::S3Client::*method)(const Request&) const, Request request,
+               const std::function<void()>& on_life = deadline::NoteProgress) {
+    // The completion of an upload may rightly be silent for minutes.
+    if constexpr (requires { request.GetKey(); } && !requires { request.GetMultipartUpload(); }) {
+      const std::string url = std::format("{}{}/{}", kS3Scheme, request.GetBucket(), request.GetKey());
+      SilenceWatch::Request watched{.url = url, .resumes = false, .on_life = on_life};
+      if (!deadline::IsInCall() && !deadline::Applies(url)) watched.least_seconds = kSilentStoreSeconds;
+      if constexpr (requires { request.GetRange(); }) watched.resumes = request.RangeHasBeenSet();
+      SilenceWatch watch(silences_, std::move(watched), deadline::Now());
+      Supervision supervision([&](uint64_t bytes) { return watch.MayGoOn(bytes, deadline::Now()); });
+      Outcome outcome = SendToRegion(method, std::move(request));
+      if (supervision.has_cut() && !outcome.IsSuccess()) return SilentRequest();
+      if (IsAnswer(outcome)) watch.NoteAnswer();
+      return outcome;
+    } else {
+      return SendToRegion(method, std::move(request));
+    }
+  }
+
+  // Empty until the store has named another than that of the settings.
+  std::string RegionOf(const std::string& bucket);
+
+  Retries retries;
+
+ private:
+  // Sends it once more if the store says that the bucket is in another region.
+  template <typename Request, typename Outcome>
+  Outcome SendToRegion(Outcome (Aws::S3::S3Client::*method)(const Request&) const, Request request) {
     if (settings_.requester_pays) request.SetRequestPayer(Aws::S3::Model::RequestPayer::requester);
     if constexpr (requires { request.GetServerSideEncryption(); }) {
       if (!settings_.encryption.empty()) {
@@ -35,12 +69,7 @@ class S3Session {
     return (ClientIn(RegionOf(request.GetBucket())).*method)(request);
   }
 
-  // Empty until the store has named another than that of the settings.
-  std::string RegionOf(const std::string& bucket);
-
-  Retries retries;
-
- private:
+  void Ask(const std::string& url, const Silences::OnEnd& on_end);
   Aws::S3::S3Client& ClientIn(const std::string& region);
   bool LearnRegion(const std::string& bucket, const std::string& tried, const S3Error& error);
 
@@ -50,6 +79,10 @@ class S3Session {
   std::mutex mutex_;
   std::map<std::string, std::unique_ptr<Aws::S3::S3Client>> clients_;
   std::map<std::string, std::string> regions_;
+  Silences silences_{std::bind_front(&S3Session::Ask, this)};
+  std::atomic<bool> is_closing_ = false;
+  std::list<std::future<void>>
+      questions_;  // Last, since their threads use the rest until they are destroyed.
 };
 
 }  // namespace nearjoin

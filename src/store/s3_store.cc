@@ -105,10 +105,11 @@ class S3Store final : public Store {
   void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {
     if (out.empty()) return;  // HTTP has no empty range.
     if (offset + out.size() > object.size) throw ChangedError(object);
+    DownloadPace pace(usual_pace_, object.url);
     // A transfer that breaks off goes on from where it stopped, for as long as there is progress.
     for (size_t done = 0; done < out.size();) {
       const size_t done_before = done;
-      auto outcome = Find(/*doubt_absence=*/true, [&] { return ReadRest(object, offset, out, done); });
+      auto outcome = Find(/*doubt_absence=*/true, [&] { return ReadRest(object, offset, out, done, pace); });
       if (IsMissing(outcome) || HasStatus(outcome, 412) || HasStatus(outcome, 416))
         throw ChangedError(object);
       if (done == done_before) ResultOf(std::move(outcome), "read", object.url);
@@ -237,12 +238,12 @@ class S3Store final : public Store {
 
   // Asks for the part of `out` after the first `done` bytes, and adds what arrives to `done`.
   model::GetObjectOutcome ReadRest(const ObjectInfo& object, uint64_t offset, std::span<char> out,
-                                   size_t& done) {
+                                   size_t& done, DownloadPace& pace) {
     const std::string range = std::format("{}-{}", offset + done, offset + out.size() - 1);
     auto request = RequestFor<model::GetObjectRequest>(object.url);
     request.WithRange("bytes=" + range).SetIfMatch(Quoted(object.version));
     const size_t done_before = done;
-    DownloadPace pace(usual_pace_, out.size() - done, deadline::Now());
+    pace.BeginRequest(out.size() - done, deadline::Now());
     bool may_go_on = true;
     request.SetContinueRequestHandler([&](const auto*) { return may_go_on; });
     // Some servers ignore If-Match, and some Range.

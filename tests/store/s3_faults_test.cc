@@ -452,6 +452,49 @@ TEST_F(S3Faults, ARangeThatCrawlsGoesOnOverANewConnection) {
   EXPECT_EQ(store->TimesOverloaded(), 0);
 }
 
+class S3Silences : public S3Faults {
+ protected:
+  S3Silences() { SetDeadlines(Deadlines::kOnBuckets); }
+  ~S3Silences() override { SetDeadlines(Deadlines::kNone); }
+
+  static void OutlastTheDeadline() {
+    std::this_thread::sleep_for(std::chrono::duration<double>(1.5 * kStoreDeadlineSeconds));
+  }
+};
+
+TEST_F(S3Silences, AnObjectThatIsSlowForAllIsReadAndWrittenOnce) {
+  const auto transfers = std::make_shared<std::atomic<int>>();
+  script = {[transfers](const httplib::Request& request, httplib::Response& response) {
+    if (request.path != "/bucket/folder") return Refuse(404, "NoSuchKey")(request, response);
+    *transfers += request.get_header_value("Range") == "bytes=0-0" ? 0 : 1;
+    OutlastTheDeadline();
+    Answer(request.method == "GET" ? "0123456789" : "")(request, response);
+  }};
+  std::jthread writer([&] { EXPECT_NO_THROW(store->Put(url, "mine")); });
+  EXPECT_EQ(Read(), "2345");
+  writer.join();
+  EXPECT_EQ(*transfers, 2);
+  EXPECT_EQ(store->TimesOverloaded(), 0);
+}
+
+TEST_F(S3Silences, AReadWhoseConnectionHangsKeepsItsBytes) {
+  std::atomic<bool> has_resumed = false;
+  script = {[](const httplib::Request&, httplib::Response& response) {
+              response.set_header("ETag", "\"v1\"");
+              response.set_content_provider(10, "text/plain", [](size_t, size_t, httplib::DataSink& sink) {
+                sink.write("23", 2);
+                OutlastTheDeadline();
+                return false;
+              });
+            },
+            [&](const httplib::Request& request, httplib::Response& response) {
+              if (request.get_header_value("Range") == "bytes=4-5") has_resumed = true;
+              Answer("0123456789")(request, response);
+            }};
+  EXPECT_EQ(Read(), "2345");
+  EXPECT_TRUE(has_resumed);
+}
+
 TEST_F(S3Faults, ThrottlingByKmsIsOverload) {
   script = {Refuse(400, "ThrottlingException"), Refuse(400, "KMS.ThrottlingException"), Answer("")};
   store->Put(url, "mine");

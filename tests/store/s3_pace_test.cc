@@ -13,7 +13,9 @@ class Pace : public testing::Test {
  protected:
   // The download slows down to `rate` once it has `quick_bytes`.
   bool IsCut(double rate, size_t quick_bytes = 1, double queued_seconds = 0) {
-    DownloadPace pace(usual, kBytes, now);
+    if (!range) range.emplace(usual, url);
+    DownloadPace& pace = *range;
+    pace.BeginRequest(kBytes, now);
     for (const double end = now + queued_seconds; now < end; now += 0.125) {
       if (!pace.MayGoOn(0, now)) return true;
     }
@@ -22,10 +24,13 @@ class Pace : public testing::Test {
       if (!pace.MayGoOn(received, now)) return true;
     }
     pace.Finish(now);
+    range.reset();
     return false;
   }
 
   UsualPace usual;
+  std::optional<DownloadPace> range;  // It goes on after a cut.
+  std::string url = "object";
   double now = 0;
 };
 
@@ -48,9 +53,26 @@ TEST_F(Pace, AStoreThatTurnsSlowForAllCostsOnlyAFewCuts) {
   for (int download = 0; download < 100; ++download) IsCut(90e6);
   std::mt19937 random(1);
   int cuts = 0;
-  for (int download = 0; download < 500; ++download)
+  for (int download = 0; download < 500; ++download) {
+    url = std::to_string(download);
     cuts += IsCut(std::uniform_real_distribution(1e5, 1e6)(random)) ? 1 : 0;
+  }
   EXPECT_LE(cuts, 8);
+}
+
+TEST_F(Pace, AnObjectThatIsSlowOnEveryConnectionIsCutOnceThoughOthersAreQuick) {
+  DownloadPace slow(usual, "slow");
+  slow.BeginRequest(kBytes, now);
+  int cuts = 0;
+  for (size_t received = 0, left = kBytes; left > 0; left -= 100'000, now += 0.5) {
+    EXPECT_FALSE(IsCut(90e6));
+    if (slow.MayGoOn(received += 100'000, now)) continue;
+    ++cuts;
+    received = 0;
+    slow.BeginRequest(left, now);
+  }
+  EXPECT_EQ(cuts, 1);
+  EXPECT_TRUE(IsCut(1e3));
 }
 
 }  // namespace
