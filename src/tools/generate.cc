@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 #include <cmath>
 #include <format>
@@ -20,6 +21,7 @@
 #include "base/matrix.h"
 #include "store/arrow_file.h"
 #include "store/parquet/footer.h"
+#include "table/file/file_bytes.h"
 #include "table/parquet_writer.h"
 #include "table/snapshot.h"
 
@@ -223,12 +225,21 @@ struct FileRecipe {
   uint64_t first;
   uint64_t rows;
   std::optional<ObjectInfo> existing;
+  bool is_done = false;
 };
+
+// The footer has the mark. Another program that keeps the mark writes another footer.
+bool HasFooterOf(Store& store, const ObjectInfo& object, std::string_view file) {
+  if (object.size != file.size()) return false;
+  constexpr size_t kTrailerBytes = 8;  // The footer's length, and the magic.
+  std::string end(table::LoadUnaligned<uint32_t>(&file[file.size() - kTrailerBytes]) + kTrailerBytes, '\0');
+  store.Read(object, object.size - end.size(), end);
+  return file.ends_with(end);
+}
 
 // Whether the file has just the rows that it was generated with. One without a mark must have those
 // `to_come`.
-bool WasGenerated(Store& store, const ObjectInfo& object, const std::function<std::string()>& to_come,
-                  Pool& pool) {
+bool WasGenerated(Store& store, const ObjectInfo& object, const std::string& to_come, Pool& pool) {
   const auto file = std::make_shared<ArrowFile>(store, object);
   const auto footer = ReadFooter(*file);
   if (footer->num_columns() != 2 || footer->schema()->Column(0)->name() != "id" ||
@@ -243,7 +254,7 @@ bool WasGenerated(Store& store, const ObjectInfo& object, const std::function<st
   const auto notes = footer->key_value_metadata();
   return MarkOf(*rows.batch->column(Rows::kId), rows.vectors().data,
                 rows.size() * rows.vectors().row_bytes()) ==
-         (notes && notes->Contains(kMark) ? Unwrap(notes->Get(kMark)) : to_come());
+         (notes && notes->Contains(kMark) ? Unwrap(notes->Get(kMark)) : to_come);
 }
 
 // This part's files of a table. An empty table has one, for its columns.
@@ -270,6 +281,29 @@ std::vector<FileRecipe> PlanFiles(Store& store, const GenerateOptions& options, 
               "generate into an empty folder");
 }
 
+// A thread that meets a passing fault stops, which eases the store. What is left gets further rounds with
+// half as many threads, until one gains nothing.
+void WriteAll(std::vector<FileRecipe> files, Pool& pool,
+              const std::function<void(const FileRecipe&)>& write) {
+  for (size_t threads = pool.width(); !files.empty(); threads = DivideUp(threads, 2)) {
+    std::atomic<size_t> next = 0;
+    std::vector<std::exception_ptr> faults(files.size());
+    pool.ParallelFor(threads, [&](size_t /*thread*/) {
+      for (size_t i = next++; i < files.size(); i = next++) {
+        try {
+          write(files[i]);
+          files[i].is_done = true;
+        } catch (const Error& error) {
+          if (error.kind() != ErrorKind::kUnavailable) throw;
+          faults[i] = std::current_exception();
+          return;
+        }
+      }
+    });
+    if (std::erase_if(files, std::mem_fn(&FileRecipe::is_done)) == 0) std::rethrow_exception(faults.front());
+  }
+}
+
 }  // namespace
 
 void Generate(Store& store, const GenerateOptions& options, Pool& pool) {
@@ -294,14 +328,19 @@ void Generate(Store& store, const GenerateOptions& options, Pool& pool) {
                     pool);
   };
   pool.ParallelFor(files.size(), [&](size_t i) {
-    const auto to_come = [&] { return rows_of(files[i])->schema()->metadata()->value(0); };
-    if (!files[i].existing || WasGenerated(store, *files[i].existing, to_come, pool)) return;
+    if (!files[i].existing) return;
+    const auto rows = rows_of(files[i]);
+    files[i].is_done = HasFooterOf(store, *files[i].existing, EncodeParquet(*rows, rows->schema()));
+    if (files[i].is_done ||
+        WasGenerated(store, *files[i].existing, rows->schema()->metadata()->value(0), pool))
+      return;
     throw Error(ErrorKind::kUsage, std::format("{} has rows that would be lost", files[i].url),
                 "generate into an empty folder");
   });
-  pool.ParallelFor(files.size(), [&](size_t i) {
-    const auto rows = rows_of(files[i]);
-    store.Put(files[i].url, EncodeParquet(*rows, rows->schema()));
+  std::erase_if(files, std::mem_fn(&FileRecipe::is_done));
+  WriteAll(std::move(files), pool, [&](const FileRecipe& file) {
+    const auto rows = rows_of(file);
+    store.Put(file.url, EncodeParquet(*rows, rows->schema()));
   });
 }
 

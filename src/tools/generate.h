@@ -30,8 +30,8 @@ struct GenerateOptions {
   uint64_t rows_per_file = 250'000;  // Fewer where they would pass 64 MiB.
 };
 
-// The same options give the same rows. Throws kUsage if a table's folder holds files that these options
-// would not write.
+// The same options give the same rows, and a file that has them already is left alone. Throws kUsage if a
+// table's folder holds files that these options would not write.
 void Generate(Store& store, const GenerateOptions& options, Pool& pool);
 
 // Writes the vectors of `count` rows of a table, from position `first` on. Safe on any thread.

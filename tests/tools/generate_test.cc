@@ -79,6 +79,41 @@ TEST_F(Generator, PartsAndFileSizesLeaveTheRowsAsTheyAre) {
   EXPECT_TRUE(Table("/a/base").batch->Equals(*Table("/b/base").batch));
 }
 
+TEST_F(Generator, ARerunReadsOnlyFootersAndFillsOnlyGaps) {
+  struct Counting : MemoryStore {
+    void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {
+      bytes_read += out.size();
+      MemoryStore::Read(object, offset, out);
+    }
+    std::atomic<uint64_t> bytes_read = 0;
+  } counting;
+  Generate(counting, options, pool);
+  const std::vector<ObjectInfo> before = counting.List("/a");
+  counting.Delete(before[3].url);
+  Generate(counting, options, pool);
+  EXPECT_LT(counting.bytes_read, before[0].size);
+  for (const ObjectInfo& file : before)
+    EXPECT_EQ(counting.Stat(file.url).value().version == file.version, &file != &before[3]) << file.url;
+}
+
+TEST_F(Generator, GoesOnAfterPassingFaultsWhileItGains) {
+  struct Failing : MemoryStore {
+    void Put(const std::string& url, std::string_view bytes) override {
+      if (++puts % every == 0) throw Error(ErrorKind::kUnavailable, "timed out");
+      MemoryStore::Put(url, bytes);
+    }
+    std::atomic<int> puts = 0;
+    int every = 1;
+  } failing;
+  EXPECT_THAT(Refusal([&] { Generate(failing, options, pool); }, ErrorKind::kUnavailable),
+              testing::HasSubstr("timed out"));
+  failing.puts = 0;
+  failing.every = 5;
+  Pool no_threads;
+  Generate(failing, options, no_threads);
+  EXPECT_EQ(failing.List("/a").size(), 8 + 5);
+}
+
 TEST_F(Generator, RefusesToMixWithOtherFiles) {
   Generate(store, options, pool);
   options.base_rows = 0;

@@ -112,7 +112,8 @@ def test_generate_replaces_only_its_own_files(nearjoin):
     for mine in (generated.append_column("title", [NUMBERS[:10]]), edited, QUERIES):
         pq.write_table(mine, file)
         before = file.read_bytes()
-        assert str(file) in nearjoin.run(*generate, code=USAGE).stderr
+        for seed in (1, 2):
+            assert str(file) in nearjoin.run(*generate, "--seed", seed, code=USAGE).stderr
         assert file.read_bytes() == before
 
 
