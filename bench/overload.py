@@ -15,7 +15,7 @@ from pathlib import Path
 
 from bench.relay import Link
 from bench.results import Table
-from bench.throttle import Throttle, Traffic
+from bench.throttle import SlowShard, Throttle, Traffic
 from bench.timing import Report
 from tests.e2e.harness import BINARY, wait_until
 from tests.e2e.minio import Minio, free_port
@@ -31,6 +31,7 @@ COLUMNS = [
     "most in flight",
 ]
 COLUMNS += ["read / input", "MB written", "MB between workers", "workers lost"]
+COLUMNS += ["sat out", "tasks redone", "MB of the slow shard"]
 START_SECONDS = 300
 
 
@@ -50,6 +51,9 @@ class Rig:
         self.bucket = minio.new_bucket()
         link = Link(args.store_round_trip / 1000, args.store_rate * 1e6)
         self.throttle = Throttle(minio.address, link, args.store_requests, args.refusal)
+        self.shard = Link(0, args.slow_shard_rate * 1e6)
+        if args.shards:
+            self.throttle.slow_shard = SlowShard(self.shard, args.shards, args.queue_small)
         endpoint = f"http://{self.throttle.address}"
         self.direct = os.environ | minio.env
         self.throttled = self.direct | {"AWS_ENDPOINT_URL": endpoint, "AWS_ENDPOINT_URL_S3": endpoint}
@@ -115,6 +119,7 @@ class Rig:
         with ExitStack() as stack:
             cluster = self.start_cluster(program, name, stack, links)
             traffic = self.throttle.traffic = Traffic()
+            self.shard.bytes_carried = 0
             start, accepted, timeout = time.monotonic(), "-", self.args.timeout
             try:
                 report = self.run(program, *self.job, "--out", out, *cluster, "--detach", timeout=timeout)
@@ -142,6 +147,9 @@ class Rig:
             f"{traffic.bytes_written / 1e6:.0f}",
             f"{sum(link.bytes_carried for link in links) / 1e6:.0f}" if links else "-",
             report.get("workers_lost", "-"),
+            len(report.get("sat_out", [])),
+            report.get("tasks_redone", "-"),
+            f"{self.shard.bytes_carried / 1e6:.0f}",
         ]
 
 
@@ -163,6 +171,9 @@ def main() -> None:
     parser.add_argument(
         "--store-requests", type=int, default=32, metavar="N", help="in flight; more are refused"
     )
+    parser.add_argument("--shards", type=int, metavar="N", help="one object in N lies on a slow shard")
+    parser.add_argument("--slow-shard-rate", type=float, default=1.2, metavar="MB/S")
+    parser.add_argument("--queue-small", action="store_true", help="small requests wait for that shard too")
     parser.add_argument("--refusal", type=int, choices=[429, 503], default=429)
     parser.add_argument("--link-rate", type=float, metavar="MB/S", help="of the calls that one worker takes")
     parser.add_argument("--timeout", type=float, default=300, metavar="SECONDS", help="of each job")

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import zlib
 from collections import Counter
+from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 
 from bench.relay import PIECE_BYTES, Link, listen
@@ -17,6 +19,23 @@ class Traffic:
     most_in_flight: int = 0
     bytes_read: int = 0
     bytes_written: int = 0
+
+
+@dataclass
+class SlowShard:
+    """One object in `shards` lies on it. Its transfers take turns, each for a burst, and a turn is spent even
+    if the client has left meanwhile. Small ones may pass at once."""
+
+    link: Link
+    shards: int
+    queues_small: bool = False
+    burst_bytes: int = 4 * PIECE_BYTES
+
+    async def wait_for_turn(self, target: str, carried: int, size: int) -> None:
+        name = target.partition("?")[0].rpartition("/")[2]
+        is_queued = size > PIECE_BYTES or self.queues_small
+        if is_queued and carried % self.burst_bytes == 0 and zlib.crc32(name.encode()) % self.shards == 0:
+            await self.link.wait_for_turn(min(self.burst_bytes, size - carried))
 
 
 class Head:
@@ -38,6 +57,7 @@ class Throttle:
 
     def __init__(self, server: str, link: Link, max_in_flight: int, refusal_status: int) -> None:
         self.traffic = Traffic()
+        self.slow_shard: SlowShard | None = None
         self._server = server
         self._link = link
         self._max_in_flight = max_in_flight
@@ -65,8 +85,7 @@ class Throttle:
         self, request: Head, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         self.traffic.refused += 1
-        size = await self._carry_body(request, reader, None)
-        self.traffic.bytes_written += size
+        await self._take_body(request, reader)
         await asyncio.sleep(self._link.round_trip_seconds)
         writer.write(b"HTTP/1.1 %d Busy\r\nContent-Length: %d\r\n\r\n" % (self._refusal_status, len(REFUSAL)))
         if request.words[0] != "HEAD":
@@ -76,37 +95,41 @@ class Throttle:
         self, request: Head, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         host, port = self._server.split(":")
+        # The server would not wait long for a body's next piece.
+        body = await self._take_body(request, reader)
         far_reader, far_writer = await asyncio.open_connection(host, port, limit=PIECE_BYTES)
         with contextlib.closing(far_writer):
-            far_writer.write(request.text)
-            size = await self._carry_body(request, reader, far_writer)
-            self.traffic.bytes_written += size
+            far_writer.write(request.text + body)
             reply = await read_head(far_reader)
             await asyncio.sleep(self._link.round_trip_seconds)
             writer.write(reply.text)
             if request.words[0] != "HEAD":
-                size = await self._carry_body(reply, far_reader, writer)
-                self.traffic.bytes_read += size
+                async for piece in self._body(reply, far_reader, request.words[1]):
+                    self.traffic.bytes_read += len(piece)
+                    writer.write(piece)
+                    await writer.drain()
 
-    async def _carry_body(
-        self, head: Head, reader: asyncio.StreamReader, writer: asyncio.StreamWriter | None
-    ) -> int:
-        if writer is None or head.fields.get("transfer-encoding") != "chunked":
-            return await self._carry(int(head.fields.get("content-length", 0)), reader, writer)
-        total, size = 0, -1
+    async def _body(self, head: Head, reader: asyncio.StreamReader, target: str) -> AsyncIterator[bytes]:
+        if head.fields.get("transfer-encoding") != "chunked":
+            async for piece in self._pieces(int(head.fields.get("content-length", 0)), reader, target):
+                yield piece
+            return
+        size = -1
         while size != 0:
-            writer.write(line := await reader.readuntil(b"\r\n"))
+            yield (line := await reader.readuntil(b"\r\n"))
             size = int(line, 16)
-            total += await self._carry(size + len(b"\r\n"), reader, writer)
-        return total
+            async for piece in self._pieces(size + len(b"\r\n"), reader, target):
+                yield piece
 
-    async def _carry(
-        self, size: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter | None
-    ) -> int:
+    async def _pieces(self, size: int, reader: asyncio.StreamReader, target: str) -> AsyncIterator[bytes]:
         for start in range(0, size, PIECE_BYTES):
+            if self.slow_shard:
+                await self.slow_shard.wait_for_turn(target, start, size)
             piece = await reader.readexactly(min(PIECE_BYTES, size - start))
             await self._link.wait_for_turn(len(piece))
-            if writer is not None:
-                writer.write(piece)
-                await writer.drain()
-        return size
+            yield piece
+
+    async def _take_body(self, request: Head, reader: asyncio.StreamReader) -> bytes:
+        body = b"".join([piece async for piece in self._body(request, reader, request.words[1])])
+        self.traffic.bytes_written += len(body)
+        return body

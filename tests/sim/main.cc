@@ -68,6 +68,8 @@ int Measure(const Scale& scale, const std::string& only) {
       calm.layout.block_rows(), 1000 * calm.layout.tile_seconds(), calm.scoring_seconds,
       100 * calm.ideal_seconds / calm.scoring_seconds, 100 * calm.busy_share, calm.leader_messages_per_second,
       100 * calm.leader_busy_share);
+  if (scale.shards > 1)
+    std::cout << std::format("the slow shard carries {:.2f} GB\n", calm.slow_shard_bytes / 1e9);
   for (const auto& [name, blow, share, run] : trials) {
     std::cout << std::format(
         "{:<24}{:7.1f} s {:5.2f}x {:5.1f} k {:6} tiles, {} blocks and {} tasks in all redone, {} reloads, "
@@ -133,6 +135,9 @@ int main(int argc, char** argv) {
   measure->add_option("--store", scale.store_bytes_per_second, "Bytes a second in all, or inf")
       ->check(CLI::Range(1.0, kUnlimited));
   measure->add_option("--store-requests", scale.store_requests, "In flight at once, or inf")
+      ->check(CLI::Range(1.0, kUnlimited));
+  measure->add_option("--shards", scale.shards, "Of the store")->check(CLI::PositiveNumber);
+  measure->add_option("--slow-shard", scale.slow_shard_bytes_per_second, "Bytes a second of one of them")
       ->check(CLI::Range(1.0, kUnlimited));
   measure->add_option("--message-cost", scale.message_core_seconds,
                       "Core-seconds at each end; 0 makes all free");

@@ -84,6 +84,8 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
                    .link_bytes_per_second = scale.link_bytes_per_second,
                    .store_bytes_per_second = scale.store_bytes_per_second,
                    .store_requests = scale.store_requests,
+                   .shards = scale.shards,
+                   .slow_shard_bytes_per_second = scale.slow_shard_bytes_per_second,
                    .message_core_seconds = scale.message_core_seconds,
                    .byte_core_seconds = scale.byte_core_seconds};
   Auditor auditor(world);
@@ -153,6 +155,7 @@ Figures RunAtScale(const Scale& scale, Blow blow, double share) {
   }
   figures.shipped_bytes = world.shipped_bytes;
   figures.store_bytes = world.store_bytes;
+  figures.slow_shard_bytes = world.slow_shard_bytes;
   figures.slow_downs = world.slow_downs;
   figures.counters = ending.report().counters();
   figures.shuffled_per_k = static_cast<double>(figures.counters.shuffled_candidates()) /

@@ -24,6 +24,8 @@ struct Scale {
   double store_bytes_per_second = kUnlimited;
   double store_requests = kUnlimited;  // In flight.
   // See Weather.
+  uint32_t shards = 1;
+  double slow_shard_bytes_per_second = kUnlimited;
   double message_core_seconds = 0;
   double byte_core_seconds = 0;
   double longest_seconds = 3600;
@@ -58,6 +60,7 @@ struct Figures {
   uint64_t takeovers = 0;
   double shipped_bytes = 0;  // Between machines, at their real sizes.
   double store_bytes = 0;
+  double slow_shard_bytes = 0;
   uint64_t slow_downs = 0;
   uint64_t blocks_redone = 0;  // The counters include reads that were redone.
   int sat_out = 0;

@@ -89,6 +89,11 @@ void StoreLink::Serve(std::string_view verb, const std::string& url, Link& link,
     Travel(verb, url);
     throw Error(ErrorKind::kUnavailable, std::format("the store answers \"slow down\" to {} {}", verb, url));
   }
+  if (Hash(url) % weather.shards == 0) {
+    world_.slow_shard_bytes += bytes;
+    if (!std::isinf(weather.slow_shard_bytes_per_second))
+      process_.Await([&](const auto& wake) { world_.slow_shard.Transfer(kRequestBytes + bytes, wake); });
+  }
   if (std::isinf(weather.store_bytes_per_second) && std::isinf(weather.link_bytes_per_second)) return;
   process_.Await([&](std::function<void()> wake) {
     ++world_.store_requests;

@@ -37,6 +37,9 @@ struct Weather {
   double link_bytes_per_second = kUnlimited;  // Of each machine, in each direction.
   double store_bytes_per_second = kUnlimited;
   double store_requests = kUnlimited;  // In flight. Any more are answered with "slow down".
+  // One object in so many, by its name, lies on a shard that is slower than the rest.
+  uint32_t shards = 1;
+  double slow_shard_bytes_per_second = kUnlimited;
 
   bool reorders = false;  // Otherwise each connection keeps its messages in order.
   double loss = 0;
@@ -165,7 +168,9 @@ class World {
   WatchedStore store;
   std::string read_only;  // A folder that takes no machine's writes.
   Link store_link{timeline, weather.store_bytes_per_second};
-  int store_requests = 0;  // In flight.
+  Link slow_shard{timeline, weather.slow_shard_bytes_per_second};
+  double slow_shard_bytes = 0;  // That it was asked for.
+  int store_requests = 0;       // In flight.
   uint64_t slow_downs = 0;
   // Real sizes, counted only where there is a limit.
   double store_bytes = 0;

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/leases.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <utility>
 
@@ -17,6 +18,9 @@ constexpr uint32_t kFinishedPerHedge = 8;
 // Among so many workers for each task, a second try costs next to nothing, and a straggler is likely.
 constexpr uint32_t kLargeFleet = 16;
 constexpr uint32_t kTasksPerStraggler = 4;
+constexpr int kLeastCredit = 2;
+constexpr int kMostDebt = 3;
+constexpr uint32_t kWorkersPerCredit = 64;
 constexpr double kTasksExaminedPerSecond = 100'000;
 
 }  // namespace
@@ -28,7 +32,8 @@ Leases::Leases(Step step, uint32_t fleet, uint32_t awaited)
       workers_per_task_(hedges_stragglers_ && fleet >= kLargeFleet * step_.tasks() && !step_.reads_input() &&
                                 !step_.has_beside() && step_.keeping() != Step::ON_SCRATCH
                             ? 2
-                            : 1) {}
+                            : 1),
+      most_credit_(kLeastCredit + static_cast<int>(fleet / kWorkersPerCredit)) {}
 
 void Leases::Open(uint32_t task, size_t workers) {
   if (task < awaited_ && !IsOpen(task)) ++open_awaited_;
@@ -53,11 +58,29 @@ void Leases::Adopt(const Address& worker, uint32_t task, double now) {
   Give(worker, task, now);
 }
 
+void Leases::Hedge(const Address& worker, uint32_t task, double now) {
+  Lease& lease = open_.at(task);
+  lease.hedger = worker;
+  lease.wins_until = now + (now - lease.latest_at);
+  credit_ = std::max(credit_ - 1, -kMostDebt);
+  next_trial_at_ = now + std::ldexp(LateSeconds(), -credit_);
+  Give(worker, task, now);
+}
+
+// If a read is late because its file is slow for everyone, a second one only makes it slower. So each hedge
+// takes a credit, and one that wins earns two. With none left, trials grow rarer.
+bool Leases::MayHedge(double now) const {
+  return !step_.reads_input() || credit_ > 0 || now >= next_trial_at_;
+}
+
+double Leases::LateSeconds() const {
+  return kLateTaskSeconds +
+         latency_.Late(kFirstTaskSeconds + kGuessFactor * step_.task_seconds() * step_.tasks_per_worker());
+}
+
 std::optional<uint32_t> Leases::FindLate(const Address& worker, double now) {
-  if (now < nothing_late_until_) return std::nullopt;
-  const double limit =
-      kLateTaskSeconds +
-      latency_.Late(kFirstTaskSeconds + kGuessFactor * step_.task_seconds() * step_.tasks_per_worker());
+  if (now < nothing_late_until_ || !MayHedge(now)) return std::nullopt;
+  const double limit = LateSeconds();
   const auto is_hedged = [&](uint32_t task) { return open_.at(task).workers.size() > open_.at(task).wanted; };
   const bool may_hedge_another =
       std::cmp_less_equal(std::ranges::count_if(leased_, is_hedged), finished_ / kFinishedPerHedge);
@@ -75,7 +98,7 @@ std::optional<uint32_t> Leases::FindLate(const Address& worker, double now) {
 }
 
 std::optional<uint32_t> Leases::FindStraggler(const Address& worker, double now) {
-  if (now < no_straggler_until_) return std::nullopt;
+  if (now < no_straggler_until_ || !MayHedge(now)) return std::nullopt;
   const uint32_t end = has_done_awaited() ? step_.tasks() : awaited_;
   const std::ranges::subrange last(open_.begin(), open_.lower_bound(end));
   const size_t left = has_done_awaited() ? open_.size() : open_awaited_;
@@ -95,7 +118,7 @@ std::optional<uint32_t> Leases::FindStraggler(const Address& worker, double now)
 bool Leases::GrantStraggler(const Address& worker, double now) {
   if (!hedges_stragglers_ || TasksOf(worker).size() >= step_.tasks_per_worker()) return false;
   const auto task = FindStraggler(worker, now);
-  if (task) Give(worker, *task, now);
+  if (task) Hedge(worker, *task, now);
   return task.has_value();
 }
 
@@ -107,7 +130,7 @@ bool Leases::Grant(const Address& worker, double now, bool may_hedge) {
 
 bool Leases::GrantLate(const Address& worker, double now) {
   const auto task = TasksOf(worker).size() < step_.tasks_per_worker() ? FindLate(worker, now) : std::nullopt;
-  if (task) Give(worker, *task, now);
+  if (task) Hedge(worker, *task, now);
   return task.has_value();
 }
 
@@ -118,12 +141,14 @@ bool Leases::GrantTask(const Address& worker, uint32_t task, double now) {
   return true;
 }
 
-std::vector<Address> Leases::Finish(uint32_t task, double now) {
+std::vector<Address> Leases::Finish(uint32_t task, double now, const Address& finisher) {
   const auto lease = open_.extract(task);
   if (lease && task < awaited_) --open_awaited_;
   fresh_.erase(task);
   if (leased_.erase(task) == 0) return {};
   ++finished_;
+  if (finisher == lease.mapped().hedger && now < lease.mapped().wins_until)
+    credit_ = std::clamp(credit_ + 2, kLeastCredit, most_credit_);
   latency_.Add(now - std::max(lease.mapped().latest_at, excused_until_));
   for (const Address& worker : lease.mapped().workers) tasks_of_[worker].erase(task);
   return {lease.mapped().workers.begin(), lease.mapped().workers.end()};

@@ -33,7 +33,7 @@ class Leases {
   // The tasks are waiting for something that they all need, so none is late so far.
   void Excuse(double now) { excused_until_ = now; }
   // Returns the workers that had it.
-  std::vector<Address> Finish(uint32_t task, double now);
+  std::vector<Address> Finish(uint32_t task, double now, const Address& finisher = {});
   // Returns the tasks that were open.
   std::set<uint32_t> CloseAll();
   // Returns the tasks that the worker had.
@@ -60,9 +60,14 @@ class Leases {
     std::set<Address> workers;
     size_t wanted = 1;
     double latest_at = 0;
+    Address hedger;         // The latest.
+    double wins_until = 0;  // It is then twice as quick as the one before.
   };
 
   void Give(const Address& worker, uint32_t task, double now);
+  void Hedge(const Address& worker, uint32_t task, double now);
+  bool MayHedge(double now) const;
+  double LateSeconds() const;
   std::optional<uint32_t> FindLate(const Address& worker, double now);
   std::optional<uint32_t> FindStraggler(const Address& worker, double now);
 
@@ -71,6 +76,9 @@ class Leases {
   uint32_t awaited_;
   bool hedges_stragglers_;
   size_t workers_per_task_;
+  int most_credit_;
+  int credit_ = most_credit_;  // For hedges of reads.
+  double next_trial_at_ = 0;
   std::map<uint32_t, Lease> open_;
   size_t open_awaited_ = 0;
   std::set<uint32_t> fresh_;   // Tasks that have fewer workers than they want.

@@ -99,7 +99,7 @@ std::vector<Address> TaskBoard::Finish(const Address& worker, const Receipt& rec
   // Any other worker reports an attempt from before the task was opened again.
   if (!is_first && !leases_[task.step].TasksOf(worker).contains(task.index)) return {};
   if (!is_first) stored_at_[task] = now;
-  std::vector<Address> workers = leases_[task.step].Finish(task.index, now);
+  std::vector<Address> workers = leases_[task.step].Finish(task.index, now, worker);
   if (KeeperOf(task) == nullptr) perhaps_lost_[task.step].insert(task.index);
   if (leases_[task.step].done()) Refresh();
   return workers;

@@ -81,6 +81,46 @@ TEST(Leases, TheLastOfTheAwaitedTasksIsHedgedAheadOfFreshOnes) {
   EXPECT_FALSE(leases.GrantStraggler("c", 5));
 }
 
+// Most reads are done, and forty are late, each on a worker of its own.
+class LateReads : public testing::Test {
+ protected:
+  LateReads() {
+    for (uint32_t task = 0; task < 1000; ++task) {
+      leases.Open(task);
+      leases.Grant(std::to_string(task), 0);
+      if (task >= 40) leases.Finish(task, 1);
+    }
+  }
+
+  static Step Reading() {
+    Step step = StepOf(1000, Step::IN_MEMORY);
+    step.set_reads_input(true);
+    return step;
+  }
+
+  std::set<uint32_t> Hedges(double now) {
+    while (leases.GrantStraggler("idle", now) || leases.GrantLate("idle", now)) {
+    }
+    return leases.TasksOf("idle");
+  }
+
+  Leases leases{Reading(), 128};
+};
+
+TEST_F(LateReads, FewAreHedgedWhileThatDoesNotHelp) {
+  for (int now = 10; now < 100; ++now) Hedges(now);
+  EXPECT_THAT(leases.repeats(), testing::AllOf(testing::Gt(4), testing::Lt(12)));
+  for (const uint32_t task : Hedges(100)) leases.Finish(task, 100, std::to_string(task));
+  EXPECT_THAT(Hedges(100.5), IsEmpty());
+}
+
+TEST_F(LateReads, AllAreHedgedWhileThatHelps) {
+  for (int round = 0; round < 10; ++round) {
+    for (const uint32_t task : Hedges(10 + round)) leases.Finish(task, 11 + round, "idle");
+  }
+  EXPECT_TRUE(leases.done());
+}
+
 TEST(Leases, OnlyAnUnclaimedTaskIsAdopted) {
   Leases leases = TwoAtATime({0});
   leases.Adopt("a", 0, 0);
