@@ -50,10 +50,11 @@ SpareCopy::View SpareCopy::Pin(uint64_t bytes) {
 
 SpareCopy::View SpareCopy::Start(const Fill& fill) {
   std::unique_lock lock(mutex);
-  const double share = kRegrownShare * static_cast<double>(bound) / static_cast<double>(size_of_all);
+  const auto most = static_cast<uint64_t>(kRegrownShare * static_cast<double>(bound));
+  const double share = static_cast<double>(most) / static_cast<double>(size_of_all);
   const uint64_t fair =
-      std::min(size_, static_cast<uint64_t>(share * size_) / kHugePageBytes * kHugePageBytes);
-  if (!is_filling_ && fair > held_bytes_ && bytes_of_all + fair - held_bytes_ <= bound)
+      std::min(size_, RoundUp(static_cast<uint64_t>(share * size_), kHugePageBytes));
+  if (!is_filling_ && fair > held_bytes_ && bytes_of_all + fair - held_bytes_ <= most)
     return GrowTo(fair, fill, std::move(lock));
   // Views that overlap must not keep the copy beyond the bound for good.
   return valid_bytes_ == 0 || bytes_of_all > bound ? nullptr : Pin(valid_bytes_);

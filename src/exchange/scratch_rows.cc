@@ -148,17 +148,17 @@ Batch ScratchRows::PickFrom(const Pages& pages, std::span<const uint32_t> rows) 
   return rows.empty() ? no_rows_ : Concatenate(pieces);
 }
 
-void ScratchRows::ReadCells(uint64_t offset, uint64_t width, std::span<const uint32_t> rows,
+ScratchFile::StartedRead ScratchRows::StartOnCells(uint64_t offset, uint64_t width, std::span<const uint32_t> rows,
                             char* out) const {
   std::vector<ScratchFile::Extent> extents;
   ForEachStretch(rows, [&](size_t first, size_t count) {
     extents.push_back({offset + rows[first] * width, {out + first * width, count * width}});
   });
-  file_.Read(extents);
+  return {file_, std::move(extents)};
 }
 
-void ScratchRows::ReadVectors(std::span<const uint32_t> rows, char* out) const {
-  ReadCells(0, vector_bytes_, rows, out);
+ScratchFile::StartedRead ScratchRows::StartOnVectors(std::span<const uint32_t> rows, char* out) const {
+  return StartOnCells(0, vector_bytes_, rows, out);
 }
 
 Batch ScratchRows::ReadRecords(std::span<const uint32_t> rows) const {
@@ -174,7 +174,7 @@ Batch ScratchRows::ReadRecords(std::span<const uint32_t> rows) const {
   const auto records = std::make_unique_for_overwrite<char[]>(step * width);
   for (size_t first = 0; first < rows.size(); first += step) {
     const size_t count = std::min(step, rows.size() - first);
-    ReadCells(offsets_.front(), width, rows.subspan(first, count), records.get());
+    StartOnCells(offsets_.front(), width, rows.subspan(first, count), records.get()).Finish();
     for (size_t column = 0; column < buffers.size(); ++column) {
       const size_t place = places_[column];
       const size_t bytes = places_[column + 1] - place;

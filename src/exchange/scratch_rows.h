@@ -32,8 +32,9 @@ class ScratchRows {
   // These take their rows in rising order.
   Batch Read(std::span<const uint32_t> rows) const;
   Batch ReadWithoutVectors(std::span<const uint32_t> rows) const;
-  void ReadVectors(std::span<const uint32_t> rows, char* out) const;
-  // Joins what those two have read.
+  void ReadVectors(std::span<const uint32_t> rows, char* out) const { StartOnVectors(rows, out).Finish(); }
+  ScratchFile::StartedRead StartOnVectors(std::span<const uint32_t> rows, char* out) const;
+  // Joins what those have read.
   Batch WithVectors(const Batch& others, std::shared_ptr<arrow::Buffer> vectors) const;
   // From so far into all the vectors on.
   void ReadBytesOfVectors(uint64_t offset, std::span<char> out) const { file_.Read({{{offset, out}}}); }
@@ -61,7 +62,7 @@ class ScratchRows {
   void WriteRecords(const Batch& rows);
   void WritePages(const Batch& rows);
   void EndPage(const arrow::RecordBatch& rows, uint32_t end);
-  void ReadCells(uint64_t offset, uint64_t width, std::span<const uint32_t> rows, char* out) const;
+  ScratchFile::StartedRead StartOnCells(uint64_t offset, uint64_t width, std::span<const uint32_t> rows, char* out) const;
   Batch ReadRecords(std::span<const uint32_t> rows) const;
   Found FindRecords(const Pages& pages, const Selection& selection) const;
   uint32_t PageOf(uint32_t row) const;

@@ -134,10 +134,12 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
     input.lend = [slot_of_piece](uint32_t piece) { return slot_of_piece[piece]->FirstVectors(); };
     input.fetch = [this, row_bytes = input.pieces.front().row_bytes()](std::span<const uint32_t> rows,
                                                                        char* out) {
+      std::vector<ScratchFile::StartedRead> reads;
       ForEachSlot(rows, [&](const HeldRows& slot, const std::vector<uint32_t>& picks) {
-        slot.on_scratch()->ReadVectors(picks, out);
+        reads.push_back(slot.on_scratch()->StartOnVectors(picks, out));
         out += picks.size() * row_bytes;
       });
+      for (const auto& read : reads) read.Finish();
     };
   }
   input.row_before = [this, positions = positions()](uint32_t a, uint32_t b) {

@@ -21,6 +21,7 @@ constexpr uint64_t kPrefetchedBytes = 16 * kMiB;
 constexpr uint64_t kPrefetchCallBytes = kMiB;   // Linux ignores what passes the disk's largest request.
 constexpr uint64_t kBytesWorthACall = 2 << 10;  // To copy and check, from the page cache.
 constexpr uint64_t kSeekBytes = 64 << 10;
+constexpr uint64_t kBytesWorthARequest = kSeekBytes / 4;  // To read from the disk.
 
 uint32_t ChecksumOf(std::string_view block) { return static_cast<uint32_t>(Checksum(block)); }
 
@@ -33,11 +34,7 @@ class Call {
   std::atomic<uint32_t>& calls_;
 };
 
-// Whole blocks that one call takes.
-struct Stretch {
-  uint64_t begin = 0;
-  uint64_t end = 0;
-};
+using Stretch = ScratchFile::Stretch;
 
 struct Calls {
   uint64_t unit;  // Their bytes begin and end at its multiples.
@@ -60,6 +57,10 @@ std::vector<Stretch> StretchesFor(std::span<const ScratchFile::Extent> extents, 
     }
   }
   return stretches;
+}
+
+uint64_t LongestOf(std::span<const Stretch> stretches) {
+  return std::ranges::max(stretches, {}, &Stretch::size).size();
 }
 
 }  // namespace
@@ -140,44 +141,66 @@ void ScratchFile::Prefetch(uint64_t offset, uint64_t size) const {
   }
 }
 
-void ScratchFile::Read(std::span<const Extent> extents) const {
-  const std::vector<Stretch> stretches =
-      StretchesFor(extents, written_, {Padded(kBlockBytes), CallBytes(), kBytesWorthACall});
-  const auto size_of = [](const Stretch& stretch) { return stretch.end - stretch.begin; };
-  if (stretches.empty()) return;
-  const CallBuffer owned(caching_, size_of(std::ranges::max(stretches, {}, size_of)));
-  char* buffer = owned.data();
-  const Call call(scratch_.calls_);
-  // The disk reads across longer gaps than are worth copying.
-  const std::vector<Stretch> fetches =
-      StretchesFor(extents, written_, {kSectorBytes, kCallBytes, kSeekBytes / 4});
-  auto unfetched = stretches.size() > 1 ? fetches.begin() : fetches.end();
-  // Until the cache lacks some bytes, prefetching would only double the calls.
-  bool is_cached = caching_ == Caching::kCached && stretches.size() > 1;
-  for (const Stretch& stretch : stretches) {
-    // A stretch that lies within one extent is read straight into its place.
-    const Extent& next = extents.front();
-    const bool is_direct = caching_ == Caching::kCached && next.offset <= stretch.begin &&
-                           stretch.end <= next.offset + next.bytes.size();
-    char* out = is_direct ? &next.bytes[stretch.begin - next.offset] : buffer;
-    is_cached = is_cached && file_->ReadAtOnce(stretch.begin, {out, size_of(stretch)});
-    if (!is_cached) {
-      for (; unfetched != fetches.end() && unfetched->begin < stretch.begin + kPrefetchedBytes; ++unfetched) {
-        if (unfetched->end > stretch.begin) Prefetch(unfetched->begin, size_of(*unfetched));
-      }
-      file_->Read(stretch.begin, {out, Padded(size_of(stretch))});
-    }
-    scratch_.CountCall(size_of(stretch));
-    CheckBlocks(stretch.begin, {out, size_of(stretch)});
-    for (; !extents.empty() && extents.front().offset < stretch.end; extents = extents.subspan(1)) {
-      const auto& [offset, bytes] = extents.front();
-      const uint64_t begin = std::max(offset, stretch.begin);
-      const uint64_t end = std::min(offset + bytes.size(), stretch.end);
-      if (begin < end && !is_direct)
-        std::memcpy(&bytes[begin - offset], &buffer[begin - stretch.begin], end - begin);
-      if (offset + bytes.size() > stretch.end) break;
-    }
+bool ScratchFile::Take(Stretch stretch, std::span<const Extent> extents, bool may_wait, const CallBuffer& buffer) const {
+  const auto end_of = [](const Extent& extent) { return extent.offset + extent.bytes.size(); };
+  auto extent = std::ranges::upper_bound(extents, stretch.begin, {}, end_of);
+  // A stretch that lies within one extent is read straight into its place.
+  const bool is_direct = caching_ == Caching::kCached && extent->offset <= stretch.begin && stretch.end <= end_of(*extent);
+  char* out = is_direct ? &extent->bytes[stretch.begin - extent->offset] : buffer.data();
+  if (may_wait) {
+    file_->Read(stretch.begin, {out, Padded(stretch.size())});
+  } else if (!file_->ReadAtOnce(stretch.begin, {out, stretch.size()})) {
+    return false;
   }
+  scratch_.CountCall(stretch.size());
+  CheckBlocks(stretch.begin, {out, stretch.size()});
+  for (; !is_direct && extent != extents.end() && extent->offset < stretch.end; ++extent) {
+    const uint64_t begin = std::max(extent->offset, stretch.begin);
+    const uint64_t end = std::min(end_of(*extent), stretch.end);
+    if (begin < end) std::memcpy(&extent->bytes[begin - extent->offset], &out[begin - stretch.begin], end - begin);
+  }
+  return true;
+}
+
+ScratchFile::StartedRead::StartedRead(const ScratchFile& file, std::vector<Extent> extents)
+    : file_(&file),
+      extents_(std::move(extents)),
+      missed_(StretchesFor(extents_, file.written_, {file.Padded(kBlockBytes), file.CallBytes(), kBytesWorthACall})) {
+  if (missed_.empty() || file.caching_ == Caching::kUncached) return;
+  const CallBuffer buffer(file.caching_, LongestOf(missed_));
+  const Call call(file.scratch_.calls_);
+  const std::vector<Stretch> all = std::exchange(missed_, {});
+  const auto is_near_the_last = [](auto stretch) { return stretch->begin <= stretch[-1].end + kBytesWorthARequest; };
+  auto next = all.begin();
+  for (uint64_t bytes = 0; next != all.end() && bytes < kPrefetchedBytes;) {
+    const auto first = next++;
+    if (file.Take(*first, extents_, /*may_wait=*/false, buffer)) continue;
+    // After two misses close together, the cache is likely to lack what follows too.
+    if (!missed_.empty() && missed_.back().end == first[-1].end && is_near_the_last(first)) {
+      while (next != all.end() && is_near_the_last(next) && next->end <= first->begin + kCallBytes) ++next;
+    }
+    file.Prefetch(first->begin, next[-1].end - first->begin);
+    bytes += next[-1].end - first->begin;
+    missed_.insert(missed_.end(), first, next);
+  }
+  started_ = missed_.size();
+  missed_.insert(missed_.end(), next, all.end());
+}
+
+void ScratchFile::StartedRead::Finish() const {
+  if (missed_.empty()) return;
+  const CallBuffer buffer(file_->caching_, LongestOf(missed_));
+  const Call call(file_->scratch_.calls_);
+  for (size_t ahead = started_; const Stretch& stretch : missed_) {
+    file_->Take(stretch, extents_, /*may_wait=*/true, buffer);
+    if (ahead == missed_.size()) continue;
+    file_->Prefetch(missed_[ahead].begin, missed_[ahead].size());
+    ++ahead;
+  }
+}
+
+void ScratchFile::Read(std::span<const Extent> extents) const {
+  StartedRead(*this, {extents.begin(), extents.end()}).Finish();
 }
 
 }  // namespace nearjoin

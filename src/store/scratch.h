@@ -57,6 +57,30 @@ class ScratchFile {
     std::span<char> bytes;
   };
 
+  // Whole blocks that one call takes.
+  struct Stretch {
+    uint64_t size() const { return end - begin; }
+
+    uint64_t begin = 0;
+    uint64_t end = 0;
+  };
+
+  // A read that has taken what the page cache had, and started the disk on the rest. With several of these,
+  // the disk works on many files at once.
+  class StartedRead {
+   public:
+    // The extents must rise. Those that lie close together share a call.
+    StartedRead(const ScratchFile& file, std::vector<Extent> extents);
+    // Waits for the rest.
+    void Finish() const;
+
+   private:
+    const ScratchFile* file_;
+    std::vector<Extent> extents_;
+    std::vector<Stretch> missed_;
+    size_t started_ = 0;  // Of those.
+  };
+
   // The scratch outlives it.
   explicit ScratchFile(Scratch& scratch, Caching caching = Caching::kCached);
   ~ScratchFile() { scratch_.held_bytes_ -= written_; }
@@ -65,7 +89,7 @@ class ScratchFile {
   void Append(std::string_view bytes);
   void Finish();
 
-  // The extents must rise. Those that lie close together share a read.
+  // As in StartedRead.
   void Read(std::span<const Extent> extents) const;
   // Starts the disk on bytes that will be read soon.
   void Prefetch(uint64_t offset, uint64_t size) const;
@@ -86,6 +110,8 @@ class ScratchFile {
   // How many bytes the disk moves for so many, which begin at a block.
   uint64_t Padded(uint64_t bytes) const;
   void WritePending();
+  // Gives the extents their bytes of the stretch. False if it would have had to wait, and may not.
+  bool Take(Stretch stretch, std::span<const Extent> extents, bool may_wait, const CallBuffer& buffer) const;
   void CheckBlocks(uint64_t offset, std::string_view read) const;
 
   Scratch& scratch_;
