@@ -11,8 +11,8 @@
 namespace nearjoin {
 namespace {
 
-// Copies grow back to so much of the bound, so that its ups and downs cause few reads.
-constexpr double kRegrownShare = 7.0 / 8;
+// Copies grow to so much of the bound, so that its ups and downs cause few reads.
+constexpr double kFilledShare = 7.0 / 8;
 
 // They are never destroyed, since threads outlive main. The mutex guards every copy's counts too. A view that
 // cannot be made is ended while it is held.
@@ -50,20 +50,15 @@ SpareCopy::View SpareCopy::Pin(uint64_t bytes) {
 
 SpareCopy::View SpareCopy::Start(const Fill& fill) {
   std::unique_lock lock(mutex);
-  const auto most = static_cast<uint64_t>(kRegrownShare * static_cast<double>(bound));
+  const auto most = static_cast<uint64_t>(kFilledShare * static_cast<double>(bound));
   const double share = static_cast<double>(most) / static_cast<double>(size_of_all);
-  const uint64_t fair =
-      std::min(size_, RoundUp(static_cast<uint64_t>(share * size_), kHugePageBytes));
-  if (!is_filling_ && fair > held_bytes_ && bytes_of_all + fair - held_bytes_ <= most)
-    return GrowTo(fair, fill, std::move(lock));
+  const auto fair = static_cast<uint64_t>(share * size_);
+  // It takes only whole pages of its share from richer copies.
+  uint64_t wanted = std::min(size_, RoundUp(fair, kHugePageBytes));
+  if (bytes_of_all - held_bytes_ + wanted > most) wanted = std::min(size_, fair / kHugePageBytes * kHugePageBytes);
+  if (!is_filling_ && wanted > valid_bytes_) return GrowTo(std::max(wanted, held_bytes_), fill, std::move(lock));
   // Views that overlap must not keep the copy beyond the bound for good.
   return valid_bytes_ == 0 || bytes_of_all > bound ? nullptr : Pin(valid_bytes_);
-}
-
-SpareCopy::View SpareCopy::Whole(const Fill& fill) {
-  std::unique_lock lock(mutex);
-  if (valid_bytes_ == size_) return Pin(size_);
-  return bound == 0 || is_filling_ ? nullptr : GrowTo(size_, fill, std::move(lock));
 }
 
 SpareCopy::View SpareCopy::GrowTo(uint64_t bytes, const Fill& fill,

@@ -25,10 +25,8 @@ class SpareCopy : public std::enable_shared_from_this<SpareCopy> {
   explicit SpareCopy(uint64_t size);
   ~SpareCopy();
 
-  // The first bytes, as far as they are here, or null. If memory has come free, it first takes up its share.
+  // The first bytes, as far as they are here, or null. If it has less than its share, it fills that first.
   View Start(const Fill& fill);
-  // Null if the process can spare nothing, or another thread is filling it.
-  View Whole(const Fill& fill);
 
   // For all copies together. Only those that are being viewed may pass it. It begins at 0.
   static void SetBound(uint64_t bytes);

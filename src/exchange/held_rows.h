@@ -31,8 +31,6 @@ class HeldRows {
   SpareCopy::View FirstVectors() const;
 
  private:
-  SpareCopy::Fill FromScratch() const;
-
   Batch rows_;
   std::shared_ptr<const ScratchRows> on_scratch_;
   std::shared_ptr<SpareCopy> vectors_;  // Null if they are too few for a huge page.

@@ -43,7 +43,7 @@ uint64_t VectorBytesOf(const arrow::RecordBatch& rows) {
 }
 
 ScratchRows::ScratchRows(Scratch& scratch, std::span<const RowSlice> slices, std::span<const uint32_t> order,
-                         Caching caching, char* copy)
+                         Caching caching, std::span<char> copy)
     : file_(scratch, caching), vector_bytes_(VectorBytesOf(*slices.front().batch)) {
   const auto& [batch, first, count] = slices.front();
   if (batch->column_data(0)->type->id() == arrow::Type::FIXED_SIZE_LIST)
@@ -66,7 +66,7 @@ ScratchRows::ScratchRows(Scratch& scratch, std::span<const RowSlice> slices, std
 }
 
 void ScratchRows::WriteVectors(std::span<const RowSlice> slices, std::span<const uint32_t> order,
-                               char* copy) {
+                               std::span<char> copy) {
   std::vector<const char*> starts;
   for (const auto& [batch, first, count] : slices) {
     const auto plain = PlainRows::Of(*batch->column_data().front());
@@ -78,7 +78,7 @@ void ScratchRows::WriteVectors(std::span<const RowSlice> slices, std::span<const
       order, vector_bytes_, [&](uint32_t row) { return starts[row]; },
       [&](const char* row) {
         file_.Append({row, vector_bytes_});
-        if (copy != nullptr) copy = std::copy_n(row, vector_bytes_, copy);
+        copy = copy.subspan(std::string_view(row, vector_bytes_).copy(copy.data(), copy.size()));
       });
 }
 

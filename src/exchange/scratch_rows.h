@@ -21,9 +21,9 @@ uint64_t VectorBytesOf(const arrow::RecordBatch& rows);
 class ScratchRows {
  public:
   // Writes those rows of the slices that `order` names, which are then numbered in that order. Their vectors
-  // go to `copy` too, unless it is null.
+  // go to `copy` too, as far as they fit.
   ScratchRows(Scratch& scratch, std::span<const RowSlice> slices, std::span<const uint32_t> order,
-              Caching caching = Caching::kCached, char* copy = nullptr);
+              Caching caching = Caching::kCached, std::span<char> copy = {});
 
   uint32_t size() const { return first_rows_.back(); }
   uint64_t bytes() const { return file_.size(); }
@@ -58,7 +58,7 @@ class ScratchRows {
  private:
   using Pages = std::map<uint32_t, Batch>;
 
-  void WriteVectors(std::span<const RowSlice> slices, std::span<const uint32_t> order, char* copy);
+  void WriteVectors(std::span<const RowSlice> slices, std::span<const uint32_t> order, std::span<char> copy);
   void WriteRecords(const Batch& rows);
   void WritePages(const Batch& rows);
   void EndPage(const arrow::RecordBatch& rows, uint32_t end);

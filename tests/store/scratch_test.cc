@@ -101,6 +101,28 @@ TEST(Scratch, GivesBackExtentsOfWhichTheCacheHasOnlyTheFirst) {
   }
 }
 
+TEST(Scratch, AStartedReadAsksTheDiskForAllThatItLacksInFewRequests) {
+  auto owned = std::make_unique<MemoryDisk>();
+  MemoryDisk* disk = owned.get();
+  Scratch scratch(std::move(owned), 4 * kMiB);
+  std::mt19937_64 random(6);
+  const std::string all = RandomBytes(random, 2 * kMiB);
+  ScratchFile file(scratch);
+  file.Append(all);
+  file.Finish();
+  constexpr size_t kStep = 8 << 10;
+  disk->cached_bytes = kMiB;
+  std::string found(all.size(), '?');
+  std::vector<ScratchFile::Extent> extents;
+  for (size_t at = 0; at < all.size(); at += kStep) extents.push_back({at, std::span(found).subspan(at, 1000)});
+  const ScratchFile::StartedRead read(file, extents);
+  EXPECT_EQ(disk->prefetches, 5);
+  EXPECT_EQ(found.substr(kMiB), std::string(kMiB, '?'));
+  read.Finish();
+  EXPECT_EQ(disk->prefetches, 5);
+  for (size_t at = 0; at < all.size(); at += kStep) EXPECT_EQ(found.substr(at, 1000), all.substr(at, 1000));
+}
+
 TEST(Scratch, ManyFilesTakeFewDescriptorsAndOnlyTheRoomOfThoseThatLive) {
   const TemporaryFolder folder;
   Scratch scratch(OpenDisk(folder.path()), 1024 * kMiB);
