@@ -55,8 +55,10 @@ SpareCopy::View SpareCopy::Start(const Fill& fill) {
   const auto fair = static_cast<uint64_t>(share * size_);
   // It takes only whole pages of its share from richer copies.
   uint64_t wanted = std::min(size_, RoundUp(fair, kHugePageBytes));
-  if (bytes_of_all - held_bytes_ + wanted > most) wanted = std::min(size_, fair / kHugePageBytes * kHugePageBytes);
-  if (!is_filling_ && wanted > valid_bytes_) return GrowTo(std::max(wanted, held_bytes_), fill, std::move(lock));
+  if (bytes_of_all - held_bytes_ + wanted > most)
+    wanted = std::min(size_, fair / kHugePageBytes * kHugePageBytes);
+  if (!is_filling_ && wanted > valid_bytes_)
+    return GrowTo(std::max(wanted, held_bytes_), fill, std::move(lock));
   // Views that overlap must not keep the copy beyond the bound for good.
   return valid_bytes_ == 0 || bytes_of_all > bound ? nullptr : Pin(valid_bytes_);
 }

@@ -21,7 +21,8 @@ class ViewBuffer final : public arrow::Buffer {
 
 HeldRows::HeldRows(Scratch& scratch, std::span<const RowSlice> slices, std::span<const uint32_t> order) {
   const auto write = [&](char* copy, uint64_t /*first*/, uint64_t end) {
-    on_scratch_ = std::make_shared<const ScratchRows>(scratch, slices, order, Caching::kCached, std::span(copy, end));
+    on_scratch_ =
+        std::make_shared<const ScratchRows>(scratch, slices, order, Caching::kCached, std::span(copy, end));
   };
   const uint64_t bytes = order.size() * VectorBytesOf(*slices.front().batch);
   if (bytes >= kHugePageBytes) vectors_ = std::make_shared<SpareCopy>(bytes);
@@ -41,7 +42,8 @@ Batch HeldRows::Load() const {
   const Batch others = on_scratch_->ReadWithoutVectors(CountUpTo(size()));
   const uint64_t bytes = size() * on_scratch_->vector_bytes();
   SpareCopy::View first = FirstVectors();
-  if (first && first->size() == bytes) return on_scratch_->WithVectors(others, std::make_shared<ViewBuffer>(std::move(first)));
+  if (first && first->size() == bytes)
+    return on_scratch_->WithVectors(others, std::make_shared<ViewBuffer>(std::move(first)));
   const auto vectors = table::AllocateLarge(bytes);
   const std::span<char> room = vectors->mutable_span_as<char>();
   const size_t copied = first ? std::exchange(first, nullptr)->copy(room.data(), bytes) : 0;

@@ -148,8 +148,8 @@ Batch ScratchRows::PickFrom(const Pages& pages, std::span<const uint32_t> rows) 
   return rows.empty() ? no_rows_ : Concatenate(pieces);
 }
 
-ScratchFile::StartedRead ScratchRows::StartOnCells(uint64_t offset, uint64_t width, std::span<const uint32_t> rows,
-                            char* out) const {
+ScratchFile::StartedRead ScratchRows::StartOnCells(uint64_t offset, uint64_t width,
+                                                   std::span<const uint32_t> rows, char* out) const {
   std::vector<ScratchFile::Extent> extents;
   ForEachStretch(rows, [&](size_t first, size_t count) {
     extents.push_back({offset + rows[first] * width, {out + first * width, count * width}});

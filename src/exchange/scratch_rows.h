@@ -62,7 +62,8 @@ class ScratchRows {
   void WriteRecords(const Batch& rows);
   void WritePages(const Batch& rows);
   void EndPage(const arrow::RecordBatch& rows, uint32_t end);
-  ScratchFile::StartedRead StartOnCells(uint64_t offset, uint64_t width, std::span<const uint32_t> rows, char* out) const;
+  ScratchFile::StartedRead StartOnCells(uint64_t offset, uint64_t width, std::span<const uint32_t> rows,
+                                        char* out) const;
   Batch ReadRecords(std::span<const uint32_t> rows) const;
   Found FindRecords(const Pages& pages, const Selection& selection) const;
   uint32_t PageOf(uint32_t row) const;

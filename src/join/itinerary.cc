@@ -18,6 +18,8 @@ namespace {
 
 // Without clusters, each of these first visits brings back nearly k rows, of the 12 k that a query may take.
 constexpr uint32_t kWidthAfterHome = 5;
+// The whole job waits for the sample, each widening for its slowest holder, and its rows are few.
+constexpr double kGrowthOfSample = 4;
 // A small key's list may lie across the end of a stripe.
 constexpr size_t kFirstWidthByKey = 2;
 
@@ -319,6 +321,7 @@ class Sampled final : public Itinerary {
     round_ = WithEverywhere(VisitLists(layout, pass, journey.partition->deal(), probes, is_surrounded, kFirst,
                                        journey.findings.spiller != nullptr),
                             layout, pass, std::move(others));
+    round_.least_growth = kGrowthOfSample;
   }
 
   uint32_t rounds() const override { return 1; }

@@ -40,6 +40,7 @@ struct Round {
   // each answer may raise the floors for all other visits.
   bool widens = false;
   uint32_t first_width = 1;
+  double least_growth = 0;  // If it is above the layout's.
   // If not 0, there was room only for the probes of the queries before this one. The others go next.
   size_t rest = 0;
   // Its parties were chosen by the floors, and would be others once some of its answers are merged.

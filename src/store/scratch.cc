@@ -141,11 +141,13 @@ void ScratchFile::Prefetch(uint64_t offset, uint64_t size) const {
   }
 }
 
-bool ScratchFile::Take(Stretch stretch, std::span<const Extent> extents, bool may_wait, const CallBuffer& buffer) const {
+bool ScratchFile::Take(Stretch stretch, std::span<const Extent> extents, bool may_wait,
+                       const CallBuffer& buffer) const {
   const auto end_of = [](const Extent& extent) { return extent.offset + extent.bytes.size(); };
   auto extent = std::ranges::upper_bound(extents, stretch.begin, {}, end_of);
   // A stretch that lies within one extent is read straight into its place.
-  const bool is_direct = caching_ == Caching::kCached && extent->offset <= stretch.begin && stretch.end <= end_of(*extent);
+  const bool is_direct =
+      caching_ == Caching::kCached && extent->offset <= stretch.begin && stretch.end <= end_of(*extent);
   char* out = is_direct ? &extent->bytes[stretch.begin - extent->offset] : buffer.data();
   if (may_wait) {
     file_->Read(stretch.begin, {out, Padded(stretch.size())});
@@ -157,7 +159,8 @@ bool ScratchFile::Take(Stretch stretch, std::span<const Extent> extents, bool ma
   for (; !is_direct && extent != extents.end() && extent->offset < stretch.end; ++extent) {
     const uint64_t begin = std::max(extent->offset, stretch.begin);
     const uint64_t end = std::min(end_of(*extent), stretch.end);
-    if (begin < end) std::memcpy(&extent->bytes[begin - extent->offset], &out[begin - stretch.begin], end - begin);
+    if (begin < end)
+      std::memcpy(&extent->bytes[begin - extent->offset], &out[begin - stretch.begin], end - begin);
   }
   return true;
 }
@@ -165,12 +168,15 @@ bool ScratchFile::Take(Stretch stretch, std::span<const Extent> extents, bool ma
 ScratchFile::StartedRead::StartedRead(const ScratchFile& file, std::vector<Extent> extents)
     : file_(&file),
       extents_(std::move(extents)),
-      missed_(StretchesFor(extents_, file.written_, {file.Padded(kBlockBytes), file.CallBytes(), kBytesWorthACall})) {
+      missed_(StretchesFor(extents_, file.written_,
+                           {file.Padded(kBlockBytes), file.CallBytes(), kBytesWorthACall})) {
   if (missed_.empty() || file.caching_ == Caching::kUncached) return;
   const CallBuffer buffer(file.caching_, LongestOf(missed_));
   const Call call(file.scratch_.calls_);
   const std::vector<Stretch> all = std::exchange(missed_, {});
-  const auto is_near_the_last = [](auto stretch) { return stretch->begin <= stretch[-1].end + kBytesWorthARequest; };
+  const auto is_near_the_last = [](auto stretch) {
+    return stretch->begin <= stretch[-1].end + kBytesWorthARequest;
+  };
   auto next = all.begin();
   for (uint64_t bytes = 0; next != all.end() && bytes < kPrefetchedBytes;) {
     const auto first = next++;

@@ -114,7 +114,8 @@ TEST(Scratch, AStartedReadAsksTheDiskForAllThatItLacksInFewRequests) {
   disk->cached_bytes = kMiB;
   std::string found(all.size(), '?');
   std::vector<ScratchFile::Extent> extents;
-  for (size_t at = 0; at < all.size(); at += kStep) extents.push_back({at, std::span(found).subspan(at, 1000)});
+  for (size_t at = 0; at < all.size(); at += kStep)
+    extents.push_back({at, std::span(found).subspan(at, 1000)});
   const ScratchFile::StartedRead read(file, extents);
   EXPECT_EQ(disk->prefetches, 5);
   EXPECT_EQ(found.substr(kMiB), std::string(kMiB, '?'));

@@ -115,8 +115,10 @@ void Owner::OpenVisits() {
   const Layout& layout = context_.layout();
   const auto merged = static_cast<double>(merged_);
   const auto floors_allow_more = [&] {
-    return !round_.widens || static_cast<double>(opened_) < std::max<double>(merged + round_.first_width,
-                                                                             layout.round_growth() * merged);
+    return !round_.widens ||
+           static_cast<double>(opened_) <
+               std::max<double>(merged + round_.first_width,
+                                std::max(layout.round_growth(), round_.least_growth) * merged);
   };
   // Visits to stripes that are still loading go last, or they would take all the room.
   const auto must_wait = [&](const Visit& visit) {
