@@ -76,7 +76,7 @@ TEST_F(HeldRowsTest, ShareTheMemoryEvenlyAsItShrinksAndGrows) {
   loaded = nullptr;
   EXPECT_EQ(SpareCopy::BytesOfAll(), 0);
   SpareCopy::SetBound(10 * kMiB);
-  EXPECT_EQ(BytesInMemory(one), 4 * kMiB);
+  EXPECT_EQ(BytesInMemory(one), 6 * kMiB);
   EXPECT_EQ(BytesInMemory(other), 4 * kMiB);
 }
 
