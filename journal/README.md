@@ -78,6 +78,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 
 - [Keeping freed memory inside --memory](allocators.md)
 - [Scratch: one path at any size](scratch.md)
+- [Values on scratch: inner rows in spare memory](spare-memory.md)
 - [Passes in one process](passes.md)
 - [`--memory` was not checked under a real limit](memory-under-a-real-limit.md)
 
@@ -88,6 +89,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [An exact join's queries: parcels, sketches and far stripes](parcels-and-sketches.md)
 - [The transport: one-way frames over TLS with pre-shared keys](transport.md)
 - [The cost of moving a byte](moving-bytes.md)
+- [Fewer bytes and messages, and the last passes over a row](fewer-bytes.md)
 - [Filling stripes while the base is read](filling-stripes.md)
 - [Pricing the search](pricing.md) (the cost model behind `explain` and the choice of a plan)
 

@@ -1,0 +1,49 @@
+"""Prints what a join on eight workers of one thread costs for each byte of its input.
+
+It needs only Python's own library, so that it can time any build.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Any
+
+
+def core_seconds(pid: int) -> float:
+    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to the join.")
+    parser.add_argument("program")
+    parser.add_argument("tables", type=Path, help="a folder from `nearjoin generate`")
+    parser.add_argument("--memory", default="3G", help="of each worker")
+    args, options = parser.parse_known_args()
+
+    def run(*words: object) -> Any:
+        return json.loads(subprocess.check_output([args.program, *map(str, words), "--json", "-q"]))
+
+    with tempfile.TemporaryDirectory() as name:
+        folder, out = Path(name, "cluster"), Path(name, "out")
+        run("cluster", "up", "--dir", folder, "--workers", 8, "--threads", 1, "--memory", args.memory)
+        try:
+            pids = [node["pid"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]]
+            tables = ["--queries", args.tables / "queries", "--base", args.tables / "base"]
+            before = sum(map(core_seconds, pids))
+            report = run("join", *tables, "--out", out, "--cluster", folder / "cluster.json", *options)
+            used = sum(map(core_seconds, pids)) - before
+        finally:
+            run("cluster", "down", "--dir", folder)
+        size = sum(file.stat().st_size for file in args.tables.glob("*/*.parquet"))
+        print(
+            f"{report['seconds']:.1f} s, {used / size * 1e9:.2f} core-ns a byte,",
+            f"shipped {report['bytes_shipped'] / size:.3f}, digest {run('digest', out)['digest'][:8]}",
+        )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,39 @@
+# Fewer bytes and messages, and the last passes over a row
+
+After [the cost of a byte](moving-bytes.md) was cut, five of the data path's targets were still missed. *Roomy* is 320k x 4M x 256 on eight workers of one thread.
+*Tight* is 200k x 2.5M x 256 there, with 1 GiB each and `--force-scratch`. Unless marked, figures are of APPROX on five cores of a busy Xeon, where whole runs differ by a tenth. So small gains were judged side by side, or by their functions' samples.
+
+## Messages
+
+With 768 stripes of 320k x 4M x 64 on 256 workers, the base crossed the network twice. The first eighth of the chunks had 650 rows for each stripe, so chance made some stripe an eighth too large, and the deal was made again.
+The early deal now counts up to 4,000 rows a stripe, while that takes at most a chunk for every three stripes. My first bound was a chunk for each worker. The simulator showed that a revision then deals differently, and cannot inherit.
+
+| Counted once, with clocks 16 times slower | Messages | Questions for the base | Shipped, over the input |
+|---|---|---|---|
+| Before | 730,000 | 208,000 | 3.70 |
+| With this, and the narrow columns below | 464,000 | 85,000 | 2.39 |
+
+The full job's sample ended 24 s after its last stripe was built, with workers busy for under a third of that. Its visits widened by 1.16 at a time, and answers are merged only once they have grown by a quarter or all have come.
+So each of about 27 steps waited for its slowest holder. The sample now widens fourfold, in five steps. That follows from the code, and is **not measured**.
+
+## Bytes
+
+Ids, positions, keys and scores now travel as offsets from their least, and a true score as the bits in which it differs from the capped one. Roomy's results fell from 135 MB to 92, and its base from 3,787 to 3,743.
+Of the latter, about 650 are further copies of hot stripes.
+
+## CPU
+
+| Change | Gain | Verdict |
+|---|---|---|
+| [Spare copies](spare-memory.md) | 10 to 14% of tight | Kept |
+| AMX sums start from zero, with no load | A bare loop takes 720 ns for 1,024 pairs, not 880 | Kept |
+| AMX takes 32 queries and half a panel at a time | That loop takes 560. The scan gained 1 to 16% | Kept |
+| The tree's descent fetches later rows within its arithmetic | A quarter of its placing, or 1% of roomy | Kept |
+| Readers pack rows from scratch in pieces of 256 KiB | About 1% of tight | Kept |
+| Many AMX products in a row, and then their tests | None | Dropped |
+| Packing and unpacking prefetch in steps | None | Dropped |
+| Scratch sums each block as it is appended | None | Dropped |
+| Readers write past the page cache | 1 s less of system time and none in all, for 1 s more of waiting | Dropped |
+| Chunks of an eighth of the size, to stay in the cache | 16 to 21% worse. A small page's fault costs 4 µs here | Dropped |
+| Huge pages for the heap, or buffers rounded up to whole ones | 1 to 3% each | Dropped. The first can be set only in the environment, and the second took 100 to 200 MB more |
+
