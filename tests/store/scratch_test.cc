@@ -78,15 +78,21 @@ std::vector<struct stat> OpenIn(const std::filesystem::path& folder) {
   return files;
 }
 
-TEST(Scratch, GivesBackExtentsOfWhichTheCacheHasOnlyTheFirst) {
-  auto owned = std::make_unique<MemoryDisk>();
+struct PartlyCachedScratch : testing::Test {
+  PartlyCachedScratch() {
+    file.Append(all);
+    file.Finish();
+  }
+
+  std::unique_ptr<MemoryDisk> owned = std::make_unique<MemoryDisk>();
   MemoryDisk* disk = owned.get();
-  Scratch scratch(std::move(owned), 4 * kMiB);
-  std::mt19937_64 random(5);
-  const std::string all = RandomBytes(random, 2 * kMiB);
-  ScratchFile file(scratch);
-  file.Append(all);
-  file.Finish();
+  Scratch scratch{std::move(owned), 4 * kMiB};
+  std::mt19937_64 random{5};
+  std::string all = RandomBytes(random, 2 * kMiB);
+  ScratchFile file{scratch};
+};
+
+TEST_F(PartlyCachedScratch, GivesBackExtentsOfWhichTheCacheHasOnlyTheFirst) {
   constexpr size_t kStep = 64 << 10;
   for (const size_t cached : {size_t{0}, kMiB + 100, 2 * kMiB}) {
     disk->cached_bytes = cached;
@@ -101,15 +107,7 @@ TEST(Scratch, GivesBackExtentsOfWhichTheCacheHasOnlyTheFirst) {
   }
 }
 
-TEST(Scratch, AStartedReadAsksTheDiskForAllThatItLacksInFewRequests) {
-  auto owned = std::make_unique<MemoryDisk>();
-  MemoryDisk* disk = owned.get();
-  Scratch scratch(std::move(owned), 4 * kMiB);
-  std::mt19937_64 random(6);
-  const std::string all = RandomBytes(random, 2 * kMiB);
-  ScratchFile file(scratch);
-  file.Append(all);
-  file.Finish();
+TEST_F(PartlyCachedScratch, AStartedReadAsksTheDiskForAllThatItLacksInFewRequests) {
   constexpr size_t kStep = 8 << 10;
   disk->cached_bytes = kMiB;
   std::string found(all.size(), '?');
