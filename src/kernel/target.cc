@@ -51,7 +51,9 @@ void ForceTarget(std::string_view name) {
   std::string choices;
   for (const Target& target : Detected()) {
     if (target.name == name) {
-      hwy::DisableTargets(&target == &Detected().front() ? 0 : target.bit - 1);
+      // Outside the kernel, VNNI comes with the targets between these two.
+      const int64_t best = target.vnni ? HWY_AVX3_ZEN4 : target.bit;
+      hwy::DisableTargets(&target == &Detected().front() ? 0 : best - 1);
       forced = &target;
       return;
     }
