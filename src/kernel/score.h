@@ -92,11 +92,12 @@ struct Pair {
 }  // namespace score_detail
 
 // The merits of several rows at once, which hides the latency of their sums. `query_squares` is
-// SumOfSquares(query), which only cosine reads.
-template <Metric kMetric, bool kCpuFuses = false, size_t kRows, typename Query, typename Row>
-[[gnu::always_inline]] inline std::array<double, kRows> Merits(const Query* query, double query_squares,
-                                                               const std::array<const Row*, kRows>& rows,
-                                                               uint32_t dims) {
+// SumOfSquares(query), which only cosine reads. Any `later` rows are fetched meanwhile, a line at a time.
+template <Metric kMetric, bool kCpuFuses = false, size_t kRows, typename Query, typename Row,
+          size_t kLater = 0>
+[[gnu::always_inline]] inline std::array<double, kRows> Merits(
+    const Query* query, double query_squares, const std::array<const Row*, kRows>& rows, uint32_t dims,
+    const std::array<const Row*, kLater>& later = {}) {
   using score_detail::kLanes;
   // A product of two float32 values is exact in float64, so fusing it with the sum changes no bit.
   constexpr bool kFused = kCpuFuses && std::is_same_v<Query, float> && std::is_same_v<Row, float>;
@@ -107,7 +108,16 @@ template <Metric kMetric, bool kCpuFuses = false, size_t kRows, typename Query, 
     for (size_t i = 0; i < kRows; ++i) pairs[i].Add(from_query, {rows[i] + first, count});
   };
   const uint32_t whole = dims / kLanes * kLanes;
-  for (size_t first = 0; first < whole; first += kLanes) add(first, kLanes);
+  size_t first = 0;
+  if constexpr (kLater > 0) {
+    constexpr size_t kLine = 64 / sizeof(Row);
+    for (; first + kLine <= whole; first += kLine) {
+      for (const Row* row : later) __builtin_prefetch(row + first, 0, 2);
+      for (size_t i = 0; i < kLine; i += kLanes) add(first + i, kLanes);
+    }
+    for (const Row* row : later) __builtin_prefetch(row + dims - 1, 0, 2);
+  }
+  for (; first < whole; first += kLanes) add(first, kLanes);
   if (whole < dims) add(whole, dims % kLanes);
 
   std::array<double, kRows> merits;

@@ -26,9 +26,9 @@ constexpr float kMargin = 1;  // So low that many merits are capped.
 
 // A base in lists, and queries that probe most of them.
 struct Listed {
-  Listed(Shape shape, size_t rows, uint32_t dims, Metric metric, bool is_double = false)
+  Listed(Shape shape, size_t rows, uint32_t dims, Metric metric, bool is_double = false, size_t asking = 45)
       : base(shape, rows, dims, is_double, /*world=*/dims, /*seed=*/1),
-        queries(shape, 45, dims, is_double, /*world=*/dims, /*seed=*/2),
+        queries(shape, asking, dims, is_double, /*world=*/dims, /*seed=*/2),
         tree(CentroidTree::Train(base.matrix(), kLists, metric == Metric::kCosine, /*seed=*/0, pool)),
         list_of_row(rows),
         input(cases::InputFor(base, metric)) {
@@ -225,6 +225,13 @@ TEST(Sieve, CopesWithAListOfManyCells) {
   Listed listed(Shape::kNoise, 9000, 64, Metric::kL2);
   std::ranges::fill(std::span(listed.list_of_row).first(8500), 0);
   ExpectSameEverywhere(listed, listed.SearchFor(5, kMargin));
+}
+
+// Their groups take turns with their counts, which some keep and some make again.
+TEST(Sieve, CopesWithMoreQueriesThanABatch) {
+  Listed listed(Shape::kNoise, 2500, 64, Metric::kCosine, /*is_double=*/false, /*asking=*/700);
+  std::ranges::fill(std::span(listed.list_of_row).first(1500), 0);
+  ExpectSameEverywhere(listed, listed.SearchFor(2, kMargin));
 }
 
 // Each width has adder trees of its own.

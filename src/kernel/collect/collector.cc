@@ -51,14 +51,17 @@ void Collector::Offer(uint32_t query, Estimates& found) {
   if (top_k_.VetsEarly(query)) DropExcluded(query, found);
   Estimates waiting = top_k_.Waiting(query);
   const size_t room = top_k_.most_waiting();
-  // A screen or a sieve gains from every rise of the floor.
-  const bool screened = top_k_.capped() || top_k_.shard().space.prefixes().size() > 1;
-  if (waiting.size + found.size > room || (screened && found.size * 32 > waiting.size)) {
+  if (waiting.size + found.size > room) {
     found.Append(waiting);
     waiting.size = 0;
     MakeRoom(query, found, room - room / 8);
+    waiting.Append(found);
+  } else {
+    waiting.Append(found);
+    // A screen or a sieve gains from every rise of the floor.
+    const bool screened = top_k_.capped() || top_k_.shard().space.prefixes().size() > 1;
+    if (screened && found.size * 33 > waiting.size) Narrow(query, waiting);
   }
-  waiting.Append(found);
   state.waiting.store(waiting.size, std::memory_order_relaxed);
   found.size = 0;
 }

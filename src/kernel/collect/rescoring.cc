@@ -26,25 +26,33 @@ class RowStream {
   RowStream(const QueryPoints& queries, const Vectors& base, std::span<const Rescoring> list,
             const void* const* places)
       : queries_(queries), base_(base), list_(list), places_(places) {
-    for (const void*& row : ahead_) row = Request();
+    for (const void*& row : ahead_) {
+      const void* before = last_;
+      if (row = Request(); row != before) Prefetch(row, base_.row_bytes());
+    }
   }
 
-  HWY_INLINE const void* Next() { return std::exchange(ahead_[taken_++ % kAhead], Request()); }
+  // The next row, and a later one that the caller is to fetch.
+  HWY_INLINE std::pair<const void*, const void*> Next() {
+    const void* later = Request();
+    return {std::exchange(ahead_[taken_++ % kAhead], later), later};
+  }
 
  private:
   static constexpr size_t kAhead = 16;
 
+  // After the last row, that one again.
   HWY_INLINE const void* Request() {
     while (rows_.empty()) {
-      if (list_.empty()) return nullptr;
+      if (list_.empty()) return last_;
       rows_ = list_.front().rows;
       Prefetch(queries_.stored.Slice(list_.front().query, 1).data, queries_.stored.row_bytes());
       list_ = list_.subspan(1);
     }
-    const void* row = places_ != nullptr ? *places_++ : base_[rows_.front()];
+    last_ = places_ != nullptr ? *places_++ : base_[rows_.front()];
     rows_ = rows_.subspan(1);
-    Prefetch(row, base_.row_bytes());
-    return row;
+    __builtin_prefetch(last_, 0, 2);
+    return last_;
   }
 
   const QueryPoints& queries_;
@@ -52,6 +60,7 @@ class RowStream {
   std::span<const Rescoring> list_;
   const void* const* places_;
   std::span<const uint32_t> rows_;
+  const void* last_ = nullptr;
   const void* ahead_[kAhead];
   size_t taken_ = 0;
 };
@@ -60,8 +69,13 @@ template <Metric kMetric, size_t kRows, typename Row, typename Value>
 HWY_INLINE void ScoreNext(const Value* query, double squares, uint32_t dims, RowStream& stream,
                           double* merits) {
   std::array<const Row*, kRows> rows;
-  for (const Row*& row : rows) row = static_cast<const Row*>(stream.Next());
-  std::ranges::copy(Merits<kMetric, HWY_NATIVE_FMA>(query, squares, rows, dims), merits);
+  std::array<const Row*, kRows> later;
+  for (size_t i = 0; i < kRows; ++i) {
+    const auto [row, later_row] = stream.Next();
+    rows[i] = static_cast<const Row*>(row);
+    later[i] = static_cast<const Row*>(later_row);
+  }
+  std::ranges::copy(Merits<kMetric, HWY_NATIVE_FMA>(query, squares, rows, dims, later), merits);
 }
 
 template <Metric kMetric, typename Value, typename Row>

@@ -16,12 +16,19 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-HWY_FLATTEN void Narrow(const Vectors& vectors, std::span<const uint32_t> rows, const Narrowing& narrowing,
-                        float* points, size_t stride, double* squares) {
+template <typename T>
+HWY_FLATTEN void NarrowFrom(const Vectors& vectors, std::span<const uint32_t> rows,
+                            const Narrowing& narrowing, float* points, size_t stride, double* squares) {
   const uint32_t dims = vectors.dims();
   const double* HWY_RESTRICT origin = narrowing.origin;
-  vectors.ForEach(rows, [&](size_t i, const auto* HWY_RESTRICT values) HWY_ATTR {
-    squares[i] = narrowing.normalize ? SumOfSquares(values, dims) : 1;
+  const size_t ahead = std::clamp<size_t>(8192 / vectors.row_bytes(), 1, 8);
+  for (size_t i = 0; i < rows.size(); ++i) {
+    const auto* HWY_RESTRICT values = static_cast<const T*>(vectors[rows[i]]);
+    const std::array later{static_cast<const T*>(vectors[rows[std::min(i + ahead, rows.size() - 1)]])};
+    if (!narrowing.normalize) Prefetch(later[0], vectors.row_bytes());
+    squares[i] = narrowing.normalize ? Merits<Metric::kDot, HWY_NATIVE_FMA>(
+                                           values, 0, std::array<const T*, 1>{values}, dims, later)[0]
+                                     : 1;
     const double factor = squares[i] > 0 ? narrowing.factor / std::sqrt(squares[i]) : 0;
     float* HWY_RESTRICT point = points + i * stride;
     for (size_t dim = dims / kWidestVector * kWidestVector; dim < stride; dim += kWidestVector)
@@ -29,7 +36,13 @@ HWY_FLATTEN void Narrow(const Vectors& vectors, std::span<const uint32_t> rows, 
 #pragma clang loop interleave_count(2)
     for (uint32_t dim = 0; dim < dims; ++dim)
       point[dim] = static_cast<float>(values[dim] * factor - origin[dim]);
-  });
+  }
+}
+
+void Narrow(const Vectors& vectors, std::span<const uint32_t> rows, const Narrowing& narrowing, float* points,
+            size_t stride, double* squares) {
+  (vectors.is_double() ? NarrowFrom<double> : NarrowFrom<float>)(vectors, rows, narrowing, points, stride,
+                                                                 squares);
 }
 
 constexpr size_t kRotatedAtOnce = 12;
@@ -87,7 +100,10 @@ void Rotate(const float* rotation, size_t stride, float* points, size_t count) {
 // One stage of a Walsh-Hadamard transform, between lanes that are kApart.
 template <size_t kApart, size_t... kLane>
 HWY_INLINE void MixLanes(Sixteen& v, std::index_sequence<kLane...> /*lanes*/) {
-  v = __builtin_shufflevector(v, v, (kLane ^ kApart)...) + v * Sixteen{(kLane & kApart ? -1.0F : 1.0F)...};
+  const Sixteen other = __builtin_shufflevector(v, v, (kLane ^ kApart)...);
+  const Sixteen signs{(kLane & kApart ? -1.0F : 1.0F)...};
+  // The product is exact, so fusing it changes no bit.
+  v = HWY_NATIVE_FMA ? __builtin_elementwise_fma(v, signs, other) : other + v * signs;
 }
 
 HWY_INLINE void Mix(Sixteen& a, Sixteen& b) {

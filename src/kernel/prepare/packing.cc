@@ -47,11 +47,11 @@ class Packer {
     rows_ = cell_map_.RowsOf(cell_map_.cells()[number]);
     cell_ = &out_.cells[number];
     float* centre = &out_.centres[number * stride_];
-    space_.Place(base_, rows_, Side::kBase, points_.data(), squares_.data());
     if (space_.sieves()) {
       double unused = 0;
       space_.Place(centroids_, {&cell_map_.cells()[number].list, 1}, Side::kCentroid, centre, &unused);
     } else {
+      Place(0, rows_.size());
       FindMean(rows_.size(), [&](size_t index) { return Point(index); }, stride_, centre);
     }
     Measure(centre);
@@ -59,14 +59,16 @@ class Packer {
       cell_->originals = cell_->slots = rows_.size();
       std::ranges::copy(rows_, &out_.row_of_slot[cell_->first_slot]);
       std::iota(order_.data(), order_.data() + rows_.size(), 0);
-      if (space_.sieves()) PackSigns();
+      for (uint32_t panel = 0; space_.sieves() && panel < cell_->panels(); ++panel) PackSigns(panel);
       return;
     }
     Sort();
     FillSlots();
     ChooseScales();
-    for (uint32_t panel = 0; panel < cell_->panels(); ++panel) PackPanel(panel);
-    if (space_.sieves()) PackSigns();
+    for (uint32_t panel = 0; panel < cell_->panels(); ++panel) {
+      PackPanel(panel);
+      if (space_.sieves()) PackSigns(panel);
+    }
     if (!space_.prefixes().empty()) SplitAtPrefixes(out_.cell_prefixes[number]);
   }
 
@@ -77,6 +79,7 @@ class Packer {
     float biases[kAnchors];
   };
 
+  static constexpr size_t kPlacedAtOnce = 64;
   static constexpr uint64_t kIndexMask = kMostCellRows - 1;
   // Some panels have longer tails than the mean, and one that passes its screen costs a whole scan.
   static constexpr float kTailMargin = 1.1F;
@@ -88,14 +91,24 @@ class Packer {
     return space_.sieves() ? SteadyProduct(a, b, stride_) : Product(a, b, stride_);
   }
 
-  // Also subtracts the centre from the points.
+  void Place(size_t first, size_t count) {
+    space_.Place(base_, rows_.subspan(first, count), Side::kBase, Point(first), &squares_[first]);
+  }
+
+  // Also subtracts the centre from the points. A sieve's are placed here, so that they are still in the
+  // cache.
   void Measure(const float* centre) {
     PackedCell cell = *cell_;
     cell.centre_length = Length(ProductOf(centre, centre));
     cell.filtered = cell.centre_length < kLongestPoint;
     cell.best_bias = kNoFloor;
     for (size_t index = 0; index < rows_.size(); ++index) {
+      if (space_.sieves() && index % kPlacedAtOnce == 0)
+        Place(index, std::min(kPlacedAtOnce, rows_.size() - index));
       float* point = Point(index);
+      // The next ones' room.
+      if (space_.sieves() && index + kPlacedAtOnce < rows_.size())
+        PrefetchFar(Point(index + kPlacedAtOnce), stride_ * sizeof(float));
       cell.longest = std::max(cell.longest, Product(point, point, stride_));
       Subtract(point, centre, stride_, point);
       const float squares = ProductOf(point, point);
@@ -221,6 +234,8 @@ class Packer {
     float residual = 0;
     float prefix_residuals[kMostPrefixes] = {};
     for (size_t slot = 0; slot < indices.size(); ++slot) {
+      if (const size_t later = panel * kPanelRows + slot + 2; by_slot && later < cell_->slots)
+        PrefetchFar(Point(order_[later]), stride_ * sizeof(float));
       const Rounded rounded = Round(space_, Point(indices[slot]), scale, ZeroPoint(space_),
                                     by_slot ? codes + slot * stride_ : bytes_.data(), errors_.data());
       residual = std::max(residual, rounded.residual);
@@ -246,10 +261,11 @@ class Packer {
     cell_->usual_bias += most.biases[kOrigin] / static_cast<float>(cell_->panels());
   }
 
-  void PackSigns() {
+  void PackSigns(uint32_t panel) {
     PackedSigns& signs = out_.signs;
-    for (uint32_t first = 0; first < cell_->panels() * kPanelRows; first += kWordRows) PackWordOfSigns(first);
-    for (uint32_t within = 0; within < cell_->slots; ++within) {
+    const uint32_t start = panel * kPanelRows;
+    for (uint32_t first = start; first < start + kPanelRows; first += kWordRows) PackWordOfSigns(first);
+    for (uint32_t within = start; within < std::min(start + kPanelRows, cell_->slots); ++within) {
       const uint32_t slot = cell_->first_slot + within;
       // A row too long for float32 gets an infinite cap.
       const Measures& row = measures_[order_[within]];

@@ -33,7 +33,7 @@ constexpr size_t kFewestGroupedRowsWithFloors = 8192;
 constexpr size_t kFewestSliceQueries = 48;
 constexpr size_t kMostSliceQueries = 192;
 constexpr size_t kMostGroupedSliceQueries = 4096;
-constexpr std::array<size_t, 5> kTierRanks{0, 1, 4, 16, SIZE_MAX};
+constexpr std::array<size_t, 2> kTierRanks{1, 5};  // Those that begin another tier.
 
 Search SliceOf(const Search& search, size_t first, size_t count) {
   Search slice = search;
@@ -205,7 +205,7 @@ class Finder {
     VisitByList(queries, /*sieve=*/false, [&](uint32_t query, const auto& take) {
       for (const uint32_t list : ProbesOf(query)) {
         const CellRange cells = cell_map_.CellsOf(list);
-        if (cells.size() > (homes_[query] == cells.begin ? 1 : 0)) take(cells.begin);
+        if (cells.size() > (homes_[query] == cells.begin ? 1 : 0)) take(0, cells.begin);
       }
     });
   }
@@ -214,70 +214,63 @@ class Finder {
   // reads the lists from memory, so a query that brings a floor waits for the last.
   void SieveProbedLists(std::span<const uint32_t> queries) {
     const bool has_floors = !search_.floors.empty() && !AreFloorsThresholds(search_);
-    for (size_t tier = 0; tier + 1 < kTierRanks.size(); ++tier) {
-      VisitByList(queries, /*sieve=*/true, [&](uint32_t query, const auto& take) {
-        const std::span<const uint32_t> lists = ProbesOf(query);
-        const bool waits = has_floors && std::isfinite(search_.floors[query]);
-        if (waits && kTierRanks[tier + 1] < SIZE_MAX) return;
-        for (size_t rank = waits ? 0 : kTierRanks[tier]; rank < std::min(lists.size(), kTierRanks[tier + 1]);
-             ++rank) {
-          const CellRange cells = cell_map_.CellsOf(lists[rank]);
-          if (cells.size() > 0) take(cells.begin);
-        }
-      });
-    }
+    VisitByList(queries, /*sieve=*/true, [&](uint32_t query, const auto& take) {
+      size_t tier = has_floors && std::isfinite(search_.floors[query]) ? kTierRanks.size() : 0;
+      for (size_t rank = 0; const uint32_t list : ProbesOf(query)) {
+        tier += tier < kTierRanks.size() && rank++ == kTierRanks[tier];
+        if (const CellRange cells = cell_map_.CellsOf(list); cells.size() > 0) take(tier, cells.begin);
+      }
+    });
   }
 
-  // Each list meets all its queries at once. lists_of(query, take) names lists by their first cells.
+  // In each tier, a list meets all its queries at once. lists_of(query, take) calls take(tier, first cell).
   void VisitByList(std::span<const uint32_t> queries, bool sieve, const auto& lists_of) {
-    const Ragged<uint32_t> by_list =
-        GroupByKey(queries.size(), cell_map_.cells().size(), pool_, [&](size_t i, const auto& emit) {
-          lists_of(queries[i], [&](uint32_t cell) { emit(cell, queries[i]); });
-        });
+    const size_t cells = cell_map_.cells().size();
+    const size_t keys = cells * (sieve ? kTierRanks.size() + 1 : 1);
+    const Ragged<uint32_t> by_list = GroupByKey(queries.size(), keys, pool_, [&](size_t i, const auto& emit) {
+      lists_of(queries[i], [&](size_t tier, uint32_t cell) { emit(tier * cells + cell, queries[i]); });
+    });
     const Array<float> terms =
         sieve || queries_.stride >= kLongPoint ? CentreTermsOf(queries, by_list, lists_of) : Array<float>();
-    std::vector<ScanTask> tasks = TasksOf(by_list);
-    for (ScanTask& task : tasks) {
-      if (terms.size() > 0 && (sieve || task.cells.size() == 1))
-        task.centre_terms = terms.Span(by_list.offsets[task.cells.begin], task.queries.size());
+    for (size_t first_key = 0; first_key < keys; first_key += cells) {
+      std::vector<ScanTask> tasks;
+      for (size_t key = first_key; key < first_key + cells; ++key) {
+        if (by_list[key].empty()) continue;
+        tasks.push_back({by_list[key], cell_map_.CellsOf(cell_map_.cells()[key - first_key].list)});
+        if (terms.size() > 0 && (sieve || tasks.back().cells.size() == 1))
+          tasks.back().centre_terms = terms.Span(by_list.offsets[key], by_list[key].size());
+      }
+      RunTasks(tasks, homes_, sieve);
     }
-    RunTasks(tasks, homes_, sieve ? MakeSieve : Scanner::Make);
-  }
-
-  std::vector<ScanTask> TasksOf(const Ragged<uint32_t>& by_list) const {
-    std::vector<ScanTask> tasks;
-    for (uint32_t cell = 0; cell < by_list.size(); ++cell) {
-      if (!by_list[cell].empty())
-        tasks.push_back({by_list[cell], cell_map_.CellsOf(cell_map_.cells()[cell].list)});
-    }
-    return tasks;
   }
 
   // One for each of the values of `by_list`, whose rows rise as the queries do.
   Array<float> CentreTermsOf(std::span<const uint32_t> queries, const Ragged<uint32_t>& by_list,
                              const auto& lists_of) const {
     Array<float> all(by_list.values.size());
-    pool_.ParallelRanges(queries.size(), std::max<size_t>(256, DivideUp(queries.size(), 2 * pool_.width())),
-                         [&](size_t begin, size_t end) {
-                           constexpr uint32_t kUnknown = UINT32_MAX;
-                           std::vector<uint32_t> next_place(by_list.size(), kUnknown);
-                           std::vector<uint32_t> cells;
-                           std::vector<float*> places;
-                           for (const uint32_t query : queries.subspan(begin, end - begin)) {
-                             cells.clear();
-                             lists_of(query, [&](uint32_t cell) { cells.push_back(cell); });
-                             places.clear();
-                             for (const uint32_t cell : cells) {
-                               uint32_t& place = next_place[cell];
-                               if (place == kUnknown)
-                                 place = std::to_address(std::ranges::lower_bound(by_list[cell], query)) -
-                                         by_list.values.data();
-                               places.push_back(&all[place++]);
-                               PrefetchToWrite(places.back());
-                             }
-                             FindCentreTerms(shard_, queries_, query, cells, places.data());
-                           }
-                         });
+    const size_t grain = std::max<size_t>(256, DivideUp(queries.size(), 2 * pool_.width()));
+    pool_.ParallelRanges(queries.size(), grain, [&](size_t begin, size_t end) {
+      constexpr uint32_t kUnknown = UINT32_MAX;
+      std::vector<uint32_t> next_place(by_list.size(), kUnknown);
+      std::vector<uint32_t> cells;
+      std::vector<float*> places;
+      for (size_t i = begin; i < end; ++i) {
+        cells.clear();
+        places.clear();
+        if (i + 1 < end) PrefetchFar(queries_.point(queries[i + 1]), queries_.stride * sizeof(float));
+        lists_of(queries[i], [&](size_t tier, uint32_t cell) {
+          const size_t key = tier * cell_map_.cells().size() + cell;
+          uint32_t& place = next_place[key];
+          if (place == kUnknown)
+            place =
+                std::to_address(std::ranges::lower_bound(by_list[key], queries[i])) - by_list.values.data();
+          cells.push_back(cell);
+          places.push_back(&all[place++]);
+          PrefetchToWrite(places.back());
+        });
+        FindCentreTerms(shard_, queries_, queries[i], cells, places.data());
+      }
+    });
     return all;
   }
 
@@ -288,12 +281,14 @@ class Finder {
 
   // Cuts by cells rather than by queries, since a cell is read from memory once for each task. Tasks on the
   // same cells are adjacent, so that threads share them in the cache.
-  void Cut(const ScanTask& task, uint64_t task_pairs, std::vector<ScanTask>& pieces) const {
+  void Cut(const ScanTask& task, uint64_t task_pairs, bool sieve, std::vector<ScanTask>& pieces) const {
     const uint64_t queries = task.queries.size();
     const uint64_t cells = task.cells.size();
     const uint64_t wanted = DivideUp(PairsIn(task), task_pairs);
     uint64_t groups = DivideUp(queries, Scanner::MostQueries(shard_.space.stride()));
-    const uint64_t ranges = std::min(cells, DivideUp(wanted, groups));
+    // A sieve prepares its queries anew for each piece.
+    if (sieve) groups = std::max(groups, std::min(wanted, DivideUp(queries, kBatchQueries)));
+    const uint64_t ranges = std::min(cells, DivideUp(wanted, groups * (sieve ? 4 : 1)));
     groups = std::max(groups, std::min(wanted / ranges, queries / kFewestTaskQueries));
     for (uint64_t range = 0; range < ranges; ++range) {
       const CellRange part{static_cast<uint32_t>(task.cells.begin + cells * range / ranges),
@@ -309,12 +304,13 @@ class Finder {
   }
 
   void RunTasks(const std::vector<ScanTask>& tasks, std::span<const uint32_t> homes_to_skip,
-                decltype(Scanner::Make)* make = Scanner::Make) {
+                bool sieve = false) {
+    const auto make = sieve ? MakeSieve : Scanner::Make;
     uint64_t pairs = 0;
     for (const ScanTask& task : tasks) pairs += PairsIn(task);
     const uint64_t task_pairs = pool_.width() == 1 ? pairs : DivideUp(pairs, pool_.width() * kTasksPerThread);
     std::vector<ScanTask> pieces;
-    for (const ScanTask& task : tasks) Cut(task, task_pairs, pieces);
+    for (const ScanTask& task : tasks) Cut(task, task_pairs, sieve, pieces);
     // Threads take small tasks in runs, and fetch each one's data during the one before.
     const size_t run = std::clamp<size_t>(pieces.size() / (4 * pool_.width() * kTasksPerThread), 1, 64);
     ShareOut(

@@ -88,10 +88,14 @@ struct Bearing {
     inverse_step = 1 / step;
   }
 
-  // `differing` counts the signs that differ.
-  HWY_INLINE float CapOf(float margin, const PackedBase& packed, size_t slot, float differing) const {
-    const float likely = differing <= few ? whole : reach - step * differing;
-    return (base + packed.biases[anchor][slot]) + packed.signs.radii[slot] * (likely + margin * deviation);
+  // Of rows with these biases at the anchor, and these radii. `differing` counts the signs that differ.
+  template <typename V>
+  HWY_INLINE V CapsOf(float margin, V biases, V radii, V differing) const {
+    const hn::DFromV<V> d;
+    const V likely = hn::IfThenElse(hn::Le(differing, hn::Set(d, few)), hn::Set(d, whole),
+                                    hn::Sub(hn::Set(d, reach), hn::Mul(hn::Set(d, step), differing)));
+    return hn::Add(hn::Add(hn::Set(d, base), biases),
+                   hn::Mul(radii, hn::Add(likely, hn::Set(d, margin * deviation))));
   }
 
   const uint16_t* picks;

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <span>
 #include <utility>
 
@@ -27,6 +28,18 @@ static_assert(kNearPicking.PicksOf(kMostSignedDims, 0) < 256 &&
               kNearPicking.PicksOf(kMostSignedDims) + kNearPicking.PicksOf(kMostSignedDims, 1) <
                   1 << kCountDigits);
 
+// For a vector of a block's rows, the values of their words.
+template <typename T>
+HWY_INLINE auto ByWord(const T (&values)[kBlockWords], WordVector rows) {
+  const hn::Rebind<T, Words> d;
+  const auto words = hn::BitCast(Ints(), hn::ShiftRight<std::countr_zero(kWordRows)>(rows));
+  if constexpr (kLanes == kBlockWords) {
+    return hn::TableLookupLanes(hn::Load(d, values), hn::IndicesFromVec(d, words));
+  } else {
+    return hn::GatherIndex(d, values, words);
+  }
+}
+
 // One bit for each row of a block.
 struct alignas(kPlaneBytes) Plane {
   uint32_t Bit(size_t row) const { return words[row / kWordRows] >> row % kWordRows & 1; }
@@ -39,16 +52,24 @@ struct alignas(kPlaneBytes) Plane {
   uint32_t words[kBlockWords];
 };
 
+using PanelsOfBits = std::array<uint64_t, kBlockPanels>;
+
 // The digits of a count, lowest first, and then one more that counts 1.
 inline constexpr size_t kCountPlanes = kCountDigits + 1;
 using CountVectors = std::array<WordVector, kCountPlanes>;
 
 struct Counts {
-  uint32_t Of(size_t row) const {
-    uint32_t count = 0;
-#pragma clang loop vectorize(disable)
-    for (size_t i = 0; i < kCountPlanes; ++i) count += planes[i].Bit(row) << i % kCountDigits;
-    return count;
+  // Of a vector of rows.
+  HWY_INLINE hn::Vec<Ints> Of(WordVector rows) const {
+    const Words d;
+    const WordVector bits = hn::Shl(hn::Set(d, 1), hn::And(rows, hn::Set(d, kWordRows - 1)));
+    WordVector counts = hn::Zero(d);
+#pragma unroll
+    for (size_t i = 0; i < kCountPlanes; ++i) {
+      counts = hn::MaskedAddOr(counts, hn::TestBit(ByWord(planes[i].words, rows), bits), counts,
+                               hn::Set(d, 1 << i % kCountDigits));
+    }
+    return hn::BitCast(Ints(), counts);
   }
 
   Plane planes[kCountPlanes];
@@ -118,7 +139,7 @@ HWY_FLATTEN WordVector CountBeyond(const char* planes, const uint16_t* picks, co
   waiting = AddCarries(digits[6], carries, waiting);
   waiting = AddCarries(digits[7], carries, waiting);
   AddCarries(digits[8], carries, waiting);
-  if (counts != nullptr) [[unlikely]] {
+  if (counts != nullptr) {
     for (size_t i = 0; i < kCountPlanes; ++i) hn::Store(digits[i], Words(), counts + i * kBlockWords);
   }
   const auto limits = hn::Load(Ints(), word_limits);

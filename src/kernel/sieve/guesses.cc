@@ -39,7 +39,10 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
       differing += i < bearing.first_twice ? 1 : 2;
   }
   const auto level_at = [&](float margin) HWY_ATTR {
-    return shard.space.LevelAt(bearing.CapOf(margin, packed, slot, differing), queries.facts[query].squares);
+    const hn::FixedTag<float, 1> d;
+    const auto cap = bearing.CapsOf(margin, hn::Set(d, packed.biases[bearing.anchor][slot]),
+                                    hn::Set(d, packed.signs.radii[slot]), hn::Set(d, differing));
+    return shard.space.LevelAt(hn::GetLane(cap), queries.facts[query].squares);
   };
   const double estimate = level_at(0);
   return {estimate, std::isfinite(estimate) ? level_at(1) - estimate : 0};

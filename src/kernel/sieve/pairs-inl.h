@@ -29,10 +29,12 @@ struct alignas(8) Promising {
 template <bool kVnni>
 class Pairs {
  public:
-  // Panel by panel, so that the codes of both sides stay in the first-level cache.
+  // If the last group had more pairs than rows, they go panel by panel, so that the codes of both sides stay
+  // in the first-level cache. Otherwise only a query's can.
   HWY_NOINLINE void List(std::span<const Plane> rows_of_query) {
     const Words d;
-    const size_t words = KeepBusyWords(rows_of_query);
+    const size_t words =
+        size_ > kBlockRows ? KeepBusyWordsByPanel(rows_of_query) : KeepBusyWordsByQuery(rows_of_query);
     uint32_t* end = pairs_;
     for (size_t first = 0; first < words; first += kLanes) {
       WordVector bits = hn::Load(d, busy_words_ + first);
@@ -46,8 +48,35 @@ class Pairs {
         bits = hn::And(bits, below);
       }
     }
-    size_ = end - pairs_;
-    if (size_ > 0) std::fill_n(end, kLanes, pairs_[0]);
+    EndAt(end);
+  }
+
+  // Drops the pairs but those for which stays(query, row). Returns the rows that are left.
+  HWY_INLINE PanelsOfBits Keep(const auto& stays) {
+    const Words d;
+    uint32_t* end = pairs_;
+    for (size_t first = 0, size = size_; first < size; first += kLanes) {
+      uint64_t kept = 0;
+#pragma unroll
+      for (size_t lane = kLanes; lane-- > 0;) {
+        size_t pair = pairs_[first + lane];
+        hwy::PreventElision(pair);
+        kept += kept + stays(pair / kBlockRows, pair % kBlockRows);
+      }
+      kept &= (1U << std::min(kLanes, size - first)) - 1;
+      hn::StoreU(hn::CompressBits(hn::LoadU(d, pairs_ + first), reinterpret_cast<const uint8_t*>(&kept)), d,
+                 end);
+      end += std::popcount(kept);
+    }
+    EndAt(end);
+    HWY_ALIGN uint8_t marks[kBlockRows] = {};
+#pragma clang loop vectorize(disable)
+    for (const uint32_t pair : std::span(pairs_, end)) marks[pair % kBlockRows] = UINT8_MAX;
+    PanelsOfBits rows = {};
+    for (size_t row = 0; row < kBlockRows; row += hn::Lanes(Bytes()))
+      rows[row / kPanelRows] |= hn::BitsFromMask(Bytes(), hn::MaskFromVec(hn::Load(Bytes(), marks + row)))
+                                << row % kPanelRows;
+    return rows;
   }
 
   size_t size() const { return size_; }
@@ -74,7 +103,34 @@ class Pairs {
  private:
   static constexpr size_t kPanelWords = kPanelRows / kWordRows;
 
-  HWY_INLINE size_t KeepBusyWords(std::span<const Plane> rows_of_query) {
+  HWY_INLINE void EndAt(uint32_t* end) {
+    size_ = end - pairs_;
+    if (size_ > 0) std::fill_n(end, kLanes, pairs_[0]);
+  }
+
+  HWY_INLINE size_t KeepBusyWordsByQuery(std::span<const Plane> rows_of_query) {
+    const Words d;
+    WordVector firsts = hn::Mul(hn::Iota(d, 0), hn::Set(d, kWordRows));
+    size_t kept = 0;
+    for (const Plane& rows : rows_of_query) {
+      for (size_t word = 0; word < kBlockWords; word += kLanes) {
+        kept += KeepBusy(hn::Load(d, rows.words + word), firsts, kept);
+        firsts = hn::Add(firsts, hn::Set(d, kLanes * kWordRows));
+      }
+    }
+    hn::StoreU(hn::Zero(d), d, busy_words_ + kept);
+    return kept;
+  }
+
+  HWY_INLINE size_t KeepBusy(WordVector bits, WordVector firsts, size_t place) {
+    const Words d;
+    const auto busy = hn::Ne(bits, hn::Zero(d));
+    hn::StoreU(hn::Compress(bits, busy), d, busy_words_ + place);
+    hn::StoreU(hn::Compress(firsts, busy), d, first_pairs_ + place);
+    return hn::CountTrue(d, busy);
+  }
+
+  HWY_INLINE size_t KeepBusyWordsByPanel(std::span<const Plane> rows_of_query) {
     const Words d;
     const size_t width = kPanelWords * rows_of_query.size();
     HWY_ALIGN uint32_t by_panel[kBlockPanels][kPanelWords * kGroupQueries];
@@ -93,11 +149,7 @@ class Pairs {
     for (size_t panel = 0; panel < kBlockPanels; ++panel) {
       WordVector firsts = hn::Add(starts, hn::Set(d, panel * kPanelRows));
       for (size_t first = 0; first < width; first += kLanes) {
-        const WordVector bits = hn::Load(d, by_panel[panel] + first);
-        const auto busy = hn::Ne(bits, hn::Zero(d));
-        hn::StoreU(hn::Compress(bits, busy), d, busy_words_ + kept);
-        hn::StoreU(hn::Compress(firsts, busy), d, first_pairs_ + kept);
-        kept += hn::CountTrue(d, busy);
+        kept += KeepBusy(hn::Load(d, by_panel[panel] + first), firsts, kept);
         firsts = hn::Add(firsts, hn::Set(d, kLanes / kPanelWords * kBlockRows));
       }
     }
@@ -165,7 +217,7 @@ class Pairs {
   HWY_ALIGN int32_t handicaps_[kGroupQueries * kBlockWords];
   const int8_t* values_of_[kGroupQueries];
   uint32_t pairs_[kGroupQueries * kBlockRows + kWidestVector];
-  Promising promising_[kGroupQueries * kBlockRows];
+  Promising promising_[kGroupQueries * kBlockRows + kWidestVector];
   size_t size_ = 0;
 };
 

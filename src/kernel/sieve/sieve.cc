@@ -21,9 +21,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-// A batch of queries takes each block of a list in turn, so that its codes stay in the second-level cache.
-inline constexpr size_t kBatchQueries = 512;
-
 // Bytes that will soon be needed. They are asked for in steps, since all at once they would stall the core.
 class Forecast {
  public:
@@ -75,6 +72,7 @@ class Sieve final : public Scanner {
       const size_t batches = DivideUp(queries.size(), kBatchQueries);
       for (size_t batch = 0; batch < batches; ++batch) {
         const std::span<const uint32_t> some = PartOf(queries, batch, batches);
+        if (task + batch == 0) expected_queries_ = some;
         Plan(some, &centre_terms[some.data() - queries.data()], cells.begin);
         if (batch + 1 < batches) {
           expected_queries_ = PartOf(queries, batch + 1, batches);
@@ -94,13 +92,19 @@ class Sieve final : public Scanner {
     Bearing bearing;
     QueryCode code;
     uint32_t query;
-    Anchor anchor;        // Of the code.
-    bool floor_may_leap;  // Until taking the likeliest rows first has ruled out few others.
+    Anchor anchor;             // Of the code.
+    bool floor_may_leap;       // Until taking the likeliest rows first has ruled out few others.
+    bool probes_much_earlier;  // Than its EarlierLists hold.
     float centre_term;
     // At the present cell.
     float centre_value;
     float slack;
     float floor;  // As of its last offer.
+  };
+
+  // The first that a visit's query probes before this one, if rows spill.
+  struct alignas(kCacheLine) EarlierLists {
+    uint32_t lists[kWidestVector];
   };
 
   using Limits = int32_t[kBlockWords];  // The highest count that passes, by word.
@@ -113,6 +117,7 @@ class Sieve final : public Scanner {
     PrefetchFar(&top_k_[query], 1);
     PrefetchFar(queries_.picks_of(query), queries_.picks_stride * sizeof(uint16_t));
     PrefetchFar(queries_.code(query), stride_);
+    if (Spills()) PrefetchFar(top_k_.ProbesOf(query).data(), kCacheLine + 1);
   }
 
   HWY_NOINLINE void Plan(std::span<const uint32_t> queries, const float* centre_terms, uint32_t number) {
@@ -120,16 +125,22 @@ class Sieve final : public Scanner {
     while (!expected_queries_.empty()) ExpectQuery();
     const PackedCell& cell = packed_.cells[number];
     list_ = shard_.cell_map.cells()[number].list;
+    has_met_twins_ = false;
     for (size_t q = 0; q < queries.size(); ++q) {
       if (const size_t later = q + kAhead;
           later < queries.size() &&
           AnchorOfSigns(shard_.space, queries_.facts[queries[later]], cell, centre_terms[later]) == kCentre)
         PrefetchFar(queries_.point(queries[later]), stride_ * sizeof(float));
+      if (const size_t later = q + 2 * kAhead; later < queries.size()) {
+        __builtin_prefetch(&queries_.facts[queries[later]]);
+        if (Spills()) Prefetch(top_k_.ProbesOf(queries[later]).data(), kCacheLine);
+      }
       Visit& visit = visits_[q];
       const QueryFacts& query = queries_.facts[queries[q]];
       visit.query = queries[q];
       visit.centre_term = centre_terms[q];
       visit.floor_may_leap = true;
+      visit.probes_much_earlier = Spills() && !NoteEarlierLists(top_k_.ProbesOf(visit.query), earlier_[q]);
       visit.bearing.Take(shard_, queries_, visit.query, number, visit.centre_term, offset_.data(),
                          &centred_picks_[q * kNearPicking.PicksOf(stride_)]);
       const float squares = visit.bearing.distance * visit.bearing.distance;
@@ -139,6 +150,22 @@ class Sieve final : public Scanner {
                        : RoundQuery(shard_.space, offset_.data(), Length(squares),
                                     &centred_values_[q * queries_.code_stride()], offset_.data());
     }
+  }
+
+  // Returns whether those are all.
+  HWY_INLINE bool NoteEarlierLists(std::span<const uint32_t> probes, EarlierLists& earlier) {
+    const Words d;
+    has_met_twins_ |= probes[0] != list_;
+    std::ranges::fill(earlier.lists, Probes::kMet);
+    for (size_t first = 0; first < kWidestVector; first += kLanes) {
+      const WordVector lists = hn::LoadN(d, &probes[first], probes.size() - first);
+      const auto is_own = hn::Eq(lists, hn::Set(d, list_));
+      const WordVector met = hn::Set(d, Probes::kMet);
+      hn::Store(hn::IfThenElse(hn::SetBeforeFirst(is_own), hn::AndNot(met, lists), met), d,
+                earlier.lists + first);
+      if (!hn::AllFalse(d, is_own)) return true;
+    }
+    return false;
   }
 
   HWY_NOINLINE void Meet(std::span<Visit> visits, const PackedCell& cell) {
@@ -171,6 +198,8 @@ class Sieve final : public Scanner {
     const PackedSigns& signs = packed_.signs;
     next_signs_.Set(signs.words, signs.OfBlock(*cell_, first_) - signs.words.data() + words_ * signs.dims,
                     kBlockWords * signs.dims, visits);
+    if (has_met_twins_)
+      PrefetchFar(&signs.twins[cell_->first_slot + first_], words_ * kWordRows * sizeof(Twin));
     fetched_.fill(fetches_whole_blocks_ ? UINT64_MAX : 0);
     fetches_whole_blocks_ =
         std::exchange(suspects_of_block_, 0) > kBlockRows && first_ + kBlockRows < cell_->slots;
@@ -179,13 +208,10 @@ class Sieve final : public Scanner {
                       kBlockRows * stride_, visits);
   }
 
-  // Counts are needed again so seldom that it is quicker not to keep them.
-  HWY_NOINLINE Counts CountsOf(const Bearing& bearing) const {
+  HWY_NOINLINE void Count(const Bearing& bearing, Counts& counts) const {
     HWY_ALIGN static constexpr Limits kAny = {};
-    Counts all;
-    for (size_t word = 0; word < kBlockWords; word += kLanes)
-      counters_[bearing.is_near](signs_.PlanesFrom(word), bearing.picks, kAny, all.planes[0].words + word);
-    return all;
+    Plane unused;
+    Pass(bearing, kAny, unused, &counts);
   }
 
   HWY_INLINE void FindLimits(const Visit& visit, Limits& limits) const {
@@ -195,13 +221,15 @@ class Sieve final : public Scanner {
   }
 
   // Sets the rows of the block whose counts are within the limits.
-  HWY_INLINE void Pass(const Bearing& bearing, const Limits& limits, Plane& passing) const {
+  HWY_INLINE void Pass(const Bearing& bearing, const Limits& limits, Plane& passing, Counts* counts) const {
     const Words d;
     for (size_t word = 0; word < kBlockWords; word += kLanes) {
       WordVector rows = sifter_.Rows(word);
       if (word == 0 || word < words_)
         rows = hn::AndNot(
-            counters_[bearing.is_near](signs_.PlanesFrom(word), bearing.picks, limits + word, nullptr), rows);
+            counters_[bearing.is_near](signs_.PlanesFrom(word), bearing.picks, limits + word,
+                                       counts != nullptr ? counts->planes[0].words + word : nullptr),
+            rows);
       hn::Store(rows, d, passing.words + word);
     }
   }
@@ -225,6 +253,9 @@ class Sieve final : public Scanner {
 
   // Where many rows pass, the floor that the likeliest give rules out most of the others.
   HWY_NOINLINE void Sift(std::span<Visit* const> group) {
+    // Where hits are rare, it is quicker to count again for them than to keep all counts.
+    counted_ = &counts_[counted_ == &counts_[0]];
+    counted_->are_kept = 4 * std::exchange(offers_, 0) > offering_.size() || group[0]->floor <= kNoFloor;
     HWY_ALIGN Limits limits[kGroupQueries];
     for (size_t q = 0; q < group.size(); ++q) FindLimits(*group[q], limits[q]);
     for (size_t q = 0; q < group.size(); ++q) {
@@ -233,7 +264,7 @@ class Sieve final : public Scanner {
       next_codes_.Step();
       // The counting itself runs far enough ahead for the rest.
       Prefetch(group[std::min(q + 1, group.size() - 1)]->bearing.picks, 4 * kCacheLine + 1);
-      Pass(group[q]->bearing, limits[q], suspects_[q]);
+      Pass(group[q]->bearing, limits[q], suspects_[q], counted_->are_kept ? &counted_->of_visit[q] : nullptr);
     }
 
     const size_t likeliest = 3 * top_k_.k() / 2 + 8;
@@ -243,9 +274,10 @@ class Sieve final : public Scanner {
     for (size_t q = 0; q < group.size(); ++q) {
       Plane& rows = suspects_[q];
       if (closes_slots) KeepOpen(group[q]->query, rows);
-      if (!group[q]->floor_may_leap || !FillNearlyEveryWord(rows) || RowsIn(rows) <= 2 * likeliest) [[likely]]
+      if (!group[q]->floor_may_leap || !FillNearlyEveryWord(rows) || RowsIn(rows) <= 3 * likeliest) [[likely]]
         continue;
-      others[q] = std::exchange(rows, FewestDiffering(CountsOf(group[q]->bearing), rows, likeliest));
+      if (!counted_->are_kept) Count(group[q]->bearing, counted_->of_visit[q]);
+      others[q] = std::exchange(rows, FewestDiffering(counted_->of_visit[q], rows, likeliest));
       for (size_t word = 0; word < kBlockWords; ++word) others[q].words[word] &= ~rows.words[word];
       crowded.set(q);
     }
@@ -256,7 +288,7 @@ class Sieve final : public Scanner {
       Plane& rows = suspects_[q] = {};
       if (!crowded[q]) continue;
       FindLimits(*group[q], limits[q]);
-      Pass(group[q]->bearing, limits[q], rows);
+      Pass(group[q]->bearing, limits[q], rows, nullptr);
       for (size_t word = 0; word < kBlockWords; ++word) rows.words[word] &= others[q].words[word];
       group[q]->floor_may_leap = 8 * RowsIn(rows) < 7 * RowsIn(others[q]) || group[q]->floor <= kNoFloor;
     }
@@ -270,20 +302,35 @@ class Sieve final : public Scanner {
     const uint8_t* codes = packed_.CodeOf(*cell_, cell_->first_slot + first_);
     Plane all = {};
     for (size_t q = 0; q < group.size(); ++q) all.Add(suspects_[q]);
-    const auto wanted = std::bit_cast<PanelsOfBits>(all);
+    auto wanted = std::bit_cast<PanelsOfBits>(all);
     if (wanted == PanelsOfBits{}) return;
+    pairs_.List({suspects_, group.size()});
+    if (has_met_twins_) wanted = DropMetTwins(group);
     for (size_t panel = 0; panel < kBlockPanels; ++panel) {
       for (uint64_t bits = wanted[panel] & ~fetched_[panel]; bits != 0; bits &= bits - 1)
         PrefetchFar(codes + (panel * kPanelRows + std::countr_zero(bits)) * stride_, stride_);
       fetched_[panel] |= wanted[panel];
     }
-    pairs_.List({suspects_, group.size()});
     suspects_of_block_ += pairs_.size();
     offering_ = group;
+    offered_counts_ = counted_;
     promising_ = cell_->filtered ? Multiply(group, codes) : pairs_.All();
     if (promising_.size() > 1)
       hwy::VQSort(reinterpret_cast<hwy::K32V32*>(promising_.data()), promising_.size(), hwy::SortAscending());
     ExpectOffer();
+  }
+
+  HWY_NOINLINE PanelsOfBits DropMetTwins(std::span<Visit* const> group) {
+    const uint32_t* earlier[kGroupQueries];
+    for (size_t q = 0; q < group.size(); ++q) earlier[q] = earlier_[group[q] - visits_].lists;
+    const Twin* twins = &packed_.signs.twins[cell_->first_slot + first_];
+    return pairs_.Keep([&](size_t q, size_t row) HWY_ATTR {
+      const Words d;
+      auto is_met = hn::MaskFalse(d);
+      for (size_t first = 0; first < kWidestVector; first += kLanes)
+        is_met = hn::Or(is_met, hn::Eq(hn::Load(d, earlier[q] + first), hn::Set(d, twins[row].list)));
+      return hn::AllFalse(d, is_met);
+    });
   }
 
   // Returns the pairs whose products may reach the floor.
@@ -311,53 +358,74 @@ class Sieve final : public Scanner {
       __builtin_prefetch(&packed_.row_of_slot[slot]);
       __builtin_prefetch(&packed_.biases[offering_[hit.pair / kBlockRows]->anchor][slot]);
       __builtin_prefetch(&packed_.signs.radii[slot]);
-      if (Spills()) __builtin_prefetch(&packed_.signs.twins[slot]);
-      if (std::exchange(query, QueryOf(hit)) == QueryOf(hit)) continue;
-      PrefetchToWrite(&top_k_[query]);
-      top_k_.PrefetchWaiting(query);
-      if (Spills()) __builtin_prefetch(top_k_.ProbesOf(query).data());
+      if (std::exchange(query, QueryOf(hit)) != QueryOf(hit)) top_k_.PrefetchWaiting(query);
     }
   }
 
   HWY_NOINLINE void Offer() {
-    std::span<Promising> pairs = std::exchange(promising_, {});
-    if (Spills()) {
-      const auto met = std::ranges::remove_if(pairs, [this](Promising hit) HWY_ATTR {
-        return top_k_.ProbesEarlier(QueryOf(hit), packed_.signs.twins[SlotOf(hit)].list, list_);
-      });
-      pairs = pairs.first(pairs.size() - met.size());
-    }
-    const float spread = 1 + top_k_.error_share();
-    for (size_t i = 0; i < pairs.size();) {
-      const size_t q = pairs[i].pair / kBlockRows;
+    for (std::span<Promising> hits = std::exchange(promising_, {}); !hits.empty(); ++offers_) {
+      const size_t q = hits[0].pair / kBlockRows;
       Visit& visit = *offering_[q];
-      const QueryCode& code = visit.code;
-      const int32_t offset = ZeroPoint(shard_.space) * code.sum;
-      const Counts counts = CountsOf(visit.bearing);
+      Counts& counts = offered_counts_->of_visit[offered_counts_->are_kept ? q : 0];
+      if (!offered_counts_->are_kept) Count(visit.bearing, counts);
       Estimates found = found_list_.View(0);
-      for (; i < pairs.size() && pairs[i].pair / kBlockRows == q; ++i) {
-        const size_t row = pairs[i].pair % kBlockRows;
-        const size_t slot = SlotOf(pairs[i]);
-        const float cap = visit.bearing.CapOf(margin_, packed_, slot, static_cast<float>(counts.Of(row)));
-        float low = kNoFloor;
-        float upper = kNoCap;
-        if (cell_->filtered) {
-          const size_t panel = cell_->first_panel + (first_ + row) / kPanelRows;
-          const float error = code.reach * packed_.residuals[panel] + code.residual * packed_.radii[panel];
-          upper = static_cast<float>(pairs[i].product - offset) * (code.scale * packed_.scales[panel]) +
-                  (packed_.biases[visit.anchor][slot] + (visit.centre_value + visit.slack + error));
-          low = std::min(upper - (spread * error + 2 * visit.slack), cap - visit.slack);
-          upper = std::min(upper, cap + visit.slack);
-        }
-        found.lows[found.size] = low;
-        found.uppers[found.size] = upper;
-        found.rows[found.size] = packed_.row_of_slot[slot];
-        found.caps[found.size] = cap;
-        found.size += upper >= visit.floor;
-      }
+      do {
+        hits = hits.subspan(Estimate(visit, counts, hits, found));
+      } while (!hits.empty() && hits[0].pair / kBlockRows == q);
       if (found.size > 0) collector_.Offer(visit.query, found);
       visit.floor = top_k_[visit.query].Floor();
     }
+  }
+
+  // Takes up to a vector of hits, as far as they are the visit's, and returns how many. Appends those that
+  // may reach the floor.
+  HWY_INLINE size_t Estimate(const Visit& visit, const Counts& counts, std::span<const Promising> hits,
+                             Estimates& found) const {
+    const Floats d;
+    const Words du;
+    WordVector products;
+    WordVector pairs;
+    hn::LoadInterleaved2(du, reinterpret_cast<const uint32_t*>(hits.data()), products, pairs);
+    const auto is_own = hn::And(hn::FirstN(du, std::min(kLanes, hits.size())),
+                                hn::Le(pairs, hn::Set(du, hits[0].pair | (kBlockRows - 1))));
+    const size_t count = hn::CountTrue(du, is_own);
+    const WordVector rows =
+        hn::And(hn::IfThenElse(is_own, pairs, hn::Set(du, hits[0].pair)), hn::Set(du, kBlockRows - 1));
+    const auto of_rows = [&]<typename T>(const Array<T>& by_slot) HWY_ATTR {
+      return hn::GatherIndex(hn::Rebind<T, Words>(), &by_slot[cell_->first_slot + first_],
+                             hn::BitCast(Ints(), rows));
+    };
+    auto biases = of_rows(packed_.biases[visit.bearing.anchor]);
+    const auto caps = visit.bearing.CapsOf(margin_, biases, of_rows(packed_.signs.radii),
+                                           hn::ConvertTo(d, counts.Of(rows)));
+    auto lows = hn::Set(d, kNoFloor);
+    auto uppers = hn::Set(d, kNoCap);
+    if (cell_->filtered) {
+      if (visit.anchor != visit.bearing.anchor) biases = of_rows(packed_.biases[visit.anchor]);
+      const auto slack = hn::Set(d, visit.slack);
+      const auto errors = sifter_.Errors(visit.code, rows);
+      const auto sums =
+          hn::Sub(hn::BitCast(Ints(), products), hn::Set(Ints(), ZeroPoint(shard_.space) * visit.code.sum));
+      uppers = hn::MulAdd(hn::ConvertTo(d, sums), sifter_.Units(visit.code, rows),
+                          hn::Add(biases, hn::Add(hn::Set(d, visit.centre_value + visit.slack), errors)));
+      const auto gaps = hn::MulAdd(hn::Set(d, 1 + top_k_.error_share()), errors, hn::Add(slack, slack));
+      lows = hn::Min(hn::Sub(uppers, gaps), hn::Sub(caps, slack));
+      uppers = hn::Min(uppers, hn::Add(caps, slack));
+    }
+    uint64_t kept =
+        hn::BitsFromMask(d, hn::MaskedGe(hn::RebindMask(d, is_own), uppers, hn::Set(d, visit.floor)));
+    for (size_t i = 0; visit.probes_much_earlier && i < count; ++i) {
+      if (top_k_.ProbesEarlier(visit.query, packed_.signs.twins[SlotOf(hits[i])].list, list_))
+        kept &= ~(1U << i);
+    }
+    const auto keep = hn::LoadMaskBits(d, reinterpret_cast<const uint8_t*>(&kept));
+    const Estimates to = found;
+    hn::StoreU(hn::Compress(lows, keep), d, to.lows + to.size);
+    hn::StoreU(hn::Compress(uppers, keep), d, to.uppers + to.size);
+    hn::StoreU(hn::Compress(caps, keep), d, to.caps + to.size);
+    hn::StoreU(hn::Compress(of_rows(packed_.row_of_slot), hn::RebindMask(du, keep)), du, to.rows + to.size);
+    found.size += std::popcount(kept);
+    return count;
   }
 
   const PreparedShard& shard_;
@@ -381,6 +449,8 @@ class Sieve final : public Scanner {
   Array<int8_t> centred_values_;
   Array<uint16_t> centred_picks_;
   Visit* meeting_[kBatchQueries];
+  EarlierLists earlier_[kBatchQueries];
+  bool has_met_twins_ = false;
 
   // The block.
   const PackedCell* cell_ = nullptr;
@@ -391,12 +461,21 @@ class Sieve final : public Scanner {
   PanelsOfBits fetched_ = {};  // The rows whose codes the batch has asked for.
   size_t suspects_of_block_ = 0;
 
+  // Of the group and of the last one, in turn.
+  struct GroupCounts {
+    bool are_kept = false;
+    Counts of_visit[kGroupQueries];
+  } counts_[2];
+
   // The group.
+  GroupCounts* counted_ = counts_;
   Plane suspects_[kGroupQueries];
   Pairs<kVnni> pairs_;
 
   // The last group, until it is offered.
   std::span<Visit* const> offering_;
+  GroupCounts* offered_counts_ = nullptr;
+  size_t offers_ = 0;
   std::span<Promising> promising_;
   EstimateLists found_list_;
 };
@@ -422,7 +501,7 @@ std::unique_ptr<Scanner> MakeSieve(const PreparedShard& shard, const QueryPoints
 
 // The other scanner puts a run in panels.
 uint64_t BytesToSieve(uint32_t stride) {
-  return std::max(sizeof(HWY_NAMESPACE::Sieve<false>) + HWY_NAMESPACE::kBatchQueries * 4 * stride,
+  return std::max(sizeof(HWY_NAMESPACE::Sieve<false>) + kBatchQueries * 4 * stride,
                   RunPanels(stride) * kPanelRows * stride);
 }
 

@@ -8,6 +8,9 @@
 
 namespace nearjoin::kernel {
 
+// A batch of queries takes each block of a list in turn, so that its codes stay in the second-level cache.
+inline constexpr size_t kBatchQueries = 512;
+
 // For sievable queries, which have no home. Each task is within one list, and has centre terms.
 std::unique_ptr<Scanner> MakeSieve(const PreparedShard& shard, const QueryPoints& queries, TopKState& top_k);
 

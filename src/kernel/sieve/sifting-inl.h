@@ -32,6 +32,7 @@ class Sifter {
       radii_[word] = packed.radii[panel];
       inverse_radii_[word] = 1 / radii_[word];
       residuals_[word] = packed.residuals[panel];
+      scales_[word] = packed.scales[panel];
       inverse_scales_[word] = packed.inverse_scales[panel];
       for (const Anchor anchor : {kOrigin, kCentre})
         biases_[anchor][word] = packed.panel_biases[anchor][panel];
@@ -69,17 +70,25 @@ class Sifter {
                    hn::ConvertInRangeTo(Ints(), hn::Clamp(least, hn::Neg(far), far)));
   }
 
+  // For a vector of rows: what 1 in the product of two codes is worth, and the most by which that is off.
+  HWY_INLINE hn::Vec<Floats> Units(const QueryCode& code, WordVector rows) const {
+    return hn::Mul(hn::Set(Floats(), code.scale), ByWord(scales_, rows));
+  }
+  HWY_INLINE hn::Vec<Floats> Errors(const QueryCode& code, WordVector rows) const {
+    return hn::MulAdd(hn::Set(Floats(), code.reach), ByWord(residuals_, rows),
+                      hn::Mul(hn::Set(Floats(), code.residual), ByWord(radii_, rows)));
+  }
+
  private:
   Plane rows_;
   HWY_ALIGN float biases_[kAnchors][kBlockWords];
   HWY_ALIGN float radii_[kBlockWords];
   HWY_ALIGN float inverse_radii_[kBlockWords];
   HWY_ALIGN float residuals_[kBlockWords];
+  HWY_ALIGN float scales_[kBlockWords];
   HWY_ALIGN float inverse_scales_[kBlockWords];
   float margin_;
 };
-
-using PanelsOfBits = std::array<uint64_t, kBlockPanels>;
 
 HWY_INLINE size_t RowsIn(const Plane& plane) {
   size_t rows = 0;
