@@ -384,9 +384,11 @@ struct Placer : MemoryBudget {
       }
       return false;
     };
+    // Any block has queries enough for each of so few lists.
+    const bool has_few_lists = shape.lists > 0 && shape.lists <= 128 && !shape.has_keys && workers == 1;
     const bool is_worth_grouping =
         shape.like.earlier != nullptr ||
-        (shape.queries >= kFewestGroupedQueries &&
+        (shape.queries >= kFewestGroupedQueries && !has_few_lists &&
          (shape.lists > 0 || shape.has_keys ||
           (!tuning.no_prune() &&
            static_cast<double>(shape.queries) * shape.base_rows >= kFewestGroupedPairs)));
