@@ -25,6 +25,8 @@ constexpr int kMostCuts = 8;
 // Of the neighbours that the recall lets go, the sieve may lose this share. Probing is to lose the rest.
 constexpr double kSievedShare = 0.15;
 constexpr double kWidestMargin = 6;
+// Where rows spill, the most doubtful queries of ordinary data miss so much more than the recall lets go.
+constexpr double kSpilledGroupShare = 0.25;
 // Of the queries that are within this much of the recall anyway, this share may count as strays.
 constexpr double kSmallShortfall = 0.1;
 constexpr double kFalseStrays = 0.02;
@@ -200,15 +202,19 @@ double DeviationsFor(double recall) {
   return std::max(1.0, std::round(-30 * std::log(1 - recall))) / 64;
 }
 
-// Where rows spill, the misses crowd on fewer queries. So the lowest limits rise until fewer are left.
+// Where rows spill, the misses crowd on fewer queries. So the lowest limits rise until fewer are left, or
+// until the worst tenth has what it usually has without spilling.
 void KeepWorstTenth(Ragged<double> priorities, const Ragged<uint32_t>& probes, double recall,
                     std::vector<double>& limits) {
   for (size_t query = 0; query < priorities.size(); ++query) {
     const double limit = limits[probes[query].front()];
     std::ranges::replace_if(priorities.Mutable(query), [&](double priority) { return priority <= limit; }, 0);
   }
-  const double misses = (recall > 0.98 ? 0.55 : 0.75) * (1 - recall);
-  const double lowest = LimitFor(priorities, CountUpTo(priorities.size()), 1 - misses);
+  const double misses = (recall > 0.98 ? 0.55 : 0.66) * (1 - recall);
+  // 0.82 for a recall of 0.95.
+  const double usual_tenth = 1 - 1.7 * std::sqrt((1 - recall) * std::sqrt(1 - recall));
+  const double lowest = std::min(LimitFor(priorities, CountUpTo(priorities.size()), 1 - misses),
+                                 LimitForWorstTenth(priorities, usual_tenth));
   for (double& limit : limits) limit = std::max(limit, lowest);
 }
 
@@ -284,8 +290,12 @@ size_t Truth::CountMatched() const {
 
 ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, double recall, ProbeRule rule,
                     Pool& pool) {
+  const bool spill = truth.twin_lists.size() > 0;
   // What probing must reach for a group, beside the sieve's losses.
-  const double probed_recall = recall + (truth.guesses.size() > 0 ? kSievedShare * (1 - recall) : 0);
+  const double probed_recall = recall + (spill                      ? -kSpilledGroupShare
+                                         : truth.guesses.size() > 0 ? kSievedShare
+                                                                    : 0) *
+                                            (1 - recall);
   const Matches sample(truth, metric, MatchedQueries(truth));
   if (!sample.margins.empty()) rule.set_margin(MarginFor(sample.margins, recall));
   rule =
@@ -311,11 +321,11 @@ ProbeRule Calibrate(const Lists& lists, Metric metric, const Truth& truth, doubl
     }
   }
   std::vector<double> limits = LimitsByList(lists, priorities, first.nearest, rule.limits(0), recall);
-  if (truth.twin_lists.size() > 0) KeepWorstTenth(priorities, first.nearest, recall, limits);
+  if (spill) KeepWorstTenth(priorities, first.nearest, recall, limits);
   rule.mutable_limits()->Assign(limits.begin(), limits.end());
 
   const SecondRound second = SecondRoundOf(sample, Trial(router, sample, rule, pool), ratings, metric);
-  ServeTheDoubtful(second, probed_recall, rule);
+  ServeTheDoubtful(second, probed_recall, spill, rule);
   if (metric == Metric::kDot) ServeTheAbandoned(second, probed_recall, rule);
   for (size_t query = 0; query < ratings.size(); ++query) {
     for (size_t i = ratings.offsets[query]; i < ratings.offsets[query + 1]; ++i) {
@@ -344,7 +354,7 @@ Quality Evaluate(const Lists& lists, Metric metric, const Truth& truth, const Pr
   if (recalls.empty()) return quality;
   std::ranges::sort(recalls);
   quality.mean_recall = MeanOf(recalls);
-  quality.worst_tenth_recall = MeanOf(std::span(recalls).first(DivideUp(recalls.size(), 10)));
+  quality.worst_tenth_recall = WorstTenthOf(recalls);
   double squares = 0;
   for (const double recall : recalls)
     squares += (recall - quality.mean_recall) * (recall - quality.mean_recall);

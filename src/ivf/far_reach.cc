@@ -35,9 +35,10 @@ std::vector<uint32_t> ByDoubt(const SecondRound& sample) {
 }
 
 // The group is in the order of ByDoubt.
-void Serve(const SecondRound& sample, std::span<const uint32_t> group, double recall, ProbeRule& rule) {
+void Serve(const SecondRound& sample, std::span<const uint32_t> group, double recall, ProbeRule& rule,
+           double most_margin = 1) {
   rule.set_doubt(std::max(rule.doubt(), sample.next_reaches[group.back()]));
-  rule.set_far_reach(std::max(rule.far_reach(), LimitFor(sample.needed, group, recall)));
+  rule.set_far_reach(std::max(rule.far_reach(), LimitFor(sample.needed, group, recall, most_margin)));
 }
 
 }  // namespace
@@ -46,7 +47,7 @@ double ReachUnder(const ProbeRule& rule, double next_reach) {
   return next_reach <= rule.doubt() ? std::max(rule.reach(), rule.far_reach()) : rule.reach();
 }
 
-void ServeTheDoubtful(const SecondRound& sample, double recall, ProbeRule& rule) {
+void ServeTheDoubtful(const SecondRound& sample, double recall, bool spill, ProbeRule& rule) {
   const std::vector<uint32_t> all = ByDoubt(sample);
   const std::span<const uint32_t> queries = all;
   const size_t step = std::max(kFewestInGroup, static_cast<size_t>(kDoubtedShare * sample.needed.size()));
@@ -58,8 +59,8 @@ void ServeTheDoubtful(const SecondRound& sample, double recall, ProbeRule& rule)
   }
   // A small group would hide among the others.
   for (; count >= kFewestInGroup / 2; count /= 2) {
-    if (MeanRecall(sample, queries.first(count), rule) < recall)
-      Serve(sample, queries.first(count), recall, rule);
+    const double shortfall = recall - MeanRecall(sample, queries.first(count), rule);
+    if (shortfall > 0) Serve(sample, queries.first(count), recall, rule, spill ? shortfall : 1);
   }
 }
 

@@ -20,8 +20,9 @@ struct SecondRound {
 
 double ReachUnder(const ProbeRule& rule, double next_reach);
 
-// Brings the most doubtful queries to the recall on their own.
-void ServeTheDoubtful(const SecondRound& sample, double recall, ProbeRule& rule);
+// Brings the most doubtful queries to the recall on their own. Where rows `spill`, a whole margin of error
+// for so few would double the probes, so they get no more than they fell short.
+void ServeTheDoubtful(const SecondRound& sample, double recall, bool spill, ProbeRule& rule);
 
 // Does the same for the queries that miss most of their matches, if there are more than a few. Under dot, a
 // long row can beat the floor from any list, so they need not look doubtful at all.

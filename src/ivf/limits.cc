@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <optional>
 
 #include "base/count_up.h"
@@ -58,7 +59,8 @@ bool FallsShort(double measured, double error, double recall) {
   return measured + kStandardErrors * error < recall - kTolerance;
 }
 
-double LimitFor(const Ragged<double>& priorities, std::span<const uint32_t> queries, double recall) {
+double LimitFor(const Ragged<double>& priorities, std::span<const uint32_t> queries, double recall,
+                double most_margin) {
   std::vector<std::pair<double, uint32_t>> neighbours;
   for (const uint32_t query : queries) {
     for (const double priority : priorities[query]) neighbours.emplace_back(priority, query);
@@ -78,9 +80,27 @@ double LimitFor(const Ragged<double>& priorities, std::span<const uint32_t> quer
     if (mean < recall) continue;
     // Measured just at the recall, since further on a lucky sample also shows too little variance.
     if (!error) error = std::sqrt(std::max(0.0, mean_square - mean * mean) / count);
-    if (mean >= recall + std::max(*error, kStandardErrors * *error - kTolerance)) return priority;
+    if (mean >= recall + std::min(most_margin, std::max(*error, kStandardErrors * *error - kTolerance)))
+      return priority;
   }
   return std::isinf(neighbours.back().first) ? 0 : neighbours.back().first;
+}
+
+double LimitForWorstTenth(const Ragged<double>& priorities, double recall) {
+  std::vector<double> limits = priorities.values;
+  std::ranges::sort(limits);
+  return *std::partition_point(limits.begin(), limits.end() - 1, [&](double limit) {
+    std::vector<double> recalls(priorities.size());
+    for (size_t query = 0; query < recalls.size(); ++query)
+      recalls[query] = RecallOf(priorities[query], limit);
+    return WorstTenthOf(std::move(recalls)) < recall;
+  });
+}
+
+double WorstTenthOf(std::vector<double> recalls) {
+  std::ranges::sort(recalls);
+  recalls.resize(DivideUp(recalls.size(), 10));
+  return std::accumulate(recalls.begin(), recalls.end(), 0.0) / static_cast<double>(recalls.size());
 }
 
 std::vector<bool> TightLists(const Lists& lists) {

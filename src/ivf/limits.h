@@ -24,7 +24,12 @@ inline constexpr size_t kFewestInGroup = 16;
 
 // The lowest limit at which the given queries show, with a margin, that others like them reach the recall.
 // `priorities` has, for each query, those of its true neighbours' lists.
-double LimitFor(const Ragged<double>& priorities, std::span<const uint32_t> queries, double recall);
+double LimitFor(const Ragged<double>& priorities, std::span<const uint32_t> queries, double recall,
+                double most_margin = 1);
+// The lowest limit at which the worst tenth of all the queries has this recall, or else the highest priority.
+double LimitForWorstTenth(const Ragged<double>& priorities, double recall);
+// The mean of that tenth.
+double WorstTenthOf(std::vector<double> recalls);
 
 // By list, whether its rows lie far closer together than most lists'.
 std::vector<bool> TightLists(const Lists& lists);

@@ -172,16 +172,22 @@ Lists TrainLists(const Matrix& sample, std::span<const uint32_t> order, uint32_t
   count = std::min<size_t>(count, DivideUp(seen, kFewestRowsPerList));
   const kmeans::PickedRows rows{sample, order.first(seen), metric == Metric::kCosine};
   auto tree = CentroidTree::Train(rows, count, seed, pool);
-  tree.Refine(rows, choices, pool);
-  const double rivals = MeanRivals(tree, sample, order.subspan(seen));
-  const bool is_spilled = spills && spills(tree.leaves(), rivals);
+  double rivals = tree.leaves();
+  const auto will_spill = [&] { return spills && spills(tree.leaves(), rivals); };
+  if (will_spill()) rivals = MeanRivals(tree, sample, order.subspan(seen));
+  // Rows that spill never descend the tree.
+  if (!will_spill()) {
+    tree.Refine(rows, choices, pool);
+    rivals = MeanRivals(tree, sample, order.subspan(seen));
+  }
+  const bool is_spilled = will_spill();
   if (is_spilled) tree.Loosen(rows, pool);
   if (!sample.is_double) tree.Narrow(pool);
   Lists lists;
   *lists.mutable_tree() = tree.stored();
   std::vector<uint32_t> list_of_row(sample.rows);
   if (is_spilled) {
-    list_of_row = Spiller(lists).Assign(sample, pool).firsts;
+    list_of_row = Spiller(lists, pool).Assign(sample, pool).firsts;
   } else {
     tree.Assign(sample, list_of_row, pool);
   }

@@ -58,19 +58,23 @@ void Raise(int32_t* costs, std::span<const uint32_t> groups, int32_t lowest, std
 // Appends a key for each of the groups' lists that costs more than `above`, and `most` at most.
 void Gather(const int32_t* costs, std::span<const uint32_t> groups, int32_t above, int32_t most,
             std::vector<int64_t>& keys) {
+  constexpr size_t kGroup = kmeans::Panel::kGroup;
+  constexpr size_t kAtOnce = 64;
   const Tag d;
-  for (const uint32_t group : groups) {
-    const size_t first = group * kmeans::Panel::kGroup;
-    uint64_t chosen = 0;
-    for (size_t i = 0; i < kmeans::Panel::kGroup; i += hn::Lanes(d)) {
-      const auto some = hn::LoadU(d, &costs[first + i]);
-      chosen |= hn::BitsFromMask(d, hn::And(hn::Gt(some, hn::Set(d, above)), hn::Le(some, hn::Set(d, most))))
-                << i;
+  for (; !groups.empty(); groups = groups.subspan(std::min(kAtOnce, groups.size()))) {
+    int32_t lists[kAtOnce * kGroup];
+    size_t count = 0;
+    for (const uint32_t group : groups.first(std::min(kAtOnce, groups.size()))) {
+      for (size_t first = group * kGroup; first < (group + size_t{1}) * kGroup; first += hn::Lanes(d)) {
+        const auto some = hn::LoadU(d, &costs[first]);
+        const auto chosen = hn::And(hn::Gt(some, hn::Set(d, above)), hn::Le(some, hn::Set(d, most)));
+        hn::StoreU(hn::Compress(hn::Iota(d, first), chosen), d, lists + count);
+        count += hn::CountTrue(d, chosen);
+      }
     }
-    for (; chosen != 0; chosen &= chosen - 1) {
-      const int64_t list = first + std::countr_zero(chosen);
-      keys.push_back(int64_t{costs[list]} << 32 | list);
-    }
+    keys.resize(keys.size() + count);
+    std::transform(lists, lists + count, keys.end() - static_cast<ptrdiff_t>(count),
+                   [&](int32_t list) { return int64_t{costs[list]} << 32 | list; });
   }
 }
 

@@ -341,7 +341,7 @@ Ragged<uint32_t> Router::ProbeFurther(const Matrix& queries, const FirstRound& f
 // square of that distance has its border about half as far away, where a neighbour moves an eighth of its
 // distance in any one direction if the data fills 64 dimensions. In few dimensions it is far nearer instead.
 Ragged<uint32_t> Router::Surround(const Matrix& queries, std::span<const uint32_t> rows, uint64_t k,
-                                  uint64_t base_rows, Pool& pool) const {
+                                  uint64_t base_rows, Pool& pool, double breadth) const {
   constexpr uint64_t kManyTimes = 16;
   const uint64_t sampled =
       std::accumulate(lists_.sampled_rows().begin(), lists_.sampled_rows().end(), uint64_t{0});
@@ -355,7 +355,8 @@ Ragged<uint32_t> Router::Surround(const Matrix& queries, std::span<const uint32_
     double highest = view.ExcessOf(ranking[fewest - 1]);
     for (size_t rank = CountHolding(view, sampled_rows); rank-- > 0;) {
       const uint32_t list = ranking[rank];
-      highest = std::max(highest, view.unit * view.cost_step + view.ExcessOf(list) + lists_.spreads(list));
+      highest = std::max(highest,
+                         breadth * (view.unit * view.cost_step + view.ExcessOf(list) + lists_.spreads(list)));
     }
     const size_t before = lists.size();
     lists.push_back(ranking[0]);

@@ -72,9 +72,9 @@ class Router {
 
   // For the queries in `rows`, which rise: every list that could well hold one of its best k among
   // `base_rows`, the nearest first. A query gets none if that would be over kMostSurrounding of the lists,
-  // and so does every query under dot.
+  // and so does every query under dot. With less `breadth`, it leaves out a few neighbours.
   Ragged<uint32_t> Surround(const Matrix& queries, std::span<const uint32_t> rows, uint64_t k,
-                            uint64_t base_rows, Pool& pool) const;
+                            uint64_t base_rows, Pool& pool, double breadth = 1) const;
 
   // A rating for each of the lists given for each query.
   Ragged<Rating> Rate(const Matrix& queries, const Ragged<uint32_t>& lists, Pool& pool) const;

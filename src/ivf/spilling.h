@@ -12,8 +12,7 @@
 #include "base/matrix.h"
 #include "base/pool.h"
 #include "ivf/ivf.pb.h"
-#include "kmeans/codebook.h"
-#include "kmeans/rough_panel.h"
+#include "kmeans/shortlister.h"
 
 namespace nearjoin::ivf {
 
@@ -28,20 +27,17 @@ struct ListsOfRows {
 class Spiller {
  public:
   // There are at least two lists.
-  explicit Spiller(const Lists& lists);
+  Spiller(const Lists& lists, Pool& pool);
 
   // The same on every CPU. Equal rows get the same lists.
   ListsOfRows Assign(const Matrix& rows, Pool& pool) const;
 
  private:
   // The first list and the second.
-  std::pair<uint32_t, uint32_t> Choose(const kmeans::Points& points, size_t point,
-                                       const kmeans::Finalists& finalists) const;
+  std::pair<uint32_t, uint32_t> Choose(const kmeans::Shortlist& nearest) const;
 
   bool normalize_;
-  kmeans::Codebook codebook_;
-  kmeans::RoughPanel rough_{codebook_.panel};
-  kmeans::Points centroids_;
+  kmeans::Shortlister shortlister_;
   std::vector<double> squares_;  // Of each centroid's length.
 };
 

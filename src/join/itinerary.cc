@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "ivf/sizing.h"
 #include "join/query_sample.h"
 #include "kernel/search.h"
 #include "partition/large_keys.h"
@@ -309,7 +310,8 @@ class Sampled final : public Itinerary {
     const Ragged<uint32_t> probes =
         ivf::Router(stored.lists(), MetricOf(spec), /*spread_weight=*/0)
             .Surround(journey.queries.vectors(), calibrating, RowsToMeet(spec, stored),
-                      ExpectedMatches(journey.plan.base()), pool);
+                      ExpectedMatches(journey.plan.base()), pool,
+                      journey.findings.spiller ? ivf::SpilledBreadthFor(spec.recall()) : 1);
     std::vector<bool> is_surrounded(keys.size());
     Party others;
     for (uint32_t query = 0; query < keys.size(); ++query) {

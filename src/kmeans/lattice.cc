@@ -217,15 +217,35 @@ void PlaceRows(const PickedRows& rows, const Frame& frame, Points& points, size_
   for (size_t index = 0; index < rows.size(); ++index) placer.Place(index, points, first + index);
 }
 
-int32_t ProductOf(const int16_t* a, const int16_t* b, size_t stride) {
-  int32_t sum = 0;
-#pragma clang loop interleave_count(1)
-  for (size_t dim = 0; dim < stride; ++dim) sum += a[dim] * b[dim];
-  return sum;
-}
-
 using Sums = hn::CappedTag<int32_t, Panel::kGroup / 2>;
 using Pairs = hn::Repartition<int16_t, Sums>;
+
+template <size_t kCount>
+HWY_INLINE void SomeProducts(const Points& points, const int16_t* other, const uint32_t* some, int32_t* out) {
+  const Sums d;
+  const Pairs pairs;
+  const size_t stride = points.stride;
+  hn::Vec<Sums> sums[kCount];
+  for (auto& sum : sums) sum = hn::Zero(d);
+  const auto add = [&](size_t dim, const auto& load) HWY_ATTR {
+#pragma unroll
+    for (size_t i = 0; i < kCount; ++i)
+      sums[i] = hn::Add(sums[i], hn::WidenMulPairwiseAdd(d, load(other + dim), load(points[some[i]] + dim)));
+  };
+  size_t dim = 0;
+#pragma nounroll
+  for (; dim + hn::Lanes(pairs) <= stride; dim += hn::Lanes(pairs))
+    add(dim, [&](const int16_t* from) HWY_ATTR { return hn::LoadU(pairs, from); });
+  if (dim < stride)
+    add(dim, [&](const int16_t* from) HWY_ATTR { return hn::LoadN(pairs, from, stride - dim); });
+  for (size_t i = 0; i < kCount; ++i) out[i] = hn::ReduceSum(d, sums[i]);
+}
+
+void ProductsOf(const Points& points, const int16_t* other, std::span<const uint32_t> some, int32_t* out) {
+  size_t i = 0;
+  for (; i + 4 <= some.size(); i += 4) SomeProducts<4>(points, other, &some[i], out + i);
+  for (; i < some.size(); ++i) SomeProducts<1>(points, other, &some[i], out + i);
+}
 
 // The costs of kPoints points against two vectors of centres. Row 0 of the costs is that of point `first`.
 template <size_t kPoints>
@@ -348,7 +368,7 @@ namespace nearjoin::kmeans {
 
 HWY_EXPORT(WidenRows);
 HWY_EXPORT(PlaceRows);
-HWY_EXPORT(ProductOf);
+HWY_EXPORT(ProductsOf);
 HWY_EXPORT(PanelCosts);
 HWY_EXPORT(CostsOfGroup);
 HWY_EXPORT(StretchCosts);
@@ -397,7 +417,13 @@ Frame Frame::Around(const PickedRows& rows) {
 }
 
 int32_t Points::Product(size_t point, size_t other) const {
-  return HWY_DYNAMIC_DISPATCH(ProductOf)((*this)[point], (*this)[other], stride);
+  int32_t product = 0;
+  Products((*this)[other], std::array{static_cast<uint32_t>(point)}, &product);
+  return product;
+}
+
+void Points::Products(const int16_t* other, std::span<const uint32_t> some, int32_t* products) const {
+  HWY_DYNAMIC_DISPATCH(ProductsOf)(*this, other, some, products);
 }
 
 Panel::Panel(const Points& centres)

@@ -53,11 +53,13 @@ struct Points {
   const int16_t* operator[](size_t point) const { return values.data() + point * stride; }
 
   int32_t Product(size_t point, size_t other) const;
+  // Of some points with other values of the same stride.
+  void Products(const int16_t* other, std::span<const uint32_t> some, int32_t* products) const;
   int32_t SquaredLength(size_t point) const { return Product(point, point); }
 
   uint32_t dims;
   size_t stride;  // Padded with zeros.
-  std::vector<int16_t> values;
+  hwy::AlignedVector<int16_t> values;
   std::vector<int> halvings;  // How often the point was halved to fit.
 };
 

@@ -5,14 +5,14 @@
 #include <utility>
 
 #include "base/count_up.h"
-#include "kmeans/rough_panel.h"
+#include "kmeans/shortlister.h"
 #include "kmeans/tree.h"
 
 namespace nearjoin {
 namespace {
 
 constexpr int kPasses = 3;
-constexpr int kLooseningPasses = 6;
+constexpr int kLooseningPasses = 4;
 constexpr uint32_t kRivalLeaves = 4;
 
 // A node's choices are cut down to those that get all but this share of its rows.
@@ -125,21 +125,19 @@ void CentroidTree::Loosen(const kmeans::PickedRows& sample, Pool& pool) {
   std::vector<uint32_t> leaf_of_row(sample.matrix.rows);
   Descend(sample.matrix, {leaf_of_row}, pool);
   Ragged<uint32_t> members = GroupRows(sample, leaf_of_row, leaves(), pool);
+  std::unique_ptr<kmeans::Shortlister> shortlister;
   for (int pass = 0; pass < kLooseningPasses; ++pass) {
-    const kmeans::Codebook all({centroids(), CountUpTo(leaves())});
-    kmeans::RoughPanel(all.panel).ShowFinalists(
-        sample, all.frame, pool,
-        [&](size_t index, const kmeans::Points& points, size_t point, const kmeans::Finalists& finalists) {
-          uint32_t& own = leaf_of_row[sample.rows[index]];
-          const double least = all.panel.DistanceOf(0, points, point);
-          const auto sorted = finalists.Sorted();
-          std::pair best(std::numeric_limits<double>::infinity(), own);
-          for (const auto [leaf, cost] : std::span(sorted).first(std::min(kRivalLeaves, leaves()))) {
-            const double rows = std::max<size_t>(members[leaf].size(), 2);
-            best = std::min(best, {(least + cost) * rows / (leaf == own ? rows - 1 : rows + 1), leaf});
-          }
-          own = best.second;
-        });
+    shortlister = std::make_unique<kmeans::Shortlister>(centroids(), pool, shortlister.get());
+    shortlister->Show(sample, pool, [&](size_t index, const kmeans::Shortlist& nearest) {
+      uint32_t& own = leaf_of_row[sample.rows[index]];
+      const double least = nearest.least - nearest.entries[0].cost;
+      std::pair best(std::numeric_limits<double>::infinity(), own);
+      for (const auto [leaf, cost] : std::span(nearest.entries).first(std::min(kRivalLeaves, leaves()))) {
+        const double rows = std::max<size_t>(members[leaf].size(), 2);
+        best = std::min(best, {(least + cost) * rows / (leaf == own ? rows - 1 : rows + 1), leaf});
+      }
+      own = best.second;
+    });
     members = GroupRows(sample, leaf_of_row, leaves(), pool);
     MoveLeaves(sample.matrix, members, pool);
   }

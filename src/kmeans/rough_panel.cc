@@ -60,7 +60,7 @@ Bytes RoundCentres(const Panel& panel) {
 }
 
 // Also writes the cost below which each point's are too blurred.
-Bytes RoundPoints(const Points& points, std::span<int32_t> least_clear) {
+Bytes RoundPoints(const Points& points, RoughPanel::Blur blur, std::span<int32_t> least_clear) {
   // In steps times the point's length. The blur's standard deviation is a third of that.
   constexpr double kClearDistance = 24;
   Bytes bytes{RoundUp(points.dims, Tiles::kDepth)};
@@ -69,6 +69,8 @@ Bytes RoundPoints(const Points& points, std::span<int32_t> least_clear) {
   for (size_t point = 0; point < least_clear.size(); ++point) {
     const float step = bytes.steps[point] =
         Round({points[point], points.stride}, kZero - 1, kZero, &bytes.values[point * bytes.stride]);
+    least_clear[point] = INT32_MIN;
+    if (blur == RoughPanel::kAnyBlur) continue;
     const double square = points.SquaredLength(point);
     least_clear[point] = points.halvings[point] > 0
                              ? INT32_MAX
@@ -159,11 +161,12 @@ HWY_INLINE hn::Vec<Ints> WholeCosts(hn::Vec<Floats> costs) {
   return hn::ConvertInRangeTo(Ints(), hn::Clamp(costs, hn::Set(Floats(), -kMost), hn::Set(Floats(), kMost)));
 }
 
-void RoughCosts(const Panel& fine, const Bytes& centres, const Points& points, size_t count, int32_t* costs) {
+void RoughCosts(const Panel& fine, const Bytes& centres, RoughPanel::Blur blur, const Points& points,
+                size_t count, int32_t* costs) {
   const size_t width = fine.padded_size();
   std::vector<int32_t> least_clear(count);
   std::vector<std::pair<uint32_t, uint32_t>> blurred;  // Groups and points.
-  ForEachCost(RoundPoints(points, least_clear), centres, fine.biases(),
+  ForEachCost(RoundPoints(points, blur, least_clear), centres, fine.biases(),
               [&, least = least_clear.data()](size_t point, size_t centre, hn::Vec<Floats> some) HWY_ATTR {
                 const Ints d;
                 const auto whole = WholeCosts(some);
@@ -184,12 +187,12 @@ void RoughCosts(const Panel& fine, const Bytes& centres, const Points& points, s
 }
 
 // Returns the points whose nearest centre is too blurred.
-std::vector<uint32_t> RoughFinalists(const Panel& fine, const Bytes& centres, const Points& points,
-                                     std::span<Finalists> finalists) {
+std::vector<uint32_t> RoughFinalists(const Panel& fine, const Bytes& centres, RoughPanel::Blur blur,
+                                     const Points& points, std::span<Finalists> finalists) {
   const Floats d;
   std::vector<int32_t> least_clear(finalists.size());
   hwy::AlignedVector<float> costs(finalists.size() * kGroup, std::numeric_limits<float>::infinity());
-  ForEachCost(RoundPoints(points, least_clear), centres, fine.biases(),
+  ForEachCost(RoundPoints(points, blur, least_clear), centres, fine.biases(),
               [=, all = costs.data()](size_t point, size_t centre, hn::Vec<Floats> some) HWY_ATTR {
                 float* least = all + point * kGroup + centre % kGroup;
                 const auto cheaper = hn::Lt(some, hn::Load(d, least));
@@ -255,34 +258,21 @@ std::array<Finalists::Entry, Panel::kGroup> Finalists::Sorted() const {
   return std::bit_cast<std::array<Entry, Panel::kGroup>>(keys);
 }
 
-RoughPanel::RoughPanel(const Panel& fine) : fine_(fine) {
-  if (Suits(fine.size(), fine.dims()) && !fine.HasStretches())
+RoughPanel::RoughPanel(const Panel& fine, Blur blur) : fine_(fine), blur_(blur) {
+  if (blur == kAnyBlur || (Suits(fine.size(), fine.dims()) && !fine.HasStretches()))
     centres_ = HWY_DYNAMIC_DISPATCH(RoundCentres)(fine);
 }
 
 void RoughPanel::Costs(const Points& points, size_t count, int32_t* costs) const {
   if (centres_.values.empty()) return fine_.Costs(points, 0, count, costs);
-  HWY_DYNAMIC_DISPATCH(RoughCosts)(fine_, centres_, points, count, costs);
+  HWY_DYNAMIC_DISPATCH(RoughCosts)(fine_, centres_, blur_, points, count, costs);
 }
 
-void RoughPanel::ShowFinalists(
-    const PickedRows& rows, const Frame& frame, Pool& pool,
-    const std::function<void(size_t, const Points&, size_t, const Finalists&)>& take) const {
-  constexpr size_t kBatch = 64;
-  pool.ParallelRanges(rows.size(), 16 * kBatch, [&](size_t begin, size_t end) {
-    Points points(kBatch, rows.matrix.dims);
-    std::vector<Finalists> finalists;
-    for (size_t first = begin; first < end; first += kBatch) {
-      finalists.resize(std::min(kBatch, end - first));
-      Place(rows.Slice(first, finalists.size()), frame, points);
-      const std::vector<uint32_t> left =
-          centres_.values.empty() ? CountUpTo(finalists.size())
-                                  : HWY_DYNAMIC_DISPATCH(RoughFinalists)(fine_, centres_, points, finalists);
-      if (!left.empty()) HWY_DYNAMIC_DISPATCH(FineFinalists)(fine_, points, left, finalists);
-      for (size_t point = 0; point < finalists.size(); ++point)
-        take(first + point, points, point, finalists[point]);
-    }
-  });
+void RoughPanel::FindFinalists(const Points& points, std::span<Finalists> finalists) const {
+  const std::vector<uint32_t> left = centres_.values.empty() ? CountUpTo(finalists.size())
+                                                             : HWY_DYNAMIC_DISPATCH(RoughFinalists)(
+                                                                   fine_, centres_, blur_, points, finalists);
+  if (!left.empty()) HWY_DYNAMIC_DISPATCH(FineFinalists)(fine_, points, left, finalists);
 }
 
 }  // namespace nearjoin::kmeans

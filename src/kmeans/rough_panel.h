@@ -7,9 +7,8 @@
 
 #include <array>
 #include <cstdint>
-#include <functional>
+#include <span>
 
-#include "base/pool.h"
 #include "kmeans/lattice.h"
 
 namespace nearjoin::kmeans {
@@ -38,20 +37,23 @@ struct Bytes {
 
 class RoughPanel {
  public:
+  enum Blur { kLittleBlur, kAnyBlur };
+
   // `fine` outlives this, and its costs grow with the distance. It does all the work where bytes do not pay.
-  explicit RoughPanel(const Panel& fine);
+  // With any blur it does none, and its costs may be any. It then has no stretches.
+  explicit RoughPanel(const Panel& fine, Blur blur = kLittleBlur);
   RoughPanel(const RoughPanel&) = delete;
 
   static bool Suits(size_t centres, uint32_t dims) { return centres >= 256 && dims >= 128; }
 
   // As Panel::Costs, from the first point on.
   void Costs(const Points& points, size_t count, int32_t* costs) const;
-  // Calls take(index, points, point, finalists) for each of the rows, with its place on the lattice.
-  void ShowFinalists(const PickedRows& rows, const Frame& frame, Pool& pool,
-                     const std::function<void(size_t, const Points&, size_t, const Finalists&)>& take) const;
+  // Of as many points, from the first on, as there are finalists.
+  void FindFinalists(const Points& points, std::span<Finalists> finalists) const;
 
  private:
   const Panel& fine_;
+  Blur blur_;
   Bytes centres_;  // By group, four dimensions, centre.
 };
 

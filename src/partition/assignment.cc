@@ -26,8 +26,8 @@ Batch SparesOf(const Batch& originals) {
 
 bool SpillsWith(const Plan& plan, uint32_t lists, double rivals) {
   return MaySieve(plan) && !plan.approx().has_index() && lists > 1 && lists <= ivf::kMostSpilledLists &&
-         ivf::SpillingPays(ExpectedMatches(plan.queries()), ExpectedMatches(plan.base()), lists, rivals,
-                           plan.spec().recall());
+         ivf::SpillingPays(ExpectedMatches(plan.queries()), ExpectedMatches(plan.base()), plan.base().dims(),
+                           lists, rivals, plan.spec().recall());
 }
 
 }  // namespace
@@ -38,6 +38,8 @@ Batch WithListKeys(const Plan& plan, const Rows& rows, const Columns& columns, c
   if (ListsAreKeys(plan)) {
     const MatchKeys keys(*rows.batch, columns.match_keys);
     for (size_t row = 0; row < lists.size(); ++row) lists[row] = Hash(keys[row]) % ListsOf(plan);
+  } else if (findings.spiller) {
+    lists = findings.spiller->Assign(rows.vectors(), pool).firsts;
   } else if (precision == Precision::kRough) {
     findings.tree->AssignRoughly(rows.vectors(), lists, pool);
   } else {

@@ -30,7 +30,7 @@ Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, P
     more.tree = std::make_shared<const CentroidTree>(
         std::shared_ptr<StoredTree>(trained, lists.mutable_tree()), MostPackedBytes(plan.fleet()), pool);
     if (Spills(plan, lists.spreads_size(), lists.rivals()))
-      more.spiller = std::make_shared<const ivf::Spiller>(lists);
+      more.spiller = std::make_shared<const ivf::Spiller>(lists, pool);
   } else if (kind == Step::CALIBRATE) {
     more.probing = std::make_shared<const Probing>(Parse<Probing>(found));
     if (more.probing->has_rule()) {

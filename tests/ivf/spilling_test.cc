@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "ivf/data.h"
+#include "ivf/limits.h"
 
 namespace nearjoin::ivf {
 namespace {
@@ -15,7 +16,7 @@ TEST(Spiller, GivesTheNearestListAndThenOneInAnotherDirection) {
   const Lists lists = TrainOnAll(base.matrix(), 200, 32, Metric::kL2, pool);
   const auto* values = static_cast<const double*>(CentroidsOf(lists.tree()).data);
   const auto centroid = [&](uint32_t list) { return values + list * Vectors::kDims; };
-  const auto [firsts, seconds] = Spiller(lists).Assign(base.matrix(), pool);
+  const auto [firsts, seconds] = Spiller(lists, pool).Assign(base.matrix(), pool);
 
   double along_second = 0;
   double along_next = 0;
@@ -45,15 +46,26 @@ TEST(Spiller, GetsListsThatFitItsRowsBetterAndCountThemAsItDoes) {
   };
   const auto distance_under = [&](const Lists& lists) {
     double sum = 0;
-    for (size_t row = 0; const uint32_t list : Spiller(lists).Assign(later.matrix(), pool).firsts)
+    for (size_t row = 0; const uint32_t list : Spiller(lists, pool).Assign(later.matrix(), pool).firsts)
       sum += Distance(later[row++], lists.tree().centres().data() + list * Vectors::kDims);
     return sum;
   };
   const Lists lists = train(true);
   EXPECT_LT(distance_under(lists), distance_under(train(false)));
-  const Ragged<uint32_t> members = GroupBy(Spiller(lists).Assign(base.matrix(), pool).firsts, 600);
+  const Ragged<uint32_t> members = GroupBy(Spiller(lists, pool).Assign(base.matrix(), pool).firsts, 600);
   for (int list = 0; list < lists.sampled_rows_size(); ++list)
     ASSERT_EQ(lists.sampled_rows(list), members[list].size());
+}
+
+TEST(LimitForWorstTenth, HeedsOnlyTheQueriesThatMissMost) {
+  Ragged<double> priorities;
+  for (int query = 0; query < 18; ++query) priorities.Append(std::vector<double>{0, 0, 1, 9});
+  priorities.Append(std::vector<double>{0, 2, 4, 6});
+  priorities.Append(std::vector<double>{0, 3, 5, INFINITY});
+  EXPECT_EQ(LimitForWorstTenth(priorities, 0.5), 3);
+  EXPECT_EQ(LimitForWorstTenth(priorities, 0.75), 5);
+  EXPECT_EQ(LimitForWorstTenth(priorities, 0.8), 9);
+  EXPECT_EQ(LimitForWorstTenth(priorities, 0.9), INFINITY);
 }
 
 TEST(LikelyProbes, AreManyTimesMoreWithoutClusters) {

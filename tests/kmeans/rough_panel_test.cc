@@ -40,13 +40,13 @@ class RoughPanelTest : public testing::TestWithParam<uint32_t> {
   }
   std::vector<std::vector<uint32_t>> FinalistsOf(size_t first, size_t count) const {
     std::vector<std::vector<uint32_t>> all(count);
-    Pool pool;
-    RoughPanel(codebook_.panel)
-        .ShowFinalists(
-            rows_.Slice(kCentres + first, count), codebook_.frame, pool,
-            [&](size_t row, const Points& /*points*/, size_t /*point*/, const Finalists& finalists) {
-              for (const auto entry : finalists.Sorted()) all[row].push_back(entry.centre);
-            });
+    Points points(count, dims_);
+    Place(rows_.Slice(kCentres + first, count), codebook_.frame, points);
+    std::vector<Finalists> finalists(count);
+    RoughPanel(codebook_.panel).FindFinalists(points, finalists);
+    for (size_t row = 0; row < count; ++row) {
+      for (const auto entry : finalists[row].Sorted()) all[row].push_back(entry.centre);
+    }
     return all;
   }
   double Square(size_t point, size_t centre) const {
