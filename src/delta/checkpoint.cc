@@ -10,6 +10,7 @@
 #include <parquet/arrow/reader.h>
 #include <parquet/arrow/writer.h>
 
+#include "base/arithmetic.h"
 #include "base/arrow_status.h"
 #include "delta/layout.h"
 #include "store/arrow_file.h"
@@ -191,6 +192,23 @@ std::vector<int> WantedLeaves(const parquet::SchemaDescriptor& leaves, Detail de
   return wanted;
 }
 
+// There are dozens of leaves, and each would be a request of its own.
+void PrefetchIfClose(ArrowFile& file, const parquet::RowGroupMetaData& group,
+                     const std::vector<int>& leaves) {
+  uint64_t first = UINT64_MAX;
+  uint64_t end = 0;
+  uint64_t wanted = 0;
+  for (const int leaf : leaves) {
+    const auto chunk = group.ColumnChunk(leaf);
+    const uint64_t start =
+        chunk->has_dictionary_page() ? chunk->dictionary_page_offset() : chunk->data_page_offset();
+    first = std::min(first, start);
+    end = std::max(end, start + chunk->total_compressed_size());
+    wanted += chunk->total_compressed_size();
+  }
+  if (first < end && end - first <= std::min(2 * wanted + kMiB, 16 * kMiB)) file.Prefetch(first, end - first);
+}
+
 void ReadParquetActions(const std::shared_ptr<ArrowFile>& file, Detail detail, const ActionSink& sink) {
   auto parquet_reader =
       parquet::ParquetFileReader::Open(file, parquet::default_reader_properties(), ReadFooter(*file));
@@ -200,7 +218,9 @@ void ReadParquetActions(const std::shared_ptr<ArrowFile>& file, Detail detail, c
   const auto reader = Unwrap(
       parquet::arrow::FileReader::Make(arrow::default_memory_pool(), std::move(parquet_reader), properties));
   for (int group = 0; group < reader->num_row_groups(); ++group) {
-    CheckReadsOf(*file, *reader->parquet_reader()->metadata()->RowGroup(group));
+    const auto metadata = reader->parquet_reader()->metadata()->RowGroup(group);
+    CheckReadsOf(*file, *metadata);
+    PrefetchIfClose(*file, *metadata, leaves);
     const auto table = Unwrap(reader->ReadRowGroup(group, leaves));
     Check(table->ValidateFull());
     for (int column = 0; column < table->num_columns(); ++column) {

@@ -112,9 +112,8 @@ bool ReplacesRows(const State& state, const Publication& publication) {
   });
 }
 
-bool MayHideRows(const Publication& publication) {
-  return publication.properties.contains(kDeletionVectorsProperty) ||
-         std::ranges::any_of(publication.files,
+bool HidesRows(const Publication& publication) {
+  return std::ranges::any_of(publication.files,
                              [](const NewFile& file) { return !file.deletion_vector.empty(); });
 }
 
@@ -202,7 +201,8 @@ std::string NextEntry(const std::string& url, const State& state, const Publicat
 
   Json protocol = state.version < 0 ? PlainProtocol() : state.protocol;
   if (HasZonelessTimestamp(publication.schema->fields())) protocol = WithFeature(protocol, "timestampNtz");
-  if (MayHideRows(publication)) protocol = WithFeature(protocol, "deletionVectors");
+  if (HidesRows(publication) || publication.properties.contains(kDeletionVectorsProperty))
+    protocol = WithFeature(protocol, "deletionVectors");
   if (protocol != state.protocol) entry += FormatAction("protocol", protocol);
   const Json metadata = NextMetadata(url, state, publication);
   if (metadata != state.metadata) entry += FormatAction("metaData", metadata);
@@ -247,6 +247,15 @@ void DropOldTombstones(State& state, int64_t now_ms) {
   });
 }
 
+// No vacuum sees a companion, so a tombstone that stands only for a live file's earlier vector is of no use.
+void DropTombstonesOfVectors(State& state) {
+  std::erase_if(state.tombstones, [&](const auto& tombstone) {
+    const Json vector = tombstone.second.value("deletionVector", Json());
+    return vector.is_object() && IsWithin(vector.value("pathOrInlineDv", ""), kCompanionRoot) &&
+           IsLive(state, {.path = tombstone.first.first});
+  });
+}
+
 // Another tool's checkpoint may hold statistics in a column's earlier type, on which that tool's next one
 // fails.
 bool ChangesATypeOf(const State& state, const std::string& schema) {
@@ -261,9 +270,9 @@ bool ChangesATypeOf(const State& state, const std::string& schema) {
 
 // The commit stands whatever happens here, and the next one tries again.
 void CheckpointIfDue(Store& store, const std::string& url, State& state, const std::string& entry,
-                     int64_t now_ms, bool changes_a_type) {
+                     int64_t now_ms, bool is_wanted) {
   const bool is_due =
-      changes_a_type ||
+      is_wanted ||
       state.version + 1 - std::max<int64_t>(state.checkpoint_version, 0) >= kCheckpointVersions ||
       state.bytes_since_checkpoint + entry.size() >= kCheckpointBytes;
   if (!is_due) return;
@@ -271,6 +280,7 @@ void CheckpointIfDue(Store& store, const std::string& url, State& state, const s
     Parsing(url, [&] {
       Advance(state, entry);
       DropOldTombstones(state, now_ms);
+      DropTombstonesOfVectors(state);
       if (CanCheckpoint(state)) WriteCheckpoint(store, url, state);
     });
   } catch (const Error& error) {
@@ -425,7 +435,9 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
       if (publication.before_entry) publication.before_entry(taken);
       if (store.PutIfAbsent(LogFileUrl(url, taken), SealEntry(entry)) &&
           !MayBeBehindCheckpoint(store, url, taken)) {
-        CheckpointIfDue(store, url, state, entry, publication.now_ms, changes_a_type);
+        // New deletion vectors make an entry several times as large as a checkpoint.
+        CheckpointIfDue(store, url, state, entry, publication.now_ms,
+                        changes_a_type || HidesRows(publication));
         return taken;
       }
     }

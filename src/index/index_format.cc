@@ -264,13 +264,13 @@ void AppendFile(Snapshot& table, DataFile file) {
   *table.add_files() = std::move(file);
 }
 
-void WriteCompanion(Store& store, const Plan& plan, const std::string& name, const std::string& bytes,
+bool WriteCompanion(Store& store, const Plan& plan, const std::string& name, const std::string& bytes,
                     Receipt& receipt) {
   Part& part = *receipt.add_parts();
   part.set_path(std::format("{}/{}", CompanionFolder(plan), name));
   part.set_size(bytes.size());
   part.set_is_companion(true);
-  store.PutIfAbsent(PartRoot(plan) + "/" + part.path(), bytes);
+  return store.PutIfAbsent(PartRoot(plan) + "/" + part.path(), bytes);
 }
 
 }  // namespace nearjoin

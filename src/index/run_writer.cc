@@ -163,7 +163,15 @@ class RunWriter {
       moves.to.push_back(present[row]);
     }
     if (moves.from.empty()) return;
-    WriteCompanion(store_, plan_, MovesFileName{run_}.Format(), EncodeMoves(std::move(moves)), receipt_);
+    const std::string bytes = EncodeMoves(std::move(moves));
+    if (WriteCompanion(store_, plan_, MovesFileName{run_}.Format(), bytes, receipt_)) return;
+    // Under another revision's chunks, the copies of a row that repeats very often may have paired up
+    // otherwise.
+    if (plan_.revision() > 0 &&
+        store_.Get(PartRoot(plan_) + "/" + receipt_.parts().rbegin()->path()).value_or(bytes) != bytes) {
+      throw Error(ErrorKind::kInput, "the refresh was planned again for other workers, and cannot go on",
+                  "run `nearjoin index` again");
+    }
   }
 
   void Rewrite(const Batch& stored, std::span<const uint64_t> present) {

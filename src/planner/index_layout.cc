@@ -83,7 +83,8 @@ Layout IndexLayout(const Plan& plan, const Fleet& fleet) {
 
   // A few new files are not worth the requests of several chunks for each thread.
   const uint64_t threads = uint64_t{fleet.workers()} * fleet.threads();
-  uint64_t chunk = std::clamp(std::min(2 * all, RowsToRead(plan.base()) * row_bytes / 4) / threads,
+  const uint64_t of_few_files = std::max(2 * all / threads, std::min(kUsualChunkBytes / 4, usable / 32));
+  uint64_t chunk = std::clamp(std::min(of_few_files, RowsToRead(plan.base()) * row_bytes / (4 * threads)),
                               kSmallestChunkBytes, std::max(kUsualChunkBytes, all / kMostChunks));
   uint64_t read = CopiesOfChunk(plan, /*on_scratch=*/false) * chunk + decoding;
   // Tasks get a quarter of the memory, or what one needs, and the rows that were read wait in the rest.

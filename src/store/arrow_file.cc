@@ -24,10 +24,23 @@ arrow::Result<int64_t> ArrowFile::Available(int64_t position, int64_t bytes) con
   return std::min(bytes, size - position);
 }
 
+void ArrowFile::Prefetch(uint64_t offset, uint64_t bytes) {
+  if (offset > object_.size || bytes > object_.size - offset) return;
+  std::string fetched(bytes, '\0');
+  store_.Read(object_, offset, fetched);
+  prefetched_ = std::move(fetched);
+  prefetched_offset_ = offset;
+}
+
 arrow::Result<int64_t> ArrowFile::ReadAt(int64_t position, int64_t bytes, void* out) {
   ARROW_ASSIGN_OR_RAISE(bytes, Available(position, bytes));
   try {
-    store_.Read(object_, position, {static_cast<char*>(out), static_cast<size_t>(bytes)});
+    const uint64_t within = position - prefetched_offset_;
+    if (within < prefetched_.size() && within + bytes <= prefetched_.size()) {
+      prefetched_.copy(static_cast<char*>(out), bytes, within);
+    } else {
+      store_.Read(object_, position, {static_cast<char*>(out), static_cast<size_t>(bytes)});
+    }
   } catch (...) {
     const std::lock_guard lock(mutex_);
     store_failure_ = std::current_exception();

@@ -42,6 +42,9 @@ class ArrowFile final : public arrow::io::RandomAccessFile {
   // `check` sees the offset and the bytes of each later read, and throws if they are damaged.
   void CheckReadsWith(std::function<void(uint64_t, std::string_view)> check) { check_ = std::move(check); }
 
+  // Reads these bytes with one request, in place of any earlier ones. Reads within them then need none.
+  void Prefetch(uint64_t offset, uint64_t bytes);
+
   using RandomAccessFile::ReadAt;
   arrow::Result<int64_t> ReadAt(int64_t position, int64_t bytes, void* out) override;
   arrow::Result<std::shared_ptr<arrow::Buffer>> ReadAt(int64_t position, int64_t bytes) override;
@@ -61,6 +64,8 @@ class ArrowFile final : public arrow::io::RandomAccessFile {
   Store& store_;
   ObjectInfo object_;
   int64_t position_ = 0;
+  uint64_t prefetched_offset_ = 0;
+  std::string prefetched_;
   std::function<void(uint64_t, std::string_view)> check_;
   std::mutex mutex_;
   std::exception_ptr store_failure_;

@@ -267,6 +267,7 @@ Job IndexJobFor(const Job& join, const std::string& id) {
   job.spec.set_metric(join.spec.metric());
   job.spec.set_lists(join.spec.lists());
   job.spec.set_seed(join.spec.seed());
+  job.spec.set_deletion_vectors(join.spec.k() % 2 == 1);
   job.spec.mutable_tuning()->set_opens_on_workers(join.spec.tuning().opens_on_workers());
   job.spec.mutable_tuning()->set_branches(join.spec.tuning().branches());
   job.spec.mutable_tuning()->set_force_scratch(join.spec.tuning().force_scratch());
