@@ -29,6 +29,20 @@ TEST(Lasting, AnEntryThatLandsBehindACheckpointIsWrittenAgain) {
   EXPECT_THAT(Paths(store), ElementsAre("data/slow/0.pq"));
 }
 
+TEST(Lasting, ASmallCheckpointTakesFewRequests) {
+  struct : MemoryStore {
+    void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override {
+      ++reads;
+      MemoryStore::Read(object, offset, out);
+    }
+    int reads = 0;
+  } store;
+  for (int i = 0; i <= 10; ++i) Publish(store, kTable, Job(store, std::to_string(i), 1 + i));
+  store.reads = 0;
+  EXPECT_THAT(Paths(store), ElementsAre("data/10/0.pq"));
+  EXPECT_THAT(store.reads, testing::AllOf(testing::Gt(0), testing::Le(4)));
+}
+
 // As MinIO with an object on one drive of two: few reads find it, until its own bytes are put again.
 class HalfStore : public MemoryStore {
  public:

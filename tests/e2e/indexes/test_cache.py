@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 
 import numpy as np
 import pytest
@@ -106,6 +107,17 @@ def test_a_refresh_takes_nothing_from_damaged_old_or_foreign_pieces(nights, tmp_
         shutil.copy(other, piece)
     nights.refresh("a", 9000, seed=1)
     nights.run()
+
+
+def test_a_refresh_does_not_wait_for_the_home_of_a_run_that_has_stopped(nights):
+    nights.add("b", make_table(wide(120, seed=2)).drop_columns("id"))
+    nights.join_without_index()
+    cluster = nights.start_cluster(4, "--threads", 1, "--cache", nights.cache)
+    cluster.signal(cluster.workers[0], signal.SIGSTOP)
+    nights.build("--cluster", cluster.file)
+    cluster.signal(cluster.workers[0], signal.SIGCONT)
+    cluster.down()
+    assert nights.run() < 0.01
 
 
 def test_a_further_copy_of_a_stripe_comes_from_the_cache_that_has_it(nights):

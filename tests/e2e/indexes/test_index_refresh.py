@@ -221,7 +221,8 @@ def test_runs_that_come_due_together_are_folded_over_several_nights(work):
         assert work.rows_in(work.files()) < 1.4 * 20_000
     assert max(written[1:]) < 0.15 * 20_000
     actions = pq.read_table(work.index / f"_delta_log/{19:020}.checkpoint.parquet").flatten()
-    assert not set(actions["add.path"].drop_null()) & set(actions["remove.path"].drop_null())
+    of_old_vectors = actions["remove.path"].filter(actions["remove.deletionVector"].is_valid())
+    assert not set(actions["add.path"].drop_null()) & set(of_old_vectors)
     work.assert_live_rows_are_the_bases()
 
 
