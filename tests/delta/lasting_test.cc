@@ -39,7 +39,7 @@ TEST(Lasting, ASmallCheckpointTakesFewRequests) {
   } store;
   for (int i = 0; i <= 10; ++i) Publish(store, kTable, Job(store, std::to_string(i), 1 + i));
   store.reads = 0;
-  EXPECT_THAT(Paths(store), ElementsAre("data/10/0.pq"));
+  EXPECT_THAT(Paths(store), ElementsAre("data/10/0.pq", "data/10/1.pq"));
   EXPECT_THAT(store.reads, testing::AllOf(testing::Gt(0), testing::Le(4)));
 }
 

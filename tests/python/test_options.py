@@ -72,8 +72,9 @@ def test_skipped_rows_are_logged(caplog):
 
 def test_an_index_can_be_passed_to_a_join(tmp_path):
     pq.write_table(make_table(BASE), base := tmp_path / "base.parquet")
-    index = nearjoin.index(base, tmp_path / "index", lists=4)
+    index = nearjoin.index(base, tmp_path / "index", lists=4, deletion_vectors=True)
     assert index.report["base_rows"] == len(BASE)
+    assert "deletionVectors" in next(tmp_path.glob("index/_delta_log/*.json")).read_text()
     assert_nearest(nearjoin.join(QUERIES, base, approx=True, index=index, nprobe=len(BASE)))
 
 

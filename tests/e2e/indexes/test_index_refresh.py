@@ -111,6 +111,30 @@ def test_any_series_of_changes_leaves_an_index_of_the_base(work, cluster, where)
         assert sorted(live_rows(DeltaTable(work.index, version))["serial"].to_pylist()) == serials
 
 
+@pytest.mark.parametrize("where", [[], ["--base-where", "serial >= 100"]])
+def test_any_series_of_small_changes_leaves_an_index_of_the_base(work, start_cluster, tmp_path, where):
+    cluster = start_cluster(3, "--threads", 1, "--cache", tmp_path / "cache")
+    random = np.random.default_rng(len(where))
+    vectors = np.tile(clustered(3000, 0.5, seed=1)[0], 4)
+    rows = make_table(vectors, [f"row {n // 2}" for n in range(3000)], serial=np.arange(3000))
+    options = ["--base-columns", "serial", "--cluster", cluster.file, *where]
+    work.set_queries(vectors[:8])
+    files = dict(enumerate(np.split(np.arange(3000), 60)))
+    for night in range(16):
+        for name in random.choice(64, 3) if night else list(files):
+            kept = files.get(name, np.arange(0))[random.integers(80) :]
+            files[name] = random.permutation(np.concatenate([kept, random.choice(3000, random.integers(50))]))
+            work.add(f"{name:02}", rows.take(files[name]))
+        work.build("--lists", 8, "--runs", 6, "--deletion-vectors", *options)
+        work.join(*ALL_LISTS, *options)
+        base = work.base_table()
+        base = base.filter(base["serial"].to_numpy() >= 100) if where else base
+        assert read_rows(work.out) == brute_force(work.queries, base, K, base_columns=["serial"])
+        assert sorted(live_rows(DeltaTable(work.index))["serial"].to_pylist()) == sorted(
+            base["serial"].to_pylist()
+        )
+
+
 def test_small_files_and_removed_rows_do_not_pile_up(work):
     options = ["--lists", 20, "--runs", 2]
     work.add_rows("a", 8000)
