@@ -43,9 +43,4 @@ what it touched, and tries the store once more.
 | 12 workers | 38% |
 | The same again | 12% |
 
-The last line should be 7.4%. The machine was overloaded, and I have not traced the rest.
-
-## Not done
-
-- Stripes take runs that lie far apart, as they did before. So APPROX ships 0.35 of its input as tiles, where stripes of adjacent lists need about half of that.
-- In several passes, readers are leased chunks with no regard to their caches.
+The last line should be 7.4%. [Later work](later-nights.md) found why, and deals runs to workers, not to stripes.

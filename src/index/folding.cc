@@ -15,6 +15,7 @@ constexpr double kDueRemovedShare = 1.0 / 8;
 constexpr double kDueScatteredShare = 1.0 / 4;
 constexpr double kMostRemovedShare = 1.0 / 2;  // Beyond it, a run does not wait for its turn.
 constexpr double kFoldedPerChanged = 3;
+constexpr double kMostFoldedShare = 1.0 / 8;  // Most rows of many rewritten files may only have moved.
 constexpr size_t kFewestFoldableRuns = 2;
 constexpr size_t kMostFiles = 5;
 
@@ -30,7 +31,8 @@ std::vector<uint32_t> ChooseFoldableRuns(const IndexInput& earlier, double chang
   }
   std::vector<uint32_t> runs = CountUpTo(stored.size());
   std::ranges::stable_sort(runs, {}, [&](uint32_t run) { return most_live[run] / stored[run]; });
-  const size_t affordable = std::ceil(kFoldedPerChanged * changed_share * static_cast<double>(runs.size()));
+  const double share = std::min(kFoldedPerChanged * changed_share, kMostFoldedShare);
+  const size_t affordable = std::ceil(share * static_cast<double>(runs.size()));
   runs.resize(std::min(runs.size(), std::max(kFewestFoldableRuns, affordable)));
   std::ranges::sort(runs);
   return runs;
