@@ -291,6 +291,7 @@ Yield Work::DealBase(Step::Kind kind, const Findings& findings, std::span<const 
     const auto probes =
         plan_.has_approx() ? ivf::RelativeProbes(findings.lists(), pool()) : std::vector<double>();
     SetLoads(LoadsByCounts(Deal(deal), *findings.query_deal, probes), receipt);
+    if (plan_.has_approx()) *receipt.mutable_stripe_order() = deal.part_of_run();
   }
   return YieldOf(BytesProduct(deal.SerializeAsString()), std::move(receipt));
 }

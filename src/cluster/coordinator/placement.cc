@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numeric>
 #include <ranges>
 #include <tuple>
@@ -22,6 +23,8 @@ constexpr double kTolerableBurden = 1.15;
 // Of the mean speed. One measure of a worker at half the speed can be as low as a quarter.
 constexpr double kSlowShare = 1.0 / 6;
 constexpr size_t kFewLoading = 16;  // One worker in so many.
+constexpr double kAnyLoad = std::numeric_limits<double>::max();
+constexpr uint32_t kFewestGroups = 3;  // For each worker, so that their loads can still be evened.
 constexpr int kEveningRounds = 40;
 constexpr int kEasingRounds = 6;
 
@@ -97,9 +100,19 @@ void Placement::Weigh(std::span<const float> loads) {
   needs_repair_ = true;
 }
 
+void Placement::Group(std::span<const uint32_t> stripes) {
+  std::vector<uint32_t> group;
+  for (const uint32_t stripe : stripes) {
+    if (stripe - first_stripe_ < copies_.size()) group.push_back(stripe - first_stripe_);
+    if (group.size() < layout_.stripes_per_worker() / kFewestGroups) continue;
+    for (const uint32_t index : group) groups_[index] = group;
+    group.clear();
+  }
+}
+
 void Placement::StartLoading(double now) {
   for (auto& copies : copies_) {
-    for (Copy& copy : copies | std::views::values) copy.assigned_at = now;
+    for (Copy& copy : copies | std::views::values) copy.since = now;
   }
   is_loading_ = needs_repair_ = true;
   std::ranges::fill(blocking_since_, now);
@@ -111,8 +124,8 @@ void Placement::NoteReady(const Address& worker, uint32_t stripe, double now) {
   const auto copy = copies_[index].find(worker);
   if (copy == copies_[index].end() || copy->second.ready) return;
   // One load that met a fault must not make the next repair wait for minutes.
-  load_seconds_ = std::clamp(now - copy->second.assigned_at, 0.9 * load_seconds_, 1 + 2 * load_seconds_);
-  copy->second = {copy->second.assigned_at, true};
+  load_seconds_ = std::clamp(now - copy->second.since, 0.9 * load_seconds_, 1 + 2 * load_seconds_);
+  copy->second = {now, true};
   ++copies_built_;
   needs_repair_ |= lacks_room_;
 }
@@ -138,7 +151,7 @@ void Placement::NoteScored(const Address& worker, uint64_t pairs, double busy_se
 }
 
 void Placement::Assign(const Address& worker, uint32_t index, double now) {
-  Copy copy{.assigned_at = now, .is_repair = placed_};
+  Copy copy{.since = now, .is_repair = placed_};
   for (const auto& [holder, other] : copies_[index]) {
     if (other.ready || holder == HomeOf(layout_, index)) copy.sources.push_back(holder);
   }
@@ -177,6 +190,13 @@ void Placement::Fill(double now, bool parts_cohorts) {
   using Taker = std::tuple<size_t, double, uint64_t, const Address*>;
   const double most_load = MostLoadOfCopy(loads_);
   const auto wanted = [&](uint32_t index) { return std::ceil(loads_[index] / most_load); };
+  const auto is_short = [&](uint32_t index) {
+    const auto useful = std::ranges::count_if(copies_[index] | std::views::keys, [&](const Address& holder) {
+      return !stragglers_.contains(holder);
+    });
+    // With one copy, claims could not move its work away from a slow holder.
+    return static_cast<double>(useful) < std::max<double>(wanted(index), std::min(2U, layout_.copies()));
+  };
   const double mean_speed = MeanSpeed();
   const auto taker = [&](const Address& worker) {
     const std::set<uint32_t>& held = held_[worker];
@@ -199,38 +219,49 @@ void Placement::Fill(double now, bool parts_cohorts) {
     const auto best = std::ranges::find_if(takers, [&](const Taker& each) {
       const Address& worker = *std::get<const Address*>(each);
       if (parts_cohorts && CameWithAHolder(worker, index)) return false;
-      return is_lost ? MakeRoom(worker, 1)
+      return is_lost ? MakeRoom(worker, kAnyLoad)
                      : !copies_[index].contains(worker) && !stragglers_.contains(worker);
     });
     lacks_room_ = is_lost && best == takers.end();
-    // With one copy, claims could not move its work away from a slow holder.
-    const double fewest = std::max<double>(wanted(index), std::min(2U, layout_.copies()));
-    const auto useful = std::ranges::count_if(copies_[index] | std::views::keys, [&](const Address& holder) {
-      return !stragglers_.contains(holder);
-    });
-    const bool is_short = static_cast<double>(useful) < fewest;
-    const size_t most =
-        is_short && !awaits_replacement_ ? layout_.max_stripes_per_worker() : layout_.stripes_per_worker();
+    const size_t most = is_short(index) && !awaits_replacement_ ? layout_.max_stripes_per_worker()
+                                                                : layout_.stripes_per_worker();
     if (best == takers.end() || (!is_lost && std::get<0>(*best) >= most)) continue;
     const Address& worker = *std::get<const Address*>(takers.extract(best).value());
+    const size_t room =
+        held_[worker].size() < layout_.stripes_per_worker() ? layout_.stripes_per_worker() : most;
     Assign(worker, index, now);
+    for (const uint32_t other : groups_[index]) {
+      // A repair is quickest if many workers share it.
+      if (placed_ || held_[worker].size() >= room || held_[worker].contains(other) || !is_short(other) ||
+          copies_[other].size() >= copies_[index].size())
+        continue;
+      needs.erase(need(other));
+      Assign(worker, other, now);
+      needs.insert(need(other));
+    }
     takers.insert(taker(worker));
     needs.insert(need(index));
   }
 }
 
-bool Placement::MakeRoom(const Address& worker, size_t spare, const std::set<Address>& ignored) {
-  std::set<uint32_t>& held = held_[worker];
-  if (held.size() < layout_.max_stripes_per_worker()) return true;
-  const auto others_ready = [&](uint32_t index) {
-    return static_cast<size_t>(std::ranges::count_if(copies_[index], [&](const auto& copy) {
+std::pair<double, uint32_t> Placement::LeastNeeded(const Address& worker,
+                                                   const std::set<Address>& ignored) const {
+  std::pair<double, uint32_t> least(INFINITY, 0);
+  for (const uint32_t index : held_.at(worker)) {
+    const auto others = std::ranges::count_if(copies_[index], [&](const auto& copy) {
       return copy.first != worker && copy.second.ready && !ignored.contains(copy.first);
-    }));
-  };
-  const uint32_t richest = std::ranges::max(held, {}, others_ready);
-  if (others_ready(richest) < spare) return false;
-  copies_[richest].erase(worker);
-  held.erase(richest);
+    });
+    if (others > 0) least = std::min(least, {loads_[index] / static_cast<double>(others), index});
+  }
+  return least;
+}
+
+bool Placement::MakeRoom(const Address& worker, double most_load, const std::set<Address>& ignored) {
+  if (held_.at(worker).size() < layout_.max_stripes_per_worker()) return true;
+  const auto [load, index] = LeastNeeded(worker, ignored);
+  if (load > most_load) return false;
+  copies_[index].erase(worker);
+  held_.at(worker).erase(index);
   return true;
 }
 
@@ -244,15 +275,17 @@ bool Placement::AddCopy(uint32_t index, double now, const std::map<Address, doub
       candidates.emplace_back(held->second.size(), burden, Hash(worker, seed_ + index), &worker);
   }
   std::ranges::sort(candidates);
-  for (const auto& candidate : candidates) {
-    const Address& worker = *std::get<const Address*>(candidate);
-    const bool may_displace = laggards != nullptr && !laggards->contains(worker);
-    if (!MakeRoom(worker, copies_[index].size() + 1) && !(may_displace && MakeRoom(worker, 1, *laggards)))
-      continue;
-    Assign(worker, index, now);
-    return true;
+  const auto workers = candidates | std::views::elements<3>;
+  const double load = loads_[index] / static_cast<double>(copies_[index].size() + 1);
+  auto taker = std::ranges::find_if(workers, [&](const Address* worker) { return MakeRoom(*worker, load); });
+  if (taker == workers.end() && laggards != nullptr && !workers.empty()) {
+    taker = std::ranges::min_element(workers, {}, [&](const Address* worker) {
+      return laggards->contains(*worker) ? INFINITY : LeastNeeded(*worker, *laggards).first;
+    });
+    if (laggards->contains(**taker) || !MakeRoom(**taker, kAnyLoad, *laggards)) return false;
   }
-  return false;
+  if (taker != workers.end()) Assign(**taker, index, now);
+  return taker != workers.end();
 }
 
 // Models how claims even out the work: in each round, a stripe's load shifts toward its less busy holders.
@@ -352,32 +385,67 @@ std::vector<uint32_t> Placement::Unblock(const std::set<Address>& idle, double n
   return copied;
 }
 
-std::vector<uint32_t> Placement::Relieve(const std::map<Address, double>& backlogs, double now) {
-  if (backlogs.empty()) return {};
-  const auto values = backlogs | std::views::values;
-  std::vector<double> seconds(values.begin(), values.end());
-  const auto usual = seconds.begin() + std::ssize(seconds) * 3 / 4;
-  std::ranges::nth_element(seconds, usual);
-  const double tolerable = kLoadPatienceSeconds + 2 * layout_.stripe_seconds() + 3 * *usual;
-  std::vector<uint32_t> copied;
-  for (const auto& [worker, backlog] : backlogs) {
-    if (backlog <= tolerable || !held_.contains(worker)) continue;
-    worst_backlogs_[worker] = std::max(worst_backlogs_[worker], backlog);
-    // Those that were about as far behind keep their help, or two would pass one spare place to and fro.
-    std::set<Address> laggards;
-    for (const auto& [other, worst] : worst_backlogs_) {
-      if (2 * worst > backlog) laggards.insert(other);
-    }
-    std::map<Address, double> takers = backlogs;
-    std::erase_if(takers, [&](const auto& taker) { return taker.second > *usual; });
-    for (const uint32_t index : held_.at(worker)) {
-      if (copies_[index].size() > 1 || !AddCopy(index, now, takers, &laggards)) continue;
-      // The slow worker must not be the only source.
-      for (Copy& copy : copies_[index] | std::views::values) copy.sources.clear();
-      copied.push_back(first_stripe_ + index);
+std::multimap<double, uint32_t, std::greater<>> Placement::Overdue(const std::map<Address, Waits>& waits,
+                                                                   double usual, double now) {
+  const double worth_a_load = kLoadPatienceSeconds + 2 * layout_.stripe_seconds();
+  const double tolerable = worth_a_load + 3 * usual;
+  Waits longest;
+  for (const auto& [worker, own] : waits) {
+    for (const auto& [stripe, wait] : own) {
+      const uint32_t index = stripe - first_stripe_;
+      if (wait <= tolerable || index >= copies_.size() || !copies_[index].contains(worker)) continue;
+      worst_backlogs_[worker] = std::max(worst_backlogs_[worker], wait);
+      longest[index] = std::max(longest[index], wait);
     }
   }
-  return copied;
+  std::erase_if(behind_since_, [&](const auto& behind) { return !longest.contains(behind.first); });
+  std::multimap<double, uint32_t, std::greater<>> overdue;
+  for (const auto& [index, wait] : longest) {
+    const double behind_for = now - behind_since_.try_emplace(index, now).first->second;
+    // Shared tiles are scored last, so they are the oldest whenever the queues drain.
+    if (copies_[index].size() > 1 && behind_for < 2 * worth_a_load) continue;
+    // Its latest copies need time to show what they do.
+    const auto is_new = [&](const Copy& copy) {
+      return copy.ready ? now - copy.since <= tolerable : copy.is_repair;
+    };
+    if (std::ranges::none_of(copies_[index] | std::views::values, is_new)) overdue.emplace(wait, index);
+  }
+  return overdue;
+}
+
+std::vector<uint32_t> Placement::Relieve(const std::map<Address, Waits>& waits, double now) {
+  if (waits.empty()) return {};
+  std::map<Address, double> backlogs;
+  std::vector<double> seconds;
+  for (const auto& [worker, own] : waits)
+    seconds.push_back(backlogs[worker] = own.empty() ? 0 : std::ranges::max(own | std::views::values));
+  const auto usual = seconds.begin() + std::ssize(seconds) * 3 / 4;
+  std::ranges::nth_element(seconds, usual);
+  const auto worst_first = Overdue(waits, *usual, now);
+  if (worst_first.empty()) return {};
+
+  // Loads slow their sources and takers, so many at once would make as many new backlogs.
+  const auto is_under_way = [](const Copy& copy) { return copy.is_repair && !copy.ready; };
+  auto room = std::max<int64_t>(std::ssize(held_) / kFewLoading, layout_.max_stripes_per_worker()) -
+              std::ranges::count_if(copies_ | std::views::join | std::views::values, is_under_way);
+  std::erase_if(backlogs, [&](const auto& taker) { return taker.second > *usual; });
+  std::set<uint32_t> copied;
+  for (const auto& [wait, index] : worst_first) {
+    // Those that were about as far behind keep their help, or two would pass one spare place to and fro.
+    std::set<Address> laggards;
+    for (const auto& [worker, worst] : worst_backlogs_) {
+      if (2 * worst > wait) laggards.insert(worker);
+    }
+    const size_t before = copies_[index].size();
+    while (room > 0 && copies_[index].size() < 2 * before && AddCopy(index, now, backlogs, &laggards)) --room;
+    if (copies_[index].size() == before) break;
+    copied.insert(first_stripe_ + index);
+    // A slow worker must not be the only source.
+    for (Copy& copy : copies_[index] | std::views::values) {
+      if (before == 1) copy.sources.clear();
+    }
+  }
+  return {copied.begin(), copied.end()};
 }
 
 void Placement::FillOrders(const Address& worker, Orders& orders) const {

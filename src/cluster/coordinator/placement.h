@@ -32,6 +32,8 @@ class Placement {
     speeds_.clear();
     stragglers_.clear();
   }
+  // Neighbours in this order are placed together, since a query is sent once to a holder of several stripes.
+  void Group(std::span<const uint32_t> stripes);
   // Call this once holders can begin to load.
   void StartLoading(double now);
   // Takes the predicted shares of the work, of the stripes of all passes. They are equal until then.
@@ -44,10 +46,10 @@ class Placement {
   // most workers have been idle, and none of its holders. Returns those stripes.
   std::vector<uint32_t> Unblock(const std::set<Address>& idle, double now);
 
-  // Takes each worker's Heartbeat::backlog_seconds. The stripes that only one worker holds get a second copy
-  // if it is far behind the others, if need be in the place of another stripe's second. Returns those
-  // stripes.
-  std::vector<uint32_t> Relieve(const std::map<Address, double>& backlogs, double now);
+  // Takes each worker's Heartbeat::waits. A stripe whose tiles wait far longer than is usual gets twice its
+  // copies, if need be in the place of those that are least needed. Returns those stripes.
+  using Waits = std::map<uint32_t, double>;
+  std::vector<uint32_t> Relieve(const std::map<Address, Waits>& waits, double now);
 
   void FillOrders(const Address& worker, Orders& orders) const;
   // The workers that have gained or dropped a copy since the last call.
@@ -68,7 +70,7 @@ class Placement {
 
  private:
   struct Copy {
-    double assigned_at = 0;
+    double since = 0;  // When it was assigned, or became ready.
     bool ready = false;
     bool is_repair = false;  // Made after the first placement.
     std::vector<Address> sources;
@@ -82,11 +84,16 @@ class Placement {
   // one copy, if neither worker is among them.
   bool AddCopy(uint32_t index, double now, const std::map<Address, double>& burdens,
                const std::set<Address>* laggards = nullptr);
-  // Makes room for one more stripe, if need be by dropping one with at least `spare` other copies ready.
-  // The copies of the `ignored` holders do not count.
-  bool MakeRoom(const Address& worker, size_t spare, const std::set<Address>& ignored = {});
+  // Of the worker's stripes, the one whose other ready copies would have the least load without it, and that
+  // load. The copies of the `ignored` holders do not count.
+  std::pair<double, uint32_t> LeastNeeded(const Address& worker, const std::set<Address>& ignored) const;
+  // Makes room for one more stripe, if need be by dropping that one.
+  bool MakeRoom(const Address& worker, double most_load, const std::set<Address>& ignored = {});
   // The time that each worker needs for its work, as a multiple of the mean, once claims have evened it out.
   std::map<Address, double> Burdens() const;
+  // The stripes that need relief, by their longest wait.
+  std::multimap<double, uint32_t, std::greater<>> Overdue(const std::map<Address, Waits>& waits, double usual,
+                                                          double now);
   double MeanSpeed() const;
   bool EaseBurdens(double now);
 
@@ -96,12 +103,14 @@ class Placement {
   uint64_t seed_;
   std::vector<std::map<Address, Copy>> copies_;  // By index within the pass.
   std::vector<double> loads_;
+  std::map<uint32_t, std::vector<uint32_t>> groups_;  // Of each index.
   std::map<Address, std::set<uint32_t>> held_;
   std::map<Address, std::set<uint32_t>> retiring_;
   std::map<Address, std::pair<uint64_t, double>> scored_;  // When each speed was last measured.
   std::map<Address, double> speeds_;
   std::set<Address> stragglers_;              // Far slower than the mean, when they were last measured.
   std::map<Address, double> worst_backlogs_;  // Of those that have been far behind.
+  std::map<uint32_t, double> behind_since_;   // By index.
   std::set<Address> changed_;
   uint64_t version_ = 0;
   uint64_t copies_built_ = 0;

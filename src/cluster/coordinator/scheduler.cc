@@ -283,14 +283,14 @@ void Scheduler::Widen(uint32_t number) {
 void Scheduler::Unblock() {
   if (!placement_) return;
   std::set<Address> idle;
-  std::map<Address, double> backlogs;
+  std::map<Address, Placement::Waits> waits;
   for (const Address& worker : crew_.members()) {
     if (HeartbeatOf(worker).underused() && !budget_.IsBusy(runtime_.Now())) idle.insert(worker);
-    backlogs[worker] = HeartbeatOf(worker).backlog_seconds();
+    waits[worker].insert(HeartbeatOf(worker).waits().begin(), HeartbeatOf(worker).waits().end());
   }
   are_most_idle_ = 2 * idle.size() >= crew_.members().size();
   std::vector<uint32_t> copied = placement_->Unblock(idle, runtime_.Now());
-  std::ranges::copy(placement_->Relieve(backlogs, runtime_.Now()), std::back_inserter(copied));
+  std::ranges::copy(placement_->Relieve(waits, runtime_.Now()), std::back_inserter(copied));
   for (const uint32_t stripe : copied)
     hooks_.note(std::format("the workers wait for stripe {}, which gets another copy", stripe));
 }
@@ -317,6 +317,7 @@ void Scheduler::Place() {
     const auto receipt = board_.receipts().find({step, 0});
     if (receipt == board_.receipts().end() || receipt->second.stripe_loads().empty()) continue;
     placement_->Weigh(receipt->second.stripe_loads());
+    placement_->Group(receipt->second.stripe_order());
     next_to_weigh_ = step + 1;
   }
   const std::optional<uint32_t> finding = FindingToLoad(plan_);

@@ -274,12 +274,12 @@ void Holder::Describe(Heartbeat& heartbeat) const {
   heartbeat.set_busy_seconds(busy_seconds_);
   heartbeat.set_run_seconds(context_.runtime.Now() - started_at_);
   heartbeat.set_idle_for_seconds(IdleSeconds());
-  double oldest = context_.runtime.Now();
   for (const Ticket& offer : offers_) {
-    if (!offer.is_shared && StripeAt(offer.stripe))
-      oldest = std::min(oldest, std::max(offer.offered_at, built_at_));
+    const auto seconds = static_cast<float>(context_.runtime.Now() - std::max(offer.offered_at, built_at_));
+    if (seconds <= 1 || !StripeAt(offer.stripe)) continue;
+    float& longest = (*heartbeat.mutable_waits())[offer.stripe];
+    longest = std::max(longest, seconds);
   }
-  heartbeat.set_backlog_seconds(static_cast<float>(context_.runtime.Now() - oldest));
   heartbeat.set_underused(idle_share_ > kUnderusedShare);
 }
 

@@ -7,6 +7,8 @@
 #include <random>
 #include <ranges>
 
+#include "base/count_up.h"
+
 namespace nearjoin {
 namespace {
 
@@ -50,6 +52,21 @@ std::vector<Address> AddWorkers(Placement& placement, uint32_t count, const std:
   placement.StartLoading(0);
   placement.Repair(0);
   return workers;
+}
+
+// All of a worker's stripes wait alike.
+std::vector<uint32_t> Relieve(Placement& placement, const std::map<Address, double>& backlogs, double now) {
+  std::map<Address, Placement::Waits> waits;
+  for (const auto& [worker, seconds] : backlogs) {
+    for (const uint32_t stripe : StripesOf(placement, worker)) waits[worker][stripe] = seconds;
+  }
+  return placement.Relieve(waits, now);
+}
+
+void FinishLoads(Placement& placement, double now) {
+  for (const auto& [stripe, holders] : placement.Holders()) {
+    for (const Address& holder : holders) placement.NoteReady(holder, stripe, now);
+  }
 }
 
 TEST(Placement, CopiesAreEven) {
@@ -269,10 +286,10 @@ TEST(Placement, TheLoneStripesOfAWorkerThatIsFarBehindGetASecondCopyWhileAllAreB
   std::map<Address, double> backlogs;
   for (const Address& worker : AddWorkers(placement, 8)) backlogs[worker] = 10;
   backlogs["w3"] = 25;
-  EXPECT_THAT(placement.Relieve(backlogs, 100), IsEmpty());
+  EXPECT_THAT(Relieve(placement, backlogs, 100), IsEmpty());
   backlogs["w3"] = 40;
-  EXPECT_EQ(placement.Relieve(backlogs, 115), StripesOf(placement, "w3"));
-  EXPECT_THAT(placement.Relieve(backlogs, 130), IsEmpty());
+  EXPECT_EQ(Relieve(placement, backlogs, 115), StripesOf(placement, "w3"));
+  EXPECT_THAT(Relieve(placement, backlogs, 130), IsEmpty());
 }
 
 TEST(Placement, AFullWorkerDropsASecondCopyToRelieveAnotherButAReliefOnlyForAFarWorseCase) {
@@ -284,14 +301,77 @@ TEST(Placement, AFullWorkerDropsASecondCopyToRelieveAnotherButAReliefOnlyForAFar
     backlogs[worker] = 0;
   }
   backlogs["slow"] = 100;
-  EXPECT_THAT(placement.Relieve(backlogs, 100), ElementsAre(3));
+  EXPECT_THAT(Relieve(placement, backlogs, 100), ElementsAre(3));
   EXPECT_THAT(Copies(placement), ElementsAre(1, 1, 1, 2, 1));
   for (const char* worker : {"a", "b"}) placement.NoteReady(worker, 3, 101);
   std::swap(backlogs["slow"], backlogs["slower"]);
-  EXPECT_THAT(placement.Relieve(backlogs, 200), IsEmpty());
+  EXPECT_THAT(Relieve(placement, backlogs, 200), IsEmpty());
   backlogs["slower"] = 200;
-  EXPECT_THAT(placement.Relieve(backlogs, 300), ElementsAre(4));
+  EXPECT_THAT(Relieve(placement, backlogs, 300), ElementsAre(4));
   EXPECT_THAT(Copies(placement), ElementsAre(1, 1, 1, 1, 2));
+}
+
+TEST(Placement, AStripeWhoseHoldersAreAllBehindGetsTwiceItsCopiesEachTimeThoseHaveHadTheirChance) {
+  std::vector<float> loads(600, 1);
+  loads[7] = 5;
+  Placement placement(LayoutOf(loads.size(), 6, 8), 0, 1);
+  std::map<Address, Placement::Waits> waits;
+  for (const Address& worker : AddWorkers(placement, 100, loads)) waits[worker];
+  FinishLoads(placement, 0);
+  const std::vector<Address> holders = placement.Holders().at(7);
+  ASSERT_GT(holders.size(), 1);
+  for (const Address& holder : holders) waits[holder][7] = 50;
+  EXPECT_THAT(placement.Relieve(waits, 90), IsEmpty());
+  EXPECT_THAT(placement.Relieve(waits, 100), ElementsAre(7));
+  EXPECT_EQ(Copies(placement)[7], 2 * holders.size());
+  EXPECT_THAT(placement.Relieve(waits, 120), IsEmpty());
+  FinishLoads(placement, 120);
+  EXPECT_THAT(placement.Relieve(waits, 121), IsEmpty());
+  EXPECT_THAT(placement.Relieve(waits, 140), ElementsAre(7));
+}
+
+TEST(Placement, ManyBacklogsAreRelievedAFewAtATimeAndTheWorstFirst) {
+  Placement placement(LayoutOf(9 * 640, 9, 13), 0, 1);
+  std::map<Address, double> backlogs;
+  for (int place = 0; const Address& worker : AddWorkers(placement, 640))
+    backlogs[worker] = ++place < 100 ? 20 : 0;
+  backlogs["w50"] = 30;
+  FinishLoads(placement, 0);
+  EXPECT_THAT(Relieve(placement, backlogs, 100), testing::IsSupersetOf(StripesOf(placement, "w50")));
+  EXPECT_THAT(Relieve(placement, backlogs, 110), IsEmpty());
+  EXPECT_EQ(placement.reloads(), 40);
+  FinishLoads(placement, 110);
+  EXPECT_THAT(Relieve(placement, backlogs, 111), testing::SizeIs(40));
+}
+
+TEST(Placement, ALostStripeTakesThePlaceOfALightCopyAndNotOfAHeavyOne) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Placement placement(LayoutOf(4, 2, 2), 0, seed);
+    for (const char* worker : {"a", "b"}) placement.Add(worker, Holding({0, 1}), 0);
+    for (const char* worker : {"c", "d"}) placement.Add(worker, Holding({0, 2}), 0);
+    placement.Weigh(std::vector<float>{30, 1, 1, 1});
+    placement.StartLoading(0);
+    placement.Repair(0);
+    EXPECT_EQ(Copies(placement)[0], 4);
+    EXPECT_EQ(Copies(placement)[3], 1);
+  }
+}
+
+TEST(Placement, NeighbouringStripesAndTheirCopiesAreHeldTogether) {
+  std::vector<float> loads(900, 1);
+  std::fill_n(loads.begin(), 90, 9);
+  Placement placement(LayoutOf(loads.size(), 9, 13), 0, 1);
+  placement.Group(CountUpTo(loads.size()));
+  AddWorkers(placement, 100, loads);
+  const auto holders = placement.Holders();
+  for (uint32_t first = 0; first < loads.size(); first += 3) {
+    const auto has_all = [&](const Address& holder) {
+      return std::ranges::count(holders.at(first + 1), holder) +
+                 std::ranges::count(holders.at(first + 2), holder) ==
+             2;
+    };
+    EXPECT_GE(std::ranges::count_if(holders.at(first), has_all), first < 90 ? 3 : 1) << first;
+  }
 }
 
 TEST(Placement, AFullWorkerNeverDropsTheLastCopyToUnblockAnother) {
