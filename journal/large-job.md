@@ -101,3 +101,8 @@ Each figure is one run of [`bench.fleet`](../bench/README.md).
 | With a quarter of the workers cut off late in scoring, and the leader killed | `5ffe539`, 24 | 458, where that run was heading for about 365 | 196 | 243 |
 
 The loss did not change the digest. `verify` found ranks 1 to 20 for every query, and a recall of 0.96 on 1,000 of them. [The journal](large-job.md) has the details.
+
+## The second night
+
+The question: with a store whose requests are dear and whose bytes are slow, does the second night take a quarter of the first? One machine's store is neither.
+The fleet is that of the goal: 100 workers, and a store of 18, since its sets have three.
