@@ -10,6 +10,7 @@
 #include "index/index_format.h"
 #include "kernel/coded/code.h"
 #include "store/parquet/footer.h"
+#include "store/prefetched_object.h"
 #include "table/deleted_rows.h"
 #include "table/file/file_errors.h"
 #include "table/open_file.h"
@@ -24,6 +25,35 @@ namespace {
 
 // Vectors with no more between them are read together. That passes over the start of a page.
 constexpr uint64_t kMostSkippedBytes = 2048;
+constexpr uint64_t kLongFooterBytes = 2 * table::kUsualFooterBytes;
+
+// By their first rows.
+using Groups = std::map<uint64_t, std::unique_ptr<parquet::RowGroupMetaData>>;
+
+Groups GroupsOfRows(const parquet::FileMetaData& footer, uint64_t begin, uint64_t end) {
+  Groups groups;
+  uint64_t start = 0;
+  for (int index = 0; start < end; ++index) {
+    const uint64_t stop = start + footer.RowGroup(index)->num_rows();
+    if (stop > begin) groups[start] = footer.RowGroup(index);
+    start = stop;
+  }
+  return groups;
+}
+
+std::map<uint64_t, uint64_t> ChunksOf(const Groups& groups, const arrow::Schema& attributes, int code_leaf) {
+  std::map<uint64_t, uint64_t> ranges;
+  for (const auto& [start, group] : groups) {
+    for (int leaf = 0; leaf < group->num_columns(); ++leaf) {
+      if (leaf != code_leaf &&
+          attributes.GetAllFieldIndices(group->schema()->GetColumnRoot(leaf)->name()).empty())
+        continue;
+      const auto chunk = group->ColumnChunk(leaf);
+      ranges[ChunkStart(*chunk)] = ChunkStart(*chunk) + chunk->total_compressed_size();
+    }
+  }
+  return ranges;
+}
 
 }  // namespace
 
@@ -44,63 +74,72 @@ std::shared_ptr<arrow::Array> CodeColumn(Metric metric, const Matrix& vectors,
 }
 
 CodedTable::CodedTable(const Snapshot& table)
-    : table_(table), vector_bytes_(Matrix{.dims = table.dims(), .is_double = table.is_double()}.row_bytes()) {
+    : table_(table),
+      without_vectors_(table),
+      vector_bytes_(Matrix{.dims = table.dims(), .is_double = table.is_double()}.row_bytes()) {
+  without_vectors_.clear_vector_column();
+  without_vectors_.clear_dims();
   for (const DataFile& file : table.files()) first_places_.push_back(first_places_.back() + file.size());
 }
 
-std::shared_ptr<arrow::Array> CodedTable::ReadCodedRows(Store& store, const RowRange& range) const {
+Batch CodedTable::Read(Store& store, const RowRange& range) const {
   const uint32_t width = CodedShard::RowBytes(table_.dims());
   const table::BufferPtr rows = table::AllocateLarge(range.count() * width);
   const auto& files = table_.files();
+  std::vector<Batch> pieces;
   for (uint64_t done = 0; done < range.count();) {
     const auto file =
         std::ranges::upper_bound(files, range.first() + done, {}, &DataFile::first_position) - 1;
     const uint64_t first = range.first() + done - file->first_position();
     const uint64_t count = std::min(range.count() - done, file->rows() - first);
-    table::NamingFile(file->url(), [&] {
-      ReadFile(store, static_cast<int>(file - files.begin()), RangeOf(first, count),
-               rows->mutable_data_as<char>() + done * width);
-    });
+    pieces.push_back(table::NamingFile(file->url(), [&] {
+      return ReadFile(store, static_cast<int>(file - files.begin()), RangeOf(first, count),
+                      rows->mutable_data_as<char>() + done * width);
+    }));
     done += count;
   }
   const auto type = arrow::fixed_size_list(arrow::float32(), static_cast<int32_t>(width / sizeof(float)));
-  return arrow::MakeArray(PlainColumn(type, static_cast<int64_t>(range.count()), rows));
+  arrow::ArrayVector columns = Concatenate(pieces)->columns();
+  columns.insert(columns.begin() + kIndexVector,
+                 arrow::MakeArray(PlainColumn(type, static_cast<int64_t>(range.count()), rows)));
+  return ToBatch(std::move(columns));
 }
 
-void CodedTable::ReadFile(Store& store, int number, const RowRange& live, char* out) const {
+Batch CodedTable::ReadFile(Store& store, int number, const RowRange& live, char* out) const {
   const DataFile& file = table_.files(number);
-  table::FileBytes bytes(store, table::PinnedObject(file));
-  bytes.KeepEnd(table::kUsualFooterBytes);
+  PrefetchedObject source(store, table::PinnedObject(file));
+  source.Prefetch({{file.size() - std::min(file.size(), kLongFooterBytes), file.size()}});
+  const table::FileBytes bytes(source, table::PinnedObject(file));
   const auto footer = table::ReadFooter(bytes);
   const std::vector<uint64_t> hidden = table::DeletedRows(store, table_, file);
-  const int code_leaf = footer->schema()->ColumnIndex(kCodeColumn);
   const uint64_t begin = table::StoredRow(hidden, live.first());
   const uint64_t end = table::StoredRow(hidden, live.first() + live.count() - 1) + 1;
+  const int code_leaf = footer->schema()->ColumnIndex(kCodeColumn);
   table::Expect(code_leaf > kIndexVector && std::cmp_less_equal(end, footer->num_rows()), "it lacks codes");
+  const Groups groups = GroupsOfRows(*footer, begin, end);
+  source.Prefetch(ChunksOf(groups, *AttributeSchema(table_), code_leaf));
+
   const uint32_t code_bytes = kernel::CodeBytes(table_.dims());
   auto next_hidden = std::ranges::lower_bound(hidden, begin);
-  uint64_t start = 0;
-  for (int index = 0; start < end; ++index) {
-    const auto group = footer->RowGroup(index);
-    const uint64_t stop = start + group->num_rows();
-    if (stop > begin) {
-      const table::DenseVectorOffsets offsets(*group->ColumnChunk(kIndexVector), table_.dims());
-      table::ColumnChunk chunk(bytes, *group, code_leaf, /*assume_even=*/false);
-      const uint64_t first = std::max(begin, start) - start;
-      const uint64_t count = std::min(end, stop) - start - first;
-      chunk.Seek(first, count, nullptr);
-      const auto copy = [&](uint64_t row, std::optional<std::string_view> code) {
-        if (next_hidden != hidden.end() && *next_hidden == start + row) return void(++next_hidden);
-        const uint64_t place = first_places_[number] + offsets.Of(row);
-        std::memcpy(out, code->data(), code_bytes);
-        std::memcpy(out + code_bytes, &place, sizeof place);
-        out += code_bytes + sizeof place;
-      };
-      table::Expect(table::DecodeEvenBinary(chunk, first, first + count, code_bytes, copy) == first + count,
-                    "a code has the wrong length");
-    }
-    start = stop;
+  for (const auto& [start, group] : groups) {
+    const table::DenseVectorOffsets offsets(*group->ColumnChunk(kIndexVector), table_.dims());
+    const auto copy = [&](uint64_t row, std::optional<std::string_view> code) {
+      if (next_hidden != hidden.end() && *next_hidden == start + row) return void(++next_hidden);
+      const uint64_t place = first_places_[number] + offsets.Of(row);
+      std::memcpy(out, code->data(), code_bytes);
+      std::memcpy(out + code_bytes, &place, sizeof place);
+      out += code_bytes + sizeof place;
+    };
+    table::ColumnChunk chunk(bytes, *group, code_leaf, /*assume_even=*/false);
+    const uint64_t first = std::max(begin, start) - start;
+    const uint64_t stop = std::min(end - start, chunk.rows());
+    chunk.Seek(first, stop - first, nullptr);
+    table::Expect(table::DecodeEvenBinary(chunk, first, stop, code_bytes, copy) == stop,
+                  "a code has the wrong length");
   }
+  return DropColumns(
+      ReadStoredRows(source, without_vectors_, RangeOf(file.first_position() + live.first(), live.count())),
+      kIndexVector, 1);
 }
 
 uint64_t CodedTable::Fetch(Store& store, std::span<const StoredVector> vectors, char* out) const {

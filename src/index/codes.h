@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "exchange/batches.h"
 #include "kernel/coded_shard.h"
 #include "store/store.h"
 #include "table/snapshot.pb.h"
@@ -23,15 +24,17 @@ class CodedTable {
   // An intact index's table, which outlives this.
   explicit CodedTable(const Snapshot& table);
 
-  // The coded rows of a CodedShard. They take the place of vectors, and so are declared as float32.
-  std::shared_ptr<arrow::Array> ReadCodedRows(Store& store, const RowRange& range) const;
+  // As ReadStoredRows, but the coded rows of a CodedShard take the vectors' place, declared as float32.
+  Batch Read(Store& store, const RowRange& range) const;
   // As FetchVectors. Returns how many bytes it read.
   uint64_t Fetch(Store& store, std::span<const StoredVector> vectors, char* out) const;
 
  private:
-  void ReadFile(Store& store, int number, const RowRange& live, char* out) const;
+  // Returns the other columns.
+  Batch ReadFile(Store& store, int number, const RowRange& live, char* out) const;
 
   const Snapshot& table_;
+  Snapshot without_vectors_;
   uint64_t vector_bytes_;
   std::vector<uint64_t> first_places_{0};  // Of each file, and where the last ends.
 };

@@ -82,21 +82,13 @@ IndexReader::IndexReader(const Plan& plan, Cache* cache)
       files_(plan, cache) {
   if (index_.has_narrowing())
     narrowing_ = std::make_shared<NarrowingTest>(index_.narrowing(), plan.base().spec().where());
-  if (plan.layout().holds_codes()) {
-    coded_.emplace(index_.table());
-    without_vectors_ = index_.table();
-    without_vectors_.clear_vector_column();
-    without_vectors_.clear_dims();
-  }
+  if (plan.layout().holds_codes()) coded_.emplace(index_.table());
 }
 
 Rows IndexReader::Read(Store& store, const RowRange& range, Counters& counters) const {
   Rows rows;
   files_.ReadRows(store, counters, [&](Store& source) {
-    arrow::ArrayVector columns =
-        ReadStoredRows(source, coded_ ? without_vectors_ : index_.table(), range)->columns();
-    if (coded_) columns[kIndexVector] = coded_->ReadCodedRows(source, range);
-    const Batch stored = ToBatch(std::move(columns));
+    const Batch stored = coded_ ? coded_->Read(source, range) : ReadStoredRows(source, index_.table(), range);
     rows = AsRowsOfBase(source, range, stored);
     return narrowing_ ? stored : rows.batch;
   });

@@ -38,7 +38,6 @@ class IndexReader {
   IndexFiles files_;
   std::shared_ptr<const NarrowingTest> narrowing_;
   std::optional<CodedTable> coded_;
-  Snapshot without_vectors_;
 };
 
 }  // namespace nearjoin

@@ -36,7 +36,7 @@ constexpr uint64_t kFewestRowsToProbeForSmallBatch = 50'000;
 // More queries repay the preparing of a shard that prunes.
 constexpr uint64_t kMostExactQueriesForCodes = 2048;
 constexpr uint64_t kFetchesPerNeighbour = 4;
-constexpr uint64_t kBytesWorthARequest = 512 << 10;  // To S3.
+constexpr uint64_t kBytesWorthARequest = 2 * kMiB;  // To S3.
 
 bool MayApproximate(const Plan& plan) {
   return plan.spec().approx() && plan.spec().recall() < 1 && ExpectedMatches(plan.queries()) > 0 &&

@@ -79,6 +79,7 @@ class InputFile {
 
   // The disk is asked for all that the page cache lacks, before any of that is waited for.
   bool Fill(std::span<const Excerpts::Range> ranges) const {
+    posix_fadvise(file_.fd(), 0, 0, POSIX_FADV_RANDOM);
     std::vector<Excerpts::Range> lacking;
     {
       const auto held = deadline::HoldCaller();

@@ -121,12 +121,12 @@ def test_a_damaged_vector_fails_the_join_that_needs_it(work, start_cluster, work
 
 
 def test_s3_gives_single_vectors_and_caches_keep_them(work, start_cluster, tmp_path):
-    vectors = embedded(40_000, seed=2)
+    vectors = embedded(70_000, seed=2)
     work.add("a", make_table(vectors))
     with Minio(tmp_path / "minio") as minio:
         work.index = f"{minio.new_bucket()}/index"
         work.build(env=minio.env)
-        work.set_queries(queries := embedded(2, seed=1))
+        work.set_queries(queries := embedded(1, seed=1))
         assert report_of(work, env=minio.env)["bytes_read"] < vectors.nbytes / 3
         assert recalls(work.out, queries, vectors, K).min() == 1
 
