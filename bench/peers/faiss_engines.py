@@ -1,6 +1,7 @@
 """Faiss: brute force, and IVF in five forms."""
 
 import io
+import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, redirect_stdout
@@ -119,7 +120,8 @@ def build(base: Floats, metric: str, knobs: Knobs) -> Index:
 def load(folder: Path, knobs: Knobs) -> Index:
     if knobs.engine == EXACT:
         return BruteForce(np.load(folder / "base.npy", mmap_mode="r"), faiss.METRIC_INNER_PRODUCT)
-    return Ivf(faiss.read_index(str(folder / "index.faiss")))
+    flags = faiss.IO_FLAG_MMAP_IFC if "MAP_INDEX" in os.environ else 0
+    return Ivf(faiss.read_index(str(folder / "index.faiss"), flags))
 
 
 def describe() -> str:
