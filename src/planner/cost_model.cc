@@ -188,7 +188,8 @@ class Model {
         ivf::SievingPays(shape_.queries, shape_.k, shape_.base_rows, shape_.lists, shape_.probes))
       pairs = std::min(pairs, pairs * kSievedPair + neighbours * kPairsPerSievedNeighbour);
     const double scan = pairs * (1 + kStripeCost * std::log(thinning)) + shape_.lists * kPairsPerCentroid;
-    const double fetched = layout.values_on_scratch() ? neighbours * Shuffle(layout) : 0;
+    const double fetches = shape_.coded_bytes > 0 ? kFetchesPerNeighbour : layout.values_on_scratch() ? 1 : 0;
+    const double fetched = fetches * neighbours * Shuffle(layout);
     // In the other sweeps, few blocks or few queries take part in a pass.
     const double carried =
         (layout.passes() - 1) * (shape_.query_bytes() + 2 * neighbours * kCarriedCandidateBytes);
@@ -204,6 +205,8 @@ class Model {
   uint64_t WantedBlockRows(const Layout& layout, uint32_t workers) const {
     if (tuning_.block_rows() > 0) return tuning_.block_rows();
     const auto queries = static_cast<double>(shape_.queries);
+    // Each block unpacks nearly all codes anew.
+    if (shape_.coded_bytes > 0) return workers > 1 ? 1024 : 4096;
     const bool is_probed = shape_.lists > 0 || shape_.has_keys;
     const double efficient =
         std::max(is_probed ? 1 << 15 : 1 << 13, 2048 * static_cast<int>(fleet_.threads()));

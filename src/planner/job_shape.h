@@ -15,6 +15,8 @@ struct Likeness {
   double unanswered = 1;            // The share of the blocks.
 };
 
+inline constexpr uint64_t kFetchesPerNeighbour = 4;  // From a stripe of codes.
+
 struct JobShape {
   uint64_t queries = 0;
   uint64_t base_rows = 0;

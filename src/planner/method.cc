@@ -1,6 +1,7 @@
 #include "planner/method.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "base/reading_room.h"
 #include "index/freshness.h"
@@ -15,6 +16,7 @@
 #include "partition/stretches.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
+#include "planner/job_shape.h"
 #include "store/url.h"
 #include "table/snapshot.h"
 
@@ -35,8 +37,8 @@ constexpr uint64_t kMostIndexRowsPerRowToRead = 4;
 constexpr uint64_t kFewestRowsToProbeForSmallBatch = 50'000;
 // More queries repay the preparing of a shard that prunes.
 constexpr uint64_t kMostExactQueriesForCodes = 2048;
-constexpr uint64_t kFetchesPerNeighbour = 4;
 constexpr uint64_t kBytesWorthARequest = 2 * kMiB;  // To S3.
+constexpr uint64_t kBytesWorthACachedRead = 32 << 10;
 
 bool MayApproximate(const Plan& plan) {
   return plan.spec().approx() && plan.spec().recall() < 1 && ExpectedMatches(plan.queries()) > 0 &&
@@ -107,6 +109,16 @@ bool NarrowingPays(const Plan& plan, const IndexInput& index) {
          kMostIndexRowsPerRowToRead * RowsToRead(plan.base()) >= index.table().rows();
 }
 
+// But for the few files that a refresh may have added.
+bool IsCached(const Snapshot& index, const Fleet& fleet) {
+  std::unordered_set<uint32_t> marks;
+  for (const CacheContents& cache : fleet.caches()) marks.insert(cache.marks().begin(), cache.marks().end());
+  uint64_t lacking = 0;
+  for (const DataFile& file : index.files())
+    lacking += marks.contains(Cache::MarkOf(file.url())) ? 0 : file.rows();
+  return 20 * lacking < index.rows();
+}
+
 bool ProbingPaysInSmallBatch(const Plan& plan) {
   return MayApproximate(plan) && IsSmallBatch(plan) &&
          ExpectedMatches(plan.queries()) >= 2 * ExpectedSampleSize(plan) &&
@@ -147,9 +159,11 @@ bool CodesPay(const Plan& plan, const Fleet& fleet) {
   const uint64_t queries = ExpectedMatches(plan.queries());
   if (!plan.has_approx() && queries > kMostExactQueriesForCodes) return false;
   const Snapshot& index = IndexOf(plan)->table();
-  const uint64_t requests = kFetchesPerNeighbour * queries * NeighboursSought(spec);
-  return !IsS3(spec.index()) || 2 * fleet.caches_size() > static_cast<int>(fleet.workers()) ||
-         requests * kBytesWorthARequest < index.rows() * index.dims() * sizeof(float);
+  const uint64_t worth = IsS3(spec.index()) && !IsCached(index, fleet) ? kBytesWorthARequest
+                         : fleet.caches().empty()                      ? 0
+                                                                       : kBytesWorthACachedRead;
+  return kFetchesPerNeighbour * queries * NeighboursSought(spec) * worth <
+         index.rows() * index.dims() * sizeof(float);
 }
 
 }  // namespace nearjoin

@@ -1,6 +1,7 @@
 #include "store/cached_store.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace nearjoin {
 
@@ -44,16 +45,27 @@ bool CachedStore::PutIfAbsent(const std::string& url, std::string_view bytes) {
 }
 
 void CachedStore::ReadExcerpts(const std::vector<Excerpts>& all) {
-  constexpr uint32_t kRangesWorthAPiece = 4;
+  constexpr uint32_t kRangesWorthAPiece = 2;
   std::vector<Excerpts> lacking;
   for (const auto& [object, ranges] : all) {
     std::map<uint64_t, uint32_t> ranges_of_piece;
     for (const Excerpts::Range& range : ranges) ++ranges_of_piece[range.offset / kPieceBytes];
     Excerpts rest{object};
+    // A full cache may refuse it.
+    std::optional<uint64_t> fetched;
+    std::string whole;
     for (const auto& [offset, out] : ranges) {
       const uint64_t piece = offset / kPieceBytes;
-      if (ranges_of_piece[piece] >= kRangesWorthAPiece || cache_.Has(use_, {object, piece})) {
+      const uint64_t within = offset % kPieceBytes;
+      const bool is_long = within + out.size() > kPieceBytes || out.size() >= kPieceBytes / 8;
+      if (is_long || (piece != fetched && cache_.Has(use_, {object, piece}))) {
         Read(object, offset, out);
+      } else if (ranges_of_piece[piece] >= kRangesWorthAPiece) {
+        Require(offset + out.size() <= object.size, "a read within its file");
+        urls_.insert(object.url);
+        whole.resize(std::min(kPieceBytes, object.size - piece * kPieceBytes));
+        if (std::exchange(fetched, piece) != piece) Fetch(object, piece, whole);
+        bytes_ += whole.copy(out.data(), out.size(), within);
       } else {
         rest.ranges.push_back({offset, out});
         bytes_ += out.size();

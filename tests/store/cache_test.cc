@@ -65,6 +65,19 @@ class CacheTest : public testing::Test {
   Cache::Use use_{};
 };
 
+TEST_F(CacheTest, ExcerptsFetchAPieceOnceEvenIfThereIsNoRoomForIt) {
+  const ObjectInfo object = Put("/index/a", 2 * kPiece);
+  Restart(kPiece / 2);
+  std::string read(50, '\0');
+  Excerpts wanted{object, {{kPiece + 7, std::span(read).first(1)}}};
+  for (uint64_t i = 1; i < read.size(); ++i)
+    wanted.ranges.push_back({1000 * i, std::span(read).subspan(i, 1)});
+  CachedStore(store_, *cache_, use_).ReadExcerpts({wanted});
+  EXPECT_EQ(store_.bytes, kPiece + 1);
+  const std::string content = store_.Get(object.url).value();
+  for (const auto& [offset, out] : wanted.ranges) EXPECT_EQ(out[0], content[offset]);
+}
+
 TEST_F(CacheTest, AFileIsFetchedInOneRequestAndOutlastsTheProcess) {
   const ObjectInfo object = Put("/index/a", 3 * kPiece + 5);
   EXPECT_EQ(ExpectTrueBytes(object), 0);

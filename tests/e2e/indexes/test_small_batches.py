@@ -130,15 +130,16 @@ def test_s3_gives_single_vectors_and_caches_keep_them(work, start_cluster, tmp_p
         assert report_of(work, env=minio.env)["bytes_read"] < vectors.nbytes / 3
         assert recalls(work.out, queries, vectors, K).min() == 1
 
-        work.set_queries(queries := embedded(100, seed=1))
+        work.set_queries(queries := embedded(50, seed=1))
         assert report_of(work, env=minio.env)["bytes_read"] > vectors.nbytes
         reports = []
-        for is_damaged in (False, False, True):
+        # The first join fills the caches with vectors, and the second with codes.
+        for is_damaged in (False, False, False, True):
             for piece in tmp_path.glob("cache/*/*") if is_damaged else []:
                 piece.write_bytes(piece.read_bytes().replace(b"a", b"b"))
-            cluster = start_cluster(2, "--cache", tmp_path / "cache", env=minio.env)
+            cluster = start_cluster(2, "--cache", tmp_path / "cache", "--cache-size", "1G", env=minio.env)
             reports.append(report_of(work, "--cluster", cluster.file, env=minio.env))
             cluster.down()
             assert recalls(work.out, queries, vectors, K).min() == 1
-        assert reports[1]["bytes_read"] < vectors.nbytes / 50
-        assert reports[1]["bytes_from_cache"] < vectors.nbytes / 2
+        assert reports[2]["bytes_read"] < vectors.nbytes / 50
+        assert reports[2]["bytes_from_cache"] < vectors.nbytes / 2
