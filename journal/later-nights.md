@@ -44,8 +44,8 @@ could mean drift. When 5% of 400,000 real embeddings came as a whole new topic, 
 ## Folding
 
 Changes fall on all runs alike, so on night 13 all had an eighth hidden, and the whole index was due. Keeping to an eighth costs at least 8% of it a night. Now only the most wasteful runs may be rewritten: three
-times the share that changed, and an eighth at most. The price is more hidden rows, which a new worker must read: with a quarter of the caches lost, night 5 read 36%, and night 31 read 42%.
-Without the bound of an eighth, a `MERGE` of every file counted as a change of everything, and wrote 65%.
+times the share that changed, and an eighth at most. The price is more hidden rows, which a new worker must read: with a quarter of the caches lost, night 5 read 36%, and night 31 read 43% (45.0% at 64 dims).
+Without the bound of an eighth, a `MERGE` of every file counted as a change of everything, and wrote 65%. It now writes 18.5%.
 
 A merge of small files takes the smallest, and then any that are not much larger. Runs differ in that ratio, so that they fall out of step. At 256 dims a refresh wrote 1.7% at first, 9.7% at most, and 8.2% on night 30.
 
