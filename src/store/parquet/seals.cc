@@ -117,8 +117,12 @@ PageMarks::PageMarks(const parquet::ColumnChunkMetaData& chunk) {
   std::ranges::sort(marks_);
 }
 
+bool PageMarks::Has(std::string_view header, uint64_t offset_in_chunk) const {
+  return std::ranges::binary_search(marks_, MarkOf(Crc32(header), offset_in_chunk));
+}
+
 void PageMarks::Check(std::string_view header, uint64_t offset_in_chunk) const {
-  if (!empty() && !std::ranges::binary_search(marks_, MarkOf(Crc32(header), offset_in_chunk)))
+  if (!empty() && !Has(header, offset_in_chunk))
     throw std::runtime_error("a page header does not match its checksum");
 }
 

@@ -46,6 +46,7 @@ class PageMarks {
   explicit PageMarks(const parquet::ColumnChunkMetaData& chunk);
 
   bool empty() const { return marks_.empty(); }
+  bool Has(std::string_view header, uint64_t offset_in_chunk) const;
   void Check(std::string_view header, uint64_t offset_in_chunk) const;
 
  private:

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/arithmetic.h"
 #include "base/checksum.h"
 #include "base/reading_room.h"
 #include "store/parquet/footer.h"
 #include "table/file/file_errors.h"
+#include "table/parquet/vector_writer.h"
 
 namespace nearjoin::table {
 namespace {
@@ -272,6 +274,29 @@ uint64_t ColumnChunk::LikelyEnd(uint64_t rows) const {
                       std::clamp(whole_pages * bytes, share * bytes, share * bytes + kMostSpareBytes));
 }
 
+// Whether this is the first page of a sealed chunk from WriteDenseVectors, whose full pages have equal rows.
+bool ColumnChunk::BeginsDenseVectors() const {
+  return page_.offset == start_ && !marks_.empty() && !codec_ && even_length_ > 0 &&
+         even_length_ <= header().values && column_->max_repetition_level() == 1 &&
+         IsFullDensePage(header(), even_length_, parquet::GetTypeByteSize(column_->physical_type())) &&
+         DivideUp(rows_ * even_length_, header().values) == data_pages_;
+}
+
+// Those pages should have equal bytes too. A page's mark covers its offset, so it proves a jump right.
+void ColumnChunk::JumpTowards(uint64_t target, uint64_t end, uint64_t& stop) {
+  const uint64_t page_bytes = page_.end() - start_;
+  // The last page has a header of another length.
+  const uint64_t pages = std::min(target / header().values, std::max<uint64_t>(data_pages_, 2) - 2);
+  stop = start_ + DivideUp(end, header().values) * page_bytes;
+  read_ahead_end_ = stop;
+  const uint64_t skipped = pages * page_bytes;
+  if (start_ + skipped + kUsualHeaderBytes > end_ ||
+      !marks_.Has(std::string_view(*Fetch(start_ + skipped, header().header_bytes)), skipped))
+    return;
+  before_ = pages * header().values;
+  MoveTo(start_ + skipped);
+}
+
 void ColumnChunk::Seek(uint64_t first, uint64_t count, const SeekPoints* points) {
   const uint64_t scale = std::max<uint64_t>(even_length_, 1);
   const uint64_t target = first * scale;
@@ -294,6 +319,7 @@ void ColumnChunk::Seek(uint64_t first, uint64_t count, const SeekPoints* points)
   bool found = MoveTo(offset);
   Expect(!found || offset != start_ || !IsCountedByLevels() || BeginsWithRow(),
          "a column begins inside a row");
+  if (found && BeginsDenseVectors()) JumpTowards(target, target + count * scale, stop);
   while (found && before_ + Extent() <= target) {
     read_ahead_end_ = header().stored_bytes < kLeastJumpBytes ? stop : 0;
     found = Next();

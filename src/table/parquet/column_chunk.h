@@ -107,6 +107,8 @@ class ColumnChunk {
   BufferPtr Load(const Page& page);
   BufferPtr LoadOrReuse(const Page& page);
   bool MoveTo(uint64_t offset);
+  bool BeginsDenseVectors() const;
+  void JumpTowards(uint64_t target, uint64_t end, uint64_t& stop);
   uint64_t LikelyEnd(uint64_t rows) const;
   double BytesOfRows(double rows) const { return static_cast<double>(end_ - start_) * rows / rows_; }
   // Worth reading to save a request.

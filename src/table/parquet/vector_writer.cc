@@ -36,6 +36,11 @@ uint64_t LongestHeader(int64_t values, uint64_t body_bytes) {
   return PlainPageHeader(values, body_bytes, INT32_MAX).size();
 }
 
+int64_t FullBodyBytes(int64_t dims, int64_t width) {
+  const int64_t rows = RowsPerPage(dims * width);
+  return std::ssize(Repetitions(rows, dims) + Definitions(rows * dims, 1, 1)) + rows * dims * width;
+}
+
 }  // namespace
 
 bool IsDenseVectors(const arrow::Array& column, const arrow::DataType& stored) {
@@ -80,15 +85,19 @@ void WriteDenseVectors(const arrow::Array& column, std::string& file,
                /*dictionary_fallback=*/false, {}, {{parquet::Encoding::PLAIN, pages}});
 }
 
+bool IsFullDensePage(const PageHeader& header, int64_t dims, int64_t width) {
+  return header.values == RowsPerPage(dims * width) * dims &&
+         header.stored_bytes == FullBodyBytes(dims, width) &&
+         header.header_bytes == LongestHeader(header.values, header.stored_bytes);
+}
+
 DenseVectorOffsets::DenseVectorOffsets(const parquet::ColumnChunkMetaData& chunk, uint32_t dims)
     : start_(chunk.data_page_offset()),
       bytes_(chunk.total_compressed_size()),
       rows_(chunk.num_values() / dims),
       row_bytes_(int64_t{dims} * parquet::GetTypeByteSize(chunk.type())),
       page_rows_(RowsPerPage(row_bytes_)) {
-  const int64_t body_bytes =
-      std::ssize(Repetitions(page_rows_, dims) + Definitions(page_rows_ * dims, 1, 1)) +
-      page_rows_ * row_bytes_;
+  const int64_t body_bytes = FullBodyBytes(dims, row_bytes_ / dims);
   page_bytes_ = static_cast<int64_t>(LongestHeader(page_rows_ * dims, body_bytes)) + body_bytes;
 }
 

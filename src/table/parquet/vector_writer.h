@@ -6,6 +6,8 @@
 
 #include <string>
 
+#include "store/parquet/page_header.h"
+
 namespace nearjoin::table {
 
 // Whether `column` is a fixed-size list of floats with no nulls, and `stored` a list of the same floats.
@@ -14,6 +16,9 @@ bool IsDenseVectors(const arrow::Array& column, const arrow::DataType& stored);
 // Appends such a column as one chunk of plain, uncompressed pages. All but the last are equally long.
 void WriteDenseVectors(const arrow::Array& column, std::string& file,
                        parquet::ColumnChunkMetaDataBuilder& chunk);
+
+// Whether the header has just the sizes that WriteDenseVectors gives a full page, at `width` bytes a value.
+bool IsFullDensePage(const PageHeader& header, int64_t dims, int64_t width);
 
 // Where each vector of such a chunk lies in its file.
 class DenseVectorOffsets {

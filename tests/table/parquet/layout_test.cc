@@ -276,6 +276,25 @@ TEST_F(ParquetLayout, ALargeFileOfOurOwnOnS3TakesTwoRequests) {
   EXPECT_EQ(store.reads, 2);
 }
 
+TEST_F(ParquetLayout, AnyRowsOfOurOwnFileTakeAFewRequests) {
+  const Model model(12'000, 256);
+  Columns columns = model.ToColumns(arrow::float32());
+  columns[1].second =
+      Unwrap(arrow::compute::Cast(*columns[1].second, arrow::fixed_size_list(arrow::float32(), 256)));
+  const auto rows = BatchOf({columns[0], columns[1]});
+  spec.set_url("s3://bucket/t");
+  store.Put(spec.url(), EncodeParquet(*rows, rows->schema()));
+  Open();
+  // A group has 6,000 rows, and a page 257.
+  for (const uint64_t first : {0, 256, 257, 2569, 2570, 5700, 5910, 5911, 5999, 6000, 9000, 11'999}) {
+    for (const uint64_t count : {1, 2, 600}) {
+      store.reads = 0;
+      ExpectRange(model, columns, first, std::min(count, 6000 - first % 6000));
+      EXPECT_LE(store.reads, 4) << first;  // The footer, the first header, the vectors and the ids.
+    }
+  }
+}
+
 // Spark's legacy format and Hive give lists two levels, and Protocol Buffers' writer only one.
 TEST_F(ParquetLayout, LegacyLists) {
   using parquet::Repetition;
