@@ -39,3 +39,28 @@ If one is not, the verdict is a fault anyway, though its recall then means littl
 - `generate` writes 245 MB/s of local files on one core, against the 7 MB/s that the store takes from each worker.
 - In a container, a distributed MinIO waits for ever on addresses from 127.0.0.0/8. The test uses another address, in a network namespace.
 - Just after one of the 12 servers was cut off, parts of 3 s took 61 to 70 s. The next step ran at full speed.
+
+## Drawing the sample
+
+On the real fleet the step `sample` took 329 s, while all other machines waited. Each query was a read of its own: the footer, the ids, and the headers of
+the pages before its own, one request each. `generate` writes nine row groups of 29 pages to a file, and no page index. All 16 threads were in one file at a time.
+
+Measured on a busy machine: 1,000 queries from 16 files of 68 MB, 16 threads, MinIO behind 30 ms. The same rows are drawn as before.
+
+| Writer | Requests | MB | Seconds before, one run | After, three runs |
+|---|---|---|---|---|
+| `generate` | 16,236 to 1,160 | 531 to 334 | 41 | 3.7 to 5.6 |
+| pyarrow | 3,884 to 1,851 | 1,660 to 926 | 12.5 | 6.9 to 7.4 |
+| polars | 2,093 to 782 | 1,418 to 837 | 6.3 | 2.7 to 4.8 |
+| DuckDB | 5,550 to 827 | 34,301 to 3,545 | 58 | 9 to 15 |
+
+| Change | Its own gain |
+|---|---|
+| Each thread takes its own stretch of the sample, and keeps the last 16 MiB that it read | pyarrow: 3,884 to 2,077 requests. polars: 2,093 to 960. One server cannot show what spreading over files gains |
+| Any reader jumps to the right page of our own vectors. Full pages are alike, and the footer's mark for a header covers its offset, so a wrong jump shows | One row takes 4 requests, not 16 on average. With the first change, the sample takes 1,194 |
+| Rows share a read if they lie closer than the bytes that it last took to reach a row | DuckDB, whose pages have 67 MB here: 32 GB to 3.5 GB. The others: 3 to 19% fewer requests |
+
+At the real run's 50 requests a second, the rows would now take 23 s, and less if 16 files on different servers answer faster than one. That is a projection.
+
+Not built: a page index in our files, since its offsets would keep chunks from being moved between files as they are. Nor runs of adjacent rows, as the base's
+sample has: neighbours may be alike, so the recall's error would grow.

@@ -4,10 +4,12 @@
 #include <format>
 #include <mutex>
 
+#include "base/arithmetic.h"
 #include "base/hash.h"
 #include "exchange/batches.h"
 #include "plan/condition.h"
 #include "plan/spec.h"
+#include "store/rereading_store.h"
 #include "table/joined_tables.h"
 #include "table/stored_listing.h"
 #include "tools/recorded_inputs.h"
@@ -18,6 +20,7 @@ namespace nearjoin::tools {
 namespace {
 
 constexpr size_t kSampledFiles = 16;
+constexpr uint64_t kRereadBytes = 16 * kMiB;
 
 PinnedInput PinInput(Store& store, const TableSpec& spec, const std::string& side, uint32_t parts,
                      Pool& pool) {
@@ -64,6 +67,28 @@ void ChooseSample(Store& store, uint64_t wanted, uint64_t seed, Pinned& pinned, 
   }
 }
 
+// The positions ascend.
+void ReadScatteredRows(Store& store, const Snapshot& table, std::span<const uint64_t> positions,
+                       const std::function<void(size_t, const Rows&)>& visit) {
+  RereadingStore rereading(store, kRereadBytes);
+  const uint64_t row_bytes = RowBytes(table);
+  // Where it takes many bytes to reach a row, as in a giant page, rows within as many share one read.
+  uint64_t reach = 0;
+  for (size_t next = 0; next < positions.size();) {
+    const size_t end = std::ranges::upper_bound(positions, positions[next] + reach) - positions.begin();
+    const uint64_t count = positions[end - 1] + 1 - positions[next];
+    const uint64_t fetched_before = rereading.fetched_bytes();
+    const Rows rows = ReadRows(rereading, table, RangeOf(positions[next], count));
+    const uint64_t fetched_rows = (rereading.fetched_bytes() - fetched_before) / row_bytes;
+    reach = std::clamp(fetched_rows, count, count + kRangeBytes / row_bytes) - count;
+    for (const auto valid = rows.positions(); next < end; ++next) {
+      const auto row = std::ranges::equal_range(valid, positions[next]);
+      visit(next,
+            {Take(rows.batch, ToArray(std::vector<uint64_t>(row.size(), row.begin() - valid.begin())))});
+    }
+  }
+}
+
 }  // namespace
 
 Pinned Pin(Store& store, const JobSpec& job, uint64_t sample_size, uint32_t parts, Pool& pool) {
@@ -105,17 +130,23 @@ OpenedTables OpenTables(Store& store, const JobSpec& job, const Pinned& pinned, 
   return tables;
 }
 
-Rows SampleRow(Store& store, const Pinned& pinned, const Snapshot& queries, size_t place) {
+void ForEachSampleRow(Store& store, const Pinned& pinned, const Snapshot& queries, Pool& pool,
+                      const std::function<void(size_t, const Rows&)>& visit) {
+  const size_t size = pinned.sample_positions_size();
   if (pinned.sample_schema() == queries.attribute_schema())
-    return {UnsealBatch(pinned.sample_rows(place), place)};
-  return ReadRows(store, queries, RangeOf(pinned.sample_positions(place), 1));
+    return pool.ParallelFor(
+        size, [&](size_t place) { visit(place, {UnsealBatch(pinned.sample_rows(place), place)}); });
+  // Each thread has its own stretch of the table, and so its own files and servers.
+  pool.ParallelRanges(size, 1 + size / pool.width(), [&](size_t begin, size_t end) {
+    ReadScatteredRows(store, queries, {pinned.sample_positions().data() + begin, end - begin},
+                      [&](size_t i, const Rows& row) { visit(begin + i, row); });
+  });
 }
 
 void KeepSampleRows(Store& store, Pinned& pinned, const Snapshot& queries, Pool& pool) {
   std::vector<std::string> rows(pinned.sample_positions_size());
-  pool.ParallelFor(rows.size(), [&](size_t place) {
-    rows[place] = SealBatch(SampleRow(store, pinned, queries, place).batch, place);
-  });
+  ForEachSampleRow(store, pinned, queries, pool,
+                   [&](size_t place, const Rows& row) { rows[place] = SealBatch(row.batch, place); });
   pinned.mutable_sample_rows()->Assign(rows.begin(), rows.end());
   pinned.set_sample_schema(queries.attribute_schema());
 }

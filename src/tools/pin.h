@@ -23,8 +23,10 @@ struct OpenedTables {
 };
 OpenedTables OpenTables(Store& store, const JobSpec& job, const Pinned& pinned, Share share, Pool& pool);
 
-// The row of a sampled query, or none if it is invalid. It comes from `pinned` after KeepSampleRows.
-Rows SampleRow(Store& store, const Pinned& pinned, const Snapshot& queries, size_t place);
+// Calls visit(place in the sample, its row) on the pool's threads. An invalid query has no row. They come
+// from `pinned` after KeepSampleRows.
+void ForEachSampleRow(Store& store, const Pinned& pinned, const Snapshot& queries, Pool& pool,
+                      const std::function<void(size_t, const Rows&)>& visit);
 void KeepSampleRows(Store& store, Pinned& pinned, const Snapshot& queries, Pool& pool);
 
 }  // namespace nearjoin::tools

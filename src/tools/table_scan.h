@@ -16,13 +16,16 @@ inline TableSpec ShareOf(TableSpec table, Share share) {
   return table;
 }
 
+inline constexpr uint64_t kRangeBytes = uint64_t{16} << 20;
+
+inline uint64_t RowBytes(const Snapshot& table) {
+  return (table.dims() + 1) * sizeof(float) + table.attribute_bytes() / (table.rows() + 1);
+}
+
 inline void ForEachRange(Store& store, const Snapshot& table, Pool& pool,
                          const std::function<void(const Rows&)>& visit) {
-  constexpr uint64_t kRangeBytes = uint64_t{16} << 20;
-  const uint64_t row_bytes =
-      (table.dims() + 1) * sizeof(float) + table.attribute_bytes() / (table.rows() + 1);
   const auto ranges =
-      CutRanges(table, std::min(1 + kRangeBytes / row_bytes, 1000 + table.rows() / pool.width()));
+      CutRanges(table, std::min(1 + kRangeBytes / RowBytes(table), 1000 + table.rows() / pool.width()));
   pool.ParallelFor(ranges.size(), [&](size_t i) { visit(ReadRows(store, table, ranges[i])); });
 }
 

@@ -175,7 +175,8 @@ class Verifier {
     if (!share_) {
       ForEachRange(store_, queries_, pool_, take);
     } else {
-      pool_.ParallelFor(sample_.size(), [&](size_t i) { take(SampleRow(store_, pinned_, queries_, i)); });
+      ForEachSampleRow(store_, pinned_, queries_, pool_,
+                       [&](size_t /*place*/, const Rows& row) { take(row); });
     }
     std::erase_if(tallies_, [](const Tally& query) { return query.position == UINT64_MAX; });
     std::ranges::sort(tallies_, {}, &Tally::tag);

@@ -1,6 +1,10 @@
 #include "tools/verify.h"
 
+#include <numeric>
+
+#include "exchange/batches.h"
 #include "support/tables.h"
+#include "tools/pin.h"
 
 namespace nearjoin {
 namespace {
@@ -124,6 +128,43 @@ TEST_F(Verifier, ScoresDistanceAndCosine) {
   job.clear_max_distance();
   job.set_metric(JobSpec::COSINE);
   EXPECT_THAT(Judge("[1, 1, 1, 1], [2, 1, 40, 1]").faults, IsEmpty());
+}
+
+class SampleRows : public TableTest {
+ protected:
+  static constexpr int kDims = 256;
+
+  // From one row group of another writer's.
+  void ReadOneRowIn(size_t stride, size_t rows, parquet::WriterProperties::Builder* properties) {
+    std::vector<float> values(rows * kDims);
+    std::iota(values.begin(), values.end(), 0);
+    const auto vectors = Unwrap(arrow::FixedSizeListArray::FromArrays(ToArray(std::move(values)), kDims));
+    spec.set_url("s3://bucket/t");
+    store.Put(spec.url(), ParquetOf({{"vector", vectors}}, rows, properties->disable_dictionary()->build()));
+    Open();
+    tools::Pinned pinned;
+    for (size_t row = stride / 2; row < rows; row += stride) pinned.add_sample_positions(row);
+    store.reads = store.bytes_read = 0;
+    std::vector<uint64_t> found(pinned.sample_positions_size());
+    tools::ForEachSampleRow(store, pinned, snapshot, pool, [&](size_t place, const Rows& row) {
+      found[place] += static_cast<uint64_t>(VectorsOf(row).at(0).back()) / kDims;
+    });
+    EXPECT_THAT(found, testing::ElementsAreArray(pinned.sample_positions()));
+  }
+};
+
+TEST_F(SampleRows, ShareOneWalkOverThePages) {
+  ReadOneRowIn(800, 16'000, parquet::WriterProperties::Builder().data_pagesize(256 << 10));
+  EXPECT_LE(store.reads, 63 + 20 + 1);  // Each header, each row and the footer.
+}
+
+TEST_F(SampleRows, ShareReadsOfAGiantPage) {
+  ReadOneRowIn(200, 19'000,
+               parquet::WriterProperties::Builder()
+                   .data_pagesize(1 << 30)
+                   ->compression(parquet::Compression::SNAPPY)
+                   ->enable_page_checksum());
+  EXPECT_LT(store.bytes_read, 4 * store.Stat(spec.url())->size);
 }
 
 }  // namespace
