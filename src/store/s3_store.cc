@@ -8,11 +8,13 @@
 #include <aws/s3/model/ListObjectsV2Request.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <set>
 
 #include "base/arithmetic.h"
 #include "base/pool.h"
+#include "store/numbered_keys.h"
 #include "store/s3_calls.h"
 #include "store/s3_pace.h"
 #include "store/s3_parts.h"
@@ -31,6 +33,7 @@ constexpr size_t kMaxPutBytes = 256 * kMiB;
 constexpr int kRounds = 3;
 // A server takes about a second over each page of keys.
 constexpr size_t kDeletesAtOnce = 8;
+constexpr size_t kPagesAtOnce = 16;
 
 // The SDK takes any XML for a listing, such as a proxy's page, and finds no keys in it.
 model::ListObjectsV2Outcome RequireListing(model::ListObjectsV2Outcome outcome) {
@@ -50,17 +53,42 @@ std::string KeyIn(const model::ListObjectsV2Result& page, const std::string& key
 // subfolder, or an object that some tool made to stand for a folder. "//" makes a folder with an empty name.
 using Page = std::vector<ObjectInfo>;
 
+model::ListObjectsV2Request RequestToList(const std::string& folder, const KeyQuery& query) {
+  const S3Location location(folder + "/");
+  model::ListObjectsV2Request request;
+  request.WithBucket(location.bucket).SetPrefix(location.key + query.prefix);
+  if (!query.after.empty()) request.SetStartAfter(location.key + query.after);
+  if (!query.token.empty()) request.SetContinuationToken(query.token);
+  if (query.wants_one) request.SetMaxKeys(1);
+  return request;
+}
+
+KeyPage PageIn(const model::ListObjectsV2Result& result, const std::string& folder) {
+  const size_t folder_bytes = S3Location(folder + "/").key.size();
+  const auto relative = [&](const std::string& key) { return KeyIn(result, key).substr(folder_bytes); };
+  KeyPage page{.token = result.GetIsTruncated() ? result.GetNextContinuationToken() : ""};
+  for (const auto& object : result.GetContents()) {
+    page.objects.push_back({relative(object.GetKey()), static_cast<uint64_t>(object.GetSize()),
+                            VersionOf(object.GetETag()), object.GetLastModified().Millis()});
+  }
+  for (const auto& subfolder : result.GetCommonPrefixes())
+    page.objects.push_back({relative(subfolder.GetPrefix())});
+  return page;
+}
+
 class S3Store final : public Store {
  public:
   std::vector<ObjectInfo> List(const std::string& folder) override {
-    std::vector<ObjectInfo> objects;
-    ListPages(folder, /*shallow=*/false, [&](Page& page) {
-      for (ObjectInfo& object : page) {
-        object.url = std::format("{}/{}", folder, object.url);
-        if (!object.url.ends_with('/')) objects.push_back(std::move(object));
-      }
-    });
-    std::ranges::sort(objects, {}, &ObjectInfo::url);  // Directory buckets list in no order.
+    auto [objects, token] = PageOf(folder, {});
+    if (!token.empty()) {
+      const auto take = [&](Page& page) { std::ranges::move(page, std::back_inserter(objects)); };
+      auto rest = ListNumberedKeys(objects, std::bind_front(&S3Store::TryPages, this, folder));
+      rest ? take(*rest) : ListPages(folder, /*shallow=*/false, take, token);
+    }
+    for (ObjectInfo& object : objects) object.url = std::format("{}/{}", folder, object.url);
+    std::erase_if(objects, [](const ObjectInfo& object) { return object.url.ends_with('/'); });
+    std::ranges::sort(objects, {}, &ObjectInfo::url);
+    objects.erase(std::ranges::unique(objects, {}, &ObjectInfo::url).begin(), objects.end());
     return objects;
   }
 
@@ -210,9 +238,13 @@ class S3Store final : public Store {
   }
 
   // XML cannot carry every key as it is.
-  model::ListObjectsV2Outcome ListPage(model::ListObjectsV2Request request) {
+  model::ListObjectsV2Outcome TryPage(model::ListObjectsV2Request request) {
     request.SetEncodingType(model::EncodingType::url);
-    return retries_.Run([&] { return RequireListing(session_.Send(&S3Client::ListObjectsV2, request)); });
+    return RequireListing(session_.Send(&S3Client::ListObjectsV2, request));
+  }
+
+  model::ListObjectsV2Outcome ListPage(const model::ListObjectsV2Request& request) {
+    return retries_.Run([&] { return TryPage(request); });
   }
 
   // The reply to a HEAD has no body, so wrong keys and an expired token look alike, as do a missing object
@@ -272,28 +304,36 @@ class S3Store final : public Store {
     return UnconvincingReply("the store sent the wrong range");
   }
 
-  void ListPages(const std::string& folder, bool shallow, const std::function<void(Page&)>& take) {
-    const S3Location location(folder + "/");
-    model::ListObjectsV2Request request;
-    request.WithBucket(location.bucket).SetPrefix(location.key);
+  KeyPage PageOf(const std::string& folder, const KeyQuery& query, bool shallow = false) {
+    model::ListObjectsV2Request request = RequestToList(folder, query);
     if (shallow) request.SetDelimiter("/");
-    // Only IsTruncated tells the end: a page before it may be short, or empty.
-    for (bool more = true; more;) {
-      const auto result = ResultOf(ListPage(request), "list", folder);
-      const auto relative = [&](const std::string& key) {
-        return KeyIn(result, key).substr(location.key.size());
-      };
-      Page page;
-      for (const auto& object : result.GetContents()) {
-        page.push_back({relative(object.GetKey()), static_cast<uint64_t>(object.GetSize()),
-                        VersionOf(object.GetETag()), object.GetLastModified().Millis()});
-      }
-      for (const auto& subfolder : result.GetCommonPrefixes())
-        page.push_back({relative(subfolder.GetPrefix())});
-      take(page);
-      more = result.GetIsTruncated();
-      request.SetContinuationToken(result.GetNextContinuationToken());
-    }
+    return PageIn(ResultOf(ListPage(request), "list", folder), folder);
+  }
+
+  // Only the token tells the end: a page before it may be short, or empty.
+  void ListPages(const std::string& folder, bool shallow, const std::function<void(Page&)>& take,
+                 std::string token = "") {
+    do {
+      KeyPage page = PageOf(folder, {.token = token}, shallow);
+      take(page.objects);
+      token = std::move(page.token);
+    } while (!token.empty());
+  }
+
+  // Each gets one attempt, since the plain listing takes over after a fault, and has the retries.
+  std::optional<std::vector<KeyPage>> TryPages(const std::string& folder,
+                                               const std::vector<KeyQuery>& queries) {
+    std::vector<KeyPage> pages(queries.size());
+    std::atomic<bool> has_failed = false;
+    Pool(std::min(queries.size(), kPagesAtOnce)).ParallelFor(queries.size(), [&](size_t i) {
+      const auto outcome = TryPage(RequestToList(folder, queries[i]));
+      if (!outcome.IsSuccess()) return has_failed.store(true);
+      pages[i] = PageIn(outcome.GetResult(), folder);
+      deadline::NoteProgress();
+    });
+    if (has_failed) return std::nullopt;
+    deadline::NoteProgress();
+    return pages;
   }
 
   S3Session session_;

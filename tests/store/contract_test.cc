@@ -86,6 +86,14 @@ TEST_P(Contract, ListsAndDeletesMoreThanAPage) {
   EXPECT_THAT(Paths(), IsEmpty());
 }
 
+TEST_P(Contract, ListsNumberedNamesAndThoseBetweenThem) {
+  std::vector<std::string> names{"_SUCCESS", "p-09\u00e9", "p-0:", "p-0a", "p-1", "p-10/a", "p-9", "q"};
+  for (int number = 0; number < 1100; ++number) names.push_back(std::format("p-{:05}", number));
+  Pool(8).ParallelFor(names.size(), [&](size_t i) { store->Put(root + "/" + names[i], ""); });
+  std::ranges::sort(names);
+  EXPECT_EQ(Paths(), names);
+}
+
 TEST_P(Contract, ReadsOnlyThePinnedVersion) {
   const std::string url = root + "/object";
   store->Put(url, "0123456789");

@@ -301,6 +301,20 @@ TEST_F(S3Faults, AListingGoesOnPastAnEmptyPageAndSkipsFolderMarkers) {
               ElementsAre(Field(&ObjectInfo::url, url + "/a +"), Field(&ObjectInfo::url, url + "/z+z")));
 }
 
+TEST_F(S3Faults, AListingGoesOnPageByPageIfLongerPrefixesAreDenied) {
+  script = {[](const httplib::Request& request, httplib::Response& response) {
+    if (request.get_param_value("prefix") != "folder/") return Refuse(403, "AccessDenied")(request, response);
+    const bool is_first = !request.has_param("continuation-token");
+    Answer(
+        std::format("<ListBucketResult><Name>bucket</Name><IsTruncated>{}</IsTruncated>"
+                    "<NextContinuationToken>t</NextContinuationToken>"
+                    "<Contents><Key>folder/{}</Key></Contents></ListBucketResult>",
+                    is_first, is_first ? 1 : 2))(request, response);
+  }};
+  EXPECT_THAT(store->List(url),
+              ElementsAre(Field(&ObjectInfo::url, url + "/1"), Field(&ObjectInfo::url, url + "/2")));
+}
+
 TEST_F(S3Faults, AReplyThatIsNoListingIsNotAnEmptyFolder) {
   script = {Answer("<html><body>Welcome</body></html>")};
   EXPECT_THAT([&] { store->List(url); }, Fails(ErrorKind::kUnavailable, "not an S3 listing"));
