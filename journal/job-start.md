@@ -55,10 +55,43 @@ cures it with the short queues too. Other gathers are still bounded only by thei
 The steps from the sample to the lists then took 27 s: 7 to sample, 3 for the top and the sorting, 6 to grow, 6 to link and settle, and 6 to describe and join. Opening took 15 to 35 s,
 as the 100 workers shared a few cores; each task spends about 0.1 s on the listing.
 
+## The full job's start and end, on 600 real workers
+
+| Phase | Seconds | What it is made of, by a log of the same calls on one machine |
+|---|---|---|
+| Admission | 11.7 | About 43 calls in a row, of which 23 are pages of the base. The two tables are listed side by side |
+| Opening the files | 12.3 | 1,237 tasks of 20 footers and 2.5 s, for 599 slots. The last worker used no CPU, so it probably waited for the one slow set of servers |
+| Planning | 3.6 | 1.5 s of it in calls. The longest chain was a second look at the output: 12 calls |
+| After the last block | 12.5 | Two listings of 18 pages, the first of which took 4.5 s, and about 12 other calls in a row |
+
+| Change | Its own gain |
+|---|---|
+| Numbered keys are listed by ten prefixes at once (`store/numbered_keys`) | The base: 4 round trips, not 23. The parts, by the same rule: twice 3, not twice 18 |
+| The files of a task are rounded up, so that tasks fill two rounds of slots | 1,178 tasks. By arithmetic, up to 2.5 s |
+| The planning looks at the output only for a partition, whose types it must fit | 12 calls in a row fewer. The admission and the commit check as before |
+
+The plain way to list side by side is to give each request a `start-after` of its own. That lost: on MinIO with 240 drives, 22,888 keys took 4.9 to 5.8 s
+that way, and 1.3 to 1.7 s page by page. Each such request seems to make every drive walk the rest of the folder, while a prefix bounds the walk. MinIO gives no more
+than 1,000 keys a page, whatever is asked.
+
+Prefixes cost the store more too. Here 12 servers with 240 drives shared four busy cores, in three or four alternate runs:
+
+| 22,888 keys | Page by page | By prefixes |
+|---|---|---|
+| Requests | 23 | 34 |
+| Seconds, at 30 ms a call | 2.1 to 4.0 | 2.4 to 5.3 |
+| Seconds, at 200 ms a call | 6.6 to 8.4 | 2.4 to 5.0 |
+| CPU seconds of the server that answers | 1.1 to 1.4 | 1.1 to 1.8 |
+| CPU seconds for all drives | 2.3 to 3.5 | 3.6 to 6.1 |
+
+So a near store with few cores loses up to a second or two, and one that takes long over a page gains. The real one took 250 ms or more, and its drives had a machine each.
+None of these three changes has been timed there.
+
 ## What is left
 
 - The lists' 4.5 MB take 3 s more to reach every worker, since each passes them to four others. A narrower tree would have twice the levels for every small finding too.
 - The heaviest branch gathers 24 MB, while its worker also reads chunks.
 - A sample of up to 128 MiB trains in one task, because branches cost one process half a second, and the lists must not depend on the fleet. Here 82 MB took 5.6 s that way and 2.1 s in branches.
 - A table whose neighbouring rows are alike is sampled from 16 times the runs, and most of their bytes are dropped. That is 7% of the large job's base, and 2% of the full job's.
-- The full job was not run on a fleet of its size. Its 16,200 files would take 8 s to open, at 128 calls of 60 ms at once, and its lists about 9 s to relay.
+- Footers are read one at a time on each of 600 workers, since the fleet's first bound on calls is one a worker.
+- The commit lists the parts twice: to find tasks that must run again, and just before the log entry, in case of a vacuum. Both checks stay.

@@ -117,12 +117,16 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
   plan.clear_layout();
   plan.clear_steps();
   const auto output = OpenOutput(store, plan, store_pool);
+  // Only a partition's fit depends on the columns' types. The admission has checked any other result's.
+  const bool is_partition = plan.spec().has_partition();
   const std::function<void()> calls[] = {// What it stores must reach the leader.
                                          [&] { ledger.ReadRun(accepted.job_id(), accepted.run_id()); },
                                          [&] { PinInputs(plan, inputs, store, store_pool); },
-                                         [&] { output->Pin(); }};
+                                         [&] {
+                                           if (is_partition) output->Pin();
+                                         }};
   store_pool.ParallelFor(std::size(calls), [&](size_t call) { calls[call](); });
-  output->FitResult(plan);
+  if (is_partition) output->FitResult(plan);
   std::vector<Machine> machines;
   for (const Opening::Machine& machine : opening.machines())
     machines.push_back({machine.threads(), machine.memory_bytes(), machine.scratch_bytes(), machine.cache()});
@@ -178,10 +182,12 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
   layout.set_reads_per_fleet(FirstReadsOf(plan.fleet(), layout));
   const uint64_t slots =
       std::min(layout.reads_per_fleet(), plan.fleet().workers() * layout.reads_per_worker());
+  // Two rounds of tasks, since a few more would take a whole third. Each table may have a short one.
+  const uint64_t full_tasks = 2 * slots - inputs.tables.size();
   const uint64_t files_per_task =
       plan.spec().tuning().opens_on_workers()
           ? 1
-          : std::clamp(FilesIn(inputs) / slots / 2, kFewestFilesPerTask,
+          : std::clamp(DivideUp(FilesIn(inputs), full_tasks), kFewestFilesPerTask,
                        std::max(kUsualFilesPerTask, FilesIn(inputs) / kMostTasks));
 
   Step& surveying = *plan.add_steps();
