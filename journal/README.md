@@ -48,6 +48,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [The index: stored by runs of lists](index.md)
 - [An index that is true, quick to refresh, and opened without footers](index-refresh.md)
 - [An index that stays on the workers' disks](index-cache.md) (`--cache`)
+- [Small batches: stored codes with a proven bound](small-batches.md), and narrower filters
 - [A night that costs only what changed](later-nights.md) (`--deletion-vectors`)
 
 ## Tables

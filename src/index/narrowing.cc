@@ -18,8 +18,9 @@ using table::Operand;
 
 // Without the brackets that group nothing.
 const Condition& Bare(const Condition& condition) {
-  return condition.kind != Condition::kNot && condition.parts.size() == 1 ? Bare(condition.parts[0])
-                                                                          : condition;
+  const Condition* inner = &condition;
+  while (inner->kind != Condition::kNot && inner->parts.size() == 1) inner = inner->parts.data();
+  return *inner;
 }
 
 void ListTerms(const Condition& condition, std::vector<Condition>& terms) {

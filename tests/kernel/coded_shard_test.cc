@@ -92,10 +92,10 @@ TEST(CodedShard, EqualsBruteForce) {
       probes.Append(lists);
     }
     // Each is some row's very merit.
-    std::vector<double> floors;
+    std::vector<double> floors(search.queries.rows);
     const Hits plain = brute_force::Find(InputFor(base, metric), search);
     for (size_t query = 0; query < search.queries.rows; ++query)
-      floors.push_back(plain.merits[(plain.offsets[query] + plain.offsets[query + 1]) / 2]);
+      floors[query] = plain.merits[(plain.offsets[query] + plain.offsets[query + 1]) / 2];
     if (random() % 2 == 0) search.floors = floors;
     if (random() % 2 == 0) search.probes = {probes.offsets, probes.values};
     if (random() % 3 == 0)
