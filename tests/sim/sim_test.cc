@@ -136,6 +136,16 @@ TEST_F(Simulator, ASlowStoreAndAGracefulStopCauseNoMoreScoring) {
   EXPECT_EQ(CheckGracefulStop(RunAtScale(scale, Blow::kStopQuarter, 0.5)), "");
 }
 
+TEST_F(Simulator, ASlowShardCostsLittleMoreThanItsOwnBytes) {
+  Scale scale{.workers = 64, .queries = 1000, .base_rows = 20'000'000, .shards = 6};
+  const Figures calm = RunAtScale(scale);
+  scale.slow_shard_bytes_per_second = 10e6;
+  const Figures slow = RunAtScale(scale);
+  ASSERT_EQ(slow.failure, "");
+  EXPECT_EQ(slow.sat_out, 0);
+  EXPECT_LT(slow.seconds, calm.seconds + 1.1 * calm.slow_shard_bytes / scale.slow_shard_bytes_per_second);
+}
+
 TEST_F(Simulator, SplitRacksHoldUpAJobOnlyForSeconds) {
   Scale scale{.workers = 16, .queries = 20'000, .base_rows = 1'000'000};
   scale.tuning.set_stripe_by(Tuning::LISTS);

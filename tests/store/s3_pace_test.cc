@@ -66,7 +66,8 @@ TEST_F(Pace, AnObjectThatIsSlowOnEveryConnectionIsCutOnceThoughOthersAreQuick) {
   int cuts = 0;
   for (size_t received = 0, left = kBytes; left > 0; left -= 100'000, now += 0.5) {
     EXPECT_FALSE(IsCut(90e6));
-    if (slow.MayGoOn(received += 100'000, now)) continue;
+    received += 100'000;
+    if (slow.MayGoOn(received, now)) continue;
     ++cuts;
     received = 0;
     slow.BeginRequest(left, now);

@@ -18,7 +18,7 @@ constexpr uint32_t kFinishedPerHedge = 8;
 // Among so many workers for each task, a second try costs next to nothing, and a straggler is likely.
 constexpr uint32_t kLargeFleet = 16;
 constexpr uint32_t kTasksPerStraggler = 4;
-constexpr int kLeastCredit = 2;
+constexpr int kCreditPerWin = 2;
 constexpr int kMostDebt = 3;
 constexpr uint32_t kWorkersPerCredit = 64;
 constexpr double kTasksExaminedPerSecond = 100'000;
@@ -33,7 +33,7 @@ Leases::Leases(Step step, uint32_t fleet, uint32_t awaited)
                                 !step_.has_beside() && step_.keeping() != Step::ON_SCRATCH
                             ? 2
                             : 1),
-      most_credit_(kLeastCredit + static_cast<int>(fleet / kWorkersPerCredit)) {}
+      most_credit_(std::max<int>(kCreditPerWin, step_.tasks_per_worker() + fleet / kWorkersPerCredit)) {}
 
 void Leases::Open(uint32_t task, size_t workers) {
   if (task < awaited_ && !IsOpen(task)) ++open_awaited_;
@@ -148,7 +148,7 @@ std::vector<Address> Leases::Finish(uint32_t task, double now, const Address& fi
   if (leased_.erase(task) == 0) return {};
   ++finished_;
   if (finisher == lease.mapped().hedger && now < lease.mapped().wins_until)
-    credit_ = std::clamp(credit_ + 2, kLeastCredit, most_credit_);
+    credit_ = std::clamp(credit_ + kCreditPerWin, kCreditPerWin, most_credit_);
   latency_.Add(now - std::max(lease.mapped().latest_at, excused_until_));
   for (const Address& worker : lease.mapped().workers) tasks_of_[worker].erase(task);
   return {lease.mapped().workers.begin(), lease.mapped().workers.end()};

@@ -95,13 +95,18 @@ class LateReads : public testing::Test {
   static Step Reading() {
     Step step = StepOf(1000, Step::IN_MEMORY);
     step.set_reads_input(true);
+    step.set_tasks_per_worker(2);
     return step;
   }
 
-  std::set<uint32_t> Hedges(double now) {
-    while (leases.GrantStraggler("idle", now) || leases.GrantLate("idle", now)) {
+  std::map<uint32_t, Address> Hedges(double now) {
+    std::map<uint32_t, Address> hedges;
+    for (int number = 40; number < 128; ++number) {
+      const Address idle = std::to_string(number);
+      if (!leases.GrantStraggler(idle, now)) leases.GrantLate(idle, now);
+      for (const uint32_t task : leases.TasksOf(idle)) hedges[task] = idle;
     }
-    return leases.TasksOf("idle");
+    return hedges;
   }
 
   Leases leases{Reading(), 128};
@@ -110,13 +115,13 @@ class LateReads : public testing::Test {
 TEST_F(LateReads, FewAreHedgedWhileThatDoesNotHelp) {
   for (int now = 10; now < 100; ++now) Hedges(now);
   EXPECT_THAT(leases.repeats(), testing::AllOf(testing::Gt(4), testing::Lt(12)));
-  for (const uint32_t task : Hedges(100)) leases.Finish(task, 100, std::to_string(task));
+  for (const auto& [task, hedger] : Hedges(100)) leases.Finish(task, 100, std::to_string(task));
   EXPECT_THAT(Hedges(100.5), IsEmpty());
 }
 
 TEST_F(LateReads, AllAreHedgedWhileThatHelps) {
   for (int round = 0; round < 10; ++round) {
-    for (const uint32_t task : Hedges(10 + round)) leases.Finish(task, 11 + round, "idle");
+    for (const auto& [task, hedger] : Hedges(10 + round)) leases.Finish(task, 11 + round, hedger);
   }
   EXPECT_TRUE(leases.done());
 }
