@@ -70,6 +70,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Slow downloads and large uploads on S3](s3-transfers.md)
 - [Where Amazon's S3 differs from MinIO](amazon-s3.md)
 - [Every call to the store ends](store-deadline.md)
+- [One slow shard: wait for it, and ask nothing twice](slow-shard.md)
 
 ## Python and other schedulers
 
