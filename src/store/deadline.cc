@@ -190,7 +190,6 @@ void SetDeadlines(Deadlines which, double least_seconds) {
   const std::lock_guard lock(experience.mutex);
   experience.least_seconds = least_seconds;
   experience.which = which;
-  experience.late_answers = 0;
   experience.patience = Patience(kStorePatienceHalfLifeSeconds);
 }
 
