@@ -38,3 +38,21 @@ came too late for a job's first blocks. So `Churn` counts replacements, and fini
 It replaces two other measures, in the leases and in the placement.
 
 Parting the ages only helps where workers go in the order in which they came, as under a limit on their lives. Among random deaths it changes nothing, by argument.
+
+## Against the ideal
+
+Three runs on an EPYC, with eight clusters side by side on four hardware threads each. That made every job about half as fast as on the Xeon. Clusters ended at different times, which explains the ratios under 1.
+Every finished run had the right digest. EXACT's empty cells ran out of the benchmark's time.
+
+| Fault | EXACT | APPROX | EXACT in passes | APPROX in passes |
+|---|---|---|---|---|
+| A quarter lost at 80% | | 0.78-0.80, two runs | 0.89-1.03 | 0.79-1.21 |
+| Half | 0.74-1.00 | 0.95-1.25 | 1.04-1.11 | 1.13-1.23 |
+| Three quarters | 0.91-1.08 | 0.84-1.32 | 1.06-1.18 | It does not fit |
+| A quarter ten times slower | | 0.95-1.08 | 1.03-1.11 | 1.02-1.16 |
+| Grown fourfold | | 0.86-1.00 | 1.15-1.43 | 0.93-1.12 |
+| A worker replaced every 2 s | 1.09-1.18 | 1.19-1.39 | 1.21-1.32 | 1.23-1.30 |
+| Every 0.5 s | | Unfinished at 4 | 2.54-2.62 | Unfinished at 4 |
+
+So APPROX still misses the goal of the last row. A later build on the quiet Xeon was at 96% after 3.5 times its 16 s, and took 2.85 times in passes; on crowded cores neither had ended at 4.
+Starting a process, loading its stripes and reading its queries take over half of a worker's life, so slightly slower cores leave far less for scoring. That share is estimated from a profile.
