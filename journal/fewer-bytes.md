@@ -37,3 +37,33 @@ Of the latter, about 650 are further copies of hot stripes.
 | Chunks of an eighth of the size, to stay in the cache | 16 to 21% worse. A small page's fault costs 4 µs here | Dropped |
 | Huge pages for the heap, or buffers rounded up to whole ones | 1 to 3% each | Dropped. The first can be set only in the environment, and the second took 100 to 200 MB more |
 
+## In all
+
+`bench/data_path.py` gave these, in core-nanoseconds for each byte, old and new in turn. They include every other change since `17d5bdc`, and the exact digests are equal.
+On an EPYC, the four jobs ran side by side on eight cores each, three times. Its runs of the old APPROX sped up by over a third from first to last, so single pairs range from 0.53 to 0.88. On five cores of the Xeon there were two runs.
+
+| Job | Machine | `17d5bdc` | Now | Ratio of medians | Target |
+|---|---|---|---|---|---|
+| Roomy, APPROX | EPYC | 19.9-33.0 | 16.0-17.5 | 0.74 | 0.5, **missed** |
+| | Xeon | 15.4-17.2 | 8.7-9.7 | 0.57 | |
+| Roomy, EXACT | EPYC | 95-109 | 72-76 | 0.69 | 0.67, **missed** |
+| Tight, APPROX | EPYC | 20.8-33.7 | 16.5-18.3 | 0.75 | 0.56, **missed** |
+| | Xeon | 15.6-17.4 | 11.3-12.1 | 0.71 | |
+| Tight, EXACT | EPYC | 274-293 | 70-77 | 0.26 | 0.35 |
+| Roomy, APPROX: shipped, over the input | EPYC | 1.63-1.68 | 0.99-1.01 | | 1.0 |
+
+Tight's workers now keep nearly all values in spare memory, and peak at 620 MiB, not 300. A job that really needs its scratch gains less.
+
+## What is left
+
+Before the last few changes, these were the shares of roomy APPROX on the Xeon:
+
+| Part | Share | What would shorten it |
+|---|---|---|
+| Scanning and scoring | 37% | Fewer pairs. The sample alone takes 5% of the job |
+| Training, assignment and coding | 18% | |
+| Sealing, TLS, sockets and unsealing | 18% | TLS records of our own, with fewer copies |
+| Reading and decoding | 6% | Plain pages read straight into their place |
+| Joining the pieces of slots | 3% | Unpacking straight into the slot. It is not built, since slots on scratch no longer need it |
+
+Tight also writes each row twice, for 6%. Without the reader's copy, one lost holder would have the whole base read from the store again.
