@@ -75,4 +75,5 @@ These are **projections**, for 1.8e17 pairs. The cores are those that end in fou
 |---|---|---|---|
 | Generated clusters, on these machines | 361 s of scoring for [the large job](large-job.md#the-other-fleets) on 100, scaled by pairs | 3,500 | 1,200 |
 | The same, on large workers | The kernel alone, [by `share_bench`](full-job.md#the-projections) | 670 | 230 |
-| Text embeddings | REAL
+| Text embeddings | 104, 113 and 116 core-seconds for 50k x 2.35M, cut to 256 dimensions, with VNNI on a busy Xeon. A larger base may prune better | 48,000 | 16,500 |
+| The same with AMX | 62 and 66 | 27,000 | 9,300 |
