@@ -39,7 +39,7 @@ Workers shipped 4.5 TB. A worker's memory peaked at 2.3 GB. The leader used 38% 
 ## Three causes, which no smaller run had shown
 
 **Requests pile up on the store's slowest shard.** Each worker finishes its quick reads and stays with a slow one, so one set of 80 soon had most of the fleet's. Each of them then looked hung, was given up, and began again.
-`generate` met the same with its writes, which cost the ten minutes that the second job needed. Requests now [wait for a crowded shard](SHARD).
+`generate` met the same with its writes, which cost the ten minutes that the second job needed. Requests now [wait for a crowded shard](slow-shard.md).
 
 **Relief made what it was to relieve.** When scoring began, about a hundred holders had a backlog. Each had all its lone stripes copied at once, 858 in 30 s, and gathered from every reader. Full workers made room by dropping the stripe with the most copies,
 which is the heaviest one. Three workers lost the store just then, and making their bundles again took 156 s, probably behind those loads.

@@ -417,6 +417,7 @@ std::vector<uint32_t> Placement::Relieve(const std::map<Address, Waits>& waits, 
   if (waits.empty()) return {};
   std::map<Address, double> backlogs;
   std::vector<double> seconds;
+  seconds.reserve(waits.size());
   for (const auto& [worker, own] : waits)
     seconds.push_back(backlogs[worker] = own.empty() ? 0 : std::ranges::max(own | std::views::values));
   const auto usual = seconds.begin() + std::ssize(seconds) * 3 / 4;
