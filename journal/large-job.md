@@ -106,3 +106,24 @@ The loss did not change the digest. `verify` found ranks 1 to 20 for every query
 
 The question: with a store whose requests are dear and whose bytes are slow, does the second night take a quarter of the first? One machine's store is neither.
 The fleet is that of the goal: 100 workers, and a store of 18, since its sets have three.
+
+**It takes 0.59 of the first, so the goal is missed.** These are single runs of about `3d02fbf`, with `--runs 600`. Before each later job, every worker was restarted and its page cache emptied.
+
+| Job | Seconds | From the store, GB | From caches | Stripes ready at | Scoring |
+|---|---|---|---|---|---|
+| The first night, with no index | 225 | 89.9 | | 196 | 29 |
+| Building the index | 402 | 83.2 | | | |
+| The refresh, after 12 of 1,221 files were replaced | 22 | 0.8 | 0.6 | | |
+| The second night's join, straight after it | 110 | 15.3 | 79.9 | 84 | 25 |
+| That join again | 78 | 12.2 | 83.0 | 52 | 26 |
+
+The second night passed `verify`, with a recall of 0.969 on 100 queries. It read 18% of the tables from the store, where the goal is 15.
+
+- Most workers had their stripes after 24 s, and the queries were read after 27. The rest of the wait was for 20 to 30 workers that each read a stripe or two from the store.
+- One of the 18 servers stalled in both joins, so five of its six workers were struck. I take it that their stripes went to others, and that each copy was then read from the store.
+  The build had also left some caches with three runs and others with nine.
+- With no such wait the night would take about 75 s, or a third. The queries alone need 24 s of this store.
+- The refresh spends half of its time writing small files: three for each run.
+
+`generate` began with the program from before [the change for crowded shards](slow-shard.md). One set of servers had written 17 GB to each disk and kept 1.6 when the new program's first uploads ended.
+It then kept 5.5 GB more while writing 2.2, since the rest was already under way.
