@@ -23,7 +23,7 @@
 #include "planner/explain.h"
 #include "planner/planner.h"
 #include "support/memory_store.h"
-#include "table/table_file.h"
+#include "table/reading/table_file.h"
 
 namespace nearjoin {
 namespace {

@@ -11,14 +11,14 @@
 #include "kernel/coded/code.h"
 #include "store/parquet/footer.h"
 #include "store/prefetched_object.h"
-#include "table/deleted_rows.h"
 #include "table/file/file_errors.h"
-#include "table/open_file.h"
 #include "table/parquet/parquet_file.h"
 #include "table/parquet/vector_pages.h"
 #include "table/parquet/vector_writer.h"
+#include "table/reading/deleted_rows.h"
+#include "table/reading/open_file.h"
+#include "table/reading/table_file.h"
 #include "table/snapshot.h"
-#include "table/table_file.h"
 
 namespace nearjoin {
 namespace {

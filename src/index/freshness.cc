@@ -16,12 +16,12 @@
 #include "index/narrowing.h"
 #include "plan/records.h"
 #include "table/file/vector_type.h"
-#include "table/listing.h"
+#include "table/listing/listing.h"
+#include "table/listing/stored_listing.h"
+#include "table/listing/table_format.h"
+#include "table/opening/table_columns.h"
+#include "table/reading/table_file.h"
 #include "table/snapshot.h"
-#include "table/stored_listing.h"
-#include "table/table_columns.h"
-#include "table/table_file.h"
-#include "table/table_format.h"
 
 namespace nearjoin {
 namespace {

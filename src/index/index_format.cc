@@ -18,10 +18,10 @@
 #include "plan/folders.h"
 #include "plan/records.h"
 #include "table/file/types.h"
-#include "table/listing.h"
+#include "table/listing/listing.h"
+#include "table/listing/table_format.h"
+#include "table/reading/table_file.h"
 #include "table/snapshot.h"
-#include "table/table_file.h"
-#include "table/table_format.h"
 
 namespace nearjoin {
 namespace {

@@ -16,8 +16,8 @@
 #include "index/narrowing.h"
 #include "plan/steps.h"
 #include "table/file/columns.h"
+#include "table/reading/table_file.h"
 #include "table/snapshot.h"
-#include "table/table_file.h"
 
 namespace nearjoin {
 namespace {

@@ -16,7 +16,7 @@
 #include "plan/folders.h"
 #include "plan/records.h"
 #include "plan/steps.h"
-#include "table/parquet_writer.h"
+#include "table/parquet/parquet_writer.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {

@@ -7,8 +7,8 @@
 
 #include "index/coverage.h"
 #include "index/index_format.h"
+#include "table/reading/table_file.h"
 #include "table/snapshot.h"
-#include "table/table_file.h"
 
 namespace nearjoin {
 namespace {

@@ -19,7 +19,7 @@
 #include "partition/task_io.h"
 #include "plan/folders.h"
 #include "plan/spec.h"
-#include "table/parquet_writer.h"
+#include "table/parquet/parquet_writer.h"
 
 namespace nearjoin {
 namespace {

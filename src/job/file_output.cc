@@ -23,7 +23,7 @@
 #include "store/arrow_file.h"
 #include "store/parquet/footer.h"
 #include "store/url.h"
-#include "table/parquet_writer.h"
+#include "table/parquet/parquet_writer.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {

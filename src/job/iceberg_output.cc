@@ -17,7 +17,7 @@
 #include "plan/records.h"
 #include "plan/spec.h"
 #include "plan/status.h"
-#include "table/table_file.h"
+#include "table/reading/table_file.h"
 
 namespace nearjoin {
 namespace {

@@ -5,7 +5,7 @@
 #include "base/hash.h"
 #include "plan/records.h"
 #include "plan/steps.h"
-#include "table/table_format.h"
+#include "table/listing/table_format.h"
 
 namespace nearjoin {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "store/url.h"
-#include "table/listing.h"
+#include "table/listing/listing.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {

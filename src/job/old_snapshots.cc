@@ -9,7 +9,7 @@
 #include "job/opening.h"
 #include "plan/build.h"
 #include "planner/planner.h"
-#include "table/file_order.h"
+#include "table/listing/file_order.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {

@@ -14,8 +14,8 @@
 #include "job/output.h"
 #include "plan/folders.h"
 #include "plan/steps.h"
+#include "table/listing/stored_listing.h"
 #include "table/packed_files.h"
-#include "table/stored_listing.h"
 
 namespace nearjoin {
 namespace {

@@ -7,7 +7,7 @@
 #include "job/input_paths.h"
 #include "plan/folders.h"
 #include "store/url.h"
-#include "table/listing.h"
+#include "table/listing/listing.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {

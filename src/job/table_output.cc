@@ -19,7 +19,7 @@
 #include "plan/folders.h"
 #include "plan/records.h"
 #include "plan/status.h"
-#include "table/parquet_writer.h"
+#include "table/parquet/parquet_writer.h"
 
 namespace nearjoin {
 namespace {

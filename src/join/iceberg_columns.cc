@@ -10,7 +10,7 @@
 
 #include "delta/columns.h"
 #include "delta/schema.h"
-#include "table/table_file.h"
+#include "table/reading/table_file.h"
 
 namespace nearjoin {
 namespace {

@@ -21,7 +21,7 @@
 #include "join/iceberg_columns.h"
 #include "partition/columns.h"
 #include "plan/spec.h"
-#include "table/parquet_writer.h"
+#include "table/parquet/parquet_writer.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {

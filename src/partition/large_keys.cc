@@ -8,8 +8,8 @@
 #include "base/reading_room.h"
 #include "partition/match_keys.h"
 #include "partition/stretches.h"
+#include "table/reading/table_file.h"
 #include "table/snapshot.h"
-#include "table/table_file.h"
 
 namespace nearjoin {
 namespace {

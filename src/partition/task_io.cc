@@ -12,7 +12,7 @@
 #include "plan/status.h"
 #include "store/url.h"
 #include "table/file/file_reader.h"
-#include "table/parquet_writer.h"
+#include "table/parquet/parquet_writer.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "table/joined_tables.h"
+#include "table/opening/joined_tables.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {

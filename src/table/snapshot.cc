@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/arithmetic.h"
-#include "table/table_file.h"
+#include "table/reading/table_file.h"
 
 namespace nearjoin {
 namespace {

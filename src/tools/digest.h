@@ -7,7 +7,7 @@
 #include "base/pool.h"
 #include "plan/job.pb.h"
 #include "store/store.h"
-#include "table/open_snapshot.h"
+#include "table/opening/open_snapshot.h"
 #include "tools/result_reader.h"
 
 namespace nearjoin::tools {

@@ -22,7 +22,7 @@
 #include "store/arrow_file.h"
 #include "store/parquet/footer.h"
 #include "table/file/file_bytes.h"
-#include "table/parquet_writer.h"
+#include "table/parquet/parquet_writer.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {

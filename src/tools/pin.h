@@ -4,7 +4,7 @@
 #include "base/pool.h"
 #include "plan/job.pb.h"
 #include "store/store.h"
-#include "table/open_snapshot.h"
+#include "table/opening/open_snapshot.h"
 #include "table/rows.h"
 #include "tools/pinned.pb.h"
 #include "tools/share.h"

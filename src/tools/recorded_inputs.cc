@@ -13,7 +13,7 @@
 #include "store/arrow_file.h"
 #include "store/parquet/footer.h"
 #include "store/url.h"
-#include "table/listing.h"
+#include "table/listing/listing.h"
 #include "table/snapshot.h"
 
 namespace nearjoin::tools {

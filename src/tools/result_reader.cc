@@ -12,7 +12,7 @@
 #include "store/arrow_file.h"
 #include "store/parquet/footer.h"
 #include "store/parquet/seals.h"
-#include "table/table_file.h"
+#include "table/reading/table_file.h"
 
 namespace nearjoin::tools {
 namespace {

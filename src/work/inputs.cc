@@ -12,10 +12,10 @@
 #include "plan/condition.h"
 #include "plan/spec.h"
 #include "table/file/columns.h"
-#include "table/filter_sample.h"
-#include "table/joined_tables.h"
+#include "table/opening/filter_sample.h"
+#include "table/opening/joined_tables.h"
+#include "table/opening/table_columns.h"
 #include "table/snapshot.h"
-#include "table/table_columns.h"
 
 namespace nearjoin {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "index/index_format.h"
 #include "plan/plan.pb.h"
-#include "table/open_snapshot.h"
+#include "table/opening/open_snapshot.h"
 
 namespace nearjoin {
 
@@ -29,7 +29,7 @@ struct Inputs {
 std::vector<Input> InputsOf(const JobSpec& spec);
 Inputs ListInputs(Store& store, const JobSpec& spec, Pool& store_pool);
 
-// See the function of that name in table/joined_tables.h.
+// See the function of that name in table/opening/joined_tables.h.
 void NamingSide(const Input& input, const std::function<void()>& open);
 
 // Both give the plan its snapshots, and check that they can be joined. See table::Preview.

@@ -6,7 +6,7 @@
 #include "job/ledger.h"
 #include "job/output.h"
 #include "support/tables.h"
-#include "table/table_file.h"
+#include "table/reading/table_file.h"
 
 namespace nearjoin {
 namespace {

@@ -12,7 +12,7 @@
 #include "store/parquet/seals.h"
 #include "support/flips.h"
 #include "support/tables.h"
-#include "table/parquet_writer.h"
+#include "table/parquet/parquet_writer.h"
 
 namespace nearjoin {
 namespace {

@@ -1,5 +1,5 @@
 // Which paths may be read as plain files, and in what order.
-#include "table/listing.h"
+#include "table/listing/listing.h"
 
 #include "support/tables.h"
 

@@ -2,9 +2,9 @@
 #include <format>
 
 #include "support/tables.h"
-#include "table/open_snapshot.h"
-#include "table/stored_listing.h"
-#include "table/table_columns.h"
+#include "table/listing/stored_listing.h"
+#include "table/opening/open_snapshot.h"
+#include "table/opening/table_columns.h"
 
 namespace nearjoin {
 namespace {

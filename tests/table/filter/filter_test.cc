@@ -4,7 +4,7 @@
 #include <random>
 
 #include "support/tables.h"
-#include "table/filter_sample.h"
+#include "table/opening/filter_sample.h"
 
 namespace nearjoin {
 namespace {

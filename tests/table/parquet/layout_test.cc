@@ -8,7 +8,7 @@
 #include "base/arithmetic.h"
 #include "support/tables.h"
 #include "table/file/types.h"
-#include "table/parquet_writer.h"
+#include "table/parquet/parquet_writer.h"
 
 namespace nearjoin {
 namespace {

@@ -1,0 +1,268 @@
+#include "table/listing/listing.h"
+
+#include <arrow/util/utf8.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <format>
+#include <map>
+#include <set>
+#include <span>
+
+#include "base/letter_case.h"
+#include "delta/log.h"
+#include "store/url.h"
+#include "table/file/file_errors.h"
+#include "table/listing/managed_tables.h"
+#include "table/listing/partitions.h"
+#include "table/listing/paths.h"
+#include "table/listing/saved_datasets.h"
+#include "table/listing/streaming_sinks.h"
+#include "table/listing/table_format.h"
+#include "table/snapshot.h"
+
+namespace nearjoin::table {
+namespace {
+
+// A pattern that matches a folder matches everything in it.
+// With `or_leads_on`, a folder in which something may match counts too.
+bool Matches(std::span<const std::string_view> pattern, std::span<const std::string_view> path,
+             bool or_leads_on = false) {
+  // Only the latest ** need ever take more names, since it can take whatever an earlier one could.
+  std::optional<std::pair<size_t, size_t>> after_stars;
+  for (size_t part = 0, name = 0; part < pattern.size();) {
+    if (name == path.size()) return or_leads_on;
+    if (pattern[part] == "**") {
+      after_stars = {++part, name};
+    } else if (fnmatch(std::string(pattern[part]).c_str(), std::string(path[name]).c_str(), 0) == 0) {
+      ++part;
+      ++name;
+    } else if (after_stars) {
+      part = after_stars->first;
+      name = ++after_stars->second;
+    } else {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::vector<ObjectInfo> ListGlob(Store& store, const std::string& root, const std::string& glob, Pool& pool) {
+  const Segments pattern = SegmentsBelow(root, glob);
+  std::vector<std::string> names = store.ListNames(root);
+  std::erase_if(names, [&](const std::string& name) {
+    return !name.empty() && (IsHiddenFolder(name) || !Matches(std::span(pattern).first(1), Segments{name}));
+  });
+  std::vector<std::vector<ObjectInfo>> found(names.size());
+  pool.ParallelFor(names.size(), [&](size_t i) {
+    const std::string url = root + "/" + names[i];
+    const auto file = names[i].empty() ? std::nullopt : store.Stat(url);
+    found[i] = file ? std::vector{*file} : store.List(url);
+  });
+  std::vector<ObjectInfo> objects;
+  for (auto& some : found) std::ranges::move(some, std::back_inserter(objects));
+  std::ranges::sort(objects, {}, &ObjectInfo::url);
+  return objects;
+}
+
+// The folder above the first wildcard.
+std::optional<std::string> GlobRoot(const std::string& url) {
+  const size_t wildcard = url.find_first_of("*?[");
+  if (wildcard == std::string::npos) return std::nullopt;
+  return url.substr(0, url.rfind('/', wildcard));
+}
+
+// What one path of a table names.
+struct Found {
+  std::string root;  // The folder that holds all its files.
+  std::vector<ObjectInfo> files;
+  std::optional<delta::Table> delta_table;
+  bool has_stream = false;
+};
+
+Found FindInFolderOrGlob(Store& store, const std::string& named, Pool& pool) {
+  const std::string url = WithoutStreamLog(named);
+  Found found{.root = url};
+  Segments pattern;
+  std::vector<ObjectInfo> objects = store.List(url);
+  if (const auto glob_root = GlobRoot(url); glob_root && objects.empty()) {
+    found.root = *glob_root;
+    pattern = SegmentsBelow(found.root, url);
+    objects = ListGlob(store, found.root, url, pool);
+  }
+  found.has_stream = ListFilesAfterLogs(
+      objects, [&] { return pattern.empty() ? store.List(url) : ListGlob(store, found.root, url, pool); });
+  if (url != named && !found.has_stream)
+    throw Error(ErrorKind::kInput, std::format("found no committed batch at {}", named), "check the path");
+  bool is_finished = false;
+  for (const ObjectInfo& object : objects) {
+    const Segments path = SegmentsBelow(found.root, object.url);
+    if (const auto hidden = std::ranges::find_if(path, IsHiddenFolder); hidden != path.end()) {
+      is_finished |= *hidden == "_SUCCESS" && pattern.empty();
+    } else if (!IsHidden(NameOf(object.url)) && Matches(pattern, path)) {
+      found.files.push_back(object);
+    }
+  }
+  RequireNoManagedFiles(url, objects, found.files);
+  DropFilesBesideSavedDatasets(store, found.files, pool);
+  if (pattern.empty() && !is_finished) RequireFirstBatch(store, url, objects, found.files);
+  DropUncommittedFiles(store, objects, found.files, /*asked=*/url != named, pool);
+  if (found.files.empty() && !is_finished) {
+    throw Error(
+        ErrorKind::kInput, std::format("found no data files at {}", url),
+        objects.empty() || !pattern.empty() ? "check the path" : "names that start with _ or . are left out");
+  }
+  return found;
+}
+
+Found Find(Store& store, const std::string& url, std::optional<int64_t> version, Pool& pool) {
+  const auto file = store.Stat(url);
+  if (!file) {
+    if (auto table = delta::ReadTable(store, url, version)) return {.delta_table = std::move(table)};
+  }
+  return file ? Found{.root = FolderOf(url), .files = {*file}} : FindInFolderOrGlob(store, url, pool);
+}
+
+[[noreturn]] void RefuseSecondName(std::string_view first, std::string_view second) {
+  throw Error(ErrorKind::kUsage,
+              first == second ? std::format("{} is in more than one of the table's paths", first)
+                              : std::format("{} and {} are one file, by way of a link", first, second),
+              first == second ? "name each file once" : "name each file once, with a glob or several paths");
+}
+
+Listing ListPlainFiles(Store& store, const std::vector<std::string>& urls, const std::vector<Found>& found,
+                       Pool& pool) {
+  Listing listing;
+  std::string common_root = found[0].root;
+  std::set<std::string> checked;
+  std::map<std::string, std::string_view> taken;  // The name under which each real file came.
+  for (size_t i = 0; i < urls.size(); ++i) {
+    if (found[i].delta_table) {
+      throw Error(ErrorKind::kUsage,
+                  std::format("{} is a Delta table, which cannot be one of several paths", urls[i]),
+                  "name it alone, or append the other rows to it");
+    }
+    // A file with a hidden name is no table's data, wherever it lies.
+    const bool is_hidden_file = found[i].root != urls[i] && IsHidden(NameOf(urls[i]));
+    std::vector<std::string> folders;
+    const auto check = [&](const std::string& folder) {
+      if (checked.insert(folder).second) folders.push_back(folder);
+    };
+    const std::string real_root = FollowLinks(found[i].root);
+    if (!is_hidden_file) {
+      check(found[i].root);
+      check(real_root);
+    }
+    const std::vector<ObjectInfo>& files = found[i].files;
+    std::vector<std::string> real(files.size());
+    pool.ParallelFor(files.size(), [&](size_t file) { real[file] = FollowLinks(files[file].url); });
+    for (size_t file = 0; file < files.size(); ++file) {
+      const bool is_linked = real[file] != real_root + files[file].url.substr(found[i].root.size());
+      if (is_linked && !real[file].empty() && !IsHidden(NameOf(real[file]))) check(FolderOf(real[file]));
+    }
+    RequireOutsideManagedTables(store, urls[i], folders, pool);
+    while (!common_root.empty() && !IsWithin(found[i].root, common_root)) {
+      common_root = common_root.find('/') == std::string::npos ? "" : FolderOf(common_root);
+    }
+    for (size_t file = 0; file < files.size(); ++file) {
+      const std::string& url = files[file].url;
+      if (const auto [first, is_new] = taken.emplace(real[file].empty() ? url : real[file], url); !is_new)
+        RefuseSecondName(first->second, url);
+      listing.files.push_back({.object = files[file]});
+    }
+  }
+  AddHivePartitions(common_root, listing);
+  return listing;
+}
+
+}  // namespace
+
+Listing ListTable(Store& store, const TableSpec& spec, Pool& pool) {
+  if (spec.has_scan()) return ListScan(store, spec, pool);
+  const std::vector<std::string> urls = UrlsOf(spec);
+  const auto version = spec.has_version() ? std::optional(spec.version()) : std::nullopt;
+  std::vector<Found> found(urls.size());
+  pool.ParallelFor(urls.size(), [&](size_t i) { found[i] = Find(store, urls[i], version, pool); });
+  if (found.size() == 1 && found[0].delta_table) return ListDelta(std::move(*found[0].delta_table));
+  Listing listing = ListPlainFiles(store, urls, found, pool);
+  listing.has_stream = std::ranges::any_of(found, &Found::has_stream);
+  if (version) {
+    throw Error(ErrorKind::kUsage,
+                std::format("{} is not a Delta table, so it has no version {}", spec.url(), *version),
+                "leave the version out");
+  }
+  return listing;
+}
+
+std::vector<std::string> TwinColumns(const arrow::Schema& schema) {
+  std::vector<std::string> names = schema.field_names();
+  std::map<std::string, int> spellings;
+  for (const std::string& name : names) ++spellings[WithoutCase(name)];
+  std::erase_if(names, [&](const std::string& name) { return spellings[WithoutCase(name)] == 1; });
+  return names;
+}
+
+PartitionValues NoValuesOf(const arrow::FieldVector& partition_columns) {
+  return PartitionValues(
+      InAnyLetterCase{.tells_cases_apart = !TwinColumns(arrow::Schema(partition_columns)).empty()});
+}
+
+DataFile Describe(const ListedFile& listed) {
+  DataFile file;
+  file.set_url(RequireUtf8(listed.object.url, "its table"));
+  file.set_size(listed.object.size);
+  file.set_version(listed.object.version);
+  if (!IsS3(file.url())) file.set_changed_ms(listed.object.modified_ms);
+  file.set_deletion_vector(listed.deletion_vector);
+  return file;
+}
+
+std::string RequireUtf8(const std::string& name, const std::string& url) {
+  arrow::util::InitializeUTF8();
+  if (arrow::util::ValidateUTF8(name)) return name;
+  throw Error(ErrorKind::kInput, std::format("the name {} in {} is not UTF-8", Quote(name), url),
+              "rename it");
+}
+
+bool FindsAnythingAt(Store& store, const std::string& url) {
+  return store.Stat(url) || !store.ListNames(GlobRoot(url).value_or(url)).empty();
+}
+
+std::vector<std::string> FoldersWithoutFiles(Store& store, const std::string& table_url,
+                                             const std::set<std::string>& known) {
+  if (IsS3(table_url)) return {};
+  const std::string root = GlobRoot(table_url).value_or(table_url);
+  std::vector<std::string> to_list{root};
+  std::ranges::copy_if(known, std::back_inserter(to_list),
+                       [&](const std::string& url) { return url != root && IsWithin(url, root); });
+  std::vector<std::string> found;
+  std::set<std::string> listed;  // Links may form a circle.
+  while (!to_list.empty()) {
+    const std::string folder = std::move(to_list.back());
+    to_list.pop_back();
+    if (!listed.insert(FollowLinks(folder)).second) continue;
+    for (const std::string& name : store.ListNames(folder)) {
+      const std::string url = std::format("{}/{}", folder, name);
+      const bool is_read =
+          IsWithin(url, table_url) || Matches(SegmentsBelow(root, table_url), SegmentsBelow(root, url), true);
+      if (known.contains(url) || IsHiddenFolder(name) || !is_read || store.Stat(url)) continue;
+      found.push_back(url);
+      to_list.push_back(url);
+    }
+  }
+  return found;
+}
+
+bool WouldTakeIn(const std::string& table_url, const std::string& url) {
+  if (const std::string sink = WithoutStreamLog(table_url); sink != table_url) return WouldTakeIn(sink, url);
+  if (url == table_url) return true;
+  const auto is_visible_in = [&](const std::string& root) {
+    return url != root && IsWithin(url, root) &&
+           std::ranges::none_of(SegmentsBelow(root, url), IsHiddenFolder);
+  };
+  const auto root = GlobRoot(table_url);
+  return is_visible_in(table_url) || (root && is_visible_in(*root) &&
+                                      Matches(SegmentsBelow(*root, table_url), SegmentsBelow(*root, url)));
+}
+
+}  // namespace nearjoin::table

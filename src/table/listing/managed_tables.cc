@@ -1,0 +1,103 @@
+#include "table/listing/managed_tables.h"
+
+#include <algorithm>
+#include <format>
+#include <map>
+#include <set>
+
+#include "delta/layout.h"
+#include "store/url.h"
+#include "table/listing/paths.h"
+
+namespace nearjoin::table {
+namespace {
+
+// A table of this format has a file whose name holds `marker` in its `metadata_folder`.
+struct ManagedFormat {
+  const char* name;
+  const char* metadata_folder;
+  const char* marker;
+  const char* hint;
+
+  bool IsMarker(std::string_view file) const { return file.find(marker) != std::string_view::npos; }
+};
+
+constexpr ManagedFormat kFormats[] = {
+    {"Delta", delta::kLogFolder, "000",
+     "name the table itself, and choose rows or partitions with --base-where or --query-where"},
+    {"Iceberg", "metadata", ".metadata.json",
+     "load it with PyIceberg and pass that table to nearjoin.join in Python, which reads it in place"},
+    {"Hudi", ".hoodie", "hoodie.properties", "export its latest snapshot to Parquet or Delta"},
+    {"Lance", "_versions", ".manifest",
+     "open it with lance.dataset and pass that to nearjoin.join in Python, or export it to Parquet"},
+};
+
+[[noreturn]] void Refuse(const std::string& input, const ManagedFormat& format, const std::string& table) {
+  throw Error(ErrorKind::kInput,
+              input == table
+                  ? std::format("{} is a table in the {} format, which cannot be read from its path", input,
+                                format.name)
+                  : std::format("{} takes in files of the {} table {}, which can hold old and "
+                                "deleted rows",
+                                input, format.name, table),
+              format.hint);
+}
+
+// Table formats leave hidden names alone, so anything may be kept there. These two are the exceptions.
+bool MayHoldTableData(const std::string& table, const std::string& url) {
+  return url == table || std::ranges::none_of(SegmentsBelow(table, url), [](std::string_view name) {
+           return IsHiddenFolder(name) && name != delta::kCompanionRoot && name != "_change_data";
+         });
+}
+
+bool IsTable(Store& store, const std::string& folder, const ManagedFormat& format) {
+  try {
+    return std::ranges::any_of(store.ListNames(folder + "/" + format.metadata_folder),
+                               [&](const std::string& name) { return format.IsMarker(name); });
+  } catch (const Error& error) {
+    // A user may be allowed to read the input and nothing above it.
+    if (error.kind() == ErrorKind::kUnavailable) throw;
+    return false;
+  }
+}
+
+}  // namespace
+
+void RequireOutsideManagedTables(Store& store, const std::string& input, std::span<const std::string> sources,
+                                 Pool& pool) {
+  std::vector<std::string> folders;
+  std::set<std::string> seen;
+  for (const std::string& start : sources) {
+    const size_t top = IsS3(start) ? kS3Scheme.size() : 1;
+    for (std::string folder = start; folder.size() > top; folder = FolderOf(folder)) {
+      if (MayHoldTableData(folder, start) && seen.insert(folder).second) folders.push_back(folder);
+    }
+  }
+  constexpr size_t kCount = std::size(kFormats);
+  std::vector<char> is_table(folders.size() * kCount);
+  pool.ParallelFor(is_table.size(), [&](size_t i) {
+    is_table[i] = IsTable(store, folders[i / kCount], kFormats[i % kCount]);
+  });
+  for (size_t i = 0; i < is_table.size(); ++i) {
+    if (is_table[i] != 0) Refuse(input, kFormats[i % kCount], folders[i / kCount]);
+  }
+}
+
+void RequireNoManagedFiles(const std::string& input, std::span<const ObjectInfo> seen,
+                           std::span<const ObjectInfo> files) {
+  std::map<std::string, const ManagedFormat*> tables;
+  for (const ObjectInfo& object : seen) {
+    const std::string folder = FolderOf(object.url);
+    for (const ManagedFormat& format : kFormats) {
+      if (NameOf(folder) == format.metadata_folder && format.IsMarker(NameOf(object.url))) {
+        tables[FolderOf(folder)] = &format;
+      }
+    }
+  }
+  for (const auto& [table, format] : tables) {
+    const auto within = [&](const ObjectInfo& file) { return IsWithin(file.url, table); };
+    if (std::ranges::any_of(files, within)) Refuse(input, *format, table);
+  }
+}
+
+}  // namespace nearjoin::table

@@ -1,0 +1,117 @@
+#include "table/listing/partition_filter.h"
+
+#include <absl/strings/match.h>
+#include <arrow/builder.h>
+
+#include <algorithm>
+#include <compare>
+#include <format>
+
+#include "base/arrow_status.h"
+#include "table/file/file_errors.h"
+#include "table/filter/comparisons.h"
+#include "table/filter/filter.h"
+#include "table/listing/partitions.h"
+
+namespace nearjoin::table {
+namespace {
+
+// Calls visit(text, is_ordered) for each quoted value that the condition compares with this column.
+template <typename Visit>
+void ForEachQuoted(const Condition& condition, const std::string& column, const Visit& visit) {
+  for (const Condition& part : condition.parts) ForEachQuoted(part, column, visit);
+  const auto is_column = [&](const Operand& operand) {
+    return operand.kind == Operand::kColumn && absl::EqualsIgnoreCase(operand.text, column);
+  };
+  if (std::ranges::none_of(condition.operands, is_column)) return;
+  for (const Operand& operand : condition.operands) {
+    if (operand.kind == Operand::kText)
+      visit(operand.text,
+            condition.comparison.starts_with("less") || condition.comparison.starts_with("greater"));
+  }
+}
+
+std::set<std::string> TextsOf(const Listing& listing, const std::string& column) {
+  std::set<std::string> texts;
+  for (const ListedFile& file : listing.files) {
+    const auto value = file.partition_values.find(column);
+    if (value != file.partition_values.end() && value->second) texts.insert(*value->second);
+  }
+  return texts;
+}
+
+// One value for each file. Null if some file lies outside the column's folders, and so may hold the column
+// itself.
+std::shared_ptr<arrow::Array> ValuesOf(const arrow::Field& column, const Listing& listing) {
+  const auto values = Unwrap(arrow::MakeBuilder(column.type()));
+  std::map<std::optional<std::string>, std::shared_ptr<arrow::Scalar>> parsed{
+      {std::nullopt, arrow::MakeNullScalar(column.type())}};
+  for (const ListedFile& file : listing.files) {
+    const auto text = file.partition_values.find(column.name());
+    if (text == file.partition_values.end()) return nullptr;
+    auto& value = parsed[text->second];
+    if (!value) {
+      value = NamingFile(file.object.url,
+                         [&] { return ParsePartitionValue(text->second.value_or(""), column.type()); });
+    }
+    Check(values->AppendScalar(*value));
+  }
+  return Unwrap(values->Finish());
+}
+
+// A declared table may have another column that is spelled like a partition's but for its case.
+int FindPartition(const Listing& listing, const arrow::Schema& partitions, const std::string& name,
+                  const std::string& url) {
+  if (!listing.declared) return FindColumn(partitions, name, url);
+  const int declared = FindColumn(*listing.declared->schema, name, url);
+  return declared < 0 ? -1 : partitions.GetFieldIndex(listing.declared->schema->field(declared)->name());
+}
+
+}  // namespace
+
+TypePtr TypeOfFolders(const Condition& condition, const std::string& column,
+                      const std::set<std::string>& texts) {
+  const TypePtr spelled = TypeSpelledBy(texts);
+  bool is_quoted = false;
+  ForEachQuoted(condition, column, [&](const std::string& quoted, bool is_ordered) {
+    is_quoted = true;
+    if (!is_ordered || !IsNumber(spelled) || !AllSpell({quoted}, spelled)) return;
+    for (const std::string& text : texts) {
+      if ((std::strtod(text.c_str(), nullptr) <=> std::strtod(quoted.c_str(), nullptr)) == (text <=> quoted))
+        continue;
+      throw Error(
+          ErrorKind::kUsage,
+          std::format(
+              "the filter compares the folder {} with the text {}, and as numbers they are in another order",
+              Quote(std::format("{}={}", column, text)), Quote(quoted)),
+          "write the number without quotes");
+    }
+  });
+  return is_quoted && !arrow::is_temporal(spelled->id()) ? arrow::large_utf8() : spelled;
+}
+
+PartitionVerdict FilterPartitions(const ParsedFilter& parsed, const Listing& listing,
+                                  const std::string& url) {
+  const arrow::Schema partitions(listing.partition_columns);
+  PartitionVerdict verdict;
+  std::vector<TypePtr> types(parsed.columns.size());
+  arrow::ArrayVector values(parsed.columns.size());
+  for (size_t i = 0; i < values.size(); ++i) {
+    if (const int place = FindPartition(listing, partitions, parsed.columns[i], url); place >= 0) {
+      const auto& listed = partitions.field(place);
+      const bool is_untyped = !listing.declared && listed->type()->id() == arrow::Type::STRING;
+      const auto column = listed->WithType(
+          is_untyped ? TypeOfFolders(parsed.condition, listed->name(), TextsOf(listing, listed->name()))
+                     : HeldType(listed->type()));
+      if (!arrow::Schema(verdict.columns).GetFieldByName(column->name())) verdict.columns.push_back(column);
+      values[i] = ValuesOf(*column, listing);
+      if (values[i]) types[i] = column->type();
+    }
+    verdict.is_final &= types[i] != nullptr;
+  }
+  const auto passes = Filter(parsed, types).Evaluate(values, listing.files.size());
+  for (int64_t file = 0; file < passes->length(); ++file) verdict.may_pass.push_back(passes->Value(file));
+  return verdict;
+}
+
+}  // namespace nearjoin::table

@@ -1,0 +1,115 @@
+#include "table/listing/partitions.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/strip.h>
+#include <arrow/compute/cast.h>
+#include <arrow/util/decimal.h>
+#include <arrow/util/uri.h>
+
+#include <algorithm>
+#include <charconv>
+#include <format>
+
+#include "table/file/file_errors.h"
+#include "table/filter/comparisons.h"
+#include "table/listing/paths.h"
+
+namespace nearjoin::table {
+namespace {
+
+// "007" is text, as a number would lose its zeros.
+bool IsInteger(const std::string& text) {
+  int64_t value = 0;
+  std::from_chars(text.data(), text.data() + text.size(), value);
+  return std::to_string(value) == text;
+}
+
+// deltalake writes every byte of a binary value as \u00XX. Spark writes the bytes.
+std::string WithoutByteEscapes(const std::string& text) {
+  std::string bytes;
+  for (std::string_view rest = text; !rest.empty(); rest.remove_prefix(2)) {
+    std::string byte;
+    if (!absl::ConsumePrefix(&rest, "\\u00") || rest.size() < 2 ||
+        !absl::HexStringToBytes(rest.substr(0, 2), &byte))
+      return text;
+    bytes += byte;
+  }
+  return bytes;
+}
+
+// The text as a filter would take it, with or without quotes.
+std::shared_ptr<arrow::Scalar> Spelled(const std::string& text, const TypePtr& type) {
+  Operand::Kind kind = Operand::kText;
+  if (absl::EqualsIgnoreCase(text, "true") || absl::EqualsIgnoreCase(text, "false")) {
+    kind = Operand::kBoolean;
+  } else if (text.find_first_not_of("0123456789+-.eE") == std::string::npos && IsNumber(type)) {
+    kind = Operand::kNumber;
+  }
+  return LiteralAs({kind, text}, type);
+}
+
+}  // namespace
+
+void AddHivePartitions(const std::string& root, Listing& listing) {
+  std::map<std::string, bool, InAnyLetterCase> is_integer;
+  for (ListedFile& file : listing.files) {
+    Segments folders = SegmentsBelow(root, file.object.url);
+    folders.pop_back();
+    for (const std::string_view folder : folders) {
+      const size_t equals = folder.find('=');
+      if (equals == std::string_view::npos || equals == 0) continue;
+      const std::string key = arrow::util::UriUnescape(folder.substr(0, equals));
+      const std::string value = arrow::util::UriUnescape(folder.substr(equals + 1));
+      const bool is_null = value == "__HIVE_DEFAULT_PARTITION__" || value == "NULL";
+      if (const auto above = file.partition_values.find(key);
+          above != file.partition_values.end() && above->first != key && above->second != value) {
+        throw Error(ErrorKind::kInput,
+                    std::format("the folders of {} give two values to one column, as {} and as {}",
+                                file.object.url, Quote(above->first), Quote(key)),
+                    "rename one of them; letter case does not tell columns apart");
+      }
+      file.partition_values[key] = is_null ? std::nullopt : std::optional(value);
+      is_integer.try_emplace(key, true).first->second &= is_null || IsInteger(value);
+    }
+  }
+  for (const auto& [key, integer] : is_integer) {
+    listing.partition_columns.push_back(arrow::field(key, integer ? arrow::int64() : arrow::utf8()));
+  }
+}
+
+std::shared_ptr<arrow::Scalar> ParsePartitionValue(const std::string& text, const TypePtr& type) {
+  if (auto value = Spelled(arrow::is_binary(type->id()) ? WithoutByteEscapes(text) : text, type))
+    return value;
+  if (arrow::is_decimal(type->id())) {
+    // Arrow's cast looks the scale up in a table, unchecked.
+    arrow::Decimal256 number;
+    int32_t scale = 0;
+    Expect(arrow::Decimal256::FromString(text, &number, nullptr, &scale).ok() &&
+               scale <= arrow::Decimal128Type::kMaxPrecision,
+           "a partition value does not fit its decimal column");
+  }
+  const auto parse = [&](const std::string& spelling) {
+    return arrow::compute::Cast(std::make_shared<arrow::StringScalar>(spelling), type);
+  };
+  auto value = parse(text);
+  if (!value.ok() && type->id() == arrow::Type::TIMESTAMP) value = parse(text + "Z");  // UTC is implied.
+  return Expect(std::move(value)).scalar();
+}
+
+bool AllSpell(const std::set<std::string>& texts, const TypePtr& type) {
+  return std::ranges::all_of(texts, [&](const std::string& text) { return Spelled(text, type) != nullptr; });
+}
+
+TypePtr TypeSpelledBy(const std::set<std::string>& texts) {
+  using arrow::TimeUnit;
+  for (const TypePtr& type :
+       {arrow::boolean(), WideDecimal(), arrow::date32(), arrow::time64(TimeUnit::NANO),
+        arrow::timestamp(TimeUnit::MICRO), arrow::timestamp(TimeUnit::NANO),
+        arrow::timestamp(TimeUnit::MICRO, "UTC"), arrow::timestamp(TimeUnit::NANO, "UTC")}) {
+    if (!texts.empty() && AllSpell(texts, type)) return type;
+  }
+  return arrow::large_utf8();
+}
+
+}  // namespace nearjoin::table

@@ -1,0 +1,27 @@
+// Partition columns, whose value is the same in all rows of a file and is kept outside it, as text.
+#pragma once
+
+#include <arrow/scalar.h>
+
+#include <memory>
+#include <set>
+#include <string>
+
+#include "table/file/types.h"
+#include "table/listing/listing.h"
+
+namespace nearjoin::table {
+
+// Makes columns of the folders named KEY=VALUE below `root`, as Hive does.
+void AddHivePartitions(const std::string& root, Listing& listing);
+
+// Any exception means that the text is not of this type.
+std::shared_ptr<arrow::Scalar> ParsePartitionValue(const std::string& text, const TypePtr& type);
+
+// Whether each of the texts is a value of this type.
+bool AllSpell(const std::set<std::string>& texts, const TypePtr& type);
+
+// Booleans, numbers, dates or times, if all the texts are of one such kind. Otherwise text.
+TypePtr TypeSpelledBy(const std::set<std::string>& texts);
+
+}  // namespace nearjoin::table

@@ -1,0 +1,492 @@
+// OpenSnapshot: the filter drops partitions, the footers of the other files are read, and those files settle
+// the columns' types.
+#include "table/opening/open_snapshot.h"
+
+#include <algorithm>
+#include <format>
+
+#include "base/count_up.h"
+#include "base/reading_room.h"
+#include "store/url.h"
+#include "table/file/columns.h"
+#include "table/file/file_errors.h"
+#include "table/file/vector_type.h"
+#include "table/listing/file_order.h"
+#include "table/listing/partition_filter.h"
+#include "table/listing/stored_listing.h"
+#include "table/listing/table_format.h"
+#include "table/opening/dims.h"
+#include "table/opening/filter_sample.h"
+#include "table/opening/spellings.h"
+#include "table/opening/stretches.h"
+#include "table/opening/table_columns.h"
+#include "table/reading/file_filter.h"
+#include "table/snapshot.h"
+
+namespace nearjoin {
+namespace table {
+namespace {
+
+// Cuts and seek points are spaced so that a table has about this many at most.
+constexpr uint64_t kMostCuts = 50'000;
+constexpr uint64_t kLeastSpacingBytes = 128 << 10;
+// Each footer on S3 is a small request that mostly waits, so a large table gets more threads than the caller
+// has.
+constexpr size_t kFooterThreads = 128;
+constexpr size_t kFilesWorthThreads = 4 * kFooterThreads;
+
+constexpr uint64_t kFewFiles = 8;
+constexpr size_t kPreviewedFiles = 4;
+
+class SnapshotOpener {
+ public:
+  SnapshotOpener(Store& store, const ListedTable& table, Pool& pool)
+      : store_(store),
+        spec_(table.spec),
+        pool_(pool),
+        listing_(table.listing),
+        columns_(ChooseColumns(store, spec_, listing_, table.wants_vectors)),
+        has_files_(!listing_.files.empty()),
+        may_pass_(listing_.files.size(), true) {
+    *snapshot_.mutable_spec() = WithoutListing(spec_);
+    snapshot_.set_vector_column(columns_.vector);
+    snapshot_.set_has_ids(columns_.has_ids);
+    if (!columns_.has_ids && !IsDeclared()) RequireClearOrder(listing_);
+    if (spec_.shares() > 1) KeepShare();
+    if (!spec_.where().empty()) FilterByPartition();
+    if (listing_.declared) {
+      snapshot_.set_table_format(listing_.declared->format);
+      snapshot_.set_table_version(listing_.declared->version);
+      snapshot_.set_delta_log_hash(HashOfLog(table.listing));
+      DeclareColumns(*listing_.declared);
+    }
+    for (const FieldPtr& column : listing_.partition_columns) {
+      if (std::ranges::count(columns_.attributes, column->name()) > 0)
+        snapshot_.add_partition_columns(column->name());
+    }
+    if (!IsDeclared()) spellings_ = Spellings(spec_, columns_, filter_.columns);
+    wanted_bytes_ = WantedBytes();
+    spacing_bytes_ = std::max(kLeastSpacingBytes, wanted_bytes_ / kMostCuts);
+  }
+
+  Snapshot Open(const SurveyedFiles* surveyed) {
+    if (surveyed == nullptr) {
+      SurveyFiles(CountUpTo(listing_.files.size()));
+    } else {
+      Require(std::cmp_equal(surveyed->files_size(), listing_.files.size()), "a survey of each file");
+      facts_.resize(listing_.files.size());
+      for (const FileFacts& facts : surveyed->files()) facts_.at(facts.number()) = facts;
+    }
+    SettleColumns();
+    SettleVectors(surveyed != nullptr ? Counting::kDone : Counting::kToDo);
+    return std::move(snapshot_);
+  }
+
+  SurveyedFiles SurveyShare(uint32_t share, uint32_t shares) {
+    std::vector<uint32_t> numbers;
+    for (uint32_t number = share; number < listing_.files.size(); number += shares) numbers.push_back(number);
+    SurveyFiles(numbers);
+    SurveyedFiles surveyed;
+    for (FileFacts& facts : facts_) {
+      if ((snapshot_.filters_rows() || SkipsByLength()) && facts.is_wanted()) {
+        Snapshot alone = snapshot_;
+        *alone.add_files() = facts.file();
+        alone.set_rows(facts.file().rows());
+        *alone.mutable_pruned() = facts.ruled_out();
+        if (snapshot_.filters_rows()) facts.set_matches(CountAllMatches(store_, alone, pool_));
+        if (SkipsByLength()) {
+          const LengthCounts lengths = CountAllLengths(store_, alone, pool_);
+          facts.mutable_counted_lengths()->insert(lengths.begin(), lengths.end());
+        }
+      }
+      *surveyed.add_files() = std::move(facts);
+    }
+    return surveyed;
+  }
+
+  Snapshot Preview() {
+    const uint64_t all_bytes = WantedBytes();
+    std::vector<uint32_t> wanted = CountUpTo(listing_.files.size());
+    std::erase_if(wanted, [&](uint32_t number) { return !may_pass_[number]; });
+    std::vector<uint32_t> numbers(std::min(wanted.size(), kPreviewedFiles));
+    for (size_t i = 0; i < numbers.size(); ++i)
+      numbers[i] = wanted[i * (wanted.size() - 1) / std::max<size_t>(numbers.size() - 1, 1)];
+    SurveyFiles(numbers);
+    SettleColumns();
+    if (!snapshot_.filters_rows()) SettleVectors(Counting::kNone);
+    const double scale = static_cast<double>(all_bytes) / std::max<double>(WantedBytes(), 1);
+    snapshot_.set_rows(snapshot_.rows() * scale);
+    snapshot_.set_attribute_bytes(snapshot_.attribute_bytes() * scale);
+    return std::move(snapshot_);
+  }
+
+ private:
+  // Of matches and lengths: SurveyShare has done it, and a preview needs none.
+  enum class Counting { kToDo, kDone, kNone };
+
+  bool IsDeclared() const { return listing_.declared.has_value(); }
+  bool CountsDims() const { return !columns_.vector.empty() && spec_.use_dims() == 0; }
+  // The dims then decide which rows the job leaves out, so no sample may choose them.
+  bool SkipsByLength() const { return spec_.skip_invalid() && CountsDims(); }
+
+  void KeepShare() {
+    if (!columns_.has_ids) {
+      throw Error(ErrorKind::kUsage,
+                  std::format("{} cannot be read in parts, as its ids are positions", spec_.url()),
+                  "leave out --part");
+    }
+    std::vector<ListedFile> files;
+    for (size_t i = spec_.share(); i < listing_.files.size(); i += spec_.shares())
+      files.push_back(std::move(listing_.files[i]));
+    listing_.files = std::move(files);
+    may_pass_.resize(listing_.files.size());
+  }
+
+  // Where rows have ids of their own, positions only serve to order them, so files that the filter rules out
+  // need never be opened.
+  void FilterByPartition() {
+    filter_ = ParseFilter(spec_.where());
+    PartitionVerdict verdict = FilterPartitions(filter_, listing_, spec_.url());
+    std::vector<ListedFile> files;
+    may_pass_.clear();
+    for (size_t i = 0; i < listing_.files.size(); ++i) {
+      if (columns_.has_ids && !verdict.may_pass[i]) continue;
+      files.push_back(std::move(listing_.files[i]));
+      may_pass_.push_back(verdict.may_pass[i]);
+    }
+    listing_.files = std::move(files);
+    if (verdict.is_final) return;
+
+    declared_for_filter_ = std::move(verdict.columns);
+    for (const std::string& name : filter_.columns) {
+      const FieldPtr column = columns_.Declared(name);
+      if (!column || arrow::Schema(declared_for_filter_).GetFieldByName(column->name())) continue;
+      const auto is_in_path = [&](const ListedFile& file) {
+        return file.partition_values.contains(column->name());
+      };
+      if (IsDeclared() || std::ranges::any_of(listing_.files, is_in_path)) {
+        declared_for_filter_.push_back(arrow::field(column->name(), PlainType(column->type())));
+      }
+    }
+    snapshot_.set_filters_rows(true);
+    snapshot_.set_filter_schema(SchemaToBytes(declared_for_filter_));
+  }
+
+  void DeclareColumns(const Declaration& declared) {
+    std::vector<std::string> names = columns_.attributes;
+    if (!columns_.vector.empty()) names.push_back(columns_.vector);
+    names.insert(names.end(), filter_.columns.begin(), filter_.columns.end());
+    arrow::FieldVector read;
+    for (const std::string& name : names) {
+      const FieldPtr column = columns_.Declared(name);
+      if (!column || std::ranges::count(read, column) > 0) continue;
+      if (const auto what = WhatIsUnreadable(declared.format, *column)) {
+        throw Error(ErrorKind::kInput,
+                    std::format("column {} of {} holds {}, which nearjoin cannot read", Quote(name),
+                                spec_.url(), *what),
+                    "leave the column out, and join it to the result by id afterwards");
+      }
+      read.push_back(column);
+    }
+    for (const std::string& name : TwinColumns(*declared.schema)) snapshot_.add_twin_columns(name);
+    if (declared.column_mapping == delta::ColumnMapping::kNone) return;
+    snapshot_.set_mapped_schema(SchemaToBytes(read));
+    snapshot_.set_maps_by_field_id(declared.column_mapping == delta::ColumnMapping::kId);
+  }
+
+  uint64_t WantedBytes() const {
+    uint64_t bytes = 0;
+    for (size_t i = 0; i < may_pass_.size(); ++i) bytes += may_pass_[i] ? listing_.files[i].object.size : 0;
+    return bytes;
+  }
+
+  // Drops the other files from the listing.
+  void SurveyFiles(std::span<const uint32_t> numbers) {
+    const bool are_all = numbers.size() == listing_.files.size();
+    const std::vector<bool> may_pass = std::exchange(may_pass_, {});
+    for (auto files = std::exchange(listing_.files, {}); const uint32_t number : numbers) {
+      listing_.files.push_back(std::move(files[number]));
+      may_pass_.push_back(may_pass[number]);
+    }
+    const bool is_crowded = IsS3(spec_.url()) && numbers.size() >= kFilesWorthThreads && pool_.width() > 1;
+    Pool footer_threads(is_crowded ? kFooterThreads : 0);
+    Pool& pool = is_crowded ? footer_threads : pool_;
+    PinDeclaredFiles(store_, listing_, pool, /*may_list_folders=*/are_all);
+    facts_.resize(numbers.size());
+    pool.ParallelFor(facts_.size(), [&](size_t i) {
+      facts_[i].set_number(numbers[i]);
+      facts_[i].set_is_wanted(may_pass_[i]);
+      *facts_[i].mutable_file() = Describe(listing_.files[i]);
+      NamingFile(listing_.files[i].object.url, [&] { OpenFile(i); });
+    });
+  }
+
+  void SettleColumns() {
+    RequireFilterColumns();
+    SettleAttributes();
+    spellings_.RequireClear(columns_, listing_, facts_);
+    NumberRows();
+  }
+
+  void OpenFile(size_t index) {
+    FileFacts& facts = facts_[index];
+    DataFile& file = *facts.mutable_file();
+    const Reading reading(ReadingRoom::ForPlanning(), file.url());
+    const TableFile opened = TableFile::Identify(store_, snapshot_, file);
+    file.set_rows(opened.reader().rows() - opened.deleted().size());
+    if (opened.reader().rows() == 0 || !facts.is_wanted()) return;
+    spellings_.Note(*opened.reader().schema(), facts);
+    for (const std::string& name : columns_.attributes) NotePartitionValue(index, opened, name);
+    if (snapshot_.filters_rows()) {
+      for (const FieldPtr& column : declared_for_filter_) NotePartitionValue(index, opened, column->name());
+      for (const std::string& name : filter_.columns) facts.add_has_filter_column(opened.Find(name) >= 0);
+      for (const RowRange& part : FileFilter(snapshot_, opened).PartsRuledOut())
+        *facts.add_ruled_out() = part;
+      facts.set_is_wanted(facts.ruled_out().empty() || facts.ruled_out(0).count() < file.rows());
+    }
+    if (!facts.is_wanted()) return;
+    SurveyFile(opened, file, facts);
+    if (snapshot_.filters_rows()) file.set_filter_step_rows(FileFilter(snapshot_, opened).StepRows());
+  }
+
+  // A file that lacks a column which others hold takes its value from its folder, or its manifest, too.
+  void NotePartitionValue(size_t index, const TableFile& opened, const std::string& name) {
+    const auto& values = listing_.files[index].partition_values;
+    const auto value = values.find(name);
+    if (value == values.end() || !value->second) return;
+    const auto is_it = [&](const FieldPtr& column) { return column->name() == name; };
+    const bool has_only_partitions = IsDeclared() && snapshot_.table_format() == DELTA;
+    if (std::ranges::none_of(listing_.partition_columns, is_it) &&
+        (has_only_partitions || opened.Find(name) >= 0))
+      return;
+    DataFile& file = *facts_[index].mutable_file();
+    (*file.mutable_partition_values())[name] = RequireUtf8(*value->second, file.url());
+  }
+
+  // In a declared table, a file from before a column was added holds nulls for it.
+  int FindNeeded(const TableFile& opened, const std::string& name) const {
+    const int column = opened.Find(name);
+    if (column < 0 && !IsDeclared())
+      RefuseMissingColumn(*opened.reader().schema(), name, opened.file().url());
+    return column;
+  }
+
+  void SurveyFile(const TableFile& opened, DataFile& file, FileFacts& facts) const {
+    const arrow::Schema& schema = *opened.reader().schema();
+    uint64_t rows = opened.reader().rows();
+    SurveyRequest request{.vector_column = columns_.vector.empty() ? -1 : FindNeeded(opened, columns_.vector),
+                          .spacing_bytes = spacing_bytes_,
+                          .is_one_of_few = file.size() * kFewFiles >= wanted_bytes_};
+    if (request.vector_column >= 0) {
+      RequireVectors(*schema.field(request.vector_column), spec_.vector_type(), file.url());
+      facts.set_is_double(NeedsDouble(VectorElement(*schema.field(request.vector_column))));
+    }
+    if (!columns_.has_ids && !IsDeclared() && ChooseIdColumn(schema, spec_, file.url())) {
+      RefuseMissingColumn(*columns_.schema, "id", columns_.schema_url);
+    }
+    for (const RowRange& part : facts.ruled_out()) {
+      const uint64_t first = opened.StoredRow(part.first());
+      request.unread.push_back(RangeOf(first, opened.StoredRow(part.first() + part.count()) - first));
+      rows -= part.count();
+    }
+    uint64_t attribute_bytes = 0;
+    for (const std::string& name : columns_.attributes) {
+      const bool is_id = columns_.has_ids && facts.attributes().empty();
+      int column = -1;
+      if (const auto value = file.partition_values().find(name); value != file.partition_values().end()) {
+        attribute_bytes += rows * value->second.size();
+      } else if (std::ranges::count(snapshot_.partition_columns(), name) == 0) {
+        column = is_id || columns_.vector.empty() ? FindNeeded(opened, name) : opened.Find(name);
+      }
+      facts.add_attributes(
+          column < 0 ? "" : SchemaToBytes({arrow::field(name, PlainType(schema.field(column)->type()))}));
+      if (column >= 0) request.attribute_columns.push_back(column);
+      if (is_id) request.id_column = column;
+      if (column < 0) attribute_bytes += rows * (sizeof(int64_t) + 1);
+      if (column >= 0 && is_id && !columns_.vector.empty()) HeldIdType(*schema.field(column), file.url());
+    }
+    for (const std::string& name : filter_.columns) {
+      if (const int column = snapshot_.filters_rows() ? opened.Find(name) : -1; column >= 0)
+        request.filter_columns.push_back(column);
+    }
+
+    const Survey survey = opened.reader().TakeSurvey(request);
+    for (const auto& [length, count] : survey.lengths)
+      (*facts.mutable_lengths())[DimsOf(length, *schema.field(request.vector_column), spec_.vector_type())] +=
+          count;
+    facts.set_attribute_bytes(attribute_bytes + survey.attribute_bytes);
+    facts.set_id_bytes(survey.id_bytes);
+    if (survey.decoding_bytes > kUsualDecodingBytes) facts.set_decoding_bytes(survey.decoding_bytes);
+    if (survey.column_page_bytes > kUsualDecodingBytes) facts.set_column_page_bytes(survey.column_page_bytes);
+    file.mutable_seek_points()->Assign(survey.seek_points.begin(), survey.seek_points.end());
+    file.set_footer(survey.footer);
+    for (const uint64_t cut : survey.cuts) file.add_cuts(opened.LiveRowsBefore(cut));
+  }
+
+  // A column that only some files lack is null there. One that all lack is misspelt.
+  void RequireFilterColumns() const {
+    for (size_t i = 0; i < filter_.columns.size() && !columns_.vector.empty(); ++i) {
+      const auto has_it = [&](const FileFacts& facts) {
+        return !facts.has_filter_column().empty() && facts.has_filter_column(i);
+      };
+      if (columns_.Declared(filter_.columns[i]) || (!IsDeclared() && std::ranges::any_of(facts_, has_it)) ||
+          columns_.FindInOtherFiles(store_, filter_.columns[i]))
+        continue;
+      try {
+        RefuseMissingColumn(*columns_.schema, filter_.columns[i], spec_.url());
+      } catch (const Error& error) {
+        throw Error(error.kind(), std::format("{}, which the filter names", error.what()),
+                    error.hint() + "; text goes in single quotes");
+      }
+    }
+  }
+
+  // A type that holds the values of this attribute in every file.
+  FieldPtr SettleAttribute(size_t index) {
+    const std::string& name = columns_.attributes[index];
+    const FieldPtr declared = columns_.Declared(name);
+    FieldPtr merged = declared ? arrow::field(name, PlainType(declared->type())) : nullptr;
+    auto widening = arrow::Field::MergeOptions::Permissive();
+    widening.promote_integer_to_decimal = widening.promote_decimal_to_float = false;
+    for (size_t file = 0; file < facts_.size() && !IsDeclared(); ++file) {
+      if (facts_[file].attributes().empty() || facts_[file].attributes(index).empty()) continue;
+      const FieldPtr own = SchemaFromBytes(facts_[file].attributes(index))->field(0);
+      const auto wider = merged ? merged->MergeWith(own, widening) : own;
+      if (!wider.ok()) {
+        throw Error(ErrorKind::kInput,
+                    std::format("column {} has type {} in {}, but {} in the files before it", Quote(name),
+                                Quote(own->type()->ToString()), facts_[file].file().url(),
+                                Quote(merged->type()->ToString())),
+                    "write all files of a table with one type for it");
+      }
+      if (merged && !merged->type()->Equals(own->type()) &&
+          std::ranges::count(snapshot_.widened_columns(), name) == 0)
+        snapshot_.add_widened_columns(name);
+      merged = *wider;
+    }
+    if (const FieldPtr other = merged ? nullptr : columns_.FindInOtherFiles(store_, name))
+      merged = arrow::field(name, PlainType(other->type()));
+    if (!merged && has_files_) RefuseMissingColumn(*columns_.schema, name, columns_.schema_url);
+    if (index == 0 && columns_.has_ids && IsUuid(*declared->type()) &&
+        merged->type()->Equals(PlainType(declared->type()))) {
+      return merged->WithType(declared->type());
+    }
+    if (merged && merged->type()->id() != arrow::Type::NA) return merged;
+    // A column of nothing but nulls has no type, and a result needs one.
+    snapshot_.add_untyped_columns(name);
+    return arrow::field(name, arrow::utf8());
+  }
+
+  void SettleAttributes() {
+    arrow::FieldVector fields;
+    if (!columns_.has_ids) fields.push_back(arrow::field("id", arrow::int64()));
+    for (size_t i = 0; i < columns_.attributes.size(); ++i) fields.push_back(SettleAttribute(i));
+    snapshot_.set_attribute_schema(SchemaToBytes(fields));
+  }
+
+  void NumberRows() {
+    std::vector<RowRange> pruned;
+    uint64_t bytes = 0;
+    uint64_t id_bytes = 0;
+    for (FileFacts& facts : facts_) {
+      if (columns_.has_ids && !facts.is_wanted()) continue;
+      DataFile& file = *snapshot_.add_files() = std::move(*facts.mutable_file());
+      matches_of_file_.push_back(facts.matches());
+      file.set_first_position(snapshot_.rows());
+      snapshot_.set_rows(snapshot_.rows() + file.rows());
+      if (!facts.is_wanted()) AppendRange(pruned, file.first_position(), file.rows());
+      for (const RowRange& part : facts.ruled_out()) {
+        if (facts.is_wanted()) AppendRange(pruned, file.first_position() + part.first(), part.count());
+      }
+      bytes += facts.attribute_bytes();
+      id_bytes += facts.id_bytes();
+      snapshot_.set_decoding_bytes(std::max(snapshot_.decoding_bytes(), facts.decoding_bytes()));
+      snapshot_.set_column_page_bytes(std::max(snapshot_.column_page_bytes(), facts.column_page_bytes()));
+    }
+    snapshot_.mutable_pruned()->Assign(pruned.begin(), pruned.end());
+    // Rows that are ruled out count like the others, so that the mean is that of a row that is read.
+    if (const uint64_t read = RowsToRead(snapshot_); read > 0) {
+      bytes = __uint128_t{bytes} * snapshot_.rows() / read;
+      snapshot_.set_mean_id_bytes(id_bytes / read);
+    }
+    snapshot_.set_attribute_bytes(bytes + (columns_.has_ids ? 0 : snapshot_.rows() * sizeof(int64_t)));
+  }
+
+  void SettleVectors(Counting counting) {
+    LengthCounts hints;
+    LengthCounts lengths;
+    for (const FileFacts& facts : facts_) {
+      snapshot_.set_is_double(snapshot_.is_double() || facts.is_double());
+      for (const auto& [length, rows] : facts.lengths()) hints[length] += rows;
+      for (const auto& [length, rows] : facts.counted_lengths()) lengths[length] += rows;
+    }
+    FilterSample sample;
+    if (snapshot_.filters_rows()) {
+      sample = SampleFilter(store_, snapshot_,
+                            counting == Counting::kDone ? matches_of_file_ : std::span<uint64_t>(), pool_);
+      snapshot_.set_expected_matches(sample.expected_matches);
+      snapshot_.set_counted_matches(sample.is_counted);
+    }
+    if (SkipsByLength() && counting != Counting::kNone) {
+      if (counting == Counting::kToDo) lengths = CountEnoughLengths(store_, snapshot_, pool_);
+    } else if (CountsDims()) {
+      lengths = SampleLengths(store_, snapshot_, hints,
+                              snapshot_.filters_rows() ? sample.matching : SomeStretches(snapshot_), pool_);
+    }
+    const uint64_t dims =
+        spec_.use_dims() > 0 ? spec_.use_dims() : CommonestLength(lengths.empty() ? hints : lengths);
+    if (dims > kMaxDims) {
+      throw Error(
+          ErrorKind::kUsage,
+          std::format("the vectors of {} have {} dims, and the limit is {}", spec_.url(), dims, kMaxDims),
+          "reduce them first, for example with PCA, or take their first dims with --use-dims");
+    }
+    snapshot_.set_dims(dims);
+    if (columns_.vector.empty() || spec_.vector_type() != TableSpec::AS_DECLARED) return;
+    const arrow::Type::type element = VectorElement(*columns_.Declared(columns_.vector));
+    snapshot_.set_reads_16_bit_integers(element == arrow::Type::INT16 || element == arrow::Type::UINT16);
+  }
+
+  Store& store_;
+  const TableSpec& spec_;
+  Pool& pool_;
+  Listing listing_;
+  TableColumns columns_;
+  bool has_files_;
+  ParsedFilter filter_;
+  Spellings spellings_;
+  arrow::FieldVector declared_for_filter_;
+  uint64_t wanted_bytes_ = 0;  // Of the whole table.
+  uint64_t spacing_bytes_ = 0;
+  std::vector<bool> may_pass_;  // By listed file, as far as its partition tells.
+  std::vector<FileFacts> facts_;
+  std::vector<uint64_t> matches_of_file_;  // Of the snapshot.
+  Snapshot snapshot_;
+};
+
+}  // namespace
+
+Snapshot OpenListed(Store& store, const ListedTable& table, Pool& pool, const SurveyedFiles* surveyed) {
+  return SnapshotOpener(store, table, pool).Open(surveyed);
+}
+
+SurveyedFiles SurveyShare(Store& store, const ListedTable& table, uint32_t share, uint32_t shares,
+                          Pool& pool) {
+  return SnapshotOpener(store, table, pool).SurveyShare(share, shares);
+}
+
+Snapshot Preview(Store& store, const ListedTable& table, Pool& pool) {
+  return SnapshotOpener(store, table, pool).Preview();
+}
+
+}  // namespace table
+
+Snapshot OpenSnapshot(Store& store, const TableSpec& spec, Pool& pool) {
+  return table::OpenListed(store, {spec, table::ListTable(store, spec, pool)}, pool);
+}
+
+Snapshot OpenSnapshotWithoutVectors(Store& store, const TableSpec& spec, Pool& pool) {
+  return table::OpenListed(store, {spec, table::ListTable(store, spec, pool), /*wants_vectors=*/false}, pool);
+}
+
+}  // namespace nearjoin

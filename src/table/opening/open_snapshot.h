@@ -1,0 +1,29 @@
+// Opens a table that has been listed: at once, or in shares that may be surveyed on many machines.
+#pragma once
+
+#include <cstdint>
+
+#include "base/pool.h"
+#include "table/listing.pb.h"
+#include "table/listing/listing.h"
+
+namespace nearjoin::table {
+
+struct ListedTable {
+  TableSpec spec;
+  Listing listing;
+  bool wants_vectors = true;
+};
+
+// As OpenSnapshot. `surveyed` has the files of every SurveyShare, in any order, and gives the same snapshot.
+Snapshot OpenListed(Store& store, const ListedTable& table, Pool& pool,
+                    const SurveyedFiles* surveyed = nullptr);
+
+SurveyedFiles SurveyShare(Store& store, const ListedTable& table, uint32_t share, uint32_t shares,
+                          Pool& pool);
+
+// Opens only a few files, from the first to the last, and guesses the table's size from theirs. It has no
+// dims if the filter tests each row. No row can be read from it.
+Snapshot Preview(Store& store, const ListedTable& table, Pool& pool);
+
+}  // namespace nearjoin::table

@@ -1,0 +1,28 @@
+// Files without a Delta log have no schema that tells one column in two letter cases from two columns. So one
+// spelling stands in for another only if they differ in letters of ASCII, and no file has two.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "table/listing.pb.h"
+#include "table/opening/table_columns.h"
+
+namespace nearjoin::table {
+
+class Spellings {
+ public:
+  Spellings() = default;
+  Spellings(const TableSpec& spec, const TableColumns& columns, std::vector<std::string> filter_columns);
+
+  void Note(const arrow::Schema& of_file, FileFacts& facts) const;
+  // Throws kInput, naming the files. The facts are those of the listing's files.
+  void RequireClear(const TableColumns& columns, const Listing& listing,
+                    std::span<const FileFacts> facts) const;
+
+ private:
+  std::vector<std::string> names_;  // Of the columns that the job reads, as it asks for them.
+};
+
+}  // namespace nearjoin::table

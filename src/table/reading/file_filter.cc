@@ -1,0 +1,110 @@
+#include "table/reading/file_filter.h"
+
+#include <arrow/array/concatenate.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/reading_room.h"
+#include "table/file/file_errors.h"
+#include "table/listing/partitions.h"
+#include "table/snapshot.h"
+
+namespace nearjoin::table {
+namespace {
+
+arrow::FieldVector ColumnsOf(const ParsedFilter& parsed, const arrow::Schema& declared,
+                             const TableFile& file) {
+  arrow::FieldVector columns;
+  for (const std::string& name : parsed.columns) {
+    auto column = arrow::field(name, arrow::null());
+    if (const int place = FindColumn(declared, name, file.file().url()); place >= 0) {
+      column = declared.field(place);
+    } else if (const int stored = file.Find(name); stored >= 0) {
+      column = file.reader().schema()->field(stored);
+    }
+    columns.push_back(column->WithType(HeldType(column->type())));
+  }
+  return columns;
+}
+
+std::vector<TypePtr> TypesOf(const arrow::FieldVector& columns) {
+  std::vector<TypePtr> types;
+  for (const auto& column : columns) types.push_back(column->type());
+  return types;
+}
+
+}  // namespace
+
+FileFilter::FileFilter(const Snapshot& snapshot, const TableFile& file)
+    : FileFilter(ParseFilter(snapshot.spec().where()), *SchemaFromBytes(snapshot.filter_schema()), file) {}
+
+FileFilter::FileFilter(const ParsedFilter& parsed, const arrow::Schema& declared, const TableFile& file)
+    : file_(file), columns_(ColumnsOf(parsed, declared, file)), filter_(parsed, TypesOf(columns_)) {}
+
+std::shared_ptr<arrow::BooleanArray> FileFilter::Evaluate(uint64_t first, uint64_t count) const {
+  const uint64_t step = file_.file().filter_step_rows() > 0 ? file_.file().filter_step_rows() : count;
+  arrow::ArrayVector verdicts;
+  bool keeps_pages = true;
+  for (uint64_t done = 0; done < count;) {
+    const uint64_t rows = std::min(step, count - done);
+    file_.reader().KeepPages(keeps_pages);
+    try {
+      arrow::ArrayVector values;
+      for (const auto& column : columns_) values.push_back(file_.ReadAttribute(*column, first + done, rows));
+      verdicts.push_back(filter_.Evaluate(values, rows));
+      done += rows;
+    } catch (const NoRoom&) {
+      // There may be room for only one column's page at a time.
+      if (!std::exchange(keeps_pages, false)) throw;
+    }
+  }
+  return std::static_pointer_cast<arrow::BooleanArray>(Expect(arrow::Concatenate(verdicts)));
+}
+
+uint32_t FileFilter::StepRows() const {
+  constexpr uint64_t kNarrowRowBytes = 64;
+  constexpr uint64_t kStepBytes = kUsualDecodingBytes / 2;
+  SurveyRequest request;
+  for (const auto& column : columns_) {
+    if (const int stored = file_.Find(column->name()); stored >= 0)
+      request.attribute_columns.push_back(stored);
+  }
+  const uint64_t row_bytes = file_.reader().TakeSurvey(request).attribute_bytes / file_.reader().rows();
+  return row_bytes <= kNarrowRowBytes ? 0 : DivideUp(kStepBytes, row_bytes);
+}
+
+std::vector<RowRange> FileFilter::PartsRuledOut() const {
+  // What holds for the whole file, and then for each of its row groups.
+  std::vector<ValueBounds> whole(columns_.size());
+  std::vector<std::vector<ValueBounds>> of_groups(columns_.size());
+  std::vector<uint64_t> group_rows{file_.reader().rows()};
+  const auto& partition_values = file_.file().partition_values();
+  for (size_t i = 0; i < columns_.size(); ++i) {
+    if (const auto value = partition_values.find(columns_[i]->name()); value != partition_values.end()) {
+      whole[i].least = whole[i].greatest = ParsePartitionValue(value->second, columns_[i]->type());
+      whole[i].may_have_nulls = false;
+    } else if (const int column = file_.Find(columns_[i]->name()); column >= 0) {
+      of_groups[i] = file_.reader().BoundsOf(column);
+    } else {
+      whole[i].may_have_values = false;
+    }
+    if (!of_groups[i].empty()) group_rows.clear();
+    for (const ValueBounds& group : of_groups[i]) group_rows.push_back(group.rows);
+  }
+
+  std::vector<RowRange> parts;
+  std::vector<ValueBounds> bounds = whole;
+  uint64_t stored_end = 0;
+  for (size_t group = 0; group < group_rows.size(); ++group) {
+    const uint64_t first = file_.LiveRowsBefore(stored_end);
+    stored_end += group_rows[group];
+    for (size_t i = 0; i < bounds.size(); ++i) {
+      if (!of_groups[i].empty()) bounds[i] = of_groups[i][group];
+    }
+    if (!filter_.MayPass(bounds)) AppendRange(parts, first, file_.LiveRowsBefore(stored_end) - first);
+  }
+  return parts;
+}
+
+}  // namespace nearjoin::table

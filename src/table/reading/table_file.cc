@@ -1,0 +1,96 @@
+#include "table/reading/table_file.h"
+
+#include <arrow/array/concatenate.h>
+#include <arrow/array/util.h>
+#include <arrow/io/memory.h>
+#include <arrow/ipc/dictionary.h>
+#include <arrow/ipc/reader.h>
+#include <arrow/ipc/writer.h>
+
+#include <algorithm>
+
+#include "base/arrow_status.h"
+#include "base/reading_room.h"
+#include "table/file/columns.h"
+#include "table/file/file_errors.h"
+#include "table/listing/partitions.h"
+#include "table/reading/column_mapping.h"
+#include "table/reading/deleted_rows.h"
+#include "table/reading/open_file.h"
+
+namespace nearjoin::table {
+namespace {
+
+// Rows that are skipped, filtered out or read only in part may have vectors of any length.
+bool MayBeUneven(const Snapshot& snapshot) {
+  return snapshot.spec().skip_invalid() || snapshot.filters_rows() || snapshot.spec().use_dims() > 0;
+}
+
+}  // namespace
+
+TableFile::TableFile(Store& store, const Snapshot& snapshot, const DataFile& file)
+    : TableFile(store, snapshot, file, OpenFile(store, file, MayBeUneven(snapshot))) {}
+
+TableFile TableFile::Identify(Store& store, const Snapshot& snapshot, DataFile& file) {
+  return {store, snapshot, file, IdentifyFile(store, file, MayBeUneven(snapshot))};
+}
+
+TableFile::TableFile(Store& store, const Snapshot& snapshot, const DataFile& file,
+                     std::unique_ptr<FileReader> reader)
+    : file_(file),
+      reader_(std::move(reader)),
+      deleted_(DeletedRows(store, snapshot, file)),
+      is_declared_(snapshot.has_table_version()),
+      twin_columns_(snapshot.twin_columns().begin(), snapshot.twin_columns().end()) {
+  Expect(deleted_.empty() || deleted_.back() < reader_->rows(),
+         "its deletion vector names rows that it lacks");
+  if (!snapshot.mapped_schema().empty() && reader_->rows() > 0) {
+    reader_ = WithTableNames(std::move(reader_), *SchemaFromBytes(snapshot.mapped_schema()),
+                             snapshot.maps_by_field_id());
+  }
+}
+
+int TableFile::Find(const std::string& name) const {
+  const int column = FindColumn(*reader_->schema(), name, file_.url(), /*in_any_script=*/is_declared_);
+  if (column < 0) return -1;
+  const arrow::Field& stored = *reader_->schema()->field(column);
+  if (stored.name() != name && twin_columns_.contains(stored.name())) return -1;
+  RequireUsable(stored);
+  return column;
+}
+
+std::shared_ptr<arrow::Array> TableFile::ReadAttribute(const arrow::Field& field, uint64_t first,
+                                                       uint64_t count) const {
+  if (const auto value = file_.partition_values().find(field.name());
+      value != file_.partition_values().end()) {
+    return Expect(arrow::MakeArrayFromScalar(*ParsePartitionValue(value->second, field.type()), count));
+  }
+  const int column = Find(field.name());
+  if (column < 0) return Unwrap(arrow::MakeArrayOfNull(field.type(), count));
+  arrow::ArrayVector pieces = reader_->ReadColumn(column, first, count);
+  for (auto& piece : pieces) piece = ConformToTable(*piece, field);
+  return pieces.size() == 1 ? pieces[0] : Expect(arrow::Concatenate(pieces, CountedPool()));
+}
+
+uint64_t TableFile::LiveRowsBefore(uint64_t stored_row) const {
+  return stored_row - (std::ranges::lower_bound(deleted_, stored_row) - deleted_.begin());
+}
+
+uint64_t StoredRow(std::span<const uint64_t> deleted, uint64_t live_rows_before) {
+  const auto passed = std::ranges::partition_point(
+      deleted, [&](const uint64_t& row) { return row - (&row - deleted.data()) <= live_rows_before; });
+  return live_rows_before + (passed - deleted.begin());
+}
+
+std::string SchemaToBytes(const arrow::FieldVector& fields,
+                          std::shared_ptr<const arrow::KeyValueMetadata> metadata) {
+  return Unwrap(arrow::ipc::SerializeSchema(arrow::Schema(fields, std::move(metadata))))->ToString();
+}
+
+std::shared_ptr<arrow::Schema> SchemaFromBytes(const std::string& bytes) {
+  arrow::io::BufferReader reader(arrow::Buffer::FromString(bytes));
+  arrow::ipc::DictionaryMemo no_dictionaries;
+  return Unwrap(arrow::ipc::ReadSchema(&reader, &no_dictionaries));
+}
+
+}  // namespace nearjoin::table
