@@ -192,6 +192,7 @@ Job DrawJob(Dice& dice, const std::string& id, const std::string& out, double ap
   if (is_small_batch) spec.set_k(aside->Int(1, 2));
   job.narrows_index = aside && aside->Chance(0.3);
   if (job.narrows_index) spec.mutable_base()->set_where(DrawFilter(*aside));
+  job.has_hiding_index = aside && aside->Chance(0.5);
 
   const Style style{.dims = dice.Pick({1, 2, 3, 9}) + (is_small_batch ? 127 : 0),
                     .levels = dice.Pick({0, 1, 1, 2}),
@@ -267,7 +268,7 @@ Job IndexJobFor(const Job& join, const std::string& id) {
   job.spec.set_metric(join.spec.metric());
   job.spec.set_lists(join.spec.lists());
   job.spec.set_seed(join.spec.seed());
-  job.spec.set_deletion_vectors(join.spec.k() % 2 == 1);
+  job.spec.set_deletion_vectors(join.has_hiding_index);
   job.spec.mutable_tuning()->set_opens_on_workers(join.spec.tuning().opens_on_workers());
   job.spec.mutable_tuning()->set_branches(join.spec.tuning().branches());
   job.spec.mutable_tuning()->set_force_scratch(join.spec.tuning().force_scratch());

@@ -19,6 +19,7 @@ struct Job {
   std::optional<Table> earlier_base;  // The index is first built from this, and then refreshed.
   bool hides_rows = false;            // A refresh of an index whose owner has asked for deletion vectors.
   bool narrows_index = false;         // The join's index has no filter, and carries the columns to filter by.
+  bool has_hiding_index = false;      // The join's index is built with --deletion-vectors.
 };
 
 Job DrawJob(Dice& dice, const std::string& id, const std::string& out, double approx_share = 0.2);
