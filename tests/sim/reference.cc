@@ -65,9 +65,11 @@ std::vector<Match> FoundWithoutThreshold(Job job) {
   spec.clear_min_score();
   spec.clear_max_distance();
   if (DropsWorseScores(spec)) spec.clear_where();
+  const bool is_narrowed =
+      !spec.index().empty() && IndexJobFor(job, "index").spec.base().where() != spec.base().where();
   const bool may_fall_short = !spec.match_on().empty() || !spec.where().empty() ||
                               !spec.distinct_on().empty() || !spec.differ_on().empty() ||
-                              !spec.exclude().empty() || spec.exclude_self() || job.narrows_index;
+                              !spec.exclude().empty() || spec.exclude_self() || is_narrowed;
   return spec.nprobe() == 0 || may_fall_short ? std::vector<Match>() : RunUndisturbed(job).value();
 }
 

@@ -18,6 +18,17 @@ TEST(Churn, IsHighFromManyReplacementsUntilManyBlocksHaveLasted) {
   EXPECT_FALSE(churn.is_high());
 }
 
+TEST(Churn, ALossOfAllWorkersIsNoneAndTheirReturnIsForgottenAfterFourBlocksEach) {
+  Churn churn(SmallPlan(100));
+  for (int worker = 0; worker < 100; ++worker) churn.NoteLost();
+  EXPECT_FALSE(churn.is_high());
+  for (int worker = 0; worker < 100; ++worker) churn.NoteJoined();
+  for (int round = 1; round <= 4; ++round) {
+    for (int block = 0; block < 100; ++block) churn.NoteFinishedBlock();
+    EXPECT_EQ(churn.is_high(), round < 4);
+  }
+}
+
 TEST(Churn, StaysLowWhileWorkersOutliveManyBlocks) {
   Churn churn(SmallPlan(100));
   for (int worker = 0; worker < 1000; ++worker) {

@@ -48,10 +48,10 @@ class Nights(Workspace):
         cluster.down()
         return report
 
-    def run(self, *options, workers=4, up=()):
+    def run(self, *options, workers=4, up=(), batch=LIKE_MANY):
         """Returns the share of the bytes that came from the store."""
         cluster = self.start_cluster(workers, "--threads", 1, "--cache", self.cache, *up)
-        inputs = ["--queries", self.queries_file, "--base", self.base, "--index", self.index, *LIKE_MANY]
+        inputs = ["--queries", self.queries_file, "--base", self.base, "--index", self.index, *batch]
         report = self.nearjoin.json(
             "join", *inputs, "--out", self.out, "-k", K, "--cluster", cluster.file, *options
         )
@@ -170,6 +170,17 @@ def test_pieces_that_are_cut_short_blank_or_flipped_are_fetched_again(nights):
     assert nights.run() < 0.01
 
 
+def test_a_small_batch_fetches_damaged_codes_again(nights):
+    nights.run(batch=[])
+    assert nights.run(batch=[]) < 0.05
+    nights.damage(0.01, 0.08)
+    damaged = {piece: piece.read_bytes() for piece in nights.cache.glob("*/*-0.*")}  # Each file's first.
+    assert len(damaged) > 20
+    nights.run(batch=[])
+    assert [piece for piece, content in damaged.items() if piece.read_bytes() == content] == []
+    assert nights.run(batch=[]) < 0.05
+
+
 def test_a_full_cache_keeps_its_bound(nights):
     bound = sum(piece.stat().st_size for piece in nights.pieces()) // 8
     assert 0.4 < nights.run(up=["--cache-size", bound]) <= 1
@@ -177,16 +188,17 @@ def test_a_full_cache_keeps_its_bound(nights):
         assert bound / 2 < sum(piece.stat().st_size for piece in folder.iterdir()) <= bound
 
 
-def test_damage_in_the_store_does_not_outlast_its_repair(nights):
+@pytest.mark.parametrize(("place", "batch"), [(5000, []), (900_000, LIKE_MANY)], ids=["codes", "vectors"])
+def test_damage_in_the_store_does_not_outlast_its_repair(nights, place, batch):
     shutil.rmtree(nights.cache)
     file = max(nights.index.rglob("lists-*.pq"), key=lambda file: file.stat().st_size)
     content = file.read_bytes()
-    file.write_bytes(content[:900_000] + b"wrong" + content[900_005:])
+    file.write_bytes(content[:place] + b"wrong" + content[place + 5 :])
     cluster = nights.start_cluster(2, "--cache", nights.cache)
-    assert file.name in nights.join("--cluster", cluster.file, *LIKE_MANY, code=INPUT).stderr
+    assert file.name in nights.join("--cluster", cluster.file, *batch, code=INPUT).stderr
     cluster.down()
     file.write_bytes(content)
-    nights.run(workers=2)
+    nights.run(workers=2, batch=batch)
 
 
 @pytest.mark.parametrize("options", [["--cache", "s3://bucket/cache"], ["--cache-size", "1G"]])
