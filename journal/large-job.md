@@ -123,7 +123,7 @@ The second night passed `verify`, with a recall of 0.969 on 100 queries. It read
 - One of the 18 servers stalled in both joins, so five of its six workers were struck. I take it that their stripes went to others, and that each copy was then read from the store.
   The build had also left some caches with three runs and others with nine.
 - With no such wait the night would take about 75 s, or a third. The queries alone need 24 s of this store.
-- The refresh spends half of its time writing small files: three for each run.
+- The refresh spends half of its time writing small files.
 
 `generate` began with the program from before [the change for crowded shards](slow-shard.md). One set of servers had written 17 GB to each disk and kept 1.6 when the new program's first uploads ended.
 It then kept 5.5 GB more while writing 2.2, since the rest was already under way.
