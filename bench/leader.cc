@@ -70,7 +70,7 @@ class Bench {
  public:
   explicit Bench(const Settings& settings) : settings_(settings), plan_(PlanOf(settings)) {
     Ledger(store_, kStateUrl).Accept(plan_);
-    store_.Put(ProbeUrl(plan_), "");
+    store_.Put(JobMarkerUrl(plan_), "");
     for (uint32_t number = 0; number < settings.workers; ++number) {
       const Address address = std::format("10.120.{}.{}:7710", number / 250, number % 250);
       Worker& worker = workers_[address] = {address, number % 4 == 0 ? settings.kill_at : INFINITY};

@@ -1,4 +1,4 @@
-"""Writes a table to the scratch folder, in a form that the program reads at the speed of a copy."""
+"""Writes a table to the hand-over folder, in a form that the program reads at the speed of a copy."""
 
 import itertools
 from collections.abc import Iterator
@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 import pyarrow as pa
 
-from nearjoin._storage import Scratch
+from nearjoin._storage import HandOverFolder
 
 BATCH_ROWS = 8192  # The program reads batches in parallel.
 
@@ -20,37 +20,37 @@ class Copy:
     matrix: np.ndarray | None = None
 
 
-def write_copy(table: Iterator[pa.Table] | np.ndarray, name: str, scratch: Scratch) -> Copy:
+def write_copy(table: Iterator[pa.Table] | np.ndarray, name: str, folder: HandOverFolder) -> Copy:
     if isinstance(table, np.ndarray):
-        return _write_matrix(table, f"{name}.npy", scratch)
-    return _write_pieces(table, f"{name}.arrow", scratch)
+        return _write_matrix(table, f"{name}.npy", folder)
+    return _write_pieces(table, f"{name}.arrow", folder)
 
 
-def _write_matrix(matrix: np.ndarray, file: str, scratch: Scratch) -> Copy:
+def _write_matrix(matrix: np.ndarray, file: str, folder: HandOverFolder) -> Copy:
     # A file cannot name the bfloat16 of ml_dtypes, and float32 holds it exactly.
     dtype = np.dtype(np.float32) if matrix.dtype.name == "bfloat16" else matrix.dtype.newbyteorder("=")
-    with scratch.create(file) as sink:
+    with folder.create(file) as sink:
         header = {"descr": dtype.str, "fortran_order": False, "shape": matrix.shape}
         np.lib.format.write_array_header_1_0(sink, header)
         for batch in in_batches(matrix):
             sink.write(np.ascontiguousarray(batch, dtype).reshape(-1).view(np.uint8))
-    return Copy(scratch.url(file), len(matrix), has_only_vectors=True, matrix=matrix)
+    return Copy(folder.url(file), len(matrix), has_only_vectors=True, matrix=matrix)
 
 
 def in_batches(matrix: np.ndarray) -> Iterator[np.ndarray]:
     return (matrix[start : start + BATCH_ROWS] for start in range(0, len(matrix), BATCH_ROWS))
 
 
-def _write_pieces(pieces: Iterator[pa.Table], file: str, scratch: Scratch) -> Copy:
+def _write_pieces(pieces: Iterator[pa.Table], file: str, folder: HandOverFolder) -> Copy:
     first = next(pieces)
     schema = _without_shared_buffers(first.slice(0, 0)).schema
     rows = 0
-    with scratch.create(file) as sink, pa.ipc.new_file(sink, schema) as writer:
+    with folder.create(file) as sink, pa.ipc.new_file(sink, schema) as writer:
         for piece in itertools.chain([first], pieces):
             for start in range(0, len(piece), BATCH_ROWS):
                 writer.write_table(_without_shared_buffers(piece.slice(start, BATCH_ROWS)))
             rows += len(piece)
-    return Copy(scratch.url(file), rows, has_only_vectors=len(schema) == 1)
+    return Copy(folder.url(file), rows, has_only_vectors=len(schema) == 1)
 
 
 def _without_shared_buffers(piece: pa.Table) -> pa.Table:

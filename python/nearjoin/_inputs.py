@@ -16,7 +16,7 @@ from nearjoin._frames import CONVERSION_ERRORS, align_dims, in_pieces, is_pandas
 from nearjoin._iceberg.places import is_read_in_place, s3_environment
 from nearjoin._options import Locations, as_arguments, is_stored
 from nearjoin._row_numbers import find_numbering, have_same_start
-from nearjoin._storage import Scratch
+from nearjoin._storage import HandOverFolder
 from nearjoin._streams import delta_location, is_instance, is_query, open_stream, select_from_delta
 
 
@@ -56,7 +56,7 @@ class HandedOver(NamedTuple):
     row_counts: dict[str, int]  # Of the tables that were copied.
 
 
-def hand_over(arguments: Mapping[str, Any], scratch: Scratch) -> HandedOver:
+def hand_over(arguments: Mapping[str, Any], folder: HandOverFolder) -> HandedOver:
     arguments = {**arguments, "queries": align_dims(arguments["queries"], arguments["base"])}
     given, arguments = arguments, _locate(arguments)
     if isinstance(arguments.get("exclude"), list | tuple) and is_stored(arguments["exclude"]):
@@ -70,7 +70,7 @@ def hand_over(arguments: Mapping[str, Any], scratch: Scratch) -> HandedOver:
         elif not is_stored(arguments[name]):
             with _reading(name):
                 rows = _read_pairs(arguments[name]) if name == "exclude" else _read(arguments, name)
-                copies[name] = write_copy(rows, name, scratch)
+                copies[name] = write_copy(rows, name, folder)
     share_rows = _require_shared_ids(arguments, {name: copies[name] for name in PREFIXES if name in copies})
     urls = {name: copy.url for name, copy in copies.items()}
     row_counts = {name: copy.rows for name, copy in copies.items()}

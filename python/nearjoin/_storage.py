@@ -56,7 +56,7 @@ def store_error(action: str, error: OSError, job_id: str | None = None) -> Error
 
 
 @dataclass(frozen=True)
-class Scratch:
+class HandOverFolder:
     filesystem: fs.FileSystem
     folder: str
     scheme: str = ""
@@ -89,7 +89,7 @@ class Scratch:
         return digest.hexdigest()
 
 
-def can_be_scratch(hand_over: Scratch, size: int | str | None) -> bool:
+def can_be_scratch(hand_over: HandOverFolder, size: int | str | None) -> bool:
     """S3 cannot. A folder in memory is the quickest for handing over, but has no room unless given a size."""
     if hand_over.scheme:
         return False
@@ -98,7 +98,7 @@ def can_be_scratch(hand_over: Scratch, size: int | str | None) -> bool:
 
 
 @contextmanager
-def temporary_folder(parent: Location | None) -> Iterator[Scratch]:
+def temporary_folder(parent: Location | None) -> Iterator[HandOverFolder]:
     """Below `parent`, or else in the system's place for temporary files."""
     if not (isinstance(parent, str) and parent.startswith(S3_SCHEME)):
         with (
@@ -107,11 +107,11 @@ def temporary_folder(parent: Location | None) -> Iterator[Scratch]:
         ):
             if parent is not None:  # A cluster may run as another user: let in whoever `parent` lets in.
                 os.chmod(folder, os.stat(parent).st_mode)
-            yield Scratch(fs.LocalFileSystem(), os.path.abspath(folder))
+            yield HandOverFolder(fs.LocalFileSystem(), os.path.abspath(folder))
         return
     bucket, folder = open_url(f"{parent.rstrip('/')}/nearjoin-{uuid.uuid4().hex}")
     try:
-        yield Scratch(bucket, folder, S3_SCHEME)
+        yield HandOverFolder(bucket, folder, S3_SCHEME)
     finally:
         try:
             with suppress(FileNotFoundError):

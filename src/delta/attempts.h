@@ -1,8 +1,8 @@
 // Tells, from the table alone, whether a job's log entry may still be written.
 //
-// A job may write an entry only while its probe is there. It notes the version in its folder first, and looks
-// for the probe next. Whoever gives the job up deletes the probe first, and looks for notes next. So in any
-// race one sees the other. A write may land however late, but not once the log has that version.
+// A job may write an entry only while its marker is there. It notes the version in its folder first, and
+// looks for the marker next. Whoever gives the job up deletes the marker first, and looks for notes next. So
+// in any race one sees the other. A write may land however late, but not once the log has that version.
 #pragma once
 
 #include <cstdint>

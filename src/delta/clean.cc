@@ -34,7 +34,8 @@ Kind KindOf(const ObjectInfo& file) {
   if (std::regex_match(name, data)) return Kind::kData;
   if (name.starts_with(kDeletionVectorPrefix) && name.ends_with(".bin")) return Kind::kVector;
   if (std::regex_match(name, companion)) return Kind::kCompanion;
-  if (name == kProbeName || name == kRevivalMarker || std::regex_match(name, attempt)) return Kind::kMarker;
+  if (name == kJobMarkerName || name == kRevivalMarker || std::regex_match(name, attempt))
+    return Kind::kMarker;
   return Kind::kForeign;
 }
 
@@ -58,7 +59,7 @@ bool IsBorrowed(Store& store, const std::string& url, const std::string& folder)
 // The files in each job's folders, by job id.
 std::map<std::string, Files> ListJobs(Store& store, const std::string& url) {
   std::map<std::string, Files> jobs;
-  // A job writes its probe before any part, so in this order the probe is there for each part of a running
+  // A job writes its marker before any part, so in this order the marker is there for each part of a running
   // job.
   for (const char* root : {kDataRoot, kCompanionRoot}) {
     const size_t start = std::format("{}/{}/", url, root).size();
@@ -122,7 +123,7 @@ void DeleteEmptyFolders(Store& store, const std::string& url, const std::string&
 int64_t NewestFileItMayKeep(const Files& own_files) {
   const auto revives = [](const ObjectInfo& file) { return NameOf(file) == kRevivalMarker; };
   if (std::ranges::any_of(own_files, revives)) return std::numeric_limits<int64_t>::max();
-  if (std::ranges::none_of(own_files, IsProbe) && LatestAttempt(own_files) < 0)
+  if (std::ranges::none_of(own_files, IsJobMarker) && LatestAttempt(own_files) < 0)
     return std::numeric_limits<int64_t>::min();
   return std::ranges::min(own_files, {}, &ObjectInfo::modified_ms).modified_ms;
 }
@@ -137,7 +138,7 @@ class Cleaner {
     const auto jobs = ListJobs(store_, url_);
     for (const auto& [job_id, files] : jobs) {
       if (const auto version = options_.has_ended ? options_.has_ended(job_id, files) : std::nullopt)
-        ended_[job_id] = {*version, std::ranges::any_of(files, IsProbe)};
+        ended_[job_id] = {*version, std::ranges::any_of(files, IsJobMarker)};
     }
     Cleaning found = FindGarbage(jobs, options_.now_ms);
     if (options_.dry_run) return found;
@@ -162,22 +163,22 @@ class Cleaner {
     return std::ranges::binary_search(sorted, file.url, {}, &ObjectInfo::url);
   }
 
-  // A publisher either finds its probe gone and its kept files doomed, or shows in the second look.
+  // A publisher either finds its marker gone and its kept files doomed, or shows in the second look.
   Cleaning DeleteIfStillGarbage(const Files& announced) {
     // The log's times are the store's, and this machine's clock may be ahead of that.
     const int64_t now_ms =
         std::min(options_.now_ms, AnnounceDoomed(store_, url_, announced).value_or(options_.now_ms));
-    Files probes;
-    std::ranges::copy_if(announced, std::back_inserter(probes), IsProbe);
-    Delete(store_, probes, pool_);
+    Files job_markers;
+    std::ranges::copy_if(announced, std::back_inserter(job_markers), IsJobMarker);
+    Delete(store_, job_markers, pool_);
     const auto jobs = ListJobs(store_, url_);
     for (const auto& [job_id, files] : jobs) {
-      if (std::ranges::any_of(files, IsProbe)) ended_.erase(job_id);
+      if (std::ranges::any_of(files, IsJobMarker)) ended_.erase(job_id);
     }
     Cleaning cleaning = FindGarbage(jobs, now_ms);
     std::erase_if(cleaning.deleted, [&](const ObjectInfo& file) { return !Has(announced, file); });
     Delete(store_, cleaning.deleted, pool_);
-    std::ranges::copy(probes, std::back_inserter(cleaning.deleted));
+    std::ranges::copy(job_markers, std::back_inserter(cleaning.deleted));
     std::ranges::sort(cleaning.deleted, {}, &ObjectInfo::url);
     return cleaning;
   }
@@ -208,7 +209,7 @@ class Cleaner {
     }
     for (const auto& [job_id, files] : jobs) {
       if (std::ranges::binary_search(garbage.unfinished_jobs, job_id)) continue;
-      // Only a probe shows that the job was never published. Other new files may be those of a restore.
+      // Only a marker shows that the job was never published. Other new files may be those of a restore.
       const bool was_never_published = !judge.VersionOf(job_id) && ended_.at(job_id).had_probe;
       for (const ObjectInfo& file : files) {
         const bool is_old = file.modified_ms <= cutoff_ms && file.modified_ms > keepable_until_ms;
@@ -228,7 +229,7 @@ class Cleaner {
 
 }  // namespace
 
-bool IsProbe(const ObjectInfo& file) { return NameOf(file) == kProbeName; }
+bool IsJobMarker(const ObjectInfo& file) { return NameOf(file) == kJobMarkerName; }
 
 Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options, Pool& pool) {
   PinOutput(store, url);
@@ -237,17 +238,17 @@ Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options
 
 void DeleteLeftovers(Store& store, const std::string& url, const std::string& job_id, int64_t pinned_version,
                      Pool& pool) {
-  Files probes = ListOwn(store, url, CompanionFolder(job_id));
-  std::erase_if(probes, std::not_fn(IsProbe));
-  Delete(store, probes, pool);
+  Files job_markers = ListOwn(store, url, CompanionFolder(job_id));
+  std::erase_if(job_markers, std::not_fn(IsJobMarker));
+  Delete(store, job_markers, pool);
   Files files = ListOwn(store, url, DataFolder(job_id));
   std::ranges::move(ListOwn(store, url, CompanionFolder(job_id)), std::back_inserter(files));
   const bool may_delete =
       files.empty() || Parsing(url, [&] {
         Judge judge(store, url);
         const auto version = judge.VersionOf(job_id);
-        // Without its probe, the job may have been published in a log that is not all here.
-        if ((!version && probes.empty()) || judge.EntryMayLand(job_id, files)) return false;
+        // Without its marker, the job may have been published in a log that is not all here.
+        if ((!version && job_markers.empty()) || judge.EntryMayLand(job_id, files)) return false;
         judge.Retain(version.value_or(pinned_version + 1));
         std::erase_if(files, [&](const ObjectInfo& file) { return judge.IsNeeded(job_id, file); });
         return true;

@@ -41,7 +41,7 @@ Cleaning Clean(Store& store, const std::string& url, const CleanOptions& options
 void DeleteLeftovers(Store& store, const std::string& url, const std::string& job_id, int64_t pinned_version,
                      Pool& pool);
 
-// Whether it is a job's probe, without which the job cannot publish.
-bool IsProbe(const ObjectInfo& file);
+// Whether it is a job's marker, without which the job cannot publish.
+bool IsJobMarker(const ObjectInfo& file);
 
 }  // namespace nearjoin::delta

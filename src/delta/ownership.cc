@@ -85,9 +85,9 @@ std::optional<JobTag> LatestTag(const State& state, const std::string& partition
   return latest;
 }
 
-bool HasProbe(Store& store, const std::string& url, const std::string& job_id) {
+bool HasMarker(Store& store, const std::string& url, const std::string& job_id) {
   return std::ranges::any_of(store.List(std::format("{}/{}", url, CompanionFolder(job_id))),
-                             [](const ObjectInfo& file) { return file.url.ends_with(kProbeName); });
+                             [](const ObjectInfo& file) { return file.url.ends_with(kJobMarkerName); });
 }
 
 }  // namespace nearjoin::delta

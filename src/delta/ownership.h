@@ -49,6 +49,6 @@ std::vector<JobTag> JobTags(const State& state);
 std::optional<JobTag> LatestTag(const State& state, const std::string& partition_value);
 
 // A job has one in the table until it ends.
-bool HasProbe(Store& store, const std::string& url, const std::string& job_id);
+bool HasMarker(Store& store, const std::string& url, const std::string& job_id);
 
 }  // namespace nearjoin::delta

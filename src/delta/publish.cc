@@ -38,7 +38,7 @@ constexpr std::string_view kNotice =
     "This folder is a Delta table that nearjoin writes. Its files hold several versions of the result,\n"
     "so read it with a Delta reader, such as polars.read_delta(path) or deltalake.DeltaTable(path).\n";
 
-// Anyone may have a folder with the data root's name. A job writes there after the notice and its probe, but
+// Anyone may have a folder with the data root's name. A job writes there after the notice and its marker, but
 // goes on for a moment if the output is deleted. Its run id, which ends in a nonce, then tells whose the
 // folder is.
 bool HoldsOnlyParts(Store& store, const std::string& url) {
@@ -59,7 +59,7 @@ bool HoldsOnlyParts(Store& store, const std::string& url) {
 std::optional<std::string> FindStranger(Store& store, const std::string& url) {
   for (const std::string& name : store.ListNames(url)) {
     const std::string path = std::format("{}/{}", url, name);
-    if (name == kNoticeName || name == kProbeName) continue;
+    if (name == kNoticeName || name == kJobMarkerName) continue;
     // A versioned bucket may list a folder whose objects are all deleted.
     if (IsS3(url) && !store.Stat(path) && store.List(path).empty()) continue;
     if (name == kDataRoot && !store.Stat(path) && HoldsOnlyParts(store, url)) continue;
@@ -296,11 +296,11 @@ void SecureEntry(Store& store, const std::string& url, const State& state, int64
     store.PutIfAbsent(LogFileUrl(url, version), *entry);
 }
 
-// The next version must not rest on half an entry. A job that has ended has no probe left.
+// The next version must not rest on half an entry. A job that has ended has no marker left.
 void SecureLastEntry(Store& store, const std::string& url, const State& state) {
   const std::vector<JobTag> tags = JobTags(state);
   if (tags.empty() || tags.back().version != state.version) return;
-  if (HasProbe(store, url, tags.back().job_id)) SecureEntry(store, url, state, state.version);
+  if (HasMarker(store, url, tags.back().job_id)) SecureEntry(store, url, state, state.version);
 }
 
 std::optional<int64_t> VersionInLog(Store& store, const std::string& url, const State& state,

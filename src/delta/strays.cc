@@ -94,7 +94,7 @@ bool HasParts(Store& store, const State& state, const std::string& job_id) {
 
 // A job's notes of its attempts are the last of its leftovers to go.
 bool IsUnfinished(Store& store, const State& state, const std::string& job_id) {
-  return HasProbe(store, state.url, job_id) ||
+  return HasMarker(store, state.url, job_id) ||
          LatestAttempt(store.List(std::format("{}/{}", state.url, CompanionFolder(job_id)))) >= 0;
 }
 
@@ -208,7 +208,7 @@ void RequireSomeFiles(Store& store, const State& state) {
 bool HasUnloggedJob(Store& store, const State& state) {
   const std::vector<JobTag> tags = JobTags(state);
   const auto is_unlogged = [&](const std::string& job_id) {
-    return std::ranges::count(tags, job_id, &JobTag::job_id) == 0 && !HasProbe(store, state.url, job_id) &&
+    return std::ranges::count(tags, job_id, &JobTag::job_id) == 0 && !HasMarker(store, state.url, job_id) &&
            HasParts(store, state, job_id);
   };
   return std::ranges::any_of(store.ListNames(std::format("{}/{}", state.url, kDataRoot)), is_unlogged);

@@ -127,7 +127,7 @@ void ResolveOutput(Plan& plan) {
   if (plan.side_folder() == plan.state_url()) plan.clear_side_folder();
 }
 
-// For a draft whose plan is not stored. A store that has turned it down may also keep the probe.
+// For a draft whose plan is not stored. A store that has turned it down may also keep the marker.
 void DiscardRefused(Store& store, const Plan& draft, Pool& store_pool) {
   try {
     Discard(store, draft, store_pool);
@@ -267,8 +267,8 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
                                         : TakeTurn(store, plan, *output, rivals, submission.age_us);
     RequirePutIfAbsent(store, PartRoot(plan) + "/" + CompanionFolder(plan));
   });
-  // A refresh keeps files of the pinned version, and from now on its probe makes a clean-up spare them.
-  // Before the probe was written, another build could have replaced them, and a clean-up deleted them. So
+  // A refresh keeps files of the pinned version, and from now on its marker makes a clean-up spare them.
+  // Before the marker was written, another build could have replaced them, and a clean-up deleted them. So
   // start again if the version has changed.
   if (plan.has_index() && output->Pin().version != plan.pinned_version()) {
     Discard(store, plan, store_pool);

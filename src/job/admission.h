@@ -45,7 +45,7 @@ struct Admission {
 // that is refused leaves nothing behind.
 std::optional<Admission> Admit(Store& store, const Submission& submission, Pool& store_pool);
 
-// The two halves of Admit. A draft has written its probe into the output, and must be accepted or discarded.
+// The two halves of Admit. A draft has written its marker into the output, and must be accepted or discarded.
 std::optional<Admission> Draft(Store& store, const Submission& submission, Pool& store_pool);
 // After a passing fault its request may still land, so a repeat refuses nothing but a clash of ids.
 Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repeat = false);

@@ -93,9 +93,9 @@ class Records {
 
   // As delta::CleanOptions::has_ended.
   std::optional<int64_t> HasEnded(const std::string& run_id, std::span<const ObjectInfo> files) {
-    const std::string job_id = JobOfRun(run_id);
+    const std::string job_id = JobOfRunId(run_id);
     const auto plan = ledger_.ReadPlan(job_id);
-    if (!plan || RunOf(*plan) != run_id) {
+    if (!plan || RunIdOf(*plan) != run_id) {
       if (IsDeadDraft(files, plan.has_value())) return -1;
       // If the output is moved or deleted under a job without a cluster, its plan goes too, but it leaves an
       // ending.
@@ -105,14 +105,14 @@ class Records {
     const auto ending = ledger_.ReadEnding(*plan);
     if (ending && ending->state() == JobStatus::COMMITTED) return ending->report().version();
     if (!ending && !given_up_.contains(run_id)) return std::nullopt;
-    return std::ranges::any_of(files, delta::IsProbe) ? -1 : std::max<int64_t>(plan->pinned_version(), 0);
+    return std::ranges::any_of(files, delta::IsJobMarker) ? -1 : std::max<int64_t>(plan->pinned_version(), 0);
   }
 
   // Or was cancelled, or given up.
   bool HasFailed(const std::string& run_id) const {
     if (given_up_.contains(run_id)) return true;
     Plan run;
-    run.set_job_id(JobOfRun(run_id));
+    run.set_job_id(JobOfRunId(run_id));
     run.set_run_id(run_id);
     const auto ending = ledger_.ReadEnding(run);
     return ending && ending->run_id() == run_id &&
@@ -129,7 +129,7 @@ class Records {
     return oldest;
   }
 
-  // After the output is cleaned, which takes the probes of the jobs that are given up.
+  // After the output is cleaned, which takes the markers of the jobs that are given up.
   void Finish() const {
     for (const Plan& plan : given_up_ | std::views::values) {
       const auto output = OpenOutput(store_, plan, pool_);
@@ -165,20 +165,21 @@ class Records {
     plan->mutable_spec()->set_out(request_.out);
     if (const auto outcome = ledger_.ReadOutcome(*plan);
         !outcome || outcome->status().state() == JobStatus::COMMITTED) {
-      // Without its probe, the job may have ended long ago.
+      // Without its marker, the job may have ended long ago.
       if (!SeesOutput(store_, *plan) || !IsOlder(files.modified_ms, request_.retention_ms)) return false;
       Outcome proposal;
       *proposal.mutable_status() = Cancelled(*plan);
       if (!request_.dry_run) ledger_.Decide(proposal);
     }
-    given_up_.emplace(RunOf(*plan), *plan);
+    given_up_.emplace(RunIdOf(*plan), *plan);
     return true;
   }
 
-  // A probe alone, of a plan that was to be stored here. Another run has taken its id, or it is long overdue.
+  // A marker alone, of a plan that was to be stored here. Another run has taken its id, or it is long
+  // overdue.
   bool IsDeadDraft(std::span<const ObjectInfo> files, bool id_is_taken) {
-    if (files.size() != 1 || !delta::IsProbe(files[0])) return false;
-    const std::string state_url = StateUrlInProbe(store_.Get(files[0].url).value_or(""));
+    if (files.size() != 1 || !delta::IsJobMarker(files[0])) return false;
+    const std::string state_url = StateUrlInMarker(store_.Get(files[0].url).value_or(""));
     if (!(state_url.starts_with('/') || IsS3(state_url)) || !IsSamePlace(state_url, url_)) return false;
     return id_is_taken ||
            IsOlder(files[0].modified_ms, std::max(request_.retention_ms, is_local() ? 0 : kLeastRecordAgeMs));
@@ -219,7 +220,7 @@ delta::Cleaning CleanSideFolders(Store& store, const JobSpec& spec, const delta:
     Files files = store.List(parts);
     std::ranges::move(store.List(companions), std::back_inserter(files));
     if (files.empty()) continue;
-    if (std::ranges::any_of(files, delta::IsProbe) && !options.has_ended(run_id, files)) {
+    if (std::ranges::any_of(files, delta::IsJobMarker) && !options.has_ended(run_id, files)) {
       cleaning.unfinished_jobs.push_back(run_id);
       continue;
     }

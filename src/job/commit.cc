@@ -140,7 +140,7 @@ class Committer {
  private:
   using Decision = CommitFacts::Decision;
 
-  // The probe comes first, as it is deleted once the job is published and its ending stored.
+  // The marker comes first, as it is deleted once the job is published and its ending stored.
   void LookForEnding() {
     UseOutput([&] {
       const bool sees_output = SeesOutput(store_, plan_);
@@ -174,7 +174,7 @@ class Committer {
   }
 
   void Propose(Outcome wanted) {
-    wanted.mutable_status()->set_run_id(RunOf(plan_));
+    wanted.mutable_status()->set_run_id(RunIdOf(plan_));
     NoteDecision(ledger_.Decide(wanted));
   }
 
@@ -244,7 +244,7 @@ class Committer {
 // Another process may have ended the same job and forgotten it.
 bool IsIdInUseAgain(const Ledger& ledger, const Plan& plan) {
   const auto stored = ledger.ReadPlan(plan.job_id());
-  return stored && RunOf(*stored) != RunOf(plan);
+  return stored && RunIdOf(*stored) != RunIdOf(plan);
 }
 
 }  // namespace
@@ -252,7 +252,7 @@ bool IsIdInUseAgain(const Ledger& ledger, const Plan& plan) {
 JobStatus StatusOf(const Plan& plan) {
   JobStatus status;
   status.set_job_id(plan.job_id());
-  status.set_run_id(RunOf(plan));
+  status.set_run_id(RunIdOf(plan));
   status.set_out(plan.spec().out());
   status.set_submitted_us(plan.submitted_us());
   SetSchedule(status, plan.schedule());
@@ -357,7 +357,7 @@ std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::spa
 
 bool SeesOutput(Store& store, const Plan& plan) {
   try {
-    return store.Stat(ProbeUrl(plan)).has_value();
+    return store.Stat(JobMarkerUrl(plan)).has_value();
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kUnavailable) throw;
     return false;  // This node has no permission, or does not serve that folder.
@@ -365,9 +365,10 @@ bool SeesOutput(Store& store, const Plan& plan) {
 }
 
 Error UnseenOutputError(const Plan& plan) {
-  return {ErrorKind::kInput,
-          std::format("the coordinator cannot see {}, which was written when the job began", ProbeUrl(plan)),
-          "give every node the same output folder, and do not delete it while a job runs"};
+  return {
+      ErrorKind::kInput,
+      std::format("the coordinator cannot see {}, which was written when the job began", JobMarkerUrl(plan)),
+      "give every node the same output folder, and do not delete it while a job runs"};
 }
 
 std::optional<Outcome> FindOutcome(Store& store, const Plan& plan, Pool& store_pool) {

@@ -26,7 +26,7 @@ std::set<std::string> MissingParts(Store& store, const Plan& plan,
 // The tasks that report such a part. They must be done again before anyone proposes to commit.
 std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::span<const Receipt> receipts);
 
-// Whether this node finds the probe that the plan's author left in the output. If not, it must neither run
+// Whether this node finds the marker that the plan's author left in the output. If not, it must neither run
 // the job nor commit it.
 bool SeesOutput(Store& store, const Plan& plan);
 Error UnseenOutputError(const Plan& plan);

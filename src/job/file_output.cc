@@ -161,9 +161,9 @@ class FileOutput : public Output {
       if (HasOpenAttempt())
         throw Error(ErrorKind::kInput, std::format("the job's file may still reach {}", url_));
     };
-    // The job keeps its probe, and so its chance, while the matter is open.
+    // The job keeps its marker, and so its chance, while the matter is open.
     require_settled();
-    store_.Delete(ProbeUrl(plan_));
+    store_.Delete(JobMarkerUrl(plan_));
     require_settled();
   }
 
@@ -178,7 +178,7 @@ class FileOutput : public Output {
   bool KeepsRecords() const override { return plan_.state_url() != LocalStateUrl(plan_.spec()); }
 
  private:
-  std::string Tag() const { return std::format("{}:{}", plan_.submitted_us(), RunOf(plan_)); }
+  std::string Tag() const { return std::format("{}:{}", plan_.submitted_us(), RunIdOf(plan_)); }
 
   // A guess, by which a server that could not take the file is refused before the job's work.
   uint64_t ExpectedBytes() const {

@@ -82,8 +82,8 @@ class IcebergOutput : public Output {
     pool_.ParallelFor(unused.size(), [&](size_t part) { store_.Delete(unused[part].url); });
     // By this, the next commit finds any part that a worker is still writing.
     if (SeesOutput(store_, plan_)) WriteOnce({});
-    store_.DeleteEmptyFolders(url_ + "/" + delta::DataFolder(RunOf(plan_)));
-    store_.DeleteFolder(url_ + "/" + delta::CompanionFolder(RunOf(plan_)));
+    store_.DeleteEmptyFolders(url_ + "/" + delta::DataFolder(RunIdOf(plan_)));
+    store_.DeleteFolder(url_ + "/" + delta::CompanionFolder(RunIdOf(plan_)));
   }
 
   // Snapshots outlive offers, so the lack of an offer alone condemns no part.
@@ -99,7 +99,7 @@ class IcebergOutput : public Output {
   }
 
  private:
-  std::string OfferUrl() const { return std::format("{}/{}.json", OffersFolder(plan_), RunOf(plan_)); }
+  std::string OfferUrl() const { return std::format("{}/{}.json", OffersFolder(plan_), RunIdOf(plan_)); }
 
   std::optional<ResultOffer> Read(const std::string& url) const {
     ResultOffer offer;
@@ -129,10 +129,10 @@ delta::Cleaning CleanIcebergOutput(Store& store, const JobSpec& spec, const delt
                                    Pool& store_pool) {
   Plan job;
   *job.mutable_spec() = spec;
-  const std::string root = ProbesFolder(job);
+  const std::string root = JobMarkersFolder(job);
   delta::Cleaning cleaning;
   for (const ObjectInfo& probe : store.List(root)) {
-    if (!delta::IsProbe(probe)) continue;
+    if (!delta::IsJobMarker(probe)) continue;
     const std::vector<std::string> names = absl::StrSplit(probe.url.substr(root.size() + 1), '/');
     if (!options.has_ended(names[0], {&probe, 1})) {
       cleaning.unfinished_jobs.push_back(names[0]);

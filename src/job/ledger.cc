@@ -29,7 +29,7 @@ std::string RecordName(const char* stem, int number) {
 }
 
 // A record of format 1 has only the time of its run.
-bool IsOfRun(const JobStatus& status, const std::string& run_id, int64_t submitted_us) {
+bool IsOfRunId(const JobStatus& status, const std::string& run_id, int64_t submitted_us) {
   return status.run_id().empty() || run_id.empty() ? status.submitted_us() == submitted_us
                                                    : status.run_id() == run_id;
 }
@@ -70,7 +70,7 @@ std::optional<Record> Ledger::ReadOfRun(const std::string& job_id, const char* s
     auto record = Read<Record>(job_id, RecordName(stem, number).c_str());
     if (record && plan == nullptr) stored = Read<Plan>(job_id, kPlan);
     if (stored) plan = &*stored;
-    if (!record || plan == nullptr || IsOfRun(record->status(), RunOf(*plan), plan->submitted_us()))
+    if (!record || plan == nullptr || IsOfRunId(record->status(), RunIdOf(*plan), plan->submitted_us()))
       return record;
   }
 }
@@ -80,7 +80,7 @@ Record Ledger::WriteOnceForRun(const char* stem, const Record& record) const {
   const JobStatus& own = record.status();
   for (int number = 1;; ++number) {
     Record first = WriteOnce(own.job_id(), RecordName(stem, number).c_str(), record);
-    if (IsOfRun(first.status(), own.run_id(), own.submitted_us())) return first;
+    if (IsOfRunId(first.status(), own.run_id(), own.submitted_us())) return first;
   }
 }
 
@@ -124,7 +124,7 @@ std::optional<Plan> Ledger::ReadPlan(const std::string& job_id) const {
 }
 
 std::optional<Plan> Ledger::ReadNext(const Plan& plan) const {
-  return Read<Plan>(plan.job_id(), OpenedName(NextRevisionRunOf(plan)).c_str());
+  return Read<Plan>(plan.job_id(), OpenedName(NextRevisionRunIdOf(plan)).c_str());
 }
 
 std::optional<Plan> Ledger::ReadRevised(const Plan& plan) const {
@@ -253,7 +253,7 @@ void Ledger::Retire(const std::string& job_id) const {
 
 void Ledger::DeleteWorkingFiles(const std::string& job_id) const {
   store_.DeleteFolder(JobFile(state_url_, job_id, kProgress));
-  store_.DeleteFolder(JobFile(state_url_, job_id, kScratch));
+  store_.DeleteFolder(JobFile(state_url_, job_id, kWorkingFolder));
 }
 
 void Ledger::DeleteLateFiles(const std::string& job_id) const {

@@ -23,7 +23,7 @@ class Ledger {
   void AcceptEnded(const Plan& plan, const JobStatus& ending) const;
   void Enqueue(const std::string& job_id) const;
   std::vector<std::string> QueuedJobs() const;
-  // Those that an earlier release accepted, whose probes do not show their turns.
+  // Those that an earlier release accepted, whose markers do not show their turns.
   std::vector<std::string> OlderQueuedJobs() const;
   // If the job was accepted with an opening or without steps, this is its latest plan.
   std::optional<Plan> ReadPlan(const std::string& job_id) const;

@@ -159,7 +159,7 @@ bool DeferOpening(Plan& plan, const Inputs& inputs, Store& store, Pool& store_po
   }
   if (inputs.index) opening.set_index_version(inputs.index->table.version);
   *guessed.mutable_opening() = Pack(opening);
-  guessed.set_run_id(OpeningRunOf(plan));
+  guessed.set_run_id(OpeningRunIdOf(plan));
   plan = std::move(guessed);
   return true;
 }

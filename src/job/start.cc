@@ -10,7 +10,7 @@
 namespace nearjoin {
 namespace {
 
-// A job whose table was dropped has lost its probe, but the table that is there now may still settle its
+// A job whose table was dropped has lost its marker, but the table that is there now may still settle its
 // fate.
 bool IsSuperseded(Store& store, const Plan& plan, Pool& store_pool) {
   try {
@@ -37,7 +37,7 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
     const bool has_its_fleet = !workers || workers->machines.size() == plan->fleet().workers();
     if (is_just_opened && plan->revision() == 0 && has_its_fleet) return {plan};
   }
-  // In this order, since the probe is deleted after the outcome is stored.
+  // In this order, since the marker is deleted after the outcome is stored.
   Saved saved{plan, SeesOutput(store, *plan), FindOutcome(store, *plan, store_pool),
               ledger.ReadProgress(*plan, store_pool)};
   const bool is_fresh = workers && saved.progress.receipts().empty();
@@ -59,7 +59,7 @@ Saved ReadSaved(Store& store, Pool& store_pool, std::shared_ptr<const Plan> plan
     return saved;
   }
   return ReadSaved(store, store_pool,
-                   std::make_shared<const Plan>(ledger.ReadRun(plan->job_id(), NextRevisionRunOf(*plan))),
+                   std::make_shared<const Plan>(ledger.ReadRun(plan->job_id(), NextRevisionRunIdOf(*plan))),
                    false, workers);
 }
 

@@ -93,7 +93,7 @@ class TableOutput : public Output {
                     std::format("{}/{} was deleted before the job could commit it", url_, *missing.begin()),
                     "run the job again, and give VACUUM a retention that is longer than any job");
       }
-      delta::NoteAttempt(store_, url_, RunOf(plan_), version);
+      delta::NoteAttempt(store_, url_, RunIdOf(plan_), version);
       if (!SeesOutput(store_, plan_)) throw UnseenOutputError(plan_);
     };
     if (const auto version = delta::Publish(store_, url_, publication, &pool_)) {
@@ -119,25 +119,25 @@ class TableOutput : public Output {
     return status;
   }
 
-  bool HasOpenAttempt() const override { return delta::HasOpenAttempt(store_, url_, RunOf(plan_)); }
+  bool HasOpenAttempt() const override { return delta::HasOpenAttempt(store_, url_, RunIdOf(plan_)); }
 
   void Withdraw(int64_t now_us) const override {
     // A bare mount point, or a wrong endpoint, says nothing of what others can still write.
     if (!SeesOutput(store_, plan_) && store_.ListNames(std::format("{}/{}", url_, delta::kLogFolder)).empty())
       throw UnseenOutputError(plan_);
     const auto close_attempt = [&] {
-      delta::ForestallAttempt(store_, url_, RunOf(plan_), now_us / 1000);
+      delta::ForestallAttempt(store_, url_, RunIdOf(plan_), now_us / 1000);
       if (HasOpenAttempt())
         throw Error(ErrorKind::kInput, std::format("the job's entry may still reach the log of {}", url_));
     };
-    // The job keeps its probe, and so its chance, while the store refuses to settle the matter.
+    // The job keeps its marker, and so its chance, while the store refuses to settle the matter.
     close_attempt();
     DeleteUnusedParts({});
     close_attempt();
   }
 
   void DeleteUnusedParts(const Outcome& /*outcome*/) const override {
-    delta::DeleteLeftovers(store_, url_, RunOf(plan_), plan_.pinned_version(), pool_);
+    delta::DeleteLeftovers(store_, url_, RunIdOf(plan_), plan_.pinned_version(), pool_);
   }
 
  private:
@@ -174,7 +174,7 @@ class TableOutput : public Output {
   }
 
   delta::Publication EmptyPublication() const {
-    return {.job_id = RunOf(plan_),
+    return {.job_id = RunIdOf(plan_),
             .submitted_us = plan_.submitted_us(),
             .pinned_version = plan_.pinned_version(),
             .turn_version = plan_.has_turn_version() ? std::optional(plan_.turn_version()) : std::nullopt,

@@ -38,32 +38,32 @@ std::string TurnLine(int64_t turn) {
   return std::format("{}{} {:08x}", kTurnLabel, turn, Crc32(std::to_string(turn)));
 }
 
-void PutProbe(Store& store, const Plan& draft) {
-  store.Put(ProbeUrl(draft), draft.state_url() + TurnLine(draft.submitted_us()));
+void PutMarker(Store& store, const Plan& draft) {
+  store.Put(JobMarkerUrl(draft), draft.state_url() + TurnLine(draft.submitted_us()));
 }
 
-std::string JobOfProbe(const std::string& url) {
+std::string JobOfMarker(const std::string& url) {
   const std::string root = std::format("/{}/", delta::kCompanionRoot);
   const size_t run = url.rfind(root) + root.size();
-  return JobOfRun(url.substr(run, url.find('/', run) - run));
+  return JobOfRunId(url.substr(run, url.find('/', run) - run));
 }
 
-// A probe that is damaged, or of an earlier release, has only its stamp.
-Rivals::Unfinished ReadProbe(Store& store, const ObjectInfo& probe) {
-  const std::string content = store.Get(probe.url).value_or("");
-  const std::string line = content.substr(StateUrlInProbe(content).size());
+// A marker that is damaged, or of an earlier release, has only its stamp.
+Rivals::Unfinished ReadMarker(Store& store, const ObjectInfo& marker) {
+  const std::string content = store.Get(marker.url).value_or("");
+  const std::string line = content.substr(StateUrlInMarker(content).size());
   const int64_t turn = line.empty() ? 0 : std::strtoll(line.c_str() + kTurnLabel.size(), nullptr, 10);
-  const int64_t stamp = probe.modified_ms * 1000;
+  const int64_t stamp = marker.modified_ms * 1000;
   return {line == TurnLine(turn) ? turn : stamp, stamp};
 }
 
 // A listing has it more exactly than a look at one object.
-int64_t StampOfProbe(Store& store, const Plan& draft) {
-  const std::string probe = ProbeUrl(draft);
-  for (const ObjectInfo& object : store.List(probe.substr(0, probe.rfind('/')))) {
-    if (object.url == probe) return object.modified_ms * 1000;
+int64_t StampOfMarker(Store& store, const Plan& draft) {
+  const std::string marker = JobMarkerUrl(draft);
+  for (const ObjectInfo& object : store.List(marker.substr(0, marker.rfind('/')))) {
+    if (object.url == marker) return object.modified_ms * 1000;
   }
-  throw Error(ErrorKind::kUnavailable, std::format("{} was written, yet is not listed", probe));
+  throw Error(ErrorKind::kUnavailable, std::format("{} was written, yet is not listed", marker));
 }
 
 // When the job was submitted, by the store's clock. Empty if that stands still.
@@ -72,9 +72,9 @@ std::optional<Interval> AskStore(Store& store, const Plan& draft, const std::fun
   std::optional<int64_t> first_stamp;
   for (int reading = 1; reading <= kMostReadings; ++reading) {
     const int64_t age_before = age_us();
-    PutProbe(store, draft);
+    PutMarker(store, draft);
     const int64_t age_after = age_us();
-    const int64_t stamp = StampOfProbe(store, draft);
+    const int64_t stamp = StampOfMarker(store, draft);
     const bool is_coarse = stamp % kSecondUs == 0;
     Interval found{stamp - age_after, stamp + (is_coarse ? kSecondUs : kTickUs) - age_before};
     if (known && known->earliest_us <= found.latest_us && found.earliest_us <= known->latest_us)
@@ -109,7 +109,7 @@ void ChooseTurn(Plan& draft, const Output& output, const Rivals& rivals, Interva
   };
   int64_t turn = began.earliest_us;
   for (const Rivals::Unfinished& other : rivals.unfinished) {
-    if (!began_later(other.turn) || other.probed_us <= margin_us) turn = std::max(turn, other.turn + 1);
+    if (!began_later(other.turn) || other.marked_us <= margin_us) turn = std::max(turn, other.turn + 1);
   }
   // A job that has committed is passed by its version instead, so that turns return to the clock.
   const int64_t last = rivals.pinned.latest_submitted_us;
@@ -124,24 +124,24 @@ void ChooseTurn(Plan& draft, const Output& output, const Rivals& rivals, Interva
 
 Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<const Plan> queued,
                   const Age& age_us, Pool& store_pool) {
-  std::vector<ObjectInfo> probes;
+  std::vector<ObjectInfo> markers;
   try {
-    probes = store.List(ProbesFolder(draft));
+    markers = store.List(JobMarkersFolder(draft));
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::kUnavailable) output.Pin();  // Its refusal says more.
     throw;
   }
-  std::erase_if(probes, [](const ObjectInfo& file) { return !file.url.ends_with(kProbeName); });
-  // Each failed try at this job leaves a probe, which must not make the next try longer. The oldest with its
+  std::erase_if(markers, [](const ObjectInfo& file) { return !file.url.ends_with(kJobMarkerName); });
+  // Each failed try at this job leaves a marker, which must not make the next try longer. The oldest with its
   // id may be another cluster's.
-  std::ranges::stable_sort(probes, {}, &ObjectInfo::modified_ms);
+  std::ranges::stable_sort(markers, {}, &ObjectInfo::modified_ms);
   int namesakes = 0;
-  std::erase_if(probes, [&](const ObjectInfo& probe) {
-    return JobOfProbe(probe.url) == draft.job_id() && ++namesakes > 1;
+  std::erase_if(markers, [&](const ObjectInfo& marker) {
+    return JobOfMarker(marker.url) == draft.job_id() && ++namesakes > 1;
   });
-  Rivals rivals{.unfinished = std::vector<Rivals::Unfinished>(probes.size())};
-  store_pool.ParallelFor(probes.size(),
-                         [&](size_t job) { rivals.unfinished[job] = ReadProbe(store, probes[job]); });
+  Rivals rivals{.unfinished = std::vector<Rivals::Unfinished>(markers.size())};
+  store_pool.ParallelFor(markers.size(),
+                         [&](size_t job) { rivals.unfinished[job] = ReadMarker(store, markers[job]); });
   for (const Plan& other : queued) {
     if (FollowLinks(other.spec().out()) == FollowLinks(draft.spec().out()))
       rivals.unfinished.push_back({other.submitted_us(), other.submitted_us()});
@@ -155,37 +155,37 @@ Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<con
 void TakeTurn(Store& store, Plan& draft, const Output& output, const Rivals& rivals, const Age& age_us) {
   const Interval own{draft.submitted_us(), draft.submitted_us()};
   ChooseTurn(draft, output, rivals, own, own.latest_us, rivals.waited_us);
-  if (!age_us) return PutProbe(store, draft);
+  if (!age_us) return PutMarker(store, draft);
   const int64_t written = draft.submitted_us();
   const Interval by_store = AskStore(store, draft, age_us).value_or(own);
   // This node's clock is the finer one, so it counts unless the store shows it to be wrong.
   const bool is_right = by_store.earliest_us <= own.latest_us && own.latest_us <= by_store.latest_us;
   ChooseTurn(draft, output, rivals, is_right ? own : by_store, by_store.latest_us, age_us());
-  if (draft.submitted_us() != written) PutProbe(store, draft);
+  if (draft.submitted_us() != written) PutMarker(store, draft);
 }
 
 void KeepTurn(Store& store, Plan& draft, const Plan& earlier) {
   draft.set_submitted_us(earlier.submitted_us());
   draft.set_turn_version(earlier.turn_version());
-  PutProbe(store, draft);
+  PutMarker(store, draft);
 }
 
-std::string StateUrlInProbe(const std::string& content) {
+std::string StateUrlInMarker(const std::string& content) {
   return content.substr(0, content.rfind(kTurnLabel));
 }
 
 void DeleteOtherDrafts(Store& store, const Plan& plan, Pool& store_pool) {
-  const std::string folder = ProbesFolder(plan);
+  const std::string folder = JobMarkersFolder(plan);
   for (const std::string& run :
        store.ListNames(plan.spec().single_file() ? folder + "/" + kRunsFolder : folder)) {
-    if (run == RunOf(plan) || JobOfRun(run) != plan.job_id()) continue;
+    if (run == RunIdOf(plan) || JobOfRunId(run) != plan.job_id()) continue;
     Plan draft = plan;
     draft.set_run_id(run);
-    // With more than its probe, it is a job that had this id before.
+    // With more than its marker, it is a job that had this id before.
     const auto files_in = [&](const std::string& own) {
       return store.List(PartRoot(draft) + "/" + own).size();
     };
-    if (StateUrlInProbe(store.Get(ProbeUrl(draft)).value_or("")) == plan.state_url() &&
+    if (StateUrlInMarker(store.Get(JobMarkerUrl(draft)).value_or("")) == plan.state_url() &&
         files_in(CompanionFolder(draft)) + files_in(PartFolder(draft)) == 1)
       OpenOutput(store, draft, store_pool)->DeleteUnusedParts({});
   }

@@ -1,6 +1,6 @@
 // A job's turn orders it among all that write its output, from whatever cluster or process.
 //
-// An accepted job shows its turn in its probe until it has ended, and in the output once it has committed. A
+// An accepted job shows its turn in its marker until it has ended, and in the output once it has committed. A
 // new job looks at both, in that order, and takes a larger one. So it follows all that were accepted before
 // its command began, whatever the clocks say. A turn is also no less than the time at which the command
 // began, by the clock of the output's store. That leaves room for a command that had to wait, which goes
@@ -25,28 +25,28 @@ using Age = std::function<int64_t()>;
 struct Rivals {
   struct Unfinished {
     int64_t turn = 0;
-    int64_t probed_us = 0;  // It was not accepted before this time.
+    int64_t marked_us = 0;  // It was not accepted before this time.
   };
   std::vector<Unfinished> unfinished;
   Output::Pinned pinned;
   int64_t waited_us = 0;  // The age of its command, when it had seen these.
 };
 
-// Pins the output, and writes nothing. `queued` are jobs whose probes may not show their turns.
+// Pins the output, and writes nothing. `queued` are jobs whose markers may not show their turns.
 Rivals FindRivals(Store& store, const Plan& draft, Output& output, std::span<const Plan> queued,
                   const Age& age_us, Pool& store_pool);
 
 // Sets the draft's `submitted_us`, which comes in as its command's beginning by this node's clock, and its
-// `turn_version`. Writes its probe. Without an age, this node's clock is taken on trust.
+// `turn_version`. Writes its marker. Without an age, this node's clock is taken on trust.
 void TakeTurn(Store& store, Plan& draft, const Output& output, const Rivals& rivals, const Age& age_us);
 
 // In place of TakeTurn, if an earlier draft of the same command has taken one.
 void KeepTurn(Store& store, Plan& draft, const Plan& earlier);
 
-// Where the job's records are, or would have been, given its probe's content.
-std::string StateUrlInProbe(const std::string& content);
+// Where the job's records are, or would have been, given its marker's content.
+std::string StateUrlInMarker(const std::string& content);
 
-// Deletes the probes of other tries at accepting this job. None can succeed now that the plan has its id.
+// Deletes the markers of other tries at accepting this job. None can succeed now that the plan has its id.
 void DeleteOtherDrafts(Store& store, const Plan& plan, Pool& store_pool);
 
 }  // namespace nearjoin

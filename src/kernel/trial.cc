@@ -23,7 +23,7 @@ bool FiltersPoorly(const PreparedShard& shard) {
 std::unique_ptr<PreparedShard> Prepare(const ShardInput& input, Pool& pool) {
   auto shard = std::make_unique<PreparedShard>(input, pool);
   if (shard->preparation.trial && FiltersPoorly(*shard)) {
-    // Searches leave caches that go by slot, and wide codes have other slots, so nothing is kept.
+    // Searches leave caches that go by berth, and wide codes have other berths, so nothing is kept.
     const Preparation wide = shard->preparation.Widened();
     shard.reset();
     shard = std::make_unique<PreparedShard>(input, pool, wide);

@@ -22,7 +22,7 @@ constexpr std::chrono::seconds kHandshakeTimeout{30};
 constexpr int kSilenceTimeoutMs = 15'000;
 constexpr std::chrono::seconds kStalledAfter{2};
 // Probes only free idle connections, so they are rare: a node may have a thousand.
-constexpr int kIdleProbeSeconds = 20;
+constexpr int kKeepAliveSeconds = 20;
 
 // The most that one connection writes in a turn of the loop. This much stays in the cache, and leaves time
 // for other connections and timers.
@@ -42,7 +42,7 @@ void Configure(tcp::socket& socket) {
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, kSilenceTimeoutMs);
   set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, kIdleProbeSeconds);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
   set(IPPROTO_TCP, TCP_KEEPINTVL, kSilenceTimeoutMs / 1000);
   socket.non_blocking(true);
 }

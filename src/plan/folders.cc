@@ -13,7 +13,7 @@ namespace nearjoin {
 namespace {
 
 std::string RunFolder(const Plan& plan, const char* name) {
-  return JobFile(plan.state_url(), plan.job_id(), name) + "/" + RunOf(plan);
+  return JobFile(plan.state_url(), plan.job_id(), name) + "/" + RunIdOf(plan);
 }
 
 std::string RevisionFolder(const Plan& plan, const char* name, uint32_t revision) {
@@ -30,21 +30,21 @@ std::string InPartition(const Plan& plan, const std::string& folder) {
 
 }  // namespace
 
-std::string OpeningRunOf(const Plan& plan) { return RunOf(plan) + "+opening"; }
+std::string OpeningRunIdOf(const Plan& plan) { return RunIdOf(plan) + "+opening"; }
 
-std::string NextRevisionRunOf(const Plan& plan) {
-  if (plan.run_id() == OpeningRunOf(plan)) return RunOf(plan);
-  return std::format("{}+{}", RunOf(plan), plan.revision() + 1);
+std::string NextRevisionRunIdOf(const Plan& plan) {
+  if (plan.run_id() == OpeningRunIdOf(plan)) return RunIdOf(plan);
+  return std::format("{}+{}", RunIdOf(plan), plan.revision() + 1);
 }
 
 void BeginRevision(Plan& plan) {
-  plan.set_run_id(NextRevisionRunOf(plan));
-  if (plan.run_id() != RunOf(plan)) plan.set_revision(plan.revision() + 1);
+  plan.set_run_id(NextRevisionRunIdOf(plan));
+  if (plan.run_id() != RunIdOf(plan)) plan.set_revision(plan.revision() + 1);
   plan.clear_is_tentative();
   plan.clear_heritage();
 }
 
-std::string RunOf(const std::string& run_id) { return run_id.substr(0, run_id.find('+')); }
+std::string RunIdOf(const std::string& run_id) { return run_id.substr(0, run_id.find('+')); }
 
 std::string LocalStateUrl(const JobSpec& spec) {
   if (!spec.single_file()) return spec.out() + "/" + delta::kStateFolder;
@@ -70,14 +70,14 @@ std::string JobFile(const std::string& state_url, const std::string& job_id, con
   return std::format("{}/jobs/{}/{}", state_url, job_id, name);
 }
 
-std::string ScratchFolder(const Plan& plan) { return RevisionFolder(plan, kScratch, plan.revision()); }
+std::string WorkingFolder(const Plan& plan) { return RevisionFolder(plan, kWorkingFolder, plan.revision()); }
 
 std::string WorkingFile(const Plan& plan, uint32_t revision, uint32_t step, uint32_t index) {
-  return std::format("{}/step-{}-task-{}", RevisionFolder(plan, kScratch, revision), step, index);
+  return std::format("{}/step-{}-task-{}", RevisionFolder(plan, kWorkingFolder, revision), step, index);
 }
 
 std::string WaypointFile(const Plan& plan, uint64_t name) {
-  return std::format("{}/waypoint-{:016x}", RevisionFolder(plan, kScratch, /*revision=*/0), name);
+  return std::format("{}/waypoint-{:016x}", RevisionFolder(plan, kWorkingFolder, /*revision=*/0), name);
 }
 
 std::string SkippedFolder(const Plan& plan) { return RevisionFolder(plan, "skipped", plan.revision()); }
@@ -85,24 +85,24 @@ std::string SkippedFolder(const Plan& plan) { return RevisionFolder(plan, "skipp
 std::string PartRoot(const Plan& plan) {
   if (!plan.spec().single_file()) return plan.spec().out();
   if (!plan.side_folder().empty())
-    return std::format("{}/{}/{}", plan.side_folder(), kRunsFolder, RunOf(plan));
+    return std::format("{}/{}/{}", plan.side_folder(), kRunsFolder, RunIdOf(plan));
   const std::string beside = LocalStateUrl(plan.spec());
-  return plan.state_url() == beside ? RunFolder(plan, kScratch) : beside + "-" + RunOf(plan);
+  return plan.state_url() == beside ? RunFolder(plan, kWorkingFolder) : beside + "-" + RunIdOf(plan);
 }
 
-std::string PartFolder(const Plan& plan) { return InPartition(plan, delta::DataFolder(RunOf(plan))); }
+std::string PartFolder(const Plan& plan) { return InPartition(plan, delta::DataFolder(RunIdOf(plan))); }
 
 std::string CompanionFolder(const Plan& plan) {
-  return InPartition(plan, delta::CompanionFolder(RunOf(plan)));
+  return InPartition(plan, delta::CompanionFolder(RunIdOf(plan)));
 }
 
-std::string ProbeUrl(const Plan& plan) {
-  return std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), kProbeName);
+std::string JobMarkerUrl(const Plan& plan) {
+  return std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), kJobMarkerName);
 }
 
 std::string OffersFolder(const Plan& plan) { return InPartition(plan, plan.spec().out() + "/_offers"); }
 
-std::string ProbesFolder(const Plan& plan) {
+std::string JobMarkersFolder(const Plan& plan) {
   if (!plan.spec().single_file()) return std::format("{}/{}", plan.spec().out(), delta::kCompanionRoot);
   return plan.side_folder().empty() ? LocalStateUrl(plan.spec()) : plan.side_folder();
 }

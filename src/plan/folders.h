@@ -9,16 +9,16 @@ namespace nearjoin {
 
 // To the cluster, a job's opening and each revision of its plan are runs of their own. Their ids add a suffix
 // to the one that names the job's folders and its commit, which RunOf gives.
-std::string OpeningRunOf(const Plan& plan);
+std::string OpeningRunIdOf(const Plan& plan);
 // Each plan can have one successor, so all who revise it come to the same one.
-std::string NextRevisionRunOf(const Plan& plan);
+std::string NextRevisionRunIdOf(const Plan& plan);
 // It inherits nothing.
 void BeginRevision(Plan& plan);
-std::string RunOf(const std::string& run_id);
-inline std::string RunOf(const Plan& plan) { return RunOf(plan.run_id()); }
-inline std::string JobOfRun(const std::string& run) { return run.substr(0, run.rfind('-')); }
+std::string RunIdOf(const std::string& run_id);
+inline std::string RunIdOf(const Plan& plan) { return RunIdOf(plan.run_id()); }
+inline std::string JobOfRunId(const std::string& run) { return run.substr(0, run.rfind('-')); }
 
-inline constexpr const char* kScratch = "scratch";
+inline constexpr const char* kWorkingFolder = "scratch";
 
 // Where a job without a cluster keeps its records: inside or beside its output.
 std::string LocalStateUrl(const JobSpec& spec);
@@ -30,7 +30,7 @@ std::string JobFile(const std::string& state_url, const std::string& job_id, con
 
 // Each generation of builds and each revision of the plan has its own two folders, since it cuts the work in
 // its own way.
-std::string ScratchFolder(const Plan& plan);
+std::string WorkingFolder(const Plan& plan);
 std::string SkippedFolder(const Plan& plan);
 // The product that a task of this or an earlier revision has stored.
 std::string WorkingFile(const Plan& plan, uint32_t revision, uint32_t step, uint32_t index);
@@ -43,9 +43,9 @@ std::string PartFolder(const Plan& plan);
 std::string CompanionFolder(const Plan& plan);
 // The coordinator that made the plan wrote this file, and it stays until the job has ended. A node that
 // cannot find it is looking at some other folder with the output's name, as when a share is not mounted.
-std::string ProbeUrl(const Plan& plan);
-// The probes of all unfinished jobs for the plan's output lie below this folder.
-std::string ProbesFolder(const Plan& plan);
+std::string JobMarkerUrl(const Plan& plan);
+// The markers of all unfinished jobs for the plan's output lie below this folder.
+std::string JobMarkersFolder(const Plan& plan);
 
 // The name alone tells, since Iceberg's removal of orphan files may take any other mark.
 inline bool IsIcebergFolder(const std::string& out) { return out.ends_with(".nearjoin-iceberg"); }

@@ -26,8 +26,8 @@ Error ChangedError(const ObjectInfo& object) {
 }
 
 void RequirePutIfAbsent(Store& store, const std::string& folder) {
-  const std::string url = std::format("{}/{}", folder, kProbeName);
-  // The probe is never deleted here, so only a first write may win. A second try allows for someone
+  const std::string url = std::format("{}/{}", folder, kJobMarkerName);
+  // The marker is never deleted here, so only a first write may win. A second try allows for someone
   // removing the whole folder in between.
   for (int attempt = 0; attempt < 3; ++attempt) {
     if (!store.PutIfAbsent(url, "probe")) return;

@@ -101,6 +101,6 @@ std::string NormalizeUrl(const std::string& path);
 // Throws kUsage if the store under `folder` ignores put-if-absent, as some do silently.
 // It leaves one small object there, and is safe to race.
 void RequirePutIfAbsent(Store& store, const std::string& folder);
-inline constexpr std::string_view kProbeName = "_put_if_absent.probe";
+inline constexpr std::string_view kJobMarkerName = "_put_if_absent.probe";
 
 }  // namespace nearjoin

@@ -49,7 +49,7 @@ Cleaning Clean(Store& store, const CleanOptions& options) {
 }
 
 std::string ProbeOf(const std::string& id) {
-  return std::format("{}/{}/{}", kTable, CompanionFolder(id), kProbeName);
+  return std::format("{}/{}/{}", kTable, CompanionFolder(id), kJobMarkerName);
 }
 
 std::vector<std::string> CleanAt(Store& store, const CleanOptions& options) {

@@ -38,7 +38,7 @@ class Strays : public testing::Test {
     Publish(store, kTable, Night("a"));
   }
 
-  // It has its probe, as one that is running.
+  // It has its marker, as one that is running.
   Publication Night(const std::string& id) {
     Publication job = Job(store, id, 1, 1);
     job.partition_key = "day";
@@ -47,7 +47,7 @@ class Strays : public testing::Test {
     return job;
   }
   static std::string ProbeOf(const std::string& id) {
-    return std::format("{}/{}/{}", kTable, CompanionFolder(id), kProbeName);
+    return std::format("{}/{}/{}", kTable, CompanionFolder(id), kJobMarkerName);
   }
   void Land(int version) { store.Put(LogFileUrl(kTable, version), dropped[version]); }
   void ExpectDamaged() {

@@ -60,7 +60,7 @@ TEST_F(CommitTest, ALeaderThatDoesNotSeeTheOutputDecidesNothingUntilItsLastTry) 
 TEST_F(CommitTest, AJobInTheLogIsCommittedAlsoWithoutItsProbe) {
   const Plan plan = Submit("job", "/out");
   TryCommit(plan);
-  store.Delete(ProbeUrl(plan));
+  store.Delete(JobMarkerUrl(plan));
   EXPECT_EQ(TryCommit(plan, true).state(), JobStatus::COMMITTED);
 }
 
@@ -104,11 +104,11 @@ TEST_F(CommitTest, OfferedPartsOutliveTheirOfferEvenIfALateWriteBringsTheProbeBa
   store.Put(part, "rows");
   store.DeleteFolder(OffersFolder(plan));
 
-  store.Put(ProbeUrl(plan), "/state");
+  store.Put(JobMarkerUrl(plan), "/state");
   DeleteLeftovers(store, plan, pool);
-  store.Put(ProbeUrl(plan), "/state");
+  store.Put(JobMarkerUrl(plan), "/state");
   Clean(store, {.out = kIceberg, .state_url = "/state", .dry_run = false}, pool);
-  EXPECT_FALSE(store.Stat(ProbeUrl(plan)));
+  EXPECT_FALSE(store.Stat(JobMarkerUrl(plan)));
   EXPECT_TRUE(store.Stat(part));
 }
 

@@ -175,11 +175,11 @@ TEST_F(LifecycleTest, NothingIsCommittedUnlessEachRowThatWasReadIsAccountedForOn
 
 TEST_F(LifecycleTest, CleanFreesTheWorkingFilesOfAJobAbandonedBeforePublishing) {
   const Plan plan = Submit();
-  store.Put(ScratchFolder(plan) + "/queries-0", "rows");
+  store.Put(WorkingFolder(plan) + "/queries-0", "rows");
   Decide(plan, JobStatus::COMMITTED);
   store.now_ms = 2;
   Clean(store, {.out = Spec().out(), .now_ms = 2, .dry_run = false}, pool);
-  EXPECT_THAT(store.List(ScratchFolder(plan)), IsEmpty());
+  EXPECT_THAT(store.List(WorkingFolder(plan)), IsEmpty());
   EXPECT_FALSE(ledger.ReadEnding(plan));
 }
 

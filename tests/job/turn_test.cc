@@ -69,7 +69,7 @@ class OrderTest : public testing::TestWithParam<const char*> {
     admission.set_kind(Phase::ADMISSION);
     admission.set_ended_seconds(static_cast<double>(waited_us[plan.job_id()]) / kSecond);
     const JobStatus::State state = Commit(store, plan, proposal, {}, pool).state();
-    store.MemoryStore::Delete(ProbeUrl(plan));
+    store.MemoryStore::Delete(JobMarkerUrl(plan));
     return state;
   }
   JobStatus::State Run(const Submission& submission) { return End(Admitted(submission)); }

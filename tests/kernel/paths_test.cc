@@ -166,7 +166,7 @@ TEST(Paths, ATrialThatKeepsTheNarrowCodes) {
   });
 }
 
-// The trial's searches fill caches that go by slot, and wide codes put the rows in other slots.
+// The trial's searches fill caches that go by berth, and wide codes put the rows in other berths.
 TEST(Paths, RepackingWithTiesAtZero) {
   for (const Metric metric : {Metric::kCosine, Metric::kDot}) {
     size_t repacked = 0;

@@ -154,7 +154,7 @@ BUGS = [
     ),
     Bug(
         "spare products that are never dropped",
-        "src/cluster/worker/job_run.cc",
+        "src/cluster/worker/worker_job.cc",
         "  for (const Task& task : orders_.spares()) shelf_->Drop(TaskId::Of(task));\n",
         "",
         "tight-plan",
@@ -197,7 +197,7 @@ BUGS = [
     ),
     Bug(
         "a stuck scratch that nobody watches",
-        "src/cluster/worker/job_run.cc",
+        "src/cluster/worker/worker_job.cc",
         "  scratch_watch_.Tick();\n",
         "",
         "scratch-slow",

@@ -42,12 +42,12 @@ void Validate(const Request::Submit& submit, const std::string& state_url) {
   if (state_url != LocalStateUrl(submit.spec()) || !submit.job_id().empty()) ValidateJobId(submit.job_id());
 }
 
-// If the share was gone for a moment, the probe lies under its mount point, where no node would find it.
-void RequireProbe(GuardedStore& store, const Plan& draft) {
+// If the share was gone for a moment, the marker lies under its mount point, where no node would find it.
+void RequireMarker(GuardedStore& store, const Plan& draft) {
   if (IsS3(draft.spec().out())) return;
   store.Prove();
   if (SeesOutput(store, draft)) return;
-  throw Error(ErrorKind::kUnavailable, std::format("{} was written, yet is not there", ProbeUrl(draft)));
+  throw Error(ErrorKind::kUnavailable, std::format("{} was written, yet is not there", JobMarkerUrl(draft)));
 }
 
 int64_t AgeUs(Runtime& runtime, double asked_at) {
@@ -199,12 +199,12 @@ Future<Admission> ClientService::Draft(const Pending& pending) {
   }
 }
 
-// A draft whose request may yet land must keep its probe, so it gets a few tries before another is made.
+// A draft whose request may yet land must keep its marker, so it gets a few tries before another is made.
 Future<Admission> ClientService::Accept(Plan draft) {
   for (int tries = 1;; ++tries) {
     try {
       co_return co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), draft, tries] {
-        RequireProbe(store, draft);
+        RequireMarker(store, draft);
         return nearjoin::Accept(store, draft, pool, tries > 1);
       });
     } catch (const Error& error) {

@@ -29,7 +29,7 @@ void DescribeWorkers(const Roster& roster, const Report& latest_job, ClusterStat
     worker.set_memory_bytes(latest.memory_bytes());
     worker.set_sits_out(causes[address]);
     if (!member.alive) continue;
-    worker.set_job_id(JobOfRun(RunOf(latest.run_id())));
+    worker.set_job_id(JobOfRunId(RunIdOf(latest.run_id())));
     worker.set_stripes(latest.ready_stripes_size());
     worker.set_tasks(latest.running_size());
     if (latest.busy_seconds() == 0) continue;
@@ -74,7 +74,7 @@ class Coordinator : public Node {
       leader_->SchedulerFor(from)->routes().Receive(from, message.routes());
     if (!election_) return;
     opinions_.Receive(from, message);
-    if (message.has_ping()) election_->OnPing(from, message.ping(), leader_ ? leader_->WantedProbe() : "");
+    if (message.has_ping()) election_->OnPing(from, message.ping(), leader_ ? leader_->WantedMarker() : "");
     if (message.has_ping() && leader_) TellWholeRuns(from);
     if (message.has_whole_runs()) whole_runs_ = {message.whole_runs(), runtime_.Now()};
     if (message.has_plea()) election_->OnPlea(from, message.plea());

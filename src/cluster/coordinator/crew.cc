@@ -120,7 +120,7 @@ const Heartbeat& Crew::HeartbeatOf(const Address& worker) const {
 void Crew::NoteAllDone() {
   for (const Address& worker : members_) {
     const Heartbeat& latest = HeartbeatOf(worker);
-    if (latest.store().has_read() || latest.store().slots_wanted() == 0 ||
+    if (latest.store().has_read() || latest.store().permits_wanted() == 0 ||
         latest.clocks().store() < kLateTaskSeconds)
       continue;
     Name(worker, std::format("none of its reads has ended: check its way to {} and the other inputs",

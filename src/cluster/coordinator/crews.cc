@@ -40,7 +40,7 @@ const Scheduler* Crews::SchedulerOf(const QueuedJob& job) const {
 }
 
 std::string Crews::HolderOf(const Address& worker, const Heartbeat& latest) const {
-  const auto inherited = queue_.jobs().find(JobOfRun(RunOf(latest.run_id())));
+  const auto inherited = queue_.jobs().find(JobOfRunId(RunIdOf(latest.run_id())));
   if (inherited != queue_.jobs().end() && inherited->second.stage == kQueued && !inherited->second.finished)
     return inherited->first;
   return stints_.contains(JobOf(worker)) ? JobOf(worker) : "";
@@ -162,7 +162,7 @@ double Crews::StakeOf(const Address& worker, const Heartbeat& latest, const Queu
   const Scheduler* scheduler = SchedulerOf(job);
   if (scheduler != nullptr && scheduler->crew().IsOut(worker)) return std::numeric_limits<double>::infinity();
   if (scheduler != nullptr ? !scheduler->crew().members().contains(worker)
-                           : RunOf(latest.run_id()) != RunOf(*job.plan))
+                           : RunIdOf(latest.run_id()) != RunIdOf(*job.plan))
     return 0;
   const double served = JobOf(worker) == job.id() ? now - placings_.at(worker).since : 0;
   return 1 + served + latest.products_size() + latest.running_size();

@@ -20,7 +20,7 @@ std::string ClaimUrl(const std::string& state_url, uint64_t epoch) {
   return std::format("{}/epochs/{}.json", state_url, epoch);
 }
 
-bool NamesUrl(const Plea& plea) { return !plea.probe_url().empty() || !plea.silent_url().empty(); }
+bool NamesUrl(const Plea& plea) { return !plea.marker_url().empty() || !plea.silent_url().empty(); }
 
 // A damaged claim still holds its epoch.
 std::optional<Leadership> ReadClaim(Store& store, const std::string& state_url, uint64_t epoch) {
@@ -91,14 +91,14 @@ void Election::PingRival() {
   scope_.After(kRenewSeconds, [this] { PingRival(); });
 }
 
-void Election::OnPing(const Address& from, const Ping& ping, const std::string& wanted_probe) {
+void Election::OnPing(const Address& from, const Ping& ping, const std::string& wanted_marker) {
   if (epoch_ && ping.epoch() > *epoch_) Become(std::nullopt);
   if (ping.epoch() > 0) return;
   const bool is_refused = fault_ && fault_->kind() != ErrorKind::kUnavailable;
   const bool is_fit = opinions_.may_lead() && !is_refused && failed_rounds_ < kMostFailedRounds;
   Message message;
   Plea& plea = *message.mutable_plea();
-  if (is_fit) plea.set_probe_url(wanted_probe);
+  if (is_fit) plea.set_marker_url(wanted_marker);
   // A bucket is the same for all coordinators.
   if (const std::string url = runtime_.store().UnansweredUrl(); is_fit && epoch_ && !IsS3(url))
     plea.set_silent_url(url);
@@ -117,9 +117,9 @@ void Election::OnPlea(const Address& leader, const Plea& plea) {
 Detached Election::LookInto(Plea plea) {
   is_looking_ = true;
   const auto look = [&store = runtime_.store(), plea] {
-    // The probe may be gone by now, which must not hide a share that hangs.
+    // The marker may be gone by now, which must not hide a share that hangs.
     if (!plea.silent_url().empty()) return void(store.Stat(plea.silent_url()));
-    Require(store.Stat(plea.probe_url()).has_value(), "a job's marker");
+    Require(store.Stat(plea.marker_url()).has_value(), "a job's marker");
   };
   const double deadline = runtime_.Now() + kTakeOverSeconds;
   const bool has_answer = co_await scope_.Succeeds(look);

@@ -125,9 +125,9 @@ bool JobQueue::AwaitsWorkers(const QueuedJob& job) const {
 }
 
 bool JobQueue::WorkersAreAt(const Plan& plan) const {
-  const std::string run = RunOf(plan);
+  const std::string run = RunIdOf(plan);
   return roster_.Any([&](const Heartbeat& latest) {
-    return RunOf(latest.run_id()) == run || RunOf(latest.leaving_run_id()) == run;
+    return RunIdOf(latest.run_id()) == run || RunIdOf(latest.leaving_run_id()) == run;
   });
 }
 
@@ -152,13 +152,13 @@ bool JobQueue::IsLastTry(const QueuedJob& job) const {
 bool JobQueue::HasWholeRecords(const QueuedJob& job) const {
   // Only a job that was found in its output has a version, and it has no stored outcome.
   if (job.figures.report().has_version()) return false;
-  return job.has_seen_output || inherited_.contains(RunOf(*job.plan));
+  return job.has_seen_output || inherited_.contains(RunIdOf(*job.plan));
 }
 
 WholeRuns JobQueue::whole_runs() const {
   WholeRuns runs;
   for (const QueuedJob& job : jobs_ | std::views::values) {
-    if (HasWholeRecords(job)) runs.add_run_ids(RunOf(*job.plan));
+    if (HasWholeRecords(job)) runs.add_run_ids(RunIdOf(*job.plan));
   }
   return runs;
 }

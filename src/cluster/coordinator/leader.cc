@@ -152,9 +152,9 @@ void Leader::Halt() {
   while (!stints_.empty()) Release(stints_.begin()->second.job(), kQueued);
 }
 
-std::string Leader::WantedProbe() const {
+std::string Leader::WantedMarker() const {
   for (const auto& [job_id, job] : queue_.jobs()) {
-    if (job.stuck_since) return ProbeUrl(*job.plan);
+    if (job.stuck_since) return JobMarkerUrl(*job.plan);
   }
   return "";
 }
@@ -207,7 +207,7 @@ void Leader::SendOrders(const Address& worker) {
   Scheduler* scheduler = SchedulerFor(worker);
   if (scheduler == nullptr) {
     // While its job may yet go on, here or under another leader, a worker keeps what it holds.
-    const QueuedJob* job = queue_.Find(JobOfRun(RunOf(roster_.members().at(worker).latest.run_id())));
+    const QueuedJob* job = queue_.Find(JobOfRunId(RunIdOf(roster_.members().at(worker).latest.run_id())));
     if (!queue_.is_known() || (job != nullptr && !job->is_ending())) return;
   }
   Message message;

@@ -325,7 +325,7 @@ void Scheduler::Place() {
   placement_->Repair(now, churn_.is_high());
 }
 
-// A read whose input is being made again holds no slot, since the making may need it.
+// A read whose input is being made again holds no permit, since the making may need it.
 uint32_t Scheduler::ReadsOf(const Address& worker) const {
   return std::ranges::count_if(board_.TasksOf(worker), [&](TaskId task) {
     return StepAt(plan_, task.step).reads_input() && !board_.IsStalled(task.step);
@@ -336,8 +336,8 @@ bool Scheduler::Grant(const Address& worker) {
   if (!crew_.members().contains(worker)) return false;
   const double now = runtime_.Now();
   const uint32_t reads = ReadsOf(worker);
-  // The slot of a read that has just finished may go straight to the worker's next one.
-  const uint32_t demand = std::max(reads, HeartbeatOf(worker).store().slots_wanted());
+  // The permit of a read that has just finished may go straight to the worker's next one.
+  const uint32_t demand = std::max(reads, HeartbeatOf(worker).store().permits_wanted());
   budget_.SetDemand(worker, demand);
   if (roster_.members().at(worker).latest.draining() || roster_.IsSuspected(worker)) return false;
   for (const uint32_t number : board_.active()) {
@@ -522,7 +522,7 @@ void Scheduler::FillOrders(const Address& worker, Orders& orders) {
   orders.set_only_serves(crew_.OnlyServes(worker));
   orders.set_checks_links(crew_.health().HasBrokenLink(worker));
   orders.set_winds_down(MayLeave(worker));
-  orders.set_store_slots(budget_.SlotsOf(worker));
+  orders.set_store_permits(budget_.PermitsOf(worker));
   orders.set_store_is_busy(budget_.IsBusy(runtime_.Now()));
   orders.set_loses_blocks(churn_.is_high());
   if (placement_) placement_->FillOrders(worker, orders);

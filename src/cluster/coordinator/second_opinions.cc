@@ -117,7 +117,7 @@ Future<std::optional<Admission>> SecondOpinions::Draft(Submission submission, bo
   // A bucket is no mount, and a request from each worker would be dear.
   if (*asker && asks_workers && !IsS3(submission.spec.out()) && roster_.alive() > 0) {
     OpinionQuestion question;
-    question.set_url(ProbeUrl(admission->plan));
+    question.set_url(JobMarkerUrl(admission->plan));
     tally = co_await Poll(question, std::nullopt, kWorkerOpinionSeconds);
   }
   if (*asker && 2 * tally.same >= tally.answered.size()) co_return admission;
@@ -141,9 +141,9 @@ Future<> SecondOpinions::RequireSharedInputs(JobSpec spec) {
                        "give every node the same inputs: are they mounted on each machine?");
 }
 
-Future<bool> SecondOpinions::NoWorkerFindsProbe(const Plan& plan) {
+Future<bool> SecondOpinions::NoWorkerFindsMarker(const Plan& plan) {
   OpinionQuestion question;
-  question.set_url(ProbeUrl(plan));
+  question.set_url(JobMarkerUrl(plan));
   return NoWorkerFinds(std::move(question), plan.fleet().workers());
 }
 

@@ -51,7 +51,7 @@ class SecondOpinions {
   Future<std::optional<Admission>> Draft(Submission submission, bool asks_workers, Life asker);
   Future<bool> GiveUp(const Plan& draft);
   // Whether all living workers say that it is not there, and they are too many to be the job's bad ones.
-  Future<bool> NoWorkerFindsProbe(const Plan& plan);
+  Future<bool> NoWorkerFindsMarker(const Plan& plan);
   Future<bool> NoWorkerFindsInputs(const Plan& plan);
   // Whether one of them takes over.
   Future<bool> AskStandbys(Request::Submit submit, Life asker);

@@ -41,7 +41,7 @@ Detached Stint::Start(bool is_just_opened) {
       runtime.Now() - std::max(*job_.stuck_since, job_.asked_workers_at) > kReliefSeconds) {
     job_.asked_workers_at = runtime.Now();
     // It has been deleted, and is not just a mount that this coordinator and some bad workers lack.
-    if (co_await context_.opinions.NoWorkerFindsProbe(*job_.plan).Within(scope_.life()))
+    if (co_await context_.opinions.NoWorkerFindsMarker(*job_.plan).Within(scope_.life()))
       co_return context_.end(job_, Failed(job_.figures, ToFailure(UnseenOutputError(*job_.plan))));
   }
   if (!saved.sees_output) co_return OnStartFault(UnseenOutputError(*job_.plan));

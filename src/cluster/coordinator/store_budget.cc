@@ -65,22 +65,22 @@ uint32_t StoreBudget::ExtraWanted(const Account& account) const {
   return std::clamp(account.demand, Share(), most_per_worker_) - Share();
 }
 
-void StoreBudget::SetDemand(const Address& worker, uint32_t slots) {
+void StoreBudget::SetDemand(const Address& worker, uint32_t permits) {
   Account& account = accounts_.at(worker);
-  if (std::exchange(account.demand, slots) > 0) --callers_;
-  if (slots > 0) ++callers_;
+  if (std::exchange(account.demand, permits) > 0) --callers_;
+  if (permits > 0) ++callers_;
   const int64_t gain = waiting_.empty() ? Free() : std::min<int64_t>(Free(), 0);
   const uint32_t extra = std::clamp<int64_t>(account.extra + gain, 0, ExtraWanted(account));
   extras_ += int64_t{extra} - std::exchange(account.extra, extra);
   if (extra < ExtraWanted(account) && !std::exchange(account.is_waiting, true)) waiting_.push_back(worker);
 }
 
-bool StoreBudget::CanHave(const Address& worker, uint32_t slots) const {
-  return slots <= SlotsOf(worker) ||
-         (slots <= most_per_worker_ && waiting_.empty() && slots - SlotsOf(worker) <= Free());
+bool StoreBudget::CanHave(const Address& worker, uint32_t permits) const {
+  return permits <= PermitsOf(worker) ||
+         (permits <= most_per_worker_ && waiting_.empty() && permits - PermitsOf(worker) <= Free());
 }
 
-uint32_t StoreBudget::SlotsOf(const Address& worker) const {
+uint32_t StoreBudget::PermitsOf(const Address& worker) const {
   return std::min(most_per_worker_, Share() + accounts_.at(worker).extra);
 }
 

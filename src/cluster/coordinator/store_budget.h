@@ -1,4 +1,4 @@
-// Bounds the store calls that the whole fleet has under way, and shares them out as slots.
+// Bounds the store calls that the whole fleet has under way, and shares them out as permits.
 //
 // The bound grows while the store keeps up, and shrinks when it says "slow down" or its answers take much
 // longer. Every worker has an equal share; what is left over goes to those that wait, in turn.
@@ -23,14 +23,14 @@ class StoreBudget {
   void Add(const Address& worker, const StoreUse& use);
   void Remove(const Address& worker);
   void NoteUse(const Address& worker, const StoreUse& use, double now);
-  // The worker has work for that many slots. It gets those that are free, and waits for the rest.
-  void SetDemand(const Address& worker, uint32_t slots);
-  // Whether the worker could have that many slots at once, with nobody passed over.
-  bool CanHave(const Address& worker, uint32_t slots) const;
-  uint32_t SlotsOf(const Address& worker) const;
+  // The worker has work for that many permits. It gets those that are free, and waits for the rest.
+  void SetDemand(const Address& worker, uint32_t permits);
+  // Whether the worker could have that many permits at once, with nobody passed over.
+  bool CanHave(const Address& worker, uint32_t permits) const;
+  uint32_t PermitsOf(const Address& worker) const;
 
   void Adjust(double now);
-  // Passes free slots to workers that wait, and returns those workers.
+  // Passes free permits to workers that wait, and returns those workers.
   std::vector<Address> HandOut();
 
   uint32_t bound() const { return static_cast<uint32_t>(bound_); }
@@ -43,7 +43,7 @@ class StoreBudget {
   struct Account {
     StoreUse use;
     uint32_t demand = 0;
-    uint32_t extra = 0;  // Slots beyond the equal share.
+    uint32_t extra = 0;  // Permits beyond the equal share.
     bool is_waiting = false;
   };
 

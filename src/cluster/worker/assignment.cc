@@ -7,7 +7,7 @@
 
 namespace nearjoin {
 
-Detached Assignment::Run(RunContext& context, FindingsRelay& relay, Shelf& shelf, TaskId id) {
+Detached Assignment::Run(JobContext& context, FindingsRelay& relay, Shelf& shelf, TaskId id) {
   const Task task = id.ToProto();
   const Step& step = StepAt(context.plan(), id.step);
   co_await scope_.Expect(

@@ -11,7 +11,7 @@ namespace nearjoin {
 
 class Assignment {
  public:
-  Assignment(RunContext& context, FindingsRelay& relay, Shelf& shelf, TaskId task) : scope_(context.runtime) {
+  Assignment(JobContext& context, FindingsRelay& relay, Shelf& shelf, TaskId task) : scope_(context.runtime) {
     Run(context, relay, shelf, task);
   }
 
@@ -20,7 +20,7 @@ class Assignment {
   const std::optional<FinishedTask>& finished() const { return finished_; }
 
  private:
-  Detached Run(RunContext& context, FindingsRelay& relay, Shelf& shelf, TaskId id);
+  Detached Run(JobContext& context, FindingsRelay& relay, Shelf& shelf, TaskId id);
 
   std::optional<Gather> gather_;
   std::optional<Owner> owner_;

@@ -19,7 +19,7 @@ constexpr double kGuessSeconds = 5;
 
 }  // namespace
 
-std::vector<Address> PreferredHolders(const RunContext& context, uint32_t stripe) {
+std::vector<Address> PreferredHolders(const JobContext& context, uint32_t stripe) {
   const Address& self = context.runtime.address();
   std::vector<Address> holders = context.routes().HoldersOf(stripe);
   const uint64_t seed = Hash(self);

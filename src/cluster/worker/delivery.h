@@ -15,7 +15,7 @@
 #include <optional>
 #include <set>
 
-#include "cluster/worker/run_context.h"
+#include "cluster/worker/job_context.h"
 #include "join/parcel.h"
 #include "join/sketch.h"
 
@@ -34,14 +34,14 @@ inline TileKey& AddKey(TileKeys& tiles, TaskId task, uint32_t stripe, uint64_t v
 
 // The holders of a stripe, in the order in which this worker turns to them. The same order for every stripe
 // keeps the set of peers small, so each needs the queries only once. Those that have fallen silent come last.
-std::vector<Address> PreferredHolders(const RunContext& context, uint32_t stripe);
+std::vector<Address> PreferredHolders(const JobContext& context, uint32_t stripe);
 
 // The tile's queries, as a share of those of a full one.
 double ShareOfFullTile(const Layout& layout, size_t queries);
 
 class Delivery {
  public:
-  Delivery(RunContext& context, TaskId task) : context_(context), task_(task), scope_(context.runtime) {}
+  Delivery(JobContext& context, TaskId task) : context_(context), task_(task), scope_(context.runtime) {}
 
   // Takes the last visit, and those before it that go to the same holder. Returns how many. `span` has the
   // latest floors, here and below.
@@ -94,7 +94,7 @@ class Delivery {
   bool MayHedge(const OpenVisit& open) const;
   double UsualSeconds() const;
 
-  RunContext& context_;
+  JobContext& context_;
   TaskId task_;
   std::map<uint64_t, OpenVisit> open_;
   std::map<Address, TileKeys> offers_;

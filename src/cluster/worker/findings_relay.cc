@@ -7,7 +7,7 @@
 
 namespace nearjoin {
 
-FindingsRelay::FindingsRelay(RunContext& context, Findings kept)
+FindingsRelay::FindingsRelay(JobContext& context, Findings kept)
     : context_(context), findings_(std::move(kept)), scope_(context.runtime) {
   for (uint32_t step = 0; std::cmp_less(step, context.plan().steps_size()); ++step) {
     const Step& each = StepAt(context.plan(), step);

@@ -15,7 +15,7 @@ namespace nearjoin {
 class FindingsRelay {
  public:
   // `kept` has the findings of an earlier job with the same stripes.
-  FindingsRelay(RunContext& context, Findings kept);
+  FindingsRelay(JobContext& context, Findings kept);
 
   const Findings& findings() const { return findings_; }
   bool Has(std::optional<uint32_t> step) const { return !step || !next_ || *step < *next_; }
@@ -35,7 +35,7 @@ class FindingsRelay {
   Detached Follow();
   void Await(std::optional<uint32_t> step);
 
-  RunContext& context_;
+  JobContext& context_;
   Findings findings_;
   std::shared_ptr<const Partition> partition_;
   std::optional<uint32_t> next_;  // The step whose finding is awaited.

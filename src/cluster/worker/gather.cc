@@ -4,7 +4,7 @@
 
 namespace nearjoin {
 
-Gather::Gather(RunContext& context, std::vector<Need> needs, std::function<void(std::vector<Batch>)> on_done)
+Gather::Gather(JobContext& context, std::vector<Need> needs, std::function<void(std::vector<Batch>)> on_done)
     : context_(context), on_done_(std::move(on_done)), scope_(context.runtime) {
   for (Need& need : needs) {
     const size_t products = need.tasks.size();

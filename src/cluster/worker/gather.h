@@ -13,7 +13,7 @@ namespace nearjoin {
 class Gather {
  public:
   // `on_done` gets a batch for each need, never from inside the constructor. It may destroy the gather.
-  Gather(RunContext& context, std::vector<Need> needs, std::function<void(std::vector<Batch>)> on_done);
+  Gather(JobContext& context, std::vector<Need> needs, std::function<void(std::vector<Batch>)> on_done);
 
  private:
   struct Collection {
@@ -25,7 +25,7 @@ class Gather {
   void Add(size_t need, Batch piece, size_t products);
   void Finish();
 
-  RunContext& context_;
+  JobContext& context_;
   std::function<void(std::vector<Batch>)> on_done_;
   std::deque<Inflow> inflows_;
   std::vector<Collection> collections_;

@@ -22,7 +22,7 @@ class Holder {
   using OwnerOf = std::function<Owner*(const Task&)>;
 
   // `kept` has the stripes of an earlier job. Those that the first call of Hold names are reused.
-  Holder(RunContext& context, FindingsRelay& relay, StripesByNumber kept, OwnerOf owner_of)
+  Holder(JobContext& context, FindingsRelay& relay, StripesByNumber kept, OwnerOf owner_of)
       : context_(context), kept_(std::move(kept)), owner_of_(std::move(owner_of)), loading_(context, relay) {}
 
   void Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings);
@@ -87,7 +87,7 @@ class Holder {
   Detached ScoreAll(std::vector<Tile> tiles, std::shared_ptr<const Unpacker> unpacker);
   Future<std::optional<Outcome>> Score(const Tile& tile);
 
-  RunContext& context_;
+  JobContext& context_;
   StripesByNumber kept_;
   OwnerOf owner_of_;
   Loading loading_;

@@ -27,7 +27,7 @@ bool IsSmall(const Plan& plan, const Need& need) {
 
 }  // namespace
 
-Inflow::Inflow(RunContext& context, Need need, OnPiece on_piece, size_t products_per_question,
+Inflow::Inflow(JobContext& context, Need need, OnPiece on_piece, size_t products_per_question,
                std::function<void()> on_short)
     : context_(context),
       need_(std::move(need)),

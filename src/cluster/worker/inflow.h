@@ -7,7 +7,7 @@
 #include <set>
 #include <vector>
 
-#include "cluster/worker/run_context.h"
+#include "cluster/worker/job_context.h"
 
 namespace nearjoin {
 
@@ -19,7 +19,7 @@ class Inflow {
   // A question names at most `products_per_question`. `on_short` is called when there are products to be had
   // that have not been allowed.
   Inflow(
-      RunContext& context, Need need, OnPiece on_piece, size_t products_per_question = SIZE_MAX,
+      JobContext& context, Need need, OnPiece on_piece, size_t products_per_question = SIZE_MAX,
       std::function<void()> on_short = [] {});
 
   const Need& need() const { return need_; }
@@ -33,7 +33,7 @@ class Inflow {
   void Read(uint32_t task);
   void AskAgainSoon(double seconds);
 
-  RunContext& context_;
+  JobContext& context_;
   Need need_;
   OnPiece on_piece_;
   size_t products_per_question_;

@@ -16,7 +16,7 @@ namespace nearjoin {
 
 class Owner {
  public:
-  Owner(RunContext& context, FindingsRelay& relay, TaskId task)
+  Owner(JobContext& context, FindingsRelay& relay, TaskId task)
       : context_(context), relay_(relay), task_(task) {}
 
   // `inputs` has the rows of the block's needs.
@@ -44,7 +44,7 @@ class Owner {
   Future<std::vector<Part>> Write(std::shared_ptr<const Block> block);
   Future<Batch> FetchColumns(uint32_t stripe, std::vector<uint64_t> positions);
 
-  RunContext& context_;
+  JobContext& context_;
   FindingsRelay& relay_;
   TaskId task_;
 

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/worker/run_context.h"
+#include "cluster/worker/job_context.h"
 
 namespace nearjoin {
 
@@ -20,7 +20,7 @@ class Relay {
     std::function<void(const Batch&)> on_arrival;
   };
 
-  Relay(RunContext& context, Question question, Hooks hooks)
+  Relay(JobContext& context, Question question, Hooks hooks)
       : context_(context), question_(std::move(question)), hooks_(std::move(hooks)) {}
 
   // `whole` is the rows of a BytesProduct.
@@ -33,7 +33,7 @@ class Relay {
   void Ask(const Address& ancestor);
   void AnswerWaiting();
 
-  RunContext& context_;
+  JobContext& context_;
   Question question_;  // For the next piece.
   Hooks hooks_;
   Batch whole_;

@@ -12,7 +12,7 @@ namespace nearjoin {
 
 class Shelf {
  public:
-  Shelf(RunContext& context, FindingsRelay& relay)
+  Shelf(JobContext& context, FindingsRelay& relay)
       : context_(context), relay_(relay), scope_(context.runtime) {}
 
   void Put(TaskId task, std::function<Product(const Findings&)> make_product);
@@ -25,7 +25,7 @@ class Shelf {
  private:
   void AnswerWaiting();
 
-  RunContext& context_;
+  JobContext& context_;
   FindingsRelay& relay_;
   std::map<TaskId, std::optional<Product>> products_;  // Empty while it is being made.
   std::vector<std::pair<Caller, Question::Products>> waiting_;

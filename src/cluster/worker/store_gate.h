@@ -1,4 +1,4 @@
-// Holds a worker's reads to the slots that the leader grants it, out of those of the whole fleet.
+// Holds a worker's reads to the permits that the leader grants it, out of those of the whole fleet.
 #pragma once
 
 #include "cluster/worker/turnstile.h"
@@ -7,16 +7,16 @@ namespace nearjoin {
 
 class StoreGate {
  public:
-  // `on_demand_change` is called when the worker needs a first slot, or has no more use for any.
+  // `on_demand_change` is called when the worker needs a first permit, or has no more use for any.
   StoreGate(Runtime& runtime, std::function<void()> on_demand_change)
       : runtime_(runtime), on_demand_change_(std::move(on_demand_change)) {}
 
-  // Like Scope::Persist, but each try waits for a free slot first, unless the worker's cache can serve it.
+  // Like Scope::Persist, but each try waits for a free permit first, unless the worker's cache can serve it.
   void Persist(Scope& owner, double cost, const auto& work, const auto& done, const Scope::OnError& failed,
                bool is_cached = false) {
     Queue(is_cached ? writes_ : reads_, owner, cost, work, done, failed);
   }
-  // A write needs no slot. A worker's few blocks bound those, and each would wait for a trip to the leader.
+  // A write needs no permit. A worker's few blocks bound those, and each would wait for a trip to the leader.
   void Write(Scope& owner, double cost, const auto& work, const auto& done, const Scope::OnError& failed) {
     Queue(writes_, owner, cost, work, done, failed);
   }
@@ -26,21 +26,21 @@ class StoreGate {
   void Open() {
     overloads_before_ = runtime_.store().TimesOverloaded();
     writes_.SetWidth(SIZE_MAX);
-    SetSlots(slots_);
-    if (reads_.demand() > slots_) on_demand_change_();
+    SetPermits(permits_);
+    if (reads_.demand() > permits_) on_demand_change_();
   }
   bool is_open() const { return writes_.width() > 0; }
 
-  void SetSlots(uint32_t slots) {
-    slots_ = slots;
-    reads_.SetWidth(is_open() ? slots : 0);
+  void SetPermits(uint32_t permits) {
+    permits_ = permits;
+    reads_.SetWidth(is_open() ? permits : 0);
   }
 
   double seconds_in_use() const { return reads_.seconds_in_use() + writes_.seconds_in_use(); }
 
   StoreUse Describe() const {
     StoreUse use = use_;
-    use.set_slots_wanted(reads_.demand());
+    use.set_permits_wanted(reads_.demand());
     use.set_overloads(runtime_.store().TimesOverloaded() - overloads_before_);
     return use;
   }
@@ -67,7 +67,7 @@ class StoreGate {
   Runtime& runtime_;
   std::function<void()> on_demand_change_;
   std::function<void()> check_;
-  uint32_t slots_ = 0;
+  uint32_t permits_ = 0;
   Turnstile reads_{runtime_, 0, on_demand_change_};
   Turnstile writes_{runtime_, 0};
   StoreUse use_;

@@ -9,14 +9,14 @@
 #include <set>
 #include <vector>
 
-#include "cluster/worker/run_context.h"
+#include "cluster/worker/job_context.h"
 #include "join/span.h"
 
 namespace nearjoin {
 
 class Trail {
  public:
-  explicit Trail(RunContext& context) : context_(context) {}
+  explicit Trail(JobContext& context) : context_(context) {}
 
   // For a waypoint. It waits for the answer only while one is likely.
   Future<> Look(const Step& step, const Span& span);
@@ -39,7 +39,7 @@ class Trail {
   void Read(const Step& step, const Rows& queries, const std::function<void()>& on_read);
   void DropAnswered(Round& round);
 
-  RunContext& context_;
+  JobContext& context_;
   std::string url_;             // Empty until it has been looked for.
   bool is_idle_ = false;        // Not before that, nor while it is written.
   double unsaved_seconds_ = 0;  // Of holders.

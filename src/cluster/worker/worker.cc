@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "cluster/nodes.h"
-#include "cluster/worker/job_run.h"
+#include "cluster/worker/worker_job.h"
 #include "job/input_paths.h"
 #include "plan/build.h"
 #include "store/cache.h"
@@ -104,7 +104,7 @@ class Worker : public Node {
     if (!run_) {
       spdlog::info("working on job {}", orders.job_id());
       run_.emplace(runtime_, orders, std::exchange(kept_, {}),
-                   JobRun::Hooks{[this] { ReportSoon(); }, [this] { ReplayEarlyMessages(); }});
+                   WorkerJob::Hooks{[this] { ReportSoon(); }, [this] { ReplayEarlyMessages(); }});
     }
     run_->Follow(std::move(orders));
     ReplayEarlyMessages();
@@ -157,7 +157,7 @@ class Worker : public Node {
   double followed_at_ = 0;
   uint64_t orders_digest_ = 0;
   bool report_due_ = false;
-  std::optional<JobRun> run_;
+  std::optional<WorkerJob> run_;
   KeptStripes kept_;  // Between jobs.
   std::deque<std::pair<Address, Message>> early_;
   std::function<void()> on_drained_;

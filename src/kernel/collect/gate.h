@@ -29,16 +29,16 @@ class Gate {
   bool AllowsAnyCopy(uint32_t query, uint32_t row) const;
   void Prefetch(std::span<const uint32_t> rows) const;
 
-  // A slot is open if its row passes the test, or has copies. Scanners offer estimates only of open slots.
-  bool closes_slots() const { return condition_.test != nullptr; }
-  // Keeps the pairs whose slots are open, and returns their number. A pair has its place in `queries` in the
-  // high half, and in the low half its slot, counted from `first_slot` of the cell.
-  size_t KeepOpen(const uint32_t* queries, const PackedCell& cell, uint32_t first_slot,
+  // A berth is open if its row passes the test, or has copies. Scanners offer estimates only of open berths.
+  bool closes_berths() const { return condition_.test != nullptr; }
+  // Keeps the pairs whose berths are open, and returns their number. A pair has its place in `queries` in the
+  // high half, and in the low half its berth, counted from `first_berth` of the cell.
+  size_t KeepOpen(const uint32_t* queries, const PackedCell& cell, uint32_t first_berth,
                   std::span<uint32_t> pairs) const;
-  // Sets a word for each of some panels of the cell. Returns how many of their slots are open.
+  // Sets a word for each of some panels of the cell. Returns how many of their berths are open.
   size_t MarkOpen(uint32_t query, const PackedCell& cell, uint32_t first_panel,
                   std::span<uint64_t> words) const;
-  // Writes the first rows of the cell's open slots, but not where no copy passes. Returns their number.
+  // Writes the first rows of the cell's open berths, but not where no copy passes. Returns their number.
   size_t ListAllowed(uint32_t query, const PackedCell& cell, std::span<const uint64_t> open,
                      uint32_t* rows) const;
   // Whether the query's ranges alone show that no row passes the test.
@@ -47,18 +47,18 @@ class Gate {
   bool LeavesFew(uint32_t query) const;
 
   bool has_condition() const { return !condition_.empty(); }
-  // Leaves in `found`, which are of open slots, only those that surely meet the condition. Those of which
+  // Leaves in `found`, which are of open berths, only those that surely meet the condition. Those of which
   // only a score can tell go to `doubtful`.
   void Sort(uint32_t query, const QueryFacts& facts, Estimates& found, Estimates& doubtful) const;
 
  private:
   const RankRange* RangesOf(uint32_t query) const { return condition_.ranges[query].data(); }
-  // For the first row of an open slot.
+  // For the first row of an open berth.
   bool SomeCopyPasses(uint32_t query, uint32_t row) const {
     return shard_.ranks.has_copies.empty() || !shard_.ranks.has_copies[row] || AllowsAnyCopy(query, row);
   }
   bool Allows(uint32_t query, uint32_t row) const {
-    return (!closes_slots() || shard_.ranks.of_rows.Passes(*condition_.test, RangesOf(query), row)) &&
+    return (!closes_berths() || shard_.ranks.of_rows.Passes(*condition_.test, RangesOf(query), row)) &&
            !(search_.excluded && search_.excluded(query, row));
   }
 

@@ -75,10 +75,10 @@ void TopKState::CountExclusions(size_t query, size_t count) {
 }
 
 bool TopKState::MeetsTwinFirst(size_t query, uint32_t row) const {
-  const uint32_t slot = shard_.packed.signs.slot_of_row[row];
-  const Twin twin = shard_.packed.signs.twins[slot];
+  const uint32_t berth = shard_.packed.signs.berth_of_row[row];
+  const Twin twin = shard_.packed.signs.twins[berth];
   if (search_.probes.offsets.empty()) return twin.is_original;
-  return ProbesEarlier(query, twin.list, shard_.cell_map.cells()[shard_.packed.CellOfSlot(slot)].list);
+  return ProbesEarlier(query, twin.list, shard_.cell_map.cells()[shard_.packed.CellOfBerth(berth)].list);
 }
 
 float TopKState::ValueOf(size_t query, double merit) const {

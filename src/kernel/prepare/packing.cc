@@ -19,7 +19,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
-// Rows that share a slot have their ranks tested one by one, so fewer than these keep slots of their own.
+// Rows that share a berth have their ranks tested one by one, so fewer than these keep berths of their own.
 inline constexpr size_t kFewestRankedCopies = 32;
 
 // Packs one cell after another on one thread. An index is a row's place in the cell map's cell.
@@ -56,14 +56,14 @@ class Packer {
     }
     Measure(centre);
     if (!cell_->filtered) {
-      cell_->originals = cell_->slots = rows_.size();
-      std::ranges::copy(rows_, &out_.row_of_slot[cell_->first_slot]);
+      cell_->originals = cell_->berths = rows_.size();
+      std::ranges::copy(rows_, &out_.row_of_berth[cell_->first_berth]);
       std::iota(order_.data(), order_.data() + rows_.size(), 0);
       for (uint32_t panel = 0; space_.sieves() && panel < cell_->panels(); ++panel) PackSigns(panel);
       return;
     }
     Sort();
-    FillSlots();
+    FillBerths();
     ChooseScales();
     for (uint32_t panel = 0; panel < cell_->panels(); ++panel) {
       PackPanel(panel);
@@ -158,16 +158,16 @@ class Packer {
     hwy::VQSort(order_.data(), rows_.size(), hwy::SortAscending());
   }
 
-  // Gives each run of equal rows one slot, and leaves the index of each slot in `order_`.
-  void FillSlots() {
-    uint32_t slots = 0;
-    const auto add_slot = [&](uint32_t index, uint32_t row) {
-      const size_t slot = cell_->first_slot + slots;
-      out_.row_of_slot[slot] = row;
+  // Gives each run of equal rows one berth, and leaves the index of each berth in `order_`.
+  void FillBerths() {
+    uint32_t berths = 0;
+    const auto add_berth = [&](uint32_t index, uint32_t row) {
+      const size_t berth = cell_->first_berth + berths;
+      out_.row_of_berth[berth] = row;
       for (const Anchor anchor : {kOrigin, kCentre})
-        out_.biases[anchor][slot] = measures_[index].biases[anchor];
-      order_[slots++] = index;
-      if (!IsSpare(index)) cell_->originals = slots;
+        out_.biases[anchor][berth] = measures_[index].biases[anchor];
+      order_[berths++] = index;
+      if (!IsSpare(index)) cell_->originals = berths;
     };
     for (size_t next = 0; next < rows_.size();) {
       const uint64_t key = order_[next];
@@ -181,18 +181,18 @@ class Packer {
       }
       if (copies_.size() < fewest_sharing_) {
         for (size_t i = 0; i < copies_.size(); ++i)
-          add_slot(order_[next - copies_.size() + i] & kIndexMask, copies_[i]);
+          add_berth(order_[next - copies_.size() + i] & kIndexMask, copies_[i]);
         continue;
       }
       std::ranges::sort(copies_, std::cref(row_before_));
       for (size_t i = 1; i < copies_.size(); ++i) out_.next_copy[copies_[i - 1]] = copies_[i];
-      add_slot(index, copies_[0]);
+      add_berth(index, copies_[0]);
     }
-    cell_->slots = slots;
+    cell_->berths = berths;
   }
 
   std::span<const uint64_t> IndicesOf(uint32_t panel) const {
-    return order_.Span(panel * kPanelRows, std::min(kPanelRows, cell_->slots - panel * kPanelRows));
+    return order_.Span(panel * kPanelRows, std::min(kPanelRows, cell_->berths - panel * kPanelRows));
   }
 
   // The staircase mixes the rows of panels that have one scale, so where it may run, like panels share
@@ -229,22 +229,22 @@ class Packer {
     const size_t groups = out_.groups;
     uint8_t* HWY_RESTRICT codes = &out_.codes[cell_->first_code + panel * kPanelRows * groups * kGroupBytes];
     const uint8_t* HWY_RESTRICT bytes = bytes_.data();
-    const bool by_slot = space_.sieves();
+    const bool by_berth = space_.sieves();
     const size_t prefixes = space_.prefixes().size();
     float residual = 0;
     float prefix_residuals[kMostPrefixes] = {};
-    for (size_t slot = 0; slot < indices.size(); ++slot) {
-      if (const size_t later = panel * kPanelRows + slot + 2; by_slot && later < cell_->slots)
+    for (size_t berth = 0; berth < indices.size(); ++berth) {
+      if (const size_t later = panel * kPanelRows + berth + 2; by_berth && later < cell_->berths)
         PrefetchFar(Point(order_[later]), stride_ * sizeof(float));
-      const Rounded rounded = Round(space_, Point(indices[slot]), scale, ZeroPoint(space_),
-                                    by_slot ? codes + slot * stride_ : bytes_.data(), errors_.data());
+      const Rounded rounded = Round(space_, Point(indices[berth]), scale, ZeroPoint(space_),
+                                    by_berth ? codes + berth * stride_ : bytes_.data(), errors_.data());
       residual = std::max(residual, rounded.residual);
-      if (by_slot) continue;
+      if (by_berth) continue;
       cell_->shrinkage = std::max(cell_->shrinkage, rounded.shrinkage);
       // A vector scatter is slower than this on Zen.
 #pragma clang loop vectorize(disable)
       for (size_t group = 0; group < groups; ++group) {
-        std::memcpy(codes + (group * indices.size() + slot) * kGroupBytes, bytes + group * kGroupBytes,
+        std::memcpy(codes + (group * indices.size() + berth) * kGroupBytes, bytes + group * kGroupBytes,
                     kGroupBytes);
       }
       if (prefixes <= 1) continue;
@@ -265,17 +265,17 @@ class Packer {
     PackedSigns& signs = out_.signs;
     const uint32_t start = panel * kPanelRows;
     for (uint32_t first = start; first < start + kPanelRows; first += kWordRows) PackWordOfSigns(first);
-    for (uint32_t within = start; within < std::min(start + kPanelRows, cell_->slots); ++within) {
-      const uint32_t slot = cell_->first_slot + within;
+    for (uint32_t within = start; within < std::min(start + kPanelRows, cell_->berths); ++within) {
+      const uint32_t berth = cell_->first_berth + within;
       // A row too long for float32 gets an infinite cap.
       const Measures& row = measures_[order_[within]];
       const bool fits = row.radius < kLongestPoint && cell_->centre_length < kLongestPoint;
-      signs.radii[slot] = fits ? row.radius : 0;
+      signs.radii[berth] = fits ? row.radius : 0;
       for (const Anchor anchor : {kOrigin, kCentre})
-        out_.biases[anchor][slot] = fits ? row.biases[anchor] : kNoCap;
-      if (!twins_.empty()) signs.twins[slot] = twins_[rows_[order_[within]]];
-      for (uint32_t copy = out_.row_of_slot[slot]; copy != kNoCopy; copy = out_.next_copy[copy])
-        signs.slot_of_row[copy] = slot;
+        out_.biases[anchor][berth] = fits ? row.biases[anchor] : kNoCap;
+      if (!twins_.empty()) signs.twins[berth] = twins_[rows_[order_[within]]];
+      for (uint32_t copy = out_.row_of_berth[berth]; copy != kNoCopy; copy = out_.next_copy[copy])
+        signs.berth_of_row[copy] = berth;
     }
   }
 
@@ -285,8 +285,8 @@ class Packer {
     const size_t dims = out_.signs.dims;
     HWY_ALIGN uint32_t words[kMostSignedDims];
     std::fill_n(words, dims, 0);
-    for (uint32_t slot = std::min<uint32_t>(first + kWordRows, cell_->slots); slot-- > first;) {
-      const float* signed_part = Point(order_[slot]) + stride_ - dims;
+    for (uint32_t berth = std::min<uint32_t>(first + kWordRows, cell_->berths); berth-- > first;) {
+      const float* signed_part = Point(order_[berth]) + stride_ - dims;
       for (size_t dim = 0; dim < dims; dim += kLanes) {
         const auto signs = hn::ShiftRight<31>(hn::BitCast(d, hn::Load(Floats(), signed_part + dim)));
         hn::Store(hn::Or(hn::ShiftLeft<1>(hn::Load(d, words + dim)), signs), d, words + dim);
@@ -319,7 +319,7 @@ class Packer {
       }
     }
     for (size_t i = 0; i < prefixes.size(); ++i) {
-      usual.heads[i] *= prefixes[i].likely_product / static_cast<float>(cell_->slots);
+      usual.heads[i] *= prefixes[i].likely_product / static_cast<float>(cell_->berths);
     }
   }
 
@@ -386,24 +386,24 @@ PackedBase::PackedBase(const Vectors& base, const ShardInput& input, const CellM
   for (const Cell& cell : cell_map.cells()) {
     cells.push_back(next);
     next.first_code += RoundUp(uint64_t{cell.rows} * groups * kGroupBytes, kCacheLine);
-    next.first_slot += cell.rows;
+    next.first_berth += cell.rows;
     next.first_panel += DivideUp(cell.rows, kPanelRows);
   }
   codes = Array<uint8_t>(next.first_code + (space.sieves() ? kPanelRows * space.stride() : kOverrun));
   if (space.sieves()) {
     signs.dims = SignedDims(space.stride());
     signs.words = Array<uint32_t>(next.first_panel * (kPanelRows / kWordRows) * signs.dims);
-    signs.radii = Array<float>(next.first_slot);
-    signs.twins = Array<Twin>(input.twins.empty() ? 0 : next.first_slot);
-    signs.slot_of_row = Array<uint32_t>(base.rows());
+    signs.radii = Array<float>(next.first_berth);
+    signs.twins = Array<Twin>(input.twins.empty() ? 0 : next.first_berth);
+    signs.berth_of_row = Array<uint32_t>(base.rows());
   }
-  row_of_slot = Array<uint32_t>(next.first_slot + kPanelRows);
+  row_of_berth = Array<uint32_t>(next.first_berth + kPanelRows);
   for (Array<float>* by_panel : {&scales, &inverse_scales, &radii, &residuals}) {
     *by_panel = Zeros(next.first_panel);
   }
   for (const Anchor anchor : {kOrigin, kCentre}) {
     panel_biases[anchor] = Zeros(next.first_panel);
-    biases[anchor] = Array<float>(row_of_slot.size());
+    biases[anchor] = Array<float>(row_of_berth.size());
   }
   for (size_t i = 0; i < space.prefixes().size(); ++i) {
     prefix_residuals.push_back(Zeros(next.first_panel));

@@ -1,9 +1,9 @@
 // The base as the filter reads it: each cell's distinct rows, less the cell's centre, rounded to codes.
 //
-// A distinct row has a slot. Each 64 slots of a cell form a panel with one scale, whose codes are laid out
-// by group (4 bytes of a code), then slot. A cell's last panel may be narrower.
+// A distinct row has a berth. Each 64 berths of a cell form a panel with one scale, whose codes are laid out
+// by group (4 bytes of a code), then berth. A cell's last panel may be narrower.
 //
-// For a sieve, a cell's centre is its list's centroid, and the codes lie slot by slot.
+// For a sieve, a cell's centre is its list's centroid, and the codes lie berth by berth.
 #pragma once
 
 #include <algorithm>
@@ -23,7 +23,7 @@ inline constexpr uint32_t kPanelRows = 64;
 inline constexpr uint32_t kGroupBytes = 4;
 inline constexpr uint32_t kNoCopy = UINT32_MAX;
 
-// For a sieve, each 512 slots of a cell form a block, whose last may be narrower. A plane has one bit of
+// For a sieve, each 512 berths of a cell form a block, whose last may be narrower. A plane has one bit of
 // each.
 inline constexpr uint32_t kBlockRows = 512;
 inline constexpr uint32_t kBlockPanels = kBlockRows / kPanelRows;
@@ -39,10 +39,10 @@ enum Anchor : uint8_t { kOrigin, kCentre, kAnchors };
 
 struct PackedCell {
   uint64_t first_code = 0;
-  uint32_t first_slot = 0;
+  uint32_t first_berth = 0;
   uint32_t first_panel = 0;
-  uint32_t slots = 0;
-  uint32_t originals = 0;  // The slots after so many are all spare.
+  uint32_t berths = 0;
+  uint32_t originals = 0;  // The berths after so many are all spare.
   bool filtered = false;   // False if a point is too long for float32; then there are no codes.
   float centre_length = 0;
   float radius = 0;
@@ -53,10 +53,10 @@ struct PackedCell {
   float best_bias = 0;   // The largest kOrigin bias.
   float usual_bias = 0;  // The mean over panels of the largest kOrigin bias.
 
-  uint32_t panels() const { return DivideUp(slots, kPanelRows); }
-  // In each plane of the block that starts at this slot.
+  uint32_t panels() const { return DivideUp(berths, kPanelRows); }
+  // In each plane of the block that starts at this berth.
   size_t WordsOfBlock(uint32_t first) const {
-    return RoundUp(std::min(slots - first, kBlockRows), kPanelRows) / kWordRows;
+    return RoundUp(std::min(berths - first, kBlockRows), kPanelRows) / kWordRows;
   }
 };
 
@@ -78,10 +78,10 @@ struct PackedSigns {
   }
 
   size_t dims = 0;
-  Array<uint32_t> words;  // By block, dimension, slot. A bit is set where the row is below the centre.
-  Array<float> radii;     // By slot.
-  Array<uint32_t> slot_of_row;
-  Array<Twin> twins;  // By slot, if the rows have any.
+  Array<uint32_t> words;  // By block, dimension, berth. A bit is set where the row is below the centre.
+  Array<float> radii;     // By berth.
+  Array<uint32_t> berth_of_row;
+  Array<Twin> twins;  // By berth, if the rows have any.
 };
 
 struct PackedBase {
@@ -90,13 +90,13 @@ struct PackedBase {
              Pool& pool);
 
   // Its number.
-  uint32_t CellOfSlot(uint32_t slot) const {
-    return std::ranges::upper_bound(cells, slot, {}, &PackedCell::first_slot) - cells.begin() - 1;
+  uint32_t CellOfBerth(uint32_t berth) const {
+    return std::ranges::upper_bound(cells, berth, {}, &PackedCell::first_berth) - cells.begin() - 1;
   }
 
   // In a shard that sieves.
-  const uint8_t* CodeOf(const PackedCell& cell, uint32_t slot) const {
-    return &codes[cell.first_code + size_t{slot - cell.first_slot} * groups * kGroupBytes];
+  const uint8_t* CodeOf(const PackedCell& cell, uint32_t berth) const {
+    return &codes[cell.first_code + size_t{berth - cell.first_berth} * groups * kGroupBytes];
   }
 
   // The peak, given at most `cells` cells.
@@ -119,7 +119,7 @@ struct PackedBase {
   std::vector<PanelMaxima> prefix_residuals;  // By prefix.
   std::vector<PanelMaxima> prefix_tails;
 
-  Array<uint32_t> row_of_slot;  // The first of its copies in row order.
+  Array<uint32_t> row_of_berth;  // The first of its copies in row order.
   std::array<Array<float>, kAnchors> biases;
   Array<uint32_t> next_copy;  // By row: the next in row order with the same values and cell, or kNoCopy.
 

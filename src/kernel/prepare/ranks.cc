@@ -111,17 +111,17 @@ Ranks::Ranks(std::span<const std::span<const uint32_t>> columns, const PackedBas
   pool.ParallelFor(columns.size(), [&](size_t column) {
     const std::span<const uint32_t> ranks = columns[column];
     std::vector<uint32_t>& values = values_[column];
-    values.resize(kSampled + packed.row_of_slot.size() + kPanelRows);
+    values.resize(kSampled + packed.row_of_berth.size() + kPanelRows);
     for (size_t i = 0; i < kSampled; ++i) values[i] = ranks[Hash(i) % ranks.size()];
   });
   pool.ParallelFor(packed.cells.size(), [&](size_t number) {
     const PackedCell& cell = packed.cells[number];
-    for (uint32_t slot = 0; slot < cell.slots; ++slot) {
-      const uint32_t row = packed.row_of_slot[cell.first_slot + slot];
+    for (uint32_t berth = 0; berth < cell.berths; ++berth) {
+      const uint32_t row = packed.row_of_berth[cell.first_berth + berth];
       for (size_t column = 0; column < columns.size(); ++column)
-        values_[column][kSampled + cell.first_slot + slot] = columns[column][row];
+        values_[column][kSampled + cell.first_berth + berth] = columns[column][row];
       if (packed.next_copy[row] != kNoCopy)
-        with_copies[cell.first_panel + slot / kPanelRows] |= uint64_t{1} << slot % kPanelRows;
+        with_copies[cell.first_panel + berth / kPanelRows] |= uint64_t{1} << berth % kPanelRows;
     }
   });
   for (size_t row = 0; row < packed.next_copy.size(); ++row) {
@@ -132,7 +132,7 @@ Ranks::Ranks(std::span<const std::span<const uint32_t>> columns, const PackedBas
   for (size_t column = 0; column < columns.size(); ++column) {
     of_rows.columns.push_back(columns[column].data());
     of_sample.columns.push_back(values_[column].data());
-    of_slots.columns.push_back(values_[column].data() + kSampled);
+    of_berths.columns.push_back(values_[column].data() + kSampled);
   }
 }
 

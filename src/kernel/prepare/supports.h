@@ -34,13 +34,13 @@ class Supports {
   Support OfQuery(const Matrix& query) const;
 
   Support OfRow(uint32_t row) const { return by_row_[row]; }
-  // Those of the rows in a cell's slots, found on first use.
-  std::span<const Support> OfCell(uint32_t cell, uint32_t first_slot, std::span<const uint32_t> rows) const;
+  // Those of the rows in a cell's berths, found on first use.
+  std::span<const Support> OfCell(uint32_t cell, uint32_t first_berth, std::span<const uint32_t> rows) const;
 
  private:
   std::vector<Support> sample_;
   Array<Support> by_row_;
-  Array<Support> by_slot_;
+  Array<Support> by_berth_;
   mutable std::vector<std::once_flag> found_;  // By cell.
 };
 

@@ -64,11 +64,11 @@ class PanelScanner {
     const size_t stride = queries_.stride;
     uint32_t places[kLanes];
     for (size_t i = 0; i < kLanes; ++i) places[i] = i * stride;
-    const size_t slots = std::min(run.panels * kPanelRows, run.cell->slots - run.first * kPanelRows);
-    for (size_t slot = 0; slot < slots; slot += kLanes) {
-      ToPanel(&packed_.codes[run.cell->first_code + (run.first * kPanelRows + slot) * stride], places, 0,
+    const size_t berths = std::min(run.panels * kPanelRows, run.cell->berths - run.first * kPanelRows);
+    for (size_t berth = 0; berth < berths; berth += kLanes) {
+      ToPanel(&packed_.codes[run.cell->first_code + (run.first * kPanelRows + berth) * stride], places, 0,
               stride, 0,
-              &transposed_[slot / kPanelRows * kPanelRows * stride + slot % kPanelRows * kGroupBytes]);
+              &transposed_[berth / kPanelRows * kPanelRows * stride + berth % kPanelRows * kGroupBytes]);
     }
   }
 
@@ -164,17 +164,17 @@ class PanelScanner {
                   thresholds);
   }
 
-  // From a slot on, in one of the run's panels.
-  HWY_INLINE TileRows RowsOf(const PanelRun& run, size_t panel, size_t slot, size_t groups) const {
+  // From a berth on, in one of the run's panels.
+  HWY_INLINE TileRows RowsOf(const PanelRun& run, size_t panel, size_t berth, size_t groups) const {
     const size_t panel_bytes = size_t{kPanelRows} * packed_.groups * kGroupBytes;
     if (transposed_.size() > 0)
-      return {&transposed_[panel * panel_bytes + slot * kGroupBytes], kPanelRows, groups};
-    return {&packed_.codes[run.cell->first_code + (run.first + panel) * panel_bytes + slot * kGroupBytes],
+      return {&transposed_[panel * panel_bytes + berth * kGroupBytes], kPanelRows, groups};
+    return {&packed_.codes[run.cell->first_code + (run.first + panel) * panel_bytes + berth * kGroupBytes],
             WidthOf(*run.cell, run.first + panel), groups};
   }
 
   static HWY_INLINE size_t WidthOf(const PackedCell& cell, size_t panel) {
-    return std::min<size_t>(kPanelRows, cell.slots - panel * kPanelRows);
+    return std::min<size_t>(kPanelRows, cell.berths - panel * kPanelRows);
   }
 
   template <size_t kQueries>
@@ -203,9 +203,9 @@ class PanelScanner {
                          [&](size_t q, const auto& /*sums*/) { suspect[q] = true; });
       } else {
         const size_t width = WidthOf(*run.cell, run.first + panel);
-        for (size_t slot = 0; slot == 0 || (kTileRows < kPanelRows && slot < width); slot += kTileRows) {
+        for (size_t berth = 0; berth == 0 || (kTileRows < kPanelRows && berth < width); berth += kTileRows) {
           const RegisterTile<kQueries, kTileVectors, Form> tile(codes, queries_.stride,
-                                                                RowsOf(run, panel, slot, groups));
+                                                                RowsOf(run, panel, berth, groups));
 #pragma unroll
           for (size_t q = 0; q < kQueries; ++q) suspect[q] |= tile.AnyAbove(q, thresholds_[q][panel]);
         }
@@ -232,7 +232,7 @@ class PanelScanner {
       if (q < count) {
         if (run.panels > 1) top_k_.PrefetchForOffer(tile_visits_[q]->query);
         SetFullThresholds(run, *tile_visits_[q], thresholds_[q]);
-        if (top_k_.gate().closes_slots())
+        if (top_k_.gate().closes_berths())
           top_k_.gate().MarkOpen(tile_visits_[q]->query, *run.cell, run.first, {open_[q], run.panels});
       } else {
         std::fill_n(thresholds_[q], run.panels, INT32_MAX);
@@ -248,11 +248,11 @@ class PanelScanner {
           any = true;
         });
       } else {
-        size_t slot = 0;
-        for (; slot + kTileRows / 2 < width; slot += kTileRows) {
-          any |= Multiply<kQueries, kTileVectors>(run, panel, slot, width, codes);
+        size_t berth = 0;
+        for (; berth + kTileRows / 2 < width; berth += kTileRows) {
+          any |= Multiply<kQueries, kTileVectors>(run, panel, berth, width, codes);
         }
-        if (slot < width) any |= Multiply<kQueries, kTileVectors / 2>(run, panel, slot, width, codes);
+        if (berth < width) any |= Multiply<kQueries, kTileVectors / 2>(run, panel, berth, width, codes);
       }
       for (size_t q = 0; any && q < count; ++q) {
         if (found_[q].size < kFoundToOffer) continue;
@@ -267,16 +267,16 @@ class PanelScanner {
 
   // Returns whether the integer test let any query through.
   template <size_t kQueries, size_t kVectors>
-  HWY_INLINE bool Multiply(const PanelRun& run, size_t panel, size_t slot, size_t width,
+  HWY_INLINE bool Multiply(const PanelRun& run, size_t panel, size_t berth, size_t width,
                            const int8_t* const* codes) {
     const RegisterTile<kQueries, kVectors, Form> tile(codes, queries_.stride,
-                                                      RowsOf(run, panel, slot, packed_.groups));
+                                                      RowsOf(run, panel, berth, packed_.groups));
     bool any = false;
 #pragma unroll
     for (size_t q = 0; q < kQueries; ++q) {
       if (HWY_LIKELY(!tile.AnyAbove(q, thresholds_[q][panel]))) continue;
-      const uint64_t open = (open_[q][panel] & UINT64_MAX >> (kPanelRows - width)) >> slot;
-      Bound(*run.cell, run.first + panel, slot, open, tile.sums[q], *tile_visits_[q], found_[q]);
+      const uint64_t open = (open_[q][panel] & UINT64_MAX >> (kPanelRows - width)) >> berth;
+      Bound(*run.cell, run.first + panel, berth, open, tile.sums[q], *tile_visits_[q], found_[q]);
       any = true;
     }
     return any;
@@ -307,23 +307,23 @@ class PanelScanner {
     }
   }
 
-  // Bounds each open slot's value, now with its own bias, and appends those that may reach the floor.
+  // Bounds each open berth's value, now with its own bias, and appends those that may reach the floor.
   template <size_t kVectors>
-  HWY_INLINE void Bound(const PackedCell& cell, size_t panel, size_t slot, uint64_t open,
+  HWY_INLINE void Bound(const PackedCell& cell, size_t panel, size_t berth, uint64_t open,
                         const IntVector (&sums)[kVectors], const Visit& visit, Estimates& found) const {
     const Floats d;
     const hn::RebindToUnsigned<Floats> du;
     const QueryCode& code = *visit.code;
     const size_t number = cell.first_panel + panel;
-    const size_t first_slot = cell.first_slot + panel * kPanelRows + slot;
+    const size_t first_berth = cell.first_berth + panel * kPanelRows + berth;
     const float error = code.reach * packed_.residuals[number] + code.residual * packed_.radii[number];
     const auto unit = hn::Set(d, code.scale * packed_.scales[number]);
     const auto shift = hn::Set(d, visit.centre_value + visit.slack + error);
     const auto gap = hn::Set(d, (1 + top_k_.error_share()) * error + 2 * visit.slack);
     const auto floor = hn::Set(d, top_k_[visit.query].Floor());
     const auto offset = hn::Set(Ints(), code.offset);
-    const float* biases = &packed_.biases[visit.anchor][first_slot];
-    const uint32_t* rows = &packed_.row_of_slot[first_slot];
+    const float* biases = &packed_.biases[visit.anchor][first_berth];
+    const uint32_t* rows = &packed_.row_of_berth[first_berth];
     Estimates list = found;
 #pragma unroll
     for (size_t v = 0; v < kVectors; ++v) {
@@ -371,7 +371,7 @@ class PanelScanner {
   Array<uint16_t> suspects_;
   uint32_t suspect_counts_[kMostRunPanels];
 
-  Array<uint8_t> transposed_;  // The current run's codes, if the shard has them by slot.
+  Array<uint8_t> transposed_;  // The current run's codes, if the shard has them by berth.
   const size_t matrix_bytes_;  // Of a code, or 0 if the matrix unit is not used.
   MatrixTile matrix_;
 };

@@ -112,7 +112,7 @@ HWY_INLINE VisitCost CostOfVisit(const TopKState& top_k, uint32_t index, uint32_
                             ? prefixes.size()
                             : ChoosePrefix(queries.prefixes[index], shard.packed.cell_prefixes[number],
                                            prefixes.size(), needed - cell.usual_bias);
-  const auto rows = static_cast<float>(cell.slots);
+  const auto rows = static_cast<float>(cell.berths);
   if (prefix == prefixes.size()) return {dims, 2 * planning + (dims + 4) * rows};
   // Some panels pass their screen, and are scanned after all.
   const auto screened = static_cast<float>(prefixes[prefix].dims);

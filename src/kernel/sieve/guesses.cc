@@ -19,8 +19,8 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
               float* scratch) {
   const PackedBase& packed = shard.packed;
   if (!queries.facts[query].sievable) return {kNoCap};
-  const uint32_t slot = packed.signs.slot_of_row[row];
-  const uint32_t number = packed.CellOfSlot(slot);
+  const uint32_t berth = packed.signs.berth_of_row[row];
+  const uint32_t number = packed.CellOfBerth(berth);
   const PackedCell* cell = &packed.cells[number];
   uint16_t picks[kNearPicking.PicksOf(kMostSignedDims)];
   Bearing bearing;
@@ -28,8 +28,8 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
                CentreTerm(shard.space, queries.facts[query], queries.point(query),
                           &packed.centres[number * queries.stride]),
                scratch, picks);
-  const uint32_t within = (slot - cell->first_slot) % kBlockRows;
-  const uint32_t first = slot - cell->first_slot - within;
+  const uint32_t within = (berth - cell->first_berth) % kBlockRows;
+  const uint32_t first = berth - cell->first_berth - within;
   const uint32_t* column = packed.signs.OfBlock(*cell, first) + within / kWordRows;
   float differing = 0;
   for (size_t i = 0; i < bearing.end_of_picks; ++i) {
@@ -40,8 +40,8 @@ Guess GuessAt(const PreparedShard& shard, const QueryPoints& queries, size_t que
   }
   const auto level_at = [&](float margin) HWY_ATTR {
     const hn::FixedTag<float, 1> d;
-    const auto cap = bearing.CapsOf(margin, hn::Set(d, packed.biases[bearing.anchor][slot]),
-                                    hn::Set(d, packed.signs.radii[slot]), hn::Set(d, differing));
+    const auto cap = bearing.CapsOf(margin, hn::Set(d, packed.biases[bearing.anchor][berth]),
+                                    hn::Set(d, packed.signs.radii[berth]), hn::Set(d, differing));
     return shard.space.LevelAt(hn::GetLane(cap), queries.facts[query].squares);
   };
   const double estimate = level_at(0);

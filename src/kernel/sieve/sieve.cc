@@ -181,7 +181,7 @@ class Sieve final : public Scanner {
       within_reach += !(cell.filtered && shard_.prune && IsOutOfReach(query, cell, needed));
     }
     cell_ = &cell;
-    for (first_ = 0; within_reach > 0 && first_ < cell.slots; first_ += kBlockRows) {
+    for (first_ = 0; within_reach > 0 && first_ < cell.berths; first_ += kBlockRows) {
       words_ = cell.WordsOfBlock(first_);
       signs_.Take(packed_.signs, cell, first_);
       sifter_.Take(packed_, cell, first_);
@@ -199,10 +199,10 @@ class Sieve final : public Scanner {
     next_signs_.Set(signs.words, signs.OfBlock(*cell_, first_) - signs.words.data() + words_ * signs.dims,
                     kBlockWords * signs.dims, visits);
     if (has_met_twins_)
-      PrefetchFar(&signs.twins[cell_->first_slot + first_], words_ * kWordRows * sizeof(Twin));
+      PrefetchFar(&signs.twins[cell_->first_berth + first_], words_ * kWordRows * sizeof(Twin));
     fetched_.fill(fetches_whole_blocks_ ? UINT64_MAX : 0);
     fetches_whole_blocks_ =
-        std::exchange(suspects_of_block_, 0) > kBlockRows && first_ + kBlockRows < cell_->slots;
+        std::exchange(suspects_of_block_, 0) > kBlockRows && first_ + kBlockRows < cell_->berths;
     if (fetches_whole_blocks_)
       next_codes_.Set(packed_.codes, cell_->first_code + (first_ + kBlockRows) * stride_,
                       kBlockRows * stride_, visits);
@@ -268,12 +268,12 @@ class Sieve final : public Scanner {
     }
 
     const size_t likeliest = 3 * top_k_.k() / 2 + 8;
-    const bool closes_slots = top_k_.gate().closes_slots();
+    const bool closes_berths = top_k_.gate().closes_berths();
     Plane others[kGroupQueries];
     std::bitset<kGroupQueries> crowded;
     for (size_t q = 0; q < group.size(); ++q) {
       Plane& rows = suspects_[q];
-      if (closes_slots) KeepOpen(group[q]->query, rows);
+      if (closes_berths) KeepOpen(group[q]->query, rows);
       if (!group[q]->floor_may_leap || !FillNearlyEveryWord(rows) || RowsIn(rows) <= 3 * likeliest) [[likely]]
         continue;
       if (!counted_->are_kept) Count(group[q]->bearing, counted_->of_visit[q]);
@@ -299,7 +299,7 @@ class Sieve final : public Scanner {
   // what it needs arrives from memory while another group is counted.
   HWY_NOINLINE void Decide(std::span<Visit* const> group) {
     Offer();
-    const uint8_t* codes = packed_.CodeOf(*cell_, cell_->first_slot + first_);
+    const uint8_t* codes = packed_.CodeOf(*cell_, cell_->first_berth + first_);
     Plane all = {};
     for (size_t q = 0; q < group.size(); ++q) all.Add(suspects_[q]);
     auto wanted = std::bit_cast<PanelsOfBits>(all);
@@ -323,7 +323,7 @@ class Sieve final : public Scanner {
   HWY_NOINLINE PanelsOfBits DropMetTwins(std::span<Visit* const> group) {
     const uint32_t* earlier[kGroupQueries];
     for (size_t q = 0; q < group.size(); ++q) earlier[q] = earlier_[group[q] - visits_].lists;
-    const Twin* twins = &packed_.signs.twins[cell_->first_slot + first_];
+    const Twin* twins = &packed_.signs.twins[cell_->first_berth + first_];
     return pairs_.Keep([&](size_t q, size_t row) HWY_ATTR {
       const Words d;
       auto is_met = hn::MaskFalse(d);
@@ -348,16 +348,18 @@ class Sieve final : public Scanner {
   }
 
   HWY_INLINE bool Spills() const { return packed_.signs.twins.size() > 0; }
-  HWY_INLINE size_t SlotOf(Promising hit) const { return cell_->first_slot + first_ + hit.pair % kBlockRows; }
+  HWY_INLINE size_t BerthOf(Promising hit) const {
+    return cell_->first_berth + first_ + hit.pair % kBlockRows;
+  }
   HWY_INLINE uint32_t QueryOf(Promising hit) const { return offering_[hit.pair / kBlockRows]->query; }
 
   HWY_NOINLINE void ExpectOffer() const {
     uint32_t query = UINT32_MAX;
     for (const Promising hit : promising_) {
-      const size_t slot = SlotOf(hit);
-      __builtin_prefetch(&packed_.row_of_slot[slot]);
-      __builtin_prefetch(&packed_.biases[offering_[hit.pair / kBlockRows]->anchor][slot]);
-      __builtin_prefetch(&packed_.signs.radii[slot]);
+      const size_t berth = BerthOf(hit);
+      __builtin_prefetch(&packed_.row_of_berth[berth]);
+      __builtin_prefetch(&packed_.biases[offering_[hit.pair / kBlockRows]->anchor][berth]);
+      __builtin_prefetch(&packed_.signs.radii[berth]);
       if (std::exchange(query, QueryOf(hit)) != QueryOf(hit)) top_k_.PrefetchWaiting(query);
     }
   }
@@ -391,8 +393,8 @@ class Sieve final : public Scanner {
     const size_t count = hn::CountTrue(du, is_own);
     const WordVector rows =
         hn::And(hn::IfThenElse(is_own, pairs, hn::Set(du, hits[0].pair)), hn::Set(du, kBlockRows - 1));
-    const auto of_rows = [&]<typename T>(const Array<T>& by_slot) HWY_ATTR {
-      return hn::GatherIndex(hn::Rebind<T, Words>(), &by_slot[cell_->first_slot + first_],
+    const auto of_rows = [&]<typename T>(const Array<T>& by_berth) HWY_ATTR {
+      return hn::GatherIndex(hn::Rebind<T, Words>(), &by_berth[cell_->first_berth + first_],
                              hn::BitCast(Ints(), rows));
     };
     auto biases = of_rows(packed_.biases[visit.bearing.anchor]);
@@ -415,7 +417,7 @@ class Sieve final : public Scanner {
     uint64_t kept =
         hn::BitsFromMask(d, hn::MaskedGe(hn::RebindMask(d, is_own), uppers, hn::Set(d, visit.floor)));
     for (size_t i = 0; visit.probes_much_earlier && i < count; ++i) {
-      if (top_k_.ProbesEarlier(visit.query, packed_.signs.twins[SlotOf(hits[i])].list, list_))
+      if (top_k_.ProbesEarlier(visit.query, packed_.signs.twins[BerthOf(hits[i])].list, list_))
         kept &= ~(1U << i);
     }
     const auto keep = hn::LoadMaskBits(d, reinterpret_cast<const uint8_t*>(&kept));
@@ -423,7 +425,7 @@ class Sieve final : public Scanner {
     hn::StoreU(hn::Compress(lows, keep), d, to.lows + to.size);
     hn::StoreU(hn::Compress(uppers, keep), d, to.uppers + to.size);
     hn::StoreU(hn::Compress(caps, keep), d, to.caps + to.size);
-    hn::StoreU(hn::Compress(of_rows(packed_.row_of_slot), hn::RebindMask(du, keep)), du, to.rows + to.size);
+    hn::StoreU(hn::Compress(of_rows(packed_.row_of_berth), hn::RebindMask(du, keep)), du, to.rows + to.size);
     found.size += std::popcount(kept);
     return count;
   }

@@ -26,9 +26,9 @@ class Sifter {
   // `first` is as in SignBlock::Take.
   HWY_INLINE void Take(const PackedBase& packed, const PackedCell& cell, uint32_t first) {
     for (size_t word = 0; word < kBlockWords; ++word) {
-      const size_t slot = std::min<size_t>(first + word * kWordRows, cell.slots);
-      const size_t panel = cell.first_panel + std::min<size_t>(slot, cell.slots - 1) / kPanelRows;
-      rows_.words[word] = (uint64_t{1} << std::min(kWordRows, cell.slots - slot)) - 1;
+      const size_t berth = std::min<size_t>(first + word * kWordRows, cell.berths);
+      const size_t panel = cell.first_panel + std::min<size_t>(berth, cell.berths - 1) / kPanelRows;
+      rows_.words[word] = (uint64_t{1} << std::min(kWordRows, cell.berths - berth)) - 1;
       radii_[word] = packed.radii[panel];
       inverse_radii_[word] = 1 / radii_[word];
       residuals_[word] = packed.residuals[panel];

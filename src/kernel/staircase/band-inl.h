@@ -21,7 +21,7 @@ struct Band {
   Band(const PreparedShard& shard, uint32_t number, uint32_t first_panel)
       : cell_number(number),
         cell(&shard.packed.cells[number]),
-        first_slot(first_panel * kPanelRows),
+        first_berth(first_panel * kPanelRows),
         end_panel(first_panel) {
     const PackedBase& packed = shard.packed;
     scale = packed.scales[cell->first_panel + first_panel];
@@ -29,16 +29,16 @@ struct Band {
       radius = std::max(radius, packed.radii[cell->first_panel + end_panel]);
       residual = std::max(residual, packed.residuals[cell->first_panel + end_panel]);
     }
-    size = std::min(cell->slots, end_panel * kPanelRows) - first_panel * kPanelRows;
+    size = std::min(cell->berths, end_panel * kPanelRows) - first_panel * kPanelRows;
     centre = &packed.centres[number * shard.space.stride()];
     panels = &packed.codes[cell->first_code + first_panel * kPanelRows * packed.groups * kGroupBytes];
-    biases = &packed.biases[kCentre][cell->first_slot + first_panel * kPanelRows];
-    row_of_slot = &packed.row_of_slot[cell->first_slot + first_panel * kPanelRows];
+    biases = &packed.biases[kCentre][cell->first_berth + first_panel * kPanelRows];
+    row_of_berth = &packed.row_of_berth[cell->first_berth + first_panel * kPanelRows];
   }
 
   uint32_t cell_number = 0;
   const PackedCell* cell = nullptr;
-  uint32_t first_slot = 0;  // Within the cell.
+  uint32_t first_berth = 0;  // Within the cell.
   uint32_t end_panel = 0;
   const float* centre = nullptr;
   uint32_t size = 0;
@@ -47,7 +47,7 @@ struct Band {
   float residual = 0;  // Likewise.
   const uint8_t* panels = nullptr;
   const float* biases = nullptr;
-  const uint32_t* row_of_slot = nullptr;
+  const uint32_t* row_of_berth = nullptr;
 };
 
 // One thread's copy of one band after another, row by row.
@@ -81,8 +81,8 @@ class UnpackedBand : public Band {
   }
 
   // Followed by zeros from the points' stride to row_stride.
-  const uint8_t* code(size_t slot) const { return &rows_[slot * row_stride]; }
-  // By slot: the squared length of a code beyond the prefix.
+  const uint8_t* code(size_t berth) const { return &rows_[berth * row_stride]; }
+  // By berth: the squared length of a code beyond the prefix.
   const float* tails(size_t rung) const { return &tails_[rung * most_rows_]; }
 
   const size_t row_stride;

@@ -45,7 +45,7 @@ class Climber {
   // The tiles leave memory idle, so each asks for a few lines of these.
   void FetchMeanwhile(std::span<const uint8_t> codes) { to_fetch_ = codes; }
 
-  // `floors` are by slot of the group, and are raised.
+  // `floors` are by berth of the group, and are raised.
   HWY_NOINLINE void Climb(const QueryGroup& group, float* floors) {
     group_ = &group;
     floors_ = floors;
@@ -152,12 +152,12 @@ class Climber {
   HWY_INLINE PanelRows UnsortedRows(size_t first, size_t rung) const {
     return {{band_.panels + first * groups_.rungs.back(), std::min<size_t>(kPanelRows, band_.size - first),
              rungs_[rung].groups},
-            start_of_slot_[rung] + first,
+            start_of_berth_[rung] + first,
             kUnsortedRows + first};
   }
 
   HWY_INLINE const int8_t* CodeOf(uint32_t query) const {
-    return groups_.code(group_->first_slot + query % kNoQuerySlot);
+    return groups_.code(group_->first_berth + query % kNoQueryBerth);
   }
 
   HWY_INLINE void MultiplyOnMatrix(const uint32_t* queries, size_t tile, const PanelRows& rows) {
@@ -168,19 +168,19 @@ class Climber {
 
   static HWY_INLINE size_t List(uint64_t bits, uint32_t query, size_t place, SuspectRows*& next) {
     asm("" : "+r"(bits));  // Keeps the compiler from moving a tile's words back into a vector.
-    *next = {bits, static_cast<uint32_t>((query << kSlotBits) + place)};
+    *next = {bits, static_cast<uint32_t>((query << kBerthBits) + place)};
     next += bits != 0;
     return std::popcount(bits);
   }
 
   // Lists the suspects of a tile's queries, and returns their number.
-  static HWY_INLINE size_t Screen(const uint32_t* queries, const int32_t* threshold_of_slot,
+  static HWY_INLINE size_t Screen(const uint32_t* queries, const int32_t* threshold_of_berth,
                                   const MatrixTile::Sums& sums, size_t place, SuspectRows*& next) {
     size_t count = 0;
 #pragma unroll
     for (size_t q = 0; q < kQueries; ++q) {
       const uint32_t query = queries[q];
-      const auto threshold = hn::Set(Ints(), threshold_of_slot[query & kSlotMask]);
+      const auto threshold = hn::Set(Ints(), threshold_of_berth[query & kBerthMask]);
       IntVector four[4];
       for (size_t v = 0; v < 4; ++v)
         four[v] = hn::Sub(hn::Load(Ints(), sums.of_code[q] + v * kLanes), threshold);
@@ -190,14 +190,14 @@ class Climber {
   }
 
   // The same in registers, among a panel's first `reach` rows.
-  HWY_INLINE size_t Screen(const uint32_t* queries, const int32_t* threshold_of_slot, PanelRows rows,
+  HWY_INLINE size_t Screen(const uint32_t* queries, const int32_t* threshold_of_berth, PanelRows rows,
                            size_t reach, SuspectRows*& next) const {
     const int8_t* codes[kQueries];
     int32_t thresholds[kQueries];
 #pragma unroll
     for (size_t q = 0; q < kQueries; ++q) {
       codes[q] = CodeOf(queries[q]);
-      thresholds[q] = threshold_of_slot[queries[q] & kSlotMask];
+      thresholds[q] = threshold_of_berth[queries[q] & kBerthMask];
       __builtin_prefetch(CodeOf(queries[kQueries + q]));
     }
     size_t count = 0;
@@ -230,13 +230,13 @@ class Climber {
     matrix_.ForgetPanel();
     const uint32_t* rows = steps_.rows + first;
     for (size_t row = 0; rung == 0 && row < kPanelRows; row += kLanes) {
-      const auto slots = hn::And(hn::LoadU(Places(), rows + row), hn::Set(Places(), kSlotMask));
-      hn::Store(hn::Mul(slots, hn::Set(Places(), band_.row_stride)), Places(), code_places_ + row);
+      const auto berths = hn::And(hn::LoadU(Places(), rows + row), hn::Set(Places(), kBerthMask));
+      hn::Store(hn::Mul(berths, hn::Set(Places(), band_.row_stride)), Places(), code_places_ + row);
     }
-    const int32_t* start_of_slot = start_of_slot_[rung];
+    const int32_t* start_of_berth = start_of_berth_[rung];
     int32_t* HWY_RESTRICT starts = starts_;
 #pragma clang loop vectorize(disable) unroll_count(8)
-    for (size_t row = 0; row < kPanelRows; ++row) starts[row] = start_of_slot[rows[row] & kSlotMask];
+    for (size_t row = 0; row < kPanelRows; ++row) starts[row] = start_of_berth[rows[row] & kBerthMask];
     if (first + kPanelRows > steps_.row_count)
       std::fill(starts + (steps_.row_count - first), starts + kPanelRows, kNoRow);
 
@@ -266,19 +266,19 @@ class Climber {
                                     hn::Mul(hn::Sub(hn::Load(d, terms + i), largest), per_unit));
       hn::Store(
           hn::ConvertInRangeTo(Ints(), hn::Clamp(start, hn::Set(d, kLowestStart), hn::Set(d, kHighestStart))),
-          Ints(), start_of_slot_[rung] + i);
+          Ints(), start_of_berth_[rung] + i);
     }
-    std::fill_n(start_of_slot_[rung] + band_.size, kPanelRows, kNoRow);
+    std::fill_n(start_of_berth_[rung] + band_.size, kPanelRows, kNoRow);
     SetThresholds(rung);
-    thresholds_[rung][kNoQuerySlot] = kNoQuery;
+    thresholds_[rung][kNoQueryBerth] = kNoQuery;
   }
 
   // Sets the sum that a row must reach, for each query.
   HWY_INLINE void SetThresholds(size_t rung) {
     const Floats d;
     const Ints di;
-    const float* tails = &groups_.tails[rung][group_->first_slot];
-    const int32_t* offsets = &groups_.offsets[rung][group_->first_slot];
+    const float* tails = &groups_.tails[rung][group_->first_berth];
+    const int32_t* offsets = &groups_.offsets[rung][group_->first_berth];
     const float* terms = steps_.query_terms;
     const float* floors = floors_;
     const auto weight = hn::Set(d, query_weights_[rung]);
@@ -320,8 +320,8 @@ class Climber {
   // By rung, for those that any panel has reached.
   size_t ready_rungs_ = 0;
   float query_weights_[kMostRungs];
-  HWY_ALIGN int32_t thresholds_[kMostRungs][kNoQuerySlot + kLanes];
-  HWY_ALIGN int32_t start_of_slot_[kMostRungs][kMostCellRows + kPanelRows];
+  HWY_ALIGN int32_t thresholds_[kMostRungs][kNoQueryBerth + kLanes];
+  HWY_ALIGN int32_t start_of_berth_[kMostRungs][kMostCellRows + kPanelRows];
 };
 
 }  // namespace nearjoin::kernel::HWY_NAMESPACE

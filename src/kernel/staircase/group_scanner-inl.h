@@ -20,8 +20,8 @@ HWY_BEFORE_NAMESPACE();
 namespace nearjoin::kernel::HWY_NAMESPACE {
 
 // A batch is the groups that meet a cell while it is in the cache. All but the last have at most so many
-// slots.
-inline constexpr size_t kBatchSlots = 8192;
+// berths.
+inline constexpr size_t kBatchBerths = 8192;
 
 // What all cells would cost a group, in the unit of VisitCost.
 struct GroupCost {
@@ -42,12 +42,12 @@ class GroupScanner {
         band_(shard_, groups_.rungs),
         steps_(groups_, Climber<Form>::kQueries),
         climber_(groups_, steps_, band_, top_k_, collector_),
-        most_slots_(std::min(kBatchSlots + kMostGroupQueries, groups_.query_of_slot.size())),
-        floors_(most_slots_),
-        homes_(most_slots_),
-        needs_(most_slots_),
-        query_projections_(kLinesAtOnce * most_slots_),
-        lines_(kLinesAtOnce * std::min(most_slots_ / kPanelRows, groups_.groups.size())),
+        most_berths_(std::min(kBatchBerths + kMostGroupQueries, groups_.query_of_berth.size())),
+        floors_(most_berths_),
+        homes_(most_berths_),
+        needs_(most_berths_),
+        query_projections_(kLinesAtOnce * most_berths_),
+        lines_(kLinesAtOnce * std::min(most_berths_ / kPanelRows, groups_.groups.size())),
         line_codes_(lines_.size() * 2 * groups_.stride),
         scratch_(2 * groups_.stride) {
     Require(shard_.packed.target == HWY_TARGET, "the SIMD target that the shard was built for");
@@ -83,7 +83,7 @@ class GroupScanner {
         scanner_cost += visit.total * static_cast<float>(group.size) / kSampledQueries;
         scanner_dims += visit.dims / kSampledQueries;
       }
-      cost += 4 * dims * static_cast<float>(group.size + shard_.packed.cells[cell].slots);
+      cost += 4 * dims * static_cast<float>(group.size + shard_.packed.cells[cell].berths);
       ForEachStaircase({&cell, 1}, Skip::kNone,
                        [&](const Entry&, const Band& band) { cost += CostOfSteps(band, scanner_dims); });
     }
@@ -107,25 +107,25 @@ class GroupScanner {
  private:
   enum class Skip { kNone, kNear };
 
-  // A group of the current batch, and its first slot in the batch's arrays.
+  // A group of the current batch, and its first berth in the batch's arrays.
   struct Entry {
     uint32_t group;
-    size_t slot;
+    size_t berth;
   };
 
   // Other threads may raise the floors later, which only costs this one some work.
   void Load(std::span<const uint32_t> batch) {
     entries_.clear();
-    size_t slot = 0;
+    size_t berth = 0;
     for (const uint32_t group : batch) {
-      entries_.push_back({group, slot});
+      entries_.push_back({group, berth});
       for (const uint32_t query : groups_.MembersOf(groups_.groups[group])) {
-        floors_[slot] = top_k_[query].Floor();
-        homes_[slot++] = home_of_query_[query];
+        floors_[berth] = top_k_[query].Floor();
+        homes_[berth++] = home_of_query_[query];
       }
-      for (; slot % kPanelRows != 0; ++slot) {
-        floors_[slot] = -kNoFloor;
-        homes_[slot] = 0;
+      for (; berth % kPanelRows != 0; ++berth) {
+        floors_[berth] = -kNoFloor;
+        homes_[berth] = 0;
       }
     }
   }
@@ -147,7 +147,7 @@ class GroupScanner {
     const float per_pair = (0.35F * dims + 0.7F * scanner_dims) / (MatrixPays() ? 2 : 1) + 10;
     const auto add = [&](uint32_t query, size_t reach) {
       // Where one scale is too coarse for a query, a tenth or so of its pairs become suspects.
-      const bool coarse = steps_.line->IsCoarseFor(floors_[query & kSlotMask]);
+      const bool coarse = steps_.line->IsCoarseFor(floors_[query & kBerthMask]);
       cost += 3000 + static_cast<float>(reach) * (coarse ? 4 * dims + 500 : per_pair);
     };
     for (size_t i = 0; i < steps_.query_count; ++i) add(steps_.queries[i], steps_.Reach(i));
@@ -165,7 +165,7 @@ class GroupScanner {
     }
     ForEachStaircase(cells, skip, [&](const Entry& entry, const Band& band) {
       band_.Unpack(band);
-      climber_.Climb(groups_.groups[entry.group], &floors_[entry.slot]);
+      climber_.Climb(groups_.groups[entry.group], &floors_[entry.berth]);
     });
   }
 
@@ -175,7 +175,7 @@ class GroupScanner {
       if (Skips(skip, entry, number)) continue;
       for (const uint32_t query : groups_.MembersOf(groups_.groups[entry.group])) {
         if (home_of_query_[query] == number) continue;
-        collector_.OfferUnfiltered(query, shard_.packed.row_of_slot.Span(cell.first_slot, cell.slots));
+        collector_.OfferUnfiltered(query, shard_.packed.row_of_berth.Span(cell.first_berth, cell.berths));
       }
     }
   }
@@ -210,12 +210,12 @@ class GroupScanner {
     if (band.cell_number + 1 == packed.cells.size()) return {};
     const PackedCell& next = packed.cells[band.cell_number + 1];
     if (!next.filtered) return {};
-    return packed.codes.Span(next.first_code, size_t{next.slots} * packed.groups * kGroupBytes);
+    return packed.codes.Span(next.first_code, size_t{next.berths} * packed.groups * kGroupBytes);
   }
 
   // `place` is that of a band among those that the queries are projected for.
   float* QueryProjections(const Entry& entry, size_t place) const {
-    return &query_projections_[place * most_slots_ + entry.slot];
+    return &query_projections_[place * most_berths_ + entry.berth];
   }
 
   void ProjectQueries(size_t index, std::span<const Band> bands) {
@@ -247,14 +247,14 @@ class GroupScanner {
         const QueryGroup& group = groups_.groups[entry.group];
         const Line& line = lines_[next * kLinesAtOnce + place];
         float* projections = QueryProjections(entry, place);
-        float* needs = &needs_[entry.slot];
-        const float least =
-            SetNeeds(shard_.space, line, {group.size, projections, &floors_[entry.slot], &homes_[entry.slot]},
-                     band.cell_number, needs);
+        float* needs = &needs_[entry.berth];
+        const float least = SetNeeds(shard_.space, line,
+                                     {group.size, projections, &floors_[entry.berth], &homes_[entry.berth]},
+                                     band.cell_number, needs);
         if (least > line.length * (band.radius + band.residual)) continue;
         entries[count] = &entry;
         meetings[count] = {
-            &group, &line, projections, &floors_[entry.slot], needs, least, row_projections_[count]};
+            &group, &line, projections, &floors_[entry.berth], needs, least, row_projections_[count]};
         onto[count] = {&line, row_projections_[count]};
         ++count;
       }
@@ -277,8 +277,8 @@ class GroupScanner {
   Steps steps_;
   Climber<Form> climber_;
 
-  // Of the current batch. All but the entries and lines are by slot.
-  const size_t most_slots_;
+  // Of the current batch. All but the entries and lines are by berth.
+  const size_t most_berths_;
   std::vector<Entry> entries_;
   Array<float> floors_;
   Array<uint32_t> homes_;

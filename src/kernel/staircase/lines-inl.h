@@ -123,8 +123,8 @@ HWY_NOINLINE void Project(const PanelledCodes& codes, size_t stride, std::span<c
   }
 }
 
-// Some of a group's arrays, by slot. After the last query, floors are above every value.
-struct GroupSlots {
+// Some of a group's arrays, by berth. After the last query, floors are above every value.
+struct GroupBerths {
   size_t size;
   const float* projections;
   const float* floors;
@@ -133,7 +133,7 @@ struct GroupSlots {
 
 // Writes the projection that a row of a cell must reach for each query, and returns the least. A query needs
 // no row of its home.
-HWY_INLINE float SetNeeds(const Space& space, const Line& line, GroupSlots queries, uint32_t cell,
+HWY_INLINE float SetNeeds(const Space& space, const Line& line, GroupBerths queries, uint32_t cell,
                           float* needs) {
   const Floats d;
   const auto infinity = hn::Set(d, std::numeric_limits<float>::infinity());

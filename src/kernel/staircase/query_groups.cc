@@ -40,7 +40,7 @@ size_t PartitionStrays(const QueryPoints& queries, std::span<uint32_t> members, 
 void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, QueryGroups& out) {
   QueryGroup group = out.groups[number];
   const size_t stride = out.stride;
-  const uint32_t* members = &out.query_of_slot[group.first_slot];
+  const uint32_t* members = &out.query_of_berth[group.first_berth];
   float* centre = out.centre(number);
   FindMean(group.size, [&](size_t i) { return queries.point(members[i]); }, stride, centre);
   group.centre_length = Length(Product(centre, centre, stride));
@@ -51,7 +51,7 @@ void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, Q
   for (size_t i = 0; i < group.size; ++i) {
     Subtract(queries.point(members[i]), centre, stride, offset.data());
     const float squares = Product(offset.data(), offset.data(), stride);
-    out.biases[group.first_slot + i] =
+    out.biases[group.first_berth + i] =
         space.metric() == Metric::kDot ? Product(offset.data(), centre, stride) : -0.5F * squares;
     group.radius = std::max(group.radius, Length(squares));
     group.scale = std::max(group.scale, ScaleFor(space, offset.data(), Length(squares), RowCodes(space)));
@@ -60,7 +60,7 @@ void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, Q
   }
   for (size_t i = 0; i < group.size; ++i) {
     Subtract(queries.point(members[i]), centre, stride, offset.data());
-    int8_t* code = out.code(group.first_slot + i);
+    int8_t* code = out.code(group.first_berth + i);
     const Rounded rounded =
         Round(space, offset.data(), group.scale, 0, reinterpret_cast<uint8_t*>(code), offset.data());
     AppendHalfOffsets(space, code);
@@ -69,26 +69,26 @@ void RoundGroup(const QueryPoints& queries, const Space& space, size_t number, Q
   }
 
   // The last query fills the rest of the last panel.
-  const size_t slots = RoundUp(group.size, kPanelRows);
-  std::fill(&out.biases[group.first_slot + group.size], &out.biases[group.first_slot + slots], 0.0F);
-  for (size_t first = 0; first < slots; first += kLanes) {
+  const size_t berths = RoundUp(group.size, kPanelRows);
+  std::fill(&out.biases[group.first_berth + group.size], &out.biases[group.first_berth + berths], 0.0F);
+  for (size_t first = 0; first < berths; first += kLanes) {
     uint8_t* column =
         out.panels_of(group) + first / kPanelRows * kPanelRows * stride + first % kPanelRows * kGroupBytes;
     uint32_t places[kLanes];
     for (size_t lane = 0; lane < kLanes; ++lane)
       places[lane] = std::min<size_t>(first + lane, group.size - 1) * out.code_stride;
-    ToPanel(reinterpret_cast<const uint8_t*>(out.code(group.first_slot)), places, 0, stride, ZeroPoint(space),
-            column);
-    const size_t slot = group.first_slot + first;
+    ToPanel(reinterpret_cast<const uint8_t*>(out.code(group.first_berth)), places, 0, stride,
+            ZeroPoint(space), column);
+    const size_t berth = group.first_berth + first;
     MeasureRungs(space, {column, kPanelRows, stride / kGroupBytes}, out.rungs,
                  [&](size_t rung, auto tails, auto sums) {
-                   hn::Store(tails, Floats(), &out.tails[rung][slot]);
+                   hn::Store(tails, Floats(), &out.tails[rung][berth]);
                    hn::Store(hn::Mul(sums, hn::Set(Ints(), OffsetPerCode(space))), Ints(),
-                             &out.offsets[rung][slot]);
+                             &out.offsets[rung][berth]);
                  });
   }
   for (size_t rung = 0; rung < out.rungs.size(); ++rung) {
-    group.mean_tails[rung] = MeanOf(&out.tails[rung][group.first_slot], group.size);
+    group.mean_tails[rung] = MeanOf(&out.tails[rung][group.first_berth], group.size);
   }
   out.groups[number] = group;
 }
@@ -156,27 +156,27 @@ QueryGroups::QueryGroups(const QueryPoints& queries, std::span<const uint32_t> m
   runs.emplace_back(strays);
 
   std::vector<const uint32_t*> sources;
-  uint32_t slots = 0;
+  uint32_t berths = 0;
   for (const std::span<const uint32_t> run : runs) {
     const size_t parts = DivideUp(run.size(), kMostGroupQueries);
     for (size_t part = 0; part < parts; ++part) {
       const std::span<const uint32_t> some = PartOf(run, part, parts);
-      groups.push_back({slots, static_cast<uint32_t>(some.size())});
+      groups.push_back({berths, static_cast<uint32_t>(some.size())});
       sources.push_back(some.data());
-      slots += RoundUp(some.size(), kPanelRows);
+      berths += RoundUp(some.size(), kPanelRows);
     }
   }
   centres = Array<float>(groups.size() * stride);
-  query_of_slot = Array<uint32_t>(slots);
-  codes = Array<int8_t>(slots * code_stride);
-  panels = Array<uint8_t>(slots * stride);
-  biases = Array<float>(slots);
+  query_of_berth = Array<uint32_t>(berths);
+  codes = Array<int8_t>(berths * code_stride);
+  panels = Array<uint8_t>(berths * stride);
+  biases = Array<float>(berths);
   for (size_t rung = 0; rung < rungs.size(); ++rung) {
-    tails.emplace_back(slots);
-    offsets.emplace_back(slots);
+    tails.emplace_back(berths);
+    offsets.emplace_back(berths);
   }
   pool.ParallelFor(groups.size(), [&](size_t group) {
-    std::copy_n(sources[group], groups[group].size, &query_of_slot[groups[group].first_slot]);
+    std::copy_n(sources[group], groups[group].size, &query_of_berth[groups[group].first_berth]);
     HWY_DYNAMIC_DISPATCH(RoundGroup)(queries, space, group, *this);
   });
 }
@@ -188,9 +188,9 @@ uint64_t QueryGroups::MostGroups(uint64_t queries) {
 uint64_t QueryGroups::BytesFor(uint64_t queries, uint32_t dims, size_t threads) {
   const uint64_t stride = StrideOf(dims);
   const uint64_t groups = MostGroups(queries);
-  const uint64_t per_slot = stride + RoundUp(2 * stride, kCacheLine) + 8 * kMostRungs + 24;
+  const uint64_t per_berth = stride + RoundUp(2 * stride, kCacheLine) + 8 * kMostRungs + 24;
   const uint64_t per_group = kSampleQueriesPerGroup * (8 * stride + 64) + 64 * stride + 512;
-  return (queries + groups * kPanelRows) * per_slot + groups * per_group + threads * 8 * stride;
+  return (queries + groups * kPanelRows) * per_berth + groups * per_group + threads * 8 * stride;
 }
 
 }  // namespace nearjoin::kernel

@@ -24,7 +24,7 @@ inline constexpr size_t kMostSuspects = 1504;
 // The suspect rows of one query in one register tile.
 struct SuspectRows {
   uint64_t bits;   // As RegisterTile::NotNegative gives them.
-  uint32_t place;  // The query's slot above kSlotBits, and the tile's first place in Steps::rows below.
+  uint32_t place;  // The query's berth above kBerthBits, and the tile's first place in Steps::rows below.
 };
 
 // Suspects wait in a list, since long loops without branches decide them far quicker than short ones.
@@ -43,13 +43,13 @@ class Suspects {
         offset_(stride_),
         found_list_(1, kCapacity + top_k.most_waiting() + kWidestVector) {}
 
-  // Empties the list. `floors` are by slot of the group, and are raised. False if none can have been.
+  // Empties the list. `floors` are by berth of the group, and are raised. False if none can have been.
   HWY_NOINLINE bool Decide(const QueryGroup& group, float* floors) {
     ListPairs();
     size_t passed = MultiplyCodes(group, floors);
-    const uint32_t* queries = &groups_.query_of_slot[group.first_slot];
-    if (top_k_.gate().closes_slots())
-      passed = top_k_.gate().KeepOpen(queries, *band_.cell, band_.first_slot, {pairs_, passed});
+    const uint32_t* queries = &groups_.query_of_berth[group.first_berth];
+    if (top_k_.gate().closes_berths())
+      passed = top_k_.gate().KeepOpen(queries, *band_.cell, band_.first_berth, {pairs_, passed});
     end = waiting;
     count = 0;
     if (passed == 0) return false;
@@ -59,23 +59,23 @@ class Suspects {
     size_t runs = 0;
     for (size_t i = 0; i < passed; ++i) {
       run_ends_[runs] = i + 1;
-      runs += (pairs_[i] ^ pairs_[i + 1]) > kSlotMask;
+      runs += (pairs_[i] ^ pairs_[i + 1]) > kBerthMask;
     }
     constexpr size_t kAhead = 3;
     for (size_t run = 0; run < runs + kAhead; ++run) {
-      if (run < runs) PrefetchQuery(queries[pairs_[run_ends_[run] - 1] >> kSlotBits]);
+      if (run < runs) PrefetchQuery(queries[pairs_[run_ends_[run] - 1] >> kBerthBits]);
       if (run < kAhead) continue;
       const size_t first = run == kAhead ? 0 : run_ends_[run - kAhead - 1];
-      const uint32_t slot = pairs_[first] >> kSlotBits;
-      Offer(queries[slot], {pairs_ + first, pairs_ + run_ends_[run - kAhead]});
-      floors[slot] = top_k_[queries[slot]].Floor();
+      const uint32_t berth = pairs_[first] >> kBerthBits;
+      Offer(queries[berth], {pairs_ + first, pairs_ + run_ends_[run - kAhead]});
+      floors[berth] = top_k_[queries[berth]].Floor();
     }
     return true;
   }
 
   static constexpr size_t kCapacity = kMostSuspects + kMostTileQueries * kPanelRows + kLanes;
 
-  static_assert(kCapacity <= std::min<size_t>(kMostOffered, kMostCellRows) && kSlotBits == 16);
+  static_assert(kCapacity <= std::min<size_t>(kMostOffered, kMostCellRows) && kBerthBits == 16);
 
   SuspectRows waiting[kCapacity];
   SuspectRows* end = waiting;
@@ -87,8 +87,9 @@ class Suspects {
     SuspectRows* last = end;
     for (size_t i = 0, total = count; i < total; ++i) {
       const SuspectRows rows = waiting[i];
-      const uint32_t row = steps_.rows[(rows.place & kSlotMask) + rows_of_bits_[std::countr_zero(rows.bits)]];
-      pairs_[i] = (rows.place & ~kSlotMask) | (row & kSlotMask);
+      const uint32_t row =
+          steps_.rows[(rows.place & kBerthMask) + rows_of_bits_[std::countr_zero(rows.bits)]];
+      pairs_[i] = (rows.place & ~kBerthMask) | (row & kBerthMask);
       const uint64_t rest = rows.bits & (rows.bits - 1);
       *last = {rest, rows.place};
       last += rest != 0;
@@ -100,8 +101,8 @@ class Suspects {
     const hn::FixedTag<float, 4> d;
     const hn::FixedTag<int32_t, 4> di;
     const hn::FixedTag<uint32_t, 4> du;
-    const int32_t* offsets = &groups_.offsets.back()[group.first_slot];
-    const int8_t* codes = groups_.code(group.first_slot);
+    const int32_t* offsets = &groups_.offsets.back()[group.first_berth];
+    const int8_t* codes = groups_.code(group.first_berth);
     const size_t total = count;
     std::fill_n(pairs_ + total, 3, pairs_[0]);
     size_t passed = 0;
@@ -112,8 +113,8 @@ class Suspects {
       HWY_ALIGN float needs[4];
 #pragma unroll
       for (size_t i = 0; i < 4; ++i) {
-        const uint32_t query = pairs_[first + i] >> kSlotBits;
-        const uint32_t row = pairs_[first + i] & kSlotMask;
+        const uint32_t query = pairs_[first + i] >> kBerthBits;
+        const uint32_t row = pairs_[first + i] & kBerthMask;
         queries[i] = codes + query * groups_.code_stride;
         rows[i] = band_.code(row);
         starts[i] = offsets[query];
@@ -176,16 +177,16 @@ class Suspects {
 
     Estimates found = found_list_.View(0);
     for (size_t i = 0; i < pairs.size(); ++i) {
-      const uint32_t slot = pairs[i] & kSlotMask;
-      const uint8_t* code = band_.code(slot);
+      const uint32_t berth = pairs[i] & kBerthMask;
+      const uint8_t* code = band_.code(berth);
       auto sums = hn::Zero(d);
       for (size_t dim = 0; dim < stride_; dim += kLanes) {
         const auto codes = hn::Sub(hn::PromoteTo(Ints(), hn::Load(d8, code + dim)), zero_point);
         sums = hn::MulAdd(hn::ConvertTo(d, codes), hn::Load(d, offset + dim), sums);
       }
-      found.uppers[i] = hn::ReduceSum(d, sums) * band_.scale + (band_.biases[slot] + shift);
+      found.uppers[i] = hn::ReduceSum(d, sums) * band_.scale + (band_.biases[berth] + shift);
       found.lows[i] = found.uppers[i] - gap;
-      found.rows[i] = band_.row_of_slot[slot];
+      found.rows[i] = band_.row_of_berth[berth];
     }
     found.size = pairs.size();
     DropBelow(floor, found);
@@ -201,7 +202,7 @@ class Suspects {
   const size_t stride_;
   const std::array<int8_t, 4 * kLanes> rows_of_bits_ = RowsOfBits();
 
-  uint32_t pairs_[kCapacity];  // The query's slot above kSlotBits, and the row's below.
+  uint32_t pairs_[kCapacity];  // The query's berth above kBerthBits, and the row's below.
   uint32_t run_ends_[kCapacity];
   Array<float> offset_;
   EstimateLists found_list_;

@@ -480,7 +480,7 @@ TEST_F(CoordinatorTest, AnEndedJobFreesItsRoomWhileTheHistoryCannotBeSaved) {
   const Plan plan = Ledger(world.store, kStateUrl).ReadPlan(job.id).value();
   const std::string unused_part =
       std::format("{}/{}/0000009-0123456789abcdef.pq", PartRoot(plan), PartFolder(plan));
-  const std::string working_file = ScratchFolder(plan) + "/rows";
+  const std::string working_file = WorkingFolder(plan) + "/rows";
   for (const std::string& url : {unused_part, working_file}) world.store.Put(url, "rows");
   ASSERT_TRUE(CommitsWithin(20));
   world.timeline.RunFor(5);
@@ -584,7 +584,7 @@ TEST_F(CancelTest, IsInTimeIfTheOutputHangsBeforeTheOutcome) {
   Submit();
   RunUntilAccepted();
   world.timeline.RunFor(0.2);
-  world.at("first").defects.hung = ProbeUrl(Ledger(world.store, kStateUrl).ReadPlan(job.id).value());
+  world.at("first").defects.hung = JobMarkerUrl(Ledger(world.store, kStateUrl).ReadPlan(job.id).value());
   world.timeline.RunFor(20);
   Request request;
   request.mutable_watch()->set_job_id(job.id);

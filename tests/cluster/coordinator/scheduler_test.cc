@@ -16,7 +16,7 @@ using testing::SizeIs;
 class SchedulerTest : public FourWorkers {
  protected:
   SchedulerTest() {
-    store.Put(ProbeUrl(plan), "");
+    store.Put(JobMarkerUrl(plan), "");
     Lead({});
   }
 
@@ -448,7 +448,7 @@ TEST_F(SchedulerTest, ATaskThatAFullWorkerDeclinesGoesToAnother) {
   EXPECT_THAT(WhoHas({kReading, 0}), ElementsAre(testing::Ne(full)));
 }
 
-TEST_F(SchedulerTest, AReadThatWaitsForALostProductLeavesItsSlotToTheReadThatMakesIt) {
+TEST_F(SchedulerTest, AReadThatWaitsForALostProductLeavesItsPermitToTheReadThatMakesIt) {
   plan.mutable_layout()->set_reads_per_fleet(1);
   for (Step& step : *plan.mutable_steps()) step.set_reads_input(true);
   Lead({});

@@ -16,7 +16,7 @@ StoreBudget BudgetFor(const std::vector<Address>& workers, uint32_t first_bound,
   return budget;
 }
 
-// One worker that always wants more slots.
+// One worker that always wants more permits.
 class BusyWorker : public testing::Test {
  protected:
   // Returns the bound after a hundred more calls.
@@ -38,17 +38,17 @@ class BusyWorker : public testing::Test {
 
 TEST(StoreBudget, WorkersHaveEqualShares) {
   StoreBudget budget = BudgetFor({"a", "b"}, 8);
-  EXPECT_EQ(budget.SlotsOf("a"), 4);
+  EXPECT_EQ(budget.PermitsOf("a"), 4);
   EXPECT_FALSE(budget.CanHave("a", 5));
   budget.Remove("b");
-  EXPECT_EQ(budget.SlotsOf("a"), 8);
+  EXPECT_EQ(budget.PermitsOf("a"), 8);
 }
 
-TEST(StoreBudget, TooFewSlotsForAllGoRoundInTurn) {
+TEST(StoreBudget, TooFewPermitsForAllGoRoundInTurn) {
   StoreBudget budget = BudgetFor({"a", "b", "c"}, 1);
   for (const char* worker : {"a", "c", "b"}) budget.SetDemand(worker, 1);
-  EXPECT_EQ(budget.SlotsOf("a"), 1);
-  EXPECT_EQ(budget.SlotsOf("c"), 0);
+  EXPECT_EQ(budget.PermitsOf("a"), 1);
+  EXPECT_EQ(budget.PermitsOf("c"), 0);
   EXPECT_TRUE(budget.IsCrowded());
   budget.SetDemand("a", 0);
   EXPECT_FALSE(budget.CanHave("a", 1));

@@ -32,7 +32,7 @@ class WaitingJobsTest : public CoordinatorTest {
 
   int64_t Probes() {
     return std::ranges::count_if(world.store.List(job.spec.out()),
-                                 [](const ObjectInfo& file) { return file.url.ends_with(kProbeName); });
+                                 [](const ObjectInfo& file) { return file.url.ends_with(kJobMarkerName); });
   }
 
   JobStatus EndingOf(const Job& job) { return Ledger(world.store, kStateUrl).ReadEnding(job.id).value(); }

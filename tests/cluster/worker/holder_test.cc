@@ -23,12 +23,12 @@ class HolderTest : public Trio {
 };
 
 TEST_F(HolderTest, AnOfferWaitsUntilTheStripeIsLoaded) {
-  store_slots = 0;
+  store_permits = 0;
   Order("a");
   Tell(&PeerMessage::mutable_offer, 0);
   EXPECT_THAT(NextHeartbeatOf("a").loading_stripes(), ElementsAre(0));
   EXPECT_THAT(Mail(), IsEmpty());
-  store_slots = 1;
+  store_permits = 1;
   Order("a");
   EXPECT_THAT(Mail(), ElementsAre("claim from a to owner"));
 }

@@ -102,9 +102,9 @@ TEST_F(SmallTileTest, ItIsSentWithoutAnOffer) {
 }
 
 TEST_F(SmallTileTest, AHolderThatIsNotReadyDeclinesItAndIsThenOfferedIt) {
-  store_slots = 0;
+  store_permits = 0;
   Order("a");
-  store_slots = 1;
+  store_permits = 1;
   Order("owner", {Block(0)});
   Deliver(Take("parcel from owner to a"));
   Deliver(Take("decline from a to owner"));

@@ -31,7 +31,7 @@ class RelayTest : public testing::Test {
                  .on_arrival = [this](const Batch& rows) { arrived = BytesIn(*rows); }}) {}
 
     ScriptedRuntime runtime;
-    RunContext context;
+    JobContext context;
     Relay relay;
     std::string arrived;
   };

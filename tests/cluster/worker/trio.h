@@ -54,7 +54,7 @@ class Trio : public testing::Test {
     orders.set_run_id(plan.run_id());
     orders.set_job_id(plan.job_id());
     orders.set_state_url(plan.state_url());
-    orders.set_store_slots(store_slots);
+    orders.set_store_permits(store_permits);
     for (const TaskId task : tasks) *orders.add_tasks() = task.ToProto();
     for (uint32_t stripe = 0; std::ranges::count(holders, worker) > 0 && stripe < plan.layout().stripes();
          ++stripe) {
@@ -132,7 +132,7 @@ class Trio : public testing::Test {
   const Plan plan;
   std::vector<Address> holders{"a", "b"};
   std::vector<Address> sources;  // Of the holdings in the next orders.
-  uint32_t store_slots = 1;
+  uint32_t store_permits = 1;
   std::vector<Letter> mail;
 
  private:

@@ -117,7 +117,7 @@ class Intake::Cohort {
   }
 
   Loading& loading_;
-  RunContext& context_ = loading_.context;
+  JobContext& context_ = loading_.context;
   std::shared_ptr<const Partition> partition_;
   const size_t chunks_ = context_.plan().chunks_size();
   const size_t chunks_per_slot_ = DivideUp(chunks_, context_.layout().slots_per_stripe());

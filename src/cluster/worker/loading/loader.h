@@ -39,7 +39,7 @@ class Loader {
   void Finish(std::shared_ptr<const Stripe> stripe);
 
   Loading& loading_;
-  RunContext& context_ = loading_.context;
+  JobContext& context_ = loading_.context;
   Intake& intake_;
   uint32_t number_;
   std::vector<Address> ready_peers_;

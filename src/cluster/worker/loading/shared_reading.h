@@ -44,7 +44,7 @@ class SharedReading final : public Supply {
   void Keep(uint32_t index, HeldRows rows);
 
   Loading& loading_;
-  RunContext& context_ = loading_.context;
+  JobContext& context_ = loading_.context;
   uint32_t stripe_;
   bool has_ready_peers_;
   OnComplete on_complete_;

@@ -13,7 +13,7 @@ namespace nearjoin {
 // What all of a worker's supplies share. Its turns bound the slots that are in memory on their way. An answer
 // may wait for a peer's source, so questions and sources take separate turns.
 struct Loading {
-  Loading(RunContext& context, FindingsRelay& relay)
+  Loading(JobContext& context, FindingsRelay& relay)
       : context(context),
         relay(relay),
         sources(context.runtime, context.layout().loads_per_worker()),
@@ -42,7 +42,7 @@ struct Loading {
         done, context.OnError());
   }
 
-  RunContext& context;
+  JobContext& context;
   FindingsRelay& relay;
   Turnstile sources;
   Turnstile questions;

@@ -17,20 +17,20 @@ struct KeptStripes {
   uint64_t name = 0;  // See Plan::stripes_name.
   Findings findings;
   StripesByNumber stripes;
-  std::string checked_run;  // While it opened that run's files, it showed that it sees the stores.
+  std::string checked_run_id;  // While it opened that run's files, it showed that it sees the stores.
   std::optional<std::string> state_identity;  // What it found then.
 
   void Describe(Heartbeat& heartbeat) const;
 };
 
-class JobRun {
+class WorkerJob {
  public:
   struct Hooks {
     std::function<void()> report_now;
     std::function<void()> on_begun;
   };
 
-  JobRun(Runtime& runtime, const Orders& orders, KeptStripes kept, Hooks hooks);
+  WorkerJob(Runtime& runtime, const Orders& orders, KeptStripes kept, Hooks hooks);
 
   const std::string& run_id() const { return context_.peers.run_id(); }
   // It has the plan.
@@ -62,7 +62,7 @@ class JobRun {
   Owner* OwnerOf(const Task& task);
   Clocks ReadClocks() const;
 
-  RunContext context_;
+  JobContext context_;
   Hooks hooks_;
   ScratchWatch scratch_watch_{context_.runtime.scratch()};
   CoreWatch core_watch_{context_.runtime};

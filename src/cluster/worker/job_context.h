@@ -13,8 +13,8 @@
 
 namespace nearjoin {
 
-struct RunContext {
-  RunContext(Runtime& runtime, std::string run_id, const std::function<void()>& report_now)
+struct JobContext {
+  JobContext(Runtime& runtime, std::string run_id, const std::function<void()>& report_now)
       : runtime(runtime),
         report_now(report_now),
         troubles(runtime, report_now),

@@ -1,4 +1,4 @@
-#include "cluster/worker/job_run.h"
+#include "cluster/worker/worker_job.h"
 
 #include <sys/mman.h>
 
@@ -36,7 +36,7 @@ void RequireSpareMemory() {
 // Without the job's mounts, a worker would write to its own disk, where no reader finds the files.
 void RequireSharedStores(Store& store, const Plan& plan) {
   Ledger(store, plan.state_url()).RequireJob(plan.job_id());
-  if (store.Stat(ProbeUrl(plan))) return;
+  if (store.Stat(JobMarkerUrl(plan))) return;
   throw Error(ErrorKind::kInput, std::format("a worker does not see the job's folder in {}", PartRoot(plan)),
               "every node must see the same files under --out");
 }
@@ -48,19 +48,19 @@ void KeptStripes::Describe(Heartbeat& heartbeat) const {
   for (const auto& [number, stripe] : stripes) heartbeat.add_ready_stripes(number);
 }
 
-JobRun::JobRun(Runtime& runtime, const Orders& orders, KeptStripes kept, Hooks hooks)
+WorkerJob::WorkerJob(Runtime& runtime, const Orders& orders, KeptStripes kept, Hooks hooks)
     : context_(runtime, orders.run_id(), hooks.report_now),
       hooks_(std::move(hooks)),
       kept_(std::move(kept)),
       orders_(orders),
-      plan_relay_(context_, {}, {[this] { ReadPlan(); }, std::bind_front(&JobRun::Begin, this)}),
+      plan_relay_(context_, {}, {[this] { ReadPlan(); }, std::bind_front(&WorkerJob::Begin, this)}),
       scope_(runtime) {
   context_.store =
       std::make_shared<GuardedStore>(runtime.store(), orders.state_url(), GuardedStore::Role::kWorker);
   Tick();
 }
 
-void JobRun::ReadPlan() {
+void WorkerJob::ReadPlan() {
   const auto read = [&store = context_.runtime.store(), orders = orders_] {
     RequireSpareMemory();
     Plan plan = Ledger(store, orders.state_url()).ReadRun(orders.job_id(), orders.run_id());
@@ -70,7 +70,7 @@ void JobRun::ReadPlan() {
   scope_.Persist(0, read, std::bind_front(&Relay::Have, &plan_relay_), context_.OnError());
 }
 
-Detached JobRun::Begin(Batch packed_plan) {
+Detached WorkerJob::Begin(Batch packed_plan) {
   Runtime& runtime = context_.runtime;
   const auto unpack = [resources =
                            Resources{*context_.store, runtime.pool(), runtime.scratch(), runtime.cache()},
@@ -86,7 +86,7 @@ Detached JobRun::Begin(Batch packed_plan) {
   };
   context_.work = co_await scope_.Persist(unpack, context_.OnError());
   seconds_to_begin_ = runtime.Now() - started_at_;
-  kept_.checked_run == run_id() ? OpenGate(kept_.state_identity) : void(CheckStores());
+  kept_.checked_run_id == run_id() ? OpenGate(kept_.state_identity) : void(CheckStores());
   KeptStripes kept = UsesStripes() ? std::exchange(kept_, {}) : KeptStripes();
   if (kept.name != context_.plan().stripes_name()) kept = {};
   relay_.emplace(context_, std::move(kept.findings));
@@ -97,7 +97,7 @@ Detached JobRun::Begin(Batch packed_plan) {
   hooks_.on_begun();
 }
 
-Detached JobRun::CheckStores() {
+Detached WorkerJob::CheckStores() {
   co_await scope_.Expect([&](const auto& go_on) {
     context_.store_gate.OpenAfter(go_on);
     scope_.After(
@@ -112,7 +112,7 @@ Detached JobRun::CheckStores() {
   };
   const auto identity = co_await scope_.Persist(check, context_.OnError());
   if (context_.plan().has_opening()) {
-    kept_.checked_run = RunOf(context_.plan());
+    kept_.checked_run_id = RunIdOf(context_.plan());
     kept_.state_identity = identity;
   }
   OpenGate(identity);
@@ -120,23 +120,23 @@ Detached JobRun::CheckStores() {
 
 // A worker that loses the share later must neither report working files as missing, nor write them to its own
 // disk.
-void JobRun::OpenGate(const std::optional<std::string>& state_identity) {
+void WorkerJob::OpenGate(const std::optional<std::string>& state_identity) {
   if (state_identity) context_.store->Expect(*state_identity);
   context_.store_gate.Open();
 }
 
-KeptStripes JobRun::Kept() const {
+KeptStripes WorkerJob::Kept() const {
   if (!UsesStripes()) return kept_;
   return {context_.plan().stripes_name(), relay_->findings().AboutStripes(context_.plan()),
           holder_->ReadyStripes()};
 }
 
 // Only this keeps the trouble known of a worker that sits out, or whose tasks others have finished.
-Detached JobRun::TestStores() {
+Detached WorkerJob::TestStores() {
   if (std::exchange(is_testing_stores_, true)) co_return;
   const auto test = [store = context_.store, work = context_.work] {
     store->Stat(IdentityUrl(work->plan().state_url()));
-    store->Stat(ProbeUrl(work->plan()));
+    store->Stat(JobMarkerUrl(work->plan()));
     for (const Snapshot* table : {&work->plan().base(), &work->plan().queries()}) {
       if (!table->files().empty()) store->Stat(table->files(0).url());
     }
@@ -147,17 +147,17 @@ Detached JobRun::TestStores() {
   is_testing_stores_ = false;
 }
 
-void JobRun::Follow(Orders orders) {
+void WorkerJob::Follow(Orders orders) {
   if ((orders.stands_by() || orders.only_serves()) && has_begun()) TestStores();
   orders_ = std::move(orders);
   if (has_begun()) Apply();
 }
 
-void JobRun::Apply() {
+void WorkerJob::Apply() {
   context_.store_is_busy = orders_.store_is_busy();
   context_.loses_blocks = orders_.loses_blocks();
   context_.troubles.set_only_serves(orders_.only_serves());
-  context_.store_gate.SetSlots(orders_.store_slots());
+  context_.store_gate.SetPermits(orders_.store_permits());
   std::erase_if(assignments_, [&](const auto& assigned) {
     return std::ranges::none_of(orders_.tasks(),
                                 [&](const Task& task) { return TaskId::Of(task) == assigned.first; });
@@ -181,7 +181,7 @@ void JobRun::Apply() {
 }
 
 // The leader counts too, but by a heartbeat that may be old.
-bool JobRun::HasRoomFor(TaskId task) const {
+bool WorkerJob::HasRoomFor(TaskId task) const {
   const uint32_t most = StepAt(context_.plan(), task.step).products_per_worker();
   if (most == 0 || std::ranges::count(orders_.trials(), task, TaskId::Of) > 0) return true;
   std::set<uint32_t> held = shelf_->TasksOf(task.step);
@@ -191,25 +191,25 @@ bool JobRun::HasRoomFor(TaskId task) const {
   return held.contains(task.index) || held.size() < most;
 }
 
-Owner* JobRun::OwnerOf(const Task& task) {
+Owner* WorkerJob::OwnerOf(const Task& task) {
   const auto assigned = assignments_.find(TaskId::Of(task));
   return assigned != assignments_.end() ? assigned->second.owner() : nullptr;
 }
 
-bool JobRun::Takes(const Message& message) const {
+bool WorkerJob::Takes(const Message& message) const {
   if (message.has_routes()) return message.routes().name() == orders_.routes_name();
   const PeerMessage& peer = message.peer();
   return peer.run_id() == run_id() &&
          (has_begun() || peer.has_answer() || (peer.has_question() && IsForThePlan(peer.question())));
 }
 
-void JobRun::Receive(const Address& from, Message message) {
+void WorkerJob::Receive(const Address& from, Message message) {
   if (message.has_peer()) return OnPeerMessage(from, std::move(*message.mutable_peer()));
   context_.peers.route_log().Receive(from, std::move(*message.mutable_routes()));
   plan_relay_.Tick(true);
 }
 
-void JobRun::OnPeerMessage(const Address& from, PeerMessage message) {
+void WorkerJob::OnPeerMessage(const Address& from, PeerMessage message) {
   switch (message.body_case()) {
     case PeerMessage::kOffer:
       return holder_->OnOffer(from, message.offer());
@@ -238,7 +238,7 @@ void JobRun::OnPeerMessage(const Address& from, PeerMessage message) {
   }
 }
 
-void JobRun::OnQuestion(const Address& from, const Question& question) {
+void WorkerJob::OnQuestion(const Address& from, const Question& question) {
   const Caller caller = context_.calls.OnQuestion(from, question);
   if (!question.meant_for().empty()) return context_.calls.PassOn(caller, question);
   if (question.has_products()) shelf_->OnQuestion(caller, question.products());
@@ -248,7 +248,7 @@ void JobRun::OnQuestion(const Address& from, const Question& question) {
   if (IsForThePlan(question)) plan_relay_.OnQuestion(caller, question.piece());
 }
 
-void JobRun::Tick() {
+void WorkerJob::Tick() {
   scope_.After(kTickSeconds, [this] { Tick(); });
   core_watch_.Tick();
   if (orders_.checks_links() || orders_.stands_by()) context_.peers.TestLinks();
@@ -268,7 +268,7 @@ void JobRun::Tick() {
     context_.peers.TestLinks();
 }
 
-Clocks JobRun::ReadClocks() const {
+Clocks WorkerJob::ReadClocks() const {
   Clocks clocks;
   clocks.set_seconds(context_.runtime.Now() - started_at_);
   // Until it has begun, it waits for the plan, which comes from the store.
@@ -282,7 +282,7 @@ Clocks JobRun::ReadClocks() const {
   return clocks;
 }
 
-void JobRun::Describe(Heartbeat& heartbeat) const {
+void WorkerJob::Describe(Heartbeat& heartbeat) const {
   heartbeat.set_run_id(run_id());
   context_.peers.Describe(heartbeat);
   context_.troubles.Describe(heartbeat);
