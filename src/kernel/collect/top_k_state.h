@@ -57,8 +57,9 @@ class TopKState {
   Estimates Waiting(size_t query) const {
     return waiting_.View(query, states_[query].waiting.load(std::memory_order_relaxed));
   }
-  // In a search that sieves. It needs no lock.
+  // It needs no lock.
   [[gnu::always_inline]] void PrefetchWaiting(size_t query) const {
+    if (!capped()) return waiting_.View(query, std::min(2 * k(), 64U)).Prefetch();
     const Estimates waiting = Waiting(query);
     for (size_t first = 0; first <= std::min<size_t>(waiting.size, 63); first += kWidestVector) {
       for (const float* values : {waiting.lows, waiting.uppers, waiting.caps}) PrefetchFar(values + first, 1);
