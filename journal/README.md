@@ -42,6 +42,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [APPROX: lists long enough to sieve](approx-sieved-sizes.md)
 - [APPROX: inner rows first, and cheaper suspects](approx-inner-rows.md)
 - [APPROX: centroids in bytes, and what fewer pairs are worth](approx-bytes.md)
+- [APPROX: shadows of centroids, and the price of a cache line](approx-shadows.md)
 
 ## Indexes
 
