@@ -55,6 +55,7 @@ TEST_F(Pace, AStoreThatTurnsSlowForAllCostsOnlyAFewCuts) {
   int cuts = 0;
   for (int download = 0; download < 500; ++download) {
     url = std::to_string(download);
+    range.reset();
     cuts += IsCut(std::uniform_real_distribution(1e5, 1e6)(random)) ? 1 : 0;
   }
   EXPECT_LE(cuts, 8);
