@@ -29,6 +29,7 @@ namespace nearjoin {
 namespace {
 
 constexpr const char* kStateUrl = "/state";
+constexpr const char* kClient = "client";
 constexpr double kReportSeconds = 60;
 
 struct Settings {
@@ -40,6 +41,7 @@ struct Settings {
   double reading_seconds = 1150;
   double kill_at = INFINITY;
   double seconds = INFINITY;
+  double poll_seconds = 0.5;
 };
 
 Plan PlanOf(const Settings& settings) {
@@ -88,6 +90,7 @@ class Bench {
   void Run() {
     leader_->Start();
     After(kReportSeconds, [this] { PrintProgress({}); });
+    After(settings_.poll_seconds, [this] { Poll(); });
     while (now_ < settings_.seconds && !has_ended_) {
       const auto event = events_.extract(events_.begin());
       OnLeader([&] { runtime_.Advance(event.key() - now_); });
@@ -143,6 +146,7 @@ class Bench {
     use_.cpu_seconds += SecondsSince(began);
     use_.sent += static_cast<double>(sent.size());
     for (auto& each : sent) {
+      if (each.to == kClient) continue;
       events_.emplace(runtime_.Now() - began_at_ + 0.001,
                       [this, each = std::move(each)] { Receive(workers_.at(each.to), each.message); });
     }
@@ -161,6 +165,13 @@ class Bench {
     });
   }
 
+  void Poll() {
+    Message message;
+    message.mutable_request()->mutable_watch()->set_job_id(plan_.job_id());
+    Send({kClient, INFINITY}, message);
+    After(settings_.poll_seconds, [this] { Poll(); });
+  }
+
   void Beat(Worker& worker) {
     Report(worker);
     After(worker.beat_seconds, [&] { Beat(worker); });
@@ -174,7 +185,7 @@ class Bench {
     heartbeat.mutable_clocks()->set_seconds(now_);
     heartbeat.mutable_clocks()->set_computing(now_ / 2);
     heartbeat.mutable_counters()->set_pairs(heartbeat.sequence());
-    for (const TaskId task : worker.products) *heartbeat.add_products() = task.ToProto();
+    for (const TaskId task : worker.products) heartbeat.add_products(task.Packed());
     for (const auto& [stripe, is_ready] : worker.stripes)
       is_ready ? heartbeat.add_ready_stripes(stripe) : heartbeat.add_loading_stripes(stripe);
     if (now_ > settings_.kill_at && !heartbeat.loading_stripes().empty())
@@ -286,6 +297,7 @@ int main(int argc, char** argv) {
   app.add_option("--reading-seconds", settings.reading_seconds, "That the store needs for both tables");
   app.add_option("--kill-at", settings.kill_at, "The second at which a quarter of the workers die");
   app.add_option("--seconds", settings.seconds, "Stop after so many virtual seconds");
+  app.add_option("--poll-seconds", settings.poll_seconds, "Between a client's requests for the job's status");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::warn);
   nearjoin::Bench(settings).Run();

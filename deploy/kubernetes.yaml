@@ -1,4 +1,4 @@
-# Two coordinators and any number of workers. They need two secrets, which docs/deploy.md shows how to make:
+# Two coordinators and any number of workers. They need two secrets, which docs/cluster.md shows how to make:
 # nearjoin-credentials with node.json, and nearjoin-store with the AWS_* variables.
 apiVersion: v1
 kind: Service

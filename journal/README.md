@@ -43,6 +43,8 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [APPROX: inner rows first, and cheaper suspects](approx-inner-rows.md)
 - [APPROX: centroids in bytes, and what fewer pairs are worth](approx-bytes.md)
 - [APPROX: shadows of centroids, and the price of a cache line](approx-shadows.md)
+- [APPROX: spilling on clusters, and a check of every cell](approx-checked.md)
+- [APPROX: when matches are rare](approx-rare-matches.md)
 
 ## Indexes
 
@@ -51,6 +53,7 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [An index that stays on the workers' disks](index-cache.md) (`--cache`)
 - [Small batches: stored codes with a proven bound](small-batches.md), and narrower filters
 - [A night that costs only what changed](later-nights.md) (`--deletion-vectors`)
+- [Stripes that load without the store](loading-without-the-store.md), and a refresh that opens only new files
 
 ## Tables
 
@@ -127,7 +130,8 @@ and the *test job* 4M x 50M x 64. A *fleet* is the workers that a job is planned
 - [Keeping finished work](keeping-finished-work.md) (what a new plan inherits)
 - [No step waits for one worker](waiting-for-one-worker.md)
 - [Scoring while workers are lost](scoring-through-losses.md)
-- [Workers that live for seconds](churn.md)
+- [Workers that live for seconds](churn.md) (and every fault against the ideal)
+- [One rule for further copies of stripes](relief.md)
 
 ## Checking the promises
 

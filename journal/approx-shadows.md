@@ -55,6 +55,17 @@ With most seeds, the most doubtful 4% of a spilled job's sample fell just short 
 That group now aims at 0.9375, with no more margin than it fell short, which leaves 88,000 and 98,000. The lowest limits rise until the sample's worst tenth has 0.82.
 Six seeds gave a true worst tenth of 0.815 to 0.834. Without spilling, four gave 0.806 to 0.815.
 
+## In all
+
+Seconds of wall time, three runs in turn, on splits that nothing was tuned on. Recalls are of 4,000 queries, by brute force. **The targets are missed.**
+
+| Join | `17d5bdc` | Now | Gain | Target | Recall, worst tenth (`17d5bdc`) |
+|---|---|---|---|---|---|
+| 350k x 2M | 13.9 (13.5-15.5) | 10.2 (9.8-10.4) | 1.36x | 1.9x | 0.971, 0.833 (0.959, 0.818) |
+| 2M x 50k | 23.4 (21.0-27.0) | 16.1 (14.5-19.9) | 1.45x | 1.7x | 0.954, 0.823 (0.951, 0.814) |
+
+The first met 105,000 pairs a query, against 80,000 on the split that was tuned on. So the calibration of spilled lists still varies much with its sample.
+
 ## What failed
 
 | Try | Result |

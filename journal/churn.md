@@ -39,20 +39,45 @@ It replaces two other measures, in the leases and in the placement.
 
 Parting the ages only helps where workers go in the order in which they came, as under a limit on their lives. Among random deaths it changes nothing, by argument.
 
+## What a life is spent on
+
+With those changes, APPROX had still not ended at four times on an EPYC whose hardware threads were all busy. I suspected the newer relief of stripes, but each death caused just the two loads that it must.
+The cause is a fixed cost of about 1.2 of a worker's two core-seconds, so that slightly slower cores leave far less for scoring. On one Xeon, the same code took from 47 to 88 s as its host's load varied.
+
+| Core-seconds | Undisturbed | With 157 lives |
+|---|---|---|
+| Scoring, routing and merging | 60 | 92 |
+| Reading rows, and sorting them into lists | 3 | 57 |
+| Building stripes | 1 | 17 |
+| Packing rows for peers | 2 | 13 |
+| The rest: the network, fresh memory, starting processes, writing | About 22 | 98 |
+
+Each option ran beside the unchanged program, on four cores each.
+
+| Option | Seconds with it; without | Verdict |
+|---|---|---|
+| Save each range's list numbers in the store, 8 bytes a query | 53, 44; 60, 53 | Kept. It saves only CPU time, so behind a slow store it will gain little |
+| While the eldest go first, the oldest 40% begin no block, and the others three | 56, 70, 85, 77, 46, 79; 66, 72, 88, 70, 48, 72. On the EPYC 114; 96 | Removed. I had trusted the first pair. It is in "Give no new blocks to the eldest while workers go by age", and gone in "Let the eldest begin blocks under churn again" |
+| Lost products go first to workers with less than their share | 49, 54, 53; 49, 53, 54, with the saved lists | Dropped |
+| Three blocks for each worker | 61; 57 | Dropped |
+
 ## Against the ideal
 
-Three runs on an EPYC, with eight clusters side by side on four hardware threads each. That made every job about half as fast as on the Xeon. Clusters ended at different times, which explains the ratios under 1.
-Every finished run had the right digest. EXACT's empty cells ran out of the benchmark's time.
+Five clusters ran side by side on an otherwise idle EPYC, on four of its 32 hardware threads each. Ranges are of three runs, and other cells of one. Every run had the undisturbed digest.
+The same undisturbed job took up to a third longer early on than late, which flatters the runs between, and explains the ratios under 1.
 
 | Fault | EXACT | APPROX | EXACT in passes | APPROX in passes |
 |---|---|---|---|---|
-| A quarter lost at 80% | | 0.78-0.80, two runs | 0.89-1.03 | 0.79-1.21 |
-| Half | 0.74-1.00 | 0.95-1.25 | 1.04-1.11 | 1.13-1.23 |
-| Three quarters | 0.91-1.08 | 0.84-1.32 | 1.06-1.18 | It does not fit |
-| A quarter ten times slower | | 0.95-1.08 | 1.03-1.11 | 1.02-1.16 |
-| Grown fourfold | | 0.86-1.00 | 1.15-1.43 | 0.93-1.12 |
-| A worker replaced every 2 s | 1.09-1.18 | 1.19-1.39 | 1.21-1.32 | 1.23-1.30 |
-| Every 0.5 s | | Unfinished at 4 | 2.54-2.62 | Unfinished at 4 |
+| Undisturbed, in seconds | 57-58 | 27-33 | 23-30 | 29 |
+| A quarter lost at 80% | 0.94 | 1.04 | 1.16 | 1.03 |
+| Half | 0.77 | 1.01 | 1.06 | 1.17 |
+| Three quarters | 0.92-0.97, on the Xeon | 0.93, 1.05 | 1.03 | It does not fit |
+| A quarter ten times slower | 0.92 | 1.06 | 1.14 | 1.19 |
+| Grown fourfold | 0.92 | 1.15 | 0.92-1.11 | 1.02 |
+| A worker replaced every 2 s | 0.98 | 1.13-1.29 | 0.94-1.16 | 1.09 |
+| Every 0.5 s | 2.52 | 2.67, 2.89, **3.31** | 2.12 | 2.49 |
 
-So APPROX still misses the goal of the last row. A later build on the quiet Xeon was at 96% after 3.5 times its 16 s, and took 2.85 times in passes; on crowded cores neither had ended at 4.
-Starting a process, loading its stripes and reading its queries take over half of a worker's life, so slightly slower cores leave far less for scoring. That share is estimated from a profile.
+Two runs with three quarters lost are left out, EXACT's and one of APPROX, since they had all but ended when the loss came. The goals are 1.3, and 3 for the last row, so APPROX missed that once.
+
+The margins are thin. An earlier table, with eight clusters and without the saved lists or [a grown fleet's smaller shares](relief.md), reached 1.32 with three quarters lost, 1.43 when grown, and 1.39 at 2 s.
+Fewer clusters explain some of the difference. On the busy Xeon, APPROX took about 1.3 with three quarters lost, and once 1.8, in a new plan of two passes. A seventh of its blocks are under way at once, and all those begin again.

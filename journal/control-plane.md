@@ -61,6 +61,19 @@ Before the last change, the whole job took 27% with a quarter killed in its scor
 `transport_bench` adds 21% for 5,000 peers that send 1,900 messages a second, although it answers twice as many as the leader does. So the sum is just under half a core, and above it
 after a loss. No run has had both together. What is left is mostly look-ups by address, and the decoding of each heartbeat's products. Numbered workers would remove the first.
 
+## After the full run
+
+The real leader of 599 workers used 38% of a slow core while a client polled it. I suspected the polling, wrongly: it used about as much in four minutes with no such client.
+`leader_bench` now asks twice a second too, which takes 1.3% of a core among 5,000. Over half of the time at 599 went to reviews, seven for each heartbeat.
+
+| Whole jobs, side by side on a busy Xeon, once each | 599 workers | 5,000 | In the minute in which a quarter of those die |
+|---|---|---|---|
+| Before | 8.9% | 34.7% | 53% |
+| A review as often as in a small fleet, counted in heartbeats, and one walk of the roster where there were two | 4.8% | 25.1% | 43% |
+| Heartbeats name their products by plain numbers | | 22.7% | 41% |
+
+An earlier pair of the first two gave 35.3 and 26.6%, and 45 and 57% in that minute, under a load that varied. Sockets and TLS add 17 to 18%, measured apart. So the sum is 40%, and **about 60% for a minute after a loss**.
+
 ## What was merged, and what it cost
 
 `Relieve` had five brakes. Its successor is one rule, which adds no copy in a calm run, where `Relieve` added eight.

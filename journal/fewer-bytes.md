@@ -67,3 +67,32 @@ Before the last few changes, these were the shares of roomy APPROX on the Xeon:
 | Joining the pieces of slots | 3% | Unpacking straight into the slot. It is not built, since slots on scratch no longer need it |
 
 Tight also writes each row twice, for 6%. Without the reader's copy, one lost holder would have the whole base read from the store again.
+
+## At the release
+
+The same method, three runs in turn. The EPYC has only AVX2 and ran `d48bc9c`. The Xeon was busy, and ran `444d2f3` on eight cores. The exact digests are equal.
+
+| Job | Machine | `17d5bdc` | Now | Ratio of medians | Target |
+|---|---|---|---|---|---|
+| Roomy, APPROX | EPYC | 22.1-34.7 | 18.0-18.7 | 0.78 | 0.5, **missed** |
+| | Xeon | 12.0-12.8 | 6.8-7.4 | 0.56 | |
+| Roomy, EXACT | EPYC | 94-108 | 78-79 | 0.76 | 0.67, **missed** |
+| | Xeon | 36.2-44.4 | 24.6-29.3 | 0.75 | |
+| Tight, APPROX | EPYC | 25.2-36.4 | 21.2-23.2 | 0.84 | 0.56, **missed** |
+| | Xeon | 11.0-12.2 | 8.6-9.2 | 0.73 | |
+| Tight, EXACT | EPYC | 270-291 | 78-82 | 0.28 | 0.35 |
+| Roomy, APPROX: shipped, over the input | EPYC | 1.67-1.68 | 1.00-1.01 | | 1.0 |
+| `transport_bench` into one node, GB/s | EPYC | 1.3-1.4 | 5.4-5.7 | | 5 |
+| | Xeon, where the node got 1.5 cores | 1.3-1.5 | 2.2-2.6 | | |
+| [Requests for pyarrow's file](store-requests.md), counted once | | 635 | 108 | | 60, **missed** |
+
+The EPYC's ratios are worse than those above. It was another machine, and I did not time the earlier commit on it, so a regression is not ruled out there. The Xeon's are as before.
+
+New profiles found no large cost left in moving bytes. With AVX2, the scan takes 48% of roomy APPROX and k-means 13%, so those alone are about what the target allows. The staircase takes over 70% of EXACT.
+On a dense job with values on scratch, like the full one, reading them from the page cache took under 2%.
+
+| Try | Result |
+|---|---|
+| Sieving roomy too, though it probes only 11 lists | 16.1 to 14.4 with AVX2, and 9.4 to 9.6 with VNNI, once each. Dropped: results must not depend on the CPU, so it would be for all |
+| Writing a slot from its spare copy, and not zeroing a frame before it is filled | Not built. By tight's profile, each would gain 1% at most |
+| No bundles of queries under `--force-scratch` | Not built. It is 2% of tight, but no unforced job of that size bundles, and the tests need them |

@@ -74,3 +74,14 @@ Reading the lost chunks again took 62 s of that.
 
 A query met 345,000 rows here, since a tenth of the base gets lists of a third of the length. The full job's queries meet about a million. At 0.7 ns for each further pair,
 that **projects** to 250 s of scoring, and 500 s in all.
+
+## An earlier deal for a huge base
+
+In the two full runs the early deal came at 198 and 177 s. In the first, as many bytes as it needs had been read by about 100 s: it waits for the slowest of 2,861 chunks. The exchange then needed about 150 s, and in the second run it outlasted the reading by a minute.
+For most of that minute the fleet was half idle, with about ten machines saturated.
+
+The deal now takes an eighth of the chunks only up to 512, or to 8,000 rows a stripe if that is more. That is about 600 for the full job, one for each worker. [Prefetching the counts](full-run.md#the-second-run) cut its wait from 81 to 48 s, so that was one cause.
+**I estimate that the deal now comes about 30 s sooner again, which is not measured**: no local job has so many chunks.
+
+Fewer counts make the check of their fairness noisier, and among 5,400 stripes it refuses the deal once 0.019% of the sample seems to be missing. Of three local jobs on shuffled data, two already had 0.025 and 0.027%.
+So a list's sample now counts for one standard deviation less.

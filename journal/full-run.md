@@ -55,17 +55,84 @@ which is the heaviest one. Three workers lost the store just then, and making th
 
 I first grouped stripes by their numbers, and measured no gain: the deal numbers them by size. I had hoped for half of the bytes.
 
+Without the three causes, I estimated 750 s.
+
+## The second run
+
+Two questions were left that no smaller fleet could answer, since the three causes had shown on none: whether they were gone, and question 3. The fleet was the same, the base was whole, and the options were the defaults.
+Each job ran once, and `17d5bdc` was not run beside them: the machines could be had for an hour.
+
+| Job | Commit | Seconds | Target | Digest |
+|---|---|---|---|---|
+| Undisturbed, on 600 workers | `2475b0b` | **804** | 480 | `7c9133e64ea228c1` |
+| With a quarter cut off, and the leader killed | `c1c8680` | **1,143** | 600 | The same |
+
+`verify` passed on the first: all ranks once, true scores, and a recall of 0.968 on 1,000 queries.
+
+| Seconds | The undisturbed job | Of a worker's core, our user code | Idle |
+|---|---|---|---|
+| To 30 | Listing, opening and planning | 2% | 90% |
+| To 46 | Training | | |
+| To 177 | Reading, until the early deal | 5% | 57% |
+| To 288 | Reading, while stripes fill. The store gave 7.0 GB/s from 46 s on, near the plain readers' best | 12% | 21% |
+| To 352 | **Counting the lists (27 s), the last deal (8), and counting the split lists (29)** | 8% | 52% |
+| To 377 | Building the last stripes | 29% | 42% |
+| To 430 | The sample. **Most workers had done their part at 395** | 9% | 72% |
+| To 725 | Scoring 164 trillion pairs | 45% | 6% |
+| To 793 | **The last 0.5% of the blocks** | 7% | 70% |
+| To 804 | Committing | | |
+
+Workers shipped 3.6 TB, with 909 further copies of stripes. A worker's memory peaked at 2.8 GB. The first two causes were gone, and the tail had a new one.
+
+**A holder that was only finishing its queue was made to give all its stripes away.** Once half of the fleet was idle, each stripe of the busy ones got another copy: 256 in 20 s.
+Their source was the busy holder, which then sent up to 3.5 GB from its disk before it could score its last tiles. The sample's tail began with 90 such copies too.
+
+**Counts and keys on scratch were read in thousands of small parts.** Each of 182 tasks asks a keeper about its 38 chunks, and each read waited for the disk.
+
+I changed both while `verify` ran, so the second job shows their gains. Each figure is one run.
+
+| Change | Before, s | After |
+|---|---|---|
+| A keeper prefetches a chunk's counts or keys whole: from the last read to the split lists' counts | 64 | 17 |
+| The same: the counts for the early deal | 81 | 48 |
+| A late holder gets the time that giving all its stripes would take: the sample | 51 | 19 |
+| The same: building the last stripes | 25 | **85** |
+
+The last row was my mistake. One machine was about three times slower than the rest, and first loads have other sources than their holder. So [the rule that was kept](relief.md) is patient only with a holder that is busy scoring.
+
+### With a quarter lost
+
+The job began on 597 workers, since three machines had died. At 596 s, with 74% scored, 149 were cut off. At 610 s the leader was killed, and the standby had the job going after 9 s.
+Besides what I had planned, two more workers and two of the store's servers died during the job, and ten workers sat out at some time.
+
+| Seconds | What happened | Idle |
+|---|---|---|
+| 596 to 715 | The lost quarter of the input is read again. Whole stripes go on scoring | 15% |
+| To 869 | Lost stripes and bundles are gathered. **Each needs rows from the slow machine**, which was never idle | 37% |
+| To 994 | That machine is put out at 897 s, and its chunks are read again in 15 s. The last stripes load | 45% |
+| To 1,112 | The last blocks wait for their holders | 80% |
+| To 1,143 | Committing, on the damaged store | |
+
+The loss made the job 1.42 times as long. With nothing to load again, the last quarter of the scoring would have taken 100 s where it took 516.
+The 446 that were left had 12 of their 13 places full, so the 4,000 or so copies that relief ordered pushed each other out. A lone stripe's copy is gathered from all readers.
+
 ## The floor, and the next bottleneck
 
-| For each worker | Seconds |
+| For each worker, in the undisturbed job | Seconds |
 |---|---|
-| The store's time | 220 to 360 |
-| Our user code while scoring | 165 |
-| Our system calls while scoring: disk requests and packets | 58 |
+| The store's time | 220 to 360 by plain readers. The job took 242 |
+| Our user code while scoring | 135 |
+| Our system calls while scoring: disk requests and packets | 35 |
+| The machine's tunnels and its host, while scoring | About 105 |
 
-An idle machine spent 16% of its core, mostly on its tunnels to 600 peers, and the host took up to a fifth more whenever the disk or the network was busy. Scoring cannot begin before the last read.
-So with that run's work for each query, **these machines' floor is about 500 s**, and the target needs cheaper scoring as well as no waiting. Without the three causes, I estimate 750 s.
-What remains is the cost of a visit: the fetches of values from scratch, and a kilobyte shipped for each holder that a query meets.
+An idle machine spent 16% of its core, mostly on its tunnels to 600 peers. Scoring cannot begin before the last read, and it now keeps every core busy.
+So with today's work for each query, **these machines' floor is about 520 s**, and the target needs cheaper scoring as well as no waiting. With the two changes I project 670 s, which is not measured.
+
+The next bottlenecks, in order:
+
+1. The cost of a visit: the fetches of values from scratch, and a kilobyte shipped for each holder that a query meets.
+2. The cores are half idle for the first 177 s. The early deal came late, and some of the queries' work might be done then.
+3. After a loss, every repair waits for the slowest reader. A reader that stays swamped could have its chunks read again elsewhere, which took 15 s once it was done.
 
 ## EXACT at this size
 

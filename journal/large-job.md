@@ -127,3 +127,26 @@ The second night passed `verify`, with a recall of 0.969 on 100 queries. It read
 
 `generate` began with the program from before [the change for crowded shards](slow-shard.md). One set of servers had written 17 GB to each disk and kept 1.6 when the new program's first uploads ended.
 It then kept 5.5 GB more while writing 2.2, since the rest was already under way.
+
+## The nights again
+
+The questions: do [stripes that load without the store](loading-without-the-store.md) bring the second night to a quarter of the first, and does an exact join ship less now that relief is more patient?
+Both turn on a slow store and uneven machines. The fleet is again that of the two goals: 100 workers, and a store of 18.
+
+These are single runs of `e67dcb6`. Before each later night, every worker was restarted and its page cache emptied.
+
+| Job | Seconds | Before | From the store, GB | Shipped | Stripes ready at | Scoring |
+|---|---|---|---|---|---|---|
+| The first night, with no index | 178 | 225 | 89.9 | 125 | 154 | 24 |
+| Building the index, with `--runs 600` | 340 | 402 | 83.2 | 73 | | |
+| The second night's refresh and join | 10.6 + 53.5 | 22 + 110 | 7.5 | 49 | 27 | 26 |
+| The third night's | 12.3 + 56.5 | | 7.5 | 52 | 25 | 31 |
+| An exact join of the third night's base, with no index | 414 | 468 | 89.9 | 548 | 118 | 295 |
+
+The third night passed `verify` on 200 queries with a recall of 0.973, and so did the exact join. The first two nights were not verified.
+
+- **A later night takes 0.36 to 0.39 of the first, so the goal is still missed.** It reads 8.3% of the tables from the store, which meets that goal.
+  No server stalled in the later nights, so this run does not show what keeping the stripes of a struck worker gains.
+- What is left is no longer the store: 20 s for loading stripes from cold disks, of which 10 compute, and a scoring in which workers compute for 9 s of 22.
+  A quarter would be 45 s, which needs stripes that are stored as they are searched, and more even loads.
+- **The exact join ends 301 s after its last read, where the goal is 330. It ships 548 GB, where the goal is 400.** It still made 281 further copies of stripes, and we had estimated 450 GB.

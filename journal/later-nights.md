@@ -53,6 +53,6 @@ A merge of small files takes the smallest, and then any that are not much larger
 
 - One file of new rows for many runs would spare three of the five requests. Each join would then need every run's place in each such file.
 - Deletion vectors inside the log would put about 12 MB into each entry and plan of the large job.
-- A refresh still opens the footer of every base file. With 1,220 files on 60 workers and six local servers, that was 2.7 s of its 6.6. The manifest would have to keep what each file adds to the table's types.
+- A refresh still opens the footer of every base file. With 1,220 files on 60 workers and six local servers, that was 2.7 s of its 6.6. The manifest would have to keep what each file adds to the table's types, [as it now does](loading-without-the-store.md).
 - A base file that gets a deletion vector counts as new, and is read again.
 - A fleet that grows takes single runs from others, so its stretches break up. After 8, 7 and 12 workers, APPROX shipped 42%.

@@ -63,3 +63,28 @@ Eight workers of one thread, in core-nanoseconds for each byte of input, with eq
 | | The EPYC | 366-430 | 127-134 |
 
 On the Xeon the first job ships 1.13 of its input, against 2.35. Its tiles are still a third of its profile. `17d5bdc` ran it on 8 stripes in two copies, which cost less CPU than today's 24.
+
+## Copies split the parcels
+
+On 100 real machines the large job shipped 588 GB, where one parcel for each holder makes 280. It made 387 further copies of its 300 stripes. Those are 90 GB themselves, and a second holder that claims a tile needs all the sketches for it alone.
+These are GB for 200k x 2.5M x 256 on 32 local workers, with 96 stripes and blocks of 800. One parcel for each holder would be 1.7 of sketches. The digests are equal.
+
+| Copies | Design | Sketches, counted once | All that was shipped, in each run |
+|---|---|---|---|
+| Two | Before | 3.30 | 8.80, 8.87, 8.90 |
+| | **A sketched tile is offered to one holder, and to others only after a tile's usual time** | 2.10 | 7.61, 7.54, 7.60 |
+| One, and 18 to 29 stripes copied for relief | Before | 2.18 | 6.09, 6.01, 6.22 |
+| | That head start | | 6.13, 5.78 |
+| | And a holder's shared tiles join the parcel of its lone ones | 1.98 | 6.02 |
+
+The last showed no gain of its own, and was dropped. The real run had 2.3 copies of a stripe, so I estimate 450 GB for it. **The goal of 400 also needs fewer copies**, and neither has been measured there.
+
+## A wrong answer, found just before the release
+
+The last promise check found exact joins with a `--where` on base columns that lacked true neighbours, with no fault: 8 of 19 runs of one job on eight workers. I switched off one mechanism at a time.
+Without sketches, or without grouping, none of 18 was wrong. Without the shared points or spaces, a third still were.
+
+A holder answers a sketch by stopping at the first row that might pass, and raises that query's floor above all rows. Under a condition, groups meet their near cells before they choose between the staircase and the scanner,
+and those that decline forget their rows and start over. The forgotten hit could not be found again, so the owner never sent the true query. Such a search now forgets nothing, and none of 65 runs was wrong.
+
+The property tests had each of the three parts, but always forced the staircase, so no group ever declined it. A test that forces a choice does not test the way back from it. No release has had `--where`.

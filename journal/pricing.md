@@ -20,3 +20,35 @@ Single runs on a busy Xeon, but for the last. Seconds are those of scoring.
 
 **The middle rows got worse.** They probe 239 and 158 lists, where the model assumes clear clusters, and the old overcharges hid some of that. With their true pairs, its arithmetic gives about 31 and 25 s.
 The full job is now predicted to take 468 s, which is not measured. A shipped byte still costs what it does in a tunnel, about nine times its price on one machine.
+
+## Against the real runs
+
+Given each store's rate, `explain` was always too hopeful. Its work was about right: it gave the first full run 328 s of scoring, and the mean worker computed or waited for its disk for 338.
+But scoring lasted 1.4 to 1.9 times the prediction in every run, since it ends with the slowest worker.
+
+| Term | Verdict |
+|---|---|
+| The slowest of N workers takes 1 + 0.14 sqrt(2 ln N) times the mean. That applies to all but the store's time | Kept. 0.14 is the median over eight runs on 12 to 599 workers, which gave 0.12 to 0.37 |
+| Readers that keep their rows on scratch wait for the training | Kept. It adds about 5 s to the full job, and changed none of 162 layouts |
+| A commit takes 0.5 ms for each part | Kept: 9 s, where the two full runs took 13 and 12 |
+| Listing and opening files | Left out, since stated sizes have no files. It took 30 s of the full job |
+
+The first and third are added after the layout is chosen, so they change no plan. Seconds, with `--store-speed` as in the third column:
+
+| Job | Workers | GB/s | Measured | Was | Is |
+|---|---|---|---|---|---|
+| The full job, first run | 599 | 4.7 | 1,326 | 716 | 910 |
+| **Its second run, which came after the constants were fixed** | 600 | 6.9 | 804 | 601 | 794 |
+| 0.39 of it, by an earlier program | 319 | 3.1 | 503 | 374 | 458 |
+| A tenth | 60 | 0.98 | 367 and 351 | 299 | 354 |
+| The large job | 285 | 0.98 | 118 to 140 | 104 | 111 |
+| | 100 | 0.47 | 225 and 247 | 222 | 237 |
+| | 12 of 8 cores | 0.66 | 172 | 162 | 170 |
+| The same, EXACT, with that run's own `--core-speed` of 14,000B | 100 | 0.98 | 468 | 357 | 472 |
+
+The rates 6.9, 3.1 and 0.66 are the runs' own. All rows are within a third, but only the second is a test, and **there two errors cancel**: loading took 430 s for a predicted 293, and scoring 362 for 492.
+These are further off:
+
+- EXACT with no `--core-speed` assumes no pruning, and gives 11,500 s for those 468.
+- Eight workers on one machine take 6 s for 320k x 4M x 256, and are predicted to take 19, where it was 15. Their bytes are priced as in a tunnel.
+- Earlier programs took 796 s for the large job on 25 workers in two passes, and 33 and 25 s for the test job on 99 and 319. Today's plans are predicted at 377, 15 and 12, and have not been run.

@@ -5,6 +5,50 @@ Delta reader. So the promises were listed afresh from the design and the manual,
 ([docs/guarantees.md](../docs/guarantees.md) is that list), and checked against a record of what clients and
 readers saw while nodes failed (`tests/faults/`).
 
+## The check of 0.3.0
+
+**Method.** The harness [below](#after-the-leaders-redesign) got a second load, of nights. Bases in Parquet, Delta and Iceberg change, and their indexes are refreshed with deletion vectors.
+Python clients, some killed or doubled, join through them into shared Iceberg and Delta tables. Meanwhile caches are flipped, cut, blanked, swapped, deleted and put back old.
+The truth is a NumPy join of what pyarrow, deltalake or PyIceberg has of the base. The new judge noticed each of seven kinds of doctored record.
+
+| Run | Commit | Outcome |
+|---|---|---|
+| 24 clusters with 347 faults | `dde111e` | 351 joins and 102 indexes committed. **One exact join had wrong rows** |
+| 30 clusters with 483 faults | `fa9e8a8` | 494 joins and 161 indexes, with no wrong row. Five clusters met a lack of process ids |
+| 68 clusters with 1,280 faults | Five, from `2475b0b` to `2125714` | 1,327 joins and 532 indexes, with no wrong row |
+| `simulate search 100000` | `fa9e8a8` | 10 failed, and none for a wrong row |
+| `python -m tests.faults run --seeds 200 --partitions` | `dde111e` | 175 passed, with 7,105 jobs and 2,897 faults in all. Seeds 64 and 166 failed. 23 broke or hung while the machine had no process ids left |
+
+A seed of the fault run has about 600 threads, so 32,768 ids do not serve several such runs at once.
+
+| What happened | Found by | Cause | At `dde111e` |
+|---|---|---|---|
+| An exact join lacked true neighbours of a few queries. It needs no fault, and came in half of the repeats on eight workers | 1 cluster | A sketched query stops at its first hit. If its group then left the staircase, that hit was forgotten. It was seen under dot, with `--where`, an index and two copies | [Fixed next](parcels-and-sketches.md#a-wrong-answer-found-just-before-the-release), in `132c7cb`: 0 of 165 repeats were wrong, against 23 of 47 |
+| A job was in its table, but never ended | Simulator, 113318 | The leader lacked the output, and `clean` had deleted the marker by which a standby relieves it | Fixed |
+| Workers of 150 MiB took 270 for 60,000 files | A trial of long listings | No plan counts the lists of files | Lessened, and a known issue |
+| One worker in over 3,000 took 299 MiB of 190 | 1 cluster | Not found. Its likeliest jobs take 105 MiB when undisturbed | Known issue |
+| A `--min-workers` job failed, and only a bare mount point had that ending | Simulator, 6007 | It started before workers had confirmed `--state` | Known issue |
+| The program crashed or hung on S3 when it could start no thread | The lack of ids, then `prlimit --nproc` | Not traced | Known issue |
+| A report said `approx` of a join that ran exactly. Its rows were right | Fault run, 166 | By reading: the method comes from one receipt, which a new leader can lack | Open |
+| A job failed for a folder that its workers did not see, and not for its overwritten input | Fault run, 64 | Probably a coordinator without the output accepted it, among takeovers | Open |
+| Small approximate jobs took 100 s or more on scratch | 2 clusters | A list with under 16 rows in a stripe has no codes, so each query fetches its rows | Known issue |
+| One file of progress stayed, and one `status` lacked a new job | 1 cluster each | Both followed the return of a cut-off leader | Open |
+
+Six more seeds of the simulator miss its time limit: 16011, 55764 and 75877 on a slow store or slow links, and 6378, 62120 and 99570. The four that were replayed were still making progress.
+63773 fails a job when most workers are too small and another crashes in a loop, which no promise covers. Two look like the simulator's own faults, and it was left as it is.
+In 48265, it expects a report to name a worker that served only another job. In 63413, an upload ends on a bare mount point, where a real one would miss its temporary file and fail.
+
+Other alarms were not the product's. deltalake 1.5 hides the wrong rows of large files on several threads, as [the manual says](../docs/formats.md#the-index).
+A full disk spoilt four clusters. A paused node was again ended by a SIGHUP of unknown origin.
+
+**Loosened limits.** No fault test that changed since `2475b0b` became weaker. Three earlier changes were judged too:
+
+| Limit | Verdict |
+|---|---|
+| A client's message may have 16 MiB, not 1 | Sound. A listing of 15 MB gives the right rows, and one of 17 MB is refused clearly |
+| A silent object is named after 190 s, not 10 | Sound. `status` blames the store by 15 s, a cancel takes under 6 s, and the job commits within a second of the repair |
+| The simulator does not compare thresholds through a narrowed index | Right, since only the join without a threshold falls back to an exact answer. But it leaves no lower bound on the rows. 48 such joins on real clusters were sound, and kept their recall unless they had `--nprobe` |
+
 ## After sketches, waypoints and the cache
 
 The harness of the next section ran 27 more clusters, on `551decf`, `190448b` and `2a2e4c9`, with 231 faults. Thirteen had `--cache`, and three were on MinIO.

@@ -89,7 +89,7 @@ rows, or give the rows that were written. The first two kinds below were reporte
 | A repetition level | Later vectors under other rows' ids | A read that counts rows from levels counts on to the next seek point or the chunk's end |
 | An IPC footer | Fewer rows | Arrow verifies it, and it must list exactly the messages that the file holds |
 | The length of a bit-packed run | Other nulls | A run may cut its last group short, but not leave one out |
-| A definition level that empties a list of values | Shifted values | A null or empty list has one level |
+| A definition level that empties a list of values | Shifted values | A null or empty list has one level, or only null ones, as DuckDB writes for its arrays |
 | An IPC validity bitmap | Other nulls | The read of a batch's first row counts its nulls |
 | The type of a stream's last message | Fewer rows | Arrow decodes trailing dictionaries and empty batches when the file is first opened |
 | The view of a null string | A crash in Arrow's cast, which counts its size | Such views are cleared |

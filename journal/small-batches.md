@@ -65,6 +65,36 @@ Faiss's fast-scan with a mapped index took 1.8 to 2.1 s for the 2,000, at anothe
 A request to MinIO on the same cores costs as much as 2 MB. So codes paid there for 10 queries, 2.3 s against 2.7 to 3.0, and are not used from 19 on. With the small sample alone,
 2,000 queries took 2.3 to 2.7 s. A vector from a worker's cache costs about 30 kB: on 1M rows, 2,000 queries took 2.3 s with codes and 1.4 without, and 100 took 0.6 with them.
 
+## On clusters and S3
+
+Four workers of one thread took twice as long as one of four. Their eight stripes were chunks, so each gave poor floors and fetched its own vectors: 1.4 GB in all, against 0.33. Two blocks each unpacked the codes.
+A cached index was not searched by its codes at all, since a vector cost a file's opening and a block of 16 KiB. The load average was about 100 on 32 cores throughout.
+
+| Try | Result |
+|---|---|
+| One stripe of chunks for each worker | 2.1 to 2.2 s became 1.6 to 1.8 |
+| With that, one block, which meets up to eight stripes at once | 1.35 to 1.5 s, but eight workers fetched 2.3 GB. It is in "Give a small batch one block, and one stripe of chunks on each worker" |
+| **One block, and stripes of lists**, in "Stripe a small batch's codes by lists" | 1.3 s in the same minutes, and eight workers fetch 0.9 GB. The model had charged for an exchange that never happens |
+| **Codes whenever the index is cached**, with a piece opened once for all its vectors | One worker: 2.0 s became 1.0 |
+| **Cached blocks of 2 KiB** | 0.9 s. Reading whole files costs 0.02 core-seconds a GB more |
+| **A cold cache's disk is asked for all of a piece's vectors at once** | 3.6 to 5.3 s became 2.6 to 3.0, about what all vectors take from there |
+| Prefetching the next 32 unpacked rows | No gain. Judging went from 0.25 to 0.38 core-seconds |
+| Multiplying 128 rows before judging any | No gain. The matrix unit takes 0.6 to 0.9 of 3.2 core-seconds either way |
+
+These are the seconds of the whole command, in three to five runs with the programs taking turns. Workers and MinIO share four cores, and each cluster is new. The cached runs before the changes came in a row.
+
+| Index | Workers | `17d5bdc` | Before these changes | Now | Times as quick, by medians |
+|---|---|---|---|---|---|
+| Files | No cluster | 3.1 to 4.0 | 0.76 to 1.0 | 0.81 to 1.1 | 4.1, and 3.5 in the worst turn |
+| Files | 2 | 3.4 to 4.1 | 1.2 to 1.5 | 1.2 to 1.4 | 3.1 |
+| Files | 4 | 3.5 to 4.3 | 1.7 to 2.4 | 1.4 to 1.8 | 2.1 |
+| S3 | No cluster | 4.3 to 4.5 | 3.1 to 3.4 | 3.0 to 3.4 | 1.3 |
+| S3 | 4 | 4.1 to 4.8 | 3.2 to 3.7 | 3.4 to 3.7 | 1.2 |
+| S3, cached | 1 | 3.7 to 4.1, with no cache | 1.8 to 2.0 | 1.3 to 1.4 | 2.9 |
+| S3, cached | 4 | 4.2 to 4.3, likewise | 2.8 to 3.0 | 1.9 to 2.1 | 2.1 |
+
+So only one process on files comes near four times. Without a cache, S3 cannot: the 200,000 wanted vectors lie all over the 3 GB, and a request costs as much as 2 MB.
+
 ## Narrower filters
 
 The further terms are tested on the index's columns. A literal takes its column's type in each file, so the snapshot notes the columns whose type varies, and the base is read for those.

@@ -47,16 +47,30 @@ With a quarter of the workers killed, every run was within 8% from 10 s after th
 - **The plan assumes no pruning** until the cluster has run a job on that base. Here that is ten times too long, for the
   first seconds of scoring.
 
+## At full size
+
+Both runs of the full job showed 3% until nearly half of their time had gone. Each cause below has a scripted test, but the changes have not run at that size.
+
+| What was shown | Cause | Change |
+|---|---|---|
+| 3% after all the reading | Each read was planned at 0.05 s | A table takes its bytes over the store's speed. That is a fifth of the full job on a new cluster, and more once the store is known |
+| Up to 20,000 s left | The counts for the early deal wait for reads, and gave their pace to the final counts | A step that overlaps another has no pace |
+| 50 to 110 s left, for over 400 | While a lost stripe was loaded, scoring counted and its time did not | Neither counts |
+| Under 3 s left for two minutes | The last blocks had more pairs than were predicted | From then on, the rate at which blocks finish |
+
+On one machine, APPROX in passes was up to 44 to 64% late. Its second sweep was taken for a third of the scoring, and took 4 to 20% in four jobs. It now counts for 15%.
+Progress can still fall at a takeover, since no record has it.
+
 ## How far off it is
 
 The table gives the earliest and the latest predicted end, from a fifth of the way on, as a share of the job's length.
-It is one run of `python -m bench.forecast --query-rows 1500k`: 1.5M x 4M x 64 on four workers of one AMD EPYC core each,
-recorded in commit `d1eb77d`.
+It is one run of `python -m bench.forecast --query-rows 1500k`: 1.5M x 4M x 64 on four workers, each with one core of a busy Xeon,
+at commit `444d2f3`.
 
 | Job | Seconds | Error |
 |---|---|---|
-| Exact | 58 | -3 to +22% |
-| Exact, from 10 s after a quarter of the workers are killed | 55 | -1 to +8% |
-| Exact, in four passes | 80 | -33 to +4% |
-| Approximate | 22 | -18 to +34% |
-| Approximate, in four passes | 45 | -6 to +15% |
+| Exact | 49 | -1 to +14% |
+| Exact, from 10 s after a quarter of the workers are killed | 62 | -2 to +11% |
+| Exact, in four passes | 55 | -33 to 0% |
+| Approximate | 15 | -1 to +11% |
+| Approximate, in four passes | 24 | -18 to +24% |

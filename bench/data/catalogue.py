@@ -45,6 +45,11 @@ def _hold_out(
     return values[:queries], values[queries:][:most_base_rows]
 
 
+def _self_join(make: Callable[[], Floats]) -> tuple[Floats, Floats]:
+    values = _hold_out(make, most_base_rows=1_000_000)[1]
+    return values, values
+
+
 NAMED: dict[str, Recipe] = {
     "tallyway64": partial(synthetic.tallyway, 320_000, 4_000_000, 64),
     "tallyway256": partial(synthetic.tallyway, 80_000, 1_000_000, 256),
@@ -55,6 +60,8 @@ NAMED: dict[str, Recipe] = {
 # These take minutes to make and to join exactly, so a suite has them only if --only names them.
 LARGE: dict[str, Recipe] = {
     "phrases": partial(_hold_out, real.phrase_vectors, 350_000),
+    "phrases-self": partial(_self_join, real.phrase_vectors),
+    "phrases-many": partial(_hold_out, real.phrase_vectors, 2_000_000, 50_000),
     "patches": partial(_hold_out, patches.patch_vectors, 350_000),
     "dense256": partial(synthetic.tallyway, 320_000, 4_000_000, 256, clusters=16),
 }

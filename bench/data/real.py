@@ -5,6 +5,7 @@ import json
 import re
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 from importlib.metadata import distribution
 from pathlib import Path
 
@@ -96,6 +97,7 @@ def sentence_vectors() -> Floats:
     return _embed(sorted({text.strip() for text in (*_wordnet_texts(), *_gcide_texts())}), "onnx/model.onnx")
 
 
+@cache
 def phrase_vectors() -> Floats:
     """With the model's 8-bit weights, which are three times as quick."""
     return _embed(phrases(), "onnx/model_quantized.onnx")

@@ -13,7 +13,7 @@ from bench.fleet.nights import changes
 from bench.read_once import StoreError, read_share
 
 Work = Literal["generate", "change", "result", "base", "read"]
-THREADS = 4  # So that one core has work while requests are under way.
+THREADS = 2  # So that one core has work while requests are under way.
 ATTEMPTS = 3
 
 

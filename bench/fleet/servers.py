@@ -1,6 +1,7 @@
 """Brings the programs to a machine, and starts the store and the cluster."""
 
 import gzip
+import itertools
 import json
 import secrets
 import shlex
@@ -109,15 +110,25 @@ def bucket(machine: Machine, seconds: float = 120) -> None:
                 break
     ready = [address for address in machine.stores if address not in waiting]
     print(f"{len(ready)} of {len(machine.stores)} servers are ready. Not:", *waiting[:20] or ["none"])
-    for address in ready[:3]:
+    fault = "no server is ready"
+    for _ in ticks(seconds) if ready else ():
         try:
-            server = machine.connect(address, attempts=6)
-            with suppress(StoreError):  # It may be there already.
-                server.put(f"/{machine.bucket}")
-            return server.put(f"/{machine.bucket}/ready")
-        except StoreError as fault:
-            print(fault)
-    raise SystemExit("there is no bucket")
+            return _make_bucket(machine, ready)
+        except StoreError as error:
+            fault = str(error)
+    raise SystemExit(f"there is no bucket: {fault}")
+
+
+def _make_bucket(machine: Machine, servers: list[str]) -> None:
+    """A server says that it is ready while it still lacks a peer's drive, and may then miss that peer's
+    objects. So each must read what the one before it has written."""
+    with suppress(StoreError):  # It may be there already.
+        machine.connect(servers[0], attempts=1).put(f"/{machine.bucket}")
+    for writer, reader in itertools.pairwise([*servers, servers[0]]):
+        path = f"/{machine.bucket}/trials/{secrets.token_hex(8)}"
+        machine.connect(writer, attempts=3).put(path, b"trial")
+        machine.connect(reader, attempts=3).get(path)
+    machine.connect(servers[0], attempts=6).put(f"/{machine.bucket}/ready")
 
 
 def _start_node(machine: Machine, role: str, port: int, *options: object) -> None:

@@ -9,7 +9,9 @@
 | A job was killed while MinIO had its entry on one drive of two. Later jobs called the table damaged | Such an object is listed and blocks other puts, but only some reads find it | A listed entry is read up to 500 times. If its job never ended, the next job puts the same bytes again, which makes it whole |
 
 Writing other bytes over half an entry was rejected: a sound entry can look the same while the store lacks a quorum. With
-one drive's copy removed by hand, 7 of 20 reads found the object.
+one drive's copy removed by hand, 7 of 20 reads found the object. On one core, MinIO always hears the same drive first, and all 500 reads
+can fail. That is now a passing fault, and no longer a damaged table. A `CopyObject` found such an object 1,200 times of 1,200 on three cores, but a reader
+would need to write for that, so it was not built.
 
 **Tests.** `tests/store/replacing_test.cc` and `tests/delta/lasting_test.cc`.
 

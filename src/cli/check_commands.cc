@@ -108,6 +108,12 @@ void ReportVerdict(const tools::Verdict& verdict, bool is_whole, Console& consol
 
 bool WantsPart(const Share& share) { return share.is_named || !share.is_whole(); }
 
+// A scheduler that passes a part's JSON on may lay it out anew, which is harmless, or round its numbers.
+std::string ChecksumOf(const nlohmann::json& findings) {
+  return std::format("{:016x}",
+                     Hash(findings.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)));
+}
+
 // `subject` stands for all that the parts must have seen alike.
 void PrintPart(const char* command, const JobSpec& spec, uint64_t subject, Share share, const Json& findings,
                Console& console) {
@@ -118,7 +124,8 @@ void PrintPart(const char* command, const JobSpec& spec, uint64_t subject, Share
                     {"subject", std::format("{:016x}", subject)},
                     {"parts", share.parts}}},
                   {"part", share.part},
-                  {"findings", findings}});
+                  {"findings", findings},
+                  {"checksum", ChecksumOf(findings)}});
 }
 
 void RunStep(const VerifySettings& settings, const tools::VerifySteps& steps, Console& console) {
@@ -198,6 +205,8 @@ class Combiner {
       Refuse(std::format("{} is a part of another check, or of another result", url));
     if (!parts_.insert(output.at("part").get<uint32_t>()).second)
       Refuse(std::format("{} repeats a part", url));
+    if (output.at("checksum") != ChecksumOf(output.at("findings")))
+      Refuse(std::format("{} has been changed, as by a tool that rounds long numbers", url));
     if (check_.at("command") == "verify") return jury_->Hear(output.at("findings"));
     for (const auto& [name, sum] : output.at("findings").get<Sums>()) sums_[name] += sum;
   }

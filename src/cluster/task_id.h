@@ -13,7 +13,11 @@ struct TaskId {
   uint32_t index = 0;
 
   static TaskId Of(const Task& task) { return {task.step(), task.index()}; }
+  static TaskId Unpack(uint64_t packed) {
+    return {static_cast<uint32_t>(packed >> 32), static_cast<uint32_t>(packed)};
+  }
 
+  uint64_t Packed() const { return uint64_t{step} << 32 | index; }
   Task ToProto() const {
     Task task;
     task.set_step(step);

@@ -79,7 +79,5 @@ inline constexpr double kLongestUnsavedSeconds = 16 * kBeatSeconds;
 // Bad workers.
 inline constexpr double kSitOutSeconds = 16 * kBeatSeconds;  // After a first strike.
 inline constexpr double kStrikeHalfLifeSeconds = 15 * kHalfLifeSeconds;
-inline constexpr double kLatecomerSeconds = 60 * kBeatSeconds;
-inline constexpr double kDeathsApartSeconds = 4 * kBeatSeconds;  // Closer ones on one task count as one.
 
 }  // namespace nearjoin

@@ -9,6 +9,7 @@
 #include "delta/layout.h"
 #include "delta/ownership.h"
 #include "delta/strays.h"
+#include "store/url.h"
 
 namespace nearjoin::delta {
 namespace {
@@ -206,9 +207,12 @@ std::optional<std::string> GetListedEntry(Store& store, const std::string& url, 
     if (auto entry = GetEntry(store, url, version)) return entry;
     if (read == 0 &&
         !LogFiles(store.ListNames(std::format("{}/{}", url, kLogFolder))).entries.contains(version))
-      break;
+      return std::nullopt;
   }
-  return std::nullopt;
+  if (!IsS3(url)) return std::nullopt;
+  throw Error(ErrorKind::kUnavailable,
+              std::format("the store lists {}, but does not deliver it", LogFileUrl(url, version)),
+              "try again, or have the store repair that object");
 }
 
 void Advance(State& state, std::string_view entry) {

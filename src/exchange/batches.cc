@@ -62,8 +62,14 @@ std::shared_ptr<arrow::ArrayData> TakeColumn(const std::shared_ptr<arrow::ArrayD
   if (!plain) return Unwrap(TakeValues(*arrow::MakeArray(column), *indices))->data();
   const std::shared_ptr<arrow::Buffer> out = table::AllocateLarge(rows.size() * plain->row_bytes);
   char* next = out->mutable_data_as<char>();
-  plain->Visit(rows,
-               [&next, bytes = plain->row_bytes](const char* row) { next = CopyCell(row, bytes, next); });
+  if (plain->row_bytes == sizeof(uint64_t)) {
+    // So short a loop runs far enough ahead without prefetching.
+    for (const char* values = plain->values; const uint32_t row : rows)
+      next = CopyCell(values + row * sizeof(uint64_t), sizeof(uint64_t), next);
+  } else {
+    plain->Visit(
+        rows, [&next, bytes = plain->row_bytes](const char* row) { next = std::copy_n(row, bytes, next); });
+  }
   return PlainColumn(column->type, std::ssize(rows), out);
 }
 

@@ -77,6 +77,10 @@ std::vector<Picks> KeyedRows::PickFrom(std::span<const KeyedRows> tables, const 
 std::pair<Batch, size_t> KeyedRows::SelectFrom(std::span<const KeyedRows> tables, const Selection& selection,
                                                uint64_t most_bytes, Pool& pool) {
   const bool is_added_up = IsAddedUp(selection.table());
+  // Counts and tallies are read in hundreds of small parts, each of which would wait for the disk.
+  for (const KeyedRows& table : tables) {
+    if (is_added_up && table.on_scratch_) table.on_scratch_->PrefetchKeys();
+  }
   std::vector<Batch> pieces;
   std::vector<ScratchRows::Found> found;
   for (uint64_t bytes = 0; const KeyedRows& table : tables) {

@@ -18,6 +18,7 @@ constexpr uint64_t kPageBytes = 16 << 10;
 // Each page repeats a header for each column, and the plan allows only a little room for those.
 constexpr uint64_t kPageBytesPerHeaderByte = 16;
 constexpr uint64_t kBytesAtOnce = 256 << 10;
+constexpr uint64_t kPrefetchedKeyBytes = 4 * kMiB;
 
 // Calls back with each stretch of consecutive rows: where in `rows` it begins, and how many it has.
 void ForEachStretch(std::span<const uint32_t> rows, const auto& take) {
@@ -183,6 +184,11 @@ Batch ScratchRows::ReadRecords(std::span<const uint32_t> rows) const {
     }
   }
   return arrow::RecordBatch::Make(no_rows_->schema(), std::ssize(rows), std::move(columns));
+}
+
+void ScratchRows::PrefetchKeys() const {
+  if (const uint64_t bytes = file_.size() - offsets_.front(); bytes <= kPrefetchedKeyBytes)
+    file_.Prefetch(offsets_.front(), bytes);
 }
 
 void ScratchRows::Found::Prefetch() const {

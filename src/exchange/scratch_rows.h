@@ -52,6 +52,8 @@ class ScratchRows {
   };
   // For rows that were written in the order of their keys.
   Found Find(const Selection& selection) const;
+  // Has the disk bring all that is not vectors, if that is little.
+  void PrefetchKeys() const;
   // Joins the pieces, and reads each vector straight into its place.
   static Batch Complete(std::span<const Found> pieces);
 

@@ -193,6 +193,7 @@ std::optional<Snapshot> RecallBase(Store& store, const StoredIndex& index, const
     return std::nullopt;
 
   Snapshot base = indexed;
+  base.clear_facts();
   *base.mutable_spec() = table::WithoutListing(spec);
   base.set_attribute_schema(table::SchemaToBytes(fields));
   if (std::ranges::all_of(fields, [](const auto& field) { return field->type()->byte_width() > 0; })) {

@@ -1,18 +1,40 @@
 #include "index/index_files.h"
 
 #include <cmath>
+#include <set>
 
+#include "base/arithmetic.h"
+#include "base/count_up.h"
+#include "delta/deletion_vector.h"
 #include "plan/steps.h"
 #include "store/cached_store.h"
+#include "table/reading/open_file.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
 
+std::vector<CachedObject> CachedObjectsOf(const IndexInput& index) {
+  const std::string folder = index.lists_url().substr(0, index.lists_url().rfind('/') + 1);
+  std::vector<CachedObject> objects;
+  std::set<std::pair<uint32_t, std::string>> companions;
+  for (int number = 0; const uint32_t run : index.run_of_file()) {
+    const DataFile& file = index.table().files(number++);
+    objects.push_back({table::PinnedObject(file), run});
+    if (!file.deletion_vector().empty())
+      companions.emplace(run, folder + delta::DeletionVectorFileName(file.deletion_vector()));
+    if (const std::string& moves = index.moves_urls(static_cast<int>(run)); !moves.empty())
+      companions.emplace(run, moves);
+  }
+  for (const auto& [run, url] : companions) objects.push_back({{.url = url}, run});
+  return objects;
+}
+
 IndexFiles::IndexFiles(const Plan& plan, Cache* cache) : cache_(cache), is_join_(!plan.has_index()) {
   if (cache == nullptr) return;
+  objects_ = CachedObjectsOf(is_join_ ? *IndexOf(plan) : plan.index().earlier());
   std::vector<std::string> urls;
-  for (const DataFile& file : (is_join_ ? *IndexOf(plan) : plan.index().earlier()).table().files())
-    urls.push_back(file.url());
+  urls.reserve(objects_.size());
+  for (const auto& [object, run] : objects_) urls.push_back(object.url);
   use_ = cache->Begin(is_join_ ? plan.spec().index() : plan.spec().out(), urls);
 }
 
@@ -63,6 +85,28 @@ void IndexFiles::Write(Store& store, const std::function<void(Store&)>& write) c
   if (cache_ == nullptr) return write(store);
   CachedStore cached(store, *cache_, use_);
   write(cached);
+}
+
+void IndexFiles::KeepCompanion(Store& store, const std::string& url, std::string_view bytes) const {
+  if (cache_ != nullptr) CachedStore(store, *cache_, use_).KeepWhole(url, bytes);
+}
+
+std::vector<uint32_t> IndexFiles::PiecesLacking(uint32_t object) const {
+  if (cache_ == nullptr) return {};
+  const ObjectInfo& info = objects_.at(object).object;
+  std::vector<uint32_t> pieces = CountUpTo(std::max<uint64_t>(DivideUp(info.size, Cache::kPieceBytes), 1));
+  std::erase_if(pieces, [&](uint32_t piece) { return cache_->Has(use_, {info, piece}); });
+  return pieces;
+}
+
+std::string IndexFiles::Lend(uint32_t object, uint32_t piece) const {
+  return cache_ == nullptr ? "" : cache_->ReadWhole(use_, {objects_.at(object).object, piece});
+}
+
+bool IndexFiles::Borrow(uint32_t object, uint32_t piece, std::string_view bytes) const {
+  const Cache::Piece borrowed{objects_.at(object).object, piece};
+  cache_->Offer(use_, borrowed, bytes, /*is_from_cache=*/true);
+  return cache_->Has(use_, borrowed);
 }
 
 }  // namespace nearjoin

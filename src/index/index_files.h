@@ -10,6 +10,13 @@
 
 namespace nearjoin {
 
+// What caches keep of an index: its files, and then its deletion vectors and its moves.
+struct CachedObject {
+  ObjectInfo object;  // As a Cache::Piece has it.
+  uint32_t run;
+};
+std::vector<CachedObject> CachedObjectsOf(const IndexInput& index);
+
 class IndexFiles {
  public:
   // The plan builds an index, or has an IndexOf. The cache may be null.
@@ -24,11 +31,21 @@ class IndexFiles {
   bool HasMiddleOf(const Snapshot& table, const RowRange& range) const;
   // What `write` stores is also kept in the cache.
   void Write(Store& store, const std::function<void(Store&)>& write) const;
+  // For one that this worker has just stored.
+  void KeepCompanion(Store& store, const std::string& url, std::string_view bytes) const;
+
+  // The rest moves pieces between caches. Objects are numbered as by CachedObjectsOf.
+  std::vector<uint32_t> PiecesLacking(uint32_t object) const;
+  // Empty if the cache lacks it.
+  std::string Lend(uint32_t object, uint32_t piece) const;
+  // False if the cache has no room.
+  bool Borrow(uint32_t object, uint32_t piece, std::string_view bytes) const;
 
  private:
   Cache* cache_;
   Cache::Use use_{};
   bool is_join_;
+  std::vector<CachedObject> objects_;
   mutable RecentObjects companions_;  // Every chunk of a run needs its deletion vectors and its moves.
 };
 

@@ -30,6 +30,8 @@ constexpr uint64_t kListsSeal = 1;
 // What nearjoin last left in the table. Formats 1 and 2 have neither property, and format 3 has the first.
 constexpr const char* kRowsProperty = "nearjoin.rows";
 constexpr const char* kFilesProperty = "nearjoin.files";
+// The revision whose moves count, or "none". Others may have left theirs in the same folder.
+constexpr const char* kMovesProperty = "nearjoin.moves";
 
 std::vector<std::string> WordsOfName(const std::string& path) {
   return absl::StrSplit(path.substr(path.rfind('/') + 1), absl::ByAnyChar("-."));
@@ -137,12 +139,14 @@ std::optional<IndexFileName> IndexFileName::Parse(const std::string& path) {
   return std::nullopt;
 }
 
-std::string MovesFileName::Format() const { return std::format("_moves-run-{}.parquet", run); }
+std::string MovesFileName::Format() const { return std::format("_moves-run-{}-{}.parquet", run, revision); }
 
 std::optional<MovesFileName> MovesFileName::Parse(const std::string& path) {
   const std::vector<std::string> words = WordsOfName(path);
   MovesFileName name;
-  if (words.size() == 4 && words[0] == "_moves" && absl::SimpleAtoi(words[2], &name.run)) return name;
+  if (words.size() == 5 && words[0] == "_moves" && absl::SimpleAtoi(words[2], &name.run) &&
+      absl::SimpleAtoi(words[3], &name.revision))
+    return name;
   return std::nullopt;
 }
 
@@ -156,10 +160,14 @@ std::string IndexFileName::Stats() const {
 
 std::map<std::string, std::string> IndexProperties(const Outcome& outcome) {
   uint64_t marks = 0;
-  for (const Part& part : outcome.parts())
+  std::string moves = "none";
+  for (const Part& part : outcome.parts()) {
     marks += part.is_companion() ? 0 : MarkOf(part.path(), part.rows());
+    if (const auto name = MovesFileName::Parse(part.path())) moves = std::to_string(name->revision);
+  }
   return {{kRowsProperty, std::to_string(outcome.status().report().result_rows())},
-          {kFilesProperty, std::to_string(marks)}};
+          {kFilesProperty, std::to_string(marks)},
+          {kMovesProperty, moves}};
 }
 
 bool IsIntact(const StoredIndex& index) {
@@ -171,7 +179,7 @@ bool IsIntact(const StoredIndex& index) {
   }
   const auto left = index.table.properties.find(kFilesProperty);
   return index.manifest.format_version() == kIndexVersion && left != index.table.properties.end() &&
-         left->second == std::to_string(marks);
+         left->second == std::to_string(marks) && index.table.properties.contains(kMovesProperty);
 }
 
 std::optional<StoredIndex> FindIndex(Store& store, const std::string& url, std::optional<int64_t> version) {
@@ -220,9 +228,11 @@ IndexInput OpenIndex(Store& store, const StoredIndex& index, const std::vector<s
     input.add_bytes_of_file(__uint128_t{name.bytes} * file.rows() / std::max<uint64_t>(name.rows, 1));
   }
   std::vector<std::string> moves(input.run_keys_size());
+  const std::string& revision = index.table.properties.at(kMovesProperty);
   for (const ObjectInfo& file : store.List(index.companions)) {
     const auto name = MovesFileName::Parse(file.url);
-    if (name && name->run < moves.size()) moves[name->run] = file.url;
+    if (name && name->run < moves.size() && std::to_string(name->revision) == revision)
+      moves[name->run] = file.url;
   }
   input.mutable_moves_urls()->Assign(moves.begin(), moves.end());
   return input;

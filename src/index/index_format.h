@@ -62,6 +62,7 @@ struct IndexFileName {
 // The fields in the name of the companion file that holds a run's moves.
 struct MovesFileName {
   uint32_t run = 0;
+  uint32_t revision = 0;  // Of the plan. Under other chunks, the copies of a frequent row pair up otherwise.
 
   std::string Format() const;
   static std::optional<MovesFileName> Parse(const std::string& path);

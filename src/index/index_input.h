@@ -26,6 +26,7 @@ class IndexReader {
   Rows Read(Store& store, const RowRange& range, Counters& counters) const;
   // Whether the cache seems to have that range.
   bool IsCached(const RowRange& range) const { return files_.HasMiddleOf(index_.table(), range); }
+  const IndexFiles& files() const { return files_; }
   // For such a layout. See FetchVectors.
   void Fetch(Store& store, std::span<const StoredVector> vectors, char* out, Counters& counters) const;
 

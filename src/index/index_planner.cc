@@ -172,13 +172,12 @@ IndexPlan PlanFirstIndex(const Plan& plan) {
   return index;
 }
 
-IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool) {
+IndexPlan PlanIndex(Store& store, const Plan& plan, const std::optional<StoredIndex>& earlier,
+                    Pool& store_pool) {
   const JobSpec& spec = plan.spec();
   const std::vector<std::string> columns = IndexSchema(plan.base())->field_names();
   IndexPlan index = PlanFirstIndex(plan);
   IndexManifest& manifest = *index.mutable_manifest();
-  const auto earlier =
-      plan.pinned_version() < 0 ? std::nullopt : FindIndex(store, spec.out(), plan.pinned_version());
   if (earlier && CanKeepLists(earlier->manifest, manifest, plan.base())) {
     manifest.set_lists(earlier->manifest.lists());
     index.set_earlier_lists_url(earlier->companions + "/" + kListsFile);

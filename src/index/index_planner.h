@@ -5,6 +5,7 @@
 
 #include "base/pool.h"
 #include "base/reading_room.h"
+#include "index/index_format.h"
 #include "partition/findings.h"
 #include "plan/plan.pb.h"
 #include "store/store.h"
@@ -12,7 +13,8 @@
 namespace nearjoin {
 
 // The plan has its base and its pinned output. Writes nothing.
-IndexPlan PlanIndex(Store& store, const Plan& plan, Pool& store_pool);
+IndexPlan PlanIndex(Store& store, const Plan& plan, const std::optional<StoredIndex>& earlier,
+                    Pool& store_pool);
 // The same as if there were no earlier index.
 IndexPlan PlanFirstIndex(const Plan& plan);
 

@@ -33,6 +33,10 @@ std::string CentroidTable(const StoredTree& tree) {
                                       arrow::field(kIndexVectorColumn, arrow::list(arrow::float64()))}));
 }
 
+void WriteCentroids(const Plan& plan, const StoredLists& lists, Store& store, Receipt& receipt) {
+  WriteCompanion(store, plan, kCentroidsFile, CentroidTable(ivf::TreeOf(lists.lists())), receipt);
+}
+
 std::string CompanionUrl(const Plan& plan, const char* name) {
   return std::format("{}/{}/{}", PartRoot(plan), CompanionFolder(plan), name);
 }
@@ -78,26 +82,21 @@ TrainedLists WriteCompanions(const Plan& plan, std::span<const Batch> inputs, co
   const IndexPlan& index = plan.index();
   std::optional<StoredLists> earlier;
   if (!index.earlier_lists_url().empty()) earlier = ReadLists(resources.store, index.earlier_lists_url());
-  TrainedLists trained;
-  if (earlier && index.keeps_lists()) {
-    *trained.mutable_stored() = std::move(*earlier);
-    trained.set_kept(true);
-  } else {
-    trained = Train(plan, inputs, std::move(earlier), resources.pool);
-  }
-
-  const auto write = [&](const char* name, const std::string& bytes) {
-    WriteCompanion(resources.store, plan, name, bytes, receipt);
-  };
-  write(kListsFile, SealLists(trained.stored()));
+  TrainedLists trained = Train(plan, inputs, std::move(earlier), resources.pool);
+  WriteCompanion(resources.store, plan, kListsFile, SealLists(trained.stored()), receipt);
   // An attempt by an earlier version may have stored other lists, and those are the ones that readers get.
   StoredLists first = ReadLists(resources.store, CompanionUrl(plan, kListsFile));
   if (first.SerializeAsString() != trained.stored().SerializeAsString()) {
     *trained.mutable_stored() = std::move(first);
     trained.set_kept(false);
   }
-  write(kCentroidsFile, CentroidTable(ivf::TreeOf(trained.stored().lists())));
+  WriteCentroids(plan, trained.stored(), resources.store, receipt);
   return trained;
+}
+
+void CopyLists(const Plan& plan, const StoredLists& lists, Store& store, Receipt& receipt) {
+  WriteCompanion(store, plan, kListsFile, SealLists(lists), receipt);
+  WriteCentroids(plan, lists, store, receipt);
 }
 
 Batch SampleOfNewRows(const Plan& plan, const Batch& listed) {

@@ -6,9 +6,11 @@
 
 namespace nearjoin {
 
-// Learns the index's lists as Train does, unless the plan keeps them, and writes them.
+// Learns the index's lists as Train does, and writes them.
 TrainedLists WriteCompanions(const Plan& plan, std::span<const Batch> inputs, const Resources& resources,
                              Receipt& receipt);
+// In place of that, if the plan keeps the earlier lists.
+void CopyLists(const Plan& plan, const StoredLists& lists, Store& store, Receipt& receipt);
 
 // The few of a chunk's listed rows by which a refresh that keeps its lists tells how well they suit.
 Batch SampleOfNewRows(const Plan& plan, const Batch& listed);

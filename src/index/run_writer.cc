@@ -91,7 +91,7 @@ class RunWriter {
       Keep(file, std::span(present).subspan(kept_rows, file.rows()));
       kept_rows += file.rows();
     }
-    if (!vectors_.bytes().empty()) WriteCompanion(store_, plan_, vectors_.name(), vectors_.bytes(), receipt_);
+    if (!vectors_.bytes().empty()) WriteBeside(vectors_.name(), vectors_.bytes());
     WriteMoves(stored.first(kept_rows), present);
     if (kept_rows < present.size())
       Rewrite(run.ReadRowsFrom(kept_rows), std::span(present).subspan(kept_rows));
@@ -163,15 +163,12 @@ class RunWriter {
       moves.to.push_back(present[row]);
     }
     if (moves.from.empty()) return;
-    const std::string bytes = EncodeMoves(std::move(moves));
-    if (WriteCompanion(store_, plan_, MovesFileName{run_}.Format(), bytes, receipt_)) return;
-    // Under another revision's chunks, the copies of a row that repeats very often may have paired up
-    // otherwise.
-    if (plan_.revision() > 0 &&
-        store_.Get(PartRoot(plan_) + "/" + receipt_.parts().rbegin()->path()).value_or(bytes) != bytes) {
-      throw Error(ErrorKind::kInput, "the refresh was planned again for other workers, and cannot go on",
-                  "run `nearjoin index` again");
-    }
+    WriteBeside(MovesFileName{run_, plan_.revision()}.Format(), EncodeMoves(std::move(moves)));
+  }
+
+  void WriteBeside(const std::string& name, const std::string& bytes) {
+    if (WriteCompanion(store_, plan_, name, bytes, receipt_))
+      files_.KeepCompanion(store_, PartRoot(plan_) + "/" + receipt_.parts().rbegin()->path(), bytes);
   }
 
   void Rewrite(const Batch& stored, std::span<const uint64_t> present) {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "delta/log.h"
 #include "index/moves.h"
 #include "table/file/columns.h"
+#include "table/reading/deleted_rows.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -44,9 +44,10 @@ std::vector<uint64_t> StoredRun::PresentSourceRows(std::span<const uint64_t> sto
     for (size_t move = 0; uint64_t& number : present) {
       if (move < moves.from.size() && moves.from[move] == number) number = moves.to[move++];
     }
-    for (int file = 0; file < files().size(); ++file) {
-      for (const uint64_t row : delta::ReadDeletedRows(store, plan_.spec().out(), deletion_vectors_[file]))
-        present.at(files()[file].first_position() + row) = kRemoved;
+    for (size_t number = 0; DataFile file : files()) {
+      file.set_deletion_vector(deletion_vectors_[number++]);
+      for (const uint64_t row : table::DeletedRows(store, table_, file))
+        present.at(file.first_position() + row) = kRemoved;
     }
   });
   return present;

@@ -55,16 +55,13 @@ uint32_t ListsToSieve(uint64_t base_rows, double recall) {
                             kFewestLists * std::max(1.0, RelativeProbesFor(recall)), kMostLists);
 }
 
-bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t dims, uint32_t lists, double rivals,
-                  double recall) {
+bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t lists, double rivals, double recall) {
   // Costs for each base row, in pairs sieved. The queries that meet it fall by about this share.
   constexpr double kSavedShare = 0.5;
   constexpr double kWeighList = 1.5;
   constexpr double kSecondCopy = 6000;
-  // A cluster must move both copies, which only many queries repay. But a base that one machine holds is
-  // seldom moved. Among few lists, spilling saves few pairs.
-  const bool gains_much = recall > 0.97 || (base_rows * dims <= 1024 * kMiB && lists >= 1024);
-  const uint64_t most_rows_per_query = gains_much ? 8 : 4;
+  // A cluster must move both copies, which only many queries repay.
+  const uint64_t most_rows_per_query = recall > 0.97 ? 8 : 4;
   const double probes = std::min<double>(lists, rivals * RelativeProbesFor(recall));
   return base_rows <= most_rows_per_query * queries && SuitsSieve(base_rows, lists, rivals, kManyPairs) &&
          kSavedShare * probes / lists * static_cast<double>(queries) > kWeighList * lists + kSecondCopy;

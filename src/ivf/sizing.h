@@ -25,8 +25,7 @@ bool SievingPays(uint64_t queries, uint32_t k, uint64_t base_rows, uint32_t list
 // As many lists as are long enough for a sieve, unless the recall would then need most of them.
 uint32_t ListsToSieve(uint64_t base_rows, double recall);
 // Whether the queries repay a second list for each row, which also needs a sieve.
-bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t dims, uint32_t lists, double rivals,
-                  double recall);
+bool SpillingPays(uint64_t queries, uint64_t base_rows, uint32_t lists, double rivals, double recall);
 
 // For Router::Surround. A spilled row is seldom far from a query in both of its lists.
 double SpilledBreadthFor(double recall);

@@ -62,6 +62,7 @@ Pinned PinEverything(Plan& plan, Output& output, bool may_defer, const Submissio
       },
       [&] {
         pinned.inputs = ListInputs(store, submission.spec, store_pool);
+        FindEarlierIndex(pinned.inputs, opened, store, store_pool);
         if (!may_defer || !DeferOpening(opened, pinned.inputs, store, store_pool))
           PinInputs(opened, pinned.inputs, store, store_pool);
       }};

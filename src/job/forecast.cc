@@ -4,7 +4,10 @@
 #include <cmath>
 #include <utility>
 
+#include "job/replanning.h"
+#include "partition/base_sample.h"
 #include "plan/steps.h"
+#include "planner/experience.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -24,20 +27,29 @@ constexpr double kOverdueShare = 0.25;
 // A block counts as no further than this until it has a receipt.
 constexpr double kUnfinishedShare = 0.95;
 // Of the predicted scoring: the first sweep of APPROX, and a sweep for the carried columns.
-constexpr double kFirstProbesShare = 2.0 / 3;
+constexpr double kFirstProbesShare = 0.85;
 constexpr double kFetchingShare = 0.25;
 
 double LeftOf(double predicted, double elapsed) {
   return std::max(predicted - elapsed, kOverdueShare * elapsed);
 }
 
+double StoreSeconds(const Plan& plan, const Snapshot& table, const auto& ranges) {
+  uint64_t rows = 0;
+  for (const RowRange& range : ranges) rows += range.count();
+  return static_cast<double>(rows * SampledRowBytes(table)) / SpeedsOf(plan.fleet(), plan.spec()).store_bytes;
+}
+
 }  // namespace
 
-Forecast::Forecast(const Plan& plan)
+Forecast::Forecast(const Plan& plan, double straggling)
     : plan_(plan),
       has_two_sweeps_(FindStep(plan, Step::PROBE_FURTHER).has_value()),
+      straggling_(straggling),
+      query_seconds_(StoreSeconds(plan, plan.queries(), plan.query_ranges())),
+      base_seconds_(StoreSeconds(plan, plan.base(), plan.chunks())),
       steps_(plan.steps_size()),
-      workers_(plan.layout().most_workers() > 0 ? plan.layout().most_workers() : plan.fleet().workers()) {
+      workers_(PlannedCrew(plan)) {
   for (uint32_t step = 0; step < steps_.size(); ++step) {
     if (StepAt(plan, step).urgency() >= Step::ON_DEMAND) Skip(step);
   }
@@ -49,6 +61,7 @@ void Forecast::CountFinished(const Receipt& receipt, bool resumed) {
   StepState& state = steps_[step];
   state.finished_pairs += static_cast<double>(receipt.counters().pairs());
   state.pairs = std::max(state.pairs, state.finished_pairs);
+  state.finished_in_overrun += state.overrun_seconds > 0 ? 1 : 0;
   Advance(step, ++state.finished, !resumed);
   if (receipt.has_recall() && plan_.spec().match_on().empty())
     probed_share_ =
@@ -65,6 +78,10 @@ std::optional<double> Forecast::PairsOfTask(uint32_t step) const {
                            tasks;
   // The lightest blocks finish first, so the prediction counts as one block from each worker.
   return (state.finished_pairs + workers_ * predicted) / (state.finished + workers_);
+}
+
+bool Forecast::Overruns(uint32_t step) const {
+  return steps_[step].pairs > PairsOfTask(step).value_or(INFINITY) * StepAt(plan_, step).tasks();
 }
 
 void Forecast::CountPairs(uint64_t pairs) {
@@ -87,7 +104,9 @@ void Forecast::Advance(uint32_t step, double done, bool shows_pace) {
   if (gain <= 0) return;
   steps_[step].done += gain;
   has_advanced_ = true;
-  if (!shows_pace) return;
+  // The time of these is counted nowhere.
+  const bool is_beside_repair = planned.has_pass() && loading_for_ && loaded_pass_ == planned.pass();
+  if (!shows_pace || is_beside_repair || planned.has_overlaps()) return;
   Pace& pace = paces_[planned.kind()];
   pace.predicted_seconds += gain * PredictedSeconds(planned);
   pace.steps_seen += gain / planned.tasks();
@@ -99,8 +118,9 @@ void Forecast::Observe(std::span<const uint32_t> steps, bool loading, uint32_t w
   for (const uint32_t number : active_) {
     const Step& step = StepAt(plan_, number);
     if (step.has_pass()) pass = step.pass();
-    if (step.has_pass() && loading_for_) continue;
+    if ((step.has_pass() && loading_for_) || step.has_overlaps()) continue;
     steps_[number].seconds += seconds;
+    if (Overruns(number)) steps_[number].overrun_seconds += seconds;
     Pace& pace = paces_[step.kind()];
     const double kept =
         std::exp(-seconds / std::max(kRememberedSeconds, kRememberedShare * steps_[number].seconds));
@@ -153,6 +173,10 @@ double Forecast::WorkersOn(const Step& step) const {
 
 // The plan gives each sweep over the passes the time of all the scoring, which they in fact share.
 double Forecast::PredictedSeconds(const Step& step) const {
+  if (step.kind() == Step::READ_BASE || step.kind() == Step::READ_QUERIES) {
+    const double seconds = step.kind() == Step::READ_BASE ? base_seconds_ : query_seconds_;
+    return std::max(step.task_seconds(), seconds * WorkersOn(step) / std::max(step.tasks(), 1U));
+  }
   if (step.kind() == Step::FETCH_COLUMNS) return kFetchingShare * step.task_seconds();
   if (!has_two_sweeps_ || (step.kind() != Step::SCORE && step.kind() != Step::PROBE_FURTHER))
     return step.task_seconds();
@@ -173,16 +197,21 @@ double Forecast::Slowness(Step::Kind kind, double guess, double telling_share) c
 
 double Forecast::SecondsOfTasks(const Step& step, double tasks) const {
   const bool follows_sweep = step.kind() == Step::PROBE_FURTHER || step.kind() == Step::FETCH_COLUMNS;
+  const double guess = step.has_pass() ? straggling_ : 1;
   const double slowness =
-      follows_sweep ? Slowness(step.kind(), Slowness(Step::SCORE, 1, kShareAgainstPlan), kShareAgainstSweep)
-                    : Slowness(step.kind(), 1, kShareAgainstPlan);
+      follows_sweep
+          ? Slowness(step.kind(), Slowness(Step::SCORE, guess, kShareAgainstPlan), kShareAgainstSweep)
+          : Slowness(step.kind(), guess, kShareAgainstPlan);
   return tasks * PredictedSeconds(step) * slowness / WorkersOn(step);
 }
 
 double Forecast::SecondsLeftOf(uint32_t step) const {
   const StepState& state = steps_[step];
   const double seconds = SecondsOfTasks(StepAt(plan_, step), StepAt(plan_, step).tasks() - state.done);
-  return state.done > 0 ? seconds : LeftOf(seconds, state.seconds);
+  // Once the pairs say that a step is over, only the rate at which its blocks finish tells more.
+  const double draining = state.overrun_seconds * (StepAt(plan_, step).tasks() - 1.0 * state.finished) /
+                          std::max(state.finished_in_overrun + workers_, 1U);
+  return state.done > 0 ? std::max(seconds, draining) : LeftOf(seconds, state.seconds);
 }
 
 double Forecast::PlannedSecondsToLoad() const {

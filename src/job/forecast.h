@@ -13,8 +13,8 @@ namespace nearjoin {
 
 class Forecast {
  public:
-  // The plan outlives it.
-  explicit Forecast(const Plan& plan);
+  // The plan outlives it. `straggling` is as in the cost model.
+  explicit Forecast(const Plan& plan, double straggling = 1);
 
   // The step will not run.
   void Skip(uint32_t step) { steps_[step].done = plan_.steps(static_cast<int>(step)).tasks(); }
@@ -38,6 +38,9 @@ class Forecast {
     double seconds = 0;
     double pairs = 0;
     double finished_pairs = 0;
+    // Since it has had more pairs than were predicted.
+    double overrun_seconds = 0;
+    uint32_t finished_in_overrun = 0;
   };
   // Of one kind of step. The older the work, the less it counts in the first two.
   struct Pace {
@@ -49,6 +52,7 @@ class Forecast {
 
   void Advance(uint32_t step, double done, bool shows_pace);
   std::optional<double> PairsOfTask(uint32_t step) const;
+  bool Overruns(uint32_t step) const;
   double WorkersOn(const Step& step) const;
   double PredictedSeconds(const Step& step) const;
   // How many times its predicted seconds a kind of step takes. It is `guess` until the job shows more.
@@ -61,6 +65,10 @@ class Forecast {
 
   const Plan& plan_;
   const bool has_two_sweeps_;
+  const double straggling_;
+  // What the store needs for each table.
+  const double query_seconds_;
+  const double base_seconds_;
   std::vector<StepState> steps_;
   std::map<Step::Kind, Pace> paces_;
   std::optional<double> probed_share_;  // Of the base, for each query.

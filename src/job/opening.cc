@@ -27,14 +27,19 @@ constexpr uint64_t kUsualFilesPerTask = 32;
 // Each task unpacks the whole listing, so tasks grow rather than pass this number, unless the fleet needs
 // more.
 constexpr uint64_t kMostTasks = 96;
+constexpr uint64_t kBytesPerListedFile = 800;  // In each task's memory.
 // A task mostly waits for the store.
 constexpr uint32_t kSpareTasksPerWorker = 3;
 constexpr double kSecondsPerFile = 0.05;
 constexpr double kSecondsToIndexValue = 50e-9;
 
+size_t FilesToOpen(const Input& input) {
+  return std::ranges::count(input.table.listing.files, std::string(), &table::ListedFile::facts);
+}
+
 size_t FilesIn(const Inputs& inputs) {
   size_t files = 0;
-  for (const Input& input : inputs.tables) files += input.table.listing.files.size();
+  for (const Input& input : inputs.tables) files += FilesToOpen(input);
   return files;
 }
 
@@ -108,6 +113,7 @@ void StoreRealPlan(const Plan& accepted, const Batch& surveys, Store& store, Poo
     const Batch rows = KeyedRows(surveys).Select(SelectRange(Selection::ROWS, number, number));
     for (const SurveyedFiles& some : MessagesIn<SurveyedFiles>(rows)) all.MergeFrom(some);
   }
+  FindEarlierIndex(inputs, accepted, store, store_pool);
 
   Plan plan = accepted;
   BeginRevision(plan);
@@ -157,7 +163,8 @@ bool DeferOpening(Plan& plan, const Inputs& inputs, Store& store, Pool& store_po
     *table.mutable_listing() = table::ToStored(input.table.listing);
     if (input.recalled) *table.mutable_recalled() = *input.recalled;
   }
-  if (inputs.index) opening.set_index_version(inputs.index->table.version);
+  if (inputs.index && plan.spec().kind() == JobSpec::JOIN)
+    opening.set_index_version(inputs.index->table.version);
   *guessed.mutable_opening() = Pack(opening);
   guessed.set_run_id(OpeningRunIdOf(plan));
   plan = std::move(guessed);
@@ -178,7 +185,9 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
   if (plan.has_index()) plan.mutable_index()->Clear();
   Layout& layout = *plan.mutable_layout();
   layout.set_fewest_workers(1);
-  layout.set_reads_per_worker(plan.fleet().threads() + kSpareTasksPerWorker);
+  const uint64_t task_bytes = kBytesPerListedFile * std::max<size_t>(FilesIn(inputs), 1);
+  layout.set_reads_per_worker(std::clamp<uint64_t>(plan.fleet().memory_bytes() / 2 / task_bytes, 1,
+                                                   plan.fleet().threads() + kSpareTasksPerWorker));
   layout.set_reads_per_fleet(FirstReadsOf(plan.fleet(), layout));
   const uint64_t slots =
       std::min(layout.reads_per_fleet(), plan.fleet().workers() * layout.reads_per_worker());
@@ -193,7 +202,8 @@ void LayOutOpening(Plan& plan, std::span<const Machine> machines) {
   Step& surveying = *plan.add_steps();
   for (int number = 0; const Input& input : inputs.tables) {
     Opening::Table& table = *opening.mutable_tables(number++);
-    table.set_tasks(DivideUp(input.table.listing.files.size(), files_per_task));
+    const size_t files = std::max<size_t>(FilesToOpen(input), input.table.listing.files.empty() ? 0 : 1);
+    table.set_tasks(DivideUp(files, files_per_task));
     surveying.set_tasks(surveying.tasks() + table.tasks());
   }
   opening.clear_machines();

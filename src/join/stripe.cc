@@ -13,6 +13,7 @@
 #include "join/row_filter.h"
 #include "join/score_bounds.h"
 #include "join/sketch.h"
+#include "kernel/prepare/preparation.h"
 #include "kernel/promise.h"
 #include "kernel/workers.h"
 #include "partition/assignment.h"
@@ -168,6 +169,9 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
   }
   sieves_ = plan.has_approx() && Sieves(plan, findings.lists());
   if (sieves_) input.centroids = CentroidsOf(findings.lists().tree());
+  // No sample can then vouch for a recall, so every query will meet every row.
+  if (plan.has_approx() && !sieves_ && plan.spec().nprobe() == 0 && kernel::AreHitsRare(input))
+    input.expected_share = 1;
   if (findings.spiller) input.twins = twins_ = OfEachKey(loaded, TwinOfKey, pool);
   if (columns_.match_keys.count > 0) {
     key_lists_.emplace(plan, loaded, list_of_row_, pool);

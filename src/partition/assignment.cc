@@ -1,8 +1,12 @@
 #include "partition/assignment.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "ivf/sizing.h"
 #include "partition/match_keys.h"
 #include "partition/small_batch.h"
+#include "plan/spec.h"
 #include "plan/steps.h"
 #include "table/snapshot.h"
 
@@ -26,8 +30,8 @@ Batch SparesOf(const Batch& originals) {
 
 bool SpillsWith(const Plan& plan, uint32_t lists, double rivals) {
   return MaySieve(plan) && !plan.approx().has_index() && lists > 1 && lists <= ivf::kMostSpilledLists &&
-         ivf::SpillingPays(ExpectedMatches(plan.queries()), ExpectedMatches(plan.base()), plan.base().dims(),
-                           lists, rivals, plan.spec().recall());
+         ivf::SpillingPays(ExpectedMatches(plan.queries()), ExpectedMatches(plan.base()), lists, rivals,
+                           plan.spec().recall());
 }
 
 }  // namespace
@@ -77,8 +81,21 @@ bool MaySieve(const Plan& plan) {
 
 bool MaySpill(const Plan& plan) { return SpillsWith(plan, ListsOf(plan), /*rivals=*/ListsOf(plan)); }
 
+bool HasTightThreshold(const Plan& plan, const Lists& lists) {
+  constexpr double kShareOfSpread = 0.4;  // A cosine of about 0.87, among text embeddings.
+  const Metric metric = MetricOf(plan.spec());
+  const double threshold = ThresholdOf(plan.spec());
+  if (!std::isfinite(threshold) || metric == Metric::kDot || plan.spec().nprobe() > 0 ||
+      lists.spreads().empty())
+    return false;
+  std::vector spreads(lists.spreads().begin(), lists.spreads().end());
+  std::ranges::sort(spreads);
+  const double squared_distance = metric == Metric::kL2 ? threshold * threshold : 2 * (1 - threshold);
+  return squared_distance < kShareOfSpread * spreads[spreads.size() / 2];
+}
+
 bool Sieves(const Plan& plan, const Lists& lists) {
-  return MaySieve(plan) &&
+  return MaySieve(plan) && !HasTightThreshold(plan, lists) &&
          ivf::SievingPays(ExpectedMatches(plan.queries()), plan.spec().k(), ExpectedMatches(plan.base()),
                           lists.spreads_size(), lists.rivals());
 }

@@ -17,6 +17,8 @@ constexpr uint32_t kChunksPerEarlyOne = 8;
 constexpr uint64_t kEarlyRowsPerStripe = 4000;
 // About one chunk for each worker. Those are read side by side, so counting them all costs little time.
 constexpr uint64_t kStripesPerFirstChunk = 3;
+// The deal waits for the slowest of its chunks, and more than these make it hardly any truer.
+constexpr uint64_t kPlentyOfChunks = 512;
 // In bytes, as multiples of the mean. The plan has room for the first. An early deal needs some to spare.
 constexpr double kLargestStripe = 9.0 / 8;
 constexpr double kLargestStripeDealt = 1.1;
@@ -48,8 +50,9 @@ uint32_t EarlyChunks(const Plan& plan) {
   const uint64_t all = plan.chunks_size();
   const uint64_t stripes = uint64_t{plan.layout().stripes()} * plan.layout().passes();
   const uint64_t telling = DivideUp(kEarlyRowsPerStripe * stripes, plan.layout().chunk_rows());
-  return std::max<uint64_t>(DivideUp(all, kChunksPerEarlyOne),
-                            std::min({telling, stripes / kStripesPerFirstChunk, all}));
+  const uint64_t plenty = std::max(kPlentyOfChunks, 2 * telling);
+  return std::max(std::min<uint64_t>(DivideUp(all, kChunksPerEarlyOne), plenty),
+                  std::min({telling, stripes / kStripesPerFirstChunk, all}));
 }
 
 StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCounts& first_counts) {
@@ -59,7 +62,8 @@ StoredDeal DealEarly(const Plan& plan, const Findings& findings, const ListCount
   double missed = 0;
   for (size_t list = 0; const uint32_t rows : sampled) {
     const double counted = list < first_counts.rows.size() ? first_counts.rows[list] : 0;
-    missed += std::max(0.0, rows / all_sampled - kUndercounted * counted / all_counted);
+    // Among thousands of stripes, what chance adds to the lists' samples would sum to a whole one.
+    missed += std::max(0.0, (rows - std::sqrt(rows)) / all_sampled - kUndercounted * counted / all_counted);
     ++list;
   }
   const Layout& layout = plan.layout();

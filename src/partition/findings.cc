@@ -29,7 +29,7 @@ Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, P
     more.trained = trained;
     more.tree = std::make_shared<const CentroidTree>(
         std::shared_ptr<StoredTree>(trained, lists.mutable_tree()), MostPackedBytes(plan.fleet()), pool);
-    if (Spills(plan, lists.spreads_size(), lists.rivals()))
+    if (Spills(plan, lists.spreads_size(), lists.rivals()) && !HasTightThreshold(plan, lists))
       more.spiller = std::make_shared<const ivf::Spiller>(lists, pool);
   } else if (kind == Step::CALIBRATE) {
     more.probing = std::make_shared<const Probing>(Parse<Probing>(found));

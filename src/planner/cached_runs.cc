@@ -8,6 +8,8 @@
 #include <unordered_map>
 
 #include "base/arithmetic.h"
+#include "index/index_files.h"
+#include "plan/steps.h"
 #include "store/cache.h"
 
 namespace nearjoin {
@@ -176,6 +178,24 @@ class Dealer {
   std::set<std::pair<double, uint32_t>> by_surplus_;
 };
 
+void AddLoans(const IndexInput& index, std::span<const uint32_t> stripe_of_run, const Fleet& fleet,
+              Layout& layout) {
+  std::unordered_map<uint32_t, std::vector<std::string_view>> keepers;
+  for (const CacheContents& cache : fleet.caches()) {
+    for (const uint32_t mark : cache.marks()) keepers[mark].push_back(cache.worker());
+  }
+  const std::vector<CachedObject> objects = CachedObjectsOf(index);
+  for (uint32_t number = 0; number < objects.size(); ++number) {
+    const auto& [object, run] = objects[number];
+    const auto& workers = keepers[Cache::MarkOf(object.url)];
+    if (workers.empty() || std::ranges::count(workers, HomeOf(layout, stripe_of_run[run])) > 0) continue;
+    Layout::Loan& loan = *layout.add_loans();
+    loan.set_stripe(stripe_of_run[run]);
+    loan.set_object(number);
+    loan.set_lender(workers[run % workers.size()]);
+  }
+}
+
 }  // namespace
 
 std::vector<RunHome> DealToHomes(const IndexInput& index, std::span<const uint64_t> sizes, const Fleet& fleet,
@@ -196,6 +216,7 @@ std::vector<uint32_t> DealToCaches(const IndexInput& index, std::span<const uint
         CutIntoRegions(own, DivideUp(layout.stripes() - home, homes.size()));
     for (size_t i = 0; i < runs.size(); ++i) stripe_of_run[runs[i]] = regions[i] * homes.size() + home;
   }
+  AddLoans(index, stripe_of_run, fleet, layout);
   return stripe_of_run;
 }
 

@@ -20,7 +20,7 @@ struct RunHome {
 std::vector<RunHome> DealToHomes(const IndexInput& index, std::span<const uint64_t> sizes, const Fleet& fleet,
                                  uint32_t parts, double tolerable_runs);
 
-// Returns the stripe of each run, and gives the layout its homes.
+// Returns the stripe of each run, and gives the layout its homes and its loans.
 std::vector<uint32_t> DealToCaches(const IndexInput& index, std::span<const uint64_t> sizes,
                                    const Fleet& fleet, Layout& layout);
 

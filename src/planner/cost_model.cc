@@ -40,6 +40,9 @@ constexpr double kDiskBytes = 500e6;        // A second.
 // On the clock, for each step that others wait for: leases, store round trips, and orders to every worker.
 constexpr double kStepSeconds = 0.03;
 constexpr double kStepSecondsPerWorker = 2e-4;
+constexpr double kCommitSecondsPerPart = 5e-4;
+// The standard deviation of the workers' times for their shares of a step, over the mean.
+constexpr double kWorkerSpread = 0.14;
 constexpr double kPackedShare = 0.85;  // Of a float's bytes, on the wire.
 constexpr double kResultRowBytes = 15;
 constexpr double kCarriedCandidateBytes = 24;
@@ -206,7 +209,7 @@ class Model {
     if (tuning_.block_rows() > 0) return tuning_.block_rows();
     const auto queries = static_cast<double>(shape_.queries);
     // Each block unpacks nearly all codes anew.
-    if (shape_.coded_bytes > 0) return workers > 1 ? 1024 : 4096;
+    if (shape_.coded_bytes > 0) return 4096;
     const bool is_probed = shape_.lists > 0 || shape_.has_keys;
     const double efficient =
         std::max(is_probed ? 1 << 15 : 1 << 13, 2048 * static_cast<int>(fleet_.threads()));
@@ -300,9 +303,10 @@ class Model {
     const double loaded_passes = Sweeps(layout) * (layout.passes() - 1) + 1;
     const double held_bytes = loads ? stripe_bytes * layout.stripes_per_worker() * loaded_passes : 0;
     const double read_bytes = ((loads ? shape_.all_base_bytes() : 0) + shape_.all_query_bytes()) / workers;
+    // Holders of codes read their own runs.
+    const bool is_gathered = layout.exchanges_base() && shape_.coded_bytes == 0;
     const double swapped_bytes =
-        workers == 1 ? 0
-                     : kPackedShare * held_bytes * (layout.exchanges_base() ? 1 : 1 - 1.0 / layout.copies());
+        workers == 1 ? 0 : kPackedShare * held_bytes * (is_gathered ? 1 : 1 - 1.0 / layout.copies());
 
     const uint32_t lists =
         shape_.lists_are_keys() || shape_.has_index ? 0 : shape_.lists + layout.arranging_lists();
@@ -311,18 +315,20 @@ class Model {
     const double decoding = std::max(
         read_bytes / speeds_.network_bytes,
         read_bytes * kReadPerByte / threads + (lists_base ? per_value(read_bytes, kAssignPerValue) : 0));
-    const double reading = std::max(read_bytes * workers / speeds_.store_bytes, decoding);
-    // An exchange reads while the lists are trained. Stripes of chunks need the lists first.
-    double& seconds = prediction.loading_seconds;
+    prediction.store_seconds = read_bytes * workers / speeds_.store_bytes;
+    const double reading = std::max(prediction.store_seconds, decoding);
+    // Rows are read while the lists are trained only if they can wait for them in a reader's memory.
+    const double overlap = layout.exchanges_base() && !layout.base_on_scratch() ? training : 0;
+    double& seconds = prediction.loading_seconds = training - overlap;
     if (!layout.exchanges_base()) {
-      seconds = training + std::max(reading, shipping(swapped_bytes));
+      seconds += std::max(reading, shipping(swapped_bytes));
     } else if (layout.deals_early()) {
       // Only the first pass is shipped during the reading.
       const double first = shipping(swapped_bytes) / loaded_passes;
-      seconds = std::max(reading, std::max(training, decoding) + first) +
-                (kLastSlotsShare + loaded_passes - 1) * first;
+      seconds += std::max(reading, std::max(overlap, decoding) + first) +
+                 (kLastSlotsShare + loaded_passes - 1) * first;
     } else {
-      seconds = std::max(reading, training) + shipping(swapped_bytes);
+      seconds += std::max(reading, overlap) + shipping(swapped_bytes);
     }
     const double readers =
         layout.exchanges_base()
@@ -396,6 +402,20 @@ class Model {
 };
 
 }  // namespace
+
+double Straggling(uint32_t workers) {
+  return 1 + kWorkerSpread * std::sqrt(2 * std::log(std::max(workers, 1U)));
+}
+
+Prediction WithWaits(Prediction prediction, const JobShape& shape, const Fleet& fleet) {
+  const Layout& layout = prediction.layout;
+  const double straggling = Straggling(layout.most_workers() > 0 ? layout.most_workers() : fleet.workers());
+  prediction.loading_seconds = std::lerp(prediction.store_seconds, prediction.loading_seconds, straggling);
+  prediction.scoring_seconds *= straggling;
+  prediction.committing_seconds +=
+      kCommitSecondsPerPart * static_cast<double>(shape.queries) / static_cast<double>(layout.block_rows());
+  return prediction;
+}
 
 Prediction Predict(const JobShape& shape, const Fleet& fleet, const Tuning& tuning, const Speeds& speeds) {
   Require(fleet.workers() > 0 && fleet.threads() > 0, "a worker with a thread");

@@ -27,6 +27,7 @@ struct Prediction {
   double loading_seconds = 0;
   double scoring_seconds = 0;
   double committing_seconds = 0;
+  double store_seconds = 0;  // Of the loading.
   // For one worker.
   uint64_t memory_bytes = 0;
   uint64_t scratch_bytes = 0;  // Once a quarter of them are lost.
@@ -37,6 +38,12 @@ struct Prediction {
   // If a quarter of the workers die at the start of scoring.
   double seconds_with_loss() const { return seconds() + scoring_seconds / 3 + layout.stripe_seconds(); }
 };
+
+// Work that is shared out ends with the slowest of the workers. That takes so many times as long as the mean.
+double Straggling(uint32_t workers);
+
+// Adds the waits that layouts have in common, which have no say in the choice among them.
+Prediction WithWaits(Prediction prediction, const JobShape& shape, const Fleet& fleet);
 
 // The quickest layout that also fits on three quarters of the workers.
 // Throws kUsage if there is none, with what the job needs and what there is.

@@ -15,7 +15,8 @@ Explanation ExplainTables(Store& store, const JobSpec& spec, const Fleet& fleet,
   *plan.mutable_spec() = spec;
   *plan.mutable_fleet() = fleet;
   PinInputs(plan, ListInputs(store, spec, store_pool), store, store_pool);
-  return {ShapeOf(plan), LayOutJoin(plan, speeds), plan};
+  const JobShape shape = ShapeOf(plan);
+  return {shape, WithWaits(LayOutJoin(plan, speeds), shape, fleet), plan};
 }
 
 Explanation ExplainSizes(const JobSpec& spec, uint64_t queries, uint64_t base_rows, uint32_t dims,
@@ -31,7 +32,7 @@ Explanation ExplainSizes(const JobSpec& spec, uint64_t queries, uint64_t base_ro
   plan.mutable_base()->set_dims(dims);
   if (const uint32_t lists = ListsToTrain(plan); lists > 0) plan.mutable_approx()->set_lists(lists);
   const JobShape shape = ShapeOf(plan);
-  return {shape, Predict(shape, fleet, spec.tuning(), speeds), plan};
+  return {shape, WithWaits(Predict(shape, fleet, spec.tuning(), speeds), shape, fleet), plan};
 }
 
 }  // namespace nearjoin

@@ -164,6 +164,7 @@ void PlaceRuns(const JobShape& shape, Plan& plan) {
       fitted->exclusions_on_scratch() != layout.exclusions_on_scratch())
     return;
   *layout.mutable_homes() = homely.homes();
+  *layout.mutable_loans() = homely.loans();
   layout.set_loads_per_worker(layout.reads_per_worker());
   layout.set_fewest_workers(fitted->fewest_workers());
   layout.set_max_stripes_per_worker(fitted->max_stripes_per_worker());

@@ -37,8 +37,8 @@ constexpr uint64_t kMostIndexRowsPerRowToRead = 4;
 constexpr uint64_t kFewestRowsToProbeForSmallBatch = 50'000;
 // More queries repay the preparing of a shard that prunes.
 constexpr uint64_t kMostExactQueriesForCodes = 2048;
-constexpr uint64_t kBytesWorthARequest = 2 * kMiB;  // To S3.
-constexpr uint64_t kBytesWorthACachedRead = 32 << 10;
+constexpr uint64_t kBytesWorthARequest = 2 * kMiB;    // To S3.
+constexpr uint64_t kBytesWorthACacheMiss = 32 << 10;  // On a file system. Several share one piece.
 
 bool MayApproximate(const Plan& plan) {
   return plan.spec().approx() && plan.spec().recall() < 1 && ExpectedMatches(plan.queries()) > 0 &&
@@ -159,9 +159,10 @@ bool CodesPay(const Plan& plan, const Fleet& fleet) {
   const uint64_t queries = ExpectedMatches(plan.queries());
   if (!plan.has_approx() && queries > kMostExactQueriesForCodes) return false;
   const Snapshot& index = IndexOf(plan)->table();
-  const uint64_t worth = IsS3(spec.index()) && !IsCached(index, fleet) ? kBytesWorthARequest
-                         : fleet.caches().empty()                      ? 0
-                                                                       : kBytesWorthACachedRead;
+  if (IsCached(index, fleet)) return true;
+  const uint64_t worth = IsS3(spec.index())       ? kBytesWorthARequest
+                         : fleet.caches().empty() ? 0
+                                                  : kBytesWorthACacheMiss;
   return kFetchesPerNeighbour * queries * NeighboursSought(spec) * worth <
          index.rows() * index.dims() * sizeof(float);
 }

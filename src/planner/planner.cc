@@ -56,6 +56,7 @@ uint64_t NameOfStripes(const Plan& plan) {
   spec.set_seed(plan.spec().seed());
   spec.set_nprobe(MaySieve(plan) ? 0 : 1);
   if (MaySpill(plan)) spec.set_recall(plan.spec().recall());
+  if (plan.has_approx()) spec.set_min_score(ThresholdOf(plan.spec()));
   spec.set_exclude_self(plan.spec().exclude_self());
   *spec.mutable_differ_on() = plan.spec().differ_on();
   *spec.mutable_match_on() = plan.spec().match_on();
@@ -183,7 +184,7 @@ bool LeavesOutFew(const Fleet& fleet, size_t machines) { return machines / 4 <= 
 void PinInputs(Plan& plan, const Inputs& inputs, Store& store, Pool& store_pool) {
   OpenInputs(plan, inputs, store, store_pool);
   if (plan.spec().kind() == JobSpec::JOIN) return ChooseMethod(store, plan, inputs.index, store_pool);
-  *plan.mutable_index() = PlanIndex(store, plan, store_pool);
+  *plan.mutable_index() = PlanIndex(store, plan, inputs.index, store_pool);
 }
 
 void RequireFit(const Plan& plan) { TimeOn(plan, plan.fleet()); }

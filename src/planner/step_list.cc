@@ -308,6 +308,7 @@ void ListIndexSteps(Plan& plan) {
   plan.mutable_chunks()->Assign(chunks.begin(), chunks.end());
   StepList steps(plan);
   const uint32_t training = steps.AddTraining();
+  if (plan.index().keeps_lists()) steps.Add(Step::COPY_LISTS, 1, "copying the index's lists", {training});
   const Step::Keeping keeping = KeepingOf(plan.layout().base_on_scratch());
   StepNumber matching;
   if (MatchPartitions(plan) > 0) {

@@ -18,18 +18,22 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A piece's file is a row of records, each a checksum and then a block.
-constexpr uint64_t kBlockBytes = 16 << 10;
+// A piece's file is a row of records, each a checksum and then a block. A block is about one vector, since
+// a small batch reads single ones.
+constexpr uint64_t kBlockBytes = 2 << 10;
 constexpr uint64_t kSumBytes = sizeof(uint64_t);
 constexpr uint64_t kRecordBytes = kSumBytes + kBlockBytes;
-constexpr uint64_t kBytesPerCall = 6 * kBlockBytes;
+constexpr uint64_t kBytesPerCall = 48 * kBlockBytes;
 
 uint64_t StoredBytes(uint64_t bytes) { return bytes + DivideUp(bytes, kBlockBytes) * kSumBytes; }
 
-// `start` is the block's place in the piece.
-uint64_t SumOf(const Cache::Piece& piece, uint64_t start, std::string_view block) {
-  const uint64_t place = Hash(piece.number * Cache::kPieceBytes + start, piece.object.size);
-  return Hash(block, Hash(piece.object.url, Hash(piece.object.version, place)));
+uint64_t SeedOf(const ObjectInfo& object, uint64_t size) {
+  return Hash(object.url, Hash(object.version, size));
+}
+
+// `start` is the block's place in the file.
+uint64_t SumOf(uint64_t seed, uint64_t start, std::string_view block) {
+  return Hash(Hash(block), Hash(start, seed));
 }
 
 bool MakePrivateFolder(const fs::path& folder) {
@@ -38,21 +42,38 @@ bool MakePrivateFolder(const fs::path& folder) {
   return chmod(folder.c_str(), S_IRWXU) == 0;
 }
 
-bool ReadPiece(const fs::path& path, const Cache::Piece& piece, uint64_t offset, std::span<char> out) {
+// Lets the disk fetch them side by side.
+void AskDiskFor(const posix::Descriptor& file, std::span<const Excerpts::Range> ranges) {
+  for (const auto& [offset, out] : ranges) {
+    const uint64_t first = offset % Cache::kPieceBytes / kBlockBytes;
+    const uint64_t blocks = DivideUp(offset % kBlockBytes + out.size(), kBlockBytes);
+    posix_fadvise(file.fd(), first * kRecordBytes, blocks * kRecordBytes, POSIX_FADV_WILLNEED);
+  }
+}
+
+bool ReadPiece(const fs::path& path, const Cache::Piece& piece, std::span<const Excerpts::Range> ranges) {
   const posix::Descriptor file(path, O_RDONLY | O_NOFOLLOW);
-  const uint64_t wanted_end = offset + out.size();
-  const uint64_t end =
-      std::min(RoundUp(wanted_end, kBlockBytes), piece.object.size - piece.number * Cache::kPieceBytes);
+  const uint64_t seed = SeedOf(piece.object, piece.object.size);
   std::string records;
-  for (uint64_t start = offset / kBlockBytes * kBlockBytes; start < end;) {
-    records.resize(StoredBytes(std::min(kBytesPerCall, end - start)));
-    if (posix::ReadSome(file, StoredBytes(start), records) != std::ssize(records)) return false;
-    for (size_t at = 0; at < records.size(); at += kRecordBytes, start += kBlockBytes) {
-      const std::string_view block = std::string_view(records).substr(at + kSumBytes, kBlockBytes);
-      const uint64_t sum = SumOf(piece, start, block);
-      if (std::memcmp(&sum, &records[at], kSumBytes) != 0) return false;
-      const uint64_t first = std::max(start, offset);
-      block.copy(&out[first - offset], wanted_end - first, first - start);
+  bool may_ask = ranges.size() > 1;
+  const auto read_at = [&](uint64_t place) {
+    if (may_ask && posix::ReadCached(file, place, records) == records.size()) return true;
+    if (std::exchange(may_ask, false)) AskDiskFor(file, ranges);
+    return posix::ReadSome(file, place, records) == std::ssize(records);
+  };
+  for (const auto& [offset, out] : ranges) {
+    const uint64_t wanted_end = offset + out.size();
+    const uint64_t end = std::min(RoundUp(wanted_end, kBlockBytes), piece.object.size);
+    for (uint64_t start = offset / kBlockBytes * kBlockBytes; start < end;) {
+      records.resize(StoredBytes(std::min(kBytesPerCall, end - start)));
+      if (!read_at(StoredBytes(start % Cache::kPieceBytes))) return false;
+      for (size_t at = 0; at < records.size(); at += kRecordBytes, start += kBlockBytes) {
+        const std::string_view block = std::string_view(records).substr(at + kSumBytes, kBlockBytes);
+        const uint64_t sum = SumOf(seed, start, block);
+        if (std::memcmp(&sum, &records[at], kSumBytes) != 0) return false;
+        const uint64_t first = std::max(start, offset);
+        block.copy(&out[first - offset], wanted_end - first, first - start);
+      }
     }
   }
   // The next process learns the order of use from this time.
@@ -64,12 +85,13 @@ bool WritePiece(const fs::path& path, const Cache::Piece& piece, std::string_vie
   // The folder may be deleted at any time.
   if (!MakePrivateFolder(path.parent_path())) return false;
   const posix::Descriptor file(path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, S_IRUSR | S_IWUSR);
+  const uint64_t seed = SeedOf(piece.object, std::max<uint64_t>(piece.object.size, bytes.size()));
   std::string records;
   for (uint64_t start = 0; start < bytes.size(); records.clear()) {
     for (const uint64_t end = std::min(start + kBytesPerCall, bytes.size()); start < end;
          start += kBlockBytes) {
       const std::string_view block = bytes.substr(start, kBlockBytes);
-      const uint64_t sum = SumOf(piece, start, block);
+      const uint64_t sum = SumOf(seed, piece.number * Cache::kPieceBytes + start, block);
       records.append(reinterpret_cast<const char*>(&sum), kSumBytes).append(block);
     }
     if (posix::WriteSome(file, records) != std::ssize(records)) return false;
@@ -140,7 +162,7 @@ bool Cache::Has(const Use& use, const Piece& piece) const {
   return entries_.contains(KeyOf(use, piece));
 }
 
-Cache::Found Cache::Read(const Use& use, const Piece& piece, uint64_t offset, std::span<char> out) {
+Cache::Found Cache::Read(const Use& use, const Piece& piece, std::span<const Excerpts::Range> ranges) {
   const Key key = KeyOf(use, piece);
   Entry entry{};
   if (const std::scoped_lock lock(mutex_); entries_.contains(key)) {
@@ -148,13 +170,30 @@ Cache::Found Cache::Read(const Use& use, const Piece& piece, uint64_t offset, st
     Remember(key, entry.bytes, entry.written);
   }
   if (entry.written == 0) return Found::kNothing;
-  if (ReadPiece(PathOf(key), piece, offset, out))
+  if (ReadPiece(PathOf(key), piece, ranges))
     return entry.written < use.began ? Found::kOfEarlierUse : Found::kOfThisUse;
   Discard(key);
   return Found::kNothing;
 }
 
-void Cache::Offer(const Use& use, const Piece& piece, std::string_view bytes) {
+std::string Cache::ReadWhole(const Use& use, const Piece& piece) {
+  std::unique_lock lock(mutex_);
+  const auto entry = entries_.find(KeyOf(use, piece));
+  if (entry == entries_.end()) return "";
+  const uint64_t stored = std::max(entry->second.bytes, kSumBytes);
+  lock.unlock();
+  ObjectInfo object = piece.object;
+  // The checksums cover the size, so they also tell if the piece's file has another length.
+  if (object.size == 0)
+    object.size = std::clamp<uint64_t>(stored - DivideUp(stored, kRecordBytes) * kSumBytes, 1, kPieceBytes);
+  const uint64_t start = piece.number * kPieceBytes;
+  std::string bytes(std::min(kPieceBytes, object.size - start), '\0');
+  const Excerpts::Range all{start, bytes};
+  if (Read(use, {object, piece.number}, {&all, 1}) == Found::kNothing) bytes.clear();
+  return bytes;
+}
+
+void Cache::Offer(const Use& use, const Piece& piece, std::string_view bytes, bool is_from_cache) {
   const Key key = KeyOf(use, piece);
   const uint64_t size = StoredBytes(bytes.size());
   std::unique_lock lock(mutex_);
@@ -167,7 +206,7 @@ void Cache::Offer(const Use& use, const Piece& piece, std::string_view bytes) {
   if (!fits) return;
   if (WritePiece(PathOf(key), piece, bytes)) {
     const std::scoped_lock again(mutex_);
-    if (entries_.contains(key)) return Remember(key, size, clock_);
+    if (entries_.contains(key)) return Remember(key, size, is_from_cache ? 1 : clock_);
   }
   Discard(key);
 }

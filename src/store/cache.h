@@ -28,7 +28,7 @@ class Cache {
     uint64_t began;
   };
   struct Piece {
-    const ObjectInfo& object;
+    const ObjectInfo& object;  // With no size, it is one piece, and its URL never has other content.
     uint64_t number;
   };
   enum class Found { kNothing, kOfThisUse, kOfEarlierUse };
@@ -44,11 +44,13 @@ class Cache {
   // Drops the table's other files.
   Use Begin(const std::string& table_url, std::span<const std::string> file_urls);
   bool Has(const Use& use, const Piece& piece) const;
-  // `offset` is within the piece. A damaged piece is dropped.
-  Found Read(const Use& use, const Piece& piece, uint64_t offset, std::span<char> out);
+  // The ranges of the file all lie in that piece. A damaged piece is dropped.
+  Found Read(const Use& use, const Piece& piece, std::span<const Excerpts::Range> ranges);
+  // Empty if it has none.
+  std::string ReadWhole(const Use& use, const Piece& piece);
   // Makes room by dropping what was used longest ago, but never what this use has read. So a table that is
-  // too large keeps a part of itself here.
-  void Offer(const Use& use, const Piece& piece, std::string_view bytes);
+  // too large keeps a part of itself here. A piece from another cache counts as of an earlier use.
+  void Offer(const Use& use, const Piece& piece, std::string_view bytes, bool is_from_cache = false);
   void Drop(const Use& use, const std::string& file_url);
 
  private:

@@ -17,8 +17,8 @@ void CachedStore::Read(const ObjectInfo& object, uint64_t offset, std::span<char
     const uint64_t piece = offset / kPieceBytes;
     const uint64_t within = offset % kPieceBytes;
     std::span<char> part = out.first(std::min(end, end_of(piece)) - offset);
-    if (const auto found = cache_.Read(use_, {object, piece}, within, part);
-        found != Cache::Found::kNothing) {
+    const Excerpts::Range range{offset, part};
+    if (const auto found = cache_.Read(use_, {object, piece}, {&range, 1}); found != Cache::Found::kNothing) {
       bytes_from_cache_ += found == Cache::Found::kOfEarlierUse ? part.size() : 0;
     } else if (!keeps_reads_) {
       return inner().Read(object, offset, out);
@@ -44,36 +44,53 @@ bool CachedStore::PutIfAbsent(const std::string& url, std::string_view bytes) {
   return true;
 }
 
+std::optional<std::string> CachedStore::Get(const std::string& url) {
+  urls_.insert(url);
+  if (std::string kept = cache_.ReadWhole(use_, {{.url = url}, 0}); !kept.empty()) return kept;
+  auto bytes = inner().Get(url);
+  if (bytes && keeps_reads_) KeepWhole(url, *bytes);
+  return bytes;
+}
+
+void CachedStore::KeepWhole(const std::string& url, std::string_view bytes) {
+  if (bytes.size() <= kPieceBytes) cache_.Offer(use_, {{.url = url}, 0}, bytes);
+}
+
 void CachedStore::ReadExcerpts(const std::vector<Excerpts>& all) {
-  constexpr uint32_t kRangesWorthAPiece = 2;
   std::vector<Excerpts> lacking;
   for (const auto& [object, ranges] : all) {
-    std::map<uint64_t, uint32_t> ranges_of_piece;
-    for (const Excerpts::Range& range : ranges) ++ranges_of_piece[range.offset / kPieceBytes];
-    Excerpts rest{object};
-    // A full cache may refuse it.
-    std::optional<uint64_t> fetched;
-    std::string whole;
+    urls_.insert(object.url);
+    std::map<uint64_t, std::vector<Excerpts::Range>> by_piece;
     for (const auto& [offset, out] : ranges) {
-      const uint64_t piece = offset / kPieceBytes;
-      const uint64_t within = offset % kPieceBytes;
-      const bool is_long = within + out.size() > kPieceBytes || out.size() >= kPieceBytes / 8;
-      if (is_long || (piece != fetched && cache_.Has(use_, {object, piece}))) {
+      if (offset % kPieceBytes + out.size() > kPieceBytes || out.size() >= kPieceBytes / 8) {
         Read(object, offset, out);
-      } else if (ranges_of_piece[piece] >= kRangesWorthAPiece) {
-        Require(offset + out.size() <= object.size, "a read within its file");
-        urls_.insert(object.url);
-        whole.resize(std::min(kPieceBytes, object.size - piece * kPieceBytes));
-        if (std::exchange(fetched, piece) != piece) Fetch(object, piece, whole);
-        bytes_ += whole.copy(out.data(), out.size(), within);
-      } else {
-        rest.ranges.push_back({offset, out});
-        bytes_ += out.size();
+        continue;
       }
+      Require(offset + out.size() <= object.size, "a read within its file");
+      bytes_ += out.size();
+      by_piece[offset / kPieceBytes].push_back({offset, out});
+    }
+    Excerpts rest{object};
+    for (const auto& [piece, own] : by_piece) {
+      if (!ReadWithin(object, piece, own)) rest.ranges.push_back(own.front());
     }
     if (!rest.ranges.empty()) lacking.push_back(std::move(rest));
   }
-  inner().ReadExcerpts(lacking);
+  if (!lacking.empty()) inner().ReadExcerpts(lacking);
+}
+
+bool CachedStore::ReadWithin(const ObjectInfo& object, uint64_t piece,
+                             std::span<const Excerpts::Range> ranges) {
+  if (ranges.size() == 1 && !cache_.Has(use_, {object, piece})) return false;
+  if (const auto found = cache_.Read(use_, {object, piece}, ranges); found != Cache::Found::kNothing) {
+    for (const auto& [offset, out] : ranges)
+      bytes_from_cache_ += found == Cache::Found::kOfEarlierUse ? out.size() : 0;
+    return true;
+  }
+  std::string whole(std::min(kPieceBytes, object.size - piece * kPieceBytes), '\0');
+  Fetch(object, piece, whole);
+  for (const auto& [offset, out] : ranges) whole.copy(out.data(), out.size(), offset % kPieceBytes);
+  return true;
 }
 
 void CachedStore::Fetch(const ObjectInfo& object, uint64_t first_piece, std::span<char> out) {

@@ -17,6 +17,9 @@ class CachedStore final : public StoreWrapper {
   void Read(const ObjectInfo& object, uint64_t offset, std::span<char> out) override;
   // The cache gets the object too. Nobody else writes that URL.
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override;
+  // These are for small objects whose URLs never have other content.
+  std::optional<std::string> Get(const std::string& url) override;
+  void KeepWhole(const std::string& url, std::string_view bytes);
   // A piece that the cache lacks is fetched whole only for several ranges.
   void ReadExcerpts(const std::vector<Excerpts>& all) override;
 
@@ -26,6 +29,8 @@ class CachedStore final : public StoreWrapper {
   void DropWhatWasRead();
 
  private:
+  // False for a lone range that the cache lacks.
+  bool ReadWithin(const ObjectInfo& object, uint64_t piece, std::span<const Excerpts::Range> ranges);
   // Reads whole pieces, and offers each to the cache.
   void Fetch(const ObjectInfo& object, uint64_t first_piece, std::span<char> out);
   void Offer(const ObjectInfo& object, uint64_t first_piece, std::string_view bytes);

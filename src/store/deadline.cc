@@ -82,9 +82,10 @@ struct Experience {
 
   [[noreturn]] void Fail(const std::string& url, const SilentMount& mount) {
     unanswered = {url, Now()};
-    throw Error(ErrorKind::kUnavailable,
-                std::format("the store has not answered for {:.0f} s about {}", Now() - mount.since, url),
-                "check the store, the mounts and the network");
+    throw Error(
+        ErrorKind::kUnavailable,
+        std::format("the store has not answered for at least {:.0f} s about {}", Now() - mount.since, url),
+        "check the store, the mounts and the network");
   }
 
   std::atomic<Deadlines> which = Deadlines::kNone;

@@ -9,6 +9,7 @@
 #include "join/exclusions.h"
 #include "join/result.h"
 #include "partition/match_keys.h"
+#include "plan/build.h"
 #include "plan/condition.h"
 #include "plan/spec.h"
 #include "table/file/columns.h"
@@ -83,7 +84,10 @@ std::optional<uint64_t> CountedMatches(const Input& input) {
 }  // namespace
 
 std::vector<Input> InputsOf(const JobSpec& spec) {
-  if (spec.kind() == JobSpec::INDEX) return {{.side = "base", .table = {spec.base()}, .is_joined = false}};
+  if (spec.kind() == JobSpec::INDEX)
+    return {{.side = "base",
+             .table = {.spec = spec.base(), .facts_generation = kBuildGeneration},
+             .is_joined = false}};
   const auto with_keys = [](TableSpec table, const std::vector<std::string>& keys) {
     table.mutable_columns()->Add(keys.begin(), keys.end());
     return table;
@@ -116,6 +120,13 @@ Inputs ListInputs(Store& store, const JobSpec& spec, Pool& store_pool) {
     NamingSide(input, [&] { table::LearnColumns(store, input.table.spec, input.table.listing); });
   });
   return inputs;
+}
+
+void FindEarlierIndex(Inputs& inputs, const Plan& plan, Store& store, Pool& store_pool) {
+  if (plan.spec().kind() != JobSpec::INDEX || plan.pinned_version() < 0) return;
+  inputs.index = FindIndex(store, plan.spec().out(), plan.pinned_version());
+  if (Input& base = inputs.tables.front(); inputs.index && !base.surveyed && !plan.spec().compact())
+    table::RecallFacts(store, inputs.index->manifest.base(), base.table, store_pool);
 }
 
 void OpenInputs(Plan& plan, const Inputs& inputs, Store& store, Pool& store_pool) {

@@ -22,12 +22,14 @@ struct Input {
 
 struct Inputs {
   std::vector<Input> tables;
-  std::optional<StoredIndex> index;  // Of a join.
+  std::optional<StoredIndex> index;  // That of a join, or the one that is refreshed.
 };
 
 // Each has the spec in which the job reads it, and no files yet.
 std::vector<Input> InputsOf(const JobSpec& spec);
 Inputs ListInputs(Store& store, const JobSpec& spec, Pool& store_pool);
+// For a build, finds the index that its output has pinned. Files that this knows need not be opened.
+void FindEarlierIndex(Inputs& inputs, const Plan& plan, Store& store, Pool& store_pool);
 
 // See the function of that name in table/opening/joined_tables.h.
 void NamingSide(const Input& input, const std::function<void()>& open);

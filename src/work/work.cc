@@ -36,6 +36,14 @@ Yield YieldOf(Product product, Receipt receipt = {}) {
 
 Yield YieldOf(const Batch& rows) { return YieldOf(Product{{Selection::ROWS, KeyedRows(rows)}}); }
 
+void IgnoringErrors(const std::function<void()>& calls) {
+  try {
+    calls();
+  } catch (const Error&) {
+    return;
+  }
+}
+
 Product WithCounts(const Batch& listed) {
   const ListCounts counts = ListCounts::OfRows(listed);
   return {{Selection::ROWS, KeyedRows(listed)}, {Selection::COUNTS, KeyedRows(counts.ToBatch())}};
@@ -81,10 +89,10 @@ Work::Work(Plan plan, const Resources& resources)
 }
 
 Yield Work::Run(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
-                uint64_t attempt) const {
+                uint64_t attempt, bool is_at_risk) const {
   const Step::Kind kind = StepAt(plan_, task.step()).kind();
   const auto run_in = [&](ReadingRoom& room) {
-    return Keep(task, Named(kind, Perform(task, findings, inputs, attempt, room)), findings);
+    return Keep(task, Named(kind, Perform(task, findings, inputs, attempt, is_at_risk, room)), findings);
   };
   if (!plan_.has_index() || (kind != Step::READ_BASE && kind != Step::DIGEST_BASE)) return run_in(room_);
   // A build holds no stripe, so a chunk of long rows can have the memory of the other reads too.
@@ -97,7 +105,7 @@ Yield Work::Run(const Task& task, const Findings& findings, const std::vector<Ba
 }
 
 Yield Work::Perform(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
-                    uint64_t attempt, ReadingRoom& room) const {
+                    uint64_t attempt, bool is_at_risk, ReadingRoom& room) const {
   const Step& step = StepAt(plan_, task.step());
   const Batch input = inputs.empty() ? nullptr : inputs.front();
   // A finding that this worker already has is returned as it is. The deal of the base is an exception: it may
@@ -117,8 +125,11 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
       return YieldOf(SampleProduct(plan_, ReadBaseSample(resources_.store, plan_, task.index())));
     case Step::TRAIN:
       return LearnLists(inputs);
+    case Step::COPY_LISTS:
+      CopyLists(plan_, findings.trained->stored(), resources_.store, receipt);
+      break;
     case Step::READ_QUERIES:
-      return ReadQueries(step, task.index());
+      return ReadQueries(step, task.index(), is_at_risk);
     case Step::BUNDLE_QUERIES:
       return YieldOf(input);
     case Step::ADD_COUNTS:
@@ -171,7 +182,10 @@ Yield Work::Perform(const Task& task, const Findings& findings, const std::vecto
 Yield Work::LearnLists(std::span<const Batch> inputs) const {
   Receipt receipt;
   TrainedLists trained;
-  if (plan_.has_index()) {
+  if (plan_.index().keeps_lists()) {
+    *trained.mutable_stored() = ReadLists(resources_.store, plan_.index().earlier_lists_url());
+    trained.set_kept(true);
+  } else if (plan_.has_index()) {
     trained = WriteCompanions(plan_, inputs, resources_, receipt);
   } else if (const IndexInput* index = IndexWithLists(plan_)) {
     *trained.mutable_stored() = ReadLists(resources_.store, index->lists_url());
@@ -181,19 +195,34 @@ Yield Work::LearnLists(std::span<const Batch> inputs) const {
   return YieldOf(BytesProduct(trained.SerializeAsString()), std::move(receipt));
 }
 
-Yield Work::ReadQueries(const Step& step, uint32_t range) const {
+// The stored keys only save time, so their errors are ignored.
+Batch Work::ListedQueries(const Rows& queries, uint32_t range, const Findings& findings,
+                          bool is_at_risk) const {
+  const std::string url = WaypointFile(plan_, Hash(plan_.run_id(), range));
+  Batch stored;
+  if (is_at_risk) IgnoringErrors([&] { stored = ReadStored(url); });
+  if (stored && std::cmp_equal(stored->num_rows(), queries.size())) {
+    const auto keys = KeysOf(*stored);
+    return WithKeys(queries.batch, {keys.begin(), keys.end()});
+  }
+  Batch listed = WithListKeys(plan_, queries, Columns::OfQueries(plan_.spec()), findings,
+                              plan_.has_approx() ? Precision::kRough : Precision::kBest, pool());
+  const Batch keys = DropColumns(listed, 0, listed->num_columns() - 1);
+  if (is_at_risk) IgnoringErrors([&] { resources_.store.PutUnsynced(url, SealBatch(keys, Hash(url))); });
+  return listed;
+}
+
+Yield Work::ReadQueries(const Step& step, uint32_t range, bool is_at_risk) const {
   Receipt receipt;
   const Rows queries = ReadAndList(resources_.store, room_, plan_, plan_.queries(),
                                    plan_.query_ranges(static_cast<int>(range)), receipt);
   receipt.set_queries_read(queries.size());
   const bool wants_answered = step.keeping() == Step::IN_STORE;
   if (wants_answered) receipt.Clear();  // The first reading has counted them.
-  return {std::move(receipt), [this, queries, wants_answered](const Findings& findings) {
+  return {std::move(receipt), [=, this](const Findings& findings) {
             Product product;
             if (plan_.layout().groups_queries()) {
-              product =
-                  WithCounts(WithListKeys(plan_, queries, Columns::OfQueries(plan_.spec()), findings,
-                                          plan_.has_approx() ? Precision::kRough : Precision::kBest, pool()));
+              product = WithCounts(ListedQueries(queries, range, findings, is_at_risk));
             } else {
               const auto positions = queries.positions();
               product.emplace(Selection::ROWS, WithKeys(queries.batch, {positions.begin(), positions.end()}));
@@ -431,11 +460,9 @@ std::optional<Waypoint> Work::ReadWaypoint(const std::string& url) const {
 }
 
 void Work::DeleteWaypoints(const std::vector<std::string>& urls) const {
-  try {
+  IgnoringErrors([&] {
     for (const std::string& url : urls) resources_.store.Delete(url);
-  } catch (const Error&) {
-    return;
-  }
+  });
 }
 
 Part Work::WriteSlice(const Task& task, const Block& block, const ResultSlice& slice,

@@ -45,9 +45,10 @@ class Work {
   uint64_t identity() const { return identity_; }
 
   // Runs any task but a block. `inputs` has the rows of each of its needs. `attempt` must be unique, as it
-  // names the files that the task writes.
-  Yield Run(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
-            uint64_t attempt) const;
+  // names the files that the task writes. If its product `is_at_risk`, it saves the queries' lists for the
+  // next try.
+  Yield Run(const Task& task, const Findings& findings, const std::vector<Batch>& inputs, uint64_t attempt,
+            bool is_at_risk = false) const;
   // Empty if the product's file is missing or damaged.
   std::optional<Batch> SelectStored(const Task& task, const Selection& selection) const;
 
@@ -56,6 +57,8 @@ class Work {
   bool IsCached(uint32_t chunk) const {
     return index_ && index_->IsCached(plan_.chunks(static_cast<int>(chunk)));
   }
+  // The plan has an IndexOf.
+  const IndexFiles& index_files() const { return index_->files(); }
   // Makes a slot of the selected rows, where the plan holds a stripe's values.
   HeldRows Hold(const std::vector<Batch>& pieces, const Selection& keys, const Findings& findings) const;
   HeldRows HoldOnScratch(std::span<const RowSlice> slot, const Findings& findings) const;
@@ -80,8 +83,9 @@ class Work {
 
  private:
   Yield Perform(const Task& task, const Findings& findings, const std::vector<Batch>& inputs,
-                uint64_t attempt, ReadingRoom& room) const;
-  Yield ReadQueries(const Step& step, uint32_t range) const;
+                uint64_t attempt, bool is_at_risk, ReadingRoom& room) const;
+  Batch ListedQueries(const Rows& queries, uint32_t range, const Findings& findings, bool is_at_risk) const;
+  Yield ReadQueries(const Step& step, uint32_t range, bool is_at_risk) const;
   Yield ReadExclusions(uint32_t range) const;
   Yield ReadBase(uint32_t chunk, const std::vector<Batch>& inputs, ReadingRoom& room) const;
   Yield DigestBase(uint32_t chunk, ReadingRoom& room) const;

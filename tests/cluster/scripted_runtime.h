@@ -71,6 +71,7 @@ class ScriptedRuntime final : public Runtime {
   void Send(const Address& to, Message message) override { sent_.push_back({to, std::move(message)}); }
   CpuSeconds Cpu() override { return cpu; }
   double SilentFor(const Address& peer) override {
+    if (before_look) before_look(peer);
     const auto heard = heard_at_.find(peer);
     return heard == heard_at_.end() ? std::numeric_limits<double>::infinity() : now_ - heard->second;
   }
@@ -87,6 +88,7 @@ class ScriptedRuntime final : public Runtime {
   Pool& store_pool() override { return inline_pool_; }
 
   CpuSeconds cpu;
+  std::function<void(const Address&)> before_look;  // At a peer's silence, which a network thread may end.
 
  private:
   struct Work {

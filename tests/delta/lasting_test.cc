@@ -47,7 +47,7 @@ TEST(Lasting, ASmallCheckpointTakesFewRequests) {
 class HalfStore : public MemoryStore {
  public:
   std::optional<std::string> Get(const std::string& url) override {
-    return url == half && ++reads_ % 20 != 0 ? std::nullopt : MemoryStore::Get(url);
+    return url == half && ++reads_ % reads_to_find != 0 ? std::nullopt : MemoryStore::Get(url);
   }
   bool PutIfAbsent(const std::string& url, std::string_view bytes) override {
     if (url == half && MemoryStore::Get(url) == bytes) half.clear();
@@ -55,6 +55,7 @@ class HalfStore : public MemoryStore {
   }
 
   std::string half;
+  int reads_to_find = 20;
 
  private:
   int reads_ = 0;
@@ -68,6 +69,15 @@ TEST(Lasting, TheNextJobMakesHalfAnEntryWhole) {
   EXPECT_EQ(Publish(store, kTable, Job(store, "next", 2)), 1);
   EXPECT_EQ(store.half, "");
   EXPECT_THAT(Paths(store, 0), ElementsAre("data/killed/0.pq"));
+}
+
+TEST(Lasting, HalfAnEntryThatNoReadFindsIsAPassingFault) {
+  HalfStore store;
+  store.half = LogFileUrl("s3://bucket/out", 0);
+  store.reads_to_find = 1'000'000;
+  store.Put(store.half, "{}");
+  EXPECT_THAT([&] { PinOutput(store, "s3://bucket/out"); },
+              Fails(ErrorKind::kUnavailable, "does not deliver"));
 }
 
 // As a versioned bucket, which lists a folder that holds only the marks of deleted objects.

@@ -102,8 +102,12 @@ def live_rows(delta):
 
 
 def read_rows(out):
+    return rows_of(read_table(out))
+
+
+def rows_of(result):
     """A result's rows as tuples, sorted."""
-    columns = [column.to_pylist() for column in read_table(out).columns]
+    columns = [column.to_pylist() for column in result.columns]
     return sorted(zip(*columns, strict=True), key=lambda row: (row[0], row[1] or 0))
 
 

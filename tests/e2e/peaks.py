@@ -5,6 +5,7 @@ import sys
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from harness import peak_mib
 
 # The kernel's own count misses no peak. It includes the parent's pages, so the parent is a small one.
 PRINT_PEAK = """
@@ -17,6 +18,13 @@ sys.exit(code)
 
 def noise(rows, dims, seed=0):
     return np.random.default_rng(seed).standard_normal((rows, dims), dtype=np.float32)
+
+
+def npy_tables(folder, query_rows, base_rows, dims):
+    """Returns the --queries and --base."""
+    np.save(folder / "queries.npy", noise(query_rows, dims, seed=1))
+    np.save(folder / "base.npy", noise(base_rows, dims))
+    return ["--queries", folder / "queries.npy", "--base", folder / "base.npy"]
 
 
 def texts(widths):
@@ -32,3 +40,16 @@ def run_within(nearjoin, mebibytes, *command, code=0):
     run.stdout, _, peak = run.stdout.rstrip().rpartition("\n")
     assert int(peak) <= mebibytes
     return run
+
+
+def peaks_on_many_files(start_cluster, folder, files, mebibytes):
+    """Those of four workers, in ascending order, after a join with a base of one-row files."""
+    (folder / "base").mkdir()
+    np.save(folder / "queries.npy", noise(1, 8))
+    content = (folder / "queries.npy").read_bytes()
+    for number in range(files):
+        (folder / f"base/{number:040}.npy").write_bytes(content)
+    cluster = start_cluster(4, "--threads", 1, "--memory", f"{mebibytes}M")
+    tables = ["--queries", folder / "queries.npy", "--base", folder / "base", "--out", folder / "out"]
+    assert cluster.nearjoin.json("join", *tables, "--cluster", cluster.file)["base_rows"] == files
+    return sorted(peak_mib(worker["pid"]) for worker in cluster.workers)

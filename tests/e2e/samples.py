@@ -1,4 +1,8 @@
-"""What the tests of earlier releases' stored samples share."""
+"""What the tests of earlier releases' stored samples share.
+
+Records hold absolute paths and the times of files, so every path went through HERE, and every file had the
+time WRITTEN.
+"""
 
 import os
 import shutil

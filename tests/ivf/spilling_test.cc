@@ -4,11 +4,18 @@
 
 #include "ivf/data.h"
 #include "ivf/limits.h"
+#include "ivf/sizing.h"
 
 namespace nearjoin::ivf {
 namespace {
 
 double Distance(const double* a, const double* b) { return -Merit(Metric::kL2, a, b); }
+
+TEST(Spilling, NeedsAQueryForFourRowsUnlessTheRecallIsHigh) {
+  EXPECT_FALSE(SpillingPays(350'000, 2'000'000, 1870, /*rivals=*/140, 0.95));
+  EXPECT_TRUE(SpillingPays(500'000, 2'000'000, 1870, /*rivals=*/140, 0.95));
+  EXPECT_TRUE(SpillingPays(350'000, 2'000'000, 1870, /*rivals=*/140, 0.99));
+}
 
 TEST(Spiller, GivesTheNearestListAndThenOneInAnotherDirection) {
   Pool pool(2);

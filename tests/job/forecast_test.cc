@@ -114,5 +114,59 @@ TEST_F(ForecastTest, TasksThatAnEarlierLeaderSawSayNothingOfThePace) {
   EXPECT_GT(forecast.progress(), 0.4);
 }
 
+TEST_F(ForecastTest, ReadingTakesAsLongAsTheStoreIsKnownToNeed) {
+  plan.mutable_fleet()->mutable_experience()->set_store_bytes(800);
+  plan.mutable_queries()->set_dims(15);
+  plan.add_query_ranges()->set_count(800);
+  Forecast forecast(plan);
+  EXPECT_DOUBLE_EQ(forecast.SecondsLeft(), 60 + 60);
+  Finish(forecast, 0, true);
+  forecast.Observe(Steps{1}, true, 4, 60);
+  EXPECT_DOUBLE_EQ(forecast.progress(), 0.5);
+}
+
+TEST_F(ForecastTest, ScoringBesideARepairDoesNotSeemToTakeNoTime) {
+  Forecast forecast = HalfwayThroughASlowPass();
+  for (int second = 70; second < 100; ++second) {
+    forecast.Observe(Steps{1}, true, 4, second);
+    forecast.CountPairs(1000);
+  }
+  forecast.Observe(Steps{1}, false, 4, 100);
+  EXPECT_NEAR(forecast.SecondsLeft(), 10 + 30 + 80, 10);
+}
+
+TEST_F(ForecastTest, AStepThatWaitsForTheReadingSaysNothingOfLaterOnesOfItsKind) {
+  for (const bool overlaps : {true, false}) {
+    Step& step = *plan.add_steps();
+    step.set_kind(Step::ADD_COUNTS);
+    step.set_tasks(8);
+    step.set_task_seconds(0.05);
+    overlaps ? step.set_overlaps(0) : step.add_after(2);
+  }
+  Forecast forecast(plan);
+  Finish(forecast, 0, true);
+  forecast.Observe(Steps{3}, false, 4, 0);
+  forecast.Observe(Steps{3}, false, 4, 100);
+  Finish(forecast, 3);
+  EXPECT_NEAR(forecast.SecondsLeft(), 60, 1);
+}
+
+TEST_F(ForecastTest, BlocksThatOutlastThePredictedPairsEndAtTheirOwnRate) {
+  plan.mutable_steps()->RemoveLast();
+  plan.mutable_steps(1)->set_tasks(400);
+  plan.mutable_steps(1)->set_tasks_per_worker(100);
+  Forecast forecast(plan);
+  Finish(forecast, 0, true);
+  for (int second = 0; second <= 80; ++second) {
+    forecast.Observe(Steps{1}, false, 4, second);
+    forecast.CountPairs(1000);
+  }
+  for (int second = 81; second <= 105; ++second) {
+    forecast.Observe(Steps{1}, false, 4, second);
+    Finish(forecast, 1);
+  }
+  EXPECT_NEAR(forecast.SecondsLeft(), 25, 2);
+}
+
 }  // namespace
 }  // namespace nearjoin

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/count_up.h"
 #include "base/hash.h"
 #include "kernel/brute_force.h"
 #include "kernel/cases.h"
@@ -172,6 +173,30 @@ TEST_P(EveryShape, LongStaircasesEqualBruteForce) {
                  static_cast<uint32_t>(1 + random() % 30)};
   };
   CheckRandomSearches(6, choose, /*staircase=*/true);
+}
+
+// Under a condition, groups meet their near cells first, and may then decline the staircase and start over.
+TEST_P(EveryShape, GroupsThatDeclineTheStaircaseKeepTheirHits) {
+  constexpr size_t kRows = 18000;
+  constexpr size_t kQueries = 96;
+  const Table base(static_cast<Shape>(GetParam()), kRows, 48, false, 1, 2);
+  const Table queries(static_cast<Shape>(GetParam()), kQueries, 48, false, 1, 3);
+  const std::vector<uint32_t> ranks = CountUpTo(kRows);
+  const std::vector<RankRange> ranges(kQueries, {0, kRows * 9 / 10});
+  const PairTest test{PairTest::kRank};
+  for (const Metric metric : kMetrics) {
+    ShardInput input = InputFor(base, metric);
+    input.ranks.emplace_back(ranks);
+    Search search{queries.matrix(), 1};
+    search.condition = {&test, {ranges.data(), 1}};
+    const Hits best = brute_force::Find(input, search);
+    search.floors = best.merits;
+    Pool pool;
+    // A shard whose groups have declined takes a rest from grouping, so each search gets a new one.
+    ExpectSame(Shard(input, pool).Find(search, pool), best);
+    search.stops_at_first = true;
+    EXPECT_EQ(Shard(input, pool).Find(search, pool).offsets, best.offsets);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Kernel, EveryShape, testing::Range(0, static_cast<int>(Shape::kCount)));

@@ -4,7 +4,6 @@ import signal
 import time
 from contextlib import contextmanager
 
-import numpy as np
 import pytest
 from harness import wait_until
 
@@ -24,17 +23,6 @@ def setting_up():
         yield
     except AssertionError as error:
         raise RuntimeError("the test did not get as far as its bug") from error
-
-
-def noise(rows, dims, seed=0):
-    return np.random.default_rng(seed).standard_normal((rows, dims), dtype=np.float32)
-
-
-def npy_tables(folder, query_rows, base_rows, dims):
-    """Returns the --queries and --base."""
-    np.save(folder / "queries.npy", noise(query_rows, dims, seed=1))
-    np.save(folder / "base.npy", noise(base_rows, dims))
-    return ["--queries", folder / "queries.npy", "--base", folder / "base.npy"]
 
 
 def paused_after_a_part(nearjoin, join, out):

@@ -4,7 +4,8 @@ import os
 import shutil
 
 import pytest
-from open_bugs import NIGHT, known_issue, npy_tables, queue_held, setting_up, status_after, submit
+from open_bugs import NIGHT, known_issue, queue_held, setting_up, status_after, submit
+from peaks import npy_tables
 
 CHANGE_TIME = "a file's change time is part of its version"
 

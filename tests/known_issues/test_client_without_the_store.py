@@ -5,7 +5,8 @@ import io
 import numpy as np
 from harness import BINARY
 from minio import Minio
-from open_bugs import known_issue, noise, setting_up, status_after
+from open_bugs import known_issue, setting_up, status_after
+from peaks import noise
 
 from nearjoin import UsageError, submit
 

@@ -6,7 +6,8 @@ import sys
 from contextlib import suppress
 
 from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, wait_until
-from open_bugs import known_issue, npy_tables, setting_up
+from open_bugs import known_issue, setting_up
+from peaks import npy_tables
 
 CALL = """
 import json, signal, sys, nearjoin

@@ -5,8 +5,9 @@ from datetime import date
 
 import pyarrow.parquet as pq
 from deltalake import DeltaTable
-from open_bugs import known_issue, noise, setting_up
+from open_bugs import known_issue, setting_up
 from oracle import make_table
+from peaks import noise, peaks_on_many_files
 
 
 @known_issue("a log that holds only such an entry looks like one that has lost the others")
@@ -70,3 +71,10 @@ def test_a_column_gets_its_type_beside_a_file_in_sparks_old_calendar(nearjoin, t
         typed = night(2, 7, code=None)
         assert typed.returncode == 0 or "Spark's old calendar" in typed.stderr, typed.stderr
     assert typed.returncode == 0, typed.stderr
+
+
+@known_issue("no plan counts the lists of files, of which planning holds several")
+def test_planning_very_many_files_stays_within_memory(start_cluster, tmp_path, trigger):
+    with setting_up():
+        peaks = peaks_on_many_files(start_cluster, tmp_path, 50_000 if trigger else 500, 150)
+    assert peaks[-1] <= 150

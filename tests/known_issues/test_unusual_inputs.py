@@ -4,8 +4,9 @@ from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from open_bugs import known_issue, noise, setting_up
+from open_bugs import known_issue, setting_up
 from oracle import make_table
+from peaks import noise
 
 
 def join_to_itself(nearjoin, folder, *options):

@@ -3,8 +3,9 @@
 import json
 
 import pyarrow.parquet as pq
-from open_bugs import NIGHT, known_issue, noise, setting_up, submit
+from open_bugs import NIGHT, known_issue, setting_up, submit
 from oracle import make_table
+from peaks import noise
 
 
 @known_issue("nothing tells whether what the listing refuses was there when the job was accepted")

@@ -45,6 +45,8 @@ TEST_F(BaseDeal, SmallStripesAreDealtFromMoreOfTheFirstReads) {
   EXPECT_EQ(early_chunks(200, 1000), 200);
   EXPECT_EQ(early_chunks(800, 1000), 256);
   EXPECT_EQ(early_chunks(800, 80'000), 100);
+  EXPECT_EQ(early_chunks(23'000, 80'000), 512);
+  EXPECT_EQ(early_chunks(23'000, 8000), 768);
 }
 
 TEST_F(BaseDeal, EarlyCutsStandWhileEveryStripeFits) {
@@ -62,6 +64,11 @@ TEST_F(BaseDeal, AnOverfullStripeIsCutAgain) {
 TEST_F(BaseDeal, FirstChunksThatAreUnlikeTheSampleAreNotTrusted) {
   EXPECT_EQ(DealEarly(plan_, findings_, CountsOf({30, 10, 20, 20})).parts(), 2);
   EXPECT_EQ(DealEarly(plan_, findings_, CountsOf({80})).parts(), 0);
+}
+
+TEST_F(BaseDeal, AFewRowsThatOnlyTheSampleHasAreNoReasonForDistrust) {
+  plan_.mutable_layout()->set_stripes(50);
+  EXPECT_EQ(DealEarly(plan_, findings_, CountsOf({3100, 3100, 3100, 730})).parts(), 50);
 }
 
 TEST(StripeLoads, FollowTheQueriesAndThenTheirProbes) {

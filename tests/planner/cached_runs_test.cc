@@ -29,6 +29,7 @@ IndexInput IndexOfRuns(uint32_t runs, uint64_t rows) {
     file.set_rows(rows - rows / 20 + Hash(run) % (rows / 10));
     file.set_size(file.rows() * 1060);
     index.add_run_keys(uint64_t{run} << 32);
+    index.add_moves_urls();
     index.add_run_of_file(run);
     index.add_bytes_of_file(file.size());
     AppendFile(*index.mutable_table(), file);
@@ -113,6 +114,7 @@ TEST_F(Nights, TheLargeJobReadsItsStripesFromTheCaches) {
     for (uint32_t run = 0; const uint32_t stripe : IndexOf(plan)->stripe_of_run())
       at_home += cached_[HomeOf(plan.layout(), stripe)].contains(run++);
     EXPECT_EQ(at_home, runs);
+    EXPECT_EQ(plan.layout().loans_size(), 0);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/arithmetic.h"
+#include "planner/explain.h"
 #include "planner/memory_budget.h"
 #include "support/errors.h"
 
@@ -186,6 +187,22 @@ TEST(CostModel, ASlowStoreIsNoReasonToShipTheBaseTwice) {
     EXPECT_EQ(Predict(shape, FleetOf(285, 1, 3200), {}, {.core_ops = core_ops, .store_bytes = 500e6})
                   .layout.copies(),
               1);
+  }
+}
+
+// The runs of docs/performance.md, from a store of about 1 GB/s.
+TEST(CostModel, ExplainIsWithinAThirdOfTheScoringOnRealMachines) {
+  JobSpec spec;
+  spec.set_k(20);
+  spec.set_approx(true);
+  spec.set_recall(0.95);
+  for (const auto& [queries, workers, seconds] : {std::tuple(6'400'000ULL, 285, 12.0),
+                                                  {6'400'000, 100, 29},
+                                                  {12'000'000, 60, 164},
+                                                  {120'000'000, 599, 620}}) {
+    const Explanation explained =
+        ExplainSizes(spec, queries, queries * 25 / 2, 256, FleetOf(workers, 1, 3188), {.store_bytes = 1e9});
+    EXPECT_NEAR(explained.prediction.scoring_seconds, seconds, seconds / 3);
   }
 }
 

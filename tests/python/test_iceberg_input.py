@@ -33,7 +33,7 @@ from pyiceberg.transforms import BucketTransform
 from s3_front import s3_front
 
 import nearjoin
-from nearjoin._iceberg.places import s3_environment
+from nearjoin._iceberg.places import place, s3_environment
 from nearjoin._inputs import locate_stored
 from nearjoin._process import run
 
@@ -473,3 +473,17 @@ def test_a_job_on_many_files_in_s3_survives_a_worker(tmp_path, minio):
     query_ids, base_ids, _ = result.to_numpy()
     np.testing.assert_array_equal(query_ids, np.arange(len(queries)))
     np.testing.assert_array_equal(base_ids[:, 0], np.concatenate(nearest))
+
+
+def test_a_listing_or_a_filter_that_no_request_holds_is_refused(tmp_path, monkeypatch):
+    table = in_three_files(tmp_path)
+    with pytest.raises(nearjoin.UsageError, match="longer than 1,000 KiB"):
+        nearjoin.join(QUERIES, table, base_where=f"id IN {tuple(range(200_000))}")
+
+    # Three names that do not compress stand for very many.
+    monkeypatch.setattr(
+        "nearjoin._iceberg.reading.place",
+        lambda url: f"/{os.urandom(6 << 20).hex()}" if url.endswith(".parquet") else place(url),
+    )
+    with pytest.raises(nearjoin.UsageError, match="too many files"):
+        nearjoin.join(QUERIES, table)

@@ -182,6 +182,13 @@ BUGS = [
         "uneven-workers",
     ),
     Bug(
+        "the saved lists of another range of queries",
+        "src/work/work.cc",
+        "Hash(plan_.run_id(), range)",
+        "Hash(plan_.run_id(), range * 0)",
+        "churn",
+    ),
+    Bug(
         "a waypoint that counts open visits as answered",
         "src/cluster/worker/owner.cc",
         "awaited = delivery_.OpenStripes();",

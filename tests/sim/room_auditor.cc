@@ -63,13 +63,13 @@ uint64_t RoomAuditor::ScratchRoom(const Machine& worker, const Heartbeat& heartb
   // Those were counted under their own job's plan.
   if (stripes > 0 && heartbeat.stripes_name() != plan.stripes_name()) return UINT64_MAX;
   uint64_t files = 0;
-  for (const auto* tasks : {&heartbeat.products(), &heartbeat.running()}) {
-    for (const Task& task : *tasks) {
-      const Step& step = StepAt(plan, task.step());
-      if (step.keeping() == Step::ON_SCRATCH)
-        files += step.kind() == Step::READ_QUERIES ? kTablesOfQueries : kTablesOfOthers;
-    }
-  }
+  const auto count_files = [&](uint32_t number) {
+    const Step& step = StepAt(plan, number);
+    if (step.keeping() == Step::ON_SCRATCH)
+      files += step.kind() == Step::READ_QUERIES ? kTablesOfQueries : kTablesOfOthers;
+  };
+  for (const uint64_t product : heartbeat.products()) count_files(TaskId::Unpack(product).step);
+  for (const Task& task : heartbeat.running()) count_files(task.step());
   if (const Layout& layout = plan.layout(); layout.values_on_scratch() && stripes > 0)
     files += StripesAreGathered(plan) ? stripes * layout.slots_per_stripe() : plan.chunks_size();
   return run->second.scratch_bytes + files * kHeaderBytes;
@@ -98,8 +98,8 @@ void RoomAuditor::Check(const Machine& worker, const Heartbeat& heartbeat) {
     require(stripes, plan.layout().max_stripes_per_worker(), "stripes");
   // A crew that is too small tries a failed task without room, to tell whose fault it is.
   std::map<uint32_t, uint32_t> products;
-  for (const Task& task : heartbeat.products()) {
-    if (!run.failed_tasks.contains(TaskId::Of(task))) ++products[task.step()];
+  for (const uint64_t product : heartbeat.products()) {
+    if (const TaskId task = TaskId::Unpack(product); !run.failed_tasks.contains(task)) ++products[task.step];
   }
   for (const auto& [step, count] : products) {
     if (const uint32_t room = StepAt(plan, step).products_per_worker(); room > 0)

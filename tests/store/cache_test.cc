@@ -88,6 +88,21 @@ TEST_F(CacheTest, AFileIsFetchedInOneRequestAndOutlastsTheProcess) {
   EXPECT_EQ(store_.reads, 1);
 }
 
+TEST_F(CacheTest, ASmallObjectIsKeptWholeAndNoOtherLengthPassesForIt) {
+  const std::string url = Put("/index/a", 5000).url;
+  const auto content = store_.Get(url);
+  for (const uint64_t length : {0, 3, 8, 9, 2056, 2060, 4112, 5023, 5025, 5024}) {
+    store_.Put(url, content.value());
+    EXPECT_EQ(CachedStore(store_, *cache_, use_).Get(url), content);
+    store_.Delete(url);
+    const bool is_whole = fs::file_size(Files().at(0)) == length;
+    fs::resize_file(Files().at(0), length);
+    Restart();
+    EXPECT_EQ(CachedStore(store_, *cache_, use_).Get(url), is_whole ? content : std::nullopt) << length;
+  }
+  EXPECT_EQ(Files().size(), 1);
+}
+
 TEST_F(CacheTest, AnyRangesFetchEachByteOnce) {
   const ObjectInfo object = Put("/index/a", 4 * kPiece - 1000);
   for (int turn = 0; turn < 60; ++turn)

@@ -281,6 +281,50 @@ TEST_F(TableTest, AShareOpensNoFileButItsOwnOnceTheColumnsAreKnown) {
   EXPECT_EQ(surveyed.files(0).file().rows(), 2);
 }
 
+class RecalledFacts : public Snapshots {
+ protected:
+  // Returns how many files were not known.
+  size_t Reopen(uint32_t generation = 1) {
+    table::ListedTable listed{spec, table::ListTable(store, spec, pool), true, generation};
+    table::RecallFacts(store, earlier_, listed, pool);
+    listed.listing = table::FromStored(table::ToStored(listed.listing));
+    const SurveyedFiles surveyed = table::SurveyShare(store, listed, 0, 1, pool);
+    for (const SurveyedFiles* given : {&surveyed, static_cast<const SurveyedFiles*>(nullptr)}) {
+      Snapshot opened = earlier_ = table::OpenListed(store, listed, pool, given);
+      opened.clear_facts();
+      EXPECT_EQ(opened.DebugString(), Open().DebugString());
+    }
+    return std::ranges::count(listed.listing.files, std::string(), &table::ListedFile::facts);
+  }
+
+ private:
+  Snapshot earlier_;
+};
+
+TEST_F(RecalledFacts, GiveTheSnapshotThatOpeningEveryFileWould) {
+  for (int file = 0; file < 6; ++file)
+    Put(std::format("day={}/{}", file % 2, file),
+        {{"id", Json(arrow::int16(), "[1]")}, {"vector", Floats("[[1, 2]]")}});
+  EXPECT_EQ(Reopen(), 6);
+  EXPECT_EQ(Reopen(), 0);
+  Put("day=1/wide", {{"id", Ids("[1]")}, {"vector", Json(arrow::list(arrow::float64()), "[[1, 2]]")}});
+  EXPECT_EQ(Reopen(), 1);
+  EXPECT_TRUE(snapshot.is_double());
+  store.Delete("/t/day=1/wide");
+  EXPECT_EQ(Reopen(), 0);
+  PutRow("day=0/2", 7);
+  EXPECT_EQ(Reopen(), 1);
+  spec.add_columns("day");
+  EXPECT_EQ(Reopen(), 6);
+  spec.set_where("day = 1");
+  EXPECT_EQ(Reopen(), 6);
+  EXPECT_EQ(Reopen(), 3);  // Those that it rules out are not known.
+  spec.set_row_ids(true);
+  EXPECT_EQ(Reopen(), 6);
+  EXPECT_EQ(Reopen(), 0);
+  EXPECT_EQ(Reopen(/*generation=*/2), 6);
+}
+
 TEST_F(TableTest, APreviewGuessesTheSizeFromAFewFiles) {
   for (int file = 0; file < 100; ++file)
     Put(std::format("{}.parquet", file), {{"id", Ids("[1, 2]")}, {"vector", Floats("[[1, 2], [3, 4]]")}});

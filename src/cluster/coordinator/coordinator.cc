@@ -74,7 +74,7 @@ class Coordinator : public Node {
       leader_->SchedulerFor(from)->routes().Receive(from, message.routes());
     if (!election_) return;
     opinions_.Receive(from, message);
-    if (message.has_ping()) election_->OnPing(from, message.ping(), leader_ ? leader_->WantedMarker() : "");
+    if (message.has_ping()) election_->OnPing(from, message.ping(), leader_ ? leader_->StuckJob() : nullptr);
     if (message.has_ping() && leader_) TellWholeRuns(from);
     if (message.has_whole_runs()) whole_runs_ = {message.whole_runs(), runtime_.Now()};
     if (message.has_plea()) election_->OnPlea(from, message.plea());

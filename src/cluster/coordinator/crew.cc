@@ -190,7 +190,8 @@ std::set<Address> Crew::Choose(const std::vector<Address>& able) const {
 bool Crew::CanStillServe(const Address& worker) const {
   const Heartbeat& says = HeartbeatOf(worker);
   return members_.contains(worker) && !records_.at(worker).is_barred && !says.draining() &&
-         health_.LacksOnlyTheStore(worker) && says.products_size() + says.ready_stripes_size() > 0;
+         health_.LacksOnlyTheStore(worker) &&
+         (says.products_size() + says.ready_stripes_size() > 0 || LoadsWithoutStore(worker));
 }
 
 bool Crew::IsHeldUp(const Address& worker) const {
@@ -239,7 +240,7 @@ std::optional<Failure> Crew::Verdict(double now) const {
   const bool some_may_tell =
       fitting < planned() || (are_few && failed.size() < fleet) || (alike.size() > 1 && some_can_try);
   const double failed_at = std::ranges::max(failed, {}, &Record::sound_at)->sound_at;
-  if (left >= Fewest() || (some_may_tell && now - failed_at < kLatecomerSeconds)) return std::nullopt;
+  if (left >= Fewest() || (some_may_tell && now - failed_at < kLongTroubleSeconds)) return std::nullopt;
   return likeliest;
 }
 

@@ -39,6 +39,10 @@ class Crew {
   bool StandsBy(const Address& worker) const;
   // It is a member that sits out. It gets no work, but its rows need no store, and are dear to make again.
   bool OnlyServes(const Address& worker) const { return only_serving_.contains(worker); }
+  // Such a member keeps the stripes that come from caches, since any other would have to read the store.
+  bool GivesUpStripes(const Address& worker) const {
+    return OnlyServes(worker) && !LoadsWithoutStore(worker);
+  }
   size_t CountFullMembers() const { return members_.size() - only_serving_.size(); }
 
   const Health& health() const { return health_; }
@@ -109,6 +113,9 @@ class Crew {
   // How many living workers lack the memory or the scratch for the plan.
   size_t LeftOut() const;
   bool IsHeldUp(const Address& worker) const;
+  bool LoadsWithoutStore(const Address& worker) const {
+    return !plan_.layout().homes().empty() && !HeartbeatOf(worker).loads_from_store();
+  }
   bool CanStillServe(const Address& worker) const;
   void Recall(size_t wanted);
   std::set<Address> Choose(const std::vector<Address>& able) const;

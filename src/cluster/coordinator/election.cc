@@ -2,6 +2,8 @@
 
 #include <format>
 
+#include "job/ledger.h"
+#include "job/output.h"
 #include "plan/records.h"
 #include "store/url.h"
 
@@ -91,14 +93,17 @@ void Election::PingRival() {
   scope_.After(kRenewSeconds, [this] { PingRival(); });
 }
 
-void Election::OnPing(const Address& from, const Ping& ping, const std::string& wanted_marker) {
+void Election::OnPing(const Address& from, const Ping& ping, const Plan* stuck) {
   if (epoch_ && ping.epoch() > *epoch_) Become(std::nullopt);
   if (ping.epoch() > 0) return;
   const bool is_refused = fault_ && fault_->kind() != ErrorKind::kUnavailable;
   const bool is_fit = opinions_.may_lead() && !is_refused && failed_rounds_ < kMostFailedRounds;
   Message message;
   Plea& plea = *message.mutable_plea();
-  if (is_fit) plea.set_marker_url(wanted_marker);
+  if (is_fit && stuck != nullptr) {
+    plea.set_marker_url(JobMarkerUrl(*stuck));
+    plea.set_job_id(stuck->job_id());
+  }
   // A bucket is the same for all coordinators.
   if (const std::string url = runtime_.store().UnansweredUrl(); is_fit && epoch_ && !IsS3(url))
     plea.set_silent_url(url);
@@ -116,10 +121,12 @@ void Election::OnPlea(const Address& leader, const Plea& plea) {
 
 Detached Election::LookInto(Plea plea) {
   is_looking_ = true;
-  const auto look = [&store = runtime_.store(), plea] {
+  const auto look = [&store = runtime_.store(), &pool = runtime_.store_pool(), state_url = state_url_, plea] {
     // The marker may be gone by now, which must not hide a share that hangs.
     if (!plea.silent_url().empty()) return void(store.Stat(plea.silent_url()));
-    Require(store.Stat(plea.marker_url()).has_value(), "a job's marker");
+    if (store.Stat(plea.marker_url())) return;
+    const std::optional<Plan> plan = Ledger(store, state_url).ReadPlan(plea.job_id());
+    Require(plan && OpenOutput(store, *plan, pool)->FindPublished(), "a job's marker or its result");
   };
   const double deadline = runtime_.Now() + kTakeOverSeconds;
   const bool has_answer = co_await scope_.Succeeds(look);

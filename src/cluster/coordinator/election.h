@@ -26,10 +26,10 @@ class Election {
            std::function<void(std::optional<uint64_t>)> on_change);
 
   // Standbys ping the leader, since a busy store may hold up the record that shows it to be alive.
-  // `wanted_marker` is that of a job which this leader cannot get on with. A standby that sees it takes over.
+  // `stuck` is a job that this leader cannot get on with, if any. A standby that sees its output takes over.
   // So does one that gets an answer from a share which hangs for the leader.
   // A leader pings the one before it, with its epoch, since that one may be cut off from the store.
-  void OnPing(const Address& from, const Ping& ping, const std::string& wanted_marker);
+  void OnPing(const Address& from, const Ping& ping, const Plan* stuck);
   void OnPlea(const Address& leader, const Plea& plea);
 
   // Takes the lead at its next look at the record. False if it hears too few workers for that.

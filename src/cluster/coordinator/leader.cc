@@ -14,8 +14,6 @@ namespace nearjoin {
 
 using enum QueuedJob::Stage;
 
-constexpr uint32_t kWorkersPerTick = 512;
-
 Leader::Leader(GuardedRuntime& runtime, const CoordinatorOptions& options, const Roster& roster,
                SecondOpinions& opinions, uint64_t epoch, std::function<void(const std::string&)> note)
     : runtime_(runtime),
@@ -56,7 +54,7 @@ Scheduler* Leader::SchedulerOf(const std::string& job_id) const {
 
 void Leader::Tick() {
   // A review looks at every worker, and those of a large fleet have news less often.
-  if (++skipped_ticks_ < roster_.alive() / kWorkersPerTick && !has_fleet_changed_) return;
+  if (++skipped_ticks_ < HeartbeatSecondsAmong(roster_.alive()) / kBeatSeconds && !has_fleet_changed_) return;
   has_fleet_changed_ = false;
   const double seconds = kTickSeconds * std::exchange(skipped_ticks_, 0);
   const double now = runtime_.Now();
@@ -152,11 +150,11 @@ void Leader::Halt() {
   while (!stints_.empty()) Release(stints_.begin()->second.job(), kQueued);
 }
 
-std::string Leader::WantedMarker() const {
+const Plan* Leader::StuckJob() const {
   for (const auto& [job_id, job] : queue_.jobs()) {
-    if (job.stuck_since) return JobMarkerUrl(*job.plan);
+    if (job.stuck_since) return job.plan.get();
   }
-  return "";
+  return nullptr;
 }
 
 void Leader::Cancel(QueuedJob& job) {

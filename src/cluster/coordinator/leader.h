@@ -28,8 +28,8 @@ class Leader {
   // From now on no job runs, or begins to end. One that is ending goes on.
   void Halt();
 
-  // The marker of a job that is stuck on this coordinator, or nothing.
-  std::string WantedMarker() const;
+  // One that is stuck on this coordinator, or null.
+  const Plan* StuckJob() const;
   // Returns who has sat out in the running jobs, or else in the last to end.
   Report DescribeJobs(ClusterStatus& status) const;
 

@@ -6,8 +6,10 @@
 #include <utility>
 
 #include "job/bottleneck.h"
+#include "job/replanning.h"
 #include "plan/status.h"
 #include "plan/steps.h"
+#include "planner/cost_model.h"
 
 namespace nearjoin {
 namespace {
@@ -40,7 +42,7 @@ Meter::Meter(const Plan& plan, const std::optional<Report>& earlier, double age_
       // This machine's clock may be behind the one that the earlier leader had.
       submitted_at_(now - std::max(age_seconds, earlier ? earlier->seconds() : 0)),
       timeline_(plan, earlier.value_or(Report()), now - submitted_at_),
-      forecast_(plan),
+      forecast_(plan, Straggling(PlannedCrew(plan))),
       looked_at_(now),
       store_answered_at_(now) {
   if (!earlier) return;

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <tuple>
 
+#include "base/arithmetic.h"
 #include "base/hash.h"
 #include "cluster/timeouts.h"
 #include "plan/steps.h"
@@ -124,7 +125,11 @@ void Placement::NoteReady(const Address& worker, uint32_t stripe, double now) {
   const auto copy = copies_[index].find(worker);
   if (copy == copies_[index].end() || copy->second.ready) return;
   // One load that met a fault must not make the next repair wait for minutes.
-  load_seconds_ = std::clamp(now - copy->second.since, 0.9 * load_seconds_, 1 + 2 * load_seconds_);
+  const auto learn = [&](double& seconds) {
+    seconds = std::clamp(now - copy->second.since, 0.9 * seconds, 1 + 2 * seconds);
+  };
+  learn(load_seconds_);
+  if (copy->second.is_relief) learn(relief_seconds_);
   copy->second = {now, true};
   ++copies_built_;
   needs_repair_ |= lacks_room_;
@@ -197,6 +202,9 @@ void Placement::Fill(double now, bool parts_cohorts) {
     // With one copy, claims could not move its work away from a slow holder.
     return static_cast<double>(useful) < std::max<double>(wanted(index), std::min(2U, layout_.copies()));
   };
+  // A fleet that has outgrown its plan would otherwise load many copies of each stripe, in every pass.
+  const size_t share = std::min<size_t>(
+      layout_.stripes_per_worker(), DivideUp(copies_.size() * std::max(layout_.copies(), 1U), held_.size()));
   const double mean_speed = MeanSpeed();
   const auto taker = [&](const Address& worker) {
     const std::set<uint32_t>& held = held_[worker];
@@ -223,12 +231,10 @@ void Placement::Fill(double now, bool parts_cohorts) {
                      : !copies_[index].contains(worker) && !stragglers_.contains(worker);
     });
     lacks_room_ = is_lost && best == takers.end();
-    const size_t most = is_short(index) && !awaits_replacement_ ? layout_.max_stripes_per_worker()
-                                                                : layout_.stripes_per_worker();
+    const size_t most = is_short(index) && !awaits_replacement_ ? layout_.max_stripes_per_worker() : share;
     if (best == takers.end() || (!is_lost && std::get<0>(*best) >= most)) continue;
     const Address& worker = *std::get<const Address*>(takers.extract(best).value());
-    const size_t room =
-        held_[worker].size() < layout_.stripes_per_worker() ? layout_.stripes_per_worker() : most;
+    const size_t room = held_[worker].size() < share ? share : most;
     Assign(worker, index, now);
     for (const uint32_t other : groups_[index]) {
       // A repair is quickest if many workers share it.
@@ -351,69 +357,74 @@ void Placement::Repair(double now, bool is_churned) {
   placed_ = true;
 }
 
-std::vector<uint32_t> Placement::Unblock(const std::set<Address>& idle, double now) {
-  std::map<Address, double> takers;
-  for (const Address& worker : idle) takers[worker] = 0;
+void Placement::NoteIdle(const std::set<Address>& idle, double now) {
+  if (!is_loading_ || 2 * idle.size() <= held_.size()) return void(std::ranges::fill(blocking_since_, now));
   // A holder that is busy with a load does not hold up the stripes that it has. If it counted as doing so,
   // each copy would cause several more.
   std::set<Address> loading;
   for (const auto& [holder, copy] : copies_ | std::views::join) {
     if (!copy.ready) loading.insert(holder);
   }
-  std::vector<uint32_t> copied;
+  are_many_loading_ = kFewLoading * loading.size() > held_.size();
+  const auto could_serve = [&](const auto& copy) {
+    return idle.contains(copy.first) || (copy.second.ready && loading.contains(copy.first));
+  };
   for (uint32_t index = 0; index < copies_.size(); ++index) {
-    const auto could_serve = [&](const auto& copy) {
-      return idle.contains(copy.first) || (copy.second.ready && loading.contains(copy.first));
-    };
-    if (!is_loading_ || 2 * idle.size() <= held_.size() || std::ranges::any_of(copies_[index], could_serve))
-      blocking_since_[index] = now;
-    // The first loads last as long as the reading, so only the last few of them can be called late.
-    const auto needs_time = [&](const Copy& copy) {
-      return !copy.ready && (copy.is_repair || kFewLoading * loading.size() > held_.size());
-    };
-    const bool is_patient = std::ranges::any_of(copies_[index] | std::views::values, needs_time);
-    const double load_seconds = is_patient ? load_seconds_ : layout_.stripe_seconds();
-    if (now - blocking_since_[index] < kLoadPatienceSeconds + 3 * load_seconds) continue;
-    blocking_since_[index] = now;
-    if (!AddCopy(index, now, takers)) continue;
-    copied.push_back(first_stripe_ + index);
-    // A home that is late with its own copy must not be the source.
-    if (std::ranges::none_of(copies_[index] | std::views::values, &Copy::ready)) {
-      for (Copy& copy : copies_[index] | std::views::values) std::erase(copy.sources, HomeOf(layout_, index));
-    }
+    if (std::ranges::any_of(copies_[index], could_serve)) blocking_since_[index] = now;
   }
-  return copied;
+}
+
+// The first loads last as long as the reading, so only the last few of them can be called late.
+bool Placement::NeedsTime(uint32_t index, const Copy& copy, double now) const {
+  return !copy.ready && (copy.is_repair || are_many_loading_) &&
+         now - blocking_since_[index] < kLoadPatienceSeconds + 3 * load_seconds_;
 }
 
 std::multimap<double, uint32_t, std::greater<>> Placement::Overdue(const std::map<Address, Waits>& waits,
                                                                    double usual, double now) {
   const double worth_a_load = kLoadPatienceSeconds + 2 * layout_.stripe_seconds();
   const double tolerable = worth_a_load + 3 * usual;
+  // While a stripe is missing, the job waits for it, and other loads would only compete for the readers.
+  const bool is_whole = Ready();
   Waits longest;
+  const auto note = [&](const Address& holder, uint32_t index, double wait) {
+    if (wait <= tolerable || index >= copies_.size() || !copies_[index].contains(holder)) return;
+    if (!is_whole && IsReady(index)) return;
+    worst_backlogs_[holder] = std::max(worst_backlogs_[holder], wait);
+    longest[index] = std::max(longest[index], wait);
+  };
   for (const auto& [worker, own] : waits) {
-    for (const auto& [stripe, wait] : own) {
-      const uint32_t index = stripe - first_stripe_;
-      if (wait <= tolerable || index >= copies_.size() || !copies_[index].contains(worker)) continue;
-      worst_backlogs_[worker] = std::max(worst_backlogs_[worker], wait);
-      longest[index] = std::max(longest[index], wait);
-    }
+    for (const auto& [stripe, wait] : own) note(worker, stripe - first_stripe_, wait);
+  }
+  // A holder that only works off its queue is busy for all its stripes, so all would be loaded.
+  const auto blocks_for_long = [&](uint32_t index) {
+    const double excess = now - blocking_since_[index] - tolerable;
+    return excess > 0 &&
+           (excess > 2 * layout_.stripe_seconds() * (layout_.stripes_per_worker() - 1) || !IsReady(index));
+  };
+  for (uint32_t index = 0; index < copies_.size(); ++index) {
+    if (!blocks_for_long(index)) continue;
+    for (const auto& [holder, copy] : copies_[index]) note(holder, index, now - blocking_since_[index]);
   }
   std::erase_if(behind_since_, [&](const auto& behind) { return !longest.contains(behind.first); });
   std::multimap<double, uint32_t, std::greater<>> overdue;
   for (const auto& [index, wait] : longest) {
     const double behind_for = now - behind_since_.try_emplace(index, now).first->second;
     // Shared tiles are scored last, so they are the oldest whenever the queues drain.
-    if (copies_[index].size() > 1 && behind_for < 2 * worth_a_load) continue;
+    const bool may_be_draining = copies_[index].size() > 1 && !blocks_for_long(index);
+    if (behind_for < std::max(relief_seconds_, may_be_draining ? 2 * worth_a_load : 0)) continue;
     // Its latest copies need time to show what they do.
     const auto is_new = [&](const Copy& copy) {
-      return copy.ready ? now - copy.since <= tolerable : copy.is_repair;
+      return copy.ready ? now - copy.since <= tolerable : NeedsTime(index, copy, now);
     };
     if (std::ranges::none_of(copies_[index] | std::views::values, is_new)) overdue.emplace(wait, index);
   }
   return overdue;
 }
 
-std::vector<uint32_t> Placement::Relieve(const std::map<Address, Waits>& waits, double now) {
+std::vector<uint32_t> Placement::Relieve(const std::map<Address, Waits>& waits, const std::set<Address>& idle,
+                                         double now) {
+  NoteIdle(idle, now);
   if (waits.empty()) return {};
   std::map<Address, double> backlogs;
   std::vector<double> seconds;
@@ -426,10 +437,14 @@ std::vector<uint32_t> Placement::Relieve(const std::map<Address, Waits>& waits, 
   if (worst_first.empty()) return {};
 
   // Loads slow their sources and takers, so many at once would make as many new backlogs.
-  const auto is_under_way = [](const Copy& copy) { return copy.is_repair && !copy.ready; };
-  auto room = std::max<int64_t>(std::ssize(held_) / kFewLoading, layout_.max_stripes_per_worker()) -
-              std::ranges::count_if(copies_ | std::views::join | std::views::values, is_under_way);
-  std::erase_if(backlogs, [&](const auto& taker) { return taker.second > *usual; });
+  auto room = std::max<int64_t>(std::ssize(held_) / kFewLoading, layout_.max_stripes_per_worker());
+  for (uint32_t index = 0; index < copies_.size(); ++index) {
+    for (const auto& [holder, copy] : copies_[index])
+      room -= copy.is_repair && NeedsTime(index, copy, now) ? 1 : 0;
+  }
+  std::erase_if(backlogs, [&](const auto& taker) {
+    return 2 * idle.size() > held_.size() ? !idle.contains(taker.first) : taker.second > *usual;
+  });
   std::set<uint32_t> copied;
   for (const auto& [wait, index] : worst_first) {
     // Those that were about as far behind keep their help, or two would pass one spare place to and fro.
@@ -437,13 +452,17 @@ std::vector<uint32_t> Placement::Relieve(const std::map<Address, Waits>& waits, 
     for (const auto& [worker, worst] : worst_backlogs_) {
       if (2 * worst > wait) laggards.insert(worker);
     }
-    const size_t before = copies_[index].size();
-    while (room > 0 && copies_[index].size() < 2 * before && AddCopy(index, now, backlogs, &laggards)) --room;
-    if (copies_[index].size() == before) break;
+    const std::map<Address, Copy> late = copies_[index];
+    while (room > 0 && copies_[index].size() < 2 * late.size() && AddCopy(index, now, backlogs, &laggards))
+      --room;
+    if (copies_[index].size() == late.size()) break;
     copied.insert(first_stripe_ + index);
-    // A slow worker must not be the only source.
-    for (Copy& copy : copies_[index] | std::views::values) {
-      if (before == 1) copy.sources.clear();
+    for (auto& [holder, copy] : copies_[index]) {
+      copy.is_relief = !late.contains(holder);
+      // Giving a stripe would put a holder even further behind.
+      std::erase_if(copy.sources, [&](const Address& source) {
+        return late.contains(source) && !backlogs.contains(source);
+      });
     }
   }
   return {copied.begin(), copied.end()};
@@ -472,21 +491,23 @@ std::map<uint32_t, std::vector<Address>> Placement::Holders() const {
   return holders;
 }
 
+bool Placement::IsReady(uint32_t index) const {
+  return std::ranges::any_of(copies_[index] | std::views::values, &Copy::ready);
+}
+
 std::vector<uint32_t> Placement::Unready() const {
   std::vector<uint32_t> stripes;
   if (!is_loading_ || Ready()) return stripes;
   for (uint32_t index = 0; index < copies_.size(); ++index) {
-    if (std::ranges::none_of(copies_[index] | std::views::values, &Copy::ready))
-      stripes.push_back(first_stripe_ + index);
+    if (!IsReady(index)) stripes.push_back(first_stripe_ + index);
   }
   return stripes;
 }
 
 bool Placement::Ready() const {
   if (ready_in_version_ == version_) return true;
-  const bool is_ready = std::ranges::all_of(copies_, [](const auto& copies) {
-    return std::ranges::any_of(copies | std::views::values, &Copy::ready);
-  });
+  const bool is_ready = std::ranges::all_of(std::views::iota(0U, layout_.stripes()),
+                                            std::bind_front(&Placement::IsReady, this));
   if (is_ready) ready_in_version_ = version_;
   return is_ready;
 }

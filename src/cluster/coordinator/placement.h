@@ -42,14 +42,13 @@ class Placement {
   // Under churn it waits a moment for a replacement. Workers that came together then tend to go together, so
   // they get different stripes if they can.
   void Repair(double now, bool is_churned = false);
-  // Gives an idle worker a copy of each stripe that holds up the job: for several times what a load takes,
-  // most workers have been idle, and none of its holders. Returns those stripes.
-  std::vector<uint32_t> Unblock(const std::set<Address>& idle, double now);
 
-  // Takes each worker's Heartbeat::waits. A stripe whose tiles wait far longer than is usual gets twice its
-  // copies, if need be in the place of those that are least needed. Returns those stripes.
+  // Takes each worker's Heartbeat::waits. A stripe is also waited for while most workers are idle, and none
+  // of its holders. If that lasts far longer than is usual, it gets twice its copies, if need be in the place
+  // of those that are least needed. Returns those stripes.
   using Waits = std::map<uint32_t, double>;
-  std::vector<uint32_t> Relieve(const std::map<Address, Waits>& waits, double now);
+  std::vector<uint32_t> Relieve(const std::map<Address, Waits>& waits, const std::set<Address>& idle,
+                                double now);
 
   void FillOrders(const Address& worker, Orders& orders) const;
   // The workers that have gained or dropped a copy since the last call.
@@ -73,9 +72,11 @@ class Placement {
     double since = 0;  // When it was assigned, or became ready.
     bool ready = false;
     bool is_repair = false;  // Made after the first placement.
+    bool is_relief = false;
     std::vector<Address> sources;
   };
 
+  bool IsReady(uint32_t index) const;
   void Assign(const Address& worker, uint32_t index, double now);
   void FillHomes(double now);
   bool CameWithAHolder(const Address& worker, uint32_t index) const;
@@ -91,6 +92,9 @@ class Placement {
   bool MakeRoom(const Address& worker, double most_load, const std::set<Address>& ignored = {});
   // The time that each worker needs for its work, as a multiple of the mean, once claims have evened it out.
   std::map<Address, double> Burdens() const;
+  void NoteIdle(const std::set<Address>& idle, double now);
+  // It is loading, and not yet late.
+  bool NeedsTime(uint32_t index, const Copy& copy, double now) const;
   // The stripes that need relief, by their longest wait.
   std::multimap<double, uint32_t, std::greater<>> Overdue(const std::map<Address, Waits>& waits, double usual,
                                                           double now);
@@ -127,6 +131,9 @@ class Placement {
   uint32_t reloads_ = 0;
   std::vector<double> blocking_since_;  // By index.
   double load_seconds_;                 // Of recent copies.
+  double relief_seconds_ =
+      0;  // Likewise. A stripe must be behind for as long, or its copy would come too late.
+  bool are_many_loading_ = false;
 };
 
 }  // namespace nearjoin

@@ -51,7 +51,7 @@ Roster::News Roster::Hear(const Address& worker, Heartbeat heartbeat) {
     ++member.unanswered_pings;
     member.ping_at = now + HeartbeatSeconds();
   }
-  if (!member.alive && !IsInTouch(worker, member)) return News::kStale;
+  if (!member.alive && !IsInTouch(worker, member, runtime_.SilentFor(worker))) return News::kStale;
   const bool was_alive = std::exchange(member.alive, true);
   if (same_process) pairs_scored_ += PairsBetween(member.latest, heartbeat);
   member.latest = std::move(heartbeat);
@@ -69,12 +69,12 @@ void Roster::HearPong(const Address& worker) {
 }
 
 // The transport judges silence, since heartbeats may wait long for a busy loop.
-bool Roster::IsInTouch(const Address& worker, const Member& member) const {
+bool Roster::IsInTouch(const Address& worker, const Member& member, double silence) const {
   const double learned = patience_.Seconds(SilenceLimit(), runtime_.Now()) / SilenceLimit();
   const double patience =
       std::min(kMostPatience, std::max(learned, member.latest.cores().measure() / kHarmlessCrowding));
-  return runtime_.SilentFor(worker) <= patience * SilenceLimit() &&
-         member.unanswered_pings <= patience * kMostUnansweredPings && !outsiders_.contains(worker);
+  return silence <= patience * SilenceLimit() && member.unanswered_pings <= patience * kMostUnansweredPings &&
+         !outsiders_.contains(worker);
 }
 
 // This counts ticks, since a coordinator that was paused itself has not been listening.
@@ -85,16 +85,17 @@ std::vector<Address> Roster::Expire() {
   lately_alive_ = std::max<double>(faded, std::max(alive_, has_listened_ ? 0 : Awaited()));
   has_listened_ |= listened_seconds_ > SilenceLimit();
   std::vector<Address> lost;
+  std::vector<Address> forgotten;
   for (auto& [address, member] : members_) {
-    member.silent_for = std::max(member.silent_for, runtime_.SilentFor(address));
-    if (!member.alive || IsInTouch(address, member)) continue;
+    const double silence = runtime_.SilentFor(address);
+    member.silent_for = std::max(member.silent_for, silence);
+    if (!member.alive && now - member.heard_at > kForgetSeconds) forgotten.push_back(address);
+    if (!member.alive || IsInTouch(address, member, silence)) continue;
     member.alive = false;
     --alive_;
     lost.push_back(address);
   }
-  std::erase_if(members_, [&](const auto& entry) {
-    return !entry.second.alive && now - entry.second.heard_at > kForgetSeconds;
-  });
+  for (const Address& address : forgotten) members_.erase(address);
   std::erase_if(outsiders_,
                 [&](const auto& entry) { return now - entry.second.heard_at > kForgetOutsiderSeconds; });
   return lost;

@@ -71,7 +71,7 @@ class Roster {
 
  private:
   uint32_t Awaited() const { return std::max(inherited_, told_); }
-  bool IsInTouch(const Address& worker, const Member& member) const;
+  bool IsInTouch(const Address& worker, const Member& member, double silence) const;
 
   Runtime& runtime_;
   std::map<Address, Member> members_;

@@ -194,7 +194,7 @@ void Scheduler::Hear(const Address& worker) {
   }
 
   const bool is_draining = roster_.members().at(worker).latest.draining();
-  if (placement_ && is_draining) placement_->Retire(worker);
+  if (placement_ && (is_draining || crew_.GivesUpStripes(worker))) placement_->Retire(worker);
   if (MayLeave(worker) && (heartbeat.wound_down() || heartbeat.ready_stripes().empty())) {
     crew_.Dismiss(worker);
     ReviewCrew();
@@ -208,7 +208,7 @@ void Scheduler::Hear(const Address& worker) {
 
 void Scheduler::HearProducts(const Address& worker) {
   std::vector<TaskId> products;
-  std::ranges::transform(HeartbeatOf(worker).products(), std::back_inserter(products), TaskId::Of);
+  std::ranges::transform(HeartbeatOf(worker).products(), std::back_inserter(products), TaskId::Unpack);
   board_.NoteProducts(worker, products);
 }
 
@@ -244,7 +244,7 @@ void Scheduler::Tick() {
   ReviewCrew();
   budget_.Adjust(now);
   Place();
-  Unblock();
+  Relieve();
   // The products that a task takes may wait for any earlier finding, as rows wait for their lists.
   bool awaits_finding = false;
   for (const uint32_t number : board_.active()) {
@@ -280,7 +280,7 @@ void Scheduler::Widen(uint32_t number) {
 }
 
 // While the store is busy, it is the likely cause of a late load.
-void Scheduler::Unblock() {
+void Scheduler::Relieve() {
   if (!placement_) return;
   std::set<Address> idle;
   std::map<Address, Placement::Waits> waits;
@@ -289,9 +289,7 @@ void Scheduler::Unblock() {
     waits[worker].insert(HeartbeatOf(worker).waits().begin(), HeartbeatOf(worker).waits().end());
   }
   are_most_idle_ = 2 * idle.size() >= crew_.members().size();
-  std::vector<uint32_t> copied = placement_->Unblock(idle, runtime_.Now());
-  std::ranges::copy(placement_->Relieve(waits, runtime_.Now()), std::back_inserter(copied));
-  for (const uint32_t stripe : copied)
+  for (const uint32_t stripe : placement_->Relieve(waits, idle, runtime_.Now()))
     hooks_.note(std::format("the workers wait for stripe {}, which gets another copy", stripe));
 }
 
@@ -300,7 +298,7 @@ void Scheduler::AddToPlacement(const Address& worker) {
   placement_->Add(worker,
                   latest.stripes_name() == plan_.stripes_name() ? latest : Heartbeat::default_instance(),
                   runtime_.Now());
-  if (crew_.OnlyServes(worker)) placement_->Retire(worker);
+  if (crew_.GivesUpStripes(worker)) placement_->Retire(worker);
 }
 
 void Scheduler::Place() {

@@ -74,7 +74,7 @@ class Scheduler {
 
   void Dispatch();
   void Place();
-  void Unblock();
+  void Relieve();
   void Widen(uint32_t number);
   void AddToPlacement(const Address& worker);
   bool Grant(const Address& worker);

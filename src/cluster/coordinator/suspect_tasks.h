@@ -48,7 +48,7 @@ class SuspectTasks {
         (!is_veteran(worker) && std::ranges::any_of(crew.members(), is_veteran)))
       return false;
     // When many vanish at once, a task passes through several that are not yet known to be gone.
-    setbacks.next_counts_at = now + kDeathsApartSeconds;
+    setbacks.next_counts_at = now + kPingSeconds;
     setbacks.last_victim = worker;
     setbacks.victims.insert(incarnation);
     // How many of its workers would have died since the first, at the rate of the others.

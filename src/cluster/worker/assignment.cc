@@ -23,9 +23,9 @@ Detached Assignment::Run(JobContext& context, FindingsRelay& relay, Shelf& shelf
     yield = co_await scope_.Expect<Yield>([&](const auto& done) {
       const auto run = [work = context.work, task, findings = relay.findings(), inputs = std::move(inputs),
                         attempt = context.runtime.Random(), store = context.store,
-                        &pool = context.runtime.store_pool()] {
+                        is_at_risk = context.loses_blocks, &pool = context.runtime.store_pool()] {
         if (work->plan().has_opening()) return RunOpeningTask(work->plan(), task, inputs, *store, pool);
-        return work->Run(task, findings, inputs, attempt);
+        return work->Run(task, findings, inputs, attempt, is_at_risk);
       };
       step.reads_input()
           ? context.store_gate.Persist(scope_, step.task_seconds(), run, done, context.OnError(id))

@@ -23,9 +23,11 @@ std::vector<Address> PreferredHolders(const JobContext& context, uint32_t stripe
   const Address& self = context.runtime.address();
   std::vector<Address> holders = context.routes().HoldersOf(stripe);
   const uint64_t seed = Hash(self);
-  std::ranges::sort(holders, {}, [&](const Address& holder) {
-    return std::tuple(context.peers.IsSilent(holder), holder != self, Hash(holder, seed));
-  });
+  std::ranges::sort(holders, {},
+                    [&](const Address& holder) { return std::pair(holder != self, Hash(holder, seed)); });
+  // Silence can change between two looks, so it is no key for a sort.
+  std::ranges::stable_partition(holders,
+                                [&](const Address& holder) { return !context.peers.IsSilent(holder); });
   return holders;
 }
 
@@ -35,6 +37,10 @@ double ShareOfFullTile(const Layout& layout, size_t queries) {
 
 double Delivery::UsualSeconds() const {
   return context_.tile_latency.Usual(context_.layout().tile_seconds() * context_.layout().tiles_per_worker());
+}
+
+bool Delivery::WouldSketch(const Visit& visit) const {
+  return visit.may_sketch && odds_.are_good() && MaySketch(context_.plan());
 }
 
 size_t Delivery::OpenLast(std::vector<Visit>& visits, const std::shared_ptr<const Span>& span) {
@@ -100,11 +106,13 @@ bool Delivery::MayHedge(const OpenVisit& open) const {
 
 // Each round reaches one more holder, and repeats the earlier offers in case they were lost.
 void Delivery::Offer(uint64_t number, OpenVisit& open) {
+  // Any other holder would need the sketches for this tile alone, and they cost about as much as its search.
+  const bool gives_head_start = open.rounds == 0 && open.sends == 0 && WouldSketch(open.visit);
   std::vector<Address> holders;
   if (IsWithSilentOnes(open) || MayHedge(open)) {
     holders = PreferredHolders(context_, open.visit.stripe);
     std::erase_if(holders, [&](const Address& holder) { return open.sent_at.contains(holder); });
-    holders.resize(std::min<size_t>(holders.size(), kFirstOffers + open.rounds));
+    holders.resize(std::min<size_t>(holders.size(), gives_head_start ? 1 : kFirstOffers + open.rounds));
     open.is_hedged = !open.sent_at.empty() && !holders.empty();
   }
   for (const Address& holder : open.sent_at | std::views::keys) holders.push_back(holder);
@@ -113,7 +121,8 @@ void Delivery::Offer(uint64_t number, OpenVisit& open) {
     open.offered_at.try_emplace(holder, now);
     AddKey(offers_[holder], task_, open.visit.stripe, number).set_queries(open.queries);
   }
-  open.offer_again_at = now + std::max(kOfferAgainSeconds, UsualSeconds()) * std::min(++open.rounds, 3U);
+  const double patience = std::max(gives_head_start ? 0 : kOfferAgainSeconds, UsualSeconds());
+  open.offer_again_at = now + patience * std::min(++open.rounds, 3U);
 }
 
 void Delivery::Withdraw(uint64_t number, OpenVisit& open, const Address& except) {
@@ -150,8 +159,8 @@ void Delivery::Send(const std::vector<Entry*>& tiles, const Address& holder,
   const double late = std::max({kMinLateSeconds, full_queue,
                                 context_.tile_latency.Late(kGuessSeconds + kGuessFactor * UsualSeconds())});
   const bool is_own = holder == context_.runtime.address();
-  const bool sketches = !is_own && odds_.are_good() && MaySketch(context_.plan()) &&
-                        std::ranges::all_of(tiles, [](Entry* tile) { return tile->second.visit.may_sketch; });
+  const bool sketches =
+      !is_own && std::ranges::all_of(tiles, [&](Entry* tile) { return WouldSketch(tile->second.visit); });
   PeerMessage message;
   std::vector<std::shared_ptr<const Party>> parties;
   for (Entry* tile : tiles) {

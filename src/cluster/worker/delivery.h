@@ -92,6 +92,7 @@ class Delivery {
   // Also if no holder has it.
   bool IsWithSilentOnes(const OpenVisit& open) const;
   bool MayHedge(const OpenVisit& open) const;
+  bool WouldSketch(const Visit& visit) const;
   double UsualSeconds() const;
 
   JobContext& context_;

@@ -15,8 +15,6 @@ constexpr size_t kQuestionsAtOnce = 128;
 // More answers at once overflow the link's queue, and peers whose packets are dropped then seem unreachable.
 constexpr uint64_t kBytesAtOnce = 4 * kMiB;
 constexpr double kFirstPauseSeconds = 0.001;
-constexpr double kPeerPauseSeconds = 0.1;
-constexpr double kStorePauseSeconds = 1;
 
 // Samples, counts and findings are, unlike the rows of the tables.
 bool IsSmall(const Plan& plan, const Need& need) {
@@ -72,7 +70,7 @@ void Inflow::AskKeepers() {
                            !context_.layout().exchanges_base();
     context_.troubles.Want(need_.step, needs_one ? std::optional(need_.tasks.front()) : std::nullopt);
     // A block may be leased while its queries are still being read.
-    AskAgainSoon(std::min(kPeerPauseSeconds, kFirstPauseSeconds * ++pauses_));
+    AskAgainSoon(std::min(kTickSeconds, kFirstPauseSeconds * ++pauses_));
   }
   // Keepers that owe the fewest answers go first. Each worker has its own order, so none is asked by all at
   // once.
@@ -104,7 +102,7 @@ void Inflow::Ask(const Address& keeper, const std::vector<uint32_t>& tasks) {
     asking_.erase(asked);
     unasked_.insert(tasks.begin(), tasks.end());
     allowed_ += tasks.size();
-    if (!reply) return AskAgainSoon(kPeerPauseSeconds);
+    if (!reply) return AskAgainSoon(kTickSeconds);
     for (const uint32_t task : reply->tasks) unasked_.erase(task);
     allowed_ -= reply->tasks.size();
     if (!pausing_) AskMore();
@@ -124,7 +122,7 @@ void Inflow::Read(uint32_t index) {
     unasked_.insert(task.index);
     ++allowed_;
     context_.troubles.Want(task.step, task.index);
-    AskAgainSoon(kStorePauseSeconds);
+    AskAgainSoon(kStuckRetrySeconds);
   };
   // Blocks' answers are read as they were written, with no slot.
   if (StepAt(context_.plan(), need_.step).has_pass()) {

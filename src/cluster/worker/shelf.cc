@@ -81,7 +81,7 @@ void Shelf::OnQuestion(const Caller& caller, const Question::Products& question)
 }
 
 void Shelf::Describe(Heartbeat& heartbeat) const {
-  for (const auto& [task, product] : products_) *heartbeat.add_products() = task.ToProto();
+  for (const auto& [task, product] : products_) heartbeat.add_products(task.Packed());
 }
 
 }  // namespace nearjoin

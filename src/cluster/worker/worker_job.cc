@@ -6,6 +6,7 @@
 #include <format>
 #include <utility>
 
+#include "cluster/worker/loading/borrowing.h"
 #include "job/ledger.h"
 #include "plan/folders.h"
 #include "plan/steps.h"
@@ -245,6 +246,7 @@ void WorkerJob::OnQuestion(const Address& from, const Question& question) {
   if (question.has_slot()) holder_->OnQuestion(caller, question.slot());
   if (question.has_columns()) holder_->OnQuestion(caller, question.columns());
   if (question.has_finding()) relay_->OnQuestion(caller, question.finding(), question.piece());
+  if (question.has_cached_object()) Lend(context_, caller, question);
   if (IsForThePlan(question)) plan_relay_.OnQuestion(caller, question.piece());
 }
 

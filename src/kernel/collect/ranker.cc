@@ -30,11 +30,18 @@ uint64_t Ranker::BytesFor(uint32_t k) {
 
 void Ranker::Add(const Rescoring& scored) {
   const Array<uint32_t>& next_copy = shard_.packed.next_copy;
+  const QueryState& state = top_k_[scored.query];
+  const bool may_rule_out = top_k_.gate().has_condition() || top_k_.search().excluded ||
+                            (shard_.packed.signs.twins.size() > 0 && !top_k_.IsSieved(scored.query));
   for (size_t i = 0; i < scored.rows.size(); ++i) {
     uint32_t row = scored.rows[i];
     const double uncapped = scored.merits[i];
     const double merit =
         scored.caps != nullptr ? std::min(uncapped, top_k_.MeritAt(scored.query, scored.caps[i])) : uncapped;
+    if (!may_rule_out && merit > state.least_merit && next_copy[row] == kNoCopy) [[likely]] {
+      Append(scored.query, {merit, row, uncapped});
+      continue;
+    }
     // Until one is ruled out, only the first copy of each group matters.
     for (bool by_group = top_k_.search().distinct; row != kNoCopy;) {
       const Verdict verdict = Admit(scored.query, {merit, row, uncapped});
@@ -71,9 +78,13 @@ inline Ranker::Verdict Ranker::Admit(uint32_t query, Scored scored) {
   }
   if (top_k_.PrefersTwin(query, scored.row) || !top_k_.gate().Admits(query, scored.row, scored.uncapped))
     return kRuledOut;
+  Append(query, scored);
+  return kAdmitted;
+}
+
+inline void Ranker::Append(uint32_t query, Scored scored) {
   admitted_[admitted_count_++] = scored;
   if (admitted_count_ == admitted_.size()) MergeAdmitted(query);
-  return kAdmitted;
 }
 
 // Sorts by the merits' leading bits without branches, and then mends the few runs that those leave tied.

@@ -37,6 +37,7 @@ class Ranker {
   enum Verdict { kAdmitted, kRuledOut, kTooPoor };
 
   Verdict Admit(uint32_t query, Scored scored);
+  void Append(uint32_t query, Scored scored);
   void SortAdmitted();
   void MergeAdmitted(uint32_t query);
   void MergeRows(uint32_t query, size_t fresh);

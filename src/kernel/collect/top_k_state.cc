@@ -98,6 +98,8 @@ void TopKState::StopAtFirst(size_t query, Estimates& found) const {
 }
 
 void TopKState::ForgetRows(size_t query) const {
+  // Such a hit has raised the floor above every row, so it could not be found again.
+  if (search_.stops_at_first) return;
   QueryState& state = states_[query];
   state.waiting = 0;
   state.kept = 0;

@@ -18,6 +18,15 @@ uint64_t SurelyWideRows(uint32_t dims, uint64_t k) {
   return std::min(k * dims * kPairsPerRescoring / 320, 256 * kMiB / dims);
 }
 
+template <typename T>
+bool IsHit(const ShardInput& input, const T* query, double squares, const T* row, uint32_t dims) {
+  const std::array rows{row};
+  const auto merits = input.metric == Metric::kL2    ? Merits<Metric::kL2>(query, squares, rows, dims)
+                      : input.metric == Metric::kDot ? Merits<Metric::kDot>(query, squares, rows, dims)
+                                                     : Merits<Metric::kCosine>(query, squares, rows, dims);
+  return merits[0] >= input.expected_threshold;
+}
+
 // With a threshold and a large k, pairs of sampled rows tell how many rows pass it.
 uint32_t LikelyHits(const ShardInput& input, const Vectors& base) {
   constexpr uint32_t kFewHits = 20;
@@ -30,14 +39,8 @@ uint32_t LikelyHits(const ShardInput& input, const Vectors& base) {
     for (size_t query = 0; query < count; ++query) {
       const auto* asked = values + query * dims;
       const double squares = SumOfSquares(asked, dims);
-      for (size_t row = 0; row < query; ++row) {
-        const std::array rows{values + row * dims};
-        const auto merits = input.metric == Metric::kL2 ? Merits<Metric::kL2>(asked, squares, rows, dims)
-                            : input.metric == Metric::kDot
-                                ? Merits<Metric::kDot>(asked, squares, rows, dims)
-                                : Merits<Metric::kCosine>(asked, squares, rows, dims);
-        passing += merits[0] >= *input.expected_threshold ? 2 : 0;
-      }
+      for (size_t row = 0; row < query; ++row)
+        passing += IsHit(input, asked, squares, values + row * dims, dims) ? 2 : 0;
     }
   });
   return std::min<double>(input.expected_k,
@@ -45,6 +48,30 @@ uint32_t LikelyHits(const ShardInput& input, const Vectors& base) {
 }
 
 }  // namespace
+
+bool AreHitsRare(const ShardInput& input) {
+  constexpr size_t kTries = 128;
+  constexpr uint32_t kNone = UINT32_MAX;
+  if (!input.expected_threshold) return false;
+  const Vectors base(input.pieces);
+  std::vector<uint32_t> seeker_of_list(input.lists, kNone);
+  for (size_t row = 0; row < base.rows(); row += DivideUp(base.rows(), kTries))
+    seeker_of_list[input.list_of_row[row]] = row;
+  const auto count_seekers = [&] { return input.lists - std::ranges::count(seeker_of_list, kNone); };
+  const auto seekers = count_seekers();
+  input.pieces.front().Visit([&]<typename T>(const T*) {
+    for (uint32_t row = 0; row < base.rows(); ++row) {
+      uint32_t& seeker = seeker_of_list[input.list_of_row[row]];
+      if (seeker == kNone || seeker == row) continue;
+      const auto* query = static_cast<const T*>(base[seeker]);
+      if (IsHit(input, query, SumOfSquares(query, base.dims()), static_cast<const T*>(base[row]),
+                base.dims()))
+        seeker = kNone;
+    }
+  });
+  // Queries often crowd where rows do, so more of them have hits.
+  return 16 * (seekers - count_seekers()) < seekers;
+}
 
 Preparation Preparation::For(const ShardInput& input, const Vectors& base, size_t threads) {
   const uint32_t rows = base.rows();

@@ -36,4 +36,7 @@ struct Preparation {
   bool screen = false;     // Rule out panels by a prefix of the dimensions.
 };
 
+// Whether few rows seem to have another in their list that passes the expected threshold.
+bool AreHitsRare(const ShardInput& input);
+
 }  // namespace nearjoin::kernel

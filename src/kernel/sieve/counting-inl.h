@@ -89,13 +89,17 @@ HWY_INLINE WordVector AddBits(WordVector& sum, WordVector a, WordVector b) {
 #endif
 }
 
+HWY_INLINE WordVector PlaneOf(const char* planes, uint16_t pick) {
+  return hn::Load(Words(), reinterpret_cast<const uint32_t*>(planes + pick));
+}
+
+#if HWY_TARGET == HWY_AVX3
 // Adds a step of picks to four digits, and returns the carry. With one sum for the lowest digit, each adder
 // would wait for the one before.
 HWY_INLINE WordVector AddStep(const char* planes, const uint16_t* step, WordVector* digits,
                               WordVector& also_lowest) {
   const auto twos = [&](WordVector& sum, size_t i) HWY_ATTR {
-    return AddBits<true>(sum, hn::Load(Words(), reinterpret_cast<const uint32_t*>(planes + step[i])),
-                         hn::Load(Words(), reinterpret_cast<const uint32_t*>(planes + step[kHalfStep + i])));
+    return AddBits<true>(sum, PlaneOf(planes, step[i]), PlaneOf(planes, step[kHalfStep + i]));
   };
   const auto fours = [&](size_t i) HWY_ATTR {
     const WordVector first = twos(digits[0], i);
@@ -108,6 +112,38 @@ HWY_INLINE WordVector AddStep(const char* planes, const uint16_t* step, WordVect
   const WordVector first = eights(0);
   return AddBits(digits[3], first, eights(4));
 }
+#else
+// With gates of two inputs, two adders need eight of them in this form, in place of ten to twelve.
+struct TwoBits {
+  WordVector first;
+  WordVector alike;
+};
+
+// Adds 2 << kDigit picks to the lower digits, and returns the carries into this one.
+template <size_t kDigit>
+HWY_INLINE TwoBits CarriesInto(const char* planes, const uint16_t* picks, WordVector* digits) {
+  if constexpr (kDigit == 0) {
+    const WordVector first = PlaneOf(planes, picks[0]);
+    return {first, hn::Xor(first, PlaneOf(planes, picks[kHalfStep]))};
+  } else {
+    WordVector& sum = digits[kDigit - 1];
+    const TwoBits a = CarriesInto<kDigit - 1>(planes, picks, digits);
+    const WordVector all_alike = hn::AndNot(hn::Xor(a.first, sum), a.alike);
+    sum = hn::Xor(sum, a.alike);  // It is inverted until b is added.
+    const WordVector carry = hn::Xor(all_alike, sum);
+    const TwoBits b = CarriesInto<kDigit - 1>(planes, picks + (1 << (kDigit - 1)), digits);
+    const WordVector outvoted = hn::AndNot(hn::Xor(b.first, sum), b.alike);
+    sum = hn::Xor(sum, b.alike);
+    return {carry, hn::Xor(all_alike, outvoted)};
+  }
+}
+
+HWY_INLINE WordVector AddStep(const char* planes, const uint16_t* step, WordVector* digits,
+                              WordVector& /*also_lowest*/) {
+  const auto [first, alike] = CarriesInto<3>(planes, step, digits);
+  return AddBits<true>(digits[3], first, hn::Xor(first, alike));
+}
+#endif
 
 // Adds some carries to a digit that is zero. Leaves the next digit's in their place, and
 // returns how many.

@@ -20,11 +20,12 @@ namespace nearjoin::kernel::HWY_NAMESPACE {
 // So many are counted before their suspects are decided.
 inline constexpr size_t kGroupQueries = 64;
 
-// A pair is its query's place in the group times kBlockRows, plus its row. It sorts as hwy::K32V32 does.
-struct alignas(8) Promising {
-  int32_t product;
-  uint32_t pair;
+// A pair is its query's place in the group times kBlockRows, plus its row. It sorts as a uint32_t does.
+struct alignas(4) Promising {
+  uint16_t place;  // Among the products.
+  uint16_t pair;
 };
+static_assert(kGroupQueries * kBlockRows <= UINT16_MAX);
 
 template <bool kVnni>
 class Pairs {
@@ -94,9 +95,11 @@ class Pairs {
     return Multiply<0>(codes, stride);
   }
 
+  const int32_t* products() const { return products_; }
+
   // For rows that have no codes.
   HWY_INLINE std::span<Promising> All() {
-    for (size_t i = 0; i < size_; ++i) promising_[i] = {.pair = pairs_[i]};
+    for (size_t i = 0; i < size_; ++i) promising_[i] = {.pair = static_cast<uint16_t>(pairs_[i])};
     return {promising_, size_};
   }
 
@@ -206,7 +209,8 @@ class Pairs {
       for (wanted &= (1U << std::min(kLanes, size - first)) - 1; wanted != 0; wanted &= wanted - 1) {
         const size_t lane = std::countr_zero(wanted);
         const uint32_t pair = pairs_[first + lane];
-        promising_[kept++] = {leads[lane] - handicaps_[pair / kWordRows], pair};
+        promising_[kept] = {static_cast<uint16_t>(kept), static_cast<uint16_t>(pair)};
+        products_[kept++] = leads[lane] - handicaps_[pair / kWordRows];
       }
     }
     return {promising_, kept};
@@ -218,6 +222,7 @@ class Pairs {
   const int8_t* values_of_[kGroupQueries];
   uint32_t pairs_[kGroupQueries * kBlockRows + kWidestVector];
   Promising promising_[kGroupQueries * kBlockRows + kWidestVector];
+  int32_t products_[kGroupQueries * kBlockRows];
   size_t size_ = 0;
 };
 

@@ -316,7 +316,7 @@ class Sieve final : public Scanner {
     offered_counts_ = counted_;
     promising_ = cell_->filtered ? Multiply(group, codes) : pairs_.All();
     if (promising_.size() > 1)
-      hwy::VQSort(reinterpret_cast<hwy::K32V32*>(promising_.data()), promising_.size(), hwy::SortAscending());
+      hwy::VQSort(reinterpret_cast<uint32_t*>(promising_.data()), promising_.size(), hwy::SortAscending());
     ExpectOffer();
   }
 
@@ -385,9 +385,8 @@ class Sieve final : public Scanner {
                              Estimates& found) const {
     const Floats d;
     const Words du;
-    WordVector products;
-    WordVector pairs;
-    hn::LoadInterleaved2(du, reinterpret_cast<const uint32_t*>(hits.data()), products, pairs);
+    const WordVector keys = hn::LoadU(du, reinterpret_cast<const uint32_t*>(hits.data()));
+    const WordVector pairs = hn::ShiftRight<16>(keys);
     const auto is_own = hn::And(hn::FirstN(du, std::min(kLanes, hits.size())),
                                 hn::Le(pairs, hn::Set(du, hits[0].pair | (kBlockRows - 1))));
     const size_t count = hn::CountTrue(du, is_own);
@@ -406,8 +405,9 @@ class Sieve final : public Scanner {
       if (visit.anchor != visit.bearing.anchor) biases = of_rows(packed_.biases[visit.anchor]);
       const auto slack = hn::Set(d, visit.slack);
       const auto errors = sifter_.Errors(visit.code, rows);
-      const auto sums =
-          hn::Sub(hn::BitCast(Ints(), products), hn::Set(Ints(), ZeroPoint(shard_.space) * visit.code.sum));
+      const WordVector places = hn::IfThenElseZero(is_own, hn::And(keys, hn::Set(du, UINT16_MAX)));
+      const auto sums = hn::Sub(hn::GatherIndex(Ints(), pairs_.products(), hn::BitCast(Ints(), places)),
+                                hn::Set(Ints(), ZeroPoint(shard_.space) * visit.code.sum));
       uppers = hn::MulAdd(hn::ConvertTo(d, sums), sifter_.Units(visit.code, rows),
                           hn::Add(biases, hn::Add(hn::Set(d, visit.centre_value + visit.slack), errors)));
       const auto gaps = hn::MulAdd(hn::Set(d, 1 + top_k_.error_share()), errors, hn::Add(slack, slack));

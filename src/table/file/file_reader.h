@@ -6,6 +6,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/arithmetic.h"
@@ -84,6 +85,12 @@ class FileReader {
   virtual void ReadVectors(int column, VectorSink& sink) = 0;
   virtual Lengths ReadLengths(int column, uint64_t first, uint64_t count) = 0;
   virtual arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) = 0;
+  // Which of the rows are not null, if the format tells that more quickly than ReadColumn. That depends only
+  // on the column, so `count` may be 0 to find out.
+  virtual std::optional<std::vector<bool>> ReadValidity(int /*column*/, uint64_t /*first*/,
+                                                        uint64_t /*count*/) {
+    return std::nullopt;
+  }
   // While it is on, ReadColumn keeps each column's latest large page for the next call.
   virtual void KeepPages(bool /*is_on*/) {}
 };

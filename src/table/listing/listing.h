@@ -33,6 +33,7 @@ struct ListedFile {
   ObjectInfo object;
   PartitionValues partition_values;
   std::string deletion_vector;
+  std::string facts = {};  // Its FileFacts, if it need not be opened. See RecallFacts.
 };
 
 // What a table format says of a table, besides its files.

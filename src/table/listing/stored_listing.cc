@@ -15,6 +15,7 @@ StoredListing ToStored(const Listing& listing) {
     file.set_modified_ms(listed.object.modified_ms);
     file.set_pins_time(listed.object.pins_time);
     file.set_deletion_vector(listed.deletion_vector);
+    file.set_facts(listed.facts);
     for (const auto& [column, value] : listed.partition_values) {
       StoredListing::PartitionValue& pair = *file.add_partition_values();
       pair.set_column(column);
@@ -37,7 +38,11 @@ StoredListing ToStored(const Listing& listing) {
   return stored;
 }
 
-uint64_t HashOfLog(const Listing& listing) { return Hash(ToStored(listing).SerializeAsString()); }
+uint64_t HashOfLog(const Listing& listing) {
+  StoredListing stored = ToStored(listing);
+  for (StoredListing::File& file : *stored.mutable_files()) file.clear_facts();
+  return Hash(stored.SerializeAsString());
+}
 
 Listing FromStored(const StoredListing& stored) {
   Listing listing;
@@ -54,6 +59,7 @@ Listing FromStored(const StoredListing& stored) {
     ListedFile& listed = listing.files.emplace_back();
     listed.object = {file.url(), file.size(), file.version(), file.modified_ms(), file.pins_time()};
     listed.deletion_vector = file.deletion_vector();
+    listed.facts = file.facts();
     listed.partition_values = none;
     for (const StoredListing::PartitionValue& pair : file.partition_values())
       listed.partition_values[pair.column()] = pair.has_value() ? std::optional(pair.value()) : std::nullopt;

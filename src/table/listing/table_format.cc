@@ -25,7 +25,8 @@ constexpr const char* kUnreadableKey = "nearjoin.unreadable";
 // The objects that listings show of the crowded S3 folders among these files, by URL.
 std::map<std::string, ObjectInfo> ListCrowdedFolders(Store& store, const Listing& listing, Pool& pool) {
   std::map<std::string, size_t> files_in;
-  for (const ListedFile& file : listing.files) ++files_in[FolderOf(file.object.url)];
+  for (const ListedFile& file : listing.files)
+    files_in[FolderOf(file.object.url)] += file.facts.empty() ? 1 : 0;
   std::vector<std::string> folders;
   for (const auto& [folder, files] : files_in) {
     if (IsS3(folder) && files >= kFilesWorthAListing) folders.push_back(folder);
@@ -69,7 +70,10 @@ Listing ListScan(Store& store, const TableSpec& spec, Pool& pool) {
   if (!Unpack(packed, stored) || !stored.has_table_version() || stored.table_format() != ICEBERG)
     throw Error(ErrorKind::kUsage, std::format("the list of the files of {} is damaged", spec.url()));
   for (auto* files : {stored.mutable_files(), stored.mutable_delete_files()}) {
-    for (StoredListing::File& file : *files) file.set_url(NormalizeUrl(file.url()));
+    for (StoredListing::File& file : *files) {
+      file.set_url(NormalizeUrl(file.url()));
+      file.clear_facts();
+    }
   }
   LocatePositionDeletes(store, stored, pool);
   return FromStored(stored);
@@ -93,6 +97,7 @@ void PinDeclaredFiles(Store& store, Listing& listing, Pool& pool, bool may_list_
   std::map<std::string, ObjectInfo> listed;
   if (may_list_folders) listed = ListCrowdedFolders(store, listing, pool);
   pool.ParallelFor(listing.files.size(), [&](size_t i) {
+    if (!listing.files[i].facts.empty()) return;  // They have pinned it.
     ObjectInfo& logged = listing.files[i].object;
     const auto known = listed.find(logged.url);
     const auto object = known == listed.end() ? store.Stat(logged.url) : known->second;

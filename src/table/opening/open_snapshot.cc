@@ -3,9 +3,12 @@
 #include "table/opening/open_snapshot.h"
 
 #include <algorithm>
+#include <bit>
 #include <format>
+#include <unordered_map>
 
 #include "base/count_up.h"
+#include "base/hash.h"
 #include "base/reading_room.h"
 #include "store/url.h"
 #include "table/file/columns.h"
@@ -20,6 +23,7 @@
 #include "table/opening/spellings.h"
 #include "table/opening/stretches.h"
 #include "table/opening/table_columns.h"
+#include "table/packed_files.h"
 #include "table/reading/file_filter.h"
 #include "table/snapshot.h"
 
@@ -67,6 +71,28 @@ class SnapshotOpener {
     if (!IsDeclared()) spellings_ = Spellings(spec_, columns_, filter_.columns);
     wanted_bytes_ = WantedBytes();
     spacing_bytes_ = std::max(kLeastSpacingBytes, wanted_bytes_ / kMostCuts);
+    // Matches and lengths are counted by reading each file, which many workers must share.
+    if (table.facts_generation > 0 && !snapshot_.filters_rows() && !SkipsByLength())
+      way_of_reading_ = HashOfWayOfReading(table.facts_generation);
+  }
+
+  std::unordered_map<std::string, FileFacts> Recall(const Snapshot& earlier) {
+    SurveyedFiles kept;
+    if (!way_of_reading_ || !earlier.has_facts() || !Unpack(earlier.facts(), kept) ||
+        kept.files_size() != earlier.files_size())
+      return {};
+    std::unordered_map<uint64_t, int> numbers;
+    for (int number = 0; number < kept.files_size(); ++number)
+      numbers[kept.files(number).identity()] = number;
+    PinDeclaredFiles(store_, listing_, pool_);
+    std::unordered_map<std::string, FileFacts> by_url;
+    for (size_t index = 0; index < listing_.files.size(); ++index) {
+      const auto found = numbers.find(IdentityOf(index));
+      if (found == numbers.end()) continue;
+      const DataFile& file = earlier.files(found->second);
+      *(by_url[file.url()] = kept.files(found->second)).mutable_file() = file;
+    }
+    return by_url;
   }
 
   Snapshot Open(const SurveyedFiles* surveyed) {
@@ -77,6 +103,7 @@ class SnapshotOpener {
       facts_.resize(listing_.files.size());
       for (const FileFacts& facts : surveyed->files()) facts_.at(facts.number()) = facts;
     }
+    if (way_of_reading_) KeepFacts();
     SettleColumns();
     SettleVectors(surveyed != nullptr ? Counting::kDone : Counting::kToDo);
     return std::move(snapshot_);
@@ -128,6 +155,40 @@ class SnapshotOpener {
   bool CountsDims() const { return !columns_.vector.empty() && spec_.use_dims() == 0; }
   // The dims then decide which rows the job leaves out, so no sample may choose them.
   bool SkipsByLength() const { return spec_.skip_invalid() && CountsDims(); }
+
+  uint64_t HashOfWayOfReading(uint32_t generation) const {
+    Snapshot way = snapshot_;
+    way.clear_table_version();
+    way.clear_delta_log_hash();
+    way.mutable_spec()->clear_version();
+    way.mutable_spec()->clear_scan();
+    way.mutable_spec()->mutable_columns()->Add(columns_.attributes.begin(), columns_.attributes.end());
+    // A table that keeps growing would otherwise have ever more cuts.
+    uint64_t hash = Hash(std::format("{} {} {}", generation, IsDeclared(), std::bit_width(spacing_bytes_)));
+    for (const FieldPtr& column : listing_.partition_columns) hash = Hash(column->name(), hash);
+    return Hash(way.SerializeAsString(), hash);
+  }
+
+  uint64_t IdentityOf(size_t index) const {
+    const ListedFile& file = listing_.files[index];
+    uint64_t hash =
+        Hash(Describe(file).SerializeAsString(), Hash(may_pass_[index] ? 1 : 0, *way_of_reading_));
+    for (const auto& [column, value] : file.partition_values)
+      hash = value ? Hash(*value, Hash(column, hash)) : hash;
+    return hash;
+  }
+
+  bool IsInSnapshot(const FileFacts& facts) const { return !columns_.has_ids || facts.is_wanted(); }
+
+  void KeepFacts() {
+    SurveyedFiles kept;
+    for (FileFacts facts : facts_) {
+      facts.clear_number();
+      facts.clear_file();
+      if (IsInSnapshot(facts)) *kept.add_files() = std::move(facts);
+    }
+    *snapshot_.mutable_facts() = Pack(kept);
+  }
 
   void KeepShare() {
     if (!columns_.has_ids) {
@@ -214,7 +275,11 @@ class SnapshotOpener {
     PinDeclaredFiles(store_, listing_, pool, /*may_list_folders=*/are_all);
     facts_.resize(numbers.size());
     pool.ParallelFor(facts_.size(), [&](size_t i) {
+      const bool is_known = !listing_.files[i].facts.empty();
+      Require(facts_[i].ParseFromString(listing_.files[i].facts), "a file's facts");
       facts_[i].set_number(numbers[i]);
+      if (is_known) return;
+      if (way_of_reading_) facts_[i].set_identity(IdentityOf(i));
       facts_[i].set_is_wanted(may_pass_[i]);
       *facts_[i].mutable_file() = Describe(listing_.files[i]);
       NamingFile(listing_.files[i].object.url, [&] { OpenFile(i); });
@@ -389,7 +454,7 @@ class SnapshotOpener {
     uint64_t bytes = 0;
     uint64_t id_bytes = 0;
     for (FileFacts& facts : facts_) {
-      if (columns_.has_ids && !facts.is_wanted()) continue;
+      if (!IsInSnapshot(facts)) continue;
       DataFile& file = *snapshot_.add_files() = std::move(*facts.mutable_file());
       matches_of_file_.push_back(facts.matches());
       file.set_first_position(snapshot_.rows());
@@ -458,13 +523,23 @@ class SnapshotOpener {
   arrow::FieldVector declared_for_filter_;
   uint64_t wanted_bytes_ = 0;  // Of the whole table.
   uint64_t spacing_bytes_ = 0;
-  std::vector<bool> may_pass_;  // By listed file, as far as its partition tells.
+  std::optional<uint64_t> way_of_reading_;  // Set if facts are kept.
+  std::vector<bool> may_pass_;              // By listed file, as far as its partition tells.
   std::vector<FileFacts> facts_;
   std::vector<uint64_t> matches_of_file_;  // Of the snapshot.
   Snapshot snapshot_;
 };
 
 }  // namespace
+
+void RecallFacts(Store& store, const Snapshot& earlier, ListedTable& table, Pool& pool) {
+  const auto by_url = SnapshotOpener(store, table, pool).Recall(earlier);
+  for (ListedFile& file : table.listing.files) {
+    const auto found = by_url.find(file.object.url);
+    if (found != by_url.end() && found->second.file().deletion_vector() == file.deletion_vector)
+      file.facts = found->second.SerializeAsString();
+  }
+}
 
 Snapshot OpenListed(Store& store, const ListedTable& table, Pool& pool, const SurveyedFiles* surveyed) {
   return SnapshotOpener(store, table, pool).Open(surveyed);

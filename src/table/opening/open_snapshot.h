@@ -13,7 +13,12 @@ struct ListedTable {
   TableSpec spec;
   Listing listing;
   bool wants_vectors = true;
+  // If set, the snapshot keeps its files' facts, for programs of just this generation.
+  uint32_t facts_generation = 0;
 };
+
+// Gives each listed file the facts that `earlier` has of it, if it is unchanged and is read in the same way.
+void RecallFacts(Store& store, const Snapshot& earlier, ListedTable& table, Pool& pool);
 
 // As OpenSnapshot. `surveyed` has the files of every SurveyShare, in any order, and gives the same snapshot.
 Snapshot OpenListed(Store& store, const ListedTable& table, Pool& pool,

@@ -168,8 +168,7 @@ class ParquetFile : public FileReader {
         return lengths.resize(lengths.size() + rows, mean);
       }
       ColumnChunk chunk = Chunk(group, leaf, false);
-      const SeekPoints* points = PointsOf(group, leaf);
-      DecodeLengths(chunk, points && points->counts_rows() ? points : nullptr, from, rows, lengths);
+      DecodeLengths(chunk, RowPointsOf(group, leaf), from, rows, lengths);
     });
     return lengths;
   }
@@ -190,6 +189,19 @@ class ParquetFile : public FileReader {
         pieces.push_back(calendar_.Convert(Conform(*piece, type), leaves));
     });
     return pieces;
+  }
+
+  std::optional<std::vector<bool>> ReadValidity(int column, uint64_t first, uint64_t count) override {
+    const std::vector<int> leaves = LeavesOf(manifest_.schema_fields[column]);
+    if (!arrow::is_list(schema_->field(column)->type()->id()) || leaves.size() != 1 ||
+        footer_.first().schema()->Column(leaves[0])->max_repetition_level() != 1)
+      return std::nullopt;
+    std::vector<bool> validity;
+    ForEachGroup(first, first + count, [&](int group, uint64_t from, uint64_t rows) {
+      ColumnChunk chunk = Chunk(group, leaves[0], false);
+      DecodeValidity(chunk, RowPointsOf(group, leaves[0]), from, rows, validity);
+    });
+    return validity;
   }
 
   void KeepPages(bool is_on) override {
@@ -256,10 +268,9 @@ class ParquetFile : public FileReader {
 
   arrow::ArrayVector ReadLeaves(int group, const std::vector<int>& leaves, uint64_t first, uint64_t count,
                                 KeptPages* kept = nullptr) const {
-    const SeekPoints* points = PointsOf(group, leaves[0]);
     const auto& window = footer_.Around(group);
     return ReadField(bytes_, window.metadata, group - window.first_group, leaves,
-                     points && points->counts_rows() ? points : nullptr, first, count, kept);
+                     RowPointsOf(group, leaves[0]), first, count, kept);
   }
 
   // Reads the rows' groups in one request, ids and all, if they hold little but the vectors that are wanted.
@@ -318,6 +329,11 @@ class ParquetFile : public FileReader {
       return points.row_group() == group && points.leaf() == leaf;
     });
     return found == file_.seek_points().end() ? nullptr : &*found;
+  }
+
+  const SeekPoints* RowPointsOf(uint32_t group, uint32_t leaf) const {
+    const SeekPoints* points = PointsOf(group, leaf);
+    return points && points->counts_rows() ? points : nullptr;
   }
 
   void SurveyPages(int column, Survey& survey) const {

@@ -17,6 +17,7 @@ struct RowShape {
   uint64_t levels = 0;
   uint64_t before_fault = UINT64_MAX;  // In values.
   bool lacks_list = false;             // Some level says that the list is null or empty.
+  uint64_t null_levels = 0;            // Those that say that it is null.
 };
 
 // Cuts pages into rows. A row may go on over any number of pages.
@@ -55,9 +56,11 @@ class RowSplitter {
     const auto advance = [&](uint32_t to) {
       uint32_t present = to - level;
       for (; gap != gaps_.end() && gap->first < to; ++gap) {
-        present -= std::min(to, gap->first + gap->count) - std::max(level, gap->first);
+        const uint32_t absent = std::min(to, gap->first + gap->count) - std::max(level, gap->first);
+        present -= absent;
         // One level below a value's own means an empty list.
         shape_.lacks_list |= gap->level < element_level_;
+        if (gap->level + 1 < element_level_) shape_.null_levels += absent;
         if (gap->level + 1 != element_level_) {
           shape_.fault = gap->level < element_level_ ? kNullVector : kNullValue;
           shape_.before_fault =
@@ -68,7 +71,9 @@ class RowSplitter {
       if (is_open_) piece(next_row_ - 1, shape_.length, value, present);
       shape_.length += present;
       shape_.levels += to - level;
-      Expect(!shape_.lacks_list || shape_.levels == 1, "a null or empty list has values");
+      // DuckDB repeats the level of a null array for each of its elements.
+      Expect(!shape_.lacks_list || shape_.levels == 1 || shape_.levels == shape_.null_levels,
+             "a null or empty list has values");
       value += present;
       level = to;
     };
@@ -223,6 +228,17 @@ void DecodeLengths(ColumnChunk& chunk, const SeekPoints* points, uint64_t first,
   };
   ScanShapes(chunk, points, first, first + count, finished, [] { return false; });
   Expect(lengths.size() == wanted, "a column has fewer rows than the footer says");
+}
+
+void DecodeValidity(ColumnChunk& chunk, const SeekPoints* points, uint64_t first, uint64_t count,
+                    std::vector<bool>& validity) {
+  const size_t wanted = validity.size() + count;
+  const auto finished = [&](uint64_t row, const RowShape& shape) {
+    if (row >= first) validity.push_back(!shape.lacks_list || shape.fault == nullptr);
+  };
+  ScanShapes(chunk, points, first, first + count, finished, [] { return false; });
+  Expect(validity.size() == wanted, "a column has fewer rows than the footer says");
+  chunk.CheckCount();
 }
 
 }  // namespace nearjoin::table

@@ -101,6 +101,9 @@ class MappedFile : public FileReader {
   Lengths ReadLengths(int column, uint64_t first, uint64_t count) override {
     return file_->ReadLengths(column, first, count);
   }
+  std::optional<std::vector<bool>> ReadValidity(int column, uint64_t first, uint64_t count) override {
+    return file_->ReadValidity(column, first, count);
+  }
 
   arrow::ArrayVector ReadColumn(int column, uint64_t first, uint64_t count) override {
     arrow::ArrayVector pieces = file_->ReadColumn(column, first, count);

@@ -1,5 +1,6 @@
 #include "table/reading/file_filter.h"
 
+#include <arrow/array/builder_base.h>
 #include <arrow/array/concatenate.h>
 
 #include <algorithm>
@@ -13,6 +14,23 @@
 namespace nearjoin::table {
 namespace {
 
+// A filter can ask of a list only whether it is null.
+std::optional<std::vector<bool>> ValidityOfLists(const TableFile& file, const arrow::Field& column,
+                                                 uint64_t first = 0, uint64_t count = 0) {
+  const int stored = arrow::is_list(column.type()->id()) ? file.Find(column.name()) : -1;
+  return stored < 0 ? std::nullopt : file.reader().ReadValidity(stored, first, count);
+}
+
+// Lists may come without their values.
+std::shared_ptr<arrow::Array> ValuesToTest(const TableFile& file, const arrow::Field& column, uint64_t first,
+                                           uint64_t count) {
+  const auto validity = ValidityOfLists(file, column, first, count);
+  if (!validity) return file.ReadAttribute(column, first, count);
+  const auto lists = Expect(arrow::MakeBuilder(column.type()));
+  for (const bool is_valid : *validity) Expect(is_valid ? lists->AppendEmptyValue() : lists->AppendNull());
+  return Expect(lists->Finish());
+}
+
 arrow::FieldVector ColumnsOf(const ParsedFilter& parsed, const arrow::Schema& declared,
                              const TableFile& file) {
   arrow::FieldVector columns;
@@ -23,6 +41,7 @@ arrow::FieldVector ColumnsOf(const ParsedFilter& parsed, const arrow::Schema& de
     } else if (const int stored = file.Find(name); stored >= 0) {
       column = file.reader().schema()->field(stored);
     }
+    if (ValidityOfLists(file, *column)) column = column->WithType(WithoutFixedLists(column->type()));
     columns.push_back(column->WithType(HeldType(column->type())));
   }
   return columns;
@@ -51,7 +70,7 @@ std::shared_ptr<arrow::BooleanArray> FileFilter::Evaluate(uint64_t first, uint64
     file_.reader().KeepPages(keeps_pages);
     try {
       arrow::ArrayVector values;
-      for (const auto& column : columns_) values.push_back(file_.ReadAttribute(*column, first + done, rows));
+      for (const auto& column : columns_) values.push_back(ValuesToTest(file_, *column, first + done, rows));
       verdicts.push_back(filter_.Evaluate(values, rows));
       done += rows;
     } catch (const NoRoom&) {
@@ -67,7 +86,7 @@ uint32_t FileFilter::StepRows() const {
   constexpr uint64_t kStepBytes = kUsualDecodingBytes / 2;
   SurveyRequest request;
   for (const auto& column : columns_) {
-    if (const int stored = file_.Find(column->name()); stored >= 0)
+    if (const int stored = file_.Find(column->name()); stored >= 0 && !ValidityOfLists(file_, *column))
       request.attribute_columns.push_back(stored);
   }
   const uint64_t row_bytes = file_.reader().TakeSurvey(request).attribute_bytes / file_.reader().rows();

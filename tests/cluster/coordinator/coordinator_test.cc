@@ -407,6 +407,27 @@ TEST_F(CoordinatorTest, AStandbyWhoseLookNeverReturnedStillRelievesTheLeader) {
   EXPECT_EQ(Lease().address(), "second");
 }
 
+TEST_F(CoordinatorTest, AStandbyEndsAJobThatIsInAnOutputWhichTheLeaderLacksThoughItsMarkerIsGone) {
+  Submit();
+  RunUntilAccepted();
+  const Ledger ledger(world.store, kStateUrl);
+  const Plan plan = ledger.ReadPlan(job.id).value();
+  world.store.watchers.emplace_back(
+      [&, is_cut = false](const std::string& url, WatchedStore::Change) mutable {
+        if (url.ends_with("/_delta_log/00000000000000000000.json") && !std::exchange(is_cut, true))
+          ++world.at("first").store_cuts;
+      });
+  world.at("second").defects.unmounted = "/out";
+  world.timeline.RunFor(30);
+  ASSERT_TRUE(auditor.Published(job.id));
+  ASSERT_EQ(Lease().address(), "second");
+  ASSERT_FALSE(ledger.ReadEnding(plan));
+  world.store.Delete(JobMarkerUrl(plan));  // As `clean` does.
+  --world.at("first").store_cuts;
+  world.timeline.RunFor(30);
+  EXPECT_EQ(ledger.ReadEnding(plan).value_or(JobStatus()).state(), JobStatus::COMMITTED);
+}
+
 TEST_F(CoordinatorTest, TwoJobsOnASlowStoreDoNotGiveWayToEachOtherForEver) {
   world.around_write = [this](const Address& writer, const std::string& url) {
     if (workers.contains(writer) && url.ends_with(".pq")) world.at(writer).process->Sleep(100);

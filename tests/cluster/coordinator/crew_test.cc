@@ -128,7 +128,7 @@ TEST_F(CrewTest, TheOnlyLargeWorkersErrorIsNotAtOnceTheJobs) {
   ASSERT_THAT(roster.Expire(), SizeIs(3));
   MembersAt(106);
   EXPECT_FALSE(crew.Verdict(106));
-  EXPECT_TRUE(crew.Verdict(101 + kLatecomerSeconds));
+  EXPECT_TRUE(crew.Verdict(101 + kLongTroubleSeconds));
 }
 
 TEST_F(CrewTest, SuspendedWorkersAlsoGetToTellWhichErrorIsTheJobs) {
@@ -152,7 +152,7 @@ TEST_F(CrewTest, TheOthersTellWhichOfTwoErrorsIsTheJobs) {
   crew.NoteFailure("b", FailureOf("a changed file"), kReading);
   MembersAt(101);
   EXPECT_FALSE(crew.Verdict(101));
-  EXPECT_TRUE(crew.Verdict(101 + kLatecomerSeconds));
+  EXPECT_TRUE(crew.Verdict(101 + kLongTroubleSeconds));
   crew.NoteFailure("c", FailureOf("a changed file"), kReading);
   MembersAt(102);
   EXPECT_EQ(crew.Verdict(102).value().message(), "a changed file");

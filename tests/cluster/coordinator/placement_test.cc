@@ -60,7 +60,14 @@ std::vector<uint32_t> Relieve(Placement& placement, const std::map<Address, doub
   for (const auto& [worker, seconds] : backlogs) {
     for (const uint32_t stripe : StripesOf(placement, worker)) waits[worker][stripe] = seconds;
   }
-  return placement.Relieve(waits, now);
+  return placement.Relieve(waits, {}, now);
+}
+
+// No tile waits for a claim.
+std::vector<uint32_t> RelieveAmongIdle(Placement& placement, const std::set<Address>& idle, double now) {
+  std::map<Address, Placement::Waits> waits;
+  for (const Address& worker : idle) waits[worker];
+  return placement.Relieve(waits, idle, now);
 }
 
 void FinishLoads(Placement& placement, double now) {
@@ -70,11 +77,20 @@ void FinishLoads(Placement& placement, double now) {
 }
 
 TEST(Placement, CopiesAreEven) {
-  Placement placement(LayoutOf(20, 2, 3), 0, 1);
+  Layout layout = LayoutOf(20, 2, 3);
+  layout.set_copies(4);
+  Placement placement(layout, 0, 1);
   AddWorkers(placement, 40);
   EXPECT_THAT(Copies(placement), Each(4));
   EXPECT_FALSE(placement.Ready());
   EXPECT_EQ(placement.reloads(), 0);
+}
+
+TEST(Placement, AFleetThatHasGrownSharesOutThePlannedCopiesAndLoadsNoMore) {
+  Placement placement(LayoutOf(80, 8, 11), 0, 1);
+  for (const Address& worker : AddWorkers(placement, 40))
+    EXPECT_THAT(StripesOf(placement, worker), testing::SizeIs(2));
+  EXPECT_THAT(Copies(placement), Each(1));
 }
 
 TEST(Placement, WorkersThatAreReplacedInTurnSoonLoseNoStripe) {
@@ -253,9 +269,9 @@ TEST(Placement, AStripeIsCopiedOnlyIfMostWorkersIdleForLongAndItsHoldersDoNot) {
   placement.Add("slow", Holding({2}), 0);
   placement.Add("roomy", Holding({3}), 0);
   placement.StartLoading(0);
-  EXPECT_THAT(placement.Unblock({"roomy"}, 100), IsEmpty());
-  EXPECT_THAT(placement.Unblock({"full", "roomy"}, 101), IsEmpty());
-  EXPECT_THAT(placement.Unblock({"full", "roomy"}, 110), ElementsAre(2));
+  EXPECT_THAT(RelieveAmongIdle(placement, {"roomy"}, 100), IsEmpty());
+  EXPECT_THAT(RelieveAmongIdle(placement, {"full", "roomy"}, 101), IsEmpty());
+  EXPECT_THAT(RelieveAmongIdle(placement, {"full", "roomy"}, 110), ElementsAre(2));
   EXPECT_THAT(StripesOf(placement, "roomy"), ElementsAre(2, 3));
 }
 
@@ -265,20 +281,20 @@ TEST(Placement, TheStripesOfAWorkerThatLoadsACopyAreNotCopiedInTurn) {
     placement.Add(std::format("w{}", stripe), Holding({stripe}), 0);
   placement.StartLoading(0);
   std::set<Address> idle{"w1", "w2", "w3", "w4"};
-  EXPECT_THAT(placement.Unblock(idle, 100), ElementsAre(0));
+  EXPECT_THAT(RelieveAmongIdle(placement, idle, 100), ElementsAre(0));
   const std::vector<Address> holders = placement.Holders().at(0);
   for (const Address& holder : holders) idle.erase(holder);
-  EXPECT_THAT(placement.Unblock(idle, 200), Each(0));
+  EXPECT_THAT(RelieveAmongIdle(placement, idle, 200), Each(0));
 }
 
 TEST(Placement, TheLastOfTheFirstLoadsIsLateHoweverLongTheReadingTook) {
   Placement placement(LayoutOf(32, 1, 2), 0, 1);
   const std::vector<Address> workers = AddWorkers(placement, 32);
   const std::set<Address> idle(workers.begin() + 1, workers.end());
-  EXPECT_THAT(placement.Unblock({}, 200), IsEmpty());
+  EXPECT_THAT(RelieveAmongIdle(placement, {}, 200), IsEmpty());
   for (const Address& worker : idle) placement.NoteReady(worker, StripesOf(placement, worker).at(0), 200);
-  EXPECT_EQ(placement.Unblock(idle, 210), StripesOf(placement, workers.front()));
-  EXPECT_THAT(placement.Unblock(idle, 220), IsEmpty());
+  EXPECT_EQ(RelieveAmongIdle(placement, idle, 210), StripesOf(placement, workers.front()));
+  EXPECT_THAT(RelieveAmongIdle(placement, idle, 220), IsEmpty());
 }
 
 TEST(Placement, TheLoneStripesOfAWorkerThatIsFarBehindGetASecondCopyWhileAllAreBusy) {
@@ -321,13 +337,13 @@ TEST(Placement, AStripeWhoseHoldersAreAllBehindGetsTwiceItsCopiesEachTimeThoseHa
   const std::vector<Address> holders = placement.Holders().at(7);
   ASSERT_GT(holders.size(), 1);
   for (const Address& holder : holders) waits[holder][7] = 50;
-  EXPECT_THAT(placement.Relieve(waits, 90), IsEmpty());
-  EXPECT_THAT(placement.Relieve(waits, 100), ElementsAre(7));
+  EXPECT_THAT(placement.Relieve(waits, {}, 90), IsEmpty());
+  EXPECT_THAT(placement.Relieve(waits, {}, 100), ElementsAre(7));
   EXPECT_EQ(Copies(placement)[7], 2 * holders.size());
-  EXPECT_THAT(placement.Relieve(waits, 120), IsEmpty());
+  EXPECT_THAT(placement.Relieve(waits, {}, 120), IsEmpty());
   FinishLoads(placement, 120);
-  EXPECT_THAT(placement.Relieve(waits, 121), IsEmpty());
-  EXPECT_THAT(placement.Relieve(waits, 140), ElementsAre(7));
+  EXPECT_THAT(placement.Relieve(waits, {}, 121), IsEmpty());
+  EXPECT_THAT(placement.Relieve(waits, {}, 140), ElementsAre(7));
 }
 
 TEST(Placement, ManyBacklogsAreRelievedAFewAtATimeAndTheWorstFirst) {
@@ -342,6 +358,45 @@ TEST(Placement, ManyBacklogsAreRelievedAFewAtATimeAndTheWorstFirst) {
   EXPECT_EQ(placement.reloads(), 40);
   FinishLoads(placement, 110);
   EXPECT_THAT(Relieve(placement, backlogs, 111), testing::SizeIs(40));
+}
+
+TEST(Placement, ManyBusyHoldersAmongIdleWorkersGetAFewCopiesAndMoreOnlyIfTheyOutlastThoseLoads) {
+  Placement placement(LayoutOf(256, 1, 2), 0, 1);
+  const std::vector<Address> workers = AddWorkers(placement, 256);
+  FinishLoads(placement, 0);
+  EXPECT_THAT(RelieveAmongIdle(placement, {workers.begin() + 100, workers.end()}, 10), testing::SizeIs(16));
+  FinishLoads(placement, 30);
+  EXPECT_THAT(RelieveAmongIdle(placement, {workers.begin(), workers.end()}, 30), IsEmpty());
+  const std::set<Address> idle(workers.begin(), workers.end() - 100);
+  for (const double now : {35, 50}) EXPECT_THAT(RelieveAmongIdle(placement, idle, now), IsEmpty());
+  EXPECT_THAT(RelieveAmongIdle(placement, idle, 56), testing::Not(IsEmpty()));
+}
+
+TEST(Placement, BusyHoldersGetTheTimeThatAllTheirStripesWouldTakeToLoadAndAreNotTheSources) {
+  Layout layout = LayoutOf(6, 3, 6);
+  layout.set_stripe_seconds(5);
+  Placement placement(layout, 0, 1);
+  const std::set<Address> idle{"a", "b", "c"};
+  for (const Address& worker : idle) placement.Add(worker, Holding({0, 1, 2}), 0);
+  for (const char* worker : {"busy", "busier"}) placement.Add(worker, Holding({3, 4, 5}), 0);
+  placement.StartLoading(0);
+  EXPECT_THAT(RelieveAmongIdle(placement, idle, 30), IsEmpty());
+  EXPECT_THAT(RelieveAmongIdle(placement, idle, 35), ElementsAre(3, 4, 5));
+  Orders orders;
+  for (const Address& worker : idle) placement.FillOrders(worker, orders);
+  for (const auto& holding : orders.holdings()) EXPECT_THAT(holding.sources(), IsEmpty());
+}
+
+TEST(Placement, NoBacklogIsRelievedWhileALostStripeIsRebuilt) {
+  Placement placement(LayoutOf(16, 2, 4), 0, 1);
+  std::map<Address, double> backlogs;
+  for (const Address& worker : AddWorkers(placement, 8)) backlogs[worker] = worker == "w3" ? 40 : 0;
+  FinishLoads(placement, 0);
+  placement.Remove(backlogs.extract("w0").key());
+  placement.Repair(90);
+  EXPECT_THAT(Relieve(placement, backlogs, 100), IsEmpty());
+  FinishLoads(placement, 100);
+  EXPECT_THAT(Relieve(placement, backlogs, 101), testing::Not(IsEmpty()));
 }
 
 TEST(Placement, ALostStripeTakesThePlaceOfALightCopyAndNotOfAHeavyOne) {
@@ -380,9 +435,9 @@ TEST(Placement, AFullWorkerNeverDropsTheLastCopyToUnblockAnother) {
   placement.Add("b", Holding({1}), 0);
   placement.Add("slow", Holding({2}), 0);
   placement.StartLoading(0);
-  EXPECT_THAT(placement.Unblock({"a", "b"}, 100), IsEmpty());
+  EXPECT_THAT(RelieveAmongIdle(placement, {"a", "b"}, 100), IsEmpty());
   for (const char* worker : {"c", "d"}) placement.Add(worker, Holding({0}), 0);
-  EXPECT_THAT(placement.Unblock({"a", "b", "c", "d"}, 200), ElementsAre(2));
+  EXPECT_THAT(RelieveAmongIdle(placement, {"a", "b", "c", "d"}, 200), ElementsAre(2));
   EXPECT_THAT(Copies(placement), ElementsAre(2, 1, 2));
 }
 

@@ -59,7 +59,7 @@ class SchedulerTest : public FourWorkers {
     Receipt& receipt = *says[worker].add_finished()->mutable_receipt();
     *receipt.mutable_task() = task.ToProto();
     const std::string path = std::format("{}/{}-{}.pq", PartFolder(plan), task.step, task.index);
-    if (task.step == kReading) *says[worker].add_products() = task.ToProto();
+    if (task.step == kReading) says[worker].add_products(task.Packed());
     if (task.step == kScoring) receipt.add_parts()->set_path(path);
     if (worker != without_output) store.Put("/out/" + path, "");
     Beat();
@@ -98,8 +98,10 @@ TEST_F(SchedulerTest, BlocksFollowTheReadsAndTheirPartsAreProposed) {
 TEST_F(SchedulerTest, TasksWaitForTheKeeperOfTheirRowsUnlessItIsLateOrLost) {
   plan.mutable_steps(kScoring)->set_beside(Step::READ_QUERIES);
   Progress read;
-  for (const uint32_t range : {0, 1})
-    *says["c"].add_products() = *read.add_receipts()->mutable_task() = TaskId{kReading, range}.ToProto();
+  for (const uint32_t range : {0, 1}) {
+    says["c"].add_products(TaskId{kReading, range}.Packed());
+    *read.add_receipts()->mutable_task() = TaskId{kReading, range}.ToProto();
+  }
   says["a"].add_ready_stripes(0);
   Lead(read);
   EXPECT_THAT(WhoHas({kScoring, 0}), ElementsAre("c"));
@@ -320,6 +322,27 @@ TEST_F(KeeperWithoutStoreTest, ItsRowsAreGivenUpIfTheyArriveDamaged) {
   EXPECT_FALSE(Routes().TakesPart(keeper));
 }
 
+TEST_F(SchedulerTest, AHomeWithoutTheStoreKeepsItsStripeUnlessItsCacheLacksAPart) {
+  plan.mutable_layout()->set_stripes(4);
+  plan.mutable_layout()->set_max_stripes_per_worker(2);
+  for (uint32_t stripe = 0; auto& [worker, heartbeat] : says) {
+    plan.mutable_layout()->add_homes(worker);
+    heartbeat.add_loading_stripes(stripe++);
+  }
+  Lead({});
+  says["a"].set_trouble("no answer");
+  says["a"].set_trouble_seconds(20);
+  Beat();
+  Beat();
+  EXPECT_TRUE(OrdersFor("a").only_serves());
+  EXPECT_THAT(Routes().HoldersOf(0), ElementsAre("a"));
+
+  says["a"].set_loads_from_store(true);
+  for (int tick = 0; tick < 5; ++tick) Beat();
+  EXPECT_THAT(OrdersFor("a").holdings(), IsEmpty());
+  EXPECT_THAT(Routes().HoldersOf(0), testing::Contains(testing::Ne("a")));
+}
+
 TEST_F(SchedulerTest, OnlyAWorkerThatStaysBehindGetsItsRoutesFromTheLeader) {
   for (const char* worker : {"a", "b", "c"}) {
     says[worker].set_routes_name(scheduler->routes().name());
@@ -387,7 +410,7 @@ TEST_F(SchedulerTest, AFullWorkerMayStillMakeAgainAProductWhoseReceiptWasLost) {
   plan.mutable_steps(kReading)->set_products_per_worker(1);
   for (Heartbeat& heartbeat : says | std::views::values) heartbeat.set_memory_bytes(0);
   says["d"].set_memory_bytes(plan.worker_bytes());
-  *says["d"].add_products() = TaskId{kReading, 1}.ToProto();
+  says["d"].add_products(TaskId{kReading, 1}.Packed());
   Lead({});
   EXPECT_THAT(WhoHas({kReading, 1}), ElementsAre("d"));
 }
@@ -442,7 +465,7 @@ TEST_F(SchedulerTest, ATaskThatAFullWorkerDeclinesGoesToAnother) {
   plan.mutable_steps(kReading)->set_products_per_worker(1);
   Lead({});
   const Address full = WhoHas({kReading, 0}).at(0);
-  *says[full].add_products() = TaskId{kReading, 1}.ToProto();
+  says[full].add_products(TaskId{kReading, 1}.Packed());
   *says[full].add_declined() = TaskId{kReading, 0}.ToProto();
   Beat();
   EXPECT_THAT(WhoHas({kReading, 0}), ElementsAre(testing::Ne(full)));

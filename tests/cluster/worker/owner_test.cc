@@ -116,5 +116,27 @@ TEST_F(SmallTileTest, AHolderThatIsNotReadyDeclinesItAndIsThenOfferedIt) {
   EXPECT_EQ(receipt.counters().tiles_redone(), 0);
 }
 
+class FarTileTest : public Trio {
+ protected:
+  FarTileTest() : Trio(/*block_rows=*/64, /*stripes=*/64) {
+    for (uint32_t step = 0; step < Block(0).step; ++step) {
+      for (uint32_t index = 0; index < StepAt(plan, step).tasks(); ++index) Make({step, index});
+    }
+    Order("owner");
+    for (int tick = 0; tick < 10; ++tick, Wait(0.1)) LoadStripe();
+    Order("owner", {Block(0)});
+  }
+
+  bool IsLoneOffer() const { return mail.size() == 1 && mail.front().message.peer().has_offer(); }
+};
+
+TEST_F(FarTileTest, OnceVisitsFindNothingOneHolderHasAHeadStart) {
+  while (!mail.empty() && !IsLoneOffer()) DeliverAll();
+  ASSERT_TRUE(IsLoneOffer());
+  const std::string other = std::exchange(mail, {}).front().to == "a" ? "b" : "a";
+  Wait(0.2);
+  EXPECT_THAT(Mail(), Contains("offer from owner to " + other));
+}
+
 }  // namespace
 }  // namespace nearjoin

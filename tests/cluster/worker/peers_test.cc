@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/scripted_runtime.h"
+#include "cluster/worker/delivery.h"
 #include "support/memory_store.h"
 
 namespace nearjoin {
@@ -37,8 +38,31 @@ class PeersTest : public testing::Test {
 
   MemoryStore store;
   ScriptedRuntime runtime{"self", store};
-  Peers peers{runtime, "run"};
+  JobContext context{runtime, "run", [] {}};
+  Peers& peers = context.peers;
 };
+
+TEST_F(PeersTest, HoldersAreRankedSafelyWhileTheirSilenceChanges) {
+  Routes routes;
+  routes.set_name(1);
+  RouteChange& change = *routes.add_changes();
+  RouteChange::Holders& holders = *change.add_holders();
+  for (uint32_t number = 0; number < 12; ++number) {
+    change.add_joined("127.0.0.1:" + std::to_string(20000 + number));
+    holders.add_workers(number);
+  }
+  peers.route_log().Receive("leader", std::move(routes));
+  After(2);
+  ASSERT_TRUE(peers.IsSilent("127.0.0.1:20000"));
+  int looks = 0;
+  runtime.before_look = [&](const Address& peer) {
+    ++looks;
+    runtime.Random() % 2 == 0 ? runtime.Hear(peer) : runtime.Close(peer);
+  };
+  for (int turn = 0; turn < 1000; ++turn)
+    ASSERT_THAT(PreferredHolders(context, 0), testing::UnorderedElementsAreArray(peers.routes().workers()));
+  EXPECT_EQ(looks, 12'000);
+}
 
 TEST_F(PeersTest, TestsItsLinksAlsoIfTheRoutesComeAfterTheOrder) {
   HearRoutes(1, {"self"});

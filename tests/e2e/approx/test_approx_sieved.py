@@ -136,3 +136,28 @@ def test_a_condition_and_groups_give_k_rows_in_any_layout(nearjoin, tmp_path, ba
     expected = read_rows(tmp_path / "out")
     nearjoin.run(*join, "--stripes", 3, "--passes", 2, "--force-scratch")
     assert read_rows(tmp_path / "out") == expected
+
+
+@pytest.mark.parametrize(("every", "method"), [(2, "approx"), (50, "exact")])
+def test_a_tight_threshold_finds_near_copies_whatever_ran_before(
+    nearjoin, cluster, tmp_path, base, every, method
+):
+    queries = embeddings(QUERIES["spilled"], seed=2)
+    queries[::every] = base[: len(queries) : every] + 0.3 * queries[::every]
+    join = join_of(tmp_path, queries, base)
+    report = nearjoin.json(*join, "--min-score", 0.9)
+    assert report["method"] == method
+    expected = read_rows(tmp_path / "out")
+    found = {(query, row) for query, _, row, _ in expected if query < CHECKED}
+    true = {
+        (some[query], row)
+        for some in np.split(np.arange(CHECKED), 10)
+        for query, row in np.argwhere(merits_of(queries[some], base, "cosine") >= 0.9)
+    }
+    assert found <= true
+    assert len(found) >= (0.945 if method == "approx" else 1) * len(true) > 0
+
+    nearjoin.run(*join, "--cluster", cluster.file)
+    warm = nearjoin.json(*join, "--min-score", 0.9, "--cluster", cluster.file)
+    assert warm["recall"] == report["recall"]
+    assert read_rows(tmp_path / "out") == expected

@@ -290,3 +290,14 @@ def test_the_only_part_is_combined_too(nearjoin, tables, result, in_parts):
     assert in_parts("digest", out, parts=1) == nearjoin.json("digest", out)
     assert in_parts("verify", *tables, "--out", out, parts=1)["ok"]
     assert not in_parts("verify", *tables, "--out", result(ROWS[1:]), parts=1, code=WRONG_RESULT)["ok"]
+
+
+@pytest.mark.parametrize("command", ["digest", "verify"])
+def test_a_part_may_be_laid_out_anew_but_not_rounded(nearjoin, tables, result, in_parts, tmp_path, command):
+    verdict = in_parts(command, *(tables if command == "verify" else []), "--out", result(ROWS), parts=1)
+    part = tmp_path / "part-0.json"
+    printed = part.read_text()
+    part.write_text(json.dumps(json.loads(printed), indent=2, sort_keys=True))
+    assert nearjoin.json("combine", part) == verdict
+    part.write_text(json.dumps(json.loads(printed, parse_int=lambda digits: int(float(digits)))))
+    assert "has been changed" in nearjoin.run("combine", part, code=INPUT).stderr

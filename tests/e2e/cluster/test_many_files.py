@@ -9,6 +9,7 @@ import pytest
 from deltalake import write_deltalake
 from harness import CANCELLED, INPUT, USAGE
 from oracle import brute_force, make_table, read_rows
+from peaks import peaks_on_many_files
 
 K, FILES, FILE_ROWS = 3, 80, 25
 ROWS = FILES * FILE_ROWS
@@ -72,7 +73,10 @@ def test_an_index_is_built_and_used(nearjoin, cluster, join, tmp_path):
     index, out, on_cluster = tmp_path / "index", tmp_path / "out", ["--cluster", cluster.file]
     build = ["index", "--base", tmp_path / "base", "--out", index, "--lists", 4, *on_cluster]
     for _ in range(2):
+        for number in range(60):
+            pq.write_table(part(number), tmp_path / f"base/{number:02}.parquet")
         assert was_opened_by_workers(cluster, nearjoin.json(*build))
+    assert not was_opened_by_workers(cluster, nearjoin.json(*build))
     both = ["--queries", tmp_path / "base", "--base", tmp_path / "base", "-k", K, "--index", index]
     report = nearjoin.json("join", *both, "--approx", "--nprobe", 4, "--out", out, *on_cluster)
     assert was_opened_by_workers(cluster, report)
@@ -128,3 +132,8 @@ def test_a_queued_job_keeps_its_listing_through_a_restart(
     nearjoin.run("wait", "dropped", *on_cluster, code=CANCELLED)
     assert was_opened_by_workers(cluster, nearjoin.json("wait", "kept", *on_cluster))
     assert read_rows(tmp_path / "kept") == brute_force(QUERIES, BASE, K)
+
+
+def test_workers_open_very_many_files_within_their_memory(start_cluster, tmp_path):
+    """Those that also plan the job take more, which is a known issue."""
+    assert peaks_on_many_files(start_cluster, tmp_path, 50_000, 150)[0] <= 150

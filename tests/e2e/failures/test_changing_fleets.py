@@ -6,9 +6,12 @@ import time
 from pathlib import Path
 
 import defects
+import numpy as np
 import pytest
 from deltalake import DeltaTable
 from harness import Nearjoin, wait_until
+from minio import Minio
+from s3_front import s3_front
 
 # Without SIMD, small tables keep a core busy for some seconds.
 SLOW = {"NEARJOIN_SIMD": "portable"}
@@ -179,3 +182,36 @@ def test_a_fleet_that_grows_takes_fewer_passes(nearjoin, start_cluster, tmp_path
     for _ in range(4):
         cluster.add_worker()
     assert night.assert_right()["passes"] < night.plans()[0]["layout"]["passes"]
+
+
+def test_a_refresh_is_planned_again_although_repeated_rows_then_pair_up_otherwise(
+    nearjoin, start_cluster, tmp_path
+):
+    random = np.random.default_rng(0)
+    vectors = random.standard_normal((240_000, 128), np.float32)
+    vectors[random.random(len(vectors)) < 0.7] = vectors[0]
+    queries, base = tmp_path / "queries.npy", tmp_path / "base.npy"
+    np.save(queries, vectors[:100])
+    np.save(base, vectors)
+    join = ["join", "--queries", queries, "--base", base, "--out"]
+    moves = set()
+
+    def pause_at_the_first_moves(exchange):
+        if exchange.command == "PUT" and "/_moves-" in exchange.path:
+            moves.add(exchange.path)
+            for worker in cluster.workers[:6]:
+                cluster.pause(worker)
+        exchange.pass_on()
+
+    with Minio(tmp_path / "minio") as minio, s3_front(minio, pause_at_the_first_moves) as env:
+        nearjoin.env |= env
+        index = f"{minio.new_bucket()}/index"
+        build = ["index", "--base", base, "--out", index, "--deletion-vectors", "--runs", 64, "--lists", 128]
+        nearjoin.run(*build)
+        np.save(base, vectors[random.random(len(vectors)) > 0.004])
+        cluster = start_cluster(8, "--threads", 1, "--memory", "190M")
+        nearjoin.run(*build, "--cluster", cluster.file)
+        nearjoin.run(*join, tmp_path / "with", "--index", index)
+    assert {path.rpartition("-")[2] for path in moves} > {"0.parquet"}
+    nearjoin.run(*join, tmp_path / "without")
+    assert len({nearjoin.json("digest", tmp_path / out)["digest"] for out in ("with", "without")}) == 1

@@ -14,6 +14,7 @@ import pytest
 from harness import E2E, INPUT, USAGE, wait_until
 from minio import Minio
 from oracle import make_table, read_rows
+from peaks import noise, npy_tables
 from samples import HERE, WRITTEN
 from test_bad_nodes import SLOW, Job, address_of, needs_mounts, wait_until_scoring
 
@@ -22,16 +23,6 @@ from test_bad_nodes import SLOW, Job, address_of, needs_mounts, wait_until_scori
 APPROX = ["--approx", "--lists", 4, "--nprobe", 4]
 NIGHT = ["--job-id", "night"]
 NO_SCRATCH = ["--threads", 1, "--memory", "300M", "--scratch-size", 0]
-
-
-def noise(rows, dims, seed=0):
-    return np.random.default_rng(seed).standard_normal((rows, dims), dtype=np.float32)
-
-
-def npy_tables(folder, query_rows, base_rows, dims):
-    np.save(folder / "queries.npy", noise(query_rows, dims, seed=1))
-    np.save(folder / "base.npy", noise(base_rows, dims))
-    return ["--queries", folder / "queries.npy", "--base", folder / "base.npy"]
 
 
 def status_of(cluster, job="night"):

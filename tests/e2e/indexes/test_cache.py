@@ -1,14 +1,18 @@
 """Workers keep an index's files between nights, and nothing that befalls those copies changes a row."""
 
 import json
+import os
 import shutil
 import signal
+from pathlib import Path
 
 import numpy as np
 import pytest
 from harness import INPUT, USAGE
-from index_workspace import K, Workspace
+from index_workspace import ALL_LISTS, K, Workspace
+from minio import Minio
 from oracle import brute_force, make_table, read_rows
+from s3_front import s3_front
 from vectors import clustered
 
 # With a condition, even these few queries read every vector, as a night's do.
@@ -97,6 +101,55 @@ def test_a_cluster_keeps_what_it_writes_and_refreshes_from_that(nearjoin, start_
     assert nights.run() < 0.01
 
 
+def test_a_join_needs_no_file_of_a_run_that_any_cache_has(nearjoin, start_cluster, tmp_path):
+    nights = Nights(nearjoin, start_cluster, tmp_path)
+    vectors = wide(12_000, seed=1)
+    for kept in (vectors, np.delete(vectors, np.s_[::100], axis=0)):
+        nights.add("a", make_table(kept).drop_columns("id"))
+        nights.refresh("b", 120, seed=2)
+    for pattern in ("deletion_vector_*", "_moves-*"):
+        files = list(nights.index.rglob(pattern))
+        assert files
+        for file in files:
+            file.write_bytes(b"")
+    assert nights.run() < 0.01
+    for piece in list(nights.cache.glob("worker-[12]/*")):
+        piece.rename(nights.cache / "worker-0" / piece.name)
+    assert nights.run() < 0.01
+
+
+def test_damaged_pieces_are_not_lent(nights):
+    nights.damage(0.17, 0.33)
+    assert nights.run(workers=6) > 0.9
+    assert nights.run(workers=6) < 0.01
+
+
+def test_a_join_does_not_wait_for_a_lender_that_has_stopped(nearjoin, start_cluster, tmp_path):
+    nights, lenders = Nights(nearjoin, start_cluster, tmp_path), []
+
+    def pause_before_loading(exchange):
+        for lender in lenders if exchange.path.endswith("_lists.bin") else []:
+            cluster.pause(lender)
+        exchange.pass_on()
+
+    with Minio(tmp_path / "minio") as minio, s3_front(minio, pause_before_loading) as env:
+        nights.index = f"{minio.new_bucket()}/index"
+        nearjoin.env |= env
+        nights.index_more("a", 12_000, seed=1)
+        nights.run(workers=1)
+        cluster = start_cluster(4, "--threads", 1, "--cache", nights.cache)
+        lenders += [
+            worker
+            for worker in cluster.workers
+            if str(nights.cache / "worker-0")
+            in map(os.path.realpath, Path(f"/proc/{worker['pid']}/fd").iterdir())
+        ]
+        report = json.loads(nights.join("--cluster", cluster.file, *LIKE_MANY, *ALL_LISTS, "--json").stdout)
+    assert read_rows(nights.out) == nights.without_index
+    assert json.loads(next(cluster.folder.rglob("plan.json")).read_text())["layout"]["loans"]
+    assert report["workers_lost"] > 0
+
+
 def test_a_refresh_takes_nothing_from_damaged_old_or_foreign_pieces(nights, tmp_path):
     nights.refresh("b", 600, seed=2)
     shutil.copytree(nights.cache, tmp_path / "saved")
@@ -136,13 +189,14 @@ def test_approx_has_the_rows_of_a_join_without_a_cache(nights):
 
 
 @pytest.mark.parametrize("rows", [10_000, 32_000], ids=["a run to a stripe", "several"])
-def test_a_changed_fleet_reads_only_its_new_share(nearjoin, start_cluster, tmp_path, rows):
+def test_a_changed_fleet_reads_only_what_no_cache_has(nearjoin, start_cluster, tmp_path, rows):
     nights = Nights(nearjoin, start_cluster, tmp_path)
     nights.index_more("a", rows, seed=1)
     nights.run()
     shutil.rmtree(nights.cache / "worker-1")
     assert 0.2 < nights.run() < 0.3
-    assert 0.1 < nights.run(workers=5) < 0.25
+    assert nights.run(workers=5) < 0.01
+    assert len(list(nights.cache.glob("worker-4/*"))) > 0.1 * len(nights.pieces())
     assert nights.run(workers=3) < 0.3
 
 

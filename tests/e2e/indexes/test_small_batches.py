@@ -130,7 +130,7 @@ def test_s3_gives_single_vectors_and_caches_keep_them(work, start_cluster, tmp_p
         assert report_of(work, env=minio.env)["bytes_read"] < vectors.nbytes / 3
         assert recalls(work.out, queries, vectors, K).min() == 1
 
-        work.set_queries(queries := embedded(50, seed=1))
+        work.set_queries(queries := embedded(100, seed=1))
         assert report_of(work, env=minio.env)["bytes_read"] > vectors.nbytes
         reports = []
         # The first join fills the caches with vectors, and the second with codes.

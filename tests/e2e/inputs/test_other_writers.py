@@ -2,6 +2,7 @@
 
 import datetime
 
+import duckdb
 import numpy as np
 import polars as pl
 import pyarrow as pa
@@ -9,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 from harness import INPUT, USAGE
-from oracle import make_table
+from oracle import brute_force, make_table, read_rows
 
 
 def rows(count, **columns):
@@ -72,3 +73,20 @@ def test_a_value_that_the_files_common_type_lacks_is_no_damage(join, tmp_path, l
     error = join("--base-columns", "c", code=INPUT)
     assert f'base/large: column "c" has type "{large.type}" here' in error
     assert "damaged" not in error
+
+
+@pytest.mark.parametrize("version", ["V1", "V2"])
+def test_a_null_among_duckdbs_arrays_is_an_invalid_row(nearjoin, tmp_path, version):
+    items = make_table(np.random.default_rng(0).random((3000, 8), "float32"))
+    pq.write_table(items[:50], tmp_path / "queries.parquet")
+    with_nulls = "SELECT id, (CASE WHEN id % 7 < 5 THEN vector::FLOAT[] END)::FLOAT[8] AS vector FROM items"
+    duckdb.sql(f"COPY ({with_nulls}) TO '{tmp_path}/base.parquet' (PARQUET_VERSION {version})")
+    tables = ["--queries", tmp_path / "queries.parquet", "--base", tmp_path / "base.parquet"]
+    join = ["join", *tables, "-k", 3, "--out", tmp_path / "out"]
+
+    assert "row 5: the vector is null" in nearjoin.run(*join, code=INPUT).stderr
+    for remedy in (["--invalid", "skip"], ["--base-where", "vector IS NOT NULL"]):
+        nearjoin.run(*join, *remedy)
+        assert read_rows(tmp_path / "out") == brute_force(
+            items[:50], items.filter(np.arange(3000) % 7 < 5), 3
+        )

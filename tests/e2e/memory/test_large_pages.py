@@ -19,7 +19,15 @@ code = subprocess.run(sys.argv[1:]).returncode
 print(open("/proc/self/io").read().split()[1])
 sys.exit(code)
 """
-
+# Each decoding takes fresh memory, so page faults count that work. Huge pages would hide them.
+PRINT_PAGE_FAULTS = """
+import ctypes, resource, subprocess, sys
+PR_SET_THP_DISABLE = 41
+ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, *map(ctypes.c_ulong, [1, 0, 0, 0]))
+code = subprocess.run(sys.argv[1:]).returncode
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt)
+sys.exit(code)
+"""
 
 QUERIES = make_table(noise(5, 8, seed=1))
 
@@ -156,3 +164,20 @@ def test_a_required_text_in_a_struct_that_is_null_throughout(nearjoin, tmp_path)
     tables = ["--queries", tmp_path / "rows", "--base", tmp_path / "rows", "--base-where", "id > 80"]
     nearjoin.run("join", *tables, "-k", 1, "--base-columns", "address", "--out", tmp_path / "out")
     assert read_table(tmp_path / "out")["base_address"].to_pylist() == [None] * 100
+
+
+def test_a_filter_for_null_vectors_decodes_each_page_only_a_few_times(nearjoin, tmp_path):
+    def page_faults(*options):
+        counting = [sys.executable, "-c", PRINT_PAGE_FAULTS]
+        run = nearjoin.run(*join, "--memory", "350M", *options, launcher=counting)
+        assert read_rows(tmp_path / "out") == expected
+        return int(run.stdout.split()[-1])
+
+    queries, base = make_table(noise(5, 256, seed=1)), make_table(noise(90_000, 256))
+    is_null = np.arange(len(base)) % 10 == 3
+    vectors = base["vector"].take(pa.array(np.arange(len(base)), mask=is_null))
+    join = join_of(tmp_path, pa.table({"id": base["id"], "vector": vectors}))
+    pq.write_table(queries, tmp_path / "queries.parquet")
+    expected = brute_force(queries, base.filter(~is_null), 3)
+    skipping = page_faults("--invalid", "skip")
+    assert page_faults("--base-where", "vector IS NOT NULL") <= 4 * skipping

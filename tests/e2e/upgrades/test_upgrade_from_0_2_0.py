@@ -1,6 +1,6 @@
 """What release 0.2.0 stored still opens whole, and a job that it left unfinished finishes.
 
-That release wrote release_0_2_0/, with paths and times as in test_upgrade.py. Each join has `-k 3`, and
+That release wrote release_0_2_0/, with paths and times as in samples.py. Each join has `-k 3`, and
 rows.parquet as its queries. items/ began as a copy of those rows. Then its second file was rewritten in
 reverse, with three rows changed and three removed.
 

@@ -1,6 +1,6 @@
 """What commit 17d5bdc stored still opens whole, and a job that it left unfinished finishes.
 
-That commit wrote release_17d5bdc/, with paths and times as in test_upgrade.py. A copy cannot keep a file's
+That commit wrote release_17d5bdc/, with paths and times as in samples.py. A copy cannot keep a file's
 change time, so those were taken out of the records. Each join has `-k 3`, rows.parquet as its queries and
 items/ as its base.
 

@@ -60,6 +60,21 @@ TEST_F(Filters, FollowSqlsSyntax) {
   EXPECT_THAT(Passing("TRUE"), ElementsAre(0, 1, 2));
 }
 
+TEST_F(Filters, TellNullListsFromEmptyOnesAndFromListsOfNulls) {
+  for (const auto& [type, values] : std::vector<std::pair<std::shared_ptr<arrow::DataType>, std::string>>{
+           {arrow::list(arrow::float32()), "[[1, 2], null, [], [null], null, [null, 3], null]"},
+           {arrow::large_list(arrow::utf8()), R"([["a"], null, [], [null], null, [null, ""], null])"},
+           {arrow::list(arrow::list(arrow::int8())), "[[[1]], null, [], [null], null, [[]], null]"},
+           {arrow::fixed_size_list(arrow::int8(), 1), "[[1], null, [2], [null], null, [3], null]"}}) {
+    for (const int64_t group_rows : {1, 3, 7}) {
+      SCOPED_TRACE(std::format("{} in groups of {}", type->ToString(), group_rows));
+      PutColumn(type, values, group_rows);
+      EXPECT_THAT(Passing("x IS NULL"), ElementsAre(1, 4, 6));
+      EXPECT_THAT(Passing("x IS NOT NULL", 2), ElementsAre(0, 2, 3, 5));
+    }
+  }
+}
+
 TEST_F(Filters, SayWhereTheSyntaxIsWrong) {
   PutColumn(arrow::int64(), "[1]");
   for (const auto& [where, problem] : std::vector<std::pair<std::string, std::string>>{

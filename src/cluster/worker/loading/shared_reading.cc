@@ -7,7 +7,6 @@
 namespace nearjoin {
 namespace {
 
-constexpr double kPatienceSeconds = 3;  // Besides what a slot takes here.
 constexpr double kChunkCost = 0.02;
 
 }  // namespace
@@ -35,6 +34,7 @@ SharedReading::SharedReading(Loading& loading, uint32_t stripe, const std::vecto
 }
 
 void SharedReading::StartMore() {
+  if (!borrowing_.is_done()) return;
   const size_t most = loading_.turns_per_stripe();
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
@@ -85,6 +85,7 @@ void SharedReading::Ask(uint32_t index) {
 
 void SharedReading::Read(uint32_t index) {
   const TaskId task{*FindStep(context_.plan(), Step::READ_BASE), slots_[index].chunk};
+  slots_[index].needs_store = !context_.work->IsCached(task.index);
   context_.store_gate.Persist(
       scope_, kChunkCost,
       [work = context_.work, findings = loading_.relay.findings(), task] {
@@ -101,11 +102,13 @@ void SharedReading::Read(uint32_t index) {
         read_latency_.Add(context_.runtime.Now() - began);
         Arrive(index, std::move(read.first));
       },
-      context_.OnError(task), context_.work->IsCached(task.index));
+      context_.OnError(task), /*is_cached=*/!slots_[index].needs_store);
 }
 
 void SharedReading::Describe(Heartbeat& heartbeat) const {
   for (const Receipt& receipt : receipts_) *heartbeat.add_finished()->mutable_receipt() = receipt;
+  if (std::ranges::any_of(slots_, [](const Slot& slot) { return slot.needs_store && !slot.rows; }))
+    heartbeat.set_loads_from_store(true);
 }
 
 void SharedReading::Arrive(uint32_t index, Batch rows) {
@@ -148,8 +151,8 @@ void SharedReading::OnQuestion(const Caller& caller, uint32_t index) {
 // A holder that has done its share takes over the slots of a peer that is much slower.
 void SharedReading::Tick() {
   if (missing_ == 0 || reading_ > 0 || has_ready_peers_ || context_.store_is_busy) return;
-  const double patience =
-      kPatienceSeconds + read_latency_.Late(kPatienceSeconds + 3 * context_.layout().stripe_seconds());
+  const double patience = kLoadPatienceSeconds +
+                          read_latency_.Late(kLoadPatienceSeconds + 3 * context_.layout().stripe_seconds());
   if (context_.runtime.Now() - progress_at_ < patience) return;
   const auto late =
       std::ranges::find_if(slots_, [](const Slot& slot) { return !slot.rows && !slot.peers.empty(); });

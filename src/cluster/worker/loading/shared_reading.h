@@ -7,7 +7,7 @@
 #include <deque>
 #include <vector>
 
-#include "cluster/worker/loading/supply.h"
+#include "cluster/worker/loading/borrowing.h"
 
 namespace nearjoin {
 
@@ -28,6 +28,7 @@ class SharedReading final : public Supply {
     uint32_t refusals = 0;  // How often the current peer has refused.
     bool asking = false;
     bool reading = false;
+    bool needs_store = false;
     bool has_read = false;  // But its turn is not over.
     Turnstile::Turn question_turn;
     Turnstile::Turn read_turn;
@@ -55,6 +56,7 @@ class SharedReading final : public Supply {
   size_t asking_ = 0;
   double progress_at_ = context_.runtime.Now();
   Latency read_latency_;
+  Borrowing borrowing_{loading_, stripe_, [this] { StartMore(); }};
   Scope scope_{context_.runtime};
 };
 

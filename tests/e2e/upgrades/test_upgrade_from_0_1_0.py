@@ -1,7 +1,6 @@
 """What release 0.1.0 stored still opens whole, and a job that it left unfinished finishes.
 
-That release wrote release_0_1_0/ from rows.parquet. Each join is a self-join with `-k 3`. Records hold
-absolute paths and the times of files, so every path went through HERE, and every file had the time WRITTEN.
+That release wrote release_0_1_0/ from rows.parquet. Each join is a self-join with `-k 3`.
 
 finished                       a join with `--job-id done`
 index                          `index --lists 4`

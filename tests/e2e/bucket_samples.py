@@ -1,0 +1,135 @@
+"""Writes a release's stored samples, and lays them out again for its tests.
+
+They are the objects of a bucket, since a copy of an object keeps its ETag. So no record needs an edit.
+Usage: PYTHONPATH=python python tests/e2e/bucket_samples.py tests/e2e/release_X_Y_Z
+"""
+
+import os
+import sys
+import tempfile
+import threading
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from harness import BINARY, Cluster, Nearjoin, wait_until
+from minio import REGION, Minio
+from oracle import make_table
+from pyiceberg.catalog.sql import SqlCatalog
+from s3_front import s3_front
+
+from nearjoin import submit
+
+BUCKET = "samples"
+ROOT = f"s3://{BUCKET}"
+K = 3
+JOIN = ["join", "--queries", f"{ROOT}/queries.parquet", "--base", f"{ROOT}/items", "-k", K]
+INDEX = ["index", "--base", f"{ROOT}/items", "--base-columns", "shop", "--out", f"{ROOT}/index", "--lists", 2]
+THROUGH_INDEX = ["--index", f"{ROOT}/index"]
+WITH_CONDITIONS = ["--where", "base.id > 20", "--distinct-on", "id"]
+UNFINISHED = [*JOIN, "--out", f"{ROOT}/unfinished", "--block-rows", 1, "--job-id", "night"]
+
+
+def items(first, count):
+    """They have just enough dimensions for an index to keep codes."""
+    ids = np.arange(first, first + count)
+    return make_table(
+        np.random.default_rng(first).integers(-4, 5, (count, 128)).astype("f4"), ids, shop=ids % 5
+    )
+
+
+def put_table(minio, key, table):
+    pq.write_table(table, content := pa.BufferOutputStream())
+    minio.client.put_object(Bucket=BUCKET, Key=key, Body=content.getvalue().to_pybytes())
+
+
+def keys_in(minio):
+    return [each["Key"] for each in minio.client.list_objects_v2(Bucket=BUCKET)["Contents"]]
+
+
+def new_catalog(minio, folder):
+    settings = {
+        "s3.endpoint": minio.endpoint,
+        "s3.region": REGION,
+        "s3.access-key-id": minio.access_key,
+        "s3.secret-access-key": minio.secret_key,
+    }
+    catalog = SqlCatalog("lake", uri=f"sqlite:///{folder}/lake.db", warehouse=f"{ROOT}/lake", **settings)
+    catalog.create_namespace("db")
+    return catalog
+
+
+@contextmanager
+def serving(objects, folder):
+    with Minio(folder / "minio") as minio:
+        minio.client.create_bucket(Bucket=BUCKET)
+        for file in filter(Path.is_file, sorted(objects.rglob("*"))):
+            minio.client.put_object(Bucket=BUCKET, Key=str(file.relative_to(objects)), Body=file.read_bytes())
+        yield minio
+
+
+def kill_after_one_part(nearjoin, minio):
+    is_first, is_killed = threading.Lock(), threading.Event()
+
+    def behaviour(exchange):
+        if (
+            exchange.command == "PUT"
+            and exchange.path.endswith(".pq")
+            and not is_first.acquire(blocking=False)
+        ):
+            return is_killed.wait()
+        return exchange.pass_on()
+
+    def has_recorded_a_part():
+        records = (key for key in keys_in(minio) if key.startswith("unfinished/") and "/progress/" in key)
+        return any(
+            b".pq" in minio.client.get_object(Bucket=BUCKET, Key=key)["Body"].read() for key in records
+        )
+
+    with s3_front(minio, behaviour) as env:
+        job = nearjoin.start(*UNFINISHED, "--threads", 1, "--memory", "1G", "--scratch-size", 0, env=env)
+        wait_until(has_recorded_a_part)
+        job.kill()
+        job.wait()
+        is_killed.set()
+
+
+def run_jobs(nearjoin, minio, folder, cache):
+    put_table(minio, "queries.parquet", items(1000, 2))
+    put_table(minio, "items/a.parquet", items(0, 260))  # Enough for one query to read only their codes.
+    put_table(minio, "items/b.parquet", items(1000, 2))  # Each query's best row, until the refresh hides it.
+    nearjoin.run(*INDEX, "--deletion-vectors")
+    put_table(minio, "items/b.parquet", items(260, 4))
+    nearjoin.run(*INDEX)
+    nearjoin.run(*JOIN, "--out", f"{ROOT}/finished.parquet")
+    kill_after_one_part(nearjoin, minio)
+
+    sizes = ["--threads", 1, "--memory", "1G", "--scratch-size", 0]
+    cluster = Cluster(nearjoin, folder / "cluster", 1, *sizes, "--state", f"{ROOT}/state", "--cache", cache)
+    try:
+        client = ["--cluster", cluster.file]
+        night = [*JOIN, *THROUGH_INDEX, *client, "--out", f"{ROOT}/nights", "--partition"]
+        nearjoin.run(*night, "day=1", "--job-id", "done")
+        table = new_catalog(minio, folder).create_table("db.matches", pa.schema([]))
+        submit(
+            f"{ROOT}/queries.parquet", f"{ROOT}/items", k=K, out=table, job_id="offered", cluster=cluster.file
+        )
+        nearjoin.run("wait", "offered", *client)
+        nearjoin.run(*night, "day=2", *WITH_CONDITIONS, "--job-id", "queued", "--min-workers", 2, "--detach")
+    finally:
+        cluster.down()
+
+
+def write_samples(release):
+    with tempfile.TemporaryDirectory() as folder, serving(Path(folder) / "nothing", Path(folder)) as minio:
+        os.environ |= minio.env | {"XDG_STATE_HOME": folder, "NEARJOIN_BIN": str(BINARY)}
+        run_jobs(Nearjoin(), minio, Path(folder), release / "cache")
+        for key in keys_in(minio):
+            (file := release / "bucket" / key).parent.mkdir(parents=True, exist_ok=True)
+            minio.client.download_file(BUCKET, key, file)
+
+
+if __name__ == "__main__":
+    write_samples(Path(sys.argv[1]).resolve())
