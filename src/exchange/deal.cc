@@ -186,6 +186,18 @@ std::vector<uint32_t> Deal::Bundle(uint32_t bundles) const {
   return bundle_of_part;
 }
 
+std::vector<uint64_t> Deal::FingerprintsOfParts() const {
+  std::vector<uint64_t> sums(stored_.parts());
+  for (uint32_t list = 0; const uint32_t checksum : stored_.checksum_of_list()) {
+    if (PartsOf(list).size() == 1)
+      sums[PartsOf(list)[0]] += FingerprintOfRows(list, {RowsOf(list), checksum});
+    ++list;
+  }
+  for (uint32_t piece = 0; const Selection::Range& range : pieces_.ranges())
+    sums[PartOf(range.first())] += FingerprintOfRows(ListOfKey(range.first()), tallies_.Of(piece++));
+  return sums;
+}
+
 bool Deal::IsComplete(uint32_t part, ListCounts found) const {
   const auto has_some = [&](uint32_t list) { return std::ranges::binary_search(PartsOf(list), part); };
   // The other parts' pieces count as they were tallied, so that a split list must add up too.

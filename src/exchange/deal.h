@@ -55,6 +55,8 @@ class Deal {
 
   // Whether the rows are exactly the part's, by the counts of its whole lists and the tallies of its pieces.
   bool IsComplete(uint32_t part, ListCounts found) const;
+  // By the same counts and tallies. See FingerprintOfRows.
+  std::vector<uint64_t> FingerprintsOfParts() const;
 
  private:
   // The keys of one list that lie in one run.

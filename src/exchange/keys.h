@@ -30,6 +30,11 @@ Selection SelectRange(Selection::Table table, uint64_t first = 0, uint64_t last 
 // One of `parts` equal ranges of the keys up to `last`.
 Selection SelectShare(Selection::Table table, uint32_t part, uint32_t parts, uint64_t last = UINT64_MAX);
 
+// Of some rows of a list, given as in ListCounts. The fingerprints of any pieces add up to that of the whole.
+inline uint64_t FingerprintOfRows(uint32_t list, std::pair<uint64_t, uint32_t> count) {
+  return (Hash(list) | 1) * (count.first + (uint64_t{count.second} << 32));
+}
+
 // How many rows each list has. The checksum is the sum of their keys' lower halves.
 struct ListCounts {
   std::vector<uint64_t> rows;

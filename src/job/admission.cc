@@ -159,6 +159,7 @@ void DiscardIfRefused(Store& store, const Plan& draft, Pool& store_pool, const s
 // Leaves out what may differ in a retry.
 JobSpec Essence(JobSpec spec) {
   spec.clear_iceberg();
+  spec.mutable_tuning();  // An empty one is as good as none.
   if (spec.copies_folder().empty()) return spec;
   for (std::string* url :
        {spec.mutable_queries()->mutable_url(), spec.mutable_base()->mutable_url(), spec.mutable_exclude()}) {
@@ -171,8 +172,8 @@ JobSpec Essence(JobSpec spec) {
 }  // namespace
 
 bool IsSameJob(const JobSpec& one, const JobSpec& other) {
-  return google::protobuf::util::MessageDifferencer::Equivalent(Essence(WithoutListings(one)),
-                                                                Essence(WithoutListings(other)));
+  return google::protobuf::util::MessageDifferencer::Equals(Essence(WithoutListings(one)),
+                                                            Essence(WithoutListings(other)));
 }
 
 Error UsedIdError(const std::string& job_id) {

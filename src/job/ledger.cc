@@ -151,7 +151,9 @@ void Ledger::RequireJob(const std::string& job_id) const {
 }
 
 void Ledger::StoreOpened(const Plan& plan) const {
-  WriteOnce(plan.job_id(), OpenedName(plan.run_id()).c_str(), plan);
+  Plan stored = plan;
+  stored.set_fingerprint(Hash(CanonicalBytes(plan)));
+  WriteOnce(plan.job_id(), OpenedName(plan.run_id()).c_str(), stored);
 }
 
 void Ledger::SaveProgress(const std::string& job_id, const std::string& run_id, uint64_t name,
@@ -178,6 +180,7 @@ Progress Ledger::ReadProgress(const Plan& plan, Pool& store_pool) const {
   for (const Progress& record : records) {
     // Another generation of builds may have cut other tasks, or given other scores.
     if (record.run_id() != plan.run_id() || record.format_version() != FormatVersionOf(record)) continue;
+    if (record.plan_fingerprint() != plan.fingerprint()) continue;
     all.mutable_receipts()->MergeFrom(record.receipts());
     if (record.report().seconds() > all.report().seconds()) *all.mutable_report() = record.report();
   }

@@ -74,6 +74,15 @@ Bearings BearingsIn(const arrow::RecordBatch& carry) {
   return carry.num_rows() > 0 ? Bearings(carry) : Bearings();
 }
 
+Batch WholeCarried(const Block& block) {
+  return block.meetings.AddTo(block.bearings.AddTo(AnswersCarried(block)));
+}
+
+Block WholeBlock(const Rows& queries, const arrow::RecordBatch& carry) {
+  return {
+      .queries = queries, .best = BestIn(carry), .bearings = BearingsIn(carry), .meetings = Meetings(carry)};
+}
+
 std::vector<uint32_t> MembersIn(const arrow::RecordBatch& carry) {
   return {KeysOf(carry).begin(), KeysOf(carry).end()};
 }
@@ -199,7 +208,7 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
   const auto carries = std::span(inputs).last(role.carries.size());
   Block block{{InKeyOrder(inputs.front())}, Candidates::None(size)};
   if (TakesExclusions(plan, step)) block.queries = WithExclusions(block.queries, inputs[1]);
-  if (!carries.empty()) block = {block.queries, BestIn(*carries.front()), BearingsIn(*carries.front())};
+  if (!carries.empty()) block = WholeBlock(block.queries, *carries.front());
   Require(block.best.queries() == size, "a block to keep its queries from pass to pass");
 
   const auto merge_those_of = [&](Step::Kind sweep) {
@@ -238,8 +247,18 @@ Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Find
   return block;
 }
 
+Block Searched(const Plan& plan, const Step& step, const Findings& findings, const Partition& partition,
+               Block block, std::span<const Candidates> best, const MeetingsByStripe& met) {
+  partition.RequireWhole();
+  block.best = Concatenate(best);
+  if (findings.router || step.kind() == Step::ANSWER_SAMPLE || block.queries.size() == 0) return block;
+  block.meetings = block.meetings.After(step, met);
+  if (step.writes_result()) block.meetings.RequireAll(plan, partition, block.queries);
+  return block;
+}
+
 Product CarryOf(const Block& block, const Role& role) {
-  const Batch carry = role.share == Role::kWhole ? block.bearings.AddTo(AnswersCarried(block))
+  const Batch carry = role.share == Role::kWhole ? WholeCarried(block)
                       : role.is_narrowed_already ? AnswersCarried(block)
                                                  : AllCarried(block);
   return {{Selection::ROWS, KeyedRows(carry)}};
@@ -247,14 +266,14 @@ Product CarryOf(const Block& block, const Role& role) {
 
 Batch JoinCarries(const Plan& plan, const Receipt& inherited, const std::vector<Batch>& rows) {
   const uint32_t k = NeighboursSought(plan.spec());
-  Block block{.best = BestIn(*rows.front()), .bearings = BearingsIn(*rows.front())};
+  Block block = WholeBlock({}, *rows.front());
   for (size_t carry = 1; carry < rows.size() && block.best.queries() > 0; ++carry) {
     if (inherited.carries(static_cast<int>(carry)).is_further())
       block.bearings =
           WithFirstFloors(block.bearings, block.best, k, std::vector(block.best.queries(), kNoFloor));
     block.best = MergedWith(block.best, *rows[carry], k);
   }
-  return block.bearings.AddTo(AnswersCarried(block));
+  return WholeCarried(block);
 }
 
 size_t MostProbes(const Plan& plan) {

@@ -7,6 +7,7 @@
 #include "exchange/product.h"
 #include "join/bearings.h"
 #include "join/candidates.h"
+#include "join/meetings.h"
 #include "partition/findings.h"
 #include "plan/plan.pb.h"
 #include "table/rows.h"
@@ -22,6 +23,7 @@ struct Block {
   Bearings bearings;
   // Set if the block is narrowed: which of its queries these are. See Role.
   std::optional<std::vector<uint32_t>> members;
+  Meetings meetings;  // Empty if its queries probe.
 };
 
 // The passes that hold the lists in which a block's own queries lie.
@@ -55,6 +57,10 @@ Role RoleOf(const Plan& plan, const Task& task, const Findings& findings, const 
 // queries, in any order, and their exclusions if the step TakesExclusions.
 Block OpenBlock(const Plan& plan, const Step& step, const Role& role, const Findings& findings,
                 const std::vector<Batch>& inputs, Pool& pool);
+// The block once its spans have found `best` in this step. Throws if the stripes do not add up to the base,
+// or if the step writes the result and a query that does not probe has missed one.
+Block Searched(const Plan& plan, const Step& step, const Findings& findings, const Partition& partition,
+               Block block, std::span<const Candidates> best, const MeetingsByStripe& met);
 // What a block hands on to its next pass.
 Product CarryOf(const Block& block, const Role& role);
 // The whole carry that has the answers of all those that a block inherits. `rows` has those of each.

@@ -7,6 +7,7 @@
 #include "base/arithmetic.h"
 #include "base/checksum.h"
 #include "join/id_room.h"
+#include "partition/task_io.h"
 #include "plan/spec.h"
 
 namespace nearjoin {
@@ -49,19 +50,21 @@ Span::Span(const Plan& plan, const Step& step, const Findings& findings,
       neighbours_(NeighboursSought(plan.spec())),
       // Under APPROX the last neighbour steers the probes, so it must not depend on the order of the answers.
       spare_(findings.router || step.kind() == Step::ANSWER_SAMPLE ? 0 : neighbours_ - plan.spec().k()),
-      is_last_search_(step.writes_result()) {
+      is_last_search_(step.writes_result()),
+      partition_(std::move(partition)) {
   if (findings.router && findings.probing->rule().has_margin() && step.kind() != Step::ANSWER_SAMPLE)
     margin_ = findings.probing->rule().margin();
   // The remaining queries are cut into equal spans, so that the last is not tiny.
   const size_t left = block.queries.size() - first;
   const size_t offered = left == 0 ? 0 : DivideUp(left, DivideUp(left, MostQueries(plan, step, findings)));
   Batch keyed = block.queries.batch->Slice(static_cast<int64_t>(first), static_cast<int64_t>(offered));
-  itinerary_ = MakeItinerary(
-      {plan, step, findings, std::move(partition), {keyed}, block.bearings.Slice(first, offered)}, pool);
+  itinerary_ =
+      MakeItinerary({plan, step, findings, partition_, {keyed}, block.bearings.Slice(first, offered)}, pool);
   const size_t count = itinerary_->TakenOf(offered);
   keyed = keyed->Slice(0, static_cast<int64_t>(count));
   const ColumnRange carried = Columns::OfQueries(plan.spec()).carried;
   queries_ = {DropColumns(DropColumns(keyed, keyed->num_columns() - 1, 1), carried.first, carried.count)};
+  if (count > 0) sum_of_positions_ = SumOfPositions(queries_.positions());
   best_ = block.best.Slice(first, count);
   thresholds_ = std::make_shared<const std::vector<double>>(ThresholdsIn(plan, step, {keyed}));
   floors_ = FloorsOf(best_, neighbours_, *thresholds_, spare_);
@@ -71,7 +74,9 @@ Span Span::Merged(const std::vector<VisitResult>& results) const {
   std::vector<PartialCandidates> found;
   uint64_t all_ids = BytesOfIds(best_);
   uint64_t most_ids = all_ids;
-  for (const auto& [party, candidates] : results) {
+  for (const auto& [party, candidates, stripe, fingerprint] : results) {
+    Require(!stripe || fingerprint == partition_->fingerprints().at(*stripe),
+            "all workers to cut the base alike");
     all_ids += BytesOfIds(candidates);
     most_ids = std::max(most_ids, BytesOfIds(candidates));
     if (candidates.size() > 0) found.push_back({party->Members(size()), candidates});
@@ -105,6 +110,17 @@ TileInput Span::TileFor(const Party& party) const {
   TileInput tile = TileOf(party, queries_, floors_);
   if (margin_) tile.floors.set_margin(*margin_);
   return tile;
+}
+
+uint64_t Span::SumOfSettled(const Party& party, std::span<const uint32_t> doubted) const {
+  const auto positions = queries_.positions();
+  uint64_t sum = 0;
+  for (const uint32_t query : party.queries) sum += Hash(positions[query]);
+  if (party.all_but) sum = sum_of_positions_ - sum;
+  if (doubted.empty()) return sum;
+  const std::vector<uint32_t> members = party.Members(size());
+  for (const uint32_t place : doubted) sum -= Hash(positions[members.at(place)]);
+  return sum;
 }
 
 TileInput TileOf(const Party& party, const Rows& queries, const Floors& floors) {

@@ -17,11 +17,19 @@ namespace nearjoin {
 struct VisitResult {
   std::shared_ptr<const Party> party;
   Candidates candidates;
+  std::optional<uint32_t> stripe;  // None for a waypoint's answers.
+  uint64_t fingerprint = 0;        // Of what its holder searched.
+};
+
+// What the tiles of a visit add up to.
+struct VisitSums {
+  uint64_t pairs = 0;
+  uint64_t meetings = 0;  // See join/meetings.h.
 };
 
 // How far a span's search has come.
 struct Waypoint {
-  std::map<uint64_t, uint64_t> pairs_of_visit;  // By name, for those whose answers are in `best`.
+  std::map<uint64_t, VisitSums> visits;  // By name, for those whose answers are in `best`.
   Candidates best;
 };
 
@@ -40,11 +48,14 @@ class Span {
   // Once the search is over.
   Candidates best() const { return is_last_search_ ? Uncapped(best_) : best_; }
 
+  // Throws if a result is from other rows than its stripe should have.
   Span Merged(const std::vector<VisitResult>& results) const;
   // Returns the next round that has any visit, and the span that has begun it. All earlier visits must be
   // merged first. A round with no visits means that the search is over.
   std::pair<Span, Round> NextRound(Pool& pool) const;
   TileInput TileFor(const Party& party) const;
+  // The SumOfPositions of the party's members, but for those at the `doubted` places.
+  uint64_t SumOfSettled(const Party& party, std::span<const uint32_t> doubted) const;
 
  private:
   const Plan* plan_;
@@ -54,6 +65,8 @@ class Span {
   bool is_last_search_;
   std::optional<float> margin_;
   Rows queries_;  // With Columns::OfTile.
+  uint64_t sum_of_positions_ = 0;
+  std::shared_ptr<const Partition> partition_;
   std::shared_ptr<const Itinerary> itinerary_;
   uint32_t rounds_begun_ = 0;
   size_t rest_ = 0;  // Of the last of them.

@@ -111,8 +111,9 @@ std::vector<uint32_t> OrderOnScratch(const Plan& plan, const Findings& findings,
 
 Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
                const std::vector<Batch>& loaded, const Findings& findings, kernel::CommonSpaces& spaces,
-               Pool& pool)
+               Pool& pool, uint64_t fingerprint)
     : number_(number),
+      fingerprint_(fingerprint),
       columns_(Columns::OfBase(plan.spec())),
       slots_(std::move(slots)),
       labels_(OfAll(loaded, {Rows::kPosition, kLabelColumns}, pool)),

@@ -52,8 +52,10 @@ class Stripe {
   // The plan's number of queries changes only the speed. `loaded` has the rows of each slot, WithSpares, and
   // need not outlive the call.
   Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots, const std::vector<Batch>& loaded,
-         const Findings& findings, kernel::CommonSpaces& spaces, Pool& pool);
+         const Findings& findings, kernel::CommonSpaces& spaces, Pool& pool, uint64_t fingerprint = 0);
 
+  // See FingerprintOfStripe.
+  uint64_t fingerprint() const { return fingerprint_; }
   const std::vector<HeldRows>& slots() const { return slots_; }
 
   // The best rows of this stripe for each query, without those below its floor. A stripe of codes needs
@@ -76,6 +78,7 @@ class Stripe {
   Candidates ToCandidates(Hits hits, const Matrix& queries, Step::Kind kind, Pool& pool) const;
 
   uint32_t number_;
+  uint64_t fingerprint_;
   Columns columns_;
   std::vector<HeldRows> slots_;
   Batch labels_;  // The position and the id of each row.

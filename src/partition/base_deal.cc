@@ -45,11 +45,13 @@ std::vector<float> AsMultiplesOfMean(const std::vector<double>& loads) {
 
 }  // namespace
 
-// It must not depend on the fleet, since a revision deals alike.
+// It goes by the chunks and the number of stripes alone, so that plans for other fleets deal alike.
 uint32_t EarlyChunks(const Plan& plan) {
   const uint64_t all = plan.chunks_size();
   const uint64_t stripes = uint64_t{plan.layout().stripes()} * plan.layout().passes();
-  const uint64_t telling = DivideUp(kEarlyRowsPerStripe * stripes, plan.layout().chunk_rows());
+  uint64_t chunk_rows = 1;
+  for (const RowRange& chunk : plan.chunks()) chunk_rows = std::max(chunk_rows, chunk.count());
+  const uint64_t telling = DivideUp(kEarlyRowsPerStripe * stripes, chunk_rows);
   const uint64_t plenty = std::max(kPlentyOfChunks, 2 * telling);
   return std::max(std::min<uint64_t>(DivideUp(all, kChunksPerEarlyOne), plenty),
                   std::min({telling, stripes / kStripesPerFirstChunk, all}));

@@ -22,6 +22,7 @@ Message Parse(const Batch& found) {
 Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, Pool& pool) const {
   Findings more = *this;
   more.rows[kind] = found;
+  more.hashes[kind] = Hash(BytesIn(*found));
   if (kind == Step::TRAIN) {
     const auto trained = std::make_shared<TrainedLists>(Parse<TrainedLists>(found));
     Lists& lists = *trained->mutable_stored()->mutable_lists();
@@ -51,17 +52,35 @@ Findings Findings::With(const Plan& plan, Step::Kind kind, const Batch& found, P
   return more;
 }
 
+Findings Findings::With(Step::Kind kind, const Findings& kept) const {
+  Findings more = *this;
+  more.rows[kind] = kept.rows.at(kind);
+  more.hashes[kind] = kept.hashes.at(kind);
+  if (kind == Step::TRAIN) {
+    more.trained = kept.trained;
+    more.tree = kept.tree;
+    more.spiller = kept.spiller;
+  } else if (kind == Step::DEAL_EARLY) {
+    more.early_deal = kept.early_deal;
+  } else {
+    more.base_deal = kept.base_deal;
+  }
+  return more;
+}
+
+uint64_t Findings::Deals() const {
+  uint64_t deals = 0;
+  for (const Step::Kind kind : {Step::TRAIN, Step::DEAL_QUERIES, Step::DEAL_BASE}) {
+    if (hashes.contains(kind)) deals = Hash(hashes.at(kind), deals);
+  }
+  return deals;
+}
+
 Findings Findings::AboutStripes(const Plan& plan) const {
-  if (!StripesAreListed(plan)) return {};
-  Findings kept{.rows = rows,
-                .trained = trained,
-                .tree = tree,
-                .spiller = spiller,
-                .early_deal = early_deal,
-                .base_deal = base_deal};
-  std::erase_if(kept.rows, [](const auto& found) {
-    return found.first == Step::DEAL_QUERIES || found.first == Step::CALIBRATE;
-  });
+  Findings kept;
+  for (const auto& [kind, found] : rows) {
+    if (StripesAreListed(plan) && IsAboutStripes(kind)) kept = kept.With(kind, *this);
+  }
   return kept;
 }
 

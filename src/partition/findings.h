@@ -14,9 +14,16 @@
 
 namespace nearjoin {
 
+// Whether such a finding is kept with the stripes, for a later job.
+inline bool IsAboutStripes(Step::Kind kind) {
+  return kind == Step::TRAIN || kind == Step::DEAL_EARLY || kind == Step::DEAL_BASE ||
+         kind == Step::TALLY_BASE;
+}
+
 struct Findings {
   // Each finding in the form in which its step produced it, so that it can be passed on to other workers.
   std::map<Step::Kind, Batch> rows;
+  std::map<Step::Kind, uint64_t> hashes;  // Of those.
 
   std::shared_ptr<const TrainedLists> trained;
   std::shared_ptr<const CentroidTree> tree;
@@ -31,6 +38,10 @@ struct Findings {
 
   // Returns these findings with one more. They must be added in the order of their steps.
   Findings With(const Plan& plan, Step::Kind kind, const Batch& found, Pool& pool) const;
+  // The same with one that is about stripes, from findings that agree with these in all earlier such.
+  Findings With(Step::Kind kind, const Findings& kept) const;
+  // A hash of the lists and of both final deals, which say what a block and a stripe are.
+  uint64_t Deals() const;
   // Returns the findings that a later job can reuse together with this plan's stripes.
   Findings AboutStripes(const Plan& plan) const;
 };

@@ -1,7 +1,9 @@
 #include "partition/partition.h"
 
 #include <algorithm>
+#include <numeric>
 
+#include "base/count_up.h"
 #include "base/error.h"
 #include "partition/row_weights.h"
 #include "plan/steps.h"
@@ -9,30 +11,62 @@
 namespace nearjoin {
 namespace {
 
-// Each chunk goes to the stripe with the least so far. That separates neighbouring chunks, so every
-// stripe is a fair sample even of a sorted base.
-class ByChunks final : public Partition {
- public:
-  explicit ByChunks(const Plan& plan) : slots_(plan.layout().stripes()) {
-    const RowWeights weights(plan);
-    std::vector<Weight> chunks;
-    for (const RowRange& chunk : plan.chunks()) chunks.push_back(weights.Of(chunk));
-    for (uint32_t chunk = 0; const uint32_t stripe : DealByWeight(chunks, slots_.size()))
-      slots_[stripe].push_back(chunk++);
-  }
+uint64_t FactorOfLists(const Plan& plan, const Findings& findings) {
+  return StripesAreListed(plan) && findings.hashes.contains(Step::TRAIN) ? findings.hashes.at(Step::TRAIN) | 1
+                                                                         : 1;
+}
 
-  std::span<const uint32_t> ChunksOf(uint32_t stripe) const override { return slots_.at(stripe); }
-  void RequireComplete(uint32_t /*stripe*/, const ListCounts& /*found*/) const override {}
-  const Deal* deal() const override { return nullptr; }
+// Holders read whole chunks.
+class OfChunks : public Partition {
+ public:
+  std::span<const uint32_t> ChunksOf(uint32_t stripe) const final { return slots_.at(stripe); }
+
+ protected:
+  void Assign(const Plan& plan, const Findings& findings, const std::vector<uint32_t>& stripe_of_chunk) {
+    slots_.resize(plan.layout().stripes());
+    for (uint32_t chunk = 0; const uint32_t stripe : stripe_of_chunk) slots_[stripe].push_back(chunk++);
+    const auto of = [&](const std::vector<uint32_t>& chunks) {
+      return FingerprintOfStripe(plan, findings, {}, chunks);
+    };
+    std::vector<uint64_t> each(slots_.size());
+    std::ranges::transform(slots_, each.begin(), of);
+    uint64_t rows = 0;
+    for (const RowRange& chunk : plan.chunks()) rows += chunk.count();
+    Describe(plan, std::move(each), of(CountUpTo(plan.chunks_size())), rows);
+  }
 
  private:
   std::vector<std::vector<uint32_t>> slots_;
 };
 
+// Each chunk goes to the stripe with the least so far. That separates neighbouring chunks, so every
+// stripe is a fair sample even of a sorted base.
+class ByChunks final : public OfChunks {
+ public:
+  ByChunks(const Plan& plan, const Findings& findings) {
+    const RowWeights weights(plan);
+    std::vector<Weight> chunks;
+    for (const RowRange& chunk : plan.chunks()) chunks.push_back(weights.Of(chunk));
+    Assign(plan, findings, DealByWeight(chunks, plan.layout().stripes()));
+  }
+
+  void RequireComplete(uint32_t /*stripe*/, const ListCounts& /*found*/) const override {}
+  const Deal* deal() const override { return nullptr; }
+};
+
 // A stripe is some whole lists, and has rows of every chunk.
 class ByLists final : public Partition {
  public:
-  explicit ByLists(std::shared_ptr<const Deal> deal) : deal_(std::move(deal)) {}
+  ByLists(const Plan& plan, const Findings& findings, std::shared_ptr<const Deal> deal)
+      : deal_(std::move(deal)) {
+    std::vector<uint64_t> each = deal_->FingerprintsOfParts();
+    for (uint64_t& fingerprint : each) fingerprint *= FactorOfLists(plan, findings);
+    const auto& rows = deal_->stored().rows_of_list();
+    const auto& checksums = deal_->stored().checksum_of_list();
+    const ListCounts read{{rows.begin(), rows.end()}, {checksums.begin(), checksums.end()}};
+    Describe(plan, std::move(each), FingerprintOfStripe(plan, findings, read, {}),
+             std::reduce(rows.begin(), rows.end()) / (findings.spiller ? 2 : 1));
+  }
 
   std::span<const uint32_t> ChunksOf(uint32_t /*stripe*/) const override { return {}; }
 
@@ -47,20 +81,20 @@ class ByLists final : public Partition {
 };
 
 // A stripe is some runs of an index. Its chunks are in order, and each lies in one file.
-class ByRuns final : public Partition {
+class ByRuns final : public OfChunks {
  public:
-  ByRuns(const Plan& plan, std::shared_ptr<const Deal> deal)
-      : slots_(plan.layout().stripes()), deal_(std::move(deal)) {
+  ByRuns(const Plan& plan, const Findings& findings)
+      : deal_(std::make_shared<const Deal>(DealOfRuns(plan, findings.lists()))) {
+    std::vector<uint32_t> stripes;
     const IndexInput& index = *IndexOf(plan);
     for (int chunk = 0, file = 0; chunk < plan.chunks_size(); ++chunk) {
       while (index.table().files(file).first_position() + index.table().files(file).rows() <=
              plan.chunks(chunk).first())
         ++file;
-      slots_[index.stripe_of_run(static_cast<int>(index.run_of_file(file)))].push_back(chunk);
+      stripes.push_back(index.stripe_of_run(static_cast<int>(index.run_of_file(file))));
     }
+    Assign(plan, findings, stripes);
   }
-
-  std::span<const uint32_t> ChunksOf(uint32_t stripe) const override { return slots_.at(stripe); }
 
   void RequireComplete(uint32_t stripe, const ListCounts& found) const override {
     for (uint32_t list = 0; list < found.rows.size(); ++list) {
@@ -72,11 +106,39 @@ class ByRuns final : public Partition {
   const Deal* deal() const override { return deal_.get(); }
 
  private:
-  std::vector<std::vector<uint32_t>> slots_;
   std::shared_ptr<const Deal> deal_;
 };
 
 }  // namespace
+
+void Partition::Describe(const Plan& plan, std::vector<uint64_t> fingerprints, uint64_t whole,
+                         uint64_t rows) {
+  fingerprints_ = std::move(fingerprints);
+  whole_ = whole;
+  has_all_rows_ = !TakesEveryRow(plan) || rows == plan.base().rows();
+}
+
+uint64_t Partition::RequireWhole() const {
+  Require(has_all_rows_ && std::reduce(fingerprints_.begin(), fingerprints_.end()) == whole_,
+          "the stripes to add up to the base");
+  return whole_;
+}
+
+uint64_t FingerprintOfStripe(const Plan& plan, const Findings& findings, const ListCounts& counts,
+                             std::span<const uint32_t> chunks) {
+  uint64_t sum = 0;
+  for (uint32_t list = 0; StripesAreGathered(plan) && list < counts.rows.size(); ++list)
+    sum += FingerprintOfRows(list, counts.Of(list));
+  for (const uint32_t chunk : chunks) {
+    const RowRange& range = plan.chunks(static_cast<int>(chunk));
+    sum += Hash(range.first() + range.count()) - Hash(range.first());
+  }
+  return sum * FactorOfLists(plan, findings);
+}
+
+bool TakesEveryRow(const Plan& plan) {
+  return IndexOf(plan) == nullptr && plan.base().spec().where().empty() && !plan.base().spec().skip_invalid();
+}
 
 StoredDeal DealOfRuns(const Plan& plan, const Lists& lists) {
   StoredDeal deal;
@@ -89,11 +151,10 @@ StoredDeal DealOfRuns(const Plan& plan, const Lists& lists) {
 }
 
 std::shared_ptr<const Partition> MakePartition(const Plan& plan, const Findings& findings) {
-  if (StripesAreRuns(plan))
-    return std::make_shared<ByRuns>(plan, std::make_shared<const Deal>(DealOfRuns(plan, findings.lists())));
-  if (!plan.layout().exchanges_base()) return std::make_shared<ByChunks>(plan);
+  if (StripesAreRuns(plan)) return std::make_shared<ByRuns>(plan, findings);
+  if (!plan.layout().exchanges_base()) return std::make_shared<ByChunks>(plan, findings);
   const auto& deal = findings.base_deal ? findings.base_deal : findings.early_deal;
-  return deal ? std::make_shared<ByLists>(deal) : nullptr;
+  return deal ? std::make_shared<ByLists>(plan, findings, deal) : nullptr;
 }
 
 }  // namespace nearjoin

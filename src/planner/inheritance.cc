@@ -3,22 +3,16 @@
 #include <algorithm>
 #include <functional>
 #include <ranges>
-#include <tuple>
 #include <utility>
 
 #include "base/arithmetic.h"
 #include "plan/heritage.h"
 #include "plan/status.h"
 #include "plan/steps.h"
+#include "planner/sameness.h"
 
 namespace nearjoin {
 namespace {
-
-bool AreSame(const google::protobuf::RepeatedPtrField<RowRange>& one,
-             const google::protobuf::RepeatedPtrField<RowRange>& other) {
-  const auto ends = [](const RowRange& range) { return std::pair(range.first(), range.count()); };
-  return std::ranges::equal(one, other, {}, ends, ends);
-}
 
 uint32_t FirstStripeOf(const Plan& plan, uint32_t step) {
   return StepAt(plan, step).pass() * plan.layout().stripes();
@@ -35,38 +29,18 @@ void AddCarry(const Carry& carry, google::protobuf::RepeatedPtrField<Carry>& car
 
 }  // namespace
 
-bool HaveSameBlocks(const Plan& one, const Plan& other) {
-  if (!FindStep(one, Step::SCORE) || !FindStep(other, Step::SCORE)) return false;
-  const auto about = [](const Plan& plan) {
-    return std::tuple(StepAt(plan, *FindStep(plan, Step::SCORE)).tasks(), plan.layout().block_rows(),
-                      plan.layout().groups_queries(), ListsOf(plan), plan.has_exact_index());
-  };
-  return about(one) == about(other) &&
-         (one.layout().groups_queries() || AreSame(one.query_ranges(), other.query_ranges()));
-}
-
-bool HaveSameStripes(const Plan& one, const Plan& other) {
-  const auto about = [](const Plan& plan) {
-    const Layout& layout = plan.layout();
-    return std::tuple(layout.stripes() * layout.passes(), RegionsOf(layout), layout.runs_per_stripe(),
-                      layout.deals_early(), layout.most_stripe_rows(), ListsOf(plan), plan.has_exact_index());
-  };
-  return StripesAreGathered(one) && StripesAreGathered(other) && about(one) == about(other) &&
-         AreSame(one.chunks(), other.chunks());
-}
-
 Inheritance::Inheritance(const Plan& plan, const Progress& progress)
     : plan_(plan), inherited_(InheritedReceipts(plan)) {
   const std::optional<uint32_t> first = FindStep(plan, Step::SCORE);
   if (!first) return;
   const Heritage& older = plan.heritage();
   if (older.has_calibration()) calibration_ = &older.calibration();
-  deal_names_ = {{Step::DEAL_QUERIES, older.query_deal_name()}, {Step::DEAL_BASE, older.base_deal_name()}};
+  query_deal_name_ = older.query_deal_name();
   blocks_.assign(StepAt(plan, *first).tasks(), Receipts(plan.steps_size() - *first));
   const auto note = [&](const Receipt& receipt) {
     const Task& task = receipt.task();
     if (receipt.has_probing()) calibration_ = &receipt;
-    if (receipt.deal_name() != 0) deal_names_[StepAt(plan, task.step()).kind()] = receipt.deal_name();
+    if (receipt.deal_name() != 0) query_deal_name_ = receipt.deal_name();
     if (task.step() >= *first) blocks_[task.index()][task.step() - *first] = &receipt;
   };
   std::ranges::for_each(progress.receipts(), note);
@@ -132,8 +106,7 @@ void Inheritance::HandTo(Plan& next) const {
   const bool has_same_stripes = HaveSameStripes(plan_, next);
   if (heritage.has_calibration() && !has_same_stripes) heritage.mutable_calibration()->clear_stripe_loads();
   if (blocks_.empty() || !HaveSameBlocks(plan_, next)) return;
-  heritage.set_query_deal_name(deal_names_.at(Step::DEAL_QUERIES));
-  if (has_same_stripes) heritage.set_base_deal_name(deal_names_.at(Step::DEAL_BASE));
+  heritage.set_query_deal_name(query_deal_name_);
   for (const Receipts& block : blocks_) {
     const bool is_finished = IsFinished(block);
     const auto step = is_finished        ? std::optional<uint32_t>(next.steps_size() - 1)

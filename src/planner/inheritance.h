@@ -1,10 +1,6 @@
 // Works out which of a plan's finished work still counts under its next revision.
-//
-// Findings are pure functions of a few of a plan's fields. So two plans that agree in those have the same
-// queries in each block, and the same rows in each stripe, however they group their stripes into passes.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -12,9 +8,6 @@
 #include "planner/job_shape.h"
 
 namespace nearjoin {
-
-bool HaveSameBlocks(const Plan& one, const Plan& other);
-bool HaveSameStripes(const Plan& one, const Plan& other);
 
 class Inheritance {
  public:
@@ -40,7 +33,7 @@ class Inheritance {
   const Plan& plan_;
   const std::vector<Receipt> inherited_;
   const Receipt* calibration_ = nullptr;
-  std::map<Step::Kind, uint64_t> deal_names_;
+  uint64_t query_deal_name_ = 0;
   // For each block, from its first step up to any gap.
   std::vector<Receipts> blocks_;
 };

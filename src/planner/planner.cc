@@ -1,13 +1,9 @@
 #include "planner/planner.h"
 
-#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
-
-#include <bit>
 #include <format>
 #include <utility>
 
 #include "base/error.h"
-#include "base/hash.h"
 #include "index/index_planner.h"
 #include "ivf/sizing.h"
 #include "join/query_sample.h"
@@ -23,6 +19,7 @@
 #include "planner/inheritance.h"
 #include "planner/memory_budget.h"
 #include "planner/method.h"
+#include "planner/sameness.h"
 #include "planner/step_list.h"
 #include "table/filter/pair_clauses.h"
 #include "table/snapshot.h"
@@ -42,58 +39,6 @@ constexpr double kSecondsForSparingTheStore = 1;
 constexpr size_t kMostRegroupings = 3;
 // Generations of plans.
 constexpr uint32_t kFirstWithScratch = 3;
-
-// A hash of all that decides the rows of each stripe and slot, and the effort spent on preparing them.
-uint64_t NameOfStripes(const Plan& plan) {
-  Plan about;
-  *about.mutable_base() = plan.base();
-  *about.mutable_chunks() = plan.chunks();
-  if (plan.has_approx()) *about.mutable_approx() = plan.approx();
-  if (plan.has_exact_index()) *about.mutable_exact_index() = plan.exact_index();
-  JobSpec& spec = *about.mutable_spec();
-  spec.set_metric(plan.spec().metric());
-  spec.set_k(plan.spec().k());
-  spec.set_seed(plan.spec().seed());
-  spec.set_nprobe(MaySieve(plan) ? 0 : 1);
-  if (MaySpill(plan)) spec.set_recall(plan.spec().recall());
-  if (plan.has_approx()) spec.set_min_score(ThresholdOf(plan.spec()));
-  spec.set_exclude_self(plan.spec().exclude_self());
-  *spec.mutable_differ_on() = plan.spec().differ_on();
-  *spec.mutable_match_on() = plan.spec().match_on();
-  *spec.mutable_distinct_on() = plan.spec().distinct_on();
-  spec.set_where(plan.spec().where());
-  // The queries' types have a say in how the rows are ranked.
-  if (!spec.where().empty()) {
-    about.mutable_queries()->set_attribute_schema(
-        plan.queries().rows() > 0 ? plan.queries().attribute_schema() : "");
-    *about.mutable_queries()->mutable_untyped_columns() = plan.queries().untyped_columns();
-  }
-  spec.mutable_tuning()->set_no_prune(plan.spec().tuning().no_prune());
-  // The number of queries has a say in whether rows spill, and are sieved. Otherwise it changes only the
-  // speed.
-  spec.set_approx(MaySieve(plan) &&
-                  ivf::AreManyQueries(ExpectedMatches(plan.queries()), ExpectedMatches(plan.base())));
-  about.mutable_queries()->set_rows(MaySpill(plan) ? ExpectedMatches(plan.queries())
-                                                   : std::bit_width(RowsToRead(plan.queries())) / 2);
-  Layout& layout = *about.mutable_layout();
-  layout.set_regions(RegionsOf(plan.layout()));
-  layout.set_stripes(plan.layout().stripes() * plan.layout().passes());
-  layout.set_holds_codes(plan.layout().holds_codes());
-  layout.set_values_on_scratch(plan.layout().values_on_scratch());
-  if (plan.layout().exchanges_base()) {
-    layout.set_arranging_lists(plan.layout().arranging_lists());
-    layout.set_deals_early(plan.layout().deals_early());
-    layout.set_runs_per_stripe(plan.layout().runs_per_stripe());
-  }
-  std::string bytes;
-  {
-    google::protobuf::io::StringOutputStream stream(&bytes);
-    google::protobuf::io::CodedOutputStream coded(&stream);
-    coded.SetSerializationDeterministic(true);
-    Require(about.SerializeToCodedStream(&coded), "a plan that can be written");
-  }
-  return Hash(bytes);
-}
 
 void RequireFewTasks(const Plan& plan, uint64_t tasks) {
   const uint64_t most = plan.spec().tuning().block_rows() > 0 ? kMostTasksOfChosenBlocks : kMostTasks;

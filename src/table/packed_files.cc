@@ -1,6 +1,7 @@
 #include "table/packed_files.h"
 
 #include <arrow/util/compression.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
 #include <functional>
 
@@ -47,8 +48,19 @@ bool UnpackSnapshot(Snapshot& snapshot) {
 
 }  // namespace
 
+std::string CanonicalBytes(const Message& message) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream stream(&bytes);
+    google::protobuf::io::CodedOutputStream coded(&stream);
+    coded.SetSerializationDeterministic(true);
+    Require(message.SerializeToCodedStream(&coded), "a message that can be written");
+  }
+  return bytes;
+}
+
 PackedFiles Pack(const Message& message) {
-  std::string plain = message.SerializeAsString();
+  std::string plain = CanonicalBytes(message);
   PackedFiles packed;
   packed.set_plain_bytes(plain.size());
   packed.set_hash(Hash(plain));

@@ -7,6 +7,9 @@
 
 namespace nearjoin {
 
+// Equal messages give equal bytes, even if they have maps.
+std::string CanonicalBytes(const google::protobuf::Message& message);
+
 PackedFiles Pack(const google::protobuf::Message& message);
 // Merges what was packed into `message`. False if it is damaged.
 [[nodiscard]] bool Unpack(PackedFiles packed, google::protobuf::Message& message);

@@ -110,7 +110,8 @@ bool IsSameSnapshot(const Snapshot& stored, Snapshot current) {
     current.mutable_files(i)->set_changed_ms(stored.files(i).changed_ms());
     current.mutable_files(i)->set_footer(stored.files(i).footer());
   }
-  current.set_expected_matches(stored.expected_matches());
+  current.clear_expected_matches();
+  if (stored.has_expected_matches()) current.set_expected_matches(stored.expected_matches());
   current.set_counted_matches(stored.counted_matches());
   current.set_reads_16_bit_integers(stored.reads_16_bit_integers());
   *current.mutable_widened_columns() = stored.widened_columns();
@@ -119,7 +120,7 @@ bool IsSameSnapshot(const Snapshot& stored, Snapshot current) {
   current.set_mean_id_bytes(stored.mean_id_bytes());
   current.set_decoding_bytes(stored.decoding_bytes());
   current.set_column_page_bytes(stored.column_page_bytes());
-  return google::protobuf::util::MessageDifferencer::Equivalent(stored, current);
+  return google::protobuf::util::MessageDifferencer::Equals(stored, current);
 }
 
 bool MapsColumnsAlike(const Snapshot& a, const Snapshot& b) {

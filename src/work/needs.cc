@@ -13,6 +13,16 @@
 #include "plan/steps.h"
 
 namespace nearjoin {
+namespace {
+
+Need AnswersIn(uint32_t step, std::vector<uint32_t> blocks, const Findings& findings) {
+  return {.step = step,
+          .tasks = std::move(blocks),
+          .selection = SelectRange(Selection::ROWS),
+          .deals = findings.Deals()};
+}
+
+}  // namespace
 
 std::vector<uint32_t> FirstBlocks(const Plan& plan) {
   std::vector<uint32_t> firsts{0};
@@ -93,8 +103,7 @@ std::vector<Need> Needs::OfBlock(const Task& task, const Findings& findings) con
   if (!role.is_narrowed_already && TakesExclusions(plan_, step))
     needs.push_back(
         Exclusions(Step::ROUTE_EXCLUSIONS, queries.selection, plan_.bounds().block_exclusion_bytes()));
-  for (const uint32_t from : role.carries)
-    needs.push_back({from, {task.index()}, SelectRange(Selection::ROWS)});
+  for (const uint32_t from : role.carries) needs.push_back(AnswersIn(from, {task.index()}, findings));
   return needs;
 }
 
@@ -183,7 +192,7 @@ std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
     }
     case Step::CALIBRATE:
       if (plan_.heritage().has_calibration()) return {};
-      return {AllOf(task.step() - 1, SelectRange(Selection::ROWS))};
+      return {AnswersIn(task.step() - 1, CountUpTo(StepAt(plan_, task.step() - 1).tasks()), findings)};
     default:
       return {};
   }

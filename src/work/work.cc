@@ -341,11 +341,10 @@ Yield Work::ChooseProbes(const Findings& findings, const Batch& answers) const {
 }
 
 Yield Work::Named(Step::Kind kind, Yield yield) const {
-  if (kind != Step::DEAL_QUERIES && kind != Step::DEAL_BASE) return yield;
+  if (kind != Step::DEAL_QUERIES) return yield;
   const uint64_t name = Hash(BytesIn(*yield.make_product({}).at(Selection::ROWS).rows()));
-  const uint64_t earlier =
-      kind == Step::DEAL_BASE ? plan_.heritage().base_deal_name() : plan_.heritage().query_deal_name();
-  Require(earlier == 0 || earlier == name, "a revision to cut the tables as the plan that it inherits from");
+  const uint64_t earlier = plan_.heritage().query_deal_name();
+  Require(earlier == 0 || earlier == name, "a revision to cut the queries as the plan that it inherits from");
   yield.receipt.set_deal_name(name);
   return yield;
 }
@@ -354,7 +353,10 @@ Yield Work::Keep(const Task& task, Yield yield, const Findings& findings) const 
   const Step::Keeping keeping = StepAt(plan_, task.step()).keeping();
   if (keeping == Step::IN_STORE) {
     const std::string url = WorkingFile(plan_, plan_.revision(), task.step(), task.index());
-    const std::string sealed = SealBatch(yield.make_product(findings).at(Selection::ROWS).rows(), Hash(url));
+    const uint64_t basis =
+        plan_.fingerprint() + (StepAt(plan_, task.step()).has_pass() ? findings.Deals() : 0);
+    const std::string sealed =
+        SealBatch(yield.make_product(findings).at(Selection::ROWS).rows(), Hash(url, basis));
     WriteToState(plan_, [&] { resources_.store.PutUnsynced(url, sealed); });
   } else if (keeping == Step::ON_SCRATCH) {
     Product product = yield.make_product(findings);
@@ -371,27 +373,29 @@ Yield Work::Keep(const Task& task, Yield yield, const Findings& findings) const 
   return yield;
 }
 
-Batch Work::ReadStored(const std::string& url) const {
+Batch Work::ReadStored(const std::string& url, uint64_t basis) const {
   auto sealed = resources_.store.Get(url);
   try {
-    if (sealed) return UnsealBatch(std::move(*sealed), Hash(url));
+    if (sealed) return UnsealBatch(std::move(*sealed), Hash(url, basis));
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::kInput) throw;
   }
   return nullptr;
 }
 
-std::optional<Batch> Work::SelectStored(const Task& task, const Selection& selection) const {
+std::optional<Batch> Work::SelectStored(const Task& task, const Selection& selection, uint64_t deals) const {
   if (const Receipt* inherited = InheritedAnswers(plan_, task.index());
       inherited != nullptr && inherited->task().step() == task.step()) {
     std::vector<Batch> carries;
     for (const Carry& carry : inherited->carries())
-      carries.push_back(ReadStored(WorkingFile(plan_, carry.revision(), carry.step(), task.index())));
+      carries.push_back(ReadStored(WorkingFile(plan_, carry.revision(), carry.step(), task.index()),
+                                   carry.plan_fingerprint() + deals));
     // If one is lost, the task runs after all.
     if (std::ranges::count(carries, nullptr) == 0)
       return KeyedRows(JoinCarries(plan_, *inherited, carries)).Select(selection);
   }
-  const Batch rows = ReadStored(WorkingFile(plan_, plan_.revision(), task.step(), task.index()));
+  const Batch rows = ReadStored(WorkingFile(plan_, plan_.revision(), task.step(), task.index()),
+                                plan_.fingerprint() + deals);
   return rows ? std::optional(KeyedRows(rows).Select(selection)) : std::nullopt;
 }
 
@@ -412,9 +416,20 @@ BuiltStripe Work::BuildStripe(const Partition* final_partition, const Findings& 
   for (size_t slot = 0; plan_.layout().exchanges_base() && slot < loaded.size(); ++slot)
     built.counts.AddKeys(KeysOf(*loaded[slot]));
   if (final_partition != nullptr) final_partition->RequireComplete(stripe, built.counts);
-  built.stripe =
-      std::make_shared<Stripe>(plan_, stripe, std::move(slots),
-                               WithSpares(plan_, findings, std::move(loaded)), findings, spaces_, pool());
+  const auto chunks =
+      final_partition != nullptr ? final_partition->ChunksOf(stripe) : std::span<const uint32_t>();
+  for (size_t slot = 0; TakesEveryRow(plan_) && slot < chunks.size(); ++slot) {
+    const RowRange& range = plan_.chunks(static_cast<int>(chunks[slot]));
+    const Rows rows{loaded.at(slot)};
+    Require(rows.size() == range.count() &&
+                std::ranges::all_of(rows.positions(),
+                                    [&](uint64_t row) { return row - range.first() < range.count(); }),
+            "a stripe to have the rows of its chunks");
+  }
+  const uint64_t fingerprint = FingerprintOfStripe(plan_, findings, built.counts, chunks);
+  built.stripe = std::make_shared<Stripe>(plan_, stripe, std::move(slots),
+                                          WithSpares(plan_, findings, std::move(loaded)), findings, spaces_,
+                                          pool(), fingerprint);
   return built;
 }
 
@@ -433,17 +448,19 @@ Scored Work::Score(const Stripe& stripe, Step::Kind kind, const TileInput& tile)
   return scored;
 }
 
-std::string Work::WaypointUrl(const Step& step, const Rows& queries) const {
+std::string Work::WaypointUrl(const Step& step, const Partition& partition, const Rows& queries) const {
   uint64_t name = Hash(step.kind(), plan_.stripes_name());
+  for (const uint64_t fingerprint : partition.fingerprints()) name = Hash(fingerprint, name);
   for (const uint64_t position : queries.positions()) name = Hash(position, name);
   return WaypointFile(plan_, name);
 }
 
 void Work::SaveWaypoint(const std::string& url, const Waypoint& waypoint) const {
   StoredWaypoint stored;
-  for (const auto [visit, pairs] : waypoint.pairs_of_visit) {
+  for (const auto& [visit, sums] : waypoint.visits) {
     stored.add_visits(visit);
-    stored.add_pairs(pairs);
+    stored.add_pairs(sums.pairs);
+    stored.add_meetings(sums.meetings);
   }
   *stored.mutable_best() = SealCandidates(waypoint.best, Hash(url));
   resources_.store.PutUnsynced(url, SealBatch(RowsOfBytes(stored.SerializeAsString()), Hash(url)));
@@ -455,7 +472,7 @@ std::optional<Waypoint> Work::ReadWaypoint(const std::string& url) const {
   if (!bytes || !stored.ParseFromString(BytesIn(*bytes))) return std::nullopt;
   Waypoint waypoint{.best = UnsealCandidates(std::move(*stored.mutable_best()), Hash(url))};
   for (int visit = 0; visit < stored.visits_size(); ++visit)
-    waypoint.pairs_of_visit.emplace(stored.visits(visit), stored.pairs(visit));
+    waypoint.visits[stored.visits(visit)] = {stored.pairs(visit), stored.meetings(visit)};
   return waypoint;
 }
 
@@ -480,6 +497,7 @@ Yield Work::CloseBlock(const Task& task, const Block& block, const Findings& fin
     yield = YieldOf(CarryOf(block, role));
     Carry& carry = *yield.receipt.add_carries();
     carry.set_revision(plan_.revision());
+    carry.set_plan_fingerprint(plan_.fingerprint());
     carry.set_step(task.step());
     carry.set_is_whole(role.share == Role::kWhole);
     carry.set_is_further(step.kind() == Step::PROBE_FURTHER);

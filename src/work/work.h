@@ -49,8 +49,8 @@ class Work {
   // next try.
   Yield Run(const Task& task, const Findings& findings, const std::vector<Batch>& inputs, uint64_t attempt,
             bool is_at_risk = false) const;
-  // Empty if the product's file is missing or damaged.
-  std::optional<Batch> SelectStored(const Task& task, const Selection& selection) const;
+  // Empty if the product's file is missing or damaged, or of another plan or other Need::deals.
+  std::optional<Batch> SelectStored(const Task& task, const Selection& selection, uint64_t deals) const;
 
   // A task of READ_BASE, for a holder. The rows get the keys of their lists if stripes need those.
   std::pair<Batch, Receipt> ReadChunk(const Task& task, const Findings& findings) const;
@@ -68,8 +68,8 @@ class Work {
 
   Scored Score(const Stripe& stripe, Step::Kind kind, const TileInput& tile) const;
 
-  // It is the same for these queries under every revision that has the same stripes.
-  std::string WaypointUrl(const Step& step, const Rows& queries) const;
+  // It is the same for these queries under every revision whose stripes have the same rows.
+  std::string WaypointUrl(const Step& step, const Partition& partition, const Rows& queries) const;
   void SaveWaypoint(const std::string& url, const Waypoint& waypoint) const;
   // Empty if it is missing or damaged.
   std::optional<Waypoint> ReadWaypoint(const std::string& url) const;
@@ -96,10 +96,10 @@ class Work {
   Batch Listed(const Rows& chunk, const Findings& findings) const;
   // Puts the product in the store or on scratch, if that is where its step keeps it.
   Yield Keep(const Task& task, Yield yield, const Findings& findings) const;
-  // Gives a deal's receipt its name, which must be that of the deal on which inherited work rests.
+  // Names the deal of the queries in its receipt. It must be the deal whose blocks are inherited.
   Yield Named(Step::Kind kind, Yield yield) const;
-  // Null if the file is missing or damaged.
-  Batch ReadStored(const std::string& url) const;
+  // Null if the file is missing or damaged, or was sealed on another `basis`.
+  Batch ReadStored(const std::string& url, uint64_t basis = 0) const;
 
   Plan plan_;
   Resources resources_;

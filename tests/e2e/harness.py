@@ -177,11 +177,13 @@ class Cluster:
             ).pid
         self._processes[id(node)] = psutil.Process(node["pid"])
 
-    def add_worker(self):
+    def add_worker(self, memory=None):
         """Starts one more like the first, on any free port. Nearjoin.close ends it, and `down` does not."""
         command = list(self._worker_command)
         command[command.index("--dir") + 1] = str(self.folder / f"worker-{len(self.workers)}")
         command[command.index("--listen") + 1] = "127.0.0.1:0"
+        if memory:
+            command[command.index("--memory") + 1] = memory
         node = {"role": "worker", "command": command}
         self.restart(node)
         self.workers.append(node)

@@ -58,6 +58,25 @@ TEST_F(LedgerTest, ALongListOfFilesIsStoredSmallAndComesBackWhole) {
   EXPECT_THAT([&] { ledger.ReadPlan("job"); }, Fails(ErrorKind::kInput, "is damaged"));
 }
 
+TEST_F(LedgerTest, ReceiptsCountOnlyForThePlanThatMadeThem) {
+  ledger.Accept(PlanOf("run"));
+  const auto revise_for = [&](uint32_t workers) {
+    for (const ObjectInfo& file : store.List("/state/jobs/job/opened")) store.Delete(file.url);
+    Plan plan = PlanOf("run+1");
+    plan.mutable_fleet()->set_workers(workers);
+    ledger.StoreOpened(plan);
+    return ledger.ReadRun("job", "run+1");
+  };
+  const Plan lost = revise_for(1);
+  Progress progress;
+  progress.add_receipts();
+  progress.set_plan_fingerprint(lost.fingerprint());
+  ledger.SaveProgress("job", "run+1", 1, progress);
+  Pool pool;
+  EXPECT_EQ(ledger.ReadProgress(lost, pool).receipts_size(), 1);
+  EXPECT_EQ(ledger.ReadProgress(revise_for(2), pool).receipts_size(), 0);
+}
+
 TEST_F(LedgerTest, ARecordOfALaterFormatIsRefusedByItsVersion) {
   for (const char* json : {R"({"format_version": 99, "job_id": "job", "new_field": 1})",
                            R"({"format_version": 99, "steps": "of another type now"})"}) {

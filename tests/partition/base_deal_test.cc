@@ -37,8 +37,7 @@ TEST_F(BaseDeal, SmallStripesAreDealtFromMoreOfTheFirstReads) {
   plan_.mutable_layout()->set_stripes(768);
   const auto early_chunks = [&](int chunks, uint64_t chunk_rows) {
     plan_.clear_chunks();
-    while (plan_.chunks_size() < chunks) plan_.add_chunks();
-    plan_.mutable_layout()->set_chunk_rows(chunk_rows);
+    while (plan_.chunks_size() < chunks) plan_.add_chunks()->set_count(chunk_rows);
     return EarlyChunks(plan_);
   };
   EXPECT_EQ(early_chunks(200, 20'000), 154);
@@ -47,6 +46,15 @@ TEST_F(BaseDeal, SmallStripesAreDealtFromMoreOfTheFirstReads) {
   EXPECT_EQ(early_chunks(800, 80'000), 100);
   EXPECT_EQ(early_chunks(23'000, 80'000), 512);
   EXPECT_EQ(early_chunks(23'000, 8000), 768);
+}
+
+TEST_F(BaseDeal, TheSameChunksAreDealtAlikeHoweverLargeTheyMightHaveBeen) {
+  plan_.mutable_layout()->set_stripes(24);
+  while (plan_.chunks_size() < 20) plan_.add_chunks()->set_count(20'000);
+  for (const uint64_t most_rows : {20'000, 25'000, 39'000}) {
+    plan_.mutable_layout()->set_chunk_rows(most_rows);
+    EXPECT_EQ(EarlyChunks(plan_), 5);
+  }
 }
 
 TEST_F(BaseDeal, EarlyCutsStandWhileEveryStripeFits) {

@@ -74,17 +74,17 @@ BUGS = [
     ),
     Bug(
         "a kept stripe that ignores the base's version",
-        "src/planner/planner.cc",
-        "  *about.mutable_chunks() =",
+        "src/planner/sameness.cc",
+        "  layout.set_regions(",
         "  for (DataFile& file : *about.mutable_base()->mutable_files())\n"
         "    file.clear_version(), file.clear_changed_ms();\n"
-        "  *about.mutable_chunks() =",
+        "  layout.set_regions(",
     ),
     Bug(
         "a kept stripe that ignores the metric",
-        "src/planner/planner.cc",
-        "  spec.set_metric(plan.spec().metric());\n",
-        "",
+        "src/planner/sameness.cc",
+        "  spec.set_nprobe(",
+        "  spec.clear_metric();\n  spec.set_nprobe(",
     ),
     Bug(
         "a waiting read that holds the slot which its input needs",

@@ -10,6 +10,7 @@
 #include "job/ledger.h"
 #include "job/replanning.h"
 #include "partition/base_sample.h"
+#include "partition/findings.h"
 #include "plan/status.h"
 #include "plan/steps.h"
 
@@ -67,11 +68,21 @@ Scheduler::Scheduler(Runtime& runtime, const Plan& plan, const Roster& roster, c
   SaveProgress();
 }
 
+std::set<Address> Scheduler::WarmWorkers() const {
+  std::set<Address> warm;
+  for (const auto& [worker, member] : roster_.members()) {
+    if (member.alive && hooks_.is_given(worker) && member.latest.stripes_name() == plan_.stripes_name() &&
+        !member.latest.ready_stripes().empty())
+      warm.insert(worker);
+  }
+  return warm;
+}
+
 bool Scheduler::IsWarm() const {
   std::set<uint32_t> held;
-  for (const auto& [worker, member] : roster_.members()) {
-    if (member.alive && hooks_.is_given(worker) && member.latest.stripes_name() == plan_.stripes_name())
-      held.insert(member.latest.ready_stripes().begin(), member.latest.ready_stripes().end());
+  for (const Address& worker : warm_workers_) {
+    const auto& ready = roster_.members().at(worker).latest.ready_stripes();
+    held.insert(ready.begin(), ready.end());
   }
   return !held.empty() && held.size() == uint64_t{plan_.layout().stripes()} * plan_.layout().passes();
 }
@@ -372,11 +383,15 @@ bool Scheduler::GrantInStep(const Address& worker, uint32_t number, bool may_hed
         !roster_.members().at(*keeper).latest.draining())
       return may_hedge && leases.GrantLate(worker, runtime_.Now());
   }
+  const auto can_work = [&](const Address& home) {
+    return crew_.IsWorking(home) && crew_.MayWorkAt(home, number) && !roster_.IsSuspected(home) &&
+           board_.HasRoomForProduct(home, number) && !roster_.members().at(home).latest.draining();
+  };
+  // Any other worker would need the base read again for a finding that these have kept.
+  if (IsAboutStripes(StepAt(plan_, number).kind()) && !warm_workers_.contains(worker) &&
+      std::ranges::any_of(warm_workers_, can_work))
+    return may_hedge && leases.GrantLate(worker, runtime_.Now());
   if (const Step& step = StepAt(plan_, number); !step.homes().empty()) {
-    const auto can_work = [&](const Address& home) {
-      return crew_.IsWorking(home) && crew_.MayWorkAt(home, number) && !roster_.IsSuspected(home) &&
-             board_.HasRoomForProduct(home, number) && !roster_.members().at(home).latest.draining();
-    };
     TaskHomes& homes = homes_.try_emplace(number, step).first->second;
     if (homes.Grant(worker, leases, runtime_.Now(), can_work)) return true;
     if (homes.AreKept(leases, runtime_.Now())) return may_hedge && leases.GrantLate(worker, runtime_.Now());
@@ -451,6 +466,7 @@ Detached Scheduler::SaveProgress() {
       return member.alive && runtime_.Now() - member.heard_at < roster_.SilenceLimit() / 2;
     };
     if (std::ranges::none_of(roster_.members() | std::views::values, is_heard)) unsaved_.clear_report();
+    unsaved_.set_plan_fingerprint(plan_.fingerprint());
     co_await scope_.Insist(
         [ledger = Ledger(runtime_.store(), plan_.state_url()), job_id = plan_.job_id(),
          run_id = plan_.run_id(), name = runtime_.Random(),

@@ -59,6 +59,7 @@ class Scheduler {
 
  private:
   const Heartbeat& HeartbeatOf(const Address& worker) const { return crew_.HeartbeatOf(worker); }
+  std::set<Address> WarmWorkers() const;
   bool IsWarm() const;
 
   void ReviewCrew();
@@ -95,6 +96,8 @@ class Scheduler {
   Report earlier_report_;
   Meter meter_;
   Crew crew_;
+  const std::set<Address> warm_workers_ =
+      WarmWorkers();  // They came with stripes, and the findings for those.
   TaskBoard board_;
   StoreBudget budget_;
   SuspectTasks suspects_;

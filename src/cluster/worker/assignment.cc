@@ -13,7 +13,8 @@ Detached Assignment::Run(JobContext& context, FindingsRelay& relay, Shelf& shelf
   co_await scope_.Expect(
       [&](const auto& go_on) { relay.When(context.work->needs().FindingToRun(id.step), scope_, go_on); });
   std::vector<Batch> inputs;
-  if (std::vector<Need> needs = context.work->needs().Of(task, relay.findings()); !needs.empty()) {
+  if (std::vector<Need> needs = context.work->needs().Of(task, relay.FindingsFor(step.kind()));
+      !needs.empty()) {
     inputs = co_await scope_.Expect<std::vector<Batch>>(
         [&](const auto& done) { gather_.emplace(context, std::move(needs), done); });
   }
@@ -21,8 +22,8 @@ Detached Assignment::Run(JobContext& context, FindingsRelay& relay, Shelf& shelf
   Yield yield;
   if (!step.has_pass()) {
     yield = co_await scope_.Expect<Yield>([&](const auto& done) {
-      const auto run = [work = context.work, task, findings = relay.findings(), inputs = std::move(inputs),
-                        attempt = context.runtime.Random(), store = context.store,
+      const auto run = [work = context.work, task, findings = relay.FindingsFor(step.kind()),
+                        inputs = std::move(inputs), attempt = context.runtime.Random(), store = context.store,
                         is_at_risk = context.loses_blocks, &pool = context.runtime.store_pool()] {
         if (work->plan().has_opening()) return RunOpeningTask(work->plan(), task, inputs, *store, pool);
         return work->Run(task, findings, inputs, attempt, is_at_risk);

@@ -8,7 +8,7 @@
 namespace nearjoin {
 
 FindingsRelay::FindingsRelay(JobContext& context, Findings kept)
-    : context_(context), findings_(std::move(kept)), scope_(context.runtime) {
+    : context_(context), kept_(std::move(kept)), scope_(context.runtime) {
   for (uint32_t step = 0; std::cmp_less(step, context.plan().steps_size()); ++step) {
     const Step& each = StepAt(context.plan(), step);
     if (each.keeping() != Step::FINDING) continue;
@@ -21,7 +21,6 @@ FindingsRelay::FindingsRelay(JobContext& context, Findings kept)
     };
     relays_.try_emplace(step, context, question,
                         Relay::Hooks{go_to_source, [this](const Batch& found) { on_arrival_(found); }});
-    if (findings_.rows.contains(each.kind())) relays_.at(step).Have(findings_.rows.at(each.kind()));
   }
   Follow();
 }
@@ -29,20 +28,32 @@ FindingsRelay::FindingsRelay(JobContext& context, Findings kept)
 Detached FindingsRelay::Follow() {
   for (auto& [step, relay] : relays_) {
     const Step::Kind kind = StepAt(context_.plan(), step).kind();
-    if (findings_.rows.contains(kind)) continue;
     const Batch found = co_await scope_.Expect<Batch>([&](const auto& done) {
       on_arrival_ = done;
       Await(step);
     });
-    Findings more =
-        co_await scope_.Persist([work = context_.work, findings = findings_, kind,
-                                 found] { return findings.With(work->plan(), kind, found, work->pool()); },
-                                context_.OnError());
+    if (kept_.rows.contains(kind) && kept_.hashes.at(kind) != relay.hash()) kept_ = {};
+    if (kept_.rows.contains(kind)) kept_.rows[kind] = found;  // One copy is enough.
+    const auto add = [work = context_.work, findings = findings_, kept = kept_, kind, found] {
+      return kept.rows.contains(kind) ? findings.With(kind, kept)
+                                      : findings.With(work->plan(), kind, found, work->pool());
+    };
+    Findings more = co_await scope_.Persist(add, context_.OnError());
     gather_.reset();
-    if (more.base_deal != findings_.base_deal) partition_.reset();
+    if (more.base_deal != findings_.base_deal || kind == Step::TRAIN) partition_.reset();
     findings_ = std::move(more);
   }
   Await(std::nullopt);
+}
+
+Findings FindingsRelay::FindingsFor(Step::Kind kind) const {
+  return kept_.rows.contains(kind) && !findings_.rows.contains(kind) ? findings_.With(kind, kept_)
+                                                                     : findings_;
+}
+
+Findings FindingsRelay::ToKeep() const {
+  const Findings own = findings_.AboutStripes(context_.plan());
+  return own.rows.size() < kept_.rows.size() ? kept_ : own;
 }
 
 void FindingsRelay::Await(std::optional<uint32_t> step) {

@@ -14,10 +14,14 @@ namespace nearjoin {
 
 class FindingsRelay {
  public:
-  // `kept` has the findings of an earlier job with the same stripes.
+  // `kept` has the findings of an earlier job whose stripes have the same name. Each counts only once this
+  // job's own has come, and is the same.
   FindingsRelay(JobContext& context, Findings kept);
 
   const Findings& findings() const { return findings_; }
+  // For a task of that kind, which need not make a finding again that was kept.
+  Findings FindingsFor(Step::Kind kind) const;
+  Findings ToKeep() const;
   bool Has(std::optional<uint32_t> step) const { return !step || !next_ || *step < *next_; }
   // Calls back, perhaps at once, when the findings reach that step, unless `scope` is destroyed first.
   void When(std::optional<uint32_t> step, const Scope& scope, std::function<void()> callback);
@@ -36,6 +40,7 @@ class FindingsRelay {
   void Await(std::optional<uint32_t> step);
 
   JobContext& context_;
+  Findings kept_;  // Emptied if one differs, since the later ones rest on it.
   Findings findings_;
   std::shared_ptr<const Partition> partition_;
   std::optional<uint32_t> next_;  // The step whose finding is awaited.

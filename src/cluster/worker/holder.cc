@@ -46,12 +46,12 @@ std::shared_ptr<const Stripe> Holder::StripeAt(uint32_t number) const {
   return held == loaders_.end() ? nullptr : held->second.stripe();
 }
 
-StripesByNumber Holder::ReadyStripes() const {
-  StripesByNumber ready;
+StripesByNumber Holder::BuiltStripes() const {
+  StripesByNumber built;
   for (const auto& [number, loader] : loaders_) {
-    if (loader.stripe()) ready[number] = loader.stripe();
+    if (loader.built()) built[number] = loader.built();
   }
-  return ready;
+  return built;
 }
 
 void Holder::OnQuestion(const Caller& caller, const Question::Slot& question) {
@@ -201,6 +201,7 @@ Future<std::optional<Holder::Outcome>> Holder::Score(const Tile& tile) {
           Scored scored = work->Score(*tile.stripe, kind, *input);
           Outcome outcome{.fetched = std::move(scored.fetched)};
           outcome.result.set_visit(tile.ticket.visit);
+          outcome.result.set_stripe_fingerprint(tile.stripe->fingerprint());
           outcome.result.set_pairs(scored.pairs);
           outcome.result.mutable_doubted()->Assign(scored.doubted.begin(), scored.doubted.end());
           if (is_own) {

@@ -21,12 +21,13 @@ class Holder {
   // Finds a block's owner on this worker, or gives null.
   using OwnerOf = std::function<Owner*(const Task&)>;
 
-  // `kept` has the stripes of an earlier job. Those that the first call of Hold names are reused.
+  // `kept` has the stripes of an earlier job. Those that the first call of Hold names are reused, if they
+  // fit.
   Holder(JobContext& context, FindingsRelay& relay, StripesByNumber kept, OwnerOf owner_of)
       : context_(context), kept_(std::move(kept)), owner_of_(std::move(owner_of)), loading_(context, relay) {}
 
   void Hold(const google::protobuf::RepeatedPtrField<Holding>& holdings);
-  StripesByNumber ReadyStripes() const;
+  StripesByNumber BuiltStripes() const;
   void set_winds_down(bool winds_down) { winds_down_ = winds_down; }
 
   void OnOffer(const Address& owner, const TileKeys& tiles);

@@ -114,8 +114,8 @@ void Inflow::Ask(const Address& keeper, const std::vector<uint32_t>& tasks) {
 
 void Inflow::Read(uint32_t index) {
   const TaskId task{need_.step, index};
-  const auto read = [work = context_.work, task, selection = need_.selection] {
-    return work->SelectStored(task.ToProto(), selection);
+  const auto read = [work = context_.work, task, selection = need_.selection, deals = need_.deals] {
+    return work->SelectStored(task.ToProto(), selection, deals);
   };
   const auto done = [this, task, on_piece = on_piece_](std::optional<Batch> rows) {
     if (rows) return on_piece(std::move(*rows), 1);

@@ -28,23 +28,27 @@ Future<Yield> Owner::Run(std::vector<Batch> inputs) {
     return std::make_shared<const Block>(OpenBlock(work->plan(), step, role, findings, inputs, work->pool()));
   });
 
+  const std::shared_ptr<const Partition> partition = relay_.partition();
   std::vector<Candidates> best;
+  MeetingsByStripe met;
   std::vector<std::string> waypoints;
   for (size_t first = 0; first < block->queries.size(); first += std::exchange(span_, nullptr)->size()) {
-    auto [span, round] = co_await Compute([=, &step, partition = relay_.partition()] {
+    auto [span, round] = co_await Compute([=, &step] {
       return Span(work->plan(), step, findings, partition, *block, first, work->pool())
           .NextRound(work->pool());
     });
     span_ = std::make_shared<const Span>(std::move(span));
-    co_await trail_.emplace(context_).Look(step, *span_);
+    co_await trail_.emplace(context_, partition).Look(step, *span_);
     for (round_ = std::move(round); !round_.visits.empty();) round_ = co_await Travel();
     best.push_back(span_->best());
+    for (const auto [stripe, sum] : trail_->meetings()) met[stripe] += sum;
     counters_.set_pairs(counters_.pairs() + trail_->skipped_pairs());
     if (!trail_->stored_url().empty()) waypoints.push_back(trail_->stored_url());
     trail_.reset();
   }
-  block = co_await Compute([block, best = std::move(best)] {
-    return std::make_shared<const Block>(block->queries, Concatenate(best), block->bearings, block->members);
+  block = co_await Compute([=, &step, best = std::move(best)] {
+    return std::make_shared<const Block>(
+        Searched(work->plan(), step, findings, *partition, *block, best, met));
   });
 
   std::vector<Part> parts;
@@ -168,7 +172,9 @@ void Owner::OnCandidates(const Address& holder, const ParcelResult& result,
   for (auto found = candidates.begin(); const TileResult& tile : result.tiles()) {
     VisitResult visit{delivery_.PartyOf(tile.visit()), std::move(*found++)};
     if (!visit.party) continue;
-    trail_->Count(delivery_.StripeOf(tile.visit()), tile);
+    visit.stripe = delivery_.StripeOf(tile.visit());
+    visit.fingerprint = tile.stripe_fingerprint();
+    trail_->Count(*visit.stripe, tile, span_->SumOfSettled(*visit.party, tile.doubted()));
     delivery_.Close(holder, tile, visit.candidates);
     counters_.set_tiles(counters_.tiles() + 1);
     counters_.set_pairs(counters_.pairs() + tile.pairs());

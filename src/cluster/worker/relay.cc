@@ -14,6 +14,7 @@ constexpr size_t kPieceBytes = kMiB;  // The last piece is shorter, if only by b
 void Relay::Have(Batch whole) {
   if (whole_) return;
   whole_ = std::move(whole);
+  hash_ = Hash(BytesIn(*whole_));
   pieces_.clear();
   AnswerWaiting();
   hooks_.on_arrival(whole_);
@@ -25,10 +26,12 @@ void Relay::AnswerWaiting() {
 
 void Relay::OnQuestion(const Caller& caller, uint32_t piece) {
   if (!whole_ && piece >= pieces_.size()) return void(waiting_.emplace_back(caller, piece));
-  context_.calls.Give(caller,
-                      [rows = whole_ ? whole_ : pieces_[piece], first = whole_ ? piece * kPieceBytes : 0] {
-                        return Reply{RowsOfBytes(std::string(BytesIn(*rows).substr(first, kPieceBytes)))};
-                      });
+  context_.calls.Give(caller, [rows = whole_ ? whole_ : pieces_[piece],
+                               first = whole_ ? piece * kPieceBytes : 0, hash = hash_] {
+    const std::string_view bytes = BytesIn(*rows);
+    return Reply{.rows = RowsOfBytes(std::string(bytes.substr(std::min(first, bytes.size()), kPieceBytes))),
+                 .edition = hash};
+  });
 }
 
 void Relay::Tick(bool is_made) {
@@ -50,6 +53,10 @@ void Relay::Ask(const Address& ancestor) {
                      [this](std::optional<Reply> reply) {
                        const Address giver = std::exchange(asked_, {});
                        if (!reply || whole_) return;
+                       if (std::exchange(hash_, reply->edition) != reply->edition && !pieces_.empty()) {
+                         pieces_.clear();
+                         return Ask(giver);
+                       }
                        pieces_.push_back(std::move(reply->rows));
                        AnswerWaiting();
                        if (BytesIn(*pieces_.back()).size() == kPieceBytes) return Ask(giver);

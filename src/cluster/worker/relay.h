@@ -25,6 +25,7 @@ class Relay {
 
   // `whole` is the rows of a BytesProduct.
   void Have(Batch whole);
+  uint64_t hash() const { return hash_; }
   void OnQuestion(const Caller& caller, uint32_t piece);
   // The parent is asked even before the thing `is_made`, so that it passes it on without delay.
   void Tick(bool is_made);
@@ -36,6 +37,7 @@ class Relay {
   JobContext& context_;
   Question question_;  // For the next piece.
   Hooks hooks_;
+  uint64_t hash_ = 0;  // Of the whole that the pieces are from.
   Batch whole_;
   std::vector<Batch> pieces_;  // Until it is whole.
   std::vector<std::pair<Caller, uint32_t>> waiting_;

@@ -23,7 +23,7 @@ Future<> Trail::Look(const Step& step, const Span& span) {
 }
 
 void Trail::Read(const Step& step, const Rows& queries, const std::function<void()>& on_read) {
-  url_ = context_.work->WaypointUrl(step, queries);
+  url_ = context_.work->WaypointUrl(step, *partition_, queries);
   const auto done = [this, on_read](std::optional<Waypoint> found) {
     is_stored_ = found.has_value();
     found_ = std::move(found);
@@ -44,7 +44,7 @@ void Trail::Begin(Round& round) {
 std::optional<VisitResult> Trail::CatchUp(Round& round) {
   std::optional<Waypoint> found = std::exchange(found_, {});
   if (!found) return std::nullopt;
-  answered_.merge(found->pairs_of_visit);
+  answered_.merge(found->visits);
   DropAnswered(round);
   return VisitResult{std::make_shared<const Party>(Party{.all_but = true}), std::move(found->best)};
 }
@@ -52,13 +52,18 @@ std::optional<VisitResult> Trail::CatchUp(Round& round) {
 void Trail::DropAnswered(Round& round) {
   std::erase_if(round.visits, [&](const Visit& visit) {
     const auto known = answered_.find(visit.name);
-    if (known != answered_.end()) skipped_pairs_ += known->second;
-    return known != answered_.end();
+    if (known == answered_.end()) return false;
+    skipped_pairs_ += known->second.pairs;
+    meetings_[visit.stripe] += known->second.meetings;
+    return true;
   });
 }
 
-void Trail::Count(uint32_t stripe, const TileResult& tile) {
-  pairs_at_[stripe] += tile.pairs();
+void Trail::Count(uint32_t stripe, const TileResult& tile, uint64_t settled) {
+  const uint64_t meetings = settled * tile.stripe_fingerprint();
+  meetings_[stripe] += meetings;
+  sums_at_[stripe].meetings += meetings;
+  sums_at_[stripe].pairs += tile.pairs();
   unsaved_seconds_ += tile.seconds();
 }
 
@@ -73,7 +78,7 @@ bool Trail::IsDue(const Span& span) const {
 void Trail::NoteAllBut(const std::set<uint32_t>& stripes) {
   std::erase_if(under_way_, [&](const auto& visit) {
     const auto [stripe, name] = visit;
-    if (!stripes.contains(stripe)) answered_.try_emplace(name, std::exchange(pairs_at_[stripe], 0));
+    if (!stripes.contains(stripe)) answered_.try_emplace(name, std::exchange(sums_at_[stripe], {}));
     return !stripes.contains(stripe);
   });
 }

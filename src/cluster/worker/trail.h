@@ -16,7 +16,8 @@ namespace nearjoin {
 
 class Trail {
  public:
-  explicit Trail(JobContext& context) : context_(context) {}
+  Trail(JobContext& context, std::shared_ptr<const Partition> partition)
+      : context_(context), partition_(std::move(partition)) {}
 
   // For a waypoint. It waits for the answer only while one is likely.
   Future<> Look(const Step& step, const Span& span);
@@ -24,7 +25,10 @@ class Trail {
   void Begin(Round& round);
   // If an earlier try's waypoint has just come, it does the same, and returns the answers.
   std::optional<VisitResult> CatchUp(Round& round);
-  void Count(uint32_t stripe, const TileResult& tile);
+  // `settled` is the tile's Span::SumOfSettled.
+  void Count(uint32_t stripe, const TileResult& tile, uint64_t settled);
+  // Those of the tiles, and of the visits that were taken out.
+  const MeetingsByStripe& meetings() const { return meetings_; }
   uint64_t skipped_pairs() const { return skipped_pairs_; }
 
   bool IsDue(const Span& span) const;
@@ -40,14 +44,16 @@ class Trail {
   void DropAnswered(Round& round);
 
   JobContext& context_;
+  std::shared_ptr<const Partition> partition_;
   std::string url_;             // Empty until it has been looked for.
   bool is_idle_ = false;        // Not before that, nor while it is written.
   double unsaved_seconds_ = 0;  // Of holders.
   bool is_stored_ = false;
   std::optional<Waypoint> found_;
-  std::map<uint64_t, uint64_t> answered_;        // As in Waypoint.
+  std::map<uint64_t, VisitSums> answered_;       // As in Waypoint.
   std::multimap<uint32_t, uint64_t> under_way_;  // The names of the round's visits, by stripe.
-  std::map<uint32_t, uint64_t> pairs_at_;        // Likewise.
+  std::map<uint32_t, VisitSums> sums_at_;        // Likewise.
+  MeetingsByStripe meetings_;
   uint64_t skipped_pairs_ = 0;
   Scope scope_{context_.runtime};
 };

@@ -128,8 +128,7 @@ void WorkerJob::OpenGate(const std::optional<std::string>& state_identity) {
 
 KeptStripes WorkerJob::Kept() const {
   if (!UsesStripes()) return kept_;
-  return {context_.plan().stripes_name(), relay_->findings().AboutStripes(context_.plan()),
-          holder_->ReadyStripes()};
+  return {context_.plan().stripes_name(), relay_->ToKeep(), holder_->BuiltStripes()};
 }
 
 // Only this keeps the trouble known of a worker that sits out, or whose tasks others have finished.

@@ -36,6 +36,21 @@ class LoadingTest : public Trio {
     }
   }
 
+  // Loads the stripes, and then those of a revision. Returns how many chunks "a" fetched for that.
+  size_t FetchedAfter(const std::function<void(Plan&)>& change) {
+    RunThrough(Step::TALLY_BASE);
+    change(plan);
+    Revise();
+    next_step_ = 0;
+    fetched.clear();
+    RunThrough(Step::TALLY_BASE);
+    Order("owner", {Block(0)});
+    Exchange();
+    EXPECT_EQ(NextHeartbeatOf("owner").finished_size(), 1);
+    EXPECT_THAT(NextHeartbeatOf("a").ready_stripes(), ElementsAre(0, 1));
+    return fetched["a"].size();
+  }
+
   void AddCopyOfA() {
     holders = {"a", "b"};
     sources = {"a"};
@@ -87,6 +102,20 @@ TEST_F(LoadingTest, SlotsOfTwoEditionsAreNeverMixed) {
   });
   EXPECT_GE(fetched["b"].size(), plan.chunks_size());
   EXPECT_THAT(NextHeartbeatOf("b").ready_stripes(), ElementsAre(0, 1));
+}
+
+TEST_F(LoadingTest, KeptStripesOfTheSameDealAreUsed) {
+  EXPECT_EQ(FetchedAfter([](Plan& /*next*/) {}), 0);
+}
+
+TEST_F(LoadingTest, KeptStripesOfAnotherDealAreLoadedAgainWhateverTheirName) {
+  EXPECT_EQ(FetchedAfter([](Plan& next) { next.mutable_layout()->set_runs_per_stripe(1); }),
+            plan.chunks_size());
+}
+
+TEST_F(LoadingTest, KeptStripesOfOtherListsAreLoadedAgainWhateverTheirName) {
+  EXPECT_EQ(FetchedAfter([](Plan& next) { next.mutable_layout()->set_arranging_lists(3); }),
+            plan.chunks_size());
 }
 
 }  // namespace

@@ -60,6 +60,16 @@ TEST_F(OwnerTest, TheTileOfAHolderThatLeavesTheJobGoesToAnotherAtOnce) {
   EXPECT_EQ(FinalReceipt().queries(), 4);
 }
 
+TEST_F(OwnerTest, AResultFromOtherRowsIsNeverWritten) {
+  Deliver(TileForA());
+  Letter result = Take("result from a to owner");
+  result.message.mutable_peer()->mutable_result()->mutable_tiles(0)->set_stripe_fingerprint(1);
+  Deliver(result);
+  const Heartbeat& heartbeat = NextHeartbeatOf("owner");
+  EXPECT_THAT(heartbeat.finished(), IsEmpty());
+  EXPECT_THAT(heartbeat.failure().message(), testing::HasSubstr("cut the base alike"));
+}
+
 TEST_F(OwnerTest, AResultThatComesTwiceCountsOnce) {
   Deliver(TileForA());
   const Letter result = Take("result from a to owner");

@@ -156,5 +156,17 @@ TEST_F(RelayTest, ASlowSourceGetsNoMoreCallers) {
   EXPECT_THAT(went_to_source, SizeIs(4));
 }
 
+TEST_F(RelayTest, PiecesOfTwoSourcesAreNotJoined) {
+  Member& root = members.at("w00");
+  Member& child = members.at("w04");
+  root.relay.Have(RowsOfBytes(std::string(thing.size(), 'x')));
+  child.relay.Tick(true);
+  DeliverFrom(child.runtime);
+  DeliverFrom(root.runtime);
+  silent = {"w00"};
+  Wait(3);
+  EXPECT_THAT(Those([&](const Member& member) { return member.arrived != thing; }), ElementsAre("w00"));
+}
+
 }  // namespace
 }  // namespace nearjoin

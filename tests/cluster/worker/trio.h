@@ -12,7 +12,9 @@
 #include "cluster/scripted_runtime.h"
 #include "cluster/task_id.h"
 #include "job/admission.h"
+#include "job/ledger.h"
 #include "plan/build.h"
+#include "plan/folders.h"
 #include "plan/steps.h"
 #include "sim/tables.h"
 #include "support/memory_store.h"
@@ -29,12 +31,24 @@ class Trio : public testing::Test {
 
   explicit Trio(uint32_t block_rows = 4, uint32_t stripes = 1) : plan(AdmitJob(store, block_rows, stripes)) {
     spdlog::set_level(spdlog::level::off);
-    for (const char* name : {"owner", "a", "b"}) {
-      Actor& actor = actors_.try_emplace(name, name, store).first->second;
-      actor.node = MakeWorker(actor.runtime, {{"leader"}, 1, kMemoryBytes});
-      actor.node->Start();
-    }
+    for (const char* name : {"owner", "a", "b"}) Start(name);
     if (stripes == 1) Make({*FindStep(plan, Step::READ_QUERIES), 0});
+  }
+
+  void Start(const Address& name) {
+    actors_.erase(name);
+    Actor& actor = actors_.try_emplace(name, name, store).first->second;
+    actor.node = MakeWorker(actor.runtime, {{"leader"}, 1, kMemoryBytes});
+    actor.node->Start();
+  }
+
+  // Stores `plan` as the next revision, whose stripes have the same name. "owner" begins it with nothing.
+  void Revise() {
+    BeginRevision(plan);
+    Ledger(store, plan.state_url()).StoreOpened(plan);
+    products_.clear();
+    mail.clear();
+    Start("owner");
   }
 
   TaskId Block(uint32_t index) const { return {*FindStep(plan, Step::SCORE), index}; }
@@ -62,7 +76,7 @@ class Trio : public testing::Test {
       holding.set_stripe(stripe);
       holding.mutable_sources()->Assign(sources.begin(), sources.end());
     }
-    orders.set_routes_name(Hash(holders.size(), products_.size()));
+    orders.set_routes_name(Hash(holders.size(), products_.size()) + plan.revision());
 
     Message routes;
     routes.mutable_routes()->set_name(orders.routes_name());
@@ -129,7 +143,7 @@ class Trio : public testing::Test {
   }
 
   MemoryStore store;
-  const Plan plan;
+  Plan plan;
   std::vector<Address> holders{"a", "b"};
   std::vector<Address> sources;  // Of the holdings in the next orders.
   uint32_t store_permits = 1;

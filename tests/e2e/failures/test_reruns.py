@@ -1,9 +1,10 @@
-"""A command without a cluster is run again while its first process still lives."""
+"""A command is run again, or one that is nearly the same."""
 
 import signal
 
+import pytest
 from defects import A_PART, paused_after
-from harness import SUPERSEDED
+from harness import SUPERSEDED, USAGE
 
 
 def test_a_job_whose_files_its_rerun_deletes_ends_as_superseded(nearjoin, small_tables, tmp_path):
@@ -18,3 +19,11 @@ def test_a_job_whose_files_its_rerun_deletes_ends_as_superseded(nearjoin, small_
     _, stderr = first.communicate(timeout=300)
     assert first.returncode == SUPERSEDED, stderr
     assert sorted(path.name for path in tmp_path.iterdir()) == ["out.parquet", "tables"]
+
+
+@pytest.mark.parametrize(("metric", "threshold"), [("l2", "--max-distance"), ("dot", "--min-score")])
+def test_an_option_of_zero_makes_another_job(nearjoin, small_tables, tmp_path, metric, threshold):
+    join = ["join", *small_tables, "--out", tmp_path / "out", "--metric", metric, "--job-id", "night"]
+    nearjoin.run(*join, threshold, 0)
+    nearjoin.run(*join, threshold, 0)
+    assert "was used before, with other options" in nearjoin.run(*join, code=USAGE).stderr

@@ -21,8 +21,11 @@ Loader::Loader(Loading& loading, Intake& intake, const Holding& holding, std::sh
       ready_peers_(holding.sources().begin(),
                    holding.sources().begin() + std::min(kPeersToTry, holding.sources_size())),
       on_ready_(std::move(on_ready)),
-      stripe_(std::move(kept)) {
-  if (stripe_) return;
+      kept_(std::move(kept)) {
+  if (KeptOneFits()) {
+    stripe_ = std::move(kept_);
+    return;
+  }
   const Plan& plan = context_.plan();
   const auto advance_at = [&](auto finding) { loading.relay.When(finding, scope_, [this] { Advance(); }); };
   advance_at(FindingToLoad(plan));
@@ -32,8 +35,16 @@ Loader::Loader(Loading& loading, Intake& intake, const Holding& holding, std::sh
 
 bool Loader::has_final_cuts() const { return loading_.relay.Has(FindingForStripes(context_.plan())); }
 
+bool Loader::KeptOneFits() const {
+  return kept_ && has_final_cuts() &&
+         kept_->fingerprint() == loading_.relay.partition()->fingerprints().at(number_);
+}
+
 // A build keeps its rows until it ends, so no others are brought meanwhile.
 void Loader::Advance() {
+  if (KeptOneFits()) return Finish(std::exchange(kept_, nullptr));
+  if (stripe_ || (kept_ && !has_final_cuts())) return;
+  kept_.reset();
   const auto& partition = loading_.relay.partition();
   if (!partition || build_turn_) return;
   const uint64_t cuts = partition->deal() != nullptr ? partition->deal()->NameOfCuts() : 0;
@@ -117,6 +128,7 @@ void Loader::Check(const BuiltStripe& built) {
 
 void Loader::Finish(std::shared_ptr<const Stripe> stripe) {
   stripe_ = std::move(stripe);
+  for (const auto& [caller, slot] : std::exchange(early_, {})) OnQuestion(caller, slot);
   on_ready_();
 }
 
@@ -134,7 +146,7 @@ void Loader::Tick() {
 }
 
 void Loader::Describe(Heartbeat& heartbeat) const {
-  (stripe_ ? heartbeat.mutable_ready_stripes() : heartbeat.mutable_loading_stripes())->Add(number_);
+  (built() ? heartbeat.mutable_ready_stripes() : heartbeat.mutable_loading_stripes())->Add(number_);
   if (supply_) supply_->Describe(heartbeat);
 }
 

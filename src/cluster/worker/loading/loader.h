@@ -15,12 +15,15 @@ namespace nearjoin {
 
 class Loader {
  public:
-  // `kept` is the stripe, if an earlier job left it here.
+  // `kept` is the stripe, if an earlier job left it here. It is loaded again unless it has the fingerprint
+  // that this job expects.
   Loader(Loading& loading, Intake& intake, const Holding& holding, std::shared_ptr<const Stripe> kept,
          std::function<void()> on_ready);
 
   // Null until it is ready.
   const std::shared_ptr<const Stripe>& stripe() const { return stripe_; }
+  // That, or the kept one that is yet to be checked.
+  const std::shared_ptr<const Stripe>& built() const { return stripe_ ? stripe_ : kept_; }
 
   // All its rows are here, and it has the worker's cores or is waiting for them.
   bool is_building() const { return build_turn_ && !build_fails_; }
@@ -31,6 +34,7 @@ class Loader {
 
  private:
   bool has_final_cuts() const;
+  bool KeptOneFits() const;
   void Advance();
   void BeginSupply();
   bool FitsItsRoom() const;
@@ -48,6 +52,7 @@ class Loader {
   const uint64_t edition_ = context_.runtime.Random();
   std::vector<std::pair<Caller, uint32_t>> early_;  // Questions that came before the slots were known.
 
+  std::shared_ptr<const Stripe> kept_;
   uint64_t cuts_ = 0;
   std::unique_ptr<Supply> supply_;
   std::optional<Scope> cuts_scope_;
