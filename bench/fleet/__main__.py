@@ -10,7 +10,8 @@ from bench.fleet import jobs, parts, records, servers
 from bench.fleet.machine import Machine
 
 STEPS: list[Callable[..., None]] = [
-    *(servers.pack, servers.setup, servers.store, servers.bucket, servers.coordinator, servers.worker),
+    *(servers.pack, servers.setup, servers.store, servers.bucket, servers.drive),
+    *(servers.coordinator, servers.worker),
     *(jobs.crew, jobs.submit, jobs.index, jobs.watch, jobs.kill_leader),
     *(
         parts.begin,

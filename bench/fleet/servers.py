@@ -1,6 +1,7 @@
 """Brings the programs to a machine, and starts the store and the cluster."""
 
 import gzip
+import hashlib
 import itertools
 import json
 import secrets
@@ -111,24 +112,40 @@ def bucket(machine: Machine, seconds: float = 120) -> None:
     ready = [address for address in machine.stores if address not in waiting]
     print(f"{len(ready)} of {len(machine.stores)} servers are ready. Not:", *waiting[:20] or ["none"])
     fault = "no server is ready"
-    for _ in ticks(seconds) if ready else ():
+    for _, address in zip(ticks(seconds), itertools.cycle(ready)):
         try:
-            return _make_bucket(machine, ready)
+            server = machine.connect(address, attempts=1)
+            with suppress(StoreError):  # It may be there already.
+                server.put(f"/{machine.bucket}")
+            return server.put(f"/{machine.bucket}/ready")
         except StoreError as error:
             fault = str(error)
     raise SystemExit(f"there is no bucket: {fault}")
 
 
-def _make_bucket(machine: Machine, servers: list[str]) -> None:
-    """A server says that it is ready while it still lacks a peer's drive, and may then miss that peer's
-    objects. So each must read what the one before it has written."""
-    with suppress(StoreError):  # It may be there already.
-        machine.connect(servers[0], attempts=1).put(f"/{machine.bucket}")
-    for writer, reader in itertools.pairwise([*servers, servers[0]]):
-        path = f"/{machine.bucket}/trials/{secrets.token_hex(8)}"
-        machine.connect(writer, attempts=3).put(path, b"trial")
-        machine.connect(reader, attempts=3).get(path)
-    machine.connect(servers[0], attempts=6).put(f"/{machine.bucket}/ready")
+def drive(machine: Machine, drives: Path, port: int, seconds: float = 120) -> None:
+    """Waits until every server writes to this machine's drive. A server is ready with two drives of a set's
+    three, but what it writes then does not survive the loss of one."""
+    own = drives / str(machine.stores.index(f"{machine.host}:{port}"))
+    # An object's name decides its set, so only some arrive here.
+    names = [f"{machine.bucket}/trials/{own.name}-{number}" for number in range(8 * len(machine.stores))]
+
+    def arrives(address: str, name: str) -> bool:
+        content = secrets.token_bytes()
+        with suppress(StoreError, FileNotFoundError):
+            machine.connect(address, attempts=1).put(f"/{name}", content)
+            return hashlib.md5(content).hexdigest().encode() in (own / name / "xl.meta").read_bytes()
+        return False
+
+    waiting = set(machine.stores)
+    for _ in ticks(seconds):
+        for address in list(waiting):
+            if name := next((name for name in names if arrives(address, name)), None):
+                names = [name]
+                waiting.remove(address)
+        if not waiting:
+            return
+    raise SystemExit(f"these servers do not write to {own}: {' '.join(sorted(waiting))}")
 
 
 def _start_node(machine: Machine, role: str, port: int, *options: object) -> None:

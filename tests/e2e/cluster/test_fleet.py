@@ -79,11 +79,13 @@ def test_every_step_of_a_run_on_real_machines(run, tmp_path):
     on(MACHINES, lambda machine: ["setup", *fleet, "--kit", kit[machine], "--index", MACHINES.index(machine)])
     start(STORES, "store", "--drives", tmp_path / "drives")
     assert "3 of 3" in run("client", "bucket")
+    start(STORES, "drive", "--drives", tmp_path / "drives")
 
     on(WORKERS[:-1], lambda _: ["begin", "--work", "generate"])
     assert run("client", "finish", "--work", "generate", "--grace", 0, code=1).endswith("--missing 3\n")
     assert "".join(on(WORKERS[:-1], lambda _: ["redo", "--work", "generate", "--missing", 3])) == "takes 3\n"
     run("client", "finish", "--work", "generate")
+    assert [len(list(drive.glob("fleet/**/*.parquet"))) for drive in tmp_path.glob("drives/*")] == [33] * 3
 
     start(HEADS, "coordinator")
     start(WORKERS, "worker", "--options", "--threads 1 --memory 1G")
