@@ -221,6 +221,25 @@ TEST(Sieve, KeepsToConditionsAndGroups) {
   }
 }
 
+// A cap can lie below the barred merits although the true one is among them.
+TEST(Sieve, TakesNoFloorFromACappedRowThatIsBarred) {
+  for (const Metric metric : cases::kMetrics) {
+    constexpr uint32_t kRows = 3000;
+    Listed listed(Shape::kNoise, kRows, 192, metric);
+    HitsByQuery expected = AllPairs(listed, listed.SearchFor(kRows, kMargin));
+    const Hits best = brute_force::Find(listed.input, listed.SearchFor(10, std::nullopt));
+    std::vector<MeritRange> barred(expected.size());
+    for (size_t query = 0; query < expected.size(); ++query) {
+      barred[query] = {best.merits[best.offsets[query + 1] - 1], INFINITY};
+      std::erase_if(expected[query], [&](const Hit& hit) { return hit.uncapped >= barred[query].least; });
+    }
+    Search search = listed.SearchFor(1, kMargin);
+    search.condition.barred = {barred.data(), 1};
+    KeepBest(search.k, listed.input.row_before, expected);
+    ExpectOnEveryTarget(listed, search, expected);
+  }
+}
+
 TEST(Sieve, CopesWithAListOfManyCells) {
   Listed listed(Shape::kNoise, 9000, 64, Metric::kL2);
   std::ranges::fill(std::span(listed.list_of_row).first(8500), 0);

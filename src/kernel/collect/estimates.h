@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <utility>
 
 #include "kernel/array.h"
 
@@ -26,10 +27,12 @@ struct Estimates {
     if (caps != nullptr) kernel::Prefetch(caps, size * sizeof(float));
   }
 
-  // Of the true value. A low estimate lies at least half as far below the upper bound, unless a cap set that.
-  float LowerBound(size_t index) const {
-    if (caps != nullptr && uppers[index] >= caps[index]) return -std::numeric_limits<float>::infinity();
-    return lows[index] - (uppers[index] - lows[index]);
+  // The least and the most that the true value can be. A low estimate lies at least half as far below the
+  // upper bound. Once a cap has cut them, they tell only of the capped value.
+  std::pair<float, float> TrueBounds(size_t index) const {
+    constexpr float kAny = std::numeric_limits<float>::infinity();
+    if (caps != nullptr && uppers[index] >= caps[index]) return {-kAny, kAny};
+    return {lows[index] - (uppers[index] - lows[index]), uppers[index]};
   }
 
   void PushBack(const Estimates& from, size_t index) {

@@ -109,10 +109,10 @@ void Gate::Sort(uint32_t query, const QueryFacts& facts, Estimates& found, Estim
     const auto [below_least, above_least] = ValuesAround(shard_.space, facts, barred.least);
     const auto [below_most, above_most] = ValuesAround(shard_.space, facts, barred.most);
     for (size_t i = 0, all = std::exchange(found.size, 0); i < all; ++i) {
-      const float lower = found.LowerBound(i);
-      if (found.uppers[i] < below_least || lower > above_most) {
+      const auto [lower, upper] = found.TrueBounds(i);
+      if (upper < below_least || lower > above_most) {
         found.PushBack(found, i);
-      } else if (lower <= above_least || found.uppers[i] >= below_most) {
+      } else if (lower <= above_least || upper >= below_most) {
         doubtful.PushBack(found, i);
       }
     }

@@ -39,7 +39,7 @@ void GroupLeaders::Tally(uint32_t query, const Estimates& estimates) {
     if (member.next_of_other != kNoCopy) continue;
     const uint32_t place = place_of_candidate_[i] = places_.PlaceOf(member.group);
     lows_[place] = std::max(lows_[place], estimates.lows[i]);
-    lower_bounds_[place] = std::max(lower_bounds_[place], estimates.LowerBound(i));
+    lower_bounds_[place] = std::max(lower_bounds_[place], estimates.TrueBounds(i).first);
   }
 }
 
