@@ -1,6 +1,9 @@
 #include "partition/large_keys.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <ranges>
 
@@ -17,6 +20,7 @@ namespace {
 constexpr uint64_t kStretches = 64;
 // In a table that is sorted by key, a small key can fill one stretch, or the ends of two.
 constexpr uint32_t kFewestStretches = 3;
+constexpr uint64_t kCountedBytes = 8 * kMiB;  // Of the keys in one read.
 
 struct KeyCount {
   double rows = 0;  // In the whole table.
@@ -35,16 +39,21 @@ Snapshot KeysOnly(Snapshot table, int keys) {
   return table;
 }
 
-std::map<uint64_t, KeyCount> CountKeys(Store& store, const Snapshot& whole, int columns, Pool& pool) {
-  const Snapshot table = KeysOnly(whole, columns);
+// Tells the hash of each row's key, unless that has a null. The table has only keys.
+void ForEachKey(Store& store, const Snapshot& table, const RowRange& range, const auto& take) {
+  const Reading reading(ReadingRoom::ForPlanning(), table.spec().url());
+  const Batch rows = ReadRows(store, table, range).batch;
+  const MatchKeys keys(*rows, {Rows::kOthers, rows->num_columns() - Rows::kOthers});
+  for (size_t row = 0; row < keys.size(); ++row) {
+    if (!keys[row].empty()) take(Hash(keys[row]));
+  }
+}
+
+std::map<uint64_t, KeyCount> SampleKeys(Store& store, const Snapshot& table, Pool& pool) {
   const std::vector<RowRange> stretches = Stretches(table, kStretches);
   std::vector<std::map<uint64_t, uint32_t>> found(stretches.size());
   pool.ParallelFor(stretches.size(), [&](size_t stretch) {
-    const Reading reading(ReadingRoom::ForPlanning(), table.spec().url());
-    const MatchKeys keys(*ReadRows(store, table, stretches[stretch]).batch, {Rows::kOthers, columns});
-    for (size_t row = 0; row < keys.size(); ++row) {
-      if (!keys[row].empty()) ++found[stretch][Hash(keys[row])];
-    }
+    ForEachKey(store, table, stretches[stretch], [&](uint64_t key) { ++found[stretch][key]; });
   });
   uint64_t sampled = 0;
   for (const RowRange& stretch : stretches) sampled += stretch.count();
@@ -56,16 +65,39 @@ std::map<uint64_t, KeyCount> CountKeys(Store& store, const Snapshot& whole, int 
   return counts;
 }
 
+// A sample can take a small key for a large one. So this counts rows, until each key has shown enough or the
+// table ends.
+void DropSmallKeys(Store& store, const Snapshot& table, uint64_t fewest_rows,
+                   std::map<uint64_t, KeyCount>& keys, Pool& pool) {
+  absl::flat_hash_map<uint64_t, size_t> places;
+  for (const uint64_t key : keys | std::views::keys) places.emplace(key, places.size());
+  std::vector<std::atomic<uint64_t>> rows(places.size());
+  const auto is_enough = [&](uint64_t count) { return count >= fewest_rows; };
+  const uint64_t row_bytes = DivideUp(table.attribute_bytes(), table.rows()) + 4 * sizeof(uint64_t);
+  const std::vector<RowRange> ranges = CutRanges(table, DivideUp(kCountedBytes, row_bytes));
+  pool.ParallelFor(ranges.size(), [&](size_t range) {
+    if (std::ranges::all_of(rows, is_enough)) return;
+    std::vector<uint64_t> found(rows.size());
+    ForEachKey(store, table, ranges[range], [&](uint64_t key) {
+      if (const auto place = places.find(key); place != places.end()) ++found[place->second];
+    });
+    for (size_t place = 0; place < rows.size(); ++place) rows[place] += found[place];
+  });
+  std::erase_if(keys, [&](const auto& key) { return !is_enough(rows[places.at(key.first)]); });
+}
+
 }  // namespace
 
 LargeKeys FindLargeKeys(Store& store, const Plan& plan, uint64_t fewest_rows, Pool& store_pool) {
   const int columns = plan.spec().match_on_size();
-  auto in_base = CountKeys(store, plan.base(), columns, store_pool);
+  const Snapshot base = KeysOnly(plan.base(), columns);
+  auto in_base = SampleKeys(store, base, store_pool);
   std::erase_if(in_base, [&](const auto& key) {
     return key.second.rows < static_cast<double>(fewest_rows) || key.second.stretches < kFewestStretches;
   });
   if (in_base.empty()) return {};
-  auto in_queries = CountKeys(store, plan.queries(), columns, store_pool);
+  DropSmallKeys(store, base, fewest_rows, in_base, store_pool);
+  auto in_queries = SampleKeys(store, KeysOnly(plan.queries(), columns), store_pool);
   LargeKeys large;
   double queries = 0;
   double pairs = 0;

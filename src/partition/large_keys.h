@@ -11,7 +11,8 @@
 
 namespace nearjoin {
 
-// These are estimates. The samples behind them depend only on the plan's snapshots.
+// Each key surely has enough rows, but some may be missed, and the counts are estimates. All depends only on
+// the plan's snapshots.
 struct LargeKeys {
   std::vector<uint64_t> hashes;  // Of their MatchKeys, ascending.
   uint64_t queries = 0;          // How many queries have a large key.

@@ -86,3 +86,13 @@ def test_a_small_key_at_the_start_of_every_file_is_answered_exactly(nearjoin, tm
     )
     small = base.filter(base["shop"].to_numpy() == 0)
     assert read_rows(tmp_path / "out")[: 100 * K] == brute_force(queries[:100], small, K)
+
+
+def test_keys_that_a_sample_takes_for_large_are_answered_exactly(nearjoin, tmp_path):
+    """Sixteen keys are just under the limit, and come in runs, so any sample overrates some."""
+    keys = np.concatenate([np.arange(16 * 1900) // 100 % 16, np.full(8000, 16)])
+    base = make_table(clustered(len(keys), 0.8, seed=2)[0], shop=keys)
+    queries = make_table(clustered(1000, 0.8, seed=1)[0], shop=np.minimum(np.arange(1000) // 10, 16))
+    join = [*write_inputs(tmp_path, queries, base), "-k", K, "--match-on", "shop", "--approx"]
+    assert nearjoin.json(*join, "--lists", 2000, "--nprobe", 20)["method"] == "approx"
+    assert read_rows(tmp_path / "out")[: 160 * K] == brute_force(queries[:160], base, K, match_on=["shop"])
