@@ -10,6 +10,7 @@
 #include "join/query_sample.h"
 #include "kernel/search.h"
 #include "partition/large_keys.h"
+#include "plan/shortcuts.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
 #include "table/snapshot.h"
@@ -341,11 +342,7 @@ class Nowhere final : public Itinerary {
   Round RoundAt(uint32_t /*round*/, const Floors& /*floors*/, Pool& /*pool*/) const override { return {}; }
 };
 
-bool RulesOutRows(const Plan& plan) {
-  const JobSpec& spec = plan.spec();
-  return NarrowsIndex(plan) || !spec.match_on().empty() || !spec.differ_on().empty() ||
-         !spec.exclude().empty() || !spec.where().empty() || !spec.distinct_on().empty();
-}
+bool RulesOutRows(const Plan& plan) { return NarrowsIndex(plan) || !AllowsAllPairs(plan.spec()); }
 
 }  // namespace
 

@@ -7,6 +7,7 @@
 
 #include "base/arrow_status.h"
 #include "kernel/score.h"
+#include "plan/shortcuts.h"
 #include "plan/steps.h"
 
 namespace nearjoin {
@@ -83,7 +84,7 @@ Batch WithVectors(const Batch& rows, const std::shared_ptr<arrow::DataType>& typ
 }  // namespace
 
 bool MaySketch(const Plan& plan) {
-  return plan.fleet().workers() > 1 && !StripesUseLists(plan) && plan.spec().match_on().empty();
+  return plan.fleet().workers() > 1 && !StripesUseLists(plan) && Supports(Shortcut::kSketches, plan.spec());
 }
 
 Sketches Sketch(const Rows& queries, Metric metric) {

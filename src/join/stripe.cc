@@ -18,6 +18,7 @@
 #include "kernel/workers.h"
 #include "partition/assignment.h"
 #include "plan/condition.h"
+#include "plan/shortcuts.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
 #include "table/snapshot.h"
@@ -152,6 +153,7 @@ Stripe::Stripe(const Plan& plan, uint32_t number, std::vector<HeldRows> slots,
     differ_keys_.emplace_back(loaded, ColumnRange{column, 1}, pool);
   if (columns_.carried.count > 0) IndexCarriedColumns(loaded, pool);
   if (plan.layout().holds_codes()) {
+    Require(Supports(Shortcut::kCodes, plan.spec()), "options that codes support");
     lists_of_codes_ = findings.trained;
     input.centroids = CentroidsOf(findings.lists().tree());
     input.list_of_row = list_of_row_ = OfEachKey(loaded, ListOfKey, pool);
@@ -240,6 +242,7 @@ Scored Stripe::Score(const Plan& plan, Step::Kind kind, const TileInput& tile, P
 }
 
 Scored Stripe::Doubt(const JobSpec& spec, const TileInput& tile, Search search, Pool& pool) const {
+  Require(Supports(Shortcut::kSketches, spec) && !search.margin && shard_, "a search that sketches support");
   std::vector<double> floors(tile.errors.size());
   for (size_t query = 0; query < floors.size(); ++query)
     floors[query] = LoweredFloor(MetricOf(spec), search.floors[query], tile.errors[query], longest_row_);

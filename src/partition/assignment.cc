@@ -6,6 +6,7 @@
 #include "ivf/sizing.h"
 #include "partition/match_keys.h"
 #include "partition/small_batch.h"
+#include "plan/shortcuts.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
 #include "table/snapshot.h"
@@ -75,8 +76,8 @@ std::vector<Batch> WithSpares(const Plan& plan, const Findings& findings, std::v
 }
 
 bool MaySieve(const Plan& plan) {
-  return plan.has_approx() && !IsSmallBatch(plan) && plan.spec().nprobe() == 0 &&
-         plan.spec().match_on().empty() && plan.base().dims() >= ivf::kFewestSievedDims;
+  return plan.has_approx() && !IsSmallBatch(plan) && plan.base().dims() >= ivf::kFewestSievedDims &&
+         Supports(Shortcut::kSieve, plan.spec());
 }
 
 bool MaySpill(const Plan& plan) { return SpillsWith(plan, ListsOf(plan), /*rivals=*/ListsOf(plan)); }

@@ -14,6 +14,7 @@
 #include "partition/large_keys.h"
 #include "partition/small_batch.h"
 #include "partition/stretches.h"
+#include "plan/shortcuts.h"
 #include "plan/spec.h"
 #include "plan/steps.h"
 #include "planner/job_shape.h"
@@ -154,7 +155,7 @@ void ChooseMethod(Store& store, Plan& plan, const std::optional<StoredIndex>& in
 bool CodesPay(const Plan& plan, const Fleet& fleet) {
   const JobSpec& spec = plan.spec();
   if (!IsSmallBatch(plan) || IndexOf(plan) == nullptr || !HasCodes(IndexOf(plan)->table()) ||
-      !spec.where().empty() || !spec.distinct_on().empty())
+      !Supports(Shortcut::kCodes, spec))
     return false;
   const uint64_t queries = ExpectedMatches(plan.queries());
   if (!plan.has_approx() && queries > kMostExactQueriesForCodes) return false;
