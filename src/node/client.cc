@@ -9,6 +9,7 @@
 #include <utility>
 #include <variant>
 
+#include "plan/build.h"
 #include "plan/spec.h"
 #include "plan/status.h"
 
@@ -132,7 +133,22 @@ class Client::Caller : public Node {
     Send(coordinator, ping);
   }
 
+  // It would overlook the options that it does not know. While another may have the job, that is no refusal.
+  void OnEarlierGeneration(const Address& coordinator, bool is_leading) {
+    const Error refusal(ErrorKind::kUsage,
+                        std::format("{} runs an earlier nearjoin than this one", coordinator),
+                        "upgrade the cluster, or submit with its version");
+    if (is_leading && !submitted_) {
+      outcome_ = refusal;
+    } else {
+      OnStandby(coordinator, ToFailure(refusal));
+    }
+  }
+
   void Submit(const Address& coordinator, const Response& pong) {
+    if (pong.build_generation() < kBuildGeneration)
+      return OnEarlierGeneration(coordinator, pong.cluster().leading());
+    submitted_ = true;
     Request request = request_;
     if (pong.has_asked_us()) request.set_asked_us(pong.asked_us());
     Send(coordinator, request);
@@ -190,6 +206,7 @@ class Client::Caller : public Node {
   Runtime& runtime_;
   const ClientOptions options_;
   bool contacted_ = false;
+  bool submitted_ = false;
   std::set<Address> refusing_;  // Coordinators that turned our credentials down.
 
   Request request_;

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "node/client.h"
+#include "plan/build.h"
 #include "plan/status.h"
 
 namespace nearjoin {
@@ -174,10 +175,10 @@ TEST(Host, SigtermWaitsForTheLastNodeOrTheDeadlineOrASecondSignal) {
   EXPECT_EQ(steps, 3);
 }
 
-TEST(Client, RepeatsALostRequestAndOutwaitsALeaderThatIsBusyButAlive) {
+// Over a real connection, to a leader of that generation. The script answers all but pings.
+JobStatus SubmitTo(uint32_t generation, const Scripted::Script& script) {
   const Keys keys{.client = std::string(64, 'c'), .node = std::string(64, 'n')};
   Host server({.network = TransportOptions{.keys = keys, .listen = HostPort{"127.0.0.1", 0}}});
-  int submits = 0;
   std::function<void()> tick;  // Keeps the loop turning, so that it sees the stop.
   server.Add(server.address(), [&](Runtime& runtime) {
     tick = [&] { runtime.After(0.01, tick); };
@@ -185,15 +186,36 @@ TEST(Client, RepeatsALostRequestAndOutwaitsALeaderThatIsBusyButAlive) {
     return std::make_unique<Scripted>(runtime, [&](const Request& request) -> std::optional<Response> {
       Response survey;
       survey.mutable_cluster()->set_leading(true);
-      if (request.has_survey()) return survey;
-      return ++submits > 2 ? std::optional(JobIn(JobStatus::QUEUED)) : std::nullopt;
+      survey.set_build_generation(generation);
+      return request.has_survey() ? survey : script(request);
     });
   });
   Host own({.network = TransportOptions{.keys = keys}});
   Client client(own, {.coordinators = {server.address()}, .patience_seconds = 3.9});
   const std::jthread serving(
       [&](const std::stop_token& stop) { server.RunUntil([&] { return stop.stop_requested(); }); });
-  EXPECT_EQ(client.Submit("job", {}).state(), JobStatus::QUEUED);
+  return client.Submit("job", {});
+}
+
+TEST(Client, RepeatsALostRequestAndOutwaitsALeaderThatIsBusyButAlive) {
+  int submits = 0;
+  const auto script = [&](const Request&) {
+    return ++submits > 2 ? std::optional(JobIn(JobStatus::QUEUED)) : std::nullopt;
+  };
+  EXPECT_EQ(SubmitTo(kBuildGeneration, script).state(), JobStatus::QUEUED);
+}
+
+TEST(Client, SubmitsNothingToAnEarlierGeneration) {
+  int submits = 0;
+  const auto script = [&](const Request&) {
+    ++submits;
+    return JobIn(JobStatus::QUEUED);
+  };
+  for (const uint32_t generation : {0U, kBuildGeneration - 1})
+    EXPECT_THAT([&] { SubmitTo(generation, script); },
+                ThrowsMessage<Error>(HasSubstr("an earlier nearjoin")));
+  EXPECT_EQ(submits, 0);
+  EXPECT_EQ(SubmitTo(kBuildGeneration + 1, script).state(), JobStatus::QUEUED);
 }
 
 }  // namespace

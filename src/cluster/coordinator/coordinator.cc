@@ -5,8 +5,10 @@
 
 #include "cluster/coordinator/election.h"
 #include "cluster/coordinator/leader.h"
+#include "plan/build.h"
 #include "plan/folders.h"
 #include "plan/status.h"
+#include "plan/unknown_fields.h"
 
 namespace nearjoin {
 namespace {
@@ -134,12 +136,19 @@ class Coordinator : public Node {
       request.set_age_us(std::max(request.age_us(), runtime_.WallMicros() - request.asked_us()));
     if (election_ && request.has_submit()) election_->StayAwake();
     if (options_.alone && request.watch().halts()) leader_->Halt();
-    if (leader_ && !request.has_survey()) return void(leader_->clients().OnRequest(client, request));
+    const bool is_too_new = leader_ && request.has_submit() && HasUnknownField(request);
+    if (leader_ && !request.has_survey() && !is_too_new)
+      return void(leader_->clients().OnRequest(client, request));
     Message message;
     Response& response = *message.mutable_response();
     response.set_number(request.number());
-    if (request.survey().is_ping()) {
+    if (is_too_new) {
+      *response.mutable_failure() = ToFailure(
+          Error(ErrorKind::kUsage, "the job has an option that the cluster's nearjoin does not know",
+                "upgrade the cluster, or submit with its version"));
+    } else if (request.survey().is_ping()) {
       response.mutable_cluster()->set_leading(leader_.has_value());
+      response.set_build_generation(kBuildGeneration);
       response.set_asked_us(runtime_.WallMicros() - request.age_us());
     } else if (request.has_survey()) {
       *response.mutable_cluster() = Survey();

@@ -15,6 +15,16 @@ TEST_F(CoordinatorTest, ABusyStoreDelaysAJobAndKeepsTheLeader) {
   EXPECT_EQ(Lease().epoch(), 1);
 }
 
+TEST_F(CoordinatorTest, AJobWithAnUnknownOptionIsRefused) {
+  Prepare(job, "/out", "/in/rows");
+  Request request;
+  request.mutable_submit()->set_job_id(job.id);
+  *request.mutable_submit()->mutable_spec() = job.spec;
+  request.mutable_submit()->mutable_spec()->mutable_base()->mutable_unknown_fields()->AddVarint(9999, 1);
+  EXPECT_THAT(Ask("first", request).failure().message(), testing::HasSubstr("does not know"));
+  EXPECT_FALSE(auditor.Accepted(job.id));
+}
+
 TEST_F(CoordinatorTest, OfCoordinatorsThatStartTogetherOneLeadsEachEpoch) {
   std::map<uint64_t, std::set<const Machine*>> leaders;
   world.store.watchers.emplace_back([&](const std::string& url, WatchedStore::Change change) {
