@@ -119,7 +119,8 @@ void PrintPart(const char* command, const JobSpec& spec, uint64_t subject, Share
                Console& console) {
   console.json = true;
   console.Record({{"check",
-                   {{"command", command},
+                   {{"format_version", tools::kFindingsVersion},
+                    {"command", command},
                     {"options", ToJson(spec)},
                     {"subject", std::format("{:016x}", subject)},
                     {"parts", share.parts}}},
@@ -195,10 +196,14 @@ class Combiner {
  public:
   void Add(const std::string& url, const nlohmann::json& output) {
     if (output.contains("error")) Refuse(std::format("{} is from a part that failed", url));
+    if (output.at("check").value("format_version", 1U) != tools::kFindingsVersion) {
+      throw Error(ErrorKind::kInput, std::format("{} is from another version of nearjoin", url),
+                  "run all parts and `combine` with one version");
+    }
     if (check_.is_null()) {
       check_ = output.at("check");
       if (!google::protobuf::util::JsonStringToMessage(check_.at("options").get<std::string>(), &spec_).ok())
-        Refuse(std::format("{} is from another version of nearjoin", url));
+        Refuse(std::format("{} has options that this version of nearjoin lacks", url));
       jury_.emplace(spec_);
     }
     if (output.at("check") != check_)

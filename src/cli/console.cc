@@ -1,5 +1,6 @@
 #include "cli/console.h"
 
+#include <absl/strings/match.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -47,10 +48,11 @@ void Console::SayLine(const std::string& line) const {
 
 void Console::Fail(ExitCode code, const std::string& message, const std::string& hint) {
   exit_code_ = code;
+  const std::string advice = absl::StrContains(hint, "with: nearjoin index ") ? hint + cluster_options : hint;
   result_["error"] = {
-      {"kind", NameOf(code)}, {"message", message}, {"hint", hint}, {"exit_code", static_cast<int>(code)}};
+      {"kind", NameOf(code)}, {"message", message}, {"hint", advice}, {"exit_code", static_cast<int>(code)}};
   std::cerr << std::format("error: {}\n", Printable(message));
-  if (!hint.empty()) std::cerr << std::format("hint: {}\n", Printable(hint));
+  if (!hint.empty()) std::cerr << std::format("hint: {}\n", Printable(advice));
 }
 
 void Console::Fail(const Error& error) {

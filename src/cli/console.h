@@ -27,6 +27,8 @@ class Console {
  public:
   bool json = false;
   bool quiet = false;
+  // Ends any `index` command in a hint, so that it runs where the job did. Only the client knows that place.
+  std::string cluster_options;
 
   // A line of the result for people. Left out under --json.
   template <typename... Args>

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/shell.h"
 #include "cli/commands.h"
 #include "cli/connect.h"
 #include "cli/deadline.h"
@@ -124,7 +125,13 @@ void RunInProcess(const JobSettings& settings, Console& console) {
   }
 }
 
+std::string OptionsOf(const ClusterSettings& settings) {
+  return " --cluster " + ForShell(settings.cluster) +
+         (settings.credentials.empty() ? "" : " --credentials " + ForShell(settings.credentials));
+}
+
 void RunOnCluster(const JobSettings& settings, Console& console) {
+  console.cluster_options = OptionsOf(settings.cluster);
   if (settings.machine.threads != 0 || settings.machine.memory_bytes != 0) {
     spdlog::warn("--threads and --memory have no effect with --cluster: its workers have their own");
   }
@@ -164,6 +171,7 @@ void RunJob(JobSettings& settings, Console& console) {
 }
 
 void Wait(JobSettings& settings, Console& console) {
+  console.cluster_options = OptionsOf(settings.cluster);
   Client client = ConnectToCluster(settings.cluster);
   Follow(client, client.Watch(settings.job_id, {}), console);
 }

@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
 #include <arrow/type.h>
 #include <google/protobuf/util/message_differencer.h>
 
@@ -12,9 +11,9 @@
 #include <map>
 #include <set>
 
+#include "base/shell.h"
 #include "index/coverage.h"
 #include "index/narrowing.h"
-#include "plan/records.h"
 #include "table/file/vector_type.h"
 #include "table/listing/listing.h"
 #include "table/listing/stored_listing.h"
@@ -26,12 +25,10 @@
 namespace nearjoin {
 namespace {
 
-std::string NameOf(JobSpec::Metric metric) { return absl::AsciiStrToLower(JobSpec::Metric_Name(metric)); }
+// A longer one has come from a file, and may not fit on a command line.
+constexpr size_t kLongestShownFilter = 16 << 10;
 
-std::string ForShell(const std::string& word) {
-  const auto is_plain = [](char c) { return absl::ascii_isalnum(c) || absl::StrContains("/:.,_=-", c); };
-  return std::ranges::all_of(word, is_plain) ? word : "'" + absl::StrReplaceAll(word, {{"'", "'\\''"}}) + "'";
-}
+std::string NameOf(JobSpec::Metric metric) { return absl::AsciiStrToLower(JobSpec::Metric_Name(metric)); }
 
 // The command that builds `wanted` at `out`, with the plan's base and any further columns that its join
 // needs.
@@ -40,6 +37,9 @@ std::string CommandFor(const IndexManifest& wanted, const Plan& plan, const std:
   const TableSpec& base = plan.spec().base();
   std::string command = "nearjoin index --base";
   for (const std::string& url : UrlsOf(base)) command += " " + ForShell(url);
+  const bool shows_filter = table.where().size() <= kLongestShownFilter;
+  if (!shows_filter)
+    command.replace(0, command.find(" --"), "the command `index`, its filter as --base-where @FILE, and");
   // Only Python can name a scan, and it rewords the options as its keywords.
   if (base.has_scan()) command = "nearjoin.index on this base, with";
   const auto add = [&](const char* option, const std::string& value) {
@@ -58,11 +58,12 @@ std::string CommandFor(const IndexManifest& wanted, const Plan& plan, const std:
   if (table.use_dims() > 0) add("--use-dims", std::to_string(table.use_dims()));
   std::vector<std::string> columns(table.columns().begin(), table.columns().end());
   for (const auto& field : WantedAttributes(plan)) {
-    if (!Carried(wanted.base(), field->name()) && std::ranges::count(columns, field->name()) == 0)
+    if (CanBeCarried(field->name()) && !Carried(wanted.base(), field->name()) &&
+        std::ranges::count(columns, field->name()) == 0)
       columns.push_back(field->name());
   }
   add("--base-columns", absl::StrJoin(columns, ","));
-  add("--base-where", table.where());
+  if (shows_filter || base.has_scan()) add("--base-where", table.where());
   if (table.skip_invalid() || base.skip_invalid()) add("--invalid", "skip");
   if (wanted.chosen_lists() > 0) add("--lists", std::to_string(wanted.chosen_lists()));
   if (wanted.chosen_runs() > 0) add("--runs", std::to_string(wanted.chosen_runs()));
@@ -113,29 +114,23 @@ std::string FindOtherPurpose(const IndexManifest& manifest, const Plan& plan) {
 }
 
 // A file's change time alone moves with a hard link or a chmod, but also with other content under old times.
-bool MayBeSameFile(const DataFile& file, DataFile indexed) {
-  indexed.set_changed_ms(file.changed_ms());
-  return IsSameFile(file, indexed);
-}
+enum class ChangeTimes { kCount, kMayDiffer };
 
 // Empty if they have the same files. A narrower filter may leave out any of the index's.
-template <typename Same>
-std::string FindChangedFile(const Snapshot& indexed, const Snapshot& base, const Same& is_same) {
-  std::map<std::string, int> unmatched = FilesThatGiveRows(indexed);
-  for (const auto& [url, number] : FilesThatGiveRows(base)) {
-    const auto match = unmatched.extract(url);
-    if (!match) return url + " is not in it";
-    if (!is_same(base.files(number), indexed.files(match.mapped()))) return url + " has changed";
+std::string FindChangedFile(const Snapshot& indexed, const Snapshot& base, ChangeTimes times) {
+  const FileComparer files(indexed, base);
+  std::map<FileKey, int> unmatched = FilesThatGiveRows(indexed);
+  for (const auto& [key, number] : FilesThatGiveRows(base)) {
+    const DataFile& file = base.files(number);
+    const auto match = unmatched.extract(key);
+    if (!match) return file.url() + (key.second > 0 ? " is listed more often" : " is not in it");
+    DataFile was = indexed.files(match.mapped());
+    if (times == ChangeTimes::kMayDiffer) was.set_changed_ms(file.changed_ms());
+    if (!files.AreSame(was, file)) return file.url() + " has changed";
   }
   return unmatched.empty() || HasOtherFilter(indexed, base)
              ? ""
-             : unmatched.begin()->first + " is no longer in the base";
-}
-
-bool HaveSameRows(const Snapshot& indexed, const Snapshot& base) {
-  return FindChangedFile(indexed, base, IsSameFile).empty() &&
-         (HasOtherFilter(indexed, base) ? NarrowingFor(indexed, base).has_value()
-                                        : KeepSameRows(indexed, base));
+             : indexed.files(unmatched.begin()->second).url() + " is no longer in the base";
 }
 
 bool ReadsAlike(TableSpec a, TableSpec b) {
@@ -176,10 +171,8 @@ arrow::FieldVector WantedAttributes(const Plan& plan) {
 std::optional<Snapshot> RecallBase(Store& store, const StoredIndex& index, const TableSpec& spec,
                                    Pool& pool) {
   const Snapshot& indexed = index.manifest.base();
-  if (index.manifest.format_version() < kIndexVersion || indexed.files().empty() ||
-      !ReadsAlike(indexed.spec(), spec)) {
+  if (HasEarlierFormat(index) || indexed.files().empty() || !ReadsAlike(indexed.spec(), spec))
     return std::nullopt;
-  }
   arrow::FieldVector fields{AttributeSchema(indexed)->field(0)};
   for (const std::string& name : spec.columns()) fields.push_back(Carried(indexed, name));
   // The manifest gives the memory of all its columns together, which bounds that of any of them only once.
@@ -221,7 +214,7 @@ void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const P
   const Snapshot& base = plan.base();
   if (const std::string purpose = FindOtherPurpose(manifest, plan); !purpose.empty())
     ask_for_another(purpose);
-  if (const std::string change = FindChangedFile(indexed, base, MayBeSameFile); !change.empty()) {
+  if (const std::string change = FindChangedFile(indexed, base, ChangeTimes::kMayDiffer); !change.empty()) {
     const std::string problem = "is of another snapshot of the base: " + change;
     const bool is_earlier = base.spec().has_version() && base.table_version() < indexed.table_version();
     if (is_earlier || UrlsOf(base.spec()) != UrlsOf(indexed.spec())) ask_for_another(problem);
@@ -233,7 +226,7 @@ void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const P
   if (!MapsColumnsAlike(base, indexed))
     ask_for_refresh("is from before the base's columns were renamed or replaced");
   for (const auto& field : WantedAttributes(plan)) {
-    if (Carried(indexed, field->name())) continue;
+    if (Carried(indexed, field->name()) || !CanBeCarried(field->name())) continue;
     const std::string problem = std::format("does not carry the column '{}'", field->name());
     // An index is a Delta table, and cannot have two names that differ only in case.
     const auto is_twin = [&](const std::string& name) { return absl::EqualsIgnoreCase(name, field->name()); };
@@ -242,15 +235,17 @@ void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const P
   }
 }
 
-bool CountsRowsOf(const IndexManifest& manifest, const Snapshot& base) {
-  // Earlier versions put some rows in other lists, and did not notice every change of the base.
-  return manifest.format_version() >= kIndexVersion && HaveSameRows(manifest.base(), base);
+bool CountsRowsOf(const Snapshot& indexed, const Snapshot& base) {
+  return FindChangedFile(indexed, base, ChangeTimes::kCount).empty() &&
+         (HasOtherFilter(indexed, base) ? NarrowingFor(indexed, base).has_value()
+                                        : KeepSameRows(indexed, base));
 }
 
 bool HoldsRowsOf(const Snapshot& indexed, const Plan& plan) {
-  return HaveSameRows(indexed, plan.base()) &&
+  return CountsRowsOf(indexed, plan.base()) &&
          std::ranges::all_of(WantedAttributes(plan), [&](const auto& field) {
-           return Carried(indexed, field->name())->type()->Equals(field->type());
+           const auto carried = Carried(indexed, field->name());
+           return carried && carried->type()->Equals(field->type());
          });
 }
 

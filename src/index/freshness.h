@@ -23,7 +23,7 @@ std::optional<Snapshot> RecallBase(Store& store, const StoredIndex& index, const
 void RequireFresh(Store& store, const std::optional<StoredIndex>& index, const Plan& plan, Pool& pool);
 // Whether the rows that a fresh index has counted in its lists are sure to be the base's. A query probes by
 // those counts until it has met k rows.
-bool CountsRowsOf(const IndexManifest& manifest, const Snapshot& base);
+bool CountsRowsOf(const Snapshot& indexed, const Snapshot& base);
 // Whether a fresh index has the very rows and values, if perhaps among others, that the plan's base gives
 // now.
 bool HoldsRowsOf(const Snapshot& indexed, const Plan& plan);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <arrow/type.h>
 
@@ -13,8 +14,10 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "delta/deletion_vector.h"
 #include "delta/layout.h"
 #include "delta/schema.h"
+#include "index/row_sums.h"
 #include "plan/folders.h"
 #include "plan/records.h"
 #include "table/file/types.h"
@@ -27,19 +30,28 @@ namespace nearjoin {
 namespace {
 
 constexpr uint64_t kListsSeal = 1;
-// What nearjoin last left in the table. Formats 1 and 2 have neither property, and format 3 has the first.
+// What nearjoin last left in the table.
 constexpr const char* kRowsProperty = "nearjoin.rows";
 constexpr const char* kFilesProperty = "nearjoin.files";
-// The revision whose moves count, or "none". Others may have left theirs in the same folder.
+// The names of the companions that hold moves, with commas between them.
 constexpr const char* kMovesProperty = "nearjoin.moves";
 
+std::string NameIn(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+
 std::vector<std::string> WordsOfName(const std::string& path) {
-  return absl::StrSplit(path.substr(path.rfind('/') + 1), absl::ByAnyChar("-."));
+  return absl::StrSplit(NameIn(path), absl::ByAnyChar("-."));
 }
 
-// Summed over a table's files. A path is left out, so that an index can be moved.
-uint64_t MarkOf(const std::string& path, uint64_t live_rows) {
-  return Hash(std::string_view(path).substr(path.rfind('/') + 1), live_rows);
+// Summed over a table's files and moves. A path is left out, so that an index can be moved.
+uint64_t MarkOf(const std::string& path, uint64_t live_rows = 0, const std::string& deletion_vector = "") {
+  const std::string hidden = deletion_vector.empty() ? "" : delta::DeletionVectorFileName(deletion_vector);
+  return Hash(NameIn(path) + "/" + hidden, live_rows);
+}
+
+std::vector<std::string> NamesOfMoves(const delta::Table& table) {
+  const auto names = table.properties.find(kMovesProperty);
+  if (names == table.properties.end()) return {};
+  return absl::StrSplit(names->second, ',', absl::SkipEmpty());
 }
 
 // From the log and the files' names alone.
@@ -83,16 +95,20 @@ Snapshot OpenByFooters(Store& store, const StoredIndex& index, Pool& pool) {
 
 }  // namespace
 
+bool CanBeCarried(const std::string& name) {
+  const std::set<std::string> own{kCentroidColumn, kSourceRowColumn, kIndexVectorColumn,
+                                  kHighColumn,     kLowColumn,       kCodeColumn};
+  return !own.contains(absl::AsciiStrToLower(name));
+}
+
 std::shared_ptr<arrow::Schema> IndexSchema(const Snapshot& base) {
   arrow::FieldVector fields{
       arrow::field(kCentroidColumn, arrow::int32()), arrow::field(kSourceRowColumn, arrow::int64()),
       arrow::field(kIndexVectorColumn, arrow::list(base.is_double() ? arrow::float64() : arrow::float32()))};
   const auto attributes = AttributeSchema(base);
-  const std::set<std::string> own{kCentroidColumn, kSourceRowColumn, kIndexVectorColumn,
-                                  kHighColumn,     kLowColumn,       kCodeColumn};
   for (const int place : PlacesOfAttributes(base)) {
     const std::string& name = attributes->field(place)->name();
-    if (own.contains(absl::AsciiStrToLower(name))) {
+    if (!CanBeCarried(name)) {
       throw Error(ErrorKind::kUsage,
                   std::format("an index has a column '{}' of its own, so it cannot carry one", name),
                   "rename that column in the base, or leave it out");
@@ -139,13 +155,13 @@ std::optional<IndexFileName> IndexFileName::Parse(const std::string& path) {
   return std::nullopt;
 }
 
-std::string MovesFileName::Format() const { return std::format("_moves-run-{}-{}.parquet", run, revision); }
+std::string MovesFileName::Format() const { return std::format("_moves-run-{}-{:016x}.parquet", run, hash); }
 
 std::optional<MovesFileName> MovesFileName::Parse(const std::string& path) {
   const std::vector<std::string> words = WordsOfName(path);
   MovesFileName name;
   if (words.size() == 5 && words[0] == "_moves" && absl::SimpleAtoi(words[2], &name.run) &&
-      absl::SimpleAtoi(words[3], &name.revision))
+      absl::SimpleHexAtoi(words[3], &name.hash))
     return name;
   return std::nullopt;
 }
@@ -160,26 +176,31 @@ std::string IndexFileName::Stats() const {
 
 std::map<std::string, std::string> IndexProperties(const Outcome& outcome) {
   uint64_t marks = 0;
-  std::string moves = "none";
+  std::vector<std::string> moves;
   for (const Part& part : outcome.parts()) {
-    marks += part.is_companion() ? 0 : MarkOf(part.path(), part.rows());
-    if (const auto name = MovesFileName::Parse(part.path())) moves = std::to_string(name->revision);
+    if (!part.is_companion()) marks += MarkOf(part.path(), part.rows(), part.deletion_vector());
+    if (MovesFileName::Parse(part.path())) marks += MarkOf(moves.emplace_back(NameIn(part.path())));
   }
   return {{kRowsProperty, std::to_string(outcome.status().report().result_rows())},
           {kFilesProperty, std::to_string(marks)},
-          {kMovesProperty, moves}};
+          {kMovesProperty, absl::StrJoin(moves, ",")}};
 }
 
+bool HasEarlierFormat(const StoredIndex& index) { return index.manifest.format_version() < kIndexVersion; }
+
 bool IsIntact(const StoredIndex& index) {
+  uint64_t rows = 0;
   uint64_t marks = 0;
   for (const delta::File& file : index.table.files) {
     const auto name = IndexFileName::Parse(file.url);
     if (!name || std::cmp_greater_equal(name->run, index.manifest.run_keys_size())) return false;
-    marks += MarkOf(file.url, name->rows - file.deleted_rows);
+    rows += name->rows - file.deleted_rows;
+    marks += MarkOf(file.url, name->rows - file.deleted_rows, file.deletion_vector);
   }
+  for (const std::string& name : NamesOfMoves(index.table)) marks += MarkOf(name);
   const auto left = index.table.properties.find(kFilesProperty);
-  return index.manifest.format_version() == kIndexVersion && left != index.table.properties.end() &&
-         left->second == std::to_string(marks) && index.table.properties.contains(kMovesProperty);
+  return left != index.table.properties.end() && left->second == std::to_string(marks) &&
+         HasRowsOfEachFile(index.manifest) && rows == TotalOf(index.manifest).rows();
 }
 
 std::optional<StoredIndex> FindIndex(Store& store, const std::string& url, std::optional<int64_t> version) {
@@ -205,8 +226,7 @@ StoredLists ReadLists(Store& store, const std::string& url) {
     Require(lists.ParseFromString(Unseal(std::move(sealed), kListsSeal)), "lists");
     return lists;
   } catch (const Error&) {
-    throw Error(ErrorKind::kInput, std::format("the lists in {} are missing or damaged", url),
-                "build the index again");
+    throw Error(ErrorKind::kInput, std::format("the lists in {} are missing or damaged", url), kRebuildHint);
   }
 }
 
@@ -228,12 +248,8 @@ IndexInput OpenIndex(Store& store, const StoredIndex& index, const std::vector<s
     input.add_bytes_of_file(__uint128_t{name.bytes} * file.rows() / std::max<uint64_t>(name.rows, 1));
   }
   std::vector<std::string> moves(input.run_keys_size());
-  const std::string& revision = index.table.properties.at(kMovesProperty);
-  for (const ObjectInfo& file : store.List(index.companions)) {
-    const auto name = MovesFileName::Parse(file.url);
-    if (name && name->run < moves.size() && std::to_string(name->revision) == revision)
-      moves[name->run] = file.url;
-  }
+  for (const std::string& name : NamesOfMoves(index.table))
+    moves.at(MovesFileName::Parse(name).value().run) = index.companions + "/" + name;
   input.mutable_moves_urls()->Assign(moves.begin(), moves.end());
   return input;
 }
@@ -274,13 +290,13 @@ void AppendFile(Snapshot& table, DataFile file) {
   *table.add_files() = std::move(file);
 }
 
-bool WriteCompanion(Store& store, const Plan& plan, const std::string& name, const std::string& bytes,
+void WriteCompanion(Store& store, const Plan& plan, const std::string& name, const std::string& bytes,
                     Receipt& receipt) {
   Part& part = *receipt.add_parts();
   part.set_path(std::format("{}/{}", CompanionFolder(plan), name));
   part.set_size(bytes.size());
   part.set_is_companion(true);
-  return store.PutIfAbsent(PartRoot(plan) + "/" + part.path(), bytes);
+  store.PutIfAbsent(PartRoot(plan) + "/" + part.path(), bytes);
 }
 
 }  // namespace nearjoin

@@ -33,6 +33,10 @@ inline constexpr const char* kManifestFile = "_manifest.json";
 inline constexpr const char* kListsFile = "_lists.bin";
 inline constexpr const char* kCentroidsFile = "_centroids.parquet";
 
+inline constexpr const char* kRebuildHint = "run `nearjoin index` again, with --compact";
+
+// False for the names above. A join that needs such a column reads the base.
+bool CanBeCarried(const std::string& name);
 // The first three columns above, the id if there is one, each carried column once, the digest and any code.
 // Throws kUsage if two would have one name.
 std::shared_ptr<arrow::Schema> IndexSchema(const Snapshot& base);
@@ -62,7 +66,7 @@ struct IndexFileName {
 // The fields in the name of the companion file that holds a run's moves.
 struct MovesFileName {
   uint32_t run = 0;
-  uint32_t revision = 0;  // Of the plan. Under other chunks, the copies of a frequent row pair up otherwise.
+  uint64_t hash = 0;  // Of its bytes. Two attempts may pair up the copies of a frequent row differently.
 
   std::string Format() const;
   static std::optional<MovesFileName> Parse(const std::string& path);
@@ -75,18 +79,19 @@ struct StoredIndex {
   std::string companions;  // The URL of their folder.
 };
 
-// The table properties by which a later job tells whether another tool has touched the files that `outcome`
-// publishes.
+// The table properties that name the moves among `outcome`'s parts, and by which a later job tells whether
+// another tool has touched its files.
 std::map<std::string, std::string> IndexProperties(const Outcome& outcome);
-// Whether the index has today's format, and just the files that nearjoin left in it. No other index's rows
-// are used, since earlier formats may hold wrong ones.
+// An earlier format may have lost rows or kept stale values, so no job uses any file of it but the manifest.
+bool HasEarlierFormat(const StoredIndex& index);
+// Whether the index has just the files that nearjoin left in it, and their rows add up to its base's.
 bool IsIntact(const StoredIndex& index);
 
 // Empty if `url` is not an index, or has lost its manifest. Throws kInput if it is a damaged one.
 std::optional<StoredIndex> FindIndex(Store& store, const std::string& url,
                                      std::optional<int64_t> version = {});
 
-// Opens an index of any format. It gives rows if it is intact, and the table's other columns are then the
+// Opens an index of today's format. It gives rows if it is intact, and the table's other columns are then the
 // source row, the list and `attributes`.
 IndexInput OpenIndex(Store& store, const StoredIndex& index, const std::vector<std::string>& attributes,
                      Pool& pool);
@@ -102,8 +107,8 @@ Batch ReadStoredRows(Store& store, const Snapshot& table, const RowRange& range)
 Snapshot BlankIndexTable(const std::string& url, const arrow::FieldVector& columns, const Snapshot* base);
 void AppendFile(Snapshot& table, DataFile file);
 
-// Writes one of the job's companions, unless an earlier attempt has. Returns false if so.
-bool WriteCompanion(Store& store, const Plan& plan, const std::string& name, const std::string& bytes,
+// Writes one of the job's companions, unless an earlier attempt has.
+void WriteCompanion(Store& store, const Plan& plan, const std::string& name, const std::string& bytes,
                     Receipt& receipt);
 
 // The content of kListsFile. Reading throws kInput if it is missing or damaged.

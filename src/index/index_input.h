@@ -31,6 +31,9 @@ class IndexReader {
   void Fetch(Store& store, std::span<const StoredVector> vectors, char* out, Counters& counters) const;
 
  private:
+  Batch ReadStored(Store& store, const RowRange& range) const;
+  // The stored rows that pass the narrowing, without its columns. It adds to `bytes` what it read.
+  Batch ReadPassing(Store& store, const RowRange& range, uint64_t& bytes) const;
   Rows AsRowsOfBase(Store& store, const RowRange& range, Batch stored) const;
 
   const Plan& plan_;

@@ -72,6 +72,14 @@ bool CanKeepLists(const IndexManifest& earlier, const IndexManifest& wanted, con
          HaveAlikeVectors(earlier.base(), base);
 }
 
+bool HasSoundLists(Store& store, const StoredIndex& index) try {
+  ReadLists(store, index.companions + "/" + kListsFile);
+  return true;
+} catch (const Error& error) {
+  if (error.kind() != ErrorKind::kInput) throw;
+  return false;
+}
+
 // Whether the earlier index has just the rows that its base files would give now. Without --invalid skip, a
 // file in which it skipped rows must fail the job.
 bool CoversItsFiles(const Snapshot& base, const Snapshot& was, const IndexInput& opened) {
@@ -105,24 +113,34 @@ void NumberFiles(const IndexManifest& earlier, bool covers_its_files, const Snap
                  IndexPlan& index) {
   IndexManifest& manifest = *index.mutable_manifest();
   manifest.clear_first_source_rows();
+  manifest.clear_sums();
   index.clear_new_rows();
-  std::map<std::string, int> known = FilesThatGiveRows(earlier.base());
-  const std::map<std::string, int> wanted = FilesThatGiveRows(base);
+  std::map<FileKey, int> known = FilesThatGiveRows(earlier.base());
+  std::map<int, int> earlier_numbers;
+  const auto files = covers_its_files ? std::optional(FileComparer(earlier.base(), base)) : std::nullopt;
+  for (const auto& [key, number] : FilesThatGiveRows(base)) {
+    const auto found = known.find(key);
+    if (files && found != known.end() &&
+        files->AreSame(earlier.base().files(found->second), base.files(number))) {
+      earlier_numbers[number] = known.extract(found).mapped();
+    } else {
+      index.set_new_rows(index.new_rows() + base.files(number).rows());
+    }
+  }
   uint64_t next = earlier.next_source_row();
   index.set_first_new_source_row(next);
-  for (const DataFile& file : base.files()) {
-    const auto found = wanted.contains(file.url()) ? known.find(file.url()) : known.end();
-    if (covers_its_files && found != known.end() && IsSameFile(file, earlier.base().files(found->second))) {
+  for (int number = 0; number < base.files_size(); ++number) {
+    FileSum& sum = *manifest.add_sums();
+    if (const auto found = earlier_numbers.find(number); found != earlier_numbers.end()) {
       manifest.add_first_source_rows(earlier.first_source_rows(found->second));
-      known.erase(found);
+      sum = earlier.sums(found->second);
     } else {
       manifest.add_first_source_rows(next);
-      next += file.rows();
-      if (wanted.contains(file.url())) index.set_new_rows(index.new_rows() + file.rows());
+      next += base.files(number).rows();
     }
   }
   manifest.set_next_source_row(next);
-  for (const auto& [url, number] : known)
+  for (const auto& [key, number] : known)
     index.set_dropped_rows(index.dropped_rows() + earlier.base().files(number).rows());
 }
 
@@ -178,7 +196,8 @@ IndexPlan PlanIndex(Store& store, const Plan& plan, const std::optional<StoredIn
   const std::vector<std::string> columns = IndexSchema(plan.base())->field_names();
   IndexPlan index = PlanFirstIndex(plan);
   IndexManifest& manifest = *index.mutable_manifest();
-  if (earlier && CanKeepLists(earlier->manifest, manifest, plan.base())) {
+  if (earlier && !HasEarlierFormat(*earlier) && CanKeepLists(earlier->manifest, manifest, plan.base()) &&
+      (!spec.compact() || HasSoundLists(store, *earlier))) {
     manifest.set_lists(earlier->manifest.lists());
     index.set_earlier_lists_url(earlier->companions + "/" + kListsFile);
     const Snapshot& was = earlier->manifest.base();

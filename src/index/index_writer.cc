@@ -11,6 +11,7 @@
 #include "exchange/keys.h"
 #include "index/index_format.h"
 #include "index/index_planner.h"
+#include "index/row_sums.h"
 #include "ivf/lists.h"
 #include "partition/training.h"
 #include "plan/folders.h"
@@ -126,16 +127,25 @@ StoredDeal CutRuns(const Plan& plan, const Findings& findings, std::span<const B
   // Joins must not rely on a snapshot that an earlier generation took.
   if (manifest.format_version() == 0) manifest.set_format_version(kIndexVersion - 1);
   *manifest.mutable_base() = plan.base();
-  if (inputs.size() > 1)
-    manifest.set_drift(manifest.drift() + DriftOf(plan, findings, sums, inputs[1], resources.pool));
-  if (!KeepsRuns(plan, findings)) manifest.clear_largest_cut_bytes();
+  if (!KeepsRuns(plan, findings)) {
+    manifest.clear_largest_cut_bytes();
+    manifest.clear_sums();
+    while (manifest.sums_size() < plan.base().files_size()) manifest.add_sums();
+  }
+  if (inputs.size() > 1) AddSums(*inputs[1], manifest);
+  if (inputs.size() > 2)
+    manifest.set_drift(manifest.drift() + DriftOf(plan, findings, sums, inputs[2], resources.pool));
   *manifest.mutable_run_keys() =
       KeepsRuns(plan, findings) ? plan.index().earlier().run_keys() : deal.first_keys();
   WriteCompanion(store, plan, kManifestFile, ToJson(manifest), receipt);
-  // An attempt by an earlier version may have stored other runs, and those are the ones that readers get.
+  // Readers get the first attempt's manifest, so the runs must fit that one. They use no earlier version's.
   IndexManifest first;
-  ReadRecord(store, CompanionUrl(plan, kManifestFile), first);
-  *deal.mutable_first_keys() = first.run_keys().empty() ? manifest.run_keys() : first.run_keys();
+  if (!ReadRecord(store, CompanionUrl(plan, kManifestFile), first))
+    throw Error(ErrorKind::kInput, CompanionUrl(plan, kManifestFile) + " was just written, and is gone");
+  if (first.format_version() == kIndexVersion) manifest = std::move(first);
+  Require(HasRowsOfEachFile(manifest), "an index to have read all rows of each base file");
+  receipt.set_index_balance(TotalOf(manifest).hashes());
+  *deal.mutable_first_keys() = manifest.run_keys();
   deal.clear_part_of_run();
   for (int run = 0; run < deal.first_keys_size(); ++run) deal.add_part_of_run(run);
   deal.set_parts(std::max<uint32_t>(deal.parts(), deal.first_keys_size()));

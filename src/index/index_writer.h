@@ -16,7 +16,7 @@ void CopyLists(const Plan& plan, const StoredLists& lists, Store& store, Receipt
 Batch SampleOfNewRows(const Plan& plan, const Batch& listed);
 
 // Cuts the lists into runs, each a part of the deal, and writes the manifest. If any chunk was read, `inputs`
-// has the counts of its rows, and then any SampleOfNewRows.
+// has the counts of its rows, their SumsByFile, and then any SampleOfNewRows.
 StoredDeal CutRuns(const Plan& plan, const Findings& findings, std::span<const Batch> inputs,
                    const Resources& resources, Receipt& receipt);
 

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/arrow_status.h"
+#include "base/hash.h"
 #include "index/index_format.h"
 #include "store/parquet/seals.h"
 
@@ -20,7 +21,7 @@ std::shared_ptr<arrow::Schema> MovesSchema() {
                         arrow::field("moved_to", arrow::int64())});
 }
 
-arrow::Result<Batch> Decode(std::string bytes) try {
+arrow::Result<Moves> Decode(std::string bytes, const std::function<bool(uint64_t)>& is_wanted) try {
   const auto footer = CheckParquet(bytes);
   parquet::ReaderProperties properties;
   properties.set_page_checksum_verification(true);
@@ -30,9 +31,19 @@ arrow::Result<Batch> Decode(std::string bytes) try {
                    properties, footer));
   ARROW_ASSIGN_OR_RAISE(const auto reader, builder.Build());
   ARROW_ASSIGN_OR_RAISE(const auto batches, reader->GetRecordBatchReader());
-  ARROW_ASSIGN_OR_RAISE(const auto table, batches->ToTable());
-  if (!table->schema()->Equals(*MovesSchema())) return arrow::Status::Invalid("other columns");
-  return table->CombineChunksToBatch();
+  if (!batches->schema()->Equals(*MovesSchema())) return arrow::Status::Invalid("other columns");
+  Moves moves;
+  for (const auto& next : *batches) {
+    ARROW_ASSIGN_OR_RAISE(const Batch batch, next);
+    const auto stored = ValuesOf<uint64_t>(*batch, 0);
+    const auto moved_to = ValuesOf<uint64_t>(*batch, 1);
+    for (size_t move = 0; move < stored.size(); ++move) {
+      if (is_wanted && !is_wanted(stored[move])) continue;
+      moves.from.push_back(stored[move]);
+      moves.to.push_back(moved_to[move]);
+    }
+  }
+  return moves;
 } catch (const std::exception& damage) {
   return arrow::Status::Invalid(damage.what());
 }
@@ -53,16 +64,12 @@ std::string EncodeMoves(Moves moves) {
   return SealParquet(Unwrap(out->Finish())->ToString());
 }
 
-Moves ReadMoves(Store& store, const std::string& url) {
+Moves ReadMoves(Store& store, const std::string& url, const std::function<bool(uint64_t)>& is_wanted) {
   if (url.empty()) return {};
-  const auto rows = Decode(store.Get(url).value_or(""));
-  if (!rows.ok()) {
-    throw Error(ErrorKind::kInput, std::format("the index's {} is missing or damaged", url),
-                "run `nearjoin index` again, with --compact");
+  if (auto bytes = store.Get(url); bytes && Hash(*bytes) == MovesFileName::Parse(url).value().hash) {
+    if (auto moves = Decode(std::move(*bytes), is_wanted); moves.ok()) return *std::move(moves);
   }
-  const auto stored = ValuesOf<uint64_t>(**rows, 0);
-  const auto moved_to = ValuesOf<uint64_t>(**rows, 1);
-  return {{stored.begin(), stored.end()}, {moved_to.begin(), moved_to.end()}};
+  throw Error(ErrorKind::kInput, std::format("the index's {} is missing or damaged", url), kRebuildHint);
 }
 
 }  // namespace nearjoin

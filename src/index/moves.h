@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,9 @@ inline constexpr uint64_t kRemoved = UINT64_MAX;
 
 // As a Parquet file.
 std::string EncodeMoves(Moves moves);
-// An empty URL means that no row has moved. Throws kInput if the file is missing or damaged.
-Moves ReadMoves(Store& store, const std::string& url);
+// Those of the stored source rows that are wanted, or else all. An empty URL means that no row has moved.
+// Throws kInput if the file is missing, or is not the one that its MovesFileName describes.
+Moves ReadMoves(Store& store, const std::string& url,
+                const std::function<bool(uint64_t)>& is_wanted = nullptr);
 
 }  // namespace nearjoin

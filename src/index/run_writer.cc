@@ -103,6 +103,7 @@ class RunWriter {
     if (rows->num_rows() == 0) return;
     rows = WithDigests(Sorted(rows));
     const auto lists = ValuesOf<uint32_t>(*rows, kIndexList);
+    CountAsHeld(ValuesOf<uint64_t>(*rows, kIndexSourceRow));
     const uint64_t bytes = BytesToCopy(rows);
     auto schema = IndexSchema(plan_.base());
     if (HasCodes(plan_.base())) {
@@ -121,6 +122,10 @@ class RunWriter {
  private:
   void Account(std::span<const uint64_t> positions) {
     receipt_.set_balance(receipt_.balance() - SumOfPositions(positions));
+  }
+
+  void CountAsHeld(std::span<const uint64_t> source_rows) {
+    receipt_.set_index_balance(receipt_.index_balance() - SumOfPositions(source_rows));
   }
 
   void ApplyVerdicts(const arrow::RecordBatch& moved_rows, std::vector<uint64_t>& present) {
@@ -143,7 +148,11 @@ class RunWriter {
   void Keep(const DataFile& file, std::span<const uint64_t> present) {
     std::vector<uint64_t> removed;
     for (uint64_t row = 0; row < present.size(); ++row) {
-      if (present[row] == kRemoved) removed.push_back(row);
+      if (present[row] == kRemoved) {
+        removed.push_back(row);
+      } else {
+        CountAsHeld(present.subspan(row, 1));
+      }
     }
     if (removed.size() == present.size()) return;
     Part part;
@@ -163,12 +172,13 @@ class RunWriter {
       moves.to.push_back(present[row]);
     }
     if (moves.from.empty()) return;
-    WriteBeside(MovesFileName{run_, plan_.revision()}.Format(), EncodeMoves(std::move(moves)));
+    const std::string bytes = EncodeMoves(std::move(moves));
+    WriteBeside(MovesFileName{run_, Hash(bytes)}.Format(), bytes);
   }
 
   void WriteBeside(const std::string& name, const std::string& bytes) {
-    if (WriteCompanion(store_, plan_, name, bytes, receipt_))
-      files_.KeepCompanion(store_, PartRoot(plan_) + "/" + receipt_.parts().rbegin()->path(), bytes);
+    WriteCompanion(store_, plan_, name, bytes, receipt_);
+    files_.KeepCompanion(store_, PartRoot(plan_) + "/" + receipt_.parts().rbegin()->path(), bytes);
   }
 
   void Rewrite(const Batch& stored, std::span<const uint64_t> present) {

@@ -6,6 +6,7 @@
 #include <format>
 #include <map>
 
+#include "index/index_format.h"
 #include "job/commit_steps.h"
 #include "job/empty_input.h"
 #include "job/input_paths.h"
@@ -288,10 +289,12 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
   uint64_t answered = 0;
   uint64_t read = 0;
   uint64_t balance = 0;
+  uint64_t index_balance = 0;
   for (const Receipt& receipt : receipts) {
     answered += receipt.queries();
     read += receipt.queries_read();
     balance += receipt.balance();
+    index_balance += receipt.index_balance();
     if (report.has_queries_cut_off())
       report.set_queries_cut_off(report.queries_cut_off() + receipt.queries_cut_off());
     if (receipt.has_recall()) {
@@ -310,6 +313,11 @@ Outcome Success(const Plan& plan, std::span<const Receipt> receipts, JobStatus s
     }
   }
   Require(answered == read && balance == 0, "the parts to cover each row that was read once");
+  if (index_balance != 0) {
+    throw Error(ErrorKind::kInput,
+                std::format("the rows of the index {} do not add up to the base's", plan.spec().out()),
+                kRebuildHint);
+  }
   report.set_queries(answered);
   if (report.skipped_rows() > 0) report.set_skipped_list(SkippedFolder(plan));
   status.set_state(JobStatus::COMMITTED);

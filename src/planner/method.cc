@@ -134,19 +134,19 @@ uint32_t ListsToTrain(const Plan& plan) {
 }
 
 void ChooseMethod(Store& store, Plan& plan, const std::optional<StoredIndex>& index, Pool& store_pool) {
-  if (!plan.spec().index().empty()) RequireFresh(store, index, plan, store_pool);
+  const bool is_outdated = index && HasEarlierFormat(*index);
+  if (!plan.spec().index().empty() && !is_outdated) RequireFresh(store, index, plan, store_pool);
   if (!plan.spec().match_on().empty()) return ChooseWithinKeys(store, plan, store_pool);
   const uint32_t lists = ListsToTrain(plan);
   std::optional<IndexInput> input;
-  if (index && (lists > 0 || !index->manifest.run_keys().empty()))
-    input = OpenIndexInput(store, plan, *index, store_pool);
+  if (index && !is_outdated) input = OpenIndexInput(store, plan, *index, store_pool);
   if (input && HasOtherFilter(index->manifest.base(), plan.base()) && !NarrowingPays(plan, *input))
     input.reset();
   if (input) *plan.mutable_exact_index() = *input;
-  const bool has_lists = input && CountsRowsOf(index->manifest, plan.base());
+  const bool has_lists = input && CountsRowsOf(index->manifest.base(), plan.base());
   if (lists == 0 && !(has_lists && ProbingPaysInSmallBatch(plan))) return;
   plan.clear_exact_index();
-  plan.mutable_approx()->set_lists(input ? index->manifest.lists() : lists);
+  plan.mutable_approx()->set_lists(input || is_outdated ? index->manifest.lists() : lists);
   // Otherwise the join trains as many lists itself.
   if (has_lists) *plan.mutable_approx()->mutable_index() = *std::move(input);
   GlanceAtBase(store, plan, store_pool);

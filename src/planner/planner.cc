@@ -39,6 +39,7 @@ constexpr double kSecondsForSparingTheStore = 1;
 constexpr size_t kMostRegroupings = 3;
 // Generations of plans.
 constexpr uint32_t kFirstWithScratch = 3;
+constexpr uint32_t kFirstWithWholeIndexes = 6;
 
 void RequireFewTasks(const Plan& plan, uint64_t tasks) {
   const uint64_t most = plan.spec().tuning().block_rows() > 0 ? kMostTasksOfChosenBlocks : kMostTasks;
@@ -304,9 +305,16 @@ Plan UpgradePlan(Plan plan) {
   if (const std::string doubt = DoubtAboutSnapshots(plan); !doubt.empty()) throw DoubtedJobError(doubt);
   // Every node must come to the same layout, and such plans do not say what scratch there is.
   if (plan.format_version() < kFirstWithScratch) plan.mutable_fleet()->set_scratch_bytes(UINT64_MAX);
-  // The lists of its index have counted their rows as that version placed them.
-  if (plan.format_version() < kFirstWithTrueSnapshots && plan.has_approx())
-    plan.mutable_approx()->clear_index();
+  // Its index has an earlier format, so every row must come from the base.
+  if (plan.format_version() < kFirstWithWholeIndexes) {
+    plan.clear_exact_index();
+    if (plan.has_approx()) plan.mutable_approx()->clear_index();
+    if (plan.has_index()) {
+      IndexPlan afresh;
+      *afresh.mutable_manifest() = plan.index().manifest();
+      *plan.mutable_index() = std::move(afresh);
+    }
+  }
   plan.set_format_version(kBuildGeneration);
   // Its files are yet to be opened, and its steps then make the real plan.
   if (plan.has_opening()) return plan;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/arithmetic.h"
+#include "table/file/columns.h"
 #include "table/reading/table_file.h"
 
 namespace nearjoin {
@@ -126,11 +127,16 @@ bool IsSameSnapshot(const Snapshot& stored, Snapshot current) {
 bool MapsColumnsAlike(const Snapshot& a, const Snapshot& b) {
   if (!std::ranges::equal(a.twin_columns(), b.twin_columns())) return false;
   if (a.mapped_schema().empty() || b.mapped_schema().empty()) return a.mapped_schema() == b.mapped_schema();
+  if (a.maps_by_field_id() != b.maps_by_field_id()) return false;
   const auto first = table::SchemaFromBytes(a.mapped_schema());
   const auto second = table::SchemaFromBytes(b.mapped_schema());
   return std::ranges::all_of(first->fields(), [&](const auto& column) {
-    const auto namesake = second->GetFieldByName(column->name());
-    return !namesake || namesake->Equals(column, /*check_metadata=*/true);
+    // A name finds its column in any letter case, unless it has a twin.
+    const bool is_twin = std::ranges::count(a.twin_columns(), column->name()) > 0;
+    const int namesake =
+        is_twin ? second->GetFieldIndex(column->name())
+                : table::FindColumn(*second, column->name(), b.spec().url(), /*in_any_script=*/true);
+    return namesake < 0 || second->field(namesake)->Equals(column, /*check_metadata=*/true);
   });
 }
 

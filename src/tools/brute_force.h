@@ -16,8 +16,8 @@ struct Match {
   double score = 0;
   Id id;
   uint64_t position = 0;
-  std::string carried;        // As ValuesAt gives them.
-  std::string file;           // Set where positions count only within a share of the files.
+  std::string carried;  // As ValuesAt gives them.
+  uint64_t file = 0;    // Its number in the table, where positions count only within a share of the files.
   uint64_t group = kNullKey;  // Of --distinct-on.
 };
 

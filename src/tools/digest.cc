@@ -107,16 +107,18 @@ Digest DigestOfFullResult(Store& store, table::ListedTable queries, uint32_t k, 
   queries.spec.clear_columns();
   queries.wants_vectors = false;
   Digest digest;
-  ForEachRange(store, table::OpenListed(store, queries, pool), pool, [&](const Rows& rows) {
-    std::vector<uint64_t> hashes(rows.size());
-    MixIn(*rows.batch->column(Rows::kId), hashes);
-    uint64_t sum = 0;
-    for (const uint64_t of_id : hashes) {
-      for (uint64_t rank = 1; rank <= k; ++rank) sum += Hash(rank, of_id);
-    }
-    Increase(digest.of_ranks, sum);
-    Increase<uint64_t>(digest.rows, rows.size() * k);
-  });
+  ForEachRange(store, table::OpenListed(store, queries, pool), pool,
+               [&](const Rows& rows) { digest.Add(DigestOfFullResult(rows, k)); });
+  return digest;
+}
+
+Digest DigestOfFullResult(const Rows& queries, uint32_t k) {
+  std::vector<uint64_t> hashes(queries.size());
+  MixIn(*queries.batch->column(Rows::kId), hashes);
+  Digest digest{.rows = queries.size() * k};
+  for (const uint64_t of_id : hashes) {
+    for (uint64_t rank = 1; rank <= k; ++rank) digest.of_ranks += Hash(rank, of_id);
+  }
   return digest;
 }
 

@@ -8,6 +8,7 @@
 #include "plan/job.pb.h"
 #include "store/store.h"
 #include "table/opening/open_snapshot.h"
+#include "table/rows.h"
 #include "tools/result_reader.h"
 
 namespace nearjoin::tools {
@@ -31,6 +32,7 @@ Digest DigestResult(const ResultReader& result, Pool& pool);
 // more. It reads only their ids.
 Digest DigestOfFullResult(Store& store, const JobSpec& job, Share share, Pool& pool);
 Digest DigestOfFullResult(Store& store, table::ListedTable queries, uint32_t k, Pool& pool);
+Digest DigestOfFullResult(const Rows& queries, uint32_t k);
 std::string DescribeWrongRanks(uint64_t rows, uint64_t full_rows);
 
 struct Overlap {

@@ -41,7 +41,23 @@ Snapshot OpenShare(Store& store, const PinnedInput& input, Share share, const st
   Snapshot snapshot;
   NamingSide(table.spec, side, [&] { snapshot = table::OpenListed(store, table, pool); });
   if (input.has_dims()) snapshot.set_dims(input.dims());
+  if (input.has_settled()) {
+    snapshot.set_attribute_schema(input.settled().attribute_schema());
+    *snapshot.mutable_untyped_columns() = input.settled().untyped_columns();
+  }
   return snapshot;
+}
+
+void SettleOnWholeTables(Store& store, const JobSpec& job, Pinned& pinned, Pool& pool) {
+  Snapshot queries = OpenQueries(store, job, pinned, {}, pool);
+  Snapshot base = OpenShare(store, pinned.base(), {}, "base", BaseKeyColumns(job), pool);
+  SettleKeyColumns(job, queries, base);
+  for (Snapshot* table : {&queries, &base}) {
+    table->clear_files();
+    table->clear_pruned();
+  }
+  *pinned.mutable_queries()->mutable_settled() = std::move(queries);
+  *pinned.mutable_base()->mutable_settled() = std::move(base);
 }
 
 // Under a filter, the sample is drawn from the queries that pass it.
@@ -100,14 +116,15 @@ Pinned Pin(Store& store, const JobSpec& job, uint64_t sample_size, uint32_t part
       PinInput(store, recorded.AsJoined("queries", job.queries()), "query", parts, pool);
   if (!job.exclude().empty())
     *pinned.mutable_exclusions() = recorded.AsJoined("exclude", ExclusionsSpec(job));
+  if (parts > 1 && !(QueryKeyColumns(job).empty() && BaseKeyColumns(job).empty()))
+    SettleOnWholeTables(store, job, pinned, pool);
 
   // For parts it is drawn from a few files spread over the table, or from more if those have too few queries.
   uint32_t stride = parts == 1 ? 1 : pinned.queries().listing().files_size() / kSampledFiles;
   do {
     stride = std::max(stride, 1U);
     *pinned.mutable_sampled_table() =
-        OpenShare(store, pinned.queries(), {static_cast<uint32_t>(job.seed() % stride), stride}, "query",
-                  QueryKeyColumns(job), pool);
+        OpenQueries(store, job, pinned, {static_cast<uint32_t>(job.seed() % stride), stride}, pool);
     ChooseSample(store, sample_size, job.seed(), pinned, pool);
   } while (std::cmp_less(pinned.sample_positions_size(), sample_size) && (stride /= 2) > 0);
   return pinned;
@@ -117,11 +134,15 @@ table::ListedTable ListedShare(const PinnedInput& input, Share share) {
   return {ShareOf(input.spec(), share), table::FromStored(input.listing())};
 }
 
+Snapshot OpenQueries(Store& store, const JobSpec& job, const Pinned& pinned, Share share, Pool& pool) {
+  return OpenShare(store, pinned.queries(), share, "query", QueryKeyColumns(job), pool);
+}
+
 OpenedTables OpenTables(Store& store, const JobSpec& job, const Pinned& pinned, Share share, Pool& pool) {
   OpenedTables tables{pinned.sampled_table(),
                       OpenShare(store, pinned.base(), share, "base", BaseKeyColumns(job), pool)};
   auto& [queries, base] = tables;
-  SettleKeyColumns(job, queries, base);
+  if (!pinned.base().has_settled()) SettleKeyColumns(job, queries, base);
   if (queries.dims() != base.dims() && queries.dims() > 0 && base.dims() > 0) {
     throw Error(ErrorKind::kInput,
                 std::format("the queries have {} dims, and the base has {}", queries.dims(), base.dims()),
@@ -133,7 +154,7 @@ OpenedTables OpenTables(Store& store, const JobSpec& job, const Pinned& pinned, 
 void ForEachSampleRow(Store& store, const Pinned& pinned, const Snapshot& queries, Pool& pool,
                       const std::function<void(size_t, const Rows&)>& visit) {
   const size_t size = pinned.sample_positions_size();
-  if (pinned.sample_schema() == queries.attribute_schema())
+  if (!pinned.sample_rows().empty())
     return pool.ParallelFor(
         size, [&](size_t place) { visit(place, {UnsealBatch(pinned.sample_rows(place), place)}); });
   // Each thread has its own stretch of the table, and so its own files and servers.
@@ -148,7 +169,6 @@ void KeepSampleRows(Store& store, Pinned& pinned, const Snapshot& queries, Pool&
   ForEachSampleRow(store, pinned, queries, pool,
                    [&](size_t place, const Rows& row) { rows[place] = SealBatch(row.batch, place); });
   pinned.mutable_sample_rows()->Assign(rows.begin(), rows.end());
-  pinned.set_sample_schema(queries.attribute_schema());
 }
 
 }  // namespace nearjoin::tools

@@ -11,10 +11,12 @@
 
 namespace nearjoin::tools {
 
-// Up to `sample_size` queries are picked by `job.seed()`. For more than one part, few files are opened.
+// Up to `sample_size` queries are picked by `job.seed()`. For more than one part, few files are opened,
+// unless the job has keys or skips invalid rows.
 Pinned Pin(Store& store, const JobSpec& job, uint64_t sample_size, uint32_t parts, Pool& pool);
 
 table::ListedTable ListedShare(const PinnedInput& input, Share share);
+Snapshot OpenQueries(Store& store, const JobSpec& job, const Pinned& pinned, Share share, Pool& pool);
 
 // The table of the sample and a share of the base, with their keys.
 struct OpenedTables {

@@ -1,5 +1,6 @@
 #include "tools/result_columns.h"
 
+#include <arrow/array/builder_binary.h>
 #include <arrow/array/util.h>
 
 #include <format>
@@ -23,6 +24,18 @@ arrow::ArrayVector Held(const arrow::RecordBatch& batch, int first, int end) {
   for (int column = first; column < end; ++column)
     columns.push_back(table::Conform(*batch.column(column), table::HeldType(batch.column(column)->type())));
   return columns;
+}
+
+// A result has no value that its column cannot hold, but an input's other rows may. Those keep their own
+// text.
+std::shared_ptr<arrow::Array> TextsInType(const arrow::Array& values, const table::TypePtr& type) {
+  arrow::LargeStringBuilder texts;
+  for (int64_t row = 0; row < values.length(); ++row) {
+    const auto own = values.Slice(row, 1);
+    const auto value = Unwrap(CastValues(*own, type).ValueOr(own)->GetScalar(0));
+    Check(value->is_valid ? texts.Append(value->ToString()) : texts.AppendNull());
+  }
+  return Unwrap(texts.Finish());
 }
 
 }  // namespace
@@ -101,9 +114,10 @@ arrow::ArrayVector ResultColumns::Carried(const Rows& rows, int result_column, i
   for (int i = 0; i < count; ++i) {
     const auto type = table::HeldType(columns_->field(result_column + i)->type());
     const auto values = rows.batch->column(Rows::kOthers + i);
-    columns[i] =
-        Unwrap(values->null_count() == values->length() ? arrow::MakeArrayOfNull(type, values->length())
-                                                        : CastValues(*values, type));
+    const auto cast = values->null_count() == values->length()
+                          ? arrow::MakeArrayOfNull(type, values->length())
+                          : CastValues(*values, type);
+    columns[i] = cast.ok() ? *cast : TextsInType(*values, type);
   }
   return columns;
 }

@@ -39,7 +39,7 @@ class ResultColumns {
   std::shared_ptr<arrow::Array> QueryIds(const arrow::Array& stored) const;
   std::shared_ptr<arrow::Array> BaseIds(const arrow::Array& stored) const;
 
-  // An input's carried columns, in the types that the result stores them in.
+  // An input's carried columns, of which ValuesAt gives the same text as of the result's.
   arrow::ArrayVector CarriedByQueries(const Rows& rows) const;
   arrow::ArrayVector CarriedByBase(const Rows& rows) const;
 

@@ -81,7 +81,7 @@ Id ToId(const json& id) {
 
 json MatchToJson(const Match& match) {
   return {std::bit_cast<uint64_t>(match.score), IdToJson(match.id), match.position,
-          absl::Base64Escape(match.carried), match.group};
+          absl::Base64Escape(match.carried),    match.file,         match.group};
 }
 
 Match ToMatch(const json& match) {
@@ -89,8 +89,8 @@ Match ToMatch(const json& match) {
           ToId(match.at(1)),
           match.at(2),
           FromBase64(match.at(3)),
-          "",
-          match.at(4)};
+          match.at(4),
+          match.at(5)};
 }
 
 }  // namespace
@@ -127,7 +127,6 @@ void Judge(const JobSpec& job, std::span<const Answer> answers, Verdict& verdict
 
 json FindingsToJson(const Findings& findings, bool names_all) {
   json answers = json::array();
-  std::vector<std::string> files;  // Their names would be most of the text if each match had one.
   for (const Answer& answer : findings.answers) {
     if (!names_all && answer.rows == 0 && answer.confirmed.empty() && answer.truth.empty()) {
       answers.push_back(nullptr);
@@ -136,11 +135,7 @@ json FindingsToJson(const Findings& findings, bool names_all) {
     json matches = json::array();
     for (const auto& [rank, match] : answer.matches) matches.push_back({rank, MatchToJson(match)});
     json truth = json::array();
-    for (const Match& match : answer.truth) {
-      const size_t file = std::ranges::find(files, match.file) - files.begin();
-      if (file == files.size()) files.push_back(match.file);
-      truth.push_back({file, MatchToJson(match)});
-    }
+    for (const Match& match : answer.truth) truth.push_back(MatchToJson(match));
     answers.push_back({{"query", IdToJson(answer.query)},
                        {"rows", answer.rows},
                        {"matches", matches},
@@ -155,7 +150,6 @@ json FindingsToJson(const Findings& findings, bool names_all) {
           {"faults", verdict.faults},
           {"digest", findings.digest},
           {"full", findings.full ? json(*findings.full) : json()},
-          {"files", files},
           {"answers", answers}};
 }
 
@@ -181,11 +175,8 @@ void Jury::Hear(const json& findings) {
     for (const json& row : heard.at("confirmed")) answer.confirmed[row.at(0)] += row.at(1).get<uint64_t>();
     for (const json& row : heard.at("groups"))
       answer.groups[row.at(0)].merge(row.at(1).get<std::set<uint64_t>>());
-    for (const json& row : heard.at("truth")) {
-      Match match = ToMatch(row.at(1));
-      match.file = findings.at("files").at(row.at(0).get<size_t>());
-      AddToBest(std::move(match), Before{IsDistance(job_.metric())}, job_.k(), answer.truth);
-    }
+    for (const json& row : heard.at("truth"))
+      AddToBest(ToMatch(row), Before{IsDistance(job_.metric())}, job_.k(), answer.truth);
   }
 }
 

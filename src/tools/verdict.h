@@ -14,6 +14,9 @@
 
 namespace nearjoin::tools {
 
+// Of all that the parts and steps of a check hand on. It must rise with any change in a digest's value too.
+inline constexpr uint32_t kFindingsVersion = 2;
+
 struct Verdict {
   static constexpr size_t kFaultsShown = 10;
 

@@ -2,6 +2,8 @@
 // Under options that forbid pairs, a fourth reads the result again.
 #include "tools/verify.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <cmath>
 #include <format>
@@ -77,10 +79,21 @@ class Verifier {
   }
 
   std::optional<Digest> FullDigest() const {
-    if (MayHaveFewer() || !job_.match_on().empty() || job_.exclude_self() || job_.queries().skip_invalid() ||
-        !queries_.has_ids())
-      return std::nullopt;
-    return DigestOfFullResult(store_, ListedShare(pinned_.queries(), *share_), job_.k(), pool_);
+    if (MayHaveFewer() || !job_.match_on().empty() || job_.exclude_self()) return std::nullopt;
+    if (queries_.has_ids() && !job_.queries().skip_invalid())
+      return DigestOfFullResult(store_, ListedShare(pinned_.queries(), *share_), job_.k(), pool_);
+    Digest digest;
+    const auto add = [&](const Rows& rows) { digest.Add(DigestOfFullResult(rows, job_.k())); };
+    if (queries_.has_ids()) {
+      ForEachRange(store_, OpenQueries(store_, job_, pinned_, *share_, pool_), pool_, add);
+    } else {
+      // Positions count through all files, so each part has the whole table, and takes its share of the rows.
+      const auto ranges = CutRanges(queries_, 1 + kRangeBytes / RowBytes(queries_));
+      pool_.ParallelFor(ranges.size(), [&](size_t range) {
+        if (share_->Has(range)) add(ReadRows(store_, queries_, ranges[range]));
+      });
+    }
+    return digest;
   }
 
   // The base row behind a match may be in any part's share, so each part needs all the matches. If a query's
@@ -100,10 +113,12 @@ class Verifier {
     if (!job_.exclude().empty()) ReadExclusions();
     BruteForce brute_force(job_, condition_, sample_, std::max(queries_.dims(), base_.dims()));
     ScanBase(brute_force);
+    std::unordered_map<std::string_view, uint64_t> numbers;
+    for (const auto& file : pinned_.base().listing().files()) numbers.emplace(file.url(), numbers.size());
     for (size_t query = 0; query < sample_.size(); ++query) {
       for (const Match& match : brute_force.Neighbours(query)) {
         Match& kept = answers_[query].truth.emplace_back(match);
-        if (share_) kept.file = FileAt(base_, match.position).url();
+        if (share_) kept.file = numbers.at(FileAt(base_, match.position).url());
       }
     }
   }
@@ -329,18 +344,35 @@ class Verifier {
     result_.ForEachBatch(columns_.names(), pool_, [&](const arrow::RecordBatch& batch) {
       const ResultRows rows = columns_.Decode(batch);
       const std::vector<bool> allowed = rules_->Allowed(rows);
-      std::set<std::pair<uint64_t, uint64_t>> groups_given;
       for (int64_t row = 0; row < rows.size(); ++row) {
         if (rows.query_ids->IsNull(row) || rows.base_ids->IsNull(row)) continue;
         const Id query = Id::At(*rows.query_ids, row);
         const Id base = Id::At(*rows.base_ids, row);
         if (!allowed[row])
           Fault(query, std::format("has base id {}, which the options do not allow", base.ToString()));
-        const uint64_t group = job_.distinct_on().empty() ? kNullKey : rules_->GroupOf(base);
-        if (group != kNullKey && !groups_given.emplace(query.Tag(), group).second)
-          Fault(query, std::format("has base id {}, and another row of its group", base.ToString()));
       }
+      if (!job_.distinct_on().empty()) CheckGroups(rows);
     });
+  }
+
+  // A query's rows may lie anywhere in the result, so its groups are kept until all have come.
+  void CheckGroups(const ResultRows& rows) {
+    std::vector<std::tuple<int64_t, const Tally*, uint64_t>> matches;
+    for (int64_t row = 0; row < rows.size(); ++row) {
+      if (rows.query_ids->IsNull(row) || rows.NullsAt(row) > 0) continue;
+      if (const Tally* query = Find(Id::TagAt(*rows.query_ids, row)))
+        matches.emplace_back(row, query, rules_->GroupOf(Id::At(*rows.base_ids, row)));
+    }
+    const std::lock_guard lock(mutex_);
+    for (const auto& [row, query, group] : matches) {
+      GroupsGiven& given = groups_given_[query];
+      if (group != kNullKey && !given.groups.insert(group).second) {
+        verdict_.AddFault(Id::At(*rows.query_ids, row),
+                          std::format("has base id {}, and another row of its group",
+                                      Id::At(*rows.base_ids, row).ToString()));
+      }
+      if (++given.matches == query->matches) groups_given_.erase(query);
+    }
   }
 
   void CheckCounts() {
@@ -373,6 +405,11 @@ class Verifier {
     uint64_t base_rows = 0;
   };
 
+  struct GroupsGiven {
+    absl::flat_hash_set<uint64_t> groups;
+    uint32_t matches = 0;
+  };
+
   Store& store_;
   const JobSpec& job_;
   const Pinned& pinned_;
@@ -397,6 +434,7 @@ class Verifier {
   std::mutex mutex_;  // Guards what follows.
   std::vector<Answer> answers_;
   std::unordered_map<uint64_t, Claims> claims_;
+  std::unordered_map<const Tally*, GroupsGiven> groups_given_;
   Verdict verdict_;
 };
 

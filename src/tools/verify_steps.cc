@@ -23,7 +23,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr uint32_t kFormatVersion = 1;
 // What every part reads is stored several times, since one object may lie on a few disks.
 constexpr uint32_t kPartsPerCopy = 64;
 constexpr uint64_t kSampleSeal = 2;
@@ -61,8 +60,8 @@ class CheckFolder {
     } catch (const Error&) {
       Refuse(std::format("{} is damaged", url));
     }
-    if (check_.format_version() != kFormatVersion)
-      Refuse(std::format("{} has format version {}, not {}", url, check_.format_version(), kFormatVersion));
+    if (check_.format_version() != kFindingsVersion)
+      Refuse(std::format("{} has format version {}, not {}", url, check_.format_version(), kFindingsVersion));
   }
 
   CheckFolder(Store& store, const std::string& folder, const JobSpec& job, Share share)
@@ -126,7 +125,7 @@ void VerifySteps::Sample(const JobSpec& job, uint64_t sample_size, uint32_t part
                 "give --findings a folder of its own");
   }
   BegunCheck check;
-  check.set_format_version(kFormatVersion);
+  check.set_format_version(kFindingsVersion);
   std::random_device random;
   check.set_id(std::format("{:08x}{:08x}", random(), random()));
   *check.mutable_job() = job;

@@ -162,6 +162,8 @@ std::vector<Need> Needs::Of(const Task& task, const Findings& findings) const {
     case Step::DEAL_BASE: {
       if (StripesAreRuns(plan_)) return {};
       std::vector<Need> needs = CountsFor(task, findings);
+      if (plan_.has_index())
+        std::ranges::move(BaseRows(findings, SelectRange(Selection::FILE_SUMS)), std::back_inserter(needs));
       if (plan_.index().keeps_lists())
         std::ranges::move(BaseRows(findings, SelectRange(Selection::SAMPLE)), std::back_inserter(needs));
       return needs;

@@ -9,6 +9,7 @@
 #include "index/index_planner.h"
 #include "index/index_writer.h"
 #include "index/row_matching.h"
+#include "index/row_sums.h"
 #include "index/run_writer.h"
 #include "ivf/lists.h"
 #include "join/exclusions.h"
@@ -290,10 +291,12 @@ Yield Work::ReadBase(uint32_t chunk, const std::vector<Batch>& inputs, ReadingRo
     receipt.clear_skipped();
     receipt.clear_skipped_rows();
   }
+  const Batch sums = plan_.has_index() ? SumsByFile(plan_, rows.positions()) : nullptr;
   if (!inputs.empty()) rows = NewRows(rows, *inputs.front());
-  return {std::move(receipt), [this, rows](const Findings& findings) {
+  return {std::move(receipt), [this, rows, sums](const Findings& findings) {
             const Batch listed = Listed(rows, findings);
             Product product = WithCounts(listed);
+            if (sums) product.emplace(Selection::FILE_SUMS, sums);
             if (plan_.index().keeps_lists())
               product.emplace(Selection::SAMPLE, SampleOfNewRows(plan_, listed));
             return product;

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "base/hash.h"
+#include "index/index_format.h"
 #include "support/memory_store.h"
 
 namespace nearjoin {
@@ -19,21 +21,29 @@ Moves SomeMoves() {
   return moves;
 }
 
+std::string UrlOfMoves() { return "/" + MovesFileName{0, Hash(EncodeMoves(SomeMoves()))}.Format(); }
+
 TEST(Moves, ComeBackFromAFewBytesARow) {
   MemoryStore store;
-  store.Put("/moves", EncodeMoves(SomeMoves()));
-  EXPECT_EQ(ReadMoves(store, "/moves").from, SomeMoves().from);
-  EXPECT_EQ(ReadMoves(store, "/moves").to, SomeMoves().to);
+  store.Put(UrlOfMoves(), EncodeMoves(SomeMoves()));
+  EXPECT_EQ(ReadMoves(store, UrlOfMoves()).from, SomeMoves().from);
+  EXPECT_EQ(ReadMoves(store, UrlOfMoves()).to, SomeMoves().to);
   EXPECT_LT(EncodeMoves(SomeMoves()).size(), 3 * kRows);
+}
+
+TEST(Moves, AreRefusedIfOthersHaveTakenTheirName) {
+  MemoryStore store;
+  store.Put(UrlOfMoves(), EncodeMoves({{1}, {2}}));
+  EXPECT_THROW(ReadMoves(store, UrlOfMoves()), Error);
 }
 
 TEST(Moves, AreRefusedIfMissingOrDamaged) {
   MemoryStore store;
-  EXPECT_THROW(ReadMoves(store, "/moves"), Error);
+  EXPECT_THROW(ReadMoves(store, UrlOfMoves()), Error);
   std::string bytes = EncodeMoves(SomeMoves());
   bytes[200] ^= 1;
-  store.Put("/moves", bytes);
-  EXPECT_THROW(ReadMoves(store, "/moves"), Error);
+  store.Put(UrlOfMoves(), bytes);
+  EXPECT_THROW(ReadMoves(store, UrlOfMoves()), Error);
 }
 
 }  // namespace

@@ -1,9 +1,11 @@
 // Whichever bit flips in a file that nearjoin wrote, each of its readers gets what was written or names it.
+#include "base/hash.h"
 #include "delta/deletion_vector.h"
 #include "delta/doomed.h"
 #include "delta/layout.h"
 #include "delta/replay.h"
 #include "delta/tables.h"
+#include "index/index_format.h"
 #include "index/moves.h"
 #include "plan/plan.pb.h"
 #include "plan/records.h"
@@ -105,9 +107,11 @@ TEST_F(FlippedBits, AFooterThatAnotherToolPutAfterTheSealIsNoDamage) {
 }
 
 TEST_F(FlippedBits, InMoves) {
-  store.Put("/moves", EncodeMoves({{1, 5, 9}, {20, 21, 40}}));
-  Flip("/moves", [&] {
-    const Moves moves = ReadMoves(store, "/moves");
+  const std::string bytes = EncodeMoves({{1, 5, 9}, {20, 21, 40}});
+  const std::string url = "/" + MovesFileName{0, Hash(bytes)}.Format();
+  store.Put(url, bytes);
+  Flip(url, [&] {
+    const Moves moves = ReadMoves(store, url);
     return testing::PrintToString(std::pair(moves.from, moves.to));
   });
 }

@@ -388,6 +388,37 @@ def test_an_index_follows_the_table(tmp_path):
     assert_refreshes(table, ROWS.set_column(2, "shop", pa.nulls(len(ROWS))).slice(0, 899))
 
 
+def test_an_index_has_a_files_rows_as_often_as_the_table_lists_it(tmp_path):
+    table, index = new_table(tmp_path, ROWS.schema), tmp_path / "index"
+    pq.write_table(ROWS, path := str(tmp_path / "rows.parquet"))
+    table.add_files([path])
+    nearjoin.index(table, index, lists=4)
+    table.add_files([path], check_duplicate_files=False)
+    with pytest.raises(nearjoin.InputError, match="listed more often"):
+        nearjoin.join(QUERIES, table, 4, index=index)
+    assert nearjoin.index(table, index, lists=4).report["result_rows"] == 2 * len(ROWS)
+    found = nearjoin.join(BASE[:50], table, 2, index=index, stripe_by="lists").to_arrow()
+    assert sorted(found["base_id"].to_pylist()) == sorted([*range(50)] * 2)
+
+
+def test_an_index_notices_that_a_name_now_finds_a_column_in_another_letter_case(tmp_path):
+    rows = ROWS.append_column("branch", [IDS // 300])
+    table, index = new_table(tmp_path, rows.schema), tmp_path / "index"
+    table.append(rows)
+    nearjoin.index(table, index, lists=4, base_columns="shop")
+    table.update_schema().delete_column("shop").commit()
+    table.update_schema().rename_column("branch", "Shop").commit()
+    with pytest.raises(nearjoin.InputError, match="renamed or replaced"):
+        nearjoin.join(QUERIES, table, 4, index=index, base_where="shop = 1")
+
+
+def test_an_index_serves_a_scan_of_one_of_the_files_that_share_a_delete_file(tmp_path):
+    table, index = without_sevens(in_three_files(tmp_path)), tmp_path / "index"
+    nearjoin.index(table, index, lists=4, base_columns="shop")
+    expected = ROWS.filter((IDS < 300) & (IDS % 7 > 0))
+    assert_reads(table.scan("id < 300"), expected, index=index, stripe_by="lists")
+
+
 @pytest.fixture
 def minio(tmp_path, monkeypatch):
     with Minio(tmp_path / "minio") as server:

@@ -56,8 +56,9 @@ class SnapshotOpener {
     snapshot_.set_vector_column(columns_.vector);
     snapshot_.set_has_ids(columns_.has_ids);
     if (!columns_.has_ids && !IsDeclared()) RequireClearOrder(listing_);
-    if (spec_.shares() > 1) KeepShare();
+    // In this order, since all folders have a say in the types that the filter sees.
     if (!spec_.where().empty()) FilterByPartition();
+    if (spec_.shares() > 1) KeepShare();
     if (listing_.declared) {
       snapshot_.set_table_format(listing_.declared->format);
       snapshot_.set_table_version(listing_.declared->version);
@@ -534,9 +535,12 @@ class SnapshotOpener {
 
 void RecallFacts(Store& store, const Snapshot& earlier, ListedTable& table, Pool& pool) {
   const auto by_url = SnapshotOpener(store, table, pool).Recall(earlier);
+  // Two entries for one file may differ in their partitions or deleted rows.
+  std::unordered_map<std::string_view, int> entries;
+  for (const ListedFile& file : table.listing.files) ++entries[file.object.url];
   for (ListedFile& file : table.listing.files) {
     const auto found = by_url.find(file.object.url);
-    if (found != by_url.end() && found->second.file().deletion_vector() == file.deletion_vector)
+    if (found != by_url.end() && entries[file.object.url] == 1)
       file.facts = found->second.SerializeAsString();
   }
 }

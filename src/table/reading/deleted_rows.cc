@@ -23,9 +23,6 @@ using nlohmann::json;
 // Each holds a whole URL.
 constexpr uint64_t kRowsAtOnce = 1 << 15;
 
-// A larger delete file may well be about other data files too, which the scan has left out.
-constexpr uint64_t kMostBytesToReadWhole = 128 << 10;
-
 // Where a delete file names one data file.
 struct Span {
   uint64_t first = UINT64_MAX;
@@ -108,12 +105,10 @@ void FindSpans(FileReader& reader, Spans& spans) {
   }
 }
 
+// A span does not depend on which other data files the scan has.
 void DescribeSpans(Store& store, const StoredListing::File& listed, Spans& spans) {
   const json whole = {{"url", listed.url()}, {"size", listed.size()}};
-  if (spans.empty() || (spans.size() == 1 && listed.size() <= kMostBytesToReadWhole)) {
-    for (auto& [name, span] : spans) (span.described = whole)["name"] = name;
-    return;
-  }
+  if (spans.empty()) return;
   ReadingRoom& room = ReadingRoom::ForPlanning();
   const Reading reading(room, listed.url());
   DataFile file = Pin(store, whole);
@@ -179,12 +174,13 @@ void LocatePositionDeletes(Store& store, StoredListing& listing, Pool& pool) {
     NamingFile(RequireUtf8(listed.url(), "its table"), [&] { DescribeSpans(store, listed, spans[number]); });
   });
   for (StoredListing::File& file : *listing.mutable_files()) {
-    json found;
+    std::vector<json> found;
     for (const uint32_t number : file.delete_files()) {
       if (const json& span = spans[number].at(file.name_in_deletes()).described; !span.is_null())
         found.push_back(span);
     }
-    if (!found.empty()) file.set_deletion_vector(found.dump());
+    std::ranges::sort(found);
+    if (!found.empty()) file.set_deletion_vector(json(found).dump());
   }
 }
 

@@ -301,3 +301,73 @@ def test_a_part_may_be_laid_out_anew_but_not_rounded(nearjoin, tables, result, i
     assert nearjoin.json("combine", part) == verdict
     part.write_text(json.dumps(json.loads(printed, parse_int=lambda digits: int(float(digits)))))
     assert "has been changed" in nearjoin.run("combine", part, code=INPUT).stderr
+
+
+@pytest.mark.parametrize("version", [{}, {"format_version": 99}], ids=["earlier", "later"])
+def test_combine_refuses_another_versions_part(nearjoin, result, tmp_path, version):
+    part = nearjoin.json("digest", result(ROWS), "--part", "0/1")
+    part["check"].pop("format_version", None)
+    part["check"] |= version
+    (tmp_path / "part.json").write_text(json.dumps(part))
+    assert "another version" in nearjoin.run("combine", tmp_path / "part.json", code=INPUT).stderr
+
+
+@pytest.mark.parametrize(
+    "option", [["--query-row-ids"], ["--invalid", "skip"]], ids=["positions", "skipping"]
+)
+def test_steps_miss_no_query_where_the_ids_alone_do_not_tell(nearjoin, tables, in_steps, tmp_path, option):
+    vectors = np.random.default_rng(1).normal(size=(80, 8))
+    vectors[3] = np.nan if "skip" in option else 1
+    pq.write_table(make_table(vectors), tmp_path / "one.parquet")
+    job = [
+        "--queries",
+        tmp_path / "one.parquet",
+        *tables[2:],
+        "--out",
+        out := tmp_path / "out.parquet",
+        *option,
+    ]
+    nearjoin.run("join", *job)
+    assert in_steps("verify", *job)["queries"] == 80 - ("skip" in option)
+    pq.write_table(pq.read_table(out, filters=[("query_id", "!=", 79)]), out)
+    assert "ranks from 1 to k" in in_steps("verify", *job, "--sample", 0, code=WRONG_RESULT)["faults"][0]
+
+
+def write_folders(folder, tables):
+    for name, rows in tables.items():
+        (folder / name).mkdir(parents=True)
+        pq.write_table(rows, folder / name / "rows.parquet")
+
+
+def test_parts_break_ties_in_the_order_of_the_paths(nearjoin, tables, in_parts, in_steps, tmp_path):
+    write_folders(tmp_path, {name: BASE.append_column("source", [[name] * len(BASE)]) for name in "ab"})
+    job = [*tables[:2], "--base", tmp_path / "b", tmp_path / "a", "--out", tmp_path / "out", "-k", 3]
+    nearjoin.run("join", *job, "--base-columns", "source")
+    for check in (in_parts, in_steps):
+        assert check("verify", *job, "--base-columns", "source")["ok"]
+
+
+@pytest.mark.parametrize(
+    ("keys", "options"),
+    [
+        (["2027-01-04", "2027-01-05"], ["--where", "base.key >= query.key - INTERVAL '1' DAY"]),
+        (["07", "10", "9", "x"], ["--where", "base.key <= query.key"]),
+        (["2027-01-05", "2027-01-05 00:00:00", "old"], ["--base-where", "key = '2027-01-05' OR key = 'old'"]),
+    ],
+    ids=["a part without files", "a part with only numbers", "a filter"],
+)
+def test_parts_give_folders_the_types_of_the_whole(nearjoin, in_parts, in_steps, tmp_path, keys, options):
+    for name, rows, own in (("queries", QUERIES, keys[:3]), ("base", BASE, keys)):
+        write_folders(tmp_path / name, {f"key={key}": rows.slice(20 * n, 20) for n, key in enumerate(own)})
+    job = [
+        "--queries",
+        tmp_path / "queries",
+        "--base",
+        tmp_path / "base",
+        "--out",
+        tmp_path / "out",
+        *options,
+    ]
+    nearjoin.run("join", *job)
+    for check in (in_parts, in_steps):
+        assert check("verify", *job)["ok"]

@@ -195,3 +195,23 @@ def test_a_night_whose_log_entry_has_expired_is_not_blamed_for_a_later_input(nea
     write_deltalake("base", BASE[100:], mode="append")
     assert "is not as it was" in nearjoin.run("verify", *night, "day=1", code=INPUT).stderr
     nearjoin.run("verify", *night, "day=1", "--base-version", 0)
+
+
+def test_two_rows_of_one_group_are_found_however_far_apart_they_lie(nearjoin):
+    write_base(BASE)
+    rows = joined(nearjoin).sort_by("rank")
+    verdict = verify(nearjoin, rows, "--distinct-on", "shop", "--sample", 0, code=WRONG_RESULT)
+    groups = set(zip(rows["query_id"].to_numpy(), rows["base_id"].to_numpy() % 2, strict=True))
+    assert verdict["fault_count"] == len(rows) - len(groups)
+
+
+def test_a_value_that_the_result_could_not_hold_matters_only_in_a_neighbour(nearjoin):
+    vectors, nanoseconds = VECTORS.copy(), np.arange(300) * 1000
+    vectors[7], nanoseconds[7] = 100, 1
+    write_base(make_table(vectors, seen=pa.array(nanoseconds, pa.timestamp("ns", "UTC"))))
+    options = ["--metric", "l2", "--base-columns", "seen"]
+    nearjoin.run("join", *JOB, "--out", "out", *options)
+    rows = DeltaTable("out").to_pyarrow_table()
+    assert verify(nearjoin, rows, *options)["ok"]
+    write_base(make_table(vectors, seen=pa.array(nanoseconds + 1, pa.timestamp("ns", "UTC"))))
+    assert not verify(nearjoin, rows, *options, code=WRONG_RESULT)["ok"]

@@ -212,6 +212,6 @@ def test_a_refresh_is_planned_again_although_repeated_rows_then_pair_up_otherwis
         cluster = start_cluster(8, "--threads", 1, "--memory", "190M")
         nearjoin.run(*build, "--cluster", cluster.file)
         nearjoin.run(*join, tmp_path / "with", "--index", index)
-    assert {path.rpartition("-")[2] for path in moves} > {"0.parquet"}
+    assert len(moves) > len({path.rpartition("-")[0] for path in moves}), "two plans gave a run other moves"
     nearjoin.run(*join, tmp_path / "without")
     assert len({nearjoin.json("digest", tmp_path / out)["digest"] for out in ("with", "without")}) == 1

@@ -5,11 +5,12 @@ import shlex
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from deltalake import DeltaTable, write_deltalake
+from deltalake import DeltaTable, Field, Schema, convert_to_deltalake, write_deltalake
 from harness import INPUT
-from index_workspace import ALL_LISTS, K, Workspace
+from index_workspace import ALL_LISTS, K, Workspace, add_folder, assert_joins_give
 from oracle import brute_force, make_table, read_rows, read_table, write_inputs
 from vectors import clustered
 
@@ -162,3 +163,41 @@ def test_every_query_gets_k_rows_after_other_rows_came_under_the_old_times(nearj
     join = ["join", "--queries", "queries.npy", "--base", "base.npy", "--out", "out", "-k", K]
     nearjoin.run(*join, "--index", "index", "--approx", "--nprobe", 1, cwd=tmp_path)
     assert read_table(tmp_path / "out").num_rows == 500 * K
+
+
+@pytest.mark.parametrize(("folder", "value"), [("NULL", "NULL"), ("", None)])
+def test_a_partition_value_that_becomes_or_ceases_to_be_null_is_a_change(work, folder, value):
+    """A folder's name means one thing in plain files, and another once a Delta log declares it."""
+    rows = make_table(clustered(600, 0.1, seed=1)[0])
+    rows = rows.set_column(1, "vector", rows["vector"].cast(pa.list_(pa.float32())))
+    add_folder(work, "region=eu", rows[:300])
+    add_folder(work, f"region={folder}", rows[300:])
+    work.build("--base-columns", "region")
+    convert_to_deltalake(
+        work.base, partition_by=Schema([Field("region", "string")]), partition_strategy="hive"
+    )
+    assert "has changed" in work.follow_hint(*ALL_LISTS, "--base-columns", "region")[0]
+    base = rows.append_column("region", [["eu"] * 300 + [value] * 300])
+    assert_joins_give(work, base, "--base-columns", "region", base_columns=["region"])
+
+
+def test_a_join_reads_the_base_for_a_column_that_no_index_can_carry(work):
+    base = make_table(clustered(500, 0.1, seed=1)[0], centroid=np.arange(500))
+    work.add("a", base)
+    work.build()
+    assert_joins_give(work, base, "--base-columns", "centroid", base_columns=["centroid"])
+
+
+def test_a_hint_names_the_cluster_of_the_join(work, start_cluster):
+    work.add_rows("a", 500)
+    cluster = start_cluster(1, "--threads", 1).file
+    assert f"--cluster {cluster}" in work.follow_hint("--cluster", cluster)[0]
+    work.assert_exact_with_all_lists("--cluster", cluster)
+
+
+def test_a_hint_leaves_a_long_filter_in_its_file(work, tmp_path):
+    work.add("a", make_table(clustered(500, 0.1, seed=1)[0]))
+    (tmp_path / "filter.sql").write_text(f"id NOT IN {tuple(range(1000, 31_000))}")
+    error = work.join("--base-where", f"@{tmp_path}/filter.sql", code=INPUT).stderr
+    assert "--base-where @FILE" in error
+    assert len(error) < 2000

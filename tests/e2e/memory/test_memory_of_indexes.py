@@ -166,3 +166,25 @@ def test_a_build_has_room_for_duckdbs_pages(nearjoin, tmp_path):
     run_within(nearjoin, 330, *index_of(tmp_path), "--threads", 2)
 
     assert read_table(tmp_path / "index").sort_by("id")["text"] == base["text"]
+
+
+def test_a_narrower_filter_on_long_text_that_the_join_does_not_carry(nearjoin, tmp_path):
+    base = make_table(noise(30_000, 128), text=texts(np.full(30_000, 8000)))
+    add(tmp_path, "a", base, group_rows=500)
+    nearjoin.run(*index_of(tmp_path), "--memory", "2G")
+    join = [word for word in join_of(tmp_path) if word not in ("--base-columns", "text")]
+    pq.write_table(queries := make_table(noise(20, 128, seed=1)), tmp_path / "queries.parquet")
+    run_within(nearjoin, 256, *join, "--base-where", "text IS NOT NULL", "--threads", 1)
+    assert read_rows(tmp_path / "out") == brute_force(queries, base, 3)
+
+
+def test_a_join_after_all_rows_of_a_large_run_have_moved(nearjoin, tmp_path):
+    add(tmp_path, "a", base := make_table(noise(3_000_000, 8)), group_rows=100_000)
+    index = [*index_of(tmp_path)[:-2], "--runs", 1, "--lists", 50, "--memory", "6G"]
+    nearjoin.run(*index)
+    (tmp_path / "base/a.parquet").rename(tmp_path / "base/b.parquet")
+    assert nearjoin.json(*index)["kept_rows"] == len(base)
+    join = [word for word in join_of(tmp_path) if word not in ("--base-columns", "text")]
+    pq.write_table(base[:1000], tmp_path / "queries.parquet")
+    run_within(nearjoin, 256, *join, "--approx", "--nprobe", 3, "--threads", 4)
+    assert [row[2] for row in read_rows(tmp_path / "out") if row[1] == 1] == list(range(1000))

@@ -78,29 +78,34 @@ def cached(minio, start_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("query", [0, 1])
-def test_a_small_batch_is_answered_from_the_codes(nearjoin, minio, cached, tmp_path, query):
+def test_a_small_batch_is_answered_from_the_base(nearjoin, minio, cached, tmp_path, query):
     put_table(minio, "one.parquet", one := stored(minio, "queries.parquet").slice(query, 1))
     report = nearjoin.json(
         "join", "--queries", f"{ROOT}/one.parquet", "--base", f"{ROOT}/items", "-k", 1, *cached
     )
     base = stored(minio, "items")
     assert read_rows(tmp_path / "out") == brute_force(one, base, 1)
-    assert report["bytes_from_cache"] + report["bytes_read"] < base["vector"].nbytes / 2
+    assert report["bytes_from_cache"] == 0
 
 
 @pytest.mark.parametrize(
     "options", [[], WITH_CONDITIONS, ["--approx", "--nprobe", 2]], ids=["exact", "conditions", "approx"]
 )
-def test_an_index_with_hidden_rows_serves_a_join_from_the_cache(nearjoin, minio, cached, tmp_path, options):
+def test_a_join_takes_no_row_from_that_index_or_its_cache(nearjoin, minio, cached, tmp_path, options):
     assert any("deletion_vector_" in key for key in keys_in(minio))
+    files = [key for key in keys_in(minio) if key.startswith("index/data/")]
+    assert files
+    for key in files:
+        minio.filesystem.delete_file(f"{BUCKET}/{key}")
     report = nearjoin.json(*JOIN, *options, *cached)
     assert read_rows(tmp_path / "out") == expected(minio, options)
-    assert report["bytes_from_cache"] > report["bytes_read"]
+    assert report["bytes_from_cache"] == 0
 
 
-def test_an_index_is_refreshed_and_cleaned(nearjoin, minio, tmp_path):
+def test_an_index_is_built_afresh_and_cleaned(nearjoin, minio, tmp_path):
     put_table(minio, "items/b.parquet", items(1000, 1))
-    assert nearjoin.json(*INDEX)["kept_rows"] == 260
+    report = nearjoin.json(*INDEX)
+    assert (report["kept_rows"], report["result_rows"]) == (0, len(stored(minio, "items")))
     nearjoin.run("clean", "--out", f"{ROOT}/index", "--retention", "0s", "--delete")
     nearjoin.run(*JOIN, *THROUGH_INDEX, "--out", tmp_path / "out")
     assert read_rows(tmp_path / "out") == expected(minio)
