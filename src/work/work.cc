@@ -520,6 +520,10 @@ Yield Work::CloseBlock(const Task& task, const Block& block, const Findings& fin
     yield.receipt.set_balance(-SumOfPositions(block.queries.positions()));
     yield.receipt.set_queries_cut_off(QueriesCutOff(plan_.spec(), block));
   }
+  // Each pass writes the rows of its own stripes, so these cancel out only if all go by the same deals.
+  const uint64_t handed_on = step.writes_result() && yield.make_product ? findings.Deals() : 0;
+  const uint64_t taken_over = step.kind() == Step::FETCH_COLUMNS ? findings.Deals() : 0;
+  yield.receipt.set_balance(yield.receipt.balance() + (handed_on - taken_over) * Hash(task.index()));
   return Keep(task, std::move(yield), findings);
 }
 
