@@ -37,7 +37,9 @@ class SavedWork : public testing::Test {
     return work().CloseBlock(TaskOf(kind), {queries_, Candidates::None(3)}, Dealt(deal)).receipt.balance();
   }
   bool FindsAnswers(uint64_t deal) {
-    return work().SelectStored(TaskOf(Step::SCORE), SelectRange(Selection::ROWS), Dealt(deal).Deals()).has_value();
+    return work()
+        .SelectStored(TaskOf(Step::SCORE), SelectRange(Selection::ROWS), Dealt(deal).Deals())
+        .has_value();
   }
 
   Plan plan_;
@@ -64,7 +66,8 @@ TEST_F(SavedWork, PartsOfTwoDealsDoNotBalance) {
 TEST_F(SavedWork, AWaypointIsFoundOnlyWithTheSameRowsInEachStripe) {
   plan_.mutable_layout()->set_exchanges_base(true);
   const auto url_with = [&](uint32_t runs) {
-    const Findings findings{.base_deal = std::make_shared<Deal>(Deal::Make({{5, 5, 5, 5}, {1, 2, 3, 4}}, 2, runs))};
+    const Findings findings{.base_deal =
+                                std::make_shared<Deal>(Deal::Make({{5, 5, 5, 5}, {1, 2, 3, 4}}, 2, runs))};
     return work().WaypointUrl(plan_.steps(1), *MakePartition(plan_, findings), queries_);
   };
   EXPECT_EQ(url_with(1), url_with(1));
