@@ -225,15 +225,15 @@ TEST(Sieve, KeepsToConditionsAndGroups) {
 TEST(Sieve, TakesNoFloorFromACappedRowThatIsBarred) {
   for (const Metric metric : cases::kMetrics) {
     constexpr uint32_t kRows = 3000;
-    Listed listed(Shape::kNoise, kRows, 192, metric);
-    HitsByQuery expected = AllPairs(listed, listed.SearchFor(kRows, kMargin));
-    const Hits best = brute_force::Find(listed.input, listed.SearchFor(10, std::nullopt));
+    Listed listed(Shape::kNoise, kRows, 192, metric, /*is_double=*/false, /*asking=*/150);
+    HitsByQuery expected = AllPairs(listed, listed.SearchFor(kRows, 0));
+    const Hits best = brute_force::Find(listed.input, listed.SearchFor(4, std::nullopt));
     std::vector<MeritRange> barred(expected.size());
     for (size_t query = 0; query < expected.size(); ++query) {
       barred[query] = {best.merits[best.offsets[query + 1] - 1], INFINITY};
       std::erase_if(expected[query], [&](const Hit& hit) { return hit.uncapped >= barred[query].least; });
     }
-    Search search = listed.SearchFor(1, kMargin);
+    Search search = listed.SearchFor(1, 0);
     search.condition.barred = {barred.data(), 1};
     KeepBest(search.k, listed.input.row_before, expected);
     ExpectOnEveryTarget(listed, search, expected);
