@@ -117,7 +117,7 @@ Pinned seeds leave out every draw that was added since, and fail if their jobs c
 | The 624 cases of known faults | `c1c348c` | 622 passed. Two fail for [links to inputs](bugs/links-and-chmod-of-inputs.md) |
 | The same, at a load of over 100 on 32 cores | `9d7df80` | 619 passed. Three more ran out of time, one of them a control without its trigger |
 | `make demo`, and `pip install`, from a clean clone | `9d7df80` | Passed |
-| An independent record of 2,539 jobs under kills, pauses and cuts | `b6b23a9` | No wrong row, lost accepted job or second ending. Four jobs got [a new turn from a second command](../docs/known-issues.md) |
+| An independent record of 2,539 jobs under kills, pauses and cuts | `b6b23a9` | No wrong row, lost accepted job or second ending. Four jobs got [a new turn from a second command](bugs/second-command-gave-a-job-its-place.md) |
 | Another, of 1,171 jobs | `9d7df80` | No promise broken |
 
 Each independent test of the last fixes still found new bugs, in ever rarer cases, and many came from the fix before. No independent test has tried `f443722`.
