@@ -86,7 +86,10 @@ def borrow(
             )
         state = options.get("state")
         if state is None:
-            state = stack.enter_context(temporary_folder(served[0] if served else None)).url("state")
+            # Hidden, since the folder that is served may be a table.
+            folder = temporary_folder(served[0] if served else None, for_cluster=True, prefix=".nearjoin-")
+            state = stack.enter_context(folder).url("state")
+        (state,) = _absolute(state)
         address = f"{host}:{port}"
         private = Path(stack.enter_context(temporary_folder(None)).folder)
         run(["credentials"], {"out": private, "address": address})
@@ -114,7 +117,10 @@ def borrow(
 def _absolute(places: Locations) -> list[str]:
     """A task starts in another folder than the caller's."""
     texts = [os.fspath(place) for place in ([places] if isinstance(places, str | os.PathLike) else places)]
-    return [text if "://" in text or not text else str(Path(text).absolute()) for text in texts]
+    return [
+        text if "://" in text or text.startswith("file:/") or not text else str(Path(text).absolute())
+        for text in texts
+    ]
 
 
 @contextmanager

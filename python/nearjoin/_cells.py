@@ -14,13 +14,23 @@ SEQUENCES = (list, tuple, set, frozenset, ValuesView)
 PLAIN_TYPES = {int, float, str, bytes, bool, type(None), np.float32, np.float64, np.int8, np.uint8}
 
 
-def unmasked(values: Any) -> Any:
+def unmasked(values: Any, missing: Any = np.nan) -> Any:
     """A masked value in a matrix or its rows is a missing one, whatever lies under the mask."""
     if isinstance(values, list | tuple) and not set(map(type, values)) <= PLAIN_TYPES:
-        return list(map(unmasked, values))
+        return [unmasked(each, missing) for each in values]
     if not isinstance(values, np.ma.MaskedArray):
         return values
-    return np.where(values.mask, np.nan, values.data) if np.ma.is_masked(values) else values.data
+    if values is np.ma.masked:
+        return missing
+    return np.where(values.mask, missing, values.data) if np.ma.is_masked(values) else values.data
+
+
+def with_null_integers(values: Any, matrix: np.ndarray) -> pa.Array | None:
+    """The rows, if `matrix` has floats only because of a mask. Its integers may stand for other values."""
+    if matrix.dtype.kind != "f" or (integers := np.asarray(unmasked(values, False))).dtype.kind not in "iu":
+        return None
+    flat = pa.array(integers.reshape(-1), mask=np.isnan(matrix).reshape(-1))
+    return pa.FixedSizeListArray.from_arrays(flat, matrix.shape[1])
 
 
 def slicer(column: Any) -> Callable[[slice], pa.Array | pa.ChunkedArray]:

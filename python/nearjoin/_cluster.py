@@ -1,6 +1,5 @@
 """Jobs that outlive the call, and a cluster to try them on."""
 
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -16,6 +15,7 @@ from nearjoin._lifetime import if_python_ends
 from nearjoin._options import ClientOptions, JoinOptions, Location, Locations
 from nearjoin._process import run
 from nearjoin._result import Result
+from nearjoin._storage import private_folder
 
 
 @checked
@@ -33,9 +33,9 @@ def submit(
 
     An Iceberg table gets the result only in `wait`.
     """
-    for_iceberg = iceberg.arguments() if (iceberg := as_output(out, options)) else {}
-    places = {"queries": queries, "base": base, "exclude": exclude, "out": out, "cluster": cluster}
-    arguments = locate_stored({**places, **options}) | for_iceberg
+    tables = {"queries": queries, "base": base, "exclude": exclude}
+    for_iceberg = iceberg.arguments(tables) if (iceberg := as_output(out, options)) else {}
+    arguments = locate_stored({**tables, "out": out, "cluster": cluster, **options}) | for_iceberg
     return str(run(["join", "-k", str(k), "--detach"], arguments)["job_id"])
 
 
@@ -83,7 +83,7 @@ def local_cluster(
     """Runs a coordinator and `workers` processes on this machine, and gives what to pass as `cluster`."""
     stop_and_remove = '"$0" cluster down --dir "$1"; rm -rf -- "$1"'
     with (
-        tempfile.TemporaryDirectory(prefix="nearjoin-cluster-") as folder,
+        private_folder("nearjoin-cluster-") as folder,
         if_python_ends("/bin/sh", "-c", stop_and_remove, str(nearjoin_engine.program()), folder),
     ):
         machine = {"threads": threads, "memory": memory, "scratch": scratch, "scratch_size": scratch_size}

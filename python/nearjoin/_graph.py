@@ -10,8 +10,10 @@ from nearjoin._errors import UsageError
 
 
 def as_stored(rows: pa.Table) -> pa.Table:
-    """With UUIDs as their bytes, since Arrow neither sorts nor hashes an extension type."""
-    return rows.cast(pa.schema(f.with_type(getattr(f.type, "storage_type", f.type)) for f in rows.schema))
+    """With UUIDs as their bytes and categories as their values, which Arrow can sort and hash."""
+    for inner in ("value_type", "storage_type"):
+        rows = rows.cast(pa.schema(f.with_type(getattr(f.type, inner, f.type)) for f in rows.schema))
+    return rows
 
 
 def find_groups(edges: pa.Table) -> pa.Table:

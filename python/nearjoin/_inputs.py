@@ -9,13 +9,13 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 import pyarrow as pa
 
-from nearjoin._cells import unmasked
+from nearjoin._cells import unmasked, with_null_integers
 from nearjoin._copies import Copy, write_copy
 from nearjoin._errors import Error, InputError, UsageError
 from nearjoin._frames import CONVERSION_ERRORS, align_dims, in_pieces, is_pandas, read_frame
 from nearjoin._iceberg.places import is_read_in_place, s3_environment
 from nearjoin._options import Locations, as_arguments, is_stored
-from nearjoin._row_numbers import find_numbering, have_same_start
+from nearjoin._row_numbers import PREFIXES, find_numbering, have_same_start
 from nearjoin._storage import HandOverFolder
 from nearjoin._streams import delta_location, is_instance, is_query, open_stream, select_from_delta
 
@@ -42,8 +42,6 @@ class Scan(Protocol):
 TableLike = Locations | ArrowStream | HasSchema | Scan | ArrayLike | Sequence[Sequence[float]]
 """Paths, globs or URLs; another library's table; or a matrix with one vector in each row."""
 
-PREFIXES = {"queries": "query_", "base": "base_"}  # Of the options that apply to one table.
-
 TABLES = ("queries", "base", "exclude")
 
 PAIR_COLUMNS = ("query_id", "base_id")
@@ -58,7 +56,7 @@ class HandedOver(NamedTuple):
 
 def hand_over(arguments: Mapping[str, Any], folder: HandOverFolder) -> HandedOver:
     arguments = {**arguments, "queries": align_dims(arguments["queries"], arguments["base"])}
-    given, arguments = arguments, _locate(arguments)
+    given, (arguments, on_s3) = arguments, _locate(arguments)
     if isinstance(arguments.get("exclude"), list | tuple) and is_stored(arguments["exclude"]):
         raise UsageError("exclude is one table, not a list of paths", "pass their folder, or a glob")
     names = [*PREFIXES, *(["exclude"] if arguments.get("exclude") is not None else [])]
@@ -71,41 +69,47 @@ def hand_over(arguments: Mapping[str, Any], folder: HandOverFolder) -> HandedOve
             with _reading(name):
                 rows = _read_pairs(arguments[name]) if name == "exclude" else _read(arguments, name)
                 copies[name] = write_copy(rows, name, folder)
-    share_rows = _require_shared_ids(arguments, {name: copies[name] for name in PREFIXES if name in copies})
+            _refuse_spent_stream(arguments, name, copies[name])
+    share_rows = _require_shared_ids(
+        arguments, {name: copies[name] for name in PREFIXES if name in copies}, given, on_s3
+    )
     urls = {name: copy.url for name, copy in copies.items()}
     row_counts = {name: copy.rows for name, copy in copies.items()}
-    arguments |= _reach_s3(given | urls)
+    arguments |= _reach_s3(given | urls, on_s3)
     return HandedOver(arguments | urls, {url: name for name, url in urls.items()}, share_rows, row_counts)
 
 
 def locate_stored(arguments: Mapping[str, Any]) -> dict[str, Any]:
     """The same for an index, or a job that outlives the call, which no temporary copy can serve."""
-    located = _locate(arguments)
+    located, on_s3 = _locate(arguments)
     for name in TABLES:
         if located.get(name) is not None and not is_stored(located[name]):
             raise TypeError(f"{name} must be a stored table here, not {type(located[name]).__name__}")
-    _require_shared_ids(located, {})
-    return located | _reach_s3(arguments)
+    _require_shared_ids(located, {}, arguments, on_s3)
+    return located | _reach_s3(arguments, on_s3)
 
 
-def _locate(arguments: Mapping[str, Any]) -> dict[str, Any]:
-    """Names the tables that the program reads in place."""
-    located = dict(arguments)
+def _locate(arguments: Mapping[str, Any]) -> tuple[dict[str, Any], list[Any]]:
+    """Names the tables that the program reads in place. Also gives the Iceberg tables with files on S3."""
+    located, on_s3 = dict(arguments) | _read_filters(arguments), []
     for name in PREFIXES.keys() & arguments.keys():
-        located |= _locate_delta_table(arguments, name) | _read_filter(arguments, name)
+        located |= _locate_delta_table(arguments, name)
     for name in TABLES:
         if is_read_in_place(arguments.get(name)):
-            located |= _plan_iceberg_scan(located, name)
-    return located
+            options, has_files_on_s3 = _plan_iceberg_scan(located, name)
+            located |= options
+            if has_files_on_s3:
+                on_s3.append(arguments[name])
+    return located, on_s3
 
 
-def _reach_s3(arguments: Mapping[str, Any]) -> dict[str, object]:
+def _reach_s3(arguments: Mapping[str, Any], on_s3: list[Any]) -> dict[str, object]:
     """A cluster's nodes have their own settings."""
     tables = [arguments.get(name) for name in (*TABLES, "out", "index")]
-    return {"environment": s3_environment(tables)} if arguments.get("cluster") is None else {}
+    return {"environment": s3_environment(tables, on_s3)} if arguments.get("cluster") is None else {}
 
 
-def _plan_iceberg_scan(arguments: Mapping[str, Any], name: str) -> dict[str, object]:
+def _plan_iceberg_scan(arguments: Mapping[str, Any], name: str) -> tuple[dict[str, object], bool]:
     from nearjoin._iceberg.reading import plan_scan
 
     prefix = PREFIXES.get(name, f"{name}_")
@@ -120,7 +124,14 @@ def _plan_iceberg_scan(arguments: Mapping[str, Any], name: str) -> dict[str, obj
             )
         own = arguments.get(prefix + "where")
         located["where"] = scan.condition if own is None else f"({scan.condition}) AND ({own})"
-    return {name: scan.place} | {prefix + option: value for option, value in located.items()}
+    for option, column in scan.unselected.items() if name in PREFIXES else ():
+        if not (arguments.get(option) or arguments.get(prefix + option)):
+            raise UsageError(
+                f"the scan of {name} does not select {column!r}, but filters by it",
+                f"name the column that you mean as {prefix}{option}",
+            )
+    options = {prefix + option: value for option, value in located.items()}
+    return {name: scan.place, **options}, scan.has_files_on_s3
 
 
 def _locate_delta_table(arguments: Mapping[str, Any], name: str) -> dict[str, object]:
@@ -134,13 +145,14 @@ def _locate_delta_table(arguments: Mapping[str, Any], name: str) -> dict[str, ob
     return {version: None} if place is None else {name: place, version: table.version()}
 
 
-def _read_filter(arguments: Mapping[str, Any], name: str) -> dict[str, object]:
-    """Only the text of a filter in a file tells which columns the job reads."""
-    where = arguments.get(option := PREFIXES[name] + "where")
-    if isinstance(where, str) and where.startswith("@"):
-        with suppress(OSError, ValueError):  # The program names the cause.
-            return {option: Path(where[1:]).read_bytes().decode("utf-8-sig").strip() or where}
-    return {}
+def _read_filters(arguments: Mapping[str, Any]) -> dict[str, str]:
+    """Only the text of a condition in a file tells which columns the job reads."""
+    texts = {}
+    for option, where in arguments.items():
+        if option.endswith("where") and isinstance(where, str) and where.startswith("@"):
+            with suppress(OSError, ValueError):  # The program names the cause.
+                texts[option] = Path(where[1:]).read_bytes().decode("utf-8-sig").strip() or where
+    return texts
 
 
 def _id_rule(arguments: Mapping[str, Any], name: str) -> tuple[str, bool]:
@@ -186,7 +198,9 @@ def _read(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.nd
     table = arguments[name]
     if is_pandas(table):
         return read_frame(table, name, *_id_rule(arguments, name), _column_options(arguments))
-    if (pieces := open_stream(table, _column_options(arguments))) is not None:
+    if (
+        pieces := open_stream(table, _column_options(arguments), bool(arguments.get("vector_type")))
+    ) is not None:
         return pieces
     if not (isinstance(table, list | tuple) or hasattr(table, "__array__")):
         advice = _advice(table, name)
@@ -195,6 +209,8 @@ def _read(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.nd
         )
     if str(getattr(table, "dtype", None)) == "torch.bfloat16":  # NumPy has no such type.
         table = table.float()
+    if isinstance(table, list | tuple) and any(isinstance(row, bytes) for row in table):
+        raise InputError(f"{name} is a list of bytes", f"pass pyarrow.array({name}), with a vector_type")
     matrix = np.asarray(unmasked(table))
     if matrix.ndim == 3 and matrix.shape[1] == 1:  # Each row has kept its batch axis.
         matrix = matrix[:, 0]
@@ -203,7 +219,18 @@ def _read(arguments: Mapping[str, Any], name: str) -> Iterator[pa.Table] | np.nd
             f"{name} has shape {matrix.shape} and type {matrix.dtype}, not one vector in each row",
             "use numpy.stack for an array of arrays, and reshape(1, -1) for a single vector",
         )
+    if arguments.get("vector_type") and (vectors := with_null_integers(table, matrix)) is not None:
+        return iter([pa.table({"vector": vectors})])
     return matrix
+
+
+def _refuse_spent_stream(arguments: Mapping[str, Any], name: str, copy: Copy) -> None:
+    may_be_empty = name != "exclude" and arguments.get("allow_empty")
+    if isinstance(arguments[name], pa.RecordBatchReader) and copy.rows == 0 and not may_be_empty:
+        raise InputError(
+            f"the stream of {name} gave no rows: it is empty, has been read, or was closed by a later query",
+            "give each DuckDB stream its own cursor(); if it may be empty, pass a table or a relation",
+        )
 
 
 def _read_pairs(pairs: Any) -> Iterator[pa.Table]:
@@ -230,7 +257,9 @@ def _advice(table: object, name: str) -> str:
     return "write it as Parquet first"
 
 
-def _require_shared_ids(arguments: Mapping[str, Any], copies: Mapping[str, Copy]) -> bool:
+def _require_shared_ids(
+    arguments: dict[str, Any], copies: Mapping[str, Copy], given: Mapping[str, Any], on_s3: list[Any]
+) -> bool:
     """Refuses exclude_self on row numbers of unrelated tables. True if they are known to be related."""
     is_read_alike = _id_rule(arguments, "queries") == _id_rule(arguments, "base")
     if is_read_alike and "queries" in copies and copies["queries"] is copies.get("base"):
@@ -242,7 +271,10 @@ def _require_shared_ids(arguments: Mapping[str, Any], copies: Mapping[str, Copy]
     is_one_version = has_same_files and arguments.get("query_version") == arguments.get("base_version")
     if is_one_version and is_read_alike and not copies and tables["queries"] == tables["base"]:
         return True
-    found = dict(zip(tables, find_numbering(tables, arguments), strict=True))
+    found = {
+        name: find_numbering(table, PREFIXES[name], arguments, s3_environment([given[name]], on_s3))
+        for name, table in tables.items()
+    }
     if any(each.is_empty for each in found.values()):
         return False
     numbered = [name for name in tables if _id_rule(arguments, name)[1] or found[name].by_position]
@@ -259,4 +291,8 @@ def _require_shared_ids(arguments: Mapping[str, Any], copies: Mapping[str, Copy]
             'give both tables ids: with rows = pandas.DataFrame(matrix).rename_axis("id"), '
             "join rows.iloc[100:200] with rows",
         )
+    for name, prefix in PREFIXES.items():
+        # A job that names the column is refused where it would go by row numbers.
+        if found[name].by_position is None and not numbered:
+            arguments[prefix + "id_column"] = _id_rule(arguments, name)[0]
     return bool(numbered)

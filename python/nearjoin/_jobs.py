@@ -1,6 +1,7 @@
 """Jobs that return once they have committed."""
 
 import re
+from contextlib import ExitStack
 from dataclasses import dataclass, field
 from typing import Unpack
 
@@ -11,7 +12,7 @@ from nearjoin._iceberg.places import IcebergTable
 from nearjoin._inputs import HasSchema, Scan, TableLike, hand_over, locate_stored
 from nearjoin._options import IndexOptions, JoinOptions, Location, Locations
 from nearjoin._output import Output
-from nearjoin._process import Report, run
+from nearjoin._process import NOTE_OF_EXIT, NOTE_OF_OFFER, Report, if_interrupted, run
 from nearjoin._result import Inputs, Result
 from nearjoin._storage import can_be_scratch, temporary_folder
 
@@ -59,8 +60,8 @@ def join(
     tables = {"queries": queries, "base": base, "exclude": exclude}
     scratch = options.pop("scratch", None)
     iceberg = as_output(out, options)
-    for_iceberg = iceberg.arguments() if iceberg else {}
-    with temporary_folder(scratch) as folder:
+    for_iceberg = iceberg.arguments(tables) if iceberg else {}
+    with ExitStack() as after_the_job, temporary_folder(scratch, for_cluster=cluster is not None) as folder:
         if cluster is None and scratch is not None and can_be_scratch(folder, options.get("scratch_size")):
             options["scratch"] = scratch
         target = out if out is not None else folder.url("result.parquet")
@@ -73,20 +74,24 @@ def join(
         try:
             report = run(["join", "-k", str(k)], arguments, progress, copies)
         except Error as error:
+            if iceberg and error.job_id:
+                iceberg.tidy(for_iceberg["partition"])
             stand_ins = [folder.url(""), *copies.values()]
             is_unreachable = re.search("serve|exist|found|denied|No such", error.message)
             if cluster is not None and is_unreachable and any(name in error.message for name in stand_ins):
                 error.add_note(
-                    "Tables in memory go through a folder: pass a `scratch` that the cluster serves."
+                    "Tables in memory go through a folder: pass a `scratch` that the cluster serves, "
+                    "and whose group has the cluster's user."
                 )
             if "was used before" in error.message and (copies or out is None):
                 error.add_note("A retry also needs an `out`, and the same rows in its tables in memory.")
             raise
+        after_the_job.enter_context(if_interrupted(NOTE_OF_OFFER if iceberg else NOTE_OF_EXIT[0]))
         inputs = Inputs(share_rows, row_counts)
         if out is None:
             unstored = dict.fromkeys(["out", "version", "skipped_list"])
             return Result(report | unstored, Output(report).read(), inputs)
-    return Result(*iceberg.commit(report), inputs) if iceberg else Result(report, inputs=inputs)
+        return Result(*iceberg.commit(report), inputs) if iceberg else Result(report, inputs=inputs)
 
 
 @checked

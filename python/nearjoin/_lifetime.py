@@ -8,7 +8,8 @@ from contextlib import contextmanager
 from typing import IO
 
 # The pipe closes when Python ends. The pause lets the program, which stops at that moment, finish writing.
-WAIT_THEN_RUN = 'read -r nothing; sleep 1; exec "$@"'
+# Where sh is bash, TMOUT would end the read too.
+WAIT_THEN_RUN = 'unset TMOUT; read -r nothing; sleep 1; exec "$@"'
 
 _PIPES: set[IO[bytes] | socket.socket] = set()
 

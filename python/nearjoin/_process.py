@@ -29,6 +29,7 @@ NOTE_OF_EXIT = {
     4: "the cluster or the store could not be reached, so the job was not cancelled, and may still commit",
 }
 """Of a program that was told to stop its job."""
+NOTE_OF_OFFER = "the job was not cancelled, but is committed only if you wait for it, or repeat its job_id"
 LONGEST_TEXT = 30_000  # In characters, which take up to four bytes.
 BORROWED: set[str] = set()
 """The clusters that end with this process. A client that outlived one would keep trying to cancel its job."""
@@ -39,6 +40,7 @@ def run(
     options: Mapping[str, object],
     progress: bool = False,
     copies: Mapping[str, str] | None = None,
+    stdin: int = subprocess.DEVNULL,
 ) -> Report:
     """`copies` has the caller's name for each file that stands in for a table.
 
@@ -53,7 +55,7 @@ def run(
         argv = [str(nearjoin_engine.program()), *command, *as_arguments(passed), "--json"]
         process = subprocess.Popen(
             argv,
-            stdin=subprocess.DEVNULL,
+            stdin=stdin,
             stdout=output,
             stderr=subprocess.PIPE,
             errors="replace",
@@ -68,8 +70,7 @@ def run(
             except BaseException as interruption:
                 _stop(process)
                 if command[0] in ("join", "index") and (note := NOTE_OF_EXIT.get(process.returncode)):
-                    interruption.add_note(note)
-                    LOGGER.warning(note)
+                    _tell(interruption, NOTE_OF_OFFER if "out_table" in options else note)
                 raise
         output.seek(0)
         text = output.read()
@@ -85,6 +86,22 @@ def run(
             '16-bit integers were read as numbers; if they hold bfloat16, pass vector_type="bfloat16"'
         )
     return report
+
+
+@contextmanager
+def if_interrupted(note: str) -> Iterator[None]:
+    """For steps in which Ctrl-C no longer cancels the job."""
+    try:
+        yield
+    except (KeyboardInterrupt, SystemExit) as interruption:
+        if not hasattr(interruption, "__notes__"):
+            _tell(interruption, note)
+        raise
+
+
+def _tell(interruption: BaseException, note: str) -> None:
+    interruption.add_note(note)
+    LOGGER.warning(note)
 
 
 @contextmanager

@@ -13,6 +13,7 @@ from nearjoin._graph import as_stored, both_ways, find_groups, find_places, to_d
 from nearjoin._output import NOTES, Notes, Output
 from nearjoin._process import LOGGER, Report
 from nearjoin._row_numbers import are_same_paths
+from nearjoin._storage import keep_after_the_cluster
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -46,6 +47,8 @@ class Result:
     ) -> None:
         self.report = report
         """Timings, counts and the measured recall, as `nearjoin join --json` prints them."""
+        if skipped := report.get("skipped_list"):
+            keep_after_the_cluster(skipped)
         self._inputs = inputs or Inputs()
         self._stored = stored or Output(report)
 

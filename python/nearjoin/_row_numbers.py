@@ -3,14 +3,11 @@
 import glob
 import math
 import os
-import re
 import zlib
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from contextlib import suppress
 from operator import ne
 from typing import Any, NamedTuple, TypeAlias
-from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
@@ -23,46 +20,38 @@ from nearjoin._copies import BATCH_ROWS, Copy, in_batches
 from nearjoin._errors import Error
 from nearjoin._options import Locations
 from nearjoin._process import run
-from nearjoin._storage import S3_SCHEME, open_url
+from nearjoin._storage import open_url, plain_url
 
 Batch: TypeAlias = pa.RecordBatch | np.ndarray
 NOT_READABLE = (OSError, ValueError, pa.ArrowException)  # The program names the cause, or reads it after all.
-OTHER_S3_SCHEMES = re.compile(r"^s3[an]://")
-FILE_SCHEME = re.compile(r"^file:(//(localhost)?)?(?=/)", re.IGNORECASE)
-READING_OPTION = re.compile(
-    r"(query_|base_)?(id_column|vector_column|row_ids|version|where|scan|listing)|invalid|vector_type|use_dims|metric"
-)
+PREFIXES = {"queries": "query_", "base": "base_"}  # Of the options that apply to one table.
+OPTIONS_OF_ONE = ("id_column", "vector_column", "row_ids", "version", "where", "scan", "listing")
+OPTIONS_OF_BOTH = ("id_column", "vector_column", "row_ids", "invalid", "vector_type", "use_dims", "metric")
 BINARY_TYPES = {kind.id for kind in (pa.binary(), pa.large_binary(), pa.binary_view(), pa.binary(1))}
 ROOM_FOR_ANY_JOB = {"workers": 1000, "memory": "1T", "scratch_size": 0}
 
 
 class Numbering(NamedTuple):
-    by_position: bool
+    by_position: bool | None  # None if this machine cannot open the table.
     version: int | None  # Of a Delta or Iceberg table.
     is_empty: bool = False
 
 
-def find_numbering(tables: Mapping[str, Copy | Locations], options: Mapping[str, Any]) -> list[Numbering]:
-    """Of the queries and the base, as the program finds them with the `options` of a join."""
-    places = {name: table.url if isinstance(table, Copy) else table for name, table in tables.items()}
-    reading = {key: value for key, value in options.items() if READING_OPTION.fullmatch(key)}
-    if not all(isinstance(table, Copy) for table in tables.values()):
-        # The job itself names the cause, unless its cluster reaches what this machine cannot.
-        with suppress(Error):
-            found = run(["explain"], {**places, **reading, **ROOM_FOR_ANY_JOB})
-            return [
-                Numbering(not each["has_ids"], each["version"], each["is_empty"])
-                for each in (found["query_table"], found["base_table"])
-            ]
-    return [
-        Numbering(
-            table.has_only_vectors
-            if isinstance(table, Copy)
-            else _paths(table)[0].endswith((".npy", ".fvecs")),
-            options.get(version),
+def find_numbering(
+    table: Copy | Locations, prefix: str, options: Mapping[str, Any], environment: Mapping[str, str]
+) -> Numbering:
+    """As the program finds it with the `options` of a join. Each table may have its own way to S3."""
+    if isinstance(table, Copy):
+        return Numbering(table.has_only_vectors, None, table.rows == 0)
+    alone = {side + key: options.get(prefix + key) for side in PREFIXES.values() for key in OPTIONS_OF_ONE}
+    alone |= {key: options.get(key) for key in OPTIONS_OF_BOTH} | dict.fromkeys(PREFIXES, table)
+    try:
+        found = run(["explain"], {**alone, **ROOM_FOR_ANY_JOB, "environment": environment})["base_table"]
+    except Error:  # The job itself names the cause, unless its cluster reaches what this machine cannot.
+        return Numbering(
+            _paths(table)[0].endswith((".npy", ".fvecs")) or None, options.get(prefix + "version")
         )
-        for table, version in zip(tables.values(), ("query_version", "base_version"), strict=True)
-    ]
+    return Numbering(not found["has_ids"], found["version"], found["is_empty"])
 
 
 def are_same_paths(one: Locations, other: Locations) -> bool:
@@ -83,9 +72,7 @@ def have_same_start(one: Copy | Locations, other: Copy | Locations, may_be_binar
 
 def _paths(table: Locations) -> list[str]:
     places = [table] if isinstance(table, str | os.PathLike) else table
-    urls = (OTHER_S3_SCHEMES.sub(S3_SCHEME, os.fsdecode(place)) for place in places)
-    paths = (unquote(FILE_SCHEME.sub("", url)) if FILE_SCHEME.match(url) else url for url in urls)
-    return [path if "://" in path else os.path.realpath(path) for path in paths]
+    return [path if "://" in path else os.path.realpath(path) for path in map(plain_url, places)]
 
 
 def _files(path: str) -> list[str]:

@@ -3,29 +3,42 @@
 import hashlib
 import os
 import re
+import shutil
 import subprocess
 import tempfile
 import uuid
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from urllib.parse import urlsplit
+from urllib.parse import unquote, urlsplit
 from urllib.request import getproxies, proxy_bypass
 
 import pyarrow as pa
 from pyarrow import fs
 
+import nearjoin_engine
 from nearjoin._errors import Error, InputError, UnavailableError
-from nearjoin._lifetime import if_python_ends
+from nearjoin._lifetime import if_python_ends, kept_from_forks
 from nearjoin._options import Location
 from nearjoin._process import LOGGER, run
 
 S3_SCHEME = "s3://"
+OTHER_S3_SCHEMES = re.compile(r"^s3[an]://")
+FILE_SCHEME = re.compile(r"^file:(//(localhost)?)?(?=/)", re.IGNORECASE)
 # Curl's codes 60 and 77 are about certificates.
 PASSING_FAULT = re.compile(
     r"AWS Error (NETWORK_CONNECTION(?!.*curlCode: (60|77),)|INTERNAL_FAILURE|REQUEST_TIMEOUT"
     r"|SERVICE_UNAVAILABLE|SLOW_DOWN|THROTTLING|UNKNOWN \(HTTP status (408|429|5))"
 )
+
+_REPORTED: set[str] = set()
+
+
+def plain_url(place: Location) -> str:
+    """A path, or an s3:// URL."""
+    url = OTHER_S3_SCHEMES.sub(S3_SCHEME, os.fsdecode(place))
+    return unquote(FILE_SCHEME.sub("", url)) if FILE_SCHEME.match(url) else url
 
 
 def open_url(url: str) -> tuple[fs.FileSystem, str]:
@@ -66,13 +79,9 @@ class HandOverFolder:
 
     @contextmanager
     def create(self, name: str) -> Iterator[pa.NativeFile]:
-        try:
-            with self.filesystem.open_output_stream(f"{self.folder}/{name}") as sink:
-                yield sink
-        except OSError as error:
-            if not self.scheme or "AWS Error" not in str(error):
-                raise
-            raise store_error(f"write {self.url(name)}", error) from error
+        path = f"{self.folder}/{name}"
+        with _upload(self.url(name)) if self.scheme else self.filesystem.open_output_stream(path) as sink:
+            yield sink
 
     def digest(self) -> str:
         """Of the files that it holds, in the order of their names."""
@@ -89,6 +98,28 @@ class HandOverFolder:
         return digest.hexdigest()
 
 
+@contextmanager
+def _upload(url: str) -> Iterator[pa.NativeFile]:
+    """Through the program, which asks for any encryption."""
+    source, sink = os.pipe()
+
+    def put() -> None:
+        try:
+            run(["s3-put"], {"url": url}, stdin=source)
+        finally:
+            os.close(source)
+
+    with ThreadPoolExecutor(1) as thread:
+        stored = thread.submit(put)
+        try:
+            with open(sink, "wb") as pipe, kept_from_forks(pipe):
+                yield pa.PythonFile(pipe, "w")
+        except BrokenPipeError:
+            stored.result()  # It has the cause.
+            raise
+    stored.result()
+
+
 def can_be_scratch(hand_over: HandOverFolder, size: int | str | None) -> bool:
     """S3 cannot. A folder in memory is the quickest for handing over, but has no room unless given a size."""
     if hand_over.scheme:
@@ -97,24 +128,65 @@ def can_be_scratch(hand_over: HandOverFolder, size: int | str | None) -> bool:
     return size is not None or kind not in ("tmpfs", "ramfs")
 
 
+def keep_after_the_cluster(url: str) -> None:
+    """A folder that a report names stays when the temporary one around it goes."""
+    _REPORTED.add(url if url.startswith(S3_SCHEME) else os.path.realpath(url))
+
+
+def _reported_in(folder: str) -> list[str]:
+    return [url for url in _REPORTED.copy() if f"{url}/".startswith(f"{folder}/")]
+
+
 @contextmanager
-def temporary_folder(parent: Location | None) -> Iterator[HandOverFolder]:
-    """Below `parent`, or else in the system's place for temporary files."""
-    if not (isinstance(parent, str) and parent.startswith(S3_SCHEME)):
-        with (
-            tempfile.TemporaryDirectory(prefix="nearjoin-", dir=parent) as folder,
-            if_python_ends("rm", "-rf", "--", os.path.abspath(folder)),
-        ):
-            if parent is not None:  # A cluster may run as another user: let in whoever `parent` lets in.
-                os.chmod(folder, os.stat(parent).st_mode)
-            yield HandOverFolder(fs.LocalFileSystem(), os.path.abspath(folder))
-        return
-    bucket, folder = open_url(f"{parent.rstrip('/')}/nearjoin-{uuid.uuid4().hex}")
+def private_folder(prefix: str, parent: str | None = None) -> Iterator[str]:
+    folder = os.path.abspath(tempfile.mkdtemp(prefix=prefix, dir=parent))
     try:
-        yield HandOverFolder(bucket, folder, S3_SCHEME)
+        yield folder
     finally:
+        with _removing(folder):
+            _remove(os.path.realpath(folder))
+
+
+def _remove(path: str) -> None:
+    if os.path.islink(path) or not os.path.isdir(path):
+        os.unlink(path)
+    elif not _reported_in(path):
+        shutil.rmtree(path, ignore_errors=True)  # A cluster may be deleting its own files there.
+        if os.path.exists(path):
+            shutil.rmtree(path)
+    elif path not in _REPORTED:
+        for name in os.listdir(path):
+            _remove(f"{path}/{name}")
+
+
+@contextmanager
+def _removing(url: str) -> Iterator[None]:
+    try:
+        with suppress(FileNotFoundError):
+            yield
+    except (OSError, Error) as error:  # It must not hide how the job ended.
+        LOGGER.warning("cannot remove %s: %s", url, error)
+
+
+@contextmanager
+def temporary_folder(
+    parent: Location | None, *, for_cluster: bool = False, prefix: str = "nearjoin-"
+) -> Iterator[HandOverFolder]:
+    """Below `parent`, or else in the system's place for temporary files."""
+    place = None if parent is None else plain_url(parent)
+    if place is None or not place.startswith(S3_SCHEME):
+        with private_folder(prefix, place) as folder, if_python_ends("rm", "-rf", "--", folder):
+            if for_cluster and place is not None:  # It may run as another user of the parent's group.
+                with suppress(PermissionError):
+                    os.chown(folder, -1, os.stat(place).st_gid)
+                    os.chmod(folder, os.stat(place).st_mode & 0o2070 | 0o700)
+            yield HandOverFolder(fs.LocalFileSystem(), folder)
+        return
+    url = f"{place.rstrip('/')}/{prefix}{uuid.uuid4().hex}"
+    bucket, folder = open_url(url)
+    with if_python_ends(str(nearjoin_engine.program()), "s3-remove", f"--url={url}"):
         try:
-            with suppress(FileNotFoundError):
-                bucket.delete_dir(folder)
-        except OSError as error:  # It must not hide how the job ended.
-            LOGGER.warning("cannot remove %s%s: %s", S3_SCHEME, folder, error)
+            yield HandOverFolder(bucket, folder, S3_SCHEME)
+        finally:
+            with _removing(url):
+                run(["s3-remove"], {"url": url, "spare": _reported_in(url)})

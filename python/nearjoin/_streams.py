@@ -19,6 +19,7 @@ QUERY_BATCH_ROWS = 1024  # Only running a query tells how wide its rows are, and
 DUCKDB_WIDE_INTEGER = re.compile(r"\bU?HUGEINT(?=$|[\[,)])")
 DUCKDB_ZONED_TIME = re.compile(r"\bTIME WITH TIME ZONE(?=$|[\[,)])")
 DUCKDB_ENDLESS_INTEGER = re.compile(r"\b(BIGNUM|VARINT)(?=$|[\[,)])")
+DUCKDB_BITS = re.compile(r"\bBIT(?=$|[\[,)])")
 LANCE_SAMPLE_ROWS = 16  # They tell how wide the rows are.
 LANCE_BATCHES_HELD = 8  # Or more, whatever its settings say.
 # Searches fetch their rows late anyway, a fast one needs its index, and deleted rows cannot be fetched.
@@ -88,10 +89,11 @@ def _open_delta(table: Any) -> Any:
         return select_from_delta(table, ())
 
 
-def open_stream(table: Any, options: str) -> Iterator[pa.Table] | None:
+def open_stream(table: Any, options: str, is_packed: bool = False) -> Iterator[pa.Table] | None:
     """Gives at least one piece, or None if `table` is not of a kind that streams.
 
     A column that Arrow cannot hold is left empty, unless the job may read it, as `options` tell.
+    If `is_packed`, a binary column may hold the vectors.
     """
     if is_instance(table, "polars", "LazyFrame"):
         return _scan_polars(_with_arrow_types(table, options))
@@ -110,7 +112,7 @@ def open_stream(table: Any, options: str) -> Iterator[pa.Table] | None:
         return _in_pieces(table.schema, _scan_dataset(table))
 
     if is_instance(table, "duckdb", "DuckDBPyRelation"):
-        return _scan_duckdb(table, options)
+        return _scan_duckdb(table, options, is_packed)
 
     if is_instance(table, "pyarrow.dataset", "Scanner"):
         table = table.to_reader()
@@ -274,11 +276,15 @@ def _without_wide_integers(kind: Any) -> Any:
     return polars.Decimal(38, 0) if str(kind) in ("Int128", "UInt128") else kind
 
 
-def _scan_duckdb(relation: Any, options: str) -> Iterator[pa.Table]:
-    """DuckDB's export drops the zones of times, and changes large integers of 128 bits or more."""
+def _scan_duckdb(relation: Any, options: str, is_packed: bool) -> Iterator[pa.Table]:
+    """DuckDB's export drops the zones of times, pads bits, and changes large integers of 128 bits or more."""
     casts = []
     for name, kind in zip(relation.columns, map(str, relation.types), strict=True):
-        if not may_be_read(name, relation.columns, (), options):
+        is_named = may_be_read(name, relation.columns, (), options)
+        may_be_vectors = kind == "BIT" and "vector" not in relation.columns and is_packed
+        if DUCKDB_BITS.search(kind) and (is_named or may_be_vectors):
+            raise ValueError(f"column {name!r} has the type BIT; cast it to BLOB or VARCHAR")
+        if not is_named:
             continue
         if DUCKDB_ZONED_TIME.search(kind):
             raise ValueError(f"column {name!r} holds times of day with a zone; cast them to TIME or VARCHAR")

@@ -14,7 +14,8 @@ from dataclasses import dataclass, field
 from nearjoin_engine import describe_end, program
 
 # Runs a command, and kills it when the socket that is its standard output closes.
-WHILE_CONNECTED = '(read -r nothing <&1; kill -9 0) 2> /dev/null & exec "$@" > /dev/null'
+# Where sh is bash, TMOUT would end the read too.
+WHILE_CONNECTED = '(unset TMOUT; read -r nothing <&1; kill -9 0) 2> /dev/null & exec "$@" > /dev/null'
 SECONDS_TO_CONNECT = 30
 # The line breaks once the caller's machine has been silent for two minutes.
 KEEPALIVE = {socket.TCP_KEEPIDLE: 60, socket.TCP_KEEPINTVL: 10, socket.TCP_KEEPCNT: 6}

@@ -16,6 +16,7 @@ void AddCheckCommands(CLI::App& app, Console& console);      // verify, digest, 
 void AddGenerateCommand(CLI::App& app, Console& console);    // generate
 void AddClusterCommands(CLI::App& app, Console& console);    // cluster up, cluster down, credentials
 void AddS3SettingsCommand(CLI::App& app, Console& console);  // s3-settings
+void AddHandOverCommands(CLI::App& app, Console& console);   // s3-put, s3-remove
 void AddNodeCommands(CLI::App& app);                         // coordinator, worker
 
 }  // namespace nearjoin

@@ -57,6 +57,7 @@ void Run(std::span<char*> arguments, Console& console) {
   AddGenerateCommand(app, console);
   AddClusterCommands(app, console);
   AddS3SettingsCommand(app, console);
+  AddHandOverCommands(app, console);
   AddNodeCommands(app);
   AddExamples(app);
   try {

@@ -275,10 +275,7 @@ delta::Cleaning Clean(Store& store, const CleanRequest& request, Pool& store_poo
   if (!request.state_url.empty()) options.oldest_in_use = [&] { return states.front().OldestInUse(); };
   delta::Cleaning cleaning;
   if (IsIcebergFolder(request.out)) {
-    const auto has_failed = [&](const std::string& run_id) {
-      return std::ranges::any_of(states, [&](const Records& records) { return records.HasFailed(run_id); });
-    };
-    cleaning = CleanIcebergOutput(store, spec, options, has_failed, store_pool);
+    cleaning = CleanIcebergOutput(store, spec, options, store_pool);
   } else if (!request.out.empty()) {
     cleaning = spec.single_file() ? CleanSideFolders(store, spec, options)
                                   : delta::Clean(store, request.out, options, store_pool);

@@ -10,7 +10,6 @@
 #include "job/commit.h"
 #include "job/empty_input.h"
 #include "job/input_notes.h"
-#include "job/ledger.h"
 #include "job/offer.pb.h"
 #include "join/result.h"
 #include "plan/folders.h"
@@ -73,29 +72,13 @@ class IcebergOutput : public Output {
     WriteOnce({});
   }
 
+  // No part goes. Restored records may call a job failed whose parts are in a snapshot, so only the catalog
+  // tells which are unused.
   void DeleteUnusedParts(const Outcome& /*outcome*/) const override {
-    const auto ending = Ledger(store_, plan_.state_url()).ReadEnding(plan_);
-    Close(UnusedParts(ending && ending->state() != JobStatus::COMMITTED));
-  }
-
-  void Close(const std::vector<ObjectInfo>& unused) const {
-    pool_.ParallelFor(unused.size(), [&](size_t part) { store_.Delete(unused[part].url); });
-    // By this, the next commit finds any part that a worker is still writing.
+    // By this, the client finds the parts.
     if (SeesOutput(store_, plan_)) WriteOnce({});
     store_.DeleteEmptyFolders(url_ + "/" + delta::DataFolder(RunIdOf(plan_)));
     store_.DeleteFolder(url_ + "/" + delta::CompanionFolder(RunIdOf(plan_)));
-  }
-
-  // Snapshots outlive offers, so the lack of an offer alone condemns no part.
-  std::vector<ObjectInfo> UnusedParts(bool has_failed) const {
-    const ResultOffer offer = Read(OfferUrl()).value_or(ResultOffer());
-    if (offer.status().state() != JobStatus::COMMITTED && !(has_failed && SeesOutput(store_, plan_)))
-      return {};
-    std::set<std::string> offered;
-    for (const Part& part : offer.parts()) offered.insert(url_ + "/" + part.path());
-    std::vector<ObjectInfo> files = store_.List(url_ + "/" + PartFolder(plan_));
-    std::erase_if(files, [&](const ObjectInfo& file) { return offered.contains(file.url); });
-    return files;
   }
 
  private:
@@ -125,7 +108,6 @@ std::unique_ptr<Output> OpenIcebergOutput(Store& store, const Plan& plan, Pool& 
 }
 
 delta::Cleaning CleanIcebergOutput(Store& store, const JobSpec& spec, const delta::CleanOptions& options,
-                                   const std::function<bool(const std::string& run_id)>& has_failed,
                                    Pool& store_pool) {
   Plan job;
   *job.mutable_spec() = spec;
@@ -143,10 +125,8 @@ delta::Cleaning CleanIcebergOutput(Store& store, const JobSpec& spec, const delt
     if (names.size() > 2) *job.mutable_spec()->mutable_partition() = ParsePartition(names[1]);
     const IcebergOutput output(store, job, store_pool);
     if (!options.dry_run) output.Withdraw(0);
-    const std::vector<ObjectInfo> unused = output.UnusedParts(has_failed(names[0]));
-    cleaning.deleted.insert(cleaning.deleted.end(), unused.begin(), unused.end());
     cleaning.deleted.push_back(probe);
-    if (!options.dry_run) output.Close(unused);
+    if (!options.dry_run) output.DeleteUnusedParts({});
   }
   return cleaning;
 }

@@ -32,7 +32,14 @@ void RequireOutsideState(const Plan& plan) {
 }
 
 void RequireOutsideInputs(Store& store, const JobSpec& spec, const Inputs& inputs, Pool& store_pool) {
-  const std::vector<std::string> paths = InputPaths(spec);
+  // Iceberg tables may share a location. Only the client, which has their UUIDs, can tell two apart.
+  JobSpec by_place = spec;
+  if (spec.has_iceberg()) {
+    if (spec.queries().has_scan()) by_place.clear_queries();
+    if (spec.base().has_scan()) by_place.clear_base();
+    if (spec.has_exclude_scan()) by_place.clear_exclude();
+  }
+  const std::vector<std::string> paths = InputPaths(by_place);
 
   // Any folder or file of an input may be a link that leads to the output.
   std::set<std::string> ways(paths.begin(), paths.end());

@@ -10,6 +10,7 @@
 
 #include "delta/columns.h"
 #include "delta/schema.h"
+#include "table/file/types.h"
 #include "table/reading/table_file.h"
 
 namespace nearjoin {
@@ -48,8 +49,9 @@ FieldPointer Storable(const FieldPointer& column) {
 
 bool CanHold(const FieldPointer& stored, const FieldPointer& column) {
   const bool is_uuid = stored->type()->id() == arrow::Type::EXTENSION;
-  if (column->type()->id() == arrow::Type::NA ||
-      column->type()->Equals(is_uuid ? arrow::fixed_size_binary(16) : stored->type()))
+  if (column->type()->id() == arrow::Type::NA || column->type()->Equals(stored->type()) ||
+      (is_uuid && column->type()->Equals(arrow::fixed_size_binary(16))) ||
+      (table::IsUuid(*column->type()) && stored->type()->Equals(arrow::fixed_size_binary(16))))
     return true;
   const auto type = Storable(stored)->type();
   int32_t any_id = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "table/file/vector_type.h"
 #include "table/opening/joined_tables.h"
 #include "table/snapshot.h"
 
@@ -26,6 +27,9 @@ std::vector<table::TypePtr> TypesOf(const Snapshot& table, size_t count, int lat
 }  // namespace
 
 void SettleKeyColumns(const JobSpec& spec, Snapshot& queries, Snapshot& base) {
+  if (queries.has_bits_are_signed() && base.has_bits_are_signed() &&
+      queries.bits_are_signed() != base.bits_are_signed())
+    table::RefuseMixedBits("the queries and the base");
   SettlePartitionKeys(queries, base, PairedKeys(spec));
   if (!spec.where().empty())
     SettleConditionFolders(queries, base, table::ParsePairFilter(spec.where()), PairedKeys(spec));

@@ -118,3 +118,10 @@ def test_dot_products_are_scores_only():
     with pytest.raises(nearjoin.UsageError, match="not a distance"):
         result.to_scipy()
     np.testing.assert_array_equal(result.to_scipy("score").toarray(), POINTS @ POINTS.T)
+
+
+def test_categorical_ids_give_the_order():
+    ids = pa.array(["b", "c", "a"]).dictionary_encode()
+    rows = pa.table({"id": ids, "vector": [[0.0], [1.0], [3.0]]})
+    matrix = nearjoin.join(rows, rows, metric="l2").to_scipy(query_ids=ids.to_pandas(), base_ids=ids)
+    assert matrix.toarray().tolist() == [[0, 1, 3], [1, 0, 2], [3, 2, 0]]

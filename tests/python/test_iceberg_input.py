@@ -29,7 +29,10 @@ from minio import Minio, free_port
 from neighbours import BASE, QUERIES, assert_nearest
 from pyiceberg import expressions as ex
 from pyiceberg import types
+from pyiceberg.manifest import DataFile
 from pyiceberg.transforms import BucketTransform
+from pyiceberg.typedef import Record
+from rest_catalog import through_rest
 from s3_front import s3_front
 
 import nearjoin
@@ -518,3 +521,74 @@ def test_a_listing_or_a_filter_that_no_request_holds_is_refused(tmp_path, monkey
     )
     with pytest.raises(nearjoin.UsageError, match="too many files"):
         nearjoin.join(QUERIES, table)
+
+
+def test_a_catalog_that_plans_scans_gives_the_snapshot_that_was_loaded(tmp_path):
+    table = in_three_files(tmp_path)
+    with through_rest(table, {"scan-planning-mode": "server"}) as loaded:
+        table.append(ROWS)
+        assert_nearest(nearjoin.join(QUERIES, loaded))
+
+
+def test_an_incremental_scan_needs_all_snapshots(tmp_path):
+    with (
+        through_rest(in_three_files(tmp_path), {"snapshot-loading-mode": "refs"}) as loaded,
+        pytest.raises(nearjoin.InputError, match="without all its snapshots"),
+    ):
+        nearjoin.join(QUERIES, loaded.incremental_append_scan())
+
+
+def test_an_incremental_scan_numbers_its_rows_by_their_files_names(tmp_path):
+    table = new_table(tmp_path, ROWS.schema)
+    for start in range(0, len(ROWS), 100):
+        table.append(ROWS.slice(start, 100))
+    order = np.concatenate([pq.read_table(file)["id"] for file in sorted(data_files(table))])
+    assert_nearest(nearjoin.join(QUERIES, table.incremental_append_scan().select("vector")), base=BASE[order])
+
+
+def test_a_column_that_only_a_scans_filter_names_is_no_default(tmp_path):
+    rows = pa.table({"id": -IDS, "vector": list(-BASE), "key": IDS, "embedding": list(BASE)})
+    (table := new_table(tmp_path, rows.schema)).append(rows)
+    scan = table.scan("vector IS NOT NULL AND id <= 0", selected_fields=("key", "embedding"))
+    named = {"base_id_column": "key", "base_vector_column": "embedding"}
+    for option in named:
+        with pytest.raises(nearjoin.UsageError, match=option):
+            nearjoin.join(QUERIES, scan, **named | {option: None})
+    assert_nearest(nearjoin.join(QUERIES, scan, **named))
+
+
+@pytest.mark.parametrize("values", [[0.1, 0.1 + 1e-12], [b"true", b"false"]])
+def test_partition_values_that_only_a_manifest_has(tmp_path, values):
+    table = new_table(tmp_path, ROWS.schema.append(pa.field("part", pa.array(values).type)))
+    table.update_spec().add_identity("part").commit()
+    with table.transaction() as change:
+        change.set_properties({"schema.name-mapping.default": table.schema().name_mapping.model_dump_json()})
+        with change.update_snapshot().fast_append() as snapshot:
+            for half, value in enumerate(values):
+                pq.write_table(ROWS.filter(half == IDS % 2), sink := pa.BufferOutputStream())
+                entry = write(table, "parquet", sink.getvalue())
+                file = DataFile.from_args(content=0, partition=Record(value), record_count=450, **entry)
+                file.spec_id = table.spec().spec_id
+                snapshot.append_data_file(file)
+    result = nearjoin.join(QUERIES, table.scan(ex.EqualTo("part", values[0])), base_columns="part")
+    assert_nearest(result, allowed=IDS % 2 == 0)
+    assert set(result.to_arrow()["base_part"].to_pylist()) == {values[0]}
+
+
+def test_a_float_at_a_files_bound_meets_a_scans_filter(tmp_path):
+    rows = ROWS.append_column("stars", pa.array(np.where(IDS % 2, 0.7, 0.1), pa.float32()))
+    (table := new_table(tmp_path, rows.schema)).append(rows)
+    for condition in "stars >= 0.7", "NOT (stars < 0.7 OR id < 0)", "stars IN (0.7, 9.5)":
+        assert_nearest(nearjoin.join(QUERIES, table.scan(condition)), allowed=IDS % 2 == 1)
+
+
+def test_exclude_self_looks_at_files_in_the_catalogs_s3(tmp_path, minio, monkeypatch):
+    for name, value in (minio.env | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{free_port()}"}).items():
+        monkeypatch.setenv(name, value)
+    settings = on_minio(minio)
+    table = in_three_files(tmp_path, properties={"write.data.path": settings.pop("warehouse")}, **settings)
+    table.transaction().remove_properties("write.data.path").commit_transaction()
+    result = nearjoin.join(table.scan("id < 9"), table, exclude_self=True, patience=1)
+    assert_nearest(result, BASE[:9], allowed=~np.eye(9, len(BASE), dtype=bool))
+    with pytest.raises(nearjoin.UsageError, match="row numbers"):
+        nearjoin.join(table.scan().select("vector"), ROWS, exclude_self=True)

@@ -28,6 +28,7 @@ from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.exceptions import CommitFailedException, CommitStateUnknownException
 from pyiceberg.table import StaticTable
 from pyiceberg.types import StringType
+from rest_catalog import through_rest
 
 import nearjoin
 from nearjoin._process import run
@@ -470,7 +471,7 @@ def test_a_failed_job_leaves_no_parts_even_late_ones():
     assert_no_orphans(table)
 
 
-def test_cleaning_takes_an_interrupted_jobs_parts_and_none_of_a_snapshots(cluster, tmp_path):
+def test_cleaning_leaves_an_interrupted_jobs_parts_to_the_next_commit(cluster, tmp_path):
     table = daily_table()
     folder = join(table, 1, partition={"day": 1}).out
     join(table, 2, partition={"day": 1}, cluster=cluster)
@@ -485,13 +486,13 @@ def test_cleaning_takes_an_interrupted_jobs_parts_and_none_of_a_snapshots(cluste
         wait_until((tmp_path / "paused").exists)
         wait_until(lambda: stopped(client.children())).kill()
     cleaning = {"out": folder, "retention": "0s", "state": cluster.parent / "state"}
-    listed = {f"file://{file}" for file in run(["clean"], cleaning)["files"] if file.endswith(".pq")}
-    assert listed == stored() - needed != set()
+    assert stored() > needed
+    assert not [file for file in run(["clean"], cleaning)["files"] if file.endswith(".pq")]
     run(["clean", "--delete"], cleaning)
     with pytest.raises(nearjoin.UsageError):
         run(["clean", "--delete"], cleaning | {"out": table.location().removeprefix("file://")})
-    assert stored() == needed
     nearjoin.wait(waiting, cluster, out=table)
+    assert stored() == needed
     assert history(table) == [1, 2, 3]
 
 
@@ -516,3 +517,93 @@ def test_a_table_on_s3(tmp_path, monkeypatch):
         assert history(table) == [5, 1, 3, 4]
         objects = server.client.list_objects_v2(Bucket=bucket.removeprefix("s3://"))["Contents"]
         assert not [each for each in objects if f"/data/{superseded}" in each["Key"]]
+
+
+@pytest.mark.parametrize("only_refs", [False, True])
+def test_snapshots_that_a_catalog_does_not_load_keep_their_files(only_refs):
+    table = new_table()
+    with through_rest(table, {"snapshot-loading-mode": "refs"}, only_refs) as out:
+        versions = [join(out, k, job_id=f"night-{k}").version for k in (1, 2, 3)]
+        if not only_refs:
+            assert join(out, 2, job_id="night-2").version == versions[1]
+    assert history(table) == [1, 2, 3]
+
+
+def test_a_backup_from_before_a_jobs_end_costs_its_snapshot_no_file(tmp_path):
+    table = new_table()
+    script = OPEN_TABLE + 'nearjoin.join("queries.parquet", "base.parquet", 1, out=table)'
+    with psutil.Popen(
+        [sys.executable, "-c", script], env=os.environ | pausing_after("*.pq", tmp_path)
+    ) as client:
+        wait_until((tmp_path / "paused").exists)
+        program = wait_until(lambda: stopped(client.children()))
+        shutil.copytree("lake", "backup")
+        program.resume()
+    folder = join(table, 2).out
+    shutil.rmtree(f"{folder}/_nearjoin")
+    shutil.copytree("backup", "lake", dirs_exist_ok=True)
+    run(["clean", "--delete"], {"out": folder, "retention": "0s"})
+    join(table, 3)
+    assert history(table) == [1, 2, 3]
+
+
+def test_manifests_are_synced_before_the_catalog_names_them(monkeypatch):
+    table, synced = new_table(), set()
+    monkeypatch.setattr(
+        os, "fsync", lambda file: synced.add(f"file://{os.readlink(f'/proc/self/fd/{file}')}")
+    )
+    early = set()
+    at_next_commit(table, lambda commit: (early.update(synced), commit()))
+    join(table)
+    assert early > stored("*.avro") | stored("metadata")
+    assert table.metadata_location in synced
+
+
+def test_a_relative_location_is_refused(tmp_path):
+    table = new_table(warehouse=f"file:/{tmp_path}/lake")
+    with pytest.raises(nearjoin.UsageError, match="absolute path"):
+        join(table)
+    assert not stored()
+
+
+def test_a_table_is_told_from_its_inputs_by_its_uuid(tmp_path):
+    table = new_table(properties={"write.data.path": f"file://{tmp_path}/apart"})
+    join(table, 1)
+    for itself in table, table.scan(), table.scan(limit=5):
+        with pytest.raises(nearjoin.UsageError, match="both out and exclude"):
+            join(table, exclude=itself)
+    seen = table.catalog.rename_table("db.matches", "db.seen")
+    second = join(new_table(), 1, exclude=seen).to_numpy().base_ids
+    np.testing.assert_array_equal(second, join(None, 2).to_numpy().base_ids[:, 1:])
+    assert history(seen) == [1]
+
+
+def test_ctrl_c_in_a_commit_says_that_it_may_have_landed(caplog):
+    def interrupt(commit):
+        commit()
+        raise KeyboardInterrupt
+
+    at_next_commit(table := new_table(), interrupt)
+    with pytest.raises(KeyboardInterrupt, match="may have committed"):
+        join(table)
+    assert "may have committed" in caplog.text
+
+
+def test_a_partition_whose_column_was_renamed():
+    table = daily_table()
+    table.update_schema().rename_column("day", "night").commit()
+    for night, k in (1, 1), (2, 2), (1, 3):
+        join(table, k, partition={"night": night}, patience=1)
+    assert_nearest(table.scan("night = 1"), k=3)
+    assert_nearest(table.scan("night = 2"), k=2)
+
+
+@pytest.mark.parametrize("kind", [pa.uuid(), pa.binary(16)])
+def test_uuids_as_ids(kind):
+    ids = [uuid.UUID(int=row).bytes for row in range(9)]
+    rows = pa.table({"id": pa.array(ids, pa.uuid()), "vector": list(BASE[:9])})
+    table = new_table(RESULT | {"base_id": kind})
+    nearjoin.join(BASE[:9], rows, 1, out=table)
+    assert (
+        table.scan().to_arrow().sort_by("query_id")["base_id"].to_pylist() == pa.array(ids, kind).to_pylist()
+    )

@@ -123,7 +123,7 @@ def test_the_life_of_a_borrowed_cluster(start, tmp_path):
         assert ask(caller) == "ended"
         wait_until(lambda: not ours(scheduler))
         assert not cluster.exists()
-        assert not list(tmp_path.glob("nearjoin-*"))
+        assert not list(tmp_path.glob("*nearjoin-*"))
 
         cluster = Path(ask(caller, workers=2))
         assert len(nodes(scheduler, "worker")) == 2

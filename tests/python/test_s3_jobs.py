@@ -1,11 +1,13 @@
 import io
 import subprocess
+import sys
 from datetime import date
 
 import numpy as np
 import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from harness import wait_until
 from minio import Minio, free_port
 from neighbours import BASE, QUERIES, assert_nearest
 from oracle import make_table
@@ -188,3 +190,39 @@ def test_a_store_that_only_the_cluster_can_use(server, monkeypatch, tmp_path, va
             nearjoin.join(QUERIES, BASE, scratch=bucket, cluster=cluster)
     for result in results:
         assert_nearest(result)
+
+
+def test_a_copy_asks_for_encryption(server, monkeypatch, tmp_path):
+    monkeypatch.setenv("NEARJOIN_S3_ENCRYPTION", "aws:kms")
+    with pytest.raises(nearjoin.Error, match=r"queries.npy.*KMS"):  # This server has none.
+        nearjoin.join(QUERIES, BASE, scratch=server.new_bucket(), out=tmp_path / "out")
+
+
+def test_copies_go_when_python_is_killed(server):
+    bucket = server.new_bucket().removeprefix("s3://")
+    script = f"""
+import nearjoin
+class Slow:
+    def __array__(self, *_, **__):
+        input()
+nearjoin.join([[1.0]], Slow(), scratch="s3a://{bucket}/copies")
+"""
+    with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE) as python:
+        wait_until(lambda: server.client.list_objects_v2(Bucket=bucket)["KeyCount"])
+        python.kill()
+    wait_until(lambda: not server.client.list_objects_v2(Bucket=bucket)["KeyCount"])
+
+
+def test_a_table_that_only_the_cluster_reads_is_not_taken_to_have_ids(server, monkeypatch):
+    bucket = server.new_bucket()
+    keys = {**server.env, "allow_http": "true"}
+    write_deltalake(f"{bucket}/named", make_table(BASE), storage_options=keys)
+    write_deltalake(f"{bucket}/bare", make_table(BASE[::-1]).select(["vector"]), storage_options=keys)
+    with nearjoin.local_cluster(1, threads=1) as cluster:
+        index = nearjoin.index(f"{bucket}/named", f"{bucket}/index")
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "not-the-key")
+        queries, options = make_table(BASE[:9]), {"exclude_self": True, "cluster": cluster}
+        result = nearjoin.join(queries, f"{bucket}/named", index=index, **options)
+        assert_nearest(result, BASE[:9], allowed=~np.eye(9, len(BASE), dtype=bool))
+        with pytest.raises(nearjoin.Error, match=r"column .id."):
+            nearjoin.join(queries, f"{bucket}/bare", **options)

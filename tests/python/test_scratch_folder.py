@@ -48,3 +48,17 @@ def test_a_local_cluster_gives_it_to_its_workers(tmp_path):
     with nearjoin.local_cluster(1, threads=1, scratch=tmp_path, scratch_size="64M") as cluster:
         assert str(64 << 20) in json.loads(cluster.read_text())["nodes"][-1]["command"]
         assert_nearest(nearjoin.join(QUERIES, BASE, cluster=cluster, force_scratch=True))
+
+
+@pytest.mark.parametrize("on_cluster", [False, True])
+def test_copies_in_a_public_folder_are_not_public(tmp_path, cluster, on_cluster):
+    tmp_path.chmod(0o1777)
+    modes = []
+
+    class Queries:
+        def __array__(self, *_, **__):
+            modes.extend(folder.stat().st_mode & 0o777 for folder in tmp_path.iterdir())
+            return QUERIES
+
+    assert_nearest(nearjoin.join(Queries(), BASE, scratch=tmp_path, cluster=cluster if on_cluster else None))
+    assert modes == [0o770 if on_cluster else 0o700]

@@ -327,3 +327,54 @@ def test_a_long_wide_frame_keeps_each_label_with_its_row():
     base = pd.DataFrame(matrix, pd.CategoricalIndex([f"row {row}" for row in range(len(matrix))], name="id"))
     nearest = nearjoin.join(matrix[::999], base, 1).to_arrow().sort_by("query_id")["base_id"]
     assert nearest.to_pylist() == list(base.index[::999])
+
+
+def test_a_condition_in_a_file_names_the_columns_to_keep(tmp_path):
+    stock = np.arange(len(BASE))
+    base = pl.from_arrow(make_table(BASE, stock=stock)).cast({"stock": pl.Int128})
+    (tmp_path / "rule").write_text("base.stock IS NULL OR base.stock > 400")
+    assert_nearest(nearjoin.join(QUERIES, base, where=f"@{tmp_path}/rule"), allowed=stock > 400)
+
+
+@pytest.mark.parametrize(
+    "form", [np.ma.array, list, lambda rows: list(map(list, rows)), lambda rows: pd.Series(list(rows))]
+)
+def test_a_mask_leaves_the_other_rows_of_bfloat16_alone(form):
+    halves = (BASE.view(np.uint32) >> 16).astype(np.uint16)
+    (masked := np.ma.array(halves))[5, 2] = np.ma.masked
+    result = nearjoin.join(QUERIES, form(masked), vector_type="bfloat16", invalid="skip")
+    assert_nearest(
+        result, base=(halves.astype(np.uint32) << 16).view(np.float32), allowed=np.arange(len(BASE)) != 5
+    )
+
+
+def test_duckdbs_padded_bits_are_refused():
+    rows = duckdb.sql("select 1 as id, '10101010'::BIT as code")
+    with pytest.raises(nearjoin.InputError, match="type BIT"):
+        nearjoin.join(rows, rows, vector_type="bits", metric="hamming")
+
+
+def test_bits_in_bytes_of_both_signs_are_refused(tmp_path):
+    unsigned, bits = np.arange(12, dtype=np.uint8).reshape(3, 4), {"vector_type": "bits", "metric": "hamming"}
+    np.save(tmp_path / "a.npy", unsigned)
+    np.save(tmp_path / "b.npy", signed := unsigned.view(np.int8))
+    for base in signed, tmp_path:
+        with pytest.raises(nearjoin.InputError, match="partly in signed bytes"):
+            nearjoin.join(unsigned, base, **bits)
+    assert nearjoin.join(signed, signed, 1, **bits).to_numpy().base_ids.tolist() == [[0], [1], [2]]
+
+
+@pytest.mark.parametrize("name", ["queries", "base", "exclude"])
+def test_a_stream_that_has_ended_is_no_empty_table(name):
+    pairs = pa.table({"query_id": [0], "base_id": [0]})
+    tables = {"queries": make_table(QUERIES), "base": make_table(BASE), "exclude": pairs}
+    (stream := tables[name].to_reader()).read_all()
+    with pytest.raises(nearjoin.InputError, match=f"the stream of {name} gave no rows"):
+        nearjoin.join(**tables | {name: stream})
+
+
+def test_the_hint_for_a_list_of_bytes_works():
+    rows = [row.tobytes() for row in QUERIES]
+    with pytest.raises(nearjoin.InputError, match=r"pyarrow.array\(queries\)"):
+        nearjoin.join(rows, BASE, vector_type="float32")
+    assert_nearest(nearjoin.join(pa.array(rows), BASE, vector_type="float32"))

@@ -7,10 +7,12 @@ from pyiceberg import manifest as manifests
 from pyiceberg.avro.file import AvroFile
 from pyiceberg.manifest import FileFormat, ManifestContent, ManifestEntryStatus
 from pyiceberg.table import DataScan, ManifestGroupPlanner
+from pyiceberg.table.snapshots import ancestors_of
 from pyiceberg.utils.concurrent import ExecutorFactory
 
 from nearjoin._errors import InputError
-from nearjoin._iceberg.places import COPY_HINT
+from nearjoin._iceberg.floats import filter_for_files, restore_doubles
+from nearjoin._iceberg.places import COPY_HINT, lacks_snapshots
 from nearjoin._storage import store_error
 
 FIRST_WITH_VECTORS = 3  # Of the table format's versions.
@@ -35,8 +37,25 @@ def plan_files(scan: Any, name: str) -> list[PlannedFile]:
     """In the scan's own order. `name` is the caller's for the table."""
     if "encryption.key-id" in scan.table_metadata.properties:
         raise _encrypted(name)
+    metadata, is_incremental = scan.table_metadata, not isinstance(scan, DataScan)
+    if is_incremental and lacks_snapshots(metadata):
+        raise InputError(
+            f"{name} was loaded without all its snapshots, which an incremental scan needs",
+            'load it with the catalog\'s snapshot-loading-mode set to "all"',
+        )
+    last = (scan.to_snapshot_id if is_incremental else scan.snapshot_id) or metadata.current_snapshot_id
+    scan = scan.update(row_filter=filter_for_files(scan))
+    if not is_incremental:
+        if last is None:
+            return []
+        scan = scan.update(snapshot_id=last)  # A catalog that plans scans would take its latest.
     try:
         tasks, vectors = _plan(scan)
+        if is_incremental:  # PyIceberg takes its manifests from a set.
+            tasks.sort(key=lambda task: task.file.file_path)
+        restore_doubles(
+            (task.file for task in tasks), scan, ancestors_of(metadata.snapshot_by_id(last), metadata)
+        )
     except OSError as error:
         raise store_error(f"read the manifests of {name}", error) from error
     except (ValueError, NotImplementedError) as error:

@@ -16,6 +16,7 @@ from pyiceberg.table.snapshots import Snapshot
 
 from nearjoin._checksums import check_record
 from nearjoin._errors import InputError
+from nearjoin._iceberg.places import lacks_snapshots
 
 FORMAT_VERSION = 1
 RUN_NOTE = "nearjoinJobId"
@@ -32,6 +33,10 @@ class Turn(NamedTuple):
 class Offer(NamedTuple):
     turn: Turn
     record: dict[str, Any]  # The ResultOffer of src/job/offer.proto.
+
+    @property
+    def is_withdrawn(self) -> bool:
+        return "status" not in self.record
 
     @property
     def parts(self) -> list[dict[str, Any]]:
@@ -94,17 +99,19 @@ class Offers:
         return next((f"{self.folder}/{path}" for path in missing), None)
 
     def sweep(self) -> None:
-        """Deletes the offers whose turns have passed, and those of their jobs' files that no snapshot has."""
+        """Of jobs that can no longer commit, deletes the files that no snapshot has, and the old offers."""
+        if lacks_snapshots(self._table.metadata):
+            return
         last = last_turn(self._table, self.label)
         for path in self._sizes(self._offers):
             offer = self.read(path.rpartition("/")[2].removesuffix(".json"))
-            if not (offer and last and offer.turn < last):
+            if not offer or not (offer.is_withdrawn or (last and offer.turn <= last)):
                 continue
-            run = offer.turn.run
             # If this is off, tables that this one does not know may share its files.
             if self._table.properties.get("gc.enabled", "true").lower() == "true":
                 self._delete_unused(offer)
-            if not self._sizes(f"_data/{run}"):  # Until then, the program's clean-up goes by the offer.
+            # The next job takes its turn from the last offer, and an unclosed job may still write parts.
+            if last and offer.turn < last and not self._sizes(f"_data/{offer.turn.run}"):
                 self._delete(path)
 
     def _delete_unused(self, offer: Offer) -> None:

@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, Protocol
 
 from nearjoin._errors import InputError, UsageError
@@ -12,7 +12,7 @@ from nearjoin._storage import S3_SCHEME
 from nearjoin._streams import is_instance
 
 # Iceberg does not escape its locations, so a % in one is part of the name.
-LOCAL = re.compile(r"(?:file:(?://)?)?(/.*)", re.DOTALL)
+LOCAL = re.compile(r"(?:file://|file:(?!//))?(/.*)", re.DOTALL)
 ON_S3 = re.compile(r"s3[an]?://(.*)", re.DOTALL)
 COPY_HINT = "pass the scan's to_arrow_batch_reader(), which copies its rows through Python"
 # PyIceberg's properties have these names after "s3." or "client.".
@@ -42,6 +42,19 @@ def is_read_in_place(table: Any) -> bool:
     return is_table(table) or (is_instance(table, "pyiceberg.table", "BaseScan") and table.limit is None)
 
 
+def metadata_of(table: Any) -> Any:
+    """Of a table or a scan, and None for anything else."""
+    if is_instance(table, "pyiceberg.table", "BaseScan"):
+        return table.table_metadata
+    return table.metadata if is_table(table) else None
+
+
+def lacks_snapshots(metadata: Any) -> bool:
+    """A catalog may give only those that a branch or a tag names. Expired ones leave the log too."""
+    loaded = {snapshot.snapshot_id for snapshot in metadata.snapshots}
+    return any(entry.snapshot_id not in loaded for entry in metadata.snapshot_log)
+
+
 def place(location: str) -> str:
     """An absolute path, or an s3:// URL."""
     if local := LOCAL.fullmatch(location):
@@ -51,7 +64,7 @@ def place(location: str) -> str:
     raise InputError(f"the Iceberg location {location} is neither on S3 nor an absolute path", COPY_HINT)
 
 
-def s3_environment(tables: Iterable[Any]) -> dict[str, str]:
+def s3_environment(tables: Iterable[Any], with_files_on_s3: Collection[Any] = ()) -> dict[str, str]:
     """The variables by which the program reaches S3 as the catalogs of these tables do.
 
     `tables` are all that a job reads and writes. The program has one set of settings, so it keeps its own if
@@ -60,7 +73,9 @@ def s3_environment(tables: Iterable[Any]) -> dict[str, str]:
     wanted = []
     for table in tables:
         if is_read_in_place(table):
-            if ON_S3.match((table.metadata if is_table(table) else table.table_metadata).location):
+            metadata = metadata_of(table)
+            folders = metadata.location, metadata.properties.get("write.data.path", "")
+            if any(map(ON_S3.match, folders)) or any(table is each for each in with_files_on_s3):
                 wanted.append(_variables(table.io.properties))
         elif is_stored(table):
             paths = table if isinstance(table, list | tuple) else [table]

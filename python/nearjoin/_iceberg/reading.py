@@ -9,12 +9,12 @@ from pyiceberg.expressions import AlwaysTrue
 from pyiceberg.expressions.visitors import bind
 from pyiceberg.table import DataScan
 from pyiceberg.transforms import IdentityTransform
-from pyiceberg.types import DoubleType
+from pyiceberg.types import BinaryType, FixedType
 
 from nearjoin._errors import UsageError
 from nearjoin._iceberg.columns import declare
 from nearjoin._iceberg.files import PlannedFile, plan_files
-from nearjoin._iceberg.places import COPY_HINT, is_table, place
+from nearjoin._iceberg.places import COPY_HINT, ON_S3, is_table, place
 from nearjoin._iceberg.values import as_condition, as_text
 
 NO_SNAPSHOT = -1
@@ -28,6 +28,8 @@ class PlannedScan(NamedTuple):
     listing: str  # The program's StoredListing, as JSON.
     condition: str | None
     has_only_vectors: bool
+    unselected: dict[str, str]  # By option, a column of the filter alone that its default could pick.
+    has_files_on_s3: bool
 
 
 def plan_scan(table: Any, name: str, snapshot_id: int | None) -> PlannedScan:
@@ -41,14 +43,30 @@ def plan_scan(table: Any, name: str, snapshot_id: int | None) -> PlannedScan:
     fields = {field.field_id: field for field in selected}
     condition = _translate_filter(scan, fields)
     choice = [f"{key}={value}" for key in CHOICES if (value := getattr(scan, key, None))]
-    listing = _listing(scan, fields, plan_files(scan, name))
+    listing = _listing(scan, fields, files := plan_files(scan, name))
     return PlannedScan(
         place(scan.table_metadata.location),
         " ".join([*choice, *sorted(scan.selected_fields)]),
         json.dumps(listing),
         condition,
         has_only_vectors=len(selected) == 1,
+        unselected=_unselected_defaults(selected, list(fields.values())[len(selected) :]),
+        has_files_on_s3=any(ON_S3.match(file.data.file_path) for file in files),
     )
+
+
+def _unselected_defaults(selected: Sequence[Any], others: Sequence[Any]) -> dict[str, str]:
+    names = {field.name for field in selected}
+    has_lists = not all(field.field_type.is_primitive for field in selected)
+    found = {}
+    for field in others:
+        name, kind = field.name.lower(), field.field_type
+        may_be_packed = isinstance(kind, BinaryType | FixedType) and not has_lists
+        if name == "id" and "id" not in names:
+            found["id_column"] = field.name
+        elif (name == "vector" or may_be_packed or not kind.is_primitive) and "vector" not in names:
+            found["vector_column"] = field.name
+    return found
 
 
 def _translate_filter(scan: Any, fields: dict[int, Any]) -> str | None:
@@ -101,11 +119,11 @@ def _listing(scan: Any, fields: Mapping[int, Any], files: Sequence[PlannedFile])
             described |= {"delete_files": numbers, "name_in_deletes": file.data.file_path}
         return described
 
-    # These are never read from the files. PyIceberg rounds a manifest's doubles to single precision.
+    # These are never read from the files.
     partitions = [
         field
         for number, field in fields.items()
-        if files and all(number in each for each in identities.values()) and field.field_type != DoubleType()
+        if files and all(number in each for each in identities.values())
     ]
     snapshot_id = scan.snapshot_id if isinstance(scan, DataScan) else scan.to_snapshot_id
     return {

@@ -42,6 +42,7 @@ from pyiceberg.typedef import Record
 from nearjoin._errors import InputError
 from nearjoin._iceberg.fitting import find_partition, live_manifests, require_result_table, schema_with
 from nearjoin._iceberg.offers import RUN_NOTE, Offer, turn_property
+from nearjoin._iceberg.syncing import sync
 from nearjoin._wording import reword
 
 
@@ -134,6 +135,7 @@ class Replacement:
             2, listing, self._id, self._parent_id, self._sequence_number, "deflate"
         ) as lister:
             lister.add_manifests(manifests + untouched)
+        sync(self._written)
         return Snapshot(
             snapshot_id=self._id,
             parent_snapshot_id=self._parent_id,
@@ -146,7 +148,7 @@ class Replacement:
     def _divide_files(self) -> tuple[list[ManifestFile], list[ManifestEntry], list[ManifestEntry]]:
         """The manifests that stay, the files that go, and the files that share a manifest with those."""
         own = self._partition
-        rows = EqualTo(term=own.column.name, value=own.value) if own else AlwaysTrue()
+        rows = EqualTo(term=self._table.spec().fields[0].name, value=own.value) if own else AlwaysTrue()
         may_have_rows = manifest_evaluator(self._table.spec(), self._schema, rows)
         untouched, replaced, neighbours = [], [], []
         for manifest in live_manifests(self._table):

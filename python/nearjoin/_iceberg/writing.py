@@ -1,11 +1,12 @@
 """An Iceberg table as a job's output: what the program is told of it, and the commit of the job's offer."""
 
 import base64
+import copy
 import json
 import random
 import time
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from pyiceberg import exceptions
@@ -15,11 +16,12 @@ from pyiceberg.table.snapshots import Snapshot
 from nearjoin._errors import CancelledError, Error, InputError, UnavailableError, UsageError
 from nearjoin._iceberg.fitting import find_partition, name_of, require_result_table
 from nearjoin._iceberg.offers import Offers, Turn, last_turn, snapshot_of
-from nearjoin._iceberg.places import FOLDER_SUFFIX, place
+from nearjoin._iceberg.places import FOLDER_SUFFIX, metadata_of, place
 from nearjoin._iceberg.replacing import Replacement
+from nearjoin._iceberg.syncing import sync
 from nearjoin._options import as_arguments
 from nearjoin._output import NOTES, Parts
-from nearjoin._process import LOGGER, Report
+from nearjoin._process import LOGGER, Report, if_interrupted
 from nearjoin._storage import PASSING_FAULT, S3_SCHEME
 
 PATIENCE_SECONDS = 60.0
@@ -41,8 +43,14 @@ class IcebergOutput:
         self._callers_table = table
         self._options = options
 
-    def arguments(self) -> dict[str, object]:
+    def arguments(self, inputs: Mapping[str, object]) -> dict[str, object]:
         """For the program. Refuses a table that the job could not be committed to."""
+        for name, source in inputs.items():
+            if (read := metadata_of(source)) and read.table_uuid == self._callers_table.metadata.table_uuid:
+                raise UsageError(
+                    f"{name_of(self._callers_table)} is both out and {name}",
+                    "write the result somewhere else",
+                )
         with self._catalog_errors():
             table = self._load()
             require_result_table(table)
@@ -59,6 +67,15 @@ class IcebergOutput:
         }
         return {"out": folder, "out_table": json.dumps(described), "partition": partition and partition.label}
 
+    def tidy(self, label: object) -> None:
+        """After a job for that partition has failed. Whatever stays is left to the next commit."""
+        with suppress(Error), self._catalog_errors():
+            table = self._load()
+            _tidy(Offers(table, _folder_of(table), str(label or "")))
+
+    @if_interrupted(
+        "the job may have committed; to settle that, wait for it, or repeat the call with its job_id"
+    )
     def commit(self, report: Report) -> tuple[Report, Parts]:
         """Safe to repeat and to race. The report gets the id of the job's snapshot as its `version`."""
         patience = self._options.get("patience")
@@ -85,6 +102,8 @@ class IcebergOutput:
         offers = Offers(table, _folder_of(table), label)
         tries[:] = [each for each in tries if not each.discard_if_lost(table)]
         if snapshot := snapshot_of(table, report["run_id"]):
+            with suppress(FileNotFoundError, PermissionError):  # A server may keep its file to itself.
+                sync(filter(None, [table.metadata_location]))
             self._callers_table.metadata = table.metadata
             self._callers_table.metadata_location = table.metadata_location
             _tidy(offers)
@@ -116,7 +135,10 @@ class IcebergOutput:
 
     def _load(self) -> Table:
         known = self._callers_table
-        table: Table = known.catalog.load_table(known.name())
+        catalog = copy.copy(known.catalog)
+        catalog.properties = {**catalog.properties, "snapshot-loading-mode": "all"}
+        table: Table = catalog.load_table(known.name())
+        table.catalog = known.catalog
         if table.metadata.table_uuid != known.metadata.table_uuid:
             raise InputError(f"{name_of(known)} has been dropped and made anew", "load it again")
         return table

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <arrow/type_traits.h>
 
+#include "base/error.h"
 #include "table/file/types.h"
 
 namespace nearjoin::table {
@@ -35,6 +36,12 @@ bool ReadsListsOf(TableSpec::VectorType type, Type::type element) {
   if (type == TableSpec::BITS) return arrow::bit_width(element) == 8;
   return type == TableSpec::AS_DECLARED || arrow::is_floating(element) || element == PackedElement(type) ||
          (type == TableSpec::BFLOAT16 && element == Type::INT16);
+}
+
+void RefuseMixedBits(const std::string& holders) {
+  throw Error(
+      ErrorKind::kInput, holders + " have their bits partly in signed bytes, and partly in unsigned ones",
+      "turn the signed ones into uint8: add 128 if their encoder subtracted it, and else keep their bits");
 }
 
 uint64_t DimsOf(uint64_t length, const arrow::Field& column, TableSpec::VectorType type) {

@@ -26,4 +26,7 @@ bool ReadsListsOf(TableSpec::VectorType type, arrow::Type::type element);
 // whole.
 uint64_t DimsOf(uint64_t length, const arrow::Field& column, TableSpec::VectorType type);
 
+// Some encoders subtract 128 to get a signed byte, which flips its highest bit, and others do not.
+[[noreturn]] void RefuseMixedBits(const std::string& holders);
+
 }  // namespace nearjoin::table

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
+#include <arrow/buffer.h>
 #include <arrow/compute/cast.h>
 #include <arrow/util/decimal.h>
 #include <arrow/util/uri.h>
@@ -79,8 +80,9 @@ void AddHivePartitions(const std::string& root, Listing& listing) {
 }
 
 std::shared_ptr<arrow::Scalar> ParsePartitionValue(const std::string& text, const TypePtr& type) {
-  if (auto value = Spelled(arrow::is_binary(type->id()) ? WithoutByteEscapes(text) : text, type))
-    return value;
+  if (arrow::is_binary(type->id()))
+    return Expect(arrow::MakeScalar(type, arrow::Buffer::FromString(WithoutByteEscapes(text))));
+  if (auto value = Spelled(text, type)) return value;
   if (arrow::is_decimal(type->id())) {
     // Arrow's cast looks the scale up in a table, unchecked.
     arrow::Decimal256 number;

@@ -345,7 +345,9 @@ class SnapshotOpener {
                           .is_one_of_few = file.size() * kFewFiles >= wanted_bytes_};
     if (request.vector_column >= 0) {
       RequireVectors(*schema.field(request.vector_column), spec_.vector_type(), file.url());
-      facts.set_is_double(NeedsDouble(VectorElement(*schema.field(request.vector_column))));
+      const arrow::Type::type element = VectorElement(*schema.field(request.vector_column));
+      facts.set_is_double(NeedsDouble(element));
+      if (spec_.vector_type() == TableSpec::BITS) facts.set_bits_are_signed(element == arrow::Type::INT8);
     }
     if (!columns_.has_ids && !IsDeclared() && ChooseIdColumn(schema, spec_, file.url())) {
       RefuseMissingColumn(*columns_.schema, "id", columns_.schema_url);
@@ -478,6 +480,15 @@ class SnapshotOpener {
     snapshot_.set_attribute_bytes(bytes + (columns_.has_ids ? 0 : snapshot_.rows() * sizeof(int64_t)));
   }
 
+  void SettleSignOfBits() {
+    for (const FileFacts& facts : facts_) {
+      if (!facts.has_bits_are_signed()) continue;
+      if (snapshot_.has_bits_are_signed() && snapshot_.bits_are_signed() != facts.bits_are_signed())
+        RefuseMixedBits("the files of " + spec_.url());
+      snapshot_.set_bits_are_signed(facts.bits_are_signed());
+    }
+  }
+
   void SettleVectors(Counting counting) {
     LengthCounts hints;
     LengthCounts lengths;
@@ -508,6 +519,7 @@ class SnapshotOpener {
           "reduce them first, for example with PCA, or take their first dims with --use-dims");
     }
     snapshot_.set_dims(dims);
+    SettleSignOfBits();
     if (columns_.vector.empty() || spec_.vector_type() != TableSpec::AS_DECLARED) return;
     const arrow::Type::type element = VectorElement(*columns_.Declared(columns_.vector));
     snapshot_.set_reads_16_bit_integers(element == arrow::Type::INT16 || element == arrow::Type::UINT16);
