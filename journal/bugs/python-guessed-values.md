@@ -10,6 +10,6 @@ unsigned ones. A closed stream excluded nothing. A list of bytes got a useless h
 **Fix.** All conditions are read alike, masked integers become nulls, and the guesses are refusals. A stream that was closed after
 some rows, or `BIT` that is already in Arrow's form, cannot be seen.
 
-**Test.** The last six of `test_unchanged_values.py`, and `test_categorical_ids_give_the_order`.
+**Test.** `test_a_condition_in_a_file_names_the_columns_to_keep` and the five after it, and `test_categorical_ids_give_the_order`.
 
 **Cost.** A reader that is truly empty is refused too.

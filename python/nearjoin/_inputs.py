@@ -2,8 +2,9 @@
 
 import sys
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
+from threading import RLock
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -46,6 +47,8 @@ TABLES = ("queries", "base", "exclude")
 
 PAIR_COLUMNS = ("query_id", "base_id")
 
+_ONE_QUERY = RLock()  # Calls in several threads may share a DuckDB connection.
+
 
 class HandedOver(NamedTuple):
     arguments: dict[str, Any]  # With a place that the program can read for each table.
@@ -66,7 +69,7 @@ def hand_over(arguments: Mapping[str, Any], folder: HandOverFolder) -> HandedOve
         if name == "base" and "queries" in copies and _is_self_join(arguments):
             copies[name] = copies["queries"]  # A stream can be read only once.
         elif not is_stored(arguments[name]):
-            with _reading(name):
+            with _reading(name), _ONE_QUERY if is_query(arguments[name]) else nullcontext():
                 rows = _read_pairs(arguments[name]) if name == "exclude" else _read(arguments, name)
                 copies[name] = write_copy(rows, name, folder)
             _refuse_spent_stream(arguments, name, copies[name])

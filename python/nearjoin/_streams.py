@@ -4,6 +4,8 @@ import os
 import re
 import sys
 from collections.abc import Collection, Iterable, Iterator
+from queue import SimpleQueue
+from threading import Thread
 from typing import Any
 from urllib.parse import unquote
 
@@ -304,14 +306,43 @@ def _scan_duckdb(relation: Any, options: str, is_packed: bool) -> Iterator[pa.Ta
         raise ValueError(*error.args) from error
 
 
+def _sink_polars(frame: Any) -> Iterator[pa.RecordBatch]:
+    """A sink raises a panic, where polars' own stream would end as if it had no more rows."""
+    pieces: SimpleQueue[Any] = SimpleQueue()
+    stops: SimpleQueue[bool] = SimpleQueue()
+
+    def offer(piece: Any) -> bool:
+        pieces.put(piece)
+        if stop := stops.get():
+            stops.put(stop)
+        return stop
+
+    def run_query() -> None:
+        try:
+            frame.sink_batches(offer, chunk_size=QUERY_BATCH_ROWS, engine="streaming")
+            pieces.put(None)
+        except BaseException as error:
+            pieces.put(error)
+
+    Thread(target=run_query, daemon=True).start()
+    try:
+        while (piece := pieces.get()) is not None:
+            if isinstance(piece, BaseException):
+                raise piece
+            stops.put(False)
+            yield from pa.RecordBatchReader.from_stream(piece)
+    finally:
+        stops.put(True)
+
+
 def _scan_polars(frame: Any) -> Iterator[pa.Table]:
     """Only a variable stops polars from decoding two row groups of Parquet for each core at once."""
     own_setting = os.environ.get(POLARS_READ_AHEAD)
     os.environ[POLARS_READ_AHEAD] = own_setting or "1"
     try:
-        reader = pa.RecordBatchReader.from_stream(frame.collect_batches(chunk_size=QUERY_BATCH_ROWS))
-        yield from _in_pieces(reader.schema, reader)
-    except OSError as error:  # Arrow's stream gives each of polars' errors this type.
+        empty = sys.modules["polars"].DataFrame(schema=frame.collect_schema())
+        yield from _in_pieces(pa.RecordBatchReader.from_stream(empty).schema, _sink_polars(frame))
+    except sys.modules["polars"].exceptions.PanicException as error:
         raise ValueError(*error.args) from error
     finally:
         if own_setting is None:

@@ -2,6 +2,7 @@
 
 import datetime
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from zoneinfo import ZoneInfo
 
 import duckdb
@@ -378,3 +379,23 @@ def test_the_hint_for_a_list_of_bytes_works():
     with pytest.raises(nearjoin.InputError, match=r"pyarrow.array\(queries\)"):
         nearjoin.join(rows, BASE, vector_type="float32")
     assert_nearest(nearjoin.join(pa.array(rows), BASE, vector_type="float32"))
+
+
+def test_a_lazy_frame_that_panics_is_not_cut_short(tmp_path):
+    days = pa.array([0] * 49_999 + [2**31 - 1], pa.date32())
+    pl.from_arrow(make_table(np.ones((len(days), 2), np.float32), day=days)).write_parquet(
+        tmp_path / "rows", row_group_size=2000
+    )
+    frame = pl.scan_parquet(tmp_path / "rows").with_columns(pl.col("day").dt.strftime("%Y"))
+    with pytest.raises(nearjoin.InputError, match="base cannot be read"):
+        nearjoin.join([[1.0, 1.0]], frame)
+
+
+def test_threads_may_share_a_duckdb_connection():
+    connection = duckdb.connect()
+    tables = [
+        connection.sql("select range as id, [range::float] as vector from range(500000)") for _ in range(4)
+    ]
+    with ThreadPoolExecutor(4) as threads:
+        results = list(threads.map(lambda base: nearjoin.join([[1e6]], base, 1, metric="l2"), tables))
+    assert [result.to_numpy().base_ids.item() for result in results] == [499_999] * 4
