@@ -106,6 +106,8 @@ def _upload(url: str) -> Iterator[pa.NativeFile]:
     def put() -> None:
         try:
             run(["s3-put"], {"url": url}, stdin=source)
+        except Error as error:
+            raise type(error)(f"Python cannot write {url}: {error.message}") from error
         finally:
             os.close(source)
 

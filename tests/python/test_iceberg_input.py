@@ -146,7 +146,7 @@ def test_each_type_as_a_partition_a_default_and_in_a_filter(tmp_path, name):
     table.append(rows.append_column("added", rows[name]).slice(600))
     added = pa.chunked_array([pa.repeat(VALUES[name][0], 600), *rows[name][600:].chunks])
     assert_reads(table, rows.append_column("added", added))
-    assert_reads_as_scanned(table.scan(ex.EqualTo(name, value)))
+    assert_reads(table.scan(ex.EqualTo(name, value)), rows.append_column("added", added).filter(IDS % 3 == 0))
     assert_reads(table.scan(ex.EqualTo("added", value)), ids((IDS % 3 == 0) | (IDS < 600)))
 
 
@@ -583,8 +583,7 @@ def test_a_float_at_a_files_bound_meets_a_scans_filter(tmp_path):
 
 
 def test_exclude_self_looks_at_files_in_the_catalogs_s3(tmp_path, minio, monkeypatch):
-    for name, value in (minio.env | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{free_port()}"}).items():
-        monkeypatch.setenv(name, value)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "another")
     settings = on_minio(minio)
     table = in_three_files(tmp_path, properties={"write.data.path": settings.pop("warehouse")}, **settings)
     table.transaction().remove_properties("write.data.path").commit_transaction()
