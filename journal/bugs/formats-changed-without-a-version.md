@@ -1,6 +1,7 @@
 # An earlier cluster ignored a new client's options
 
 **Found by** an independent test of upgrades. `--where`, `--distinct-on` and `--use-dims` were dropped, and the job committed.
+A later independent test showed a refresh that lost its lists, after plans had changed within generation 5.
 
 **Cause.** Protobuf sets unknown fields aside, and nothing compared a client's version with its leader's. Nothing failed when a format
 changed and its version stayed.
@@ -14,4 +15,5 @@ credentials.
 **Tests.** `Client.SubmitsNothingToAnEarlierGeneration`, `AJobWithAnUnknownOptionIsRefused`. `tests/cli/versions_test.cc` holds each
 message and record to its version, and `test_golden_results.py` the answers.
 
-**Cost.** Clusters must be upgraded before their clients.
+**Cost.** Clusters must be upgraded before their clients. An unfinished job fails in the upgrade if its filter had ruled out part of a
+table and tests single rows, or if it has `--where` beside folders, since its snapshots may be wrong (`Upgrade.DoubtsWhat...`).

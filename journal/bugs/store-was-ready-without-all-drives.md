@@ -10,4 +10,5 @@ and the admin call `storageinfo` showed nothing. An earlier attempt had each ser
 **Fix.** The step `drive` of `bench.fleet` waits on each store machine until a write through every server has reached its drive.
 nearjoin itself was right to report the entry.
 
-**Test.** `test_every_step_of_a_run_on_real_machines` also asserts that every drive has every input. REPEATS
+**Test.** `test_every_step_of_a_run_on_real_machines` also asserts that every drive has every input. It passed 60 times in a row,
+four at a time, at a load of 7 to 24 on 32 cores. The rehearsal itself was not seen to fail here before the change.

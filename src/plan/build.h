@@ -11,5 +11,7 @@ namespace nearjoin {
 inline constexpr uint32_t kBuildGeneration = 6;
 // Earlier generations may have pinned the wrong files or rows.
 inline constexpr uint32_t kFirstWithTrueSnapshots = 4;
+// Earlier generations may have skipped rows by false bounds, or given folders the wrong type in a condition.
+inline constexpr uint32_t kFirstWithTrueComparisons = 6;
 
 }  // namespace nearjoin

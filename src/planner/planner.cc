@@ -284,6 +284,12 @@ Prediction LayOutJoin(Plan& plan, const Speeds& speeds) {
 }
 
 std::string DoubtAboutSnapshots(const Plan& plan) {
+  if (plan.format_version() >= kFirstWithTrueComparisons) return "";
+  for (const Snapshot* table : {&plan.queries(), &plan.base()}) {
+    if (table->filters_rows() && !table->pruned().empty()) return "whose filters could skip the wrong rows";
+    if (!plan.spec().where().empty() && !table->partition_columns().empty() && !table->has_table_version())
+      return "which could give the wrong type to folders in --where";
+  }
   if (plan.format_version() >= kFirstWithTrueSnapshots) return "";
   for (const TableSpec* table : {&plan.spec().queries(), &plan.spec().base()}) {
     if (!table->where().empty()) return "whose filters could choose the wrong files or rows";
