@@ -196,7 +196,8 @@ bool IsLive(const State& state, const NewFile& file) {
 }
 
 // The log entry that turns `state` into the publication.
-std::string NextEntry(const std::string& url, const State& state, const Publication& publication) {
+std::string NextEntry(const std::string& url, const State& state, const Json& logged_metadata,
+                      const Publication& publication) {
   std::string entry = FormatCommitInfo(state, CommitInfo(state, publication));
 
   Json protocol = state.version < 0 ? PlainProtocol() : state.protocol;
@@ -205,7 +206,7 @@ std::string NextEntry(const std::string& url, const State& state, const Publicat
     protocol = WithFeature(protocol, "deletionVectors");
   if (protocol != state.protocol) entry += FormatAction("protocol", protocol);
   const Json metadata = NextMetadata(url, state, publication);
-  if (metadata != state.metadata) entry += FormatAction("metaData", metadata);
+  if (metadata != logged_metadata) entry += FormatAction("metaData", metadata);
   entry += FormatAction("txn", FormatTag({publication.job_id, publication.submitted_us, state.version + 1,
                                           publication.partition_value}));
 
@@ -348,6 +349,7 @@ PinnedOutput PinOutput(Store& store, const std::string& url, Pool* pool) {
                     "name a new or empty folder, or the output of an earlier job");
       }
     }
+    TakeFilesOfStrays(store, *state);
     RequireOurs(*state, url);
     PinnedOutput output = Describe(*state);
     for (const JobTag& tag : JobTags(*state)) {
@@ -407,6 +409,8 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
                     std::format("the log of {} does not show version {} yet", url, taken), "try again");
       }
       if (const auto version = VersionInLog(store, url, state, publication)) return version;
+      const Json logged_metadata = state.metadata;
+      const State::Files foreign = state.stray_version ? State::Files() : TakeFilesOfStrays(store, state);
       if (publication.before_replacing) publication.before_replacing(Describe(state));
       if (IsSuperseded(state, publication)) return std::nullopt;
 
@@ -416,12 +420,11 @@ std::optional<int64_t> Publish(Store& store, const std::string& url, const Publi
         taken = StepPastStray(store, std::move(state), publication.now_ms);
         continue;
       }
-      const State::Files foreign = TakeFilesOfStrays(store, state);
       if (publication.refusal_to_replace && ReplacesRows(state, publication))
         throw Error(*publication.refusal_to_replace);
       const Publication fitted = retyping.Fitted(Describe(state));
       SecureRevival(store, url, publication.job_id, RevivedFiles(state, publication));
-      std::string entry = NextEntry(url, state, fitted);
+      std::string entry = NextEntry(url, state, logged_metadata, fitted);
       for (const Json& add : foreign | std::views::values)
         entry += FormatAction("remove", RemoveAction(add, publication.now_ms));
       const std::string schema = NextSchema(url, state, fitted);

@@ -8,6 +8,7 @@
 #include "delta/layout.h"
 #include "delta/ownership.h"
 #include "delta/protocol.h"
+#include "delta/replay.h"
 #include "store/url.h"
 
 namespace nearjoin::delta {
@@ -112,9 +113,9 @@ bool MayFollowFirstEntry(Store& store, const State& state) {
   return TableNamedBy(*entry).is_null() ? !IsOlderThanFirstEntry(store, state, url) : IsStray(state, *entry);
 }
 
-// The jobs of the strays that have become versions since the table's own last job.
-std::vector<std::string> BuriedStrays(Store& store, const State& state) {
-  std::vector<std::string> strays;
+// The jobs of the strays that have become versions since the table's own last job, latest first.
+std::vector<JobTag> BuriedStrays(Store& store, const State& state) {
+  std::vector<JobTag> strays;
   const std::vector<JobTag> tags = JobTags(state);
   for (const JobTag& tag : tags | std::views::drop(1) | std::views::reverse) {
     if (tag.version == state.version && tag.version != state.checkpoint_version) break;
@@ -127,9 +128,38 @@ std::vector<std::string> BuriedStrays(Store& store, const State& state) {
       const Json first = FirstTable(store, state);
       if (first.is_null() || first.at("id") == table.at("id") || !HasJob(state, first.at("firstJob"))) break;
     }
-    strays.push_back(tag.job_id);
+    strays.push_back(tag);
   }
   return strays;
+}
+
+// Gives the table back the columns and layout that it had before the stray, unless another tool has set
+// others.
+void UndoMetadata(Store& store, State& state, int64_t stray_version) {
+  Json theirs;
+  ParseActions(GetEntry(store, state.url, stray_version).value_or(""),
+               [&](const std::string& kind, Json fields) {
+                 if (kind == "metaData") theirs = std::move(fields);
+               });
+  const auto shape_of = [](const Json& metadata) {
+    return std::pair(ParseJson(metadata.at("schemaString").get<std::string>()),
+                     metadata.at("partitionColumns"));
+  };
+  if (theirs.is_null() || shape_of(theirs) != shape_of(state.metadata)) return;
+  std::optional<State> before;
+  try {
+    before = ReplayWhatIsThere(store, state.url, Detail::kMetadata, stray_version - 1);
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::kUnavailable || !state.is_trimmed) throw;
+  }
+  if (!before) return;
+  for (const char* name : {"schemaString", "partitionColumns"})
+    state.metadata[name] = before->metadata.at(name);
+  auto properties = before->Properties();
+  for (const auto& [name, value] : state.Properties()) {
+    if (theirs.at("configuration").value(name, Json()) != value) properties[name] = value;
+  }
+  state.metadata["configuration"] = properties;
 }
 
 // Its files may have been replaced and cleaned up since it was read.
@@ -156,8 +186,11 @@ bool IsStray(const State& state, std::string_view entry) {
 
 State::Files TakeFilesOfStrays(Store& store, State& state) {
   State::Files taken;
-  for (const std::string& job_id : BuriedStrays(store, state)) {
-    const auto is_its = [&](const auto& file) { return IsWithin(file.first.first, DataFolder(job_id)); };
+  for (const JobTag& stray : BuriedStrays(store, state)) {
+    UndoMetadata(store, state, stray.version);
+    const auto is_its = [&](const auto& file) {
+      return IsWithin(file.first.first, DataFolder(stray.job_id));
+    };
     std::ranges::copy_if(state.files, std::inserter(taken, taken.end()), is_its);
     std::erase_if(state.files, is_its);
   }
@@ -176,7 +209,10 @@ void RequireOwnCheckpoint(Store& store, const State& state, const DoubtedCheckpo
   if (HasJob(latest, first_job)) return;
   // A restore changes those times. But that job has not ended, and a dropped table would lack its files.
   const bool has_files = HasFile(store, latest, /*exists=*/true);
-  if (may_be_trimmed && IsOlderThanFirstEntry(store, state, checkpoint.oldest_url) &&
+  // Nor do they matter if the log has gone on from the checkpoint.
+  const bool has_gone_on =
+      checkpoint.url != checkpoint.oldest_url || JobTags(latest).size() > JobTags(state).size();
+  if (may_be_trimmed && (has_gone_on || IsOlderThanFirstEntry(store, state, checkpoint.oldest_url)) &&
       IsUnfinished(store, state, first_job) && has_files && !HasFile(store, latest, /*exists=*/false))
     return;
   RequireStillLatest(store, latest);

@@ -23,7 +23,7 @@ std::string FormatCommitInfo(const State& state, Json info);
 bool IsStray(const State& state, std::string_view entry);
 
 // A stray is a version once another tool has written on top of it, but its files are still the dropped
-// table's. This moves them out of `state`. The next job's entry must remove them.
+// table's. This moves them out of `state`, and undoes its metadata. The next job's entry must do the same.
 State::Files TakeFilesOfStrays(Store& store, State& state);
 
 struct DoubtedCheckpoint {

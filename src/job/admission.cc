@@ -16,6 +16,7 @@
 #include "job/turn.h"
 #include "plan/folders.h"
 #include "plan/spec.h"
+#include "plan/status.h"
 #include "planner/planner.h"
 #include "store/url.h"
 #include "table/snapshot.h"
@@ -128,6 +129,21 @@ void ResolveOutput(Plan& plan) {
   if (plan.side_folder() == plan.state_url()) plan.clear_side_folder();
 }
 
+Admission TakeId(Store& store, const Plan& blank, const JobStatus& ending) {
+  if (auto earlier = Readmit(store, blank.state_url(), blank.job_id())) return std::move(*earlier);
+  Ledger(store, blank.state_url()).AcceptEnded(blank, ending);
+  if (auto winner = Readmit(store, blank.state_url(), blank.job_id())) return std::move(*winner);
+  throw Error(ErrorKind::kUnavailable,
+              std::format("the plan of job {} is stored, yet not found", blank.job_id()));
+}
+
+// The next try begins by deleting such a plan.
+void RequireNotForgotten(Store& store, const Plan& plan) {
+  if (!IsForgotten(store, plan)) return;
+  throw Error(ErrorKind::kUnavailable,
+              std::format("an ended run of job {} has left its plan", plan.job_id()));
+}
+
 // For a draft whose plan is not stored. A store that has turned it down may also keep the marker.
 void DiscardRefused(Store& store, const Plan& draft, Pool& store_pool) {
   try {
@@ -196,14 +212,26 @@ std::optional<Admission> Readmit(Store& store, const std::string& state_url, con
 }
 
 Admission Forestall(Store& store, const Submission& submission) {
-  if (auto earlier = Readmit(store, submission.state_url, submission.job_id)) return std::move(*earlier);
   const Plan plan = BlankPlan(submission);
   JobStatus ending = StatusOf(plan);
   ending.set_state(JobStatus::CANCELLED);
-  Ledger(store, plan.state_url()).AcceptEnded(plan, ending);
-  if (auto winner = Readmit(store, plan.state_url(), plan.job_id())) return std::move(*winner);
-  throw Error(ErrorKind::kUnavailable,
-              std::format("the plan of job {} is stored, yet not found", plan.job_id()));
+  return TakeId(store, plan, ending);
+}
+
+std::optional<Admission> ForestallDrafts(Store& store, const Submission& submission, const Error& refusal) {
+  const Plan plan = BlankPlan(submission);
+  bool has_drafts = false;
+  try {
+    Plan resolved = plan;
+    ResolveOutput(resolved);
+    has_drafts = !FindOtherDrafts(store, resolved).empty();
+    if (has_drafts) return TakeId(store, plan, Failed(StatusOf(plan), ToFailure(refusal)).status());
+  } catch (const Error& error) {
+    // An output that may not be read is itself a reason to refuse.
+    if (has_drafts || error.kind() == ErrorKind::kUnavailable)
+      throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
+  }
+  return std::nullopt;
 }
 
 void DeleteForestalledDrafts(Store& store, Plan ended, Pool& store_pool) {
@@ -225,6 +253,7 @@ std::optional<Admission> Draft(Store& store, const Submission& submission, Pool&
   FinishEndedJobs(store, plan, store_pool);
   if (named) {
     if (auto earlier = Readmit(store, plan.state_url(), plan.job_id())) {
+      RequireNotForgotten(store, earlier->plan);
       RequireSameJob(earlier->plan, plan.spec());
       if (earlier->ending || plan.state_url() != LocalStateUrl(plan.spec())) return earlier;
       if (submission.machines.empty()) return std::nullopt;
@@ -298,6 +327,7 @@ Admission Accept(Store& store, const Plan& draft, Pool& store_pool, bool is_repe
   }
   if (accepted.run_id() == draft.run_id()) return {.plan = std::move(accepted), .is_new = true};
   Discard(store, draft, store_pool);
+  RequireNotForgotten(store, accepted);
   RequireSameJob(accepted, draft.spec());
   return {.plan = std::move(accepted), .ending = ledger.ReadEnding(draft.job_id())};
 }

@@ -54,6 +54,9 @@ void Discard(Store& store, const Plan& draft, Pool& store_pool);
 // Ends a job as cancelled before it is accepted, by taking its id with a plan that has nothing to run. If an
 // acceptance comes first, this returns that job.
 Admission Forestall(Store& store, const Submission& submission);
+// Before a refusal is told. If an earlier try has left a draft, its plan may still land, so this takes the id
+// in the same way, for a job that has failed. Empty if there is no draft, and the id stays free.
+std::optional<Admission> ForestallDrafts(Store& store, const Submission& submission, const Error& refusal);
 void DeleteForestalledDrafts(Store& store, Plan ended, Pool& store_pool);
 
 // Finds the job with this id. Unless it has ended, it is queued again, because its submit may have stopped

@@ -53,11 +53,13 @@ bool IsSamePlace(const std::string& one, const std::string& other) {
 // A plan that has not opened the table yet counts as reading its first version.
 std::optional<int64_t> OldestVersionRead(const Plan& plan, const std::string& table_url) {
   const IndexInput* index = IndexWithLists(plan);
+  const bool is_refresh = plan.spec().kind() == JobSpec::INDEX && plan.pinned_version() >= 0;
   const std::pair<std::string, int64_t> inputs[] = {
       {plan.spec().queries().url(), plan.queries().table_version()},
       {plan.spec().base().url(), plan.base().table_version()},
       {plan.spec().exclude(), plan.exclusions().table_version()},
-      {plan.spec().index(), index == nullptr ? 0 : index->table().table_version()}};
+      {plan.spec().index(), index == nullptr ? 0 : index->table().table_version()},
+      {is_refresh ? plan.spec().out() : "", plan.pinned_version()}};
   std::optional<int64_t> oldest;
   for (const auto& [url, version] : inputs) {
     if (IsSamePlace(url, table_url)) oldest = std::min(oldest.value_or(version), version);
@@ -122,8 +124,10 @@ class Records {
   std::optional<int64_t> OldestInUse() const {
     std::optional<int64_t> oldest;
     for (const std::string& job_id : ledger_.QueuedJobs()) {
-      const auto plan = ledger_.ReadPlan(job_id);
-      const auto version = plan ? OldestVersionRead(*plan, request_.out) : std::nullopt;
+      auto plan = ledger_.ReadPlan(job_id);
+      if (!plan || given_up_.contains(RunIdOf(*plan))) continue;
+      if (IsWithin(url_, request_.out)) plan->mutable_spec()->set_out(request_.out);
+      const auto version = OldestVersionRead(*plan, request_.out);
       if (version && !ledger_.ReadEnding(*plan)) oldest = std::min(oldest.value_or(*version), *version);
     }
     return oldest;
@@ -194,6 +198,30 @@ class Records {
   std::map<std::string, Plan> given_up_;  // By run.
   std::vector<std::string> retired_;
 };
+
+// By the jobs in `states`, and by those of the clusters that the table's log names.
+std::optional<int64_t> OldestInUse(Store& store, const CleanRequest& request,
+                                   const std::list<Records>& states, Pool& pool) {
+  std::set<std::string> others = StatesOfWriters(store, request.out);
+  std::set<std::optional<int64_t>> versions;
+  for (const Records& records : states) {
+    others.erase(records.url());
+    versions.insert(records.OldestInUse());
+  }
+  for (const std::string& url : others) {
+    // A command that names only files has not said which S3 is meant.
+    if (IsS3(url) && !IsS3(request.out)) continue;
+    try {
+      versions.insert(Records(store, request, url, pool).OldestInUse());
+    } catch (const Error& error) {
+      throw Error(error.kind(),
+                  std::format("cannot tell which versions the jobs in {} need: {}", url, error.what()),
+                  "a cluster with that --state writes the table, so run `clean` with access to it");
+    }
+  }
+  versions.erase(std::nullopt);
+  return versions.empty() ? std::nullopt : *versions.begin();
+}
 
 // By run. Earlier releases gave each of a cluster's jobs a side folder of its own.
 std::map<std::string, std::string> FindPartRoots(Store& store, const JobSpec& spec,
@@ -271,8 +299,7 @@ delta::Cleaning Clean(Store& store, const CleanRequest& request, Pool& store_poo
     for (Records& records : states) version = std::max(version, records.HasEnded(run_id, files));
     return version;
   };
-  // A job without a cluster cannot read its own output.
-  if (!request.state_url.empty()) options.oldest_in_use = [&] { return states.front().OldestInUse(); };
+  options.oldest_in_use = [&] { return OldestInUse(store, request, states, store_pool); };
   delta::Cleaning cleaning;
   if (IsIcebergFolder(request.out)) {
     cleaning = CleanIcebergOutput(store, spec, options, store_pool);

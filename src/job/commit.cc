@@ -6,6 +6,7 @@
 #include <format>
 #include <map>
 
+#include "base/arithmetic.h"
 #include "index/index_format.h"
 #include "job/commit_steps.h"
 #include "job/empty_input.h"
@@ -16,6 +17,7 @@
 #include "join/query_sample.h"
 #include "plan/status.h"
 #include "store/url.h"
+#include "table/parquet/parquet_writer.h"
 #include "table/snapshot.h"
 
 namespace nearjoin {
@@ -363,6 +365,29 @@ std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::spa
   return tasks;
 }
 
+std::vector<Task> TasksWithDamagedParts(Store& store, const Plan& plan, std::span<const Receipt> receipts,
+                                        Pool& store_pool) {
+  constexpr uint64_t kCheckedTableBytes = 1024 * kMiB;
+  if (plan.has_opening() || plan.has_index()) return {};
+  const auto url_of = [root = PartRoot(plan)](const Part& part) { return root + "/" + part.path(); };
+  std::vector<std::string> urls;
+  uint64_t bytes = 0;
+  for (const Receipt& receipt : receipts) {
+    for (const Part& part : receipt.parts()) {
+      bytes += part.size();
+      if (part.rows() > 0 && (plan.spec().single_file() || bytes <= kCheckedTableBytes))
+        urls.push_back(url_of(part));
+    }
+  }
+  const std::set<std::string> damaged = FindDamagedParts(store, urls, store_pool);
+  const auto is_damaged = [&](const Part& part) { return damaged.contains(url_of(part)); };
+  std::vector<Task> tasks;
+  for (const Receipt& receipt : receipts) {
+    if (std::ranges::any_of(receipt.parts(), is_damaged)) tasks.push_back(receipt.task());
+  }
+  return tasks;
+}
+
 bool SeesOutput(Store& store, const Plan& plan) {
   try {
     return store.Stat(JobMarkerUrl(plan)).has_value();
@@ -419,6 +444,11 @@ void Dequeue(Store& store, const Plan& plan, Pool& store_pool) {
   if (!OpenOutput(store, plan, store_pool)->KeepsRecords()) ledger.Forget(plan.job_id());
 }
 
+bool IsForgotten(Store& store, const Plan& plan) {
+  return plan.spec().single_file() && plan.state_url() == LocalStateUrl(plan.spec()) &&
+         !store.Stat(JobMarkerUrl(plan)) && !Ledger(store, plan.state_url()).ReadEnding(plan);
+}
+
 void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool) {
   if (next.state_url() != LocalStateUrl(next.spec())) return;
   const Ledger ledger(store, next.state_url());
@@ -426,10 +456,10 @@ void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool) {
        next.spec().single_file() ? store.ListNames(next.state_url() + "/jobs") : ledger.QueuedJobs()) {
     FaultOf([&] {
       auto plan = ledger.ReadPlan(job_id);
-      if (!plan || !ledger.ReadEnding(*plan)) return;
+      if (!plan) return;
       // These records go with the output wherever it is copied.
       plan->mutable_spec()->set_out(next.spec().out());
-      DeleteLeftovers(store, *plan, store_pool);
+      if (ledger.ReadEnding(*plan) || IsForgotten(store, *plan)) DeleteLeftovers(store, *plan, store_pool);
     });
   }
 }

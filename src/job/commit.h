@@ -25,6 +25,10 @@ std::set<std::string> MissingParts(Store& store, const Plan& plan,
                                    const google::protobuf::RepeatedPtrField<Part>& parts);
 // The tasks that report such a part. They must be done again before anyone proposes to commit.
 std::vector<Task> TasksWithMissingParts(Store& store, const Plan& plan, std::span<const Receipt> receipts);
+// The same for a join's parts that fail their checksums. It reads all those of one file, and a bounded number
+// of bytes of a table, which may be far more than one node can read.
+std::vector<Task> TasksWithDamagedParts(Store& store, const Plan& plan, std::span<const Receipt> receipts,
+                                        Pool& store_pool);
 
 // Whether this node finds the marker that the plan's author left in the output. If not, it must neither run
 // the job nor commit it.
@@ -59,6 +63,9 @@ void DeleteLeftovers(Store& store, const Plan& plan, Pool& store_pool);
 // Its two halves. The second takes the job off the queue.
 void FreeRoom(Store& store, const Plan& plan, Pool& store_pool);
 void Dequeue(Store& store, const Plan& plan, Pool& store_pool);
+// Whether the job keeps no records once it has ended, and has lost its marker. A late write may bring back
+// its plan, which then stands for no job.
+bool IsForgotten(Store& store, const Plan& plan);
 // DeleteLeftovers for each earlier job without a cluster that ended and did not get that far. No leader
 // would.
 void FinishEndedJobs(Store& store, const Plan& next, Pool& store_pool);

@@ -95,8 +95,12 @@ class FileOutput : public Output {
     return ReadNotesOfFooter(file)->num_rows() > 0;
   }
 
-  // The old file is read once the upload has begun, since from then on that fails if another job comes first.
   JobStatus Publish(const Outcome& outcome, int64_t now_us) const override {
+    return Replace(outcome, now_us, /*is_repeat=*/false);
+  }
+
+  // The old file is read once the upload has begun, since from then on that fails if another job comes first.
+  JobStatus Replace(const Outcome& outcome, int64_t now_us, bool is_repeat) const {
     JobStatus status = outcome.status();
     auto upload = store_.StartUpload(url_);
     const std::string replaced = Version();
@@ -126,6 +130,9 @@ class FileOutput : public Output {
     } catch (const Error& error) {
       upload.reset();
       if (error.kind() == ErrorKind::kUnavailable) RequireRoom(outcome, error);
+      // The parts were sound before the decision, so it may be only the download that was damaged.
+      if (error.kind() == ErrorKind::kInput && !is_repeat)
+        return Replace(outcome, now_us, /*is_repeat=*/true);
       throw;
     }
     Swap(*upload, replaced, now_us);

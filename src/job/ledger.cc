@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "plan/build.h"
+#include "store/url.h"
 #include "table/packed_files.h"
 
 namespace nearjoin {
@@ -34,6 +35,12 @@ bool IsOfRunId(const JobStatus& status, const std::string& run_id, int64_t submi
                                                    : status.run_id() == run_id;
 }
 
+template <typename Record>
+std::string PackedJson(Record record) {
+  PackFiles(record);
+  return ToJson(record);
+}
+
 Error NoPlanError(const std::string& state_url) {
   return {ErrorKind::kInput, std::format("a worker finds no plan under {}", state_url),
           "every node must see the same files under --state"};
@@ -45,7 +52,9 @@ template <typename Record>
 std::optional<Record> Ledger::Read(const std::string& job_id, const char* name) const {
   Record record;
   const std::string url = JobFile(state_url_, job_id, name);
-  if (!ReadRecord(store_, url, record)) return std::nullopt;
+  const auto is_restored = [&] { return std::string_view(name) == kPlan && RestorePlan(job_id); };
+  if (!ReadRecord(store_, url, record) && !(is_restored() && ReadRecord(store_, url, record)))
+    return std::nullopt;
   if (!UnpackFiles(record)) throw Error(ErrorKind::kInput, std::format("the record {} is damaged", url));
   // The records may have been moved since it was written.
   if constexpr (std::is_same_v<Record, Plan>) record.set_state_url(state_url_);
@@ -56,9 +65,7 @@ template <typename Record>
 Record Ledger::WriteOnce(const std::string& job_id, const char* name, Record record) const {
   record.set_format_version(FormatVersionOf(record));
   const std::string url = JobFile(state_url_, job_id, name);
-  Record packed = record;
-  PackFiles(packed);
-  if (store_.PutIfAbsent(url, ToJson(packed))) return record;
+  if (store_.PutIfAbsent(url, PackedJson(record))) return record;
   if (auto first = Read<Record>(job_id, name)) return *first;
   throw Error(ErrorKind::kUnavailable, std::format("the record {} exists, yet cannot be read", url));
 }
@@ -86,8 +93,18 @@ Record Ledger::WriteOnceForRun(const char* stem, const Record& record) const {
 
 Plan Ledger::Accept(const Plan& plan) const {
   Plan accepted = WriteOnce(plan.job_id(), kPlan, plan);
-  Enqueue(plan.job_id());
+  PutInQueue(plan.job_id(), IsS3(state_url_) ? PackedJson(accepted) : "");
   return accepted;
+}
+
+// On S3, the deletion of an earlier job's plan may land after its id has been used again. So the queue has a
+// copy there.
+bool Ledger::RestorePlan(const std::string& job_id) const {
+  if (!IsS3(state_url_)) return false;
+  const auto copy = store_.Get(state_url_ + "/queue/" + job_id);
+  if (!copy || !copy->starts_with('{')) return false;
+  store_.PutIfAbsent(JobFile(state_url_, job_id, kPlan), *copy);
+  return true;
 }
 
 // The ending goes first, since alone it counts for no other run, and the plan alone would be a job.
@@ -97,8 +114,13 @@ void Ledger::AcceptEnded(const Plan& plan, const JobStatus& ending) const {
 }
 
 void Ledger::Enqueue(const std::string& job_id) const {
+  PutInQueue(job_id, IsS3(state_url_) ? store_.Get(JobFile(state_url_, job_id, kPlan)).value_or("") : "");
+}
+
+void Ledger::PutInQueue(const std::string& job_id, const std::string& copy_of_plan) const {
   try {
-    store_.PutIfAbsent(state_url_ + "/queue/" + job_id, std::to_string(kBuildGeneration));
+    store_.PutIfAbsent(state_url_ + "/queue/" + job_id,
+                       copy_of_plan.empty() ? std::to_string(kBuildGeneration) : copy_of_plan);
   } catch (const Error& error) {
     // The plan is stored and may yet run, so nobody may hear that the job was refused.
     throw Error(ErrorKind::kUnavailable, error.what(), error.hint());
@@ -147,7 +169,7 @@ Plan Ledger::ReadRun(const std::string& job_id, const std::string& run_id) const
 }
 
 void Ledger::RequireJob(const std::string& job_id) const {
-  if (!store_.Stat(JobFile(state_url_, job_id, kPlan))) throw NoPlanError(state_url_);
+  if (!store_.Stat(JobFile(state_url_, job_id, kPlan)) && !RestorePlan(job_id)) throw NoPlanError(state_url_);
 }
 
 void Ledger::StoreOpened(const Plan& plan) const {
@@ -240,9 +262,13 @@ History Ledger::ReadHistory() const {
 void Ledger::Expire(const std::string& job_id) const {
   const std::string folder = std::format("{}/jobs/{}", state_url_, job_id);
   const std::vector<std::string> names = store_.ListNames(folder);
+  // Once the plan is gone, a new job may write here.
+  const auto later_plans = std::ranges::count(names, kOpened) > 0
+                               ? store_.List(JobFile(state_url_, job_id, kOpened))
+                               : std::vector<ObjectInfo>();
   if (std::ranges::count(names, kPlan) > 0) store_.Delete(JobFile(state_url_, job_id, kPlan));
+  for (const ObjectInfo& plan : later_plans) store_.Delete(plan.url);
   for (const std::string& name : names) {
-    if (name == kOpened) store_.DeleteFolder(JobFile(state_url_, job_id, name));
     if (name.starts_with(kOutcome) || name.starts_with(kEnding))
       store_.Delete(JobFile(state_url_, job_id, name));
   }

@@ -73,6 +73,8 @@ class Ledger {
   void Expire(const std::string& job_id) const;
 
  private:
+  void PutInQueue(const std::string& job_id, const std::string& copy_of_plan) const;
+  bool RestorePlan(const std::string& job_id) const;
   std::vector<std::string> ListQueue(bool only_older) const;
   std::optional<Plan> ReadNext(const Plan& plan) const;
   template <typename Record>

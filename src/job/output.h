@@ -3,6 +3,8 @@
 
 #include <memory>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "base/pool.h"
@@ -57,6 +59,9 @@ class Output {
 std::unique_ptr<Output> OpenTableOutput(Store& store, const Plan& plan, Pool& store_pool);
 std::unique_ptr<Output> OpenFileOutput(Store& store, const Plan& plan, Pool& store_pool);
 std::unique_ptr<Output> OpenIcebergOutput(Store& store, const Plan& plan, Pool& store_pool);
+
+// Where the clusters that have lately written a Delta table keep their records.
+std::set<std::string> StatesOfWriters(Store& store, const std::string& table_url);
 
 inline std::unique_ptr<Output> OpenOutput(Store& store, const Plan& plan, Pool& store_pool) {
   if (plan.spec().has_iceberg()) return OpenIcebergOutput(store, plan, store_pool);

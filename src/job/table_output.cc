@@ -2,6 +2,7 @@
 #include <arrow/type.h>
 
 #include <format>
+#include <ranges>
 
 #include "delta/actions.h"
 #include "delta/attempts.h"
@@ -9,6 +10,7 @@
 #include "delta/columns.h"
 #include "delta/deletion_vector.h"
 #include "delta/publish.h"
+#include "delta/replay.h"
 #include "delta/schema.h"
 #include "index/index_format.h"
 #include "job/commit.h"
@@ -25,6 +27,19 @@ namespace nearjoin {
 namespace {
 
 constexpr const char* kReportNote = "nearjoinReport";
+constexpr const char* kClusterNote = "nearjoinCluster";
+
+// Null if that version's entry is gone, or has no such note.
+delta::Json NoteAt(Store& store, const std::string& url, int64_t version, const char* name) {
+  delta::Json found;
+  delta::Parsing(url, [&] {
+    const std::string entry = delta::GetEntry(store, url, version).value_or("");
+    delta::ParseActions(entry.substr(0, entry.find('\n')), [&](const std::string&, const delta::Json& info) {
+      if (info.contains(name)) found = info[name];
+    });
+  });
+  return found;
+}
 
 class TableOutput : public Output {
  public:
@@ -69,6 +84,8 @@ class TableOutput : public Output {
     publication.now_ms = now_us / 1000;
     publication.notes = NotesOf(plan_);
     publication.notes[kReportNote] = ToJson(status.report());
+    if (plan_.state_url() != LocalStateUrl(plan_.spec()))
+      publication.notes[kClusterNote] = delta::Json{{"state", plan_.state_url()}}.dump();
     if (status.report().has_empty_input())
       publication.refusal_to_replace = EmptyInputError(plan_, status.report());
     if (plan_.has_index()) publication.properties = IndexProperties(outcome);
@@ -142,15 +159,8 @@ class TableOutput : public Output {
 
  private:
   std::optional<Report> ReportAt(int64_t version) const {
-    std::optional<Report> found;
-    delta::Parsing(url_, [&] {
-      const std::string entry = delta::GetEntry(store_, url_, version).value_or("");
-      delta::ParseActions(entry.substr(0, entry.find('\n')),
-                          [&](const std::string&, const delta::Json& info) {
-                            if (info.contains(kReportNote)) found = ParseReport(info[kReportNote].dump());
-                          });
-    });
-    return found;
+    const delta::Json report = NoteAt(store_, url_, version, kReportNote);
+    return report.is_null() ? std::nullopt : ParseReport(report.dump());
   }
 
   void RequireSameKind(const delta::PinnedOutput& table) const {
@@ -192,6 +202,23 @@ class TableOutput : public Output {
 };
 
 }  // namespace
+
+std::set<std::string> StatesOfWriters(Store& store, const std::string& table_url) {
+  constexpr int kEntriesRead = 100;
+  const auto entries = delta::ListEntries(store, table_url);
+  std::set<std::string> states;
+  for (const int64_t version :
+       entries | std::views::keys | std::views::reverse | std::views::take(kEntriesRead)) {
+    try {
+      const delta::Json cluster = NoteAt(store, table_url, version, kClusterNote);
+      if (cluster.contains("state")) states.insert(cluster.at("state").get<std::string>());
+    } catch (const Error& error) {
+      // A checkpoint may stand in for a damaged entry.
+      if (error.kind() == ErrorKind::kUnavailable) throw;
+    }
+  }
+  return states;
+}
 
 std::unique_ptr<Output> OpenTableOutput(Store& store, const Plan& plan, Pool& store_pool) {
   return std::make_unique<TableOutput>(store, plan, store_pool);

@@ -174,7 +174,8 @@ std::string StateUrlInMarker(const std::string& content) {
   return content.substr(0, content.rfind(kTurnLabel));
 }
 
-void DeleteOtherDrafts(Store& store, const Plan& plan, Pool& store_pool) {
+std::vector<Plan> FindOtherDrafts(Store& store, const Plan& plan) {
+  std::vector<Plan> drafts;
   const std::string folder = JobMarkersFolder(plan);
   for (const std::string& run :
        store.ListNames(plan.spec().single_file() ? folder + "/" + kRunsFolder : folder)) {
@@ -187,8 +188,14 @@ void DeleteOtherDrafts(Store& store, const Plan& plan, Pool& store_pool) {
     };
     if (StateUrlInMarker(store.Get(JobMarkerUrl(draft)).value_or("")) == plan.state_url() &&
         files_in(CompanionFolder(draft)) + files_in(PartFolder(draft)) == 1)
-      OpenOutput(store, draft, store_pool)->DeleteUnusedParts({});
+      drafts.push_back(std::move(draft));
   }
+  return drafts;
+}
+
+void DeleteOtherDrafts(Store& store, const Plan& plan, Pool& store_pool) {
+  for (const Plan& draft : FindOtherDrafts(store, plan))
+    OpenOutput(store, draft, store_pool)->DeleteUnusedParts({});
 }
 
 }  // namespace nearjoin

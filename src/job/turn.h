@@ -46,7 +46,9 @@ void KeepTurn(Store& store, Plan& draft, const Plan& earlier);
 // Where the job's records are, or would have been, given its marker's content.
 std::string StateUrlInMarker(const std::string& content);
 
-// Deletes the markers of other tries at accepting this job. None can succeed now that the plan has its id.
+// The other tries at accepting this job, which have written their markers and nothing else.
+std::vector<Plan> FindOtherDrafts(Store& store, const Plan& plan);
+// Deletes their markers. None can succeed now that the plan has its id.
 void DeleteOtherDrafts(Store& store, const Plan& plan, Pool& store_pool);
 
 }  // namespace nearjoin

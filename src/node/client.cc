@@ -9,6 +9,8 @@
 #include <utility>
 #include <variant>
 
+#include "node/cluster_access.h"
+#include "node/waiting_command.h"
 #include "plan/build.h"
 #include "plan/spec.h"
 #include "plan/status.h"
@@ -47,7 +49,7 @@ class Client::Caller : public Node {
   void Begin(Request request) {
     request.set_number(request_.number() + 1);
     if (request.has_submit()) request.mutable_submit()->set_has_standbys(options_.coordinators.size() > 1);
-    if (!request_.has_submit()) asked_at_ = runtime_.Now();
+    if (!request_.has_submit()) asked_at_ = runtime_.Now() - head_start_seconds_;
     request_ = std::move(request);
     outcome_.reset();
     retrying_.clear();
@@ -84,6 +86,15 @@ class Client::Caller : public Node {
     } else {
       outcome_ = response;
     }
+  }
+
+  // Before a submit, which must not outlast what this returns.
+  std::unique_ptr<WaitingCommand> JoinWaitingCommands(std::string job_id, const JobSpec& spec) {
+    if (options_.in_process) return nullptr;
+    for (const Address& coordinator : options_.coordinators) job_id += " " + coordinator;
+    auto command = std::make_unique<WaitingCommand>(WaitingCommandsFolder(), job_id, spec);
+    head_start_seconds_ = command->head_start_seconds();
+    return command;
   }
 
   void OnConnectionLoss(const Address& coordinator, const Error& cause) {
@@ -220,6 +231,7 @@ class Client::Caller : public Node {
   bool warned_ = false;
   double waited_ = 0;  // Since the request began, or a leader last showed that it is at work on it.
   double retry_seconds_ = 0;
+  double head_start_seconds_ = 0;
 };
 
 Client::Client(Host& host, ClientOptions options) : host_(host) {
@@ -251,6 +263,7 @@ JobStatus Client::Submit(const std::string& job_id, const JobSpec& spec, uint32_
     throw Error(ErrorKind::kUsage, "the job's Iceberg tables have too many files",
                 "compact them, or give their scans a filter");
   }
+  const auto waiting = caller_->JoinWaitingCommands(job_id, spec);
   for (;;) {
     const Response response = Call(request);
     if (!response.has_unconfirmed()) return response.job();

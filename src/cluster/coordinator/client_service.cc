@@ -94,9 +94,7 @@ Detached ClientService::OnRequest(Address client, Request request) {
           co_await Watch(request.watch().job_id(), request.watch().wait_ms() / 1000.0, false);
     }
   } catch (const Error& error) {
-    const bool may_pass =
-        error.kind() == ErrorKind::kUnavailable || (error.kind() == ErrorKind::kInput && MayLackShares());
-    *(may_pass ? response.mutable_try_again() : response.mutable_failure()) = ToFailure(error);
+    *(MayPass(error) ? response.mutable_try_again() : response.mutable_failure()) = ToFailure(error);
   }
   // A refusal is final, and a later leader may have accepted the job meanwhile.
   if (response.has_failure() && !co_await scope_.Succeeds(hooks_.prove_lead)) response.mutable_not_leader();
@@ -120,9 +118,8 @@ void ClientService::Send(const std::vector<Caller>& callers, const Response& res
   }
 }
 
-Future<JobStatus> ClientService::Admit(const Pending& pending) {
+Future<Admission> ClientService::DraftAndAccept(const Pending& pending) {
   const Request::Submit& submit = pending.submit;
-  Validate(submit, queue_.state_url());
   std::optional<Admission> admission;
   std::optional<Error> refusal;
   try {
@@ -143,6 +140,55 @@ Future<JobStatus> ClientService::Admit(const Pending& pending) {
     admission->plan.set_accepted_us(runtime_.WallMicros());
     admission = co_await Accept(admission->plan);
   }
+  co_return std::move(*admission);
+}
+
+Future<Admission> ClientService::Refuse(const Pending& pending, Error refusal) {
+  const Submission submission{.job_id = pending.submit.job_id(),
+                              .spec = pending.submit.spec(),
+                              .state_url = queue_.state_url(),
+                              .submitted_us = pending.asked_us,
+                              .nonce = runtime_.Random()};
+  // A command with other options must not cost that one its id.
+  const bool has_namesake = std::ranges::any_of(pending_ | std::views::values, [&](const Pending& other) {
+    return other.submit.job_id() == submission.job_id && !IsSameJob(other.submit.spec(), submission.spec);
+  });
+  if (has_namesake || submission.state_url == LocalStateUrl(submission.spec)) throw Error(refusal);
+  auto winner =
+      co_await scope_.Try([&store = runtime_.store(), submission, refusal, prove_lead = hooks_.prove_lead] {
+        prove_lead();  // Or the draft might be a later leader's.
+        return ForestallDrafts(store, submission, refusal);
+      });
+  if (!winner || !IsSameJob(winner->plan.spec(), submission.spec)) throw Error(refusal);
+  NoteForestalled(*winner);
+  co_return std::move(*winner);
+}
+
+void ClientService::NoteForestalled(const Admission& winner) {
+  queue_.ForgetOtherRuns(winner.plan.job_id(), winner.plan.submitted_us());
+  if (!winner.ending) return;
+  const auto is_its = [&](const JobStatus& past) {
+    return past.job_id() == winner.plan.job_id() && past.submitted_us() == winner.plan.submitted_us();
+  };
+  if (queue_.Find(winner.plan.job_id()) == nullptr && std::ranges::none_of(queue_.history().jobs(), is_its))
+    queue_.Remember(*winner.ending);
+  // Nobody waits for this, since the output may be what held the job up.
+  std::ignore = scope_.Succeeds([&store = runtime_.store(), &pool = runtime_.store_pool(),
+                                 plan = winner.plan] { DeleteForestalledDrafts(store, plan, pool); });
+}
+
+Future<JobStatus> ClientService::Admit(const Pending& pending) {
+  const Request::Submit& submit = pending.submit;
+  Validate(submit, queue_.state_url());
+  std::optional<Admission> admission;
+  std::optional<Error> refusal;
+  try {
+    admission = co_await DraftAndAccept(pending);
+  } catch (const Error& error) {
+    if (MayPass(error)) throw;
+    refusal = error;
+  }
+  if (refusal) admission = co_await Refuse(pending, *refusal);
   // A job without an id may take up an interrupted one, whose deadline no longer holds.
   if (submit.job_id().empty()) *admission->plan.mutable_schedule() = submit.schedule();
   QueuedJob* job = Enqueue(*admission);
@@ -178,8 +224,11 @@ Future<Admission> ClientService::Draft(const Pending& pending) {
       submission.machines = roster_.Machines();
       submission.min_workers = submit.min_workers();
     }
+    const bool had_ended = queue_.FindEnded(submit.job_id()) != nullptr;
     auto admission =
         co_await opinions_.Draft(submission, submit.has_standbys(), scope_.life()).Within(scope_.life());
+    if (had_ended && (!admission || admission->is_draft))
+      queue_.ForgetOtherRuns(submit.job_id(), std::nullopt);
     if (admission && admission->is_draft) {
       if (FirstCommand(first).asked_at < first.asked_at) {
         co_await opinions_.GiveUp(admission->plan).Within(scope_.life());
@@ -203,8 +252,11 @@ Future<Admission> ClientService::Draft(const Pending& pending) {
 Future<Admission> ClientService::Accept(Plan draft) {
   for (int tries = 1;; ++tries) {
     try {
-      co_return co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), draft, tries] {
+      co_return co_await scope_.Try([&store = runtime_.store(), &pool = runtime_.store_pool(), draft, tries,
+                                     prove_lead = hooks_.prove_lead] {
         RequireMarker(store, draft);
+        // After the marker, so that any later leader finds that before it refuses the job.
+        prove_lead();
         return nearjoin::Accept(store, draft, pool, tries > 1);
       });
     } catch (const Error& error) {
@@ -215,6 +267,10 @@ Future<Admission> ClientService::Accept(Plan draft) {
 
 bool ClientService::MayLackShares() const {
   return !opinions_.state_is_confirmed() && !IsS3(queue_.state_url());
+}
+
+bool ClientService::MayPass(const Error& error) const {
+  return error.kind() == ErrorKind::kUnavailable || (error.kind() == ErrorKind::kInput && MayLackShares());
 }
 
 // With no worker up, nobody can confirm the state folder. A job that brings its workers is stored all the
@@ -260,12 +316,7 @@ Future<JobStatus> ClientService::Cancel(Request::Cancel cancel) {
     const Admission winner =
         co_await scope_.Try([&store = runtime_.store(), submission] { return Forestall(store, submission); });
     if (!IsSameJob(winner.plan.spec(), cancel.spec())) throw UsedIdError(job_id);
-    if (winner.ending && !queue_.Knows(job_id)) queue_.Remember(*winner.ending);
-    // Nobody waits for this, since the output may be what held the job up.
-    if (winner.ending) {
-      std::ignore = scope_.Succeeds([&store = runtime_.store(), &pool = runtime_.store_pool(),
-                                     plan = winner.plan] { DeleteForestalledDrafts(store, plan, pool); });
-    }
+    NoteForestalled(winner);
   }
   // If the outcome cannot be stored, the client hears why, and that the job has not ended.
   co_return co_await Watch(job_id, kWaitingAnswerSeconds, true);

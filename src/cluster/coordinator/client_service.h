@@ -44,11 +44,16 @@ class ClientService {
   };
 
   Future<JobStatus> Admit(const Pending& pending);
+  Future<Admission> DraftAndAccept(const Pending& pending);
+  // Throws the refusal, unless an earlier try may still have the job accepted. The store then decides.
+  Future<Admission> Refuse(const Pending& pending, Error refusal);
+  void NoteForestalled(const Admission& winner);
   // Of the commands that wait for this job's acceptance, the one that began first.
   Pending FirstCommand(Pending one) const;
   Future<Admission> Draft(const Pending& pending);
   Future<Admission> Accept(Plan draft);
   bool MayLackShares() const;
+  bool MayPass(const Error& error) const;
   // Why this leader takes no new job like this one at present.
   std::optional<Error> Obstacle(const Request::Submit& submit) const;
   // The job in the queue, or nothing if it has ended.

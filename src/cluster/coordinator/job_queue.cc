@@ -95,12 +95,15 @@ QueuedJob& JobQueue::Add(Plan plan) {
   QueuedJob& job = jobs_[plan.job_id()];
   if (job.plan) return job;
   job.min_workers = plan.min_workers();
-  // Its id was used before, by a job whose records have been cleaned up.
-  std::erase_if(ended_, [&](const JobStatus& ended) {
-    return ended.job_id() == plan.job_id() && ended.submitted_us() != plan.submitted_us();
-  });
+  ForgetOtherRuns(plan.job_id(), plan.submitted_us());
   job.Adopt(std::make_shared<const Plan>(std::move(plan)));
   return job;
+}
+
+void JobQueue::ForgetOtherRuns(const std::string& job_id, std::optional<int64_t> submitted_us) {
+  std::erase_if(ended_, [&](const JobStatus& ended) {
+    return ended.job_id() == job_id && ended.submitted_us() != submitted_us;
+  });
 }
 
 QueuedJob* JobQueue::Find(const std::string& job_id) {
@@ -187,10 +190,26 @@ Detached JobQueue::Finish(std::shared_ptr<const Plan> plan, JobStatus ending) {
   const bool has_lost_nodes = jobs_.at(ending.job_id()).is_taken_over ||
                               ending.report().counters().workers_lost() > 0 ||
                               !ending.report().sat_out().empty();
+  // A cluster may be stopped as soon as its client has heard, and the parts of one file are a copy of its
+  // rows. So they go first, unless the output is slow to answer.
+  const auto delete_parts = [&](double seconds) {
+    return scope_.Expect([&](const auto& wake) {
+      const auto work = [plan, &store = runtime_.store(), &pool = runtime_.store_pool()] {
+        FreeRoom(store, *plan, pool);
+      };
+      scope_.Try(
+          Scope::Lane::kStore, 0, WithValue(work), [wake](bool /*done*/) { wake(); },
+          [wake](const Error& /*error*/) { wake(); });
+      scope_.After(seconds, wake);
+    });
+  };
+  const bool has_copy = !alone_ && plan->spec().single_file();
+  if (has_copy && is_committed) co_await delete_parts(kShortDrainSeconds);
   if (!alone_ && is_committed) Close(ending);
   const double deadline = runtime_.Now() + (is_committed ? kLongDrainSeconds : kShortDrainSeconds);
   while (!alone_ && runtime_.Now() <= deadline && WorkersAreAt(*plan))
     co_await scope_.Sleep(kPollSoonSeconds);
+  if (has_copy && !is_committed) co_await delete_parts(kWaitingAnswerSeconds);
   if (!alone_ && !is_committed) Close(ending);
   // If a step fails, the job is still in the store's queue, and whoever finds it there ends it again.
   const auto step = [&](auto* function) {

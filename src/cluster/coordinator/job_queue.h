@@ -39,6 +39,9 @@ class JobQueue {
   QueuedJob& Add(Plan plan);
   QueuedJob* Find(const std::string& job_id);
   const JobStatus* FindEnded(const std::string& job_id) const;
+  // The store has only the run with this turn under the id, or none. The records of others have been cleaned
+  // up.
+  void ForgetOtherRuns(const std::string& job_id, std::optional<int64_t> submitted_us);
   // Whether a job with this id is in the queue, or has lately ended.
   bool Knows(const std::string& job_id) const;
   bool AwaitsWorkers(const QueuedJob& job) const;

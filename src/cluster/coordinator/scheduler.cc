@@ -33,9 +33,10 @@ std::map<TaskId, Receipt> ReceiptsIn(const Progress& progress) {
 
 // Nothing if it is this coordinator that has lost the output, for which no worker is to blame.
 std::optional<std::vector<Task>> FindMissingParts(Store& store, const Plan& plan,
-                                                  std::span<const Receipt> receipts) {
+                                                  std::span<const Receipt> receipts, Pool& store_pool) {
   try {
     std::vector<Task> missing = TasksWithMissingParts(store, plan, receipts);
+    if (missing.empty()) missing = TasksWithDamagedParts(store, plan, receipts, store_pool);
     if (missing.empty() || SeesOutput(store, plan)) return missing;
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::kUnavailable || SeesOutput(store, plan)) throw;
@@ -483,14 +484,14 @@ Detached Scheduler::CheckParts() {
   crew_.NoteAllDone();
   const auto in_order = board_.receipts() | std::views::values;
   const auto receipts = std::make_shared<const std::vector<Receipt>>(in_order.begin(), in_order.end());
-  const auto found =
-      co_await scope_.Persist([&store = runtime_.store(), plan = std::make_shared<const Plan>(plan_),
-                               receipts] { return FindMissingParts(store, *plan, *receipts); },
-                              [this](const Error& error) {
-                                if (error.kind() != ErrorKind::kUnavailable) return Fail(ToFailure(error));
-                                trouble_ = ToFailure(error).message();
-                                trouble_at_ = runtime_.Now();
-                              });
+  const auto found = co_await scope_.Persist(
+      [&store = runtime_.store(), plan = std::make_shared<const Plan>(plan_), &pool = runtime_.store_pool(),
+       receipts] { return FindMissingParts(store, *plan, *receipts, pool); },
+      [this](const Error& error) {
+        if (error.kind() != ErrorKind::kUnavailable) return Fail(ToFailure(error));
+        trouble_ = ToFailure(error).message();
+        trouble_at_ = runtime_.Now();
+      });
   if (!found) co_return scope_.After(0, hooks_.on_unseen_output);
   const std::vector<Task>& missing = *found;
   try {

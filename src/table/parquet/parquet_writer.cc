@@ -513,6 +513,27 @@ void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
   upload.Append(frame.tail() + Trailer(length));
 }
 
+std::set<std::string> FindDamagedParts(Store& store, const std::vector<std::string>& parts, Pool& pool) {
+  std::vector<std::set<std::string>> found(std::min(kPiecesAtOnce, parts.size()));
+  pool.ParallelFor(found.size(), [&](size_t lane) {
+    for (size_t i = lane; i < parts.size(); i += found.size()) {
+      try {
+        PartFile part = OpenPart(store, parts[i]);
+        for (uint64_t at = kParquetMagic.size(); at < part.data_end; at += kMostPieceBytes) {
+          const auto piece = part.bytes.Read(at, std::min(kMostPieceBytes, part.data_end - at));
+          table::NamingFile(parts[i], [&] { part.checker.Check(at, std::string_view(*piece)); });
+        }
+      } catch (const Error& error) {
+        if (error.kind() != ErrorKind::kInput) throw;
+        found[lane].insert(parts[i]);
+      }
+    }
+  });
+  std::set<std::string> damaged;
+  for (auto& some : found) damaged.merge(some);
+  return damaged;
+}
+
 Converted ConvertParquet(Store& store, const ObjectInfo& file, const arrow::Schema& columns, Upload& upload) {
   const auto source = std::make_shared<ArrowFile>(store, file);
   RequireTodaysCalendar(*source, file.url);

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,9 @@ uint64_t RowsPerGroup(const arrow::RecordBatch& batch);
 void ConcatenateParquet(Store& store, const std::vector<std::string>& parts,
                         const std::shared_ptr<arrow::Schema>& schema, Upload& upload, Pool& pool,
                         const std::map<std::string, std::string>& notes = {});
+
+// Those of such parts that cannot be read whole, or that fail their checksums.
+std::set<std::string> FindDamagedParts(Store& store, const std::vector<std::string>& parts, Pool& pool);
 
 // Appends to `upload` the rows of any Parquet file, in order, in bounded memory. They keep those of `columns`
 // that the file has, and get their types. Throws kInput if a value does not fit.

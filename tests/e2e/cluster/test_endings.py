@@ -1,0 +1,65 @@
+"""What a job's end and a clean-up may delete, and what clients hear of a job."""
+
+import os
+import shutil
+import signal
+
+import psutil
+from harness import INTERRUPTED, SUPERSEDED, wait_until
+from oracle import read_table
+
+
+def start_asking(nearjoin, *arguments):
+    process = nearjoin.start(*arguments, "--patience", 100)
+    wait_until(psutil.Process(process.pid).net_connections)
+    return process
+
+
+def test_a_retry_has_the_turn_of_the_command_that_still_waits(
+    nearjoin, start_cluster, small_tables, tmp_path
+):
+    cluster = start_cluster(1)
+    cluster.pause(cluster.coordinators[0])
+    join = ["join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file]
+    earlier = [*join, "--job-id", "earlier", "-k", 1]
+    first = start_asking(nearjoin, *earlier)
+    assert "trying for up to" in first.stderr.readline()
+    first.send_signal(signal.SIGSTOP)
+    cluster.resume(cluster.coordinators[0])
+    nearjoin.run(*join, "-k", 2)
+    nearjoin.run(*earlier, code=SUPERSEDED)
+    assert read_table(tmp_path / "out").num_rows == 100
+
+
+def test_ctrl_c_reports_no_commit_of_an_expired_job(nearjoin, start_cluster, small_tables, tmp_path):
+    state = tmp_path / "state"
+    cluster = start_cluster(1, "--state", state)
+    join = ["join", *small_tables, "--out", tmp_path / "out", "--cluster", cluster.file, "--job-id", "night"]
+    nearjoin.run(*join)
+    wait_until(lambda: not (state / "queue/night").exists())
+    shutil.rmtree(state / "jobs/night")
+    cluster.pause(cluster.coordinators[0])
+    command = start_asking(nearjoin, *join)
+    command.send_signal(signal.SIGINT)
+    assert any("cancelling" in line for line in command.stderr)
+    cluster.resume(cluster.coordinators[0])
+    assert command.wait(100) == INTERRUPTED
+
+
+def test_the_parts_of_a_file_are_gone_when_the_client_hears(nearjoin, start_cluster, small_tables, tmp_path):
+    cluster = start_cluster(2)
+    for _ in range(5):
+        nearjoin.run("join", *small_tables, "--out", tmp_path / "out.parquet", "--cluster", cluster.file)
+        assert os.listdir(tmp_path) == ["out.parquet"]
+
+
+def test_clean_finds_the_queue_of_the_tables_cluster(nearjoin, start_cluster, small_tables, tmp_path):
+    cluster = start_cluster(1)
+    seen, join = tmp_path / "seen", ["join", *small_tables, "-k", 1, "--cluster", cluster.file]
+    nearjoin.run(*join, "--out", seen)
+    waiting = ["--job-id", "queued", "--min-workers", 2, "--detach"]
+    nearjoin.run(*join, "--out", tmp_path / "out", "--exclude", seen, *waiting)
+    nearjoin.run(*join, "--out", seen)
+    nearjoin.run("clean", "--out", seen, "--retention", "0s", "--delete")
+    cluster.add_worker()
+    assert nearjoin.json("wait", "queued", "--cluster", cluster.file)["result_rows"] == 50
