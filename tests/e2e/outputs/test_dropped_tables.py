@@ -272,3 +272,24 @@ def test_a_log_of_two_tables_with_rows_gives_both_choices(night, paused_first_jo
     entry(tmp_path, 0).unlink()
     night("c")
     assert sorted(DeltaTable(tmp_path / "out").to_pyarrow_table()["day"].to_pylist()) == sorted("abc" * 50)
+
+
+def test_a_late_first_entry_needs_no_times_once_the_log_has_gone_on(night, paused_first_job, tmp_path):
+    paused_first_job("_put_if_absent.probe")
+    night("c")
+    land({file: file.read_bytes() for file in sorted(tmp_path.glob("out/_delta_log/0*"))})
+    night("d")
+    assert sorted(DeltaTable(tmp_path / "out").to_pyarrow_table()["day"].to_pylist()) == sorted("abcd" * 50)
+
+
+def test_a_late_entry_under_another_tools_takes_no_partitions(nearjoin, small_tables, night, tmp_path):
+    out = tmp_path / "out"
+    for options in [], ["--query-columns", "vector"]:
+        nearjoin.run("join", *small_tables, "--out", out, *options)
+    late = entry(tmp_path, 1).read_bytes()
+    shutil.rmtree(out)
+    night("a")
+    entry(tmp_path, 1).write_bytes(late)
+    DeltaTable(out).alter.set_table_properties({"delta.logRetentionDuration": "interval 60 days"})
+    night("b")
+    assert sorted(DeltaTable(out).to_pyarrow_table()["day"].to_pylist()) == sorted("ab" * 50)

@@ -1,0 +1,18 @@
+# A damaged part was committed
+
+**Found by** independent tests that flipped a bit in the store.
+
+**How it showed.** A table got the damaged part, and a `.parquet` job failed.
+
+**Cause.** Only the parts' sizes were checked before the decision.
+
+**Fix.** The leader checks a join's parts against their checksums, and has damaged ones made again. Putting one file together gets a second try, for a damaged download.
+
+**Test.** `test_a_damaged_part_is_made_again`.
+
+**Cost.** The leader reads the parts of one file twice, and up to 1 GiB of a table's. This has not been timed.
+
+**Remainder.** An index, and a table's parts past that bound, are checked only by their readers. The workers would have to share that reading.
+
+A short `VACUUM` can still delete a part after the last look at it (`tests/known_issues/test_late_vacuum.py`). It chose its files before the entry, and may delete them at any later time,
+so no look prevents that. A look after the entry, with an entry that restores the previous version, would narrow the gap. It was not built.
