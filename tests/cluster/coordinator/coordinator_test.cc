@@ -684,7 +684,7 @@ TEST_F(CoordinatorTest, ALeaderThatIsCutOffLeavesNoCountOfLosses) {
 }
 
 TEST_F(CoordinatorTest, ProgressAndTheHistoryAreSavedAfterRefusedWrites) {
-  world.weather.compute_seconds = 5;
+  world.weather.compute_seconds = 500;  // Even the shortest task that can be drawn outlasts the test.
   Submit();
   RunUntilAccepted();
   world.read_only = kStateUrl;
