@@ -12,8 +12,9 @@ HANG_SECONDS = 30
 NIGHT = ["--job-id", "night"]
 
 
-def known_issue(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+def known_issue(reason, strict=True):
+    """A mark is not strict if timing can hide its bug."""
+    return pytest.mark.xfail(strict=strict, raises=AssertionError, reason=reason)
 
 
 @contextmanager
