@@ -10,7 +10,13 @@
 
 **Test.** `test_a_damaged_part_is_made_again`.
 
-**Cost.** The leader reads the parts of one file twice, and up to 1 GiB of a table's. This has not been timed.
+**Cost.** The leader reads the parts of one file twice, and up to 1 GiB of a table's. Below are alternate runs for 10 million result rows on a local disk of a busy machine.
+All digests were equal. The later program has other fixes too, and S3 was not timed.
+
+| Output | Seconds before (CPU) | After |
+|---|---|---|
+| A table | 0.71, 0.78, 0.79 (1.95, 2.02, 2.03) | 0.78, 0.70, 0.84 (2.17, 1.98, 2.16) |
+| One file | 0.82, 1.03, 0.94 (2.03, 2.30, 2.10) | 0.91, 0.88, 0.95 (2.15, 2.13, 2.27) |
 
 **Remainder.** An index, and a table's parts past that bound, are checked only by their readers. The workers would have to share that reading.
 
